@@ -1,0 +1,114 @@
+package decision
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Reason says why a member has its outcome.
+type Reason string
+
+// Reasons.
+const (
+	ReasonNone             Reason = ""
+	ReasonThresholdReached Reason = "threshold_reached"
+	// ReasonVetoed means that a member, named in HeldUpBy, voted NO.
+	ReasonVetoed Reason = "vetoed"
+	// ReasonNoLocalVote means that this station's controller did not vote by vote_by.
+	ReasonNoLocalVote Reason = "no_local_vote"
+	// ReasonVotesMissing means that not every YES arrived.
+	ReasonVotesMissing Reason = "votes_missing"
+	// ReasonBelowThreshold means that all voted YES, but too few levels completed in time.
+	ReasonBelowThreshold Reason = "below_threshold"
+	ReasonRestarted      Reason = "restarted"
+	ReasonClockOffset    Reason = "clock_offset"
+	ReasonRiskCeiling    Reason = "risk_above_ceiling"
+	ReasonDraining       Reason = "draining"
+	ReasonNotReady       Reason = "not_ready"
+	// ReasonRecovered means that the outcome was proven by other members after a disk loss.
+	ReasonRecovered Reason = "recovered_from_group"
+	// ReasonDiskLost accompanies StatusUnknown.
+	ReasonDiskLost Reason = "disk_lost"
+)
+
+// Execution is the state of the execute command at one member.
+type Execution string
+
+// Execution states.
+const (
+	// ExecutionNone means no GO so far, or a test decision.
+	ExecutionNone Execution = ""
+	// ExecutionScheduled means GO, with execute_at still ahead. It is never stored.
+	ExecutionScheduled Execution = "scheduled"
+	// ExecutionDue means that execute was issued and no controller has taken it yet. It is never stored.
+	ExecutionDue Execution = "due"
+	// ExecutionExecuted means that a controller was handed execute inside the window.
+	ExecutionExecuted Execution = "executed"
+	// ExecutionMissed means GO, with no record that a controller was handed execute inside the window.
+	ExecutionMissed Execution = "missed"
+	// ExecutionUnknown means that the record of execution was lost with a disk.
+	ExecutionUnknown Execution = "unknown"
+)
+
+// MemberReport is a copy of what another member saved.
+type MemberReport struct {
+	Station fleet.StationID
+	protocol.Durable
+	Group     protocol.Group
+	Execution Execution
+}
+
+// Record is everything that a member stores about a decision.
+type Record struct {
+	Spec Spec
+	// Threshold is K. It is secret until the deadline, and zero if this member never learned it.
+	Threshold protocol.Level
+	protocol.Durable
+	Reason    Reason
+	Group     protocol.Group
+	Execution Execution
+	// HeldUpBy is the member that vetoed, or the members that the last level was waiting for.
+	HeldUpBy protocol.MemberSet
+	Reports  []MemberReport
+	// IdempotencyKey and RequestDigest are set at the initiator only.
+	IdempotencyKey string
+	RequestDigest  uint64
+	// Finished means that the station has no work left on the decision. Unfinished records are
+	// handed to the engine at start.
+	Finished bool
+}
+
+// LevelUpdate raises Record.Level of a stored, unfinished record.
+type LevelUpdate struct {
+	ID    ID
+	Level protocol.Level
+}
+
+// Batch is one atomic write, followed by one sync. A decision appears at most once in it.
+type Batch struct {
+	Records []Record
+	Levels  []LevelUpdate
+	// LostBefore, unless zero, replaces the stored Recovered.LostBefore.
+	LostBefore time.Time
+}
+
+// Recovered is what a station finds on its disk at start.
+type Recovered struct {
+	Unfinished []Record
+	// DiskLost means that the disk is empty or a restored copy, and that no Batch.LostBefore has
+	// been saved since.
+	DiskLost bool
+	// LostBefore is the latest time up to which an earlier start found writes to be lost.
+	LostBefore time.Time
+}
+
+// Archive is read access to stored records. A read may return a write whose sync has not completed,
+// so the engine reads only decisions that it does not hold in memory.
+type Archive interface {
+	FindRecord(id ID) (record Record, found bool, err error)
+	FindIdempotencyKey(key string) (id ID, found bool, err error)
+	// ScanRecords visits records with IDs at or above from, in order, until visit returns false.
+	ScanRecords(from ID, visit func(Record) bool) error
+}

@@ -1,0 +1,84 @@
+package decision
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Request asks for a decision. The planner chooses whatever is zero of Rounds (or MaxRisk) and Deadline.
+type Request struct {
+	// Members holds station names. The initiator is added if it is absent.
+	Members []string
+	Action  string
+	// Vote is the initiator's own vote; with VoteNone it votes later, like any member.
+	Vote    protocol.Vote
+	Rounds  int
+	MaxRisk float64
+	// Deadline is the time from now to execution.
+	Deadline       time.Duration
+	RideThrough    time.Duration
+	Test           bool
+	IdempotencyKey string
+}
+
+// Plan is one trade-off between deadline and risk.
+type Plan struct {
+	Rounds      int
+	Deadline    time.Duration
+	VoteBy      time.Duration
+	PredictedGo float64
+	// Topology names how levels travel.
+	Topology string
+}
+
+// PlanTable is the plan that a request would get, and alternatives in order of deadline.
+type PlanTable struct {
+	Chosen       Plan
+	Alternatives []Plan
+}
+
+// ErrorCode classifies an Error.
+type ErrorCode string
+
+// Error codes.
+const (
+	CodeInvalid ErrorCode = "invalid"
+	// CodeInfeasible means that the request could not finish even with no loss.
+	CodeInfeasible ErrorCode = "infeasible"
+	CodeBusy       ErrorCode = "busy"
+	// CodeUnavailable means that the station is starting, draining, or has a faulty disk or clock.
+	CodeUnavailable ErrorCode = "unavailable"
+	CodeNotFound    ErrorCode = "not_found"
+	// CodeConflict means a second, different vote, or an idempotency key reused for another request.
+	CodeConflict ErrorCode = "conflict"
+	// CodeTooLate means a vote after vote_by, or after the member closed.
+	CodeTooLate ErrorCode = "too_late"
+	// CodeTooEarly means an inspection before the deadline.
+	CodeTooEarly ErrorCode = "too_early"
+)
+
+// Error is a refusal that a controller can act on.
+type Error struct {
+	Code ErrorCode
+	// Field names the request field at fault, as the API spells it.
+	Field   string
+	Message string
+	// RetryAfter is set for CodeBusy and CodeUnavailable.
+	RetryAfter time.Duration
+	// Nearest is the closest possible plan, for CodeInfeasible.
+	Nearest *Plan
+}
+
+// NewError formats an Error. field may be empty.
+func NewError(code ErrorCode, field, format string, args ...any) *Error {
+	return &Error{Code: code, Field: field, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string {
+	if e.Field == "" {
+		return e.Message
+	}
+	return e.Field + ": " + e.Message
+}

@@ -1,0 +1,55 @@
+package decision
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// Limits of a request.
+const (
+	MaxActionBytes         = 256
+	MaxIdempotencyKeyBytes = 128
+	MaxDeadline            = time.Hour
+)
+
+// ExecuteWindow is the time from execute_at to execute_not_after.
+const ExecuteWindow = 2 * time.Second
+
+// Spec is the immutable description of a decision. Its durations are whole milliseconds after
+// ID.CreatedAt, with VoteBy <= SettleAt <= CloseAt <= Deadline.
+type Spec struct {
+	ID ID
+	// Members is in increasing order and includes the initiator.
+	Members []fleet.StationID
+	Action  string
+	// Test marks a decision that runs in full and never executes.
+	Test   bool
+	Rounds int
+	// VoteBy is the last moment at which a loss-free run still finishes.
+	VoteBy time.Duration
+	// SettleAt is when the creation of levels stops.
+	SettleAt time.Duration
+	// CloseAt is when members fix their outcomes.
+	CloseAt  time.Duration
+	Deadline time.Duration
+	// FrameInterval is the planned time between datagrams on a link. It affects speed only.
+	FrameInterval time.Duration
+	// PredictedGo is the planner's GO probability, in steps of 1/10,000.
+	PredictedGo float64
+}
+
+// SplitBound returns the upper bound on the probability that the group splits.
+func (s *Spec) SplitBound() float64 { return 1 / float64(s.Rounds) }
+
+// ExecuteAt returns the deadline as a wall-clock time.
+func (s *Spec) ExecuteAt() time.Time { return s.ID.CreatedAt().Add(s.Deadline) }
+
+// ExecuteNotAfter returns the end of the execution window.
+func (s *Spec) ExecuteNotAfter() time.Time { return s.ExecuteAt().Add(ExecuteWindow) }
+
+// FindMember returns station's index in Members.
+func (s *Spec) FindMember(station fleet.StationID) (index int, found bool) {
+	return slices.BinarySearch(s.Members, station)
+}

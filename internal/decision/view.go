@@ -1,0 +1,115 @@
+package decision
+
+import (
+	"strconv"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Status is the outcome as a controller sees it: a saved outcome, or the reason that there is none.
+type Status string
+
+// Statuses.
+const (
+	StatusPending   Status = "pending"
+	StatusGo               = Status(protocol.OutcomeGo)
+	StatusNoGo             = Status(protocol.OutcomeNoGo)
+	StatusAbstained        = Status(protocol.OutcomeAbstained)
+	// StatusUnsaved means that the member closed, but the disk has not confirmed its outcome.
+	StatusUnsaved Status = "unsaved"
+	// StatusRecovering means that the station is asking the group about a decision from before its start.
+	StatusRecovering Status = "recovering"
+	// StatusUnknown means that the outcome was lost with a disk, and nothing proves it.
+	StatusUnknown Status = "unknown"
+	// StatusExpired means that the decision is older than the retention period.
+	StatusExpired Status = "expired"
+)
+
+// IsSaved reports whether the status is an outcome on disk, which never changes.
+func (s Status) IsSaved() bool { return s == StatusGo || s == StatusNoGo || s == StatusAbstained }
+
+// View is what a controller may see of a decision. It never reveals a live threshold or level.
+type View struct {
+	// Spec holds only the ID if the station has no record.
+	Spec      Spec
+	Vote      protocol.Vote
+	Status    Status
+	Reason    Reason
+	HeldUpBy  []fleet.StationID
+	Group     protocol.Group
+	Execution Execution
+	// MissedBy lists the members that are known to have missed execution.
+	MissedBy []fleet.StationID
+}
+
+// NewView describes a saved record, as seen at the station self.
+func NewView(record *Record, self fleet.StationID) View {
+	view := View{
+		Spec: record.Spec, Vote: record.Vote, Status: Status(record.Outcome),
+		Reason: record.Reason, Group: record.Group, Execution: record.Execution,
+	}
+	if record.Outcome == protocol.OutcomeNone {
+		view.Status = StatusUnknown
+	}
+	for index := range record.HeldUpBy.Indexes() {
+		if index < len(record.Spec.Members) {
+			view.HeldUpBy = append(view.HeldUpBy, record.Spec.Members[index])
+		}
+	}
+	if record.Execution == ExecutionMissed {
+		view.MissedBy = append(view.MissedBy, self)
+	}
+	for _, report := range record.Reports {
+		if report.Execution == ExecutionMissed {
+			view.MissedBy = append(view.MissedBy, report.Station)
+		}
+	}
+	return view
+}
+
+// Inspection is the full account of a decision after its deadline.
+type Inspection struct {
+	View      View
+	Threshold protocol.Level
+	// Reports has this station's own state and that of every member that has answered.
+	Reports []MemberReport
+}
+
+// EventType is the type of an Event.
+type EventType string
+
+// Event types.
+const (
+	// EventProposed asks the controller for its vote. The initiator gets it too.
+	EventProposed EventType = "proposed"
+	// EventDecided announces a saved outcome.
+	EventDecided EventType = "decided"
+	// EventUnsaved says that the deadline passed with the outcome not on disk.
+	EventUnsaved EventType = "unsaved"
+	// EventExecute tells the controller to switch now.
+	EventExecute EventType = "execute"
+	// EventMissed is the alarm that Event.Member saved GO and did not execute.
+	EventMissed EventType = "missed"
+	// EventSplit is the alarm that the group's saved outcomes differ.
+	EventSplit EventType = "split"
+	// EventReconciled says that an uncertain group turned out unanimous.
+	EventReconciled EventType = "reconciled"
+)
+
+// Event is a notification for the controller.
+type Event struct {
+	Type EventType
+	View View
+	// Member is set for EventMissed only.
+	Member fleet.StationID
+}
+
+// FormatID returns the event's ID, which is the same after a restart.
+func (e *Event) FormatID() string {
+	id := e.View.Spec.ID.String() + "." + string(e.Type)
+	if e.Member != 0 {
+		id += "." + strconv.FormatUint(uint64(e.Member), 10)
+	}
+	return id
+}

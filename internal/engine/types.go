@@ -1,0 +1,100 @@
+package engine
+
+import (
+	"io"
+	"net/netip"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// Settings are the operator's choices.
+type Settings struct {
+	// MaxClockError is the largest offset from its peers' clocks at which the station votes YES.
+	MaxClockError time.Duration
+	// RiskCeiling is the highest split bound of a decision that the station joins.
+	RiskCeiling float64
+	// DefaultRisk applies to a request with no rounds, max_risk or deadline.
+	DefaultRisk float64
+	// Retention is the age at which a decision is reported as expired.
+	Retention time.Duration
+}
+
+// DefaultSettings returns the documented defaults.
+func DefaultSettings() Settings {
+	return Settings{MaxClockError: 400 * time.Millisecond, RiskCeiling: 0.1, DefaultRisk: 0.01, Retention: 90 * 24 * time.Hour}
+}
+
+// Config is everything that an Engine starts from.
+type Config struct {
+	Settings
+	Self  fleet.StationID
+	Key   fleet.PrivateKey
+	Fleet *fleet.Fleet
+	// Random supplies session keys, decision IDs and timer jitter.
+	Random io.Reader
+	// ThresholdRandom supplies thresholds only, so that two runs can differ in nothing else.
+	ThresholdRandom io.Reader
+	Archive         decision.Archive
+	Recovered       decision.Recovered
+}
+
+// Datagram is one UDP payload to send.
+type Datagram struct {
+	Peer    fleet.StationID
+	Address netip.AddrPort
+	Payload []byte
+}
+
+// Output is the work that Advance hands to the caller. Datagrams, their payloads and Events are
+// valid until the next call of any Engine method. They depend only on writes that are already
+// synced, so the caller sends them without waiting for Batch.
+type Output struct {
+	Datagrams []Datagram
+	Events    []decision.Event
+	// Batch, if not nil, must be written and synced, and the result passed to CompleteSync. It is
+	// valid until then. At most one batch is outstanding.
+	Batch *decision.Batch
+	// WakeAt is the monotonic time by which Advance must be called again, or clock.Never.
+	WakeAt time.Duration
+}
+
+// PeerStatus is the measured state of the path to one peer.
+type PeerStatus struct {
+	Station     fleet.StationID
+	Reachable   bool
+	RoundTrip   time.Duration
+	Loss        float64
+	ClockOffset time.Duration
+}
+
+// Counters only increase.
+type Counters struct {
+	Opened, Busy, Infeasible            uint64
+	DatagramsSent, BytesSent            uint64
+	DatagramsReceived, DatagramsInvalid uint64
+	// DatagramsUnknownVersion is the part of DatagramsInvalid with an unknown wire version.
+	DatagramsUnknownVersion uint64
+	// SpecsRejected counts decisions whose threshold did not unseal, as when fleet files differ.
+	SpecsRejected uint64
+}
+
+// Status is a snapshot for operators. Nothing in it depends on a live threshold.
+type Status struct {
+	Ready bool
+	// NotReadyReason is empty when Ready.
+	NotReadyReason string
+	Draining       bool
+	IsRelay        bool
+	// ClockOffset is this station's clock minus its peers' clocks.
+	ClockOffset time.Duration
+	// Utilization is the reserved share of the area's capacity; at 1, new decisions get busy.
+	Utilization      float64
+	LiveDecisions    int
+	RelayedDecisions int
+	// UnresolvedDecisions counts decisions that are still being reconciled or recovered.
+	UnresolvedDecisions int
+	Counters            Counters
+	Peers               []PeerStatus
+}

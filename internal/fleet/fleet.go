@@ -1,0 +1,74 @@
+// Package fleet describes the stations, towers and keys that an operator declares.
+package fleet
+
+import (
+	"net/netip"
+	"time"
+)
+
+// StationID identifies a station on the wire and on disk. It is stable across fleet files and is
+// never reused. Zero is invalid.
+type StationID uint32
+
+// MaxStationID is the largest ID; a decision ID holds it in three bytes.
+const MaxStationID StationID = 1<<24 - 1
+
+// BitRate is a rate in bits per second.
+type BitRate int64
+
+// BytesPerSecond converts the rate.
+func (r BitRate) BytesPerSecond() float64 { return float64(r) / 8 }
+
+// PublicKey is a station's X25519 public key.
+type PublicKey [32]byte
+
+// PrivateKey is a station's X25519 private key.
+type PrivateKey [32]byte
+
+// Location is a position in any planar coordinate system.
+type Location struct{ X, Y float64 }
+
+// Link is the nominal description of a station's link to its tower.
+type Link struct {
+	Class string
+	Rate  BitRate
+	// Delay is one way, without jitter.
+	Delay time.Duration
+}
+
+// Tower is capacity that its stations share, in each direction.
+type Tower struct {
+	Name string
+	Rate BitRate
+}
+
+// Station is one row of the fleet file.
+type Station struct {
+	ID        StationID
+	Name      string
+	Address   netip.AddrPort
+	PublicKey PublicKey
+	// Tower is the zero value for a wired relay, or where the operator declared none.
+	Tower       Tower
+	Location    Location
+	HasLocation bool
+	Link        Link
+	// RelayOnly marks a wired relay, which is never a member of a decision.
+	RelayOnly bool
+}
+
+// Fleet is an immutable, validated set of stations. It is safe for concurrent use.
+type Fleet struct {
+	stations []Station
+	byID     map[StationID]*Station
+	byName   map[string]*Station
+}
+
+// Stations returns all stations in order of ID. The caller must not modify them.
+func (f *Fleet) Stations() []Station { return f.stations }
+
+// FindByID returns nil if no station has id.
+func (f *Fleet) FindByID(id StationID) *Station { return f.byID[id] }
+
+// FindByName returns nil if no station has name.
+func (f *Fleet) FindByName(name string) *Station { return f.byName[name] }
