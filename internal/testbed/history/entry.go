@@ -1,0 +1,259 @@
+// Package history is the record of a test run: what each controller sent and got back, the faults
+// applied, and the state of the network and the test machine. docs/reports.md describes the format.
+//
+// Each host writes one part: a KindHeader entry, any other entries, and a KindEnd entry. The
+// entries of one station are in order of time; no other order is required.
+package history
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Sink consumes one part. Append is safe for concurrent use. It retains neither entry nor anything
+// that entry points to. A Sink that can fail reports its first error when it is closed.
+type Sink interface {
+	Append(entry *Entry)
+}
+
+// Kind is the type of an Entry.
+type Kind string
+
+// Entry kinds, with the fields that each sets besides Time.
+const (
+	// KindHeader (Header) is the first entry. Its Time is when this host began to record.
+	KindHeader Kind = "header"
+	// KindOpen (Station, Request, Open) is recorded before the opening call is made.
+	KindOpen Kind = "open"
+	// KindOpened (Station, Request; Error, or Decision and View) is the answer to the opening call.
+	KindOpened Kind = "opened"
+	// KindVote (Station, Decision, Vote) is recorded before the voting call is made. A vote inside
+	// the opening call needs none.
+	KindVote Kind = "vote"
+	// KindVoted (Station, Decision, Vote, Error) is the answer to the voting call.
+	KindVoted Kind = "voted"
+	// KindEvent (Station, Request, Decision, Event, EventID, View) is an event that a controller received.
+	KindEvent Kind = "event"
+	// KindResult (Station, Decision; Error or View) is the answer to a query. At the end of a run,
+	// controllers query every decision that their station is a member of and that has an ID, at
+	// least where the station had a fault or gave no decided event. CodeNotFound is an answer too:
+	// it is the evidence that a member was never reached.
+	KindResult Kind = "result"
+	// KindDisk (Station, Decision, View.Status) is one record that the test harness read from a disk
+	// that it was about to replace, or from a station that is down at the end of the run. Status is
+	// StatusGo for a level at or above the threshold, and any other status otherwise. See GetDiskStatus.
+	KindDisk Kind = "disk"
+	// KindDiskRead (Station) follows the KindDisk entries of one disk, even if there are none. It
+	// says that the disk held no GO besides those listed.
+	KindDiskRead Kind = "disk_read"
+	// KindFault (Fault) is recorded when a fault is applied. Several hosts may record the same one.
+	KindFault Kind = "fault"
+	// KindReady (Station) says that a killed station has restarted, reports ready, and has its
+	// controller connected. Without it, the station counts as running from Fault.End.
+	KindReady Kind = "ready"
+	// KindTraffic (Traffic) is recorded about once a second, and once at the end.
+	KindTraffic Kind = "traffic"
+	// KindHealth (Health) is recorded about once a second, on real processes only.
+	KindHealth Kind = "health"
+	// KindEnd is the last entry of a run that finished. An interrupted run writes none.
+	KindEnd Kind = "end"
+)
+
+// CodeTransport is the Error of a call that got no answer, and that may have taken effect.
+const CodeTransport decision.ErrorCode = "transport"
+
+// Entry is one line of a history.
+type Entry struct {
+	Kind Kind
+	// Time is the time since Header.Start on the test machine's clock, which clock_skew does not affect.
+	Time time.Duration
+	// Station is an index into Header.Stations.
+	Station int
+	// Request numbers the scenario's decisions from 1, identically on all hosts. It ties a decision
+	// to its KindOpen even if the opening call got no answer. It is 0 where it is not known.
+	Request  int
+	Decision decision.ID
+	Vote     protocol.Vote
+	// Error is empty if the call succeeded.
+	Error decision.ErrorCode
+	Event decision.EventType
+	// EventID is required for EventExecute, and is not stored for other events.
+	EventID string
+	View    View
+
+	Header  *Header
+	Open    *Open
+	Fault   *Fault
+	Traffic *Traffic
+	Health  *Health
+}
+
+// View is what a station told its controller about a decision.
+type View struct {
+	Status     decision.Status
+	Reason     decision.Reason
+	Group      protocol.Group
+	Execution  decision.Execution
+	Rounds     int
+	SplitBound float64
+	// ExecuteAt and ExecuteNotAfter are as stated, so on the stations' clocks. They are zero if the
+	// station does not have the spec.
+	ExecuteAt       time.Time
+	ExecuteNotAfter time.Time
+	// PredictedGo is stored for KindOpened only.
+	PredictedGo float64
+}
+
+// NewView converts an engine's view.
+func NewView(view *decision.View) View {
+	converted := View{Status: view.Status, Reason: view.Reason, Group: view.Group, Execution: view.Execution}
+	if spec := &view.Spec; spec.Rounds > 0 {
+		converted.Rounds, converted.SplitBound, converted.PredictedGo = spec.Rounds, spec.SplitBound(), spec.PredictedGo
+		converted.ExecuteAt, converted.ExecuteNotAfter = spec.ExecuteAt(), spec.ExecuteNotAfter()
+	}
+	return converted
+}
+
+// GetDiskStatus returns the View.Status of the KindDisk entry for record.
+func GetDiskStatus(record *decision.Record) decision.Status {
+	switch {
+	case record.Outcome != protocol.OutcomeNone:
+		return decision.Status(record.Outcome)
+	case record.Threshold > 0 && record.Level >= record.Threshold:
+		return decision.StatusGo
+	default:
+		return decision.StatusPending
+	}
+}
+
+// Open is an opening call. Rounds, MaxRisk and Deadline are zero where the planner chooses.
+type Open struct {
+	// Members holds indexes into Header.Stations, and includes the initiator.
+	Members     []int         `json:"members"`
+	Vote        protocol.Vote `json:"vote,omitempty"`
+	Rounds      int           `json:"rounds,omitempty"`
+	MaxRisk     float64       `json:"max_risk,omitempty"`
+	Deadline    time.Duration `json:"deadline_ns,omitempty"`
+	RideThrough time.Duration `json:"ride_through_ns,omitempty"`
+	Test        bool          `json:"test,omitempty"`
+	// Dissent means that the scenario has a controller vote NO or stay silent, which takes the
+	// decision out of the GO rate.
+	Dissent bool `json:"dissent,omitempty"`
+}
+
+// Mode says how a history was produced.
+type Mode string
+
+// Modes.
+const (
+	ModeSimulated Mode = "simulated"
+	ModeReal      Mode = "real"
+)
+
+// Header describes the run. The fields above Host are the same in every part of it.
+type Header struct {
+	Mode Mode `json:"mode"`
+	// Name is the scenario's name.
+	Name string `json:"name"`
+	// Scenario is the text of the scenario file.
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+	// Start is the wall-clock time at which Entry.Time is zero, which is when the load starts.
+	Start time.Time `json:"start"`
+	// Duration is how long decisions are submitted for.
+	Duration time.Duration `json:"duration_ns"`
+	// Loss is the scenario's network.loss.
+	Loss float64 `json:"loss"`
+	// MaxClockError is the stations' setting.
+	MaxClockError time.Duration `json:"max_clock_error_ns"`
+	// Stations lists the whole fleet.
+	Stations  []Station `json:"stations"`
+	HostCount int       `json:"host_count"`
+
+	// Host is the index of the host that wrote this part.
+	Host int `json:"host"`
+	// MemoryFileSystem means that this host's data directories do not survive a power loss.
+	MemoryFileSystem bool `json:"memory_file_system,omitempty"`
+}
+
+// Station is one node of the fleet.
+type Station struct {
+	Name string `json:"name"`
+	// Tower is empty for a wired relay.
+	Tower string  `json:"tower,omitempty"`
+	X     float64 `json:"x"`
+	Y     float64 `json:"y"`
+	// Host is the index of the host that runs the station and its controller.
+	Host int `json:"host,omitempty"`
+}
+
+// FaultKind is a fault's kind, as scenario files spell it.
+type FaultKind string
+
+// Fault kinds.
+const (
+	FaultTowerOutage   FaultKind = "tower_outage"
+	FaultStationOutage FaultKind = "station_outage"
+	FaultLinkCut       FaultKind = "link_cut"
+	FaultPartition     FaultKind = "partition"
+	FaultLoss          FaultKind = "loss"
+	FaultDelay         FaultKind = "delay"
+	FaultTowerRate     FaultKind = "tower_rate"
+	FaultKill          FaultKind = "kill"
+	FaultPause         FaultKind = "pause"
+	FaultDiskStall     FaultKind = "disk_stall"
+	FaultDiskFull      FaultKind = "disk_full"
+	FaultClockSkew     FaultKind = "clock_skew"
+)
+
+// Disk says which disk a killed station restarts with. The empty value means DiskKeep.
+type Disk string
+
+// Disks.
+const (
+	DiskKeep  Disk = "keep"
+	DiskEmpty Disk = "empty"
+	DiskStale Disk = "stale"
+)
+
+// Fault is one application of a fault. It lasts from Entry.Time to End.
+type Fault struct {
+	Kind FaultKind `json:"kind"`
+	// End is on the scale of Entry.Time, and may be after the end of the run.
+	End time.Duration `json:"end_ns"`
+	// Stations holds the indexes of the target stations; for a partition, those on one side.
+	Stations []int `json:"stations,omitempty"`
+	// Towers holds the names of the target towers.
+	Towers []string `json:"towers,omitempty"`
+	Disk   Disk     `json:"disk,omitempty"`
+	// Offset is what clock_skew adds to the targets' clocks.
+	Offset time.Duration `json:"offset_ns,omitempty"`
+}
+
+// Traffic is what the modelled network counted since the previous Traffic from the same counters.
+// All Traffic entries are summed, so each shard may record its own.
+type Traffic struct {
+	// Datagrams and Bytes count what stations sent. Bytes includes IP and UDP headers.
+	Datagrams uint64 `json:"datagrams"`
+	Bytes     uint64 `json:"bytes"`
+	// Drops counts the datagrams that the model dropped, by cause.
+	Drops map[string]uint64 `json:"drops,omitempty"`
+}
+
+// Health is the state of the test machine since the previous Health of the same part.
+type Health struct {
+	// KernelDrops counts datagrams lost outside the model, as in a full socket buffer.
+	KernelDrops uint64 `json:"kernel_drops,omitempty"`
+	// LateDatagrams counts datagrams that the proxy sent more than LateThreshold after the modelled time.
+	LateDatagrams uint64        `json:"late_datagrams,omitempty"`
+	MaxLateness   time.Duration `json:"max_lateness_ns,omitempty"`
+	// CPU is the busy share of all cores, from 0 to 1.
+	CPU float64 `json:"cpu,omitempty"`
+	// MaxNodeRSS is the resident size of the largest station process, in bytes.
+	MaxNodeRSS uint64 `json:"max_node_rss,omitempty"`
+}
+
+// LateThreshold is the lateness from which a datagram counts in Health.LateDatagrams.
+const LateThreshold = 10 * time.Millisecond
