@@ -1,0 +1,81 @@
+package scenario
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// The policy of the scripted controllers, shared by the simulator and the runner:
+//
+//   - The initiator's controller opens a decision once, with its own vote. It never retries, so every
+//     refusal and every call to a stopped station counts against the GO rate.
+//   - Any other member's controller votes once it sees the proposed event, after the delay of GetVote.
+//     It repeats the call while ShouldRetryVote holds.
+//   - After its station restarts, a controller queries each decision that it knows of.
+//   - FinalQueryDelay after the last execute_not_after, it queries every decision of its station.
+const (
+	// VoteRetryInterval is the time between attempts to vote.
+	VoteRetryInterval = 250 * time.Millisecond
+	// FinalQueryDelay lets uncertain members reconcile before the final query.
+	FinalQueryDelay = 3 * time.Second
+	// FinalQueryTimeout bounds the repetition of final queries whose answer is not yet final.
+	FinalQueryTimeout = 10 * time.Second
+)
+
+const actionPrefix = "switch-"
+
+// GetAction returns the action string, which carries Index to every member's controller.
+func (d *Decision) GetAction() string { return actionPrefix + strconv.Itoa(d.Index) }
+
+// FindDecision returns the decision whose action string is action, or nil.
+func (w *World) FindDecision(action string) *Decision {
+	digits, found := strings.CutPrefix(action, actionPrefix)
+	index, err := strconv.Atoi(digits)
+	if !found || err != nil || index < 0 || index >= len(w.Decisions) {
+		return nil
+	}
+	return &w.Decisions[index]
+}
+
+// BuildRequest returns the initiator's opening call.
+func (w *World) BuildRequest(d *Decision) decision.Request {
+	vote, _ := w.GetVote(d, d.Initiator)
+	action := d.GetAction()
+	return decision.Request{
+		Members: w.GetStationNames(d.Members), Action: action, Vote: vote, IdempotencyKey: action,
+		Rounds: d.Rounds, MaxRisk: d.MaxRisk, Deadline: d.Deadline, RideThrough: d.RideThrough,
+	}
+}
+
+// GetVote returns the vote of a station's controller, and its delay after the proposed event. It is
+// VoteNone for the silent voter and for a non-member. The initiator's vote travels in BuildRequest.
+func (w *World) GetVote(d *Decision, station int) (vote protocol.Vote, delay time.Duration) {
+	if _, isMember := slices.BinarySearch(d.Members, station); !isMember || station == d.SilentVoter {
+		return protocol.VoteNone, 0
+	}
+	vote = protocol.VoteYes
+	if station == d.NoVoter {
+		vote = protocol.VoteNo
+	}
+	if station == d.Initiator {
+		return vote, 0
+	}
+	draw := ToFraction(Hash(Hash(w.Scenario.Seed, uint64(d.Index)), uint64(station)))
+	return vote, time.Duration(draw * float64(d.MaxVoteDelay))
+}
+
+// ShouldRetryVote reports whether a failed vote is repeated after VoteRetryInterval. code is empty
+// if the station gave no answer.
+func ShouldRetryVote(code decision.ErrorCode, now, executeAt time.Time) bool {
+	return (code == "" || code == decision.CodeUnavailable) && now.Before(executeAt)
+}
+
+// IsFinalStatus reports whether a final query that returned status need not be repeated.
+func IsFinalStatus(status decision.Status) bool {
+	return status != decision.StatusPending && status != decision.StatusRecovering && status != decision.StatusUnsaved
+}

@@ -1,0 +1,150 @@
+// Package scenario parses scenario files and expands them, deterministically, into a World: a fleet,
+// a list of decisions and a fault schedule. docs/scenarios.md describes the format.
+package scenario
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// Scenario is a validated scenario file with its defaults applied.
+type Scenario struct {
+	Name string
+	Seed uint64
+	// Duration is the time for which decisions are submitted.
+	Duration time.Duration
+	Fleet    FleetSpec
+	Network  Network
+	Loads    []Load
+	Faults   []FaultSpec
+}
+
+// FleetSpec describes the stations and towers to generate.
+type FleetSpec struct {
+	Stations    int
+	Towers      int
+	TowerRate   fleet.BitRate
+	WiredRelays int
+	// Queue is the length of each drop-tail queue, in time at the queue's rate.
+	Queue time.Duration
+	Links []LinkClass
+}
+
+// LinkClass describes a station's link to its tower.
+type LinkClass struct {
+	Class  string
+	Share  float64
+	Delay  time.Duration
+	Jitter time.Duration
+	Rate   fleet.BitRate
+}
+
+// Network is the injected unreliability.
+type Network struct {
+	// Loss is station to station, before congestion.
+	Loss float64
+	// Burst is the mean length of a fade, or zero for independent loss.
+	Burst     time.Duration
+	Duplicate float64
+}
+
+// RateStep sets the number of decisions per second from At on.
+type RateStep struct {
+	At   time.Duration
+	Rate float64
+}
+
+// Terms are the planning parameters of a request. The product chooses those that are zero.
+type Terms struct {
+	Rounds      int
+	MaxRisk     float64
+	Deadline    time.Duration
+	RideThrough time.Duration
+}
+
+// Load is one Poisson stream of decisions.
+type Load struct {
+	// Steps is in increasing order of At. The rate before the first step is zero.
+	Steps        []RateStep
+	MinGroupSize int
+	MaxGroupSize int
+	Spread       float64
+	HotspotArea  float64
+	HotspotShare float64
+	Zipf         float64
+	NoVote       float64
+	MissingVote  float64
+	VoteDelay    time.Duration
+	Terms
+}
+
+// FaultKind names a kind of fault.
+type FaultKind string
+
+// Fault kinds.
+const (
+	FaultTowerOutage   FaultKind = "tower_outage"
+	FaultStationOutage FaultKind = "station_outage"
+	FaultLinkCut       FaultKind = "link_cut"
+	FaultPartition     FaultKind = "partition"
+	FaultLoss          FaultKind = "loss"
+	FaultDelay         FaultKind = "delay"
+	FaultTowerRate     FaultKind = "tower_rate"
+	FaultKill          FaultKind = "kill"
+	FaultPause         FaultKind = "pause"
+	FaultDiskStall     FaultKind = "disk_stall"
+	FaultDiskFull      FaultKind = "disk_full"
+	FaultClockSkew     FaultKind = "clock_skew"
+	// FaultDrain drains a station at At. It exits once drained, and restarts For after its exit.
+	FaultDrain FaultKind = "drain"
+)
+
+// IsNetwork reports whether the link model applies the fault; the others act on processes.
+func (k FaultKind) IsNetwork() bool {
+	return k.TargetsTowers() || k == FaultStationOutage || k == FaultLinkCut || k == FaultPartition || k == FaultLoss
+}
+
+// TargetsTowers reports whether count and select choose towers.
+func (k FaultKind) TargetsTowers() bool {
+	return k == FaultTowerOutage || k == FaultDelay || k == FaultTowerRate
+}
+
+// Selection says how a fault's targets are chosen.
+type Selection string
+
+// Selections.
+const (
+	SelectBusiest  Selection = "busiest"
+	SelectRandom   Selection = "random"
+	SelectAdjacent Selection = "adjacent"
+)
+
+// Disk says which disk a killed station restarts with.
+type Disk string
+
+// Disks.
+const (
+	DiskKeep  Disk = "keep"
+	DiskEmpty Disk = "empty"
+	// DiskStale is the copy taken at Fault.GetSnapshotTime.
+	DiskStale Disk = "stale"
+)
+
+// FaultSpec is one entry of the faults list. Parameters that its kind does not have are zero.
+type FaultSpec struct {
+	Kind FaultKind
+	// At counts from the start of the load.
+	At     time.Duration
+	For    time.Duration
+	Every  time.Duration
+	Count  int
+	Select Selection
+	Share  float64
+	OneWay bool
+	Loss   float64
+	Delay  time.Duration
+	Rate   fleet.BitRate
+	Disk   Disk
+	Offset time.Duration
+}
