@@ -1,0 +1,342 @@
+package protocol_test
+
+import (
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// This file models one decision with one threshold: production Members and relay States, plus
+// their disks and the network. search_test.go explores it.
+
+const (
+	maxModelMembers = 4
+	maxModelRelays  = 3
+	maxModelRounds  = 8
+	// Level R+1 is the highest that can exist.
+	modelLevelCount = maxModelRounds + 2
+)
+
+type modelSize struct{ members, rounds, relays int }
+
+// station is one member with its disk, and the history that the invariants need.
+type station struct {
+	member    protocol.Member
+	threshold protocol.Level
+	// written is the last value handed to the store. It reaches disk at any later time, or never.
+	// A failed sync is a write that is replaced without having been confirmed.
+	written, disk protocol.Durable
+	// claimedLevels is the number of levels, from 0, that the member has ever advertised. The network
+	// may deliver each of them to any relay at any later time.
+	claimedLevels protocol.Level
+	// highestReceived is maintained only for variants that set tracksArrivals.
+	highestReceived protocol.Level
+	reported        protocol.Outcome
+	flipped         bool
+	restarted       bool
+}
+
+// operation is an input to one station. Values from opAdopt up deliver level (operation - opAdopt).
+type operation uint8
+
+const (
+	opVoteYes operation = iota
+	opVoteNo
+	opBeginWrite
+	opPersistWrite
+	opConfirmSync
+	opRestart
+	opClose
+	opLearnAllGo
+	opLearnVeto
+	opAdopt
+	operationCount = opAdopt + modelLevelCount
+)
+
+func (s station) applyOperation(op operation, rules *variant) station {
+	switch op {
+	case opVoteYes:
+		s.member.CastVote(protocol.VoteYes)
+	case opVoteNo:
+		s.member.CastVote(protocol.VoteNo)
+	case opBeginWrite:
+		if latest, unsaved := s.member.GetUnsaved(); unsaved && rules.mayWrite(&s) {
+			s.written = latest
+		}
+	case opPersistWrite:
+		s.disk = s.written
+	case opConfirmSync:
+		if s.disk == s.written {
+			s.member.ConfirmSaved(s.written)
+		}
+	case opRestart:
+		s.restarted, s.written = true, s.disk
+		rules.restore(&s)
+	case opClose:
+		s.member.Close()
+	case opLearnAllGo:
+		s.member.LearnAllGo()
+	case opLearnVeto:
+		s.member.LearnVeto()
+	default:
+		level := protocol.Level(op - opAdopt)
+		s.member.Adopt(level)
+		if rules.tracksArrivals {
+			s.highestReceived = max(s.highestReceived, level)
+		}
+	}
+	if claim := rules.advertise(&s); claim.Kind == protocol.ClaimLevel {
+		s.claimedLevels = max(s.claimedLevels, claim.Level+1)
+	}
+	if outcome, _ := rules.getResult(&s); outcome != protocol.OutcomeNone {
+		s.flipped = s.flipped || s.reported != protocol.OutcomeNone && s.reported != outcome
+		s.reported = outcome
+	}
+	return s
+}
+
+func (s *station) getLatest() protocol.Durable {
+	latest, _ := s.member.GetUnsaved()
+	return latest
+}
+
+// getDiskOutcome is the specification of a saved outcome, written independently of GetResult.
+func (s *station) getDiskOutcome() protocol.Outcome {
+	if s.disk.Level >= s.threshold {
+		return protocol.OutcomeGo
+	}
+	return s.disk.Outcome
+}
+
+// observation is what the adversary sees of a station: every output of Member, in plaintext. That
+// is more than a real network sees. Only the threshold itself is hidden.
+type observation struct {
+	latest, saved, written, disk protocol.Durable
+	claim                        protocol.Claim
+	claimedLevels                protocol.Level
+	closed                       bool
+	outcome                      protocol.Outcome
+	group                        protocol.Group
+}
+
+// internTable assigns consecutive indexes to distinct values.
+type internTable[T comparable] map[T]uint32
+
+func (t internTable[T]) internValue(value T) (index uint32, isNew bool) {
+	index, found := t[value]
+	if !found {
+		index = uint32(len(t))
+		t[value] = index
+	}
+	return index, !found
+}
+
+// stationNode caches the outputs and successors of one station value.
+type stationNode struct {
+	station
+	observation   observation
+	observationID uint16
+	mayCloseEarly bool
+	// successors holds the index of the next node plus one, or zero if not yet computed.
+	successors [operationCount]uint16
+}
+
+// relayState is a protocol.State in two bytes.
+type relayState struct{ level, seen uint8 }
+
+func (r relayState) unpackState() protocol.State {
+	return protocol.State{Level: protocol.Level(r.level), Seen: protocol.MemberSet(r.seen)}
+}
+
+// world is the state of the whole model. The network is the set of all messages ever sent: any of
+// them may be delivered at any time, any number of times, or never.
+type world struct {
+	stations [maxModelMembers]uint16
+	relays   [maxModelRelays]relayState
+	// relayedSeen is, for each level, the union of the sets that relays have held at that level.
+	relayedSeen         [modelLevelCount]uint8
+	relayedLevel        uint8
+	allGoSent, vetoSent bool
+	allNoGoReported     bool
+	// settling means that no relay creates another level. Members may close from then on.
+	settling bool
+}
+
+type actionKind uint8
+
+const (
+	actionAtStation actionKind = iota
+	actionMergeAtRelay
+	actionRaiseAtRelay
+	actionRestartRelay
+	actionSettle
+)
+
+type action struct {
+	kind    actionKind
+	target  int
+	op      operation
+	message protocol.State
+}
+
+type model struct {
+	size         modelSize
+	rules        *variant
+	nodes        []*stationNode
+	nodeIndexes  internTable[station]
+	observations internTable[observation]
+}
+
+func newModel(size modelSize, rules *variant) *model {
+	return &model{size: size, rules: rules, nodeIndexes: internTable[station]{}, observations: internTable[observation]{}}
+}
+
+func (m *model) internStation(s station) uint16 {
+	index, isNew := m.nodeIndexes.internValue(s)
+	if isNew {
+		seen := observation{
+			latest: s.getLatest(), saved: s.member.GetSaved(), written: s.written, disk: s.disk,
+			claim: m.rules.advertise(&s), claimedLevels: s.claimedLevels, closed: s.member.IsClosed(),
+		}
+		seen.outcome, seen.group = m.rules.getResult(&s)
+		observationID, _ := m.observations.internValue(seen)
+		m.nodes = append(m.nodes, &stationNode{
+			station: s, observation: seen, observationID: uint16(observationID), mayCloseEarly: m.rules.mayCloseEarly(&s),
+		})
+	}
+	if index >= 1<<16-1 {
+		panic("the model has more than 65534 station values")
+	}
+	return uint16(index)
+}
+
+func (m *model) newWorld(draw protocol.Level) world {
+	var w world
+	threshold := m.rules.getThreshold(draw)
+	for i := range m.size.members {
+		w.stations[i] = m.internStation(station{member: protocol.NewMember(threshold), threshold: threshold})
+	}
+	return w
+}
+
+// listActions returns everything that can happen next. It reads only what the adversary observes.
+func (m *model) listActions(w *world) []action {
+	actions := append(make([]action, 0, 96), action{kind: actionSettle})
+	for i := range m.size.members {
+		node := m.nodes[w.stations[i]]
+		for op := range opAdopt + operation(max(w.relayedLevel, m.rules.foreignLevel)) + 1 {
+			if op == opClose && !w.settling && !node.mayCloseEarly ||
+				op == opLearnAllGo && !w.allGoSent || op == opLearnVeto && !w.vetoSent {
+				continue
+			}
+			actions = append(actions, action{kind: actionAtStation, target: i, op: op})
+		}
+	}
+	if w.settling {
+		// Relays can only repeat levels that exist, and the loop above delivers all of those.
+		return actions
+	}
+	for relay := range m.size.relays {
+		actions = append(actions, action{kind: actionRaiseAtRelay, target: relay}, action{kind: actionRestartRelay, target: relay})
+		addMessage := func(level protocol.Level, seen protocol.MemberSet) {
+			actions = append(actions, action{kind: actionMergeAtRelay, target: relay, message: protocol.State{Level: level, Seen: seen}})
+		}
+		for i := range m.size.members {
+			for level := range m.nodes[w.stations[i]].claimedLevels {
+				addMessage(level, protocol.OnlyMember(i))
+			}
+		}
+		for level := range protocol.Level(w.relayedLevel) + 1 {
+			for subset := range protocol.AllMembers(m.size.members) + 1 {
+				if protocol.MemberSet(w.relayedSeen[level]).Covers(subset) {
+					addMessage(level, subset)
+				}
+			}
+		}
+	}
+	return actions
+}
+
+func (m *model) applyAction(w world, a *action) world {
+	switch a.kind {
+	case actionAtStation:
+		node := m.nodes[w.stations[a.target]]
+		if node.successors[a.op] == 0 {
+			node.successors[a.op] = m.internStation(node.applyOperation(a.op, m.rules)) + 1
+		}
+		w.stations[a.target] = node.successors[a.op] - 1
+		seen := &m.nodes[w.stations[a.target]].observation
+		w.allGoSent = w.allGoSent || seen.claim.Kind == protocol.ClaimAllGo
+		w.vetoSent = w.vetoSent || seen.claim.Kind == protocol.ClaimVeto
+		w.allNoGoReported = w.allNoGoReported || seen.group == protocol.GroupAllNoGo
+	case actionMergeAtRelay:
+		w.setRelay(a.target, w.relays[a.target].unpackState().Merge(a.message))
+	case actionRaiseAtRelay:
+		// Only broken variants reach the level limit.
+		if state := w.relays[a.target].unpackState(); int(state.Level) <= m.size.rounds {
+			w.setRelay(a.target, m.rules.raise(state, protocol.AllMembers(m.size.members)))
+		}
+	case actionRestartRelay:
+		w.relays[a.target] = relayState{}
+	case actionSettle:
+		// Relay state has no further effect, so states that differ only in it are merged.
+		w.settling, w.relays, w.relayedSeen = true, [maxModelRelays]relayState{}, [modelLevelCount]uint8{}
+	}
+	return w
+}
+
+func (w *world) setRelay(index int, state protocol.State) {
+	w.relays[index] = relayState{level: uint8(state.Level), seen: uint8(state.Seen)}
+	w.relayedLevel = max(w.relayedLevel, uint8(state.Level))
+	w.relayedSeen[state.Level] |= uint8(state.Seen)
+}
+
+// observeWorld returns w with each station replaced by what the adversary sees of it.
+func (m *model) observeWorld(w world) world {
+	for i := range m.size.members {
+		w.stations[i] = m.nodes[w.stations[i]].observationID
+	}
+	return w
+}
+
+// Invariants.
+const (
+	violationLevelGap     = "levels on disk differ by more than 1"
+	violationGoWithoutYes = "GO without a saved YES at every member"
+	violationNotOnDisk    = "reported outcome is not on disk"
+	violationFlip         = "reported outcome changed"
+	violationNoOutcome    = "closed and synced member has no outcome"
+	violationFalseAllGo   = "all_go is false"
+	violationFalseAllNoGo = "all_no_go is false"
+)
+
+// checkWorld adds the broken invariants to violations. It reports whether the group would be split
+// if every member lost power now.
+func (m *model) checkWorld(w *world, violations map[string]bool) (isSplit bool) {
+	require := func(holds bool, violation string) {
+		if !holds {
+			violations[violation] = true
+		}
+	}
+	var goCount, yesCount int
+	var allGoReported bool
+	lowest, highest := protocol.Level(modelLevelCount), protocol.Level(0)
+	for _, index := range w.stations[:m.size.members] {
+		node := m.nodes[index]
+		seen := &node.observation
+		lowest, highest = min(lowest, node.disk.Level), max(highest, node.disk.Level)
+		if node.getDiskOutcome() == protocol.OutcomeGo {
+			goCount++
+		}
+		if node.disk.Vote == protocol.VoteYes {
+			yesCount++
+		}
+		allGoReported = allGoReported || seen.group == protocol.GroupAllGo
+		require(node.reported == protocol.OutcomeNone || node.reported == node.getDiskOutcome(), violationNotOnDisk)
+		require(!node.flipped, violationFlip)
+		require(!seen.closed || seen.latest != seen.saved || seen.outcome != protocol.OutcomeNone, violationNoOutcome)
+	}
+	require(highest-lowest <= 1, violationLevelGap)
+	require(goCount == 0 || yesCount == m.size.members, violationGoWithoutYes)
+	require(!allGoReported && !w.allGoSent || goCount == m.size.members, violationFalseAllGo)
+	require(!w.allNoGoReported || goCount == 0, violationFalseAllNoGo)
+	return goCount > 0 && goCount < m.size.members
+}

@@ -1,0 +1,159 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// variant is how the model calls the production code. Tests replace one rule to break the protocol.
+type variant struct {
+	getThreshold  func(draw protocol.Level) protocol.Level
+	advertise     func(*station) protocol.Claim
+	getResult     func(*station) (protocol.Outcome, protocol.Group)
+	mayWrite      func(*station) bool
+	mayCloseEarly func(*station) bool
+	restore       func(*station)
+	raise         func(protocol.State, protocol.MemberSet) protocol.State
+	// tracksArrivals enables station.highestReceived.
+	tracksArrivals bool
+	// foreignLevel is a level of another decision that members accept for this one.
+	foreignLevel uint8
+}
+
+func newProductionRules() *variant {
+	return &variant{
+		getThreshold: func(draw protocol.Level) protocol.Level { return draw },
+		advertise:    func(s *station) protocol.Claim { return s.member.Advertise() },
+		getResult:    func(s *station) (protocol.Outcome, protocol.Group) { return s.member.GetResult() },
+		mayWrite:     func(*station) bool { return true },
+		// The vote timeout is the only timer that closes a member before the settle period.
+		mayCloseEarly: func(s *station) bool { return s.getLatest().Vote != protocol.VoteYes },
+		restore:       func(s *station) { s.member = protocol.RestoreMember(s.threshold, s.disk) },
+		raise:         protocol.State.Raise,
+	}
+}
+
+// replaceClaimedLevel returns an advertise rule that claims getLevel in place of the saved level.
+func replaceClaimedLevel(getLevel func(*station) protocol.Level) func(*station) protocol.Claim {
+	return func(s *station) protocol.Claim {
+		claim := s.member.Advertise()
+		if claim.Kind == protocol.ClaimLevel {
+			claim.Level = getLevel(s)
+		}
+		return claim
+	}
+}
+
+func stopAtThreshold(rules *variant) {
+	rules.advertise = func(s *station) protocol.Claim {
+		if s.member.GetSaved().Level >= s.threshold {
+			return protocol.Claim{}
+		}
+		return s.member.Advertise()
+	}
+}
+
+func TestSearchRejectsBrokenVariants(t *testing.T) {
+	const rounds = 3
+	tests := []struct {
+		name      string
+		breakRule func(*variant)
+		// Zero values mean that the variant is expected to fail the other check.
+		expectedSplitDraws int
+		expectedViolation  string
+	}{
+		{name: "fixed threshold", expectedSplitDraws: rounds, breakRule: func(rules *variant) {
+			rules.getThreshold = func(protocol.Level) protocol.Level { return 2 }
+		}},
+		{name: "raise without the last member", expectedViolation: violationLevelGap, breakRule: func(rules *variant) {
+			rules.raise = func(state protocol.State, all protocol.MemberSet) protocol.State { return state.Raise(all >> 1) }
+		}},
+		{name: "rule 1: advertise before the sync", expectedSplitDraws: rounds, expectedViolation: violationLevelGap, breakRule: func(rules *variant) {
+			rules.advertise = replaceClaimedLevel(func(s *station) protocol.Level { return s.getLatest().Level })
+		}},
+		{name: "rule 1: sync only at the threshold", expectedSplitDraws: rounds, breakRule: func(rules *variant) {
+			rules.mayWrite = func(s *station) bool {
+				latest := s.getLatest()
+				return latest.Level == 0 || latest.Level >= s.threshold || s.member.IsClosed()
+			}
+			rules.advertise = replaceClaimedLevel(func(s *station) protocol.Level {
+				return max(s.member.GetSaved().Level, min(s.getLatest().Level, s.threshold-1))
+			})
+		}},
+		{name: "rule 2: stop at the threshold", expectedSplitDraws: rounds, breakRule: stopAtThreshold},
+		{name: "rule 3: accept a level of another decision", expectedViolation: violationGoWithoutYes, breakRule: func(rules *variant) {
+			rules.foreignLevel = 1
+		}},
+		{name: "rule 3: acknowledge arrival", expectedViolation: violationLevelGap, breakRule: func(rules *variant) {
+			rules.tracksArrivals = true
+			rules.advertise = func(s *station) protocol.Claim {
+				if s.member.GetSaved().Vote == protocol.VoteYes && (s.restarted || s.member.IsClosed()) {
+					return protocol.Claim{Kind: protocol.ClaimLevel, Level: s.highestReceived}
+				}
+				return s.member.Advertise()
+			}
+		}},
+		{name: "rule 4: send a timeout as NO", expectedViolation: violationFalseAllNoGo, breakRule: func(rules *variant) {
+			rules.advertise = func(s *station) protocol.Claim {
+				if outcome, _ := s.member.GetResult(); outcome == protocol.OutcomeNoGo || outcome == protocol.OutcomeAbstained {
+					return protocol.Claim{Kind: protocol.ClaimVeto}
+				}
+				return s.member.Advertise()
+			}
+		}},
+		{name: "rule 5: release GO at the threshold", expectedSplitDraws: rounds, breakRule: func(rules *variant) {
+			rules.getResult = func(s *station) (protocol.Outcome, protocol.Group) {
+				if s.member.GetSaved().Level >= s.threshold && !s.member.IsClosed() {
+					return protocol.OutcomeGo, protocol.GroupUncertain
+				}
+				return s.member.GetResult()
+			}
+		}},
+		{name: "rule 6: report before the sync", expectedViolation: violationFlip, breakRule: func(rules *variant) {
+			rules.getResult = func(s *station) (protocol.Outcome, protocol.Group) {
+				member := s.member
+				member.ConfirmSaved(s.getLatest())
+				return member.GetResult()
+			}
+		}},
+		{name: "rule 7: report at once after a restart", expectedSplitDraws: 2, breakRule: func(rules *variant) {
+			rules.mayCloseEarly = func(s *station) bool { return s.restarted || s.getLatest().Vote != protocol.VoteYes }
+		}},
+		{name: "rule 7: vote again with an empty disk", expectedViolation: violationFalseAllNoGo, breakRule: func(rules *variant) {
+			rules.restore = func(s *station) {
+				if s.disk.Level == 0 && s.disk.Outcome == protocol.OutcomeNone {
+					s.member, s.written, s.disk = protocol.NewMember(s.threshold), protocol.Durable{}, protocol.Durable{}
+				} else {
+					s.member = protocol.RestoreMember(s.threshold, s.disk)
+				}
+			}
+		}},
+		{name: "rule 8: close while levels are created", expectedSplitDraws: 2, breakRule: func(rules *variant) {
+			rules.mayCloseEarly = func(*station) bool { return true }
+		}},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			rules := newProductionRules()
+			test.breakRule(rules)
+			result := searchModel(modelSize{members: 2, rounds: rounds, relays: 1}, rules)
+			t.Logf("%d positions; %d of %d thresholds split; violations: %v", result.positionCount, result.splitDraws, rounds, result.violations)
+			if test.expectedSplitDraws != 0 && result.splitDraws != test.expectedSplitDraws {
+				t.Errorf("splitDraws = %d, expected %d", result.splitDraws, test.expectedSplitDraws)
+			}
+			if test.expectedViolation != "" && !result.violations[test.expectedViolation] {
+				t.Errorf("violation %q was not found", test.expectedViolation)
+			}
+		})
+	}
+}
+
+func TestFaultFreeSearchRejectsStoppingAtThreshold(t *testing.T) {
+	rules := newProductionRules()
+	stopAtThreshold(rules)
+	if nonGoCount, _ := countNonGoFinalStates(modelSize{members: 2, rounds: 2, relays: 1}, rules); nonGoCount == 0 {
+		t.Error("every final state is all_go, although level K+1 cannot exist")
+	}
+}
