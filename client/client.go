@@ -1,0 +1,191 @@
+// Package client talks to the HTTP API of a gonogo station. It depends only on the standard library.
+//
+// A refusal is an *Error, and a failure to get an answer is a *TransportError. Calls retry transport
+// errors three times within about 0.7 s, and never retry a refusal.
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// MaxWait is the longest wait that one request may ask for.
+const MaxWait = time.Minute
+
+// Config says how to reach a station.
+type Config struct {
+	// Address is a URL such as https://host:7401, or host:port for plain HTTP.
+	Address string
+	Token   string
+	// TLS configures https addresses; nil means the system's roots. It is ignored if HTTPClient is set.
+	TLS *tls.Config
+	// HTTPClient replaces the default client. Its Timeout must be zero, or it ends event streams.
+	HTTPClient *http.Client
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	baseURL    string
+	token      string
+	httpClient *http.Client
+}
+
+// New validates config. It does not connect.
+func New(config Config) (*Client, error) {
+	address := config.Address
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return nil, fmt.Errorf("API address %q is not host:port or an http or https URL", config.Address)
+	}
+	httpClient := config.HTTPClient
+	if httpClient == nil {
+		// Proxy is nil so that proxy variables in the environment never receive the token.
+		httpClient = &http.Client{Transport: &http.Transport{
+			DialContext:           (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			TLSClientConfig:       config.TLS,
+			TLSHandshakeTimeout:   responseTimeout,
+			ResponseHeaderTimeout: MaxWait + responseTimeout,
+			MaxIdleConnsPerHost:   8,
+			IdleConnTimeout:       time.Minute,
+		}}
+	}
+	return &Client{baseURL: strings.TrimRight(address, "/"), token: strings.TrimSpace(config.Token), httpClient: httpClient}, nil
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// Open opens a decision and returns once it is on the station's disk. It generates an idempotency key
+// if request has none. If the decision may exist despite an error, the error is an *IndeterminateError.
+func (c *Client) Open(ctx context.Context, request OpenRequest) (Decision, error) {
+	if request.IdempotencyKey == "" {
+		request.IdempotencyKey = rand.Text()
+	}
+	var decision Decision
+	uncertain, err := c.doJSON(ctx, call{method: http.MethodPost, path: "/v1/decisions", body: request}, &decision)
+	if uncertain {
+		return Decision{}, &IndeterminateError{IdempotencyKey: request.IdempotencyKey, Err: err}
+	}
+	return decision, err
+}
+
+// Vote casts this station's vote and returns once it is on disk. Repeating the same vote is harmless.
+func (c *Client) Vote(ctx context.Context, id string, vote Vote) (Decision, error) {
+	return fetch[Decision](ctx, c, call{method: http.MethodPost, path: formatDecisionPath(id) + "/vote", body: VoteRequest{vote}})
+}
+
+// Get returns a decision. A positive wait, at most MaxWait, delays the answer while the outcome is in
+// progress or the proposal has not arrived.
+func (c *Client) Get(ctx context.Context, id string, wait time.Duration) (Decision, error) {
+	return fetch[Decision](ctx, c, newWaitingCall(formatDecisionPath(id), wait))
+}
+
+// WaitForOutcome returns the decision once its outcome is no longer in progress.
+func (c *Client) WaitForOutcome(ctx context.Context, id string) (Decision, error) {
+	for {
+		decision, err := c.Get(ctx, id, MaxWait)
+		if err != nil || !decision.Outcome.IsInProgress() {
+			return decision, err
+		}
+	}
+}
+
+// List returns one page of stored decisions, oldest first.
+func (c *Client) List(ctx context.Context, request ListRequest) (Page, error) {
+	query := request.encodeQuery()
+	if request.Limit != 0 {
+		query.Set("limit", strconv.Itoa(request.Limit))
+	}
+	setUnlessEmpty(query, "page_token", request.PageToken)
+	return fetch[Page](ctx, c, call{method: http.MethodGet, path: "/v1/decisions", query: query})
+}
+
+// Export streams the matching decisions to output, oldest first. A truncated export is an error.
+func (c *Client) Export(ctx context.Context, filter Filter, format ExportFormat, output io.Writer) error {
+	query := filter.encodeQuery()
+	setUnlessEmpty(query, "format", string(format))
+	body, err := c.send(ctx, call{method: http.MethodGet, path: "/v1/export", query: query})
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if _, err := io.Copy(output, body); err != nil {
+		return fmt.Errorf("export is incomplete: %w", err)
+	}
+	return nil
+}
+
+// Plan shows the trade-off between deadline and risk without opening a decision.
+func (c *Client) Plan(ctx context.Context, request PlanRequest) (PlanTable, error) {
+	return fetch[PlanTable](ctx, c, call{method: http.MethodPost, path: "/v1/plan", body: request})
+}
+
+// Inspect returns the threshold and the members' reports of a decision whose deadline has passed. It
+// waits up to wait, at most MaxWait, for every member to answer.
+func (c *Client) Inspect(ctx context.Context, id string, wait time.Duration) (Inspection, error) {
+	return fetch[Inspection](ctx, c, newWaitingCall(formatDecisionPath(id)+"/inspection", wait))
+}
+
+// GetStatus returns a snapshot of the station.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return fetch[Status](ctx, c, call{method: http.MethodGet, path: "/v1/status"})
+}
+
+// Drain makes the station refuse new work and exit once its decisions have executed. It returns at once.
+func (c *Client) Drain(ctx context.Context) (Status, error) {
+	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/drain"})
+}
+
+// CheckReady returns nil if the station accepts new decisions. It makes one attempt.
+func (c *Client) CheckReady(ctx context.Context) error {
+	return c.attemptJSON(ctx, call{method: http.MethodGet, path: "/readyz"}, &struct{}{})
+}
+
+func fetch[T any](ctx context.Context, c *Client, request call) (T, error) {
+	var response T
+	_, err := c.doJSON(ctx, request, &response)
+	return response, err
+}
+
+func formatDecisionPath(id string) string { return "/v1/decisions/" + url.PathEscape(id) }
+
+func newWaitingCall(path string, wait time.Duration) call {
+	request := call{method: http.MethodGet, path: path}
+	if wait > 0 {
+		request.query, request.wait = url.Values{"wait": {wait.String()}}, wait
+	}
+	return request
+}
+
+func (f Filter) encodeQuery() url.Values {
+	query := url.Values{}
+	if !f.Since.IsZero() {
+		query.Set("since", f.Since.UTC().Format(time.RFC3339Nano))
+	}
+	if !f.Until.IsZero() {
+		query.Set("until", f.Until.UTC().Format(time.RFC3339Nano))
+	}
+	setUnlessEmpty(query, "outcome", string(f.Outcome))
+	setUnlessEmpty(query, "group", string(f.Group))
+	setUnlessEmpty(query, "execution", string(f.Execution))
+	setUnlessEmpty(query, "member", f.Member)
+	return query
+}
+
+func setUnlessEmpty(query url.Values, name, value string) {
+	if value != "" {
+		query.Set(name, value)
+	}
+}

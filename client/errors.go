@@ -1,0 +1,86 @@
+package client
+
+import "errors"
+
+// ErrorCode classifies an Error.
+type ErrorCode string
+
+// Error codes.
+const (
+	CodeInvalid ErrorCode = "invalid"
+	// CodeInfeasible means that the request could not finish even with no loss. See Error.Nearest.
+	CodeInfeasible ErrorCode = "infeasible"
+	// CodeBusy means overload. No decision was opened.
+	CodeBusy ErrorCode = "busy"
+	// CodeUnavailable means that the station is starting, draining, or has a faulty disk or clock.
+	CodeUnavailable ErrorCode = "unavailable"
+	CodeNotFound    ErrorCode = "not_found"
+	// CodeConflict means a second, different vote, or an idempotency key reused for another request.
+	CodeConflict ErrorCode = "conflict"
+	// CodeTooLate means a vote after vote_by.
+	CodeTooLate ErrorCode = "too_late"
+	// CodeTooEarly means an inspection before the deadline.
+	CodeTooEarly     ErrorCode = "too_early"
+	CodeUnauthorized ErrorCode = "unauthorized"
+	// CodeTimeout means that the station could not finish in time. A write may still take effect.
+	CodeTimeout ErrorCode = "timeout"
+	// CodeInternal means a failure inside the station. A write may still take effect.
+	CodeInternal ErrorCode = "internal"
+)
+
+// Error is the body of every error response.
+type Error struct {
+	Code       ErrorCode `json:"code" enum:"invalid,infeasible,busy,unavailable,not_found,conflict,too_late,too_early,unauthorized,timeout,internal"`
+	Message    string    `json:"message"`
+	Field      string    `json:"field,omitempty" doc:"The request field at fault."`
+	RetryAfter Duration  `json:"retry_after,omitempty" doc:"For busy and unavailable: the Retry-After header, not rounded."`
+	Nearest    *Plan     `json:"nearest,omitempty" doc:"For infeasible: the closest possible plan."`
+}
+
+func (e *Error) Error() string {
+	if e.Field == "" {
+		return string(e.Code) + ": " + e.Message
+	}
+	return string(e.Code) + ": " + e.Field + ": " + e.Message
+}
+
+// GetErrorCode returns the code of the *Error in err's chain, or "" if there is none.
+func GetErrorCode(err error) ErrorCode {
+	if apiError, ok := errors.AsType[*Error](err); ok {
+		return apiError.Code
+	}
+	return ""
+}
+
+// TransportError means that no valid response arrived. A write may or may not have taken effect.
+type TransportError struct{ Err error }
+
+func (e *TransportError) Error() string { return "no response from the station: " + e.Err.Error() }
+
+func (e *TransportError) Unwrap() error { return e.Err }
+
+// IndeterminateError means that Open failed after a request may have reached the station, so the
+// decision may exist. Repeat the request with IdempotencyKey to find out without opening a second one.
+type IndeterminateError struct {
+	IdempotencyKey string
+	// Err is the last error. It is not unwrapped if it is a refusal, because a refusal of a retry does
+	// not prove that the first attempt failed.
+	Err error
+}
+
+func (e *IndeterminateError) Error() string {
+	return "the decision may have been opened; repeat the request with idempotency key " + e.IdempotencyKey + ": " + e.Err.Error()
+}
+
+func (e *IndeterminateError) Unwrap() error {
+	if isRefusal(e.Err) {
+		return nil
+	}
+	return e.Err
+}
+
+// isRefusal reports whether the station answered that it did not carry out the request.
+func isRefusal(err error) bool {
+	code := GetErrorCode(err)
+	return code != "" && code != CodeTimeout && code != CodeInternal
+}

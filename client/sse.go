@@ -1,0 +1,56 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+)
+
+const maxMessageBytes = 1 << 20
+
+// sseMessage is one Server-Sent Events message. Both fields are empty for a keepalive comment.
+type sseMessage struct {
+	cursor string
+	// data is valid until the next read.
+	data []byte
+}
+
+type sseReader struct {
+	lines *bufio.Scanner
+	data  []byte
+}
+
+func newSSEReader(input io.Reader) *sseReader {
+	lines := bufio.NewScanner(input)
+	lines.Buffer(nil, maxMessageBytes)
+	return &sseReader{lines: lines}
+}
+
+// readMessage returns only messages whose terminating empty line has arrived, so a cut connection
+// never yields a partial event or advances the cursor past one.
+func (r *sseReader) readMessage() (sseMessage, error) {
+	var cursor string
+	r.data = r.data[:0]
+	for r.lines.Scan() {
+		line := r.lines.Bytes()
+		if len(line) == 0 {
+			return sseMessage{cursor: cursor, data: r.data}, nil
+		}
+		name, value, _ := bytes.Cut(line, []byte(":"))
+		value = bytes.TrimPrefix(value, []byte(" "))
+		switch string(name) {
+		case "id":
+			cursor = string(value)
+		case "data":
+			if len(r.data)+len(value) >= maxMessageBytes {
+				return sseMessage{}, fmt.Errorf("event exceeds %d bytes", maxMessageBytes)
+			}
+			r.data = append(append(r.data, value...), '\n')
+		}
+	}
+	if err := r.lines.Err(); err != nil {
+		return sseMessage{}, err
+	}
+	return sseMessage{}, io.ErrUnexpectedEOF
+}

@@ -1,0 +1,197 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// KeepaliveInterval is the longest time for which a station leaves an event stream silent.
+const KeepaliveInterval = 5 * time.Second
+
+const (
+	idleTimeout = 3 * KeepaliveInterval
+	// maxReconnectDelay is well below the 2 s execution window, so that a controller is back in time
+	// for an execute that is due when the station returns.
+	maxReconnectDelay = 250 * time.Millisecond
+)
+
+var errIdle = fmt.Errorf("no event or keepalive for %v", idleTimeout)
+
+// StreamState lets a new Stream continue where an earlier one stopped. Store it as JSON.
+type StreamState struct {
+	// Cursor is opaque. If it is empty, the stream starts with the events that need action now.
+	Cursor string `json:"cursor,omitempty"`
+	// HandledExecutes maps the IDs of recent execute events to their execute_not_after.
+	HandledExecutes map[string]time.Time `json:"handled_executes,omitempty"`
+}
+
+// StreamOptions configure a Stream.
+type StreamOptions struct {
+	// Role is RoleObserver if empty. Only RoleController receives execute.
+	Role  Role
+	State StreamState
+	// OnDisconnect, if set, is called from Next each time that a connection or an attempt fails.
+	OnDisconnect func(error)
+	// Now replaces time.Now in the check of execute_not_after.
+	Now func() time.Time
+}
+
+// Stream reads a station's events, and reconnects and resumes by itself. It drops repeated events, and
+// returns each execute at most once and never after its execute_not_after. It is not safe for
+// concurrent use; cancel its context to interrupt Next.
+type Stream struct {
+	client     *Client
+	options    StreamOptions
+	ctx        context.Context
+	cancel     context.CancelFunc
+	connection *streamConnection
+	retryDelay time.Duration
+	cursor     string
+	recent     recentIDs
+	executes   executeLog
+}
+
+type streamConnection struct {
+	body      io.Closer
+	reader    *sseReader
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	idleTimer *time.Timer
+}
+
+// NewStream returns a stream that lasts until ctx ends or Close is called. It connects on first use.
+func (c *Client) NewStream(ctx context.Context, options StreamOptions) *Stream {
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	stream := &Stream{client: c, options: options, cursor: options.State.Cursor}
+	stream.ctx, stream.cancel = context.WithCancel(ctx)
+	stream.executes.notAfter = map[string]time.Time{}
+	maps.Copy(stream.executes.notAfter, options.State.HandledExecutes)
+	return stream
+}
+
+// Connect makes one attempt to connect, unless the stream is connected. After it succeeds, Next returns
+// every later event. Calling it is optional.
+func (s *Stream) Connect() error {
+	if s.connection != nil {
+		return nil
+	}
+	query := url.Values{}
+	setUnlessEmpty(query, "role", string(s.options.Role))
+	setUnlessEmpty(query, "cursor", s.cursor)
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
+	body, err := s.client.send(ctx, call{method: http.MethodGet, path: "/v1/events", query: query})
+	idleTimer.Stop()
+	if err != nil {
+		cancel(nil)
+		return err
+	}
+	s.connection = &streamConnection{body: body, reader: newSSEReader(body), ctx: ctx, cancel: cancel, idleTimer: idleTimer}
+	return nil
+}
+
+// Next blocks until the next event. It fails only if the stream's context ends or if reconnecting
+// cannot help, as with a wrong token. Call it again promptly: an execute is valid for 2 s.
+func (s *Stream) Next() (Event, error) {
+	for s.ctx.Err() == nil {
+		event, err := s.readEvent()
+		if err == nil {
+			if s.acceptEvent(&event) {
+				return event, nil
+			}
+			continue
+		}
+		s.disconnect()
+		if s.ctx.Err() != nil {
+			break
+		}
+		if isPermanent(err) {
+			return Event{}, err
+		}
+		if s.options.OnDisconnect != nil {
+			s.options.OnDisconnect(err)
+		}
+		s.retryDelay = min(max(2*s.retryDelay, 10*time.Millisecond), maxReconnectDelay)
+		_ = sleep(s.ctx, s.retryDelay) // The loop condition reports cancellation.
+	}
+	return Event{}, s.ctx.Err()
+}
+
+// GetState returns the state after the last event that Next returned. To act on an execute at most
+// once across restarts, save the state before acting; for other events, save it afterwards.
+func (s *Stream) GetState() StreamState {
+	return StreamState{Cursor: s.cursor, HandledExecutes: maps.Clone(s.executes.notAfter)}
+}
+
+// Close ends the stream.
+func (s *Stream) Close() {
+	s.cancel()
+	s.disconnect()
+}
+
+func (s *Stream) disconnect() {
+	if s.connection != nil {
+		s.connection.cancel(nil)
+		s.connection.body.Close()
+		s.connection = nil
+	}
+}
+
+func (s *Stream) readEvent() (Event, error) {
+	if err := s.Connect(); err != nil {
+		return Event{}, err
+	}
+	for {
+		s.connection.idleTimer.Reset(idleTimeout)
+		message, err := s.connection.reader.readMessage()
+		s.connection.idleTimer.Stop()
+		if err != nil {
+			if errors.Is(context.Cause(s.connection.ctx), errIdle) {
+				err = errIdle
+			}
+			return Event{}, &TransportError{err}
+		}
+		var event Event
+		if len(message.data) > 0 {
+			if err := json.Unmarshal(message.data, &event); err != nil {
+				return Event{}, &TransportError{fmt.Errorf("decode event: %w", err)}
+			}
+		}
+		if message.cursor != "" {
+			s.cursor = message.cursor
+		}
+		if event.ID != "" {
+			s.retryDelay = 0
+			return event, nil
+		}
+	}
+}
+
+// acceptEvent reports whether the caller gets event, and turns a stale execute into execute_expired.
+func (s *Stream) acceptEvent(event *Event) bool {
+	if event.Type != EventExecute {
+		return s.recent.add(event.ID)
+	}
+	now, notAfter := s.options.Now(), event.Decision.ExecuteNotAfter
+	if !s.executes.add(event.ID, notAfter, now) {
+		return false
+	}
+	if now.After(notAfter) {
+		event.Type, event.ID = EventExecuteExpired, event.Decision.ID+"."+string(EventExecuteExpired)
+	}
+	return true
+}
+
+func isPermanent(err error) bool {
+	code := GetErrorCode(err)
+	return code == CodeUnauthorized || code == CodeInvalid || code == CodeNotFound || isCertificateError(err)
+}

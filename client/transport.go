@@ -1,0 +1,135 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	// responseTimeout bounds one attempt, beyond any wait that the request asks for.
+	responseTimeout  = 15 * time.Second
+	maxResponseBytes = 16 << 20
+	firstRetryDelay  = 50 * time.Millisecond
+	maxAttempts      = 4
+)
+
+// call is one API request. Every operation is idempotent, so any call can be retried.
+type call struct {
+	method, path string
+	query        url.Values
+	body         any
+	wait         time.Duration
+}
+
+// doJSON performs request, retrying transport errors, and decodes the response. uncertain reports
+// whether a failed attempt may have taken effect.
+func (c *Client) doJSON(ctx context.Context, request call, response any) (uncertain bool, err error) {
+	delay := firstRetryDelay
+	for attempt := 1; ; attempt++ {
+		if err = c.attemptJSON(ctx, request, response); err == nil {
+			return false, nil
+		}
+		uncertain = uncertain || mayHaveTakenEffect(err)
+		if !isRetryable(err) || attempt == maxAttempts || sleep(ctx, delay) != nil {
+			return uncertain, err
+		}
+		delay *= 3
+	}
+}
+
+func (c *Client) attemptJSON(ctx context.Context, request call, response any) error {
+	ctx, cancel := context.WithTimeout(ctx, responseTimeout+request.wait)
+	defer cancel()
+	body, err := c.send(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err := readJSON(body, response); err != nil {
+		return &TransportError{err}
+	}
+	return nil
+}
+
+// send returns the body of a successful response.
+func (c *Client) send(ctx context.Context, request call) (io.ReadCloser, error) {
+	var payload []byte
+	if request.body != nil {
+		var err error
+		if payload, err = json.Marshal(request.body); err != nil {
+			return nil, &Error{Code: CodeInvalid, Message: err.Error()}
+		}
+	}
+	target := c.baseURL + request.path
+	if len(request.query) > 0 {
+		target += "?" + request.query.Encode()
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, request.method, target, bytes.NewReader(payload))
+	if err != nil {
+		return nil, &Error{Code: CodeInvalid, Message: err.Error()}
+	}
+	if payload != nil {
+		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	if c.token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.httpClient.Do(httpRequest)
+	if err != nil {
+		return nil, &TransportError{err}
+	}
+	if response.StatusCode/100 == 2 {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	var apiError Error
+	if readJSON(response.Body, &apiError) != nil || apiError.Code == "" {
+		return nil, &TransportError{fmt.Errorf("%s answered %q without a gonogo error body", c.baseURL, response.Status)}
+	}
+	return nil, &apiError
+}
+
+// readJSON reads body to its end, which lets the connection be reused.
+func readJSON(body io.Reader, value any) error {
+	data, err := io.ReadAll(io.LimitReader(body, maxResponseBytes))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, value)
+}
+
+func isRetryable(err error) bool {
+	_, isTransportError := errors.AsType[*TransportError](err)
+	return isTransportError && !isCertificateError(err)
+}
+
+func isCertificateError(err error) bool {
+	_, ok := errors.AsType[*tls.CertificateVerificationError](err)
+	return ok
+}
+
+func mayHaveTakenEffect(err error) bool {
+	opError, ok := errors.AsType[*net.OpError](err)
+	isDialError := ok && opError.Op == "dial"
+	return !isRefusal(err) && !isDialError && !isCertificateError(err)
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
