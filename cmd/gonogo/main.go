@@ -2,15 +2,82 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"os"
+	"os/signal"
+	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
+// Exit codes of errors that have no ExitCode method.
+const (
+	exitCodeFailure = 1
+	exitCodeUsage   = 2
+)
+
 func main() {
-	root := &cobra.Command{Use: "gonogo", SilenceUsage: true}
-	root.AddCommand(newCommands()...)
-	if root.Execute() != nil {
-		os.Exit(1)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal starts a clean shutdown; a second one ends the process.
+	context.AfterFunc(ctx, stop)
+	os.Exit(executeRoot(ctx, newRootCommand()))
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "gonogo",
+		Short: "Joint go/no-go decisions over lossy links",
+		Long: `gonogo lets a group of stations decide whether to act together over links that drop
+messages. A decision ends by its deadline, and the probability that the group splits is
+at most 1/R for R rounds, whatever the network drops.
+
+Start with "gonogo demo", which runs a small fleet on this machine.`,
+		SilenceUsage:  true,
+		SilenceErrors: true,
 	}
+	root.AddCommand(newCommands()...)
+	return root
+}
+
+// executeRoot runs root, prints its error, if any, on one line, and returns the exit code.
+func executeRoot(ctx context.Context, root *cobra.Command) int {
+	// Cobra's errors have no type, so a usage error is one that precedes the command's RunE.
+	started := false
+	observeStart(root, &started)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	code, message := exitCodeFailure, joinLines(err.Error())
+	var coded interface{ ExitCode() int }
+	switch {
+	case errors.As(err, &coded) && coded.ExitCode() >= 0:
+		code = coded.ExitCode()
+	case !started:
+		code, message = exitCodeUsage, fmt.Sprintf("%s (see %s --help)", message, command.CommandPath())
+	}
+	if message != "" {
+		fmt.Fprintln(root.ErrOrStderr(), "gonogo:", message)
+	}
+	return code
+}
+
+// observeStart makes command and its descendants set *started when their RunE is called.
+func observeStart(command *cobra.Command, started *bool) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(cmd *cobra.Command, args []string) error {
+			*started = true
+			return run(cmd, args)
+		}
+	}
+	for _, child := range command.Commands() {
+		observeStart(child, started)
+	}
+}
+
+func joinLines(text string) string {
+	return strings.NewReplacer("\n\n", "; ", "\n\t", " ", "\n", "; ").Replace(strings.TrimSpace(text))
 }

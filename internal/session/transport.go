@@ -1,0 +1,70 @@
+package session
+
+import (
+	"encoding/binary"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// Seal appends a transport datagram for peer to dst, and does not allocate if dst has the capacity.
+// It returns nil, without using a counter, if peer is not established or plaintext is longer than
+// MaxDatagramBytes - Overhead.
+func (m *Manager) Seal(peer fleet.StationID, dst, plaintext []byte) []byte {
+	p := m.peers[peer]
+	if p == nil || p.current == nil || len(plaintext) > MaxDatagramBytes-Overhead {
+		return nil
+	}
+	counter := p.nextCounter
+	p.nextCounter++
+	dst = binary.BigEndian.AppendUint16(append(dst, typeTransport), p.current.remoteIndex)
+	dst = binary.BigEndian.AppendUint16(dst, uint16(counter))
+	return p.current.send.Seal(dst, m.encodeNonce(counter), plaintext, dst[len(dst)-transportHeaderBytes:])
+}
+
+func (m *Manager) openTransport(datagram []byte) (Received, error) {
+	err := ErrUnknownSession
+	for _, s := range m.byIndex[binary.BigEndian.Uint16(datagram[1:])] {
+		if s.state == stateInitiated {
+			continue
+		}
+		expected := s.remote.nextCounter
+		if s.peer.isEstablishedWith(s) {
+			expected = max(expected, s.peer.window.next)
+		}
+		counter := expandCounter(binary.BigEndian.Uint16(datagram[3:]), expected)
+		payload, openErr := s.receive.Open(m.output[:0], m.encodeNonce(counter), datagram[transportHeaderBytes:], datagram[:transportHeaderBytes])
+		if openErr == nil {
+			return m.acceptTransport(s, counter, payload)
+		}
+		err = ErrAuthentication
+	}
+	return Received{}, err
+}
+
+func (m *Manager) acceptTransport(s *session, counter uint64, payload []byte) (Received, error) {
+	p := s.peer
+	if p.isEstablishedWith(s) && !p.window.isFresh(counter) {
+		return Received{}, ErrReplay
+	}
+	restarted := s.state == statePending && m.confirmSession(s, s.createdSequence)
+	if counter >= p.window.next {
+		p.lastOpened = s
+	}
+	p.window.add(counter)
+	return Received{Peer: p.id, Kind: KindTransport, Counter: counter, Payload: payload, PeerRestarted: restarted}, nil
+}
+
+// encodeNonce follows the Noise specification for ChaChaPoly.
+func (m *Manager) encodeNonce(counter uint64) []byte {
+	binary.LittleEndian.PutUint64(m.nonce[4:], counter)
+	return m.nonce[:]
+}
+
+// expandCounter returns the counter nearest to expected whose low 16 bits are truncated.
+func expandCounter(truncated uint16, expected uint64) uint64 {
+	distance := int64(int16(truncated - uint16(expected)))
+	if distance < 0 && uint64(-distance) > expected {
+		return uint64(truncated)
+	}
+	return expected + uint64(distance)
+}
