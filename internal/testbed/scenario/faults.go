@@ -15,7 +15,8 @@ type Fault struct {
 	// Towers is set if Kind.TargetsTowers.
 	Towers []int
 	// Stations holds the targets of a station fault, or the compact area of a partition. With OneWay,
-	// a partition drops only what that area sends.
+	// a partition drops only what that area sends. A link cut with two Stations cuts that pair alone;
+	// with OneWay, from the first to the second.
 	Stations []int
 	// PairSeed selects the pairs of a link cut; see CutsPair.
 	PairSeed uint64
@@ -29,6 +30,10 @@ func (f *Fault) GetSnapshotTime() time.Duration { return f.At / 2 }
 
 // CutsPair reports whether a link cut drops datagrams from one station index to another.
 func (f *Fault) CutsPair(from, to int) bool {
+	if len(f.Stations) == 2 {
+		pair := [2]int(f.Stations)
+		return pair == [2]int{from, to} || !f.OneWay && pair == [2]int{to, from}
+	}
 	hash := Hash(f.PairSeed, uint64(min(from, to))<<32|uint64(max(from, to)))
 	return ToFraction(hash) < f.Share && (!f.OneWay || (hash&1 == 0) == (from < to))
 }

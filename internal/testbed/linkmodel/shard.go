@@ -1,0 +1,123 @@
+package linkmodel
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+// Datagram is what the model needs to know of a datagram. From and To are station indexes.
+type Datagram struct {
+	From, To     int
+	PayloadBytes int
+}
+
+// Delivery says when a datagram reaches its receiver.
+type Delivery struct {
+	At time.Duration
+	// DuplicateAt is the arrival of a second copy, or zero if there is none. It may precede At.
+	DuplicateAt time.Duration
+}
+
+// Shard is one tower with its stations' links, or one wired relay. It is not safe for concurrent use.
+type Shard struct {
+	network          *Network
+	tower            int
+	uplink, downlink rateLimiter
+	// Each stage caches its own conditions, because the simulator runs the stages at different times.
+	atSend, atUplink, atDownlink conditions
+	counters                     Counters
+}
+
+// Send carries a datagram over its sender's link, and returns when CrossUp is due. Call it on the
+// sender's shard, in order of now for each sender.
+func (s *Shard) Send(now time.Duration, d Datagram) (time.Duration, Drop) {
+	s.counters.Datagrams++
+	s.counters.Bytes += uint64(d.PayloadBytes + HeaderBytes)
+	if d.PayloadBytes > MaxPayloadBytes {
+		return 0, s.countDrop(DropOversize)
+	}
+	l := &s.network.links[d.From]
+	sentAt, drop := s.crossLink(s.atSend.refresh(s, now), now, d.From, &l.up, d.PayloadBytes, DropSenderQueue)
+	if drop != NotDropped {
+		return 0, s.countDrop(drop)
+	}
+	return sentAt + l.drawDelay(&l.up), NotDropped
+}
+
+// CrossUp carries a datagram up through its sender's tower, and returns when CrossDown is due. Call
+// it on the sender's shard, in order of now.
+func (s *Shard) CrossUp(now time.Duration, d Datagram) (time.Duration, Drop) {
+	c := s.atUplink.refresh(s, now)
+	sentAt, drop := s.crossTower(c, now, &s.uplink, &s.counters.UplinkBusy, d.PayloadBytes, DropUplinkQueue)
+	if drop == NotDropped {
+		drop = c.findCut(d.From, d.To)
+	}
+	if drop != NotDropped {
+		return 0, s.countDrop(drop)
+	}
+	return sentAt + c.towerDelay, NotDropped
+}
+
+// CrossDown carries a datagram down through its receiver's tower and link. Call it on the receiver's
+// shard, in order of now. The tower is a FIFO queue and the link's only source, so one stage keeps
+// both queues in order of arrival.
+func (s *Shard) CrossDown(now time.Duration, d Datagram) (Delivery, Drop) {
+	c := s.atDownlink.refresh(s, now)
+	l := &s.network.links[d.To]
+	sentAt, drop := s.crossTower(c, now, &s.downlink, &s.counters.DownlinkBusy, d.PayloadBytes, DropDownlinkQueue)
+	if drop == NotDropped {
+		sentAt, drop = s.crossLink(c, sentAt, d.To, &l.down, d.PayloadBytes, DropReceiverQueue)
+	}
+	if drop != NotDropped {
+		return Delivery{}, s.countDrop(drop)
+	}
+	s.counters.Delivered++
+	sentAt += c.towerDelay
+	delivery := Delivery{At: sentAt + l.drawDelay(&l.down)}
+	if share := s.network.world.Scenario.Network.Duplicate; share > 0 && l.down.drawFraction() < share {
+		s.counters.Duplicated++
+		delivery.DuplicateAt = sentAt + l.drawDelay(&l.down)
+	}
+	return delivery, NotDropped
+}
+
+func (s *Shard) crossLink(c *conditions, now time.Duration, station int, d *direction, payloadBytes int, overflow Drop) (time.Duration, Drop) {
+	l, spec := &s.network.links[station], s.network.world.Scenario
+	sentAt, ok := d.limiter.enqueue(now, getTransmitTime(payloadBytes, l.nanosPerByte), spec.Fleet.Queue)
+	switch {
+	case c.isStationDark(station):
+		return 0, DropStationOutage
+	case !ok:
+		return 0, overflow
+	}
+	return sentAt, l.drawLoss(d, sentAt, c.linkLoss, spec.Network.Burst)
+}
+
+func (s *Shard) crossTower(c *conditions, now time.Duration, limiter *rateLimiter, busy *time.Duration, payloadBytes int, overflow Drop) (time.Duration, Drop) {
+	if s.tower == scenario.NoTower {
+		return now, NotDropped
+	}
+	if c.isTowerDark {
+		return 0, DropTowerOutage
+	}
+	transmitTime := getTransmitTime(payloadBytes, c.towerNanosPerByte)
+	sentAt, ok := limiter.enqueue(now, transmitTime, s.network.world.Scenario.Fleet.Queue)
+	if !ok {
+		return 0, overflow
+	}
+	*busy += transmitTime
+	return sentAt, NotDropped
+}
+
+func (s *Shard) countDrop(cause Drop) Drop {
+	s.counters.Drops[cause]++
+	return cause
+}
+
+// TakeCounters returns what the shard has counted since the previous call.
+func (s *Shard) TakeCounters() Counters {
+	counters := s.counters
+	s.counters = Counters{}
+	return counters
+}
