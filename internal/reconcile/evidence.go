@@ -1,0 +1,150 @@
+package reconcile
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// This file holds the inference rules, as pure functions of saved state.
+
+// IsResolved reports whether a station has no work left on record: its outcome and execution are
+// settled, the group is unanimous, and it owes the group no alarm.
+func IsResolved(record *decision.Record) bool {
+	return record.Outcome != protocol.OutcomeNone && isUnanimous(record.Group) &&
+		record.Execution != decision.ExecutionMissed && !lacksExecution(&record.Spec, record.Outcome, record.Execution)
+}
+
+func isUnanimous(group protocol.Group) bool {
+	return group == protocol.GroupAllGo || group == protocol.GroupAllNoGo
+}
+
+func isGroupKnown(group protocol.Group) bool {
+	return isUnanimous(group) || group == protocol.GroupSplit
+}
+
+func lacksExecution(spec *decision.Spec, outcome protocol.Outcome, execution decision.Execution) bool {
+	return outcome == protocol.OutcomeGo && !spec.Test && execution == decision.ExecutionNone
+}
+
+func isExecutionKnown(execution decision.Execution) bool {
+	return execution == decision.ExecutionExecuted || execution == decision.ExecutionMissed
+}
+
+// getOutcome applies the rule that a saved level of at least K is GO without a further write.
+func getOutcome(record *decision.Record) protocol.Outcome {
+	if record.Outcome == protocol.OutcomeNone && record.Threshold > 0 && record.Level >= record.Threshold {
+		return protocol.OutcomeGo
+	}
+	return record.Outcome
+}
+
+func buildOwnReport(record *decision.Record, self fleet.StationID) decision.MemberReport {
+	report := decision.MemberReport{Station: self, Durable: record.Durable, Group: record.Group, Execution: record.Execution}
+	report.Outcome = getOutcome(record)
+	return report
+}
+
+func findReport(record *decision.Record, station fleet.StationID) *decision.MemberReport {
+	for i := range record.Reports {
+		if record.Reports[i].Station == station {
+			return &record.Reports[i]
+		}
+	}
+	return nil
+}
+
+func compareReports(a, b decision.MemberReport) int { return cmp.Compare(a.Station, b.Station) }
+
+// mergeReport stores report and returns whether record changed. A stored outcome is never replaced,
+// because its owner may need it back after a disk loss. Reports is copied on write, because saved
+// records and outstanding batches share it.
+func mergeReport(record *decision.Record, report decision.MemberReport) bool {
+	stored := findReport(record, report.Station)
+	if stored != nil && stored.Outcome != protocol.OutcomeNone {
+		report.Durable = stored.Durable
+	}
+	if stored != nil {
+		if isExecutionKnown(stored.Execution) && report.Execution != decision.ExecutionMissed || report.Execution == decision.ExecutionNone {
+			report.Execution = stored.Execution
+		}
+		if isGroupKnown(stored.Group) && report.Group != protocol.GroupSplit || report.Group == protocol.GroupNone {
+			report.Group = stored.Group
+		}
+		if report == *stored {
+			return false
+		}
+	}
+	reports := slices.Clone(record.Reports)
+	reports = slices.DeleteFunc(reports, func(other decision.MemberReport) bool { return other.Station == report.Station })
+	reports = append(reports, report)
+	slices.SortFunc(reports, compareReports)
+	record.Reports = reports
+	return true
+}
+
+// inferGroup returns what record's own state and its reports prove about the group, or GroupUncertain.
+func inferGroup(record *decision.Record) protocol.Group {
+	var goCount, noGoCount int
+	var allGo, allNoGo, split bool
+	countReport := func(report decision.MemberReport) {
+		// Without an outcome the level is only a lower bound, and a missing vote may be a lost one.
+		fromLevel := protocol.GroupNone
+		if report.Outcome != protocol.OutcomeNone && record.Threshold > 0 {
+			fromLevel = report.InferGroup(record.Threshold)
+		}
+		allGo = allGo || report.Group == protocol.GroupAllGo || fromLevel == protocol.GroupAllGo
+		allNoGo = allNoGo || report.Group == protocol.GroupAllNoGo || fromLevel == protocol.GroupAllNoGo ||
+			report.Outcome != protocol.OutcomeNone && report.Vote != protocol.VoteYes
+		split = split || report.Group == protocol.GroupSplit
+		if report.Outcome == protocol.OutcomeGo {
+			goCount++
+		} else if report.Outcome != protocol.OutcomeNone {
+			noGoCount++
+		}
+	}
+	countReport(buildOwnReport(record, 0))
+	for _, report := range record.Reports {
+		countReport(report)
+	}
+	switch memberCount := len(record.Spec.Members); {
+	case split || (allGo || goCount > 0) && (allNoGo || noGoCount > 0):
+		return protocol.GroupSplit
+	case allGo || goCount == memberCount:
+		return protocol.GroupAllGo
+	case allNoGo || noGoCount == memberCount:
+		return protocol.GroupAllNoGo
+	default:
+		return protocol.GroupUncertain
+	}
+}
+
+// provesDiskBehind reports whether a member's state implies a write that record lacks.
+func provesDiskBehind(record *decision.Record, state *memberState) bool {
+	own := buildOwnReport(record, 0)
+	switch {
+	case state.report.Level > 0 && own.Vote != protocol.VoteYes, state.report.Level > own.Level+1:
+		return true
+	case state.report.Group == protocol.GroupAllGo && own.Outcome != protocol.OutcomeGo:
+		return true
+	case state.echo == nil:
+		return false
+	default:
+		return state.echo.Level > own.Level || state.echo.Outcome != protocol.OutcomeNone && state.echo.Outcome != own.Outcome
+	}
+}
+
+// restoreFromEcho fills what a disk loss removed from record with a member's copy of this station's
+// own report, and returns whether record changed.
+func restoreFromEcho(record *decision.Record, echo *decision.MemberReport) (changed bool) {
+	if getOutcome(record) == protocol.OutcomeNone && echo.Outcome != protocol.OutcomeNone {
+		record.Durable, record.Reason, changed = echo.Durable, decision.ReasonRecovered, true
+	}
+	if getOutcome(record) == protocol.OutcomeGo && !isExecutionKnown(record.Execution) && isExecutionKnown(echo.Execution) {
+		record.Execution, changed = echo.Execution, true
+	}
+	return changed
+}

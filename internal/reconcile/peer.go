@@ -1,0 +1,116 @@
+package reconcile
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+const (
+	// requestBytesPerSecond is 10% of a 256 kbit/s link. It limits requests to all peers together, so
+	// that a backlog drains without a surge.
+	requestBytesPerSecond = 3200
+	requestBurst          = 750 * time.Millisecond
+	// datagramOverheadBytes estimates the IP, UDP and session headers.
+	datagramOverheadBytes = 56
+	// specAnswerBytes is charged for a request that asks for a spec, so that answers are paced too.
+	specAnswerBytes = 100
+	// batchingDelay is the upper limit of the random delay that gathers requests into one message.
+	batchingDelay = 60 * time.Millisecond
+	// A peer that leaves probeAfterCount messages in a row unanswered gets one request at a time.
+	probeAfterCount = 2
+	maxProbeDelay   = 30 * time.Second
+)
+
+// peer holds the unanswered requests to one station. At most one message to it is outstanding.
+type peer struct {
+	station fleet.StationID
+	// requests holds decision.IDs. A sent request moves to the back, so none starves the others.
+	requests list.List
+	elements map[decision.ID]*list.Element
+	timer    timer
+	// unansweredCount messages have been sent since silentSince.
+	unansweredCount int
+	silentSince     time.Duration
+}
+
+// NotePeerHeard ends the backoff for a peer. The engine may call it for any authenticated datagram.
+func (r *Reconciler) NotePeerHeard(now clock.Now, station fleet.StationID) {
+	if p := r.peers[station]; p != nil && p.unansweredCount > probeAfterCount {
+		p.unansweredCount, p.silentSince = 1, now.Mono
+		r.timers.expediteTimer(&p.timer, now.Mono+minRetryDelay/2+r.drawJitter(minRetryDelay))
+	}
+}
+
+func (r *Reconciler) queueRequest(now clock.Now, station fleet.StationID, id decision.ID) {
+	p := r.peers[station]
+	if p == nil {
+		p = &peer{station: station, elements: map[decision.ID]*list.Element{}}
+		p.timer.fire = func(now clock.Now) { r.sendRequests(now, p) }
+		r.peers[station] = p
+		r.timers.setTimer(&p.timer, now.Mono+r.drawJitter(batchingDelay))
+	}
+	if p.elements[id] == nil {
+		p.elements[id] = p.requests.PushBack(id)
+	}
+}
+
+func (r *Reconciler) cancelRequest(station fleet.StationID, id decision.ID) {
+	if p := r.peers[station]; p != nil && p.elements[id] != nil {
+		p.requests.Remove(p.elements[id])
+		delete(p.elements, id)
+	}
+}
+
+// continueRequests follows an answer with the next message.
+func (r *Reconciler) continueRequests(now clock.Now, station fleet.StationID) {
+	if p := r.peers[station]; p != nil {
+		p.unansweredCount = 0
+		r.timers.expediteTimer(&p.timer, now.Mono+r.drawJitter(batchingDelay))
+	}
+}
+
+func (r *Reconciler) sendRequests(now clock.Now, p *peer) {
+	if budgetAt := r.budgetSpentUntil - requestBurst; budgetAt > now.Mono && p.requests.Len() > 0 {
+		// The jitter grows with the number of competing peers, so that few of them wake in vain.
+		r.timers.setTimer(&p.timer, budgetAt+r.drawJitter(batchingDelay+time.Duration(len(r.peers))*5*time.Millisecond))
+		return
+	}
+	out, cost := []byte{byte(messageRequests)}, 1
+	for range p.requests.Len() {
+		element := p.requests.Front()
+		id := element.Value.(decision.ID)
+		request, isNeeded := r.buildRequest(now, p.station, id)
+		if !isNeeded {
+			r.cancelRequest(p.station, id)
+			continue
+		}
+		encoded := appendItem(nil, &request)
+		requestCost := len(encoded)
+		if request.needsSpec {
+			requestCost += specAnswerBytes
+		}
+		if cost+requestCost > MaxMessageBytes {
+			break
+		}
+		out, cost = append(out, encoded...), cost+requestCost
+		p.requests.MoveToBack(element)
+		if p.unansweredCount >= probeAfterCount {
+			break
+		}
+	}
+	if len(out) == 1 {
+		delete(r.peers, p.station)
+		return
+	}
+	r.host.Send(p.station, out)
+	r.budgetSpentUntil = max(r.budgetSpentUntil, now.Mono) + time.Duration(cost+datagramOverheadBytes)*time.Second/requestBytesPerSecond
+	if p.unansweredCount == 0 {
+		p.silentSince = now.Mono
+	}
+	p.unansweredCount++
+	r.timers.setTimer(&p.timer, now.Mono+r.getRetryDelay(now.Mono-p.silentSince, maxProbeDelay))
+}

@@ -1,0 +1,138 @@
+// Package reconcile owns the decisions that are not live in the engine: it recovers outcomes after a
+// restart or a disk loss, compares outcomes in uncertain groups, and delivers the missed and split
+// alarms. docs/recovery.md states the rules.
+//
+// A Reconciler is a deterministic state machine and is not safe for concurrent use.
+package reconcile
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// MaxMessageBytes is the length of the largest message passed to Host.Send.
+const MaxMessageBytes = 900
+
+// Host is the engine, as the Reconciler sees it. Its methods must not call the Reconciler.
+type Host interface {
+	// Send copies message and sends it authenticated and encrypted. It may be lost, duplicated or reordered.
+	Send(peer fleet.StationID, message []byte)
+	Emit(event decision.Event)
+	// IsLive reports whether the engine holds the decision in memory.
+	IsLive(id decision.ID) bool
+}
+
+// Config is everything that a Reconciler starts from.
+type Config struct {
+	Self    fleet.StationID
+	Archive decision.Archive
+	// Recovered supplies DiskLost and LostBefore. Unfinished records arrive through Track.
+	Recovered decision.Recovered
+	// JoinAfter is the start time plus 2*MaxClockError. The engine joins only decisions created later.
+	JoinAfter                time.Time
+	MaxClockError, Retention time.Duration
+	// Neighbors lists the stations most likely to share decisions with Self, nearest first.
+	Neighbors []fleet.StationID
+	Random    *rand.Rand
+}
+
+// Reconciler is the recovery and reconciliation state of one station.
+type Reconciler struct {
+	config Config
+	host   Host
+	timers timerQueue
+
+	// lostBefore is the creation time up to which this disk may lack writes. Zero means no loss.
+	lostBefore time.Time
+	catchUp    catchUp
+
+	entries map[decision.ID]*entry
+	// unresolvedCount is the number of entries whose saved record is not finished.
+	unresolvedCount int
+	overflow        overflowScan
+	lookups         map[decision.ID]*lookup
+	// confirmedLookupCount is the number of lookups that a peer started.
+	confirmedLookupCount int
+	writes               writeQueue
+
+	peers map[fleet.StationID]*peer
+	// budgetSpentUntil is the time at which the requests sent so far conform to requestBytesPerSecond.
+	budgetSpentUntil time.Duration
+}
+
+// New starts a Reconciler. It does not call host.
+func New(now clock.Now, config Config, host Host) *Reconciler {
+	r := &Reconciler{
+		config: config, host: host, lostBefore: config.Recovered.LostBefore,
+		entries: map[decision.ID]*entry{}, lookups: map[decision.ID]*lookup{}, peers: map[fleet.StationID]*peer{},
+	}
+	r.config.Recovered.Unfinished = nil
+	r.catchUp.timer.fire = r.advanceCatchUp
+	r.overflow.timer.fire = r.scanOverflow
+	switch {
+	case config.Recovered.DiskLost:
+		r.declareDiskLost(now)
+	case now.Wall.Before(r.lostBefore.Add(catchUpTimeout)):
+		// The previous process may have stopped in the middle of its catch-up.
+		r.startCatchUp(now)
+	}
+	return r
+}
+
+// Advance runs the timers that are due and returns the time of the next one, or clock.Never.
+func (r *Reconciler) Advance(now clock.Now) (wakeAt time.Duration) {
+	return r.timers.fireDue(now)
+}
+
+// Receive takes one message from an authenticated peer. A malformed message changes nothing.
+func (r *Reconciler) Receive(now clock.Now, from fleet.StationID, encoded []byte) {
+	received, err := decodeMessage(encoded)
+	if err != nil || from == r.config.Self {
+		return
+	}
+	r.NotePeerHeard(now, from)
+	switch received.kind {
+	case messageRequests:
+		r.answerRequests(now, from, received.items)
+	case messageAnswers:
+		r.receiveAnswers(now, from, received.items)
+	case messageListRequest:
+		r.answerListRequest(from, received.list)
+	case messageListPage:
+		r.receiveListPage(now, from, received.list)
+	}
+}
+
+// CountUnresolved returns the number of decisions in memory that are being reconciled or recovered.
+func (r *Reconciler) CountUnresolved() int { return r.unresolvedCount }
+
+// IsSuspect reports whether record is unfinished and predates a disk loss, so that later writes to it
+// may be missing. Such a decision must never execute. The result can change to true while the
+// station runs, when a peer shows the disk to be behind.
+func (r *Reconciler) IsSuspect(record *decision.Record) bool {
+	return !record.Finished && r.predatesLoss(record.Spec.ID)
+}
+
+func (r *Reconciler) predatesLoss(id decision.ID) bool { return !id.CreatedAt().After(r.lostBefore) }
+
+func (r *Reconciler) predatesStart(id decision.ID) bool {
+	return !id.CreatedAt().After(r.config.JoinAfter) || r.predatesLoss(id)
+}
+
+func (r *Reconciler) isExpired(now clock.Now, id decision.ID) bool {
+	return now.Wall.Sub(id.CreatedAt()) > r.config.Retention
+}
+
+// declareDiskLost distrusts every record from before this start.
+func (r *Reconciler) declareDiskLost(now clock.Now) {
+	if r.config.JoinAfter.After(r.lostBefore) {
+		r.lostBefore = r.config.JoinAfter
+	}
+	r.writes.lostBefore = writeQueued
+	r.startCatchUp(now)
+	r.catchUp.isBlocking = true
+}
