@@ -34,7 +34,9 @@ type Spec struct {
 	// CloseAt is when members fix their outcomes.
 	CloseAt  time.Duration
 	Deadline time.Duration
-	// FrameInterval is the planned time between datagrams on a link. It affects speed only.
+	// LevelTime is the planned time per level, and FrameInterval the planned time between
+	// datagrams on a link. They affect speed only.
+	LevelTime     time.Duration
 	FrameInterval time.Duration
 	// PredictedGo is the planner's GO probability, in steps of 1/10,000.
 	PredictedGo float64

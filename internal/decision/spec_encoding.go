@@ -24,7 +24,7 @@ func (s *Spec) AppendBody(out []byte) []byte {
 		roundsAndTest |= 1
 	}
 	out = binary.AppendUvarint(out, roundsAndTest)
-	for _, span := range [...]time.Duration{s.VoteBy, s.SettleAt - s.VoteBy, s.CloseAt - s.SettleAt, s.Deadline - s.CloseAt, s.FrameInterval} {
+	for _, span := range [...]time.Duration{s.VoteBy, s.SettleAt - s.VoteBy, s.CloseAt - s.SettleAt, s.Deadline - s.CloseAt, s.LevelTime, s.FrameInterval} {
 		out = binary.AppendUvarint(out, uint64(span.Milliseconds()))
 	}
 	out = binary.AppendUvarint(out, uint64(math.Round((1-s.PredictedGo)*probabilitySteps)))
@@ -48,6 +48,7 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 	spec.SettleAt = spec.VoteBy + readSpan()
 	spec.CloseAt = spec.SettleAt + readSpan()
 	spec.Deadline = spec.CloseAt + readSpan()
+	spec.LevelTime = readSpan()
 	spec.FrameInterval = readSpan()
 	spec.PredictedGo = float64(probabilitySteps-reader.ReadUvarint(probabilitySteps)) / probabilitySteps
 	spec.Members = make([]fleet.StationID, reader.ReadUvarint(protocol.MaxMembers))
