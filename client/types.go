@@ -98,8 +98,8 @@ const (
 // PlanRequest states a group and its constraints. The planner chooses whatever is zero.
 type PlanRequest struct {
 	Members     []string `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent."`
-	Rounds      int      `json:"rounds,omitempty" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
-	MaxRisk     float64  `json:"max_risk,omitempty" doc:"Highest acceptable split probability. Excludes rounds."`
+	Rounds      int      `json:"rounds,omitempty" minimum:"1" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
+	MaxRisk     float64  `json:"max_risk,omitempty" exclusiveMinimum:"0" doc:"Highest acceptable split probability. Excludes rounds."`
 	Deadline    Duration `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h."`
 	RideThrough Duration `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
 }
@@ -109,8 +109,8 @@ type OpenRequest struct {
 	Members        []string `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent."`
 	Action         string   `json:"action" doc:"Text for the controllers, at most 256 bytes."`
 	Vote           Vote     `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote. If absent, it votes later like any member."`
-	Rounds         int      `json:"rounds,omitempty" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
-	MaxRisk        float64  `json:"max_risk,omitempty" doc:"Highest acceptable split probability. Excludes rounds."`
+	Rounds         int      `json:"rounds,omitempty" minimum:"1" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
+	MaxRisk        float64  `json:"max_risk,omitempty" exclusiveMinimum:"0" doc:"Highest acceptable split probability. Excludes rounds."`
 	Deadline       Duration `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h."`
 	RideThrough    Duration `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
 	Test           bool     `json:"test,omitempty" doc:"Run in full and never execute."`

@@ -1,0 +1,39 @@
+// Package api serves a station's HTTP API.
+//
+// The daemon creates a Hub before it starts the engine, passes every engine.Output.Events to
+// Hub.Publish, and serves NewServer(Config{...}) on its listener. To stop, it calls Hub.Close, which
+// ends event streams and waits, and then http.Server.Shutdown.
+package api
+
+import (
+	"context"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Backend is the station behind the API. Its methods are called concurrently and return when ctx ends.
+// A *decision.Error means that the request had no effect. Any other error, including ctx.Err(), tells
+// the client that a write may still take effect.
+type Backend interface {
+	// Open calls Engine.Open, waits until Engine.IsSaved, and returns Engine.Get.
+	Open(ctx context.Context, request decision.Request) (decision.View, error)
+	// Vote calls Engine.Vote, waits until Engine.IsSaved, and returns Engine.Get.
+	Vote(ctx context.Context, id decision.ID, vote protocol.Vote) (decision.View, error)
+	Get(ctx context.Context, id decision.ID) (decision.View, error)
+	// List returns Engine.Describe of the first limit stored records with IDs at or above from, in
+	// order. It returns fewer only at the end of the store. limit is at most 256.
+	List(ctx context.Context, from decision.ID, limit int) ([]decision.View, error)
+	// Inspect calls Engine.Inspect once; the API polls.
+	Inspect(ctx context.Context, id decision.ID) (decision.Inspection, error)
+	Plan(ctx context.Context, request decision.Request) (decision.PlanTable, error)
+	// ConfirmExecute calls Engine.ConfirmExecute, and must not do so once ctx has ended.
+	ConfirmExecute(ctx context.Context, id decision.ID) (bool, error)
+	GetStatus(ctx context.Context) (engine.Status, error)
+	// Drain starts draining and returns at once.
+	Drain(ctx context.Context) error
+	// GetFleet returns the current fleet without blocking.
+	GetFleet() *fleet.Fleet
+}

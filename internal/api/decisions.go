@@ -1,0 +1,149 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+const (
+	// outcomePollInterval covers changes that raise no event, such as recovering to unknown.
+	outcomePollInterval    = time.Second
+	inspectionPollInterval = 100 * time.Millisecond
+)
+
+type openInput struct{ Body client.OpenRequest }
+
+type planInput struct{ Body client.PlanRequest }
+
+type voteInput struct {
+	ID   string `path:"id"`
+	Body client.VoteRequest
+}
+
+type waitInput struct {
+	ID   string `path:"id"`
+	Wait string `query:"wait" doc:"Longest time to wait for a complete answer, such as 30s; at most 1m."`
+}
+
+func (s *server) openDecision(ctx context.Context, input *openInput) (*response[client.Decision], error) {
+	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
+	defer cancel()
+	return s.respondWithView(s.Backend.Open(ctx, ConvertOpenRequest(input.Body)))
+}
+
+func (s *server) castVote(ctx context.Context, input *voteInput) (*response[client.Decision], error) {
+	id, err := parseID("id", input.ID)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
+	defer cancel()
+	return s.respondWithView(s.Backend.Vote(ctx, id, protocol.Vote(input.Body.Vote)))
+}
+
+func (s *server) planDecision(ctx context.Context, input *planInput) (*response[client.PlanTable], error) {
+	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
+	defer cancel()
+	table, err := s.Backend.Plan(ctx, convertPlanRequest(input.Body))
+	return &response[client.PlanTable]{convertPlanTable(table)}, err
+}
+
+func (s *server) getDecision(ctx context.Context, input *waitInput) (*response[client.Decision], error) {
+	var view decision.View
+	err := s.pollDecision(ctx, input, outcomePollInterval, func(ctx context.Context, id decision.ID) (done bool, err error) {
+		if view, err = s.Backend.Get(ctx, id); err != nil {
+			return !hasCode(err, decision.CodeNotFound), err // The proposal may still be on its way.
+		}
+		return !client.Outcome(view.Status).IsInProgress(), nil
+	})
+	return s.respondWithView(view, err)
+}
+
+func (s *server) inspectDecision(ctx context.Context, input *waitInput) (*response[client.Inspection], error) {
+	var result client.Inspection
+	err := s.pollDecision(ctx, input, inspectionPollInterval, func(ctx context.Context, id decision.ID) (done bool, err error) {
+		inspection, err := s.Backend.Inspect(ctx, id)
+		if err != nil {
+			return true, err
+		}
+		result = ConvertInspection(s.Backend.GetFleet(), inspection)
+		return result.Complete || inspection.View.Status == decision.StatusExpired, nil
+	})
+	return &response[client.Inspection]{result}, err
+}
+
+// pollDecision calls attempt at once, on each event of the decision and at every interval, until it is
+// done or the wait ends. It returns the error of the last attempt.
+func (s *server) pollDecision(ctx context.Context, input *waitInput, interval time.Duration, attempt func(context.Context, decision.ID) (done bool, err error)) error {
+	id, err := parseID("id", input.ID)
+	if err != nil {
+		return err
+	}
+	wait, err := parseWait(input.Wait)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait+backendTimeout)
+	defer cancel()
+	if wait == 0 {
+		_, err := attempt(ctx, id)
+		return err
+	}
+	if !s.waiters.tryAcquire() {
+		return newBusyError("the limit of %d waiting requests is reached", maxWaiters)
+	}
+	defer s.waiters.release()
+	changed, stopWatching := s.Hub.watchDecision(id)
+	defer stopWatching()
+	for deadline := time.Now().Add(wait); ; {
+		done, err := attempt(ctx, id)
+		remaining := time.Until(deadline)
+		if done || remaining <= 0 {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-time.After(min(interval, remaining)):
+		case <-s.Hub.closed:
+			return errStopping
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *server) respondWithView(view decision.View, err error) (*response[client.Decision], error) {
+	if err != nil {
+		return nil, err
+	}
+	return &response[client.Decision]{ConvertView(s.Backend.GetFleet(), view)}, nil
+}
+
+func parseID(field, text string) (decision.ID, error) {
+	id, err := decision.ParseID(text)
+	if err != nil {
+		return id, decision.NewError(decision.CodeInvalid, field, "%v", err)
+	}
+	return id, nil
+}
+
+func parseWait(text string) (time.Duration, error) {
+	if text == "" {
+		return 0, nil
+	}
+	wait, err := time.ParseDuration(text)
+	if err != nil || wait < 0 || wait > client.MaxWait {
+		return 0, decision.NewError(decision.CodeInvalid, "wait", "%.64q is not a duration from 0s to %v", text, client.MaxWait)
+	}
+	return wait, nil
+}
+
+func hasCode(err error, code decision.ErrorCode) bool {
+	refusal, ok := errors.AsType[*decision.Error](err)
+	return ok && refusal.Code == code
+}

@@ -1,0 +1,227 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+const (
+	flushThresholdBytes = 16 << 10
+	// streamWriteTimeout is how long a listener may block a write, or leave data unacknowledged.
+	streamWriteTimeout = 5 * time.Second
+)
+
+var errListenerBehind = errors.New("the listener fell behind the event ring")
+
+type eventsInput struct {
+	Role        client.Role `query:"role" enum:"observer,controller" default:"observer" doc:"Only a controller receives execute, and the station then records the decision as executed."`
+	Cursor      string      `query:"cursor" doc:"The last id line received. Without one, the stream starts with the events that need action now."`
+	LastEventID string      `header:"Last-Event-ID" doc:"Overrides cursor."`
+}
+
+// eventStream serves one listener.
+type eventStream struct {
+	*server
+	subscription
+	writer http.ResponseWriter
+	buffer bytes.Buffer
+	// catchUp, while its time is set, is sent in place of position: a listener that disconnects before
+	// the catch-up ends must repeat the rest of it.
+	catchUp cursor
+	entries []*entry
+}
+
+func (s *server) streamEvents(_ context.Context, input *eventsInput) (*huma.StreamResponse, error) {
+	from, err := parseCursor(cmp.Or(input.LastEventID, input.Cursor))
+	if err != nil {
+		return nil, err
+	}
+	return newStreamResponse(func(writer http.ResponseWriter, request *http.Request) {
+		subscribed, err := s.Hub.subscribe(input.Role, from)
+		if err != nil {
+			s.describeError(err).write(writer)
+			return
+		}
+		defer s.Hub.unsubscribe(subscribed.listener)
+		ctx := request.Context()
+		if connection, ok := ctx.Value(connectionKey{}).(net.Conn); ok {
+			if err := setUserTimeout(connection, streamWriteTimeout); err != nil {
+				s.Logger.Warn("cannot set TCP_USER_TIMEOUT on an event stream", "error", err)
+			}
+		}
+		writer.Header().Set("Content-Type", "text/event-stream")
+		writer.Header().Set("Cache-Control", "no-store")
+		writer.Header().Set("Connection", "close") // The socket option must not outlive the stream.
+		stream := &eventStream{server: s, subscription: subscribed, writer: writer}
+		if err := stream.run(ctx, from); err != nil && ctx.Err() == nil && !s.Hub.isClosed() {
+			s.Logger.Warn("event listener disconnected", "role", input.Role, "address", request.RemoteAddr, "error", err)
+		}
+	}), nil
+}
+
+func (e *eventStream) run(ctx context.Context, from cursor) error {
+	if !e.resumed {
+		if err := e.sendCatchUp(ctx, from.time); err != nil {
+			return err
+		}
+	}
+	keepalive := time.NewTicker(client.KeepaliveInterval)
+	defer keepalive.Stop()
+	for checkpointDue, closed := true, false; ; {
+		now := e.Hub.now()
+		if err := e.writePublished(ctx); err != nil {
+			return err
+		}
+		if checkpointDue {
+			e.position.time = now // An idle listener's cursor stays recent, which keeps a later replay short.
+			e.writeCheckpoint()
+		}
+		if err := e.flush(streamWriteTimeout); err != nil || closed {
+			return err
+		}
+		checkpointDue = false
+		select {
+		case <-e.wake:
+		case <-keepalive.C:
+			checkpointDue = true
+		case <-e.Hub.closed:
+			closed = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// sendCatchUp sends the events that need action now and, unless since is zero, all events since then.
+func (e *eventStream) sendCatchUp(ctx context.Context, since time.Time) error {
+	e.catchUp = cursor{time: cmp.Or(since, e.position.time)}
+	sentIDs := map[string]bool{}
+	for _, published := range e.backlog {
+		sentIDs[published.FormatID()] = true
+		if err := e.writeBacklogEvent(ctx, published.Event); err != nil {
+			return err
+		}
+	}
+	e.backlog = nil
+	if !since.IsZero() {
+		if err := e.replayStored(ctx, since, sentIDs); err != nil {
+			return err
+		}
+	}
+	e.catchUp = cursor{}
+	return nil
+}
+
+// writeBacklogEvent is writeEvent, except that it drops a proposal that is closed to this station's vote.
+func (e *eventStream) writeBacklogEvent(ctx context.Context, event decision.Event) error {
+	if event.Type == decision.EventProposed {
+		getCtx, cancel := context.WithTimeout(ctx, backendTimeout)
+		defer cancel()
+		view, err := e.Backend.Get(getCtx, event.View.Spec.ID)
+		if hasCode(err, decision.CodeNotFound) {
+			return nil
+		}
+		if err != nil || view.Status != decision.StatusPending || view.Vote != protocol.VoteNone || e.Hub.now().After(getVoteBy(&view.Spec)) {
+			return err
+		}
+	}
+	return e.writeEvent(ctx, event)
+}
+
+// writePublished writes the ring's events after position.
+func (e *eventStream) writePublished(ctx context.Context) error {
+	var ok bool
+	if e.entries, ok = e.Hub.appendEntries(e.entries[:0], e.position.sequence); !ok {
+		return errListenerBehind
+	}
+	for _, published := range e.entries {
+		e.position.sequence, e.position.time = published.sequence, published.publishedAt
+		if err := e.writeEvent(ctx, published.Event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *eventStream) writeEvent(ctx context.Context, event decision.Event) error {
+	if event.Type == decision.EventExecute {
+		return e.sendExecute(ctx, event)
+	}
+	if err := e.encodeEvent(event); err != nil || e.buffer.Len() < flushThresholdBytes {
+		return err
+	}
+	return e.flush(streamWriteTimeout)
+}
+
+// sendExecute is the only path by which an execute reaches a listener. Earlier events are flushed before
+// the engine confirms, so that a blocked listener is not recorded as having executed.
+func (e *eventStream) sendExecute(ctx context.Context, event decision.Event) error {
+	if e.role != client.RoleController {
+		return nil
+	}
+	if err := e.flush(streamWriteTimeout); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
+	defer cancel()
+	if confirmed, err := e.Backend.ConfirmExecute(ctx, event.View.Spec.ID); err != nil || !confirmed {
+		return err
+	}
+	if err := e.encodeEvent(event); err != nil {
+		return err
+	}
+	return e.flush(decision.ExecuteWindow)
+}
+
+func (e *eventStream) encodeEvent(event decision.Event) error {
+	e.writeCursor()
+	e.buffer.WriteString("event: ")
+	e.buffer.WriteString(string(event.Type))
+	e.buffer.WriteString("\ndata: ")
+	if err := json.NewEncoder(&e.buffer).Encode(ConvertEvent(e.Backend.GetFleet(), event)); err != nil {
+		return err
+	}
+	return e.buffer.WriteByte('\n')
+}
+
+func (e *eventStream) writeCheckpoint() {
+	e.buffer.WriteString(": keepalive\n")
+	e.writeCursor()
+	e.buffer.WriteByte('\n')
+}
+
+func (e *eventStream) writeCursor() {
+	current := e.position
+	if !e.catchUp.time.IsZero() {
+		current = e.catchUp
+	}
+	e.buffer.WriteString("id: ")
+	e.buffer.Write(current.appendText(e.buffer.AvailableBuffer()))
+	e.buffer.WriteByte('\n')
+}
+
+func (e *eventStream) flush(timeout time.Duration) error {
+	if e.buffer.Len() == 0 {
+		return nil
+	}
+	controller := http.NewResponseController(e.writer)
+	if err := controller.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	if _, err := e.buffer.WriteTo(e.writer); err != nil {
+		return err
+	}
+	return controller.Flush()
+}

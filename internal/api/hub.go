@@ -1,0 +1,228 @@
+package api
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+const (
+	// ringSize covers about 100 s of a station's events in a storm.
+	ringSize     = 1024
+	maxListeners = 64
+)
+
+// Hub passes the engine's events to listeners and waiting requests. It is safe for concurrent use.
+type Hub struct {
+	now func() time.Time
+	// epoch distinguishes this process's cursors from those of earlier ones. It is never zero.
+	epoch  uint64
+	closed chan struct{}
+
+	mutex sync.Mutex
+	// ring holds the entry with sequence s at index (s-1) % ringSize.
+	ring         []*entry
+	lastSequence uint64
+	// actionable holds each live decision's proposed or execute event, even after the ring drops it.
+	// The engine's limit on live decisions bounds it.
+	actionable map[decision.ID]*entry
+	listeners  map[*listener]struct{}
+	waiters    map[decision.ID][]chan struct{}
+}
+
+// entry is an immutable published event.
+type entry struct {
+	decision.Event
+	sequence    uint64
+	publishedAt time.Time
+}
+
+func (e *entry) isActionable() bool {
+	return e.Type == decision.EventProposed || e.Type == decision.EventExecute
+}
+
+type listener struct {
+	role client.Role
+	wake chan struct{}
+}
+
+// NewHub returns an empty hub. now is the station's wall clock, and must be safe for concurrent use.
+func NewHub(now func() time.Time) *Hub {
+	return &Hub{
+		now: now, epoch: rand.Uint64() | 1, closed: make(chan struct{}),
+		actionable: map[decision.ID]*entry{}, listeners: map[*listener]struct{}{}, waiters: map[decision.ID][]chan struct{}{},
+	}
+}
+
+// Publish copies events and wakes their readers. It never waits for I/O or for a reader, so the engine
+// loop calls it directly.
+func (h *Hub) Publish(events []decision.Event) {
+	if len(events) == 0 {
+		return
+	}
+	now := h.now()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, event := range events {
+		view := &event.View
+		view.Spec.Members, view.HeldUpBy, view.MissedBy = slices.Clone(view.Spec.Members), slices.Clone(view.HeldUpBy), slices.Clone(view.MissedBy)
+		h.lastSequence++
+		h.addEntry(&entry{Event: event, sequence: h.lastSequence, publishedAt: now})
+		for _, waiter := range h.waiters[view.Spec.ID] {
+			notify(waiter)
+		}
+	}
+	for listener := range h.listeners {
+		notify(listener.wake)
+	}
+}
+
+// Close ends event streams, after their pending events, and waits.
+func (h *Hub) Close() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.isClosed() {
+		close(h.closed)
+	}
+}
+
+// CountListeners returns the number of connected event streams with role.
+func (h *Hub) CountListeners(role client.Role) int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.countListenersLocked(role)
+}
+
+func (h *Hub) countListenersLocked(role client.Role) int {
+	count := 0
+	for listener := range h.listeners {
+		if listener.role == role {
+			count++
+		}
+	}
+	return count
+}
+
+func (h *Hub) isClosed() bool {
+	select {
+	case <-h.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (h *Hub) addEntry(added *entry) {
+	if len(h.ring) < ringSize {
+		h.ring = append(h.ring, added)
+	} else {
+		h.ring[(added.sequence-1)%ringSize] = added
+	}
+	id := added.View.Spec.ID
+	if added.isActionable() {
+		h.actionable[id] = added
+	} else if previous := h.actionable[id]; previous != nil && previous.Type == decision.EventProposed {
+		delete(h.actionable, id)
+	}
+	if added.sequence%128 == 0 {
+		// The engine decides whether a window is open. The margin only absorbs wall-clock steps.
+		cutoff := added.publishedAt.Add(-clockMargin)
+		maps.DeleteFunc(h.actionable, func(_ decision.ID, e *entry) bool { return e.View.Spec.ExecuteNotAfter().Before(cutoff) })
+	}
+}
+
+// subscription is the starting point of one event stream.
+type subscription struct {
+	*listener
+	// position is the cursor after which the ring is read.
+	position cursor
+	// resumed means that the ring holds everything after the requested cursor.
+	resumed bool
+	// backlog is set unless resumed: the actionable events, then those other events since the requested
+	// cursor that the ring still holds.
+	backlog []*entry
+}
+
+// subscribe registers a listener. Each role has its own limit, so observers cannot lock a controller out.
+func (h *Hub) subscribe(role client.Role, from cursor) (subscription, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isClosed() {
+		return subscription{}, errStopping
+	}
+	if h.countListenersLocked(role) == maxListeners {
+		return subscription{}, newBusyError("the limit of %d event listeners with role %s is reached", maxListeners, role)
+	}
+	result := subscription{listener: &listener{role: role, wake: make(chan struct{}, 1)}, position: from}
+	h.listeners[result.listener] = struct{}{}
+	if result.resumed = from.epoch == h.epoch && h.holdsSuccessorsLocked(from.sequence); !result.resumed {
+		result.position = cursor{epoch: h.epoch, sequence: h.lastSequence, time: h.now()}
+		result.backlog = h.collectBacklogLocked(from.time)
+	}
+	return result, nil
+}
+
+func (h *Hub) collectBacklogLocked(since time.Time) []*entry {
+	backlog := slices.SortedFunc(maps.Values(h.actionable), func(a, b *entry) int { return cmp.Compare(a.sequence, b.sequence) })
+	if since.IsZero() {
+		return backlog
+	}
+	for sequence := h.lastSequence - uint64(len(h.ring)); sequence < h.lastSequence; sequence++ {
+		if e := h.ring[sequence%ringSize]; !e.isActionable() && !e.publishedAt.Before(since.Add(-clockMargin)) {
+			backlog = append(backlog, e)
+		}
+	}
+	return backlog
+}
+
+func (h *Hub) unsubscribe(removed *listener) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.listeners, removed)
+}
+
+// appendEntries appends the entries after sequence. ok is false if the ring has overwritten any of them.
+func (h *Hub) appendEntries(entries []*entry, sequence uint64) (_ []*entry, ok bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.holdsSuccessorsLocked(sequence) {
+		return entries, false
+	}
+	for ; sequence < h.lastSequence; sequence++ {
+		entries = append(entries, h.ring[sequence%ringSize])
+	}
+	return entries, true
+}
+
+func (h *Hub) holdsSuccessorsLocked(sequence uint64) bool {
+	return sequence <= h.lastSequence && h.lastSequence-sequence <= ringSize
+}
+
+// watchDecision returns a channel that is signalled by each event of the decision.
+func (h *Hub) watchDecision(id decision.ID) (changed <-chan struct{}, stop func()) {
+	waiter := make(chan struct{}, 1)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.waiters[id] = append(h.waiters[id], waiter)
+	return waiter, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.waiters[id] = slices.DeleteFunc(h.waiters[id], func(other chan struct{}) bool { return other == waiter })
+		if len(h.waiters[id]) == 0 {
+			delete(h.waiters, id)
+		}
+	}
+}
+
+func notify(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,158 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+const (
+	// scanBatchSize bounds the time for which one Backend.List call occupies the engine.
+	scanBatchSize = 256
+	// maxScannedPerPage bounds the work of a page whose filters match little.
+	maxScannedPerPage = 10_000
+)
+
+// FilterInput is exported because huma ignores the fields of an unexported embedded struct.
+type FilterInput struct {
+	Since     string `query:"since" doc:"Earliest creation time, inclusive (RFC 3339)."`
+	Until     string `query:"until" doc:"Latest creation time, exclusive (RFC 3339)."`
+	Outcome   string `query:"outcome" enum:"pending,go,no_go,abstained,unsaved,recovering,unknown,expired"`
+	Group     string `query:"group" enum:"all_go,all_no_go,uncertain,split"`
+	Execution string `query:"execution" enum:"scheduled,due,executed,missed,unknown"`
+	Member    string `query:"member" doc:"A station name."`
+}
+
+type listInput struct {
+	FilterInput
+	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+	PageToken string `query:"page_token" doc:"next_page_token of the previous page."`
+}
+
+type filter struct {
+	from decision.ID
+	// until is zero for no upper bound.
+	until     time.Time
+	status    decision.Status
+	group     client.Group
+	execution decision.Execution
+	member    fleet.StationID
+}
+
+func (s *server) parseFilter(input FilterInput) (filter, error) {
+	since, err := parseTime("since", input.Since)
+	if err != nil {
+		return filter{}, err
+	}
+	until, err := parseTime("until", input.Until)
+	if err != nil {
+		return filter{}, err
+	}
+	result := filter{
+		from: findFirstID(since), until: until,
+		status: decision.Status(input.Outcome), group: client.Group(input.Group), execution: decision.Execution(input.Execution),
+	}
+	if input.Member != "" {
+		station := s.Backend.GetFleet().FindByName(input.Member)
+		if station == nil {
+			return filter{}, decision.NewError(decision.CodeInvalid, "member", "no station is named %.64q", input.Member)
+		}
+		result.member = station.ID
+	}
+	return result, nil
+}
+
+func (f *filter) matches(view *decision.View) bool {
+	return (f.status == "" || f.status == view.Status) &&
+		(f.group == "" || f.group == client.Group(view.Group)) &&
+		(f.execution == "" || f.execution == view.Execution) &&
+		(f.member == 0 || slices.Contains(view.Spec.Members, f.member))
+}
+
+func (s *server) listDecisions(ctx context.Context, input *listInput) (*response[client.Page], error) {
+	selected, err := s.parseFilter(input.FilterInput)
+	if err != nil {
+		return nil, err
+	}
+	if input.PageToken != "" {
+		next, err := parseID("page_token", input.PageToken)
+		if err != nil {
+			return nil, err
+		}
+		if bytes.Compare(next[:], selected.from[:]) > 0 {
+			selected.from = next
+		}
+	}
+	page := client.Page{Decisions: []client.Decision{}}
+	scannedCount := 0
+	for view, err := range s.scanDecisions(ctx, selected.from, selected.until) {
+		if err != nil {
+			return nil, err
+		}
+		if scannedCount++; len(page.Decisions) == input.Limit || scannedCount > maxScannedPerPage {
+			page.NextPageToken = view.Spec.ID.String()
+			break
+		}
+		if selected.matches(view) {
+			page.Decisions = append(page.Decisions, ConvertView(s.Backend.GetFleet(), *view))
+		}
+	}
+	return &response[client.Page]{page}, nil
+}
+
+// scanDecisions iterates over stored decisions from an ID, up to a creation time unless until is zero.
+// An error is the last element.
+func (s *server) scanDecisions(ctx context.Context, from decision.ID, until time.Time) iter.Seq2[*decision.View, error] {
+	return func(yield func(*decision.View, error) bool) {
+		for next := from; ; {
+			batchCtx, cancel := context.WithTimeout(ctx, backendTimeout)
+			views, err := s.Backend.List(batchCtx, next, scanBatchSize)
+			cancel()
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for i := range views {
+				isPastEnd := !until.IsZero() && !views[i].Spec.ID.CreatedAt().Before(until)
+				if isPastEnd || !yield(&views[i], nil) {
+					return
+				}
+			}
+			if len(views) < scanBatchSize {
+				return
+			}
+			next = incrementID(views[len(views)-1].Spec.ID)
+		}
+	}
+}
+
+// findFirstID returns the lowest ID created at or after t.
+func findFirstID(t time.Time) decision.ID {
+	return decision.NewID(t.Add(time.Millisecond-1), 0, [decision.IDRandomBytes]byte{})
+}
+
+func incrementID(id decision.ID) decision.ID {
+	for i := len(id) - 1; i >= 0; i-- {
+		if id[i]++; id[i] != 0 {
+			break
+		}
+	}
+	return id
+}
+
+func parseTime(field, text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return parsed, decision.NewError(decision.CodeInvalid, field, "%.64q is not an RFC 3339 time such as 2027-01-08T07:00:00Z (in a URL, write + as %%2B)", text)
+	}
+	return parsed, nil
+}

@@ -1,0 +1,107 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+// Limits that bound the server's memory.
+const (
+	maxConnections = 2048
+	maxHeaderBytes = 16 << 10
+	maxBodyBytes   = 32 << 10
+	maxWaiters     = 1024
+	maxExports     = 4
+	// backendTimeout bounds one call of the Backend, including its disk sync.
+	backendTimeout = 10 * time.Second
+	readTimeout    = 10 * time.Second
+)
+
+// Config is what a server needs.
+type Config struct {
+	Backend Backend
+	Hub     *Hub
+	// Station and Version are reported by the status operation.
+	Station, Version string
+	// Token is the bearer token. It is required unless DisableAuth is set.
+	Token string
+	// DisableAuth serves any local program, but no web page.
+	DisableAuth bool
+	// Metrics, if set, is served at /metrics, behind the token.
+	Metrics http.Handler
+	Logger  *slog.Logger
+}
+
+type server struct {
+	Config
+	startedAt        time.Time
+	waiters, exports semaphore
+}
+
+type connectionKey struct{}
+
+// NewServer returns a server with its handler, limits and timeouts set. The caller may set TLSConfig,
+// and calls Serve or ServeTLS.
+func NewServer(config Config) (*http.Server, error) {
+	if config.Token == "" && !config.DisableAuth {
+		return nil, errors.New("API token is empty")
+	}
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	s := &server{
+		Config: config, startedAt: config.Hub.now().UTC(),
+		waiters: make(semaphore, maxWaiters), exports: make(semaphore, maxExports),
+	}
+	// With HTTP/1 a stream is one TCP connection, so a stalled export cannot delay an execute.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Server{
+		Handler:        s.requireAuthorization(s.newRouter()),
+		Protocols:      &protocols,
+		MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   client.MaxWait + 2*backendTimeout, // Streams replace it before each write.
+		IdleTimeout:    2 * time.Minute,
+		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		ConnState:      newConnectionLimiter(),
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection)
+		},
+	}, nil
+}
+
+func newConnectionLimiter() func(net.Conn, http.ConnState) {
+	var openCount atomic.Int32
+	return func(connection net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			if openCount.Add(1) > maxConnections {
+				connection.Close()
+			}
+		case http.StateClosed, http.StateHijacked:
+			openCount.Add(-1)
+		}
+	}
+}
+
+// semaphore limits concurrency by refusal, never by queueing.
+type semaphore chan struct{}
+
+func (s semaphore) tryAcquire() bool {
+	select {
+	case s <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s semaphore) release() { <-s }
