@@ -5,5 +5,6 @@ import "github.com/spf13/cobra"
 // newCommands returns the top-level commands.
 func newCommands() []*cobra.Command {
 	return []*cobra.Command{
+		newFleetCommand(),
 	}
 }

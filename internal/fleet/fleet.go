@@ -62,6 +62,8 @@ type Fleet struct {
 	stations []Station
 	byID     map[StationID]*Station
 	byName   map[string]*Station
+	// nextID is above every ID that this fleet or one that it was rebuilt from has used.
+	nextID StationID
 }
 
 // Stations returns all stations in order of ID. The caller must not modify them.

@@ -1,0 +1,99 @@
+package fleet
+
+import (
+	"fmt"
+	"io"
+	"math"
+)
+
+const kilometresPerDegree = 111.195
+
+// Build makes a fleet from a station list as a spreadsheet exports it, and also returns the headings
+// that it did not recognize. previous may be nil. A station keeps its ID from previous if it keeps
+// its name or its public key; any other gets an ID that previous and its predecessors never used.
+func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, err error) {
+	t, err := readTable(list)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := t.normalizeNumbers(); err != nil {
+		return nil, nil, err
+	}
+	stations := make([]Station, len(t.rows))
+	for index := range t.rows {
+		if stations[index], err = parseRow(&t.rows[index]); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", t.lines.locate(index), err)
+		}
+	}
+	if t.isGeographic() {
+		if err := projectLocations(stations, t.lines); err != nil {
+			return nil, nil, err
+		}
+	}
+	if previous == nil {
+		previous = &Fleet{nextID: 1}
+	}
+	nextID := assignIDs(stations, previous)
+	if f, err = assemble(stations, t.lines.locate); err != nil {
+		return nil, nil, err
+	}
+	f.nextID = nextID
+	return f, t.ignoredColumns, nil
+}
+
+// assignIDs returns the lowest ID that remains unused.
+func assignIDs(stations []Station, previous *Fleet) StationID {
+	unclaimedByKey := make(map[PublicKey]StationID, len(previous.stations))
+	for _, station := range previous.stations {
+		unclaimedByKey[station.PublicKey] = station.ID
+	}
+	for index := range stations {
+		if match := previous.FindByName(stations[index].Name); match != nil {
+			stations[index].ID = match.ID
+			delete(unclaimedByKey, match.PublicKey)
+		}
+	}
+	nextID := previous.nextID
+	for index := range stations {
+		station := &stations[index]
+		if station.ID != 0 {
+			continue
+		}
+		station.ID = unclaimedByKey[station.PublicKey]
+		delete(unclaimedByKey, station.PublicKey)
+		if station.ID == 0 {
+			station.ID = nextID
+			nextID++
+		}
+	}
+	return nextID
+}
+
+// projectLocations replaces (longitude, latitude) with kilometres east and north of the fleet's
+// centre, rounded to metres. An equirectangular projection is enough to rank nearby stations.
+func projectLocations(stations []Station, lines lineNumbers) error {
+	var locations []*Location
+	var sumSin, sumCos, sumLatitude float64
+	for index := range stations {
+		if !stations[index].HasLocation {
+			continue
+		}
+		location := &stations[index].Location
+		if math.Abs(location.Y) > 90 || math.Abs(location.X) > 180 {
+			return fmt.Errorf("%s: latitude %v and longitude %v must be within ±90 and ±180 degrees", lines.locate(index), location.Y, location.X)
+		}
+		sin, cos := math.Sincos(location.X * math.Pi / 180)
+		locations, sumSin, sumCos, sumLatitude = append(locations, location), sumSin+sin, sumCos+cos, sumLatitude+location.Y
+	}
+	// Whole degrees keep existing coordinates unchanged when a few stations are added or removed.
+	centre := Location{X: math.Round(math.Atan2(sumSin, sumCos) * 180 / math.Pi), Y: math.Round(sumLatitude / float64(len(locations)))}
+	for _, location := range locations {
+		east := math.Remainder(location.X-centre.X, 360) * math.Cos(centre.Y*math.Pi/180)
+		*location = Location{X: convertToKilometres(east), Y: convertToKilometres(location.Y - centre.Y)}
+	}
+	return nil
+}
+
+func convertToKilometres(degrees float64) float64 {
+	return math.Round(degrees*kilometresPerDegree*1000) / 1000
+}

@@ -1,0 +1,124 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Indexes into a row, in the order of the fleet file.
+const (
+	columnID = iota
+	columnName
+	columnAddress
+	columnPublicKey
+	columnTower
+	columnTowerRate
+	columnX
+	columnY
+	columnLinkClass
+	columnLinkRate
+	columnLinkDelay
+	columnRelayOnly
+	columnCount
+)
+
+// row is one station as text. An empty optional cell means its default.
+type row [columnCount]string
+
+var columnNames = row{"id", "name", "address", "public_key", "tower", "tower_rate", "x", "y", "link_class", "link_rate", "link_delay", "relay_only"}
+
+func formatRow(s *Station) row {
+	cells := row{
+		columnID:        strconv.FormatUint(uint64(s.ID), 10),
+		columnName:      s.Name,
+		columnAddress:   s.Address.String(),
+		columnPublicKey: s.PublicKey.String(),
+		columnLinkClass: s.Link.Class,
+		columnLinkRate:  s.Link.Rate.String(),
+		columnLinkDelay: s.Link.Delay.String(),
+		columnRelayOnly: strconv.FormatBool(s.RelayOnly),
+	}
+	if s.Tower.Name != "" {
+		cells[columnTower], cells[columnTowerRate] = s.Tower.Name, s.Tower.Rate.String()
+	}
+	if s.HasLocation {
+		cells[columnX], cells[columnY] = strconv.FormatFloat(s.Location.X, 'g', -1, 64), strconv.FormatFloat(s.Location.Y, 'g', -1, 64)
+	}
+	return cells
+}
+
+// parseRow reads all columns but the ID.
+func parseRow(cells *row) (Station, error) {
+	s := Station{Name: cells[columnName], Tower: Tower{Name: cells[columnTower]}, HasLocation: cells[columnX] != ""}
+	for _, column := range [...]int{columnName, columnAddress, columnPublicKey} {
+		if cells[column] == "" {
+			return s, fmt.Errorf("%s is empty", columnNames[column])
+		}
+	}
+	if s.HasLocation != (cells[columnY] != "") {
+		return s, errors.New("the location has only one of its two coordinates")
+	}
+	var err error
+	parseCell(cells, columnAddress, parseAddress, &s.Address, &err)
+	parseCell(cells, columnPublicKey, ParsePublicKey, &s.PublicKey, &err)
+	parseCell(cells, columnTowerRate, ParseBitRate, &s.Tower.Rate, &err)
+	parseCell(cells, columnX, parseCoordinate, &s.Location.X, &err)
+	parseCell(cells, columnY, parseCoordinate, &s.Location.Y, &err)
+	parseCell(cells, columnRelayOnly, parseBool, &s.RelayOnly, &err)
+	s.Link = getDefaultLink(s.RelayOnly)
+	if class := cells[columnLinkClass]; class != "" {
+		s.Link.Class = class
+	}
+	parseCell(cells, columnLinkRate, ParseBitRate, &s.Link.Rate, &err)
+	parseCell(cells, columnLinkDelay, parseDelay, &s.Link.Delay, &err)
+	return s, err
+}
+
+// parseCell sets *value unless the cell is empty or an earlier cell has set *firstErr.
+func parseCell[T any](cells *row, column int, parse func(string) (T, error), value *T, firstErr *error) {
+	if *firstErr != nil || cells[column] == "" {
+		return
+	}
+	var err error
+	if *value, err = parse(cells[column]); err != nil {
+		*firstErr = fmt.Errorf("%s: %w", columnNames[column], err)
+	}
+}
+
+func parseAddress(text string) (netip.AddrPort, error) {
+	address, err := netip.ParseAddrPort(text)
+	if err != nil || strings.ContainsAny(text, " \t\r\n") {
+		return address, fmt.Errorf("%.80q is not an IP address and port, such as 10.0.0.1:7400 or [fd00::1]:7400", text)
+	}
+	return address, nil
+}
+
+func parseCoordinate(text string) (float64, error) {
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil || !isFinite(value) {
+		return 0, fmt.Errorf("%.80q is not a decimal number", text)
+	}
+	return value, nil
+}
+
+func parseDelay(text string) (time.Duration, error) {
+	delay, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(text, " ", "")))
+	if err != nil {
+		return 0, fmt.Errorf("%.80q is not a duration with a unit, such as 45ms", text)
+	}
+	return delay, nil
+}
+
+func parseBool(text string) (bool, error) {
+	switch strings.ToLower(text) {
+	case "true", "yes", "y", "1":
+		return true, nil
+	case "false", "no", "n", "0":
+		return false, nil
+	}
+	return false, fmt.Errorf("%.80q is not yes, no, true or false", text)
+}

@@ -1,0 +1,166 @@
+package fleet
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// maxTitleRows is how many rows may precede the header of a station list.
+const maxTitleRows = 100
+
+// columnsByHeading is keyed by normalized heading. "id" is absent, because Build assigns IDs.
+var columnsByHeading = map[string]int{
+	"name": columnName, "station": columnName, "stationname": columnName,
+	"address": columnAddress, "publickey": columnPublicKey,
+	"tower": columnTower, "towerrate": columnTowerRate,
+	"x": columnX, "longitude": columnX, "long": columnX, "lon": columnX, "lng": columnX,
+	"y": columnY, "latitude": columnY, "lat": columnY,
+	"linkclass": columnLinkClass, "linkrate": columnLinkRate, "linkdelay": columnLinkDelay,
+	"relayonly": columnRelayOnly,
+}
+
+var (
+	headingUnitPattern = regexp.MustCompile(`[(\[]([^)\]]*)[)\]]$`)
+	headingNoise       = regexp.MustCompile(`[^\pL\pN]`)
+)
+
+// heading is one cell of a header.
+type heading struct {
+	text string
+	// key is text without letter case, punctuation and unit.
+	key string
+	// unit is "ms" for "Link delay (ms)".
+	unit string
+}
+
+func parseHeading(text string) heading {
+	h := heading{text: strings.TrimSpace(text)}
+	name := h.text
+	if match := headingUnitPattern.FindStringSubmatch(name); match != nil {
+		name, h.unit = strings.TrimSuffix(name, match[0]), strings.TrimSpace(match[1])
+	}
+	h.key = headingNoise.ReplaceAllString(strings.ToLower(name), "")
+	return h
+}
+
+// table is a station list whose cells are arranged as in the fleet file but not yet interpreted.
+type table struct {
+	delimiter      rune
+	headings       [columnCount]heading
+	ignoredColumns []string
+	rows           []row
+	lines          lineNumbers
+}
+
+// readTable reads delimited text as a spreadsheet exports it.
+func readTable(input io.Reader) (*table, error) {
+	text, err := io.ReadAll(transform.NewReader(&sizeLimitedReader{input: input}, unicode.BOMOverride(transform.Nop)))
+	if err != nil {
+		return nil, err
+	}
+	if bytes.IndexByte(text, 0) >= 0 {
+		return nil, errors.New("the file is binary, such as a workbook or UTF-16 without a byte-order mark; save it as CSV UTF-8")
+	}
+	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	for _, delimiter := range ",;\t|" {
+		reader := csv.NewReader(bytes.NewReader(text))
+		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+		if header := findHeader(reader); header != nil {
+			t := &table{delimiter: delimiter}
+			return t, t.readRows(reader, header)
+		}
+	}
+	return nil, fmt.Errorf("no header in the first %d rows: expected the columns name, address and public_key, separated by commas, semicolons or tabs", maxTitleRows)
+}
+
+// findHeader advances reader past the first row that names two known columns, and returns that row.
+func findHeader(reader *csv.Reader) []heading {
+	for range maxTitleRows {
+		// A title may contain stray quotation marks, and a wrong delimiter causes parse errors too.
+		record, _ := reader.Read()
+		var header []heading
+		knownCount := 0
+		for _, cell := range record {
+			h := parseHeading(cell)
+			header = append(header, h)
+			if _, isKnown := columnsByHeading[h.key]; isKnown {
+				knownCount++
+			}
+		}
+		if knownCount >= 2 {
+			return header
+		}
+	}
+	return nil
+}
+
+func (t *table) mapColumns(header []heading) error {
+	for _, h := range header {
+		column, isKnown := columnsByHeading[h.key]
+		switch {
+		case isKnown && t.headings[column].text != "":
+			return fmt.Errorf("columns %q and %q both give %s; remove or rename one", t.headings[column].text, h.text, columnNames[column])
+		case isKnown:
+			t.headings[column] = h
+		case h.text != "":
+			t.ignoredColumns = append(t.ignoredColumns, h.text)
+		}
+	}
+	for _, column := range []int{columnName, columnAddress, columnPublicKey} {
+		if t.headings[column].text == "" {
+			return fmt.Errorf("the header has no %s column", columnNames[column])
+		}
+	}
+	if x, y := t.headings[columnX].key, t.headings[columnY].key; (x == "") != (y == "") || (x == "x") != (y == "y") {
+		return errors.New("a location needs the columns latitude and longitude, or x and y")
+	}
+	return nil
+}
+
+// isGeographic reports whether columnX and columnY hold longitude and latitude.
+func (t *table) isGeographic() bool { return len(t.headings[columnX].key) > len("x") }
+
+func (t *table) readRows(reader *csv.Reader, header []heading) error {
+	if err := t.mapColumns(header); err != nil {
+		line, _ := reader.FieldPos(0)
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	for {
+		record, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(record, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
+			continue
+		}
+		line, _ := reader.FieldPos(0)
+		if len(t.rows) == MaxStations {
+			return fmt.Errorf("line %d: more than the limit of %d stations", line, MaxStations)
+		}
+		var cells row
+		for index, cell := range record {
+			if cell = strings.TrimSpace(cell); cell == "" {
+				continue
+			}
+			if index >= len(header) {
+				return fmt.Errorf("line %d: has %d cells, but the header has %d; put quotes around a value that contains %q", line, len(record), len(header), t.delimiter)
+			}
+			if column, isKnown := columnsByHeading[header[index].key]; isKnown {
+				cells[column] = cell
+			}
+		}
+		t.rows, t.lines = append(t.rows, cells), append(t.lines, line)
+	}
+}
