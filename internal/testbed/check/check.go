@@ -1,0 +1,181 @@
+package check
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+)
+
+// DefaultTolerance is the time allowed, on real processes, for an answer to reach its controller.
+const DefaultTolerance = 250 * time.Millisecond
+
+const (
+	// earlyTolerance allows for the drift between a real machine's monotonic and wall clocks.
+	earlyTolerance = 5 * time.Millisecond
+	// recoveryTime is how long after a restart, a pause or a disk fault a station may take to answer.
+	recoveryTime = 3 * time.Second
+	// maxCloseLead is the longest time before the deadline at which members close.
+	maxCloseLead = 3 * time.Second
+	// boundPrecision is the relative error allowed in a stated bound.
+	boundPrecision = 1e-9
+)
+
+// Options are the inputs of Check besides the history.
+type Options struct {
+	// Tolerance applies to real processes only. A simulated history gets none.
+	Tolerance  time.Duration
+	HostFaults []HostFault
+}
+
+// checker is the state of one call of Check.
+type checker struct {
+	*Collector
+	result         *Result
+	earlyTolerance time.Duration
+	timelines      []timeline
+	partitions     []partition
+	firstFaultAt   time.Duration
+	hasGaps        bool
+}
+
+// Check judges the entries so far. It returns an error only if no part had a valid header, or if
+// options is invalid.
+func (c *Collector) Check(options Options) (*Result, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.header == nil {
+		err := errors.New("no history has a valid header")
+		for _, defect := range c.defects {
+			err = errors.Join(err, errors.New(defect.Message))
+		}
+		return nil, err
+	}
+	hostFaults := make([]resolvedHostFault, len(options.HostFaults))
+	for i := range hostFaults {
+		var err error
+		if hostFaults[i], err = options.HostFaults[i].resolve(c.header); err != nil {
+			return nil, fmt.Errorf("fault %d: %w", i+1, err)
+		}
+	}
+	checker := checker{Collector: c, result: &Result{
+		Header: *c.header, ViolationsByRule: map[Rule]int{},
+		Statuses: map[decision.Status]int{}, Reasons: map[decision.Reason]int{},
+		TrafficBySecond: c.counters.trafficBySecond, DropsByCause: c.counters.dropsByCause, Machine: c.counters.machine,
+	}}
+	if c.header.Mode == history.ModeReal {
+		checker.result.Tolerance, checker.earlyTolerance = options.Tolerance, earlyTolerance
+	}
+	checker.checkAll(hostFaults)
+	return checker.result, nil
+}
+
+func (c *checker) checkAll(hostFaults []resolvedHostFault) {
+	for _, defect := range c.defects {
+		c.addViolation(defect)
+	}
+	hosts := c.checkParts(hostFaults)
+	for _, host := range hosts {
+		c.result.End = max(c.result.End, host.end)
+		c.hasGaps = c.hasGaps || len(host.gaps) > 0
+	}
+	c.result.Faults = mergeFaults(slices.Concat(c.faults, c.convertHostFaults(hostFaults, hosts)))
+	c.buildTimelines(hosts)
+
+	compareIDs := func(a, b *decisionState) int { return bytes.Compare(a.id[:], b.id[:]) }
+	c.result.Decisions = make([]Decision, 0, len(c.requests))
+	for _, number := range slices.Sorted(maps.Keys(c.requests)) {
+		if request := c.requests[number]; request.callCount > 0 {
+			slices.SortFunc(request.decisions, compareIDs)
+			c.checkRequest(request)
+		}
+	}
+	var unrequested []*decisionState
+	for _, state := range c.decisions {
+		if state.request == nil || state.request.callCount == 0 {
+			unrequested = append(unrequested, state)
+		}
+	}
+	slices.SortFunc(unrequested, compareIDs)
+	for _, state := range unrequested {
+		c.result.Decisions = append(c.result.Decisions, c.checkDecision(state, nil))
+	}
+	c.checkSplitRate("decisions", &c.result.Splits)
+	c.checkSplitRate("affected decisions", &c.result.AffectedSplits)
+}
+
+func (c *checker) addViolation(violation Violation) {
+	c.result.ViolationCount++
+	c.result.ViolationsByRule[violation.Rule]++
+	// The first of each rule is always listed, so that a flood of one cannot hide another.
+	if len(c.result.Violations) < MaxListedViolations || c.result.ViolationsByRule[violation.Rule] == 1 {
+		c.result.Violations = append(c.result.Violations, violation)
+	}
+}
+
+func (c *checker) checkRequest(r *request) {
+	c.checkBusyCalls(r)
+	primary := r.admitted
+	if primary == nil && len(r.decisions) > 0 {
+		primary = r.decisions[0]
+	}
+	summary := Decision{Eligible: true, ExecuteSkew: NotMeasured, VetoLatency: NotMeasured, ReleaseLatency: NotMeasured}
+	if primary != nil {
+		summary = c.checkDecision(primary, r)
+	} else {
+		unopened := &decisionState{}
+		for _, station := range r.open.Members {
+			unopened.getMember(station)
+		}
+		// Only a fault at the time of the call can excuse a refusal.
+		summary.Affected = c.isAffected(unopened.members, interval{r.submittedAt, r.lastCallAt})
+	}
+	summary.Submitted, summary.SubmittedAt, summary.Initiator, summary.Members = true, r.submittedAt, r.initiator, r.open.Members
+	summary.Admitted, summary.PredictedGo = r.admitted != nil, r.predictedGo
+	summary.Eligible = summary.Eligible && !r.open.Dissent && !r.hasVeto()
+	if !summary.Admitted {
+		summary.Error = cmp.Or(r.lastError, history.CodeTransport)
+	}
+	c.result.Decisions = append(c.result.Decisions, summary)
+	for _, state := range r.decisions {
+		if state != primary {
+			c.result.Decisions = append(c.result.Decisions, c.checkDecision(state, r))
+		}
+	}
+}
+
+func (c *checker) checkBusyCalls(r *request) {
+	for _, call := range r.busyCalls {
+		latency := call.end - call.start
+		c.result.BusyLatencies = append(c.result.BusyLatencies, latency)
+		if latency > c.result.Tolerance && !c.timelines[r.initiator].has(paused|down, call.start, call.end) {
+			violation := newViolation(RuleSlowBusy, fmt.Sprintf("busy came after %v, above the limit of %v", latency, c.result.Tolerance))
+			violation.Request, violation.Station = r.number, c.header.Stations[r.initiator].Name
+			c.addViolation(violation)
+		}
+	}
+}
+
+func (c *checker) isAffected(members []member, span interval) bool {
+	for i := range members {
+		if c.timelines[members[i].station].has(down|paused|dark|diskFaulty|unrecorded, span.start, span.end) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(c.partitions, func(p partition) bool { return p.overlaps(span) && p.separates(members) })
+}
+
+func (c *checker) checkSplitRate(subject string, count *SplitCount) {
+	if tail := count.ComputeTail(count.Splits); tail < TailLimit {
+		c.addViolation(newViolation(RuleSplitRate, fmt.Sprintf("%d of %d %s split against a budget of %.4g: tail probability %.2g is below %g",
+			count.Splits, count.trialCount, subject, count.mean, tail, TailLimit)))
+	}
+}
+
+func formatTime(at time.Duration) string { return fmt.Sprintf("%.6gs", at.Seconds()) }

@@ -1,0 +1,53 @@
+package check
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+)
+
+// Traffic is the sum of history.Traffic entries.
+type Traffic struct {
+	Datagrams, Bytes, Drops uint64
+}
+
+// Machine is the health of the test machines: sums of counts, and the maximum of everything else.
+type Machine struct {
+	history.Health
+	MemoryFileSystem bool
+}
+
+type counters struct {
+	trafficBySecond []Traffic
+	dropsByCause    map[string]uint64
+	machine         Machine
+}
+
+func (c *counters) addTraffic(at time.Duration, traffic *history.Traffic) {
+	// An entry covers the second before it. Rounding absorbs the jitter of a real timer.
+	second := max(int(at.Round(time.Second)/time.Second)-1, 0)
+	if missing := second + 1 - len(c.trafficBySecond); missing > 0 {
+		c.trafficBySecond = append(c.trafficBySecond, make([]Traffic, missing)...)
+	}
+	if c.dropsByCause == nil {
+		c.dropsByCause = map[string]uint64{}
+	}
+	sum := &c.trafficBySecond[second]
+	sum.Datagrams += traffic.Datagrams
+	sum.Bytes += traffic.Bytes
+	for cause, count := range traffic.Drops {
+		if count > 0 {
+			sum.Drops += count
+			c.dropsByCause[cause] += count
+		}
+	}
+}
+
+func (c *counters) addHealth(health *history.Health) {
+	sum := &c.machine
+	sum.KernelDrops += health.KernelDrops
+	sum.LateDatagrams += health.LateDatagrams
+	sum.MaxLateness = max(sum.MaxLateness, health.MaxLateness)
+	sum.CPU = max(sum.CPU, health.CPU)
+	sum.MaxNodeRSS = max(sum.MaxNodeRSS, health.MaxNodeRSS)
+}

@@ -1,0 +1,240 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// groupCheck applies the rules that concern one decision's whole group.
+type groupCheck struct {
+	*checker
+	state *decisionState
+	// request is nil if the opening call is not in the history.
+	request *request
+	// startedAt is on the test machine's clock; deadline and notAfter are on the stations' clocks.
+	startedAt, deadline, notAfter time.Duration
+	members                       []memberCheck
+}
+
+func (c *checker) checkDecision(state *decisionState, r *request) Decision {
+	createdAt := state.id.CreatedAt().Sub(c.header.Start)
+	g := groupCheck{
+		checker: c, state: state, request: r, startedAt: createdAt,
+		deadline: createdAt + state.plan.executeAt, notAfter: createdAt + state.plan.executeNotAfter,
+	}
+	g.checkOrigin()
+	g.members = make([]memberCheck, len(state.members))
+	for i := range state.members {
+		g.members[i] = newMemberCheck(&g, &state.members[i])
+	}
+	g.checkConsent()
+	g.checkPlan()
+	for i := range g.members {
+		g.members[i].checkMember()
+	}
+	summary := g.summarize()
+	g.checkClaims(summary.Split)
+	g.checkLossFree()
+	g.countSplit(&c.result.Splits, &summary)
+	if summary.Affected {
+		g.countSplit(&c.result.AffectedSplits, &summary)
+	}
+	return summary
+}
+
+func (g *groupCheck) fail(rule Rule, station int32, format string, args ...any) {
+	violation := newViolation(rule, fmt.Sprintf(format, args...))
+	violation.Decision, violation.Station = g.state.id.String(), g.header.Stations[station].Name
+	if g.request != nil {
+		violation.Request = g.request.number
+	}
+	g.addViolation(violation)
+}
+
+func (g *groupCheck) isAdmitted() bool { return g.request != nil && g.request.admitted == g.state }
+
+// checkOrigin requires a request that was not refused, and completes state.members from it.
+func (g *groupCheck) checkOrigin() {
+	state, r := g.state, g.request
+	for _, n := range state.notes {
+		state.getMember(int(n.station))
+	}
+	if r == nil {
+		if !g.hasGaps {
+			g.fail(RuleUnrequested, state.members[0].station, "the decision ran, and no controller opened it")
+		}
+		return
+	}
+	g.startedAt = r.submittedAt
+	if r.isRefused() {
+		g.fail(RuleRefusedRan, int32(r.initiator), "the opening call was refused as %s, and the decision ran", r.lastError)
+	}
+	state.members = slices.DeleteFunc(state.members, func(m member) bool {
+		isOutsider := !slices.Contains(r.open.Members, int(m.station))
+		if isOutsider && min(m.knownAt, m.resultAt, m.executedAt) != never {
+			g.fail(RuleUnrequested, m.station, "the station took part, and is not a member")
+		}
+		return isOutsider
+	})
+	for _, station := range r.open.Members {
+		state.getMember(station)
+	}
+	if r.open.Vote == protocol.VoteYes {
+		state.getMember(r.initiator).sentYes = true
+	}
+	// The order of arrival differs between runs of check, and messages must not.
+	slices.SortFunc(state.members, func(a, b member) int { return int(a.station - b.station) })
+}
+
+// findMember returns the first member that matches, or nil.
+func (g *groupCheck) findMember(matches func(*memberCheck) bool) *memberCheck {
+	for i := range g.members {
+		if matches(&g.members[i]) {
+			return &g.members[i]
+		}
+	}
+	return nil
+}
+
+func (g *groupCheck) countMembers(matches func(*memberCheck) bool) int {
+	count := 0
+	for i := range g.members {
+		if matches(&g.members[i]) {
+			count++
+		}
+	}
+	return count
+}
+
+// checkConsent is promise 1.
+func (g *groupCheck) checkConsent() {
+	dissenter := g.findMember((*memberCheck).withheldConsent)
+	if dissenter == nil {
+		return
+	}
+	cause := "never sent a YES"
+	if dissenter.vetoedAt != never {
+		cause = "voted NO"
+	}
+	for i := range g.members {
+		if m := &g.members[i]; m.hasGo() || m.executedAt != never {
+			g.fail(RuleGoWithoutConsent, m.station, "it has GO, although %s %s", dissenter.getName(), cause)
+		}
+	}
+}
+
+// checkLossFree is promise 2. A fault's effects outlast it, so any earlier one is an excuse.
+func (g *groupCheck) checkLossFree() {
+	if g.header.Loss > 0 || g.firstFaultAt <= g.notAfter || g.hasGaps || !g.isAdmitted() ||
+		g.findMember(func(m *memberCheck) bool { return m.acceptedAt == never }) != nil {
+		return
+	}
+	if m := g.findMember((*memberCheck).lacksGo); m != nil {
+		g.fail(RuleNotGoWithoutLoss, m.station, "every YES was accepted and no loss or fault was injected, and its status is %s", m.status)
+	}
+}
+
+// checkPlan compares the stated plan with the request.
+func (g *groupCheck) checkPlan() {
+	if g.request == nil || g.state.plan.rounds == 0 {
+		return
+	}
+	open, stated, initiator := &g.request.open, g.state.plan, int32(g.request.initiator)
+	switch {
+	case open.Rounds > 0 && stated.rounds != open.Rounds:
+		g.fail(RuleWrongBound, initiator, "the plan has %d rounds, and the request had %d", stated.rounds, open.Rounds)
+	case open.MaxRisk > 0 && open.MaxRisk*float64(stated.rounds) < 1-boundPrecision:
+		g.fail(RuleWrongBound, initiator, "the bound 1/%d is above the requested max_risk of %g", stated.rounds, open.MaxRisk)
+	case open.Deadline > 0 && stated.executeAt >= open.Deadline+time.Millisecond:
+		g.fail(RuleWrongBound, initiator, "the plan's deadline of %v is after the requested %v", stated.executeAt, open.Deadline)
+	}
+}
+
+// checkClaims tests what members said of the group against what the others saved.
+func (g *groupCheck) checkClaims(isSplit bool) {
+	withGo, withoutGo := g.findMember((*memberCheck).hasGo), g.findMember((*memberCheck).lacksGo)
+	isUnanimous := !isSplit && g.request != nil && g.findMember((*memberCheck).isUndetermined) == nil
+	for i := range g.members {
+		switch m := &g.members[i]; {
+		case m.groups&groupAllGo != 0 && withoutGo != nil:
+			g.fail(RuleFalseGroupClaim, m.station, "it claimed all_go, and the status of %s is %s", withoutGo.getName(), withoutGo.status)
+		case m.groups&groupAllNoGo != 0 && withGo != nil:
+			g.fail(RuleFalseGroupClaim, m.station, "it claimed all_no_go, and %s has GO", withGo.getName())
+		case m.groups&groupSplit != 0 && isUnanimous:
+			g.fail(RuleFalseGroupClaim, m.station, "it claimed a split, and the group is unanimous")
+		case isSplit && m.outcome != outcomeNone && m.groups == 0:
+			g.fail(RuleFalseGroupClaim, m.station, "the group split, and its result is neither uncertain nor split")
+		}
+	}
+}
+
+func (g *groupCheck) summarize() Decision {
+	memberCount := len(g.members)
+	goCount, noGoCount := g.countMembers((*memberCheck).hasGo), g.countMembers((*memberCheck).lacksGo)
+	executedCount := g.countMembers(func(m *memberCheck) bool { return m.executedAt != never })
+	isTest := g.request != nil && g.request.open.Test
+	summary := Decision{
+		SubmittedAt: g.startedAt, Rounds: g.state.plan.rounds, Deadline: g.state.plan.executeAt,
+		Eligible: g.findMember(func(m *memberCheck) bool { return m.vetoedAt != never }) == nil,
+		Affected: g.request == nil || g.isAffected(g.state.members, interval{g.startedAt, max(g.deadline, g.startedAt)}),
+		Go:       goCount == memberCount && (isTest || g.countMembers((*memberCheck).executedOnTime) == memberCount),
+		Split:    goCount > 0 && noGoCount > 0,
+
+		ExecutionSplit: executedCount > 0 && executedCount < memberCount,
+		ExecuteSkew:    NotMeasured, VetoLatency: g.measureVetoLatency(), ReleaseLatency: NotMeasured,
+	}
+	// Without every YES, level 1 does not exist, so no member can hold a GO that nobody saw.
+	summary.Undetermined = !summary.Split && (goCount+noGoCount < memberCount || g.request == nil) &&
+		g.findMember((*memberCheck).withheldConsent) == nil
+
+	firstExecute, lastExecute, lastResult := never, -never, -never
+	for i := range g.members {
+		m := &g.members[i]
+		if m.executedAt != never {
+			firstExecute, lastExecute = min(firstExecute, m.executedAt), max(lastExecute, m.executedAt)
+		}
+		lastResult = max(lastResult, m.resultAt)
+	}
+	if executedCount > 1 {
+		summary.ExecuteSkew = lastExecute - firstExecute
+	}
+	if lastResult < g.deadline && g.countMembers(func(m *memberCheck) bool { return m.firstGroup == groupAllGo }) == memberCount {
+		summary.ReleaseLatency = max(lastResult-g.startedAt, 0)
+	}
+	return summary
+}
+
+func (g *groupCheck) measureVetoLatency() time.Duration {
+	vetoedAt, lastResult := never, -never
+	for i := range g.members {
+		m := &g.members[i]
+		vetoedAt = min(vetoedAt, m.vetoedAt)
+		if m.resultAt != never && !m.timeline.has(down|paused|dark|diskFaulty|unrecorded, g.startedAt, m.resultAt) && m.knownAt != never {
+			lastResult = max(lastResult, m.resultAt)
+		}
+	}
+	if lastResult < vetoedAt {
+		return NotMeasured
+	}
+	return lastResult - vetoedAt
+}
+
+func (g *groupCheck) countSplit(count *SplitCount, summary *Decision) {
+	if summary.Split {
+		count.Splits++
+	}
+	if summary.Undetermined {
+		count.Undetermined++
+	}
+	if summary.Rounds > 0 {
+		bound := 1 / float64(summary.Rounds)
+		count.trialCount++
+		count.mean += bound
+		if g.isAdmitted() {
+			count.Budget += bound
+		}
+	}
+}

@@ -1,0 +1,325 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+// memberCheck applies the rules that concern one member of one decision.
+type memberCheck struct {
+	*member
+	group    *groupCheck
+	timeline *timeline
+	// notes is in order of time.
+	notes []note
+	// vetoedAt is when the controller voted NO, or never.
+	vetoedAt time.Duration
+	// diskReadAt is when the harness read the disk that the member used in this decision, or never.
+	// diskStatus is what it found, and is StatusPending if it found no outcome.
+	diskReadAt time.Duration
+	diskStatus decision.Status
+	// status is the best evidence of what the member saved.
+	status decision.Status
+	// lowestOffset and highestOffset bound the station's clock error during the decision.
+	lowestOffset, highestOffset time.Duration
+}
+
+func newMemberCheck(g *groupCheck, observed *member) memberCheck {
+	m := memberCheck{member: observed, group: g, timeline: &g.timelines[observed.station], vetoedAt: never, diskReadAt: never}
+	for _, n := range g.state.notes {
+		if n.station == m.station {
+			m.notes = append(m.notes, n)
+		}
+	}
+	slices.SortStableFunc(m.notes, func(a, b note) int { return cmp.Compare(a.at, b.at) })
+	m.lowestOffset, m.highestOffset = m.timeline.getOffsetRange(g.startedAt, max(g.notAfter, g.startedAt))
+	m.findVeto()
+	m.findDiskRecord()
+	m.status = m.inferStatus()
+	return m
+}
+
+func (m *memberCheck) findVeto() {
+	if r := m.group.request; r != nil && r.hasVeto() && r.initiator == int(m.station) {
+		m.vetoedAt = r.submittedAt
+	}
+	for _, n := range m.notes {
+		// A vote is write-once, so a NO that was not accepted may have lost to a YES.
+		if n.kind == noteNoAccepted || n.kind == noteNoSent && !m.sentYes {
+			m.vetoedAt = min(m.vetoedAt, n.at)
+		}
+	}
+}
+
+// findDiskRecord uses the first disk read after the decision began. A restarted member never raises
+// a level, so whether that disk held GO is final.
+func (m *memberCheck) findDiskRecord() {
+	index, _ := slices.BinarySearch(m.timeline.diskReads, m.group.startedAt)
+	if index == len(m.timeline.diskReads) {
+		return
+	}
+	readAt := m.timeline.diskReads[index]
+	for _, e := range m.timeline.episodes {
+		if e.condition&diskLost != 0 && e.start >= m.group.startedAt && e.end < readAt {
+			return // The disk in question was lost earlier, unread.
+		}
+	}
+	m.diskReadAt, m.diskStatus = readAt, decision.StatusPending
+	for _, n := range m.notes {
+		if n.kind == noteDisk && n.at <= readAt && n.status.IsSaved() {
+			m.diskStatus = n.status
+		}
+	}
+}
+
+func (m *memberCheck) inferStatus() decision.Status {
+	switch {
+	case m.outcome != outcomeNone:
+		return outcomeStatuses[m.outcome]
+	case m.diskStatus.IsSaved():
+		return m.diskStatus
+	case m.withheldConsent() && m.knownAt == never:
+		return StatusNotReached
+	case m.diskReadAt != never:
+		return decision.StatusAbstained
+	case m.isLastSeenUnsaved():
+		return decision.StatusUnsaved
+	case m.withheldConsent():
+		return decision.StatusAbstained
+	default:
+		return StatusUndetermined
+	}
+}
+
+func (m *memberCheck) isLastSeenUnsaved() bool {
+	for _, n := range slices.Backward(m.notes) {
+		if n.kind == noteStatus {
+			return n.status == decision.StatusUnsaved
+		}
+	}
+	return false
+}
+
+func (m *memberCheck) getName() string      { return m.group.header.Stations[m.station].Name }
+func (m *memberCheck) hasGo() bool          { return m.status == decision.StatusGo }
+func (m *memberCheck) isUndetermined() bool { return m.status == StatusUndetermined }
+func (m *memberCheck) lacksGo() bool        { return !m.hasGo() && !m.isUndetermined() }
+
+// withheldConsent reports whether the history proves that the controller voted NO or sent no YES.
+func (m *memberCheck) withheldConsent() bool {
+	return m.vetoedAt != never || !m.sentYes && m.group.request != nil && !m.had(unrecorded, m.group.notAfter)
+}
+
+// had reports whether the station was in any of conditions between the decision's start and at.
+func (m *memberCheck) had(conditions condition, at time.Duration) bool {
+	return m.timeline.has(conditions, m.group.startedAt, max(at, m.group.startedAt))
+}
+
+// getEarliest converts a time on the station's clock to the earliest at which a controller may see it.
+func (m *memberCheck) getEarliest(stationTime time.Duration) time.Duration {
+	return stationTime - m.highestOffset - m.group.earlyTolerance
+}
+
+// getLatest converts a time on the station's clock to the latest at which a controller may see it.
+func (m *memberCheck) getLatest(stationTime time.Duration) time.Duration {
+	return stationTime - m.lowestOffset + m.group.result.Tolerance
+}
+
+func (m *memberCheck) executedOnTime() bool {
+	return m.executedAt >= m.getEarliest(m.group.deadline) && m.executedAt <= m.getLatest(m.group.notAfter)
+}
+
+func (m *memberCheck) fail(rule Rule, format string, args ...any) {
+	m.group.fail(rule, m.station, format, args...)
+}
+
+func (m *memberCheck) checkMember() {
+	result := m.group.result
+	result.Statuses[m.status]++
+	if m.outcome != outcomeNone && m.group.reasons[m.reason] != decision.ReasonNone {
+		result.Reasons[m.group.reasons[m.reason]]++
+	}
+	m.checkStatedBound()
+	m.checkStability()
+	m.checkDisk()
+	m.checkExecuteCause()
+	if m.group.state.plan.rounds > 0 {
+		m.checkResultTime()
+		m.checkAbstention()
+		m.checkExecuteTime()
+	}
+}
+
+func (m *memberCheck) checkStatedBound() {
+	for _, n := range m.notes {
+		switch {
+		case n.kind == noteBoundWrong:
+			m.fail(RuleWrongBound, "the split_bound stated at %s is not 1/rounds", formatTime(n.at))
+		case n.kind == notePlanDiffers:
+			m.fail(RuleWrongBound, "the rounds or execution window stated at %s differ from another answer's", formatTime(n.at))
+		case n.kind == noteBoundMissing && !m.had(diskLost, n.at) && !(m.knownAt == never && m.had(down, n.at)):
+			m.fail(RuleWrongBound, "the answer at %s states no bound or no execution window", formatTime(n.at))
+		default:
+			continue
+		}
+		return
+	}
+}
+
+// checkResultTime is the first half of promise 3.
+func (m *memberCheck) checkResultTime() {
+	g := m.group
+	if m.firstGroup == groupUncertain && m.resultAt < m.getEarliest(g.deadline)-maxCloseLead && !m.had(diskLost, m.resultAt) {
+		m.fail(RuleEarlyResult, "it released an uncertain result at %s, and the deadline is %s", formatTime(m.resultAt), formatTime(g.deadline))
+	}
+	deadline := m.getLatest(g.deadline)
+	if m.knownAt > deadline || m.resultAt <= deadline {
+		return
+	}
+	due := m.timeline.postpone(deadline, paused)
+	if m.timeline.has(down|unrecorded, m.knownAt, due) {
+		m.checkResultAfterRestart(deadline)
+		return
+	}
+	answeredAt := m.resultAt
+	for _, n := range m.notes {
+		if n.status == decision.StatusUnsaved && m.timeline.has(diskFaulty, min(n.at, deadline)-recoveryTime, n.at) {
+			answeredAt = min(answeredAt, n.at)
+		}
+	}
+	switch {
+	case answeredAt <= due:
+	case answeredAt != never:
+		m.fail(RuleLateResult, "its result came at %s, %v after the deadline", formatTime(answeredAt), answeredAt-g.deadline)
+	case m.timeline.end >= due-g.result.Tolerance:
+		m.fail(RuleLateResult, "it was running and had no result at the deadline, %s", formatTime(g.deadline))
+	}
+}
+
+// checkResultAfterRestart tests answers and not their absence, since a crash can lose an event.
+func (m *memberCheck) checkResultAfterRestart(deadline time.Duration) {
+	for _, n := range m.notes {
+		hasRecord := m.acceptedAt != never && !m.had(diskLost, n.at)
+		isOpen := n.status == decision.StatusPending || n.status == decision.StatusRecovering && hasRecord
+		if n.kind == noteStatus && isOpen && n.at > deadline+recoveryTime &&
+			!m.timeline.has(down|paused|diskFaulty|unrecorded, n.at-recoveryTime, n.at) {
+			m.fail(RuleLateResult, "it restarted, and its status was still %s at %s; the deadline was %s", n.status, formatTime(n.at), formatTime(m.group.deadline))
+			return
+		}
+	}
+}
+
+// checkStability requires every later answer to repeat the saved outcome.
+func (m *memberCheck) checkStability() {
+	first := outcomeStatuses[m.outcome]
+	for _, n := range m.notes {
+		if n.kind != noteStatus && n.kind != noteNotFound {
+			continue
+		}
+		isDiskLost, isRestarted := m.had(diskLost, n.at), m.had(down, n.at)
+		// A query's answer can be overtaken by an event, which has its own connection.
+		isAfterResult := n.at > m.resultAt+m.group.result.Tolerance && !m.timeline.has(paused, m.resultAt, m.resultAt)
+		switch {
+		case n.status.IsSaved():
+			// The group can prove that a lost outcome was not GO, but not which of the other two it was.
+			if n.status == first || isDiskLost && n.status != decision.StatusGo && first != decision.StatusGo {
+				continue
+			}
+			m.fail(RuleOutcomeFlipped, "it reported %s at %s and %s at %s", first, formatTime(m.resultAt), n.status, formatTime(n.at))
+		case n.status == decision.StatusUnknown && !isDiskLost:
+			m.fail(RuleOutcomeLost, "it reported unknown at %s, and had lost no disk", formatTime(n.at))
+		case n.status == decision.StatusRecovering && !isRestarted:
+			m.fail(RuleOutcomeLost, "it reported recovering at %s, and had not restarted", formatTime(n.at))
+		case n.kind == noteNotFound && n.at > min(m.acceptedAt, m.resultAt):
+			m.fail(RuleOutcomeLost, "it denied the decision at %s, after it had confirmed a vote or an outcome", formatTime(n.at))
+		case isAfterResult && (n.status == decision.StatusPending || n.status == decision.StatusUnsaved) &&
+			// Until the deadline, a restarted member does not reveal which side of the threshold it is on.
+			!(isRestarted && n.at <= m.timeline.postpone(m.getLatest(m.group.deadline)+recoveryTime, down|paused|diskFaulty)):
+			m.fail(RuleOutcomeLost, "it reported %s at %s and %s at %s", first, formatTime(m.resultAt), n.status, formatTime(n.at))
+		default:
+			continue
+		}
+		return
+	}
+}
+
+// checkDisk compares the reported outcome with the disk, where the harness read it.
+func (m *memberCheck) checkDisk() {
+	if m.diskReadAt == never || m.outcome == outcomeNone {
+		return
+	}
+	switch {
+	case m.resultAt < m.diskReadAt && m.diskStatus != m.status:
+		m.fail(RuleOutcomeNotSaved, "it reported %s at %s, and its disk held %s at %s", m.status, formatTime(m.resultAt), m.diskStatus, formatTime(m.diskReadAt))
+	case m.hasGo() != (m.diskStatus == decision.StatusGo):
+		m.fail(RuleOutcomeFlipped, "its disk held %s at %s, and it reported %s at %s", m.diskStatus, formatTime(m.diskReadAt), m.status, formatTime(m.resultAt))
+	}
+}
+
+// checkAbstention requires abstained, not NO-GO, from a member that crashed while it was open.
+func (m *memberCheck) checkAbstention() {
+	if m.outcome != outcomeNoGo || m.had(diskLost, m.resultAt) {
+		return
+	}
+	// For any other reason, the member may have closed before the crash.
+	if reason := m.group.reasons[m.reason]; reason != decision.ReasonBelowThreshold && reason != decision.ReasonVotesMissing {
+		return
+	}
+	openUntil := min(m.resultAt, m.getEarliest(m.group.deadline)-maxCloseLead)
+	for _, e := range m.timeline.episodes {
+		if e.condition&down != 0 && e.start > m.acceptedAt && e.start+2*e.slack < openUntil {
+			m.fail(RuleNotAbstained, "it crashed at %s, before it had decided, and reported no_go", formatTime(e.start))
+			return
+		}
+	}
+}
+
+func (m *memberCheck) checkExecuteCause() {
+	if m.executedAt == never {
+		return
+	}
+	lacksGo := !m.hasGo()
+	for _, n := range m.notes {
+		switch n.kind {
+		case noteExecuteWithoutGo:
+			lacksGo = true
+		case noteExecuteRepeated:
+			m.group.result.RepeatedExecutes++
+		case noteExecuteNewID:
+			m.fail(RuleExecuteRepeated, "it was told to execute again at %s, under a new event ID", formatTime(n.at))
+		default:
+		}
+	}
+	isAfterDiskLoss := slices.ContainsFunc(m.timeline.episodes, func(e episode) bool {
+		return e.condition&diskLost != 0 && e.start > m.group.startedAt && e.start+2*e.slack < m.executedAt
+	})
+	switch {
+	case lacksGo:
+		m.fail(RuleExecuteInvalid, "it was told to execute at %s without GO", formatTime(m.executedAt))
+	case m.group.request != nil && m.group.request.open.Test:
+		m.fail(RuleExecuteInvalid, "it was told to execute a test decision at %s", formatTime(m.executedAt))
+	case isAfterDiskLoss:
+		m.fail(RuleExecuteInvalid, "it was told to execute at %s, after its disk was lost", formatTime(m.executedAt))
+	}
+}
+
+func (m *memberCheck) checkExecuteTime() {
+	if m.executedAt == never {
+		return
+	}
+	g, lastAt := m.group, m.executedAt
+	for _, n := range m.notes {
+		if n.kind == noteExecuteRepeated {
+			lastAt = n.at
+		}
+	}
+	if m.executedAt < m.getEarliest(g.deadline) {
+		m.fail(RuleExecuteEarly, "it was told to execute at %s, %v before execute_at", formatTime(m.executedAt), g.deadline-m.executedAt)
+	}
+	if lastAt > m.getLatest(g.notAfter) {
+		m.fail(RuleExecuteLate, "it was told to execute at %s, %v after execute_not_after", formatTime(lastAt), lastAt-g.notAfter)
+	}
+}

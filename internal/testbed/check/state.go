@@ -1,0 +1,261 @@
+package check
+
+import (
+	"hash/crc32"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+)
+
+// never is later than any entry, and small enough that adding a tolerance cannot overflow.
+const never = time.Duration(math.MaxInt64 / 4)
+
+// request is one of the scenario's decisions. Its controller may have called open more than once.
+type request struct {
+	number    int
+	initiator int
+	open      history.Open
+	// callCount is 0 if the open entry is not in the history.
+	callCount, refusalCount int
+	submittedAt, lastCallAt time.Duration
+	lastError               decision.ErrorCode
+	busyCalls               []interval
+	admitted                *decisionState
+	predictedGo             float64
+	// decisions has more than one element only if a repeated call opened a second decision.
+	decisions []*decisionState
+}
+
+func (r *request) addOpen(entry *history.Entry) {
+	if r.callCount == 0 || entry.Time < r.submittedAt {
+		r.initiator, r.open, r.submittedAt = entry.Station, *entry.Open, entry.Time
+		r.open.Members = slices.Clone(r.open.Members)
+	}
+	r.callCount++
+	r.lastCallAt = entry.Time
+}
+
+func (r *request) addFailure(entry *history.Entry) {
+	r.lastError = entry.Error
+	switch entry.Error {
+	case decision.CodeBusy:
+		r.busyCalls = append(r.busyCalls, interval{r.lastCallAt, entry.Time})
+		r.refusalCount++
+	case decision.CodeInfeasible, decision.CodeInvalid:
+		r.refusalCount++
+	default:
+		// The call may have taken effect, as when the station died or its sync stalled.
+	}
+}
+
+func (r *request) hasVeto() bool { return r.open.Vote == protocol.VoteNo }
+
+// isRefused reports whether every call was refused, so that the decision cannot have run.
+func (r *request) isRefused() bool { return r.callCount > 0 && r.refusalCount >= r.callCount }
+
+// outcome is a saved outcome in one byte: an index into outcomeStatuses.
+type outcome uint8
+
+const (
+	outcomeNone outcome = iota
+	outcomeGo
+	outcomeNoGo
+	outcomeAbstained
+)
+
+var outcomeStatuses = [...]decision.Status{"", decision.StatusGo, decision.StatusNoGo, decision.StatusAbstained}
+
+func parseOutcome(status decision.Status) outcome {
+	return outcome(max(slices.Index(outcomeStatuses[:], status), 0))
+}
+
+// groupSet is a set of protocol.Group values.
+type groupSet uint8
+
+const (
+	groupAllGo groupSet = 1 << iota
+	groupAllNoGo
+	groupUncertain
+	groupSplit
+)
+
+func parseGroup(group protocol.Group) groupSet {
+	switch group {
+	case protocol.GroupAllGo:
+		return groupAllGo
+	case protocol.GroupAllNoGo:
+		return groupAllNoGo
+	case protocol.GroupUncertain:
+		return groupUncertain
+	case protocol.GroupSplit:
+		return groupSplit
+	default:
+		return 0
+	}
+}
+
+// member is what one controller saw of one decision in the usual course. Anything else is a note.
+// Each time is that of the first occurrence, or never.
+type member struct {
+	knownAt, acceptedAt, resultAt, executedAt time.Duration
+	station                                   int32
+	executeIDHash                             uint32
+	// outcome, reason and firstGroup are those of the result at resultAt.
+	outcome    outcome
+	reason     reasonIndex
+	firstGroup groupSet
+	groups     groupSet
+	sentYes    bool
+}
+
+type noteKind uint8
+
+const (
+	// noteStatus is an answer that differs from the member's first saved outcome, or has none.
+	noteStatus noteKind = iota
+	noteNotFound
+	noteDisk
+	noteNoSent
+	noteNoAccepted
+	noteExecuteRepeated
+	noteExecuteNewID
+	noteExecuteWithoutGo
+	noteBoundMissing
+	noteBoundWrong
+	notePlanDiffers
+)
+
+// note is an unusual observation by one controller.
+type note struct {
+	at      time.Duration
+	status  decision.Status
+	station int32
+	kind    noteKind
+}
+
+// plan is the part of a view that must be the same in every answer. Its times are on the stations'
+// clocks, after the creation time.
+type plan struct {
+	rounds                     int
+	executeAt, executeNotAfter time.Duration
+}
+
+type decisionState struct {
+	id      decision.ID
+	request *request
+	plan    plan
+	members []member
+	notes   []note
+}
+
+// getMember returns a pointer that is valid until the next call.
+func (d *decisionState) getMember(station int) *member {
+	for i := range d.members {
+		if int(d.members[i].station) == station {
+			return &d.members[i]
+		}
+	}
+	d.members = append(d.members, member{station: int32(station), knownAt: never, acceptedAt: never, resultAt: never, executedAt: never})
+	return &d.members[len(d.members)-1]
+}
+
+func (d *decisionState) addNote(entry *history.Entry, kind noteKind) {
+	d.notes = append(d.notes, note{at: entry.Time, status: entry.View.Status, station: int32(entry.Station), kind: kind})
+}
+
+func (d *decisionState) addVote(entry *history.Entry) {
+	m := d.getMember(entry.Station)
+	isAccepted := entry.Kind == history.KindVoted && entry.Error == ""
+	switch {
+	case entry.Vote == protocol.VoteYes:
+		m.sentYes = true
+		if isAccepted {
+			m.acceptedAt = min(m.acceptedAt, entry.Time)
+		}
+	case isAccepted:
+		d.addNote(entry, noteNoAccepted)
+	case entry.Kind == history.KindVote:
+		d.addNote(entry, noteNoSent)
+	}
+}
+
+// addAnswer takes in an event, or the answer to an opening call or a query.
+func (d *decisionState) addAnswer(entry *history.Entry, reason reasonIndex) {
+	m := d.getMember(entry.Station)
+	if entry.Error != "" {
+		if entry.Error == decision.CodeNotFound {
+			d.addNote(entry, noteNotFound)
+		}
+		return
+	}
+	d.addPlan(entry)
+	m.groups |= parseGroup(entry.View.Group)
+	isAnnouncement := entry.Kind == history.KindOpened || entry.Event == decision.EventProposed
+	if isAnnouncement {
+		m.knownAt = min(m.knownAt, entry.Time)
+	}
+	switch saved := parseOutcome(entry.View.Status); {
+	case saved != outcomeNone:
+		d.addOutcome(m, entry, saved, reason)
+	case !isAnnouncement && entry.View.Status != "":
+		d.addNote(entry, noteStatus)
+	}
+	if entry.Event == decision.EventExecute {
+		d.addExecute(m, entry)
+	}
+}
+
+func (d *decisionState) addPlan(entry *history.Entry) {
+	view := &entry.View
+	if view.Rounds <= 0 || view.ExecuteAt.IsZero() || view.ExecuteNotAfter.IsZero() {
+		if view.Status.IsSaved() || entry.Kind == history.KindOpened {
+			d.addNote(entry, noteBoundMissing)
+		}
+		return
+	}
+	if math.Abs(view.SplitBound*float64(view.Rounds)-1) > boundPrecision {
+		d.addNote(entry, noteBoundWrong)
+	}
+	createdAt := d.id.CreatedAt()
+	stated := plan{view.Rounds, view.ExecuteAt.Sub(createdAt), view.ExecuteNotAfter.Sub(createdAt)}
+	if d.plan.rounds == 0 {
+		d.plan = stated
+	} else if d.plan != stated {
+		d.addNote(entry, notePlanDiffers)
+	}
+}
+
+func (d *decisionState) addOutcome(m *member, entry *history.Entry, saved outcome, reason reasonIndex) {
+	if entry.Time >= m.resultAt {
+		if saved != m.outcome {
+			d.addNote(entry, noteStatus)
+		}
+		return
+	}
+	// A host's later part may have been read first.
+	if m.outcome != outcomeNone && m.outcome != saved {
+		d.notes = append(d.notes, note{at: m.resultAt, status: outcomeStatuses[m.outcome], station: m.station, kind: noteStatus})
+	}
+	m.resultAt, m.outcome, m.reason, m.firstGroup = entry.Time, saved, reason, parseGroup(entry.View.Group)
+}
+
+func (d *decisionState) addExecute(m *member, entry *history.Entry) {
+	if entry.View.Status != decision.StatusGo {
+		d.addNote(entry, noteExecuteWithoutGo)
+	}
+	hash := crc32.ChecksumIEEE([]byte(entry.EventID))
+	if m.executedAt == never {
+		m.executedAt, m.executeIDHash = entry.Time, hash
+		return
+	}
+	repeat := note{at: max(m.executedAt, entry.Time), station: m.station, kind: noteExecuteRepeated}
+	if hash != m.executeIDHash {
+		repeat.kind = noteExecuteNewID
+	}
+	m.executedAt = min(m.executedAt, entry.Time)
+	d.notes = append(d.notes, repeat)
+}

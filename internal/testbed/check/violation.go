@@ -1,0 +1,82 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Rule names one test of a history. docs/reports.md lists them.
+type Rule string
+
+// Rules.
+const (
+	RuleUnreadablePart Rule = "unreadable_part"
+	RuleMissingPart    Rule = "missing_part"
+	RuleDuplicatePart  Rule = "duplicate_part"
+	RuleMismatchedPart Rule = "mismatched_part"
+	RuleTruncatedPart  Rule = "truncated_part"
+
+	RuleGoWithoutConsent Rule = "go_without_consent"
+	RuleUnrequested      Rule = "unrequested"
+
+	RuleNotGoWithoutLoss Rule = "not_go_without_loss"
+
+	RuleLateResult  Rule = "late_result"
+	RuleEarlyResult Rule = "early_result"
+	RuleWrongBound  Rule = "wrong_bound"
+	RuleSplitRate   Rule = "split_rate"
+
+	RuleOutcomeFlipped  Rule = "outcome_flipped"
+	RuleOutcomeLost     Rule = "outcome_lost"
+	RuleOutcomeNotSaved Rule = "outcome_not_saved"
+	RuleNotAbstained    Rule = "not_abstained"
+	RuleFalseGroupClaim Rule = "false_group_claim"
+	RuleExecuteEarly    Rule = "execute_early"
+	RuleExecuteLate     Rule = "execute_late"
+	RuleExecuteInvalid  Rule = "execute_invalid"
+	RuleExecuteRepeated Rule = "execute_repeated"
+
+	RuleSlowBusy   Rule = "slow_busy"
+	RuleRefusedRan Rule = "refused_ran"
+)
+
+var promiseByRule = map[Rule]int{
+	RuleGoWithoutConsent: 1, RuleUnrequested: 1,
+	RuleNotGoWithoutLoss: 2,
+	RuleLateResult:       3, RuleEarlyResult: 3, RuleWrongBound: 3, RuleSplitRate: 3,
+	RuleOutcomeFlipped: 4, RuleOutcomeLost: 4, RuleOutcomeNotSaved: 4, RuleNotAbstained: 4, RuleFalseGroupClaim: 4,
+	RuleExecuteEarly: 4, RuleExecuteLate: 4, RuleExecuteInvalid: 4, RuleExecuteRepeated: 4,
+	RuleSlowBusy: 5, RuleRefusedRan: 5,
+}
+
+// Violation is one broken promise, or a defect that keeps the history from showing that none was.
+type Violation struct {
+	// Promise is 1 to 5, or 0 for a defect of the history.
+	Promise  int    `json:"promise"`
+	Rule     Rule   `json:"rule"`
+	Request  int    `json:"request,omitempty"`
+	Decision string `json:"decision,omitempty"`
+	Station  string `json:"station,omitempty"`
+	Message  string `json:"message"`
+}
+
+func newViolation(rule Rule, message string) Violation {
+	return Violation{Promise: promiseByRule[rule], Rule: rule, Message: message}
+}
+
+func (v Violation) String() string {
+	subjects := []string{"history"}
+	if v.Promise > 0 {
+		subjects[0] = fmt.Sprintf("promise %d", v.Promise)
+	}
+	if v.Decision != "" {
+		subjects = append(subjects, "decision "+v.Decision)
+	}
+	if v.Request > 0 {
+		subjects = append(subjects, fmt.Sprintf("request %d", v.Request))
+	}
+	if v.Station != "" {
+		subjects = append(subjects, "station "+v.Station)
+	}
+	return fmt.Sprintf("%s: %s (%s)", strings.Join(subjects, ", "), v.Message, v.Rule)
+}

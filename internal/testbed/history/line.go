@@ -1,0 +1,99 @@
+package history
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Version is the version of the file format.
+const Version = 1
+
+// line is the JSON form of an Entry. The keys that occur millions of times are short.
+type line struct {
+	Kind    Kind `json:"k"`
+	Version int  `json:"version,omitempty"`
+	// EntryCount, in the end line, counts the part's earlier lines, so that a lost one is noticed.
+	EntryCount int64 `json:"entries,omitempty"`
+
+	Time       time.Duration      `json:"t"`
+	Station    int                `json:"s,omitempty"`
+	Request    int                `json:"n,omitempty"`
+	Decision   string             `json:"id,omitempty"`
+	Vote       protocol.Vote      `json:"vote,omitempty"`
+	Error      decision.ErrorCode `json:"error,omitempty"`
+	Event      decision.EventType `json:"ev,omitempty"`
+	EventID    string             `json:"ev_id,omitempty"`
+	Status     decision.Status    `json:"st,omitempty"`
+	Reason     decision.Reason    `json:"why,omitempty"`
+	Group      protocol.Group     `json:"group,omitempty"`
+	Execution  decision.Execution `json:"exec,omitempty"`
+	Rounds     int                `json:"r,omitempty"`
+	SplitBound float64            `json:"b,omitempty"`
+	// ExecuteAt and ExecuteNotAfter are milliseconds after the creation time in the decision's ID.
+	ExecuteAt       int64   `json:"at,omitempty"`
+	ExecuteNotAfter int64   `json:"until,omitempty"`
+	PredictedGo     float64 `json:"predicted_go,omitempty"`
+
+	Header  *Header  `json:"header,omitempty"`
+	Open    *Open    `json:"open,omitempty"`
+	Fault   *Fault   `json:"fault,omitempty"`
+	Traffic *Traffic `json:"traffic,omitempty"`
+	Health  *Health  `json:"health,omitempty"`
+}
+
+func newLine(entry *Entry) line {
+	view := &entry.View
+	encoded := line{
+		Kind: entry.Kind, Time: entry.Time, Station: entry.Station, Request: entry.Request,
+		Vote: entry.Vote, Error: entry.Error, Event: entry.Event,
+		Status: view.Status, Reason: view.Reason, Group: view.Group, Execution: view.Execution,
+		Rounds: view.Rounds, SplitBound: view.SplitBound,
+		Header: entry.Header, Open: entry.Open, Fault: entry.Fault, Traffic: entry.Traffic, Health: entry.Health,
+	}
+	if entry.Decision != (decision.ID{}) {
+		encoded.Decision = entry.Decision.String()
+	}
+	if !view.ExecuteAt.IsZero() {
+		encoded.ExecuteAt = view.ExecuteAt.Sub(entry.Decision.CreatedAt()).Milliseconds()
+	}
+	if !view.ExecuteNotAfter.IsZero() {
+		encoded.ExecuteNotAfter = view.ExecuteNotAfter.Sub(entry.Decision.CreatedAt()).Milliseconds()
+	}
+	switch {
+	case entry.Kind == KindHeader:
+		encoded.Version = Version
+	case entry.Kind == KindOpened:
+		encoded.PredictedGo = view.PredictedGo
+	case entry.Event == decision.EventExecute:
+		encoded.EventID = entry.EventID
+	}
+	return encoded
+}
+
+func (l *line) toEntry() (Entry, error) {
+	entry := Entry{
+		Kind: l.Kind, Time: l.Time, Station: l.Station, Request: l.Request,
+		Vote: l.Vote, Error: l.Error, Event: l.Event, EventID: l.EventID,
+		View: View{
+			Status: l.Status, Reason: l.Reason, Group: l.Group, Execution: l.Execution,
+			Rounds: l.Rounds, SplitBound: l.SplitBound, PredictedGo: l.PredictedGo,
+		},
+		Header: l.Header, Open: l.Open, Fault: l.Fault, Traffic: l.Traffic, Health: l.Health,
+	}
+	if l.Decision == "" {
+		return entry, nil
+	}
+	var err error
+	if entry.Decision, err = decision.ParseID(l.Decision); err != nil {
+		return Entry{}, err
+	}
+	if l.ExecuteAt != 0 {
+		entry.View.ExecuteAt = entry.Decision.CreatedAt().Add(time.Duration(l.ExecuteAt) * time.Millisecond)
+	}
+	if l.ExecuteNotAfter != 0 {
+		entry.View.ExecuteNotAfter = entry.Decision.CreatedAt().Add(time.Duration(l.ExecuteNotAfter) * time.Millisecond)
+	}
+	return entry, nil
+}

@@ -1,0 +1,260 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"gonum.org/v1/gonum/stat"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+)
+
+// New computes the report of a checked history.
+func New(result *check.Result) *Report {
+	header := &result.Header
+	r := &Report{
+		Version: Version, Scenario: header.Name, Seed: header.Seed, Mode: header.Mode,
+		Stations: len(header.Stations), Hosts: header.HostCount, DurationS: header.Duration.Seconds(), InjectedLoss: header.Loss,
+
+		Violations: result.ViolationCount, ViolationsByRule: result.ViolationsByRule,
+		Splits: result.Splits.Splits, SplitBudget: result.Splits.Budget, SplitsUndetermined: result.Splits.Undetermined,
+		SplitsAffected: result.AffectedSplits.Splits, SplitBudgetAffected: result.AffectedSplits.Budget,
+		SplitTail:         result.Splits.ComputeTail(result.Splits.Splits),
+		SplitTailAffected: result.AffectedSplits.ComputeTail(result.AffectedSplits.Splits),
+		RepeatedExecutes:  result.RepeatedExecutes, Outcomes: result.Statuses, Reasons: result.Reasons,
+
+		// Empty collections are written as such, not as null.
+		ViolationList: append([]check.Violation{}, result.Violations...), Warnings: []string{}, Drops: map[string]uint64{},
+		Calibration: []CalibrationRow{}, Towers: []Tower{}, Faults: []Fault{}, Series: []Second{},
+	}
+	r.countDecisions(result)
+	r.computeGoRates(result)
+	r.computePercentiles(result)
+	r.computeCalibration(result)
+	r.countTraffic(result)
+	r.listFaults(result)
+	r.addWarnings(result)
+	return r
+}
+
+func (r *Report) getSecond(index int) *Second {
+	index = min(max(index, 0), int(history.MaxTime/time.Second))
+	for len(r.Series) <= index {
+		r.Series = append(r.Series, Second{Second: len(r.Series)})
+	}
+	return &r.Series[index]
+}
+
+func (r *Report) countDecisions(result *check.Result) {
+	for i := range result.Decisions {
+		d := &result.Decisions[i]
+		second := r.getSecond(int(min(d.SubmittedAt, result.End) / time.Second))
+		if d.Split {
+			second.Splits++
+		}
+		if d.ExecutionSplit {
+			r.ExecutionSplits++
+		}
+		if !d.Submitted {
+			continue
+		}
+		r.Submitted++
+		second.Submitted++
+		switch {
+		case d.Admitted:
+			r.Admitted++
+			second.Admitted++
+			second.SplitBudget += divide(1, float64(d.Rounds))
+		case d.Error == decision.CodeBusy:
+			r.Busy++
+			second.Busy++
+		case d.Error == decision.CodeInfeasible:
+			r.Infeasible++
+		default:
+			r.Failed++
+		}
+		if d.Eligible {
+			second.Eligible++
+			if d.Go {
+				second.Go++
+			} else if !d.Admitted {
+				second.refusedCount++
+			}
+		}
+	}
+}
+
+func (r *Report) computeGoRates(result *check.Result) {
+	counts, towers := &r.GoCounts, map[string]Tally{}
+	for _, station := range result.Header.Stations {
+		r.stations = append(r.stations, MapStation{Station: station})
+	}
+	for i := range result.Decisions {
+		d := &result.Decisions[i]
+		if !d.Submitted || !d.Eligible {
+			continue
+		}
+		counts.All.Add(d.Go)
+		if d.Admitted {
+			counts.Admitted.Add(d.Go)
+		}
+		if !d.Affected {
+			counts.Unaffected.Add(d.Go)
+		}
+		if len(d.Members) >= LargeGroupSize {
+			counts.LargeGroups.Add(d.Go)
+		}
+		for _, station := range d.Members {
+			r.stations[station].Tally.Add(d.Go)
+		}
+		name := r.stations[d.Initiator].Tower
+		tally := towers[name]
+		tally.Add(d.Go)
+		towers[name] = tally
+	}
+	for i, name := range slices.Sorted(maps.Keys(towers)) {
+		tally := towers[name]
+		r.Towers = append(r.Towers, Tower{Name: name, Tally: tally, GoRate: tally.Rate()})
+		if i == 0 || tally.Rate() < counts.WorstTower.Rate() {
+			r.WorstTower, counts.WorstTower = name, tally
+		}
+	}
+	r.GoRate, r.GoRateAdmitted, r.GoRateUnaffected = counts.All.Rate(), counts.Admitted.Rate(), counts.Unaffected.Rate()
+	r.GoRateLargeGroups, r.GoRateWorstTower = counts.LargeGroups.Rate(), counts.WorstTower.Rate()
+}
+
+// sample is a list of measurements.
+type sample []float64
+
+func (s *sample) addDuration(value, unit time.Duration) {
+	if value != check.NotMeasured {
+		*s = append(*s, float64(value)/float64(unit))
+	}
+}
+
+// computeQuantile returns the smallest value that at least share of the sample does not exceed.
+func (s sample) computeQuantile(share float64) float64 {
+	if len(s) == 0 {
+		return 0
+	}
+	slices.Sort(s)
+	return stat.Quantile(share, stat.Empirical, s, nil)
+}
+
+func (r *Report) computePercentiles(result *check.Result) {
+	var bounds, deadlines, skews, vetoes, releases, busyTimes sample
+	for i := range result.Decisions {
+		d := &result.Decisions[i]
+		if d.Rounds > 0 {
+			bounds = append(bounds, 1/float64(d.Rounds))
+			deadlines.addDuration(d.Deadline, time.Second)
+		}
+		skews.addDuration(d.ExecuteSkew, time.Millisecond)
+		vetoes.addDuration(d.VetoLatency, time.Millisecond)
+		releases.addDuration(d.ReleaseLatency, time.Second)
+	}
+	for _, latency := range result.BusyLatencies {
+		busyTimes.addDuration(latency, time.Millisecond)
+	}
+	r.MaxSplitBound, r.MedianSplitBound = bounds.computeQuantile(1), bounds.computeQuantile(0.5)
+	r.DeadlineP50S, r.DeadlineP99S = deadlines.computeQuantile(0.5), deadlines.computeQuantile(0.99)
+	r.ExecuteSkewP99Ms, r.BusyP99Ms = skews.computeQuantile(0.99), busyTimes.computeQuantile(0.99)
+	r.VetoCount, r.VetoP50Ms, r.VetoP99Ms = len(vetoes), vetoes.computeQuantile(0.5), vetoes.computeQuantile(0.99)
+	r.EarlyGo, r.EarlyGoP50S, r.EarlyGoP99S = len(releases), releases.computeQuantile(0.5), releases.computeQuantile(0.99)
+}
+
+// calibrationEdges are dense near 1, where the planner aims.
+var calibrationEdges = [...]float64{0, 0.5, 0.8, 0.9, 0.95, 0.98, 0.99, 0.995, 0.999}
+
+func (r *Report) computeCalibration(result *check.Result) {
+	var tallies [len(calibrationEdges)]Tally
+	var sums [len(calibrationEdges)]float64
+	total := 0.0
+	for i := range result.Decisions {
+		if d := &result.Decisions[i]; d.Admitted && d.Eligible {
+			row := len(calibrationEdges) - 1
+			for row > 0 && d.PredictedGo < calibrationEdges[row] {
+				row--
+			}
+			tallies[row].Add(d.Go)
+			sums[row] += d.PredictedGo
+			total += d.PredictedGo
+		}
+	}
+	r.MeanPredictedGo = divide(total, float64(r.GoCounts.Admitted.Eligible))
+	for row, tally := range tallies {
+		if tally.Eligible > 0 {
+			r.Calibration = append(r.Calibration, CalibrationRow{
+				From: calibrationEdges[row], Decisions: tally.Eligible, Predicted: sums[row] / float64(tally.Eligible), Observed: tally.Rate(),
+			})
+		}
+	}
+}
+
+func (r *Report) countTraffic(result *check.Result) {
+	var dropCount uint64
+	for index, traffic := range result.TrafficBySecond {
+		second := r.getSecond(index)
+		// A datagram can be dropped in a later second than it was sent in.
+		second.Datagrams, second.Loss = traffic.Datagrams, min(divide(float64(traffic.Drops), float64(traffic.Datagrams)), 1)
+		r.Datagrams += traffic.Datagrams
+		r.WireBytes += traffic.Bytes
+		dropCount += traffic.Drops
+	}
+	maps.Copy(r.Drops, result.DropsByCause)
+	r.WireBytesPerDecision = divide(float64(r.WireBytes), float64(r.Admitted))
+	r.ObservedLoss = min(divide(float64(dropCount), float64(r.Datagrams)), 1)
+	if r.Mode == history.ModeReal {
+		m := &result.Machine
+		r.Machine = &Machine{
+			Interfered:  m.KernelDrops > 0 || float64(m.LateDatagrams) > LateShareLimit*float64(r.Datagrams),
+			KernelDrops: m.KernelDrops, LateDatagrams: m.LateDatagrams, MaxLatenessMs: m.MaxLateness.Seconds() * 1000,
+			MaxCPU: m.CPU, MaxNodeRSSBytes: m.MaxNodeRSS, MemoryFileSystem: m.MemoryFileSystem,
+			ToleranceMs: result.Tolerance.Seconds() * 1000,
+		}
+	}
+}
+
+func (r *Report) listFaults(result *check.Result) {
+	for _, fault := range result.Faults {
+		r.Faults = append(r.Faults, Fault{
+			Kind: fault.Kind, StartS: fault.Start.Seconds(), EndS: max(min(fault.End, result.End), fault.Start).Seconds(),
+			Stations: len(fault.Stations), Towers: fault.Towers, Disk: fault.Disk, External: fault.External,
+		})
+	}
+}
+
+func (r *Report) addWarnings(result *check.Result) {
+	warn := func(format string, args ...any) { r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...)) }
+	if m := r.Machine; m != nil && m.Interfered {
+		warn("The test machine, not the modelled network, dropped %s datagrams and delayed %s by over %v (at most %.0f ms), of %s. The figures include that effect.",
+			formatCount(m.KernelDrops), formatCount(m.LateDatagrams), history.LateThreshold, m.MaxLatenessMs, formatCount(r.Datagrams))
+	}
+	if r.Machine != nil && r.Machine.MemoryFileSystem {
+		warn("Data directories were on a memory file system, so this run says nothing about durability or sync time.")
+	}
+	if r.SplitsUndetermined > 0 {
+		verdict := "The bound holds even if all of them split."
+		for _, count := range []*check.SplitCount{&result.Splits, &result.AffectedSplits} {
+			if count.ComputeTail(count.Splits+count.Undetermined) < check.TailLimit {
+				verdict = "If all of them split, the bound is broken, so this run does not confirm it."
+			}
+		}
+		warn("%s decisions have a member whose saved outcome the history does not show. They count neither as GO nor as splits. %s",
+			formatCount(r.SplitsUndetermined), verdict)
+	}
+	if r.Admitted == 0 {
+		warn("No decision was admitted, so this run tests no promise about outcomes.")
+	}
+}
+
+func divide(numerator, denominator float64) float64 {
+	if denominator == 0 {
+		return 0
+	}
+	return numerator / denominator
+}

@@ -1,0 +1,182 @@
+// Package report turns a checked history into figures, as JSON, as a printed summary and as HTML.
+package report
+
+import (
+	"encoding/json"
+	"io"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+)
+
+// Version is the version of the JSON report.
+const Version = 1
+
+// LargeGroupSize is the smallest group that counts in GoRateLargeGroups.
+const LargeGroupSize = 30
+
+// Report is the JSON report. docs/reports.md defines each key. A rate or percentile of nothing is 0.
+type Report struct {
+	Version   int          `json:"version"`
+	Scenario  string       `json:"scenario"`
+	Seed      uint64       `json:"seed"`
+	Mode      history.Mode `json:"mode"`
+	Stations  int          `json:"stations"`
+	Hosts     int          `json:"hosts"`
+	DurationS float64      `json:"duration_s"`
+
+	Violations       int                `json:"violations"`
+	ViolationsByRule map[check.Rule]int `json:"violations_by_rule"`
+	Warnings         []string           `json:"warnings"`
+
+	Submitted  int `json:"submitted"`
+	Admitted   int `json:"admitted"`
+	Busy       int `json:"busy"`
+	Infeasible int `json:"infeasible"`
+	// Failed counts the opening calls with any other error, or no answer.
+	Failed int `json:"failed"`
+
+	GoRate            float64 `json:"go_rate"`
+	GoRateAdmitted    float64 `json:"go_rate_admitted"`
+	GoRateUnaffected  float64 `json:"go_rate_unaffected"`
+	GoRateLargeGroups float64 `json:"go_rate_large_groups"`
+	GoRateWorstTower  float64 `json:"go_rate_worst_tower"`
+	WorstTower        string  `json:"worst_tower"`
+	GoCounts          struct {
+		All         Tally `json:"all"`
+		Admitted    Tally `json:"admitted"`
+		Unaffected  Tally `json:"unaffected"`
+		LargeGroups Tally `json:"large_groups"`
+		WorstTower  Tally `json:"worst_tower"`
+	} `json:"go_counts"`
+
+	Splits              int     `json:"splits"`
+	SplitBudget         float64 `json:"split_budget"`
+	SplitTail           float64 `json:"split_tail"`
+	SplitsAffected      int     `json:"splits_affected"`
+	SplitBudgetAffected float64 `json:"split_budget_affected"`
+	SplitTailAffected   float64 `json:"split_tail_affected"`
+	SplitsUndetermined  int     `json:"splits_undetermined"`
+	ExecutionSplits     int     `json:"execution_splits"`
+	RepeatedExecutes    int     `json:"repeated_executes"`
+	ExecuteSkewP99Ms    float64 `json:"execute_skew_p99_ms"`
+
+	MaxSplitBound    float64 `json:"max_split_bound"`
+	MedianSplitBound float64 `json:"median_split_bound"`
+	DeadlineP50S     float64 `json:"deadline_p50_s"`
+	DeadlineP99S     float64 `json:"deadline_p99_s"`
+	MeanPredictedGo  float64 `json:"mean_predicted_go"`
+
+	BusyP99Ms   float64 `json:"busy_p99_ms"`
+	VetoCount   int     `json:"vetoes"`
+	VetoP50Ms   float64 `json:"veto_p50_ms"`
+	VetoP99Ms   float64 `json:"veto_p99_ms"`
+	EarlyGo     int     `json:"early_go"`
+	EarlyGoP50S float64 `json:"early_go_p50_s"`
+	EarlyGoP99S float64 `json:"early_go_p99_s"`
+
+	WireBytesPerDecision float64           `json:"wire_bytes_per_decision"`
+	InjectedLoss         float64           `json:"injected_loss"`
+	ObservedLoss         float64           `json:"observed_loss"`
+	Datagrams            uint64            `json:"datagrams"`
+	WireBytes            uint64            `json:"wire_bytes"`
+	Drops                map[string]uint64 `json:"drops"`
+	// Machine is nil for a simulation.
+	Machine *Machine `json:"machine,omitempty"`
+
+	Outcomes      map[decision.Status]int `json:"outcomes"`
+	Reasons       map[decision.Reason]int `json:"reasons"`
+	Calibration   []CalibrationRow        `json:"calibration"`
+	Towers        []Tower                 `json:"towers"`
+	Faults        []Fault                 `json:"faults"`
+	Series        []Second                `json:"series"`
+	ViolationList []check.Violation       `json:"violation_list"`
+
+	// stations is for the map, and too long for the JSON of a large fleet.
+	stations []MapStation
+}
+
+// Tally is the numerator and denominator of a GO rate.
+type Tally struct {
+	Go       int `json:"go"`
+	Eligible int `json:"eligible"`
+}
+
+// Add counts one eligible decision.
+func (t *Tally) Add(isGo bool) {
+	t.Eligible++
+	if isGo {
+		t.Go++
+	}
+}
+
+// Rate returns the GO rate, or 0 if there was no eligible decision.
+func (t Tally) Rate() float64 { return divide(float64(t.Go), float64(t.Eligible)) }
+
+// Machine says how far the test machines, and not the modelled network, shaped the run.
+type Machine struct {
+	// Interfered means that they dropped a datagram, or delayed more than LateShareLimit of them.
+	Interfered       bool    `json:"interfered"`
+	KernelDrops      uint64  `json:"kernel_drops"`
+	LateDatagrams    uint64  `json:"late_datagrams"`
+	MaxLatenessMs    float64 `json:"max_lateness_ms"`
+	MaxCPU           float64 `json:"max_cpu"`
+	MaxNodeRSSBytes  uint64  `json:"max_node_rss_bytes"`
+	MemoryFileSystem bool    `json:"memory_file_system"`
+	ToleranceMs      float64 `json:"tolerance_ms"`
+}
+
+// LateShareLimit is the share of late datagrams that ordinary scheduling explains.
+const LateShareLimit = 0.001
+
+// CalibrationRow compares prediction and outcome for the admitted, eligible decisions whose
+// predicted GO probability is at least From and below the next row's.
+type CalibrationRow struct {
+	From      float64 `json:"from"`
+	Decisions int     `json:"decisions"`
+	Predicted float64 `json:"predicted"`
+	Observed  float64 `json:"observed"`
+}
+
+// Tower is the GO rate of the decisions that a tower's stations opened.
+type Tower struct {
+	Name string `json:"name"`
+	Tally
+	GoRate float64 `json:"go_rate"`
+}
+
+// Fault is one applied fault.
+type Fault struct {
+	Kind     history.FaultKind `json:"kind"`
+	StartS   float64           `json:"start_s"`
+	EndS     float64           `json:"end_s"`
+	Stations int               `json:"stations,omitempty"`
+	Towers   []string          `json:"towers,omitempty"`
+	Disk     history.Disk      `json:"disk,omitempty"`
+	External bool              `json:"external,omitempty"`
+}
+
+// Second describes the decisions submitted, and the datagrams sent, in one second of the run.
+type Second struct {
+	Second      int     `json:"second"`
+	Submitted   int     `json:"submitted"`
+	Admitted    int     `json:"admitted"`
+	Busy        int     `json:"busy"`
+	Eligible    int     `json:"eligible"`
+	Go          int     `json:"go"`
+	Splits      int     `json:"splits"`
+	SplitBudget float64 `json:"split_budget"`
+	Datagrams   uint64  `json:"datagrams"`
+	Loss        float64 `json:"loss"`
+
+	// refusedCount counts the eligible decisions that were neither admitted nor GO.
+	refusedCount int
+}
+
+// WriteJSON writes the report, indented.
+func (r *Report) WriteJSON(out io.Writer) error {
+	encoder := json.NewEncoder(out)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(r)
+}

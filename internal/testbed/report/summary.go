@@ -1,0 +1,168 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+)
+
+// maxPrintedPerRule limits the violations in the summary. The JSON report lists more.
+const maxPrintedPerRule = 3
+
+// row is one labelled line of the summary.
+type row struct{ Label, Text string }
+
+// WriteSummary prints the main figures, the warnings and the verdict.
+func (r *Report) WriteSummary(out io.Writer) error {
+	lines := []string{r.Scenario + ": " + r.describeRun(), ""}
+	for _, row := range r.listRows() {
+		lines = append(lines, fmt.Sprintf("  %-12s %s", row.Label, row.Text))
+	}
+	lines = append(lines, "")
+	for _, warning := range r.Warnings {
+		lines = append(lines, "WARNING: "+warning)
+	}
+	for _, violation := range r.selectViolations(maxPrintedPerRule) {
+		lines = append(lines, "VIOLATION: "+violation.String())
+	}
+	for _, line := range append(lines, r.describeVerdict()) {
+		// Names come from a file, and must not act as terminal escape sequences.
+		if _, err := fmt.Fprintln(out, strings.Map(replaceControl, line)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func replaceControl(character rune) rune {
+	if unicode.IsControl(character) {
+		return unicode.ReplacementChar
+	}
+	return character
+}
+
+func (r *Report) selectViolations(limitPerRule int) []check.Violation {
+	var selected []check.Violation
+	counts := map[check.Rule]int{}
+	for _, violation := range r.ViolationList {
+		if counts[violation.Rule]++; counts[violation.Rule] <= limitPerRule {
+			selected = append(selected, violation)
+		}
+	}
+	return selected
+}
+
+func (r *Report) describeRun() string {
+	mode := "simulated"
+	if r.Mode == history.ModeReal {
+		mode = "real processes on " + formatPlural(r.Hosts, "host")
+	}
+	return fmt.Sprintf("%s, %s, %g s of load, seed %d", mode, formatPlural(r.Stations, "station"), r.DurationS, r.Seed)
+}
+
+func (r *Report) describeVerdict() string {
+	if r.Violations == 0 {
+		return "PASS: 0 violations of the five promises."
+	}
+	return fmt.Sprintf("FAIL: %s (%s).", formatPlural(r.Violations, "violation"), formatCounts(r.ViolationsByRule))
+}
+
+func (r *Report) listRows() []row {
+	var rows []row
+	add := func(label, format string, args ...any) { rows = append(rows, row{label, fmt.Sprintf(format, args...)}) }
+	counts := &r.GoCounts
+	add("Decisions", "%s submitted: %s admitted, %s busy, %s infeasible, %s failed",
+		formatCount(r.Submitted), formatCount(r.Admitted), formatCount(r.Busy), formatCount(r.Infeasible), formatCount(r.Failed))
+	add("GO rate", "%s (%s of %s all-YES decisions)", formatTally(counts.All), formatCount(counts.All.Go), formatCount(counts.All.Eligible))
+	add("", "admitted %s, unaffected %s, large groups %s, worst tower %s",
+		formatTally(counts.Admitted), formatTally(counts.Unaffected), formatTally(counts.LargeGroups), formatTally(counts.WorstTower))
+	add("Splits", "%s against a budget of %.1f; among affected decisions %s against %.1f",
+		formatCount(r.Splits), r.SplitBudget, formatCount(r.SplitsAffected), r.SplitBudgetAffected)
+	if r.MaxSplitBound > 0 {
+		add("Plans", "bound %s median, %s at most; deadline %.1f s p50, %.1f s p99; predicted GO %s",
+			formatBound(r.MedianSplitBound), formatBound(r.MaxSplitBound), r.DeadlineP50S, r.DeadlineP99S, formatPercent(r.MeanPredictedGo))
+	}
+	add("Execution", "%s; skew %.1f ms p99", formatPlural(r.ExecutionSplits, "split"), r.ExecuteSkewP99Ms)
+	if r.EarlyGo > 0 {
+		add("Early GO", "%s, known to all members after %.1f s p50, %.1f s p99", formatPlural(r.EarlyGo, "decision"), r.EarlyGoP50S, r.EarlyGoP99S)
+	}
+	if r.VetoCount > 0 {
+		add("NO votes", "%s, known to all members after %.0f ms p50, %.0f ms p99", formatPlural(r.VetoCount, "decision"), r.VetoP50Ms, r.VetoP99Ms)
+	}
+	if r.Busy > 0 {
+		add("Busy", "answered in %.1f ms p99", r.BusyP99Ms)
+	}
+	add("Members", "%s", formatCounts(r.Outcomes))
+	add("Network", "%.1f kB per decision; loss %.1f%% observed, %.1f%% injected", r.WireBytesPerDecision/1000, 100*r.ObservedLoss, 100*r.InjectedLoss)
+	if len(r.Drops) > 0 {
+		add("Drops", "%s", formatCounts(r.Drops))
+	}
+	if len(r.Faults) > 0 {
+		faultCounts := map[history.FaultKind]int{}
+		for _, fault := range r.Faults {
+			faultCounts[fault.Kind]++
+		}
+		add("Faults", "%s", formatCounts(faultCounts))
+	}
+	if m := r.Machine; m != nil {
+		add("Machine", "%s kernel drops, %s late datagrams, CPU at most %.0f%%, largest node %.1f MB",
+			formatCount(m.KernelDrops), formatCount(m.LateDatagrams), 100*m.MaxCPU, float64(m.MaxNodeRSSBytes)/1e6)
+	}
+	return rows
+}
+
+type integer interface{ int | uint64 }
+
+func formatCount[Count integer](count Count) string {
+	return message.NewPrinter(language.English).Sprintf("%d", count)
+}
+
+func formatPlural(count int, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return formatCount(count) + " " + noun
+}
+
+// formatCounts lists the largest count first.
+func formatCounts[Key ~string, Count integer](counts map[Key]Count) string {
+	var items []string
+	for _, key := range slices.SortedFunc(maps.Keys(counts), func(a, b Key) int {
+		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b))
+	}) {
+		items = append(items, fmt.Sprintf("%s %s", formatCount(counts[key]), key))
+	}
+	return cmp.Or(strings.Join(items, ", "), "none")
+}
+
+// formatPercent rounds down, so that only a perfect rate reads 100%.
+func formatPercent(rate float64) string {
+	const floatingPointError = 1e-6
+	return strconv.FormatFloat(math.Floor(rate*10_000+floatingPointError)/100, 'f', -1, 64) + "%"
+}
+
+func formatTally(tally Tally) string {
+	if tally.Eligible == 0 {
+		return "n/a"
+	}
+	return formatPercent(tally.Rate())
+}
+
+func formatBound(bound float64) string {
+	if bound == 0 {
+		return "n/a"
+	}
+	return fmt.Sprintf("1/%.0f", 1/bound)
+}
