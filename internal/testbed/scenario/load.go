@@ -33,6 +33,16 @@ type Decision struct {
 // IsAllYes reports whether every member's controller votes YES.
 func (d *Decision) IsAllYes() bool { return d.NoVoter == NoStation && d.SilentVoter == NoStation }
 
+// AddDecision appends an all-YES decision with no vote delay, for a world that a test builds.
+// members includes initiator. The result is valid until the next call.
+func (w *World) AddDecision(at time.Duration, initiator int, members []int, terms Terms) *Decision {
+	w.Decisions = append(w.Decisions, Decision{
+		Index: len(w.Decisions), At: at, Initiator: initiator, Members: slices.Sorted(slices.Values(members)),
+		NoVoter: NoStation, SilentVoter: NoStation, Terms: terms,
+	})
+	return &w.Decisions[len(w.Decisions)-1]
+}
+
 func (l *Load) getStepEnd(index int, duration time.Duration) time.Duration {
 	if index+1 < len(l.Steps) {
 		return min(l.Steps[index+1].At, duration)

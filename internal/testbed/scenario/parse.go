@@ -91,7 +91,9 @@ func Parse(data []byte, overrides ...string) (*Scenario, error) {
 	if d.err != nil {
 		return nil, d.err
 	}
-	for _, o := range d.overrides {
+	parsed.Text = string(data)
+	for index, o := range d.overrides {
+		parsed.Text += fmt.Sprintf("\n# --set %q", overrides[index])
 		if !o.used {
 			return nil, fmt.Errorf("--set: unknown key %q; an item of a list is named by its index, as in faults.0.at", o.path)
 		}

@@ -10,6 +10,8 @@ import (
 
 // Scenario is a validated scenario file with its defaults applied.
 type Scenario struct {
+	// Text is the file, followed by a comment for each override.
+	Text string
 	Name string
 	Seed uint64
 	// Duration is the time for which decisions are submitted.

@@ -1,0 +1,46 @@
+package scenario
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+)
+
+// BuildHeader returns the history header of a single-host run whose load starts at start.
+func (w *World) BuildHeader(mode history.Mode, start time.Time, maxClockError time.Duration) *history.Header {
+	s := w.Scenario
+	header := &history.Header{
+		Mode: mode, Name: s.Name, Scenario: s.Text, Seed: s.Seed, Start: start, Duration: s.Duration,
+		Loss: s.Network.Loss, MaxClockError: maxClockError, HostCount: 1,
+		Stations: make([]history.Station, len(w.Stations)),
+	}
+	for index := range w.Stations {
+		station := &w.Stations[index]
+		header.Stations[index] = history.Station{Name: station.Name, X: station.Location.X, Y: station.Location.Y}
+		if !station.IsWiredRelay() {
+			header.Stations[index].Tower = w.Towers[station.Tower].Name
+		}
+	}
+	return header
+}
+
+// GetRequestNumber returns the history.Entry.Request of the decision.
+func (d *Decision) GetRequestNumber() int { return d.Index + 1 }
+
+// BuildOpenEntry returns the history entry that precedes the opening call. The caller sets Time.
+func (w *World) BuildOpenEntry(d *Decision) history.Entry {
+	vote, _ := w.GetVote(d, d.Initiator)
+	return history.Entry{Kind: history.KindOpen, Station: d.Initiator, Request: d.GetRequestNumber(), Open: &history.Open{
+		Members: d.Members, Vote: vote, Dissent: !d.IsAllYes(),
+		Rounds: d.Rounds, MaxRisk: d.MaxRisk, Deadline: d.Deadline, RideThrough: d.RideThrough,
+	}}
+}
+
+// BuildFaultEntry returns the history entry of a fault that is applied on time.
+func (w *World) BuildFaultEntry(f *Fault) history.Entry {
+	fault := &history.Fault{Kind: history.FaultKind(f.Kind), End: f.GetEnd(), Stations: f.Stations, Disk: history.Disk(f.Disk), Offset: f.Offset}
+	for _, tower := range f.Towers {
+		fault.Towers = append(fault.Towers, w.Towers[tower].Name)
+	}
+	return history.Entry{Kind: history.KindFault, Time: f.At, Fault: fault}
+}

@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+// faultState is the sum of the process faults on a station. Faults overlap, so each kind is a count.
+type faultState struct {
+	killCount, pauseCount, diskStallCount, diskFullCount int
+	clockOffset                                          time.Duration
+	// drainFault is an index into Simulation.faults while isDraining.
+	isDraining bool
+	drainFault int
+	// isAwaitingReady means that an eventPollReady is scheduled.
+	isAwaitingReady bool
+	socketBuffer    []*packet
+	// snapshots holds the copies for stale disks, by fault index.
+	snapshots map[int]*disk
+}
+
+// isLiftedAtEnd reports whether a fault could keep a station from answering the final queries.
+func isLiftedAtEnd(kind scenario.FaultKind) bool {
+	return !kind.IsNetwork() && kind != scenario.FaultClockSkew
+}
+
+func (st *station) takeSnapshot(faultIndex int) {
+	if st.snapshots == nil {
+		st.snapshots = map[int]*disk{}
+	}
+	st.snapshots[faultIndex] = st.disk.makeCopy()
+}
+
+func (st *station) startFault(faultIndex int) {
+	fault := st.sim.faults[faultIndex]
+	if st.sim.isFinishing && isLiftedAtEnd(fault.Kind) {
+		return
+	}
+	switch fault.Kind {
+	case scenario.FaultKill:
+		st.killCount++
+		st.stop()
+		switch fault.Disk {
+		case scenario.DiskEmpty:
+			st.replaceDisk(newDisk())
+		case scenario.DiskStale:
+			st.replaceDisk(st.snapshots[faultIndex])
+			delete(st.snapshots, faultIndex)
+		}
+	case scenario.FaultPause:
+		st.pauseCount++
+		st.wakeAt = clock.Never
+	case scenario.FaultDiskStall:
+		st.diskStallCount++
+	case scenario.FaultDiskFull:
+		st.diskFullCount++
+	case scenario.FaultClockSkew:
+		st.clockOffset += fault.Offset
+	case scenario.FaultDrain:
+		if st.engine != nil && !st.isDraining {
+			st.isDraining, st.drainFault = true, faultIndex
+			if st.isRunning() {
+				st.engine.Drain(st.readClock())
+			}
+		}
+	}
+}
+
+func (st *station) endFault(faultIndex int) {
+	fault := st.sim.faults[faultIndex]
+	if st.sim.isFinishing && isLiftedAtEnd(fault.Kind) {
+		return
+	}
+	switch fault.Kind {
+	case scenario.FaultKill, scenario.FaultDrain:
+		st.killCount--
+	case scenario.FaultPause:
+		st.pauseCount--
+	case scenario.FaultDiskStall:
+		st.diskStallCount--
+	case scenario.FaultDiskFull:
+		st.diskFullCount--
+	case scenario.FaultClockSkew:
+		st.clockOffset -= fault.Offset
+	}
+	st.resume()
+}
+
+func (st *station) liftFaults() {
+	st.killCount, st.pauseCount, st.diskStallCount, st.diskFullCount = 0, 0, 0, 0
+	st.resume()
+}
+
+// resume continues whatever the remaining faults no longer block.
+func (st *station) resume() {
+	if st.diskStallCount == 0 && st.batch != nil && !st.hasSyncResult {
+		st.scheduleSync()
+	}
+	if st.engine == nil && st.killCount == 0 && st.pauseCount == 0 {
+		st.restart()
+	}
+	if !st.isRunning() {
+		return
+	}
+	if st.hasSyncResult {
+		st.reportSync()
+	}
+	if st.isDraining {
+		st.engine.Drain(st.readClock())
+	}
+	for _, p := range st.socketBuffer {
+		st.receive(p)
+	}
+	st.socketBuffer = nil
+	st.controller.makeBlockedCalls()
+}
+
+// stop ends the process. A write that was not synced lands or is lost, with equal probability.
+func (st *station) stop() {
+	if st.batch != nil && !st.hasSyncResult && st.diskFullCount == 0 && st.machineRandom.IntN(2) == 0 {
+		if err := st.disk.applyBatch(st.batch); err != nil {
+			st.fail(err)
+		}
+	}
+	st.batchNumber++
+	st.engine, st.wakeAt, st.batch, st.hasSyncResult = nil, clock.Never, nil, false
+	st.isDraining, st.socketBuffer = false, nil
+	st.controller.abortCalls()
+}
+
+func (st *station) exitDrained() {
+	st.stop()
+	if st.sim.isFinishing {
+		st.schedule(st.now, event{kind: eventLiftFaults})
+		return
+	}
+	st.killCount++
+	st.schedule(st.now+st.sim.faults[st.drainFault].For, event{kind: eventFaultEnd, index: st.drainFault})
+}
+
+func (st *station) restart() {
+	st.start()
+	st.controller.queryAll(st.now)
+	if !st.isAwaitingReady {
+		st.pollReady()
+	}
+}
+
+func (st *station) pollReady() {
+	if st.isAwaitingReady = !st.isReady(st.now); st.isAwaitingReady {
+		st.schedule(st.now+pollInterval, event{kind: eventPollReady})
+		return
+	}
+	st.record(history.Entry{Kind: history.KindReady})
+}
+
+// replaceDisk records what the current disk holds, since a split counts a lost disk by its contents.
+func (st *station) replaceDisk(replacement *disk) {
+	for _, id := range st.disk.ids {
+		st.record(history.Entry{Kind: history.KindDisk, Decision: id, View: history.View{Status: history.GetDiskStatus(st.disk.records[id])}})
+	}
+	st.record(history.Entry{Kind: history.KindDiskRead})
+	st.disk = replacement
+}

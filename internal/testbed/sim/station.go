@@ -1,0 +1,341 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+const (
+	// A sync takes minSyncLatency plus an exponential time with mean meanSyncJitter.
+	minSyncLatency = 600 * time.Microsecond
+	meanSyncJitter = 400 * time.Microsecond
+	// socketCapacity is the number of datagrams that wait for a paused station.
+	socketCapacity = 512
+	// maxImmediateWakes detects an engine whose WakeAt stays in the past.
+	maxImmediateWakes = 1000
+)
+
+type eventKind uint8
+
+const (
+	eventDatagram eventKind = iota
+	// eventSync has the number of the batch in index.
+	eventSync
+	eventStart
+	eventPollReady
+	// These three have an index into Simulation.faults.
+	eventSnapshot
+	eventFaultStart
+	eventFaultEnd
+	eventLiftFaults
+	eventSubmit
+	// eventVote has an index into controller.known.
+	eventVote
+	eventQuery
+)
+
+type event struct {
+	kind   eventKind
+	index  int
+	packet *packet
+}
+
+// station is one machine: an engine, its disk and its controller.
+type station struct {
+	events linkmodel.TimeQueue[event]
+	// wakeAt is outside events because nearly every Advance changes it.
+	wakeAt time.Duration
+	now    time.Duration
+	// engine is nil while the station is down.
+	engine    Engine
+	startedAt time.Duration
+	sim       *Simulation
+	shard     *shard
+	index     int
+
+	sentCount          uint64
+	immediateWakeCount int
+	engineEvents       []decision.Event
+
+	// batch is the write in progress. batchNumber tells its eventSync from one of before a crash.
+	batch       *decision.Batch
+	batchNumber int
+	// hasSyncResult means that the batch ended with syncErr, and that the engine has not been told.
+	hasSyncResult bool
+	syncErr       error
+	disk          *disk
+
+	faultState
+	controller controller
+
+	machineRandom                 *rand.Rand
+	engineRandom, thresholdRandom io.Reader
+}
+
+func newStation(s *Simulation, owner *shard, index int) *station {
+	seed := s.world.Scenario.Seed
+	machineSeed := scenario.NewSource(seed, "machine", index)
+	st := &station{
+		sim: s, shard: owner, index: index, wakeAt: clock.Never, disk: newDisk(),
+		machineRandom:   rand.New(rand.NewPCG(machineSeed.Uint64(), machineSeed.Uint64())),
+		engineRandom:    scenario.NewSource(seed, "engine", index),
+		thresholdRandom: scenario.NewSource(seed, "threshold", index),
+	}
+	st.controller = controller{station: st, world: s.world, indexByID: map[decision.ID]int{}}
+	st.schedule(0, event{kind: eventStart})
+	return st
+}
+
+func (st *station) schedule(at time.Duration, e event) { st.events.Push(at, e) }
+
+func (st *station) getNextTime() time.Duration { return min(st.events.GetNextTime(), st.wakeAt) }
+
+func (st *station) isRunning() bool { return st.engine != nil && st.pauseCount == 0 }
+
+func (st *station) readClock() clock.Now {
+	return clock.Now{Mono: st.now - st.startedAt, Wall: Epoch.Add(st.now + st.clockOffset)}
+}
+
+// isReady may be called between windows, with a time after the station's last step.
+func (st *station) isReady(now time.Duration) bool {
+	st.now = now
+	return st.isRunning() && st.engine.GetStatus(st.readClock()).Ready
+}
+
+// fail ends the run at the end of the window.
+func (st *station) fail(err error) {
+	if st.shard.err == nil {
+		st.shard.err = fmt.Errorf("seed %d, station %s, %v after the stations started: %w",
+			st.sim.world.Scenario.Seed, st.sim.world.Stations[st.index].Name, st.now, err)
+	}
+	st.engine, st.wakeAt, st.events = nil, clock.Never, linkmodel.TimeQueue[event]{}
+}
+
+func (st *station) record(entry history.Entry) {
+	entry.Station, entry.Time = st.index, st.now-st.sim.loadStart
+	sh := st.shard
+	sh.entries = append(sh.entries, entry)
+	if hook := st.sim.config.Hooks.OnEntry; hook != nil {
+		hook(st.now, &sh.entries[len(sh.entries)-1])
+	}
+}
+
+// step handles the station's next event.
+func (st *station) step() {
+	st.shard.stepCount++
+	if st.wakeAt < st.events.GetNextTime() {
+		st.now = st.wakeAt
+		st.advance()
+		return
+	}
+	var e event
+	st.now, e = st.events.Pop()
+	if st.handleEvent(e) && st.isRunning() {
+		st.advance()
+	}
+}
+
+// handleEvent reports whether the engine may have had input.
+func (st *station) handleEvent(e event) bool {
+	switch e.kind {
+	case eventDatagram:
+		return st.deliver(e.packet)
+	case eventSync:
+		if e.index != st.batchNumber {
+			return false
+		}
+		st.finishSync()
+	case eventStart:
+		st.start()
+	case eventPollReady:
+		st.pollReady()
+	case eventSnapshot:
+		st.takeSnapshot(e.index)
+	case eventFaultStart:
+		st.startFault(e.index)
+	case eventFaultEnd:
+		st.endFault(e.index)
+	case eventLiftFaults:
+		st.liftFaults()
+	case eventSubmit:
+		st.controller.submit()
+	case eventVote:
+		st.controller.castVote(e.index)
+	case eventQuery:
+		st.controller.runQueries()
+	}
+	return true
+}
+
+func (st *station) start() {
+	s := st.sim
+	declared := &s.world.Stations[st.index]
+	config := engine.Config{
+		Settings: s.config.Settings, Self: declared.ID, Key: declared.Key, Fleet: s.fleet,
+		Random: st.engineRandom, ThresholdRandom: st.thresholdRandom, Archive: st.disk, Recovered: st.disk.recoverState(),
+	}
+	if s.config.NewThresholdRandom != nil {
+		config.ThresholdRandom = s.config.NewThresholdRandom(st.index)
+	}
+	st.startedAt = st.now
+	var err error
+	if s.config.NewEngine != nil {
+		st.engine, err = s.config.NewEngine(st.index, st.readClock(), config)
+	} else {
+		st.engine, err = engine.New(st.readClock(), config)
+	}
+	if err != nil {
+		st.fail(fmt.Errorf("start engine: %w", err))
+	}
+}
+
+func (st *station) deliver(p *packet) (isReceived bool) {
+	if hook := st.sim.config.Hooks.OnDeliver; hook != nil {
+		switch verdict := hook(st.now, Datagram{p.From, p.To, p.payload}); {
+		case verdict.Drop:
+			st.shard.hookDropCount++
+			p.release()
+			return false
+		case verdict.Delay > 0:
+			st.schedule(st.now+verdict.Delay, event{kind: eventDatagram, packet: p})
+			return false
+		}
+	}
+	switch {
+	case st.isRunning():
+		st.receive(p)
+		return true
+	case st.engine == nil:
+		p.release()
+	case len(st.socketBuffer) < socketCapacity:
+		st.socketBuffer = append(st.socketBuffer, p)
+	default:
+		st.shard.socketDropCount++
+		p.release()
+	}
+	return false
+}
+
+func (st *station) receive(p *packet) {
+	st.engine.Receive(st.readClock(), GetAddress(p.From), p.payload)
+	p.release()
+}
+
+// advance runs the engine and carries out its output, until the controller has no further input.
+func (st *station) advance() {
+	for hasInput := true; hasInput; {
+		output := st.engine.Advance(st.readClock())
+		if err := st.applyOutput(&output); err != nil {
+			st.fail(err)
+			return
+		}
+		hasInput = false
+		// The controller's calls invalidate output.Events.
+		st.engineEvents = append(st.engineEvents[:0], output.Events...)
+		for index := range st.engineEvents {
+			if hook := st.sim.config.Hooks.OnEvent; hook != nil {
+				hook(st.now, st.index, &st.engineEvents[index])
+			}
+			hasInput = st.controller.handleEvent(&st.engineEvents[index]) || hasInput
+		}
+	}
+	if st.isDraining && st.batch == nil && st.engine.IsDrained() {
+		st.exitDrained()
+	}
+}
+
+func (st *station) applyOutput(output *engine.Output) error {
+	for index := range output.Datagrams {
+		datagram := &output.Datagrams[index]
+		to, found := findStation(datagram.Address, len(st.sim.stations))
+		if !found {
+			return fmt.Errorf("engine sent a datagram to %v, which is no station's address", datagram.Address)
+		}
+		st.send(to, datagram.Payload)
+	}
+	if output.Batch != nil {
+		if st.batch != nil {
+			return fmt.Errorf("engine returned a batch while batch %d was outstanding", st.batchNumber)
+		}
+		st.batch = output.Batch
+		if hook := st.sim.config.Hooks.OnBatch; hook != nil {
+			hook(st.now, st.index, st.batch)
+		}
+		st.scheduleSync()
+	}
+	mono := st.now - st.startedAt
+	switch {
+	case output.WakeAt >= clock.Never-st.startedAt:
+		st.wakeAt, st.immediateWakeCount = clock.Never, 0
+	case output.WakeAt > mono:
+		st.wakeAt, st.immediateWakeCount = st.startedAt+output.WakeAt, 0
+	case st.immediateWakeCount < maxImmediateWakes:
+		st.wakeAt = st.now + time.Microsecond
+		st.immediateWakeCount++
+	default:
+		return fmt.Errorf("engine returned WakeAt %v at monotonic time %v, %d times in a row not in the future", output.WakeAt, mono, maxImmediateWakes)
+	}
+	return nil
+}
+
+func (st *station) send(to int, payload []byte) {
+	sh := st.shard
+	var verdict Verdict
+	if hook := st.sim.config.Hooks.OnSend; hook != nil {
+		if verdict = hook(st.now, Datagram{st.index, to, payload}); verdict.Drop {
+			sh.unmodelled.Add(linkmodel.Counters{Datagrams: 1, Bytes: uint64(len(payload) + linkmodel.HeaderBytes)})
+			sh.hookDropCount++
+			return
+		}
+	}
+	at, drop := sh.model.Send(st.now, linkmodel.Datagram{From: st.index, To: to, PayloadBytes: len(payload)})
+	if drop != linkmodel.NotDropped {
+		return
+	}
+	st.sentCount++
+	p := newPacket(st.index, to, payload)
+	p.order, p.hookDelay = uint64(st.index)<<40|st.sentCount, max(verdict.Delay, 0)
+	sh.uplink.PushOrdered(at, p.order, p)
+}
+
+func (st *station) scheduleSync() {
+	st.batchNumber++
+	latency := minSyncLatency + time.Duration(st.machineRandom.ExpFloat64()*float64(meanSyncJitter))
+	st.schedule(st.now+latency, event{kind: eventSync, index: st.batchNumber})
+}
+
+// finishSync ends the write in progress, unless the disk is stalled. The disk works during a pause.
+func (st *station) finishSync() {
+	if st.diskStallCount > 0 {
+		return
+	}
+	st.shard.syncCount++
+	st.hasSyncResult, st.syncErr = true, nil
+	if st.diskFullCount > 0 {
+		st.syncErr = errDiskFull
+	} else if err := st.disk.applyBatch(st.batch); err != nil {
+		st.fail(err)
+		return
+	}
+	if hook := st.sim.config.Hooks.OnSync; hook != nil {
+		hook(st.now, st.index, st.batch, st.syncErr)
+	}
+	if st.isRunning() {
+		st.reportSync()
+	}
+}
+
+func (st *station) reportSync() {
+	st.batch, st.hasSyncResult = nil, false
+	st.engine.CompleteSync(st.readClock(), st.syncErr)
+	st.controller.answerSavedCalls()
+}
