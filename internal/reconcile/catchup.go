@@ -121,7 +121,10 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 }
 
 // answerListRequest reads only specs, so the page reveals nothing about a live decision's threshold.
-func (r *Reconciler) answerListRequest(from fleet.StationID, request listing) {
+func (r *Reconciler) answerListRequest(now clock.Now, from fleet.StationID, request listing) {
+	if now.Mono < r.answerBudget.getAvailableAt() {
+		return
+	}
 	page, scannedCount := listing{from: request.from}, 0
 	deadlineAfter := request.createdUntil.Add(-catchUpWindow)
 	err := r.config.Archive.ScanRecords(request.from, func(record decision.Record) bool {
@@ -139,6 +142,6 @@ func (r *Reconciler) answerListRequest(from fleet.StationID, request listing) {
 		return true
 	})
 	if err == nil {
-		r.host.Send(from, encodeListPage(page))
+		r.sendAnswer(now, from, encodeListPage(page))
 	}
 }

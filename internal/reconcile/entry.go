@@ -94,6 +94,9 @@ func (e *entry) getAwaitedMembers(now clock.Now, record *decision.Record) (await
 		awaited = e.others &^ (e.final | e.lost)
 	case !isGroupKnown(record.Group):
 		awaited = e.others &^ e.final
+	case record.Reason == decision.ReasonRestarted && e.heard|e.final == 0:
+		// The abstention followed a timeout. One answer shows whether the disk was really current.
+		awaited = e.others
 	}
 	if record.Execution == decision.ExecutionMissed {
 		awaited |= e.others &^ e.knowMissed

@@ -9,9 +9,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-// maxAnswerMessages limits the answers to one message. The requester asks again for the rest.
-const maxAnswerMessages = 3
-
 // buildRequest returns what to ask member about id, or false if nothing is needed from it any more.
 func (r *Reconciler) buildRequest(now clock.Now, member fleet.StationID, id decision.ID) (item, bool) {
 	e := r.entries[id]
@@ -39,21 +36,26 @@ func (r *Reconciler) buildStateItem(e *entry, receiver fleet.StationID, includeS
 }
 
 func (r *Reconciler) answerRequests(now clock.Now, from fleet.StationID, requests []item) {
-	out, sentCount := []byte{byte(messageAnswers)}, 0
+	out := []byte{byte(messageAnswers)}
 	for i := range requests {
 		answer := r.answerRequest(now, from, &requests[i])
 		encoded := appendItem(nil, &answer)
 		if len(out)+len(encoded) > MaxMessageBytes {
-			r.host.Send(from, out)
-			if sentCount++; sentCount == maxAnswerMessages {
-				return
-			}
+			r.sendAnswer(now, from, out)
 			out = out[:1]
 		}
 		out = append(out, encoded...)
 	}
 	if len(out) > 1 {
-		r.host.Send(from, out)
+		r.sendAnswer(now, from, out)
+	}
+}
+
+// sendAnswer drops a message that exceeds the budget, which makes the requester back off.
+func (r *Reconciler) sendAnswer(now clock.Now, to fleet.StationID, encoded []byte) {
+	if now.Mono >= r.answerBudget.getAvailableAt() {
+		r.answerBudget.chargeMessage(now, len(encoded))
+		r.host.Send(to, encoded)
 	}
 }
 

@@ -93,9 +93,10 @@ func (r *Reconciler) addLookupSource(now clock.Now, id decision.ID, source fleet
 			r.removeLookup(l)
 		}
 		l = r.newLookup(now, id)
-		l.isConfirmed, l.expireAt = true, now.Mono+exchangeTimeout
+		l.isConfirmed = true
 		r.confirmedLookupCount++
 	}
+	l.expireAt = now.Mono + exchangeTimeout
 	r.addSource(l, source)
 	if index := l.findSource(source); index >= 0 {
 		l.sources[index].hasNoRecord = false
@@ -125,6 +126,9 @@ func (r *Reconciler) advanceLookup(now clock.Now, l *lookup) {
 		for _, neighbor := range r.getNeighbors() {
 			r.addSource(l, neighbor)
 		}
+	}
+	if l.isForeign || l.isExhausted() {
+		l.expireAt = min(l.expireAt, now.Mono+clientLookupTimeout)
 	}
 	if now.Mono >= l.askAt {
 		for _, source := range l.sources {

@@ -10,12 +10,6 @@ import (
 )
 
 const (
-	// requestBytesPerSecond is 10% of a 256 kbit/s link. It limits requests to all peers together, so
-	// that a backlog drains without a surge.
-	requestBytesPerSecond = 3200
-	requestBurst          = 750 * time.Millisecond
-	// datagramOverheadBytes estimates the IP, UDP and session headers.
-	datagramOverheadBytes = 56
 	// specAnswerBytes is charged for a request that asks for a spec, so that answers are paced too.
 	specAnswerBytes = 100
 	// batchingDelay is the upper limit of the random delay that gathers requests into one message.
@@ -40,7 +34,8 @@ type peer struct {
 // NotePeerHeard ends the backoff for a peer. The engine may call it for any authenticated datagram.
 func (r *Reconciler) NotePeerHeard(now clock.Now, station fleet.StationID) {
 	if p := r.peers[station]; p != nil && p.unansweredCount > probeAfterCount {
-		p.unansweredCount, p.silentSince = 1, now.Mono
+		// The next message is still a probe, because the path may work in one direction only.
+		p.unansweredCount, p.silentSince = probeAfterCount, now.Mono
 		r.timers.expediteTimer(&p.timer, now.Mono+minRetryDelay/2+r.drawJitter(minRetryDelay))
 	}
 }
@@ -74,7 +69,7 @@ func (r *Reconciler) continueRequests(now clock.Now, station fleet.StationID) {
 }
 
 func (r *Reconciler) sendRequests(now clock.Now, p *peer) {
-	if budgetAt := r.budgetSpentUntil - requestBurst; budgetAt > now.Mono && p.requests.Len() > 0 {
+	if budgetAt := r.requestBudget.getAvailableAt(); budgetAt > now.Mono && p.requests.Len() > 0 {
 		// The jitter grows with the number of competing peers, so that few of them wake in vain.
 		r.timers.setTimer(&p.timer, budgetAt+r.drawJitter(batchingDelay+time.Duration(len(r.peers))*5*time.Millisecond))
 		return
@@ -107,7 +102,7 @@ func (r *Reconciler) sendRequests(now clock.Now, p *peer) {
 		return
 	}
 	r.host.Send(p.station, out)
-	r.budgetSpentUntil = max(r.budgetSpentUntil, now.Mono) + time.Duration(cost+datagramOverheadBytes)*time.Second/requestBytesPerSecond
+	r.requestBudget.chargeMessage(now, cost)
 	if p.unansweredCount == 0 {
 		p.silentSince = now.Mono
 	}

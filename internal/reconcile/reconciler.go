@@ -59,9 +59,8 @@ type Reconciler struct {
 	confirmedLookupCount int
 	writes               writeQueue
 
-	peers map[fleet.StationID]*peer
-	// budgetSpentUntil is the time at which the requests sent so far conform to requestBytesPerSecond.
-	budgetSpentUntil time.Duration
+	peers                       map[fleet.StationID]*peer
+	requestBudget, answerBudget budget
 }
 
 // New starts a Reconciler. It does not call host.
@@ -69,6 +68,7 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 	r := &Reconciler{
 		config: config, host: host, lostBefore: config.Recovered.LostBefore,
 		entries: map[decision.ID]*entry{}, lookups: map[decision.ID]*lookup{}, peers: map[fleet.StationID]*peer{},
+		requestBudget: budget{bytesPerSecond: requestBytesPerSecond}, answerBudget: budget{bytesPerSecond: answerBytesPerSecond},
 	}
 	r.config.Recovered.Unfinished = nil
 	r.catchUp.timer.fire = r.advanceCatchUp
@@ -101,7 +101,7 @@ func (r *Reconciler) Receive(now clock.Now, from fleet.StationID, encoded []byte
 	case messageAnswers:
 		r.receiveAnswers(now, from, received.items)
 	case messageListRequest:
-		r.answerListRequest(from, received.list)
+		r.answerListRequest(now, from, received.list)
 	case messageListPage:
 		r.receiveListPage(now, from, received.list)
 	}

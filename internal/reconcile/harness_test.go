@@ -1,0 +1,361 @@
+package reconcile
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+const (
+	testClockError = 400 * time.Millisecond
+	testRetention  = 90 * 24 * time.Hour
+	testDeadline   = 10 * time.Second
+	testThreshold  = 5
+	testSyncDelay  = 5 * time.Millisecond
+)
+
+var (
+	testEpoch   = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	errDiskFull = errors.New("disk is full")
+)
+
+// testDisk is a decision.Archive that holds synced writes only.
+type testDisk struct {
+	records    map[decision.ID]decision.Record
+	lostBefore time.Time
+	isLost     bool
+}
+
+func newTestDisk() *testDisk { return &testDisk{records: map[decision.ID]decision.Record{}} }
+
+func (d *testDisk) FindRecord(id decision.ID) (decision.Record, bool, error) {
+	record, found := d.records[id]
+	return record, found, nil
+}
+
+func (d *testDisk) FindIdempotencyKey(string) (decision.ID, bool, error) {
+	return decision.ID{}, false, nil
+}
+
+func compareIDs(a, b decision.ID) int { return bytes.Compare(a[:], b[:]) }
+
+func (d *testDisk) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
+	for _, id := range slices.SortedFunc(maps.Keys(d.records), compareIDs) {
+		if compareIDs(id, from) >= 0 && !visit(d.records[id]) {
+			break
+		}
+	}
+	return nil
+}
+
+type sentMessage struct {
+	at       time.Duration
+	from, to fleet.StationID
+	payload  string
+}
+
+// testStation is a Host with a disk. Its reconciler is nil while it is down.
+type testStation struct {
+	cluster    *testCluster
+	id         fleet.StationID
+	disk       *testDisk
+	reconciler *Reconciler
+	live       map[decision.ID]bool
+	events     []decision.Event
+	writeCount int
+	isDark     bool
+	syncError  error
+	isSyncing  bool
+	wakeTimer  timer
+}
+
+// testCluster runs reconcilers on a virtual clock and a lossy, reordering network.
+type testCluster struct {
+	t        *testing.T
+	random   *rand.Rand
+	mono     time.Duration
+	loss     float64
+	timers   timerQueue
+	stations []*testStation
+	sent     []sentMessage
+}
+
+func newTestCluster(t *testing.T, stationCount int, seed uint64) *testCluster {
+	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1))}
+	for i := range stationCount {
+		s := &testStation{cluster: c, id: fleet.StationID(i + 1), disk: newTestDisk(), live: map[decision.ID]bool{}}
+		s.wakeTimer.fire = func(clock.Now) { s.advance() }
+		c.stations = append(c.stations, s)
+	}
+	for _, s := range c.stations {
+		s.start()
+	}
+	c.runFor(time.Second)
+	return c
+}
+
+func (c *testCluster) getNow() clock.Now { return clock.Now{Mono: c.mono, Wall: testEpoch.Add(c.mono)} }
+
+func (c *testCluster) schedule(delay time.Duration, action func()) {
+	c.timers.setTimer(&timer{fire: func(clock.Now) { action() }}, c.mono+delay)
+}
+
+func (c *testCluster) runFor(duration time.Duration) {
+	end := c.mono + duration
+	for next := c.timers.fireDue(c.getNow()); next <= end; next = c.timers.fireDue(c.getNow()) {
+		c.mono = next
+	}
+	c.mono = end
+}
+
+// newSpec returns a decision created now, with the first member as its initiator.
+func (c *testCluster) newSpec(members ...*testStation) decision.Spec {
+	spec := decision.Spec{Rounds: 10, VoteBy: time.Second, SettleAt: 8 * time.Second, CloseAt: 9 * time.Second, Deadline: testDeadline, Action: "open breaker"}
+	var random [decision.IDRandomBytes]byte
+	for i := range random {
+		random[i] = byte(c.random.Uint32())
+	}
+	spec.ID = decision.NewID(c.getNow().Wall, members[0].id, random)
+	for _, member := range members {
+		spec.Members = append(spec.Members, member.id)
+	}
+	slices.Sort(spec.Members)
+	return spec
+}
+
+func newOpenRecord(spec decision.Spec, level protocol.Level) decision.Record {
+	return decision.Record{Spec: spec, Threshold: testThreshold, Durable: protocol.Durable{Vote: protocol.VoteYes, Level: level}}
+}
+
+// closeRecord does what the engine does to an open record by the end of its execution window.
+func closeRecord(record decision.Record) decision.Record {
+	record.Outcome, record.Group = protocol.OutcomeNoGo, record.InferGroup(record.Threshold)
+	if record.Level >= record.Threshold {
+		record.Outcome, record.Execution = protocol.OutcomeGo, decision.ExecutionExecuted
+	}
+	return record
+}
+
+// decide closes a new decision of the first len(levels) stations at those levels, at its deadline.
+func (c *testCluster) decide(levels ...protocol.Level) decision.ID {
+	spec := c.newSpec(c.stations[:len(levels)]...)
+	c.runFor(testDeadline)
+	for i, level := range levels {
+		c.stations[i].release(closeRecord(newOpenRecord(spec, level)))
+	}
+	return spec.ID
+}
+
+// release saves record and hands it over, as the engine does when a decision stops being live.
+func (s *testStation) release(record decision.Record) {
+	record.Finished = IsResolved(&record)
+	s.disk.records[record.Spec.ID] = record
+	delete(s.live, record.Spec.ID)
+	if s.reconciler != nil && !record.Finished {
+		s.reconciler.Track(s.cluster.getNow(), record)
+		s.advance()
+	}
+}
+
+// start starts or restarts the station on its disk.
+func (s *testStation) start() {
+	c := s.cluster
+	others := slices.DeleteFunc(slices.Clone(c.stations), func(other *testStation) bool { return other == s })
+	getDistance := func(other *testStation) int { return max(int(other.id)-int(s.id), int(s.id)-int(other.id)) }
+	slices.SortStableFunc(others, func(a, b *testStation) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+	config := Config{
+		Self: s.id, Archive: s.disk, Recovered: decision.Recovered{DiskLost: s.disk.isLost, LostBefore: s.disk.lostBefore},
+		JoinAfter: c.getNow().Wall.Add(2 * testClockError), MaxClockError: testClockError, Retention: testRetention,
+		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)),
+	}
+	for _, other := range others {
+		config.Neighbors = append(config.Neighbors, other.id)
+	}
+	clear(s.live)
+	s.reconciler, s.isSyncing = New(c.getNow(), config, s), false
+	_ = s.disk.ScanRecords(decision.ID{}, func(record decision.Record) bool {
+		if !record.Finished {
+			s.reconciler.Track(c.getNow(), record)
+		}
+		return true
+	})
+	s.advance()
+}
+
+// startOnLostDisk restarts the station with a disk that is known to be old and holds only records.
+func (s *testStation) startOnLostDisk(records ...decision.Record) {
+	s.disk = newTestDisk()
+	s.disk.isLost = true
+	for _, record := range records {
+		s.disk.records[record.Spec.ID] = record
+	}
+	s.start()
+}
+
+func (s *testStation) advance() {
+	c, reconciler := s.cluster, s.reconciler
+	if reconciler == nil {
+		return
+	}
+	wakeAt := reconciler.Advance(c.getNow())
+	if wakeAt <= c.mono {
+		c.t.Fatalf("station %d: Advance at %v returned wakeAt %v", s.id, c.mono, wakeAt)
+	}
+	c.timers.setTimer(&s.wakeTimer, wakeAt)
+	if s.isSyncing {
+		return
+	}
+	var batch decision.Batch
+	if reconciler.AppendWrites(&batch); len(batch.Records) == 0 && batch.LostBefore.IsZero() {
+		return
+	}
+	s.isSyncing = true
+	c.schedule(testSyncDelay, func() {
+		if s.reconciler != reconciler {
+			return
+		}
+		if s.syncError == nil {
+			s.applyBatch(&batch)
+		}
+		s.isSyncing = false
+		reconciler.CompleteSync(c.getNow(), s.syncError)
+		s.advance()
+	})
+}
+
+func (s *testStation) applyBatch(batch *decision.Batch) {
+	for _, record := range batch.Records {
+		id := record.Spec.ID
+		if before := s.disk.records[id]; getOutcome(&before) != protocol.OutcomeNone && getOutcome(&before) != record.Outcome {
+			s.cluster.t.Errorf("station %d: outcome of %s changed from %q to %q", s.id, id, getOutcome(&before), record.Outcome)
+		}
+		if s.live[id] {
+			s.cluster.t.Errorf("station %d: wrote live decision %s", s.id, id)
+		}
+		s.disk.records[id] = record
+		s.writeCount++
+	}
+	if !batch.LostBefore.IsZero() {
+		s.disk.lostBefore, s.disk.isLost = batch.LostBefore, false
+	}
+}
+
+func (s *testStation) Send(peer fleet.StationID, message []byte) {
+	c := s.cluster
+	if len(message) > MaxMessageBytes {
+		c.t.Fatalf("station %d sent %d bytes, limit %d", s.id, len(message), MaxMessageBytes)
+	}
+	payload := string(message)
+	c.sent = append(c.sent, sentMessage{c.mono, s.id, peer, payload})
+	if int(peer) > len(c.stations) {
+		return
+	}
+	receiver := c.stations[peer-1]
+	for isFirstCopy := true; isFirstCopy || c.random.Float64() < c.loss/4; isFirstCopy = false {
+		if s.isDark || c.random.Float64() < c.loss {
+			continue
+		}
+		c.schedule(40*time.Millisecond+time.Duration(c.random.Int64N(int64(90*time.Millisecond))), func() {
+			if receiver.reconciler != nil && !receiver.isDark {
+				receiver.reconciler.Receive(c.getNow(), s.id, []byte(payload))
+				receiver.advance()
+			}
+		})
+	}
+}
+
+// Emit checks that the event's content is on disk.
+func (s *testStation) Emit(event decision.Event) {
+	s.events = append(s.events, event)
+	if event.Type == decision.EventUnsaved {
+		return
+	}
+	record := s.disk.records[event.View.Spec.ID]
+	saved := decision.NewView(&record, s.id)
+	if event.View.Status.IsSaved() && saved.Status != event.View.Status ||
+		event.Type == decision.EventSplit && saved.Group != protocol.GroupSplit ||
+		event.Type == decision.EventMissed && !slices.Contains(saved.MissedBy, event.Member) {
+		s.cluster.t.Errorf("station %d: event %+v precedes its write; the disk has %+v", s.id, event, saved)
+	}
+}
+
+func (s *testStation) IsLive(id decision.ID) bool { return s.live[id] }
+
+func (s *testStation) countEvents(id decision.ID, eventType decision.EventType) (count int) {
+	for _, event := range s.events {
+		if event.Type == eventType && event.View.Spec.ID == id {
+			count++
+		}
+	}
+	return count
+}
+
+func getErrorCode(err error) decision.ErrorCode {
+	if refusal, ok := errors.AsType[*decision.Error](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+// formatAnswer calls Get and returns "status/group/execution", or the error code.
+func (s *testStation) formatAnswer(id decision.ID) string {
+	view, err := s.reconciler.Get(s.cluster.getNow(), id)
+	s.advance()
+	if err != nil {
+		return string(getErrorCode(err))
+	}
+	return fmt.Sprintf("%s/%s/%s", view.Status, view.Group, view.Execution)
+}
+
+func (s *testStation) assertAnswer(id decision.ID, expected string) {
+	s.cluster.t.Helper()
+	if actual := s.formatAnswer(id); actual != expected {
+		s.cluster.t.Errorf("station %d at %v: Get = %q, expected %q", s.id, s.cluster.mono, actual, expected)
+	}
+}
+
+func (s *testStation) assertEventCount(id decision.ID, eventType decision.EventType, expected int) {
+	s.cluster.t.Helper()
+	if actual := s.countEvents(id, eventType); actual != expected {
+		s.cluster.t.Errorf("station %d: %d %s events, expected %d", s.id, actual, eventType, expected)
+	}
+}
+
+// assertIdle checks that no station holds state or has a timer once client lookups have expired.
+func (c *testCluster) assertIdle() {
+	c.t.Helper()
+	c.runFor(2 * clientLookupTimeout)
+	for _, s := range c.stations {
+		r := s.reconciler
+		if len(r.entries)+len(r.lookups)+len(r.peers)+len(r.timers) != 0 || r.CountUnresolved() != 0 || r.confirmedLookupCount != 0 {
+			c.t.Errorf("station %d is not idle: %d entries (%d unresolved), %d lookups, %d peers, %d timers",
+				s.id, len(r.entries), r.CountUnresolved(), len(r.lookups), len(r.peers), len(r.timers))
+		}
+		for id, record := range s.disk.records {
+			if !record.Finished {
+				c.t.Errorf("station %d: record %s is unfinished: %+v", s.id, id, record)
+			}
+		}
+	}
+}
+
+// countBytesSent returns the bytes, with headers, that station sent in the interval [from, until).
+func (c *testCluster) countBytesSent(station fleet.StationID, from, until time.Duration) (total int) {
+	for _, sent := range c.sent {
+		if sent.from == station && sent.at >= from && sent.at < until {
+			total += len(sent.payload) + datagramOverheadBytes
+		}
+	}
+	return total
+}
