@@ -7,5 +7,7 @@ func newCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newCheckCommand(),
 		newFleetCommand(),
+		newKeygenCommand(),
+		newVersionCommand(),
 	}
 }

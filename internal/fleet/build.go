@@ -19,9 +19,13 @@ func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, 
 	if err := t.normalizeNumbers(); err != nil {
 		return nil, nil, err
 	}
+	names := columnNames
+	if t.isGeographic() {
+		names[columnX], names[columnY] = "longitude", "latitude"
+	}
 	stations := make([]Station, len(t.rows))
 	for index := range t.rows {
-		if stations[index], err = parseRow(&t.rows[index]); err != nil {
+		if stations[index], err = parseRow(&t.rows[index], &names); err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", t.lines.locate(index), err)
 		}
 	}

@@ -107,7 +107,7 @@ func parseRecord(record []string, nextID StationID) (Station, error) {
 	if record[columnRelayOnly] == "" {
 		return Station{}, errors.New("truncated: relay_only is empty")
 	}
-	station, err := parseRow((*row)(record))
+	station, err := parseRow((*row)(record), &columnNames)
 	station.ID = StationID(id)
 	return station, err
 }

@@ -23,7 +23,7 @@ func (t *table) normalizeNumbers() error {
 			switch {
 			case number == "":
 				continue
-			case strings.Count(number, ",")+strings.Count(number, ".") > 1 || strings.ContainsAny(number, " '\u00a0\u202f"):
+			case countMarks(number) > 1 || strings.ContainsAny(number, " '\u00a0\u202f"):
 				return fmt.Errorf("%s: %s %.80q must be a decimal number without thousands separators", t.lines.locate(index), h.text, *cell)
 			case t.isAmbiguous(column, number) && !strings.ContainsAny(number, decimalMark):
 				return fmt.Errorf("%s: %s %.80q is ambiguous; remove the thousands separator, or append a 0 to the decimals", t.lines.locate(index), h.text, *cell)
@@ -37,6 +37,8 @@ func (t *table) normalizeNumbers() error {
 	return nil
 }
 
+func countMarks(number string) int { return strings.Count(number, ",") + strings.Count(number, ".") }
+
 func (t *table) isAmbiguous(column int, number string) bool {
 	isDegrees := t.isGeographic() && (column == columnX || column == columnY)
 	return !isDegrees && ambiguousNumberPattern.MatchString(number)
@@ -47,7 +49,7 @@ func (t *table) inferDecimalMark() string {
 	var hasPoint, hasComma bool
 	for index := range t.rows {
 		for _, column := range numericColumns {
-			if number, _ := splitUnit(t.rows[index][column]); !t.isAmbiguous(column, number) {
+			if number, _ := splitUnit(t.rows[index][column]); countMarks(number) == 1 && !t.isAmbiguous(column, number) {
 				hasPoint, hasComma = hasPoint || strings.Contains(number, "."), hasComma || strings.Contains(number, ",")
 			}
 		}

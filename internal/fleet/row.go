@@ -51,41 +51,41 @@ func formatRow(s *Station) row {
 	return cells
 }
 
-// parseRow reads all columns but the ID.
-func parseRow(cells *row) (Station, error) {
+// parseRow reads all columns but the ID. Errors use the column names in names.
+func parseRow(cells, names *row) (Station, error) {
 	s := Station{Name: cells[columnName], Tower: Tower{Name: cells[columnTower]}, HasLocation: cells[columnX] != ""}
 	for _, column := range [...]int{columnName, columnAddress, columnPublicKey} {
 		if cells[column] == "" {
-			return s, fmt.Errorf("%s is empty", columnNames[column])
+			return s, fmt.Errorf("%s is empty", names[column])
 		}
 	}
 	if s.HasLocation != (cells[columnY] != "") {
 		return s, errors.New("the location has only one of its two coordinates")
 	}
 	var err error
-	parseCell(cells, columnAddress, parseAddress, &s.Address, &err)
-	parseCell(cells, columnPublicKey, ParsePublicKey, &s.PublicKey, &err)
-	parseCell(cells, columnTowerRate, ParseBitRate, &s.Tower.Rate, &err)
-	parseCell(cells, columnX, parseCoordinate, &s.Location.X, &err)
-	parseCell(cells, columnY, parseCoordinate, &s.Location.Y, &err)
-	parseCell(cells, columnRelayOnly, parseBool, &s.RelayOnly, &err)
+	parseCell(cells, names, columnAddress, parseAddress, &s.Address, &err)
+	parseCell(cells, names, columnPublicKey, ParsePublicKey, &s.PublicKey, &err)
+	parseCell(cells, names, columnTowerRate, ParseBitRate, &s.Tower.Rate, &err)
+	parseCell(cells, names, columnX, parseCoordinate, &s.Location.X, &err)
+	parseCell(cells, names, columnY, parseCoordinate, &s.Location.Y, &err)
+	parseCell(cells, names, columnRelayOnly, parseBool, &s.RelayOnly, &err)
 	s.Link = getDefaultLink(s.RelayOnly)
 	if class := cells[columnLinkClass]; class != "" {
 		s.Link.Class = class
 	}
-	parseCell(cells, columnLinkRate, ParseBitRate, &s.Link.Rate, &err)
-	parseCell(cells, columnLinkDelay, parseDelay, &s.Link.Delay, &err)
+	parseCell(cells, names, columnLinkRate, ParseBitRate, &s.Link.Rate, &err)
+	parseCell(cells, names, columnLinkDelay, parseDelay, &s.Link.Delay, &err)
 	return s, err
 }
 
 // parseCell sets *value unless the cell is empty or an earlier cell has set *firstErr.
-func parseCell[T any](cells *row, column int, parse func(string) (T, error), value *T, firstErr *error) {
+func parseCell[T any](cells, names *row, column int, parse func(string) (T, error), value *T, firstErr *error) {
 	if *firstErr != nil || cells[column] == "" {
 		return
 	}
 	var err error
 	if *value, err = parse(cells[column]); err != nil {
-		*firstErr = fmt.Errorf("%s: %w", columnNames[column], err)
+		*firstErr = fmt.Errorf("%s: %w", names[column], err)
 	}
 }
 

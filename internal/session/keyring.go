@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"io"
 	"maps"
+	"math"
 	"time"
 
 	"github.com/flynn/noise"
@@ -46,7 +47,7 @@ type keyring struct {
 }
 
 func newKeyring(self fleet.StationID, key fleet.PrivateKey, f *fleet.Fleet) *keyring {
-	k := &keyring{self: self, pairs: make(map[fleet.StationID]*pairKeys)}
+	k := &keyring{self: self, pairs: make(map[fleet.StationID]*pairKeys), forgeryDebtUntil: math.MinInt64}
 	k.update(f, key)
 	return k
 }
@@ -91,7 +92,7 @@ func (k *keyring) authenticateInitiation(now time.Duration, sender fleet.Station
 		return nil, ErrUnknownSender
 	}
 	isCached := k.pairs[sender] != nil
-	if !isCached && k.forgeryDebtUntil-now >= forgeryBurst*forgeryInterval {
+	if !isCached && k.forgeryDebtUntil >= now+forgeryBurst*forgeryInterval {
 		return nil, ErrRateLimited
 	}
 	if pair := k.getPairKeys(sender); pair != nil && pair.receive.verifyMAC(datagram, nil) {

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+func expectRootExit(t *testing.T, root *cobra.Command, expectedCode int, expectedText string, args ...string) string {
+	t.Helper()
+	var output bytes.Buffer
+	root.SetOut(&output)
+	root.SetErr(&output)
+	root.SetArgs(args)
+	if code := executeRoot(t.Context(), root); code != expectedCode || !strings.Contains(output.String(), expectedText) {
+		t.Fatalf("%v: exit code %d and output %q, expected %d and %q", args, code, &output, expectedCode, expectedText)
+	}
+	return strings.TrimSpace(output.String())
+}
+
+type exitCodeSevenError struct{ error }
+
+func (exitCodeSevenError) ExitCode() int { return 7 }
+
+func TestRootExitCodes(t *testing.T) {
+	for _, args := range [][]string{{"unknown"}, {"fleet", "unknown"}, {"keygen"}, {"version", "--unknown"}, {"fleet", "build", "list.csv"}} {
+		expectRootExit(t, newRootCommand(), exitCodeUsage, "--help", args...)
+	}
+	expectRootExit(t, newRootCommand(), exitCodeFailure, "no such file", "fleet", "check", "missing")
+	expectRootExit(t, newRootCommand(), 0, "wire version 1", "version")
+	root := newRootCommand()
+	root.AddCommand(&cobra.Command{Use: "fail", RunE: func(*cobra.Command, []string) error {
+		return fmt.Errorf("first\n%w", exitCodeSevenError{os.ErrClosed})
+	}})
+	expectRootExit(t, root, 7, "gonogo: first; file already closed\n", "fail")
+}
+
+func TestFleetSetup(t *testing.T) {
+	examplePath, err := filepath.Abs("../../examples/stations.csv")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(t.TempDir())
+	expectExit := func(code int, text, commandLine string) string {
+		t.Helper()
+		return expectRootExit(t, newRootCommand(), code, text, strings.Fields(commandLine)...)
+	}
+	expectRootExit(t, newRootCommand(), 0, "stations 7", "fleet", "build", examplePath, "--out", "fleet.csv")
+	publicKey := expectExit(0, "", "keygen a.key")
+	expectExit(1, "never overwritten", "keygen a.key")
+	expectExit(0, publicKey, "keygen --show a.key")
+	expectExit(1, "but the fleet lists", "fleet check fleet.csv --station alder --key a.key")
+	if err := os.WriteFile("list.csv", []byte("name,address,public_key\nalder,127.0.0.1:1,"+publicKey), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expectExit(1, "refusing to overwrite", "fleet build list.csv --out a.key")
+	expectExit(0, "re-keyed alder (ID 1)", "fleet build list.csv --out fleet.csv")
+	expectExit(0, "is valid", "fleet check fleet.csv --station alder --key a.key")
+}

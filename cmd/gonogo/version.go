@@ -1,0 +1,30 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/session"
+	"github.com/pelham-grid/gonogo/internal/store"
+)
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the versions of the program and of its wire, disk and fleet file formats",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			moduleVersion := "(unknown)"
+			if info, ok := debug.ReadBuildInfo(); ok {
+				moduleVersion = info.Main.Version
+			}
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "gonogo %s\n%s %s/%s\nwire version %d\ndisk version %d\nfleet file version %d\n",
+				moduleVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH, session.WireVersion, store.FormatVersion, fleet.FileVersion)
+			return err
+		},
+	}
+}
