@@ -1,0 +1,222 @@
+package proxy
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
+)
+
+const (
+	// maxQueuedPackets bounds a worker's queue and its inbox.
+	maxQueuedPackets = 1 << 19
+	// maxBatchesPerIteration keeps a flood of arrivals from starving deliveries, and the reverse.
+	maxBatchesPerIteration = 16
+	// maxSocketAge bounds the use of a receive timestamp, which a step of the wall clock falsifies.
+	maxSocketAge = time.Second
+)
+
+// worker owns one socket and some of the model's shards. It polls on a timer and is never woken:
+// a datagram has a link delay ahead of it, and a wakeup costs more than forwarding it.
+type worker struct {
+	proxy      *Proxy
+	index      int
+	descriptor int
+
+	inboxMutex    sync.Mutex
+	inbox         []*packet
+	overflowCount atomic.Uint64
+
+	// mutex guards the fields below and the worker's shards. Only readCounters contends for it.
+	mutex              sync.Mutex
+	queue              linkmodel.TimeQueue[*packet]
+	incoming, outgoing *messageBatch
+	spareInbox         []*packet
+	// handoffs holds, by worker index, the packets for that worker's inbox.
+	handoffs [maxWorkers][]*packet
+	outbox   outbox
+	counters Counters
+}
+
+func newWorker(p *Proxy, index, descriptor int) *worker {
+	return &worker{proxy: p, index: index, descriptor: descriptor, incoming: newMessageBatch(), outgoing: newMessageBatch()}
+}
+
+func (w *worker) run() {
+	for !w.proxy.isClosing.Load() {
+		// time.Sleep has a resolution of 1 ms.
+		if interval := w.runIteration() - w.proxy.readClock(); interval > 0 {
+			timespec := unix.NsecToTimespec(interval.Nanoseconds())
+			_ = unix.Nanosleep(&timespec, nil)
+		}
+	}
+}
+
+// runIteration returns when the next iteration is due.
+func (w *worker) runIteration() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	p := w.proxy
+	startedAt := p.readClock()
+	isSocketEmpty := w.receiveDatagrams()
+	w.drainInbox()
+	isQueueCurrent := w.runDuePackets()
+	for index, other := range p.workers {
+		other.post(w.handoffs[index])
+		w.handoffs[index] = w.handoffs[index][:0]
+	}
+	if p.mesh != nil {
+		p.mesh.flushDue(&w.outbox, &w.counters)
+	}
+	if !isSocketEmpty || !isQueueCurrent {
+		return startedAt
+	}
+	return min(max(w.queue.GetNextTime(), startedAt+tickInterval), startedAt+p.sleepInterval)
+}
+
+func (w *worker) receiveDatagrams() (isSocketEmpty bool) {
+	for range maxBatchesPerIteration {
+		w.incoming.receive(w.descriptor)
+		wallTime := time.Now()
+		now := w.proxy.ToModelTime(wallTime)
+		for index := range w.incoming.count {
+			message := w.incoming.getMessage(index)
+			sender, receiver, ok := w.proxy.findStations(message.source, message.destination)
+			if !ok || w.proxy.stationWorkers[sender] != w {
+				w.counters.Foreign++
+				continue
+			}
+			sentAt := now - min(max(wallTime.Sub(message.queuedAt), 0), maxSocketAge)
+			if message.byteCount > len(message.payload) {
+				w.getShard(sender).Send(sentAt, linkmodel.Datagram{From: sender, To: receiver, PayloadBytes: message.byteCount})
+				continue
+			}
+			received := packet{stage: stageSend, time: sentAt, sender: sender, receiver: receiver, payload: message.payload}
+			w.route(received.clone())
+		}
+		if w.incoming.count < batchSize {
+			return true
+		}
+	}
+	return false
+}
+
+// post moves packets into the inbox. Any goroutine may call it.
+func (w *worker) post(packets []*packet) {
+	if len(packets) == 0 {
+		return
+	}
+	w.inboxMutex.Lock()
+	defer w.inboxMutex.Unlock()
+	if len(w.inbox)+len(packets) > maxQueuedPackets {
+		w.overflowCount.Add(uint64(len(packets)))
+		return
+	}
+	w.inbox = append(w.inbox, packets...)
+}
+
+func (w *worker) drainInbox() {
+	w.inboxMutex.Lock()
+	w.inbox, w.spareInbox = w.spareInbox[:0], w.inbox
+	w.inboxMutex.Unlock()
+	for _, pending := range w.spareInbox {
+		w.route(pending)
+	}
+}
+
+// route passes a packet to the host and the worker that run its next stage.
+func (w *worker) route(pending *packet) {
+	p := w.proxy
+	owner := p.stationWorkers[pending.getOwner()]
+	switch host := p.getHost(pending); {
+	case host != p.hostIndex:
+		p.mesh.enqueue(&w.outbox, host, pending, &w.counters)
+	case owner != w:
+		w.handoffs[owner.index] = append(w.handoffs[owner.index], pending)
+	case pending.stage == stageSend:
+		w.runModelStage(pending)
+	case w.queue.Len() >= maxQueuedPackets:
+		w.counters.ProxyDrops++
+	case pending.stage == stageCrossDown:
+		w.queue.Push(pending.time+p.reorderDelay, pending)
+	default:
+		w.queue.Push(pending.time, pending)
+	}
+}
+
+// getHost returns the host that runs the packet's next stage.
+func (p *Proxy) getHost(pending *packet) int {
+	if pending.stage == stageDeliver {
+		return p.placement.StationHosts[pending.receiver]
+	}
+	return p.placement.LinkHosts[pending.getOwner()]
+}
+
+func (w *worker) runDuePackets() (isQueueCurrent bool) {
+	p := w.proxy
+	for range maxBatchesPerIteration {
+		now := p.readClock()
+		for w.outgoing.count < batchSize && w.queue.GetNextTime() <= now {
+			_, due := w.queue.Pop()
+			if due.stage != stageDeliver {
+				w.runModelStage(due)
+				continue
+			}
+			w.outgoing.add(p.GetPublicAddress(due.sender).Addr(), p.GetPrivateAddress(due.receiver), due.payload)
+			w.counters.addLateness(now - due.time)
+			due.release()
+		}
+		isQueueCurrent = w.outgoing.count < batchSize
+		w.counters.ProxyDrops += uint64(w.outgoing.send(w.descriptor))
+		if isQueueCurrent {
+			break
+		}
+	}
+	return isQueueCurrent
+}
+
+func (w *worker) runModelStage(current *packet) {
+	shard := w.getShard(current.getOwner())
+	datagram := linkmodel.Datagram{From: current.sender, To: current.receiver, PayloadBytes: len(current.payload)}
+	var next linkmodel.Delivery
+	var drop linkmodel.Drop
+	switch current.stage {
+	case stageSend:
+		next.At, drop = shard.Send(current.time, datagram)
+	case stageCrossUp:
+		next.At, drop = shard.CrossUp(current.time, datagram)
+	default:
+		next, drop = shard.CrossDown(current.time, datagram)
+	}
+	if drop != linkmodel.NotDropped {
+		current.release()
+		return
+	}
+	current.stage, current.time = current.stage+1, next.At
+	if next.DuplicateAt != 0 {
+		duplicate := current.clone()
+		duplicate.time = next.DuplicateAt
+		w.route(duplicate)
+	}
+	w.route(current)
+}
+
+func (w *worker) getShard(station int) *linkmodel.Shard {
+	return w.proxy.network.Shards()[w.proxy.network.GetShardIndex(station)]
+}
+
+func (w *worker) readCounters() Counters {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	shards := w.proxy.network.Shards()
+	for index := w.index; index < len(shards); index += len(w.proxy.workers) {
+		w.counters.Model.Add(shards[index].TakeCounters())
+	}
+	w.counters.ProxyDrops += w.overflowCount.Swap(0)
+	counters := w.counters
+	w.counters.MaxLateness = 0
+	return counters
+}
