@@ -1,0 +1,133 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// fencedFS hides write errors from pebble, which answers many of them by ending the process or by
+// panicking in a background goroutine. From the first failure on, every mutation is dropped and
+// reported as a success. The disk is then in the state of a crash at that moment, and pebble can
+// close normally. Its owner must call getFailure before it trusts any write.
+type fencedFS struct {
+	vfs.FS
+	failure atomic.Pointer[error]
+	// onFailure is called once, and must not block.
+	onFailure func()
+}
+
+func (f *fencedFS) getFailure() error {
+	if failure := f.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+func (f *fencedFS) recordFailure(err error) {
+	if f.failure.CompareAndSwap(nil, &err) {
+		f.onFailure()
+	}
+}
+
+// runMutation always returns nil.
+func (f *fencedFS) runMutation(mutate func() error) error {
+	if f.getFailure() == nil {
+		if err := mutate(); err != nil {
+			f.recordFailure(err)
+		}
+	}
+	return nil
+}
+
+func (f *fencedFS) openForWriting(open func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	_ = f.runMutation(func() (err error) {
+		file, err = open()
+		return err
+	})
+	if f.getFailure() != nil {
+		if file != nil {
+			_ = file.Close()
+		}
+		file, _ = vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified) // It cannot fail.
+	}
+	return &fencedFile{File: file, fs: f}, nil
+}
+
+// Open fails after a failure, so that pebble does not take a dropped file for corruption.
+func (f *fencedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if err := f.getFailure(); err != nil {
+		return nil, err
+	}
+	return f.FS.Open(name, options...)
+}
+
+func (f *fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.openForWriting(func() (vfs.File, error) { return f.FS.Create(name, category) })
+}
+
+func (f *fencedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (f *fencedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.openForWriting(func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (f *fencedFS) OpenDir(name string) (vfs.File, error) {
+	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenDir(name) })
+}
+
+func (f *fencedFS) Link(oldName, newName string) error {
+	return f.runMutation(func() error { return f.FS.Link(oldName, newName) })
+}
+
+func (f *fencedFS) Rename(oldName, newName string) error {
+	return f.runMutation(func() error { return f.FS.Rename(oldName, newName) })
+}
+
+func (f *fencedFS) Remove(name string) error {
+	return f.runMutation(func() error { return f.FS.Remove(name) })
+}
+
+func (f *fencedFS) RemoveAll(name string) error {
+	return f.runMutation(func() error { return f.FS.RemoveAll(name) })
+}
+
+func (f *fencedFS) Unwrap() vfs.FS { return f.FS }
+
+type fencedFile struct {
+	vfs.File
+	fs *fencedFS
+}
+
+func (f *fencedFile) Write(content []byte) (int, error) {
+	return len(content), f.fs.runMutation(func() error {
+		_, err := f.File.Write(content)
+		return err
+	})
+}
+
+func (f *fencedFile) WriteAt(content []byte, offset int64) (int, error) {
+	return len(content), f.fs.runMutation(func() error {
+		_, err := f.File.WriteAt(content, offset)
+		return err
+	})
+}
+
+func (f *fencedFile) Sync() error { return f.fs.runMutation(f.File.Sync) }
+
+func (f *fencedFile) SyncData() error { return f.fs.runMutation(f.File.SyncData) }
+
+// SyncTo and Preallocate are only hints, of no use for files as small as the archive's.
+func (f *fencedFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }
+
+func (f *fencedFile) Preallocate(_, _ int64) error { return nil }
+
+func (f *fencedFile) Close() error {
+	if err := f.File.Close(); err != nil {
+		f.fs.recordFailure(err)
+	}
+	return nil
+}

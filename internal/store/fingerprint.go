@@ -1,0 +1,53 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// fingerprint identifies the files themselves, as opposed to their content, so a copy has another.
+//
+// It covers the inode number and birth time of the identity file and both log segments. The birth
+// time matters because inode numbers are reused at once. It also covers the identity file's change
+// time, which reveals a copy made over the existing files. It omits the device number, which can
+// change at a reboot.
+type fingerprint [16]byte
+
+func readFingerprint(options *Options) (fingerprint, error) {
+	digest := sha256.New()
+	err := describeFile(digest, options.FS, options.getPath(identityName), true)
+	for _, name := range segmentNames {
+		err = errors.Join(err, describeFile(digest, options.FS, options.getPath(logName, name), false))
+	}
+	return fingerprint(digest.Sum(nil)), err
+}
+
+func describeFile(out io.Writer, fs vfs.FS, path string, includeChangeTime bool) error {
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if file.Fd() == vfs.InvalidFd {
+		return nil // An in-memory file system has no inodes.
+	}
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return fmt.Errorf("stat %s: %w", path, err)
+	}
+	fmt.Fprintln(out, status.Ino)
+	if includeChangeTime {
+		fmt.Fprintln(out, status.Ctim.Nano())
+	}
+	// Old kernels and some file systems have no birth time.
+	var extended unix.Statx_t
+	if unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &extended) == nil && extended.Mask&unix.STATX_BTIME != 0 {
+		fmt.Fprintln(out, extended.Btime.Sec, extended.Btime.Nsec)
+	}
+	return nil
+}

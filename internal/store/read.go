@@ -1,0 +1,118 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+var _ decision.Archive = (*Store)(nil)
+
+var errArchiveUnavailable = errors.New("the archive is not open")
+
+// Span selects records by ID, and thereby by creation time.
+type Span struct {
+	// From is the lowest ID included.
+	From decision.ID
+	// Before is the lowest ID excluded. The zero ID means no upper bound.
+	Before     decision.ID
+	Descending bool
+}
+
+func (s Span) containsID(id decision.ID) bool {
+	return compareIDs(id, s.From) >= 0 && (s.Before == decision.ID{} || compareIDs(id, s.Before) < 0)
+}
+
+// compareOrder is negative if a is visited before b.
+func (s Span) compareOrder(a, b decision.ID) int {
+	if s.Descending {
+		return compareIDs(b, a)
+	}
+	return compareIDs(a, b)
+}
+
+// readArchive fails while the disk does, since a failed write may yet prove "not found" wrong.
+// Callers consult the working set first: a record enters the archive before it leaves that set.
+func (s *Store) readArchive(read func(*archive) error) error {
+	if err := s.GetFailure(); err != nil {
+		return err
+	}
+	if !s.archiveMutex.TryRLock() {
+		return errArchiveUnavailable
+	}
+	defer s.archiveMutex.RUnlock()
+	if s.archive == nil {
+		return errArchiveUnavailable
+	}
+	return read(s.archive)
+}
+
+// FindRecord returns the last confirmed version of a record.
+func (s *Store) FindRecord(id decision.ID) (record decision.Record, found bool, err error) {
+	s.mutex.Lock()
+	entry := s.working.entries[id]
+	if entry != nil {
+		record, err = decodeRecord(id, entry.encoded)
+	}
+	s.mutex.Unlock()
+	if entry != nil {
+		return record, err == nil, err
+	}
+	err = s.readArchive(func(a *archive) (err error) {
+		record, found, err = a.findRecord(id)
+		return err
+	})
+	return record, found, err
+}
+
+// FindIdempotencyKey returns the decision that was opened with key.
+func (s *Store) FindIdempotencyKey(key string) (id decision.ID, found bool, err error) {
+	s.mutex.Lock()
+	id, found = s.working.idsByKey[key]
+	s.mutex.Unlock()
+	if found {
+		return id, true, nil
+	}
+	err = s.readArchive(func(a *archive) (err error) {
+		id, found, err = a.findIdempotencyKey(key)
+		return err
+	})
+	return id, found, err
+}
+
+// ScanRecords visits records with IDs at or above from, in order, until visit returns false.
+func (s *Store) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
+	return s.ScanSpan(Span{From: from}, visit)
+}
+
+// ScanSpan visits the records in span until visit returns false. It seeks to the first one, so its
+// cost does not depend on the size of the archive. visit may call the store.
+func (s *Store) ScanSpan(span Span, visit func(decision.Record) bool) error {
+	s.mutex.Lock()
+	recent, err := s.working.decodeEntries(func(e *entry) bool { return span.containsID(e.id) })
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	if span.Descending {
+		slices.Reverse(recent)
+	}
+	isActive := true
+	visitRecent := func() { isActive, recent = visit(recent[0]), recent[1:] }
+	err = s.readArchive(func(a *archive) error {
+		return a.scanRecords(span, func(archived decision.Record) bool {
+			for isActive && len(recent) > 0 && span.compareOrder(recent[0].Spec.ID, archived.Spec.ID) < 0 {
+				visitRecent()
+			}
+			// A newer version in recent is visited in its turn.
+			isSuperseded := len(recent) > 0 && recent[0].Spec.ID == archived.Spec.ID
+			isActive = isActive && (isSuperseded || visit(archived))
+			return isActive
+		})
+	})
+	for err == nil && isActive && len(recent) > 0 {
+		visitRecent()
+	}
+	return err
+}
