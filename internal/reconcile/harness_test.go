@@ -256,6 +256,7 @@ func (s *testStation) Send(peer fleet.StationID, message []byte) {
 	if len(message) > MaxMessageBytes {
 		c.t.Fatalf("station %d sent %d bytes, limit %d", s.id, len(message), MaxMessageBytes)
 	}
+	s.checkStateIsSaved(peer, message)
 	payload := string(message)
 	c.sent = append(c.sent, sentMessage{c.mono, s.id, peer, payload})
 	if int(peer) > len(c.stations) {
@@ -272,6 +273,25 @@ func (s *testStation) Send(peer fleet.StationID, message []byte) {
 				receiver.advance()
 			}
 		})
+	}
+}
+
+// checkStateIsSaved compares each report and echo in message with the disk.
+func (s *testStation) checkStateIsSaved(peer fleet.StationID, message []byte) {
+	decoded, err := decodeMessage(message)
+	if err != nil {
+		s.cluster.t.Fatalf("station %d sent a malformed message: %v", s.id, err)
+	}
+	for _, it := range decoded.items {
+		record := s.disk.records[it.id]
+		if it.kind == itemState && it.state.report != buildOwnReport(&record, 0) {
+			s.cluster.t.Errorf("station %d sent %+v, but the disk has %+v", s.id, it.state.report, record)
+		}
+		if echo := it.state.echo; echo != nil {
+			if echo.Station = peer; !slices.Contains(record.Reports, *echo) {
+				s.cluster.t.Errorf("station %d echoed %+v, but the disk has %+v", s.id, *echo, record.Reports)
+			}
+		}
 	}
 }
 

@@ -40,6 +40,18 @@ func TestUncertainGroupResolves(t *testing.T) {
 	}
 }
 
+func TestSplitAlarmReachesMemberThatLostTheDecision(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	s := c.stations[2]
+	s.isDark = true
+	id := c.decide(k, k-1, k)
+	c.runFor(2 * catchUpWindow)
+	s.isDark = false
+	s.startOnLostDisk()
+	c.assertIdle()
+	s.assertEventCount(id, decision.EventSplit, 1)
+}
+
 func TestUnreachedMemberSavesNoGoBeforeItReports(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	record := newOpenRecord(c.newSpec(c.stations...), 0)
@@ -321,11 +333,12 @@ func TestNonMemberLearnsNothingAndChangesNothing(t *testing.T) {
 	id := c.decide(k+1, k+1)
 	c.runFor(time.Second)
 	request := item{id: id, needsSpec: true, state: memberState{isFinal: true, report: decision.MemberReport{Group: protocol.GroupSplit}}}
-	c.stations[2].Send(1, appendItem([]byte{byte(messageRequests)}, &request))
+	c.stations[0].reconciler.Receive(c.getNow(), 3, appendItem([]byte{byte(messageRequests)}, &request))
+	c.stations[0].advance()
 	c.runFor(time.Second)
 	expected := appendItem([]byte{byte(messageAnswers)}, &item{id: id, kind: itemNotMember})
-	if len(c.sent) != 2 || c.sent[1].payload != string(expected) {
-		t.Errorf("messages = %v, expected the request and one itemNotMember", c.sent)
+	if len(c.sent) != 1 || c.sent[0].payload != string(expected) {
+		t.Errorf("messages = %v, expected one itemNotMember", c.sent)
 	}
 	c.stations[0].assertAnswer(id, "go/all_go/executed")
 }
