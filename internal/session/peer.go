@@ -143,8 +143,8 @@ func (m *Manager) confirmSession(s *session, heardSequence uint64) (restarted bo
 	if !p.isEstablishedWith(s) {
 		restarted = p.current != nil
 		p.current, p.lastOpened, p.heardSequence, p.window = s, nil, heardSequence, replayWindow{}
-	} else if !s.isResponder() || s.createdSequence > p.current.createdSequence {
-		// A late confirmation does not bring back a session that the peer may have dropped.
+	} else if s.createdSequence > p.current.createdSequence {
+		// A late response or confirmation does not bring back a session that the peer may have dropped.
 		p.current = s
 	}
 	staleBefore := max(p.heardSequence, s.createdSequence)

@@ -195,6 +195,19 @@ func TestDelayedConfirmationKeepsLaterIncarnationPending(t *testing.T) {
 	}
 }
 
+func TestDelayedResponseDoesNotReplaceNewerSession(t *testing.T) {
+	b, first, second := connectPair(t)
+	response := b.open(second, b.initiate(first, second)).Reply
+	// Unanswered handshakes evict the responder's half of the delayed one.
+	b.now += pendingLifetime
+	for range maxPending {
+		b.open(second, b.initiate(b.start(1), second))
+	}
+	b.connect(second, first)
+	b.open(first, response)
+	b.send(first, second)
+}
+
 func TestRelayAcceptsAllPeersAtOnce(t *testing.T) {
 	b := newTestbed(t, 2100)
 	relay := b.start(1)
