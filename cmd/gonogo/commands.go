@@ -6,8 +6,14 @@ import "github.com/spf13/cobra"
 func newCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newCheckCommand(),
+		newDemoCommand(),
 		newFleetCommand(),
+		newProposeCommand(), newVoteCommand(), newGetCommand(), newPlanCommand(), newInspectCommand(),
+		newListCommand(), newExportCommand(), newEventsCommand(), newStatusCommand(), newDrainCommand(),
 		newKeygenCommand(),
+		newNodeCommand(),
+		newRunCommand(),
+		newTestbedNodeCommand(),
 		newVersionCommand(),
 	}
 }

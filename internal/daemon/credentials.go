@@ -1,0 +1,114 @@
+package daemon
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+const (
+	minTokenBytes = 16
+	maxTokenBytes = 1024
+)
+
+// membership is a fleet file and a key that agree with each other.
+type membership struct {
+	fleet *fleet.Fleet
+	self  *fleet.Station
+	key   fleet.PrivateKey
+}
+
+func loadMembership(config *Config) (membership, error) {
+	stations, err := fleet.Load(config.FleetFile)
+	if err != nil {
+		return membership{}, &fieldError{field: "fleet_file", cause: err}
+	}
+	self := stations.FindByName(config.Station)
+	if self == nil {
+		return membership{}, newFieldError("station", "%q is not in the fleet file %s", config.Station, config.FleetFile)
+	}
+	key, err := fleet.LoadPrivateKey(config.KeyFile)
+	if err != nil {
+		return membership{}, &fieldError{field: "key_file", cause: err}
+	}
+	if public := key.DerivePublicKey(); public != self.PublicKey {
+		return membership{}, newFieldError("key_file", "%s has the public key %s, but the fleet file lists %s for station %s",
+			config.KeyFile, public, self.PublicKey, self.Name)
+	}
+	return membership{fleet: stations, self: self, key: key}, nil
+}
+
+// getUDPAddress returns the address to bind. The fleet file's address may be that of a NAT router.
+func (m membership) getUDPAddress(config *Config) netip.AddrPort {
+	switch {
+	case config.ListenAddress != "":
+		return netip.MustParseAddrPort(config.ListenAddress) // Config.validate has parsed it.
+	case m.self.Address.Addr().IsLoopback():
+		return m.self.Address
+	default:
+		// Go binds this wildcard for IPv6 too, where the host has it.
+		return netip.AddrPortFrom(netip.IPv4Unspecified(), m.self.Address.Port())
+	}
+}
+
+func loadToken(config *Config) (string, error) {
+	const field = "api.token_file"
+	path := config.GetTokenFile()
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return "", &fieldError{field: field, cause: err}
+	case info.Mode().Perm()&0o007 != 0:
+		return "", newFieldError(field, "%s has mode %04o, which admits every user; use 0600 or 0640", path, info.Mode().Perm())
+	case info.Size() > maxTokenBytes:
+		return "", newFieldError(field, "%s has %d bytes, above the limit of %d", path, info.Size(), maxTokenBytes)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return "", &fieldError{field: field, cause: err}
+	}
+	token := strings.TrimSpace(string(content))
+	if len(token) < minTokenBytes || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return "", newFieldError(field, "%s must hold one word of at least %d printable ASCII characters", path, minTokenBytes)
+	}
+	return token, nil
+}
+
+// createTokenIfAbsent gives the file its name last, so neither a crash nor a client sees it empty.
+func createTokenIfAbsent(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), ".token-*") // Its mode is 0600.
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	_, err = fmt.Fprintln(draft, rand.Text())
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := os.Link(draft.Name(), path); !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// loadCertificate returns nil if the API does not use TLS.
+func loadCertificate(config *Config) (*tls.Certificate, error) {
+	if config.API.TLSCertificateFile == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(config.API.TLSCertificateFile, config.API.TLSKeyFile)
+	if err != nil {
+		return nil, &fieldError{field: "api.tls_certificate_file", cause: err}
+	}
+	return &certificate, nil
+}

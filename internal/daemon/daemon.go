@@ -1,0 +1,266 @@
+// Package daemon runs one station: it connects the engine to a UDP socket, the store and the HTTP API.
+package daemon
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/api"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/store"
+)
+
+const (
+	// shutdownTimeout bounds the wait for slow clients, and then the wait for a stalled disk.
+	shutdownTimeout       = 5 * time.Second
+	storeRetryInterval    = time.Second
+	readinessPollInterval = 5 * time.Second
+)
+
+// ErrInterrupted is the result of a second signal during a drain.
+var ErrInterrupted = errors.New("stopped by a second signal before the drain completed")
+
+// daemon is the life cycle of one station.
+type daemon struct {
+	config  Config
+	options Options
+	logger  *slog.Logger
+	self    fleet.StationID
+	driver  *driver
+	server  *httpServer
+}
+
+// Run serves until the station has drained or ctx is cancelled, which both return nil.
+// Cancellation stops without a drain.
+func Run(ctx context.Context, config Config, options Options) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	logs := newLogQueue(os.Stderr)
+	defer logs.close()
+	if options.Logger == nil {
+		options.Logger = newLogger(config.Log, logs)
+	}
+	if options.Clock == nil {
+		options.Clock = ReadSystemClock
+	}
+	d := &daemon{config: config, options: options, logger: options.Logger.With("station", config.Station)}
+	d.driver = &driver{
+		readClock: options.Clock, hub: api.NewHub(d.readWallClock), metrics: newMetrics(), logger: d.logger,
+		batches: make(chan *decision.Batch, 1), drained: make(chan struct{}), saveWaiters: map[decision.ID]chan struct{}{},
+	}
+	if err := d.openComponents(ctx, logs); err != nil {
+		return errors.Join(err, d.closeSockets(), d.closeStore())
+	}
+	return d.serveUntilStopped(ctx)
+}
+
+func (d *daemon) readWallClock() time.Time { return d.options.Clock().Wall }
+
+func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
+	member, err := loadMembership(&d.config)
+	if err != nil {
+		return err
+	}
+	d.self = member.self.ID
+	d.driver.fleet.Store(member.fleet)
+	recovered, err := d.openStore(ctx)
+	if err != nil {
+		return err
+	}
+	if d.driver.socket, err = listenUDP(member.getUDPAddress(&d.config)); err != nil {
+		return &fieldError{field: "listen_address", cause: err}
+	}
+	if d.driver.timer, err = newWakeTimer(); err != nil {
+		return err
+	}
+	d.server, err = listenHTTP(&d.config, api.Config{
+		Backend: d.driver, Hub: d.driver.hub, Station: d.config.Station, Version: getVersion(),
+		Metrics: d.driver.metrics.newHandler(d.driver, logs), Logger: d.logger,
+	})
+	if err != nil {
+		return err
+	}
+	d.driver.engine, err = engine.New(d.options.Clock(), engine.Config{
+		Settings: d.config.getSettings(), Self: d.self, Key: member.key, Fleet: member.fleet,
+		Random: rand.Reader, ThresholdRandom: rand.Reader, Archive: d.driver.store, Recovered: recovered,
+	})
+	if err != nil {
+		return err
+	}
+
+	d.logger.Info("started", "version", getVersion(), "udp_address", d.driver.socket.getLocalAddress(),
+		"api_address", d.server.getLocalAddress(), "token_file", d.config.GetTokenFile(), "unfinished_decisions", len(recovered.Unfinished))
+	if recovered.DiskLost {
+		d.logger.Warn("the data directory is new or a restored copy; earlier outcomes come from the other members")
+	}
+	if granted := d.driver.socket.receiveBufferBytes; granted < socketBufferBytes {
+		d.logger.Warn("the kernel capped the UDP receive buffer; raise net.core.rmem_max", "granted_bytes", granted, "requested_bytes", socketBufferBytes)
+	}
+	return nil
+}
+
+// openStore waits for a full disk, since that fault clears without a restart.
+func (d *daemon) openStore(ctx context.Context) (recovered decision.Recovered, err error) {
+	for attempt := 0; ; attempt++ {
+		d.driver.store, recovered, err = store.Open(store.Options{
+			Directory: d.config.DataDirectory, Station: d.self, Retention: d.config.getSettings().Retention,
+			FS: d.options.FS, Now: d.readWallClock, Logger: d.logger,
+		})
+		if errors.Is(err, store.ErrCorrupt) {
+			return recovered, fmt.Errorf("%w; move the directory away and start again to recover from the other members", err)
+		} else if !errors.Is(err, syscall.ENOSPC) {
+			return recovered, err
+		}
+		if attempt == 0 {
+			d.logger.Error("the disk is full; waiting for space", "error", err)
+		}
+		select {
+		case <-time.After(storeRetryInterval):
+		case <-ctx.Done():
+			return recovered, err
+		case received := <-d.options.Signals:
+			if received != syscall.SIGHUP {
+				return recovered, err
+			}
+		}
+	}
+}
+
+func (d *daemon) serveUntilStopped(ctx context.Context) error {
+	var workers sync.WaitGroup
+	failures := make(chan error, 3)
+	workers.Go(func() { failures <- fmt.Errorf("receive datagrams: %w", d.driver.runReceiver()) })
+	workers.Go(func() { failures <- fmt.Errorf("wait for the timer: %w", d.driver.runTimer()) })
+	workers.Go(func() { failures <- fmt.Errorf("serve the API: %w", d.server.Serve(d.server.listener)) })
+	workers.Go(d.driver.runWriter)
+	if d.options.OnListening != nil {
+		d.options.OnListening(d.driver.socket.getLocalAddress(), d.server.getLocalAddress())
+	}
+
+	err := d.superviseStation(ctx, failures)
+	timeout := shutdownTimeout
+	if errors.Is(err, ErrInterrupted) {
+		timeout = 0
+	}
+	// Event streams deliver what is pending while the engine can still confirm an execute.
+	d.driver.hub.Close()
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	if d.server.Shutdown(shutdownContext) != nil {
+		_ = d.server.Close() // It can fail only on the listener, which Shutdown has closed.
+	}
+	d.driver.stop()
+	err = errors.Join(err, d.closeSockets())
+
+	closed := make(chan error, 1)
+	go func() {
+		workers.Wait()
+		closed <- d.closeStore()
+	}()
+	select {
+	case closeErr := <-closed:
+		err = errors.Join(err, closeErr)
+	case <-time.After(timeout):
+		d.logger.Warn("stopping without waiting for the disk")
+	}
+	d.logger.Info("stopped")
+	return err
+}
+
+// superviseStation handles signals and logs changes of readiness, until the station must stop.
+func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) error {
+	ticker := time.NewTicker(readinessPollInterval)
+	defer ticker.Stop()
+	isSignalled, wasReady, isFirstPoll := false, false, true
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-d.driver.drained:
+			return nil
+		case err := <-failures:
+			return err
+		case received := <-d.options.Signals:
+			switch {
+			case received == syscall.SIGHUP:
+				d.reloadFiles()
+			case isSignalled:
+				return ErrInterrupted
+			default:
+				isSignalled = true
+				_ = d.driver.Drain(ctx) // It fails only after driver.stop.
+			}
+		case <-ticker.C:
+			status, err := d.driver.GetStatus(ctx)
+			switch {
+			case err != nil || status.Draining || status.Ready == wasReady && !isFirstPoll:
+			case status.Ready:
+				d.logger.Info("ready")
+			default:
+				d.logger.Warn("not ready", "reason", status.NotReadyReason)
+			}
+			wasReady, isFirstPoll = status.Ready, false
+		}
+	}
+}
+
+// reloadFiles replaces the fleet and key together, and the token and certificate each by itself.
+func (d *daemon) reloadFiles() {
+	err := errors.Join(d.reloadMembership(), d.server.reloadToken(), d.server.reloadCertificate())
+	d.driver.metrics.isReloadOK.Set(convertBool(err == nil))
+	if err != nil {
+		d.logger.Error("reload refused a file; its previous content stays in use", "error", err)
+	} else {
+		d.logger.Info("reloaded", "stations", len(d.driver.GetFleet().Stations()))
+	}
+}
+
+func (d *daemon) reloadMembership() error {
+	member, err := loadMembership(&d.config)
+	if err != nil {
+		return err
+	}
+	if member.self.ID != d.self {
+		return newFieldError("fleet_file", "the ID of station %s changed from %d to %d", d.config.Station, d.self, member.self.ID)
+	}
+	return d.driver.setMembership(member)
+}
+
+// closeSockets and closeStore skip what a failed start did not open.
+func (d *daemon) closeSockets() (err error) {
+	if d.server != nil {
+		_ = d.server.listener.Close() // Server.Shutdown may have closed it.
+	}
+	if d.driver.socket != nil {
+		err = d.driver.socket.close()
+	}
+	if d.driver.timer != nil {
+		err = errors.Join(err, d.driver.timer.close())
+	}
+	return err
+}
+
+func (d *daemon) closeStore() error {
+	if d.driver.store == nil {
+		return nil
+	}
+	return d.driver.store.Close()
+}
+
+func getVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "(unknown)"
+}

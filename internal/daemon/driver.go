@@ -1,0 +1,144 @@
+package daemon
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/api"
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/store"
+)
+
+var errStopped = &decision.Error{Code: decision.CodeUnavailable, Message: "the station is stopping", RetryAfter: time.Second}
+
+// driver feeds the engine and carries its output out. There is no engine goroutine: whichever
+// goroutine has an input takes the mutex, calls the engine and sends the result, so a datagram
+// causes no hand-off. Only syncs run outside the mutex.
+type driver struct {
+	readClock func() clock.Now
+	store     *store.Store
+	socket    *udpSocket
+	timer     *wakeTimer
+	hub       *api.Hub
+	metrics   *metrics
+	logger    *slog.Logger
+	fleet     atomic.Pointer[fleet.Fleet]
+	// batches has room for the engine's one outstanding batch.
+	batches chan *decision.Batch
+	// drained closes once the process may exit.
+	drained chan struct{}
+
+	mutex  sync.Mutex
+	engine *engine.Engine
+	// saveWaiters has a channel for each decision that a request waits on. It closes once the
+	// decision is saved, or the driver stops.
+	saveWaiters                      map[decision.ID]chan struct{}
+	isDraining, isDrained, isStopped bool
+}
+
+// callEngine runs input and then advances the engine. It returns errStopped instead after stop.
+func (d *driver) callEngine(input func(now clock.Now) error) error {
+	d.mutex.Lock()
+	defer d.unlockOrCrash()
+	if d.isStopped {
+		return errStopped
+	}
+	now := d.readClock()
+	err := input(now)
+
+	output := d.engine.Advance(now)
+	d.timer.setExpiry(now.Mono, output.WakeAt)
+	d.socket.sendDatagrams(output.Datagrams)
+	if len(output.Events) > 0 {
+		d.hub.Publish(output.Events)
+		for index := range output.Events {
+			d.metrics.countEvent(&output.Events[index])
+			logEvent(d.logger, d.fleet.Load(), &output.Events[index])
+		}
+	}
+	if output.Batch != nil {
+		d.batches <- output.Batch
+	}
+	if d.isDraining && !d.isDrained && d.engine.IsDrained() {
+		d.isDrained = true
+		close(d.drained)
+	}
+	return err
+}
+
+// unlockOrCrash ends the process after a panic in the engine. net/http would recover it and leave
+// the engine running on broken state, whereas a crash is inside the split bound.
+func (d *driver) unlockOrCrash() {
+	if cause := recover(); cause != nil {
+		message := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+		go func() { panic(message) }()
+		select {}
+	}
+	d.mutex.Unlock()
+}
+
+func (d *driver) runReceiver() error {
+	return d.socket.receiveBatches(func(count int) bool {
+		return nil == d.callEngine(func(now clock.Now) error {
+			for index := range count {
+				from, payload := d.socket.getDatagram(index)
+				d.engine.Receive(now, from, payload)
+			}
+			return nil
+		})
+	})
+}
+
+func (d *driver) runTimer() error {
+	return d.timer.waitForExpiries(func() {
+		_ = d.callEngine(func(clock.Now) error {
+			d.timer.markExpired()
+			return nil
+		})
+	})
+}
+
+// runWriter saves batches until stop.
+func (d *driver) runWriter() {
+	isFailing := false
+	for batch := range d.batches {
+		d.metrics.startSync()
+		err := d.store.Write(batch)
+		d.metrics.finishSync(err)
+		switch {
+		case err != nil && !isFailing:
+			d.logger.Error("disk write failed; nothing is advertised or reported until it succeeds", "error", err)
+		case err == nil && isFailing:
+			d.logger.Info("disk writes succeed again")
+		}
+		isFailing = err != nil
+		_ = d.callEngine(func(now clock.Now) error {
+			d.engine.CompleteSync(now, err)
+			for id, saved := range d.saveWaiters {
+				if d.engine.IsSaved(id) {
+					close(saved)
+					delete(d.saveWaiters, id)
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// stop ends all use of the engine, the socket and the timer.
+func (d *driver) stop() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isStopped = true
+	close(d.batches)
+	for _, saved := range d.saveWaiters {
+		close(saved)
+	}
+}
