@@ -1,0 +1,169 @@
+package report_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+	"github.com/pelham-grid/gonogo/internal/testbed/history/historytest"
+	"github.com/pelham-grid/gonogo/internal/testbed/report"
+)
+
+func computeReport(t *testing.T, header *history.Header, entries ...history.Entry) *report.Report {
+	t.Helper()
+	var collector check.Collector
+	historytest.AppendPart(collector.NewPart("test"), header, entries, time.Minute)
+	result, err := collector.Check(check.Options{Tolerance: check.DefaultTolerance})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report.New(result)
+}
+
+func renderAll(t *testing.T, r *report.Report) (keys map[string]any, summary, page string) {
+	t.Helper()
+	var encoded, text, html bytes.Buffer
+	for _, err := range []error{r.WriteJSON(&encoded), json.Unmarshal(encoded.Bytes(), &keys), r.WriteSummary(&text), r.WriteHTML(&html)} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return keys, text.String(), html.String()
+}
+
+func TestKeysHaveTheirMeanings(t *testing.T) {
+	requestCount := 0
+	newDecision := func(members ...int) historytest.Decision {
+		requestCount++
+		return historytest.Decision{Request: requestCount, At: time.Duration(requestCount) * time.Second, Members: members}
+	}
+	var largeGroup []int
+	for station := range report.LargeGroupSize {
+		largeGroup = append(largeGroup, station)
+	}
+	skewed := newDecision(0, 1).NewRun(2)
+	skewed[len(skewed)-1].Time += 30 * time.Millisecond
+	vetoed := newDecision(0, 1).NewRun(0)
+	for i := range vetoed {
+		if entry := &vetoed[i]; entry.Vote != "" {
+			entry.Vote = protocol.VoteNo
+		} else if entry.Event == decision.EventDecided {
+			entry.Time = vetoed[0].Time + 610*time.Millisecond
+		}
+	}
+	refusedDissent := newDecision(0, 1).NewRefused(decision.CodeBusy, 0)
+	refusedDissent[0].Open.Dissent = true
+	header := historytest.NewHeader(80)
+	header.Mode = history.ModeReal
+
+	// Stations 40 and up are on tower t01, which is dark.
+	r := computeReport(t, header, slices.Concat(skewed, vetoed, refusedDissent,
+		newDecision(largeGroup...).NewRun(len(largeGroup)),
+		newDecision(largeGroup...).NewRun(0),
+		newDecision(0, 1).NewRun(1),
+		newDecision(40, 1).NewRun(1),
+		newDecision(40, 1).NewRun(2),
+		newDecision(0, 1).NewRun(2),
+		newDecision(0, 1).NewRun(2),
+		newDecision(0, 1).NewRefused(decision.CodeBusy, 4*time.Millisecond),
+		newDecision(40, 1).NewRefused(decision.CodeInfeasible, 0),
+		newDecision(40, 1).NewRefused(history.CodeTransport, 0),
+		[]history.Entry{
+			{Kind: history.KindFault, Fault: &history.Fault{Kind: history.FaultTowerOutage, End: time.Minute, Towers: []string{"t01"}}},
+			{Kind: history.KindTraffic, Time: time.Second, Traffic: &history.Traffic{Datagrams: 100, Bytes: 4000, Drops: map[string]uint64{"loss": 10}}},
+			{Kind: history.KindTraffic, Time: 2 * time.Second, Traffic: &history.Traffic{Datagrams: 100, Bytes: 5000, Drops: map[string]uint64{"loss": 20, "queue": 20}}},
+		})...)
+
+	keys, _, _ := renderAll(t, r)
+	for key, expected := range map[string]float64{
+		"submitted": 13, "admitted": 9, "busy": 2, "infeasible": 1, "failed": 1, "violations": 0,
+		"go_rate": 5.0 / 11, "go_rate_admitted": 5.0 / 8, "go_rate_unaffected": 4.0 / 7, "go_rate_large_groups": 0.5, "go_rate_worst_tower": 0.25,
+		"splits": 2, "split_budget": 0.18, "splits_affected": 1, "split_budget_affected": 0.04, "splits_undetermined": 0,
+		"execution_splits": 2, "execute_skew_p99_ms": 30, "max_split_bound": 0.02, "median_split_bound": 0.02,
+		"deadline_p50_s": 20, "deadline_p99_s": 20, "busy_p99_ms": 4, "wire_bytes_per_decision": 1000, "observed_loss": 0.25,
+		"mean_predicted_go": 0.99, "veto_p99_ms": 500, "early_go": 5, "early_go_p50_s": 10,
+	} {
+		if actual, ok := keys[key].(float64); !ok || math.Abs(actual-expected) > 1e-9 {
+			t.Errorf("%s is %v, expected %v", key, keys[key], expected)
+		}
+	}
+	if second := r.Series[1]; second.Submitted != 1 || second.Go != 1 || second.Loss != 0.4 {
+		t.Errorf("second 1 is %+v, expected one GO and a loss of 0.4", second)
+	}
+	if len(r.Calibration) != 1 || r.Calibration[0].From != 0.99 || r.Calibration[0].Observed != 5.0/8 {
+		t.Errorf("calibration is %+v, expected one row from 0.99 with 5/8 observed", r.Calibration)
+	}
+}
+
+func TestWarnings(t *testing.T) {
+	run := historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(2)
+	newHealth := func(health history.Health) []history.Entry {
+		return append(slices.Clone(run), history.Entry{Kind: history.KindHealth, Health: &health},
+			history.Entry{Kind: history.KindTraffic, Traffic: &history.Traffic{Datagrams: 10_000}})
+	}
+	kill := history.Entry{Kind: history.KindFault, Time: time.Second, Fault: &history.Fault{Kind: history.FaultKill, End: time.Hour, Stations: []int{1}}}
+	for expected, entries := range map[string][]history.Entry{
+		"":                            newHealth(history.Health{LateDatagrams: 10}),
+		"dropped 3 datagrams":         newHealth(history.Health{KernelDrops: 3}),
+		"delayed 11":                  newHealth(history.Health{LateDatagrams: 11}),
+		"neither as GO nor as splits": append(slices.Clone(run[:len(run)-2]), kill),
+		"No decision was admitted":    nil,
+	} {
+		header := historytest.NewHeader(2)
+		header.Mode = history.ModeReal
+		_, summary, _ := renderAll(t, computeReport(t, header, entries...))
+		if !strings.Contains(summary, expected) || strings.Contains(summary, "WARNING") != (expected != "") {
+			t.Errorf("the summary does not match the warning %q:\n%s", expected, summary)
+		}
+	}
+}
+
+func TestNamesStayText(t *testing.T) {
+	const markup = "\"><script>\x1b[2J"
+	header := historytest.NewHeader(2)
+	header.Name, header.Stations[1].Name, header.Stations[1].Tower = markup, markup, markup
+	run := historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(2)
+	run[len(run)-1].Time += time.Minute
+	_, summary, page := renderAll(t, computeReport(t, header, run...))
+	if strings.Contains(page, "<script") || strings.Contains(summary, "\x1b") {
+		t.Error("a name was not escaped")
+	}
+	for _, output := range []string{summary, page} {
+		if !strings.Contains(output, "FAIL: 1 violation") || !strings.Contains(output, "promise 4") {
+			t.Errorf("the output does not show the violation:\n%s", output)
+		}
+	}
+	for _, defect := range []string{"NaN", "Inf", "ZgotmplZ", "http:", "https:"} {
+		if strings.Contains(page, defect) {
+			t.Errorf("the page contains %q", defect)
+		}
+	}
+}
+
+func TestMap(t *testing.T) {
+	fleetMap := report.Map{Stations: []report.MapStation{
+		{Station: history.Station{Name: "north", Tower: "a", Y: 1}, Tally: report.Tally{Go: 1, Eligible: 1}},
+		{Station: history.Station{Name: "south", Tower: "b"}, Tally: report.Tally{Eligible: 1}},
+		{Station: history.Station{Name: "wired"}},
+	}}
+	svg, err := fleetMap.Render()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{`data-tower="a"`, `"north" cx="300" cy="16" r="8" fill="#2b7bba"`, `"south" cx="300" cy="584" r="8" fill="#c5283d"`} {
+		if !strings.Contains(string(svg), expected) {
+			t.Errorf("the map lacks %s:\n%s", expected, svg)
+		}
+	}
+	if strings.Contains(string(svg), "wired") {
+		t.Error("the map shows a wired relay")
+	}
+}
