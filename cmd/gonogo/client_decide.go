@@ -1,0 +1,160 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/display"
+)
+
+// addPlanFlags adds the flags that propose and plan share, and returns a function that reads them.
+func addPlanFlags(command *cobra.Command) func() (client.PlanRequest, error) {
+	var request client.PlanRequest
+	flags := command.Flags()
+	flags.StringSliceVarP(&request.Members, "members", "m", nil, "station `names`, separated by commas; this station is added")
+	flags.IntVar(&request.Rounds, "rounds", 0, "number of rounds R, for a split bound of 1/R")
+	flags.Float64Var(&request.MaxRisk, "max-risk", 0, "highest acceptable split probability, such as 0.01")
+	flags.DurationVar((*time.Duration)(&request.Deadline), "deadline", 0, "time from now to execution, such as 20s")
+	flags.DurationVar((*time.Duration)(&request.RideThrough), "ride-through", 0, "length of an outage that must not split the group")
+	cobra.CheckErr(command.MarkFlagRequired("members"))
+	command.MarkFlagsMutuallyExclusive("rounds", "max-risk")
+	return func() (client.PlanRequest, error) {
+		// The request omits zero values, which would silently select the default.
+		isPositive := map[string]bool{"rounds": request.Rounds > 0, "max-risk": request.MaxRisk > 0, "deadline": request.Deadline > 0}
+		for name, valid := range isPositive {
+			if flags.Changed(name) && !valid {
+				return request, newClientUsageError("--%s is %s; it must be above 0", name, flags.Lookup(name).Value)
+			}
+		}
+		for i, name := range request.Members {
+			request.Members[i] = strings.TrimSpace(name)
+		}
+		return request, nil
+	}
+}
+
+func newProposeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "propose ACTION --members NAMES",
+		Short:   "Open a decision and wait for its outcome",
+		Example: `  gonogo propose "close tie 14" --members north,east --max-risk 0.01 --deadline 30s`,
+		Args:    cobra.ExactArgs(1),
+	}
+	readPlanRequest := addPlanFlags(command)
+	vote := command.Flags().String("vote", "yes", "this station's vote: yes, no, or later to leave it to the controller")
+	isTest := command.Flags().Bool("test", false, "run in full and never execute")
+	idempotencyKey := command.Flags().String("idempotency-key", "", "a repeated request with this `key` returns the first decision")
+	noWait := command.Flags().Bool("no-wait", false, "exit with 0 once the decision is opened")
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
+		plan, err := readPlanRequest()
+		if err != nil {
+			return err
+		}
+		request := client.OpenRequest{
+			Members: plan.Members, Rounds: plan.Rounds, MaxRisk: plan.MaxRisk, Deadline: plan.Deadline, RideThrough: plan.RideThrough,
+			Action: args[0], Test: *isTest, IdempotencyKey: *idempotencyKey,
+		}
+		if !strings.EqualFold(*vote, "later") {
+			if request.Vote, err = parseVoteArgument(*vote); err != nil {
+				return err
+			}
+		}
+		opened, err := station.Open(ctx, request)
+		if err != nil {
+			return err
+		}
+		if *noWait {
+			return station.print(opened, display.FormatDecision(opened))
+		}
+		fmt.Fprintf(station.stderr, "opened %s; members have %v to vote, and the deadline is in %v\n",
+			display.Escape(opened.ID), opened.VoteBy.Sub(opened.CreatedAt), opened.ExecuteAt.Sub(opened.CreatedAt))
+		decided, err := station.WaitForOutcome(ctx, opened.ID)
+		if err != nil {
+			// Not the error's own exit code: busy or unavailable would suggest that nothing was opened.
+			message := fmt.Sprintf("decision %s is open, but its outcome was not read: %v", opened.ID, err)
+			return &clientExitError{code: exitCodeNoOutcome, message: display.Escape(message)}
+		}
+		return station.printOutcome(decided)
+	})
+}
+
+func newVoteCommand() *cobra.Command {
+	command := &cobra.Command{Use: "vote ID yes|no", Short: "Cast this station's vote, which is final", Args: cobra.ExactArgs(2)}
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
+		vote, err := parseVoteArgument(args[1])
+		if err != nil {
+			return err
+		}
+		decision, err := station.Vote(ctx, args[0], vote)
+		if err != nil {
+			return err
+		}
+		return station.print(decision, display.FormatDecision(decision))
+	})
+}
+
+func parseVoteArgument(text string) (client.Vote, error) {
+	vote := client.Vote(strings.ToLower(text))
+	if vote != client.VoteYes && vote != client.VoteNo {
+		return "", newClientUsageError("vote %q is not yes or no", text)
+	}
+	return vote, nil
+}
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "get ID", Short: "Show a decision; the exit code is its outcome", Args: cobra.ExactArgs(1)}
+	wait := command.Flags().Bool("wait", false, "wait for the outcome")
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) (err error) {
+		var decision client.Decision
+		if *wait {
+			decision, err = station.WaitForOutcome(ctx, args[0])
+		} else {
+			decision, err = station.Get(ctx, args[0], 0)
+		}
+		if err != nil {
+			return err
+		}
+		return station.printOutcome(decision)
+	})
+}
+
+func newPlanCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "plan --members NAMES",
+		Short: "Show a group's trade-off between deadline and risk, without opening a decision",
+		Args:  cobra.NoArgs,
+	}
+	readPlanRequest := addPlanFlags(command)
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
+		request, err := readPlanRequest()
+		if err != nil {
+			return err
+		}
+		plans, err := station.Plan(ctx, request)
+		if err != nil {
+			return err
+		}
+		return station.print(plans, display.FormatPlans(plans))
+	})
+}
+
+func newInspectCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "inspect ID",
+		Short: "Show the threshold and each member's level, outcome and execution, after the deadline",
+		Args:  cobra.ExactArgs(1),
+	}
+	wait := command.Flags().Duration("wait", 5*time.Second, "how long to wait for members to answer; at most 1m")
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
+		inspection, err := station.Inspect(ctx, args[0], *wait)
+		if err != nil {
+			return err
+		}
+		return station.print(inspection, display.FormatInspection(inspection))
+	})
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/display"
+)
+
+// addFilterFlags adds the flags that list and export share, and returns a function that reads them.
+func addFilterFlags(command *cobra.Command, defaultSince string) func() (client.Filter, error) {
+	var filter client.Filter
+	flags := command.Flags()
+	since := flags.String("since", defaultSince, "earliest creation `time`: an age (90m, 7d), a UTC date (2027-01-08) or RFC 3339")
+	until := flags.String("until", "", "exclusive end `time`, in the same forms")
+	outcome := flags.String("outcome", "", "only this outcome: pending, go, no_go, abstained, unsaved, recovering or unknown")
+	flags.StringVar((*string)(&filter.Group), "group", "", "only this group state: all_go, all_no_go, uncertain or split")
+	flags.StringVar((*string)(&filter.Execution), "execution", "", "only this execution state: scheduled, due, executed, missed or unknown")
+	flags.StringVar(&filter.Member, "member", "", "only decisions that include this `station`")
+	return func() (_ client.Filter, err error) {
+		filter.Outcome = client.Outcome(strings.ReplaceAll(strings.ToLower(*outcome), "-", "_")) // Accepts NO-GO as printed.
+		if filter.Since, err = parseTimeFlag("since", *since); err == nil {
+			filter.Until, err = parseTimeFlag("until", *until)
+		}
+		return filter, err
+	}
+}
+
+func parseTimeFlag(name, text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	if age, err := time.ParseDuration(text); err == nil && age >= 0 {
+		return time.Now().Add(-age), nil
+	}
+	if number, hasSuffix := strings.CutSuffix(text, "d"); hasSuffix {
+		if days, err := strconv.ParseUint(number, 10, 16); err == nil {
+			return time.Now().UTC().AddDate(0, 0, -int(days)), nil
+		}
+	}
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if parsed, err := time.Parse(layout, text); err == nil {
+			return parsed, nil
+		}
+	}
+	return time.Time{}, newClientUsageError("--%s %q is not an age (90m, 7d), a date (2027-01-08) or an RFC 3339 time", name, text)
+}
+
+func newListCommand() *cobra.Command {
+	const maxLimit, pageSize = 100_000, 1000
+	command := &cobra.Command{Use: "list", Short: "List this station's decisions, oldest first", Args: cobra.NoArgs}
+	readFilter := addFilterFlags(command, "1h")
+	limit := command.Flags().Int("limit", pageSize, "most decisions to list")
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
+		filter, err := readFilter()
+		if err != nil {
+			return err
+		}
+		if *limit < 1 || *limit > maxLimit {
+			return newClientUsageError("--limit %d is outside 1 to %d; use export for more", *limit, maxLimit)
+		}
+		var decisions []client.Decision
+		request := client.ListRequest{Filter: filter}
+		for hasMore := true; hasMore && len(decisions) < *limit; hasMore = request.PageToken != "" {
+			request.Limit = min(pageSize, *limit-len(decisions))
+			page, err := station.List(ctx, request)
+			if err != nil {
+				return err
+			}
+			decisions, request.PageToken = append(decisions, page.Decisions...), page.NextPageToken
+		}
+		if request.PageToken != "" {
+			defer fmt.Fprintf(station.stderr, "stopped at --limit %d; newer decisions exist\n", *limit)
+		}
+		if !station.useJSON {
+			return station.print(nil, display.FormatList(decisions))
+		}
+		for _, decision := range decisions {
+			if err := station.print(decision, ""); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "export",
+		Short:   "Write this station's history to standard output as CSV or JSON Lines",
+		Example: "  gonogo export --since 30d > history.csv",
+		Args:    cobra.NoArgs,
+	}
+	readFilter := addFilterFlags(command, "")
+	format := command.Flags().String("format", string(client.FormatCSV), "csv or jsonl; --json selects jsonl")
+	newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
+		filter, err := readFilter()
+		if err != nil {
+			return err
+		}
+		if station.useJSON {
+			*format = string(client.FormatJSONLines)
+		}
+		return station.Export(ctx, filter, client.ExportFormat(strings.ToLower(*format)), station.stdout)
+	}).MarkFlagsMutuallyExclusive("format", "json")
+	return command
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/display"
+)
+
+func newEventsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "events",
+		Short: "Print this station's events until interrupted",
+		Long: `Print this station's events until interrupted, reconnecting as needed.
+
+By default this is an observer: it never receives execute and has no effect on the station.
+With --controller it does receive execute, and the station then records the decision as
+executed. Use that only if whatever reads the output switches the equipment.`,
+		Args: cobra.NoArgs,
+	}
+	isController := command.Flags().Bool("controller", false, "receive execute events, as the station's controller")
+	count := command.Flags().Uint("count", 0, "exit after this many events")
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
+		var lastMessage string
+		options := client.StreamOptions{Role: client.RoleObserver, OnDisconnect: func(err error) {
+			if message := display.FormatError(err); message != lastMessage {
+				lastMessage = message
+				fmt.Fprintln(station.stderr, "reconnecting:", message)
+			}
+		}}
+		if *isController {
+			options.Role = client.RoleController
+		}
+		stream := station.NewStream(ctx, options)
+		defer stream.Close()
+		if err := stream.Connect(); err != nil {
+			return err
+		}
+		for printedCount := uint(0); *count == 0 || printedCount < *count; printedCount++ {
+			event, err := stream.Next()
+			if errors.Is(err, context.Canceled) {
+				return nil
+			}
+			if err == nil {
+				lastMessage, err = "", station.print(event, display.FormatEvent(event, time.Now()))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show a station's readiness, load, and delay and loss to each peer", Args: cobra.NoArgs}
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
+		status, err := station.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if err := station.print(status, display.FormatStatus(status)); err != nil || status.Ready {
+			return err
+		}
+		return &clientExitError{code: exitCodeUnavailable}
+	})
+}
+
+func newDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain",
+		Short: "Stop a station without affecting any decision",
+		Long: `Make a station refuse new work, hand over relaying, and exit once its decisions have
+executed. The command returns when the process has stopped serving its API.`,
+		Args: cobra.NoArgs,
+	}
+	noWait := command.Flags().Bool("no-wait", false, "return once draining has started")
+	timeout := command.Flags().Duration("timeout", 0, "fail if the station is still running after this long; it keeps draining")
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
+		status, err := station.Drain(ctx)
+		if err != nil {
+			return err
+		}
+		name := display.Escape(status.Station)
+		if err := station.print(status, fmt.Sprintf("draining %s: %d live decisions, %d relayed\n", name, status.LiveDecisions, status.RelayedDecisions)); err != nil || *noWait {
+			return err
+		}
+		if *timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, *timeout)
+			defer cancel()
+		}
+		if !waitForStationExit(ctx, station.Client, status.StartedAt) {
+			return fmt.Errorf("%s is still draining: %w", name, ctx.Err())
+		}
+		if !station.useJSON {
+			fmt.Fprintln(station.stdout, name, "has stopped")
+		}
+		return nil
+	})
+}
+
+// waitForStationExit reports whether the process that started at startedAt ended before ctx did. A refused
+// connection or a newer process proves that; a timeout does not.
+func waitForStationExit(ctx context.Context, station *client.Client, startedAt time.Time) bool {
+	for {
+		status, err := station.GetStatus(ctx)
+		if errors.Is(err, syscall.ECONNREFUSED) || (err == nil && !status.StartedAt.Equal(startedAt)) {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+}

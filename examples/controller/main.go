@@ -1,0 +1,51 @@
+// Command controller is a complete station controller for simulated switchgear. It votes on an
+// interlock, holds it until the result, switches once on execute, and resumes after its own restart.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+func main() {
+	address := flag.String("api", "127.0.0.1:7480", "the station's API address")
+	tokenFile := flag.String("token-file", "", "file that holds the API token (required)")
+	directory := flag.String("directory", "", "directory for state.json, operations.log and the lockout file (required)")
+	flag.Parse()
+	if *tokenFile == "" || *directory == "" || flag.NArg() > 0 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, *address, *tokenFile, *directory)
+	stop()
+	if !errors.Is(err, context.Canceled) {
+		fmt.Fprintln(os.Stderr, "controller:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, address, tokenFile, directory string) error {
+	token, err := os.ReadFile(tokenFile)
+	if err != nil {
+		return err
+	}
+	station, err := client.New(client.Config{Address: address, Token: string(token)})
+	if err != nil {
+		return err
+	}
+	defer station.Close()
+	c, err := newController(station, directory, slog.Default())
+	if err != nil {
+		return err
+	}
+	return c.run(ctx)
+}

@@ -1,0 +1,158 @@
+package display
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+// FormatDecision returns one field per line.
+func FormatDecision(d client.Decision) string { return listFields(d).format() }
+
+func listFields(d client.Decision) table {
+	var fields table
+	fields.addField("decision", d.ID)
+	fields.addField("outcome", formatOutcome(d.Outcome))
+	fields.addField("reason", string(d.Reason))
+	fields.addField("held up by", formatNames(d.HeldUpBy))
+	fields.addField("group", string(d.Group))
+	fields.addField("execution", string(d.Execution))
+	fields.addField("missed by", formatNames(d.MissedBy))
+	fields.addField("action", d.Action)
+	if d.Test {
+		fields.addField("test", "yes, never executes")
+	}
+	fields.addField("initiator", d.Initiator)
+	fields.addField("members", formatNames(d.Members))
+	fields.addField("own vote", string(d.Vote))
+	if d.Rounds > 0 {
+		fields.addField("split bound", fmt.Sprintf("%s (%d rounds)", formatBound(d.Rounds), d.Rounds))
+		fields.addField("predicted GO", formatPercent(d.PredictedGo))
+	}
+	fields.addField("created at", formatTime(d.CreatedAt))
+	fields.addField("vote by", formatTime(d.VoteBy))
+	fields.addField("execute at", formatTime(d.ExecuteAt))
+	fields.addField("execute not after", formatTime(d.ExecuteNotAfter))
+	return fields
+}
+
+// FormatList returns one decision per row.
+func FormatList(decisions []client.Decision) string {
+	rows := table{{"ID", "CREATED", "OUTCOME", "REASON", "GROUP", "EXECUTION", "BOUND", "MEMBERS", "ACTION"}}
+	for _, d := range decisions {
+		rows.addRow(d.ID, formatTime(d.CreatedAt), formatOutcome(d.Outcome), string(d.Reason), string(d.Group),
+			string(d.Execution), formatBound(d.Rounds), strconv.Itoa(len(d.Members)), formatAction(d))
+	}
+	return rows.format()
+}
+
+// FormatEvent returns one line.
+func FormatEvent(event client.Event, receivedAt time.Time) string {
+	d := event.Decision
+	var detail string
+	switch event.Type {
+	case client.EventProposed:
+		detail = fmt.Sprintf("by %s, vote by %s", d.Initiator, formatTime(d.VoteBy))
+	case client.EventExecute, client.EventExecuteExpired:
+		detail = "not after " + formatTime(d.ExecuteNotAfter)
+	case client.EventMissed:
+		detail = "by " + event.Member
+	default:
+		detail = fmt.Sprintf("%s %s, group %s", formatOutcome(d.Outcome), d.Reason, d.Group)
+		if len(d.HeldUpBy) > 0 {
+			detail += ", held up by " + formatNames(d.HeldUpBy)
+		}
+	}
+	return Escape(fmt.Sprintf("%s  %-10s  %s  %s: %s", formatTime(receivedAt), event.Type, d.ID, detail, formatAction(d))) + "\n"
+}
+
+func formatAction(d client.Decision) string {
+	if d.Test {
+		return "[test] " + d.Action
+	}
+	return d.Action
+}
+
+// FormatPlans returns one plan per row, in order of deadline, with the chosen one marked.
+func FormatPlans(plans client.PlanTable) string {
+	all := slices.Clone(plans.Alternatives)
+	if !slices.Contains(all, plans.Chosen) {
+		all = append(all, plans.Chosen)
+	}
+	slices.SortStableFunc(all, func(a, b client.Plan) int { return cmp.Compare(a.Deadline, b.Deadline) })
+	rows := table{{"DEADLINE", "VOTE BY", "ROUNDS", "BOUND", "PREDICTED GO", "TOPOLOGY", "CHOSEN"}}
+	for _, plan := range all {
+		mark := ""
+		if plan == plans.Chosen {
+			mark = "yes"
+		}
+		rows.addRow(formatDuration(plan.Deadline), formatDuration(plan.VoteBy), strconv.Itoa(plan.Rounds), formatBound(plan.Rounds),
+			formatPercent(plan.PredictedGo), plan.Topology, mark)
+	}
+	return rows.format()
+}
+
+// FormatInspection returns the decision, its threshold and one member per row.
+func FormatInspection(inspection client.Inspection) string {
+	fields := listFields(inspection.Decision)
+	if inspection.Threshold == 0 {
+		fields.addField("threshold", "not known at this station")
+	} else {
+		fields.addField("threshold", strconv.Itoa(inspection.Threshold))
+	}
+	rows := table{{"MEMBER", "VOTE", "LEVEL", "OUTCOME", "GROUP", "EXECUTION"}}
+	for _, member := range inspection.Members {
+		if member.Answered {
+			rows.addRow(member.Station, string(member.Vote), strconv.Itoa(member.Level), formatOutcome(member.Outcome), string(member.Group), string(member.Execution))
+		} else {
+			rows.addRow(member.Station, "", "", "no answer", "", "")
+		}
+	}
+	return fields.format() + "\n" + rows.format()
+}
+
+// FormatStatus returns the station's state and one peer per row.
+func FormatStatus(status client.Status) string {
+	counters := status.Counters
+	var fields table
+	fields.addField("station", status.Station)
+	fields.addField("version", status.Version)
+	fields.addField("started at", formatTime(status.StartedAt))
+	fields.addField("ready", formatBool(status.Ready))
+	fields.addField("not ready because", status.NotReadyReason)
+	fields.addField("draining", formatBool(status.Draining))
+	fields.addField("relay", formatBool(status.Relay))
+	fields.addField("clock offset", formatDuration(status.ClockOffset))
+	fields.addField("utilization", formatPercent(status.Utilization))
+	fields.addField("listeners", fmt.Sprintf("%d controllers, %d observers", status.Controllers, status.Observers))
+	fields.addField("decisions", fmt.Sprintf("%d live, %d relayed, %d unresolved", status.LiveDecisions, status.RelayedDecisions, status.UnresolvedDecisions))
+	fields.addField("requests", fmt.Sprintf("%d opened, %d busy, %d infeasible", counters.Opened, counters.Busy, counters.Infeasible))
+	fields.addField("datagrams", fmt.Sprintf("%d sent, %d received, %d invalid", counters.DatagramsSent, counters.DatagramsReceived, counters.DatagramsInvalid))
+	if len(status.Peers) == 0 {
+		return fields.format()
+	}
+	rows := table{{"PEER", "REACHABLE", "ROUND TRIP", "LOSS", "CLOCK OFFSET"}}
+	for _, peer := range status.Peers {
+		rows.addRow(peer.Station, formatBool(peer.Reachable), formatDuration(peer.RoundTrip), formatPercent(peer.Loss), formatDuration(peer.ClockOffset))
+	}
+	return fields.format() + "\n" + rows.format()
+}
+
+// FormatError returns err's message, with what the caller can do about a refusal.
+func FormatError(err error) string {
+	message := err.Error()
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		if refusal.RetryAfter > 0 {
+			message += "; retry after " + formatDuration(refusal.RetryAfter)
+		}
+		if plan := refusal.Nearest; plan != nil {
+			message += fmt.Sprintf("; nearest possible: --deadline %s --rounds %d (predicted GO %s)", plan.Deadline, plan.Rounds, formatPercent(plan.PredictedGo))
+		}
+	}
+	return Escape(message)
+}
