@@ -24,6 +24,7 @@ type sseReader struct {
 func newSSEReader(input io.Reader) *sseReader {
 	lines := bufio.NewScanner(input)
 	lines.Buffer(nil, maxMessageBytes)
+	lines.Split(func(data []byte, _ bool) (int, []byte, error) { return bufio.ScanLines(data, false) }) // Drops an unterminated line.
 	return &sseReader{lines: lines}
 }
 

@@ -1,0 +1,327 @@
+package api_test
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"flag"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api"
+	"github.com/pelham-grid/gonogo/internal/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+var updateDocument = flag.Bool("update", false, "rewrite docs/openapi.json")
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireEqual[T any](t testing.TB, name string, actual, expected T) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("%s = %+v, expected %+v", name, actual, expected)
+	}
+}
+
+type rawResponse struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+// sendRaw sends the token and a JSON content type unless headers, as name and value pairs, replace them.
+func sendRaw(t *testing.T, station *apitest.Station, method, path, body string, headers ...string) rawResponse {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+station.Address+path, strings.NewReader(body))
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+apitest.Token)
+	request.Header.Set("Content-Type", "application/json")
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	return rawResponse{response.StatusCode, response.Header, content}
+}
+
+func TestOpenPassesEveryFieldAndVoteIsReported(t *testing.T) {
+	station := apitest.Start(t)
+	opened, err := station.Client.Open(t.Context(), client.OpenRequest{
+		Members: []string{"east"}, Action: "open 7", Rounds: 50, MaxRisk: 0.02, Test: true, IdempotencyKey: "k",
+		Deadline: client.Duration(20 * time.Second), RideThrough: client.Duration(1500 * time.Millisecond),
+	})
+	requireNoError(t, err)
+	station.Update(func(script *apitest.Script) {
+		requireEqual(t, "requests", script.Requests, []decision.Request{{
+			Members: []string{"east"}, Action: "open 7", Rounds: 50, MaxRisk: 0.02, Test: true, IdempotencyKey: "k",
+			Deadline: 20 * time.Second, RideThrough: 1500 * time.Millisecond,
+		}})
+	})
+	voted, err := station.Client.Vote(t.Context(), strings.ToUpper(opened.ID), client.VoteNo)
+	requireNoError(t, err)
+	requireEqual(t, "decision", voted, client.Decision{
+		ID: opened.ID, Initiator: "north", CreatedAt: opened.CreatedAt, Outcome: client.OutcomePending, Vote: client.VoteNo,
+		Members: []string{"north", "east", "west"}, Action: "open 7", Rounds: 50, SplitBound: 0.02, PredictedGo: 0.995,
+		VoteBy: opened.CreatedAt.Add(10 * time.Second), ExecuteAt: opened.CreatedAt.Add(20 * time.Second), ExecuteNotAfter: opened.CreatedAt.Add(22 * time.Second),
+	})
+}
+
+func TestDecisionWithoutRecordHasNoBoundOrTimes(t *testing.T) {
+	station := apitest.Start(t)
+	id := decision.NewID(time.UnixMilli(1000), 99, [6]byte{})
+	station.Store(decision.View{Spec: decision.Spec{ID: id}, Status: decision.StatusExpired})
+	actual, err := station.Client.Get(t.Context(), id.String(), 0)
+	requireNoError(t, err)
+	requireEqual(t, "decision", actual, client.Decision{ID: id.String(), Initiator: "#99", CreatedAt: id.CreatedAt(), Outcome: client.OutcomeExpired})
+}
+
+func TestInvalidRequestsNameTheField(t *testing.T) {
+	station := apitest.Start(t)
+	decisionPath := "/v1/decisions/" + decision.ID{}.String()
+	const open = `{"members":["east"],"action":"a",`
+	for _, test := range []struct{ path, body, field, message string }{
+		{"/v1/decisions", open + `"max_risc":0.1}`, "max_risc", "unknown field"},
+		{"/v1/decisions", open + `"Vote":"no"}`, "Vote", "unknown field"},
+		{"/v1/decisions", open + `"vote":"maybe"}`, "vote", `got "maybe"`},
+		{"/v1/decisions", open + `"deadline":20}`, "deadline", "got 20"},
+		{"/v1/decisions", open + `"deadline":"20"}`, "deadline", "duration"},
+		{"/v1/decisions", open + `"max_risk":0}`, "max_risk", "> 0"},
+		{"/v1/decisions", open + `"rounds":0}`, "rounds", ">= 1"},
+		{"/v1/decisions", open + `"rounds":1e30}`, "", "rounds"},
+		{"/v1/decisions", `{"action":"a"}`, "members", "is required"},
+		{"/v1/decisions", `{"members":[1],"action":"a"}`, "members[0]", "string"},
+		{"/v1/decisions", `{"members":`, "", "JSON"},
+		{"/v1/decisions", open + `"idempotency_key":"` + strings.Repeat("k", 40_000) + `"}`, "", "32768"},
+		{decisionPath + "/vote", `{}`, "vote", "is required"},
+		{"/v1/decisions/xyz", "", "id", "24 base-32"},
+		{decisionPath + "?wait=61s", "", "wait", "1m0s"},
+		{decisionPath + "?wiat=1s", "", "wiat", "unknown"},
+		{"/v1/decisions?limit=1001", "", "limit", "1000"},
+		{"/v1/decisions?since=yesterday", "", "since", "RFC 3339"},
+		{"/v1/decisions?outcome=maybe", "", "outcome", "no_go"},
+		{"/v1/export?member=south", "", "member", "south"},
+		{"/v1/export?format=xml", "", "format", "csv"},
+		{"/v1/events?cursor=abc", "", "cursor", "abc"},
+		{"/v1/events?role=admin", "", "role", "controller"},
+	} {
+		method := http.MethodPost
+		if test.body == "" {
+			method = http.MethodGet
+		}
+		response := sendRaw(t, station, method, test.path, test.body)
+		var actual client.Error
+		requireNoError(t, json.Unmarshal(response.body, &actual))
+		if response.status != http.StatusBadRequest || actual.Code != client.CodeInvalid || actual.Field != test.field || !strings.Contains(actual.Message, test.message) {
+			t.Errorf("%s %.60s: %d %s, expected field %q and %q", test.path, test.body, response.status, response.body, test.field, test.message)
+		}
+	}
+	response := sendRaw(t, station, http.MethodPost, "/v1/decisions", open+`"test":true}`, "Content-Type", "application/x-www-form-urlencoded")
+	if !bytes.Contains(response.body, []byte("must be application/json")) {
+		t.Errorf("form content type: %s", response.body)
+	}
+	station.Update(func(script *apitest.Script) { requireEqual(t, "requests at the backend", len(script.Requests), 0) })
+}
+
+func TestErrorsMapToStatuses(t *testing.T) {
+	station := apitest.Start(t)
+	for _, test := range []struct {
+		err              error
+		status           int
+		retryAfter, body string
+	}{
+		{&decision.Error{Code: decision.CodeBusy, Message: "m", RetryAfter: 1200 * time.Millisecond}, 429, "2", `{"code":"busy","message":"m","retry_after":"1.2s"}`},
+		{&decision.Error{Code: decision.CodeUnavailable, Message: "m"}, 503, "1", `{"code":"unavailable","message":"m"}`},
+		{&decision.Error{Code: decision.CodeConflict, Field: "vote", Message: "m"}, 409, "", `{"code":"conflict","message":"m","field":"vote"}`},
+		{
+			&decision.Error{Code: decision.CodeInfeasible, Message: "m", Nearest: &decision.Plan{Rounds: 4, Deadline: time.Second, PredictedGo: 1, Topology: "star"}}, 422, "",
+			`{"code":"infeasible","message":"m","nearest":{"deadline":"1s","vote_by":"0s","rounds":4,"split_bound":0.25,"predicted_go":1,"topology":"star"}}`,
+		},
+		{errors.New("m"), 500, "", `{"code":"internal","message":"m"}`},
+	} {
+		station.Update(func(script *apitest.Script) { script.Err = test.err })
+		response := sendRaw(t, station, http.MethodPost, "/v1/decisions", `{"members":["east"],"action":"a"}`)
+		requireEqual(t, "response", []any{response.status, response.header.Get("Retry-After"), strings.TrimSpace(string(response.body))}, []any{test.status, test.retryAfter, test.body})
+	}
+}
+
+func TestTokenIsRequiredExceptForProbes(t *testing.T) {
+	station := apitest.Start(t)
+	for _, authorization := range []string{"", "Bearer", "Bearer wrong", "Basic " + apitest.Token, "Bearer " + apitest.Token + "x"} {
+		for path, expected := range map[string]int{"/v1/status": 401, "/v1/events": 401, "/metrics": 401, "/healthz": 200, "/readyz": 200, "/openapi.json": 200} {
+			requireEqual(t, path+" with "+authorization, sendRaw(t, station, http.MethodGet, path, "", "Authorization", authorization).status, expected)
+		}
+	}
+	if _, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub}); err == nil {
+		t.Error("NewServer accepted an empty token")
+	}
+}
+
+func TestDisabledAuthRefusesWebPages(t *testing.T) {
+	station := apitest.Start(t)
+	server, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub, DisableAuth: true})
+	requireNoError(t, err)
+	for _, test := range []struct {
+		host, fetchSite string
+		status          int
+	}{{"127.0.0.1:1", "", 200}, {"localhost", "none", 200}, {"127.0.0.1:1", "cross-site", 401}, {"rebound.invalid", "", 401}} {
+		request, recorder := httptest.NewRequest(http.MethodGet, "/v1/status", nil), httptest.NewRecorder()
+		request.Host = test.host
+		request.Header.Set("Sec-Fetch-Site", test.fetchSite)
+		server.Handler.ServeHTTP(recorder, request)
+		requireEqual(t, test.host+" "+test.fetchSite, recorder.Code, test.status)
+	}
+}
+
+func TestGetWaitsForProposalAndOutcome(t *testing.T) {
+	station := apitest.Start(t)
+	view := apitest.NewView(time.Now(), 1, decision.StatusPending)
+	id := view.Spec.ID.String()
+	_, err := station.Client.Get(t.Context(), id, 10*time.Millisecond)
+	requireEqual(t, "code after the wait", client.GetErrorCode(err), client.CodeNotFound)
+	go func() {
+		time.Sleep(30 * time.Millisecond)
+		station.Store(view, decision.EventProposed)
+		time.Sleep(30 * time.Millisecond)
+		view.Status, view.Reason, view.HeldUpBy = decision.StatusNoGo, decision.ReasonVetoed, []fleet.StationID{3}
+		station.Store(view, decision.EventDecided)
+	}()
+	actual, err := station.Client.Get(t.Context(), id, client.MaxWait)
+	requireNoError(t, err)
+	requireEqual(t, "result", []any{actual.Outcome, actual.Reason, actual.HeldUpBy}, []any{client.OutcomeNoGo, client.ReasonVetoed, []string{"west"}})
+}
+
+func TestInspectPollsUntilAllMembersAnswer(t *testing.T) {
+	station := apitest.Start(t)
+	view := apitest.NewView(time.Now(), 1, decision.StatusGo)
+	station.Store(view)
+	addReport := func(id fleet.StationID) {
+		station.Update(func(script *apitest.Script) {
+			script.Reports = append(script.Reports, decision.MemberReport{Station: id, Durable: protocol.Durable{Level: 8, Outcome: protocol.OutcomeGo}})
+		})
+	}
+	addReport(3)
+	addReport(1)
+	partial, err := station.Client.Inspect(t.Context(), view.Spec.ID.String(), time.Millisecond)
+	requireNoError(t, err)
+	requireEqual(t, "partial inspection", []any{partial.Complete, partial.Threshold, partial.Members[1], partial.Members[2]},
+		[]any{false, 7, client.MemberReport{Station: "east"}, client.MemberReport{Station: "west", Answered: true, Level: 8, Outcome: client.OutcomeGo}})
+	time.AfterFunc(50*time.Millisecond, func() { addReport(2) })
+	complete, err := station.Client.Inspect(t.Context(), view.Spec.ID.String(), client.MaxWait)
+	requireNoError(t, err)
+	requireEqual(t, "complete", complete.Complete, true)
+}
+
+func TestListPagesCoverEachMatchOnce(t *testing.T) {
+	station := apitest.Start(t)
+	start := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	var all, noGo []string
+	for i := range 12_000 {
+		view := apitest.NewView(start.Add(time.Duration(i/2)*time.Second), uint16(i), decision.StatusGo)
+		if all = append(all, view.Spec.ID.String()); i == 3 || i == 11_999 {
+			view.Status, view.Spec.Members, noGo = decision.StatusNoGo, []fleet.StationID{1, 2}, append(noGo, all[i])
+		}
+		station.Store(view)
+	}
+	listIDs := func(request client.ListRequest) (ids []string, pageCount int) {
+		for ; pageCount == 0 || request.PageToken != ""; pageCount++ {
+			page, err := station.Client.List(t.Context(), request)
+			requireNoError(t, err)
+			for _, listed := range page.Decisions {
+				ids = append(ids, listed.ID)
+			}
+			request.PageToken = page.NextPageToken
+		}
+		return ids, pageCount
+	}
+	ids, pageCount := listIDs(client.ListRequest{Limit: 300, Filter: client.Filter{Since: start.Add(9*time.Second + time.Microsecond), Until: start.Add(310 * time.Second)}})
+	requireEqual(t, "time range", []any{ids, pageCount}, []any{all[20:620], 2})
+	ids, pageCount = listIDs(client.ListRequest{Filter: client.Filter{Outcome: client.OutcomeNoGo}})
+	requireEqual(t, "sparse filter", []any{ids, pageCount}, []any{noGo, 2})
+	ids, _ = listIDs(client.ListRequest{Filter: client.Filter{Member: "west", Until: start.Add(2 * time.Second)}})
+	requireEqual(t, "member filter", ids, all[:3])
+
+	var exported bytes.Buffer
+	requireNoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatJSONLines, &exported))
+	requireEqual(t, "exported lines", bytes.Count(exported.Bytes(), []byte("\n")), len(all))
+}
+
+func TestCSVExportKeepsActionsAsText(t *testing.T) {
+	station := apitest.Start(t)
+	actions := [][2]string{
+		{"=1+1", "'=1+1"}, {" @SUM(A1)", " '@SUM(A1)"}, {"\t-2", "\t'-2"}, {"a;+1", "a;'+1"}, {"a\n\"=1", "a\n\"'=1"},
+		{`tie-14, "north" = open`, `tie-14, "north" = open`},
+	}
+	for i, action := range actions {
+		view := apitest.NewView(time.Unix(int64(i), 0), 0, decision.StatusGo)
+		view.Spec.Action = action[0]
+		station.Store(view)
+	}
+	var exported bytes.Buffer
+	requireNoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &exported))
+	rows, err := csv.NewReader(&exported).ReadAll()
+	requireNoError(t, err)
+	requireEqual(t, "row count", len(rows), len(actions)+1)
+	for i, action := range actions {
+		requireEqual(t, "action", rows[i+1][slices.Index(rows[0], "action")], action[1])
+	}
+}
+
+func TestFailedExportIsAnError(t *testing.T) {
+	station := apitest.Start(t)
+	station.Update(func(script *apitest.Script) { script.Err = errors.New("corrupt record") })
+	if station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, io.Discard) == nil {
+		t.Fatal("Export reported success")
+	}
+}
+
+func TestStatusReadinessAndDrain(t *testing.T) {
+	station := apitest.Start(t)
+	requireNoError(t, station.Client.CheckReady(t.Context()))
+	station.Update(func(script *apitest.Script) {
+		script.Status = engine.Status{NotReadyReason: "starting", Peers: []engine.PeerStatus{{Station: 2, Reachable: true, RoundTrip: time.Second, Loss: 0.2}}}
+	})
+	requireEqual(t, "readiness", client.GetErrorCode(station.Client.CheckReady(t.Context())), client.CodeUnavailable)
+	requireEqual(t, "health", sendRaw(t, station, http.MethodGet, "/healthz", "").status, http.StatusOK)
+	_, err := station.Client.Drain(t.Context())
+	requireNoError(t, err)
+	status, err := station.Client.GetStatus(t.Context())
+	requireNoError(t, err)
+	requireEqual(t, "status", []any{status.Station, status.Draining, status.Peers},
+		[]any{"north", true, []client.PeerStatus{{Station: "east", Reachable: true, RoundTrip: client.Duration(time.Second), Loss: 0.2}}})
+}
+
+func TestOpenAPIDocumentIsCurrent(t *testing.T) {
+	const path = "../../docs/openapi.json"
+	var served bytes.Buffer
+	requireNoError(t, json.Indent(&served, sendRaw(t, apitest.Start(t), http.MethodGet, "/openapi.json", "").body, "", "  "))
+	served.WriteByte('\n')
+	if *updateDocument {
+		requireNoError(t, os.WriteFile(path, served.Bytes(), 0o644))
+	}
+	committed, err := os.ReadFile(path)
+	requireNoError(t, err)
+	if !bytes.Equal(committed, served.Bytes()) {
+		t.Fatal("docs/openapi.json is out of date; run go test ./internal/api -run OpenAPI -update")
+	}
+}

@@ -1,0 +1,238 @@
+// Package apitest serves the real API on loopback over a scripted station, for tests.
+package apitest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Token is the API token of every Station.
+const Token = "test-token"
+
+// Script is the state that a test controls.
+type Script struct {
+	// Err, if set, is returned by Open, Vote, Plan and List.
+	Err error
+	// OpenedStatus is the status that Open gives a decision; pending if empty.
+	OpenedStatus decision.Status
+	Status       engine.Status
+	Plans        decision.PlanTable
+	Reports      []decision.MemberReport
+	// Requests and Confirmed record the calls of Open and Plan, and the successful ones of ConfirmExecute.
+	Requests  []decision.Request
+	Confirmed []decision.ID
+}
+
+// Station is an api.Backend for the fleet north (1, itself), east (2) and west (3).
+type Station struct {
+	Address string
+	Client  *client.Client
+	Hub     *api.Hub
+
+	t      testing.TB
+	fleet  *fleet.Fleet
+	server *http.Server
+	mutex  sync.Mutex
+	script Script
+	views  []decision.View
+}
+
+// Start serves a station until the test ends.
+func Start(t testing.TB) *Station {
+	t.Helper()
+	var stations []fleet.Station
+	for i, name := range []string{"north", "east", "west"} {
+		stations = append(stations, fleet.Station{
+			ID: fleet.StationID(i + 1), Name: name, Address: netip.MustParseAddrPort(fmt.Sprintf("127.0.0.1:%d", 7001+i)),
+			PublicKey: fleet.PrivateKey{1: byte(i + 1)}.DerivePublicKey(), Link: fleet.Link{Rate: 1e6},
+		})
+	}
+	s := &Station{t: t, Address: "127.0.0.1:0", script: Script{Status: engine.Status{Ready: true}}}
+	var err error
+	s.fleet, err = fleet.New(stations)
+	s.check(err)
+	s.Serve()
+	s.Client, err = client.New(client.Config{Address: s.Address, Token: Token})
+	s.check(err)
+	t.Cleanup(s.Stop)
+	t.Cleanup(s.Client.Close)
+	return s
+}
+
+// Serve starts a new process's API on the same address, with the stored decisions and no events.
+func (s *Station) Serve() {
+	listener, err := net.Listen("tcp", s.Address)
+	s.check(err)
+	s.Address, s.Hub = listener.Addr().String(), api.NewHub(time.Now)
+	server, err := api.NewServer(api.Config{Backend: s, Hub: s.Hub, Station: "north", Token: Token, Logger: slog.New(slog.DiscardHandler)})
+	s.check(err)
+	s.server = server
+	go func() { _ = server.Serve(listener) }()
+	s.check(s.awaitServing())
+}
+
+// awaitServing makes sure that the server owns its listener, so that Stop frees the address.
+func (s *Station) awaitServing() error {
+	probe, err := client.New(client.Config{Address: s.Address, Token: Token})
+	if err == nil {
+		defer probe.Close()
+		_, err = probe.GetStatus(context.Background())
+	}
+	return err
+}
+
+// Stop drops every connection, as a crash does.
+func (s *Station) Stop() { s.server.Close() }
+
+func (s *Station) check(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// Update reads or changes the script.
+func (s *Station) Update(change func(*Script)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change(&s.script)
+}
+
+// NewView returns a decision among all three stations, with vote_by 10 s and the deadline 20 s after createdAt.
+func NewView(createdAt time.Time, serial uint16, status decision.Status) decision.View {
+	return decision.View{Status: status, Spec: decision.Spec{
+		ID:      decision.NewID(createdAt, 1, [decision.IDRandomBytes]byte{byte(serial >> 8), byte(serial)}),
+		Members: []fleet.StationID{1, 2, 3}, Action: "close tie", Rounds: 50, PredictedGo: 0.995,
+		VoteBy: 10 * time.Second, Deadline: 20 * time.Second,
+	}}
+}
+
+// Store adds or replaces a decision, and publishes an event of each given type.
+func (s *Station) Store(view decision.View, eventTypes ...decision.EventType) {
+	s.mutex.Lock()
+	if index, found := s.findView(view.Spec.ID); found {
+		s.views[index] = view
+	} else {
+		s.views = slices.Insert(s.views, index, view)
+	}
+	s.mutex.Unlock()
+	for _, eventType := range eventTypes {
+		s.Hub.Publish([]decision.Event{{Type: eventType, View: view}})
+	}
+}
+
+func (s *Station) findView(id decision.ID) (index int, found bool) {
+	return slices.BinarySearchFunc(s.views, id, func(view decision.View, id decision.ID) int { return bytes.Compare(view.Spec.ID[:], id[:]) })
+}
+
+func (s *Station) recordRequest(request decision.Request) (script Script) {
+	s.Update(func(current *Script) {
+		current.Requests = append(current.Requests, request)
+		script = *current
+	})
+	return script
+}
+
+// Open implements api.Backend.
+func (s *Station) Open(_ context.Context, request decision.Request) (decision.View, error) {
+	script := s.recordRequest(request)
+	if script.Err != nil {
+		return decision.View{}, script.Err
+	}
+	view := NewView(time.Now(), uint16(len(script.Requests)), decision.StatusPending)
+	view.Spec.Action, view.Vote = request.Action, request.Vote
+	if script.OpenedStatus != "" {
+		view.Status = script.OpenedStatus
+	}
+	s.Store(view)
+	return view, nil
+}
+
+// Vote implements api.Backend.
+func (s *Station) Vote(ctx context.Context, id decision.ID, vote protocol.Vote) (decision.View, error) {
+	view, err := s.Get(ctx, id)
+	s.Update(func(script *Script) {
+		if script.Err != nil {
+			err = script.Err
+		}
+	})
+	if err == nil {
+		view.Vote = vote
+		s.Store(view)
+	}
+	return view, err
+}
+
+// Get implements api.Backend.
+func (s *Station) Get(_ context.Context, id decision.ID) (decision.View, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, found := s.findView(id)
+	if !found {
+		return decision.View{}, decision.NewError(decision.CodeNotFound, "id", "no decision %s", id)
+	}
+	return s.views[index], nil
+}
+
+// List implements api.Backend.
+func (s *Station) List(_ context.Context, from decision.ID, limit int) ([]decision.View, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, _ := s.findView(from)
+	return slices.Clone(s.views[index:min(index+limit, len(s.views))]), s.script.Err
+}
+
+// Inspect implements api.Backend, with a threshold of 7.
+func (s *Station) Inspect(ctx context.Context, id decision.ID) (decision.Inspection, error) {
+	view, err := s.Get(ctx, id)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return decision.Inspection{View: view, Threshold: 7, Reports: slices.Clone(s.script.Reports)}, err
+}
+
+// Plan implements api.Backend.
+func (s *Station) Plan(_ context.Context, request decision.Request) (decision.PlanTable, error) {
+	script := s.recordRequest(request)
+	return script.Plans, script.Err
+}
+
+// ConfirmExecute implements api.Backend. The window is open while the stored execution is due.
+func (s *Station) ConfirmExecute(ctx context.Context, id decision.ID) (bool, error) {
+	view, err := s.Get(ctx, id)
+	if err != nil || view.Execution != decision.ExecutionDue {
+		return false, err
+	}
+	s.Update(func(script *Script) { script.Confirmed = append(script.Confirmed, id) })
+	return true, nil
+}
+
+// GetStatus implements api.Backend.
+func (s *Station) GetStatus(context.Context) (status engine.Status, _ error) {
+	s.Update(func(script *Script) { status = script.Status })
+	return status, nil
+}
+
+// Drain implements api.Backend.
+func (s *Station) Drain(context.Context) error {
+	s.Update(func(script *Script) { script.Status.Draining = true })
+	return nil
+}
+
+// GetFleet implements api.Backend.
+func (s *Station) GetFleet() *fleet.Fleet { return s.fleet }
