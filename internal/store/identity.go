@@ -75,7 +75,7 @@ func initialiseDirectory(options *Options) (identity, error) {
 
 	var salt [4]byte
 	rand.Read(salt[:])
-	created := identity{Format: FormatVersion, Station: options.Station, LogSalt: binary.LittleEndian.Uint32(salt[:]) | 1}
+	created := identity{Format: FormatVersion, Station: options.Station, LogSalt: binary.LittleEndian.Uint32(salt[:])}
 	content, err := json.Marshal(created)
 	if err != nil {
 		return identity{}, err

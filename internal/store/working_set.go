@@ -33,21 +33,28 @@ func replayFrames(payloads [][]byte) (*workingSet, error) {
 	for index, payload := range payloads {
 		reader := codec.NewReader(payload)
 		if index == 0 {
-			set.checkpointHeader = readCheckpointHeader(&reader)
+			header := readCheckpointHeader(&reader)
+			set.replayChange(&reader)
+			set.checkpointHeader = header // The checkpoint's own lostBefore must not clear isDiskLost.
 		}
 		for reader.Len() > 0 {
-			change := readChange(&reader)
-			if err := set.checkLevels(change.levels); err != nil {
-				reader.Fail(err)
-			} else {
-				set.applyChange(&change)
-			}
+			set.replayChange(&reader)
 		}
 		if err := reader.Err(); err != nil {
 			return nil, fmt.Errorf("%w: log frame %d: %w", ErrCorrupt, index, err)
 		}
 	}
 	return set, nil
+}
+
+// replayChange leaves errors in reader.
+func (w *workingSet) replayChange(reader *codec.Reader) {
+	change := readChange(reader)
+	if err := w.checkLevels(change.levels); err != nil {
+		reader.Fail(err)
+		return
+	}
+	w.applyChange(&change)
 }
 
 func (w *workingSet) checkLevels(levels []decision.LevelUpdate) error {
@@ -122,13 +129,8 @@ func (w *workingSet) decodeEntries(isSelected func(*entry) bool) ([]decision.Rec
 
 // appendCheckpoint appends the whole state, as replayFrames expects it in the first payload.
 func (w *workingSet) appendCheckpoint(out []byte) []byte {
-	state := change{entries: slices.Collect(maps.Values(w.entries))}
-	if !w.isDiskLost {
-		// Replaying lostBefore clears isDiskLost. A lost disk has no use for the earlier value,
-		// since the next one is later.
-		state.lostBefore = w.lostBefore
-	}
-	return state.appendTo(w.appendTo(out))
+	state := change{entries: slices.Collect(maps.Values(w.entries)), lostBefore: w.lostBefore}
+	return state.appendTo(w.checkpointHeader.appendTo(out))
 }
 
 func compareIDs(a, b decision.ID) int { return bytes.Compare(a[:], b[:]) }

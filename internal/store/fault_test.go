@@ -1,0 +1,309 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// injectFault calls getError before every write and sync.
+func injectFault(fs vfs.FS, getError func(errorfs.Op) error) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() != errorfs.OpIsWrite || operation.Kind == errorfs.OpFileClose {
+			return nil
+		}
+		return getError(operation)
+	}))
+}
+
+// recordModel is what the store must hold.
+type recordModel map[decision.ID]decision.Record
+
+func (m recordModel) applyBatch(batch *decision.Batch) recordModel {
+	next := maps.Clone(m)
+	for _, record := range batch.Records {
+		next[record.Spec.ID] = record
+	}
+	for _, update := range batch.Levels {
+		record := next[update.ID]
+		record.Level = update.Level
+		next[update.ID] = record
+	}
+	return next
+}
+
+func (m recordModel) drawBatch(random *rand.Rand) *decision.Batch {
+	batch := &decision.Batch{}
+	for _, index := range random.Perm(200)[:1+random.IntN(120)] {
+		if record, found := m[makeID(index)]; found && !record.Finished && random.IntN(3) > 0 {
+			batch.Levels = append(batch.Levels, decision.LevelUpdate{ID: makeID(index), Level: record.Level + 1})
+		} else {
+			record = makeRecord(index, random.IntN(2) == 0)
+			record.RequestDigest = random.Uint64()
+			batch.Records = append(batch.Records, record)
+		}
+	}
+	return batch
+}
+
+func readModel(t *testing.T, store *Store) recordModel {
+	t.Helper()
+	model := recordModel{}
+	for _, record := range listRecords(t, store, Span{}, -1) {
+		model[record.Spec.ID] = record
+	}
+	return model
+}
+
+// The disk fails at random, and in the end for good, just before a power loss. Recovery must give
+// the confirmed state, or that and one failed batch, and must survive a second power loss unchanged.
+func TestRandomFaultsAndPowerLosses(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			disk, candidates := vfs.NewCrashableMem(), []recordModel{{}}
+			for range 6 {
+				var untilFault, faultLength atomic.Int64
+				untilFault.Store(1 << 40)
+				store, recovered := openManualStore(t, makeOptions(injectFault(disk, func(errorfs.Op) error {
+					if untilFault.Add(-1) < 0 && faultLength.Add(-1) >= 0 {
+						return syscall.EIO
+					}
+					return nil
+				})))
+				model := readModel(t, store)
+				if !slices.ContainsFunc(candidates, func(candidate recordModel) bool { return reflect.DeepEqual(candidate, model) }) {
+					t.Fatalf("the recovered state is none of the %d possible ones", len(candidates))
+				}
+				unfinished := slices.DeleteFunc(listRecords(t, store, Span{}, -1), func(r decision.Record) bool { return r.Finished })
+				requireEqual(t, "unfinished records", append([]decision.Record{}, recovered.Unfinished...), append([]decision.Record{}, unfinished...))
+				second, _ := openStore(t, makeOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
+				requireEqual(t, "state after a second power loss", readModel(t, second), model)
+				requireNoError(t, second.Close())
+
+				candidates = []recordModel{model}
+				stepCount := 1 + random.IntN(100)
+				for step := range stepCount {
+					if step == stepCount-1 {
+						untilFault.Store(random.Int64N(16))
+						faultLength.Store(1 << 40)
+					} else if random.IntN(30) == 0 {
+						untilFault.Store(random.Int64N(16))
+						faultLength.Store(1 + random.Int64N(3))
+					}
+					batch := model.drawBatch(random)
+					if next := model.applyBatch(batch); store.Write(batch) == nil {
+						model, candidates = next, []recordModel{next}
+					} else {
+						candidates = append(candidates, next)
+					}
+					if random.IntN(5) == 0 || step == stepCount-1 {
+						_ = store.maintainArchive(1) // A fault may hit it.
+					}
+				}
+				// A share of 100 is a crash of the process alone.
+				disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+				untilFault.Store(0)
+				_ = store.Close()
+			}
+		})
+	}
+}
+
+func TestFailedInitialisationIsNeverTrusted(t *testing.T) {
+	for failAt := int64(0); ; failAt++ {
+		var count atomic.Int64
+		disk := vfs.NewCrashableMem()
+		store, _, err := Open(makeOptions(injectFault(disk, func(operation errorfs.Op) error {
+			// The pages in the middle of a segment are all alike.
+			if (operation.Offset == 0 || count.Load() > failAt) && count.Add(1) > failAt {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		if err == nil {
+			_ = store.Close() // The fault may hit it.
+			if failAt < 30 {
+				t.Fatalf("Open succeeded although operation %d failed", failAt)
+			}
+			return
+		}
+		for _, fs := range []vfs.FS{disk.CrashClone(vfs.CrashCloneCfg{}), disk} {
+			store, recovered := openStore(t, makeOptions(fs))
+			requireEqual(t, "Recovered", recovered, decision.Recovered{DiskLost: true})
+			writeRecords(t, store, makeRecord(0, true))
+			requireNoError(t, store.Close())
+		}
+	}
+}
+
+func TestStoreWorksAgainAfterFullDisk(t *testing.T) {
+	for _, faultyName := range []string{logName, archiveName} {
+		t.Run(faultyName, func(t *testing.T) {
+			t.Parallel()
+			var isFull atomic.Bool
+			disk := vfs.NewCrashableMem()
+			store, _ := openStore(t, makeOptions(injectFault(disk, func(operation errorfs.Op) error {
+				if isFull.Load() && strings.HasPrefix(operation.Path, testDirectory+"/"+faultyName) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})))
+			defer store.Close()
+			records := makeRecords(0, archiveBatchRecords, true)
+			isFull.Store(true)
+			err := store.Write(&decision.Batch{Records: records})
+			requireEqual(t, "Write failed", errors.Is(err, syscall.ENOSPC), faultyName == logName)
+			waitUntil(t, "the failure is reported", func() bool { return errors.Is(store.GetFailure(), syscall.ENOSPC) })
+			if _, found, err := store.FindRecord(makeID(9999)); err == nil {
+				t.Fatalf("FindRecord on a faulty disk returned found=%v, expected an error", found)
+			}
+
+			isFull.Store(false)
+			writeRecords(t, store, records...)
+			waitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
+			requireEqual(t, "records", listRecords(t, store, Span{}, -1), records)
+			restarted, _ := openStore(t, makeOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
+			defer restarted.Close()
+			requireEqual(t, "records after a power loss", listRecords(t, restarted, Span{}, -1), records)
+		})
+	}
+}
+
+func TestReadsDoNotWaitForStalledSyncs(t *testing.T) {
+	var isStalled atomic.Bool
+	entered, released := make(chan struct{}, 64), make(chan struct{})
+	store, _ := openManualStore(t, makeOptions(injectFault(vfs.NewMem(), func(operation errorfs.Op) error {
+		if isStalled.Load() && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
+			entered <- struct{}{}
+			<-released
+		}
+		return nil
+	})))
+	defer store.Close()
+	confirmed := append(makeRecords(0, 2, true), makeRecord(2, false))
+	writeRecords(t, store, confirmed[0])
+	requireNoError(t, store.maintainArchive(1))
+	writeRecords(t, store, confirmed[1:]...)
+
+	isStalled.Store(true)
+	results := make(chan error, 2)
+	go func() { results <- store.maintainArchive(1) }()
+	go func() {
+		results <- store.Write(&decision.Batch{Levels: []decision.LevelUpdate{{ID: makeID(2), Level: 5}}})
+	}()
+	<-entered
+	<-entered
+	requireEqual(t, "records during the stall", listRecords(t, store, Span{}, -1), confirmed)
+	close(released)
+	requireNoError(t, errors.Join(<-results, <-results))
+}
+
+func modifyFile(t *testing.T, fs vfs.FS, path string, modify func([]byte) []byte) {
+	t.Helper()
+	content, err := readFile(fs, path)
+	requireNoError(t, errors.Join(err, fs.Remove(path), writeAndSync(fs, path, modify(content))))
+}
+
+func TestLogDamage(t *testing.T) {
+	const lastLevel = 4
+	disk := vfs.NewCrashableMem()
+	store, _ := openManualStore(t, makeOptions(disk))
+	writeRecords(t, store, makeRecord(1, false))
+	var lastFrameOffset int
+	for level := protocol.Level(1); level <= lastLevel; level++ {
+		lastFrameOffset = int(store.log.offset)
+		requireNoError(t, store.Write(&decision.Batch{Levels: []decision.LevelUpdate{{ID: makeID(1), Level: level}}}))
+	}
+	path, endOffset := store.options.getPath(logName, segmentNames[store.log.active]), int(store.log.offset)
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	requireNoError(t, store.Close())
+
+	const refused = -1
+	requireLevel := func(name string, source *vfs.MemFS, expected int, modify func([]byte) []byte) {
+		t.Helper()
+		damaged := source.CrashClone(vfs.CrashCloneCfg{})
+		modifyFile(t, damaged, path, modify)
+		level := refused
+		if store, recovered, err := Open(makeOptions(damaged)); !errors.Is(err, ErrCorrupt) {
+			requireNoError(t, err)
+			requireNoError(t, store.Close())
+			level = int(recovered.Unfinished[0].Level)
+		}
+		requireEqual(t, "level after "+name, level, expected)
+	}
+	flipBit := func(offset int) func([]byte) []byte {
+		return func(content []byte) []byte { content[offset] ^= 1 << (offset % 8); return content }
+	}
+	for offset := range endOffset {
+		expected := refused
+		if offset >= lastFrameOffset {
+			expected = lastLevel - 1
+		}
+		requireLevel(fmt.Sprint("a flipped bit at offset ", offset), crashed, expected, flipBit(offset))
+	}
+	requireLevel("a flipped bit in the sealed last write", disk, refused, flipBit(endOffset-1))
+	requireLevel("a torn last write", crashed, lastLevel-1, func(content []byte) []byte { clear(content[endOffset-3:]); return content })
+	requireLevel("loss of unused space", crashed, lastLevel, func(content []byte) []byte { return content[:len(content)-3] })
+	requireLevel("truncation", crashed, refused, func(content []byte) []byte { return content[:lastFrameOffset-3] })
+	requireLevel("erasure", crashed, refused, func(content []byte) []byte { clear(content); return content })
+}
+
+func TestArchiveDamageIsNeverServed(t *testing.T) {
+	disk, records := vfs.NewCrashableMem(), makeRecords(0, 100, true)
+	store, _ := openManualStore(t, makeOptions(disk))
+	writeRecords(t, store, records...)
+	requireNoError(t, errors.Join(store.maintainArchive(1), store.Close()))
+	store, _ = openManualStore(t, makeOptions(disk))
+	writeRecords(t, store) // The checkpoint no longer holds the records.
+	requireNoError(t, store.Close())
+
+	names, err := disk.List(testDirectory + "/" + archiveName)
+	requireNoError(t, err)
+	var errorCount int
+	for _, name := range names {
+		if !strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, "MANIFEST") {
+			continue
+		}
+		for step := range 40 {
+			damaged := disk.CrashClone(vfs.CrashCloneCfg{})
+			modifyFile(t, damaged, testDirectory+"/"+archiveName+"/"+name, func(content []byte) []byte {
+				offset := (len(content) - 1) * (step / 2) / 19
+				if step%2 == 0 {
+					return bytes.Clone(content[:offset])
+				}
+				content[offset] ^= 0x10
+				return content
+			})
+			var served []decision.Record
+			store, _, err := Open(makeOptions(damaged))
+			if err == nil {
+				err = store.ScanRecords(decision.ID{}, func(record decision.Record) bool { served = append(served, record); return true })
+				_ = store.Close() // The damage may surface here too.
+			}
+			expected := records
+			if err != nil {
+				errorCount, expected = errorCount+1, records[:len(served)]
+			}
+			requireEqual(t, fmt.Sprintf("records after damage %d to %s", step, name), append([]decision.Record{}, served...), expected)
+		}
+	}
+	if errorCount < 60 {
+		t.Fatalf("%d kinds of damage caused an error, expected at least 60", errorCount)
+	}
+}

@@ -1,0 +1,128 @@
+package store
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+const (
+	testDirectory = "/var/data"
+	testStation   = 3
+)
+
+var testEpoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// makeID returns the ID of a decision created index seconds after testEpoch.
+func makeID(index int) decision.ID {
+	return decision.NewID(testEpoch.Add(time.Duration(index)*time.Second), testStation, [6]byte{byte(index * 131), byte(index * 17), 7})
+}
+
+func makeRecord(index int, isFinished bool) decision.Record {
+	record := decision.Record{
+		Spec: decision.Spec{
+			ID: makeID(index), Members: []fleet.StationID{testStation}, Action: fmt.Sprintf("close breaker %d", index), Rounds: 50,
+			VoteBy: 5 * time.Second, SettleAt: 17 * time.Second, CloseAt: 19 * time.Second, Deadline: 20 * time.Second,
+			LevelTime: 300 * time.Millisecond, FrameInterval: 50 * time.Millisecond, PredictedGo: 0.5,
+		},
+		Threshold: protocol.Level(1 + index%50),
+		Durable:   protocol.Durable{Vote: protocol.VoteYes},
+	}
+	for member := range 4 + index%36 {
+		record.Spec.Members = append(record.Spec.Members, fleet.StationID(10+member*25+index*(member+1)%23))
+	}
+	if index%20 == 0 {
+		record.IdempotencyKey, record.RequestDigest = fmt.Sprintf("key-%d", index), uint64(index)*0x9e3779b97f4a7c15
+	}
+	if isFinished {
+		record.Level, record.Outcome, record.Finished = record.Threshold+1, protocol.OutcomeGo, true
+		record.Reason, record.Group, record.Execution = decision.ReasonThresholdReached, protocol.GroupAllGo, decision.ExecutionExecuted
+	}
+	return record
+}
+
+func makeRecords(start, end int, isFinished bool) []decision.Record {
+	var records []decision.Record
+	for index := start; index < end; index++ {
+		records = append(records, makeRecord(index, isFinished))
+	}
+	return records
+}
+
+// makeFullRecord sets every field.
+func makeFullRecord(index int) decision.Record {
+	record := makeRecord(index, true)
+	record.Spec.Test, record.Spec.Action = true, "öffne Trenner №7"
+	record.Reason, record.Group, record.Execution = "reason_without_a_code", protocol.GroupSplit, decision.ExecutionMissed
+	record.HeldUpBy, record.IdempotencyKey, record.RequestDigest = 0b10110, "full", 1<<64-1
+	record.Reports = []decision.MemberReport{
+		{Station: 10, Durable: protocol.Durable{Vote: protocol.VoteYes, Level: 9999, Outcome: protocol.OutcomeAbstained}, Group: protocol.GroupUncertain},
+		{Station: fleet.MaxStationID, Durable: protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}, Execution: decision.ExecutionUnknown},
+	}
+	return record
+}
+
+func makeOptions(fs vfs.FS) Options {
+	return Options{Directory: testDirectory, Station: testStation, FS: fs}
+}
+
+func openStore(t testing.TB, options Options) (*Store, decision.Recovered) {
+	t.Helper()
+	store, recovered, err := Open(options)
+	requireNoError(t, err)
+	return store, recovered
+}
+
+// openManualStore stops the maintenance goroutine, so that the test decides when its steps run.
+func openManualStore(t testing.TB, options Options) (*Store, decision.Recovered) {
+	t.Helper()
+	store, recovered := openStore(t, options)
+	store.stopMaintenance()
+	store.maintenance.Wait()
+	return store, recovered
+}
+
+func writeRecords(t testing.TB, store *Store, records ...decision.Record) {
+	t.Helper()
+	requireNoError(t, store.Write(&decision.Batch{Records: records}))
+}
+
+func listRecords(t testing.TB, store *Store, span Span, limit int) []decision.Record {
+	t.Helper()
+	var records []decision.Record
+	requireNoError(t, store.ScanSpan(span, func(record decision.Record) bool {
+		records = append(records, record)
+		return len(records) != limit
+	}))
+	return records
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireEqual[T any](t testing.TB, name string, actual, expected T) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("%s is %.2000s, expected %.2000s", name, fmt.Sprintf("%+v", actual), fmt.Sprintf("%+v", expected))
+	}
+}
+
+func waitUntil(t testing.TB, description string, isMet func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !isMet(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}

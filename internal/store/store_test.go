@@ -1,0 +1,250 @@
+package store
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+var updateFixture = flag.Bool("update", false, "rewrite the fixture; never do so for a released format")
+
+func TestScanMergesArchiveAndWorkingSet(t *testing.T) {
+	store, _ := openManualStore(t, makeOptions(vfs.NewMem()))
+	defer store.Close()
+	expected := makeRecords(0, 12, true)
+	for index := 1; index < 11; index += 2 {
+		writeRecords(t, store, expected[index])
+	}
+	requireNoError(t, store.maintainArchive(1))
+	expected[4], expected[5] = makeRecord(4, false), makeFullRecord(5)
+	writeRecords(t, store, expected[0], expected[2], expected[4], expected[5], expected[6], expected[8], expected[10], expected[11])
+
+	requireEqual(t, "all records", listRecords(t, store, Span{}, -1), expected)
+	requireEqual(t, "reversed span", listRecords(t, store, Span{From: makeID(5), Before: makeID(2)}, -1), nil)
+	for start := range expected {
+		for end := start + 1; end <= len(expected); end++ {
+			for limit := 1; limit <= end-start; limit++ {
+				span := Span{From: makeID(start), Before: makeID(end)}
+				requireEqual(t, "ascending page", listRecords(t, store, span, limit), expected[start:start+limit])
+				span.Descending = true
+				page := listRecords(t, store, span, limit)
+				slices.Reverse(page)
+				requireEqual(t, "descending page", page, expected[end-limit:end])
+			}
+		}
+	}
+}
+
+func TestInvalidBatchChangesNothing(t *testing.T) {
+	store, _ := openStore(t, makeOptions(vfs.NewMem()))
+	defer store.Close()
+	writeRecords(t, store, makeRecord(1, true))
+	valid := makeRecord(2, false)
+	for name, batch := range map[string]decision.Batch{
+		"level of an unknown record": {Records: []decision.Record{valid}, Levels: []decision.LevelUpdate{{ID: makeID(9), Level: 1}}},
+		"level of a finished record": {Records: []decision.Record{valid}, Levels: []decision.LevelUpdate{{ID: makeID(1), Level: 1}}},
+		"record without a spec":      {Records: []decision.Record{valid, {}}},
+	} {
+		if store.Write(&batch) == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+	requireEqual(t, "records", listRecords(t, store, Span{}, -1), makeRecords(1, 2, true))
+}
+
+func TestPruningDeletesExpiredRecordsAndKeys(t *testing.T) {
+	options, now := makeOptions(vfs.NewMem()), testEpoch.Add(90*time.Second)
+	options.Retention, options.Now = 50*time.Second, func() time.Time { return now }
+	store, _ := openManualStore(t, options)
+	defer store.Close()
+	records := makeRecords(0, 100, true)
+	records[1] = makeRecord(1, false)
+	records[99].IdempotencyKey = records[20].IdempotencyKey
+	writeRecords(t, store, records...)
+	requireNoError(t, store.maintainArchive(1))
+
+	count, err := store.pruneExpired(t.Context())
+	requireNoError(t, err)
+	requireEqual(t, "pruned count", count, 39)
+	requireEqual(t, "records", listRecords(t, store, Span{}, -1), slices.Concat(records[1:2], records[40:]))
+	for key, expected := range map[string]decision.ID{"key-0": {}, "key-20": makeID(99), "key-40": makeID(40)} {
+		id, _, err := store.FindIdempotencyKey(key)
+		requireNoError(t, err)
+		requireEqual(t, key, id, expected)
+	}
+
+	now = now.AddDate(10, 0, 0)
+	_, err = store.pruneExpired(t.Context())
+	requireNoError(t, err)
+	requireEqual(t, "records after a clock jump", listRecords(t, store, Span{}, -1), slices.Concat(records[1:2], records[49:]))
+}
+
+func TestMaintenanceArchivesAndPrunesByItself(t *testing.T) {
+	options := makeOptions(vfs.NewMem())
+	options.Retention, options.Now = time.Minute, func() time.Time { return testEpoch.Add(time.Hour) }
+	store, _ := openStore(t, options)
+	defer store.Close()
+	writeRecords(t, store, makeRecords(0, archiveBatchRecords, true)...)
+	waitUntil(t, "the last minute remains", func() bool { return len(listRecords(t, store, Span{}, -1)) == 61 })
+}
+
+func TestOpenRefusesDirectory(t *testing.T) {
+	replaceIdentity := func(content string) func(*Options) error {
+		return func(o *Options) error {
+			return os.WriteFile(filepath.Join(o.Directory, identityName), []byte(content), 0o600)
+		}
+	}
+	removeFile := func(name string) func(*Options) error {
+		return func(o *Options) error { return os.RemoveAll(filepath.Join(o.Directory, name)) }
+	}
+	for name, test := range map[string]struct {
+		modify   func(*Options) error
+		expected error
+		message  string
+	}{
+		"other station":    {func(o *Options) error { o.Station++; return nil }, ErrWrongStation, "ID 3, and this station has ID 4"},
+		"later format":     {replaceIdentity(`{"format":2,"station_id":"a"}`), ErrUnknownFormat, "version 2: this build reads version 1"},
+		"empty identity":   {replaceIdentity(""), ErrCorrupt, identityName},
+		"missing identity": {removeFile(identityName), ErrCorrupt, identityName},
+		"missing segment":  {removeFile("log/0.log"), ErrCorrupt, "0.log"},
+		"missing archive":  {removeFile(archiveName), ErrCorrupt, archiveName},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := Options{Directory: t.TempDir(), Station: testStation}
+			store, _ := openStore(t, options)
+			if _, _, err := Open(options); !errors.Is(err, ErrLocked) {
+				t.Fatalf("second Open returned %v, expected ErrLocked", err)
+			}
+			requireNoError(t, errors.Join(store.Close(), test.modify(&options)))
+			if _, _, err := Open(options); !errors.Is(err, test.expected) || !strings.Contains(err.Error(), test.message) {
+				t.Fatalf("Open returned %v, expected %v with %q", err, test.expected, test.message)
+			}
+		})
+	}
+}
+
+func TestDiskLossIsDetected(t *testing.T) {
+	copyFiles := func(transfer func(source, target string) error, names ...string) func(backup, directory string) error {
+		return func(backup, directory string) (err error) {
+			for _, name := range names {
+				err = errors.Join(err, transfer(filepath.Join(backup, name), filepath.Join(directory, name)))
+			}
+			return err
+		}
+	}
+	overwriteFile := func(source, target string) error {
+		content, err := os.ReadFile(source)
+		return errors.Join(err, os.WriteFile(target, content, 0o600))
+	}
+	for name, restore := range map[string]func(backup, directory string) error{
+		"deleted and copied back": func(backup, directory string) error {
+			return errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup)))
+		},
+		"overwritten in place":   copyFiles(overwriteFile, identityName, "log/0.log", "log/1.log"),
+		"changed files replaced": copyFiles(os.Rename, "log/0.log", "log/1.log"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			options, backup := Options{Directory: filepath.Join(t.TempDir(), "data"), Station: testStation}, t.TempDir()
+			runStore := func(isLost bool, lostBefore time.Time, batch decision.Batch) {
+				t.Helper()
+				store, recovered := openStore(t, options)
+				requireNoError(t, errors.Join(store.Write(&batch), store.Close()))
+				requireEqual(t, "DiskLost", recovered.DiskLost, isLost)
+				requireEqual(t, "LostBefore", recovered.LostBefore, lostBefore)
+			}
+			later := testEpoch.Add(time.Hour)
+			runStore(true, time.Time{}, decision.Batch{Records: makeRecords(0, 1, false)})
+			runStore(true, time.Time{}, decision.Batch{LostBefore: testEpoch})
+			requireNoError(t, os.CopyFS(backup, os.DirFS(options.Directory)))
+			runStore(false, testEpoch, decision.Batch{})
+
+			time.Sleep(20 * time.Millisecond) // File times have the resolution of the kernel's tick.
+			requireNoError(t, restore(backup, options.Directory))
+			runStore(true, testEpoch, decision.Batch{})
+			runStore(true, testEpoch, decision.Batch{LostBefore: later})
+			runStore(false, later, decision.Batch{})
+		})
+	}
+}
+
+func TestFormat1Fixture(t *testing.T) {
+	const fixturePath = "testdata/format1.zip"
+	expected := slices.Concat(makeRecords(0, 30, true), []decision.Record{makeFullRecord(30), makeFullRecord(31)}, makeRecords(32, 35, false))
+	expected[31].IdempotencyKey = "recent"
+	options := Options{Directory: t.TempDir(), Station: testStation}
+	if *updateFixture {
+		source := Options{Directory: t.TempDir(), Station: testStation}
+		store, _ := openManualStore(t, source)
+		writeRecords(t, store, expected[:31]...)
+		requireNoError(t, store.maintainArchive(1))
+		writeRecords(t, store, expected[31:]...)
+		requireNoError(t, store.Write(&decision.Batch{Levels: []decision.LevelUpdate{{ID: makeID(33), Level: 300}}, LostBefore: testEpoch}))
+		var content bytes.Buffer
+		writer := zip.NewWriter(&content)
+		requireNoError(t, errors.Join(store.Close(), writer.AddFS(os.DirFS(source.Directory)), writer.Close()))
+		requireNoError(t, os.WriteFile(fixturePath, content.Bytes(), 0o644))
+	}
+	expected[33].Level = 300
+
+	fixture, err := zip.OpenReader(fixturePath)
+	requireNoError(t, err)
+	defer fixture.Close()
+	requireNoError(t, os.CopyFS(options.Directory, fixture))
+	store, recovered := openStore(t, options)
+	defer store.Close()
+	requireEqual(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], DiskLost: true, LostBefore: testEpoch})
+	requireEqual(t, "records", listRecords(t, store, Span{}, -1), expected)
+	for key, index := range map[string]int{"key-20": 20, "full": 30, "recent": 31} {
+		id, _, err := store.FindIdempotencyKey(key)
+		requireNoError(t, err)
+		record, _, err := store.FindRecord(id)
+		requireNoError(t, err)
+		requireEqual(t, key, record, expected[index])
+	}
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	for _, record := range []decision.Record{makeRecord(0, false), makeFullRecord(1)} {
+		f.Add(appendRecord(nil, &record))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		record, err := decodeRecord(makeID(0), input)
+		if err != nil {
+			return
+		}
+		again, err := decodeRecord(makeID(0), appendRecord(nil, &record))
+		requireNoError(t, err)
+		requireEqual(t, "record after a round trip", again, record)
+	})
+}
+
+func FuzzReplayFrames(f *testing.F) {
+	first, err := newChange(&decision.Batch{Records: []decision.Record{makeRecord(0, false), makeFullRecord(1)}, LostBefore: testEpoch})
+	requireNoError(f, err)
+	second := change{levels: []decision.LevelUpdate{{ID: makeID(0), Level: 4}}}
+	f.Add(first.appendTo(newWorkingSet().appendCheckpoint(nil)), second.appendTo(nil))
+	f.Fuzz(func(t *testing.T, checkpoint, next []byte) {
+		if _, _, isValid := parseFrame(next, 1); isValid && len(next) < frameHeaderBytes {
+			t.Fatal("accepted a frame without a header")
+		}
+		set, err := replayFrames([][]byte{checkpoint, next})
+		if err != nil {
+			return
+		}
+		again, err := replayFrames([][]byte{set.appendCheckpoint(nil)})
+		requireNoError(t, err)
+		requireEqual(t, "entries after a checkpoint", again.entries, set.entries)
+		requireEqual(t, "header after a checkpoint", again.checkpointHeader, set.checkpointHeader)
+	})
+}
