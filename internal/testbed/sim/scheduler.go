@@ -154,12 +154,19 @@ func (s *Simulation) flushEntries() {
 	}
 }
 
-// runStation runs a station up to end. A panic becomes an error that names the station and time,
-// from which the same seed reproduces it.
+// PanicError is a panic in a station's step. The error that wraps it names the seed, station and time.
+type PanicError struct {
+	Cause any
+	Stack string
+}
+
+func (e *PanicError) Error() string { return fmt.Sprintf("panic: %v", e.Cause) }
+
+// runStation runs a station up to end.
 func (sh *shard) runStation(st *station, end time.Duration) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			st.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
+			st.fail(&PanicError{cause, string(debug.Stack())})
 		}
 	}()
 	for st.getNextTime() < end {
