@@ -5,6 +5,7 @@ import "github.com/spf13/cobra"
 // newCommands returns the top-level commands.
 func newCommands() []*cobra.Command {
 	return []*cobra.Command{
+		newAdversaryCommand(),
 		newCheckCommand(),
 		newDemoCommand(),
 		newFleetCommand(),
@@ -13,6 +14,7 @@ func newCommands() []*cobra.Command {
 		newKeygenCommand(),
 		newNodeCommand(),
 		newRunCommand(),
+		newSimCommand(),
 		newTestbedNodeCommand(),
 		newVersionCommand(),
 	}

@@ -1,0 +1,145 @@
+// Package demo is a small scenario, and a narration of its history as it happens.
+package demo
+
+import (
+	_ "embed"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+//go:embed demo.yaml
+var scenarioText []byte
+
+// NewWorld returns the demo's world.
+func NewWorld() (*scenario.World, error) {
+	parsed, err := scenario.Parse(scenarioText)
+	if err != nil {
+		return nil, err
+	}
+	return parsed.Expand(), nil
+}
+
+// Narrator is a history.Sink that follows three decisions: the first in which all vote YES, the first
+// with a veto, and the last that the crashed station voted in. It states only what controllers saw.
+type Narrator struct {
+	world  *scenario.World
+	output io.Writer
+
+	mutex sync.Mutex
+	// stories is indexed like World.Decisions.
+	stories []story
+	// lastVoted holds, by station, the latest all-YES decision in which it had a vote accepted.
+	lastVoted map[int]*story
+}
+
+// story is what controllers have seen of one decision.
+type story struct {
+	script     *scenario.Decision
+	isNarrated bool
+	openedAt   time.Duration
+	// outcomes is by station.
+	outcomes     map[int]decision.Status
+	executeTimes []time.Duration
+}
+
+// NewNarrator prints the introduction to output.
+func NewNarrator(world *scenario.World, output io.Writer) *Narrator {
+	n := &Narrator{world: world, output: output, stories: make([]story, len(world.Decisions)), lastVoted: map[int]*story{}}
+	isKindNarrated := map[bool]bool{}
+	for index := range n.stories {
+		script := &world.Decisions[index]
+		n.stories[index] = story{script: script, isNarrated: !isKindNarrated[script.IsAllYes()], outcomes: map[int]decision.Status{}}
+		isKindNarrated[script.IsAllYes()] = true
+	}
+	spec := world.Scenario
+	fmt.Fprintf(output, "Starting %d stations, each a process with its own data directory, on links that lose %.0f%% of datagrams.\n"+
+		"Their controllers open %d decisions in %v; three are narrated. This takes about %v.\n\n",
+		len(world.Stations), 100*spec.Network.Loss, len(world.Decisions), spec.Duration,
+		spec.Duration+spec.Loads[0].Deadline+decision.ExecuteWindow+scenario.FinalQueryDelay)
+	return n
+}
+
+// Append implements history.Sink.
+func (n *Narrator) Append(entry *history.Entry) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	switch {
+	case entry.Kind == history.KindFault && entry.Fault.Kind == history.FaultKill:
+		n.narrateKill(entry)
+	case entry.Kind == history.KindReady:
+		n.printLine(entry, "%s has restarted from its disk and is ready.", n.getName(entry.Station))
+	case entry.Kind == history.KindEnd:
+		n.printLine(entry, "Every station was asked for its results again. The check of the whole history says:\n")
+	case entry.Request > 0:
+		n.followDecision(&n.stories[entry.Request-1], entry)
+	}
+}
+
+func (n *Narrator) narrateKill(entry *history.Entry) {
+	for _, station := range entry.Fault.Stations {
+		n.printLine(entry, "CRASH: %s gets SIGKILL.", n.getName(station))
+		if current := n.lastVoted[station]; current != nil {
+			current.isNarrated = true
+			n.printLine(entry, "%s: %s had voted YES, and can now confirm no further level.", current.script.GetAction(), n.getName(station))
+		}
+	}
+}
+
+func (n *Narrator) followDecision(current *story, entry *history.Entry) {
+	script, text := current.script, ""
+	switch {
+	case entry.Kind == history.KindOpened && entry.Error != "":
+		text = fmt.Sprintf("%s refuses to open it: %s.", n.getName(entry.Station), entry.Error)
+	case entry.Kind == history.KindOpened:
+		current.openedAt = entry.Time
+		text = fmt.Sprintf("%s opens it for %d stations, to execute in %v, with %d rounds: split risk at most %.0f%%.",
+			n.getName(entry.Station), len(script.Members), script.Deadline, entry.View.Rounds, 100*entry.View.SplitBound)
+		if script.NoVoter == script.Initiator {
+			text += " VETO: its own controller votes NO."
+		}
+	case entry.Kind == history.KindVoted && entry.Error == "" && entry.Vote == protocol.VoteNo:
+		text = fmt.Sprintf("VETO: the controller at %s votes NO.", n.getName(entry.Station))
+	case entry.Kind == history.KindVoted && entry.Error == "" && script.IsAllYes():
+		n.lastVoted[entry.Station] = current
+	case entry.Event == decision.EventExecute:
+		if current.executeTimes = append(current.executeTimes, entry.Time); len(current.executeTimes) == len(script.Members) {
+			text = fmt.Sprintf("all %d controllers are told to EXECUTE, within %v of each other.",
+				len(script.Members), (entry.Time - current.executeTimes[0]).Round(100*time.Microsecond))
+		}
+	case entry.View.Status.IsSaved() && current.outcomes[entry.Station] == "":
+		if current.outcomes[entry.Station] = entry.View.Status; len(current.outcomes) == len(script.Members) {
+			text = fmt.Sprintf("%.1f s after opening, every member has its outcome on disk: %s.", (entry.Time - current.openedAt).Seconds(), current.formatOutcomes())
+		}
+	}
+	if current.isNarrated && text != "" {
+		n.printLine(entry, "%s: %s", script.GetAction(), text)
+	}
+}
+
+func (s *story) formatOutcomes() string {
+	counts := map[decision.Status]int{}
+	for _, status := range s.outcomes {
+		counts[status]++
+	}
+	var parts []string
+	for _, status := range []decision.Status{decision.StatusGo, decision.StatusNoGo, decision.StatusAbstained} {
+		if counts[status] > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", counts[status], strings.ToUpper(strings.ReplaceAll(string(status), "_", "-"))))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (n *Narrator) getName(station int) string { return n.world.Stations[station].Name }
+
+func (n *Narrator) printLine(entry *history.Entry, format string, args ...any) {
+	fmt.Fprintf(n.output, "%5.1fs  %s\n", entry.Time.Seconds(), fmt.Sprintf(format, args...))
+}

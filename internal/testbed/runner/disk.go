@@ -1,0 +1,57 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/store"
+)
+
+// takeSnapshot copies the data directory to name, as a crash at this moment would leave it.
+func (s *Station) takeSnapshot(ctx context.Context, name string) error {
+	s.changePauseCount(1)
+	defer s.changePauseCount(-1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.process != nil {
+		s.process.waitUntilStopped(ctx)
+	}
+	if err := os.RemoveAll(s.getPath(name)); err != nil {
+		return err
+	}
+	if _, err := os.Stat(s.getPath(dataName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return os.CopyFS(s.getPath(name), os.DirFS(s.getPath(dataName)))
+}
+
+// replaceDisk gives a killed station the named snapshot, or an empty disk if there is no such snapshot.
+func (s *Station) replaceDisk(snapshotName string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := os.RemoveAll(s.getPath(dataName)); err != nil {
+		return err
+	}
+	if err := os.Rename(s.getPath(snapshotName), s.getPath(dataName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// scanDisk visits the records of a killed station.
+func (s *Station) scanDisk(visit func(*decision.Record)) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	opened, _, err := store.Open(store.Options{Directory: s.getPath(dataName), Station: s.testbed.config.World.Stations[s.Index].ID})
+	if err != nil {
+		return err
+	}
+	err = opened.ScanRecords(decision.ID{}, func(record decision.Record) bool {
+		visit(&record)
+		return true
+	})
+	return errors.Join(err, opened.Close())
+}

@@ -1,0 +1,161 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+	"github.com/pelham-grid/gonogo/internal/testbed/proxy"
+)
+
+const (
+	sampleInterval     = time.Second
+	samplesPerProgress = 5
+	// processesPerSample is enough, since the kernel keeps each process's peak.
+	processesPerSample = 100
+)
+
+// progress counts entries for the progress line.
+type progress struct {
+	submitted, refused atomic.Int64
+	// goCount and otherCount are outcomes at the initiators.
+	goCount, otherCount atomic.Int64
+}
+
+func (p *progress) countEntry(entry *history.Entry) {
+	switch {
+	case entry.Kind == history.KindOpen:
+		p.submitted.Add(1)
+	case entry.Kind == history.KindOpened && entry.Error != "":
+		p.refused.Add(1)
+	case entry.Event != decision.EventDecided || int(entry.Decision.Initiator()) != entry.Station+1:
+	case entry.View.Status == decision.StatusGo:
+		p.goCount.Add(1)
+	default:
+		p.otherCount.Add(1)
+	}
+}
+
+// monitor records the proxy's counters and the machine's health.
+type monitor struct {
+	run         *run
+	previous    proxy.Counters
+	previousCPU procfs.CPUStat
+	nextStation int
+}
+
+// sampleUntil samples every sampleInterval, and once more when ctx ends.
+func (m *monitor) sampleUntil(ctx context.Context) {
+	// Traffic before the load, such as handshakes, belongs to the first sample. Lateness does not.
+	startup, _ := m.run.proxy.ReadCounters()
+	m.previous.Late, m.previous.KernelDrops, m.previous.BundlesLost = startup.Late, startup.KernelDrops, startup.BundlesLost
+	m.readCPUShare()
+	var worstLateness time.Duration
+	for count := 1; sleepUntil(ctx, m.run.startAt.Add(max(m.run.getElapsed(), 0).Truncate(sampleInterval)+sampleInterval)); count++ {
+		traffic, health := m.recordSample(processesPerSample)
+		if worstLateness = max(worstLateness, health.MaxLateness); count%samplesPerProgress == 0 && m.run.showsProgress {
+			m.logProgress(traffic, health.CPU, worstLateness)
+			worstLateness = 0
+		}
+	}
+	m.recordSample(len(m.run.stations))
+}
+
+func (m *monitor) recordSample(processCount int) (*history.Traffic, *history.Health) {
+	current, err := m.run.proxy.ReadCounters()
+	if err != nil {
+		m.run.fail(err)
+	}
+	previous, change := m.previous, current.Model
+	m.previous = current
+	for cause := range change.Drops {
+		change.Drops[cause] -= previous.Model.Drops[cause]
+	}
+	traffic := &history.Traffic{
+		Datagrams: change.Datagrams - previous.Model.Datagrams, Bytes: change.Bytes - previous.Model.Bytes, Drops: change.GetDropsByName(),
+	}
+	health := &history.Health{
+		// The count of lost bundles falls when a reordered one arrives.
+		KernelDrops:   current.GetMachineDrops() - min(previous.GetMachineDrops(), current.GetMachineDrops()),
+		LateDatagrams: current.Late - previous.Late, MaxLateness: current.MaxLateness,
+		CPU: m.readCPUShare(), MaxNodeRSS: m.readPeakRSS(processCount),
+	}
+	m.run.record(&history.Entry{Kind: history.KindTraffic, Traffic: traffic})
+	m.run.record(&history.Entry{Kind: history.KindHealth, Health: health})
+	return traffic, health
+}
+
+// readCPUShare returns the busy share of all cores since the previous call.
+func (m *monitor) readCPUShare() float64 {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, err := fileSystem.Stat()
+	if err != nil {
+		return 0
+	}
+	getBusy := func(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal }
+	current, previous := stat.CPUTotal, m.previousCPU
+	m.previousCPU = current
+	busy, idle := getBusy(current)-getBusy(previous), current.Idle+current.Iowait-previous.Idle-previous.Iowait
+	if busy <= 0 {
+		return 0
+	}
+	return busy / (busy + max(idle, 0))
+}
+
+// readPeakRSS returns the highest peak among the next processCount stations.
+func (m *monitor) readPeakRSS(processCount int) (peakBytes uint64) {
+	stations := m.run.stations
+	for range min(processCount, len(stations)) {
+		m.nextStation = (m.nextStation + 1) % len(stations)
+		sampled := stations[m.nextStation].getProcess()
+		if sampled == nil || sampled.hasExited() {
+			continue
+		}
+		if entry, err := procfs.NewProc(sampled.command.Process.Pid); err == nil {
+			status, _ := entry.NewStatus()
+			peakBytes = max(peakBytes, status.VmHWM)
+		}
+	}
+	return peakBytes
+}
+
+func (m *monitor) logProgress(traffic *history.Traffic, cpuShare float64, lateness time.Duration) {
+	r := m.run
+	var dropCount uint64
+	for _, count := range traffic.Drops {
+		dropCount += count
+	}
+	r.logf("%6.1fs  submitted %d, refused %d, GO %d, not GO %d | %d datagrams/s, %.0f%% lost | CPU %.0f%%, proxy late by %v at most, machine drops %d",
+		r.getElapsed().Seconds(), r.progress.submitted.Load(), r.progress.refused.Load(), r.progress.goCount.Load(), r.progress.otherCount.Load(),
+		traffic.Datagrams, 100*float64(dropCount)/float64(max(traffic.Datagrams, 1)),
+		100*cpuShare, lateness.Round(100*time.Microsecond), m.previous.GetMachineDrops())
+}
+
+// formatResourceUsage describes the CPU time of this process and of the stations that have exited.
+func (m *monitor) formatResourceUsage() string {
+	getCPUSeconds := func(who int) float64 {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(who, &usage)
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+	counters := &m.previous
+	text := fmt.Sprintf("CPU time: stations %.0f s, proxy and controllers %.0f s. The proxy forwarded %d datagrams, %v late on average",
+		getCPUSeconds(syscall.RUSAGE_CHILDREN), getCPUSeconds(syscall.RUSAGE_SELF),
+		counters.Forwarded, (counters.TotalLateness / time.Duration(max(counters.Forwarded, 1))).Round(10*time.Microsecond))
+	if m.run.config.Hosts != nil {
+		text += fmt.Sprintf("; it sent %d bundles to other hosts and missed %d of theirs", counters.BundlesSent, counters.BundlesLost)
+	}
+	if counters.Foreign > 0 {
+		text += fmt.Sprintf("; it ignored %d datagrams of other runs (do all hosts have the same scenario, seed, host list and start time?)", counters.Foreign)
+	}
+	return text + "."
+}

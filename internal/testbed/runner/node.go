@@ -1,0 +1,60 @@
+package runner
+
+import (
+	"context"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/daemon"
+)
+
+// stallPollInterval is how often a stalled sync checks whether the fault has ended.
+const stallPollInterval = 10 * time.Millisecond
+
+// RunNode is the main function of a station's process. It runs the production daemon with a clock
+// and a file system that obey the station's slot in the fault table.
+func RunNode(configPath, faultTablePath string, station int) error {
+	daemon.TuneRuntime()
+	signals := daemon.NotifySignals()
+	config, err := daemon.LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	table, err := openFaultTable(faultTablePath, station+1)
+	if err != nil {
+		return err
+	}
+	slot := &table.slots[station]
+	// The daemon handles SIGTERM itself, by draining.
+	return daemon.Run(context.Background(), config, daemon.Options{
+		Signals: signals,
+		Clock:   slot.readClock,
+		FS:      errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(slot.injectDiskFault)),
+	})
+}
+
+func (s *faultSlot) readClock() clock.Now {
+	now := daemon.ReadSystemClock()
+	now.Wall = now.Wall.Add(time.Duration(s.clockOffset.Load()))
+	return now
+}
+
+// injectDiskFault runs before each file operation. It blocks syncs and fails writes.
+func (s *faultSlot) injectDiskFault(operation errorfs.Op) error {
+	switch operation.Kind {
+	case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo:
+		for s.diskStallCount.Load() > 0 {
+			time.Sleep(stallPollInterval)
+		}
+	case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpFilePreallocate:
+		if s.diskFullCount.Load() > 0 {
+			return &fs.PathError{Op: "write", Path: operation.Path, Err: syscall.ENOSPC}
+		}
+	}
+	return nil
+}

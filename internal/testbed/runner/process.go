@@ -1,0 +1,105 @@
+package runner
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// nodeNiceness is added to the runner's own, so that on a saturated machine the proxy and the
+// controllers, which all stations share, run before any one station.
+const nodeNiceness = 5
+
+// process is one child process.
+type process struct {
+	command *exec.Cmd
+	// exited is closed once the process has been reaped.
+	exited chan struct{}
+	// isExitExpected is set before the runner sends a signal that ends the process.
+	isExitExpected atomic.Bool
+	isDraining     atomic.Bool
+}
+
+// spawnRequests feeds a few threads that never exit. The kernel sends the parent-death signal
+// when the forking thread ends, and the Go runtime may end any other thread.
+var spawnRequests = sync.OnceValue(func() chan<- func() {
+	requests := make(chan func())
+	for range min(runtime.NumCPU(), 4) {
+		go func() {
+			runtime.LockOSThread()
+			// Linux keeps niceness per thread, and a child inherits it. The system call returns 20 - niceness.
+			if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
+				_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, 20-priority+nodeNiceness)
+			}
+			for request := range requests {
+				request()
+			}
+		}()
+	}
+	return requests
+})
+
+// startProcess starts command with its output appended to logPath. The kernel kills the process
+// when the runner dies. Its own process group keeps the terminal's Ctrl-C from reaching it.
+func startProcess(command *exec.Cmd, logPath string) (*process, error) {
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	command.Stdout, command.Stderr = logFile, logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	started := make(chan error)
+	spawnRequests() <- func() { started <- command.Start() }
+	if err := <-started; err != nil {
+		return nil, fmt.Errorf("start %s: %w", command.Path, err)
+	}
+	p := &process{command: command, exited: make(chan struct{})}
+	go func() {
+		_ = command.Wait() // ProcessState holds the exit status.
+		close(p.exited)
+	}()
+	return p, nil
+}
+
+// sendSignal has no effect on a process that has exited.
+func (p *process) sendSignal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
+
+// kill ends the process as a crash would, and waits until it is gone.
+func (p *process) kill() {
+	p.isExitExpected.Store(true)
+	p.sendSignal(syscall.SIGKILL)
+	<-p.exited
+}
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitUntilStopped returns once SIGSTOP has reached every thread, or the process has exited.
+func (p *process) waitUntilStopped(ctx context.Context) {
+	isActive := func(statusPath string) bool {
+		status, err := os.ReadFile(statusPath)
+		return err == nil && !bytes.Contains(status, []byte("State:\tT"))
+	}
+	for !p.hasExited() {
+		statusPaths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.command.Process.Pid))
+		if !slices.ContainsFunc(statusPaths, isActive) || !sleepFor(ctx, time.Millisecond) {
+			return
+		}
+	}
+}

@@ -1,0 +1,351 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+const (
+	// maxSubmitDelay is how late a decision may be submitted. Later ones fell into a pause of the host.
+	maxSubmitDelay = 2 * time.Second
+	// finalQueryDeadline bounds one station's final query, including all its pages.
+	finalQueryDeadline = time.Minute
+	// assumedDeadline is how long a host assumes that other hosts' planner-chosen deadlines can be.
+	assumedDeadline = time.Minute
+)
+
+// ErrInterrupted means that the context of Run ended first.
+var ErrInterrupted = errors.New("the run was interrupted")
+
+// Options configure Run.
+type Options struct {
+	Config
+	Sink history.Sink
+	// EarlierParts are the history files that this host wrote before it rejoined the run.
+	EarlierParts []string
+	// Quiet omits progress lines, and keeps warnings.
+	Quiet bool
+}
+
+// run is one host's execution of a scenario.
+type run struct {
+	*Testbed
+	world         *scenario.World
+	sink          history.Sink
+	showsProgress bool
+	// fail ends the run with an error of the test harness itself.
+	fail context.CancelCauseFunc
+	// controllers is indexed by station, and is nil at the stations of other hosts.
+	controllers []*controller
+	tasks       sync.WaitGroup
+	progress    progress
+
+	// startAt is when the load starts. It and joinedAt are set before isRecording is closed.
+	startAt time.Time
+	// joinedAt is when this host began to record; it is positive for a host that rejoins.
+	joinedAt    time.Duration
+	isRecording chan struct{}
+
+	mutex sync.Mutex
+	// seenDecisions holds the decisions that addDecision has handled.
+	seenDecisions map[decision.ID]struct{}
+	// lastWindowEnd is the latest execute_not_after seen.
+	lastWindowEnd time.Time
+}
+
+// Run executes the scenario and appends its history to options.Sink. No process outlives it. It
+// returns an error if the harness failed or a station exited by itself; promises are the checker's job.
+func Run(ctx context.Context, options Options) error {
+	testbed, err := Open(options.Config)
+	if err != nil {
+		return err
+	}
+	defer testbed.Close()
+	runCtx, fail := context.WithCancelCause(ctx)
+	r := &run{
+		Testbed: testbed, world: options.World, sink: options.Sink, showsProgress: !options.Quiet, fail: fail,
+		controllers: make([]*controller, len(options.World.Stations)), isRecording: make(chan struct{}),
+		seenDecisions: map[decision.ID]struct{}{},
+	}
+	for _, station := range r.stations {
+		r.controllers[station.Index] = &controller{Station: station, run: r, known: map[decision.ID]int{}}
+	}
+	fail(r.execute(runCtx, &options))
+	switch cause := context.Cause(runCtx); {
+	case ctx.Err() != nil:
+		return ErrInterrupted
+	case !errors.Is(cause, context.Canceled):
+		return cause
+	case r.crashCount.Load() > 0:
+		return fmt.Errorf("station processes exited unexpectedly %d times; their logs are above", r.crashCount.Load())
+	}
+	return nil
+}
+
+func (r *run) execute(ctx context.Context, options *Options) error {
+	tasksCtx, cancelTasks := context.WithCancel(ctx)
+	stopTasks := sync.OnceFunc(func() {
+		cancelTasks()
+		r.onCrash.Store(nil)
+		r.tasks.Wait()
+	})
+	defer stopTasks()
+	if err := r.start(tasksCtx, options); err != nil {
+		return err
+	}
+	monitor := &monitor{run: r}
+	r.tasks.Go(func() { monitor.sampleUntil(tasksCtx) })
+
+	var applyingFaults sync.WaitGroup
+	faultsCtx, cancelFaults := context.WithCancel(tasksCtx)
+	r.scheduleFaults(faultsCtx, &applyingFaults)
+	r.submitLoad(tasksCtx)
+	r.waitForLastDeadline(ctx)
+	// Faults in force stay in force: the stations that they keep down have their disks read.
+	cancelFaults()
+	applyingFaults.Wait()
+	r.queryFinalResults(ctx)
+	if r.config.Hosts != nil {
+		r.sleepUntil(ctx, r.getCommonEnd())
+	}
+	stopTasks()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	r.record(&history.Entry{Kind: history.KindEnd})
+	r.stopStations()
+	if r.showsProgress {
+		r.logf("%s", monitor.formatResourceUsage())
+	}
+	return nil
+}
+
+// start brings the stations and their controllers up, fixes the start time and writes the header.
+func (r *run) start(ctx context.Context, options *Options) error {
+	defer close(r.isRecording)
+	isInMemory := isMemoryFileSystem(r.directory.path)
+	if r.showsProgress {
+		r.logf("starting %d stations in %s (memory file system: %t; proxy workers: %d)", len(r.stations), r.directory.path, isInMemory, r.proxy.GetWorkerCount())
+	}
+	r.loadEarlierParts(options.EarlierParts)
+	if err := r.StartStations(ctx); err != nil {
+		return err
+	}
+	for _, station := range r.stations {
+		r.tasks.Go(func() { r.controllers[station.Index].listen(ctx) })
+	}
+	if hosts := r.config.Hosts; hosts != nil {
+		// Adding to the current time attaches a monotonic reading, which later steps of the clock leave alone.
+		now := time.Now()
+		r.startAt = now.Add(hosts.StartAt.Sub(now))
+		r.waitUntilReadyOrStart(ctx)
+	} else {
+		if err := r.WaitUntilReady(ctx); err != nil {
+			return err
+		}
+		r.startAt = time.Now()
+	}
+	r.writeHeader(isInMemory)
+	onCrash := func(s *Station) { r.controllers[s.Index].recordDowntime(r.getElapsed() + crashRestartDelay) }
+	r.onCrash.Store(&onCrash)
+	if r.joinedAt > 0 {
+		r.logf("%6.1fs  joining a run that has already started (earlier data kept: %t)", r.joinedAt.Seconds(), r.directory.isReused)
+		for _, station := range r.stations {
+			r.tasks.Go(func() { r.controllers[station.Index].followRestart(ctx) })
+		}
+	}
+	return nil
+}
+
+// waitUntilReadyOrStart does not fail, because the other hosts start the load regardless.
+func (r *run) waitUntilReadyOrStart(ctx context.Context) {
+	if r.joinedAt = r.getElapsed(); r.joinedAt >= 0 {
+		return
+	}
+	ctx, cancel := context.WithDeadline(ctx, r.startAt.Add(-pollInterval))
+	defer cancel()
+	if err := r.WaitUntilReady(ctx); err != nil {
+		r.logf("warning: %v; choose a later start time", err)
+	} else if r.showsProgress {
+		r.logf("all stations are ready, %.1f s before the start", -r.getElapsed().Seconds())
+	}
+}
+
+func (r *run) writeHeader(isInMemory bool) {
+	header := r.world.BuildHeader(history.ModeReal, r.startAt.UTC(), engine.DefaultSettings().MaxClockError)
+	header.HostCount, header.Host, header.MemoryFileSystem = r.placement.HostCount, r.hostIndex, isInMemory
+	for index, host := range r.placement.StationHosts {
+		header.Stations[index].Host = host
+	}
+	r.sink.Append(&history.Entry{Kind: history.KindHeader, Time: r.joinedAt, Header: header})
+}
+
+// record sets the entry's time and appends it. It waits for the header.
+func (r *run) record(entry *history.Entry) {
+	<-r.isRecording
+	if r.startAt.IsZero() {
+		return // The run failed to start.
+	}
+	entry.Time = r.getElapsed()
+	r.progress.countEntry(entry)
+	r.sink.Append(entry)
+}
+
+func (r *run) getElapsed() time.Duration { return time.Since(r.startAt) }
+
+// sleepUntil takes a time since the start of the load, and reports whether it was reached.
+func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool {
+	return sleepUntil(ctx, r.startAt.Add(at))
+}
+
+// addDecision tells the controllers of the decision's members its ID, so that they can query it even
+// if it never reaches their stations.
+func (r *run) addDecision(id decision.ID, script *scenario.Decision, executeNotAfter time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if executeNotAfter.After(r.lastWindowEnd) {
+		r.lastWindowEnd = executeNotAfter
+	}
+	if _, isSeen := r.seenDecisions[id]; isSeen {
+		return
+	}
+	r.seenDecisions[id] = struct{}{}
+	for _, member := range script.Members {
+		if local := r.controllers[member]; local != nil {
+			local.addKnown(id, script.GetRequestNumber())
+		}
+	}
+}
+
+// sinkFunc adapts a function to history.Sink.
+type sinkFunc func(*history.Entry)
+
+func (f sinkFunc) Append(entry *history.Entry) { f(entry) }
+
+// loadEarlierParts restores what the controllers knew, so that they notice a decision that a disk lost.
+func (r *run) loadEarlierParts(paths []string) {
+	isSameRun := false
+	sink := sinkFunc(func(entry *history.Entry) {
+		if entry.Kind == history.KindHeader {
+			isSameRun = r.config.Hosts != nil && entry.Header.Start.Equal(r.config.Hosts.StartAt)
+		} else if isSameRun && entry.Decision != (decision.ID{}) && entry.Request >= 1 && entry.Request <= len(r.world.Decisions) {
+			r.addDecision(entry.Decision, &r.world.Decisions[entry.Request-1], entry.View.ExecuteNotAfter)
+		}
+	})
+	for _, path := range paths {
+		if err := history.ReadFile(path, func() history.Sink { return sink }); err != nil {
+			// The checker reports the damage. The stations must come back regardless.
+			r.logf("warning: %v", err)
+		}
+	}
+}
+
+// submitLoad opens this host's decisions at their times, and returns at the end of the load.
+func (r *run) submitLoad(ctx context.Context) {
+	skippedCount := 0
+	for index := range r.world.Decisions {
+		script := &r.world.Decisions[index]
+		initiator := r.controllers[script.Initiator]
+		switch {
+		case initiator == nil || script.At < r.joinedAt:
+		case !r.sleepUntil(ctx, script.At):
+			return
+		case r.config.Hosts != nil && r.getElapsed()-script.At > maxSubmitDelay:
+			skippedCount++
+		default:
+			r.tasks.Go(func() { initiator.openDecision(ctx, script) })
+		}
+	}
+	if skippedCount > 0 {
+		r.logf("warning: %d decisions were not submitted, because this host was more than %v behind", skippedCount, maxSubmitDelay)
+	}
+	r.sleepUntil(ctx, r.world.Scenario.Duration)
+}
+
+// waitForLastDeadline returns FinalQueryDelay after the last execution window that this host knows of.
+func (r *run) waitForLastDeadline(ctx context.Context) {
+	for {
+		r.mutex.Lock()
+		end := max(r.lastWindowEnd.Sub(r.startAt), r.world.Scenario.Duration) + scenario.FinalQueryDelay
+		r.mutex.Unlock()
+		if r.config.Hosts != nil {
+			end = max(end, r.getScriptedEnd(0)+scenario.FinalQueryDelay)
+		}
+		if r.getElapsed() >= end || !r.sleepUntil(ctx, end) {
+			return
+		}
+	}
+}
+
+// getScriptedEnd returns the end of the last execution window on any host, if the planner chooses plannedDeadline.
+func (r *run) getScriptedEnd(plannedDeadline time.Duration) (end time.Duration) {
+	for _, load := range r.world.Scenario.Loads {
+		deadline := load.Deadline
+		if deadline == 0 {
+			deadline = plannedDeadline
+		}
+		end = max(end, r.world.Scenario.Duration+deadline+decision.ExecuteWindow)
+	}
+	return end
+}
+
+// getCommonEnd returns when other hosts no longer need this host's relays, towers and answers.
+func (r *run) getCommonEnd() time.Duration {
+	return r.getScriptedEnd(assumedDeadline) + scenario.FinalQueryDelay + scenario.FinalQueryTimeout
+}
+
+// queryFinalResults reads every result again. A station that cannot answer has its disk read.
+func (r *run) queryFinalResults(ctx context.Context) {
+	if r.showsProgress && ctx.Err() == nil {
+		r.logf("%6.1fs  reading every station's results again", r.getElapsed().Seconds())
+	}
+	unsettled := make([]map[decision.ID]int, len(r.controllers))
+	query := func(call func(context.Context, *controller) error) {
+		_ = r.forEachStation(ctx, func(ctx context.Context, s *Station) error {
+			c := r.controllers[s.Index]
+			queryCtx, cancel := context.WithTimeout(ctx, finalQueryDeadline)
+			defer cancel()
+			if err := call(queryCtx, c); err != nil && ctx.Err() == nil {
+				unsettled[s.Index] = nil
+				c.recordFinalDisk(err)
+			}
+			return nil
+		})
+	}
+	query(func(ctx context.Context, c *controller) (err error) {
+		if !c.canAnswer() {
+			return errStationDown
+		}
+		if err := c.waitUntil(ctx, "serving its API", c.checkServing); err != nil {
+			return err
+		}
+		unsettled[c.Index], err = c.queryAll(ctx)
+		return err
+	})
+	hasUnsettled := func(decisions map[decision.ID]int) bool { return len(decisions) > 0 }
+	for timeout := time.Now().Add(scenario.FinalQueryTimeout); slices.ContainsFunc(unsettled, hasUnsettled) && time.Now().Before(timeout) && sleepFor(ctx, time.Second); {
+		query(func(ctx context.Context, c *controller) error { return c.queryEach(ctx, unsettled[c.Index]) })
+	}
+}
+
+var errStationDown = errors.New("the station is down or paused")
+
+func (c *controller) recordFinalDisk(cause error) {
+	if !errors.Is(cause, errStationDown) {
+		c.run.logf("warning: station %s did not answer the final query, so its disk is read: %v", c.Name, cause)
+	}
+	c.Kill()
+	c.recordDowntime(history.MaxTime)
+	if err := c.recordDisk(); err != nil {
+		c.run.fail(fmt.Errorf("read the disk of station %s: %w", c.Name, err))
+	}
+}
