@@ -1,0 +1,130 @@
+package peer
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Decision is one decision at one station. A Participant changes Record and calls Save, and tells
+// other members only what is in Saved.
+type Decision struct {
+	decision.Record
+	Saved protocol.Durable
+	// Self and Initiator are indexes into Spec.Members.
+	Self, Initiator int
+	// CreatedAt is on the monotonic clock.
+	CreatedAt   time.Duration
+	IsRestarted bool
+
+	station     *Station
+	participant Participant
+	wakeAt      time.Duration
+
+	isStored, isQueued, isClosed, isReleased, isReportedUnsaved, isExecuteIssued bool
+}
+
+// GetRandom returns the station's source of jitter.
+func (d *Decision) GetRandom() *rand.Rand { return d.station.random }
+
+// DrawThreshold draws K for the decision's rounds.
+func (d *Decision) DrawThreshold() (protocol.Level, error) {
+	return protocol.DrawThreshold(d.station.config.ThresholdRandom, d.Spec.Rounds)
+}
+
+// Save adds Record to the next batch.
+func (d *Decision) Save() {
+	if !d.isQueued {
+		d.isQueued, d.station.unsaved = true, append(d.station.unsaved, d)
+	}
+}
+
+// Commit fixes the outcome as GO. It is reported when the member closes.
+func (d *Decision) Commit() { d.setOutcome(protocol.OutcomeGo, protocol.GroupUncertain) }
+
+// Abort fixes the outcome as NO-GO, when no member can have GO. It is reported once it is saved.
+func (d *Decision) Abort() { d.setOutcome(protocol.OutcomeNoGo, protocol.GroupAllNoGo) }
+
+func (d *Decision) setOutcome(outcome protocol.Outcome, group protocol.Group) {
+	if d.Outcome == protocol.OutcomeNone {
+		d.Outcome, d.Group = outcome, group
+		d.Save()
+	}
+}
+
+// Send sends message to the member at index to, through the member at index via if the two differ.
+func (d *Decision) Send(to, via int, message Message) {
+	outgoing := packet{source: d.Spec.Members[d.Self], destination: d.Spec.Members[to], spec: d.Spec, Message: message}
+	d.station.sendDatagram(d.Spec.Members[via], outgoing.encode())
+}
+
+func (d *Decision) close() {
+	d.isClosed = true
+	switch {
+	case d.Threshold > 0 && d.Level >= d.Threshold:
+		d.Commit()
+	case d.Vote != protocol.VoteYes:
+		d.Abort()
+	case d.IsRestarted:
+		d.setOutcome(protocol.OutcomeAbstained, protocol.GroupUncertain)
+	default:
+		d.setOutcome(protocol.OutcomeNoGo, protocol.GroupUncertain)
+	}
+}
+
+// step returns the time of the next step.
+func (d *Decision) step(now time.Duration) time.Duration {
+	closeAt, deadline := d.CreatedAt+d.Spec.CloseAt, d.CreatedAt+d.Spec.Deadline
+	wakeAt := deadline
+	if now < closeAt {
+		wakeAt = min(d.participant.Step(now), closeAt)
+	} else if !d.isClosed {
+		d.close()
+	}
+	if !d.isReleased && d.Saved.Outcome != protocol.OutcomeNone && (d.isClosed || d.Group == protocol.GroupAllNoGo) {
+		d.isReleased = true
+		d.emitEvent(decision.EventDecided)
+	}
+	if now < deadline {
+		return wakeAt
+	}
+	isExecutionPending := d.Outcome == protocol.OutcomeGo && !d.Spec.Test && d.Execution == decision.ExecutionNone
+	switch notAfter := deadline + decision.ExecuteWindow; {
+	case !d.isReleased:
+		if !d.isReportedUnsaved {
+			d.isReportedUnsaved = true
+			d.emitEvent(decision.EventUnsaved)
+		}
+	case isExecutionPending && now < notAfter:
+		if !d.isExecuteIssued {
+			d.isExecuteIssued = true
+			d.emitEvent(decision.EventExecute)
+		}
+		return notAfter
+	case !d.Finished:
+		if isExecutionPending {
+			d.Execution = decision.ExecutionMissed
+		}
+		d.Finished = true
+		d.Save()
+	}
+	return clock.Never
+}
+
+func (d *Decision) getView() decision.View {
+	switch {
+	case d.isReleased:
+		return decision.NewView(&d.Record, d.station.config.Self)
+	case d.isReportedUnsaved:
+		return decision.View{Spec: d.Spec, Vote: d.Saved.Vote, Status: decision.StatusUnsaved}
+	default:
+		return decision.View{Spec: d.Spec, Vote: d.Saved.Vote, Status: decision.StatusPending}
+	}
+}
+
+func (d *Decision) emitEvent(eventType decision.EventType) {
+	d.station.output.Events = append(d.station.output.Events, decision.Event{Type: eventType, View: d.getView()})
+}
