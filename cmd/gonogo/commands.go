@@ -13,6 +13,7 @@ func newCommands() []*cobra.Command {
 		newListCommand(), newExportCommand(), newEventsCommand(), newStatusCommand(), newDrainCommand(),
 		newKeygenCommand(),
 		newNodeCommand(),
+		newProxyCommand(),
 		newRunCommand(),
 		newSimCommand(),
 		newTestbedNodeCommand(),

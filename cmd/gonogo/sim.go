@@ -17,6 +17,7 @@ import (
 
 type simFlags struct {
 	reportFlags
+	protocol    protocolFlag
 	seed        uint64
 	seeds       seedRange
 	overrides   []string
@@ -41,6 +42,7 @@ The exit code is 1 if a promise is broken.`,
 		RunE: func(command *cobra.Command, args []string) error { return flags.runSim(command, args[0]) },
 	}
 	flags.addFlags(command)
+	flags.protocol.addFlags(command)
 	command.Flags().Uint64Var(&flags.seed, "seed", 0, "use seed `N` in place of the scenario's")
 	command.Flags().Var(&flags.seeds, "seeds", "run each seed from A to B, and print a line for each and the totals")
 	command.Flags().StringArrayVar(&flags.overrides, "set", nil, scenario.OverrideUsage)
@@ -62,6 +64,9 @@ func (f *simFlags) runSim(command *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
+	if f.protocol.name != productProtocol {
+		parsed.Name += " with " + f.protocol.name
+	}
 	if err := f.validateOutputs(path); err != nil {
 		return err
 	}
@@ -78,7 +83,7 @@ func (f *simFlags) runSim(command *cobra.Command, path string) error {
 	}
 	out := command.OutOrStdout()
 	if command.Flags().Changed("seeds") {
-		return sweepSeeds(command.Context(), out, parsed, f.seeds, f.workerCount)
+		return sweepSeeds(command.Context(), out, parsed, f.seeds, f.workerCount, f.protocol.newEngine)
 	}
 	if command.Flags().Changed("seed") {
 		parsed.Seed = f.seed
@@ -88,7 +93,7 @@ func (f *simFlags) runSim(command *cobra.Command, path string) error {
 		return err
 	}
 	startedAt := time.Now()
-	statistics, err := sim.Run(command.Context(), sim.Config{World: parsed.Expand(), Sink: recorded, Workers: f.workerCount})
+	statistics, err := sim.Run(command.Context(), sim.Config{World: parsed.Expand(), Sink: recorded, Workers: f.workerCount, NewEngine: f.protocol.newEngine})
 	if err != nil {
 		// The history so far is kept, but a summary of it would bury the cause.
 		_ = recorded.finish(io.Discard)

@@ -71,10 +71,10 @@ func (r *sweepRow) printLine(out io.Writer, label string) {
 		100*r.all.Rate(), 100*r.unaffected.Rate(), r.splits, r.splitBudget, r.executionSplits, r.violations, r.firstViolation)
 }
 
-func simulateSeed(ctx context.Context, seeded scenario.Scenario, seed uint64, workerCount int) (sweepRow, error) {
+func simulateSeed(ctx context.Context, seeded scenario.Scenario, seed uint64, workerCount int, newEngine engineFactory) (sweepRow, error) {
 	seeded.Seed = seed
 	var collector check.Collector
-	if _, err := sim.Run(ctx, sim.Config{World: seeded.Expand(), Sink: collector.NewPart("this run"), Workers: workerCount}); err != nil {
+	if _, err := sim.Run(ctx, sim.Config{World: seeded.Expand(), Sink: collector.NewPart("this run"), Workers: workerCount, NewEngine: newEngine}); err != nil {
 		return sweepRow{}, err
 	}
 	result, err := collector.Check(check.Options{})
@@ -93,7 +93,7 @@ func simulateSeed(ctx context.Context, seeded scenario.Scenario, seed uint64, wo
 }
 
 // sweepSeeds runs several seeds at once, since a small fleet cannot fill many cores, and prints them in order.
-func sweepSeeds(ctx context.Context, out io.Writer, parsed *scenario.Scenario, seeds seedRange, workerCount int) error {
+func sweepSeeds(ctx context.Context, out io.Writer, parsed *scenario.Scenario, seeds seedRange, workerCount int, newEngine engineFactory) error {
 	rows := make([]sweepRow, seeds.last-seeds.first+1)
 	concurrency := max(1, min(workerCount, len(rows), maxConcurrentStations/parsed.Fleet.Stations))
 	group, groupContext := errgroup.WithContext(ctx)
@@ -107,7 +107,7 @@ func sweepSeeds(ctx context.Context, out io.Writer, parsed *scenario.Scenario, s
 		previousPrinted = printed
 		group.Go(func() (err error) {
 			defer close(printed)
-			rows[index], err = simulateSeed(groupContext, *parsed, seed, workerCount/concurrency)
+			rows[index], err = simulateSeed(groupContext, *parsed, seed, workerCount/concurrency, newEngine)
 			<-mayPrint
 			if err == nil {
 				rows[index].printLine(out, strconv.FormatUint(seed, 10))

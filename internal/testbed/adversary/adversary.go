@@ -1,0 +1,51 @@
+// Package adversary tries to split groups, and measures how often it succeeds. An adversary is a
+// fault schedule for the simulator or the loopback proxy. None reads a payload or a threshold.
+package adversary
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+)
+
+// Adversary is one strategy.
+type Adversary struct {
+	Name    string
+	Summary string
+	// buildWorld returns a world whose faults are the part of the strategy that is fixed in advance.
+	buildWorld func(rounds int, seed uint64) (*scenario.World, error)
+	// newHooks, if set, returns the part that reacts to the run.
+	newHooks func(*attack) sim.Hooks
+}
+
+// IsAdaptive reports whether the adversary reacts to the run, which requires the simulator.
+func (a *Adversary) IsAdaptive() bool { return a.newHooks != nil }
+
+// List returns all adversaries.
+func List() []Adversary {
+	return []Adversary{
+		{"cut-after-vote", "drops everything sent to the last voter once its YES is saved", buildGroupWorld, cutAfterVote},
+		{"cut-midway", "drops everything sent to the last voter from a quarter of the deadline on", buildGroupWorld, cutMidway},
+		{"watch-silence", "delays one member, and cuts it off when another stops answering", buildGroupWorld, watchSilence},
+		{"watch-sizes", "cuts one member off once it has answered and its datagrams get smaller", buildGroupWorld, watchSizes},
+		{"crash-after-vote", "kills the last voter once it has sent its YES, until after the deadline", buildGroupWorld, crashAfterVote},
+		{"crash-in-sync", "kills the last voter during its first write after the vote, for one second", buildGroupWorld, crashInSync},
+		{"disk-failure", "fails the last voter's writes after its YES, and kills it at the deadline", buildGroupWorld, failDisk},
+		{"scheduled-cut", "drops everything sent to one member of each of 100 decisions at a fixed time", buildScheduledCutWorld, nil},
+		{"tower", "takes a tower down under hundreds of live decisions, until their deadlines", buildTowerWorld, nil},
+	}
+}
+
+// Find returns the adversary called name.
+func Find(name string) (Adversary, error) {
+	var names []string
+	for _, candidate := range List() {
+		if candidate.Name == name {
+			return candidate, nil
+		}
+		names = append(names, candidate.Name)
+	}
+	return Adversary{}, fmt.Errorf("adversary %q is not one of %s", name, strings.Join(names, ", "))
+}

@@ -1,0 +1,162 @@
+package adversary
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+)
+
+// attack is the state of an adaptive adversary in a world from buildGroupWorld.
+//
+// The best strategies keep one victim from advancing while its datagrams still arrive. The others
+// then get exactly one level ahead, and stay there through the settle period.
+type attack struct {
+	simulation *sim.Simulation
+	deadline   time.Duration
+	// victim is scenario.NoStation until it is chosen.
+	victim    int
+	voteCount int
+	isCut     bool
+}
+
+func (a *attack) getDeadlineTime() time.Duration { return a.simulation.GetLoadStart() + a.deadline }
+
+// selectLastVoter returns a hook that makes the last voter the victim, and then calls onSelected.
+// A relay has the spec before its members, so it is seldom the last; cutting it would leave no gap.
+func (a *attack) selectLastVoter(onSelected func()) func(time.Duration, *history.Entry) {
+	return func(_ time.Duration, entry *history.Entry) {
+		if entry.Kind != history.KindVoted || entry.Error != "" {
+			return
+		}
+		if a.voteCount++; a.voteCount == groupSize-1 {
+			a.victim = entry.Station
+			onSelected()
+		}
+	}
+}
+
+func (a *attack) dropIfCut(_ time.Duration, datagram sim.Datagram) sim.Verdict {
+	return sim.Verdict{Drop: a.isCut && datagram.To == a.victim}
+}
+
+func cutAfterVote(a *attack) sim.Hooks {
+	return sim.Hooks{OnEntry: a.selectLastVoter(func() { a.isCut = true }), OnDeliver: a.dropIfCut}
+}
+
+func cutMidway(a *attack) sim.Hooks {
+	return sim.Hooks{OnDeliver: a.dropIfCut, OnEntry: a.selectLastVoter(func() {
+		a.simulation.Schedule(a.simulation.GetLoadStart()+a.deadline/4, func() { a.isCut = true })
+	})}
+}
+
+func crashAfterVote(a *attack) sim.Hooks {
+	var isArmed bool
+	return sim.Hooks{
+		OnEntry: a.selectLastVoter(func() { isArmed = true }),
+		OnSend: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
+			if isArmed && datagram.From == a.victim {
+				isArmed = false
+				a.simulation.Kill(a.victim, a.getDeadlineTime()-now, scenario.DiskKeep)
+			}
+			return sim.Verdict{}
+		},
+	}
+}
+
+func crashInSync(a *attack) sim.Hooks {
+	var isArmed bool
+	return sim.Hooks{
+		OnEntry: a.selectLastVoter(func() { isArmed = true }),
+		OnBatch: func(_ time.Duration, station int, _ *decision.Batch) {
+			if isArmed && station == a.victim {
+				isArmed = false
+				a.simulation.Kill(a.victim, time.Second, scenario.DiskKeep)
+			}
+		},
+	}
+}
+
+func failDisk(a *attack) sim.Hooks {
+	return sim.Hooks{OnEntry: a.selectLastVoter(func() {
+		// The kill comes first, so that no late write repairs the victim's disk.
+		killAt := a.getDeadlineTime() - time.Millisecond
+		for _, spec := range []scenario.FaultSpec{
+			{Kind: scenario.FaultDiskFull, For: a.getDeadlineTime() - a.simulation.Now()},
+			{Kind: scenario.FaultKill, At: killAt, For: time.Second},
+		} {
+			a.simulation.ApplyFault(scenario.Fault{FaultSpec: spec, Stations: []int{a.victim}})
+		}
+	})}
+}
+
+// trafficWatcher is an attack that sees only the size, time and endpoints of datagrams.
+type trafficWatcher struct {
+	*attack
+	receivedCounts [groupSize]int
+}
+
+// observeStart counts the traffic before the decision, and reports whether the decision has started.
+// The victim is the station, other than the initiator, that received least: the least likely relay.
+func (w *trafficWatcher) observeStart(to int) (hasStarted bool) {
+	if w.simulation.GetLoadStart() == 0 {
+		w.receivedCounts[to]++
+		return false
+	}
+	if w.victim == scenario.NoStation {
+		w.victim = 1
+		for station := 2; station < groupSize; station++ {
+			if w.receivedCounts[station] <= w.receivedCounts[w.victim] {
+				w.victim = station
+			}
+		}
+	}
+	return true
+}
+
+// watchSilence looks for a member that stops at its threshold. The victim gets everything late, so
+// that it is still one level behind when the silence has been noticed.
+func watchSilence(a *attack) sim.Hooks {
+	const answerTimeout, victimDelay = 250 * time.Millisecond, 300 * time.Millisecond
+	watcher := trafficWatcher{attack: a}
+	var sentCounts [groupSize]int
+	return sim.Hooks{
+		OnSend: func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
+			sentCounts[datagram.From]++
+			if watcher.observeStart(datagram.To) && datagram.To == a.victim {
+				return sim.Verdict{Delay: victimDelay}
+			}
+			return sim.Verdict{}
+		},
+		OnDeliver: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
+			if to, sentCount := datagram.To, sentCounts[datagram.To]; a.victim != scenario.NoStation && to != a.victim && !a.isCut {
+				a.simulation.Schedule(now+answerTimeout, func() { a.isCut = a.isCut || sentCounts[to] == sentCount })
+			}
+			return a.dropIfCut(now, datagram)
+		},
+	}
+}
+
+// watchSizes takes the victim's largest datagram for the spec, and a smaller one after its answer
+// for the start of the next phase.
+func watchSizes(a *attack) sim.Hooks {
+	watcher := trafficWatcher{attack: a}
+	var largestSize int
+	var hasAnswered bool
+	return sim.Hooks{
+		OnSend: func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
+			hasAnswered = watcher.observeStart(datagram.To) && (hasAnswered || datagram.From == a.victim)
+			return sim.Verdict{}
+		},
+		OnDeliver: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
+			if size := len(datagram.Payload); datagram.To == a.victim && size > largestSize {
+				largestSize, hasAnswered = size, false
+			} else if datagram.To == a.victim && size < largestSize && hasAnswered {
+				a.isCut = true
+			}
+			return a.dropIfCut(now, datagram)
+		},
+	}
+}

@@ -1,0 +1,101 @@
+package adversary
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+// MaxRounds keeps the deadline of an experiment below decision.MaxDeadline.
+const MaxRounds = 5000
+
+const groupSize = 5
+
+func expandWorld(seed uint64, format string, args ...any) (*scenario.World, error) {
+	parsed, err := scenario.Parse(fmt.Appendf(nil, "name: adversary\n"+format, args...))
+	if err != nil {
+		return nil, fmt.Errorf("build scenario: %w", err)
+	}
+	parsed.Seed = seed
+	return parsed.Expand(), nil
+}
+
+// getDeadline returns a deadline that R levels fit into, on the default links at 20% loss.
+func getDeadline(rounds int) time.Duration {
+	return 4*time.Second + time.Duration(rounds)*400*time.Millisecond
+}
+
+// buildGroupWorld returns one decision among a whole small fleet, with station 0 as its initiator.
+// The network loses nothing, since random loss only blurs the adversary's timing.
+func buildGroupWorld(rounds int, seed uint64) (*scenario.World, error) {
+	world, err := expandWorld(seed, "duration: 1s\nfleet: {stations: %d, towers: 1}\nnetwork: {loss: 0}\nload: {rate: 0}", groupSize)
+	if err != nil {
+		return nil, err
+	}
+	world.AddDecision(0, 0, world.Towers[0].Stations, scenario.Terms{Rounds: rounds, Deadline: getDeadline(rounds)})
+	// This cuts no pair. It tells the checker, which cannot see hooks, that the run is not free of faults.
+	world.Faults = []scenario.Fault{{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultLinkCut, For: getDeadline(rounds)}}}
+	return world, nil
+}
+
+// buildScheduledCutWorld returns bursts of decisions that have one victim each. Soon after a burst
+// opens, a one-way partition stops the victims from receiving until it has ended.
+func buildScheduledCutWorld(rounds int, seed uint64) (*scenario.World, error) {
+	const (
+		stationCount, victimCount = 60, 10
+		burstCount, burstSize     = 5, 100
+		openInterval              = 3 * time.Millisecond
+		cutDelay                  = 1300 * time.Millisecond
+		recoveryTime              = 5 * time.Second
+	)
+	deadline := getDeadline(rounds)
+	period := deadline + recoveryTime
+	world, err := expandWorld(seed, "duration: %v\nfleet: {stations: %d, towers: 2}\nnetwork: {loss: 0}\nload: {rate: 0}",
+		(burstCount-1)*period+time.Second, stationCount)
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(scenario.NewSource(seed, "adversary", 0))
+	stations := random.Perm(stationCount)
+	victims, others := stations[:victimCount], stations[victimCount:]
+	for burst := range burstCount {
+		start := time.Duration(burst) * period
+		for i := range burstSize {
+			random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+			members := append([]int{victims[i%victimCount]}, others[:groupSize-1]...)
+			world.AddDecision(start+time.Duration(i)*openInterval, others[0], members, scenario.Terms{Rounds: rounds, Deadline: deadline})
+		}
+		world.Faults = append(world.Faults, scenario.Fault{
+			FaultSpec: scenario.FaultSpec{Kind: scenario.FaultPartition, At: start + cutDelay, For: deadline - cutDelay + time.Second, OneWay: true},
+			Stations:  slices.Sorted(slices.Values(others)),
+		})
+	}
+	return world, nil
+}
+
+// buildTowerWorld returns a fleet at 20% loss whose busiest tower goes dark as the load ends. It keeps
+// only the decisions with members on both sides, since the outage cannot split the others.
+func buildTowerWorld(rounds int, seed uint64) (*scenario.World, error) {
+	const decisionCount = 400
+	deadline := getDeadline(rounds)
+	duration := deadline / 2
+	world, err := expandWorld(seed, `duration: %v
+fleet: {stations: 160, towers: 4}
+load: {rate: %f, group_size: {min: 5, max: 15}, spread: 0, rounds: %d, deadline: %v}
+faults: [{kind: tower_outage, at: %[1]v, for: %[4]v, count: 1, select: busiest}]`,
+		duration, decisionCount/duration.Seconds(), rounds, deadline)
+	if err != nil {
+		return nil, err
+	}
+	isDark := func(station int) bool { return world.Stations[station].Tower == world.Faults[0].Towers[0] }
+	world.Decisions = slices.DeleteFunc(world.Decisions, func(d scenario.Decision) bool {
+		return !slices.ContainsFunc(d.Members, isDark) || !slices.ContainsFunc(d.Members, func(station int) bool { return !isDark(station) })
+	})
+	for index := range world.Decisions {
+		world.Decisions[index].Index = index
+	}
+	return world, nil
+}
