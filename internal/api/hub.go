@@ -21,6 +21,8 @@ const (
 // Hub passes the engine's events to listeners and waiting requests. It is safe for concurrent use.
 type Hub struct {
 	now func() time.Time
+	// startedAt identifies the process to clients. A server can be replaced, as on a token reload.
+	startedAt time.Time
 	// epoch distinguishes this process's cursors from those of earlier ones. It is never zero.
 	epoch  uint64
 	closed chan struct{}
@@ -55,7 +57,7 @@ type listener struct {
 // NewHub returns an empty hub. now is the station's wall clock, and must be safe for concurrent use.
 func NewHub(now func() time.Time) *Hub {
 	return &Hub{
-		now: now, epoch: rand.Uint64() | 1, closed: make(chan struct{}),
+		now: now, startedAt: now().UTC(), epoch: rand.Uint64() | 1, closed: make(chan struct{}),
 		actionable: map[decision.ID]*entry{}, listeners: map[*listener]struct{}{}, waiters: map[decision.ID][]chan struct{}{},
 	}
 }

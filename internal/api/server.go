@@ -41,7 +41,6 @@ type Config struct {
 
 type server struct {
 	Config
-	startedAt        time.Time
 	waiters, exports semaphore
 }
 
@@ -57,8 +56,7 @@ func NewServer(config Config) (*http.Server, error) {
 		config.Logger = slog.Default()
 	}
 	s := &server{
-		Config: config, startedAt: config.Hub.now().UTC(),
-		waiters: make(semaphore, maxWaiters), exports: make(semaphore, maxExports),
+		Config: config, waiters: make(semaphore, maxWaiters), exports: make(semaphore, maxExports),
 	}
 	// With HTTP/1 a stream is one TCP connection, so a stalled export cannot delay an execute.
 	var protocols http.Protocols

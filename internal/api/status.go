@@ -24,7 +24,7 @@ func (s *server) getStatus(ctx context.Context, _ *struct{}) (*response[client.S
 		return nil, err
 	}
 	status := convertStatus(s.Backend.GetFleet(), engineStatus)
-	status.Station, status.Version, status.StartedAt = s.Station, s.Version, s.startedAt
+	status.Station, status.Version, status.StartedAt = s.Station, s.Version, s.Hub.startedAt
 	status.Controllers, status.Observers = s.Hub.CountListeners(client.RoleController), s.Hub.CountListeners(client.RoleObserver)
 	return &response[client.Status]{status}, nil
 }
