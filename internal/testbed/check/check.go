@@ -23,6 +23,8 @@ const (
 	recoveryTime = 3 * time.Second
 	// maxCloseLead is the longest time before the deadline at which members close.
 	maxCloseLead = 3 * time.Second
+	// minRetention is the least time for which a station under test keeps a decision.
+	minRetention = 24 * time.Hour
 	// boundPrecision is the relative error allowed in a stated bound.
 	boundPrecision = 1e-9
 )

@@ -82,8 +82,8 @@ func (g *groupCheck) checkOrigin() {
 	for _, station := range r.open.Members {
 		state.getMember(station)
 	}
-	if r.open.Vote == protocol.VoteYes {
-		state.getMember(r.initiator).sentYes = true
+	if initiator := state.getMember(r.initiator); r.open.Vote == protocol.VoteYes {
+		initiator.yesCallCount = max(initiator.yesCallCount, 1)
 	}
 	// The order of arrival differs between runs of check, and messages must not.
 	slices.SortFunc(state.members, func(a, b member) int { return int(a.station - b.station) })
@@ -115,7 +115,7 @@ func (g *groupCheck) checkConsent() {
 	if dissenter == nil {
 		return
 	}
-	cause := "never sent a YES"
+	cause := "never sent a YES, or had it refused"
 	if dissenter.vetoedAt != never {
 		cause = "voted NO"
 	}

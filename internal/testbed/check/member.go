@@ -48,7 +48,7 @@ func (m *memberCheck) findVeto() {
 	}
 	for _, n := range m.notes {
 		// A vote is write-once, so a NO that was not accepted may have lost to a YES.
-		if n.kind == noteNoAccepted || n.kind == noteNoSent && !m.sentYes {
+		if n.kind == noteNoAccepted || n.kind == noteNoSent && !m.hasSentYes() {
 			m.vetoedAt = min(m.vetoedAt, n.at)
 		}
 	}
@@ -110,7 +110,7 @@ func (m *memberCheck) lacksGo() bool        { return !m.hasGo() && !m.isUndeterm
 
 // withheldConsent reports whether the history proves that the controller voted NO or sent no YES.
 func (m *memberCheck) withheldConsent() bool {
-	return m.vetoedAt != never || !m.sentYes && m.group.request != nil && !m.had(unrecorded, m.group.notAfter)
+	return m.vetoedAt != never || !m.hasSentYes() && m.group.request != nil && !m.had(unrecorded, m.group.notAfter)
 }
 
 // had reports whether the station was in any of conditions between the decision's start and at.
@@ -160,7 +160,7 @@ func (m *memberCheck) checkStatedBound() {
 			m.fail(RuleWrongBound, "the split_bound stated at %s is not 1/rounds", formatTime(n.at))
 		case n.kind == notePlanDiffers:
 			m.fail(RuleWrongBound, "the rounds or execution window stated at %s differ from another answer's", formatTime(n.at))
-		case n.kind == noteBoundMissing && !m.had(diskLost, n.at) && !(m.knownAt == never && m.had(down, n.at)):
+		case n.kind == noteBoundMissing && !m.had(diskLost, n.at) && (m.knownAt != never || !m.had(down, n.at)):
 			m.fail(RuleWrongBound, "the answer at %s states no bound or no execution window", formatTime(n.at))
 		default:
 			continue
@@ -220,8 +220,15 @@ func (m *memberCheck) checkStability() {
 			continue
 		}
 		isDiskLost, isRestarted := m.had(diskLost, n.at), m.had(down, n.at)
+		if m.knownAt == never && n.at <= m.resultAt {
+			// A member that was never asked to vote has no record to lose. It looks the decision up when
+			// a peer mentions it, and dates it by the initiator's clock.
+			isDiskLost, isRestarted = m.timeline.has(diskLost, -never, n.at), true
+		}
 		// A query's answer can be overtaken by an event, which has its own connection.
 		isAfterResult := n.at > m.resultAt+m.group.result.Tolerance && !m.timeline.has(paused, m.resultAt, m.resultAt)
+		// Until the deadline, a restarted member does not reveal which side of the threshold it is on.
+		mayConceal := isRestarted && n.at <= m.timeline.postpone(m.getLatest(m.group.deadline)+recoveryTime, down|paused|diskFaulty)
 		switch {
 		case n.status.IsSaved():
 			// The group can prove that a lost outcome was not GO, but not which of the other two it was.
@@ -233,11 +240,11 @@ func (m *memberCheck) checkStability() {
 			m.fail(RuleOutcomeLost, "it reported unknown at %s, and had lost no disk", formatTime(n.at))
 		case n.status == decision.StatusRecovering && !isRestarted:
 			m.fail(RuleOutcomeLost, "it reported recovering at %s, and had not restarted", formatTime(n.at))
+		case n.status == decision.StatusExpired && m.outcome != outcomeNone && n.at < m.group.startedAt+minRetention:
+			m.fail(RuleOutcomeLost, "it reported expired at %s, less than %v after the submission", formatTime(n.at), minRetention)
 		case n.kind == noteNotFound && n.at > min(m.acceptedAt, m.resultAt):
 			m.fail(RuleOutcomeLost, "it denied the decision at %s, after it had confirmed a vote or an outcome", formatTime(n.at))
-		case isAfterResult && (n.status == decision.StatusPending || n.status == decision.StatusUnsaved) &&
-			// Until the deadline, a restarted member does not reveal which side of the threshold it is on.
-			!(isRestarted && n.at <= m.timeline.postpone(m.getLatest(m.group.deadline)+recoveryTime, down|paused|diskFaulty)):
+		case isAfterResult && !mayConceal && (n.status == decision.StatusPending || n.status == decision.StatusUnsaved):
 			m.fail(RuleOutcomeLost, "it reported %s at %s and %s at %s", first, formatTime(m.resultAt), n.status, formatTime(n.at))
 		default:
 			continue

@@ -54,11 +54,18 @@ func (c *checker) checkHost(index int, host *hostRecord, crashes []resolvedHostF
 	}
 	slices.SortFunc(host.parts, func(a, b *part) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.name, b.name)) })
 	if first := host.parts[0]; first.start > hostFaultSlack {
-		host.gaps = append(host.gaps, interval{-never, first.start})
 		// Only a replaced disk can take the earlier part with it.
-		if !slices.ContainsFunc(crashes, func(f resolvedHostFault) bool { return f.kind == HostReplaceDisk && f.start <= first.start }) {
-			fail(RuleMissingPart, "its first part, %s, starts at %s", first.name, formatTime(first.start))
+		lostAt := -never
+		for _, crash := range crashes {
+			if crash.kind == HostReplaceDisk && crash.start <= first.start {
+				lostAt = max(lostAt, crash.start)
+			}
 		}
+		if lostAt == -never {
+			fail(RuleMissingPart, "its first part, %s, starts at %s", first.name, formatTime(first.start))
+			lostAt = first.start
+		}
+		host.gaps = append(host.gaps, interval{-never, lostAt + hostFaultSlack})
 	}
 	for i, p := range host.parts {
 		host.end = max(host.end, p.last)
@@ -74,7 +81,7 @@ func (c *checker) checkHost(index int, host *hostRecord, crashes []resolvedHostF
 			continue
 		}
 		// Stations' entries reach the file in slightly different orders, so the gap starts earlier.
-		host.gaps = append(host.gaps, interval{p.last - history.SyncInterval, resumedAt})
+		gap := interval{p.last - history.SyncInterval, resumedAt}
 		cause := slices.IndexFunc(crashes, func(f resolvedHostFault) bool {
 			return f.start >= p.last-hostFaultSlack && f.start <= min(p.last+maxLostTail, resumedAt)
 		})
@@ -82,7 +89,11 @@ func (c *checker) checkHost(index int, host *hostRecord, crashes []resolvedHostF
 			fail(RuleTruncatedPart, "%s stops at %s with no end entry, and no power loss was declared then", p.name, formatTime(p.last))
 		} else if resumedAt == never && crashes[cause].end != never {
 			fail(RuleMissingPart, "it came back at %s, and no part follows %s", formatTime(crashes[cause].end), p.name)
+		} else {
+			// Nothing is missing for the time without power, so a GO opened then still breaks promise 1.
+			gap.end = min(gap.end, crashes[cause].start+hostFaultSlack)
 		}
+		host.gaps = append(host.gaps, gap)
 	}
 }
 

@@ -109,8 +109,11 @@ type member struct {
 	reason     reasonIndex
 	firstGroup groupSet
 	groups     groupSet
-	sentYes    bool
+	// yesCallCount counts the calls with a YES, less those that were refused for good.
+	yesCallCount int16
 }
+
+func (m *member) hasSentYes() bool { return m.yesCallCount > 0 || m.acceptedAt != never }
 
 type noteKind uint8
 
@@ -171,10 +174,13 @@ func (d *decisionState) addVote(entry *history.Entry) {
 	m := d.getMember(entry.Station)
 	isAccepted := entry.Kind == history.KindVoted && entry.Error == ""
 	switch {
+	case entry.Vote == protocol.VoteYes && isAccepted:
+		m.acceptedAt = min(m.acceptedAt, entry.Time)
+	case entry.Vote == protocol.VoteYes && entry.Kind == history.KindVote:
+		m.yesCallCount++
 	case entry.Vote == protocol.VoteYes:
-		m.sentYes = true
-		if isAccepted {
-			m.acceptedAt = min(m.acceptedAt, entry.Time)
+		if entry.Error == decision.CodeTooLate || entry.Error == decision.CodeNotFound {
+			m.yesCallCount--
 		}
 	case isAccepted:
 		d.addNote(entry, noteNoAccepted)

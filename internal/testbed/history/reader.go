@@ -8,7 +8,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/segmentio/encoding/json"
+	"github.com/goccy/go-json"
 )
 
 // MaxLineBytes leaves room for the header of about 500,000 stations.
@@ -84,7 +84,7 @@ type parser struct {
 func (p *parser) parseLine(text []byte) error {
 	p.line = line{}
 	err := json.Unmarshal(text, &p.line)
-	// The version comes first, since another version's fields may not decode.
+	// The version comes first, since another version's other fields may not decode.
 	if p.line.Kind == KindHeader && p.line.Version != Version {
 		return fmt.Errorf("history version is %d, and this program reads version %d", p.line.Version, Version)
 	}

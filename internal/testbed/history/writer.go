@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segmentio/encoding/json"
+	"github.com/goccy/go-json"
 )
 
 // SyncInterval is how often the history of real processes is synced, which limits what a power
@@ -27,6 +27,7 @@ type Writer struct {
 	mutex      sync.Mutex
 	compressor compressor
 	buffer     *bufio.Writer
+	encoder    *json.Encoder
 	scratch    line
 	entryCount int64
 	err        error
@@ -42,10 +43,8 @@ func Create(path string) (*Writer, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Writer{
-		file: file, stopSyncs: make(chan struct{}),
-		compressor: compressor, buffer: bufio.NewWriterSize(compressor, bufferBytes),
-	}, nil
+	buffer := bufio.NewWriterSize(compressor, bufferBytes)
+	return &Writer{file: file, stopSyncs: make(chan struct{}), compressor: compressor, buffer: buffer, encoder: json.NewEncoder(buffer)}, nil
 }
 
 // Append implements Sink.
@@ -64,10 +63,7 @@ func (w *Writer) Append(entry *Entry) {
 		w.background.Go(w.syncPeriodically)
 	}
 	w.entryCount++
-	var encoded []byte
-	if encoded, w.err = json.Append(w.buffer.AvailableBuffer(), &w.scratch, json.SortMapKeys); w.err == nil {
-		_, w.err = w.buffer.Write(append(encoded, '\n'))
-	}
+	w.err = w.encoder.Encode(&w.scratch)
 }
 
 func (w *Writer) syncPeriodically() {
