@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -10,7 +11,9 @@ import (
 	"time"
 
 	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
@@ -48,7 +51,11 @@ type mapping struct {
 
 // parseDocument returns the body of a single YAML document, or nil if it is empty.
 func (d *decoder) parseDocument(text string) (ast.Node, error) {
-	file, err := parser.ParseBytes([]byte(text), 0)
+	tokens := lexer.Tokenize(text)
+	if err := checkNesting(tokens); err != nil {
+		return nil, err
+	}
+	file, err := parser.Parse(tokens, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -67,6 +74,24 @@ func (d *decoder) parseDocument(text string) (ast.Node, error) {
 		}
 	}
 	return body, nil
+}
+
+// checkNesting runs before the parser, whose memory grows with the square of the depth.
+func checkNesting(tokens token.Tokens) error {
+	flowDepth := 0
+	for _, t := range tokens {
+		switch t.Type {
+		case token.SequenceStartType, token.MappingStartType:
+			flowDepth++
+		case token.SequenceEndType, token.MappingEndType:
+			flowDepth--
+		}
+		// Each level of a block sequence takes two columns.
+		if flowDepth > maxNesting || t.Type == token.SequenceEntryType && t.Position.Column > 2*maxNesting {
+			return fmt.Errorf("line %d: nesting is deeper than the limit of %d levels", t.Position.Line, maxNesting)
+		}
+	}
+	return nil
 }
 
 // getChild returns the value at v.path.key, from an override if there is one and from node otherwise.
@@ -105,7 +130,7 @@ func (v value) fail(format string, args ...any) {
 			message = prefix + ": " + message
 		}
 	}
-	v.decoder.err = fmt.Errorf("%s", message)
+	v.decoder.err = errors.New(message)
 }
 
 func (v value) isSet() bool { return v.node != nil }
