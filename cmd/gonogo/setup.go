@@ -10,6 +10,6 @@ func newFleetCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	command.AddCommand(newFleetBuildCommand(), newFleetCheckCommand())
+	command.AddCommand(newFleetBuildCommand(), newFleetCheckCommand(), newFleetUpCommand(), newFleetKillCommand(), newFleetRestartCommand())
 	return command
 }

@@ -30,13 +30,16 @@ func newTestbedNodeCommand() *cobra.Command {
 	}
 }
 
-// newTestbedConfig returns a configuration whose stations run this program. /proc/PID/exe still
-// names this build after the file is replaced, and keeps a restarted station on the same version.
+// newTestbedConfig returns a configuration whose stations run this program.
 func newTestbedConfig(world *scenario.World, directory string, log io.Writer) runner.Config {
-	return runner.Config{
-		World: world, Directory: directory, Log: log,
-		NodeCommand: []string{"/proc/" + strconv.Itoa(os.Getpid()) + "/exe", testbedNodeName},
+	return runner.Config{World: world, Directory: directory, Log: log, NodeCommand: []string{getProgramPath(), testbedNodeName}}
+}
+
+func getProgramPath() string {
+	if path, err := os.Executable(); err == nil {
+		return path
 	}
+	return os.Args[0]
 }
 
 // worldFlags modify the scenario of a testbed command.
@@ -46,8 +49,8 @@ type worldFlags struct {
 }
 
 func (f *worldFlags) addFlags(command *cobra.Command) {
-	command.Flags().Uint64Var(&f.seed, "seed", 0, "replace the scenario's seed with `N`")
-	command.Flags().StringArrayVar(&f.overrides, "set", nil, "replace one value of the scenario, as in network.loss=0.3 (`KEY=VALUE`, repeatable)")
+	command.Flags().Uint64Var(&f.seed, "seed", 0, "use seed `N` in place of the scenario's")
+	command.Flags().StringArrayVar(&f.overrides, "set", nil, scenario.OverrideUsage)
 }
 
 func (f *worldFlags) getOverrides(command *cobra.Command) []string {

@@ -134,7 +134,7 @@ func (c *controller) castVote(ctx context.Context, entry history.Entry, delay ti
 
 // followRestart queries the station's decisions as soon as it answers, and records when it is ready.
 func (c *controller) followRestart(ctx context.Context) {
-	if c.waitUntil(ctx, "serving its API", c.checkServing) != nil {
+	if c.WaitUntilServing(ctx) != nil {
 		return
 	}
 	c.run.tasks.Go(func() { _, _ = c.queryAll(ctx) }) // The final query repeats whatever fails here.

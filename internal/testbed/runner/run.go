@@ -325,7 +325,7 @@ func (r *run) queryFinalResults(ctx context.Context) {
 		if !c.canAnswer() {
 			return errStationDown
 		}
-		if err := c.waitUntil(ctx, "serving its API", c.checkServing); err != nil {
+		if err := c.WaitUntilServing(ctx); err != nil {
 			return err
 		}
 		unsettled[c.Index], err = c.queryAll(ctx)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,7 +32,9 @@ const (
 	// crashRestartDelay and maxCrashRestarts imitate a service manager.
 	crashRestartDelay = time.Second
 	maxCrashRestarts  = 3
-	logTailBytes      = 8 << 10
+	// maxLogTails keeps a failure of every station from flooding the output.
+	maxLogTails  = 5
+	logTailBytes = 8 << 10
 )
 
 // Station supervises one station's process. It is safe for concurrent use.
@@ -42,15 +45,16 @@ type Station struct {
 	APIAddress netip.AddrPort
 	Client     *client.Client
 
-	testbed *Testbed
-	faults  *faultSlot
+	testbed    *Testbed
+	faults     *faultSlot
+	crashCount atomic.Int64
+	watchers   sync.WaitGroup
 
 	mutex sync.Mutex
 	// process is the latest process, which may have exited, or nil.
 	process *process
 	// downCount and pauseCount are of the faults in force, which may overlap.
 	downCount, pauseCount int
-	crashCount            int
 	isClosed              bool
 }
 
@@ -106,36 +110,37 @@ func (s *Station) startLocked() error {
 	if s.process = started; s.pauseCount > 0 {
 		started.sendSignal(syscall.SIGSTOP)
 	}
-	go s.watchProcess(started)
+	s.watchers.Go(func() { s.watchProcess(started) })
 	return nil
 }
 
 // watchProcess reports and restarts a process that fails by itself. Status 0 follows a drain.
 func (s *Station) watchProcess(watched *process) {
+	t := s.testbed
 	<-watched.exited
-	s.mutex.Lock()
-	if watched.isExitExpected.Load() || watched.command.ProcessState.Success() || s.isClosed {
-		s.mutex.Unlock()
+	state := watched.command.ProcessState
+	if watched.isExitExpected.Load() || state.Success() {
 		return
 	}
-	t := s.testbed
 	if s.faults.diskFullCount.Load() > 0 {
-		t.logf("station %s exited on a full disk (%v)", s.Name, watched.command.ProcessState)
+		t.logf("station %s exited on a full disk (%v)", s.Name, state)
 	} else {
-		s.crashCount++
-		t.crashCount.Add(1)
-		t.logf("\n!!! STATION %s EXITED UNEXPECTEDLY (%v). The end of %s:\n%s", s.Name, watched.command.ProcessState, s.getPath(logName), s.readLogTail())
+		s.crashCount.Add(1)
+		message := fmt.Sprintf("!!! STATION %s EXITED UNEXPECTEDLY (%v); see %s", s.Name, state, s.getPath(logName))
+		if t.crashCount.Add(1) <= maxLogTails {
+			message += ", which ends:\n" + s.readLogTail()
+		}
+		t.logf("%s", message)
 	}
-	canRestart := s.crashCount <= maxCrashRestarts
-	s.mutex.Unlock()
 	if onCrash := t.onCrash.Load(); onCrash != nil {
 		(*onCrash)(s)
 	}
-	if canRestart {
-		time.Sleep(crashRestartDelay)
-		if err := s.start(); err != nil {
-			t.logf("!!! %v", err)
-		}
+	if s.crashCount.Load() <= maxCrashRestarts {
+		time.AfterFunc(crashRestartDelay, func() {
+			if err := s.start(); err != nil {
+				t.logf("!!! %v", err)
+			}
+		})
 	}
 }
 
@@ -175,7 +180,7 @@ func (s *Station) Kill() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.downCount++
-	if s.process != nil {
+	if s.isRunningLocked() {
 		s.process.kill()
 	}
 }
@@ -214,15 +219,18 @@ func (s *Station) close() {
 	s.isClosed = true
 	s.mutex.Unlock()
 	s.Kill()
+	s.watchers.Wait()
 	s.Client.Close()
 }
 
-// checkServing succeeds on any answer of the API.
-func (s *Station) checkServing(ctx context.Context) error {
-	if err := s.Client.CheckReady(ctx); client.GetErrorCode(err) == "" {
-		return err
-	}
-	return nil
+// WaitUntilServing returns once the API gives any answer.
+func (s *Station) WaitUntilServing(ctx context.Context) error {
+	return s.waitUntil(ctx, "serving its API", func(ctx context.Context) error {
+		if err := s.Client.CheckReady(ctx); client.GetErrorCode(err) == "" {
+			return err
+		}
+		return nil
+	})
 }
 
 func (s *Station) checkReady(ctx context.Context) error {

@@ -135,7 +135,7 @@ func (t *Testbed) StartStations(ctx context.Context) error {
 		}
 		ctx, cancel := context.WithTimeout(ctx, startTimeout)
 		defer cancel()
-		return s.waitUntil(ctx, "serving its API", s.checkServing)
+		return s.WaitUntilServing(ctx)
 	})
 }
 

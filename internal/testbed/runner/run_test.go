@@ -1,0 +1,231 @@
+package runner
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+	"github.com/pelham-grid/gonogo/internal/testbed/report"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+// The test binary also plays the child processes, selected by its first argument.
+const (
+	roleNode        = "node"
+	roleFailingNode = "failing-node"
+	roleParent      = "parent"
+	roleIdleChild   = "idle-child"
+)
+
+func TestMain(m *testing.M) {
+	var err error
+	switch append(os.Args, "")[1] {
+	case roleNode:
+		station, _ := strconv.Atoi(os.Args[4])
+		err = RunNode(os.Args[2], os.Args[3], station)
+	case roleFailingNode:
+		err = errors.New("marker in the station's log")
+	case roleParent:
+		var child *process
+		if child, err = startProcess(exec.Command(os.Args[0], roleIdleChild), os.DevNull); err == nil {
+			fmt.Println(child.command.Process.Pid)
+			<-child.exited
+		}
+	case roleIdleChild:
+		time.Sleep(time.Minute)
+	default:
+		os.Exit(m.Run())
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// testTolerance allows for a machine that runs other packages' tests at the same time.
+const testTolerance = 2 * time.Second
+
+// lockedLog is a Config.Log that a test can read.
+type lockedLog struct {
+	mutex sync.Mutex
+	text  strings.Builder
+}
+
+func (l *lockedLog) Write(content []byte) (int, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.text.Write(content)
+}
+
+func (l *lockedLog) String() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.text.String()
+}
+
+func newTestOptions(t *testing.T, role string, overrides ...string) Options {
+	t.Helper()
+	parsed, err := scenario.Parse([]byte(`
+duration: 2s
+fleet:
+  stations: 6
+  towers: 2
+  links: [{class: cellular, share: 1, delay: 10ms, jitter: 5ms, rate: 1Mbit}]
+network: {loss: 0.1}
+load: {rate: 4, group_size: {min: 2, max: 4}, rounds: 10, deadline: 8s}`), overrides...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	log := new(lockedLog)
+	t.Cleanup(func() { t.Log(log) })
+	config := Config{World: parsed.Expand(), Directory: t.TempDir(), NodeCommand: []string{os.Args[0], role}, Log: log}
+	return Options{Config: config, Sink: history.Tee{}}
+}
+
+func checkHistory(t *testing.T, collector *check.Collector) *report.Report {
+	t.Helper()
+	result, err := collector.Check(check.Options{Tolerance: testTolerance})
+	if err != nil {
+		t.Fatal(err)
+	}
+	computed := report.New(result)
+	var summary strings.Builder
+	if err := computed.WriteSummary(&summary); err != nil || computed.Violations > 0 {
+		t.Errorf("%v\n%s", err, &summary)
+	}
+	return computed
+}
+
+func TestRunAppliesFaultsToRealProcessesAndKeepsThePromises(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t, roleNode)
+	world := options.World
+	world.Decisions = nil
+	terms := world.Scenario.Loads[0].Terms
+	world.AddDecision(0, 0, []int{0, 1, 2, 3, 4, 5}, terms)
+	world.AddDecision(100*time.Millisecond, 1, []int{0, 1, 2}, terms).NoVoter = 2
+	addFault := func(spec scenario.FaultSpec, station int) {
+		world.Faults = append(world.Faults, scenario.Fault{FaultSpec: spec, Stations: []int{station}})
+	}
+	addFault(scenario.FaultSpec{Kind: scenario.FaultKill, At: 9 * time.Second, For: time.Second, Disk: scenario.DiskEmpty}, 3)
+	addFault(scenario.FaultSpec{Kind: scenario.FaultKill, At: 9 * time.Second, For: time.Second, Disk: scenario.DiskStale}, 4)
+	addFault(scenario.FaultSpec{Kind: scenario.FaultPause, At: 9 * time.Second, For: time.Hour}, 5)
+
+	var collector check.Collector
+	var mutex sync.Mutex
+	counts := map[string]int{}
+	options.Sink = history.Tee{collector.NewPart("run"), sinkFunc(func(entry *history.Entry) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		counts[fmt.Sprint(entry.Kind, " ", entry.Event, " ", entry.View.Status, " ", entry.Request)]++
+	})}
+	if err := Run(t.Context(), options); err != nil {
+		t.Fatal(err)
+	}
+	checkHistory(t, &collector)
+	for key, expected := range map[string]int{"event execute go 1": 6, "event decided no_go 2": 3, "disk  go 1": 3, "disk_read   0": 3, "end   0": 1} {
+		if counts[key] != expected {
+			t.Errorf("%d entries %q, expected %d; all counts: %v", counts[key], key, expected, counts)
+		}
+	}
+}
+
+func TestTwoHostsRunOneScenario(t *testing.T) {
+	t.Parallel()
+	lease, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer lease.Close()
+	port := lease.LocalAddr().(*net.UDPAddr).AddrPort().Port()
+	addresses := []netip.AddrPort{netip.AddrPortFrom(netip.MustParseAddr("127.200.0.1"), port), netip.AddrPortFrom(netip.MustParseAddr("127.200.0.2"), port)}
+	startAt := time.Now().Add(6 * time.Second).UTC()
+	var collector check.Collector
+	var hosts sync.WaitGroup
+	for index := range addresses {
+		options := newTestOptions(t, roleNode, "duration=1s")
+		options.World.Decisions = nil
+		options.World.AddDecision(500*time.Millisecond, 0, []int{0, 1, 2, 3, 4, 5}, options.World.Scenario.Loads[0].Terms)
+		options.Hosts, options.Sink = &Hosts{Addresses: addresses, Index: index, StartAt: startAt}, collector.NewPart(strconv.Itoa(index))
+		hosts.Go(func() {
+			if err := Run(t.Context(), options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	hosts.Wait()
+	if computed := checkHistory(t, &collector); computed.Submitted != 1 || computed.GoRate != 1 {
+		t.Errorf("submitted %d with a GO rate of %v, expected 1 and 1", computed.Submitted, computed.GoRate)
+	}
+}
+
+func TestStationThatExitsIsReportedWithItsLog(t *testing.T) {
+	options := newTestOptions(t, roleFailingNode)
+	if err := Run(t.Context(), options); err == nil || !strings.Contains(err.Error(), "exited before") {
+		t.Errorf("error is %v", err)
+	}
+	if log := options.Log.(*lockedLog).String(); !strings.Contains(log, "marker in the station's log") {
+		t.Errorf("the station's log is missing from %q", log)
+	}
+}
+
+func TestInterruptedRunWritesNoEndAndRemovesItsDirectory(t *testing.T) {
+	parent := t.TempDir()
+	t.Setenv("TMPDIR", parent)
+	options := newTestOptions(t, roleNode)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options.Directory, options.Sink = "", sinkFunc(func(entry *history.Entry) {
+		if entry.Event == decision.EventProposed {
+			cancel()
+		} else if entry.Kind == history.KindEnd {
+			t.Error("the history has an end entry")
+		}
+	})
+	if err := Run(ctx, options); !errors.Is(err, ErrInterrupted) {
+		t.Errorf("error is %v", err)
+	}
+	if entries, _ := os.ReadDir(parent); len(entries) > 0 {
+		t.Errorf("%v remains", entries)
+	}
+}
+
+func TestChildDiesWhenItsParentIsKilled(t *testing.T) {
+	parent := exec.Command(os.Args[0], roleParent)
+	output, err := parent.StdoutPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := parent.Start(); err != nil {
+		t.Fatal(err)
+	}
+	line, _ := bufio.NewReader(output).ReadString('\n')
+	isAlive := func() bool {
+		status, err := os.ReadFile("/proc/" + strings.TrimSpace(line) + "/status")
+		return err == nil && !strings.Contains(string(status), "State:\tZ")
+	}
+	wasAlive := isAlive()
+	_ = parent.Process.Kill()
+	_ = parent.Wait()
+	if !wasAlive {
+		t.Fatalf("child %q did not start", line)
+	}
+	for timeout := time.Now().Add(20 * time.Second); isAlive(); time.Sleep(pollInterval) {
+		if time.Now().After(timeout) {
+			t.Fatalf("child %q outlived its parent", line)
+		}
+	}
+}
