@@ -7,7 +7,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
+	"time"
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
@@ -117,15 +119,34 @@ func (f *configFile) locateErrors(err error) error {
 		}
 		return errors.Join(problems...)
 	}
+	field, isField := errors.AsType[*fieldError](err)
+	if mismatch, isMismatch := errors.AsType[*yaml.TypeError](err); isField && isMismatch && mismatch.Token != nil {
+		// The library's message names Go types and fields.
+		return fmt.Errorf("%s:%d: %s: expected %s, got %q",
+			f.path, mismatch.Token.Position.Line, field.field, describeType(mismatch.DstType), mismatch.Token.Value)
+	}
 	if syntax, isSyntax := errors.AsType[yaml.Error](err); isSyntax && syntax.GetToken() != nil {
 		return fmt.Errorf("%s:%d: %s", f.path, syntax.GetToken().Position.Line, syntax.GetMessage())
 	}
-	if field, isField := errors.AsType[*fieldError](err); isField {
+	if isField {
 		if line := findKeyLine(f.root, field.field); line > 0 {
 			return fmt.Errorf("%s:%d: %w", f.path, line, err)
 		}
 	}
 	return fmt.Errorf("%s: %w", f.path, err)
+}
+
+func describeType(expected reflect.Type) string {
+	switch expected {
+	case reflect.TypeFor[time.Duration]():
+		return "a duration with a unit, such as 400ms"
+	case reflect.TypeFor[int](), reflect.TypeFor[float64]():
+		return "a number"
+	case reflect.TypeFor[bool]():
+		return "true or false"
+	default:
+		return "a " + expected.Kind().String()
+	}
 }
 
 // findKeyLine returns the line of the dotted path under node, or 0 if it is absent.

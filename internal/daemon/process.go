@@ -3,7 +3,9 @@ package daemon
 import (
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
+	"strconv"
 	"syscall"
 )
 
@@ -14,10 +16,26 @@ func NotifySignals() <-chan os.Signal {
 	return signals
 }
 
-// TuneRuntime sets the Go runtime up for a process that runs one station. The engine is
-// single-threaded, so further processors only add wakeups. GOMAXPROCS overrides it.
+// TuneRuntime sets up a process that runs one station, for few wakeups. The environment variable
+// GOMAXPROCS overrides its single processor. See journal/daemon.md.
 func TuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
+	}
+	raiseTimerSlack()
+}
+
+// raiseTimerSlack slows the runtime's monitor thread, which otherwise polls every 20 µs during a
+// sync and then hands the processor to another thread. A slow sync now holds the engine up for about
+// 2 ms. The engine's timerfd has no slack. A failure only costs CPU time.
+func raiseTimerSlack() {
+	const nanoseconds = int(timerResolution)
+	if _, _, errno := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(nanoseconds), 0); errno == 0 {
+		return
+	}
+	// A build with cgo has only this way, which needs CAP_SYS_NICE.
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		_ = os.WriteFile(filepath.Join("/proc", thread.Name(), "timerslack_ns"), []byte(strconv.Itoa(nanoseconds)), 0)
 	}
 }

@@ -95,7 +95,7 @@ type checkpointHeader struct {
 	archivedSequence uint64
 }
 
-func (h *checkpointHeader) appendTo(out []byte) []byte {
+func (h *checkpointHeader) appendHeader(out []byte) []byte {
 	return binary.AppendUvarint(appendBool(append(out, h.fingerprint[:]...), h.isDiskLost), h.archivedSequence)
 }
 

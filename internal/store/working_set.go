@@ -130,7 +130,7 @@ func (w *workingSet) decodeEntries(isSelected func(*entry) bool) ([]decision.Rec
 // appendCheckpoint appends the whole state, as replayFrames expects it in the first payload.
 func (w *workingSet) appendCheckpoint(out []byte) []byte {
 	state := change{entries: slices.Collect(maps.Values(w.entries)), lostBefore: w.lostBefore}
-	return state.appendTo(w.checkpointHeader.appendTo(out))
+	return state.appendTo(w.appendHeader(out))
 }
 
 func compareIDs(a, b decision.ID) int { return bytes.Compare(a[:], b[:]) }

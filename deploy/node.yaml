@@ -1,0 +1,53 @@
+# Configuration of one gonogo station. Install it as /etc/gonogo/node.yaml, and test it with
+# "gonogo node check". Commented-out keys show their defaults or an example.
+# Relative paths are relative to this file. A change here needs a restart.
+
+# This station's name in the fleet file.
+station: alder
+
+# The same file at every station. SIGHUP reloads it, together with the key.
+fleet_file: fleet.csv
+
+# From "gonogo keygen". It must have mode 0600.
+key_file: station.key
+
+# A local disk that honours fsync. Never share it or restore it from a block-level snapshot.
+data_directory: /var/lib/gonogo
+
+# The UDP address to bind. The default is the port of this station's address in the fleet file, on
+# all interfaces. Set it if a NAT router forwards to another port, or to bind one interface.
+#listen_address: 192.168.1.10:7400
+
+# The station does not vote YES while its clock is further than this from its peers' clocks.
+# Use the same value at every station.
+#max_clock_error: 400ms
+
+# The station joins no decision with a higher split bound.
+#risk_ceiling: 0.1
+
+# The split bound of a request that gives no rounds, max_risk or deadline.
+#default_risk: 0.01
+
+# Older decisions are deleted, and reported as expired.
+#retention_days: 90
+
+api:
+  # Any address but loopback needs both TLS files.
+  listen_address: 127.0.0.1:7480
+
+  # The controller's bearer token, generated with mode 0600 if absent. SIGHUP reloads it.
+  #token_file: /var/lib/gonogo/api.token
+
+  # PEM files. SIGHUP reloads them.
+  #tls_certificate_file: api.crt
+  #tls_key_file: api.key
+
+  # Serves /debug/pprof/ on loopback without a token. Stack dumps can reveal a live threshold,
+  # so leave it off on a station in service.
+  #enable_pprof: false
+
+log:
+  # debug, info, warn or error. Only debug logs every decision.
+  level: info
+  # text or json, on standard error.
+  format: text
