@@ -22,6 +22,10 @@ const (
 	queryInterval = 2 * time.Second
 	// directAttempts unanswered requests are followed by direct and forwarded ones in turn.
 	directAttempts = 4
+	// The retry interval doubles after more attempts than random loss explains, so that requests
+	// to a dark tower do not fill their senders' links.
+	attemptsPerBackoff = 10
+	maxBackoffCount    = 2
 )
 
 // Message kinds. Values[0] is the index of the member that the answer goes through.
@@ -107,7 +111,7 @@ func (c *coordinator) Step(now time.Duration) time.Duration {
 		c.sendRequests(all&^c.yes, kindPrepare)
 	}
 	c.attemptCount++
-	c.retryAt = now + addJitter(c.Decision, retryInterval)
+	c.retryAt = now + addJitter(c.Decision, retryInterval<<min(c.attemptCount/attemptsPerBackoff, maxBackoffCount))
 	return c.retryAt
 }
 
