@@ -144,6 +144,9 @@ func FuzzParse(f *testing.F) {
 	f.Add("fleet: {stations: 9}\nload: [{rate: [{at: 1s}], hotspot: {area: 1, share: 0.5}}]\nfaults: [&a {kind: partition, every: 9s}, *a]", "faults.0.share=0")
 	f.Fuzz(func(t *testing.T, text, override string) {
 		parsed, err := Parse([]byte(text), override)
+		if err != nil {
+			parsed, err = Parse([]byte(text))
+		}
 		if err != nil || parsed.Fleet.Stations > 300 {
 			return
 		}
