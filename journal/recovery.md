@@ -59,3 +59,6 @@ vote and the saved time of the loss prevents a guess.
 - Of 11 deliberate breakages (answering before the deadline, sending unsaved state, trusting a lost disk's level and
   others), the tests caught 10. Dropping the `split` broadcast survived, because uncertain members ask on their own.
   It matters only for a member that lost the decision, which now has a test.
+- That test then failed on the real code. A member that returned after 20 minutes needed a second request to acknowledge,
+  which waited for the backoff that had grown during its outage. A member's first answer now resets it. With this change the
+  outage above peaks at 9.1 kB/s and resolves in 14 s.

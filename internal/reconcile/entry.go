@@ -5,6 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -37,6 +38,8 @@ type entry struct {
 	others protocol.MemberSet
 	// heard members sent any state; final members one whose outcome will not change; lost members one from a lost disk.
 	heard, final, lost protocol.MemberSet
+	// answered members replied to a request, with or without state.
+	answered protocol.MemberSet
 	// knowMissed and knowSplit hold the members that have saved the alarm.
 	knowMissed, knowSplit protocol.MemberSet
 
@@ -125,6 +128,18 @@ func (e *entry) getMembersToAsk(now clock.Now) protocol.MemberSet {
 func (e *entry) restartAsking(now clock.Now) {
 	e.askAt = max(now.Mono, e.discloseAt)
 	e.askedSince = e.askAt
+}
+
+// resetBackoff acts on a member's first answer. A member that returns from a long outage often needs
+// a second request, which must not wait for the backoff that grew during the outage.
+func (r *Reconciler) resetBackoff(now clock.Now, e *entry, from fleet.StationID) {
+	index, isMember := e.latest.Spec.FindMember(from)
+	if !isMember || e.answered.Has(index) || now.Mono < e.discloseAt {
+		return
+	}
+	e.answered |= protocol.OnlyMember(index)
+	e.askAt, e.askedSince = min(e.askAt, now.Mono+minRetryDelay), now.Mono
+	r.timers.expediteTimer(&e.timer, e.askAt)
 }
 
 // advanceEntry draws all conclusions that e allows, then queues its write and its requests.

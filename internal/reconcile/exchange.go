@@ -101,8 +101,11 @@ func (r *Reconciler) receiveAnswers(now clock.Now, from fleet.StationID, answers
 		if l := r.lookups[answer.id]; l != nil {
 			r.receiveLookupAnswer(now, l, from, answer)
 		}
-		if e := r.entries[answer.id]; e != nil && answer.kind == itemState {
-			r.receiveState(now, e, from, &answer.state)
+		if e := r.entries[answer.id]; e != nil {
+			r.resetBackoff(now, e, from)
+			if answer.kind == itemState {
+				r.receiveState(now, e, from, &answer.state)
+			}
 		}
 	}
 	r.continueRequests(now, from)
