@@ -219,14 +219,18 @@ func TestPeerExposesUndetectedRollback(t *testing.T) {
 			if delete(s.disk.records, id); keepsRecord {
 				s.disk.records[id] = older
 			}
-			c.runFor(5 * time.Second)
+			// The other members are still inside their execution window.
+			c.stations[0].live[id], c.stations[2].live[id] = true, true
 			s.start()
 			s.assertAnswer(id, "recovering//")
 			if s.reconciler.IsSuspect(&older) {
 				t.Error("IsSuspect = true before any evidence")
 			}
+			c.runFor(decision.ExecuteWindow)
+			clear(c.stations[0].live)
+			clear(c.stations[2].live)
 			c.assertIdle()
-			s.assertAnswer(id, "go/all_go/unknown")
+			s.assertAnswer(id, "go/all_go/missed")
 			if !s.reconciler.IsSuspect(&older) || s.disk.lostBefore.IsZero() {
 				t.Errorf("IsSuspect = %v and LostBefore = %v after the evidence", s.reconciler.IsSuspect(&older), s.disk.lostBefore)
 			}
