@@ -63,3 +63,10 @@ mean and median.
 - Optimistic scheduling with rollback: engines cannot be copied cheaply, and the lookahead is large.
 - A task for each station in place of each tower: it balances better but needs more barriers a window.
   With 50 towers, the slowest tower bounds a window, and a wired relay is a single engine anyway.
+
+## With production engines
+
+One profiled run of `gonogo sim storm --set duration=30s` with the first, untuned engine (13.4 million
+datagrams, saturated towers) took 17 s for 56 simulated seconds on the same busy machine, using 12 cores on
+average. The simulator and the link model took 11% of the CPU time, and X25519 in session handshakes 39%.
+The expectation that encryption of frames and the event queues would dominate was wrong.
