@@ -45,3 +45,7 @@ exact when all bounds are equal. A property test compares it with the exact dist
 - The first version treated a host as unrecorded from the end of its part to the start of its next. That excused a GO
   opened while a member had no power, and made every such decision undetermined. The gap now ends at the power loss.
 - The first version took any YES that was sent as consent. One that the station refused as too late is now none.
+- The first 20 simulated seeds of a mix of process faults showed three false alarms. An opening call that waited for a
+  paused initiator was dated from its submission, so a disk lost in between seemed to be this decision's. A decision that
+  existed only on its initiator's lost disk seemed unrequested. And `unsaved` for a recovered outcome on a full disk seemed
+  a lost outcome. Each is now a test.

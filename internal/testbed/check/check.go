@@ -100,7 +100,7 @@ func (c *checker) checkAll(hostFaults []resolvedHostFault) {
 	}
 	var unrequested []*decisionState
 	for _, state := range c.decisions {
-		if state.request == nil || state.request.callCount == 0 {
+		if (state.request == nil || state.request.callCount == 0) && !state.isInert() {
 			unrequested = append(unrequested, state)
 		}
 	}

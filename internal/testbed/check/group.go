@@ -16,13 +16,16 @@ type groupCheck struct {
 	request *request
 	// startedAt is on the test machine's clock; deadline and notAfter are on the stations' clocks.
 	startedAt, deadline, notAfter time.Duration
-	members                       []memberCheck
+	// createdAt is the earliest time at which the decision can have existed. It is after startedAt if
+	// the opening call waited for a paused initiator.
+	createdAt time.Duration
+	members   []memberCheck
 }
 
 func (c *checker) checkDecision(state *decisionState, r *request) Decision {
 	createdAt := state.id.CreatedAt().Sub(c.header.Start)
 	g := groupCheck{
-		checker: c, state: state, request: r, startedAt: createdAt,
+		checker: c, state: state, request: r, startedAt: createdAt, createdAt: createdAt,
 		deadline: createdAt + state.plan.executeAt, notAfter: createdAt + state.plan.executeNotAfter,
 	}
 	g.checkOrigin()
@@ -68,7 +71,8 @@ func (g *groupCheck) checkOrigin() {
 		}
 		return
 	}
-	g.startedAt = r.submittedAt
+	_, highestOffset := g.timelines[r.initiator].getOffsetRange(r.submittedAt, max(g.createdAt, r.submittedAt))
+	g.startedAt, g.createdAt = r.submittedAt, max(r.submittedAt, g.createdAt-highestOffset)
 	if r.isRefused() {
 		g.fail(RuleRefusedRan, int32(r.initiator), "the opening call was refused as %s, and the decision ran", r.lastError)
 	}

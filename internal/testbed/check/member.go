@@ -57,13 +57,13 @@ func (m *memberCheck) findVeto() {
 // findDiskRecord uses the first disk read after the decision began. A restarted member never raises
 // a level, so whether that disk held GO is final.
 func (m *memberCheck) findDiskRecord() {
-	index, _ := slices.BinarySearch(m.timeline.diskReads, m.group.startedAt)
+	index, _ := slices.BinarySearch(m.timeline.diskReads, m.group.createdAt)
 	if index == len(m.timeline.diskReads) {
 		return
 	}
 	readAt := m.timeline.diskReads[index]
 	for _, e := range m.timeline.episodes {
-		if e.condition&diskLost != 0 && e.start >= m.group.startedAt && e.end < readAt {
+		if e.condition&diskLost != 0 && e.start >= m.group.createdAt && e.end < readAt {
 			return // The disk in question was lost earlier, unread.
 		}
 	}
@@ -230,6 +230,9 @@ func (m *memberCheck) checkStability() {
 		// Until the deadline, a restarted member does not reveal which side of the threshold it is on.
 		mayConceal := isRestarted && n.at <= m.timeline.postpone(m.getLatest(m.group.deadline)+recoveryTime, down|paused|diskFaulty)
 		switch {
+		case n.status == decision.StatusUnsaved && isDiskLost && m.timeline.has(diskFaulty, n.at-recoveryTime, n.at):
+			// A recovered outcome is not reported until the new disk has it.
+			continue
 		case n.status.IsSaved():
 			// The group can prove that a lost outcome was not GO, but not which of the other two it was.
 			if n.status == first || isDiskLost && n.status != decision.StatusGo && first != decision.StatusGo {
@@ -301,7 +304,7 @@ func (m *memberCheck) checkExecuteCause() {
 		}
 	}
 	isAfterDiskLoss := slices.ContainsFunc(m.timeline.episodes, func(e episode) bool {
-		return e.condition&diskLost != 0 && e.start > m.group.startedAt && e.start+2*e.slack < m.executedAt
+		return e.condition&diskLost != 0 && e.start > m.group.createdAt && e.start+2*e.slack < m.executedAt
 	})
 	switch {
 	case lacksGo:

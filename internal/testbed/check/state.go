@@ -155,6 +155,12 @@ type decisionState struct {
 	notes   []note
 }
 
+// isInert reports whether the decision is known only from disks, none of which held GO. That is what
+// remains of an opening call whose station died before it answered.
+func (d *decisionState) isInert() bool {
+	return len(d.members) == 0 && !slices.ContainsFunc(d.notes, func(n note) bool { return n.status == decision.StatusGo })
+}
+
 // getMember returns a pointer that is valid until the next call.
 func (d *decisionState) getMember(station int) *member {
 	for i := range d.members {
