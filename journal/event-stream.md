@@ -18,7 +18,7 @@ These were compared by reasoning; only the chosen ones were built.
 | A late `execute` in the client | Returned as `execute_expired` | Dropping it: the station has recorded an execution, so nobody would know |
 | Remembering executes | By age, apart from other IDs | One bounded set: a replay of thousands of outcomes evicts the execute and lets it through twice |
 
-## Mistakes found on the way
+## Pitfalls
 
 - Events sent during a catch-up cannot carry the ring's newest cursor: a disconnect half-way would skip the rest. They carry
   a time-only cursor, which advances with the scan so that a long replay makes progress across disconnects.

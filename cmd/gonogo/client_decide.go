@@ -40,8 +40,12 @@ func addPlanFlags(command *cobra.Command) func() (client.PlanRequest, error) {
 
 func newProposeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "propose ACTION --members NAMES",
-		Short:   "Open a decision and wait for its outcome",
+		Use:   "propose ACTION --members NAMES",
+		Short: "Open a decision and wait for its outcome",
+		Long: `Open a decision and wait for its outcome.
+
+The planner chooses whichever of risk and deadline is not given, and may leave members under
+a second to vote. To vote by hand, give both, such as --max-risk 0.02 --deadline 1m.`,
 		Example: `  gonogo propose "close tie 14" --members north,east --max-risk 0.01 --deadline 30s`,
 		Args:    cobra.ExactArgs(1),
 	}
