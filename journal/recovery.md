@@ -62,3 +62,10 @@ vote and the saved time of the loss prevents a guess.
 - That test then failed on the real code. A member that returned after 20 minutes needed a second request to acknowledge,
   which waited for the backoff that had grown during its outage. A member's first answer now resets it. With this change the
   outage above peaks at 9.1 kB/s and resolves in 14 s.
+
+## Found in `gonogo sim crashes`
+
+- Seeds 4 and 39 of 40 broke promise 4. A station with a lost disk and a stalled sync answered `unsaved` for an outcome that it had
+  reported before the loss. It now stays `recovering`.
+- From reading the engine: an executed decision stays live for its 2 s window, so members with GO answered "later"
+  for longer than a restarted member waits before it abstains. They now report as soon as they have executed.

@@ -157,7 +157,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 	if now.Mono >= e.askAt {
 		r.askMembers(now, e)
 	}
-	if e.isUnsaved(now) && !e.isUnsavedAnnounced {
+	if r.isUnsaved(now, e) && !e.isUnsavedAnnounced {
 		e.isUnsavedAnnounced = true
 		r.host.Emit(decision.Event{Type: decision.EventUnsaved, View: r.describeEntry(now, e)})
 	}
@@ -165,8 +165,9 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		e.dueAt+abstainDelay, e.dueAt+reportTimeout, e.dueAt+exchangeTimeout))
 }
 
-func (e *entry) isUnsaved(now clock.Now) bool {
-	return now.Mono >= e.dueAt+reportTimeout && e.latest.Outcome != protocol.OutcomeNone &&
+// isUnsaved is false after a disk loss, because unsaved would deny an outcome that was once saved.
+func (r *Reconciler) isUnsaved(now clock.Now, e *entry) bool {
+	return !r.predatesLoss(e.getID()) && now.Mono >= e.dueAt+reportTimeout && e.latest.Outcome != protocol.OutcomeNone &&
 		(e.saved == nil || getOutcome(e.saved) == protocol.OutcomeNone)
 }
 

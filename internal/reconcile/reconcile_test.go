@@ -172,6 +172,19 @@ func TestLostDiskSettlesOnlyByProof(t *testing.T) {
 	}
 }
 
+func TestLostOutcomeIsNeverReportedAsUnsaved(t *testing.T) {
+	c := newTestCluster(t, 2, 1)
+	s, id := c.stations[0], c.decide(k+1, k+1)
+	s.syncError = errDiskFull
+	s.startOnLostDisk()
+	c.runFor(2 * reportTimeout)
+	s.assertAnswer(id, "recovering//")
+	s.assertEventCount(id, decision.EventUnsaved, 0)
+	s.syncError = nil
+	c.runFor(time.Second)
+	s.assertAnswer(id, "go/all_go/missed")
+}
+
 func TestLowLevelOnAnotherLostDiskProvesNothing(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	spec := c.newSpec(c.stations...)

@@ -82,7 +82,7 @@ func (r *Reconciler) describeEntry(now clock.Now, e *entry) decision.View {
 	view := decision.NewView(&record, r.config.Self)
 	switch {
 	case record.Outcome != protocol.OutcomeNone:
-	case e.isUnsaved(now):
+	case r.isUnsaved(now, e):
 		view.Status = decision.StatusUnsaved
 	case record.Finished || r.predatesLoss(e.getID()) && now.Mono >= e.dueAt+unknownTimeout:
 		view.Reason = decision.ReasonDiskLost
