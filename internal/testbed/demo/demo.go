@@ -28,7 +28,7 @@ func NewWorld() (*scenario.World, error) {
 }
 
 // Narrator is a history.Sink that follows three decisions: the first in which all vote YES, the first
-// with a veto, and the last that the crashed station voted in. It states only what controllers saw.
+// with a veto, and the last that the crashed station voted in. It also reports every split. It states only what controllers saw.
 type Narrator struct {
 	world  *scenario.World
 	output io.Writer
@@ -117,6 +117,10 @@ func (n *Narrator) followDecision(current *story, entry *history.Entry) {
 	case entry.View.Status.IsSaved() && current.outcomes[entry.Station] == "":
 		if current.outcomes[entry.Station] = entry.View.Status; len(current.outcomes) == len(script.Members) {
 			text = fmt.Sprintf("%.1f s after opening, every member has its outcome on disk: %s.", (entry.Time - current.openedAt).Seconds(), current.formatOutcomes())
+			if current.isSplit() {
+				current.isNarrated = true
+				text += fmt.Sprintf(" This is a SPLIT: the 1-in-%d risk that the decision stated, which no protocol can remove.", script.Rounds)
+			}
 		}
 	}
 	if current.isNarrated && text != "" {
@@ -124,11 +128,21 @@ func (n *Narrator) followDecision(current *story, entry *history.Entry) {
 	}
 }
 
-func (s *story) formatOutcomes() string {
+func (s *story) countOutcomes() map[decision.Status]int {
 	counts := map[decision.Status]int{}
 	for _, status := range s.outcomes {
 		counts[status]++
 	}
+	return counts
+}
+
+func (s *story) isSplit() bool {
+	goCount := s.countOutcomes()[decision.StatusGo]
+	return goCount > 0 && goCount < len(s.outcomes)
+}
+
+func (s *story) formatOutcomes() string {
+	counts := s.countOutcomes()
 	var parts []string
 	for _, status := range []decision.Status{decision.StatusGo, decision.StatusNoGo, decision.StatusAbstained} {
 		if counts[status] > 0 {

@@ -3,6 +3,6 @@ seed: 1
 duration: 14s
 fleet: {stations: 32, towers: 2}
 network: {loss: 0.2}
-load: {rate: 2, group_size: {min: 5, max: 10}, no_vote: 0.08, rounds: 20, deadline: 12s}
+load: {rate: 2, group_size: {min: 5, max: 10}, no_vote: 0.08, rounds: 50, deadline: 24s}
 faults:
   - {kind: kill, at: 8s, for: 3s, count: 1, select: busiest, disk: keep}

@@ -50,7 +50,7 @@ func TestNarratorReportsTheOutcomesThatMembersGave(t *testing.T) {
 		}
 		narrator.Append(&history.Entry{Kind: history.KindResult, Request: 1, Station: member, View: history.View{Status: status}})
 	}
-	if !strings.Contains(output.String(), "on disk: 1 GO, ") {
+	if !strings.Contains(output.String(), "on disk: 1 GO, ") || !strings.Contains(output.String(), "SPLIT") {
 		t.Errorf("the split is missing from:\n%s", &output)
 	}
 }

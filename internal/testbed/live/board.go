@@ -65,7 +65,8 @@ func (s *Server) refreshBoard(ctx context.Context) {
 	defer cancel()
 	for _, d := range s.board.takeSnapshot() {
 		for name, view := range d.Views {
-			if view.Outcome.IsSaved() && view.Execution != client.ExecutionScheduled && view.Execution != client.ExecutionDue {
+			isExecutionFinal := view.Execution == client.ExecutionExecuted || view.Execution == client.ExecutionMissed || view.Execution == client.ExecutionUnknown
+			if view.Outcome.IsSaved() && (view.Outcome != client.OutcomeGo || view.Test || isExecutionFinal) {
 				continue
 			}
 			if station, err := s.findStation(name); err == nil && station.IsRunning() {

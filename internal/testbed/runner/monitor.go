@@ -48,6 +48,8 @@ type monitor struct {
 	previous    proxy.Counters
 	previousCPU procfs.CPUStat
 	nextStation int
+	// maxPrivateBytes leaves out the program's own pages, which all stations share.
+	maxPrivateBytes uint64
 }
 
 // sampleUntil samples every sampleInterval, and once more when ctx ends.
@@ -122,7 +124,7 @@ func (m *monitor) readPeakRSS(processCount int) (peakBytes uint64) {
 		}
 		if entry, err := procfs.NewProc(sampled.command.Process.Pid); err == nil {
 			status, _ := entry.NewStatus()
-			peakBytes = max(peakBytes, status.VmHWM)
+			peakBytes, m.maxPrivateBytes = max(peakBytes, status.VmHWM), max(m.maxPrivateBytes, status.RssAnon)
 		}
 	}
 	return peakBytes
@@ -148,8 +150,8 @@ func (m *monitor) formatResourceUsage() string {
 		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 	}
 	counters := &m.previous
-	text := fmt.Sprintf("CPU time: stations %.0f s, proxy and controllers %.0f s. The proxy forwarded %d datagrams, %v late on average",
-		getCPUSeconds(syscall.RUSAGE_CHILDREN), getCPUSeconds(syscall.RUSAGE_SELF),
+	text := fmt.Sprintf("CPU time: stations %.0f s, proxy and controllers %.0f s. Largest private memory of a station: %.1f MB.\nThe proxy forwarded %d datagrams, %v late on average",
+		getCPUSeconds(syscall.RUSAGE_CHILDREN), getCPUSeconds(syscall.RUSAGE_SELF), float64(m.maxPrivateBytes)/1e6,
 		counters.Forwarded, (counters.TotalLateness / time.Duration(max(counters.Forwarded, 1))).Round(10*time.Microsecond))
 	if m.run.config.Hosts != nil {
 		text += fmt.Sprintf("; it sent %d bundles to other hosts and missed %d of theirs", counters.BundlesSent, counters.BundlesLost)

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// maxQueuedEntries is about a second of a storm's history. When the queue is full, controllers wait.
+	maxQueuedEntries = 1 << 15
 	// maxSubmitDelay is how late a decision may be submitted. Later ones fell into a pause of the host.
 	maxSubmitDelay = 2 * time.Second
 	// finalQueryDeadline bounds one station's final query, including all its pages.
@@ -39,8 +41,9 @@ type Options struct {
 // run is one host's execution of a scenario.
 type run struct {
 	*Testbed
-	world         *scenario.World
-	sink          history.Sink
+	world *scenario.World
+	// entries feeds the one goroutine that calls the sink, so that controllers never contend for it.
+	entries       chan history.Entry
 	showsProgress bool
 	// fail ends the run with an error of the test harness itself.
 	fail context.CancelCauseFunc
@@ -72,14 +75,26 @@ func Run(ctx context.Context, options Options) error {
 	defer testbed.Close()
 	runCtx, fail := context.WithCancelCause(ctx)
 	r := &run{
-		Testbed: testbed, world: options.World, sink: options.Sink, showsProgress: !options.Quiet, fail: fail,
+		Testbed: testbed, world: options.World, entries: make(chan history.Entry, maxQueuedEntries), showsProgress: !options.Quiet, fail: fail,
 		controllers: make([]*controller, len(options.World.Stations)), isRecording: make(chan struct{}),
 		seenDecisions: map[decision.ID]struct{}{},
 	}
 	for _, station := range r.stations {
 		r.controllers[station.Index] = &controller{Station: station, run: r, known: map[decision.ID]int{}}
 	}
+	var recording sync.WaitGroup
+	recording.Go(func() {
+		var entry history.Entry
+		for entry = range r.entries {
+			r.progress.countEntry(&entry)
+			options.Sink.Append(&entry)
+		}
+	})
 	fail(r.execute(runCtx, &options))
+	// A stopped station's crash handler can record no more.
+	r.stopStations()
+	close(r.entries)
+	recording.Wait()
 	switch cause := context.Cause(runCtx); {
 	case ctx.Err() != nil:
 		return ErrInterrupted
@@ -121,8 +136,8 @@ func (r *run) execute(ctx context.Context, options *Options) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	r.record(&history.Entry{Kind: history.KindEnd})
 	r.stopStations()
+	r.record(&history.Entry{Kind: history.KindEnd})
 	if r.showsProgress {
 		r.logf("%s", monitor.formatResourceUsage())
 	}
@@ -186,18 +201,17 @@ func (r *run) writeHeader(isInMemory bool) {
 	for index, host := range r.placement.StationHosts {
 		header.Stations[index].Host = host
 	}
-	r.sink.Append(&history.Entry{Kind: history.KindHeader, Time: r.joinedAt, Header: header})
+	r.entries <- history.Entry{Kind: history.KindHeader, Time: r.joinedAt, Header: header}
 }
 
-// record sets the entry's time and appends it. It waits for the header.
+// record sets the entry's time and queues a shallow copy. It waits for the header.
 func (r *run) record(entry *history.Entry) {
 	<-r.isRecording
 	if r.startAt.IsZero() {
 		return // The run failed to start.
 	}
 	entry.Time = r.getElapsed()
-	r.progress.countEntry(entry)
-	r.sink.Append(entry)
+	r.entries <- *entry
 }
 
 func (r *run) getElapsed() time.Duration { return time.Since(r.startAt) }

@@ -122,7 +122,8 @@ func (s *Station) watchProcess(watched *process) {
 	if watched.isExitExpected.Load() || state.Success() {
 		return
 	}
-	if s.faults.diskFullCount.Load() > 0 {
+	// A station may refuse to start on a full disk. A panic has status 2, and is never excused.
+	if s.faults.diskFullCount.Load() > 0 && state.ExitCode() == 1 {
 		t.logf("station %s exited on a full disk (%v)", s.Name, state)
 	} else {
 		s.crashCount.Add(1)
