@@ -69,3 +69,7 @@ vote and the saved time of the loss prevents a guess.
   reported before the loss. It now stays `recovering`.
 - From reading the engine: an executed decision stays live for its 2 s window, so members with GO answered "later"
   for longer than a restarted member waits before it abstains. They now report as soon as they have executed.
+
+After both fixes, seeds 4, 39 and 41 to 200 had no violation (41 to 200: 153,794 decisions, 1,379 splits against a budget of 7,594).
+In the histories of seeds 4, 7 and 39, all 21 splits that the final answers show were announced at every member. Of 128 all-GO decisions with a
+member that did not execute, 113 alarmed every member. In the other 15 that member was down at the deadline and lost its disk, and reports its execution as `unknown`.
