@@ -77,7 +77,8 @@ func (n *Narrator) Append(entry *history.Entry) {
 	case entry.Kind == history.KindReady:
 		n.printLine(entry, "%s has restarted from its disk and is ready.", n.getName(entry.Station))
 	case entry.Kind == history.KindEnd:
-		n.printLine(entry, "Every station was asked for its results again. The check of the whole history says:\n")
+		n.printLine(entry, "Every station was asked for its results again, and the whole history was checked.\n"+
+			"        A group needs every member for GO; \"unaffected\" below leaves out the crashed station's groups.\n")
 	case entry.Request > 0:
 		n.followDecision(&n.stories[entry.Request-1], entry)
 	}
