@@ -83,7 +83,13 @@ func (d *driver) List(ctx context.Context, from decision.ID, limit int) ([]decis
 	return queryEngine(ctx, d, func(now clock.Now) (views []decision.View, err error) {
 		views = make([]decision.View, len(records))
 		for index := range records {
-			if views[index], err = d.engine.Describe(now, &records[index]); err != nil {
+			if record := &records[index]; record.Finished {
+				views[index], err = d.engine.Describe(now, record)
+			} else {
+				// The decision may have finished since the scan, which leaves this copy without its outcome.
+				views[index], err = d.engine.Get(now, record.Spec.ID)
+			}
+			if err != nil {
 				return nil, err
 			}
 		}

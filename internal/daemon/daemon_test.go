@@ -1,0 +1,341 @@
+package daemon
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/store"
+)
+
+// testStation is a daemon in this process, with a disk that the test can break.
+type testStation struct {
+	*client.Client
+	config                 Config
+	udpAddress, apiAddress netip.AddrPort
+	token                  string
+	signals                chan os.Signal
+	cancel                 context.CancelFunc
+	exited                 chan struct{}
+	exitErr                error
+	isStalled, isFull      atomic.Bool
+}
+
+func startStation(t *testing.T, config Config) *testStation {
+	t.Helper()
+	s := &testStation{config: config, signals: make(chan os.Signal, 2), exited: make(chan struct{})}
+	var ctx context.Context
+	ctx, s.cancel = context.WithCancel(t.Context())
+	listening := make(chan struct{})
+	go func() {
+		defer close(s.exited)
+		s.exitErr = Run(ctx, config, Options{
+			Signals: s.signals, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(s.injectDiskFault)),
+			OnListening: func(udpAddress, apiAddress netip.AddrPort) {
+				s.udpAddress, s.apiAddress = udpAddress, apiAddress
+				close(listening)
+			},
+		})
+	}()
+	t.Cleanup(func() {
+		s.isStalled.Store(false)
+		<-s.exited
+	})
+	select {
+	case <-listening:
+	case <-s.exited:
+		t.Fatal(s.exitErr)
+	}
+	var err error
+	s.token, err = loadToken(&config)
+	requireNoError(t, err)
+	s.Client, err = client.New(client.Config{Address: s.apiAddress.String(), Token: s.token})
+	requireNoError(t, err)
+	t.Cleanup(s.Close)
+	return s
+}
+
+func (s *testStation) injectDiskFault(operation errorfs.Op) error {
+	for operation.Kind == errorfs.OpFileSyncData && s.isStalled.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if operation.Kind == errorfs.OpFileWriteAt && s.isFull.Load() {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func (s *testStation) waitForExit(t *testing.T) error {
+	t.Helper()
+	select {
+	case <-s.exited:
+	case <-time.After(testTimeout):
+		t.Fatalf("timeout waiting until %s exits", s.config.Station)
+	}
+	return s.exitErr
+}
+
+func (s *testStation) getPage(t *testing.T, path string) (status int, body string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+s.apiAddress.String()+path, nil)
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+s.token)
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	return response.StatusCode, string(content)
+}
+
+func (s *testStation) waitForMetric(t *testing.T, pattern string) {
+	t.Helper()
+	line := regexp.MustCompile("(?m)^" + pattern + "$")
+	waitUntil(t, "the metrics show "+pattern, func() bool {
+		_, body := s.getPage(t, "/metrics")
+		return line.MatchString(body)
+	})
+}
+
+// runController votes YES on every proposal, and returns the IDs of the decisions that it executes.
+func (s *testStation) runController(t *testing.T) <-chan string {
+	t.Helper()
+	stream := s.NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
+	requireNoError(t, stream.Connect())
+	executed := make(chan string, 16)
+	go func() {
+		defer stream.Close()
+		for event, err := stream.Next(); err == nil; event, err = stream.Next() {
+			switch event.Type {
+			case client.EventProposed:
+				_, _ = s.Vote(t.Context(), event.Decision.ID, client.VoteYes) // A failure shows in the outcome.
+			case client.EventExecute:
+				executed <- event.Decision.ID
+			}
+		}
+	}()
+	return executed
+}
+
+func startReadyFleet(t *testing.T, stationCount int) []*testStation {
+	t.Helper()
+	configs, _ := createFleet(t, stationCount)
+	var stations []*testStation
+	for _, config := range configs {
+		stations = append(stations, startStation(t, config))
+	}
+	for _, station := range stations {
+		waitUntil(t, station.config.Station+" is ready", func() bool { return station.CheckReady(t.Context()) == nil })
+	}
+	return stations
+}
+
+func makeOpenRequest(members ...string) client.OpenRequest {
+	return client.OpenRequest{
+		Members: members, Action: "close breaker 7", Vote: client.VoteYes, Rounds: 10,
+		Deadline: client.Duration(6 * time.Second), IdempotencyKey: "order-1",
+	}
+}
+
+func requireExecution(t *testing.T, executed <-chan string, opened client.Decision) {
+	t.Helper()
+	select {
+	case id := <-executed:
+		requireEqual(t, "executed decision", id, opened.ID)
+		requireEqual(t, "execution before execute_at", time.Now().Before(opened.ExecuteAt), false)
+	case <-time.After(testTimeout):
+		t.Fatalf("timeout waiting for the execution of %s", opened.ID)
+	}
+}
+
+func TestGroupExecutesThroughDrainAndKeepsOutcomeOverRestart(t *testing.T) {
+	t.Parallel()
+	stations := startReadyFleet(t, 3)
+	var executions []<-chan string
+	for _, station := range stations {
+		executions = append(executions, station.runController(t))
+	}
+	request := makeOpenRequest("s1", "s2")
+	opened, err := stations[0].Open(t.Context(), request)
+	requireNoError(t, err)
+	stations[0].signals <- syscall.SIGTERM
+	for _, executed := range executions {
+		requireExecution(t, executed, opened)
+	}
+	requireNoError(t, stations[0].waitForExit(t))
+	stations[1].waitForMetric(t, `gonogo_decisions_total\{outcome="go"\} 1`)
+	for _, station := range stations[1:] {
+		_, err := station.Drain(t.Context())
+		requireNoError(t, errors.Join(err, station.waitForExit(t)))
+	}
+
+	for index, station := range stations {
+		stations[index] = startStation(t, station.config)
+	}
+	for _, station := range stations {
+		page, err := station.List(t.Context(), client.ListRequest{})
+		requireNoError(t, err)
+		requireEqual(t, "listed count", len(page.Decisions), 1)
+		stored, err := station.Get(t.Context(), opened.ID, 0)
+		requireNoError(t, err)
+		requireEqual(t, "outcome", stored.Outcome, client.OutcomeGo)
+		requireEqual(t, "execution", stored.Execution, client.ExecutionExecuted)
+	}
+	waitUntil(t, "s0 is ready", func() bool { return stations[0].CheckReady(t.Context()) == nil })
+	repeated, err := stations[0].Open(t.Context(), request)
+	requireNoError(t, err)
+	requireEqual(t, "ID for a repeated idempotency key", repeated.ID, opened.ID)
+}
+
+func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		getFault func(*testStation) *atomic.Bool
+		metric   string
+	}{
+		"stalled": {func(s *testStation) *atomic.Bool { return &s.isStalled }, `gonogo_sync_in_progress_seconds (0\.)?[1-9][\d.]*`},
+		"full":    {func(s *testStation) *atomic.Bool { return &s.isFull }, `gonogo_disk_faulty 1`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stations := startReadyFleet(t, 2)
+			station, executed := stations[0], stations[0].runController(t)
+			stations[1].runController(t)
+			test.getFault(station).Store(true)
+			var opened client.Decision
+			result := make(chan error, 1)
+			go func() {
+				var err error
+				opened, err = station.Open(t.Context(), makeOpenRequest("s1"))
+				result <- err
+			}()
+			station.waitForMetric(t, test.metric)
+			requireEqual(t, "answers before the sync", len(result), 0)
+			test.getFault(station).Store(false)
+			requireNoError(t, <-result)
+			requireExecution(t, executed, opened)
+		})
+	}
+}
+
+func TestSecondSignalInterruptsDrain(t *testing.T) {
+	t.Parallel()
+	station := startReadyFleet(t, 2)[0]
+	request := makeOpenRequest("s1")
+	request.Deadline = client.Duration(10 * time.Minute)
+	_, err := station.Open(t.Context(), request)
+	requireNoError(t, err)
+	station.signals <- syscall.SIGTERM
+	station.waitForMetric(t, "gonogo_draining 1")
+	station.signals <- syscall.SIGINT
+	requireEqual(t, "result is ErrInterrupted", errors.Is(station.waitForExit(t), ErrInterrupted), true)
+	waitUntil(t, "the store is closed", func() bool {
+		reopened, _, err := store.Open(store.Options{Directory: station.config.DataDirectory, Station: 1})
+		return err == nil && reopened.Close() == nil
+	})
+}
+
+func TestReloadReplacesGoodFilesAndKeepsBadOnesOut(t *testing.T) {
+	t.Parallel()
+	configs, declared := createFleet(t, 3)
+	saveFleet(t, configs[0].FleetFile, declared[:2])
+	station := startStation(t, configs[0])
+	planWithNewStation := func() client.ErrorCode {
+		_, err := station.Plan(t.Context(), client.PlanRequest{Members: []string{"s2"}})
+		return client.GetErrorCode(err)
+	}
+	requireEqual(t, "error for an undeclared member", planWithNewStation(), client.CodeInvalid)
+
+	requireNoError(t, os.WriteFile(configs[0].FleetFile, []byte("garbage"), 0o600))
+	station.signals <- syscall.SIGHUP
+	station.waitForMetric(t, "gonogo_last_reload_successful 0")
+
+	key, err := fleet.GeneratePrivateKey(rand.Reader)
+	requireNoError(t, errors.Join(err, os.Remove(configs[0].KeyFile), fleet.WritePrivateKey(configs[0].KeyFile, key)))
+	declared[0].PublicKey = key.DerivePublicKey()
+	saveFleet(t, configs[0].FleetFile, declared)
+	station.signals <- syscall.SIGHUP
+	station.waitForMetric(t, "gonogo_last_reload_successful 1")
+	if code := planWithNewStation(); code == client.CodeInvalid {
+		t.Fatalf("error for a declared member is %q", code)
+	}
+
+	station.token = rand.Text()
+	requireNoError(t, os.WriteFile(configs[0].GetTokenFile(), []byte(station.token), 0o600))
+	station.signals <- syscall.SIGHUP
+	station.waitForMetric(t, "gonogo_last_reload_successful 1")
+	requireEqual(t, "error for the old token", planWithNewStation(), client.CodeUnauthorized)
+}
+
+func TestReloadReplacesCertificate(t *testing.T) {
+	t.Parallel()
+	configs, _ := createFleet(t, 2)
+	pool := writeCertificate(t, &configs[0], time.Now().Add(time.Hour))
+	station := startStation(t, configs[0])
+	isTrusted := func() bool {
+		secure, err := client.New(client.Config{Address: "https://" + station.apiAddress.String(), Token: station.token, TLS: &tls.Config{RootCAs: pool}})
+		requireNoError(t, err)
+		defer secure.Close()
+		_, err = secure.GetStatus(t.Context())
+		return err == nil
+	}
+	requireEqual(t, "first certificate is served", isTrusted(), true)
+	pool = writeCertificate(t, &configs[0], time.Now().Add(time.Hour))
+	requireEqual(t, "second certificate is served before the reload", isTrusted(), false)
+	station.signals <- syscall.SIGHUP
+	waitUntil(t, "the second certificate is served", isTrusted)
+}
+
+func TestDefaultsAndMetrics(t *testing.T) {
+	t.Parallel()
+	configs, declared := createFleet(t, 2)
+	station := startStation(t, configs[0])
+	requireEqual(t, "UDP address", station.udpAddress, declared[0].Address)
+	info, err := os.Stat(configs[0].GetTokenFile())
+	requireNoError(t, err)
+	requireEqual(t, "token file mode", info.Mode().Perm(), 0o600)
+	status, _ := station.getPage(t, "/debug/pprof/")
+	requireEqual(t, "pprof status", status, http.StatusNotFound)
+	requireEqual(t, "second Run is ErrLocked", errors.Is(Run(t.Context(), configs[0], Options{}), store.ErrLocked), true)
+
+	stranger, err := net.Dial("udp", station.udpAddress.String())
+	requireNoError(t, err)
+	defer stranger.Close()
+	sizes := []int{0, 1, 22, 1200, 9000}
+	for _, size := range sizes {
+		_, err := stranger.Write(make([]byte, size))
+		requireNoError(t, err)
+	}
+	station.waitForMetric(t, fmt.Sprint("gonogo_datagrams_invalid_total ", len(sizes)))
+
+	_, page := station.getPage(t, "/metrics")
+	alerts, alertsErr := os.ReadFile("../../deploy/alerts.yaml")
+	manual, manualErr := os.ReadFile("../../docs/operations.md")
+	requireNoError(t, errors.Join(alertsErr, manualErr))
+	for _, name := range regexp.MustCompile(`gonogo_\w+`).FindAllString(string(alerts), -1) {
+		requireEqual(t, name+" is exported", strings.Contains(page, "\n"+name), true)
+	}
+	for _, match := range regexp.MustCompile(`# TYPE gonogo_(\w+)`).FindAllStringSubmatch(page, -1) {
+		requireEqual(t, match[1]+" is documented", strings.Contains(string(manual), "`"+match[1]), true)
+	}
+}
