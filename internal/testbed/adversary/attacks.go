@@ -81,11 +81,12 @@ func crashInSync(a *attack) sim.Hooks {
 
 func failDisk(a *attack) sim.Hooks {
 	return sim.Hooks{OnEntry: a.selectLastVoter(func() {
-		// The kill comes first, so that no late write repairs the victim's disk.
+		// After the kill no late write can repair the victim's disk, and in the outage no peer can.
 		killAt := a.getDeadlineTime() - time.Millisecond
 		for _, spec := range []scenario.FaultSpec{
 			{Kind: scenario.FaultDiskFull, For: a.getDeadlineTime() - a.simulation.Now()},
 			{Kind: scenario.FaultKill, At: killAt, For: time.Second},
+			{Kind: scenario.FaultStationOutage, At: killAt, For: time.Minute},
 		} {
 			a.simulation.ApplyFault(scenario.Fault{FaultSpec: spec, Stations: []int{a.victim}})
 		}
@@ -116,23 +117,31 @@ func (w *trafficWatcher) observeStart(to int) (hasStarted bool) {
 	return true
 }
 
-// watchSilence looks for a member that stops at its threshold. The victim gets everything late, so
-// that it is still one level behind when the silence has been noticed.
+// watchSilence looks for a member that stops at its threshold. It learns which datagram sizes are
+// always answered, and cuts when one of them is not. The victim gets everything late, so that it is
+// still one level behind by then.
 func watchSilence(a *attack) sim.Hooks {
-	const answerTimeout, victimDelay = 250 * time.Millisecond, 300 * time.Millisecond
+	const answerTimeout, victimDelay = 200 * time.Millisecond, 400 * time.Millisecond
 	watcher := trafficWatcher{attack: a}
-	var sentCounts [groupSize]int
+	var sentCounts [groupSize][groupSize]int
+	isAlwaysAnswered := map[int]bool{}
 	return sim.Hooks{
 		OnSend: func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
-			sentCounts[datagram.From]++
+			sentCounts[datagram.From][datagram.To]++
 			if watcher.observeStart(datagram.To) && datagram.To == a.victim {
 				return sim.Verdict{Delay: victimDelay}
 			}
 			return sim.Verdict{}
 		},
 		OnDeliver: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
-			if to, sentCount := datagram.To, sentCounts[datagram.To]; a.victim != scenario.NoStation && to != a.victim && !a.isCut {
-				a.simulation.Schedule(now+answerTimeout, func() { a.isCut = a.isCut || sentCounts[to] == sentCount })
+			from, to, size := datagram.From, datagram.To, len(datagram.Payload)
+			if sentCount := sentCounts[to][from]; a.victim != scenario.NoStation && from != a.victim && to != a.victim && !a.isCut {
+				a.simulation.Schedule(now+answerTimeout, func() {
+					wasAlwaysAnswered, isKnown := isAlwaysAnswered[size]
+					isAnswered := sentCounts[to][from] > sentCount
+					a.isCut = a.isCut || wasAlwaysAnswered && !isAnswered
+					isAlwaysAnswered[size] = isAnswered && (wasAlwaysAnswered || !isKnown)
+				})
 			}
 			return a.dropIfCut(now, datagram)
 		},

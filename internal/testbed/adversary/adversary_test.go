@@ -1,0 +1,104 @@
+package adversary_test
+
+import (
+	"math"
+	"reflect"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/adversary"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
+	"github.com/pelham-grid/gonogo/internal/testbed/twophase"
+)
+
+const experimentRounds = 10
+
+func runExperiment(t *testing.T, name string, trials, workers int, newEngine engineFactory) *adversary.Result {
+	t.Helper()
+	found, err := adversary.Find(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	experiment := adversary.Experiment{Adversary: found, Rounds: experimentRounds, Trials: trials, Seed: 1, Workers: workers, NewEngine: newEngine}
+	result, err := experiment.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d of %d split; violations: %v", result.Splits, result.Trials, result.Violations)
+	return result
+}
+
+func TestEngineStaysWithinBound(t *testing.T) {
+	for _, a := range adversary.List() {
+		t.Run(a.Name, func(t *testing.T) {
+			t.Parallel()
+			result := runExperiment(t, a.Name, 60, 1, nil)
+			if result.ExceedsBound || result.FirstViolation != "" {
+				t.Errorf("split rate %.3f against a bound of 0.1; violation: %s", result.SplitRate, result.FirstViolation)
+			}
+		})
+	}
+}
+
+// An adversary that never splits anything would pass the test above.
+func TestBestAdversaryApproachesBound(t *testing.T) {
+	t.Parallel()
+	if result := runExperiment(t, "cut-after-vote", 300, 2, nil); result.SplitRate < 0.5/experimentRounds {
+		t.Errorf("split rate = %.3f, expected about 0.1", result.SplitRate)
+	}
+}
+
+func TestAdversariesBreakOtherEngines(t *testing.T) {
+	tests := []struct {
+		name, adversary string
+		newEngine       engineFactory
+		// expectedRule is empty where the split rate is expected to exceed the bound.
+		expectedRule check.Rule
+	}{
+		{name: "fixed threshold", adversary: "cut-after-vote", newEngine: newFixedThresholdEngine},
+		{name: "stop at the threshold", adversary: "watch-silence", newEngine: newStoppingEngine},
+		{name: "advertise before the sync", adversary: "disk-failure", newEngine: newEarlySyncEngine, expectedRule: check.RuleOutcomeFlipped},
+		{name: "two-phase commit, cut", adversary: "cut-after-vote", newEngine: twophase.NewEngine},
+		{name: "two-phase commit, traffic", adversary: "watch-sizes", newEngine: twophase.NewEngine},
+		{name: "two-phase commit, crash", adversary: "crash-after-vote", newEngine: twophase.NewEngine},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			result := runExperiment(t, test.adversary, 40, 1, test.newEngine)
+			if test.expectedRule == "" && !result.ExceedsBound {
+				t.Errorf("split rate %.3f was not found to exceed the bound", result.SplitRate)
+			}
+			if test.expectedRule != "" && result.Violations[test.expectedRule] == 0 {
+				t.Errorf("violations = %v, expected %s", result.Violations, test.expectedRule)
+			}
+		})
+	}
+}
+
+func TestResultIsIndependentOfWorkers(t *testing.T) {
+	t.Parallel()
+	if serial, parallel := runExperiment(t, "watch-silence", 20, 1, nil), runExperiment(t, "watch-silence", 20, 4, nil); !reflect.DeepEqual(serial, parallel) {
+		t.Errorf("1 worker gave %+v, and 4 gave %+v", serial, parallel)
+	}
+}
+
+// The ends of a Clopper-Pearson interval are the rates at which the observed count has a tail of 2.5%.
+func TestIntervalMatchesBinomialTails(t *testing.T) {
+	t.Parallel()
+	result := runExperiment(t, "tower", 1, 1, twophase.NewEngine)
+	sumBinomial := func(rate float64, from, to int) (sum float64) {
+		n := float64(result.Trials)
+		for k := float64(from); k <= float64(to); k++ {
+			all, _ := math.Lgamma(n + 1)
+			successes, _ := math.Lgamma(k + 1)
+			failures, _ := math.Lgamma(n - k + 1)
+			sum += math.Exp(all - successes - failures + k*math.Log(rate) + (n-k)*math.Log(1-rate))
+		}
+		return sum
+	}
+	for _, tail := range []float64{sumBinomial(result.Lower, result.Splits, result.Trials), sumBinomial(result.Upper, 0, result.Splits)} {
+		if !(math.Abs(tail-0.025) < 1e-6) {
+			t.Errorf("interval %v to %v for %d of %d has a tail of %v, expected 0.025", result.Lower, result.Upper, result.Splits, result.Trials, tail)
+		}
+	}
+}

@@ -1,0 +1,281 @@
+package adversary_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/planner"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+)
+
+// Rule 2: runs that differ only in one decision's threshold K are indistinguishable until level K+1
+// exists or the first member closes. Each run is compared with a reference run, in which K = R.
+
+const (
+	traceRounds  = 20
+	pollInterval = 250 * time.Millisecond
+)
+
+// layout is a fleet, and the size and deadline of the target decision.
+type layout struct {
+	wiredRelayCount, memberCount int
+	deadline                     time.Duration
+}
+
+// startRun returns a run just before the target opens. A background load shares its links and batches.
+func (l layout) startRun(t *testing.T, threshold protocol.Level, newEngine engineFactory) (*run, decision.Request) {
+	world := parseWorld(t, fmt.Sprintf(`
+duration: 8s
+fleet: {stations: 14, towers: 2, wired_relays: %d}
+network: {loss: 0.2, duplicate: 0.02}
+load: {rate: 2, group_size: {min: 3, max: 6}, no_vote: 0.2, rounds: 10, deadline: 8s}`, l.wiredRelayCount))
+	// Every threshold that station 0 draws is the chosen one, so it opens nothing else.
+	world.Decisions = slices.DeleteFunc(world.Decisions, func(other scenario.Decision) bool { return other.Initiator == 0 })
+	for index := range world.Decisions {
+		world.Decisions[index].Index = index
+	}
+	members := make([]int, l.memberCount)
+	for i := range members {
+		members[i] = i
+	}
+	target := world.AddDecision(2*time.Second, 0, members, scenario.Terms{Rounds: traceRounds, Deadline: l.deadline})
+	r := newRun(t, world, target, threshold, newEngine)
+	r.advanceTo(0)
+	r.advanceTo(r.GetLoadStart() + target.At - time.Millisecond)
+	return r, world.BuildRequest(target)
+}
+
+// findLayouts asks the planner for a layout of each topology, so that retuning it loses no coverage.
+func findLayouts(t *testing.T) map[string]layout {
+	layouts := map[string]layout{}
+	for _, l := range []layout{
+		{0, 5, 20 * time.Second}, {1, 5, 20 * time.Second}, {0, 4, 0}, {0, 6, 0}, {0, 8, 0}, {0, 10, 0}, {0, 14, 0},
+		{0, 4, 5 * time.Second}, {0, 5, 6 * time.Second}, {0, 7, 7 * time.Second}, {0, 10, 8 * time.Second}, {1, 14, 0},
+	} {
+		r, request := l.startRun(t, traceRounds, nil)
+		r.callEngine(r.target.Initiator, func(now clock.Now, e sim.Engine) {
+			plans, err := e.(fullEngine).Plan(now, request)
+			if _, isCovered := layouts[plans.Chosen.Topology]; err == nil && !isCovered {
+				layouts[plans.Chosen.Topology] = l
+			}
+		})
+	}
+	for _, topology := range []planner.Topology{planner.TopologyArea, planner.TopologyWired, planner.TopologyStar, planner.TopologyFlood} {
+		if _, isCovered := layouts[string(topology)]; !isCovered {
+			t.Errorf("the planner chose topology %q for no layout; add one", topology)
+		}
+	}
+	return layouts
+}
+
+// disturbance applies faults once every member holds faultLevel-1. Later faults are timed from
+// then, since a reaction to later levels would itself depend on K.
+type disturbance struct {
+	name  string
+	apply func(r *run, plainMembers, relays []int)
+}
+
+var disturbances = []disturbance{
+	{"loss only", func(*run, []int, []int) {}},
+	{"restart", restartBesideCutMember(scenario.DiskKeep)},
+	{"restart with an empty disk", restartBesideCutMember(scenario.DiskEmpty)},
+	{"restart with a stale disk", restartBesideCutMember(scenario.DiskStale)},
+	{"relay failure", func(r *run, _, relays []int) {
+		// A relay that is a member is only cut off, so that the decision can continue afterwards.
+		for _, relay := range relays {
+			if slices.Contains(r.target.Members, relay) {
+				r.applyFault(scenario.FaultStationOutage, 2*time.Second, relay)
+			} else {
+				r.Kill(relay, 5*time.Second, scenario.DiskKeep)
+			}
+		}
+	}},
+	{"disk faults", func(r *run, plainMembers, _ []int) {
+		r.applyFault(scenario.FaultDiskFull, time.Second, r.target.Initiator)
+		r.applyFault(scenario.FaultDiskStall, longFault, plainMembers[0])
+	}},
+}
+
+// restartBesideCutMember restarts a member that is one level ahead of another. Its side of K would
+// tell the adversary whether to keep the other one cut off.
+func restartBesideCutMember(disk scenario.Disk) func(*run, []int, []int) {
+	return func(r *run, plainMembers, _ []int) {
+		r.dropInbound(plainMembers[0], r.Now()+longFault)
+		r.ApplyFault(scenario.Fault{Stations: []int{r.target.Initiator}, FaultSpec: scenario.FaultSpec{
+			Kind: scenario.FaultKill, At: (2*r.Now() + r.toTime(r.spec.CloseAt)) / 3, For: 100 * time.Millisecond, Disk: disk,
+		}})
+	}
+}
+
+type traceLine struct {
+	at   time.Duration
+	text string
+}
+
+// trace is everything that an outside observer of one run could see.
+type trace struct {
+	lines []traceLine
+	// allSavedAt[L] is when the last member saved level L, and highestLevel is the highest saved anywhere.
+	allSavedAt   map[protocol.Level]time.Duration
+	highestLevel protocol.Level
+	closeAt      time.Duration
+}
+
+// fullEngine is the rest of the production engine's read-only API.
+type fullEngine interface {
+	Plan(clock.Now, decision.Request) (decision.PlanTable, error)
+	Inspect(clock.Now, decision.ID) (decision.Inspection, error)
+	Describe(clock.Now, *decision.Record) (decision.View, error)
+}
+
+func (tr *trace) addLine(at time.Duration, format string, args ...any) {
+	tr.lines = append(tr.lines, traceLine{at, fmt.Sprintf(format, args...)})
+}
+
+func (tr *trace) attachHooks(r *run) {
+	r.hooks.OnSend = func(now time.Duration, datagram sim.Datagram) sim.Verdict {
+		tr.addLine(now, "datagram %d to %d, %d bytes", datagram.From, datagram.To, len(datagram.Payload))
+		return sim.Verdict{}
+	}
+	r.hooks.OnBatch = func(now time.Duration, station int, batch *decision.Batch) {
+		records := slices.Clone(batch.Records)
+		for i := range records {
+			// The store writes K in a fixed width.
+			records[i].Threshold = min(records[i].Threshold, 1)
+		}
+		tr.addLine(now, "batch at %d: %v %v %v", station, records, batch.Levels, batch.LostBefore)
+	}
+	r.hooks.OnEvent = func(now time.Duration, station int, event *decision.Event) {
+		tr.addLine(now, "event at %d: %v", station, *event)
+	}
+}
+
+// pollStations records the API's answers at every station, members or not.
+func (tr *trace) pollStations(r *run, request decision.Request) {
+	for station := range r.GetFleet().Stations() {
+		r.Call(r.Now(), station, func(now clock.Now, e sim.Engine) {
+			if e == nil {
+				return
+			}
+			tr.addLine(r.Now(), "status at %d: %v", station, e.GetStatus(now))
+			view, getErr := e.Get(now, r.spec.ID)
+			inspection, inspectErr := e.(fullEngine).Inspect(now, r.spec.ID)
+			tr.addLine(r.Now(), "get at %d: %v %v, inspect %v %v, saved %v", station, view, getErr, inspection, inspectErr, e.IsSaved(r.spec.ID))
+			if record, found := r.ReadRecord(station, r.spec.ID); found {
+				listed, err := e.(fullEngine).Describe(now, &record)
+				tr.addLine(r.Now(), "list at %d: %v %v", station, listed, err)
+			}
+			if station == r.target.Initiator {
+				plans, err := e.(fullEngine).Plan(now, request)
+				tr.addLine(r.Now(), "plan at %d: %v %v", station, plans, err)
+			}
+		})
+	}
+}
+
+// recordTrace runs until the time end, or if that is zero until just after the members close.
+func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Level, newEngine engineFactory, end time.Duration) *trace {
+	r, request := l.startRun(t, threshold, newEngine)
+	tr := &trace{allSavedAt: map[protocol.Level]time.Duration{}}
+	tr.attachHooks(r)
+	plainMembers := r.listMembers(false)
+	var relays []int
+	for station := range r.GetFleet().Stations() {
+		r.callEngine(station, func(now clock.Now, e sim.Engine) {
+			if status := e.GetStatus(now); status.IsRelay {
+				relays = append(relays, station)
+			}
+		})
+	}
+	r.onSaved = func(int, *decision.Record) {
+		lowest, highest := r.getLevelRange()
+		tr.highestLevel = highest
+		if _, isKnown := tr.allSavedAt[lowest]; !isKnown {
+			if tr.allSavedAt[lowest] = r.Now(); lowest == faultLevel-1 {
+				d.apply(r, plainMembers, relays)
+			}
+		}
+	}
+	r.waitUntil("the initiator has saved the target", func() bool { return r.spec.Rounds > 0 })
+	tr.closeAt = r.toTime(r.spec.CloseAt)
+	if end == 0 {
+		end = tr.closeAt + pollInterval
+	}
+	for r.Now() < end {
+		tr.pollStations(r, request)
+		r.advanceTo(r.Now() + pollInterval)
+	}
+	return tr
+}
+
+// getSecrecyEnd returns the time until which threshold must not show. Level K+1 is created after the
+// last member has saved K, at a relay that the test cannot see.
+func (tr *trace) getSecrecyEnd(threshold protocol.Level) time.Duration {
+	if threshold < tr.highestLevel {
+		return min(tr.allSavedAt[threshold], tr.closeAt)
+	}
+	return tr.closeAt
+}
+
+// findDifference returns the first line that is not the same in both traces, or false if one is a
+// prefix of the other.
+func (tr *trace) findDifference(other *trace) (difference traceLine, found bool) {
+	for i := range min(len(tr.lines), len(other.lines)) {
+		if a, b := tr.lines[i], other.lines[i]; a != b {
+			return traceLine{min(a.at, b.at), fmt.Sprintf("\n  %v: %s\nversus\n  %v: %s", a.at, a.text, b.at, b.text)}, true
+		}
+	}
+	return traceLine{}, false
+}
+
+// findLeak compares the thresholds around the highest level, and an early one, with the reference run.
+func findLeak(t *testing.T, l layout, d *disturbance, newEngine engineFactory) (leak string) {
+	reference := recordTrace(t, l, d, traceRounds, newEngine, 0)
+	if reference.highestLevel < faultLevel-1 {
+		t.Fatalf("the reference run ended at level %d, before the disturbance", reference.highestLevel)
+	}
+	top := min(reference.highestLevel, traceRounds-2)
+	for _, threshold := range slices.Compact([]protocol.Level{1, top - 1, top, top + 1}) {
+		secrecyEnd := reference.getSecrecyEnd(threshold)
+		// The extra time lets the runs diverge, which shows that the trace is sensitive to K.
+		candidate := recordTrace(t, l, d, threshold, newEngine, min(secrecyEnd+5*time.Second, reference.closeAt+pollInterval))
+		difference, found := reference.findDifference(candidate)
+		if found && difference.at < secrecyEnd {
+			return fmt.Sprintf("thresholds %d and %d differ before %v:%s", traceRounds, threshold, secrecyEnd, difference.text)
+		}
+		if !found && threshold == 1 {
+			t.Errorf("thresholds %d and 1 never differ", traceRounds)
+		}
+	}
+	return ""
+}
+
+func TestRule2ThresholdDoesNotShow(t *testing.T) {
+	for topology, l := range findLayouts(t) {
+		for _, d := range disturbances {
+			t.Run(topology+"/"+d.name, func(t *testing.T) {
+				t.Parallel()
+				if leak := findLeak(t, l, &d, nil); leak != "" {
+					t.Error(leak)
+				}
+			})
+		}
+	}
+}
+
+func TestTraceComparisonFindsLeaks(t *testing.T) {
+	for name, newEngine := range map[string]engineFactory{"stop at the threshold": newStoppingEngine, "report at once after a restart": newEagerRestartEngine} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if findLeak(t, layout{0, 5, 20 * time.Second}, &disturbances[1], newEngine) == "" {
+				t.Error("no difference was found")
+			}
+		})
+	}
+}
