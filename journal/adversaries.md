@@ -1,0 +1,74 @@
+# Making the 1/R bound checkable
+
+## The problem
+
+Scenario runs show almost no splits, because the settle period heals short faults and most decisions end at K+1
+before a fault arrives. A broken engine with a fixed threshold would show almost none too. So "splits within
+the budget" in a report is weak evidence. The checks had to reach the bound, and fail for a broken protocol.
+
+## Exhaustive search
+
+| Option | Result |
+|---|---|
+| Enumerate schedules, count the thresholds that split each | Not built. It covers only an adversary that does not adapt |
+| Tell the adversary what rule 2 allows, as a list of events | Not built. It assumes the rule that is being tested |
+| **Run all R thresholds in lockstep; partition them when any output differs; take the best sum** | Kept. Leaks are found and not assumed away. It gives 1 of R for the production code, 2 of 3 with no settle period or an eager restart, and 3 of 3 for stopping at K |
+
+The network is the set of all messages ever sent, and a failed sync is a write that is replaced before it is
+confirmed. Neither needs a queue, which keeps 3 members, R = 3 and 2 relays at 6.2 million positions (215 s).
+4 members with R = 2 took 37 million positions, 704 s and 14 GB; symmetry reduction would be the next step.
+The large sizes ran before `Member.InferGroup` was factored out of `GetResult`; the default sizes ran after too.
+
+Wrong guess: "a closed member acknowledges arrivals" broke nothing (1 of 3, no gap). Members close only after the
+last level exists, so rule 8 hides that breach of rule 3. It shows once a *restarted* member does it (3 of 3).
+
+## Adversaries (simulated)
+
+Stopping one member from *receiving* is optimal, and its timing hardly matters. The member's last claim still
+arrives, so the next level is always created and the gap is always 1. Killing a member during a write gets half of
+that, because the write lands half the time, and a tower outage about half as well.
+
+| Attempt at watching for a member that stops at K | Production engine, R = 10 | Engine that stops at K |
+|---|---|---|
+| Cut when any datagram goes 250 ms unanswered | 9.5% of 1,000 | 5 of 60 |
+| Cut when a station has 4 unanswered datagrams | 11 of 100 | 6 of 60 |
+| The same for each pair of stations | 8 of 60 | 7 of 40 |
+| **Learn which sizes are always answered; cut when one is not** | 2.2% of 4,000 | 34 of 40 |
+
+The first three look like the best adversary, and catch nothing: they fire early on ordinary traffic and become
+a blind cut. Only the broken engine showed it.
+
+Confirming syncs early was first caught, and then was not (0 of 60, no violation). The likely cause is that the
+restarted member recovered its GO from the group. Once the adversary also isolated it after the kill, 40 of 40
+outcomes flipped.
+
+## A finding: one-way delay passes for a clock error
+
+The proof assumes that clocks are within `max_clock_error`. The engine also *corrects* its timers by the measured
+offset when that is larger, and the network controls the measurement. With 1.5 to 3 s of delay toward an area
+relay, whose clock was exact, it measured half of that as its offset and created levels 550 ms into the settle
+period. A member 300 ms ahead had closed by then, which breaks rule 8 and allows 2/R.
+`TestRule8OneWayDelayDoesNotMoveSettlePeriod` reproduces it. Earlier versions of that test passed for the wrong
+reasons: on an idle fleet the relay took no delayed samples, and a wired relay with a wrong offset did not set the pace.
+
+## Two-phase commit as the peer (simulated)
+
+Without backoff, `tower-dark` gave GO 97.9%, 25 splits and 29.0% loss; with it 97.8%, 27 splits and 25.4% loss.
+Votes close at half the deadline, which leaves the other half for the commit; no other share was tried.
+
+On 400 stations, 10 towers and 60 decisions a second (`crashes` at its own size), against the engine's first
+version, before any tuning:
+
+| Scenario | Two-phase: GO, splits, kB | Untuned engine: GO, splits, kB |
+|---|---|---|
+| storm | 100%, 0, 10.8 | 37.9%, 1, 167 |
+| fades | 100%, 0, 9.5 | 85.4%, 1, 96 |
+| tower-dark | 91.5%, 31, 15.9 | 71.8%, 6, 75 |
+| crashes | 91.5%, 0, 4.5 | 73.0%, 4, 26 |
+
+Tuning can close the gap in storm and fades, but not the one in crashes: a level decision is exposed to a crash
+for all its K levels, and a restarted member may not resume. What the engine buys is fewer splits in tower-dark, and
+1/R where two-phase commit splits every time.
+
+The textbook level protocol on 160 stations at storm density gave GO 3.1%, 18 splits in 1,393, 2,119 kB a
+decision and 95% loss.
