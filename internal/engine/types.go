@@ -2,11 +2,11 @@ package engine
 
 import (
 	"io"
-	"net/netip"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/link"
 )
 
 // Settings are the operator's choices.
@@ -41,11 +41,7 @@ type Config struct {
 }
 
 // Datagram is one UDP payload to send.
-type Datagram struct {
-	Peer    fleet.StationID
-	Address netip.AddrPort
-	Payload []byte
-}
+type Datagram = link.Datagram
 
 // Output is the work that Advance hands to the caller. Datagrams, their payloads and Events are
 // valid until the next call of any Engine method. They depend only on writes that are already
@@ -61,21 +57,12 @@ type Output struct {
 }
 
 // PeerStatus is the measured state of the path to one peer.
-type PeerStatus struct {
-	Station     fleet.StationID
-	Reachable   bool
-	RoundTrip   time.Duration
-	Loss        float64
-	ClockOffset time.Duration
-}
+type PeerStatus = link.PeerStatus
 
 // Counters only increase.
 type Counters struct {
-	Opened, Busy, Infeasible            uint64
-	DatagramsSent, BytesSent            uint64
-	DatagramsReceived, DatagramsInvalid uint64
-	// DatagramsUnknownVersion is the part of DatagramsInvalid with an unknown wire version.
-	DatagramsUnknownVersion uint64
+	link.Counters
+	Opened, Busy, Infeasible uint64
 	// SpecsRejected counts decisions whose threshold did not unseal, as when fleet files differ.
 	SpecsRejected uint64
 }

@@ -3,6 +3,7 @@ package fleet
 
 import (
 	"net/netip"
+	"sync"
 	"time"
 )
 
@@ -62,6 +63,7 @@ type Fleet struct {
 	stations []Station
 	byID     map[StationID]*Station
 	byName   map[string]*Station
+	derived  sync.Map
 	// nextID is above every ID that this fleet or one that it was rebuilt from has used.
 	nextID StationID
 }

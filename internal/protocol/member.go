@@ -132,6 +132,16 @@ func (m *Member) Advertise() Claim {
 	}
 }
 
+// InferGroup returns what a closed member will know of the group once its latest state is saved.
+func (m *Member) InferGroup() Group { return m.inferGroup(m.latest) }
+
+func (m *Member) inferGroup(state Durable) Group {
+	if m.certain != GroupNone {
+		return m.certain
+	}
+	return state.InferGroup(m.threshold)
+}
+
 // GetResult returns the outcome that may be reported, and what is known of the group. The outcome
 // is OutcomeNone while the member is open, or closed with its outcome not yet on disk.
 func (m *Member) GetResult() (Outcome, Group) {
@@ -139,12 +149,8 @@ func (m *Member) GetResult() (Outcome, Group) {
 	if m.saved.Level >= m.threshold {
 		outcome = OutcomeGo
 	}
-	switch {
-	case !m.closed || outcome == OutcomeNone:
+	if !m.closed || outcome == OutcomeNone {
 		return OutcomeNone, GroupNone
-	case m.certain != GroupNone:
-		return outcome, m.certain
-	default:
-		return outcome, m.saved.InferGroup(m.threshold)
 	}
+	return outcome, m.inferGroup(m.saved)
 }

@@ -1,0 +1,89 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Vote records the controller's vote. The caller answers its client once IsSaved(id). Repeating a
+// vote is harmless.
+func (e *Engine) Vote(now clock.Now, id decision.ID, vote protocol.Vote) error {
+	if err := validateVote(vote); err != nil {
+		return err
+	}
+	view, err := e.Get(now, id)
+	m := e.live[id]
+	if m != nil {
+		latest, _ := m.member.GetUnsaved()
+		view.Vote = latest.Vote
+	}
+	switch {
+	case err != nil:
+		return err
+	case view.Vote == vote:
+		return nil
+	case view.Vote != protocol.VoteNone:
+		return decision.NewError(decision.CodeConflict, "vote", "the station has already voted %q, and a vote is final", view.Vote)
+	case m == nil || m.isRestored || m.member.IsClosed():
+		return decision.NewError(decision.CodeTooLate, "vote", "the decision has closed, or the station has restarted since its proposal")
+	case vote == protocol.VoteYes && now.Mono > m.createdAt+m.record.Spec.VoteBy:
+		return decision.NewError(decision.CodeTooLate, "vote", "vote_by was %s", id.CreatedAt().Add(m.record.Spec.VoteBy).Format(time.RFC3339Nano))
+	case vote == protocol.VoteYes && (!e.reconciler.IsCaughtUp() || e.getClockError(now) != 0):
+		return newRetryError(decision.CodeUnavailable, "the station cannot vote YES: %s", e.findNotReadyReason(now))
+	}
+	m.member.CastVote(vote)
+	m.advance(now)
+	return nil
+}
+
+// findLive returns a live decision with its timers run, or nil.
+func (e *Engine) findLive(now clock.Now, id decision.ID) *membership {
+	e.now = now
+	if m := e.live[id]; m != nil && now.Mono >= m.getCloseAt() {
+		m.advance(now)
+	}
+	return e.live[id]
+}
+
+// Get returns a decision. It may start a recovery; a decided event follows if that proves an outcome.
+func (e *Engine) Get(now clock.Now, id decision.ID) (decision.View, error) {
+	if m := e.findLive(now, id); m != nil {
+		return m.buildView(now), nil
+	}
+	return e.reconciler.Get(now, id)
+}
+
+// Describe is Get for a record that the caller has just read from the store, as in a listing.
+func (e *Engine) Describe(now clock.Now, record *decision.Record) (decision.View, error) {
+	if m := e.findLive(now, record.Spec.ID); m != nil {
+		return m.buildView(now), nil
+	}
+	return e.reconciler.Describe(now, record)
+}
+
+// Inspect returns the reports known so far and asks the members that have not reported. Poll it.
+func (e *Engine) Inspect(now clock.Now, id decision.ID) (decision.Inspection, error) {
+	if m := e.findLive(now, id); m != nil {
+		return decision.Inspection{}, decision.NewError(decision.CodeTooEarly, "id", "the decision can be inspected once its execution is settled, by %s",
+			m.record.Spec.ExecuteNotAfter().Format(time.RFC3339Nano))
+	}
+	return e.reconciler.Inspect(now, id)
+}
+
+// ConfirmExecute records that a controller is being handed the execute event, and reports whether
+// the execution window is still open by the monotonic clock. Hand the event over only on true. It may
+// be called once for each listener. With no call inside the window, the execution is missed.
+func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
+	m := e.findLive(now, id)
+	if m == nil {
+		return false
+	}
+	if m.record.Execution == decision.ExecutionDue {
+		m.record.Execution = decision.ExecutionExecuted
+		m.markRecordDirty()
+	}
+	return m.record.Execution == decision.ExecutionExecuted && now.Mono <= m.createdAt+m.record.Spec.Deadline+decision.ExecuteWindow
+}

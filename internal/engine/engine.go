@@ -1,0 +1,157 @@
+// Package engine is one station as a deterministic state machine: time, randomness, datagrams, API
+// calls and sync results go in; datagrams, events and batches to save come out. The daemon and the
+// simulator run the same Engine.
+//
+// An Engine is not safe for concurrent use. After one or more input calls, and at Output.WakeAt,
+// call Advance once. Refusals are *decision.Error.
+package engine
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/link"
+	"github.com/pelham-grid/gonogo/internal/planner"
+	"github.com/pelham-grid/gonogo/internal/reconcile"
+	"github.com/pelham-grid/gonogo/internal/relay"
+	"github.com/pelham-grid/gonogo/internal/session"
+)
+
+const (
+	// maxLiveDecisions bounds memory. Admission refuses far below it.
+	maxLiveDecisions = 1 << 14
+	// connectTime is how long a station keeps trying to reach its relays at start.
+	connectTime   = 30 * time.Second
+	neighborCount = 8
+)
+
+// Engine is one station.
+type Engine struct {
+	settings        Settings
+	self            *fleet.Station
+	fleet           *fleet.Fleet
+	random          io.Reader
+	thresholdRandom io.Reader
+	archive         decision.Archive
+
+	sessions   *session.Manager
+	transport  *link.Transport
+	relay      *relay.Relay
+	planner    *planner.Planner
+	reconciler *reconcile.Reconciler
+	timers     clock.Timers
+
+	live     map[decision.ID]*membership
+	liveKeys map[string]*membership
+	// unannounced waits for the station to catch up before its controller is asked to vote.
+	unannounced []*membership
+	writer      writer
+	// The station joins only decisions created after it started, by both of its clocks. It may have
+	// voted in an earlier one and lost the record.
+	joinAfter     time.Time
+	joinAfterMono time.Duration
+	drain         drainState
+
+	// now is the time of the current call, for callbacks that have none.
+	now      clock.Now
+	events   []decision.Event
+	counters Counters
+}
+
+// New starts a station from what its disk holds.
+func New(now clock.Now, config Config) (*Engine, error) {
+	self := config.Fleet.FindByID(config.Self)
+	if self == nil {
+		return nil, fmt.Errorf("station ID %d is not in the fleet", config.Self)
+	}
+	sessions, err := session.New(config.Self, config.Key, config.Fleet, config.Random)
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	if _, err := io.ReadFull(config.Random, seed[:]); err != nil {
+		return nil, fmt.Errorf("read random seed: %w", err)
+	}
+	jitter := rand.New(rand.NewChaCha8(seed))
+	e := &Engine{
+		settings: config.Settings, self: self, fleet: config.Fleet, archive: config.Archive,
+		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
+		live: make(map[decision.ID]*membership), liveKeys: make(map[string]*membership),
+		joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
+	}
+	e.transport = link.NewTransport(self, config.Fleet, sessions, jitter, (*host)(e))
+	e.relay = relay.New(self.ID, e.transport, &e.timers, e.toMono)
+	e.startPlanner(now)
+	e.reconciler = reconcile.New(now, reconcile.Config{
+		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
+		MaxClockError: config.MaxClockError, Retention: config.Retention, Random: jitter,
+		Neighbors: planner.GetPlacement(config.Fleet).ListNeighbors(self, neighborCount),
+	}, (*host)(e))
+	for _, record := range config.Recovered.Unfinished {
+		e.restore(now, record)
+	}
+	return e, nil
+}
+
+// startPlanner plans with the current fleet, and sets up the sessions that every decision will need.
+func (e *Engine) startPlanner(now clock.Now) {
+	e.planner = planner.New(e.self, e.transport, e.settings.MaxClockError, e.relay.GetMembershipRate)
+	for _, station := range planner.GetPlacement(e.fleet).ListRelays(e.self.ID) {
+		e.transport.GetLink(station.ID).Probe(now, connectTime)
+	}
+}
+
+// Receive takes one datagram. It does not retain payload.
+func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
+	e.now = now
+	e.transport.Receive(now, from, payload)
+}
+
+// Advance runs timers and returns the pending work.
+func (e *Engine) Advance(now clock.Now) Output {
+	e.now = now
+	for e.timers.FireNext(now, now.Mono) {
+	}
+	wakeAt := e.reconciler.Advance(now)
+	e.announceWaiting(now)
+	e.transport.DeliverLocal(now)
+	output := Output{Batch: e.takeBatch(now)}
+	output.Datagrams, output.WakeAt = e.transport.Transmit(now)
+	output.WakeAt = min(output.WakeAt, wakeAt, e.timers.GetNext())
+	output.Events, e.events = e.events, e.events[:0]
+	return output
+}
+
+// SetFleet replaces the fleet and this station's key. On an error nothing changes.
+func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) error {
+	self := f.FindByID(e.self.ID)
+	switch {
+	case self == nil || self.Name != e.self.Name:
+		return fmt.Errorf("the fleet has no station %q with ID %d", e.self.Name, e.self.ID)
+	case self.PublicKey != key.DerivePublicKey():
+		return fmt.Errorf("the private key does not match the fleet's public key of station %q", self.Name)
+	}
+	e.now, e.self, e.fleet = now, self, f
+	e.transport.SetFleet(now, self, f, e.sessions.SetFleet(f, key))
+	e.startPlanner(now)
+	return nil
+}
+
+// getClockError returns the offset from the peers' clocks if it is beyond the limit, else zero.
+func (e *Engine) getClockError(now clock.Now) time.Duration {
+	if offset := e.transport.GetClockOffset(now); offset.Abs() > e.settings.MaxClockError {
+		return offset
+	}
+	return 0
+}
+
+// toMono converts a time of a spec to the monotonic clock, by the peers' clocks if the own one is wrong.
+func (e *Engine) toMono(now clock.Now, wall time.Time) time.Duration {
+	return now.ToMono(wall) + e.getClockError(now)
+}

@@ -1,0 +1,120 @@
+package engine
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/planner"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+func newInvalidError(field, format string, args ...any) error {
+	return decision.NewError(decision.CodeInvalid, field, format, args...)
+}
+
+// toRounds returns the least R with 1/R at most risk, allowing for the rounding of a decimal like 0.02.
+func toRounds(risk float64) int {
+	return int(math.Ceil(min(1/risk, 2*protocol.MaxRounds) * (1 - 1e-12)))
+}
+
+// validateRequest checks every field that planning uses.
+func (e *Engine) validateRequest(request *decision.Request) (planner.Request, error) {
+	members, err := e.resolveMembers(request.Members)
+	result := planner.Request{
+		Members: members, Rounds: request.Rounds, MinRounds: toRounds(e.settings.RiskCeiling),
+		Deadline: request.Deadline.Truncate(time.Millisecond), RideThrough: request.RideThrough.Truncate(time.Millisecond),
+	}
+	switch {
+	case err != nil:
+		return result, err
+	case request.Rounds < 0 || request.Rounds > protocol.MaxRounds:
+		return result, newInvalidError("rounds", "%d is outside the range 1 to %d", request.Rounds, protocol.MaxRounds)
+	case request.Rounds != 0 && request.MaxRisk != 0:
+		return result, newInvalidError("max_risk", "give rounds or max_risk, not both")
+	case request.MaxRisk != 0 && !(request.MaxRisk >= 1.0/protocol.MaxRounds && request.MaxRisk <= 1):
+		return result, newInvalidError("max_risk", "%v is outside the range %v to 1", request.MaxRisk, 1.0/protocol.MaxRounds)
+	case request.Deadline != 0 && (result.Deadline <= 0 || result.Deadline > decision.MaxDeadline):
+		return result, newInvalidError("deadline", "%v is outside the range 1ms to %v", request.Deadline, decision.MaxDeadline)
+	case request.RideThrough < 0 || request.RideThrough > decision.MaxDeadline/4:
+		return result, newInvalidError("ride_through", "%v is outside the range 0s to %v", request.RideThrough, decision.MaxDeadline/4)
+	case request.MaxRisk != 0:
+		// A lower risk than the caller can bear still meets the request.
+		result.Rounds = max(toRounds(request.MaxRisk), result.MinRounds)
+	case request.Rounds == 0 && request.Deadline == 0:
+		result.Rounds = max(toRounds(e.settings.DefaultRisk), result.MinRounds)
+	}
+	if result.Rounds != 0 && result.Rounds < result.MinRounds {
+		return result, newInvalidError("rounds", "a split bound of 1/%d is above this station's risk ceiling of %v; use at least %d rounds",
+			result.Rounds, e.settings.RiskCeiling, result.MinRounds)
+	}
+	return result, nil
+}
+
+// resolveMembers returns the named stations and this one, in order of ID.
+func (e *Engine) resolveMembers(names []string) ([]*fleet.Station, error) {
+	if len(names) > protocol.MaxMembers {
+		return nil, newInvalidError("members", "%d members exceed the limit of %d", len(names), protocol.MaxMembers)
+	}
+	members := make([]*fleet.Station, 0, len(names)+1)
+	for _, name := range names {
+		station := e.fleet.FindByName(name)
+		switch {
+		case station == nil:
+			return nil, newInvalidError("members", "station %.80q is not in the fleet", name)
+		case slices.Contains(members, station):
+			return nil, newInvalidError("members", "station %q is listed twice", name)
+		}
+		members = append(members, station)
+	}
+	if !slices.Contains(members, e.self) {
+		members = append(members, e.self)
+	}
+	if index := slices.IndexFunc(members, func(s *fleet.Station) bool { return s.RelayOnly }); index >= 0 {
+		return nil, newInvalidError("members", "station %q is a wired relay and cannot be a member", members[index].Name)
+	}
+	if len(members) < protocol.MinMembers || len(members) > protocol.MaxMembers {
+		return nil, newInvalidError("members", "the group has %d members with the initiator, expected %d to %d", len(members), protocol.MinMembers, protocol.MaxMembers)
+	}
+	slices.SortFunc(members, func(a, b *fleet.Station) int { return cmp.Compare(a.ID, b.ID) })
+	return members, nil
+}
+
+// validateAction checks the fields that only opening uses.
+func validateAction(request *decision.Request) error {
+	switch {
+	case request.Action == "" || len(request.Action) > decision.MaxActionBytes || !utf8.ValidString(request.Action):
+		return newInvalidError("action", "expected 1 to %d bytes of UTF-8, got %d bytes", decision.MaxActionBytes, len(request.Action))
+	case len(request.IdempotencyKey) > decision.MaxIdempotencyKeyBytes:
+		return newInvalidError("idempotency_key", "%d bytes exceed the limit of %d", len(request.IdempotencyKey), decision.MaxIdempotencyKeyBytes)
+	case request.Vote != protocol.VoteNone:
+		return validateVote(request.Vote)
+	default:
+		return nil
+	}
+}
+
+func validateVote(vote protocol.Vote) error {
+	if vote != protocol.VoteYes && vote != protocol.VoteNo {
+		return newInvalidError("vote", "%.20q is neither %q nor %q", vote, protocol.VoteYes, protocol.VoteNo)
+	}
+	return nil
+}
+
+// digestRequest identifies a request, so that an idempotency key cannot return another request's
+// decision. The result is stored, so its definition is part of the disk format.
+func digestRequest(request *decision.Request, members []*fleet.Station) uint64 {
+	encoded := fmt.Appendf(nil, "%q %q %d %v %d %d %t", request.Action, request.Vote, request.Rounds, request.MaxRisk, request.Deadline, request.RideThrough, request.Test)
+	for _, member := range members {
+		encoded = binary.AppendUvarint(encoded, uint64(member.ID))
+	}
+	digest := sha256.Sum256(encoded)
+	return binary.BigEndian.Uint64(digest[:])
+}

@@ -1,0 +1,110 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+const (
+	// writeRetryDelay spaces the attempts on a disk that fails.
+	writeRetryDelay = 250 * time.Millisecond
+	// stallTime is the age of an outstanding batch at which the disk counts as faulty.
+	stallTime = 2 * time.Second
+)
+
+// writer gathers every change of the station into one batch, so that one sync covers them all.
+type writer struct {
+	queue   []*membership
+	batch   decision.Batch
+	writing []write
+	// isOutstanding means that the caller holds batch, since startedAt.
+	isOutstanding bool
+	startedAt     time.Duration
+	hasFailed     bool
+	retryAt       time.Duration
+	// retryTimer only causes a call of Advance.
+	retryTimer clock.Timer
+}
+
+// write is one membership's part of the outstanding batch.
+type write struct {
+	membership *membership
+	state      protocol.Durable
+	isRecord   bool
+}
+
+func (w *writer) enqueue(m *membership) {
+	if !m.isQueued {
+		m.isQueued = true
+		w.queue = append(w.queue, m)
+	}
+}
+
+func (w *writer) isFaulty(now clock.Now) bool {
+	return w.hasFailed || w.isOutstanding && now.Mono-w.startedAt > stallTime
+}
+
+func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
+	w := &e.writer
+	if w.isOutstanding || now.Mono < w.retryAt {
+		return nil
+	}
+	w.batch = decision.Batch{Records: w.batch.Records[:0], Levels: w.batch.Levels[:0]}
+	for _, m := range w.queue {
+		state, _ := m.member.GetUnsaved()
+		isRecord := m.isRecordDirty || state.Vote != m.member.GetSaved().Vote
+		if isRecord {
+			w.batch.Records = append(w.batch.Records, m.buildRecord())
+		} else {
+			w.batch.Levels = append(w.batch.Levels, decision.LevelUpdate{ID: m.record.Spec.ID, Level: state.Level})
+		}
+		w.writing = append(w.writing, write{membership: m, state: state, isRecord: isRecord})
+		m.isQueued, m.isRecordDirty, m.isWriting = false, false, true
+	}
+	clear(w.queue)
+	w.queue = w.queue[:0]
+	e.reconciler.AppendWrites(&w.batch)
+	if len(w.batch.Records)+len(w.batch.Levels) == 0 && w.batch.LostBefore.IsZero() {
+		return nil
+	}
+	w.isOutstanding, w.startedAt = true, now.Mono
+	return &w.batch
+}
+
+// CompleteSync reports the result of the outstanding batch. After an error nothing counts as saved,
+// and the engine hands the same state over again in a later batch.
+func (e *Engine) CompleteSync(now clock.Now, err error) {
+	w := &e.writer
+	e.now, w.isOutstanding, w.hasFailed = now, false, err != nil
+	if err != nil {
+		w.retryAt, w.retryTimer.Fire = now.Mono+writeRetryDelay, func(clock.Now) {}
+		e.timers.Set(&w.retryTimer, w.retryAt)
+	}
+	e.reconciler.CompleteSync(now, err)
+	for _, write := range w.writing {
+		m := write.membership
+		m.isWriting = false
+		if err == nil {
+			m.member.ConfirmSaved(write.state)
+			m.isSpecSaved = true
+		} else {
+			m.isRecordDirty = m.isRecordDirty || write.isRecord
+		}
+		m.advance(now)
+	}
+	clear(w.writing)
+	w.writing = w.writing[:0]
+}
+
+// IsSaved reports whether the spec, and the vote if there is one, are on disk. It changes only in CompleteSync.
+func (e *Engine) IsSaved(id decision.ID) bool {
+	m := e.live[id]
+	if m == nil {
+		return true
+	}
+	latest, _ := m.member.GetUnsaved()
+	return m.isSpecSaved && latest.Vote == m.member.GetSaved().Vote
+}

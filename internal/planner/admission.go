@@ -1,0 +1,46 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+const (
+	// Between these utilizations a falling share of decisions is admitted. A ramp, unlike a switch,
+	// does not oscillate with the delay of the relay's advert.
+	shedStart = 0.9
+	shedEnd   = 1.2
+	// offerBytesPerMember is what opening a decision costs its initiator's relay, with repeats.
+	offerBytesPerMember = 120
+
+	busyRetryAfter = time.Second
+)
+
+// GetUtilization returns the reserved share of the capacity that this station's decisions draw on.
+func (p *Planner) GetUtilization(now clock.Now) float64 {
+	utilization := 0.0
+	for _, relay := range p.placement.ListRelays(p.self.ID) {
+		utilization = max(utilization, p.getNetwork(now, relay).Utilization)
+	}
+	return utilization
+}
+
+// Admit reserves capacity for plan, or refuses it as busy, from local state alone. The test does not
+// look at the size of the group, so large groups are not starved.
+func (p *Planner) Admit(now clock.Now, plan *Plan) error {
+	// The relay's advert does not yet include what this station admitted in the last moments.
+	ownRate := min(p.self.Link.Rate.BytesPerSecond(), p.placement.getTowerShare(p.self)*Tune["cell"]/2)
+	utilization := max(plan.utilization, p.admittedBytes.Get(now.Mono)/(ownRate*Tune["payload"]))
+	p.credit = min(p.credit+min(max((shedEnd-utilization)/(shedEnd-shedStart), 0), 1), 2)
+	if p.credit < 1 || plan.isCrowdedOut {
+		err := decision.NewError(decision.CodeBusy, "", "the links of this area have no capacity left for the decision (utilization %.2f)", utilization)
+		err.RetryAfter = busyRetryAfter
+		return err
+	}
+	p.credit--
+	p.admittedBytes.Add(now.Mono, float64(len(plan.Spec.Members))*offerBytesPerMember/4)
+	p.dedicatedBytes.Add(now.Mono, plan.dedicatedBytes)
+	return nil
+}

@@ -1,0 +1,190 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/link"
+	"github.com/pelham-grid/gonogo/internal/planner"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// maxInbounds bounds the streams that peers can open for one decision.
+const maxInbounds = 8 * protocol.MaxMembers
+
+// relayed is one decision at one relay.
+type relayed struct {
+	relay *Relay
+	id    decision.ID
+	// offer is nil while other relays' streams have arrived ahead of it.
+	offer *wire.Offer
+	// route is the offer's route, followed by the initiator as the relay of last resort.
+	route     wire.Route
+	selfIndex int
+	all       protocol.MemberSet
+	pace      planner.Pace
+
+	state protocol.State
+	// result is UpdateAllGo or UpdateVeto once a member has proven one.
+	result     wire.Update
+	isSettling bool
+
+	// served is the assigned members plus those adopted from failed relays; reachable is the part
+	// of it that answers.
+	served, reachable protocol.MemberSet
+	// members is indexed like the spec's members, and peers like route.
+	members []memberEdge
+	peers   []peerEdge
+	// early holds what other relays sent before the offer.
+	early    []*peerSink
+	inbounds []link.Inbound
+	// upstream is the route index of the relay that the offer came from or, at the initiator, went to.
+	upstream int
+
+	orphanedAt, checkAt, settleAt, endAt time.Duration
+	timer                                clock.Timer
+}
+
+// start takes the offer, which came from sender, and reports whether it is for this relay and current.
+func (d *relayed) start(now clock.Now, offer *wire.Offer, sender fleet.StationID) bool {
+	r, spec, initiator := d.relay, &offer.Spec, d.id.Initiator()
+	route := offer.Route
+	if route.FindRelay(initiator) < 0 {
+		route = append(slices.Clip(route), wire.Assignment{Relay: initiator})
+	}
+	createdAt, selfIndex := r.toMono(now, d.id.CreatedAt()), route.FindRelay(r.self)
+	if selfIndex < 0 || createdAt+spec.Deadline < now.Mono || createdAt > now.Mono+time.Minute {
+		return false
+	}
+	d.offer, d.route, d.selfIndex, d.all = offer, route, selfIndex, protocol.AllMembers(len(spec.Members))
+	d.pace = planner.NewPace(spec, r.transport.GetFleet(), createdAt)
+	d.settleAt, d.endAt = createdAt+spec.SettleAt, createdAt+spec.Deadline
+	d.isSettling = now.Mono >= d.settleAt
+	d.orphanedAt, d.checkAt = clock.Never, clock.Never
+	d.members, d.peers = make([]memberEdge, len(spec.Members)), make([]peerEdge, len(route))
+	for index := range d.peers {
+		d.peers[index] = peerEdge{decision: d, index: index, cover: protocol.State{Seen: route[index].Members}}
+	}
+	r.activeCount++
+	r.memberships.Add(now.Mono, float64(route[selfIndex].Members.Count()))
+
+	initiatorIndex, _ := spec.FindMember(initiator)
+	distributor := route.FindAssignment(initiatorIndex)
+	d.upstream = route.FindRelay(sender)
+	if sender == r.self {
+		d.upstream = distributor
+	}
+	d.openPeers(now, distributor)
+	d.serveMembers(now, route[selfIndex].Members)
+	for _, sink := range d.early {
+		sink.attach(now)
+	}
+	d.early = nil
+	d.checkCoverage(now)
+	return true
+}
+
+func (d *relayed) addInbound(inbound link.Inbound) bool {
+	if len(d.inbounds) >= maxInbounds {
+		return false
+	}
+	d.inbounds = append(d.inbounds, inbound)
+	return true
+}
+
+func (d *relayed) isOver() bool { return d.result.Kind != wire.UpdateNone }
+
+// merge takes in a true state, and passes on what follows from it.
+func (d *relayed) merge(now clock.Now, other protocol.State) {
+	other.Seen &= d.all
+	merged := d.state.Merge(other)
+	if merged == d.state || int(merged.Level) > d.offer.Spec.Rounds+1 {
+		return
+	}
+	previousLevel := d.state.Level
+	d.state = merged
+	d.reportToPeers(now)
+	if now.Mono < d.settleAt {
+		d.state = d.state.Raise(d.all)
+	}
+	if d.state.Level != previousLevel {
+		d.pace.Update(now.Mono, d.state.Level)
+	}
+	if d.state.Level != previousLevel || d.isSettling {
+		d.reportToMembers(now, d.served)
+	}
+}
+
+// finish passes a group result to every member and relay, and ends the exchange of levels.
+func (d *relayed) finish(now clock.Now, result wire.Update) {
+	if d.isOver() {
+		return
+	}
+	d.result = result
+	d.relay.activeCount--
+	interval := d.pace.GetResultInterval(result)
+	for index := range d.served.Indexes() {
+		d.members[index].stream.Finish(now, result, interval)
+	}
+	for index := range d.peers {
+		d.peers[index].stream.Finish(now, result, interval)
+	}
+	d.closeInbounds()
+	d.setTimer()
+}
+
+func (d *relayed) closeInbounds() {
+	for _, inbound := range d.inbounds {
+		inbound.Close()
+	}
+	d.inbounds = nil
+}
+
+func (d *relayed) setTimer() {
+	at := d.endAt
+	if !d.isOver() {
+		at = min(at, d.checkAt, d.orphanedAt)
+		if !d.isSettling {
+			at = min(at, d.settleAt)
+		}
+	}
+	d.relay.timers.Set(&d.timer, at)
+}
+
+func (d *relayed) runTimer(now clock.Now) {
+	if now.Mono >= d.endAt {
+		d.free()
+		return
+	}
+	if !d.isSettling && now.Mono >= d.settleAt {
+		d.isSettling = true
+		d.reportToMembers(now, d.served)
+	}
+	if now.Mono >= d.checkAt {
+		d.resendOffers(now)
+	}
+	d.checkCoverage(now)
+}
+
+func (d *relayed) free() {
+	if d.offer != nil && !d.isOver() {
+		d.relay.activeCount--
+	}
+	for index := range d.members {
+		d.members[index].stream.Close()
+		d.members[index].releasing.Close()
+	}
+	for index := range d.peers {
+		d.peers[index].stream.Close()
+	}
+	d.closeInbounds()
+	delete(d.relay.decisions, d.id)
+}
+
+func (d *relayed) getStateUpdate() wire.Update {
+	return wire.Update{Kind: wire.UpdateState, Level: d.state.Level, Members: d.state.Seen}
+}

@@ -1,0 +1,180 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/link"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// offerResendDelay is how long a relay waits for another to show that it has the offer.
+const offerResendDelay = 1500 * time.Millisecond
+
+// peerEdge is the relay's side of its exchange with another relay of the route.
+type peerEdge struct {
+	decision *relayed
+	index    int
+	link     *link.Link
+	stream   *link.Stream
+	// cover is the members that the peer last reported to serve, at the level of that report.
+	cover protocol.State
+	// isOpen means that this relay exchanges with the peer; link is still nil if it is not in the fleet.
+	isOpen, hasOffered, hasBound, hasReported bool
+}
+
+// openPeers starts the streams that a healthy run needs. The offer travels from the initiator to
+// its relay, the distributor, and from there to the others. Standbys hear only from the distributor.
+func (d *relayed) openPeers(now clock.Now, distributor int) {
+	isInitiator := d.relay.self == d.id.Initiator()
+	for index, assignment := range d.offer.Route {
+		switch {
+		case index == d.selfIndex:
+		case d.selfIndex == distributor:
+			d.peers[index].open(now, index != d.upstream)
+		case index == distributor:
+			d.peers[index].open(now, isInitiator)
+		case assignment.Members != 0 && d.route[d.selfIndex].Members != 0:
+			d.peers[index].open(now, false)
+		}
+	}
+}
+
+// open starts the stream to the peer, or replaces it with one that carries the offer.
+func (e *peerEdge) open(now clock.Now, withOffer bool) {
+	d := e.decision
+	e.isOpen, e.hasOffered, e.link = true, withOffer, d.relay.transport.GetLink(d.route[e.index].Relay)
+	if e.link == nil {
+		return
+	}
+	binding := wire.Binding{Direction: wire.RelayToRelay, ID: d.id}
+	if withOffer {
+		binding.Offer = d.offer
+	} else if !e.hasBound {
+		d.checkAt = min(d.checkAt, now.Mono+offerResendDelay)
+	}
+	e.stream.Close()
+	e.stream = e.link.Open(now, binding.Encode(), d.pace.GetRelayInterval(), e)
+}
+
+// resendOffers covers for a distributor that could not reach a relay, and for a relay that restarted.
+func (d *relayed) resendOffers(now clock.Now) {
+	d.checkAt = clock.Never
+	for index := range d.peers {
+		if e := &d.peers[index]; e.isOpen && !e.hasBound && !e.hasOffered {
+			e.open(now, true)
+		}
+	}
+}
+
+// reportToPeers tells the other relays once every reachable member has the current level.
+func (d *relayed) reportToPeers(now clock.Now) {
+	assigned := d.route[d.selfIndex].Members
+	var update wire.Update
+	switch {
+	case !d.state.Seen.Covers(d.reachable) && d.isSettling:
+		update = d.getStateUpdate()
+	case !d.state.Seen.Covers(d.reachable) || d.served == 0:
+		return
+	case d.reachable == assigned && assigned != 0:
+		update = wire.Update{Kind: wire.UpdateLevel, Level: d.state.Level}
+	default:
+		update = wire.Update{Kind: wire.UpdateCover, Level: d.state.Level, Members: d.reachable}
+	}
+	interval := d.pace.GetRelayInterval()
+	for index := range d.peers {
+		e := &d.peers[index]
+		// A standby is told only that members need it, and the initiator not even that.
+		isStandbyNeeded := update.Kind == wire.UpdateCover && index < len(d.offer.Route)
+		if d.route[index].Members != 0 || e.hasReported || isStandbyNeeded {
+			e.stream.Set(now, update, interval)
+		}
+	}
+}
+
+// peerSink is one inbound stream from another relay. It buffers until the decision has its offer.
+type peerSink struct {
+	decision *relayed
+	inbound  link.Inbound
+	edge     *peerEdge
+	buffered wire.Update
+}
+
+func (d *relayed) bindPeer(now clock.Now, inbound link.Inbound) link.Sink {
+	sink := &peerSink{decision: d, inbound: inbound}
+	if d.offer == nil {
+		if !d.addInbound(inbound) {
+			return nil
+		}
+		d.early = append(d.early, sink)
+		return sink
+	}
+	sink.attach(now)
+	if d.isOver() || !d.addInbound(inbound) {
+		return nil
+	}
+	d.checkCoverage(now)
+	return sink
+}
+
+func (s *peerSink) attach(now clock.Now) {
+	d := s.decision
+	index := d.route.FindRelay(s.inbound.Link.Peer().ID)
+	if index < 0 || index == d.selfIndex {
+		return
+	}
+	s.edge = &d.peers[index]
+	s.edge.hasBound = true
+	if !s.edge.isOpen {
+		s.edge.open(now, false)
+		if d.isOver() {
+			s.edge.stream.Finish(now, d.result, d.pace.GetResultInterval(d.result))
+		}
+	}
+	s.Deliver(now, s.buffered)
+}
+
+// Deliver takes the other relay's report.
+func (s *peerSink) Deliver(now clock.Now, update wire.Update) {
+	d, e := s.decision, s.edge
+	if e == nil {
+		if s.buffered.Kind < wire.UpdateAllGo && (update.Kind >= wire.UpdateAllGo || update.Level >= s.buffered.Level) {
+			s.buffered = update
+		}
+		return
+	}
+	if d.isOver() {
+		return
+	}
+	state := protocol.State{Level: update.Level, Seen: update.Members}
+	switch update.Kind {
+	case wire.UpdateLevel:
+		state.Seen = d.route[e.index].Members
+		fallthrough
+	case wire.UpdateCover:
+		previous, hadReported := e.cover.Seen, e.hasReported
+		if !hadReported {
+			e.cover, e.hasReported = state, true
+		}
+		e.cover = e.cover.Merge(state)
+		d.merge(now, state)
+		if e.cover.Seen != previous || !hadReported && d.route[e.index].Members == 0 {
+			d.checkCoverage(now)
+		}
+	case wire.UpdateState:
+		d.merge(now, state)
+	case wire.UpdateAllGo, wire.UpdateVeto:
+		d.finish(now, update)
+	}
+}
+
+// NotePeerChanged starts a failover, or offers the decision again to a relay that restarted.
+func (e *peerEdge) NotePeerChanged(now clock.Now, restarted bool) {
+	d := e.decision
+	if restarted {
+		e.hasBound = false
+		d.checkAt = now.Mono
+	}
+	d.checkCoverage(now)
+}
