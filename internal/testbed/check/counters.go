@@ -50,4 +50,5 @@ func (c *counters) addHealth(health *history.Health) {
 	sum.MaxLateness = max(sum.MaxLateness, health.MaxLateness)
 	sum.CPU = max(sum.CPU, health.CPU)
 	sum.MaxNodeRSS = max(sum.MaxNodeRSS, health.MaxNodeRSS)
+	sum.MaxNodePSS = max(sum.MaxNodePSS, health.MaxNodePSS)
 }

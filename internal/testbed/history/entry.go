@@ -206,6 +206,8 @@ const (
 	FaultDiskStall     FaultKind = "disk_stall"
 	FaultDiskFull      FaultKind = "disk_full"
 	FaultClockSkew     FaultKind = "clock_skew"
+	// FaultDrain ends when its stations are ready again, which may be after Fault.End.
+	FaultDrain FaultKind = "drain"
 )
 
 // Disk says which disk a killed station restarts with. The empty value means DiskKeep.
@@ -253,6 +255,9 @@ type Health struct {
 	CPU float64 `json:"cpu,omitempty"`
 	// MaxNodeRSS is the resident size of the largest station process, in bytes.
 	MaxNodeRSS uint64 `json:"max_node_rss,omitempty"`
+	// MaxNodePSS is the largest proportional set size in bytes. Unlike the RSS, it divides the
+	// executable's pages among the processes that map them.
+	MaxNodePSS uint64 `json:"max_node_pss,omitempty"`
 }
 
 // LateThreshold is the lateness from which a datagram counts in Health.LateDatagrams.

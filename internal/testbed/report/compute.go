@@ -213,7 +213,7 @@ func (r *Report) countTraffic(result *check.Result) {
 		r.Machine = &Machine{
 			Interfered:  m.KernelDrops > 0 || float64(m.LateDatagrams) > LateShareLimit*float64(r.Datagrams),
 			KernelDrops: m.KernelDrops, LateDatagrams: m.LateDatagrams, MaxLatenessMs: m.MaxLateness.Seconds() * 1000,
-			MaxCPU: m.CPU, MaxNodeRSSBytes: m.MaxNodeRSS, MemoryFileSystem: m.MemoryFileSystem,
+			MaxCPU: m.CPU, MaxNodeRSSBytes: m.MaxNodeRSS, MaxNodePSSBytes: m.MaxNodePSS, MemoryFileSystem: m.MemoryFileSystem,
 			ToleranceMs: result.Tolerance.Seconds() * 1000,
 		}
 	}

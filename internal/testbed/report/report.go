@@ -123,6 +123,7 @@ type Machine struct {
 	MaxLatenessMs    float64 `json:"max_lateness_ms"`
 	MaxCPU           float64 `json:"max_cpu"`
 	MaxNodeRSSBytes  uint64  `json:"max_node_rss_bytes"`
+	MaxNodePSSBytes  uint64  `json:"max_node_pss_bytes"`
 	MemoryFileSystem bool    `json:"memory_file_system"`
 	ToleranceMs      float64 `json:"tolerance_ms"`
 }

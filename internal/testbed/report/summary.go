@@ -117,8 +117,8 @@ func (r *Report) listRows() []row {
 		add("Faults", "%s", formatCounts(faultCounts))
 	}
 	if m := r.Machine; m != nil {
-		add("Machine", "%s kernel drops, %s late datagrams, CPU at most %.0f%%, largest node %.1f MB",
-			formatCount(m.KernelDrops), formatCount(m.LateDatagrams), 100*m.MaxCPU, float64(m.MaxNodeRSSBytes)/1e6)
+		add("Machine", "%s kernel drops, %s late datagrams, CPU at most %.0f%%, largest node %.1f MB RSS, %.1f MB PSS",
+			formatCount(m.KernelDrops), formatCount(m.LateDatagrams), 100*m.MaxCPU, float64(m.MaxNodeRSSBytes)/1e6, float64(m.MaxNodePSSBytes)/1e6)
 	}
 	return rows
 }

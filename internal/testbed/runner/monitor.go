@@ -86,8 +86,9 @@ func (m *monitor) recordSample(processCount int) (*history.Traffic, *history.Hea
 		// The count of lost bundles falls when a reordered one arrives.
 		KernelDrops:   current.GetMachineDrops() - min(previous.GetMachineDrops(), current.GetMachineDrops()),
 		LateDatagrams: current.Late - previous.Late, MaxLateness: current.MaxLateness,
-		CPU: m.readCPUShare(), MaxNodeRSS: m.readPeakRSS(processCount),
+		CPU: m.readCPUShare(),
 	}
+	health.MaxNodeRSS, health.MaxNodePSS = m.readNodeMemory(processCount)
 	m.run.record(&history.Entry{Kind: history.KindTraffic, Traffic: traffic})
 	m.run.record(&history.Entry{Kind: history.KindHealth, Health: health})
 	return traffic, health
@@ -113,8 +114,8 @@ func (m *monitor) readCPUShare() float64 {
 	return busy / (busy + max(idle, 0))
 }
 
-// readPeakRSS returns the highest peak among the next processCount stations.
-func (m *monitor) readPeakRSS(processCount int) (peakBytes uint64) {
+// readNodeMemory returns the highest peak RSS and current PSS among the next processCount stations.
+func (m *monitor) readNodeMemory(processCount int) (rssBytes, pssBytes uint64) {
 	stations := m.run.stations
 	for range min(processCount, len(stations)) {
 		m.nextStation = (m.nextStation + 1) % len(stations)
@@ -124,10 +125,12 @@ func (m *monitor) readPeakRSS(processCount int) (peakBytes uint64) {
 		}
 		if entry, err := procfs.NewProc(sampled.command.Process.Pid); err == nil {
 			status, _ := entry.NewStatus()
-			peakBytes, m.maxPrivateBytes = max(peakBytes, status.VmHWM), max(m.maxPrivateBytes, status.RssAnon)
+			rssBytes, m.maxPrivateBytes = max(rssBytes, status.VmHWM), max(m.maxPrivateBytes, status.RssAnon)
+			rollup, _ := entry.ProcSMapsRollup()
+			pssBytes = max(pssBytes, rollup.Pss)
 		}
 	}
-	return peakBytes
+	return rssBytes, pssBytes
 }
 
 func (m *monitor) logProgress(traffic *history.Traffic, cpuShare float64, lateness time.Duration) {
