@@ -32,7 +32,7 @@ func NewID(createdAt time.Time, initiator fleet.StationID, random [IDRandomBytes
 // ParseID reads the text form, in either letter case.
 func ParseID(text string) (ID, error) {
 	decoded, err := idEncoding.DecodeString(strings.ToLower(text))
-	if err != nil || len(decoded) != len(ID{}) {
+	if err != nil || len(decoded) != len(ID{}) || len(text) != idEncoding.EncodedLen(len(ID{})) {
 		return ID{}, fmt.Errorf("decision ID %q is not %d base-32 characters", text, idEncoding.EncodedLen(len(ID{})))
 	}
 	return ID(decoded), nil
