@@ -166,7 +166,7 @@ func (c *checker) checkBusyCalls(r *request) {
 
 func (c *checker) isAffected(members []member, span interval) bool {
 	for i := range members {
-		if c.timelines[members[i].station].has(down|paused|dark|diskFaulty|unrecorded, span.start, span.end) {
+		if c.timelines[members[i].station].has(down|drained|paused|dark|diskFaulty|unrecorded, span.start, span.end) {
 			return true
 		}
 	}

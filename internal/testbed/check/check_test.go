@@ -173,6 +173,9 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"result outside the group", 1, check.RuleUnrequested, []step{addAllGo, addEntries(subject.NewResult(3, second, decision.StatusGo, ""))}},
 
 		{"NO-GO with no loss", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless}},
+		{"NO-GO with no loss during a drain", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, addFault(history.FaultDrain, second, 2*second)}},
+		{"abstained after a drain", 4, check.RuleUncleanDrain, []step{addAllNoGo, removeOutcome, addFault(history.FaultDrain, second, 2*second), addResult(deadline, decision.StatusAbstained)}},
+		{"no execute after a drain", 4, check.RuleUncleanDrain, []step{addAllGo, removeEntries("execute"), addFault(history.FaultDrain, second, 2*second)}},
 		{"NO-GO before the first fault", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, addFault(history.FaultLoss, 40*second, 50*second)}},
 
 		{"result 1 ns late in simulation", 3, check.RuleLateResult, []step{addAllNoGo, moveEntry("decided", deadline+1)}},
@@ -291,6 +294,7 @@ func TestDecisionFacts(t *testing.T) {
 		"lost disk with GO":         {facts{isExecutionSplit: true, isAffected: true}, []step{addSplit, removeOutcome, loseDisk, addDiskRead(5*second, decision.StatusGo)}},
 		"lost disk, unread":         {facts{isUndetermined: true, isExecutionSplit: true, isAffected: true}, []step{addSplit, removeOutcome, loseDisk, addResult(40*second, decision.StatusUnknown)}},
 		"unsaved":                   {facts{isSplit: true, isExecutionSplit: true, isAffected: true}, []step{addSplit, removeOutcome, addFault(history.FaultDiskStall, second, end), addUnsaved}},
+		"drain":                     {facts{isGo: true, isAffected: true}, []step{addAllGo, addFault(history.FaultDrain, second, 2*second)}},
 		"cut link":                  {facts{isGo: true}, []step{addAllGo, addFault(history.FaultLinkCut, 0, end)}},
 		"kill after the deadline":   {facts{isGo: true}, []step{addAllGo, addKill(30*second, history.DiskKeep)}},
 		"not ready after a restart": {facts{isGo: true, isAffected: true}, []step{addAllGo, addKill(-10*second, history.DiskKeep), addEntries(history.Entry{Kind: history.KindReady, Station: target, Time: 1})}},

@@ -149,6 +149,7 @@ func (m *memberCheck) checkMember() {
 	if m.group.state.plan.rounds > 0 {
 		m.checkResultTime()
 		m.checkAbstention()
+		m.checkDrain()
 		m.checkExecuteTime()
 	}
 }
@@ -284,6 +285,20 @@ func (m *memberCheck) checkAbstention() {
 			m.fail(RuleNotAbstained, "it crashed at %s, before it had decided, and reported no_go", formatTime(e.start))
 			return
 		}
+	}
+}
+
+// checkDrain requires that a drain, unlike a crash, causes no abstention and no missed execution.
+func (m *memberCheck) checkDrain() {
+	g := m.group
+	if !m.had(drained, g.notAfter) || m.had(down|paused|diskFaulty|skewed|unrecorded, max(g.notAfter, min(m.resultAt, m.timeline.end))) {
+		return
+	}
+	switch isTest := g.request == nil || g.request.open.Test; {
+	case m.outcome != outcomeNone && m.status == decision.StatusAbstained:
+		m.fail(RuleUncleanDrain, "it was drained and did not crash, and reported abstained at %s", formatTime(m.resultAt))
+	case m.hasGo() && !isTest && m.executedAt == never && m.timeline.end > m.getLatest(g.notAfter):
+		m.fail(RuleUncleanDrain, "it was drained with GO, and was never told to execute")
 	}
 }
 

@@ -32,6 +32,8 @@ const (
 	diskFaulty
 	dark
 	skewed
+	// drained lasts from the start of a drain until the station is ready again. It excuses no violation.
+	drained
 	// unrecorded means that entries of the station's controller may be missing.
 	unrecorded
 )
@@ -158,13 +160,19 @@ func (c *checker) buildTimelines(hosts []hostRecord) {
 		}
 	}
 	c.firstFaultAt = never
-	for _, fault := range c.result.Faults {
+	for index, fault := range c.result.Faults {
 		slack := c.result.Tolerance
 		if fault.External {
 			slack = hostFaultSlack
 		}
 		span := interval{fault.Start - slack, fault.End + slack}
-		c.firstFaultAt = min(c.firstFaultAt, span.start)
+		if fault.Kind == history.FaultDrain {
+			for _, station := range fault.Stations {
+				c.result.Faults[index].End = max(c.result.Faults[index].End, c.findReadyTime(station, &fault))
+			}
+		} else {
+			c.firstFaultAt = min(c.firstFaultAt, span.start)
+		}
 		if fault.Kind == history.FaultPartition {
 			c.partitions = append(c.partitions, partition{span, slices.Sorted(slices.Values(fault.Stations))})
 			continue
@@ -192,6 +200,8 @@ func (c *checker) addEpisode(station int, fault *Fault, span interval) {
 			added.condition |= diskLost
 		}
 		added.end = max(added.end, c.findReadyTime(station, fault))
+	case history.FaultDrain:
+		added.condition, added.end = drained, max(added.end, c.findReadyTime(station, fault))
 	case history.FaultPause:
 		added.condition = paused
 	case history.FaultDiskStall, history.FaultDiskFull:
@@ -206,7 +216,7 @@ func (c *checker) addEpisode(station int, fault *Fault, span interval) {
 	c.timelines[station].episodes = append(c.timelines[station].episodes, added)
 }
 
-// findReadyTime returns when the station could take part again after kill.
+// findReadyTime returns when the station could take part again after a kill or a drain.
 func (c *checker) findReadyTime(station int, kill *Fault) time.Duration {
 	readyAt := never
 	for _, at := range c.readyTimes[station] {

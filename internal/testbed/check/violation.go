@@ -35,6 +35,7 @@ const (
 	RuleExecuteLate     Rule = "execute_late"
 	RuleExecuteInvalid  Rule = "execute_invalid"
 	RuleExecuteRepeated Rule = "execute_repeated"
+	RuleUncleanDrain    Rule = "unclean_drain"
 
 	RuleSlowBusy   Rule = "slow_busy"
 	RuleRefusedRan Rule = "refused_ran"
@@ -45,7 +46,7 @@ var promiseByRule = map[Rule]int{
 	RuleNotGoWithoutLoss: 2,
 	RuleLateResult:       3, RuleEarlyResult: 3, RuleWrongBound: 3, RuleSplitRate: 3,
 	RuleOutcomeFlipped: 4, RuleOutcomeLost: 4, RuleOutcomeNotSaved: 4, RuleNotAbstained: 4, RuleFalseGroupClaim: 4,
-	RuleExecuteEarly: 4, RuleExecuteLate: 4, RuleExecuteInvalid: 4, RuleExecuteRepeated: 4,
+	RuleExecuteEarly: 4, RuleExecuteLate: 4, RuleExecuteInvalid: 4, RuleExecuteRepeated: 4, RuleUncleanDrain: 4,
 	RuleSlowBusy: 5, RuleRefusedRan: 5,
 }
 

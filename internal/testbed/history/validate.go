@@ -109,7 +109,7 @@ func (o *Open) validate(stationCount, initiator int) error {
 
 var faultKinds = []FaultKind{
 	FaultTowerOutage, FaultStationOutage, FaultLinkCut, FaultPartition, FaultLoss, FaultDelay,
-	FaultTowerRate, FaultKill, FaultPause, FaultDiskStall, FaultDiskFull, FaultClockSkew,
+	FaultTowerRate, FaultKill, FaultPause, FaultDiskStall, FaultDiskFull, FaultClockSkew, FaultDrain,
 }
 
 func (f *Fault) validate(stationCount int) error {

@@ -72,10 +72,7 @@ func (r *run) applyFault(ctx context.Context, fault *scenario.Fault, snapshotNam
 
 func (r *run) recordFault(fault *scenario.Fault) {
 	entry := r.world.BuildFaultEntry(fault)
-	// A drain must harm no decision, so the checker gets no entry that would excuse one.
-	if fault.Kind != scenario.FaultDrain {
-		r.record(&entry)
-	}
+	r.record(&entry)
 	names := append(r.world.GetStationNames(fault.Stations), entry.Fault.Towers...)
 	if len(names) > maxLoggedTargets {
 		names = append(names[:maxLoggedTargets], fmt.Sprintf("and %d more", len(names)-maxLoggedTargets))

@@ -200,8 +200,7 @@ func (s *Simulation) startFinalQueries() {
 func (s *Simulation) recordFaults() {
 	for s.unrecordedFaults.GetNextTime() < s.now {
 		_, fault := s.unrecordedFaults.Pop()
-		// A drain must harm no decision, so the checker gets no entry that would excuse one.
-		if fault.Kind == scenario.FaultDrain || s.isFinishing && isLiftedAtEnd(fault.Kind) {
+		if s.isFinishing && isLiftedAtEnd(fault.Kind) {
 			continue
 		}
 		fault.At -= s.loadStart
