@@ -86,12 +86,28 @@ type LevelUpdate struct {
 	Level protocol.Level
 }
 
+// DrainMark is a change to the stored Recovered.WasDrained.
+type DrainMark uint8
+
+// Drain marks. The values are part of the disk format.
+const (
+	DrainUnchanged DrainMark = iota
+	DrainSet
+	DrainCleared
+)
+
+// Apply returns the stored value after the change.
+func (m DrainMark) Apply(wasDrained bool) bool {
+	return m == DrainSet || m == DrainUnchanged && wasDrained
+}
+
 // Batch is one atomic write, followed by one sync. A decision appears at most once in it.
 type Batch struct {
 	Records []Record
 	Levels  []LevelUpdate
 	// LostBefore, unless zero, replaces the stored Recovered.LostBefore.
 	LostBefore time.Time
+	DrainMark  DrainMark
 }
 
 // Recovered is what a station finds on its disk at start.
@@ -102,6 +118,8 @@ type Recovered struct {
 	DiskLost bool
 	// LostBefore is the latest time up to which an earlier start found writes to be lost.
 	LostBefore time.Time
+	// WasDrained means that the previous process was refusing every new decision when it stopped.
+	WasDrained bool
 }
 
 // Archive is read access to stored records. A read may return a write whose sync has not completed,

@@ -34,11 +34,12 @@ type change struct {
 	entries    []*entry
 	levels     []decision.LevelUpdate
 	lostBefore time.Time
+	drainMark  decision.DrainMark
 }
 
 // newChange refuses a record that could not be read back.
 func newChange(batch *decision.Batch) (change, error) {
-	result := change{levels: batch.Levels, lostBefore: batch.LostBefore}
+	result := change{levels: batch.Levels, lostBefore: batch.LostBefore, drainMark: batch.DrainMark}
 	var scratch [512]byte
 	for i := range batch.Records {
 		record := &batch.Records[i]
@@ -52,9 +53,10 @@ func newChange(batch *decision.Batch) (change, error) {
 }
 
 func (c *change) appendTo(out []byte) []byte {
-	out = appendBool(out, !c.lostBefore.IsZero())
-	if !c.lostBefore.IsZero() {
-		out = binary.AppendVarint(out, c.lostBefore.UnixNano())
+	if flags := byte(c.drainMark) << 1; c.lostBefore.IsZero() {
+		out = append(out, flags)
+	} else {
+		out = binary.AppendVarint(append(out, flags|1), c.lostBefore.UnixNano())
 	}
 	out = binary.AppendUvarint(out, uint64(len(c.entries)))
 	for _, entry := range c.entries {
@@ -69,8 +71,9 @@ func (c *change) appendTo(out []byte) []byte {
 
 // readChange leaves errors in reader.
 func readChange(reader *codec.Reader) change {
-	var result change
-	if readBool(reader) {
+	flags := reader.ReadUvarint(uint64(decision.DrainCleared)<<1 | 1)
+	result := change{drainMark: decision.DrainMark(flags >> 1)}
+	if flags&1 != 0 {
 		result.lostBefore = time.Unix(0, reader.ReadVarint()).UTC()
 	}
 	for range reader.ReadUvarint(uint64(reader.Len())) {

@@ -131,7 +131,7 @@ func (s *Store) recoverState() (decision.Recovered, error) {
 		s.working.sequence = s.log.sequence
 	}
 	unfinished, err := s.working.decodeEntries(func(e *entry) bool { return !e.isFinished })
-	return decision.Recovered{Unfinished: unfinished, DiskLost: s.working.isDiskLost, LostBefore: s.working.lostBefore}, err
+	return decision.Recovered{Unfinished: unfinished, DiskLost: s.working.isDiskLost, LostBefore: s.working.lostBefore, WasDrained: s.working.wasDrained}, err
 }
 
 // claimDirectory locks the directory and returns its identity.

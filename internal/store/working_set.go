@@ -16,6 +16,7 @@ import (
 type workingSet struct {
 	checkpointHeader
 	lostBefore    time.Time
+	wasDrained    bool
 	entries       map[decision.ID]*entry
 	idsByKey      map[string]decision.ID
 	finishedCount int
@@ -83,6 +84,7 @@ func (w *workingSet) applyChange(c *change) {
 			w.finishedCount++
 		}
 	}
+	w.wasDrained = c.drainMark.Apply(w.wasDrained)
 	if !c.lostBefore.IsZero() {
 		w.lostBefore, w.isDiskLost = c.lostBefore, false
 	}
@@ -130,6 +132,9 @@ func (w *workingSet) decodeEntries(isSelected func(*entry) bool) ([]decision.Rec
 // appendCheckpoint appends the whole state, as replayFrames expects it in the first payload.
 func (w *workingSet) appendCheckpoint(out []byte) []byte {
 	state := change{entries: slices.Collect(maps.Values(w.entries)), lostBefore: w.lostBefore}
+	if w.wasDrained {
+		state.drainMark = decision.DrainSet
+	}
 	return state.appendTo(w.appendHeader(out))
 }
 

@@ -21,6 +21,7 @@ type disk struct {
 	idByKey    map[string]decision.ID
 	isLost     bool
 	lostBefore time.Time
+	wasDrained bool
 }
 
 func newDisk() *disk {
@@ -73,6 +74,7 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 		}
 		stored.Level = update.Level
 	}
+	d.wasDrained = batch.DrainMark.Apply(d.wasDrained)
 	if !batch.LostBefore.IsZero() {
 		d.isLost, d.lostBefore = false, batch.LostBefore
 	}
@@ -80,7 +82,7 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 }
 
 func (d *disk) recoverState() decision.Recovered {
-	recovered := decision.Recovered{DiskLost: d.isLost, LostBefore: d.lostBefore}
+	recovered := decision.Recovered{DiskLost: d.isLost, LostBefore: d.lostBefore, WasDrained: d.wasDrained}
 	for _, id := range d.ids {
 		if record := d.records[id]; !record.Finished {
 			recovered.Unfinished = append(recovered.Unfinished, cloneRecord(record))

@@ -1,0 +1,22 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+func TestDrainMarkSurvivesRestartsUntilCleared(t *testing.T) {
+	options := makeOptions(vfs.NewMem())
+	expected := false
+	for index, mark := range []decision.DrainMark{decision.DrainSet, decision.DrainUnchanged, decision.DrainCleared, decision.DrainUnchanged, decision.DrainSet} {
+		store, recovered := openStore(t, options)
+		requireEqual(t, "WasDrained", recovered.WasDrained, expected)
+		requireNoError(t, store.Write(&decision.Batch{DrainMark: mark}))
+		writeRecords(t, store, makeRecord(index, true))
+		requireNoError(t, store.Close())
+		expected = index < 2
+	}
+}
