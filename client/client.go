@@ -108,6 +108,9 @@ func (c *Client) List(ctx context.Context, request ListRequest) (Page, error) {
 	if request.Limit != 0 {
 		query.Set("limit", strconv.Itoa(request.Limit))
 	}
+	if request.NewestFirst {
+		query.Set("order", "newest")
+	}
 	setUnlessEmpty(query, "page_token", request.PageToken)
 	return fetch[Page](ctx, c, call{method: http.MethodGet, path: "/v1/decisions", query: query})
 }

@@ -30,11 +30,12 @@ const (
 
 // Error is the body of every error response.
 type Error struct {
-	Code       ErrorCode `json:"code" enum:"invalid,infeasible,busy,unavailable,not_found,conflict,too_late,too_early,unauthorized,timeout,internal"`
-	Message    string    `json:"message"`
-	Field      string    `json:"field,omitempty" doc:"The request field at fault."`
-	RetryAfter Duration  `json:"retry_after,omitempty" doc:"For busy and unavailable: the Retry-After header, not rounded."`
-	Nearest    *Plan     `json:"nearest,omitempty" doc:"For infeasible: the closest possible plan."`
+	Code         ErrorCode `json:"code" enum:"invalid,infeasible,busy,unavailable,not_found,conflict,too_late,too_early,unauthorized,timeout,internal"`
+	Message      string    `json:"message"`
+	Field        string    `json:"field,omitempty" doc:"The request field at fault."`
+	RetryAfter   Duration  `json:"retry_after,omitempty" doc:"For busy and unavailable: the Retry-After header, not rounded."`
+	Nearest      *Plan     `json:"nearest,omitempty" doc:"For infeasible: the closest possible plan."`
+	Alternatives []Plan    `json:"alternatives,omitempty" doc:"For infeasible from /v1/plan: the possible plans, in order of deadline."`
 }
 
 func (e *Error) Error() string {

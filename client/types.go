@@ -159,9 +159,11 @@ type Filter struct {
 	Member string
 }
 
-// ListRequest asks for one page of decisions, oldest first.
+// ListRequest asks for one page of decisions.
 type ListRequest struct {
 	Filter
+	// NewestFirst reverses the order, which is oldest first by default.
+	NewestFirst bool
 	// Limit is the page size: 100 if zero, at most 1,000.
 	Limit int
 	// PageToken is the previous page's NextPageToken.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -140,6 +141,9 @@ func newPlanCommand() *cobra.Command {
 			return err
 		}
 		plans, err := station.Plan(ctx, request)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && len(refusal.Alternatives) > 0 && !station.useJSON {
+			err = errors.Join(err, station.print(nil, display.FormatPlans(client.PlanTable{Alternatives: refusal.Alternatives})))
+		}
 		if err != nil {
 			return err
 		}

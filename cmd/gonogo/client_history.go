@@ -57,6 +57,7 @@ func newListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List this station's decisions, oldest first", Args: cobra.NoArgs}
 	readFilter := addFilterFlags(command, "1h")
 	limit := command.Flags().Int("limit", pageSize, "most decisions to list")
+	newestFirst := command.Flags().Bool("newest-first", false, "start with the newest decision")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
 		filter, err := readFilter()
 		if err != nil {
@@ -66,7 +67,7 @@ func newListCommand() *cobra.Command {
 			return newClientUsageError("--limit %d is outside 1 to %d; use export for more", *limit, maxLimit)
 		}
 		var decisions []client.Decision
-		request := client.ListRequest{Filter: filter}
+		request := client.ListRequest{Filter: filter, NewestFirst: *newestFirst}
 		for hasMore := true; hasMore && len(decisions) < *limit; hasMore = request.PageToken != "" {
 			request.Limit = min(pageSize, *limit-len(decisions))
 			page, err := station.List(ctx, request)
@@ -76,7 +77,7 @@ func newListCommand() *cobra.Command {
 			decisions, request.PageToken = append(decisions, page.Decisions...), page.NextPageToken
 		}
 		if request.PageToken != "" {
-			defer fmt.Fprintf(station.stderr, "stopped at --limit %d; newer decisions exist\n", *limit)
+			defer fmt.Fprintf(station.stderr, "stopped at --limit %d; more decisions exist\n", *limit)
 		}
 		if !station.useJSON {
 			return station.print(nil, display.FormatList(decisions))

@@ -19,7 +19,7 @@ func newNodeCommand() *cobra.Command {
 SIGHUP reloads the fleet file, the key, the API token and the TLS certificate.
 SIGTERM or Ctrl-C drains: the station refuses new decisions and exits after the live ones.
 A second such signal exits at once.`,
-		Example: "  gonogo node --config /etc/gonogo/node.yaml",
+		Example: "  gonogo node --config " + defaultStationConfigFile,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			signals := daemon.NotifySignals()
@@ -32,7 +32,7 @@ A second such signal exits at once.`,
 			return daemon.Run(context.WithoutCancel(cmd.Context()), config, daemon.Options{Signals: signals})
 		},
 	}
-	node.PersistentFlags().StringVarP(&configPath, "config", "c", "/etc/gonogo/node.yaml", "configuration `file`")
+	node.PersistentFlags().StringVarP(&configPath, "config", "c", defaultStationConfigFile, "configuration `file`")
 	node.AddCommand(&cobra.Command{
 		Use:   "check",
 		Short: "Check a station's configuration and the files that it names, changing nothing",

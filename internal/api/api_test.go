@@ -260,6 +260,11 @@ func TestListPagesCoverEachMatchOnce(t *testing.T) {
 	requireEqual(t, "sparse filter", []any{ids, pageCount}, []any{noGo, 2})
 	ids, _ = listIDs(client.ListRequest{Filter: client.Filter{Member: "west", Until: start.Add(2 * time.Second)}})
 	requireEqual(t, "member filter", ids, all[:3])
+	ids, pageCount = listIDs(client.ListRequest{NewestFirst: true, Limit: 299, Filter: client.Filter{Since: start.Add(10 * time.Second), Until: start.Add(310 * time.Second)}})
+	slices.Reverse(ids)
+	requireEqual(t, "time range, newest first", []any{ids, pageCount}, []any{all[20:620], 3})
+	ids, _ = listIDs(client.ListRequest{NewestFirst: true, Filter: client.Filter{Outcome: client.OutcomeNoGo}})
+	requireEqual(t, "sparse filter, newest first", ids, []string{noGo[1], noGo[0]})
 
 	var exported bytes.Buffer
 	requireNoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatJSONLines, &exported))

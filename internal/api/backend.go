@@ -24,8 +24,9 @@ type Backend interface {
 	Vote(ctx context.Context, id decision.ID, vote protocol.Vote) (decision.View, error)
 	Get(ctx context.Context, id decision.ID) (decision.View, error)
 	// List returns Engine.Describe of the first limit stored records with IDs at or above from, in
-	// order. It returns fewer only at the end of the store. limit is at most 256.
-	List(ctx context.Context, from decision.ID, limit int) ([]decision.View, error)
+	// order. If isDescending, it takes the IDs below from, or all if from is zero, highest first. It
+	// returns fewer only at the end of the store. limit is at most 256.
+	List(ctx context.Context, from decision.ID, limit int, isDescending bool) ([]decision.View, error)
 	// Inspect calls Engine.Inspect once; the API polls.
 	Inspect(ctx context.Context, id decision.ID) (decision.Inspection, error)
 	Plan(ctx context.Context, request decision.Request) (decision.PlanTable, error)

@@ -62,6 +62,9 @@ func ConvertError(refusal *decision.Error) *client.Error {
 		Code: client.ErrorCode(refusal.Code), Field: refusal.Field, Message: refusal.Message,
 		RetryAfter: client.Duration(refusal.RetryAfter),
 	}
+	for _, plan := range refusal.Alternatives {
+		result.Alternatives = append(result.Alternatives, convertPlan(plan))
+	}
 	if refusal.Nearest != nil {
 		result.Nearest = new(convertPlan(*refusal.Nearest))
 	}

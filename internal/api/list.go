@@ -32,6 +32,7 @@ type FilterInput struct {
 type listInput struct {
 	FilterInput
 	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+	Order     string `query:"order" default:"oldest" enum:"oldest,newest" doc:"Which decision comes first."`
 	PageToken string `query:"page_token" doc:"next_page_token of the previous page."`
 }
 
@@ -80,18 +81,13 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 	if err != nil {
 		return nil, err
 	}
-	if input.PageToken != "" {
-		next, err := parseID("page_token", input.PageToken)
-		if err != nil {
-			return nil, err
-		}
-		if bytes.Compare(next[:], selected.from[:]) > 0 {
-			selected.from = next
-		}
+	views, err := s.scanPage(ctx, &selected, input)
+	if err != nil {
+		return nil, err
 	}
 	page := client.Page{Decisions: []client.Decision{}}
 	scannedCount := 0
-	for view, err := range s.scanDecisions(ctx, selected.from, selected.until) {
+	for view, err := range views {
 		if err != nil {
 			return nil, err
 		}
@@ -106,28 +102,61 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 	return &response[client.Page]{page}, nil
 }
 
+// scanPage iterates over the filter's time range in the requested order, from the page token on.
+func (s *server) scanPage(ctx context.Context, selected *filter, input *listInput) (iter.Seq2[*decision.View, error], error) {
+	var token decision.ID
+	if input.PageToken != "" {
+		var err error
+		if token, err = parseID("page_token", input.PageToken); err != nil {
+			return nil, err
+		}
+	}
+	if input.Order != "newest" {
+		if bytes.Compare(token[:], selected.from[:]) < 0 {
+			token = selected.from
+		}
+		return s.scanDecisions(ctx, token, selected.until), nil
+	}
+	var before decision.ID
+	if input.PageToken != "" {
+		before = incrementID(token)
+	}
+	if !selected.until.IsZero() && (input.PageToken == "" || !token.CreatedAt().Before(selected.until)) {
+		before = findFirstID(selected.until)
+	}
+	return s.scanBackend(ctx, before, true, func(id decision.ID) bool {
+		return bytes.Compare(id[:], selected.from[:]) < 0 || !selected.until.IsZero() && !id.CreatedAt().Before(selected.until)
+	}), nil
+}
+
 // scanDecisions iterates over stored decisions from an ID, up to a creation time unless until is zero.
 // An error is the last element.
 func (s *server) scanDecisions(ctx context.Context, from decision.ID, until time.Time) iter.Seq2[*decision.View, error] {
+	return s.scanBackend(ctx, from, false, func(id decision.ID) bool { return !until.IsZero() && !id.CreatedAt().Before(until) })
+}
+
+// scanBackend repeats Backend.List until isPastEnd.
+func (s *server) scanBackend(ctx context.Context, from decision.ID, isDescending bool, isPastEnd func(decision.ID) bool) iter.Seq2[*decision.View, error] {
 	return func(yield func(*decision.View, error) bool) {
 		for next := from; ; {
 			batchCtx, cancel := context.WithTimeout(ctx, backendTimeout)
-			views, err := s.Backend.List(batchCtx, next, scanBatchSize)
+			views, err := s.Backend.List(batchCtx, next, scanBatchSize, isDescending)
 			cancel()
 			if err != nil {
 				yield(nil, err)
 				return
 			}
 			for i := range views {
-				isPastEnd := !until.IsZero() && !views[i].Spec.ID.CreatedAt().Before(until)
-				if isPastEnd || !yield(&views[i], nil) {
+				if isPastEnd(views[i].Spec.ID) || !yield(&views[i], nil) {
 					return
 				}
 			}
 			if len(views) < scanBatchSize {
 				return
 			}
-			next = incrementID(views[len(views)-1].Spec.ID)
+			if next = views[len(views)-1].Spec.ID; !isDescending {
+				next = incrementID(next)
+			}
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/store"
 )
 
 var _ api.Backend = (*driver)(nil)
@@ -71,9 +72,13 @@ func (d *driver) Get(ctx context.Context, id decision.ID) (decision.View, error)
 }
 
 // List reads the disk without holding the engine's mutex.
-func (d *driver) List(ctx context.Context, from decision.ID, limit int) ([]decision.View, error) {
+func (d *driver) List(ctx context.Context, from decision.ID, limit int, isDescending bool) ([]decision.View, error) {
 	records := make([]decision.Record, 0, limit)
-	err := d.store.ScanRecords(from, func(record decision.Record) bool {
+	span := store.Span{From: from}
+	if isDescending {
+		span = store.Span{Before: from, Descending: true}
+	}
+	err := d.store.ScanSpan(span, func(record decision.Record) bool {
 		records = append(records, record)
 		return len(records) < limit
 	})

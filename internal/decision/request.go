@@ -69,6 +69,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Nearest is the closest possible plan, for CodeInfeasible.
 	Nearest *Plan
+	// Alternatives is PlanTable.Alternatives, for CodeInfeasible from a plan request.
+	Alternatives []Plan
 }
 
 // NewError formats an Error. field may be empty.

@@ -191,10 +191,18 @@ func (s *Station) Get(_ context.Context, id decision.ID) (decision.View, error) 
 }
 
 // List implements api.Backend.
-func (s *Station) List(_ context.Context, from decision.ID, limit int) ([]decision.View, error) {
+func (s *Station) List(_ context.Context, from decision.ID, limit int, isDescending bool) ([]decision.View, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index, _ := s.findView(from)
+	if isDescending {
+		if from == (decision.ID{}) {
+			index = len(s.views)
+		}
+		views := slices.Clone(s.views[max(index-limit, 0):index])
+		slices.Reverse(views)
+		return views, s.script.Err
+	}
 	return slices.Clone(s.views[index:min(index+limit, len(s.views))]), s.script.Err
 }
 

@@ -81,7 +81,7 @@ func formatAction(d client.Decision) string {
 // FormatPlans returns one plan per row, in order of deadline, with the chosen one marked.
 func FormatPlans(plans client.PlanTable) string {
 	all := slices.Clone(plans.Alternatives)
-	if !slices.Contains(all, plans.Chosen) {
+	if plans.Chosen != (client.Plan{}) && !slices.Contains(all, plans.Chosen) {
 		all = append(all, plans.Chosen)
 	}
 	slices.SortStableFunc(all, func(a, b client.Plan) int { return cmp.Compare(a.Deadline, b.Deadline) })
