@@ -51,6 +51,22 @@ period. A member 300 ms ahead had closed by then, which breaks rule 8 and allows
 `TestRule8OneWayDelayDoesNotMoveSettlePeriod` reproduces it. Earlier versions of that test passed for the wrong
 reasons: on an idle fleet the relay took no delayed samples, and a wired relay with a wrong offset did not set the pace.
 
+The first version took the middle of the round trip as the moment of the sample, and skipped samples with a round trip
+far above the link's base. That filter was the wrong guess: the base follows a lasting delay, so a slow adversary passes it.
+
+| Option | Verdict |
+|---|---|
+| Never move a timer | Sound for correct clocks, but a relay that is 2 s slow would then create levels after its members close. Not built |
+| A stricter filter on samples | Any filter that adapts can be trained, and a fixed one fails on slow links. Not built |
+| Treat a sample as an interval as wide as its round trip, and count only the distance to it | Chosen. Delay widens the interval and cannot move it off the true value |
+
+Two further holes appeared on paper. A peer's own offset, which members subtract so that a wrong relay does not make
+them refuse, is under the network's control too; it now travels as an interval. And a relay with one sample, from a wrong
+initiator, would have followed it; a timer now moves only on the word of two other clocks. One against one still refuses
+YES, which is safe. The price is sensitivity: the proven offset is short of the real one by up to the round trips of
+both hops. `TestDelayNeverAddsToClockOffset` checks both bounds for random delays of up to 5 s, the test above passes, and
+a step of 2 s either way is still refused at a member and harmless at a relay (simulated).
+
 ## Two-phase commit as the peer (simulated)
 
 Without backoff, `tower-dark` gave GO 97.9%, 25 splits and 29.0% loss; with it 97.8%, 27 splits and 25.4% loss.

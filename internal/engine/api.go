@@ -25,6 +25,8 @@ func (e *Engine) Vote(now clock.Now, id decision.ID, vote protocol.Vote) error {
 		return err
 	case view.Vote == vote:
 		return nil
+	case view.Vote == protocol.VoteNo && m != nil && m.isRefusal():
+		return decision.NewError(decision.CodeConflict, "vote", "the station has voted %q itself, for the reason %q", view.Vote, m.record.Reason)
 	case view.Vote != protocol.VoteNone:
 		return decision.NewError(decision.CodeConflict, "vote", "the station has already voted %q, and a vote is final", view.Vote)
 	case m == nil || m.isRestored || m.member.IsClosed():
@@ -33,6 +35,9 @@ func (e *Engine) Vote(now clock.Now, id decision.ID, vote protocol.Vote) error {
 		return decision.NewError(decision.CodeTooLate, "vote", "vote_by was %s", id.CreatedAt().Add(m.record.Spec.VoteBy).Format(time.RFC3339Nano))
 	case vote == protocol.VoteYes && (!e.reconciler.IsCaughtUp() || e.getClockError(now) != 0):
 		return newRetryError(decision.CodeUnavailable, "the station cannot vote YES: %s", e.findNotReadyReason(now))
+	case vote == protocol.VoteYes && m.getClockStep(now) != 0:
+		return newRetryError(decision.CodeUnavailable, "the station cannot vote YES: its clock has stepped by %v since the proposal, beyond max_clock_error of %v",
+			m.getClockStep(now).Round(time.Millisecond), e.settings.MaxClockError)
 	}
 	m.member.CastVote(vote)
 	m.advance(now)
@@ -53,7 +58,7 @@ func (e *Engine) Get(now clock.Now, id decision.ID) (decision.View, error) {
 	if m := e.findLive(now, id); m != nil {
 		return m.buildView(now), nil
 	}
-	return e.reconciler.Get(now, id)
+	return e.reconciler.Get(e.correctClock(now), id)
 }
 
 // Describe is Get for a record that the caller has just read from the store, as in a listing.
@@ -61,7 +66,7 @@ func (e *Engine) Describe(now clock.Now, record *decision.Record) (decision.View
 	if m := e.findLive(now, record.Spec.ID); m != nil {
 		return m.buildView(now), nil
 	}
-	return e.reconciler.Describe(now, record)
+	return e.reconciler.Describe(e.correctClock(now), record)
 }
 
 // Inspect returns the reports known so far and asks the members that have not reported. Poll it.
@@ -70,7 +75,7 @@ func (e *Engine) Inspect(now clock.Now, id decision.ID) (decision.Inspection, er
 		return decision.Inspection{}, decision.NewError(decision.CodeTooEarly, "id", "the decision can be inspected once its execution is settled, by %s",
 			m.record.Spec.ExecuteNotAfter().Format(time.RFC3339Nano))
 	}
-	return e.reconciler.Inspect(now, id)
+	return e.reconciler.Inspect(e.correctClock(now), id)
 }
 
 // ConfirmExecute records that a controller is being handed the execute event, and reports whether
@@ -79,11 +84,14 @@ func (e *Engine) Inspect(now clock.Now, id decision.ID) (decision.Inspection, er
 func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
 	m := e.findLive(now, id)
 	if m == nil {
+		m = e.executed[id]
+	}
+	if m == nil {
 		return false
 	}
 	if m.record.Execution == decision.ExecutionDue {
 		m.record.Execution = decision.ExecutionExecuted
 		m.markRecordDirty()
 	}
-	return m.record.Execution == decision.ExecutionExecuted && now.Mono <= m.createdAt+m.record.Spec.Deadline+decision.ExecuteWindow
+	return m.record.Execution == decision.ExecutionExecuted && now.Mono <= m.getExecuteAt()+decision.ExecuteWindow
 }

@@ -49,6 +49,8 @@ type Engine struct {
 
 	live     map[decision.ID]*membership
 	liveKeys map[string]*membership
+	// executed holds the retired decisions whose execution window is open, for further listeners.
+	executed map[decision.ID]*membership
 	// unannounced waits for the station to catch up before its controller is asked to vote.
 	unannounced []*membership
 	writer      writer
@@ -82,7 +84,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	e := &Engine{
 		settings: config.Settings, self: self, fleet: config.Fleet, archive: config.Archive,
 		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
-		live: make(map[decision.ID]*membership), liveKeys: make(map[string]*membership),
+		live: make(map[decision.ID]*membership), liveKeys: make(map[string]*membership), executed: make(map[decision.ID]*membership),
 		joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 	}
 	e.transport = link.NewTransport(self, config.Fleet, sessions, jitter, (*host)(e))
@@ -91,12 +93,19 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	e.reconciler = reconcile.New(now, reconcile.Config{
 		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
 		MaxClockError: config.MaxClockError, Retention: config.Retention, Random: jitter,
-		Neighbors: planner.GetPlacement(config.Fleet).ListNeighbors(self, neighborCount),
+		Neighbors: e.listNeighbors(),
 	}, (*host)(e))
+	if config.Recovered.WasDrained {
+		e.writer.drainMark = decision.DrainCleared
+	}
 	for _, record := range config.Recovered.Unfinished {
 		e.restore(now, record)
 	}
 	return e, nil
+}
+
+func (e *Engine) listNeighbors() []fleet.StationID {
+	return planner.GetPlacement(e.fleet).ListNeighbors(e.self, neighborCount)
 }
 
 // startPlanner plans with the current fleet, and sets up the sessions that every decision will need.
@@ -118,7 +127,7 @@ func (e *Engine) Advance(now clock.Now) Output {
 	e.now = now
 	for e.timers.FireNext(now, now.Mono) {
 	}
-	wakeAt := e.reconciler.Advance(now)
+	wakeAt := e.reconciler.Advance(e.correctClock(now))
 	e.announceWaiting(now)
 	e.transport.DeliverLocal(now)
 	output := Output{Batch: e.takeBatch(now)}
@@ -140,18 +149,6 @@ func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) e
 	e.now, e.self, e.fleet = now, self, f
 	e.transport.SetFleet(now, self, f, e.sessions.SetFleet(f, key))
 	e.startPlanner(now)
+	e.reconciler.SetNeighbors(e.correctClock(now), e.listNeighbors())
 	return nil
-}
-
-// getClockError returns the offset from the peers' clocks if it is beyond the limit, else zero.
-func (e *Engine) getClockError(now clock.Now) time.Duration {
-	if offset := e.transport.GetClockOffset(now); offset.Abs() > e.settings.MaxClockError {
-		return offset
-	}
-	return 0
-}
-
-// toMono converts a time of a spec to the monotonic clock, by the peers' clocks if the own one is wrong.
-func (e *Engine) toMono(now clock.Now, wall time.Time) time.Duration {
-	return now.ToMono(wall) + e.getClockError(now)
 }

@@ -26,7 +26,7 @@ func (h *host) Bind(now clock.Now, inbound link.Inbound, binding wire.Binding) l
 }
 
 func (h *host) ReceiveControl(now clock.Now, peer fleet.StationID, message []byte) {
-	h.reconciler.Receive(now, peer, message)
+	h.reconciler.Receive((*Engine)(h).correctClock(now), peer, message)
 }
 
 func (h *host) NotePeerReturned(now clock.Now, peer fleet.StationID) {

@@ -44,7 +44,7 @@ func (e *Engine) join(now clock.Now, offer *wire.Offer) *membership {
 		return nil
 	}
 	// A wall clock that stepped back could make a finished decision look current.
-	if _, found, err := e.archive.FindRecord(spec.ID); found || err != nil {
+	if _, found, err := e.archive.FindRecord(spec.ID); found || err != nil || e.reconciler.IsTracked(spec.ID) {
 		return nil
 	}
 	m := e.addMembership(now, decision.Record{Spec: *spec, Threshold: protocol.Level(threshold)}, false)

@@ -8,7 +8,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/reconcile"
+	"github.com/pelham-grid/gonogo/internal/wire"
 )
+
+// closeSlack is the lateness of the close timer that does not postpone an unsaved event.
+const closeSlack = 20 * time.Millisecond
 
 // membership is one live decision at one member, from its offer until its execution is settled and saved.
 type membership struct {
@@ -18,9 +22,14 @@ type membership struct {
 	record decision.Record
 	// createdAt is on the monotonic clock, so a later step of the wall clock moves no timer.
 	createdAt time.Duration
-	timer     clock.Timer
-	pace      planner.Pace
-	relays    []*attachment
+	// unsavedAt is when a closed member with no outcome on disk says so.
+	unsavedAt time.Duration
+	// unsentOffer waits for the initiator's first sync. Members rely on the initiator's disk to know
+	// every decision that exists, and so does its idempotency key.
+	unsentOffer *wire.Offer
+	timer       clock.Timer
+	pace        planner.Pace
+	relays      []*attachment
 	// progress is the fullest state that a relay has reported, and vetoer the member with a saved NO.
 	progress protocol.State
 	vetoer   protocol.MemberSet
@@ -38,7 +47,7 @@ type membership struct {
 func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored bool) *membership {
 	m := &membership{engine: e, record: record, createdAt: e.toMono(now, record.Spec.ID.CreatedAt())}
 	m.pace = planner.NewPace(&m.record.Spec, e.fleet, m.createdAt)
-	m.timer.Fire = m.advance
+	m.timer.Fire, m.unsavedAt = m.advance, m.getExecuteAt()
 	e.live[record.Spec.ID] = m
 	if record.IdempotencyKey != "" {
 		e.liveKeys[record.IdempotencyKey] = m
@@ -46,6 +55,7 @@ func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored
 	if isRestored {
 		m.member = protocol.RestoreMember(record.Threshold, record.Durable)
 		m.isRestored, m.isSpecSaved, m.hasProposed = true, true, true
+		m.hasDecided = record.Outcome != protocol.OutcomeNone
 	} else {
 		m.member = protocol.NewMember(record.Threshold)
 		m.markRecordDirty()
@@ -61,11 +71,18 @@ func (m *membership) refuse(now clock.Now, reason decision.Reason) {
 	m.advance(now)
 }
 
+// isRefusal reports whether the station itself voted NO.
+func (m *membership) isRefusal() bool {
+	return m.record.Vote == protocol.VoteNo && m.record.Reason != decision.ReasonVetoed
+}
+
+func (m *membership) getExecuteAt() time.Duration { return m.createdAt + m.record.Spec.Deadline }
+
 // getCloseAt returns when the member fixes its outcome. A restarted member waits for the deadline
 // itself, since closing shows whether it is below the threshold.
 func (m *membership) getCloseAt() time.Duration {
 	if m.isRestored {
-		return m.createdAt + m.record.Spec.Deadline
+		return m.getExecuteAt()
 	}
 	return m.createdAt + m.record.Spec.CloseAt
 }
@@ -89,6 +106,8 @@ func (m *membership) advance(now clock.Now) {
 	m.closeIfDue(now)
 	if m.member.IsClosed() && m.record.Outcome == protocol.OutcomeNone {
 		m.recordOutcome()
+		// A process that was paused past its close still gets the planned time for the sync.
+		m.unsavedAt = max(m.unsavedAt, now.Mono+m.record.Spec.Deadline-m.record.Spec.CloseAt-closeSlack)
 	}
 	m.advertise(now)
 	if !m.hasProposed && m.isSpecSaved {
@@ -97,14 +116,17 @@ func (m *membership) advance(now clock.Now) {
 		e.announceWaiting(now)
 	}
 	outcome, group := m.member.GetResult()
-	if group != protocol.GroupNone && group != m.record.Group {
-		m.record.Group = group
-		m.isRecordDirty = true
+	// Only uncertainty gives way: a restarted member's record may know more than its level shows.
+	if group != protocol.GroupNone && group != protocol.GroupUncertain && m.record.Group == protocol.GroupUncertain {
+		m.record.Group, m.isRecordDirty = group, true
+		if m.hasDecided {
+			m.emit(now, decision.EventReconciled)
+		}
 	}
-	executeAt := m.createdAt + m.record.Spec.Deadline
+	executeAt := m.getExecuteAt()
 	if outcome != protocol.OutcomeNone {
 		m.advanceExecution(now, outcome, executeAt)
-	} else if now.Mono >= executeAt && m.member.IsClosed() && !m.hasWarnedUnsaved {
+	} else if now.Mono >= m.unsavedAt && m.member.IsClosed() && !m.hasWarnedUnsaved {
 		m.hasWarnedUnsaved = true
 		m.emit(now, decision.EventUnsaved)
 	}
@@ -119,20 +141,13 @@ func (m *membership) advance(now clock.Now) {
 		wakeAt = executeAt
 	case m.record.Execution == decision.ExecutionDue:
 		wakeAt = executeAt + decision.ExecuteWindow + 1
-	case !m.isQueued && !m.isWriting && now.Mono >= executeAt+m.getLinger():
-		m.retire(now)
 	case !m.isQueued && !m.isWriting:
-		wakeAt = executeAt + m.getLinger()
+		m.retire(now)
+		return
+	case now.Mono < m.unsavedAt:
+		wakeAt = m.unsavedAt
 	}
 	e.timers.Set(&m.timer, wakeAt)
-}
-
-// getLinger keeps an executed decision live to the end of its window, for other listeners.
-func (m *membership) getLinger() time.Duration {
-	if m.record.Execution == decision.ExecutionExecuted {
-		return decision.ExecuteWindow
-	}
-	return 0
 }
 
 // recordOutcome fills in the record of a member that has just closed.
@@ -174,7 +189,7 @@ func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome, e
 	previous := record.Execution
 	if outcome == protocol.OutcomeGo && !record.Spec.Test && previous != decision.ExecutionExecuted && previous != decision.ExecutionMissed {
 		// A restarted member times the window by its wall clock, and acts on a disk that it trusts.
-		isUnsafe := m.isRestored && (m.engine.getClockError(now) != 0 || m.engine.reconciler.IsSuspect(record))
+		isUnsafe := m.isRestored && (m.engine.getClockError(now) != 0 || m.getClockStep(now) != 0 || m.engine.reconciler.IsSuspect(record))
 		switch {
 		case now.Mono < executeAt:
 			record.Execution = decision.ExecutionScheduled
@@ -205,8 +220,14 @@ func (m *membership) retire(now clock.Now) {
 	delete(e.live, m.record.Spec.ID)
 	delete(e.liveKeys, m.record.IdempotencyKey)
 	if record := m.buildRecord(); !record.Finished {
-		e.reconciler.Track(now, record)
+		e.reconciler.Track(e.correctClock(now), record)
 	}
+	forgetAt := clock.Never
+	if id := m.record.Spec.ID; m.record.Execution == decision.ExecutionExecuted {
+		e.executed[id], forgetAt = m, m.getExecuteAt()+decision.ExecuteWindow
+		m.timer.Fire = func(clock.Now) { delete(e.executed, id) }
+	}
+	e.timers.Set(&m.timer, forgetAt)
 }
 
 func (m *membership) markRecordDirty() {
@@ -231,7 +252,7 @@ func (m *membership) buildView(now clock.Now) decision.View {
 		return decision.NewView(&m.record, m.engine.self.ID)
 	}
 	view := decision.View{Spec: m.record.Spec, Vote: m.member.GetSaved().Vote, Status: decision.StatusPending}
-	if now.Mono >= m.createdAt+m.record.Spec.Deadline {
+	if now.Mono >= m.unsavedAt {
 		view.Status = decision.StatusUnsaved
 	}
 	return view

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -66,14 +67,18 @@ func (e *Engine) open(now clock.Now, request *decision.Request) (decision.ID, er
 		}
 	}
 	plan, err := e.planner.Plan(now, planRequest)
-	if err == nil {
-		err = e.planner.Admit(now, &plan)
-	}
 	if err != nil {
 		return decision.ID{}, err
 	}
 	record.Spec = plan.Spec
 	record.Spec.Action, record.Spec.Test = request.Action, request.Test
+	if excess := wire.GetOfferBytes(&record.Spec, plan.Route) - wire.MaxBindingBytes; excess > 0 {
+		return decision.ID{}, newInvalidError("action", "with these %d members the proposal exceeds one datagram by %d bytes; shorten the action",
+			len(record.Spec.Members), excess)
+	}
+	if err := e.planner.Admit(now, &plan); err != nil {
+		return decision.ID{}, err
+	}
 	seals, err := e.drawSecrets(now, &record)
 	if err != nil {
 		return decision.ID{}, err
@@ -83,7 +88,7 @@ func (e *Engine) open(now clock.Now, request *decision.Request) (decision.ID, er
 		m.member.CastVote(request.Vote)
 		m.advance(now)
 	}
-	e.relay.Originate(now, &wire.Offer{Spec: record.Spec, Seals: seals, Route: plan.Route})
+	m.unsentOffer = &wire.Offer{Spec: record.Spec, Seals: seals, Route: plan.Route}
 	e.counters.Opened++
 	return record.Spec.ID, nil
 }
@@ -136,16 +141,23 @@ func (e *Engine) Plan(now clock.Now, request decision.Request) (decision.PlanTab
 		return decision.PlanTable{}, err
 	}
 	chosen, err := e.planner.Plan(now, planRequest)
+	if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeInfeasible {
+		refusal.Alternatives = e.listAlternatives(now, planRequest)
+	}
 	if err != nil {
 		return decision.PlanTable{}, err
 	}
-	table := decision.PlanTable{Chosen: chosen.Summarize()}
-	planRequest.Deadline = 0
-	for _, planRequest.Rounds = range [...]int{10, 20, 50, 100, 200, 500, 1000, 2000, 5000, protocol.MaxRounds} {
-		if plan, err := e.planner.Plan(now, planRequest); err == nil && planRequest.Rounds >= planRequest.MinRounds {
-			table.Alternatives = append(table.Alternatives, plan.Summarize())
+	return decision.PlanTable{Chosen: chosen.Summarize(), Alternatives: e.listAlternatives(now, planRequest)}, nil
+}
+
+// listAlternatives returns the shortest plan for each of a series of risks, in order of deadline.
+func (e *Engine) listAlternatives(now clock.Now, request planner.Request) (plans []decision.Plan) {
+	request.Deadline = 0
+	for _, request.Rounds = range [...]int{10, 20, 50, 100, 200, 500, 1000, 2000, 5000, protocol.MaxRounds} {
+		if plan, err := e.planner.Plan(now, request); err == nil && request.Rounds >= request.MinRounds {
+			plans = append(plans, plan.Summarize())
 		}
 	}
-	slices.SortStableFunc(table.Alternatives, func(a, b decision.Plan) int { return int((a.Deadline - b.Deadline).Milliseconds()) })
-	return table, nil
+	slices.SortStableFunc(plans, func(a, b decision.Plan) int { return cmp.Compare(a.Deadline, b.Deadline) })
+	return plans
 }

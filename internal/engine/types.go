@@ -74,7 +74,7 @@ type Status struct {
 	NotReadyReason string
 	Draining       bool
 	IsRelay        bool
-	// ClockOffset is this station's clock minus its peers' clocks.
+	// ClockOffset is the proven part of this station's clock minus its peers' clocks.
 	ClockOffset time.Duration
 	// Utilization is the reserved share of the area's capacity; at 1, new decisions get busy.
 	Utilization      float64

@@ -20,6 +20,8 @@ type writer struct {
 	queue   []*membership
 	batch   decision.Batch
 	writing []write
+	// drainMark is the change that is not yet on disk.
+	drainMark decision.DrainMark
 	// isOutstanding means that the caller holds batch, since startedAt.
 	isOutstanding bool
 	startedAt     time.Duration
@@ -52,7 +54,7 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 	if w.isOutstanding || now.Mono < w.retryAt {
 		return nil
 	}
-	w.batch = decision.Batch{Records: w.batch.Records[:0], Levels: w.batch.Levels[:0]}
+	w.batch = decision.Batch{Records: w.batch.Records[:0], Levels: w.batch.Levels[:0], DrainMark: w.drainMark}
 	for _, m := range w.queue {
 		state, _ := m.member.GetUnsaved()
 		isRecord := m.isRecordDirty || state.Vote != m.member.GetSaved().Vote
@@ -67,7 +69,7 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 	clear(w.queue)
 	w.queue = w.queue[:0]
 	e.reconciler.AppendWrites(&w.batch)
-	if len(w.batch.Records)+len(w.batch.Levels) == 0 && w.batch.LostBefore.IsZero() {
+	if len(w.batch.Records)+len(w.batch.Levels) == 0 && w.batch.LostBefore.IsZero() && w.drainMark == decision.DrainUnchanged {
 		return nil
 	}
 	w.isOutstanding, w.startedAt = true, now.Mono
@@ -82,14 +84,20 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 	if err != nil {
 		w.retryAt, w.retryTimer.Fire = now.Mono+writeRetryDelay, func(clock.Now) {}
 		e.timers.Set(&w.retryTimer, w.retryAt)
+	} else if w.batch.DrainMark == w.drainMark {
+		w.drainMark = decision.DrainUnchanged
 	}
-	e.reconciler.CompleteSync(now, err)
+	e.reconciler.CompleteSync(e.correctClock(now), err)
 	for _, write := range w.writing {
 		m := write.membership
 		m.isWriting = false
 		if err == nil {
 			m.member.ConfirmSaved(write.state)
 			m.isSpecSaved = true
+			if m.unsentOffer != nil {
+				e.relay.Originate(now, m.unsentOffer)
+				m.unsentOffer = nil
+			}
 		} else {
 			m.isRecordDirty = m.isRecordDirty || write.isRecord
 		}

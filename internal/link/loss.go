@@ -63,6 +63,8 @@ type receiveWindow struct {
 	largestAt time.Duration
 	wasLost   bool
 	loss      lossEstimate
+	// measuredLoss is loss without its starting estimate.
+	measuredLoss average
 }
 
 // record notes a frame and reports whether it is the newest so far.
@@ -88,6 +90,8 @@ func (w *receiveWindow) record(now time.Duration, counter uint64, usage *usageMe
 			sample = 1
 		}
 		w.loss.add(sample)
+		w.measuredLoss.limit = w.loss.limit
+		w.measuredLoss.add(sample)
 		usage.loss.add(sample)
 		if w.wasLost {
 			usage.lossAfterLoss.add(sample)

@@ -87,8 +87,3 @@ func (p *pathEstimate) stretchInterval(interval time.Duration) time.Duration {
 
 // getReorderTime returns how much later than a frame another must be sent to rarely overtake it.
 func (p *pathEstimate) getReorderTime() time.Duration { return 3*p.deviation + time.Millisecond }
-
-// isSampleTimely reports whether a round trip had so little queueing that its halves are about equal.
-func (p *pathEstimate) isSampleTimely(sample time.Duration) bool {
-	return sample < p.base+p.base/4+100*time.Millisecond
-}

@@ -86,8 +86,8 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame) {
 		}
 		if isRecent && frame.Ack.DelayMillis != wire.UnknownAckDelay {
 			roundTrip := l.path.addSample(now.Mono, sentAt, frame.Ack.DelayMillis, &l.transport.usage)
-			if frame.HasClock && l.path.isSampleTimely(roundTrip) {
-				l.peerClock = newPeerClock(now, frame.Clock, roundTrip)
+			if frame.HasClock {
+				l.peerClock.addSample(now, frame.Clock, roundTrip)
 			}
 		}
 	}

@@ -205,13 +205,13 @@ func (t *Transport) GetFleet() *fleet.Fleet { return t.fleet }
 // GetCounters returns the traffic totals.
 func (t *Transport) GetCounters() Counters { return t.counters }
 
-// PeerStatus is the measured state of the path to one peer.
+// PeerStatus is the measured state of the path to one peer. A value is zero until it is measured.
 type PeerStatus struct {
 	Station   fleet.StationID
 	Reachable bool
 	RoundTrip time.Duration
 	Loss      float64
-	// ClockOffset is this station's clock minus the peer's.
+	// ClockOffset is the proven part of this station's clock minus the peer's.
 	ClockOffset time.Duration
 }
 
@@ -219,9 +219,12 @@ type PeerStatus struct {
 func (t *Transport) ListPeers(now clock.Now) []PeerStatus {
 	peers := make([]PeerStatus, 0, len(t.links))
 	for _, l := range t.links {
-		status := PeerStatus{Station: l.peer.ID, Reachable: l.window.isStarted && !l.suspected, RoundTrip: l.path.roundTrip, Loss: l.window.loss.get()}
+		status := PeerStatus{Station: l.peer.ID, Reachable: l.window.isStarted && !l.suspected, Loss: l.window.measuredLoss.value}
+		if l.path.sampleCount > 0 {
+			status.RoundTrip = l.path.roundTrip
+		}
 		if l.peerClock.isValid {
-			status.ClockOffset = getEpoch(now) - l.peerClock.epoch
+			status.ClockOffset = l.peerClock.own.getProvenOffset(getEpoch(now))
 		}
 		peers = append(peers, status)
 	}

@@ -217,6 +217,9 @@ func (r *Reconciler) settleOutcome(now clock.Now, e *entry) {
 	case !r.predatesStart(e.getID()):
 		// The station was running and the proposal never arrived. Saving that rules out a late join.
 		record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonNoLocalVote
+	case r.config.Recovered.WasDrained && record.Vote == protocol.VoteNone:
+		// The station did not crash: it had declined to vote. Without its YES no member has GO.
+		record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonDraining
 	case group == protocol.GroupAllNoGo || e.heard.Covers(e.others) || now.Mono >= e.dueAt+abstainDelay:
 		record.Outcome, record.Reason = protocol.OutcomeAbstained, decision.ReasonRestarted
 	}

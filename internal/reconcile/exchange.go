@@ -84,8 +84,7 @@ func (r *Reconciler) answerRequest(now clock.Now, from fleet.StationID, request 
 		answer.kind = itemNotMember
 		return answer
 	}
-	// The engine keeps an executed decision live for its whole window, which is longer than a
-	// restarted member waits. Its GO was on disk before execute was issued, so it can be reported.
+	// A live decision's GO was on disk before execute was issued, so it can be reported.
 	if isLive && e.latest.Execution != decision.ExecutionExecuted || now.Mono < e.discloseAt {
 		answer.retryAfter = min(max(spec.ExecuteAt().Add(r.config.MaxClockError).Sub(now.Wall), 0), decision.MaxDeadline).Truncate(time.Millisecond)
 		return answer

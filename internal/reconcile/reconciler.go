@@ -7,6 +7,7 @@ package reconcile
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -30,7 +31,7 @@ type Host interface {
 type Config struct {
 	Self    fleet.StationID
 	Archive decision.Archive
-	// Recovered supplies DiskLost and LostBefore. Unfinished records arrive through Track.
+	// Recovered supplies DiskLost, LostBefore and WasDrained. Unfinished records arrive through Track.
 	Recovered decision.Recovered
 	// JoinAfter is the start time plus 2*MaxClockError. The engine joins only decisions created later.
 	JoinAfter                time.Time
@@ -109,6 +110,21 @@ func (r *Reconciler) Receive(now clock.Now, from fleet.StationID, encoded []byte
 
 // CountUnresolved returns the number of decisions in memory that are being reconciled or recovered.
 func (r *Reconciler) CountUnresolved() int { return r.unresolvedCount }
+
+// IsTracked reports whether the Reconciler holds the decision, possibly with a record not yet on disk.
+func (r *Reconciler) IsTracked(id decision.ID) bool { return r.entries[id] != nil }
+
+// SetNeighbors replaces Config.Neighbors. A catch-up that is still listing starts over with them.
+func (r *Reconciler) SetNeighbors(now clock.Now, neighbors []fleet.StationID) {
+	if slices.Equal(neighbors, r.config.Neighbors) {
+		return
+	}
+	isListing := slices.ContainsFunc(r.catchUp.cursors, func(cursor listCursor) bool { return !cursor.isDone })
+	r.config.Neighbors, r.catchUp.cursors = neighbors, nil
+	if isListing {
+		r.startCatchUp(now)
+	}
+}
 
 // IsSuspect reports whether record is unfinished and predates a disk loss, so that later writes to it
 // may be missing. Such a decision must never execute. The result can change to true while the

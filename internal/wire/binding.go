@@ -9,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/session"
 )
 
 // Direction gives the roles at the two ends of a stream.
@@ -37,6 +38,14 @@ type Route []Assignment
 
 // MaxRelays is the length of the longest route: a relay for each member.
 const MaxRelays = protocol.MaxMembers
+
+// MaxBindingBytes is the length of the longest binding that fits one datagram with its first entry.
+const MaxBindingBytes = session.MaxDatagramBytes - session.Overhead - MaxHeaderBytes - MaxMessageOverhead - MaxEntryBytes
+
+// GetOfferBytes returns the length of the binding that offers spec and route to a relay.
+func GetOfferBytes(spec *decision.Spec, route Route) int {
+	return len(Binding{Direction: RelayToRelay, Offer: &Offer{Spec: *spec, Route: route}}.Encode()) + len(spec.Members)*len(Seal{})
+}
 
 // Offer is a decision as its receiver needs it. A member gets its own seal and no route. A relay
 // gets the route and every member's seal, so that it can serve any member.

@@ -26,9 +26,13 @@ const UnknownAckDelay = math.MaxUint8
 // ClockSample lets the receiver measure its clock offset.
 type ClockSample struct {
 	UnixMillis int64
-	// OffsetMillis is the sender's clock minus the median of its peers' clocks.
-	OffsetMillis int64
+	// MinOffsetMillis and MaxOffsetMillis enclose the sender's clock minus the median of that clock
+	// and its peers' clocks. Both are zero if it has too few peers.
+	MinOffsetMillis, MaxOffsetMillis int64
 }
+
+// HasQuorum reports whether the sender has compared its clock with enough peers to state an offset.
+func (s ClockSample) HasQuorum() bool { return s.MinOffsetMillis < s.MaxOffsetMillis }
 
 // Advert is what a relay has measured of its area. Each field travels in one byte.
 type Advert struct {
@@ -83,7 +87,7 @@ const (
 // Size bounds for filling a frame.
 const (
 	// MaxHeaderBytes covers everything but messages and entries.
-	MaxHeaderBytes = 1 + 4 + 2*binary.MaxVarintLen64 + 6 + 2 + binary.MaxVarintLen64
+	MaxHeaderBytes = 1 + 4 + 3*binary.MaxVarintLen64 + 6 + 2 + binary.MaxVarintLen64
 	// MaxMessageOverhead covers a message's handle and length.
 	MaxMessageOverhead = binary.MaxVarintLen64 + 2
 	maxFrameBytes      = 1200
@@ -102,7 +106,9 @@ func (f *Frame) Append(out []byte) []byte {
 		out = append(binary.LittleEndian.AppendUint16(out, f.Ack.Largest), f.Ack.Earlier, f.Ack.DelayMillis)
 	}
 	if f.HasClock {
-		out = binary.AppendVarint(binary.AppendVarint(out, f.Clock.UnixMillis), f.Clock.OffsetMillis)
+		for _, value := range [...]int64{f.Clock.UnixMillis, f.Clock.MinOffsetMillis, f.Clock.MaxOffsetMillis} {
+			out = binary.AppendVarint(out, value)
+		}
 	}
 	if f.HasAdvert {
 		a := &f.Advert
@@ -133,7 +139,7 @@ func (f *Frame) Decode(plaintext []byte) error {
 		f.Ack = Ack{Largest: binary.LittleEndian.Uint16(ack), Earlier: ack[2], DelayMillis: ack[3]}
 	}
 	if f.HasClock {
-		f.Clock = ClockSample{UnixMillis: reader.ReadVarint(), OffsetMillis: reader.ReadVarint()}
+		f.Clock = ClockSample{UnixMillis: reader.ReadVarint(), MinOffsetMillis: reader.ReadVarint(), MaxOffsetMillis: reader.ReadVarint()}
 	}
 	if f.HasAdvert {
 		readScalar := func() float64 { return expandScalar(reader.ReadUint8()) }

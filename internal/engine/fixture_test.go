@@ -1,0 +1,235 @@
+package engine_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+)
+
+const testDeadline = 10 * time.Second
+
+// testFleet is a simulated fleet with no load and no loss, whose engines the test calls itself.
+type testFleet struct {
+	*sim.Simulation
+	t     *testing.T
+	world *scenario.World
+	// hooks may be set at any time.
+	hooks sim.Hooks
+	// votes is each station's answer to a proposal. The default is YES.
+	votes  map[int]protocol.Vote
+	events map[int][]decision.Event
+}
+
+// startFleet returns a ready fleet. configure, if not nil, edits a station's configuration at each start.
+func startFleet(t *testing.T, stationCount int, configure func(station int, config *engine.Config)) *testFleet {
+	t.Helper()
+	parsed, err := scenario.Parse(fmt.Appendf(nil, "duration: 1h\nfleet: {stations: %d, towers: %d}\nnetwork: {loss: 0}\nload: {rate: 0}", stationCount, 1+stationCount/40))
+	requireNoError(t, err)
+	f := &testFleet{t: t, world: parsed.Expand(), votes: map[int]protocol.Vote{}, events: map[int][]decision.Event{}}
+	f.Simulation, err = sim.New(sim.Config{
+		World: f.world,
+		NewEngine: func(station int, now clock.Now, config engine.Config) (sim.Engine, error) {
+			if configure != nil {
+				configure(station, &config)
+			}
+			return engine.New(now, config)
+		},
+		Hooks: sim.Hooks{
+			OnSend: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
+				if f.hooks.OnSend == nil {
+					return sim.Verdict{}
+				}
+				return f.hooks.OnSend(now, datagram)
+			},
+			OnEvent: f.handleEvent,
+		},
+	})
+	requireNoError(t, err)
+	f.advance(3 * time.Second)
+	return f
+}
+
+func (f *testFleet) handleEvent(at time.Duration, station int, event *decision.Event) {
+	f.events[station] = append(f.events[station], *event)
+	vote, isSet := f.votes[station]
+	if !isSet {
+		vote = protocol.VoteYes
+	}
+	if id := event.View.Spec.ID; event.Type == decision.EventProposed && vote != protocol.VoteNone {
+		f.Call(at, station, func(now clock.Now, e sim.Engine) {
+			if e != nil {
+				_ = e.Vote(now, id, vote) // A refused vote shows in the outcome.
+			}
+		})
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireCode(t *testing.T, subject string, err error, expected decision.ErrorCode) *decision.Error {
+	t.Helper()
+	refusal, ok := errors.AsType[*decision.Error](err)
+	if !ok || refusal.Code != expected {
+		t.Fatalf("%s returned %v, expected the code %s", subject, err, expected)
+	}
+	return refusal
+}
+
+func (f *testFleet) advance(duration time.Duration) {
+	f.t.Helper()
+	requireNoError(f.t, f.RunUntil(f.t.Context(), f.Now()+duration))
+}
+
+// advanceToDeadline stops at offset after the deadline of a decision.
+func (f *testFleet) advanceToDeadline(id decision.ID, offset time.Duration) {
+	f.t.Helper()
+	record, _ := f.ReadRecord(scenario.ToIndex(id.Initiator()), id)
+	f.advance(record.Spec.ExecuteAt().Sub(sim.Epoch) + offset - f.Now())
+}
+
+func (f *testFleet) callEngine(station int, call func(now clock.Now, e *engine.Engine)) {
+	f.t.Helper()
+	f.Call(f.Now(), station, func(now clock.Now, e sim.Engine) {
+		running, ok := e.(*engine.Engine)
+		if !ok {
+			f.t.Fatalf("station %d is not running", station)
+		}
+		call(now, running)
+	})
+	f.advance(time.Microsecond)
+}
+
+func (f *testFleet) buildRequest(members ...int) decision.Request {
+	return decision.Request{Members: f.world.GetStationNames(members), Action: "close Q1", Vote: protocol.VoteYes, Rounds: 10, Deadline: testDeadline}
+}
+
+func (f *testFleet) tryOpen(initiator int, request decision.Request) (id decision.ID, err error) {
+	f.t.Helper()
+	f.callEngine(initiator, func(now clock.Now, e *engine.Engine) { id, err = e.Open(now, request) })
+	return id, err
+}
+
+// open returns once the initiator has saved the decision.
+func (f *testFleet) open(initiator int, request decision.Request) decision.ID {
+	f.t.Helper()
+	id, err := f.tryOpen(initiator, request)
+	requireNoError(f.t, err)
+	f.advance(10 * time.Millisecond)
+	return id
+}
+
+// decide opens a decision at the first of members, and runs it to the end of its execution window.
+func (f *testFleet) decide(members ...int) decision.ID {
+	f.t.Helper()
+	id := f.open(members[0], f.buildRequest(members...))
+	f.advanceToDeadline(id, decision.ExecuteWindow)
+	return id
+}
+
+func (f *testFleet) castVote(station int, id decision.ID, vote protocol.Vote) (err error) {
+	f.t.Helper()
+	f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.Vote(now, id, vote) })
+	return err
+}
+
+func (f *testFleet) getView(station int, id decision.ID) (view decision.View) {
+	f.t.Helper()
+	var err error
+	f.callEngine(station, func(now clock.Now, e *engine.Engine) { view, err = e.Get(now, id) })
+	requireNoError(f.t, err)
+	return view
+}
+
+func (f *testFleet) getStatus(station int) (status engine.Status) {
+	f.t.Helper()
+	f.callEngine(station, func(now clock.Now, e *engine.Engine) { status = e.GetStatus(now) })
+	return status
+}
+
+func (f *testFleet) applyFault(spec scenario.FaultSpec, station int) {
+	f.ApplyFault(scenario.Fault{FaultSpec: spec, Stations: []int{station}})
+	f.advance(time.Microsecond)
+}
+
+func (f *testFleet) stepClock(station int, offset time.Duration) {
+	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultClockSkew, For: time.Hour, Offset: offset}, station)
+}
+
+func (f *testFleet) countEvents(station int, id decision.ID, eventType decision.EventType) (count int) {
+	for _, event := range f.events[station] {
+		if event.View.Spec.ID == id && event.Type == eventType {
+			count++
+		}
+	}
+	return count
+}
+
+func (f *testFleet) requireExecuted(id decision.ID, members ...int) {
+	f.t.Helper()
+	for _, member := range members {
+		if view := f.getView(member, id); view.Execution != decision.ExecutionExecuted || f.countEvents(member, id, decision.EventExecute) != 1 {
+			f.t.Fatalf("station %d has status %s (%s) and execution %q, expected one execute", member, view.Status, view.Reason, view.Execution)
+		}
+	}
+}
+
+// requireNoGo takes heldUpBy as station indexes.
+func (f *testFleet) requireNoGo(station int, id decision.ID, reason decision.Reason, heldUpBy ...int) {
+	f.t.Helper()
+	view := f.getView(station, id)
+	isNamed := slices.EqualFunc(view.HeldUpBy, heldUpBy, func(id fleet.StationID, index int) bool { return scenario.ToIndex(id) == index })
+	if view.Status != decision.StatusNoGo || view.Reason != reason || !isNamed {
+		f.t.Fatalf("station %d has %s (%s), held up by IDs %v; expected no_go (%s), held up by indexes %v", station, view.Status, view.Reason, view.HeldUpBy, reason, heldUpBy)
+	}
+}
+
+// splitByRole returns the stations that are and are not relays.
+func (f *testFleet) splitByRole() (relays, others []int) {
+	for station := range f.world.Stations {
+		if f.getStatus(station).IsRelay {
+			relays = append(relays, station)
+		} else {
+			others = append(others, station)
+		}
+	}
+	return relays, others
+}
+
+func editFleet(t *testing.T, original *fleet.Fleet, edit func([]fleet.Station) []fleet.Station) *fleet.Fleet {
+	t.Helper()
+	edited, err := fleet.New(edit(slices.Clone(original.Stations())))
+	requireNoError(t, err)
+	return edited
+}
+
+func (f *testFleet) setFleet(replacement *fleet.Fleet, stations ...int) {
+	f.t.Helper()
+	for _, station := range stations {
+		f.callEngine(station, func(now clock.Now, e *engine.Engine) {
+			requireNoError(f.t, e.SetFleet(now, replacement, f.world.Stations[station].Key))
+		})
+	}
+}
+
+func listIndexes(count int) []int {
+	indexes := make([]int, count)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}

@@ -1,0 +1,64 @@
+package engine_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+func TestSkewedMemberRefuses(t *testing.T) {
+	for _, offset := range []time.Duration{2 * time.Second, -2 * time.Second} {
+		f := startFleet(t, 8, nil)
+		_, members := f.splitByRole()
+		f.decide(members...)
+		skewed := members[1]
+		f.stepClock(skewed, offset)
+		if status := f.getStatus(skewed); status.Ready || (status.ClockOffset-offset).Abs() > 500*time.Millisecond {
+			t.Errorf("ready %t with offset %v, expected not ready and about %v", status.Ready, status.ClockOffset, offset)
+		}
+		id := f.decide(members...)
+		f.requireNoGo(skewed, id, decision.ReasonClockOffset, skewed)
+		f.requireNoGo(members[0], id, decision.ReasonVetoed, skewed)
+	}
+}
+
+func TestSkewedRelayDoesNotAffectItsMembers(t *testing.T) {
+	for _, offset := range []time.Duration{2 * time.Second, -2 * time.Second} {
+		f := startFleet(t, 8, nil)
+		relays, members := f.splitByRole()
+		f.decide(members...)
+		f.stepClock(relays[0], offset)
+		for range 4 {
+			f.requireExecuted(f.decide(members...), members...)
+		}
+		if f.getStatus(relays[0]).Ready {
+			t.Errorf("the relay is ready with an offset of %v", offset)
+		}
+	}
+}
+
+// An idle station has no sample of any peer, so only its monotonic clock shows the step.
+func TestClockStepAfterProposalRefusesYes(t *testing.T) {
+	f := startFleet(t, 4, nil)
+	f.votes[1] = protocol.VoteNone
+	request := f.buildRequest(0, 1)
+	request.Deadline = 10 * time.Minute
+	id := f.open(0, request)
+	f.advance(2 * time.Minute)
+	f.stepClock(1, 2*time.Second)
+	requireCode(t, "a YES after a clock step", f.castVote(1, id, protocol.VoteYes), decision.CodeUnavailable)
+	requireNoError(t, f.castVote(1, id, protocol.VoteNo))
+}
+
+func TestClockBeforeStartOpensNothing(t *testing.T) {
+	f := startFleet(t, 4, nil)
+	f.advance(time.Minute)
+	f.stepClock(0, -time.Hour)
+	_, err := f.tryOpen(0, f.buildRequest(0, 1))
+	if refusal := requireCode(t, "an open dated before the start", err, decision.CodeUnavailable); !strings.Contains(refusal.Message, "clock") {
+		t.Errorf("message %q does not name the clock", refusal.Message)
+	}
+}
