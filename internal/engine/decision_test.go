@@ -194,14 +194,22 @@ func TestInitiatorSendsNothingBeforeItsSync(t *testing.T) {
 }
 
 func TestPauseOverDeadlineIsNotUnsaved(t *testing.T) {
+	const restarted, silent = 2, 3
 	f := startFleet(t, 4, nil)
-	f.votes[2] = protocol.VoteNone
-	id := f.open(0, f.buildRequest(0, 1, 2))
+	f.votes[silent] = protocol.VoteNone
+	id := f.open(0, f.buildRequest(0, 1, restarted, silent))
 	f.advance(time.Second)
+	f.Kill(restarted, time.Second, scenario.DiskKeep)
+	f.advance(2 * time.Second)
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultPause, For: testDeadline}, 1)
+	// Recovery starts at the deadline, and is paused while it waits for the group.
+	f.advanceToDeadline(id, 100*time.Millisecond)
+	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultPause, For: testDeadline}, restarted)
 	f.advance(testDeadline + time.Second)
-	if unsaved, decided := f.countEvents(1, id, decision.EventUnsaved), f.countEvents(1, id, decision.EventDecided); unsaved != 0 || decided != 1 {
-		t.Errorf("%d unsaved and %d decided events with a sound disk, expected 0 and 1", unsaved, decided)
+	for _, station := range []int{1, restarted} {
+		if unsaved, decided := f.countEvents(station, id, decision.EventUnsaved), f.countEvents(station, id, decision.EventDecided); unsaved != 0 || decided != 1 {
+			t.Errorf("station %d: %d unsaved and %d decided events with a sound disk, expected 0 and 1", station, unsaved, decided)
+		}
 	}
 }
 

@@ -81,13 +81,13 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func requireCode(t *testing.T, subject string, err error, expected decision.ErrorCode) *decision.Error {
+func requireCode(t *testing.T, subject string, err error, expected decision.ErrorCode) decision.Error {
 	t.Helper()
 	refusal, ok := errors.AsType[*decision.Error](err)
 	if !ok || refusal.Code != expected {
 		t.Fatalf("%s returned %v, expected the code %s", subject, err, expected)
 	}
-	return refusal
+	return *refusal
 }
 
 func (f *testFleet) advance(duration time.Duration) {

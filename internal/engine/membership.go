@@ -204,11 +204,11 @@ func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome, e
 		m.hasDecided = true
 		m.emit(now, decision.EventDecided)
 	}
-	switch {
-	case record.Execution == previous:
-	case record.Execution == decision.ExecutionDue:
+	switch record.Execution {
+	case previous:
+	case decision.ExecutionDue:
 		m.emit(now, decision.EventExecute)
-	case record.Execution == decision.ExecutionMissed:
+	case decision.ExecutionMissed:
 		m.emit(now, decision.EventMissed)
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -61,4 +63,18 @@ func TestClockBeforeStartOpensNothing(t *testing.T) {
 	if refusal := requireCode(t, "an open dated before the start", err, decision.CodeUnavailable); !strings.Contains(refusal.Message, "clock") {
 		t.Errorf("message %q does not name the clock", refusal.Message)
 	}
+}
+
+func TestRecoveryUsesCorrectedClock(t *testing.T) {
+	f := startFleet(t, 8, nil)
+	_, members := f.splitByRole()
+	id := f.open(members[0], f.buildRequest(members...))
+	f.advanceToDeadline(id, -time.Second)
+	f.stepClock(members[1], -time.Hour)
+	f.advanceToDeadline(id, time.Second)
+	f.requireExecuted(id, members...)
+	f.callEngine(members[1], func(now clock.Now, e *engine.Engine) {
+		_, err := e.Inspect(now, id)
+		requireNoError(t, err)
+	})
 }

@@ -33,8 +33,6 @@ func (a *average) add(sample float64) {
 // lossEstimate is the share of frames lost.
 type lossEstimate struct{ average }
 
-func (e *lossEstimate) get() float64 { return e.value }
-
 // derive returns the starting estimate of a new link from the station's.
 func (e *lossEstimate) derive() lossEstimate {
 	return lossEstimate{average{value: e.value, weight: min(e.weight, 64), limit: 512}}

@@ -47,6 +47,8 @@ type entry struct {
 	// dueAt is the later of the deadline and the time of loading. Nothing is written before it, and
 	// nothing is sent before discloseAt.
 	dueAt, discloseAt time.Duration
+	// unsavedAt is when an outcome that is still not on disk is reported as unsaved.
+	unsavedAt time.Duration
 	// askAt is the time of the next round of requests; askedSince is the origin of its backoff.
 	askAt, askedSince time.Duration
 	hasAsked          bool
@@ -79,7 +81,7 @@ func (r *Reconciler) newEntry(now clock.Now, record decision.Record) *entry {
 	remaining := min(spec.ExecuteAt().Sub(now.Wall), spec.Deadline+2*r.config.MaxClockError)
 	e.dueAt = now.Mono + max(remaining, 0)
 	e.discloseAt = now.Mono + max(remaining+r.config.MaxClockError, 0)
-	e.askAt, e.askedSince = e.discloseAt, e.discloseAt
+	e.askAt, e.askedSince, e.unsavedAt = e.discloseAt, e.discloseAt, e.dueAt+reportTimeout
 	e.timer.fire = func(now clock.Now) { r.advanceEntry(now, e) }
 	return e
 }
@@ -162,12 +164,12 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		r.host.Emit(decision.Event{Type: decision.EventUnsaved, View: r.describeEntry(now, e)})
 	}
 	r.timers.setTimer(&e.timer, findNextTime(now, e.askAt, e.inspectUntil,
-		e.dueAt+abstainDelay, e.dueAt+reportTimeout, e.dueAt+exchangeTimeout))
+		e.dueAt+abstainDelay, e.unsavedAt, e.dueAt+exchangeTimeout))
 }
 
 // isUnsaved is false after a disk loss, because unsaved would deny an outcome that was once saved.
 func (r *Reconciler) isUnsaved(now clock.Now, e *entry) bool {
-	return !r.predatesLoss(e.getID()) && now.Mono >= e.dueAt+reportTimeout && e.latest.Outcome != protocol.OutcomeNone &&
+	return !r.predatesLoss(e.getID()) && now.Mono >= e.unsavedAt && e.latest.Outcome != protocol.OutcomeNone &&
 		(e.saved == nil || getOutcome(e.saved) == protocol.OutcomeNone)
 }
 
@@ -176,6 +178,10 @@ func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
 	before := *record
 	if record.Outcome == protocol.OutcomeNone {
 		r.settleOutcome(now, e)
+		if record.Outcome != protocol.OutcomeNone {
+			// A process that was paused past abstainDelay still gets the planned time for the sync.
+			e.unsavedAt = max(e.unsavedAt, now.Mono+reportTimeout-abstainDelay)
+		}
 	}
 	if group := inferGroup(record); record.Outcome != protocol.OutcomeNone || group == protocol.GroupSplit {
 		record.Group = group
