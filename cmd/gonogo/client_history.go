@@ -77,7 +77,11 @@ func newListCommand() *cobra.Command {
 			decisions, request.PageToken = append(decisions, page.Decisions...), page.NextPageToken
 		}
 		if request.PageToken != "" {
-			defer fmt.Fprintf(station.stderr, "stopped at --limit %d; more decisions exist\n", *limit)
+			omitted := "newer"
+			if *newestFirst {
+				omitted = "older"
+			}
+			defer fmt.Fprintf(station.stderr, "stopped at --limit %d; %s decisions exist\n", *limit, omitted)
 		}
 		if !station.useJSON {
 			return station.print(nil, display.FormatList(decisions))
