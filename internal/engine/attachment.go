@@ -60,8 +60,8 @@ func (m *membership) advertise(now clock.Now) {
 		selfIndex, _ := m.record.Spec.FindMember(m.engine.self.ID)
 		update.Kind, update.Members = wire.UpdateVeto, protocol.OnlyMember(selfIndex)
 	}
-	interval := m.pace.GetMemberInterval(m.engine.self)
 	for _, a := range m.relays {
+		interval := m.pace.GetMemberInterval(now, a.inbound.Link, m.engine.self)
 		if a.stream == nil {
 			binding := wire.Binding{Direction: wire.MemberToRelay, ID: m.record.Spec.ID}
 			a.stream = a.inbound.Link.Open(now, binding.Encode(), interval, nil)

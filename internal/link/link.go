@@ -15,6 +15,9 @@ const (
 	maxControlMessages = 16
 	// controlProbeTime is how long a control message keeps the link probing a silent peer.
 	controlProbeTime = 3 * time.Second
+	// AdvertLifetime is how long a relay's figures for load hold. A relay repeats them on every link
+	// that carries a decision, so an older advert means an idle link.
+	AdvertLifetime = 2 * time.Second
 	// distantPast is before every monotonic time, by a margin that sums cannot overflow.
 	distantPast = -24 * time.Hour
 )
@@ -87,6 +90,15 @@ func (l *Link) CanRelay() bool { return l.IsReachable() && !l.draining }
 // GetAdvert returns the peer's last advert and its age, and false if it has sent none.
 func (l *Link) GetAdvert(now clock.Now) (advert wire.Advert, age time.Duration, ok bool) {
 	return l.advert, now.Mono - l.advertHeardAt, l.advertHeardAt != distantPast
+}
+
+// GetFloorInterval returns the shortest frame interval that the relays at the link's ends allow.
+func (l *Link) GetFloorInterval(now clock.Now) time.Duration {
+	own, _ := l.transport.host.GetAdvert(now)
+	if now.Mono-l.advertHeardAt > AdvertLifetime {
+		return own.FloorInterval
+	}
+	return max(own.FloorInterval, l.advert.FloorInterval)
 }
 
 // Probe sets up a session, or tests a suspected peer, for up to duration.

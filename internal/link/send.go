@@ -26,6 +26,10 @@ const (
 	// relaxedInterval is the interval above which an offer is sent once and not twice.
 	relaxedInterval = 45 * time.Millisecond
 
+	// Links without streams share backgroundRate bytes per second, and may save it up for backgroundBurst.
+	backgroundRate  = 1500
+	backgroundBurst = 2 * time.Second
+
 	advertInterval = 250 * time.Millisecond
 	clockInterval  = 4 * time.Second
 	// clockCopyCount frames in a row carry the clock, since only one that gives a round-trip sample counts.
@@ -57,6 +61,9 @@ func (s *Stream) getDueAt(copyCount int, timeout time.Duration) time.Duration {
 	case !s.hasLargeBinding():
 		if s.isOverdue {
 			return 0
+		}
+		if s.update.Kind == wire.UpdateNone {
+			copyCount = 1 // The first value repeats the binding, and nothing waits for it until then.
 		}
 	case s.isOverdue || s.interval <= relaxedInterval:
 		copyCount = (copyCount + 1) / 2
@@ -101,6 +108,8 @@ func (l *Link) getSendAt(now time.Duration, isEstablished bool) time.Duration {
 	silence := max(now-l.silentSince, 0)
 	probeAt := l.lastSentAt + min(max(silence/6, 2*overdueInterval, 2*l.lastSendTime), maxProbeInterval)
 	switch {
+	case l.openCount == 0:
+		return l.getBackgroundSendAt(probeAt, isEstablished)
 	case !isEstablished:
 		return probeAt
 	case l.suspected:
@@ -112,11 +121,23 @@ func (l *Link) getSendAt(now time.Duration, isEstablished bool) time.Duration {
 		return min(sendAt, l.getSlot(controlInterval))
 	case l.silentSince != clock.Never:
 		return min(sendAt, max(l.silentSince+l.getTimeout(), l.getSlot(overdueInterval)))
-	case now < l.probeUntil:
-		return min(sendAt, l.getSlot(controlInterval))
 	default:
 		return min(sendAt, l.lastAckedAt+max(keepaliveInterval, 2*l.getTimeout()))
 	}
+}
+
+// getBackgroundSendAt paces a link that carries no decision. Reconciliation after a bad storm makes
+// many stations contact many new peers at once, and must not take the capacity of live decisions.
+func (l *Link) getBackgroundSendAt(probeAt time.Duration, isEstablished bool) time.Duration {
+	sendAt := l.getSlot(controlInterval)
+	if l.silentSince != clock.Never && (len(l.control) == 0 || !isEstablished) {
+		sendAt = max(probeAt, l.lastSentAt+l.getTimeout())
+	}
+	sendAt = max(sendAt, l.transport.backgroundAt)
+	if isEstablished {
+		return min(sendAt, l.ackAt)
+	}
+	return sendAt
 }
 
 // transmit is the link's timer: it sends what is due and sets the next time.
@@ -153,6 +174,9 @@ func (l *Link) recordSent(now clock.Now, wireBytes int, needsAck bool) {
 	l.lastSendTime = 2 * l.peer.Link.GetSendTime(wireBytes)
 	if needsAck {
 		l.silentSince = min(l.silentSince, now.Mono)
+	}
+	if t := l.transport; l.openCount == 0 {
+		t.backgroundAt = max(t.backgroundAt, now.Mono-backgroundBurst) + time.Duration(wireBytes)*time.Second/backgroundRate
 	}
 }
 

@@ -75,7 +75,9 @@ type Transport struct {
 	timers   clock.Timers
 	// busyUntil is when the station's own link will have sent everything handed to it.
 	busyUntil time.Duration
-	draining  bool
+	// backgroundAt is when links without streams may next send.
+	backgroundAt time.Duration
+	draining     bool
 
 	usage    usageMeter
 	offset   offsetEstimate
@@ -91,7 +93,7 @@ type Transport struct {
 func NewTransport(self *fleet.Station, f *fleet.Fleet, sessions *session.Manager, random *rand.Rand, host Host) *Transport {
 	t := &Transport{
 		self: self, fleet: f, sessions: sessions, host: host, random: random,
-		byPeer: make(map[fleet.StationID]*Link), usage: newUsageMeter(),
+		byPeer: make(map[fleet.StationID]*Link), usage: newUsageMeter(), backgroundAt: distantPast,
 	}
 	t.loopback = newLink(t, self)
 	return t
@@ -147,7 +149,12 @@ func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte)
 	case opened.Kind == session.KindResponse:
 		t.GetLink(opened.Peer).confirmSession(now)
 	default:
-		t.GetLink(opened.Peer).receive(now, from, opened.Counter, &t.received)
+		l, wireBytes := t.GetLink(opened.Peer), float64(len(datagram)+HeaderBytes)
+		l.receive(now, from, opened.Counter, &t.received)
+		t.usage.receivedBytes.Add(now.Mono, wireBytes)
+		if l.advertHeardAt == distantPast {
+			t.usage.memberBytes.Add(now.Mono, wireBytes)
+		}
 	}
 }
 

@@ -19,26 +19,29 @@ type Usage struct {
 	// SentRate is all bytes sent per second. PayloadRate is the part that grows with the number of
 	// decisions; the rest is frame overhead, which a longer frame interval reduces.
 	SentRate, PayloadRate float64
-	// ActiveLinks counts the links that have open streams.
-	ActiveLinks int
+	// ReceivedRate is all bytes received per second, and MemberRate the part from stations that are not relays.
+	ReceivedRate, MemberRate float64
 }
 
 type usageMeter struct {
 	loss lossEstimate
 	// lossAfterLoss is the loss among frames that follow a lost one, lossSpacing the seconds between the two.
-	lossAfterLoss, lossSpacing average
-	delayRatio, backoff        average
-	sentBytes, payloadBytes    clock.Rate
+	lossAfterLoss, lossSpacing                          average
+	delayRatio, backoff                                 average
+	sentBytes, payloadBytes, receivedBytes, memberBytes clock.Rate
 }
 
 func newUsageMeter() usageMeter {
+	const rateWindow = 400 * time.Millisecond
 	return usageMeter{
 		loss:          lossEstimate{average{value: ColdLoss, weight: 16, limit: 8192}},
 		lossAfterLoss: average{value: ColdLoss, weight: 16, limit: 2048},
 		lossSpacing:   average{limit: 512},
 		delayRatio:    average{value: ColdDelayRatio, weight: 4, limit: 512},
 		backoff:       average{value: 1, weight: 16, limit: 256},
-		sentBytes:     clock.Rate{Window: time.Second},
+		sentBytes:     clock.Rate{Window: rateWindow},
+		receivedBytes: clock.Rate{Window: rateWindow},
+		memberBytes:   clock.Rate{Window: rateWindow},
 		payloadBytes:  clock.Rate{Window: time.Second},
 	}
 }
@@ -60,17 +63,12 @@ func (m *usageMeter) getFade() time.Duration {
 	return min(clock.Scale(time.Second, seconds), outageTime)
 }
 
-// GetUsage returns the current measurements. It takes time linear in the number of links.
+// GetUsage returns the current measurements.
 func (t *Transport) GetUsage(now clock.Now) Usage {
 	m := &t.usage
-	usage := Usage{
+	return Usage{
 		Loss: m.loss.value, Fade: m.getFade(), DelayRatio: m.delayRatio.value, Backoff: m.backoff.value,
 		SentRate: m.sentBytes.Get(now.Mono), PayloadRate: m.payloadBytes.Get(now.Mono),
+		ReceivedRate: m.receivedBytes.Get(now.Mono), MemberRate: m.memberBytes.Get(now.Mono),
 	}
-	for _, l := range t.links {
-		if l.openCount > 0 && !l.suspected {
-			usage.ActiveLinks++
-		}
-	}
-	return usage
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -10,82 +11,92 @@ import (
 )
 
 const (
-	// advertLifetime is how long a relay's figures for load hold. A relay repeats them on every link
-	// that carries a decision, so an older advert means an idle station.
-	advertLifetime = 2 * time.Second
-	// usualRelayPeers is the number of other relays that an area relay exchanges with under load.
-	usualRelayPeers = 11
+	// usualRelayPeers is the number of other relays that an area relay keeps busy under load.
+	usualRelayPeers = 14
 	// busyFrameBytes is the size of a frame under load.
-	busyFrameBytes = link.FrameBytes + 14
+	busyFrameBytes = link.FrameBytes + 20
+	// advertPeriod is the step of the relay's rate controller.
+	advertPeriod     = 100 * time.Millisecond
+	maxFloorInterval = 2 * time.Second
 )
 
-// getRelayCapacity returns the bytes per second that relay can send over linkCount equally busy links.
-func (p *Placement) getRelayCapacity(relay *fleet.Station, linkCount float64) float64 {
-	cell := p.cells[relay.ID]
-	towerShare := 0.0
-	for _, station := range cell {
-		towerShare += p.getTowerShare(station)
-	}
-	if !relay.RelayOnly {
-		// The members' frames cross the tower in the same direction as the relay's.
-		towerShare *= linkCount / (linkCount + float64(len(cell)-1))
-	}
-	return min(relay.Link.Rate.BytesPerSecond()*link.PacingShare, towerShare*Tune["tower"])
+// getCapacity returns the bytes per second, in each direction, of relay's own link and of its
+// cell's share of the towers.
+func (p *Placement) getCapacity(relay *fleet.Station) (own, tower float64) {
+	return relay.Link.Rate.BytesPerSecond() * Tune["own"], p.cells[relay.ID].towerShare * Tune["tower"]
 }
 
-// describeRelay returns relay's advert for the given measurements. Its floor interval assumes that
-// all its usual links are busy, so that a plan made on a quiet day still holds when a storm begins.
-func (p *Placement) describeRelay(relay *fleet.Station, usage link.Usage, membershipRate float64) wire.Advert {
-	cellSize := len(p.cells[relay.ID])
-	linkCount := float64(max(usage.ActiveLinks, cellSize+min(len(p.relays)-1, usualRelayPeers)-1, 1))
-	capacity := p.getRelayCapacity(relay, linkCount)
-	if usage.Backoff > 1.5 {
-		// The path has less capacity than the fleet file says, and what gets through is the measure.
-		capacity = min(capacity, usage.SentRate*1.2)
+// getBusyInterval returns the seconds between frames at which relay can keep all its usual links
+// busy. A plan that relies on no more than this, made on a quiet day, still holds when a storm begins.
+func (p *Placement) getBusyInterval(relay *fleet.Station) float64 {
+	memberCount := float64(p.cells[relay.ID].size)
+	if memberCount == 0 {
+		return 0
 	}
-	capacity = max(capacity, 1)
-	frameCapacity := max(capacity-usage.PayloadRate, 0.2*capacity)
-	interval := max(linkCount*busyFrameBytes/capacity, linkCount*link.FrameBytes/frameCapacity)
-	return wire.Advert{
-		Utilization: usage.PayloadRate / (capacity * Tune["payload"]),
-		Loss:        usage.Loss, Fade: usage.Fade, DelayRatio: usage.DelayRatio,
-		FloorInterval:  clock.Scale(time.Second, interval),
-		MembershipRate: membershipRate / float64(cellSize),
+	own, tower := p.getCapacity(relay)
+	memberBytes := memberCount * busyFrameBytes
+	relayBytes := float64(min(len(p.relays)-1, usualRelayPeers)) * busyFrameBytes / Tune["relayShare"]
+	if relay.RelayOnly {
+		return memberBytes / min(own, tower)
 	}
+	// A member's frames cross the tower in both directions, and so do the relay's answers.
+	return max((memberBytes+relayBytes)/own, (2*memberBytes+relayBytes)/tower)
 }
 
 // GetAdvert returns what this station tells its peers, and false if it is not a relay.
-// membershipRate is the number of members that are assigned to it per second.
 func (p *Planner) GetAdvert(now clock.Now) (wire.Advert, bool) {
-	const cacheTime = 100 * time.Millisecond
-	if !p.placement.IsRelay(p.self.ID) {
-		return wire.Advert{}, false
+	if elapsed := now.Mono - p.advertAt; elapsed >= advertPeriod && p.isRelay {
+		p.updateAdvert(now, elapsed)
+		p.advertAt = now.Mono
 	}
-	if now.Mono >= p.advertUntil {
-		p.advert = p.placement.describeRelay(p.self, p.transport.GetUsage(now), p.getMembershipRate(now))
-		p.advertUntil = now.Mono + cacheTime
+	return p.advert, p.isRelay
+}
+
+// updateAdvert is the relay's rate controller. Its peers cannot see each other's traffic, so the relay
+// measures the sum against its nominal capacity and sets one floor for the intervals of all of them.
+// That keeps queues empty; a link's own delay-based backoff covers capacity that is below nominal.
+func (p *Planner) updateAdvert(now clock.Now, elapsed time.Duration) {
+	usage := p.transport.GetUsage(now)
+	own, tower := p.placement.getCapacity(p.self)
+	// Half of the loss happens before a frame reaches the towers.
+	arriving := 1 / math.Sqrt(1-min(usage.Loss, 0.9))
+	ownRate := max(usage.SentRate, usage.ReceivedRate*arriving)
+	towerRate := max(usage.SentRate/arriving, usage.ReceivedRate*arriving)
+	if !p.self.RelayOnly {
+		towerRate += usage.MemberRate * arriving
 	}
-	return p.advert, true
+	load := max(ownRate/own, towerRate/tower)
+	floor := p.advert.FloorInterval.Seconds() * math.Pow(max(load, 0.1), Tune["gain"]*min(elapsed.Seconds(), 1))
+	// The lower limit saves the controller a long climb when load arrives.
+	floor = max(floor, 0.6*min(load, 1)*p.placement.getBusyInterval(p.self), link.MinInterval.Seconds())
+	// Frame overhead yields to a longer interval, so only payload uses capacity up. Where congestion
+	// has slowed the links, what still gets through is the measure of capacity.
+	payloadShare := usage.PayloadRate / max(usage.SentRate, 1)
+	if usage.Backoff > 1.5 {
+		load = max(load, 1)
+	}
+	p.advert = wire.Advert{
+		Utilization: payloadShare * min(load, 1.2) / Tune["payload"],
+		Loss:        usage.Loss, Fade: usage.Fade, DelayRatio: usage.DelayRatio,
+		FloorInterval:  min(clock.Scale(time.Second, floor), maxFloorInterval),
+		MembershipRate: p.getMembershipRate(now) / float64(p.placement.cells[p.self.ID].size),
+	}
 }
 
 // getNetwork returns the conditions in the area of relay, which serves this station.
 func (p *Planner) getNetwork(now clock.Now, relay *fleet.Station) wire.Advert {
-	if relay.ID == p.self.ID {
-		if advert, isRelay := p.GetAdvert(now); isRelay {
-			return advert
-		}
-	} else if l := p.transport.FindLink(relay.ID); l != nil {
+	if relay.ID == p.self.ID && p.isRelay {
+		advert, _ := p.GetAdvert(now)
+		return advert
+	}
+	if l := p.transport.FindLink(relay.ID); l != nil {
 		if advert, age, ok := l.GetAdvert(now); ok {
-			if age > advertLifetime {
-				advert.Utilization = 0
-				advert.FloorInterval = min(advert.FloorInterval, p.placement.describeRelay(relay, link.Usage{}, 0).FloorInterval)
+			if age > link.AdvertLifetime {
+				advert.Utilization, advert.FloorInterval, advert.MembershipRate = 0, 0, 0
 			}
 			return advert
 		}
 	}
 	usage := p.transport.GetUsage(now)
-	if !p.placement.IsRelay(relay.ID) {
-		relay = p.placement.areaRelay[p.self.ID]
-	}
-	return p.placement.describeRelay(relay, link.Usage{Loss: usage.Loss, Fade: usage.Fade, DelayRatio: usage.DelayRatio}, 0)
+	return wire.Advert{Loss: usage.Loss, Fade: usage.Fade, DelayRatio: usage.DelayRatio}
 }

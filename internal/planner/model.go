@@ -9,9 +9,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
-// startupLevels is the time from creation to level 0 everywhere, in level times: the offer's
-// three hops with their repeats, the sessions that they may need, and the vote.
-const startupLevels = 3
+// startupLevels is what the offer and the votes add to a run, in level times.
+const startupLevels = 1
 
 // model predicts the time per level of one group on one topology. Times are in seconds.
 // journal/planner.md has the measurements that its coefficients were fitted to.
@@ -87,7 +86,7 @@ func (m *model) getFixedTime(network wire.Advert) float64 {
 // getSlotCount returns by how many frame intervals a level exceeds its fixed time: the wait for a
 // frame at each hop, and the longest run of lost frames on any link.
 func (m *model) getSlotCount(network wire.Advert) float64 {
-	slots := 0.6 * m.hopCount
+	slots := 0.4 * m.hopCount
 	if loss := min(network.Loss, 0.95); loss > 0 {
 		lostSlots := math.Log1p(m.edgeCount*loss) / -math.Log(loss) * (1 + 0.3*m.hopCount)
 		if network.Fade > 0 {
@@ -106,7 +105,7 @@ func (m *model) getLevelTime(network wire.Advert, interval float64) float64 {
 // predictGo returns the probability of reaching a uniform threshold in 1..rounds within seconds.
 // The number of levels reached is taken as normal, with the model's own error in its spread.
 func predictGo(network wire.Advert, levelTime float64, rounds int, seconds float64) float64 {
-	mean := seconds/levelTime - startupLevels + 1
+	mean := seconds/levelTime - startupLevels
 	if mean <= 0 {
 		return 0
 	}
@@ -114,7 +113,7 @@ func predictGo(network wire.Advert, levelTime float64, rounds int, seconds float
 	if network.Fade > 0 {
 		variation += 0.2
 	}
-	deviation := math.Hypot(variation*math.Sqrt(mean+startupLevels), 0.05*mean)
+	deviation := math.Hypot(variation*math.Sqrt(mean+startupLevels), 0.03*mean)
 	getShortfall := func(target float64) float64 {
 		z := (target - mean) / deviation
 		return deviation * (math.Exp(-z*z/2)/math.Sqrt(2*math.Pi) + z*math.Erfc(-z/math.Sqrt2)/2)

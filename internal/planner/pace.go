@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/link"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -16,7 +17,7 @@ const (
 	maxSpeedup  = 3
 	maxSlowdown = 2
 	// vetoInterval paces a NO, which controllers wait for to release their interlocks.
-	vetoInterval = 20 * time.Millisecond
+	vetoInterval = 40 * time.Millisecond
 )
 
 // Pace turns a decision's progress into frame intervals, so that it goes no faster than its deadline
@@ -49,19 +50,22 @@ func (p *Pace) Update(now time.Duration, level protocol.Level) {
 }
 
 // GetRelayInterval returns the frame interval between two relays.
-func (p *Pace) GetRelayInterval() time.Duration { return clock.Scale(p.interval, Tune["relayShare"]) }
+func (p *Pace) GetRelayInterval(now clock.Now, l *link.Link) time.Duration {
+	return clock.Scale(max(p.interval, l.GetFloorInterval(now)), Tune["relayShare"])
+}
 
 // GetMemberInterval returns the frame interval between member and its relay. A level waits for the
 // slowest members, so a faster one has time for its repeats and takes fewer frames.
-func (p *Pace) GetMemberInterval(member *fleet.Station) time.Duration {
-	slack := min(max(p.slowestDelay-member.Link.Delay, 0), 2*p.interval)
-	return clock.Scale(p.interval, Tune["memberShare"]) + clock.Scale(slack, Tune["slackShare"])
+func (p *Pace) GetMemberInterval(now clock.Now, l *link.Link, member *fleet.Station) time.Duration {
+	interval := max(p.interval, l.GetFloorInterval(now))
+	slack := min(max(p.slowestDelay-member.Link.Delay, 0), 2*interval)
+	return clock.Scale(interval, Tune["memberShare"]) + clock.Scale(slack, Tune["slackShare"])
 }
 
 // GetResultInterval returns the frame interval for a group result.
 func (p *Pace) GetResultInterval(result wire.Update) time.Duration {
 	if result.Kind == wire.UpdateVeto {
-		return min(p.interval, vetoInterval)
+		return min(2*p.spec.FrameInterval, vetoInterval)
 	}
-	return 2 * p.interval
+	return 2 * p.spec.FrameInterval
 }

@@ -15,10 +15,16 @@ type Placement struct {
 	fleet *fleet.Fleet
 	// areaRelay and wiredRelay map a station to its relay of each kind.
 	areaRelay, wiredRelay map[fleet.StationID]*fleet.Station
-	// cells maps a relay to the stations that it serves, itself included unless it is wired.
-	cells      map[fleet.StationID][]*fleet.Station
-	relays     []*fleet.Station
-	towerSizes map[string]int
+	cells                 map[fleet.StationID]cellSummary
+	relays                []*fleet.Station
+	towerSizes            map[string]int
+}
+
+// cellSummary describes the stations that one relay serves, itself included unless it is wired.
+type cellSummary struct {
+	size int
+	// towerShare is their part of their towers' capacity, in bytes per second.
+	towerShare float64
 }
 
 type placementKey struct{}
@@ -33,7 +39,7 @@ func GetPlacement(f *fleet.Fleet) *Placement {
 func newPlacement(f *fleet.Fleet) *Placement {
 	p := &Placement{
 		fleet: f, areaRelay: make(map[fleet.StationID]*fleet.Station, len(f.Stations())),
-		wiredRelay: map[fleet.StationID]*fleet.Station{}, cells: map[fleet.StationID][]*fleet.Station{}, towerSizes: map[string]int{},
+		wiredRelay: map[fleet.StationID]*fleet.Station{}, cells: map[fleet.StationID]cellSummary{}, towerSizes: map[string]int{},
 	}
 	var members, wired []*fleet.Station
 	for index := range f.Stations() {
@@ -62,10 +68,12 @@ func newPlacement(f *fleet.Fleet) *Placement {
 }
 
 func (p *Placement) addCell(relayOf map[fleet.StationID]*fleet.Station, relay *fleet.Station, cell []*fleet.Station) {
-	p.relays, p.cells[relay.ID] = append(p.relays, relay), cell
+	summary := cellSummary{size: len(cell)}
 	for _, station := range cell {
 		relayOf[station.ID] = relay
+		summary.towerShare += p.getTowerShare(station)
 	}
+	p.relays, p.cells[relay.ID] = append(p.relays, relay), summary
 }
 
 // splitIntoCells cuts stations, which it reorders, across their longer extent until there are
@@ -98,7 +106,7 @@ func chooseRelay(stations []*fleet.Station) *fleet.Station {
 }
 
 // IsRelay reports whether any station has id as its relay.
-func (p *Placement) IsRelay(id fleet.StationID) bool { return len(p.cells[id]) > 0 }
+func (p *Placement) IsRelay(id fleet.StationID) bool { return p.cells[id].size > 0 }
 
 // ListRelays returns the relays that serve station: its area relay, and its wired one if any.
 func (p *Placement) ListRelays(station fleet.StationID) []*fleet.Station {

@@ -32,13 +32,14 @@ const (
 // Planner plans the decisions that one station opens.
 type Planner struct {
 	self              *fleet.Station
+	isRelay           bool
 	placement         *Placement
 	transport         *link.Transport
 	maxClockError     time.Duration
 	getMembershipRate func(clock.Now) float64
 
-	advert      wire.Advert
-	advertUntil time.Duration
+	advert   wire.Advert
+	advertAt time.Duration
 	// credit accumulates the share of decisions to admit.
 	credit                        float64
 	admittedBytes, dedicatedBytes clock.Rate
@@ -46,9 +47,10 @@ type Planner struct {
 
 // New returns the planner of self. getMembershipRate reports the load on the station's relay role.
 func New(self *fleet.Station, transport *link.Transport, maxClockError time.Duration, getMembershipRate func(clock.Now) float64) *Planner {
+	placement := GetPlacement(transport.GetFleet())
 	return &Planner{
-		self: self, placement: GetPlacement(transport.GetFleet()), transport: transport,
-		maxClockError: maxClockError, getMembershipRate: getMembershipRate, credit: 0.5,
+		self: self, isRelay: placement.IsRelay(self.ID), placement: placement, transport: transport,
+		maxClockError: maxClockError, getMembershipRate: getMembershipRate, credit: 0.5, advertAt: -time.Hour,
 		admittedBytes: clock.Rate{Window: 2 * time.Second}, dedicatedBytes: clock.Rate{Window: 20 * time.Second},
 	}
 }
@@ -109,7 +111,7 @@ func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
 		c.interval = c.minInterval
 		if topology.isShared() {
 			c.network = p.getNetwork(now, relays[selfIndex])
-			c.interval = max(c.interval, c.network.FloorInterval.Seconds())
+			c.interval = max(c.interval, c.network.FloorInterval.Seconds(), p.placement.getBusyInterval(relays[selfIndex]))
 		} else {
 			c.network = p.getNetwork(now, p.placement.areaRelay[p.self.ID])
 		}

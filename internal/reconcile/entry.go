@@ -22,6 +22,9 @@ const (
 	maxAskDelay = 5 * time.Minute
 	// firstAskCount is the number of members asked first. One answer usually proves the group's outcome.
 	firstAskCount = 3
+	// initiatorTime is how long uncertain members ask only the initiator, which asks everyone. Every
+	// new pair of stations costs a handshake, so all asking all costs ten times the decision itself.
+	initiatorTime = 10 * time.Second
 )
 
 // entry is a record that the Reconciler holds in memory.
@@ -234,6 +237,10 @@ func (r *Reconciler) settleOutcome(now clock.Now, e *entry) {
 func (r *Reconciler) askMembers(now clock.Now, e *entry) {
 	members := e.getMembersToAsk(now)
 	isBroadcast := e.latest.Execution == decision.ExecutionMissed || e.latest.Group == protocol.GroupSplit || now.Mono < e.inspectUntil
+	initiator, _ := e.latest.Spec.FindMember(e.getID().Initiator())
+	if e.latest.Outcome != protocol.OutcomeNone && !isBroadcast && members.Has(initiator) && now.Mono < e.discloseAt+initiatorTime {
+		members = protocol.OnlyMember(initiator)
+	}
 	remaining, quota := members.Count(), members.Count()
 	if !e.hasAsked && !isBroadcast {
 		quota = firstAskCount

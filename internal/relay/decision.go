@@ -71,6 +71,7 @@ func (d *relayed) start(now clock.Now, offer *wire.Offer, sender fleet.StationID
 	}
 	r.activeCount++
 	r.memberships.Add(now.Mono, float64(route[selfIndex].Members.Count()))
+	r.recentMemberships.Add(now.Mono, float64(route[selfIndex].Members.Count()))
 
 	initiatorIndex, _ := spec.FindMember(initiator)
 	distributor := route.FindAssignment(initiatorIndex)

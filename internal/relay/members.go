@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/link"
 	"github.com/pelham-grid/gonogo/internal/protocol"
@@ -31,7 +33,7 @@ func (d *relayed) serveMembers(now clock.Now, members protocol.MemberSet) {
 		if station != d.id.Initiator() {
 			binding.Offer = &wire.Offer{Spec: d.offer.Spec, Seals: d.offer.Seals[index : index+1]}
 		}
-		edge.stream = edge.link.Open(now, binding.Encode(), d.pace.GetMemberInterval(edge.link.Peer()), edge)
+		edge.stream = edge.link.Open(now, binding.Encode(), edge.getInterval(now), edge)
 		if edge.link.IsReachable() {
 			d.reachable |= protocol.OnlyMember(index)
 		}
@@ -39,6 +41,10 @@ func (d *relayed) serveMembers(now clock.Now, members protocol.MemberSet) {
 	if d.state.Level > 0 || d.isSettling {
 		d.reportToMembers(now, members)
 	}
+}
+
+func (e *memberEdge) getInterval(now clock.Now) time.Duration {
+	return e.decision.pace.GetMemberInterval(now, e.link, e.link.Peer())
 }
 
 // releaseMembers stops serving adopted members.
@@ -62,7 +68,7 @@ func (d *relayed) reportToMembers(now clock.Now, members protocol.MemberSet) {
 	}
 	for index := range members.Indexes() {
 		if edge := &d.members[index]; edge.stream != nil {
-			edge.stream.Set(now, update, d.pace.GetMemberInterval(edge.link.Peer()))
+			edge.stream.Set(now, update, edge.getInterval(now))
 		}
 	}
 }

@@ -55,7 +55,7 @@ func (e *peerEdge) open(now clock.Now, withOffer bool) {
 		d.checkAt = min(d.checkAt, now.Mono+offerResendDelay)
 	}
 	e.stream.Close()
-	e.stream = e.link.Open(now, binding.Encode(), d.pace.GetRelayInterval(), e)
+	e.stream = e.link.Open(now, binding.Encode(), d.pace.GetRelayInterval(now, e.link), e)
 }
 
 // resendOffers covers for a distributor that could not reach a relay, and for a relay that restarted.
@@ -82,13 +82,12 @@ func (d *relayed) reportToPeers(now clock.Now) {
 	default:
 		update = wire.Update{Kind: wire.UpdateCover, Level: d.state.Level, Members: d.reachable}
 	}
-	interval := d.pace.GetRelayInterval()
 	for index := range d.peers {
 		e := &d.peers[index]
 		// A standby is told only that members need it, and the initiator not even that.
 		isStandbyNeeded := update.Kind == wire.UpdateCover && index < len(d.offer.Route)
-		if d.route[index].Members != 0 || e.hasReported || isStandbyNeeded {
-			e.stream.Set(now, update, interval)
+		if e.stream != nil && (d.route[index].Members != 0 || e.hasReported || isStandbyNeeded) {
+			e.stream.Set(now, update, d.pace.GetRelayInterval(now, e.link))
 		}
 	}
 }

@@ -36,14 +36,15 @@ type Relay struct {
 	// activeCount counts the decisions that have an offer and no group result.
 	activeCount int
 	// memberships counts the assigned members of new decisions.
-	memberships clock.Rate
+	memberships, recentMemberships clock.Rate
 }
 
 // New returns a relay with no decisions.
 func New(self fleet.StationID, transport *link.Transport, timers *clock.Timers, toMono func(clock.Now, time.Time) time.Duration) *Relay {
 	return &Relay{
 		self: self, transport: transport, timers: timers, toMono: toMono,
-		decisions: make(map[decision.ID]*relayed), memberships: clock.Rate{Window: 20 * time.Second},
+		decisions:   make(map[decision.ID]*relayed),
+		memberships: clock.Rate{Window: 30 * time.Second}, recentMemberships: clock.Rate{Window: 2 * time.Second},
 	}
 }
 
@@ -88,5 +89,8 @@ func (r *Relay) getDecision(now clock.Now, id decision.ID) *relayed {
 // CountActive returns the number of decisions whose levels the station is moving.
 func (r *Relay) CountActive() int { return r.activeCount }
 
-// GetMembershipRate returns how many members are assigned to this relay per second.
-func (r *Relay) GetMembershipRate(now clock.Now) float64 { return r.memberships.Get(now.Mono) }
+// GetMembershipRate returns how many members are assigned to this relay per second. It rises within
+// moments of a storm's start and falls slowly.
+func (r *Relay) GetMembershipRate(now clock.Now) float64 {
+	return max(r.memberships.Get(now.Mono), r.recentMemberships.Get(now.Mono))
+}

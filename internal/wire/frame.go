@@ -41,7 +41,7 @@ type Advert struct {
 	Loss        float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.
 	Fade time.Duration
-	// FloorInterval is the shortest frame interval that all the relay's links can sustain at once.
+	// FloorInterval is the shortest frame interval that the relay's links and tower have capacity for now.
 	FloorInterval time.Duration
 	// DelayRatio is measured over nominal delay.
 	DelayRatio float64
