@@ -19,6 +19,9 @@ func (e *Engine) Vote(now clock.Now, id decision.ID, vote protocol.Vote) error {
 	if m != nil {
 		latest, _ := m.member.GetUnsaved()
 		view.Vote = latest.Vote
+		if view.Vote == protocol.VoteNone && m.proposedAt > 0 {
+			e.planner.NoteVoteDelay(now.Mono - m.proposedAt)
+		}
 	}
 	switch {
 	case err != nil:

@@ -88,7 +88,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 	}
 	e.transport = link.NewTransport(self, config.Fleet, sessions, jitter, (*host)(e))
-	e.relay = relay.New(self.ID, e.transport, &e.timers, e.toMono)
+	e.relay = relay.New(self.ID, e.transport, &e.timers, (*host)(e))
 	e.startPlanner(now)
 	e.reconciler = reconcile.New(now, reconcile.Config{
 		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
@@ -110,9 +110,9 @@ func (e *Engine) listNeighbors() []fleet.StationID {
 
 // startPlanner plans with the current fleet, and sets up the sessions that every decision will need.
 func (e *Engine) startPlanner(now clock.Now) {
-	e.planner = planner.New(e.self, e.transport, e.settings.MaxClockError, e.relay.GetMembershipRate)
+	e.planner = planner.New(e.self, e.transport, e.settings.MaxClockError)
 	for _, station := range planner.GetPlacement(e.fleet).ListRelays(e.self.ID) {
-		e.transport.GetLink(station.ID).Probe(now, connectTime)
+		e.transport.GetLink(station.ID).Measure(now, connectTime)
 	}
 }
 

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -8,7 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
-// host is the Engine as link.Host and reconcile.Host, which keeps their methods out of its API.
+// host is the Engine as link.Host, relay.Host and reconcile.Host, which keeps their methods out of its API.
 type host Engine
 
 func (h *host) Bind(now clock.Now, inbound link.Inbound, binding wire.Binding) link.Sink {
@@ -34,6 +36,14 @@ func (h *host) NotePeerReturned(now clock.Now, peer fleet.StationID) {
 }
 
 func (h *host) GetAdvert(now clock.Now) (wire.Advert, bool) { return h.planner.GetAdvert(now) }
+
+func (h *host) ToMono(now clock.Now, wall time.Time) time.Duration {
+	return (*Engine)(h).toMono(now, wall)
+}
+
+func (h *host) NoteLevelTime(spec *decision.Spec, elapsed time.Duration) {
+	h.planner.NoteLevelTime(spec, elapsed)
+}
 
 func (h *host) Send(peer fleet.StationID, message []byte) {
 	if l := h.transport.GetLink(peer); l != nil {

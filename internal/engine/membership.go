@@ -22,6 +22,8 @@ type membership struct {
 	record decision.Record
 	// createdAt is on the monotonic clock, so a later step of the wall clock moves no timer.
 	createdAt time.Duration
+	// proposedAt is when the controller was asked for its vote, or zero.
+	proposedAt time.Duration
 	// unsavedAt is when a closed member with no outcome on disk says so.
 	unsavedAt time.Duration
 	// unsentOffer waits for the initiator's first sync. Members rely on the initiator's disk to know
@@ -58,6 +60,7 @@ func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored
 		m.hasDecided = record.Outcome != protocol.OutcomeNone
 	} else {
 		m.member = protocol.NewMember(record.Threshold)
+		e.planner.NoteMembership(now)
 		m.markRecordDirty()
 	}
 	m.advance(now)
@@ -275,6 +278,7 @@ func (e *Engine) announceWaiting(now clock.Now) {
 	for _, m := range e.unannounced {
 		// An initiator that opened with its own NO is still told, like every initiator.
 		if !m.member.IsClosed() || !m.hasDecided && m.record.Spec.ID.Initiator() == e.self.ID {
+			m.proposedAt = now.Mono
 			m.emit(now, decision.EventProposed)
 		}
 	}

@@ -51,10 +51,12 @@ type Link struct {
 	nextAck      uint64
 	lastAckedAt  time.Duration
 	initiatedAt  time.Duration
-	probeUntil   time.Duration
-	advertAt     time.Duration
-	clockAt      time.Duration
-	clockCopies  int
+	// The link probes until probeUntil, or until probeCount more acknowledgements have come.
+	probeUntil  time.Duration
+	probeCount  int
+	advertAt    time.Duration
+	clockAt     time.Duration
+	clockCopies int
 
 	window    receiveWindow
 	path      pathEstimate
@@ -108,6 +110,12 @@ func (l *Link) Probe(now clock.Now, duration time.Duration) {
 	}
 	l.probeUntil = max(l.probeUntil, now.Mono+duration)
 	l.wakeBy(now.Mono)
+}
+
+// Measure is Probe that goes on until the first plans can rest on measured delay and loss.
+func (l *Link) Measure(now clock.Now, duration time.Duration) {
+	l.probeCount = 2 * reorderDepth
+	l.Probe(now, duration)
 }
 
 // SendControl sends a copy of message once, with no retry.

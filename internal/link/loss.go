@@ -30,6 +30,15 @@ func (a *average) add(sample float64) {
 	a.value += (sample - a.value) / a.weight
 }
 
+// addEvent adds 1 if an event happened and 0 if not, so that the mean is its frequency.
+func (a *average) addEvent(hasHappened bool) {
+	if hasHappened {
+		a.add(1)
+	} else {
+		a.add(0)
+	}
+}
+
 // lossEstimate is the share of frames lost.
 type lossEstimate struct{ average }
 
@@ -83,16 +92,12 @@ func (w *receiveWindow) record(now time.Duration, counter uint64, usage *usageMe
 	for w.uncounted += min(step, 256); w.uncounted > reorderDepth; w.uncounted-- {
 		position := w.uncounted - 1
 		isLost := position < step || w.arrived>>(position-step)&1 == 0
-		sample := 0.0
-		if isLost {
-			sample = 1
-		}
-		w.loss.add(sample)
+		w.loss.addEvent(isLost)
 		w.measuredLoss.limit = w.loss.limit
-		w.measuredLoss.add(sample)
-		usage.loss.add(sample)
+		w.measuredLoss.addEvent(isLost)
+		usage.loss.addEvent(isLost)
 		if w.wasLost {
-			usage.lossAfterLoss.add(sample)
+			usage.lossAfterLoss.addEvent(isLost)
 		}
 		w.wasLost = isLost
 	}

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -11,11 +10,10 @@ const (
 	// ColdDelayRatio is the assumed ratio of real to nominal delay before any measurement.
 	ColdDelayRatio = 1.3
 	// queueTarget is the queueing delay, on top of jitter, above which a link backs off.
-	queueTarget = 20 * time.Millisecond
-	maxBackoff  = 8
-	// The backoff changes by at most these fractions of itself per second.
-	backoffGrowth = 1.0
-	backoffDecay  = 0.15
+	queueTarget = 12 * time.Millisecond
+	// A delay that outlasts the reaction to it is a longer path and not a queue, so the base follows
+	// the round trip with this time constant.
+	baseTimeConstant = 4 * time.Second
 	// sendTimeCount frames are remembered for round-trip samples.
 	sendTimeCount = 128
 )
@@ -29,15 +27,15 @@ type pathEstimate struct {
 	base        time.Duration
 	sampleCount int
 	sampledAt   time.Duration
-	// backoff is the slow, integral part of the control; stretch adds the proportional part.
-	backoff, stretch float64
+	// stretch is the factor, from 1 to 2, by which queueing slows the link. Relays react further.
+	stretch float64
 	// sendTimes holds microseconds modulo 2^32, indexed by counter.
 	sendTimes [sendTimeCount]uint32
 }
 
 func newPathEstimate(nominal time.Duration) pathEstimate {
 	roundTrip := clock.Scale(nominal, ColdDelayRatio)
-	return pathEstimate{nominal: nominal, roundTrip: roundTrip, deviation: roundTrip / 8, base: roundTrip, backoff: 1, stretch: 1}
+	return pathEstimate{nominal: nominal, roundTrip: roundTrip, deviation: roundTrip / 8, base: roundTrip, stretch: 1}
 }
 
 func (p *pathEstimate) recordSendTime(now time.Duration, counter uint64) {
@@ -51,7 +49,7 @@ func (p *pathEstimate) findSendTime(now time.Duration, counter, age uint64) (sen
 }
 
 // addSample takes one acknowledgement and returns its round trip.
-func (p *pathEstimate) addSample(now, sentAt time.Duration, ackDelayMillis uint8, usage *usageMeter) time.Duration {
+func (p *pathEstimate) addSample(now, sentAt time.Duration, ackDelayMillis uint8) time.Duration {
 	const warmupSamples = 8
 	sample := max(now-sentAt-time.Duration(ackDelayMillis)*time.Millisecond, 0)
 	p.sampleCount = min(p.sampleCount+1, warmupSamples+1)
@@ -59,24 +57,15 @@ func (p *pathEstimate) addSample(now, sentAt time.Duration, ackDelayMillis uint8
 	difference := min(sample, 3*p.roundTrip+100*time.Millisecond) - p.roundTrip
 	p.roundTrip += difference / time.Duration(p.sampleCount)
 	p.deviation += (difference.Abs() - p.deviation) / 8
-	elapsed := min(now-p.sampledAt, p.roundTrip).Seconds()
+	elapsed := (now - p.sampledAt).Seconds()
 	p.sampledAt = now
 	if p.sampleCount <= warmupSamples {
 		p.base = min(p.roundTrip, clock.Scale(p.nominal, 2*ColdDelayRatio)+queueTarget)
 		return sample
 	}
-	// The base creeps up so that it follows a longer route, and forgets a lucky minimum.
-	p.base = min(p.roundTrip, p.base+clock.Scale(p.roundTrip-p.base, elapsed/30))
-	target := queueTarget + p.base/16
-	excess := p.roundTrip - p.base - target
-	growth := min(max(float64(excess)/float64(4*target), -backoffDecay), backoffGrowth)
-	p.backoff = max(p.backoff*math.Exp(growth*elapsed), 1)
-	if p.backoff > maxBackoff {
-		// A delay that a far lower rate did not reduce is a longer path, not a queue.
-		p.base, p.backoff, excess = p.roundTrip, maxBackoff/2, 0
-	}
-	p.stretch = p.backoff * (1 + min(float64(max(excess, 0))/float64(p.base+target), 1))
-	usage.addPathSample(float64(p.base)/float64(max(p.nominal, time.Millisecond)), p.backoff)
+	p.base = min(p.roundTrip, p.base+clock.Scale(p.roundTrip-p.base, min(elapsed/baseTimeConstant.Seconds(), 1)))
+	target := queueTarget + p.base/32
+	p.stretch = 1 + min(float64(max(p.roundTrip-p.base-target, 0))/float64(p.base+target), 1)
 	return sample
 }
 

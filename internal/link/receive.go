@@ -25,6 +25,9 @@ func (l *Link) receive(now clock.Now, from netip.AddrPort, counter uint64, frame
 		l.address, l.draining = from, frame.Draining
 		if frame.HasAdvert {
 			l.advert, l.advertHeardAt = frame.Advert, now.Mono
+			for range len(frame.Entries) {
+				l.transport.usage.peerUtilization.add(l.advert.Utilization)
+			}
 		}
 	}
 	if frame.NeedsAck {
@@ -79,13 +82,17 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame) {
 	largest := next - 1 - age
 	sentAt, isRecent := l.path.findSendTime(now.Mono, largest, age)
 	if largest >= l.nextAck {
-		l.nextAck, l.lastAckedAt, l.probeUntil, l.suspected = largest+1, now.Mono, 0, false
+		l.nextAck, l.lastAckedAt, l.suspected = largest+1, now.Mono, false
+		if l.probeCount = max(l.probeCount-1, 0); l.probeCount == 0 {
+			l.probeUntil = 0
+		}
 		l.silentSince = clock.Never
 		if largest < l.lastNeedsAck {
 			l.silentSince = now.Mono
 		}
 		if isRecent && frame.Ack.DelayMillis != wire.UnknownAckDelay {
-			roundTrip := l.path.addSample(now.Mono, sentAt, frame.Ack.DelayMillis, &l.transport.usage)
+			roundTrip := l.path.addSample(now.Mono, sentAt, frame.Ack.DelayMillis)
+			l.transport.usage.addPathSample(&l.path)
 			if frame.HasClock {
 				l.peerClock.addSample(now, frame.Clock, roundTrip)
 			}

@@ -24,7 +24,7 @@ const (
 	// minSuspectTime is the least silence after which a peer counts as unreachable.
 	minSuspectTime = 1200 * time.Millisecond
 	// relaxedInterval is the interval above which an offer is sent once and not twice.
-	relaxedInterval = 45 * time.Millisecond
+	relaxedInterval = 28 * time.Millisecond
 
 	// Links without streams share backgroundRate bytes per second, and may save it up for backgroundBurst.
 	backgroundRate  = 1500
@@ -51,7 +51,7 @@ func (l *Link) getTimeout() time.Duration {
 }
 
 func (l *Link) getSuspectTime() time.Duration {
-	return max(minSuspectTime, 4*l.getTimeout()) + 4*l.transport.usage.getFade()
+	return max(minSuspectTime, 4*l.getTimeout()) + 8*l.transport.usage.getFade()
 }
 
 // getDueAt returns when s wants its next transmission. A value is sent copyCount times at once,
@@ -206,6 +206,9 @@ func (l *Link) sendFrame(now clock.Now) {
 	t.plaintext = frame.Append(t.plaintext[:0])
 	wireBytes := t.emit(now, l.peer.ID, l.address, t.sessions.Seal(l.peer.ID, t.arena, t.plaintext))
 	l.recordSent(now, wireBytes, frame.NeedsAck)
+	if l.advertHeardAt == distantPast {
+		t.usage.memberSentBytes.Add(now.Mono, float64(wireBytes))
+	}
 	t.usage.payloadBytes.Add(now.Mono, float64(max(wireBytes-FrameBytes, 0)))
 }
 

@@ -153,7 +153,7 @@ func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte)
 		l.receive(now, from, opened.Counter, &t.received)
 		t.usage.receivedBytes.Add(now.Mono, wireBytes)
 		if l.advertHeardAt == distantPast {
-			t.usage.memberBytes.Add(now.Mono, wireBytes)
+			t.usage.memberReceivedBytes.Add(now.Mono, wireBytes)
 		}
 	}
 }

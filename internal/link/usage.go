@@ -14,41 +14,48 @@ type Usage struct {
 	Fade time.Duration
 	// DelayRatio is the round trip without queueing, over the nominal one.
 	DelayRatio float64
-	// Backoff is the mean factor by which congestion has slowed the links.
-	Backoff float64
+	// QueuedShare is the share of recent round trips that met a queue. Most of them do only if
+	// the queue is at the station's own link or tower.
+	QueuedShare float64
 	// SentRate is all bytes sent per second. PayloadRate is the part that grows with the number of
 	// decisions; the rest is frame overhead, which a longer frame interval reduces.
 	SentRate, PayloadRate float64
-	// ReceivedRate is all bytes received per second, and MemberRate the part from stations that are not relays.
-	ReceivedRate, MemberRate float64
+	ReceivedRate          float64
+	// These are the parts of SentRate and ReceivedRate whose other end is not a relay.
+	MemberSentRate, MemberReceivedRate float64
+	// PeerUtilization is the mean utilization of the relays that the station hears from, weighted by
+	// the entries that they send.
+	PeerUtilization float64
 }
 
 type usageMeter struct {
 	loss lossEstimate
 	// lossAfterLoss is the loss among frames that follow a lost one, lossSpacing the seconds between the two.
-	lossAfterLoss, lossSpacing                          average
-	delayRatio, backoff                                 average
-	sentBytes, payloadBytes, receivedBytes, memberBytes clock.Rate
+	lossAfterLoss, lossSpacing                                                   average
+	delayRatio, queuedShare, peerUtilization                                     average
+	sentBytes, payloadBytes, receivedBytes, memberSentBytes, memberReceivedBytes clock.Rate
 }
 
 func newUsageMeter() usageMeter {
 	const rateWindow = 400 * time.Millisecond
 	return usageMeter{
-		loss:          lossEstimate{average{value: ColdLoss, weight: 16, limit: 8192}},
-		lossAfterLoss: average{value: ColdLoss, weight: 16, limit: 2048},
-		lossSpacing:   average{limit: 512},
-		delayRatio:    average{value: ColdDelayRatio, weight: 4, limit: 512},
-		backoff:       average{value: 1, weight: 16, limit: 256},
-		sentBytes:     clock.Rate{Window: rateWindow},
-		receivedBytes: clock.Rate{Window: rateWindow},
-		memberBytes:   clock.Rate{Window: rateWindow},
-		payloadBytes:  clock.Rate{Window: time.Second},
+		loss:                lossEstimate{average{value: ColdLoss, weight: 16, limit: 8192}},
+		lossAfterLoss:       average{value: ColdLoss, weight: 16, limit: 2048},
+		peerUtilization:     average{limit: 1024},
+		lossSpacing:         average{limit: 512},
+		delayRatio:          average{value: ColdDelayRatio, weight: 1, limit: 1 << 14},
+		queuedShare:         average{weight: 16, limit: 128},
+		sentBytes:           clock.Rate{Window: rateWindow},
+		receivedBytes:       clock.Rate{Window: rateWindow},
+		memberSentBytes:     clock.Rate{Window: rateWindow},
+		memberReceivedBytes: clock.Rate{Window: rateWindow},
+		payloadBytes:        clock.Rate{Window: 2 * time.Second},
 	}
 }
 
-func (m *usageMeter) addPathSample(delayRatio, backoff float64) {
-	m.delayRatio.add(delayRatio)
-	m.backoff.add(backoff)
+func (m *usageMeter) addPathSample(p *pathEstimate) {
+	m.delayRatio.add(float64(p.base) / float64(max(p.nominal, time.Millisecond)))
+	m.queuedShare.addEvent(p.stretch > 1)
 }
 
 // getFade infers the mean fade from how strongly one loss predicts the next. In exponential fades
@@ -67,8 +74,9 @@ func (m *usageMeter) getFade() time.Duration {
 func (t *Transport) GetUsage(now clock.Now) Usage {
 	m := &t.usage
 	return Usage{
-		Loss: m.loss.value, Fade: m.getFade(), DelayRatio: m.delayRatio.value, Backoff: m.backoff.value,
+		Loss: m.loss.value, Fade: m.getFade(), DelayRatio: m.delayRatio.value, QueuedShare: m.queuedShare.value,
 		SentRate: m.sentBytes.Get(now.Mono), PayloadRate: m.payloadBytes.Get(now.Mono),
-		ReceivedRate: m.receivedBytes.Get(now.Mono), MemberRate: m.memberBytes.Get(now.Mono),
+		ReceivedRate:   m.receivedBytes.Get(now.Mono),
+		MemberSentRate: m.memberSentBytes.Get(now.Mono), MemberReceivedRate: m.memberReceivedBytes.Get(now.Mono), PeerUtilization: m.peerUtilization.value,
 	}
 }

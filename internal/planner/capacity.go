@@ -16,7 +16,11 @@ const (
 	// busyFrameBytes is the size of a frame under load.
 	busyFrameBytes = link.FrameBytes + 20
 	// advertPeriod is the step of the relay's rate controller.
-	advertPeriod     = 100 * time.Millisecond
+	advertPeriod = 100 * time.Millisecond
+	// A relay slows its links while more than queuedShareLimit of them meet a queue, but not below
+	// minLoad of its nominal capacity, since the delay may have another cause.
+	queuedShareLimit = 0.4
+	minLoad          = 0.12
 	maxFloorInterval = 2 * time.Second
 )
 
@@ -54,32 +58,31 @@ func (p *Planner) GetAdvert(now clock.Now) (wire.Advert, bool) {
 
 // updateAdvert is the relay's rate controller. Its peers cannot see each other's traffic, so the relay
 // measures the sum against its nominal capacity and sets one floor for the intervals of all of them.
-// That keeps queues empty; a link's own delay-based backoff covers capacity that is below nominal.
+// That keeps queues empty, which a controller that reacts to delay alone cannot do.
 func (p *Planner) updateAdvert(now clock.Now, elapsed time.Duration) {
 	usage := p.transport.GetUsage(now)
 	own, tower := p.placement.getCapacity(p.self)
-	// Half of the loss happens before a frame reaches the towers.
-	arriving := 1 / math.Sqrt(1-min(usage.Loss, 0.9))
-	ownRate := max(usage.SentRate, usage.ReceivedRate*arriving)
-	towerRate := max(usage.SentRate/arriving, usage.ReceivedRate*arriving)
+	// A frame may be lost on either side of the towers; survival is its chance on one side.
+	survival := math.Sqrt(1 - min(usage.Loss, 0.9))
+	upRate, downRate := usage.MemberReceivedRate/survival, usage.MemberSentRate*survival
 	if !p.self.RelayOnly {
-		towerRate += usage.MemberRate * arriving
+		upRate, downRate = upRate+usage.SentRate*survival, downRate+usage.ReceivedRate/survival
 	}
-	load := max(ownRate/own, towerRate/tower)
+	load := max(usage.SentRate/own, usage.ReceivedRate/survival/own, upRate/tower, downRate/tower, 1e-6)
+	if usage.QueuedShare > queuedShareLimit && load > minLoad {
+		// The tower has less room than nominal, or carries traffic that the relay cannot see.
+		load = max(load, 1+(usage.QueuedShare-queuedShareLimit)*Tune["queue"])
+	}
+	capacity := max(usage.SentRate/min(load, 1.2), 1)
 	floor := p.advert.FloorInterval.Seconds() * math.Pow(max(load, 0.1), Tune["gain"]*min(elapsed.Seconds(), 1))
 	// The lower limit saves the controller a long climb when load arrives.
-	floor = max(floor, 0.6*min(load, 1)*p.placement.getBusyInterval(p.self), link.MinInterval.Seconds())
-	// Frame overhead yields to a longer interval, so only payload uses capacity up. Where congestion
-	// has slowed the links, what still gets through is the measure of capacity.
-	payloadShare := usage.PayloadRate / max(usage.SentRate, 1)
-	if usage.Backoff > 1.5 {
-		load = max(load, 1)
-	}
+	floor = max(floor, 0.6*min(load, 1)*p.placement.getBusyInterval(p.self)/(1-min(usage.PayloadRate/capacity, maxPayloadShare)), link.MinInterval.Seconds())
+	utilization := p.getOwnUtilization(usage.PayloadRate / max(usage.SentRate/min(load, 1.2), 1))
 	p.advert = wire.Advert{
-		Utilization: payloadShare * min(load, 1.2) / Tune["payload"],
-		Loss:        usage.Loss, Fade: usage.Fade, DelayRatio: usage.DelayRatio,
-		FloorInterval:  min(clock.Scale(time.Second, floor), maxFloorInterval),
-		MembershipRate: p.getMembershipRate(now) / float64(p.placement.cells[p.self.ID].size),
+		// A relay that carries little is not what loads its peers.
+		Utilization: utilization, AreaUtilization: max(utilization, min(usage.PeerUtilization, 2*utilization)),
+		Loss: usage.Loss, Fade: usage.Fade, DelayRatio: usage.DelayRatio,
+		FloorInterval: min(clock.Scale(time.Second, floor), maxFloorInterval),
 	}
 }
 
@@ -89,14 +92,15 @@ func (p *Planner) getNetwork(now clock.Now, relay *fleet.Station) wire.Advert {
 		advert, _ := p.GetAdvert(now)
 		return advert
 	}
+	usage := p.transport.GetUsage(now)
 	if l := p.transport.FindLink(relay.ID); l != nil {
 		if advert, age, ok := l.GetAdvert(now); ok {
 			if age > link.AdvertLifetime {
-				advert.Utilization, advert.FloorInterval, advert.MembershipRate = 0, 0, 0
+				advert.AreaUtilization, advert.FloorInterval = 0, 0
+				advert.DelayRatio = min(advert.DelayRatio, usage.DelayRatio)
 			}
 			return advert
 		}
 	}
-	usage := p.transport.GetUsage(now)
 	return wire.Advert{Loss: usage.Loss, Fade: usage.Fade, DelayRatio: usage.DelayRatio}
 }

@@ -78,7 +78,7 @@ func (m *model) getFixedTime(network wire.Advert) float64 {
 	if fade := network.Fade.Seconds(); fade > 0 {
 		// A level waits for the longest of the fades that overlap it.
 		fadingCount := m.nodeCount * (1 - math.Sqrt(1-network.Loss)) * (1 + m.pathTime/fade)
-		fixed += fade * Tune["fade"] * math.Log1p(fadingCount)
+		fixed += fade * Tune["fade"] * math.Pow(math.Log1p(fadingCount), 1.4)
 	}
 	return fixed
 }

@@ -25,34 +25,55 @@ const (
 	failoverTime = 2500 * time.Millisecond
 	// maxInterval keeps a decision with a distant deadline moving: an early result is safe from later outages.
 	maxInterval = 0.1
-	// minVoteTime is the least time that a feasible plan leaves for the offer and the votes.
-	minVoteTime = 400 * time.Millisecond
+	// minVoteDelay is the least time that a feasible plan leaves a controller for its vote.
+	minVoteDelay = 250 * time.Millisecond
+	// coldVoteDelay is the time that a planned deadline allows for votes before any was timed.
+	coldVoteDelay = time.Second
 )
 
 // Planner plans the decisions that one station opens.
 type Planner struct {
-	self              *fleet.Station
-	isRelay           bool
-	placement         *Placement
-	transport         *link.Transport
-	maxClockError     time.Duration
-	getMembershipRate func(clock.Now) float64
+	self          *fleet.Station
+	isRelay       bool
+	placement     *Placement
+	transport     *link.Transport
+	maxClockError time.Duration
 
 	advert   wire.Advert
 	advertAt time.Duration
+	// voteDelay follows the longer times that the station's controller takes to vote.
+	voteDelay time.Duration
+	// lateness is the mean ratio of actual to planned level time at this relay.
+	lateness float64
 	// credit accumulates the share of decisions to admit.
-	credit                        float64
-	admittedBytes, dedicatedBytes clock.Rate
+	credit        float64
+	admittedBytes clock.Rate
+	// The larger of the two rates rises within moments of a storm's start, and falls slowly.
+	memberships, recentMemberships clock.Rate
 }
 
-// New returns the planner of self. getMembershipRate reports the load on the station's relay role.
-func New(self *fleet.Station, transport *link.Transport, maxClockError time.Duration, getMembershipRate func(clock.Now) float64) *Planner {
+// New returns the planner of self.
+func New(self *fleet.Station, transport *link.Transport, maxClockError time.Duration) *Planner {
 	placement := GetPlacement(transport.GetFleet())
 	return &Planner{
 		self: self, isRelay: placement.IsRelay(self.ID), placement: placement, transport: transport,
-		maxClockError: maxClockError, getMembershipRate: getMembershipRate, credit: 0.5, advertAt: -time.Hour,
-		admittedBytes: clock.Rate{Window: 2 * time.Second}, dedicatedBytes: clock.Rate{Window: 20 * time.Second},
+		maxClockError: maxClockError, credit: 0.5, voteDelay: coldVoteDelay, advertAt: -time.Hour,
+		admittedBytes: clock.Rate{Window: 2 * time.Second},
+		memberships:   clock.Rate{Window: time.Minute}, recentMemberships: clock.Rate{Window: 2 * time.Second},
 	}
+}
+
+// NoteMembership takes in that the station has joined a decision, which is its measure of the area's load.
+func (p *Planner) NoteMembership(now clock.Now) {
+	p.memberships.Add(now.Mono, 1)
+	p.recentMemberships.Add(now.Mono, 1)
+}
+
+// NoteVoteDelay takes in how long the controller took to vote. Plans allow the other members'
+// controllers about as much.
+func (p *Planner) NoteVoteDelay(delay time.Duration) {
+	delay = max(min(delay+delay/2, time.Minute), minVoteDelay)
+	p.voteDelay = max(delay, p.voteDelay-(p.voteDelay-delay)/4).Truncate(time.Millisecond)
 }
 
 // Request is a validated request. At least one of Rounds and Deadline is set.
@@ -70,8 +91,7 @@ type Plan struct {
 	Route    wire.Route
 	Topology Topology
 
-	utilization    float64
-	dedicatedBytes float64
+	utilization float64
 	// isCrowdedOut means that the plan would finish without loss on idle links, but not under the present load.
 	isCrowdedOut bool
 }
@@ -89,6 +109,11 @@ type candidate struct {
 	interval, levelTime float64
 	// lossFreeTime and idleTime are the times per level with no loss, under load and on idle links.
 	lossFreeTime, idleTime float64
+	// promisedTime is the time per level behind vote_by. Where there is no loss, an accepted vote is
+	// a promise of GO whatever is admitted later, so it allows for a crowded relay.
+	promisedTime float64
+	// voteTime is the time that the offer and the votes are expected to need at most.
+	voteTime time.Duration
 	// reserved is the part of the deadline in which no level can be counted on.
 	settle, reserved time.Duration
 	rounds           int
@@ -109,6 +134,7 @@ func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
 		}
 		c := &candidate{model: newModel(topology, request.Members, relays)}
 		c.interval = c.minInterval
+		crowdedInterval := p.placement.getBusyInterval(relays[selfIndex]) / (1 - maxPayloadShare)
 		if topology.isShared() {
 			c.network = p.getNetwork(now, relays[selfIndex])
 			c.interval = max(c.interval, c.network.FloorInterval.Seconds(), p.placement.getBusyInterval(relays[selfIndex]))
@@ -118,15 +144,20 @@ func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
 		lossFree := wire.Advert{DelayRatio: c.network.DelayRatio}
 		c.levelTime = c.getLevelTime(c.network, c.interval)
 		c.lossFreeTime, c.idleTime = c.getLevelTime(lossFree, c.interval), c.getLevelTime(lossFree, c.minInterval)
+		c.promisedTime = c.lossFreeTime
+		if link.GetCopyCount(c.network.Loss) == 1 {
+			c.promisedTime = c.getLevelTime(lossFree, max(c.interval, crowdedInterval))
+		}
+		c.voteTime = p.voteDelay + toDuration(c.levelTime*(2+15*min(c.network.Loss, 0.3)))
 		// Settling lets a lagging member catch up, so it lasts a few level times at least.
 		c.settle = toDuration(max(2*p.maxClockError.Seconds(), 2*c.levelTime+4*c.network.Fade.Seconds()))
 		if request.RideThrough > 0 {
 			c.settle += request.RideThrough + 2*failoverTime
 			c.reserved = request.RideThrough + failoverTime
 		}
-		c.reserved += c.settle + closeMargin
+		c.reserved += c.settle + closeMargin + p.voteDelay - minVoteDelay
 		c.fit(request)
-		if len(candidates) == 0 || topology.isShared() || p.isAffordable(now, c, candidates[0]) {
+		if len(candidates) == 0 || topology.isShared() || p.isAffordable(now, c, candidates[0], request.Members) {
 			candidates = append(candidates, c)
 		}
 	}
@@ -146,18 +177,21 @@ func (c *candidate) fit(request Request) {
 	} else if c.deadline == 0 {
 		c.deadline = deadlineStep * time.Duration(sort.Search(int(decision.MaxDeadline/deadlineStep), func(n int) bool {
 			deadline := deadlineStep * time.Duration(n)
-			return c.predictGo(c.rounds, deadline) >= targetGo && c.getVoteTime(c.lossFreeTime, deadline) >= c.getMinVoteTime()
+			return c.predictGo(c.rounds, deadline) >= targetGo && c.getVoteBy(c.lossFreeTime, deadline) >= c.voteTime
 		}))
 	}
 	c.predictedGo = c.predictGo(c.rounds, c.deadline)
 }
 
-// getVoteTime returns the last moment of a vote after which the levels still finish at levelTime.
-func (c *candidate) getVoteTime(levelTime float64, deadline time.Duration) time.Duration {
+// getVoteBy returns the last moment of a vote after which the levels still finish at levelTime.
+func (c *candidate) getVoteBy(levelTime float64, deadline time.Duration) time.Duration {
 	return deadline - closeMargin - c.settle - toDuration(float64(c.rounds+1)*levelTime)
 }
 
-func (c *candidate) getMinVoteTime() time.Duration { return minVoteTime + toDuration(c.idleTime) }
+// isFeasible reports whether prompt votes would finish at levelTime.
+func (c *candidate) isFeasible(levelTime float64) bool {
+	return c.getVoteBy(levelTime, c.deadline) >= minVoteDelay+toDuration(c.idleTime)
+}
 
 // getDedicatedBytes returns the expected traffic of a decision whose frames carry nothing else.
 func (c *candidate) getDedicatedBytes() float64 {
@@ -168,15 +202,18 @@ func (c *candidate) getDedicatedBytes() float64 {
 // isAffordable reports whether the towers could carry the present load if every decision used a
 // route like c's. Such traffic grows with each decision, so it gets only part of the capacity,
 // unless the shared route is too slow for the request anyway.
-func (p *Planner) isAffordable(now clock.Now, c, shared *candidate) bool {
-	budget := 0.3 * p.placement.getTowerShare(p.self)
+func (p *Planner) isAffordable(now clock.Now, c, shared *candidate, members []*fleet.Station) bool {
+	budget := math.Inf(1)
+	for _, member := range members {
+		budget = min(budget, 0.3*p.placement.getTowerShare(member), 0.3*member.Link.Rate.BytesPerSecond())
+	}
 	if shared.predictedGo < 0.9 {
 		budget *= 2
 	}
 	perMember := c.getDedicatedBytes() / c.nodeCount
 	// A decision's own rate matters too: nothing else may be running yet.
 	ownRate := 2 * perMember / (float64(c.rounds) * c.levelTime)
-	return c.network.MembershipRate*perMember+p.dedicatedBytes.Get(now.Mono)+ownRate <= budget
+	return max(p.memberships.Get(now.Mono), p.recentMemberships.Get(now.Mono))*perMember+ownRate <= budget
 }
 
 // isBetterThan prefers the earlier, cheaper candidate unless c gains something that matters.
@@ -206,7 +243,7 @@ func (p *Planner) chooseCandidate(now clock.Now, request Request) *candidate {
 // Plan returns the best plan for request, or CodeInfeasible with the nearest possible one.
 func (p *Planner) Plan(now clock.Now, request Request) (Plan, error) {
 	c := p.chooseCandidate(now, request)
-	if c.getVoteTime(c.idleTime, c.deadline) >= c.getMinVoteTime() {
+	if c.isFeasible(c.idleTime) {
 		return p.buildPlan(c, request), nil
 	}
 	err := decision.NewError(decision.CodeInfeasible, "deadline", "%d rounds cannot finish in %v for this group, even with no loss", c.rounds, c.deadline)
@@ -216,7 +253,7 @@ func (p *Planner) Plan(now clock.Now, request Request) (Plan, error) {
 		request.Rounds, request.Deadline = 0, decision.MaxDeadline
 		c = p.chooseCandidate(now, request)
 	}
-	if c.getVoteTime(c.idleTime, c.deadline) >= c.getMinVoteTime() {
+	if c.isFeasible(c.idleTime) {
 		nearest := p.buildPlan(c, request)
 		err.Nearest = new(nearest.Summarize())
 	}
@@ -227,7 +264,7 @@ func (p *Planner) buildPlan(c *candidate, request Request) Plan {
 	available := max((c.deadline - c.reserved).Seconds(), float64(c.rounds)*c.idleTime)
 	slotCount := c.getSlotCount(c.network)
 	// A decision with time to spare aims to finish earlier, which costs little at long intervals.
-	finishShare := Tune["finish"] - 0.15*min(max(available/float64(c.rounds+startupLevels)/c.levelTime-1.2, 0), 1)
+	finishShare := Tune["finish"] - Tune["spare"]*min(max(available/float64(c.rounds+startupLevels)/c.levelTime-1.2, 0), 1)
 	levelTime := available * finishShare / float64(c.rounds+startupLevels)
 	interval := min(max((levelTime-c.getFixedTime(c.network))/slotCount, c.interval), max(maxInterval, c.interval))
 	levelTime = min(levelTime, c.getLevelTime(c.network, 2*interval))
@@ -235,11 +272,11 @@ func (p *Planner) buildPlan(c *candidate, request Request) Plan {
 		interval = forced / 1000
 	}
 	plan := Plan{
-		Route: p.buildRoute(c.relays), Topology: c.topology, utilization: c.network.Utilization,
-		isCrowdedOut: c.getVoteTime(c.lossFreeTime, c.deadline) < c.getMinVoteTime() && c.network.Utilization > 0.25,
+		Route: p.buildRoute(c.relays), Topology: c.topology, utilization: c.network.AreaUtilization,
+		isCrowdedOut: !c.isFeasible(c.lossFreeTime) && c.network.AreaUtilization > 0.25,
 		Spec: decision.Spec{
 			Members: make([]fleet.StationID, len(request.Members)), Rounds: c.rounds,
-			VoteBy:   max(c.getVoteTime(c.lossFreeTime*voteMargin, c.deadline), c.getMinVoteTime()),
+			VoteBy:   max(c.getVoteBy(c.promisedTime, c.deadline), min(c.voteTime, c.getVoteBy(c.idleTime, c.deadline))),
 			SettleAt: c.deadline - closeMargin - c.settle, CloseAt: c.deadline - closeMargin, Deadline: c.deadline,
 			LevelTime: toDuration(levelTime), FrameInterval: toDuration(interval),
 			PredictedGo: decision.RoundProbability(c.predictedGo),
@@ -248,14 +285,8 @@ func (p *Planner) buildPlan(c *candidate, request Request) Plan {
 	for index, member := range request.Members {
 		plan.Spec.Members[index] = member.ID
 	}
-	if !c.topology.isShared() {
-		plan.dedicatedBytes = c.getDedicatedBytes() / c.nodeCount
-	}
 	return plan
 }
-
-// voteMargin allows for the model's error, since an accepted vote is a promise of GO without loss.
-const voteMargin = 1.05
 
 // toDuration rounds seconds up to the whole milliseconds of a spec.
 func toDuration(seconds float64) time.Duration {

@@ -29,6 +29,8 @@ type relayed struct {
 	pace      planner.Pace
 
 	state protocol.State
+	// levelAt is when state reached its level.
+	levelAt time.Duration
 	// result is UpdateAllGo or UpdateVeto once a member has proven one.
 	result     wire.Update
 	isSettling bool
@@ -56,7 +58,7 @@ func (d *relayed) start(now clock.Now, offer *wire.Offer, sender fleet.StationID
 	if route.FindRelay(initiator) < 0 {
 		route = append(slices.Clip(route), wire.Assignment{Relay: initiator})
 	}
-	createdAt, selfIndex := r.toMono(now, d.id.CreatedAt()), route.FindRelay(r.self)
+	createdAt, selfIndex := r.host.ToMono(now, d.id.CreatedAt()), route.FindRelay(r.self)
 	if selfIndex < 0 || createdAt+spec.Deadline < now.Mono || createdAt > now.Mono+time.Minute {
 		return false
 	}
@@ -70,8 +72,6 @@ func (d *relayed) start(now clock.Now, offer *wire.Offer, sender fleet.StationID
 		d.peers[index] = peerEdge{decision: d, index: index, cover: protocol.State{Seen: route[index].Members}}
 	}
 	r.activeCount++
-	r.memberships.Add(now.Mono, float64(route[selfIndex].Members.Count()))
-	r.recentMemberships.Add(now.Mono, float64(route[selfIndex].Members.Count()))
 
 	initiatorIndex, _ := spec.FindMember(initiator)
 	distributor := route.FindAssignment(initiatorIndex)
@@ -113,6 +113,10 @@ func (d *relayed) merge(now clock.Now, other protocol.State) {
 		d.state = d.state.Raise(d.all)
 	}
 	if d.state.Level != previousLevel {
+		if previousLevel > 0 {
+			d.relay.host.NoteLevelTime(&d.offer.Spec, now.Mono-d.levelAt)
+		}
+		d.levelAt = now.Mono
 		d.pace.Update(now.Mono, d.state.Level)
 	}
 	if d.state.Level != previousLevel || d.isSettling {

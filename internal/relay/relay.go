@@ -25,26 +25,30 @@ const (
 	placeholderLifetime = 15 * time.Second
 )
 
+// Host is the station that a Relay runs on.
+type Host interface {
+	// ToMono converts a time of a spec, so that a relay with a wrong clock still settles on time.
+	ToMono(now clock.Now, wall time.Time) time.Duration
+	// NoteLevelTime reports how long a level took.
+	NoteLevelTime(spec *decision.Spec, elapsed time.Duration)
+}
+
 // Relay is the relay role of one station.
 type Relay struct {
 	self      fleet.StationID
 	transport *link.Transport
 	timers    *clock.Timers
-	// toMono converts fleet time, so that a relay with a wrong clock still settles on time.
-	toMono    func(now clock.Now, wall time.Time) time.Duration
+	host      Host
 	decisions map[decision.ID]*relayed
 	// activeCount counts the decisions that have an offer and no group result.
 	activeCount int
-	// memberships counts the assigned members of new decisions.
-	memberships, recentMemberships clock.Rate
 }
 
 // New returns a relay with no decisions.
-func New(self fleet.StationID, transport *link.Transport, timers *clock.Timers, toMono func(clock.Now, time.Time) time.Duration) *Relay {
+func New(self fleet.StationID, transport *link.Transport, timers *clock.Timers, host Host) *Relay {
 	return &Relay{
-		self: self, transport: transport, timers: timers, toMono: toMono,
-		decisions:   make(map[decision.ID]*relayed),
-		memberships: clock.Rate{Window: 30 * time.Second}, recentMemberships: clock.Rate{Window: 2 * time.Second},
+		self: self, transport: transport, timers: timers, host: host,
+		decisions: make(map[decision.ID]*relayed),
 	}
 }
 
@@ -88,9 +92,3 @@ func (r *Relay) getDecision(now clock.Now, id decision.ID) *relayed {
 
 // CountActive returns the number of decisions whose levels the station is moving.
 func (r *Relay) CountActive() int { return r.activeCount }
-
-// GetMembershipRate returns how many members are assigned to this relay per second. It rises within
-// moments of a storm's start and falls slowly.
-func (r *Relay) GetMembershipRate(now clock.Now) float64 {
-	return max(r.memberships.Get(now.Mono), r.recentMemberships.Get(now.Mono))
-}

@@ -36,17 +36,16 @@ func (s ClockSample) HasQuorum() bool { return s.MinOffsetMillis < s.MaxOffsetMi
 
 // Advert is what a relay has measured of its area. Each field travels in one byte.
 type Advert struct {
-	// Utilization is the reserved share of the relay's capacity.
-	Utilization float64
-	Loss        float64
+	// Utilization is the reserved share of the relay's capacity. AreaUtilization also covers the
+	// relays that it exchanges with, since its members' decisions load those too.
+	Utilization, AreaUtilization float64
+	Loss                         float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.
 	Fade time.Duration
 	// FloorInterval is the shortest frame interval that the relay's links and tower have capacity for now.
 	FloorInterval time.Duration
 	// DelayRatio is measured over nominal delay.
 	DelayRatio float64
-	// MembershipRate is the number of decisions that a station of the area joins per second.
-	MembershipRate float64
 }
 
 // Message is a Binding for Handle, or a control message if Handle is zero.
@@ -112,7 +111,7 @@ func (f *Frame) Append(out []byte) []byte {
 	}
 	if f.HasAdvert {
 		a := &f.Advert
-		for _, value := range [...]float64{a.Utilization, a.Loss, a.Fade.Seconds(), a.FloorInterval.Seconds(), a.DelayRatio, a.MembershipRate} {
+		for _, value := range [...]float64{a.Utilization, a.AreaUtilization, a.Loss, a.Fade.Seconds(), a.FloorInterval.Seconds(), a.DelayRatio} {
 			out = append(out, compressScalar(value))
 		}
 	}
@@ -145,8 +144,8 @@ func (f *Frame) Decode(plaintext []byte) error {
 		readScalar := func() float64 { return expandScalar(reader.ReadUint8()) }
 		readDuration := func() time.Duration { return time.Duration(readScalar() * float64(time.Second)) }
 		f.Advert = Advert{
-			Utilization: readScalar(), Loss: readScalar(), Fade: readDuration(),
-			FloorInterval: readDuration(), DelayRatio: readScalar(), MembershipRate: readScalar(),
+			Utilization: readScalar(), AreaUtilization: readScalar(), Loss: readScalar(), Fade: readDuration(),
+			FloorInterval: readDuration(), DelayRatio: readScalar(),
 		}
 	}
 	if flags&flagMessages != 0 {
