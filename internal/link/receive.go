@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 
@@ -25,8 +26,9 @@ func (l *Link) receive(now clock.Now, from netip.AddrPort, counter uint64, frame
 		l.address, l.draining = from, frame.Draining
 		if frame.HasAdvert {
 			l.advert, l.advertHeardAt = frame.Advert, now.Mono
+			powered := math.Pow(l.advert.Utilization, softMaximumPower)
 			for range len(frame.Entries) {
-				l.transport.usage.peerUtilization.add(l.advert.Utilization)
+				l.transport.usage.peerUtilization.add(powered)
 			}
 		}
 	}

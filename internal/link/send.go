@@ -249,6 +249,7 @@ func (l *Link) fillStreams(now clock.Now, frame *wire.Frame, counter uint64) (fr
 		freeBytes -= size
 		if !s.isBound {
 			frame.Messages = append(frame.Messages, wire.Message{Handle: s.handle, Body: s.binding})
+			l.transport.usage.bindingBytes.Add(now.Mono, float64(len(s.binding)))
 		}
 		if s.update.Kind != wire.UpdateNone {
 			frame.Entries, previous = append(frame.Entries, entry), entry
