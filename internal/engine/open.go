@@ -15,11 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
-const (
-	retryAfter = time.Second
-	// relayProbeTime is how long a station tests a relay that its plans are avoiding.
-	relayProbeTime = 5 * time.Second
-)
+const retryAfter = time.Second
 
 func newRetryError(code decision.ErrorCode, format string, args ...any) error {
 	err := decision.NewError(code, "", format, args...)
@@ -60,11 +56,6 @@ func (e *Engine) open(now clock.Now, request *decision.Request) (decision.ID, er
 	}
 	if len(e.live) >= maxLiveDecisions/2 {
 		return decision.ID{}, newRetryError(decision.CodeBusy, "the station has %d live decisions, its limit", len(e.live))
-	}
-	for _, relay := range planner.GetPlacement(e.fleet).ListRelays(e.self.ID) {
-		if l := e.transport.GetLink(relay.ID); !l.CanRelay() {
-			l.Probe(now, relayProbeTime)
-		}
 	}
 	plan, err := e.planner.Plan(now, planRequest)
 	if err != nil {

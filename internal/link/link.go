@@ -43,6 +43,8 @@ type Link struct {
 	lastSendTime time.Duration
 	// interval is the frame interval that the queued streams last asked for.
 	interval time.Duration
+	// floorInterval caches GetFloorInterval.
+	floorInterval time.Duration
 	// ackAt is when an acknowledgement is due even with nothing else to send.
 	ackAt time.Duration
 	// silentSince is the send time of the oldest frame since the last acknowledgement that needs one.

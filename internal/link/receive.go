@@ -37,7 +37,7 @@ func (l *Link) receive(now clock.Now, from netip.AddrPort, counter uint64, frame
 		if frame.Overdue || isFirst {
 			delay = 0
 		}
-		l.ackAt = min(l.ackAt, max(now.Mono+delay, l.getSlot(min(l.interval, overdueInterval))))
+		l.ackAt = min(l.ackAt, max(now.Mono+delay, l.getSlot(min(l.interval, l.getOverdueInterval()))))
 		l.wakeBy(l.ackAt)
 	}
 	if isFirst || l.suspected != wasSuspected {

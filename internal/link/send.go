@@ -18,7 +18,9 @@ const (
 	// promptly after a fade and is not suspected for a few unlucky frames.
 	overdueInterval = 50 * time.Millisecond
 	// maxProbeInterval is the time between probes of a peer that stays silent.
-	maxProbeInterval = 1500 * time.Millisecond
+	maxProbeInterval = 600 * time.Millisecond
+	// initiationInterval is the time between handshakes with a silent peer that may have restarted.
+	initiationInterval = time.Second
 	// keepaliveInterval is how long a link with open streams goes without testing its peer.
 	keepaliveInterval = 700 * time.Millisecond
 	// minSuspectTime is the least silence after which a peer counts as unreachable.
@@ -45,6 +47,9 @@ func (l *Link) getSlot(interval time.Duration) time.Duration {
 
 // getAckDelay returns how long an acknowledgement waits for a frame to travel in.
 func (l *Link) getAckDelay() time.Duration { return l.path.roundTrip / 2 }
+
+// getOverdueInterval yields to the relays' floor, since congestion causes timeouts too.
+func (l *Link) getOverdueInterval() time.Duration { return max(overdueInterval, l.floorInterval) }
 
 func (l *Link) getTimeout() time.Duration {
 	return l.path.roundTrip + l.getAckDelay() + 3*l.path.deviation
@@ -90,7 +95,7 @@ func (l *Link) getStreamSendAt(now time.Duration) time.Duration {
 	}
 	l.interval = interval
 	if silence := now - l.silentSince; silence > timeout {
-		interval = max(min(interval, overdueInterval), silence/24)
+		interval = max(min(max(interval, l.floorInterval/2), l.getOverdueInterval()), silence/24)
 	}
 	return max(dueAt, l.getSlot(interval))
 }
@@ -120,7 +125,7 @@ func (l *Link) getSendAt(now time.Duration, isEstablished bool) time.Duration {
 	case len(l.control) > 0:
 		return min(sendAt, l.getSlot(controlInterval))
 	case l.silentSince != clock.Never:
-		return min(sendAt, max(l.silentSince+l.getTimeout(), l.getSlot(overdueInterval)))
+		return min(sendAt, max(l.silentSince+l.getTimeout(), l.getSlot(l.getOverdueInterval())))
 	default:
 		return min(sendAt, l.lastAckedAt+max(keepaliveInterval, 2*l.getTimeout()))
 	}
@@ -149,12 +154,13 @@ func (l *Link) transmit(now clock.Now) {
 		l.notifyOwners(now, false)
 	}
 	l.dropClosedStreams()
+	l.floorInterval = l.GetFloorInterval(now)
 	isEstablished := t.sessions.IsEstablished(l.peer.ID)
 	sendAt := l.getSendAt(now.Mono, isEstablished)
 	if sendAt <= now.Mono+earlySend {
 		// A long silence may mean that the peer restarted and lost the session.
 		isStale := now.Mono-l.silentSince > l.getSuspectTime() || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
-		if !isEstablished || isStale && now.Mono-l.initiatedAt > l.getTimeout() {
+		if !isEstablished || isStale && now.Mono-l.initiatedAt > initiationInterval {
 			l.initiatedAt = now.Mono
 			l.recordSent(now, t.emit(now, l.peer.ID, l.address, t.sessions.Initiate(now.Mono, l.peer.ID, t.arena)), true)
 		}
@@ -196,7 +202,7 @@ func (l *Link) sendFrame(now clock.Now) {
 		l.control = slices.Delete(l.control, 0, 1)
 	}
 	// A frame that goes out with no acknowledgement due, and nothing in it, is a probe.
-	frame.NeedsAck = len(frame.Messages)+len(frame.Entries) > 0 || l.ackAt > now.Mono+earlySend || !l.window.isStarted
+	frame.NeedsAck = len(frame.Messages)+len(frame.Entries) > 0 || l.ackAt > now.Mono+earlySend || !l.window.isStarted || l.suspected
 	frame.Overdue = now.Mono-l.silentSince > l.getTimeout()
 	if frame.NeedsAck {
 		l.lastNeedsAck = counter
@@ -249,7 +255,6 @@ func (l *Link) fillStreams(now clock.Now, frame *wire.Frame, counter uint64) (fr
 		freeBytes -= size
 		if !s.isBound {
 			frame.Messages = append(frame.Messages, wire.Message{Handle: s.handle, Body: s.binding})
-			l.transport.usage.bindingBytes.Add(now.Mono, float64(len(s.binding)))
 		}
 		if s.update.Kind != wire.UpdateNone {
 			frame.Entries, previous = append(frame.Entries, entry), entry

@@ -23,7 +23,7 @@ type Usage struct {
 	ReceivedRate          float64
 	// These are the parts of SentRate and ReceivedRate whose other end is not a relay.
 	MemberSentRate, MemberReceivedRate float64
-	// BindingRate is the part of PayloadRate that opens decisions.
+	// BindingRate is the bytes of new bindings per second, without their repeats.
 	BindingRate float64
 	// PeerUtilization is a soft maximum of the utilization of the relays that the station hears
 	// from: a power mean, weighted by the entries that they send.

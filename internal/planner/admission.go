@@ -34,7 +34,10 @@ func (p *Planner) NoteLevelTime(spec *decision.Spec, elapsed time.Duration) {
 // counts, because frame overhead yields to a longer interval. Payload may take most of the capacity
 // while levels keep their planned pace. When they fall behind it gets less, down to a share below
 // which refusing decisions would not make the others noticeably faster.
-func (p *Planner) getOwnUtilization(payloadShare float64) float64 {
+func (p *Planner) getOwnUtilization(payloadShare float64, fade time.Duration) float64 {
+	if fade > 0 {
+		return payloadShare / maxPayloadShare // Fades make levels late at any load.
+	}
 	return payloadShare / min(max(maxPayloadShare-Tune["lateGain"]*(p.lateness-Tune["late"]), Tune["minPayload"]), maxPayloadShare)
 }
 

@@ -132,14 +132,14 @@ func (p *Placement) ListNeighbors(station *fleet.Station, count int) []fleet.Sta
 	return ids
 }
 
-// findAlternate returns the relay nearest to station that isAllowed accepts, or nil. It prefers a
-// relay of the same kind as like.
-func (p *Placement) findAlternate(station, like *fleet.Station, isAllowed func(*fleet.Station) bool) *fleet.Station {
+// findStandby returns the relay nearest to station other than primary, or nil. It prefers a relay
+// of the same kind as primary.
+func (p *Placement) findStandby(station, primary *fleet.Station) *fleet.Station {
 	var best *fleet.Station
 	for _, relay := range p.relays {
 		isBetter := best == nil || relay.RelayOnly == best.RelayOnly && compareDistance(station, relay, best) < 0 ||
-			relay.RelayOnly != best.RelayOnly && relay.RelayOnly == like.RelayOnly
-		if isBetter && isAllowed(relay) {
+			relay.RelayOnly != best.RelayOnly && relay.RelayOnly == primary.RelayOnly
+		if isBetter && relay.ID != primary.ID {
 			best = relay
 		}
 	}

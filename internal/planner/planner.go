@@ -22,7 +22,7 @@ const (
 	// closeMargin is the time for saving a NO-GO before the deadline.
 	closeMargin = 100 * time.Millisecond
 	// failoverTime covers noticing that a link is back or gone, and an adoption.
-	failoverTime = 2500 * time.Millisecond
+	failoverTime = 1750 * time.Millisecond
 	// maxInterval keeps a decision with a distant deadline moving: an early result is safe from later outages.
 	maxInterval = 0.1
 	// minVoteDelay is the least time that a feasible plan leaves a controller for its vote.
@@ -273,7 +273,7 @@ func (p *Planner) buildPlan(c *candidate, request Request) Plan {
 	}
 	plan := Plan{
 		Route: p.buildRoute(c.relays), Topology: c.topology, utilization: c.network.AreaUtilization,
-		isCrowdedOut: !c.isFeasible(c.lossFreeTime) && c.network.AreaUtilization > 0.25,
+		isCrowdedOut: link.GetCopyCount(c.network.Loss) == 1 && !c.isFeasible(c.lossFreeTime) && c.network.AreaUtilization > 0.25,
 		Spec: decision.Spec{
 			Members: make([]fleet.StationID, len(request.Members)), Rounds: c.rounds,
 			VoteBy:   max(c.getVoteBy(c.promisedTime, c.deadline), min(c.voteTime, c.getVoteBy(c.idleTime, c.deadline))),

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -30,6 +29,7 @@ const (
 func (t Topology) isShared() bool { return t == TopologyArea || t == TopologyWired }
 
 // assignRelays returns each member's relay under topology, or nil if the fleet does not allow it.
+// It includes relays that are down: the others adopt their members, and give them back on their return.
 func (p *Planner) assignRelays(topology Topology, members []*fleet.Station) []*fleet.Station {
 	switch topology {
 	case TopologyFlood:
@@ -44,22 +44,11 @@ func (p *Planner) assignRelays(topology Topology, members []*fleet.Station) []*f
 	}
 	relays := make([]*fleet.Station, len(members))
 	for index, member := range members {
-		relay := relayOf[member.ID]
-		if relay == nil {
+		if relays[index] = relayOf[member.ID]; relays[index] == nil {
 			return nil
 		}
-		if !p.isUsable(relay) {
-			relay = cmp.Or(p.placement.findAlternate(relay, relay, p.isUsable), p.self)
-		}
-		relays[index] = relay
 	}
 	return relays
-}
-
-// isUsable is false for a relay that this station has found to be down or draining.
-func (p *Planner) isUsable(relay *fleet.Station) bool {
-	l := p.transport.FindLink(relay.ID)
-	return l == nil || l.CanRelay()
 }
 
 // buildRoute orders the relays by their number of members, so that the most central one adopts first.
@@ -74,8 +63,7 @@ func (p *Planner) buildRoute(relays []*fleet.Station) wire.Route {
 	}
 	slices.SortStableFunc(route, func(a, b wire.Assignment) int { return b.Members.Count() - a.Members.Count() })
 	if only := relays[0]; len(route) == 1 {
-		standby := p.placement.findAlternate(p.self, only, func(s *fleet.Station) bool { return s.ID != only.ID && p.isUsable(s) })
-		if standby != nil {
+		if standby := p.placement.findStandby(p.self, only); standby != nil {
 			route = append(route, wire.Assignment{Relay: standby.ID})
 		}
 	}

@@ -29,8 +29,8 @@ type relayed struct {
 	pace      planner.Pace
 
 	state protocol.State
-	// levelAt is when state reached its level.
-	levelAt time.Duration
+	// announceAt is when the members are to be told of a new level, and announcedAt when they last were.
+	announceAt, announcedAt time.Duration
 	// result is UpdateAllGo or UpdateVeto once a member has proven one.
 	result     wire.Update
 	isSettling bool
@@ -38,6 +38,8 @@ type relayed struct {
 	// served is the assigned members plus those adopted from failed relays; reachable is the part
 	// of it that answers.
 	served, reachable protocol.MemberSet
+	// hasServed means that a standby must report even an empty cover, so that its peers stop sending to it.
+	hasServed bool
 	// members is indexed like the spec's members, and peers like route.
 	members []memberEdge
 	peers   []peerEdge
@@ -66,7 +68,7 @@ func (d *relayed) start(now clock.Now, offer *wire.Offer, sender fleet.StationID
 	d.pace = planner.NewPace(spec, r.transport.GetFleet(), createdAt)
 	d.settleAt, d.endAt = createdAt+spec.SettleAt, createdAt+spec.Deadline
 	d.isSettling = now.Mono >= d.settleAt
-	d.orphanedAt, d.checkAt = clock.Never, clock.Never
+	d.orphanedAt, d.checkAt, d.announceAt = clock.Never, clock.Never, clock.Never
 	d.members, d.peers = make([]memberEdge, len(spec.Members)), make([]peerEdge, len(route))
 	for index := range d.peers {
 		d.peers[index] = peerEdge{decision: d, index: index, cover: protocol.State{Seen: route[index].Members}}
@@ -114,14 +116,22 @@ func (d *relayed) merge(now clock.Now, other protocol.State) {
 	}
 	if d.state.Level != previousLevel {
 		if previousLevel > 0 {
-			d.relay.host.NoteLevelTime(&d.offer.Spec, now.Mono-d.levelAt)
+			d.relay.host.NoteLevelTime(&d.offer.Spec, now.Mono-d.announcedAt)
 		}
-		d.levelAt = now.Mono
 		d.pace.Update(now.Mono, d.state.Level)
+		advert, _ := d.relay.host.GetAdvert(now)
+		d.announceAt = d.announcedAt + d.pace.GetSpacing(now.Mono, d.state.Level, advert.Utilization)
 	}
-	if d.state.Level != previousLevel || d.isSettling {
-		d.reportToMembers(now, d.served)
+	if d.announceAt <= now.Mono || d.isSettling {
+		d.announce(now)
+	} else if d.state.Level != previousLevel {
+		d.setTimer()
 	}
+}
+
+func (d *relayed) announce(now clock.Now) {
+	d.announceAt, d.announcedAt = clock.Never, now.Mono
+	d.reportToMembers(now, d.served)
 }
 
 // finish passes a group result to every member and relay, and ends the exchange of levels.
@@ -152,7 +162,7 @@ func (d *relayed) closeInbounds() {
 func (d *relayed) setTimer() {
 	at := d.endAt
 	if !d.isOver() {
-		at = min(at, d.checkAt, d.orphanedAt)
+		at = min(at, d.checkAt, d.orphanedAt, d.announceAt)
 		if !d.isSettling {
 			at = min(at, d.settleAt)
 		}
@@ -166,8 +176,10 @@ func (d *relayed) runTimer(now clock.Now) {
 		return
 	}
 	if !d.isSettling && now.Mono >= d.settleAt {
-		d.isSettling = true
-		d.reportToMembers(now, d.served)
+		d.isSettling, d.announceAt = true, now.Mono
+	}
+	if now.Mono >= d.announceAt {
+		d.announce(now)
 	}
 	if now.Mono >= d.checkAt {
 		d.resendOffers(now)

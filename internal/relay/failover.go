@@ -10,8 +10,9 @@ import (
 const (
 	// adoptionStagger separates the turns of relays that could adopt a member: about a handshake,
 	// an offer and a report. Adoption by several relays at once is safe, but costs traffic.
-	adoptionStagger = 700 * time.Millisecond
-	maxAdoptionRank = 3
+	adoptionStagger    = 700 * time.Millisecond
+	maxAdoptionRank    = 3
+	adoptionRetryDelay = 2 * time.Second
 )
 
 // checkCoverage is the whole of failover: a relay itself serves every member that no relay it can
@@ -38,17 +39,37 @@ func (d *relayed) checkCoverage(now clock.Now) {
 			preferred |= e.cover.Seen & d.route[index].Members
 		}
 	}
-	d.releaseMembers(now, d.served&^assigned&preferred)
+	d.releaseMembers(now, d.served&^assigned&(preferred|^d.reachable))
 	orphans := d.all &^ covered &^ d.served
 	if orphans == 0 {
 		d.orphanedAt = clock.Never
-	} else if d.orphanedAt = min(d.orphanedAt, now.Mono+d.getAdoptionDelay(orphans)); d.orphanedAt <= now.Mono {
-		d.orphanedAt = clock.Never
-		d.openAllPeers(now)
-		d.serveMembers(now, orphans)
+	} else if d.orphanedAt == clock.Never {
+		d.orphanedAt = now.Mono + d.getAdoptionDelay(orphans)
+	}
+	if d.orphanedAt <= now.Mono {
+		d.adopt(now, orphans)
 	}
 	d.reportToPeers(now)
 	d.setTimer()
+}
+
+// adopt serves the orphans that may be reachable, and only probes the others. Offers that waited for
+// the members of a dark tower would all be sent at once, by every relay, when it returns.
+func (d *relayed) adopt(now clock.Now, orphans protocol.MemberSet) {
+	d.orphanedAt = clock.Never
+	for index := range orphans.Indexes() {
+		if l := d.relay.transport.GetLink(d.offer.Spec.Members[index]); !l.IsReachable() {
+			orphans &^= protocol.OnlyMember(index)
+			if l != nil {
+				l.Probe(now, 2*adoptionRetryDelay)
+				d.orphanedAt = now.Mono + adoptionRetryDelay
+			}
+		}
+	}
+	if orphans != 0 {
+		d.openAllPeers(now)
+		d.serveMembers(now, orphans)
+	}
 }
 
 // isUsable reports whether the peer's cover can be relied on. A standby exchanges with the
@@ -58,7 +79,9 @@ func (e *peerEdge) isUsable() bool { return !e.isOpen || e.link.CanRelay() }
 func (d *relayed) openAllPeers(now clock.Now) {
 	for index := range d.offer.Route {
 		if e := &d.peers[index]; index != d.selfIndex && !e.isOpen {
-			e.open(now, false)
+			// An initiator that hears nothing from its relay may be the only one to have the offer.
+			isOnlySource := d.relay.self == d.id.Initiator() && !d.peers[d.upstream].hasBound
+			e.open(now, isOnlySource && d.relay.transport.GetLink(d.route[index].Relay).IsReachable())
 		}
 	}
 }

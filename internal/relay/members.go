@@ -22,6 +22,7 @@ type memberEdge struct {
 // serveMembers offers the decision to members, and from then on sends them each level.
 func (d *relayed) serveMembers(now clock.Now, members protocol.MemberSet) {
 	d.served |= members
+	d.hasServed = d.served != 0
 	for index := range members.Indexes() {
 		station := d.offer.Spec.Members[index]
 		edge := &d.members[index]

@@ -52,17 +52,22 @@ func (e *peerEdge) open(now clock.Now, withOffer bool) {
 	if withOffer {
 		binding.Offer = d.offer
 	} else if !e.hasBound {
-		d.checkAt = min(d.checkAt, now.Mono+offerResendDelay)
+		d.checkAt = min(d.checkAt, now.Mono+d.getResendDelay())
 	}
 	e.stream.Close()
 	e.stream = e.link.Open(now, binding.Encode(), d.pace.GetRelayInterval(now, e.link), e)
+}
+
+// getResendDelay staggers the relays, so that one offer usually makes the others' unnecessary.
+func (d *relayed) getResendDelay() time.Duration {
+	return offerResendDelay + time.Duration(min(d.selfIndex, 2*maxAdoptionRank))*adoptionStagger
 }
 
 // resendOffers covers for a distributor that could not reach a relay, and for a relay that restarted.
 func (d *relayed) resendOffers(now clock.Now) {
 	d.checkAt = clock.Never
 	for index := range d.peers {
-		if e := &d.peers[index]; e.isOpen && !e.hasBound && !e.hasOffered {
+		if e := &d.peers[index]; e.isOpen && !e.hasBound && !e.hasOffered && e.link.IsReachable() {
 			e.open(now, true)
 		}
 	}
@@ -75,7 +80,7 @@ func (d *relayed) reportToPeers(now clock.Now) {
 	switch {
 	case !d.state.Seen.Covers(d.reachable) && d.isSettling:
 		update = d.getStateUpdate()
-	case !d.state.Seen.Covers(d.reachable) || d.served == 0:
+	case !d.state.Seen.Covers(d.reachable) || d.served == 0 && !d.hasServed:
 		return
 	case d.reachable == assigned && assigned != 0:
 		update = wire.Update{Kind: wire.UpdateLevel, Level: d.state.Level}
@@ -86,7 +91,7 @@ func (d *relayed) reportToPeers(now clock.Now) {
 		e := &d.peers[index]
 		// A standby is told only that members need it, and the initiator not even that.
 		isStandbyNeeded := update.Kind == wire.UpdateCover && index < len(d.offer.Route)
-		if e.stream != nil && (d.route[index].Members != 0 || e.hasReported || isStandbyNeeded) {
+		if e.stream != nil && (d.route[index].Members != 0 || e.cover.Seen != 0 || isStandbyNeeded) {
 			e.stream.Set(now, update, d.pace.GetRelayInterval(now, e.link))
 		}
 	}
@@ -152,13 +157,13 @@ func (s *peerSink) Deliver(now clock.Now, update wire.Update) {
 		state.Seen = d.route[e.index].Members
 		fallthrough
 	case wire.UpdateCover:
-		previous, hadReported := e.cover.Seen, e.hasReported
-		if !hadReported {
+		previous := e.cover.Seen
+		if !e.hasReported {
 			e.cover, e.hasReported = state, true
 		}
 		e.cover = e.cover.Merge(state)
 		d.merge(now, state)
-		if e.cover.Seen != previous || !hadReported && d.route[e.index].Members == 0 {
+		if e.cover.Seen != previous {
 			d.checkCoverage(now)
 		}
 	case wire.UpdateState:
@@ -171,9 +176,12 @@ func (s *peerSink) Deliver(now clock.Now, update wire.Update) {
 // NotePeerChanged starts a failover, or offers the decision again to a relay that restarted.
 func (e *peerEdge) NotePeerChanged(now clock.Now, restarted bool) {
 	d := e.decision
-	if restarted {
+	switch {
+	case restarted:
 		e.hasBound = false
-		d.checkAt = now.Mono
+		d.checkAt = min(d.checkAt, now.Mono+d.getResendDelay()-offerResendDelay)
+	case e.link.IsReachable():
+		d.checkAt = min(d.checkAt, now.Mono+d.getResendDelay()+offerResendDelay)
 	}
 	d.checkCoverage(now)
 }

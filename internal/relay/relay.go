@@ -21,14 +21,16 @@ const (
 	// the route's other relays take over.
 	maxDecisions = 1 << 16
 	// placeholderLifetime is how long streams wait for the offer of their decision. It exceeds
-	// offerResendDelay, so a stream that is forgotten has been replaced by an offer.
-	placeholderLifetime = 15 * time.Second
+	// every resend delay, so a stream that is forgotten has been replaced by an offer.
+	placeholderLifetime = 20 * time.Second
 )
 
 // Host is the station that a Relay runs on.
 type Host interface {
 	// ToMono converts a time of a spec, so that a relay with a wrong clock still settles on time.
 	ToMono(now clock.Now, wall time.Time) time.Duration
+	// GetAdvert returns the station's own load.
+	GetAdvert(now clock.Now) (wire.Advert, bool)
 	// NoteLevelTime reports how long a level took.
 	NoteLevelTime(spec *decision.Spec, elapsed time.Duration)
 }
