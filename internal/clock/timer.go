@@ -25,20 +25,30 @@ func (q *Timers) Set(timer *Timer, at time.Duration) {
 	switch {
 	case at != Never && timer.position == 0:
 		q.heap = append(q.heap, timerEntry{})
-		q.place(len(q.heap)-1, timerEntry{at, timer})
+		q.siftEntry(len(q.heap)-1, timerEntry{at, timer})
 	case at != Never:
-		q.place(timer.position-1, timerEntry{at, timer})
+		q.siftEntry(timer.position-1, timerEntry{at, timer})
 	case timer.position != 0:
 		index, last := timer.position-1, len(q.heap)-1
 		moved := q.heap[last]
 		q.heap[last] = timerEntry{}
 		q.heap = q.heap[:last]
 		if index < last {
-			q.place(index, moved)
+			q.siftEntry(index, moved)
 		}
 		timer.position = 0
 	}
 }
+
+// Expedite makes timer fire no later than at, and starts it if it is stopped.
+func (q *Timers) Expedite(timer *Timer, at time.Duration) {
+	if timer.position == 0 || at < q.heap[timer.position-1].at {
+		q.Set(timer, at)
+	}
+}
+
+// Len returns the number of running timers.
+func (q *Timers) Len() int { return len(q.heap) }
 
 // GetNext returns the time of the earliest timer, or Never.
 func (q *Timers) GetNext() time.Duration {
@@ -59,8 +69,15 @@ func (q *Timers) FireNext(now Now, until time.Duration) bool {
 	return true
 }
 
-// place puts entry into the hole at index and restores the heap order.
-func (q *Timers) place(index int, entry timerEntry) {
+// FireDue fires every timer that is due at now, and returns the time of the next one, or Never.
+func (q *Timers) FireDue(now Now) time.Duration {
+	for q.FireNext(now, now.Mono) {
+	}
+	return q.GetNext()
+}
+
+// siftEntry puts entry into the hole at index and restores the heap order.
+func (q *Timers) siftEntry(index int, entry timerEntry) {
 	moveFrom := func(source int) {
 		q.heap[index] = q.heap[source]
 		q.heap[index].timer.position = index + 1

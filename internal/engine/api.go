@@ -75,7 +75,7 @@ func (e *Engine) Describe(now clock.Now, record *decision.Record) (decision.View
 // Inspect returns the reports known so far and asks the members that have not reported. Poll it.
 func (e *Engine) Inspect(now clock.Now, id decision.ID) (decision.Inspection, error) {
 	if m := e.findLive(now, id); m != nil {
-		return decision.Inspection{}, decision.NewError(decision.CodeTooEarly, "id", "the decision can be inspected once its execution is settled, by %s",
+		return decision.Inspection{}, decision.NewError(decision.CodeTooEarly, "", "the decision can be inspected once its execution is settled, by %s",
 			m.record.Spec.ExecuteNotAfter().Format(time.RFC3339Nano))
 	}
 	return e.reconciler.Inspect(e.correctClock(now), id)

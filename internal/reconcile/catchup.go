@@ -34,7 +34,7 @@ type catchUp struct {
 	startedAt   time.Duration
 	// cursors[i] is the progress at neighbor i.
 	cursors []listCursor
-	timer   timer
+	timer   clock.Timer
 }
 
 type listCursor struct {
@@ -53,7 +53,7 @@ func (r *Reconciler) startCatchUp(now clock.Now) {
 	c := &r.catchUp
 	c.hasFoundAny, c.startedAt, c.cursors = false, now.Mono, nil
 	r.addListCursors(now, firstListCount)
-	r.timers.setTimer(&c.timer, now.Mono)
+	r.timers.Set(&c.timer, now.Mono)
 }
 
 func (r *Reconciler) addListCursors(now clock.Now, count int) {
@@ -92,7 +92,7 @@ func (r *Reconciler) advanceCatchUp(now clock.Now) {
 	if c.isBlocking = c.isBlocking && wakeAt != clock.Never && now.Mono < unblockAt; c.isBlocking {
 		wakeAt = min(wakeAt, unblockAt)
 	}
-	r.timers.setTimer(&c.timer, wakeAt)
+	r.timers.Set(&c.timer, wakeAt)
 }
 
 func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page listing) {
@@ -104,7 +104,7 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 	if len(page.ids) > 0 {
 		c.hasFoundAny = true
 		r.addListCursors(now, maxNeighbors)
-		r.timers.setTimer(&c.timer, now.Mono)
+		r.timers.Set(&c.timer, now.Mono)
 	}
 	for _, id := range page.ids {
 		if !r.predatesLoss(id) || r.host.IsLive(id) {
@@ -117,7 +117,7 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 	cursor := &c.cursors[index]
 	cursor.isDone = bytes.Compare(page.next[:], page.from[:]) <= 0
 	cursor.from, cursor.silentSince, cursor.askAt = page.next, now.Mono, now.Mono+r.drawJitter(batchingDelay)
-	r.timers.setTimer(&c.timer, now.Mono)
+	r.timers.Set(&c.timer, now.Mono)
 }
 
 // answerListRequest reads only specs, so the page reveals nothing about a live decision's threshold.

@@ -39,14 +39,14 @@ type entry struct {
 
 	// others is every member but this station. The sets below are subsets of it.
 	others protocol.MemberSet
-	// heard members sent any state; final members one whose outcome will not change; lost members one from a lost disk.
-	heard, final, lost protocol.MemberSet
+	// reported members sent any state; final members one whose outcome will not change; lost members one from a lost disk.
+	reported, final, lost protocol.MemberSet
 	// answered members replied to a request, with or without state.
 	answered protocol.MemberSet
 	// knowMissed and knowSplit hold the members that have saved the alarm.
 	knowMissed, knowSplit protocol.MemberSet
 
-	timer timer
+	timer clock.Timer
 	// dueAt is the later of the deadline and the time of loading. Nothing is written before it, and
 	// nothing is sent before discloseAt.
 	dueAt, discloseAt time.Duration
@@ -85,7 +85,7 @@ func (r *Reconciler) newEntry(now clock.Now, record decision.Record) *entry {
 	e.dueAt = now.Mono + max(remaining, 0)
 	e.discloseAt = now.Mono + max(remaining+r.config.MaxClockError, 0)
 	e.askAt, e.askedSince, e.unsavedAt = e.discloseAt, e.discloseAt, e.dueAt+reportTimeout
-	e.timer.fire = func(now clock.Now) { r.advanceEntry(now, e) }
+	e.timer.Fire = func(now clock.Now) { r.advanceEntry(now, e) }
 	return e
 }
 
@@ -102,7 +102,7 @@ func (e *entry) getAwaitedMembers(now clock.Now, record *decision.Record) (await
 		awaited = e.others &^ (e.final | e.lost)
 	case !isGroupKnown(record.Group):
 		awaited = e.others &^ e.final
-	case record.Reason == decision.ReasonRestarted && e.heard|e.final == 0:
+	case record.Reason == decision.ReasonRestarted && e.reported|e.final == 0:
 		// The abstention followed a timeout. One answer shows whether the disk was really current.
 		awaited = e.others
 	}
@@ -144,13 +144,13 @@ func (r *Reconciler) resetBackoff(now clock.Now, e *entry, from fleet.StationID)
 	}
 	e.answered |= protocol.OnlyMember(index)
 	e.askAt, e.askedSince = min(e.askAt, now.Mono+minRetryDelay), now.Mono
-	r.timers.expediteTimer(&e.timer, e.askAt)
+	r.timers.Expedite(&e.timer, e.askAt)
 }
 
 // advanceEntry draws all conclusions that e allows, then queues its write and its requests.
 func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 	if now.Mono < e.dueAt {
-		r.timers.setTimer(&e.timer, e.dueAt)
+		r.timers.Set(&e.timer, e.dueAt)
 		return
 	}
 	r.settleRecord(now, e)
@@ -166,7 +166,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		e.isUnsavedAnnounced = true
 		r.host.Emit(decision.Event{Type: decision.EventUnsaved, View: r.describeEntry(now, e)})
 	}
-	r.timers.setTimer(&e.timer, findNextTime(now, e.askAt, e.inspectUntil,
+	r.timers.Set(&e.timer, findNextTime(now, e.askAt, e.inspectUntil,
 		e.dueAt+abstainDelay, e.unsavedAt, e.dueAt+exchangeTimeout))
 }
 
@@ -229,7 +229,7 @@ func (r *Reconciler) settleOutcome(now clock.Now, e *entry) {
 	case r.config.Recovered.WasDrained && record.Vote == protocol.VoteNone:
 		// The station did not crash: it had declined to vote. Without its YES no member has GO.
 		record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonDraining
-	case group == protocol.GroupAllNoGo || e.heard.Covers(e.others) || now.Mono >= e.dueAt+abstainDelay:
+	case group == protocol.GroupAllNoGo || e.reported.Covers(e.others) || now.Mono >= e.dueAt+abstainDelay:
 		record.Outcome, record.Reason = protocol.OutcomeAbstained, decision.ReasonRestarted
 	}
 }

@@ -131,7 +131,7 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 
 	report, member := state.report, protocol.OnlyMember(index)
 	report.Station = from
-	e.heard |= member
+	e.reported |= member
 	if state.isLost {
 		e.lost |= member
 	}

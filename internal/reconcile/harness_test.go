@@ -77,7 +77,7 @@ type testStation struct {
 	isDark     bool
 	syncError  error
 	isSyncing  bool
-	wakeTimer  timer
+	wakeTimer  clock.Timer
 }
 
 // testCluster runs reconcilers on a virtual clock and a lossy, reordering network.
@@ -86,7 +86,7 @@ type testCluster struct {
 	random   *rand.Rand
 	mono     time.Duration
 	loss     float64
-	timers   timerQueue
+	timers   clock.Timers
 	stations []*testStation
 	sent     []sentMessage
 }
@@ -95,7 +95,7 @@ func newTestCluster(t *testing.T, stationCount int, seed uint64) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1))}
 	for i := range stationCount {
 		s := &testStation{cluster: c, id: fleet.StationID(i + 1), disk: newTestDisk(), live: map[decision.ID]bool{}}
-		s.wakeTimer.fire = func(clock.Now) { s.advance() }
+		s.wakeTimer.Fire = func(clock.Now) { s.advance() }
 		c.stations = append(c.stations, s)
 	}
 	for _, s := range c.stations {
@@ -108,12 +108,12 @@ func newTestCluster(t *testing.T, stationCount int, seed uint64) *testCluster {
 func (c *testCluster) getNow() clock.Now { return clock.Now{Mono: c.mono, Wall: testEpoch.Add(c.mono)} }
 
 func (c *testCluster) schedule(delay time.Duration, action func()) {
-	c.timers.setTimer(&timer{fire: func(clock.Now) { action() }}, c.mono+delay)
+	c.timers.Set(&clock.Timer{Fire: func(clock.Now) { action() }}, c.mono+delay)
 }
 
 func (c *testCluster) runFor(duration time.Duration) {
 	end := c.mono + duration
-	for next := c.timers.fireDue(c.getNow()); next <= end; next = c.timers.fireDue(c.getNow()) {
+	for next := c.timers.FireDue(c.getNow()); next <= end; next = c.timers.FireDue(c.getNow()) {
 		c.mono = next
 	}
 	c.mono = end
@@ -212,7 +212,7 @@ func (s *testStation) advance() {
 	if wakeAt <= c.mono {
 		c.t.Fatalf("station %d: Advance at %v returned wakeAt %v", s.id, c.mono, wakeAt)
 	}
-	c.timers.setTimer(&s.wakeTimer, wakeAt)
+	c.timers.Set(&s.wakeTimer, wakeAt)
 	if s.isSyncing {
 		return
 	}
@@ -358,9 +358,9 @@ func (c *testCluster) assertIdle() {
 	c.runFor(2 * clientLookupTimeout)
 	for _, s := range c.stations {
 		r := s.reconciler
-		if len(r.entries)+len(r.lookups)+len(r.peers)+len(r.timers) != 0 || r.CountUnresolved() != 0 || r.confirmedLookupCount != 0 {
+		if len(r.entries)+len(r.lookups)+len(r.peers)+r.timers.Len() != 0 || r.CountUnresolved() != 0 || r.confirmedLookupCount != 0 {
 			c.t.Errorf("station %d is not idle: %d entries (%d unresolved), %d lookups, %d peers, %d timers",
-				s.id, len(r.entries), r.CountUnresolved(), len(r.lookups), len(r.peers), len(r.timers))
+				s.id, len(r.entries), r.CountUnresolved(), len(r.lookups), len(r.peers), r.timers.Len())
 		}
 		for id, record := range s.disk.records {
 			if !record.Finished {

@@ -32,7 +32,7 @@ type lookup struct {
 	isForeign bool
 	isWidened bool
 
-	timer timer
+	timer clock.Timer
 	// silentSince is the start, or the time from which the last itemLater promised an answer.
 	silentSince                 time.Duration
 	askAt, askedSince, expireAt time.Duration
@@ -61,9 +61,9 @@ func (r *Reconciler) addSource(l *lookup, station fleet.StationID) {
 
 func (r *Reconciler) newLookup(now clock.Now, id decision.ID) *lookup {
 	l := &lookup{id: id, silentSince: now.Mono, askAt: now.Mono, askedSince: now.Mono}
-	l.timer.fire = func(now clock.Now) { r.advanceLookup(now, l) }
+	l.timer.Fire = func(now clock.Now) { r.advanceLookup(now, l) }
 	r.lookups[id] = l
-	r.timers.setTimer(&l.timer, now.Mono)
+	r.timers.Set(&l.timer, now.Mono)
 	return l
 }
 
@@ -106,7 +106,7 @@ func (r *Reconciler) addLookupSource(now clock.Now, id decision.ID, source fleet
 
 func (r *Reconciler) removeLookup(l *lookup) {
 	delete(r.lookups, l.id)
-	r.timers.setTimer(&l.timer, clock.Never)
+	r.timers.Set(&l.timer, clock.Never)
 	if l.isConfirmed {
 		r.confirmedLookupCount--
 	}
@@ -138,7 +138,7 @@ func (r *Reconciler) advanceLookup(now clock.Now, l *lookup) {
 		}
 		l.askAt = now.Mono + r.getRetryDelay(now.Mono-l.askedSince, maxAskDelay)
 	}
-	r.timers.setTimer(&l.timer, findNextTime(now, l.askAt, l.expireAt, l.silentSince+widenDelay))
+	r.timers.Set(&l.timer, findNextTime(now, l.askAt, l.expireAt, l.silentSince+widenDelay))
 }
 
 func (r *Reconciler) getNeighbors() []fleet.StationID {
@@ -170,7 +170,7 @@ func (r *Reconciler) receiveLookupAnswer(now clock.Now, l *lookup, from fleet.St
 	case itemForgotten:
 		l.sources[index].hasNoRecord = true
 	}
-	r.timers.setTimer(&l.timer, now.Mono)
+	r.timers.Set(&l.timer, now.Mono)
 }
 
 // adoptSpec replaces l with an entry that has no vote, level or outcome.

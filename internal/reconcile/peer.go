@@ -25,7 +25,7 @@ type peer struct {
 	// requests holds decision.IDs. A sent request moves to the back, so none starves the others.
 	requests list.List
 	elements map[decision.ID]*list.Element
-	timer    timer
+	timer    clock.Timer
 	// unansweredCount messages have been sent since silentSince.
 	unansweredCount int
 	silentSince     time.Duration
@@ -36,7 +36,7 @@ func (r *Reconciler) NotePeerHeard(now clock.Now, station fleet.StationID) {
 	if p := r.peers[station]; p != nil && p.unansweredCount > probeAfterCount {
 		// The next message is still a probe, because the path may work in one direction only.
 		p.unansweredCount, p.silentSince = probeAfterCount, now.Mono
-		r.timers.expediteTimer(&p.timer, now.Mono+minRetryDelay/2+r.drawJitter(minRetryDelay))
+		r.timers.Expedite(&p.timer, now.Mono+minRetryDelay/2+r.drawJitter(minRetryDelay))
 	}
 }
 
@@ -44,9 +44,9 @@ func (r *Reconciler) queueRequest(now clock.Now, station fleet.StationID, id dec
 	p := r.peers[station]
 	if p == nil {
 		p = &peer{station: station, elements: map[decision.ID]*list.Element{}}
-		p.timer.fire = func(now clock.Now) { r.sendRequests(now, p) }
+		p.timer.Fire = func(now clock.Now) { r.sendRequests(now, p) }
 		r.peers[station] = p
-		r.timers.setTimer(&p.timer, now.Mono+r.drawJitter(batchingDelay))
+		r.timers.Set(&p.timer, now.Mono+r.drawJitter(batchingDelay))
 	}
 	if p.elements[id] == nil {
 		p.elements[id] = p.requests.PushBack(id)
@@ -64,14 +64,14 @@ func (r *Reconciler) cancelRequest(station fleet.StationID, id decision.ID) {
 func (r *Reconciler) continueRequests(now clock.Now, station fleet.StationID) {
 	if p := r.peers[station]; p != nil {
 		p.unansweredCount = 0
-		r.timers.expediteTimer(&p.timer, now.Mono+r.drawJitter(batchingDelay))
+		r.timers.Expedite(&p.timer, now.Mono+r.drawJitter(batchingDelay))
 	}
 }
 
 func (r *Reconciler) sendRequests(now clock.Now, p *peer) {
 	if budgetAt := r.requestBudget.getAvailableAt(); budgetAt > now.Mono && p.requests.Len() > 0 {
 		// The jitter grows with the number of competing peers, so that few of them wake in vain.
-		r.timers.setTimer(&p.timer, budgetAt+r.drawJitter(batchingDelay+time.Duration(len(r.peers))*5*time.Millisecond))
+		r.timers.Set(&p.timer, budgetAt+r.drawJitter(batchingDelay+time.Duration(len(r.peers))*5*time.Millisecond))
 		return
 	}
 	out, cost := []byte{byte(messageRequests)}, 1
@@ -107,5 +107,5 @@ func (r *Reconciler) sendRequests(now clock.Now, p *peer) {
 		p.silentSince = now.Mono
 	}
 	p.unansweredCount++
-	r.timers.setTimer(&p.timer, now.Mono+r.getRetryDelay(now.Mono-p.silentSince, maxProbeDelay))
+	r.timers.Set(&p.timer, now.Mono+r.getRetryDelay(now.Mono-p.silentSince, maxProbeDelay))
 }

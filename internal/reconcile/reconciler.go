@@ -45,7 +45,7 @@ type Config struct {
 type Reconciler struct {
 	config Config
 	host   Host
-	timers timerQueue
+	timers clock.Timers
 
 	// lostBefore is the creation time up to which this disk may lack writes. Zero means no loss.
 	lostBefore time.Time
@@ -72,8 +72,8 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 		requestBudget: budget{bytesPerSecond: requestBytesPerSecond}, answerBudget: budget{bytesPerSecond: answerBytesPerSecond},
 	}
 	r.config.Recovered.Unfinished = nil
-	r.catchUp.timer.fire = r.advanceCatchUp
-	r.overflow.timer.fire = r.scanOverflow
+	r.catchUp.timer.Fire = r.advanceCatchUp
+	r.overflow.timer.Fire = r.scanOverflow
 	switch {
 	case config.Recovered.DiskLost:
 		r.declareDiskLost(now)
@@ -86,7 +86,7 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 
 // Advance runs the timers that are due and returns the time of the next one, or clock.Never.
 func (r *Reconciler) Advance(now clock.Now) (wakeAt time.Duration) {
-	return r.timers.fireDue(now)
+	return r.timers.FireDue(now)
 }
 
 // Receive takes one message from an authenticated peer. A malformed message changes nothing.

@@ -23,7 +23,7 @@ type overflowScan struct {
 	isPending bool
 	// from is at or below the lowest ID left on disk.
 	from  decision.ID
-	timer timer
+	timer clock.Timer
 }
 
 // Track takes over a saved record that is not finished.
@@ -55,7 +55,7 @@ func (r *Reconciler) findEntry(now clock.Now, id decision.ID) (*entry, error) {
 func (r *Reconciler) retainEntry(now clock.Now, e *entry) bool {
 	switch {
 	case r.entries[e.getID()] != nil:
-		r.timers.setTimer(&e.timer, now.Mono)
+		r.timers.Set(&e.timer, now.Mono)
 	case len(r.entries) < maxEntries:
 		r.addEntry(now, e)
 	default:
@@ -70,7 +70,7 @@ func (r *Reconciler) addEntry(now clock.Now, e *entry) {
 	}
 	r.entries[e.getID()] = e
 	r.unresolvedCount += e.countUnresolved()
-	r.timers.setTimer(&e.timer, now.Mono)
+	r.timers.Set(&e.timer, now.Mono)
 }
 
 func (e *entry) countUnresolved() int {
@@ -82,12 +82,12 @@ func (e *entry) countUnresolved() int {
 
 func (r *Reconciler) removeEntry(now clock.Now, e *entry) {
 	delete(r.entries, e.getID())
-	r.timers.setTimer(&e.timer, clock.Never)
+	r.timers.Set(&e.timer, clock.Never)
 	for _, member := range e.latest.Spec.Members {
 		r.cancelRequest(member, e.getID())
 	}
 	if r.overflow.isPending {
-		r.timers.expediteTimer(&r.overflow.timer, now.Mono+overflowScanInterval)
+		r.timers.Expedite(&r.overflow.timer, now.Mono+overflowScanInterval)
 	}
 }
 
@@ -106,6 +106,6 @@ func (r *Reconciler) scanOverflow(now clock.Now) {
 	})
 	r.overflow.isPending = err != nil || !isComplete
 	if r.overflow.isPending && len(r.entries) < maxTrackedEntries {
-		r.timers.setTimer(&r.overflow.timer, now.Mono+overflowScanInterval)
+		r.timers.Set(&r.overflow.timer, now.Mono+overflowScanInterval)
 	}
 }

@@ -50,7 +50,7 @@ func (r *Reconciler) Inspect(now clock.Now, id decision.ID) (decision.Inspection
 		view, err := r.describeMissing(now, id)
 		return decision.Inspection{View: view}, err
 	case now.Mono < e.discloseAt:
-		return decision.Inspection{}, decision.NewError(decision.CodeTooEarly, "id",
+		return decision.Inspection{}, decision.NewError(decision.CodeTooEarly, "",
 			"decision %s can be inspected in %v, at its deadline plus max_clock_error", id, (e.discloseAt - now.Mono).Round(time.Millisecond))
 	}
 	if now.Mono >= e.inspectUntil {

@@ -85,7 +85,7 @@ func (r *Reconciler) confirmSaved(now clock.Now, e *entry, record decision.Recor
 	r.unresolvedCount -= e.countUnresolved()
 	e.saved = &record
 	r.unresolvedCount += e.countUnresolved()
-	r.timers.setTimer(&e.timer, now.Mono)
+	r.timers.Set(&e.timer, now.Mono)
 
 	view := r.describeEntry(now, e)
 	emitEvent := func(eventType decision.EventType, member fleet.StationID) {
