@@ -20,6 +20,9 @@ import (
 
 const defaultStationConfigFile = "/etc/gonogo/node.yaml"
 
+// errNeverStarted means that the token file of a station's configuration is absent. The station creates it at its first start.
+var errNeverStarted = errors.New("the station is not running")
+
 // stationFlags say which station a client command talks to. A flag overrides its environment variable,
 // and the station's configuration file supplies whatever neither gives.
 type stationFlags struct{ configFile, address, tokenFile, caFile string }
@@ -50,11 +53,13 @@ func newClientCommand(command *cobra.Command, run func(ctx context.Context, stat
 		if err == nil {
 			station.Client, err = client.New(config)
 		}
-		if err != nil {
+		if errors.Is(err, errNeverStarted) {
+			return &clientExitError{code: exitCodeUnavailable, message: err.Error()}
+		} else if err != nil {
 			return &clientExitError{code: exitCodeUsage, message: err.Error()}
 		}
 		defer station.Close()
-		return station.describeFailure(run(cmd.Context(), station, args))
+		return station.describeFailure(cmd.Context(), run(cmd.Context(), station, args))
 	}
 	return command
 }
@@ -83,6 +88,7 @@ func (f stationFlags) resolve() (client.Config, error) {
 		}
 	}
 	f.caFile = cmp.Or(f.caFile, os.Getenv("GONOGO_CA_FILE"))
+	isTokenFileFromConfig := f.tokenFile == ""
 	if f.configFile != "" {
 		if err := f.fillFromConfigFile(); err != nil {
 			return config, err
@@ -94,7 +100,9 @@ func (f stationFlags) resolve() (client.Config, error) {
 			return config, errors.New("--api needs --token-file, GONOGO_TOKEN_FILE or GONOGO_TOKEN")
 		}
 		token, err := os.ReadFile(f.tokenFile)
-		if err != nil {
+		if isTokenFileFromConfig && errors.Is(err, os.ErrNotExist) {
+			return config, fmt.Errorf("%w: it creates %s at its first start", errNeverStarted, f.tokenFile)
+		} else if err != nil {
 			return config, fmt.Errorf("read API token: %w", err)
 		}
 		config.Token = string(token)

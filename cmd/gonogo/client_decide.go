@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,12 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/api/display"
+)
+
+const (
+	// proposalTimeout bounds the wait of vote for a proposal that is still in transit.
+	proposalTimeout = 5 * time.Second
+	retryInterval   = 100 * time.Millisecond
 )
 
 // addPlanFlags adds the flags that propose and plan share, and returns a function that reads them.
@@ -48,7 +55,7 @@ func newProposeCommand() *cobra.Command {
 The planner chooses whichever of risk and deadline is not given, and may leave members under
 a second to vote. To vote by hand, give both, such as --max-risk 0.02 --deadline 1m.`,
 		Example: `  gonogo propose "close tie 14" --members north,east --max-risk 0.01 --deadline 30s`,
-		Args:    cobra.ExactArgs(1),
+		Args:    requireArguments("ACTION"),
 	}
 	readPlanRequest := addPlanFlags(command)
 	vote := command.Flags().String("vote", "yes", "this station's vote: yes, no, or later to leave it to the controller")
@@ -81,7 +88,7 @@ a second to vote. To vote by hand, give both, such as --max-risk 0.02 --deadline
 		decided, err := station.WaitForOutcome(ctx, opened.ID)
 		if err != nil {
 			// Not the error's own exit code: busy or unavailable would suggest that nothing was opened.
-			message := fmt.Sprintf("decision %s is open, but its outcome was not read: %v", opened.ID, err)
+			message := fmt.Sprintf("decision %s is open, but its outcome was not read: %v", opened.ID, cmp.Or(context.Cause(ctx), err))
 			return &clientExitError{code: exitCodeNoOutcome, message: display.Escape(message)}
 		}
 		return station.printOutcome(decided)
@@ -89,13 +96,15 @@ a second to vote. To vote by hand, give both, such as --max-risk 0.02 --deadline
 }
 
 func newVoteCommand() *cobra.Command {
-	command := &cobra.Command{Use: "vote ID yes|no", Short: "Cast this station's vote, which is final", Args: cobra.ExactArgs(2)}
+	command := &cobra.Command{Use: "vote ID yes|no", Short: "Cast this station's vote, which is final", Args: requireArguments("ID", "yes|no")}
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
 		vote, err := parseVoteArgument(args[1])
 		if err != nil {
 			return err
 		}
-		decision, err := station.Vote(ctx, args[0], vote)
+		decision, err := retryOnCode(ctx, station, client.CodeNotFound, proposalTimeout, "the proposal to arrive", func() (client.Decision, error) {
+			return station.Vote(ctx, args[0], vote)
+		})
 		if err != nil {
 			return err
 		}
@@ -112,7 +121,7 @@ func parseVoteArgument(text string) (client.Vote, error) {
 }
 
 func newGetCommand() *cobra.Command {
-	command := &cobra.Command{Use: "get ID", Short: "Show a decision; the exit code is its outcome", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "get ID", Short: "Show a decision; the exit code is its outcome", Args: requireArguments("ID")}
 	wait := command.Flags().Bool("wait", false, "wait for the outcome")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) (err error) {
 		var decision client.Decision
@@ -155,14 +164,33 @@ func newInspectCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "inspect ID",
 		Short: "Show the threshold and each member's level, outcome and execution, after the deadline",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments("ID"),
 	}
-	wait := command.Flags().Duration("wait", 5*time.Second, "how long to wait for members to answer; at most 1m")
+	wait := command.Flags().Duration("wait", 5*time.Second, "how long to wait for the decision to end, and then for members to answer; at most 1m")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
-		inspection, err := station.Inspect(ctx, args[0], *wait)
+		inspection, err := retryOnCode(ctx, station, client.CodeTooEarly, *wait, "the decision to end", func() (client.Inspection, error) {
+			return station.Inspect(ctx, args[0], *wait)
+		})
 		if err != nil {
 			return err
 		}
 		return station.print(inspection, display.FormatInspection(inspection))
 	})
+}
+
+// retryOnCode repeats call for up to timeout while the station refuses it with code. awaited names the
+// condition in the progress message.
+func retryOnCode[T any](ctx context.Context, station *stationSession, code client.ErrorCode, timeout time.Duration, awaited string, call func() (T, error)) (T, error) {
+	result, err := call()
+	if client.GetErrorCode(err) == code && timeout > 0 {
+		fmt.Fprintf(station.stderr, "waiting up to %v for %s\n", timeout, awaited)
+	}
+	for deadline := time.Now().Add(timeout); client.GetErrorCode(err) == code && time.Now().Before(deadline); result, err = call() {
+		select {
+		case <-ctx.Done():
+			return result, ctx.Err()
+		case <-time.After(retryInterval):
+		}
+	}
+	return result, err
 }

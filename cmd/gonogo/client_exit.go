@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -71,13 +72,15 @@ func (s *stationSession) printOutcome(decision client.Decision) error {
 }
 
 // describeFailure gives err its exit code. With --json it also prints the body of a refusal.
-func (s *stationSession) describeFailure(err error) error {
+func (s *stationSession) describeFailure(ctx context.Context, err error) error {
 	if _, hasExitCode := errors.AsType[*clientExitError](err); err == nil || hasExitCode {
 		return err
 	}
 	failure := &clientExitError{code: exitCodeFailure, message: display.FormatError(err)}
 	if _, ok := errors.AsType[*client.IndeterminateError](err); ok {
 		failure.code = exitCodeIndeterminate
+	} else if errors.Is(ctx.Err(), context.Canceled) {
+		failure.message = "interrupted; the station may still complete the request"
 	} else if _, ok := errors.AsType[*client.TransportError](err); ok {
 		failure.code = exitCodeUnavailable
 	} else if refusal, ok := errors.AsType[*client.Error](err); ok {

@@ -67,6 +67,8 @@ func TestProposeExitCodes(t *testing.T) {
 		requireClientCommand(t, test.code, test.text, "propose", "close tie", "--members", "east, west")
 	}
 	requireClientCommand(t, 2, "--max-risk is 0", "propose", "a", "-m", "east", "--max-risk", "0")
+	requireClientCommand(t, 2, "missing ACTION", "propose", "-m", "east")
+	requireClientCommand(t, 2, `unexpected argument "tie" after ACTION`, "propose", "close", "tie", "-m", "east")
 	requireClientCommand(t, 2, "not yes or no", "propose", "a", "-m", "east", "--vote", "maybe")
 	requireClientCommand(t, 9, `"code":"not_found"`, "get", "--json", decision.ID{}.String())
 	t.Setenv("GONOGO_TOKEN", "wrong")
@@ -151,4 +153,29 @@ func TestClientConnectsFromConfigFileOverTLS(t *testing.T) {
 	requireClientCommand(t, 0, "station north", "status", "--config", configFile)
 	requireClientCommand(t, 8, "certificate", "status", "--api", secured.URL, "--token-file", tokenFile)
 	requireClientCommand(t, 2, "name the station", "status", "--config", filepath.Join(directory, "absent.yaml"))
+	if err := os.Remove(tokenFile); err != nil {
+		t.Fatal(err)
+	}
+	requireClientCommand(t, 8, "not running", "status", "--config", configFile)
+	requireClientCommand(t, 2, "read API token", "status", "--config", configFile, "--token-file", tokenFile)
+}
+
+func TestVoteWaitsForTheProposal(t *testing.T) {
+	station := startScriptedStation(t)
+	view := apitest.NewView(time.Now(), 1, decision.StatusPending)
+	time.AfterFunc(3*retryInterval, func() { station.Store(view, decision.EventProposed) })
+	requireClientCommand(t, 0, `"vote":"yes"`, "vote", view.Spec.ID.String(), "yes", "--json")
+}
+
+func TestInterruptIsNotReportedAsAnUnreachableStation(t *testing.T) {
+	startScriptedStation(t)
+	var stderr strings.Builder
+	root := newRootCommand()
+	root.SetArgs([]string{"get", "--wait", decision.ID{}.String()})
+	root.SetErr(&stderr)
+	ctx, cancel := context.WithCancel(t.Context())
+	time.AfterFunc(50*time.Millisecond, cancel)
+	if code := executeRoot(ctx, root); code != exitCodeFailure || !strings.Contains(stderr.String(), "interrupted") {
+		t.Errorf("exit code %d and %q, expected %d and \"interrupted\"", code, stderr.String(), exitCodeFailure)
+	}
 }

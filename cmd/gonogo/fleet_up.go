@@ -86,14 +86,14 @@ the fleet has 12 stations, 3 towers and 20% loss. Each start has empty disks.`,
 }
 
 func newFleetKillCommand() *cobra.Command {
-	return newControlCommand("kill STATION", "Kill a station of a running fleet up", cobra.ExactArgs(1),
+	return newControlCommand("kill STATION", "Kill a station of a running fleet up", requireArguments("STATION"),
 		func(ctx context.Context, control *live.Client, args []string) (string, error) {
 			return control.KillStation(ctx, args[0])
 		})
 }
 
 func newFleetRestartCommand() *cobra.Command {
-	return newControlCommand("restart STATION", "Restart a killed or drained station of a running fleet up", cobra.ExactArgs(1),
+	return newControlCommand("restart STATION", "Restart a killed or drained station of a running fleet up", requireArguments("STATION"),
 		func(ctx context.Context, control *live.Client, args []string) (string, error) {
 			return control.RestartStation(ctx, args[0])
 		})

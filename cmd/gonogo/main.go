@@ -38,7 +38,7 @@ Start with "gonogo demo", which runs a small fleet on this machine.`,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newCommands()...)
+	addCommands(root)
 	return root
 }
 
@@ -75,6 +75,19 @@ func observeStart(command *cobra.Command, started *bool) {
 	}
 	for _, child := range command.Commands() {
 		observeStart(child, started)
+	}
+}
+
+// requireArguments accepts exactly one argument for each of names, and reports those that are missing or extra.
+func requireArguments(names ...string) cobra.PositionalArgs {
+	return func(_ *cobra.Command, args []string) error {
+		switch {
+		case len(args) < len(names):
+			return fmt.Errorf("missing %s", strings.Join(names[len(args):], " and "))
+		case len(args) > len(names):
+			return fmt.Errorf("unexpected argument %q after %s; quote a value that contains spaces", args[len(names)], strings.Join(names, " and "))
+		}
+		return nil
 	}
 }
 

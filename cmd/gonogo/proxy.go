@@ -61,11 +61,11 @@ The subcommands control the network of a running "gonogo proxy" or "gonogo fleet
 	}
 	flags.addFlags(command)
 	command.AddCommand(
-		newProxyFaultCommand(scenario.FaultLinkCut, "cut STATION STATION", "Drop the datagrams between two stations", cobra.ExactArgs(2)),
+		newProxyFaultCommand(scenario.FaultLinkCut, "cut STATION STATION", "Drop the datagrams between two stations", requireArguments("STATION", "STATION")),
 		newProxyFaultCommand(scenario.FaultTowerOutage, "darken TOWER...", "Drop the datagrams that cross towers", cobra.MinimumNArgs(1)),
 		newProxyFaultCommand(scenario.FaultStationOutage, "isolate STATION...", "Drop the datagrams from and to stations", cobra.MinimumNArgs(1)),
 		newProxyFaultCommand(scenario.FaultPartition, "partition STATION...", "Separate stations from all others", cobra.MinimumNArgs(1)),
-		newProxyFaultCommand(scenario.FaultLoss, "loss SHARE", "Replace the station-to-station loss, as in 0.6 or 60%", cobra.ExactArgs(1)),
+		newProxyFaultCommand(scenario.FaultLoss, "loss SHARE", "Replace the station-to-station loss, as in 0.6 or 60%", requireArguments("SHARE")),
 		newProxyHealCommand(), newProxyStatusCommand())
 	return command
 }

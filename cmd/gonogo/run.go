@@ -39,7 +39,7 @@ then merge the histories with "gonogo check". After a power loss, repeat the com
 		Example: `  gonogo run small --report report.json --html report.html
   gonogo run storm --hosts @hosts.txt --host-index 3 --start-at 2030-01-01T12:00:00Z \
       --dir /data/gonogo --history /logs/host3.jsonl.zst`,
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments("SCENARIO"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			world, err := worlds.readWorld(cmd, args[0])
 			if err != nil {

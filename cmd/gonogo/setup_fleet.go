@@ -25,7 +25,7 @@ link_rate, link_delay, relay_only.
 
 Always build over the current fleet file: stations then keep their IDs, and the ID of a
 removed station is never used again.`,
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments("STATIONS.csv"),
 		RunE: func(cmd *cobra.Command, args []string) error { return buildFleetFile(cmd, args[0], outputPath) },
 	}
 	command.Flags().StringVar(&outputPath, "out", "", "fleet `file` to create or update")
@@ -102,7 +102,7 @@ func newFleetCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check FLEET",
 		Short: "Validate a fleet file, and optionally a station's private key against it",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments("FLEET"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			f, err := fleet.Load(args[0])
 			if err != nil {

@@ -19,7 +19,7 @@ func newKeygenCommand() *cobra.Command {
 		Long: `Create a station's private key with mode 0600, and print its public key for the station
 list. Run it on the station, so that the private key never leaves it. An existing file is
 never overwritten.`,
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments("KEY_FILE"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			obtainKey := createPrivateKeyFile
 			if showOnly {

@@ -38,7 +38,7 @@ The exit code is 1 if a promise is broken.`,
 		Example: `  gonogo sim small --html small.html
   gonogo sim storm --set load.deadline=15s --set network.loss=0.3
   gonogo sim crashes --seeds 1-200`,
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments("SCENARIO"),
 		RunE: func(command *cobra.Command, args []string) error { return flags.runSim(command, args[0]) },
 	}
 	flags.addFlags(command)
