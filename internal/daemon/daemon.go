@@ -25,6 +25,8 @@ const (
 	shutdownTimeout       = 5 * time.Second
 	storeRetryInterval    = time.Second
 	readinessPollInterval = 5 * time.Second
+	// startupPollInterval applies until the station is first ready, for at most readinessPollInterval.
+	startupPollInterval = 50 * time.Millisecond
 )
 
 // ErrInterrupted is the result of a second signal during a drain.
@@ -180,8 +182,9 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 
 // superviseStation handles signals and logs changes of readiness, until the station must stop.
 func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) error {
-	ticker := time.NewTicker(readinessPollInterval)
+	ticker := time.NewTicker(startupPollInterval)
 	defer ticker.Stop()
+	startupEnd := time.Now().Add(readinessPollInterval)
 	isSignalled, wasReady, isFirstPoll := false, false, true
 	for {
 		select {
@@ -203,6 +206,10 @@ func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) er
 			}
 		case <-ticker.C:
 			status, err := d.driver.GetStatus(ctx)
+			if isFirstPoll && !status.Ready && time.Now().Before(startupEnd) {
+				continue
+			}
+			ticker.Reset(readinessPollInterval)
 			switch {
 			case err != nil || status.Draining || status.Ready == wasReady && !isFirstPoll:
 			case status.Ready:
