@@ -16,7 +16,7 @@ import (
 )
 
 func startController(t *testing.T, station testStation, directory string) (stop func()) {
-	_, stop = runInBackground(t, func(ctx context.Context) error { return run(ctx, station.address, station.tokenFile, directory) })
+	_, stop = runInBackground(t, func(ctx context.Context) error { return run(ctx, station.address, station.tokenFile, "", directory) })
 	return stop
 }
 

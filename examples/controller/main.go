@@ -4,6 +4,8 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"flag"
 	"fmt"
@@ -18,6 +20,7 @@ import (
 func main() {
 	address := flag.String("api", "127.0.0.1:7480", "the station's API address")
 	tokenFile := flag.String("token-file", "", "file that holds the API token (required)")
+	caFile := flag.String("ca-file", "", "PEM file of the certificates to trust for an https address (default: the system's)")
 	directory := flag.String("directory", "", "directory for state.json, operations.log and the lockout file (required)")
 	flag.Parse()
 	if *tokenFile == "" || *directory == "" || flag.NArg() > 0 {
@@ -25,7 +28,7 @@ func main() {
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx, *address, *tokenFile, *directory)
+	err := run(ctx, *address, *tokenFile, *caFile, *directory)
 	stop()
 	if !errors.Is(err, context.Canceled) {
 		fmt.Fprintln(os.Stderr, "controller:", err)
@@ -33,12 +36,23 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, address, tokenFile, directory string) error {
+func run(ctx context.Context, address, tokenFile, caFile, directory string) error {
 	token, err := os.ReadFile(tokenFile)
 	if err != nil {
 		return err
 	}
-	station, err := client.New(client.Config{Address: address, Token: string(token)})
+	config := client.Config{Address: address, Token: string(token)}
+	if caFile != "" {
+		certificates, err := os.ReadFile(caFile)
+		if err != nil {
+			return err
+		}
+		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !config.TLS.RootCAs.AppendCertsFromPEM(certificates) {
+			return fmt.Errorf("--ca-file %s holds no PEM certificate", caFile)
+		}
+	}
+	station, err := client.New(config)
 	if err != nil {
 		return err
 	}
