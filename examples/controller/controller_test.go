@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func startController(t *testing.T, station testStation, directory string) (stop func()) {
@@ -35,14 +36,14 @@ func TestControllerHoldsInterlockAcrossRestartAndSwitchesOnce(t *testing.T) {
 		opened, err := north.Open(t.Context(), client.OpenRequest{
 			Members: []string{"east"}, Action: action, Vote: vote, Rounds: 10, Deadline: client.Duration(8 * time.Second),
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return opened
 	}
 	requireOutcome := func(opened client.Decision, expected client.Outcome, heldUpBy ...string) {
 		t.Helper()
 		for _, station := range []testStation{north, east} {
 			actual, err := station.WaitForOutcome(t.Context(), opened.ID)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if actual.Outcome != expected || !slices.Equal(actual.HeldUpBy, heldUpBy) {
 				t.Fatalf("%+v, expected %s held up by %v", actual, expected, heldUpBy)
 			}
@@ -50,9 +51,9 @@ func TestControllerHoldsInterlockAcrossRestartAndSwitchesOnce(t *testing.T) {
 	}
 
 	lockout := filepath.Join(eastDirectory, "lockout")
-	requireNoError(t, os.WriteFile(lockout, nil, 0o600))
+	require.NoError(t, os.WriteFile(lockout, nil, 0o600))
 	requireOutcome(openDecision("locked out", ""), client.OutcomeNoGo, "east")
-	requireNoError(t, os.Remove(lockout))
+	require.NoError(t, os.Remove(lockout))
 
 	accepted := openDecision("close tie", "")
 	requireOutcome(accepted, client.OutcomeGo)
@@ -65,19 +66,19 @@ func TestControllerHoldsInterlockAcrossRestartAndSwitchesOnce(t *testing.T) {
 	}
 
 	// Without its cursor, the restarted controller is sent the execute again while the window is open.
-	waitUntil(t, "both stations have switched", func() bool { return readOperations(northDirectory) != "" && readOperations(eastDirectory) != "" })
+	require.WaitUntil(t, "both stations have switched", func() bool { return readOperations(northDirectory) != "" && readOperations(eastDirectory) != "" })
 	stopEast()
 	var saved state
 	statePath := filepath.Join(eastDirectory, "state.json")
-	requireNoError(t, saved.load(statePath))
+	require.NoError(t, saved.load(statePath))
 	saved.Stream.Cursor = ""
-	requireNoError(t, saved.save(statePath))
+	require.NoError(t, saved.save(statePath))
 	startController(t, east, eastDirectory)
 	time.Sleep(time.Until(accepted.ExecuteNotAfter))
 
 	for _, directory := range []string{northDirectory, eastDirectory} {
 		var final state
-		requireNoError(t, final.load(filepath.Join(directory, "state.json")))
+		require.NoError(t, final.load(filepath.Join(directory, "state.json")))
 		if actual, expected := readOperations(directory), accepted.ID+" \"close tie\"\n"; actual != expected || final.Interlock != nil {
 			t.Errorf("operations %q and interlock %+v, expected %q and none", actual, final.Interlock, expected)
 		}
@@ -96,13 +97,13 @@ func TestRestartDuringSwitching(t *testing.T) {
 	} {
 		directory := t.TempDir()
 		crashed := state{Switching: &client.Decision{ID: "d", ExecuteNotAfter: time.Now().Add(test.windowLeft)}}
-		requireNoError(t, crashed.save(filepath.Join(directory, "state.json")))
+		require.NoError(t, crashed.save(filepath.Join(directory, "state.json")))
 		if test.hasOperated {
-			requireNoError(t, switchgear{directory}.operate("d", ""))
+			require.NoError(t, switchgear{directory}.operate("d", ""))
 		}
 		restarted, err := newController(nil, directory, slog.New(slog.DiscardHandler))
-		requireNoError(t, err)
-		requireNoError(t, restarted.finishSwitching())
+		require.NoError(t, err)
+		require.NoError(t, restarted.finishSwitching())
 		if count := strings.Count(readOperations(directory), "\n"); count != test.expectedCount {
 			t.Errorf("crash %s: %d operations, expected %d", name, count, test.expectedCount)
 		}
@@ -117,7 +118,7 @@ func TestCurlWalkThrough(t *testing.T) {
 		}
 	}
 	page, err := os.ReadFile("../../docs/integration.md")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	script := "set -eo pipefail\n"
 	for _, block := range regexp.MustCompile("(?s)```bash\n(.*?)```").FindAllSubmatch(page, -1) {
 		script += string(block[1])
@@ -128,7 +129,7 @@ func TestCurlWalkThrough(t *testing.T) {
 	shell.Env = append(os.Environ(), "NORTH_API="+north.address, "NORTH_TOKEN_FILE="+north.tokenFile, "EAST_API="+east.address, "EAST_TOKEN_FILE="+east.tokenFile)
 	output, err := shell.CombinedOutput()
 	t.Logf("%s", output)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := regexp.MustCompile(`"predicted_go".*
 \{"vote":"yes",.*
 \{"outcome":"go","split_bound":0.1}

@@ -9,32 +9,16 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/daemon"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 type testStation struct {
 	*client.Client
 	address, tokenFile string
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("timeout waiting until", description)
-		}
-	}
 }
 
 // startStations runs the real stations north and east on loopback, and returns once both are ready.
@@ -47,29 +31,29 @@ func startStations(t *testing.T) (north, east testStation) {
 	)
 	for i, name := range []string{"north", "east"} {
 		key, err := fleet.GeneratePrivateKey(rand.Reader)
-		requireNoError(t, err)
-		requireNoError(t, fleet.WritePrivateKey(filepath.Join(directory, name+".key"), key))
+		require.NoError(t, err)
+		require.NoError(t, fleet.WritePrivateKey(filepath.Join(directory, name+".key"), key))
 		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		reservations = append(reservations, socket)
 		members = append(members, fleet.Station{
 			ID: fleet.StationID(i + 1), Name: name, Address: socket.LocalAddr().(*net.UDPAddr).AddrPort(), PublicKey: key.DerivePublicKey(),
 		})
 	}
 	stations, err := fleet.New(members)
-	requireNoError(t, err)
-	requireNoError(t, fleet.Save(fleetFile, stations))
+	require.NoError(t, err)
+	require.NoError(t, fleet.Save(fleetFile, stations))
 
 	var started []testStation
 	for i, member := range members {
 		config := daemon.DefaultConfig()
 		config.Station, config.FleetFile, config.API.ListenAddress = member.Name, fleetFile, "127.0.0.1:0"
 		config.KeyFile, config.DataDirectory = filepath.Join(directory, member.Name+".key"), filepath.Join(directory, member.Name)
-		requireNoError(t, reservations[i].Close())
+		require.NoError(t, reservations[i].Close())
 		started = append(started, startStation(t, config))
 	}
 	for _, station := range started {
-		waitUntil(t, "the station is ready", func() bool { return station.CheckReady(t.Context()) == nil })
+		require.WaitUntil(t, "the station is ready", func() bool { return station.CheckReady(t.Context()) == nil })
 	}
 	return started[0], started[1]
 }
@@ -90,9 +74,9 @@ func startStation(t *testing.T, config daemon.Config) testStation {
 		t.FailNow()
 	}
 	token, err := os.ReadFile(station.tokenFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	station.Client, err = client.New(client.Config{Address: station.address, Token: string(token)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(station.Close)
 	return station
 }

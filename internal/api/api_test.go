@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -23,23 +22,10 @@ import (
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 var updateDocument = flag.Bool("update", false, "rewrite docs/openapi.json")
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireEqual[T any](t testing.TB, name string, actual, expected T) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s = %+v, expected %+v", name, actual, expected)
-	}
-}
 
 type rawResponse struct {
 	status int
@@ -51,17 +37,17 @@ type rawResponse struct {
 func sendRaw(t *testing.T, station *apitest.Station, method, path, body string, headers ...string) rawResponse {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+station.Address+path, strings.NewReader(body))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+apitest.Token)
 	request.Header.Set("Content-Type", "application/json")
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return rawResponse{response.StatusCode, response.Header, content}
 }
 
@@ -71,16 +57,16 @@ func TestOpenPassesEveryFieldAndVoteIsReported(t *testing.T) {
 		Members: []string{"east"}, Action: "open 7", Rounds: 50, MaxRisk: 0.02, Test: true, IdempotencyKey: "k",
 		Deadline: client.Duration(20 * time.Second), RideThrough: client.Duration(1500 * time.Millisecond),
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	station.Update(func(script *apitest.Script) {
-		requireEqual(t, "requests", script.Requests, []decision.Request{{
+		require.Equal(t, "requests", script.Requests, []decision.Request{{
 			Members: []string{"east"}, Action: "open 7", Rounds: 50, MaxRisk: 0.02, Test: true, IdempotencyKey: "k",
 			Deadline: 20 * time.Second, RideThrough: 1500 * time.Millisecond,
 		}})
 	})
 	voted, err := station.Client.Vote(t.Context(), strings.ToUpper(opened.ID), client.VoteNo)
-	requireNoError(t, err)
-	requireEqual(t, "decision", voted, client.Decision{
+	require.NoError(t, err)
+	require.Equal(t, "decision", voted, client.Decision{
 		ID: opened.ID, Initiator: "north", CreatedAt: opened.CreatedAt, Outcome: client.OutcomePending, Vote: client.VoteNo,
 		Members: []string{"north", "east", "west"}, Action: "open 7", Rounds: 50, SplitBound: 0.02, PredictedGo: 0.995,
 		VoteBy: opened.CreatedAt.Add(10 * time.Second), ExecuteAt: opened.CreatedAt.Add(20 * time.Second), ExecuteNotAfter: opened.CreatedAt.Add(22 * time.Second),
@@ -92,8 +78,8 @@ func TestDecisionWithoutRecordHasNoBoundOrTimes(t *testing.T) {
 	id := decision.NewID(time.UnixMilli(1000), 99, [6]byte{})
 	station.Store(decision.View{Spec: decision.Spec{ID: id}, Status: decision.StatusExpired})
 	actual, err := station.Client.Get(t.Context(), id.String(), 0)
-	requireNoError(t, err)
-	requireEqual(t, "decision", actual, client.Decision{ID: id.String(), Initiator: "#99", CreatedAt: id.CreatedAt(), Outcome: client.OutcomeExpired})
+	require.NoError(t, err)
+	require.Equal(t, "decision", actual, client.Decision{ID: id.String(), Initiator: "#99", CreatedAt: id.CreatedAt(), Outcome: client.OutcomeExpired})
 }
 
 func TestInvalidRequestsNameTheField(t *testing.T) {
@@ -131,7 +117,7 @@ func TestInvalidRequestsNameTheField(t *testing.T) {
 		}
 		response := sendRaw(t, station, method, test.path, test.body)
 		var actual client.Error
-		requireNoError(t, json.Unmarshal(response.body, &actual))
+		require.NoError(t, json.Unmarshal(response.body, &actual))
 		if response.status != http.StatusBadRequest || actual.Code != client.CodeInvalid || actual.Field != test.field || !strings.Contains(actual.Message, test.message) {
 			t.Errorf("%s %.60s: %d %s, expected field %q and %q", test.path, test.body, response.status, response.body, test.field, test.message)
 		}
@@ -140,7 +126,7 @@ func TestInvalidRequestsNameTheField(t *testing.T) {
 	if !bytes.Contains(response.body, []byte("must be application/json")) {
 		t.Errorf("form content type: %s", response.body)
 	}
-	station.Update(func(script *apitest.Script) { requireEqual(t, "requests at the backend", len(script.Requests), 0) })
+	station.Update(func(script *apitest.Script) { require.Equal(t, "requests at the backend", len(script.Requests), 0) })
 }
 
 func TestErrorsMapToStatuses(t *testing.T) {
@@ -161,7 +147,7 @@ func TestErrorsMapToStatuses(t *testing.T) {
 	} {
 		station.Update(func(script *apitest.Script) { script.Err = test.err })
 		response := sendRaw(t, station, http.MethodPost, "/v1/decisions", `{"members":["east"],"action":"a"}`)
-		requireEqual(t, "response", []any{response.status, response.header.Get("Retry-After"), strings.TrimSpace(string(response.body))}, []any{test.status, test.retryAfter, test.body})
+		require.Equal(t, "response", []any{response.status, response.header.Get("Retry-After"), strings.TrimSpace(string(response.body))}, []any{test.status, test.retryAfter, test.body})
 	}
 }
 
@@ -169,7 +155,7 @@ func TestTokenIsRequiredExceptForProbes(t *testing.T) {
 	station := apitest.Start(t)
 	for _, authorization := range []string{"", "Bearer", "Bearer wrong", "Basic " + apitest.Token, "Bearer " + apitest.Token + "x"} {
 		for path, expected := range map[string]int{"/v1/status": 401, "/v1/events": 401, "/metrics": 401, "/healthz": 200, "/readyz": 200, "/openapi.json": 200} {
-			requireEqual(t, path+" with "+authorization, sendRaw(t, station, http.MethodGet, path, "", "Authorization", authorization).status, expected)
+			require.Equal(t, path+" with "+authorization, sendRaw(t, station, http.MethodGet, path, "", "Authorization", authorization).status, expected)
 		}
 	}
 	if _, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub}); err == nil {
@@ -180,7 +166,7 @@ func TestTokenIsRequiredExceptForProbes(t *testing.T) {
 func TestDisabledAuthRefusesWebPages(t *testing.T) {
 	station := apitest.Start(t)
 	server, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub, DisableAuth: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, test := range []struct {
 		host, fetchSite string
 		status          int
@@ -189,7 +175,7 @@ func TestDisabledAuthRefusesWebPages(t *testing.T) {
 		request.Host = test.host
 		request.Header.Set("Sec-Fetch-Site", test.fetchSite)
 		server.Handler.ServeHTTP(recorder, request)
-		requireEqual(t, test.host+" "+test.fetchSite, recorder.Code, test.status)
+		require.Equal(t, test.host+" "+test.fetchSite, recorder.Code, test.status)
 	}
 }
 
@@ -198,7 +184,7 @@ func TestGetWaitsForProposalAndOutcome(t *testing.T) {
 	view := apitest.NewView(time.Now(), 1, decision.StatusPending)
 	id := view.Spec.ID.String()
 	_, err := station.Client.Get(t.Context(), id, 10*time.Millisecond)
-	requireEqual(t, "code after the wait", client.GetErrorCode(err), client.CodeNotFound)
+	require.Equal(t, "code after the wait", client.GetErrorCode(err), client.CodeNotFound)
 	go func() {
 		time.Sleep(30 * time.Millisecond)
 		station.Store(view, decision.EventProposed)
@@ -207,8 +193,8 @@ func TestGetWaitsForProposalAndOutcome(t *testing.T) {
 		station.Store(view, decision.EventDecided)
 	}()
 	actual, err := station.Client.Get(t.Context(), id, client.MaxWait)
-	requireNoError(t, err)
-	requireEqual(t, "result", []any{actual.Outcome, actual.Reason, actual.HeldUpBy}, []any{client.OutcomeNoGo, client.ReasonVetoed, []string{"west"}})
+	require.NoError(t, err)
+	require.Equal(t, "result", []any{actual.Outcome, actual.Reason, actual.HeldUpBy}, []any{client.OutcomeNoGo, client.ReasonVetoed, []string{"west"}})
 }
 
 func TestInspectPollsUntilAllMembersAnswer(t *testing.T) {
@@ -223,13 +209,13 @@ func TestInspectPollsUntilAllMembersAnswer(t *testing.T) {
 	addReport(3)
 	addReport(1)
 	partial, err := station.Client.Inspect(t.Context(), view.Spec.ID.String(), time.Millisecond)
-	requireNoError(t, err)
-	requireEqual(t, "partial inspection", []any{partial.Complete, partial.Threshold, partial.Members[1], partial.Members[2]},
+	require.NoError(t, err)
+	require.Equal(t, "partial inspection", []any{partial.Complete, partial.Threshold, partial.Members[1], partial.Members[2]},
 		[]any{false, 7, client.MemberReport{Station: "east"}, client.MemberReport{Station: "west", Answered: true, Level: 8, Outcome: client.OutcomeGo}})
 	time.AfterFunc(50*time.Millisecond, func() { addReport(2) })
 	complete, err := station.Client.Inspect(t.Context(), view.Spec.ID.String(), client.MaxWait)
-	requireNoError(t, err)
-	requireEqual(t, "complete", complete.Complete, true)
+	require.NoError(t, err)
+	require.Equal(t, "complete", complete.Complete, true)
 }
 
 func TestListPagesCoverEachMatchOnce(t *testing.T) {
@@ -246,7 +232,7 @@ func TestListPagesCoverEachMatchOnce(t *testing.T) {
 	listIDs := func(request client.ListRequest) (ids []string, pageCount int) {
 		for ; pageCount == 0 || request.PageToken != ""; pageCount++ {
 			page, err := station.Client.List(t.Context(), request)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, listed := range page.Decisions {
 				ids = append(ids, listed.ID)
 			}
@@ -255,20 +241,20 @@ func TestListPagesCoverEachMatchOnce(t *testing.T) {
 		return ids, pageCount
 	}
 	ids, pageCount := listIDs(client.ListRequest{Limit: 300, Filter: client.Filter{Since: start.Add(9*time.Second + time.Microsecond), Until: start.Add(310 * time.Second)}})
-	requireEqual(t, "time range", []any{ids, pageCount}, []any{all[20:620], 2})
+	require.Equal(t, "time range", []any{ids, pageCount}, []any{all[20:620], 2})
 	ids, pageCount = listIDs(client.ListRequest{Filter: client.Filter{Outcome: client.OutcomeNoGo}})
-	requireEqual(t, "sparse filter", []any{ids, pageCount}, []any{noGo, 2})
+	require.Equal(t, "sparse filter", []any{ids, pageCount}, []any{noGo, 2})
 	ids, _ = listIDs(client.ListRequest{Filter: client.Filter{Member: "west", Until: start.Add(2 * time.Second)}})
-	requireEqual(t, "member filter", ids, all[:3])
+	require.Equal(t, "member filter", ids, all[:3])
 	ids, pageCount = listIDs(client.ListRequest{NewestFirst: true, Limit: 299, Filter: client.Filter{Since: start.Add(10 * time.Second), Until: start.Add(310 * time.Second)}})
 	slices.Reverse(ids)
-	requireEqual(t, "time range, newest first", []any{ids, pageCount}, []any{all[20:620], 3})
+	require.Equal(t, "time range, newest first", []any{ids, pageCount}, []any{all[20:620], 3})
 	ids, _ = listIDs(client.ListRequest{NewestFirst: true, Filter: client.Filter{Outcome: client.OutcomeNoGo}})
-	requireEqual(t, "sparse filter, newest first", ids, []string{noGo[1], noGo[0]})
+	require.Equal(t, "sparse filter, newest first", ids, []string{noGo[1], noGo[0]})
 
 	var exported bytes.Buffer
-	requireNoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatJSONLines, &exported))
-	requireEqual(t, "exported lines", bytes.Count(exported.Bytes(), []byte("\n")), len(all))
+	require.NoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatJSONLines, &exported))
+	require.Equal(t, "exported lines", bytes.Count(exported.Bytes(), []byte("\n")), len(all))
 }
 
 func TestCSVExportKeepsActionsAsText(t *testing.T) {
@@ -283,12 +269,12 @@ func TestCSVExportKeepsActionsAsText(t *testing.T) {
 		station.Store(view)
 	}
 	var exported bytes.Buffer
-	requireNoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &exported))
+	require.NoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &exported))
 	rows, err := csv.NewReader(&exported).ReadAll()
-	requireNoError(t, err)
-	requireEqual(t, "row count", len(rows), len(actions)+1)
+	require.NoError(t, err)
+	require.Equal(t, "row count", len(rows), len(actions)+1)
 	for i, action := range actions {
-		requireEqual(t, "action", rows[i+1][slices.Index(rows[0], "action")], action[1])
+		require.Equal(t, "action", rows[i+1][slices.Index(rows[0], "action")], action[1])
 	}
 }
 
@@ -302,30 +288,30 @@ func TestFailedExportIsAnError(t *testing.T) {
 
 func TestStatusReadinessAndDrain(t *testing.T) {
 	station := apitest.Start(t)
-	requireNoError(t, station.Client.CheckReady(t.Context()))
+	require.NoError(t, station.Client.CheckReady(t.Context()))
 	station.Update(func(script *apitest.Script) {
 		script.Status = engine.Status{NotReadyReason: "starting", Peers: []engine.PeerStatus{{Station: 2, Reachable: true, RoundTrip: time.Second, Loss: 0.2}}}
 	})
-	requireEqual(t, "readiness", client.GetErrorCode(station.Client.CheckReady(t.Context())), client.CodeUnavailable)
-	requireEqual(t, "health", sendRaw(t, station, http.MethodGet, "/healthz", "").status, http.StatusOK)
+	require.Equal(t, "readiness", client.GetErrorCode(station.Client.CheckReady(t.Context())), client.CodeUnavailable)
+	require.Equal(t, "health", sendRaw(t, station, http.MethodGet, "/healthz", "").status, http.StatusOK)
 	_, err := station.Client.Drain(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	status, err := station.Client.GetStatus(t.Context())
-	requireNoError(t, err)
-	requireEqual(t, "status", []any{status.Station, status.Draining, status.Peers},
+	require.NoError(t, err)
+	require.Equal(t, "status", []any{status.Station, status.Draining, status.Peers},
 		[]any{"north", true, []client.PeerStatus{{Station: "east", Reachable: true, RoundTrip: client.Duration(time.Second), Loss: 0.2}}})
 }
 
 func TestOpenAPIDocumentIsCurrent(t *testing.T) {
 	const path = "../../docs/openapi.json"
 	var served bytes.Buffer
-	requireNoError(t, json.Indent(&served, sendRaw(t, apitest.Start(t), http.MethodGet, "/openapi.json", "").body, "", "  "))
+	require.NoError(t, json.Indent(&served, sendRaw(t, apitest.Start(t), http.MethodGet, "/openapi.json", "").body, "", "  "))
 	served.WriteByte('\n')
 	if *updateDocument {
-		requireNoError(t, os.WriteFile(path, served.Bytes(), 0o644))
+		require.NoError(t, os.WriteFile(path, served.Bytes(), 0o644))
 	}
 	committed, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !bytes.Equal(committed, served.Bytes()) {
 		t.Fatal("docs/openapi.json is out of date; run go test ./internal/api -run OpenAPI -update")
 	}

@@ -13,13 +13,14 @@ import (
 	"github.com/pelham-grid/gonogo/internal/api"
 	"github.com/pelham-grid/gonogo/internal/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func BenchmarkNewServer(b *testing.B) {
 	station := apitest.Start(b)
 	for b.Loop() {
 		_, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub, Token: apitest.Token})
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }
 
@@ -28,7 +29,7 @@ func BenchmarkVoteHandler(b *testing.B) {
 	station, view := apitest.Start(b), newDueView(1)
 	station.Store(view)
 	server, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub, Token: apitest.Token})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	request := httptest.NewRequest(http.MethodPost, "/v1/decisions/"+view.Spec.ID.String()+"/vote", nil)
 	request.Header.Set("Authorization", "Bearer "+apitest.Token)
 	for b.Loop() {
@@ -45,7 +46,7 @@ func BenchmarkVoteRoundTrip(b *testing.B) {
 	station.Store(view)
 	for b.Loop() {
 		_, err := station.Client.Vote(b.Context(), view.Spec.ID.String(), client.VoteYes)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }
 
@@ -64,7 +65,7 @@ func BenchmarkEventDelivery(b *testing.B) {
 				station.Hub.Publish(events)
 				for range events {
 					_, err := stream.Next()
-					requireNoError(b, err)
+					require.NoError(b, err)
 				}
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchSize), "ns/event")

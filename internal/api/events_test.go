@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func connectStream(t testing.TB, station *apitest.Station, options client.StreamOptions) *client.Stream {
@@ -21,7 +22,7 @@ func connectStream(t testing.TB, station *apitest.Station, options client.Stream
 	t.Cleanup(cancel)
 	stream := station.Client.NewStream(ctx, options)
 	t.Cleanup(stream.Close)
-	requireNoError(t, stream.Connect())
+	require.NoError(t, stream.Connect())
 	return stream
 }
 
@@ -33,8 +34,8 @@ func requireEvents(t *testing.T, stream *client.Stream, expectedIDs ...string) {
 	t.Helper()
 	for _, expected := range expectedIDs {
 		event, err := stream.Next()
-		requireNoError(t, err)
-		requireEqual(t, "event ID", event.ID, expected)
+		require.NoError(t, err)
+		require.Equal(t, "event ID", event.ID, expected)
 	}
 }
 
@@ -56,7 +57,7 @@ func requireConfirmed(t *testing.T, station *apitest.Station, expected ...decisi
 	t.Helper()
 	var confirmed []decision.ID
 	station.Update(func(script *apitest.Script) { confirmed = script.Confirmed })
-	requireEqual(t, "confirmed executes", confirmed, expected)
+	require.Equal(t, "confirmed executes", confirmed, expected)
 }
 
 func TestDefaultRoleNeverTakesExecute(t *testing.T) {
@@ -152,11 +153,11 @@ func TestSlowListenerLosesNoOutcome(t *testing.T) {
 	station.Hub.Publish(events)
 	for len(unseen) > 0 {
 		event, err := stream.Next()
-		requireNoError(t, err)
-		requireEqual(t, "first delivery of "+event.ID, unseen[event.ID], true)
+		require.NoError(t, err)
+		require.Equal(t, "first delivery of "+event.ID, unseen[event.ID], true)
 		delete(unseen, event.ID)
 	}
-	requireEqual(t, "disconnect count", disconnectCount, 1)
+	require.Equal(t, "disconnect count", disconnectCount, 1)
 }
 
 func TestObserversCannotLockOutTheController(t *testing.T) {
@@ -166,11 +167,11 @@ func TestObserversCannotLockOutTheController(t *testing.T) {
 	}
 	extra := station.Client.NewStream(t.Context(), client.StreamOptions{})
 	defer extra.Close()
-	requireEqual(t, "code", client.GetErrorCode(extra.Connect()), client.CodeBusy)
+	require.Equal(t, "code", client.GetErrorCode(extra.Connect()), client.CodeBusy)
 	connectStream(t, station, client.StreamOptions{Role: client.RoleController})
 	status, err := station.Client.GetStatus(t.Context())
-	requireNoError(t, err)
-	requireEqual(t, "listeners", []int{status.Observers, status.Controllers}, []int{64, 1})
+	require.NoError(t, err)
+	require.Equal(t, "listeners", []int{status.Observers, status.Controllers}, []int{64, 1})
 }
 
 func TestIdleStreamSendsKeepalivesAndCloseFlushes(t *testing.T) {
@@ -179,10 +180,10 @@ func TestIdleStreamSendsKeepalivesAndCloseFlushes(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+station.Address+"/v1/events", nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+apitest.Token)
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	var fields []string
 	lines := bufio.NewScanner(response.Body)
@@ -193,6 +194,6 @@ func TestIdleStreamSendsKeepalivesAndCloseFlushes(t *testing.T) {
 			station.Hub.Close()
 		}
 	}
-	requireNoError(t, lines.Err())
-	requireEqual(t, "fields", fields, []string{":", "id:", "", ":", "id:", "", "id:", "event:", "data:", ""})
+	require.NoError(t, lines.Err())
+	require.Equal(t, "fields", fields, []string{":", "id:", "", ":", "id:", "", "id:", "event:", "data:", ""})
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/store"
 )
 
@@ -17,7 +18,7 @@ const minimalConfig = "station: s0\nfleet_file: fleet.csv\nkey_file: s0.key\ndat
 func loadConfigText(t *testing.T, directory, text string) (Config, error) {
 	t.Helper()
 	path := filepath.Join(directory, "node.yaml")
-	requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return LoadConfig(path)
 }
 
@@ -34,9 +35,9 @@ func TestConfigVariantsLoadAlike(t *testing.T) {
 	expected.Station, expected.DataDirectory = "s0", "/data"
 	expected.FleetFile, expected.KeyFile = filepath.Join(directory, "fleet.csv"), filepath.Join(directory, "s0.key")
 	writtenPath := filepath.Join(directory, "written.yaml")
-	requireNoError(t, expected.WriteFile(writtenPath))
+	require.NoError(t, expected.WriteFile(writtenPath))
 	written, err := os.ReadFile(writtenPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for name, text := range map[string]string{
 		"plain":            minimalConfig,
 		"BOM and CRLF":     "\ufeff" + strings.ReplaceAll(minimalConfig, "\n", "\r\n\r\n"),
@@ -47,8 +48,8 @@ func TestConfigVariantsLoadAlike(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			config, err := loadConfigText(t, directory, text)
-			requireNoError(t, err)
-			requireEqual(t, "config", config, expected)
+			require.NoError(t, err)
+			require.Equal(t, "config", config, expected)
 		})
 	}
 }
@@ -82,15 +83,15 @@ func TestConfigErrorsNameLineAndCause(t *testing.T) {
 
 func TestSampleConfigShowsTheDefaults(t *testing.T) {
 	sample, err := os.ReadFile("../../deploy/node.yaml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config, err := loadConfigText(t, t.TempDir(), regexp.MustCompile(`#(\w+: )`).ReplaceAllString(string(sample), "$1"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defaults := DefaultConfig()
 	defaults.DataDirectory = config.DataDirectory
-	requireEqual(t, "settings", config.getSettings(), defaults.getSettings())
-	requireEqual(t, "log", config.Log, defaults.Log)
-	requireEqual(t, "API address", config.API.ListenAddress, defaults.API.ListenAddress)
-	requireEqual(t, "token file", config.GetTokenFile(), defaults.GetTokenFile())
+	require.Equal(t, "settings", config.getSettings(), defaults.getSettings())
+	require.Equal(t, "log", config.Log, defaults.Log)
+	require.Equal(t, "API address", config.API.ListenAddress, defaults.API.ListenAddress)
+	require.Equal(t, "token file", config.GetTokenFile(), defaults.GetTokenFile())
 }
 
 func TestCheckConfigReadsNamedFiles(t *testing.T) {
@@ -99,21 +100,21 @@ func TestCheckConfigReadsNamedFiles(t *testing.T) {
 	checkModified := func(modify func(*Config)) error {
 		config := configs[0]
 		modify(&config)
-		requireNoError(t, config.WriteFile(path))
+		require.NoError(t, config.WriteFile(path))
 		_, err := CheckConfig(path)
 		return err
 	}
-	requireNoError(t, checkModified(func(*Config) {}))
+	require.NoError(t, checkModified(func(*Config) {}))
 	if _, err := os.Stat(configs[0].DataDirectory); !errors.Is(err, os.ErrNotExist) {
 		t.Fatalf("the check created the data directory (error %v)", err)
 	}
 	other, _, err := store.Open(store.Options{Directory: configs[1].DataDirectory, Station: 2})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer other.Close()
 	writeToken := func(token string, mode os.FileMode) func(*Config) {
 		return func(c *Config) {
 			c.API.TokenFile = filepath.Join(t.TempDir(), "token")
-			requireNoError(t, errors.Join(os.WriteFile(c.API.TokenFile, []byte(token), 0o600), os.Chmod(c.API.TokenFile, mode)))
+			require.NoError(t, errors.Join(os.WriteFile(c.API.TokenFile, []byte(token), 0o600), os.Chmod(c.API.TokenFile, mode)))
 		}
 	}
 	for expected, modify := range map[string]func(*Config){

@@ -24,6 +24,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/store"
 )
 
@@ -68,9 +69,9 @@ func startStation(t *testing.T, config Config) *testStation {
 	}
 	var err error
 	s.token, err = loadToken(&config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s.Client, err = client.New(client.Config{Address: s.apiAddress.String(), Token: s.token})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(s.Close)
 	return s
 }
@@ -98,20 +99,20 @@ func (s *testStation) waitForExit(t *testing.T) error {
 func (s *testStation) getPage(t *testing.T, path string) (status int, body string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+s.apiAddress.String()+path, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+s.token)
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response.StatusCode, string(content)
 }
 
 func (s *testStation) waitForMetric(t *testing.T, pattern string) {
 	t.Helper()
 	line := regexp.MustCompile("(?m)^" + pattern + "$")
-	waitUntil(t, "the metrics show "+pattern, func() bool {
+	require.WaitUntil(t, "the metrics show "+pattern, func() bool {
 		_, body := s.getPage(t, "/metrics")
 		return line.MatchString(body)
 	})
@@ -121,7 +122,7 @@ func (s *testStation) waitForMetric(t *testing.T, pattern string) {
 func (s *testStation) runController(t *testing.T) <-chan string {
 	t.Helper()
 	stream := s.NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
-	requireNoError(t, stream.Connect())
+	require.NoError(t, stream.Connect())
 	executed := make(chan string, 16)
 	go func() {
 		defer stream.Close()
@@ -145,7 +146,7 @@ func startReadyFleet(t *testing.T, stationCount int) []*testStation {
 		stations = append(stations, startStation(t, config))
 	}
 	for _, station := range stations {
-		waitUntil(t, station.config.Station+" is ready", func() bool { return station.CheckReady(t.Context()) == nil })
+		require.WaitUntil(t, station.config.Station+" is ready", func() bool { return station.CheckReady(t.Context()) == nil })
 	}
 	return stations
 }
@@ -161,8 +162,8 @@ func requireExecution(t *testing.T, executed <-chan string, opened client.Decisi
 	t.Helper()
 	select {
 	case id := <-executed:
-		requireEqual(t, "executed decision", id, opened.ID)
-		requireEqual(t, "execution before execute_at", time.Now().Before(opened.ExecuteAt), false)
+		require.Equal(t, "executed decision", id, opened.ID)
+		require.Equal(t, "execution before execute_at", time.Now().Before(opened.ExecuteAt), false)
 	case <-time.After(testTimeout):
 		t.Fatalf("timeout waiting for the execution of %s", opened.ID)
 	}
@@ -177,16 +178,16 @@ func TestGroupExecutesThroughDrainAndKeepsOutcomeOverRestart(t *testing.T) {
 	}
 	request := makeOpenRequest("s1", "s2")
 	opened, err := stations[0].Open(t.Context(), request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	stations[0].signals <- syscall.SIGTERM
 	for _, executed := range executions {
 		requireExecution(t, executed, opened)
 	}
-	requireNoError(t, stations[0].waitForExit(t))
+	require.NoError(t, stations[0].waitForExit(t))
 	stations[1].waitForMetric(t, `gonogo_decisions_total\{outcome="go"\} 1`)
 	for _, station := range stations[1:] {
 		_, err := station.Drain(t.Context())
-		requireNoError(t, errors.Join(err, station.waitForExit(t)))
+		require.NoError(t, errors.Join(err, station.waitForExit(t)))
 	}
 
 	for index, station := range stations {
@@ -194,17 +195,17 @@ func TestGroupExecutesThroughDrainAndKeepsOutcomeOverRestart(t *testing.T) {
 	}
 	for _, station := range stations {
 		page, err := station.List(t.Context(), client.ListRequest{})
-		requireNoError(t, err)
-		requireEqual(t, "listed count", len(page.Decisions), 1)
+		require.NoError(t, err)
+		require.Equal(t, "listed count", len(page.Decisions), 1)
 		stored, err := station.Get(t.Context(), opened.ID, 0)
-		requireNoError(t, err)
-		requireEqual(t, "outcome", stored.Outcome, client.OutcomeGo)
-		requireEqual(t, "execution", stored.Execution, client.ExecutionExecuted)
+		require.NoError(t, err)
+		require.Equal(t, "outcome", stored.Outcome, client.OutcomeGo)
+		require.Equal(t, "execution", stored.Execution, client.ExecutionExecuted)
 	}
-	waitUntil(t, "s0 is ready", func() bool { return stations[0].CheckReady(t.Context()) == nil })
+	require.WaitUntil(t, "s0 is ready", func() bool { return stations[0].CheckReady(t.Context()) == nil })
 	repeated, err := stations[0].Open(t.Context(), request)
-	requireNoError(t, err)
-	requireEqual(t, "ID for a repeated idempotency key", repeated.ID, opened.ID)
+	require.NoError(t, err)
+	require.Equal(t, "ID for a repeated idempotency key", repeated.ID, opened.ID)
 }
 
 func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
@@ -230,9 +231,9 @@ func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
 				result <- err
 			}()
 			station.waitForMetric(t, test.metric)
-			requireEqual(t, "answers before the sync", len(result), 0)
+			require.Equal(t, "answers before the sync", len(result), 0)
 			test.getFault(station).Store(false)
-			requireNoError(t, <-result)
+			require.NoError(t, <-result)
 			requireExecution(t, executed, opened)
 		})
 	}
@@ -244,12 +245,12 @@ func TestSecondSignalInterruptsDrain(t *testing.T) {
 	request := makeOpenRequest("s1")
 	request.Deadline = client.Duration(10 * time.Minute)
 	_, err := station.Open(t.Context(), request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	station.signals <- syscall.SIGTERM
 	station.waitForMetric(t, "gonogo_draining 1")
 	station.signals <- syscall.SIGINT
-	requireEqual(t, "result is ErrInterrupted", errors.Is(station.waitForExit(t), ErrInterrupted), true)
-	waitUntil(t, "the store is closed", func() bool {
+	require.Equal(t, "result is ErrInterrupted", errors.Is(station.waitForExit(t), ErrInterrupted), true)
+	require.WaitUntil(t, "the store is closed", func() bool {
 		reopened, _, err := store.Open(store.Options{Directory: station.config.DataDirectory, Station: 1})
 		return err == nil && reopened.Close() == nil
 	})
@@ -264,14 +265,14 @@ func TestReloadReplacesGoodFilesAndKeepsBadOnesOut(t *testing.T) {
 		_, err := station.Plan(t.Context(), client.PlanRequest{Members: []string{"s2"}})
 		return client.GetErrorCode(err)
 	}
-	requireEqual(t, "error for an undeclared member", planWithNewStation(), client.CodeInvalid)
+	require.Equal(t, "error for an undeclared member", planWithNewStation(), client.CodeInvalid)
 
-	requireNoError(t, os.WriteFile(configs[0].FleetFile, []byte("garbage"), 0o600))
+	require.NoError(t, os.WriteFile(configs[0].FleetFile, []byte("garbage"), 0o600))
 	station.signals <- syscall.SIGHUP
 	station.waitForMetric(t, "gonogo_last_reload_successful 0")
 
 	key, err := fleet.GeneratePrivateKey(rand.Reader)
-	requireNoError(t, errors.Join(err, os.Remove(configs[0].KeyFile), fleet.WritePrivateKey(configs[0].KeyFile, key)))
+	require.NoError(t, errors.Join(err, os.Remove(configs[0].KeyFile), fleet.WritePrivateKey(configs[0].KeyFile, key)))
 	declared[0].PublicKey = key.DerivePublicKey()
 	saveFleet(t, configs[0].FleetFile, declared)
 	station.signals <- syscall.SIGHUP
@@ -281,10 +282,10 @@ func TestReloadReplacesGoodFilesAndKeepsBadOnesOut(t *testing.T) {
 	}
 
 	station.token = rand.Text()
-	requireNoError(t, os.WriteFile(configs[0].GetTokenFile(), []byte(station.token), 0o600))
+	require.NoError(t, os.WriteFile(configs[0].GetTokenFile(), []byte(station.token), 0o600))
 	station.signals <- syscall.SIGHUP
 	station.waitForMetric(t, "gonogo_last_reload_successful 1")
-	requireEqual(t, "error for the old token", planWithNewStation(), client.CodeUnauthorized)
+	require.Equal(t, "error for the old token", planWithNewStation(), client.CodeUnauthorized)
 }
 
 func TestReloadReplacesCertificate(t *testing.T) {
@@ -294,48 +295,48 @@ func TestReloadReplacesCertificate(t *testing.T) {
 	station := startStation(t, configs[0])
 	isTrusted := func() bool {
 		secure, err := client.New(client.Config{Address: "https://" + station.apiAddress.String(), Token: station.token, TLS: &tls.Config{RootCAs: pool}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer secure.Close()
 		_, err = secure.GetStatus(t.Context())
 		return err == nil
 	}
-	requireEqual(t, "first certificate is served", isTrusted(), true)
+	require.Equal(t, "first certificate is served", isTrusted(), true)
 	pool = writeCertificate(t, &configs[0], time.Now().Add(time.Hour))
-	requireEqual(t, "second certificate is served before the reload", isTrusted(), false)
+	require.Equal(t, "second certificate is served before the reload", isTrusted(), false)
 	station.signals <- syscall.SIGHUP
-	waitUntil(t, "the second certificate is served", isTrusted)
+	require.WaitUntil(t, "the second certificate is served", isTrusted)
 }
 
 func TestDefaultsAndMetrics(t *testing.T) {
 	t.Parallel()
 	configs, declared := createFleet(t, 2)
 	station := startStation(t, configs[0])
-	requireEqual(t, "UDP address", station.udpAddress, declared[0].Address)
+	require.Equal(t, "UDP address", station.udpAddress, declared[0].Address)
 	info, err := os.Stat(configs[0].GetTokenFile())
-	requireNoError(t, err)
-	requireEqual(t, "token file mode", info.Mode().Perm(), 0o600)
+	require.NoError(t, err)
+	require.Equal(t, "token file mode", info.Mode().Perm(), 0o600)
 	status, _ := station.getPage(t, "/debug/pprof/")
-	requireEqual(t, "pprof status", status, http.StatusNotFound)
-	requireEqual(t, "second Run is ErrLocked", errors.Is(Run(t.Context(), configs[0], Options{}), store.ErrLocked), true)
+	require.Equal(t, "pprof status", status, http.StatusNotFound)
+	require.Equal(t, "second Run is ErrLocked", errors.Is(Run(t.Context(), configs[0], Options{}), store.ErrLocked), true)
 
-	stranger, err := net.Dial("udp", station.udpAddress.String())
-	requireNoError(t, err)
-	defer stranger.Close()
+	unknownPeer, err := net.Dial("udp", station.udpAddress.String())
+	require.NoError(t, err)
+	defer unknownPeer.Close()
 	sizes := []int{0, 1, 22, 1200, 9000}
 	for _, size := range sizes {
-		_, err := stranger.Write(make([]byte, size))
-		requireNoError(t, err)
+		_, err := unknownPeer.Write(make([]byte, size))
+		require.NoError(t, err)
 	}
 	station.waitForMetric(t, fmt.Sprint("gonogo_datagrams_invalid_total ", len(sizes)))
 
 	_, page := station.getPage(t, "/metrics")
 	alerts, alertsErr := os.ReadFile("../../deploy/alerts.yaml")
 	manual, manualErr := os.ReadFile("../../docs/operations.md")
-	requireNoError(t, errors.Join(alertsErr, manualErr))
+	require.NoError(t, errors.Join(alertsErr, manualErr))
 	for _, name := range regexp.MustCompile(`gonogo_\w+`).FindAllString(string(alerts), -1) {
-		requireEqual(t, name+" is exported", strings.Contains(page, "\n"+name), true)
+		require.Equal(t, name+" is exported", strings.Contains(page, "\n"+name), true)
 	}
 	for _, match := range regexp.MustCompile(`# TYPE gonogo_(\w+)`).FindAllStringSubmatch(page, -1) {
-		requireEqual(t, match[1]+" is documented", strings.Contains(string(manual), "`"+match[1]), true)
+		require.Equal(t, match[1]+" is documented", strings.Contains(string(manual), "`"+match[1]), true)
 	}
 }

@@ -16,32 +16,10 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const testTimeout = 30 * time.Second
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireEqual[T comparable](t *testing.T, name string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v, expected %v", name, actual, expected)
-	}
-}
-
-func waitUntil(t *testing.T, description string, isMet func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isMet(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
 
 // createFleet writes a fleet file and keys for the stations s0, s1 and so on, on free loopback ports.
 func createFleet(t *testing.T, stationCount int) ([]Config, []fleet.Station) {
@@ -59,9 +37,9 @@ func createFleet(t *testing.T, stationCount int) ([]Config, []fleet.Station) {
 		config.KeyFile, config.DataDirectory = filepath.Join(directory, config.Station+".key"), filepath.Join(directory, config.Station)
 		config.API.ListenAddress = "127.0.0.1:0"
 		key, err := fleet.GeneratePrivateKey(rand.Reader)
-		requireNoError(t, errors.Join(err, fleet.WritePrivateKey(config.KeyFile, key)))
+		require.NoError(t, errors.Join(err, fleet.WritePrivateKey(config.KeyFile, key)))
 		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom4(host), 0)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer socket.Close()
 		configs = append(configs, config)
 		stations = append(stations, fleet.Station{
@@ -76,21 +54,21 @@ func createFleet(t *testing.T, stationCount int) ([]Config, []fleet.Station) {
 func saveFleet(t *testing.T, path string, stations []fleet.Station) {
 	t.Helper()
 	declared, err := fleet.New(stations)
-	requireNoError(t, err)
-	requireNoError(t, fleet.Save(path, declared))
+	require.NoError(t, err)
+	require.NoError(t, fleet.Save(path, declared))
 }
 
 // writeCertificate gives config a new self-signed certificate, and returns the pool that trusts it.
 func writeCertificate(t *testing.T, config *Config, notAfter time.Time) *x509.CertPool {
 	t.Helper()
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	template := &x509.Certificate{NotAfter: notAfter, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	certificateText := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
 	config.API.TLSCertificateFile, config.API.TLSKeyFile = config.KeyFile+".api.crt", config.KeyFile+".api.key"
-	requireNoError(t, errors.Join(certificateErr, keyErr,
+	require.NoError(t, errors.Join(certificateErr, keyErr,
 		os.WriteFile(config.API.TLSCertificateFile, certificateText, 0o600),
 		os.WriteFile(config.API.TLSKeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600)))
 	pool := x509.NewCertPool()

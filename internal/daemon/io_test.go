@@ -9,6 +9,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func openTestSocket(t *testing.T, address string) *udpSocket {
@@ -17,9 +18,9 @@ func openTestSocket(t *testing.T, address string) *udpSocket {
 	if err != nil && address == "[::1]:0" {
 		t.Skip("the host has no IPv6 loopback: ", err)
 	}
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.close() })
-	requireNoError(t, socket.connection.SetReadDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, socket.connection.SetReadDeadline(time.Now().Add(testTimeout)))
 	return socket
 }
 
@@ -34,41 +35,41 @@ func TestSocketDeliversBatchesAndSkipsRefusedDatagrams(t *testing.T) {
 			}
 			datagrams[refusedIndex].Payload = make([]byte, 1<<17)
 			sender.sendDatagrams(datagrams)
-			requireEqual(t, "send errors", sender.sendErrors.Load(), 1)
+			require.Equal(t, "send errors", sender.sendErrors.Load(), 1)
 
 			next := 0
-			requireNoError(t, receiver.receiveBatches(func(count int) bool {
+			require.NoError(t, receiver.receiveBatches(func(count int) bool {
 				for index := range count {
 					if next == refusedIndex {
 						next++
 					}
 					from, payload := receiver.getDatagram(index)
-					requireEqual(t, "source", from, sender.getLocalAddress())
-					requireEqual(t, "payload", string(payload), string(datagrams[next].Payload))
+					require.Equal(t, "source", from, sender.getLocalAddress())
+					require.Equal(t, "payload", string(payload), string(datagrams[next].Payload))
 					next++
 				}
 				return next < len(datagrams)
 			}))
-			requireEqual(t, "allocations per send", testing.AllocsPerRun(10, func() { sender.sendDatagrams(datagrams[:2]) }), 0)
+			require.Equal(t, "allocations per send", testing.AllocsPerRun(10, func() { sender.sendDatagrams(datagrams[:2]) }), 0)
 		})
 	}
 }
 
 func TestSocketCountsKernelDrops(t *testing.T) {
 	socket := openTestSocket(t, "127.0.0.1:0")
-	requireNoError(t, socket.connection.SetReadBuffer(1))
-	waitUntil(t, "the kernel drops a datagram", func() bool {
+	require.NoError(t, socket.connection.SetReadBuffer(1))
+	require.WaitUntil(t, "the kernel drops a datagram", func() bool {
 		socket.sendDatagrams([]engine.Datagram{{Address: socket.getLocalAddress(), Payload: make([]byte, 1200)}})
 		drops, err := socket.readKernelDrops()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return drops > 0
 	})
 }
 
 func TestTimerExpiresRepeatedlyAndNeverEarly(t *testing.T) {
 	timer, err := newWakeTimer()
-	requireNoError(t, err)
-	requireNoError(t, timer.file.SetReadDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, err)
+	require.NoError(t, timer.file.SetReadDeadline(time.Now().Add(testTimeout)))
 	var due time.Duration
 	const expectedCount = 40
 	count, done := 0, make(chan struct{})
@@ -92,7 +93,7 @@ func TestTimerExpiresRepeatedlyAndNeverEarly(t *testing.T) {
 		timer.setExpiry(now, now+time.Hour)
 		timer.setExpiry(now, due)
 	})
-	requireEqual(t, "expiry count", count, expectedCount)
+	require.Equal(t, "expiry count", count, expectedCount)
 }
 
 func TestLogQueueDropsLinesInsteadOfBlocking(t *testing.T) {
@@ -108,6 +109,6 @@ func TestLogQueueDropsLinesInsteadOfBlocking(t *testing.T) {
 		writer.Close()
 	}()
 	written, err := io.ReadAll(reader)
-	requireNoError(t, err)
-	requireEqual(t, "written and dropped lines", len(written)+int(queue.droppedLines.Load()), lineCount)
+	require.NoError(t, err)
+	require.Equal(t, "written and dropped lines", len(written)+int(queue.droppedLines.Load()), lineCount)
 }

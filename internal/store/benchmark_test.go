@@ -10,11 +10,12 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func readProcessCPU(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -44,24 +45,24 @@ func BenchmarkLargeHistory(b *testing.B) {
 	store, _ := openManualStore(b, options)
 	for start := 0; start < recordCount; start += chunkRecords {
 		writeRecords(b, store, makeRecords(start, start+chunkRecords, true)...)
-		requireNoError(b, store.maintainArchive(1))
+		require.NoError(b, store.maintainArchive(1))
 	}
 	writeRecords(b, store, makeRecords(recordCount, recordCount+70, false)...)
-	requireNoError(b, store.Close())
+	require.NoError(b, store.Close())
 	tables, err := filepath.Glob(filepath.Join(options.Directory, archiveName, "*.sst"))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	var totalBytes int64
 	for _, table := range tables {
 		info, err := os.Stat(table)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		totalBytes += info.Size()
 	}
 
 	b.Run("restart", func(b *testing.B) {
 		for b.Loop() {
 			store, recovered := openStore(b, options)
-			requireEqual(b, "unfinished count", len(recovered.Unfinished), 70)
-			requireNoError(b, store.Close())
+			require.Equal(b, "unfinished count", len(recovered.Unfinished), 70)
+			require.NoError(b, store.Close())
 		}
 		b.ReportMetric(float64(totalBytes)/recordCount, "disk-B/record")
 	})
@@ -76,7 +77,7 @@ func BenchmarkLargeHistory(b *testing.B) {
 				if isDescending {
 					span = Span{Before: id, Descending: true}
 				}
-				requireEqual(b, "page length", len(listRecords(b, store, span, pageRecords)), pageRecords)
+				require.Equal(b, "page length", len(listRecords(b, store, span, pageRecords)), pageRecords)
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func TestDrainMarkSurvivesRestartsUntilCleared(t *testing.T) {
@@ -13,10 +14,10 @@ func TestDrainMarkSurvivesRestartsUntilCleared(t *testing.T) {
 	expected := false
 	for index, mark := range []decision.DrainMark{decision.DrainSet, decision.DrainUnchanged, decision.DrainCleared, decision.DrainUnchanged, decision.DrainSet} {
 		store, recovered := openStore(t, options)
-		requireEqual(t, "WasDrained", recovered.WasDrained, expected)
-		requireNoError(t, store.Write(&decision.Batch{DrainMark: mark}))
+		require.Equal(t, "WasDrained", recovered.WasDrained, expected)
+		require.NoError(t, store.Write(&decision.Batch{DrainMark: mark}))
 		writeRecords(t, store, makeRecord(index, true))
-		requireNoError(t, store.Close())
+		require.NoError(t, store.Close())
 		expected = index < 2
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // injectFault calls getError before every write and sync.
@@ -91,10 +92,10 @@ func TestRandomFaultsAndPowerLosses(t *testing.T) {
 					t.Fatalf("the recovered state is none of the %d possible ones", len(candidates))
 				}
 				unfinished := slices.DeleteFunc(listRecords(t, store, Span{}, -1), func(r decision.Record) bool { return r.Finished })
-				requireEqual(t, "unfinished records", append([]decision.Record{}, recovered.Unfinished...), append([]decision.Record{}, unfinished...))
+				require.Equal(t, "unfinished records", append([]decision.Record{}, recovered.Unfinished...), append([]decision.Record{}, unfinished...))
 				second, _ := openStore(t, makeOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
-				requireEqual(t, "state after a second power loss", readModel(t, second), model)
-				requireNoError(t, second.Close())
+				require.Equal(t, "state after a second power loss", readModel(t, second), model)
+				require.NoError(t, second.Close())
 
 				candidates = []recordModel{model}
 				stepCount := 1 + random.IntN(100)
@@ -145,9 +146,9 @@ func TestFailedInitialisationIsNeverTrusted(t *testing.T) {
 		}
 		for _, fs := range []vfs.FS{disk.CrashClone(vfs.CrashCloneCfg{}), disk} {
 			store, recovered := openStore(t, makeOptions(fs))
-			requireEqual(t, "Recovered", recovered, decision.Recovered{DiskLost: true})
+			require.Equal(t, "Recovered", recovered, decision.Recovered{DiskLost: true})
 			writeRecords(t, store, makeRecord(0, true))
-			requireNoError(t, store.Close())
+			require.NoError(t, store.Close())
 		}
 	}
 }
@@ -168,19 +169,19 @@ func TestStoreWorksAgainAfterFullDisk(t *testing.T) {
 			records := makeRecords(0, archiveBatchRecords, true)
 			isFull.Store(true)
 			err := store.Write(&decision.Batch{Records: records})
-			requireEqual(t, "Write failed", errors.Is(err, syscall.ENOSPC), faultyName == logName)
-			waitUntil(t, "the failure is reported", func() bool { return errors.Is(store.GetFailure(), syscall.ENOSPC) })
+			require.Equal(t, "Write failed", errors.Is(err, syscall.ENOSPC), faultyName == logName)
+			require.WaitUntil(t, "the failure is reported", func() bool { return errors.Is(store.GetFailure(), syscall.ENOSPC) })
 			if _, found, err := store.FindRecord(makeID(9999)); err == nil {
 				t.Fatalf("FindRecord on a faulty disk returned found=%v, expected an error", found)
 			}
 
 			isFull.Store(false)
 			writeRecords(t, store, records...)
-			waitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
-			requireEqual(t, "records", listRecords(t, store, Span{}, -1), records)
+			require.WaitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
+			require.Equal(t, "records", listRecords(t, store, Span{}, -1), records)
 			restarted, _ := openStore(t, makeOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
 			defer restarted.Close()
-			requireEqual(t, "records after a power loss", listRecords(t, restarted, Span{}, -1), records)
+			require.Equal(t, "records after a power loss", listRecords(t, restarted, Span{}, -1), records)
 		})
 	}
 }
@@ -198,7 +199,7 @@ func TestReadsDoNotWaitForStalledSyncs(t *testing.T) {
 	defer store.Close()
 	confirmed := append(makeRecords(0, 2, true), makeRecord(2, false))
 	writeRecords(t, store, confirmed[0])
-	requireNoError(t, store.maintainArchive(1))
+	require.NoError(t, store.maintainArchive(1))
 	writeRecords(t, store, confirmed[1:]...)
 
 	isStalled.Store(true)
@@ -209,15 +210,15 @@ func TestReadsDoNotWaitForStalledSyncs(t *testing.T) {
 	}()
 	<-entered
 	<-entered
-	requireEqual(t, "records during the stall", listRecords(t, store, Span{}, -1), confirmed)
+	require.Equal(t, "records during the stall", listRecords(t, store, Span{}, -1), confirmed)
 	close(released)
-	requireNoError(t, errors.Join(<-results, <-results))
+	require.NoError(t, errors.Join(<-results, <-results))
 }
 
 func modifyFile(t *testing.T, fs vfs.FS, path string, modify func([]byte) []byte) {
 	t.Helper()
 	content, err := readFile(fs, path)
-	requireNoError(t, errors.Join(err, fs.Remove(path), writeAndSync(fs, path, modify(content))))
+	require.NoError(t, errors.Join(err, fs.Remove(path), writeAndSync(fs, path, modify(content))))
 }
 
 func TestLogDamage(t *testing.T) {
@@ -228,11 +229,11 @@ func TestLogDamage(t *testing.T) {
 	var lastFrameOffset int
 	for level := protocol.Level(1); level <= lastLevel; level++ {
 		lastFrameOffset = int(store.log.offset)
-		requireNoError(t, store.Write(&decision.Batch{Levels: []decision.LevelUpdate{{ID: makeID(1), Level: level}}}))
+		require.NoError(t, store.Write(&decision.Batch{Levels: []decision.LevelUpdate{{ID: makeID(1), Level: level}}}))
 	}
 	path, endOffset := store.options.getPath(logName, segmentNames[store.log.active]), int(store.log.offset)
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 
 	const refused = -1
 	requireLevel := func(name string, source *vfs.MemFS, expected int, modify func([]byte) []byte) {
@@ -241,11 +242,11 @@ func TestLogDamage(t *testing.T) {
 		modifyFile(t, damaged, path, modify)
 		level := refused
 		if store, recovered, err := Open(makeOptions(damaged)); !errors.Is(err, ErrCorrupt) {
-			requireNoError(t, err)
-			requireNoError(t, store.Close())
+			require.NoError(t, err)
+			require.NoError(t, store.Close())
 			level = int(recovered.Unfinished[0].Level)
 		}
-		requireEqual(t, "level after "+name, level, expected)
+		require.Equal(t, "level after "+name, level, expected)
 	}
 	flipBit := func(offset int) func([]byte) []byte {
 		return func(content []byte) []byte { content[offset] ^= 1 << (offset % 8); return content }
@@ -268,13 +269,13 @@ func TestArchiveDamageIsNeverServed(t *testing.T) {
 	disk, records := vfs.NewCrashableMem(), makeRecords(0, 100, true)
 	store, _ := openManualStore(t, makeOptions(disk))
 	writeRecords(t, store, records...)
-	requireNoError(t, errors.Join(store.maintainArchive(1), store.Close()))
+	require.NoError(t, errors.Join(store.maintainArchive(1), store.Close()))
 	store, _ = openManualStore(t, makeOptions(disk))
 	writeRecords(t, store) // The checkpoint no longer holds the records.
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 
 	names, err := disk.List(testDirectory + "/" + archiveName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var errorCount int
 	for _, name := range names {
 		if !strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, "MANIFEST") {
@@ -300,7 +301,7 @@ func TestArchiveDamageIsNeverServed(t *testing.T) {
 			if err != nil {
 				errorCount, expected = errorCount+1, records[:len(served)]
 			}
-			requireEqual(t, fmt.Sprintf("records after damage %d to %s", step, name), append([]decision.Record{}, served...), expected)
+			require.Equal(t, fmt.Sprintf("records after damage %d to %s", step, name), append([]decision.Record{}, served...), expected)
 		}
 	}
 	if errorCount < 60 {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"reflect"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const (
@@ -76,7 +76,7 @@ func makeOptions(fs vfs.FS) Options {
 func openStore(t testing.TB, options Options) (*Store, decision.Recovered) {
 	t.Helper()
 	store, recovered, err := Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store, recovered
 }
 
@@ -91,38 +91,15 @@ func openManualStore(t testing.TB, options Options) (*Store, decision.Recovered)
 
 func writeRecords(t testing.TB, store *Store, records ...decision.Record) {
 	t.Helper()
-	requireNoError(t, store.Write(&decision.Batch{Records: records}))
+	require.NoError(t, store.Write(&decision.Batch{Records: records}))
 }
 
 func listRecords(t testing.TB, store *Store, span Span, limit int) []decision.Record {
 	t.Helper()
 	var records []decision.Record
-	requireNoError(t, store.ScanSpan(span, func(record decision.Record) bool {
+	require.NoError(t, store.ScanSpan(span, func(record decision.Record) bool {
 		records = append(records, record)
 		return len(records) != limit
 	}))
 	return records
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireEqual[T any](t testing.TB, name string, actual, expected T) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s is %.2000s, expected %.2000s", name, fmt.Sprintf("%+v", actual), fmt.Sprintf("%+v", expected))
-	}
-}
-
-func waitUntil(t testing.TB, description string, isMet func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !isMet(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
 }

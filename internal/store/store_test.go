@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 var updateFixture = flag.Bool("update", false, "rewrite the fixture; never do so for a released format")
@@ -26,21 +27,21 @@ func TestScanMergesArchiveAndWorkingSet(t *testing.T) {
 	for index := 1; index < 11; index += 2 {
 		writeRecords(t, store, expected[index])
 	}
-	requireNoError(t, store.maintainArchive(1))
+	require.NoError(t, store.maintainArchive(1))
 	expected[4], expected[5] = makeRecord(4, false), makeFullRecord(5)
 	writeRecords(t, store, expected[0], expected[2], expected[4], expected[5], expected[6], expected[8], expected[10], expected[11])
 
-	requireEqual(t, "all records", listRecords(t, store, Span{}, -1), expected)
-	requireEqual(t, "reversed span", listRecords(t, store, Span{From: makeID(5), Before: makeID(2)}, -1), nil)
+	require.Equal(t, "all records", listRecords(t, store, Span{}, -1), expected)
+	require.Equal(t, "reversed span", listRecords(t, store, Span{From: makeID(5), Before: makeID(2)}, -1), nil)
 	for start := range expected {
 		for end := start + 1; end <= len(expected); end++ {
 			for limit := 1; limit <= end-start; limit++ {
 				span := Span{From: makeID(start), Before: makeID(end)}
-				requireEqual(t, "ascending page", listRecords(t, store, span, limit), expected[start:start+limit])
+				require.Equal(t, "ascending page", listRecords(t, store, span, limit), expected[start:start+limit])
 				span.Descending = true
 				page := listRecords(t, store, span, limit)
 				slices.Reverse(page)
-				requireEqual(t, "descending page", page, expected[end-limit:end])
+				require.Equal(t, "descending page", page, expected[end-limit:end])
 			}
 		}
 	}
@@ -60,7 +61,7 @@ func TestInvalidBatchChangesNothing(t *testing.T) {
 			t.Errorf("%s: accepted", name)
 		}
 	}
-	requireEqual(t, "records", listRecords(t, store, Span{}, -1), makeRecords(1, 2, true))
+	require.Equal(t, "records", listRecords(t, store, Span{}, -1), makeRecords(1, 2, true))
 }
 
 func TestPruningDeletesExpiredRecordsAndKeys(t *testing.T) {
@@ -72,22 +73,22 @@ func TestPruningDeletesExpiredRecordsAndKeys(t *testing.T) {
 	records[1] = makeRecord(1, false)
 	records[99].IdempotencyKey = records[20].IdempotencyKey
 	writeRecords(t, store, records...)
-	requireNoError(t, store.maintainArchive(1))
+	require.NoError(t, store.maintainArchive(1))
 
 	count, err := store.pruneExpired(t.Context())
-	requireNoError(t, err)
-	requireEqual(t, "pruned count", count, 39)
-	requireEqual(t, "records", listRecords(t, store, Span{}, -1), slices.Concat(records[1:2], records[40:]))
+	require.NoError(t, err)
+	require.Equal(t, "pruned count", count, 39)
+	require.Equal(t, "records", listRecords(t, store, Span{}, -1), slices.Concat(records[1:2], records[40:]))
 	for key, expected := range map[string]decision.ID{"key-0": {}, "key-20": makeID(99), "key-40": makeID(40)} {
 		id, _, err := store.FindIdempotencyKey(key)
-		requireNoError(t, err)
-		requireEqual(t, key, id, expected)
+		require.NoError(t, err)
+		require.Equal(t, key, id, expected)
 	}
 
 	now = now.AddDate(10, 0, 0)
 	_, err = store.pruneExpired(t.Context())
-	requireNoError(t, err)
-	requireEqual(t, "records after a clock jump", listRecords(t, store, Span{}, -1), slices.Concat(records[1:2], records[49:]))
+	require.NoError(t, err)
+	require.Equal(t, "records after a clock jump", listRecords(t, store, Span{}, -1), slices.Concat(records[1:2], records[49:]))
 }
 
 func TestMaintenanceArchivesAndPrunesByItself(t *testing.T) {
@@ -96,7 +97,7 @@ func TestMaintenanceArchivesAndPrunesByItself(t *testing.T) {
 	store, _ := openStore(t, options)
 	defer store.Close()
 	writeRecords(t, store, makeRecords(0, archiveBatchRecords, true)...)
-	waitUntil(t, "the last minute remains", func() bool { return len(listRecords(t, store, Span{}, -1)) == 61 })
+	require.WaitUntil(t, "the last minute remains", func() bool { return len(listRecords(t, store, Span{}, -1)) == 61 })
 }
 
 func TestOpenRefusesDirectory(t *testing.T) {
@@ -126,7 +127,7 @@ func TestOpenRefusesDirectory(t *testing.T) {
 			if _, _, err := Open(options); !errors.Is(err, ErrLocked) {
 				t.Fatalf("second Open returned %v, expected ErrLocked", err)
 			}
-			requireNoError(t, errors.Join(store.Close(), test.modify(&options)))
+			require.NoError(t, errors.Join(store.Close(), test.modify(&options)))
 			if _, _, err := Open(options); !errors.Is(err, test.expected) || !strings.Contains(err.Error(), test.message) {
 				t.Fatalf("Open returned %v, expected %v with %q", err, test.expected, test.message)
 			}
@@ -159,18 +160,18 @@ func TestDiskLossIsDetected(t *testing.T) {
 			runStore := func(isLost bool, lostBefore time.Time, batch decision.Batch) {
 				t.Helper()
 				store, recovered := openStore(t, options)
-				requireNoError(t, errors.Join(store.Write(&batch), store.Close()))
-				requireEqual(t, "DiskLost", recovered.DiskLost, isLost)
-				requireEqual(t, "LostBefore", recovered.LostBefore, lostBefore)
+				require.NoError(t, errors.Join(store.Write(&batch), store.Close()))
+				require.Equal(t, "DiskLost", recovered.DiskLost, isLost)
+				require.Equal(t, "LostBefore", recovered.LostBefore, lostBefore)
 			}
 			later := testEpoch.Add(time.Hour)
 			runStore(true, time.Time{}, decision.Batch{Records: makeRecords(0, 1, false)})
 			runStore(true, time.Time{}, decision.Batch{LostBefore: testEpoch})
-			requireNoError(t, os.CopyFS(backup, os.DirFS(options.Directory)))
+			require.NoError(t, os.CopyFS(backup, os.DirFS(options.Directory)))
 			runStore(false, testEpoch, decision.Batch{})
 
 			time.Sleep(20 * time.Millisecond) // File times have the resolution of the kernel's tick.
-			requireNoError(t, restore(backup, options.Directory))
+			require.NoError(t, restore(backup, options.Directory))
 			runStore(true, testEpoch, decision.Batch{})
 			runStore(true, testEpoch, decision.Batch{LostBefore: later})
 			runStore(false, later, decision.Batch{})
@@ -187,30 +188,30 @@ func TestFormat1Fixture(t *testing.T) {
 		source := Options{Directory: t.TempDir(), Station: testStation}
 		store, _ := openManualStore(t, source)
 		writeRecords(t, store, expected[:31]...)
-		requireNoError(t, store.maintainArchive(1))
+		require.NoError(t, store.maintainArchive(1))
 		writeRecords(t, store, expected[31:]...)
-		requireNoError(t, store.Write(&decision.Batch{Levels: []decision.LevelUpdate{{ID: makeID(33), Level: 300}}, LostBefore: testEpoch}))
+		require.NoError(t, store.Write(&decision.Batch{Levels: []decision.LevelUpdate{{ID: makeID(33), Level: 300}}, LostBefore: testEpoch}))
 		var content bytes.Buffer
 		writer := zip.NewWriter(&content)
-		requireNoError(t, errors.Join(store.Close(), writer.AddFS(os.DirFS(source.Directory)), writer.Close()))
-		requireNoError(t, os.WriteFile(fixturePath, content.Bytes(), 0o644))
+		require.NoError(t, errors.Join(store.Close(), writer.AddFS(os.DirFS(source.Directory)), writer.Close()))
+		require.NoError(t, os.WriteFile(fixturePath, content.Bytes(), 0o644))
 	}
 	expected[33].Level = 300
 
 	fixture, err := zip.OpenReader(fixturePath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer fixture.Close()
-	requireNoError(t, os.CopyFS(options.Directory, fixture))
+	require.NoError(t, os.CopyFS(options.Directory, fixture))
 	store, recovered := openStore(t, options)
 	defer store.Close()
-	requireEqual(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], DiskLost: true, LostBefore: testEpoch})
-	requireEqual(t, "records", listRecords(t, store, Span{}, -1), expected)
+	require.Equal(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], DiskLost: true, LostBefore: testEpoch})
+	require.Equal(t, "records", listRecords(t, store, Span{}, -1), expected)
 	for key, index := range map[string]int{"key-20": 20, "full": 30, "recent": 31} {
 		id, _, err := store.FindIdempotencyKey(key)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		record, _, err := store.FindRecord(id)
-		requireNoError(t, err)
-		requireEqual(t, key, record, expected[index])
+		require.NoError(t, err)
+		require.Equal(t, key, record, expected[index])
 	}
 }
 
@@ -224,14 +225,14 @@ func FuzzDecodeRecord(f *testing.F) {
 			return
 		}
 		again, err := decodeRecord(makeID(0), appendRecord(nil, &record))
-		requireNoError(t, err)
-		requireEqual(t, "record after a round trip", again, record)
+		require.NoError(t, err)
+		require.Equal(t, "record after a round trip", again, record)
 	})
 }
 
 func FuzzReplayFrames(f *testing.F) {
 	first, err := newChange(&decision.Batch{Records: []decision.Record{makeRecord(0, false), makeFullRecord(1)}, LostBefore: testEpoch})
-	requireNoError(f, err)
+	require.NoError(f, err)
 	second := change{levels: []decision.LevelUpdate{{ID: makeID(0), Level: 4}}}
 	f.Add(first.appendTo(newWorkingSet().appendCheckpoint(nil)), second.appendTo(nil))
 	f.Fuzz(func(t *testing.T, checkpoint, next []byte) {
@@ -243,8 +244,8 @@ func FuzzReplayFrames(f *testing.F) {
 			return
 		}
 		again, err := replayFrames([][]byte{set.appendCheckpoint(nil)})
-		requireNoError(t, err)
-		requireEqual(t, "entries after a checkpoint", again.entries, set.entries)
-		requireEqual(t, "header after a checkpoint", again.checkpointHeader, set.checkpointHeader)
+		require.NoError(t, err)
+		require.Equal(t, "entries after a checkpoint", again.entries, set.entries)
+		require.Equal(t, "header after a checkpoint", again.checkpointHeader, set.checkpointHeader)
 	})
 }
