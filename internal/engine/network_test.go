@@ -115,7 +115,7 @@ func TestDifferentFleetFilesNeverSplit(t *testing.T) {
 }
 
 func TestCorruptAndReplayedDatagramsChangeNothing(t *testing.T) {
-	const victim, stranger = 1, 3
+	const victim, nonMember = 1, 3
 	f := startFleet(t, 4, nil)
 	var captured [][]byte
 	f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
@@ -137,10 +137,10 @@ func TestCorruptAndReplayedDatagramsChangeNothing(t *testing.T) {
 			for index := range payload {
 				flipped := bytes.Clone(payload)
 				flipped[index] ^= 1
-				e.Receive(now, sim.GetAddress(stranger), flipped)
-				e.Receive(now, sim.GetAddress(stranger), payload[:index])
+				e.Receive(now, sim.GetAddress(nonMember), flipped)
+				e.Receive(now, sim.GetAddress(nonMember), payload[:index])
 			}
-			e.Receive(now, sim.GetAddress(stranger), payload)
+			e.Receive(now, sim.GetAddress(nonMember), payload)
 			corruptCount += uint64(len(payload))
 		}
 	})

@@ -135,7 +135,7 @@ func (m *Manager) dropSessions(p *peerState, shouldDrop func(*session) bool) {
 // replaced an established incarnation. heardSequence is when the peer's half of the handshake arrived.
 //
 // Incarnations are random, so they are ordered by causality. They never overlap, so one that
-// completes a handshake created after another was heard is the later of the two. Every handshake
+// completes a handshake created after another was received is the later of the two. Every handshake
 // that could lead to an earlier incarnation is dropped here or refused in openResponse.
 func (m *Manager) confirmSession(s *session, heardSequence uint64) (restarted bool) {
 	p := s.peer

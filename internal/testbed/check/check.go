@@ -156,7 +156,7 @@ func (c *checker) checkBusyCalls(r *request) {
 	for _, call := range r.busyCalls {
 		latency := call.end - call.start
 		c.result.BusyLatencies = append(c.result.BusyLatencies, latency)
-		if latency > c.result.Tolerance && !c.timelines[r.initiator].has(paused|down, call.start, call.end) {
+		if latency > c.result.Tolerance && !c.timelines[r.initiator].hasCondition(paused|down, call.start, call.end) {
 			violation := newViolation(RuleSlowBusy, fmt.Sprintf("busy came after %v, above the limit of %v", latency, c.result.Tolerance))
 			violation.Request, violation.Station = r.number, c.header.Stations[r.initiator].Name
 			c.addViolation(violation)
@@ -166,7 +166,7 @@ func (c *checker) checkBusyCalls(r *request) {
 
 func (c *checker) isAffected(members []member, span interval) bool {
 	for i := range members {
-		if c.timelines[members[i].station].has(down|drained|paused|dark|diskFaulty|unrecorded, span.start, span.end) {
+		if c.timelines[members[i].station].hasCondition(down|drained|paused|dark|diskFaulty|unrecorded, span.start, span.end) {
 			return true
 		}
 	}

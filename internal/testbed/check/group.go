@@ -216,7 +216,7 @@ func (g *groupCheck) measureVetoLatency() time.Duration {
 	for i := range g.members {
 		m := &g.members[i]
 		vetoedAt = min(vetoedAt, m.vetoedAt)
-		if m.resultAt != never && !m.timeline.has(down|paused|dark|diskFaulty|unrecorded, g.startedAt, m.resultAt) && m.knownAt != never {
+		if m.resultAt != never && !m.timeline.hasCondition(down|paused|dark|diskFaulty|unrecorded, g.startedAt, m.resultAt) && m.knownAt != never {
 			lastResult = max(lastResult, m.resultAt)
 		}
 	}

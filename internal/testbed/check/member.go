@@ -110,12 +110,12 @@ func (m *memberCheck) lacksGo() bool        { return !m.hasGo() && !m.isUndeterm
 
 // withheldConsent reports whether the history proves that the controller voted NO or sent no YES.
 func (m *memberCheck) withheldConsent() bool {
-	return m.vetoedAt != never || !m.hasSentYes() && m.group.request != nil && !m.had(unrecorded, m.group.notAfter)
+	return m.vetoedAt != never || !m.hasSentYes() && m.group.request != nil && !m.hadCondition(unrecorded, m.group.notAfter)
 }
 
-// had reports whether the station was in any of conditions between the decision's start and at.
-func (m *memberCheck) had(conditions condition, at time.Duration) bool {
-	return m.timeline.has(conditions, m.group.startedAt, max(at, m.group.startedAt))
+// hadCondition reports whether the station was in any of conditions between the decision's start and at.
+func (m *memberCheck) hadCondition(conditions condition, at time.Duration) bool {
+	return m.timeline.hasCondition(conditions, m.group.startedAt, max(at, m.group.startedAt))
 }
 
 // getEarliest converts a time on the station's clock to the earliest at which a controller may see it.
@@ -161,7 +161,7 @@ func (m *memberCheck) checkStatedBound() {
 			m.fail(RuleWrongBound, "the split_bound stated at %s is not 1/rounds", formatTime(n.at))
 		case n.kind == notePlanDiffers:
 			m.fail(RuleWrongBound, "the rounds or execution window stated at %s differ from another answer's", formatTime(n.at))
-		case n.kind == noteBoundMissing && !m.had(diskLost, n.at) && (m.knownAt != never || !m.had(down, n.at)):
+		case n.kind == noteBoundMissing && !m.hadCondition(diskLost, n.at) && (m.knownAt != never || !m.hadCondition(down, n.at)):
 			m.fail(RuleWrongBound, "the answer at %s states no bound or no execution window", formatTime(n.at))
 		default:
 			continue
@@ -173,21 +173,21 @@ func (m *memberCheck) checkStatedBound() {
 // checkResultTime is the first half of promise 3.
 func (m *memberCheck) checkResultTime() {
 	g := m.group
-	if m.firstGroup == groupUncertain && m.resultAt < m.getEarliest(g.deadline)-maxCloseLead && !m.had(diskLost, m.resultAt) {
+	if m.firstGroup == groupUncertain && m.resultAt < m.getEarliest(g.deadline)-maxCloseLead && !m.hadCondition(diskLost, m.resultAt) {
 		m.fail(RuleEarlyResult, "it released an uncertain result at %s, and the deadline is %s", formatTime(m.resultAt), formatTime(g.deadline))
 	}
 	deadline := m.getLatest(g.deadline)
 	if m.knownAt > deadline || m.resultAt <= deadline {
 		return
 	}
-	due := m.timeline.postpone(deadline, paused)
-	if m.timeline.has(down|unrecorded, m.knownAt, due) {
+	due := m.timeline.postponeDeadline(deadline, paused)
+	if m.timeline.hasCondition(down|unrecorded, m.knownAt, due) {
 		m.checkResultAfterRestart(deadline)
 		return
 	}
 	answeredAt := m.resultAt
 	for _, n := range m.notes {
-		if n.status == decision.StatusUnsaved && m.timeline.has(diskFaulty, min(n.at, deadline)-recoveryTime, n.at) {
+		if n.status == decision.StatusUnsaved && m.timeline.hasCondition(diskFaulty, min(n.at, deadline)-recoveryTime, n.at) {
 			answeredAt = min(answeredAt, n.at)
 		}
 	}
@@ -203,10 +203,10 @@ func (m *memberCheck) checkResultTime() {
 // checkResultAfterRestart tests answers and not their absence, since a crash can lose an event.
 func (m *memberCheck) checkResultAfterRestart(deadline time.Duration) {
 	for _, n := range m.notes {
-		hasRecord := m.acceptedAt != never && !m.had(diskLost, n.at)
+		hasRecord := m.acceptedAt != never && !m.hadCondition(diskLost, n.at)
 		isOpen := n.status == decision.StatusPending || n.status == decision.StatusRecovering && hasRecord
 		if n.kind == noteStatus && isOpen && n.at > deadline+recoveryTime &&
-			!m.timeline.has(down|paused|diskFaulty|unrecorded, n.at-recoveryTime, n.at) {
+			!m.timeline.hasCondition(down|paused|diskFaulty|unrecorded, n.at-recoveryTime, n.at) {
 			m.fail(RuleLateResult, "it restarted, and its status was still %s at %s; the deadline was %s", n.status, formatTime(n.at), formatTime(m.group.deadline))
 			return
 		}
@@ -220,18 +220,18 @@ func (m *memberCheck) checkStability() {
 		if n.kind != noteStatus && n.kind != noteNotFound {
 			continue
 		}
-		isDiskLost, isRestarted := m.had(diskLost, n.at), m.had(down, n.at)
+		isDiskLost, isRestarted := m.hadCondition(diskLost, n.at), m.hadCondition(down, n.at)
 		if m.knownAt == never && n.at <= m.resultAt {
 			// A member that was never asked to vote has no record to lose. It looks the decision up when
 			// a peer mentions it, and dates it by the initiator's clock.
-			isDiskLost, isRestarted = m.timeline.has(diskLost, -never, n.at), true
+			isDiskLost, isRestarted = m.timeline.hasCondition(diskLost, -never, n.at), true
 		}
 		// A query's answer can be overtaken by an event, which has its own connection.
-		isAfterResult := n.at > m.resultAt+m.group.result.Tolerance && !m.timeline.has(paused, m.resultAt, m.resultAt)
+		isAfterResult := n.at > m.resultAt+m.group.result.Tolerance && !m.timeline.hasCondition(paused, m.resultAt, m.resultAt)
 		// Until the deadline, a restarted member does not reveal which side of the threshold it is on.
-		mayConceal := isRestarted && n.at <= m.timeline.postpone(m.getLatest(m.group.deadline)+recoveryTime, down|paused|diskFaulty)
+		mayConceal := isRestarted && n.at <= m.timeline.postponeDeadline(m.getLatest(m.group.deadline)+recoveryTime, down|paused|diskFaulty)
 		switch {
-		case n.status == decision.StatusUnsaved && isDiskLost && m.timeline.has(diskFaulty, n.at-recoveryTime, n.at):
+		case n.status == decision.StatusUnsaved && isDiskLost && m.timeline.hasCondition(diskFaulty, n.at-recoveryTime, n.at):
 			// A recovered outcome is not reported until the new disk has it.
 			continue
 		case n.status.IsSaved():
@@ -272,7 +272,7 @@ func (m *memberCheck) checkDisk() {
 
 // checkAbstention requires abstained, not NO-GO, from a member that crashed while it was open.
 func (m *memberCheck) checkAbstention() {
-	if m.outcome != outcomeNoGo || m.had(diskLost, m.resultAt) {
+	if m.outcome != outcomeNoGo || m.hadCondition(diskLost, m.resultAt) {
 		return
 	}
 	// For any other reason, the member may have closed before the crash.
@@ -291,7 +291,7 @@ func (m *memberCheck) checkAbstention() {
 // checkDrain requires that a drain, unlike a crash, causes no abstention and no missed execution.
 func (m *memberCheck) checkDrain() {
 	g := m.group
-	if !m.had(drained, g.notAfter) || m.had(down|paused|diskFaulty|skewed|unrecorded, max(g.notAfter, min(m.resultAt, m.timeline.end))) {
+	if !m.hadCondition(drained, g.notAfter) || m.hadCondition(down|paused|diskFaulty|skewed|unrecorded, max(g.notAfter, min(m.resultAt, m.timeline.end))) {
 		return
 	}
 	switch isTest := g.request == nil || g.request.open.Test; {

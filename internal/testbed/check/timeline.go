@@ -54,8 +54,8 @@ type timeline struct {
 	end time.Duration
 }
 
-// has reports whether the station was in any of conditions at some time from start to end.
-func (t *timeline) has(conditions condition, start, end time.Duration) bool {
+// hasCondition reports whether the station was in any of conditions at some time from start to end.
+func (t *timeline) hasCondition(conditions condition, start, end time.Duration) bool {
 	for i := range t.episodes {
 		if e := &t.episodes[i]; e.condition&conditions != 0 && e.overlaps(interval{start, end}) {
 			return true
@@ -75,8 +75,8 @@ func (t *timeline) getOffsetRange(start, end time.Duration) (lowest, highest tim
 	return lowest, highest
 }
 
-// postpone moves due to recoveryTime after each episode of conditions that it falls in or just after.
-func (t *timeline) postpone(due time.Duration, conditions condition) time.Duration {
+// postponeDeadline moves due to recoveryTime after each episode of conditions that it falls in or just after.
+func (t *timeline) postponeDeadline(due time.Duration, conditions condition) time.Duration {
 	for _, e := range t.episodes {
 		if e.condition&conditions != 0 && e.start <= due {
 			due = max(due, e.end+recoveryTime)

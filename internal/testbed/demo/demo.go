@@ -34,14 +34,14 @@ type Narrator struct {
 	output io.Writer
 
 	mutex sync.Mutex
-	// stories is indexed like World.Decisions.
-	stories []story
+	// summaries is indexed like World.Decisions.
+	summaries []decisionSummary
 	// lastVoted holds, by station, the latest all-YES decision in which it had a vote accepted.
-	lastVoted map[int]*story
+	lastVoted map[int]*decisionSummary
 }
 
-// story is what controllers have seen of one decision.
-type story struct {
+// decisionSummary is what controllers have seen of one decision.
+type decisionSummary struct {
 	script     *scenario.Decision
 	isNarrated bool
 	openedAt   time.Duration
@@ -52,11 +52,11 @@ type story struct {
 
 // NewNarrator prints the introduction to output.
 func NewNarrator(world *scenario.World, output io.Writer) *Narrator {
-	n := &Narrator{world: world, output: output, stories: make([]story, len(world.Decisions)), lastVoted: map[int]*story{}}
+	n := &Narrator{world: world, output: output, summaries: make([]decisionSummary, len(world.Decisions)), lastVoted: map[int]*decisionSummary{}}
 	isKindNarrated := map[bool]bool{}
-	for index := range n.stories {
+	for index := range n.summaries {
 		script := &world.Decisions[index]
-		n.stories[index] = story{script: script, isNarrated: !isKindNarrated[script.IsAllYes()], outcomes: map[int]decision.Status{}}
+		n.summaries[index] = decisionSummary{script: script, isNarrated: !isKindNarrated[script.IsAllYes()], outcomes: map[int]decision.Status{}}
 		isKindNarrated[script.IsAllYes()] = true
 	}
 	spec := world.Scenario
@@ -80,7 +80,7 @@ func (n *Narrator) Append(entry *history.Entry) {
 		n.printLine(entry, "Every station was asked for its results again, and the whole history was checked.\n"+
 			"        A group needs every member for GO; \"unaffected\" below leaves out the crashed station's groups.\n")
 	case entry.Request > 0:
-		n.followDecision(&n.stories[entry.Request-1], entry)
+		n.followDecision(&n.summaries[entry.Request-1], entry)
 	}
 }
 
@@ -94,7 +94,7 @@ func (n *Narrator) narrateKill(entry *history.Entry) {
 	}
 }
 
-func (n *Narrator) followDecision(current *story, entry *history.Entry) {
+func (n *Narrator) followDecision(current *decisionSummary, entry *history.Entry) {
 	script, text := current.script, ""
 	switch {
 	case entry.Kind == history.KindOpened && entry.Error != "":
@@ -129,7 +129,7 @@ func (n *Narrator) followDecision(current *story, entry *history.Entry) {
 	}
 }
 
-func (s *story) countOutcomes() map[decision.Status]int {
+func (s *decisionSummary) countOutcomes() map[decision.Status]int {
 	counts := map[decision.Status]int{}
 	for _, status := range s.outcomes {
 		counts[status]++
@@ -137,12 +137,12 @@ func (s *story) countOutcomes() map[decision.Status]int {
 	return counts
 }
 
-func (s *story) isSplit() bool {
+func (s *decisionSummary) isSplit() bool {
 	goCount := s.countOutcomes()[decision.StatusGo]
 	return goCount > 0 && goCount < len(s.outcomes)
 }
 
-func (s *story) formatOutcomes() string {
+func (s *decisionSummary) formatOutcomes() string {
 	counts := s.countOutcomes()
 	var parts []string
 	for _, status := range []decision.Status{decision.StatusGo, decision.StatusNoGo, decision.StatusAbstained} {

@@ -210,6 +210,16 @@ const (
 	FaultDrain FaultKind = "drain"
 )
 
+// IsNetwork reports whether the link model applies the fault; the others act on processes.
+func (k FaultKind) IsNetwork() bool {
+	return k.TargetsTowers() || k == FaultStationOutage || k == FaultLinkCut || k == FaultPartition || k == FaultLoss
+}
+
+// TargetsTowers reports whether count and select choose towers.
+func (k FaultKind) TargetsTowers() bool {
+	return k == FaultTowerOutage || k == FaultDelay || k == FaultTowerRate
+}
+
 // Disk says which disk a killed station restarts with. The empty value means DiskKeep.
 type Disk string
 

@@ -61,7 +61,7 @@ func (p *Proxy) ReadCounters() (total Counters, err error) {
 		}
 	}
 	// A full buffer on the mesh socket already shows in BundlesLost.
-	total.KernelDrops, err = p.drops.sample(func(local netip.AddrPort) bool {
+	total.KernelDrops, err = p.drops.sampleDrops(func(local netip.AddrPort) bool {
 		return local.Port() == p.publicPort || local.Port() == p.privatePort
 	})
 	return total, err

@@ -20,9 +20,9 @@ type dropMonitor struct {
 	dropsByInode map[uint64]uint64
 }
 
-// sample reads the kernel's counters of the sockets whose local address satisfies isMonitored,
+// sampleDrops reads the kernel's counters of the sockets whose local address satisfies isMonitored,
 // and returns the total over all samples.
-func (m *dropMonitor) sample(isMonitored func(local netip.AddrPort) bool) (uint64, error) {
+func (m *dropMonitor) sampleDrops(isMonitored func(local netip.AddrPort) bool) (uint64, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	table, err := os.Open(socketTablePath)

@@ -114,7 +114,7 @@ func (m *mesh) receiveBundles() {
 			m.foreignCount.Add(1)
 		}
 		for index, received := range packets {
-			m.proxy.stationWorkers[received.getOwner()].post(packets[index : index+1])
+			m.proxy.stationWorkers[received.getOwner()].postPackets(packets[index : index+1])
 		}
 	}
 }

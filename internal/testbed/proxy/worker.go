@@ -65,7 +65,7 @@ func (w *worker) runIteration() time.Duration {
 	w.drainInbox()
 	isQueueCurrent := w.runDuePackets()
 	for index, other := range p.workers {
-		other.post(w.handoffs[index])
+		other.postPackets(w.handoffs[index])
 		w.handoffs[index] = w.handoffs[index][:0]
 	}
 	if p.mesh != nil {
@@ -95,7 +95,7 @@ func (w *worker) receiveDatagrams() (isSocketEmpty bool) {
 				continue
 			}
 			received := packet{stage: stageSend, time: sentAt, sender: sender, receiver: receiver, payload: message.payload}
-			w.route(received.clone())
+			w.routePacket(received.clone())
 		}
 		if w.incoming.count < batchSize {
 			return true
@@ -104,8 +104,8 @@ func (w *worker) receiveDatagrams() (isSocketEmpty bool) {
 	return false
 }
 
-// post moves packets into the inbox. Any goroutine may call it.
-func (w *worker) post(packets []*packet) {
+// postPackets moves packets into the inbox. Any goroutine may call it.
+func (w *worker) postPackets(packets []*packet) {
 	if len(packets) == 0 {
 		return
 	}
@@ -123,12 +123,12 @@ func (w *worker) drainInbox() {
 	w.inbox, w.spareInbox = w.spareInbox[:0], w.inbox
 	w.inboxMutex.Unlock()
 	for _, pending := range w.spareInbox {
-		w.route(pending)
+		w.routePacket(pending)
 	}
 }
 
-// route passes a packet to the host and the worker that run its next stage.
-func (w *worker) route(pending *packet) {
+// routePacket passes a packet to the host and the worker that run its next stage.
+func (w *worker) routePacket(pending *packet) {
 	p := w.proxy
 	owner := p.stationWorkers[pending.getOwner()]
 	switch host := p.getHost(pending); {
@@ -199,9 +199,9 @@ func (w *worker) runModelStage(current *packet) {
 	if next.DuplicateAt != 0 {
 		duplicate := current.clone()
 		duplicate.time = next.DuplicateAt
-		w.route(duplicate)
+		w.routePacket(duplicate)
 	}
-	w.route(current)
+	w.routePacket(current)
 }
 
 func (w *worker) getShard(station int) *linkmodel.Shard {

@@ -122,11 +122,7 @@ func (c *controller) castVote(ctx context.Context, entry history.Entry, delay ti
 		_, err := c.Client.Vote(ctx, entry.Decision.String(), client.Vote(entry.Vote))
 		entry.Kind, entry.Error = history.KindVoted, toErrorCode(err)
 		c.record(&entry)
-		refusal := entry.Error
-		if refusal == history.CodeTransport {
-			refusal = ""
-		}
-		if err == nil || !scenario.ShouldRetryVote(refusal, time.Now(), executeAt) {
+		if !scenario.ShouldRetryVote(entry.Error, time.Now(), executeAt) {
 			return
 		}
 	}

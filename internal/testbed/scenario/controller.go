@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
 // The policy of the scripted controllers, shared by the simulator and the runner:
@@ -69,10 +70,9 @@ func (w *World) GetVote(d *Decision, station int) (vote protocol.Vote, delay tim
 	return vote, time.Duration(draw * float64(d.MaxVoteDelay))
 }
 
-// ShouldRetryVote reports whether a failed vote is repeated after VoteRetryInterval. code is empty
-// if the station gave no answer.
+// ShouldRetryVote reports whether a failed vote is repeated after VoteRetryInterval.
 func ShouldRetryVote(code decision.ErrorCode, now, executeAt time.Time) bool {
-	return (code == "" || code == decision.CodeUnavailable) && now.Before(executeAt)
+	return (code == history.CodeTransport || code == decision.CodeUnavailable) && now.Before(executeAt)
 }
 
 // IsFinalStatus reports whether a final query that returned status need not be repeated.

@@ -38,7 +38,7 @@ func (w *World) BuildOpenEntry(d *Decision) history.Entry {
 
 // BuildFaultEntry returns the history entry of a fault that is applied on time.
 func (w *World) BuildFaultEntry(f *Fault) history.Entry {
-	fault := &history.Fault{Kind: history.FaultKind(f.Kind), End: f.GetEnd(), Stations: f.Stations, Disk: history.Disk(f.Disk), Offset: f.Offset}
+	fault := &history.Fault{Kind: f.Kind, End: f.GetEnd(), Stations: f.Stations, Disk: f.Disk, Offset: f.Offset}
 	for _, tower := range f.Towers {
 		fault.Towers = append(fault.Towers, w.Towers[tower].Name)
 	}

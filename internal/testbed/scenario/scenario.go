@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
 // Scenario is a validated scenario file with its defaults applied.
@@ -81,36 +82,26 @@ type Load struct {
 	Terms
 }
 
-// FaultKind names a kind of fault.
-type FaultKind string
+// FaultKind names a kind of fault. Scenario files and histories share its values.
+type FaultKind = history.FaultKind
 
 // Fault kinds.
 const (
-	FaultTowerOutage   FaultKind = "tower_outage"
-	FaultStationOutage FaultKind = "station_outage"
-	FaultLinkCut       FaultKind = "link_cut"
-	FaultPartition     FaultKind = "partition"
-	FaultLoss          FaultKind = "loss"
-	FaultDelay         FaultKind = "delay"
-	FaultTowerRate     FaultKind = "tower_rate"
-	FaultKill          FaultKind = "kill"
-	FaultPause         FaultKind = "pause"
-	FaultDiskStall     FaultKind = "disk_stall"
-	FaultDiskFull      FaultKind = "disk_full"
-	FaultClockSkew     FaultKind = "clock_skew"
+	FaultTowerOutage   = history.FaultTowerOutage
+	FaultStationOutage = history.FaultStationOutage
+	FaultLinkCut       = history.FaultLinkCut
+	FaultPartition     = history.FaultPartition
+	FaultLoss          = history.FaultLoss
+	FaultDelay         = history.FaultDelay
+	FaultTowerRate     = history.FaultTowerRate
+	FaultKill          = history.FaultKill
+	FaultPause         = history.FaultPause
+	FaultDiskStall     = history.FaultDiskStall
+	FaultDiskFull      = history.FaultDiskFull
+	FaultClockSkew     = history.FaultClockSkew
 	// FaultDrain drains a station at At. It exits once drained, and restarts For after its exit.
-	FaultDrain FaultKind = "drain"
+	FaultDrain = history.FaultDrain
 )
-
-// IsNetwork reports whether the link model applies the fault; the others act on processes.
-func (k FaultKind) IsNetwork() bool {
-	return k.TargetsTowers() || k == FaultStationOutage || k == FaultLinkCut || k == FaultPartition || k == FaultLoss
-}
-
-// TargetsTowers reports whether count and select choose towers.
-func (k FaultKind) TargetsTowers() bool {
-	return k == FaultTowerOutage || k == FaultDelay || k == FaultTowerRate
-}
 
 // Selection says how a fault's targets are chosen.
 type Selection string
@@ -123,14 +114,14 @@ const (
 )
 
 // Disk says which disk a killed station restarts with.
-type Disk string
+type Disk = history.Disk
 
 // Disks.
 const (
-	DiskKeep  Disk = "keep"
-	DiskEmpty Disk = "empty"
+	DiskKeep  = history.DiskKeep
+	DiskEmpty = history.DiskEmpty
 	// DiskStale is the copy taken at Fault.GetSnapshotTime.
-	DiskStale Disk = "stale"
+	DiskStale = history.DiskStale
 )
 
 // FaultSpec is one entry of the faults list. Parameters that its kind does not have are zero.

@@ -195,9 +195,6 @@ func (c *controller) answerCall(answered call, code decision.ErrorCode) {
 }
 
 func (c *controller) retryVote(knownIndex int, code decision.ErrorCode) {
-	if code == history.CodeTransport {
-		code = ""
-	}
 	if st := c.station; scenario.ShouldRetryVote(code, Epoch.Add(st.now), Epoch.Add(c.known[knownIndex].deadline)) {
 		st.schedule(st.now+scenario.VoteRetryInterval, event{kind: eventVote, index: knownIndex})
 	}
