@@ -41,6 +41,10 @@ func (h *host) ToMono(now clock.Now, wall time.Time) time.Duration {
 	return (*Engine)(h).toMono(now, wall)
 }
 
+func (h *host) NoteOffer(now clock.Now, offer *wire.Offer, memberCount int, age time.Duration) {
+	h.planner.Reserve(now, offer, memberCount, age)
+}
+
 func (h *host) NoteLevelTime(spec *decision.Spec, elapsed time.Duration) {
 	h.planner.NoteLevelTime(spec, elapsed)
 }

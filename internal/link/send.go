@@ -37,6 +37,10 @@ const (
 	// clockCopyCount frames in a row carry the clock, since only one that gives a round-trip sample counts.
 	clockCopyCount = 3
 
+	// busyOfferBytes limits the offers in one frame of a busy relay. The backlog after an outage
+	// would otherwise fill every frame, and each level would wait for many long frames.
+	busyOfferBytes = 100
+
 	maxBodyBytes = session.MaxDatagramBytes - session.Overhead - wire.MaxHeaderBytes
 )
 
@@ -135,7 +139,9 @@ func (l *Link) getSendAt(now time.Duration, isEstablished bool) time.Duration {
 // many stations contact many new peers at once, and must not take the capacity of live decisions.
 func (l *Link) getBackgroundSendAt(probeAt time.Duration, isEstablished bool) time.Duration {
 	sendAt := l.getSlot(controlInterval)
-	if l.silentSince != clock.Never && (len(l.control) == 0 || !isEstablished) {
+	// A measurement needs frames close together to tell fades from independent loss.
+	isMeasuring := l.probeCount > 0 && l.lastSentAt-l.lastAckedAt < minSuspectTime
+	if l.silentSince != clock.Never && (len(l.control) == 0 && !isMeasuring || !isEstablished) {
 		sendAt = max(probeAt, l.lastSentAt+l.getTimeout())
 	}
 	sendAt = max(sendAt, l.transport.backgroundAt)
@@ -181,7 +187,7 @@ func (l *Link) recordSent(now clock.Now, wireBytes int, needsAck bool) {
 	if needsAck {
 		l.silentSince = min(l.silentSince, now.Mono)
 	}
-	if t := l.transport; l.openCount == 0 {
+	if t := l.transport; l.openCount == 0 && needsAck {
 		t.backgroundAt = max(t.backgroundAt, now.Mono-backgroundBurst) + time.Duration(wireBytes)*time.Second/backgroundRate
 	}
 }
@@ -238,6 +244,10 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame) {
 func (l *Link) fillStreams(now clock.Now, frame *wire.Frame, counter uint64) (freeBytes int) {
 	copyCount, timeout := l.window.loss.getCopyCount(), l.getTimeout()
 	freeBytes = maxBodyBytes
+	offerBytes := maxBodyBytes
+	if l.floorInterval > 3*MinInterval {
+		offerBytes = busyOfferBytes
+	}
 	var previous wire.Entry
 	for _, s := range l.queued {
 		dueAt := s.getDueAt(copyCount, timeout)
@@ -249,8 +259,11 @@ func (l *Link) fillStreams(now clock.Now, frame *wire.Frame, counter uint64) (fr
 		if !s.isBound {
 			size += len(s.binding) + wire.MaxMessageOverhead
 		}
-		if size > freeBytes {
+		if size > freeBytes || s.hasLargeBinding() && offerBytes <= 0 {
 			continue
+		}
+		if s.hasLargeBinding() {
+			offerBytes -= size
 		}
 		freeBytes -= size
 		if !s.isBound {

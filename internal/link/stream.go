@@ -69,9 +69,6 @@ func (l *Link) Open(now clock.Now, binding []byte, interval time.Duration, owner
 	s := &Stream{link: l, owner: owner, handle: l.lastHandle, binding: binding, interval: interval}
 	l.streams = append(l.streams, s)
 	l.openCount++
-	if l.IsReachable() && l != l.transport.loopback {
-		l.transport.usage.bindingBytes.Add(now.Mono, float64(len(binding)))
-	}
 	s.enqueue(now)
 	return s
 }

@@ -23,8 +23,6 @@ type Usage struct {
 	ReceivedRate          float64
 	// These are the parts of SentRate and ReceivedRate whose other end is not a relay.
 	MemberSentRate, MemberReceivedRate float64
-	// BindingRate is the bytes of new bindings per second, without their repeats.
-	BindingRate float64
 	// PeerUtilization is a soft maximum of the utilization of the relays that the station hears
 	// from: a power mean, weighted by the entries that they send.
 	PeerUtilization float64
@@ -35,9 +33,9 @@ const softMaximumPower = 6
 type usageMeter struct {
 	loss lossEstimate
 	// lossAfterLoss is the loss among frames that follow a lost one, lossSpacing the seconds between the two.
-	lossAfterLoss, lossSpacing                                                                 average
-	delayRatio, queuedShare, peerUtilization                                                   average
-	sentBytes, payloadBytes, bindingBytes, receivedBytes, memberSentBytes, memberReceivedBytes clock.Rate
+	lossAfterLoss, lossSpacing                                                   average
+	delayRatio, queuedShare, peerUtilization                                     average
+	sentBytes, payloadBytes, receivedBytes, memberSentBytes, memberReceivedBytes clock.Rate
 }
 
 func newUsageMeter() usageMeter {
@@ -53,8 +51,7 @@ func newUsageMeter() usageMeter {
 		receivedBytes:       clock.Rate{Window: rateWindow},
 		memberSentBytes:     clock.Rate{Window: rateWindow},
 		memberReceivedBytes: clock.Rate{Window: rateWindow},
-		bindingBytes:        clock.Rate{Window: time.Second},
-		payloadBytes:        clock.Rate{Window: 2 * time.Second},
+		payloadBytes:        clock.Rate{Window: 4 * time.Second},
 	}
 }
 
@@ -83,6 +80,6 @@ func (t *Transport) GetUsage(now clock.Now) Usage {
 		SentRate: m.sentBytes.Get(now.Mono), PayloadRate: m.payloadBytes.Get(now.Mono),
 		ReceivedRate:   m.receivedBytes.Get(now.Mono),
 		MemberSentRate: m.memberSentBytes.Get(now.Mono), MemberReceivedRate: m.memberReceivedBytes.Get(now.Mono),
-		BindingRate: m.bindingBytes.Get(now.Mono), PeerUtilization: math.Pow(m.peerUtilization.value, 1.0/softMaximumPower),
+		PeerUtilization: math.Pow(m.peerUtilization.value, 1.0/softMaximumPower),
 	}
 }

@@ -6,7 +6,9 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/link"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
 const (
@@ -19,6 +21,10 @@ const (
 
 	maxPayloadShare = 0.75
 
+	// An offer older than reserveMaxAge was held up by an outage. It is a backlog, not a sign of load.
+	reserveMaxAge  = 2 * time.Second
+	reserveHorizon = 15 * time.Second
+
 	busyRetryAfter = time.Second
 )
 
@@ -30,15 +36,31 @@ func (p *Planner) NoteLevelTime(spec *decision.Spec, elapsed time.Duration) {
 	p.lateness += weight * (min(float64(elapsed)/float64(max(spec.LevelTime, 1)), 2) - p.lateness)
 }
 
-// getOwnUtilization converts the share of the relay's capacity that payload takes. Only payload
-// counts, because frame overhead yields to a longer interval. Payload may take most of the capacity
-// while levels keep their planned pace. When they fall behind it gets less, down to a share below
-// which refusing decisions would not make the others noticeably faster.
-func (p *Planner) getOwnUtilization(payloadShare float64, fade time.Duration) float64 {
-	if fade > 0 {
-		return payloadShare / maxPayloadShare // Fades make levels late at any load.
+// Reserve charges this relay for the payload that a decision will cost it: the offers and the levels
+// of memberCount members and of the route's other relays.
+func (p *Planner) Reserve(now clock.Now, offer *wire.Offer, memberCount int, age time.Duration) {
+	if age > reserveMaxAge || memberCount == 0 {
+		return
 	}
-	return payloadShare / min(max(maxPayloadShare-Tune["lateGain"]*(p.lateness-Tune["late"]), Tune["minPayload"]), maxPayloadShare)
+	spec, peerCount := &offer.Spec, len(offer.Route)-1
+	specBytes := len(spec.ID) + len(spec.AppendBody(nil))
+	offerBytes := (memberCount+1)*specBytes + (memberCount+len(spec.Members))*len(wire.Seal{}) + peerCount*len(spec.ID)
+	// On average a decision stops halfway. The levels of a long one show in the measured payload instead.
+	levelCount := min(spec.Rounds/2, int(reserveHorizon/max(spec.LevelTime, 1)))
+	entryBytes := (memberCount + peerCount) * levelCount * min(link.GetCopyCount(p.advert.Loss), 3)
+	p.reservedBytes.Add(now.Mono, Tune["reserve"]*float64(offerBytes)+Tune["entry"]*float64(entryBytes))
+}
+
+// getOwnUtilization returns the share in use of what payload may take of capacity, in bytes per
+// second. Only payload counts, because frame overhead yields to a longer interval. Reservations may
+// take most of the capacity while levels keep their planned pace. When levels fall behind they get
+// less, down to a share below which refusals would not make the other decisions noticeably faster.
+func (p *Planner) getOwnUtilization(now clock.Now, usage link.Usage, capacity float64) float64 {
+	share := maxPayloadShare
+	if usage.Fade == 0 { // Fades make levels late at any load.
+		share = min(max(share-Tune["lateGain"]*(p.lateness-Tune["late"]), Tune["minPayload"]), share)
+	}
+	return max(p.reservedBytes.Get(now.Mono)/share, usage.PayloadRate/Tune["measured"]) / capacity
 }
 
 // GetUtilization returns the reserved share of the capacity that this station's decisions draw on.

@@ -77,9 +77,7 @@ func (p *Planner) updateAdvert(now clock.Now, elapsed time.Duration) {
 	floor := p.advert.FloorInterval.Seconds() * math.Pow(max(load, 0.1), Tune["gain"]*min(elapsed.Seconds(), 1))
 	// The lower limit saves the controller a long climb when load arrives.
 	floor = max(floor, 0.6*min(load, 1)*p.placement.getBusyInterval(p.self)/(1-min(usage.PayloadRate/capacity, maxPayloadShare)), link.MinInterval.Seconds())
-	// An offer reserves its own repeats and its decision's levels, in proportion to its size.
-	payloadRate := max(usage.PayloadRate, (Tune["reserve"]+Tune["reserveLoss"]*usage.Loss)*usage.BindingRate)
-	utilization := p.getOwnUtilization(payloadRate/capacity, usage.Fade)
+	utilization := p.getOwnUtilization(now, usage, capacity)
 	p.advert = wire.Advert{
 		// A relay that carries little is not what loads its peers.
 		Utilization: utilization, AreaUtilization: max(utilization, min(usage.PeerUtilization, 2*utilization)),

@@ -16,8 +16,6 @@ const (
 	// A decision that is behind its schedule speeds up, and one that is ahead slows down, within these factors.
 	maxSpeedup  = 3
 	maxSlowdown = 2
-	// spareLevels is the margin that a decision keeps when it yields to others.
-	spareLevels = 5
 	// vetoInterval paces a NO, which controllers wait for to release their interlocks.
 	vetoInterval = 40 * time.Millisecond
 )
@@ -49,13 +47,6 @@ func (p *Pace) Update(now time.Duration, level protocol.Level) {
 	// Chance alone moves a run by about the square root of its length.
 	halvingLag := math.Sqrt(float64(p.spec.Rounds)) * Tune["halving"]
 	p.interval = clock.Scale(p.spec.FrameInterval, min(max(math.Exp2(-lag/halvingLag), 1.0/maxSpeedup), maxSlowdown))
-}
-
-// GetSpacing returns the least time between two levels at a relay with the given utilization. When the
-// relay is crowded, as after an outage, decisions with time to spare yield to those that have none.
-func (p *Pace) GetSpacing(now time.Duration, level protocol.Level, utilization float64) time.Duration {
-	perLevel := (p.createdAt + p.spec.SettleAt - now) / time.Duration(max(p.spec.Rounds+1-int(level), 0)+spareLevels)
-	return clock.Scale(perLevel, min(max(utilization-Tune["hold"], 0)*Tune["holdGain"], Tune["holdMax"]))
 }
 
 // GetRelayInterval returns the frame interval between two relays.

@@ -22,7 +22,7 @@ const (
 	// closeMargin is the time for saving a NO-GO before the deadline.
 	closeMargin = 100 * time.Millisecond
 	// failoverTime covers noticing that a link is back or gone, and an adoption.
-	failoverTime = 1750 * time.Millisecond
+	failoverTime = 1500 * time.Millisecond
 	// maxInterval keeps a decision with a distant deadline moving: an early result is safe from later outages.
 	maxInterval = 0.1
 	// minVoteDelay is the least time that a feasible plan leaves a controller for its vote.
@@ -46,8 +46,8 @@ type Planner struct {
 	// lateness is the mean ratio of actual to planned level time at this relay.
 	lateness float64
 	// credit accumulates the share of decisions to admit.
-	credit        float64
-	admittedBytes clock.Rate
+	credit                       float64
+	admittedBytes, reservedBytes clock.Rate
 	// The larger of the two rates rises within moments of a storm's start, and falls slowly.
 	memberships, recentMemberships clock.Rate
 }
@@ -58,8 +58,8 @@ func New(self *fleet.Station, transport *link.Transport, maxClockError time.Dura
 	return &Planner{
 		self: self, isRelay: placement.IsRelay(self.ID), placement: placement, transport: transport,
 		maxClockError: maxClockError, credit: 0.5, voteDelay: coldVoteDelay, advertAt: -time.Hour,
-		admittedBytes: clock.Rate{Window: 2 * time.Second},
-		memberships:   clock.Rate{Window: time.Minute}, recentMemberships: clock.Rate{Window: 2 * time.Second},
+		admittedBytes: clock.Rate{Window: 2 * time.Second}, reservedBytes: clock.Rate{Window: 1500 * time.Millisecond},
+		memberships: clock.Rate{Window: time.Minute}, recentMemberships: clock.Rate{Window: 2 * time.Second},
 	}
 }
 
@@ -152,8 +152,8 @@ func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
 		// Settling lets a lagging member catch up, so it lasts a few level times at least.
 		c.settle = toDuration(max(2*p.maxClockError.Seconds(), 2*c.levelTime+4*c.network.Fade.Seconds()))
 		if request.RideThrough > 0 {
-			c.settle += request.RideThrough + 2*failoverTime
-			c.reserved = request.RideThrough + failoverTime
+			c.settle = max(c.settle, 2*failoverTime) + request.RideThrough
+			c.reserved = clock.Scale(request.RideThrough, Tune["ride"]) + failoverTime
 		}
 		c.reserved += c.settle + closeMargin + p.voteDelay - minVoteDelay
 		c.fit(request)

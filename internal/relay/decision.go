@@ -29,8 +29,8 @@ type relayed struct {
 	pace      planner.Pace
 
 	state protocol.State
-	// announceAt is when the members are to be told of a new level, and announcedAt when they last were.
-	announceAt, announcedAt time.Duration
+	// levelAt is when state reached its level.
+	levelAt time.Duration
 	// result is UpdateAllGo or UpdateVeto once a member has proven one.
 	result     wire.Update
 	isSettling bool
@@ -68,12 +68,13 @@ func (d *relayed) start(now clock.Now, offer *wire.Offer, sender fleet.StationID
 	d.pace = planner.NewPace(spec, r.transport.GetFleet(), createdAt)
 	d.settleAt, d.endAt = createdAt+spec.SettleAt, createdAt+spec.Deadline
 	d.isSettling = now.Mono >= d.settleAt
-	d.orphanedAt, d.checkAt, d.announceAt = clock.Never, clock.Never, clock.Never
+	d.orphanedAt, d.checkAt = clock.Never, clock.Never
 	d.members, d.peers = make([]memberEdge, len(spec.Members)), make([]peerEdge, len(route))
 	for index := range d.peers {
 		d.peers[index] = peerEdge{decision: d, index: index, cover: protocol.State{Seen: route[index].Members}}
 	}
 	r.activeCount++
+	r.host.NoteOffer(now, offer, route[selfIndex].Members.Count(), now.Mono-createdAt)
 
 	initiatorIndex, _ := spec.FindMember(initiator)
 	distributor := route.FindAssignment(initiatorIndex)
@@ -116,22 +117,14 @@ func (d *relayed) merge(now clock.Now, other protocol.State) {
 	}
 	if d.state.Level != previousLevel {
 		if previousLevel > 0 {
-			d.relay.host.NoteLevelTime(&d.offer.Spec, now.Mono-d.announcedAt)
+			d.relay.host.NoteLevelTime(&d.offer.Spec, now.Mono-d.levelAt)
 		}
+		d.levelAt = now.Mono
 		d.pace.Update(now.Mono, d.state.Level)
-		advert, _ := d.relay.host.GetAdvert(now)
-		d.announceAt = d.announcedAt + d.pace.GetSpacing(now.Mono, d.state.Level, advert.Utilization)
 	}
-	if d.announceAt <= now.Mono || d.isSettling {
-		d.announce(now)
-	} else if d.state.Level != previousLevel {
-		d.setTimer()
+	if d.state.Level != previousLevel || d.isSettling {
+		d.reportToMembers(now, d.served)
 	}
-}
-
-func (d *relayed) announce(now clock.Now) {
-	d.announceAt, d.announcedAt = clock.Never, now.Mono
-	d.reportToMembers(now, d.served)
 }
 
 // finish passes a group result to every member and relay, and ends the exchange of levels.
@@ -162,7 +155,7 @@ func (d *relayed) closeInbounds() {
 func (d *relayed) setTimer() {
 	at := d.endAt
 	if !d.isOver() {
-		at = min(at, d.checkAt, d.orphanedAt, d.announceAt)
+		at = min(at, d.checkAt, d.orphanedAt)
 		if !d.isSettling {
 			at = min(at, d.settleAt)
 		}
@@ -176,10 +169,8 @@ func (d *relayed) runTimer(now clock.Now) {
 		return
 	}
 	if !d.isSettling && now.Mono >= d.settleAt {
-		d.isSettling, d.announceAt = true, now.Mono
-	}
-	if now.Mono >= d.announceAt {
-		d.announce(now)
+		d.isSettling = true
+		d.reportToMembers(now, d.served)
 	}
 	if now.Mono >= d.checkAt {
 		d.resendOffers(now)

@@ -29,8 +29,8 @@ const (
 type Host interface {
 	// ToMono converts a time of a spec, so that a relay with a wrong clock still settles on time.
 	ToMono(now clock.Now, wall time.Time) time.Duration
-	// GetAdvert returns the station's own load.
-	GetAdvert(now clock.Now) (wire.Advert, bool)
+	// NoteOffer reports a new decision of the given age, in which the relay serves memberCount members.
+	NoteOffer(now clock.Now, offer *wire.Offer, memberCount int, age time.Duration)
 	// NoteLevelTime reports how long a level took.
 	NoteLevelTime(spec *decision.Spec, elapsed time.Duration)
 }
