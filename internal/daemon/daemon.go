@@ -22,11 +22,8 @@ import (
 
 const (
 	// shutdownTimeout bounds the wait for slow clients, and then the wait for a stalled disk.
-	shutdownTimeout       = 5 * time.Second
-	storeRetryInterval    = time.Second
-	readinessPollInterval = 5 * time.Second
-	// startupPollInterval applies until the station is first ready, for at most readinessPollInterval.
-	startupPollInterval = 50 * time.Millisecond
+	shutdownTimeout    = 5 * time.Second
+	storeRetryInterval = time.Second
 )
 
 // ErrInterrupted is the result of a second signal during a drain.
@@ -178,70 +175,6 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	}
 	d.logger.Info("stopped")
 	return err
-}
-
-// superviseStation handles signals and logs changes of readiness, until the station must stop.
-func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) error {
-	ticker := time.NewTicker(startupPollInterval)
-	defer ticker.Stop()
-	startupEnd := time.Now().Add(readinessPollInterval)
-	isSignalled, wasReady, isFirstPoll := false, false, true
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-d.driver.drained:
-			return nil
-		case err := <-failures:
-			return err
-		case received := <-d.options.Signals:
-			switch {
-			case received == syscall.SIGHUP:
-				d.reloadFiles()
-			case isSignalled:
-				return ErrInterrupted
-			default:
-				isSignalled = true
-				_ = d.driver.Drain(ctx) // It fails only after driver.stop.
-			}
-		case <-ticker.C:
-			status, err := d.driver.GetStatus(ctx)
-			if isFirstPoll && !status.Ready && time.Now().Before(startupEnd) {
-				continue
-			}
-			ticker.Reset(readinessPollInterval)
-			switch {
-			case err != nil || status.Draining || status.Ready == wasReady && !isFirstPoll:
-			case status.Ready:
-				d.logger.Info("ready")
-			default:
-				d.logger.Warn("not ready", "reason", status.NotReadyReason)
-			}
-			wasReady, isFirstPoll = status.Ready, false
-		}
-	}
-}
-
-// reloadFiles replaces the fleet and key together, and the token and certificate each by itself.
-func (d *daemon) reloadFiles() {
-	err := errors.Join(d.reloadMembership(), d.server.reloadToken(), d.server.reloadCertificate())
-	d.driver.metrics.isReloadOK.Set(convertBool(err == nil))
-	if err != nil {
-		d.logger.Error("reload refused a file; its previous content stays in use", "error", err)
-	} else {
-		d.logger.Info("reloaded", "stations", len(d.driver.GetFleet().Stations()))
-	}
-}
-
-func (d *daemon) reloadMembership() error {
-	member, err := loadMembership(&d.config)
-	if err != nil {
-		return err
-	}
-	if member.self.ID != d.self {
-		return newFieldError("fleet_file", "the ID of station %s changed from %d to %d", d.config.Station, d.self, member.self.ID)
-	}
-	return d.driver.setMembership(member)
 }
 
 // closeSockets and closeStore skip what a failed start did not open.

@@ -208,7 +208,7 @@ func TestPauseOverDeadlineIsNotUnsaved(t *testing.T) {
 	f.advance(testDeadline + time.Second)
 	for _, station := range []int{1, restarted} {
 		if unsaved, decided := f.countEvents(station, id, decision.EventUnsaved), f.countEvents(station, id, decision.EventDecided); unsaved != 0 || decided != 1 {
-			t.Errorf("station %d: %d unsaved and %d decided events with a sound disk, expected 0 and 1", station, unsaved, decided)
+			t.Errorf("station %d: %d unsaved and %d decided events with a working disk, expected 0 and 1", station, unsaved, decided)
 		}
 	}
 }

@@ -70,7 +70,7 @@ func (r *Reconciler) continueRequests(now clock.Now, station fleet.StationID) {
 
 func (r *Reconciler) sendRequests(now clock.Now, p *peer) {
 	if budgetAt := r.requestBudget.getAvailableAt(); budgetAt > now.Mono && p.requests.Len() > 0 {
-		// The jitter grows with the number of competing peers, so that few of them wake in vain.
+		// The jitter grows with the number of competing peers, so that few of them wake without budget.
 		r.timers.Set(&p.timer, budgetAt+r.drawJitter(batchingDelay+time.Duration(len(r.peers))*5*time.Millisecond))
 		return
 	}

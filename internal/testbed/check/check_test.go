@@ -184,7 +184,7 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"no result while dark", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addFault(history.FaultStationOutage, 0, end)}},
 		{"late after an early pause", 3, check.RuleLateResult, []step{addAllNoGo, moveEntry("decided", deadline+second), addFault(history.FaultPause, second, 5*second)}},
 		{"late after a later kill", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addKill(40*second, history.DiskKeep)}},
-		{"unsaved with a sound disk", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addUnsaved}},
+		{"unsaved with a working disk", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addUnsaved}},
 		{"silence under a disk fault", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addFault(history.FaultDiskStall, second, end)}},
 		{"recovering forever with a current disk", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addKill(second, history.DiskKeep), addResult(40*second, decision.StatusRecovering)}},
 		{"uncertain result released early", 3, check.RuleEarlyResult, []step{addSplit, moveEntry("decided", 5*second)}},
@@ -204,7 +204,7 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"unknown with a current disk", 4, check.RuleOutcomeLost, []step{addAllGo, addKill(30*second, history.DiskKeep), addResult(40*second, decision.StatusUnknown)}},
 		{"recovering with no restart", 4, check.RuleOutcomeLost, []step{addAllGo, addResult(40*second, decision.StatusRecovering)}},
 		{"expired within the run", 4, check.RuleOutcomeLost, []step{addAllGo, addResult(40*second, decision.StatusExpired)}},
-		{"unsaved after GO with a sound new disk", 4, check.RuleOutcomeLost, []step{addAllGo, addKill(30*second, history.DiskEmpty), addResult(40*second, decision.StatusUnsaved)}},
+		{"unsaved after GO with a working new disk", 4, check.RuleOutcomeLost, []step{addAllGo, addKill(30*second, history.DiskEmpty), addResult(40*second, decision.StatusUnsaved)}},
 		{"pending after GO", 4, check.RuleOutcomeLost, []step{addAllGo, addResult(15*second, decision.StatusPending)}},
 		{"not found after GO", 4, check.RuleOutcomeLost, []step{addAllGo, addKill(30*second, history.DiskKeep), addNotFound(40 * second)}},
 		{"GO reported before it was on disk", 4, check.RuleOutcomeNotSaved, []step{addAllGo, addKill(30*second, history.DiskEmpty), addDiskRead(30*second, decision.StatusPending)}},
@@ -330,7 +330,7 @@ func TestSplitRate(t *testing.T) {
 	assertRules(t, checkSteps(t, addRuns(1, 100, 11, 0, 1)))
 	assertRules(t, checkSteps(t, addRuns(1, 100, 12, 0, 1)), check.RuleSplitRate)
 
-	// Many sound decisions must not hide a broken bound among the affected ones.
+	// Many unaffected decisions must not hide a broken bound among the affected ones.
 	result := checkSteps(t, addRuns(1, 100, 12, 0, target), addRuns(101, 900, 0, 0, 1), addFault(history.FaultStationOutage, 0, second))
 	assertRules(t, result, check.RuleSplitRate)
 	if result.ViolationCount != 1 || result.Splits.ComputeTail(12) != 1 {

@@ -12,12 +12,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-// Sink consumes one part. Append is safe for concurrent use. It retains neither entry nor anything
-// that entry points to. A Sink that can fail reports its first error when it is closed.
-type Sink interface {
-	Append(entry *Entry)
-}
-
 // Kind is the type of an Entry.
 type Kind string
 
@@ -141,107 +135,6 @@ type Open struct {
 	// Dissent means that the scenario has a controller vote NO or stay silent, which takes the
 	// decision out of the GO rate.
 	Dissent bool `json:"dissent,omitempty"`
-}
-
-// Mode says how a history was produced.
-type Mode string
-
-// Modes.
-const (
-	ModeSimulated Mode = "simulated"
-	ModeReal      Mode = "real"
-)
-
-// Header describes the run. The fields above Host are the same in every part of it.
-type Header struct {
-	Mode Mode `json:"mode"`
-	// Name is the scenario's name.
-	Name string `json:"name"`
-	// Scenario is the text of the scenario file.
-	Scenario string `json:"scenario"`
-	Seed     uint64 `json:"seed"`
-	// Start is the wall-clock time at which Entry.Time is zero, which is when the load starts.
-	Start time.Time `json:"start"`
-	// Duration is how long decisions are submitted for.
-	Duration time.Duration `json:"duration_ns"`
-	// Loss is the scenario's network.loss.
-	Loss float64 `json:"loss"`
-	// MaxClockError is the stations' setting.
-	MaxClockError time.Duration `json:"max_clock_error_ns"`
-	// Stations lists the whole fleet.
-	Stations  []Station `json:"stations"`
-	HostCount int       `json:"host_count"`
-
-	// Host is the index of the host that wrote this part.
-	Host int `json:"host"`
-	// MemoryFileSystem means that this host's data directories do not survive a power loss.
-	MemoryFileSystem bool `json:"memory_file_system,omitempty"`
-}
-
-// Station is one node of the fleet.
-type Station struct {
-	Name string `json:"name"`
-	// Tower is empty for a wired relay.
-	Tower string  `json:"tower,omitempty"`
-	X     float64 `json:"x"`
-	Y     float64 `json:"y"`
-	// Host is the index of the host that runs the station and its controller.
-	Host int `json:"host,omitempty"`
-}
-
-// FaultKind is a fault's kind, as scenario files spell it.
-type FaultKind string
-
-// Fault kinds.
-const (
-	FaultTowerOutage   FaultKind = "tower_outage"
-	FaultStationOutage FaultKind = "station_outage"
-	FaultLinkCut       FaultKind = "link_cut"
-	FaultPartition     FaultKind = "partition"
-	FaultLoss          FaultKind = "loss"
-	FaultDelay         FaultKind = "delay"
-	FaultTowerRate     FaultKind = "tower_rate"
-	FaultKill          FaultKind = "kill"
-	FaultPause         FaultKind = "pause"
-	FaultDiskStall     FaultKind = "disk_stall"
-	FaultDiskFull      FaultKind = "disk_full"
-	FaultClockSkew     FaultKind = "clock_skew"
-	// FaultDrain ends when its stations are ready again, which may be after Fault.End.
-	FaultDrain FaultKind = "drain"
-)
-
-// IsNetwork reports whether the link model applies the fault; the others act on processes.
-func (k FaultKind) IsNetwork() bool {
-	return k.TargetsTowers() || k == FaultStationOutage || k == FaultLinkCut || k == FaultPartition || k == FaultLoss
-}
-
-// TargetsTowers reports whether count and select choose towers.
-func (k FaultKind) TargetsTowers() bool {
-	return k == FaultTowerOutage || k == FaultDelay || k == FaultTowerRate
-}
-
-// Disk says which disk a killed station restarts with. The empty value means DiskKeep.
-type Disk string
-
-// Disks.
-const (
-	DiskKeep  Disk = "keep"
-	DiskEmpty Disk = "empty"
-	DiskStale Disk = "stale"
-)
-
-// Fault is one application of a fault. It lasts from Entry.Time to End.
-type Fault struct {
-	Kind FaultKind `json:"kind"`
-	// End is on the scale of Entry.Time, and may be after the end of the run.
-	End time.Duration `json:"end_ns"`
-	// Stations holds the indexes of the target stations; for a partition, those on one side.
-	Stations []int `json:"stations,omitempty"`
-	// Towers holds the names of the target towers.
-	Towers []string `json:"towers,omitempty"`
-	Disk   Disk     `json:"disk,omitempty"`
-	// Offset is what clock_skew adds to the targets' clocks.
-	Offset time.Duration `json:"offset_ns,omitempty"`
 }
 
 // Traffic is what the modelled network counted since the previous Traffic from the same counters.

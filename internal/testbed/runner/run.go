@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,8 +18,6 @@ const (
 	maxQueuedEntries = 1 << 15
 	// maxSubmitDelay is how late a decision may be submitted. Later ones fell into a pause of the host.
 	maxSubmitDelay = 2 * time.Second
-	// finalQueryDeadline bounds one station's final query, including all its pages.
-	finalQueryDeadline = time.Minute
 	// assumedDeadline is how long a host assumes that other hosts' planner-chosen deadlines can be.
 	assumedDeadline = time.Minute
 )
@@ -240,29 +237,6 @@ func (r *run) addDecision(id decision.ID, script *scenario.Decision, executeNotA
 	}
 }
 
-// sinkFunc adapts a function to history.Sink.
-type sinkFunc func(*history.Entry)
-
-func (f sinkFunc) Append(entry *history.Entry) { f(entry) }
-
-// loadEarlierParts restores what the controllers knew, so that they notice a decision that a disk lost.
-func (r *run) loadEarlierParts(paths []string) {
-	isSameRun := false
-	sink := sinkFunc(func(entry *history.Entry) {
-		if entry.Kind == history.KindHeader {
-			isSameRun = r.config.Hosts != nil && entry.Header.Start.Equal(r.config.Hosts.StartAt)
-		} else if isSameRun && entry.Decision != (decision.ID{}) && entry.Request >= 1 && entry.Request <= len(r.world.Decisions) {
-			r.addDecision(entry.Decision, &r.world.Decisions[entry.Request-1], entry.View.ExecuteNotAfter)
-		}
-	})
-	for _, path := range paths {
-		if err := history.ReadFile(path, func() history.Sink { return sink }); err != nil {
-			// The checker reports the damage. The stations must come back regardless.
-			r.logf("warning: %v", err)
-		}
-	}
-}
-
 // submitLoad opens this host's decisions at their times, and returns at the end of the load.
 func (r *run) submitLoad(ctx context.Context) {
 	skippedCount := 0
@@ -315,51 +289,4 @@ func (r *run) getScriptedEnd(plannedDeadline time.Duration) (end time.Duration) 
 // getCommonEnd returns when other hosts no longer need this host's relays, towers and answers.
 func (r *run) getCommonEnd() time.Duration {
 	return r.getScriptedEnd(assumedDeadline) + scenario.FinalQueryDelay + scenario.FinalQueryTimeout
-}
-
-// queryFinalResults reads every result again. A station that cannot answer has its disk read.
-func (r *run) queryFinalResults(ctx context.Context) {
-	if r.showsProgress && ctx.Err() == nil {
-		r.logf("%6.1fs  reading every station's results again", r.getElapsed().Seconds())
-	}
-	unsettled := make([]map[decision.ID]int, len(r.controllers))
-	query := func(call func(context.Context, *controller) error) {
-		_ = r.forEachStation(ctx, func(ctx context.Context, s *Station) error {
-			c := r.controllers[s.Index]
-			queryCtx, cancel := context.WithTimeout(ctx, finalQueryDeadline)
-			defer cancel()
-			if err := call(queryCtx, c); err != nil && ctx.Err() == nil {
-				unsettled[s.Index] = nil
-				c.recordFinalDisk(err)
-			}
-			return nil
-		})
-	}
-	query(func(ctx context.Context, c *controller) (err error) {
-		if !c.canAnswer() {
-			return errStationDown
-		}
-		if err := c.WaitUntilServing(ctx); err != nil {
-			return err
-		}
-		unsettled[c.Index], err = c.queryAll(ctx)
-		return err
-	})
-	hasUnsettled := func(decisions map[decision.ID]int) bool { return len(decisions) > 0 }
-	for timeout := time.Now().Add(scenario.FinalQueryTimeout); slices.ContainsFunc(unsettled, hasUnsettled) && time.Now().Before(timeout) && sleepFor(ctx, time.Second); {
-		query(func(ctx context.Context, c *controller) error { return c.queryEach(ctx, unsettled[c.Index]) })
-	}
-}
-
-var errStationDown = errors.New("the station is down or paused")
-
-func (c *controller) recordFinalDisk(cause error) {
-	if !errors.Is(cause, errStationDown) {
-		c.run.logf("warning: station %s did not answer the final query, so its disk is read: %v", c.Name, cause)
-	}
-	c.Kill()
-	c.recordDowntime(history.MaxTime)
-	if err := c.recordDisk(); err != nil {
-		c.run.fail(fmt.Errorf("read the disk of station %s: %w", c.Name, err))
-	}
 }

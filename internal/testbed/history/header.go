@@ -1,0 +1,51 @@
+package history
+
+import (
+	"time"
+)
+
+// Mode says how a history was produced.
+type Mode string
+
+// Modes.
+const (
+	ModeSimulated Mode = "simulated"
+	ModeReal      Mode = "real"
+)
+
+// Header describes the run. The fields above Host are the same in every part of it.
+type Header struct {
+	Mode Mode `json:"mode"`
+	// Name is the scenario's name.
+	Name string `json:"name"`
+	// Scenario is the text of the scenario file.
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+	// Start is the wall-clock time at which Entry.Time is zero, which is when the load starts.
+	Start time.Time `json:"start"`
+	// Duration is how long decisions are submitted for.
+	Duration time.Duration `json:"duration_ns"`
+	// Loss is the scenario's network.loss.
+	Loss float64 `json:"loss"`
+	// MaxClockError is the stations' setting.
+	MaxClockError time.Duration `json:"max_clock_error_ns"`
+	// Stations lists the whole fleet.
+	Stations  []Station `json:"stations"`
+	HostCount int       `json:"host_count"`
+
+	// Host is the index of the host that wrote this part.
+	Host int `json:"host"`
+	// MemoryFileSystem means that this host's data directories do not survive a power loss.
+	MemoryFileSystem bool `json:"memory_file_system,omitempty"`
+}
+
+// Station is one node of the fleet.
+type Station struct {
+	Name string `json:"name"`
+	// Tower is empty for a wired relay.
+	Tower string  `json:"tower,omitempty"`
+	X     float64 `json:"x"`
+	Y     float64 `json:"y"`
+	// Host is the index of the host that runs the station and its controller.
+	Host int `json:"host,omitempty"`
+}
