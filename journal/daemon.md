@@ -52,6 +52,5 @@ The figures include the HTTP API.
 | Mean | 15.7 | 80, 100 | 33 | 329 |
 | Busiest | 68.9 | 889, 1,037 | 76 | 1,162 |
 
-Anonymous memory was 7.7 MB at the median and 8.7 MB at most. RSS was 39 MB, above the 30 MB target: the other 32 MB are
-mapped files, chiefly the executable, which all stations of a machine share. A binary with the daemon and the stand-in
-engine alone, built without cgo, had 23 MB. Unmapping those pages would lower the figure and free nothing.
+Anonymous memory was 7.7 MB at the median and 8.7 MB at most. [memory.md](memory.md) accounts for the rest of the RSS.
+A binary with the daemon and the stand-in engine alone, built without cgo, had an RSS of 23 MB.

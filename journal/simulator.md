@@ -30,8 +30,8 @@ while the next window runs.
 ## Measurements
 
 Wall time per simulated second of the simulator alone: 2,000 stub engines, 200,000 datagrams, 100,000
-syncs (the workload of `BenchmarkStormTraffic`). Three alternating runs on a 32-core Xeon with other work
-on it (load average about 8).
+syncs (the workload of `BenchmarkStormTraffic`). Three alternating runs on a shared 32-core Xeon
+(load average about 8).
 
 | Variant | Workers | ms per simulated second |
 |---|---|---|

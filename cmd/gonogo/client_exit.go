@@ -80,7 +80,7 @@ func (s *stationSession) describeFailure(ctx context.Context, err error) error {
 	if _, ok := errors.AsType[*client.IndeterminateError](err); ok {
 		failure.code = exitCodeIndeterminate
 	} else if errors.Is(ctx.Err(), context.Canceled) {
-		failure.message = "interrupted; the station may still complete the request"
+		failure.message = "interrupted before the station answered"
 	} else if _, ok := errors.AsType[*client.TransportError](err); ok {
 		failure.code = exitCodeUnavailable
 	} else if refusal, ok := errors.AsType[*client.Error](err); ok {
