@@ -64,7 +64,7 @@ func TestAdversariesBreakOtherEngines(t *testing.T) {
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			result := runExperiment(t, test.adversary, 40, 1, test.newEngine)
+			result := runExperiment(t, test.adversary, 80, 1, test.newEngine)
 			if test.expectedRule == "" && !result.ExceedsBound {
 				t.Errorf("split rate %.3f was not found to exceed the bound", result.SplitRate)
 			}

@@ -122,6 +122,8 @@ func (w *trafficWatcher) observeStart(to int) (hasStarted bool) {
 // still one level behind by then.
 func watchSilence(a *attack) sim.Hooks {
 	const answerTimeout, victimDelay = 200 * time.Millisecond, 400 * time.Millisecond
+	// While the links' start-up probes last, even an acknowledgement seems to be answered.
+	const learningTime = time.Second
 	watcher := trafficWatcher{attack: a}
 	var sentCounts [groupSize][groupSize]int
 	isAlwaysAnswered := map[int]bool{}
@@ -139,7 +141,8 @@ func watchSilence(a *attack) sim.Hooks {
 				a.simulation.Schedule(now+answerTimeout, func() {
 					wasAlwaysAnswered, isKnown := isAlwaysAnswered[size]
 					isAnswered := sentCounts[to][from] > sentCount
-					a.isCut = a.isCut || wasAlwaysAnswered && !isAnswered
+					hasLearned := now > a.simulation.GetLoadStart()+learningTime
+					a.isCut = a.isCut || hasLearned && wasAlwaysAnswered && !isAnswered
 					isAlwaysAnswered[size] = isAnswered && (wasAlwaysAnswered || !isKnown)
 				})
 			}
