@@ -67,6 +67,8 @@ type Link struct {
 	// advertHeardAt is distantPast for a peer that has sent no advert.
 	advertHeardAt       time.Duration
 	suspected, draining bool
+	// isRemoved means that the peer has left the fleet. Owners may still hold the link and its streams.
+	isRemoved bool
 }
 
 func newLink(t *Transport, peer *fleet.Station) *Link {
@@ -131,7 +133,7 @@ func (l *Link) SendControl(now clock.Now, message []byte) {
 
 // wakeBy moves the link's timer earlier. An early wakeup is harmless: transmit recomputes the time.
 func (l *Link) wakeBy(at time.Duration) {
-	if at < l.wakeAt {
+	if at < l.wakeAt && !l.isRemoved {
 		l.setWake(at)
 	}
 }
@@ -155,6 +157,13 @@ func (l *Link) reset(now clock.Now) {
 		}
 	}
 	l.notifyOwners(now, true)
+}
+
+// remove stops the link permanently. If the peer rejoins the fleet, its new link uses the same handles.
+func (l *Link) remove(now clock.Now) {
+	l.isRemoved, l.suspected = true, true
+	l.setWake(clock.Never)
+	l.notifyOwners(now, false)
 }
 
 func (l *Link) notifyOwners(now clock.Now, restarted bool) {

@@ -85,7 +85,7 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame) {
 	sentAt, isRecent := l.path.findSendTime(now.Mono, largest, age)
 	if largest >= l.nextAck {
 		l.nextAck, l.lastAckedAt, l.suspected = largest+1, now.Mono, false
-		if l.probeCount = max(l.probeCount-1, 0); l.probeCount == 0 {
+		if l.probeCount = max(l.probeCount-1, 0); l.probeCount == 0 && len(l.control) == 0 {
 			l.probeUntil = 0
 		}
 		l.silentSince = clock.Never

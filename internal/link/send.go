@@ -1,6 +1,7 @@
 package link
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -168,7 +169,7 @@ func (l *Link) transmit(now clock.Now) {
 		isStale := now.Mono-l.silentSince > l.getSuspectTime() || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
 		if !isEstablished || isStale && now.Mono-l.initiatedAt > initiationInterval {
 			l.initiatedAt = now.Mono
-			l.recordSent(now, t.emit(now, l.peer.ID, l.address, t.sessions.Initiate(now.Mono, l.peer.ID, t.arena)), true)
+			l.recordSent(now, t.emit(now, l.peer.ID, l.chooseAddress(now.Mono), t.sessions.Initiate(now.Mono, l.peer.ID, t.arena)), true)
 		}
 		if isEstablished {
 			l.sendFrame(now)
@@ -179,6 +180,14 @@ func (l *Link) transmit(now clock.Now) {
 		sendAt = max(l.getSendAt(now.Mono, isEstablished), now.Mono+earlySend+1)
 	}
 	l.setWake(sendAt)
+}
+
+// chooseAddress also tries the fleet's address of a silent peer, since a learned NAT mapping expires.
+func (l *Link) chooseAddress(now time.Duration) netip.AddrPort {
+	if l.address != l.peer.Address && now-l.silentSince > l.getSuspectTime() && l.transport.random.IntN(2) == 0 {
+		return l.peer.Address
+	}
+	return l.address
 }
 
 func (l *Link) recordSent(now clock.Now, wireBytes int, needsAck bool) {
@@ -216,7 +225,7 @@ func (l *Link) sendFrame(now clock.Now) {
 	l.ackAt = clock.Never
 	l.path.recordSendTime(now.Mono, counter)
 	t.plaintext = frame.Append(t.plaintext[:0])
-	wireBytes := t.emit(now, l.peer.ID, l.address, t.sessions.Seal(l.peer.ID, t.arena, t.plaintext))
+	wireBytes := t.emit(now, l.peer.ID, l.chooseAddress(now.Mono), t.sessions.Seal(l.peer.ID, t.arena, t.plaintext))
 	l.recordSent(now, wireBytes, frame.NeedsAck)
 	if l.advertHeardAt == distantPast {
 		t.usage.memberSentBytes.Add(now.Mono, float64(wireBytes))

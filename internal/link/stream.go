@@ -11,7 +11,7 @@ import (
 
 // Owner is told what happens to the link under its stream.
 type Owner interface {
-	// NotePeerChanged is called when Link.IsReachable or Link.IsDraining changes, and, with
+	// NotePeerChanged is called when Link.IsReachable or Link.CanRelay changes, and, with
 	// restarted set, when the peer has lost its state. Streams then bind again by themselves.
 	NotePeerChanged(now clock.Now, restarted bool)
 }
@@ -100,12 +100,15 @@ func (s *Stream) Finish(now clock.Now, update wire.Update, interval time.Duratio
 // Retract is Finish for a value that matters only to a peer that has used the stream. It saves
 // sending an offer in order to take it back.
 func (s *Stream) Retract(now clock.Now, update wire.Update) {
-	if s != nil && s.isBound {
+	if s.IsBound() {
 		s.Finish(now, update, s.interval)
 	} else {
 		s.Close()
 	}
 }
+
+// IsBound reports whether the peer has acknowledged the binding. Its host may still have ignored it.
+func (s *Stream) IsBound() bool { return s != nil && s.isBound }
 
 // Close abandons the stream. It does nothing on a nil or closed stream.
 func (s *Stream) Close() {
@@ -182,9 +185,11 @@ func (l *Link) deliverLocal(now clock.Now) {
 	l.dropClosedStreams()
 }
 
-// dropClosedStreams compacts the list of streams in amortized constant time.
+// dropClosedStreams compacts the lists of streams in amortized constant time.
 func (l *Link) dropClosedStreams() {
 	if len(l.streams) > 2*l.openCount {
-		l.streams = slices.DeleteFunc(l.streams, func(s *Stream) bool { return s.isClosed })
+		isClosed := func(s *Stream) bool { return s.isClosed }
+		// Acknowledgements also compact queued, but a dead peer sends none.
+		l.streams, l.queued = slices.DeleteFunc(l.streams, isClosed), slices.DeleteFunc(l.queued, isClosed)
 	}
 }

@@ -168,6 +168,10 @@ func (t *Transport) Transmit(now clock.Now) (datagrams []Datagram, wakeAt time.D
 	}
 	datagrams = t.datagrams
 	t.datagrams, t.arena = t.datagrams[:0], t.arena[:0]
+	if len(t.loopback.queued) > 0 {
+		// An owner reacted to a suspected peer with a local stream, which needs DeliverLocal.
+		return datagrams, now.Mono
+	}
 	return datagrams, max(t.timers.GetNext(), t.busyUntil)
 }
 
@@ -193,14 +197,24 @@ func (t *Transport) Drain() { t.draining = true }
 // SetFleet replaces the fleet. rekeyed lists the peers whose sessions were dropped.
 func (t *Transport) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, rekeyed []fleet.StationID) {
 	t.self, t.fleet, t.loopback.peer = self, f, self
-	for _, l := range t.links {
-		if station := f.FindByID(l.peer.ID); station != nil {
-			if station.Address != l.peer.Address {
-				l.address = station.Address
-			}
-			l.peer = station
+	// Owners may call GetLink when notified, so the table changes first.
+	previous := t.links
+	t.links = make([]*Link, 0, len(previous))
+	for _, l := range previous {
+		station := f.FindByID(l.peer.ID)
+		if station == nil {
+			delete(t.byPeer, l.peer.ID)
+			continue
 		}
-		if slices.Contains(rekeyed, l.peer.ID) {
+		if station.Address != l.peer.Address {
+			l.address = station.Address
+		}
+		l.peer, t.links = station, append(t.links, l)
+	}
+	for _, l := range previous {
+		if t.byPeer[l.peer.ID] != l {
+			l.remove(now)
+		} else if slices.Contains(rekeyed, l.peer.ID) {
 			l.reset(now)
 		}
 	}
