@@ -13,8 +13,14 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
-// maxInbounds bounds the streams that peers can open for one decision.
-const maxInbounds = 8 * protocol.MaxMembers
+// maxInbounds is one stream from each member, each relay of the route and the initiator.
+const maxInbounds = protocol.MaxMembers + wire.MaxRelays + 1
+
+// inboundStream is the newest stream that one station has opened in one role.
+type inboundStream struct {
+	link.Inbound
+	direction wire.Direction
+}
 
 // relayed is one decision at one relay.
 type relayed struct {
@@ -45,7 +51,7 @@ type relayed struct {
 	peers   []peerEdge
 	// early holds what other relays sent before the offer.
 	early    []*peerSink
-	inbounds []link.Inbound
+	inbounds []inboundStream
 	// upstream is the route index of the relay that the offer came from or, at the initiator, went to.
 	upstream int
 
@@ -61,7 +67,7 @@ func (d *relayed) start(now clock.Now, offer *wire.Offer, sender fleet.StationID
 		route = append(slices.Clip(route), wire.Assignment{Relay: initiator})
 	}
 	createdAt, selfIndex := r.host.ToMono(now, d.id.CreatedAt()), route.FindRelay(r.self)
-	if selfIndex < 0 || createdAt+spec.Deadline < now.Mono || createdAt > now.Mono+time.Minute {
+	if selfIndex < 0 || route.FindRelay(sender) < 0 || createdAt+spec.Deadline < now.Mono || createdAt > now.Mono+time.Minute {
 		return false
 	}
 	d.offer, d.route, d.selfIndex, d.all = offer, route, selfIndex, protocol.AllMembers(len(spec.Members))
@@ -85,18 +91,25 @@ func (d *relayed) start(now clock.Now, offer *wire.Offer, sender fleet.StationID
 	d.openPeers(now, distributor)
 	d.serveMembers(now, route[selfIndex].Members)
 	for _, sink := range d.early {
-		sink.attach(now)
+		sink.attach(now, false)
 	}
 	d.early = nil
 	d.checkCoverage(now)
 	return true
 }
 
-func (d *relayed) addInbound(inbound link.Inbound) bool {
-	if len(d.inbounds) >= maxInbounds {
+// addInbound replaces the sender's previous stream, so that repeated failovers cannot reach maxInbounds.
+func (d *relayed) addInbound(inbound link.Inbound, direction wire.Direction) bool {
+	index := slices.IndexFunc(d.inbounds, func(s inboundStream) bool { return s.Link == inbound.Link && s.direction == direction })
+	switch {
+	case index >= 0 && !d.inbounds[index].IsNewerThan(inbound):
+		d.inbounds[index].Close()
+		d.inbounds[index].Inbound = inbound
+	case index < 0 && len(d.inbounds) < maxInbounds:
+		d.inbounds = append(d.inbounds, inboundStream{inbound, direction})
+	default:
 		return false
 	}
-	d.inbounds = append(d.inbounds, inbound)
 	return true
 }
 

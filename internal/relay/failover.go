@@ -23,7 +23,7 @@ func (d *relayed) checkCoverage(now clock.Now) {
 		return
 	}
 	assigned := d.route[d.selfIndex].Members
-	if d.upstream >= 0 && d.upstream != d.selfIndex && !d.peers[d.upstream].isUsable() {
+	if d.upstream != d.selfIndex && !d.peers[d.upstream].isUsable() {
 		d.openAllPeers(now)
 	}
 	var covered, preferred protocol.MemberSet
@@ -74,7 +74,7 @@ func (d *relayed) adopt(now clock.Now, orphans protocol.MemberSet) {
 
 // isUsable reports whether the peer's cover can be relied on. A standby exchanges with the
 // distributor alone, and assumes that the other relays work.
-func (e *peerEdge) isUsable() bool { return !e.isOpen || e.link.CanRelay() }
+func (e *peerEdge) isUsable() bool { return !e.isOpen || e.link.CanRelay() && !e.isIgnoringOffer }
 
 func (d *relayed) openAllPeers(now clock.Now) {
 	for index := range d.offer.Route {

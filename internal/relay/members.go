@@ -76,7 +76,7 @@ func (d *relayed) reportToMembers(now clock.Now, members protocol.MemberSet) {
 
 func (d *relayed) bindMember(inbound link.Inbound) link.Sink {
 	index, isMember := d.offer.Spec.FindMember(inbound.Link.Peer().ID)
-	if !isMember || d.members[index].decision == nil || d.isOver() || !d.addInbound(inbound) {
+	if !isMember || d.members[index].decision == nil || d.isOver() || !d.addInbound(inbound, wire.MemberToRelay) {
 		return nil
 	}
 	return &d.members[index]

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -22,6 +23,9 @@ type peerEdge struct {
 	cover protocol.State
 	// isOpen means that this relay exchanges with the peer; link is still nil if it is not in the fleet.
 	isOpen, hasOffered, hasBound, hasReported bool
+	// wasOfferAcked is the state at the last check. isIgnoringOffer means that the peer acknowledged the
+	// offer and opened no stream for a further check, as with a wrong clock or at maxDecisions.
+	wasOfferAcked, isIgnoringOffer bool
 }
 
 // openPeers starts the streams that a healthy run needs. The offer travels from the initiator to
@@ -51,7 +55,8 @@ func (e *peerEdge) open(now clock.Now, withOffer bool) {
 	binding := wire.Binding{Direction: wire.RelayToRelay, ID: d.id}
 	if withOffer {
 		binding.Offer = d.offer
-	} else if !e.hasBound {
+	}
+	if e.wasOfferAcked = false; !e.hasBound {
 		d.checkAt = min(d.checkAt, now.Mono+d.getResendDelay())
 	}
 	e.stream.Close()
@@ -63,12 +68,20 @@ func (d *relayed) getResendDelay() time.Duration {
 	return offerResendDelay + time.Duration(min(d.selfIndex, 2*maxAdoptionRank))*adoptionStagger
 }
 
-// resendOffers covers for a distributor that could not reach a relay, and for a relay that restarted.
+// resendOffers covers for a distributor that could not reach a relay, and for a relay that restarted
+// or ignored the offer.
 func (d *relayed) resendOffers(now clock.Now) {
 	d.checkAt = clock.Never
 	for index := range d.peers {
-		if e := &d.peers[index]; e.isOpen && !e.hasBound && !e.hasOffered && e.link.IsReachable() {
+		switch e := &d.peers[index]; {
+		case !e.isOpen || e.hasBound || !e.link.IsReachable():
+		case !e.hasOffered:
 			e.open(now, true)
+		case e.wasOfferAcked && e.stream.IsBound():
+			e.isIgnoringOffer = true
+			e.open(now, true)
+		default:
+			e.wasOfferAcked, d.checkAt = e.stream.IsBound(), min(d.checkAt, now.Mono+offerResendDelay)
 		}
 	}
 }
@@ -89,8 +102,8 @@ func (d *relayed) reportToPeers(now clock.Now) {
 	}
 	for index := range d.peers {
 		e := &d.peers[index]
-		// A standby is told only that members need it, and the initiator not even that.
-		isStandbyNeeded := update.Kind == wire.UpdateCover && index < len(d.offer.Route)
+		// A standby is told only that members need it, and the initiator only if it is the only standby.
+		isStandbyNeeded := update.Kind == wire.UpdateCover && (index < len(d.offer.Route) || len(d.offer.Route) == 1)
 		if e.stream != nil && (d.route[index].Members != 0 || e.cover.Seen != 0 || isStandbyNeeded) {
 			e.stream.Set(now, update, d.pace.GetRelayInterval(now, e.link))
 		}
@@ -105,32 +118,34 @@ type peerSink struct {
 	buffered wire.Update
 }
 
-func (d *relayed) bindPeer(now clock.Now, inbound link.Inbound) link.Sink {
+func (d *relayed) bindPeer(now clock.Now, inbound link.Inbound, isRepeatedOffer bool) link.Sink {
 	sink := &peerSink{decision: d, inbound: inbound}
 	if d.offer == nil {
-		if !d.addInbound(inbound) {
+		if !d.addInbound(inbound, wire.RelayToRelay) {
 			return nil
 		}
+		d.early = slices.DeleteFunc(d.early, func(s *peerSink) bool { return s.inbound.Link == inbound.Link })
 		d.early = append(d.early, sink)
 		return sink
 	}
-	sink.attach(now)
-	if d.isOver() || !d.addInbound(inbound) {
+	sink.attach(now, isRepeatedOffer)
+	if d.isOver() || !d.addInbound(inbound, wire.RelayToRelay) {
 		return nil
 	}
 	d.checkCoverage(now)
 	return sink
 }
 
-func (s *peerSink) attach(now clock.Now) {
+func (s *peerSink) attach(now clock.Now, isRepeatedOffer bool) {
 	d := s.decision
 	index := d.route.FindRelay(s.inbound.Link.Peer().ID)
 	if index < 0 || index == d.selfIndex {
 		return
 	}
 	s.edge = &d.peers[index]
-	s.edge.hasBound = true
-	if !s.edge.isOpen {
+	s.edge.hasBound, s.edge.isIgnoringOffer = true, false
+	// A peer repeats the offer because it has no stream from this relay, even if it acknowledged one.
+	if !s.edge.isOpen || isRepeatedOffer && s.edge.stream.IsBound() {
 		s.edge.open(now, false)
 		if d.isOver() {
 			s.edge.stream.Finish(now, d.result, d.pace.GetResultInterval(d.result))

@@ -20,8 +20,8 @@ const (
 	// maxDecisions bounds memory. Admission refuses far below it; beyond it offers are ignored, and
 	// the route's other relays take over.
 	maxDecisions = 1 << 16
-	// placeholderLifetime is how long streams wait for the offer of their decision. It exceeds
-	// every resend delay, so a stream that is forgotten has been replaced by an offer.
+	// placeholderLifetime is how long streams wait for the offer of their decision. If the offer
+	// comes later, a repeated offer makes the sender open its stream again.
 	placeholderLifetime = 20 * time.Second
 )
 
@@ -75,10 +75,11 @@ func (r *Relay) Bind(now clock.Now, inbound link.Inbound, binding wire.Binding) 
 	if d == nil {
 		return nil
 	}
+	isRepeatedOffer := d.offer != nil && binding.Offer != nil
 	if d.offer == nil && binding.Offer != nil && !d.start(now, binding.Offer, sender) {
 		return nil
 	}
-	return d.bindPeer(now, inbound)
+	return d.bindPeer(now, inbound, isRepeatedOffer)
 }
 
 func (r *Relay) getDecision(now clock.Now, id decision.ID) *relayed {
