@@ -19,11 +19,25 @@ const (
 	// offerBytesPerMember is what opening a decision costs its initiator's relay, with repeats.
 	offerBytesPerMember = 120
 
+	// offerCopies and bytesPerEntry were fitted to the payload that relays send under overload.
+	offerCopies   = 1.4
+	bytesPerEntry = 1.28
+
+	// Reservations may take between these shares of a relay's capacity, falling by latenessGain
+	// for each unit of lateness above latenessLimit.
+	minPayloadShare = 0.45
 	maxPayloadShare = 0.75
+	latenessLimit   = 0.95
+	latenessGain    = 8
+	// maxMeasuredShare limits the payload that is actually sent, which includes long decisions.
+	maxMeasuredShare = 0.85
 
 	// An offer older than reserveMaxAge was held up by an outage. It is a backlog, not a sign of load.
 	reserveMaxAge  = 2 * time.Second
 	reserveHorizon = 15 * time.Second
+
+	// One station may open as much as ownTowerShares stations' shares of its tower carry.
+	ownTowerShares = 10
 
 	busyRetryAfter = time.Second
 )
@@ -47,8 +61,8 @@ func (p *Planner) Reserve(now clock.Now, offer *wire.Offer, memberCount int, age
 	offerBytes := (memberCount+1)*specBytes + (memberCount+len(spec.Members))*len(wire.Seal{}) + peerCount*len(spec.ID)
 	// On average a decision stops halfway. The levels of a long one show in the measured payload instead.
 	levelCount := min(spec.Rounds/2, int(reserveHorizon/max(spec.LevelTime, 1)))
-	entryBytes := (memberCount + peerCount) * levelCount * min(link.GetCopyCount(p.advert.Loss), 3)
-	p.reservedBytes.Add(now.Mono, Tune["reserve"]*float64(offerBytes)+Tune["entry"]*float64(entryBytes))
+	entryCount := (memberCount + peerCount) * levelCount * min(link.GetCopyCount(p.advert.Loss), 3)
+	p.reservedBytes.Add(now.Mono, offerCopies*float64(offerBytes)+bytesPerEntry*float64(entryCount))
 }
 
 // getOwnUtilization returns the share in use of what payload may take of capacity, in bytes per
@@ -58,9 +72,9 @@ func (p *Planner) Reserve(now clock.Now, offer *wire.Offer, memberCount int, age
 func (p *Planner) getOwnUtilization(now clock.Now, usage link.Usage, capacity float64) float64 {
 	share := maxPayloadShare
 	if usage.Fade == 0 { // Fades make levels late at any load.
-		share = min(max(share-Tune["lateGain"]*(p.lateness-Tune["late"]), Tune["minPayload"]), share)
+		share = min(max(share-latenessGain*(p.lateness-latenessLimit), minPayloadShare), share)
 	}
-	return max(p.reservedBytes.Get(now.Mono)/share, usage.PayloadRate/Tune["measured"]) / capacity
+	return max(p.reservedBytes.Get(now.Mono)/share, usage.PayloadRate/maxMeasuredShare) / capacity
 }
 
 // GetUtilization returns the reserved share of the capacity that this station's decisions draw on.
@@ -76,7 +90,7 @@ func (p *Planner) GetUtilization(now clock.Now) float64 {
 // look at the size of the group, so large groups are not starved.
 func (p *Planner) Admit(now clock.Now, plan *Plan) error {
 	// The relay's advert does not yet include what this station admitted in the last moments.
-	ownRate := min(p.self.Link.Rate.BytesPerSecond(), p.placement.getTowerShare(p.self)*Tune["cell"]/2)
+	ownRate := min(p.self.Link.Rate.BytesPerSecond(), p.placement.getTowerShare(p.self)*ownTowerShares)
 	utilization := max(plan.utilization, p.admittedBytes.Get(now.Mono)/(ownRate*maxPayloadShare))
 	p.credit = min(p.credit+min(max((shedEnd-utilization)/(shedEnd-shedStart), 0), 1), 2)
 	if p.credit < 1 || plan.isCrowdedOut {

@@ -11,6 +11,10 @@ import (
 )
 
 const (
+	// targetLoad is the share of nominal capacity that a relay plans to use.
+	targetLoad = 0.9
+	// The floor changes by the load to the power of floorGain each second.
+	floorGain = 1.5
 	// usualRelayPeers is the number of other relays that an area relay keeps busy under load.
 	usualRelayPeers = 14
 	// busyFrameBytes is the size of a frame under load.
@@ -27,7 +31,7 @@ const (
 // getCapacity returns the bytes per second, in each direction, of relay's own link and of its
 // cell's share of the towers.
 func (p *Placement) getCapacity(relay *fleet.Station) (own, tower float64) {
-	return relay.Link.Rate.BytesPerSecond() * Tune["own"], p.cells[relay.ID].towerShare * Tune["tower"]
+	return relay.Link.Rate.BytesPerSecond() * targetLoad, p.cells[relay.ID].towerShare * targetLoad
 }
 
 // getBusyInterval returns the seconds between frames at which relay can keep all its usual links
@@ -39,7 +43,7 @@ func (p *Placement) getBusyInterval(relay *fleet.Station) float64 {
 	}
 	own, tower := p.getCapacity(relay)
 	memberBytes := memberCount * busyFrameBytes
-	relayBytes := float64(min(len(p.relays)-1, usualRelayPeers)) * busyFrameBytes / Tune["relayShare"]
+	relayBytes := float64(min(len(p.relays)-1, usualRelayPeers)) * busyFrameBytes / relayIntervalShare
 	if relay.RelayOnly {
 		return memberBytes / min(own, tower)
 	}
@@ -71,10 +75,10 @@ func (p *Planner) updateAdvert(now clock.Now, elapsed time.Duration) {
 	load := max(usage.SentRate/own, usage.ReceivedRate/survival/own, upRate/tower, downRate/tower, 1e-6)
 	if usage.QueuedShare > queuedShareLimit && load > minLoad {
 		// The tower has less room than nominal, or carries traffic that the relay cannot see.
-		load = max(load, 1+(usage.QueuedShare-queuedShareLimit)*Tune["queue"])
+		load = max(load, 1+0.8*(usage.QueuedShare-queuedShareLimit))
 	}
 	capacity := max(usage.SentRate/min(load, 1.2), 1)
-	floor := p.advert.FloorInterval.Seconds() * math.Pow(max(load, 0.1), Tune["gain"]*min(elapsed.Seconds(), 1))
+	floor := p.advert.FloorInterval.Seconds() * math.Pow(max(load, 0.1), floorGain*min(elapsed.Seconds(), 1))
 	// The lower limit saves the controller a long climb when load arrives.
 	floor = max(floor, 0.6*min(load, 1)*p.placement.getBusyInterval(p.self)/(1-min(usage.PayloadRate/capacity, maxPayloadShare)), link.MinInterval.Seconds())
 	utilization := p.getOwnUtilization(now, usage, capacity)

@@ -67,6 +67,9 @@ func newModel(topology Topology, members, relays []*fleet.Station) *model {
 	return m
 }
 
+// fadeRecoveryTime is the wait for the next frame after a fade.
+const fadeRecoveryTime = 0.022
+
 // syncTime is the allowance for one sync and the wakeups of a level.
 const syncTime = 0.004
 
@@ -78,7 +81,7 @@ func (m *model) getFixedTime(network wire.Advert) float64 {
 	if fade := network.Fade.Seconds(); fade > 0 {
 		// A level waits for the longest of the fades that overlap it.
 		fadingCount := m.nodeCount * (1 - math.Sqrt(1-network.Loss)) * (1 + m.pathTime/fade)
-		fixed += fade * Tune["fade"] * math.Pow(math.Log1p(fadingCount), 1.4)
+		fixed += (fade + fadeRecoveryTime) * math.Pow(math.Log1p(fadingCount), 1.4)
 	}
 	return fixed
 }
@@ -92,7 +95,7 @@ func (m *model) getSlotCount(network wire.Advert) float64 {
 		if network.Fade > 0 {
 			lostSlots /= 2
 		}
-		slots += lostSlots * Tune["slots"]
+		slots += 0.7 * lostSlots
 	}
 	return slots
 }

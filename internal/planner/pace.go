@@ -16,6 +16,11 @@ const (
 	// A decision that is behind its schedule speeds up, and one that is ahead slows down, within these factors.
 	maxSpeedup  = 3
 	maxSlowdown = 2
+	// A level crosses a slow member's link twice and a link between relays once, and there are more of the latter.
+	memberIntervalShare = 0.55
+	relayIntervalShare  = 1.1
+	// slackShare of a member's lead over the slowest member goes into a longer interval.
+	slackShare = 0.4
 	// vetoInterval paces a NO, which controllers wait for to release their interlocks.
 	vetoInterval = 40 * time.Millisecond
 )
@@ -45,13 +50,18 @@ func NewPace(spec *decision.Spec, f *fleet.Fleet, createdAt time.Duration) Pace 
 func (p *Pace) Update(now time.Duration, level protocol.Level) {
 	lag := float64(now-p.createdAt)/float64(max(p.spec.LevelTime, time.Millisecond)) - float64(level) - startupLevels
 	// Chance alone moves a run by about the square root of its length.
-	halvingLag := math.Sqrt(float64(p.spec.Rounds)) * Tune["halving"]
+	halvingLag := 0.3 * math.Sqrt(float64(p.spec.Rounds))
+	// A decision that an outage held up, and that still has time, leaves the links to those that have none.
+	spareLevels := float64(p.createdAt+p.spec.SettleAt-now)/float64(max(p.spec.LevelTime, time.Millisecond)) - float64(p.spec.Rounds-int(level))
+	if lag > float64(p.spec.Rounds)/4 {
+		lag = min(lag, float64(p.spec.Rounds)/2-spareLevels)
+	}
 	p.interval = clock.Scale(p.spec.FrameInterval, min(max(math.Exp2(-lag/halvingLag), 1.0/maxSpeedup), maxSlowdown))
 }
 
 // GetRelayInterval returns the frame interval between two relays.
 func (p *Pace) GetRelayInterval(now clock.Now, l *link.Link) time.Duration {
-	return clock.Scale(max(p.interval, l.GetFloorInterval(now)), Tune["relayShare"])
+	return clock.Scale(max(p.interval, l.GetFloorInterval(now)), relayIntervalShare)
 }
 
 // GetMemberInterval returns the frame interval between member and its relay. A level waits for the
@@ -59,7 +69,7 @@ func (p *Pace) GetRelayInterval(now clock.Now, l *link.Link) time.Duration {
 func (p *Pace) GetMemberInterval(now clock.Now, l *link.Link, member *fleet.Station) time.Duration {
 	interval := max(p.interval, l.GetFloorInterval(now))
 	slack := min(max(p.slowestDelay-member.Link.Delay, 0), 2*interval)
-	return clock.Scale(interval, Tune["memberShare"]) + clock.Scale(slack, Tune["slackShare"])
+	return clock.Scale(interval, memberIntervalShare) + clock.Scale(slack, slackShare)
 }
 
 // GetResultInterval returns the frame interval for a group result.

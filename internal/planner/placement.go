@@ -9,6 +9,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/link"
 )
 
+// A cell has about this many stations, unless its tower has fewer.
+const (
+	minCellSize = 14
+	maxCellSize = 48
+)
+
 // Placement says which stations relay for which. It is a function of the fleet file alone, and
 // is immutable. Stations need not agree on it, since every decision carries its own route.
 type Placement struct {
@@ -53,8 +59,7 @@ func newPlacement(f *fleet.Fleet) *Placement {
 	slices.SortStableFunc(members, func(a, b *fleet.Station) int { return cmp.Compare(a.Tower.Name, b.Tower.Name) })
 	for rest := slices.Clone(members); len(rest) > 0; {
 		towerSize := p.towerSizes[rest[0].Tower.Name]
-		cellCount := max(int(math.Round(float64(towerSize)/Tune["cell"])), 1)
-		for _, cell := range splitIntoCells(rest[:towerSize], cellCount) {
+		for _, cell := range splitIntoCells(rest[:towerSize], countRelays(rest[:towerSize])) {
 			p.addCell(p.areaRelay, chooseRelay(cell), cell)
 		}
 		rest = rest[towerSize:]
@@ -65,6 +70,17 @@ func newPlacement(f *fleet.Fleet) *Placement {
 		}
 	}
 	return p
+}
+
+// countRelays returns how many relays one tower's stations get. About half of a tower's traffic is its
+// relays', so with more than this the tower fills before their links do, and every further relay
+// adds links between relays.
+func countRelays(stations []*fleet.Station) int {
+	size, count := float64(len(stations)), math.Inf(1)
+	if tower := stations[0].Tower; tower.Name != "" {
+		count = float64(tower.Rate) / float64(2*chooseRelay(stations).Link.Rate)
+	}
+	return max(int(math.Round(min(max(count, size/maxCellSize), size/minCellSize))), 1)
 }
 
 func (p *Placement) addCell(relayOf map[fleet.StationID]*fleet.Station, relay *fleet.Station, cell []*fleet.Station) {
