@@ -33,7 +33,9 @@ that, because the write lands half the time, and a tower outage about half as we
 | Cut when any datagram goes 250 ms unanswered | 9.5% of 1,000 | 5 of 60 |
 | Cut when a station has 4 unanswered datagrams | 11 of 100 | 6 of 60 |
 | The same for each pair of stations | 8 of 60 | 7 of 40 |
-| **Learn which sizes are always answered; cut when one is not** | 2.2% of 4,000 | 34 of 40 |
+| Learn which sizes are always answered; cut when one is not | 2.2% of 4,000 | 34 of 40; 3 of 40 once start-up probes overlapped the decision |
+| **The same, with no cut in the first second** | 8.5% of 4,000 | 69 of 120 |
+| The same, and only for a size with 2 to 8 answers | 30 or 31 of 300 | 52 to 69 of 120 |
 
 The first three look like the best adversary, and catch nothing: they fire early on ordinary traffic and become
 a blind cut. Only the broken engine showed it.
