@@ -36,7 +36,7 @@ type candidate struct {
 func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
 	var candidates []*candidate
 	selfIndex := sort.Search(len(request.Members), func(i int) bool { return request.Members[i].ID >= p.self.ID })
-	for _, topology := range [...]Topology{TopologyFlood} {
+	for _, topology := range [...]Topology{TopologyWired, TopologyArea, TopologyStar, TopologyFlood} {
 		relays := p.assignRelays(topology, request.Members)
 		if relays == nil {
 			continue
