@@ -51,11 +51,6 @@ func (p *Pace) Update(now time.Duration, level protocol.Level) {
 	lag := float64(now-p.createdAt)/float64(max(p.spec.LevelTime, time.Millisecond)) - float64(level) - startupLevels
 	// Chance alone moves a run by about the square root of its length.
 	halvingLag := 0.3 * math.Sqrt(float64(p.spec.Rounds))
-	// A decision that an outage held up, and that still has time, leaves the links to those that have none.
-	spareLevels := float64(p.createdAt+p.spec.SettleAt-now)/float64(max(p.spec.LevelTime, time.Millisecond)) - float64(p.spec.Rounds-int(level))
-	if lag > float64(p.spec.Rounds)/4 {
-		lag = min(lag, float64(p.spec.Rounds)/2-spareLevels)
-	}
 	p.interval = clock.Scale(p.spec.FrameInterval, min(max(math.Exp2(-lag/halvingLag), 1.0/maxSpeedup), maxSlowdown))
 }
 
