@@ -67,6 +67,8 @@ type Link struct {
 	// advertHeardAt is distantPast for a peer that has sent no advert.
 	advertHeardAt       time.Duration
 	suspected, draining bool
+	// returnedAt is when suspicion last ended.
+	returnedAt time.Duration
 	// isRemoved means that the peer has left the fleet. Owners may still hold the link and its streams.
 	isRemoved bool
 }
@@ -75,7 +77,7 @@ func newLink(t *Transport, peer *fleet.Station) *Link {
 	l := &Link{
 		transport: t, peer: peer, address: peer.Address, inbound: make(map[wire.Handle]Sink),
 		wakeAt: clock.Never, ackAt: clock.Never, silentSince: clock.Never, interval: controlInterval,
-		lastSentAt: distantPast, lastAckedAt: distantPast, initiatedAt: distantPast, advertHeardAt: distantPast,
+		returnedAt: distantPast, lastSentAt: distantPast, lastAckedAt: distantPast, initiatedAt: distantPast, advertHeardAt: distantPast,
 		path: newPathEstimate(2 * t.self.Link.GetHopTime(peer.Link, FrameBytes)),
 	}
 	l.window.loss = t.usage.loss.derive()
@@ -89,6 +91,12 @@ func (l *Link) Peer() *fleet.Station { return l.peer }
 // IsReachable is false for a nil link, and while the peer is suspected: it has acknowledged nothing
 // for longer than loss and fades explain. That covers a cut in either direction.
 func (l *Link) IsReachable() bool { return l != nil && !l.suspected }
+
+// IsSteady reports whether the peer is reachable, and has not only just returned. When a tower comes
+// back its links recover one by one, and for a moment a member is heard while its relay is not.
+func (l *Link) IsSteady(now clock.Now) bool {
+	return l.IsReachable() && now.Mono-l.returnedAt > 3*maxProbeInterval
+}
 
 // CanRelay reports whether the peer is reachable and not about to exit.
 func (l *Link) CanRelay() bool { return l.IsReachable() && !l.draining }

@@ -40,6 +40,9 @@ func (l *Link) receive(now clock.Now, from netip.AddrPort, counter uint64, frame
 		l.ackAt = min(l.ackAt, max(now.Mono+delay, l.getSlot(min(l.interval, l.getOverdueInterval()))))
 		l.wakeBy(l.ackAt)
 	}
+	if wasSuspected && !l.suspected {
+		l.returnedAt = now.Mono
+	}
 	if isFirst || l.suspected != wasSuspected {
 		l.wakeBy(now.Mono)
 		l.transport.host.NotePeerReturned(now, l.peer.ID)

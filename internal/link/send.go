@@ -57,7 +57,8 @@ func (l *Link) getAckDelay() time.Duration { return l.path.roundTrip / 2 }
 func (l *Link) getOverdueInterval() time.Duration { return max(overdueInterval, l.floorInterval) }
 
 func (l *Link) getTimeout() time.Duration {
-	return l.path.roundTrip + l.getAckDelay() + 3*l.path.deviation
+	// Under a relay's floor the acknowledgement waits for the peer's next frame, or the one after.
+	return l.path.roundTrip + max(l.getAckDelay(), 2*l.floorInterval) + 3*l.path.deviation
 }
 
 func (l *Link) getSuspectTime() time.Duration {
@@ -98,9 +99,11 @@ func (l *Link) getStreamSendAt(now time.Duration) time.Duration {
 	if dueAt == clock.Never {
 		return clock.Never
 	}
+	// A stream's interval dates from its last value, and the floor may have risen since.
+	interval = max(interval, l.floorInterval/2)
 	l.interval = interval
 	if silence := now - l.silentSince; silence > timeout {
-		interval = max(min(max(interval, l.floorInterval/2), l.getOverdueInterval()), silence/24)
+		interval = max(min(interval, l.getOverdueInterval()), silence/24)
 	}
 	return max(dueAt, l.getSlot(interval))
 }

@@ -57,7 +57,7 @@ func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
 		if link.GetCopyCount(c.network.Loss) == 1 {
 			c.promisedTime = c.getLevelTime(lossFree, max(c.interval, crowdedInterval))
 		}
-		c.voteTime = p.voteDelay + toDuration(c.levelTime*(2+15*min(c.network.Loss, 0.3)))
+		c.voteTime = p.voteDelay + toDuration(max(c.levelTime*(2+15*min(c.network.Loss, 0.3)), c.idleTime+c.offerTime))
 		// Settling lets a lagging member catch up, so it lasts a few level times at least.
 		c.settle = toDuration(max(2*p.maxClockError.Seconds(), 2*c.levelTime+4*c.network.Fade.Seconds()))
 		if request.RideThrough > 0 {
@@ -99,7 +99,7 @@ func (c *candidate) getVoteBy(levelTime float64, deadline time.Duration) time.Du
 
 // isFeasible reports whether prompt votes would finish at levelTime.
 func (c *candidate) isFeasible(levelTime float64) bool {
-	return c.getVoteBy(levelTime, c.deadline) >= minVoteDelay+toDuration(c.idleTime)
+	return c.getVoteBy(levelTime, c.deadline) >= minVoteDelay+toDuration(c.idleTime+c.offerTime)
 }
 
 // getDedicatedBytes returns the expected traffic of a decision whose frames carry nothing else.

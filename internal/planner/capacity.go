@@ -77,7 +77,8 @@ func (p *Planner) updateAdvert(now clock.Now, elapsed time.Duration) {
 		// The tower has less room than nominal, or carries traffic that the relay cannot see.
 		load = max(load, 1+0.8*(usage.QueuedShare-queuedShareLimit))
 	}
-	capacity := max(usage.SentRate/min(load, 1.2), 1)
+	// An idle relay has no traffic to infer its capacity from.
+	capacity := max(usage.SentRate/min(load, 1.2), min(own, tower)/4)
 	floor := p.advert.FloorInterval.Seconds() * math.Pow(max(load, 0.1), floorGain*min(elapsed.Seconds(), 1))
 	// The lower limit saves the controller a long climb when load arrives.
 	floor = max(floor, 0.6*min(load, 1)*p.placement.getBusyInterval(p.self)/(1-min(usage.PayloadRate/capacity, maxPayloadShare)), link.MinInterval.Seconds())

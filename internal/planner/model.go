@@ -12,6 +12,9 @@ import (
 // startupLevels is what the offer and the votes add to a run, in level times.
 const startupLevels = 1
 
+// contactBytes is a handshake and an offer, without the member list.
+const contactBytes = 300
+
 // model predicts the time per level of one group on one topology. Times are in seconds.
 // journal/planner.md has the measurements that its coefficients were fitted to.
 type model struct {
@@ -24,6 +27,8 @@ type model struct {
 	edgeCount, nodeCount float64
 	// minInterval is the shortest frame interval that the stations' own links allow this group alone.
 	minInterval float64
+	// offerTime is what first contact adds to the offer: handshakes, and the relays' turns to each peer.
+	offerTime float64
 }
 
 func newModel(topology Topology, members, relays []*fleet.Station) *model {
@@ -57,12 +62,18 @@ func newModel(topology Topology, members, relays []*fleet.Station) *model {
 		// A relay sends one frame to each peer before it repeats any.
 		burst := (memberCounts[a] + float64(len(distinct)-1)) * relay.Link.GetSendTime(link.FrameBytes).Seconds() / link.PacingShare
 		m.minInterval = max(m.minInterval, burst)
+		m.offerTime = max(m.offerTime, burst*float64(contactBytes+4*len(members))/link.FrameBytes)
 		for b, other := range distinct[:a+1] {
 			between, hopCount := getHop(relay, other)
 			if pathTime := slowest[a] + between + slowest[b]; pathTime > m.pathTime {
 				m.pathTime, m.hopCount = pathTime, min(memberCounts[a], 1)+hopCount+min(memberCounts[b], 1)
 			}
 		}
+	}
+	m.offerTime += 2 * m.pathTime
+	if !topology.isShared() {
+		// Frames that carry one decision go out in a burst, and the acknowledgements follow in another.
+		m.pathTime += 0.6 * (m.minInterval - link.MinInterval.Seconds())
 	}
 	return m
 }

@@ -125,6 +125,10 @@ func (d *relayed) merge(now clock.Now, other protocol.State) {
 	previousLevel := d.state.Level
 	d.state = merged
 	d.reportToPeers(now)
+	if d.state.Seen == d.all {
+		// A relay that was idle may have learned only since the offer that its clock is slow.
+		d.settleAt = min(d.settleAt, d.relay.host.ToMono(now, d.id.CreatedAt())+d.offer.Spec.SettleAt)
+	}
 	if now.Mono < d.settleAt {
 		d.state = d.state.Raise(d.all)
 	}

@@ -58,7 +58,7 @@ func (d *relayed) checkCoverage(now clock.Now) {
 func (d *relayed) adopt(now clock.Now, orphans protocol.MemberSet) {
 	d.orphanedAt = clock.Never
 	for index := range orphans.Indexes() {
-		if l := d.relay.transport.GetLink(d.offer.Spec.Members[index]); !l.IsReachable() {
+		if l := d.relay.transport.GetLink(d.offer.Spec.Members[index]); !l.IsSteady(now) {
 			orphans &^= protocol.OnlyMember(index)
 			if l != nil {
 				l.Probe(now, 2*adoptionRetryDelay)
