@@ -83,3 +83,14 @@ func TestRestartWithEarlierClockReconnects(t *testing.T) {
 	f.restartStations(time.Second, 1)
 	f.requireExecuted(f.decide(1, 0), 0, 1)
 }
+// Append to internal/engine/congestion_test.go. It fails until planner.updateAdvert is fixed.
+func TestIdleRelayIsNotBusy(t *testing.T) {
+	f := startFleet(t, 8, nil)
+	f.open(0, f.buildRequest(listIndexes(8)...))
+	for second := range 40 {
+		f.advance(time.Second)
+		if utilization := f.getStatus(0).Utilization; utilization > 0.5 {
+			t.Fatalf("utilization is %.2f at %d s after the only decision, expected at most 0.5", utilization, second+1)
+		}
+	}
+}

@@ -30,8 +30,10 @@ const (
 	relaxedInterval = 28 * time.Millisecond
 
 	// Links without streams share backgroundRate bytes per second, and may save it up for backgroundBurst.
-	backgroundRate  = 1500
-	backgroundBurst = 2 * time.Second
+	backgroundRate  = 4000
+	backgroundBurst = time.Second
+	// backgroundProbeInterval is long because every relay around a dark tower probes all its stations.
+	backgroundProbeInterval = 3 * time.Second
 
 	advertInterval = 250 * time.Millisecond
 	clockInterval  = 4 * time.Second
@@ -147,6 +149,9 @@ func (l *Link) getBackgroundSendAt(probeAt time.Duration, isEstablished bool) ti
 	isMeasuring := l.probeCount > 0 && l.lastSentAt-l.lastAckedAt < minSuspectTime
 	if l.silentSince != clock.Never && (len(l.control) == 0 && !isMeasuring || !isEstablished) {
 		sendAt = max(probeAt, l.lastSentAt+l.getTimeout())
+		if l.suspected {
+			sendAt = l.lastSentAt + backgroundProbeInterval
+		}
 	}
 	sendAt = max(sendAt, l.transport.backgroundAt)
 	if isEstablished {

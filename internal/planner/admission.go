@@ -21,7 +21,9 @@ const (
 
 	// offerCopies and bytesPerEntry were fitted to the payload that relays send under overload.
 	offerCopies   = 1.4
-	bytesPerEntry = 1.28
+	bytesPerEntry = 1.7
+	// burstAllowance is how far reservations may exceed their lasting limit for a moment.
+	burstAllowance = 1.25
 
 	// Reservations may take between these shares of a relay's capacity, falling by latenessGain
 	// for each unit of lateness above latenessLimit.
@@ -62,7 +64,9 @@ func (p *Planner) Reserve(now clock.Now, offer *wire.Offer, memberCount int, age
 	// On average a decision stops halfway. The levels of a long one show in the measured payload instead.
 	levelCount := min(spec.Rounds/2, int(reserveHorizon/max(spec.LevelTime, 1)))
 	entryCount := (memberCount + peerCount) * levelCount * min(link.GetCopyCount(p.advert.Loss), 3)
-	p.reservedBytes.Add(now.Mono, offerCopies*float64(offerBytes)+bytesPerEntry*float64(entryCount))
+	cost := offerCopies*float64(offerBytes) + bytesPerEntry*float64(entryCount)
+	p.reservedBytes.Add(now.Mono, cost)
+	p.recentReservedBytes.Add(now.Mono, cost)
 }
 
 // getOwnUtilization returns the share in use of what payload may take of capacity, in bytes per
@@ -74,7 +78,8 @@ func (p *Planner) getOwnUtilization(now clock.Now, usage link.Usage, capacity fl
 	if usage.Fade == 0 { // Fades make levels late at any load.
 		share = min(max(share-latenessGain*(p.lateness-latenessLimit), minPayloadShare), share)
 	}
-	return max(p.reservedBytes.Get(now.Mono)/share, usage.PayloadRate/maxMeasuredShare) / capacity
+	reserved := max(p.reservedBytes.Get(now.Mono), p.recentReservedBytes.Get(now.Mono)/burstAllowance)
+	return max(reserved/share, usage.PayloadRate/maxMeasuredShare) / capacity
 }
 
 // GetUtilization returns the reserved share of the capacity that this station's decisions draw on.

@@ -44,8 +44,8 @@ type Planner struct {
 	// lateness is the mean ratio of actual to planned level time at this relay.
 	lateness float64
 	// credit accumulates the share of decisions to admit.
-	credit                       float64
-	admittedBytes, reservedBytes clock.Rate
+	credit                                            float64
+	admittedBytes, reservedBytes, recentReservedBytes clock.Rate
 	// The larger of the two rates rises within moments of a storm's start, and falls slowly.
 	memberships, recentMemberships clock.Rate
 }
@@ -56,7 +56,8 @@ func New(self *fleet.Station, transport *link.Transport, maxClockError time.Dura
 	return &Planner{
 		self: self, isRelay: placement.IsRelay(self.ID), placement: placement, transport: transport,
 		maxClockError: maxClockError, credit: 0.5, voteDelay: coldVoteDelay, advertAt: -time.Hour,
-		admittedBytes: clock.Rate{Window: 2 * time.Second}, reservedBytes: clock.Rate{Window: 1500 * time.Millisecond},
+		admittedBytes: clock.Rate{Window: 2 * time.Second},
+		reservedBytes: clock.Rate{Window: 4 * time.Second}, recentReservedBytes: clock.Rate{Window: time.Second},
 		memberships: clock.Rate{Window: time.Minute}, recentMemberships: clock.Rate{Window: 2 * time.Second},
 	}
 }
