@@ -1,0 +1,64 @@
+# Planning and admission
+
+All figures are simulated.
+
+## The model of a level
+
+Mean level times were measured at fixed intervals on 400 stations, and the coefficients fitted to them.
+
+| Case | Groups of 30 or more | Groups under 15 |
+|---|---|---|
+| No loss, 26 ms | 274 ms | 246 ms |
+| 20% loss, 26 ms | 360 ms | 297 ms |
+| 20% loss, 70 ms | 597 ms | 453 ms |
+| 20% loss in 300 ms fades | 1,070 ms | 574 ms |
+| Wired relays | 156 ms | 142 ms |
+
+The first model had 5.6 intervals a level for large groups where the runs showed 4.2, and three levels of
+start-up where they showed one. Fades grew faster with the group than the logarithm that the longest of n
+exponentials gives, because the three hops wait in turn; the power 1.4 is a fit. The estimator reads 300 ms
+fades as 210 ms, and the fit absorbs that. A model is enough because the pace corrects its errors as a
+decision runs; it matters only at the limit of capacity.
+
+## When to use a star or flooding
+
+They are faster on quiet links, and their cost grows with every decision.
+
+| Measure of load | Result |
+|---|---|
+| Members assigned at the area relay, over 20 s | Storm 14.8%: the first second looked quiet |
+| The same with a 2 s window as well | Storm with a planned deadline 93.2%, narrowband 83.2%: stars bypass the area relay, so it never saw them |
+| Decisions that the station itself joins; the slowest member's link also limits | 100% and 98.0% |
+
+Narrowband then lost most in its first minute, with fades not yet measured. A station now sends a short
+stream of frames to its relay at start: 98.7%, and 99.4% with the fade term refitted. The same measurement
+ended the refusal of about 15 feasible wired requests at start.
+
+## vote_by
+
+Allowing for the most crowded relay in every plan left 1.1 s for votes in the storm, and late offers cost 0.5
+points. The allowance now applies only where there is no loss, since only there is an accepted vote a promise.
+A check of the shortest accepted deadline on six link mixes found that first handshakes and a star's burst of
+frames were missing from the model.
+
+## Admission
+
+Overload is 3,000 decisions a second against a capacity near 850. `hotspot` has an area at about 750, which
+must not be refused, so the two pull in opposite directions.
+
+| Signal | Overload: admitted GO | Side effect |
+|---|---|---|
+| Payload share of the relay's bytes, limit 0.6 | 85.3% | 17 broken promises with no loss |
+| The limit falls when levels are late | 98.9% | 103 broken promises with no loss; 3.7% of `fades` refused |
+| Offers count double, and a soft maximum over neighbouring relays | 100% | None broken; 3% of `ride-through` refused for its backlog |
+| Each relay reserves an estimate for each fresh decision; 1.5 s window | 92.9% or 99.4% | `hotspot` 99.95% or 99.74%, by the cost of an entry |
+| A 4 s limit with a higher 1 s limit; cost of an entry 1.45, 1.6, 1.8 | 91.4%, 99.1%, 99.85% (worse of two seeds) | `hotspot` 99.93%, 99.71%, 99.11% |
+
+The tree has 1.7, which favours what was admitted. Wrong guesses:
+
+- That a relay's own members cause its load. They cause about a fifth of it.
+- That measured payload is enough. Half of a decision's cost comes in the 13 s after it is admitted.
+- That lateness shows overload. The pace holds it at 1 by design, and fades make levels late at any load.
+- That capacity can be inferred from traffic. On an idle relay that gave 1 byte/s, and `busy`.
+
+Not solved: with a 20 s deadline under the same overload, admitted decisions reach about 95%.
