@@ -61,6 +61,7 @@ func (e *Engine) Get(now clock.Now, id decision.ID) (decision.View, error) {
 	if m := e.findLive(now, id); m != nil {
 		return m.buildView(now), nil
 	}
+	e.confirmStart(now)
 	return e.reconciler.Get(e.correctClock(now), id)
 }
 

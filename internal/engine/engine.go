@@ -29,6 +29,8 @@ const (
 	// connectTime is how long a station keeps trying to reach its relays at start.
 	connectTime   = 30 * time.Second
 	neighborCount = 8
+	// minQuorumFleetSize is the smallest fleet in which peers can outvote a station's clock.
+	minQuorumFleetSize = 3
 )
 
 // Engine is one station.
@@ -58,7 +60,9 @@ type Engine struct {
 	// voted in an earlier one and lost the record.
 	joinAfter     time.Time
 	joinAfterMono time.Duration
-	drain         drainState
+	// isStartProvisional means that no quorum of peers has checked the clock since the start.
+	isStartProvisional bool
+	drain              drainState
 
 	// now is the time of the current call, for callbacks that have none.
 	now      clock.Now
@@ -86,6 +90,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
 		live: make(map[decision.ID]*membership), liveKeys: make(map[string]*membership), executed: make(map[decision.ID]*membership),
 		joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
+		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
 	}
 	e.transport = link.NewTransport(self, config.Fleet, sessions, jitter, (*host)(e))
 	e.relay = relay.New(self.ID, e.transport, &e.timers, (*host)(e))
@@ -93,7 +98,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	e.reconciler = reconcile.New(now, reconcile.Config{
 		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
 		MaxClockError: config.MaxClockError, Retention: config.Retention, Random: jitter,
-		Neighbors: e.listNeighbors(),
+		Neighbors: e.listNeighbors(), IsStartProvisional: e.isStartProvisional,
 	}, (*host)(e))
 	if config.Recovered.WasDrained {
 		e.writer.drainMark = decision.DrainCleared
@@ -125,6 +130,7 @@ func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 // Advance runs timers and returns the pending work.
 func (e *Engine) Advance(now clock.Now) Output {
 	e.now = now
+	e.confirmStart(now)
 	for e.timers.FireNext(now, now.Mono) {
 	}
 	wakeAt := e.reconciler.Advance(e.correctClock(now))

@@ -37,6 +37,11 @@ func (e *Engine) join(now clock.Now, offer *wire.Offer) *membership {
 		createdAt+spec.CloseAt <= now.Mono || createdAt > now.Mono+maxCreationLead {
 		return nil
 	}
+	// A slow clock dates an old decision after the start. An offer that arrives this early is old by
+	// any clock, and the catch-up after a disk loss gives the peers time to check this one.
+	if now.Mono <= e.joinAfterMono || e.isStartProvisional && !e.reconciler.IsCaughtUp() {
+		return nil
+	}
 	digest, isKnown := e.digestSpec(spec)
 	threshold, isAuthentic := e.sessions.UnsealThreshold(spec.ID.Initiator(), digest[:], offer.Seals[0])
 	if !isKnown || !isAuthentic || threshold < 1 || int(threshold) > spec.Rounds {

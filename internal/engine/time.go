@@ -23,6 +23,19 @@ func (e *Engine) correctClock(now clock.Now) clock.Now {
 	return now
 }
 
+// confirmStart dates the start by the first quorum of peers' clocks. It does so only once, so that
+// a later step of their clocks cannot move the time of a disk loss past decisions of this process.
+func (e *Engine) confirmStart(now clock.Now) {
+	if !e.isStartProvisional {
+		return
+	}
+	if _, hasQuorum := e.transport.GetClockOffset(now); hasQuorum {
+		e.isStartProvisional = false
+		corrected := e.correctClock(now)
+		e.reconciler.ConfirmStart(corrected, corrected.Wall.Add(e.joinAfterMono-now.Mono))
+	}
+}
+
 // toMono converts a time of a spec to the monotonic clock, by the peers' clocks if the own one is wrong.
 func (e *Engine) toMono(now clock.Now, wall time.Time) time.Duration {
 	return e.correctClock(now).ToMono(wall)

@@ -9,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
 func TestSkewedMemberRefuses(t *testing.T) {
@@ -77,4 +78,32 @@ func TestRecoveryUsesCorrectedClock(t *testing.T) {
 		_, err := e.Inspect(now, id)
 		requireNoError(t, err)
 	})
+}
+
+// By the slow clock the decision was created after the restart, as if its proposal had never arrived.
+func TestDiskLossWithSlowClockNeverDeniesDecision(t *testing.T) {
+	for _, offset := range []time.Duration{-3 * time.Second, -time.Hour} {
+		f := startFleet(t, 8, nil)
+		_, members := f.splitByRole()
+		id := f.open(members[0], f.buildRequest(members...))
+		f.advance(time.Second)
+		restarted := members[1]
+		if vote := f.getView(restarted, id).Vote; vote != protocol.VoteYes {
+			t.Fatalf("vote before the restart is %q, expected yes", vote)
+		}
+		f.stepClock(restarted, offset)
+		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultKill, For: time.Second, Disk: scenario.DiskEmpty}, restarted)
+		f.advance(time.Second)
+		for range 50 {
+			if view := f.getView(restarted, id); view.Status != decision.StatusRecovering {
+				t.Fatalf("offset %v: status %s at %v, expected recovering", offset, view.Status, f.Now())
+			}
+			f.advance(100 * time.Millisecond)
+		}
+		f.advanceToDeadline(id, 10*time.Second)
+		expected := f.getView(members[0], id).Status
+		if view := f.getView(restarted, id); view.Status != expected || view.Reason != decision.ReasonRecovered {
+			t.Errorf("offset %v: status %s (%s), expected %s, recovered from the group", offset, view.Status, view.Reason, expected)
+		}
+	}
 }

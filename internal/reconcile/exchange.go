@@ -70,7 +70,7 @@ func (r *Reconciler) answerRequest(now clock.Now, from fleet.StationID, request 
 		return answer
 	case e == nil:
 		answer.kind = itemNoRecord
-		if r.isExpired(now, request.id) || r.predatesLoss(request.id) {
+		if r.isExpired(now, request.id) || r.predatesLoss(request.id) || r.isLossTimeProvisional() {
 			answer.kind = itemForgotten
 		}
 		if request.kind == itemState && !r.isExpired(now, request.id) {

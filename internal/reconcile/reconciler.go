@@ -36,6 +36,8 @@ type Config struct {
 	// JoinAfter is the start time plus 2*MaxClockError. The engine joins only decisions created later.
 	JoinAfter                time.Time
 	MaxClockError, Retention time.Duration
+	// IsStartProvisional means that JoinAfter comes from an unchecked clock, and ConfirmStart will follow.
+	IsStartProvisional bool
 	// Neighbors lists the stations most likely to share decisions with Self, nearest first.
 	Neighbors []fleet.StationID
 	Random    *rand.Rand
@@ -126,6 +128,20 @@ func (r *Reconciler) SetNeighbors(now clock.Now, neighbors []fleet.StationID) {
 	}
 }
 
+// ConfirmStart takes Config.JoinAfter as the peers' clocks date it. If the clock was slow at the
+// start by more than MaxClockError, JoinAfter and the time of a disk loss move forward to joinAfter.
+func (r *Reconciler) ConfirmStart(now clock.Now, joinAfter time.Time) {
+	r.config.IsStartProvisional = false
+	if joinAfter.Sub(r.config.JoinAfter) <= r.config.MaxClockError {
+		return
+	}
+	isLost := r.isLostSinceStart()
+	r.config.JoinAfter = joinAfter
+	if isLost {
+		r.declareDiskLost(now)
+	}
+}
+
 // IsSuspect reports whether record is unfinished and predates a disk loss, so that later writes to it
 // may be missing. Such a decision must never execute. The result can change to true while the
 // station runs, when a peer shows the disk to be behind.
@@ -134,6 +150,14 @@ func (r *Reconciler) IsSuspect(record *decision.Record) bool {
 }
 
 func (r *Reconciler) predatesLoss(id decision.ID) bool { return !id.CreatedAt().After(r.lostBefore) }
+
+// isLostSinceStart reports whether the disk may lack writes of the previous process.
+func (r *Reconciler) isLostSinceStart() bool { return !r.lostBefore.Before(r.config.JoinAfter) }
+
+// isLossTimeProvisional reports whether any decision may predate the loss, whatever its creation time.
+func (r *Reconciler) isLossTimeProvisional() bool {
+	return r.config.IsStartProvisional && r.isLostSinceStart()
+}
 
 func (r *Reconciler) predatesStart(id decision.ID) bool {
 	return !id.CreatedAt().After(r.config.JoinAfter) || r.predatesLoss(id)

@@ -103,7 +103,7 @@ func (r *Reconciler) describeMissing(now clock.Now, id decision.ID) (decision.Vi
 		view.Status = decision.StatusExpired
 		return view, nil
 	}
-	if !r.predatesStart(id) {
+	if !r.predatesStart(id) && !r.isLossTimeProvisional() {
 		return decision.View{}, notFound
 	}
 	l := r.startClientLookup(now, id)
@@ -118,6 +118,8 @@ func (r *Reconciler) describeMissing(now clock.Now, id decision.ID) (decision.Vi
 		if isSilent || l.isExhausted() {
 			view.Status, view.Reason = decision.StatusUnknown, decision.ReasonDiskLost
 		}
+	case r.isLossTimeProvisional():
+		// The answer stays recovering until ConfirmStart shows whether id predates the loss.
 	case l.isExhausted() || isSilent && id.Initiator() == r.config.Self:
 		return decision.View{}, notFound
 	}
