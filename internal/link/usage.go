@@ -56,7 +56,12 @@ func newUsageMeter() usageMeter {
 }
 
 func (m *usageMeter) addPathSample(p *pathEstimate) {
-	m.delayRatio.add(float64(p.base) / float64(max(p.nominal, time.Millisecond)))
+	ratio := float64(p.base) / float64(max(p.nominal, time.Millisecond))
+	if ratio < 0.75*m.delayRatio.value {
+		// Delay has a hard lower limit, so a far lower sample shows that the mean holds a past stall.
+		m.delayRatio.weight = min(m.delayRatio.weight, 512)
+	}
+	m.delayRatio.add(ratio)
 	m.queuedShare.addEvent(p.stretch > 1)
 }
 

@@ -31,6 +31,10 @@ const (
 	maxPayloadShare = 0.75
 	latenessLimit   = 0.95
 	latenessGain    = 8
+	// promisedMargin covers the overshoot when a surge begins. With loss nothing is promised, and
+	// the share grows by lossAllowance for each unit of loss.
+	promisedMargin = 0.65
+	lossAllowance  = 2.6
 	// maxMeasuredShare limits the payload that is actually sent, which includes long decisions.
 	maxMeasuredShare = 0.85
 
@@ -66,6 +70,10 @@ func (p *Planner) Reserve(now clock.Now, offer *wire.Offer, memberCount int, age
 	entryCount := (memberCount + peerCount) * levelCount * min(link.GetCopyCount(p.advert.Loss), 3)
 	cost := offerCopies*float64(offerBytes) + bytesPerEntry*float64(entryCount)
 	p.reservedBytes.Add(now.Mono, cost)
+	// The harmonic mean follows the decisions that need frames most often.
+	weight := math.Pow(float64(len(spec.Members))/protocol.MaxMembers, 2)
+	p.offerWeight.Add(now.Mono, weight)
+	p.frameDemand.Add(now.Mono, weight/max(spec.FrameInterval, link.MinInterval).Seconds())
 	p.recentReservedBytes.Add(now.Mono, cost)
 }
 
@@ -78,8 +86,18 @@ func (p *Planner) getOwnUtilization(now clock.Now, usage link.Usage, capacity fl
 	if usage.Fade == 0 { // Fades make levels late at any load.
 		share = min(max(share-latenessGain*(p.lateness-latenessLimit), minPayloadShare), share)
 	}
+	share = min(share, p.getPromisedShare(now)+lossAllowance*usage.Loss)
 	reserved := max(p.reservedBytes.Get(now.Mono), p.recentReservedBytes.Get(now.Mono)/burstAllowance)
 	return max(reserved/share, usage.PayloadRate/maxMeasuredShare) / capacity
+}
+
+// getPromisedShare returns the payload share that leaves room for the frames that the admitted
+// decisions were planned with. Without loss a late decision is a broken promise, so admission cannot
+// wait for lateness to show.
+func (p *Planner) getPromisedShare(now clock.Now) float64 {
+	frameRate := p.frameDemand.Get(now.Mono) / max(p.offerWeight.Get(now.Mono), 1e-9)
+	overheadShare := frameRate * p.placement.getBusyInterval(p.self) * link.FrameBytes / busyFrameBytes
+	return promisedMargin * max(1-overheadShare, 1-float64(link.FrameBytes)/busyFrameBytes+0.12)
 }
 
 // GetUtilization returns the reserved share of the capacity that this station's decisions draw on.
@@ -99,11 +117,15 @@ func (p *Planner) Admit(now clock.Now, plan *Plan) error {
 	utilization := max(plan.utilization, p.admittedBytes.Get(now.Mono)/(ownRate*maxPayloadShare))
 	p.credit = min(p.credit+min(max((shedEnd-utilization)/(shedEnd-shedStart), 0), 1), 2)
 	if p.credit < 1 || plan.isCrowdedOut {
-		err := decision.NewError(decision.CodeBusy, "", "the links of this area have no capacity left for the decision (utilization %.2f)", utilization)
-		err.RetryAfter = busyRetryAfter
-		return err
+		return newBusyError(utilization)
 	}
 	p.credit--
 	p.admittedBytes.Add(now.Mono, float64(len(plan.Spec.Members))*offerBytesPerMember/4)
 	return nil
+}
+
+func newBusyError(utilization float64) error {
+	err := decision.NewError(decision.CodeBusy, "", "the links of this area have no capacity left for the decision (utilization %.2f)", utilization)
+	err.RetryAfter = busyRetryAfter
+	return err
 }

@@ -101,7 +101,9 @@ func (p *Planner) getNetwork(now clock.Now, relay *fleet.Station) wire.Advert {
 	if l := p.transport.FindLink(relay.ID); l != nil {
 		if advert, age, ok := l.GetAdvert(now); ok {
 			if age > link.AdvertLifetime {
-				advert.AreaUtilization, advert.FloorInterval = 0, 0
+				// A station that is refusing everything gets no adverts either, so overload fades out slowly.
+				advert.AreaUtilization *= math.Exp(1 - float64(age)/float64(link.AdvertLifetime))
+				advert.FloorInterval = 0
 				advert.DelayRatio = min(advert.DelayRatio, usage.DelayRatio)
 			}
 			return advert

@@ -70,7 +70,9 @@ func newModel(topology Topology, members, relays []*fleet.Station) *model {
 			}
 		}
 	}
-	m.offerTime += 2 * m.pathTime
+	if topology != TopologyWired { // Stations connect to their wired relays at start.
+		m.offerTime += 2 * m.pathTime
+	}
 	if !topology.isShared() {
 		// Frames that carry one decision go out in a burst, and the acknowledgements follow in another.
 		m.pathTime += 0.6 * (m.minInterval - link.MinInterval.Seconds())

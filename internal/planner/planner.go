@@ -46,6 +46,8 @@ type Planner struct {
 	// credit accumulates the share of decisions to admit.
 	credit                                            float64
 	admittedBytes, reservedBytes, recentReservedBytes clock.Rate
+	// frameDemand over offerWeight is the mean planned frame rate of the decisions at this relay.
+	frameDemand, offerWeight clock.Rate
 	// The larger of the two rates rises within moments of a storm's start, and falls slowly.
 	memberships, recentMemberships clock.Rate
 }
@@ -57,6 +59,7 @@ func New(self *fleet.Station, transport *link.Transport, maxClockError time.Dura
 		self: self, isRelay: placement.IsRelay(self.ID), placement: placement, transport: transport,
 		maxClockError: maxClockError, credit: 0.5, voteDelay: coldVoteDelay, advertAt: -time.Hour,
 		admittedBytes: clock.Rate{Window: 2 * time.Second},
+		frameDemand:   clock.Rate{Window: 8 * time.Second}, offerWeight: clock.Rate{Window: 8 * time.Second},
 		reservedBytes: clock.Rate{Window: 4 * time.Second}, recentReservedBytes: clock.Rate{Window: time.Second},
 		memberships: clock.Rate{Window: time.Minute}, recentMemberships: clock.Rate{Window: 2 * time.Second},
 	}
@@ -105,6 +108,9 @@ func (p *Planner) Plan(now clock.Now, request Request) (Plan, error) {
 	c := p.chooseCandidate(now, request)
 	if c.isFeasible(c.idleTime) {
 		return p.buildPlan(c, request), nil
+	}
+	if utilization := c.network.AreaUtilization; utilization > shedStart {
+		return Plan{}, newBusyError(utilization) // Queues have lengthened the measured delays.
 	}
 	err := decision.NewError(decision.CodeInfeasible, "deadline", "%d rounds cannot finish in %v for this group, even with no loss", c.rounds, c.deadline)
 	// Keep the risk, which the equipment sets, and move the deadline, unless that passes its limit.
