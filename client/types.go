@@ -66,7 +66,7 @@ const (
 	ReasonClockOffset      Reason = "clock_offset"
 	ReasonRiskCeiling      Reason = "risk_above_ceiling"
 	ReasonDraining         Reason = "draining"
-	ReasonNotReady         Reason = "not_ready"
+	ReasonOverloaded       Reason = "overloaded"
 	ReasonRecovered        Reason = "recovered_from_group"
 	ReasonDiskLost         Reason = "disk_lost"
 )

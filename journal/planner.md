@@ -62,3 +62,24 @@ The tree has 1.7, which favours what was admitted. Wrong guesses:
 - That capacity can be inferred from traffic. On an idle relay that gave 1 byte/s, and `busy`.
 
 Not solved: with a 20 s deadline under the same overload, admitted decisions reach about 95%.
+
+## Promise 2 on overloads that were not tuned for
+
+`overload` without loss passed, but ten other loss-free overloads (800 stations, 30 s, from a cold start) all but
+one broke the promise. Broken promises:
+
+| Case | At first | Share limited by the planned frame rate | Members decline; feasibility on busy links; loss measured without congestion |
+|---|---|---|---|
+| 25 times the storm | 360 | 0 | 0 |
+| 10 times, 17 s deadline | 89 | 32 | 0 |
+| 10 times, 1 Mbit/s towers | 1,078 | 0 | 0 |
+| 5 times, groups from the whole fleet | 109 | 3 | 0 |
+| `hotspot`, 10 times | 175 | 0 | 0 |
+| Rounds chosen for 30 s, 5 times | 42 | 11 | 0 |
+| 10 rounds in 6 s, 10 times | 164 | 29 | 55; 0 on 400 stations once short decisions bear less |
+| `narrowband`, 70 times | 332 | 19 | 4 |
+
+Lowering the margin from 0.65 to 0.5 did not close the rest, and refused 5% of a load that fits. What was left
+came from the first half second, before any advert shows the surge, so the members have to decline. A ramp of
+1.08 to 1.14 instead of 0.9 to 1.2 helped `hotspot` (99.99%) but oscillated, and broke 224 promises. The loss
+that congestion causes at first switched the stricter rules off, exactly when they were needed.

@@ -26,7 +26,7 @@ const (
 	ReasonClockOffset    Reason = "clock_offset"
 	ReasonRiskCeiling    Reason = "risk_above_ceiling"
 	ReasonDraining       Reason = "draining"
-	ReasonNotReady       Reason = "not_ready"
+	ReasonOverloaded     Reason = "overloaded"
 	// ReasonRecovered means that the outcome was proven by other members after a disk loss.
 	ReasonRecovered Reason = "recovered_from_group"
 	// ReasonDiskLost accompanies StatusUnknown.

@@ -69,6 +69,8 @@ func (e *Engine) findObjection(now clock.Now, spec *decision.Spec) decision.Reas
 		return decision.ReasonClockOffset
 	case e.drain.isActive:
 		return decision.ReasonDraining
+	case e.planner.IsOvercommitted(now, spec):
+		return decision.ReasonOverloaded
 	default:
 		return decision.ReasonNone
 	}

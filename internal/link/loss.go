@@ -101,6 +101,7 @@ func (w *receiveWindow) record(now time.Duration, counter uint64, usage *usageMe
 		}
 		w.wasLost = isLost
 	}
+	usage.updateBaseLoss(now)
 	w.largest, w.arrived, w.largestAt = counter, w.arrived<<step|1, now
 	return true
 }

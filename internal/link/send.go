@@ -30,8 +30,9 @@ const (
 	relaxedInterval = 28 * time.Millisecond
 
 	// Links without streams share backgroundRate bytes per second, and may save it up for backgroundBurst.
-	backgroundRate  = 4000
-	backgroundBurst = time.Second
+	backgroundRate     = 4000
+	backgroundBurst    = time.Second
+	measuringPeerCount = 64
 	// backgroundProbeInterval is long because every relay around a dark tower probes all its stations.
 	backgroundProbeInterval = 3 * time.Second
 
@@ -147,6 +148,10 @@ func (l *Link) getBackgroundSendAt(probeAt time.Duration, isEstablished bool) ti
 	sendAt := l.getSlot(controlInterval)
 	// A measurement needs frames close together to tell fades from independent loss.
 	isMeasuring := l.probeCount > 0 && l.lastSentAt-l.lastAckedAt < minSuspectTime
+	if isMeasuring {
+		// All the stations of a cell start together, and must not fill their relay's link.
+		sendAt = l.getSlot(max(controlInterval, measuringPeerCount*l.peer.Link.GetSendTime(FrameBytes)))
+	}
 	if l.silentSince != clock.Never && (len(l.control) == 0 && !isMeasuring || !isEstablished) {
 		sendAt = max(probeAt, l.lastSentAt+l.getTimeout())
 		if l.suspected {

@@ -9,7 +9,9 @@ import (
 
 // Usage is what a station has measured over all its links.
 type Usage struct {
-	Loss float64
+	// Loss starts from ColdLoss. BaseLoss starts from zero, and rises so slowly that a spell of
+	// congestion hardly shows in it.
+	Loss, BaseLoss float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.
 	Fade time.Duration
 	// DelayRatio is the round trip without queueing, over the nominal one.
@@ -28,10 +30,16 @@ type Usage struct {
 	PeerUtilization float64
 }
 
-const softMaximumPower = 6
+const (
+	softMaximumPower = 6
+	// coldLossWeight is the number of frames that ColdLoss counts for.
+	coldLossWeight = 4
+)
 
 type usageMeter struct {
-	loss lossEstimate
+	loss       lossEstimate
+	baseLoss   float64
+	baseLossAt time.Duration
 	// lossAfterLoss is the loss among frames that follow a lost one, lossSpacing the seconds between the two.
 	lossAfterLoss, lossSpacing                                                   average
 	delayRatio, queuedShare, peerUtilization                                     average
@@ -41,7 +49,7 @@ type usageMeter struct {
 func newUsageMeter() usageMeter {
 	const rateWindow = 400 * time.Millisecond
 	return usageMeter{
-		loss:                lossEstimate{average{value: ColdLoss, weight: 16, limit: 8192}},
+		loss:                lossEstimate{average{value: ColdLoss, weight: coldLossWeight, limit: 8192}},
 		lossAfterLoss:       average{value: ColdLoss, weight: 16, limit: 2048},
 		peerUtilization:     average{limit: 1024},
 		lossSpacing:         average{limit: 512},
@@ -77,11 +85,28 @@ func (m *usageMeter) getFade() time.Duration {
 	return min(clock.Scale(time.Second, seconds), outageTime)
 }
 
+func (m *usageMeter) updateBaseLoss(now time.Duration) {
+	const minFrameCount, riseTime = 32, 30 * time.Second
+	frameCount := m.loss.weight - coldLossWeight
+	if frameCount < minFrameCount {
+		return
+	}
+	measured := m.loss.value
+	if m.loss.weight < m.loss.limit {
+		measured = max(m.loss.value*m.loss.weight-ColdLoss*coldLossWeight, 0) / frameCount
+	}
+	step := min(float64(now-m.baseLossAt)/float64(riseTime), 1)
+	if m.baseLossAt == 0 || frameCount < 16*minFrameCount {
+		step = 1 // An early estimate may be low by chance.
+	}
+	m.baseLoss, m.baseLossAt = min(measured, m.baseLoss+step*(measured-m.baseLoss)), now
+}
+
 // GetUsage returns the current measurements.
 func (t *Transport) GetUsage(now clock.Now) Usage {
 	m := &t.usage
 	return Usage{
-		Loss: m.loss.value, Fade: m.getFade(), DelayRatio: m.delayRatio.value, QueuedShare: m.queuedShare.value,
+		Loss: m.loss.value, BaseLoss: m.baseLoss, Fade: m.getFade(), DelayRatio: m.delayRatio.value, QueuedShare: m.queuedShare.value,
 		SentRate: m.sentBytes.Get(now.Mono), PayloadRate: m.payloadBytes.Get(now.Mono),
 		ReceivedRate:   m.receivedBytes.Get(now.Mono),
 		MemberSentRate: m.memberSentBytes.Get(now.Mono), MemberReceivedRate: m.memberReceivedBytes.Get(now.Mono),

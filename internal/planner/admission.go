@@ -34,7 +34,9 @@ const (
 	// promisedMargin covers the overshoot when a surge begins. With loss nothing is promised, and
 	// the share grows by lossAllowance for each unit of loss.
 	promisedMargin = 0.65
-	lossAllowance  = 2.6
+	lossAllowance  = 3.2
+	// surgeTime is how long the overshoot of a surge lasts. A shorter decision cannot wait it out.
+	surgeTime = 20 * time.Second
 	// maxMeasuredShare limits the payload that is actually sent, which includes long decisions.
 	maxMeasuredShare = 0.85
 
@@ -86,7 +88,7 @@ func (p *Planner) getOwnUtilization(now clock.Now, usage link.Usage, capacity fl
 	if usage.Fade == 0 { // Fades make levels late at any load.
 		share = min(max(share-latenessGain*(p.lateness-latenessLimit), minPayloadShare), share)
 	}
-	share = min(share, p.getPromisedShare(now)+lossAllowance*usage.Loss)
+	share = min(share, p.getPromisedShare(now)+lossAllowance*usage.BaseLoss)
 	reserved := max(p.reservedBytes.Get(now.Mono), p.recentReservedBytes.Get(now.Mono)/burstAllowance)
 	return max(reserved/share, usage.PayloadRate/maxMeasuredShare) / capacity
 }
@@ -98,6 +100,30 @@ func (p *Planner) getPromisedShare(now clock.Now) float64 {
 	frameRate := p.frameDemand.Get(now.Mono) / max(p.offerWeight.Get(now.Mono), 1e-9)
 	overheadShare := frameRate * p.placement.getBusyInterval(p.self) * link.FrameBytes / busyFrameBytes
 	return promisedMargin * max(1-overheadShare, 1-float64(link.FrameBytes)/busyFrameBytes+0.12)
+}
+
+// isLossFree reports whether the links lose so little that the promise of GO without loss may apply.
+// The limit is above zero because congestion drops datagrams too.
+func isLossFree(network wire.Advert) bool { return network.BaseLoss < 0.01 }
+
+// IsOvercommitted reports whether this station must decline a decision that another has admitted.
+// When a surge begins, initiators admit for half a second on adverts from before it. The members' adverts
+// come with the offers, so they are current. The more time a decision has to spare, the more it can bear.
+func (p *Planner) IsOvercommitted(now clock.Now, spec *decision.Spec) bool {
+	membershipRate := p.recentMemberships.Get(now.Mono)
+	if membershipRate*p.recentMemberships.Window.Seconds() < 1.2 {
+		return false // One large decision on a slow relay is not a surge.
+	}
+	// A slow link fills before its relay does, and only its own station can see that.
+	ownUtilization := membershipRate * offerBytesPerMember / (p.self.Link.Rate.BytesPerSecond() * minPayloadShare / 4)
+	for _, relay := range p.placement.ListRelays(p.self.ID) {
+		spareShare := max(1-p.placement.getBusyInterval(relay)/max(spec.FrameInterval, link.MinInterval).Seconds(), 0)
+		spareShare *= min(float64(spec.SettleAt)/float64(surgeTime), 1)
+		if network := p.getNetwork(now, relay); isLossFree(network) && max(network.AreaUtilization, ownUtilization) > shedEnd+0.1+3*spareShare*spareShare {
+			return true
+		}
+	}
+	return false
 }
 
 // GetUtilization returns the reserved share of the capacity that this station's decisions draw on.
@@ -116,7 +142,7 @@ func (p *Planner) Admit(now clock.Now, plan *Plan) error {
 	ownRate := min(p.self.Link.Rate.BytesPerSecond(), p.placement.getTowerShare(p.self)*ownTowerShares)
 	utilization := max(plan.utilization, p.admittedBytes.Get(now.Mono)/(ownRate*maxPayloadShare))
 	p.credit = min(p.credit+min(max((shedEnd-utilization)/(shedEnd-shedStart), 0), 1), 2)
-	if p.credit < 1 || plan.isCrowdedOut {
+	if p.credit < 1 {
 		return newBusyError(utilization)
 	}
 	p.credit--

@@ -24,6 +24,10 @@ type candidate struct {
 	// promisedTime is the time per level behind vote_by. Where there is no loss, an accepted vote is
 	// a promise of GO whatever is admitted later, so it allows for a crowded relay.
 	promisedTime float64
+	// A request is feasible if it finishes at leastTime after votes by leastVoteTime. Where there is
+	// no loss these allow for busy links and first handshakes, since admission is then a promise.
+	leastTime     float64
+	leastVoteTime time.Duration
 	// voteTime is the time that the offer and the votes are expected to need at most.
 	voteTime time.Duration
 	// reserved is the part of the deadline in which no level can be counted on.
@@ -53,11 +57,16 @@ func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
 		lossFree := wire.Advert{DelayRatio: c.network.DelayRatio}
 		c.levelTime = c.getLevelTime(c.network, c.interval)
 		c.lossFreeTime, c.idleTime = c.getLevelTime(lossFree, c.interval), c.getLevelTime(lossFree, c.minInterval)
-		c.promisedTime = c.lossFreeTime
-		if link.GetCopyCount(c.network.Loss) == 1 {
-			c.promisedTime = c.getLevelTime(lossFree, max(c.interval, crowdedInterval))
+		c.promisedTime, c.leastTime, c.leastVoteTime = c.lossFreeTime, c.idleTime, minVoteDelay+toDuration(c.idleTime)
+		if isLossFree(c.network) {
+			c.leastVoteTime += toDuration(c.offerTime)
+			if topology.isShared() {
+				c.leastTime = c.lossFreeTime * promiseMargin
+			}
+			c.promisedTime = max(c.getLevelTime(lossFree, max(c.interval, crowdedInterval)), c.leastTime)
 		}
 		c.voteTime = p.voteDelay + toDuration(max(c.levelTime*(2+15*min(c.network.Loss, 0.3)), c.idleTime+c.offerTime))
+		c.voteTime = max(c.voteTime, c.leastVoteTime)
 		// Settling lets a lagging member catch up, so it lasts a few level times at least.
 		c.settle = toDuration(max(2*p.maxClockError.Seconds(), 2*c.levelTime+4*c.network.Fade.Seconds()))
 		if request.RideThrough > 0 {
@@ -82,24 +91,27 @@ func (c *candidate) fit(request Request) {
 	const deadlineStep = 100 * time.Millisecond
 	c.rounds, c.deadline = request.Rounds, request.Deadline
 	if c.rounds == 0 {
-		c.rounds = max(sort.Search(protocol.MaxRounds, func(n int) bool { return c.predictGo(n+1, c.deadline) < targetGo }), request.MinRounds)
+		c.rounds = max(sort.Search(protocol.MaxRounds, func(n int) bool { return !c.meetsTarget(n+1, c.deadline) }), request.MinRounds)
 	} else if c.deadline == 0 {
 		c.deadline = deadlineStep * time.Duration(sort.Search(int(decision.MaxDeadline/deadlineStep), func(n int) bool {
-			deadline := deadlineStep * time.Duration(n)
-			return c.predictGo(c.rounds, deadline) >= targetGo && c.getVoteBy(c.lossFreeTime, deadline) >= c.voteTime
+			return c.meetsTarget(c.rounds, deadlineStep*time.Duration(n))
 		}))
 	}
 	c.predictedGo = c.predictGo(c.rounds, c.deadline)
 }
 
-// getVoteBy returns the last moment of a vote after which the levels still finish at levelTime.
-func (c *candidate) getVoteBy(levelTime float64, deadline time.Duration) time.Duration {
-	return deadline - closeMargin - c.settle - toDuration(float64(c.rounds+1)*levelTime)
+func (c *candidate) meetsTarget(rounds int, deadline time.Duration) bool {
+	return c.predictGo(rounds, deadline) >= targetGo && c.getVoteBy(max(c.lossFreeTime, c.leastTime), rounds, deadline) >= c.voteTime
 }
 
-// isFeasible reports whether prompt votes would finish at levelTime.
-func (c *candidate) isFeasible(levelTime float64) bool {
-	return c.getVoteBy(levelTime, c.deadline) >= minVoteDelay+toDuration(c.idleTime+c.offerTime)
+// getVoteBy returns the last moment of a vote after which the levels still finish at levelTime.
+func (c *candidate) getVoteBy(levelTime float64, rounds int, deadline time.Duration) time.Duration {
+	return deadline - closeMargin - c.settle - toDuration(float64(rounds+1)*levelTime)
+}
+
+// isFeasible reports whether a run with prompt votes and no loss would finish.
+func (c *candidate) isFeasible() bool {
+	return c.getVoteBy(c.leastTime, c.rounds, c.deadline) >= c.leastVoteTime
 }
 
 // getDedicatedBytes returns the expected traffic of a decision whose frames carry nothing else.
@@ -110,13 +122,13 @@ func (c *candidate) getDedicatedBytes() float64 {
 
 // isAffordable reports whether the towers could carry the present load if every decision used a
 // route like c's. Such traffic grows with each decision, so it gets only part of the capacity,
-// unless the shared route is too slow for the request anyway.
+// unless scattered groups have given the relays so many links that the shared route is too slow.
 func (p *Planner) isAffordable(now clock.Now, c, shared *candidate, members []*fleet.Station) bool {
 	budget := math.Inf(1)
 	for _, member := range members {
 		budget = min(budget, 0.3*p.placement.getTowerShare(member), 0.3*member.Link.Rate.BytesPerSecond())
 	}
-	if shared.predictedGo < 0.9 {
+	if shared.predictedGo < 0.9 && shared.network.FloorInterval.Seconds() > 2*p.placement.getBusyInterval(shared.relays[0]) {
 		budget *= 2
 	}
 	perMember := c.getDedicatedBytes() / c.nodeCount
@@ -129,6 +141,8 @@ func (p *Planner) isAffordable(now clock.Now, c, shared *candidate, members []*f
 func (c *candidate) isBetterThan(other *candidate) bool {
 	const margin = 1.05
 	switch {
+	case c.isFeasible() != other.isFeasible():
+		return c.isFeasible()
 	case c.predictedGo < targetGo || other.predictedGo < targetGo:
 		return (1-c.predictedGo)*margin < 1-other.predictedGo
 	case c.rounds != other.rounds:

@@ -86,7 +86,7 @@ func (p *Planner) updateAdvert(now clock.Now, elapsed time.Duration) {
 	p.advert = wire.Advert{
 		// A relay that carries little is not what loads its peers.
 		Utilization: utilization, AreaUtilization: max(utilization, min(usage.PeerUtilization, 2*utilization)),
-		Loss: usage.Loss, Fade: usage.Fade, DelayRatio: usage.DelayRatio,
+		Loss: usage.Loss, BaseLoss: usage.BaseLoss, Fade: usage.Fade, DelayRatio: usage.DelayRatio,
 		FloorInterval: min(clock.Scale(time.Second, floor), maxFloorInterval),
 	}
 }
@@ -109,5 +109,5 @@ func (p *Planner) getNetwork(now clock.Now, relay *fleet.Station) wire.Advert {
 			return advert
 		}
 	}
-	return wire.Advert{Loss: usage.Loss, Fade: usage.Fade, DelayRatio: usage.DelayRatio}
+	return wire.Advert{Loss: usage.Loss, BaseLoss: usage.BaseLoss, Fade: usage.Fade, DelayRatio: usage.DelayRatio}
 }

@@ -17,6 +17,8 @@ const (
 	// targetGo is the predicted GO probability of a plan whose rounds or deadline the planner
 	// chooses. It is above the documented 99% because predictions err.
 	targetGo = 0.995
+	// promiseMargin covers the error of the model where there is no loss, and every run must finish.
+	promiseMargin = 1.02
 	// closeMargin is the time for saving a NO-GO before the deadline.
 	closeMargin = 100 * time.Millisecond
 	// failoverTime covers noticing that a link is back or gone, and an adoption.
@@ -94,8 +96,6 @@ type Plan struct {
 	Topology Topology
 
 	utilization float64
-	// isCrowdedOut means that the plan would finish without loss on idle links, but not under the present load.
-	isCrowdedOut bool
 }
 
 // Summarize returns what a caller sees of the plan.
@@ -106,11 +106,11 @@ func (p *Plan) Summarize() decision.Plan {
 // Plan returns the best plan for request, or CodeInfeasible with the nearest possible one.
 func (p *Planner) Plan(now clock.Now, request Request) (Plan, error) {
 	c := p.chooseCandidate(now, request)
-	if c.isFeasible(c.idleTime) {
+	if c.isFeasible() {
 		return p.buildPlan(c, request), nil
 	}
 	if utilization := c.network.AreaUtilization; utilization > shedStart {
-		return Plan{}, newBusyError(utilization) // Queues have lengthened the measured delays.
+		return Plan{}, newBusyError(utilization) // Load, not the request, has made the levels too slow.
 	}
 	err := decision.NewError(decision.CodeInfeasible, "deadline", "%d rounds cannot finish in %v for this group, even with no loss", c.rounds, c.deadline)
 	// Keep the risk, which the equipment sets, and move the deadline, unless that passes its limit.
@@ -119,7 +119,7 @@ func (p *Planner) Plan(now clock.Now, request Request) (Plan, error) {
 		request.Rounds, request.Deadline = 0, decision.MaxDeadline
 		c = p.chooseCandidate(now, request)
 	}
-	if c.isFeasible(c.idleTime) {
+	if c.isFeasible() {
 		nearest := p.buildPlan(c, request)
 		err.Nearest = new(nearest.Summarize())
 	}
@@ -136,10 +136,9 @@ func (p *Planner) buildPlan(c *candidate, request Request) Plan {
 	levelTime = min(levelTime, c.getLevelTime(c.network, 2*interval))
 	plan := Plan{
 		Route: p.buildRoute(c.relays), Topology: c.topology, utilization: c.network.AreaUtilization,
-		isCrowdedOut: link.GetCopyCount(c.network.Loss) == 1 && !c.isFeasible(c.lossFreeTime) && c.network.AreaUtilization > 0.25,
 		Spec: decision.Spec{
 			Members: make([]fleet.StationID, len(request.Members)), Rounds: c.rounds,
-			VoteBy:   max(c.getVoteBy(c.promisedTime, c.deadline), min(c.voteTime, c.getVoteBy(c.idleTime, c.deadline))),
+			VoteBy:   max(c.getVoteBy(c.promisedTime, c.rounds, c.deadline), min(c.voteTime, c.getVoteBy(c.leastTime, c.rounds, c.deadline))),
 			SettleAt: c.deadline - closeMargin - c.settle, CloseAt: c.deadline - closeMargin, Deadline: c.deadline,
 			LevelTime: toDuration(levelTime), FrameInterval: toDuration(interval),
 			PredictedGo: decision.RoundProbability(c.predictedGo),

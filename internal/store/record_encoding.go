@@ -34,7 +34,7 @@ var (
 	reasons = enumeration[decision.Reason]{
 		decision.ReasonNone, decision.ReasonThresholdReached, decision.ReasonVetoed, decision.ReasonNoLocalVote,
 		decision.ReasonVotesMissing, decision.ReasonBelowThreshold, decision.ReasonRestarted, decision.ReasonClockOffset,
-		decision.ReasonRiskCeiling, decision.ReasonDraining, decision.ReasonNotReady, decision.ReasonRecovered,
+		decision.ReasonRiskCeiling, decision.ReasonDraining, decision.ReasonOverloaded, decision.ReasonRecovered,
 		decision.ReasonDiskLost,
 	}
 )

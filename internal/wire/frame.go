@@ -40,6 +40,8 @@ type Advert struct {
 	// relays that it exchanges with, since its members' decisions load those too.
 	Utilization, AreaUtilization float64
 	Loss                         float64
+	// BaseLoss is the loss without congestion, and zero before any measurement.
+	BaseLoss float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.
 	Fade time.Duration
 	// FloorInterval is the shortest frame interval that the relay's links and tower have capacity for now.
@@ -86,7 +88,7 @@ const (
 // Size bounds for filling a frame.
 const (
 	// MaxHeaderBytes covers everything but messages and entries.
-	MaxHeaderBytes = 1 + 4 + 3*binary.MaxVarintLen64 + 6 + 2 + binary.MaxVarintLen64
+	MaxHeaderBytes = 1 + 4 + 3*binary.MaxVarintLen64 + 7 + 2 + binary.MaxVarintLen64
 	// MaxMessageOverhead covers a message's handle and length.
 	MaxMessageOverhead = binary.MaxVarintLen64 + 2
 	maxFrameBytes      = 1200
@@ -111,7 +113,7 @@ func (f *Frame) Append(out []byte) []byte {
 	}
 	if f.HasAdvert {
 		a := &f.Advert
-		for _, value := range [...]float64{a.Utilization, a.AreaUtilization, a.Loss, a.Fade.Seconds(), a.FloorInterval.Seconds(), a.DelayRatio} {
+		for _, value := range [...]float64{a.Utilization, a.AreaUtilization, a.Loss, a.BaseLoss, a.Fade.Seconds(), a.FloorInterval.Seconds(), a.DelayRatio} {
 			out = append(out, compressScalar(value))
 		}
 	}
@@ -144,7 +146,7 @@ func (f *Frame) Decode(plaintext []byte) error {
 		readScalar := func() float64 { return expandScalar(reader.ReadUint8()) }
 		readDuration := func() time.Duration { return time.Duration(readScalar() * float64(time.Second)) }
 		f.Advert = Advert{
-			Utilization: readScalar(), AreaUtilization: readScalar(), Loss: readScalar(), Fade: readDuration(),
+			Utilization: readScalar(), AreaUtilization: readScalar(), Loss: readScalar(), BaseLoss: readScalar(), Fade: readDuration(),
 			FloorInterval: readDuration(), DelayRatio: readScalar(),
 		}
 	}
