@@ -1,0 +1,14 @@
+# Runs on many machines
+
+Measured on real processes. docs/benchmarks.md has the results.
+
+- **Two executes came 8 ms early**, of 1.1 million, in a first overload run at 83% CPU. The daemon read the
+  monotonic clock and then the wall clock, and a preemption between the two moved a deadline. It now reads
+  them until they are within 1 ms, in the order that errs late. The simulator cannot show this.
+- **A first fault run reported 9,673 violations, all from a wrong declaration.** A replaced machine kept
+  running for 31 s after the time given to `check`, and its history went with it, so its votes looked
+  impossible. With the true time there were none, but 2,893 decisions were undetermined. The run in the
+  docs empties the disk and keeps the history.
+- **After those faults 336 requests were refused as infeasible.** The guess is that a relay that starts on a busy
+  machine measures long round trips, and its delay estimate kept them. The estimate now falls quickly. The
+  second run, which was shorter, had 60, so the cause is not fully removed.
