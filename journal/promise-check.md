@@ -48,32 +48,48 @@ disconnected controllers, cuts and dark towers, about one fault every 1.3 s. Lat
 
 ## Findings
 
-No run gave a wrong outcome, a wrong execution or a false statement about a group. These were open when the check ended:
+No run gave a wrong outcome, a wrong execution or a false statement about a group. The first three findings have since been addressed:
 
-1. **An idle fleet answers `busy`.** From about 10 s after a lone decision opens, its relay's utilization passes 1 and peaks
-   at 14 (simulated; one of 8 requests was refused on real processes). `updateAdvert` takes capacity as sent rate over load.
-   Load has a floor of 1e-6 and the sent rate has none, so the capacity falls to 1 byte/s while the payload rate, with a ten
-   times longer window, is still decaying. Using the nominal capacity below a load of 0.01 removed it in simulation.
-2. **Alarms are slow.** In a first fault run, 9 `missed` alarms had not arrived about 45 s after the last outage on their
-   path. With a longer wait all arrive: reconciliation ended 9 to 55 s after the last deadline. The cause is the link's
+1. **An idle fleet answered `busy` (fixed).** From about 10 s after a lone decision opens, its relay's utilization passed 1 and peaked
+   at 14 (simulated; one of 8 requests was refused on real processes). `updateAdvert` took capacity as sent rate over load.
+   Load had a floor of 1e-6 and the sent rate had none, so the capacity fell to 1 byte/s while the payload rate, with a ten
+   times longer window, was still decaying. Using the nominal capacity below a load of 0.01 removed it in simulation.
+2. **Alarms were slow (`backgroundRate` is now 4,000 bytes/s).** In a first fault run, 9 `missed` alarms had not arrived about 45 s after the last outage on their
+   path. With a longer wait all arrived: reconciliation ended 9 to 55 s after the last deadline. The cause was the link's
    `backgroundRate` of 1,500 bytes/s, below the reconciler's own budgets. Simulated time until 8 alarms reach all of
    40 peers at 20% loss, over 16 stations:
 
    | Change | Links up | After a 15 s outage |
    |---|---|---|
-   | None | 22 to 32 s | 28 to 53 s |
+   | None (1,500 bytes/s) | 22 to 32 s | 28 to 53 s |
    | `backgroundRate` 6,000 | 4 to 6 s | 7 to 12 s |
    | Keep queued control messages after an acknowledgement | 24 to 36 s | 26 to 50 s |
    | `controlProbeTime` 15 s | 23 to 31 s | 29 to 40 s |
    | Fewer repeated handshakes | 22 to 30 s | 27 to 40 s |
 
-   The cost of the higher rate in a storm was not measured.
-3. **At the shortest accepted deadline, the proposal can arrive after `vote_by` with no loss**, which breaks promise 2 for
+   This check measured neither this table at 4,000 bytes/s nor the cost of a higher rate in a storm.
+3. **At the shortest accepted deadline, the proposal could arrive after `vote_by` with no loss (fixed)**, which broke promise 2 for
    a controller that would vote at once. It happened in 6 of 389 such decisions, by 5 to 95 ms, in groups of 8 and 12
-   with `vote_by` at 0.39 to 0.45 s, in the first 20 s of a run. `isFeasible` allows one level time plus 250 ms. The
-   probable cause, not confirmed, is that it counts no handshake on a link's first use.
+   with `vote_by` at 0.39 to 0.45 s, in the first 20 s of a run. `isFeasible` allowed one level time plus 250 ms.
+   It now also allows for a link's first handshake and the offer's fan-out.
 4. **A lost disk can hide a split.** One member of a pair lost its `no_go` before the two compared outcomes. It reports
    `unknown`, and the other stays `uncertain` with no `split` event. This cannot be avoided, and is now documented.
+
+### Rerun after the fixes
+
+Seed 3 on commit fd169df passed all seven runs:
+
+| Run | Decisions | Result |
+|---|---|---|
+| Faults | 953 | 3 splits against a budget of 72; 31 missed executions; reconciliation ended after a 20 s wait |
+| Outages at R = 10 | 2,311 | 11 splits against 231; 20 missed executions; 23 s wait |
+| No faults, late votes, shortest deadlines | 362 | 331 of 331 with all votes accepted were GO; no prompt vote was refused |
+| The same under surges | 1,264 | 875 of 875; 2 decisions with prompt voters had a vote refused or not requested |
+| Overload, no loss | 1,963 | 1,765 of 1,765; 7 decisions with prompt voters had a vote refused or not requested |
+| Overload, 20% loss | 1,942 | `busy` in 1.0 ms at the median and 1.7 ms at most, 43 samples |
+| Idle | 8 | No `busy` |
+
+The checker does not count those 9 decisions against promise 2, since not every yes vote was accepted.
 
 ## Corrections to the checker
 
