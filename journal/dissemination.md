@@ -38,8 +38,10 @@ are other routes through the same code, so the planner can choose between them f
 ## The baseline
 
 Commit 4b05e44 routes every decision by flooding, batched per peer. It was made after the relay code, by
-restricting the planner, so it has the same links, pacing and admission. docs/benchmarks.md has its figures
-on `small`.
+restricting the planner, so it has the same links, pacing and admission. In three alternating runs each of
+`gonogo run small` (real processes, 0 violations), it gave 2.81, 0.93 and 1.87% GO, 0, 0 and 1 splits, 1,471, 1,466
+and 1,479 kB a decision and 82.8% observed loss, against 100% GO three times, 0 splits, 50.8, 49.6 and 49.4 kB and
+20.1% loss with the planner's routes.
 
 ## What happened (simulated, 400 stations at storm density, 30 s of load, seed 1, unless stated)
 

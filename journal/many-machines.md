@@ -12,3 +12,6 @@ Measured on real processes. docs/benchmarks.md has the results.
 - **After those faults 336 requests were refused as infeasible.** The guess is that a relay that starts on a busy
   machine measures long round trips, and its delay estimate kept them. The estimate now falls quickly. The
   second run, which was shorter, had 60, so the cause is not fully removed.
+- **One shared virtual machine is unreliable for a large storm.** On 32 AMD EPYC cores, on an earlier commit,
+  `storm-1000` gave 99.94% GO when the CPUs waited 15 s for the host, and 86.8, 80.8 and 7.1% when they waited
+  369, 492 and 1,068 s. `storm-30s` with all 2,000 stations gave 100, 99.97 and 48.8% at waits of 134, 41 and 467 s.
