@@ -83,3 +83,28 @@ Lowering the margin from 0.65 to 0.5 did not close the rest, and refused 5% of a
 came from the first half second, before any advert shows the surge, so the members have to decline. A ramp of
 1.08 to 1.14 instead of 0.9 to 1.2 helped `hotspot` (99.99%) but oscillated, and broke 224 promises. The loss
 that congestion causes at first switched the stricter rules off, exactly when they were needed.
+
+## The last two loss-free surges
+
+`narrowband` at 200 decisions a second on 400 stations broke the promise 5 times on seeds 1 and 3. Four of the five on
+seed 1 were admitted in the first 0.7 s, stars and area routes alike, and all had a planner-chosen deadline with
+almost no slack. The table sizes such deadlines by a multiple of the crowded relay's level time.
+
+| Change | Broken promises, by seed |
+|---|---|
+| 1 times | 1: 4, 2: 0 |
+| 1.25 times | 1: 2, 2: 0 |
+| 1.5 times | 1: 0, 2: 0 |
+| 1.5 times, only for groups with a slow member | 3: 24, 4: 6 |
+| 2 times, only for those groups | 1: 0, 3: 3 |
+| The same, and a member declines when its own link is 90% reserved | 3: 3, 4: 0; only 19% of the admitted are GO |
+| The same, and a member declines when its relay's floor exceeds a quarter of a level | 3: 3, 4: 0 |
+| 2 times, for every group of a fleet that has a slow link (in the tree) | 0 on seeds 1 to 4 |
+
+The wrong guess was that only groups with a slow member need the margin. The last three failures had the 20 s deadlines
+of groups without one, and a relay slows all of its links together. The median deadline on seed 1 rose from 35.6 s to
+83.3 s, and the GO count from 522 to about 1,990, since fewer members decline.
+
+10 rounds in 6 s at 1,200 a second on 800 stations broke the promise 3 times, 12 to 15 s into the surge. Those plans
+have a 100 ms interval, so they reserved few frames, yet have no time to recover at that rate. Reserving 1.5 times
+their planned rate gave 0 on seeds 1 to 3, and raised GO among the admitted from 77% to 89% on seed 1.

@@ -37,6 +37,10 @@ const (
 	lossAllowance  = 3.2
 	// surgeTime is how long the overshoot of a surge lasts. A shorter decision cannot wait it out.
 	surgeTime = 20 * time.Second
+	// A decision shorter than shortDecisionTime recovers from a delay only by exceeding its planned
+	// frame rate. Without loss it reserves up to shortDecisionGain times that rate in addition.
+	shortDecisionTime = 10 * time.Second
+	shortDecisionGain = 1.2
 	// maxMeasuredShare limits the payload that is actually sent, which includes long decisions.
 	maxMeasuredShare = 0.85
 
@@ -75,7 +79,11 @@ func (p *Planner) Reserve(now clock.Now, offer *wire.Offer, memberCount int, age
 	// The harmonic mean follows the decisions that need frames most often.
 	weight := math.Pow(float64(len(spec.Members))/protocol.MaxMembers, 2)
 	p.offerWeight.Add(now.Mono, weight)
-	p.frameDemand.Add(now.Mono, weight/max(spec.FrameInterval, link.MinInterval).Seconds())
+	frameRate := 1 / max(spec.FrameInterval, link.MinInterval).Seconds()
+	if isLossFree(p.advert) {
+		frameRate *= 1 + shortDecisionGain*max(1-float64(spec.SettleAt)/float64(shortDecisionTime), 0)
+	}
+	p.frameDemand.Add(now.Mono, weight*frameRate)
 	p.recentReservedBytes.Add(now.Mono, cost)
 }
 

@@ -24,6 +24,8 @@ type candidate struct {
 	// promisedTime is the time per level behind vote_by. Where there is no loss, an accepted vote is
 	// a promise of GO whatever is admitted later, so it allows for a crowded relay.
 	promisedTime float64
+	// sizingTime is the time per level from which the planner chooses a deadline or rounds.
+	sizingTime float64
 	// A request is feasible if it finishes at leastTime after votes by leastVoteTime. Where there is
 	// no loss these allow for busy links and first handshakes, since admission is then a promise.
 	leastTime     float64
@@ -58,12 +60,17 @@ func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
 		c.levelTime = c.getLevelTime(c.network, c.interval)
 		c.lossFreeTime, c.idleTime = c.getLevelTime(lossFree, c.interval), c.getLevelTime(lossFree, c.minInterval)
 		c.promisedTime, c.leastTime, c.leastVoteTime = c.lossFreeTime, c.idleTime, minVoteDelay+toDuration(c.idleTime)
+		c.sizingTime = c.lossFreeTime
 		if isLossFree(c.network) {
 			c.leastVoteTime += toDuration(c.offerTime)
 			if topology.isShared() {
 				c.leastTime = c.lossFreeTime * promiseMargin
 			}
 			c.promisedTime = max(c.getLevelTime(lossFree, max(c.interval, crowdedInterval)), c.leastTime)
+			c.sizingTime = max(c.sizingTime, c.leastTime)
+			if p.placement.hasSlowLink {
+				c.sizingTime = c.promisedTime * slowLinkMargin
+			}
 		}
 		c.voteTime = p.voteDelay + toDuration(max(c.levelTime*(2+15*min(c.network.Loss, 0.3)), c.idleTime+c.offerTime))
 		c.voteTime = max(c.voteTime, c.leastVoteTime)
@@ -101,7 +108,7 @@ func (c *candidate) fit(request Request) {
 }
 
 func (c *candidate) meetsTarget(rounds int, deadline time.Duration) bool {
-	return c.predictGo(rounds, deadline) >= targetGo && c.getVoteBy(max(c.lossFreeTime, c.leastTime), rounds, deadline) >= c.voteTime
+	return c.predictGo(rounds, deadline) >= targetGo && c.getVoteBy(c.sizingTime, rounds, deadline) >= c.voteTime
 }
 
 // getVoteBy returns the last moment of a vote after which the levels still finish at levelTime.

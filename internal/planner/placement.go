@@ -24,6 +24,8 @@ type Placement struct {
 	cells                 map[fleet.StationID]cellSummary
 	relays                []*fleet.Station
 	towerSizes            map[string]int
+	// hasSlowLink is true if the link of some station cannot carry frames at link.MinInterval.
+	hasSlowLink bool
 }
 
 // cellSummary describes the stations that one relay serves, itself included unless it is wired.
@@ -54,6 +56,7 @@ func newPlacement(f *fleet.Fleet) *Placement {
 		} else {
 			members = append(members, station)
 			p.towerSizes[station.Tower.Name]++
+			p.hasSlowLink = p.hasSlowLink || 2*station.Link.GetSendTime(link.FrameBytes) > link.MinInterval
 		}
 	}
 	slices.SortStableFunc(members, func(a, b *fleet.Station) int { return cmp.Compare(a.Tower.Name, b.Tower.Name) })

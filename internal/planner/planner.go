@@ -19,6 +19,9 @@ const (
 	targetGo = 0.995
 	// promiseMargin covers the error of the model where there is no loss, and every run must finish.
 	promiseMargin = 1.02
+	// slowLinkMargin multiplies the promised level time in a fleet with slow links. A surge queues on
+	// those links, and their relays then raise the frame interval of every decision that they carry.
+	slowLinkMargin = 2
 	// closeMargin is the time for saving a NO-GO before the deadline.
 	closeMargin = 100 * time.Millisecond
 	// failoverTime covers noticing that a link is back or gone, and an adoption.

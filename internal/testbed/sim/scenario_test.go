@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
@@ -67,5 +68,19 @@ func TestEveryFaultReplaysExactly(t *testing.T) {
 	}
 	if _, second := runProductionEngines(t, 4, everyFault); !bytes.Equal(first, second) {
 		t.Error("the histories of 1 and 4 workers differ")
+	}
+}
+
+// runProductionEngines fails the test on a violation of promise 2, which covers every decision
+// that no member declined.
+func TestLosslessSurgeKeepsPromise(t *testing.T) {
+	r, _ := runProductionEngines(t, 0, "network.loss=0", "duration=3s", "fleet.stations=100", "fleet.towers=3",
+		`fleet.links=[{class: cellular, share: 0.7, delay: 30ms, jitter: 20ms, rate: 512kbit},
+		  {class: narrowband, share: 0.3, delay: 100ms, jitter: 60ms, rate: 32kbit}]`,
+		"load={rate: 100, max_risk: 0.02}")
+	declineCount := r.Reasons[decision.ReasonOverloaded]
+	if declineCount == 0 || r.Admitted == r.Submitted || 2*r.GoCounts.All.Go < r.Admitted {
+		t.Errorf("%d members declined as overloaded, %d of %d requests were admitted and %d were GO; expected declines, refusals and GO for half of the admitted",
+			declineCount, r.Admitted, r.Submitted, r.GoCounts.All.Go)
 	}
 }
