@@ -83,7 +83,8 @@ func TestRestartWithEarlierClockReconnects(t *testing.T) {
 	f.restartStations(time.Second, 1)
 	f.requireExecuted(f.decide(1, 0), 0, 1)
 }
-// Append to internal/engine/congestion_test.go. It fails until planner.updateAdvert is fixed.
+
+// An idle relay has too little traffic to infer its capacity from.
 func TestIdleRelayIsNotBusy(t *testing.T) {
 	f := startFleet(t, 8, nil)
 	f.open(0, f.buildRequest(listIndexes(8)...))
