@@ -54,11 +54,16 @@ const (
 	busyRetryAfter = time.Second
 )
 
+// getGroupWeight returns a decision's weight in a relay's means. Large groups fall behind first, so
+// they count for more.
+func getGroupWeight(spec *decision.Spec) float64 {
+	return math.Pow(float64(len(spec.Members))/protocol.MaxMembers, 2)
+}
+
 // NoteLevelTime takes in how long a level of a relayed decision took.
 func (p *Planner) NoteLevelTime(spec *decision.Spec, elapsed time.Duration) {
-	// Large groups fall behind first, so they count for more. The cap keeps a stall that is due to
-	// one member from looking like a lack of capacity.
-	weight := math.Pow(float64(len(spec.Members))/protocol.MaxMembers, 2) / 64
+	// The cap keeps a stall that is due to one member from looking like a lack of capacity.
+	weight := getGroupWeight(spec) / 64
 	p.lateness += weight * (min(float64(elapsed)/float64(max(spec.LevelTime, 1)), 2) - p.lateness)
 }
 
@@ -77,7 +82,7 @@ func (p *Planner) Reserve(now clock.Now, offer *wire.Offer, memberCount int, age
 	cost := offerCopies*float64(offerBytes) + bytesPerEntry*float64(entryCount)
 	p.reservedBytes.Add(now.Mono, cost)
 	// The harmonic mean follows the decisions that need frames most often.
-	weight := math.Pow(float64(len(spec.Members))/protocol.MaxMembers, 2)
+	weight := getGroupWeight(spec)
 	p.offerWeight.Add(now.Mono, weight)
 	frameRate := 1 / max(spec.FrameInterval, link.MinInterval).Seconds()
 	if isLossFree(p.advert) {

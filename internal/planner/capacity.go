@@ -97,17 +97,17 @@ func (p *Planner) getNetwork(now clock.Now, relay *fleet.Station) wire.Advert {
 		advert, _ := p.GetAdvert(now)
 		return advert
 	}
-	usage := p.transport.GetUsage(now)
 	if l := p.transport.FindLink(relay.ID); l != nil {
 		if advert, age, ok := l.GetAdvert(now); ok {
 			if age > link.AdvertLifetime {
 				// A station that is refusing everything gets no adverts either, so overload fades out slowly.
 				advert.AreaUtilization *= math.Exp(1 - float64(age)/float64(link.AdvertLifetime))
 				advert.FloorInterval = 0
-				advert.DelayRatio = min(advert.DelayRatio, usage.DelayRatio)
+				advert.DelayRatio = min(advert.DelayRatio, p.transport.GetUsage(now).DelayRatio)
 			}
 			return advert
 		}
 	}
+	usage := p.transport.GetUsage(now)
 	return wire.Advert{Loss: usage.Loss, BaseLoss: usage.BaseLoss, Fade: usage.Fade, DelayRatio: usage.DelayRatio}
 }
