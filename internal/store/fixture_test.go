@@ -30,7 +30,7 @@ func makeRecord(index int, isFinished bool) decision.Record {
 		Spec: decision.Spec{
 			ID: makeID(index), Members: []fleet.StationID{testStation}, Action: fmt.Sprintf("close breaker %d", index), Rounds: 50,
 			VoteBy: 5 * time.Second, SettleAt: 17 * time.Second, CloseAt: 19 * time.Second, Deadline: 20 * time.Second,
-			LevelTime: 300 * time.Millisecond, FrameInterval: 50 * time.Millisecond, PredictedGo: 0.5,
+			PredictedGo: 0.5,
 		},
 		Threshold: protocol.Level(1 + index%50),
 		Durable:   protocol.Durable{Vote: protocol.VoteYes},

@@ -100,7 +100,7 @@ func appendRecord(out []byte, record *decision.Record) []byte {
 	out = groups.appendValue(out, record.Group)
 	out = executions.appendValue(out, record.Execution)
 	out = binary.AppendUvarint(out, uint64(record.HeldUpBy))
-	out = record.Spec.AppendBody(out)
+	out = appendSpec(out, &record.Spec)
 	out = codec.AppendBytes(out, []byte(record.IdempotencyKey))
 	out = binary.AppendUvarint(out, record.RequestDigest)
 	out = binary.AppendUvarint(out, uint64(len(record.Reports)))
@@ -124,7 +124,7 @@ func decodeRecord(id decision.ID, encoded []byte) (decision.Record, error) {
 		Group:          groups.readValue(&reader),
 		Execution:      executions.readValue(&reader),
 		HeldUpBy:       protocol.MemberSet(reader.ReadUvarint(math.MaxUint64)),
-		Spec:           decision.ReadSpec(&reader, id),
+		Spec:           readSpec(&reader, id),
 		IdempotencyKey: string(reader.ReadBytes(decision.MaxIdempotencyKeyBytes)),
 		RequestDigest:  reader.ReadUvarint(math.MaxUint64),
 	}
