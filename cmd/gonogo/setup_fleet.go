@@ -21,7 +21,7 @@ func newFleetBuildCommand() *cobra.Command {
 
 Required columns: name, address, public_key.
 Optional columns: tower, tower_rate, latitude and longitude (or x and y), link_class,
-link_rate, link_delay, relay_only.
+link_rate, link_delay, metered, relay_only, centre.
 
 Always build over the current fleet file: stations then keep their IDs, and the ID of a
 removed station is never used again.`,
@@ -94,7 +94,8 @@ func summarizeFleet(f *fleet.Fleet) string {
 			locatedCount++
 		}
 	}
-	return fmt.Sprintf("stations %d (relay-only %d, with a location %d), towers %d", len(f.Stations()), relayCount, locatedCount, len(towers))
+	return fmt.Sprintf("stations %d (relay-only %d, control centres %d, with a location %d), towers %d, revision %v",
+		len(f.Stations()), relayCount, len(f.ListCentres()), locatedCount, len(towers), f.GetRevision())
 }
 
 func newFleetCheckCommand() *cobra.Command {

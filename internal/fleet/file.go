@@ -12,8 +12,18 @@ import (
 	"strings"
 )
 
-// FileVersion is the version of the fleet file that this package reads and writes.
-const FileVersion = 1
+// FileVersion is the version of the fleet file that this package writes.
+const FileVersion = 2
+
+// columnCountsByVersion lists the readable versions. Each version appends columns to the one before.
+var columnCountsByVersion = map[int]int{1: columnRelayOnly + 1, FileVersion: columnCount}
+
+// preamble is what the first two lines of a fleet file declare.
+type preamble struct {
+	stationCount int
+	nextID       StationID
+	columnCount  int
+}
 
 const (
 	fileMagic = "gonogo-fleet"
@@ -40,10 +50,11 @@ func Load(path string) (*Fleet, error) {
 func Parse(input io.Reader) (*Fleet, error) {
 	reader := csv.NewReader(&sizeLimitedReader{input: input})
 	reader.ReuseRecord, reader.FieldsPerRecord = true, -1
-	stationCount, nextID, err := readPreamble(reader)
+	declared, err := readPreamble(reader)
 	if err != nil {
 		return nil, err
 	}
+	stationCount := declared.stationCount
 	stations, lines := make([]Station, 0, stationCount), make(lineNumbers, 0, stationCount)
 	for {
 		record, err := reader.Read()
@@ -57,7 +68,7 @@ func Parse(input io.Reader) (*Fleet, error) {
 		if len(stations) == stationCount {
 			return nil, fmt.Errorf("line %d: more than the %d stations that line 1 declares; add stations with gonogo fleet build", line, stationCount)
 		}
-		station, err := parseRecord(record, nextID)
+		station, err := parseRecord(record, declared)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
@@ -70,44 +81,49 @@ func Parse(input io.Reader) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.nextID = nextID
+	f.nextID = declared.nextID
 	return f, nil
 }
 
 // readPreamble consumes the first line and the header.
-func readPreamble(reader *csv.Reader) (stationCount int, nextID StationID, err error) {
+func readPreamble(reader *csv.Reader) (preamble, error) {
+	var p preamble
 	record, err := reader.Read()
 	if err != nil && !errors.Is(err, io.EOF) {
-		return 0, 0, err
+		return p, err
 	}
 	var version int
-	scanned, err := fmt.Sscanf(strings.TrimPrefix(strings.Join(record, ","), "\ufeff"), preambleFormat, &version, &stationCount, &nextID)
+	scanned, err := fmt.Sscanf(strings.TrimPrefix(strings.Join(record, ","), "\ufeff"), preambleFormat, &version, &p.stationCount, &p.nextID)
+	p.columnCount = columnCountsByVersion[version]
 	switch {
 	case scanned == 0:
-		return 0, 0, fmt.Errorf("line 1: does not start with %q; convert a station list with gonogo fleet build", fileMagic+",version=")
-	case version != FileVersion:
-		return 0, 0, fmt.Errorf("line 1: unknown version %d; this program reads version %d", version, FileVersion)
-	case err != nil || stationCount < 1 || stationCount > MaxStations || nextID > MaxStationID+1:
-		return 0, 0, fmt.Errorf("line 1: expected stations=N (1 to %d) and next_id=N (at most %d) after the version", MaxStations, MaxStationID+1)
+		return p, fmt.Errorf("line 1: does not start with %q; convert a station list with gonogo fleet build", fileMagic+",version=")
+	case p.columnCount == 0:
+		return p, fmt.Errorf("line 1: unknown version %d; this program reads versions 1 to %d", version, FileVersion)
+	case err != nil || p.stationCount < 1 || p.stationCount > MaxStations || p.nextID > MaxStationID+1:
+		return p, fmt.Errorf("line 1: expected stations=N (1 to %d) and next_id=N (at most %d) after the version", MaxStations, MaxStationID+1)
 	}
-	if record, err = reader.Read(); err != nil || !slices.Equal(record, columnNames[:]) {
-		return 0, 0, fmt.Errorf("line 2: expected the header %s", strings.Join(columnNames[:], ","))
+	header := columnNames[:p.columnCount]
+	if record, err = reader.Read(); err != nil || !slices.Equal(record, header) {
+		return p, fmt.Errorf("line 2: expected the header %s", strings.Join(header, ","))
 	}
-	return stationCount, nextID, nil
+	return p, nil
 }
 
-func parseRecord(record []string, nextID StationID) (Station, error) {
-	if len(record) != columnCount {
-		return Station{}, fmt.Errorf("has %d cells, expected %d", len(record), columnCount)
+func parseRecord(record []string, declared preamble) (Station, error) {
+	if len(record) != declared.columnCount {
+		return Station{}, fmt.Errorf("has %d cells, expected %d", len(record), declared.columnCount)
 	}
 	id, err := strconv.ParseUint(record[columnID], 10, 32)
-	if err != nil || StationID(id) >= nextID {
-		return Station{}, fmt.Errorf("id %.80q is not an integer below next_id=%d", record[columnID], nextID)
+	if err != nil || StationID(id) >= declared.nextID {
+		return Station{}, fmt.Errorf("id %.80q is not an integer below next_id=%d", record[columnID], declared.nextID)
 	}
-	if record[columnRelayOnly] == "" {
-		return Station{}, errors.New("truncated: relay_only is empty")
+	if last := len(record) - 1; record[last] == "" {
+		return Station{}, fmt.Errorf("truncated: %s is empty", columnNames[last])
 	}
-	station, err := parseRow((*row)(record), &columnNames)
+	var cells row
+	copy(cells[:], record)
+	station, err := parseRow(&cells, &columnNames)
 	station.ID = StationID(id)
 	return station, err
 }
@@ -117,6 +133,10 @@ func Write(output io.Writer, f *Fleet) error {
 	if _, err := fmt.Fprintf(output, preambleFormat+"\n", FileVersion, len(f.stations), f.nextID); err != nil {
 		return err
 	}
+	return writeStations(output, f)
+}
+
+func writeStations(output io.Writer, f *Fleet) error {
 	writer := csv.NewWriter(output)
 	if err := writer.Write(columnNames[:]); err != nil {
 		return err

@@ -35,6 +35,8 @@ type Link struct {
 	Rate  BitRate
 	// Delay is one way, without jitter.
 	Delay time.Duration
+	// Metered marks a link that is billed by volume, whose station is a relay only if no other will do.
+	Metered bool
 }
 
 // Tower is capacity that its stations share, in each direction.
@@ -56,13 +58,21 @@ type Station struct {
 	Link        Link
 	// RelayOnly marks a wired relay, which is never a member of a decision.
 	RelayOnly bool
+	// IsCentre marks a control centre, which is never a member and never a relay.
+	IsCentre bool
+	// CanOperate permits a control centre to open and cancel decisions. It implies IsCentre.
+	CanOperate bool
 }
+
+// CanBeMember reports whether a decision may name the station as a member.
+func (s *Station) CanBeMember() bool { return !s.RelayOnly && !s.IsCentre }
 
 // Fleet is an immutable, validated set of stations. It is safe for concurrent use.
 type Fleet struct {
 	stations []Station
 	byID     map[StationID]*Station
 	byName   map[string]*Station
+	centres  []*Station
 	derived  sync.Map
 	// nextID is above every ID that this fleet or one that it was rebuilt from has used.
 	nextID StationID
@@ -70,6 +80,9 @@ type Fleet struct {
 
 // Stations returns all stations in order of ID. The caller must not modify them.
 func (f *Fleet) Stations() []Station { return f.stations }
+
+// ListCentres returns the control centres in order of ID. The caller must not modify them.
+func (f *Fleet) ListCentres() []*Station { return f.centres }
 
 // FindByID returns nil if no station has id.
 func (f *Fleet) FindByID(id StationID) *Station { return f.byID[id] }

@@ -66,11 +66,11 @@ func expectErrorText(t *testing.T, err error, expected string) {
 }
 
 func TestBuildAppliesDefaults(t *testing.T) {
-	expected := expandKeys(`gonogo-fleet,version=1,stations=3,next_id=4
-id,name,address,public_key,tower,tower_rate,x,y,link_class,link_rate,link_delay,relay_only
-1,a,[::1]:1,KEY1,North Ridge,2500kbit,1.25,-2.125,radio,64kbit,500µs,false
-2,b,[::1]:2,KEY2,North Ridge,2500kbit,3,4,default,256kbit,45ms,false
-3,c,[::1]:3,KEY3,,,,,wired,1Gbit,5ms,true
+	expected := expandKeys(`gonogo-fleet,version=2,stations=3,next_id=4
+id,name,address,public_key,tower,tower_rate,x,y,link_class,link_rate,link_delay,relay_only,metered,centre
+1,a,[::1]:1,KEY1,North Ridge,2500kbit,1.25,-2.125,radio,64kbit,500µs,false,false,false
+2,b,[::1]:2,KEY2,North Ridge,2500kbit,3,4,default,256kbit,45ms,false,false,false
+3,c,[::1]:3,KEY3,,,,,wired,1Gbit,5ms,true,false,false
 `)
 	if actual := formatFleet(t, expectRoundTrip(t, mustBuild(t, sampleList, nil))); actual != expected {
 		t.Errorf("fleet file is\n%s\nexpected\n%s", actual, expected)
@@ -168,7 +168,7 @@ func TestParseRejectsDamagedFiles(t *testing.T) {
 	}
 	for _, test := range []struct{ old, replacement, expected string }{
 		{text, sampleList, "gonogo fleet build"},
-		{"version=1", "version=2", "line 1: unknown version 2"},
+		{"version=2", "version=3", "line 1: unknown version 3"},
 		{"stations=3", "stations=2", "line 5: more than the 2 stations"},
 		{"stations=3", "stations=999999999", "line 1: expected stations=N"},
 		{"next_id=4", "next_id=3", `line 5: id "3"`},

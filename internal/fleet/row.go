@@ -23,13 +23,22 @@ const (
 	columnLinkRate
 	columnLinkDelay
 	columnRelayOnly
+	columnMetered
+	columnCentre
 	columnCount
 )
 
 // row is one station as text. An empty optional cell means its default.
 type row [columnCount]string
 
-var columnNames = row{"id", "name", "address", "public_key", "tower", "tower_rate", "x", "y", "link_class", "link_rate", "link_delay", "relay_only"}
+var columnNames = row{"id", "name", "address", "public_key", "tower", "tower_rate", "x", "y", "link_class", "link_rate", "link_delay", "relay_only", "metered", "centre"}
+
+// Values of the centre column.
+const (
+	centreNone    = "false"
+	centreObserve = "observe"
+	centreOperate = "operate"
+)
 
 func formatRow(s *Station) row {
 	cells := row{
@@ -41,6 +50,13 @@ func formatRow(s *Station) row {
 		columnLinkRate:  s.Link.Rate.String(),
 		columnLinkDelay: s.Link.Delay.String(),
 		columnRelayOnly: strconv.FormatBool(s.RelayOnly),
+		columnMetered:   strconv.FormatBool(s.Link.Metered),
+		columnCentre:    centreNone,
+	}
+	if s.CanOperate {
+		cells[columnCentre] = centreOperate
+	} else if s.IsCentre {
+		cells[columnCentre] = centreObserve
 	}
 	if s.Tower.Name != "" {
 		cells[columnTower], cells[columnTowerRate] = s.Tower.Name, s.Tower.Rate.String()
@@ -69,7 +85,11 @@ func parseRow(cells, names *row) (Station, error) {
 	parseCell(cells, names, columnX, parseCoordinate, &s.Location.X, &err)
 	parseCell(cells, names, columnY, parseCoordinate, &s.Location.Y, &err)
 	parseCell(cells, names, columnRelayOnly, parseBool, &s.RelayOnly, &err)
-	s.Link = getDefaultLink(s.RelayOnly)
+	centre := centreNone
+	parseCell(cells, names, columnCentre, parseCentre, &centre, &err)
+	s.IsCentre, s.CanOperate = centre != centreNone, centre == centreOperate
+	s.Link = getDefaultLink(&s)
+	parseCell(cells, names, columnMetered, parseBool, &s.Link.Metered, &err)
 	if class := cells[columnLinkClass]; class != "" {
 		s.Link.Class = class
 	}
@@ -111,6 +131,17 @@ func parseDelay(text string) (time.Duration, error) {
 		return 0, fmt.Errorf("%.80q is not a duration with a unit, such as 45ms", text)
 	}
 	return delay, nil
+}
+
+// parseCentre refuses "yes", which does not say whether the centre may open decisions.
+func parseCentre(text string) (string, error) {
+	if value := strings.ToLower(text); value == centreObserve || value == centreOperate {
+		return value, nil
+	}
+	if isCentre, err := parseBool(text); err != nil || isCentre {
+		return centreNone, fmt.Errorf("%.80q is not no, %s or %s", text, centreObserve, centreOperate)
+	}
+	return centreNone, nil
 }
 
 func parseBool(text string) (bool, error) {

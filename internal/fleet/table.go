@@ -25,7 +25,8 @@ var columnsByHeading = map[string]int{
 	"x": columnX, "longitude": columnX, "long": columnX, "lon": columnX, "lng": columnX,
 	"y": columnY, "latitude": columnY, "lat": columnY,
 	"linkclass": columnLinkClass, "linkrate": columnLinkRate, "linkdelay": columnLinkDelay,
-	"relayonly": columnRelayOnly,
+	"relayonly": columnRelayOnly, "metered": columnMetered,
+	"centre": columnCentre, "center": columnCentre, "controlcentre": columnCentre, "controlcenter": columnCentre,
 }
 
 var (

@@ -23,8 +23,8 @@ const (
 const defaultTowerRate = 4 * Mbit
 
 // getDefaultLink assumes a slow link for a station, because overestimating capacity causes congestion.
-func getDefaultLink(relayOnly bool) Link {
-	if relayOnly {
+func getDefaultLink(s *Station) Link {
+	if s.RelayOnly || s.IsCentre && s.Tower.Name == "" {
 		return Link{Class: "wired", Rate: Gbit, Delay: 5 * time.Millisecond}
 	}
 	return Link{Class: "default", Rate: 256 * Kbit, Delay: 45 * time.Millisecond}
@@ -66,17 +66,22 @@ func assemble(stations []Station, locate func(index int) string) (*Fleet, error)
 	for index := range stations {
 		station := &stations[index]
 		f.byID[station.ID], f.byName[station.Name] = station, station
+		if station.IsCentre {
+			f.centres = append(f.centres, station)
+		}
 	}
 	return f, nil
 }
 
 func applyDefaults(s *Station) {
 	s.Address = netip.AddrPortFrom(s.Address.Addr().Unmap(), s.Address.Port())
-	link := getDefaultLink(s.RelayOnly)
-	if s.Link != (Link{}) {
-		link = Link{Class: cmp.Or(s.Link.Class, link.Class), Rate: cmp.Or(s.Link.Rate, link.Rate), Delay: s.Link.Delay}
+	link := getDefaultLink(s)
+	if s.Link == (Link{Metered: s.Link.Metered}) {
+		s.Link.Delay = link.Delay
 	}
-	s.Link = link
+	s.Link.Class, s.Link.Rate = cmp.Or(s.Link.Class, link.Class), cmp.Or(s.Link.Rate, link.Rate)
+	// Adding zero turns -0 into 0, so that equal locations give equal revisions.
+	s.Location = Location{X: s.Location.X + 0, Y: s.Location.Y + 0}
 }
 
 func validateStation(s *Station) error {
@@ -100,6 +105,10 @@ func validateStation(s *Station) error {
 		return fmt.Errorf("tower_rate is %v, but tower is empty", s.Tower.Rate)
 	case s.RelayOnly && s.Tower.Name != "":
 		return fmt.Errorf("tower is %.80q, but a relay_only station is wired and has no tower", s.Tower.Name)
+	case s.RelayOnly && s.IsCentre:
+		return errors.New("relay_only and centre are both set, but a control centre is never a relay")
+	case s.CanOperate && !s.IsCentre:
+		return errors.New("CanOperate is set, but IsCentre is not")
 	case !isFinite(s.Location.X) || !isFinite(s.Location.Y):
 		return fmt.Errorf("location (%v, %v) is not finite", s.Location.X, s.Location.Y)
 	}
