@@ -38,6 +38,9 @@ func ParseID(text string) (ID, error) {
 	return ID(decoded), nil
 }
 
+// IsZero reports whether id names no decision.
+func (id ID) IsZero() bool { return id == ID{} }
+
 // CreatedAt returns the creation time on the initiator's clock.
 func (id ID) CreatedAt() time.Time {
 	return time.UnixMilli(int64(binary.BigEndian.Uint64(id[:8]) >> 16)).UTC()

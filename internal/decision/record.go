@@ -26,7 +26,14 @@ const (
 	ReasonClockOffset    Reason = "clock_offset"
 	ReasonRiskCeiling    Reason = "risk_above_ceiling"
 	ReasonDraining       Reason = "draining"
-	ReasonOverloaded     Reason = "overloaded"
+	// ReasonOverloaded occurs only in records of earlier versions.
+	ReasonOverloaded Reason = "overloaded"
+	// ReasonCancelled means that a member, named in HeldUpBy, cancelled before commit_at.
+	ReasonCancelled Reason = "cancelled"
+	// ReasonRefused means that the opening call failed after the proposal had left the initiator.
+	ReasonRefused Reason = "refused"
+	// ReasonNoController means that this station held the group back because no controller was connected.
+	ReasonNoController Reason = "no_controller"
 	// ReasonRecovered means that the outcome was proven by other members after a disk loss.
 	ReasonRecovered Reason = "recovered_from_group"
 	// ReasonDiskLost accompanies StatusUnknown.
@@ -44,11 +51,12 @@ const (
 	ExecutionScheduled Execution = "scheduled"
 	// ExecutionDue means that execute was issued and no controller has taken it yet. It is never stored.
 	ExecutionDue Execution = "due"
-	// ExecutionExecuted means that a controller was handed execute inside the window.
+	// ExecutionExecuted means that a controller was handed execute inside the window. Only a Result
+	// says what the equipment did.
 	ExecutionExecuted Execution = "executed"
-	// ExecutionMissed means GO, with no record that a controller was handed execute inside the window.
+	// ExecutionMissed means GO, and that provably no controller was handed execute inside the window.
 	ExecutionMissed Execution = "missed"
-	// ExecutionUnknown means that the record of execution was lost with a disk.
+	// ExecutionUnknown means GO, and that a crash or a disk loss may have erased the record of execution.
 	ExecutionUnknown Execution = "unknown"
 )
 
@@ -71,7 +79,18 @@ type Record struct {
 	Execution Execution
 	// HeldUpBy is the member that vetoed, or the members that the last level was waiting for.
 	HeldUpBy protocol.MemberSet
-	Reports  []MemberReport
+	// Note is the reason that the member in HeldUpBy gave for its NO or its cancellation.
+	Note string
+	// OpenedBy is set at the initiator only, and CancelledBy at the member that cancelled. Both are token names.
+	OpenedBy, CancelledBy string
+	// VotedAt and ResultAt are when this station's controller voted and reported, in whole milliseconds, or zero.
+	VotedAt, ResultAt time.Time
+	// Result is the report of this station's controller.
+	Result Result
+	// Switched and Failed are the members, this one included, that are known to have that Result on disk.
+	Switched, Failed protocol.MemberSet
+	Confirmation     Confirmation
+	Reports          []MemberReport
 	// IdempotencyKey and RequestDigest are set at the initiator only.
 	IdempotencyKey string
 	RequestDigest  uint64

@@ -13,22 +13,36 @@ type Request struct {
 	Members []string
 	Action  string
 	// Vote is the initiator's own vote; with VoteNone it votes later, like any member.
-	Vote    protocol.Vote
+	Vote protocol.Vote
+	// Note is the reason for an own NO.
+	Note    string
 	Rounds  int
 	MaxRisk float64
 	// Deadline is the time from now to execution.
-	Deadline       time.Duration
-	RideThrough    time.Duration
+	Deadline time.Duration
+	// ExecuteAt is the deadline as a wall-clock time. It excludes Deadline.
+	ExecuteAt time.Time
+	// VoteTime is the least time from a controller's proposed event to vote_by. Zero means DefaultVoteTime.
+	VoteTime    time.Duration
+	RideThrough time.Duration
+	// RetryOf is the previous attempt at the same action, or zero.
+	RetryOf ID
+	// OpenedBy names the caller's token.
+	OpenedBy       string
 	Test           bool
 	IdempotencyKey string
 }
 
 // Plan is one trade-off between deadline and risk.
 type Plan struct {
-	Rounds      int
-	Deadline    time.Duration
-	VoteBy      time.Duration
+	Rounds   int
+	Deadline time.Duration
+	VoteBy   time.Duration
+	// CommitAt is the time from now to the start of the levels.
+	CommitAt    time.Duration
 	PredictedGo float64
+	// ExpectedBytes is the predicted traffic of all stations, headers included.
+	ExpectedBytes int
 	// Topology names how levels travel.
 	Topology string
 }
@@ -51,11 +65,12 @@ const (
 	// CodeUnavailable means that the station is starting, draining, or has a faulty disk or clock.
 	CodeUnavailable ErrorCode = "unavailable"
 	CodeNotFound    ErrorCode = "not_found"
-	// CodeConflict means a second, different vote, or an idempotency key reused for another request.
+	// CodeConflict means a second, different vote or result, an idempotency key reused for another
+	// request, a result without GO, or a retry of an attempt that may have switched something.
 	CodeConflict ErrorCode = "conflict"
-	// CodeTooLate means a vote after vote_by, or after the member closed.
+	// CodeTooLate means a vote after vote_by or after the member closed, or a cancellation after commit_at.
 	CodeTooLate ErrorCode = "too_late"
-	// CodeTooEarly means an inspection before the deadline.
+	// CodeTooEarly means an inspection or a result before the deadline.
 	CodeTooEarly ErrorCode = "too_early"
 )
 

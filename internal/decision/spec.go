@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // Limits of a request.
@@ -12,13 +13,20 @@ const (
 	MaxActionBytes         = 256
 	MaxIdempotencyKeyBytes = 128
 	MaxDeadline            = time.Hour
+	// MaxNoteBytes keeps a NO with its note inside one small datagram.
+	MaxNoteBytes = 120
+	// MaxCallerBytes limits OpenedBy and CancelledBy.
+	MaxCallerBytes = 128
 )
+
+// DefaultVoteTime applies to a request with no VoteTime.
+const DefaultVoteTime = time.Second
 
 // ExecuteWindow is the time from execute_at to execute_not_after.
 const ExecuteWindow = 2 * time.Second
 
 // Spec is the immutable description of a decision. Its durations are whole milliseconds after
-// ID.CreatedAt, with VoteBy <= SettleAt <= CloseAt <= Deadline.
+// ID.CreatedAt, with VoteBy <= SettleAt <= CloseAt <= Deadline and CommitAt <= SettleAt.
 type Spec struct {
 	ID ID
 	// Members is in increasing order and includes the initiator.
@@ -29,6 +37,8 @@ type Spec struct {
 	Rounds int
 	// VoteBy is the last moment at which a loss-free run still finishes.
 	VoteBy time.Duration
+	// CommitAt is when the levels start. Until then a member can cancel.
+	CommitAt time.Duration
 	// SettleAt is when the creation of levels stops.
 	SettleAt time.Duration
 	// CloseAt is when members fix their outcomes.
@@ -40,7 +50,15 @@ type Spec struct {
 	FrameInterval time.Duration
 	// PredictedGo is the planner's GO probability, in steps of 1/10,000.
 	PredictedGo float64
+	// RetryOf is the previous attempt at the same action, or zero.
+	RetryOf ID
+	// PriorBound is the sum of the split bounds of the previous attempts, rounded up to a multiple of
+	// 1/1,000,000 and at most 1.
+	PriorBound float64
 }
+
+// TotalSplitBound returns the upper bound on the probability that this attempt or a previous one splits.
+func (s *Spec) TotalSplitBound() float64 { return min(s.PriorBound+s.SplitBound(), 1) }
 
 // SplitBound returns the upper bound on the probability that the group splits.
 func (s *Spec) SplitBound() float64 { return 1 / float64(s.Rounds) }
@@ -50,6 +68,14 @@ func (s *Spec) ExecuteAt() time.Time { return s.ID.CreatedAt().Add(s.Deadline) }
 
 // ExecuteNotAfter returns the end of the execution window.
 func (s *Spec) ExecuteNotAfter() time.Time { return s.ExecuteAt().Add(ExecuteWindow) }
+
+// ListMembers returns the stations in set, or nil if there are none.
+func (s *Spec) ListMembers(set protocol.MemberSet) (stations []fleet.StationID) {
+	for index := range (set & protocol.AllMembers(len(s.Members))).Indexes() {
+		stations = append(stations, s.Members[index])
+	}
+	return stations
+}
 
 // FindMember returns station's index in Members.
 func (s *Spec) FindMember(station fleet.StationID) (index int, found bool) {

@@ -2,6 +2,7 @@ package decision
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
@@ -41,6 +42,16 @@ type View struct {
 	Execution Execution
 	// MissedBy lists the members that are known to have missed execution.
 	MissedBy []fleet.StationID
+	// MissingVotes lists, while Status is pending, the members whose YES this station has not heard of.
+	MissingVotes []fleet.StationID
+	// The next fields are those of Record.
+	Note, OpenedBy, CancelledBy string
+	VotedAt, ResultAt           time.Time
+	Result                      Result
+	Confirmation                Confirmation
+	// FailedBy lists the members that reported ResultFailed. Unreported lists those with no known
+	// result, once Confirmation is failed or unconfirmed.
+	FailedBy, Unreported []fleet.StationID
 }
 
 // NewView describes a saved record, as seen at the station self.
@@ -48,14 +59,15 @@ func NewView(record *Record, self fleet.StationID) View {
 	view := View{
 		Spec: record.Spec, Vote: record.Vote, Status: Status(record.Outcome),
 		Reason: record.Reason, Group: record.Group, Execution: record.Execution,
+		HeldUpBy: record.Spec.ListMembers(record.HeldUpBy), FailedBy: record.Spec.ListMembers(record.Failed),
+		Note: record.Note, OpenedBy: record.OpenedBy, CancelledBy: record.CancelledBy,
+		VotedAt: record.VotedAt, ResultAt: record.ResultAt, Result: record.Result, Confirmation: record.Confirmation,
 	}
 	if record.Outcome == protocol.OutcomeNone {
 		view.Status = StatusUnknown
 	}
-	for index := range record.HeldUpBy.Indexes() {
-		if index < len(record.Spec.Members) {
-			view.HeldUpBy = append(view.HeldUpBy, record.Spec.Members[index])
-		}
+	if record.Confirmation == ConfirmationFailed || record.Confirmation == ConfirmationUnconfirmed {
+		view.Unreported = record.Spec.ListMembers(record.GetUnreported())
 	}
 	if record.Execution == ExecutionMissed {
 		view.MissedBy = append(view.MissedBy, self)
@@ -95,6 +107,13 @@ const (
 	EventSplit EventType = "split"
 	// EventReconciled says that an uncertain group turned out unanimous.
 	EventReconciled EventType = "reconciled"
+	// EventCompleted says that every member has reported that it switched.
+	EventCompleted = EventType(ConfirmationCompleted)
+	// EventFailed is the alarm that the members in View.FailedBy did not switch.
+	EventFailed = EventType(ConfirmationFailed)
+	// EventUnconfirmed is the alarm that the results of the members in View.Unreported are overdue.
+	// EventCompleted or EventFailed may follow.
+	EventUnconfirmed = EventType(ConfirmationUnconfirmed)
 )
 
 // Event is a notification for the controller.

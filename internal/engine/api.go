@@ -8,12 +8,35 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-// Vote records the controller's vote. The caller answers its client once IsSaved(id). Repeating a
-// vote is harmless.
+// Vote is CastVote without a note.
 func (e *Engine) Vote(now clock.Now, id decision.ID, vote protocol.Vote) error {
+	return e.CastVote(now, id, vote, "")
+}
+
+// SetControllerConnected says whether at least one controller is listening for execute.
+func (e *Engine) SetControllerConnected(now clock.Now, isConnected bool) {
+	e.now, e.isControllerConnected = now, isConnected
+}
+
+// Cancel replaces this member's vote by a NO, which is possible until commit_at. caller names the
+// token. Unless IsSaved(id), an Answer follows.
+func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string) error {
+	return e.CastVote(now, id, protocol.VoteNo, note)
+}
+
+// ReportResult records what the equipment did after execute. Unless IsSaved(id), an Answer follows.
+// Repeating a result is harmless.
+func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Result) error {
+	return decision.NewError(decision.CodeUnavailable, "", "this build does not record results")
+}
+
+// CastVote records the controller's vote, and for a NO its reason. Unless IsSaved(id), an Answer
+// follows. Repeating a vote is harmless.
+func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error {
 	if err := validateVote(vote); err != nil {
 		return err
 	}
+	defer e.awaitSave(id)
 	view, err := e.Get(now, id)
 	m := e.live[id]
 	if m != nil {

@@ -61,12 +61,16 @@ type Engine struct {
 	joinAfter     time.Time
 	joinAfterMono time.Duration
 	// isStartProvisional means that no quorum of peers has checked the clock since the start.
-	isStartProvisional bool
-	drain              drainState
+	isStartProvisional    bool
+	drain                 drainState
+	isControllerConnected bool
+	// awaited lists the decisions that owe a caller an Answer.
+	awaited []decision.ID
 
 	// now is the time of the current call, for callbacks that have none.
 	now      clock.Now
 	events   []decision.Event
+	answers  []Answer
 	counters Counters
 }
 
@@ -140,6 +144,7 @@ func (e *Engine) Advance(now clock.Now) Output {
 	output.Datagrams, output.WakeAt = e.transport.Transmit(now)
 	output.WakeAt = min(output.WakeAt, wakeAt, e.timers.GetNext())
 	output.Events, e.events = e.events, e.events[:0]
+	output.Answers, e.answers = e.answers, e.answers[:0]
 	return output
 }
 

@@ -32,6 +32,8 @@ func (e *Engine) Open(now clock.Now, request decision.Request) (decision.ID, err
 		e.counters.Busy++
 	} else if ok && refusal.Code == decision.CodeInfeasible {
 		e.counters.Infeasible++
+	} else if err == nil {
+		e.awaitSave(id)
 	}
 	return id, err
 }

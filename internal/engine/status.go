@@ -86,7 +86,7 @@ func (e *Engine) findNotReadyReason(now clock.Now) string {
 // GetStatus returns a snapshot.
 func (e *Engine) GetStatus(now clock.Now) Status {
 	status := Status{
-		NotReadyReason: e.findNotReadyReason(now), Draining: e.drain.isActive,
+		NotReadyReason: e.findNotReadyReason(now), Draining: e.drain.isActive, ControllerConnected: e.isControllerConnected,
 		IsRelay:       planner.GetPlacement(e.fleet).IsRelay(e.self.ID),
 		Utilization:   e.planner.GetUtilization(now),
 		LiveDecisions: len(e.live), RelayedDecisions: e.relay.CountActive(), UnresolvedDecisions: e.reconciler.CountUnresolved(),

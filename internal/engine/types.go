@@ -19,11 +19,16 @@ type Settings struct {
 	DefaultRisk float64
 	// Retention is the age at which a decision is reported as expired.
 	Retention time.Duration
+	// ConfirmTimeout is the time from the end of the execution window to the unconfirmed alarm.
+	ConfirmTimeout time.Duration
 }
 
 // DefaultSettings returns the documented defaults.
 func DefaultSettings() Settings {
-	return Settings{MaxClockError: 400 * time.Millisecond, RiskCeiling: 0.1, DefaultRisk: 0.01, Retention: 90 * 24 * time.Hour}
+	return Settings{
+		MaxClockError: 400 * time.Millisecond, RiskCeiling: 0.1, DefaultRisk: 0.01,
+		Retention: 90 * 24 * time.Hour, ConfirmTimeout: 10 * time.Second,
+	}
 }
 
 // Config is everything that an Engine starts from.
@@ -43,12 +48,21 @@ type Config struct {
 // Datagram is one UDP payload to send.
 type Datagram = link.Datagram
 
-// Output is the work that Advance hands to the caller. Datagrams, their payloads and Events are
+// Answer ends the wait of every caller whose Open, CastVote, Cancel or ReportResult for the decision
+// returned while IsSaved was false.
+type Answer struct {
+	ID decision.ID
+	// Err is nil once the change is on disk, or the *decision.Error that refuses an Open.
+	Err error
+}
+
+// Output is the work that Advance hands to the caller. Datagrams, their payloads, Events and Answers are
 // valid until the next call of any Engine method. They depend only on writes that are already
 // synced, so the caller sends them without waiting for Batch.
 type Output struct {
 	Datagrams []Datagram
 	Events    []decision.Event
+	Answers   []Answer
 	// Batch, if not nil, must be written and synced, and the result passed to CompleteSync. It is
 	// valid until then. At most one batch is outstanding.
 	Batch *decision.Batch
@@ -65,6 +79,9 @@ type Counters struct {
 	Opened, Busy, Infeasible uint64
 	// SpecsRejected counts decisions whose threshold did not unseal, as when fleet files differ.
 	SpecsRejected uint64
+	// LevelsRefused counts received levels that the saved level proves false. Only a defect or a disk
+	// that lost writes causes one.
+	LevelsRefused uint64
 }
 
 // Status is a snapshot for operators. Nothing in it depends on a live threshold.
@@ -74,6 +91,9 @@ type Status struct {
 	NotReadyReason string
 	Draining       bool
 	IsRelay        bool
+	// ControllerConnected is the last value passed to SetControllerConnected.
+	ControllerConnected bool
+	OpenAlarms          decision.AlarmCounts
 	// ClockOffset is the proven part of this station's clock minus its peers' clocks.
 	ClockOffset time.Duration
 	// Utilization is the reserved share of the area's capacity; at 1, new decisions get busy.

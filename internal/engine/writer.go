@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -105,6 +106,24 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 	}
 	clear(w.writing)
 	w.writing = w.writing[:0]
+	e.answerSaved()
+}
+
+// awaitSave schedules an Answer if the decision has an unsaved change.
+func (e *Engine) awaitSave(id decision.ID) {
+	if !e.IsSaved(id) && !slices.Contains(e.awaited, id) {
+		e.awaited = append(e.awaited, id)
+	}
+}
+
+func (e *Engine) answerSaved() {
+	e.awaited = slices.DeleteFunc(e.awaited, func(id decision.ID) bool {
+		isSaved := e.IsSaved(id)
+		if isSaved {
+			e.answers = append(e.answers, Answer{ID: id})
+		}
+		return isSaved
+	})
 }
 
 // IsSaved reports whether the spec, and the vote if there is one, are on disk. It changes only in CompleteSync.

@@ -1,0 +1,80 @@
+package decision
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Result is a controller's report of what its equipment did. The first one is final.
+type Result string
+
+// Results.
+const (
+	ResultNone     Result = ""
+	ResultSwitched Result = "switched"
+	ResultFailed   Result = "failed"
+)
+
+// Confirmation is what a member with GO knows of the group's results.
+type Confirmation string
+
+// Confirmation states. Completed and failed are final.
+const (
+	// ConfirmationNone means no GO, a test decision, or a record of a version without results.
+	ConfirmationNone Confirmation = ""
+	// ConfirmationPending means that results are missing and not yet overdue.
+	ConfirmationPending Confirmation = "pending"
+	// ConfirmationCompleted means that every member reported ResultSwitched.
+	ConfirmationCompleted Confirmation = "completed"
+	// ConfirmationFailed means that some member reported ResultFailed.
+	ConfirmationFailed Confirmation = "failed"
+	// ConfirmationUnconfirmed means that results are overdue, and none is known to be ResultFailed.
+	ConfirmationUnconfirmed Confirmation = "unconfirmed"
+)
+
+// AlarmCounts holds the numbers of decisions whose alarm is open at a station.
+type AlarmCounts struct {
+	Unconfirmed, Failed, Missed, Split, Unsaved int
+}
+
+// GetUnreported returns the members with no known result.
+func (r *Record) GetUnreported() protocol.MemberSet {
+	return protocol.AllMembers(len(r.Spec.Members)) &^ (r.Switched | r.Failed)
+}
+
+// InferConfirmation returns the state that Switched and Failed prove, for a record with GO that is no test.
+func (r *Record) InferConfirmation(isOverdue bool) Confirmation {
+	switch {
+	case r.Failed != 0:
+		return ConfirmationFailed
+	case r.GetUnreported() == 0:
+		return ConfirmationCompleted
+	case isOverdue || r.Confirmation == ConfirmationUnconfirmed:
+		return ConfirmationUnconfirmed
+	default:
+		return ConfirmationPending
+	}
+}
+
+// SetResult records the report of the controller of the station self, and returns whether r changed.
+// The caller has checked that the outcome is GO and that the deadline has come.
+func (r *Record) SetResult(self fleet.StationID, result Result, reportedAt time.Time) (changed bool, err error) {
+	switch {
+	case r.Spec.Test:
+		return false, NewError(CodeConflict, "result", "a test decision executes nothing")
+	case r.Result == result:
+		return false, nil
+	case r.Result != ResultNone:
+		return false, NewError(CodeConflict, "result", "the controller has already reported %q, and a result is final", r.Result)
+	}
+	r.Result, r.ResultAt = result, reportedAt.Truncate(time.Millisecond).UTC()
+	index, _ := r.Spec.FindMember(self)
+	if result == ResultSwitched {
+		r.Switched |= protocol.OnlyMember(index)
+	} else {
+		r.Failed |= protocol.OnlyMember(index)
+	}
+	return true, nil
+}
