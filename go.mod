@@ -18,7 +18,15 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/goccy/go-json v0.12.0
+require (
+	github.com/chromedp/chromedp v0.24.0
+	github.com/goccy/go-json v0.12.0
+)
+
+require (
+	github.com/chromedp/cdproto v0.160.1 // indirect
+	github.com/go-json-experiment/json v0.0.0-20260213210345-44df1a37e875 // indirect
+)
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect
