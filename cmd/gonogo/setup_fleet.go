@@ -44,11 +44,20 @@ func buildFleetFile(cmd *cobra.Command, listPath, outputPath string) error {
 	}
 	defer list.Close()
 	built, ignoredColumns, err := fleet.Build(list, previous)
+	if invalid, isInvalid := errors.AsType[*fleet.InvalidError](err); isInvalid && len(invalid.Problems) > 1 {
+		for _, problem := range invalid.Problems {
+			fmt.Fprintf(cmd.ErrOrStderr(), "%s: %s\n", listPath, problem)
+		}
+		err = fmt.Errorf("%d errors; %s was not written", len(invalid.Problems), outputPath)
+	}
 	if err != nil {
 		return fmt.Errorf("station list %s: %w", listPath, err)
 	}
 	if len(ignoredColumns) > 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: ignored unknown columns %q\n", ignoredColumns)
+	}
+	if err := checkReachability(built, false); err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: gonogo fleet check will fail: %s\n", joinLines(err.Error()))
 	}
 	if err := fleet.Save(outputPath, built); err != nil {
 		return err
@@ -100,6 +109,7 @@ func summarizeFleet(f *fleet.Fleet) string {
 
 func newFleetCheckCommand() *cobra.Command {
 	var stationName, keyPath string
+	var isDualStack bool
 	command := &cobra.Command{
 		Use:   "check FLEET",
 		Short: "Validate a fleet file, and optionally a station's private key against it",
@@ -109,10 +119,12 @@ func newFleetCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			err = checkReachability(f, isDualStack)
 			if cmd.Flags().Changed("key") {
-				if err := checkStationKey(f, stationName, keyPath); err != nil {
-					return err
-				}
+				err = errors.Join(err, checkStationKey(f, stationName, keyPath))
+			}
+			if err != nil {
+				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s is valid: %s\n", args[0], summarizeFleet(f))
 			return nil
@@ -120,8 +132,17 @@ func newFleetCheckCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&stationName, "station", "", "`name` of the station whose key to check")
 	command.Flags().StringVar(&keyPath, "key", "", "private key `file` of that station")
+	command.Flags().BoolVar(&isDualStack, "dual-stack", false, "every host has both IPv4 and IPv6, so the fleet may mix them")
 	command.MarkFlagsRequiredTogether("station", "key")
 	return command
+}
+
+func checkReachability(f *fleet.Fleet, isDualStack bool) error {
+	err := f.CheckLoopbackAddresses()
+	if familyErr := f.CheckAddressFamilies(); familyErr != nil && !isDualStack {
+		err = errors.Join(err, fmt.Errorf("%w; use one family, or run gonogo fleet check with --dual-stack if every host has both", familyErr))
+	}
+	return err
 }
 
 func checkStationKey(f *fleet.Fleet, stationName, keyPath string) error {

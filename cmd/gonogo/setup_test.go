@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func expectRootExit(t *testing.T, root *cobra.Command, expectedCode int, expectedText string, args ...string) string {
@@ -61,4 +63,40 @@ func TestFleetSetup(t *testing.T) {
 	expectExit(1, "refusing to overwrite", "fleet build list.csv --out a.key")
 	expectExit(0, "re-keyed alder (ID 1)", "fleet build list.csv --out fleet.csv")
 	expectExit(0, "is valid", "fleet check fleet.csv --station alder --key a.key")
+}
+
+// writeStationList gives each "name,address" in rows a distinct public key, and returns the list's path.
+func writeStationList(t *testing.T, rows ...string) string {
+	t.Helper()
+	list := "name,address,public_key\n"
+	for index, row := range rows {
+		list += fmt.Sprintf("%s,%064x\n", row, index+1)
+	}
+	path := filepath.Join(t.TempDir(), "list.csv")
+	require.NoError(t, os.WriteFile(path, []byte(list), 0o600))
+	return path
+}
+
+func TestFleetBuildPrintsEveryErrorOnItsOwnLine(t *testing.T) {
+	list := writeStationList(t, "Mill Lane,nowhere", "Dam (Lower),192.0.2.1:1", "Mill Lane,192.0.2.1:1")
+	output := expectRootExit(t, newRootCommand(), exitCodeFailure, "3 errors", "fleet", "build", list, "--out", list+".fleet")
+	require.Equal(t, "lines that name a row", strings.Count("\n"+output, "\n"+list+": line "), 3)
+	expectRootExit(t, newRootCommand(), exitCodeFailure, "no such file", "fleet", "check", list+".fleet")
+}
+
+func TestFleetCheckFindsStationsThatCannotReachEachOther(t *testing.T) {
+	for _, test := range []struct {
+		address, expected       string
+		exitCode, dualStackCode int
+	}{
+		{"192.0.2.2:1", "stations 2", 0, 0},
+		{"[::ffff:192.0.2.2]:1", "stations 2", 0, 0},
+		{"[2001:db8::2]:1", "IPv4 addresses (a) and those with IPv6 addresses (b) have no address family in common", 1, 0},
+		{"127.0.0.1:1", "loopback addresses (b)", 1, 1},
+	} {
+		list := writeStationList(t, "a,192.0.2.1:1", "b,"+test.address)
+		expectRootExit(t, newRootCommand(), 0, test.expected, "fleet", "build", list, "--out", list+".fleet")
+		expectRootExit(t, newRootCommand(), test.exitCode, test.expected, "fleet", "check", list+".fleet")
+		expectRootExit(t, newRootCommand(), test.dualStackCode, "", "fleet", "check", list+".fleet", "--dual-stack")
+	}
 }

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"fmt"
 	"io"
 	"math"
 )
@@ -11,34 +10,31 @@ const kilometresPerDegree = 111.195
 // Build makes a fleet from a station list as a spreadsheet exports it, and also returns the headings
 // that it did not recognize. previous may be nil. A station keeps its ID from previous if it keeps
 // its name or its public key; any other gets an ID that previous and its predecessors never used.
+// If rows are defective, the error is an *InvalidError that lists all of them.
 func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, err error) {
 	t, err := readTable(list)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := t.normalizeNumbers(); err != nil {
-		return nil, nil, err
-	}
+	t.normalizeNumbers()
 	names := columnNames
 	if t.isGeographic() {
 		names[columnX], names[columnY] = "longitude", "latitude"
 	}
 	stations := make([]Station, len(t.rows))
 	for index := range t.rows {
-		if stations[index], err = parseRow(&t.rows[index], &names); err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", t.lines.locate(index), err)
-		}
+		cells := &t.rows[index]
+		cells[columnTower], cells[columnLinkClass] = normalizeName(cells[columnTower]), normalizeName(cells[columnLinkClass])
+		stations[index] = rowParser{cells, &names, index, &t.problems}.parseStation()
 	}
 	if t.isGeographic() {
-		if err := projectLocations(stations, t.lines); err != nil {
-			return nil, nil, err
-		}
+		projectLocations(stations, &t.problems)
 	}
 	if previous == nil {
 		previous = &Fleet{nextID: 1}
 	}
 	nextID := assignIDs(stations, previous)
-	if f, err = assemble(stations, t.lines.locate); err != nil {
+	if f, err = assemble(stations, &t.problems); err != nil {
 		return nil, nil, err
 	}
 	f.nextID = nextID
@@ -52,7 +48,8 @@ func assignIDs(stations []Station, previous *Fleet) StationID {
 		unclaimedByKey[station.PublicKey] = station.ID
 	}
 	for index := range stations {
-		if match := previous.FindByName(stations[index].Name); match != nil {
+		// Two rows with one name are reported as such, and not also for a duplicate ID.
+		if match := previous.FindByName(stations[index].Name); match != nil && unclaimedByKey[match.PublicKey] != 0 {
 			stations[index].ID = match.ID
 			delete(unclaimedByKey, match.PublicKey)
 		}
@@ -75,7 +72,7 @@ func assignIDs(stations []Station, previous *Fleet) StationID {
 
 // projectLocations replaces (longitude, latitude) with kilometres east and north of the fleet's
 // centre, rounded to metres. An equirectangular projection is enough to rank nearby stations.
-func projectLocations(stations []Station, lines lineNumbers) error {
+func projectLocations(stations []Station, problems *problemList) {
 	var locations []*Location
 	var sumSin, sumCos, sumLatitude float64
 	for index := range stations {
@@ -84,7 +81,7 @@ func projectLocations(stations []Station, lines lineNumbers) error {
 		}
 		location := &stations[index].Location
 		if math.Abs(location.Y) > 90 || math.Abs(location.X) > 180 {
-			return fmt.Errorf("%s: latitude %v and longitude %v must be within ±90 and ±180 degrees", lines.locate(index), location.Y, location.X)
+			problems.addCell(index, columnY, "latitude %v and longitude %v must be within ±90 and ±180 degrees", location.Y, location.X)
 		}
 		sin, cos := math.Sincos(location.X * math.Pi / 180)
 		locations, sumSin, sumCos, sumLatitude = append(locations, location), sumSin+sin, sumCos+cos, sumLatitude+location.Y
@@ -95,7 +92,6 @@ func projectLocations(stations []Station, lines lineNumbers) error {
 		east := math.Remainder(location.X-centre.X, 360) * math.Cos(centre.Y*math.Pi/180)
 		*location = Location{X: convertToKilometres(east), Y: convertToKilometres(location.Y - centre.Y)}
 	}
-	return nil
 }
 
 func convertToKilometres(degrees float64) float64 {

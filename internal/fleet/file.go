@@ -55,7 +55,7 @@ func Parse(input io.Reader) (*Fleet, error) {
 		return nil, err
 	}
 	stationCount := declared.stationCount
-	stations, lines := make([]Station, 0, stationCount), make(lineNumbers, 0, stationCount)
+	stations, problems := make([]Station, 0, stationCount), &problemList{lines: make([]int, 0, stationCount)}
 	for {
 		record, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -68,16 +68,21 @@ func Parse(input io.Reader) (*Fleet, error) {
 		if len(stations) == stationCount {
 			return nil, fmt.Errorf("line %d: more than the %d stations that line 1 declares; add stations with gonogo fleet build", line, stationCount)
 		}
-		station, err := parseRecord(record, declared)
+		id, err := validateRecord(record, declared)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
-		stations, lines = append(stations, station), append(lines, line)
+		var cells row
+		copy(cells[:], record)
+		problems.lines = append(problems.lines, line)
+		station := rowParser{&cells, &columnNames, len(stations), problems}.parseStation()
+		station.ID = id
+		stations = append(stations, station)
 	}
 	if len(stations) < stationCount {
 		return nil, fmt.Errorf("truncated: has %d of the %d stations that line 1 declares", len(stations), stationCount)
 	}
-	f, err := assemble(stations, lines.locate)
+	f, err := assemble(stations, problems)
 	if err != nil {
 		return nil, err
 	}
@@ -110,22 +115,19 @@ func readPreamble(reader *csv.Reader) (preamble, error) {
 	return p, nil
 }
 
-func parseRecord(record []string, declared preamble) (Station, error) {
+// validateRecord checks that record is complete, and returns its ID.
+func validateRecord(record []string, declared preamble) (StationID, error) {
 	if len(record) != declared.columnCount {
-		return Station{}, fmt.Errorf("has %d cells, expected %d", len(record), declared.columnCount)
+		return 0, fmt.Errorf("has %d cells, expected %d", len(record), declared.columnCount)
 	}
 	id, err := strconv.ParseUint(record[columnID], 10, 32)
 	if err != nil || StationID(id) >= declared.nextID {
-		return Station{}, fmt.Errorf("id %.80q is not an integer below next_id=%d", record[columnID], declared.nextID)
+		return 0, fmt.Errorf("id %.80q is not an integer below next_id=%d", record[columnID], declared.nextID)
 	}
 	if last := len(record) - 1; record[last] == "" {
-		return Station{}, fmt.Errorf("truncated: %s is empty", columnNames[last])
+		return 0, fmt.Errorf("truncated: %s is empty", columnNames[last])
 	}
-	var cells row
-	copy(cells[:], record)
-	station, err := parseRow(&cells, &columnNames)
-	station.ID = StationID(id)
-	return station, err
+	return StationID(id), nil
 }
 
 // Write writes f in the format that Parse reads.
@@ -168,11 +170,6 @@ func Save(path string, f *Fleet) error {
 	}
 	return syncDirectory(filepath.Dir(path))
 }
-
-// lineNumbers maps the index of a station to its line in a file.
-type lineNumbers []int
-
-func (l lineNumbers) locate(index int) string { return fmt.Sprintf("line %d", l[index]) }
 
 // sizeLimitedReader fails after maxFileBytes, where io.LimitReader would truncate silently.
 type sizeLimitedReader struct {

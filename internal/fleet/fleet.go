@@ -87,5 +87,10 @@ func (f *Fleet) ListCentres() []*Station { return f.centres }
 // FindByID returns nil if no station has id.
 func (f *Fleet) FindByID(id StationID) *Station { return f.byID[id] }
 
-// FindByName returns nil if no station has name.
-func (f *Fleet) FindByName(name string) *Station { return f.byName[name] }
+// FindByName returns nil if no station has name. It ignores how accents and white space are encoded.
+func (f *Fleet) FindByName(name string) *Station {
+	if station := f.byName[name]; station != nil {
+		return station
+	}
+	return f.byName[normalizeName(name)]
+}

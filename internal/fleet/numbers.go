@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"fmt"
 	"regexp"
 	"strings"
 )
@@ -14,7 +13,7 @@ var (
 )
 
 // normalizeNumbers rewrites numeric cells with a decimal point and the unit of their heading.
-func (t *table) normalizeNumbers() error {
+func (t *table) normalizeNumbers() {
 	decimalMark := t.inferDecimalMark()
 	for index := range t.rows {
 		for _, column := range numericColumns {
@@ -24,9 +23,9 @@ func (t *table) normalizeNumbers() error {
 			case number == "":
 				continue
 			case countMarks(number) > 1 || strings.ContainsAny(number, " '\u00a0\u202f"):
-				return fmt.Errorf("%s: %s %.80q must be a decimal number without thousands separators", t.lines.locate(index), h.text, *cell)
+				t.problems.addCell(index, column, "%s %.80q must be a decimal number without thousands separators", h.text, *cell)
 			case t.isAmbiguous(column, number) && !strings.ContainsAny(number, decimalMark):
-				return fmt.Errorf("%s: %s %.80q is ambiguous; remove the thousands separator, or append a 0 to the decimals", t.lines.locate(index), h.text, *cell)
+				t.problems.addCell(index, column, "%s %.80q is ambiguous; remove the thousands separator, or append a 0 to the decimals", h.text, *cell)
 			}
 			if unit == "" && column != columnX && column != columnY {
 				unit = h.unit
@@ -34,7 +33,6 @@ func (t *table) normalizeNumbers() error {
 			*cell = numberReplacer.Replace(number) + unit
 		}
 	}
-	return nil
 }
 
 func countMarks(number string) int { return strings.Count(number, ",") + strings.Count(number, ".") }

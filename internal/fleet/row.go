@@ -1,7 +1,7 @@
 package fleet
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"net/netip"
 	"strconv"
@@ -67,45 +67,53 @@ func formatRow(s *Station) row {
 	return cells
 }
 
-// parseRow reads all columns but the ID. Errors use the column names in names.
-func parseRow(cells, names *row) (Station, error) {
+// rowParser reads the cells of the station at index, and records their defects.
+type rowParser struct {
+	cells *row
+	// names are the column names that messages use.
+	names    *row
+	index    int
+	problems *problemList
+}
+
+// parseStation reads all columns but the ID. A defective cell leaves its field at the default.
+func (p rowParser) parseStation() Station {
+	cells := p.cells
 	s := Station{Name: cells[columnName], Tower: Tower{Name: cells[columnTower]}, HasLocation: cells[columnX] != ""}
-	for _, column := range [...]int{columnName, columnAddress, columnPublicKey} {
+	for _, column := range [...]int{columnAddress, columnPublicKey} {
 		if cells[column] == "" {
-			return s, fmt.Errorf("%s is empty", names[column])
+			p.problems.addCell(p.index, column, "%s is empty", p.names[column])
 		}
 	}
 	if s.HasLocation != (cells[columnY] != "") {
-		return s, errors.New("the location has only one of its two coordinates")
+		p.problems.addCell(p.index, columnX, "the location has only one of its two coordinates")
 	}
-	var err error
-	parseCell(cells, names, columnAddress, parseAddress, &s.Address, &err)
-	parseCell(cells, names, columnPublicKey, ParsePublicKey, &s.PublicKey, &err)
-	parseCell(cells, names, columnTowerRate, ParseBitRate, &s.Tower.Rate, &err)
-	parseCell(cells, names, columnX, parseCoordinate, &s.Location.X, &err)
-	parseCell(cells, names, columnY, parseCoordinate, &s.Location.Y, &err)
-	parseCell(cells, names, columnRelayOnly, parseBool, &s.RelayOnly, &err)
+	parseCell(p, columnAddress, parseAddress, &s.Address)
+	parseCell(p, columnPublicKey, ParsePublicKey, &s.PublicKey)
+	parseCell(p, columnTowerRate, ParseBitRate, &s.Tower.Rate)
+	parseCell(p, columnX, parseCoordinate, &s.Location.X)
+	parseCell(p, columnY, parseCoordinate, &s.Location.Y)
+	parseCell(p, columnRelayOnly, parseBool, &s.RelayOnly)
 	centre := centreNone
-	parseCell(cells, names, columnCentre, parseCentre, &centre, &err)
+	parseCell(p, columnCentre, parseCentre, &centre)
 	s.IsCentre, s.CanOperate = centre != centreNone, centre == centreOperate
 	s.Link = getDefaultLink(&s)
-	parseCell(cells, names, columnMetered, parseBool, &s.Link.Metered, &err)
-	if class := cells[columnLinkClass]; class != "" {
-		s.Link.Class = class
-	}
-	parseCell(cells, names, columnLinkRate, ParseBitRate, &s.Link.Rate, &err)
-	parseCell(cells, names, columnLinkDelay, parseDelay, &s.Link.Delay, &err)
-	return s, err
+	s.Link.Class = cmp.Or(cells[columnLinkClass], s.Link.Class)
+	parseCell(p, columnLinkRate, ParseBitRate, &s.Link.Rate)
+	parseCell(p, columnLinkDelay, parseDelay, &s.Link.Delay)
+	parseCell(p, columnMetered, parseBool, &s.Link.Metered)
+	return s
 }
 
-// parseCell sets *value unless the cell is empty or an earlier cell has set *firstErr.
-func parseCell[T any](cells, names *row, column int, parse func(string) (T, error), value *T, firstErr *error) {
-	if *firstErr != nil || cells[column] == "" {
+// parseCell sets *value unless the cell is empty or defective.
+func parseCell[T any](p rowParser, column int, parse func(string) (T, error), value *T) {
+	if p.cells[column] == "" || p.problems.isInvalid(p.index, column) {
 		return
 	}
-	var err error
-	if *value, err = parse(cells[column]); err != nil {
-		*firstErr = fmt.Errorf("%s: %w", names[column], err)
+	if parsed, err := parse(p.cells[column]); err != nil {
+		p.problems.addCell(p.index, column, "%s: %v", p.names[column], err)
+	} else {
+		*value = parsed
 	}
 }
 

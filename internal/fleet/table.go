@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -59,7 +58,7 @@ type table struct {
 	headings       [columnCount]heading
 	ignoredColumns []string
 	rows           []row
-	lines          lineNumbers
+	problems       problemList
 }
 
 // readTable reads delimited text as a spreadsheet exports it.
@@ -104,12 +103,12 @@ func findHeader(reader *csv.Reader) []heading {
 	return nil
 }
 
-func (t *table) mapColumns(header []heading) error {
+func (t *table) mapColumns(header []heading, line int) {
 	for _, h := range header {
 		column, isKnown := columnsByHeading[h.key]
 		switch {
 		case isKnown && t.headings[column].text != "":
-			return fmt.Errorf("columns %q and %q both give %s; remove or rename one", t.headings[column].text, h.text, columnNames[column])
+			t.problems.addLine(line, "columns %q and %q both give %s; remove or rename one", t.headings[column].text, h.text, columnNames[column])
 		case isKnown:
 			t.headings[column] = h
 		case h.text != "":
@@ -118,50 +117,56 @@ func (t *table) mapColumns(header []heading) error {
 	}
 	for _, column := range []int{columnName, columnAddress, columnPublicKey} {
 		if t.headings[column].text == "" {
-			return fmt.Errorf("the header has no %s column", columnNames[column])
+			t.problems.addLine(line, "the header has no %s column", columnNames[column])
 		}
 	}
 	if x, y := t.headings[columnX].key, t.headings[columnY].key; (x == "") != (y == "") || (x == "x") != (y == "y") {
-		return errors.New("a location needs the columns latitude and longitude, or x and y")
+		t.problems.addLine(line, "a location needs the columns latitude and longitude, or x and y")
 	}
-	return nil
 }
 
 // isGeographic reports whether columnX and columnY hold longitude and latitude.
 func (t *table) isGeographic() bool { return len(t.headings[columnX].key) > len("x") }
 
+// readRows fails if the header is defective. It records a defective row in t.problems and skips it.
 func (t *table) readRows(reader *csv.Reader, header []heading) error {
-	if err := t.mapColumns(header); err != nil {
-		line, _ := reader.FieldPos(0)
-		return fmt.Errorf("line %d: %w", line, err)
+	headerLine, _ := reader.FieldPos(0)
+	t.mapColumns(header, headerLine)
+	if err := t.problems.toError(); err != nil {
+		return err
 	}
-	for {
+	for len(t.rows)+len(t.problems.problems) <= MaxStations {
 		record, err := reader.Read()
+		if syntax, isSyntax := errors.AsType[*csv.ParseError](err); isSyntax {
+			t.problems.addLine(syntax.StartLine, "%v; put quotes around the value, and double each quote inside it", syntax.Err)
+			continue
+		}
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(record, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
+		line, _ := reader.FieldPos(0)
+		t.addRow(record, header, line)
+	}
+	return fmt.Errorf("more than the limit of %d stations", MaxStations)
+}
+
+func (t *table) addRow(record []string, header []heading, line int) {
+	var cells row
+	isEmpty := true
+	for index, cell := range record {
+		if cell = strings.TrimSpace(cell); cell == "" {
 			continue
 		}
-		line, _ := reader.FieldPos(0)
-		if len(t.rows) == MaxStations {
-			return fmt.Errorf("line %d: more than the limit of %d stations", line, MaxStations)
+		if index >= len(header) {
+			t.problems.addLine(line, "has %d cells, but the header has %d; put quotes around a value that contains %q", len(record), len(header), t.delimiter)
+			return
 		}
-		var cells row
-		for index, cell := range record {
-			if cell = strings.TrimSpace(cell); cell == "" {
-				continue
-			}
-			if index >= len(header) {
-				return fmt.Errorf("line %d: has %d cells, but the header has %d; put quotes around a value that contains %q", line, len(record), len(header), t.delimiter)
-			}
-			if column, isKnown := columnsByHeading[header[index].key]; isKnown {
-				cells[column] = cell
-			}
+		if column, isKnown := columnsByHeading[header[index].key]; isKnown {
+			cells[column] = cell
 		}
-		t.rows, t.lines = append(t.rows, cells), append(t.lines, line)
+		isEmpty = false
+	}
+	if !isEmpty {
+		t.rows, t.problems.lines = append(t.rows, cells), append(t.problems.lines, line)
 	}
 }
