@@ -43,8 +43,9 @@ type checker struct {
 	earlyTolerance time.Duration
 	timelines      []timeline
 	partitions     []partition
-	firstFaultAt   time.Duration
-	hasGaps        bool
+	// disturbances are the times at which the loss-free guarantee holds for no decision.
+	disturbances []interval
+	hasGaps      bool
 }
 
 // Check judges the entries so far. It returns an error only if no part had a valid header, or if
@@ -70,6 +71,7 @@ func (c *Collector) Check(options Options) (*Result, error) {
 		Header: *c.header, ViolationsByRule: map[Rule]int{},
 		Statuses: map[decision.Status]int{}, Reasons: map[decision.Reason]int{},
 		TrafficBySecond: c.counters.trafficBySecond, DropsByCause: c.counters.dropsByCause, Machine: c.counters.machine,
+		UsageByStation: c.counters.usageByStation,
 	}}
 	if c.header.Mode == history.ModeReal {
 		checker.result.Tolerance, checker.earlyTolerance = options.Tolerance, earlyTolerance
@@ -153,11 +155,15 @@ func (c *checker) checkRequest(r *request) {
 }
 
 func (c *checker) checkBusyCalls(r *request) {
+	limit, excuses := c.header.RefusalTimeout+c.result.Tolerance, paused|down
+	if !c.header.IsFormat1 {
+		excuses |= diskFaulty // A late refusal is saved before it is answered.
+	}
 	for _, call := range r.busyCalls {
 		latency := call.end - call.start
 		c.result.BusyLatencies = append(c.result.BusyLatencies, latency)
-		if latency > c.result.Tolerance && !c.timelines[r.initiator].hasCondition(paused|down, call.start, call.end) {
-			violation := newViolation(RuleSlowBusy, fmt.Sprintf("busy came after %v, above the limit of %v", latency, c.result.Tolerance))
+		if latency > limit && !c.timelines[r.initiator].hasCondition(excuses, call.start, call.end) {
+			violation := newViolation(RuleSlowBusy, fmt.Sprintf("busy came after %v, above the limit of %v", latency, limit))
 			violation.Request, violation.Station = r.number, c.header.Stations[r.initiator].Name
 			c.addViolation(violation)
 		}

@@ -121,12 +121,15 @@ func addVote(kind history.Kind, vote protocol.Vote, code decision.ErrorCode) ste
 }
 
 func setLossless(f *fixture) { f.header.Loss = 0 }
+func setFormat1(f *fixture)  { f.header.IsFormat1, f.header.RefusalTimeout = true, 0 }
 func setReal(f *fixture)     { f.header.Mode = history.ModeReal }
 
 var (
-	removeOutcome = removeEntries("decided", "execute")
-	setNoVote     = editEntries(func(e *history.Entry) { e.Vote = protocol.VoteNo }, "vote", "voted")
-	addUnsaved    = addEntries(subject.NewEvent(decision.EventUnsaved, target, deadline, decision.StatusUnsaved, ""))
+	removeOutcome  = removeEntries("decided", "execute")
+	setNoVote      = editEntries(func(e *history.Entry) { e.Vote = protocol.VoteNo }, "vote", "voted")
+	refuseYes      = editEntries(func(e *history.Entry) { e.Error = decision.CodeTooLate }, "voted")
+	removeProposal = removeEntries("proposed", "vote", "voted", "decided")
+	addUnsaved     = addEntries(subject.NewEvent(decision.EventUnsaved, target, deadline, decision.StatusUnsaved, ""))
 )
 
 func checkSteps(t *testing.T, steps ...step) *check.Result {
@@ -173,6 +176,12 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"result outside the group", 1, check.RuleUnrequested, []step{addAllGo, addEntries(subject.NewResult(3, second, decision.StatusGo, ""))}},
 
 		{"NO-GO with no loss", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless}},
+		{"YES within vote_time refused", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, refuseYes, moveEntry("vote", 1100*time.Millisecond)}},
+		{"YES never asked for", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, removeProposal}},
+		{"NO by the station", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, editEntries(func(e *history.Entry) { e.Error = decision.CodeConflict }, "voted")}},
+		{"NO-GO after drops from a queue", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless,
+			addEntries(history.Entry{Kind: history.KindTraffic, Traffic: &history.Traffic{Datagrams: 9, Drops: map[string]uint64{"tower_up_queue": 5}}})}},
+		{"NO-GO long after the last fault", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, addFault(history.FaultLoss, -50*second, -40*second)}},
 		{"NO-GO with no loss during a drain", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, addFault(history.FaultDrain, second, 2*second)}},
 		{"abstained after a drain", 4, check.RuleUncleanDrain, []step{addAllNoGo, removeOutcome, addFault(history.FaultDrain, second, 2*second), addResult(deadline, decision.StatusAbstained)}},
 		{"no execute after a drain", 4, check.RuleUncleanDrain, []step{addAllGo, removeEntries("execute"), addFault(history.FaultDrain, second, 2*second)}},
@@ -224,9 +233,11 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"execute after a lost disk", 4, check.RuleExecuteInvalid, []step{addAllGo, addKill(12*second, history.DiskStale)}},
 		{"execute under a new event ID", 4, check.RuleExecuteRepeated, []step{addAllGo, addExecute(deadline+second, ".2")}},
 
-		{"slow busy", 5, check.RuleSlowBusy, []step{setReal, addEntries(subject.NewRefused(decision.CodeBusy, second)...)}},
+		{"slow busy", 5, check.RuleSlowBusy, []step{addEntries(subject.NewRefused(decision.CodeBusy, second+1)...)}},
+		{"slow busy in format 1", 5, check.RuleSlowBusy, []step{setFormat1, setReal, addEntries(subject.NewRefused(decision.CodeBusy, second)...)}},
 		{"busy decision ran", 5, check.RuleRefusedRan, []step{addAllGo, failOpen(decision.CodeBusy)}},
-		{"infeasible decision ran", 5, check.RuleRefusedRan, []step{addAllNoGo, failOpen(decision.CodeInfeasible)}},
+		{"infeasible decision ran", 5, check.RuleRefusedRan, []step{addRun(1), failOpen(decision.CodeInfeasible)}},
+		{"refused decision seen in format 1", 5, check.RuleRefusedRan, []step{setFormat1, addAllNoGo, failOpen(decision.CodeInfeasible)}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			result := checkSteps(t, test.steps...)
@@ -246,7 +257,13 @@ func TestLegitimateHistoriesPass(t *testing.T) {
 		"NO-GO under loss":                        {addAllNoGo},
 		"one split":                               {addSplit, addEntries(subject.NewEvent(decision.EventSplit, 0, 30*second, decision.StatusGo, protocol.GroupSplit))},
 		"veto with no loss":                       {addAllNoGo, setLossless, setNoVote, moveEntry("decided", second)},
-		"rejected YES with no loss":               {addAllNoGo, setLossless, editEntries(func(e *history.Entry) { e.Error = decision.CodeTooLate }, "voted")},
+		"YES after vote_time with no loss":        {addAllNoGo, setLossless, refuseYes, moveEntry("vote", 1100*time.Millisecond+1)},
+		"silent controller with no loss":          {addAllNoGo, setLossless, removeEntries("vote", "voted")},
+		"draining member with no loss":            {addAllNoGo, setLossless, removeProposal, addFault(history.FaultDrain, 0, second)},
+		"refused YES in format 1":                 {setFormat1, addAllNoGo, setLossless, refuseYes},
+		"NO-GO just after a fault":                {addAllNoGo, setLossless, addFault(history.FaultLoss, -50*second, -10*second)},
+		"refused after members saw it":            {addAllNoGo, setLossless, failOpen(decision.CodeBusy)},
+		"busy after one exchange":                 {addEntries(subject.NewRefused(decision.CodeBusy, second)...)},
 		"cut link with no loss":                   {addAllNoGo, setLossless, addFault(history.FaultLinkCut, 0, 5*second)},
 		"YES whose answer was lost":               {addAllGo, editEntries(func(e *history.Entry) { e.Error = history.CodeTransport }, "voted")},
 		"YES repeated too late":                   {addAllGo, editEntries(func(e *history.Entry) { e.Error = history.CodeTransport }, "voted"), addVote(history.KindVote, protocol.VoteYes, ""), addVote(history.KindVoted, protocol.VoteYes, decision.CodeTooLate)},

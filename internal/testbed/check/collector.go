@@ -98,6 +98,8 @@ func (p *part) Append(entry *history.Entry) {
 		c.counters.addTraffic(entry.Time, entry.Traffic)
 	case history.KindHealth:
 		c.counters.addHealth(entry.Health)
+	case history.KindUsage:
+		c.counters.addUsage(entry.Station, p.stationCount, entry.Usage)
 	}
 	p.last = max(p.last, entry.Time)
 }
@@ -122,6 +124,8 @@ func (c *Collector) addHeader(p *part, entry *history.Entry) {
 // findDifference names a field that all parts of a run share and in which a and b differ, if any.
 func findDifference(a, b *history.Header) string {
 	switch {
+	case a.IsFormat1 != b.IsFormat1:
+		return "format"
 	case a.Mode != b.Mode:
 		return "mode"
 	case a.Name != b.Name || a.Scenario != b.Scenario || a.Duration != b.Duration || a.Loss != b.Loss:

@@ -21,6 +21,19 @@ type counters struct {
 	trafficBySecond []Traffic
 	dropsByCause    map[string]uint64
 	machine         Machine
+	// usageByStation is empty for a history of format 1.
+	usageByStation []history.Usage
+}
+
+func (c *counters) addUsage(station, stationCount int, usage *history.Usage) {
+	if c.usageByStation == nil {
+		c.usageByStation = make([]history.Usage, stationCount)
+	}
+	sum := &c.usageByStation[station]
+	sum.BytesSent += usage.BytesSent
+	sum.BytesReceived += usage.BytesReceived
+	sum.Syncs += usage.Syncs
+	sum.IsRelay = sum.IsRelay || usage.IsRelay
 }
 
 func (c *counters) addTraffic(at time.Duration, traffic *history.Traffic) {

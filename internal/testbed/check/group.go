@@ -33,6 +33,7 @@ func (c *checker) checkDecision(state *decisionState, r *request) Decision {
 	for i := range state.members {
 		g.members[i] = newMemberCheck(&g, &state.members[i])
 	}
+	g.checkRefusal()
 	g.checkConsent()
 	g.checkPlan()
 	for i := range g.members {
@@ -41,6 +42,12 @@ func (c *checker) checkDecision(state *decisionState, r *request) Decision {
 	summary := g.summarize()
 	g.checkClaims(summary.Split)
 	g.checkLossFree()
+	g.countShortVoteWindow()
+	if r != nil && r.isRefused() && !summary.Split {
+		// Its plan was never used.
+		summary.Rounds, summary.Deadline, summary.Undetermined, summary.VetoLatency = 0, 0, false, NotMeasured
+		summary.Affected = g.isAffected(state.members, interval{r.submittedAt, r.lastCallAt})
+	}
 	g.countSplit(&c.result.Splits, &summary)
 	if summary.Affected {
 		g.countSplit(&c.result.AffectedSplits, &summary)
@@ -59,7 +66,7 @@ func (g *groupCheck) fail(rule Rule, station int32, format string, args ...any) 
 
 func (g *groupCheck) isAdmitted() bool { return g.request != nil && g.request.admitted == g.state }
 
-// checkOrigin requires a request that was not refused, and completes state.members from it.
+// checkOrigin requires a request, and completes state.members from it.
 func (g *groupCheck) checkOrigin() {
 	state, r := g.state, g.request
 	for _, n := range state.notes {
@@ -73,9 +80,6 @@ func (g *groupCheck) checkOrigin() {
 	}
 	_, highestOffset := g.timelines[r.initiator].getOffsetRange(r.submittedAt, max(g.createdAt, r.submittedAt))
 	g.startedAt, g.createdAt = r.submittedAt, max(r.submittedAt, g.createdAt-highestOffset)
-	if r.isRefused() {
-		g.fail(RuleRefusedRan, int32(r.initiator), "the opening call was refused as %s, and the decision ran", r.lastError)
-	}
 	state.members = slices.DeleteFunc(state.members, func(m member) bool {
 		isOutsider := !slices.Contains(r.open.Members, int(m.station))
 		if isOutsider && min(m.knownAt, m.resultAt, m.executedAt) != never {
@@ -113,6 +117,18 @@ func (g *groupCheck) countMembers(matches func(*memberCheck) bool) int {
 	return count
 }
 
+// checkRefusal lets members see a decision that is refused late, but never decide GO in it.
+func (g *groupCheck) checkRefusal() {
+	if g.request == nil || !g.request.isRefused() {
+		return
+	}
+	if m := g.findMember(func(m *memberCheck) bool { return m.hasGo() || m.executedAt != never }); m != nil {
+		m.fail(RuleRefusedRan, "the opening call was refused as %s, and the station has GO", g.request.lastError)
+	} else if g.header.IsFormat1 {
+		g.fail(RuleRefusedRan, int32(g.request.initiator), "the opening call was refused as %s, and the decision ran", g.request.lastError)
+	}
+}
+
 // checkConsent is promise 1.
 func (g *groupCheck) checkConsent() {
 	dissenter := g.findMember((*memberCheck).withheldConsent)
@@ -127,17 +143,6 @@ func (g *groupCheck) checkConsent() {
 		if m := &g.members[i]; m.hasGo() || m.executedAt != never {
 			g.fail(RuleGoWithoutConsent, m.station, "it has GO, although %s %s", dissenter.getName(), cause)
 		}
-	}
-}
-
-// checkLossFree is promise 2. A fault's effects outlast it, so any earlier one is an excuse.
-func (g *groupCheck) checkLossFree() {
-	if g.header.Loss > 0 || g.firstFaultAt <= g.notAfter || g.hasGaps || !g.isAdmitted() ||
-		g.findMember(func(m *memberCheck) bool { return m.acceptedAt == never }) != nil {
-		return
-	}
-	if m := g.findMember((*memberCheck).lacksGo); m != nil {
-		g.fail(RuleNotGoWithoutLoss, m.station, "every YES was accepted and no loss or fault was injected, and its status is %s", m.status)
 	}
 }
 

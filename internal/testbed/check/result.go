@@ -31,11 +31,16 @@ type Result struct {
 	Reasons  map[decision.Reason]int
 	// RepeatedExecutes counts execute events that a controller got again under the same event ID.
 	RepeatedExecutes int
+	// ShortVoteWindows counts the admitted decisions in which a controller had less than vote_time
+	// between its proposed event and vote_by.
+	ShortVoteWindows int
 
 	Faults          []Fault
 	TrafficBySecond []Traffic
 	DropsByCause    map[string]uint64
 	Machine         Machine
+	// UsageByStation is empty if the history has no usage entries.
+	UsageByStation []history.Usage
 }
 
 // Statuses of members that reported no saved outcome.

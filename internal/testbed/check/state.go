@@ -101,9 +101,9 @@ func parseGroup(group protocol.Group) groupSet {
 // member is what one controller saw of one decision in the usual course. Anything else is a note.
 // Each time is that of the first occurrence, or never.
 type member struct {
-	knownAt, acceptedAt, resultAt, executedAt time.Duration
-	station                                   int32
-	executeIDHash                             uint32
+	knownAt, yesSentAt, acceptedAt, resultAt, executedAt time.Duration
+	station                                              int32
+	executeIDHash                                        uint32
 	// outcome, reason and firstGroup are those of the result at resultAt.
 	outcome    outcome
 	reason     reasonIndex
@@ -151,6 +151,8 @@ type decisionState struct {
 	id      decision.ID
 	request *request
 	plan    plan
+	// voteBy is after the creation time, and zero if no proposal stated it.
+	voteBy  time.Duration
 	members []member
 	notes   []note
 }
@@ -168,7 +170,7 @@ func (d *decisionState) getMember(station int) *member {
 			return &d.members[i]
 		}
 	}
-	d.members = append(d.members, member{station: int32(station), knownAt: never, acceptedAt: never, resultAt: never, executedAt: never})
+	d.members = append(d.members, member{station: int32(station), knownAt: never, yesSentAt: never, acceptedAt: never, resultAt: never, executedAt: never})
 	return &d.members[len(d.members)-1]
 }
 
@@ -184,6 +186,7 @@ func (d *decisionState) addVote(entry *history.Entry) {
 		m.acceptedAt = min(m.acceptedAt, entry.Time)
 	case entry.Vote == protocol.VoteYes && entry.Kind == history.KindVote:
 		m.yesCallCount++
+		m.yesSentAt = min(m.yesSentAt, entry.Time)
 	case entry.Vote == protocol.VoteYes:
 		if entry.Error == decision.CodeTooLate || entry.Error == decision.CodeNotFound {
 			m.yesCallCount--
@@ -234,6 +237,9 @@ func (d *decisionState) addPlan(entry *history.Entry) {
 	}
 	createdAt := d.id.CreatedAt()
 	stated := plan{view.Rounds, view.ExecuteAt.Sub(createdAt), view.ExecuteNotAfter.Sub(createdAt)}
+	if entry.Event == decision.EventProposed && !view.VoteBy.IsZero() {
+		d.voteBy = view.VoteBy.Sub(createdAt)
+	}
 	if d.plan.rounds == 0 {
 		d.plan = stated
 	} else if d.plan != stated {

@@ -159,7 +159,6 @@ func (c *checker) buildTimelines(hosts []hostRecord) {
 			t.episodes = append(t.episodes, episode{interval: gap, condition: unrecorded})
 		}
 	}
-	c.firstFaultAt = never
 	for index, fault := range c.result.Faults {
 		slack := c.result.Tolerance
 		if fault.External {
@@ -170,9 +169,8 @@ func (c *checker) buildTimelines(hosts []hostRecord) {
 			for _, station := range fault.Stations {
 				c.result.Faults[index].End = max(c.result.Faults[index].End, c.findReadyTime(station, &fault))
 			}
-		} else {
-			c.firstFaultAt = min(c.firstFaultAt, span.start)
 		}
+		c.addDisturbance(&fault, span)
 		if fault.Kind == history.FaultPartition {
 			c.partitions = append(c.partitions, partition{span, slices.Sorted(slices.Values(fault.Stations))})
 			continue

@@ -51,6 +51,8 @@ const (
 	KindTraffic Kind = "traffic"
 	// KindHealth (Health) is recorded about once a second, on real processes only.
 	KindHealth Kind = "health"
+	// KindUsage (Station, Usage) is recorded at the end. A station's entries from all hosts are summed.
+	KindUsage Kind = "usage"
 	// KindEnd is the last entry of a run that finished. An interrupted run writes none.
 	KindEnd Kind = "end"
 )
@@ -82,6 +84,7 @@ type Entry struct {
 	Fault   *Fault
 	Traffic *Traffic
 	Health  *Health
+	Usage   *Usage
 }
 
 // View is what a station told its controller about a decision.
@@ -96,6 +99,8 @@ type View struct {
 	// station does not have the spec.
 	ExecuteAt       time.Time
 	ExecuteNotAfter time.Time
+	// VoteBy is stored for EventProposed only.
+	VoteBy time.Time
 	// PredictedGo is stored for KindOpened only.
 	PredictedGo float64
 }
@@ -106,6 +111,7 @@ func NewView(view *decision.View) View {
 	if spec := &view.Spec; spec.Rounds > 0 {
 		converted.Rounds, converted.SplitBound, converted.PredictedGo = spec.Rounds, spec.SplitBound(), spec.PredictedGo
 		converted.ExecuteAt, converted.ExecuteNotAfter = spec.ExecuteAt(), spec.ExecuteNotAfter()
+		converted.VoteBy = spec.ID.CreatedAt().Add(spec.VoteBy)
 	}
 	return converted
 }
@@ -131,6 +137,7 @@ type Open struct {
 	MaxRisk     float64       `json:"max_risk,omitempty"`
 	Deadline    time.Duration `json:"deadline_ns,omitempty"`
 	RideThrough time.Duration `json:"ride_through_ns,omitempty"`
+	VoteTime    time.Duration `json:"vote_time_ns,omitempty"`
 	Test        bool          `json:"test,omitempty"`
 	// Dissent means that the scenario has a controller vote NO or stay silent, which takes the
 	// decision out of the GO rate.
@@ -145,6 +152,16 @@ type Traffic struct {
 	Bytes     uint64 `json:"bytes"`
 	// Drops counts the datagrams that the model dropped, by cause.
 	Drops map[string]uint64 `json:"drops,omitempty"`
+}
+
+// Usage is what one station consumed from the start of the load to the end of the run.
+type Usage struct {
+	// BytesSent and BytesReceived include IP and UDP headers.
+	BytesSent     uint64 `json:"bytes_sent,omitempty"`
+	BytesReceived uint64 `json:"bytes_received,omitempty"`
+	Syncs         uint64 `json:"syncs,omitempty"`
+	// IsRelay is the station's role when the load started.
+	IsRelay bool `json:"relay,omitempty"`
 }
 
 // Health is the state of the test machine since the previous Health of the same part.

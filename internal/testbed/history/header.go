@@ -29,6 +29,11 @@ type Header struct {
 	Loss float64 `json:"loss"`
 	// MaxClockError is the stations' setting.
 	MaxClockError time.Duration `json:"max_clock_error_ns"`
+	// RefusalTimeout is the longest that a refusal may take on this fleet's links.
+	RefusalTimeout time.Duration `json:"refusal_timeout_ns,omitempty"`
+	// IsFormat1 is set by the reader for a history of format 1. Its stations refused calls at once, and
+	// knew neither vote_time nor confirmation, so the checker holds it to the rules of that format.
+	IsFormat1 bool `json:"-"`
 	// Stations lists the whole fleet.
 	Stations  []Station `json:"stations"`
 	HostCount int       `json:"host_count"`

@@ -82,7 +82,7 @@ func TestRoundTrip(t *testing.T) {
 func TestFileFormat(t *testing.T) {
 	_, content := encodeEntries(t, fileNames[0])
 	for _, expected := range []string{
-		`{"k":"open","t":1000000000,"n":1,"open":{"members":[0,1,2],"vote":"yes","rounds":50,"deadline_ns":20000000000}}`,
+		`{"k":"open","t":1000000000,"n":1,"open":{"members":[0,1,2],"vote":"yes","rounds":50,"deadline_ns":20000000000,"vote_time_ns":1000000000}}`,
 		`"ev":"decided","st":"go","why":"threshold_reached","group":"uncertain","r":50,"b":0.02,"at":20000,"until":22000}`,
 		`{"k":"end","entries":19,"t":60000000000}`,
 	} {
@@ -131,7 +131,7 @@ func TestReadRejectsInvalidInput(t *testing.T) {
 		"the history is empty":           "",
 		"line 1: not a history entry":    "name: storm",
 		"line 1: the first entry":        lines[1],
-		"history version is 2":           strings.Replace(text, `"version":1`, `"version":2`, 1),
+		"history version is 3":           strings.Replace(text, `"version":2`, `"version":3`, 1),
 		"line 2: not a history entry":    lines[0] + "{\n" + lines[1],
 		"unknown entry kind":             lines[0] + `{"k":"other"}`,
 		"station index 3 is outside":     lines[0] + `{"k":"ready","s":3}`,

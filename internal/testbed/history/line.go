@@ -7,8 +7,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-// Version is the version of the file format.
-const Version = 1
+// Version is the version of the file format that is written. Every earlier one can be read.
+const Version = 2
 
 // line is the JSON form of an Entry. The keys that occur millions of times are short.
 type line struct {
@@ -31,9 +31,10 @@ type line struct {
 	Execution  decision.Execution `json:"exec,omitempty"`
 	Rounds     int                `json:"r,omitempty"`
 	SplitBound float64            `json:"b,omitempty"`
-	// ExecuteAt and ExecuteNotAfter are milliseconds after the creation time in the decision's ID.
+	// ExecuteAt, ExecuteNotAfter and VoteBy are milliseconds after the creation time in the decision's ID.
 	ExecuteAt       int64   `json:"at,omitempty"`
 	ExecuteNotAfter int64   `json:"until,omitempty"`
+	VoteBy          int64   `json:"vote_by,omitempty"`
 	PredictedGo     float64 `json:"predicted_go,omitempty"`
 
 	Header  *Header  `json:"header,omitempty"`
@@ -41,6 +42,7 @@ type line struct {
 	Fault   *Fault   `json:"fault,omitempty"`
 	Traffic *Traffic `json:"traffic,omitempty"`
 	Health  *Health  `json:"health,omitempty"`
+	Usage   *Usage   `json:"usage,omitempty"`
 }
 
 func newLine(entry *Entry) line {
@@ -50,22 +52,19 @@ func newLine(entry *Entry) line {
 		Vote: entry.Vote, Error: entry.Error, Event: entry.Event,
 		Status: view.Status, Reason: view.Reason, Group: view.Group, Execution: view.Execution,
 		Rounds: view.Rounds, SplitBound: view.SplitBound,
-		Header: entry.Header, Open: entry.Open, Fault: entry.Fault, Traffic: entry.Traffic, Health: entry.Health,
+		Header: entry.Header, Open: entry.Open, Fault: entry.Fault, Traffic: entry.Traffic, Health: entry.Health, Usage: entry.Usage,
 	}
 	if entry.Decision != (decision.ID{}) {
 		encoded.Decision = entry.Decision.String()
 	}
-	if !view.ExecuteAt.IsZero() {
-		encoded.ExecuteAt = view.ExecuteAt.Sub(entry.Decision.CreatedAt()).Milliseconds()
-	}
-	if !view.ExecuteNotAfter.IsZero() {
-		encoded.ExecuteNotAfter = view.ExecuteNotAfter.Sub(entry.Decision.CreatedAt()).Milliseconds()
-	}
+	encoded.ExecuteAt, encoded.ExecuteNotAfter = encodeTime(entry.Decision, view.ExecuteAt), encodeTime(entry.Decision, view.ExecuteNotAfter)
 	switch {
 	case entry.Kind == KindHeader:
 		encoded.Version = Version
 	case entry.Kind == KindOpened:
 		encoded.PredictedGo = view.PredictedGo
+	case entry.Event == decision.EventProposed:
+		encoded.VoteBy = encodeTime(entry.Decision, view.VoteBy)
 	case entry.Event == decision.EventExecute:
 		encoded.EventID = entry.EventID
 	}
@@ -80,7 +79,7 @@ func (l *line) toEntry() (Entry, error) {
 			Status: l.Status, Reason: l.Reason, Group: l.Group, Execution: l.Execution,
 			Rounds: l.Rounds, SplitBound: l.SplitBound, PredictedGo: l.PredictedGo,
 		},
-		Header: l.Header, Open: l.Open, Fault: l.Fault, Traffic: l.Traffic, Health: l.Health,
+		Header: l.Header, Open: l.Open, Fault: l.Fault, Traffic: l.Traffic, Health: l.Health, Usage: l.Usage,
 	}
 	if l.Decision == "" {
 		return entry, nil
@@ -89,11 +88,23 @@ func (l *line) toEntry() (Entry, error) {
 	if entry.Decision, err = decision.ParseID(l.Decision); err != nil {
 		return Entry{}, err
 	}
-	if l.ExecuteAt != 0 {
-		entry.View.ExecuteAt = entry.Decision.CreatedAt().Add(time.Duration(l.ExecuteAt) * time.Millisecond)
-	}
-	if l.ExecuteNotAfter != 0 {
-		entry.View.ExecuteNotAfter = entry.Decision.CreatedAt().Add(time.Duration(l.ExecuteNotAfter) * time.Millisecond)
-	}
+	view := &entry.View
+	view.ExecuteAt, view.ExecuteNotAfter = decodeTime(entry.Decision, l.ExecuteAt), decodeTime(entry.Decision, l.ExecuteNotAfter)
+	view.VoteBy = decodeTime(entry.Decision, l.VoteBy)
 	return entry, nil
+}
+
+// encodeTime returns the milliseconds from the creation of id to at, or 0 for the zero time.
+func encodeTime(id decision.ID, at time.Time) int64 {
+	if at.IsZero() {
+		return 0
+	}
+	return at.Sub(id.CreatedAt()).Milliseconds()
+}
+
+func decodeTime(id decision.ID, milliseconds int64) time.Time {
+	if milliseconds == 0 {
+		return time.Time{}
+	}
+	return id.CreatedAt().Add(time.Duration(milliseconds) * time.Millisecond)
 }

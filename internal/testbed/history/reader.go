@@ -85,8 +85,8 @@ func (p *parser) parseLine(text []byte) error {
 	p.line = line{}
 	err := json.Unmarshal(text, &p.line)
 	// The version comes first, since another version's other fields may not decode.
-	if p.line.Kind == KindHeader && p.line.Version != Version {
-		return fmt.Errorf("history version is %d, and this program reads version %d", p.line.Version, Version)
+	if p.line.Kind == KindHeader && (p.line.Version < 1 || p.line.Version > Version) {
+		return fmt.Errorf("history version is %d, and this program reads versions 1 to %d", p.line.Version, Version)
 	}
 	if err != nil {
 		return fmt.Errorf("not a history entry: %w", err)
@@ -99,6 +99,7 @@ func (p *parser) parseLine(text []byte) error {
 	}
 	switch {
 	case p.entry.Kind == KindHeader:
+		p.entry.Header.IsFormat1 = p.line.Version == 1
 		p.sink, p.isOpen, p.stationCount, p.entryCount = p.newPart(), true, len(p.entry.Header.Stations), 0
 	case !p.isOpen:
 		return fmt.Errorf("%s entry follows the end entry", p.entry.Kind)

@@ -49,6 +49,8 @@ func (e *Entry) Validate(stationCount int) error {
 		return e.require("traffic", e.Traffic != nil)
 	case KindHealth:
 		return e.require("health", e.Health != nil)
+	case KindUsage:
+		return e.require("usage", e.Usage != nil)
 	case KindDiskRead, KindReady, KindEnd:
 		return nil
 	default:

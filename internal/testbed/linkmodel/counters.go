@@ -19,6 +19,7 @@ const (
 	DropStationOutage
 	DropLinkCut
 	DropPartition
+	DropNAT
 	dropCauseCount
 )
 
@@ -27,7 +28,7 @@ var dropNames = [dropCauseCount]string{
 	DropSenderQueue: "sender_link_queue", DropUplinkQueue: "tower_up_queue",
 	DropDownlinkQueue: "tower_down_queue", DropReceiverQueue: "receiver_link_queue",
 	DropOversize: "oversize", DropTowerOutage: "tower_outage", DropStationOutage: "station_outage",
-	DropLinkCut: "link_cut", DropPartition: "partition",
+	DropLinkCut: "link_cut", DropPartition: "partition", DropNAT: "nat",
 }
 
 func (d Drop) String() string { return dropNames[d] }

@@ -15,6 +15,9 @@ type link struct {
 	nanosPerByte  float64
 	fadeSeed      uint64
 	up, down      direction
+	natTimeout    time.Duration
+	// natExpiries holds, by peer, the time until which it may send to the station. It is nil without a NAT.
+	natExpiries map[int]time.Duration
 }
 
 // direction is the state of one direction of a link. Each has its own random stream, so draws do
@@ -23,6 +26,8 @@ type direction struct {
 	limiter rateLimiter
 	random  rand.PCG
 	fade    fadeInterval
+	// byteCount includes HeaderBytes. Up, it counts what the station sent, and down, what it received.
+	byteCount uint64
 }
 
 func (d *direction) drawFraction() float64 { return scenario.ToFraction(d.random.Uint64()) }

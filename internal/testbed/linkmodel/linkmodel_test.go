@@ -201,3 +201,18 @@ func TestTimeQueueIsStable(t *testing.T) {
 		}
 	})
 }
+
+func TestNATAdmitsOnlyRecentPeers(t *testing.T) {
+	n, west, east := newTestNetwork(t, "fleet.links.0.nat_timeout=30s")
+	expectPath(t, n, 0, west[0], east[0], 0, DropNAT)
+	// That datagram opened the sender's NAT for its receiver, and for no other peer.
+	expectPath(t, n, time.Second, east[1], west[0], 0, DropNAT)
+	expectPath(t, n, 29*time.Second, east[0], west[0], idleDelay, NotDropped)
+	expectPath(t, n, 30*time.Second, east[0], west[0], 0, DropNAT)
+	expectPath(t, n, 31*time.Second, west[0], wiredRelay, 35*time.Millisecond+8*time.Microsecond, NotDropped)
+
+	const datagramBytes = testPayloadBytes + HeaderBytes
+	if sent, received := n.Shards()[0].TakeStationBytes(west[0]); sent != 2*datagramBytes || received != datagramBytes {
+		t.Errorf("the station sent %d and received %d bytes, expected 2 datagrams and 1", sent, received)
+	}
+}

@@ -6,7 +6,7 @@
 //
 //	sender's shard    Send       link rate, link loss, link delay
 //	sender's shard    CrossUp    tower rate (up), cut pairs, partitions
-//	receiver's shard  CrossDown  tower rate (down), link rate, link loss, link delay, duplication
+//	receiver's shard  CrossDown  tower rate (down), link rate, link loss, link delay, NAT, duplication
 //
 // Queues must see datagrams in order of arrival, so the caller holds each datagram in a TimeQueue
 // until its next stage is due. Times count from any origin that all shards share, and are not negative.
@@ -58,6 +58,9 @@ func New(world *scenario.World) *Network {
 		seed := scenario.NewSource(world.Scenario.Seed, "link", index)
 		l := &n.links[index]
 		l.shard, l.delay, l.jitter, l.nanosPerByte = shard, station.Link.Delay, station.Link.Jitter, toNanosPerByte(station.Link.Rate)
+		if l.natTimeout = station.Link.NATTimeout; l.natTimeout > 0 {
+			l.natExpiries = map[int]time.Duration{}
+		}
 		l.fadeSeed = seed.Uint64()
 		l.up.random, l.down.random = *rand.NewPCG(seed.Uint64(), seed.Uint64()), *rand.NewPCG(seed.Uint64(), seed.Uint64())
 	}

@@ -34,10 +34,14 @@ type Shard struct {
 func (s *Shard) Send(now time.Duration, d Datagram) (time.Duration, Drop) {
 	s.counters.Datagrams++
 	s.counters.Bytes += uint64(d.PayloadBytes + HeaderBytes)
+	l := &s.network.links[d.From]
+	l.up.byteCount += uint64(d.PayloadBytes + HeaderBytes)
 	if d.PayloadBytes > MaxPayloadBytes {
 		return 0, s.countDrop(DropOversize)
 	}
-	l := &s.network.links[d.From]
+	if l.natExpiries != nil {
+		l.natExpiries[d.To] = now + l.natTimeout
+	}
 	sentAt, drop := s.crossLink(s.atSend.refresh(s, now), now, d.From, &l.up, d.PayloadBytes, DropSenderQueue)
 	if drop != NotDropped {
 		return 0, s.countDrop(drop)
@@ -69,10 +73,14 @@ func (s *Shard) CrossDown(now time.Duration, d Datagram) (Delivery, Drop) {
 	if drop == NotDropped {
 		sentAt, drop = s.crossLink(c, sentAt, d.To, &l.down, d.PayloadBytes, DropReceiverQueue)
 	}
+	if drop == NotDropped && l.natExpiries != nil && sentAt+c.towerDelay+l.delay >= l.natExpiries[d.From] {
+		drop = DropNAT
+	}
 	if drop != NotDropped {
 		return Delivery{}, s.countDrop(drop)
 	}
 	s.counters.Delivered++
+	l.down.byteCount += uint64(d.PayloadBytes + HeaderBytes)
 	sentAt += c.towerDelay
 	delivery := Delivery{At: sentAt + l.drawDelay(&l.down)}
 	if share := s.network.world.Scenario.Network.Duplicate; share > 0 && l.down.drawFraction() < share {
@@ -120,4 +128,12 @@ func (s *Shard) TakeCounters() Counters {
 	counters := s.counters
 	s.counters = Counters{}
 	return counters
+}
+
+// TakeStationBytes returns what one of the shard's stations has sent and received since the previous
+// call, headers included.
+func (s *Shard) TakeStationBytes(station int) (sent, received uint64) {
+	l := &s.network.links[station]
+	sent, received, l.up.byteCount, l.down.byteCount = l.up.byteCount, l.down.byteCount, 0, 0
+	return sent, received
 }

@@ -132,11 +132,27 @@ func (s *Station) Open(now clock.Now, request decision.Request) (decision.ID, er
 	spec.ID = decision.NewID(now.Wall, s.config.Self, suffix)
 	d := s.addDecision(now, decision.Record{Spec: spec}, false)
 	d.Save()
-	return spec.ID, s.Vote(now, spec.ID, request.Vote)
+	return spec.ID, s.CastVote(now, spec.ID, request.Vote, "")
 }
 
 // Vote implements sim.Engine.
 func (s *Station) Vote(now clock.Now, id decision.ID, vote protocol.Vote) error {
+	return s.CastVote(now, id, vote, "")
+}
+
+// Cancel implements sim.Engine. A comparison protocol commits from its start.
+func (s *Station) Cancel(clock.Now, decision.ID, string, string) error {
+	return decision.NewError(decision.CodeTooLate, "", "this protocol has no cancellation")
+}
+
+// ReportResult implements sim.Engine. A comparison protocol discards results.
+func (s *Station) ReportResult(clock.Now, decision.ID, decision.Result) error { return nil }
+
+// SetControllerConnected implements sim.Engine. A comparison protocol does not watch its controller.
+func (s *Station) SetControllerConnected(clock.Now, bool) {}
+
+// CastVote implements sim.Engine.
+func (s *Station) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, _ string) error {
 	d := s.decisions[id]
 	switch {
 	case d == nil:
@@ -232,6 +248,9 @@ func (s *Station) CompleteSync(now clock.Now, err error) {
 	for i, d := range s.writing {
 		record := &s.batch.Records[i]
 		d.Saved, d.isStored = record.Durable, true
+		if s.IsSaved(record.Spec.ID) {
+			s.output.Answers = append(s.output.Answers, engine.Answer{ID: record.Spec.ID})
+		}
 		if record.Finished {
 			delete(s.decisions, record.Spec.ID)
 		} else {

@@ -66,3 +66,12 @@ func (p *Proxy) ReadCounters() (total Counters, err error) {
 	})
 	return total, err
 }
+
+// TakeStationBytes returns what a station has sent and received since the previous call. Both are zero
+// unless this host models the station's link.
+func (p *Proxy) TakeStationBytes(station int) (sent, received uint64) {
+	w := p.stationWorkers[station]
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.getShard(station).TakeStationBytes(station)
+}

@@ -26,6 +26,7 @@ func New(result *check.Result) *Report {
 		SplitTail:         result.Splits.ComputeTail(result.Splits.Splits),
 		SplitTailAffected: result.AffectedSplits.ComputeTail(result.AffectedSplits.Splits),
 		RepeatedExecutes:  result.RepeatedExecutes, Outcomes: result.Statuses, Reasons: result.Reasons,
+		ShortVoteWindows: result.ShortVoteWindows,
 
 		// Empty collections are written as such, not as null.
 		ViolationList: append([]check.Violation{}, result.Violations...), Warnings: []string{}, Drops: map[string]uint64{},
@@ -36,6 +37,7 @@ func New(result *check.Result) *Report {
 	r.computePercentiles(result)
 	r.computeCalibration(result)
 	r.countTraffic(result)
+	r.computeUsage(result)
 	r.listFaults(result)
 	r.addWarnings(result)
 	return r
@@ -216,6 +218,31 @@ func (r *Report) countTraffic(result *check.Result) {
 			MaxCPU: m.CPU, MaxNodeRSSBytes: m.MaxNodeRSS, MaxNodePSSBytes: m.MaxNodePSS, MemoryFileSystem: m.MemoryFileSystem,
 			ToleranceMs: result.Tolerance.Seconds() * 1000,
 		}
+	}
+}
+
+func (r *Report) computeUsage(result *check.Result) {
+	computeMean := func(isIncluded func(usage *history.Usage, station *history.Station) bool) *Usage {
+		var stationCount int
+		var sum history.Usage
+		for index := range result.UsageByStation {
+			if usage := &result.UsageByStation[index]; isIncluded(usage, &result.Header.Stations[index]) {
+				stationCount++
+				sum.BytesSent, sum.BytesReceived, sum.Syncs = sum.BytesSent+usage.BytesSent, sum.BytesReceived+usage.BytesReceived, sum.Syncs+usage.Syncs
+			}
+		}
+		if stationCount == 0 {
+			return nil
+		}
+		toRate := func(count uint64) float64 { return divide(float64(count), float64(stationCount)*r.DurationS) }
+		return &Usage{stationCount, toRate(sum.BytesSent), toRate(sum.BytesReceived), toRate(sum.Syncs)}
+	}
+	r.MemberUsage = computeMean(func(usage *history.Usage, station *history.Station) bool {
+		return !usage.IsRelay && station.Tower != ""
+	})
+	r.RelayUsage = computeMean(func(usage *history.Usage, station *history.Station) bool { return usage.IsRelay || station.Tower == "" })
+	if all := computeMean(func(_ *history.Usage, station *history.Station) bool { return station.Tower != "" }); all != nil {
+		r.SyncsPerStationSecond = all.SyncsPerSecond
 	}
 }
 

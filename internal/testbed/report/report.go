@@ -67,6 +67,7 @@ type Report struct {
 	DeadlineP50S     float64 `json:"deadline_p50_s"`
 	DeadlineP99S     float64 `json:"deadline_p99_s"`
 	MeanPredictedGo  float64 `json:"mean_predicted_go"`
+	ShortVoteWindows int     `json:"short_vote_windows"`
 
 	BusyP99Ms   float64 `json:"busy_p99_ms"`
 	VetoCount   int     `json:"vetoes"`
@@ -82,6 +83,11 @@ type Report struct {
 	Datagrams            uint64            `json:"datagrams"`
 	WireBytes            uint64            `json:"wire_bytes"`
 	Drops                map[string]uint64 `json:"drops"`
+
+	SyncsPerStationSecond float64 `json:"syncs_per_station_second"`
+	// MemberUsage and RelayUsage are nil if the history has no usage of a station in that role.
+	MemberUsage *Usage `json:"member_usage,omitempty"`
+	RelayUsage  *Usage `json:"relay_usage,omitempty"`
 	// Machine is nil for a simulation.
 	Machine *Machine `json:"machine,omitempty"`
 
@@ -113,6 +119,15 @@ func (t *Tally) Add(isGo bool) {
 
 // Rate returns the GO rate, or 0 if there was no eligible decision.
 func (t Tally) Rate() float64 { return divide(float64(t.Go), float64(t.Eligible)) }
+
+// Usage is the mean consumption of the stations in one role, for each second of the load. It includes the
+// work that the load's last decisions cause after its end.
+type Usage struct {
+	Stations               int     `json:"stations"`
+	BytesSentPerSecond     float64 `json:"bytes_sent_per_second"`
+	BytesReceivedPerSecond float64 `json:"bytes_received_per_second"`
+	SyncsPerSecond         float64 `json:"syncs_per_second"`
+}
 
 // Machine says how far the test machines, and not the modelled network, shaped the run.
 type Machine struct {

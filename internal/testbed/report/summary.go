@@ -101,11 +101,22 @@ func (r *Report) listRows() []row {
 	if r.VetoCount > 0 {
 		add("NO votes", "%s, known to all members after %.0f ms p50, %.0f ms p99", formatPlural(r.VetoCount, "decision"), r.VetoP50Ms, r.VetoP99Ms)
 	}
+	if r.ShortVoteWindows > 0 {
+		add("Vote time", "%s in which a controller had less than vote_time", formatPlural(r.ShortVoteWindows, "decision"))
+	}
 	if r.Busy > 0 {
 		add("Busy", "answered in %.1f ms p99", r.BusyP99Ms)
 	}
 	add("Members", "%s", formatCounts(r.Outcomes))
 	add("Network", "%.1f kB per decision; loss %.1f%% observed, %.1f%% injected", r.WireBytesPerDecision/1000, 100*r.ObservedLoss, 100*r.InjectedLoss)
+	addUsage := func(label string, usage *Usage) {
+		if usage != nil {
+			add(label, "%.2f kB/s sent, %.2f kB/s received, %.1f syncs/s (mean of %s)",
+				usage.BytesSentPerSecond/1000, usage.BytesReceivedPerSecond/1000, usage.SyncsPerSecond, formatPlural(usage.Stations, "station"))
+		}
+	}
+	addUsage("A member", r.MemberUsage)
+	addUsage("A relay", r.RelayUsage)
 	if len(r.Drops) > 0 {
 		add("Drops", "%s", formatCounts(r.Drops))
 	}

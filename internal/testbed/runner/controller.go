@@ -50,7 +50,7 @@ func (c *controller) recordAnswer(entry *history.Entry, answer *client.Decision)
 		Status: decision.Status(answer.Outcome), Reason: decision.Reason(answer.Reason),
 		Group: protocol.Group(answer.Group), Execution: decision.Execution(answer.Execution),
 		Rounds: answer.Rounds, SplitBound: answer.SplitBound, PredictedGo: answer.PredictedGo,
-		ExecuteAt: answer.ExecuteAt, ExecuteNotAfter: answer.ExecuteNotAfter,
+		ExecuteAt: answer.ExecuteAt, ExecuteNotAfter: answer.ExecuteNotAfter, VoteBy: answer.VoteBy,
 	}
 	if script := c.run.world.FindDecision(answer.Action); script != nil {
 		entry.Request = script.GetRequestNumber()

@@ -15,6 +15,10 @@ type faultSlot struct {
 	clockOffset    atomic.Int64
 	diskStallCount atomic.Int32
 	diskFullCount  atomic.Int32
+	// addedSyncTime is the mean time by which each sync is prolonged.
+	addedSyncTime atomic.Int64
+	// syncCount is written by the station.
+	syncCount atomic.Uint64
 }
 
 // faultTable is a file of faultSlots, by station index, that the runner and its stations map into

@@ -58,6 +58,9 @@ func (m *monitor) sampleUntil(ctx context.Context) {
 	startup, _ := m.run.proxy.ReadCounters()
 	m.previous.Late, m.previous.KernelDrops, m.previous.BundlesLost = startup.Late, startup.KernelDrops, startup.BundlesLost
 	m.readCPUShare()
+	if sleepUntil(ctx, m.run.startAt) {
+		m.takeUsage()
+	}
 	var worstLateness time.Duration
 	for count := 1; sleepUntil(ctx, m.run.startAt.Add(max(m.run.getElapsed(), 0).Truncate(sampleInterval)+sampleInterval)); count++ {
 		traffic, health := m.recordSample(processesPerSample)
@@ -67,6 +70,24 @@ func (m *monitor) sampleUntil(ctx context.Context) {
 		}
 	}
 	m.recordSample(len(m.run.stations))
+	for station, usage := range m.takeUsage() {
+		if usage != (history.Usage{}) {
+			m.run.record(&history.Entry{Kind: history.KindUsage, Station: station, Usage: &usage})
+		}
+	}
+}
+
+// takeUsage returns, by station, what this host has counted since the previous call.
+func (m *monitor) takeUsage() []history.Usage {
+	usages := make([]history.Usage, len(m.run.stationsByIndex))
+	for index, station := range m.run.stationsByIndex {
+		usage := &usages[index]
+		usage.BytesSent, usage.BytesReceived = m.run.proxy.TakeStationBytes(index)
+		if station != nil {
+			usage.Syncs, usage.IsRelay = station.faults.syncCount.Swap(0), station.isRelay.Load()
+		}
+	}
+	return usages
 }
 
 func (m *monitor) recordSample(processCount int) (*history.Traffic, *history.Health) {

@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"io/fs"
+	"math/rand/v2"
 	"syscall"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/daemon"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
 // stallPollInterval is how often a stalled sync checks whether the fault has ended.
@@ -44,13 +46,17 @@ func (s *faultSlot) readClock() clock.Now {
 	return now
 }
 
-// injectDiskFault runs before each file operation. It blocks syncs and fails writes.
+// injectDiskFault runs before each file operation. It blocks, prolongs and counts syncs, and fails writes.
 func (s *faultSlot) injectDiskFault(operation errorfs.Op) error {
 	switch operation.Kind {
 	case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo:
 		for s.diskStallCount.Load() > 0 {
 			time.Sleep(stallPollInterval)
 		}
+		if mean := time.Duration(s.addedSyncTime.Load()); mean > 0 {
+			time.Sleep(scenario.ComputeSyncTime(mean, rand.ExpFloat64()))
+		}
+		s.syncCount.Add(1)
 	case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpFilePreallocate:
 		if s.diskFullCount.Load() > 0 {
 			return &fs.PathError{Op: "write", Path: operation.Path, Err: syscall.ENOSPC}

@@ -20,6 +20,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/daemon"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
 const (
@@ -49,6 +50,8 @@ type Station struct {
 	faults     *faultSlot
 	crashCount atomic.Int64
 	watchers   sync.WaitGroup
+	// isRelay is the role that the station stated when it was last found ready.
+	isRelay atomic.Bool
 
 	mutex sync.Mutex
 	// process is the latest process, which may have exited, or nil.
@@ -59,6 +62,8 @@ type Station struct {
 }
 
 func newStation(t *Testbed, index int, apiAddress netip.AddrPort) (*Station, error) {
+	// The real disk stands for the default sync time.
+	t.faults.slots[index].addedSyncTime.Store(int64(t.config.World.Stations[index].Link.SyncTime - scenario.DefaultSyncTime))
 	// The default of 8 idle connections would exhaust file descriptors with 2,000 stations.
 	transport := &http.Transport{MaxIdleConnsPerHost: 3, DisableCompression: true}
 	apiClient, err := client.New(client.Config{Address: apiAddress.String(), Token: t.token, HTTPClient: &http.Client{Transport: transport}})
@@ -244,6 +249,7 @@ func (s *Station) checkReady(ctx context.Context) error {
 	case status.Controllers == 0:
 		return errors.New("no controller is connected")
 	}
+	s.isRelay.Store(status.Relay)
 	return nil
 }
 

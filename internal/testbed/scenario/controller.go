@@ -49,7 +49,7 @@ func (w *World) BuildRequest(d *Decision) decision.Request {
 	action := d.GetAction()
 	return decision.Request{
 		Members: w.GetStationNames(d.Members), Action: action, Vote: vote, IdempotencyKey: action,
-		Rounds: d.Rounds, MaxRisk: d.MaxRisk, Deadline: d.Deadline, RideThrough: d.RideThrough,
+		Rounds: d.Rounds, MaxRisk: d.MaxRisk, Deadline: d.Deadline, RideThrough: d.RideThrough, VoteTime: d.VoteTime,
 	}
 }
 

@@ -1,8 +1,11 @@
 package scenario
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
@@ -11,7 +14,7 @@ func (w *World) BuildHeader(mode history.Mode, start time.Time, maxClockError ti
 	s := w.Scenario
 	header := &history.Header{
 		Mode: mode, Name: s.Name, Scenario: s.Text, Seed: s.Seed, Start: start, Duration: s.Duration,
-		Loss: s.Network.Loss, MaxClockError: maxClockError, HostCount: 1,
+		Loss: s.Network.Loss, MaxClockError: maxClockError, RefusalTimeout: w.computeRefusalTimeout(), HostCount: 1,
 		Stations: make([]history.Station, len(w.Stations)),
 	}
 	for index := range w.Stations {
@@ -24,6 +27,30 @@ func (w *World) BuildHeader(mode history.Mode, start time.Time, maxClockError ti
 	return header
 }
 
+const (
+	// minRefusalTimeout is the stated limit of a refusal on cellular and radio links.
+	minRefusalTimeout = time.Second
+	// refusalHopCount is an exchange with a route: to the initiator's relay, to the other relays, back
+	// over both hops, and one repetition.
+	refusalHopCount = 5
+	// refusalDatagramBytes is the size of each of those datagrams, headers included.
+	refusalDatagramBytes = 576
+)
+
+// computeRefusalTimeout returns the time for one exchange with a route over the slowest links.
+func (w *World) computeRefusalTimeout() time.Duration {
+	getTransmitTime := func(rate fleet.BitRate) time.Duration {
+		return time.Duration(refusalDatagramBytes / rate.BytesPerSecond() * float64(time.Second))
+	}
+	var linkTime, syncTime time.Duration
+	for index := range w.Stations {
+		link := &w.Stations[index].Link
+		linkTime, syncTime = max(linkTime, link.Delay+link.Jitter+getTransmitTime(link.Rate)), max(syncTime, link.SyncTime)
+	}
+	hopTime := 2 * (linkTime + getTransmitTime(w.Scenario.Fleet.TowerRate))
+	return max(minRefusalTimeout, refusalHopCount*(hopTime+syncTime))
+}
+
 // GetRequestNumber returns the history.Entry.Request of the decision.
 func (d *Decision) GetRequestNumber() int { return d.Index + 1 }
 
@@ -33,6 +60,7 @@ func (w *World) BuildOpenEntry(d *Decision) history.Entry {
 	return history.Entry{Kind: history.KindOpen, Station: d.Initiator, Request: d.GetRequestNumber(), Open: &history.Open{
 		Members: d.Members, Vote: vote, Dissent: !d.IsAllYes(),
 		Rounds: d.Rounds, MaxRisk: d.MaxRisk, Deadline: d.Deadline, RideThrough: d.RideThrough,
+		VoteTime: cmp.Or(d.VoteTime, decision.DefaultVoteTime),
 	}}
 }
 

@@ -77,6 +77,9 @@ func Parse(data []byte, overrides ...string) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
+	if root == nil || root.Type() == ast.NullType || root.Type() == ast.CommentType {
+		return nil, errors.New("the scenario is empty; write {} to accept every default")
+	}
 	for _, assignment := range overrides {
 		path, text, found := strings.Cut(assignment, "=")
 		if !found {
@@ -144,8 +147,8 @@ func readScenario(v value) *Scenario {
 }
 
 var defaultLinks = []LinkClass{
-	{Class: "cellular", Share: 0.7, Delay: 20 * time.Millisecond, Jitter: 10 * time.Millisecond, Rate: 1_000_000},
-	{Class: "radio", Share: 0.3, Delay: 45 * time.Millisecond, Jitter: 20 * time.Millisecond, Rate: 256_000},
+	{Class: "cellular", Share: 0.7, Delay: 20 * time.Millisecond, Jitter: 10 * time.Millisecond, Rate: 1_000_000, SyncTime: DefaultSyncTime},
+	{Class: "radio", Share: 0.3, Delay: 45 * time.Millisecond, Jitter: 20 * time.Millisecond, Rate: 256_000, SyncTime: DefaultSyncTime},
 }
 
 func readFleet(v value) FleetSpec {
@@ -187,6 +190,9 @@ func readLinkClass(v value, defaultShare float64) LinkClass {
 		Delay:  m.get("delay").readDuration(defaults.Delay, 0, maxLinkDelay),
 		Jitter: m.get("jitter").readDuration(defaults.Jitter, 0, maxLinkDelay),
 		Rate:   m.get("rate").readBitRate(defaults.Rate),
+
+		SyncTime:   m.get("sync_time").readDuration(defaults.SyncTime, 0, maxLinkDelay),
+		NATTimeout: m.get("nat_timeout").readDuration(0, 0, maxSpan),
 	}
 }
 
@@ -242,6 +248,7 @@ func readTerms(m *mapping) Terms {
 		MaxRisk:     maxRisk.readFloat(0, 1.0/protocol.MaxRounds, 1),
 		Deadline:    m.get("deadline").readDuration(0, time.Millisecond, decision.MaxDeadline),
 		RideThrough: m.get("ride_through").readDuration(0, 0, decision.MaxDeadline),
+		VoteTime:    m.get("vote_time").readDuration(decision.DefaultVoteTime, time.Millisecond, decision.MaxDeadline),
 	}
 	if terms.Rounds != 0 && terms.MaxRisk != 0 {
 		maxRisk.fail("rounds is also set; give one of the two")

@@ -30,7 +30,7 @@ fleet:
   wired_relays: 0
   queue: 200ms
   links:
-    - {class: cellular, share: 0.7, delay: 20ms, jitter: 10ms, rate: 1Mbit}
+    - {class: cellular, share: 0.7, delay: 20ms, jitter: 10ms, rate: 1Mbit, sync_time: 1ms, nat_timeout: 0s}
     - {class: radio, share: 0.3, delay: 45ms, jitter: 20ms, rate: 256kbit}
 network: {loss: 0.2, burst: 0s, duplicate: 0.0}
 load:
@@ -44,14 +44,14 @@ load:
   vote_delay: 50ms
   rounds: 50
   deadline: 20s
+  vote_time: 1s
   ride_through: 0s
 `
 
 func TestEquivalentFilesParseEqually(t *testing.T) {
 	expected := mustParse(t, explicitDefaults)
 	for name, text := range map[string]string{
-		"empty":        "",
-		"comment only": "# nothing\n",
+		"no keys":      "{}",
 		"null blocks":  "---\nfleet:\nload:\nfaults:\n",
 		"BOM and CRLF": "\ufeff" + strings.ReplaceAll(explicitDefaults, "\n", "\r\n"),
 		"load list":    "load:\n  - {rate: [{at: 0s, rate: 30}]}",
@@ -71,6 +71,7 @@ func TestTermsDefaultOnlyWhenNoneIsGiven(t *testing.T) {
 		"load: {deadline: 2m}":     {Deadline: 2 * time.Minute},
 		"load: {rounds: 10}":       {Rounds: 10},
 	} {
+		expected.VoteTime = time.Second
 		if actual := mustParse(t, text).Loads[0].Terms; actual != expected {
 			t.Errorf("%s: terms %+v, expected %+v", text, actual, expected)
 		}
@@ -79,16 +80,21 @@ func TestTermsDefaultOnlyWhenNoneIsGiven(t *testing.T) {
 
 func TestErrorsNameKeyAndLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"name: a\nfleet:\n  statons: 3":                `line 3: fleet.statons: unknown key "statons"`,
-		"\nfaults:\n  - {kind: pause, disk: empty}":    `line 3: faults.0.disk: unknown key`,
-		"faults:\n  - {at: 1s}":                        "line 2: faults.0: kind is missing",
-		"faults: [{kind: flood}]":                      `faults.0.kind: "flood" is not one of`,
-		"faults: [{kind: delay, count: 6}]":            `"6" is not an integer from 0 to 5`,
-		"faults: [{kind: kill, every: 1ns}]":           "repeats the fault too often",
-		"network: {loss: 20}":                          `line 1: network.loss: "20" is not a number from 0 to 1`,
-		"network: {loss: NaN}":                         "is not a number",
-		"duration: 60":                                 "is not a duration with a unit",
-		"fleet: {tower_rate: 4MB}":                     "is not a rate",
+		"name: a\nfleet:\n  statons: 3":             `line 3: fleet.statons: unknown key "statons"`,
+		"\nfaults:\n  - {kind: pause, disk: empty}": `line 3: faults.0.disk: unknown key`,
+		"faults:\n  - {at: 1s}":                     "line 2: faults.0: kind is missing",
+		"faults: [{kind: flood}]":                   `faults.0.kind: "flood" is not one of`,
+		"faults: [{kind: delay, count: 6}]":         `"6" is not an integer from 0 to 5`,
+		"faults: [{kind: kill, every: 1ns}]":        "repeats the fault too often",
+		"network: {loss: 20}":                       `line 1: network.loss: "20" is not a number from 0 to 1`,
+		"network: {loss: NaN}":                      "is not a number",
+		"":                                          "the scenario is empty",
+		"# nothing\n":                               "the scenario is empty",
+		"\ufeff---\n":                               "the scenario is empty",
+		"null":                                      "the scenario is empty",
+		"load: {vote_time: 0s}":                     "load.vote_time",
+		"duration: 60":                              "is not a duration with a unit",
+		"fleet: {tower_rate: 4MB}":                  "is not a rate",
 		"fleet: {links: [{share: 0.7}, {share: 0.5}]}": "the shares sum to 1.2",
 		"fleet: 3":                                     "fleet: expected a mapping",
 		"load: {rounds: 5, max_risk: 0.1}":             "load.max_risk: rounds is also set",

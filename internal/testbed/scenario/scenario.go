@@ -41,6 +41,20 @@ type LinkClass struct {
 	Delay  time.Duration
 	Jitter time.Duration
 	Rate   fleet.BitRate
+	// SyncTime is the mean duration of a disk sync at the class's stations.
+	SyncTime time.Duration
+	// NATTimeout, if above zero, is how long a station receives from a peer after it last sent to it.
+	NATTimeout time.Duration
+}
+
+// DefaultSyncTime is the mean sync of a solid-state disk.
+const DefaultSyncTime = time.Millisecond
+
+// ComputeSyncTime returns the duration of one sync: 60% of mean, plus the rest scaled by
+// exponentialDraw, a random number with mean 1.
+func ComputeSyncTime(mean time.Duration, exponentialDraw float64) time.Duration {
+	fixed := mean * 3 / 5
+	return fixed + time.Duration(exponentialDraw*float64(mean-fixed))
 }
 
 // Network is the injected unreliability.
@@ -64,6 +78,7 @@ type Terms struct {
 	MaxRisk     float64
 	Deadline    time.Duration
 	RideThrough time.Duration
+	VoteTime    time.Duration
 }
 
 // Load is one Poisson stream of decisions.

@@ -16,7 +16,7 @@ const NoTower = -1
 // NoStation marks an absent station index.
 const NoStation = -1
 
-var wiredLink = LinkClass{Class: "wired", Delay: 5 * time.Millisecond, Rate: 1_000_000_000}
+var wiredLink = LinkClass{Class: "wired", Delay: 5 * time.Millisecond, Rate: 1_000_000_000, SyncTime: DefaultSyncTime}
 
 // World is the expansion of a scenario and its seed. Stations, towers and decisions are named by
 // their indexes in it. A test may edit its fields before a run starts.

@@ -44,7 +44,7 @@ func TestExpansionDependsOnlyOnSeed(t *testing.T) {
 	if other := mustParse(t, text, "seed=2").Expand(); reflect.DeepEqual(first.Decisions, other.Decisions) || first.Stations[0] == other.Stations[0] {
 		t.Error("two seeds gave one world")
 	}
-	if !reflect.DeepEqual(first.Decisions, mustParse(t, "").Expand().Decisions) {
+	if !reflect.DeepEqual(first.Decisions, mustParse(t, "{}").Expand().Decisions) {
 		t.Error("a fault changed the decisions")
 	}
 }

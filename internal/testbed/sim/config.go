@@ -28,6 +28,10 @@ type Engine interface {
 	CompleteSync(now clock.Now, err error)
 	Open(now clock.Now, request decision.Request) (decision.ID, error)
 	Vote(now clock.Now, id decision.ID, vote protocol.Vote) error
+	CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error
+	Cancel(now clock.Now, id decision.ID, note, caller string) error
+	ReportResult(now clock.Now, id decision.ID, result decision.Result) error
+	SetControllerConnected(now clock.Now, isConnected bool)
 	IsSaved(id decision.ID) bool
 	Get(now clock.Now, id decision.ID) (decision.View, error)
 	ConfirmExecute(now clock.Now, id decision.ID) bool

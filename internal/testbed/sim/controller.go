@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -30,8 +31,8 @@ type controller struct {
 	// busyUntil is the latest submission or end of an execution window that this controller knows of.
 	busyUntil time.Duration
 
-	// blockedCalls wait for a paused station, and unsavedCalls for a sync.
-	blockedCalls, unsavedCalls []call
+	// blockedCalls wait for a paused station, and unsavedCalls for an engine.Answer.
+	blockedCalls, unsavedCalls, admittedCalls []call
 
 	// queries and retries hold indexes into known. While either has any, an eventQuery is scheduled.
 	queries, retries []int
@@ -62,8 +63,11 @@ func getRequestNumber(script *scenario.Decision) int {
 	return script.GetRequestNumber()
 }
 
-// getErrorCode returns the code that an API client would see.
+// getErrorCode returns the code that an API client would see, which is empty for nil.
 func getErrorCode(err error) decision.ErrorCode {
+	if err == nil {
+		return ""
+	}
 	if refusal, ok := errors.AsType[*decision.Error](err); ok {
 		return refusal.Code
 	}
@@ -127,7 +131,7 @@ func (c *controller) makeCall(pending call) {
 	if pending.vote == protocol.VoteNone {
 		pending.id, err = st.engine.Open(st.readClock(), c.world.BuildRequest(pending.script))
 	} else {
-		err = st.engine.Vote(st.readClock(), pending.id, pending.vote)
+		err = st.engine.CastVote(st.readClock(), pending.id, pending.vote, "")
 	}
 	switch {
 	case err != nil:
@@ -155,14 +159,27 @@ func (c *controller) makeBlockedCalls() {
 	}
 }
 
-func (c *controller) answerSavedCalls() {
+// handleAnswer ends the calls that wait for the decision. It does not call the engine, so it leaves
+// the opening calls that succeeded to finishAdmittedCalls.
+func (c *controller) handleAnswer(answer engine.Answer) {
 	c.unsavedCalls = slices.DeleteFunc(c.unsavedCalls, func(pending call) bool {
-		isSaved := c.station.engine.IsSaved(pending.id)
-		if isSaved {
-			c.answerCall(pending, "")
+		switch {
+		case pending.id != answer.ID:
+			return false
+		case pending.vote == protocol.VoteNone && answer.Err == nil:
+			c.admittedCalls = append(c.admittedCalls, pending)
+		default:
+			c.answerCall(pending, getErrorCode(answer.Err))
 		}
-		return isSaved
+		return true
 	})
+}
+
+func (c *controller) finishAdmittedCalls() {
+	for _, admitted := range c.admittedCalls {
+		c.answerCall(admitted, "")
+	}
+	c.admittedCalls = c.admittedCalls[:0]
 }
 
 func (c *controller) abortCalls() {

@@ -86,6 +86,8 @@ func (e *fakeEngine) GetStatus(now clock.Now) engine.Status {
 	return engine.Status{Ready: now.Mono >= time.Second}
 }
 
+func (e *fakeEngine) SetControllerConnected(clock.Now, bool) {}
+
 func (e *fakeEngine) Drain(clock.Now) { e.isDraining = true }
 
 func (e *fakeEngine) IsDrained() bool { return e.isDraining && e.tickCount >= 300 }

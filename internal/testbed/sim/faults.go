@@ -150,7 +150,7 @@ func (st *station) restart() {
 }
 
 func (st *station) pollReady() {
-	if st.isAwaitingReady = !st.isReady(st.now); st.isAwaitingReady {
+	if st.isAwaitingReady = !st.readStatus(st.now).Ready; st.isAwaitingReady {
 		st.schedule(st.now+pollInterval, event{kind: eventPollReady})
 		return
 	}

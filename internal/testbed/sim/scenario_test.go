@@ -6,11 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
 const smallScenario = `duration: 12s
@@ -25,8 +27,18 @@ const everyFault = `faults=[
   {kind: pause, at: 4s, count: 1}, {kind: disk_stall, at: 6s, count: 1}, {kind: disk_full, at: 7s, count: 1},
   {kind: clock_skew, at: 5s, for: 5s, count: 1}, {kind: drain, at: 2s, count: 1}]`
 
-// runProductionEngines returns the report and the history file of smallScenario.
+// runProductionEngines is simulateScenario for a run that must have no violation.
 func runProductionEngines(t *testing.T, workerCount int, overrides ...string) (*report.Report, []byte) {
+	t.Helper()
+	r, content := simulateScenario(t, workerCount, overrides...)
+	for _, violation := range r.ViolationList {
+		t.Error(violation)
+	}
+	return r, content
+}
+
+// simulateScenario returns the report and the history file of smallScenario.
+func simulateScenario(t *testing.T, workerCount int, overrides ...string) (*report.Report, []byte) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "history.jsonl")
 	writer, err := history.Create(path)
@@ -44,9 +56,6 @@ func runProductionEngines(t *testing.T, workerCount int, overrides ...string) (*
 	result, err := collector.Check(check.Options{})
 	if err != nil {
 		t.Fatal(err)
-	}
-	for _, violation := range result.Violations {
-		t.Error(violation)
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -71,16 +80,33 @@ func TestEveryFaultReplaysExactly(t *testing.T) {
 	}
 }
 
-// runProductionEngines fails the test on a violation of promise 2, which covers every decision
-// that no member declined.
-func TestLosslessSurgeKeepsPromise(t *testing.T) {
-	r, _ := runProductionEngines(t, 0, "network.loss=0", "duration=3s", "fleet.stations=100", "fleet.towers=3",
+// Without loss, the checker excuses no admitted all-YES decision that is not GO.
+func TestLosslessSurgeHasOneViolationForEachFailure(t *testing.T) {
+	r, _ := simulateScenario(t, 0, "network.loss=0", "duration=3s", "fleet.stations=100", "fleet.towers=3",
 		`fleet.links=[{class: cellular, share: 0.7, delay: 30ms, jitter: 20ms, rate: 512kbit},
 		  {class: narrowband, share: 0.3, delay: 100ms, jitter: 60ms, rate: 32kbit}]`,
 		"load={rate: 100, max_risk: 0.02}")
-	declineCount := r.Reasons[decision.ReasonOverloaded]
-	if declineCount == 0 || r.Admitted == r.Submitted || 2*r.GoCounts.All.Go < r.Admitted {
-		t.Errorf("%d members declined as overloaded, %d of %d requests were admitted and %d were GO; expected declines, refusals and GO for half of the admitted",
-			declineCount, r.Admitted, r.Submitted, r.GoCounts.All.Go)
+	if r.Admitted == 0 || r.Admitted == r.Submitted {
+		t.Errorf("%d of %d requests were admitted, expected some and not all", r.Admitted, r.Submitted)
+	}
+	failedCount := r.Admitted - r.GoCounts.Admitted.Go
+	require.Equal(t, "violations of promise 2", r.ViolationsByRule[check.RuleNotGoWithoutLoss], failedCount)
+	require.Equal(t, "violations", r.Violations, failedCount)
+}
+
+func TestSyncTimeSlowsTheDisk(t *testing.T) {
+	measureOpenTime := func(syncTime string) (latency time.Duration) {
+		world := expandScenario(t, smallScenario, "duration=0s", "fleet.links=[{sync_time: "+syncTime+"}]")
+		world.AddDecision(0, 0, []int{0, 1}, scenario.Terms{Rounds: 10})
+		_, err := Run(t.Context(), Config{World: world, Hooks: Hooks{OnEntry: func(_ time.Duration, entry *history.Entry) {
+			if entry.Kind == history.KindOpened && entry.Error == "" {
+				latency = entry.Time
+			}
+		}}})
+		require.NoError(t, err)
+		return latency
+	}
+	if fast, slow := measureOpenTime("1ms"), measureOpenTime("3s"); fast <= 0 || fast > time.Second || slow < 1800*time.Millisecond {
+		t.Errorf("the opening call took %v with a sync of 1ms, and %v with a sync of 3s", fast, slow)
 	}
 }

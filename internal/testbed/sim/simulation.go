@@ -93,12 +93,13 @@ func (s *Simulation) Start(ctx context.Context) error {
 		if err := s.advanceTo(ctx, s.now+pollInterval); err != nil {
 			return err
 		}
-		waiting = slices.DeleteFunc(waiting, func(st *station) bool { return st.isReady(s.now) })
+		waiting = slices.DeleteFunc(waiting, func(st *station) bool { return st.readStatus(s.now).Ready })
 	}
 	s.isStarted, s.loadStart, s.statistics.NotReadyCount = true, s.now, len(waiting)
 	header := s.world.BuildHeader(history.ModeSimulated, Epoch.Add(s.loadStart), s.config.Settings.MaxClockError)
 	s.config.Sink.Append(&history.Entry{Kind: history.KindHeader, Time: -s.loadStart, Header: header})
 	s.recordTraffic()
+	s.resetUsage()
 	for index := range s.world.Decisions {
 		d := &s.world.Decisions[index]
 		c := &s.stations[d.Initiator].controller
@@ -160,6 +161,7 @@ func (s *Simulation) Run(ctx context.Context) error {
 		}
 	}
 	s.recordTraffic()
+	s.recordUsage()
 	s.config.Sink.Append(&history.Entry{Kind: history.KindEnd, Time: s.now - s.loadStart})
 	return nil
 }

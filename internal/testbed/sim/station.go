@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// A sync takes minSyncLatency plus an exponential time with mean meanSyncJitter.
-	minSyncLatency = 600 * time.Microsecond
-	meanSyncJitter = 400 * time.Microsecond
 	// socketCapacity is the number of datagrams that wait for a paused station.
 	socketCapacity = 512
 	// maxImmediateWakes detects an engine whose WakeAt stays in the past.
@@ -62,6 +59,7 @@ type station struct {
 	shard     *shard
 	index     int
 
+	usage              history.Usage
 	sentCount          uint64
 	immediateWakeCount int
 	engineEvents       []decision.Event
@@ -105,10 +103,13 @@ func (st *station) readClock() clock.Now {
 	return clock.Now{Mono: st.now - st.startedAt, Wall: Epoch.Add(st.now + st.clockOffset)}
 }
 
-// isReady may be called between windows, with a time after the station's last step.
-func (st *station) isReady(now time.Duration) bool {
-	st.now = now
-	return st.isRunning() && st.engine.GetStatus(st.readClock()).Ready
+// readStatus may be called between windows, with a time after the station's last step. The status of
+// a station that is not running is the zero value.
+func (st *station) readStatus(now time.Duration) engine.Status {
+	if st.now = now; !st.isRunning() {
+		return engine.Status{}
+	}
+	return st.engine.GetStatus(st.readClock())
 }
 
 // fail ends the run at the end of the window.
@@ -195,7 +196,9 @@ func (st *station) start() {
 	}
 	if err != nil {
 		st.fail(fmt.Errorf("start engine: %w", err))
+		return
 	}
+	st.engine.SetControllerConnected(st.readClock(), true)
 }
 
 func (st *station) deliver(p *packet) (isReceived bool) {
@@ -234,13 +237,18 @@ func (st *station) receive(p *packet) {
 func (st *station) advance() {
 	for hasInput := true; hasInput; {
 		output := st.engine.Advance(st.readClock())
+		// A hook sees that a vote is saved before it sees the datagram that carries it.
+		for _, answer := range output.Answers {
+			st.controller.handleAnswer(answer)
+		}
 		if err := st.applyOutput(&output); err != nil {
 			st.fail(err)
 			return
 		}
 		hasInput = false
-		// The controller's calls invalidate output.Events.
+		// The controller's calls invalidate output.
 		st.engineEvents = append(st.engineEvents[:0], output.Events...)
+		st.controller.finishAdmittedCalls()
 		for index := range st.engineEvents {
 			if hook := st.sim.config.Hooks.OnEvent; hook != nil {
 				hook(st.now, st.index, &st.engineEvents[index])
@@ -309,7 +317,7 @@ func (st *station) send(to int, payload []byte) {
 
 func (st *station) scheduleSync() {
 	st.batchNumber++
-	latency := minSyncLatency + time.Duration(st.machineRandom.ExpFloat64()*float64(meanSyncJitter))
+	latency := scenario.ComputeSyncTime(st.sim.world.Stations[st.index].Link.SyncTime, st.machineRandom.ExpFloat64())
 	st.schedule(st.now+latency, event{kind: eventSync, index: st.batchNumber})
 }
 
@@ -319,6 +327,7 @@ func (st *station) finishSync() {
 		return
 	}
 	st.shard.syncCount++
+	st.usage.Syncs++
 	st.hasSyncResult, st.syncErr = true, nil
 	if st.diskFullCount > 0 {
 		st.syncErr = errDiskFull
@@ -337,5 +346,4 @@ func (st *station) finishSync() {
 func (st *station) reportSync() {
 	st.batch, st.hasSyncResult = nil, false
 	st.engine.CompleteSync(st.readClock(), st.syncErr)
-	st.controller.answerSavedCalls()
 }

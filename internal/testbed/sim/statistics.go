@@ -63,3 +63,18 @@ func (s *Simulation) recordTraffic() {
 	}
 	s.config.Sink.Append(&history.Entry{Kind: history.KindTraffic, Time: s.now - s.loadStart, Traffic: traffic})
 }
+
+// resetUsage discards what the stations consumed before the load, and notes their roles.
+func (s *Simulation) resetUsage() {
+	for _, st := range s.stations {
+		st.shard.model.TakeStationBytes(st.index)
+		st.usage = history.Usage{IsRelay: st.readStatus(s.now).IsRelay}
+	}
+}
+
+func (s *Simulation) recordUsage() {
+	for _, st := range s.stations {
+		st.usage.BytesSent, st.usage.BytesReceived = st.shard.model.TakeStationBytes(st.index)
+		s.config.Sink.Append(&history.Entry{Kind: history.KindUsage, Time: s.now - s.loadStart, Station: st.index, Usage: &st.usage})
+	}
+}

@@ -27,7 +27,7 @@ var Start = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 func NewHeader(stationCount int) *history.Header {
 	header := &history.Header{
 		Mode: history.ModeSimulated, Name: "synthetic", Seed: 1, Start: Start, Duration: time.Minute,
-		Loss: 0.2, MaxClockError: 400 * time.Millisecond, HostCount: 1,
+		Loss: 0.2, MaxClockError: 400 * time.Millisecond, RefusalTimeout: time.Second, HostCount: 1,
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for index := range stationCount {
@@ -90,7 +90,7 @@ func (d Decision) NewEvent(event decision.EventType, station int, after time.Dur
 // NewOpen returns the opening call, with a YES.
 func (d Decision) NewOpen() history.Entry {
 	return history.Entry{Kind: history.KindOpen, Time: d.At, Station: d.Members[0], Request: d.Request, Open: &history.Open{
-		Members: d.Members, Vote: protocol.VoteYes, Rounds: Rounds, Deadline: Deadline,
+		Members: d.Members, Vote: protocol.VoteYes, Rounds: Rounds, Deadline: Deadline, VoteTime: decision.DefaultVoteTime,
 	}}
 }
 
