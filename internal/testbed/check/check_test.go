@@ -212,6 +212,7 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"GO after a crash below the threshold", 4, check.RuleOutcomeFlipped, []step{addSplit, removeOutcome, addKill(5*second, history.DiskKeep), addDiskRead(5*second, decision.StatusPending), addResult(deadline, decision.StatusGo)}},
 		{"unknown with a current disk", 4, check.RuleOutcomeLost, []step{addAllGo, addKill(30*second, history.DiskKeep), addResult(40*second, decision.StatusUnknown)}},
 		{"recovering with no restart", 4, check.RuleOutcomeLost, []step{addAllGo, addResult(40*second, decision.StatusRecovering)}},
+		{"recovering after GO with a current disk", 4, check.RuleOutcomeLost, []step{addAllGo, addKill(30*second, history.DiskKeep), addResult(40*second, decision.StatusRecovering)}},
 		{"expired within the run", 4, check.RuleOutcomeLost, []step{addAllGo, addResult(40*second, decision.StatusExpired)}},
 		{"unsaved after GO with a working new disk", 4, check.RuleOutcomeLost, []step{addAllGo, addKill(30*second, history.DiskEmpty), addResult(40*second, decision.StatusUnsaved)}},
 		{"pending after GO", 4, check.RuleOutcomeLost, []step{addAllGo, addResult(15*second, decision.StatusPending)}},

@@ -244,6 +244,8 @@ func (m *memberCheck) checkStability() {
 			m.fail(RuleOutcomeLost, "it reported unknown at %s, and had lost no disk", formatTime(n.at))
 		case n.status == decision.StatusRecovering && !isRestarted:
 			m.fail(RuleOutcomeLost, "it reported recovering at %s, and had not restarted", formatTime(n.at))
+		case n.status == decision.StatusRecovering && isAfterResult && !mayConceal && !isDiskLost && !m.group.header.IsFormat1:
+			m.fail(RuleOutcomeLost, "it reported %s at %s and recovering at %s, and had lost no disk", first, formatTime(m.resultAt), formatTime(n.at))
 		case n.status == decision.StatusExpired && m.outcome != outcomeNone && n.at < m.group.startedAt+minRetention:
 			m.fail(RuleOutcomeLost, "it reported expired at %s, less than %v after the submission", formatTime(n.at), minRetention)
 		case n.kind == noteNotFound && n.at > min(m.acceptedAt, m.resultAt):

@@ -120,7 +120,7 @@ func (st *station) resume() {
 
 // stop ends the process. A write that was not synced lands or is lost, with equal probability.
 func (st *station) stop() {
-	if st.batch != nil && !st.hasSyncResult && st.diskFullCount == 0 && st.machineRandom.IntN(2) == 0 {
+	if st.batch != nil && !st.hasSyncResult && st.syncErr == nil && st.machineRandom.IntN(2) == 0 {
 		if err := st.disk.applyBatch(st.batch); err != nil {
 			st.fail(err)
 		}

@@ -67,7 +67,8 @@ type station struct {
 	// batch is the write in progress. batchNumber tells its eventSync from one of before a crash.
 	batch       *decision.Batch
 	batchNumber int
-	// hasSyncResult means that the batch ended with syncErr, and that the engine has not been told.
+	// hasSyncResult means that the batch has ended, and that the engine has not been told. syncErr is
+	// fixed when the batch starts, since a full disk fails the write and not the sync.
 	hasSyncResult bool
 	syncErr       error
 	disk          *disk
@@ -274,7 +275,10 @@ func (st *station) applyOutput(output *engine.Output) error {
 		if st.batch != nil {
 			return fmt.Errorf("engine returned a batch while batch %d was outstanding", st.batchNumber)
 		}
-		st.batch = output.Batch
+		st.batch, st.syncErr = output.Batch, nil
+		if st.diskFullCount > 0 {
+			st.syncErr = errDiskFull
+		}
 		if hook := st.sim.config.Hooks.OnBatch; hook != nil {
 			hook(st.now, st.index, st.batch)
 		}
@@ -328,12 +332,12 @@ func (st *station) finishSync() {
 	}
 	st.shard.syncCount++
 	st.usage.Syncs++
-	st.hasSyncResult, st.syncErr = true, nil
-	if st.diskFullCount > 0 {
-		st.syncErr = errDiskFull
-	} else if err := st.disk.applyBatch(st.batch); err != nil {
-		st.fail(err)
-		return
+	st.hasSyncResult = true
+	if st.syncErr == nil {
+		if err := st.disk.applyBatch(st.batch); err != nil {
+			st.fail(err)
+			return
+		}
 	}
 	if hook := st.sim.config.Hooks.OnSync; hook != nil {
 		hook(st.now, st.index, st.batch, st.syncErr)
