@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // MaxWait is the longest wait that one request may ask for.
@@ -70,6 +72,10 @@ func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 // Open opens a decision and returns once it is on the station's disk. It generates an idempotency key
 // if request has none. If the decision may exist despite an error, the error is an *IndeterminateError.
 func (c *Client) Open(ctx context.Context, request OpenRequest) (Decision, error) {
+	if err := errors.Join(checkUTF8("members", request.Members...), checkUTF8("action", request.Action),
+		checkUTF8("note", request.Note), checkUTF8("idempotency_key", request.IdempotencyKey)); err != nil {
+		return Decision{}, err
+	}
 	if request.IdempotencyKey == "" {
 		request.IdempotencyKey = rand.Text()
 	}
@@ -83,7 +89,34 @@ func (c *Client) Open(ctx context.Context, request OpenRequest) (Decision, error
 
 // Vote casts this station's vote and returns once it is on disk. Repeating the same vote is harmless.
 func (c *Client) Vote(ctx context.Context, id string, vote Vote) (Decision, error) {
-	return fetch[Decision](ctx, c, call{method: http.MethodPost, path: formatDecisionPath(id) + "/vote", body: VoteRequest{vote}})
+	return c.VoteWithNote(ctx, id, vote, "")
+}
+
+// VoteWithNote is Vote with the reason for a NO, which every member sees.
+func (c *Client) VoteWithNote(ctx context.Context, id string, vote Vote, note string) (Decision, error) {
+	if err := checkUTF8("note", note); err != nil {
+		return Decision{}, err
+	}
+	return c.updateDecision(ctx, id, "/vote", VoteRequest{Vote: vote, Note: note})
+}
+
+// Cancel makes a decision NO-GO for the whole group, also after this station's YES, and returns once
+// that is on disk. After the decision's CommitAt it may fail with CodeTooLate. note may be empty.
+func (c *Client) Cancel(ctx context.Context, id, note string) (Decision, error) {
+	if err := checkUTF8("note", note); err != nil {
+		return Decision{}, err
+	}
+	return c.updateDecision(ctx, id, "/cancel", CancelRequest{Note: note})
+}
+
+// ReportResult says what the equipment did after execute, and returns once that is on disk. The first
+// result is final, and repeating it is harmless.
+func (c *Client) ReportResult(ctx context.Context, id string, result Result) (Decision, error) {
+	return c.updateDecision(ctx, id, "/result", ResultRequest{Result: result})
+}
+
+func (c *Client) updateDecision(ctx context.Context, id, operationPath string, body any) (Decision, error) {
+	return fetch[Decision](ctx, c, call{method: http.MethodPost, path: formatDecisionPath(id) + operationPath, body: body})
 }
 
 // Get returns a decision. A positive wait, at most MaxWait, delays the answer while the outcome is in
@@ -97,6 +130,19 @@ func (c *Client) WaitForOutcome(ctx context.Context, id string) (Decision, error
 	for {
 		decision, err := c.Get(ctx, id, MaxWait)
 		if err != nil || !decision.Outcome.IsInProgress() {
+			return decision, err
+		}
+	}
+}
+
+// WaitForConfirmation returns the decision once IsAwaitingConfirmation is false. The whole group has
+// switched only if its Confirmation is then ConfirmationCompleted.
+func (c *Client) WaitForConfirmation(ctx context.Context, id string) (Decision, error) {
+	request := newWaitingCall(formatDecisionPath(id), MaxWait)
+	request.query.Set("wait_for", "confirmation")
+	for {
+		decision, err := fetch[Decision](ctx, c, request)
+		if err != nil || !decision.IsAwaitingConfirmation() {
 			return decision, err
 		}
 	}
@@ -124,14 +170,14 @@ func (c *Client) Export(ctx context.Context, filter Filter, format ExportFormat,
 		return err
 	}
 	defer body.Close()
-	if _, err := io.Copy(output, body); err != nil {
-		return fmt.Errorf("export is incomplete: %w", err)
-	}
-	return nil
+	return copyExport(output, body)
 }
 
 // Plan shows the trade-off between deadline and risk without opening a decision.
 func (c *Client) Plan(ctx context.Context, request PlanRequest) (PlanTable, error) {
+	if err := checkUTF8("members", request.Members...); err != nil {
+		return PlanTable{}, err
+	}
 	return fetch[PlanTable](ctx, c, call{method: http.MethodPost, path: "/v1/plan", body: request})
 }
 
@@ -162,6 +208,16 @@ func fetch[T any](ctx context.Context, c *Client, request call) (T, error) {
 	return response, err
 }
 
+// checkUTF8 refuses text that encoding/json would send with replacement characters.
+func checkUTF8(field string, texts ...string) error {
+	for _, text := range texts {
+		if !utf8.ValidString(text) {
+			return &Error{Code: CodeInvalid, Field: field, Message: fmt.Sprintf("%.64q is not valid UTF-8", text)}
+		}
+	}
+	return nil
+}
+
 func formatDecisionPath(id string) string { return "/v1/decisions/" + url.PathEscape(id) }
 
 func newWaitingCall(path string, wait time.Duration) call {
@@ -183,6 +239,7 @@ func (f Filter) encodeQuery() url.Values {
 	setUnlessEmpty(query, "outcome", string(f.Outcome))
 	setUnlessEmpty(query, "group", string(f.Group))
 	setUnlessEmpty(query, "execution", string(f.Execution))
+	setUnlessEmpty(query, "confirmation", string(f.Confirmation))
 	setUnlessEmpty(query, "member", f.Member)
 	return query
 }

@@ -70,14 +70,16 @@ func TestOpenRetriesWithOneGeneratedKey(t *testing.T) {
 
 func TestOpenReturnsRefusalWithoutRetry(t *testing.T) {
 	_, err := newScriptedClient(t, respondBusy, respondWith(http.StatusCreated, `{}`)).Open(t.Context(), OpenRequest{})
-	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != CodeBusy || refusal.RetryAfter != Duration(250*time.Millisecond) {
+	var refusal *Error
+	if !errors.As(err, &refusal) || refusal.Code != CodeBusy || refusal.RetryAfter != Duration(250*time.Millisecond) {
 		t.Fatalf("error = %v", err)
 	}
 }
 
 func TestRefusalAfterLostResponseIsIndeterminate(t *testing.T) {
 	_, err := newScriptedClient(t, dropConnection, respondBusy).Open(t.Context(), OpenRequest{IdempotencyKey: "k"})
-	if indeterminate, ok := errors.AsType[*IndeterminateError](err); !ok || indeterminate.IdempotencyKey != "k" || GetErrorCode(err) != "" {
+	var indeterminate *IndeterminateError
+	if !errors.As(err, &indeterminate) || indeterminate.IdempotencyKey != "k" || GetErrorCode(err) != "" {
 		t.Fatalf("error = %v", err)
 	}
 }
@@ -87,8 +89,7 @@ func TestRefusedConnectionIsNotIndeterminate(t *testing.T) {
 	server.Close()
 	c, _ := New(Config{Address: server.URL})
 	_, err := c.Open(t.Context(), OpenRequest{})
-	_, isIndeterminate := errors.AsType[*IndeterminateError](err)
-	if _, isTransport := errors.AsType[*TransportError](err); !isTransport || isIndeterminate {
+	if !errors.As(err, new(*TransportError)) || errors.As(err, new(*IndeterminateError)) {
 		t.Fatalf("error = %v", err)
 	}
 }

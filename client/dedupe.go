@@ -7,8 +7,8 @@ import (
 
 const (
 	recentEventCount = 4096
-	// executeRetention is how long after execute_not_after an execute ID is kept. From then on the
-	// staleness check rejects a replay, unless both clocks step back by more than this.
+	// executeRetention is how long after its window an execute ID is kept. The station repeats an execute
+	// only inside the window; the rest covers a step of the wall clock across a restart.
 	executeRetention = 10 * time.Minute
 )
 
@@ -29,7 +29,7 @@ func (r *recentIDs) add(id string) bool {
 	return true
 }
 
-// executeLog maps execute event IDs to their execute_not_after. Entries leave by age and never by
+// executeLog maps execute event IDs to the ends of their windows. Entries leave by age and never by
 // count, so no volume of other events can cause a second execution.
 type executeLog struct {
 	notAfter map[string]time.Time

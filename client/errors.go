@@ -15,11 +15,12 @@ const (
 	// CodeUnavailable means that the station is starting, draining, or has a faulty disk or clock.
 	CodeUnavailable ErrorCode = "unavailable"
 	CodeNotFound    ErrorCode = "not_found"
-	// CodeConflict means a second, different vote, or an idempotency key reused for another request.
+	// CodeConflict means a second, different vote or result, an idempotency key reused for another
+	// request, or a retry of a decision that may have switched.
 	CodeConflict ErrorCode = "conflict"
-	// CodeTooLate means a vote after vote_by.
+	// CodeTooLate means a vote after vote_by, or a cancellation after commit_at.
 	CodeTooLate ErrorCode = "too_late"
-	// CodeTooEarly means an inspection before the deadline.
+	// CodeTooEarly means an inspection or a result before the deadline.
 	CodeTooEarly     ErrorCode = "too_early"
 	CodeUnauthorized ErrorCode = "unauthorized"
 	// CodeTimeout means that the station could not finish in time. A write may still take effect.
@@ -47,7 +48,8 @@ func (e *Error) Error() string {
 
 // GetErrorCode returns the code of the *Error in err's chain, or "" if there is none.
 func GetErrorCode(err error) ErrorCode {
-	if apiError, ok := errors.AsType[*Error](err); ok {
+	var apiError *Error
+	if errors.As(err, &apiError) {
 		return apiError.Code
 	}
 	return ""

@@ -5,13 +5,16 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"time"
 )
 
 const maxMessageBytes = 1 << 20
 
-// sseMessage is one Server-Sent Events message. Both fields are empty for a keepalive comment.
+// sseMessage is one Server-Sent Events message. A keepalive has no data.
 type sseMessage struct {
 	cursor string
+	// elapsed is the station's monotonic time from the start of the stream to this message, or zero.
+	elapsed time.Duration
 	// data is valid until the next read.
 	data []byte
 }
@@ -31,18 +34,24 @@ func newSSEReader(input io.Reader) *sseReader {
 // readMessage returns only messages whose terminating empty line has arrived, so a cut connection
 // never yields a partial event or advances the cursor past one.
 func (r *sseReader) readMessage() (sseMessage, error) {
-	var cursor string
+	var message sseMessage
 	r.data = r.data[:0]
 	for r.lines.Scan() {
 		line := r.lines.Bytes()
 		if len(line) == 0 {
-			return sseMessage{cursor: cursor, data: r.data}, nil
+			message.data = r.data
+			return message, nil
 		}
 		name, value, _ := bytes.Cut(line, []byte(":"))
 		value = bytes.TrimPrefix(value, []byte(" "))
 		switch string(name) {
 		case "id":
-			cursor = string(value)
+			message.cursor = string(value)
+		case "elapsed":
+			var err error
+			if message.elapsed, err = time.ParseDuration(string(value)); err != nil {
+				return sseMessage{}, err
+			}
 		case "data":
 			if len(r.data)+len(value) >= maxMessageBytes {
 				return sseMessage{}, fmt.Errorf("event exceeds %d bytes", maxMessageBytes)

@@ -28,7 +28,7 @@ var errIdle = fmt.Errorf("no event or keepalive for %v", idleTimeout)
 type StreamState struct {
 	// Cursor is opaque. If it is empty, the stream starts with the events that need action now.
 	Cursor string `json:"cursor,omitempty"`
-	// HandledExecutes maps the IDs of recent execute events to their execute_not_after.
+	// HandledExecutes maps the IDs of recent execute events to their ExpiresAt.
 	HandledExecutes map[string]time.Time `json:"handled_executes,omitempty"`
 }
 
@@ -39,12 +39,12 @@ type StreamOptions struct {
 	State StreamState
 	// OnDisconnect, if set, is called from Next each time that a connection or an attempt fails.
 	OnDisconnect func(error)
-	// Now replaces time.Now in the check of execute_not_after.
+	// Now replaces time.Now as the wall clock, which judges only an execute that has no ValidFor.
 	Now func() time.Time
 }
 
 // Stream reads a station's events, and reconnects and resumes by itself. It drops repeated events, and
-// returns each execute at most once and never after its execute_not_after. It is not safe for
+// returns each execute at most once and never after its window. It is not safe for
 // concurrent use; cancel its context to interrupt Next.
 type Stream struct {
 	client     *Client
@@ -64,6 +64,7 @@ type streamConnection struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	idleTimer *time.Timer
+	clock     streamClock
 }
 
 // NewStream returns a stream that lasts until ctx ends or Close is called. It connects on first use.
@@ -89,13 +90,18 @@ func (s *Stream) Connect() error {
 	setUnlessEmpty(query, "cursor", s.cursor)
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
+	requestedAt := time.Now()
 	body, err := s.client.send(ctx, call{method: http.MethodGet, path: "/v1/events", query: query})
 	idleTimer.Stop()
 	if err != nil {
 		cancel(nil)
 		return err
 	}
-	s.connection = &streamConnection{body: body, reader: newSSEReader(body), ctx: ctx, cancel: cancel, idleTimer: idleTimer}
+	connectedAt := time.Now()
+	s.connection = &streamConnection{
+		body: body, reader: newSSEReader(body), ctx: ctx, cancel: cancel, idleTimer: idleTimer,
+		clock: streamClock{requestedAt: requestedAt, connectedAt: connectedAt, startedAt: connectedAt},
+	}
 	return nil
 }
 
@@ -166,6 +172,10 @@ func (s *Stream) readEvent() (Event, error) {
 				return Event{}, &TransportError{fmt.Errorf("decode event: %w", err)}
 			}
 		}
+		sentAt := s.connection.clock.recordMessage(message.elapsed, time.Now())
+		if event.ValidFor > 0 {
+			event.ExpiresAt = sentAt.Add(time.Duration(event.ValidFor))
+		}
 		if message.cursor != "" {
 			s.cursor = message.cursor
 		}
@@ -181,11 +191,14 @@ func (s *Stream) acceptEvent(event *Event) bool {
 	if event.Type != EventExecute {
 		return s.recent.add(event.ID)
 	}
-	now, notAfter := s.options.Now(), event.Decision.ExecuteNotAfter
-	if !s.executes.add(event.ID, notAfter, now) {
+	now := time.Now()
+	if event.ExpiresAt.IsZero() {
+		event.ExpiresAt = now.Add(event.Decision.ExecuteNotAfter.Sub(s.options.Now()))
+	}
+	if !s.executes.add(event.ID, event.ExpiresAt, now) {
 		return false
 	}
-	if now.After(notAfter) {
+	if now.After(event.ExpiresAt) {
 		event.Type, event.ID = EventExecuteExpired, event.Decision.ID+"."+string(EventExecuteExpired)
 	}
 	return true

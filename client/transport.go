@@ -108,18 +108,16 @@ func readJSON(body io.Reader, value any) error {
 }
 
 func isRetryable(err error) bool {
-	_, isTransportError := errors.AsType[*TransportError](err)
-	return isTransportError && !isCertificateError(err)
+	return errors.As(err, new(*TransportError)) && !isCertificateError(err)
 }
 
 func isCertificateError(err error) bool {
-	_, ok := errors.AsType[*tls.CertificateVerificationError](err)
-	return ok
+	return errors.As(err, new(*tls.CertificateVerificationError))
 }
 
 func mayHaveTakenEffect(err error) bool {
-	opError, ok := errors.AsType[*net.OpError](err)
-	isDialError := ok && opError.Op == "dial"
+	var opError *net.OpError
+	isDialError := errors.As(err, &opError) && opError.Op == "dial"
 	return !isRefusal(err) && !isDialError && !isCertificateError(err)
 }
 

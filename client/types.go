@@ -59,6 +59,9 @@ type Reason string
 const (
 	ReasonThresholdReached Reason = "threshold_reached"
 	ReasonVetoed           Reason = "vetoed"
+	ReasonCancelled        Reason = "cancelled"
+	ReasonRefused          Reason = "refused"
+	ReasonNoController     Reason = "no_controller"
 	ReasonNoLocalVote      Reason = "no_local_vote"
 	ReasonVotesMissing     Reason = "votes_missing"
 	ReasonBelowThreshold   Reason = "below_threshold"
@@ -82,8 +85,8 @@ const (
 	GroupSplit     Group = "split"
 )
 
-// Execution is the state of the execute command at one station. The empty value means no GO so far,
-// or a test decision.
+// Execution is the state of the execute command at one station; only a Result says what the equipment
+// did. The empty value means no GO so far, or a test decision.
 type Execution string
 
 // Execution states.
@@ -95,32 +98,30 @@ const (
 	ExecutionUnknown   Execution = "unknown"
 )
 
-// PlanRequest states a group and its constraints. The planner chooses whatever is zero.
-type PlanRequest struct {
-	Members     []string `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent."`
-	Rounds      int      `json:"rounds,omitempty" minimum:"1" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
-	MaxRisk     float64  `json:"max_risk,omitempty" exclusiveMinimum:"0" doc:"Highest acceptable split probability. Excludes rounds."`
-	Deadline    Duration `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h."`
-	RideThrough Duration `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
-}
+// Result is a controller's report of what its equipment did. The empty value means no report.
+type Result string
 
-// OpenRequest asks for a decision. The planner chooses whatever is zero of Rounds (or MaxRisk) and Deadline.
-type OpenRequest struct {
-	Members        []string `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent."`
-	Action         string   `json:"action" doc:"Text for the controllers, at most 256 bytes."`
-	Vote           Vote     `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote. If absent, it votes later like any member."`
-	Rounds         int      `json:"rounds,omitempty" minimum:"1" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
-	MaxRisk        float64  `json:"max_risk,omitempty" exclusiveMinimum:"0" doc:"Highest acceptable split probability. Excludes rounds."`
-	Deadline       Duration `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h."`
-	RideThrough    Duration `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
-	Test           bool     `json:"test,omitempty" doc:"Run in full and never execute."`
-	IdempotencyKey string   `json:"idempotency_key,omitempty" doc:"At most 128 bytes. A repeated request returns the first decision."`
-}
+// Results.
+const (
+	ResultSwitched Result = "switched"
+	ResultFailed   Result = "failed"
+)
 
-// VoteRequest carries a controller's vote.
-type VoteRequest struct {
-	Vote Vote `json:"vote" enum:"yes,no"`
-}
+// Confirmation is what a station with GO knows of all members' results. The empty value means no GO so
+// far, or a test decision.
+type Confirmation string
+
+// Confirmation states. Completed and failed are final.
+const (
+	// ConfirmationPending means that results are missing and not yet overdue.
+	ConfirmationPending Confirmation = "pending"
+	// ConfirmationCompleted means that every member reported ResultSwitched.
+	ConfirmationCompleted Confirmation = "completed"
+	// ConfirmationFailed means that the members in Decision.FailedBy reported ResultFailed.
+	ConfirmationFailed Confirmation = "failed"
+	// ConfirmationUnconfirmed means that the results of the members in Decision.Unreported are overdue.
+	ConfirmationUnconfirmed Confirmation = "unconfirmed"
+)
 
 // Decision is one station's view of a decision. If the station has no record of it (outcomes
 // recovering, unknown and expired), only the first four fields are certain to be set.
@@ -130,69 +131,55 @@ type Decision struct {
 	CreatedAt time.Time `json:"created_at"`
 	Outcome   Outcome   `json:"outcome" enum:"pending,go,no_go,abstained,unsaved,recovering,unknown,expired"`
 
-	Reason    Reason    `json:"reason,omitempty" doc:"Why this station has its outcome."`
-	HeldUpBy  []string  `json:"held_up_by,omitempty" doc:"The member that vetoed, or those that the last level was waiting for."`
-	Group     Group     `json:"group,omitempty" enum:"all_go,all_no_go,uncertain,split" doc:"What this station knows of the whole group."`
-	Execution Execution `json:"execution,omitempty" enum:"scheduled,due,executed,missed,unknown"`
-	MissedBy  []string  `json:"missed_by,omitempty" doc:"Members known to have saved GO and not executed."`
-	Vote      Vote      `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote."`
+	Reason       Reason       `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,no_local_vote,votes_missing,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
+	HeldUpBy     []string     `json:"held_up_by,omitempty" doc:"The member that vetoed or cancelled, or those that the last level was waiting for."`
+	Note         string       `json:"note,omitempty" doc:"The reason that the member in held_up_by gave."`
+	MissingVotes []string     `json:"missing_votes,omitempty" doc:"While pending: the members whose yes has not reached this station."`
+	Group        Group        `json:"group,omitempty" enum:"all_go,all_no_go,uncertain,split" doc:"What this station knows of all members' outcomes."`
+	Execution    Execution    `json:"execution,omitempty" enum:"scheduled,due,executed,missed,unknown" doc:"Whether this station's controller was handed execute."`
+	MissedBy     []string     `json:"missed_by,omitempty" doc:"Members known to have saved GO with no controller taking execute."`
+	Confirmation Confirmation `json:"confirmation,omitempty" enum:"pending,completed,failed,unconfirmed" doc:"After GO: what this station knows of all members' results."`
+	FailedBy     []string     `json:"failed_by,omitempty" doc:"Members that reported failed."`
+	Unreported   []string     `json:"unreported,omitempty" doc:"Once failed or unconfirmed: the members with no known result."`
+
+	Vote        Vote      `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote."`
+	VotedAt     time.Time `json:"voted_at,omitzero"`
+	Result      Result    `json:"result,omitempty" enum:"switched,failed" doc:"The report of this station's controller."`
+	ResultAt    time.Time `json:"result_at,omitzero"`
+	OpenedBy    string    `json:"opened_by,omitempty" doc:"At the initiator: the name of the token that opened the decision."`
+	CancelledBy string    `json:"cancelled_by,omitempty" doc:"At the member that cancelled: the name of the token that did so."`
 
 	Members         []string  `json:"members,omitempty"`
 	Action          string    `json:"action,omitempty"`
 	Test            bool      `json:"test,omitempty"`
 	Rounds          int       `json:"rounds,omitempty"`
 	SplitBound      float64   `json:"split_bound,omitempty" doc:"Upper bound on the probability of a split: 1/rounds."`
+	RetryOf         string    `json:"retry_of,omitempty" doc:"ID of the previous attempt at this action."`
+	TotalSplitBound float64   `json:"total_split_bound,omitempty" doc:"The sum of split_bound over this attempt and all previous ones."`
 	PredictedGo     float64   `json:"predicted_go" doc:"The planner's GO probability if every member votes yes."`
 	VoteBy          time.Time `json:"vote_by,omitzero"`
+	CommitAt        time.Time `json:"commit_at,omitzero" doc:"When the levels start. Until then any member can cancel."`
 	ExecuteAt       time.Time `json:"execute_at,omitzero"`
 	ExecuteNotAfter time.Time `json:"execute_not_after,omitzero"`
+
+	Repeated bool `json:"repeated,omitempty" doc:"Only in the answer to an opening request: an earlier request with this idempotency key opened the decision."`
 }
 
-// Filter selects decisions. Zero fields match everything.
-type Filter struct {
-	// Since (inclusive) and Until (exclusive) bound the creation time.
-	Since, Until time.Time
-	Outcome      Outcome
-	Group        Group
-	Execution    Execution
-	// Member is a station name.
-	Member string
+// IsAwaitingConfirmation reports whether the outcome is in progress, or is GO with results that are not yet due.
+func (d Decision) IsAwaitingConfirmation() bool {
+	return d.Outcome.IsInProgress() || d.Confirmation == ConfirmationPending
 }
-
-// ListRequest asks for one page of decisions.
-type ListRequest struct {
-	Filter
-	// NewestFirst reverses the order, which is oldest first by default.
-	NewestFirst bool
-	// Limit is the page size: 100 if zero, at most 1,000.
-	Limit int
-	// PageToken is the previous page's NextPageToken.
-	PageToken string
-}
-
-// Page is one page of a listing.
-type Page struct {
-	Decisions     []Decision `json:"decisions"`
-	NextPageToken string     `json:"next_page_token,omitempty" doc:"Absent on the last page. With filters, an earlier page can be short or empty."`
-}
-
-// ExportFormat is the file format of an export.
-type ExportFormat string
-
-// Export formats.
-const (
-	FormatCSV       ExportFormat = "csv"
-	FormatJSONLines ExportFormat = "jsonl"
-)
 
 // Plan is one trade-off between deadline and risk. Its durations count from the opening.
 type Plan struct {
-	Deadline    Duration `json:"deadline"`
-	VoteBy      Duration `json:"vote_by"`
-	Rounds      int      `json:"rounds"`
-	SplitBound  float64  `json:"split_bound"`
-	PredictedGo float64  `json:"predicted_go"`
-	Topology    string   `json:"topology" doc:"How levels travel."`
+	Deadline      Duration `json:"deadline"`
+	VoteBy        Duration `json:"vote_by"`
+	CommitAt      Duration `json:"commit_at" doc:"When the levels start. Until then any member can cancel."`
+	Rounds        int      `json:"rounds"`
+	SplitBound    float64  `json:"split_bound"`
+	PredictedGo   float64  `json:"predicted_go"`
+	ExpectedBytes int      `json:"expected_bytes" doc:"Predicted traffic of all stations, with UDP and IP headers."`
+	Topology      string   `json:"topology" doc:"How levels travel."`
 }
 
 // PlanTable is the plan that a request would get, and alternatives in order of deadline.
@@ -205,11 +192,11 @@ type PlanTable struct {
 type MemberReport struct {
 	Station   string    `json:"station"`
 	Answered  bool      `json:"answered"`
-	Vote      Vote      `json:"vote,omitempty"`
+	Vote      Vote      `json:"vote,omitempty" enum:"yes,no"`
 	Level     int       `json:"level"`
-	Outcome   Outcome   `json:"outcome,omitempty"`
-	Group     Group     `json:"group,omitempty"`
-	Execution Execution `json:"execution,omitempty"`
+	Outcome   Outcome   `json:"outcome,omitempty" enum:"go,no_go,abstained"`
+	Group     Group     `json:"group,omitempty" enum:"all_go,all_no_go,uncertain,split"`
+	Execution Execution `json:"execution,omitempty" enum:"scheduled,due,executed,missed,unknown"`
 }
 
 // Inspection is the full account of a decision after its deadline.
@@ -218,91 +205,4 @@ type Inspection struct {
 	Threshold int            `json:"threshold" doc:"The level needed for GO; 0 if this station never learned it."`
 	Complete  bool           `json:"complete" doc:"Whether every member has answered."`
 	Members   []MemberReport `json:"members"`
-}
-
-// PeerStatus is the measured state of the path to one peer.
-type PeerStatus struct {
-	Station     string   `json:"station"`
-	Reachable   bool     `json:"reachable"`
-	RoundTrip   Duration `json:"round_trip"`
-	Loss        float64  `json:"loss"`
-	ClockOffset Duration `json:"clock_offset"`
-}
-
-// Counters count from the start of the station's process.
-type Counters struct {
-	Opened                  uint64 `json:"opened"`
-	Busy                    uint64 `json:"busy"`
-	Infeasible              uint64 `json:"infeasible"`
-	DatagramsSent           uint64 `json:"datagrams_sent"`
-	BytesSent               uint64 `json:"bytes_sent"`
-	DatagramsReceived       uint64 `json:"datagrams_received"`
-	DatagramsInvalid        uint64 `json:"datagrams_invalid"`
-	DatagramsUnknownVersion uint64 `json:"datagrams_unknown_version"`
-	SpecsRejected           uint64 `json:"specs_rejected"`
-}
-
-// Status is a snapshot of a station.
-type Status struct {
-	Station             string       `json:"station"`
-	Version             string       `json:"version"`
-	StartedAt           time.Time    `json:"started_at"`
-	Ready               bool         `json:"ready"`
-	NotReadyReason      string       `json:"not_ready_reason,omitempty"`
-	Draining            bool         `json:"draining"`
-	Relay               bool         `json:"relay"`
-	ClockOffset         Duration     `json:"clock_offset" doc:"This station's clock minus its peers' clocks."`
-	Utilization         float64      `json:"utilization" doc:"Reserved share of the area's capacity; at 1, new decisions get busy."`
-	LiveDecisions       int          `json:"live_decisions"`
-	RelayedDecisions    int          `json:"relayed_decisions"`
-	UnresolvedDecisions int          `json:"unresolved_decisions" doc:"Decisions still being reconciled or recovered."`
-	Controllers         int          `json:"controllers" doc:"Connected event listeners with the controller role."`
-	Observers           int          `json:"observers" doc:"Connected event listeners with the observer role."`
-	Counters            Counters     `json:"counters"`
-	Peers               []PeerStatus `json:"peers"`
-}
-
-// Role says whether an event listener operates the equipment.
-type Role string
-
-// Roles.
-const (
-	// RoleObserver, the default, receives every event except execute.
-	RoleObserver Role = "observer"
-	// RoleController also receives execute. The station records the decision as executed when it
-	// writes that event, so only the program that switches may use this role.
-	RoleController Role = "controller"
-)
-
-// EventType is the type of an Event. Ignore types that you do not know.
-type EventType string
-
-// Event types.
-const (
-	// EventProposed asks for a vote. The initiator gets it too; Decision.Vote is set if it has voted.
-	EventProposed EventType = "proposed"
-	// EventDecided announces a saved outcome. It is not a command to switch.
-	EventDecided EventType = "decided"
-	// EventUnsaved says that the deadline passed with the outcome not on disk.
-	EventUnsaved EventType = "unsaved"
-	// EventExecute tells the controller to switch now.
-	EventExecute EventType = "execute"
-	// EventMissed is the alarm that Event.Member saved GO and did not execute.
-	EventMissed EventType = "missed"
-	// EventSplit is the alarm that the group's saved outcomes differ.
-	EventSplit EventType = "split"
-	// EventReconciled says that an uncertain group turned out unanimous.
-	EventReconciled EventType = "reconciled"
-	// EventExecuteExpired is generated by Stream in place of an execute that reached the caller after
-	// execute_not_after. Do not switch. Raise an alarm, because the station has recorded an execution.
-	EventExecuteExpired EventType = "execute_expired"
-)
-
-// Event is a notification about one decision.
-type Event struct {
-	// ID is the same in every delivery of the event, also after a restart of the station.
-	ID       string    `json:"id"`
-	Type     EventType `json:"type"`
-	Member   string    `json:"member,omitempty" doc:"For missed: the member that did not execute."`
-	Decision Decision  `json:"decision"`
 }

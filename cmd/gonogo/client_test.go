@@ -110,7 +110,7 @@ func TestHistoryPlanAndStatusCommands(t *testing.T) {
 	requireClientCommand(t, 0, old.Spec.ID.String(), "list", "--since", "3d", "--outcome", "NO-GO")
 	requireClientCommand(t, 0, "newer decisions exist", "list", "--since", "2000-01-01", "--limit", "1")
 	requireClientCommand(t, 2, `--since "soon"`, "list", "--since", "soon")
-	requireClientCommand(t, 0, "execute_not_after "+old.Spec.ID.String()+",", "export")
+	requireClientCommand(t, 0, "unreported "+old.Spec.ID.String()+",", "export")
 	requireClientCommand(t, 0, "5s 0s 10 1/10 99% relay - 20s 0s 50 1/50 99.99% relay yes", "plan", "-m", "east")
 	requireClientCommand(t, 0, "east yes 240ms 20%", "status")
 	station.Update(func(script *apitest.Script) { script.Status = engine.Status{NotReadyReason: "starting"} })

@@ -7,6 +7,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
@@ -18,10 +19,12 @@ import (
 // A *decision.Error means that the request had no effect. Any other error, including ctx.Err(), tells
 // the client that a write may still take effect.
 type Backend interface {
-	// Open calls Engine.Open, waits until Engine.IsSaved, and returns Engine.Get.
-	Open(ctx context.Context, request decision.Request) (decision.View, error)
-	// Vote calls Engine.Vote, waits until Engine.IsSaved, and returns Engine.Get.
-	Vote(ctx context.Context, id decision.ID, vote protocol.Vote) (decision.View, error)
+	// Open, Vote, Cancel and ReportResult return the decision once the change is on disk. isRepeat means
+	// that an earlier request with the same idempotency key opened it.
+	Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error)
+	Vote(ctx context.Context, id decision.ID, vote protocol.Vote, note string) (decision.View, error)
+	Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error)
+	ReportResult(ctx context.Context, id decision.ID, result decision.Result) (decision.View, error)
 	Get(ctx context.Context, id decision.ID) (decision.View, error)
 	// List returns Engine.Describe of the first limit stored records with IDs at or above from, in
 	// order. If isDescending, it takes the IDs below from, or all if from is zero, highest first. It
@@ -30,8 +33,9 @@ type Backend interface {
 	// Inspect calls Engine.Inspect once; the API polls.
 	Inspect(ctx context.Context, id decision.ID) (decision.Inspection, error)
 	Plan(ctx context.Context, request decision.Request) (decision.PlanTable, error)
-	// ConfirmExecute calls Engine.ConfirmExecute, and must not do so once ctx has ended.
-	ConfirmExecute(ctx context.Context, id decision.ID) (bool, error)
+	// ConfirmExecute calls Engine.ConfirmExecute, and must not do so once ctx has ended. It returns what
+	// is left of the execution window, or zero if the event must not be handed over.
+	ConfirmExecute(ctx context.Context, id decision.ID) (validFor time.Duration, err error)
 	GetStatus(ctx context.Context) (engine.Status, error)
 	// Drain starts draining and returns at once.
 	Drain(ctx context.Context) error

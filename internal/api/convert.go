@@ -2,7 +2,6 @@ package api
 
 import (
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -12,46 +11,62 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-// ConvertOpenRequest returns the engine's form of request.
+// ConvertOpenRequest returns the engine's form of request. The caller has checked that RetryOf is empty or an ID.
 func ConvertOpenRequest(request client.OpenRequest) decision.Request {
+	retryOf, _ := decision.ParseID(request.RetryOf)
 	return decision.Request{
-		Members: request.Members, Action: request.Action, Vote: protocol.Vote(request.Vote),
-		Rounds: request.Rounds, MaxRisk: request.MaxRisk,
-		Deadline: time.Duration(request.Deadline), RideThrough: time.Duration(request.RideThrough),
-		Test: request.Test, IdempotencyKey: request.IdempotencyKey,
+		Members: request.Members, Action: request.Action, Vote: protocol.Vote(request.Vote), Note: request.Note,
+		Rounds: request.Rounds, MaxRisk: request.MaxRisk, Deadline: time.Duration(request.Deadline), ExecuteAt: request.ExecuteAt,
+		VoteTime: time.Duration(request.VoteTime), RideThrough: time.Duration(request.RideThrough),
+		RetryOf: retryOf, Test: request.Test, IdempotencyKey: request.IdempotencyKey,
 	}
 }
 
 func convertPlanRequest(request client.PlanRequest) decision.Request {
 	return decision.Request{
-		Members: request.Members, Rounds: request.Rounds, MaxRisk: request.MaxRisk,
-		Deadline: time.Duration(request.Deadline), RideThrough: time.Duration(request.RideThrough),
+		Members: request.Members, Rounds: request.Rounds, MaxRisk: request.MaxRisk, Deadline: time.Duration(request.Deadline),
+		ExecuteAt: request.ExecuteAt, VoteTime: time.Duration(request.VoteTime), RideThrough: time.Duration(request.RideThrough),
 	}
 }
 
-// ConvertView returns the client's form of view. It shares no memory with view.
+// ConvertView returns the client's form of view, with the names in stations. It shares no memory with view.
 func ConvertView(stations *fleet.Fleet, view decision.View) client.Decision {
-	spec := &view.Spec
+	return stationNames{fleet: stations}.convertView(&view)
+}
+
+func (n stationNames) convertView(view *decision.View) client.Decision {
+	spec, createdAt := &view.Spec, view.Spec.ID.CreatedAt()
 	result := client.Decision{
-		ID: spec.ID.String(), Initiator: formatStation(stations, spec.ID.Initiator()), CreatedAt: spec.ID.CreatedAt(),
-		Outcome: client.Outcome(view.Status), Reason: client.Reason(view.Reason), Vote: client.Vote(view.Vote),
-		Group: client.Group(view.Group), Execution: client.Execution(view.Execution),
-		HeldUpBy: formatStations(stations, view.HeldUpBy), MissedBy: formatStations(stations, view.MissedBy),
+		ID: spec.ID.String(), Initiator: n.formatStation(spec.ID.Initiator()), CreatedAt: createdAt,
+		Outcome: client.Outcome(view.Status), Reason: client.Reason(view.Reason), HeldUpBy: n.formatStations(view.HeldUpBy), Note: view.Note,
+		MissingVotes: n.formatStations(view.MissingVotes), Group: client.Group(view.Group),
+		Execution: client.Execution(view.Execution), MissedBy: n.formatStations(view.MissedBy),
+		Confirmation: client.Confirmation(view.Confirmation), FailedBy: n.formatStations(view.FailedBy), Unreported: n.formatStations(view.Unreported),
+		Vote: client.Vote(view.Vote), VotedAt: view.VotedAt, Result: client.Result(view.Result), ResultAt: view.ResultAt,
+		OpenedBy: view.OpenedBy, CancelledBy: view.CancelledBy,
 	}
 	if spec.Rounds == 0 {
 		return result
 	}
-	result.Members, result.Action, result.Test = formatStations(stations, spec.Members), spec.Action, spec.Test
-	result.Rounds, result.SplitBound, result.PredictedGo = spec.Rounds, spec.SplitBound(), spec.PredictedGo
-	result.VoteBy, result.ExecuteAt, result.ExecuteNotAfter = getVoteBy(spec), spec.ExecuteAt(), spec.ExecuteNotAfter()
+	result.Members, result.Action, result.Test = n.formatStations(spec.Members), spec.Action, spec.Test
+	result.Rounds, result.SplitBound, result.TotalSplitBound, result.PredictedGo = spec.Rounds, spec.SplitBound(), spec.TotalSplitBound(), spec.PredictedGo
+	result.VoteBy, result.CommitAt = getVoteBy(spec), createdAt.Add(spec.CommitAt)
+	result.ExecuteAt, result.ExecuteNotAfter = spec.ExecuteAt(), spec.ExecuteNotAfter()
+	if !spec.RetryOf.IsZero() {
+		result.RetryOf = spec.RetryOf.String()
+	}
 	return result
 }
 
-// ConvertEvent returns the client's form of event.
+// ConvertEvent returns the client's form of event, with the names in stations.
 func ConvertEvent(stations *fleet.Fleet, event decision.Event) client.Event {
-	result := client.Event{ID: event.FormatID(), Type: client.EventType(event.Type), Decision: ConvertView(stations, event.View)}
+	return stationNames{fleet: stations}.convertEvent(&event)
+}
+
+func (n stationNames) convertEvent(event *decision.Event) client.Event {
+	result := client.Event{ID: event.FormatID(), Type: client.EventType(event.Type), Decision: n.convertView(&event.View)}
 	if event.Member != 0 {
-		result.Member = formatStation(stations, event.Member)
+		result.Member = n.formatStation(event.Member)
 	}
 	return result
 }
@@ -73,13 +88,17 @@ func ConvertError(refusal *decision.Error) *client.Error {
 
 // ConvertInspection returns the client's form of inspection, with one report for each member.
 func ConvertInspection(stations *fleet.Fleet, inspection decision.Inspection) client.Inspection {
+	return stationNames{fleet: stations}.convertInspection(&inspection)
+}
+
+func (n stationNames) convertInspection(inspection *decision.Inspection) client.Inspection {
 	members := inspection.View.Spec.Members
 	result := client.Inspection{
-		Decision: ConvertView(stations, inspection.View), Threshold: int(inspection.Threshold),
+		Decision: n.convertView(&inspection.View), Threshold: int(inspection.Threshold),
 		Complete: len(members) > 0, Members: make([]client.MemberReport, len(members)),
 	}
 	for i, member := range members {
-		result.Members[i].Station = formatStation(stations, member)
+		result.Members[i].Station = n.formatStation(member)
 		index := slices.IndexFunc(inspection.Reports, func(r decision.MemberReport) bool { return r.Station == member })
 		if index < 0 {
 			result.Complete = false
@@ -96,8 +115,8 @@ func ConvertInspection(stations *fleet.Fleet, inspection decision.Inspection) cl
 
 func convertPlan(plan decision.Plan) client.Plan {
 	return client.Plan{
-		Deadline: client.Duration(plan.Deadline), VoteBy: client.Duration(plan.VoteBy), Rounds: plan.Rounds,
-		SplitBound: 1 / float64(max(plan.Rounds, 1)), PredictedGo: plan.PredictedGo, Topology: plan.Topology,
+		Deadline: client.Duration(plan.Deadline), VoteBy: client.Duration(plan.VoteBy), CommitAt: client.Duration(plan.CommitAt), Rounds: plan.Rounds,
+		SplitBound: 1 / float64(max(plan.Rounds, 1)), PredictedGo: plan.PredictedGo, ExpectedBytes: plan.ExpectedBytes, Topology: plan.Topology,
 	}
 }
 
@@ -110,45 +129,30 @@ func convertPlanTable(table decision.PlanTable) client.PlanTable {
 }
 
 func convertStatus(stations *fleet.Fleet, status engine.Status) client.Status {
-	counters := status.Counters
+	counters, alarms := status.Counters, status.OpenAlarms
 	result := client.Status{
 		Ready: status.Ready, NotReadyReason: status.NotReadyReason, Draining: status.Draining, Relay: status.IsRelay,
 		ClockOffset: client.Duration(status.ClockOffset), Utilization: status.Utilization,
 		LiveDecisions: status.LiveDecisions, RelayedDecisions: status.RelayedDecisions, UnresolvedDecisions: status.UnresolvedDecisions,
+		FleetRevision: stations.GetRevision().String(),
+		OpenAlarms: client.AlarmCounts{
+			Failed: alarms.Failed, Unconfirmed: alarms.Unconfirmed, Missed: alarms.Missed, Split: alarms.Split, Unsaved: alarms.Unsaved,
+		},
 		Counters: client.Counters{
 			Opened: counters.Opened, Busy: counters.Busy, Infeasible: counters.Infeasible,
 			DatagramsSent: counters.DatagramsSent, BytesSent: counters.BytesSent,
 			DatagramsReceived: counters.DatagramsReceived, DatagramsInvalid: counters.DatagramsInvalid,
-			DatagramsUnknownVersion: counters.DatagramsUnknownVersion, SpecsRejected: counters.SpecsRejected,
+			DatagramsUnknownVersion: counters.DatagramsUnknownVersion, SpecsRejected: counters.SpecsRejected, LevelsRefused: counters.LevelsRefused,
 		},
 		Peers: make([]client.PeerStatus, len(status.Peers)),
 	}
 	for i, peer := range status.Peers {
 		result.Peers[i] = client.PeerStatus{
-			Station: formatStation(stations, peer.Station), Reachable: peer.Reachable, Loss: peer.Loss,
+			Station: stationNames{fleet: stations}.formatStation(peer.Station), Reachable: peer.Reachable, Loss: peer.Loss,
 			RoundTrip: client.Duration(peer.RoundTrip), ClockOffset: client.Duration(peer.ClockOffset),
 		}
 	}
 	return result
-}
-
-// formatStation returns the station's name, or "#ID" if it has left the fleet.
-func formatStation(stations *fleet.Fleet, id fleet.StationID) string {
-	if station := stations.FindByID(id); station != nil {
-		return station.Name
-	}
-	return "#" + strconv.FormatUint(uint64(id), 10)
-}
-
-func formatStations(stations *fleet.Fleet, ids []fleet.StationID) []string {
-	if len(ids) == 0 {
-		return nil
-	}
-	names := make([]string, len(ids))
-	for i, id := range ids {
-		names[i] = formatStation(stations, id)
-	}
-	return names
 }
 
 func getVoteBy(spec *decision.Spec) time.Time { return spec.ID.CreatedAt().Add(spec.VoteBy) }

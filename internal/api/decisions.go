@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -25,25 +26,74 @@ type voteInput struct {
 	Body client.VoteRequest
 }
 
-type waitInput struct {
+type cancelInput struct {
+	ID   string `path:"id"`
+	Body *client.CancelRequest
+}
+
+type resultInput struct {
+	ID   string `path:"id"`
+	Body client.ResultRequest
+}
+
+// WaitInput is exported because huma ignores the fields of an unexported embedded struct.
+type WaitInput struct {
 	ID   string `path:"id"`
 	Wait string `query:"wait" doc:"Longest time to wait for a complete answer, such as 30s; at most 1m."`
 }
 
+type getInput struct {
+	WaitInput
+	WaitFor string `query:"wait_for" enum:"outcome,confirmation" default:"outcome" doc:"With confirmation, the wait goes on after GO while confirmation is pending."`
+}
+
 func (s *server) openDecision(ctx context.Context, input *openInput) (*response[client.Decision], error) {
+	if text := input.Body.RetryOf; text != "" {
+		if id, err := parseID("retry_of", text); err != nil {
+			return nil, err
+		} else if id.IsZero() {
+			return nil, decision.NewError(decision.CodeNotFound, "retry_of", "no decision has the ID %s", id)
+		}
+	}
+	request := ConvertOpenRequest(input.Body)
+	request.OpenedBy = getCallerName(ctx)
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	return s.respondWithView(s.Backend.Open(ctx, ConvertOpenRequest(input.Body)))
+	view, isRepeat, err := s.Backend.Open(ctx, request)
+	opened, err := s.respondWithView(view, err)
+	if err == nil {
+		opened.Body.Repeated = isRepeat
+	}
+	return opened, err
 }
 
 func (s *server) castVote(ctx context.Context, input *voteInput) (*response[client.Decision], error) {
-	id, err := parseID("id", input.ID)
+	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+		return s.Backend.Vote(ctx, id, protocol.Vote(input.Body.Vote), input.Body.Note)
+	})
+}
+
+func (s *server) cancelDecision(ctx context.Context, input *cancelInput) (*response[client.Decision], error) {
+	body := cmp.Or(input.Body, &client.CancelRequest{})
+	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+		return s.Backend.Cancel(ctx, id, body.Note, getCallerName(ctx))
+	})
+}
+
+func (s *server) reportResult(ctx context.Context, input *resultInput) (*response[client.Decision], error) {
+	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+		return s.Backend.ReportResult(ctx, id, decision.Result(input.Body.Result))
+	})
+}
+
+func (s *server) updateDecision(ctx context.Context, idText string, update func(context.Context, decision.ID) (decision.View, error)) (*response[client.Decision], error) {
+	id, err := parseID("id", idText)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	return s.respondWithView(s.Backend.Vote(ctx, id, protocol.Vote(input.Body.Vote)))
+	return s.respondWithView(update(ctx, id))
 }
 
 func (s *server) planDecision(ctx context.Context, input *planInput) (*response[client.PlanTable], error) {
@@ -53,25 +103,26 @@ func (s *server) planDecision(ctx context.Context, input *planInput) (*response[
 	return &response[client.PlanTable]{convertPlanTable(table)}, err
 }
 
-func (s *server) getDecision(ctx context.Context, input *waitInput) (*response[client.Decision], error) {
+func (s *server) getDecision(ctx context.Context, input *getInput) (*response[client.Decision], error) {
 	var view decision.View
-	err := s.pollDecision(ctx, input, outcomePollInterval, func(ctx context.Context, id decision.ID) (done bool, err error) {
+	err := s.pollDecision(ctx, &input.WaitInput, outcomePollInterval, func(ctx context.Context, id decision.ID) (done bool, err error) {
 		if view, err = s.Backend.Get(ctx, id); err != nil {
 			return !hasCode(err, decision.CodeNotFound), err // The proposal may still be on its way.
 		}
-		return !client.Outcome(view.Status).IsInProgress(), nil
+		isAwaitingResults := input.WaitFor == "confirmation" && view.Confirmation == decision.ConfirmationPending
+		return !client.Outcome(view.Status).IsInProgress() && !isAwaitingResults, nil
 	})
 	return s.respondWithView(view, err)
 }
 
-func (s *server) inspectDecision(ctx context.Context, input *waitInput) (*response[client.Inspection], error) {
+func (s *server) inspectDecision(ctx context.Context, input *WaitInput) (*response[client.Inspection], error) {
 	var result client.Inspection
 	err := s.pollDecision(ctx, input, inspectionPollInterval, func(ctx context.Context, id decision.ID) (done bool, err error) {
 		inspection, err := s.Backend.Inspect(ctx, id)
 		if err != nil {
 			return true, err
 		}
-		result = ConvertInspection(s.Backend.GetFleet(), inspection)
+		result = s.getNames(id).convertInspection(&inspection)
 		return result.Complete || inspection.View.Status == decision.StatusExpired, nil
 	})
 	return &response[client.Inspection]{result}, err
@@ -79,7 +130,7 @@ func (s *server) inspectDecision(ctx context.Context, input *waitInput) (*respon
 
 // pollDecision calls attempt at once, on each event of the decision and at every interval, until it is
 // done or the wait ends. It returns the error of the last attempt.
-func (s *server) pollDecision(ctx context.Context, input *waitInput, interval time.Duration, attempt func(context.Context, decision.ID) (done bool, err error)) error {
+func (s *server) pollDecision(ctx context.Context, input *WaitInput, interval time.Duration, attempt func(context.Context, decision.ID) (done bool, err error)) error {
 	id, err := parseID("id", input.ID)
 	if err != nil {
 		return err
@@ -94,10 +145,10 @@ func (s *server) pollDecision(ctx context.Context, input *waitInput, interval ti
 		_, err := attempt(ctx, id)
 		return err
 	}
-	if !s.waiters.tryAcquire() {
+	if !s.waiters.TryAcquire(1) {
 		return newBusyError("the limit of %d waiting requests is reached", maxWaiters)
 	}
-	defer s.waiters.release()
+	defer s.waiters.Release(1)
 	changed, stopWatching := s.Hub.watchDecision(id)
 	defer stopWatching()
 	for deadline := time.Now().Add(wait); ; {
@@ -121,7 +172,7 @@ func (s *server) respondWithView(view decision.View, err error) (*response[clien
 	if err != nil {
 		return nil, err
 	}
-	return &response[client.Decision]{ConvertView(s.Backend.GetFleet(), view)}, nil
+	return &response[client.Decision]{s.convertView(&view)}, nil
 }
 
 func parseID(field, text string) (decision.ID, error) {

@@ -103,6 +103,12 @@ func describeCause(cause error) (field, message string) {
 	if !ok {
 		return "", cause.Error()
 	}
+	// huma keeps only the text of a parser's error, and the body.
+	if body, isText := detail.Value.(string); isText && detail.Location == "body" {
+		if refusal := checkBody([]byte(body)); refusal != nil {
+			return refusal.Field, refusal.Message
+		}
+	}
 	_, field, _ = strings.Cut(detail.Location, ".") // Drops "body", "query" or "path".
 	var missing string
 	if _, err := fmt.Sscanf(detail.Message, "expected required property %s to be present", &missing); err == nil {

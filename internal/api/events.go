@@ -6,7 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"net"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -26,7 +26,7 @@ const (
 var errListenerBehind = errors.New("the listener fell behind the event ring")
 
 type eventsInput struct {
-	Role        client.Role `query:"role" enum:"observer,controller" default:"observer" doc:"Only a controller receives execute, and the station then records the decision as executed."`
+	Role        client.Role `query:"role" enum:"observer,controller" default:"observer" doc:"Only a controller receives execute. A station lets its group reach GO only while one is connected."`
 	Cursor      string      `query:"cursor" doc:"The last id line received. Without one, the stream starts with the events that need action now."`
 	LastEventID string      `header:"Last-Event-ID" doc:"Overrides cursor."`
 }
@@ -41,6 +41,8 @@ type eventStream struct {
 	// the catch-up ends must repeat the rest of it.
 	catchUp cursor
 	entries []*entry
+	// startedAt is the origin of the elapsed lines, from which a client learns the age of an execute.
+	startedAt time.Time
 }
 
 func (s *server) streamEvents(_ context.Context, input *eventsInput) (*huma.StreamResponse, error) {
@@ -49,22 +51,27 @@ func (s *server) streamEvents(_ context.Context, input *eventsInput) (*huma.Stre
 		return nil, err
 	}
 	return newStreamResponse(func(writer http.ResponseWriter, request *http.Request) {
-		subscribed, err := s.Hub.subscribe(input.Role, from)
+		startedAt := time.Now()
+		ctx, disconnect := context.WithCancel(request.Context())
+		defer disconnect()
+		subscribed, err := s.Hub.subscribe(input.Role, from, disconnect)
 		if err != nil {
 			s.describeError(err).write(writer)
 			return
 		}
+		defer s.Hub.reportControllerChange(input.Role)
 		defer s.Hub.unsubscribe(subscribed.listener)
-		ctx := request.Context()
-		if connection, ok := ctx.Value(connectionKey{}).(net.Conn); ok {
-			if err := setUserTimeout(connection, streamWriteTimeout); err != nil {
+		s.Hub.reportControllerChange(input.Role)
+		if connection := findConnection(ctx); connection != nil {
+			if err := setUserTimeout(connection.getSocket(), streamWriteTimeout); err != nil {
 				s.Logger.Warn("cannot set TCP_USER_TIMEOUT on an event stream", "error", err)
 			}
 		}
 		writer.Header().Set("Content-Type", "text/event-stream")
-		writer.Header().Set("Cache-Control", "no-store")
-		writer.Header().Set("Connection", "close") // The socket option must not outlive the stream.
-		stream := &eventStream{server: s, subscription: subscribed, writer: writer}
+		writer.Header().Set("Cache-Control", "no-store, no-transform")
+		writer.Header().Set("X-Accel-Buffering", "no") // By default nginx holds a response back until its buffer is full.
+		writer.Header().Set("Connection", "close")     // The socket option must not outlive the stream.
+		stream := &eventStream{server: s, subscription: subscribed, writer: writer, startedAt: startedAt}
 		if err := stream.run(ctx, from); err != nil && ctx.Err() == nil && !s.Hub.isClosed() {
 			s.Logger.Warn("event listener disconnected", "role", input.Role, "address", request.RemoteAddr, "error", err)
 		}
@@ -159,7 +166,7 @@ func (e *eventStream) writeEvent(ctx context.Context, event decision.Event) erro
 	if event.Type == decision.EventExecute {
 		return e.sendExecute(ctx, event)
 	}
-	if err := e.encodeEvent(event); err != nil || e.buffer.Len() < flushThresholdBytes {
+	if err := e.encodeEvent(event, 0); err != nil || e.buffer.Len() < flushThresholdBytes {
 		return err
 	}
 	return e.flush(streamWriteTimeout)
@@ -176,21 +183,26 @@ func (e *eventStream) sendExecute(ctx context.Context, event decision.Event) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	if confirmed, err := e.Backend.ConfirmExecute(ctx, event.View.Spec.ID); err != nil || !confirmed {
+	requestedAt := time.Now()
+	validFor, err := e.Backend.ConfirmExecute(ctx, event.View.Spec.ID)
+	if err != nil || validFor <= 0 {
 		return err
 	}
-	if err := e.encodeEvent(event); err != nil {
+	// A pause since the confirmation shortens the window. The event is sent anyway, for the controller to report.
+	if err := e.encodeEvent(event, max(validFor-time.Since(requestedAt), 1)); err != nil {
 		return err
 	}
 	return e.flush(decision.ExecuteWindow)
 }
 
-func (e *eventStream) encodeEvent(event decision.Event) error {
-	e.writeCursor()
+func (e *eventStream) encodeEvent(event decision.Event, validFor time.Duration) error {
+	converted := e.getNames(event.View.Spec.ID).convertEvent(&event)
+	converted.ValidFor = client.Duration(validFor)
+	e.writePosition()
 	e.buffer.WriteString("event: ")
 	e.buffer.WriteString(string(event.Type))
 	e.buffer.WriteString("\ndata: ")
-	if err := json.NewEncoder(&e.buffer).Encode(ConvertEvent(e.Backend.GetFleet(), event)); err != nil {
+	if err := json.NewEncoder(&e.buffer).Encode(converted); err != nil {
 		return err
 	}
 	return e.buffer.WriteByte('\n')
@@ -198,16 +210,16 @@ func (e *eventStream) encodeEvent(event decision.Event) error {
 
 func (e *eventStream) writeCheckpoint() {
 	e.buffer.WriteString(": keepalive\n")
-	e.writeCursor()
+	e.writePosition()
 	e.buffer.WriteByte('\n')
 }
 
-func (e *eventStream) writeCursor() {
+func (e *eventStream) writePosition() {
 	current := e.position
 	if !e.catchUp.time.IsZero() {
 		current = e.catchUp
 	}
-	e.buffer.WriteString("id: ")
+	fmt.Fprintf(&e.buffer, "elapsed: %.3fs\nid: ", time.Since(e.startedAt).Seconds())
 	e.buffer.Write(current.appendText(e.buffer.AvailableBuffer()))
 	e.buffer.WriteByte('\n')
 }

@@ -189,11 +189,11 @@ func TestIdleStreamSendsKeepalivesAndCloseFlushes(t *testing.T) {
 	lines := bufio.NewScanner(response.Body)
 	for lines.Scan() {
 		name, _, _ := strings.Cut(lines.Text(), " ")
-		if fields = append(fields, name); len(fields) == 6 {
+		if fields = append(fields, name); len(fields) == 8 {
 			station.Store(newDueView(1), decision.EventDecided)
 			station.Hub.Close()
 		}
 	}
 	require.NoError(t, lines.Err())
-	require.Equal(t, "fields", fields, []string{":", "id:", "", ":", "id:", "", "id:", "event:", "data:", ""})
+	require.Equal(t, "fields", fields, []string{":", "elapsed:", "id:", "", ":", "elapsed:", "id:", "", "elapsed:", "id:", "event:", "data:", ""})
 }

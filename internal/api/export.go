@@ -5,11 +5,9 @@ import (
 	"context"
 	"encoding/csv"
 	"encoding/json"
+	"fmt"
 	"net/http"
-	"strconv"
-	"strings"
 	"time"
-	"unicode"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -20,13 +18,7 @@ const (
 	exportBufferBytes = 32 << 10
 	// exportWriteTimeout bounds one write, not the whole export.
 	exportWriteTimeout = time.Minute
-	csvTimeLayout      = "2006-01-02T15:04:05.000Z07:00"
 )
-
-var csvHeader = []string{
-	"id", "created_at", "initiator", "members", "action", "test", "vote", "outcome", "reason", "held_up_by", "group",
-	"execution", "missed_by", "rounds", "split_bound", "predicted_go", "vote_by", "execute_at", "execute_not_after",
-}
 
 type exportInput struct {
 	FilterInput
@@ -39,21 +31,28 @@ func (s *server) exportDecisions(_ context.Context, input *exportInput) (*huma.S
 		return nil, err
 	}
 	return newStreamResponse(func(writer http.ResponseWriter, request *http.Request) {
-		if !s.exports.tryAcquire() {
+		if !s.exports.TryAcquire(1) {
 			s.describeError(newBusyError("the limit of %d concurrent exports is reached", maxExports)).write(writer)
 			return
 		}
-		defer s.exports.release()
-		if err := s.writeExport(request.Context(), writer, selected, input.Format); err != nil {
+		defer s.exports.Release(1)
+		body := &exportWriter{ResponseWriter: writer}
+		output := bufio.NewWriterSize(body, exportBufferBytes)
+		switch err := s.writeExport(request.Context(), writer.Header(), output, selected, input.Format); {
+		case err == nil:
+		case !body.hasWritten:
+			s.describeError(err).write(writer)
+		default:
 			s.Logger.Warn("export aborted", "error", err)
-			// Omitting the final chunk is the only way to tell the client that the body is incomplete.
+			fmt.Fprintf(output, "%s%.512q\n", client.ExportFailurePrefix, err.Error())
+			_, _ = output.Flush(), http.NewResponseController(writer).Flush() // A failure means that the client has gone.
+			// Omitting the final chunk is the only way to tell any HTTP client that the body is incomplete.
 			panic(http.ErrAbortHandler)
 		}
 	}), nil
 }
 
-func (s *server) writeExport(ctx context.Context, writer http.ResponseWriter, selected filter, format client.ExportFormat) error {
-	output := bufio.NewWriterSize(&deadlineWriter{writer}, exportBufferBytes)
+func (s *server) writeExport(ctx context.Context, header http.Header, output *bufio.Writer, selected filter, format client.ExportFormat) error {
 	contentType, encode := "application/jsonl", json.NewEncoder(output).Encode
 	writeDecision := func(decision *client.Decision) error { return encode(decision) }
 	if format == client.FormatCSV {
@@ -65,10 +64,10 @@ func (s *server) writeExport(ctx context.Context, writer http.ResponseWriter, se
 			return err
 		}
 	}
-	writer.Header().Set("Content-Type", contentType)
+	header.Set("Content-Type", contentType)
 	for view, err := range s.scanDecisions(ctx, selected.from, selected.until) {
 		if err == nil && selected.matches(view) {
-			err = writeDecision(new(ConvertView(s.Backend.GetFleet(), *view)))
+			err = writeDecision(new(s.convertView(view)))
 		}
 		if err != nil {
 			return err
@@ -77,45 +76,16 @@ func (s *server) writeExport(ctx context.Context, writer http.ResponseWriter, se
 	return output.Flush()
 }
 
-type deadlineWriter struct{ writer http.ResponseWriter }
+// exportWriter gives each write its own deadline.
+type exportWriter struct {
+	http.ResponseWriter
+	hasWritten bool
+}
 
-func (w *deadlineWriter) Write(data []byte) (int, error) {
-	if err := http.NewResponseController(w.writer).SetWriteDeadline(time.Now().Add(exportWriteTimeout)); err != nil {
+func (w *exportWriter) Write(data []byte) (int, error) {
+	w.hasWritten = true
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(exportWriteTimeout)); err != nil {
 		return 0, err
 	}
-	return w.writer.Write(data)
-}
-
-func formatRow(d *client.Decision) []string {
-	formatNames := func(names []string) string { return escapeFormula(strings.Join(names, " ")) }
-	formatFloat := func(value float64) string { return strconv.FormatFloat(value, 'g', -1, 64) }
-	formatTime := func(t time.Time) string {
-		if t.IsZero() {
-			return ""
-		}
-		return t.Format(csvTimeLayout)
-	}
-	return []string{
-		d.ID, formatTime(d.CreatedAt), escapeFormula(d.Initiator), formatNames(d.Members), escapeFormula(d.Action),
-		strconv.FormatBool(d.Test), string(d.Vote), string(d.Outcome), string(d.Reason), formatNames(d.HeldUpBy), string(d.Group),
-		string(d.Execution), formatNames(d.MissedBy), strconv.Itoa(d.Rounds), formatFloat(d.SplitBound), formatFloat(d.PredictedGo),
-		formatTime(d.VoteBy), formatTime(d.ExecuteAt), formatTime(d.ExecuteNotAfter),
-	}
-}
-
-// escapeFormula puts an apostrophe before each character that a spreadsheet could take for the start of
-// a formula: at the start of the cell, and after a separator that another locale splits cells on.
-func escapeFormula(text string) string {
-	var escaped strings.Builder
-	escaped.Grow(len(text))
-	atCellStart := true
-	for _, r := range text {
-		if atCellStart && strings.ContainsRune("=+-@＝＋－＠", r) {
-			escaped.WriteByte('\'')
-		}
-		isSkipped := r == '"' || unicode.IsSpace(r) || !unicode.IsPrint(r)
-		atCellStart = strings.ContainsRune(";\t\r\n", r) || (atCellStart && isSkipped)
-		escaped.WriteRune(r)
-	}
-	return escaped.String()
+	return w.ResponseWriter.Write(data)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
 const (
@@ -26,6 +27,9 @@ type Hub struct {
 	// epoch distinguishes this process's cursors from those of earlier ones. It is never zero.
 	epoch  uint64
 	closed chan struct{}
+	// OnControllerChange, if set before the first request, is called with no lock held after a controller
+	// connects or disconnects. Calls can overlap, so it reads the state with CountListeners.
+	OnControllerChange func()
 
 	mutex sync.Mutex
 	// ring holds the entry with sequence s at index (s-1) % ringSize.
@@ -34,8 +38,9 @@ type Hub struct {
 	// actionable holds each live decision's proposed or execute event, even after the ring drops it.
 	// The engine's limit on live decisions bounds it.
 	actionable map[decision.ID]*entry
-	listeners  map[*listener]struct{}
-	waiters    map[decision.ID][]chan struct{}
+	// listeners is in order of connection.
+	listeners []*listener
+	waiters   map[decision.ID][]chan struct{}
 }
 
 // entry is an immutable published event.
@@ -43,6 +48,8 @@ type entry struct {
 	decision.Event
 	sequence    uint64
 	publishedAt time.Time
+	// expiresAt is on the monotonic clock, and no earlier than the end of the execution window.
+	expiresAt time.Time
 }
 
 func (e *entry) isActionable() bool {
@@ -50,15 +57,16 @@ func (e *entry) isActionable() bool {
 }
 
 type listener struct {
-	role client.Role
-	wake chan struct{}
+	role       client.Role
+	wake       chan struct{}
+	disconnect func()
 }
 
 // NewHub returns an empty hub. now is the station's wall clock, and must be safe for concurrent use.
 func NewHub(now func() time.Time) *Hub {
 	return &Hub{
 		now: now, startedAt: now().UTC(), epoch: rand.Uint64() | 1, closed: make(chan struct{}),
-		actionable: map[decision.ID]*entry{}, listeners: map[*listener]struct{}{}, waiters: map[decision.ID][]chan struct{}{},
+		actionable: map[decision.ID]*entry{}, waiters: map[decision.ID][]chan struct{}{},
 	}
 }
 
@@ -73,14 +81,16 @@ func (h *Hub) Publish(events []decision.Event) {
 	defer h.mutex.Unlock()
 	for _, event := range events {
 		view := &event.View
-		view.Spec.Members, view.HeldUpBy, view.MissedBy = slices.Clone(view.Spec.Members), slices.Clone(view.HeldUpBy), slices.Clone(view.MissedBy)
+		for _, stations := range []*[]fleet.StationID{&view.Spec.Members, &view.HeldUpBy, &view.MissedBy, &view.MissingVotes, &view.FailedBy, &view.Unreported} {
+			*stations = slices.Clone(*stations)
+		}
 		h.lastSequence++
-		h.addEntry(&entry{Event: event, sequence: h.lastSequence, publishedAt: now})
+		h.addEntry(&entry{Event: event, sequence: h.lastSequence, publishedAt: now, expiresAt: time.Now().Add(view.Spec.Deadline + decision.ExecuteWindow)})
 		for _, waiter := range h.waiters[view.Spec.ID] {
 			notify(waiter)
 		}
 	}
-	for listener := range h.listeners {
+	for _, listener := range h.listeners {
 		notify(listener.wake)
 	}
 }
@@ -103,7 +113,7 @@ func (h *Hub) CountListeners(role client.Role) int {
 
 func (h *Hub) countListenersLocked(role client.Role) int {
 	count := 0
-	for listener := range h.listeners {
+	for _, listener := range h.listeners {
 		if listener.role == role {
 			count++
 		}
@@ -133,9 +143,8 @@ func (h *Hub) addEntry(added *entry) {
 		delete(h.actionable, id)
 	}
 	if added.sequence%128 == 0 {
-		// The engine decides whether a window is open. The margin only absorbs wall-clock steps.
-		cutoff := added.publishedAt.Add(-clockMargin)
-		maps.DeleteFunc(h.actionable, func(_ decision.ID, e *entry) bool { return e.View.Spec.ExecuteNotAfter().Before(cutoff) })
+		now := time.Now()
+		maps.DeleteFunc(h.actionable, func(_ decision.ID, e *entry) bool { return e.expiresAt.Before(now) })
 	}
 }
 
@@ -152,17 +161,23 @@ type subscription struct {
 }
 
 // subscribe registers a listener. Each role has its own limit, so observers cannot lock a controller out.
-func (h *Hub) subscribe(role client.Role, from cursor) (subscription, error) {
+// Nor can abandoned controller streams: at the limit, the oldest one is disconnected.
+func (h *Hub) subscribe(role client.Role, from cursor, disconnect func()) (subscription, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.isClosed() {
 		return subscription{}, errStopping
 	}
 	if h.countListenersLocked(role) == maxListeners {
-		return subscription{}, newBusyError("the limit of %d event listeners with role %s is reached", maxListeners, role)
+		if role != client.RoleController {
+			return subscription{}, newBusyError("the limit of %d event listeners with role %s is reached", maxListeners, role)
+		}
+		oldest := slices.IndexFunc(h.listeners, func(l *listener) bool { return l.role == role })
+		h.listeners[oldest].disconnect()
+		h.listeners = slices.Delete(h.listeners, oldest, oldest+1)
 	}
-	result := subscription{listener: &listener{role: role, wake: make(chan struct{}, 1)}, position: from}
-	h.listeners[result.listener] = struct{}{}
+	result := subscription{listener: &listener{role: role, wake: make(chan struct{}, 1), disconnect: disconnect}, position: from}
+	h.listeners = append(h.listeners, result.listener)
 	if result.resumed = from.epoch == h.epoch && h.holdsSuccessorsLocked(from.sequence); !result.resumed {
 		result.position = cursor{epoch: h.epoch, sequence: h.lastSequence, time: h.now()}
 		result.backlog = h.collectBacklogLocked(from.time)
@@ -186,7 +201,13 @@ func (h *Hub) collectBacklogLocked(since time.Time) []*entry {
 func (h *Hub) unsubscribe(removed *listener) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	delete(h.listeners, removed)
+	h.listeners = slices.DeleteFunc(h.listeners, func(l *listener) bool { return l == removed })
+}
+
+func (h *Hub) reportControllerChange(role client.Role) {
+	if role == client.RoleController && h.OnControllerChange != nil {
+		h.OnControllerChange()
+	}
 }
 
 // appendEntries appends the entries after sequence. ok is false if the ring has overwritten any of them.

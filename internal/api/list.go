@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"context"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
 const (
@@ -21,12 +19,13 @@ const (
 
 // FilterInput is exported because huma ignores the fields of an unexported embedded struct.
 type FilterInput struct {
-	Since     string `query:"since" doc:"Earliest creation time, inclusive (RFC 3339)."`
-	Until     string `query:"until" doc:"Latest creation time, exclusive (RFC 3339)."`
-	Outcome   string `query:"outcome" enum:"pending,go,no_go,abstained,unsaved,recovering,unknown,expired"`
-	Group     string `query:"group" enum:"all_go,all_no_go,uncertain,split"`
-	Execution string `query:"execution" enum:"scheduled,due,executed,missed,unknown"`
-	Member    string `query:"member" doc:"A station name."`
+	Since        string `query:"since" doc:"Earliest creation time, inclusive (RFC 3339)."`
+	Until        string `query:"until" doc:"Latest creation time, exclusive (RFC 3339)."`
+	Outcome      string `query:"outcome" enum:"pending,go,no_go,abstained,unsaved,recovering,unknown,expired"`
+	Group        string `query:"group" enum:"all_go,all_no_go,uncertain,split"`
+	Execution    string `query:"execution" enum:"scheduled,due,executed,missed,unknown"`
+	Confirmation string `query:"confirmation" enum:"pending,completed,failed,unconfirmed"`
+	Member       string `query:"member" doc:"The name that a member has now, or had at the time of the decision."`
 }
 
 type listInput struct {
@@ -39,11 +38,13 @@ type listInput struct {
 type filter struct {
 	from decision.ID
 	// until is zero for no upper bound.
-	until     time.Time
-	status    decision.Status
-	group     client.Group
-	execution decision.Execution
-	member    fleet.StationID
+	until        time.Time
+	status       decision.Status
+	group        client.Group
+	execution    decision.Execution
+	confirmation decision.Confirmation
+	// hasMember is nil for any members.
+	hasMember func(*decision.Spec) bool
 }
 
 func (s *server) parseFilter(input FilterInput) (filter, error) {
@@ -55,25 +56,26 @@ func (s *server) parseFilter(input FilterInput) (filter, error) {
 	if err != nil {
 		return filter{}, err
 	}
+	if input.Until != "" && until.IsZero() {
+		until = time.Unix(0, 0) // As early as any ID, where the zero time would mean no bound.
+	}
 	result := filter{
-		from: findFirstID(since), until: until,
+		confirmation: decision.Confirmation(input.Confirmation),
+		from:         findFirstID(since), until: until,
 		status: decision.Status(input.Outcome), group: client.Group(input.Group), execution: decision.Execution(input.Execution),
 	}
 	if input.Member != "" {
-		station := s.Backend.GetFleet().FindByName(input.Member)
-		if station == nil {
-			return filter{}, decision.NewError(decision.CodeInvalid, "member", "no station is named %.64q", input.Member)
-		}
-		result.member = station.ID
+		result.hasMember, err = s.newMemberFilter(input.Member)
 	}
-	return result, nil
+	return result, err
 }
 
 func (f *filter) matches(view *decision.View) bool {
 	return (f.status == "" || f.status == view.Status) &&
 		(f.group == "" || f.group == client.Group(view.Group)) &&
 		(f.execution == "" || f.execution == view.Execution) &&
-		(f.member == 0 || slices.Contains(view.Spec.Members, f.member))
+		(f.confirmation == "" || f.confirmation == view.Confirmation) &&
+		(f.hasMember == nil || f.hasMember(&view.Spec))
 }
 
 func (s *server) listDecisions(ctx context.Context, input *listInput) (*response[client.Page], error) {
@@ -96,7 +98,7 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 			break
 		}
 		if selected.matches(view) {
-			page.Decisions = append(page.Decisions, ConvertView(s.Backend.GetFleet(), *view))
+			page.Decisions = append(page.Decisions, s.convertView(view))
 		}
 	}
 	return &response[client.Page]{page}, nil

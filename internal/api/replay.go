@@ -63,5 +63,9 @@ func regenerateEvents(view *decision.View, since time.Time) []decision.Event {
 	for _, member := range view.MissedBy {
 		events = append(events, decision.Event{Type: decision.EventMissed, View: *view, Member: member})
 	}
+	isAlarm := view.Confirmation == decision.ConfirmationFailed || view.Confirmation == decision.ConfirmationUnconfirmed
+	if isAlarm || wasLive && view.Confirmation == decision.ConfirmationCompleted {
+		events = append(events, decision.Event{Type: decision.EventType(view.Confirmation), View: *view})
+	}
 	return events
 }

@@ -34,9 +34,10 @@ func (s *server) newRouter() http.Handler {
 				SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}},
 			},
 		},
-		Formats:                      huma.DefaultFormats,
+		Formats:                      map[string]huma.Format{"application/json": strictJSONFormat, "json": strictJSONFormat},
 		RejectUnknownQueryParameters: true,
 	})
+	router.UseMiddleware(s.requireUnambiguousQuery)
 	s.registerOperations(router)
 
 	// huma's own document routes fill their caches without a lock.
@@ -49,6 +50,11 @@ func (s *server) newRouter() http.Handler {
 		}
 		writer.Header().Set("Content-Type", "application/openapi+json")
 		_, _ = writer.Write(document)
+	})
+	// The pattern for GET also matches HEAD, whose response would swallow an execute.
+	mux.HandleFunc("HEAD /v1/events", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Allow", http.MethodGet)
+		writer.WriteHeader(http.StatusMethodNotAllowed)
 	})
 	if s.Metrics != nil {
 		mux.Handle("GET /metrics", s.Metrics)
@@ -69,11 +75,19 @@ func (s *server) registerOperations(router huma.API) {
 		OperationID: "list", Method: http.MethodGet, Path: "/v1/decisions", Summary: "List stored decisions, oldest first",
 	})
 	register(s, router, s.getDecision, huma.Operation{
-		OperationID: "get", Method: http.MethodGet, Path: "/v1/decisions/{id}", Summary: "Get a decision, or wait for its outcome",
+		OperationID: "get", Method: http.MethodGet, Path: "/v1/decisions/{id}", Summary: "Get a decision, or wait for its outcome or confirmation",
 	})
 	register(s, router, s.castVote, huma.Operation{
 		OperationID: "vote", Method: http.MethodPost, Path: "/v1/decisions/{id}/vote",
 		Summary: "Cast this station's vote", Description: "Answers once the vote is on disk. The first vote is final.",
+	})
+	register(s, router, s.cancelDecision, huma.Operation{
+		OperationID: "cancel", Method: http.MethodPost, Path: "/v1/decisions/{id}/cancel",
+		Summary: "Cancel a decision before its commit_at", Description: "Answers once the cancellation is on disk. No member then executes.",
+	})
+	register(s, router, s.reportResult, huma.Operation{
+		OperationID: "result", Method: http.MethodPost, Path: "/v1/decisions/{id}/result",
+		Summary: "Report what the equipment did", Description: "Answers once the result is on disk. The first result is final.",
 	})
 	register(s, router, s.inspectDecision, huma.Operation{
 		OperationID: "inspect", Method: http.MethodGet, Path: "/v1/decisions/{id}/inspection",

@@ -1,13 +1,13 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pelham-grid/gonogo/client"
 )
@@ -36,15 +36,17 @@ type Config struct {
 	DisableAuth bool
 	// Metrics, if set, is served at /metrics, behind the token.
 	Metrics http.Handler
-	Logger  *slog.Logger
+	// NameHistory, if set, supplies the names that stations had before the current fleet file.
+	NameHistory NameHistory
+	// GetDiskFault, if set, returns why the station cannot write, or nil.
+	GetDiskFault func() error
+	Logger       *slog.Logger
 }
 
 type server struct {
 	Config
-	waiters, exports semaphore
+	waiters, exports *semaphore.Weighted
 }
-
-type connectionKey struct{}
 
 // NewServer returns a server with its handler, limits and timeouts set. The caller may set TLSConfig,
 // and calls Serve or ServeTLS.
@@ -55,51 +57,20 @@ func NewServer(config Config) (*http.Server, error) {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	s := &server{
-		Config: config, waiters: make(semaphore, maxWaiters), exports: make(semaphore, maxExports),
-	}
+	s := &server{Config: config, waiters: semaphore.NewWeighted(maxWaiters), exports: semaphore.NewWeighted(maxExports)}
+	connections := &connectionTable{limit: getConnectionLimit(), byConnection: map[net.Conn]*trackedConnection{}}
 	// With HTTP/1 a stream is one TCP connection, so a stalled export cannot delay an execute.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Server{
-		Handler:        s.requireAuthorization(s.newRouter()),
+		Handler:        s.requireAuthorization(trackConnectionUse(s.newRouter())),
 		Protocols:      &protocols,
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   client.MaxWait + 2*backendTimeout, // Streams replace it before each write.
 		IdleTimeout:    2 * time.Minute,
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
-		ConnState:      newConnectionLimiter(),
-		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, connection)
-		},
+		ConnState:      connections.handleStateChange,
+		ConnContext:    connections.addConnection,
 	}, nil
 }
-
-func newConnectionLimiter() func(net.Conn, http.ConnState) {
-	var openCount atomic.Int32
-	return func(connection net.Conn, state http.ConnState) {
-		switch state {
-		case http.StateNew:
-			if openCount.Add(1) > maxConnections {
-				connection.Close()
-			}
-		case http.StateClosed, http.StateHijacked:
-			openCount.Add(-1)
-		}
-	}
-}
-
-// semaphore limits concurrency by refusal, never by queueing.
-type semaphore chan struct{}
-
-func (s semaphore) tryAcquire() bool {
-	select {
-	case s <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s semaphore) release() { <-s }

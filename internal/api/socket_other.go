@@ -9,3 +9,5 @@ import (
 
 // setUserTimeout does nothing: TCP_USER_TIMEOUT is specific to Linux.
 func setUserTimeout(net.Conn, time.Duration) error { return nil }
+
+func getConnectionLimit() int { return maxConnections }

@@ -25,6 +25,11 @@ func (s *server) getStatus(ctx context.Context, _ *struct{}) (*response[client.S
 	}
 	status := convertStatus(s.Backend.GetFleet(), engineStatus)
 	status.Station, status.Version, status.StartedAt = s.Station, s.Version, s.Hub.startedAt
+	if s.GetDiskFault != nil {
+		if fault := s.GetDiskFault(); fault != nil {
+			status.DiskFault = fault.Error()
+		}
+	}
 	status.Controllers, status.Observers = s.Hub.CountListeners(client.RoleController), s.Hub.CountListeners(client.RoleObserver)
 	return &response[client.Status]{status}, nil
 }

@@ -56,8 +56,9 @@ func Run(ctx context.Context, config Config, options Options) error {
 	d := &daemon{config: config, options: options, logger: options.Logger.With("station", config.Station)}
 	d.driver = &driver{
 		readClock: options.Clock, hub: api.NewHub(d.readWallClock), metrics: newMetrics(), logger: d.logger,
-		batches: make(chan *decision.Batch, 1), drained: make(chan struct{}), saveWaiters: map[decision.ID]chan struct{}{},
+		batches: make(chan *decision.Batch, 1), drained: make(chan struct{}), answers: map[decision.ID]*pendingAnswer{},
 	}
+	d.driver.hub.OnControllerChange = d.driver.updateControllerState
 	if err := d.openComponents(ctx, logs); err != nil {
 		return errors.Join(err, d.closeSockets(), d.closeStore())
 	}
@@ -84,8 +85,8 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 		return err
 	}
 	d.server, err = listenHTTP(&d.config, api.Config{
-		Backend: d.driver, Hub: d.driver.hub, Station: d.config.Station, Version: getVersion(),
-		Metrics: d.driver.metrics.newHandler(d.driver, logs), Logger: d.logger,
+		Backend: d.driver, Hub: d.driver.hub, Station: member.self.Name, Version: getVersion(),
+		Metrics: d.driver.metrics.newHandler(d.driver, logs), GetDiskFault: d.driver.getDiskFault, Logger: d.logger,
 	})
 	if err != nil {
 		return err

@@ -35,11 +35,9 @@ type driver struct {
 	// drained closes once the process may exit.
 	drained chan struct{}
 
-	mutex  sync.Mutex
-	engine *engine.Engine
-	// saveWaiters has a channel for each decision that a request waits on. It closes once the
-	// decision is saved, or the driver stops.
-	saveWaiters                      map[decision.ID]chan struct{}
+	mutex                            sync.Mutex
+	engine                           *engine.Engine
+	answers                          map[decision.ID]*pendingAnswer
 	isDraining, isDrained, isStopped bool
 }
 
@@ -61,6 +59,13 @@ func (d *driver) callEngine(input func(now clock.Now) error) error {
 		for index := range output.Events {
 			d.metrics.countEvent(&output.Events[index])
 			logEvent(d.logger, d.fleet.Load(), &output.Events[index])
+		}
+	}
+	for _, answer := range output.Answers {
+		if pending := d.answers[answer.ID]; pending != nil {
+			pending.refusal = answer.Err
+			close(pending.done)
+			delete(d.answers, answer.ID)
 		}
 	}
 	if output.Batch != nil {
@@ -121,12 +126,6 @@ func (d *driver) runWriter() {
 		isFailing = err != nil
 		_ = d.callEngine(func(now clock.Now) error {
 			d.engine.CompleteSync(now, err)
-			for id, saved := range d.saveWaiters {
-				if d.engine.IsSaved(id) {
-					close(saved)
-					delete(d.saveWaiters, id)
-				}
-			}
 			return nil
 		})
 	}
@@ -138,7 +137,7 @@ func (d *driver) stop() {
 	defer d.mutex.Unlock()
 	d.isStopped = true
 	close(d.batches)
-	for _, saved := range d.saveWaiters {
-		close(saved)
+	for _, pending := range d.answers {
+		close(pending.done)
 	}
 }

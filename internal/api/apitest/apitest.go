@@ -3,6 +3,7 @@ package apitest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -27,13 +28,15 @@ const Token = "test-token"
 
 // Script is the state that a test controls.
 type Script struct {
-	// Err, if set, is returned by Open, Vote, Plan and List.
+	// Err, if set, is returned by every write, and by Plan and List.
 	Err error
 	// OpenedStatus is the status that Open gives a decision; pending if empty.
 	OpenedStatus decision.Status
-	Status       engine.Status
-	Plans        decision.PlanTable
-	Reports      []decision.MemberReport
+	// IsRepeat is returned by Open.
+	IsRepeat bool
+	Status   engine.Status
+	Plans    decision.PlanTable
+	Reports  []decision.MemberReport
 	// Requests and Confirmed record the calls of Open and Plan, and the successful ones of ConfirmExecute.
 	Requests  []decision.Request
 	Confirmed []decision.ID
@@ -115,11 +118,15 @@ func (s *Station) Update(change func(*Script)) {
 }
 
 // NewView returns a decision among all three stations, with vote_by 10 s and the deadline 20 s after createdAt.
+// A saved outcome is unanimous.
 func NewView(createdAt time.Time, serial uint16, status decision.Status) decision.View {
-	return decision.View{Status: status, Spec: decision.Spec{
+	groups := map[decision.Status]protocol.Group{
+		decision.StatusGo: protocol.GroupAllGo, decision.StatusNoGo: protocol.GroupAllNoGo, decision.StatusAbstained: protocol.GroupAllNoGo,
+	}
+	return decision.View{Status: status, Group: groups[status], Spec: decision.Spec{
 		ID:      decision.NewID(createdAt, 1, [decision.IDRandomBytes]byte{byte(serial >> 8), byte(serial)}),
 		Members: []fleet.StationID{1, 2, 3}, Action: "close tie", Rounds: 50, PredictedGo: 0.995,
-		VoteBy: 10 * time.Second, Deadline: 20 * time.Second,
+		VoteBy: 10 * time.Second, CommitAt: 12 * time.Second, Deadline: 20 * time.Second,
 	}}
 }
 
@@ -150,30 +157,40 @@ func (s *Station) recordRequest(request decision.Request) (script Script) {
 }
 
 // Open implements api.Backend.
-func (s *Station) Open(_ context.Context, request decision.Request) (decision.View, error) {
+func (s *Station) Open(_ context.Context, request decision.Request) (_ decision.View, isRepeat bool, _ error) {
 	script := s.recordRequest(request)
 	if script.Err != nil {
-		return decision.View{}, script.Err
+		return decision.View{}, false, script.Err
 	}
-	view := NewView(time.Now(), uint16(len(script.Requests)), decision.StatusPending)
-	view.Spec.Action, view.Vote = request.Action, request.Vote
-	if script.OpenedStatus != "" {
-		view.Status = script.OpenedStatus
-	}
+	view := NewView(time.Now(), uint16(len(script.Requests)), cmp.Or(script.OpenedStatus, decision.StatusPending))
+	view.Spec.Action, view.Spec.RetryOf, view.Vote, view.OpenedBy = request.Action, request.RetryOf, request.Vote, request.OpenedBy
 	s.Store(view)
-	return view, nil
+	return view, script.IsRepeat, nil
 }
 
 // Vote implements api.Backend.
-func (s *Station) Vote(ctx context.Context, id decision.ID, vote protocol.Vote) (decision.View, error) {
-	view, err := s.Get(ctx, id)
-	s.Update(func(script *Script) {
-		if script.Err != nil {
-			err = script.Err
-		}
+func (s *Station) Vote(ctx context.Context, id decision.ID, vote protocol.Vote, note string) (decision.View, error) {
+	return s.updateView(ctx, id, func(view *decision.View) { view.Vote, view.Note = vote, note })
+}
+
+// Cancel implements api.Backend.
+func (s *Station) Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error) {
+	return s.updateView(ctx, id, func(view *decision.View) {
+		view.Status, view.Reason, view.Group = decision.StatusNoGo, decision.ReasonCancelled, protocol.GroupAllNoGo
+		view.Note, view.CancelledBy = note, caller
 	})
+}
+
+// ReportResult implements api.Backend.
+func (s *Station) ReportResult(ctx context.Context, id decision.ID, result decision.Result) (decision.View, error) {
+	return s.updateView(ctx, id, func(view *decision.View) { view.Result = result })
+}
+
+func (s *Station) updateView(ctx context.Context, id decision.ID, change func(*decision.View)) (decision.View, error) {
+	view, err := s.Get(ctx, id)
+	s.Update(func(script *Script) { err = cmp.Or(script.Err, err) })
 	if err == nil {
-		view.Vote = vote
+		change(&view)
 		s.Store(view)
 	}
 	return view, err
@@ -221,13 +238,13 @@ func (s *Station) Plan(_ context.Context, request decision.Request) (decision.Pl
 }
 
 // ConfirmExecute implements api.Backend. The window is open while the stored execution is due.
-func (s *Station) ConfirmExecute(ctx context.Context, id decision.ID) (bool, error) {
+func (s *Station) ConfirmExecute(ctx context.Context, id decision.ID) (time.Duration, error) {
 	view, err := s.Get(ctx, id)
 	if err != nil || view.Execution != decision.ExecutionDue {
-		return false, err
+		return 0, err
 	}
 	s.Update(func(script *Script) { script.Confirmed = append(script.Confirmed, id) })
-	return true, nil
+	return decision.ExecuteWindow, nil
 }
 
 // GetStatus implements api.Backend.

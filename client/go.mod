@@ -1,0 +1,3 @@
+module github.com/pelham-grid/gonogo/client
+
+go 1.25.0

@@ -1,0 +1,86 @@
+package client
+
+import "time"
+
+// PlanRequest states a group and its constraints. The planner chooses whatever is zero.
+type PlanRequest struct {
+	Members     []string  `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent."`
+	Rounds      int       `json:"rounds,omitempty" minimum:"1" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
+	MaxRisk     float64   `json:"max_risk,omitempty" exclusiveMinimum:"0" doc:"Highest acceptable split probability. Excludes rounds."`
+	Deadline    Duration  `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h. Excludes execute_at."`
+	ExecuteAt   time.Time `json:"execute_at,omitzero" doc:"Time of execution, at most 1h ahead. Excludes deadline."`
+	VoteTime    Duration  `json:"vote_time,omitempty" format:"duration" doc:"Least time that each controller gets to vote; 1s if absent."`
+	RideThrough Duration  `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
+}
+
+// OpenRequest asks for a decision. The planner chooses whatever is zero of the risk (Rounds or MaxRisk)
+// and the time (Deadline or ExecuteAt).
+type OpenRequest struct {
+	Members        []string  `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent."`
+	Action         string    `json:"action" doc:"Text for the controllers, at most 256 bytes."`
+	Vote           Vote      `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote. If absent, it votes later like any member."`
+	Note           string    `json:"note,omitempty" doc:"With vote no: the reason, which every member sees. At most 120 bytes."`
+	Rounds         int       `json:"rounds,omitempty" minimum:"1" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
+	MaxRisk        float64   `json:"max_risk,omitempty" exclusiveMinimum:"0" doc:"Highest acceptable split probability. Excludes rounds."`
+	Deadline       Duration  `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h. Excludes execute_at."`
+	ExecuteAt      time.Time `json:"execute_at,omitzero" doc:"Time of execution, at most 1h ahead. Excludes deadline."`
+	VoteTime       Duration  `json:"vote_time,omitempty" format:"duration" doc:"Least time that each controller gets to vote; 1s if absent."`
+	RideThrough    Duration  `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
+	RetryOf        string    `json:"retry_of,omitempty" minLength:"1" doc:"ID of the previous attempt at this action. Refused while that one may have switched anything."`
+	Test           bool      `json:"test,omitempty" doc:"Run in full and never execute."`
+	IdempotencyKey string    `json:"idempotency_key,omitempty" minLength:"1" doc:"At most 128 bytes. A repeated request returns the first decision."`
+}
+
+// VoteRequest carries a controller's vote.
+type VoteRequest struct {
+	Vote Vote   `json:"vote" enum:"yes,no"`
+	Note string `json:"note,omitempty" doc:"With vote no: the reason, which every member sees. At most 120 bytes."`
+}
+
+// CancelRequest withdraws a station from a decision before its commit_at.
+type CancelRequest struct {
+	Note string `json:"note,omitempty" doc:"The reason, which every member sees. At most 120 bytes."`
+}
+
+// ResultRequest carries a controller's report after execute.
+type ResultRequest struct {
+	Result Result `json:"result" enum:"switched,failed"`
+}
+
+// Filter selects decisions. Zero fields match everything.
+type Filter struct {
+	// Since (inclusive) and Until (exclusive) bound the creation time.
+	Since, Until time.Time
+	Outcome      Outcome
+	Group        Group
+	Execution    Execution
+	Confirmation Confirmation
+	// Member is a station name.
+	Member string
+}
+
+// ListRequest asks for one page of decisions.
+type ListRequest struct {
+	Filter
+	// NewestFirst reverses the order, which is oldest first by default.
+	NewestFirst bool
+	// Limit is the page size: 100 if zero, at most 1,000.
+	Limit int
+	// PageToken is the previous page's NextPageToken.
+	PageToken string
+}
+
+// Page is one page of a listing.
+type Page struct {
+	Decisions     []Decision `json:"decisions"`
+	NextPageToken string     `json:"next_page_token,omitempty" doc:"Absent on the last page. With filters, an earlier page can be short or empty."`
+}
+
+// ExportFormat is the file format of an export.
+type ExportFormat string
+
+// Export formats.
+const (
+	FormatCSV       ExportFormat = "csv"
+	FormatJSONLines ExportFormat = "jsonl"
+)

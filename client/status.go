@@ -1,0 +1,58 @@
+package client
+
+import "time"
+
+// PeerStatus is the measured state of the path to one peer.
+type PeerStatus struct {
+	Station     string   `json:"station"`
+	Reachable   bool     `json:"reachable"`
+	RoundTrip   Duration `json:"round_trip"`
+	Loss        float64  `json:"loss"`
+	ClockOffset Duration `json:"clock_offset"`
+}
+
+// Counters count from the start of the station's process.
+type Counters struct {
+	Opened                  uint64 `json:"opened"`
+	Busy                    uint64 `json:"busy"`
+	Infeasible              uint64 `json:"infeasible"`
+	DatagramsSent           uint64 `json:"datagrams_sent"`
+	BytesSent               uint64 `json:"bytes_sent"`
+	DatagramsReceived       uint64 `json:"datagrams_received"`
+	DatagramsInvalid        uint64 `json:"datagrams_invalid"`
+	DatagramsUnknownVersion uint64 `json:"datagrams_unknown_version"`
+	SpecsRejected           uint64 `json:"specs_rejected"`
+	LevelsRefused           uint64 `json:"levels_refused"`
+}
+
+// AlarmCounts holds the numbers of decisions whose alarm is open at a station.
+type AlarmCounts struct {
+	Failed      int `json:"failed"`
+	Unconfirmed int `json:"unconfirmed"`
+	Missed      int `json:"missed"`
+	Split       int `json:"split"`
+	Unsaved     int `json:"unsaved"`
+}
+
+// Status is a snapshot of a station.
+type Status struct {
+	Station             string       `json:"station"`
+	Version             string       `json:"version"`
+	StartedAt           time.Time    `json:"started_at"`
+	Ready               bool         `json:"ready"`
+	NotReadyReason      string       `json:"not_ready_reason,omitempty"`
+	DiskFault           string       `json:"disk_fault,omitempty" doc:"Why the station cannot write, such as a full disk."`
+	FleetRevision       string       `json:"fleet_revision" doc:"Equal at stations that have the same fleet file."`
+	Draining            bool         `json:"draining"`
+	Relay               bool         `json:"relay"`
+	ClockOffset         Duration     `json:"clock_offset" doc:"This station's clock minus its peers' clocks."`
+	Utilization         float64      `json:"utilization" doc:"Reserved share of the area's capacity; at 1, new decisions get busy."`
+	LiveDecisions       int          `json:"live_decisions"`
+	RelayedDecisions    int          `json:"relayed_decisions"`
+	UnresolvedDecisions int          `json:"unresolved_decisions" doc:"Decisions still being reconciled or recovered."`
+	Controllers         int          `json:"controllers" doc:"Connected event listeners with the controller role."`
+	Observers           int          `json:"observers" doc:"Connected event listeners with the observer role."`
+	OpenAlarms          AlarmCounts  `json:"open_alarms"`
+	Counters            Counters     `json:"counters"`
+	Peers               []PeerStatus `json:"peers"`
+}

@@ -1,0 +1,81 @@
+package api
+
+import (
+	"slices"
+	"strconv"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// NameHistory holds the names that stations have had.
+type NameHistory interface {
+	// GetStationNames returns the names of a decision's time. An unknown station has the empty name.
+	GetStationNames(id decision.ID) func(fleet.StationID) string
+	// FindStationIDs returns every station that has or had name.
+	FindStationIDs(name string) []fleet.StationID
+}
+
+// stationNames names the stations of one decision.
+type stationNames struct {
+	fleet *fleet.Fleet
+	// findPastName may be nil.
+	findPastName func(fleet.StationID) string
+}
+
+func (s *server) getNames(id decision.ID) stationNames {
+	names := stationNames{fleet: s.Backend.GetFleet()}
+	if s.NameHistory != nil {
+		names.findPastName = s.NameHistory.GetStationNames(id)
+	}
+	return names
+}
+
+func (s *server) convertView(view *decision.View) client.Decision {
+	return s.getNames(view.Spec.ID).convertView(view)
+}
+
+// formatStation returns "#ID" for a station that no fleet file has named.
+func (n stationNames) formatStation(id fleet.StationID) string {
+	if n.findPastName != nil {
+		if name := n.findPastName(id); name != "" {
+			return name
+		}
+	}
+	if station := n.fleet.FindByID(id); station != nil {
+		return station.Name
+	}
+	return "#" + strconv.FormatUint(uint64(id), 10)
+}
+
+func (n stationNames) formatStations(ids []fleet.StationID) []string {
+	if len(ids) == 0 {
+		return nil
+	}
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = n.formatStation(id)
+	}
+	return names
+}
+
+// newMemberFilter returns a test for a member that has name now, or had it at the time of the decision.
+func (s *server) newMemberFilter(name string) (func(*decision.Spec) bool, error) {
+	name = norm.NFC.String(name)
+	current := s.Backend.GetFleet().FindByName(name)
+	var holders []fleet.StationID
+	if s.NameHistory != nil {
+		holders = s.NameHistory.FindStationIDs(name)
+	}
+	if current == nil && len(holders) == 0 {
+		return nil, decision.NewError(decision.CodeInvalid, "member", "no station is or was named %.128q", name)
+	}
+	return func(spec *decision.Spec) bool {
+		return slices.ContainsFunc(spec.Members, func(id fleet.StationID) bool {
+			return current != nil && id == current.ID || slices.Contains(holders, id) && s.getNames(spec.ID).formatStation(id) == name
+		})
+	}, nil
+}
