@@ -28,6 +28,7 @@ A second such signal exits at once.`,
 				return err
 			}
 			daemon.TuneRuntime()
+			cmd.Root().SetErr(daemon.TimeoutWriter{Output: cmd.ErrOrStderr()})
 			// The first signal cancels the command's context, and must only start a drain.
 			return daemon.Run(context.WithoutCancel(cmd.Context()), config, daemon.Options{Signals: signals})
 		},
@@ -36,8 +37,15 @@ A second such signal exits at once.`,
 	node.AddCommand(&cobra.Command{
 		Use:   "check",
 		Short: "Check a station's configuration and the files that it names, changing nothing",
-		Args:  cobra.NoArgs,
+		Long: `Check a station's configuration and the files that it names, changing nothing.
+
+The station's user must be able to read those files and to write to the data directory.
+Run by root, the check switches to the owner of the key file.`,
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := daemon.SwitchToStationUser(configPath); err != nil {
+				return err
+			}
 			summary, err := daemon.CheckConfig(configPath)
 			if err != nil {
 				return err
@@ -45,6 +53,11 @@ A second such signal exits at once.`,
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is valid: %s\n", configPath, summary)
 			return err
 		},
+	}, &cobra.Command{
+		Use:   "wait-for-clock",
+		Short: "Wait until a time daemon has synchronized the clock, or fail 3 minutes after boot",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return daemon.WaitForClockSync(cmd.Context()) },
 	})
 	return node
 }

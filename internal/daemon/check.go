@@ -1,10 +1,14 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/internal/store"
 )
@@ -21,22 +25,42 @@ func CheckConfig(path string) (summary string, err error) {
 		return "", file.locateErrors(err)
 	}
 	member, memberErr := loadMembership(config)
+	directoryErr := checkWritableDirectory(config.DataDirectory)
 	if memberErr == nil {
-		if err := store.CheckDirectory(config.DataDirectory, member.self.ID); err != nil {
-			memberErr = newFieldError("data_directory", "%s: %w", config.DataDirectory, err)
-		}
+		memberErr = checkListenFamily(config, member)
+		directoryErr = cmp.Or(directoryErr, store.CheckDirectory(config.DataDirectory, member.self.ID))
 	}
-	_, tokenErr := loadToken(config)
-	if errors.Is(tokenErr, os.ErrNotExist) {
-		tokenErr = nil // The station generates it.
+	if directoryErr != nil {
+		directoryErr = newFieldError("data_directory", "%s: %w", config.DataDirectory, directoryErr)
 	}
+	tokenErr := checkToken(config)
 	certificate, certificateErr := loadCertificate(config)
 	if certificate != nil && time.Now().After(certificate.Leaf.NotAfter) {
 		certificateErr = newFieldError("api.tls_certificate_file", "the certificate expired at %s", certificate.Leaf.NotAfter.Format(time.RFC3339))
 	}
-	if err := errors.Join(memberErr, tokenErr, certificateErr); err != nil {
+	if err := errors.Join(memberErr, directoryErr, tokenErr, certificateErr); err != nil {
 		return "", file.locateErrors(err)
 	}
 	return fmt.Sprintf("station %s (ID %d) of %d, UDP on %s, API on %s",
 		member.self.Name, member.self.ID, len(member.fleet.Stations()), member.getUDPAddress(config), config.API.ListenAddress), nil
+}
+
+// checkToken accepts an absent token file that the station can generate.
+func checkToken(config *Config) error {
+	directory := filepath.Dir(config.GetTokenFile())
+	_, err := loadToken(config)
+	switch {
+	case directory == filepath.Clean(config.DataDirectory):
+		// The check of data_directory covers these.
+		if errors.Is(err, os.ErrNotExist) || checkWritableDirectory(directory) != nil {
+			return nil
+		}
+	case errors.Is(err, os.ErrNotExist):
+		// The station creates no directory for the token.
+		if err = unix.Access(directory, unix.W_OK|unix.X_OK); err != nil && directory != serviceStateDirectory {
+			return newFieldError("api.token_file", "%s is absent and cannot be generated: %w", config.GetTokenFile(), err)
+		}
+		return nil
+	}
+	return err
 }

@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -18,7 +19,8 @@ const (
 	logFlushTimeout = time.Second
 )
 
-// logQueue keeps a blocked log reader from stalling the engine. It drops lines when it is full.
+// logQueue keeps a blocked log reader from stalling the engine. It drops lines when it is full,
+// and those that output refuses.
 type logQueue struct {
 	// lines ends with a nil element.
 	lines        chan []byte
@@ -31,7 +33,9 @@ func newLogQueue(output io.Writer) *logQueue {
 	go func() {
 		defer close(queue.flushed)
 		for line := <-queue.lines; line != nil; line = <-queue.lines {
-			_, _ = output.Write(line) // There is nowhere to report a failure.
+			if _, err := output.Write(line); err != nil {
+				queue.droppedLines.Add(1)
+			}
 		}
 	}()
 	return queue
@@ -55,6 +59,17 @@ func (q *logQueue) close() {
 	}
 }
 
+// TimeoutWriter abandons a write after logFlushTimeout, so that a station whose log reader has
+// stalled can still exit after printing its last error.
+type TimeoutWriter struct{ Output io.Writer }
+
+// Write never fails.
+func (w TimeoutWriter) Write(line []byte) (int, error) {
+	queue := newLogQueue(w.Output)
+	defer queue.close()
+	return queue.Write(line)
+}
+
 func newLogger(config LogConfig, output io.Writer) *slog.Logger {
 	var level slog.Level
 	_ = level.UnmarshalText([]byte(config.Level)) // Config.validate has parsed it.
@@ -75,6 +90,10 @@ func logEvent(logger *slog.Logger, stations *fleet.Fleet, event *decision.Event)
 		level, message = slog.LevelError, "a member missed execution"
 	case event.Type == decision.EventUnsaved:
 		level, message = slog.LevelError, "the outcome is not on disk at the deadline"
+	case event.Type == decision.EventFailed:
+		level, message = slog.LevelError, "a member failed to switch"
+	case event.Type == decision.EventUnconfirmed:
+		level, message = slog.LevelError, "a member has not confirmed execution"
 	case isUncertainResult(event):
 		level, message = slog.LevelWarn, "the group's outcome is uncertain"
 	case event.Type == decision.EventReconciled:
@@ -91,7 +110,25 @@ func logEvent(logger *slog.Logger, stations *fleet.Fleet, event *decision.Event)
 	if member := stations.FindByID(event.Member); member != nil {
 		attributes = append(attributes, "member", member.Name)
 	}
+	if event.Type == decision.EventFailed {
+		attributes = append(attributes, "failed_by", joinStationNames(stations, view.FailedBy))
+	}
+	if event.Type == decision.EventUnconfirmed {
+		attributes = append(attributes, "unreported", joinStationNames(stations, view.Unreported))
+	}
 	logger.Log(context.Background(), level, message, attributes...)
+}
+
+// joinStationNames gives the ID of a station that has left the fleet.
+func joinStationNames(stations *fleet.Fleet, ids []fleet.StationID) string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = fmt.Sprint("#", id)
+		if station := stations.FindByID(id); station != nil {
+			names[index] = station.Name
+		}
+	}
+	return fleet.JoinNames(names, ',')
 }
 
 func isUncertainResult(event *decision.Event) bool {

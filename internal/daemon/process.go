@@ -9,8 +9,10 @@ import (
 	"syscall"
 )
 
-// NotifySignals returns the process's SIGHUP, SIGINT and SIGTERM, for Options.Signals.
+// NotifySignals returns the process's SIGHUP, SIGINT and SIGTERM, for Options.Signals. It also
+// ignores SIGPIPE, with which Go would end the process once the reader of standard error has exited.
 func NotifySignals() <-chan os.Signal {
+	signal.Ignore(syscall.SIGPIPE)
 	signals := make(chan os.Signal, 4)
 	signal.Notify(signals, syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)
 	return signals

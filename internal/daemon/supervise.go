@@ -74,5 +74,9 @@ func (d *daemon) reloadMembership() error {
 	if member.self.ID != d.self {
 		return newFieldError("fleet_file", "the ID of station %s changed from %d to %d", d.config.Station, d.self, member.self.ID)
 	}
-	return d.driver.setMembership(member)
+	if err := d.driver.setMembership(member); err != nil {
+		return err
+	}
+	d.driver.socket.setSourceAddress(member.self.Address.Addr())
+	return nil
 }

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
@@ -13,74 +12,30 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/udpbatch"
 )
 
 const (
-	batchDatagrams = 32
+	batchDatagrams = udpbatch.Capacity
 	// receiveSlotBytes is above the largest valid datagram. A truncated one fails authentication.
 	receiveSlotBytes = 1280
 	// socketBufferBytes holds about two seconds of a relay's traffic, at the kernel's accounting.
 	socketBufferBytes = 1 << 20
 )
 
-// udpSocket moves batches of datagrams without allocating. Its system calls never block, so it
-// makes them without telling the Go scheduler, which would wake another thread for each.
+// udpSocket moves batches of datagrams without allocating.
 type udpSocket struct {
 	connection *net.UDPConn
 	raw        syscall.RawConn
-	descriptor uintptr
-	isIPv6     bool
+	descriptor int
 	// receiveBufferBytes is what the kernel granted, which net.core.rmem_max caps silently.
 	receiveBufferBytes int
 	sendErrors         atomic.Uint64
+	// source is the preferred source address, or the zero address.
+	source atomic.Pointer[netip.Addr]
 
-	incoming, outgoing messageBatch
-	payloads           [batchDatagrams][receiveSlotBytes]byte
-}
-
-// messageHeader is the kernel's struct mmsghdr.
-type messageHeader struct {
-	unix.Msghdr
-	length uint32
-}
-
-type messageBatch struct {
-	headers [batchDatagrams]messageHeader
-	vectors [batchDatagrams]unix.Iovec
-	// addresses has room for either address family.
-	addresses [batchDatagrams]unix.RawSockaddrInet6
-}
-
-func (b *messageBatch) setPayload(index int, payload []byte) {
-	b.vectors[index].Base = unsafe.SliceData(payload)
-	b.vectors[index].SetLen(len(payload))
-	b.headers[index].Msghdr = unix.Msghdr{
-		Name: (*byte)(unsafe.Pointer(&b.addresses[index])), Namelen: unix.SizeofSockaddrInet6, Iov: &b.vectors[index], Iovlen: 1,
-	}
-}
-
-func getPortBytes(address *unix.RawSockaddrInet6) []byte {
-	return (*[2]byte)(unsafe.Pointer(&address.Port))[:]
-}
-
-func (b *messageBatch) getAddress(index int) netip.AddrPort {
-	raw := &b.addresses[index]
-	ip := netip.AddrFrom16(raw.Addr).Unmap()
-	if raw.Family == unix.AF_INET {
-		ip = netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(raw)).Addr)
-	}
-	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(getPortBytes(raw)))
-}
-
-// setAddress leaves an IPv6 address on an IPv4 socket for the kernel to refuse.
-func (b *messageBatch) setAddress(index int, address netip.AddrPort, isIPv6Socket bool) {
-	raw := &b.addresses[index]
-	if ip := address.Addr().Unmap(); ip.Is4() && !isIPv6Socket {
-		*(*unix.RawSockaddrInet4)(unsafe.Pointer(raw)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: ip.As4()}
-	} else {
-		*raw = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: ip.As16()}
-	}
-	binary.BigEndian.PutUint16(getPortBytes(raw), address.Port())
+	incoming *udpbatch.Receiver
+	outgoing udpbatch.Sender
 }
 
 func listenUDP(address netip.AddrPort) (*udpSocket, error) {
@@ -88,10 +43,8 @@ func listenUDP(address netip.AddrPort) (*udpSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := &udpSocket{connection: connection}
-	for index := range socket.payloads {
-		socket.incoming.setPayload(index, socket.payloads[index][:])
-	}
+	socket := &udpSocket{connection: connection, incoming: udpbatch.NewReceiver(receiveSlotBytes)}
+	socket.source.Store(&netip.Addr{})
 	if err := socket.configureOptions(); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
@@ -105,11 +58,11 @@ func (s *udpSocket) configureOptions() (err error) {
 	err = errors.Join(
 		s.connection.SetReadBuffer(socketBufferBytes),
 		s.connection.SetWriteBuffer(socketBufferBytes),
-		s.raw.Control(func(descriptor uintptr) { s.descriptor = descriptor }),
+		s.raw.Control(func(descriptor uintptr) { s.descriptor = int(descriptor) }),
 	)
-	domain, domainErr := unix.GetsockoptInt(int(s.descriptor), unix.SOL_SOCKET, unix.SO_DOMAIN)
-	doubledBytes, bufferErr := unix.GetsockoptInt(int(s.descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF)
-	s.isIPv6, s.receiveBufferBytes = domain == unix.AF_INET6, doubledBytes/2
+	domain, domainErr := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	doubledBytes, bufferErr := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	s.outgoing.IsIPv6, s.receiveBufferBytes = domain == unix.AF_INET6, doubledBytes/2
 	return errors.Join(err, domainErr, bufferErr)
 }
 
@@ -117,20 +70,24 @@ func (s *udpSocket) getLocalAddress() netip.AddrPort {
 	return s.connection.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
+// setSourceAddress makes a socket that is bound to all interfaces send from address whenever the host
+// has it. The kernel would choose the outgoing interface's first address, which a peer's firewall
+// may not admit. Binding address instead would fail behind NAT and while its interface is down.
+func (s *udpSocket) setSourceAddress(address netip.Addr) {
+	if s.getLocalAddress().Addr().IsUnspecified() {
+		s.source.Store(&address)
+	}
+}
+
 // receiveBatches calls handleBatch for each batch of datagrams, until the socket closes or
 // handleBatch returns false. handleBatch reads them with getDatagram.
 func (s *udpSocket) receiveBatches(handleBatch func(count int) bool) error {
 	var failure error
-	err := s.raw.Read(func(descriptor uintptr) (isDone bool) {
+	err := s.raw.Read(func(uintptr) (isDone bool) {
 		for {
-			count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&s.incoming.headers)), batchDatagrams, 0, 0, 0)
-			switch {
-			case errno == unix.EAGAIN:
-				return false
-			case errno != 0:
-				failure = errno
-				return true
-			case !handleBatch(int(count)):
+			var count int
+			switch count, failure = s.incoming.ReceiveBatch(s.descriptor); {
+			case failure != nil || count > 0 && !handleBatch(count):
 				return true
 			case count < batchDatagrams:
 				// The queue was emptied, and the next datagram makes the socket ready again.
@@ -146,25 +103,19 @@ func (s *udpSocket) receiveBatches(handleBatch func(count int) bool) error {
 }
 
 func (s *udpSocket) getDatagram(index int) (from netip.AddrPort, payload []byte) {
-	return s.incoming.getAddress(index), s.payloads[index][:s.incoming.headers[index].length]
+	datagram := s.incoming.GetDatagram(index)
+	return datagram.Source, datagram.Payload
 }
 
 // sendDatagrams drops and counts what the kernel refuses, as the network might. It is not safe for
 // concurrent use, nor after close.
 func (s *udpSocket) sendDatagrams(datagrams []engine.Datagram) {
-	for len(datagrams) > 0 {
-		count := min(len(datagrams), batchDatagrams)
-		for index := range count {
-			s.outgoing.setPayload(index, datagrams[index].Payload)
-			s.outgoing.setAddress(index, datagrams[index].Address, s.isIPv6)
+	source := *s.source.Load()
+	for index, datagram := range datagrams {
+		s.outgoing.AddDatagram(source, datagram.Address, datagram.Payload)
+		if s.outgoing.IsFull() || index == len(datagrams)-1 {
+			s.sendErrors.Add(uint64(s.outgoing.SendBatch(s.descriptor)))
 		}
-		sent, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, s.descriptor, uintptr(unsafe.Pointer(&s.outgoing.headers)), uintptr(count), 0, 0, 0)
-		if errno != 0 {
-			// An error refers to the first datagram only.
-			s.sendErrors.Add(1)
-			sent = 1
-		}
-		datagrams = datagrams[sent:]
 	}
 }
 
