@@ -22,6 +22,7 @@ require (
 	github.com/chromedp/chromedp v0.24.0
 	github.com/go-json-experiment/json v1.27.2
 	github.com/goccy/go-json v0.12.0
+	golang.org/x/time v0.16.0
 )
 
 require github.com/chromedp/cdproto v0.160.1 // indirect

@@ -75,3 +75,25 @@ but adds a lossy round trip to every handshake.
 Two bytes do not cover a relay with 20,000 peers and several sessions each. Indexes are assigned in sequence and may
 repeat; the receiver tries each session under an index. That needs the ciphertext intact after a failed attempt, so
 `Open` decrypts into its own buffer.
+
+## Two live holders of one key
+
+A spare started from a disk image looked like a restart: peers followed its address, it voted and executed, and the idle
+original was never heard again. The ordering above assumes that incarnations never overlap, so an overlap is the thing
+to prove.
+
+| Option | Verdict |
+|---|---|
+| Accept only the fleet address | Breaks NAT, and misses a clone at the same address (not built) |
+| Alarm when an earlier incarnation completes a handshake again | Sound, but an idle original never tries (kept as one source of proof) |
+| A disk identity in the hello | A block-level image copies it (not built) |
+| Probe the previous and the fleet address after a new incarnation | Chosen. Two answers, each to a challenge drawn after the other holder was heard, prove the overlap with no clock |
+| Keep the replaced session's keys, and count a new datagram 2 s later as a sign of life | Chosen too: it is the only evidence of a holder that can send but has lost its address |
+
+The second rule trades a possible false alarm for that case. The two-party model, whose network delays datagrams by up to
+minutes, hit it in 1 of 100 seeds; the cost is 12 s without a session, which equals a cut link. With restarts, address
+changes and 20% loss but no such delay, 20 seeds of 30 changes raised no alarm.
+
+A wrong guess: dropping the payloads of a cloned peer is enough. When the original comes back after the clone, the observer
+has reset its handles twice and the original never, so an old handle could name another decision. A conflict therefore
+renews the observer's own incarnation, and both ends start afresh.

@@ -34,6 +34,11 @@ const (
 	ReasonRefused Reason = "refused"
 	// ReasonNoController means that this station held the group back because no controller was connected.
 	ReasonNoController Reason = "no_controller"
+	// ReasonCloned means that a second live process holds the key of the member in HeldUpBy.
+	ReasonCloned Reason = "cloned"
+	// ReasonDuplicate means that the member in HeldUpBy holds another decision with the same idempotency
+	// key, which may have executed. Note is its ID.
+	ReasonDuplicate Reason = "duplicate"
 	// ReasonRecovered means that the outcome was proven by other members after a disk loss.
 	ReasonRecovered Reason = "recovered_from_group"
 	// ReasonDiskLost accompanies StatusUnknown.
@@ -66,6 +71,9 @@ type MemberReport struct {
 	protocol.Durable
 	Group     protocol.Group
 	Execution Execution
+	Result    Result
+	// VotedAt and ResultAt are those of the member's Record. Only an inspection collects them.
+	VotedAt, ResultAt time.Time
 }
 
 // Record is everything that a member stores about a decision.
@@ -89,8 +97,11 @@ type Record struct {
 	Result Result
 	// Switched and Failed are the members, this one included, that are known to have that Result on disk.
 	Switched, Failed protocol.MemberSet
-	Confirmation     Confirmation
-	Reports          []MemberReport
+	// SavedGo, SavedNoGo and Missed are the members that reconciliation has shown to have GO, another
+	// outcome, or ExecutionMissed on disk.
+	SavedGo, SavedNoGo, Missed protocol.MemberSet
+	Confirmation               Confirmation
+	Reports                    []MemberReport
 	// IdempotencyKey and RequestDigest are set at the initiator only.
 	IdempotencyKey string
 	RequestDigest  uint64

@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -73,6 +74,10 @@ const (
 	// CodeTooEarly means an inspection or a result before the deadline.
 	CodeTooEarly ErrorCode = "too_early"
 )
+
+// ErrPending means that a call changed nothing, and must be repeated once the disk or other members
+// have answered.
+var ErrPending = errors.New("the call waits for a read or for other members")
 
 // Error is a refusal that a controller can act on.
 type Error struct {

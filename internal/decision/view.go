@@ -69,15 +69,23 @@ func NewView(record *Record, self fleet.StationID) View {
 	if record.Confirmation == ConfirmationFailed || record.Confirmation == ConfirmationUnconfirmed {
 		view.Unreported = record.Spec.ListMembers(record.GetUnreported())
 	}
-	if record.Execution == ExecutionMissed {
-		view.MissedBy = append(view.MissedBy, self)
-	}
-	for _, report := range record.Reports {
-		if report.Execution == ExecutionMissed {
-			view.MissedBy = append(view.MissedBy, report.Station)
+	view.MissedBy = record.Spec.ListMembers(record.GetMissed(self))
+	return view
+}
+
+// GetMissed returns the members that are known, at the station self, to have missed execution.
+func (r *Record) GetMissed(self fleet.StationID) protocol.MemberSet {
+	missed := r.Missed
+	addMember := func(station fleet.StationID, execution Execution) {
+		if index, isMember := r.Spec.FindMember(station); isMember && execution == ExecutionMissed {
+			missed |= protocol.OnlyMember(index)
 		}
 	}
-	return view
+	addMember(self, r.Execution)
+	for _, report := range r.Reports {
+		addMember(report.Station, report.Execution)
+	}
+	return missed
 }
 
 // Inspection is the full account of a decision after its deadline.

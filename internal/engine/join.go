@@ -67,6 +67,8 @@ func (e *Engine) findObjection(now clock.Now, spec *decision.Spec) decision.Reas
 		return decision.ReasonRiskCeiling
 	case e.getClockError(now) != 0 || spec.CloseAt-spec.SettleAt < 2*e.settings.MaxClockError:
 		return decision.ReasonClockOffset
+	case e.sessions.IsCloned(now.Mono, e.self.ID):
+		return decision.ReasonCloned
 	case e.drain.isActive:
 		return decision.ReasonDraining
 	case e.planner.IsOvercommitted(now, spec):

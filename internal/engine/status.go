@@ -67,6 +67,8 @@ func (e *Engine) findNotReadyReason(now clock.Now) string {
 	switch clockError := e.getClockError(now); {
 	case clockError != 0:
 		return fmt.Sprintf("its clock is %v from its peers' clocks, beyond max_clock_error of %v", clockError.Round(time.Millisecond), e.settings.MaxClockError)
+	case e.sessions.IsCloned(now.Mono, e.self.ID):
+		return "another live process holds its key; stop one of the two"
 	case e.writer.isFaulty(now):
 		return "its disk is stalled or failing"
 	case !e.reconciler.IsCaughtUp():
@@ -93,6 +95,7 @@ func (e *Engine) GetStatus(now clock.Now) Status {
 		Counters: e.counters, Peers: e.transport.ListPeers(now),
 	}
 	status.ClockOffset, _ = e.transport.GetClockOffset(now)
+	status.ClonedStations = e.sessions.ListClones(now.Mono)
 	status.Ready = status.NotReadyReason == ""
 	status.Counters.Counters = e.transport.GetCounters()
 	return status

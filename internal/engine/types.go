@@ -94,6 +94,8 @@ type Status struct {
 	// ControllerConnected is the last value passed to SetControllerConnected.
 	ControllerConnected bool
 	OpenAlarms          decision.AlarmCounts
+	// ClonedStations lists the stations, possibly this one, whose key has two live holders.
+	ClonedStations []fleet.StationID
 	// ClockOffset is the proven part of this station's clock minus its peers' clocks.
 	ClockOffset time.Duration
 	// Utilization is the reserved share of the area's capacity; at 1, new decisions get busy.

@@ -238,7 +238,7 @@ func (l *Link) sendFrame(now clock.Now) {
 	l.ackAt = clock.Never
 	l.path.recordSendTime(now.Mono, counter)
 	t.plaintext = frame.Append(t.plaintext[:0])
-	wireBytes := t.emit(now, l.peer.ID, l.chooseAddress(now.Mono), t.sessions.Seal(l.peer.ID, t.arena, t.plaintext))
+	wireBytes := t.emit(now, l.peer.ID, l.chooseAddress(now.Mono), t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext))
 	l.recordSent(now, wireBytes, frame.NeedsAck)
 	if l.advertHeardAt == distantPast {
 		t.usage.memberSentBytes.Add(now.Mono, float64(wireBytes))

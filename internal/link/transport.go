@@ -126,11 +126,11 @@ func (t *Transport) FindLink(peer fleet.StationID) *Link {
 // Receive takes one datagram.
 func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte) {
 	t.counters.DatagramsReceived++
-	opened, err := t.sessions.Open(now.Mono, datagram)
+	opened, err := t.sessions.Decrypt(now.Mono, from, datagram)
 	if err == nil && opened.Kind == session.KindTransport {
 		err = t.received.Decode(opened.Payload)
 	}
-	if err != nil && !errors.Is(err, session.ErrReplay) {
+	if err != nil && !errors.Is(err, session.ErrReplay) && !errors.Is(err, session.ErrCloned) {
 		t.counters.DatagramsInvalid++
 	}
 	if errors.Is(err, session.ErrUnknownVersion) {
@@ -141,9 +141,9 @@ func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte)
 	}
 	switch {
 	case err != nil:
-	case opened.Kind == session.KindInitiation:
+	case opened.Kind == session.KindReply:
 		// Replies skip the pacer's queue, so drop them when a flood of initiations fills the link.
-		if t.busyUntil < now.Mono+time.Second {
+		if len(opened.Reply) > 0 && t.busyUntil < now.Mono+time.Second {
 			t.emit(now, opened.Peer, from, append(t.arena, opened.Reply...))
 		}
 	case opened.Kind == session.KindResponse:
@@ -166,13 +166,17 @@ func (t *Transport) DeliverLocal(now clock.Now) { t.loopback.deliverLocal(now) }
 func (t *Transport) Transmit(now clock.Now) (datagrams []Datagram, wakeAt time.Duration) {
 	for t.busyUntil <= now.Mono+pacingBurst && t.timers.FireNext(now, now.Mono+earlySend) {
 	}
+	probes, probeAt := t.sessions.TakeProbes(now.Mono)
+	for _, probe := range probes {
+		t.emit(now, probe.Peer, probe.Address, append(t.arena, probe.Payload...))
+	}
 	datagrams = t.datagrams
 	t.datagrams, t.arena = t.datagrams[:0], t.arena[:0]
 	if len(t.loopback.queued) > 0 {
 		// An owner reacted to a suspected peer with a local stream, which needs DeliverLocal.
 		return datagrams, now.Mono
 	}
-	return datagrams, max(t.timers.GetNext(), t.busyUntil)
+	return datagrams, min(max(t.timers.GetNext(), t.busyUntil), probeAt)
 }
 
 // emit queues the datagram that has just been appended to the arena.

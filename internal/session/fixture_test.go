@@ -57,11 +57,11 @@ func (b *testbed) start(id fleet.StationID) *Manager {
 	return m
 }
 
-func (b *testbed) open(m *Manager, datagram []byte) Received {
+func (b *testbed) decrypt(m *Manager, datagram []byte) Received {
 	b.Helper()
-	received, err := m.Open(b.now, datagram)
+	received, err := m.Decrypt(b.now, testAddress, datagram)
 	if err != nil {
-		b.Fatalf("Open(%x): %v", datagram, err)
+		b.Fatalf("Decrypt(%x): %v", datagram, err)
 	}
 	received.Reply, received.Payload = slices.Clone(received.Reply), slices.Clone(received.Payload)
 	return received
@@ -69,18 +69,18 @@ func (b *testbed) open(m *Manager, datagram []byte) Received {
 
 func (b *testbed) expectRejected(m *Manager, datagram []byte) {
 	b.Helper()
-	if received, err := m.Open(b.now, datagram); err == nil {
-		b.Fatalf("Open(%x) = %+v, expected an error", datagram, received)
+	if received, err := m.Decrypt(b.now, testAddress, datagram); err == nil {
+		b.Fatalf("Decrypt(%x) = %+v, expected an error", datagram, received)
 	}
 }
 
 func (b *testbed) initiate(from, to *Manager) []byte { return from.Initiate(b.now, to.keys.self, nil) }
 
-func sealText(from, to *Manager) []byte { return from.Seal(to.keys.self, nil, []byte("text")) }
+func encryptText(from, to *Manager) []byte { return from.Encrypt(to.keys.self, nil, []byte("text")) }
 
 func (b *testbed) send(from, to *Manager) Received {
 	b.Helper()
-	received := b.open(to, sealText(from, to))
+	received := b.decrypt(to, encryptText(from, to))
 	if received.Kind != KindTransport || received.Peer != from.keys.self || string(received.Payload) != "text" {
 		b.Fatalf("received %+v", received)
 	}
@@ -90,9 +90,9 @@ func (b *testbed) send(from, to *Manager) Received {
 // exchangeHandshake returns what from received last, after a challenge if there was one.
 func (b *testbed) exchangeHandshake(from, to *Manager) Received {
 	b.Helper()
-	received := b.open(from, b.open(to, b.initiate(from, to)).Reply)
-	if received.Kind == KindInitiation {
-		received = b.open(from, b.open(to, received.Reply).Reply)
+	received := b.decrypt(from, b.decrypt(to, b.initiate(from, to)).Reply)
+	if received.Kind == KindReply {
+		received = b.decrypt(from, b.decrypt(to, received.Reply).Reply)
 	}
 	return received
 }
@@ -109,3 +109,6 @@ func connectPair(t testing.TB) (b *testbed, first, second *Manager) {
 	b.connect(first, second)
 	return b, first, second
 }
+
+// testAddress is the source of every datagram in the tests that do not model addresses.
+var testAddress = netip.MustParseAddrPort("[::1]:60000")

@@ -12,15 +12,20 @@ const WireVersion = 1
 //	response    type 1, receiver index 2, sender index 2, noise 64, MAC 8
 //	challenge   type 1, receiver index 2, cookie 8, MAC 8
 //	transport   type 1, receiver index 2, low bits of the counter 2, ciphertext, tag 16
+//	probe, probe answer and clone notice
+//	            type 1, sender ID 3, sender's stamp 24, receiver's stamp 24, MAC 8
 const (
 	typeInitiation = WireVersion<<4 | iota + 1
 	typeResponse
 	typeChallenge
 	typeTransport
+	typeProbe
+	typeProbeAnswer
+	typeCloneNotice
 )
 
 const (
-	// Overhead is the number of bytes that Seal adds to a plaintext.
+	// Overhead is the number of bytes that Encrypt adds to a plaintext.
 	Overhead = transportHeaderBytes + tagBytes
 	// MaxDatagramBytes is the largest UDP payload that is sent or accepted.
 	MaxDatagramBytes = 1200
@@ -30,20 +35,23 @@ const (
 	macBytes    = 8
 	cookieBytes = 8
 	helloBytes  = 16
+	stampBytes  = 24
 	noiseBytes  = keyBytes + helloBytes + tagBytes
 
 	initiationHeaderBytes = 6
 	responseHeaderBytes   = 5
 	challengeHeaderBytes  = 3
 	transportHeaderBytes  = 5
+	probeHeaderBytes      = 4
 
 	initiationBodyBytes = initiationHeaderBytes + noiseBytes
 	initiationBytes     = initiationBodyBytes + macBytes
 	responseBytes       = responseHeaderBytes + noiseBytes + macBytes
 	challengeBytes      = challengeHeaderBytes + cookieBytes + macBytes
+	probeBytes          = probeHeaderBytes + 2*stampBytes + macBytes
 )
 
-// Errors of Open. None of them affects an established session.
+// Errors of Decrypt. Only ErrCloned affects an established session.
 var (
 	ErrUnknownVersion = errors.New("unknown wire version")
 	ErrMalformed      = errors.New("datagram has an invalid type or length")
@@ -53,4 +61,6 @@ var (
 	// ErrReplay also results from a network that duplicates datagrams.
 	ErrReplay      = errors.New("datagram is a duplicate or is too old")
 	ErrRateLimited = errors.New("too many forged initiations; key agreement is rate limited")
+	// ErrCloned means that the datagram is authentic, but IsCloned is true for its sender.
+	ErrCloned = errors.New("the key of the sender has two live holders")
 )

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/cipher"
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"github.com/flynn/noise"
@@ -37,12 +38,12 @@ func decodeHello(payload []byte) hello {
 	return hello{incarnation: binary.BigEndian.Uint64(payload), nextCounter: binary.BigEndian.Uint64(payload[8:])}
 }
 
-// Initiate appends a handshake initiation for peer to dst. It returns nil if peer is this station
-// or is not in the fleet, or if the random source fails. Calls within initiationLifetime return the
-// same initiation until it is answered. An existing session stays usable.
+// Initiate appends a handshake initiation for peer to dst. It returns nil if peer is this station,
+// is not in the fleet or is cloned, or if the random source fails. Calls within initiationLifetime
+// return the same initiation until it is answered. An existing session stays usable.
 func (m *Manager) Initiate(now time.Duration, peer fleet.StationID, dst []byte) []byte {
 	keys := m.keys.getPairKeys(peer)
-	if keys == nil || peer == m.keys.self {
+	if keys == nil || peer == m.keys.self || m.IsCloned(now, peer) {
 		return nil
 	}
 	p, err := m.getOrCreatePeer(peer, keys)
@@ -82,27 +83,35 @@ func (s *session) appendInitiation(dst []byte) []byte {
 	return append(dst, s.peer.keys.send.computeMAC(dst[start:], nil)...)
 }
 
-func (m *Manager) openInitiation(now time.Duration, datagram []byte) (Received, error) {
+// authenticatePeer returns the sender of a datagram that starts with a type and a sender ID and ends with a MAC.
+func (m *Manager) authenticatePeer(now time.Duration, datagram []byte) (*peerState, error) {
 	sender := fleet.StationID(binary.BigEndian.Uint32(datagram)) & fleet.MaxStationID
-	keys, err := m.keys.authenticateInitiation(now, sender, datagram)
+	keys, err := m.keys.authenticateSender(now, sender, datagram)
+	if err != nil {
+		return nil, err
+	}
+	return m.getOrCreatePeer(sender, keys)
+}
+
+func (m *Manager) receiveInitiation(now time.Duration, datagram []byte) (Received, error) {
+	p, err := m.authenticatePeer(now, datagram)
 	if err != nil {
 		return Received{}, err
 	}
-	p, err := m.getOrCreatePeer(sender, keys)
-	if err != nil {
-		return Received{}, err
+	if m.IsCloned(now, p.id) {
+		return Received{}, ErrCloned
 	}
 	reply, err := m.answerInitiation(now, p, datagram[:initiationBodyBytes], datagram[initiationBodyBytes:len(datagram)-macBytes])
 	if err != nil {
 		return Received{}, err
 	}
-	return Received{Peer: sender, Kind: KindInitiation, Reply: append(m.output[:0], reply...)}, nil
+	return Received{Peer: p.id, Kind: KindReply, Reply: append(m.output[:0], reply...)}, nil
 }
 
 // answerInitiation returns a cached response, a new response or a challenge.
 func (m *Manager) answerInitiation(now time.Duration, p *peerState, body, cookie []byte) ([]byte, error) {
 	for _, s := range p.sessions {
-		if s.isResponder() && bytes.Equal(s.initiation[:], body) {
+		if s.isResponder() && s.state != stateRetired && bytes.Equal(s.initiation[:], body) {
 			return s.response, nil
 		}
 	}
@@ -176,16 +185,16 @@ func (m *Manager) findInitiated(datagram []byte) (*session, error) {
 	return nil, err
 }
 
-func (m *Manager) openChallenge(datagram []byte) (Received, error) {
+func (m *Manager) receiveChallenge(datagram []byte) (Received, error) {
 	s, err := m.findInitiated(datagram)
 	if err != nil {
 		return Received{}, err
 	}
 	s.cookie = append(s.cookie[:0], datagram[challengeHeaderBytes:][:cookieBytes]...)
-	return Received{Peer: s.peer.id, Kind: KindInitiation, Reply: s.appendInitiation(m.output[:0])}, nil
+	return Received{Peer: s.peer.id, Kind: KindReply, Reply: s.appendInitiation(m.output[:0])}, nil
 }
 
-func (m *Manager) openResponse(datagram []byte) (Received, error) {
+func (m *Manager) receiveResponse(now time.Duration, from netip.AddrPort, datagram []byte) (Received, error) {
 	s, err := m.findInitiated(datagram)
 	if err != nil {
 		return Received{}, err
@@ -202,7 +211,11 @@ func (m *Manager) openResponse(datagram []byte) (Received, error) {
 		return Received{}, ErrReplay
 	}
 	s.send, s.receive = newTransportCipher(toResponder), newTransportCipher(fromResponder)
-	return Received{Peer: p.id, Kind: KindResponse, PeerRestarted: m.confirmSession(s, m.advanceSequence())}, nil
+	restarted, err := m.confirmSession(now, from, s, m.advanceSequence())
+	if err != nil {
+		return Received{}, err
+	}
+	return Received{Peer: p.id, Kind: KindResponse, PeerRestarted: restarted}, nil
 }
 
 // newHandshake uses the initiation's header as the prologue, which binds the wire version and sender ID.

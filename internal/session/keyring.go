@@ -9,10 +9,10 @@ import (
 	"encoding/binary"
 	"io"
 	"maps"
-	"math"
 	"time"
 
 	"github.com/flynn/noise"
+	"golang.org/x/time/rate"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
@@ -37,17 +37,16 @@ type pairKeys struct {
 
 // keyring holds the static key and caches pairKeys for at most every station of the fleet.
 type keyring struct {
-	self    fleet.StationID
-	private *ecdh.PrivateKey
-	public  fleet.PublicKey
-	fleet   *fleet.Fleet
-	pairs   map[fleet.StationID]*pairKeys
-	// forgeryDebtUntil is the time at which the token bucket for forgeries is full again.
-	forgeryDebtUntil time.Duration
+	self      fleet.StationID
+	private   *ecdh.PrivateKey
+	public    fleet.PublicKey
+	fleet     *fleet.Fleet
+	pairs     map[fleet.StationID]*pairKeys
+	forgeries *rate.Limiter
 }
 
 func newKeyring(self fleet.StationID, key fleet.PrivateKey, f *fleet.Fleet) *keyring {
-	k := &keyring{self: self, pairs: make(map[fleet.StationID]*pairKeys), forgeryDebtUntil: math.MinInt64}
+	k := &keyring{self: self, pairs: make(map[fleet.StationID]*pairKeys), forgeries: rate.NewLimiter(rate.Every(forgeryInterval), forgeryBurst)}
 	k.update(f, key)
 	return k
 }
@@ -86,20 +85,20 @@ func (k *keyring) getPairKeys(peer fleet.StationID) *pairKeys {
 	return pair
 }
 
-// authenticateInitiation checks the MAC of an initiation that names sender.
-func (k *keyring) authenticateInitiation(now time.Duration, sender fleet.StationID, datagram []byte) (*pairKeys, error) {
+// authenticateSender checks the MAC of a datagram that names sender.
+func (k *keyring) authenticateSender(now time.Duration, sender fleet.StationID, datagram []byte) (*pairKeys, error) {
 	if sender == k.self || k.fleet.FindByID(sender) == nil {
 		return nil, ErrUnknownSender
 	}
-	isCached := k.pairs[sender] != nil
-	if !isCached && k.forgeryDebtUntil >= now+forgeryBurst*forgeryInterval {
+	isCached, instant := k.pairs[sender] != nil, time.Unix(0, int64(now))
+	if !isCached && k.forgeries.TokensAt(instant) < 1 {
 		return nil, ErrRateLimited
 	}
 	if pair := k.getPairKeys(sender); pair != nil && pair.receive.verifyMAC(datagram, nil) {
 		return pair, nil
 	}
 	if !isCached {
-		k.forgeryDebtUntil = max(k.forgeryDebtUntil, now) + forgeryInterval
+		k.forgeries.AllowN(instant, 1)
 	}
 	return nil, ErrAuthentication
 }

@@ -8,11 +8,15 @@
 //
 // A station cannot tell that its peer has lost a session. The caller must call Initiate again when
 // a peer stops answering, even if IsEstablished is true.
+//
+// While a peer's key has two live holders, the peer has no session, which equals a cut link. The
+// caller only has to send what TakeProbes returns.
 package session
 
 import (
 	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -31,17 +35,17 @@ const (
 type Kind uint8
 
 const (
-	// KindInitiation asks the caller to send Reply to the datagram's source address. The datagram
-	// may be a replay, so it proves nothing about the peer's address or liveness.
-	KindInitiation Kind = iota + 1
+	// KindReply asks the caller to send Reply, unless it is empty, to the datagram's source address.
+	// The datagram may be a replay, so it proves nothing about the peer's address or liveness.
+	KindReply Kind = iota + 1
 	// KindResponse completes a handshake. The peer cannot use the session until the caller has sent
-	// it a sealed datagram.
+	// it a transport datagram.
 	KindResponse
 	// KindTransport carries a Payload that was never delivered before.
 	KindTransport
 )
 
-// Received is an authenticated datagram. Reply and Payload are valid until the next call of Open.
+// Received is an authenticated datagram. Reply and Payload are valid until the next call of Decrypt.
 type Received struct {
 	Peer    fleet.StationID
 	Kind    Kind
@@ -49,7 +53,7 @@ type Received struct {
 	Counter uint64
 	Payload []byte
 	// PeerRestarted is true on the first datagram that proves a new incarnation of a peer that had
-	// an established one. No datagram of an earlier incarnation opens afterwards.
+	// an established one. No datagram of an earlier incarnation is delivered afterwards.
 	PeerRestarted bool
 }
 
@@ -63,6 +67,9 @@ type Manager struct {
 	nextIndex uint16
 	// sequence is a logical clock that orders handshake events.
 	sequence uint64
+	// clonedUntil holds the end of each conflict. Entries may have expired.
+	clonedUntil map[fleet.StationID]time.Duration
+	probes      probeSchedule
 
 	nonce  [chacha20poly1305.NonceSize]byte
 	output [MaxDatagramBytes]byte
@@ -85,15 +92,16 @@ func New(self fleet.StationID, key fleet.PrivateKey, f *fleet.Fleet, random io.R
 		return nil, err
 	}
 	return &Manager{
-		keys:      keys,
-		random:    random,
-		peers:     make(map[fleet.StationID]*peerState),
-		byIndex:   make(map[uint16][]*session),
-		nextIndex: uint16(firstIndex),
+		keys:        keys,
+		random:      random,
+		peers:       make(map[fleet.StationID]*peerState),
+		byIndex:     make(map[uint16][]*session),
+		nextIndex:   uint16(firstIndex),
+		clonedUntil: make(map[fleet.StationID]time.Duration),
 	}, nil
 }
 
-// IsEstablished reports whether Seal would work for peer.
+// IsEstablished reports whether Encrypt would work for peer.
 func (m *Manager) IsEstablished(peer fleet.StationID) bool {
 	p := m.peers[peer]
 	return p != nil && p.current != nil
@@ -111,7 +119,7 @@ func (m *Manager) NeedsRekey(now time.Duration, peer fleet.StationID) bool {
 	return now-current.createdAt >= rekeyAge
 }
 
-// GetNextCounter returns the counter that the next Seal for peer will use. It starts at 0 and
+// GetNextCounter returns the counter that the next Encrypt for peer will use. It starts at 0 and
 // continues across handshakes and the peer's restarts.
 func (m *Manager) GetNextCounter(peer fleet.StationID) uint64 {
 	if p := m.peers[peer]; p != nil {
@@ -120,9 +128,9 @@ func (m *Manager) GetNextCounter(peer fleet.StationID) uint64 {
 	return 0
 }
 
-// Open authenticates datagram, which it neither modifies nor retains. It does not allocate for a
-// transport datagram.
-func (m *Manager) Open(now time.Duration, datagram []byte) (Received, error) {
+// Decrypt authenticates datagram, whose source address is from, and neither modifies nor retains it.
+// It does not allocate for a transport datagram.
+func (m *Manager) Decrypt(now time.Duration, from netip.AddrPort, datagram []byte) (Received, error) {
 	length := len(datagram)
 	if length == 0 {
 		return Received{}, ErrMalformed
@@ -131,13 +139,15 @@ func (m *Manager) Open(now time.Duration, datagram []byte) (Received, error) {
 	case first>>4 != WireVersion:
 		return Received{}, ErrUnknownVersion
 	case first == typeTransport && length >= Overhead && length <= MaxDatagramBytes:
-		return m.openTransport(datagram)
+		return m.receiveTransport(now, from, datagram)
 	case first == typeInitiation && (length == initiationBytes || length == initiationBytes+cookieBytes):
-		return m.openInitiation(now, datagram)
+		return m.receiveInitiation(now, datagram)
 	case first == typeResponse && length == responseBytes:
-		return m.openResponse(datagram)
+		return m.receiveResponse(now, from, datagram)
 	case first == typeChallenge && length == challengeBytes:
-		return m.openChallenge(datagram)
+		return m.receiveChallenge(datagram)
+	case first >= typeProbe && first <= typeCloneNotice && length == probeBytes:
+		return m.receiveProbe(now, from, datagram)
 	}
 	return Received{}, ErrMalformed
 }
@@ -150,6 +160,8 @@ func (m *Manager) SetFleet(f *fleet.Fleet, key fleet.PrivateKey) (dropped []flee
 		if m.keys.pairs[id] != p.keys {
 			m.dropSessions(p, func(*session) bool { return true })
 			delete(m.peers, id)
+			delete(m.clonedUntil, id)
+			m.probes.removeTargets(func(target *probeTarget) bool { return target.peer == p })
 			dropped = append(dropped, id)
 		}
 	}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -17,13 +18,14 @@ type modelStation struct {
 	generation int
 	// peerGeneration is that of the established peer, or 0.
 	peerGeneration int
-	sealCount      uint64
+	encryptCount   uint64
 	delivered      map[string]bool
 }
 
 type modelDatagram struct {
 	to, senderGeneration int
 	payload              []byte
+	sentAt               time.Duration
 }
 
 // model is two stations and a network that keeps every datagram ever sent.
@@ -49,7 +51,7 @@ func (m *model) restart(side int) {
 }
 
 func (m *model) transmit(side int, payload []byte) {
-	datagram := modelDatagram{to: 1 - side, senderGeneration: m.stations[side].generation, payload: slices.Clone(payload)}
+	datagram := modelDatagram{to: 1 - side, senderGeneration: m.stations[side].generation, payload: slices.Clone(payload), sentAt: m.now}
 	m.history, m.inFlight = append(m.history, datagram), append(m.inFlight, datagram)
 }
 
@@ -59,13 +61,13 @@ func (m *model) sendInitiation(side int) {
 
 func (m *model) sendTransport(side int) {
 	s := &m.stations[side]
-	if s.manager.IsEstablished(getPeerID(side)) != (s.peerGeneration != 0) || s.manager.GetNextCounter(getPeerID(side)) != s.sealCount {
+	if s.manager.IsEstablished(getPeerID(side)) != (s.peerGeneration != 0) || s.manager.GetNextCounter(getPeerID(side)) != s.encryptCount {
 		m.Fatalf("IsEstablished or GetNextCounter disagrees with %+v", s)
 	}
 	if s.peerGeneration != 0 {
-		plaintext := binary.BigEndian.AppendUint64([]byte{byte(s.generation), byte(s.peerGeneration)}, s.sealCount)
-		m.transmit(side, s.manager.Seal(getPeerID(side), nil, plaintext))
-		s.sealCount++
+		plaintext := binary.BigEndian.AppendUint64([]byte{byte(s.generation), byte(s.peerGeneration)}, s.encryptCount)
+		m.transmit(side, s.manager.Encrypt(getPeerID(side), nil, plaintext))
+		s.encryptCount++
 	}
 }
 
@@ -76,17 +78,24 @@ func (m *model) takeInFlight() modelDatagram {
 	return datagram
 }
 
-// deliver checks every safety property on one datagram, and returns the error of Open.
+// deliver checks every safety property on one datagram, and returns the error of Decrypt.
 func (m *model) deliver(datagram modelDatagram) error {
 	s := &m.stations[datagram.to]
-	received, err := s.manager.Open(m.now, datagram.payload)
-	if p := s.manager.peers[getPeerID(datagram.to)]; p != nil && (len(p.sessions) > maxConfirmed+maxPending+1 || len(s.manager.byIndex) != len(p.sessions)) {
+	received, err := s.manager.Decrypt(m.now, testAddress, datagram.payload)
+	if p := s.manager.peers[getPeerID(datagram.to)]; p != nil && (len(p.sessions) > maxConfirmed+maxPending+maxRetired+1 || len(s.manager.byIndex) != len(p.sessions)) {
 		m.Fatalf("%d sessions and %d indexes", len(p.sessions), len(s.manager.byIndex))
+	}
+	if errors.Is(err, ErrCloned) {
+		if datagram.senderGeneration >= s.peerGeneration || m.now-datagram.sentAt < maxOvertakeTime {
+			m.Fatalf("ErrCloned for generation %d after %d, delayed by %v", datagram.senderGeneration, s.peerGeneration, m.now-datagram.sentAt)
+		}
+		// A conflict renews the incarnation, as a restart does.
+		m.restart(datagram.to)
 	}
 	if err != nil {
 		return err
 	}
-	if received.Kind == KindInitiation {
+	if received.Kind == KindReply {
 		m.transmit(datagram.to, received.Reply)
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-// maxConfirmed bounds a peer's confirmed sessions: the one that each side seals with, and two more
+// maxConfirmed bounds a peer's confirmed sessions: the one that each side encrypts with, and two more
 // for datagrams that are in flight during a simultaneous rekey.
 const maxConfirmed = 4
 
@@ -25,6 +26,8 @@ const (
 	// statePending has answered an initiation, possibly a replay, and waits for a transport datagram.
 	statePending
 	stateConfirmed
+	// stateRetired belongs to an incarnation that is no longer established. It delivers nothing.
+	stateRetired
 )
 
 // session is one handshake and the transport keys that it produced.
@@ -61,13 +64,19 @@ type peerState struct {
 
 	// sessions is in order of creation.
 	sessions []*session
-	// current seals. It is nil until an incarnation of the peer is established, and then belongs to it.
+	// current encrypts. It is nil until an incarnation of the peer is established, and then belongs to it.
 	current *session
-	// lastOpened opened the highest counter, so the peer probably still seals with it.
-	lastOpened *session
+	// lastDecrypted decrypted the highest counter, so the peer probably still encrypts with it.
+	lastDecrypted *session
 	// heardSequence is a time by which the established incarnation had started.
 	heardSequence uint64
 	window        replayWindow
+	// isRestartDue means that the next established incarnation is reported as a restart.
+	isRestartDue bool
+
+	// holders includes established, which is nil whenever current is.
+	holders     []*holder
+	established *holder
 }
 
 // findOldest returns the oldest session in state, or nil, and the number of sessions in state.
@@ -134,32 +143,46 @@ func (m *Manager) dropSessions(p *peerState, shouldDrop func(*session) bool) {
 // confirmSession records that the peer completed the handshake of s, and reports whether that
 // replaced an established incarnation. heardSequence is when the peer's half of the handshake arrived.
 //
-// Incarnations are random, so they are ordered by causality. They never overlap, so one that
-// completes a handshake created after another was received is the later of the two. Every handshake
-// that could lead to an earlier incarnation is dropped here or refused in openResponse.
-func (m *Manager) confirmSession(s *session, heardSequence uint64) (restarted bool) {
+// Incarnations are random, so they are ordered by causality. Unless the key is cloned they never
+// overlap, so one that completes a handshake created after another was received is the later of the
+// two. Every handshake that could lead to an earlier incarnation is dropped here or refused in
+// receiveResponse.
+func (m *Manager) confirmSession(now time.Duration, from netip.AddrPort, s *session, heardSequence uint64) (restarted bool, err error) {
 	p := s.peer
+	h, err := m.recordHolder(now, p, from, s.remote.incarnation, heardSequence, moment{sequence: s.createdSequence, at: s.createdAt})
+	if err == nil && h.isRetired && h.ownIncarnation == p.incarnation {
+		// The holder outlived its successor, and would continue where it was interrupted.
+		err = ErrCloned
+	}
+	if err != nil {
+		m.renewIncarnation(now, p)
+		return false, err
+	}
 	s.state = stateConfirmed
 	if !p.isEstablishedWith(s) {
-		restarted = p.current != nil
-		p.current, p.lastOpened, p.heardSequence, p.window = s, nil, heardSequence, replayWindow{}
+		if p.current != nil {
+			m.retireEstablished(now, p)
+		}
+		restarted, h.isRetired = p.isRestartDue, false
+		p.established, p.current, p.heardSequence = h, s, heardSequence
+		m.dropSessions(p, func(other *session) bool { return other.state == stateRetired && p.isEstablishedWith(other) })
 	} else if s.createdSequence > p.current.createdSequence {
 		// A late response or confirmation does not bring back a session that the peer may have dropped.
 		p.current = s
 	}
 	staleBefore := max(p.heardSequence, s.createdSequence)
 	m.dropSessions(p, func(other *session) bool {
-		if other.state == stateInitiated || p.isEstablishedWith(other) {
+		if other.state == stateInitiated || other.state == stateRetired || p.isEstablishedWith(other) {
 			return false
 		}
-		return other.state == stateConfirmed || other.createdSequence < staleBefore
+		return other.createdSequence < staleBefore
 	})
 	if _, count := p.findOldest(stateConfirmed); count > maxConfirmed {
 		m.dropSession(p.sessions[slices.IndexFunc(p.sessions, func(other *session) bool {
-			return other.state == stateConfirmed && other != s && other != p.current && other != p.lastOpened
+			return other.state == stateConfirmed && other != s && other != p.current && other != p.lastDecrypted
 		})])
 	}
-	return restarted
+	return restarted, nil
 }
 
 func readBytes(random io.Reader, length int) ([]byte, error) {

@@ -26,13 +26,13 @@ func TestResponderWaitsForConfirmation(t *testing.T) {
 	b := newTestbed(t, 2)
 	first, second := b.start(1), b.start(2)
 	initiation := b.initiate(first, second)
-	response := b.open(second, initiation).Reply
+	response := b.decrypt(second, initiation).Reply
 	b.now += initiationLifetime - 1
-	if !bytes.Equal(initiation, b.initiate(first, second)) || !bytes.Equal(response, b.open(second, initiation).Reply) {
+	if !bytes.Equal(initiation, b.initiate(first, second)) || !bytes.Equal(response, b.decrypt(second, initiation).Reply) {
 		t.Fatal("a retry did not repeat the initiation and the response")
 	}
-	b.open(first, response)
-	if !first.IsEstablished(2) || second.IsEstablished(1) || sealText(second, first) != nil {
+	b.decrypt(first, response)
+	if !first.IsEstablished(2) || second.IsEstablished(1) || encryptText(second, first) != nil {
 		t.Fatal("expected only the initiator to be established")
 	}
 	if received := b.send(first, second); received.Counter != 0 || received.PeerRestarted {
@@ -64,9 +64,9 @@ func TestInteroperatesWithPlainNoise(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	b.open(first, append(response, second.keys.getPairKeys(1).send.computeMAC(response, initiation[:initiationBodyBytes])...))
+	b.decrypt(first, append(response, second.keys.getPairKeys(1).send.computeMAC(response, initiation[:initiationBodyBytes])...))
 	for range 3 {
-		datagram := sealText(first, second)
+		datagram := encryptText(first, second)
 		if _, err := receive.Decrypt(nil, datagram[:transportHeaderBytes], datagram[transportHeaderBytes:]); err != nil {
 			t.Fatal(err)
 		}
@@ -75,7 +75,7 @@ func TestInteroperatesWithPlainNoise(t *testing.T) {
 
 func TestCorruptDatagramsChangeNothing(t *testing.T) {
 	b, first, second := connectPair(t)
-	corruptThenOpen := func(m *Manager, datagram []byte) Received {
+	corruptThenDecrypt := func(m *Manager, datagram []byte) Received {
 		for bit := range 8 * len(datagram) {
 			corrupt := slices.Clone(datagram)
 			corrupt[bit/8] ^= 1 << (bit % 8)
@@ -83,20 +83,20 @@ func TestCorruptDatagramsChangeNothing(t *testing.T) {
 			b.expectRejected(m, datagram[:bit/8])
 		}
 		b.expectRejected(m, append(slices.Clone(datagram), make([]byte, cookieBytes)...))
-		return b.open(m, datagram)
+		return b.decrypt(m, datagram)
 	}
 	initiation := b.initiate(first, second)
 	b.expectRejected(first, initiation)
 	b.expectRejected(b.start(3), initiation)
-	corruptThenOpen(first, corruptThenOpen(second, initiation).Reply)
-	datagram := sealText(first, second)
+	corruptThenDecrypt(first, corruptThenDecrypt(second, initiation).Reply)
+	datagram := encryptText(first, second)
 	b.expectRejected(first, datagram)
-	corruptThenOpen(second, datagram)
-	if _, err := second.Open(b.now, datagram); !errors.Is(err, ErrReplay) {
+	corruptThenDecrypt(second, datagram)
+	if _, err := second.Decrypt(b.now, testAddress, datagram); !errors.Is(err, ErrReplay) {
 		t.Errorf("replay: %v", err)
 	}
 	datagram[0] += 1 << 4
-	if _, err := second.Open(b.now, datagram); !errors.Is(err, ErrUnknownVersion) {
+	if _, err := second.Decrypt(b.now, testAddress, datagram); !errors.Is(err, ErrUnknownVersion) {
 		t.Errorf("next version: %v", err)
 	}
 }
@@ -105,17 +105,17 @@ func TestCounterContinuesAcrossWrapRekeyAndPeerRestart(t *testing.T) {
 	b, first, second := connectPair(t)
 	for range 5 {
 		for range 30_000 {
-			sealText(first, second)
+			encryptText(first, second)
 		}
-		delayed := sealText(first, second)
-		if expected := first.GetNextCounter(2); b.send(first, second).Counter != expected || b.open(second, delayed).Counter != expected-1 {
+		delayed := encryptText(first, second)
+		if expected := first.GetNextCounter(2); b.send(first, second).Counter != expected || b.decrypt(second, delayed).Counter != expected-1 {
 			t.Fatalf("wrong expansion near counter %d", expected)
 		}
 	}
 	for range 100_000 {
-		sealText(first, second)
+		encryptText(first, second)
 	}
-	b.expectRejected(second, sealText(first, second))
+	b.expectRejected(second, encryptText(first, second))
 	b.connect(second, first)
 	expected := first.GetNextCounter(2)
 	if received := b.send(first, second); received.Counter != expected || received.PeerRestarted {
@@ -148,21 +148,21 @@ func TestReplayedInitiationsCannotStarveHandshake(t *testing.T) {
 	}
 	replayAll := func() {
 		for _, datagram := range recorded {
-			b.open(second, datagram)
+			b.decrypt(second, datagram)
 		}
 	}
 	for range 5 {
 		first := b.start(1)
 		replayAll()
-		answer := b.open(first, b.open(second, b.initiate(first, second)).Reply)
-		if answer.Kind != KindInitiation {
+		answer := b.decrypt(first, b.decrypt(second, b.initiate(first, second)).Reply)
+		if answer.Kind != KindReply {
 			t.Fatalf("expected a challenge, received %+v", answer)
 		}
 		handshakeCount := second.sequence
 		replayAll()
-		response := b.open(second, answer.Reply).Reply
+		response := b.decrypt(second, answer.Reply).Reply
 		replayAll()
-		b.open(first, response)
+		b.decrypt(first, response)
 		if second.sequence != handshakeCount+1 {
 			t.Fatalf("%d key exchanges, expected 1", second.sequence-handshakeCount)
 		}
@@ -176,9 +176,9 @@ func TestReplayedInitiationsCannotStarveHandshake(t *testing.T) {
 func TestDelayedHandshakeCannotRestoreEarlierIncarnation(t *testing.T) {
 	b := newTestbed(t, 2)
 	first, earlier, later := b.start(1), b.start(2), b.start(2)
-	response := b.open(earlier, b.initiate(first, earlier)).Reply
+	response := b.decrypt(earlier, b.initiate(first, earlier)).Reply
 	b.exchangeHandshake(earlier, first)
-	confirmation := sealText(earlier, first)
+	confirmation := encryptText(earlier, first)
 	b.connect(later, first)
 	b.expectRejected(first, response)
 	b.expectRejected(first, confirmation)
@@ -197,14 +197,14 @@ func TestDelayedConfirmationKeepsLaterIncarnationPending(t *testing.T) {
 
 func TestDelayedResponseDoesNotReplaceNewerSession(t *testing.T) {
 	b, first, second := connectPair(t)
-	response := b.open(second, b.initiate(first, second)).Reply
+	response := b.decrypt(second, b.initiate(first, second)).Reply
 	// Unanswered handshakes evict the responder's half of the delayed one.
 	b.now += pendingLifetime
 	for range maxPending {
-		b.open(second, b.initiate(b.start(1), second))
+		b.decrypt(second, b.initiate(b.start(1), second))
 	}
 	b.connect(second, first)
-	b.open(first, response)
+	b.decrypt(first, response)
 	b.send(first, second)
 }
 
@@ -246,7 +246,7 @@ func TestSetFleet(t *testing.T) {
 	}
 	b.send(kept, first)
 	for _, peer := range []*Manager{rekeyed, removed} {
-		b.expectRejected(first, sealText(peer, first))
+		b.expectRejected(first, encryptText(peer, first))
 		b.expectRejected(first, b.initiate(peer, first))
 	}
 	first.SetFleet(b.fleet, makeKey(1))
@@ -320,22 +320,22 @@ func TestTransportDoesNotAllocate(t *testing.T) {
 	b, first, second := connectPair(t)
 	buffer, plaintext := make([]byte, 0, MaxDatagramBytes), make([]byte, MaxDatagramBytes-Overhead)
 	if count := testing.AllocsPerRun(100, func() {
-		if _, err := second.Open(b.now, first.Seal(2, buffer, plaintext)); err != nil {
+		if _, err := second.Decrypt(b.now, testAddress, first.Encrypt(2, buffer, plaintext)); err != nil {
 			t.Fatal(err)
 		}
 	}); count != 0 {
 		t.Errorf("%v allocations", count)
 	}
-	if first.Seal(2, nil, append(plaintext, 0)) != nil {
-		t.Error("sealed an oversized plaintext")
+	if first.Encrypt(2, nil, append(plaintext, 0)) != nil {
+		t.Error("encrypted an oversized plaintext")
 	}
 }
 
-func FuzzOpen(f *testing.F) {
+func FuzzDecrypt(f *testing.F) {
 	// Every run is deterministic, so these are valid for second in the fuzz target too.
 	prepare := func(t testing.TB) (b *testbed, first, second *Manager, valid [][]byte) {
 		b, first, second = connectPair(t)
-		return b, first, second, [][]byte{sealText(first, second), b.initiate(first, second), b.open(first, b.initiate(second, first)).Reply}
+		return b, first, second, [][]byte{encryptText(first, second), b.initiate(first, second), b.decrypt(first, b.initiate(second, first)).Reply}
 	}
 	_, _, _, seeds := prepare(f)
 	for _, datagram := range seeds {
@@ -344,20 +344,20 @@ func FuzzOpen(f *testing.F) {
 	f.Add(append([]byte{typeChallenge}, seeds[2][1:challengeBytes]...))
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		b, first, second, valid := prepare(t)
-		_, err := second.Open(b.now, datagram)
+		_, err := second.Decrypt(b.now, testAddress, datagram)
 		if isValid := slices.ContainsFunc(valid, func(other []byte) bool { return bytes.Equal(other, datagram) }); isValid != (err == nil) {
-			t.Fatalf("Open(%x) returned %v", datagram, err)
+			t.Fatalf("Decrypt(%x) returned %v", datagram, err)
 		}
 		b.send(first, second)
 		b.send(second, first)
 	})
 }
 
-func BenchmarkSealAndOpen(t *testing.B) {
+func BenchmarkEncryptAndDecrypt(t *testing.B) {
 	b, first, second := connectPair(t)
 	buffer, plaintext := make([]byte, 0, MaxDatagramBytes), make([]byte, 16)
 	for t.Loop() {
-		if _, err := second.Open(b.now, first.Seal(2, buffer, plaintext)); err != nil {
+		if _, err := second.Decrypt(b.now, testAddress, first.Encrypt(2, buffer, plaintext)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -2,14 +2,16 @@ package session
 
 import (
 	"encoding/binary"
+	"net/netip"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-// Seal appends a transport datagram for peer to dst, and does not allocate if dst has the capacity.
+// Encrypt appends a transport datagram for peer to dst, and does not allocate if dst has the capacity.
 // It returns nil, without using a counter, if peer is not established or plaintext is longer than
 // MaxDatagramBytes - Overhead.
-func (m *Manager) Seal(peer fleet.StationID, dst, plaintext []byte) []byte {
+func (m *Manager) Encrypt(peer fleet.StationID, dst, plaintext []byte) []byte {
 	p := m.peers[peer]
 	if p == nil || p.current == nil || len(plaintext) > MaxDatagramBytes-Overhead {
 		return nil
@@ -21,34 +23,50 @@ func (m *Manager) Seal(peer fleet.StationID, dst, plaintext []byte) []byte {
 	return p.current.send.Seal(dst, m.encodeNonce(counter), plaintext, dst[len(dst)-transportHeaderBytes:])
 }
 
-func (m *Manager) openTransport(datagram []byte) (Received, error) {
+func (m *Manager) receiveTransport(now time.Duration, from netip.AddrPort, datagram []byte) (Received, error) {
 	err := ErrUnknownSession
 	for _, s := range m.byIndex[binary.BigEndian.Uint16(datagram[1:])] {
 		if s.state == stateInitiated {
 			continue
 		}
 		expected := s.remote.nextCounter
-		if s.peer.isEstablishedWith(s) {
+		var retired *holder
+		if s.state == stateRetired {
+			if retired = s.peer.findHolder(s.remote.incarnation); retired == nil {
+				continue
+			}
+			expected = retired.nextCounter
+		} else if s.peer.isEstablishedWith(s) {
 			expected = max(expected, s.peer.window.next)
 		}
 		counter := expandCounter(binary.BigEndian.Uint16(datagram[3:]), expected)
-		payload, openErr := s.receive.Open(m.output[:0], m.encodeNonce(counter), datagram[transportHeaderBytes:], datagram[:transportHeaderBytes])
-		if openErr == nil {
-			return m.acceptTransport(s, counter, payload)
+		payload, decryptErr := s.receive.Open(m.output[:0], m.encodeNonce(counter), datagram[transportHeaderBytes:], datagram[:transportHeaderBytes])
+		switch {
+		case decryptErr != nil:
+			err = ErrAuthentication
+		case retired != nil:
+			return Received{}, m.receiveRetired(now, from, s.peer, retired, counter)
+		default:
+			return m.acceptTransport(now, from, s, counter, payload)
 		}
-		err = ErrAuthentication
 	}
 	return Received{}, err
 }
 
-func (m *Manager) acceptTransport(s *session, counter uint64, payload []byte) (Received, error) {
+func (m *Manager) acceptTransport(now time.Duration, from netip.AddrPort, s *session, counter uint64, payload []byte) (Received, error) {
 	p := s.peer
 	if p.isEstablishedWith(s) && !p.window.isFresh(counter) {
 		return Received{}, ErrReplay
 	}
-	restarted := s.state == statePending && m.confirmSession(s, s.createdSequence)
+	restarted := false
+	if s.state == statePending {
+		var err error
+		if restarted, err = m.confirmSession(now, from, s, s.createdSequence); err != nil {
+			return Received{}, err
+		}
+	}
 	if counter >= p.window.next {
-		p.lastOpened = s
+		p.lastDecrypted, p.established.address = s, from
 	}
 	p.window.add(counter)
 	return Received{Peer: p.id, Kind: KindTransport, Counter: counter, Payload: payload, PeerRestarted: restarted}, nil
