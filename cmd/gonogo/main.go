@@ -34,7 +34,7 @@ func newRootCommand() *cobra.Command {
 messages. A decision ends by its deadline, and the probability that the group splits is
 at most 1/R for R rounds, whatever the network drops.
 
-Start with "gonogo demo", which runs a small fleet on this machine.`,
+` + rootHelpHint,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

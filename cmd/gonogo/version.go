@@ -22,8 +22,8 @@ func newVersionCommand() *cobra.Command {
 			if info, ok := debug.ReadBuildInfo(); ok {
 				moduleVersion = info.Main.Version
 			}
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "gonogo %s\n%s %s/%s\nwire version %d\ndisk version %d\nfleet file version %d\n",
-				moduleVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH, session.WireVersion, store.FormatVersion, fleet.FileVersion)
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "gonogo %s\n%s %s/%s, %s build\nwire version %d\ndisk version %d\nfleet file version %d\n",
+				moduleVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH, buildName, session.WireVersion, store.FormatVersion, fleet.FileVersion)
 			return err
 		},
 	}
