@@ -81,6 +81,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	if d.driver.socket, err = listenUDP(member.getUDPAddress(&d.config)); err != nil {
 		return &fieldError{field: "listen_address", cause: err}
 	}
+	d.driver.socket.setSourceAddress(member.self.Address.Addr())
 	if d.driver.timer, err = newWakeTimer(); err != nil {
 		return err
 	}

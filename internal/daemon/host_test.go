@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -135,4 +136,21 @@ func TestConfirmationAlarmsNameMembers(t *testing.T) {
 			t.Errorf("the log is %q, expected an error with %s", &output, expected)
 		}
 	}
+}
+
+func TestStationSendsFromItsFleetAddress(t *testing.T) {
+	configs, stations := createFleet(t, 2)
+	configs[0].ListenAddress = fmt.Sprint("0.0.0.0:", stations[0].Address.Port())
+	peer := openTestSocket(t, stations[1].Address.String())
+	station := startStation(t, configs[0])
+	go func() {
+		for t.Context().Err() == nil {
+			// The call cannot succeed without the peer, but makes the station contact it.
+			_, _ = station.Open(t.Context(), client.OpenRequest{Members: []string{"s1"}, Action: "test", Vote: client.VoteYes})
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	_, source, err := peer.connection.ReadFromUDPAddrPort(make([]byte, 1))
+	require.NoError(t, err)
+	require.Equal(t, "source", source, stations[0].Address)
 }
