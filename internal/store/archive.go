@@ -3,12 +3,12 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,7 +20,7 @@ import (
 const (
 	// idempotencyPrefix + key maps to an ID.
 	idempotencyPrefix = 'k'
-	// recordPrefix + ID maps to an encoded record.
+	// recordPrefix + ID maps to an archiveValue.
 	recordPrefix = 'r'
 	// sequenceKey maps to the log sequence number at which records were last archived.
 	sequenceKey = "s"
@@ -33,53 +33,58 @@ func makeIdempotencyKey(key string) []byte { return append([]byte{idempotencyPre
 // archive is one open pebble database of finished records. Pebble's own log is off: a record stays
 // in the store's log until it is flushed here. After a write failure the archive must be reopened.
 type archive struct {
-	db *pebble.DB
-	fs *fencedFS
+	db         *pebble.DB
+	fs         *fencedFS
+	isReadOnly bool
+	// readers counts the reads in progress.
+	readers sync.WaitGroup
 }
 
+// archiveHooks connect an archive to its store. Only logger is required.
+type archiveHooks struct {
+	logger *slog.Logger
+	guard  directoryGuard
+	// onFailure is called at the first write failure, and must not block.
+	onFailure func()
+}
+
+type archiveOpener func(fs vfs.FS, directory string, hooks archiveHooks) (*archive, error)
+
+type openMode uint8
+
+const (
+	openCreate openMode = iota
+	openWritable
+	openReadOnly
+)
+
 func createArchive(fs vfs.FS, directory string) error {
-	created, err := openDatabase(&fencedFS{FS: fs, onFailure: func() {}}, directory, slog.New(slog.DiscardHandler), false)
+	created, err := openDatabase(fs, directory, archiveHooks{logger: slog.New(slog.DiscardHandler)}, openCreate)
 	if err != nil {
 		return err
 	}
 	return created.close()
 }
 
-// openArchive opens an existing archive. onFailure is called at its first write failure.
-func openArchive(fs vfs.FS, directory string, logger *slog.Logger, onFailure func()) (*archive, error) {
+func openWritableArchive(fs vfs.FS, directory string, hooks archiveHooks) (*archive, error) {
 	if err := resyncManifests(fs, directory); err != nil {
 		return nil, markMissingAsCorrupt(err)
 	}
-	return openDatabase(&fencedFS{FS: fs, onFailure: onFailure}, directory, logger, true)
+	return openDatabase(fs, directory, hooks, openWritable)
 }
 
-// resyncManifests puts on disk what pebble is about to read. Pebble deletes the tables that its
-// manifest no longer lists, even if that edit reached only the page cache.
-func resyncManifests(fs vfs.FS, directory string) error {
-	names, err := fs.List(directory)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		if !strings.HasPrefix(name, "MANIFEST-") {
-			continue
-		}
-		path := fs.PathJoin(directory, name)
-		content, err := readFile(fs, path)
-		if err != nil {
-			return err
-		}
-		if err := writeAndSync(fs, path, content); err != nil {
-			return err
-		}
-	}
-	return syncDirectory(fs, directory)
+// openReadOnlyArchive needs no free space.
+func openReadOnlyArchive(fs vfs.FS, directory string, hooks archiveHooks) (*archive, error) {
+	opened, err := openDatabase(fs, directory, hooks, openReadOnly)
+	return opened, markMissingAsCorrupt(err)
 }
 
-func openDatabase(fs *fencedFS, directory string, logger *slog.Logger, mustExist bool) (*archive, error) {
+func openDatabase(disk vfs.FS, directory string, hooks archiveHooks, mode openMode) (*archive, error) {
+	fs, logger := &fencedFS{FS: disk, archiveHooks: hooks}, hooks.logger
 	options := &pebble.Options{
 		FS:               fs,
-		ErrorIfNotExists: mustExist,
+		ErrorIfNotExists: mode != openCreate,
+		ReadOnly:         mode == openReadOnly,
 		// Pinned, so that a library upgrade cannot change the disk format. It checksums table footers.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
@@ -88,7 +93,7 @@ func openDatabase(fs *fencedFS, directory string, logger *slog.Logger, mustExist
 		MemTableSize:        256 << 10,
 		CacheSize:           1 << 20,
 		LBaseMaxBytes:       4 << 20,
-		MaxManifestFileSize: 256 << 10,
+		MaxManifestFileSize: 32 << 10,
 		MaxOpenFiles:        128,
 		Logger:              pebbleLogger{logger},
 		EventListener: &pebble.EventListener{
@@ -106,7 +111,7 @@ func openDatabase(fs *fencedFS, directory string, logger *slog.Logger, mustExist
 	db, err := pebble.Open(directory, options)
 	switch {
 	case err == nil && fs.getFailure() == nil:
-		return &archive{db: db, fs: fs}, nil
+		return &archive{db: db, fs: fs, isReadOnly: options.ReadOnly}, nil
 	case err == nil:
 		_ = db.Close() // The failure is the cause of any error here.
 	case fs.getFailure() == nil && (pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist)):
@@ -137,12 +142,21 @@ func (a *archive) getSequence() (uint64, error) {
 	return sequence, err
 }
 
+func (a *archive) findValue(id decision.ID) (archiveValue, bool, error) {
+	input, err := a.getValue(makeRecordKey(id))
+	if input == nil || err != nil {
+		return archiveValue{}, false, err
+	}
+	value, err := parseArchiveValue(id, input)
+	return value, err == nil, err
+}
+
 func (a *archive) findRecord(id decision.ID) (decision.Record, bool, error) {
-	value, err := a.getValue(makeRecordKey(id))
-	if value == nil || err != nil {
+	value, found, err := a.findValue(id)
+	if !found {
 		return decision.Record{}, false, err
 	}
-	record, err := decodeRecord(id, value)
+	record, err := value.decodeRecord()
 	return record, err == nil, err
 }
 
@@ -164,6 +178,14 @@ func decodeID(encoded []byte) (decision.ID, error) {
 
 // scanRecords visits the records in span until visit returns false.
 func (a *archive) scanRecords(span Span, visit func(decision.Record) bool) error {
+	return a.scanValues(span, func(value *archiveValue) (bool, error) {
+		record, err := value.decodeRecord()
+		return err == nil && visit(record), err
+	})
+}
+
+// scanValues visits the values in span until visit returns false or an error. A value is valid during its visit.
+func (a *archive) scanValues(span Span, visit func(*archiveValue) (bool, error)) error {
 	bounds := &pebble.IterOptions{LowerBound: makeRecordKey(span.From), UpperBound: []byte{recordPrefix + 1}}
 	if span.Before != (decision.ID{}) {
 		bounds.UpperBound = makeRecordKey(span.Before)
@@ -179,65 +201,36 @@ func (a *archive) scanRecords(span Span, visit func(decision.Record) bool) error
 	if span.Descending {
 		seekFirst, seekNext = iterator.Last, iterator.Prev
 	}
-	for isValid := seekFirst(); isValid; isValid = seekNext() {
-		var record decision.Record
-		if record, err = readCurrentRecord(iterator); err != nil || !visit(record) {
-			break
+	var value archiveValue
+	for isActive := seekFirst(); isActive; isActive = isActive && err == nil && seekNext() {
+		if value, err = readCurrentValue(iterator); err == nil {
+			isActive, err = visit(&value)
 		}
 	}
 	return errors.Join(err, iterator.Close())
 }
 
-func readCurrentRecord(iterator *pebble.Iterator) (decision.Record, error) {
+func readCurrentValue(iterator *pebble.Iterator) (archiveValue, error) {
 	id, idErr := decodeID(iterator.Key()[1:])
-	value, valueErr := iterator.ValueAndErr()
+	input, valueErr := iterator.ValueAndErr()
 	if err := errors.Join(idErr, valueErr); err != nil {
-		return decision.Record{}, err
+		return archiveValue{}, err
 	}
-	return decodeRecord(id, value)
+	return parseArchiveValue(id, input)
 }
 
 // saveEntries returns once entries are on disk.
-func (a *archive) saveEntries(entries []*entry, sequence uint64) error {
+func (a *archive) saveEntries(entries []*entry, sequence uint64, uptime time.Duration) error {
 	// Set and the Delete methods fail only on an indexed batch.
 	batch := a.db.NewBatch()
 	for _, entry := range entries {
-		_ = batch.Set(makeRecordKey(entry.id), entry.encoded, nil)
+		_ = batch.Set(makeRecordKey(entry.id), encodeArchiveValue(entry, uptime), nil)
 		if entry.idempotencyKey != "" {
 			_ = batch.Set(makeIdempotencyKey(entry.idempotencyKey), entry.id[:], nil)
 		}
 	}
 	_ = batch.Set([]byte(sequenceKey), binary.AppendUvarint(nil, sequence), nil)
 	return a.commitBatch(batch)
-}
-
-// deleteOldest deletes up to limit records with IDs below before, and their idempotency keys.
-func (a *archive) deleteOldest(ctx context.Context, before decision.ID, limit int) (int, error) {
-	batch := a.db.NewBatch()
-	var count int
-	var last decision.ID
-	var lookupErr error
-	err := a.scanRecords(Span{Before: before}, func(record decision.Record) bool {
-		count, last = count+1, record.Spec.ID
-		if record.IdempotencyKey != "" {
-			// A later decision may have taken the key over.
-			var owner decision.ID
-			if owner, _, lookupErr = a.findIdempotencyKey(record.IdempotencyKey); owner == last {
-				_ = batch.Delete(makeIdempotencyKey(record.IdempotencyKey), nil)
-			}
-		}
-		return count < limit && lookupErr == nil
-	})
-	if err = errors.Join(err, lookupErr); err != nil || count == 0 {
-		return 0, errors.Join(err, batch.Close())
-	}
-	start, end := []byte{recordPrefix}, append(makeRecordKey(last), 0)
-	_ = batch.DeleteRange(start, end, nil)
-	if err := a.commitBatch(batch); err != nil {
-		return 0, err
-	}
-	// New records never overlap the deleted range, so nothing else would free its space soon.
-	return count, a.db.Compact(ctx, start, end, false)
 }
 
 func (a *archive) commitBatch(batch *pebble.Batch) error {

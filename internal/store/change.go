@@ -18,6 +18,7 @@ type entry struct {
 	encoded        []byte
 	idempotencyKey string
 	isFinished     bool
+	namesVersion   namesVersion
 }
 
 // newEntry validates encoded and copies it.
@@ -29,6 +30,28 @@ func newEntry(id decision.ID, encoded []byte) (*entry, error) {
 	return &entry{id: id, encoded: bytes.Clone(encoded), idempotencyKey: record.IdempotencyKey, isFinished: record.Finished}, nil
 }
 
+// encodeEntry refuses a record that could not be read back.
+func encodeEntry(record *decision.Record) (*entry, error) {
+	var scratch [512]byte
+	return newEntry(record.Spec.ID, appendRecord(scratch[:0], record))
+}
+
+func readEntry(reader *codec.Reader) (*entry, error) {
+	result, err := newEntry(readID(reader), reader.ReadBytes(maxRecordBytes))
+	if err == nil {
+		result.namesVersion = readNamesVersion(reader)
+	}
+	return result, err
+}
+
+// payloadFormat holds the parts of a log payload that differ between disk formats.
+type payloadFormat struct {
+	readHeader func(*codec.Reader) checkpointHeader
+	readEntry  func(*codec.Reader) (*entry, error)
+}
+
+var currentPayloads = payloadFormat{readHeader: readCheckpointHeader, readEntry: readEntry}
+
 // change is the stored form of a decision.Batch. A log frame holds a sequence of changes.
 type change struct {
 	entries    []*entry
@@ -37,13 +60,10 @@ type change struct {
 	drainMark  decision.DrainMark
 }
 
-// newChange refuses a record that could not be read back.
 func newChange(batch *decision.Batch) (change, error) {
 	result := change{levels: batch.Levels, lostBefore: batch.LostBefore, drainMark: batch.DrainMark}
-	var scratch [512]byte
 	for i := range batch.Records {
-		record := &batch.Records[i]
-		encoded, err := newEntry(record.Spec.ID, appendRecord(scratch[:0], record))
+		encoded, err := encodeEntry(&batch.Records[i])
 		if err != nil {
 			return change{}, fmt.Errorf("invalid batch: %w", err)
 		}
@@ -52,7 +72,11 @@ func newChange(batch *decision.Batch) (change, error) {
 	return result, nil
 }
 
-func (c *change) appendTo(out []byte) []byte {
+func (c *change) isEmpty() bool {
+	return len(c.entries)+len(c.levels) == 0 && c.lostBefore.IsZero() && c.drainMark == decision.DrainUnchanged
+}
+
+func (c *change) appendChange(out []byte) []byte {
 	if flags := byte(c.drainMark) << 1; c.lostBefore.IsZero() {
 		out = append(out, flags)
 	} else {
@@ -61,6 +85,7 @@ func (c *change) appendTo(out []byte) []byte {
 	out = binary.AppendUvarint(out, uint64(len(c.entries)))
 	for _, entry := range c.entries {
 		out = codec.AppendBytes(append(out, entry.id[:]...), entry.encoded)
+		out = binary.AppendUvarint(out, uint64(entry.namesVersion))
 	}
 	out = binary.AppendUvarint(out, uint64(len(c.levels)))
 	for i := range c.levels {
@@ -70,14 +95,14 @@ func (c *change) appendTo(out []byte) []byte {
 }
 
 // readChange leaves errors in reader.
-func readChange(reader *codec.Reader) change {
+func readChange(reader *codec.Reader, format payloadFormat) change {
 	flags := reader.ReadUvarint(uint64(decision.DrainCleared)<<1 | 1)
 	result := change{drainMark: decision.DrainMark(flags >> 1)}
 	if flags&1 != 0 {
 		result.lostBefore = time.Unix(0, reader.ReadVarint()).UTC()
 	}
 	for range reader.ReadUvarint(uint64(reader.Len())) {
-		entry, err := newEntry(readID(reader), reader.ReadBytes(maxRecordBytes))
+		entry, err := format.readEntry(reader)
 		if err != nil {
 			reader.Fail(err)
 			return change{}
@@ -96,10 +121,13 @@ type checkpointHeader struct {
 	isDiskLost  bool
 	// archivedSequence is the least sequence number that the archive must have reached.
 	archivedSequence uint64
+	// uptime is Store.getUptime at the checkpoint.
+	uptime time.Duration
 }
 
 func (h *checkpointHeader) appendHeader(out []byte) []byte {
-	return binary.AppendUvarint(appendBool(append(out, h.fingerprint[:]...), h.isDiskLost), h.archivedSequence)
+	out = appendBool(append(out, h.fingerprint[:]...), h.isDiskLost)
+	return appendUptime(binary.AppendUvarint(out, h.archivedSequence), h.uptime)
 }
 
 func readCheckpointHeader(reader *codec.Reader) checkpointHeader {
@@ -107,5 +135,6 @@ func readCheckpointHeader(reader *codec.Reader) checkpointHeader {
 		fingerprint:      fingerprint(reader.ReadFixed(len(fingerprint{}))),
 		isDiskLost:       readBool(reader),
 		archivedSequence: reader.ReadUvarint(math.MaxUint64),
+		uptime:           readUptime(reader),
 	}
 }

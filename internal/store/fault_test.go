@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -88,6 +87,7 @@ func TestRandomFaultsAndPowerLosses(t *testing.T) {
 					return nil
 				})))
 				model := readModel(t, store)
+				require.Equal(t, "tail is damaged", store.log.isTailDamaged, false)
 				if !slices.ContainsFunc(candidates, func(candidate recordModel) bool { return reflect.DeepEqual(candidate, model) }) {
 					t.Fatalf("the recovered state is none of the %d possible ones", len(candidates))
 				}
@@ -142,7 +142,9 @@ func TestFailedInitialisationIsNeverTrusted(t *testing.T) {
 			if failAt < 30 {
 				t.Fatalf("Open succeeded although operation %d failed", failAt)
 			}
-			return
+			if store.GetFailure() == nil {
+				return
+			}
 		}
 		for _, fs := range []vfs.FS{disk.CrashClone(vfs.CrashCloneCfg{}), disk} {
 			store, recovered := openStore(t, makeOptions(fs))
@@ -171,9 +173,9 @@ func TestStoreWorksAgainAfterFullDisk(t *testing.T) {
 			err := store.Write(&decision.Batch{Records: records})
 			require.Equal(t, "Write failed", errors.Is(err, syscall.ENOSPC), faultyName == logName)
 			require.WaitUntil(t, "the failure is reported", func() bool { return errors.Is(store.GetFailure(), syscall.ENOSPC) })
-			if _, found, err := store.FindRecord(makeID(9999)); err == nil {
-				t.Fatalf("FindRecord on a faulty disk returned found=%v, expected an error", found)
-			}
+			// Only after a failed Write may the next start find a record that this process does not.
+			_, _, err = store.FindRecord(makeID(9999))
+			require.Equal(t, "FindRecord of an absent record failed", err != nil, faultyName == logName)
 
 			isFull.Store(false)
 			writeRecords(t, store, records...)
@@ -184,6 +186,45 @@ func TestStoreWorksAgainAfterFullDisk(t *testing.T) {
 			require.Equal(t, "records after a power loss", listRecords(t, restarted, Span{}, -1), records)
 		})
 	}
+}
+
+// injectFullDisk fails the operations that need space while isFull.
+func injectFullDisk(fs vfs.FS, isFull *atomic.Bool) vfs.FS {
+	return injectFault(fs, func(operation errorfs.Op) error {
+		if isFull.Load() && (operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+func TestHistoryIsReadableOnFullDisk(t *testing.T) {
+	var isFull atomic.Bool
+	options, records := makeOptions(injectFullDisk(vfs.NewMem(), &isFull)), makeRecords(0, 60, true)
+	store, _ := openManualStore(t, options)
+	writeRecords(t, store, records[:30]...)
+	require.NoError(t, store.maintainArchive(1))
+	writeRecords(t, store, records[30:]...)
+
+	isFull.Store(true)
+	for range 2 {
+		requireErrorIs(t, "maintainArchive", store.maintainArchive(1), syscall.ENOSPC)
+		requireErrorIs(t, "Write", store.Write(&decision.Batch{Records: makeRecords(60, 61, true)}), syscall.ENOSPC)
+		require.Equal(t, "records", listRecords(t, store, Span{}, -1), records)
+		id, _, err := store.FindIdempotencyKey("key-20")
+		require.NoError(t, err)
+		record, _, err := store.FindRecord(id)
+		require.NoError(t, err)
+		require.Equal(t, "archived record", record, records[20])
+
+		require.NoError(t, store.Close())
+		store, _ = openManualStore(t, options)
+		requireErrorIs(t, "GetFailure after a restart", store.GetFailure(), syscall.ENOSPC)
+	}
+	isFull.Store(false)
+	require.NoError(t, errors.Join(store.maintainArchive(1), store.GetFailure()))
+	require.Equal(t, "records after space is freed", listRecords(t, store, Span{}, -1), records)
+	require.NoError(t, store.Close())
 }
 
 func TestReadsDoNotWaitForStalledSyncs(t *testing.T) {
@@ -213,56 +254,6 @@ func TestReadsDoNotWaitForStalledSyncs(t *testing.T) {
 	require.Equal(t, "records during the stall", listRecords(t, store, Span{}, -1), confirmed)
 	close(released)
 	require.NoError(t, errors.Join(<-results, <-results))
-}
-
-func modifyFile(t *testing.T, fs vfs.FS, path string, modify func([]byte) []byte) {
-	t.Helper()
-	content, err := readFile(fs, path)
-	require.NoError(t, errors.Join(err, fs.Remove(path), writeAndSync(fs, path, modify(content))))
-}
-
-func TestLogDamage(t *testing.T) {
-	const lastLevel = 4
-	disk := vfs.NewCrashableMem()
-	store, _ := openManualStore(t, makeOptions(disk))
-	writeRecords(t, store, makeRecord(1, false))
-	var lastFrameOffset int
-	for level := protocol.Level(1); level <= lastLevel; level++ {
-		lastFrameOffset = int(store.log.offset)
-		require.NoError(t, store.Write(&decision.Batch{Levels: []decision.LevelUpdate{{ID: makeID(1), Level: level}}}))
-	}
-	path, endOffset := store.options.getPath(logName, segmentNames[store.log.active]), int(store.log.offset)
-	crashed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-	require.NoError(t, store.Close())
-
-	const refused = -1
-	requireLevel := func(name string, source *vfs.MemFS, expected int, modify func([]byte) []byte) {
-		t.Helper()
-		damaged := source.CrashClone(vfs.CrashCloneCfg{})
-		modifyFile(t, damaged, path, modify)
-		level := refused
-		if store, recovered, err := Open(makeOptions(damaged)); !errors.Is(err, ErrCorrupt) {
-			require.NoError(t, err)
-			require.NoError(t, store.Close())
-			level = int(recovered.Unfinished[0].Level)
-		}
-		require.Equal(t, "level after "+name, level, expected)
-	}
-	flipBit := func(offset int) func([]byte) []byte {
-		return func(content []byte) []byte { content[offset] ^= 1 << (offset % 8); return content }
-	}
-	for offset := range endOffset {
-		expected := refused
-		if offset >= lastFrameOffset {
-			expected = lastLevel - 1
-		}
-		requireLevel(fmt.Sprint("a flipped bit at offset ", offset), crashed, expected, flipBit(offset))
-	}
-	requireLevel("a flipped bit in the sealed last write", disk, refused, flipBit(endOffset-1))
-	requireLevel("a torn last write", crashed, lastLevel-1, func(content []byte) []byte { clear(content[endOffset-3:]); return content })
-	requireLevel("loss of unused space", crashed, lastLevel, func(content []byte) []byte { return content[:len(content)-3] })
-	requireLevel("truncation", crashed, refused, func(content []byte) []byte { return content[:lastFrameOffset-3] })
-	requireLevel("erasure", crashed, refused, func(content []byte) []byte { clear(content); return content })
 }
 
 func TestArchiveDamageIsNeverServed(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"io"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,9 +13,8 @@ import (
 // close normally. Its owner must call getFailure before it trusts any write.
 type fencedFS struct {
 	vfs.FS
+	archiveHooks
 	failure atomic.Pointer[error]
-	// onFailure is called once, and must not block.
-	onFailure func()
 }
 
 func (f *fencedFS) getFailure() error {
@@ -25,14 +25,24 @@ func (f *fencedFS) getFailure() error {
 }
 
 func (f *fencedFS) recordFailure(err error) {
-	if f.failure.CompareAndSwap(nil, &err) {
+	if f.failure.CompareAndSwap(nil, &err) && f.onFailure != nil {
 		f.onFailure()
 	}
 }
 
+// verifyUsable keeps pebble, which opens files by path, out of a directory that replaced its own.
+func (f *fencedFS) verifyUsable() error {
+	if f.getFailure() == nil {
+		if err := f.guard.verifyPaths(); err != nil {
+			f.recordFailure(err)
+		}
+	}
+	return f.getFailure()
+}
+
 // runMutation always returns nil.
 func (f *fencedFS) runMutation(mutate func() error) error {
-	if f.getFailure() == nil {
+	if f.verifyUsable() == nil {
 		if err := mutate(); err != nil {
 			f.recordFailure(err)
 		}
@@ -50,22 +60,29 @@ func (f *fencedFS) openForWriting(open func() (vfs.File, error)) (vfs.File, erro
 		if file != nil {
 			_ = file.Close()
 		}
-		file, _ = vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified) // It cannot fail.
+		file = newMemoryFile()
 	}
 	return &fencedFile{File: file, fs: f}, nil
 }
 
 // Open fails after a failure, so that pebble does not take a dropped file for corruption.
 func (f *fencedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if err := f.getFailure(); err != nil {
+	if err := f.verifyUsable(); err != nil {
 		return nil, err
 	}
 	return f.FS.Open(name, options...)
 }
 
 func (f *fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if isManifest(f.PathBase(name)) {
+		return &fencedFile{File: &manifestFile{File: newMemoryFile(), fs: f.FS, path: name}, fs: f}, nil
+	}
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
+
+// Lock does nothing. The store's own lock covers the archive, and a database must stay open for
+// reads until its replacement is.
+func (f *fencedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func (f *fencedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
@@ -96,6 +113,11 @@ func (f *fencedFS) RemoveAll(name string) error {
 }
 
 func (f *fencedFS) Unwrap() vfs.FS { return f.FS }
+
+func newMemoryFile() vfs.File {
+	file, _ := vfs.NewMem().Create("memory", vfs.WriteCategoryUnspecified) // It cannot fail.
+	return file
+}
 
 type fencedFile struct {
 	vfs.File

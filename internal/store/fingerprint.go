@@ -18,16 +18,25 @@ import (
 // change at a reboot.
 type fingerprint [16]byte
 
-func readFingerprint(options *Options) (fingerprint, error) {
+// changeTimeUse says whether a fingerprint covers the identity file's change time. The one that a
+// migration saves cannot, because the rename that follows sets it.
+type changeTimeUse bool
+
+const (
+	includeChangeTime changeTimeUse = true
+	omitChangeTime    changeTimeUse = false
+)
+
+func readFingerprint(options *Options, identityFileName string, segmentFileNames [2]string, use changeTimeUse) (fingerprint, error) {
 	digest := sha256.New()
-	err := describeFile(digest, options.FS, options.getPath(identityName), true)
-	for _, name := range segmentNames {
-		err = errors.Join(err, describeFile(digest, options.FS, options.getPath(logName, name), false))
+	err := describeFile(digest, options.FS, options.getPath(identityFileName), use)
+	for _, name := range segmentFileNames {
+		err = errors.Join(err, describeFile(digest, options.FS, options.getPath(logName, name), omitChangeTime))
 	}
 	return fingerprint(digest.Sum(nil)), err
 }
 
-func describeFile(out io.Writer, fs vfs.FS, path string, includeChangeTime bool) error {
+func describeFile(out io.Writer, fs vfs.FS, path string, use changeTimeUse) error {
 	file, err := fs.Open(path)
 	if err != nil {
 		return err
@@ -41,7 +50,7 @@ func describeFile(out io.Writer, fs vfs.FS, path string, includeChangeTime bool)
 		return fmt.Errorf("stat %s: %w", path, err)
 	}
 	fmt.Fprintln(out, status.Ino)
-	if includeChangeTime {
+	if use == includeChangeTime {
 		fmt.Fprintln(out, status.Ctim.Nano())
 	}
 	// Old kernels and some file systems have no birth time.

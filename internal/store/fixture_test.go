@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -58,6 +60,16 @@ func makeRecords(start, end int, isFinished bool) []decision.Record {
 
 // makeFullRecord sets every field.
 func makeFullRecord(index int) decision.Record {
+	record := makeFullFormat1Record(index)
+	record.Spec.CommitAt, record.Spec.RetryOf, record.Spec.PriorBound = 6*time.Second, makeID(index-1), 0.020001
+	record.Note, record.OpenedBy, record.CancelledBy = "crew on site", "dispatcher", "engineer"
+	record.VotedAt, record.ResultAt = record.Spec.ID.CreatedAt().Add(-time.Millisecond), record.Spec.ID.CreatedAt().AddDate(20, 0, 0)
+	record.Result, record.Switched, record.Failed, record.Confirmation = decision.ResultFailed, 0b1010, 0b101, decision.ConfirmationFailed
+	return record
+}
+
+// makeFullFormat1Record sets every field that format 1 holds.
+func makeFullFormat1Record(index int) decision.Record {
 	record := makeRecord(index, true)
 	record.Spec.Test, record.Spec.Action = true, "öffne Trenner №7"
 	record.Reason, record.Group, record.Execution = "reason_without_a_code", protocol.GroupSplit, decision.ExecutionMissed
@@ -92,6 +104,34 @@ func openManualStore(t testing.TB, options Options) (*Store, decision.Recovered)
 func writeRecords(t testing.TB, store *Store, records ...decision.Record) {
 	t.Helper()
 	require.NoError(t, store.Write(&decision.Batch{Records: records}))
+}
+
+// modifyFile replaces a file's content, and keeps its inode unless the content shrinks.
+func modifyFile(t testing.TB, fs vfs.FS, path string, modify func([]byte) []byte) {
+	t.Helper()
+	content, err := readFile(fs, path)
+	require.NoError(t, err)
+	modified := modify(content)
+	if len(modified) < len(content) {
+		require.NoError(t, writeNewFile(fs, path, modified))
+		return
+	}
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt(modified, 0)
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+}
+
+// cloneAfterProcessCrash keeps unsynced writes.
+func cloneAfterProcessCrash(disk *vfs.MemFS) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+}
+
+func requireErrorIs(t testing.TB, name string, actual, expected error) {
+	t.Helper()
+	if !errors.Is(actual, expected) {
+		t.Fatalf("%s returned %v, expected %v", name, actual, expected)
+	}
 }
 
 func listRecords(t testing.TB, store *Store, span Span, limit int) []decision.Record {

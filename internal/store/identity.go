@@ -19,11 +19,16 @@ const (
 	identityName = "IDENTITY"
 	// draftIdentityName exists for as long as the first initialisation is incomplete.
 	draftIdentityName = "IDENTITY.draft"
-	logName           = "log"
-	archiveName       = "archive"
+	// migratedIdentityName becomes the identity file when a migration is complete.
+	migratedIdentityName = "IDENTITY.migrated"
+	namesName            = "NAMES"
+	// temporaryName is the new content of a file that is being replaced.
+	temporaryName = "TEMPORARY"
+	logName       = "log"
+	archiveName   = "archive"
 )
 
-// identity is the content of the identity file, which is written once.
+// identity is the content of the identity file, which only a migration replaces.
 type identity struct {
 	Format  int             `json:"format"`
 	Station fleet.StationID `json:"station_id"`
@@ -48,14 +53,31 @@ func readIdentity(fs vfs.FS, directory string, station fleet.StationID) (identit
 	var stored identity
 	err = json.Unmarshal(content, &stored)
 	switch {
-	case stored.Format != 0 && stored.Format != FormatVersion:
-		return identity{}, fmt.Errorf("%w %d: this build reads version %d only", ErrUnknownFormat, stored.Format, FormatVersion)
+	case stored.Format < 0 || stored.Format > FormatVersion:
+		return identity{}, fmt.Errorf("%w %d: this build reads versions 1 to %d", ErrUnknownFormat, stored.Format, FormatVersion)
 	case err != nil || stored.Format == 0:
 		return identity{}, fmt.Errorf("%w: %s is not a JSON object with a format version", ErrCorrupt, identityName)
 	case stored.Station != station:
 		return identity{}, fmt.Errorf("%w: it holds station ID %d, and this station has ID %d", ErrWrongStation, stored.Station, station)
 	}
 	return stored, nil
+}
+
+// writeIdentity overwrites the file in place, so that a draft never ceases to exist.
+func writeIdentity(options *Options, name string, content identity) error {
+	encoded, err := json.Marshal(content)
+	if err != nil {
+		return err
+	}
+	file, err := options.FS.OpenReadWrite(options.getPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// The fixed width covers whatever an earlier attempt left in the file.
+	if _, err = file.WriteAt(fmt.Appendf(nil, "%-79s\n", encoded), 0); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
 }
 
 // initialiseDirectory creates an empty store. The identity file gets its name last, so an attempt
@@ -76,19 +98,14 @@ func initialiseDirectory(options *Options) (identity, error) {
 	var salt [4]byte
 	rand.Read(salt[:])
 	created := identity{Format: FormatVersion, Station: options.Station, LogSalt: binary.LittleEndian.Uint32(salt[:])}
-	content, err := json.Marshal(created)
-	if err != nil {
-		return identity{}, err
-	}
 	empty := newWorkingSet()
 	empty.isDiskLost = true
 	for _, runStep := range []func() error{
-		// The fixed width covers whatever an earlier attempt left in the file.
-		func() error { return writeAndSync(fs, draftPath, fmt.Appendf(nil, "%-79s\n", content)) },
+		func() error { return writeIdentity(options, draftIdentityName, created) },
 		func() error { return syncDirectory(fs, options.Directory) },
 		func() error { return errors.Join(fs.RemoveAll(logPath), fs.RemoveAll(archivePath)) },
 		func() error { return errors.Join(createDirectory(fs, logPath), createDirectory(fs, archivePath)) },
-		func() error { return createLog(fs, logPath, created.LogSalt, empty.appendCheckpoint(nil)) },
+		func() error { return initialiseLog(fs, logPath, created.LogSalt, 0, empty.appendCheckpoint(nil)) },
 		func() error { return createArchive(fs, archivePath) },
 		func() error { return fs.Rename(draftPath, options.getPath(identityName)) },
 	} {

@@ -1,194 +1,208 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A frame is a checksum (4 bytes), the payload length (4), a sequence number (8) and the payload.
-// The checksum is CRC-32C of the rest, seeded with the directory's secret salt so that an action's
-// text cannot pass for a frame.
-const (
-	frameHeaderBytes = 16
-	// segmentBytes is the initial size of a segment file. A large checkpoint extends the file.
-	segmentBytes = 256 << 10
-)
+// segmentBytes is the initial size of a segment file, and the step in which a large checkpoint extends it.
+const segmentBytes = 256 << 10
 
-var (
-	segmentNames  = [2]string{"0.log", "1.log"}
-	checksumTable = crc32.MakeTable(crc32.Castagnoli)
-)
+var segmentNames = [2]string{"0.wal", "1.wal"}
 
-// writeAheadLog alternates between two segment files. A segment is a checkpoint frame, followed by
-// frames with consecutive sequence numbers. Files are overwritten in place, so a sync writes no
-// file system metadata. It is not safe for concurrent use.
-//
-// Each frame is synced before the next one is written. A valid frame after an invalid one
-// therefore proves corruption, and anything else is a torn tail. See journal/store.md.
-type writeAheadLog struct {
-	files [2]vfs.File
-	salt  uint32
-	// active indexes the file with the last synced checkpoint.
-	active int
-	// offset is where the next frame goes. At limit, or after an error, a checkpoint is due.
-	offset, limit int64
-	// sequence is that of the last frame attempted.
-	sequence uint64
+// segment is one of the log's two files.
+type segment struct {
+	sectorCodec
+	name string
+	file vfs.File
+	// formattedBytes is the length of the prefix in which every sector is valid and synced.
+	formattedBytes int
 }
 
-// createLog writes both segments, with checkpoint as the only frame.
-func createLog(fs vfs.FS, directory string, salt uint32, checkpoint []byte) error {
+// writeAheadLog alternates between two segments. A segment is a checkpoint frame, followed by frames
+// with consecutive sequence numbers. Files are overwritten in place, so a sync writes no file system
+// metadata. It is not safe for concurrent use.
+//
+// Two invariants let recovery tell a torn write from damage (see journal/store-log-damage.md):
+//   - A frame has its pages to itself, so no write touches a page that holds needed data.
+//   - A frame overwrites only valid sectors, so a torn write leaves only valid sectors.
+type writeAheadLog struct {
+	segments [2]segment
+	// active indexes the segment with the last synced checkpoint.
+	active int
+	// last describes the last synced frame, which is at lastOffset in the active segment.
+	last       frameHeader
+	lastOffset int
+	// limit is the offset at which frames must end. It is zero if the next one must be a checkpoint.
+	limit int
+	// sequence is that of the last frame attempted.
+	sequence uint64
+	// isTailDamaged means that recovery may have missed confirmed frames, and no checkpoint has been synced since.
+	isTailDamaged bool
+	isOverwritten bool
+	page          [pageBytes]byte
+}
+
+// getSegmentLimit leaves at least half of a segment for the frames after its checkpoint.
+func getSegmentLimit(checkpointBytes int) int {
+	return divideRoundingUp(2*getFrameBytes(checkpointBytes), segmentBytes) * segmentBytes
+}
+
+// openSegments creates the files that are missing.
+func openSegments(fs vfs.FS, directory string, salt uint32) (*writeAheadLog, error) {
+	log := &writeAheadLog{}
 	for index, name := range segmentNames {
-		content := make([]byte, segmentBytes)
-		if index == 0 {
-			copy(content[frameHeaderBytes:], checkpoint)
-			fillFrameHeader(content[:frameHeaderBytes+len(checkpoint)], salt, 1)
+		file, err := fs.OpenReadWrite(fs.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, errors.Join(err, log.close())
 		}
-		if err := writeAndSync(fs, fs.PathJoin(directory, name), content); err != nil {
+		log.segments[index] = segment{sectorCodec: newSectorCodec(salt, index), name: name, file: file}
+	}
+	return log, nil
+}
+
+// recreateSegments replaces both segments by empty files.
+func recreateSegments(fs vfs.FS, directory string) error {
+	for _, name := range segmentNames {
+		if err := writeNewFile(fs, fs.PathJoin(directory, name), nil); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// initialiseLog fills empty or missing segments, with checkpoint as the only frame. Its sequence
+// number is above lastSequence.
+func initialiseLog(fs vfs.FS, directory string, salt uint32, lastSequence uint64, checkpoint []byte) error {
+	log, err := openSegments(fs, directory, salt)
+	if err != nil {
+		return err
+	}
+	log.sequence = lastSequence
+	if err = log.formatSegment(&log.segments[log.active], segmentBytes); err == nil {
+		err = log.writeCheckpoint(checkpoint)
+	}
+	if err = errors.Join(err, log.close()); err != nil {
+		return err
 	}
 	return syncDirectory(fs, directory)
 }
 
-// openLog returns the payloads of the active segment, which are on disk. The next frame is a checkpoint.
-func openLog(fs vfs.FS, directory string, salt uint32) (*writeAheadLog, [][]byte, error) {
-	var paths [2]string
-	var contents [2][]byte
-	for index, name := range segmentNames {
-		var err error
-		paths[index] = fs.PathJoin(directory, name)
-		if contents[index], err = readFile(fs, paths[index]); err != nil {
-			return nil, nil, markMissingAsCorrupt(err)
-		}
-	}
-	log := &writeAheadLog{salt: salt}
-	payloads, err := log.recoverFrames(contents)
+func (l *writeAheadLog) getEndOffset() int {
+	return l.lastOffset + getFrameBytes(int(l.last.payloadBytes))
+}
+
+// hasRoom reports whether appendFrame may be called with a payload of that size.
+func (l *writeAheadLog) hasRoom(payloadBytes int) bool {
+	return l.getEndOffset()+getFrameBytes(payloadBytes) <= l.limit
+}
+
+// requireCheckpoint makes hasRoom false until the next checkpoint.
+func (l *writeAheadLog) requireCheckpoint() { l.limit = 0 }
+
+// appendFrame writes and syncs payload. A failed sync is never retried: the next frame is a
+// checkpoint in the other segment.
+func (l *writeAheadLog) appendFrame(payload []byte) error {
+	err := l.commitFrame(l.active, l.getEndOffset(), payload)
 	if err != nil {
-		return nil, nil, err
+		l.requireCheckpoint()
 	}
-	for index, path := range paths {
-		// After a crash or a failed sync, the page cache may hold frames that the disk does not.
-		// Only a new write makes the kernel try again. It also restores a truncated file's size.
-		padding := make([]byte, max(0, segmentBytes-len(contents[index])))
-		if err = writeAndSync(fs, path, append(contents[index], padding...)); err == nil {
-			log.files[index], err = fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		}
-		if err != nil {
-			return nil, nil, errors.Join(err, log.close())
-		}
-	}
-	return log, payloads, nil
+	return err
 }
 
-// recoverFrames sets active and sequence.
-func (l *writeAheadLog) recoverFrames(contents [2][]byte) ([][]byte, error) {
-	for index, content := range contents {
-		if sequence, _, isValid := parseFrame(content, l.salt); isValid && sequence > l.sequence {
-			l.active, l.sequence = index, sequence
-		}
+// writeCheckpoint starts the other segment with payload, which must hold the whole state.
+func (l *writeAheadLog) writeCheckpoint(payload []byte) error {
+	l.requireCheckpoint()
+	previous, target, limit := l.active, 1-l.active, getSegmentLimit(len(payload))
+	if err := l.formatSegment(&l.segments[target], limit); err != nil {
+		return err
 	}
-	if l.sequence == 0 {
-		return nil, fmt.Errorf("%w: neither log segment starts with a valid checkpoint", ErrCorrupt)
+	if err := l.commitFrame(target, 0, payload); err != nil {
+		return err
 	}
-	var payloads [][]byte
-	rest := contents[l.active]
-	for expected := l.sequence; ; expected++ {
-		sequence, payload, isValid := parseFrame(rest, l.salt)
-		if !isValid || sequence != expected {
-			break
-		}
-		payloads, rest, l.sequence = append(payloads, payload), rest[frameHeaderBytes+len(payload):], sequence
-	}
-	if len(contents[l.active]) < segmentBytes && isCutOff(rest, l.sequence+1) {
-		return nil, fmt.Errorf("%w: %s is truncated after frame %d", ErrCorrupt, segmentNames[l.active], l.sequence)
-	}
-	for index, content := range contents {
-		if later, found := l.findLaterFrame(content); found {
-			return nil, fmt.Errorf("%w: log frame %d is damaged, and frame %d in %s shows that it was confirmed",
-				ErrCorrupt, l.sequence+1, later, segmentNames[index])
-		}
-	}
-	return payloads, nil
+	l.limit, l.isTailDamaged = limit, false
+	// A filler over the old checkpoint exposes a rollback of the new segment alone. It only adds
+	// detection, so it needs neither a sync nor success.
+	_ = l.writePages(&l.segments[previous], 0, pageBytes, frameHeader{sequence: l.sequence, confirmedSequence: l.sequence}, nil)
+	return nil
 }
 
-// isCutOff reports whether the file ends before the frame with the expected sequence number could.
-// A crash cannot cause that below segmentBytes, because files never shrink.
-func isCutOff(rest []byte, expected uint64) bool {
-	return len(rest) < frameHeaderBytes || binary.LittleEndian.Uint64(rest[8:]) == expected
-}
-
-// findLaterFrame tries every offset, since the lengths before it cannot be trusted.
-func (l *writeAheadLog) findLaterFrame(content []byte) (sequence uint64, found bool) {
-	const maxSequenceGap = 1 << 32 // Skips the checksum at nearly all offsets.
-	for ; len(content) >= frameHeaderBytes; content = content[1:] {
-		if binary.LittleEndian.Uint64(content[8:])-(l.sequence+1) < maxSequenceGap {
-			if sequence, _, isValid := parseFrame(content, l.salt); isValid {
-				return sequence, true
-			}
-		}
+// formatSegment makes every sector below limit valid. It has work only if the file must grow, or
+// if recovery found damage in it.
+func (l *writeAheadLog) formatSegment(target *segment, limit int) error {
+	if target.formattedBytes >= limit {
+		return nil
 	}
-	return 0, false
-}
-
-func parseFrame(input []byte, salt uint32) (sequence uint64, payload []byte, isValid bool) {
-	if len(input) < frameHeaderBytes {
-		return 0, nil, false
-	}
-	length := binary.LittleEndian.Uint32(input[4:])
-	if uint64(length) > uint64(len(input)-frameHeaderBytes) {
-		return 0, nil, false
-	}
-	frame := input[:frameHeaderBytes+length]
-	isValid = binary.LittleEndian.Uint32(frame) == crc32.Update(salt, checksumTable, frame[4:])
-	return binary.LittleEndian.Uint64(frame[8:]), frame[frameHeaderBytes:], isValid
-}
-
-func fillFrameHeader(frame []byte, salt uint32, sequence uint64) {
-	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-frameHeaderBytes))
-	binary.LittleEndian.PutUint64(frame[8:], sequence)
-	binary.LittleEndian.PutUint32(frame, crc32.Update(salt, checksumTable, frame[4:]))
-}
-
-// isCheckpointDue reports whether the next frame must hold the whole state.
-func (l *writeAheadLog) isCheckpointDue() bool { return l.offset >= l.limit }
-
-// writeFrame writes and syncs frame, whose first frameHeaderBytes are reserved. A failed sync is
-// never retried: the next frame is a checkpoint in the other file.
-func (l *writeAheadLog) writeFrame(frame []byte) error {
-	l.sequence++
-	fillFrameHeader(frame, l.salt, l.sequence)
-	target, offset := l.active, l.offset
-	if l.isCheckpointDue() {
-		target, offset = 1-l.active, 0
-	}
-	_, err := l.files[target].WriteAt(frame, offset)
+	_, err := l.writeAndSyncPages(target, target.formattedBytes, limit, nil)
 	if err == nil {
-		err = l.files[target].SyncData()
+		target.formattedBytes = limit
+	}
+	return err
+}
+
+func (l *writeAheadLog) commitFrame(index, offset int, payload []byte) error {
+	header, err := l.writeAndSyncPages(&l.segments[index], offset, offset+getFrameBytes(len(payload)), payload)
+	if err == nil {
+		err = l.verifyLastFrame()
+	}
+	if err == nil {
+		l.active, l.last, l.lastOffset = index, header, offset
+	}
+	return err
+}
+
+func (l *writeAheadLog) writeAndSyncPages(target *segment, start, end int, payload []byte) (frameHeader, error) {
+	l.sequence++
+	header := frameHeader{
+		sequence: l.sequence, confirmedSequence: l.last.sequence, payloadBytes: uint32(len(payload)), followsDamage: l.isTailDamaged,
+	}
+	err := l.writePages(target, start, end, header, payload)
+	if err == nil {
+		err = target.file.SyncData()
 	}
 	if err != nil {
-		l.limit = 0
-		return fmt.Errorf("write log segment %s: %w", segmentNames[target], err)
+		return frameHeader{}, fmt.Errorf("write log segment %s: %w", target.name, err)
 	}
-	l.offset = offset + int64(len(frame))
-	if target != l.active {
-		// Erasing the old checkpoint keeps the loss of the new segment from passing as a clean log.
-		// It only adds detection, so it needs neither a sync nor success.
-		_, _ = l.files[l.active].WriteAt(make([]byte, frameHeaderBytes), 0)
-		l.active, l.limit = target, max(segmentBytes, 2*l.offset)
+	return header, nil
+}
+
+// writePages makes one call per page. A larger write would create a large page cache folio, which a
+// later write of one page dirties as a whole.
+func (l *writeAheadLog) writePages(target *segment, start, end int, header frameHeader, payload []byte) error {
+	for offset := start; offset < end; offset += pageBytes {
+		payload = target.encodePage(&l.page, offset, header, payload)
+		if _, err := target.file.WriteAt(l.page[:], int64(offset)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyLastFrame fails for good once another program has overwritten or truncated the active segment.
+func (l *writeAheadLog) verifyLastFrame() error {
+	active := &l.segments[l.active]
+	if !l.isOverwritten && l.last.sequence != 0 {
+		length, err := active.file.ReadAt(l.page[:sectorBytes], int64(l.lastOffset))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return fmt.Errorf("read log segment %s: %w", active.name, err)
+		}
+		header, _ := active.decodeHeader(l.page[:length], l.lastOffset)
+		l.isOverwritten = header != l.last
+	}
+	if l.isOverwritten {
+		return newDirectoryLostError(fmt.Errorf("log segment %s no longer holds frame %d", active.name, l.last.sequence))
 	}
 	return nil
 }
 
 func (l *writeAheadLog) close() error {
 	var err error
-	for _, file := range l.files {
-		if file != nil {
-			err = errors.Join(err, file.Close())
+	for _, segment := range l.segments {
+		if segment.file != nil {
+			err = errors.Join(err, segment.file.Close())
 		}
 	}
 	return err

@@ -5,18 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
 const (
 	// archiveBatchRecords trades the size of a checkpoint against the number of archive flushes.
 	archiveBatchRecords = 256
-	maintenanceInterval = 5 * time.Second
-	reopenInterval      = time.Second
+	// maintenanceInterval is the time in which an idle store notices that its directory is lost or that
+	// a failed disk works again.
+	maintenanceInterval = time.Second
 	pruneInterval       = time.Hour
-	// pruneBatchRecords bounds the memory of one deletion, and the time for which it delays archiving.
-	pruneBatchRecords = 10_000
+	// probeBytes is the free space at which a failed archive is opened for writing again. With less, each
+	// attempt would fail in the next flush and interrupt the reads in progress.
+	probeBytes = 256 << 10
+	probeName  = "PROBE"
 )
 
 func (s *Store) requestMaintenance() {
@@ -26,23 +27,27 @@ func (s *Store) requestMaintenance() {
 	}
 }
 
-// runMaintenance seals the log, archives, prunes, and reopens a failed archive.
+// runMaintenance verifies the directory, retries failed writes, archives and prunes.
 func (s *Store) runMaintenance(ctx context.Context) {
 	var prunedAt time.Time
 	for {
-		delay, requests := maintenanceInterval, s.maintenanceRequests
-		if s.archive == nil {
-			delay, requests = reopenInterval, nil
+		requests := s.maintenanceRequests
+		if !s.isArchiveWritable() {
+			requests = nil
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-requests:
-		case <-time.After(delay):
+		case <-time.After(maintenanceInterval):
 		}
-		_ = s.sealLog(maintenanceInterval) // GetFailure reports the error.
-
 		isPruneDue := time.Since(prunedAt) >= pruneInterval
+		// The hourly checkpoint saves the uptime of an idle store.
+		if errors.Is(s.maintainLog(isPruneDue && s.isArchiveWritable()), ErrDirectoryLost) {
+			continue
+		}
+		s.saveNames()
+
 		minRecords := archiveBatchRecords
 		if isPruneDue {
 			minRecords = 1
@@ -62,31 +67,73 @@ func (s *Store) runMaintenance(ctx context.Context) {
 	}
 }
 
-// maintainArchive opens the archive if needed, and moves the finished records to it if there are at
-// least minRecords. A failure leaves the archive closed.
+// maintainLog verifies the directory, and writes a checkpoint if one is due or the last write failed.
+func (s *Store) maintainLog(isCheckpointDue bool) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if isCheckpointDue || s.getLogFailure() != nil {
+		s.log.requireCheckpoint()
+		return s.commitChange(&change{})
+	}
+	err := s.verifyDirectory()
+	if err != nil {
+		s.setLogFailure(err)
+	}
+	return err
+}
+
+// isArchiveWritable is for the maintenance goroutine.
+func (s *Store) isArchiveWritable() bool { return s.archive != nil && !s.archive.isReadOnly }
+
+// maintainArchive makes the archive writable if needed, and moves the finished records to it if there
+// are at least minRecords.
 func (s *Store) maintainArchive(minRecords int) error {
 	var err error
-	if s.archive == nil {
-		_, err = s.connectArchive()
+	if !s.isArchiveWritable() {
+		if err = probeFreeSpace(s.options.FS, s.options.getPath(archiveName, probeName), probeBytes); err == nil {
+			err = s.connectArchive(openWritableArchive)
+		}
 	}
 	if err == nil {
-		err = errors.Join(s.archive.fs.getFailure(), s.archiveFinished(minRecords))
+		err = s.archive.fs.getFailure()
 	}
+	if err == nil {
+		err = s.archiveFinished(minRecords)
+	}
+	if err != nil {
+		err = fmt.Errorf("write archive: %w", errors.Join(err, s.makeArchiveReadOnly()))
+	}
+	s.setArchiveFailure(err)
+	return err
+}
 
+// makeArchiveReadOnly keeps the history readable while the archive cannot be written.
+func (s *Store) makeArchiveReadOnly() error {
+	if s.archive != nil {
+		if s.archive.isReadOnly && s.archive.fs.getFailure() == nil {
+			return nil
+		}
+		// The failed database must not delete tables that its replacement uses.
+		s.archive.fs.recordFailure(errArchiveUnavailable)
+	}
+	err := s.connectArchive(openReadOnlyArchive)
+	if err != nil {
+		_ = s.replaceArchive(nil) // It returns the failure that is being handled.
+	}
+	return err
+}
+
+func (s *Store) setArchiveFailure(err error) {
 	s.mutex.Lock()
 	previous := s.archiveErr
 	s.archiveErr = err
 	s.mutex.Unlock()
 	switch {
 	case err != nil && previous == nil:
-		s.options.Logger.Error("archive failed; reopening it until the disk works", "error", err)
+		s.options.Logger.Error("the archive is read-only until the disk works", "error", err)
 	case err == nil && previous != nil:
-		s.options.Logger.Info("archive works again")
+		s.options.Logger.Info("the archive is writable again")
 	}
-	if err != nil {
-		_ = s.disconnectArchive() // err is the cause of any error here.
-	}
-	return err
 }
 
 func (s *Store) archiveFinished(minRecords int) error {
@@ -100,8 +147,8 @@ func (s *Store) archiveFinished(minRecords int) error {
 	if len(finished) == 0 {
 		return nil
 	}
-	if err := s.archive.saveEntries(finished, sequence); err != nil {
-		return fmt.Errorf("write archive: %w", err)
+	if err := s.archive.saveEntries(finished, sequence, s.getUptime()); err != nil {
+		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -112,32 +159,13 @@ func (s *Store) archiveFinished(minRecords int) error {
 	return nil
 }
 
-// pruneExpired deletes one batch of expired records. Age counts from the newest archived record if
-// that is earlier than the clock, so a clock that jumps ahead cannot erase the history.
-func (s *Store) pruneExpired(ctx context.Context) (count int, err error) {
-	if s.options.Retention == 0 {
-		return 0, nil
-	}
-	var reference time.Time
-	err = s.archive.scanRecords(Span{Descending: true}, func(newest decision.Record) bool {
-		reference = newest.Spec.ID.CreatedAt()
-		return false
+// connectArchive replaces the archive in use by the one that open returns.
+func (s *Store) connectArchive(open archiveOpener) error {
+	opened, err := open(s.options.FS, s.options.getPath(archiveName), archiveHooks{
+		logger: s.options.Logger, guard: s.guard, onFailure: s.requestMaintenance,
 	})
-	if now := s.options.Now(); now.Before(reference) {
-		reference = now
-	}
-	before := decision.NewID(reference.Add(-s.options.Retention), 0, [decision.IDRandomBytes]byte{})
-	if err != nil || before == (decision.ID{}) {
-		return 0, err
-	}
-	return s.archive.deleteOldest(ctx, before, pruneBatchRecords)
-}
-
-// connectArchive opens the archive, and returns the sequence number that it has reached.
-func (s *Store) connectArchive() (uint64, error) {
-	opened, err := openArchive(s.options.FS, s.options.getPath(archiveName), s.options.Logger, s.requestMaintenance)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	// Pebble takes a damaged end of its manifest for a torn write, and opens an older state.
 	sequence, err := opened.getSequence()
@@ -145,22 +173,21 @@ func (s *Store) connectArchive() (uint64, error) {
 		err = fmt.Errorf("%w: the archive ends at log frame %d, and had reached frame %d", ErrCorrupt, sequence, expected)
 	}
 	if err != nil {
-		return 0, errors.Join(err, opened.close())
+		return errors.Join(err, opened.close())
 	}
-	s.replaceArchive(opened)
-	return sequence, nil
-}
-
-func (s *Store) disconnectArchive() error {
-	if previous := s.replaceArchive(nil); previous != nil {
-		return previous.close()
-	}
+	_ = s.replaceArchive(opened) // The previous one is read-only, or its failure is known.
 	return nil
 }
 
-func (s *Store) replaceArchive(next *archive) (previous *archive) {
-	s.archiveMutex.Lock()
-	defer s.archiveMutex.Unlock()
-	previous, s.archive = s.archive, next
-	return previous
+// replaceArchive closes the previous archive once its reads have ended. New reads do not wait for that.
+func (s *Store) replaceArchive(next *archive) error {
+	s.mutex.Lock()
+	previous := s.archive
+	s.archive = next
+	s.mutex.Unlock()
+	if previous == nil {
+		return nil
+	}
+	previous.readers.Wait()
+	return previous.close()
 }

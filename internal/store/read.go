@@ -32,53 +32,72 @@ func (s Span) compareOrder(a, b decision.ID) int {
 	return compareIDs(a, b)
 }
 
-// readArchive fails while the disk does, since a failed write may yet prove "not found" wrong.
-// Callers consult the working set first: a record enters the archive before it leaves that set.
+// readArchive requires that the caller consulted the working set first: a record enters the archive
+// before it leaves that set.
 func (s *Store) readArchive(read func(*archive) error) error {
-	if err := s.GetFailure(); err != nil {
+	s.mutex.Lock()
+	current, err := s.archive, s.getDirectoryLoss()
+	if err == nil && current == nil {
+		err = errors.Join(errArchiveUnavailable, s.archiveErr)
+	}
+	if err == nil {
+		current.readers.Add(1)
+		defer current.readers.Done()
+	}
+	s.mutex.Unlock()
+	if err != nil {
 		return err
 	}
-	if !s.archiveMutex.TryRLock() {
-		return errArchiveUnavailable
+	return read(current)
+}
+
+// getDirectoryLoss returns the one failure under which confirmed writes are no longer saved. It requires mutex.
+func (s *Store) getDirectoryLoss() error {
+	if errors.Is(s.logErr, ErrDirectoryLost) {
+		return s.logErr
 	}
-	defer s.archiveMutex.RUnlock()
-	if s.archive == nil {
-		return errArchiveUnavailable
+	return nil
+}
+
+// findStored searches the working set, with mutex held, and then the archive. It does not report
+// "not found" after a failed write, which the next start may yet find.
+func findStored[T any](s *Store, findRecent func() (T, bool, error), findArchived func(*archive) (T, bool, error)) (value T, found bool, err error) {
+	s.mutex.Lock()
+	logErr := s.logErr
+	if err = s.getDirectoryLoss(); err == nil {
+		value, found, err = findRecent()
 	}
-	return read(s.archive)
+	s.mutex.Unlock()
+	if !found && err == nil {
+		err = s.readArchive(func(a *archive) (err error) {
+			value, found, err = findArchived(a)
+			return err
+		})
+	}
+	if !found && err == nil {
+		err = logErr
+	}
+	return value, found, err
 }
 
 // FindRecord returns the last confirmed version of a record.
 func (s *Store) FindRecord(id decision.ID) (record decision.Record, found bool, err error) {
-	s.mutex.Lock()
-	entry := s.working.entries[id]
-	if entry != nil {
-		record, err = decodeRecord(id, entry.encoded)
-	}
-	s.mutex.Unlock()
-	if entry != nil {
+	return findStored(s, func() (decision.Record, bool, error) {
+		entry := s.working.entries[id]
+		if entry == nil {
+			return decision.Record{}, false, nil
+		}
+		record, err := decodeRecord(id, entry.encoded)
 		return record, err == nil, err
-	}
-	err = s.readArchive(func(a *archive) (err error) {
-		record, found, err = a.findRecord(id)
-		return err
-	})
-	return record, found, err
+	}, func(a *archive) (decision.Record, bool, error) { return a.findRecord(id) })
 }
 
 // FindIdempotencyKey returns the decision that was opened with key.
 func (s *Store) FindIdempotencyKey(key string) (id decision.ID, found bool, err error) {
-	s.mutex.Lock()
-	id, found = s.working.idsByKey[key]
-	s.mutex.Unlock()
-	if found {
-		return id, true, nil
-	}
-	err = s.readArchive(func(a *archive) (err error) {
-		id, found, err = a.findIdempotencyKey(key)
-		return err
-	})
-	return id, found, err
+	return findStored(s, func() (decision.ID, bool, error) {
+		id, found := s.working.idsByKey[key]
+		return id, found, nil
+	}, func(a *archive) (decision.ID, bool, error) { return a.findIdempotencyKey(key) })
 }
 
 // ScanRecords visits records with IDs at or above from, in order, until visit returns false.

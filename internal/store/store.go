@@ -6,13 +6,15 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,8 +23,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-// FormatVersion is the version of the data directory that this build reads and writes.
-const FormatVersion = 1
+// FormatVersion is the version of the data directory that this build writes. Open migrates earlier ones.
+const FormatVersion = 2
 
 // maxUnarchivedRecords bounds the working set while the archive cannot be written.
 const maxUnarchivedRecords = 16_384
@@ -41,7 +43,7 @@ var errClosed = errors.New("store is closed")
 type Options struct {
 	Directory string
 	Station   fleet.StationID
-	// Retention is the age at which finished records are deleted. Zero keeps them for ever.
+	// Retention is the age at which finished records are deleted, by both Now and the uptime. Zero keeps them for ever.
 	Retention time.Duration
 	// FS, Now and Logger default to vfs.Default, time.Now and no log.
 	FS     vfs.FS
@@ -57,30 +59,34 @@ func (o *Options) getPath(names ...string) string {
 type Store struct {
 	options       Options
 	directoryLock io.Closer
+	guard         directoryGuard
+	openedAt      time.Time
+	uptimeAtOpen  time.Duration
 
 	// writeMutex is held during a sync, so no read takes it.
 	writeMutex sync.Mutex
 	log        *writeAheadLog
-	frame      []byte
-	// unsealedAt is the time of the last frame, or zero if that frame is empty. See sealLog.
-	unsealedAt time.Time
+	payload    []byte
 
 	// mutex is never held during I/O.
-	mutex      sync.Mutex
-	working    *workingSet
-	logErr     error
-	archiveErr error
+	mutex   sync.Mutex
+	working *workingSet
+	// archive may be nil while archiveErr is set. Only the maintenance goroutine replaces it.
+	archive                      *archive
+	logErr, archiveErr, namesErr error
 
-	// archiveMutex keeps archive open during a read. Only the maintenance goroutine replaces archive.
-	archiveMutex sync.RWMutex
-	archive      *archive
+	// namesMutex is held while names is replaced or saved.
+	namesMutex sync.Mutex
+	names      atomic.Pointer[nameTable]
+	savedNames *nameTable
 
 	maintenanceRequests chan struct{}
 	stopMaintenance     context.CancelFunc
 	maintenance         sync.WaitGroup
 }
 
-// Open locks the directory, initialises it if it is empty, and recovers its state.
+// Open locks the directory, initialises or migrates it if needed, and recovers its state. Except for
+// those two steps it works on a full disk, which GetFailure then reports.
 func Open(options Options) (*Store, decision.Recovered, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
@@ -91,7 +97,7 @@ func Open(options Options) (*Store, decision.Recovered, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{options: options, frame: make([]byte, frameHeaderBytes), maintenanceRequests: make(chan struct{}, 1)}
+	s := &Store{options: options, openedAt: time.Now(), maintenanceRequests: make(chan struct{}, 1)}
 	recovered, err := s.recoverState()
 	if err != nil {
 		_ = s.releaseFiles() // err is the cause of any error here.
@@ -103,61 +109,6 @@ func Open(options Options) (*Store, decision.Recovered, error) {
 	return s, recovered, nil
 }
 
-func (s *Store) recoverState() (decision.Recovered, error) {
-	stored, err := s.claimDirectory()
-	if err != nil {
-		return decision.Recovered{}, err
-	}
-	var payloads [][]byte
-	if s.log, payloads, err = openLog(s.options.FS, s.options.getPath(logName), stored.LogSalt); err != nil {
-		return decision.Recovered{}, err
-	}
-	if s.working, err = replayFrames(payloads); err != nil {
-		return decision.Recovered{}, err
-	}
-	s.working.sequence = s.log.sequence
-	archivedSequence, err := s.connectArchive()
-	if err != nil {
-		return decision.Recovered{}, err
-	}
-	current, err := readFingerprint(&s.options)
-	if err != nil {
-		return decision.Recovered{}, err
-	}
-	// An archive that is ahead of the log means that the log alone was rolled back.
-	if current != s.working.fingerprint || archivedSequence > s.log.sequence {
-		s.working.fingerprint, s.working.isDiskLost = current, true
-		s.log.sequence = max(s.log.sequence, archivedSequence)
-		s.working.sequence = s.log.sequence
-	}
-	unfinished, err := s.working.decodeEntries(func(e *entry) bool { return !e.isFinished })
-	return decision.Recovered{Unfinished: unfinished, DiskLost: s.working.isDiskLost, LostBefore: s.working.lostBefore, WasDrained: s.working.wasDrained}, err
-}
-
-// claimDirectory locks the directory and returns its identity.
-func (s *Store) claimDirectory() (identity, error) {
-	fs, directory := s.options.FS, s.options.Directory
-	if err := createDirectory(fs, directory); err != nil {
-		return identity{}, err
-	}
-	lock, err := fs.Lock(s.options.getPath(lockName))
-	if _, isPathError := errors.AsType[*os.PathError](err); isPathError {
-		return identity{}, err
-	} else if err != nil {
-		return identity{}, fmt.Errorf("%w (%w)", ErrLocked, err)
-	}
-	s.directoryLock = lock
-	stored, err := readIdentity(fs, directory, s.options.Station)
-	if errors.Is(err, os.ErrNotExist) {
-		stored, err = initialiseDirectory(&s.options)
-	}
-	if err != nil {
-		return identity{}, err
-	}
-	// The identity file's new name may be unsynced, from this start or an interrupted one.
-	return stored, syncDirectory(fs, directory)
-}
-
 // Write saves batch atomically, with one sync. After an error the batch may or may not be found at
 // the next start, and the store works again as soon as the disk does.
 func (s *Store) Write(batch *decision.Batch) error {
@@ -165,83 +116,116 @@ func (s *Store) Write(batch *decision.Batch) error {
 	if err != nil {
 		return err
 	}
+	names := s.names.Load()
+	for index, entry := range change.entries {
+		// Without a renamed member, every version gives the same names.
+		entry.namesVersion = s.findNamesVersion(entry.id, slices.ContainsFunc(batch.Records[index].Spec.Members, names.wasRenamed))
+	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.unsealedAt = time.Now()
 	return s.commitChange(&change)
 }
 
 // commitChange requires writeMutex.
 func (s *Store) commitChange(c *change) error {
-	if err := s.encodeFrame(c); err != nil {
+	isCheckpoint, err := s.encodePayload(c)
+	if err != nil {
 		return err
 	}
-	err := s.log.writeFrame(s.frame)
-
+	if err = s.writePayload(isCheckpoint); err != nil {
+		s.setLogFailure(err)
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.logErr = err; err != nil {
-		return err
-	}
 	s.working.applyChange(c)
-	s.working.sequence = s.log.sequence
+	s.working.sequence, s.logErr = s.log.sequence, nil
 	if s.working.finishedCount >= archiveBatchRecords && s.archiveErr == nil {
 		s.requestMaintenance()
 	}
 	return nil
 }
 
-func (s *Store) encodeFrame(c *change) error {
+// encodePayload puts c in payload, after the whole state if the log needs a checkpoint.
+func (s *Store) encodePayload(c *change) (isCheckpoint bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.log == nil {
-		return errClosed
+		return false, errClosed
 	}
-	if s.working.finishedCount >= maxUnarchivedRecords {
-		return errors.Join(fmt.Errorf("%d finished records wait for the archive, which is the limit", s.working.finishedCount), s.archiveErr)
+	if s.working.finishedCount >= maxUnarchivedRecords && !c.isEmpty() {
+		return false, errors.Join(fmt.Errorf("%d finished records wait for the archive, which is the limit", s.working.finishedCount), s.archiveErr)
 	}
 	if err := s.working.checkLevels(c.levels); err != nil {
-		return fmt.Errorf("invalid batch: %w", err)
+		return false, fmt.Errorf("invalid batch: %w", err)
 	}
-	s.frame = s.frame[:frameHeaderBytes]
-	if s.log.isCheckpointDue() {
-		s.frame = s.working.appendCheckpoint(s.frame)
+	if s.payload = c.appendChange(s.payload[:0]); s.log.hasRoom(len(s.payload)) {
+		return false, nil
 	}
-	s.frame = c.appendTo(s.frame)
-	return nil
+	s.working.uptime = s.getUptime()
+	s.payload = c.appendChange(s.working.appendCheckpoint(s.payload[:0]))
+	return true, nil
 }
 
-// sealLog follows the last frame with an empty one, if it is at least minAge old. Damage to the
-// last frame looks like a torn write, so that frame should hold nothing. It also retries a failed log.
-func (s *Store) sealLog(minAge time.Duration) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if s.unsealedAt.IsZero() || time.Since(s.unsealedAt) < minAge {
-		return nil
+func (s *Store) writePayload(isCheckpoint bool) error {
+	write := s.log.appendFrame
+	if isCheckpoint {
+		// Every write after a failure is a checkpoint, so this keeps the retries out of a lost directory.
+		if err := s.verifyDirectory(); err != nil {
+			return err
+		}
+		write = s.log.writeCheckpoint
 	}
-	err := s.commitChange(&change{})
-	if err == nil {
-		s.unsealedAt = time.Time{}
+	if err := write(s.payload); err != nil {
+		return err
 	}
-	return err
+	// Only a check after the sync shows that the payload went where the next start will read it.
+	return s.guard.verifyPaths()
 }
 
-// GetFailure returns the disk error that the store has not yet recovered from, or nil.
+// verifyDirectory requires writeMutex.
+func (s *Store) verifyDirectory() error {
+	if err := s.guard.verifyPaths(); err != nil {
+		return err
+	}
+	return s.log.verifyLastFrame()
+}
+
+func (s *Store) getLogFailure() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.logErr
+}
+
+// setLogFailure requires writeMutex. The log may now hold a change that the working set lacks, so only
+// a checkpoint may follow.
+func (s *Store) setLogFailure(err error) {
+	s.log.requireCheckpoint()
+	s.mutex.Lock()
+	wasLost := s.getDirectoryLoss() != nil
+	s.logErr = err
+	s.mutex.Unlock()
+	if errors.Is(err, ErrDirectoryLost) && !wasLost {
+		s.options.Logger.Error("no outcome is saved or reported", "error", err)
+	}
+}
+
+// GetFailure returns a disk error that the store has not yet recovered from, or nil. It never waits for I/O.
 func (s *Store) GetFailure() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return errors.Join(s.logErr, s.archiveErr)
+	return cmp.Or(s.logErr, s.archiveErr, s.namesErr)
 }
 
 // Close waits for disk operations in progress and releases the directory. Call it once.
 func (s *Store) Close() error {
 	s.stopMaintenance()
 	s.maintenance.Wait()
-	return errors.Join(s.sealLog(0), s.releaseFiles())
+	return s.releaseFiles()
 }
 
 func (s *Store) releaseFiles() error {
-	err := s.disconnectArchive()
+	err := s.replaceArchive(nil)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.log != nil {

@@ -1,10 +1,7 @@
 package store
 
 import (
-	"archive/zip"
-	"bytes"
 	"errors"
-	"flag"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,8 +14,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
-
-var updateFixture = flag.Bool("update", false, "rewrite the fixture; never do so for a released format")
 
 func TestScanMergesArchiveAndWorkingSet(t *testing.T) {
 	store, _ := openManualStore(t, makeOptions(vfs.NewMem()))
@@ -64,42 +59,6 @@ func TestInvalidBatchChangesNothing(t *testing.T) {
 	require.Equal(t, "records", listRecords(t, store, Span{}, -1), makeRecords(1, 2, true))
 }
 
-func TestPruningDeletesExpiredRecordsAndKeys(t *testing.T) {
-	options, now := makeOptions(vfs.NewMem()), testEpoch.Add(90*time.Second)
-	options.Retention, options.Now = 50*time.Second, func() time.Time { return now }
-	store, _ := openManualStore(t, options)
-	defer store.Close()
-	records := makeRecords(0, 100, true)
-	records[1] = makeRecord(1, false)
-	records[99].IdempotencyKey = records[20].IdempotencyKey
-	writeRecords(t, store, records...)
-	require.NoError(t, store.maintainArchive(1))
-
-	count, err := store.pruneExpired(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, "pruned count", count, 39)
-	require.Equal(t, "records", listRecords(t, store, Span{}, -1), slices.Concat(records[1:2], records[40:]))
-	for key, expected := range map[string]decision.ID{"key-0": {}, "key-20": makeID(99), "key-40": makeID(40)} {
-		id, _, err := store.FindIdempotencyKey(key)
-		require.NoError(t, err)
-		require.Equal(t, key, id, expected)
-	}
-
-	now = now.AddDate(10, 0, 0)
-	_, err = store.pruneExpired(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, "records after a clock jump", listRecords(t, store, Span{}, -1), slices.Concat(records[1:2], records[49:]))
-}
-
-func TestMaintenanceArchivesAndPrunesByItself(t *testing.T) {
-	options := makeOptions(vfs.NewMem())
-	options.Retention, options.Now = time.Minute, func() time.Time { return testEpoch.Add(time.Hour) }
-	store, _ := openStore(t, options)
-	defer store.Close()
-	writeRecords(t, store, makeRecords(0, archiveBatchRecords, true)...)
-	require.WaitUntil(t, "the last minute remains", func() bool { return len(listRecords(t, store, Span{}, -1)) == 61 })
-}
-
 func TestOpenRefusesDirectory(t *testing.T) {
 	replaceIdentity := func(content string) func(*Options) error {
 		return func(o *Options) error {
@@ -115,10 +74,10 @@ func TestOpenRefusesDirectory(t *testing.T) {
 		message  string
 	}{
 		"other station":    {func(o *Options) error { o.Station++; return nil }, ErrWrongStation, "ID 3, and this station has ID 4"},
-		"later format":     {replaceIdentity(`{"format":2,"station_id":"a"}`), ErrUnknownFormat, "version 2: this build reads version 1"},
+		"later format":     {replaceIdentity(`{"format":3,"station_id":"a"}`), ErrUnknownFormat, "version 3: this build reads versions 1 to 2"},
 		"empty identity":   {replaceIdentity(""), ErrCorrupt, identityName},
 		"missing identity": {removeFile(identityName), ErrCorrupt, identityName},
-		"missing segment":  {removeFile("log/0.log"), ErrCorrupt, "0.log"},
+		"missing segment":  {removeFile("log/0.wal"), ErrCorrupt, "0.wal"},
 		"missing archive":  {removeFile(archiveName), ErrCorrupt, archiveName},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -144,16 +103,12 @@ func TestDiskLossIsDetected(t *testing.T) {
 			return err
 		}
 	}
-	overwriteFile := func(source, target string) error {
-		content, err := os.ReadFile(source)
-		return errors.Join(err, os.WriteFile(target, content, 0o600))
-	}
 	for name, restore := range map[string]func(backup, directory string) error{
 		"deleted and copied back": func(backup, directory string) error {
 			return errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup)))
 		},
-		"overwritten in place":   copyFiles(overwriteFile, identityName, "log/0.log", "log/1.log"),
-		"changed files replaced": copyFiles(os.Rename, "log/0.log", "log/1.log"),
+		"overwritten in place":   copyFiles(overwriteFile, identityName, "log/0.wal", "log/1.wal"),
+		"changed files replaced": copyFiles(os.Rename, "log/0.wal", "log/1.wal"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			options, backup := Options{Directory: filepath.Join(t.TempDir(), "data"), Station: testStation}, t.TempDir()
@@ -179,71 +134,17 @@ func TestDiskLossIsDetected(t *testing.T) {
 	}
 }
 
-func TestFormat1Fixture(t *testing.T) {
-	const fixturePath = "testdata/format1.zip"
-	expected := slices.Concat(makeRecords(0, 30, true), []decision.Record{makeFullRecord(30), makeFullRecord(31)}, makeRecords(32, 35, false))
-	expected[31].IdempotencyKey = "recent"
-	options := Options{Directory: t.TempDir(), Station: testStation}
-	if *updateFixture {
-		source := Options{Directory: t.TempDir(), Station: testStation}
-		store, _ := openManualStore(t, source)
-		writeRecords(t, store, expected[:31]...)
-		require.NoError(t, store.maintainArchive(1))
-		writeRecords(t, store, expected[31:]...)
-		require.NoError(t, store.Write(&decision.Batch{Levels: []decision.LevelUpdate{{ID: makeID(33), Level: 300}}, LostBefore: testEpoch}))
-		var content bytes.Buffer
-		writer := zip.NewWriter(&content)
-		require.NoError(t, errors.Join(store.Close(), writer.AddFS(os.DirFS(source.Directory)), writer.Close()))
-		require.NoError(t, os.WriteFile(fixturePath, content.Bytes(), 0o644))
-	}
-	expected[33].Level = 300
-
-	fixture, err := zip.OpenReader(fixturePath)
-	require.NoError(t, err)
-	defer fixture.Close()
-	require.NoError(t, os.CopyFS(options.Directory, fixture))
-	store, recovered := openStore(t, options)
-	defer store.Close()
-	require.Equal(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], DiskLost: true, LostBefore: testEpoch})
-	require.Equal(t, "records", listRecords(t, store, Span{}, -1), expected)
-	for key, index := range map[string]int{"key-20": 20, "full": 30, "recent": 31} {
-		id, _, err := store.FindIdempotencyKey(key)
-		require.NoError(t, err)
-		record, _, err := store.FindRecord(id)
-		require.NoError(t, err)
-		require.Equal(t, key, record, expected[index])
-	}
-}
-
-func FuzzDecodeRecord(f *testing.F) {
-	for _, record := range []decision.Record{makeRecord(0, false), makeFullRecord(1)} {
-		f.Add(appendRecord(nil, &record))
-	}
-	f.Fuzz(func(t *testing.T, input []byte) {
-		record, err := decodeRecord(makeID(0), input)
-		if err != nil {
-			return
-		}
-		again, err := decodeRecord(makeID(0), appendRecord(nil, &record))
-		require.NoError(t, err)
-		require.Equal(t, "record after a round trip", again, record)
-	})
-}
-
 func FuzzReplayFrames(f *testing.F) {
 	first, err := newChange(&decision.Batch{Records: []decision.Record{makeRecord(0, false), makeFullRecord(1)}, LostBefore: testEpoch})
 	require.NoError(f, err)
 	second := change{levels: []decision.LevelUpdate{{ID: makeID(0), Level: 4}}}
-	f.Add(first.appendTo(newWorkingSet().appendCheckpoint(nil)), second.appendTo(nil))
+	f.Add(first.appendChange(newWorkingSet().appendCheckpoint(nil)), second.appendChange(nil))
 	f.Fuzz(func(t *testing.T, checkpoint, next []byte) {
-		if _, _, isValid := parseFrame(next, 1); isValid && len(next) < frameHeaderBytes {
-			t.Fatal("accepted a frame without a header")
-		}
-		set, err := replayFrames([][]byte{checkpoint, next})
+		set, err := replayFrames([][]byte{checkpoint, next}, currentPayloads)
 		if err != nil {
 			return
 		}
-		again, err := replayFrames([][]byte{set.appendCheckpoint(nil)})
+		again, err := replayFrames([][]byte{set.appendCheckpoint(nil)}, currentPayloads)
 		require.NoError(t, err)
 		require.Equal(t, "entries after a checkpoint", again.entries, set.entries)
 		require.Equal(t, "header after a checkpoint", again.checkpointHeader, set.checkpointHeader)

@@ -29,17 +29,17 @@ func newWorkingSet() *workingSet {
 }
 
 // replayFrames rebuilds the working set from the payloads of one log segment.
-func replayFrames(payloads [][]byte) (*workingSet, error) {
+func replayFrames(payloads [][]byte, format payloadFormat) (*workingSet, error) {
 	set := newWorkingSet()
 	for index, payload := range payloads {
 		reader := codec.NewReader(payload)
 		if index == 0 {
-			header := readCheckpointHeader(&reader)
-			set.replayChange(&reader)
+			header := format.readHeader(&reader)
+			set.replayChange(&reader, format)
 			set.checkpointHeader = header // The checkpoint's own lostBefore must not clear isDiskLost.
 		}
 		for reader.Len() > 0 {
-			set.replayChange(&reader)
+			set.replayChange(&reader, format)
 		}
 		if err := reader.Err(); err != nil {
 			return nil, fmt.Errorf("%w: log frame %d: %w", ErrCorrupt, index, err)
@@ -49,8 +49,8 @@ func replayFrames(payloads [][]byte) (*workingSet, error) {
 }
 
 // replayChange leaves errors in reader.
-func (w *workingSet) replayChange(reader *codec.Reader) {
-	change := readChange(reader)
+func (w *workingSet) replayChange(reader *codec.Reader, format payloadFormat) {
+	change := readChange(reader, format)
 	if err := w.checkLevels(change.levels); err != nil {
 		reader.Fail(err)
 		return
@@ -135,7 +135,7 @@ func (w *workingSet) appendCheckpoint(out []byte) []byte {
 	if w.wasDrained {
 		state.drainMark = decision.DrainSet
 	}
-	return state.appendTo(w.appendHeader(out))
+	return state.appendChange(w.appendHeader(out))
 }
 
 func compareIDs(a, b decision.ID) int { return bytes.Compare(a[:], b[:]) }

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+)
+
+// migrateFormat1 converts the log, and returns the new identity. The archive needs no conversion,
+// because each of its values shows its format.
+//
+// Replacing the identity file is the commit point. Until then no file of format 1 is modified, and
+// the next attempt starts again. Open removes the old segments afterwards.
+func migrateFormat1(options *Options, stored identity) (identity, error) {
+	working, err := recoverFormat1State(options, stored.LogSalt)
+	if err != nil {
+		return identity{}, err
+	}
+	fs, logPath := options.FS, options.getPath(logName)
+	stored.Format = FormatVersion
+	for _, runStep := range []func() error{
+		func() error { return writeIdentity(options, migratedIdentityName, stored) },
+		// The fingerprint goes into the new log, so that log's files must exist first.
+		func() error { return recreateSegments(fs, logPath) },
+		func() (err error) {
+			working.fingerprint, err = readFingerprint(options, migratedIdentityName, segmentNames, omitChangeTime)
+			return err
+		},
+		func() error {
+			return initialiseLog(fs, logPath, stored.LogSalt, working.sequence, working.appendCheckpoint(nil))
+		},
+		func() error { return syncDirectory(fs, options.Directory) },
+		func() error { return fs.Rename(options.getPath(migratedIdentityName), options.getPath(identityName)) },
+	} {
+		if err := runStep(); err != nil {
+			return identity{}, fmt.Errorf("migrate from disk format 1: %w", err)
+		}
+	}
+	options.Logger.Info("migrated the data directory", "from_format", 1, "to_format", FormatVersion)
+	return stored, nil
+}
+
+func recoverFormat1State(options *Options, salt uint32) (*workingSet, error) {
+	var contents [2][]byte
+	for index, name := range format1SegmentNames {
+		var err error
+		if contents[index], err = readDurableContent(options.FS, options.getPath(logName, name)); err != nil {
+			return nil, markMissingAsCorrupt(err)
+		}
+	}
+	log, err := recoverFormat1Log(contents, salt)
+	if err != nil {
+		return nil, err
+	}
+	working, err := replayFrames(log.payloads, format1Payloads)
+	if err != nil {
+		return nil, err
+	}
+	current, err := readFingerprint(options, identityName, format1SegmentNames, includeChangeTime)
+	if err != nil {
+		return nil, err
+	}
+	// The new log's sequence numbers are higher, and would hide an archive that is ahead of the old log.
+	opened, err := openReadOnlyArchive(options.FS, options.getPath(archiveName), archiveHooks{logger: options.Logger})
+	if err != nil {
+		return nil, err
+	}
+	archivedSequence, err := opened.getSequence()
+	if err = errors.Join(err, opened.close()); err != nil {
+		return nil, err
+	}
+	if log.isTailDamaged {
+		logDamagedTail(options.Logger, log.sequence)
+	}
+	working.isDiskLost = working.isDiskLost || log.isTailDamaged || current != working.fingerprint || archivedSequence > log.sequence
+	working.sequence = max(log.sequence, archivedSequence)
+	return working, nil
+}

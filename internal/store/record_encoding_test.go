@@ -1,0 +1,62 @@
+package store
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// visitLeafFields calls visit for each field that is neither a struct nor a list of structs. Of such
+// a list it takes the first element.
+func visitLeafFields(value reflect.Value, path string, visit func(field reflect.Value, path string)) {
+	switch {
+	case value.Kind() == reflect.Struct && value.Type() != reflect.TypeFor[time.Time]():
+		for index := range value.NumField() {
+			visitLeafFields(value.Field(index), path+"."+value.Type().Field(index).Name, visit)
+		}
+	case value.Kind() == reflect.Slice && value.Type().Elem().Kind() == reflect.Struct && value.Len() > 0:
+		visitLeafFields(value.Index(0), path+"[0]", visit)
+	default:
+		visit(value, path)
+	}
+}
+
+func TestEveryRecordFieldIsStored(t *testing.T) {
+	record := makeFullRecord(1)
+	record.Reports[0].Execution = decision.ExecutionExecuted
+	visitLeafFields(reflect.ValueOf(record), "Record", func(field reflect.Value, path string) {
+		// Pacing hints mean nothing once the process has ended.
+		isPacingHint := path == "Record.Spec.LevelTime" || path == "Record.Spec.FrameInterval"
+		if field.IsZero() && !isPacingHint {
+			t.Errorf("%s is zero: set it in makeFullRecord, and store it in codeRecord", path)
+		}
+	})
+	for _, expected := range []decision.Record{record, makeRecord(2, false)} {
+		decoded, err := decodeRecord(expected.Spec.ID, appendRecord(nil, &expected))
+		require.NoError(t, err)
+		require.Equal(t, "record after a round trip", decoded, expected)
+	}
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	for _, record := range []decision.Record{makeRecord(0, false), makeFullRecord(1)} {
+		f.Add(appendRecord(nil, &record))
+		f.Add(encodeArchiveValue(&entry{encoded: appendRecord(nil, &record)}, time.Hour))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		value, err := parseArchiveValue(makeID(0), input)
+		if err != nil {
+			return
+		}
+		record, err := value.decodeRecord()
+		if err != nil || value.isFormat1 {
+			return
+		}
+		again, err := decodeRecord(makeID(0), appendRecord(nil, &record))
+		require.NoError(t, err)
+		require.Equal(t, "record after a round trip", again, record)
+	})
+}

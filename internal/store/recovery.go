@@ -1,0 +1,111 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+func (s *Store) recoverState() (decision.Recovered, error) {
+	for _, runStep := range []func() error{s.recoverLog, s.recoverArchive, s.recoverNames, s.detectDiskLoss} {
+		if err := runStep(); err != nil {
+			return decision.Recovered{}, err
+		}
+	}
+	working := s.working
+	unfinished, err := working.decodeEntries(func(e *entry) bool { return !e.isFinished })
+	return decision.Recovered{Unfinished: unfinished, DiskLost: working.isDiskLost, LostBefore: working.lostBefore, WasDrained: working.wasDrained}, err
+}
+
+// claimDirectory locks the directory and returns its identity, which has the current format.
+func (s *Store) claimDirectory() (identity, error) {
+	fs, directory := s.options.FS, s.options.Directory
+	if err := createDirectory(fs, directory); err != nil {
+		return identity{}, err
+	}
+	lock, err := fs.Lock(s.options.getPath(lockName))
+	if _, isPathError := errors.AsType[*os.PathError](err); isPathError {
+		return identity{}, err
+	} else if err != nil {
+		return identity{}, fmt.Errorf("%w (%w)", ErrLocked, err)
+	}
+	s.directoryLock = lock
+	stored, err := readIdentity(fs, directory, s.options.Station)
+	if errors.Is(err, os.ErrNotExist) {
+		stored, err = initialiseDirectory(&s.options)
+	} else if err == nil && stored.Format == 1 {
+		stored, err = migrateFormat1(&s.options, stored)
+	}
+	if err != nil {
+		return identity{}, err
+	}
+	// The identity file's new name may be unsynced, from this start or an interrupted one.
+	return stored, syncDirectory(fs, directory)
+}
+
+func (s *Store) recoverLog() error {
+	stored, err := s.claimDirectory()
+	if err != nil {
+		return err
+	}
+	var payloads [][]byte
+	if s.log, payloads, err = openLog(s.options.FS, s.options.getPath(logName), stored.LogSalt); err != nil {
+		return err
+	}
+	if s.working, err = replayFrames(payloads, currentPayloads); err != nil {
+		return err
+	}
+	s.working.sequence, s.uptimeAtOpen = s.log.last.sequence, s.working.uptime
+	for _, name := range format1SegmentNames {
+		if err := removeIfPresent(s.options.FS, s.options.getPath(logName, name)); err != nil {
+			return err
+		}
+	}
+	s.guard, err = newDirectoryGuard(&s.options)
+	return err
+}
+
+func (s *Store) recoverArchive() error {
+	err := s.connectArchive(openWritableArchive)
+	if err == nil || errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	if readErr := s.makeArchiveReadOnly(); readErr != nil {
+		return errors.Join(err, readErr)
+	}
+	s.setArchiveFailure(fmt.Errorf("write archive: %w", err))
+	return nil
+}
+
+func (s *Store) recoverNames() (err error) {
+	s.savedNames, err = readNameTable(&s.options)
+	s.names.Store(s.savedNames)
+	return err
+}
+
+// detectDiskLoss sets isDiskLost unless the log provably holds every confirmed write.
+func (s *Store) detectDiskLoss() error {
+	current, currentErr := readFingerprint(&s.options, identityName, segmentNames, includeChangeTime)
+	migrated, migratedErr := readFingerprint(&s.options, identityName, segmentNames, omitChangeTime)
+	archivedSequence, archiveErr := s.archive.getSequence()
+	if err := errors.Join(currentErr, migratedErr, archiveErr); err != nil {
+		return err
+	}
+	if s.log.isTailDamaged {
+		logDamagedTail(s.options.Logger, s.working.sequence)
+	}
+	isCopy := s.working.fingerprint != current && s.working.fingerprint != migrated
+	isRolledBack := archivedSequence > s.working.sequence
+	s.working.fingerprint = current
+	s.working.isDiskLost = s.working.isDiskLost || isCopy || isRolledBack || s.log.isTailDamaged
+	s.working.sequence, s.log.sequence = max(s.working.sequence, archivedSequence), max(s.log.sequence, archivedSequence)
+	return nil
+}
+
+func logDamagedTail(logger *slog.Logger, lastSequence uint64) {
+	logger.Error("the end of the log is damaged and confirmed writes may be missing; earlier outcomes come from the other members",
+		"last_readable_frame", lastSequence)
+}
