@@ -20,6 +20,8 @@ import (
 const (
 	// idempotencyPrefix + key maps to an ID.
 	idempotencyPrefix = 'k'
+	// keyTagPrefix + decision.KeyTag + ID has no value. It exists for each ID that has a key.
+	keyTagPrefix = 't'
 	// recordPrefix + ID maps to an archiveValue.
 	recordPrefix = 'r'
 	// sequenceKey maps to the log sequence number at which records were last archived.
@@ -29,6 +31,13 @@ const (
 func makeRecordKey(id decision.ID) []byte { return append([]byte{recordPrefix}, id[:]...) }
 
 func makeIdempotencyKey(key string) []byte { return append([]byte{idempotencyPrefix}, key...) }
+
+func makeKeyTagPrefix(id decision.ID) []byte {
+	tag := id.GetKeyTag()
+	return append([]byte{keyTagPrefix}, tag[:]...)
+}
+
+func makeKeyTagKey(id decision.ID) []byte { return append(makeKeyTagPrefix(id), id[:]...) }
 
 // archive is one open pebble database of finished records. Pebble's own log is off: a record stays
 // in the store's log until it is flushed here. After a write failure the archive must be reopened.
@@ -169,6 +178,20 @@ func (a *archive) findIdempotencyKey(key string) (decision.ID, bool, error) {
 	return id, err == nil, err
 }
 
+func (a *archive) listSameKey(id decision.ID) ([]decision.ID, error) {
+	prefix := makeKeyTagPrefix(id)
+	iterator, err := a.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: []byte{keyTagPrefix + 1}})
+	if err != nil {
+		return nil, err
+	}
+	var ids []decision.ID
+	for iterator.First(); iterator.Valid() && bytes.HasPrefix(iterator.Key(), prefix) && err == nil; iterator.Next() {
+		id, err = decodeID(iterator.Key()[len(prefix):])
+		ids = append(ids, id)
+	}
+	return ids, errors.Join(err, iterator.Close())
+}
+
 func decodeID(encoded []byte) (decision.ID, error) {
 	if len(encoded) != len(decision.ID{}) {
 		return decision.ID{}, fmt.Errorf("%w: the archive holds an ID of %d bytes", ErrCorrupt, len(encoded))
@@ -227,6 +250,9 @@ func (a *archive) saveEntries(entries []*entry, sequence uint64, uptime time.Dur
 		_ = batch.Set(makeRecordKey(entry.id), encodeArchiveValue(entry, uptime), nil)
 		if entry.idempotencyKey != "" {
 			_ = batch.Set(makeIdempotencyKey(entry.idempotencyKey), entry.id[:], nil)
+		}
+		if entry.id.HasKey() {
+			_ = batch.Set(makeKeyTagKey(entry.id), nil, nil)
 		}
 	}
 	_ = batch.Set([]byte(sequenceKey), binary.AppendUvarint(nil, sequence), nil)

@@ -65,6 +65,10 @@ func makeFullRecord(index int) decision.Record {
 	record.Note, record.OpenedBy, record.CancelledBy = "crew on site", "dispatcher", "engineer"
 	record.VotedAt, record.ResultAt = record.Spec.ID.CreatedAt().Add(-time.Millisecond), record.Spec.ID.CreatedAt().AddDate(20, 0, 0)
 	record.Result, record.Switched, record.Failed, record.Confirmation = decision.ResultFailed, 0b1010, 0b101, decision.ConfirmationFailed
+	record.SavedGo, record.SavedNoGo, record.Missed = 0b1111, 0b10000, 0b100
+	report := &record.Reports[0]
+	report.Execution, report.Result = decision.ExecutionExecuted, decision.ResultSwitched
+	report.VotedAt, report.ResultAt = testEpoch.Add(time.Second), testEpoch.Add(time.Minute)
 	return record
 }
 

@@ -100,6 +100,31 @@ func (s *Store) FindIdempotencyKey(key string) (id decision.ID, found bool, err 
 	}, func(a *archive) (decision.ID, bool, error) { return a.findIdempotencyKey(key) })
 }
 
+// ListSameKey returns the stored IDs with the initiator and the idempotency key of id, in increasing
+// order. id need not be stored.
+func (s *Store) ListSameKey(id decision.ID) ([]decision.ID, error) {
+	if !id.HasKey() {
+		return nil, nil
+	}
+	var ids []decision.ID
+	s.mutex.Lock()
+	for candidate := range s.working.entries {
+		if candidate.GetKeyTag() == id.GetKeyTag() {
+			ids = append(ids, candidate)
+		}
+	}
+	s.mutex.Unlock()
+	if err := s.readArchive(func(a *archive) error {
+		archived, err := a.listSameKey(id)
+		ids = append(ids, archived...)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(ids, compareIDs)
+	return slices.Compact(ids), nil
+}
+
 // ScanRecords visits records with IDs at or above from, in order, until visit returns false.
 func (s *Store) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
 	return s.ScanSpan(Span{From: from}, visit)

@@ -34,6 +34,7 @@ var (
 		decision.ReasonVotesMissing, decision.ReasonBelowThreshold, decision.ReasonRestarted, decision.ReasonClockOffset,
 		decision.ReasonRiskCeiling, decision.ReasonDraining, decision.ReasonOverloaded, decision.ReasonRecovered,
 		decision.ReasonDiskLost, decision.ReasonCancelled, decision.ReasonRefused, decision.ReasonNoController,
+		decision.ReasonCloned, decision.ReasonDuplicate,
 	}
 	results       = []decision.Result{decision.ResultNone, decision.ResultSwitched, decision.ResultFailed}
 	confirmations = []decision.Confirmation{
@@ -44,6 +45,7 @@ var (
 
 // codeRecord is the record layout of the current format: everything but the ID.
 func (c *fieldCodec) codeRecord(record *decision.Record) {
+	createdAt := record.Spec.ID.CreatedAt()
 	c.codeDurable(&record.Durable)
 	c.codeLevel(&record.Threshold)
 	c.codeBool(&record.Finished)
@@ -59,9 +61,12 @@ func (c *fieldCodec) codeRecord(record *decision.Record) {
 	codeUvarint(c, &record.RequestDigest, math.MaxUint64)
 	c.codeMemberSet(&record.HeldUpBy)
 	c.codeMemberSet(&record.Failed)
+	c.codeMemberSet(&record.Missed)
+	c.codeMemberSet(&record.SavedNoGo)
+	c.codeMemberSet(&record.SavedGo)
 	c.codeMemberSet(&record.Switched)
-	c.codeOptionalTime(&record.VotedAt, record.Spec.ID.CreatedAt())
-	c.codeOptionalTime(&record.ResultAt, record.Spec.ID.CreatedAt())
+	c.codeOptionalTime(&record.VotedAt, createdAt)
+	c.codeOptionalTime(&record.ResultAt, createdAt)
 	c.codeSpec(&record.Spec)
 	codeLength(c, &record.Reports)
 	for index := range record.Reports {
@@ -70,6 +75,9 @@ func (c *fieldCodec) codeRecord(record *decision.Record) {
 		c.codeDurable(&report.Durable)
 		codeEnumeration(c, &report.Group, groups)
 		codeEnumeration(c, &report.Execution, executions)
+		codeEnumeration(c, &report.Result, results)
+		c.codeOptionalTime(&report.VotedAt, createdAt)
+		c.codeOptionalTime(&report.ResultAt, createdAt)
 	}
 }
 

@@ -28,7 +28,7 @@ func (s *Store) pruneExpired(ctx context.Context) (count int, err error) {
 }
 
 // deleteRecords deletes up to pruneBatchRecords records in span that were archived before the uptime
-// archivedBefore, and their idempotency keys.
+// archivedBefore, and their index entries.
 func (a *archive) deleteRecords(ctx context.Context, span Span, archivedBefore time.Duration) (int, error) {
 	batch := a.db.NewBatch()
 	var deletedKeys [][]byte
@@ -43,6 +43,9 @@ func (a *archive) deleteRecords(ctx context.Context, span Span, archivedBefore t
 			if owner, _, err = a.findIdempotencyKey(record.IdempotencyKey); owner == value.id {
 				_ = batch.Delete(makeIdempotencyKey(record.IdempotencyKey), nil)
 			}
+		}
+		if value.id.HasKey() {
+			_ = batch.Delete(makeKeyTagKey(value.id), nil)
 		}
 		key := makeRecordKey(value.id)
 		_ = batch.Delete(key, nil)

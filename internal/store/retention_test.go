@@ -112,3 +112,30 @@ func TestMigratedRecordsAreRetainedFromTheMigration(t *testing.T) {
 	store.uptimeAtOpen += testRetention + time.Hour
 	require.Equal(t, "pruned count after the retention period", pruneRecords(t, store), 32)
 }
+
+func TestListSameKeyFindsRecordsUntilTheyArePruned(t *testing.T) {
+	now := testEpoch.Add(testRetention + 2*time.Second)
+	store, _ := openManualStore(t, makeRetentionOptions(vfs.NewMem(), &now))
+	defer store.Close()
+	writeKeyed := func(index int, key string) decision.ID {
+		record := makeRecord(index, true)
+		record.Spec.ID = decision.NewID(record.Spec.ID.CreatedAt(), testStation, decision.DeriveIDSuffix(key, [decision.IDRandomBytes]byte{}))
+		writeRecords(t, store, record)
+		return record.Spec.ID
+	}
+	first, third, other := writeKeyed(1, "order 7"), writeKeyed(3, "order 7"), writeKeyed(4, "order 8")
+	require.NoError(t, store.maintainArchive(1))
+	second := writeKeyed(2, "order 7")
+	writeKeyed(3, "order 7")
+	requireIDs := func(id decision.ID, expected ...decision.ID) {
+		t.Helper()
+		ids, err := store.ListSameKey(id)
+		require.NoError(t, err)
+		require.Equal(t, "IDs with the same key", ids, expected)
+	}
+	requireIDs(first, first, second, third)
+	requireIDs(other, other)
+	store.uptimeAtOpen += testRetention + time.Hour
+	require.Equal(t, "pruned count", pruneRecords(t, store), 1)
+	requireIDs(first, second, third)
+}
