@@ -52,6 +52,8 @@ type View struct {
 	// FailedBy lists the members that reported ResultFailed. Unreported lists those with no known
 	// result, once Confirmation is failed or unconfirmed.
 	FailedBy, Unreported []fleet.StationID
+	// Members is set at a control centre only, in the order of Spec.Members.
+	Members []MemberState
 }
 
 // NewView describes a saved record, as seen at the station self.

@@ -1,0 +1,206 @@
+// Package database is a control centre's disk: a summary of every decision of the fleet, indexes by
+// time, member and alarm, and each station's position in its reports. Everything in it but
+// acknowledgements and idempotency keys is a copy of what stations hold, and they send again what it loses.
+package database
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+const formatVersion = 1
+
+const (
+	// memTableBytes also bounds the log that a start has to replay.
+	memTableBytes = 16 << 20
+	// cacheBytes holds the memtables, and the index blocks of several days.
+	cacheBytes = 128 << 20
+	// bloomBitsPerKey gives 1% false positives.
+	bloomBitsPerKey = 10
+	maxCompactions  = 4
+)
+
+// Options configure Open.
+type Options struct {
+	Directory string
+	// FS and Logger default to vfs.Default and no log.
+	FS     vfs.FS
+	Logger *slog.Logger
+}
+
+// Station is what a centre stores about one station.
+type Station struct {
+	// Receipt and ResumeFrom are those of feed.Acknowledgement.
+	Receipt     uint64
+	ResumeFrom  time.Time
+	LastContact time.Time
+	Health      feed.Health
+}
+
+func (s *Station) codeFields(c *codec.Coder) {
+	codec.Unsigned(c, &s.Receipt, math.MaxUint64)
+	c.Time(&s.ResumeFrom)
+	c.Time(&s.LastContact)
+	feed.CodeHealth(c, &s.Health, true)
+}
+
+type header struct {
+	version int
+	// prunedBefore is the creation time below which decisions have been deleted.
+	prunedBefore time.Time
+}
+
+func (h *header) codeFields(c *codec.Coder) {
+	codec.Unsigned(c, &h.version, math.MaxInt32)
+	c.Time(&h.prunedBefore)
+}
+
+// Database is safe for concurrent use.
+type Database struct {
+	db *pebble.DB
+	// writeMutex orders transactions, and is held during a sync.
+	writeMutex sync.Mutex
+
+	// mutex guards the copies in memory. Changing them needs writeMutex too.
+	mutex       sync.Mutex
+	header      header
+	stations    map[fleet.StationID]Station
+	alarmCounts [AlarmTypeCount]int
+}
+
+// Open opens the database, and creates it if it is absent. It reads the stations and the open alarms,
+// whatever the size of the history.
+func Open(options Options) (*Database, error) {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	settings := &pebble.Options{
+		FS: options.FS, Logger: pebbleLogger{options.Logger}, MemTableSize: memTableBytes, CacheSize: cacheBytes,
+		// Pinned, so that a library upgrade cannot change the disk format.
+		FormatMajorVersion:         pebble.FormatTableFormatV6,
+		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactions },
+	}
+	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	settings.Levels[len(settings.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	db, err := pebble.Open(options.Directory, settings)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", options.Directory, err)
+	}
+	d := &Database{db: db, header: header{version: formatVersion}, stations: map[fleet.StationID]Station{}}
+	if err := d.loadState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", options.Directory, err), db.Close())
+	}
+	return d, nil
+}
+
+func (d *Database) loadState() error {
+	isFound, err := d.readValue([]byte{headerKey}, &d.header)
+	switch {
+	case d.header.version != formatVersion:
+		return fmt.Errorf("its format version is %d, expected %d", d.header.version, formatVersion)
+	case err != nil:
+		return err
+	case !isFound:
+		return d.db.Set([]byte{headerKey}, encodeValue(&d.header), pebble.Sync)
+	}
+	err = d.scanPrefix([]byte{stationPrefix}, func(key, value []byte) error {
+		var station Station
+		err := decodeValue(key, value, &station)
+		d.stations[parseStationKey(key)] = station
+		return err
+	})
+	return errors.Join(err, d.countAlarms())
+}
+
+func (d *Database) countAlarms() error {
+	var counts [AlarmTypeCount]int
+	err := d.scanPrefix([]byte{alarmPrefix}, func(key, _ []byte) error {
+		counts[key[1]]++
+		return nil
+	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.alarmCounts = counts
+	return err
+}
+
+// Close releases the directory. No other call may be in progress or follow.
+func (d *Database) Close() error { return d.db.Close() }
+
+// ListStations returns every station that has ever reported.
+func (d *Database) ListStations() map[fleet.StationID]Station {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return maps.Clone(d.stations)
+}
+
+// GetAlarmCounts returns the number of decisions with an open alarm of each type.
+func (d *Database) GetAlarmCounts() [AlarmTypeCount]int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.alarmCounts
+}
+
+// GetPrunedBefore returns the creation time below which decisions have been deleted.
+func (d *Database) GetPrunedBefore() time.Time {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.header.prunedBefore
+}
+
+// GetDiskBytes returns the size of the files.
+func (d *Database) GetDiskBytes() uint64 { return d.db.Metrics().DiskSpaceUsage() }
+
+type storedValue interface{ codeFields(*codec.Coder) }
+
+func encodeValue(value storedValue) []byte {
+	const usualBytes = 256
+	c := codec.Coder{Output: make([]byte, 0, usualBytes)}
+	value.codeFields(&c)
+	return c.Output
+}
+
+func decodeValue(key, encoded []byte, value storedValue) error {
+	c := codec.NewDecoder(encoded)
+	value.codeFields(c)
+	if err := c.Finish(); err != nil {
+		return fmt.Errorf("the value of key %x is corrupt: %w", key, err)
+	}
+	return nil
+}
+
+func (d *Database) readValue(key []byte, value storedValue) (isFound bool, err error) {
+	encoded, closer, err := d.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, errors.Join(decodeValue(key, encoded, value), closer.Close())
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Error("the centre's database failed", "error", fmt.Sprintf(format, args...))
+}
+
+// Fatalf ends the process, as after a failed write. Stations keep what it has not acknowledged.
+func (pebbleLogger) Fatalf(format string, args ...any) {
+	panic("the centre's database cannot continue: " + fmt.Sprintf(format, args...))
+}

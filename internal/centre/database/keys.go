@@ -1,0 +1,90 @@
+package database
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// The first byte of each key. An index entry has no value.
+const (
+	// alarmPrefix + AlarmType + ID is the index of open alarms.
+	alarmPrefix = 'a'
+	// summaryPrefix + ID maps to a Summary. IDs sort by creation time, so this is also the time index.
+	summaryPrefix = 'd'
+	// headerKey maps to the header.
+	headerKey = 'h'
+	// openingPrefix + idempotency key maps to an Opening.
+	openingPrefix = 'k'
+	// memberPrefix + day + station + millisecond of the day is the index by member. With the day
+	// first, compaction never rewrites earlier days. With a time in place of the ID, it is half the size.
+	memberPrefix = 'm'
+	// specLackingPrefix + ID is the index of the summaries with no spec.
+	specLackingPrefix = 'n'
+	// pendingPrefix + ID is the index of the summaries with a spec and no outcome.
+	pendingPrefix = 'p'
+	// stationPrefix + station maps to a Station.
+	stationPrefix = 's'
+)
+
+const dayMilliseconds = int64(24 * time.Hour / time.Millisecond)
+
+func makeKey(prefix []byte, id decision.ID) []byte {
+	return append(prefix[:len(prefix):len(prefix)], id[:]...)
+}
+
+func makeSummaryKey(id decision.ID) []byte { return makeKey([]byte{summaryPrefix}, id) }
+
+func makeAlarmPrefix(alarm AlarmType) []byte { return []byte{alarmPrefix, byte(alarm)} }
+
+func makeStationKey(station fleet.StationID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{stationPrefix}, uint32(station))
+}
+
+func makeOpeningKey(key string) []byte { return append([]byte{openingPrefix}, key...) }
+
+func makeDayPrefix(day int64) []byte {
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 13), memberPrefix), uint32(day))
+}
+
+func makeMemberKey(day int64, station fleet.StationID, millisecond int64) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(makeDayPrefix(day), uint32(station)), uint32(millisecond))
+}
+
+func parseMemberKey(key []byte) (day, millisecond int64) {
+	return int64(binary.BigEndian.Uint32(key[1:])), int64(binary.BigEndian.Uint32(key[9:]))
+}
+
+// findUpperBound returns the lowest key above all that start with prefix, whose last byte is below 0xff.
+func findUpperBound(prefix []byte) []byte {
+	last := len(prefix) - 1
+	return append(prefix[:last:last], prefix[last]+1)
+}
+
+// findFirstID returns the lowest ID created in the given Unix millisecond.
+func findFirstID(millisecond int64) decision.ID {
+	return decision.NewID(time.UnixMilli(millisecond), 0, [decision.IDRandomBytes]byte{})
+}
+
+// listIndexPrefixes returns the indexes, other than that by member, in which summary belongs.
+func listIndexPrefixes(summary *Summary) (prefixes []string) {
+	switch {
+	case summary.Spec == nil && len(summary.Stations) > 0:
+		prefixes = append(prefixes, string(rune(specLackingPrefix)))
+	case summary.Spec != nil && summary.GetStatus() == decision.StatusPending:
+		prefixes = append(prefixes, string(rune(pendingPrefix)))
+	}
+	open := summary.GetOpenAlarms()
+	for alarm := range AlarmTypeCount {
+		if open.Has(alarm) {
+			prefixes = append(prefixes, string(makeAlarmPrefix(alarm)))
+		}
+	}
+	return prefixes
+}
+
+func parseStationKey(key []byte) fleet.StationID {
+	return fleet.StationID(binary.BigEndian.Uint32(key[1:]))
+}

@@ -1,0 +1,237 @@
+package database
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Summary is everything that a centre knows of one decision.
+type Summary struct {
+	ID decision.ID
+	// Spec is nil until some entry has brought it.
+	Spec *decision.Spec
+	// Stations is Spec.Members, or the stations that have reported while Spec is nil. States is parallel to it.
+	Stations []fleet.StationID
+	States   []decision.MemberState
+	// Reason is the most specific one that a member gave. HeldUpBy and Note belong to it.
+	Reason decision.Reason
+	feed.GroupState
+	// ChangedAt is when the centre last stored a change.
+	ChangedAt      time.Time
+	Acknowledged   AlarmSet
+	AcknowledgedBy string
+}
+
+// Each of these lists is in the order in which a value can give way to another.
+var (
+	voteOrder   = []protocol.Vote{protocol.VoteNone, protocol.VoteYes, protocol.VoteNo}
+	statusOrder = []decision.Status{
+		"", decision.StatusPending, decision.StatusUnsaved, decision.StatusUnknown, decision.StatusAbstained, decision.StatusNoGo, decision.StatusGo,
+	}
+	executionOrder    = []decision.Execution{decision.ExecutionNone, decision.ExecutionUnknown, decision.ExecutionMissed, decision.ExecutionExecuted}
+	resultOrder       = []decision.Result{decision.ResultNone, decision.ResultSwitched, decision.ResultFailed}
+	groupOrder        = []protocol.Group{protocol.GroupNone, protocol.GroupUncertain, protocol.GroupAllNoGo, protocol.GroupAllGo, protocol.GroupSplit}
+	confirmationOrder = []decision.Confirmation{
+		decision.ConfirmationNone, decision.ConfirmationPending, decision.ConfirmationUnconfirmed, decision.ConfirmationCompleted, decision.ConfirmationFailed,
+	}
+	// A reason that is not listed names a member's own cause, and outranks these.
+	reasonOrder = []decision.Reason{
+		decision.ReasonNone, decision.ReasonDiskLost, decision.ReasonRecovered, decision.ReasonThresholdReached, decision.ReasonRestarted,
+		decision.ReasonBelowThreshold, decision.ReasonVotesMissing, decision.ReasonNoLocalVote, decision.ReasonVetoed,
+	}
+)
+
+// compareInOrder ranks a value that order lacks above those that it has.
+func compareInOrder[T ~string](order []T, a, b T) int {
+	// The conversion turns -1 into the highest index.
+	return cmp.Or(cmp.Compare(uint(slices.Index(order, a)), uint(slices.Index(order, b))), cmp.Compare(a, b))
+}
+
+func selectLater[T ~string](order []T, a, b T) T {
+	if compareInOrder(order, a, b) < 0 {
+		return b
+	}
+	return a
+}
+
+func selectLatestTime(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return b
+	}
+	return a
+}
+
+// mergeEntry adds what station reported. The result does not depend on the order or the repetition
+// of entries, and a station that has lost its disk cannot take back what it reported before.
+func (s *Summary) mergeEntry(station fleet.StationID, entry *feed.Entry) {
+	if s.Spec == nil && entry.Spec != nil {
+		states := make([]decision.MemberState, len(entry.Spec.Members))
+		for index, reporter := range s.Stations {
+			if memberIndex, isMember := entry.Spec.FindMember(reporter); isMember {
+				states[memberIndex] = s.States[index]
+			}
+		}
+		s.Spec, s.Stations, s.States = entry.Spec, entry.Spec.Members, states
+	}
+	index, isListed := slices.BinarySearch(s.Stations, station)
+	if !isListed {
+		if s.Spec != nil || len(s.Stations) == protocol.MaxMembers {
+			return
+		}
+		s.Stations, s.States = slices.Insert(s.Stations, index, station), slices.Insert(s.States, index, decision.MemberState{})
+	}
+	mergeMemberState(&s.States[index], &entry.Own)
+	s.mergeCause(entry)
+
+	if s.Group == protocol.GroupAllGo && entry.Group == protocol.GroupAllNoGo || s.Group == protocol.GroupAllNoGo && entry.Group == protocol.GroupAllGo {
+		s.Group = protocol.GroupSplit
+	}
+	s.Group = selectLater(groupOrder, s.Group, entry.Group)
+	s.Confirmation = selectLater(confirmationOrder, s.Confirmation, entry.Confirmation)
+	s.Threshold = max(s.Threshold, entry.Threshold)
+	s.Missed, s.Failed, s.Switched = s.Missed|entry.Missed, s.Failed|entry.Failed, s.Switched|entry.Switched
+	s.OpenedBy, s.CancelledBy = max(s.OpenedBy, entry.OpenedBy), max(s.CancelledBy, entry.CancelledBy)
+}
+
+func mergeMemberState(state, reported *decision.MemberState) {
+	if cmp.Or(compareInOrder(statusOrder, state.Status, reported.Status), compareInOrder(reasonOrder, state.Reason, reported.Reason)) < 0 {
+		state.Status, state.Reason = reported.Status, reported.Reason
+	}
+	state.Vote = selectLater(voteOrder, state.Vote, reported.Vote)
+	state.Execution = selectLater(executionOrder, state.Execution, reported.Execution)
+	state.Result = selectLater(resultOrder, state.Result, reported.Result)
+	state.HasLevel, state.Level = state.HasLevel || reported.HasLevel, max(state.Level, reported.Level)
+	state.VotedAt, state.ResultAt = selectLatestTime(state.VotedAt, reported.VotedAt), selectLatestTime(state.ResultAt, reported.ResultAt)
+}
+
+func (s *Summary) mergeCause(entry *feed.Entry) {
+	switch order := compareInOrder(reasonOrder, s.Reason, entry.Own.Reason); {
+	case order < 0:
+		s.Reason, s.HeldUpBy, s.Note = entry.Own.Reason, entry.HeldUpBy, entry.Note
+	case order > 0:
+	case s.Reason != decision.ReasonVotesMissing && s.Reason != decision.ReasonBelowThreshold:
+		s.HeldUpBy, s.Note = s.HeldUpBy|entry.HeldUpBy, max(s.Note, entry.Note)
+	case s.HeldUpBy == 0 || entry.HeldUpBy != 0 && cmp.Or(entry.HeldUpBy.Count()-s.HeldUpBy.Count(), cmp.Compare(entry.HeldUpBy, s.HeldUpBy)) < 0:
+		// A member also lists those that it had merely not heard of yet, so the shortest list is the best.
+		s.HeldUpBy = entry.HeldUpBy
+	}
+}
+
+// selectMembers returns the indexes of the states that match.
+func (s *Summary) selectMembers(matches func(*decision.MemberState) bool) (set protocol.MemberSet) {
+	for index := range s.States {
+		if matches(&s.States[index]) {
+			set |= protocol.OnlyMember(index)
+		}
+	}
+	return set
+}
+
+// GetStatus returns go if any member has GO, no_go if some member has another saved outcome, and otherwise pending.
+func (s *Summary) GetStatus() decision.Status {
+	switch {
+	case s.Group == protocol.GroupAllGo || s.selectMembers(hasGo) != 0:
+		return decision.StatusGo
+	case s.selectMembers(hasSavedOutcome) != 0:
+		return decision.StatusNoGo
+	default:
+		return decision.StatusPending
+	}
+}
+
+func hasGo(state *decision.MemberState) bool { return state.Status == decision.StatusGo }
+
+func hasSavedOutcome(state *decision.MemberState) bool { return state.Status.IsSaved() }
+
+// inferGroup adds what the members' outcomes prove together, which the centre may know before any member does.
+func (s *Summary) inferGroup() protocol.Group {
+	withGo, saved, all := s.selectMembers(hasGo), s.selectMembers(hasSavedOutcome), protocol.AllMembers(len(s.States))
+	switch {
+	case s.Group == protocol.GroupSplit || withGo != 0 && withGo != saved:
+		return protocol.GroupSplit
+	case withGo == all:
+		return protocol.GroupAllGo
+	case saved == all:
+		return protocol.GroupAllNoGo
+	default:
+		return s.Group
+	}
+}
+
+// BuildView describes the decision as a whole. Without a spec it holds only the ID and the status.
+func (s *Summary) BuildView(now time.Time) decision.View {
+	view := decision.View{Spec: decision.Spec{ID: s.ID}, Status: s.GetStatus()}
+	if s.Spec == nil {
+		// One member's outcome is no statement about a group whose size is unknown.
+		view.Status = decision.StatusRecovering
+		return view
+	}
+	view.Spec, view.Members, view.Group = *s.Spec, s.States, s.inferGroup()
+	view.OpenedBy, view.CancelledBy = s.OpenedBy, s.CancelledBy
+	if view.Status == decision.StatusPending {
+		if now.After(s.Spec.ExecuteAt()) {
+			view.Status = decision.StatusRecovering
+		}
+		return view
+	}
+	view.Reason, view.Note, view.HeldUpBy = s.Reason, s.Note, s.Spec.ListMembers(s.HeldUpBy)
+	if view.Status == decision.StatusGo && !s.Spec.Test {
+		s.describeExecution(now, &view)
+	}
+	if view.Status == decision.StatusGo && view.Group == protocol.GroupAllGo {
+		view.Reason, view.HeldUpBy = decision.ReasonThresholdReached, nil
+	}
+	return view
+}
+
+func (s *Summary) describeExecution(now time.Time, view *decision.View) {
+	results := decision.Record{
+		Spec: *s.Spec, Confirmation: s.Confirmation,
+		Switched: s.Switched | s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultSwitched }),
+		Failed:   s.Failed | s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultFailed }),
+	}
+	if view.Confirmation = s.Confirmation; s.Confirmation != decision.ConfirmationNone && s.Confirmation != decision.ConfirmationCompleted {
+		view.Confirmation = results.InferConfirmation(false)
+	}
+	if view.Confirmation == decision.ConfirmationFailed || view.Confirmation == decision.ConfirmationUnconfirmed {
+		view.FailedBy, view.Unreported = s.Spec.ListMembers(results.Failed), s.Spec.ListMembers(results.GetUnreported())
+	}
+	executed := s.selectMembers(func(state *decision.MemberState) bool { return state.Execution == decision.ExecutionExecuted })
+	switch view.MissedBy = s.Spec.ListMembers(s.Missed); {
+	case s.Missed != 0:
+		view.Execution = decision.ExecutionMissed
+	case view.Confirmation == decision.ConfirmationCompleted || executed.Count() == len(s.States):
+		view.Execution = decision.ExecutionExecuted
+	case now.Before(s.Spec.ExecuteAt()):
+		view.Execution = decision.ExecutionScheduled
+	}
+}
+
+// codeFields describes the stored form of everything but the ID.
+func (s *Summary) codeFields(c *codec.Coder) {
+	codec.Optional(c, &s.Spec, func(spec *decision.Spec) { feed.CodeSpec(c, spec, s.ID) })
+	if s.Spec == nil {
+		codec.Slice(c, &s.Stations, protocol.MaxMembers, func(station *fleet.StationID) { codec.Unsigned(c, station, uint64(fleet.MaxStationID)) })
+	} else {
+		s.Stations = s.Spec.Members
+	}
+	if c.IsDecoding() {
+		s.States = make([]decision.MemberState, len(s.Stations))
+	}
+	var members feed.MemberCoder
+	for index := range s.States {
+		members.CodeState(c, &s.States[index], s.ID)
+	}
+	feed.CodeReason(c, &s.Reason)
+	feed.CodeGroupState(c, &s.GroupState)
+	codec.Unsigned(c, &s.Acknowledged, uint64(allAlarms))
+	c.Text(&s.AcknowledgedBy, decision.MaxCallerBytes)
+	c.Time(&s.ChangedAt)
+}

@@ -1,0 +1,203 @@
+package database
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// Change is a summary before and after a transaction. Before has only its ID if the decision is new.
+type Change struct{ Before, After *Summary }
+
+// Transaction collects changes that are saved together. Its first error fails the whole of it.
+type Transaction struct {
+	database *Database
+	changes  []Change
+	indexes  map[decision.ID]int
+	stations map[fleet.StationID]Station
+	err      error
+}
+
+// Update runs change, saves its result with one sync, and returns the summaries that differ from before.
+func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, error) {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	t := &Transaction{database: d, indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}}
+	if change(t); t.err != nil {
+		return nil, t.err
+	}
+	// Set and Delete fail only on an indexed batch.
+	batch := d.db.NewBatch()
+	defer batch.Close()
+	alarmCounts := d.alarmCounts
+	changes := slices.DeleteFunc(t.changes, func(c Change) bool { return bytes.Equal(encodeValue(c.Before), encodeValue(c.After)) })
+	for _, c := range changes {
+		c.After.ChangedAt = now.Truncate(time.Millisecond).UTC()
+		_ = batch.Set(makeSummaryKey(c.After.ID), encodeValue(c.After), nil)
+		updateIndexes(batch, c, &alarmCounts)
+	}
+	for id, station := range t.stations {
+		_ = batch.Set(makeStationKey(id), encodeValue(&station), nil)
+	}
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return nil, err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.alarmCounts = alarmCounts
+	maps.Copy(d.stations, t.stations)
+	return changes, nil
+}
+
+func updateIndexes(batch *pebble.Batch, c Change, alarmCounts *[AlarmTypeCount]int) {
+	id := c.After.ID
+	createdAt := id.CreatedAt().UnixMilli()
+	for _, station := range c.After.Stations {
+		if _, isIndexed := slices.BinarySearch(c.Before.Stations, station); !isIndexed {
+			_ = batch.Set(makeMemberKey(createdAt/dayMilliseconds, station, createdAt%dayMilliseconds), nil, nil)
+		}
+	}
+	before, after := listIndexPrefixes(c.Before), listIndexPrefixes(c.After)
+	for _, prefix := range slices.Concat(before, after) {
+		countChange := 1
+		switch {
+		case !slices.Contains(before, prefix):
+			_ = batch.Set(makeKey([]byte(prefix), id), nil, nil)
+		case !slices.Contains(after, prefix):
+			_, countChange = batch.Delete(makeKey([]byte(prefix), id), nil), -1
+		default:
+			continue
+		}
+		if prefix[0] == alarmPrefix {
+			alarmCounts[prefix[1]] += countChange
+		}
+	}
+}
+
+// editSummary returns the version of a summary that the transaction will save.
+func (t *Transaction) editSummary(id decision.ID) *Summary {
+	if index, isLoaded := t.indexes[id]; isLoaded {
+		return t.changes[index].After
+	}
+	before := &Summary{ID: id}
+	if _, err := t.database.readValue(makeSummaryKey(id), before); err != nil {
+		t.err, before = errors.Join(t.err, err), &Summary{ID: id}
+	}
+	after := *before
+	after.Stations, after.States = slices.Clone(before.Stations), slices.Clone(before.States)
+	t.indexes[id], t.changes = len(t.changes), append(t.changes, Change{before, &after})
+	return &after
+}
+
+// AddEntry merges what station reported. It ignores a decision that is past retention.
+func (t *Transaction) AddEntry(station fleet.StationID, entry *feed.Entry) {
+	if !entry.ID.CreatedAt().Before(t.database.header.prunedBefore) {
+		t.editSummary(entry.ID).mergeEntry(station, entry)
+	}
+}
+
+// AcknowledgeAlarms closes the decision's open alarms. One of another type can still open later.
+func (t *Transaction) AcknowledgeAlarms(id decision.ID, caller string) {
+	if summary := t.editSummary(id); summary.GetOpenAlarms() != 0 {
+		summary.Acknowledged, summary.AcknowledgedBy = summary.Acknowledged|summary.GetOpenAlarms(), caller
+	}
+}
+
+// GetStation returns the zero value for a station that has never reported.
+func (t *Transaction) GetStation(id fleet.StationID) Station {
+	if station, isChanged := t.stations[id]; isChanged {
+		return station
+	}
+	return t.database.stations[id]
+}
+
+// SetStation replaces a station's state.
+func (t *Transaction) SetStation(id fleet.StationID, station Station) { t.stations[id] = station }
+
+// Opening is the use of an idempotency key at this centre.
+type Opening struct {
+	// Digest identifies the request.
+	Digest uint64
+	// ID is zero until a member has confirmed the decision.
+	ID     decision.ID
+	UsedAt time.Time
+}
+
+func (o *Opening) codeFields(c *codec.Coder) {
+	codec.Unsigned(c, &o.Digest, math.MaxUint64)
+	c.Fixed(o.ID[:])
+	c.Time(&o.UsedAt)
+}
+
+// UpdateOpening replaces the opening of key, which is nil if there is none, by the result of change.
+func (d *Database) UpdateOpening(key string, change func(stored *Opening) *Opening) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	stored := new(Opening)
+	if isFound, err := d.readValue(makeOpeningKey(key), stored); err != nil {
+		return err
+	} else if !isFound {
+		stored = nil
+	}
+	switch next := change(stored); next {
+	case stored:
+		return nil
+	case nil:
+		return d.db.Delete(makeOpeningKey(key), pebble.Sync)
+	default:
+		return d.db.Set(makeOpeningKey(key), encodeValue(next), pebble.Sync)
+	}
+}
+
+// DeleteBefore deletes the decisions that were created, and the idempotency keys that were used, on
+// the days (UTC) before that of limit.
+func (d *Database) DeleteBefore(limit time.Time) error {
+	day := limit.UnixMilli() / dayMilliseconds
+	first := findFirstID(day * dayMilliseconds)
+	if day <= 0 || !first.CreatedAt().After(d.GetPrunedBefore()) {
+		return nil
+	}
+	batch := d.db.NewBatch()
+	defer batch.Close()
+	err := d.scanPrefix([]byte{openingPrefix}, func(key, value []byte) error {
+		var opening Opening
+		err := decodeValue(key, value, &opening)
+		if err == nil && opening.UsedAt.Before(first.CreatedAt()) {
+			_ = batch.Delete(key, nil)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	prefixes := [][]byte{{summaryPrefix}, {specLackingPrefix}, {pendingPrefix}}
+	for alarm := range AlarmTypeCount {
+		prefixes = append(prefixes, makeAlarmPrefix(alarm))
+	}
+	for _, prefix := range prefixes {
+		_ = batch.DeleteRange(prefix, makeKey(prefix, first), nil)
+	}
+	_ = batch.DeleteRange([]byte{memberPrefix}, makeDayPrefix(day), nil)
+	next := header{version: formatVersion, prunedBefore: first.CreatedAt()}
+	_ = batch.Set([]byte{headerKey}, encodeValue(&next), nil)
+
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	d.header = next
+	d.mutex.Unlock()
+	return d.countAlarms()
+}

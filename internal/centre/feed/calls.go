@@ -1,0 +1,178 @@
+package feed
+
+import (
+	"errors"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+type callKey struct {
+	centre fleet.StationID
+	id     uint64
+}
+
+type loggedCall struct {
+	key      callKey
+	forgetAt time.Duration
+}
+
+// answeredCall is a call whose write has ended, with err if it was refused.
+type answeredCall struct {
+	key      callKey
+	decision decision.ID
+	err      error
+}
+
+// callLog makes a call that writes run at most once. Without it, a copy of a refused call could
+// open the decision after the operator was told that nothing was opened.
+type callLog struct {
+	// replies holds nil while a call waits for its write.
+	replies map[callKey][]byte
+	// order is oldest first.
+	order    []loggedCall
+	waiting  map[decision.ID][]callKey
+	answered []answeredCall
+}
+
+func newCallLog() callLog {
+	return callLog{replies: map[callKey][]byte{}, waiting: map[decision.ID][]callKey{}}
+}
+
+func (l *callLog) forgetExpired(now clock.Now) {
+	for ; len(l.order) > 0 && now.Mono >= l.order[0].forgetAt; l.order = l.order[1:] {
+		delete(l.replies, l.order[0].key)
+	}
+}
+
+func (s *Station) serveCall(now clock.Now, from *sender, call *Call) {
+	key := callKey{from.centre, call.ID}
+	switch call.Operation {
+	case OperationGet:
+		// A centre that asks is waiting for the entry, which has the level and threshold that a view lacks.
+		if queued := from.items[call.Decision]; queued != nil && queued.isQueued {
+			from.offerEntry(now, queued.entry, priorityUrgent)
+		}
+		s.sendReply(key, s.describeDecision(now, call.Decision))
+	case OperationPlan:
+		var plans decision.PlanTable
+		request, err := s.resolveRequest(call)
+		if err == nil {
+			plans, err = s.host.Plan(now, request)
+		}
+		if err != nil {
+			s.sendReply(key, describeError(err))
+		} else {
+			s.sendReply(key, &Reply{Plans: &plans})
+		}
+	default:
+		s.serveWrite(now, key, call)
+	}
+}
+
+func (s *Station) serveWrite(now clock.Now, key callKey, call *Call) {
+	log := &s.calls
+	log.forgetExpired(now)
+	if reply, isRepeat := log.replies[key]; isRepeat || len(log.order) == maxRememberedCalls {
+		if reply != nil {
+			s.output = append(s.output, Envelope{Peer: key.centre, Payload: reply, IsUrgent: true})
+		}
+		return
+	}
+	log.replies[key], log.order = nil, append(log.order, loggedCall{key, now.Mono + replyRetention})
+	id, err := s.applyWrite(now, s.fleet.FindByID(key.centre), call)
+	if err != nil || s.host.IsSaved(id) {
+		log.answered = append(log.answered, answeredCall{key, id, err})
+	} else {
+		log.waiting[id] = append(log.waiting[id], key)
+	}
+}
+
+var errCallExpired = errors.New("the call is too old, or older than this process")
+
+func (s *Station) applyWrite(now clock.Now, centre *fleet.Station, call *Call) (decision.ID, error) {
+	if !centre.CanOperate {
+		return decision.ID{}, decision.NewError(decision.CodeInvalid, "", "the member's fleet file does not permit centre %q to operate", centre.Name)
+	}
+	if call.Operation == OperationCancel {
+		return call.Decision, s.host.Cancel(now, call.Decision, call.Note, call.Caller)
+	}
+	// The log says nothing of a call that it has forgotten, or that the previous process received.
+	age := now.Wall.Sub(call.IssuedAt)
+	if age.Abs() > CallLifetime || age+2*s.config.MaxClockError > now.Mono-s.config.StartedAt {
+		return decision.ID{}, errCallExpired
+	}
+	request, err := s.resolveRequest(call)
+	if err != nil {
+		return decision.ID{}, err
+	}
+	return s.host.Open(now, request)
+}
+
+func (s *Station) resolveRequest(call *Call) (decision.Request, error) {
+	request := call.Request
+	for _, id := range call.Members {
+		member := s.fleet.FindByID(id)
+		if member == nil {
+			return request, decision.NewError(decision.CodeInvalid, "members", "the member's fleet file (revision %v) has no station with ID %d", s.fleet.GetRevision(), id)
+		}
+		request.Members = append(request.Members, member.Name)
+	}
+	return request, nil
+}
+
+// ObserveAnswer takes each engine.Answer.
+func (s *Station) ObserveAnswer(id decision.ID, err error) {
+	for _, key := range s.calls.waiting[id] {
+		s.calls.answered = append(s.calls.answered, answeredCall{key, id, err})
+	}
+	delete(s.calls.waiting, id)
+}
+
+func (s *Station) replyToAnswered(now clock.Now) {
+	for _, call := range s.calls.answered {
+		var reply *Reply
+		if call.err != nil {
+			reply = describeError(call.err)
+		} else {
+			reply = s.describeDecision(now, call.decision)
+			reply.Refusal = nil // The write took effect, even if it cannot be read now.
+		}
+		encoded := s.sendReply(call.key, reply)
+		if _, isLogged := s.calls.replies[call.key]; isLogged {
+			s.calls.replies[call.key] = encoded
+		}
+	}
+	s.calls.answered = nil
+}
+
+func (s *Station) describeDecision(now clock.Now, id decision.ID) *Reply {
+	view, err := s.host.Get(now, id)
+	switch {
+	case err != nil:
+		return describeError(err)
+	case view.Spec.Rounds == 0:
+		return &Reply{}
+	default:
+		return &Reply{Entry: newViewEntry(&view, s.config.Self), MissingVotes: view.MissingVotes}
+	}
+}
+
+func describeError(err error) *Reply {
+	refusal, isRefusal := errors.AsType[*decision.Error](err)
+	if !isRefusal {
+		return &Reply{}
+	}
+	copied := *refusal
+	copied.Message = TruncateText(copied.Message, maxErrorBytes)
+	return &Reply{Refusal: &copied}
+}
+
+func (s *Station) sendReply(key callKey, reply *Reply) []byte {
+	reply.CallID = key.id
+	encoded := Encode(reply)
+	s.output = append(s.output, Envelope{Peer: key.centre, Payload: encoded, IsUrgent: true})
+	return encoded
+}

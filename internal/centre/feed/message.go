@@ -1,0 +1,253 @@
+package feed
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// The first byte of a message. Lower values belong to other control messages.
+const (
+	kindReport byte = 0x40 + iota
+	kindAcknowledgement
+	kindCall
+	kindReply
+)
+
+// Limits of the texts and lists that the decision package does not limit.
+const (
+	maxVersionBytes = 64
+	maxReasonBytes  = 160
+	maxErrorBytes   = 400
+	maxNameBytes    = 32
+	maxPlans        = 16
+)
+
+// IsMessage reports whether a control message belongs to this package.
+func IsMessage(encoded []byte) bool { return len(encoded) > 0 && encoded[0] >= kindReport }
+
+// Envelope is an encoded message and the node at its other end.
+type Envelope struct {
+	Peer    fleet.StationID
+	Payload []byte
+	// IsUrgent marks alarms and operators' calls. Other messages use spare capacity only.
+	IsUrgent bool
+}
+
+// Message is a *Report, *Acknowledgement, *Call or *Reply.
+type Message interface {
+	getKind() byte
+	codeFields(c *codec.Coder)
+}
+
+// Encode returns the bytes of message.
+func Encode(message Message) []byte {
+	c := codec.Coder{Output: []byte{message.getKind()}}
+	message.codeFields(&c)
+	return c.Output
+}
+
+// Decode returns a message that does not alias encoded.
+func Decode(encoded []byte) (message Message, err error) {
+	if len(encoded) == 0 {
+		return nil, codec.ErrTruncated
+	}
+	switch encoded[0] {
+	case kindReport:
+		message = new(Report)
+	case kindAcknowledgement:
+		message = new(Acknowledgement)
+	case kindCall:
+		message = new(Call)
+	case kindReply:
+		message = new(Reply)
+	default:
+		return nil, fmt.Errorf("message kind %#x is unknown", encoded[0])
+	}
+	c := codec.NewDecoder(encoded[1:])
+	message.codeFields(c)
+	if err := c.Finish(); err != nil {
+		return nil, err
+	}
+	return message, nil
+}
+
+// Health is a station's own state.
+type Health struct {
+	IsReady, IsDraining, HasController bool
+	Revision                           fleet.Revision
+	Version, NotReadyReason            string
+}
+
+// CodeHealth codes health, and returns whether that included its texts. An encoder omits them unless withTexts.
+func CodeHealth(c *codec.Coder, health *Health, withTexts bool) bool {
+	c.Flags(&health.IsReady, &health.IsDraining, &health.HasController, &withTexts)
+	codeUint32(c, (*uint32)(&health.Revision))
+	if withTexts {
+		c.Text(&health.Version, maxVersionBytes)
+		c.Text(&health.NotReadyReason, maxReasonBytes)
+	}
+	return withTexts
+}
+
+func codeUint32(c *codec.Coder, value *uint32) {
+	encoded := binary.BigEndian.AppendUint32(nil, *value)
+	if c.Fixed(encoded); c.IsDecoding() {
+		*value = binary.BigEndian.Uint32(encoded)
+	}
+}
+
+// Report goes from a station to a centre.
+type Report struct {
+	Sequence uint32
+	// Receipt is the highest Acknowledgement.Receipt that the station's process has seen, or zero.
+	// It shows the centre that the station has restarted, or that the centre has lost reports.
+	Receipt uint64
+	// ResumeFrom is the creation time from which the station would have to report its decisions again
+	// if it lost its memory. The centre stores it, so that reporting costs the station no disk write.
+	ResumeFrom time.Time
+	Health     Health
+	// HasTexts means that Health.Version and Health.NotReadyReason are included.
+	HasTexts bool
+	Entries  []*Entry
+}
+
+func (*Report) getKind() byte { return kindReport }
+
+func (r *Report) codeFields(c *codec.Coder) {
+	codeUint32(c, &r.Sequence)
+	codec.Unsigned(c, &r.Receipt, math.MaxUint64)
+	c.Time(&r.ResumeFrom)
+	r.HasTexts = CodeHealth(c, &r.Health, r.HasTexts)
+	var entries entryCoder
+	for _, entry := range r.Entries {
+		entries.codeEntry(c, entry)
+	}
+	for c.HasInput() {
+		r.Entries = append(r.Entries, new(Entry))
+		entries.codeEntry(c, r.Entries[len(r.Entries)-1])
+	}
+}
+
+// Acknowledgement says that a report is on the centre's disk.
+type Acknowledgement struct {
+	Sequence uint32
+	// Receipt counts the station's reports on the centre's disk, from 1.
+	Receipt uint64
+	// MustResume tells the station to report its decisions again, from the creation time ResumeFrom.
+	MustResume bool
+	ResumeFrom time.Time
+}
+
+func (*Acknowledgement) getKind() byte { return kindAcknowledgement }
+
+func (a *Acknowledgement) codeFields(c *codec.Coder) {
+	codeUint32(c, &a.Sequence)
+	codec.Unsigned(c, &a.Receipt, math.MaxUint64)
+	if c.Flags(&a.MustResume); a.MustResume {
+		c.Time(&a.ResumeFrom)
+	}
+}
+
+// Operation is what a Call asks for.
+type Operation uint8
+
+// Operations. Open and cancel need a centre that the fleet file permits to operate.
+const (
+	OperationGet Operation = iota
+	OperationPlan
+	OperationOpen
+	OperationCancel
+)
+
+// Call goes from a centre to a station. The centre repeats it unchanged until it has the Reply.
+type Call struct {
+	// ID is random.
+	ID        uint64
+	Operation Operation
+	// Decision is set for get and cancel.
+	Decision decision.ID
+	// Note and Caller are set for cancel.
+	Note, Caller string
+	// IssuedAt, Members and Request are set for plan and open. Members replaces Request.Members.
+	IssuedAt time.Time
+	Members  []fleet.StationID
+	Request  decision.Request
+}
+
+func (*Call) getKind() byte { return kindCall }
+
+func (call *Call) codeFields(c *codec.Coder) {
+	codec.Unsigned(c, &call.ID, math.MaxUint64)
+	codec.Unsigned(c, &call.Operation, uint64(OperationCancel))
+	if call.Operation == OperationGet || call.Operation == OperationCancel {
+		c.Fixed(call.Decision[:])
+		c.Text(&call.Note, decision.MaxNoteBytes)
+		c.Text(&call.Caller, decision.MaxCallerBytes)
+		return
+	}
+	// The station checks the ranges, as it does for its own API.
+	request := &call.Request
+	c.Time(&call.IssuedAt)
+	codeStations(c, &call.Members)
+	c.Text(&request.Action, decision.MaxActionBytes)
+	codec.Enumeration(c, &request.Vote, votes)
+	codec.Signed(c, &request.Rounds)
+	c.Float(&request.MaxRisk)
+	for _, span := range []*time.Duration{&request.Deadline, &request.VoteTime, &request.RideThrough} {
+		codec.Signed(c, span)
+	}
+	c.Time(&request.ExecuteAt)
+	isRetry := !request.RetryOf.IsZero()
+	if c.Flags(&request.Test, &isRetry); isRetry {
+		c.Fixed(request.RetryOf[:])
+	}
+	c.Text(&request.OpenedBy, decision.MaxCallerBytes)
+	c.Text(&request.IdempotencyKey, decision.MaxIdempotencyKeyBytes)
+}
+
+// Reply answers a Call. If no field but CallID is set, the station cannot say whether the call took effect.
+type Reply struct {
+	CallID uint64
+	// Refusal means that the call had no effect and never will.
+	Refusal *decision.Error
+	// Entry and MissingVotes answer get, open and cancel.
+	Entry        *Entry
+	MissingVotes []fleet.StationID
+	Plans        *decision.PlanTable
+}
+
+func (*Reply) getKind() byte { return kindReply }
+
+func (r *Reply) codeFields(c *codec.Coder) {
+	codePlan := func(plan *decision.Plan) {
+		codec.Unsigned(c, &plan.Rounds, protocol.MaxRounds)
+		for _, span := range []*time.Duration{&plan.Deadline, &plan.VoteBy, &plan.CommitAt} {
+			c.Milliseconds(span, math.MaxInt64)
+		}
+		c.Float(&plan.PredictedGo)
+		codec.Signed(c, &plan.ExpectedBytes)
+		c.Text(&plan.Topology, maxNameBytes)
+	}
+	codec.Unsigned(c, &r.CallID, math.MaxUint64)
+	codec.Optional(c, &r.Refusal, func(refusal *decision.Error) {
+		codec.Enumeration(c, &refusal.Code, nil)
+		c.Text(&refusal.Field, maxNameBytes)
+		c.Text(&refusal.Message, maxErrorBytes)
+		codec.Signed(c, &refusal.RetryAfter)
+		codec.Optional(c, &refusal.Nearest, codePlan)
+		codec.Slice(c, &refusal.Alternatives, maxPlans, codePlan)
+	})
+	codec.Optional(c, &r.Entry, func(entry *Entry) { new(entryCoder).codeEntry(c, entry) })
+	codeStations(c, &r.MissingVotes)
+	codec.Optional(c, &r.Plans, func(table *decision.PlanTable) {
+		codePlan(&table.Chosen)
+		codec.Slice(c, &table.Alternatives, maxPlans, codePlan)
+	})
+}

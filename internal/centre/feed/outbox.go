@@ -1,0 +1,137 @@
+package feed
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+// priority orders the entries of an outbox, most important first.
+type priority uint8
+
+const (
+	// priorityUrgent is for alarms and their end.
+	priorityUrgent priority = iota
+	// priorityPrompt is for the initiator's entries, by which a centre follows a decision.
+	priorityPrompt
+	priorityBulk
+	// priorityBacklog is for entries that were read from the disk.
+	priorityBacklog
+	priorityCount
+)
+
+// item is the newest unacknowledged entry of one decision.
+type item struct {
+	entry    *Entry
+	priority priority
+	// isQueued is false while entry is in an outstanding report.
+	isQueued bool
+}
+
+// outbox holds what one centre has not acknowledged.
+type outbox struct {
+	items map[decision.ID]*item
+	// queues may hold items that have since been acknowledged, sent or given another priority.
+	queues [priorityCount][]*item
+	// queuedBytes estimates each queue's length in a report.
+	queuedBytes [priorityCount]int
+	// While isScanning, the stored records from scanFrom on have still to be added.
+	isScanning bool
+	scanFrom   decision.ID
+}
+
+// addEntry replaces the decision's previous entry, and keeps that entry's spec and priority.
+func (o *outbox) addEntry(entry *Entry, requested priority) {
+	added := o.items[entry.ID]
+	switch {
+	case added != nil:
+		if entry.Spec == nil && added.entry.Spec != nil {
+			entry = entry.copyWithSpec(added.entry.Spec)
+		}
+		requested = min(requested, added.priority)
+	case len(o.items) < maxQueuedEntries || requested == priorityUrgent && len(o.items) < 2*maxQueuedEntries:
+		added = new(item)
+		o.items[entry.ID] = added
+	default:
+		o.requestScan(entry.ID)
+		return
+	}
+	if !added.isQueued || added.priority != requested {
+		o.queues[requested] = append(o.queues[requested], added)
+	}
+	o.markDequeued(added)
+	*added = item{entry: entry, priority: requested, isQueued: true}
+	o.queuedBytes[requested] += entry.estimateBytes()
+}
+
+func (o *outbox) markDequeued(removed *item) {
+	if removed.isQueued {
+		removed.isQueued = false
+		o.queuedBytes[removed.priority] -= removed.entry.estimateBytes()
+	}
+}
+
+// findFirst returns the next item to send with a priority up to lowest, or nil.
+func (o *outbox) findFirst(lowest priority) *item {
+	for level := range lowest + 1 {
+		for queue := &o.queues[level]; len(*queue) > 0; *queue = (*queue)[1:] {
+			if first := (*queue)[0]; first.isQueued && first.priority == level {
+				return first
+			}
+			(*queue)[0] = nil
+		}
+	}
+	return nil
+}
+
+// countQueuedBytes sums the priorities up to lowest.
+func (o *outbox) countQueuedBytes(lowest priority) (byteCount int) {
+	for _, queued := range o.queuedBytes[:lowest+1] {
+		byteCount += queued
+	}
+	return byteCount
+}
+
+// requeueEntries takes back the entries of a lost report that are still the newest of their decisions.
+func (o *outbox) requeueEntries(entries []*Entry) {
+	for _, entry := range entries {
+		if lost := o.items[entry.ID]; lost != nil && lost.entry == entry {
+			o.addEntry(entry, lost.priority)
+		}
+	}
+}
+
+// removeEntries forgets acknowledged entries, unless they have been replaced.
+func (o *outbox) removeEntries(entries []*Entry) {
+	for _, entry := range entries {
+		if delivered := o.items[entry.ID]; delivered != nil && delivered.entry == entry {
+			o.markDequeued(delivered)
+			delete(o.items, entry.ID)
+		}
+	}
+}
+
+func (o *outbox) requestScan(from decision.ID) {
+	if !o.isScanning || bytes.Compare(from[:], o.scanFrom[:]) < 0 {
+		o.isScanning, o.scanFrom = true, from
+	}
+}
+
+// findOldest returns the earlier of limit and the creation time of the oldest undelivered decision.
+func (o *outbox) findOldest(limit time.Time) time.Time {
+	if o.isScanning {
+		limit = getEarlier(limit, o.scanFrom.CreatedAt())
+	}
+	for id := range o.items {
+		limit = getEarlier(limit, id.CreatedAt())
+	}
+	return limit
+}
+
+func getEarlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}

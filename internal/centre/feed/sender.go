@@ -1,0 +1,221 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// sentReport is a report with no acknowledgement.
+type sentReport struct {
+	*Report
+	// timeoutAt is clock.Never once it has timed out. A late acknowledgement still counts.
+	timeoutAt time.Duration
+}
+
+// sender delivers a station's reports to one centre.
+type sender struct {
+	outbox
+	station *Station
+	centre  fleet.StationID
+	timer   clock.Timer
+
+	urgentTimeout time.Duration
+	sequence      uint32
+	receipt       uint64
+	sent          []sentReport
+	// timeoutCount is the number of timeouts since the last acknowledgement.
+	timeoutCount int
+	// isRetryDue means that a report has timed out since the last one was sent.
+	isRetryDue bool
+	// sentHealth is in the newest report that has not timed out, and deliveredHealth in the last
+	// acknowledged one that had the texts.
+	sentHealth, deliveredHealth Health
+
+	lastSentAt, heartbeatAt, scanAt time.Duration
+	// partialsPaidAt is when the whole burst of partial reports is available again.
+	partialsPaidAt time.Duration
+	arrivalBytes   clock.Rate
+}
+
+func newSender(now clock.Now, station *Station, centre fleet.StationID) *sender {
+	s := &sender{
+		outbox: outbox{items: map[decision.ID]*item{}}, station: station, centre: centre,
+		sequence: station.config.Random.Uint32(), arrivalBytes: clock.Rate{Window: arrivalWindow}, lastSentAt: now.Mono,
+	}
+	s.timer.Fire = s.advance
+	station.timers.Set(&s.timer, now.Mono)
+	return s
+}
+
+func (s *sender) offerEntry(now clock.Now, entry *Entry, requested priority) {
+	s.arrivalBytes.Add(now.Mono, float64(entry.estimateBytes()))
+	s.addEntry(entry, requested)
+	s.wake(now)
+}
+
+func (s *sender) wake(now clock.Now) { s.station.timers.Expedite(&s.timer, now.Mono) }
+
+func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowledgement) {
+	index := slices.IndexFunc(s.sent, func(report sentReport) bool { return report.Sequence == acknowledgement.Sequence })
+	if index < 0 {
+		return
+	}
+	report := s.sent[index]
+	s.sent = slices.Delete(s.sent, index, index+1)
+	s.removeEntries(report.Entries)
+	s.timeoutCount, s.receipt = 0, max(s.receipt, acknowledgement.Receipt)
+	if report.HasTexts {
+		s.deliveredHealth = report.Health
+	}
+	if acknowledgement.MustResume {
+		// The other reports carry the receipt that the centre has just rejected.
+		for _, other := range s.sent {
+			s.requeueEntries(other.Entries)
+		}
+		s.sent, s.receipt, s.deliveredHealth = nil, acknowledgement.Receipt, Health{}
+		s.requestScan(decision.NewID(acknowledgement.ResumeFrom, 0, [decision.IDRandomBytes]byte{}))
+	}
+	s.wake(now)
+}
+
+func (s *sender) advance(now clock.Now) {
+	s.expireReports(now)
+	if s.canScan() && now.Mono >= s.scanAt {
+		s.scanArchive(now)
+	}
+	if now.Mono >= s.getSendAt(now) {
+		s.sendReport(now)
+	}
+	wakeAt := s.getSendAt(now)
+	for _, report := range s.sent {
+		wakeAt = min(wakeAt, report.timeoutAt)
+	}
+	if s.canScan() {
+		wakeAt = min(wakeAt, s.scanAt)
+	}
+	s.station.timers.Set(&s.timer, max(wakeAt, now.Mono+time.Millisecond))
+}
+
+func (s *sender) expireReports(now clock.Now) {
+	for index := range s.sent {
+		if report := &s.sent[index]; now.Mono >= report.timeoutAt {
+			report.timeoutAt = clock.Never
+			s.requeueEntries(report.Entries)
+			s.timeoutCount++
+			s.isRetryDue, s.sentHealth = true, s.deliveredHealth
+		}
+	}
+}
+
+func (s *sender) isUnreachable() bool { return s.timeoutCount >= maxTimeoutCount }
+
+func (s *sender) canScan() bool { return s.isScanning && len(s.items) < maxQueuedEntries/2 }
+
+// scanArchive queues the next stored records. After an error it continues where it stopped.
+func (s *sender) scanArchive(now clock.Now) {
+	count := 0
+	err := s.station.config.Archive.ScanRecords(s.scanFrom, func(record decision.Record) bool {
+		if s.scanFrom = record.Spec.ID; count == scanRecordCount {
+			count++
+			return false
+		}
+		count++
+		if entry, requested := s.station.describeStored(&record); entry != nil && s.items[entry.ID] == nil {
+			s.addEntry(entry, requested)
+		}
+		return true
+	})
+	s.isScanning, s.scanAt = err != nil || count > scanRecordCount, now.Mono+scanRetryDelay/5
+	if err != nil {
+		s.scanAt = now.Mono + scanRetryDelay
+	}
+}
+
+// hasUrgentNews ignores NotReadyReason, which may hold a changing number.
+func (s *sender) hasUrgentNews() bool {
+	health := s.station.health
+	health.NotReadyReason = s.sentHealth.NotReadyReason
+	return s.queuedBytes[priorityUrgent] > 0 || health != s.sentHealth
+}
+
+// getSendAt returns when the next report is due.
+func (s *sender) getSendAt(now clock.Now) time.Duration {
+	outstandingCount := 0
+	for _, report := range s.sent {
+		if report.timeoutAt != clock.Never {
+			outstandingCount++
+		}
+	}
+	switch {
+	case outstandingCount == maxOutstandingReports:
+		return clock.Never
+	case s.isUnreachable() && s.queuedBytes[priorityUrgent] > 0:
+		return s.lastSentAt + unreachableAlarmInterval
+	case s.isUnreachable():
+		return s.heartbeatAt
+	}
+	const burstTime = partialBurst * partialInterval
+	sendAt := clock.Never
+	switch {
+	case s.isRetryDue || s.countQueuedBytes(priorityBacklog) >= fullReportBytes:
+		sendAt = now.Mono
+	case s.queuedBytes[priorityPrompt] > 0:
+		sendAt = s.partialsPaidAt - burstTime + partialInterval
+	case s.countQueuedBytes(priorityBacklog) > 0:
+		sendAt = s.partialsPaidAt - burstTime + (promptReserve+1)*partialInterval
+	}
+	bytesPerSecond := catchUpBytesPerSecond + 2*s.arrivalBytes.Get(now.Mono)
+	sendAt = max(sendAt, s.lastSentAt+clock.Scale(time.Second, targetReportBytes/bytesPerSecond))
+	if s.hasUrgentNews() {
+		sendAt = min(sendAt, s.lastSentAt+urgentInterval)
+	}
+	return min(sendAt, s.heartbeatAt)
+}
+
+func (s *sender) sendReport(now clock.Now) {
+	station := s.station
+	isUrgent, lowest := s.hasUrgentNews(), priorityBacklog
+	if s.isUnreachable() {
+		lowest = priorityUrgent
+	}
+	s.sequence++
+	report := &Report{
+		Sequence: s.sequence, Receipt: s.receipt, Health: station.health,
+		ResumeFrom: s.findOldest(station.findOldestUnfinished(now, now.Wall.Add(-resumeMargin))),
+		// A heartbeat repeats the texts, which repairs the effect of reordered reports.
+		HasTexts: station.health != s.deliveredHealth || s.findFirst(lowest) == nil,
+	}
+	c := codec.Coder{Output: Encode(report)}
+	var entries entryCoder
+	for next := s.findFirst(lowest); next != nil; next = s.findFirst(lowest) {
+		length := len(c.Output)
+		if entries.codeEntry(&c, next.entry); len(c.Output) > targetReportBytes && len(report.Entries) > 0 {
+			c.Output = c.Output[:length]
+			break
+		}
+		s.markDequeued(next)
+		report.Entries = append(report.Entries, next.entry)
+	}
+	station.output = append(station.output, Envelope{Peer: s.centre, Payload: c.Output, IsUrgent: isUrgent})
+
+	timeoutAt := now.Mono + s.urgentTimeout
+	if !isUrgent {
+		timeoutAt += bulkExtraTimeout
+	}
+	if len(s.sent) >= maxOutstandingReports {
+		index := slices.IndexFunc(s.sent, func(other sentReport) bool { return other.timeoutAt == clock.Never })
+		s.sent = slices.Delete(s.sent, index, index+1)
+	}
+	s.sent = append(s.sent, sentReport{report, timeoutAt})
+	if !isUrgent && !s.isRetryDue {
+		s.partialsPaidAt = min(max(s.partialsPaidAt, now.Mono)+partialInterval, now.Mono+partialBurst*partialInterval)
+	}
+	// The jitter spreads the heartbeats of stations that started together.
+	s.heartbeatAt = now.Mono + clock.Scale(HeartbeatInterval, 1-station.config.Random.Float64()/8)
+	s.isRetryDue, s.sentHealth, s.lastSentAt = false, report.Health, now.Mono
+}

@@ -1,0 +1,225 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Host is the engine, as a Station sees it. Only Station.Advance calls it.
+type Host interface {
+	Open(now clock.Now, request decision.Request) (decision.ID, error)
+	Plan(now clock.Now, request decision.Request) (decision.PlanTable, error)
+	Cancel(now clock.Now, id decision.ID, note, caller string) error
+	Get(now clock.Now, id decision.ID) (decision.View, error)
+	IsSaved(id decision.ID) bool
+	// GetHealth may leave Revision zero.
+	GetHealth(now clock.Now) Health
+}
+
+// Config is what a Station starts from.
+type Config struct {
+	Self          fleet.StationID
+	Archive       decision.Archive
+	MaxClockError time.Duration
+	// StartedAt is the start of the process, on the monotonic clock.
+	StartedAt time.Duration
+	Random    *rand.Rand
+}
+
+// unfinished is a decision whose record will change again.
+type unfinished struct {
+	entry *Entry
+	// hasAlarmed means that an alarm was sent, so that its end is urgent too.
+	hasAlarmed bool
+	// holdTimer runs while entry is withheld in the expectation of a final one.
+	holdTimer clock.Timer
+}
+
+// Station is a station's side of the protocol. It is a deterministic state machine, and is not safe
+// for concurrent use. Call Advance after any other method, and at the time that it returns.
+type Station struct {
+	config  Config
+	host    Host
+	fleet   *fleet.Fleet
+	timers  clock.Timers
+	senders []*sender
+	calls   callLog
+
+	unfinished  map[decision.ID]*unfinished
+	health      Health
+	healthTimer clock.Timer
+	unread      []Envelope
+	output      []Envelope
+}
+
+// NewStation returns a Station that reports to the centres of stations.
+func NewStation(now clock.Now, config Config, host Host, stations *fleet.Fleet) *Station {
+	s := &Station{config: config, host: host, unfinished: map[decision.ID]*unfinished{}, calls: newCallLog()}
+	s.healthTimer.Fire = s.pollHealth
+	s.SetFleet(now, stations)
+	return s
+}
+
+// SetFleet starts and stops the reports to the centres that were added and removed.
+func (s *Station) SetFleet(now clock.Now, stations *fleet.Fleet) {
+	previous := s.senders
+	s.fleet, s.senders = stations, nil
+	for _, removed := range previous {
+		s.timers.Set(&removed.timer, clock.Never)
+	}
+	for _, centre := range stations.ListCentres() {
+		var added *sender
+		if index := slices.IndexFunc(previous, func(other *sender) bool { return other.centre == centre.ID }); index >= 0 {
+			added = previous[index]
+		} else {
+			added = newSender(now, s, centre.ID)
+		}
+		added.urgentTimeout = minUrgentTimeout + 4*(stations.FindByID(s.config.Self).Link.Delay+centre.Link.Delay)
+		s.senders = append(s.senders, added)
+	}
+	// The poll wakes the senders.
+	s.timers.Set(&s.healthTimer, now.Mono)
+}
+
+func (s *Station) pollHealth(now clock.Now) {
+	s.health = s.host.GetHealth(now)
+	s.health.Revision = s.fleet.GetRevision()
+	s.health.Version = TruncateText(s.health.Version, maxVersionBytes)
+	s.health.NotReadyReason = TruncateText(s.health.NotReadyReason, maxReasonBytes)
+	for _, sender := range s.senders {
+		sender.wake(now)
+	}
+	s.timers.Set(&s.healthTimer, now.Mono+healthPollInterval)
+}
+
+// TruncateText returns the whole characters in the first limit bytes of text.
+func TruncateText(text string, limit int) string {
+	return strings.ToValidUTF8(text[:min(len(text), limit)], "")
+}
+
+// Receive takes a message from an authenticated peer. It does not retain payload.
+func (s *Station) Receive(from fleet.StationID, payload []byte) {
+	if s.findSender(from) != nil && len(s.unread) < maxUnreadMessages {
+		s.unread = append(s.unread, Envelope{Peer: from, Payload: slices.Clone(payload)})
+	}
+}
+
+func (s *Station) findSender(centre fleet.StationID) *sender {
+	if index := slices.IndexFunc(s.senders, func(other *sender) bool { return other.centre == centre }); index >= 0 {
+		return s.senders[index]
+	}
+	return nil
+}
+
+// Advance does the pending work, and returns the messages to send, which are valid until its next call.
+func (s *Station) Advance(now clock.Now) []Envelope {
+	s.output = s.output[:0]
+	for _, received := range s.unread {
+		sender := s.findSender(received.Peer)
+		if sender == nil {
+			continue
+		}
+		// A malformed message decodes to nil.
+		switch message, _ := Decode(received.Payload); message := message.(type) {
+		case *Acknowledgement:
+			sender.receiveAcknowledgement(now, message)
+		case *Call:
+			s.serveCall(now, sender, message)
+		}
+	}
+	s.unread = nil
+	s.replyToAnswered(now)
+	s.timers.FireDue(now)
+	return s.output
+}
+
+// GetWakeAt returns when Advance has to be called next.
+func (s *Station) GetWakeAt(now clock.Now) time.Duration {
+	if len(s.unread)+len(s.calls.answered) > 0 {
+		return now.Mono
+	}
+	return s.timers.GetNext()
+}
+
+// ObserveRecord takes a record that is on disk: each one of a saved batch, and each unfinished one at start.
+func (s *Station) ObserveRecord(now clock.Now, record *decision.Record) {
+	s.observeEntry(now, NewRecordEntry(record, s.config.Self), record.Finished)
+}
+
+// ObserveEvent takes each event of the engine.
+func (s *Station) ObserveEvent(now clock.Now, event *decision.Event) {
+	// This is the one alarm that no saved record shows.
+	if event.Type == decision.EventUnsaved {
+		s.observeEntry(now, newViewEntry(&event.View, s.config.Self), false)
+	}
+}
+
+// observeEntry sends most members' entries only once, when they are final. The initiator also
+// reports the opening and the outcome.
+func (s *Station) observeEntry(now clock.Now, entry *Entry, isFinished bool) {
+	state, isKnown := s.unfinished[entry.ID]
+	if !isKnown {
+		state = &unfinished{entry: &Entry{}}
+		state.holdTimer.Fire = func(now clock.Now) { s.offerEntry(now, state.entry.copyWithSpec(nil), priorityBulk) }
+		s.unfinished[entry.ID] = state
+	}
+	previous := state.entry
+	state.entry, state.hasAlarmed = entry, state.hasAlarmed || entry.IsAlarm()
+	isInitiator := entry.ID.Initiator() == s.config.Self
+	holdUntil := clock.Never
+	switch {
+	case state.hasAlarmed:
+		if entry.Own != previous.Own || entry.GroupState != previous.GroupState {
+			s.offerEntry(now, entry, priorityUrgent)
+		}
+	case isInitiator && !isKnown:
+		s.offerEntry(now, entry, priorityPrompt)
+	case isInitiator && (isFinished || entry.Own.Status != previous.Own.Status), entry.Group == protocol.GroupUncertain:
+		s.offerEntry(now, entry.copyWithSpec(nil), priorityPrompt)
+	case isFinished:
+		s.offerEntry(now, entry.copyWithSpec(nil), priorityBulk)
+	case entry.Own.Status != decision.StatusPending:
+		holdUntil = now.Mono + min(max(entry.Spec.ExecuteAt().Sub(now.Wall), -holdTime), entry.Spec.Deadline) + holdTime
+	}
+	if s.timers.Set(&state.holdTimer, holdUntil); isFinished {
+		delete(s.unfinished, entry.ID)
+	}
+}
+
+func (s *Station) offerEntry(now clock.Now, entry *Entry, requested priority) {
+	for _, sender := range s.senders {
+		sender.offerEntry(now, entry, requested)
+	}
+}
+
+// describeStored returns what to report of a record that was read from the disk, or nil.
+func (s *Station) describeStored(record *decision.Record) (*Entry, priority) {
+	entry := NewRecordEntry(record, s.config.Self)
+	switch {
+	case entry.IsAlarm():
+		return entry, priorityUrgent
+	case entry.ID.Initiator() == s.config.Self:
+		return entry, priorityBacklog
+	case entry.Own.Status == decision.StatusPending:
+		return nil, 0
+	default:
+		return entry.copyWithSpec(nil), priorityBacklog
+	}
+}
+
+// findOldestUnfinished returns the earlier of limit and the creation time of the oldest unfinished decision.
+func (s *Station) findOldestUnfinished(now clock.Now, limit time.Time) time.Time {
+	for id := range s.unfinished {
+		if now.Wall.Sub(id.CreatedAt()) < maxUnfinishedAge {
+			limit = getEarlier(limit, id.CreatedAt())
+		}
+	}
+	return limit
+}

@@ -1,0 +1,21 @@
+package decision
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// MemberState is what one member has told a control centre of its own part in a decision.
+// The zero value means that it has told nothing.
+type MemberState struct {
+	Vote      protocol.Vote
+	Status    Status
+	Reason    Reason
+	Execution Execution
+	Result    Result
+	// HasLevel means that the state comes from the saved record of a closed member, and includes Level.
+	HasLevel          bool
+	Level             protocol.Level
+	VotedAt, ResultAt time.Time
+}
