@@ -23,6 +23,8 @@ const (
 	// CodeTooEarly means an inspection or a result before the deadline.
 	CodeTooEarly     ErrorCode = "too_early"
 	CodeUnauthorized ErrorCode = "unauthorized"
+	// CodeForbidden means that the token is valid and lacks the operation's scope.
+	CodeForbidden ErrorCode = "forbidden"
 	// CodeTimeout means that the station could not finish in time. A write may still take effect.
 	CodeTimeout ErrorCode = "timeout"
 	// CodeInternal means a failure inside the station. A write may still take effect.
@@ -31,7 +33,7 @@ const (
 
 // Error is the body of every error response.
 type Error struct {
-	Code         ErrorCode `json:"code" enum:"invalid,infeasible,busy,unavailable,not_found,conflict,too_late,too_early,unauthorized,timeout,internal"`
+	Code         ErrorCode `json:"code" enum:"invalid,infeasible,busy,unavailable,not_found,conflict,too_late,too_early,unauthorized,forbidden,timeout,internal"`
 	Message      string    `json:"message"`
 	Field        string    `json:"field,omitempty" doc:"The request field at fault."`
 	RetryAfter   Duration  `json:"retry_after,omitempty" doc:"For busy and unavailable: the Retry-After header, not rounded."`

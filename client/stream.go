@@ -206,5 +206,5 @@ func (s *Stream) acceptEvent(event *Event) bool {
 
 func isPermanent(err error) bool {
 	code := GetErrorCode(err)
-	return code == CodeUnauthorized || code == CodeInvalid || code == CodeNotFound || isCertificateError(err)
+	return code == CodeUnauthorized || code == CodeForbidden || code == CodeInvalid || code == CodeNotFound || isCertificateError(err)
 }

@@ -2,8 +2,8 @@
 # "gonogo node check". Commented-out keys show their defaults or an example.
 # Relative paths are relative to this file. A change here needs a restart.
 
-# This station's name in the fleet file.
-station: alder
+# The name of this station, or of this control centre, in the fleet file.
+station: "alder"
 
 # The same file at every station. SIGHUP reloads it, together with the key.
 fleet_file: fleet.csv
@@ -31,12 +31,20 @@ data_directory: /var/lib/gonogo
 # Older decisions are deleted, and reported as expired.
 #retention_days: 90
 
+# The time from the end of the execution window to the unconfirmed alarm. Allow for the slowest
+# equipment, and use the same value at every station.
+#confirm_timeout: 10s
+
 api:
   # Any address but loopback needs both TLS files.
   listen_address: 127.0.0.1:7480
 
-  # The controller's bearer token, generated with mode 0600 if absent. SIGHUP reloads it.
+  # The bearer token named "default", which has every scope. It is generated with mode 0600 if
+  # absent. SIGHUP reloads it.
   #token_file: /var/lib/gonogo/api.token
+
+  # Named tokens with fewer scopes, from "gonogo token create". It may be absent. SIGHUP reloads it.
+  #tokens_file: tokens.yaml
 
   # PEM files. SIGHUP reloads them.
   #tls_certificate_file: api.crt

@@ -38,6 +38,7 @@ var exitCodeByErrorCode = map[client.ErrorCode]int{
 	client.CodeTooLate:      exitCodeConflict,
 	client.CodeTooEarly:     exitCodeConflict,
 	client.CodeUnauthorized: exitCodeUnauthorized,
+	client.CodeForbidden:    exitCodeUnauthorized,
 }
 
 // clientExitError sets the exit code. With an empty message, nothing is printed.

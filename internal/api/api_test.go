@@ -8,7 +8,6 @@ import (
 	"flag"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -61,7 +60,7 @@ func TestOpenPassesEveryFieldAndVoteIsReported(t *testing.T) {
 	station.Update(func(script *apitest.Script) {
 		require.Equal(t, "requests", script.Requests, []decision.Request{{
 			Members: []string{"east"}, Action: "open 7", Rounds: 50, MaxRisk: 0.02, Test: true, IdempotencyKey: "k",
-			Deadline: 20 * time.Second, RideThrough: 1500 * time.Millisecond,
+			Deadline: 20 * time.Second, RideThrough: 1500 * time.Millisecond, OpenedBy: "default",
 		}})
 	})
 	voted, err := station.Client.Vote(t.Context(), strings.ToUpper(opened.ID), client.VoteNo)
@@ -186,23 +185,7 @@ func TestTokenIsRequiredExceptForProbes(t *testing.T) {
 		}
 	}
 	if _, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub}); err == nil {
-		t.Error("NewServer accepted an empty token")
-	}
-}
-
-func TestDisabledAuthRefusesWebPages(t *testing.T) {
-	station := apitest.Start(t)
-	server, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub, DisableAuth: true})
-	require.NoError(t, err)
-	for _, test := range []struct {
-		host, fetchSite string
-		status          int
-	}{{"127.0.0.1:1", "", 200}, {"localhost", "none", 200}, {"127.0.0.1:1", "cross-site", 401}, {"rebound.invalid", "", 401}} {
-		request, recorder := httptest.NewRequest(http.MethodGet, "/v1/status", nil), httptest.NewRecorder()
-		request.Host = test.host
-		request.Header.Set("Sec-Fetch-Site", test.fetchSite)
-		server.Handler.ServeHTTP(recorder, request)
-		require.Equal(t, test.host+" "+test.fetchSite, recorder.Code, test.status)
+		t.Error("NewServer accepted a nil Guard")
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 func BenchmarkNewServer(b *testing.B) {
 	station := apitest.Start(b)
 	for b.Loop() {
-		_, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub, Token: apitest.Token})
+		_, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub, Guard: station.Guard})
 		require.NoError(b, err)
 	}
 }
@@ -28,7 +28,7 @@ func BenchmarkNewServer(b *testing.B) {
 func BenchmarkVoteHandler(b *testing.B) {
 	station, view := apitest.Start(b), newDueView(1)
 	station.Store(view)
-	server, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub, Token: apitest.Token})
+	server, err := api.NewServer(api.Config{Backend: station, Hub: station.Hub, Guard: station.Guard})
 	require.NoError(b, err)
 	request := httptest.NewRequest(http.MethodPost, "/v1/decisions/"+view.Spec.ID.String()+"/vote", nil)
 	request.Header.Set("Authorization", "Bearer "+apitest.Token)

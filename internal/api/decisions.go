@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/access"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
@@ -53,6 +54,12 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 			return nil, err
 		} else if id.IsZero() {
 			return nil, decision.NewError(decision.CodeNotFound, "retry_of", "no decision has the ID %s", id)
+		}
+	}
+	// Nothing executes in a test, so its vote speaks for no equipment.
+	if input.Body.Vote != "" && !input.Body.Test {
+		if err := s.requireScope(ctx, access.ScopeControl, "the field vote"); err != nil {
+			return nil, err
 		}
 	}
 	request := ConvertOpenRequest(input.Body)

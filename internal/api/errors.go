@@ -22,6 +22,7 @@ var errStopping = &decision.Error{Code: decision.CodeUnavailable, Message: "the 
 var statusByCode = map[client.ErrorCode]int{
 	client.CodeInvalid:      http.StatusBadRequest,
 	client.CodeUnauthorized: http.StatusUnauthorized,
+	client.CodeForbidden:    http.StatusForbidden,
 	client.CodeNotFound:     http.StatusNotFound,
 	client.CodeConflict:     http.StatusConflict,
 	client.CodeTooLate:      http.StatusConflict,

@@ -13,6 +13,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/access"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
@@ -45,7 +46,12 @@ type eventStream struct {
 	startedAt time.Time
 }
 
-func (s *server) streamEvents(_ context.Context, input *eventsInput) (*huma.StreamResponse, error) {
+func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.StreamResponse, error) {
+	if input.Role == client.RoleController {
+		if err := s.requireScope(ctx, access.ScopeControl, "the controller role"); err != nil {
+			return nil, err
+		}
+	}
 	from, err := parseCursor(cmp.Or(input.LastEventID, input.Cursor))
 	if err != nil {
 		return nil, err

@@ -114,6 +114,9 @@ func (s *server) registerOperations(router huma.API) {
 	register(s, router, s.getStatus, huma.Operation{
 		OperationID: "status", Method: http.MethodGet, Path: "/v1/status", Summary: "Get the state of the station and its links",
 	})
+	register(s, router, s.describeToken, huma.Operation{
+		OperationID: "token", Method: http.MethodGet, Path: "/v1/token", Summary: "Get the name and scopes of the request's token",
+	})
 	register(s, router, s.startDrain, huma.Operation{
 		OperationID: "drain", Method: http.MethodPost, Path: "/v1/drain", DefaultStatus: http.StatusAccepted,
 		Summary: "Refuse new work, and exit once live decisions have executed",
@@ -129,10 +132,18 @@ func (s *server) registerOperations(router huma.API) {
 // register adds an operation with the body limit, security requirement and error mapping that all share.
 func register[I, O any](s *server, router huma.API, handler func(context.Context, *I) (*O, error), operation huma.Operation) {
 	operation.MaxBodyBytes = maxBodyBytes
-	if !publicPaths[operation.Path] {
-		operation.Security = []map[string][]string{{"token": {}}}
+	scope, isPublic := scopeByOperation[operation.OperationID], publicPaths[operation.Path]
+	if isPublic != (scope == "") {
+		panic("operation " + operation.OperationID + " must be in either publicPaths or scopeByOperation")
+	} else if !isPublic {
+		operation.Security = []map[string][]string{{"token": {string(scope)}}}
 	}
 	huma.Register(router, operation, func(ctx context.Context, input *I) (*O, error) {
+		if !isPublic {
+			if err := s.requireScope(ctx, scope, operation.OperationID); err != nil {
+				return nil, s.describeError(err)
+			}
+		}
 		output, err := handler(ctx, input)
 		if err != nil {
 			return nil, s.describeError(err)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/access"
 )
 
 // Limits that bound the server's memory.
@@ -30,10 +31,8 @@ type Config struct {
 	Hub     *Hub
 	// Station and Version are reported by the status operation.
 	Station, Version string
-	// Token is the bearer token. It is required unless DisableAuth is set.
-	Token string
-	// DisableAuth serves any local program, but no web page.
-	DisableAuth bool
+	// Guard holds the tokens. It is required.
+	Guard *access.Guard
 	// Metrics, if set, is served at /metrics, behind the token.
 	Metrics http.Handler
 	// NameHistory, if set, supplies the names that stations had before the current fleet file.
@@ -51,8 +50,8 @@ type server struct {
 // NewServer returns a server with its handler, limits and timeouts set. The caller may set TLSConfig,
 // and calls Serve or ServeTLS.
 func NewServer(config Config) (*http.Server, error) {
-	if config.Token == "" && !config.DisableAuth {
-		return nil, errors.New("API token is empty")
+	if config.Guard == nil {
+		return nil, errors.New("the API has no Guard")
 	}
 	if config.Logger == nil {
 		config.Logger = slog.Default()

@@ -34,11 +34,12 @@ func CheckConfig(path string) (summary string, err error) {
 		directoryErr = newFieldError("data_directory", "%s: %w", config.DataDirectory, directoryErr)
 	}
 	tokenErr := checkToken(config)
+	_, namedTokensErr := loadNamedTokens(config)
 	certificate, certificateErr := loadCertificate(config)
 	if certificate != nil && time.Now().After(certificate.Leaf.NotAfter) {
 		certificateErr = newFieldError("api.tls_certificate_file", "the certificate expired at %s", certificate.Leaf.NotAfter.Format(time.RFC3339))
 	}
-	if err := errors.Join(memberErr, directoryErr, tokenErr, certificateErr); err != nil {
+	if err := errors.Join(memberErr, directoryErr, tokenErr, namedTokensErr, certificateErr); err != nil {
 		return "", file.locateErrors(err)
 	}
 	return fmt.Sprintf("station %s (ID %d) of %d, UDP on %s, API on %s",

@@ -14,11 +14,13 @@ import (
 
 // Limits of the configuration.
 const (
-	minClockError    = 10 * time.Millisecond
-	maxClockError    = time.Minute
-	minRisk          = 1.0 / protocol.MaxRounds
-	minRetentionDays = 1
-	maxRetentionDays = 100 * 365
+	minClockError     = 10 * time.Millisecond
+	maxClockError     = time.Minute
+	minRisk           = 1.0 / protocol.MaxRounds
+	minRetentionDays  = 1
+	maxRetentionDays  = 100 * 365
+	minConfirmTimeout = time.Second
+	maxConfirmTimeout = 10 * time.Minute
 )
 
 const day = 24 * time.Hour
@@ -38,6 +40,8 @@ type Config struct {
 	RiskCeiling   float64       `yaml:"risk_ceiling"`
 	DefaultRisk   float64       `yaml:"default_risk"`
 	RetentionDays int           `yaml:"retention_days"`
+	// ConfirmTimeout is the time from the end of the execution window to the unconfirmed alarm.
+	ConfirmTimeout time.Duration `yaml:"confirm_timeout"`
 
 	API APIConfig `yaml:"api"`
 	Log LogConfig `yaml:"log"`
@@ -49,7 +53,10 @@ type APIConfig struct {
 	ListenAddress string `yaml:"listen_address"`
 	// TokenFile holds the bearer token, and is generated if absent. If empty, it is api.token in
 	// the data directory.
-	TokenFile          string `yaml:"token_file,omitempty"`
+	TokenFile string `yaml:"token_file,omitempty"`
+	// TokensFile holds the named tokens, and may be absent. In a configuration file it defaults to
+	// tokens.yaml beside that file.
+	TokensFile         string `yaml:"tokens_file,omitempty"`
 	TLSCertificateFile string `yaml:"tls_certificate_file,omitempty"`
 	TLSKeyFile         string `yaml:"tls_key_file,omitempty"`
 	// EnablePprof serves /debug/pprof/ without a token. It is off by default because stacks can leak
@@ -69,12 +76,13 @@ type LogConfig struct {
 func DefaultConfig() Config {
 	settings := engine.DefaultSettings()
 	return Config{
-		MaxClockError: settings.MaxClockError,
-		RiskCeiling:   settings.RiskCeiling,
-		DefaultRisk:   settings.DefaultRisk,
-		RetentionDays: int(settings.Retention / day),
-		API:           APIConfig{ListenAddress: "127.0.0.1:7480"},
-		Log:           LogConfig{Level: "info", Format: "text"},
+		MaxClockError:  settings.MaxClockError,
+		RiskCeiling:    settings.RiskCeiling,
+		DefaultRisk:    settings.DefaultRisk,
+		RetentionDays:  int(settings.Retention / day),
+		ConfirmTimeout: settings.ConfirmTimeout,
+		API:            APIConfig{ListenAddress: "127.0.0.1:7480"},
+		Log:            LogConfig{Level: "info", Format: "text"},
 	}
 }
 
@@ -88,10 +96,11 @@ func (c *Config) GetTokenFile() string {
 
 func (c *Config) getSettings() engine.Settings {
 	return engine.Settings{
-		MaxClockError: c.MaxClockError,
-		RiskCeiling:   c.RiskCeiling,
-		DefaultRisk:   c.DefaultRisk,
-		Retention:     time.Duration(c.RetentionDays) * day,
+		MaxClockError:  c.MaxClockError,
+		RiskCeiling:    c.RiskCeiling,
+		DefaultRisk:    c.DefaultRisk,
+		Retention:      time.Duration(c.RetentionDays) * day,
+		ConfirmTimeout: c.ConfirmTimeout,
 	}
 }
 
@@ -133,6 +142,8 @@ func (c *Config) validate() error {
 		"default_risk", "%v is outside %v to risk_ceiling (%v)", c.DefaultRisk, minRisk, c.RiskCeiling)
 	require(c.RetentionDays >= minRetentionDays && c.RetentionDays <= maxRetentionDays,
 		"retention_days", "%d is outside %d to %d", c.RetentionDays, minRetentionDays, maxRetentionDays)
+	require(c.ConfirmTimeout >= minConfirmTimeout && c.ConfirmTimeout <= maxConfirmTimeout,
+		"confirm_timeout", "%v is outside %v to %v", c.ConfirmTimeout, minConfirmTimeout, maxConfirmTimeout)
 
 	hasCertificate, hasKey := c.API.TLSCertificateFile != "", c.API.TLSKeyFile != ""
 	require(hasKey || !hasCertificate, "api.tls_certificate_file", "needs api.tls_key_file")

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +19,10 @@ import (
 	"golang.org/x/text/transform"
 )
 
-const maxConfigBytes = 64 << 10
+const (
+	maxConfigBytes    = 64 << 10
+	defaultTokensFile = "tokens.yaml"
+)
 
 // WriteFile writes the configuration as YAML that LoadConfig reads.
 func (c *Config) WriteFile(path string) error {
@@ -64,9 +68,10 @@ func parseConfigFile(path string) (*configFile, error) {
 		return nil, err
 	}
 	config := &file.config
+	config.API.TokensFile = cmp.Or(config.API.TokensFile, defaultTokensFile)
 	for _, value := range []*string{
 		&config.FleetFile, &config.KeyFile, &config.DataDirectory,
-		&config.API.TokenFile, &config.API.TLSCertificateFile, &config.API.TLSKeyFile,
+		&config.API.TokenFile, &config.API.TokensFile, &config.API.TLSCertificateFile, &config.API.TLSKeyFile,
 	} {
 		if *value != "" && !filepath.IsAbs(*value) {
 			*value = filepath.Join(filepath.Dir(path), *value)
@@ -102,6 +107,9 @@ func (f *configFile) decodeKeys() error {
 	for _, pair := range mapping.Values {
 		if err := yaml.NodeToValue(pair, &f.config, yaml.Strict()); err != nil {
 			problems = append(problems, &fieldError{field: pair.Key.String(), cause: err})
+		} else if kind := pair.Value.Type(); pair.Key.String() == "station" && (kind == ast.IntegerType || kind == ast.FloatType || kind == ast.BoolType) {
+			// The library would read the name 007 as 7.
+			f.config.Station = pair.Value.GetToken().Value
 		}
 	}
 	return f.locateErrors(errors.Join(problems...))

@@ -34,6 +34,7 @@ func TestConfigVariantsLoadAlike(t *testing.T) {
 	expected := DefaultConfig()
 	expected.Station, expected.DataDirectory = "s0", "/data"
 	expected.FleetFile, expected.KeyFile = filepath.Join(directory, "fleet.csv"), filepath.Join(directory, "s0.key")
+	expected.API.TokensFile = filepath.Join(directory, "tokens.yaml")
 	writtenPath := filepath.Join(directory, "written.yaml")
 	require.NoError(t, expected.WriteFile(writtenPath))
 	written, err := os.ReadFile(writtenPath)
@@ -69,6 +70,7 @@ func TestConfigErrorsNameLineAndCause(t *testing.T) {
 		minimalConfig + "risk_ceiling: .nan\n":                   `node.yaml:5: risk_ceiling: NaN is outside`,
 		minimalConfig + "risk_ceiling: 10%\n":                    `node.yaml:5: .*risk_ceiling`,
 		minimalConfig + "default_risk: 0.5\n":                    `node.yaml:5: default_risk: 0.5 .* risk_ceiling \(0.1\)`,
+		minimalConfig + "confirm_timeout: 1h\n":                  `node.yaml:5: confirm_timeout: 1h0m0s is outside 1s to 10m0s`,
 		minimalConfig + "retention_days: 0\n":                    `node.yaml:5: retention_days: 0 is outside 1 to`,
 		minimalConfig + "listen_address: host\n":                 `node.yaml:5: listen_address: "host" is not an IP address`,
 		minimalConfig + "log:\n  level: loud\n":                  `node.yaml:6: log.level: "loud"`,
@@ -128,4 +130,19 @@ func TestCheckConfigReadsNamedFiles(t *testing.T) {
 	} {
 		requireErrorText(t, checkModified(modify), expected)
 	}
+}
+
+func TestStationNameKeepsItsSourceText(t *testing.T) {
+	for text, expected := range map[string]string{"007": "007", "1.50": "1.50", "True": "True", "0x1F": "0x1F", `"Plant #2"`: "Plant #2"} {
+		config, err := loadConfigText(t, t.TempDir(), strings.Replace(minimalConfig, "s0", text, 1))
+		require.NoError(t, err)
+		require.Equal(t, "station", config.Station, expected)
+	}
+}
+
+func TestUnknownStationNameIsMatchedByKey(t *testing.T) {
+	configs, _ := createFleet(t, 2)
+	configs[1].Station = "s"
+	_, err := loadMembership(&configs[1])
+	requireErrorText(t, err, `"s" is not in the fleet file .* write station: "s1"`)
 }

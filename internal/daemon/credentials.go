@@ -8,8 +8,10 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"github.com/pelham-grid/gonogo/internal/access"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
@@ -30,11 +32,16 @@ func loadMembership(config *Config) (membership, error) {
 	if err != nil {
 		return membership{}, &fieldError{field: "fleet_file", cause: err}
 	}
+	key, err := fleet.LoadPrivateKey(config.KeyFile)
 	self := stations.FindByName(config.Station)
 	if self == nil {
-		return membership{}, newFieldError("station", "%q is not in the fleet file %s", config.Station, config.FleetFile)
+		var hint string
+		public := key.DerivePublicKey()
+		if index := slices.IndexFunc(stations.Stations(), func(s fleet.Station) bool { return s.PublicKey == public }); err == nil && index >= 0 {
+			hint = fmt.Sprintf("; key_file belongs to another name, so write station: %q", stations.Stations()[index].Name)
+		}
+		return membership{}, newFieldError("station", "%q is not in the fleet file %s%s", config.Station, config.FleetFile, hint)
 	}
-	key, err := fleet.LoadPrivateKey(config.KeyFile)
 	if err != nil {
 		return membership{}, &fieldError{field: "key_file", cause: err}
 	}
@@ -79,6 +86,17 @@ func loadToken(config *Config) (string, error) {
 		return "", newFieldError(field, "%s must hold one word of at least %d printable ASCII characters", path, minTokenBytes)
 	}
 	return token, nil
+}
+
+func loadNamedTokens(config *Config) ([]access.Token, error) {
+	if config.API.TokensFile == "" {
+		return nil, nil
+	}
+	tokens, err := access.ReadFile(config.API.TokensFile)
+	if err != nil {
+		return nil, &fieldError{field: "api.tokens_file", cause: err}
+	}
+	return tokens, nil
 }
 
 // createTokenIfAbsent gives the file its name last, so neither a crash nor a client sees it empty.

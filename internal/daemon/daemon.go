@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/access"
 	"github.com/pelham-grid/gonogo/internal/api"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
@@ -85,7 +86,10 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	if d.driver.timer, err = newWakeTimer(); err != nil {
 		return err
 	}
+	guard := access.NewGuard(d.logger)
+	registerRefusalMetrics(d.driver.metrics.registry, guard)
 	d.server, err = listenHTTP(&d.config, api.Config{
+		Guard:   guard,
 		Backend: d.driver, Hub: d.driver.hub, Station: member.self.Name, Version: getVersion(),
 		Metrics: d.driver.metrics.newHandler(d.driver, logs), GetDiskFault: d.driver.getDiskFault, Logger: d.logger,
 	})

@@ -7,8 +7,13 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/access"
 	"github.com/pelham-grid/gonogo/internal/api"
 )
 
@@ -16,25 +21,28 @@ import (
 type httpServer struct {
 	*http.Server
 	config      *Config
-	apiConfig   api.Config
+	guard       *access.Guard
 	listener    net.Listener
-	handler     atomic.Pointer[http.Handler]
 	certificate atomic.Pointer[tls.Certificate]
+	// defaultTokens and namedTokens are the last valid content of api.token_file and api.tokens_file.
+	defaultTokens, namedTokens []access.Token
 }
 
-// listenHTTP fills in apiConfig.Token.
-func listenHTTP(config *Config, apiConfig api.Config) (*httpServer, error) {
+// listenHTTP fills apiConfig.Guard with the tokens.
+func listenHTTP(config *Config, apiConfig api.Config) (_ *httpServer, err error) {
 	if err := createTokenIfAbsent(config.GetTokenFile()); err != nil {
 		return nil, &fieldError{field: "api.token_file", cause: err}
 	}
-	s := &httpServer{config: config, apiConfig: apiConfig}
-	if err := errors.Join(s.reloadToken(), s.reloadCertificate()); err != nil {
+	s := &httpServer{config: config, guard: apiConfig.Guard}
+	if err := errors.Join(s.reloadTokens(), s.reloadCertificate()); err != nil {
 		return nil, err
 	}
-	s.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		(*s.handler.Load()).ServeHTTP(writer, request)
-	})
-	var err error
+	if s.Server, err = api.NewServer(apiConfig); err != nil {
+		return nil, err
+	}
+	if config.API.EnablePprof {
+		s.Handler = addPprof(s.Handler)
+	}
 	if s.listener, err = net.Listen("tcp", config.API.ListenAddress); err != nil {
 		return nil, &fieldError{field: "api.listen_address", cause: err}
 	}
@@ -50,26 +58,18 @@ func (s *httpServer) getLocalAddress() netip.AddrPort {
 	return s.listener.Addr().(*net.TCPAddr).AddrPort()
 }
 
-// reloadToken affects later requests only, so an open event stream continues.
-func (s *httpServer) reloadToken() error {
-	token, err := loadToken(s.config)
-	if err != nil || token == s.apiConfig.Token {
-		return err
+// reloadTokens applies each of the two files by itself, so that a fault in one delays no revocation in the other.
+func (s *httpServer) reloadTokens() error {
+	secret, defaultErr := loadToken(s.config)
+	if defaultErr == nil {
+		s.defaultTokens = []access.Token{access.NewDefaultToken(secret)}
 	}
-	s.apiConfig.Token = token
-	server, err := api.NewServer(s.apiConfig)
-	if err != nil {
-		return err
+	named, namedErr := loadNamedTokens(s.config)
+	if namedErr == nil {
+		s.namedTokens = named
 	}
-	handler := server.Handler
-	if s.config.API.EnablePprof {
-		handler = addPprof(handler)
-	}
-	s.handler.Store(&handler)
-	if s.Server == nil {
-		s.Server = server
-	}
-	return nil
+	s.guard.SetTokens(slices.Concat(s.namedTokens, s.defaultTokens))
+	return errors.Join(defaultErr, namedErr)
 }
 
 func (s *httpServer) reloadCertificate() error {
@@ -88,4 +88,13 @@ func addPprof(next http.Handler) http.Handler {
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	return mux
+}
+
+func registerRefusalMetrics(registry *prometheus.Registry, guard *access.Guard) {
+	for code, count := range map[client.ErrorCode]*atomic.Uint64{client.CodeUnauthorized: &guard.UnauthorizedCount, client.CodeForbidden: &guard.ForbiddenCount} {
+		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: metricPrefix + "api_refusals_total", Help: "API requests with no valid token, or without the scope.",
+			ConstLabels: prometheus.Labels{"code": string(code)},
+		}, func() float64 { return float64(count.Load()) }))
+	}
 }

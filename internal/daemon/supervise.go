@@ -57,7 +57,7 @@ func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) er
 
 // reloadFiles replaces the fleet and key together, and the token and certificate each by itself.
 func (d *daemon) reloadFiles() {
-	err := errors.Join(d.reloadMembership(), d.server.reloadToken(), d.server.reloadCertificate())
+	err := errors.Join(d.reloadMembership(), d.server.reloadTokens(), d.server.reloadCertificate())
 	d.driver.metrics.isReloadOK.Set(convertBool(err == nil))
 	if err != nil {
 		d.logger.Error("reload refused a file; its previous content stays in use", "error", err)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/access"
 	"github.com/pelham-grid/gonogo/internal/api"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
@@ -47,6 +48,7 @@ type Station struct {
 	Address string
 	Client  *client.Client
 	Hub     *api.Hub
+	Guard   *access.Guard
 
 	t      testing.TB
 	fleet  *fleet.Fleet
@@ -67,6 +69,7 @@ func Start(t testing.TB) *Station {
 		})
 	}
 	s := &Station{t: t, Address: "127.0.0.1:0", script: Script{Status: engine.Status{Ready: true}}}
+	s.Guard = access.NewGuard(slog.New(slog.DiscardHandler), access.NewDefaultToken(Token))
 	var err error
 	s.fleet, err = fleet.New(stations)
 	s.check(err)
@@ -83,7 +86,7 @@ func (s *Station) Serve() {
 	listener, err := net.Listen("tcp", s.Address)
 	s.check(err)
 	s.Address, s.Hub = listener.Addr().String(), api.NewHub(time.Now)
-	server, err := api.NewServer(api.Config{Backend: s, Hub: s.Hub, Station: "north", Token: Token, Logger: slog.New(slog.DiscardHandler)})
+	server, err := api.NewServer(api.Config{Backend: s, Hub: s.Hub, Station: "north", Guard: s.Guard, Logger: slog.New(slog.DiscardHandler)})
 	s.check(err)
 	s.server = server
 	go func() { _ = server.Serve(listener) }()

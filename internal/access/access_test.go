@@ -1,0 +1,80 @@
+package access
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestFileKeepsTokensAndNoSecret(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens.yaml")
+	token, secret, err := GenerateToken("007: Zoë #2", []Scope{ScopeOperate})
+	require.NoError(t, err)
+	require.NoError(t, UpdateFile(path, func(tokens []Token) ([]Token, error) { return append(tokens, token), nil }))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "presence of the secret", bytes.Contains(content, []byte(secret)), false)
+
+	require.NoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(content), "\n", "\r\n")), 0o644))
+	tokens, err := ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "token", NewGuard(nil, tokens...).FindGrant(secret).Token, token)
+
+	require.NoError(t, UpdateFile(path, func(tokens []Token) ([]Token, error) { return tokens[:0], nil }))
+	tokens, err = ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "count of tokens", len(tokens), 0)
+}
+
+func TestInvalidFileIsRefusedWithTheCause(t *testing.T) {
+	digest := computeDigest("a")
+	for text, expected := range map[string]string{
+		"a: b": "not a list of tokens",
+		"- {name: a, scope: [observe], sha256: " + digest + "}":                                                          `unknown field "scope"`,
+		"- {name: a, scopes: [root], sha256: " + digest + "}":                                                            `scope "root"`,
+		"- {name: a, sha256: " + digest + "}":                                                                            "has no scopes",
+		"- {name: a@b, scopes: [observe], sha256: " + digest + "}":                                                       "no @",
+		"- {name: default, scopes: [observe], sha256: " + digest + "}":                                                   "reserved",
+		"- {name: a, scopes: [observe], sha256: abc}":                                                                    "64 hexadecimal digits",
+		"- {name: a, scopes: [observe], sha256: " + digest + "}\n- {name: b, scopes: [operate], sha256: " + digest + "}": "secret of another token",
+	} {
+		path := filepath.Join(t.TempDir(), "tokens.yaml")
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
+		if _, err := ReadFile(path); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error for %q is %v, expected %q", text, err, expected)
+		}
+	}
+}
+
+func TestOnlyChangedNamedTokensAreRevoked(t *testing.T) {
+	kept, changed := Token{"kept", []Scope{ScopeControl}, computeDigest("k")}, Token{"changed", []Scope{ScopeControl}, computeDigest("c")}
+	guard := NewGuard(nil, NewDefaultToken("old"), kept, changed)
+	grants := []*Grant{guard.FindGrant("old"), guard.FindGrant("k"), guard.FindGrant("c")}
+	changed.Scopes = []Scope{ScopeObserve}
+	guard.SetTokens([]Token{NewDefaultToken("new"), kept, changed})
+	for index, expected := range []bool{false, false, true} {
+		require.Equal(t, "revocation of "+grants[index].Name, grants[index].Revoked.Err() != nil, expected)
+	}
+	require.Equal(t, "grant of the old default token", guard.FindGrant("old"), nil)
+}
+
+func TestFrequentRefusalsAreCountedDelayedAndNotLogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		guard, startedAt := NewGuard(slog.New(slog.NewTextHandler(&log, nil))), time.Now()
+		for range refusalBurst + 2 {
+			guard.RecordRefusal(t.Context(), nil)
+		}
+		require.Equal(t, "count", guard.UnauthorizedCount.Load(), refusalBurst+2)
+		require.Equal(t, "delay", time.Since(startedAt), refusalDelay)
+		require.Equal(t, "log lines", strings.Count(log.String(), "\n"), refusalBurst+1)
+		require.Equal(t, "mention of the unlogged refusal", strings.HasSuffix(log.String(), "unlogged_refusals=1\n"), true)
+	})
+}
