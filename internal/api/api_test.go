@@ -66,7 +66,7 @@ func TestOpenPassesEveryFieldAndVoteIsReported(t *testing.T) {
 	voted, err := station.Client.Vote(t.Context(), strings.ToUpper(opened.ID), client.VoteNo)
 	require.NoError(t, err)
 	require.Equal(t, "decision", voted, client.Decision{
-		ID: opened.ID, Initiator: "north", CreatedAt: opened.CreatedAt, Outcome: client.OutcomePending, Vote: client.VoteNo,
+		ID: opened.ID, Initiator: "north", CreatedAt: opened.CreatedAt, Outcome: client.OutcomePending, Vote: client.VoteNo, OpenedBy: "default",
 		Members: []string{"north", "east", "west"}, Action: "open 7", Rounds: 50, SplitBound: 0.02, TotalSplitBound: 0.02, PredictedGo: 0.995,
 		CommitAt: opened.CreatedAt.Add(12 * time.Second),
 		VoteBy:   opened.CreatedAt.Add(10 * time.Second), ExecuteAt: opened.CreatedAt.Add(20 * time.Second), ExecuteNotAfter: opened.CreatedAt.Add(22 * time.Second),
