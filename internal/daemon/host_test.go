@@ -154,3 +154,17 @@ func TestStationSendsFromItsFleetAddress(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "source", source, stations[0].Address)
 }
+
+func TestClonesAreLoggedOncePerChange(t *testing.T) {
+	_, stations := createFleet(t, 2)
+	declared, err := fleet.New(stations)
+	require.NoError(t, err)
+	var output bytes.Buffer
+	var previous []fleet.StationID
+	for _, current := range [][]fleet.StationID{nil, {2}, {2}, {1, 2}, nil, nil} {
+		logClones(slog.New(slog.NewTextHandler(&output, nil)), declared, previous, current)
+		previous = current
+	}
+	require.Equal(t, "levels and stations", regexp.MustCompile(`ERROR|INFO|stations=.*`).FindAllString(output.String(), -1),
+		[]string{"ERROR", "stations=s1", "ERROR", "stations=s0,s1", "INFO"})
+}

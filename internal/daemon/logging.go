@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -117,6 +118,17 @@ func logEvent(logger *slog.Logger, stations *fleet.Fleet, event *decision.Event)
 		attributes = append(attributes, "unreported", joinStationNames(stations, view.Unreported))
 	}
 	logger.Log(context.Background(), level, message, attributes...)
+}
+
+// logClones logs a change in the stations whose key has two live holders.
+func logClones(logger *slog.Logger, stations *fleet.Fleet, previous, current []fleet.StationID) {
+	switch {
+	case slices.Equal(previous, current):
+	case len(current) == 0:
+		logger.Info("every station's key has one holder again")
+	default:
+		logger.Error("two running nodes hold one station's key; stop the copy", "stations", joinStationNames(stations, current))
+	}
 }
 
 // joinStationNames gives the ID of a station that has left the fleet.

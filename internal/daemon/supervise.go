@@ -5,6 +5,8 @@ import (
 	"errors"
 	"syscall"
 	"time"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
 const (
@@ -13,12 +15,13 @@ const (
 	startupPollInterval = 50 * time.Millisecond
 )
 
-// superviseStation handles signals and logs changes of readiness, until the station must stop.
+// superviseStation handles signals and logs changes of status, until the station must stop.
 func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) error {
 	ticker := time.NewTicker(startupPollInterval)
 	defer ticker.Stop()
 	startupEnd := time.Now().Add(readinessPollInterval)
 	isSignalled, wasReady, isFirstPoll := false, false, true
+	var knownClones []fleet.StationID
 	for {
 		select {
 		case <-ctx.Done():
@@ -43,6 +46,10 @@ func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) er
 				continue
 			}
 			ticker.Reset(readinessPollInterval)
+			if err == nil {
+				logClones(d.logger, d.driver.GetFleet(), knownClones, status.ClonedStations)
+				knownClones = status.ClonedStations
+			}
 			switch {
 			case err != nil || status.Draining || status.Ready == wasReady && !isFirstPoll:
 			case status.Ready:
