@@ -53,7 +53,7 @@ type Spec struct {
 	// RetryOf is the previous attempt at the same action, or zero.
 	RetryOf ID
 	// PriorBound is the sum of the split bounds of the previous attempts, rounded up to a multiple of
-	// 1/1,000,000 and at most 1.
+	// 1/BoundSteps and at most 1.
 	PriorBound float64
 }
 

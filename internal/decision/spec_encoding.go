@@ -14,17 +14,32 @@ import (
 
 const probabilitySteps = 10_000
 
+// BoundSteps is the precision of Spec.PriorBound.
+const BoundSteps = 1_000_000
+
+// Flags below the rounds.
+const (
+	flagTest = 1 << iota
+	flagRetry
+	flagBits = iota
+)
+
 var errInvalidSpec = errors.New("decision spec is out of range")
 
-// AppendBody appends the canonical encoding of everything but the ID. The wire format and the disk
-// format both embed it, so a change here changes both versions.
+// AppendBody appends the canonical encoding of everything but the ID. The wire format embeds it,
+// and a threshold's seal is bound to it.
 func (s *Spec) AppendBody(out []byte) []byte {
-	roundsAndTest := uint64(s.Rounds) << 1
+	header := uint64(s.Rounds) << flagBits
 	if s.Test {
-		roundsAndTest |= 1
+		header |= flagTest
 	}
-	out = binary.AppendUvarint(out, roundsAndTest)
-	for _, span := range [...]time.Duration{s.VoteBy, s.SettleAt - s.VoteBy, s.CloseAt - s.SettleAt, s.Deadline - s.CloseAt, s.LevelTime, s.FrameInterval} {
+	if s.RetryOf.IsZero() {
+		out = binary.AppendUvarint(out, header)
+	} else {
+		out = append(binary.AppendUvarint(out, header|flagRetry), s.RetryOf[:]...)
+		out = binary.AppendUvarint(out, uint64(math.Round(s.PriorBound*BoundSteps)))
+	}
+	for _, span := range [...]time.Duration{s.VoteBy, s.SettleAt - s.VoteBy, s.CloseAt - s.SettleAt, s.Deadline - s.CloseAt, s.CommitAt, s.LevelTime, s.FrameInterval} {
 		out = binary.AppendUvarint(out, uint64(span.Milliseconds()))
 	}
 	out = binary.AppendUvarint(out, uint64(math.Round((1-s.PredictedGo)*probabilitySteps)))
@@ -42,12 +57,17 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 	readSpan := func() time.Duration {
 		return time.Duration(reader.ReadUvarint(uint64(MaxDeadline.Milliseconds()))) * time.Millisecond
 	}
-	roundsAndTest := reader.ReadUvarint(protocol.MaxRounds<<1 | 1)
-	spec := Spec{ID: id, Rounds: int(roundsAndTest >> 1), Test: roundsAndTest&1 != 0}
+	header := reader.ReadUvarint(protocol.MaxRounds<<flagBits | flagTest | flagRetry)
+	spec := Spec{ID: id, Rounds: int(header >> flagBits), Test: header&flagTest != 0}
+	if header&flagRetry != 0 {
+		spec.RetryOf = ID(reader.ReadFixed(len(ID{})))
+		spec.PriorBound = float64(reader.ReadUvarint(BoundSteps)) / BoundSteps
+	}
 	spec.VoteBy = readSpan()
 	spec.SettleAt = spec.VoteBy + readSpan()
 	spec.CloseAt = spec.SettleAt + readSpan()
 	spec.Deadline = spec.CloseAt + readSpan()
+	spec.CommitAt = readSpan()
 	spec.LevelTime = readSpan()
 	spec.FrameInterval = readSpan()
 	spec.PredictedGo = float64(probabilitySteps-reader.ReadUvarint(probabilitySteps)) / probabilitySteps
@@ -59,8 +79,8 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 	}
 	spec.Action = string(reader.ReadBytes(MaxActionBytes))
 	_, hasInitiator := spec.FindMember(id.Initiator())
-	if spec.Rounds < 1 || spec.Deadline > MaxDeadline || len(spec.Members) < protocol.MinMembers ||
-		previous > fleet.MaxStationID || !hasInitiator || !utf8.ValidString(spec.Action) {
+	if spec.Rounds < 1 || spec.Deadline > MaxDeadline || spec.CommitAt > spec.SettleAt || len(spec.Members) < protocol.MinMembers ||
+		(header&flagRetry != 0) == spec.RetryOf.IsZero() || previous > fleet.MaxStationID || !hasInitiator || !utf8.ValidString(spec.Action) {
 		reader.Fail(errInvalidSpec)
 	}
 	return spec

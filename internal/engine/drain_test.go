@@ -13,9 +13,11 @@ import (
 	"github.com/pelham-grid/gonogo/scenarios"
 )
 
-func TestDrainExecutesItsYesAndRefusesTheRest(t *testing.T) {
+func TestDrainExecutesWhatItHasClaimedAndRefusesTheRest(t *testing.T) {
 	f := startFleet(t, 4, nil)
 	voted := f.open(0, f.buildRequest(0, 1, 2))
+	f.advanceToCommit(voted, -2*time.Second)
+	uncommitted := f.open(0, f.buildRequest(0, 1, 2))
 	f.advance(time.Second)
 	f.votes[1] = protocol.VoteNone
 	proposed := f.open(0, f.buildRequest(0, 1, 2))
@@ -30,6 +32,7 @@ func TestDrainExecutesItsYesAndRefusesTheRest(t *testing.T) {
 		f.requireNoGo(1, id, decision.ReasonDraining, 1)
 		f.requireNoGo(2, id, decision.ReasonVetoed, 1)
 	}
+	f.requireNoGo(2, uncommitted, decision.ReasonCancelled, 1)
 	f.advance(2 * testDeadline)
 	f.requireExecuted(voted, 0, 1, 2)
 	if status := f.getStatus(1); !status.Ready {
@@ -63,7 +66,11 @@ func runShippedScenario(t *testing.T, name string, seed uint64, hooks sim.Hooks)
 	parsed.Seed = seed
 	world := parsed.Expand()
 	var collector check.Collector
-	simulation, err := sim.New(sim.Config{World: world, Sink: collector.NewPart(name), Hooks: hooks})
+	var simulation *sim.Simulation
+	hooks.OnEvent = func(at time.Duration, station int, event *decision.Event) {
+		reportSwitched(simulation, at, station, event)
+	}
+	simulation, err = sim.New(sim.Config{World: world, Sink: collector.NewPart(name), Hooks: hooks})
 	requireNoError(t, err)
 	requireNoError(t, simulation.Run(t.Context()))
 	result, err := collector.Check(check.Options{})

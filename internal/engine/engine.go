@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/clockoffset"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/link"
@@ -48,6 +49,9 @@ type Engine struct {
 	planner    *planner.Planner
 	reconciler *reconcile.Reconciler
 	timers     clock.Timers
+	clocks     *clockoffset.Estimator
+	// clockProbeAt is the earliest time of the next request for clock samples.
+	clockProbeAt time.Duration
 
 	live     map[decision.ID]*membership
 	liveKeys map[string]*membership
@@ -61,7 +65,11 @@ type Engine struct {
 	joinAfter     time.Time
 	joinAfterMono time.Duration
 	// isStartProvisional means that no quorum of peers has checked the clock since the start.
-	isStartProvisional    bool
+	isStartProvisional bool
+	// isStartDated is the opposite, except that in a fleet too small for a quorum one peer must agree.
+	isStartDated bool
+	// latestTime is at or after the deadline of every decision that this process has finished.
+	latestTime            time.Time
 	drain                 drainState
 	isControllerConnected bool
 	// awaited lists the decisions that owe a caller an Answer.
@@ -97,8 +105,10 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
 	}
 	e.transport = link.NewTransport(self, config.Fleet, sessions, jitter, (*host)(e))
+	e.clocks = &e.transport.Clocks
 	e.relay = relay.New(self.ID, e.transport, &e.timers, (*host)(e))
-	e.startPlanner(now)
+	e.planner = planner.New(self, e.transport, config.MaxClockError)
+	e.measureRelays(now)
 	e.reconciler = reconcile.New(now, reconcile.Config{
 		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
 		MaxClockError: config.MaxClockError, Retention: config.Retention, Random: jitter,
@@ -117,11 +127,23 @@ func (e *Engine) listNeighbors() []fleet.StationID {
 	return planner.GetPlacement(e.fleet).ListNeighbors(e.self, neighborCount)
 }
 
-// startPlanner plans with the current fleet, and sets up the sessions that every decision will need.
-func (e *Engine) startPlanner(now clock.Now) {
-	e.planner = planner.New(e.self, e.transport, e.settings.MaxClockError)
+// measureRelays sets up the sessions that every decision will need.
+func (e *Engine) measureRelays(now clock.Now) {
 	for _, station := range planner.GetPlacement(e.fleet).ListRelays(e.self.ID) {
 		e.transport.GetLink(station.ID).Measure(now, connectTime)
+	}
+}
+
+// probeClocks asks for new samples when only old ones speak against the clock.
+func (e *Engine) probeClocks(now clock.Now) {
+	offset := e.clocks.GetOffset(now)
+	isDoubtful := offset.Proven.Abs() > e.settings.MaxClockError || now.Mono > e.joinAfterMono && now.Wall.Before(e.joinAfter)
+	if isDoubtful && !offset.IsFresh && now.Mono >= e.clockProbeAt {
+		e.clockProbeAt = now.Mono + connectTime
+		e.measureRelays(now)
+		for _, neighbor := range planner.GetPlacement(e.fleet).ListNeighbors(e.self, minQuorumFleetSize) {
+			e.transport.GetLink(neighbor).Measure(now, connectTime)
+		}
 	}
 }
 
@@ -134,7 +156,8 @@ func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 // Advance runs timers and returns the pending work.
 func (e *Engine) Advance(now clock.Now) Output {
 	e.now = now
-	e.confirmStart(now)
+	e.checkStartTime(now)
+	e.probeClocks(now)
 	for e.timers.FireNext(now, now.Mono) {
 	}
 	wakeAt := e.reconciler.Advance(e.correctClock(now))
@@ -159,7 +182,8 @@ func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) e
 	}
 	e.now, e.self, e.fleet = now, self, f
 	e.transport.SetFleet(now, self, f, e.sessions.SetFleet(f, key))
-	e.startPlanner(now)
+	e.planner.SetFleet(self)
+	e.measureRelays(now)
 	e.reconciler.SetNeighbors(e.correctClock(now), e.listNeighbors())
 	return nil
 }

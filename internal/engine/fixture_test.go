@@ -61,6 +61,7 @@ func startFleet(t *testing.T, stationCount int, configure func(station int, conf
 
 func (f *testFleet) handleEvent(at time.Duration, station int, event *decision.Event) {
 	f.events[station] = append(f.events[station], *event)
+	reportSwitched(f.Simulation, at, station, event)
 	vote, isSet := f.votes[station]
 	if !isSet {
 		vote = protocol.VoteYes
@@ -68,7 +69,17 @@ func (f *testFleet) handleEvent(at time.Duration, station int, event *decision.E
 	if id := event.View.Spec.ID; event.Type == decision.EventProposed && vote != protocol.VoteNone {
 		f.Call(at, station, func(now clock.Now, e sim.Engine) {
 			if e != nil {
-				_ = e.Vote(now, id, vote) // A refused vote shows in the outcome.
+				_ = e.CastVote(now, id, vote, "") // A refused vote shows in the outcome.
+			}
+		})
+	}
+}
+
+func reportSwitched(s *sim.Simulation, at time.Duration, station int, event *decision.Event) {
+	if id := event.View.Spec.ID; event.Type == decision.EventExecute {
+		s.Call(at+time.Millisecond, station, func(now clock.Now, e sim.Engine) {
+			if running, ok := e.(*engine.Engine); ok {
+				_ = running.ReportResult(now, id, decision.ResultSwitched) // A refusal shows as an alarm.
 			}
 		})
 	}
@@ -100,6 +111,13 @@ func (f *testFleet) advanceToDeadline(id decision.ID, offset time.Duration) {
 	f.t.Helper()
 	record, _ := f.ReadRecord(scenario.ToIndex(id.Initiator()), id)
 	f.advance(record.Spec.ExecuteAt().Sub(sim.Epoch) + offset - f.Now())
+}
+
+// advanceToCommit stops at offset after commit_at.
+func (f *testFleet) advanceToCommit(id decision.ID, offset time.Duration) {
+	f.t.Helper()
+	record, _ := f.ReadRecord(scenario.ToIndex(id.Initiator()), id)
+	f.advanceToDeadline(id, record.Spec.CommitAt-record.Spec.Deadline+offset)
 }
 
 func (f *testFleet) callEngine(station int, call func(now clock.Now, e *engine.Engine)) {
@@ -143,7 +161,7 @@ func (f *testFleet) decide(members ...int) decision.ID {
 
 func (f *testFleet) castVote(station int, id decision.ID, vote protocol.Vote) (err error) {
 	f.t.Helper()
-	f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.Vote(now, id, vote) })
+	f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.CastVote(now, id, vote, "") })
 	return err
 }
 

@@ -7,8 +7,37 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/link"
+	"github.com/pelham-grid/gonogo/internal/planner"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
+
+// Datagram is one UDP payload to send.
+type Datagram = link.Datagram
+
+// PeerStatus is the measured state of the path to one peer.
+type PeerStatus = link.PeerStatus
+
+// TrafficCounters is the transport's part of Counters.
+type TrafficCounters = link.Counters
+
+// handoverTime is how long a draining relay announces its exit, so that other relays take its members over.
+const handoverTime = 3 * time.Second
+
+// drainNetwork starts to hand relaying over, and returns how long that needs.
+func (e *Engine) drainNetwork(clock.Now) time.Duration {
+	e.transport.Drain()
+	if e.relay.CountActive() == 0 {
+		return 0
+	}
+	return handoverTime
+}
+
+func (e *Engine) addNetworkStatus(now clock.Now, status *Status) {
+	status.IsRelay = planner.GetPlacement(e.fleet).IsRelay(e.self.ID)
+	status.Utilization, status.RelayedDecisions = e.planner.GetUtilization(now), e.relay.CountActive()
+	status.Peers, status.Counters.TrafficCounters = e.transport.ListPeers(now), e.transport.GetCounters()
+}
 
 // host is the Engine as link.Host, relay.Host and reconcile.Host, which keeps their methods out of its API.
 type host Engine
@@ -58,3 +87,15 @@ func (h *host) Send(peer fleet.StationID, message []byte) {
 func (h *host) Emit(event decision.Event) { h.events = append(h.events, event) }
 
 func (h *host) IsLive(id decision.ID) bool { return h.live[id] != nil }
+
+func (h *host) GetLiveRecord(id decision.ID) (decision.Record, bool) {
+	return (*Engine)(h).getLiveRecord(id)
+}
+
+func (h *host) LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet) {
+	(*Engine)(h).deferAdvance(id, func(m *membership) { m.mergeResults(switched, failed) })
+}
+
+func (h *host) RequestHandOver(id decision.ID) {
+	(*Engine)(h).deferAdvance(id, func(m *membership) { m.isHandOverRequested = true })
+}

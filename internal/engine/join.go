@@ -31,15 +31,8 @@ func (e *Engine) digestSpec(spec *decision.Spec) (digest [sha256.Size]byte, ok b
 // join takes part in a decision that a relay offers, or returns nil. Staying out equals a cut link.
 func (e *Engine) join(now clock.Now, offer *wire.Offer) *membership {
 	spec := &offer.Spec
-	createdAt := e.toMono(now, spec.ID.CreatedAt())
-	_, isMember := spec.FindMember(e.self.ID)
-	if !isMember || len(e.live) >= maxLiveDecisions || createdAt <= e.joinAfterMono || !spec.ID.CreatedAt().After(e.joinAfter) ||
-		createdAt+spec.CloseAt <= now.Mono || createdAt > now.Mono+maxCreationLead {
-		return nil
-	}
-	// A slow clock dates an old decision after the start. An offer that arrives this early is old by
-	// any clock, and the catch-up after a disk loss gives the peers time to check this one.
-	if now.Mono <= e.joinAfterMono || e.isStartProvisional && !e.reconciler.IsCaughtUp() {
+	e.checkStartTime(now)
+	if !e.canJoin(now, spec) {
 		return nil
 	}
 	digest, isKnown := e.digestSpec(spec)
@@ -48,40 +41,43 @@ func (e *Engine) join(now clock.Now, offer *wire.Offer) *membership {
 		e.counters.SpecsRejected++
 		return nil
 	}
-	// A wall clock that stepped back could make a finished decision look current.
-	if _, found, err := e.archive.FindRecord(spec.ID); found || err != nil || e.reconciler.IsTracked(spec.ID) {
-		return nil
-	}
 	m := e.addMembership(now, decision.Record{Spec: *spec, Threshold: protocol.Level(threshold)}, false)
-	if reason := e.findObjection(now, spec); reason != decision.ReasonNone {
-		m.refuse(now, reason)
+	if reason := e.findVetoReason(now, spec); reason != decision.ReasonNone && m.member.CanCancel() {
+		m.vetoForStation(reason)
+		m.advance(now)
 	}
 	return m
 }
 
-// findObjection returns why the station votes NO without asking its controller, if it does. A saved
-// NO, unlike silence, releases the other members at once.
-func (e *Engine) findObjection(now clock.Now, spec *decision.Spec) decision.Reason {
+// canJoin reports whether spec is current, and this station provably has not voted in it.
+func (e *Engine) canJoin(now clock.Now, spec *decision.Spec) bool {
+	createdAt := e.toMono(now, spec.ID.CreatedAt())
+	_, isMember := spec.FindMember(e.self.ID)
 	switch {
-	case spec.Rounds < toRounds(e.settings.RiskCeiling):
-		return decision.ReasonRiskCeiling
-	case e.getClockError(now) != 0 || spec.CloseAt-spec.SettleAt < 2*e.settings.MaxClockError:
-		return decision.ReasonClockOffset
-	case e.sessions.IsCloned(now.Mono, e.self.ID):
-		return decision.ReasonCloned
-	case e.drain.isActive:
-		return decision.ReasonDraining
-	case e.planner.IsOvercommitted(now, spec):
-		return decision.ReasonOverloaded
+	case !isMember || len(e.live) >= maxLiveDecisions || createdAt+spec.CloseAt <= now.Mono || createdAt > now.Mono+maxCreationLead:
+		return false
+	case createdAt <= e.joinAfterMono || !spec.ID.CreatedAt().After(e.joinAfter) || e.reconciler.IsTracked(spec.ID):
+		return false
+	case now.Mono <= e.joinAfterMono || e.isStartProvisional && !e.reconciler.IsCaughtUp():
+		// A slow clock dates an old decision after the start. An offer that arrives this early is old by
+		// any clock, and the catch-up after a disk loss gives the peers time to check this one.
+		return false
+	case e.isStartDated && spec.ExecuteAt().After(e.latestTime):
+		return true
 	default:
-		return decision.ReasonNone
+		// Only an unchecked clock, or one that stepped back, can make a finished decision look current.
+		_, found, err := e.archive.FindRecord(spec.ID)
+		return !found && err == nil
 	}
 }
 
 // restore resumes an unfinished record after a restart.
 func (e *Engine) restore(now clock.Now, record decision.Record) {
 	isExecutionOpen := record.Outcome == protocol.OutcomeGo && record.Execution == decision.ExecutionNone && !record.Spec.Test
-	if e.reconciler.IsSuspect(&record) || record.Outcome != protocol.OutcomeNone && !isExecutionOpen {
+	// A record that was copied from a peer may lack the threshold or the level.
+	member := protocol.RestoreMember(record.Threshold, record.Durable)
+	isComplete := record.Threshold > 0 && member.CheckInvariants() == nil
+	if !isComplete || e.reconciler.IsSuspect(&record) || record.Outcome != protocol.OutcomeNone && !isExecutionOpen {
 		e.reconciler.Track(now, record)
 		return
 	}

@@ -1,42 +1,50 @@
 package engine
 
 import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/reconcile"
-	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
 // closeSlack is the lateness of the close timer that does not postpone an unsaved event.
 const closeSlack = 20 * time.Millisecond
 
-// membership is one live decision at one member, from its offer until its execution is settled and saved.
+// membership is one live decision at one member, from its offer until the group's results are known
+// or overdue. claim.go is its interface to the network.
 type membership struct {
 	engine *Engine
 	member protocol.Member
-	// record is what the next batch writes, apart from the member's durable state.
-	record decision.Record
+	// record is what the next batch writes, apart from the member's durable state and unsavedResult.
+	record    decision.Record
+	selfIndex int
 	// createdAt is on the monotonic clock, so a later step of the wall clock moves no timer.
 	createdAt time.Duration
-	// proposedAt is when the controller was asked for its vote, or zero.
-	proposedAt time.Duration
 	// unsavedAt is when a closed member with no outcome on disk says so.
 	unsavedAt time.Duration
-	// unsentOffer waits for the initiator's first sync. Members rely on the initiator's disk to know
-	// every decision that exists, and so does its idempotency key.
-	unsentOffer *wire.Offer
-	timer       clock.Timer
-	pace        planner.Pace
-	relays      []*attachment
-	// progress is the fullest state that a relay has reported, and vetoer the member with a saved NO.
+	timer     clock.Timer
+	route     routeState
+
+	// progress is the fullest state that the route has reported, and voted the members known to have voted YES.
 	progress protocol.State
-	vetoer   protocol.MemberSet
+	voted    protocol.MemberSet
+	// withholdReason is why the member does not claim its saved level, if it does not.
+	withholdReason decision.Reason
+	// unsavedResult is the controller's report until it is on disk.
+	unsavedResult timedResult
 
 	isRestored bool
+	// isAwaitingReservation withholds the initiator's YES, and its caller's Answer.
+	isAwaitingReservation bool
+	// isResultDelivered means that the route has shown that it holds this member's result.
+	isResultDelivered   bool
+	isHandOverRequested bool
 	// isRecordDirty means that more than the level has changed since the last batch.
 	isRecordDirty bool
 	isQueued      bool
@@ -47,8 +55,8 @@ type membership struct {
 }
 
 func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored bool) *membership {
-	m := &membership{engine: e, record: record, createdAt: e.toMono(now, record.Spec.ID.CreatedAt())}
-	m.pace = planner.NewPace(&m.record.Spec, e.fleet, m.createdAt)
+	m := &membership{engine: e, record: record, createdAt: e.toMono(now, record.Spec.ID.CreatedAt()), isRestored: isRestored}
+	m.selfIndex, _ = record.Spec.FindMember(e.self.ID)
 	m.timer.Fire, m.unsavedAt = m.advance, m.getExecuteAt()
 	e.live[record.Spec.ID] = m
 	if record.IdempotencyKey != "" {
@@ -56,27 +64,22 @@ func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored
 	}
 	if isRestored {
 		m.member = protocol.RestoreMember(record.Threshold, record.Durable)
-		m.isRestored, m.isSpecSaved, m.hasProposed = true, true, true
+		m.isSpecSaved, m.hasProposed = true, true
 		m.hasDecided = record.Outcome != protocol.OutcomeNone
 	} else {
 		m.member = protocol.NewMember(record.Threshold)
-		e.planner.NoteMembership(now)
 		m.markRecordDirty()
 	}
+	m.openRoute(now)
 	m.advance(now)
 	return m
 }
 
-// refuse votes NO for the station itself.
-func (m *membership) refuse(now clock.Now, reason decision.Reason) {
-	m.record.Reason = reason
-	m.member.CastVote(protocol.VoteNo)
-	m.advance(now)
-}
-
-// isRefusal reports whether the station itself voted NO.
-func (m *membership) isRefusal() bool {
-	return m.record.Vote == protocol.VoteNo && m.record.Reason != decision.ReasonVetoed
+// listLive returns the live decisions in order of ID, which keeps runs deterministic.
+func (e *Engine) listLive() []*membership {
+	return slices.SortedFunc(maps.Values(e.live), func(a, b *membership) int {
+		return bytes.Compare(a.record.Spec.ID[:], b.record.Spec.ID[:])
+	})
 }
 
 func (m *membership) getExecuteAt() time.Duration { return m.createdAt + m.record.Spec.Deadline }
@@ -107,127 +110,132 @@ func (m *membership) isAwaitingRecovery() bool {
 func (m *membership) advance(now clock.Now) {
 	e := m.engine
 	m.closeIfDue(now)
+	m.claimIfAllowed(now)
+	// A crash is inside the split bound, and running on with a broken state is not.
+	if err := m.member.CheckInvariants(); err != nil {
+		panic(fmt.Sprintf("decision %s: %v", m.record.Spec.ID, err))
+	}
 	if m.member.IsClosed() && m.record.Outcome == protocol.OutcomeNone {
 		m.recordOutcome()
+		m.endReservationWait()
 		// A process that was paused past its close still gets the planned time for the sync.
 		m.unsavedAt = max(m.unsavedAt, now.Mono+m.record.Spec.Deadline-m.record.Spec.CloseAt-closeSlack)
 	}
-	m.advertise(now)
+	m.publishClaim(now)
 	if !m.hasProposed && m.isSpecSaved {
 		m.hasProposed = true
 		e.unannounced = append(e.unannounced, m)
 		e.announceWaiting(now)
 	}
-	outcome, group := m.member.GetResult()
-	// Only uncertainty gives way: a restarted member's record may know more than its level shows.
-	if group != protocol.GroupNone && group != protocol.GroupUncertain && m.record.Group == protocol.GroupUncertain {
-		m.record.Group, m.isRecordDirty = group, true
-		if m.hasDecided {
-			m.emit(now, decision.EventReconciled)
-		}
-	}
-	executeAt := m.getExecuteAt()
-	if outcome != protocol.OutcomeNone {
-		m.advanceExecution(now, outcome, executeAt)
+	if outcome, group := m.member.GetResult(); outcome != protocol.OutcomeNone {
+		m.resolveGroup(now, group)
+		m.advanceExecution(now, outcome)
 	} else if now.Mono >= m.unsavedAt && m.member.IsClosed() && !m.hasWarnedUnsaved {
 		m.hasWarnedUnsaved = true
-		m.emit(now, decision.EventUnsaved)
+		m.emitEvent(now, decision.EventUnsaved)
 	}
-	if _, isUnsaved := m.member.GetUnsaved(); m.isRecordDirty || isUnsaved && !m.isWriting {
+	if m.isRecordDirty || !m.member.IsSaved() && !m.isWriting {
 		e.writer.enqueue(m)
 	}
+	m.setTimerOrRetire(now)
+}
+
+// resolveGroup replaces only uncertainty: a restarted member's record may know more than its level shows.
+func (m *membership) resolveGroup(now clock.Now, group protocol.Group) {
+	if group != protocol.GroupUncertain && m.record.Group == protocol.GroupUncertain {
+		m.record.Group, m.isRecordDirty = group, true
+		if m.hasDecided {
+			m.emitEvent(now, decision.EventReconciled)
+		}
+	}
+}
+
+func (m *membership) setTimerOrRetire(now clock.Now) {
 	wakeAt := clock.Never
 	switch {
 	case !m.member.IsClosed() && now.Mono < m.getCloseAt():
-		wakeAt = m.getCloseAt()
-	case now.Mono < executeAt:
-		wakeAt = executeAt
+		wakeAt = min(m.getCloseAt(), m.getNextClaimAttempt(now))
+	case now.Mono < m.getExecuteAt():
+		wakeAt = m.getExecuteAt()
+	case m.record.Execution == decision.ExecutionScheduled:
+		wakeAt = m.engine.joinAfterMono
 	case m.record.Execution == decision.ExecutionDue:
-		wakeAt = executeAt + decision.ExecuteWindow + 1
+		wakeAt = m.getExecuteNotAfter() + 1
+	case m.isGatheringResults(now):
+		wakeAt = m.getOverdueAt()
 	case !m.isQueued && !m.isWriting:
 		m.retire(now)
 		return
 	case now.Mono < m.unsavedAt:
 		wakeAt = m.unsavedAt
+	case now.Mono < m.getOverdueAt():
+		// A stalled disk must not delay the unconfirmed alarm.
+		wakeAt = m.getOverdueAt()
 	}
-	e.timers.Set(&m.timer, wakeAt)
+	m.engine.timers.Set(&m.timer, wakeAt)
 }
 
 // recordOutcome fills in the record of a member that has just closed.
 func (m *membership) recordOutcome() {
 	record := &m.record
-	record.Durable, _ = m.member.GetUnsaved()
-	record.Group = m.member.InferGroup()
+	record.Durable, record.Group = m.member.GetLatest(), m.member.InferGroup()
 	m.isRecordDirty = true
-	selfIndex, _ := record.Spec.FindMember(m.engine.self.ID)
-	reason := decision.ReasonBelowThreshold
 	switch {
 	case record.Outcome == protocol.OutcomeGo:
 		record.Reason = decision.ReasonThresholdReached
-		return
-	case record.Vote == protocol.VoteNo:
-		reason, record.HeldUpBy = decision.ReasonVetoed, protocol.OnlyMember(selfIndex)
-	case m.isRestored:
-		reason = decision.ReasonRestarted
-	case m.vetoer != 0:
-		reason, record.HeldUpBy = decision.ReasonVetoed, m.vetoer
-	case record.Vote == protocol.VoteNone:
-		reason, record.HeldUpBy = decision.ReasonNoLocalVote, protocol.OnlyMember(selfIndex)
-	case record.Level == 0:
-		reason = decision.ReasonVotesMissing
-		fallthrough
-	default:
-		if m.progress.Seen != 0 && m.progress.Level == record.Level {
-			record.HeldUpBy = protocol.AllMembers(len(record.Spec.Members)) &^ m.progress.Seen &^ protocol.OnlyMember(selfIndex)
+		if !record.Spec.Test {
+			record.Confirmation = decision.ConfirmationPending
 		}
-	}
-	if record.Reason == decision.ReasonNone {
-		record.Reason = reason
+	case record.Reason == decision.ReasonNone:
+		record.Reason, record.HeldUpBy = m.explainTimeout()
 	}
 }
 
-// advanceExecution announces a saved outcome, and issues execute inside its window only.
-func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome, executeAt time.Duration) {
-	record := &m.record
-	previous := record.Execution
-	if outcome == protocol.OutcomeGo && !record.Spec.Test && previous != decision.ExecutionExecuted && previous != decision.ExecutionMissed {
-		// A restarted member times the window by its wall clock, and acts on a disk that it trusts.
-		isUnsafe := m.isRestored && (m.engine.getClockError(now) != 0 || m.getClockStep(now) != 0 || m.engine.reconciler.IsSuspect(record))
-		switch {
-		case now.Mono < executeAt:
-			record.Execution = decision.ExecutionScheduled
-		case now.Mono > executeAt+decision.ExecuteWindow || m.hasWarnedUnsaved || isUnsafe:
-			record.Execution = decision.ExecutionMissed
-			m.isRecordDirty = true
-		default:
-			record.Execution = decision.ExecutionDue
-		}
+// explainTimeout returns why a member that knows of no NO closed below its threshold, and who held it up.
+func (m *membership) explainTimeout() (decision.Reason, protocol.MemberSet) {
+	self, missingVotes := protocol.OnlyMember(m.selfIndex), m.getMissingVotes()
+	switch {
+	case m.record.Vote == protocol.VoteNone:
+		return decision.ReasonNoLocalVote, self
+	case m.withholdReason != decision.ReasonNone:
+		return m.withholdReason, self
+	case missingVotes != 0 && m.voted == 0:
+		// The route has said nothing, so no member can be blamed.
+		return decision.ReasonVotesMissing, 0
+	case missingVotes != 0:
+		return decision.ReasonVotesMissing, missingVotes
+	case m.progress.Seen != 0 && m.progress.Level == m.record.Level:
+		return decision.ReasonBelowThreshold, protocol.AllMembers(len(m.record.Spec.Members)) &^ m.progress.Seen &^ self
+	default:
+		return decision.ReasonBelowThreshold, 0
 	}
-	if !m.hasDecided {
-		m.hasDecided = true
-		m.emit(now, decision.EventDecided)
+}
+
+// getMissingVotes returns the members whose YES is not known to be on disk.
+func (m *membership) getMissingVotes() protocol.MemberSet {
+	if m.member.GetLatest().Level > 0 {
+		return 0
 	}
-	switch record.Execution {
-	case previous:
-	case decision.ExecutionDue:
-		m.emit(now, decision.EventExecute)
-	case decision.ExecutionMissed:
-		m.emit(now, decision.EventMissed)
+	missing := protocol.AllMembers(len(m.record.Spec.Members)) &^ m.voted
+	if m.member.GetSaved().Vote == protocol.VoteYes {
+		missing &^= protocol.OnlyMember(m.selfIndex)
 	}
+	return missing
 }
 
 // retire frees a decision whose every change is on disk.
 func (m *membership) retire(now clock.Now) {
-	e := m.engine
-	m.detachAll()
-	delete(e.live, m.record.Spec.ID)
+	e, id := m.engine, m.record.Spec.ID
+	m.closeRoute(now)
+	delete(e.live, id)
 	delete(e.liveKeys, m.record.IdempotencyKey)
+	e.raiseLatestTime(m.record.Spec.ExecuteAt())
 	if record := m.buildRecord(); !record.Finished {
 		e.reconciler.Track(e.correctClock(now), record)
 	}
 	forgetAt := clock.Never
-	if id := m.record.Spec.ID; m.record.Execution == decision.ExecutionExecuted {
-		e.executed[id], forgetAt = m, m.getExecuteAt()+decision.ExecuteWindow
+	if m.record.Execution == decision.ExecutionExecuted && now.Mono < m.getExecuteNotAfter() {
+		e.executed[id], forgetAt = m, m.getExecuteNotAfter()
 		m.timer.Fire = func(clock.Now) { delete(e.executed, id) }
 	}
 	e.timers.Set(&m.timer, forgetAt)
@@ -241,27 +249,31 @@ func (m *membership) markRecordDirty() {
 // buildRecord returns the record as it is to be stored.
 func (m *membership) buildRecord() decision.Record {
 	record := m.record
-	record.Durable, _ = m.member.GetUnsaved()
+	record.Durable = m.member.GetLatest()
 	if record.Execution == decision.ExecutionScheduled || record.Execution == decision.ExecutionDue {
 		record.Execution = decision.ExecutionNone
 	}
+	m.applyResult(&record, m.unsavedResult)
 	record.Finished = record.Outcome != protocol.OutcomeNone && reconcile.IsResolved(&record)
 	return record
 }
 
-// buildView shows nothing but the spec and the saved vote until the outcome may be reported.
+// buildView shows nothing but the spec and the votes until the outcome may be reported.
 func (m *membership) buildView(now clock.Now) decision.View {
 	if outcome, _ := m.member.GetResult(); outcome != protocol.OutcomeNone {
 		return decision.NewView(&m.record, m.engine.self.ID)
 	}
-	view := decision.View{Spec: m.record.Spec, Vote: m.member.GetSaved().Vote, Status: decision.StatusPending}
-	if now.Mono >= m.unsavedAt {
-		view.Status = decision.StatusUnsaved
+	view := decision.View{Spec: m.record.Spec, Vote: m.member.GetSaved().Vote, OpenedBy: m.record.OpenedBy, Status: decision.StatusUnsaved}
+	if view.Vote != protocol.VoteNone {
+		view.VotedAt = m.record.VotedAt
+	}
+	if now.Mono < m.unsavedAt {
+		view.Status, view.MissingVotes = decision.StatusPending, m.record.Spec.ListMembers(m.getMissingVotes())
 	}
 	return view
 }
 
-func (m *membership) emit(now clock.Now, eventType decision.EventType) {
+func (m *membership) emitEvent(now clock.Now, eventType decision.EventType) {
 	e := m.engine
 	event := decision.Event{Type: eventType, View: m.buildView(now)}
 	if eventType == decision.EventMissed {
@@ -278,8 +290,7 @@ func (e *Engine) announceWaiting(now clock.Now) {
 	for _, m := range e.unannounced {
 		// An initiator that opened with its own NO is still told, like every initiator.
 		if !m.member.IsClosed() || !m.hasDecided && m.record.Spec.ID.Initiator() == e.self.ID {
-			m.proposedAt = now.Mono
-			m.emit(now, decision.EventProposed)
+			m.emitEvent(now, decision.EventProposed)
 		}
 	}
 	clear(e.unannounced)

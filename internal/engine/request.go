@@ -10,9 +10,9 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -25,12 +25,23 @@ func toRounds(risk float64) int {
 	return int(math.Ceil(min(1/risk, 2*protocol.MaxRounds) * (1 - 1e-12)))
 }
 
-// validateRequest checks every field that planning uses.
-func (e *Engine) validateRequest(request *decision.Request) (planner.Request, error) {
+// terms is the part of a valid request that planning uses. Its durations are whole milliseconds.
+// After resolveExecuteAt, at least one of Rounds and Deadline is set.
+type terms struct {
+	// Members is in order of ID.
+	Members []*fleet.Station
+	// MinRounds follows from the station's risk ceiling.
+	Rounds, MinRounds               int
+	Deadline, RideThrough, VoteTime time.Duration
+}
+
+// validateTerms checks every field that planning uses, except for the range of ExecuteAt.
+func (e *Engine) validateTerms(request *decision.Request) (terms, error) {
 	members, err := e.resolveMembers(request.Members)
-	result := planner.Request{
+	result := terms{
 		Members: members, Rounds: request.Rounds, MinRounds: toRounds(e.settings.RiskCeiling),
 		Deadline: request.Deadline.Truncate(time.Millisecond), RideThrough: request.RideThrough.Truncate(time.Millisecond),
+		VoteTime: (cmp.Or(request.VoteTime, decision.DefaultVoteTime) + time.Millisecond - 1).Truncate(time.Millisecond),
 	}
 	switch {
 	case err != nil:
@@ -43,12 +54,16 @@ func (e *Engine) validateRequest(request *decision.Request) (planner.Request, er
 		return result, newInvalidError("max_risk", "%v is outside the range %v to 1", request.MaxRisk, 1.0/protocol.MaxRounds)
 	case request.Deadline != 0 && (result.Deadline <= 0 || result.Deadline > decision.MaxDeadline):
 		return result, newInvalidError("deadline", "%v is outside the range 1ms to %v", request.Deadline, decision.MaxDeadline)
+	case request.Deadline != 0 && !request.ExecuteAt.IsZero():
+		return result, newInvalidError("execute_at", "give deadline or execute_at, not both")
+	case request.VoteTime < 0 || request.VoteTime > decision.MaxDeadline:
+		return result, newInvalidError("vote_time", "%v is outside the range 1ms to %v", request.VoteTime, decision.MaxDeadline)
 	case request.RideThrough < 0 || request.RideThrough > decision.MaxDeadline/4:
 		return result, newInvalidError("ride_through", "%v is outside the range 0s to %v", request.RideThrough, decision.MaxDeadline/4)
 	case request.MaxRisk != 0:
 		// A lower risk than the caller can bear still meets the request.
 		result.Rounds = max(toRounds(request.MaxRisk), result.MinRounds)
-	case request.Rounds == 0 && request.Deadline == 0:
+	case request.Rounds == 0 && request.Deadline == 0 && request.ExecuteAt.IsZero():
 		result.Rounds = max(toRounds(e.settings.DefaultRisk), result.MinRounds)
 	}
 	if result.Rounds != 0 && result.Rounds < result.MinRounds {
@@ -56,6 +71,18 @@ func (e *Engine) validateRequest(request *decision.Request) (planner.Request, er
 			result.Rounds, e.settings.RiskCeiling, result.MinRounds)
 	}
 	return result, nil
+}
+
+// resolveExecuteAt turns executeAt, unless it is zero, into the deadline of a decision created at now.
+func (t *terms) resolveExecuteAt(now clock.Now, executeAt time.Time) error {
+	if executeAt.IsZero() {
+		return nil
+	}
+	t.Deadline = executeAt.Truncate(time.Millisecond).Sub(now.Wall.Truncate(time.Millisecond))
+	if t.Deadline <= 0 || t.Deadline > decision.MaxDeadline {
+		return newInvalidError("execute_at", "%s is not within %v after the station's time, %s", formatTime(executeAt), decision.MaxDeadline, formatTime(now.Wall))
+	}
+	return nil
 }
 
 // resolveMembers returns the named stations and this one, in order of ID.
@@ -77,8 +104,8 @@ func (e *Engine) resolveMembers(names []string) ([]*fleet.Station, error) {
 	if !slices.Contains(members, e.self) {
 		members = append(members, e.self)
 	}
-	if index := slices.IndexFunc(members, func(s *fleet.Station) bool { return s.RelayOnly }); index >= 0 {
-		return nil, newInvalidError("members", "station %q is a wired relay and cannot be a member", members[index].Name)
+	if index := slices.IndexFunc(members, func(s *fleet.Station) bool { return !s.CanBeMember() }); index >= 0 {
+		return nil, newInvalidError("members", "station %q is a wired relay or a control centre, and cannot be a member", members[index].Name)
 	}
 	if len(members) < protocol.MinMembers || len(members) > protocol.MaxMembers {
 		return nil, newInvalidError("members", "the group has %d members with the initiator, expected %d to %d", len(members), protocol.MinMembers, protocol.MaxMembers)
@@ -87,25 +114,42 @@ func (e *Engine) resolveMembers(names []string) ([]*fleet.Station, error) {
 	return members, nil
 }
 
-// validateAction checks the fields that only opening uses.
-func validateAction(request *decision.Request) error {
+// validateProposal checks the fields that only opening uses.
+func validateProposal(request *decision.Request) error {
 	switch {
-	case request.Action == "" || len(request.Action) > decision.MaxActionBytes || !utf8.ValidString(request.Action):
-		return newInvalidError("action", "expected 1 to %d bytes of UTF-8, got %d bytes", decision.MaxActionBytes, len(request.Action))
+	case request.Action == "":
+		return newInvalidError("action", "expected 1 to %d bytes of UTF-8, got 0 bytes", decision.MaxActionBytes)
 	case len(request.IdempotencyKey) > decision.MaxIdempotencyKeyBytes:
 		return newInvalidError("idempotency_key", "%d bytes exceed the limit of %d", len(request.IdempotencyKey), decision.MaxIdempotencyKeyBytes)
-	case request.Vote != protocol.VoteNone:
-		return validateVote(request.Vote)
+	}
+	return cmp.Or(
+		validateText("action", request.Action, decision.MaxActionBytes),
+		validateText("opened_by", request.OpenedBy, decision.MaxCallerBytes),
+		validateVote(request.Vote, request.Note),
+	)
+}
+
+// validateVote accepts protocol.VoteNone.
+func validateVote(vote protocol.Vote, note string) error {
+	switch {
+	case vote != protocol.VoteYes && vote != protocol.VoteNo && vote != protocol.VoteNone:
+		return newInvalidError("vote", "%.20q is neither %q nor %q", vote, protocol.VoteYes, protocol.VoteNo)
+	case note != "" && vote != protocol.VoteNo:
+		return newInvalidError("note", "only the vote %q can have a note", protocol.VoteNo)
 	default:
-		return nil
+		return validateText("note", note, decision.MaxNoteBytes)
 	}
 }
 
-func validateVote(vote protocol.Vote) error {
-	if vote != protocol.VoteYes && vote != protocol.VoteNo {
-		return newInvalidError("vote", "%.20q is neither %q nor %q", vote, protocol.VoteYes, protocol.VoteNo)
+func validateText(field, text string, maxBytes int) error {
+	switch {
+	case len(text) > maxBytes:
+		return newInvalidError(field, "%d bytes exceed the limit of %d", len(text), maxBytes)
+	case !utf8.ValidString(text):
+		return newInvalidError(field, "the text is not valid UTF-8")
+	default:
+		return nil
 	}
-	return nil
 }
 
 // digestRequest identifies a request, so that an idempotency key cannot return another request's
@@ -114,6 +158,10 @@ func digestRequest(request *decision.Request, members []*fleet.Station) uint64 {
 	encoded := fmt.Appendf(nil, "%q %q %d %v %d %d %t", request.Action, request.Vote, request.Rounds, request.MaxRisk, request.Deadline, request.RideThrough, request.Test)
 	for _, member := range members {
 		encoded = binary.AppendUvarint(encoded, uint64(member.ID))
+	}
+	// A request without the optional fields keeps the digest that stored records have.
+	if request.VoteTime != 0 && request.VoteTime != decision.DefaultVoteTime || !request.ExecuteAt.IsZero() || !request.RetryOf.IsZero() {
+		encoded = fmt.Appendf(append(encoded, 0), "%d %d %s", cmp.Or(request.VoteTime, decision.DefaultVoteTime), request.ExecuteAt.UnixMilli(), request.RetryOf)
 	}
 	digest := sha256.Sum256(encoded)
 	return binary.BigEndian.Uint64(digest[:])

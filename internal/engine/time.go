@@ -4,36 +4,49 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/clockoffset"
 )
 
-// getClockError returns the proven offset from the peers' clocks if it is beyond the limit, else zero.
+// clockState is what the peers' clocks prove about a clock.
+type clockState uint8
+
+const (
+	// clockConfirmed means that some peer was sampled, and no error beyond the limit is proven.
+	clockConfirmed clockState = iota
+	clockUnsampled
+	// clockDisputed means one clock against another, either of which may be the wrong one.
+	clockDisputed
+	clockWrong
+)
+
+func (e *Engine) classifyOffset(offset clockoffset.Offset) clockState {
+	switch {
+	case !offset.HasSample:
+		return clockUnsampled
+	case offset.Proven.Abs() <= e.settings.MaxClockError:
+		return clockConfirmed
+	case offset.HasQuorum:
+		return clockWrong
+	default:
+		return clockDisputed
+	}
+}
+
+// getClockError returns the offset that a quorum of peers proves, if it is beyond the limit, else zero.
+// Neither the network nor one wrong peer can make it nonzero for a correct clock.
 func (e *Engine) getClockError(now clock.Now) time.Duration {
-	if offset, _ := e.transport.GetClockOffset(now); offset.Abs() > e.settings.MaxClockError {
-		return offset
+	if offset := e.clocks.GetOffset(now); e.classifyOffset(offset) == clockWrong {
+		return offset.Proven
 	}
 	return 0
 }
 
-// correctClock removes a clock error from now.Wall. It removes the proven part only, and only on the
-// word of a quorum, so neither the network nor one wrong peer can move a clock that is within the limit.
+// correctClock removes getClockError from now.Wall.
 func (e *Engine) correctClock(now clock.Now) clock.Now {
-	if offset, hasQuorum := e.transport.GetClockOffset(now); hasQuorum && offset.Abs() > e.settings.MaxClockError {
-		now.Wall = now.Wall.Add(-offset)
+	if clockError := e.getClockError(now); clockError != 0 {
+		now.Wall = now.Wall.Add(-clockError)
 	}
 	return now
-}
-
-// confirmStart dates the start by the first quorum of peers' clocks. It does so only once, so that
-// a later step of their clocks cannot move the time of a disk loss past decisions of this process.
-func (e *Engine) confirmStart(now clock.Now) {
-	if !e.isStartProvisional {
-		return
-	}
-	if _, hasQuorum := e.transport.GetClockOffset(now); hasQuorum {
-		e.isStartProvisional = false
-		corrected := e.correctClock(now)
-		e.reconciler.ConfirmStart(corrected, corrected.Wall.Add(e.joinAfterMono-now.Mono))
-	}
 }
 
 // toMono converts a time of a spec to the monotonic clock, by the peers' clocks if the own one is wrong.
@@ -41,11 +54,65 @@ func (e *Engine) toMono(now clock.Now, wall time.Time) time.Duration {
 	return e.correctClock(now).ToMono(wall)
 }
 
-// getClockStep returns how far the clock has moved against the member's timers if that is beyond the
-// limit, else zero. The clock was then wrong when the timers were set, or is wrong now.
-func (m *membership) getClockStep(now clock.Now) time.Duration {
-	if step := m.createdAt - now.ToMono(m.record.Spec.ID.CreatedAt()); step.Abs() > m.engine.settings.MaxClockError {
-		return step
+// checkStartTime dates the start by the peers' clocks: at the first quorum, and again if they confirm a
+// step back to before it. No other step moves it, so that the time of a disk loss cannot pass
+// decisions of this process.
+func (e *Engine) checkStartTime(now clock.Now) {
+	offset := e.clocks.GetOffset(now)
+	state := e.classifyOffset(offset)
+	if state != clockConfirmed && state != clockWrong {
+		return
 	}
-	return 0
+	corrected := e.correctClock(now)
+	e.raiseLatestTime(corrected.Wall)
+	isFirstCheck := !e.isStartDated && (offset.HasQuorum || !e.isStartProvisional)
+	isBeforeStart := state == clockConfirmed && offset.IsFresh && now.Wall.Before(e.joinAfter)
+	if !isFirstCheck && !isBeforeStart {
+		return
+	}
+	joinAfter := corrected.Wall.Add(e.joinAfterMono - now.Mono)
+	if joinAfter.Sub(e.joinAfter).Abs() > e.settings.MaxClockError {
+		e.joinAfter = joinAfter
+	} else if !isFirstCheck {
+		return
+	}
+	wasDated := e.isStartDated
+	e.isStartDated, e.isStartProvisional = true, false
+	e.reconciler.ConfirmStart(corrected, e.joinAfter)
+	if !wasDated {
+		for _, m := range e.listLive() {
+			m.retimeIfRestored(now)
+		}
+	}
+}
+
+func (e *Engine) raiseLatestTime(wall time.Time) {
+	if wall.After(e.latestTime) {
+		e.latestTime = wall
+	}
+}
+
+// retimeIfRestored corrects timers that were set at the start by a wrong clock. The timers of any other
+// member were checked before its first claim and never move: members would move them at different times.
+func (m *membership) retimeIfRestored(now clock.Now) {
+	if !m.isRestored {
+		return
+	}
+	if step := m.engine.toMono(now, m.record.Spec.ID.CreatedAt()) - m.createdAt; step.Abs() > m.engine.settings.MaxClockError {
+		m.createdAt, m.unsavedAt = m.createdAt+step, m.unsavedAt+step
+	}
+	m.advance(now)
+}
+
+// checkClock returns the worse state of the station's clock and of the clock that set the member's timers.
+func (m *membership) checkClock(now clock.Now) clockState {
+	e := m.engine
+	byTimers := clock.Now{Mono: now.Mono, Wall: m.record.Spec.ID.CreatedAt().Add(now.Mono - m.createdAt)}
+	return max(e.classifyOffset(e.clocks.GetOffset(now)), e.classifyOffset(e.clocks.GetOffset(byTimers)))
+}
+
+// isClockDoubtful reports whether a peer disputes the member's timers, or the clock has stepped since they were set.
+func (m *membership) isClockDoubtful(now clock.Now) bool {
+	step := now.ToMono(m.record.Spec.ID.CreatedAt()) - m.createdAt
+	return m.checkClock(now) >= clockDisputed || step.Abs() > m.engine.settings.MaxClockError
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/link"
 )
 
 // Settings are the operator's choices.
@@ -45,9 +44,6 @@ type Config struct {
 	Recovered       decision.Recovered
 }
 
-// Datagram is one UDP payload to send.
-type Datagram = link.Datagram
-
 // Answer ends the wait of every caller whose Open, CastVote, Cancel or ReportResult for the decision
 // returned while IsSaved was false.
 type Answer struct {
@@ -70,17 +66,14 @@ type Output struct {
 	WakeAt time.Duration
 }
 
-// PeerStatus is the measured state of the path to one peer.
-type PeerStatus = link.PeerStatus
-
 // Counters only increase.
 type Counters struct {
-	link.Counters
+	TrafficCounters
 	Opened, Busy, Infeasible uint64
 	// SpecsRejected counts decisions whose threshold did not unseal, as when fleet files differ.
 	SpecsRejected uint64
-	// LevelsRefused counts received levels that the saved level proves false. Only a defect or a disk
-	// that lost writes causes one.
+	// LevelsRefused counts received levels and group results that the member's own state proves false.
+	// Only a defect, a clone or a disk that lost writes causes one.
 	LevelsRefused uint64
 }
 

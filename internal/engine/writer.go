@@ -37,6 +37,7 @@ type write struct {
 	membership *membership
 	state      protocol.Durable
 	isRecord   bool
+	result     timedResult
 }
 
 func (w *writer) enqueue(m *membership) {
@@ -57,14 +58,14 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 	}
 	w.batch = decision.Batch{Records: w.batch.Records[:0], Levels: w.batch.Levels[:0], DrainMark: w.drainMark}
 	for _, m := range w.queue {
-		state, _ := m.member.GetUnsaved()
+		state := m.member.GetLatest()
 		isRecord := m.isRecordDirty || state.Vote != m.member.GetSaved().Vote
 		if isRecord {
 			w.batch.Records = append(w.batch.Records, m.buildRecord())
 		} else {
 			w.batch.Levels = append(w.batch.Levels, decision.LevelUpdate{ID: m.record.Spec.ID, Level: state.Level})
 		}
-		w.writing = append(w.writing, write{membership: m, state: state, isRecord: isRecord})
+		w.writing = append(w.writing, write{membership: m, state: state, isRecord: isRecord, result: m.unsavedResult})
 		m.isQueued, m.isRecordDirty, m.isWriting = false, false, true
 	}
 	clear(w.queue)
@@ -93,12 +94,7 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 		m := write.membership
 		m.isWriting = false
 		if err == nil {
-			m.member.ConfirmSaved(write.state)
-			m.isSpecSaved = true
-			if m.unsentOffer != nil {
-				e.relay.Originate(now, m.unsentOffer)
-				m.unsentOffer = nil
-			}
+			m.confirmWrite(now, write)
 		} else {
 			m.isRecordDirty = m.isRecordDirty || write.isRecord
 		}
@@ -107,6 +103,18 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 	clear(w.writing)
 	w.writing = w.writing[:0]
 	e.answerSaved()
+}
+
+func (m *membership) confirmWrite(now clock.Now, write write) {
+	m.member.ConfirmSaved(write.state)
+	if write.result.result != decision.ResultNone {
+		m.applyResult(&m.record, write.result)
+		m.unsavedResult = timedResult{}
+	}
+	if !m.isSpecSaved {
+		m.isSpecSaved = true
+		m.handleSpecSaved(now)
+	}
 }
 
 // awaitSave schedules an Answer if the decision has an unsaved change.
@@ -126,12 +134,11 @@ func (e *Engine) answerSaved() {
 	})
 }
 
-// IsSaved reports whether the spec, and the vote if there is one, are on disk. It changes only in CompleteSync.
+// IsSaved reports whether the decision is admitted, and its spec, vote and result are on disk.
 func (e *Engine) IsSaved(id decision.ID) bool {
 	m := e.live[id]
 	if m == nil {
 		return true
 	}
-	latest, _ := m.member.GetUnsaved()
-	return m.isSpecSaved && latest.Vote == m.member.GetSaved().Vote
+	return m.isSpecSaved && !m.isAwaitingReservation && m.member.GetLatest().Vote == m.member.GetSaved().Vote && m.unsavedResult.result == decision.ResultNone
 }

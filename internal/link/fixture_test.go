@@ -108,7 +108,9 @@ func newTestChannel(t *testing.T, seed byte) *testChannel {
 	return c
 }
 
-func (c *testChannel) getNow() clock.Now { return readOffsetClock(c.mono, 0) }
+func (c *testChannel) getNow() clock.Now {
+	return clock.Now{Mono: c.mono, Wall: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(c.mono)}
+}
 
 func (c *testChannel) restart(n *testNode) {
 	sessions, err := session.New(n.id, n.key, c.fleet, c.source)

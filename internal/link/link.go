@@ -60,10 +60,9 @@ type Link struct {
 	clockAt     time.Duration
 	clockCopies int
 
-	window    receiveWindow
-	path      pathEstimate
-	peerClock peerClock
-	advert    wire.Advert
+	window receiveWindow
+	path   pathEstimate
+	advert wire.Advert
 	// advertHeardAt is distantPast for a peer that has sent no advert.
 	advertHeardAt       time.Duration
 	suspected, draining bool
@@ -156,7 +155,7 @@ func (l *Link) reset(now clock.Now) {
 	l.generation++
 	clear(l.inbound)
 	l.window = receiveWindow{loss: l.window.loss}
-	l.peerClock, l.clockAt, l.advertAt = peerClock{}, 0, 0
+	l.clockAt, l.advertAt = 0, 0
 	l.nextAck, l.lastNeedsAck, l.ackAt, l.draining = 0, 0, clock.Never, false
 	for _, s := range l.streams {
 		if !s.isClosed {

@@ -99,7 +99,7 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame) {
 			roundTrip := l.path.addSample(now.Mono, sentAt, frame.Ack.DelayMillis)
 			l.transport.usage.addPathSample(&l.path)
 			if frame.HasClock {
-				l.peerClock.addSample(now, frame.Clock, roundTrip)
+				l.transport.Clocks.AddSample(now, l.peer.ID, frame.Clock, roundTrip)
 			}
 		}
 	}

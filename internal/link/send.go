@@ -254,7 +254,7 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame) {
 		l.advertAt = now.Mono + advertInterval
 	}
 	if now.Mono >= l.clockAt && frame.HasAck && frame.Ack.DelayMillis != wire.UnknownAckDelay {
-		frame.Clock, frame.HasClock = t.sampleClock(now), true
+		frame.Clock, frame.HasClock = t.Clocks.MakeSample(now), true
 		if l.clockCopies++; l.clockCopies%clockCopyCount == 0 {
 			l.clockAt = now.Mono + clockInterval
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/clockoffset"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/session"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -61,6 +62,9 @@ type Counters struct {
 
 // Transport is all the links of one station.
 type Transport struct {
+	// Clocks receives the peers' clock samples.
+	Clocks clockoffset.Estimator
+
 	self     *fleet.Station
 	fleet    *fleet.Fleet
 	sessions *session.Manager
@@ -80,7 +84,6 @@ type Transport struct {
 	draining     bool
 
 	usage    usageMeter
-	offset   offsetEstimate
 	counters Counters
 
 	received, sending wire.Frame
@@ -248,9 +251,7 @@ func (t *Transport) ListPeers(now clock.Now) []PeerStatus {
 		if l.path.sampleCount > 0 {
 			status.RoundTrip = l.path.roundTrip
 		}
-		if l.peerClock.isValid {
-			status.ClockOffset = l.peerClock.own.getProvenOffset(getEpoch(now))
-		}
+		status.ClockOffset = t.Clocks.GetPeerOffset(now, l.peer.ID)
 		peers = append(peers, status)
 	}
 	return peers

@@ -35,8 +35,6 @@ const (
 	// the share grows by lossAllowance for each unit of loss.
 	promisedMargin = 0.65
 	lossAllowance  = 3.2
-	// surgeTime is how long the overshoot of a surge lasts. A shorter decision cannot wait it out.
-	surgeTime = 20 * time.Second
 	// A decision shorter than shortDecisionTime recovers from a delay only by exceeding its planned
 	// frame rate. Without loss it reserves up to shortDecisionGain times that rate in addition.
 	shortDecisionTime = 10 * time.Second
@@ -118,26 +116,6 @@ func (p *Planner) getPromisedShare(now clock.Now) float64 {
 // isLossFree reports whether the links lose so little that the promise of GO without loss may apply.
 // The limit is above zero because congestion drops datagrams too.
 func isLossFree(network wire.Advert) bool { return network.BaseLoss < 0.01 }
-
-// IsOvercommitted reports whether this station must decline a decision that another has admitted.
-// When a surge begins, initiators admit for half a second on adverts from before it. The members' adverts
-// come with the offers, so they are current. The more time a decision has to spare, the more it can bear.
-func (p *Planner) IsOvercommitted(now clock.Now, spec *decision.Spec) bool {
-	membershipRate := p.recentMemberships.Get(now.Mono)
-	if membershipRate*p.recentMemberships.Window.Seconds() < 1.2 {
-		return false // One large decision on a slow relay is not a surge.
-	}
-	// A slow link fills before its relay does, and only its own station can see that.
-	ownUtilization := membershipRate * offerBytesPerMember / (p.self.Link.Rate.BytesPerSecond() * minPayloadShare / 4)
-	for _, relay := range p.placement.ListRelays(p.self.ID) {
-		spareShare := max(1-p.placement.getBusyInterval(relay)/max(spec.FrameInterval, link.MinInterval).Seconds(), 0)
-		spareShare *= min(float64(spec.SettleAt)/float64(surgeTime), 1)
-		if network := p.getNetwork(now, relay); isLossFree(network) && max(network.AreaUtilization, ownUtilization) > shedEnd+0.1+3*spareShare*spareShare {
-			return true
-		}
-	}
-	return false
-}
 
 // GetUtilization returns the reserved share of the capacity that this station's decisions draw on.
 func (p *Planner) GetUtilization(now clock.Now) float64 {

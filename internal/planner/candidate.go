@@ -59,7 +59,7 @@ func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
 		lossFree := wire.Advert{DelayRatio: c.network.DelayRatio}
 		c.levelTime = c.getLevelTime(c.network, c.interval)
 		c.lossFreeTime, c.idleTime = c.getLevelTime(lossFree, c.interval), c.getLevelTime(lossFree, c.minInterval)
-		c.promisedTime, c.leastTime, c.leastVoteTime = c.lossFreeTime, c.idleTime, minVoteDelay+toDuration(c.idleTime)
+		c.promisedTime, c.leastTime, c.leastVoteTime = c.lossFreeTime, c.idleTime, request.VoteTime+toDuration(c.idleTime)
 		c.sizingTime = c.lossFreeTime
 		if isLossFree(c.network) {
 			c.leastVoteTime += toDuration(c.offerTime)
@@ -72,7 +72,7 @@ func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
 				c.sizingTime = c.promisedTime * slowLinkMargin
 			}
 		}
-		c.voteTime = p.voteDelay + toDuration(max(c.levelTime*(2+15*min(c.network.Loss, 0.3)), c.idleTime+c.offerTime))
+		c.voteTime = request.VoteTime + toDuration(max(c.levelTime*(2+15*min(c.network.Loss, 0.3)), c.idleTime+c.offerTime))
 		c.voteTime = max(c.voteTime, c.leastVoteTime)
 		// Settling lets a lagging member catch up, so it lasts a few level times at least.
 		c.settle = toDuration(max(2*p.maxClockError.Seconds(), 2*c.levelTime+4*c.network.Fade.Seconds()))
@@ -80,7 +80,7 @@ func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
 			c.settle = max(c.settle, 2*failoverTime) + request.RideThrough
 			c.reserved = request.RideThrough + failoverTime
 		}
-		c.reserved += c.settle + closeMargin + p.voteDelay - minVoteDelay
+		c.reserved += c.settle + closeMargin + request.VoteTime*3/4
 		c.fit(request)
 		if len(candidates) == 0 || topology.isShared() || p.isAffordable(now, c, candidates[0], request.Members) {
 			candidates = append(candidates, c)

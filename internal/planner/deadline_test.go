@@ -64,7 +64,7 @@ func checkShortestDeadline(t *testing.T, fleetKeys string, memberCount, rounds i
 		Hooks: sim.Hooks{OnEvent: func(at time.Duration, station int, event *decision.Event) {
 			if id := event.View.Spec.ID; event.Type == decision.EventProposed {
 				s.Call(at, station, func(now clock.Now, e sim.Engine) {
-					if err := e.Vote(now, id, protocol.VoteYes); err != nil {
+					if err := e.CastVote(now, id, protocol.VoteYes, ""); err != nil {
 						refusedVote = err
 					}
 				})

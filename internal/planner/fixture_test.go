@@ -59,7 +59,7 @@ func newTestPlanner(f *fleet.Fleet) *Planner {
 }
 
 func buildRequest(f *fleet.Fleet, memberCount, rounds int, deadline time.Duration) Request {
-	request := Request{Rounds: rounds, MinRounds: 1, Deadline: deadline}
+	request := Request{Rounds: rounds, MinRounds: 1, Deadline: deadline, VoteTime: decision.DefaultVoteTime}
 	for index := range memberCount {
 		request.Members = append(request.Members, &f.Stations()[index])
 	}

@@ -28,7 +28,8 @@ const (
 // Pace turns a decision's progress into frame intervals, so that it goes no faster than its deadline
 // needs. It uses the level and the time, never the threshold.
 type Pace struct {
-	spec      *decision.Spec
+	spec *decision.Spec
+	// createdAt is when the levels start.
 	createdAt time.Duration
 	// slowestDelay is the longest nominal link delay among the members.
 	slowestDelay time.Duration
@@ -37,7 +38,7 @@ type Pace struct {
 
 // NewPace starts at the planned interval. createdAt is on the monotonic clock.
 func NewPace(spec *decision.Spec, f *fleet.Fleet, createdAt time.Duration) Pace {
-	pace := Pace{spec: spec, createdAt: createdAt, interval: spec.FrameInterval}
+	pace := Pace{spec: spec, createdAt: createdAt + spec.CommitAt, interval: spec.FrameInterval}
 	for _, id := range spec.Members {
 		if member := f.FindByID(id); member != nil {
 			pace.slowestDelay = max(pace.slowestDelay, member.Link.Delay)

@@ -53,7 +53,7 @@ func newPlacement(f *fleet.Fleet) *Placement {
 	for index := range f.Stations() {
 		if station := &f.Stations()[index]; station.RelayOnly {
 			wired = append(wired, station)
-		} else {
+		} else if !station.IsCentre {
 			members = append(members, station)
 			p.towerSizes[station.Tower.Name]++
 			p.hasSlowLink = p.hasSlowLink || 2*station.Link.GetSendTime(link.FrameBytes) > link.MinInterval
@@ -137,7 +137,7 @@ func (p *Placement) ListNeighbors(station *fleet.Station, count int) []fleet.Sta
 	var nearest []*fleet.Station
 	for index := range p.fleet.Stations() {
 		other := &p.fleet.Stations()[index]
-		if other.ID == station.ID || other.RelayOnly || len(nearest) == count && compareDistance(station, other, nearest[count-1]) >= 0 {
+		if other.ID == station.ID || !other.CanBeMember() || len(nearest) == count && compareDistance(station, other, nearest[count-1]) >= 0 {
 			continue
 		}
 		at, _ := slices.BinarySearchFunc(nearest, other, func(a, b *fleet.Station) int { return compareDistance(station, a, b) })

@@ -4,6 +4,7 @@ package planner
 
 import (
 	"math"
+	"sort"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -28,10 +29,6 @@ const (
 	failoverTime = 1500 * time.Millisecond
 	// maxInterval keeps a decision with a distant deadline moving: an early result is safe from later outages.
 	maxInterval = 0.1
-	// minVoteDelay is the least time that a feasible plan leaves a controller for its vote.
-	minVoteDelay = 250 * time.Millisecond
-	// coldVoteDelay is the time that a planned deadline allows for votes before any was timed.
-	coldVoteDelay = time.Second
 )
 
 // Planner plans the decisions that one station opens.
@@ -44,8 +41,6 @@ type Planner struct {
 
 	advert   wire.Advert
 	advertAt time.Duration
-	// voteDelay follows the longer times that the station's controller takes to vote.
-	voteDelay time.Duration
 	// lateness is the mean ratio of actual to planned level time at this relay.
 	lateness float64
 	// credit accumulates the share of decisions to admit.
@@ -62,7 +57,7 @@ func New(self *fleet.Station, transport *link.Transport, maxClockError time.Dura
 	placement := GetPlacement(transport.GetFleet())
 	return &Planner{
 		self: self, isRelay: placement.IsRelay(self.ID), placement: placement, transport: transport,
-		maxClockError: maxClockError, credit: 0.5, voteDelay: coldVoteDelay, advertAt: -time.Hour,
+		maxClockError: maxClockError, credit: 0.5, advertAt: -time.Hour,
 		admittedBytes: clock.Rate{Window: 2 * time.Second},
 		frameDemand:   clock.Rate{Window: 8 * time.Second}, offerWeight: clock.Rate{Window: 8 * time.Second},
 		reservedBytes: clock.Rate{Window: 4 * time.Second}, recentReservedBytes: clock.Rate{Window: time.Second},
@@ -76,11 +71,10 @@ func (p *Planner) NoteMembership(now clock.Now) {
 	p.recentMemberships.Add(now.Mono, 1)
 }
 
-// NoteVoteDelay takes in how long the controller took to vote. Plans allow the other members'
-// controllers about as much.
-func (p *Planner) NoteVoteDelay(delay time.Duration) {
-	delay = max(min(delay+delay/2, time.Minute), minVoteDelay)
-	p.voteDelay = max(delay, p.voteDelay-(p.voteDelay-delay)/4).Truncate(time.Millisecond)
+// SetFleet follows the transport's fleet, and keeps every measurement and reservation.
+func (p *Planner) SetFleet(self *fleet.Station) {
+	p.self, p.placement = self, GetPlacement(p.transport.GetFleet())
+	p.isRelay = p.placement.IsRelay(self.ID)
 }
 
 // Request is a validated request. At least one of Rounds and Deadline is set.
@@ -88,8 +82,8 @@ type Request struct {
 	// Members is in order of ID.
 	Members []*fleet.Station
 	// MinRounds follows from the station's risk ceiling.
-	Rounds, MinRounds     int
-	Deadline, RideThrough time.Duration
+	Rounds, MinRounds               int
+	Deadline, RideThrough, VoteTime time.Duration
 }
 
 // Plan is the planner's answer. Spec lacks the ID, the action and the test flag.
@@ -103,7 +97,7 @@ type Plan struct {
 
 // Summarize returns what a caller sees of the plan.
 func (p *Plan) Summarize() decision.Plan {
-	return decision.Plan{Rounds: p.Spec.Rounds, Deadline: p.Spec.Deadline, VoteBy: p.Spec.VoteBy, PredictedGo: p.Spec.PredictedGo, Topology: string(p.Topology)}
+	return decision.Plan{Rounds: p.Spec.Rounds, Deadline: p.Spec.Deadline, VoteBy: p.Spec.VoteBy, CommitAt: p.Spec.CommitAt, PredictedGo: p.Spec.PredictedGo, Topology: string(p.Topology)}
 }
 
 // Plan returns the best plan for request, or CodeInfeasible with the nearest possible one.
@@ -130,7 +124,15 @@ func (p *Planner) Plan(now clock.Now, request Request) (Plan, error) {
 }
 
 func (p *Planner) buildPlan(c *candidate, request Request) Plan {
-	available := max((c.deadline - c.reserved).Seconds(), float64(c.rounds)*c.idleTime)
+	// spare is by how much the deadline could be shorter.
+	spare := time.Millisecond * time.Duration(sort.Search(int(c.deadline.Milliseconds()), func(millis int) bool {
+		return !c.meetsTarget(c.rounds, c.deadline-time.Duration(millis+1)*time.Millisecond)
+	}))
+	commitAt := max(spare+request.VoteTime-failoverTime, 0)
+	if spare == 0 {
+		commitAt = 0
+	}
+	available := max((c.deadline - c.reserved - spare).Seconds(), float64(c.rounds)*c.idleTime)
 	slotCount := c.getSlotCount(c.network)
 	// A decision with time to spare needs less margin, since it can still speed up.
 	finishShare := 0.95 + 0.04*min(max(available/float64(c.rounds+startupLevels)/c.levelTime-1.2, 0), 1)
@@ -142,7 +144,7 @@ func (p *Planner) buildPlan(c *candidate, request Request) Plan {
 		Spec: decision.Spec{
 			Members: make([]fleet.StationID, len(request.Members)), Rounds: c.rounds,
 			VoteBy:   max(c.getVoteBy(c.promisedTime, c.rounds, c.deadline), min(c.voteTime, c.getVoteBy(c.leastTime, c.rounds, c.deadline))),
-			SettleAt: c.deadline - closeMargin - c.settle, CloseAt: c.deadline - closeMargin, Deadline: c.deadline,
+			CommitAt: commitAt, SettleAt: c.deadline - closeMargin - c.settle, CloseAt: c.deadline - closeMargin, Deadline: c.deadline,
 			LevelTime: toDuration(levelTime), FrameInterval: toDuration(interval),
 			PredictedGo: decision.RoundProbability(c.predictedGo),
 		},

@@ -1,14 +1,19 @@
 package protocol
 
+import "fmt"
+
 // Member is one member's state machine for one decision. It is a comparable value, so a model
 // checker can copy and hash it.
 //
-// The caller writes GetUnsaved's value to disk, and passes it to ConfirmSaved after the sync.
-// Everything that leaves the member, through Advertise and GetResult, derives from saved state.
+// The caller writes GetLatest's value to disk, and passes it to ConfirmSaved after the sync.
+// Everything that leaves the member, through GetClaim and GetResult, derives from saved state.
 type Member struct {
 	threshold Level
 	latest    Durable
 	saved     Durable
+	// maxLevel is the highest level that can exist: one above the last that this member has claimed,
+	// or zero before its first claim.
+	maxLevel Level
 	// certain is GroupAllGo or GroupAllNoGo once the result is proven for the whole group.
 	certain   Group
 	closed    bool
@@ -18,11 +23,15 @@ type Member struct {
 // NewMember starts a member that has not voted.
 func NewMember(threshold Level) Member { return Member{threshold: threshold} }
 
-// RestoreMember resumes from disk after a restart. The member never votes, adopts or advertises a
-// level again, so a restart equals a permanent link cut and reveals nothing about the threshold.
+// RestoreMember resumes from disk after a restart. The member never votes, cancels, adopts or claims
+// a level again, so a restart equals a permanent link cut and reveals nothing about the threshold.
 func RestoreMember(threshold Level, saved Durable) Member {
 	member := Member{threshold: threshold, latest: saved, saved: saved, restarted: true}
 	member.closed = saved.Outcome != OutcomeNone
+	if saved.Vote == VoteYes {
+		// Claims are not on disk, so the previous process may have claimed the saved level.
+		member.maxLevel = saved.Level + 1
+	}
 	if saved.Level > threshold {
 		member.certain, member.closed = GroupAllGo, true
 	}
@@ -40,36 +49,61 @@ func (m *Member) CastVote(vote Vote) bool {
 	return m.latest.Vote == vote
 }
 
-// Adopt takes in a level that exists. Level K+1 ends the protocol.
-func (m *Member) Adopt(level Level) {
-	switch {
-	case level > m.threshold:
-		m.LearnAllGo()
-	case !m.closed && !m.restarted && m.latest.Vote == VoteYes:
-		m.latest.Level = max(m.latest.Level, level)
+// CanCancel reports whether the member is open and certain to have claimed no level.
+func (m *Member) CanCancel() bool { return m.maxLevel == 0 && !m.closed && !m.restarted }
+
+// Cancel votes NO if CanCancel, even after a YES. Level 1 needs this member's claim, so it never exists.
+func (m *Member) Cancel() {
+	if m.CanCancel() {
+		m.latest.Vote = VoteNo
+		m.Close()
 	}
 }
 
-// LearnAllGo takes in that level K+1 exists, so every member has level K on disk.
-func (m *Member) LearnAllGo() {
-	if m.saved.Level < m.threshold {
-		// Only a disk that lost writes can be below K here. Reconciliation recovers its outcome.
-		return
+// HasUnclaimedLevel reports whether ClaimSavedLevel would change the claim.
+func (m *Member) HasUnclaimedLevel() bool {
+	return m.maxLevel <= m.saved.Level && m.saved.Vote == VoteYes && !m.closed && !m.restarted
+}
+
+// ClaimSavedLevel lets GetClaim state the saved level. The caller may delay it for any reason that
+// does not depend on the threshold: the member then looks like one whose uplink is cut.
+func (m *Member) ClaimSavedLevel() {
+	if m.HasUnclaimedLevel() {
+		m.maxLevel = m.saved.Level + 1
+	}
+}
+
+// LearnLevel takes in that level exists. Level K+1 ends the protocol. It refuses, and returns false
+// for, a level that cannot exist without a claim that this member has not made.
+func (m *Member) LearnLevel(level Level) bool {
+	if level > m.maxLevel {
+		return false
 	}
 	if !m.closed && !m.restarted {
-		m.latest.Level = m.threshold + 1
+		m.latest.Level = max(m.latest.Level, level)
 	}
-	m.certain = GroupAllGo
-	m.Close()
+	if level > m.threshold {
+		m.certain = GroupAllGo
+		m.Close()
+	}
+	return true
 }
 
-// LearnVeto takes in that some member has a NO on disk, so level 1 can never exist.
-func (m *Member) LearnVeto() {
+// LearnAllGo is LearnLevel for level K+1, which proves that every member has level K on disk.
+func (m *Member) LearnAllGo() bool { return m.LearnLevel(m.threshold + 1) }
+
+// LearnVeto takes in that some member has a NO on disk, so level 1 can never exist. It returns false,
+// and changes nothing, if level 1 does exist.
+func (m *Member) LearnVeto() bool {
+	if m.latest.Level > 0 {
+		return false
+	}
 	m.certain = GroupAllNoGo
 	m.Close()
+	return true
 }
 
-// Close fixes the outcome. No level is adopted afterwards.
+// Close fixes the outcome. No level is adopted or claimed afterwards.
 func (m *Member) Close() {
 	if m.closed {
 		return
@@ -88,13 +122,16 @@ func (m *Member) Close() {
 // IsClosed reports whether the outcome is fixed, saved or not.
 func (m *Member) IsClosed() bool { return m.closed }
 
-// GetUnsaved returns the latest state, and whether it differs from the saved state.
-func (m *Member) GetUnsaved() (Durable, bool) { return m.latest, m.latest != m.saved }
+// GetLatest returns the state that the next write is to save.
+func (m *Member) GetLatest() Durable { return m.latest }
 
 // GetSaved returns the state that is known to be on disk.
 func (m *Member) GetSaved() Durable { return m.saved }
 
-// ConfirmSaved records that state, a value from GetUnsaved, has been synced.
+// IsSaved reports whether the latest state is known to be on disk.
+func (m *Member) IsSaved() bool { return m.latest == m.saved }
+
+// ConfirmSaved records that state, a value from GetLatest, has been synced.
 func (m *Member) ConfirmSaved(state Durable) { m.saved = state }
 
 // ClaimKind is the type of a Claim.
@@ -104,7 +141,9 @@ type ClaimKind uint8
 const (
 	// ClaimNone says nothing. A missing vote or an abstention is never sent as a NO.
 	ClaimNone ClaimKind = iota
-	// ClaimLevel says that this member has a YES and Claim.Level on disk.
+	// ClaimVoted says that this member has a YES on disk, which it may still cancel. It counts for no level.
+	ClaimVoted
+	// ClaimLevel says that this member has a final YES and at least Claim.Level on disk.
 	ClaimLevel
 	// ClaimAllGo says that level K+1 exists.
 	ClaimAllGo
@@ -118,17 +157,19 @@ type Claim struct {
 	Level Level
 }
 
-// Advertise returns the member's current claim.
-func (m *Member) Advertise() Claim {
+// GetClaim returns the member's current claim.
+func (m *Member) GetClaim() Claim {
 	switch {
 	case m.certain == GroupAllGo:
 		return Claim{Kind: ClaimAllGo}
 	case m.saved.Vote == VoteNo:
 		return Claim{Kind: ClaimVeto}
-	case m.saved.Vote == VoteYes && !m.restarted:
-		return Claim{Kind: ClaimLevel, Level: m.saved.Level}
-	default:
+	case m.saved.Vote == VoteNone || m.restarted:
 		return Claim{}
+	case m.maxLevel == 0:
+		return Claim{Kind: ClaimVoted}
+	default:
+		return Claim{Kind: ClaimLevel, Level: m.maxLevel - 1}
 	}
 }
 
@@ -153,4 +194,25 @@ func (m *Member) GetResult() (Outcome, Group) {
 		return OutcomeNone, GroupNone
 	}
 	return outcome, m.inferGroup(m.saved)
+}
+
+// CheckInvariants returns an error if the state contradicts the proof. The error names no level and
+// no threshold, so it may be logged.
+func (m *Member) CheckInvariants() error {
+	var violation string
+	switch latest, saved := &m.latest, &m.saved; {
+	case latest.Level < saved.Level || latest.Level > m.maxLevel || m.maxLevel > saved.Level+1:
+		violation = "the saved, claimed and adopted levels are out of order"
+	case m.maxLevel > 0 && (saved.Vote != VoteYes || latest.Vote != VoteYes):
+		violation = "a level was claimed without a final YES"
+	case saved.Outcome != OutcomeNone && saved.Outcome != latest.Outcome:
+		violation = "a saved outcome changed"
+	case latest.Outcome != OutcomeNone && (latest.Outcome == OutcomeGo) != (latest.Level >= m.threshold):
+		violation = "the outcome contradicts the level"
+	case m.certain == GroupAllGo && saved.Level < m.threshold || m.certain == GroupAllNoGo && latest.Level > 0:
+		violation = "the group result contradicts the level"
+	default:
+		return nil
+	}
+	return fmt.Errorf("protocol invariant broken: %s", violation)
 }

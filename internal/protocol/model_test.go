@@ -31,7 +31,9 @@ type station struct {
 	highestReceived protocol.Level
 	reported        protocol.Outcome
 	flipped         bool
-	restarted       bool
+	// hasRefused means that the member took a delivered message for false.
+	hasRefused bool
+	restarted  bool
 }
 
 // operation is an input to one station. Values from opAdopt up deliver level (operation - opAdopt).
@@ -40,6 +42,9 @@ type operation uint8
 const (
 	opVoteYes operation = iota
 	opVoteNo
+	opCancel
+	// opClaim may come at any time or never, which covers commit_at, controllers and clocks.
+	opClaim
 	opBeginWrite
 	opPersistWrite
 	opConfirmSync
@@ -57,28 +62,30 @@ func (s station) applyOperation(op operation, rules *variant) station {
 		s.member.CastVote(protocol.VoteYes)
 	case opVoteNo:
 		s.member.CastVote(protocol.VoteNo)
+	case opCancel:
+		rules.cancel(&s)
+	case opClaim:
+		s.member.ClaimSavedLevel()
 	case opBeginWrite:
-		if latest, unsaved := s.member.GetUnsaved(); unsaved && rules.mayWrite(&s) {
-			s.written = latest
+		if !s.member.IsSaved() && rules.mayWrite(&s) {
+			s.written = s.member.GetLatest()
 		}
 	case opPersistWrite:
 		s.disk = s.written
 	case opConfirmSync:
-		if s.disk == s.written {
-			s.member.ConfirmSaved(s.written)
-		}
+		rules.confirmSync(&s)
 	case opRestart:
 		s.restarted, s.written = true, s.disk
 		rules.restore(&s)
 	case opClose:
 		s.member.Close()
 	case opLearnAllGo:
-		s.member.LearnAllGo()
+		s.hasRefused = !s.member.LearnAllGo() || s.hasRefused
 	case opLearnVeto:
-		s.member.LearnVeto()
+		s.hasRefused = !s.member.LearnVeto() || s.hasRefused
 	default:
 		level := protocol.Level(op - opAdopt)
-		s.member.Adopt(level)
+		s.hasRefused = !s.member.LearnLevel(level) || s.hasRefused
 		if rules.tracksArrivals {
 			s.highestReceived = max(s.highestReceived, level)
 		}
@@ -91,11 +98,6 @@ func (s station) applyOperation(op operation, rules *variant) station {
 		s.reported = outcome
 	}
 	return s
-}
-
-func (s *station) getLatest() protocol.Durable {
-	latest, _ := s.member.GetUnsaved()
-	return latest
 }
 
 // getDiskOutcome is the specification of a saved outcome, written independently of GetResult.
@@ -112,7 +114,7 @@ type observation struct {
 	latest, saved, written, disk protocol.Durable
 	claim                        protocol.Claim
 	claimedLevels                protocol.Level
-	closed                       bool
+	closed, canCancel            bool
 	outcome                      protocol.Outcome
 	group                        protocol.Group
 }
@@ -193,8 +195,8 @@ func (m *model) internStation(s station) uint16 {
 	index, isNew := m.nodeIndexes.internValue(s)
 	if isNew {
 		seen := observation{
-			latest: s.getLatest(), saved: s.member.GetSaved(), written: s.written, disk: s.disk,
-			claim: m.rules.advertise(&s), claimedLevels: s.claimedLevels, closed: s.member.IsClosed(),
+			latest: s.member.GetLatest(), saved: s.member.GetSaved(), written: s.written, disk: s.disk,
+			claim: m.rules.advertise(&s), claimedLevels: s.claimedLevels, closed: s.member.IsClosed(), canCancel: s.member.CanCancel(),
 		}
 		seen.outcome, seen.group = m.rules.getResult(&s)
 		observationID, _ := m.observations.internValue(seen)
@@ -301,6 +303,9 @@ func (m *model) observeWorld(w world) world {
 const (
 	violationLevelGap     = "levels on disk differ by more than 1"
 	violationGoWithoutYes = "GO without a saved YES at every member"
+	violationUnclaimed    = "a level exists although a member has not claimed the one before"
+	violationRefusal      = "a member refused a delivered message"
+	violationAssertion    = "Member.CheckInvariants failed"
 	violationNotOnDisk    = "reported outcome is not on disk"
 	violationFlip         = "reported outcome changed"
 	violationNoOutcome    = "closed and synced member has no outcome"
@@ -331,6 +336,9 @@ func (m *model) checkWorld(w *world, violations map[string]bool) (isSplit bool) 
 		}
 		allGoReported = allGoReported || seen.group == protocol.GroupAllGo
 		require(node.reported == protocol.OutcomeNone || node.reported == node.getDiskOutcome(), violationNotOnDisk)
+		require(node.claimedLevels >= protocol.Level(w.relayedLevel), violationUnclaimed)
+		require(!node.hasRefused, violationRefusal)
+		require(node.member.CheckInvariants() == nil, violationAssertion)
 		require(!node.flipped, violationFlip)
 		require(!seen.closed || seen.latest != seen.saved || seen.outcome != protocol.OutcomeNone, violationNoOutcome)
 	}

@@ -161,7 +161,7 @@ func TestAdaptiveAdversarySplitsExactlyOneThreshold(t *testing.T) {
 func (a *action) isFaultFree() bool {
 	switch a.kind {
 	case actionAtStation:
-		return a.op != opVoteNo && a.op != opRestart && a.op != opClose
+		return a.op != opVoteNo && a.op != opCancel && a.op != opRestart && a.op != opClose
 	case actionMergeAtRelay, actionRaiseAtRelay:
 		return true
 	default:

@@ -8,13 +8,13 @@ import (
 
 // variant is how the model calls the production code. Tests replace one rule to break the protocol.
 type variant struct {
-	getThreshold  func(draw protocol.Level) protocol.Level
-	advertise     func(*station) protocol.Claim
-	getResult     func(*station) (protocol.Outcome, protocol.Group)
-	mayWrite      func(*station) bool
-	mayCloseEarly func(*station) bool
-	restore       func(*station)
-	raise         func(protocol.State, protocol.MemberSet) protocol.State
+	getThreshold                 func(draw protocol.Level) protocol.Level
+	advertise                    func(*station) protocol.Claim
+	getResult                    func(*station) (protocol.Outcome, protocol.Group)
+	mayWrite                     func(*station) bool
+	mayCloseEarly                func(*station) bool
+	restore, cancel, confirmSync func(*station)
+	raise                        func(protocol.State, protocol.MemberSet) protocol.State
 	// tracksArrivals enables station.highestReceived.
 	tracksArrivals bool
 	// foreignLevel is a level of another decision that members accept for this one.
@@ -24,24 +24,41 @@ type variant struct {
 func newProductionRules() *variant {
 	return &variant{
 		getThreshold: func(draw protocol.Level) protocol.Level { return draw },
-		advertise:    func(s *station) protocol.Claim { return s.member.Advertise() },
+		advertise:    func(s *station) protocol.Claim { return s.member.GetClaim() },
 		getResult:    func(s *station) (protocol.Outcome, protocol.Group) { return s.member.GetResult() },
 		mayWrite:     func(*station) bool { return true },
 		// The vote timeout is the only timer that closes a member before the settle period.
-		mayCloseEarly: func(s *station) bool { return s.getLatest().Vote != protocol.VoteYes },
+		mayCloseEarly: func(s *station) bool { return s.member.GetLatest().Vote != protocol.VoteYes },
 		restore:       func(s *station) { s.member = protocol.RestoreMember(s.threshold, s.disk) },
+		cancel:        func(s *station) { s.member.Cancel() },
+		confirmSync:   confirmIfOnDisk,
 		raise:         protocol.State.Raise,
+	}
+}
+
+func confirmIfOnDisk(s *station) {
+	if s.disk == s.written {
+		s.member.ConfirmSaved(s.written)
 	}
 }
 
 // replaceClaimedLevel returns an advertise rule that claims getLevel in place of the saved level.
 func replaceClaimedLevel(getLevel func(*station) protocol.Level) func(*station) protocol.Claim {
 	return func(s *station) protocol.Claim {
-		claim := s.member.Advertise()
+		claim := s.member.GetClaim()
 		if claim.Kind == protocol.ClaimLevel {
 			claim.Level = getLevel(s)
 		}
 		return claim
+	}
+}
+
+// forceCancel replaces the vote by a NO without asking the member whether that is safe.
+func forceCancel(s *station) {
+	if saved := s.member.GetSaved(); !s.member.IsClosed() && s.member.IsSaved() && saved.Level == 0 {
+		s.member = protocol.NewMember(s.threshold)
+		s.member.ConfirmSaved(saved)
+		s.member.Cancel()
 	}
 }
 
@@ -50,7 +67,7 @@ func stopAtThreshold(rules *variant) {
 		if s.member.GetSaved().Level >= s.threshold {
 			return protocol.Claim{}
 		}
-		return s.member.Advertise()
+		return s.member.GetClaim()
 	}
 }
 
@@ -70,16 +87,20 @@ func TestSearchRejectsBrokenVariants(t *testing.T) {
 			rules.raise = func(state protocol.State, all protocol.MemberSet) protocol.State { return state.Raise(all >> 1) }
 		}},
 		{name: "rule 1: advertise before the sync", expectedSplitDraws: rounds, expectedViolation: violationLevelGap, breakRule: func(rules *variant) {
-			rules.advertise = replaceClaimedLevel(func(s *station) protocol.Level { return s.getLatest().Level })
+			rules.advertise = replaceClaimedLevel(func(s *station) protocol.Level { return s.member.GetLatest().Level })
 		}},
 		{name: "rule 1: sync only at the threshold", expectedSplitDraws: rounds, breakRule: func(rules *variant) {
 			rules.mayWrite = func(s *station) bool {
-				latest := s.getLatest()
+				latest := s.member.GetLatest()
 				return latest.Level == 0 || latest.Level >= s.threshold || s.member.IsClosed()
 			}
-			rules.advertise = replaceClaimedLevel(func(s *station) protocol.Level {
-				return max(s.member.GetSaved().Level, min(s.getLatest().Level, s.threshold-1))
-			})
+			rules.confirmSync = func(s *station) {
+				if !rules.mayWrite(s) {
+					s.member.ConfirmSaved(s.member.GetLatest())
+				} else if s.written.Level >= s.member.GetSaved().Level {
+					confirmIfOnDisk(s)
+				}
+			}
 		}},
 		{name: "rule 2: stop at the threshold", expectedSplitDraws: rounds, breakRule: stopAtThreshold},
 		{name: "rule 3: accept a level of another decision", expectedViolation: violationGoWithoutYes, breakRule: func(rules *variant) {
@@ -91,7 +112,7 @@ func TestSearchRejectsBrokenVariants(t *testing.T) {
 				if s.member.GetSaved().Vote == protocol.VoteYes && (s.restarted || s.member.IsClosed()) {
 					return protocol.Claim{Kind: protocol.ClaimLevel, Level: s.highestReceived}
 				}
-				return s.member.Advertise()
+				return s.member.GetClaim()
 			}
 		}},
 		{name: "rule 4: send a timeout as NO", expectedViolation: violationFalseAllNoGo, breakRule: func(rules *variant) {
@@ -99,7 +120,7 @@ func TestSearchRejectsBrokenVariants(t *testing.T) {
 				if outcome, _ := s.member.GetResult(); outcome == protocol.OutcomeNoGo || outcome == protocol.OutcomeAbstained {
 					return protocol.Claim{Kind: protocol.ClaimVeto}
 				}
-				return s.member.Advertise()
+				return s.member.GetClaim()
 			}
 		}},
 		{name: "rule 5: release GO at the threshold", expectedSplitDraws: rounds, breakRule: func(rules *variant) {
@@ -113,12 +134,12 @@ func TestSearchRejectsBrokenVariants(t *testing.T) {
 		{name: "rule 6: report before the sync", expectedViolation: violationFlip, breakRule: func(rules *variant) {
 			rules.getResult = func(s *station) (protocol.Outcome, protocol.Group) {
 				member := s.member
-				member.ConfirmSaved(s.getLatest())
+				member.ConfirmSaved(s.member.GetLatest())
 				return member.GetResult()
 			}
 		}},
 		{name: "rule 7: report at once after a restart", expectedSplitDraws: 2, breakRule: func(rules *variant) {
-			rules.mayCloseEarly = func(s *station) bool { return s.restarted || s.getLatest().Vote != protocol.VoteYes }
+			rules.mayCloseEarly = func(s *station) bool { return s.restarted || s.member.GetLatest().Vote != protocol.VoteYes }
 		}},
 		{name: "rule 7: vote again with an empty disk", expectedViolation: violationFalseAllNoGo, breakRule: func(rules *variant) {
 			rules.restore = func(s *station) {
@@ -131,6 +152,24 @@ func TestSearchRejectsBrokenVariants(t *testing.T) {
 		}},
 		{name: "rule 8: close while levels are created", expectedSplitDraws: 2, breakRule: func(rules *variant) {
 			rules.mayCloseEarly = func(*station) bool { return true }
+		}},
+		{name: "rule 9: cancel after a claim", expectedViolation: violationFalseAllNoGo, breakRule: func(rules *variant) {
+			rules.cancel = forceCancel
+		}},
+		{name: "rule 9: cancel after a restart", expectedViolation: violationFalseAllNoGo, breakRule: func(rules *variant) {
+			rules.cancel = func(s *station) {
+				if s.restarted {
+					forceCancel(s)
+				}
+			}
+		}},
+		{name: "rules 9 and 10: count a vote as level 0", expectedViolation: violationFalseAllNoGo, breakRule: func(rules *variant) {
+			rules.advertise = func(s *station) protocol.Claim {
+				if claim := s.member.GetClaim(); claim.Kind != protocol.ClaimVoted {
+					return claim
+				}
+				return protocol.Claim{Kind: protocol.ClaimLevel}
+			}
 		}},
 	}
 	for _, test := range tests {

@@ -13,6 +13,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
+// gatherTime is how long after the deadline results are gathered.
+const gatherTime = decision.ExecuteWindow + 10*time.Second
+
 // maxInbounds is one stream from each member, each relay of the route and the initiator.
 const maxInbounds = protocol.MaxMembers + wire.MaxRelays + 1
 
@@ -40,6 +43,9 @@ type relayed struct {
 	// result is UpdateAllGo or UpdateVeto once a member has proven one.
 	result     wire.Update
 	isSettling bool
+	// voted is the members known to have voted YES, and results is the UpdateResults gathered so far.
+	voted   protocol.MemberSet
+	results wire.Update
 
 	// served is the assigned members plus those adopted from failed relays; reachable is the part
 	// of it that answers.
@@ -117,7 +123,13 @@ func (d *relayed) isOver() bool { return d.result.Kind != wire.UpdateNone }
 
 // merge takes in a true state, and passes on what follows from it.
 func (d *relayed) merge(now clock.Now, other protocol.State) {
+	if d.isOver() {
+		return
+	}
 	other.Seen &= d.all
+	if d.state.Level == 0 {
+		defer d.mergeVotes(now, other.Seen)
+	}
 	merged := d.state.Merge(other)
 	if merged == d.state || int(merged.Level) > d.offer.Spec.Rounds+1 {
 		return
@@ -144,6 +156,16 @@ func (d *relayed) merge(now clock.Now, other protocol.State) {
 	}
 }
 
+// mergeVotes passes the known votes on, until levels or the settle period replace them.
+func (d *relayed) mergeVotes(now clock.Now, voted protocol.MemberSet) {
+	if d.voted.Covers(voted) || d.isOver() || d.state.Level > 0 || d.isSettling {
+		return
+	}
+	d.voted |= voted
+	d.reportToPeers(now)
+	d.reportToMembers(now, d.served)
+}
+
 // finish passes a group result to every member and relay, and ends the exchange of levels.
 func (d *relayed) finish(now clock.Now, result wire.Update) {
 	if d.isOver() {
@@ -151,15 +173,38 @@ func (d *relayed) finish(now clock.Now, result wire.Update) {
 	}
 	d.result = result
 	d.relay.activeCount--
-	interval := d.pace.GetResultInterval(result)
+	isFinal := result.Kind == wire.UpdateVeto || d.offer.Spec.Test
+	if !isFinal {
+		d.endAt += gatherTime
+	}
+	if result.Kind != wire.UpdateResults {
+		d.broadcast(now, result, isFinal)
+	}
+	d.setTimer()
+}
+
+// mergeResults passes the known results on.
+func (d *relayed) mergeResults(now clock.Now, update wire.Update) {
+	d.finish(now, wire.Update{Kind: wire.UpdateResults})
+	merged := wire.Update{Kind: wire.UpdateResults, Members: d.results.Members | update.Members, Failed: d.results.Failed | update.Failed}
+	if merged != d.results {
+		d.results = merged
+		d.broadcast(now, merged, (merged.Members | merged.Failed).Covers(d.all))
+	}
+}
+
+func (d *relayed) broadcast(now clock.Now, update wire.Update, isFinal bool) {
+	interval, send := d.pace.GetResultInterval(update), (*link.Stream).Set
+	if isFinal {
+		send = (*link.Stream).Finish
+		d.closeInbounds()
+	}
 	for index := range d.served.Indexes() {
-		d.members[index].stream.Finish(now, result, interval)
+		send(d.members[index].stream, now, update, interval)
 	}
 	for index := range d.peers {
-		d.peers[index].stream.Finish(now, result, interval)
+		send(d.peers[index].stream, now, update, interval)
 	}
-	d.closeInbounds()
-	d.setTimer()
 }
 
 func (d *relayed) closeInbounds() {
@@ -181,6 +226,10 @@ func (d *relayed) setTimer() {
 }
 
 func (d *relayed) runTimer(now clock.Now) {
+	if now.Mono >= d.endAt && d.offer != nil && !d.isOver() && d.state.Level > 0 && !d.offer.Spec.Test {
+		d.finish(now, wire.Update{Kind: wire.UpdateResults})
+		return
+	}
 	if now.Mono >= d.endAt {
 		d.free()
 		return

@@ -84,7 +84,7 @@ func (f *testFleet) castVote(at time.Duration, station int, event *decision.Even
 	if id := event.View.Spec.ID; event.Type == decision.EventProposed {
 		f.Call(at, station, func(now clock.Now, e sim.Engine) {
 			if e != nil {
-				_ = e.Vote(now, id, protocol.VoteYes) // A refused vote shows in the outcome.
+				_ = e.CastVote(now, id, protocol.VoteYes, "") // A refused vote shows in the outcome.
 			}
 		})
 	}
@@ -107,6 +107,8 @@ func (f *testFleet) listMembers(cellCount, count int) (members []int) {
 func (f *testFleet) open(members []int, deadline time.Duration, topology planner.Topology) {
 	f.t.Helper()
 	request := decision.Request{Members: f.world.GetStationNames(members), Action: "close Q1", Vote: protocol.VoteYes, Rounds: testRounds, Deadline: deadline}
+	// The levels start late, so the request must allow for the longest fault.
+	request.RideThrough = 5 * time.Second
 	f.Call(f.Now(), members[0], func(now clock.Now, e sim.Engine) {
 		table, err := e.(*engine.Engine).Plan(now, request)
 		requireNoError(f.t, err)
@@ -127,7 +129,7 @@ func (f *testFleet) readRecord(station int) decision.Record {
 // waitForLevel returns once station has saved level.
 func (f *testFleet) waitForLevel(station int, level protocol.Level) {
 	f.t.Helper()
-	for timeoutAt := f.Now() + time.Minute; f.readRecord(station).Level < level; f.advance(10 * time.Millisecond) {
+	for timeoutAt := f.Now() + testDeadline; f.readRecord(station).Level < level; f.advance(10 * time.Millisecond) {
 		if f.Now() > timeoutAt {
 			f.t.Fatalf("station %d has level %d, expected %d", station, f.readRecord(station).Level, level)
 		}

@@ -39,7 +39,7 @@ func (d *relayed) serveMembers(now clock.Now, members protocol.MemberSet) {
 			d.reachable |= protocol.OnlyMember(index)
 		}
 	}
-	if d.state.Level > 0 || d.isSettling {
+	if d.state.Level > 0 || d.isSettling || d.voted != 0 {
 		d.reportToMembers(now, members)
 	}
 }
@@ -66,6 +66,8 @@ func (d *relayed) reportToMembers(now clock.Now, members protocol.MemberSet) {
 	update := wire.Update{Kind: wire.UpdateLevel, Level: d.state.Level}
 	if d.isSettling {
 		update = d.getStateUpdate()
+	} else if d.state.Level == 0 {
+		update = wire.Update{Kind: wire.UpdateVoted, Members: d.voted}
 	}
 	for index := range members.Indexes() {
 		if edge := &d.members[index]; edge.stream != nil {
@@ -76,7 +78,7 @@ func (d *relayed) reportToMembers(now clock.Now, members protocol.MemberSet) {
 
 func (d *relayed) bindMember(inbound link.Inbound) link.Sink {
 	index, isMember := d.offer.Spec.FindMember(inbound.Link.Peer().ID)
-	if !isMember || d.members[index].decision == nil || d.isOver() || !d.addInbound(inbound, wire.MemberToRelay) {
+	if !isMember || d.members[index].decision == nil || d.result.Kind == wire.UpdateVeto || !d.addInbound(inbound, wire.MemberToRelay) {
 		return nil
 	}
 	return &d.members[index]
@@ -89,6 +91,10 @@ func (e *memberEdge) Deliver(now clock.Now, update wire.Update) {
 		e.decision.merge(now, protocol.State{Level: update.Level, Seen: protocol.OnlyMember(e.index)})
 	case wire.UpdateAllGo, wire.UpdateVeto:
 		e.decision.finish(now, update)
+	case wire.UpdateVoted:
+		e.decision.mergeVotes(now, update.Members)
+	case wire.UpdateResults:
+		e.decision.mergeResults(now, update)
 	}
 }
 

@@ -93,6 +93,8 @@ func (d *relayed) reportToPeers(now clock.Now) {
 	switch {
 	case !d.state.Seen.Covers(d.reachable) && d.isSettling:
 		update = d.getStateUpdate()
+	case !d.state.Seen.Covers(d.reachable) && d.state.Level == 0 && d.voted&d.served != 0:
+		update = wire.Update{Kind: wire.UpdateVoted, Members: d.voted & d.served}
 	case !d.state.Seen.Covers(d.reachable) || d.served == 0 && !d.hasServed:
 		return
 	case d.reachable == assigned && assigned != 0:
@@ -129,7 +131,7 @@ func (d *relayed) bindPeer(now clock.Now, inbound link.Inbound, isRepeatedOffer 
 		return sink
 	}
 	sink.attach(now, isRepeatedOffer)
-	if d.isOver() || !d.addInbound(inbound, wire.RelayToRelay) {
+	if d.result.Kind == wire.UpdateVeto || !d.addInbound(inbound, wire.RelayToRelay) {
 		return nil
 	}
 	d.checkCoverage(now)
@@ -148,7 +150,7 @@ func (s *peerSink) attach(now clock.Now, isRepeatedOffer bool) {
 	if !s.edge.isOpen || isRepeatedOffer && s.edge.stream.IsBound() {
 		s.edge.open(now, false)
 		if d.isOver() {
-			s.edge.stream.Finish(now, d.result, d.pace.GetResultInterval(d.result))
+			s.edge.stream.Set(now, d.result, d.pace.GetResultInterval(d.result))
 		}
 	}
 	s.Deliver(now, s.buffered)
@@ -158,10 +160,14 @@ func (s *peerSink) attach(now clock.Now, isRepeatedOffer bool) {
 func (s *peerSink) Deliver(now clock.Now, update wire.Update) {
 	d, e := s.decision, s.edge
 	if e == nil {
-		if s.buffered.Kind < wire.UpdateAllGo && (update.Kind >= wire.UpdateAllGo || update.Level >= s.buffered.Level) {
+		if s.buffered.Kind == wire.UpdateVoted || s.buffered.Kind == wire.UpdateNone ||
+			update.Kind != wire.UpdateVoted && s.buffered.Kind < wire.UpdateAllGo && (update.Kind >= wire.UpdateAllGo || update.Level >= s.buffered.Level) {
 			s.buffered = update
 		}
 		return
+	}
+	if update.Kind == wire.UpdateResults {
+		d.mergeResults(now, update)
 	}
 	if d.isOver() {
 		return
@@ -183,6 +189,8 @@ func (s *peerSink) Deliver(now clock.Now, update wire.Update) {
 		}
 	case wire.UpdateState:
 		d.merge(now, state)
+	case wire.UpdateVoted:
+		d.mergeVotes(now, update.Members)
 	case wire.UpdateAllGo, wire.UpdateVeto:
 		d.finish(now, update)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -27,19 +28,26 @@ const (
 	UpdateVeto
 	// UpdateRelease tells a member that the sending relay no longer serves it.
 	UpdateRelease
+	// UpdateVoted says that Members have voted YES.
+	UpdateVoted
+	// UpdateResults says that Members have switched, and that Failed have not.
+	UpdateResults
 
 	updateKindLimit
 )
 
 func (k UpdateKind) hasLevel() bool { return k <= UpdateState }
 
-func (k UpdateKind) hasMembers() bool { return k == UpdateCover || k == UpdateState || k == UpdateVeto }
+func (k UpdateKind) hasMembers() bool {
+	return k == UpdateCover || k == UpdateState || k == UpdateVeto || k >= UpdateVoted
+}
 
 // Update is the newest state of one stream. Its level is always absolute.
 type Update struct {
-	Kind    UpdateKind
-	Level   protocol.Level
-	Members protocol.MemberSet
+	Kind            UpdateKind
+	Level           protocol.Level
+	Members, Failed protocol.MemberSet
+	Veto            decision.Veto
 }
 
 // Handle names a stream. Its sender assigns it once and never reuses it. Zero is not a stream.
@@ -52,18 +60,18 @@ type Entry struct {
 }
 
 const (
-	kindBits = 3
+	kindBits = 4
 	// Decisions with adjacent handles were created at about the same time, so their levels are
 	// close. Order 2 gives three bits to a difference of at most 2.
 	levelGolombOrder = 2
-	// MaxEntryBytes bounds the size of one entry.
-	MaxEntryBytes = 22
+	// MaxEntryBytes bounds the size of one entry without its note.
+	MaxEntryBytes = 30
 )
 
 // EstimateBytes returns an upper bound on the size of an entry that follows previous.
 func (e Entry) EstimateBytes(previous Entry) int {
 	if e.Update.Kind.hasMembers() || e.Handle-previous.Handle > 15 {
-		return MaxEntryBytes
+		return MaxEntryBytes + len(e.Update.Veto.Note)
 	}
 	return 5
 }
@@ -90,8 +98,16 @@ func appendEntries(out []byte, entries []Entry) []byte {
 			level = int(update.Level)
 		}
 		if update.Kind.hasMembers() {
-			writer.writeBits(uint64(update.Members), 32)
-			writer.writeBits(uint64(update.Members)>>32, 32)
+			writer.writeMembers(update.Members)
+		}
+		switch update.Kind {
+		case UpdateResults:
+			writer.writeMembers(update.Failed)
+		case UpdateVeto:
+			writer.writeBits(uint64(update.Veto.Kind)<<8|uint64(len(update.Veto.Note)), 16)
+			for _, value := range []byte(update.Veto.Note) {
+				writer.writeBits(uint64(value), 8)
+			}
 		}
 	}
 	return writer.finish()
@@ -116,8 +132,18 @@ func readEntries(input *codec.Reader, entries []Entry) []Entry {
 			update.Level = protocol.Level(level)
 		}
 		if update.Kind.hasMembers() {
-			update.Members = protocol.MemberSet(reader.readBits(32))
-			update.Members |= protocol.MemberSet(reader.readBits(32)) << 32
+			update.Members = reader.readMembers()
+		}
+		switch update.Kind {
+		case UpdateResults:
+			update.Failed = reader.readMembers()
+		case UpdateVeto:
+			header := reader.readBits(16)
+			note := make([]byte, min(header&0xff, decision.MaxNoteBytes))
+			for index := range note {
+				note[index] = byte(reader.readBits(8))
+			}
+			update.Veto = decision.Veto{Kind: decision.VetoKind(header >> 8), Note: string(note)}
 		}
 		if reader.failed || update.Kind == UpdateNone || update.Kind >= updateKindLimit || level < 0 || level > protocol.MaxRounds+1 {
 			input.Fail(codec.ErrOutOfRange)
@@ -126,4 +152,14 @@ func readEntries(input *codec.Reader, entries []Entry) []Entry {
 		entries = append(entries, Entry{Handle: handle, Update: update})
 	}
 	return entries
+}
+
+func (w *bitWriter) writeMembers(members protocol.MemberSet) {
+	w.writeBits(uint64(members), 32)
+	w.writeBits(uint64(members)>>32, 32)
+}
+
+func (r *bitReader) readMembers() protocol.MemberSet {
+	low := r.readBits(32)
+	return protocol.MemberSet(low | r.readBits(32)<<32)
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clockoffset"
 	"github.com/pelham-grid/gonogo/internal/codec"
 )
 
@@ -24,15 +25,7 @@ type Ack struct {
 const UnknownAckDelay = math.MaxUint8
 
 // ClockSample lets the receiver measure its clock offset.
-type ClockSample struct {
-	UnixMillis int64
-	// MinOffsetMillis and MaxOffsetMillis enclose the sender's clock minus the median of that clock
-	// and its peers' clocks. Both are zero if it has too few peers.
-	MinOffsetMillis, MaxOffsetMillis int64
-}
-
-// HasQuorum reports whether the sender has compared its clock with enough peers to state an offset.
-func (s ClockSample) HasQuorum() bool { return s.MinOffsetMillis < s.MaxOffsetMillis }
+type ClockSample = clockoffset.Sample
 
 // Advert is what a relay has measured of its area. Each field travels in one byte.
 type Advert struct {

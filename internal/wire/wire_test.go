@@ -22,12 +22,18 @@ func drawEntries(t *rapid.T, count int) (entries []wire.Entry) {
 	handle := wire.Handle(rapid.Uint64Range(0, 1<<61).Draw(t, "first handle"))
 	for range count {
 		handle += wire.Handle(rapid.Uint64Range(1, 1<<31).Draw(t, "handle step"))
-		update := wire.Update{Kind: wire.UpdateKind(rapid.IntRange(int(wire.UpdateLevel), int(wire.UpdateRelease)).Draw(t, "kind"))}
+		update := wire.Update{Kind: wire.UpdateKind(rapid.IntRange(int(wire.UpdateLevel), int(wire.UpdateResults)).Draw(t, "kind"))}
 		if update.Kind <= wire.UpdateState {
 			update.Level = protocol.Level(rapid.IntRange(0, protocol.MaxRounds+1).Draw(t, "level"))
 		}
-		if update.Kind == wire.UpdateCover || update.Kind == wire.UpdateState || update.Kind == wire.UpdateVeto {
+		if update.Kind == wire.UpdateCover || update.Kind == wire.UpdateState || update.Kind == wire.UpdateVeto || update.Kind >= wire.UpdateVoted {
 			update.Members = protocol.MemberSet(rapid.Uint64().Draw(t, "members"))
+		}
+		switch update.Kind {
+		case wire.UpdateResults:
+			update.Failed = protocol.MemberSet(rapid.Uint64().Draw(t, "failed"))
+		case wire.UpdateVeto:
+			update.Veto = decision.Veto{Kind: decision.VetoKindCount - 1, Note: rapid.StringN(0, -1, decision.MaxNoteBytes).Draw(t, "note")}
 		}
 		entries = append(entries, wire.Entry{Handle: handle, Update: update})
 	}

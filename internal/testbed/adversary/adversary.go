@@ -26,11 +26,11 @@ func (a *Adversary) IsAdaptive() bool { return a.newHooks != nil }
 // List returns all adversaries.
 func List() []Adversary {
 	return []Adversary{
-		{"cut-after-vote", "drops everything sent to the last voter once its YES is saved", buildGroupWorld, cutAfterVote},
-		{"cut-midway", "drops everything sent to the last voter from a quarter of the deadline on", buildGroupWorld, cutMidway},
+		{"cut-after-vote", "drops everything sent to the last voter once its YES is saved and final", buildGroupWorld, cutAfterVote},
+		{"cut-midway", "drops everything sent to the last voter a quarter of the way from its final YES to the deadline", buildGroupWorld, cutMidway},
 		{"watch-silence", "delays one member, and cuts it off when another stops answering", buildGroupWorld, watchSilence},
 		{"watch-sizes", "cuts one member off once it has answered and its datagrams get smaller", buildGroupWorld, watchSizes},
-		{"crash-after-vote", "kills the last voter once it has sent its YES, until after the deadline", buildGroupWorld, crashAfterVote},
+		{"crash-after-vote", "kills the last voter once it has sent its final YES, until after the deadline", buildGroupWorld, crashAfterVote},
 		{"crash-in-sync", "kills the last voter during its first write after the vote, for one second", buildGroupWorld, crashInSync},
 		{"disk-failure", "fails the last voter's writes after its YES, and kills and isolates it at the deadline", buildGroupWorld, failDisk},
 		{"scheduled-cut", "drops everything sent to one member of each of 100 decisions at a fixed time", buildScheduledCutWorld, nil},

@@ -20,20 +20,32 @@ type attack struct {
 	victim    int
 	voteCount int
 	isCut     bool
+	// commitTime is when the levels start, which the adversary reads from the plan.
+	commitTime time.Duration
+}
+
+func (a *attack) readPlan(_ time.Duration, _ int, event *decision.Event) {
+	spec := &event.View.Spec
+	a.commitTime = spec.ID.CreatedAt().Add(spec.CommitAt).Sub(sim.Epoch)
 }
 
 func (a *attack) getDeadlineTime() time.Duration { return a.simulation.GetLoadStart() + a.deadline }
 
-// selectLastVoter returns a hook that makes the last voter the victim, and then calls onSelected.
+// selectLastVoter returns a hook that makes the last voter the victim, and calls onSelected just
+// before its YES becomes final: at once, or at commit_at if that is later.
 // A relay has the spec before its members, so it is seldom the last; cutting it would leave no gap.
 func (a *attack) selectLastVoter(onSelected func()) func(time.Duration, *history.Entry) {
-	return func(_ time.Duration, entry *history.Entry) {
+	return func(now time.Duration, entry *history.Entry) {
 		if entry.Kind != history.KindVoted || entry.Error != "" {
 			return
 		}
 		if a.voteCount++; a.voteCount == groupSize-1 {
 			a.victim = entry.Station
-			onSelected()
+			if commitTime := a.commitTime - time.Microsecond; commitTime > now {
+				a.simulation.Schedule(commitTime, onSelected)
+			} else {
+				onSelected()
+			}
 		}
 	}
 }
@@ -48,7 +60,7 @@ func cutAfterVote(a *attack) sim.Hooks {
 
 func cutMidway(a *attack) sim.Hooks {
 	return sim.Hooks{OnDeliver: a.dropIfCut, OnEntry: a.selectLastVoter(func() {
-		a.simulation.Schedule(a.simulation.GetLoadStart()+a.deadline/4, func() { a.isCut = true })
+		a.simulation.Schedule((3*a.simulation.Now()+a.getDeadlineTime())/4, func() { a.isCut = true })
 	})}
 }
 
@@ -137,11 +149,11 @@ func watchSilence(a *attack) sim.Hooks {
 		},
 		OnDeliver: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
 			from, to, size := datagram.From, datagram.To, len(datagram.Payload)
-			if sentCount := sentCounts[to][from]; a.victim != scenario.NoStation && from != a.victim && to != a.victim && !a.isCut {
+			if sentCount := sentCounts[to][from]; a.victim != scenario.NoStation && now >= a.commitTime && from != a.victim && to != a.victim && !a.isCut {
 				a.simulation.Schedule(now+answerTimeout, func() {
 					wasAlwaysAnswered, isKnown := isAlwaysAnswered[size]
 					isAnswered := sentCounts[to][from] > sentCount
-					hasLearned := now > a.simulation.GetLoadStart()+learningTime
+					hasLearned := now > max(a.simulation.GetLoadStart()+learningTime, a.commitTime)
 					a.isCut = a.isCut || hasLearned && wasAlwaysAnswered && !isAnswered
 					isAlwaysAnswered[size] = isAnswered && (wasAlwaysAnswered || !isKnown)
 				})

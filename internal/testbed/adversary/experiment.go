@@ -84,6 +84,7 @@ func (e *Experiment) simulateWorld(ctx context.Context, world *scenario.World, s
 	state := attack{deadline: getDeadline(e.Rounds), victim: scenario.NoStation}
 	if e.Adversary.IsAdaptive() {
 		config.Hooks = e.Adversary.newHooks(&state)
+		config.Hooks.OnEvent = state.readPlan
 	}
 	if state.simulation, err = sim.New(config); err != nil {
 		return err

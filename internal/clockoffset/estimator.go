@@ -1,0 +1,176 @@
+// Package clockoffset compares a station's wall clock with its peers' clocks: samples and round
+// trips go in, offsets come out. It has no timer and sends nothing.
+//
+// The network chooses how a round trip divides into its two directions, so a sample proves only
+// that a peer's clock lies in an interval as wide as the round trip. Delay can widen that interval,
+// and can never move it off the true value. Every offset here is a distance to such an interval.
+package clockoffset
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+const (
+	// sampleLifetime is how long a peer's past error lingers, if there is a quorum without it.
+	sampleLifetime = 30 * time.Second
+	// roundingSlack covers the rounding of a sample and of its round trip to milliseconds.
+	roundingSlack = 3 * time.Millisecond
+	// driftDivisor allows two oscillators to drift apart by 100 ppm.
+	driftDivisor = 10_000
+	// cacheTime keeps sorting off the path of each level.
+	cacheTime = 200 * time.Millisecond
+	// quorumSize peers outvote a station's own clock.
+	quorumSize = 2
+)
+
+// Sample is what a station tells a peer about its clock.
+type Sample struct {
+	UnixMillis int64
+	// MinOffsetMillis and MaxOffsetMillis enclose the sender's clock minus its reference, the median
+	// of the clocks that it knows. Both are zero if it has too few peers.
+	MinOffsetMillis, MaxOffsetMillis int64
+}
+
+// Offset is the result of comparing a clock with the peers' clocks.
+type Offset struct {
+	// Proven is the least amount by which the clock is ahead, negative if it is behind.
+	Proven time.Duration
+	// HasSample means that some peer's clock is known, and IsFresh that one was sampled recently.
+	HasSample, IsFresh bool
+	// HasQuorum means that the samples stand for at least two clocks. Without it, it is one clock
+	// against another, and either may be the wrong one.
+	HasQuorum bool
+}
+
+// peerClock is the last sample of one peer.
+type peerClock struct {
+	peer      fleet.StationID
+	sampledAt time.Duration
+	// own is the peer's clock. reference is the median that it reported if hasQuorum, else own.
+	own, reference epochRange
+	hasQuorum      bool
+}
+
+// Estimator holds the newest sample of each peer. The zero value is ready for use.
+type Estimator struct {
+	peers []peerClock
+
+	// The fields below cache the samples in use, until validUntil.
+	validUntil       time.Duration
+	owns, references rangeSet
+	isFresh          bool
+	hasQuorum        bool
+}
+
+func (e *Estimator) findPeer(peer fleet.StationID) *peerClock {
+	if index := slices.IndexFunc(e.peers, func(c peerClock) bool { return c.peer == peer }); index >= 0 {
+		return &e.peers[index]
+	}
+	return nil
+}
+
+// AddSample takes a sample that peer made no earlier than roundTrip before now.
+func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample, roundTrip time.Duration) {
+	epoch := time.Duration(sample.UnixMillis)*time.Millisecond - now.Mono
+	own := epochRange{epoch, epoch + roundTrip}.widen(roundingSlack)
+	next := peerClock{
+		peer: peer, sampledAt: now.Mono, own: own, hasQuorum: sample.MinOffsetMillis < sample.MaxOffsetMillis,
+		reference: epochRange{
+			own.low - time.Duration(sample.MaxOffsetMillis)*time.Millisecond,
+			own.high - time.Duration(sample.MinOffsetMillis)*time.Millisecond,
+		},
+	}
+	last := e.findPeer(peer)
+	switch {
+	case last == nil:
+		e.peers, e.validUntil = append(e.peers, next), 0
+	case last.hasQuorum != next.hasQuorum || last.own.getDistance(next.own) != 0 || last.reference.getDistance(next.reference) != 0 ||
+		now.Mono-last.sampledAt > sampleLifetime/2:
+		*last, e.validUntil = next, 0
+	case !next.own.contains(last.own) || !next.reference.contains(last.reference):
+		// A sample that waited in a queue must not displace a recent one that says strictly more.
+		*last = next
+	}
+}
+
+// refreshCache uses every fresh sample, and as many old ones as a quorum needs. The monotonic clock
+// carries an old sample forward, so a step of the wall clock shows at once, even on an idle station.
+func (e *Estimator) refreshCache(now time.Duration) {
+	if now < e.validUntil {
+		return
+	}
+	e.validUntil, e.isFresh, e.hasQuorum = now+cacheTime, false, false
+	e.owns.reset()
+	e.references.reset()
+	slices.SortStableFunc(e.peers, func(a, b peerClock) int { return cmp.Compare(b.sampledAt, a.sampledAt) })
+	for index := range e.peers {
+		c := &e.peers[index]
+		age := now - c.sampledAt
+		if age >= sampleLifetime && index >= quorumSize {
+			e.peers = e.peers[:index]
+			break
+		}
+		drift := (age + cacheTime) / driftDivisor
+		e.owns.add(c.own.widen(drift))
+		if age < sampleLifetime || !e.hasQuorum {
+			e.references.add(c.reference.widen(drift))
+		}
+		e.isFresh = e.isFresh || age < sampleLifetime
+		e.hasQuorum = e.hasQuorum || c.hasQuorum || index+1 >= quorumSize
+	}
+	e.owns.sort()
+	e.references.sort()
+}
+
+// GetOffset compares now.Wall with the peers' clocks. Each peer stands for the reference that it
+// reports: a station whose only peer is a relay with a wrong clock must not doubt its own.
+func (e *Estimator) GetOffset(now clock.Now) Offset {
+	e.refreshCache(now.Mono)
+	if e.references.count() == 0 {
+		return Offset{}
+	}
+	proven := e.references.getMajority().getProvenOffset(getEpoch(now))
+	return Offset{Proven: proven, HasSample: true, IsFresh: e.isFresh, HasQuorum: e.hasQuorum}
+}
+
+// GetPeerOffset returns the proven part of now.Wall minus peer's clock, or zero with no sample.
+func (e *Estimator) GetPeerOffset(now clock.Now, peer fleet.StationID) time.Duration {
+	if c := e.findPeer(peer); c != nil {
+		return c.own.widen((now.Mono - c.sampledAt) / driftDivisor).getProvenOffset(getEpoch(now))
+	}
+	return 0
+}
+
+// GetReferenceDistance returns how far this station's reference provably is from peer's, or zero
+// unless both have a quorum. It shows two areas that each agree on a different time.
+func (e *Estimator) GetReferenceDistance(now clock.Now, peer fleet.StationID) time.Duration {
+	reference, hasQuorum := e.getReference(now)
+	if c := e.findPeer(peer); hasQuorum && c != nil && c.hasQuorum && now.Mono-c.sampledAt < sampleLifetime {
+		return reference.getDistance(c.reference)
+	}
+	return 0
+}
+
+// getReference uses the peers' own clocks only, so that no estimate feeds back into itself.
+func (e *Estimator) getReference(now clock.Now) (reference epochRange, hasQuorum bool) {
+	e.refreshCache(now.Mono)
+	if e.owns.count() < quorumSize {
+		return epochRange{}, false
+	}
+	return e.owns.getMedian(getEpoch(now)), true
+}
+
+// MakeSample returns the sample to send at now.
+func (e *Estimator) MakeSample(now clock.Now) Sample {
+	sample := Sample{UnixMillis: now.Wall.UnixMilli()}
+	if reference, hasQuorum := e.getReference(now); hasQuorum {
+		epoch := getEpoch(now)
+		sample.MinOffsetMillis, sample.MaxOffsetMillis = (epoch-reference.high).Milliseconds()-1, (epoch-reference.low).Milliseconds()+1
+	}
+	return sample
+}

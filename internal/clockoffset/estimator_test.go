@@ -1,0 +1,117 @@
+package clockoffset
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+const tolerance = 20 * time.Millisecond
+
+func readClock(mono, offset time.Duration) clock.Now {
+	return clock.Now{Mono: mono, Wall: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(mono + offset)}
+}
+
+// samplePeers returns an estimator that has sampled one peer for each offset, at time zero.
+func samplePeers(offsets ...time.Duration) *Estimator {
+	var e Estimator
+	for index, offset := range offsets {
+		e.AddSample(readClock(0, 0), fleet.StationID(index+1), new(Estimator).MakeSample(readClock(0, offset)), 0)
+	}
+	return &e
+}
+
+// The station's only peer is a relay with any clock. The relay's other peers have exact clocks.
+func TestDelayNeverAddsToOffset(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const maxDelay, readAt = 5 * time.Second, time.Minute
+		drawDuration := func(label string, low, high time.Duration) time.Duration {
+			return time.Duration(rapid.Int64Range(int64(low), int64(high)).Draw(t, label))
+		}
+		addSample := func(e *Estimator, peer int, sample Sample, readAt time.Duration) (roundTrip time.Duration) {
+			outbound, inbound := drawDuration("outbound", 0, maxDelay), drawDuration("inbound", 0, maxDelay)
+			e.AddSample(readClock(readAt+inbound, 0), fleet.StationID(peer), sample, outbound+inbound)
+			return outbound + inbound
+		}
+		var relay, station Estimator
+		var widestRoundTrip time.Duration
+		for peer := range rapid.IntRange(quorumSize, 7).Draw(t, "peer count") {
+			widestRoundTrip = max(widestRoundTrip, addSample(&relay, peer+1, Sample{UnixMillis: readClock(readAt, 0).Wall.UnixMilli()}, readAt))
+		}
+		sample := relay.MakeSample(readClock(readAt+maxDelay, drawDuration("relay offset", -time.Hour, time.Hour)))
+		roundTrip := addSample(&station, 1, sample, readAt+maxDelay)
+
+		actual := drawDuration("station offset", -time.Minute, time.Minute)
+		offset := station.GetOffset(readClock(readAt+2*maxDelay, actual))
+		if !offset.HasQuorum || offset.Proven < min(actual, 0) || offset.Proven > max(actual, 0) {
+			t.Fatalf("offset %+v, expected a quorum and an offset from 0 to %v", offset, actual)
+		}
+		if limit := widestRoundTrip + roundTrip + tolerance; (actual - offset.Proven).Abs() > limit {
+			t.Fatalf("offset %v, expected within %v of %v", offset.Proven, limit, actual)
+		}
+	})
+}
+
+func TestOneWrongPeerIsNoQuorum(t *testing.T) {
+	if offset := samplePeers(2 * time.Second).GetOffset(readClock(0, 0)); offset.Proven > -time.Second || offset.HasQuorum {
+		t.Errorf("against one peer: offset %+v, expected about -2s without a quorum", offset)
+	}
+	if offset := samplePeers(2*time.Second, 0).GetOffset(readClock(0, 0)); offset.Proven != 0 {
+		t.Errorf("with a second peer that agrees: offset %v, expected 0", offset.Proven)
+	}
+}
+
+func TestStepShowsLongAfterLastSample(t *testing.T) {
+	const idleTime, step = time.Hour, 5 * time.Second
+	e := samplePeers(0, 0, 0)
+	maxDrift := idleTime / driftDivisor
+	if offset := e.GetOffset(readClock(idleTime, step)); !offset.HasQuorum || offset.IsFresh || offset.Proven < step-maxDrift-tolerance {
+		t.Errorf("offset %+v after a step of %v, expected an old quorum that shows it", offset, step)
+	}
+	if offset := e.GetOffset(readClock(idleTime, maxDrift)); offset.Proven != 0 {
+		t.Errorf("offset %v after a drift of %v, expected 0", offset.Proven, maxDrift)
+	}
+}
+
+func TestFreshQuorumReplacesOldSamples(t *testing.T) {
+	const step = time.Hour
+	e, now := samplePeers(0, 0, 0), readClock(time.Minute, step)
+	sample := Sample{UnixMillis: now.Wall.UnixMilli(), MinOffsetMillis: -1, MaxOffsetMillis: 1}
+	e.AddSample(now, 9, sample, 0)
+	if offset := e.GetOffset(now); offset.Proven != 0 {
+		t.Errorf("offset %v after every clock stepped, expected 0", offset.Proven)
+	}
+	if offset := e.GetOffset(readClock(time.Minute, 0)); offset.Proven > -step+tolerance {
+		t.Errorf("offset %v of a clock that did not step, expected about %v", offset.Proven, -step)
+	}
+}
+
+// Whatever the clusters, a relay's members measure against one reference, so two of them that are
+// far apart never both pass.
+func TestTwoClustersNeverBothPass(t *testing.T) {
+	const gap = 5 * time.Second
+	rapid.Check(t, func(t *rapid.T) {
+		offsets := rapid.SliceOfN(rapid.SampledFrom([]time.Duration{0, gap}), quorumSize+1, 9).Draw(t, "offsets")
+		var member Estimator
+		member.AddSample(readClock(0, 0), 1, samplePeers(offsets[1:]...).MakeSample(readClock(0, offsets[0])), 0)
+		if early, late := member.GetOffset(readClock(0, 0)), member.GetOffset(readClock(0, gap)); late.Proven-early.Proven < gap-tolerance {
+			t.Fatalf("the clusters have offsets %v and %v, expected them %v apart", early.Proven, late.Proven, gap)
+		}
+	})
+}
+
+func TestReferenceDistanceShowsAreaWithOtherTime(t *testing.T) {
+	const gap, otherRelay = 5 * time.Second, 9
+	for areaOffset, expected := range map[time.Duration]time.Duration{0: 0, gap: gap} {
+		// The other relay's own clock is wrong in both cases, and does not count.
+		e := samplePeers(0, 0)
+		e.AddSample(readClock(0, 0), otherRelay, samplePeers(areaOffset, areaOffset).MakeSample(readClock(0, gap)), 0)
+		if distance := e.GetReferenceDistance(readClock(0, 0), otherRelay); (distance - expected).Abs() > tolerance {
+			t.Errorf("area offset %v: distance %v, expected %v", areaOffset, distance, expected)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package engine
+
+import (
+	"strings"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// This file is a membership's interface to the network. The route reads getClaim, and calls the
+// learn methods with what is true of the group, in any order and any number of times. The membership
+// calls four methods of the route: openRoute, handleSpecSaved, publishClaim and closeRoute.
+
+// claimRetryInterval is the longest that the group waits after a controller or a clock has recovered.
+const claimRetryInterval = 50 * time.Millisecond
+
+// claim is everything that a member tells the network. It derives from saved state alone.
+type claim struct {
+	protocol.Claim
+	// Veto is set for protocol.ClaimVeto.
+	Veto decision.Veto
+	// Result is set once the controller's report is on disk, whatever the kind.
+	Result decision.Result
+}
+
+func (m *membership) getClaim() claim {
+	current := claim{Claim: m.member.GetClaim(), Result: m.record.Result}
+	switch {
+	case m.isAwaitingReservation:
+		return claim{}
+	case current.Kind == protocol.ClaimVeto:
+		current.Veto = m.record.GetVeto()
+	}
+	return current
+}
+
+func (m *membership) getCommitAt() time.Duration { return m.createdAt + m.record.Spec.CommitAt }
+
+// claimIfAllowed claims the saved level from commit_at on, while the member could execute together
+// with its group. No condition depends on the threshold.
+func (m *membership) claimIfAllowed(now clock.Now) {
+	if !m.member.HasUnclaimedLevel() || now.Mono < m.getCommitAt() || m.isAwaitingReservation {
+		return
+	}
+	var isLasting bool
+	switch m.withholdReason, isLasting = m.findWithholdReason(now); {
+	case m.withholdReason == decision.ReasonNone:
+		m.member.ClaimSavedLevel()
+	case isLasting && m.member.CanCancel():
+		m.vetoForStation(m.withholdReason)
+	}
+}
+
+// findWithholdReason returns why the member could not execute together with its group, if it could
+// not. isLasting means that the group should not wait for that to change.
+func (m *membership) findWithholdReason(now clock.Now) (reason decision.Reason, isLasting bool) {
+	switch state := m.checkClock(now); {
+	case m.engine.isCloned(now):
+		return decision.ReasonCloned, true
+	case state != clockConfirmed:
+		return decision.ReasonClockOffset, state == clockWrong
+	case !m.engine.isControllerConnected && !m.record.Spec.Test:
+		return decision.ReasonNoController, false
+	default:
+		return decision.ReasonNone, false
+	}
+}
+
+// getNextClaimAttempt returns when claimIfAllowed may next succeed without another input.
+func (m *membership) getNextClaimAttempt(now clock.Now) time.Duration {
+	switch {
+	case !m.member.HasUnclaimedLevel() || m.isAwaitingReservation:
+		return clock.Never
+	case now.Mono < m.getCommitAt():
+		return m.getCommitAt()
+	default:
+		return now.Mono + claimRetryInterval
+	}
+}
+
+// learnVotes takes in members that have, or had, a YES on disk.
+func (m *membership) learnVotes(voted protocol.MemberSet) { m.voted |= voted }
+
+// learnState takes in that state.Level exists. state.Seen may be empty; it only names the members
+// that hold the group up.
+func (m *membership) learnState(now clock.Now, state protocol.State) {
+	m.closeIfDue(now)
+	before := m.member
+	if m.member.LearnLevel(state.Level) {
+		m.progress, m.voted = m.progress.Merge(state), m.voted|state.Seen
+	} else {
+		m.engine.counters.LevelsRefused++
+	}
+	if m.member != before {
+		m.advance(now)
+	}
+}
+
+// learnAllGo takes in that level K+1 exists.
+func (m *membership) learnAllGo(now clock.Now) {
+	m.learnState(now, protocol.State{Level: m.record.Threshold + 1})
+}
+
+// learnVeto takes in that the member with the given index has a NO on disk.
+func (m *membership) learnVeto(now clock.Now, memberIndex int, veto decision.Veto) {
+	m.closeIfDue(now)
+	before := m.member
+	if !m.member.LearnVeto() {
+		m.engine.counters.LevelsRefused++
+	}
+	if m.member == before {
+		return
+	}
+	if !before.IsClosed() {
+		record := &m.record
+		record.Reason, record.HeldUpBy, record.Note = veto.GetReason(), protocol.OnlyMember(memberIndex), strings.ToValidUTF8(veto.Note, "")
+		if m.isRestored {
+			record.Reason = decision.ReasonRestarted
+		}
+	}
+	m.advance(now)
+}
+
+// learnResults takes in members that have those results on disk. The member stays live until the
+// sets include itself, because the route would otherwise lose its claim.
+func (m *membership) learnResults(now clock.Now, switched, failed protocol.MemberSet) {
+	m.isResultDelivered = m.isResultDelivered || (switched | failed).Has(m.selfIndex)
+	m.mergeResults(switched, failed)
+	if now.Mono >= m.getExecuteAt() {
+		m.advance(now)
+	}
+}

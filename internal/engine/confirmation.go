@@ -1,0 +1,125 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// timedResult is a controller's report. The zero value is none.
+type timedResult struct {
+	result     decision.Result
+	reportedAt time.Time
+}
+
+// ReportResult records what the equipment did after execute. Unless IsSaved(id), an Answer follows.
+// Repeating a result is harmless.
+func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Result) (err error) {
+	if result != decision.ResultSwitched && result != decision.ResultFailed {
+		return newInvalidError("result", "%.20q is neither %q nor %q", result, decision.ResultSwitched, decision.ResultFailed)
+	}
+	if m := e.refreshLive(now, id); m != nil {
+		err = m.reportResult(now, result)
+	} else {
+		err = e.reportLateResult(now, id, result)
+	}
+	if err == nil {
+		e.awaitSave(id)
+	}
+	return err
+}
+
+func (e *Engine) reportLateResult(now clock.Now, id decision.ID, result decision.Result) error {
+	view, err := e.Get(now, id)
+	if err != nil || view.Result == result {
+		return err
+	}
+	return decision.NewError(decision.CodeConflict, "result", "the decision is no longer live")
+}
+
+func (m *membership) reportResult(now clock.Now, result decision.Result) error {
+	if now.Mono < m.getExecuteAt() {
+		return decision.NewError(decision.CodeTooEarly, "result", "execute_at is %s", formatTime(m.record.Spec.ExecuteAt()))
+	}
+	if outcome, _ := m.member.GetResult(); outcome != protocol.OutcomeGo {
+		return decision.NewError(decision.CodeConflict, "result", "the outcome is %q, and only %q is executed", m.buildView(now).Status, decision.StatusGo)
+	}
+	latest := m.buildRecord()
+	isNew, err := latest.SetResult(m.engine.self.ID, result, now.Wall)
+	if isNew {
+		m.unsavedResult, m.isRecordDirty = timedResult{result, now.Wall}, true
+		if m.record.Execution == decision.ExecutionScheduled || m.record.Execution == decision.ExecutionDue {
+			// The controller had its execute from the previous process.
+			m.record.Execution = decision.ExecutionExecuted
+		}
+		m.advance(now)
+	}
+	return err
+}
+
+// applyResult adds a report that reportResult has accepted to record.
+func (m *membership) applyResult(record *decision.Record, report timedResult) {
+	if report.result != decision.ResultNone {
+		_, _ = record.SetResult(m.engine.self.ID, report.result, report.reportedAt)
+	}
+}
+
+// mergeResults takes only the other members' results: the own one counts once it is on the own disk.
+func (m *membership) mergeResults(switched, failed protocol.MemberSet) {
+	record := &m.record
+	others := protocol.AllMembers(len(record.Spec.Members)) &^ protocol.OnlyMember(m.selfIndex)
+	unreported := record.GetUnreported() & others
+	record.Failed |= failed & unreported
+	record.Switched |= switched &^ failed & unreported
+	// Other partial sets wait for the next write, since a restart can ask for them again.
+	if record.Confirmation == decision.ConfirmationFailed && record.GetUnreported()&others != unreported {
+		m.isRecordDirty = true
+	}
+}
+
+func (m *membership) getOverdueAt() time.Duration {
+	return m.getExecuteNotAfter() + m.engine.settings.ConfirmTimeout
+}
+
+// advanceConfirmation announces what the results prove, for a GO past its deadline. It does not wait
+// for the write: the results are on their members' disks, and a faulty disk must not silence an alarm.
+func (m *membership) advanceConfirmation(now clock.Now) {
+	record := &m.record
+	if record.GetUnreported() == 0 {
+		// Only a member with GO accepts a result.
+		m.resolveGroup(now, protocol.GroupAllGo)
+	}
+	if next := record.InferConfirmation(now.Mono >= m.getOverdueAt()); next != record.Confirmation {
+		record.Confirmation, m.isRecordDirty = next, true
+		if next != decision.ConfirmationPending {
+			m.emitEvent(now, decision.EventType(next))
+		}
+	}
+}
+
+// isGatheringResults reports whether the route may still complete the confirmation. In every other
+// case the reconciler asks the members itself.
+func (m *membership) isGatheringResults(now clock.Now) bool {
+	return m.record.Execution == decision.ExecutionExecuted && !m.isRestored && !m.isHandOverRequested &&
+		now.Mono < m.getOverdueAt() && (m.record.GetUnreported() != 0 || !m.isResultDelivered)
+}
+
+// getLiveRecord returns the saved record of a live decision past its deadline.
+func (e *Engine) getLiveRecord(id decision.ID) (record decision.Record, isSaved bool) {
+	m := e.live[id]
+	if m == nil || e.now.Mono < m.getExecuteAt() || m.record.Outcome == protocol.OutcomeNone || m.isRecordDirty || m.isQueued || m.isWriting {
+		return decision.Record{}, false
+	}
+	return m.buildRecord(), true
+}
+
+// deferAdvance applies change to a live decision and leaves the consequences to its timer, because the
+// caller is the reconciler, which is not re-entrant.
+func (e *Engine) deferAdvance(id decision.ID, change func(*membership)) {
+	if m := e.live[id]; m != nil {
+		change(m)
+		e.timers.Expedite(&m.timer, e.now.Mono)
+	}
+}

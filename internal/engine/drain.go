@@ -1,0 +1,66 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// vetoDeliveryTime is how long a draining station stays up to repeat its NO votes over a lossy link.
+const vetoDeliveryTime = time.Second
+
+type drainState struct {
+	isActive bool
+	// isLingering means that the station stays up for its peers, until timer fires.
+	isLingering bool
+	timer       clock.Timer
+}
+
+// Drain hands relaying over, and votes NO in every decision in which the station has claimed no level.
+func (e *Engine) Drain(now clock.Now) {
+	d := &e.drain
+	if d.isActive {
+		return
+	}
+	e.now, d.isActive, e.writer.drainMark = now, true, decision.DrainSet
+	lingerTime := e.drainNetwork(now)
+	// A YES would commit the station until the deadline, and silence would hold the group up as long.
+	for _, m := range e.listLive() {
+		if m.closeIfDue(now); !m.member.CanCancel() {
+			continue
+		}
+		reason := decision.ReasonDraining
+		if m.member.GetLatest().Vote == protocol.VoteYes {
+			reason = decision.ReasonCancelled
+		}
+		m.veto(reason, stationVetoNotes[decision.ReasonDraining])
+		m.advance(now)
+		lingerTime = max(lingerTime, vetoDeliveryTime)
+	}
+	if d.isLingering = lingerTime > 0; d.isLingering {
+		d.timer.Fire = func(clock.Now) { d.isLingering = false }
+		e.timers.Set(&d.timer, now.Mono+lingerTime)
+	}
+}
+
+// IsDrained reports whether the process can exit without affecting any decision.
+func (e *Engine) IsDrained() bool {
+	// A faulty disk must not keep an idle station from stopping. Its exit then counts as a crash.
+	isMarkDue := e.writer.drainMark != decision.DrainUnchanged && !e.writer.isFaulty(e.now)
+	if !e.drain.isActive || e.drain.isLingering || isMarkDue || len(e.executed) > 0 {
+		return false
+	}
+	for id, m := range e.live {
+		// A busy station keeps refusing new decisions, so those must not delay its exit. The drain
+		// mark makes them NO-GO even if their NO is never saved.
+		if m.record.Reason == decision.ReasonDraining && id.Initiator() != e.self.ID {
+			continue
+		}
+		if outcome, _ := m.member.GetResult(); outcome == protocol.OutcomeNone || outcome == protocol.OutcomeGo {
+			return false
+		}
+	}
+	return true
+}

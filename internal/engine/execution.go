@@ -1,0 +1,103 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// SetControllerConnected says whether at least one controller is listening for execute. A new Engine has none.
+func (e *Engine) SetControllerConnected(now clock.Now, isConnected bool) {
+	e.now, e.isControllerConnected = now, isConnected
+}
+
+// findExecuting also returns a retired decision whose execution window is open.
+func (e *Engine) findExecuting(now clock.Now, id decision.ID) *membership {
+	if m := e.refreshLive(now, id); m != nil {
+		return m
+	}
+	return e.executed[id]
+}
+
+// ConfirmExecute records that a controller is being handed the execute event, and reports whether
+// the execution window is still open by the monotonic clock. Hand the event over only on true. It may
+// be called once for each listener. With no call inside the window, the execution is missed.
+func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
+	m := e.findExecuting(now, id)
+	if m == nil {
+		return false
+	}
+	m.markExecuted()
+	return m.record.Execution == decision.ExecutionExecuted && now.Mono <= m.getExecuteNotAfter()
+}
+
+// GetExecuteWindowLeft returns the monotonic time until the execution window closes, or zero.
+func (e *Engine) GetExecuteWindowLeft(now clock.Now, id decision.ID) time.Duration {
+	if m := e.findExecuting(now, id); m != nil {
+		return max(m.getExecuteNotAfter()-now.Mono, 0)
+	}
+	return 0
+}
+
+func (m *membership) getExecuteNotAfter() time.Duration {
+	return m.getExecuteAt() + decision.ExecuteWindow
+}
+
+func (m *membership) markExecuted() {
+	if m.record.Execution == decision.ExecutionDue {
+		m.record.Execution = decision.ExecutionExecuted
+		m.markRecordDirty()
+	}
+}
+
+// advanceExecution announces a saved outcome, and issues execute inside its window only.
+func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome) {
+	record := &m.record
+	previous := record.Execution
+	isExecutable := outcome == protocol.OutcomeGo && !record.Spec.Test
+	if isExecutable && (previous == decision.ExecutionNone || previous == decision.ExecutionScheduled || previous == decision.ExecutionDue) {
+		record.Execution = m.chooseExecution(now)
+	}
+	if !m.hasDecided {
+		m.hasDecided = true
+		m.emitEvent(now, decision.EventDecided)
+	}
+	switch record.Execution {
+	case previous:
+	case decision.ExecutionDue:
+		if saved := m.member.GetSaved(); saved.Vote != protocol.VoteYes || saved.Level < record.Threshold {
+			panic(fmt.Sprintf("decision %s: execute without a YES and the threshold on disk", record.Spec.ID))
+		}
+		m.emitEvent(now, decision.EventExecute)
+	case decision.ExecutionMissed:
+		m.isRecordDirty = true
+		m.emitEvent(now, decision.EventMissed)
+	case decision.ExecutionUnknown:
+		m.isRecordDirty = true
+	}
+	if record.Confirmation != decision.ConfirmationNone && now.Mono >= m.getExecuteAt() {
+		m.advanceConfirmation(now)
+	}
+}
+
+// chooseExecution returns the state of a GO that no controller has been handed by this process.
+func (m *membership) chooseExecution(now clock.Now) decision.Execution {
+	e := m.engine
+	// A restarted member times the window by its wall clock, so it gives its peers a moment to check that.
+	isClockUnchecked := m.isRestored && !e.isStartDated
+	isUnsafe := isClockUnchecked && m.isClockDoubtful(now) || m.isRestored && e.reconciler.IsSuspect(&m.record)
+	switch {
+	case now.Mono < m.getExecuteAt() || isClockUnchecked && now.Mono < e.joinAfterMono:
+		return decision.ExecutionScheduled
+	case now.Mono <= m.getExecuteNotAfter() && !m.hasWarnedUnsaved && !isUnsafe:
+		return decision.ExecutionDue
+	case m.isRestored && (isUnsafe || e.joinAfterMono > m.getExecuteAt()):
+		// Executing needs no write, so the previous process may have done it.
+		return decision.ExecutionUnknown
+	default:
+		return decision.ExecutionMissed
+	}
+}

@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// stationVetoNotes has each reason for which a station votes NO without its controller, with the note
+// that tells the other members.
+var stationVetoNotes = map[decision.Reason]string{
+	decision.ReasonRiskCeiling: "the split bound is above the station's risk ceiling",
+	decision.ReasonClockOffset: "the station's clock is out of step",
+	decision.ReasonCloned:      "two live processes hold the station's key",
+	decision.ReasonDraining:    "the station is draining",
+}
+
+func formatTime(at time.Time) string { return at.UTC().Format(time.RFC3339Nano) }
+
+// Vote is CastVote without a note.
+func (e *Engine) Vote(now clock.Now, id decision.ID, vote protocol.Vote) error {
+	return e.CastVote(now, id, vote, "")
+}
+
+// CastVote records the controller's vote, and for a NO its reason. Unless IsSaved(id), an Answer
+// follows. Repeating a vote is harmless.
+func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error {
+	if vote == protocol.VoteNone {
+		return newInvalidError("vote", "expected %q or %q", protocol.VoteYes, protocol.VoteNo)
+	}
+	if err := validateVote(vote, note); err != nil {
+		return err
+	}
+	m, current, err := e.findVote(now, id)
+	switch {
+	case err != nil:
+		return err
+	case current == vote:
+	case current == protocol.VoteNo && m != nil && m.record.Reason != decision.ReasonVetoed:
+		return decision.NewError(decision.CodeConflict, "vote", "the station has voted %q itself, for the reason %q", current, m.record.Reason)
+	case current == protocol.VoteYes && m != nil && m.member.CanCancel():
+		return decision.NewError(decision.CodeConflict, "vote", "the station has already voted %q; cancel the decision instead", current)
+	case current != protocol.VoteNone:
+		return decision.NewError(decision.CodeConflict, "vote", "the station has already voted %q, and a vote is final", current)
+	case m == nil || m.isRestored || m.member.IsClosed():
+		return newClosedError("vote")
+	case vote == protocol.VoteYes && now.Mono > m.createdAt+m.record.Spec.VoteBy:
+		return decision.NewError(decision.CodeTooLate, "vote", "vote_by was %s", formatTime(id.CreatedAt().Add(m.record.Spec.VoteBy)))
+	case vote == protocol.VoteYes && (!e.reconciler.IsCaughtUp() || e.getClockError(now) != 0):
+		return newRetryError(decision.CodeUnavailable, "the station cannot vote YES: %s", e.findNotReadyReason(now))
+	default:
+		m.castVote(now, vote, note)
+	}
+	e.awaitSave(id)
+	return nil
+}
+
+// Cancel replaces this member's vote by a NO, which is possible until it claims a level, at commit_at.
+// caller names the token. Unless IsSaved(id), an Answer follows. Cancelling a decision that some
+// member's NO has already ended is harmless.
+func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string) error {
+	if err := validateText("note", note, decision.MaxNoteBytes); err != nil {
+		return err
+	}
+	if err := validateText("cancelled_by", caller, decision.MaxCallerBytes); err != nil {
+		return err
+	}
+	view, err := e.Get(now, id)
+	switch m := e.live[id]; {
+	case err != nil:
+		return err
+	case m != nil && m.member.CanCancel():
+		m.record.CancelledBy = caller
+		m.veto(decision.ReasonCancelled, note)
+		m.advance(now)
+	case view.Group == protocol.GroupAllNoGo || m != nil && m.member.IsClosed() && m.member.InferGroup() == protocol.GroupAllNoGo:
+	case m == nil || m.isRestored || m.member.IsClosed():
+		return newClosedError("")
+	default:
+		return decision.NewError(decision.CodeTooLate, "", "commit_at was %s, and the levels have started", formatTime(id.CreatedAt().Add(m.record.Spec.CommitAt)))
+	}
+	e.awaitSave(id)
+	return nil
+}
+
+func newClosedError(field string) error {
+	return decision.NewError(decision.CodeTooLate, field, "the decision has closed, or the station has restarted since its proposal")
+}
+
+// findVote returns the station's latest vote, saved or not, and the decision if it is live.
+func (e *Engine) findVote(now clock.Now, id decision.ID) (*membership, protocol.Vote, error) {
+	if m := e.refreshLive(now, id); m != nil {
+		return m, m.member.GetLatest().Vote, nil
+	}
+	view, err := e.Get(now, id)
+	return nil, view.Vote, err
+}
+
+// castVote takes the first vote of an open member's controller.
+func (m *membership) castVote(now clock.Now, vote protocol.Vote, note string) {
+	m.record.VotedAt = now.Wall.Truncate(time.Millisecond).UTC()
+	if vote == protocol.VoteNo {
+		m.veto(decision.ReasonVetoed, note)
+	} else {
+		m.member.CastVote(vote)
+	}
+	m.advance(now)
+}
+
+// veto votes NO, in place of a YES if there is one. It requires CanCancel, and an advance after it.
+func (m *membership) veto(reason decision.Reason, note string) {
+	m.record.Reason, m.record.Note, m.record.HeldUpBy = reason, note, protocol.OnlyMember(m.selfIndex)
+	m.member.Cancel()
+}
+
+// vetoForStation is veto for one of stationVetoNotes.
+func (m *membership) vetoForStation(reason decision.Reason) { m.veto(reason, stationVetoNotes[reason]) }
+
+// findVetoReason returns why the station votes NO in a new decision without asking its controller, if
+// it does. A saved NO, unlike silence, releases the other members at once.
+func (e *Engine) findVetoReason(now clock.Now, spec *decision.Spec) decision.Reason {
+	switch {
+	case spec.Rounds < toRounds(e.settings.RiskCeiling):
+		return decision.ReasonRiskCeiling
+	case e.getClockError(now) != 0 || spec.CloseAt-spec.SettleAt < 2*e.settings.MaxClockError:
+		return decision.ReasonClockOffset
+	case e.isCloned(now):
+		return decision.ReasonCloned
+	case e.drain.isActive:
+		return decision.ReasonDraining
+	default:
+		return decision.ReasonNone
+	}
+}
