@@ -208,3 +208,17 @@ func FuzzSSEReader(f *testing.F) {
 		}
 	})
 }
+
+func TestInvalidUTF8IsRefusedBeforeSending(t *testing.T) {
+	c := newScriptedClient(t, func(http.ResponseWriter, *http.Request) { t.Error("a request was sent") })
+	const text = "caf\xe9"
+	_, actionErr := c.Open(t.Context(), OpenRequest{Action: text})
+	_, memberErr := c.Plan(t.Context(), PlanRequest{Members: []string{"east", text}})
+	_, voteErr := c.VoteWithNote(t.Context(), "d", VoteNo, text)
+	_, cancelErr := c.Cancel(t.Context(), "d", text)
+	for i, err := range []error{actionErr, memberErr, voteErr, cancelErr} {
+		if GetErrorCode(err) != CodeInvalid {
+			t.Errorf("call %d: error %v, expected %s", i, err, CodeInvalid)
+		}
+	}
+}

@@ -53,6 +53,7 @@ type Status struct {
 	Controllers         int          `json:"controllers" doc:"Connected event listeners with the controller role."`
 	Observers           int          `json:"observers" doc:"Connected event listeners with the observer role."`
 	OpenAlarms          AlarmCounts  `json:"open_alarms"`
+	ClonedStations      []string     `json:"cloned_stations,omitempty" doc:"Stations, possibly this one, whose key two running processes hold."`
 	Counters            Counters     `json:"counters"`
 	Peers               []PeerStatus `json:"peers"`
 }

@@ -60,18 +60,21 @@ const (
 	ReasonThresholdReached Reason = "threshold_reached"
 	ReasonVetoed           Reason = "vetoed"
 	ReasonCancelled        Reason = "cancelled"
-	ReasonRefused          Reason = "refused"
-	ReasonNoController     Reason = "no_controller"
-	ReasonNoLocalVote      Reason = "no_local_vote"
-	ReasonVotesMissing     Reason = "votes_missing"
-	ReasonBelowThreshold   Reason = "below_threshold"
-	ReasonRestarted        Reason = "restarted"
-	ReasonClockOffset      Reason = "clock_offset"
-	ReasonRiskCeiling      Reason = "risk_above_ceiling"
-	ReasonDraining         Reason = "draining"
-	ReasonOverloaded       Reason = "overloaded"
-	ReasonRecovered        Reason = "recovered_from_group"
-	ReasonDiskLost         Reason = "disk_lost"
+	ReasonCloned           Reason = "cloned"
+	// ReasonDuplicate means that an earlier decision, whose ID is the note, has the same idempotency key.
+	ReasonDuplicate      Reason = "duplicate"
+	ReasonRefused        Reason = "refused"
+	ReasonNoController   Reason = "no_controller"
+	ReasonNoLocalVote    Reason = "no_local_vote"
+	ReasonVotesMissing   Reason = "votes_missing"
+	ReasonBelowThreshold Reason = "below_threshold"
+	ReasonRestarted      Reason = "restarted"
+	ReasonClockOffset    Reason = "clock_offset"
+	ReasonRiskCeiling    Reason = "risk_above_ceiling"
+	ReasonDraining       Reason = "draining"
+	ReasonOverloaded     Reason = "overloaded"
+	ReasonRecovered      Reason = "recovered_from_group"
+	ReasonDiskLost       Reason = "disk_lost"
 )
 
 // Group is what a station knows of the whole group. The empty value means nothing yet.
@@ -131,7 +134,7 @@ type Decision struct {
 	CreatedAt time.Time `json:"created_at"`
 	Outcome   Outcome   `json:"outcome" enum:"pending,go,no_go,abstained,unsaved,recovering,unknown,expired"`
 
-	Reason       Reason       `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,no_local_vote,votes_missing,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
+	Reason       Reason       `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,no_local_vote,votes_missing,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
 	HeldUpBy     []string     `json:"held_up_by,omitempty" doc:"The member that vetoed or cancelled, or those that the last level was waiting for."`
 	Note         string       `json:"note,omitempty" doc:"The reason that the member in held_up_by gave."`
 	MissingVotes []string     `json:"missing_votes,omitempty" doc:"While pending: the members whose yes has not reached this station."`
@@ -193,6 +196,9 @@ type MemberReport struct {
 	Station   string    `json:"station"`
 	Answered  bool      `json:"answered"`
 	Vote      Vote      `json:"vote,omitempty" enum:"yes,no"`
+	VotedAt   time.Time `json:"voted_at,omitzero"`
+	Result    Result    `json:"result,omitempty" enum:"switched,failed"`
+	ResultAt  time.Time `json:"result_at,omitzero"`
 	Level     int       `json:"level"`
 	Outcome   Outcome   `json:"outcome,omitempty" enum:"go,no_go,abstained"`
 	Group     Group     `json:"group,omitempty" enum:"all_go,all_no_go,uncertain,split"`

@@ -12,6 +12,7 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/api/display"
@@ -49,6 +50,9 @@ func newClientCommand(command *cobra.Command, run func(ctx context.Context, stat
 	command.Long = cmp.Or(command.Long, command.Short+".") + "\n\n" + clientExitCodeHelp
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		station := &stationSession{stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), useJSON: useJSON}
+		if err := checkFlagsNotEmpty(cmd.Flags()); err != nil {
+			return err
+		}
 		config, err := target.resolve()
 		if err == nil {
 			station.Client, err = client.New(config)
@@ -62,6 +66,16 @@ func newClientCommand(command *cobra.Command, run func(ctx context.Context, stat
 		return station.describeFailure(cmd.Context(), run(cmd.Context(), station, args))
 	}
 	return command
+}
+
+// checkFlagsNotEmpty keeps a script's unset variable from selecting the default, such as another station or no idempotency key.
+func checkFlagsNotEmpty(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		if flag.Value.String() == "" && flag.Name != "note" {
+			err = newClientUsageError("--%s is empty; give a value or omit the flag", flag.Name)
+		}
+	})
+	return err
 }
 
 // print writes value as JSON or as text.

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -15,96 +13,56 @@ import (
 )
 
 const (
-	// proposalTimeout bounds the wait of vote for a proposal that is still in transit.
+	// proposalTimeout bounds the wait of vote and cancel for a proposal that is still in transit.
 	proposalTimeout = 5 * time.Second
 	retryInterval   = 100 * time.Millisecond
 )
 
-// addPlanFlags adds the flags that propose and plan share, and returns a function that reads them.
-func addPlanFlags(command *cobra.Command) func() (client.PlanRequest, error) {
-	var request client.PlanRequest
-	flags := command.Flags()
-	flags.StringSliceVarP(&request.Members, "members", "m", nil, "station `names`, separated by commas; this station is added")
-	flags.IntVar(&request.Rounds, "rounds", 0, "number of rounds R, for a split bound of 1/R")
-	flags.Float64Var(&request.MaxRisk, "max-risk", 0, "highest acceptable split probability, such as 0.01")
-	flags.DurationVar((*time.Duration)(&request.Deadline), "deadline", 0, "time from now to execution, such as 20s")
-	flags.DurationVar((*time.Duration)(&request.RideThrough), "ride-through", 0, "length of an outage that must not split the group")
-	cobra.CheckErr(command.MarkFlagRequired("members"))
-	command.MarkFlagsMutuallyExclusive("rounds", "max-risk")
-	return func() (client.PlanRequest, error) {
-		// The request omits zero values, which would silently select the default.
-		isPositive := map[string]bool{"rounds": request.Rounds > 0, "max-risk": request.MaxRisk > 0, "deadline": request.Deadline > 0}
-		for name, valid := range isPositive {
-			if flags.Changed(name) && !valid {
-				return request, newClientUsageError("--%s is %s; it must be above 0", name, flags.Lookup(name).Value)
-			}
-		}
-		for i, name := range request.Members {
-			request.Members[i] = strings.TrimSpace(name)
-		}
-		return request, nil
-	}
-}
-
-func newProposeCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "propose ACTION --members NAMES",
-		Short: "Open a decision and wait for its outcome",
-		Long: `Open a decision and wait for its outcome.
-
-The planner chooses whichever of risk and deadline is not given, and may leave members under
-a second to vote. To vote by hand, give both, such as --max-risk 0.02 --deadline 1m.`,
-		Example: `  gonogo propose "close tie 14" --members north,east --max-risk 0.01 --deadline 30s`,
-		Args:    requireArguments("ACTION"),
-	}
-	readPlanRequest := addPlanFlags(command)
-	vote := command.Flags().String("vote", "yes", "this station's vote: yes, no, or later to leave it to the controller")
-	isTest := command.Flags().Bool("test", false, "run in full and never execute")
-	idempotencyKey := command.Flags().String("idempotency-key", "", "a repeated request with this `key` returns the first decision")
-	noWait := command.Flags().Bool("no-wait", false, "exit with 0 once the decision is opened")
-	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
-		plan, err := readPlanRequest()
-		if err != nil {
-			return err
-		}
-		request := client.OpenRequest{
-			Members: plan.Members, Rounds: plan.Rounds, MaxRisk: plan.MaxRisk, Deadline: plan.Deadline, RideThrough: plan.RideThrough,
-			Action: args[0], Test: *isTest, IdempotencyKey: *idempotencyKey,
-		}
-		if !strings.EqualFold(*vote, "later") {
-			if request.Vote, err = parseVoteArgument(*vote); err != nil {
-				return err
-			}
-		}
-		opened, err := station.Open(ctx, request)
-		if err != nil {
-			return err
-		}
-		if *noWait {
-			return station.print(opened, display.FormatDecision(opened))
-		}
-		fmt.Fprintf(station.stderr, "opened %s; members have %v to vote, and the deadline is in %v\n",
-			display.Escape(opened.ID), opened.VoteBy.Sub(opened.CreatedAt), opened.ExecuteAt.Sub(opened.CreatedAt))
-		decided, err := station.WaitForOutcome(ctx, opened.ID)
-		if err != nil {
-			// Not the error's own exit code: busy or unavailable would suggest that nothing was opened.
-			message := fmt.Sprintf("decision %s is open, but its outcome was not read: %v", opened.ID, cmp.Or(context.Cause(ctx), err))
-			return &clientExitError{code: exitCodeNoOutcome, message: display.Escape(message)}
-		}
-		return station.printOutcome(decided)
-	})
-}
-
 func newVoteCommand() *cobra.Command {
-	command := &cobra.Command{Use: "vote ID yes|no", Short: "Cast this station's vote, which is final", Args: requireArguments("ID", "yes|no")}
+	command := &cobra.Command{Use: "vote ID yes|no", Short: "Cast this station's vote", Args: requireArguments("ID", "yes|no")}
+	note := command.Flags().String("note", "", "the reason for a no, which every member sees")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
 		vote, err := parseVoteArgument(args[1])
 		if err != nil {
 			return err
 		}
-		decision, err := retryOnCode(ctx, station, client.CodeNotFound, proposalTimeout, "the proposal to arrive", func() (client.Decision, error) {
-			return station.Vote(ctx, args[0], vote)
-		})
+		return station.updateProposal(ctx, func() (client.Decision, error) { return station.VoteWithNote(ctx, args[0], vote, *note) })
+	})
+}
+
+func newCancelCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "cancel ID",
+		Short:   "Make a decision NO-GO for the whole group, before its commit time",
+		Example: `  gonogo cancel ID --note "crew still on the line"`,
+		Args:    requireArguments("ID"),
+	}
+	note := command.Flags().String("note", "", "the reason, which every member sees")
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
+		return station.updateProposal(ctx, func() (client.Decision, error) { return station.Cancel(ctx, args[0], *note) })
+	})
+}
+
+// updateProposal repeats update while the proposal has not arrived, and prints the decision.
+func (s *stationSession) updateProposal(ctx context.Context, update func() (client.Decision, error)) error {
+	decision, err := retryOnCode(ctx, s, client.CodeNotFound, proposalTimeout, "the proposal to arrive", update)
+	if err != nil {
+		return err
+	}
+	return s.print(decision, display.FormatDecision(decision))
+}
+
+func newResultCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "result ID switched|failed",
+		Short: "Report what this station's equipment did, in place of its controller",
+		Long: `Report what this station's equipment did, in place of its controller.
+
+The first result is final, and other members rely on it. Check the equipment first.`,
+		Args: requireArguments("ID", "switched|failed"),
+	}
+	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
+		decision, err := station.ReportResult(ctx, args[0], client.Result(strings.ToLower(args[1])))
 		if err != nil {
 			return err
 		}
@@ -121,49 +79,38 @@ func parseVoteArgument(text string) (client.Vote, error) {
 }
 
 func newGetCommand() *cobra.Command {
-	command := &cobra.Command{Use: "get ID", Short: "Show a decision; the exit code is its outcome", Args: requireArguments("ID")}
+	command := &cobra.Command{Use: "get ID", Short: "Show a decision; the exit code is its state", Args: requireArguments("ID")}
 	wait := command.Flags().Bool("wait", false, "wait for the outcome")
+	needsConfirmation := addConfirmationFlag(command)
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) (err error) {
 		var decision client.Decision
-		if *wait {
-			decision, err = station.WaitForOutcome(ctx, args[0])
+		if *wait || *needsConfirmation {
+			decision, err = station.waitForDecision(ctx, args[0], *needsConfirmation)
 		} else {
 			decision, err = station.Get(ctx, args[0], 0)
 		}
 		if err != nil {
 			return err
 		}
-		return station.printOutcome(decision)
+		return station.printOutcome(decision, *needsConfirmation)
 	})
 }
 
-func newPlanCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "plan --members NAMES",
-		Short: "Show a group's trade-off between deadline and risk, without opening a decision",
-		Args:  cobra.NoArgs,
+func addConfirmationFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("wait-for-confirmation", false, "after GO, wait for all members' results; exit with 0 only if all have switched")
+}
+
+func (s *stationSession) waitForDecision(ctx context.Context, id string, needsConfirmation bool) (client.Decision, error) {
+	if needsConfirmation {
+		return s.WaitForConfirmation(ctx, id)
 	}
-	readPlanRequest := addPlanFlags(command)
-	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
-		request, err := readPlanRequest()
-		if err != nil {
-			return err
-		}
-		plans, err := station.Plan(ctx, request)
-		if refusal, ok := errors.AsType[*client.Error](err); ok && len(refusal.Alternatives) > 0 && !station.useJSON {
-			err = errors.Join(err, station.print(nil, display.FormatPlans(client.PlanTable{Alternatives: refusal.Alternatives})))
-		}
-		if err != nil {
-			return err
-		}
-		return station.print(plans, display.FormatPlans(plans))
-	})
+	return s.WaitForOutcome(ctx, id)
 }
 
 func newInspectCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "inspect ID",
-		Short: "Show the threshold and each member's level, outcome and execution, after the deadline",
+		Short: "Show the threshold and each member's level, outcome and result, after the deadline",
 		Args:  requireArguments("ID"),
 	}
 	wait := command.Flags().Duration("wait", 5*time.Second, "how long to wait for the decision to end, and then for members to answer; at most 1m")

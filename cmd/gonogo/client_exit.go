@@ -21,11 +21,17 @@ const (
 	exitCodeConflict
 	exitCodeUnauthorized
 	exitCodeIndeterminate
+	exitCodeUncertain
+	exitCodeSplit
+	exitCodeNotSwitched
+	exitCodeUnconfirmed
 )
 
 const clientExitCodeHelp = `Exit codes: 0 success or GO, 1 other failure, 2 invalid usage or request, 3 NO-GO,
 4 abstained, 5 no saved outcome, 6 busy, 7 infeasible, 8 station not ready or unreachable,
-9 not found, 10 conflict, too late or too early, 11 wrong token, 12 may have been opened.`
+9 not found, 10 conflict, too late or too early, 11 wrong token, 12 may have been opened,
+13 group uncertain, 14 split, 15 a member did not switch, 16 unconfirmed.
+After 3 and 4 no member switches. After 5 and 12 to 16 some may: do not retry blindly.`
 
 var exitCodeByErrorCode = map[client.ErrorCode]int{
 	client.CodeInvalid:      exitCodeUsage,
@@ -55,20 +61,42 @@ func newClientUsageError(format string, args ...any) error {
 	return &clientExitError{code: exitCodeUsage, message: fmt.Sprintf(format, args...)}
 }
 
-// printOutcome prints decision and returns its outcome as an exit code.
-func (s *stationSession) printOutcome(decision client.Decision) error {
+// printOutcome prints decision and returns its state as an exit code.
+func (s *stationSession) printOutcome(decision client.Decision, needsConfirmation bool) error {
 	if err := s.print(decision, display.FormatDecision(decision)); err != nil {
 		return err
 	}
-	switch decision.Outcome {
-	case client.OutcomeGo:
-		return nil
-	case client.OutcomeNoGo:
-		return &clientExitError{code: exitCodeNoGo}
-	case client.OutcomeAbstained:
-		return &clientExitError{code: exitCodeAbstained}
+	if code, warning := classifyDecision(decision, needsConfirmation); code != 0 {
+		return &clientExitError{code: code, message: warning}
+	}
+	return nil
+}
+
+// classifyDecision returns exitCodeNoGo or exitCodeAbstained, on which a script may retry, only if
+// no member can have switched, and 0 only if nothing suggests that a member does not switch.
+func classifyDecision(d client.Decision, needsConfirmation bool) (code int, warning string) {
+	const advice = "; check the equipment before any further step"
+	switch {
+	case d.Confirmation == client.ConfirmationCompleted:
+		return 0, ""
+	case d.Group == client.GroupSplit:
+		return exitCodeSplit, "the group split" + advice
+	case !d.Outcome.IsSaved():
+		return exitCodeNoOutcome, ""
+	case d.Confirmation == client.ConfirmationFailed || len(d.MissedBy) > 0:
+		return exitCodeNotSwitched, "a member did not switch" + advice
+	case d.Confirmation == client.ConfirmationUnconfirmed || needsConfirmation && d.Outcome == client.OutcomeGo && !d.Test:
+		return exitCodeUnconfirmed, "not every member has reported that it switched" + advice
+	case d.Reason == client.ReasonDuplicate:
+		return exitCodeUncertain, "an earlier decision has this idempotency key and may have switched; the note gives its ID"
+	case d.Outcome == client.OutcomeGo && d.Group == client.GroupAllGo:
+		return 0, ""
+	case d.Group != client.GroupAllNoGo:
+		return exitCodeUncertain, "other members may have another outcome; get the decision again before any further step"
+	case d.Outcome == client.OutcomeAbstained:
+		return exitCodeAbstained, ""
 	default:
-		return &clientExitError{code: exitCodeNoOutcome}
+		return exitCodeNoGo, ""
 	}
 }
 

@@ -22,7 +22,8 @@ func addFilterFlags(command *cobra.Command, defaultSince string) func() (client.
 	outcome := flags.String("outcome", "", "only this outcome: pending, go, no_go, abstained, unsaved, recovering or unknown")
 	flags.StringVar((*string)(&filter.Group), "group", "", "only this group state: all_go, all_no_go, uncertain or split")
 	flags.StringVar((*string)(&filter.Execution), "execution", "", "only this execution state: scheduled, due, executed, missed or unknown")
-	flags.StringVar(&filter.Member, "member", "", "only decisions that include this `station`")
+	flags.StringVar((*string)(&filter.Confirmation), "confirmation", "", "only this confirmation state: pending, completed, failed or unconfirmed")
+	flags.StringVar(&filter.Member, "member", "", "only decisions that include this `station`, by its present name or that of the time")
 	return func() (_ client.Filter, err error) {
 		filter.Outcome = client.Outcome(strings.ReplaceAll(strings.ToLower(*outcome), "-", "_")) // Accepts NO-GO as printed.
 		if filter.Since, err = parseTimeFlag("since", *since); err == nil {
@@ -112,7 +113,13 @@ func newExportCommand() *cobra.Command {
 		if station.useJSON {
 			*format = string(client.FormatJSONLines)
 		}
-		return station.Export(ctx, filter, client.ExportFormat(strings.ToLower(*format)), station.stdout)
+		if err := station.Export(ctx, filter, client.ExportFormat(strings.ToLower(*format)), station.stdout); err != nil {
+			return err
+		}
+		if status, err := station.GetStatus(ctx); err == nil && status.DiskFault != "" {
+			fmt.Fprintln(station.stderr, "warning: the export has all that is saved, but the station saves nothing new:", display.Escape(status.DiskFault))
+		}
+		return nil
 	}).MarkFlagsMutuallyExclusive("format", "json")
 	return command
 }

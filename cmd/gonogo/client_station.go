@@ -20,8 +20,8 @@ func newEventsCommand() *cobra.Command {
 		Long: `Print this station's events until interrupted, reconnecting as needed.
 
 By default this is an observer: it never receives execute and has no effect on the station.
-With --controller it does receive execute, and the station then records the decision as
-executed. Use that only if whatever reads the output switches the equipment.`,
+With --controller it does receive execute, and the station lets its groups reach GO. Use that
+only if whatever reads the output switches the equipment and then runs "gonogo result".`,
 		Args: cobra.NoArgs,
 	}
 	isController := command.Flags().Bool("controller", false, "receive execute events, as the station's controller")
@@ -59,7 +59,7 @@ executed. Use that only if whatever reads the output switches the equipment.`,
 }
 
 func newStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Show a station's readiness, load, and delay and loss to each peer", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "status", Short: "Show a station's readiness, alarms, load, and delay and loss to each peer", Args: cobra.NoArgs}
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
 		status, err := station.GetStatus(ctx)
 		if err != nil {

@@ -99,7 +99,7 @@ func TestHistoryPlanAndStatusCommands(t *testing.T) {
 	station.Store(apitest.NewView(time.Now(), 2, decision.StatusGo))
 	station.Update(func(script *apitest.Script) {
 		script.Plans = decision.PlanTable{
-			Chosen:       decision.Plan{Rounds: 50, Deadline: 20 * time.Second, PredictedGo: 0.99999, Topology: "relay"},
+			Chosen:       decision.Plan{Rounds: 50, Deadline: 20 * time.Second, CommitAt: 9 * time.Second, ExpectedBytes: 4200, PredictedGo: 0.99999, Topology: "relay"},
 			Alternatives: []decision.Plan{{Rounds: 10, Deadline: 5 * time.Second, PredictedGo: 0.99, Topology: "relay"}},
 		}
 		script.Status.Peers = []engine.PeerStatus{{Station: 2, Reachable: true, RoundTrip: 240 * time.Millisecond, Loss: 0.2}}
@@ -111,7 +111,7 @@ func TestHistoryPlanAndStatusCommands(t *testing.T) {
 	requireClientCommand(t, 0, "newer decisions exist", "list", "--since", "2000-01-01", "--limit", "1")
 	requireClientCommand(t, 2, `--since "soon"`, "list", "--since", "soon")
 	requireClientCommand(t, 0, "unreported "+old.Spec.ID.String()+",", "export")
-	requireClientCommand(t, 0, "5s 0s 10 1/10 99% relay - 20s 0s 50 1/50 99.99% relay yes", "plan", "-m", "east")
+	requireClientCommand(t, 0, "5s 0s 0s 10 1/10 99% 0 relay - 20s 0s 9s 50 1/50 99.99% 4200 relay yes", "plan", "-m", "east")
 	requireClientCommand(t, 0, "east yes 240ms 20%", "status")
 	station.Update(func(script *apitest.Script) { script.Status = engine.Status{NotReadyReason: "starting"} })
 	requireClientCommand(t, 8, "starting", "status")

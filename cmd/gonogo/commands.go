@@ -16,7 +16,7 @@ func addCommands(root *cobra.Command) {
 			}
 		}
 	}
-	addGroup("Make decisions", newProposeCommand(), newVoteCommand(), newGetCommand(), newPlanCommand(), newEventsCommand())
+	addGroup("Make decisions", newProposeCommand(), newVoteCommand(), newCancelCommand(), newResultCommand(), newGetCommand(), newPlanCommand(), newEventsCommand())
 	addGroup("Read past decisions", newListCommand(), newInspectCommand(), newExportCommand())
 	addGroup("Set up and run stations", newKeygenCommand(), newFleetCommand(), newNodeCommand(), newTokenCommand(), newStatusCommand(), newDrainCommand())
 	addGroup("Test a fleet", newTestbedCommands()...)

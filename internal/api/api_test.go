@@ -2,13 +2,14 @@ package api_test
 
 import (
 	"bytes"
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"flag"
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -267,35 +268,6 @@ func TestListPagesCoverEachMatchOnce(t *testing.T) {
 	require.Equal(t, "exported lines", bytes.Count(exported.Bytes(), []byte("\n")), len(all))
 }
 
-func TestCSVExportKeepsActionsAsText(t *testing.T) {
-	station := apitest.Start(t)
-	actions := [][2]string{
-		{"=1+1", "'=1+1"}, {" @SUM(A1)", " '@SUM(A1)"}, {"\t-2", "\t'-2"}, {"a;+1", "a;'+1"}, {"a\n\"=1", "a\n\"'=1"},
-		{`tie-14, "north" = open`, `tie-14, "north" = open`},
-	}
-	for i, action := range actions {
-		view := apitest.NewView(time.Unix(int64(i), 0), 0, decision.StatusGo)
-		view.Spec.Action = action[0]
-		station.Store(view)
-	}
-	var exported bytes.Buffer
-	require.NoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &exported))
-	rows, err := csv.NewReader(&exported).ReadAll()
-	require.NoError(t, err)
-	require.Equal(t, "row count", len(rows), len(actions)+1)
-	for i, action := range actions {
-		require.Equal(t, "action", rows[i+1][slices.Index(rows[0], "action")], action[1])
-	}
-}
-
-func TestFailedExportIsAnError(t *testing.T) {
-	station := apitest.Start(t)
-	station.Update(func(script *apitest.Script) { script.Err = errors.New("corrupt record") })
-	if station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, io.Discard) == nil {
-		t.Fatal("Export reported success")
-	}
-}
-
 func TestStatusReadinessAndDrain(t *testing.T) {
 	station := apitest.Start(t)
 	require.NoError(t, station.Client.CheckReady(t.Context()))
@@ -324,5 +296,54 @@ func TestOpenAPIDocumentIsCurrent(t *testing.T) {
 	require.NoError(t, err)
 	if !bytes.Equal(committed, served.Bytes()) {
 		t.Fatal("docs/openapi.json is out of date; run go test ./internal/api -run OpenAPI -update")
+	}
+}
+
+func TestCancelNeedsNoBody(t *testing.T) {
+	station := apitest.Start(t)
+	view := apitest.NewView(time.Now(), 1, decision.StatusPending)
+	station.Store(view)
+	response := sendRaw(t, station, http.MethodPost, "/v1/decisions/"+view.Spec.ID.String()+"/cancel", "", "Content-Type", "")
+	require.Equal(t, "response "+string(response.body), bytes.Contains(response.body, []byte(`"reason":"cancelled"`)), true)
+}
+
+func TestEarliestUntilIsNotIgnored(t *testing.T) {
+	station := apitest.Start(t)
+	station.Store(apitest.NewView(time.Now(), 1, decision.StatusGo))
+	for _, order := range []string{"oldest", "newest"} {
+		response := sendRaw(t, station, http.MethodGet, "/v1/decisions?until=0001-01-01T00:00:00Z&order="+order, "")
+		require.Equal(t, "page", string(response.body), `{"decisions":[]}`+"\n")
+	}
+}
+
+// TestOpenAPIEnumsListEveryConstant reads the constants from the source, since reflection cannot list them.
+func TestOpenAPIEnumsListEveryConstant(t *testing.T) {
+	var document struct {
+		Components struct {
+			Schemas map[string]struct {
+				Properties map[string]struct{ Enum []string }
+			}
+		}
+	}
+	require.NoError(t, json.Unmarshal(sendRaw(t, apitest.Start(t), http.MethodGet, "/openapi.json", "").body, &document))
+	paths, err := filepath.Glob("../decision/*.go")
+	require.NoError(t, err)
+	var source []byte
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		source = append(source, content...)
+	}
+	for _, test := range []struct{ goType, schema, property string }{
+		{"Reason", "Decision", "reason"}, {"Status", "Decision", "outcome"}, {"Execution", "Decision", "execution"},
+		{"Confirmation", "Decision", "confirmation"}, {"Result", "Decision", "result"}, {"EventType", "Event", "type"}, {"ErrorCode", "Error", "code"},
+	} {
+		constants := regexp.MustCompile(`\s`+test.goType+` = "(\w+)"`).FindAllSubmatch(source, -1)
+		require.Equal(t, test.goType+" has constants", len(constants) > 0, true)
+		for _, constant := range constants {
+			if !slices.Contains(document.Components.Schemas[test.schema].Properties[test.property].Enum, string(constant[1])) {
+				t.Errorf("the enum of %s.%s in the client package lacks %q", test.schema, test.property, constant[1])
+			}
+		}
 	}
 }

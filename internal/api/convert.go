@@ -129,12 +129,13 @@ func convertPlanTable(table decision.PlanTable) client.PlanTable {
 }
 
 func convertStatus(stations *fleet.Fleet, status engine.Status) client.Status {
+	names := stationNames{fleet: stations}
 	counters, alarms := status.Counters, status.OpenAlarms
 	result := client.Status{
 		Ready: status.Ready, NotReadyReason: status.NotReadyReason, Draining: status.Draining, Relay: status.IsRelay,
 		ClockOffset: client.Duration(status.ClockOffset), Utilization: status.Utilization,
 		LiveDecisions: status.LiveDecisions, RelayedDecisions: status.RelayedDecisions, UnresolvedDecisions: status.UnresolvedDecisions,
-		FleetRevision: stations.GetRevision().String(),
+		FleetRevision: stations.GetRevision().String(), ClonedStations: names.formatStations(status.ClonedStations),
 		OpenAlarms: client.AlarmCounts{
 			Failed: alarms.Failed, Unconfirmed: alarms.Unconfirmed, Missed: alarms.Missed, Split: alarms.Split, Unsaved: alarms.Unsaved,
 		},
@@ -148,7 +149,7 @@ func convertStatus(stations *fleet.Fleet, status engine.Status) client.Status {
 	}
 	for i, peer := range status.Peers {
 		result.Peers[i] = client.PeerStatus{
-			Station: stationNames{fleet: stations}.formatStation(peer.Station), Reachable: peer.Reachable, Loss: peer.Loss,
+			Station: names.formatStation(peer.Station), Reachable: peer.Reachable, Loss: peer.Loss,
 			RoundTrip: client.Duration(peer.RoundTrip), ClockOffset: client.Duration(peer.ClockOffset),
 		}
 	}

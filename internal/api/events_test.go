@@ -3,6 +3,8 @@ package api_test
 import (
 	"bufio"
 	"context"
+	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -196,4 +198,82 @@ func TestIdleStreamSendsKeepalivesAndCloseFlushes(t *testing.T) {
 	}
 	require.NoError(t, lines.Err())
 	require.Equal(t, "fields", fields, []string{":", "elapsed:", "id:", "", ":", "elapsed:", "id:", "", "elapsed:", "id:", "event:", "data:", ""})
+}
+
+func TestHeadRequestIsNoController(t *testing.T) {
+	station := apitest.Start(t)
+	station.Store(newDueView(1), decision.EventExecute)
+	require.Equal(t, "status", sendRaw(t, station, http.MethodHead, "/v1/events?role=controller", "").status, http.StatusMethodNotAllowed)
+	requireConfirmed(t, station)
+}
+
+func TestStreamForbidsProxyBuffering(t *testing.T) {
+	station := apitest.Start(t)
+	go func() {
+		for station.Hub.CountListeners(client.RoleObserver) == 0 && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		station.Hub.Close()
+	}()
+	require.Equal(t, "X-Accel-Buffering", sendRaw(t, station, http.MethodGet, "/v1/events", "").header.Get("X-Accel-Buffering"), "no")
+}
+
+func TestExecuteSurvivesAStepOfTheWallClock(t *testing.T) {
+	station := apitest.Start(t)
+	stream := connectStream(t, station, client.StreamOptions{Role: client.RoleController, Now: func() time.Time { return time.Now().Add(time.Hour) }})
+	view := newDueView(1)
+	station.Store(view, decision.EventExecute)
+	requireEvents(t, stream, formatEventID(view, "execute"))
+}
+
+func TestConfirmationIsRegeneratedAfterStationRestart(t *testing.T) {
+	station := apitest.Start(t)
+	stream := connectStream(t, station, client.StreamOptions{})
+	requireNoPendingEvent(t, station, stream)
+	station.Stop()
+	var expectedIDs []string
+	for i, confirmation := range []decision.Confirmation{decision.ConfirmationFailed, decision.ConfirmationUnconfirmed} {
+		view := apitest.NewView(time.Now().Add(-time.Hour), uint16(i), decision.StatusGo)
+		view.Confirmation = confirmation
+		station.Store(view)
+		expectedIDs = append(expectedIDs, formatEventID(view, string(confirmation)))
+	}
+	completed := apitest.NewView(time.Now(), 2, decision.StatusGo)
+	completed.Confirmation = decision.ConfirmationCompleted
+	station.Store(completed)
+	station.Serve()
+	requireEvents(t, stream, append(expectedIDs, formatEventID(completed, "decided"), formatEventID(completed, "completed"))...)
+}
+
+func TestAbandonedControllerStreamsCannotLockOutTheController(t *testing.T) {
+	station := apitest.Start(t)
+	for range 70 {
+		connectStream(t, station, client.StreamOptions{Role: client.RoleController})
+	}
+	requireNoPendingEvent(t, station, connectStream(t, station, client.StreamOptions{Role: client.RoleController}))
+	require.Equal(t, "controller count", station.Hub.CountListeners(client.RoleController), 64)
+}
+
+func TestIdleConnectionsCannotLockOutTheController(t *testing.T) {
+	const connectionCount = 2200
+	for name, sent := range map[string]string{
+		"silent":          "",
+		"partial header":  "GET /v1/status HTTP/1.1\r\n",
+		"partial body":    "POST /v1/plan HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n{",
+		"after a request": "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			station := apitest.Start(t)
+			earlier := connectStream(t, station, client.StreamOptions{OnDisconnect: func(err error) { t.Errorf("the stream in use was closed: %v", err) }})
+			for range connectionCount {
+				connection, err := net.Dial("tcp", station.Address)
+				require.NoError(t, err)
+				defer connection.Close()
+				_, err = io.WriteString(connection, sent)
+				require.NoError(t, err)
+			}
+			connectStream(t, station, client.StreamOptions{Role: client.RoleController})
+			requireNoPendingEvent(t, station, earlier)
+		})
+	}
 }

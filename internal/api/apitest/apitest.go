@@ -31,6 +31,8 @@ const Token = "test-token"
 type Script struct {
 	// Err, if set, is returned by every write, and by Plan and List.
 	Err error
+	// GoodListCount is the number of calls of List that still succeed despite Err.
+	GoodListCount int
 	// OpenedStatus is the status that Open gives a decision; pending if empty.
 	OpenedStatus decision.Status
 	// IsRepeat is returned by Open.
@@ -214,6 +216,9 @@ func (s *Station) Get(_ context.Context, id decision.ID) (decision.View, error) 
 func (s *Station) List(_ context.Context, from decision.ID, limit int, isDescending bool) ([]decision.View, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.script.GoodListCount--; s.script.Err != nil && s.script.GoodListCount < 0 {
+		return nil, s.script.Err
+	}
 	index, _ := s.findView(from)
 	if isDescending {
 		if from == (decision.ID{}) {
@@ -221,9 +226,9 @@ func (s *Station) List(_ context.Context, from decision.ID, limit int, isDescend
 		}
 		views := slices.Clone(s.views[max(index-limit, 0):index])
 		slices.Reverse(views)
-		return views, s.script.Err
+		return views, nil
 	}
-	return slices.Clone(s.views[index:min(index+limit, len(s.views))]), s.script.Err
+	return slices.Clone(s.views[index:min(index+limit, len(s.views))]), nil
 }
 
 // Inspect implements api.Backend, with a threshold of 7.

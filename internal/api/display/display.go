@@ -12,6 +12,7 @@ import (
 	"unicode/utf16"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
 const timeLayout = "2006-01-02T15:04:05.000Z"
@@ -107,4 +108,18 @@ func formatBool(value bool) string {
 	return "no"
 }
 
-func formatNames(names []string) string { return strings.Join(names, ", ") }
+// formatNames returns a list that the --members flag accepts.
+func formatNames(names []string) string {
+	quoted := make([]string, len(names))
+	for i := range names {
+		quoted[i] = fleet.JoinNames(names[i:i+1], ',')
+	}
+	return strings.Join(quoted, ", ")
+}
+
+func formatWithTime(value string, at time.Time) string {
+	if at.IsZero() {
+		return value
+	}
+	return value + " at " + formatTime(at)
+}

@@ -20,33 +20,56 @@ func listFields(d client.Decision) table {
 	fields.addField("outcome", formatOutcome(d.Outcome))
 	fields.addField("reason", string(d.Reason))
 	fields.addField("held up by", formatNames(d.HeldUpBy))
+	fields.addField("note", d.Note)
+	fields.addField("cancelled by", d.CancelledBy)
+	fields.addField("missing votes", formatNames(d.MissingVotes))
 	fields.addField("group", string(d.Group))
 	fields.addField("execution", string(d.Execution))
 	fields.addField("missed by", formatNames(d.MissedBy))
+	fields.addField("confirmation", string(d.Confirmation))
+	fields.addField("failed at", formatNames(d.FailedBy))
+	fields.addField("no result from", formatNames(d.Unreported))
 	fields.addField("action", d.Action)
 	if d.Test {
 		fields.addField("test", "yes, never executes")
 	}
 	fields.addField("initiator", d.Initiator)
+	fields.addField("opened by", d.OpenedBy)
 	fields.addField("members", formatNames(d.Members))
-	fields.addField("own vote", string(d.Vote))
+	fields.addField("own vote", formatWithTime(string(d.Vote), d.VotedAt))
+	fields.addField("own result", formatWithTime(string(d.Result), d.ResultAt))
 	if d.Rounds > 0 {
 		fields.addField("split bound", fmt.Sprintf("%s (%d rounds)", formatBound(d.Rounds), d.Rounds))
 		fields.addField("predicted GO", formatPercent(d.PredictedGo))
 	}
+	if d.RetryOf != "" {
+		fields.addField("retry of", d.RetryOf)
+		fields.addField("bound of all attempts", strconv.FormatFloat(d.TotalSplitBound, 'g', 6, 64))
+	}
 	fields.addField("created at", formatTime(d.CreatedAt))
 	fields.addField("vote by", formatTime(d.VoteBy))
+	fields.addField("commit at", formatTime(d.CommitAt))
 	fields.addField("execute at", formatTime(d.ExecuteAt))
 	fields.addField("execute not after", formatTime(d.ExecuteNotAfter))
 	return fields
 }
 
+// FormatOpening returns one line about the answer to an opening request.
+func FormatOpening(d client.Decision) string {
+	if d.Repeated {
+		return Escape(fmt.Sprintf("nothing new: this idempotency key belongs to decision %s, created at %s with execution at %s",
+			d.ID, formatTime(d.CreatedAt), formatTime(d.ExecuteAt))) + "\n"
+	}
+	return Escape(fmt.Sprintf("opened %s; members have %v to vote and %v to cancel, and the deadline is in %v",
+		d.ID, d.VoteBy.Sub(d.CreatedAt), d.CommitAt.Sub(d.CreatedAt), d.ExecuteAt.Sub(d.CreatedAt))) + "\n"
+}
+
 // FormatList returns one decision per row.
 func FormatList(decisions []client.Decision) string {
-	rows := table{{"ID", "CREATED", "OUTCOME", "REASON", "GROUP", "EXECUTION", "BOUND", "MEMBERS", "ACTION"}}
+	rows := table{{"ID", "CREATED", "OUTCOME", "REASON", "GROUP", "EXECUTION", "CONFIRMATION", "BOUND", "MEMBERS", "ACTION"}}
 	for _, d := range decisions {
 		rows.addRow(d.ID, formatTime(d.CreatedAt), formatOutcome(d.Outcome), string(d.Reason), string(d.Group),
-			string(d.Execution), formatBound(d.Rounds), strconv.Itoa(len(d.Members)), formatAction(d))
+			string(d.Execution), string(d.Confirmation), formatBound(d.Rounds), strconv.Itoa(len(d.Members)), formatAction(d))
 	}
 	return rows.format()
 }
@@ -62,13 +85,22 @@ func FormatEvent(event client.Event, receivedAt time.Time) string {
 		detail = "not after " + formatTime(d.ExecuteNotAfter)
 	case client.EventMissed:
 		detail = "by " + event.Member
+	case client.EventCompleted:
+		detail = fmt.Sprintf("all %d members switched", len(d.Members))
+	case client.EventFailed:
+		detail = "at " + formatNames(d.FailedBy)
+	case client.EventUnconfirmed:
+		detail = "no result from " + formatNames(d.Unreported)
 	default:
 		detail = fmt.Sprintf("%s %s, group %s", formatOutcome(d.Outcome), d.Reason, d.Group)
 		if len(d.HeldUpBy) > 0 {
 			detail += ", held up by " + formatNames(d.HeldUpBy)
 		}
+		if d.Note != "" {
+			detail += " (" + d.Note + ")"
+		}
 	}
-	return Escape(fmt.Sprintf("%s  %-10s  %s  %s: %s", formatTime(receivedAt), event.Type, d.ID, detail, formatAction(d))) + "\n"
+	return Escape(fmt.Sprintf("%s  %-11s  %s  %s: %s", formatTime(receivedAt), event.Type, d.ID, detail, formatAction(d))) + "\n"
 }
 
 func formatAction(d client.Decision) string {
@@ -85,14 +117,14 @@ func FormatPlans(plans client.PlanTable) string {
 		all = append(all, plans.Chosen)
 	}
 	slices.SortStableFunc(all, func(a, b client.Plan) int { return cmp.Compare(a.Deadline, b.Deadline) })
-	rows := table{{"DEADLINE", "VOTE BY", "ROUNDS", "BOUND", "PREDICTED GO", "TOPOLOGY", "CHOSEN"}}
+	rows := table{{"DEADLINE", "VOTE BY", "COMMIT AT", "ROUNDS", "BOUND", "PREDICTED GO", "EXPECTED BYTES", "TOPOLOGY", "CHOSEN"}}
 	for _, plan := range all {
 		mark := ""
 		if plan == plans.Chosen {
 			mark = "yes"
 		}
-		rows.addRow(formatDuration(plan.Deadline), formatDuration(plan.VoteBy), strconv.Itoa(plan.Rounds), formatBound(plan.Rounds),
-			formatPercent(plan.PredictedGo), plan.Topology, mark)
+		rows.addRow(formatDuration(plan.Deadline), formatDuration(plan.VoteBy), formatDuration(plan.CommitAt), strconv.Itoa(plan.Rounds), formatBound(plan.Rounds),
+			formatPercent(plan.PredictedGo), strconv.Itoa(plan.ExpectedBytes), plan.Topology, mark)
 	}
 	return rows.format()
 }
@@ -105,12 +137,13 @@ func FormatInspection(inspection client.Inspection) string {
 	} else {
 		fields.addField("threshold", strconv.Itoa(inspection.Threshold))
 	}
-	rows := table{{"MEMBER", "VOTE", "LEVEL", "OUTCOME", "GROUP", "EXECUTION"}}
+	rows := table{{"MEMBER", "VOTE", "LEVEL", "OUTCOME", "GROUP", "EXECUTION", "RESULT"}}
 	for _, member := range inspection.Members {
 		if member.Answered {
-			rows.addRow(member.Station, string(member.Vote), strconv.Itoa(member.Level), formatOutcome(member.Outcome), string(member.Group), string(member.Execution))
+			rows.addRow(member.Station, formatWithTime(string(member.Vote), member.VotedAt), strconv.Itoa(member.Level), formatOutcome(member.Outcome),
+				string(member.Group), string(member.Execution), formatWithTime(string(member.Result), member.ResultAt))
 		} else {
-			rows.addRow(member.Station, "", "", "no answer", "", "")
+			rows.addRow(member.Station, "", "", "no answer", "", "", "")
 		}
 	}
 	return fields.format() + "\n" + rows.format()
@@ -122,9 +155,15 @@ func FormatStatus(status client.Status) string {
 	var fields table
 	fields.addField("station", status.Station)
 	fields.addField("version", status.Version)
+	fields.addField("fleet revision", status.FleetRevision)
 	fields.addField("started at", formatTime(status.StartedAt))
 	fields.addField("ready", formatBool(status.Ready))
 	fields.addField("not ready because", status.NotReadyReason)
+	if status.DiskFault != status.NotReadyReason {
+		fields.addField("disk fault", status.DiskFault)
+	}
+	fields.addField("open alarms", formatAlarms(status.OpenAlarms))
+	fields.addField("cloned stations", formatNames(status.ClonedStations))
 	fields.addField("draining", formatBool(status.Draining))
 	fields.addField("relay", formatBool(status.Relay))
 	fields.addField("clock offset", formatDuration(status.ClockOffset))
@@ -141,6 +180,13 @@ func FormatStatus(status client.Status) string {
 		rows.addRow(peer.Station, formatBool(peer.Reachable), formatDuration(peer.RoundTrip), formatPercent(peer.Loss), formatDuration(peer.ClockOffset))
 	}
 	return fields.format() + "\n" + rows.format()
+}
+
+func formatAlarms(alarms client.AlarmCounts) string {
+	if alarms == (client.AlarmCounts{}) {
+		return "none"
+	}
+	return fmt.Sprintf("%d failed, %d unconfirmed, %d missed, %d split, %d unsaved", alarms.Failed, alarms.Unconfirmed, alarms.Missed, alarms.Split, alarms.Unsaved)
 }
 
 // FormatError returns err's message, with what the caller can do about a refusal.

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// cannedTransport answers with body after delay.
+type cannedTransport struct {
+	delay time.Duration
+	body  io.Reader
+}
+
+func (c cannedTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	time.Sleep(c.delay)
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(c.body)}, nil
+}
+
+// delayedReader blocks for its duration and then ends, which delays the next part of an io.MultiReader.
+type delayedReader time.Duration
+
+func (d delayedReader) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(d))
+	return 0, io.EOF
+}
+
+func TestExecuteExpiresByMonotonicTimeOnly(t *testing.T) {
+	const keepalive = ": keepalive\nelapsed: 0.000s\n\n"
+	for name, test := range map[string]struct {
+		// The station sends the execute at elapsed, and the stream reads it readDelay after connecting.
+		connectDelay, elapsed, readDelay time.Duration
+		expected                         EventType
+	}{
+		"read at once":                  {0, 10 * time.Second, 10 * time.Second, EventExecute},
+		"read inside the window":        {0, 10 * time.Second, 11900 * time.Millisecond, EventExecute},
+		"read after the window":         {0, 10 * time.Second, 12100 * time.Millisecond, EventExecuteExpired},
+		"caller paused when connecting": {5 * time.Second, time.Second, 0, EventExecuteExpired},
+		"station slow to accept":        {5 * time.Second, 10 * time.Second, 10 * time.Second, EventExecute},
+		"clocks drift for a day":        {0, 24 * time.Hour, 24*time.Hour + 10*time.Second, EventExecute},
+	} {
+		for _, wallStep := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
+			synctest.Test(t, func(t *testing.T) {
+				data, _ := json.Marshal(Event{
+					ID: "d.execute", Type: EventExecute, ValidFor: Duration(2 * time.Second), Decision: Decision{ID: "d", ExecuteNotAfter: time.Now().Add(wallStep)},
+				})
+				body := io.MultiReader(strings.NewReader(keepalive), delayedReader(test.readDelay), strings.NewReader(fmt.Sprintf("elapsed: %v\ndata: %s\n\n", test.elapsed, data)))
+				c, _ := New(Config{Address: "127.0.0.1:1", HTTPClient: &http.Client{Transport: cannedTransport{test.connectDelay, body}}})
+				stream := c.NewStream(context.Background(), StreamOptions{Role: RoleController})
+				defer stream.Close()
+				if event, err := stream.Next(); err != nil || event.Type != test.expected {
+					t.Errorf("%s, wall clock off by %v: %s, %v; expected %s", name, wallStep, event.Type, err, test.expected)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/api/display"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// proposeAndReadRequest runs propose with flags, and returns what reached the station.
+func proposeAndReadRequest(t *testing.T, station *apitest.Station, flags ...string) (request decision.Request) {
+	t.Helper()
+	requireClientCommand(t, 0, "PENDING", append([]string{"propose", "a", "--no-wait"}, flags...)...)
+	station.Update(func(script *apitest.Script) { request = script.Requests[len(script.Requests)-1] })
+	return request
+}
+
+func TestProposeLeavesTheVoteToTheController(t *testing.T) {
+	station := startScriptedStation(t)
+	for flags, expected := range map[string]protocol.Vote{
+		"": protocol.VoteNone, "--vote yes": protocol.VoteYes, "--vote NO": protocol.VoteNo,
+		"--test": protocol.VoteYes, "--test --vote later": protocol.VoteNone,
+	} {
+		require.Equal(t, "vote with "+flags, proposeAndReadRequest(t, station, strings.Fields("-m east "+flags)...).Vote, expected)
+	}
+}
+
+func TestProposePassesTimesAndRetry(t *testing.T) {
+	station := startScriptedStation(t)
+	previous := apitest.NewView(time.Now(), 1, decision.StatusNoGo).Spec.ID
+	request := proposeAndReadRequest(t, station, "-m", "east", "--vote-time", "2m", "--execute-at", "2030-01-02T04:00:00+01:00",
+		"--retry-of", previous.String(), "--vote", "no", "--note", "lockout")
+	require.Equal(t, "request", []any{request.VoteTime, request.ExecuteAt.UTC(), request.RetryOf, request.Note},
+		[]any{2 * time.Minute, time.Date(2030, 1, 2, 3, 0, 0, 0, time.UTC), previous, "lockout"})
+}
+
+func TestMemberNamesSurviveFlagsAndDisplay(t *testing.T) {
+	station := startScriptedStation(t)
+	names := []string{"Église (Nord) 132/33 kV", "Basalt, East", `Bus "A"`}
+	displayed := strings.TrimPrefix(display.FormatEvent(client.Event{Type: client.EventFailed, Decision: client.Decision{FailedBy: names}}, time.Time{}), "  failed         at ")
+	for _, flags := range [][]string{
+		{"-m", `Église (Nord) 132/33 kV , "Basalt, East", Bus "A"`},
+		{"-m", "Église (Nord) 132/33 kV\r\n\"Basalt, East\"\r\n", "-m", `Bus "A"`},
+		{"--member", names[0], "--member", names[1], "--member", names[2]},
+		{"-m", strings.TrimSuffix(displayed, ": \n")},
+	} {
+		require.Equal(t, "members", proposeAndReadRequest(t, station, flags...).Members, names)
+	}
+}
+
+func TestFlagsThatWouldBeIgnoredAreRefused(t *testing.T) {
+	station := startScriptedStation(t)
+	for expected, flags := range map[string][]string{
+		"--idempotency-key is empty": {"--idempotency-key", ""},
+		"--retry-of is empty":        {"--retry-of", ""},
+		"--config is empty":          {"--config", ""},
+		"not a list of station":      {"-m", ""},
+		"--vote is given 2 times":    {"--vote", "no", "--vote", "yes"},
+		"--vote-time is 0s":          {"--vote-time", "0"},
+		"--deadline is 0s":           {"--deadline", "0s"},
+		"with a zone":                {"--execute-at", "2030-01-02T03:00:00"},
+		"not valid UTF-8":            {"--idempotency-key", "caf\xe9"},
+	} {
+		requireClientCommand(t, exitCodeUsage, expected, append([]string{"propose", "a", "-m", "east"}, flags...)...)
+	}
+	station.Update(func(script *apitest.Script) { require.Equal(t, "requests at the station", len(script.Requests), 0) })
+}
+
+func TestRepeatedProposalIsNotReportedAsOpened(t *testing.T) {
+	station := startScriptedStation(t)
+	station.Update(func(script *apitest.Script) { script.OpenedStatus, script.IsRepeat = decision.StatusGo, true })
+	requireClientCommand(t, 0, "nothing new: this idempotency key belongs to decision", "propose", "a", "-m", "east", "--idempotency-key", "k")
+	requireClientCommand(t, 0, `"repeated":true`, "propose", "a", "-m", "east", "--idempotency-key", "k", "--json")
+}
+
+func TestExitCodeInvitesARetryOnlyIfNoMemberSwitches(t *testing.T) {
+	station := startScriptedStation(t)
+	west := []fleet.StationID{3}
+	for _, test := range []struct {
+		view decision.View
+		code int
+		text string
+	}{
+		{decision.View{Status: decision.StatusPending, MissingVotes: west}, 5, "missing votes west"},
+		{decision.View{Status: decision.StatusNoGo, Group: protocol.GroupAllNoGo, Note: "lockout"}, 3, "note lockout"},
+		{decision.View{Status: decision.StatusNoGo, Group: protocol.GroupAllNoGo, Reason: "duplicate"}, 13, "may have switched"},
+		{decision.View{Status: decision.StatusNoGo, Group: protocol.GroupUncertain}, 13, "another outcome"},
+		{decision.View{Status: decision.StatusAbstained}, 13, "another outcome"},
+		{decision.View{Status: decision.StatusGo, Group: protocol.GroupUncertain}, 13, "another outcome"},
+		{decision.View{Status: decision.StatusGo, Group: protocol.GroupSplit}, 14, "the group split"},
+		{decision.View{Status: decision.StatusNoGo, Group: protocol.GroupSplit}, 14, "the group split"},
+		{decision.View{Status: decision.StatusGo, Group: protocol.GroupAllGo, MissedBy: west}, 15, "missed by west"},
+		{decision.View{Status: decision.StatusGo, Confirmation: decision.ConfirmationFailed, FailedBy: west}, 15, "failed at west"},
+		{decision.View{Status: decision.StatusGo, Confirmation: decision.ConfirmationUnconfirmed, Unreported: west}, 16, "no result from west"},
+		{decision.View{Status: decision.StatusGo, Group: protocol.GroupAllGo, Confirmation: decision.ConfirmationPending}, 0, "confirmation pending"},
+		{decision.View{Status: decision.StatusGo, Group: protocol.GroupUncertain, Confirmation: decision.ConfirmationCompleted}, 0, "completed"},
+	} {
+		test.view.Spec = apitest.NewView(time.Now(), 1, test.view.Status).Spec
+		station.Store(test.view)
+		requireClientCommand(t, test.code, test.text, "get", test.view.Spec.ID.String())
+	}
+}
+
+func TestWaitForConfirmationOutlastsGo(t *testing.T) {
+	station := startScriptedStation(t)
+	for final, code := range map[decision.Confirmation]int{
+		decision.ConfirmationCompleted: 0, decision.ConfirmationFailed: 15, decision.ConfirmationUnconfirmed: 16, decision.ConfirmationNone: 16,
+	} {
+		view := apitest.NewView(time.Now(), 1, decision.StatusGo)
+		view.Confirmation = decision.ConfirmationPending
+		station.Store(view)
+		id := view.Spec.ID.String()
+		view.Confirmation = final
+		time.AfterFunc(50*time.Millisecond, func() { station.Store(view, decision.EventType(final)) })
+		requireClientCommand(t, code, string(final), "get", id, "--wait-for-confirmation")
+	}
+}
+
+func TestVoteCancelAndResultCommands(t *testing.T) {
+	station := startScriptedStation(t)
+	view := apitest.NewView(time.Now(), 1, decision.StatusPending)
+	station.Store(view)
+	id := view.Spec.ID.String()
+	requireClientCommand(t, 0, "note earth applied", "vote", id, "no", "--note", "earth applied")
+	requireClientCommand(t, 0, "reason cancelled note crew on site", "cancel", id, "--note", "crew on site")
+	requireClientCommand(t, 0, "own result failed", "result", id, "FAILED")
+	requireClientCommand(t, 2, "switched", "result", id, "done")
+}
