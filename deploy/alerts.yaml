@@ -1,28 +1,56 @@
-# Example Prometheus alert rules. They expect the scrape job to be named "gonogo".
+# Prometheus alert rules; docs/alarms.md says what to do for each. The scrape job must be named "gonogo".
+# Test them with: promtool test rules alerts_test.yaml
 groups:
   - name: gonogo
     rules:
-      - alert: GonogoSplit
-        expr: increase(gonogo_splits_total[1h]) > 0
+      # last_over_time keeps an alarm on while the station that reported it is down.
+      - alert: GonogoSwitchingFailed
+        expr: last_over_time(gonogo_open_alarms{alarm="failed"}[1d]) > 0
         labels: {severity: critical}
         annotations:
-          summary: A group split. Compare the equipment with "gonogo inspect ID"; the log has the ID.
+          summary: A member reported that it did not switch, and others may have.
+      - alert: GonogoUnconfirmed
+        expr: last_over_time(gonogo_open_alarms{alarm="unconfirmed"}[1d]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A member has not reported whether it switched.
       - alert: GonogoMissedExecution
-        expr: increase(gonogo_missed_total[1h]) > 0
+        expr: last_over_time(gonogo_open_alarms{alarm="missed"}[1d]) > 0
         labels: {severity: critical}
         annotations:
-          summary: A member saved GO and did not execute. The log names the decision and the member.
+          summary: A member saved GO, and no controller took its execute.
+      - alert: GonogoSplit
+        expr: last_over_time(gonogo_open_alarms{alarm="split"}[1d]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Some members of a group saved GO and others did not.
       - alert: GonogoOutcomeUnsaved
-        expr: increase(gonogo_unsaved_total[1h]) > 0
+        expr: last_over_time(gonogo_open_alarms{alarm="unsaved"}[1d]) > 0
         labels: {severity: critical}
         annotations:
           summary: A deadline passed with the outcome not on disk, so this station did not execute.
       - alert: GonogoUncertain
-        expr: increase(gonogo_uncertain_total[15m]) > 0 and gonogo_unresolved_decisions > 0
+        expr: gonogo_unresolved_decisions > 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: A decision may have split, and the members have not yet compared outcomes.
+      - alert: GonogoNoController
+        expr: gonogo_controllers == 0 and gonogo_member == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller is connected, so every decision with this station ends in NO-GO.
+      - alert: GonogoClonedStation
+        expr: gonogo_cloned_stations > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Two running processes hold one station's key. "gonogo status" names the station.
+      - alert: GonogoLevelRefused
+        expr: increase(gonogo_levels_refused_total[1d]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The station received an impossible level, from a defective relay or after its disk lost writes.
       - alert: GonogoDown
         expr: up{job="gonogo"} == 0
         for: 1m

@@ -216,11 +216,15 @@ func (d *driver) Drain(context.Context) error {
 func (d *driver) GetFleet() *fleet.Fleet { return d.fleet.Load() }
 
 func (d *driver) setMembership(next membership) error {
-	return d.callEngine(func(now clock.Now) error {
+	err := d.callEngine(func(now clock.Now) error {
 		err := d.engine.SetFleet(now, next.fleet, next.key)
 		if err == nil {
 			d.fleet.Store(next.fleet)
 		}
 		return err
 	})
+	if err == nil {
+		d.store.SetFleet(next.fleet) // It may sync, so it runs outside the mutex.
+	}
+	return err
 }

@@ -79,6 +79,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	if err != nil {
 		return err
 	}
+	d.driver.store.SetFleet(member.fleet)
 	if d.driver.socket, err = listenUDP(member.getUDPAddress(&d.config)); err != nil {
 		return &fieldError{field: "listen_address", cause: err}
 	}
@@ -91,7 +92,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	d.server, err = listenHTTP(&d.config, api.Config{
 		Guard:   guard,
 		Backend: d.driver, Hub: d.driver.hub, Station: member.self.Name, Version: getVersion(),
-		Metrics: d.driver.metrics.newHandler(d.driver, logs), GetDiskFault: d.driver.getDiskFault, Logger: d.logger,
+		Metrics: d.driver.metrics.newHandler(d.driver, d.self, logs), NameHistory: d.driver.store, GetDiskFault: d.driver.getDiskFault, Logger: d.logger,
 	})
 	if err != nil {
 		return err

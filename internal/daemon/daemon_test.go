@@ -141,6 +141,11 @@ func (s *testStation) runController(t *testing.T) <-chan string {
 func startReadyFleet(t *testing.T, stationCount int) []*testStation {
 	t.Helper()
 	configs, _ := createFleet(t, stationCount)
+	return startReadyStations(t, configs)
+}
+
+func startReadyStations(t *testing.T, configs []Config) []*testStation {
+	t.Helper()
 	var stations []*testStation
 	for _, config := range configs {
 		stations = append(stations, startStation(t, config))

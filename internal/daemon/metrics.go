@@ -1,17 +1,13 @@
 package daemon
 
 import (
-	"context"
-	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
@@ -24,6 +20,7 @@ type metrics struct {
 	outcomes     *prometheus.CounterVec
 	events       map[decision.EventType]prometheus.Counter
 	uncertain    prometheus.Counter
+	cancelled    prometheus.Counter
 	splitBudget  prometheus.Counter
 	syncErrors   prometheus.Counter
 	syncDuration prometheus.Histogram
@@ -44,13 +41,17 @@ func newMetrics() *metrics {
 		registry: registry,
 		outcomes: factory.NewCounterVec(prometheus.CounterOpts{Name: "decisions_total", Help: "Decisions by saved outcome."}, []string{"outcome"}),
 		events: map[decision.EventType]prometheus.Counter{
-			decision.EventExecute:    newCounter("executes_total", "Execute commands issued."),
-			decision.EventMissed:     newCounter("missed_total", "Missed executions, by any member of this station's groups."),
-			decision.EventSplit:      newCounter("splits_total", "Decisions whose saved outcomes are known to differ."),
-			decision.EventReconciled: newCounter("reconciled_total", "Uncertain decisions that turned out unanimous."),
-			decision.EventUnsaved:    newCounter("unsaved_total", "Decisions whose outcome was not on disk at the deadline."),
+			decision.EventExecute:     newCounter("executes_total", "Execute commands issued."),
+			decision.EventMissed:      newCounter("missed_total", "Missed executions, by any member of this station's groups."),
+			decision.EventCompleted:   newCounter("completed_total", "Decisions in which every member reported that it switched."),
+			decision.EventFailed:      newCounter("failed_total", "Decisions in which a member reported that it did not switch."),
+			decision.EventUnconfirmed: newCounter("unconfirmed_total", "Decisions in which a member's result became overdue."),
+			decision.EventSplit:       newCounter("splits_total", "Decisions whose saved outcomes are known to differ."),
+			decision.EventReconciled:  newCounter("reconciled_total", "Uncertain decisions that turned out unanimous."),
+			decision.EventUnsaved:     newCounter("unsaved_total", "Decisions whose outcome was not on disk at the deadline."),
 		},
 		uncertain:   newCounter("uncertain_total", "Decisions that ended without proof that the group agrees."),
+		cancelled:   newCounter("cancelled_total", "Decisions that a member cancelled."),
 		splitBudget: newCounter("split_budget_total", "Sum of the split bounds of the decisions with an outcome."),
 		syncErrors:  newCounter("sync_errors_total", "Disk writes that failed."),
 		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{
@@ -73,6 +74,9 @@ func (m *metrics) countEvent(event *decision.Event) {
 	}
 	if event.Type == decision.EventDecided {
 		m.outcomes.WithLabelValues(string(event.View.Status)).Inc()
+		if event.View.Reason == decision.ReasonCancelled {
+			m.cancelled.Inc()
+		}
 		if event.View.Spec.Rounds > 0 {
 			m.splitBudget.Add(event.View.Spec.SplitBound())
 		}
@@ -98,74 +102,4 @@ func (m *metrics) finishSync(err error) {
 	if err != nil {
 		m.syncErrors.Inc()
 	}
-}
-
-// newHandler adds the values that are read at each scrape.
-func (m *metrics) newHandler(d *driver, logs *logQueue) http.Handler {
-	m.registry.MustRegister(snapshotCollector{driver: d, logs: logs})
-	// A gzip writer would cost a megabyte, for a page of a few kilobytes.
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4})
-}
-
-type snapshotCollector struct {
-	driver *driver
-	logs   *logQueue
-}
-
-// Describe sends nothing, which makes this an unchecked collector.
-func (snapshotCollector) Describe(chan<- *prometheus.Desc) {}
-
-func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
-	d := c.driver
-	status, err := d.GetStatus(context.Background())
-	if err != nil {
-		return // The station is stopping.
-	}
-	sendGauge := func(name string, value float64, help string) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, value)
-	}
-	sendCounter := func(name string, value uint64, help string) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.CounterValue, float64(value))
-	}
-	var unreachableCount float64
-	for _, peer := range status.Peers {
-		unreachableCount += convertBool(!peer.Reachable)
-	}
-	sendGauge("ready", convertBool(status.Ready), "1 if the station accepts decisions.")
-	sendGauge("draining", convertBool(status.Draining), "1 during a drain.")
-	sendGauge("relay", convertBool(status.IsRelay), "1 if the station is a relay.")
-	sendGauge("clock_offset_seconds", status.ClockOffset.Seconds(), "This station's clock minus its peers' clocks.")
-	sendGauge("utilization_ratio", status.Utilization, "Reserved share of the area's capacity.")
-	sendGauge("live_decisions", float64(status.LiveDecisions), "Decisions in progress as a member.")
-	sendGauge("relayed_decisions", float64(status.RelayedDecisions), "Decisions in progress as a relay.")
-	sendGauge("unresolved_decisions", float64(status.UnresolvedDecisions), "Decisions being reconciled or recovered.")
-	sendGauge("peers", float64(len(status.Peers)), "Peers with a measured path.")
-	sendGauge("unreachable_peers", unreachableCount, "Peers that do not answer.")
-	sendGauge("controllers", float64(d.hub.CountListeners(client.RoleController)), "Connected controller event streams.")
-	sendGauge("disk_faulty", convertBool(d.store.GetFailure() != nil), "1 from a failed disk write until the store works again.")
-	sendGauge("sync_in_progress_seconds", d.metrics.getSyncAge().Seconds(), "Age of the sync in progress.")
-	sendGauge("udp_receive_buffer_bytes", float64(d.socket.receiveBufferBytes), "Receive buffer that the kernel granted.")
-
-	counters := status.Counters
-	sendCounter("opened_total", counters.Opened, "Decisions opened here.")
-	sendCounter("busy_total", counters.Busy, "Requests refused as busy.")
-	sendCounter("infeasible_total", counters.Infeasible, "Requests refused as infeasible.")
-	sendCounter("datagrams_sent_total", counters.DatagramsSent, "Datagrams sent.")
-	sendCounter("sent_bytes_total", counters.BytesSent, "Bytes sent to peers.")
-	sendCounter("datagrams_received_total", counters.DatagramsReceived, "Datagrams received.")
-	sendCounter("datagrams_invalid_total", counters.DatagramsInvalid, "Datagrams refused as malformed, unauthenticated or replayed.")
-	sendCounter("datagrams_unknown_version_total", counters.DatagramsUnknownVersion, "Datagrams with an unknown wire version.")
-	sendCounter("specs_rejected_total", counters.SpecsRejected, "Proposals that did not unseal, as when fleet files differ.")
-	sendCounter("udp_send_errors_total", d.socket.sendErrors.Load(), "Datagrams that the kernel refused to send.")
-	sendCounter("log_lines_dropped_total", c.logs.droppedLines.Load(), "Log lines dropped because standard error was blocked.")
-	if drops, err := d.socket.readKernelDrops(); err == nil {
-		sendCounter("udp_kernel_drops_total", uint64(drops), "Datagrams that the kernel dropped at the socket.")
-	}
-}
-
-func convertBool(value bool) float64 {
-	if value {
-		return 1
-	}
-	return 0
 }

@@ -1,0 +1,91 @@
+package daemon
+
+import (
+	"bytes"
+	"encoding/csv"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// openVetoed stores a decision that needs no answer from its other members.
+func (s *testStation) openVetoed(t *testing.T, key string, members ...string) client.Decision {
+	t.Helper()
+	request := makeOpenRequest(members...)
+	request.Vote, request.IdempotencyKey = client.VoteNo, key
+	opened, err := s.Open(t.Context(), request)
+	require.NoError(t, err)
+	return opened
+}
+
+func (s *testStation) exportMembersColumn(t *testing.T, member string) (cells []string) {
+	t.Helper()
+	var exported bytes.Buffer
+	require.NoError(t, s.Export(t.Context(), client.Filter{Member: member}, client.FormatCSV, &exported))
+	rows, err := csv.NewReader(&exported).ReadAll()
+	require.NoError(t, err)
+	for _, row := range rows[1:] {
+		cells = append(cells, row[slices.Index(rows[0], "members")])
+	}
+	return cells
+}
+
+func TestHistoryKeepsTheNamesOfItsTime(t *testing.T) {
+	t.Parallel()
+	const ownName, oldName, removedName = `Bus "A"`, "Église (Nord), 132/33 kV", "R&D 100%+"
+	configs, declared := createFleet(t, 3)
+	for index, name := range []string{ownName, oldName, removedName} {
+		configs[index].Station, declared[index].Name = name, name
+	}
+	saveFleet(t, configs[0].FleetFile, declared)
+	stations := startReadyStations(t, configs)
+	station := stations[0]
+	station.waitForMetric(t, `gonogo_station_info\{.*`+regexp.QuoteMeta(`name="Bus \"A\""`)+`.*`)
+	station.openVetoed(t, "before", oldName, removedName)
+
+	declared[1].Name = "renamed"
+	saveFleet(t, configs[0].FleetFile, declared[:2])
+	station.signals <- syscall.SIGHUP
+	require.WaitUntil(t, "the new name is stored", func() bool {
+		_, err := station.List(t.Context(), client.ListRequest{Filter: client.Filter{Member: "renamed"}})
+		return err == nil
+	})
+	station.openVetoed(t, "after", "renamed")
+
+	before, after := `"Bus ""A""" "`+oldName+`" "`+removedName+`"`, `"Bus ""A""" renamed`
+	for range 2 {
+		decomposedOldName := strings.Replace(oldName, "É", "E\u0301", 1)
+		for member, expected := range map[string][]string{decomposedOldName: {before}, removedName: {before}, "renamed": {before, after}} {
+			require.Equal(t, "export for "+member, station.exportMembersColumn(t, member), expected)
+		}
+		station.cancel()
+		require.NoError(t, station.waitForExit(t))
+		station = startStation(t, configs[0])
+	}
+}
+
+func TestRepeatedOpenIsMarked(t *testing.T) {
+	t.Parallel()
+	station := startReadyFleet(t, 2)[0]
+	first, second := station.openVetoed(t, "k", "s1"), station.openVetoed(t, "k", "s1")
+	require.Equal(t, "answers", []any{first.Repeated, second.Repeated, second.ID}, []any{false, true, first.ID})
+}
+
+func TestFullDiskIsNamedAndHistoryStaysReadable(t *testing.T) {
+	t.Parallel()
+	station := startReadyFleet(t, 2)[0]
+	station.openVetoed(t, "saved", "s1")
+	station.isFull.Store(true)
+	go func() { _, _ = station.Open(t.Context(), makeOpenRequest("s1")) }() // Its write fails until the test ends.
+	require.WaitUntil(t, "the status names the full disk", func() bool {
+		status, err := station.GetStatus(t.Context())
+		return err == nil && !status.Ready && strings.HasPrefix(status.DiskFault, "the disk is full")
+	})
+	require.Equal(t, "export", station.exportMembersColumn(t, "s1"), []string{"s0 s1"})
+	station.isFull.Store(false)
+}
