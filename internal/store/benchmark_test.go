@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -13,29 +14,54 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-func readProcessCPU(b *testing.B) time.Duration {
+// readUsage returns the CPU time of the process, and the bytes that it has made the kernel write.
+func readUsage(b *testing.B) (cpuTime time.Duration, writtenBytes int64) {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Oublock * 512
 }
 
-// BenchmarkWriteLevels is a storm's batch: 20 level updates among 70 live decisions.
-func BenchmarkWriteLevels(b *testing.B) {
-	store, _ := openStore(b, Options{Directory: b.TempDir(), Station: testStation})
-	defer store.Close()
-	writeRecords(b, store, makeRecords(0, 70, false)...)
-	batch := decision.Batch{Levels: make([]decision.LevelUpdate, 20)}
-	b.ReportAllocs()
-	startCPU := readProcessCPU(b)
-	for step := 0; b.Loop(); step++ {
-		for index := range batch.Levels {
-			batch.Levels[index] = decision.LevelUpdate{ID: makeID((step*20 + index) % 70), Level: protocol.Level(step)}
-		}
-		if err := store.Write(&batch); err != nil {
-			b.Fatal(err)
-		}
+// BenchmarkWrite writes batches as a station does, with checkpoints and archiving. Each decision is a
+// record, 26 levels and a finished record.
+func BenchmarkWrite(b *testing.B) {
+	const stepsPerDecision = 28
+	for _, load := range []struct {
+		name                 string
+		liveCount, batchSize int
+	}{{"calm", 1, 1}, {"storm", 70, 20}} {
+		b.Run(load.name, func(b *testing.B) {
+			store, _ := openStore(b, Options{Directory: b.TempDir(), Station: testStation})
+			defer store.Close()
+			var latencies []time.Duration
+			var batch decision.Batch
+			var updateCount int
+			startCPU, startBytes := readUsage(b)
+			for b.Loop() {
+				batch.Records, batch.Levels = batch.Records[:0], batch.Levels[:0]
+				for range load.batchSize {
+					slot, round := updateCount%load.liveCount, updateCount/load.liveCount
+					updateCount++
+					// The slots are out of phase, so that decisions end at an even rate.
+					age := round + slot%stepsPerDecision
+					index, step := age/stepsPerDecision*load.liveCount+slot, age%stepsPerDecision
+					if isLast := step == stepsPerDecision-1; round == 0 || step == 0 || isLast {
+						batch.Records = append(batch.Records, makeRecord(index, isLast))
+					} else {
+						batch.Levels = append(batch.Levels, decision.LevelUpdate{ID: makeID(index), Level: protocol.Level(step)})
+					}
+				}
+				startedAt := time.Now()
+				require.NoError(b, store.Write(&batch))
+				latencies = append(latencies, time.Since(startedAt))
+			}
+			endCPU, endBytes := readUsage(b)
+			slices.Sort(latencies)
+			b.ReportMetric(float64(endCPU-startCPU)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(endBytes-startBytes)/float64(b.N), "disk-B/op")
+			b.ReportMetric(float64(latencies[b.N/2]), "p50-ns")
+			b.ReportMetric(float64(latencies[b.N*99/100]), "p99-ns")
+		})
 	}
-	b.ReportMetric(float64(readProcessCPU(b)-startCPU)/float64(b.N), "cpu-ns/op")
 }
 
 // BenchmarkLargeHistory holds 1.2 million finished decisions and 70 live ones.

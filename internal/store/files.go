@@ -12,6 +12,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// runSteps stops at the first error.
+func runSteps(steps ...func() error) error {
+	for _, runStep := range steps {
+		if err := runStep(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func readFile(fs vfs.FS, path string) ([]byte, error) {
 	file, err := fs.Open(path)
 	if err != nil {

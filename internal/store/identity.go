@@ -25,7 +25,9 @@ const (
 	// temporaryName is the new content of a file that is being replaced.
 	temporaryName = "TEMPORARY"
 	logName       = "log"
-	archiveName   = "archive"
+	// draftLogName is the log directory until its files are complete.
+	draftLogName = "log.draft"
+	archiveName  = "archive"
 )
 
 // identity is the content of the identity file, which only a migration replaces.
@@ -80,6 +82,20 @@ func writeIdentity(options *Options, name string, content identity) error {
 	return errors.Join(err, file.Close())
 }
 
+// createEmptyLog creates the log directory atomically, with a state that marks the disk as lost.
+func createEmptyLog(options *Options, salt uint32) error {
+	fs, draftPath := options.FS, options.getPath(draftLogName)
+	empty := newWorkingSet()
+	empty.isDiskLost = true
+	return runSteps(
+		func() error { return fs.RemoveAll(draftPath) },
+		func() error { return createDirectory(fs, draftPath) },
+		func() error { return initialiseLog(fs, draftPath, salt, 0, empty.appendCheckpoint(nil)) },
+		func() error { return fs.Rename(draftPath, options.getPath(logName)) },
+		func() error { return syncDirectory(fs, options.Directory) },
+	)
+}
+
 // initialiseDirectory creates an empty store. The identity file gets its name last, so an attempt
 // that failed at any step is discarded by the next.
 func initialiseDirectory(options *Options) (identity, error) {
@@ -98,20 +114,16 @@ func initialiseDirectory(options *Options) (identity, error) {
 	var salt [4]byte
 	rand.Read(salt[:])
 	created := identity{Format: FormatVersion, Station: options.Station, LogSalt: binary.LittleEndian.Uint32(salt[:])}
-	empty := newWorkingSet()
-	empty.isDiskLost = true
-	for _, runStep := range []func() error{
+	if err := runSteps(
 		func() error { return writeIdentity(options, draftIdentityName, created) },
 		func() error { return syncDirectory(fs, options.Directory) },
 		func() error { return errors.Join(fs.RemoveAll(logPath), fs.RemoveAll(archivePath)) },
-		func() error { return errors.Join(createDirectory(fs, logPath), createDirectory(fs, archivePath)) },
-		func() error { return initialiseLog(fs, logPath, created.LogSalt, 0, empty.appendCheckpoint(nil)) },
+		func() error { return createDirectory(fs, archivePath) },
+		func() error { return createEmptyLog(options, created.LogSalt) },
 		func() error { return createArchive(fs, archivePath) },
 		func() error { return fs.Rename(draftPath, options.getPath(identityName)) },
-	} {
-		if err := runStep(); err != nil {
-			return identity{}, fmt.Errorf("initialise: %w", err)
-		}
+	); err != nil {
+		return identity{}, fmt.Errorf("initialise: %w", err)
 	}
 	return created, nil
 }

@@ -265,3 +265,18 @@ func TestLargeCheckpointExtendsSegments(t *testing.T) {
 		require.NoError(t, errors.Join(restarted.Close(), store.maintainLog(true)))
 	}
 }
+
+func TestRemovedLogKeepsArchiveAndMarksDiskAsLost(t *testing.T) {
+	options, records := makeOptions(vfs.NewMem()), makeRecords(0, 10, true)
+	store, _ := openManualStore(t, options)
+	for index := range records {
+		require.NoError(t, store.Write(&decision.Batch{Records: records[index : index+1], LostBefore: testEpoch}))
+	}
+	require.NoError(t, errors.Join(store.maintainArchive(1), store.Close(), options.FS.RemoveAll(options.getPath(logName))))
+	for _, expected := range []decision.Recovered{{DiskLost: true}, {LostBefore: testEpoch}} {
+		store, recovered := openManualStore(t, options)
+		require.Equal(t, "Recovered", recovered, expected)
+		require.Equal(t, "records", listRecords(t, store, Span{}, -1), records)
+		require.NoError(t, errors.Join(store.Write(&decision.Batch{LostBefore: testEpoch}), store.Close()))
+	}
+}

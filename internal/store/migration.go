@@ -17,7 +17,7 @@ func migrateFormat1(options *Options, stored identity) (identity, error) {
 	}
 	fs, logPath := options.FS, options.getPath(logName)
 	stored.Format = FormatVersion
-	for _, runStep := range []func() error{
+	if err := runSteps(
 		func() error { return writeIdentity(options, migratedIdentityName, stored) },
 		// The fingerprint goes into the new log, so that log's files must exist first.
 		func() error { return recreateSegments(fs, logPath) },
@@ -30,10 +30,8 @@ func migrateFormat1(options *Options, stored identity) (identity, error) {
 		},
 		func() error { return syncDirectory(fs, options.Directory) },
 		func() error { return fs.Rename(options.getPath(migratedIdentityName), options.getPath(identityName)) },
-	} {
-		if err := runStep(); err != nil {
-			return identity{}, fmt.Errorf("migrate from disk format 1: %w", err)
-		}
+	); err != nil {
+		return identity{}, fmt.Errorf("migrate from disk format 1: %w", err)
 	}
 	options.Logger.Info("migrated the data directory", "from_format", 1, "to_format", FormatVersion)
 	return stored, nil

@@ -10,10 +10,8 @@ import (
 )
 
 func (s *Store) recoverState() (decision.Recovered, error) {
-	for _, runStep := range []func() error{s.recoverLog, s.recoverArchive, s.recoverNames, s.detectDiskLoss} {
-		if err := runStep(); err != nil {
-			return decision.Recovered{}, err
-		}
+	if err := runSteps(s.recoverLog, s.recoverArchive, s.recoverNames, s.detectDiskLoss); err != nil {
+		return decision.Recovered{}, err
 	}
 	working := s.working
 	unfinished, err := working.decodeEntries(func(e *entry) bool { return !e.isFinished })
@@ -51,8 +49,17 @@ func (s *Store) recoverLog() error {
 	if err != nil {
 		return err
 	}
+	logPath := s.options.getPath(logName)
+	if _, err := s.options.FS.Stat(logPath); errors.Is(err, os.ErrNotExist) {
+		s.options.Logger.Error("the log is missing; decisions that the archive does not hold come from the other members", "path", logPath)
+		if err := createEmptyLog(&s.options, stored.LogSalt); err != nil {
+			return err
+		}
+	}
 	var payloads [][]byte
-	if s.log, payloads, err = openLog(s.options.FS, s.options.getPath(logName), stored.LogSalt); err != nil {
+	if s.log, payloads, err = openLog(s.options.FS, logPath, stored.LogSalt); errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w (to keep the archived history, move only %s away)", err, logPath)
+	} else if err != nil {
 		return err
 	}
 	if s.working, err = replayFrames(payloads, currentPayloads); err != nil {
