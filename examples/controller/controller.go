@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -10,14 +11,18 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 )
 
-// voteTimeout is shorter than the execution window, so a stalled vote cannot make an execute stale.
-const voteTimeout = time.Second
+const (
+	// callTimeout is shorter than the execution window, so a stalled call cannot make an execute stale.
+	callTimeout = time.Second
+	// reportRetryInterval applies while the station is down or cannot save a result.
+	reportRetryInterval = 250 * time.Millisecond
+)
 
 type controller struct {
 	station    *client.Client
 	switchgear switchgear
 	logger     *slog.Logger
-	statePath  string
+	directory  string
 	state      state
 }
 
@@ -25,15 +30,16 @@ func newController(station *client.Client, directory string, logger *slog.Logger
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	c := &controller{station: station, switchgear: switchgear{directory}, logger: logger, statePath: filepath.Join(directory, "state.json")}
-	return c, c.state.load(c.statePath)
+	c := &controller{station: station, switchgear: switchgear{directory}, logger: logger, directory: directory}
+	return c, c.state.load(c.getStatePath())
 }
+
+func (c *controller) getStatePath() string { return filepath.Join(c.directory, "state.json") }
+
+func (c *controller) saveState() error { return c.state.save(c.getStatePath()) }
 
 // run handles events until ctx ends or an error makes it unsafe to continue.
 func (c *controller) run(ctx context.Context) error {
-	if err := c.finishSwitching(); err != nil {
-		return err
-	}
 	stream := c.station.NewStream(ctx, client.StreamOptions{
 		Role:         client.RoleController,
 		State:        c.state.Stream,
@@ -41,6 +47,9 @@ func (c *controller) run(ctx context.Context) error {
 	})
 	defer stream.Close()
 	for {
+		if err := c.finishOperation(ctx); err != nil {
+			return err
+		}
 		event, err := stream.Next()
 		if err != nil {
 			return err
@@ -50,10 +59,7 @@ func (c *controller) run(ctx context.Context) error {
 		}
 		// One write records an execute as handled and as still to be carried out.
 		c.state.Stream = stream.GetState()
-		if err := c.state.save(c.statePath); err != nil {
-			return err
-		}
-		if err := c.finishSwitching(); err != nil {
+		if err := c.saveState(); err != nil {
 			return err
 		}
 	}
@@ -66,69 +72,112 @@ func (c *controller) handleEvent(ctx context.Context, event client.Event) error 
 	switch event.Type {
 	case client.EventProposed:
 		return c.castVote(ctx, decision, logger)
-	case client.EventDecided, client.EventReconciled:
-		logger.Info(string(event.Type), "outcome", decision.Outcome, "reason", decision.Reason, "group", decision.Group)
-		// While the group is uncertain another member may switch, so the interlock is left to expire.
-		if decision.Group == client.GroupAllNoGo || decision.Test {
-			c.state.releaseInterlock(decision.ID)
-		}
+	case client.EventDecided, client.EventReconciled, client.EventCompleted:
+		logger.Info(string(event.Type), "outcome", decision.Outcome, "reason", decision.Reason, "note", decision.Note, "group", decision.Group)
+		c.releaseIfSettled(decision)
 	case client.EventExecute:
-		c.state.Switching = &decision
-	case client.EventMissed, client.EventSplit, client.EventUnsaved, client.EventExecuteExpired:
-		logger.Error("ALARM", "type", event.Type, "member", event.Member)
+		c.state.Operation = &operation{DecisionID: decision.ID, Action: decision.Action, ExpiresAt: event.ExpiresAt}
+	case client.EventFailed, client.EventUnconfirmed, client.EventMissed, client.EventSplit, client.EventUnsaved, client.EventExecuteExpired:
+		logger.Error("ALARM", "type", event.Type, "missed_by", decision.MissedBy, "failed_by", decision.FailedBy, "unreported", decision.Unreported)
+		isWindowOver := event.Type == client.EventExecuteExpired || event.Type == client.EventUnconfirmed || decision.Execution == client.ExecutionMissed
+		if isWindowOver && decision.Result == "" {
+			// With no ExpiresAt the operation only reports the state of the switchgear.
+			c.state.Operation = &operation{DecisionID: decision.ID, Action: decision.Action}
+		}
 	}
 	return nil
 }
 
 func (c *controller) castVote(ctx context.Context, decision client.Decision, logger *slog.Logger) error {
-	if decision.Vote == client.VoteNo || time.Now().After(decision.ExecuteNotAfter) {
+	if decision.Vote == client.VoteNo {
 		return nil
 	}
-	vote := client.VoteNo
-	if c.state.holdsInterlock(decision.ID) || (c.switchgear.isAvailable() && c.state.isInterlockFree()) {
-		// The interlock is on disk before the YES leaves, so a restart cannot promise it twice.
-		vote, c.state.Interlock = client.VoteYes, &interlock{DecisionID: decision.ID, ExpiresAt: decision.ExecuteNotAfter}
-		if err := c.state.save(c.statePath); err != nil {
-			return err
-		}
+	refusal, err := c.acquireInterlock(ctx, decision)
+	if err != nil {
+		return err
 	}
-	if decision.Vote == client.VoteYes && vote == client.VoteNo {
-		logger.Error("ALARM", "type", "the opening request voted yes, but the interlock is not available")
-		return nil
-	}
-	voteCtx, cancel := context.WithTimeout(ctx, voteTimeout)
+	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if _, err := c.station.Vote(voteCtx, decision.ID, vote); err != nil {
-		// The vote may still have been saved, so the interlock stays held until the result.
-		logger.Warn("vote failed", "vote", vote, "error", err)
+	switch {
+	case refusal == "":
+		_, err = c.station.Vote(callCtx, decision.ID, client.VoteYes)
+	case decision.Vote == client.VoteYes: // The opening request has voted without asking this controller.
+		_, err = c.station.Cancel(callCtx, decision.ID, refusal)
+	default:
+		_, err = c.station.VoteWithNote(callCtx, decision.ID, client.VoteNo, refusal)
+	}
+	if err != nil {
+		// A YES may still have been saved, so the interlock stays held until the result.
+		logger.Warn("vote failed", "refusal", refusal, "error", err)
 	} else {
-		logger.Info("voted", "vote", vote)
+		logger.Info("voted", "yes", refusal == "", "refusal", refusal)
 	}
 	return ctx.Err() // On shutdown the cursor must not pass a proposal that may have no vote.
 }
 
-// finishSwitching carries out a saved execute. After a crash, reading the switchgear back tells
-// whether it has already operated.
-func (c *controller) finishSwitching() error {
-	decision := c.state.Switching
-	if decision == nil {
+// finishOperation carries out a saved execute and reports the result.
+func (c *controller) finishOperation(ctx context.Context) error {
+	pending := c.state.Operation
+	if pending == nil {
 		return nil
 	}
-	logger := c.logger.With("decision", decision.ID, "action", decision.Action)
-	hasOperated, err := c.switchgear.hasOperated(decision.ID)
-	switch {
-	case err != nil:
-		return err
-	case hasOperated:
-	case time.Now().After(decision.ExecuteNotAfter):
-		logger.Error("ALARM", "type", client.EventExecuteExpired)
-	default:
-		if err := c.switchgear.operate(decision.ID, decision.Action); err != nil {
+	logger := c.logger.With("decision", pending.DecisionID, "action", pending.Action)
+	if pending.Result == "" {
+		// After a crash, reading the switchgear back tells whether it has already operated.
+		hasOperated, err := c.switchgear.hasOperated(pending.DecisionID)
+		if err != nil {
 			return err
 		}
-		logger.Info("switched")
+		pending.Result = client.ResultSwitched
+		if !hasOperated {
+			if err := c.operateSwitchgear(pending); err != nil {
+				logger.Error("ALARM", "type", "not switched", "error", err)
+				pending.Result = client.ResultFailed
+			}
+		}
+		// Saved before it is sent, so that a restart cannot switch after reporting a failure.
+		if err := c.saveState(); err != nil {
+			return err
+		}
 	}
-	c.state.Switching = nil
-	c.state.releaseInterlock(decision.ID)
-	return c.state.save(c.statePath)
+	if err := c.reportResult(ctx, pending, logger); err != nil {
+		return err
+	}
+	c.state.Operation = nil
+	return c.saveState()
+}
+
+func (c *controller) operateSwitchgear(pending *operation) error {
+	switch {
+	case time.Now().After(pending.ExpiresAt):
+		return errors.New("the execution window has closed")
+	case c.state.InterlockHolder != pending.DecisionID:
+		return errors.New("the decision does not hold the interlock")
+	default:
+		return c.switchgear.operate(pending.DecisionID, pending.Action)
+	}
+}
+
+// reportResult repeats the report until the station has saved it or never will. Until then the group has an alarm.
+func (c *controller) reportResult(ctx context.Context, pending *operation, logger *slog.Logger) error {
+	for {
+		_, err := c.station.ReportResult(ctx, pending.DecisionID, pending.Result)
+		switch client.GetErrorCode(err) {
+		case client.CodeConflict, client.CodeNotFound, client.CodeTooLate, client.CodeInvalid:
+			logger.Error("ALARM", "type", "the station refused the result", "result", pending.Result, "error", err)
+			return nil
+		case client.CodeUnauthorized:
+			return err
+		}
+		if err == nil {
+			logger.Info("reported", "result", pending.Result)
+			return nil
+		}
+		logger.Warn("report failed", "error", err)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(reportRetryInterval):
+		}
+	}
 }

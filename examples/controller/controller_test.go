@@ -7,12 +7,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -26,87 +27,165 @@ func readOperations(directory string) string {
 	return string(content)
 }
 
-func TestControllerHoldsInterlockAcrossRestartAndSwitchesOnce(t *testing.T) {
+// testGroup is the stations north and east, each with a running controller.
+type testGroup struct {
+	t                             *testing.T
+	north, east                   testStation
+	northDirectory, eastDirectory string
+	stopEast                      func()
+}
+
+func startGroup(t *testing.T) *testGroup {
 	t.Parallel()
-	north, east := startStations(t)
-	northDirectory, eastDirectory := t.TempDir(), t.TempDir()
-	startController(t, north, northDirectory)
-	stopEast := startController(t, east, eastDirectory)
-	openDecision := func(action string, vote client.Vote) client.Decision {
-		opened, err := north.Open(t.Context(), client.OpenRequest{
-			Members: []string{"east"}, Action: action, Vote: vote, Rounds: 10, Deadline: client.Duration(8 * time.Second),
-		})
-		require.NoError(t, err)
-		return opened
-	}
-	requireOutcome := func(opened client.Decision, expected client.Outcome, heldUpBy ...string) {
-		t.Helper()
-		for _, station := range []testStation{north, east} {
-			actual, err := station.WaitForOutcome(t.Context(), opened.ID)
-			require.NoError(t, err)
-			if actual.Outcome != expected || !slices.Equal(actual.HeldUpBy, heldUpBy) {
-				t.Fatalf("%+v, expected %s held up by %v", actual, expected, heldUpBy)
-			}
+	g := &testGroup{t: t, northDirectory: t.TempDir(), eastDirectory: t.TempDir()}
+	g.north, g.east = startStations(t)
+	startController(t, g.north, g.northDirectory)
+	g.stopEast = startController(t, g.east, g.eastDirectory)
+	return g
+}
+
+func (g *testGroup) openDecision(action string, vote client.Vote) client.Decision {
+	g.t.Helper()
+	opened, err := g.north.Open(g.t.Context(), client.OpenRequest{
+		Members: []string{"east"}, Action: action, Vote: vote, Rounds: 10,
+		Deadline: client.Duration(8 * time.Second), VoteTime: client.Duration(3 * time.Second),
+	})
+	require.NoError(g.t, err)
+	return opened
+}
+
+// requireRefusal requires both stations to show NO-GO with a note that contains expectedNote.
+func (g *testGroup) requireRefusal(opened client.Decision, expectedNote string) {
+	g.t.Helper()
+	for _, station := range []testStation{g.north, g.east} {
+		actual, err := station.WaitForOutcome(g.t.Context(), opened.ID)
+		require.NoError(g.t, err)
+		if actual.Outcome != client.OutcomeNoGo || !strings.Contains(actual.Note, expectedNote) {
+			g.t.Fatalf("%+v, expected NO-GO with the note %q", actual, expectedNote)
 		}
 	}
+}
 
-	lockout := filepath.Join(eastDirectory, "lockout")
-	require.NoError(t, os.WriteFile(lockout, nil, 0o600))
-	requireOutcome(openDecision("locked out", ""), client.OutcomeNoGo, "east")
-	require.NoError(t, os.Remove(lockout))
-
-	accepted := openDecision("close tie", "")
-	requireOutcome(accepted, client.OutcomeGo)
-	stopEast()
-	conflicting := openDecision("open tie", client.VoteYes)
-	stopEast = startController(t, east, eastDirectory)
-	requireOutcome(conflicting, client.OutcomeNoGo, "east")
-	if operations := readOperations(eastDirectory); operations != "" && time.Now().Before(accepted.ExecuteAt) {
-		t.Fatalf("switched before the deadline: %s", operations)
+func (g *testGroup) requireConfirmation(opened client.Decision, expected client.Confirmation) client.Decision {
+	g.t.Helper()
+	actual, err := g.north.WaitForConfirmation(g.t.Context(), opened.ID)
+	require.NoError(g.t, err)
+	if actual.Confirmation != expected {
+		g.t.Fatalf("%+v, expected the confirmation %s", actual, expected)
 	}
+	return actual
+}
+
+func (g *testGroup) waitForGoAtEast(opened client.Decision) {
+	g.t.Helper()
+	actual, err := g.east.WaitForOutcome(g.t.Context(), opened.ID)
+	require.NoError(g.t, err)
+	require.Equal(g.t, "outcome", actual.Outcome, client.OutcomeGo)
+}
+
+func TestLockoutStopsADecisionWithItsReason(t *testing.T) {
+	g := startGroup(t)
+	require.NoError(t, os.WriteFile(filepath.Join(g.northDirectory, "lockout"), nil, 0o600))
+	g.requireRefusal(g.openDecision("the controller votes", ""), "locked out")
+	g.requireRefusal(g.openDecision("the request votes", client.VoteYes), "locked out")
+}
+
+func TestStepsChainAndInterlockSurvivesRestart(t *testing.T) {
+	g := startGroup(t)
+	first := g.openDecision("close tie", "")
+	require.WaitUntil(t, "east has voted", func() bool {
+		current, err := g.east.Get(t.Context(), first.ID, 0)
+		return err == nil && current.Vote == client.VoteYes
+	})
+	g.stopEast()
+	g.stopEast = startController(t, g.east, g.eastDirectory)
+	conflicting, err := g.east.Open(t.Context(), client.OpenRequest{Members: []string{"north"}, Action: "open tie", Rounds: 10, Deadline: client.Duration(8 * time.Second)})
+	require.NoError(t, err)
+	g.requireRefusal(conflicting, first.ID)
+	g.requireConfirmation(first, client.ConfirmationCompleted)
 
 	// Without its cursor, the restarted controller is sent the execute again while the window is open.
-	require.WaitUntil(t, "both stations have switched", func() bool { return readOperations(northDirectory) != "" && readOperations(eastDirectory) != "" })
-	stopEast()
+	g.stopEast()
 	var saved state
-	statePath := filepath.Join(eastDirectory, "state.json")
+	statePath := filepath.Join(g.eastDirectory, "state.json")
 	require.NoError(t, saved.load(statePath))
 	saved.Stream.Cursor = ""
 	require.NoError(t, saved.save(statePath))
-	startController(t, east, eastDirectory)
-	time.Sleep(time.Until(accepted.ExecuteNotAfter))
+	startController(t, g.east, g.eastDirectory)
 
-	for _, directory := range []string{northDirectory, eastDirectory} {
-		var final state
-		require.NoError(t, final.load(filepath.Join(directory, "state.json")))
-		if actual, expected := readOperations(directory), accepted.ID+" \"close tie\"\n"; actual != expected || final.Interlock != nil {
-			t.Errorf("operations %q and interlock %+v, expected %q and none", actual, final.Interlock, expected)
+	second := g.openDecision("open breaker", "")
+	g.requireConfirmation(second, client.ConfirmationCompleted)
+	for _, directory := range []string{g.northDirectory, g.eastDirectory} {
+		require.Equal(t, "operations", readOperations(directory), first.ID+" \"close tie\"\n"+second.ID+" \"open breaker\"\n")
+	}
+}
+
+func TestInterlockIsHeldAfterAFailureUntilReleased(t *testing.T) {
+	g := startGroup(t)
+	failing := g.openDecision("close tie", "")
+	g.waitForGoAtEast(failing)
+	lockout := filepath.Join(g.eastDirectory, "lockout")
+	require.NoError(t, os.WriteFile(lockout, nil, 0o600))
+	require.Equal(t, "failed members", g.requireConfirmation(failing, client.ConfirmationFailed).FailedBy, []string{"east"})
+	require.NoError(t, os.Remove(lockout))
+	g.requireRefusal(g.openDecision("too soon", ""), failing.ID)
+	for _, directory := range []string{g.northDirectory, g.eastDirectory} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "release"), nil, 0o600))
+	}
+	g.requireConfirmation(g.openDecision("repair", ""), client.ConfirmationCompleted)
+}
+
+func TestInterlockIsReleasedOnlyWhenAllOrNoneSwitch(t *testing.T) {
+	for _, test := range []struct {
+		decision   client.Decision
+		isReleased bool
+	}{
+		{client.Decision{Outcome: client.OutcomeNoGo, Group: client.GroupAllNoGo}, true},
+		{client.Decision{Outcome: client.OutcomeGo, Confirmation: client.ConfirmationCompleted}, true},
+		{client.Decision{Outcome: client.OutcomeGo, Test: true}, true},
+		{client.Decision{Outcome: client.OutcomeNoGo, Group: client.GroupUncertain}, false},
+		{client.Decision{Outcome: client.OutcomeNoGo, Group: client.GroupSplit}, false},
+		{client.Decision{Outcome: client.OutcomeGo, Group: client.GroupAllGo, Confirmation: client.ConfirmationPending}, false},
+		{client.Decision{Outcome: client.OutcomeGo, Group: client.GroupAllGo, Confirmation: client.ConfirmationUnconfirmed}, false},
+	} {
+		test.decision.ID = "d"
+		c := controller{state: state{InterlockHolder: "d"}}
+		if c.releaseIfSettled(test.decision); (c.state.InterlockHolder == "") != test.isReleased {
+			t.Errorf("%+v: holder %q, expected release %t", test.decision, c.state.InterlockHolder, test.isReleased)
 		}
 	}
 }
 
 func TestRestartDuringSwitching(t *testing.T) {
+	station := apitest.Start(t)
 	for name, test := range map[string]struct {
-		hasOperated   bool
-		windowLeft    time.Duration
-		expectedCount int
+		hasOperated    bool
+		windowLeft     time.Duration
+		savedResult    client.Result
+		expectedCount  int
+		expectedResult client.Result
 	}{
-		"before the operation": {false, time.Hour, 1},
-		"after the operation":  {true, time.Hour, 1},
-		"after the window":     {false, -time.Millisecond, 0},
+		"before the operation":               {false, time.Hour, "", 1, client.ResultSwitched},
+		"after the operation":                {true, time.Hour, "", 1, client.ResultSwitched},
+		"after the operation and the window": {true, -time.Millisecond, "", 1, client.ResultSwitched},
+		"after the window":                   {false, -time.Millisecond, "", 0, client.ResultFailed},
+		"after a failure":                    {false, time.Hour, client.ResultFailed, 0, client.ResultFailed},
 	} {
-		directory := t.TempDir()
-		crashed := state{Switching: &client.Decision{ID: "d", ExecuteNotAfter: time.Now().Add(test.windowLeft)}}
+		view := apitest.NewView(time.Now(), 1, decision.StatusGo)
+		station.Store(view)
+		id, directory := view.Spec.ID.String(), t.TempDir()
+		crashed := state{InterlockHolder: id, Operation: &operation{DecisionID: id, ExpiresAt: time.Now().Add(test.windowLeft), Result: test.savedResult}}
 		require.NoError(t, crashed.save(filepath.Join(directory, "state.json")))
 		if test.hasOperated {
-			require.NoError(t, switchgear{directory}.operate("d", ""))
+			require.NoError(t, switchgear{directory}.operate(id, ""))
 		}
-		restarted, err := newController(nil, directory, slog.New(slog.DiscardHandler))
+		restarted, err := newController(station.Client, directory, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
-		require.NoError(t, restarted.finishSwitching())
-		if count := strings.Count(readOperations(directory), "\n"); count != test.expectedCount {
-			t.Errorf("crash %s: %d operations, expected %d", name, count, test.expectedCount)
-		}
+		require.NoError(t, restarted.finishOperation(t.Context()))
+		reported, err := station.Client.Get(t.Context(), id, 0)
+		require.NoError(t, err)
+		require.Equal(t, "operation count and result after a crash "+name,
+			[]any{strings.Count(readOperations(directory), "\n"), reported.Result}, []any{test.expectedCount, test.expectedResult})
 	}
 }
 
@@ -134,7 +213,9 @@ func TestCurlWalkThrough(t *testing.T) {
 \{"vote":"yes",.*
 \{"outcome":"go","split_bound":0.1}
 proposed decided execute
+completed
 resumed: decided
+resumed: completed
 \d+
 \{"station":"north","outcome":"go","execution":"executed"}
 \{"station":"east","outcome":"go","execution":"executed"}

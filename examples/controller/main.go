@@ -1,5 +1,6 @@
 // Command controller is a complete station controller for simulated switchgear. It votes on an
-// interlock, holds it until the result, switches once on execute, and resumes after its own restart.
+// interlock, switches once on execute, reports the result, holds the interlock until the whole group
+// has switched or none will, and resumes after its own restart.
 package main
 
 import (
@@ -21,7 +22,7 @@ func main() {
 	address := flag.String("api", "127.0.0.1:7480", "the station's API address")
 	tokenFile := flag.String("token-file", "", "file that holds the API token (required)")
 	caFile := flag.String("ca-file", "", "PEM file of the certificates to trust for an https address (default: the system's)")
-	directory := flag.String("directory", "", "directory for state.json, operations.log and the lockout file (required)")
+	directory := flag.String("directory", "", "directory for state.json, operations.log and the lockout and release files (required)")
 	flag.Parse()
 	if *tokenFile == "" || *directory == "" || flag.NArg() > 0 {
 		flag.Usage()

@@ -14,30 +14,19 @@ import (
 
 // state is everything that the controller needs after a restart.
 type state struct {
-	Stream    client.StreamState `json:"stream"`
-	Interlock *interlock         `json:"interlock,omitempty"`
-	// Switching is an execute that was received and may not have been carried out yet.
-	Switching *client.Decision `json:"switching,omitempty"`
+	Stream client.StreamState `json:"stream"`
+	// InterlockHolder is the ID of the decision for which the switchgear is reserved, or empty.
+	InterlockHolder string     `json:"interlock_holder,omitempty"`
+	Operation       *operation `json:"operation,omitempty"`
 }
 
-// interlock reserves the switchgear for one decision. No member executes after ExpiresAt.
-type interlock struct {
+// operation is an execute whose result the station has not saved yet.
+type operation struct {
 	DecisionID string    `json:"decision_id"`
-	ExpiresAt  time.Time `json:"expires_at"`
-}
-
-func (s *state) isInterlockFree() bool {
-	return s.Interlock == nil || time.Now().After(s.Interlock.ExpiresAt)
-}
-
-func (s *state) holdsInterlock(decisionID string) bool {
-	return s.Interlock != nil && s.Interlock.DecisionID == decisionID
-}
-
-func (s *state) releaseInterlock(decisionID string) {
-	if s.holdsInterlock(decisionID) {
-		s.Interlock = nil
-	}
+	Action     string    `json:"action"`
+	ExpiresAt  time.Time `json:"expires_at,omitzero"`
+	// Result is empty until the switchgear has been operated, or is known not to be.
+	Result client.Result `json:"result,omitempty"`
 }
 
 func (s *state) load(path string) error {

@@ -20,6 +20,9 @@ func (s switchgear) isAvailable() bool {
 
 // operate appends one line to operations.log.
 func (s switchgear) operate(decisionID, action string) error {
+	if !s.isAvailable() {
+		return errors.New("the switchgear is locked out")
+	}
 	return writeAndSync(s.getLogPath(), os.O_APPEND, fmt.Appendf(nil, "%s %q\n", decisionID, action))
 }
 
