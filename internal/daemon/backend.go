@@ -166,7 +166,7 @@ func (d *driver) ConfirmExecute(ctx context.Context, id decision.ID) (validFor t
 		if !d.engine.ConfirmExecute(now, id) {
 			return 0, nil
 		}
-		return decision.ExecuteWindow, nil
+		return max(d.engine.GetExecuteWindowLeft(now, id), 1), nil
 	})
 }
 
