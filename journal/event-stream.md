@@ -46,3 +46,33 @@ The worry was that huma's reflection would matter with 2,000 processes on one ma
 5 core-seconds, and the handler is a fifth of a request. A storm is about 6,750 votes and 20,000 events a second across the
 fleet, which these figures put at 1.5 cores including the clients, before the cost of waking processes. Writing several
 events at once saves a third of an event's cost. Hand-written handlers were not built.
+
+## A clock that steps between GO and the deadline
+
+The station executes by its monotonic clock, but the client compared `execute_not_after` with the wall clock. After a forward
+step it dropped an execute that the station had recorded; after a backward one it would have accepted a stale one. The check cannot
+simply go: an execute can wait in a socket buffer while the controller is paused.
+
+| Option | Result |
+|---|---|
+| The station sends a fresh wall-clock expiry | Rejected by reasoning: wrong if only the controller's host steps |
+| The client asks the station whether the window is open | Rejected: a request more for each execute, and a station killed right after sending it causes a split |
+| Count from when the connection was requested | Rejected: a slow accept or a day of drift becomes a lasting error that drops good executes |
+| Every message carries the station's time since the stream began | Chosen. The least delay seen, allowed to drift by 1 ms a second, dates each message on the client's monotonic clock |
+
+A message that may have been sent before the connection was established has no earlier sample to be dated by, so it gets the
+earliest possible time. If a station takes seconds to accept and then replays an execute, that errs towards `execute_expired`, which
+is reported as `failed` and alarms.
+
+## Idle connections
+
+The limit of 2,048 refused the newest connection, which was the controller's. It now closes the connection that has been longest
+without an authorized request. `http.ConnState` was not enough to find it: a connection with a half-sent body is `StateActive` for
+the whole read timeout without any token. Preferring unauthenticated connections was rejected, because a controller's new connection
+is one until its first request arrives.
+
+## The acknowledgement, after all
+
+The first table rejects an acknowledgement call. It was the wrong guess: a written `execute` proves nothing about a hung controller or
+a failed breaker. The result call is that acknowledgement, moved after the switching and outside the window, where losing it
+delays `completed` instead of raising a false `missed`.

@@ -15,7 +15,9 @@ import (
 const (
 	// proposalTimeout bounds the wait of vote and cancel for a proposal that is still in transit.
 	proposalTimeout = 5 * time.Second
-	retryInterval   = 100 * time.Millisecond
+	// reconcileTimeout covers several exchanges on lossy links.
+	reconcileTimeout = 5 * time.Second
+	retryInterval    = 100 * time.Millisecond
 )
 
 func newVoteCommand() *cobra.Command {
@@ -100,11 +102,18 @@ func addConfirmationFlag(command *cobra.Command) *bool {
 	return command.Flags().Bool("wait-for-confirmation", false, "after GO, wait for all members' results; exit with 0 only if all have switched")
 }
 
+// waitForDecision also gives an uncertain group reconcileTimeout to compare its outcomes.
 func (s *stationSession) waitForDecision(ctx context.Context, id string, needsConfirmation bool) (client.Decision, error) {
+	wait := s.WaitForOutcome
 	if needsConfirmation {
-		return s.WaitForConfirmation(ctx, id)
+		wait = s.WaitForConfirmation
 	}
-	return s.WaitForOutcome(ctx, id)
+	decision, err := wait(ctx, id)
+	for deadline := time.Now().Add(reconcileTimeout); err == nil && decision.Group == client.GroupUncertain && time.Now().Before(deadline); {
+		time.Sleep(retryInterval)
+		decision, err = wait(ctx, id)
+	}
+	return decision, err
 }
 
 func newInspectCommand() *cobra.Command {

@@ -133,3 +133,13 @@ func TestVoteCancelAndResultCommands(t *testing.T) {
 	requireClientCommand(t, 0, "own result failed", "result", id, "FAILED")
 	requireClientCommand(t, 2, "switched", "result", id, "done")
 }
+
+func TestWaitGivesAnUncertainGroupTimeToReconcile(t *testing.T) {
+	station := startScriptedStation(t)
+	reconciled := apitest.NewView(time.Now(), 1, decision.StatusNoGo)
+	uncertain := reconciled
+	uncertain.Group = protocol.GroupUncertain
+	station.Store(uncertain)
+	time.AfterFunc(2*retryInterval, func() { station.Store(reconciled, decision.EventReconciled) })
+	requireClientCommand(t, exitCodeNoGo, "all_no_go", "get", reconciled.Spec.ID.String(), "--wait")
+}

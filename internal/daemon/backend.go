@@ -13,7 +13,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/store"
 )
 
@@ -28,94 +27,6 @@ func queryEngine[T any](ctx context.Context, d *driver, query func(now clock.Now
 		return err
 	})
 	return result, err
-}
-
-// pendingAnswer is shared by the requests that wait for one decision's engine.Answer.
-type pendingAnswer struct {
-	// done closes once the answer has come, or the driver stops.
-	done chan struct{}
-	// refusal is set if the engine has refused the opening request after all.
-	refusal error
-}
-
-// expectAnswer returns what to wait on after a write to a decision, or nil if that is already on
-// disk. The caller holds the mutex.
-func (d *driver) expectAnswer(id decision.ID) *pendingAnswer {
-	if d.engine.IsSaved(id) {
-		return nil
-	}
-	if d.answers[id] == nil {
-		d.answers[id] = &pendingAnswer{done: make(chan struct{})}
-	}
-	return d.answers[id]
-}
-
-// waitForAnswer returns the decision once its write is on disk.
-func (d *driver) waitForAnswer(ctx context.Context, id decision.ID, answer *pendingAnswer) (decision.View, error) {
-	if answer != nil {
-		select {
-		case <-answer.done:
-			if answer.refusal != nil {
-				return decision.View{}, answer.refusal
-			}
-		case <-ctx.Done():
-		}
-	}
-	view, err := d.Get(ctx, id)
-	if err != nil {
-		// A *decision.Error would tell the client that the write had no effect.
-		return decision.View{}, errors.Join(ctx.Err(), fmt.Errorf(
-			"decision %s is not confirmed as saved (%s); repeat the request, with the same idempotency key if it opens a decision", id, err.Error()))
-	}
-	return view, nil
-}
-
-func (d *driver) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
-	var answer *pendingAnswer
-	id, err := queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) {
-		id, err := d.engine.Open(now, request)
-		if err == nil {
-			// A new decision is neither on disk nor awaited.
-			isRepeat = d.engine.IsSaved(id) || d.answers[id] != nil
-			answer = d.expectAnswer(id)
-		}
-		return id, err
-	})
-	if err == nil {
-		view, err = d.waitForAnswer(ctx, id, answer)
-	}
-	return view, isRepeat, err
-}
-
-// updateDecision runs write, and returns the decision once that is on disk.
-func (d *driver) updateDecision(ctx context.Context, id decision.ID, write func(now clock.Now) error) (decision.View, error) {
-	answer, err := queryEngine(ctx, d, func(now clock.Now) (*pendingAnswer, error) {
-		if err := write(now); err != nil {
-			return nil, err
-		}
-		return d.expectAnswer(id), nil
-	})
-	if err != nil {
-		return decision.View{}, err
-	}
-	view, err := d.waitForAnswer(ctx, id, answer)
-	if _, isRefusal := errors.AsType[*decision.Error](err); isRefusal {
-		// Its own code, such as busy, would invite a repetition of this request.
-		err = decision.NewError(decision.CodeTooLate, "", "the decision was refused while it was being opened: %v", err)
-	}
-	return view, err
-}
-
-func (d *driver) Vote(ctx context.Context, id decision.ID, vote protocol.Vote, note string) (decision.View, error) {
-	return d.updateDecision(ctx, id, func(now clock.Now) error { return d.engine.CastVote(now, id, vote, note) })
-}
-
-func (d *driver) Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error) {
-	return d.updateDecision(ctx, id, func(now clock.Now) error { return d.engine.Cancel(now, id, note, caller) })
-}
-
-func (d *driver) ReportResult(ctx context.Context, id decision.ID, result decision.Result) (decision.View, error) {
-	return d.updateDecision(ctx, id, func(now clock.Now) error { return d.engine.ReportResult(now, id, result) })
 }
 
 func (d *driver) Get(ctx context.Context, id decision.ID) (decision.View, error) {

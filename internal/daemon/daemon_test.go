@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/store"
@@ -38,7 +39,9 @@ type testStation struct {
 	cancel                 context.CancelFunc
 	exited                 chan struct{}
 	exitErr                error
-	isStalled, isFull      atomic.Bool
+	// wallOffset is added to the wall clock of the station and of its controller.
+	wallOffset        atomic.Int64
+	isStalled, isFull atomic.Bool
 }
 
 func startStation(t *testing.T, config Config) *testStation {
@@ -52,6 +55,11 @@ func startStation(t *testing.T, config Config) *testStation {
 		s.exitErr = Run(ctx, config, Options{
 			Signals: s.signals, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 			FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(s.injectDiskFault)),
+			Clock: func() clock.Now {
+				now := ReadSystemClock()
+				now.Wall = now.Wall.Add(time.Duration(s.wallOffset.Load()))
+				return now
+			},
 			OnListening: func(udpAddress, apiAddress netip.AddrPort) {
 				s.udpAddress, s.apiAddress = udpAddress, apiAddress
 				close(listening)
@@ -118,10 +126,12 @@ func (s *testStation) waitForMetric(t *testing.T, pattern string) {
 	})
 }
 
-// runController votes YES on every proposal, and returns the IDs of the decisions that it executes.
+// runController votes YES on every proposal, reports every execute as switched, and returns the IDs of the decisions that it executes.
 func (s *testStation) runController(t *testing.T) <-chan string {
 	t.Helper()
-	stream := s.NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
+	stream := s.NewStream(t.Context(), client.StreamOptions{
+		Role: client.RoleController, Now: func() time.Time { return time.Now().Add(time.Duration(s.wallOffset.Load())) },
+	})
 	require.NoError(t, stream.Connect())
 	executed := make(chan string, 16)
 	go func() {
@@ -131,6 +141,7 @@ func (s *testStation) runController(t *testing.T) <-chan string {
 			case client.EventProposed:
 				_, _ = s.Vote(t.Context(), event.Decision.ID, client.VoteYes) // A failure shows in the outcome.
 			case client.EventExecute:
+				_, _ = s.ReportResult(t.Context(), event.Decision.ID, client.ResultSwitched) // A failure shows in the confirmation.
 				executed <- event.Decision.ID
 			}
 		}
@@ -184,6 +195,8 @@ func TestGroupExecutesThroughDrainAndKeepsOutcomeOverRestart(t *testing.T) {
 	request := makeOpenRequest("s1", "s2")
 	opened, err := stations[0].Open(t.Context(), request)
 	require.NoError(t, err)
+	_, err = stations[0].WaitForOutcome(t.Context(), opened.ID) // An earlier drain would cancel the decision.
+	require.NoError(t, err)
 	stations[0].signals <- syscall.SIGTERM
 	for _, executed := range executions {
 		requireExecution(t, executed, opened)
@@ -206,6 +219,7 @@ func TestGroupExecutesThroughDrainAndKeepsOutcomeOverRestart(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "outcome", stored.Outcome, client.OutcomeGo)
 		require.Equal(t, "execution", stored.Execution, client.ExecutionExecuted)
+		require.Equal(t, "result", stored.Result, client.ResultSwitched)
 	}
 	require.WaitUntil(t, "s0 is ready", func() bool { return stations[0].CheckReady(t.Context()) == nil })
 	repeated, err := stations[0].Open(t.Context(), request)

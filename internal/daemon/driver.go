@@ -61,13 +61,7 @@ func (d *driver) callEngine(input func(now clock.Now) error) error {
 			logEvent(d.logger, d.fleet.Load(), &output.Events[index])
 		}
 	}
-	for _, answer := range output.Answers {
-		if pending := d.answers[answer.ID]; pending != nil {
-			pending.refusal = answer.Err
-			close(pending.done)
-			delete(d.answers, answer.ID)
-		}
-	}
+	d.deliverAnswers(output.Answers)
 	if output.Batch != nil {
 		d.batches <- output.Batch
 	}
