@@ -22,9 +22,10 @@ func readUsage(b *testing.B) (cpuTime time.Duration, writtenBytes int64) {
 }
 
 // BenchmarkWrite writes batches as a station does, with checkpoints and archiving. Each decision is a
-// record, 26 levels and a finished record.
+// record, 26 levels and a finished record. Batches are spaced as at a storm's peak, because a tight
+// loop hides the update of the file's modification time. Compare the percentiles, not ns/op.
 func BenchmarkWrite(b *testing.B) {
-	const stepsPerDecision = 28
+	const stepsPerDecision, batchInterval = 28, time.Second / 90
 	for _, load := range []struct {
 		name                 string
 		liveCount, batchSize int
@@ -50,6 +51,7 @@ func BenchmarkWrite(b *testing.B) {
 						batch.Levels = append(batch.Levels, decision.LevelUpdate{ID: makeID(index), Level: protocol.Level(step)})
 					}
 				}
+				time.Sleep(batchInterval)
 				startedAt := time.Now()
 				require.NoError(b, store.Write(&batch))
 				latencies = append(latencies, time.Since(startedAt))
