@@ -66,11 +66,7 @@ func runShippedScenario(t *testing.T, name string, seed uint64, hooks sim.Hooks)
 	parsed.Seed = seed
 	world := parsed.Expand()
 	var collector check.Collector
-	var simulation *sim.Simulation
-	hooks.OnEvent = func(at time.Duration, station int, event *decision.Event) {
-		reportSwitched(simulation, at, station, event)
-	}
-	simulation, err = sim.New(sim.Config{World: world, Sink: collector.NewPart(name), Hooks: hooks})
+	simulation, err := sim.New(sim.Config{World: world, Sink: collector.NewPart(name), Hooks: hooks})
 	requireNoError(t, err)
 	requireNoError(t, simulation.Run(t.Context()))
 	result, err := collector.Check(check.Options{})

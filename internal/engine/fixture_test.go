@@ -61,7 +61,6 @@ func startFleet(t *testing.T, stationCount int, configure func(station int, conf
 
 func (f *testFleet) handleEvent(at time.Duration, station int, event *decision.Event) {
 	f.events[station] = append(f.events[station], *event)
-	reportSwitched(f.Simulation, at, station, event)
 	vote, isSet := f.votes[station]
 	if !isSet {
 		vote = protocol.VoteYes
@@ -70,16 +69,6 @@ func (f *testFleet) handleEvent(at time.Duration, station int, event *decision.E
 		f.Call(at, station, func(now clock.Now, e sim.Engine) {
 			if e != nil {
 				_ = e.CastVote(now, id, vote, "") // A refused vote shows in the outcome.
-			}
-		})
-	}
-}
-
-func reportSwitched(s *sim.Simulation, at time.Duration, station int, event *decision.Event) {
-	if id := event.View.Spec.ID; event.Type == decision.EventExecute {
-		s.Call(at+time.Millisecond, station, func(now clock.Now, e sim.Engine) {
-			if running, ok := e.(*engine.Engine); ok {
-				_ = running.ReportResult(now, id, decision.ResultSwitched) // A refusal shows as an alarm.
 			}
 		})
 	}

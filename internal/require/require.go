@@ -2,8 +2,11 @@
 package require
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 )
@@ -18,6 +21,30 @@ func NoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// ErrorIs requires errors.Is(actual, expected). name identifies the call in the failure message.
+func ErrorIs(t testing.TB, name string, actual, expected error) {
+	t.Helper()
+	if !errors.Is(actual, expected) {
+		t.Fatalf("%s returned %v, expected %v", name, actual, expected)
+	}
+}
+
+// ErrorContains requires an error whose message contains expected.
+func ErrorContains(t testing.TB, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error is %.2000v, expected one that contains %q", err, expected)
+	}
+}
+
+// Near requires actual to be within tolerance of expected.
+func Near(t testing.TB, name string, actual, expected, tolerance float64) {
+	t.Helper()
+	if !(math.Abs(actual-expected) <= tolerance) {
+		t.Fatalf("%s is %g, expected %g +/- %g", name, actual, expected, tolerance)
 	}
 }
 

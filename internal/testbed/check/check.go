@@ -71,7 +71,7 @@ func (c *Collector) Check(options Options) (*Result, error) {
 		Header: *c.header, ViolationsByRule: map[Rule]int{},
 		Statuses: map[decision.Status]int{}, Reasons: map[decision.Reason]int{},
 		TrafficBySecond: c.counters.trafficBySecond, DropsByCause: c.counters.dropsByCause, Machine: c.counters.machine,
-		UsageByStation: c.counters.usageByStation,
+		UsageByStation: c.counters.usageByStation, HasCeilings: c.hasCeilings,
 	}}
 	if c.header.Mode == history.ModeReal {
 		checker.result.Tolerance, checker.earlyTolerance = options.Tolerance, earlyTolerance
@@ -100,6 +100,7 @@ func (c *checker) checkAll(hostFaults []resolvedHostFault) {
 			c.checkRequest(request)
 		}
 	}
+	c.countUnsubmitted()
 	var unrequested []*decisionState
 	for _, state := range c.decisions {
 		if (state.request == nil || state.request.callCount == 0) && !state.isInert() {
@@ -112,6 +113,19 @@ func (c *checker) checkAll(hostFaults []resolvedHostFault) {
 	}
 	c.checkSplitRate("decisions", &c.result.Splits)
 	c.checkSplitRate("affected decisions", &c.result.AffectedSplits)
+}
+
+func (c *checker) countUnsubmitted() {
+	requestCount, allYesCount := c.header.RequestCount, c.header.AllYesCount
+	for _, request := range c.requests {
+		if request.callCount == 0 {
+			continue
+		}
+		if requestCount--; !request.open.Dissent {
+			allYesCount--
+		}
+	}
+	c.result.UnsubmittedCount, c.result.UnsubmittedAllYesCount = max(requestCount, 0), max(allYesCount, 0)
 }
 
 func (c *checker) addViolation(violation Violation) {
@@ -129,7 +143,9 @@ func (c *checker) checkRequest(r *request) {
 	if primary == nil && len(r.decisions) > 0 {
 		primary = r.decisions[0]
 	}
-	summary := Decision{Eligible: true, ExecuteSkew: NotMeasured, VetoLatency: NotMeasured, ReleaseLatency: NotMeasured}
+	summary := Decision{
+		Eligible: true, ExecuteSkew: NotMeasured, VetoLatency: NotMeasured, ReleaseLatency: NotMeasured, Exposure: NotMeasured, ConfirmLatency: NotMeasured,
+	}
 	if primary != nil {
 		summary = c.checkDecision(primary, r)
 	} else {
@@ -141,7 +157,7 @@ func (c *checker) checkRequest(r *request) {
 		summary.Affected = c.isAffected(unopened.members, interval{r.submittedAt, r.lastCallAt})
 	}
 	summary.Submitted, summary.SubmittedAt, summary.Initiator, summary.Members = true, r.submittedAt, r.initiator, r.open.Members
-	summary.Admitted, summary.PredictedGo = r.admitted != nil, r.predictedGo
+	summary.Admitted, summary.PredictedGo, summary.Ceiling = r.admitted != nil, r.predictedGo, r.ceiling
 	summary.Eligible = summary.Eligible && !r.open.Dissent && !r.hasVeto()
 	if !summary.Admitted {
 		summary.Error = cmp.Or(r.lastError, history.CodeTransport)
@@ -180,7 +196,7 @@ func (c *checker) isAffected(members []member, span interval) bool {
 }
 
 func (c *checker) checkSplitRate(subject string, count *SplitCount) {
-	if tail := count.ComputeTail(count.Splits); tail < TailLimit {
+	if tail := count.ComputeTail(count.Splits); tail < TailLimit && c.header.Protocol.HasBound() {
 		c.addViolation(newViolation(RuleSplitRate, fmt.Sprintf("%d of %d %s split against a budget of %.4g: tail probability %.2g is below %g",
 			count.Splits, count.trialCount, subject, count.mean, tail, TailLimit)))
 	}

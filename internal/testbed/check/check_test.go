@@ -37,8 +37,15 @@ func addEntries(entries ...history.Entry) step {
 	return func(f *fixture) { f.entries = append(f.entries, entries...) }
 }
 
+// addRun adds a run whose members get an alarm, so that a test can take any execution away.
 func addRun(goCount int) step {
-	return func(f *fixture) { f.entries = append(f.entries, subject.NewRun(goCount)...) }
+	return func(f *fixture) {
+		entries, _ := subject.NewRunInParts(goCount)
+		f.entries = append(f.entries, entries...)
+		for _, station := range subject.Members[:min(goCount, target)] {
+			f.entries = append(f.entries, subject.NewEvent(decision.EventUnconfirmed, station, deadline+12*second, decision.StatusGo, ""))
+		}
+	}
 }
 
 var addAllGo, addSplit, addAllNoGo = addRun(3), addRun(2), addRun(0)
@@ -287,7 +294,7 @@ func TestLegitimateHistoriesPass(t *testing.T) {
 		"disk lost while the opening call waited": {addAllGo, func(f *fixture) { f.entries[0].Time = -10 * second }, addKill(-8*second, history.DiskEmpty), addDiskRead(-8*second, decision.StatusPending)},
 		"second lost disk":                        {addAllGo, addKill(30*second, history.DiskEmpty), addKill(50*second, history.DiskEmpty), addDiskRead(50*second, decision.StatusPending)},
 		"abstained for a lost NO-GO":              {addAllNoGo, addKill(30*second, history.DiskStale), addResult(40*second, decision.StatusAbstained)},
-		"fast clock":                              {addAllGo, addSkew(2 * second), moveEntry("execute", deadline-2*second)},
+		"fast clock in format 1":                  {setFormat1, addAllGo, addSkew(2 * second), moveEntry("execute", deadline-2*second)},
 		"slow clock":                              {addAllNoGo, addSkew(-2 * second), moveEntry("decided", deadline+2*second)},
 		"execute again under the same ID":         {addAllGo, addExecute(deadline+second, "")},
 	} {

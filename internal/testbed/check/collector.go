@@ -27,6 +27,7 @@ type Collector struct {
 	// readyTimes and diskReadTimes are by station.
 	readyTimes, diskReadTimes map[int][]time.Duration
 	counters                  counters
+	hasCeilings               bool
 }
 
 // NewPart returns the Sink for one part. name identifies it in messages.
@@ -81,6 +82,12 @@ func (p *part) Append(entry *history.Entry) {
 		c.addOpened(entry)
 	case history.KindVote, history.KindVoted:
 		c.getDecision(entry).addVote(entry)
+	case history.KindCancel, history.KindCancelled:
+		c.getDecision(entry).addCancel(entry)
+	case history.KindReport:
+		c.getDecision(entry).addReport(entry)
+	case history.KindCeiling:
+		c.getRequest(entry.Request).ceiling, c.hasCeilings = entry.Ceiling, true
 	case history.KindEvent, history.KindResult:
 		c.getDecision(entry).addAnswer(entry, c.internReason(entry.View.Reason))
 	case history.KindDisk:
@@ -128,6 +135,8 @@ func findDifference(a, b *history.Header) string {
 		return "format"
 	case a.Mode != b.Mode:
 		return "mode"
+	case a.Protocol != b.Protocol:
+		return "protocol"
 	case a.Name != b.Name || a.Scenario != b.Scenario || a.Duration != b.Duration || a.Loss != b.Loss:
 		return "scenario"
 	case a.Seed != b.Seed:
@@ -175,6 +184,9 @@ func (c *Collector) addOpened(entry *history.Entry) {
 	}
 	state := c.getDecision(entry)
 	request.admitted, request.predictedGo = state, entry.View.PredictedGo
+	if !entry.View.CommitAt.IsZero() {
+		request.commitAt = entry.View.CommitAt.Sub(entry.Decision.CreatedAt())
+	}
 	state.addAnswer(entry, c.internReason(entry.View.Reason))
 	if request.open.Vote == protocol.VoteYes {
 		initiator := state.getMember(entry.Station)

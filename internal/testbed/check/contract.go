@@ -14,8 +14,8 @@ const faultAftermath = 30 * time.Second
 // stations relay a decision, so a fault anywhere in the fleet suspends it for every decision.
 func (c *checker) addDisturbance(fault *Fault, span interval) {
 	switch {
-	case fault.Kind == history.FaultDrain:
-		return
+	case fault.Kind == history.FaultDrain || fault.Kind == history.FaultSwitchFailure || fault.Kind == history.FaultControllerOutage:
+		return // These concern only the decisions of their own stations.
 	case c.header.IsFormat1:
 		span.end = never
 	case fault.Kind == history.FaultKill:
@@ -57,10 +57,11 @@ func (g *groupCheck) hasControllerExcuse() bool {
 func (m *memberCheck) excusesNoGo() bool {
 	g := m.group
 	switch {
-	case m.vetoedAt != never:
+	case m.hasChosenNo() || m.hadCondition(paused, g.deadline):
 		return true
 	case m.acceptedAt != never:
-		return false
+		// Until the levels start, a drain cancels.
+		return g.request.commitAt > 0 && m.hadCondition(drained, g.createdAt+g.request.commitAt)
 	case m.hadCondition(drained, g.deadline):
 		return true
 	default:

@@ -35,12 +35,14 @@ func (c *checker) checkDecision(state *decisionState, r *request) Decision {
 	}
 	g.checkRefusal()
 	g.checkConsent()
+	g.checkCancellation()
 	g.checkPlan()
 	for i := range g.members {
 		g.members[i].checkMember()
 	}
 	summary := g.summarize()
 	g.checkClaims(summary.Split)
+	g.checkExecution(&summary)
 	g.checkLossFree()
 	g.countShortVoteWindow()
 	if r != nil && r.isRefused() && !summary.Split {
@@ -117,12 +119,24 @@ func (g *groupCheck) countMembers(matches func(*memberCheck) bool) int {
 	return count
 }
 
+// findTimeRange returns the first and the last of the members' times, leaving out never. Both are never
+// if no member has a time.
+func (g *groupCheck) findTimeRange(getTime func(*memberCheck) time.Duration) (first, last time.Duration) {
+	first, last = never, -never
+	for i := range g.members {
+		if at := getTime(&g.members[i]); at != never {
+			first, last = min(first, at), max(last, at)
+		}
+	}
+	return first, max(first, last)
+}
+
 // checkRefusal lets members see a decision that is refused late, but never decide GO in it.
 func (g *groupCheck) checkRefusal() {
 	if g.request == nil || !g.request.isRefused() {
 		return
 	}
-	if m := g.findMember(func(m *memberCheck) bool { return m.hasGo() || m.executedAt != never }); m != nil {
+	if m := g.findMember((*memberCheck).hasGoOrExecuted); m != nil {
 		m.fail(RuleRefusedRan, "the opening call was refused as %s, and the station has GO", g.request.lastError)
 	} else if g.header.IsFormat1 {
 		g.fail(RuleRefusedRan, int32(g.request.initiator), "the opening call was refused as %s, and the decision ran", g.request.lastError)
@@ -140,9 +154,17 @@ func (g *groupCheck) checkConsent() {
 		cause = "voted NO"
 	}
 	for i := range g.members {
-		if m := &g.members[i]; m.hasGo() || m.executedAt != never {
+		if m := &g.members[i]; m.hasGoOrExecuted() {
 			g.fail(RuleGoWithoutConsent, m.station, "it has GO, although %s %s", dissenter.getName(), cause)
 		}
+	}
+}
+
+// checkCancellation requires that nobody has GO after a cancelling call has succeeded.
+func (g *groupCheck) checkCancellation() {
+	canceller := g.findMember(func(m *memberCheck) bool { return m.findNote(noteCancelAccepted) != never })
+	if m := g.findMember((*memberCheck).hasGoOrExecuted); m != nil && canceller != nil {
+		m.fail(RuleGoAfterCancel, "it has GO, although %s cancelled at %s", canceller.getName(), formatTime(canceller.findNote(noteCancelAccepted)))
 	}
 }
 
@@ -183,34 +205,21 @@ func (g *groupCheck) checkClaims(isSplit bool) {
 func (g *groupCheck) summarize() Decision {
 	memberCount := len(g.members)
 	goCount, noGoCount := g.countMembers((*memberCheck).hasGo), g.countMembers((*memberCheck).lacksGo)
-	executedCount := g.countMembers(func(m *memberCheck) bool { return m.executedAt != never })
 	isTest := g.request != nil && g.request.open.Test
 	summary := Decision{
 		SubmittedAt: g.startedAt, Rounds: g.state.plan.rounds, Deadline: g.state.plan.executeAt,
-		Eligible: g.findMember(func(m *memberCheck) bool { return m.vetoedAt != never }) == nil,
+		Eligible: g.findMember((*memberCheck).hasChosenNo) == nil,
 		Affected: g.request == nil || g.isAffected(g.state.members, interval{g.startedAt, max(g.deadline, g.startedAt)}),
 		Go:       goCount == memberCount && (isTest || g.countMembers((*memberCheck).executedOnTime) == memberCount),
 		Split:    goCount > 0 && noGoCount > 0,
 
-		ExecutionSplit: executedCount > 0 && executedCount < memberCount,
-		ExecuteSkew:    NotMeasured, VetoLatency: g.measureVetoLatency(), ReleaseLatency: NotMeasured,
+		VetoLatency: g.measureVetoLatency(), ReleaseLatency: NotMeasured,
 	}
 	// Without every YES, level 1 does not exist, so no member can hold a GO that nobody saw.
 	summary.Undetermined = !summary.Split && (goCount+noGoCount < memberCount || g.request == nil) &&
 		g.findMember((*memberCheck).withheldConsent) == nil
 
-	firstExecute, lastExecute, lastResult := never, -never, -never
-	for i := range g.members {
-		m := &g.members[i]
-		if m.executedAt != never {
-			firstExecute, lastExecute = min(firstExecute, m.executedAt), max(lastExecute, m.executedAt)
-		}
-		lastResult = max(lastResult, m.resultAt)
-	}
-	if executedCount > 1 {
-		summary.ExecuteSkew = lastExecute - firstExecute
-	}
-	if lastResult < g.deadline && g.countMembers(func(m *memberCheck) bool { return m.firstGroup == groupAllGo }) == memberCount {
+	if _, lastResult := g.findTimeRange(func(m *memberCheck) time.Duration { return m.resultAt }); lastResult < g.deadline && g.countMembers(func(m *memberCheck) bool { return m.firstGroup == groupAllGo }) == memberCount {
 		summary.ReleaseLatency = max(lastResult-g.startedAt, 0)
 	}
 	return summary
@@ -238,7 +247,7 @@ func (g *groupCheck) countSplit(count *SplitCount, summary *Decision) {
 	if summary.Undetermined {
 		count.Undetermined++
 	}
-	if summary.Rounds > 0 {
+	if summary.Rounds > 0 && g.header.Protocol.HasBound() {
 		bound := 1 / float64(summary.Rounds)
 		count.trialCount++
 		count.mean += bound

@@ -103,10 +103,26 @@ func (m *memberCheck) isLastSeenUnsaved() bool {
 	return false
 }
 
+// findNote returns the time of the member's first note of a kind, or never.
+func (m *memberCheck) findNote(kind noteKind) time.Duration {
+	if index := slices.IndexFunc(m.notes, func(n note) bool { return n.kind == kind }); index >= 0 {
+		return m.notes[index].at
+	}
+	return never
+}
+
+// hasChosenNo reports whether the controller voted NO, or made a cancelling call that was not refused.
+func (m *memberCheck) hasChosenNo() bool {
+	return m.vetoedAt != never || m.findNote(noteCancelAccepted) != never || m.findNote(noteCancelSent) != never && m.findNote(noteCancelRefused) == never
+}
+
 func (m *memberCheck) getName() string      { return m.group.header.Stations[m.station].Name }
 func (m *memberCheck) hasGo() bool          { return m.status == decision.StatusGo }
 func (m *memberCheck) isUndetermined() bool { return m.status == StatusUndetermined }
 func (m *memberCheck) lacksGo() bool        { return !m.hasGo() && !m.isUndetermined() }
+
+func (m *memberCheck) hasExecuted() bool     { return m.executedAt != never }
+func (m *memberCheck) hasGoOrExecuted() bool { return m.hasGo() || m.hasExecuted() }
 
 // withheldConsent reports whether the history proves that the controller voted NO or sent no YES.
 func (m *memberCheck) withheldConsent() bool {

@@ -83,7 +83,7 @@ func TestParts(t *testing.T) {
 		"power loss loses a record":  {parts{host0, beforeCrash, newRestart(decision.StatusUnknown)}, powerLoss, []check.Rule{check.RuleOutcomeLost}},
 		"GO opened while a member had no power": {
 			parts{newPart(0, 0, historytest.Decision{Request: 1, At: 5 * second, Members: subject.Members}.NewRun(3)), host1[:1], newPart(1, 30*second, nil)},
-			powerLoss, []check.Rule{check.RuleFalseGroupClaim, check.RuleGoWithoutConsent},
+			powerLoss, []check.Rule{check.RuleFalseCompletion, check.RuleFalseGroupClaim, check.RuleGoWithoutConsent, check.RuleSilentExecutionSplit},
 		},
 		"power loss flips a GO": {
 			parts{host0, host1[:len(host1)-1], newRestart(decision.StatusAbstained)}, newFault(check.HostPowerLoss, 1, "21s", 0), []check.Rule{check.RuleOutcomeFlipped},

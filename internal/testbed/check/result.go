@@ -26,6 +26,10 @@ type Result struct {
 	Decisions              []Decision
 	Splits, AffectedSplits SplitCount
 	BusyLatencies          []time.Duration
+	HasCeilings            bool
+	// UnsubmittedCount counts the scenario's decisions that no history has, because their hosts were down.
+	// UnsubmittedAllYesCount counts those among them in which every controller would have voted YES.
+	UnsubmittedCount, UnsubmittedAllYesCount int
 	// Statuses and Reasons count members. A status may also be StatusNotReached or StatusUndetermined.
 	Statuses map[decision.Status]int
 	Reasons  map[decision.Reason]int
@@ -63,7 +67,8 @@ type Decision struct {
 	Error    decision.ErrorCode
 	// Eligible means that no controller chose NO or stayed silent.
 	Eligible bool
-	// Affected means that a member was down, paused, dark, partitioned from another, or had a disk fault.
+	// Affected means that a member was down, paused, dark, partitioned from another, or had a disk fault
+	// or a controller outage.
 	Affected bool
 
 	// Rounds is 0 if the decision did not run.
@@ -75,12 +80,20 @@ type Decision struct {
 	Go bool
 	// Split means that GO is saved at some members and not at others. Undetermined means that it may be.
 	Split, Undetermined bool
-	ExecutionSplit      bool
+	// ExecutionSplit means that some members were told to execute and others were not. It is silent if a
+	// member that switched and kept running had no alarm by history.AlarmTimeout after the deadline.
+	ExecutionSplit, SilentExecutionSplit bool
+	// SwitchFailure means that a controller reported failed. FalseAlarm means that all switched, and that
+	// a member had an alarm.
+	SwitchFailure, FalseAlarm bool
+	// Ceiling is the GO probability of an ideal protocol, if Result.HasCeilings.
+	Ceiling float64
 
 	// ExecuteSkew is from the first to the last execute. VetoLatency is from the first NO to the last
 	// running member's result. ReleaseLatency is from submission to the last member's early GO.
-	// Each is NotMeasured where it does not apply.
-	ExecuteSkew, VetoLatency, ReleaseLatency time.Duration
+	// Exposure is from the first member's GO to the deadline, and ConfirmLatency from there until all know
+	// that all switched. Each is NotMeasured where it does not apply.
+	ExecuteSkew, VetoLatency, ReleaseLatency, Exposure, ConfirmLatency time.Duration
 }
 
 // NotMeasured marks a duration that does not apply to a decision.

@@ -25,7 +25,9 @@ type request struct {
 	lastError               decision.ErrorCode
 	busyCalls               []interval
 	admitted                *decisionState
-	predictedGo             float64
+	predictedGo, ceiling    float64
+	// commitAt is after the creation time.
+	commitAt time.Duration
 	// decisions has more than one element only if a repeated call opened a second decision.
 	decisions []*decisionState
 }
@@ -102,8 +104,10 @@ func parseGroup(group protocol.Group) groupSet {
 // Each time is that of the first occurrence, or never.
 type member struct {
 	knownAt, yesSentAt, acceptedAt, resultAt, executedAt time.Duration
-	station                                              int32
-	executeIDHash                                        uint32
+	// switchedAt is when the controller reported switched, and completedAt when it was told that all had.
+	switchedAt, completedAt time.Duration
+	station                 int32
+	executeIDHash           uint32
 	// outcome, reason and firstGroup are those of the result at resultAt.
 	outcome    outcome
 	reason     reasonIndex
@@ -124,6 +128,12 @@ const (
 	noteDisk
 	noteNoSent
 	noteNoAccepted
+	noteCancelSent
+	noteCancelAccepted
+	noteCancelRefused
+	noteSwitchFailed
+	// noteAlarm is an event that says that a member did not, or may not, switch.
+	noteAlarm
 	noteExecuteRepeated
 	noteExecuteNewID
 	noteExecuteWithoutGo
@@ -170,7 +180,10 @@ func (d *decisionState) getMember(station int) *member {
 			return &d.members[i]
 		}
 	}
-	d.members = append(d.members, member{station: int32(station), knownAt: never, yesSentAt: never, acceptedAt: never, resultAt: never, executedAt: never})
+	d.members = append(d.members, member{
+		station: int32(station), knownAt: never, yesSentAt: never, acceptedAt: never, resultAt: never, executedAt: never,
+		switchedAt: never, completedAt: never,
+	})
 	return &d.members[len(d.members)-1]
 }
 
@@ -198,6 +211,26 @@ func (d *decisionState) addVote(entry *history.Entry) {
 	}
 }
 
+func (d *decisionState) addCancel(entry *history.Entry) {
+	d.getMember(entry.Station)
+	switch {
+	case entry.Kind == history.KindCancel:
+		d.addNote(entry, noteCancelSent)
+	case entry.Error == "":
+		d.addNote(entry, noteCancelAccepted)
+	case entry.Error != history.CodeTransport:
+		d.addNote(entry, noteCancelRefused)
+	}
+}
+
+func (d *decisionState) addReport(entry *history.Entry) {
+	if m := d.getMember(entry.Station); entry.Result == decision.ResultSwitched {
+		m.switchedAt = min(m.switchedAt, entry.Time)
+	} else {
+		d.addNote(entry, noteSwitchFailed)
+	}
+}
+
 // addAnswer takes in an event, or the answer to an opening call or a query.
 func (d *decisionState) addAnswer(entry *history.Entry, reason reasonIndex) {
 	m := d.getMember(entry.Station)
@@ -219,8 +252,15 @@ func (d *decisionState) addAnswer(entry *history.Entry, reason reasonIndex) {
 	case !isAnnouncement && entry.View.Status != "":
 		d.addNote(entry, noteStatus)
 	}
-	if entry.Event == decision.EventExecute {
+	switch entry.Event {
+	case decision.EventExecute:
 		d.addExecute(m, entry)
+	case decision.EventUnconfirmed, decision.EventFailed, decision.EventMissed, decision.EventSplit:
+		d.addNote(entry, noteAlarm)
+	default:
+	}
+	if entry.Event == decision.EventCompleted || entry.View.Confirmation == decision.ConfirmationCompleted {
+		m.completedAt = min(m.completedAt, entry.Time)
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 	// down lasts from a kill until the station is ready again.
 	down condition = 1 << iota
 	diskLost
+	// paused means that the station or its controller is stopped, so that events and calls wait.
 	paused
 	diskFaulty
 	dark
@@ -105,7 +106,7 @@ func (p *partition) separates(members []member) bool {
 func mergeFaults(faults []Fault) []Fault {
 	compareTargets := func(a, b Fault) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), slices.Compare(a.Stations, b.Stations), slices.Compare(a.Towers, b.Towers),
-			cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Offset, b.Offset))
+			cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Mode, b.Mode), cmp.Compare(a.Offset, b.Offset))
 	}
 	slices.SortFunc(faults, func(a, b Fault) int {
 		return cmp.Or(compareTargets(a, b), cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
@@ -200,7 +201,7 @@ func (c *checker) addEpisode(station int, fault *Fault, span interval) {
 		added.end = max(added.end, c.findReadyTime(station, fault))
 	case history.FaultDrain:
 		added.condition, added.end = drained, max(added.end, c.findReadyTime(station, fault))
-	case history.FaultPause:
+	case history.FaultPause, history.FaultControllerOutage:
 		added.condition = paused
 	case history.FaultDiskStall, history.FaultDiskFull:
 		added.condition = diskFaulty

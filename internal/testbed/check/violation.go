@@ -17,6 +17,7 @@ const (
 	RuleTruncatedPart  Rule = "truncated_part"
 
 	RuleGoWithoutConsent Rule = "go_without_consent"
+	RuleGoAfterCancel    Rule = "go_after_cancel"
 	RuleUnrequested      Rule = "unrequested"
 
 	RuleNotGoWithoutLoss Rule = "not_go_without_loss"
@@ -37,16 +38,21 @@ const (
 	RuleExecuteRepeated Rule = "execute_repeated"
 	RuleUncleanDrain    Rule = "unclean_drain"
 
+	RuleExecuteSkew          Rule = "execute_skew"
+	RuleSilentExecutionSplit Rule = "silent_execution_split"
+	RuleFalseCompletion      Rule = "false_completion"
+
 	RuleSlowBusy   Rule = "slow_busy"
 	RuleRefusedRan Rule = "refused_ran"
 )
 
 var promiseByRule = map[Rule]int{
-	RuleGoWithoutConsent: 1, RuleUnrequested: 1,
+	RuleGoWithoutConsent: 1, RuleGoAfterCancel: 1, RuleUnrequested: 1,
 	RuleNotGoWithoutLoss: 2,
 	RuleLateResult:       3, RuleEarlyResult: 3, RuleWrongBound: 3, RuleSplitRate: 3,
 	RuleOutcomeFlipped: 4, RuleOutcomeLost: 4, RuleOutcomeNotSaved: 4, RuleNotAbstained: 4, RuleFalseGroupClaim: 4,
 	RuleExecuteEarly: 4, RuleExecuteLate: 4, RuleExecuteInvalid: 4, RuleExecuteRepeated: 4, RuleUncleanDrain: 4,
+	RuleExecuteSkew: 4, RuleSilentExecutionSplit: 4, RuleFalseCompletion: 4,
 	RuleSlowBusy: 5, RuleRefusedRan: 5,
 }
 

@@ -28,6 +28,13 @@ const (
 	KindVote Kind = "vote"
 	// KindVoted (Station, Decision, Vote, Error) is the answer to the voting call.
 	KindVoted Kind = "voted"
+	// KindCancel (Station, Decision) is recorded before a cancelling call, and KindCancelled (Error too) is its answer.
+	KindCancel    Kind = "cancel"
+	KindCancelled Kind = "cancelled"
+	// KindReport (Station, Decision, Result) is recorded before a call that reports what the equipment
+	// did, and KindReported (Error too) is its answer.
+	KindReport   Kind = "report"
+	KindReported Kind = "reported"
 	// KindEvent (Station, Request, Decision, Event, EventID, View) is an event that a controller received.
 	KindEvent Kind = "event"
 	// KindResult (Station, Decision; Error or View) is the answer to a query. At the end of a run,
@@ -53,9 +60,27 @@ const (
 	KindHealth Kind = "health"
 	// KindUsage (Station, Usage) is recorded at the end. A station's entries from all hosts are summed.
 	KindUsage Kind = "usage"
+	// KindCeiling (Request, Ceiling) is recorded for each request at the end of a simulation.
+	KindCeiling Kind = "ceiling"
 	// KindEnd is the last entry of a run that finished. An interrupted run writes none.
 	KindEnd Kind = "end"
 )
+
+// GetAnswerKind returns the kind of the entry that answers a KindVote, KindCancel or KindReport.
+func (k Kind) GetAnswerKind() Kind {
+	switch k {
+	case KindVote:
+		return KindVoted
+	case KindCancel:
+		return KindCancelled
+	default:
+		return KindReported
+	}
+}
+
+// AlarmTimeout is the time after the deadline by which a member that switched must have an alarm, if
+// another member did not switch.
+const AlarmTimeout = 15 * time.Second
 
 // CodeTransport is the Error of a call that got no answer, and that may have taken effect.
 const CodeTransport decision.ErrorCode = "transport"
@@ -72,12 +97,15 @@ type Entry struct {
 	Request  int
 	Decision decision.ID
 	Vote     protocol.Vote
+	Result   decision.Result
 	// Error is empty if the call succeeded.
 	Error decision.ErrorCode
 	Event decision.EventType
 	// EventID is required for EventExecute, and is not stored for other events.
 	EventID string
 	View    View
+	// Ceiling is the GO probability of an ideal protocol in this run.
+	Ceiling float64
 
 	Header  *Header
 	Open    *Open
@@ -89,29 +117,31 @@ type Entry struct {
 
 // View is what a station told its controller about a decision.
 type View struct {
-	Status     decision.Status
-	Reason     decision.Reason
-	Group      protocol.Group
-	Execution  decision.Execution
-	Rounds     int
-	SplitBound float64
+	Status       decision.Status
+	Reason       decision.Reason
+	Group        protocol.Group
+	Execution    decision.Execution
+	Confirmation decision.Confirmation
+	Rounds       int
+	SplitBound   float64
 	// ExecuteAt and ExecuteNotAfter are as stated, so on the stations' clocks. They are zero if the
 	// station does not have the spec.
 	ExecuteAt       time.Time
 	ExecuteNotAfter time.Time
 	// VoteBy is stored for EventProposed only.
 	VoteBy time.Time
-	// PredictedGo is stored for KindOpened only.
+	// CommitAt and PredictedGo are stored for KindOpened only.
+	CommitAt    time.Time
 	PredictedGo float64
 }
 
 // NewView converts an engine's view.
 func NewView(view *decision.View) View {
-	converted := View{Status: view.Status, Reason: view.Reason, Group: view.Group, Execution: view.Execution}
+	converted := View{Status: view.Status, Reason: view.Reason, Group: view.Group, Execution: view.Execution, Confirmation: view.Confirmation}
 	if spec := &view.Spec; spec.Rounds > 0 {
 		converted.Rounds, converted.SplitBound, converted.PredictedGo = spec.Rounds, spec.SplitBound(), spec.PredictedGo
 		converted.ExecuteAt, converted.ExecuteNotAfter = spec.ExecuteAt(), spec.ExecuteNotAfter()
-		converted.VoteBy = spec.ID.CreatedAt().Add(spec.VoteBy)
+		converted.VoteBy, converted.CommitAt = spec.ID.CreatedAt().Add(spec.VoteBy), spec.ID.CreatedAt().Add(spec.CommitAt)
 	}
 	return converted
 }

@@ -9,18 +9,20 @@ type FaultKind string
 
 // Fault kinds.
 const (
-	FaultTowerOutage   FaultKind = "tower_outage"
-	FaultStationOutage FaultKind = "station_outage"
-	FaultLinkCut       FaultKind = "link_cut"
-	FaultPartition     FaultKind = "partition"
-	FaultLoss          FaultKind = "loss"
-	FaultDelay         FaultKind = "delay"
-	FaultTowerRate     FaultKind = "tower_rate"
-	FaultKill          FaultKind = "kill"
-	FaultPause         FaultKind = "pause"
-	FaultDiskStall     FaultKind = "disk_stall"
-	FaultDiskFull      FaultKind = "disk_full"
-	FaultClockSkew     FaultKind = "clock_skew"
+	FaultTowerOutage      FaultKind = "tower_outage"
+	FaultStationOutage    FaultKind = "station_outage"
+	FaultLinkCut          FaultKind = "link_cut"
+	FaultPartition        FaultKind = "partition"
+	FaultLoss             FaultKind = "loss"
+	FaultDelay            FaultKind = "delay"
+	FaultTowerRate        FaultKind = "tower_rate"
+	FaultKill             FaultKind = "kill"
+	FaultPause            FaultKind = "pause"
+	FaultDiskStall        FaultKind = "disk_stall"
+	FaultDiskFull         FaultKind = "disk_full"
+	FaultClockSkew        FaultKind = "clock_skew"
+	FaultControllerOutage FaultKind = "controller_outage"
+	FaultSwitchFailure    FaultKind = "switch_failure"
 	// FaultDrain ends when its stations are ready again, which may be after Fault.End.
 	FaultDrain FaultKind = "drain"
 )
@@ -45,6 +47,17 @@ const (
 	DiskStale Disk = "stale"
 )
 
+// OutageMode says how a controller fails.
+type OutageMode string
+
+// Outage modes.
+const (
+	// OutageDisconnect closes the controller's event stream, so its station knows.
+	OutageDisconnect OutageMode = "disconnect"
+	// OutageHang leaves the stream open and unread.
+	OutageHang OutageMode = "hang"
+)
+
 // Fault is one application of a fault. It lasts from Entry.Time to End.
 type Fault struct {
 	Kind FaultKind `json:"kind"`
@@ -53,8 +66,9 @@ type Fault struct {
 	// Stations holds the indexes of the target stations; for a partition, those on one side.
 	Stations []int `json:"stations,omitempty"`
 	// Towers holds the names of the target towers.
-	Towers []string `json:"towers,omitempty"`
-	Disk   Disk     `json:"disk,omitempty"`
+	Towers []string   `json:"towers,omitempty"`
+	Disk   Disk       `json:"disk,omitempty"`
+	Mode   OutageMode `json:"mode,omitempty"`
 	// Offset is what clock_skew adds to the targets' clocks.
 	Offset time.Duration `json:"offset_ns,omitempty"`
 }

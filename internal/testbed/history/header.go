@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -13,9 +14,26 @@ const (
 	ModeReal      Mode = "real"
 )
 
+// Protocol names what the stations ran.
+type Protocol string
+
+// Protocols. The last two exist only in the simulator, for comparison.
+const (
+	ProtocolGonogo   Protocol = "gonogo"
+	ProtocolTwoPhase Protocol = "two-phase"
+	ProtocolTextbook Protocol = "textbook"
+)
+
+// HasBound reports whether the protocol limits the probability of a split.
+func (p Protocol) HasBound() bool { return p != ProtocolTwoPhase }
+
+// GetProtocol returns Protocol, or ProtocolGonogo if the header names none.
+func (h *Header) GetProtocol() Protocol { return cmp.Or(h.Protocol, ProtocolGonogo) }
+
 // Header describes the run. The fields above Host are the same in every part of it.
 type Header struct {
-	Mode Mode `json:"mode"`
+	Mode     Mode     `json:"mode"`
+	Protocol Protocol `json:"protocol,omitempty"`
 	// Name is the scenario's name.
 	Name string `json:"name"`
 	// Scenario is the text of the scenario file.
@@ -37,6 +55,10 @@ type Header struct {
 	// Stations lists the whole fleet.
 	Stations  []Station `json:"stations"`
 	HostCount int       `json:"host_count"`
+	// RequestCount and AllYesCount are set in a run on several hosts. They count the scenario's decisions,
+	// and those without Open.Dissent, since a host that is down records none of its own.
+	RequestCount int `json:"request_count,omitempty"`
+	AllYesCount  int `json:"all_yes_count,omitempty"`
 
 	// Host is the index of the host that wrote this part.
 	Host int `json:"host"`

@@ -84,7 +84,7 @@ func TestFileFormat(t *testing.T) {
 	for _, expected := range []string{
 		`{"k":"open","t":1000000000,"n":1,"open":{"members":[0,1,2],"vote":"yes","rounds":50,"deadline_ns":20000000000,"vote_time_ns":1000000000}}`,
 		`"ev":"decided","st":"go","why":"threshold_reached","group":"uncertain","r":50,"b":0.02,"at":20000,"until":22000}`,
-		`{"k":"end","entries":19,"t":60000000000}`,
+		`{"k":"end","entries":23,"t":60000000000}`,
 	} {
 		if !strings.Contains(string(content), expected+"\n") {
 			t.Errorf("no line ends in %s:\n%s", expected, content)

@@ -17,24 +17,28 @@ type line struct {
 	// EntryCount, in the end line, counts the part's earlier lines, so that a lost one is noticed.
 	EntryCount int64 `json:"entries,omitempty"`
 
-	Time       time.Duration      `json:"t"`
-	Station    int                `json:"s,omitempty"`
-	Request    int                `json:"n,omitempty"`
-	Decision   string             `json:"id,omitempty"`
-	Vote       protocol.Vote      `json:"vote,omitempty"`
-	Error      decision.ErrorCode `json:"error,omitempty"`
-	Event      decision.EventType `json:"ev,omitempty"`
-	EventID    string             `json:"ev_id,omitempty"`
-	Status     decision.Status    `json:"st,omitempty"`
-	Reason     decision.Reason    `json:"why,omitempty"`
-	Group      protocol.Group     `json:"group,omitempty"`
-	Execution  decision.Execution `json:"exec,omitempty"`
-	Rounds     int                `json:"r,omitempty"`
-	SplitBound float64            `json:"b,omitempty"`
-	// ExecuteAt, ExecuteNotAfter and VoteBy are milliseconds after the creation time in the decision's ID.
+	Time         time.Duration         `json:"t"`
+	Station      int                   `json:"s,omitempty"`
+	Request      int                   `json:"n,omitempty"`
+	Decision     string                `json:"id,omitempty"`
+	Vote         protocol.Vote         `json:"vote,omitempty"`
+	Result       decision.Result       `json:"result,omitempty"`
+	Ceiling      float64               `json:"ceiling,omitempty"`
+	Error        decision.ErrorCode    `json:"error,omitempty"`
+	Event        decision.EventType    `json:"ev,omitempty"`
+	EventID      string                `json:"ev_id,omitempty"`
+	Status       decision.Status       `json:"st,omitempty"`
+	Reason       decision.Reason       `json:"why,omitempty"`
+	Group        protocol.Group        `json:"group,omitempty"`
+	Execution    decision.Execution    `json:"exec,omitempty"`
+	Confirmation decision.Confirmation `json:"confirm,omitempty"`
+	Rounds       int                   `json:"r,omitempty"`
+	SplitBound   float64               `json:"b,omitempty"`
+	// ExecuteAt, ExecuteNotAfter, VoteBy and CommitAt are milliseconds after the creation time in the decision's ID.
 	ExecuteAt       int64   `json:"at,omitempty"`
 	ExecuteNotAfter int64   `json:"until,omitempty"`
 	VoteBy          int64   `json:"vote_by,omitempty"`
+	CommitAt        int64   `json:"commit_at,omitempty"`
 	PredictedGo     float64 `json:"predicted_go,omitempty"`
 
 	Header  *Header  `json:"header,omitempty"`
@@ -49,8 +53,8 @@ func newLine(entry *Entry) line {
 	view := &entry.View
 	encoded := line{
 		Kind: entry.Kind, Time: entry.Time, Station: entry.Station, Request: entry.Request,
-		Vote: entry.Vote, Error: entry.Error, Event: entry.Event,
-		Status: view.Status, Reason: view.Reason, Group: view.Group, Execution: view.Execution,
+		Vote: entry.Vote, Result: entry.Result, Ceiling: entry.Ceiling, Error: entry.Error, Event: entry.Event,
+		Status: view.Status, Reason: view.Reason, Group: view.Group, Execution: view.Execution, Confirmation: view.Confirmation,
 		Rounds: view.Rounds, SplitBound: view.SplitBound,
 		Header: entry.Header, Open: entry.Open, Fault: entry.Fault, Traffic: entry.Traffic, Health: entry.Health, Usage: entry.Usage,
 	}
@@ -62,7 +66,7 @@ func newLine(entry *Entry) line {
 	case entry.Kind == KindHeader:
 		encoded.Version = Version
 	case entry.Kind == KindOpened:
-		encoded.PredictedGo = view.PredictedGo
+		encoded.PredictedGo, encoded.CommitAt = view.PredictedGo, encodeTime(entry.Decision, view.CommitAt)
 	case entry.Event == decision.EventProposed:
 		encoded.VoteBy = encodeTime(entry.Decision, view.VoteBy)
 	case entry.Event == decision.EventExecute:
@@ -74,9 +78,9 @@ func newLine(entry *Entry) line {
 func (l *line) toEntry() (Entry, error) {
 	entry := Entry{
 		Kind: l.Kind, Time: l.Time, Station: l.Station, Request: l.Request,
-		Vote: l.Vote, Error: l.Error, Event: l.Event, EventID: l.EventID,
+		Vote: l.Vote, Result: l.Result, Ceiling: l.Ceiling, Error: l.Error, Event: l.Event, EventID: l.EventID,
 		View: View{
-			Status: l.Status, Reason: l.Reason, Group: l.Group, Execution: l.Execution,
+			Status: l.Status, Reason: l.Reason, Group: l.Group, Execution: l.Execution, Confirmation: l.Confirmation,
 			Rounds: l.Rounds, SplitBound: l.SplitBound, PredictedGo: l.PredictedGo,
 		},
 		Header: l.Header, Open: l.Open, Fault: l.Fault, Traffic: l.Traffic, Health: l.Health, Usage: l.Usage,
@@ -90,7 +94,7 @@ func (l *line) toEntry() (Entry, error) {
 	}
 	view := &entry.View
 	view.ExecuteAt, view.ExecuteNotAfter = decodeTime(entry.Decision, l.ExecuteAt), decodeTime(entry.Decision, l.ExecuteNotAfter)
-	view.VoteBy = decodeTime(entry.Decision, l.VoteBy)
+	view.VoteBy, view.CommitAt = decodeTime(entry.Decision, l.VoteBy), decodeTime(entry.Decision, l.CommitAt)
 	return entry, nil
 }
 

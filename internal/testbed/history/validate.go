@@ -38,6 +38,13 @@ func (e *Entry) Validate(stationCount int) error {
 		return errors.Join(e.require("request number", e.Request > 0), e.require("decision ID or error", e.hasDecision() || e.Error != ""))
 	case KindVote, KindVoted:
 		return errors.Join(e.require("decision ID", e.hasDecision()), e.require("vote of yes or no", e.Vote == protocol.VoteYes || e.Vote == protocol.VoteNo))
+	case KindCancel, KindCancelled:
+		return e.require("decision ID", e.hasDecision())
+	case KindReport, KindReported:
+		return errors.Join(e.require("decision ID", e.hasDecision()),
+			e.require("result of switched or failed", e.Result == decision.ResultSwitched || e.Result == decision.ResultFailed))
+	case KindCeiling:
+		return errors.Join(e.require("request number", e.Request > 0), e.require("ceiling from 0 to 1", e.Ceiling >= 0 && e.Ceiling <= 1))
 	case KindEvent:
 		return errors.Join(e.require("decision ID", e.hasDecision()), e.require("event type", e.Event != ""),
 			e.require("event ID", e.Event != decision.EventExecute || e.EventID != ""))
@@ -112,6 +119,7 @@ func (o *Open) validate(stationCount, initiator int) error {
 var faultKinds = []FaultKind{
 	FaultTowerOutage, FaultStationOutage, FaultLinkCut, FaultPartition, FaultLoss, FaultDelay,
 	FaultTowerRate, FaultKill, FaultPause, FaultDiskStall, FaultDiskFull, FaultClockSkew, FaultDrain,
+	FaultControllerOutage, FaultSwitchFailure,
 }
 
 func (f *Fault) validate(stationCount int) error {

@@ -6,8 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -50,13 +49,6 @@ func expectPath(t *testing.T, n *Network, now time.Duration, from, to int, expec
 	delivery, drop := carryDatagram(n, now, from, to)
 	if drop != expectedDrop || drop == NotDropped && delivery.At-now != expectedDelay {
 		t.Errorf("%d to %d at %v: delay %v and drop %v, expected %v and %v", from, to, now, delivery.At-now, drop, expectedDelay, expectedDrop)
-	}
-}
-
-func expectNear(t *testing.T, name string, actual, expected, tolerance float64) {
-	t.Helper()
-	if math.Abs(actual-expected) > tolerance {
-		t.Errorf("%s is %g, expected %g +/- %g", name, actual, expected, tolerance)
 	}
 }
 
@@ -110,9 +102,9 @@ func TestLossJitterAndDuplication(t *testing.T) {
 			}
 		}
 	}
-	expectNear(t, "loss", 1-deliveredCount/sendCount, 0.2, 0.006)
-	expectNear(t, "duplicate share", duplicateCount/deliveredCount, 0.1, 0.006)
-	expectNear(t, "mean jitter of two links", extraSeconds/deliveredCount, 0.010, 0.0002)
+	require.Near(t, "loss", 1-deliveredCount/sendCount, 0.2, 0.006)
+	require.Near(t, "duplicate share", duplicateCount/deliveredCount, 0.1, 0.006)
+	require.Near(t, "mean jitter of two links", extraSeconds/deliveredCount, 0.010, 0.0002)
 }
 
 func TestFadesAreExponential(t *testing.T) {
@@ -133,9 +125,9 @@ func TestFadesAreExponential(t *testing.T) {
 		}
 	}
 	slices.Sort(lengths)
-	expectNear(t, "faded share", float64(fadedTime)/float64(stepCount*step), loss, 0.007)
-	expectNear(t, "mean fade", fadedTime.Seconds()/float64(len(lengths)), burst.Seconds(), 0.02)
-	expectNear(t, "median fade", lengths[len(lengths)/2].Seconds(), burst.Seconds()*math.Ln2, 0.02)
+	require.Near(t, "faded share", float64(fadedTime)/float64(stepCount*step), loss, 0.007)
+	require.Near(t, "mean fade", fadedTime.Seconds()/float64(len(lengths)), burst.Seconds(), 0.02)
+	require.Near(t, "median fade", lengths[len(lengths)/2].Seconds(), burst.Seconds()*math.Ln2, 0.02)
 }
 
 func TestFaults(t *testing.T) {
@@ -181,25 +173,6 @@ func TestOverlappingFaultsAndRemoval(t *testing.T) {
 	expectPath(t, n, 20*time.Second, west[0], east[0], 0, DropTowerOutage)
 	n.RemoveFaults(func(fault ScheduledFault) bool { return fault.ID == id })
 	expectPath(t, n, 21*time.Second, west[0], east[0], idleDelay, NotDropped)
-}
-
-func TestTimeQueueIsStable(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var queue TimeQueue[int]
-		var expected [][2]int
-		for index, at := range rapid.SliceOfN(rapid.IntRange(-5, 10), 50, 300).Draw(t, "operations") {
-			if at >= 0 {
-				queue.Push(time.Duration(at), index)
-				expected = append(expected, [2]int{at, index})
-				slices.SortStableFunc(expected, func(a, b [2]int) int { return a[0] - b[0] })
-			} else if queue.Len() > 0 {
-				if at, item := queue.Pop(); [2]int{int(at), item} != expected[0] {
-					t.Fatalf("popped item %d at %d, expected %v", item, at, expected[0])
-				}
-				expected = expected[1:]
-			}
-		}
-	})
 }
 
 func TestNATAdmitsOnlyRecentPeers(t *testing.T) {

@@ -8,7 +8,7 @@
 //	sender's shard    CrossUp    tower rate (up), cut pairs, partitions
 //	receiver's shard  CrossDown  tower rate (down), link rate, link loss, link delay, NAT, duplication
 //
-// Queues must see datagrams in order of arrival, so the caller holds each datagram in a TimeQueue
+// Queues must see datagrams in order of arrival, so the caller holds each datagram in a clock.Queue
 // until its next stage is due. Times count from any origin that all shards share, and are not negative.
 package linkmodel
 

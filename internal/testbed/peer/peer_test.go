@@ -3,9 +3,8 @@ package peer_test
 import (
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
@@ -26,15 +25,15 @@ load: {rate: 10, group_size: {min: 3, max: 8}, no_vote: 0.1, missing_vote: 0.1, 
   - {kind: kill, at: 6s, for: 1s, count: 1, select: random, disk: stale}`
 	tests := []struct {
 		name, scenario string
-		newEngine      func(int, clock.Now, engine.Config) (sim.Engine, error)
+		protocol       history.Protocol
 		minGoRate      float64
 	}{
-		{"two-phase with no loss", "network: {loss: 0}", twophase.NewEngine, 1},
-		{"two-phase at 20% loss", "", twophase.NewEngine, 1},
-		{"two-phase around cut pairs", "network: {loss: 0}\nfaults: [{kind: link_cut, at: 0s, for: 30s, share: 0.03}]", twophase.NewEngine, 0.95},
-		{"two-phase with crashes", crashes, twophase.NewEngine, 0.5},
-		{"textbook with no loss", "network: {loss: 0}", textbook.NewEngine, 1},
-		{"textbook with crashes", crashes, textbook.NewEngine, 0.1},
+		{"two-phase with no loss", "network: {loss: 0}", history.ProtocolTwoPhase, 1},
+		{"two-phase at 20% loss", "", history.ProtocolTwoPhase, 1},
+		{"two-phase around cut pairs", "network: {loss: 0}\nfaults: [{kind: link_cut, at: 0s, for: 30s, share: 0.03}]", history.ProtocolTwoPhase, 0.95},
+		{"two-phase with crashes", crashes, history.ProtocolTwoPhase, 0.5},
+		{"textbook with no loss", "network: {loss: 0}", history.ProtocolTextbook, 1},
+		{"textbook with crashes", crashes, history.ProtocolTextbook, 0.1},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -43,7 +42,11 @@ load: {rate: 10, group_size: {min: 3, max: 8}, no_vote: 0.1, missing_vote: 0.1, 
 				t.Fatal(err)
 			}
 			var collector check.Collector
-			if _, err := sim.Run(t.Context(), sim.Config{World: parsed.Expand(), Sink: collector.NewPart("run"), Workers: 1, NewEngine: test.newEngine}); err != nil {
+			config := sim.Config{World: parsed.Expand(), Sink: collector.NewPart("run"), Workers: 1, Protocol: test.protocol, NewEngine: twophase.NewEngine}
+			if test.protocol == history.ProtocolTextbook {
+				config.NewEngine = textbook.NewEngine
+			}
+			if _, err := sim.Run(t.Context(), config); err != nil {
 				t.Fatal(err)
 			}
 			result, err := collector.Check(check.Options{})

@@ -20,7 +20,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
-	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
 )
 
 const (
@@ -44,7 +43,7 @@ type Station struct {
 	newParticipant func(*Decision) Participant
 	random         *rand.Rand
 	decisions      map[decision.ID]*Decision
-	timers         linkmodel.TimeQueue[*Decision]
+	timers         clock.Queue[*Decision]
 	output         engine.Output
 
 	// unsaved waits for the next batch. writing corresponds to batch.Records while isSyncing.

@@ -1,25 +1,15 @@
 package proxy
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"net/netip"
-	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
 )
 
 const (
-	// batchSize is the number of datagrams in one recvmmsg or sendmmsg call.
-	batchSize = 64
 	// receiveBufferBytes is the requested socket buffer; the kernel caps it at net.core.rmem_max.
 	receiveBufferBytes = 8 << 20
-	// controlBytes holds one IP_PKTINFO and one SO_TIMESTAMPNS message.
-	controlBytes = 96
 	// networkHeaderOffset is SKF_NET_OFF, the base of the IP header in a classic BPF program.
 	networkHeaderOffset = 0xfff00000
 )
@@ -90,118 +80,4 @@ func closeDescriptors(descriptors []int) {
 	for _, descriptor := range descriptors {
 		_ = unix.Close(descriptor)
 	}
-}
-
-// messageHeader is the kernel's struct mmsghdr.
-type messageHeader struct {
-	unix.Msghdr
-	byteCount uint32
-}
-
-// messageBatch is the preallocated memory of one recvmmsg or sendmmsg call. The ipv4 package has
-// the same calls, but allocates an address for each datagram.
-type messageBatch struct {
-	headers   [batchSize]messageHeader
-	vectors   [batchSize]unix.Iovec
-	addresses [batchSize]unix.RawSockaddrInet4
-	// controls has an element type that gives each row the alignment of a struct cmsghdr.
-	controls [batchSize][controlBytes / 8]uint64
-	payloads [batchSize][linkmodel.MaxPayloadBytes]byte
-	count    int
-}
-
-func newMessageBatch() *messageBatch {
-	batch := new(messageBatch)
-	for i := range batch.headers {
-		batch.vectors[i].Base = &batch.payloads[i][0]
-		batch.vectors[i].SetLen(linkmodel.MaxPayloadBytes)
-		header := &batch.headers[i]
-		header.Name, header.Namelen = (*byte)(unsafe.Pointer(&batch.addresses[i])), unix.SizeofSockaddrInet4
-		header.Iov, header.Iovlen = &batch.vectors[i], 1
-		header.Control = (*byte)(unsafe.Pointer(&batch.controls[i]))
-		header.SetControllen(controlBytes)
-	}
-	return batch
-}
-
-// receive replaces the batch with the datagrams that are waiting. It does not block.
-func (b *messageBatch) receive(descriptor int) {
-	for i := range b.count {
-		b.headers[i].SetControllen(controlBytes)
-	}
-	// With MSG_TRUNC, byteCount is the real length of an oversize datagram.
-	count, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&b.headers)),
-		batchSize, unix.MSG_DONTWAIT|unix.MSG_TRUNC, 0, 0)
-	b.count = int(count)
-	if errno != 0 {
-		b.count = 0
-	}
-}
-
-// receivedMessage describes one datagram of a received batch.
-type receivedMessage struct {
-	source      netip.AddrPort
-	destination netip.Addr
-	// queuedAt is when the kernel queued the datagram, on the wall clock.
-	queuedAt time.Time
-	// byteCount exceeds len(payload) for an oversize datagram.
-	byteCount int
-	payload   []byte
-}
-
-func (b *messageBatch) getMessage(index int) receivedMessage {
-	header, address := &b.headers[index], &b.addresses[index]
-	message := receivedMessage{
-		source:    netip.AddrPortFrom(netip.AddrFrom4(address.Addr), binary.BigEndian.Uint16(getPortBytes(address))),
-		byteCount: int(header.byteCount),
-		payload:   b.payloads[index][:min(header.byteCount, linkmodel.MaxPayloadBytes)],
-	}
-	for offset := 0; offset+unix.CmsgLen(0) <= int(header.Controllen); {
-		control := (*unix.Cmsghdr)(unsafe.Add(unsafe.Pointer(header.Control), offset))
-		data := unsafe.Add(unsafe.Pointer(control), unix.CmsgLen(0))
-		switch {
-		case control.Level == unix.IPPROTO_IP && control.Type == unix.IP_PKTINFO:
-			message.destination = netip.AddrFrom4((*unix.Inet4Pktinfo)(data).Addr)
-		case control.Level == unix.SOL_SOCKET && control.Type == unix.SCM_TIMESTAMPNS:
-			message.queuedAt = time.Unix((*unix.Timespec)(data).Unix())
-		}
-		offset += unix.CmsgSpace(int(control.Len) - unix.CmsgLen(0))
-	}
-	return message
-}
-
-// add copies payload into the batch, to be sent from source to destination. The batch must not be full.
-func (b *messageBatch) add(source netip.Addr, destination netip.AddrPort, payload []byte) {
-	header, address := &b.headers[b.count], &b.addresses[b.count]
-	address.Family, address.Addr = unix.AF_INET, destination.Addr().As4()
-	binary.BigEndian.PutUint16(getPortBytes(address), destination.Port())
-	b.vectors[b.count].SetLen(copy(b.payloads[b.count][:], payload))
-	control := (*unix.Cmsghdr)(unsafe.Pointer(header.Control))
-	control.Level, control.Type = unix.IPPROTO_IP, unix.IP_PKTINFO
-	control.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
-	*(*unix.Inet4Pktinfo)(unsafe.Add(unsafe.Pointer(control), unix.CmsgLen(0))) = unix.Inet4Pktinfo{Spec_dst: source.As4()}
-	header.SetControllen(unix.CmsgSpace(unix.SizeofInet4Pktinfo))
-	b.count++
-}
-
-// send empties the batch and returns the number of datagrams that the kernel refused.
-func (b *messageBatch) send(descriptor int) (failedCount int) {
-	for next := 0; next < b.count; {
-		sentCount, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&b.headers[next])),
-			uintptr(b.count-next), unix.MSG_DONTWAIT, 0, 0)
-		switch errno {
-		case 0:
-			next += int(sentCount)
-		case unix.EINTR:
-		default:
-			next++
-			failedCount++
-		}
-	}
-	b.count = 0
-	return failedCount
-}
-
-func getPortBytes(address *unix.RawSockaddrInet4) []byte {
-	return (*[2]byte)(unsafe.Pointer(&address.Port))[:]
 }

@@ -7,14 +7,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
+	"github.com/pelham-grid/gonogo/internal/udpbatch"
 )
 
 const (
 	// maxQueuedPackets bounds a worker's queue and its inbox.
 	maxQueuedPackets = 1 << 19
 	// maxBatchesPerIteration keeps a flood of arrivals from starving deliveries, and the reverse.
-	maxBatchesPerIteration = 16
+	maxBatchesPerIteration = 32
 	// maxSocketAge bounds the use of a receive timestamp, which a step of the wall clock falsifies.
 	maxSocketAge = time.Second
 )
@@ -31,10 +33,11 @@ type worker struct {
 	overflowCount atomic.Uint64
 
 	// mutex guards the fields below and the worker's shards. Only readCounters contends for it.
-	mutex              sync.Mutex
-	queue              linkmodel.TimeQueue[*packet]
-	incoming, outgoing *messageBatch
-	spareInbox         []*packet
+	mutex      sync.Mutex
+	queue      clock.Queue[*packet]
+	incoming   *udpbatch.Receiver
+	outgoing   udpbatch.Sender
+	spareInbox []*packet
 	// handoffs holds, by worker index, the packets for that worker's inbox.
 	handoffs [maxWorkers][]*packet
 	outbox   outbox
@@ -42,7 +45,7 @@ type worker struct {
 }
 
 func newWorker(p *Proxy, index, descriptor int) *worker {
-	return &worker{proxy: p, index: index, descriptor: descriptor, incoming: newMessageBatch(), outgoing: newMessageBatch()}
+	return &worker{proxy: p, index: index, descriptor: descriptor, incoming: udpbatch.NewReceiver(linkmodel.MaxPayloadBytes)}
 }
 
 func (w *worker) run() {
@@ -79,25 +82,26 @@ func (w *worker) runIteration() time.Duration {
 
 func (w *worker) receiveDatagrams() (isSocketEmpty bool) {
 	for range maxBatchesPerIteration {
-		w.incoming.receive(w.descriptor)
+		// After an error the datagrams stay in the socket, and an overflow counts as a kernel drop.
+		count, _ := w.incoming.ReceiveBatch(w.descriptor)
 		wallTime := time.Now()
 		now := w.proxy.ToModelTime(wallTime)
-		for index := range w.incoming.count {
-			message := w.incoming.getMessage(index)
-			sender, receiver, ok := w.proxy.findStations(message.source, message.destination)
+		for index := range count {
+			message := w.incoming.GetDatagram(index)
+			sender, receiver, ok := w.proxy.findStations(message.Source, message.Destination)
 			if !ok || w.proxy.stationWorkers[sender] != w {
 				w.counters.Foreign++
 				continue
 			}
-			sentAt := now - min(max(wallTime.Sub(message.queuedAt), 0), maxSocketAge)
-			if message.byteCount > len(message.payload) {
-				w.getShard(sender).Send(sentAt, linkmodel.Datagram{From: sender, To: receiver, PayloadBytes: message.byteCount})
+			sentAt := now - min(max(wallTime.Sub(message.QueuedAt), 0), maxSocketAge)
+			if message.ByteCount > len(message.Payload) {
+				w.getShard(sender).Send(sentAt, linkmodel.Datagram{From: sender, To: receiver, PayloadBytes: message.ByteCount})
 				continue
 			}
-			received := packet{stage: stageSend, time: sentAt, sender: sender, receiver: receiver, payload: message.payload}
+			received := packet{stage: stageSend, time: sentAt, sender: sender, receiver: receiver, payload: message.Payload}
 			w.routePacket(received.clone())
 		}
-		if w.incoming.count < batchSize {
+		if count < udpbatch.Capacity {
 			return true
 		}
 	}
@@ -159,18 +163,18 @@ func (w *worker) runDuePackets() (isQueueCurrent bool) {
 	p := w.proxy
 	for range maxBatchesPerIteration {
 		now := p.readClock()
-		for w.outgoing.count < batchSize && w.queue.GetNextTime() <= now {
+		for !w.outgoing.IsFull() && w.queue.GetNextTime() <= now {
 			_, due := w.queue.Pop()
 			if due.stage != stageDeliver {
 				w.runModelStage(due)
 				continue
 			}
-			w.outgoing.add(p.GetPublicAddress(due.sender).Addr(), p.GetPrivateAddress(due.receiver), due.payload)
+			w.outgoing.AddDatagram(p.GetPublicAddress(due.sender).Addr(), p.GetPrivateAddress(due.receiver), due.payload)
 			w.counters.addLateness(now - due.time)
 			due.release()
 		}
-		isQueueCurrent = w.outgoing.count < batchSize
-		w.counters.ProxyDrops += uint64(w.outgoing.send(w.descriptor))
+		isQueueCurrent = !w.outgoing.IsFull()
+		w.counters.ProxyDrops += uint64(w.outgoing.SendBatch(w.descriptor))
 		if isQueueCurrent {
 			break
 		}

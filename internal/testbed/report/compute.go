@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -18,6 +19,7 @@ func New(result *check.Result) *Report {
 	header := &result.Header
 	r := &Report{
 		Version: Version, Scenario: header.Name, Seed: header.Seed, Mode: header.Mode,
+		Protocol: header.GetProtocol(), HasBound: header.Protocol.HasBound(),
 		Stations: len(header.Stations), Hosts: header.HostCount, DurationS: header.Duration.Seconds(), InjectedLoss: header.Loss,
 
 		Violations: result.ViolationCount, ViolationsByRule: result.ViolationsByRule,
@@ -31,6 +33,9 @@ func New(result *check.Result) *Report {
 		// Empty collections are written as such, not as null.
 		ViolationList: append([]check.Violation{}, result.Violations...), Warnings: []string{}, Drops: map[string]uint64{},
 		Calibration: []CalibrationRow{}, Towers: []Tower{}, Faults: []Fault{}, Series: []Second{},
+	}
+	if !r.HasBound {
+		r.SplitTail, r.SplitTailAffected = 0, 0
 	}
 	r.countDecisions(result)
 	r.computeGoRates(result)
@@ -51,16 +56,31 @@ func (r *Report) getSecond(index int) *Second {
 	return &r.Series[index]
 }
 
+func countIf(count *int, isCounted bool) {
+	if isCounted {
+		*count++
+	}
+}
+
+// getBound returns the split bound of the decision's plan, or 0 if it has none.
+func (r *Report) getBound(d *check.Decision) float64 {
+	if !r.HasBound {
+		return 0
+	}
+	return divide(1, float64(d.Rounds))
+}
+
 func (r *Report) countDecisions(result *check.Result) {
+	r.Submitted, r.Failed, r.NeverSubmitted = result.UnsubmittedCount, result.UnsubmittedCount, result.UnsubmittedCount
 	for i := range result.Decisions {
 		d := &result.Decisions[i]
 		second := r.getSecond(int(min(d.SubmittedAt, result.End) / time.Second))
-		if d.Split {
-			second.Splits++
-		}
-		if d.ExecutionSplit {
-			r.ExecutionSplits++
-		}
+		countIf(&second.Splits, d.Split)
+		countIf(&second.ExecutionSplits, d.ExecutionSplit)
+		countIf(&r.ExecutionSplits, d.ExecutionSplit)
+		countIf(&r.SilentExecutionSplits, d.SilentExecutionSplit)
+		countIf(&r.SwitchFailures, d.SwitchFailure)
+		countIf(&r.FalseAlarms, d.FalseAlarm)
 		if !d.Submitted {
 			continue
 		}
@@ -70,7 +90,7 @@ func (r *Report) countDecisions(result *check.Result) {
 		case d.Admitted:
 			r.Admitted++
 			second.Admitted++
-			second.SplitBudget += divide(1, float64(d.Rounds))
+			second.SplitBudget += r.getBound(d)
 		case d.Error == decision.CodeBusy:
 			r.Busy++
 			second.Busy++
@@ -92,6 +112,8 @@ func (r *Report) countDecisions(result *check.Result) {
 
 func (r *Report) computeGoRates(result *check.Result) {
 	counts, towers := &r.GoCounts, map[string]Tally{}
+	counts.All.Eligible = result.UnsubmittedAllYesCount
+	var ceilingSum float64
 	for _, station := range result.Header.Stations {
 		r.stations = append(r.stations, MapStation{Station: station})
 	}
@@ -101,6 +123,7 @@ func (r *Report) computeGoRates(result *check.Result) {
 			continue
 		}
 		counts.All.Add(d.Go)
+		ceilingSum += d.Ceiling
 		if d.Admitted {
 			counts.Admitted.Add(d.Go)
 		}
@@ -127,6 +150,9 @@ func (r *Report) computeGoRates(result *check.Result) {
 	}
 	r.GoRate, r.GoRateAdmitted, r.GoRateUnaffected = counts.All.Rate(), counts.Admitted.Rate(), counts.Unaffected.Rate()
 	r.GoRateLargeGroups, r.GoRateWorstTower = counts.LargeGroups.Rate(), counts.WorstTower.Rate()
+	if r.Mode == history.ModeSimulated && (result.HasCeilings || r.Submitted == 0) {
+		r.GoRateCeiling = new(divide(ceilingSum, float64(counts.All.Eligible)))
+	}
 }
 
 // sample is a list of measurements.
@@ -148,16 +174,18 @@ func (s sample) computeQuantile(share float64) float64 {
 }
 
 func (r *Report) computePercentiles(result *check.Result) {
-	var bounds, deadlines, skews, vetoes, releases, busyTimes sample
+	var bounds, deadlines, skews, vetoes, releases, exposures, confirmations, busyTimes sample
 	for i := range result.Decisions {
 		d := &result.Decisions[i]
 		if d.Rounds > 0 {
-			bounds = append(bounds, 1/float64(d.Rounds))
+			bounds = append(bounds, r.getBound(d))
 			deadlines.addDuration(d.Deadline, time.Second)
 		}
 		skews.addDuration(d.ExecuteSkew, time.Millisecond)
 		vetoes.addDuration(d.VetoLatency, time.Millisecond)
 		releases.addDuration(d.ReleaseLatency, time.Second)
+		exposures.addDuration(d.Exposure, time.Second)
+		confirmations.addDuration(d.ConfirmLatency, time.Second)
 	}
 	for _, latency := range result.BusyLatencies {
 		busyTimes.addDuration(latency, time.Millisecond)
@@ -165,6 +193,8 @@ func (r *Report) computePercentiles(result *check.Result) {
 	r.MaxSplitBound, r.MedianSplitBound = bounds.computeQuantile(1), bounds.computeQuantile(0.5)
 	r.DeadlineP50S, r.DeadlineP99S = deadlines.computeQuantile(0.5), deadlines.computeQuantile(0.99)
 	r.ExecuteSkewP99Ms, r.BusyP99Ms = skews.computeQuantile(0.99), busyTimes.computeQuantile(0.99)
+	r.Completed, r.CompletedP99S = len(confirmations), confirmations.computeQuantile(0.99)
+	r.MeanExposureS = divide(floats.Sum(exposures), float64(len(exposures)))
 	r.VetoCount, r.VetoP50Ms, r.VetoP99Ms = len(vetoes), vetoes.computeQuantile(0.5), vetoes.computeQuantile(0.99)
 	r.EarlyGo, r.EarlyGoP50S, r.EarlyGoP99S = len(releases), releases.computeQuantile(0.5), releases.computeQuantile(0.99)
 }
@@ -240,18 +270,9 @@ func (r *Report) computeUsage(result *check.Result) {
 	r.MemberUsage = computeMean(func(usage *history.Usage, station *history.Station) bool {
 		return !usage.IsRelay && station.Tower != ""
 	})
-	r.RelayUsage = computeMean(func(usage *history.Usage, station *history.Station) bool { return usage.IsRelay || station.Tower == "" })
+	r.RelayUsage = computeMean(func(usage *history.Usage, _ *history.Station) bool { return usage.IsRelay })
 	if all := computeMean(func(_ *history.Usage, station *history.Station) bool { return station.Tower != "" }); all != nil {
 		r.SyncsPerStationSecond = all.SyncsPerSecond
-	}
-}
-
-func (r *Report) listFaults(result *check.Result) {
-	for _, fault := range result.Faults {
-		r.Faults = append(r.Faults, Fault{
-			Kind: fault.Kind, StartS: fault.Start.Seconds(), EndS: max(min(fault.End, result.End), fault.Start).Seconds(),
-			Stations: len(fault.Stations), Towers: fault.Towers, Disk: fault.Disk, External: fault.External,
-		})
 	}
 }
 
@@ -264,7 +285,10 @@ func (r *Report) addWarnings(result *check.Result) {
 	if r.Machine != nil && r.Machine.MemoryFileSystem {
 		warn("Data directories were on a memory file system, so this run says nothing about durability or sync time.")
 	}
-	if r.SplitsUndetermined > 0 {
+	if r.NeverSubmitted > 0 {
+		warn("%s decisions were never submitted, because their hosts were down. They count against the GO rate.", formatCount(r.NeverSubmitted))
+	}
+	if r.SplitsUndetermined > 0 && r.HasBound {
 		verdict := "The bound holds even if all of them split."
 		for _, count := range []*check.SplitCount{&result.Splits, &result.AffectedSplits} {
 			if count.ComputeTail(count.Splits+count.Undetermined) < check.TailLimit {

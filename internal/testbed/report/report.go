@@ -18,13 +18,16 @@ const LargeGroupSize = 30
 
 // Report is the JSON report. docs/reports.md defines each key. A rate or percentile of nothing is 0.
 type Report struct {
-	Version   int          `json:"version"`
-	Scenario  string       `json:"scenario"`
-	Seed      uint64       `json:"seed"`
-	Mode      history.Mode `json:"mode"`
-	Stations  int          `json:"stations"`
-	Hosts     int          `json:"hosts"`
-	DurationS float64      `json:"duration_s"`
+	Version  int              `json:"version"`
+	Scenario string           `json:"scenario"`
+	Seed     uint64           `json:"seed"`
+	Mode     history.Mode     `json:"mode"`
+	Protocol history.Protocol `json:"protocol"`
+	// HasBound is false for a comparison protocol that states no bound. Bounds and budgets are then 0.
+	HasBound  bool    `json:"has_bound"`
+	Stations  int     `json:"stations"`
+	Hosts     int     `json:"hosts"`
+	DurationS float64 `json:"duration_s"`
 
 	Violations       int                `json:"violations"`
 	ViolationsByRule map[check.Rule]int `json:"violations_by_rule"`
@@ -36,14 +39,18 @@ type Report struct {
 	Infeasible int `json:"infeasible"`
 	// Failed counts the opening calls with any other error, or no answer.
 	Failed int `json:"failed"`
+	// NeverSubmitted counts the decisions of hosts that were down. They are part of Submitted and of Failed.
+	NeverSubmitted int `json:"never_submitted"`
 
 	GoRate            float64 `json:"go_rate"`
 	GoRateAdmitted    float64 `json:"go_rate_admitted"`
 	GoRateUnaffected  float64 `json:"go_rate_unaffected"`
 	GoRateLargeGroups float64 `json:"go_rate_large_groups"`
 	GoRateWorstTower  float64 `json:"go_rate_worst_tower"`
-	WorstTower        string  `json:"worst_tower"`
-	GoCounts          struct {
+	// GoRateCeiling is nil unless the history is of a simulation.
+	GoRateCeiling *float64 `json:"go_rate_ceiling,omitempty"`
+	WorstTower    string   `json:"worst_tower"`
+	GoCounts      struct {
 		All         Tally `json:"all"`
 		Admitted    Tally `json:"admitted"`
 		Unaffected  Tally `json:"unaffected"`
@@ -51,16 +58,22 @@ type Report struct {
 		WorstTower  Tally `json:"worst_tower"`
 	} `json:"go_counts"`
 
-	Splits              int     `json:"splits"`
-	SplitBudget         float64 `json:"split_budget"`
-	SplitTail           float64 `json:"split_tail"`
-	SplitsAffected      int     `json:"splits_affected"`
-	SplitBudgetAffected float64 `json:"split_budget_affected"`
-	SplitTailAffected   float64 `json:"split_tail_affected"`
-	SplitsUndetermined  int     `json:"splits_undetermined"`
-	ExecutionSplits     int     `json:"execution_splits"`
-	RepeatedExecutes    int     `json:"repeated_executes"`
-	ExecuteSkewP99Ms    float64 `json:"execute_skew_p99_ms"`
+	Splits                int     `json:"splits"`
+	SplitBudget           float64 `json:"split_budget"`
+	SplitTail             float64 `json:"split_tail"`
+	SplitsAffected        int     `json:"splits_affected"`
+	SplitBudgetAffected   float64 `json:"split_budget_affected"`
+	SplitTailAffected     float64 `json:"split_tail_affected"`
+	SplitsUndetermined    int     `json:"splits_undetermined"`
+	ExecutionSplits       int     `json:"execution_splits"`
+	SilentExecutionSplits int     `json:"silent_execution_splits"`
+	SwitchFailures        int     `json:"switch_failures"`
+	FalseAlarms           int     `json:"false_alarms"`
+	Completed             int     `json:"completed"`
+	CompletedP99S         float64 `json:"completed_p99_s"`
+	MeanExposureS         float64 `json:"mean_exposure_s"`
+	RepeatedExecutes      int     `json:"repeated_executes"`
+	ExecuteSkewP99Ms      float64 `json:"execute_skew_p99_ms"`
 
 	MaxSplitBound    float64 `json:"max_split_bound"`
 	MedianSplitBound float64 `json:"median_split_bound"`
@@ -162,29 +175,37 @@ type Tower struct {
 	GoRate float64 `json:"go_rate"`
 }
 
-// Fault is one applied fault.
+// Fault is one applied fault. Tally, Splits and ExecutionSplits cover the decisions that ran while it
+// lasted and had a member that it touched. A decision may count under several faults.
 type Fault struct {
-	Kind     history.FaultKind `json:"kind"`
-	StartS   float64           `json:"start_s"`
-	EndS     float64           `json:"end_s"`
-	Stations int               `json:"stations,omitempty"`
-	Towers   []string          `json:"towers,omitempty"`
-	Disk     history.Disk      `json:"disk,omitempty"`
-	External bool              `json:"external,omitempty"`
+	Kind         history.FaultKind  `json:"kind"`
+	StartS       float64            `json:"start_s"`
+	EndS         float64            `json:"end_s"`
+	Stations     int                `json:"stations,omitempty"`
+	StationNames []string           `json:"station_names,omitempty"`
+	Towers       []string           `json:"towers,omitempty"`
+	Disk         history.Disk       `json:"disk,omitempty"`
+	Mode         history.OutageMode `json:"mode,omitempty"`
+	OffsetS      float64            `json:"offset_s,omitempty"`
+	External     bool               `json:"external,omitempty"`
+	Tally
+	Splits          int `json:"splits"`
+	ExecutionSplits int `json:"execution_splits"`
 }
 
 // Second describes the decisions submitted, and the datagrams sent, in one second of the run.
 type Second struct {
-	Second      int     `json:"second"`
-	Submitted   int     `json:"submitted"`
-	Admitted    int     `json:"admitted"`
-	Busy        int     `json:"busy"`
-	Eligible    int     `json:"eligible"`
-	Go          int     `json:"go"`
-	Splits      int     `json:"splits"`
-	SplitBudget float64 `json:"split_budget"`
-	Datagrams   uint64  `json:"datagrams"`
-	Loss        float64 `json:"loss"`
+	Second          int     `json:"second"`
+	Submitted       int     `json:"submitted"`
+	Admitted        int     `json:"admitted"`
+	Busy            int     `json:"busy"`
+	Eligible        int     `json:"eligible"`
+	Go              int     `json:"go"`
+	Splits          int     `json:"splits"`
+	ExecutionSplits int     `json:"execution_splits"`
+	SplitBudget     float64 `json:"split_budget"`
+	Datagrams       uint64  `json:"datagrams"`
+	Loss            float64 `json:"loss"`
 
 	// refusedCount counts the eligible decisions that were neither admitted nor GO.
 	refusedCount int

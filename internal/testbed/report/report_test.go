@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/history/historytest"
@@ -49,7 +50,7 @@ func TestKeysHaveTheirMeanings(t *testing.T) {
 	for station := range report.LargeGroupSize {
 		largeGroup = append(largeGroup, station)
 	}
-	skewed := newDecision(0, 1).NewRun(2)
+	skewed, _ := newDecision(0, 1).NewRunInParts(2)
 	skewed[len(skewed)-1].Time += 30 * time.Millisecond
 	vetoed := newDecision(0, 1).NewRun(0)
 	for i := range vetoed {
@@ -90,6 +91,7 @@ func TestKeysHaveTheirMeanings(t *testing.T) {
 		"execution_splits": 2, "execute_skew_p99_ms": 30, "max_split_bound": 0.02, "median_split_bound": 0.02,
 		"deadline_p50_s": 20, "deadline_p99_s": 20, "busy_p99_ms": 4, "wire_bytes_per_decision": 1000, "observed_loss": 0.25,
 		"mean_predicted_go": 0.99, "veto_p99_ms": 500, "early_go": 5, "early_go_p50_s": 10,
+		"silent_execution_splits": 0, "false_alarms": 0, "completed": 4, "completed_p99_s": 1, "mean_exposure_s": 52.0 / 7,
 	} {
 		if actual, ok := keys[key].(float64); !ok || math.Abs(actual-expected) > 1e-9 {
 			t.Errorf("%s is %v, expected %v", key, keys[key], expected)
@@ -104,7 +106,7 @@ func TestKeysHaveTheirMeanings(t *testing.T) {
 }
 
 func TestWarnings(t *testing.T) {
-	run := historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(2)
+	run, _ := historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRunInParts(2)
 	newHealth := func(health history.Health) []history.Entry {
 		return append(slices.Clone(run), history.Entry{Kind: history.KindHealth, Health: &health},
 			history.Entry{Kind: history.KindTraffic, Traffic: &history.Traffic{Datagrams: 10_000}})
@@ -130,14 +132,14 @@ func TestNamesStayText(t *testing.T) {
 	const markup = "\"><script>\x1b[2J"
 	header := historytest.NewHeader(2)
 	header.Name, header.Stations[1].Name, header.Stations[1].Tower = markup, markup, markup
-	run := historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(2)
-	run[len(run)-1].Time += time.Minute
+	run, _ := historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRunInParts(2)
+	run[len(run)-1].View.SplitBound = 1
 	_, summary, page := renderAll(t, computeReport(t, header, run...))
 	if strings.Contains(page, "<script") || strings.Contains(summary, "\x1b") {
 		t.Error("a name was not escaped")
 	}
 	for _, output := range []string{summary, page} {
-		if !strings.Contains(output, "FAIL: 1 violation") || !strings.Contains(output, "promise 4") {
+		if !strings.Contains(output, "FAIL: 1 violation") || !strings.Contains(output, "promise 3") {
 			t.Errorf("the output does not show the violation:\n%s", output)
 		}
 	}
@@ -165,5 +167,58 @@ func TestMap(t *testing.T) {
 	}
 	if strings.Contains(string(svg), "wired") {
 		t.Error("the map shows a wired relay")
+	}
+}
+
+func TestUsageIsSeparateForMembersAndRelays(t *testing.T) {
+	header := historytest.NewHeader(4)
+	header.Stations[3].Tower = ""
+	newUsage := func(station int, usage history.Usage) history.Entry {
+		return history.Entry{Kind: history.KindUsage, Station: station, Usage: &usage}
+	}
+	r := computeReport(t, header, newUsage(0, history.Usage{BytesSent: 600, Syncs: 60}), newUsage(1, history.Usage{BytesReceived: 240, Syncs: 120}),
+		newUsage(2, history.Usage{Syncs: 360, IsRelay: true}), newUsage(2, history.Usage{BytesSent: 6000}), newUsage(3, history.Usage{BytesSent: 6000, IsRelay: true}))
+	require.Equal(t, "member usage", *r.MemberUsage, report.Usage{Stations: 2, BytesSentPerSecond: 5, BytesReceivedPerSecond: 2, SyncsPerSecond: 1.5})
+	require.Equal(t, "relay usage", *r.RelayUsage, report.Usage{Stations: 2, BytesSentPerSecond: 100, SyncsPerSecond: 3})
+	require.Equal(t, "syncs per station and second", r.SyncsPerStationSecond, 3)
+}
+
+func TestDecisionsOfAFailedHostCountAgainstTheGoRate(t *testing.T) {
+	header := historytest.NewHeader(2)
+	header.RequestCount, header.AllYesCount = 5, 4
+	r := computeReport(t, header, historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(2)...)
+	require.Equal(t, "submitted, failed and never submitted", []int{r.Submitted, r.Failed, r.NeverSubmitted}, []int{5, 4, 4})
+	require.Equal(t, "overall and unaffected GO rate", []float64{r.GoRate, r.GoRateUnaffected}, []float64{0.25, 1})
+}
+
+func TestFaultsCountTheDecisionsThatTheyTouch(t *testing.T) {
+	newFault := func(start time.Duration, fault history.Fault) history.Entry {
+		fault.End = start + time.Second
+		return history.Entry{Kind: history.KindFault, Time: start, Fault: &fault}
+	}
+	r := computeReport(t, historytest.NewHeader(80), slices.Concat(
+		historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(2),
+		historytest.Decision{Request: 2, Members: []int{0, 40, 41}}.NewRun(1),
+		[]history.Entry{
+			newFault(1, history.Fault{Kind: history.FaultTowerOutage, Towers: []string{"t01"}}),
+			newFault(2, history.Fault{Kind: history.FaultPartition, Stations: []int{0, 1}}),
+			newFault(3, history.Fault{Kind: history.FaultLinkCut, Stations: []int{0, 1}}),
+			newFault(4, history.Fault{Kind: history.FaultLoss}),
+			newFault(30*time.Second, history.Fault{Kind: history.FaultLoss}),
+		})...)
+	var actual [][3]int
+	for _, fault := range r.Faults {
+		actual = append(actual, [3]int{fault.Eligible, fault.Go, fault.ExecutionSplits})
+	}
+	require.Equal(t, "eligible, GO and execution splits", actual, [][3]int{{1, 0, 1}, {1, 0, 1}, {1, 1, 0}, {2, 1, 1}, {}})
+}
+
+func TestProtocolWithoutABoundShowsNone(t *testing.T) {
+	header := historytest.NewHeader(2)
+	header.Protocol = history.ProtocolTwoPhase
+	r := computeReport(t, header, historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(1)...)
+	require.Equal(t, "splits, budget and bound", []float64{float64(r.Splits), r.SplitBudget, r.MaxSplitBound}, []float64{1, 0, 0})
+	if _, summary, _ := renderAll(t, r); strings.Contains(summary, "1/50") || strings.Contains(summary, "promises") {
+		t.Errorf("the summary claims a bound:\n%s", summary)
 	}
 }

@@ -73,7 +73,9 @@ func (r *Report) describeRun() string {
 }
 
 func (r *Report) describeVerdict() string {
-	if r.Violations == 0 {
+	if r.Violations == 0 && !r.HasBound {
+		return "0 violations. This protocol states no bound, so its splits are not judged."
+	} else if r.Violations == 0 {
 		return "PASS: 0 violations of the five promises."
 	}
 	return fmt.Sprintf("FAIL: %s (%s).", formatPlural(r.Violations, "violation"), formatCounts(r.ViolationsByRule))
@@ -86,15 +88,24 @@ func (r *Report) listRows() []row {
 	add("Decisions", "%s submitted: %s admitted, %s busy, %s infeasible, %s failed",
 		formatCount(r.Submitted), formatCount(r.Admitted), formatCount(r.Busy), formatCount(r.Infeasible), formatCount(r.Failed))
 	add("GO rate", "%s (%s of %s all-YES decisions)", formatTally(counts.All), formatCount(counts.All.Go), formatCount(counts.All.Eligible))
-	add("", "admitted %s, unaffected %s, large groups %s, worst tower %s",
-		formatTally(counts.Admitted), formatTally(counts.Unaffected), formatTally(counts.LargeGroups), formatTally(counts.WorstTower))
-	add("Splits", "%s against a budget of %.1f; among affected decisions %s against %.1f",
-		formatCount(r.Splits), r.SplitBudget, formatCount(r.SplitsAffected), r.SplitBudgetAffected)
+	add("", "admitted %s, unaffected %s, large groups %s, worst tower %s %s",
+		formatTally(counts.Admitted), formatTally(counts.Unaffected), formatTally(counts.LargeGroups), r.WorstTower, formatTally(counts.WorstTower))
+	if r.GoRateCeiling != nil && counts.All.Eligible > 0 {
+		add("", "ceiling %s for any protocol with the same bound", formatPercent(*r.GoRateCeiling))
+	}
+	if r.HasBound {
+		add("Splits", "saved: %s against a budget of %.1f; among affected decisions %s against %.1f",
+			formatCount(r.Splits), r.SplitBudget, formatCount(r.SplitsAffected), r.SplitBudgetAffected)
+	} else {
+		add("Splits", "saved: %s, with no bound", formatCount(r.Splits))
+	}
+	add("", "execution: %s, of which %s silent; mean exposure %.1f s", formatCount(r.ExecutionSplits), formatCount(r.SilentExecutionSplits), r.MeanExposureS)
 	if r.MaxSplitBound > 0 {
 		add("Plans", "bound %s median, %s at most; deadline %.1f s p50, %.1f s p99; predicted GO %s",
 			formatBound(r.MedianSplitBound), formatBound(r.MaxSplitBound), r.DeadlineP50S, r.DeadlineP99S, formatPercent(r.MeanPredictedGo))
 	}
-	add("Execution", "%s; skew %.1f ms p99", formatPlural(r.ExecutionSplits, "split"), r.ExecuteSkewP99Ms)
+	add("Execution", "skew %.1f ms p99; %s confirmed to all members, after %.1f s p99; %s, %s", r.ExecuteSkewP99Ms,
+		formatCount(r.Completed), r.CompletedP99S, formatPlural(r.SwitchFailures, "switch failure"), formatPlural(r.FalseAlarms, "false alarm"))
 	if r.EarlyGo > 0 {
 		add("Early GO", "%s, known to all members after %.1f s p50, %.1f s p99", formatPlural(r.EarlyGo, "decision"), r.EarlyGoP50S, r.EarlyGoP99S)
 	}

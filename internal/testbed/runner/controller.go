@@ -3,9 +3,8 @@ package runner
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -15,13 +14,14 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
-const listPageSize = 1000
-
 // controller plays one station's part of the script, with the policy that package scenario states.
 // It outlives restarts of its station.
 type controller struct {
 	*Station
 	run *run
+
+	outage             outage
+	switchFailureCount atomic.Int32
 
 	// historyMutex keeps the station's entries in order of time.
 	historyMutex sync.Mutex
@@ -50,7 +50,8 @@ func (c *controller) recordAnswer(entry *history.Entry, answer *client.Decision)
 		Status: decision.Status(answer.Outcome), Reason: decision.Reason(answer.Reason),
 		Group: protocol.Group(answer.Group), Execution: decision.Execution(answer.Execution),
 		Rounds: answer.Rounds, SplitBound: answer.SplitBound, PredictedGo: answer.PredictedGo,
-		ExecuteAt: answer.ExecuteAt, ExecuteNotAfter: answer.ExecuteNotAfter, VoteBy: answer.VoteBy,
+		ExecuteAt: answer.ExecuteAt, ExecuteNotAfter: answer.ExecuteNotAfter, VoteBy: answer.VoteBy, CommitAt: answer.CommitAt,
+		Confirmation: decision.Confirmation(answer.Confirmation),
 	}
 	if script := c.run.world.FindDecision(answer.Action); script != nil {
 		entry.Request = script.GetRequestNumber()
@@ -76,10 +77,14 @@ func (c *controller) openDecision(ctx context.Context, script *scenario.Decision
 	request := c.run.world.BuildRequest(script)
 	call := c.run.world.BuildOpenEntry(script)
 	c.record(&call)
+	if c.outage.isActive() {
+		c.record(&history.Entry{Kind: history.KindOpened, Request: script.GetRequestNumber(), Error: history.CodeTransport})
+		return
+	}
 	answer, err := c.Client.Open(ctx, client.OpenRequest{
 		Members: request.Members, Action: request.Action, Vote: client.Vote(request.Vote), Rounds: request.Rounds,
 		MaxRisk: request.MaxRisk, Deadline: client.Duration(request.Deadline), RideThrough: client.Duration(request.RideThrough),
-		IdempotencyKey: request.IdempotencyKey,
+		VoteTime: client.Duration(request.VoteTime), IdempotencyKey: request.IdempotencyKey,
 	})
 	entry := &history.Entry{Kind: history.KindOpened, Request: script.GetRequestNumber(), Error: toErrorCode(err)}
 	if err != nil {
@@ -89,118 +94,102 @@ func (c *controller) openDecision(ctx context.Context, script *scenario.Decision
 	c.recordAnswer(entry, &answer)
 }
 
+// readClock returns the controller's wall clock, which is its station's.
+func (c *controller) readClock() time.Time {
+	return time.Now().Add(time.Duration(c.faults.clockOffset.Load()))
+}
+
 // listen handles the station's events until ctx ends.
 func (c *controller) listen(ctx context.Context) {
-	stream := c.Client.NewStream(ctx, client.StreamOptions{Role: client.RoleController})
-	defer stream.Close()
+	var state client.StreamState
+	for c.outage.waitForEnd(ctx) {
+		streamCtx, disconnect := context.WithCancel(ctx)
+		c.outage.setDisconnect(disconnect)
+		stream := c.Client.NewStream(streamCtx, client.StreamOptions{Role: client.RoleController, State: state, Now: c.readClock})
+		if err := c.readStream(ctx, stream); streamCtx.Err() == nil {
+			c.run.fail(err)
+		}
+		state = stream.GetState()
+		stream.Close()
+		disconnect()
+	}
+}
+
+func (c *controller) readStream(ctx context.Context, stream *client.Stream) error {
 	for {
 		event, err := stream.Next()
 		if err != nil {
-			if ctx.Err() == nil {
-				c.run.fail(err)
+			return err
+		}
+		if c.outage.isActive() {
+			if !c.outage.waitForEnd(ctx) {
+				return ctx.Err()
 			}
-			return
+			if event.Type == client.EventExecute && time.Now().After(event.ExpiresAt) {
+				event.Type = client.EventExecuteExpired
+			}
 		}
-		entry := &history.Entry{Kind: history.KindEvent, Event: decision.EventType(event.Type), EventID: event.ID}
-		c.recordAnswer(entry, &event.Decision)
-		if event.Type != client.EventProposed || entry.Request == 0 {
-			continue
+		c.handleEvent(ctx, &event)
+	}
+}
+
+func (c *controller) handleEvent(ctx context.Context, event *client.Event) {
+	entry := &history.Entry{Kind: history.KindEvent, Event: decision.EventType(event.Type), EventID: event.ID}
+	c.recordAnswer(entry, &event.Decision)
+	call := history.Entry{Request: entry.Request, Decision: entry.Decision}
+	executeAt := event.Decision.ExecuteAt
+	switch {
+	case entry.Event == decision.EventExecute:
+		c.run.awaitAlarm(c.Index, entry.Decision)
+		if call.Result = decision.ResultSwitched; c.switchFailureCount.Load() > 0 {
+			call.Result = decision.ResultFailed
 		}
+		c.run.tasks.Go(func() { c.reportResult(ctx, call, executeAt) })
+	case scenario.IsConfirmationEvent(entry.Event):
+		c.run.cancelAlarmWait(c.Index, entry.Decision)
+	case entry.Event == decision.EventProposed && entry.Request > 0:
 		script := &c.run.world.Decisions[entry.Request-1]
 		if vote, delay := c.run.world.GetVote(script, c.Index); vote != protocol.VoteNone && script.Initiator != c.Index {
-			call := history.Entry{Request: entry.Request, Decision: entry.Decision, Vote: vote}
-			executeAt := event.Decision.ExecuteAt
-			c.run.tasks.Go(func() { c.castVote(ctx, call, delay, executeAt) })
+			c.run.tasks.Go(func() { c.castVote(ctx, call, vote, delay, executeAt) })
+		}
+		if delay, isCancelling := c.run.world.GetCancelTime(script, c.Index, executeAt.Sub(c.readClock())); isCancelling {
+			c.run.tasks.Go(func() { c.cancelDecision(ctx, call, delay) })
 		}
 	}
 }
 
-func (c *controller) castVote(ctx context.Context, entry history.Entry, delay time.Duration, executeAt time.Time) {
-	for ; sleepFor(ctx, delay); delay = scenario.VoteRetryInterval {
-		entry.Kind, entry.Error = history.KindVote, ""
-		c.record(&entry)
-		_, err := c.Client.Vote(ctx, entry.Decision.String(), client.Vote(entry.Vote))
-		entry.Kind, entry.Error = history.KindVoted, toErrorCode(err)
-		c.record(&entry)
-		if !scenario.ShouldRetryVote(entry.Error, time.Now(), executeAt) {
-			return
-		}
+// makeCall waits for delay and for the end of any outage, and then records a call and its answer. It
+// returns the error code, which is empty on success and once ctx has ended.
+func (c *controller) makeCall(ctx context.Context, entry history.Entry, delay time.Duration, call func(id string) (client.Decision, error)) decision.ErrorCode {
+	if !sleepFor(ctx, delay) || !c.outage.waitForEnd(ctx) {
+		return ""
+	}
+	c.record(&entry)
+	_, err := call(entry.Decision.String())
+	entry.Kind, entry.Error = entry.Kind.GetAnswerKind(), toErrorCode(err)
+	c.record(&entry)
+	return entry.Error
+}
+
+func (c *controller) castVote(ctx context.Context, entry history.Entry, vote protocol.Vote, delay time.Duration, executeAt time.Time) {
+	entry.Kind, entry.Vote = history.KindVote, vote
+	call := func(id string) (client.Decision, error) { return c.Client.Vote(ctx, id, client.Vote(vote)) }
+	for scenario.ShouldRetryVote(c.makeCall(ctx, entry, delay, call), c.readClock(), executeAt) {
+		delay = scenario.RetryInterval
 	}
 }
 
-// followRestart queries the station's decisions as soon as it answers, and records when it is ready.
-func (c *controller) followRestart(ctx context.Context) {
-	if c.WaitUntilServing(ctx) != nil {
-		return
-	}
-	c.run.tasks.Go(func() { _, _ = c.queryAll(ctx) }) // The final query repeats whatever fails here.
-	if c.waitUntil(ctx, "ready", c.checkReady) == nil {
-		c.record(&history.Entry{Kind: history.KindReady})
-	}
+func (c *controller) cancelDecision(ctx context.Context, entry history.Entry, delay time.Duration) {
+	entry.Kind = history.KindCancel
+	c.makeCall(ctx, entry, delay, func(id string) (client.Decision, error) { return c.Client.Cancel(ctx, id, "") })
 }
 
-func (c *controller) addKnown(id decision.ID, request int) {
-	c.knownMutex.Lock()
-	defer c.knownMutex.Unlock()
-	c.known[id] = request
-}
-
-// queryAll records the station's answer for every decision that it lists or that the controller
-// knows of. It returns the decisions whose answers are not final.
-func (c *controller) queryAll(ctx context.Context) (unsettled map[decision.ID]int, err error) {
-	c.knownMutex.Lock()
-	unsettled = maps.Clone(c.known)
-	c.knownMutex.Unlock()
-	for request := (client.ListRequest{Limit: listPageSize}); ; {
-		page, err := c.Client.List(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		for index := range page.Decisions {
-			entry := &history.Entry{Kind: history.KindResult}
-			c.recordAnswer(entry, &page.Decisions[index])
-			if unsettled[entry.Decision] = entry.Request; scenario.IsFinalStatus(entry.View.Status) {
-				delete(unsettled, entry.Decision)
-			}
-		}
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
-			return unsettled, c.queryEach(ctx, unsettled)
-		}
+func (c *controller) reportResult(ctx context.Context, entry history.Entry, executeAt time.Time) {
+	entry.Kind = history.KindReport
+	call := func(id string) (client.Decision, error) {
+		return c.Client.ReportResult(ctx, id, client.Result(entry.Result))
 	}
-}
-
-// queryEach gets the decisions one by one, and deletes those whose answers are final.
-func (c *controller) queryEach(ctx context.Context, unsettled map[decision.ID]int) error {
-	for _, id := range slices.Collect(maps.Keys(unsettled)) {
-		answer, err := c.Client.Get(ctx, id.String(), 0)
-		entry := &history.Entry{Kind: history.KindResult, Request: unsettled[id], Decision: id, Error: toErrorCode(err)}
-		switch entry.Error {
-		case "":
-			c.recordAnswer(entry, &answer)
-		case history.CodeTransport:
-			return err
-		default:
-			c.record(entry)
-		}
-		if entry.Error == decision.CodeNotFound || err == nil && scenario.IsFinalStatus(entry.View.Status) {
-			delete(unsettled, id)
-		}
+	for delay := scenario.SwitchTime; scenario.ShouldRetryReport(c.makeCall(ctx, entry, delay, call), c.readClock(), executeAt); {
+		delay = scenario.RetryInterval
 	}
-	return nil
-}
-
-// recordDisk records what the disk of a killed station holds.
-func (c *controller) recordDisk() error {
-	err := c.scanDisk(func(record *decision.Record) {
-		entry := &history.Entry{Kind: history.KindDisk, Decision: record.Spec.ID, View: history.View{Status: history.GetDiskStatus(record)}}
-		if script := c.run.world.FindDecision(record.Spec.Action); script != nil {
-			entry.Request = script.GetRequestNumber()
-			c.run.addDecision(entry.Decision, script, record.Spec.ExecuteNotAfter())
-		}
-		c.record(entry)
-	})
-	if err == nil {
-		c.record(&history.Entry{Kind: history.KindDiskRead})
-	}
-	return err
 }

@@ -96,6 +96,10 @@ func (c *controller) changeCondition(fault *scenario.Fault, sign int32) {
 		c.faults.diskFullCount.Add(sign)
 	case scenario.FaultClockSkew:
 		c.faults.clockOffset.Add(int64(sign) * int64(fault.Offset))
+	case scenario.FaultControllerOutage:
+		c.outage.changeCount(fault.Mode, int(sign))
+	case scenario.FaultSwitchFailure:
+		c.switchFailureCount.Add(sign)
 	default:
 		c.run.fail(fmt.Errorf("the runner does not implement the fault kind %q", fault.Kind))
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -60,6 +62,13 @@ type run struct {
 	seenDecisions map[decision.ID]struct{}
 	// lastWindowEnd is the latest execute_not_after seen.
 	lastWindowEnd time.Time
+	// alarmsDue holds, for each execution with no confirmation event, the time by which an alarm is due.
+	alarmsDue map[execution]time.Duration
+}
+
+type execution struct {
+	station int
+	id      decision.ID
 }
 
 // Run executes the scenario and appends its history to options.Sink. No process outlives it. It
@@ -74,7 +83,7 @@ func Run(ctx context.Context, options Options) error {
 	r := &run{
 		Testbed: testbed, world: options.World, entries: make(chan history.Entry, maxQueuedEntries), showsProgress: !options.Quiet, fail: fail,
 		controllers: make([]*controller, len(options.World.Stations)), isRecording: make(chan struct{}),
-		seenDecisions: map[decision.ID]struct{}{},
+		seenDecisions: map[decision.ID]struct{}{}, alarmsDue: map[execution]time.Duration{},
 	}
 	for _, station := range r.stations {
 		r.controllers[station.Index] = &controller{Station: station, run: r, known: map[decision.ID]int{}}
@@ -122,6 +131,8 @@ func (r *run) execute(ctx context.Context, options *Options) error {
 	r.scheduleFaults(faultsCtx, &applyingFaults)
 	r.submitLoad(tasksCtx)
 	r.waitForLastDeadline(ctx)
+	for r.isAwaitingAlarm() && sleepFor(ctx, pollInterval) {
+	}
 	// Faults in force stay in force: the stations that they keep down have their disks read.
 	cancelFaults()
 	applyingFaults.Wait()
@@ -195,6 +206,14 @@ func (r *run) waitUntilReadyOrStart(ctx context.Context) {
 func (r *run) writeHeader(isInMemory bool) {
 	header := r.world.BuildHeader(history.ModeReal, r.startAt.UTC(), engine.DefaultSettings().MaxClockError)
 	header.HostCount, header.Host, header.MemoryFileSystem = r.placement.HostCount, r.hostIndex, isInMemory
+	if header.HostCount > 1 {
+		header.RequestCount = len(r.world.Decisions)
+		for index := range r.world.Decisions {
+			if r.world.Decisions[index].IsAllYes() {
+				header.AllYesCount++
+			}
+		}
+	}
 	for index, host := range r.placement.StationHosts {
 		header.Stations[index].Host = host
 	}
@@ -235,6 +254,27 @@ func (r *run) addDecision(id decision.ID, script *scenario.Decision, executeNotA
 			local.addKnown(id, script.GetRequestNumber())
 		}
 	}
+}
+
+// awaitAlarm keeps the run going after an execute, until cancelAlarmWait or the time by which an alarm is due.
+func (r *run) awaitAlarm(station int, id decision.ID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.alarmsDue[execution{station, id}] = r.getElapsed() + history.AlarmTimeout + check.DefaultTolerance
+}
+
+func (r *run) cancelAlarmWait(station int, id decision.ID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.alarmsDue, execution{station, id})
+}
+
+func (r *run) isAwaitingAlarm() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := r.getElapsed()
+	maps.DeleteFunc(r.alarmsDue, func(_ execution, due time.Duration) bool { return due < now })
+	return len(r.alarmsDue) > 0
 }
 
 // submitLoad opens this host's decisions at their times, and returns at the end of the load.
@@ -288,5 +328,5 @@ func (r *run) getScriptedEnd(plannedDeadline time.Duration) (end time.Duration) 
 
 // getCommonEnd returns when other hosts no longer need this host's relays, towers and answers.
 func (r *run) getCommonEnd() time.Duration {
-	return r.getScriptedEnd(assumedDeadline) + scenario.FinalQueryDelay + scenario.FinalQueryTimeout
+	return r.getScriptedEnd(assumedDeadline) - decision.ExecuteWindow + history.AlarmTimeout + scenario.FinalQueryTimeout
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/report"
@@ -140,6 +141,31 @@ func TestRunAppliesFaultsToRealProcessesAndKeepsThePromises(t *testing.T) {
 		if counts[key] != expected {
 			t.Errorf("%d entries %q, expected %d; all counts: %v", counts[key], key, expected, counts)
 		}
+	}
+}
+
+func TestControllerFaultsOnRealProcessesRaiseAlarms(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t, roleNode, "network.loss=0", "fleet.stations=8")
+	world := options.World
+	world.Decisions = nil
+	// Each pair has one decision, and its second station has the fault.
+	for index, spec := range []scenario.FaultSpec{
+		{Kind: scenario.FaultControllerOutage, Mode: history.OutageHang, At: 4 * time.Second, For: 9 * time.Second},
+		{Kind: scenario.FaultControllerOutage, Mode: history.OutageDisconnect, For: 13 * time.Second},
+		{Kind: scenario.FaultSwitchFailure, For: time.Hour},
+		{Kind: scenario.FaultClockSkew, Offset: 100 * time.Millisecond, For: time.Hour},
+	} {
+		world.AddDecision(500*time.Millisecond, 2*index, []int{2 * index, 2*index + 1}, world.Scenario.Loads[0].Terms)
+		world.Faults = append(world.Faults, scenario.Fault{FaultSpec: spec, Stations: []int{2*index + 1}})
+	}
+	var collector check.Collector
+	options.Sink = collector.NewPart("run")
+	require.NoError(t, Run(t.Context(), options))
+	r := checkHistory(t, &collector)
+	require.Equal(t, "execution splits, switch failures, completed and GO", []int{r.ExecutionSplits, r.SwitchFailures, r.Completed, r.GoCounts.All.Go}, []int{1, 1, 1, 2})
+	if r.SyncsPerStationSecond == 0 || r.RelayUsage.BytesSentPerSecond == 0 {
+		t.Errorf("%g syncs a second and a relay usage of %+v, expected some of each", r.SyncsPerStationSecond, r.RelayUsage)
 	}
 }
 

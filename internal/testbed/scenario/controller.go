@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,11 +18,21 @@ import (
 //     refusal and every call to a stopped station counts against the GO rate.
 //   - Any other member's controller votes once it sees the proposed event, after the delay of GetVote.
 //     It repeats the call while ShouldRetryVote holds.
+//   - The member that GetCancelTime selects calls cancel once, whether or not that is too late.
+//   - SwitchTime after execute, a controller reports switched, or failed under a switch_failure fault.
+//     It repeats the call while ShouldRetryReport holds.
+//   - During a controller_outage it reads no event and makes no call, and its opening calls fail. Then it
+//     catches up, and ignores an execute whose window has closed.
 //   - After its station restarts, a controller queries each decision that it knows of.
+//   - The run lasts until each controller that executed has a confirmation event, or history.AlarmTimeout has passed.
 //   - FinalQueryDelay after the last execute_not_after, it queries every decision of its station.
 const (
-	// VoteRetryInterval is the time between attempts to vote.
-	VoteRetryInterval = 250 * time.Millisecond
+	// RetryInterval is the time between attempts to vote or to report.
+	RetryInterval = 250 * time.Millisecond
+	// SwitchTime is how long a circuit breaker takes to operate.
+	SwitchTime = 50 * time.Millisecond
+	// reportRetryTimeout bounds the attempts to report to a station that stays down.
+	reportRetryTimeout = 2 * time.Minute
 	// FinalQueryDelay lets uncertain members reconcile before the final query.
 	FinalQueryDelay = 3 * time.Second
 	// FinalQueryTimeout bounds the repetition of final queries whose answer is not yet final.
@@ -70,9 +81,35 @@ func (w *World) GetVote(d *Decision, station int) (vote protocol.Vote, delay tim
 	return vote, time.Duration(draw * float64(d.MaxVoteDelay))
 }
 
-// ShouldRetryVote reports whether a failed vote is repeated after VoteRetryInterval.
+// ShouldRetryVote reports whether a failed vote is repeated after RetryInterval.
 func ShouldRetryVote(code decision.ErrorCode, now, executeAt time.Time) bool {
-	return (code == history.CodeTransport || code == decision.CodeUnavailable) && now.Before(executeAt)
+	return isTransient(code) && now.Before(executeAt)
+}
+
+func isTransient(code decision.ErrorCode) bool {
+	return code == history.CodeTransport || code == decision.CodeUnavailable
+}
+
+// ShouldRetryReport reports whether a failed report is repeated after RetryInterval.
+func ShouldRetryReport(code decision.ErrorCode, now, executeAt time.Time) bool {
+	return (isTransient(code) || code == decision.CodeTooEarly) && now.Before(executeAt.Add(reportRetryTimeout))
+}
+
+// GetCancelTime returns how long after its proposed event a station's controller cancels: a uniform
+// share of timeLeft, the time to execution. isCancelling is false for all but at most one member.
+func (w *World) GetCancelTime(d *Decision, station int, timeLeft time.Duration) (delay time.Duration, isCancelling bool) {
+	// No station has this index, so the draws are independent of the vote delays.
+	const stream = math.MaxUint32
+	hash := Hash(Hash(w.Scenario.Seed, uint64(d.Index)), stream)
+	if ToFraction(hash) >= d.CancelProbability || d.Members[Hash(hash, 0)%uint64(len(d.Members))] != station {
+		return 0, false
+	}
+	return time.Duration(ToFraction(Hash(hash, 1)) * float64(max(timeLeft, 0))), true
+}
+
+// IsConfirmationEvent reports whether an event tells a controller that has executed how the group did.
+func IsConfirmationEvent(event decision.EventType) bool {
+	return event == decision.EventCompleted || event == decision.EventFailed || event == decision.EventUnconfirmed
 }
 
 // IsFinalStatus reports whether a final query that returned status need not be repeated.

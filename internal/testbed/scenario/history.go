@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
@@ -39,15 +38,12 @@ const (
 
 // computeRefusalTimeout returns the time for one exchange with a route over the slowest links.
 func (w *World) computeRefusalTimeout() time.Duration {
-	getTransmitTime := func(rate fleet.BitRate) time.Duration {
-		return time.Duration(refusalDatagramBytes / rate.BytesPerSecond() * float64(time.Second))
-	}
 	var linkTime, syncTime time.Duration
 	for index := range w.Stations {
 		link := &w.Stations[index].Link
-		linkTime, syncTime = max(linkTime, link.Delay+link.Jitter+getTransmitTime(link.Rate)), max(syncTime, link.SyncTime)
+		linkTime, syncTime = max(linkTime, link.Delay+link.Jitter+getTransmitTime(refusalDatagramBytes, link.Rate)), max(syncTime, link.SyncTime)
 	}
-	hopTime := 2 * (linkTime + getTransmitTime(w.Scenario.Fleet.TowerRate))
+	hopTime := 2 * (linkTime + getTransmitTime(refusalDatagramBytes, w.Scenario.Fleet.TowerRate))
 	return max(minRefusalTimeout, refusalHopCount*(hopTime+syncTime))
 }
 
@@ -66,7 +62,7 @@ func (w *World) BuildOpenEntry(d *Decision) history.Entry {
 
 // BuildFaultEntry returns the history entry of a fault that is applied on time.
 func (w *World) BuildFaultEntry(f *Fault) history.Entry {
-	fault := &history.Fault{Kind: f.Kind, End: f.GetEnd(), Stations: f.Stations, Disk: f.Disk, Offset: f.Offset}
+	fault := &history.Fault{Kind: f.Kind, End: f.GetEnd(), Stations: f.Stations, Disk: f.Disk, Mode: f.Mode, Offset: f.Offset}
 	for _, tower := range f.Towers {
 		fault.Towers = append(fault.Towers, w.Towers[tower].Name)
 	}

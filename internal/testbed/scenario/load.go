@@ -27,6 +27,8 @@ type Decision struct {
 	SilentVoter int
 	// MaxVoteDelay bounds the delay that World.GetVote returns.
 	MaxVoteDelay time.Duration
+	// CancelProbability is the probability that World.GetCancelTime selects a member.
+	CancelProbability float64
 	Terms
 }
 
@@ -102,7 +104,7 @@ func scaleCount(count int, factor float64) int { return int(math.Round(float64(c
 
 func (g *loadGenerator) drawDecision(at time.Duration) Decision {
 	load, random := g.load, g.random
-	d := Decision{At: at, NoVoter: NoStation, SilentVoter: NoStation, MaxVoteDelay: load.VoteDelay, Terms: load.Terms}
+	d := Decision{At: at, NoVoter: NoStation, SilentVoter: NoStation, MaxVoteDelay: load.VoteDelay, CancelProbability: load.Cancel, Terms: load.Terms}
 	if random.Float64() < load.HotspotShare || len(g.outside.stations) == 0 {
 		d.Initiator = g.inside.drawStation(random)
 	} else {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/scenarios"
 )
 
@@ -236,6 +237,7 @@ func readLoad(v value, stationCount int) Load {
 	load.Zipf = m.get("zipf").readFloat(0, 0, 10)
 	load.NoVote = m.get("no_vote").readFraction(0)
 	load.MissingVote = m.get("missing_vote").readFraction(0)
+	load.Cancel = m.get("cancel").readFraction(0)
 	load.VoteDelay = m.get("vote_delay").readDuration(50*time.Millisecond, 0, decision.MaxDeadline)
 	load.Terms = readTerms(m)
 	return load
@@ -279,19 +281,21 @@ func readRateSteps(v value) []RateStep {
 
 // faultDefaults has a nonzero default for exactly the parameters that each kind accepts.
 var faultDefaults = map[FaultKind]FaultSpec{
-	FaultTowerOutage:   {At: 20 * time.Second, For: 30 * time.Second, Count: 1, Select: SelectBusiest},
-	FaultStationOutage: {At: 5 * time.Second, For: 10 * time.Second, Count: 3, Select: SelectRandom},
-	FaultLinkCut:       {At: 5 * time.Second, For: 30 * time.Second, Share: 0.01},
-	FaultPartition:     {At: 5 * time.Second, For: 10 * time.Second, Share: 0.5},
-	FaultLoss:          {At: 5 * time.Second, For: 10 * time.Second, Loss: 0.6},
-	FaultDelay:         {At: 5 * time.Second, For: 10 * time.Second, Count: 1, Select: SelectBusiest, Delay: 300 * time.Millisecond},
-	FaultTowerRate:     {At: 5 * time.Second, For: 10 * time.Second, Count: 1, Select: SelectBusiest, Rate: 500_000},
-	FaultKill:          {At: 5 * time.Second, For: 3 * time.Second, Count: 5, Select: SelectRandom, Disk: DiskKeep},
-	FaultPause:         {At: 5 * time.Second, For: 8 * time.Second, Count: 5, Select: SelectRandom},
-	FaultDiskStall:     {At: 5 * time.Second, For: 8 * time.Second, Count: 5, Select: SelectRandom},
-	FaultDiskFull:      {At: 5 * time.Second, For: 8 * time.Second, Count: 5, Select: SelectRandom},
-	FaultClockSkew:     {For: time.Minute, Count: 20, Select: SelectRandom, Offset: 2 * time.Second},
-	FaultDrain:         {At: 5 * time.Second, For: 3 * time.Second, Count: 5, Select: SelectRandom},
+	FaultTowerOutage:      {At: 20 * time.Second, For: 30 * time.Second, Count: 1, Select: SelectBusiest},
+	FaultStationOutage:    {At: 5 * time.Second, For: 10 * time.Second, Count: 3, Select: SelectRandom},
+	FaultLinkCut:          {At: 5 * time.Second, For: 30 * time.Second, Share: 0.01},
+	FaultPartition:        {At: 5 * time.Second, For: 10 * time.Second, Share: 0.5},
+	FaultLoss:             {At: 5 * time.Second, For: 10 * time.Second, Loss: 0.6},
+	FaultDelay:            {At: 5 * time.Second, For: 10 * time.Second, Count: 1, Select: SelectBusiest, Delay: 300 * time.Millisecond},
+	FaultTowerRate:        {At: 5 * time.Second, For: 10 * time.Second, Count: 1, Select: SelectBusiest, Rate: 500_000},
+	FaultKill:             {At: 5 * time.Second, For: 3 * time.Second, Count: 5, Select: SelectRandom, Disk: DiskKeep},
+	FaultPause:            {At: 5 * time.Second, For: 8 * time.Second, Count: 5, Select: SelectRandom},
+	FaultDiskStall:        {At: 5 * time.Second, For: 8 * time.Second, Count: 5, Select: SelectRandom},
+	FaultDiskFull:         {At: 5 * time.Second, For: 8 * time.Second, Count: 5, Select: SelectRandom},
+	FaultClockSkew:        {For: time.Minute, Count: 20, Select: SelectRandom, Offset: 2 * time.Second},
+	FaultControllerOutage: {At: 5 * time.Second, For: 8 * time.Second, Count: 5, Select: SelectRandom, Mode: history.OutageDisconnect},
+	FaultSwitchFailure:    {At: 5 * time.Second, For: 8 * time.Second, Count: 5, Select: SelectRandom},
+	FaultDrain:            {At: 5 * time.Second, For: 3 * time.Second, Count: 5, Select: SelectRandom},
 }
 
 func readFault(v value, fleetSpec *FleetSpec) FaultSpec {
@@ -326,6 +330,8 @@ func readFault(v value, fleetSpec *FleetSpec) FaultSpec {
 		f.Rate = m.get("rate").readBitRate(f.Rate)
 	case FaultKill:
 		f.Disk = readChoice(m.get("disk"), f.Disk, DiskKeep, DiskEmpty, DiskStale)
+	case FaultControllerOutage:
+		f.Mode = readChoice(m.get("mode"), f.Mode, history.OutageDisconnect, history.OutageHang)
 	case FaultClockSkew:
 		f.Offset = m.get("offset").readDuration(f.Offset, -maxSpan, maxSpan)
 	}

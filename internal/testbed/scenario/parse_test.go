@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/scenarios"
 )
 
@@ -125,9 +126,8 @@ func TestOverrides(t *testing.T) {
 		"network.loss=2":  "--set: network.loss",
 		"seed":            "expected key.path=value",
 	} {
-		if _, err := Parse([]byte(base), override); err == nil || !strings.Contains(err.Error(), message) {
-			t.Errorf("--set %s: error %v, expected %q", override, err, message)
-		}
+		_, err := Parse([]byte(base), override)
+		require.ErrorContains(t, err, message)
 	}
 }
 

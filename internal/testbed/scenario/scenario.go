@@ -34,6 +34,23 @@ type FleetSpec struct {
 	Links []LinkClass
 }
 
+// levelDatagramBytes is a datagram that carries a few levels, headers included.
+const levelDatagramBytes = 80
+
+// ComputeHopTime returns the mean time that a level takes between two stations of the slowest link class.
+func (f *FleetSpec) ComputeHopTime() (hopTime time.Duration) {
+	for _, link := range f.Links {
+		if link.Share > 0 {
+			hopTime = max(hopTime, 2*(link.Delay+link.Jitter/2+getTransmitTime(levelDatagramBytes, link.Rate)))
+		}
+	}
+	return hopTime
+}
+
+func getTransmitTime(byteCount int, rate fleet.BitRate) time.Duration {
+	return time.Duration(float64(byteCount) / rate.BytesPerSecond() * float64(time.Second))
+}
+
 // LinkClass describes a station's link to its tower.
 type LinkClass struct {
 	Class  string
@@ -93,6 +110,7 @@ type Load struct {
 	Zipf         float64
 	NoVote       float64
 	MissingVote  float64
+	Cancel       float64
 	VoteDelay    time.Duration
 	Terms
 }
@@ -102,18 +120,20 @@ type FaultKind = history.FaultKind
 
 // Fault kinds.
 const (
-	FaultTowerOutage   = history.FaultTowerOutage
-	FaultStationOutage = history.FaultStationOutage
-	FaultLinkCut       = history.FaultLinkCut
-	FaultPartition     = history.FaultPartition
-	FaultLoss          = history.FaultLoss
-	FaultDelay         = history.FaultDelay
-	FaultTowerRate     = history.FaultTowerRate
-	FaultKill          = history.FaultKill
-	FaultPause         = history.FaultPause
-	FaultDiskStall     = history.FaultDiskStall
-	FaultDiskFull      = history.FaultDiskFull
-	FaultClockSkew     = history.FaultClockSkew
+	FaultTowerOutage      = history.FaultTowerOutage
+	FaultStationOutage    = history.FaultStationOutage
+	FaultLinkCut          = history.FaultLinkCut
+	FaultPartition        = history.FaultPartition
+	FaultLoss             = history.FaultLoss
+	FaultDelay            = history.FaultDelay
+	FaultTowerRate        = history.FaultTowerRate
+	FaultKill             = history.FaultKill
+	FaultPause            = history.FaultPause
+	FaultDiskStall        = history.FaultDiskStall
+	FaultDiskFull         = history.FaultDiskFull
+	FaultClockSkew        = history.FaultClockSkew
+	FaultControllerOutage = history.FaultControllerOutage
+	FaultSwitchFailure    = history.FaultSwitchFailure
 	// FaultDrain drains a station at At. It exits once drained, and restarts For after its exit.
 	FaultDrain = history.FaultDrain
 )
@@ -155,4 +175,5 @@ type FaultSpec struct {
 	Rate   fleet.BitRate
 	Disk   Disk
 	Offset time.Duration
+	Mode   history.OutageMode
 }

@@ -11,14 +11,8 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
-
-func expectNear(t *testing.T, name string, actual, expected, tolerance float64) {
-	t.Helper()
-	if math.Abs(actual-expected) > tolerance {
-		t.Errorf("%s is %g, expected %g +/- %g", name, actual, expected, tolerance)
-	}
-}
 
 func getDistance(a, b fleet.Location) float64 { return math.Hypot(a.X-b.X, a.Y-b.Y) }
 
@@ -52,9 +46,9 @@ func TestExpansionDependsOnlyOnSeed(t *testing.T) {
 func TestFleetHasEqualCompactTowers(t *testing.T) {
 	w := mustParse(t, "duration: 0s\nfleet: {stations: 2003, towers: 50, wired_relays: 2}").Expand()
 	for _, tower := range w.Towers {
-		expectNear(t, tower.Name+" station count", float64(len(tower.Stations)), 40.5, 0.5)
+		require.Near(t, tower.Name+" station count", float64(len(tower.Stations)), 40.5, 0.5)
 		for _, index := range tower.Stations {
-			expectNear(t, "distance to "+tower.Name, getDistance(w.Stations[index].Location, tower.Center), 0, 0.2)
+			require.Near(t, "distance to "+tower.Name, getDistance(w.Stations[index].Location, tower.Center), 0, 0.2)
 		}
 	}
 	declared, err := w.BuildFleet(func(station int) netip.AddrPort {
@@ -69,7 +63,7 @@ func TestFleetHasEqualCompactTowers(t *testing.T) {
 			radioCount++
 		}
 	}
-	expectNear(t, "radio share", float64(radioCount)/2003, 0.3, 0.03)
+	require.Near(t, "radio share", float64(radioCount)/2003, 0.3, 0.03)
 	if relay := declared.FindByName("w01"); relay == nil || !relay.RelayOnly || relay.Tower != (fleet.Tower{}) {
 		t.Errorf("wired relay is %+v", relay)
 	}
@@ -100,11 +94,11 @@ func TestDecisionsFollowLoad(t *testing.T) {
 		noCount, silentCount, memberCount = noCount+votes[protocol.VoteNo], silentCount+votes[protocol.VoteNone], memberCount+float64(len(d.Members))
 	}
 	total := float64(len(w.Decisions))
-	expectNear(t, "decisions of the first step", earlyCount, 500, 80)
-	expectNear(t, "decisions", total, 3500, 200)
-	expectNear(t, "NO share", noCount/total, 0.2, 0.03)
-	expectNear(t, "silent share", silentCount/total, 0.1, 0.02)
-	expectNear(t, "mean group size", memberCount/total, 22.5, 0.7)
+	require.Near(t, "decisions of the first step", earlyCount, 500, 80)
+	require.Near(t, "decisions", total, 3500, 200)
+	require.Near(t, "NO share", noCount/total, 0.2, 0.03)
+	require.Near(t, "silent share", silentCount/total, 0.1, 0.02)
+	require.Near(t, "mean group size", memberCount/total, 22.5, 0.7)
 }
 
 func TestHotspotAndZipfSkewInitiators(t *testing.T) {
@@ -121,9 +115,9 @@ func TestHotspotAndZipfSkewInitiators(t *testing.T) {
 		}
 		return sum / float64(len(w.Decisions))
 	}
-	expectNear(t, "hotspot share", getTopShare("{hotspot: {area: 0.1, share: 0.5}}", 20), 0.5, 0.02)
+	require.Near(t, "hotspot share", getTopShare("{hotspot: {area: 0.1, share: 0.5}}", 20), 0.5, 0.02)
 	const harmonic200 = 5.878
-	expectNear(t, "share of the first rank", getTopShare("{zipf: 1}", 1), 1/harmonic200, 0.015)
+	require.Near(t, "share of the first rank", getTopShare("{zipf: 1}", 1), 1/harmonic200, 0.015)
 }
 
 func TestFaultTargets(t *testing.T) {
@@ -160,7 +154,7 @@ faults:
 			}
 		}
 	}
-	expectNear(t, "cut share", cutCount/(200*199/2), 0.1, 0.01)
+	require.Near(t, "cut share", cutCount/(200*199/2), 0.1, 0.01)
 }
 
 func BenchmarkExpand20000Stations(b *testing.B) {

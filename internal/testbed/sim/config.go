@@ -54,7 +54,9 @@ type Config struct {
 	NewThresholdRandom func(station int) io.Reader
 	// NewEngine, if set, replaces engine.New at each start of a station.
 	NewEngine func(station int, now clock.Now, config engine.Config) (Engine, error)
-	Hooks     Hooks
+	// Protocol names what NewEngine runs, if that is a comparison protocol.
+	Protocol history.Protocol
+	Hooks    Hooks
 }
 
 // Hooks observe and steer a run. If any is set, the run uses one goroutine and calls them in order

@@ -2,25 +2,16 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
-const (
-	// queryBatchSize queries every queryInterval bound the history entries of one window.
-	queryBatchSize     = 16
-	queryInterval      = 20 * time.Millisecond
-	queryRetryInterval = 500 * time.Millisecond
-)
-
-// controller follows the policy in package scenario. It survives crashes of its station.
+// controller follows the policy in package scenario. It survives crashes of its station, and shares its clock.
 type controller struct {
 	station *station
 	world   *scenario.World
@@ -30,14 +21,17 @@ type controller struct {
 	indexByID map[decision.ID]int
 	// busyUntil is the latest submission or end of an execution window that this controller knows of.
 	busyUntil time.Duration
+	// unconfirmed holds the indexes into known of the executed decisions with no confirmation event.
+	unconfirmed []int
 
-	// blockedCalls wait for a paused station, and unsavedCalls for an engine.Answer.
-	blockedCalls, unsavedCalls, admittedCalls []call
+	// isConnected is what the station's engine was last told.
+	isConnected bool
+	// unreadEvents and deferredCalls wait for the end of a controller outage.
+	unreadEvents  []notification
+	deferredCalls []event
 
-	// queries and retries hold indexes into known. While either has any, an eventQuery is scheduled.
-	queries, retries []int
-	// retryUntil is zero before the final queries.
-	retryUntil time.Duration
+	callState
+	queryState
 }
 
 type knownDecision struct {
@@ -47,31 +41,23 @@ type knownDecision struct {
 	isProposed bool
 	// deadline is the time of execution.
 	deadline time.Duration
+	// result is set at the first execute.
+	result decision.Result
 }
 
-// call is an opening call if vote is VoteNone, and a voting call otherwise.
-type call struct {
-	script *scenario.Decision
-	id     decision.ID
-	vote   protocol.Vote
-}
-
-func getRequestNumber(script *scenario.Decision) int {
-	if script == nil {
+func (k *knownDecision) getRequestNumber() int {
+	if k.script == nil {
 		return 0
 	}
-	return script.GetRequestNumber()
+	return k.script.GetRequestNumber()
 }
 
-// getErrorCode returns the code that an API client would see, which is empty for nil.
-func getErrorCode(err error) decision.ErrorCode {
-	if err == nil {
-		return ""
-	}
-	if refusal, ok := errors.AsType[*decision.Error](err); ok {
-		return refusal.Code
-	}
-	return history.CodeTransport
+// notification is an event on its way to the controller.
+type notification struct {
+	entry      history.Entry
+	knownIndex int
+	// isWritten means that the station has written an execute to the stream of a controller that hangs.
+	isWritten bool
 }
 
 // track returns the index in known of a decision, which it adds if necessary.
@@ -102,121 +88,6 @@ func (c *controller) scheduleSubmit() {
 	}
 }
 
-func (c *controller) submit() {
-	script := c.scripts[0]
-	c.scripts = c.scripts[1:]
-	c.scheduleSubmit()
-	c.station.record(c.world.BuildOpenEntry(script))
-	c.makeCall(call{script: script})
-}
-
-func (c *controller) castVote(knownIndex int) {
-	known := c.known[knownIndex]
-	vote, _ := c.world.GetVote(known.script, c.station.index)
-	c.station.record(history.Entry{Kind: history.KindVote, Decision: known.id, Vote: vote})
-	c.makeCall(call{script: known.script, id: known.id, vote: vote})
-}
-
-func (c *controller) makeCall(pending call) {
-	st := c.station
-	if st.engine == nil {
-		c.answerCall(pending, history.CodeTransport)
-		return
-	}
-	if !st.isRunning() {
-		c.blockedCalls = append(c.blockedCalls, pending)
-		return
-	}
-	var err error
-	if pending.vote == protocol.VoteNone {
-		pending.id, err = st.engine.Open(st.readClock(), c.world.BuildRequest(pending.script))
-	} else {
-		err = st.engine.CastVote(st.readClock(), pending.id, pending.vote, "")
-	}
-	switch {
-	case err != nil:
-		c.answerCall(pending, getErrorCode(err))
-	case st.engine.IsSaved(pending.id):
-		c.answerCall(pending, "")
-	default:
-		c.unsavedCalls = append(c.unsavedCalls, pending)
-		// The sync that makes the deadline known may be a few windows away.
-		c.busyUntil = max(c.busyUntil, st.now+decision.ExecuteWindow)
-	}
-}
-
-// makeBlockedCalls makes the calls that waited for a pause to end. An opening call that is still
-// blocked after the last deadline has timed out.
-func (c *controller) makeBlockedCalls() {
-	blocked := c.blockedCalls
-	c.blockedCalls = nil
-	for _, pending := range blocked {
-		if c.station.sim.isFinishing && pending.vote == protocol.VoteNone {
-			c.answerCall(pending, history.CodeTransport)
-		} else {
-			c.makeCall(pending)
-		}
-	}
-}
-
-// handleAnswer ends the calls that wait for the decision. It does not call the engine, so it leaves
-// the opening calls that succeeded to finishAdmittedCalls.
-func (c *controller) handleAnswer(answer engine.Answer) {
-	c.unsavedCalls = slices.DeleteFunc(c.unsavedCalls, func(pending call) bool {
-		switch {
-		case pending.id != answer.ID:
-			return false
-		case pending.vote == protocol.VoteNone && answer.Err == nil:
-			c.admittedCalls = append(c.admittedCalls, pending)
-		default:
-			c.answerCall(pending, getErrorCode(answer.Err))
-		}
-		return true
-	})
-}
-
-func (c *controller) finishAdmittedCalls() {
-	for _, admitted := range c.admittedCalls {
-		c.answerCall(admitted, "")
-	}
-	c.admittedCalls = c.admittedCalls[:0]
-}
-
-func (c *controller) abortCalls() {
-	for _, pending := range slices.Concat(c.unsavedCalls, c.blockedCalls) {
-		c.answerCall(pending, history.CodeTransport)
-	}
-	c.unsavedCalls, c.blockedCalls = nil, nil
-}
-
-// answerCall records the end of a call. code is empty on success.
-func (c *controller) answerCall(answered call, code decision.ErrorCode) {
-	st := c.station
-	if answered.vote != protocol.VoteNone {
-		st.record(history.Entry{Kind: history.KindVoted, Decision: answered.id, Vote: answered.vote, Error: code})
-		if code != "" {
-			c.retryVote(c.indexByID[answered.id], code)
-		}
-		return
-	}
-	entry := history.Entry{Kind: history.KindOpened, Request: answered.script.GetRequestNumber(), Error: code}
-	if code == "" {
-		if view, err := st.engine.Get(st.readClock(), answered.id); err != nil {
-			entry.Error = getErrorCode(err)
-		} else {
-			entry.Decision, entry.View = answered.id, history.NewView(&view)
-			c.observeSpec(&view.Spec)
-		}
-	}
-	st.record(entry)
-}
-
-func (c *controller) retryVote(knownIndex int, code decision.ErrorCode) {
-	if st := c.station; scenario.ShouldRetryVote(code, Epoch.Add(st.now), Epoch.Add(c.known[knownIndex].deadline)) {
-		st.schedule(st.now+scenario.VoteRetryInterval, event{kind: eventVote, index: knownIndex})
-	}
-}
-
 // observeSpec tracks a decision and extends the run to its execution window. It returns the index in known.
 func (c *controller) observeSpec(spec *decision.Spec) int {
 	index := c.track(spec.ID, c.world.FindDecision(spec.Action))
@@ -229,82 +100,106 @@ func (c *controller) observeSpec(spec *decision.Spec) int {
 	return index
 }
 
-// handleEvent reports whether it called the engine.
+func (c *controller) isOut() bool { return c.station.hangCount+c.station.disconnectCount > 0 }
+
+// updateConnection tells a running engine of a change. A controller that hangs keeps a connection,
+// and cannot make one.
+func (c *controller) updateConnection() {
+	st := c.station
+	isConnected := !c.isOut() || c.isConnected && st.disconnectCount == 0
+	if isConnected != c.isConnected && st.isRunning() {
+		c.isConnected = isConnected
+		st.engine.SetControllerConnected(st.readClock(), isConnected)
+	}
+}
+
+// resume catches up with a running station after a fault.
+func (c *controller) resume() {
+	c.updateConnection()
+	c.makeBlockedCalls()
+	if c.isOut() {
+		return
+	}
+	for index := range c.unreadEvents {
+		c.readEvent(&c.unreadEvents[index])
+	}
+	for _, deferred := range c.deferredCalls {
+		c.startCall(deferred)
+	}
+	c.unreadEvents, c.deferredCalls = nil, nil
+}
+
+// handleEvent reports whether it may have called the engine.
 func (c *controller) handleEvent(e *decision.Event) (hasCalled bool) {
 	st, spec := c.station, &e.View.Spec
-	index := c.observeSpec(spec)
-	known := &c.known[index]
-	entry := history.Entry{
-		Kind: history.KindEvent, Request: getRequestNumber(known.script), Decision: spec.ID, Event: e.Type, View: history.NewView(&e.View),
+	n := notification{knownIndex: c.observeSpec(spec)}
+	n.entry = history.Entry{
+		Kind: history.KindEvent, Request: c.known[n.knownIndex].getRequestNumber(), Decision: spec.ID, Event: e.Type, View: history.NewView(&e.View),
 	}
-	switch e.Type {
-	case decision.EventExecute:
-		if st.engine.ConfirmExecute(st.readClock(), spec.ID) {
-			entry.EventID = e.FormatID()
-			st.record(entry)
-		}
-		return true
-	case decision.EventProposed:
-		if script := known.script; script != nil && !known.isProposed && script.Initiator != st.index {
-			if vote, delay := c.world.GetVote(script, st.index); vote != protocol.VoteNone {
-				st.schedule(st.now+delay, event{kind: eventVote, index: index})
-			}
-		}
-		known.isProposed = true
+	isExecute := e.Type == decision.EventExecute
+	if isExecute {
+		n.entry.EventID = e.FormatID()
 	}
-	st.record(entry)
-	return false
+	if c.isOut() {
+		n.isWritten = isExecute && c.isConnected && st.engine.ConfirmExecute(st.readClock(), spec.ID)
+		c.unreadEvents = append(c.unreadEvents, n)
+	} else {
+		c.readEvent(&n)
+	}
+	return isExecute
 }
 
-func (c *controller) isQuerying() bool { return len(c.queries)+len(c.retries) > 0 }
-
-func (c *controller) startFinalQueries(now time.Duration) {
-	c.retryUntil = now + scenario.FinalQueryTimeout
-	c.queryAll(now)
-}
-
-// queryAll starts a query of every known decision, in place of any queries in progress.
-func (c *controller) queryAll(now time.Duration) {
-	if !c.isQuerying() && len(c.known) > 0 {
-		c.station.schedule(now, event{kind: eventQuery})
-	}
-	c.queries, c.retries = make([]int, len(c.known)), nil
-	for index := range c.queries {
-		// Newest first: those may still be live after a restart.
-		c.queries[index] = len(c.known) - 1 - index
-	}
-}
-
-func (c *controller) runQueries() {
-	st := c.station
-	batch := c.queries[:min(len(c.queries), queryBatchSize)]
-	c.queries = c.queries[len(batch):]
-	for _, index := range batch {
-		if !c.query(&c.known[index]) && st.now < c.retryUntil {
-			c.retries = append(c.retries, index)
+func (c *controller) readEvent(n *notification) {
+	switch eventType := n.entry.Event; {
+	case eventType == decision.EventExecute:
+		if !c.isExecutable(n) {
+			return
 		}
+		c.executeAction(n.knownIndex)
+	case eventType == decision.EventProposed:
+		c.answerProposal(n.knownIndex)
+	case scenario.IsConfirmationEvent(eventType):
+		c.unconfirmed = slices.DeleteFunc(c.unconfirmed, func(index int) bool { return index == n.knownIndex })
 	}
-	switch {
-	case len(c.queries) > 0:
-		st.schedule(st.now+queryInterval, event{kind: eventQuery})
-	case len(c.retries) > 0:
-		c.queries, c.retries = c.retries, nil
-		st.schedule(st.now+queryRetryInterval, event{kind: eventQuery})
+	c.station.record(n.entry)
+}
+
+func (c *controller) isExecutable(n *notification) bool {
+	now := c.station.readClock()
+	if n.isWritten {
+		return !now.Wall.After(n.entry.View.ExecuteNotAfter)
+	}
+	return c.station.engine.ConfirmExecute(now, n.entry.Decision)
+}
+
+func (c *controller) executeAction(knownIndex int) {
+	st, known := c.station, &c.known[knownIndex]
+	if known.result != decision.ResultNone {
+		return
+	}
+	known.result = decision.ResultSwitched
+	if st.switchFailureCount > 0 {
+		known.result = decision.ResultFailed
+	}
+	c.unconfirmed = append(c.unconfirmed, knownIndex)
+	st.schedule(st.now+scenario.SwitchTime, event{kind: eventReport, index: knownIndex})
+}
+
+func (c *controller) answerProposal(knownIndex int) {
+	st, known := c.station, &c.known[knownIndex]
+	if known.script == nil || known.isProposed {
+		return
+	}
+	known.isProposed = true
+	if vote, delay := c.world.GetVote(known.script, st.index); vote != protocol.VoteNone && known.script.Initiator != st.index {
+		st.schedule(st.now+delay, event{kind: eventVote, index: knownIndex})
+	}
+	if delay, isCancelling := c.world.GetCancelTime(known.script, st.index, known.deadline-st.now); isCancelling {
+		st.schedule(st.now+delay, event{kind: eventCancel, index: knownIndex})
 	}
 }
 
-// query records a decision's result, and reports whether it is final.
-func (c *controller) query(known *knownDecision) (isFinal bool) {
-	st := c.station
-	entry := history.Entry{Kind: history.KindResult, Request: getRequestNumber(known.script), Decision: known.id, Error: history.CodeTransport}
-	if st.isRunning() {
-		if view, err := st.engine.Get(st.readClock(), known.id); err != nil {
-			entry.Error = getErrorCode(err)
-			isFinal = entry.Error == decision.CodeNotFound
-		} else {
-			entry.Error, entry.View, isFinal = "", history.NewView(&view), scenario.IsFinalStatus(view.Status)
-		}
-	}
-	st.record(entry)
-	return isFinal
+// isAwaitingAlarm reports whether the run must go on to show that an alarm comes in time.
+func (c *controller) isAwaitingAlarm(now time.Duration) bool {
+	return slices.ContainsFunc(c.unconfirmed, func(index int) bool { return now <= c.known[index].deadline+history.AlarmTimeout })
 }

@@ -11,6 +11,7 @@ import (
 // faultState is the sum of the process faults on a station. Faults overlap, so each kind is a count.
 type faultState struct {
 	killCount, pauseCount, diskStallCount, diskFullCount int
+	hangCount, disconnectCount, switchFailureCount       int
 	clockOffset                                          time.Duration
 	// drainFault is an index into Simulation.faults while isDraining.
 	isDraining bool
@@ -27,6 +28,30 @@ func isLiftedAtEnd(kind scenario.FaultKind) bool {
 	return !kind.IsNetwork() && kind != scenario.FaultClockSkew
 }
 
+// countFault adds a fault with sign 1, and removes it with -1. A drain counts as a kill from the station's exit.
+func (f *faultState) countFault(fault *scenario.Fault, sign int) {
+	switch fault.Kind {
+	case scenario.FaultKill, scenario.FaultDrain:
+		f.killCount += sign
+	case scenario.FaultPause:
+		f.pauseCount += sign
+	case scenario.FaultDiskStall:
+		f.diskStallCount += sign
+	case scenario.FaultDiskFull:
+		f.diskFullCount += sign
+	case scenario.FaultClockSkew:
+		f.clockOffset += time.Duration(sign) * fault.Offset
+	case scenario.FaultSwitchFailure:
+		f.switchFailureCount += sign
+	case scenario.FaultControllerOutage:
+		if fault.Mode == history.OutageHang {
+			f.hangCount += sign
+		} else {
+			f.disconnectCount += sign
+		}
+	}
+}
+
 func (st *station) takeSnapshot(faultIndex int) {
 	if st.snapshots == nil {
 		st.snapshots = map[int]*disk{}
@@ -39,9 +64,13 @@ func (st *station) startFault(faultIndex int) {
 	if st.sim.isFinishing && isLiftedAtEnd(fault.Kind) {
 		return
 	}
+	if fault.Kind != scenario.FaultDrain {
+		st.countFault(&fault, 1)
+	}
 	switch fault.Kind {
+	case scenario.FaultControllerOutage:
+		st.controller.updateConnection()
 	case scenario.FaultKill:
-		st.killCount++
 		st.stop()
 		switch fault.Disk {
 		case scenario.DiskEmpty:
@@ -51,14 +80,7 @@ func (st *station) startFault(faultIndex int) {
 			delete(st.snapshots, faultIndex)
 		}
 	case scenario.FaultPause:
-		st.pauseCount++
 		st.wakeAt = clock.Never
-	case scenario.FaultDiskStall:
-		st.diskStallCount++
-	case scenario.FaultDiskFull:
-		st.diskFullCount++
-	case scenario.FaultClockSkew:
-		st.clockOffset += fault.Offset
 	case scenario.FaultDrain:
 		if st.engine != nil && !st.isDraining {
 			st.isDraining, st.drainFault = true, faultIndex
@@ -74,23 +96,13 @@ func (st *station) endFault(faultIndex int) {
 	if st.sim.isFinishing && isLiftedAtEnd(fault.Kind) {
 		return
 	}
-	switch fault.Kind {
-	case scenario.FaultKill, scenario.FaultDrain:
-		st.killCount--
-	case scenario.FaultPause:
-		st.pauseCount--
-	case scenario.FaultDiskStall:
-		st.diskStallCount--
-	case scenario.FaultDiskFull:
-		st.diskFullCount--
-	case scenario.FaultClockSkew:
-		st.clockOffset -= fault.Offset
-	}
+	st.countFault(&fault, -1)
 	st.resume()
 }
 
 func (st *station) liftFaults() {
 	st.killCount, st.pauseCount, st.diskStallCount, st.diskFullCount = 0, 0, 0, 0
+	st.hangCount, st.disconnectCount, st.switchFailureCount = 0, 0, 0
 	st.resume()
 }
 
@@ -115,7 +127,7 @@ func (st *station) resume() {
 		st.receive(p)
 	}
 	st.socketBuffer = nil
-	st.controller.makeBlockedCalls()
+	st.controller.resume()
 }
 
 // stop ends the process. A write that was not synced lands or is lost, with equal probability.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -25,7 +26,8 @@ const everyFault = `faults=[
   {kind: tower_rate, at: 3s, for: 2s}, {kind: kill, at: 3s, for: 1s, every: 6s, count: 1},
   {kind: kill, at: 8s, for: 1s, count: 1, disk: stale}, {kind: kill, at: 14s, for: 1h, count: 1, disk: empty},
   {kind: pause, at: 4s, count: 1}, {kind: disk_stall, at: 6s, count: 1}, {kind: disk_full, at: 7s, count: 1},
-  {kind: clock_skew, at: 5s, for: 5s, count: 1}, {kind: drain, at: 2s, count: 1}]`
+  {kind: clock_skew, at: 5s, for: 5s, count: 1}, {kind: drain, at: 2s, count: 1},
+  {kind: controller_outage, at: 9s, count: 1}, {kind: controller_outage, at: 9s, count: 1, mode: hang}, {kind: switch_failure, at: 9s, count: 1}]`
 
 // runProductionEngines is simulateScenario for a run that must have no violation.
 func runProductionEngines(t *testing.T, workerCount int, overrides ...string) (*report.Report, []byte) {
@@ -75,6 +77,9 @@ func TestEveryFaultReplaysExactly(t *testing.T) {
 	if r.GoCounts.All.Go == 0 || r.GoCounts.Unaffected.Eligible == r.GoCounts.All.Eligible {
 		t.Errorf("expected some GO and some affected decisions; counts are %+v", r.GoCounts)
 	}
+	if r.GoRate > *r.GoRateCeiling || *r.GoRateCeiling == 1 {
+		t.Errorf("the GO rate is %g and its ceiling %g, expected both in order and below 1", r.GoRate, *r.GoRateCeiling)
+	}
 	if _, second := runProductionEngines(t, 4, everyFault); !bytes.Equal(first, second) {
 		t.Error("the histories of 1 and 4 workers differ")
 	}
@@ -108,5 +113,44 @@ func TestSyncTimeSlowsTheDisk(t *testing.T) {
 	}
 	if fast, slow := measureOpenTime("1ms"), measureOpenTime("3s"); fast <= 0 || fast > time.Second || slow < 1800*time.Millisecond {
 		t.Errorf("the opening call took %v with a sync of 1ms, and %v with a sync of 3s", fast, slow)
+	}
+}
+
+func TestControllerFaults(t *testing.T) {
+	const deadline = 10 * time.Second
+	type counts struct{ executionSplits, switchFailures, completed, goCount int }
+	for name, test := range map[string]struct {
+		fault    scenario.FaultSpec
+		expected counts
+	}{
+		"hang across the window":       {scenario.FaultSpec{Mode: history.OutageHang, At: deadline - 1, For: 5 * time.Second}, counts{executionSplits: 1}},
+		"hang into the window":         {scenario.FaultSpec{Mode: history.OutageHang, At: deadline - 1, For: time.Second}, counts{completed: 1, goCount: 1}},
+		"hang after the vote":          {scenario.FaultSpec{Mode: history.OutageHang, At: 400 * time.Millisecond, For: time.Hour}, counts{executionSplits: 1}},
+		"disconnect after the vote":    {scenario.FaultSpec{Mode: history.OutageDisconnect, At: 400 * time.Millisecond, For: time.Hour}, counts{}},
+		"disconnect across the window": {scenario.FaultSpec{Mode: history.OutageDisconnect, At: deadline - 1, For: time.Hour}, counts{executionSplits: 1}},
+		"disconnect into the window":   {scenario.FaultSpec{Mode: history.OutageDisconnect, At: deadline - 1, For: time.Second}, counts{completed: 1, goCount: 1}},
+		"switch failure":               {scenario.FaultSpec{Kind: scenario.FaultSwitchFailure, For: time.Hour}, counts{switchFailures: 1, goCount: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			world := expandScenario(t, "{duration: 0s, fleet: {stations: 4, towers: 1, links: [{delay: 10ms}]}, network: {loss: 0}}")
+			world.AddDecision(0, 0, []int{0, 1, 2}, scenario.Terms{Rounds: 20, Deadline: deadline})
+			test.fault.Kind = cmp.Or(test.fault.Kind, scenario.FaultControllerOutage)
+			world.Faults = []scenario.Fault{{FaultSpec: test.fault, Stations: []int{2}}}
+			var collector check.Collector
+			_, err := Run(t.Context(), Config{World: world, Sink: collector.NewPart(name)})
+			require.NoError(t, err)
+			result, err := collector.Check(check.Options{})
+			require.NoError(t, err)
+			require.Equal(t, "violations", result.Violations, nil)
+			r := report.New(result)
+			require.Equal(t, "counts", counts{r.ExecutionSplits, r.SwitchFailures, r.Completed, r.GoCounts.All.Go}, test.expected)
+		})
+	}
+}
+
+func TestCancellationStopsOnlyDecisionsBeforeTheirLevels(t *testing.T) {
+	r, _ := runProductionEngines(t, 0, "network.loss=0", "load={rate: 5, group_size: {max: 8}, cancel: 1, rounds: 20, deadline: 12s}")
+	if tooLate := r.GoCounts.All; tooLate.Eligible == 0 || tooLate.Eligible == r.Submitted || tooLate.Go != tooLate.Eligible {
+		t.Errorf("of %d decisions, %d were cancelled too late and %d were GO; expected some and not all, each of them GO", r.Submitted, tooLate.Eligible, tooLate.Go)
 	}
 }

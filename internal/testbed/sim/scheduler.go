@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
+	"github.com/pelham-grid/gonogo/internal/clock"
 )
 
 // stepsPerWorker is the work in one window that pays for waking one more goroutine.
@@ -31,9 +31,9 @@ type scheduler struct {
 	// shardsByLoad has the shards with the most steps first, so that a hot shard does not start last.
 	shardsByLoad []*shard
 	stepCount    int
-	actions      linkmodel.TimeQueue[func()]
+	actions      clock.Queue[func()]
 	// runnable orders stations during a serial window, which ends at serialEnd. Entries may be outdated.
-	runnable  linkmodel.TimeQueue[*station]
+	runnable  clock.Queue[*station]
 	serialEnd time.Duration
 }
 

@@ -48,7 +48,7 @@ type shard struct {
 	sim              *Simulation
 	model            *linkmodel.Shard
 	stations         []*station
-	uplink, downlink linkmodel.TimeQueue[*packet]
+	uplink, downlink clock.Queue[*packet]
 	spareInbox       []arrival
 
 	entries, collectedEntries []history.Entry

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -31,12 +32,14 @@ type Simulation struct {
 	shards   []*shard
 	scheduler
 
-	isStarted bool
-	loadStart time.Duration
+	isStarted                 bool
+	loadStart, refusalTimeout time.Duration
+	// isRefused is indexed like World.Decisions. Only a decision's initiator writes its element.
+	isRefused []bool
 	// faults holds the process faults; station events refer to them by index.
 	faults []scenario.Fault
 	// unrecordedFaults holds each fault until it starts.
-	unrecordedFaults linkmodel.TimeQueue[scenario.Fault]
+	unrecordedFaults clock.Queue[scenario.Fault]
 	// isFinishing means that the last deadline has passed, and that process faults have been lifted.
 	isFinishing   bool
 	lastTrafficAt time.Duration
@@ -97,6 +100,7 @@ func (s *Simulation) Start(ctx context.Context) error {
 	}
 	s.isStarted, s.loadStart, s.statistics.NotReadyCount = true, s.now, len(waiting)
 	header := s.world.BuildHeader(history.ModeSimulated, Epoch.Add(s.loadStart), s.config.Settings.MaxClockError)
+	header.Protocol, s.refusalTimeout, s.isRefused = s.config.Protocol, header.RefusalTimeout, make([]bool, len(s.world.Decisions))
 	s.config.Sink.Append(&history.Entry{Kind: history.KindHeader, Time: -s.loadStart, Header: header})
 	s.recordTraffic()
 	s.resetUsage()
@@ -135,7 +139,7 @@ func (s *Simulation) RunUntil(ctx context.Context, end time.Duration) error {
 	return nil
 }
 
-// Run continues past the last execution window, lifts the process faults that remain, has every
+// Run continues past the last execution window and alarm, lifts the process faults that remain, has every
 // member's controller query its results, and ends the history.
 func (s *Simulation) Run(ctx context.Context) error {
 	if err := s.Start(ctx); err != nil {
@@ -154,7 +158,8 @@ func (s *Simulation) Run(ctx context.Context) error {
 	if err := s.RunUntil(ctx, s.now+scenario.FinalQueryDelay); err != nil {
 		return err
 	}
-	s.startFinalQueries()
+	ids := s.listDecisionIDs()
+	s.startFinalQueries(ids)
 	for slices.ContainsFunc(s.stations, func(st *station) bool { return st.controller.isQuerying() }) {
 		if err := s.RunUntil(ctx, s.now+pollInterval); err != nil {
 			return err
@@ -162,31 +167,40 @@ func (s *Simulation) Run(ctx context.Context) error {
 	}
 	s.recordTraffic()
 	s.recordUsage()
+	s.recordCeilings(ids)
 	s.config.Sink.Append(&history.Entry{Kind: history.KindEnd, Time: s.now - s.loadStart})
 	return nil
 }
 
-// findLoadEnd returns the end of the last execution window that is known so far.
+// findLoadEnd returns the end of the last execution window that is known so far, or a later time
+// while a controller awaits an alarm.
 func (s *Simulation) findLoadEnd() time.Duration {
 	end := s.loadStart + s.world.Scenario.Duration
 	for _, st := range s.stations {
-		end = max(end, st.controller.busyUntil)
+		if end = max(end, st.controller.busyUntil); end <= s.now && st.controller.isAwaitingAlarm(s.now) {
+			end = s.now + pollInterval
+		}
 	}
 	return end
 }
 
-// startFinalQueries tells each controller the ID of every decision of its station that any controller saw.
-func (s *Simulation) startFinalQueries() {
+// listDecisionIDs is indexed like World.Decisions. An ID is zero if the decision was refused, or if no controller saw it.
+func (s *Simulation) listDecisionIDs() []decision.ID {
 	ids := make([]decision.ID, len(s.world.Decisions))
 	for _, st := range s.stations {
 		for _, known := range st.controller.known {
-			if known.script != nil {
+			if known.script != nil && !s.isRefused[known.script.Index] {
 				ids[known.script.Index] = known.id
 			}
 		}
 	}
+	return ids
+}
+
+// startFinalQueries tells each controller the ID of every decision of its station.
+func (s *Simulation) startFinalQueries(ids []decision.ID) {
 	for index, id := range ids {
-		if id == (decision.ID{}) {
+		if id.IsZero() {
 			continue
 		}
 		script := &s.world.Decisions[index]

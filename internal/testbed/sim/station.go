@@ -35,8 +35,10 @@ const (
 	eventFaultEnd
 	eventLiftFaults
 	eventSubmit
-	// eventVote has an index into controller.known.
+	// These three have an index into controller.known.
 	eventVote
+	eventCancel
+	eventReport
 	eventQuery
 )
 
@@ -48,7 +50,7 @@ type event struct {
 
 // station is one machine: an engine, its disk and its controller.
 type station struct {
-	events linkmodel.TimeQueue[event]
+	events clock.Queue[event]
 	// wakeAt is outside events because nearly every Advance changes it.
 	wakeAt time.Duration
 	now    time.Duration
@@ -119,7 +121,7 @@ func (st *station) fail(err error) {
 		st.shard.err = fmt.Errorf("seed %d, station %s, %v after the stations started: %w",
 			st.sim.world.Scenario.Seed, st.sim.world.Stations[st.index].Name, st.now, err)
 	}
-	st.engine, st.wakeAt, st.events = nil, clock.Never, linkmodel.TimeQueue[event]{}
+	st.engine, st.wakeAt, st.events = nil, clock.Never, clock.Queue[event]{}
 }
 
 func (st *station) record(entry history.Entry) {
@@ -170,8 +172,8 @@ func (st *station) handleEvent(e event) bool {
 		st.liftFaults()
 	case eventSubmit:
 		st.controller.submit()
-	case eventVote:
-		st.controller.castVote(e.index)
+	case eventVote, eventCancel, eventReport:
+		st.controller.startCall(e)
 	case eventQuery:
 		st.controller.runQueries()
 	}
@@ -199,7 +201,8 @@ func (st *station) start() {
 		st.fail(fmt.Errorf("start engine: %w", err))
 		return
 	}
-	st.engine.SetControllerConnected(st.readClock(), true)
+	st.controller.isConnected = false
+	st.controller.updateConnection()
 }
 
 func (st *station) deliver(p *packet) (isReceived bool) {

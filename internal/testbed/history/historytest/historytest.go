@@ -101,10 +101,17 @@ func (d Decision) NewRefused(code decision.ErrorCode, latency time.Duration) []h
 
 // NewRun returns a decision in which all vote YES, and the first goCount members decide GO and
 // execute. A unanimous GO is released after 10 s, and any other result 1 s before the deadline.
+// Those that execute report switched, and learn that all did or have an alarm.
 func (d Decision) NewRun(goCount int) []history.Entry {
+	entries, confirmations := d.NewRunInParts(goCount)
+	return append(entries, confirmations...)
+}
+
+// NewRunInParts returns the entries of NewRun up to the execution, and those after it.
+func (d Decision) NewRunInParts(goCount int) (entries, confirmations []history.Entry) {
 	opened := d.NewResult(d.Members[0], time.Millisecond, decision.StatusPending, "")
 	opened.Kind, opened.View.PredictedGo = history.KindOpened, 0.99
-	entries := []history.Entry{d.NewOpen(), opened}
+	entries = []history.Entry{d.NewOpen(), opened}
 	decidedAfter, group := Deadline-time.Second, protocol.GroupUncertain
 	switch goCount {
 	case 0:
@@ -125,8 +132,15 @@ func (d Decision) NewRun(goCount int) []history.Entry {
 		}
 		entries = append(entries, d.NewEvent(decision.EventDecided, station, decidedAfter, decision.StatusGo, group),
 			d.NewEvent(decision.EventExecute, station, Deadline, decision.StatusGo, group))
+		report := d.NewEntry(history.KindReport, station, Deadline+50*time.Millisecond)
+		report.Result = decision.ResultSwitched
+		confirmation := d.NewEvent(decision.EventUnconfirmed, station, Deadline+12*time.Second, decision.StatusGo, group)
+		if goCount == len(d.Members) {
+			confirmation = d.NewEvent(decision.EventCompleted, station, Deadline+time.Second, decision.StatusGo, group)
+		}
+		confirmations = append(confirmations, report, confirmation)
 	}
-	return entries
+	return entries, confirmations
 }
 
 // AppendPart appends a complete part that lasts until end.

@@ -1,0 +1,97 @@
+package check
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+)
+
+// checkExecution tests what the group did at the deadline and what its members were told of it, and
+// completes summary.
+func (g *groupCheck) checkExecution(summary *Decision) {
+	executedCount := g.countMembers((*memberCheck).hasExecuted)
+	summary.ExecutionSplit = executedCount > 0 && executedCount < len(g.members)
+	summary.SwitchFailure = g.findMember((*memberCheck).hasFailedToSwitch) != nil
+	summary.ExecuteSkew, summary.Exposure, summary.ConfirmLatency = NotMeasured, NotMeasured, NotMeasured
+	if first, last := g.findTimeRange(func(m *memberCheck) time.Duration { return m.executedAt }); executedCount > 1 {
+		summary.ExecuteSkew = last - first
+	}
+	if firstGo, _ := g.findTimeRange((*memberCheck).getGoTime); firstGo != never && g.state.plan.rounds > 0 {
+		summary.Exposure = max(g.deadline-firstGo, 0)
+	}
+	if _, last := g.findTimeRange(func(m *memberCheck) time.Duration { return m.completedAt }); g.findMember((*memberCheck).lacksCompleted) == nil {
+		summary.ConfirmLatency = max(last-g.deadline, 0)
+	}
+
+	// A member with a gap in its history may have switched unseen.
+	unswitched := g.findMember(func(m *memberCheck) bool {
+		return m.hasFailedToSwitch() || !m.hasExecuted() && !m.hadCondition(unrecorded, g.notAfter)
+	})
+	var unwarned *memberCheck
+	if unswitched != nil && g.request != nil {
+		unwarned = g.findMember((*memberCheck).lacksAlarm)
+	}
+	summary.SilentExecutionSplit = summary.ExecutionSplit && unwarned != nil
+	summary.FalseAlarm = executedCount == len(g.members) && !summary.SwitchFailure &&
+		g.findMember(func(m *memberCheck) bool { return m.findNote(noteAlarm) != never }) != nil
+
+	if g.header.IsFormat1 || g.header.GetProtocol() != history.ProtocolGonogo {
+		return
+	}
+	if unwarned != nil {
+		unwarned.fail(RuleSilentExecutionSplit, "it switched and %s did not, and it had no alarm %v after the deadline", unswitched.getName(), history.AlarmTimeout)
+	}
+	g.checkCompletion()
+	g.checkExecuteSkew()
+}
+
+// checkCompletion requires every member's report of switched before any claim that all switched.
+func (g *groupCheck) checkCompletion() {
+	claimedAt, _ := g.findTimeRange(func(m *memberCheck) time.Duration { return m.completedAt })
+	if claimedAt == never {
+		return
+	}
+	missing := g.findMember(func(m *memberCheck) bool {
+		return m.hasFailedToSwitch() || m.switchedAt > claimedAt+g.result.Tolerance && !m.hadCondition(unrecorded, claimedAt)
+	})
+	if missing != nil {
+		claimant := g.findMember(func(m *memberCheck) bool { return m.completedAt == claimedAt })
+		claimant.fail(RuleFalseCompletion, "it claimed at %s that all had switched, and %s had not reported so", formatTime(claimedAt), missing.getName())
+	}
+}
+
+// checkExecuteSkew requires the members to execute together, whatever their clocks say. Each clock may
+// be max_clock_error off. A member with a fault may be late by the whole window.
+func (g *groupCheck) checkExecuteSkew() {
+	if g.findMember(func(m *memberCheck) bool { return m.hasExecuted() && !m.executedOnTime() }) != nil {
+		return // That is a violation of its own.
+	}
+	first, _ := g.findTimeRange(func(m *memberCheck) time.Duration { return m.executedAt })
+	limit := 2*g.header.MaxClockError + g.result.Tolerance
+	late := g.findMember(func(m *memberCheck) bool {
+		return m.hasExecuted() && m.executedAt > first+limit &&
+			!m.timeline.hasCondition(down|drained|paused|diskFaulty|unrecorded, first-recoveryTime, m.executedAt)
+	})
+	if late != nil {
+		late.fail(RuleExecuteSkew, "it was told to execute %v after the first member, above the limit of %v", late.executedAt-first, limit)
+	}
+}
+
+func (m *memberCheck) hasFailedToSwitch() bool { return m.findNote(noteSwitchFailed) != never }
+
+func (m *memberCheck) lacksCompleted() bool { return m.completedAt == never }
+
+// getGoTime returns when the controller was told of GO, or never.
+func (m *memberCheck) getGoTime() time.Duration {
+	if m.outcome != outcomeGo {
+		return never
+	}
+	return m.resultAt
+}
+
+// lacksAlarm reports whether the member switched, kept running, and had no alarm in time.
+func (m *memberCheck) lacksAlarm() bool {
+	due := m.getLatest(m.group.deadline + history.AlarmTimeout)
+	return m.hasExecuted() && !m.hasFailedToSwitch() && m.findNote(noteAlarm) > due &&
+		m.timeline.end >= m.group.deadline+history.AlarmTimeout && !m.timeline.hasCondition(down|drained|paused|unrecorded, m.executedAt, due)
+}
