@@ -3,18 +3,20 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+	"github.com/pelham-grid/gonogo/internal/testbed/sweep"
 )
 
 type simFlags struct {
@@ -57,10 +59,8 @@ The exit code is 1 if a promise is broken.`,
 }
 
 func (f *simFlags) runSim(command *cobra.Command, path string) error {
-	if f.workerCount < 0 {
-		return fmt.Errorf("--workers is %d; it must be at least 1", f.workerCount)
-	} else if f.workerCount == 0 {
-		f.workerCount = runtime.GOMAXPROCS(0)
+	if err := validateWorkerCount(f.workerCount); err != nil {
+		return err
 	}
 	parsed, err := scenario.ReadFile(path, f.overrides...)
 	if err != nil {
@@ -84,8 +84,9 @@ func (f *simFlags) runSim(command *cobra.Command, path string) error {
 		defer pprof.StopCPUProfile()
 	}
 	out := command.OutOrStdout()
+	config := sim.Config{Workers: f.workerCount, NewEngine: f.protocol.newEngine, Protocol: history.Protocol(f.protocol.name)}
 	if command.Flags().Changed("seeds") {
-		return sweepSeeds(command.Context(), out, parsed, f.seeds, f.workerCount, f.protocol.newEngine)
+		return sweepSeeds(command.Context(), out, parsed, f.seeds, config)
 	}
 	if command.Flags().Changed("seed") {
 		parsed.Seed = f.seed
@@ -95,7 +96,8 @@ func (f *simFlags) runSim(command *cobra.Command, path string) error {
 		return err
 	}
 	startedAt := time.Now()
-	statistics, err := sim.Run(command.Context(), sim.Config{World: parsed.Expand(), Sink: recorded, Workers: f.workerCount, NewEngine: f.protocol.newEngine})
+	config.World, config.Sink = parsed.Expand(), recorded
+	statistics, err := sim.Run(command.Context(), config)
 	if err != nil {
 		// The history so far is kept, but a summary of it would bury the cause.
 		_ = recorded.finish(io.Discard)
@@ -106,6 +108,25 @@ func (f *simFlags) runSim(command *cobra.Command, path string) error {
 	}
 	printSimStatistics(command.ErrOrStderr(), &statistics, time.Since(startedAt))
 	return recorded.finish(out)
+}
+
+func sweepSeeds(ctx context.Context, out io.Writer, parsed *scenario.Scenario, seeds seedRange, config sim.Config) error {
+	summary, err := runSweep(ctx, out, sweep.Sweep{Config: config, NewScenario: func(seed uint64) (*scenario.Scenario, error) {
+		seeded := *parsed
+		seeded.Seed = seed
+		return &seeded, nil
+	}}, seeds)
+	if err == nil && summary.Violations > 0 {
+		return fmt.Errorf("check failed, violations: %d; replay one seed with --seed", summary.Violations)
+	}
+	return err
+}
+
+func validateWorkerCount(count int) error {
+	if count < 0 {
+		return fmt.Errorf("--workers is %d; it must be at least 1", count)
+	}
+	return nil
 }
 
 func printSimStatistics(out io.Writer, s *sim.Statistics, elapsed time.Duration) {

@@ -1,0 +1,112 @@
+package sweep
+
+import (
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/stat"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/report"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+// Summary describes the runs of a sweep. A mean weighs each run equally, and leaves out the runs in which
+// the figure has no meaning, such as the GO rate of admitted decisions if none was admitted.
+type Summary struct {
+	Scenarios int `json:"scenarios"`
+	Totals
+
+	MeanGoRate           float64 `json:"mean_go_rate"`
+	MeanGoRateAdmitted   float64 `json:"mean_go_rate_admitted"`
+	MeanGoRateUnaffected float64 `json:"mean_go_rate_unaffected"`
+	MeanGoRateCeiling    float64 `json:"mean_go_rate_ceiling"`
+	WorstGoRateAdmitted  float64 `json:"worst_go_rate_admitted"`
+	// ScenariosWithNoGo counts the runs in which an admitted all-YES decision was not GO.
+	ScenariosWithNoGo int `json:"scenarios_with_no_go"`
+	// PredictionError is the mean distance between the predicted and the observed GO rate of admitted decisions.
+	PredictionError float64 `json:"prediction_error"`
+	// Stretch is the geometric mean of the median deadline for each round, in units of FleetSpec.ComputeHopTime.
+	Stretch float64 `json:"stretch"`
+	// BytesPerDecision is a geometric mean too.
+	BytesPerDecision float64 `json:"bytes_per_decision"`
+
+	samples struct {
+		all, admitted, unaffected, ceiling, predictionError, stretch, bytes []float64
+	}
+}
+
+// Totals are the counts of one run, or their sums.
+type Totals struct {
+	Submitted             int          `json:"submitted"`
+	Busy                  int          `json:"busy"`
+	Infeasible            int          `json:"infeasible"`
+	All                   report.Tally `json:"all"`
+	Admitted              report.Tally `json:"admitted"`
+	Unaffected            report.Tally `json:"unaffected"`
+	Splits                int          `json:"splits"`
+	SplitBudget           float64      `json:"split_budget"`
+	ExecutionSplits       int          `json:"execution_splits"`
+	SilentExecutionSplits int          `json:"silent_execution_splits"`
+	FalseAlarms           int          `json:"false_alarms"`
+	Violations            int          `json:"violations"`
+}
+
+// Add adds the counts of r.
+func (t *Totals) Add(r *report.Report) {
+	addTally := func(sum *report.Tally, tally report.Tally) {
+		sum.Go, sum.Eligible = sum.Go+tally.Go, sum.Eligible+tally.Eligible
+	}
+	t.Submitted += r.Submitted
+	t.Busy += r.Busy
+	t.Infeasible += r.Infeasible
+	addTally(&t.All, r.GoCounts.All)
+	addTally(&t.Admitted, r.GoCounts.Admitted)
+	addTally(&t.Unaffected, r.GoCounts.Unaffected)
+	t.Splits += r.Splits
+	t.SplitBudget += r.SplitBudget
+	t.ExecutionSplits += r.ExecutionSplits
+	t.SilentExecutionSplits += r.SilentExecutionSplits
+	t.FalseAlarms += r.FalseAlarms
+	t.Violations += r.Violations
+}
+
+func (s *Summary) add(parsed *scenario.Scenario, r *report.Report) {
+	s.Scenarios++
+	s.Add(r)
+	samples, counts := &s.samples, &r.GoCounts
+	if counts.All.Eligible > 0 {
+		samples.all, samples.ceiling = append(samples.all, r.GoRate), append(samples.ceiling, *r.GoRateCeiling)
+	}
+	if counts.Unaffected.Eligible > 0 {
+		samples.unaffected = append(samples.unaffected, r.GoRateUnaffected)
+	}
+	if counts.Admitted.Eligible == 0 {
+		return
+	}
+	if counts.Admitted.Go < counts.Admitted.Eligible {
+		s.ScenariosWithNoGo++
+	}
+	samples.admitted = append(samples.admitted, r.GoRateAdmitted)
+	samples.predictionError = append(samples.predictionError, math.Abs(r.MeanPredictedGo-r.GoRateAdmitted))
+	samples.bytes = append(samples.bytes, r.WireBytesPerDecision)
+	if r.HasBound {
+		samples.stretch = append(samples.stretch, r.DeadlineP50S*r.MedianSplitBound/parsed.Fleet.ComputeHopTime().Seconds())
+	}
+}
+
+func (s *Summary) computeMeans() {
+	reduce := func(compute func(values, weights []float64) float64, values []float64) float64 {
+		if len(values) == 0 {
+			return 0
+		}
+		return compute(values, nil)
+	}
+	samples := &s.samples
+	s.MeanGoRate, s.MeanGoRateAdmitted = reduce(stat.Mean, samples.all), reduce(stat.Mean, samples.admitted)
+	s.MeanGoRateUnaffected, s.MeanGoRateCeiling = reduce(stat.Mean, samples.unaffected), reduce(stat.Mean, samples.ceiling)
+	s.PredictionError = reduce(stat.Mean, samples.predictionError)
+	s.Stretch, s.BytesPerDecision = reduce(stat.GeometricMean, samples.stretch), reduce(stat.GeometricMean, samples.bytes)
+	if len(samples.admitted) > 0 {
+		s.WorstGoRateAdmitted = slices.Min(samples.admitted)
+	}
+}
