@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -28,7 +29,8 @@ func NewWorld() (*scenario.World, error) {
 }
 
 // Narrator is a history.Sink that follows three decisions: the first in which all vote YES, the first
-// with a veto, and the last that the crashed station voted in. It also reports every split. It states only what controllers saw.
+// with a veto, and the last that the crashed station voted in. It also reports every split and
+// every alarm. It states only what controllers saw.
 type Narrator struct {
 	world  *scenario.World
 	output io.Writer
@@ -36,6 +38,8 @@ type Narrator struct {
 	mutex sync.Mutex
 	// summaries is indexed like World.Decisions.
 	summaries []decisionSummary
+	// summariesByID serves the entries that have no request number, such as votes.
+	summariesByID map[decision.ID]*decisionSummary
 	// lastVoted holds, by station, the latest all-YES decision in which it had a vote accepted.
 	lastVoted map[int]*decisionSummary
 }
@@ -46,17 +50,31 @@ type decisionSummary struct {
 	isNarrated bool
 	openedAt   time.Duration
 	// outcomes is by station.
-	outcomes     map[int]decision.Status
-	executeTimes []time.Duration
+	outcomes map[int]decision.Status
+	// receivers lists, for each type of event, the stations that got it. A stream may repeat an event.
+	receivers       map[decision.EventType][]int
+	firstExecutedAt time.Duration
+}
+
+var alarmTexts = map[decision.EventType]string{
+	decision.EventMissed:      "a member saved GO and did not execute",
+	decision.EventFailed:      "a member did not switch",
+	decision.EventUnconfirmed: "a member has not confirmed that it switched",
 }
 
 // NewNarrator prints the introduction to output.
 func NewNarrator(world *scenario.World, output io.Writer) *Narrator {
-	n := &Narrator{world: world, output: output, summaries: make([]decisionSummary, len(world.Decisions)), lastVoted: map[int]*decisionSummary{}}
+	n := &Narrator{
+		world: world, output: output, summaries: make([]decisionSummary, len(world.Decisions)),
+		summariesByID: map[decision.ID]*decisionSummary{}, lastVoted: map[int]*decisionSummary{},
+	}
 	isKindNarrated := map[bool]bool{}
 	for index := range n.summaries {
 		script := &world.Decisions[index]
-		n.summaries[index] = decisionSummary{script: script, isNarrated: !isKindNarrated[script.IsAllYes()], outcomes: map[int]decision.Status{}}
+		n.summaries[index] = decisionSummary{
+			script: script, isNarrated: !isKindNarrated[script.IsAllYes()],
+			outcomes: map[int]decision.Status{}, receivers: map[decision.EventType][]int{},
+		}
 		isKindNarrated[script.IsAllYes()] = true
 	}
 	spec := world.Scenario
@@ -77,10 +95,14 @@ func (n *Narrator) Append(entry *history.Entry) {
 	case entry.Kind == history.KindReady:
 		n.printLine(entry, "%s has restarted from its disk and is ready.", n.getName(entry.Station))
 	case entry.Kind == history.KindEnd:
+		n.narrateExecutionSplits(entry)
 		n.printLine(entry, "Every station was asked for its results again, and the whole history was checked.\n"+
 			"        A group needs every member for GO; \"unaffected\" below leaves out the crashed station's groups.\n")
 	case entry.Request > 0:
+		n.summariesByID[entry.Decision] = &n.summaries[entry.Request-1]
 		n.followDecision(&n.summaries[entry.Request-1], entry)
+	case entry.Kind == history.KindVoted && n.summariesByID[entry.Decision] != nil:
+		n.followDecision(n.summariesByID[entry.Decision], entry)
 	}
 }
 
@@ -92,6 +114,38 @@ func (n *Narrator) narrateKill(entry *history.Entry) {
 			n.printLine(entry, "%s: %s had voted YES, and can now confirm no further level.", current.script.GetAction(), n.getName(station))
 		}
 	}
+}
+
+func (n *Narrator) narrateExecutionSplits(entry *history.Entry) {
+	for _, current := range n.summaries {
+		if count := len(current.receivers[decision.EventExecute]); count > 0 && count < len(current.script.Members) {
+			n.printLine(entry, "%s: EXECUTION SPLIT: only %d of %d controllers were told to execute.",
+				current.script.GetAction(), count, len(current.script.Members))
+		}
+	}
+}
+
+// describeExecution follows a decision from the deadline on. It returns "" if the event needs no comment.
+func (n *Narrator) describeExecution(current *decisionSummary, entry *history.Entry) string {
+	if slices.Contains(current.receivers[entry.Event], entry.Station) {
+		return ""
+	}
+	current.receivers[entry.Event] = append(current.receivers[entry.Event], entry.Station)
+	count, memberCount := len(current.receivers[entry.Event]), len(current.script.Members)
+	switch {
+	case entry.Event == decision.EventExecute && count == 1:
+		current.firstExecutedAt = entry.Time
+	case entry.Event == decision.EventExecute && count == memberCount:
+		return fmt.Sprintf("all %d controllers are told to EXECUTE, within %v of each other.",
+			count, (entry.Time - current.firstExecutedAt).Round(100*time.Microsecond))
+	case entry.Event == decision.EventCompleted && count == memberCount:
+		return fmt.Sprintf("COMPLETED: %.1f s after executing, every member knows that all %d controllers have switched.",
+			(entry.Time - current.firstExecutedAt).Seconds(), count)
+	case alarmTexts[entry.Event] != "" && count == 1:
+		current.isNarrated = true
+		return fmt.Sprintf("ALARM at %s: %s.", n.getName(entry.Station), alarmTexts[entry.Event])
+	}
+	return ""
 }
 
 func (n *Narrator) followDecision(current *decisionSummary, entry *history.Entry) {
@@ -110,11 +164,8 @@ func (n *Narrator) followDecision(current *decisionSummary, entry *history.Entry
 		text = fmt.Sprintf("VETO: the controller at %s votes NO.", n.getName(entry.Station))
 	case entry.Kind == history.KindVoted && entry.Error == "" && script.IsAllYes():
 		n.lastVoted[entry.Station] = current
-	case entry.Event == decision.EventExecute:
-		if current.executeTimes = append(current.executeTimes, entry.Time); len(current.executeTimes) == len(script.Members) {
-			text = fmt.Sprintf("all %d controllers are told to EXECUTE, within %v of each other.",
-				len(script.Members), (entry.Time - current.executeTimes[0]).Round(100*time.Microsecond))
-		}
+	case entry.Event == decision.EventExecute || entry.Event == decision.EventCompleted || alarmTexts[entry.Event] != "":
+		text = n.describeExecution(current, entry)
 	case entry.View.Status.IsSaved() && current.outcomes[entry.Station] == "":
 		if current.outcomes[entry.Station] = entry.View.Status; len(current.outcomes) == len(script.Members) {
 			text = fmt.Sprintf("%.1f s after opening, every member has its outcome on disk: %s.", (entry.Time - current.openedAt).Seconds(), current.formatOutcomes())

@@ -1,14 +1,18 @@
 package demo
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
 func newTestWorld(t *testing.T) *scenario.World {
@@ -53,4 +57,37 @@ func TestNarratorReportsTheOutcomesThatMembersGave(t *testing.T) {
 	if !strings.Contains(output.String(), "on disk: 1 GO, ") || !strings.Contains(output.String(), "SPLIT") {
 		t.Errorf("the split is missing from:\n%s", &output)
 	}
+}
+
+func TestSimulatedDemoShowsGoVetoAndCrash(t *testing.T) {
+	world := newTestWorld(t)
+	var output strings.Builder
+	_, err := sim.Run(t.Context(), sim.Config{World: world, Sink: NewNarrator(world, &output), Workers: 1})
+	require.NoError(t, err)
+	for _, expected := range []string{
+		`on disk: \d+ GO\.\n(?s:.*)told to EXECUTE(?s:.*)COMPLETED`,
+		`VETO(?s:.*)on disk: \d+ NO-GO\.\n`,
+		`CRASH(?s:.*)had voted YES(?s:.*)on disk: \d+ NO-GO, 1 ABSTAINED\.\n`,
+	} {
+		if !regexp.MustCompile(expected).MatchString(output.String()) {
+			t.Errorf("the narration does not match %s:\n%s", expected, &output)
+		}
+	}
+}
+
+func TestNarratorReportsExecutionSplitOfAnyDecision(t *testing.T) {
+	world := newTestWorld(t)
+	var output strings.Builder
+	narrator := NewNarrator(world, &output)
+	request := len(world.Decisions)
+	members := world.Decisions[request-1].Members
+	// The last member never executes, and the others get each event twice.
+	for _, event := range []decision.EventType{decision.EventExecute, decision.EventUnconfirmed} {
+		for _, member := range slices.Repeat(members[:len(members)-1], 2) {
+			narrator.Append(&history.Entry{Kind: history.KindEvent, Request: request, Station: member, Event: event})
+		}
+	}
+	narrator.Append(&history.Entry{Kind: history.KindEnd})
+	require.Equal(t, "the narration", regexp.MustCompile(`ALARM|EXECUTE|EXECUTION SPLIT: only \d+ of \d+`).FindAllString(output.String(), -1),
+		[]string{"ALARM", fmt.Sprintf("EXECUTION SPLIT: only %d of %d", len(members)-1, len(members))})
 }
