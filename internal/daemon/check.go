@@ -33,7 +33,7 @@ func CheckConfig(path string) (summary string, err error) {
 	if directoryErr != nil {
 		directoryErr = newFieldError("data_directory", "%s: %w", config.DataDirectory, directoryErr)
 	}
-	tokenErr := checkToken(config)
+	tokenErr := checkToken(config, directoryErr == nil)
 	_, namedTokensErr := loadNamedTokens(config)
 	certificate, certificateErr := loadCertificate(config)
 	if certificate != nil && time.Now().After(certificate.Leaf.NotAfter) {
@@ -47,13 +47,13 @@ func CheckConfig(path string) (summary string, err error) {
 }
 
 // checkToken accepts an absent token file that the station can generate.
-func checkToken(config *Config) error {
+func checkToken(config *Config, isDataDirectoryValid bool) error {
 	directory := filepath.Dir(config.GetTokenFile())
 	_, err := loadToken(config)
 	switch {
 	case directory == filepath.Clean(config.DataDirectory):
 		// The check of data_directory covers these.
-		if errors.Is(err, os.ErrNotExist) || checkWritableDirectory(directory) != nil {
+		if errors.Is(err, os.ErrNotExist) || !isDataDirectoryValid {
 			return nil
 		}
 	case errors.Is(err, os.ErrNotExist):
