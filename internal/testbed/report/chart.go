@@ -4,20 +4,22 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 
 	"gonum.org/v1/gonum/spatial/r2"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
-// The plot area of a time chart, in SVG units.
+// Positions in a chart are percentages of its plot area, from the top left. The plot stretches with
+// the window, and its labels are HTML text that keeps its size.
 const (
-	plotLeft   = 96
-	plotRight  = 1080
-	plotTop    = 10
-	plotHeight = 170
-	laneHeight = 18
-	// maxColumns keeps the page small for a long run; each column then averages several seconds.
+	// maxColumns keeps the page small for a long run; each column then covers several seconds.
 	maxColumns = 300
+	// maxTimeSteps is how many intervals between time labels fit on a phone.
+	maxTimeSteps  = 6
+	maxValueSteps = 4
+	// minFaultWidth keeps a short fault visible.
+	minFaultWidth = 0.6
 )
 
 // chart is a time chart, laid out for the template.
@@ -26,7 +28,7 @@ type chart struct {
 	XTicks, YTicks []tick
 	Series         []series
 	// Bands mark the times with any fault.
-	Bands []box
+	Bands []span
 }
 
 type tick struct {
@@ -40,10 +42,8 @@ type series struct {
 	IsArea               bool
 }
 
-type box struct {
-	X, Y, Width float64
-	Title       string
-}
+// span is an interval of the time axis.
+type span struct{ X, Width float64 }
 
 // timeAxis is shared by all charts, so that they line up.
 type timeAxis struct {
@@ -58,54 +58,85 @@ func newTimeAxis(r *Report) timeAxis {
 }
 
 func (a *timeAxis) getX(second float64) float64 {
-	return roundCoordinate(plotLeft + (plotRight-plotLeft)*min(max(second/a.seconds, 0), 1))
-}
-
-// computeColumns returns the mean of value in each column.
-func (a *timeAxis) computeColumns(value func(*Second) float64) []float64 {
-	var columns []float64
-	for chunk := range slices.Chunk(a.report.Series, a.secondsPerColumn) {
-		sum := 0.0
-		for i := range chunk {
-			sum += value(&chunk[i])
-		}
-		columns = append(columns, sum/float64(len(chunk)))
-	}
-	return columns
-}
-
-// computeTickStep returns 1, 2 or 5 times a power of ten, so that at most count steps cover span.
-func computeTickStep(span float64, count int) float64 {
-	magnitude := math.Pow(10, math.Floor(math.Log10(span/float64(count))))
-	for _, factor := range []float64{1, 2, 5} {
-		if factor*magnitude*float64(count) >= span {
-			return factor * magnitude
-		}
-	}
-	return 10 * magnitude
+	return roundCoordinate(100 * min(max(second/a.seconds, 0), 1))
 }
 
 // plot is one series before layout. Areas are drawn in order, so a stack lists its top first.
 type plot struct {
 	series
-	value func(*Second) float64
+	getValue func(*Second) float64
+	// isCumulative plots the total up to the end of each column, in place of the column's mean.
+	isCumulative bool
+}
+
+func (a *timeAxis) layOutCharts() []chart {
+	newArea := func(class, label string, getCount func(*Second) int) plot {
+		return plot{series: series{Class: class, Label: label, IsArea: true}, getValue: func(s *Second) float64 { return float64(getCount(s)) }}
+	}
+	newLine := func(class, label string, isCumulative bool, getValue func(*Second) float64) plot {
+		return plot{series{Class: class, Label: label}, getValue, isCumulative}
+	}
+	savedSplits := []plot{newLine("splits", "saved splits", true, func(s *Second) float64 { return float64(s.Splits) })}
+	if a.report.HasBound {
+		savedSplits = append(savedSplits, newLine("limit", "budget", true, func(s *Second) float64 { return s.SplitBudget }))
+	}
+	return []chart{
+		a.layOutChart("Decisions per second", "",
+			newArea("dissent", "a NO or no vote", func(s *Second) int { return s.Submitted }),
+			newArea("refused", "all YES, not admitted", func(s *Second) int { return s.Eligible }),
+			newArea("not-go", "all YES, not GO", func(s *Second) int { return s.Eligible - s.refusedCount }),
+			newArea("go", "GO", func(s *Second) int { return s.Go })),
+		a.layOutChart("Saved splits so far", "", savedSplits...),
+		a.layOutChart("Execution splits so far", "",
+			newLine("splits", "execution splits", true, func(s *Second) float64 { return float64(s.ExecutionSplits) })),
+		a.layOutChart("Datagrams dropped", "%",
+			newLine("limit", "injected at random", false, func(*Second) float64 { return 100 * a.report.InjectedLoss }),
+			newLine("loss", "observed", false, func(s *Second) float64 { return 100 * s.Loss })),
+	}
+}
+
+func (a *timeAxis) computeColumns(p plot) []float64 {
+	var columns []float64
+	sum := 0.0
+	for chunk := range slices.Chunk(a.report.Series, a.secondsPerColumn) {
+		for i := range chunk {
+			sum += p.getValue(&chunk[i])
+		}
+		if p.isCumulative {
+			columns = append(columns, sum)
+		} else {
+			columns, sum = append(columns, sum/float64(len(chunk))), 0
+		}
+	}
+	return columns
+}
+
+// computeTickStep returns 1, 2 or 5 times a power of ten, at least 1, so that at most count steps cover extent.
+func computeTickStep(extent float64, count int) float64 {
+	for magnitude := 1.0; ; magnitude *= 10 {
+		for _, factor := range []float64{1, 2, 5} {
+			if factor*magnitude*float64(count) >= extent {
+				return factor * magnitude
+			}
+		}
+	}
 }
 
 func (a *timeAxis) layOutChart(title, unit string, plots ...plot) chart {
-	laidOut := chart{Title: title, Bands: a.layOutBands()}
+	laidOut := chart{Title: title, Bands: a.mergeFaults(a.report.Faults)}
 	columns, highest := make([][]float64, len(plots)), 1.0
 	for i, p := range plots {
-		columns[i] = a.computeColumns(p.value)
+		columns[i] = a.computeColumns(p)
 		highest = slices.Max(append([]float64{highest}, columns[i]...))
 	}
-	step := computeTickStep(highest, 5)
-	stepCount := math.Ceil(highest / step)
-	getY := func(value float64) float64 { return roundCoordinate(plotTop + plotHeight*(1-value/(step*stepCount))) }
-	for i := 0.0; i <= stepCount; i++ {
-		laidOut.YTicks = append(laidOut.YTicks, tick{getY(i * step), strconv.FormatFloat(i*step, 'g', 6, 64) + unit})
+	step := computeTickStep(highest, maxValueSteps)
+	top := step * math.Ceil(highest/step)
+	getY := func(value float64) float64 { return roundCoordinate(100 * (1 - value/top)) }
+	for value := 0.0; value <= top; value += step {
+		laidOut.YTicks = append(laidOut.YTicks, tick{getY(value), formatCount(int(value)) + unit})
 	}
-	for second, step := 0.0, max(computeTickStep(a.seconds, 12), 1); second <= a.seconds; second += step {
-		laidOut.XTicks = append(laidOut.XTicks, tick{a.getX(second), fmt.Sprintf("%g s", second)})
+	for second, step := 0.0, computeTickStep(a.seconds, maxTimeSteps); second <= a.seconds; second += step {
+		laidOut.XTicks = append(laidOut.XTicks, tick{a.getX(second), fmt.Sprintf("%.0f s", second)})
 	}
 	for i, p := range plots {
 		var points []r2.Vec
@@ -115,7 +146,7 @@ func (a *timeAxis) layOutChart(title, unit string, plots ...plot) chart {
 			}
 		}
 		if p.IsArea {
-			points = append(points, r2.Vec{X: plotRight, Y: getY(0)}, r2.Vec{X: plotLeft, Y: getY(0)})
+			points = append(points, r2.Vec{X: 100, Y: 100}, r2.Vec{Y: 100})
 		}
 		p.Points = formatPoints(points)
 		laidOut.Series = append(laidOut.Series, p.series)
@@ -123,60 +154,42 @@ func (a *timeAxis) layOutChart(title, unit string, plots ...plot) chart {
 	return laidOut
 }
 
-func (a *timeAxis) layOutFault(fault *Fault) box {
-	const minWidth = 2
-	x := a.getX(fault.StartS)
-	return box{X: x, Width: roundCoordinate(max(a.getX(fault.EndS)-x, minWidth))}
+func (a *timeAxis) layOutFault(fault *Fault) span {
+	x := min(a.getX(fault.StartS), 100-minFaultWidth)
+	return span{X: x, Width: roundCoordinate(max(a.getX(fault.EndS)-x, minFaultWidth))}
 }
 
-// layOutBands merges overlapping faults, which are in order of start.
-func (a *timeAxis) layOutBands() []box {
-	var bands []box
-	for i := range a.report.Faults {
-		next := a.layOutFault(&a.report.Faults[i])
-		if last := len(bands) - 1; last >= 0 && next.X <= bands[last].X+bands[last].Width {
-			bands[last].Width = roundCoordinate(max(bands[last].Width, next.X+next.Width-bands[last].X))
+// mergeFaults returns the times with any of faults, which are in order of start.
+func (a *timeAxis) mergeFaults(faults []Fault) []span {
+	var spans []span
+	for i := range faults {
+		next := a.layOutFault(&faults[i])
+		if last := len(spans) - 1; last >= 0 && next.X <= spans[last].X+spans[last].Width {
+			spans[last].Width = roundCoordinate(max(spans[last].Width, next.X+next.Width-spans[last].X))
 		} else {
-			bands = append(bands, next)
+			spans = append(spans, next)
 		}
 	}
-	return bands
+	return spans
 }
 
-// faultLanes shows each kind of fault on its own line.
-type faultLanes struct {
-	Labels []tick
-	Boxes  []box
-	Height int
+// faultLane shows when faults of one kind lasted.
+type faultLane struct {
+	Kind  history.FaultKind
+	Spans []span
 }
 
-func (a *timeAxis) layOutLanes() faultLanes {
-	var lanes faultLanes
-	for i := range a.report.Faults {
-		fault := &a.report.Faults[i]
-		lane := slices.IndexFunc(lanes.Labels, func(label tick) bool { return label.Label == string(fault.Kind) })
-		if lane < 0 {
-			lane = len(lanes.Labels)
-			lanes.Labels = append(lanes.Labels, tick{float64(lanes.Height), string(fault.Kind)})
-			lanes.Height += laneHeight
+func (a *timeAxis) layOutLanes() []faultLane {
+	var lanes []faultLane
+	faultsByKind := map[history.FaultKind][]Fault{}
+	for _, fault := range a.report.Faults {
+		if faultsByKind[fault.Kind] == nil {
+			lanes = append(lanes, faultLane{Kind: fault.Kind})
 		}
-		laidOut := a.layOutFault(fault)
-		laidOut.Y, laidOut.Title = lanes.Labels[lane].Position, describeFault(fault)
-		lanes.Boxes = append(lanes.Boxes, laidOut)
+		faultsByKind[fault.Kind] = append(faultsByKind[fault.Kind], fault)
+	}
+	for index := range lanes {
+		lanes[index].Spans = a.mergeFaults(faultsByKind[lanes[index].Kind])
 	}
 	return lanes
-}
-
-func describeFault(fault *Fault) string {
-	text := fmt.Sprintf("%s from %.1f s to %.1f s", fault.Kind, fault.StartS, fault.EndS)
-	for _, tower := range fault.Towers {
-		text += ", " + tower
-	}
-	if fault.Stations > 0 {
-		text += ", " + formatPlural(fault.Stations, "station")
-	}
-	if fault.Disk != "" {
-		text += ", disk: " + string(fault.Disk)
-	}
-	return text
 }

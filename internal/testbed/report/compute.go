@@ -114,9 +114,7 @@ func (r *Report) computeGoRates(result *check.Result) {
 	counts, towers := &r.GoCounts, map[string]Tally{}
 	counts.All.Eligible = result.UnsubmittedAllYesCount
 	var ceilingSum float64
-	for _, station := range result.Header.Stations {
-		r.stations = append(r.stations, MapStation{Station: station})
-	}
+	r.stations = result.Header.Stations
 	for i := range result.Decisions {
 		d := &result.Decisions[i]
 		if !d.Submitted || !d.Eligible {
@@ -132,9 +130,6 @@ func (r *Report) computeGoRates(result *check.Result) {
 		}
 		if len(d.Members) >= LargeGroupSize {
 			counts.LargeGroups.Add(d.Go)
-		}
-		for _, station := range d.Members {
-			r.stations[station].Tally.Add(d.Go)
 		}
 		name := r.stations[d.Initiator].Tower
 		tally := towers[name]

@@ -1,57 +1,125 @@
 package report
 
 import (
-	_ "embed"
+	"cmp"
+	"embed"
+	"fmt"
 	"html/template"
 	"io"
+	"slices"
+	"strings"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
 )
 
-//go:embed report.tmpl
-var pageSource string
+//go:embed page/*.tmpl
+var pageFiles embed.FS
 
-var pageTemplate = template.Must(template.New("report").Funcs(template.FuncMap{
-	"count": formatCount[int], "percent": formatPercent, "tally": formatTally, "bound": formatBound,
-	"reasons": formatCounts[decision.Reason, int], "kilo": func(value float64) float64 { return value / 1000 },
-}).Parse(pageSource))
+// The lengths of the page's lists, beyond which the reader has to expand them.
+const (
+	maxShownPerRule = 20
+	maxShownFaults  = 10
+	maxShownTowers  = 10
+	maxShownTargets = 6
+)
 
-const maxShownPerRule = 20
+// page is the data of the templates.
+type page struct {
+	*Report
+	Run, Verdict    string
+	LargeGroupSize  int
+	ShownViolations []check.Violation
+	Lanes           []faultLane
+	Charts          []chart
+	FaultRows       truncatedList[faultRow]
+	TowerRows       truncatedList[towerRow]
+	Map             towerMap
+}
+
+// truncatedList is a list whose end is collapsed.
+type truncatedList[Item any] struct{ Shown, Collapsed []Item }
+
+func truncateList[Item any](items []Item, limit int) truncatedList[Item] {
+	limit = min(limit, len(items))
+	return truncatedList[Item]{Shown: items[:limit], Collapsed: items[limit:]}
+}
 
 // WriteHTML writes one page that loads nothing and runs no script.
 func (r *Report) WriteHTML(out io.Writer) error {
-	fleetMap, err := (&Map{Stations: r.stations}).Render()
+	figures, err := newFigures(r)
+	if err != nil {
+		return err
+	}
+	templates, err := template.New("report.tmpl").Funcs(figures.listFunctions()).ParseFS(pageFiles, "page/*.tmpl")
 	if err != nil {
 		return err
 	}
 	axis := newTimeAxis(r)
-	return pageTemplate.Execute(out, map[string]any{
-		"Report": r, "Run": r.describeRun(), "Verdict": r.describeVerdict(), "Rows": r.listRows(),
-		"Violations": r.selectViolations(maxShownPerRule), "Map": fleetMap, "Lanes": axis.layOutLanes(),
-		"Charts": []chart{layOutOutcomes(&axis), layOutLoss(&axis), layOutSplits(&axis)},
+	return templates.Execute(out, page{
+		Report: r, Run: r.describeRun(), Verdict: r.describeVerdict(), ShownViolations: r.selectViolations(maxShownPerRule),
+		LargeGroupSize: LargeGroupSize, Lanes: axis.layOutLanes(), Charts: axis.layOutCharts(), Map: r.layOutMap(),
+		FaultRows: truncateList(axis.listFaultRows(), maxShownFaults), TowerRows: truncateList(r.listTowerRows(), maxShownTowers),
 	})
 }
 
-func layOutOutcomes(axis *timeAxis) chart {
-	return axis.layOutChart("Decisions per second, by time of submission", "",
-		plot{series{Class: "dissent", Label: "a NO or no vote", IsArea: true}, func(s *Second) float64 { return float64(s.Submitted) }},
-		plot{series{Class: "refused", Label: "not admitted", IsArea: true}, func(s *Second) float64 { return float64(s.Eligible) }},
-		plot{series{Class: "not-go", Label: "all YES, not GO", IsArea: true}, func(s *Second) float64 { return float64(s.Eligible - s.refusedCount) }},
-		plot{series{Class: "go", Label: "GO", IsArea: true}, func(s *Second) float64 { return float64(s.Go) }},
-	)
+// faultRow is the fault at Index of Report.Faults.
+type faultRow struct {
+	Index int
+	*Fault
+	Span    span
+	Targets truncatedList[string]
+	// NotGo is the number of eligible decisions that the fault touched and that were not GO.
+	NotGo string
+	// Details are the fault's parameters.
+	Details string
 }
 
-func layOutLoss(axis *timeAxis) chart {
-	return axis.layOutChart("Datagrams dropped", "%",
-		plot{series{Class: "limit", Label: "network.loss"}, func(*Second) float64 { return 100 * axis.report.InjectedLoss }},
-		plot{series{Class: "loss", Label: "observed"}, func(s *Second) float64 { return 100 * s.Loss }},
-	)
+// listFaultRows puts the costliest faults first.
+func (a *timeAxis) listFaultRows() []faultRow {
+	var rows []faultRow
+	for index := range a.report.Faults {
+		fault := &a.report.Faults[index]
+		rows = append(rows, faultRow{
+			Index: index, Fault: fault, Span: a.layOutFault(fault), Details: describeFaultParameters(fault),
+			NotGo: formatCount(fault.Eligible - fault.Go), Targets: truncateList(slices.Concat(fault.Towers, fault.StationNames), maxShownTargets),
+		})
+	}
+	slices.SortStableFunc(rows, func(a, b faultRow) int {
+		return cmp.Or(cmp.Compare(b.Splits+b.ExecutionSplits, a.Splits+a.ExecutionSplits), cmp.Compare(b.Eligible-b.Go, a.Eligible-a.Go))
+	})
+	return rows
 }
 
-func layOutSplits(axis *timeAxis) chart {
-	var budget, splits float64
-	return axis.layOutChart("Splits against the bound, cumulative", "",
-		plot{series{Class: "limit", Label: "sum of the bounds"}, func(s *Second) float64 { budget += s.SplitBudget; return budget }},
-		plot{series{Class: "splits", Label: "splits"}, func(s *Second) float64 { splits += float64(s.Splits); return splits }},
-	)
+func describeFaultParameters(fault *Fault) string {
+	var details []string
+	if fault.Disk != "" {
+		details = append(details, "disk: "+string(fault.Disk))
+	}
+	if fault.Mode != "" {
+		details = append(details, "mode: "+string(fault.Mode))
+	}
+	if fault.OffsetS != 0 {
+		details = append(details, fmt.Sprintf("offset: %+g s", fault.OffsetS))
+	}
+	if fault.External {
+		details = append(details, "applied to whole machines")
+	}
+	return strings.Join(details, ", ")
+}
+
+// towerRow is the tower at Index of Report.Towers.
+type towerRow struct {
+	Index int
+	*Tower
+	Color string
+}
+
+// listTowerRows puts the lowest GO rate first.
+func (r *Report) listTowerRows() []towerRow {
+	var rows []towerRow
+	for index := range r.Towers {
+		rows = append(rows, towerRow{Index: index, Tower: &r.Towers[index], Color: getRateColor(r.Towers[index].Tally)})
+	}
+	slices.SortStableFunc(rows, func(a, b towerRow) int { return cmp.Compare(a.GoRate, b.GoRate) })
+	return rows
 }

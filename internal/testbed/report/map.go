@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	_ "embed"
 	"fmt"
 	"html/template"
@@ -41,27 +40,6 @@ const (
 	mapMargin = 16
 )
 
-// rateBand is a range of GO rates. The blue and orange scale is readable with colour blindness.
-type rateBand struct {
-	From         float64
-	Color, Label string
-}
-
-var rateBands = []rateBand{
-	{0.99, "#2b7bba", "99% or more"}, {0.95, "#8fc1e3", "95%"}, {0.8, "#f2c14e", "80%"}, {0.5, "#ee8434", "50%"}, {0, "#c5283d", "below 50%"},
-}
-
-const noDataColor = "#a9b1bb"
-
-func getRateColor(tally Tally) string {
-	for _, band := range rateBands {
-		if tally.Eligible > 0 && tally.Rate() >= band.From {
-			return band.Color
-		}
-	}
-	return noDataColor
-}
-
 type mapDot struct {
 	r2.Vec
 	Name, Color, Title string
@@ -88,7 +66,7 @@ func (m *Map) Render() (template.HTML, error) {
 		towers = append(towers, m.layOutTower(name, stationsByTower[name], project))
 	}
 	var legend []mapDot
-	for i, band := range slices.Concat(rateBands, []rateBand{{Color: noDataColor, Label: "no decision"}}) {
+	for i, band := range slices.Concat(rateBands, []rateBand{{Color: noDataBand.Color, Label: "no decision"}}) {
 		legend = append(legend, mapDot{Vec: r2.Vec{X: []float64{22, 142, 212, 282, 352, 462}[i], Y: mapSize + 16}, Name: band.Label, Color: band.Color})
 	}
 	const maxLabelledTowers = 100
@@ -132,31 +110,4 @@ func newProjection(stations []MapStation) func(*MapStation) r2.Vec {
 	return func(s *MapStation) r2.Vec {
 		return r2.Vec{X: roundCoordinate(mapSize/2 + (s.X-center.X)*scale), Y: roundCoordinate(mapSize/2 - (s.Y-center.Y)*scale)}
 	}
-}
-
-// computeConvexHull is the monotone chain algorithm. It reorders points.
-func computeConvexHull(points []r2.Vec) []r2.Vec {
-	slices.SortFunc(points, func(a, b r2.Vec) int { return cmp.Or(cmp.Compare(a.X, b.X), cmp.Compare(a.Y, b.Y)) })
-	var hull []r2.Vec
-	for range 2 {
-		base := len(hull)
-		for _, point := range points {
-			for n := len(hull); n >= base+2 && r2.Cross(r2.Sub(hull[n-1], hull[n-2]), r2.Sub(point, hull[n-2])) <= 0; n-- {
-				hull = hull[:n-1]
-			}
-			hull = append(hull, point)
-		}
-		slices.Reverse(points)
-	}
-	return hull
-}
-
-func roundCoordinate(value float64) float64 { return math.Round(value*10) / 10 }
-
-func formatPoints(points []r2.Vec) string {
-	items := make([]string, len(points))
-	for i, point := range points {
-		items[i] = fmt.Sprintf("%.1f,%.1f", point.X, point.Y)
-	}
-	return strings.Join(items, " ")
 }

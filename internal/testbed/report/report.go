@@ -113,7 +113,7 @@ type Report struct {
 	ViolationList []check.Violation       `json:"violation_list"`
 
 	// stations is for the map, and too long for the JSON of a large fleet.
-	stations []MapStation
+	stations []history.Station
 }
 
 // Tally is the numerator and denominator of a GO rate.
