@@ -49,8 +49,8 @@ func checkExplicitZeros(data []byte) *decision.Error {
 		VoteTime  *client.Duration `json:"vote_time"`
 		ExecuteAt *time.Time       `json:"execute_at"`
 	}
-	switch {
-	case json.Unmarshal(data, &times) != nil:
+	switch isDecoded := json.Unmarshal(data, &times) == nil; {
+	case !isDecoded:
 		return nil // Validation against the schema describes a wrong type better.
 	case times.Deadline != nil && *times.Deadline == 0:
 		return decision.NewError(decision.CodeInvalid, "deadline", "must be above 0s; omit it to get the shortest one")
