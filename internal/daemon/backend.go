@@ -18,15 +18,25 @@ import (
 
 var _ api.Backend = (*driver)(nil)
 
-// queryEngine is callEngine for a request, which is dropped if ctx ended while it waited for the mutex.
+// queryEngine is callEngine for a request, which is dropped if ctx ends while it waits for the mutex
+// or for a read. It repeats query while that returns decision.ErrPending.
 func queryEngine[T any](ctx context.Context, d *driver, query func(now clock.Now) (T, error)) (result T, err error) {
-	err = d.callEngine(func(now clock.Now) (err error) {
-		if err = ctx.Err(); err == nil {
-			result, err = query(now)
+	for {
+		var retry <-chan struct{}
+		err = d.callEngine(func(now clock.Now) (err error) {
+			if retry, err = d.retry, ctx.Err(); err == nil {
+				result, err = query(now)
+			}
+			return err
+		})
+		if !errors.Is(err, decision.ErrPending) {
+			return result, err
 		}
-		return err
-	})
-	return result, err
+		select {
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (d *driver) Get(ctx context.Context, id decision.ID) (decision.View, error) {

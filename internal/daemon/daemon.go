@@ -57,7 +57,8 @@ func Run(ctx context.Context, config Config, options Options) error {
 	d := &daemon{config: config, options: options, logger: options.Logger.With("station", config.Station)}
 	d.driver = &driver{
 		readClock: options.Clock, hub: api.NewHub(d.readWallClock), metrics: newMetrics(), logger: d.logger,
-		batches: make(chan *decision.Batch, 1), drained: make(chan struct{}), answers: map[decision.ID]*pendingAnswer{},
+		batches: make(chan *decision.Batch, 1), drained: make(chan struct{}),
+		reads: make(chan *engine.Read, 1), retry: make(chan struct{}), answers: map[decision.ID]*pendingAnswer{},
 	}
 	d.driver.hub.OnControllerChange = d.driver.updateControllerState
 	if err := d.openComponents(ctx, logs); err != nil {
@@ -99,7 +100,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	}
 	d.driver.engine, err = engine.New(d.options.Clock(), engine.Config{
 		Settings: d.config.getSettings(), Self: d.self, Key: member.key, Fleet: member.fleet,
-		Random: rand.Reader, ThresholdRandom: rand.Reader, Archive: d.driver.store, Recovered: recovered,
+		Random: rand.Reader, ThresholdRandom: rand.Reader, Recovered: recovered,
 	})
 	if err != nil {
 		return err
@@ -150,6 +151,7 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	workers.Go(func() { failures <- fmt.Errorf("wait for the timer: %w", d.driver.runTimer()) })
 	workers.Go(func() { failures <- fmt.Errorf("serve the API: %w", d.server.Serve(d.server.listener)) })
 	workers.Go(d.driver.runWriter)
+	workers.Go(d.driver.runReader)
 	if d.options.OnListening != nil {
 		d.options.OnListening(d.driver.socket.getLocalAddress(), d.server.getLocalAddress())
 	}

@@ -20,7 +20,7 @@ var errStopped = &decision.Error{Code: decision.CodeUnavailable, Message: "the s
 
 // driver feeds the engine and carries its output out. There is no engine goroutine: whichever
 // goroutine has an input takes the mutex, calls the engine and sends the result, so a datagram
-// causes no hand-off. Only syncs run outside the mutex.
+// causes no hand-off. Only syncs and reads run outside the mutex.
 type driver struct {
 	readClock func() clock.Now
 	store     *store.Store
@@ -32,6 +32,8 @@ type driver struct {
 	fleet     atomic.Pointer[fleet.Fleet]
 	// batches has room for the engine's one outstanding batch.
 	batches chan *decision.Batch
+	// reads has room for its one outstanding read.
+	reads chan *engine.Read
 	// drained closes once the process may exit.
 	drained chan struct{}
 
@@ -39,6 +41,8 @@ type driver struct {
 	engine                           *engine.Engine
 	answers                          map[decision.ID]*pendingAnswer
 	isDraining, isDrained, isStopped bool
+	// retry closes, and is replaced, when the calls that returned decision.ErrPending should be repeated.
+	retry chan struct{}
 }
 
 // callEngine runs input and then advances the engine. It returns errStopped instead after stop.
@@ -64,6 +68,13 @@ func (d *driver) callEngine(input func(now clock.Now) error) error {
 	d.deliverAnswers(output.Answers)
 	if output.Batch != nil {
 		d.batches <- output.Batch
+	}
+	if output.Read != nil {
+		d.reads <- output.Read
+	}
+	if output.RetryCalls {
+		close(d.retry)
+		d.retry = make(chan struct{})
 	}
 	if d.isDraining && !d.isDrained && d.engine.IsDrained() {
 		d.isDrained = true
@@ -125,12 +136,25 @@ func (d *driver) runWriter() {
 	}
 }
 
+// runReader reads the archive for the engine until stop.
+func (d *driver) runReader() {
+	for read := range d.reads {
+		read.Run(d.store)
+		_ = d.callEngine(func(now clock.Now) error {
+			d.engine.CompleteRead(now)
+			return nil
+		})
+	}
+}
+
 // stop ends all use of the engine, the socket and the timer.
 func (d *driver) stop() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.isStopped = true
 	close(d.batches)
+	close(d.reads)
+	close(d.retry)
 	for _, pending := range d.answers {
 		close(pending.done)
 	}

@@ -28,15 +28,17 @@ const (
 	ConfirmationPending Confirmation = "pending"
 	// ConfirmationCompleted means that every member reported ResultSwitched.
 	ConfirmationCompleted Confirmation = "completed"
-	// ConfirmationFailed means that some member reported ResultFailed.
+	// ConfirmationFailed means that some member did not switch.
 	ConfirmationFailed Confirmation = "failed"
-	// ConfirmationUnconfirmed means that results are overdue, and none is known to be ResultFailed.
+	// ConfirmationUnconfirmed means that results are overdue, and no member is known not to have switched.
 	ConfirmationUnconfirmed Confirmation = "unconfirmed"
 )
 
 // AlarmCounts holds the numbers of decisions whose alarm is open at a station.
 type AlarmCounts struct {
 	Unconfirmed, Failed, Missed, Split, Unsaved int
+	// Uncertain counts the groups that are still uncertain several seconds after their results were due.
+	Uncertain int
 }
 
 // GetUnreported returns the members with no known result.
@@ -44,10 +46,15 @@ func (r *Record) GetUnreported() protocol.MemberSet {
 	return protocol.AllMembers(len(r.Spec.Members)) &^ (r.Switched | r.Failed)
 }
 
-// InferConfirmation returns the state that Switched and Failed prove, for a record with GO that is no test.
+// GetNotSwitched returns the members that reported ResultFailed, or were provably never told to switch.
+func (r *Record) GetNotSwitched() protocol.MemberSet {
+	return r.Failed | (r.Missed|r.SavedNoGo)&^r.Switched
+}
+
+// InferConfirmation returns the state that the member sets prove, for a record with GO that is no test.
 func (r *Record) InferConfirmation(isOverdue bool) Confirmation {
 	switch {
-	case r.Failed != 0:
+	case r.GetNotSwitched() != 0:
 		return ConfirmationFailed
 	case r.GetUnreported() == 0:
 		return ConfirmationCompleted

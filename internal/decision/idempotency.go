@@ -1,6 +1,11 @@
 package decision
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
 
 // keyFlag marks an ID whose last IDRandomBytes are a digest of its idempotency key. Every member then
 // knows the key well enough to recognize a repeat, at no cost in bytes.
@@ -20,6 +25,17 @@ func DeriveIDSuffix(key string, random [IDRandomBytes]byte) [IDRandomBytes]byte 
 	digest := sha256.Sum256([]byte(key))
 	digest[0] |= keyFlag
 	return [IDRandomBytes]byte(digest[:])
+}
+
+// NewKeyTag returns the tag of the decisions that initiator opens with key, which must not be empty.
+func NewKeyTag(initiator fleet.StationID, key string) KeyTag {
+	return NewID(time.Time{}, initiator, DeriveIDSuffix(key, [IDRandomBytes]byte{})).GetKeyTag()
+}
+
+// ToID returns the lowest ID with the tag.
+func (t KeyTag) ToID() (id ID) {
+	copy(id[len(id)-len(t):], t[:])
+	return id
 }
 
 // HasKey reports whether the decision was opened with an idempotency key. For the random ID of an

@@ -157,6 +157,8 @@ type Recovered struct {
 type Archive interface {
 	FindRecord(id ID) (record Record, found bool, err error)
 	FindIdempotencyKey(key string) (id ID, found bool, err error)
+	// ListSameKey returns the stored IDs that have the KeyTag of id, in increasing order.
+	ListSameKey(id ID) ([]ID, error)
 	// ScanRecords visits records with IDs at or above from, in order, until visit returns false.
 	ScanRecords(from ID, visit func(Record) bool) error
 }

@@ -49,8 +49,8 @@ type View struct {
 	VotedAt, ResultAt           time.Time
 	Result                      Result
 	Confirmation                Confirmation
-	// FailedBy lists the members that reported ResultFailed. Unreported lists those with no known
-	// result, once Confirmation is failed or unconfirmed.
+	// FailedBy lists the members that are known not to have switched, and Unreported the others with
+	// no known result, once Confirmation is failed or unconfirmed.
 	FailedBy, Unreported []fleet.StationID
 	// Members is set at a control centre only, in the order of Spec.Members.
 	Members []MemberState
@@ -61,15 +61,16 @@ func NewView(record *Record, self fleet.StationID) View {
 	view := View{
 		Spec: record.Spec, Vote: record.Vote, Status: Status(record.Outcome),
 		Reason: record.Reason, Group: record.Group, Execution: record.Execution,
-		HeldUpBy: record.Spec.ListMembers(record.HeldUpBy), FailedBy: record.Spec.ListMembers(record.Failed),
-		Note: record.Note, OpenedBy: record.OpenedBy, CancelledBy: record.CancelledBy,
+		HeldUpBy: record.Spec.ListMembers(record.HeldUpBy),
+		Note:     record.Note, OpenedBy: record.OpenedBy, CancelledBy: record.CancelledBy,
 		VotedAt: record.VotedAt, ResultAt: record.ResultAt, Result: record.Result, Confirmation: record.Confirmation,
 	}
 	if record.Outcome == protocol.OutcomeNone {
 		view.Status = StatusUnknown
 	}
 	if record.Confirmation == ConfirmationFailed || record.Confirmation == ConfirmationUnconfirmed {
-		view.Unreported = record.Spec.ListMembers(record.GetUnreported())
+		view.FailedBy = record.Spec.ListMembers(record.GetNotSwitched())
+		view.Unreported = record.Spec.ListMembers(record.GetUnreported() &^ record.GetNotSwitched())
 	}
 	view.MissedBy = record.Spec.ListMembers(record.GetMissed(self))
 	return view

@@ -8,6 +8,14 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
+const (
+	// routeResultTime is how long after the deadline only the route gathers results. It covers the
+	// execution window and a failover, so that direct requests stay rare.
+	routeResultTime = 4 * time.Second
+	// askResultsInterval leaves several rounds of direct requests before the default ConfirmTimeout.
+	askResultsInterval = 1500 * time.Millisecond
+)
+
 // timedResult is a controller's report. The zero value is none.
 type timedResult struct {
 	result     decision.Result
@@ -23,20 +31,12 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 	if m := e.refreshLive(now, id); m != nil {
 		err = m.reportResult(now, result)
 	} else {
-		err = e.reportLateResult(now, id, result)
+		err = e.reconciler.ReportResult(e.correctClock(now), id, result)
 	}
 	if err == nil {
 		e.awaitSave(id)
 	}
 	return err
-}
-
-func (e *Engine) reportLateResult(now clock.Now, id decision.ID, result decision.Result) error {
-	view, err := e.Get(now, id)
-	if err != nil || view.Result == result {
-		return err
-	}
-	return decision.NewError(decision.CodeConflict, "result", "the decision is no longer live")
 }
 
 func (m *membership) reportResult(now clock.Now, result decision.Result) error {
@@ -104,6 +104,15 @@ func (m *membership) advanceConfirmation(now clock.Now) {
 func (m *membership) isGatheringResults(now clock.Now) bool {
 	return m.record.Execution == decision.ExecutionExecuted && !m.isRestored && !m.isHandOverRequested &&
 		now.Mono < m.getOverdueAt() && (m.record.GetUnreported() != 0 || !m.isResultDelivered)
+}
+
+// askForResults keeps a failed route from causing a false alarm, and returns when to call it again.
+func (m *membership) askForResults(now clock.Now) time.Duration {
+	if m.askResultsAt = max(m.askResultsAt, m.getExecuteAt()+routeResultTime); now.Mono >= m.askResultsAt {
+		m.askResultsAt = now.Mono + askResultsInterval
+		m.engine.reconciler.AskLiveResults(m.engine.correctClock(now), m.record.Spec.ID)
+	}
+	return m.askResultsAt
 }
 
 // getLiveRecord returns the saved record of a live decision past its deadline.

@@ -3,7 +3,8 @@
 // simulator run the same Engine.
 //
 // An Engine is not safe for concurrent use. After one or more input calls, and at Output.WakeAt,
-// call Advance once. Refusals are *decision.Error.
+// call Advance once. Refusals are *decision.Error. A call that returns decision.ErrPending has changed
+// nothing, and must be repeated after the next Output.RetryCalls.
 package engine
 
 import (
@@ -41,7 +42,6 @@ type Engine struct {
 	fleet           *fleet.Fleet
 	random          io.Reader
 	thresholdRandom io.Reader
-	archive         decision.Archive
 
 	sessions   *session.Manager
 	transport  *link.Transport
@@ -98,7 +98,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	}
 	jitter := rand.New(rand.NewChaCha8(seed))
 	e := &Engine{
-		settings: config.Settings, self: self, fleet: config.Fleet, archive: config.Archive,
+		settings: config.Settings, self: self, fleet: config.Fleet,
 		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
 		live: make(map[decision.ID]*membership), liveKeys: make(map[string]*membership), executed: make(map[decision.ID]*membership),
 		joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
@@ -111,7 +111,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	e.measureRelays(now)
 	e.reconciler = reconcile.New(now, reconcile.Config{
 		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
-		MaxClockError: config.MaxClockError, Retention: config.Retention, Random: jitter,
+		MaxClockError: config.MaxClockError, Retention: config.Retention, ConfirmTimeout: config.ConfirmTimeout, Random: jitter,
 		Neighbors: e.listNeighbors(), IsStartProvisional: e.isStartProvisional,
 	}, (*host)(e))
 	if config.Recovered.WasDrained {
@@ -160,12 +160,13 @@ func (e *Engine) Advance(now clock.Now) Output {
 	e.probeClocks(now)
 	for e.timers.FireNext(now, now.Mono) {
 	}
-	wakeAt := e.reconciler.Advance(e.correctClock(now))
+	e.reconciler.Advance(e.correctClock(now))
 	e.announceWaiting(now)
 	e.transport.DeliverLocal(now)
 	output := Output{Batch: e.takeBatch(now)}
 	output.Datagrams, output.WakeAt = e.transport.Transmit(now)
-	output.WakeAt = min(output.WakeAt, wakeAt, e.timers.GetNext())
+	output.Read, output.RetryCalls = e.reconciler.TakeRead(now), e.reconciler.TakeRetrySignal()
+	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.timers.GetNext())
 	output.Events, e.events = e.events, e.events[:0]
 	output.Answers, e.answers = e.answers, e.answers[:0]
 	return output

@@ -61,7 +61,7 @@ func (h *host) ReceiveControl(now clock.Now, peer fleet.StationID, message []byt
 }
 
 func (h *host) NotePeerReturned(now clock.Now, peer fleet.StationID) {
-	h.reconciler.NotePeerHeard(now, peer)
+	h.reconciler.ResetBackoff(now, peer)
 }
 
 func (h *host) GetAdvert(now clock.Now) (wire.Advert, bool) { return h.planner.GetAdvert(now) }
@@ -87,6 +87,12 @@ func (h *host) Send(peer fleet.StationID, message []byte) {
 func (h *host) Emit(event decision.Event) { h.events = append(h.events, event) }
 
 func (h *host) IsLive(id decision.ID) bool { return h.live[id] != nil }
+
+func (h *host) HasStation(station fleet.StationID) bool { return h.fleet.FindByID(station) != nil }
+
+func (h *host) ListStations() []fleet.StationID {
+	return planner.GetPlacement(h.fleet).ListNeighbors(h.self, len(h.fleet.Stations()))
+}
 
 func (h *host) GetLiveRecord(id decision.ID) (decision.Record, bool) {
 	return (*Engine)(h).getLiveRecord(id)

@@ -2,12 +2,15 @@ package engine
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -43,7 +46,7 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request) (d draft
 	}
 	if request.IdempotencyKey != "" {
 		d.record.RequestDigest = digestRequest(request, d.terms.Members)
-		if d.repeatOf, err = e.findRepeat(&d.record); !d.repeatOf.IsZero() || err != nil {
+		if d.repeatOf, err = e.findRepeat(now, &d); !d.repeatOf.IsZero() || err != nil {
 			return d, err
 		}
 	}
@@ -69,36 +72,54 @@ func (d *draft) applyPlan(planned decision.Spec) {
 	d.record.Spec = planned
 }
 
-// findRepeat returns the decision that record's idempotency key already opened, or zero.
-func (e *Engine) findRepeat(record *decision.Record) (decision.ID, error) {
-	first, err := e.findKeyHolder(record.IdempotencyKey)
-	switch {
-	case err != nil:
-		return decision.ID{}, newRetryError(decision.CodeUnavailable, "the store cannot be read: %v", err)
-	case first.IdempotencyKey != record.IdempotencyKey:
-		// There is no such record, or its refusal has released the key.
-		return decision.ID{}, nil
-	case first.RequestDigest != record.RequestDigest:
-		return decision.ID{}, decision.NewError(decision.CodeConflict, "idempotency_key", "the key opened decision %v with a different request", first.Spec.ID)
-	default:
-		return first.Spec.ID, nil
+// findRepeat returns the decision that the draft's idempotency key already opened, or zero.
+func (e *Engine) findRepeat(now clock.Now, d *draft) (decision.ID, error) {
+	members := make([]fleet.StationID, len(d.terms.Members))
+	for index, member := range d.terms.Members {
+		members[index] = member.ID
 	}
+	first, err := e.findKeyHolder(now, d.record.IdempotencyKey, members)
+	if err != nil || first == nil {
+		return decision.ID{}, err
+	}
+	isSame := first.RequestDigest == d.record.RequestDigest
+	if spec := &first.Spec; first.IdempotencyKey == "" {
+		// The request was lost with the disk, and the members hold only the spec.
+		isSame = spec.Action == d.record.Spec.Action && spec.Test == d.record.Spec.Test && slices.Equal(spec.Members, members)
+	}
+	if !isSame {
+		return decision.ID{}, decision.NewError(decision.CodeConflict, "idempotency_key", "the key opened decision %v with a different request", first.Spec.ID)
+	}
+	return first.Spec.ID, nil
 }
 
-// findKeyHolder returns the last record that was opened with key, or the zero Record.
-func (e *Engine) findKeyHolder(key string) (decision.Record, error) {
-	if m := e.liveKeys[key]; m != nil {
-		return m.record, nil
+// findKeyHolder returns the record that was opened with key, or nil if there is none or it was refused.
+func (e *Engine) findKeyHolder(now clock.Now, key string, members []fleet.StationID) (*decision.Record, error) {
+	if m := e.liveKeys[key]; m != nil && m.record.Reason != decision.ReasonDuplicate {
+		return &m.record, nil
 	}
-	id, found, err := e.archive.FindIdempotencyKey(key)
-	if !found || err != nil {
-		return decision.Record{}, err
+	first, err := e.reconciler.FindRepeat(e.correctClock(now), key, members)
+	if first == nil {
+		return nil, err
 	}
-	if m := e.live[id]; m != nil {
-		return m.record, nil
+	// The refusal may not be on disk yet.
+	if m := e.live[first.Spec.ID]; m != nil && m.record.Reason == decision.ReasonRefused {
+		return nil, nil
 	}
-	record, _, err := e.archive.FindRecord(id)
-	return record, err
+	return first, nil
+}
+
+// drawID returns the ID of a new decision, which holds a digest of its idempotency key if it has one.
+func (e *Engine) drawID(now clock.Now, key string) (decision.ID, error) {
+	var random [decision.IDRandomBytes]byte
+	if _, err := io.ReadFull(e.random, random[:]); err != nil {
+		return decision.ID{}, fmt.Errorf("draw decision ID: %w", err)
+	}
+	id := decision.NewID(now.Wall, e.self.ID, decision.DeriveIDSuffix(key, random))
+	if id.HasKey() && (e.live[id] != nil || e.reconciler.MayHaveRecord(id)) {
+		return decision.ID{}, newRetryError(decision.CodeUnavailable, "an earlier request with this idempotency key may have used the ID %s", id)
+	}
+	return id, nil
 }
 
 // getPriorBound returns the summed bound of the attempts up to previous, which may be zero. It refuses

@@ -66,8 +66,7 @@ func (e *Engine) canJoin(now clock.Now, spec *decision.Spec) bool {
 		return true
 	default:
 		// Only an unchecked clock, or one that stepped back, can make a finished decision look current.
-		_, found, err := e.archive.FindRecord(spec.ID)
-		return !found && err == nil
+		return !e.reconciler.MayHaveRecord(spec.ID)
 	}
 }
 

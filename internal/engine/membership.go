@@ -39,6 +39,9 @@ type membership struct {
 	// unsavedResult is the controller's report until it is on disk.
 	unsavedResult timedResult
 
+	// askResultsAt is the earliest time of the next direct request for results.
+	askResultsAt time.Duration
+
 	isRestored bool
 	// isAwaitingReservation withholds the initiator's YES, and its caller's Answer.
 	isAwaitingReservation bool
@@ -162,7 +165,7 @@ func (m *membership) setTimerOrRetire(now clock.Now) {
 	case m.record.Execution == decision.ExecutionDue:
 		wakeAt = m.getExecuteNotAfter() + 1
 	case m.isGatheringResults(now):
-		wakeAt = m.getOverdueAt()
+		wakeAt = min(m.getOverdueAt(), m.askForResults(now))
 	case !m.isQueued && !m.isWriting:
 		m.retire(now)
 		return

@@ -3,8 +3,6 @@ package engine
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"io"
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -55,13 +53,11 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 
 // drawSecrets gives record its ID and threshold, and returns the threshold sealed for each member.
 func (e *Engine) drawSecrets(now clock.Now, record *decision.Record) ([]wire.Seal, error) {
-	var random [decision.IDRandomBytes]byte
-	if _, err := io.ReadFull(e.random, random[:]); err != nil {
-		return nil, fmt.Errorf("draw decision ID: %w", err)
-	}
 	spec := &record.Spec
-	spec.ID = decision.NewID(now.Wall, e.self.ID, random)
 	var err error
+	if spec.ID, err = e.drawID(now, record.IdempotencyKey); err != nil {
+		return nil, err
+	}
 	if record.Threshold, err = protocol.DrawThreshold(e.thresholdRandom, spec.Rounds); err != nil {
 		return nil, err
 	}

@@ -39,6 +39,7 @@ func (e *Engine) GetStatus(now clock.Now) Status {
 		NotReadyReason: e.findNotReadyReason(now), Draining: e.drain.isActive, ControllerConnected: e.isControllerConnected,
 		ClockOffset: e.clocks.GetOffset(now).Proven, ClonedStations: e.sessions.ListClones(now.Mono),
 		LiveDecisions: len(e.live), UnresolvedDecisions: e.reconciler.CountUnresolved(), Counters: e.counters,
+		OpenAlarms: e.reconciler.CountAlarms(e.correctClock(now)),
 	}
 	status.Ready = status.NotReadyReason == ""
 	for _, m := range e.live {

@@ -40,8 +40,9 @@ type Config struct {
 	Random io.Reader
 	// ThresholdRandom supplies thresholds only, so that two runs can differ in nothing else.
 	ThresholdRandom io.Reader
-	Archive         decision.Archive
-	Recovered       decision.Recovered
+	// Archive, unless nil, is in memory and is read at once. A real disk is read through Output.Read.
+	Archive   decision.Archive
+	Recovered decision.Recovered
 }
 
 // Answer ends the wait of every caller whose Open, CastVote, Cancel or ReportResult for the decision
@@ -62,6 +63,11 @@ type Output struct {
 	// Batch, if not nil, must be written and synced, and the result passed to CompleteSync. It is
 	// valid until then. At most one batch is outstanding.
 	Batch *decision.Batch
+	// Read, if not nil, must be run on the archive, and CompleteRead called afterwards. Other calls may
+	// go on meanwhile. At most one Read is outstanding.
+	Read *Read
+	// RetryCalls means that the calls which returned decision.ErrPending should be repeated.
+	RetryCalls bool
 	// WakeAt is the monotonic time by which Advance must be called again, or clock.Never.
 	WakeAt time.Duration
 }

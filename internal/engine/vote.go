@@ -50,6 +50,10 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, not
 		return decision.NewError(decision.CodeTooLate, "vote", "vote_by was %s", formatTime(id.CreatedAt().Add(m.record.Spec.VoteBy)))
 	case vote == protocol.VoteYes && (!e.reconciler.IsCaughtUp() || e.getClockError(now) != 0):
 		return newRetryError(decision.CodeUnavailable, "the station cannot vote YES: %s", e.findNotReadyReason(now))
+	case vote == protocol.VoteYes:
+		if err := m.voteYesUnlessDuplicate(now); err != nil {
+			return err
+		}
 	default:
 		m.castVote(now, vote, note)
 	}
@@ -107,6 +111,22 @@ func (m *membership) castVote(now clock.Now, vote protocol.Vote, note string) {
 		m.member.CastVote(vote)
 	}
 	m.advance(now)
+}
+
+// voteYesUnlessDuplicate keeps an action from executing twice after its initiator has lost its disk.
+func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
+	e := m.engine
+	first, err := e.reconciler.FindDuplicate(e.correctClock(now), m.record.Spec.ID)
+	switch {
+	case err != nil:
+		return err
+	case first.IsZero():
+		m.castVote(now, protocol.VoteYes, "")
+		return nil
+	}
+	m.veto(decision.ReasonDuplicate, first.String())
+	m.advance(now)
+	return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: decision %s has the same idempotency key, and may have executed", protocol.VoteNo, first)
 }
 
 // veto votes NO, in place of a YES if there is one. It requires CanCancel, and an advance after it.

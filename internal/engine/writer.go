@@ -138,7 +138,7 @@ func (e *Engine) answerSaved() {
 func (e *Engine) IsSaved(id decision.ID) bool {
 	m := e.live[id]
 	if m == nil {
-		return true
+		return e.reconciler.IsSaved(id)
 	}
 	return m.isSpecSaved && !m.isAwaitingReservation && m.member.GetLatest().Vote == m.member.GetSaved().Vote && m.unsavedResult.result == decision.ResultNone
 }

@@ -6,13 +6,13 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 )
 
-// minRetryDelay exceeds the round trip between two radio links.
-const minRetryDelay = 400 * time.Millisecond
-
-// getRetryDelay grows with the time already spent waiting, which is exponential backoff with a
-// factor of 4/3, and adds up to 50% of jitter.
+// getRetryDelay grows with the time already spent waiting, which is exponential backoff with a factor of 3/2.
 func (r *Reconciler) getRetryDelay(elapsed, limit time.Duration) time.Duration {
-	delay := min(max(elapsed/3, minRetryDelay), limit)
+	return r.addJitter(min(max(elapsed/2, minRetryDelay), limit))
+}
+
+// addJitter lengthens delay by up to 50%.
+func (r *Reconciler) addJitter(delay time.Duration) time.Duration {
 	return delay + r.drawJitter(delay/2)
 }
 

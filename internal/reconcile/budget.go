@@ -3,28 +3,26 @@ package reconcile
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pelham-grid/gonogo/internal/clock"
 )
 
-// The rates apply to all peers together, so that a backlog drains without a surge. Their sum is 25%
-// of a 256 kbit/s link.
-const (
-	requestBytesPerSecond = 3200
-	answerBytesPerSecond  = 4800
-	budgetBurst           = 500 * time.Millisecond
-	// datagramOverheadBytes estimates the IP, UDP and session headers.
-	datagramOverheadBytes = 56
-)
+// budget limits the bytes sent, on the monotonic clock. One message may overdraw it.
+type budget struct{ limiter *rate.Limiter }
 
-// budget is a token bucket on the monotonic clock.
-type budget struct {
-	bytesPerSecond int
-	// spentUntil is the time at which the bytes sent so far conform to bytesPerSecond.
-	spentUntil time.Duration
+func newBudget(bytesPerSecond float64) budget {
+	return budget{rate.NewLimiter(rate.Limit(bytesPerSecond), int(bytesPerSecond*budgetBurst.Seconds()))}
 }
 
-func (b *budget) getAvailableAt() time.Duration { return b.spentUntil - budgetBurst }
+func toInstant(now clock.Now) time.Time { return time.Unix(0, int64(now.Mono)) }
 
-func (b *budget) chargeMessage(now clock.Now, length int) {
-	b.spentUntil = max(b.spentUntil, now.Mono) + time.Duration(length+datagramOverheadBytes)*time.Second/time.Duration(b.bytesPerSecond)
+// getDelay returns the time until the next message may be sent.
+func (b budget) getDelay(now clock.Now) time.Duration {
+	debt := max(-b.limiter.TokensAt(toInstant(now)), 0)
+	return time.Duration(debt / float64(b.limiter.Limit()) * float64(time.Second))
+}
+
+func (b budget) chargeMessage(now clock.Now, length int) {
+	b.limiter.ReserveN(toInstant(now), length+datagramOverheadBytes)
 }

@@ -1,7 +1,7 @@
 package reconcile
 
 import (
-	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,21 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-const (
-	// catchUpWindow selects the decisions to recover: those with a deadline at most this long before the loss.
-	catchUpWindow = 10 * time.Minute
-	// catchUpTimeout ends the listing if neighbors stay silent.
-	catchUpTimeout = 10 * time.Minute
-	// firstListCount neighbors are asked first. Every first boot is a catch-up that finds nothing, so
-	// more are asked only if one lists a decision or stays silent for neighborTimeout.
-	firstListCount  = 2
-	neighborTimeout = 3 * time.Second
-	// The listing delays readiness by at most emptyBlockTimeout, or blockTimeout once it has found a decision.
-	emptyBlockTimeout = time.Second
-	blockTimeout      = 3 * time.Second
-)
-
-// catchUp lists the recent decisions of this station from its neighbors' disks, and starts a lookup
+// catchUp lists the recent decisions of this station from other stations' disks, and starts a lookup
 // for each. Safety does not depend on its completeness: JoinAfter prevents a second vote, and
 // lostBefore prevents a guess.
 type catchUp struct {
@@ -32,15 +18,22 @@ type catchUp struct {
 	isBlocking  bool
 	hasFoundAny bool
 	startedAt   time.Duration
-	// cursors[i] is the progress at neighbor i.
-	cursors []listCursor
-	timer   clock.Timer
+	cursors     []listCursor
+	// neighborCount neighbors have a cursor.
+	neighborCount int
+	timer         clock.Timer
 }
 
+// listCursor is the progress at one station.
 type listCursor struct {
+	station            fleet.StationID
 	from               decision.ID
 	isDone, isReplaced bool
 	askAt, silentSince time.Duration
+}
+
+func (c *catchUp) findCursor(station fleet.StationID) int {
+	return slices.IndexFunc(c.cursors, func(cursor listCursor) bool { return cursor.station == station })
 }
 
 // IsCaughtUp reports whether the station may vote: any disk loss is recorded on disk, and the
@@ -51,36 +44,43 @@ func (r *Reconciler) IsCaughtUp() bool {
 
 func (r *Reconciler) startCatchUp(now clock.Now) {
 	c := &r.catchUp
-	c.hasFoundAny, c.startedAt, c.cursors = false, now.Mono, nil
-	r.addListCursors(now, firstListCount)
+	c.hasFoundAny, c.startedAt, c.cursors, c.neighborCount = false, now.Mono, nil, 0
+	r.addNeighborSources(now, firstListCount)
 	r.timers.Set(&c.timer, now.Mono)
 }
 
-func (r *Reconciler) addListCursors(now clock.Now, count int) {
-	c := &r.catchUp
-	from := decision.NewID(r.lostBefore.Add(-catchUpWindow-decision.MaxDeadline), 0, [decision.IDRandomBytes]byte{})
-	for range min(count, len(r.getNeighbors())-len(c.cursors)) {
-		c.cursors = append(c.cursors, listCursor{from: from, askAt: now.Mono, silentSince: now.Mono})
+func (r *Reconciler) addNeighborSources(now clock.Now, count int) {
+	c, neighbors := &r.catchUp, r.getNeighbors()
+	for ; count > 0 && c.neighborCount < len(neighbors); count-- {
+		r.addListSource(now, neighbors[c.neighborCount])
+		c.neighborCount++
 	}
+}
+
+func (r *Reconciler) addListSource(now clock.Now, station fleet.StationID) {
+	c := &r.catchUp
+	if r.lostBefore.IsZero() || len(c.cursors) >= maxListCursors || c.findCursor(station) >= 0 {
+		return
+	}
+	from := getLowestID(r.lostBefore.Add(-catchUpWindow - decision.MaxDeadline))
+	c.cursors = append(c.cursors, listCursor{station: station, from: from, askAt: now.Mono, silentSince: now.Mono})
+	r.timers.Set(&c.timer, now.Mono)
 }
 
 func (r *Reconciler) advanceCatchUp(now clock.Now) {
 	c := &r.catchUp
-	if now.Mono >= c.startedAt+catchUpTimeout {
-		c.cursors = nil
-	}
 	wakeAt := clock.Never
 	for i := 0; i < len(c.cursors); i++ {
 		if cursor := &c.cursors[i]; !cursor.isDone && !cursor.isReplaced && now.Mono >= cursor.silentSince+neighborTimeout {
 			cursor.isReplaced = true
-			r.addListCursors(now, 1)
+			r.addNeighborSources(now, 1)
 		}
 		cursor := &c.cursors[i]
-		if cursor.isDone {
+		if cursor.isDone = cursor.isDone || now.Mono >= cursor.silentSince+catchUpTimeout; cursor.isDone {
 			continue
 		}
 		if now.Mono >= cursor.askAt {
-			r.host.Send(r.config.Neighbors[i], encodeListRequest(listing{from: cursor.from, createdUntil: r.lostBefore}))
+			r.host.Send(cursor.station, encodeListRequest(listing{from: cursor.from, createdUntil: r.lostBefore}))
 			cursor.askAt = now.Mono + r.getRetryDelay(now.Mono-cursor.silentSince, maxProbeDelay)
 		}
 		wakeAt = min(wakeAt, cursor.askAt)
@@ -97,14 +97,14 @@ func (r *Reconciler) advanceCatchUp(now clock.Now) {
 
 func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page listing) {
 	c := &r.catchUp
-	index := slices.Index(r.getNeighbors(), from)
-	if index < 0 || index >= len(c.cursors) || c.cursors[index].isDone || c.cursors[index].from != page.from {
+	index := c.findCursor(from)
+	if index < 0 || c.cursors[index].isDone || c.cursors[index].from != page.from {
 		return
 	}
+	r.hasEarlierDisk = r.hasEarlierDisk || page.hasEarlierDisk
 	if len(page.ids) > 0 {
 		c.hasFoundAny = true
-		r.addListCursors(now, maxNeighbors)
-		r.timers.Set(&c.timer, now.Mono)
+		r.addNeighborSources(now, maxNeighbors)
 	}
 	for _, id := range page.ids {
 		if !r.predatesLoss(id) || r.host.IsLive(id) {
@@ -115,33 +115,31 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 		}
 	}
 	cursor := &c.cursors[index]
-	cursor.isDone = bytes.Compare(page.next[:], page.from[:]) <= 0
+	cursor.isDone = compareIDs(page.next, page.from) <= 0
 	cursor.from, cursor.silentSince, cursor.askAt = page.next, now.Mono, now.Mono+r.drawJitter(batchingDelay)
 	r.timers.Set(&c.timer, now.Mono)
 }
 
 // answerListRequest reads only specs, so the page reveals nothing about a live decision's threshold.
-func (r *Reconciler) answerListRequest(now clock.Now, from fleet.StationID, request listing) {
-	if now.Mono < r.answerBudget.getAvailableAt() {
-		return
+func (r *Reconciler) answerListRequest(now clock.Now, from fleet.StationID, request listing) error {
+	if r.answerBudget.getDelay(now) > 0 {
+		return nil
 	}
-	page, scannedCount := listing{from: request.from}, 0
 	deadlineAfter := request.createdUntil.Add(-catchUpWindow)
-	err := r.config.Archive.ScanRecords(request.from, func(record decision.Record) bool {
-		spec := &record.Spec
-		if spec.ID.CreatedAt().After(request.createdUntil) {
-			return false
-		}
-		if scannedCount++; scannedCount > maxScannedRecords || len(page.ids) == maxListedIDs {
-			page.next = spec.ID
-			return false
-		}
-		if _, isMember := spec.FindMember(from); isMember && spec.ExecuteAt().After(deadlineAfter) {
-			page.ids = append(page.ids, spec.ID)
-		}
-		return true
-	})
-	if err == nil {
-		r.sendAnswer(now, from, encodeListPage(page))
+	scan := idScan{from: request.from, createdUntil: request.createdUntil, maxScanned: maxScannedRecords, maxIDs: maxListedIDs}
+	scan.isSelected = func(record *decision.Record) bool {
+		return getMember(&record.Spec, from) != 0 && record.Spec.ExecuteAt().After(deadlineAfter)
 	}
+	page, err := load(r, query{kind: queryListPage, id: request.from, text: fmt.Sprint(from, request.createdUntil.UnixMilli())}, scan.fetchPage)
+	if err != nil {
+		return err
+	}
+	firstLoss, found := r.peerLosses[from]
+	if !found {
+		firstLoss, r.peerLosses[from] = request.createdUntil, request.createdUntil
+	}
+	// A fleet that was running well before the loss makes a replaced disk likelier than a new station.
+	hasEarlierDisk := len(page.ids) > 0 || !firstLoss.Equal(request.createdUntil) || r.lostBefore.Before(deadlineAfter)
+	r.sendAnswer(now, from, encodeListPage(listing{from: request.from, idPage: page, hasEarlierDisk: hasEarlierDisk}))
+	return nil
 }

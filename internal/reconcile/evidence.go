@@ -12,9 +12,10 @@ import (
 // This file holds the inference rules, as pure functions of saved state.
 
 // IsResolved reports whether a station has no work left on record: its outcome and execution are
-// settled, the group is unanimous, and it owes the group no alarm.
+// settled, the group is unanimous, and no result is missing and no alarm open.
 func IsResolved(record *decision.Record) bool {
 	return record.Outcome != protocol.OutcomeNone && isUnanimous(record.Group) &&
+		(record.Confirmation == decision.ConfirmationNone || record.Confirmation == decision.ConfirmationCompleted) &&
 		record.Execution != decision.ExecutionMissed && !lacksExecution(&record.Spec, record.Outcome, record.Execution)
 }
 
@@ -43,7 +44,10 @@ func getOutcome(record *decision.Record) protocol.Outcome {
 }
 
 func buildOwnReport(record *decision.Record, self fleet.StationID) decision.MemberReport {
-	report := decision.MemberReport{Station: self, Durable: record.Durable, Group: record.Group, Execution: record.Execution}
+	report := decision.MemberReport{
+		Station: self, Durable: record.Durable, Group: record.Group, Execution: record.Execution,
+		Result: record.Result, VotedAt: record.VotedAt, ResultAt: record.ResultAt,
+	}
 	report.Outcome = getOutcome(record)
 	return report
 }
@@ -74,6 +78,8 @@ func mergeReport(record *decision.Record, report decision.MemberReport) bool {
 		if isGroupKnown(stored.Group) && report.Group != protocol.GroupSplit || report.Group == protocol.GroupNone {
 			report.Group = stored.Group
 		}
+		report.Result = cmp.Or(stored.Result, report.Result)
+		report.VotedAt, report.ResultAt = cmp.Or(stored.VotedAt, report.VotedAt), cmp.Or(stored.ResultAt, report.ResultAt)
 		if report == *stored {
 			return false
 		}
@@ -86,36 +92,27 @@ func mergeReport(record *decision.Record, report decision.MemberReport) bool {
 	return true
 }
 
-// inferGroup returns what record's own state and its reports prove about the group, or GroupUncertain.
-func inferGroup(record *decision.Record) protocol.Group {
-	var goCount, noGoCount int
+// inferGroup returns what record proves about the group at the station self, or GroupUncertain.
+//
+// A low level or a missing vote proves nothing here, since a log that was rolled back shows the same.
+// A member that ran until it closed has already drawn that conclusion, in its Group.
+func inferGroup(record *decision.Record, self fleet.StationID) protocol.Group {
 	var allGo, allNoGo, split bool
-	countReport := func(report decision.MemberReport) {
-		// Without an outcome the level is only a lower bound, and a missing vote may be a lost one.
-		fromLevel := protocol.GroupNone
-		if report.Outcome != protocol.OutcomeNone && record.Threshold > 0 {
-			fromLevel = report.InferGroup(record.Threshold)
-		}
-		allGo = allGo || report.Group == protocol.GroupAllGo || fromLevel == protocol.GroupAllGo
-		allNoGo = allNoGo || report.Group == protocol.GroupAllNoGo || fromLevel == protocol.GroupAllNoGo ||
-			report.Outcome != protocol.OutcomeNone && report.Vote != protocol.VoteYes
-		split = split || report.Group == protocol.GroupSplit
-		if report.Outcome == protocol.OutcomeGo {
-			goCount++
-		} else if report.Outcome != protocol.OutcomeNone {
-			noGoCount++
-		}
+	addClaims := func(group protocol.Group, state protocol.Durable) {
+		allGo = allGo || group == protocol.GroupAllGo || record.Threshold > 0 && state.Level > record.Threshold
+		allNoGo = allNoGo || group == protocol.GroupAllNoGo || state.Vote == protocol.VoteNo
+		split = split || group == protocol.GroupSplit
 	}
-	countReport(buildOwnReport(record, 0))
-	for _, report := range record.Reports {
-		countReport(report)
+	addClaims(record.Group, record.Durable)
+	for i := range record.Reports {
+		addClaims(record.Reports[i].Group, record.Reports[i].Durable)
 	}
-	switch memberCount := len(record.Spec.Members); {
-	case split || (allGo || goCount > 0) && (allNoGo || noGoCount > 0):
+	switch t, all := buildTally(record, self), protocol.AllMembers(len(record.Spec.Members)); {
+	case split || (allGo || t.savedGo != 0) && (allNoGo || t.savedNoGo != 0):
 		return protocol.GroupSplit
-	case allGo || goCount == memberCount:
+	case allGo || t.savedGo.Covers(all):
 		return protocol.GroupAllGo
-	case allNoGo || noGoCount == memberCount:
+	case allNoGo || t.savedNoGo.Covers(all):
 		return protocol.GroupAllNoGo
 	default:
 		return protocol.GroupUncertain
@@ -123,12 +120,16 @@ func inferGroup(record *decision.Record) protocol.Group {
 }
 
 // provesDiskBehind reports whether a member's state implies a write that record lacks.
-func provesDiskBehind(record *decision.Record, state *memberState) bool {
-	own := buildOwnReport(record, 0)
+func provesDiskBehind(record *decision.Record, self fleet.StationID, state *memberState) bool {
+	own, member := buildOwnReport(record, self), getMember(&record.Spec, self)
 	switch {
 	case state.report.Level > 0 && own.Vote != protocol.VoteYes, state.report.Level > own.Level+1:
 		return true
-	case state.report.Group == protocol.GroupAllGo && own.Outcome != protocol.OutcomeGo:
+	case (state.report.Group == protocol.GroupAllGo || state.tally.savedGo&member != 0) && own.Outcome != protocol.OutcomeGo:
+		return true
+	case state.tally.savedNoGo&member != 0 && own.Outcome == protocol.OutcomeNone:
+		return true
+	case (state.tally.switched|state.tally.failed)&member != 0 && own.Result == decision.ResultNone:
 		return true
 	case state.echo == nil:
 		return false
@@ -147,4 +148,18 @@ func restoreFromEcho(record *decision.Record, echo *decision.MemberReport) (chan
 		record.Execution, changed = echo.Execution, true
 	}
 	return changed
+}
+
+// restoreExecution fills what a disk loss removed from a record with GO, from the sets that include member.
+func restoreExecution(record *decision.Record, member protocol.MemberSet) {
+	if record.Missed&member != 0 && !isExecutionKnown(record.Execution) {
+		record.Execution = decision.ExecutionMissed
+	}
+	switch {
+	case record.Result != decision.ResultNone:
+	case record.Failed&member != 0:
+		record.Result = decision.ResultFailed
+	case record.Switched&member != 0:
+		record.Result = decision.ResultSwitched
+	}
 }

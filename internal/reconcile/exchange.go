@@ -12,35 +12,58 @@ import (
 // buildRequest returns what to ask member about id, or false if nothing is needed from it any more.
 func (r *Reconciler) buildRequest(now clock.Now, member fleet.StationID, id decision.ID) (item, bool) {
 	e := r.entries[id]
-	if e == nil {
-		return item{id: id, kind: itemForgotten, needsSpec: true}, r.lookups[id] != nil
+	if e == nil && r.lookups[id] != nil {
+		return item{id: id, kind: itemForgotten, needsSpec: true}, true
 	}
-	if index, isMember := e.latest.Spec.FindMember(member); !isMember || !e.getMembersToAsk(now).Has(index) {
+	if e == nil {
+		return r.buildLiveRequest(now, member, id)
+	}
+	if e.targets&getMember(&e.latest.Spec, member) == 0 {
 		return item{}, false
 	}
-	request := r.buildStateItem(e, member, false)
-	request.needsSpec = e.latest.Threshold == 0
+	request := r.buildStateItem(now, e, member, &item{})
+	request.needsSpec, request.needsTimes = e.latest.Threshold == 0, now.Mono < e.inspectUntil
 	return request, true
 }
 
-func (r *Reconciler) buildStateItem(e *entry, receiver fleet.StationID, includeSpec bool) item {
-	if e.saved == nil {
-		return item{id: e.getID(), kind: itemLater}
+// buildStateItem describes e.saved, with the optional parts that request asks for.
+func (r *Reconciler) buildStateItem(now clock.Now, e *entry, receiver fleet.StationID, request *item) item {
+	id, saved := e.getID(), e.saved
+	if saved == nil {
+		return item{id: id, kind: itemLater}
 	}
-	state := memberState{report: buildOwnReport(e.saved, r.config.Self), isLost: r.predatesLoss(e.getID()), echo: findReport(e.saved, receiver)}
-	state.isFinal = state.report.Outcome != protocol.OutcomeNone || e.saved.Finished
-	if includeSpec {
-		state.spec, state.threshold = &e.saved.Spec, e.saved.Threshold
+	state := memberState{
+		report: buildOwnReport(saved, 0), echo: findReport(saved, receiver), tally: buildTally(saved, r.config.Self),
+		isLost: r.predatesLoss(id), isConfirmable: saved.Confirmation != decision.ConfirmationNone, hasTimes: request.needsTimes,
 	}
-	return item{id: e.getID(), kind: itemState, state: state}
+	hasOutcome := state.report.Outcome != protocol.OutcomeNone
+	isUnknown := !hasOutcome && (saved.Finished || e.dormant != nil)
+	isSilent := hasOutcome && e.latest.Result == decision.ResultNone && now.Mono >= e.overdueAt && !r.host.IsLive(id)
+	state.isFinal, state.tally.progress = hasOutcome || isUnknown, e.progress
+	state.tally.merge(progress{
+		unknown:  encodeFlag(isUnknown, e.self),
+		silent:   encodeFlag(isSilent && saved.Outcome == protocol.OutcomeGo, e.self),
+		informed: encodeFlag(state.tally.savedGo != 0 && state.tally.getAccounted().Covers(e.others|e.self), e.self),
+	})
+	if request.needsSpec {
+		state.spec, state.threshold = &saved.Spec, saved.Threshold
+	}
+	return item{id: id, kind: itemState, state: state}
 }
 
 func (r *Reconciler) answerRequests(now clock.Now, from fleet.StationID, requests []item) {
 	out := []byte{byte(messageAnswers)}
 	for i := range requests {
-		answer := r.answerRequest(now, from, &requests[i])
+		e := r.findLiveEntry(now, requests[i].id)
+		if e == nil {
+			var err error
+			if e, err = r.findEntry(now, requests[i].id); err != nil {
+				continue
+			}
+		}
+		answer := r.answerRequest(now, from, &requests[i], e)
 		encoded := appendItem(nil, &answer)
-		if len(out)+len(encoded) > MaxMessageBytes {
+		if len(out) > 1 && len(out)+len(encoded) > batchBytes {
 			r.sendAnswer(now, from, out)
 			out = out[:1]
 		}
@@ -53,34 +76,33 @@ func (r *Reconciler) answerRequests(now clock.Now, from fleet.StationID, request
 
 // sendAnswer drops a message that exceeds the budget, which makes the requester back off.
 func (r *Reconciler) sendAnswer(now clock.Now, to fleet.StationID, encoded []byte) {
-	if now.Mono >= r.answerBudget.getAvailableAt() {
+	if r.answerBudget.getDelay(now) == 0 {
 		r.answerBudget.chargeMessage(now, len(encoded))
 		r.host.Send(to, encoded)
 	}
 }
 
-// answerRequest answers from saved state only. What the request adds is acknowledged, by the echo,
-// in the answer to a later request.
-func (r *Reconciler) answerRequest(now clock.Now, from fleet.StationID, request *item) item {
-	answer := item{id: request.id, kind: itemLater}
-	isLive := r.host.IsLive(request.id)
-	e, err := r.findEntry(now, request.id)
+// answerRequest answers from saved state only. What the request adds shows in the answer to a later
+// request. e is nil if there is no record.
+func (r *Reconciler) answerRequest(now clock.Now, from fleet.StationID, request *item, e *entry) item {
+	id := request.id
+	answer, isLive := item{id: id, kind: itemLater}, r.host.IsLive(id)
 	switch {
-	case err != nil, e == nil && isLive:
+	case e == nil && isLive:
 		return answer
 	case e == nil:
 		answer.kind = itemNoRecord
-		if r.isExpired(now, request.id) || r.predatesLoss(request.id) || r.isLossTimeProvisional() {
+		if r.isExpired(now, id) || r.predatesStart(id) || r.isLossTimeProvisional() {
 			answer.kind = itemForgotten
 		}
-		if request.kind == itemState && !r.isExpired(now, request.id) {
-			r.addLookupSource(now, request.id, from)
+		if request.kind == itemState && !r.isExpired(now, id) {
+			r.addLookupSource(now, id, from)
 		}
 		return answer
 	}
 	// Up to the deadline the answer depends on the immutable spec alone, whether or not the decision is live.
 	spec := &e.latest.Spec
-	if _, isMember := spec.FindMember(from); !isMember {
+	if getMember(spec, from) == 0 {
 		answer.kind = itemNotMember
 		return answer
 	}
@@ -89,10 +111,12 @@ func (r *Reconciler) answerRequest(now clock.Now, from fleet.StationID, request 
 		answer.retryAfter = min(max(spec.ExecuteAt().Add(r.config.MaxClockError).Sub(now.Wall), 0), decision.MaxDeadline).Truncate(time.Millisecond)
 		return answer
 	}
-	if request.kind == itemState && !isLive {
+	if request.kind == itemState && isLive {
+		r.passToEngine(id, &request.state)
+	} else if request.kind == itemState {
 		r.receiveState(now, e, from, &request.state)
 	}
-	return r.buildStateItem(e, from, request.needsSpec)
+	return r.buildStateItem(now, e, from, request)
 }
 
 func (r *Reconciler) receiveAnswers(now clock.Now, from fleet.StationID, answers []item) {
@@ -103,51 +127,70 @@ func (r *Reconciler) receiveAnswers(now clock.Now, from fleet.StationID, answers
 			r.receiveLookupAnswer(now, l, from, answer)
 		}
 		if e := r.entries[answer.id]; e != nil {
-			r.resetBackoff(now, e, from)
-			if answer.kind == itemState {
-				r.receiveState(now, e, from, &answer.state)
+			r.receiveEntryAnswer(now, e, from, answer)
+		} else if answer.kind == itemState && r.host.IsLive(answer.id) {
+			if e := r.findLiveEntry(now, answer.id); e != nil && getMember(&e.latest.Spec, from) != 0 {
+				r.passToEngine(answer.id, &answer.state)
 			}
 		}
 	}
 	r.continueRequests(now, from)
 }
 
+func (r *Reconciler) receiveEntryAnswer(now clock.Now, e *entry, from fleet.StationID, answer *item) {
+	member := getMember(&e.latest.Spec, from)
+	e.targets &^= member
+	if !e.answered.Covers(member) {
+		// A member that returns from a long outage often needs a second request.
+		e.answered |= member
+		if r.getAwaitedMembers(now, e)&member != 0 {
+			e.restartRounds(now, e.getRoundDelay())
+			r.timers.Expedite(&e.timer, e.askAt)
+		}
+	}
+	if answer.kind == itemState {
+		r.receiveState(now, e, from, &answer.state)
+	}
+}
+
 // receiveState merges a member's state into e. If that leaves work to do, e is retained.
 func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID, state *memberState) {
 	record, id := &e.latest, e.getID()
-	index, isMember := record.Spec.FindMember(from)
-	if !isMember {
+	member := getMember(&record.Spec, from)
+	if member == 0 {
 		return
+	}
+	for _, set := range state.tally.listSets() {
+		*set &= e.others | e.self
 	}
 	if record.Threshold == 0 && state.threshold > 0 && int(state.threshold) <= record.Spec.Rounds {
 		record.Threshold, e.isDirty = state.threshold, true
 	}
-	if r.predatesStart(id) && !r.predatesLoss(id) && provesDiskBehind(record, state) {
+	if r.predatesStart(id) && !r.predatesLoss(id) && provesDiskBehind(record, r.config.Self, state) {
 		r.declareDiskLost(now)
 	}
 	if state.echo != nil && r.predatesLoss(id) && restoreFromEcho(record, state.echo) {
-		e.isDirty = true
+		e.isDirty, e.isRetired = true, false
 	}
 
-	report, member := state.report, protocol.OnlyMember(index)
+	report := state.report
 	report.Station = from
 	e.reported |= member
-	if state.isLost {
-		e.lost |= member
-	}
-	if report.Group == protocol.GroupSplit {
-		e.knowSplit |= member
-	}
-	if state.echo != nil && state.echo.Execution == decision.ExecutionMissed {
-		e.knowMissed |= member
-	}
-	if state.isFinal {
-		e.final |= member
+	e.lost |= encodeFlag(state.isLost, member)
+	e.final |= encodeFlag(state.isFinal, member)
+	e.acknowledged |= encodeFlag(e.isAcknowledgedBy(state), member)
+	e.inspected |= encodeFlag(state.hasTimes && state.isFinal && !lacksExecution(&record.Spec, report.Outcome, report.Execution), member)
+	e.isConfirmable = e.isConfirmable || state.isConfirmable
+	e.progress.merge(state.tally.progress)
+	if mergeTally(record, &state.tally) {
+		// The group is in motion, so the rest may be known by now.
+		e.isDirty = true
+		e.restartRounds(now, r.addJitter(e.getRoundDelay()))
 	}
 	if (state.isFinal || report.Group == protocol.GroupSplit) && e.needsReport(now, &report) && mergeReport(record, report) {
 		e.isDirty = true
 	}
-	if e.isDirty || !record.Finished {
+	if e.isDirty || !record.Finished || r.entries[id] != nil {
 		r.retainEntry(now, e)
 	}
 }
@@ -155,7 +198,5 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 // needsReport is false for a report that only confirms a unanimous group, which saves a write.
 func (e *entry) needsReport(now clock.Now, report *decision.MemberReport) bool {
 	group := e.latest.Group
-	contradicts := report.Outcome != protocol.OutcomeNone && (report.Outcome == protocol.OutcomeGo) != (group == protocol.GroupAllGo)
-	return !isUnanimous(group) || contradicts || now.Mono < e.inspectUntil ||
-		report.Group == protocol.GroupSplit || report.Execution == decision.ExecutionMissed
+	return !isUnanimous(group) || isGroupKnown(report.Group) && report.Group != group || now.Mono < e.inspectUntil
 }

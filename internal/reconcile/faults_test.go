@@ -15,6 +15,8 @@ type trueResult struct {
 	spec    decision.Spec
 	members []*testStation
 	levels  []protocol.Level
+	// results holds what the controllers reported on time, for the members that have not restarted.
+	results []decision.Result
 }
 
 func (r *trueResult) getGroup() protocol.Group {
@@ -42,12 +44,16 @@ func startRandomDecision(c *testCluster) trueResult {
 		result.members, result.levels = append(result.members, c.stations[index]), append(result.levels, level)
 	}
 	result.spec = c.newSpec(result.members...)
+	result.spec.CommitAt, result.results = time.Second, make([]decision.Result, len(result.members))
 	for i, s := range result.members {
 		record := newOpenRecord(result.spec, result.levels[i])
 		s.disk.records[record.Spec.ID], s.live[record.Spec.ID] = record, true
 		c.schedule(testDeadline, func() {
 			if s.live[record.Spec.ID] {
-				s.release(closeRecord(record))
+				reports := []decision.Result{decision.ResultNone, decision.ResultFailed, decision.ResultSwitched}
+				closed := s.closeWithResult(record, reports[min(c.random.IntN(16), 2)])
+				result.results[i] = closed.Result
+				s.release(closed)
 			}
 		})
 	}
@@ -97,6 +103,15 @@ func TestRandomFaultsNeverGiveAWrongAnswer(t *testing.T) {
 					checkMember(t, &result, index, lostDisk[result.members[index]], hasLostDisk)
 				}
 			}
+			// Late results end every unconfirmed alarm that a member with GO can end.
+			for _, result := range results {
+				reportMissingResults(&result)
+			}
+			c.runFor(20 * time.Minute)
+			for _, result := range results {
+				checkLateConfirmation(c, &result)
+			}
+			c.runFor(time.Minute)
 			c.assertIdle()
 		})
 	}
@@ -112,6 +127,14 @@ func checkMember(t *testing.T, result *trueResult, index int, lostOwnDisk, anyLo
 	if record.Group != group && (isGroupKnown(record.Group) || !anyLostDisk) {
 		t.Errorf("station %d, levels %v: group = %q, expected %q", s.id, result.levels, record.Group, group)
 	}
+	hasSwitched := result.results[index] == decision.ResultSwitched
+	haveAllSwitched := !slices.ContainsFunc(result.results, func(reported decision.Result) bool { return reported != decision.ResultSwitched })
+	if isCompleted := record.Confirmation == decision.ConfirmationCompleted; isCompleted != haveAllSwitched && (isCompleted || !anyLostDisk) {
+		t.Errorf("station %d, results %q: confirmation = %q", s.id, result.results, record.Confirmation)
+	}
+	if hasSwitched && !haveAllSwitched && !lostOwnDisk && s.countEvents(id, decision.EventUnconfirmed)+s.countEvents(id, decision.EventFailed) == 0 {
+		t.Errorf("station %d, results %q: the execution split is silent", s.id, result.results)
+	}
 	if anyLostDisk {
 		return
 	}
@@ -125,6 +148,33 @@ func checkMember(t *testing.T, result *trueResult, index int, lostOwnDisk, anyLo
 		}
 	}
 	s.assertEventCount(id, decision.EventMissed, missedCount)
+}
+
+func reportMissingResults(result *trueResult) {
+	for _, s := range result.members {
+		if record := s.disk.records[result.spec.ID]; record.Outcome == protocol.OutcomeGo && record.Result == decision.ResultNone {
+			if err := s.reportResult(result.spec.ID, decision.ResultSwitched); err != nil {
+				s.cluster.t.Errorf("station %d: ReportResult: %v", s.id, err)
+			}
+		}
+	}
+}
+
+// checkLateConfirmation allows unconfirmed only if a member has lost its outcome. It closes that alarm,
+// which would otherwise stay open for the retention period.
+func checkLateConfirmation(c *testCluster, result *trueResult) {
+	id := result.spec.ID
+	hasUnknown := slices.ContainsFunc(result.members, func(s *testStation) bool { return s.disk.records[id].Outcome == protocol.OutcomeNone })
+	for _, s := range result.members {
+		if s.disk.records[id].Confirmation != decision.ConfirmationUnconfirmed {
+			continue
+		}
+		if e := s.reconciler.entries[id]; !hasUnknown || e == nil {
+			c.t.Errorf("station %d, levels %v, results %q: unconfirmed, with the entry %+v", s.id, result.levels, result.results, e)
+		} else {
+			e.isRetired = true
+		}
+	}
 }
 
 func TestSameSeedGivesSameMessages(t *testing.T) {

@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -18,11 +17,13 @@ import (
 )
 
 const (
-	testClockError = 400 * time.Millisecond
-	testRetention  = 90 * 24 * time.Hour
-	testDeadline   = 10 * time.Second
-	testThreshold  = 5
-	testSyncDelay  = 5 * time.Millisecond
+	testClockError     = 400 * time.Millisecond
+	testRetention      = 90 * 24 * time.Hour
+	testDeadline       = 10 * time.Second
+	testThreshold      = 5
+	testSyncDelay      = 5 * time.Millisecond
+	testReadDelay      = 3 * time.Millisecond
+	testConfirmTimeout = 10 * time.Second
 )
 
 var (
@@ -44,11 +45,18 @@ func (d *testDisk) FindRecord(id decision.ID) (decision.Record, bool, error) {
 	return record, found, nil
 }
 
-func (d *testDisk) FindIdempotencyKey(string) (decision.ID, bool, error) {
+func (d *testDisk) FindIdempotencyKey(key string) (decision.ID, bool, error) {
+	for id, record := range d.records {
+		if record.IdempotencyKey == key {
+			return id, true, nil
+		}
+	}
 	return decision.ID{}, false, nil
 }
 
-func compareIDs(a, b decision.ID) int { return bytes.Compare(a[:], b[:]) }
+func (d *testDisk) ListSameKey(id decision.ID) ([]decision.ID, error) {
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(d.records), compareIDs), func(other decision.ID) bool { return other.GetKeyTag() != id.GetKeyTag() }), nil
+}
 
 func (d *testDisk) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
 	for _, id := range slices.SortedFunc(maps.Keys(d.records), compareIDs) {
@@ -67,17 +75,25 @@ type sentMessage struct {
 
 // testStation is a Host with a disk. Its reconciler is nil while it is down.
 type testStation struct {
-	cluster    *testCluster
-	id         fleet.StationID
-	disk       *testDisk
-	reconciler *Reconciler
-	live       map[decision.ID]bool
-	events     []decision.Event
-	writeCount int
-	isDark     bool
-	syncError  error
-	isSyncing  bool
-	wakeTimer  clock.Timer
+	cluster       *testCluster
+	id            fleet.StationID
+	disk          *testDisk
+	reconciler    *Reconciler
+	live          map[decision.ID]bool
+	events        []decision.Event
+	writeCount    int
+	isDark        bool
+	syncError     error
+	isSyncing     bool
+	hasFailedSync bool
+	wakeTimer     clock.Timer
+	// read is outstanding. It does not complete while isReadStalled.
+	read          *Read
+	isReadStalled bool
+	// retryCount counts the signals to repeat a call.
+	retryCount    int
+	isRemoved     bool
+	handOverCount int
 }
 
 // testCluster runs reconcilers on a virtual clock and a lossy, reordering network.
@@ -147,6 +163,20 @@ func closeRecord(record decision.Record) decision.Record {
 	return record
 }
 
+// closeWithResult is closeRecord in a group that gathers results. The controller has reported result, which may be none.
+func (s *testStation) closeWithResult(record decision.Record, result decision.Result) decision.Record {
+	if record = closeRecord(record); record.Outcome == protocol.OutcomeGo {
+		record.Confirmation = decision.ConfirmationPending
+		_, _ = record.SetResult(s.id, result, record.Spec.ExecuteAt())
+	}
+	return record
+}
+
+func (s *testStation) reportResult(id decision.ID, result decision.Result) error {
+	_, err := repeatCall(s, func(now clock.Now) (any, error) { return nil, s.reconciler.ReportResult(now, id, result) })
+	return err
+}
+
 // decide closes a new decision of the first len(levels) stations at those levels, at its deadline.
 func (c *testCluster) decide(levels ...protocol.Level) decision.ID {
 	spec := c.newSpec(c.stations[:len(levels)]...)
@@ -160,7 +190,7 @@ func (c *testCluster) decide(levels ...protocol.Level) decision.ID {
 // release saves record and hands it over, as the engine does when a decision stops being live.
 func (s *testStation) release(record decision.Record) {
 	record.Finished = IsResolved(&record)
-	s.disk.records[record.Spec.ID] = record
+	s.applyEngineWrite(record)
 	delete(s.live, record.Spec.ID)
 	if s.reconciler != nil && !record.Finished {
 		s.reconciler.Track(s.cluster.getNow(), record)
@@ -175,7 +205,7 @@ func (s *testStation) start() {
 	getDistance := func(other *testStation) int { return max(int(other.id)-int(s.id), int(s.id)-int(other.id)) }
 	slices.SortStableFunc(others, func(a, b *testStation) int { return cmp.Compare(getDistance(a), getDistance(b)) })
 	config := Config{
-		Self: s.id, Archive: s.disk, Recovered: decision.Recovered{DiskLost: s.disk.isLost, LostBefore: s.disk.lostBefore},
+		Self: s.id, ConfirmTimeout: testConfirmTimeout, Recovered: decision.Recovered{DiskLost: s.disk.isLost, LostBefore: s.disk.lostBefore},
 		JoinAfter: c.getNow().Wall.Add(2 * testClockError), MaxClockError: testClockError, Retention: testRetention,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)),
 	}
@@ -183,7 +213,9 @@ func (s *testStation) start() {
 		config.Neighbors = append(config.Neighbors, other.id)
 	}
 	clear(s.live)
-	s.reconciler, s.isSyncing = New(c.getNow(), config, s), false
+	// An alarm that a faulty disk kept from being saved is raised again.
+	s.events = slices.DeleteFunc(s.events, func(event decision.Event) bool { return !s.isOnDisk(&event) })
+	s.reconciler, s.isSyncing, s.read = New(c.getNow(), config, s), false, nil
 	_ = s.disk.ScanRecords(decision.ID{}, func(record decision.Record) bool {
 		if !record.Finished {
 			s.reconciler.Track(c.getNow(), record)
@@ -208,7 +240,17 @@ func (s *testStation) advance() {
 	if reconciler == nil {
 		return
 	}
-	wakeAt := reconciler.Advance(c.getNow())
+	reconciler.Advance(c.getNow())
+	if read := reconciler.TakeRead(c.getNow()); read != nil {
+		// The result is fixed first, so that later writes can make it stale.
+		read.Run(s.disk)
+		s.read = read
+		s.scheduleReadCompletion(read)
+	}
+	if reconciler.TakeRetrySignal() {
+		s.retryCount++
+	}
+	wakeAt := reconciler.GetWakeTime()
 	if wakeAt <= c.mono {
 		c.t.Fatalf("station %d: Advance at %v returned wakeAt %v", s.id, c.mono, wakeAt)
 	}
@@ -228,10 +270,56 @@ func (s *testStation) advance() {
 		if s.syncError == nil {
 			s.applyBatch(&batch)
 		}
-		s.isSyncing = false
+		s.isSyncing, s.hasFailedSync = false, s.syncError != nil
 		reconciler.CompleteSync(c.getNow(), s.syncError)
 		s.advance()
 	})
+}
+
+func (s *testStation) scheduleReadCompletion(read *Read) {
+	s.cluster.schedule(testReadDelay, func() {
+		switch {
+		case s.read != read || s.reconciler == nil:
+		case s.isReadStalled:
+			s.scheduleReadCompletion(read)
+		default:
+			s.reconciler.CompleteRead(s.cluster.getNow())
+			s.advance()
+		}
+	})
+}
+
+// repeatCall runs call as a driver does: again after each signal, while it returns decision.ErrPending.
+func repeatCall[T any](s *testStation, call func(now clock.Now) (T, error)) (T, error) {
+	c := s.cluster
+	for timeoutAt := c.mono + time.Minute; ; {
+		retryCount := s.retryCount
+		result, err := call(c.getNow())
+		if s.advance(); !errors.Is(err, decision.ErrPending) {
+			return result, err
+		}
+		for s.retryCount == retryCount {
+			if c.runFor(time.Millisecond); c.mono > timeoutAt {
+				c.t.Fatalf("station %d: no signal to repeat a pending call", s.id)
+			}
+		}
+	}
+}
+
+func (s *testStation) getView(id decision.ID) (decision.View, error) {
+	return repeatCall(s, func(now clock.Now) (decision.View, error) { return s.reconciler.Get(now, id) })
+}
+
+func (s *testStation) inspect(id decision.ID) (decision.Inspection, error) {
+	return repeatCall(s, func(now clock.Now) (decision.Inspection, error) { return s.reconciler.Inspect(now, id) })
+}
+
+// applyEngineWrite saves record in a batch of the engine's, which the Reconciler sees.
+func (s *testStation) applyEngineWrite(record decision.Record) {
+	s.disk.records[record.Spec.ID] = record
+	if s.reconciler != nil {
+		s.reconciler.reads.invalidateResults(&decision.Batch{Records: []decision.Record{record}})
+	}
 }
 
 func (s *testStation) applyBatch(batch *decision.Batch) {
@@ -284,33 +372,71 @@ func (s *testStation) checkStateIsSaved(peer fleet.StationID, message []byte) {
 	}
 	for _, it := range decoded.items {
 		record := s.disk.records[it.id]
-		if it.kind == itemState && it.state.report != buildOwnReport(&record, 0) {
+		if it.kind != itemState {
+			continue
+		}
+		saved := buildOwnReport(&record, 0)
+		if !it.state.hasTimes {
+			saved.VotedAt, saved.ResultAt = time.Time{}, time.Time{}
+		}
+		savedTally := buildTally(&record, s.id)
+		if savedTally.progress = it.state.tally.progress; it.state.report != saved || it.state.tally != savedTally {
 			s.cluster.t.Errorf("station %d sent %+v, but the disk has %+v", s.id, it.state.report, record)
 		}
 		if echo := it.state.echo; echo != nil {
-			if echo.Station = peer; !slices.Contains(record.Reports, *echo) {
+			if stored := findReport(&record, peer); stored == nil || stored.Durable != echo.Durable || stored.Execution != echo.Execution {
 				s.cluster.t.Errorf("station %d echoed %+v, but the disk has %+v", s.id, *echo, record.Reports)
 			}
 		}
 	}
 }
 
-// Emit checks that the event's content is on disk.
+// Emit checks that the event's content is on disk. Only a faulty disk excuses an alarm from that.
 func (s *testStation) Emit(event decision.Event) {
 	s.events = append(s.events, event)
-	if event.Type == decision.EventUnsaved {
-		return
-	}
+	isAlarm := slices.Contains([]decision.EventType{decision.EventSplit, decision.EventMissed, decision.EventFailed, decision.EventUnconfirmed}, event.Type)
 	record := s.disk.records[event.View.Spec.ID]
-	saved := decision.NewView(&record, s.id)
-	if event.View.Status.IsSaved() && saved.Status != event.View.Status ||
-		event.Type == decision.EventSplit && saved.Group != protocol.GroupSplit ||
-		event.Type == decision.EventMissed && !slices.Contains(saved.MissedBy, event.Member) {
-		s.cluster.t.Errorf("station %d: event %+v precedes its write; the disk has %+v", s.id, event, saved)
+	if event.View.Status.IsSaved() && getOutcome(&record) != protocol.Outcome(event.View.Status) || !s.isOnDisk(&event) && !(isAlarm && s.hasFailedSync) {
+		s.cluster.t.Errorf("station %d: event %+v precedes its write; the disk has %+v", s.id, event, record)
+	}
+}
+
+func (s *testStation) isOnDisk(event *decision.Event) bool {
+	record := s.disk.records[event.View.Spec.ID]
+	switch event.Type {
+	case decision.EventSplit:
+		return record.Group == protocol.GroupSplit
+	case decision.EventMissed:
+		return slices.Contains(decision.NewView(&record, s.id).MissedBy, event.Member)
+	case decision.EventUnconfirmed:
+		return record.Confirmation != decision.ConfirmationPending
+	case decision.EventCompleted, decision.EventFailed:
+		return record.Confirmation == decision.Confirmation(event.Type)
+	default:
+		return true
 	}
 }
 
 func (s *testStation) IsLive(id decision.ID) bool { return s.live[id] }
+
+func (s *testStation) GetLiveRecord(id decision.ID) (decision.Record, bool) {
+	record := s.disk.records[id]
+	return record, s.live[id] && record.Outcome != protocol.OutcomeNone
+}
+
+func (s *testStation) LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet) {
+	record := s.disk.records[id]
+	record.Switched, record.Failed = record.Switched|switched, record.Failed|failed
+	s.disk.records[id] = record
+}
+
+func (s *testStation) RequestHandOver(decision.ID) { s.handOverCount++ }
+
+func (s *testStation) HasStation(station fleet.StationID) bool {
+	return station >= 1 && int(station) <= len(s.cluster.stations) && !s.cluster.stations[station-1].isRemoved
+}
+
+func (s *testStation) ListStations() []fleet.StationID { return s.reconciler.config.Neighbors }
 
 func (s *testStation) countEvents(id decision.ID, eventType decision.EventType) (count int) {
 	for _, event := range s.events {
@@ -330,8 +456,7 @@ func getErrorCode(err error) decision.ErrorCode {
 
 // formatAnswer calls Get and returns "status/group/execution", or the error code.
 func (s *testStation) formatAnswer(id decision.ID) string {
-	view, err := s.reconciler.Get(s.cluster.getNow(), id)
-	s.advance()
+	view, err := s.getView(id)
 	if err != nil {
 		return string(getErrorCode(err))
 	}
@@ -353,9 +478,14 @@ func (s *testStation) assertEventCount(id decision.ID, eventType decision.EventT
 }
 
 // assertIdle checks that no station holds state or has a timer once client lookups have expired.
+// Until then only open alarms may remain, and those cause no traffic.
 func (c *testCluster) assertIdle() {
 	c.t.Helper()
 	c.runFor(2 * clientLookupTimeout)
+	sentCount := len(c.sent)
+	if c.runFor(alarmLifetime); len(c.sent) != sentCount {
+		c.t.Errorf("%d messages after the work had ended", len(c.sent)-sentCount)
+	}
 	for _, s := range c.stations {
 		r := s.reconciler
 		if len(r.entries)+len(r.lookups)+len(r.peers)+r.timers.Len() != 0 || r.CountUnresolved() != 0 || r.confirmedLookupCount != 0 {

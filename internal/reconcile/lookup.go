@@ -7,55 +7,58 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-)
-
-const (
-	// Clients and peers have separate limits, so that neither can exclude the other.
-	maxClientLookups = 256
-	maxPeerLookups   = 1024
-	// clientLookupTimeout is the lifetime of a lookup, and of its result, after the last Get.
-	clientLookupTimeout = time.Minute
-	// widenDelay is the time that the first source has to answer before the neighbors are asked too.
-	widenDelay       = 2 * time.Second
-	maxLookupSources = 16
-	// maxNeighbors is the number of neighbors that a lookup or a catch-up uses.
-	maxNeighbors = 8
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // lookup fetches the spec of a decision that this station has no record of. It ends as an entry.
+//
+// Only the spec names the members. If the initiator cannot supply it, the lookup asks the other
+// stations, nearest first.
 type lookup struct {
-	id      decision.ID
-	sources []lookupSource
+	id decision.ID
+	// sources have not yet denied having a record.
+	sources []fleet.StationID
 	// isConfirmed means that a peer has a record that includes this station.
 	isConfirmed bool
 	// isForeign means that the decision does not exist or does not include this station.
 	isForeign bool
-	isWidened bool
+	// isWidened means that the search has gone beyond the first source. It has covered searchedCount
+	// stations, and goes beyond the neighbors only if isFleetWide.
+	isWidened, isFleetWide bool
+	searchedCount          int
+	hasDenial              bool
 
 	timer clock.Timer
 	// silentSince is the start, or the time from which the last itemLater promised an answer.
-	silentSince                 time.Duration
-	askAt, askedSince, expireAt time.Duration
+	silentSince                            time.Duration
+	widenedAt, askAt, askedSince, expireAt time.Duration
 }
 
-type lookupSource struct {
-	station     fleet.StationID
-	hasNoRecord bool
+func (r *Reconciler) getSearchOrder(l *lookup) []fleet.StationID {
+	if !l.isFleetWide {
+		return r.getNeighbors()
+	}
+	if r.stations == nil {
+		r.stations = r.host.ListStations()
+	}
+	return r.stations
 }
 
-func (l *lookup) findSource(station fleet.StationID) int {
-	return slices.IndexFunc(l.sources, func(source lookupSource) bool { return source.station == station })
+func (r *Reconciler) getNeighbors() []fleet.StationID {
+	return r.config.Neighbors[:min(len(r.config.Neighbors), maxNeighbors)]
 }
 
-func (l *lookup) hasCandidates() bool {
-	return slices.ContainsFunc(l.sources, func(source lookupSource) bool { return !source.hasNoRecord })
+// isSearched reports whether every station of the search has been asked, and isExhausted whether all have denied.
+func (r *Reconciler) isSearched(l *lookup) bool {
+	return l.isWidened && l.searchedCount >= len(r.getSearchOrder(l))
 }
 
-func (l *lookup) isExhausted() bool { return l.isWidened && !l.hasCandidates() }
+func (r *Reconciler) isExhausted(l *lookup) bool { return r.isSearched(l) && len(l.sources) == 0 }
 
-func (r *Reconciler) addSource(l *lookup, station fleet.StationID) {
-	if station != r.config.Self && station != 0 && l.findSource(station) < 0 && len(l.sources) < maxLookupSources {
-		l.sources = append(l.sources, lookupSource{station: station})
+func (r *Reconciler) addSource(now clock.Now, l *lookup, station fleet.StationID) {
+	if station != r.config.Self && r.host.HasStation(station) && !slices.Contains(l.sources, station) && len(l.sources) < maxLookupSources {
+		l.sources = append(l.sources, station)
+		r.queueRequest(now, station, l.id)
 	}
 }
 
@@ -75,13 +78,21 @@ func (r *Reconciler) startClientLookup(now clock.Now, id decision.ID) *lookup {
 			return nil
 		}
 		l = r.newLookup(now, id)
-		r.addSource(l, id.Initiator())
+		r.addSource(now, l, id.Initiator())
+	}
+	if !l.isFleetWide && (id.Initiator() == r.config.Self || r.predatesLoss(id)) {
+		r.searchFleet(now, l)
 	}
 	l.expireAt = max(l.expireAt, now.Mono+clientLookupTimeout)
 	return l
 }
 
-// addLookupSource notes that source has a record of id that includes this station. It returns false
+func (r *Reconciler) searchFleet(now clock.Now, l *lookup) {
+	l.isFleetWide, l.searchedCount = true, 0
+	r.timers.Set(&l.timer, now.Mono)
+}
+
+// addLookupSource records that source has a record of id that includes this station. It returns false
 // if peers already have maxPeerLookups.
 func (r *Reconciler) addLookupSource(now clock.Now, id decision.ID, source fleet.StationID) bool {
 	l := r.lookups[id]
@@ -97,11 +108,20 @@ func (r *Reconciler) addLookupSource(now clock.Now, id decision.ID, source fleet
 		r.confirmedLookupCount++
 	}
 	l.expireAt = now.Mono + exchangeTimeout
-	r.addSource(l, source)
-	if index := l.findSource(source); index >= 0 {
-		l.sources[index].hasNoRecord = false
+	// Every member may ask, and a few of them suffice.
+	if r.countResponsiveSources(l) < targetCount {
+		r.addSource(now, l, source)
 	}
 	return true
+}
+
+func (r *Reconciler) countResponsiveSources(l *lookup) (count int) {
+	for _, station := range l.sources {
+		if p := r.peers[station]; p == nil || p.unansweredCount <= probeAfterCount {
+			count++
+		}
+	}
+	return count
 }
 
 func (r *Reconciler) removeLookup(l *lookup) {
@@ -110,9 +130,14 @@ func (r *Reconciler) removeLookup(l *lookup) {
 	if l.isConfirmed {
 		r.confirmedLookupCount--
 	}
-	for _, source := range l.sources {
-		r.cancelRequest(source.station, l.id)
+	r.dropSources(l)
+}
+
+func (r *Reconciler) dropSources(l *lookup) {
+	for _, station := range l.sources {
+		r.cancelRequest(station, l.id)
 	}
+	l.sources = nil
 }
 
 func (r *Reconciler) advanceLookup(now clock.Now, l *lookup) {
@@ -120,80 +145,103 @@ func (r *Reconciler) advanceLookup(now clock.Now, l *lookup) {
 		r.removeLookup(l)
 		return
 	}
-	if !l.isWidened && !l.isForeign && (!l.hasCandidates() || now.Mono >= l.silentSince+widenDelay) {
-		l.isWidened, l.askAt = true, now.Mono
-		r.addSource(l, l.id.Initiator())
-		for _, neighbor := range r.getNeighbors() {
-			r.addSource(l, neighbor)
-		}
+	searchAt := clock.Never
+	if !l.isForeign {
+		searchAt = r.extendSearch(now, l)
 	}
-	if l.isForeign || l.isExhausted() {
+	if l.isForeign || r.isExhausted(l) {
 		l.expireAt = min(l.expireAt, now.Mono+clientLookupTimeout)
 	}
 	if now.Mono >= l.askAt {
-		for _, source := range l.sources {
-			if !source.hasNoRecord && !l.isForeign {
-				r.queueRequest(now, source.station, l.id)
-			}
+		for _, station := range l.sources {
+			r.queueRequest(now, station, l.id)
 		}
-		l.askAt = now.Mono + r.getRetryDelay(now.Mono-l.askedSince, maxAskDelay)
+		l.askAt = now.Mono + r.getRetryDelay(now.Mono-l.askedSince, maxRoundDelay)
 	}
-	r.timers.Set(&l.timer, findNextTime(now, l.askAt, l.expireAt, l.silentSince+widenDelay))
+	r.timers.Set(&l.timer, findNextTime(now, l.askAt, l.expireAt, searchAt))
 }
 
-func (r *Reconciler) getNeighbors() []fleet.StationID {
-	return r.config.Neighbors[:min(len(r.config.Neighbors), maxNeighbors)]
+// extendSearch keeps maxNeighbors stations under way, and returns when to call it again. Silent
+// stations stay sources, and do not hold the search up.
+func (r *Reconciler) extendSearch(now clock.Now, l *lookup) time.Duration {
+	isWaiting := len(l.sources) > 0 && now.Mono < l.silentSince+widenDelay
+	if isWaiting && (!l.isWidened || l.silentSince > l.widenedAt) {
+		return l.silentSince + widenDelay
+	}
+	if !l.isWidened {
+		l.isWidened, l.widenedAt = true, now.Mono
+		if l.isConfirmed {
+			r.addSource(now, l, l.id.Initiator())
+		}
+	}
+	order := r.getSearchOrder(l)
+	for l.searchedCount < len(order) && len(l.sources) < maxLookupSources && r.countResponsiveSources(l) < maxNeighbors {
+		if station := order[l.searchedCount]; station != l.id.Initiator() {
+			r.addSource(now, l, station)
+		}
+		l.searchedCount, l.expireAt = l.searchedCount+1, max(l.expireAt, now.Mono+clientLookupTimeout)
+	}
+	if r.isSearched(l) {
+		return clock.Never
+	}
+	return now.Mono + minRetryDelay
 }
 
 func (r *Reconciler) receiveLookupAnswer(now clock.Now, l *lookup, from fleet.StationID, answer *item) {
-	index := l.findSource(from)
+	index := slices.Index(l.sources, from)
 	if index < 0 {
 		return
 	}
-	switch answer.kind {
-	case itemState:
-		if answer.state.spec != nil {
-			r.adoptSpec(now, l, from, &answer.state)
+	isFromInitiator := from == l.id.Initiator() && !l.isConfirmed
+	switch {
+	case answer.kind == itemState:
+		if spec := answer.state.spec; spec != nil && r.adoptSpec(now, from, spec, answer.state.threshold) && !l.isConfirmed {
+			// The catch-up missed this decision, so its members may hold more that it missed.
+			r.addListSource(now, from)
 		}
 		return
-	case itemLater:
+	case answer.kind == itemLater:
 		l.silentSince = now.Mono + answer.retryAfter
 		if answer.retryAfter > 0 {
 			l.askAt, l.askedSince = l.silentSince+r.drawJitter(batchingDelay), l.silentSince
 		}
-	case itemNotMember:
-		l.isForeign = true
-	case itemNoRecord:
+	case answer.kind == itemNotMember, answer.kind == itemNoRecord && isFromInitiator:
 		// The initiator saves a decision before it proposes it.
-		l.isForeign = l.isForeign || from == l.id.Initiator() && !l.isConfirmed
-		l.sources[index].hasNoRecord = true
-	case itemForgotten:
-		l.sources[index].hasNoRecord = true
+		l.isForeign = true
+		r.dropSources(l)
+	default:
+		l.sources, l.hasDenial = slices.Delete(l.sources, index, index+1), true
+		if isFromInitiator && !l.isFleetWide {
+			r.searchFleet(now, l)
+		}
 	}
 	r.timers.Set(&l.timer, now.Mono)
 }
 
-// adoptSpec replaces l with an entry that has no vote, level or outcome.
-func (r *Reconciler) adoptSpec(now clock.Now, l *lookup, from fleet.StationID, state *memberState) {
-	_, includesSelf := state.spec.FindMember(r.config.Self)
-	_, includesSender := state.spec.FindMember(from)
-	if !includesSelf || !includesSender {
-		return
+// adoptSpec adds an entry that has no vote, level or outcome, and reports whether it did. A zero
+// threshold is fetched later.
+func (r *Reconciler) adoptSpec(now clock.Now, from fleet.StationID, spec *decision.Spec, threshold protocol.Level) bool {
+	id := spec.ID
+	if getMember(spec, r.config.Self) == 0 || getMember(spec, from) == 0 {
+		return false
 	}
 	// The engine may have joined the decision since the lookup started.
-	_, found, err := r.config.Archive.FindRecord(l.id)
+	existing, err := r.findEntry(now, id)
 	if err != nil {
-		return
+		return false
 	}
-	if found || r.host.IsLive(l.id) {
-		r.removeLookup(l)
-		return
+	if existing != nil || r.host.IsLive(id) {
+		if l := r.lookups[id]; l != nil {
+			r.removeLookup(l)
+		}
+		return false
 	}
-	e := r.newEntry(now, decision.Record{Spec: *state.spec, Threshold: state.threshold})
-	if now.Mono < e.dueAt && !r.predatesStart(l.id) {
+	e := r.newEntry(now, decision.Record{Spec: *spec, Threshold: threshold})
+	if now.Mono < e.dueAt && !r.predatesStart(id) {
 		// By this station's clock the engine can still join it.
-		return
+		return false
 	}
-	e.saved, e.isDirty = nil, true
-	r.retainEntry(now, e)
+	e.saved, e.shown, e.isDirty, e.isConfirmable = nil, nil, true, spec.CommitAt != 0
+	r.hasEarlierDisk = r.hasEarlierDisk || r.predatesLoss(id)
+	return r.retainEntry(now, e)
 }

@@ -3,15 +3,17 @@ package reconcile
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-// A message is a messageKind byte, then either items or one listing, up to its end.
+// A message is a messageKind byte, then items, one listing or one keyMessage, up to its end.
 type messageKind uint8
 
 const (
@@ -19,12 +21,23 @@ const (
 	messageAnswers
 	messageListRequest
 	messageListPage
+	messageKeyRequest
+	messageKeyAnswer
 )
 
 type message struct {
 	kind  messageKind
 	items []item
 	list  listing
+	key   keyMessage
+	// from is implied by the session.
+	from fleet.StationID
+}
+
+// keyMessage asks for the decision that holds an idempotency key, or answers with its spec or with none.
+type keyMessage struct {
+	tag  decision.KeyTag
+	spec *decision.Spec
 }
 
 // itemKind says what the sender holds of a decision.
@@ -48,8 +61,8 @@ const (
 type item struct {
 	id   decision.ID
 	kind itemKind
-	// needsSpec asks for the spec and the threshold.
-	needsSpec bool
+	// needsSpec asks for the spec and the threshold, and needsTimes for the times in the report.
+	needsSpec, needsTimes bool
 	// retryAfter is set for itemLater.
 	retryAfter time.Duration
 	// state is set for itemState.
@@ -61,8 +74,10 @@ type memberState struct {
 	report decision.MemberReport
 	// isFinal means that report.Outcome will not change; isLost that the record predates a disk loss.
 	isFinal, isLost bool
-	// echo is the sender's saved copy of the receiver's report. It acknowledges that report, and
-	// restores it after a disk loss.
+	// isConfirmable means that the record has a Confirmation; hasTimes that report includes its times.
+	isConfirmable, hasTimes bool
+	tally                   tally
+	// echo is the sender's saved copy of the receiver's report. It restores that report after a disk loss.
 	echo      *decision.MemberReport
 	spec      *decision.Spec
 	threshold protocol.Level
@@ -74,24 +89,31 @@ type listing struct {
 	from decision.ID
 	// createdUntil is set in a request.
 	createdUntil time.Time
-	// next is the cursor of the next page, or zero on the last one.
-	next decision.ID
-	ids  []decision.ID
+	idPage
+	// hasEarlierDisk, in a page, means that the requester has probably had a disk before.
+	hasEarlierDisk bool
 }
 
 // The first byte of an item holds its itemKind and these flags.
 const (
-	itemKindMask  = 1<<3 - 1
-	flagNeedsSpec = 1 << 3
-	flagFinal     = 1 << 4
-	flagLost      = 1 << 5
-	flagEcho      = 1 << 6
-	flagSpec      = 1 << 7
+	itemKindMask   byte = 1<<3 - 1
+	flagNeedsSpec  byte = 1 << 3
+	flagNeedsTimes byte = 1 << 4
+)
+
+// The first byte of a memberState holds these flags.
+const (
+	flagFinal byte = 1 << iota
+	flagLost
+	flagConfirmable
+	flagTimes
+	flagEcho
+	flagSpec
 )
 
 const (
 	idBytes       = len(decision.ID{})
-	maxListedIDs  = (MaxMessageBytes-1)/idBytes - 2
+	maxListedIDs  = (batchBytes-2)/idBytes - 2
 	maxUnixMillis = 1<<48 - 1
 )
 
@@ -100,12 +122,13 @@ var (
 	voteCodes      = []protocol.Vote{protocol.VoteNone, protocol.VoteYes, protocol.VoteNo}
 	outcomeCodes   = []protocol.Outcome{protocol.OutcomeNone, protocol.OutcomeGo, protocol.OutcomeNoGo, protocol.OutcomeAbstained}
 	groupCodes     = []protocol.Group{protocol.GroupNone, protocol.GroupAllGo, protocol.GroupAllNoGo, protocol.GroupUncertain, protocol.GroupSplit}
+	resultCodes    = []decision.Result{decision.ResultNone, decision.ResultSwitched, decision.ResultFailed}
 	executionCodes = []decision.Execution{decision.ExecutionNone, decision.ExecutionExecuted, decision.ExecutionMissed, decision.ExecutionUnknown}
 )
 
 var errMessageTooLong = errors.New("message exceeds MaxMessageBytes")
 
-func encodeFlag(isSet bool, flag byte) byte {
+func encodeFlag[T ~uint8 | ~uint64 | ~int](isSet bool, flag T) T {
 	if isSet {
 		return flag
 	}
@@ -113,17 +136,28 @@ func encodeFlag(isSet bool, flag byte) byte {
 }
 
 func appendItem(out []byte, it *item) []byte {
-	state := &it.state
-	out = append(out, byte(it.kind)|encodeFlag(it.needsSpec, flagNeedsSpec)|encodeFlag(state.isFinal, flagFinal)|
-		encodeFlag(state.isLost, flagLost)|encodeFlag(state.echo != nil, flagEcho)|encodeFlag(state.spec != nil, flagSpec))
+	out = append(out, byte(it.kind)|encodeFlag(it.needsSpec, flagNeedsSpec)|encodeFlag(it.needsTimes, flagNeedsTimes))
 	out = append(out, it.id[:]...)
-	if it.kind == itemLater {
+	switch it.kind {
+	case itemLater:
 		return binary.AppendUvarint(out, uint64(it.retryAfter.Milliseconds()))
-	}
-	if it.kind != itemState {
+	case itemState:
+		return appendState(out, &it.state)
+	default:
 		return out
 	}
+}
+
+func appendState(out []byte, state *memberState) []byte {
+	out = append(out, encodeFlag(state.isFinal, flagFinal)|encodeFlag(state.isLost, flagLost)|encodeFlag(state.isConfirmable, flagConfirmable)|
+		encodeFlag(state.hasTimes, flagTimes)|encodeFlag(state.echo != nil, flagEcho)|encodeFlag(state.spec != nil, flagSpec))
 	out = appendReport(out, &state.report)
+	for _, set := range state.tally.listSets() {
+		out = binary.AppendUvarint(out, uint64(*set))
+	}
+	if state.hasTimes {
+		out = appendTime(appendTime(out, state.report.VotedAt), state.report.ResultAt)
+	}
 	if state.echo != nil {
 		out = appendReport(out, state.echo)
 	}
@@ -133,9 +167,13 @@ func appendItem(out []byte, it *item) []byte {
 	return out
 }
 
+func appendTime(out []byte, at time.Time) []byte {
+	return binary.AppendUvarint(out, uint64(min(max(at.UnixMilli(), 0), maxUnixMillis)))
+}
+
 func appendReport(out []byte, report *decision.MemberReport) []byte {
 	out = append(out, encodeValue(voteCodes, report.Vote), encodeValue(outcomeCodes, report.Outcome),
-		encodeValue(groupCodes, report.Group), encodeValue(executionCodes, report.Execution))
+		encodeValue(groupCodes, report.Group), encodeValue(executionCodes, report.Execution), encodeValue(resultCodes, report.Result))
 	return binary.AppendUvarint(out, uint64(report.Level))
 }
 
@@ -146,15 +184,23 @@ func encodeValue[T comparable](codes []T, value T) byte {
 
 func encodeListRequest(list listing) []byte {
 	out := append([]byte{byte(messageListRequest)}, list.from[:]...)
-	return binary.AppendUvarint(out, uint64(max(list.createdUntil.UnixMilli(), 0)))
+	return appendTime(out, list.createdUntil)
 }
 
 func encodeListPage(list listing) []byte {
-	out := slices.Concat([]byte{byte(messageListPage)}, list.from[:], list.next[:])
+	out := slices.Concat([]byte{byte(messageListPage), encodeFlag(list.hasEarlierDisk, byte(1))}, list.from[:], list.next[:])
 	for _, id := range list.ids {
 		out = append(out, id[:]...)
 	}
 	return out
+}
+
+func encodeKeyMessage(kind messageKind, key keyMessage) []byte {
+	if key.spec != nil {
+		return key.spec.AppendBody(append([]byte{byte(kind)}, key.spec.ID[:]...))
+	}
+	id := key.tag.ToID()
+	return append([]byte{byte(kind)}, id[:]...)
 }
 
 func decodeMessage(encoded []byte) (message, error) {
@@ -170,11 +216,18 @@ func decodeMessage(encoded []byte) (message, error) {
 		}
 	case messageListRequest:
 		decoded.list.from = readID(&reader)
-		decoded.list.createdUntil = time.UnixMilli(int64(reader.ReadUvarint(maxUnixMillis)))
+		decoded.list.createdUntil = readTime(&reader)
 	case messageListPage:
+		decoded.list.hasEarlierDisk = reader.ReadUvarint(1) == 1
 		decoded.list.from, decoded.list.next = readID(&reader), readID(&reader)
 		for reader.Len() > 0 {
 			decoded.list.ids = append(decoded.list.ids, readID(&reader))
+		}
+	case messageKeyRequest, messageKeyAnswer:
+		id := readID(&reader)
+		decoded.key.tag = id.GetKeyTag()
+		if decoded.kind == messageKeyAnswer && reader.Len() > 0 {
+			decoded.key.spec = new(decision.ReadSpec(&reader, id))
 		}
 	default:
 		reader.Fail(codec.ErrOutOfRange)
@@ -189,17 +242,10 @@ func readID(reader *codec.Reader) decision.ID { return decision.ID(reader.ReadFi
 
 func readItem(reader *codec.Reader) item {
 	header := reader.ReadUint8()
-	it := item{id: readID(reader), kind: itemKind(header & itemKindMask), needsSpec: header&flagNeedsSpec != 0}
+	it := item{id: readID(reader), kind: itemKind(header & itemKindMask), needsSpec: header&flagNeedsSpec != 0, needsTimes: header&flagNeedsTimes != 0}
 	switch it.kind {
 	case itemState:
-		it.state = memberState{report: readReport(reader), isFinal: header&flagFinal != 0, isLost: header&flagLost != 0}
-		if header&flagEcho != 0 {
-			it.state.echo = new(readReport(reader))
-		}
-		if header&flagSpec != 0 {
-			it.state.spec = new(decision.ReadSpec(reader, it.id))
-			it.state.threshold = protocol.Level(reader.ReadUvarint(uint64(it.state.spec.Rounds)))
-		}
+		it.state = readState(reader, it.id)
 	case itemLater:
 		it.retryAfter = time.Duration(reader.ReadUvarint(uint64(decision.MaxDeadline.Milliseconds()))) * time.Millisecond
 	case itemNotMember, itemNoRecord, itemForgotten:
@@ -209,9 +255,39 @@ func readItem(reader *codec.Reader) item {
 	return it
 }
 
+func readState(reader *codec.Reader, id decision.ID) memberState {
+	flags := reader.ReadUint8()
+	state := memberState{
+		report: readReport(reader), isFinal: flags&flagFinal != 0, isLost: flags&flagLost != 0,
+		isConfirmable: flags&flagConfirmable != 0, hasTimes: flags&flagTimes != 0,
+	}
+	for _, set := range state.tally.listSets() {
+		*set = protocol.MemberSet(reader.ReadUvarint(math.MaxUint64))
+	}
+	if state.hasTimes {
+		state.report.VotedAt, state.report.ResultAt = readTime(reader), readTime(reader)
+	}
+	if flags&flagEcho != 0 {
+		state.echo = new(readReport(reader))
+	}
+	if flags&flagSpec != 0 {
+		state.spec = new(decision.ReadSpec(reader, id))
+		state.threshold = protocol.Level(reader.ReadUvarint(uint64(state.spec.Rounds)))
+	}
+	return state
+}
+
+func readTime(reader *codec.Reader) time.Time {
+	if millis := reader.ReadUvarint(maxUnixMillis); millis != 0 {
+		return time.UnixMilli(int64(millis)).UTC()
+	}
+	return time.Time{}
+}
+
 func readReport(reader *codec.Reader) (report decision.MemberReport) {
 	report.Vote, report.Outcome = readValue(reader, voteCodes), readValue(reader, outcomeCodes)
 	report.Group, report.Execution = readValue(reader, groupCodes), readValue(reader, executionCodes)
+	report.Result = readValue(reader, resultCodes)
 	report.Level = protocol.Level(reader.ReadUvarint(protocol.MaxRounds + 1))
 	return report
 }

@@ -16,6 +16,8 @@ func encodeMessage(m message) []byte {
 	switch m.kind {
 	case messageListRequest:
 		return encodeListRequest(m.list)
+	case messageKeyRequest, messageKeyAnswer:
+		return encodeKeyMessage(m.kind, m.key)
 	case messageListPage:
 		return encodeListPage(m.list)
 	}
@@ -38,14 +40,21 @@ func buildSampleMessages(id decision.ID) []message {
 	}
 	report := decision.MemberReport{
 		Durable: protocol.Durable{Vote: protocol.VoteYes, Level: protocol.MaxRounds + 1, Outcome: protocol.OutcomeGo},
-		Group:   protocol.GroupSplit, Execution: decision.ExecutionMissed,
+		Group:   protocol.GroupSplit, Execution: decision.ExecutionMissed, Result: decision.ResultFailed,
+	}
+	fullest := memberState{report: report, isFinal: true, isConfirmable: true, hasTimes: true, echo: &report, spec: &spec, threshold: protocol.MaxRounds}
+	fullest.report.VotedAt, fullest.report.ResultAt = testEpoch, testEpoch.Add(time.Minute)
+	for index, set := range fullest.tally.listSets() {
+		*set = ^protocol.OnlyMember(index)
 	}
 	return []message{
 		{kind: messageRequests, items: []item{{id: id, kind: itemForgotten, needsSpec: true}, {id: id, state: memberState{report: report, isLost: true}}}},
 		{kind: messageAnswers, items: []item{{id: id, kind: itemLater, retryAfter: time.Hour}, {id: id, kind: itemNotMember}}},
-		{kind: messageAnswers, items: []item{{id: id, state: memberState{report: report, isFinal: true, echo: &report, spec: &spec, threshold: protocol.MaxRounds}}}},
-		{kind: messageListRequest, list: listing{from: id, createdUntil: time.UnixMilli(testEpoch.UnixMilli())}},
-		{kind: messageListPage, list: listing{from: id, next: id, ids: slices.Repeat([]decision.ID{id}, maxListedIDs)}},
+		{kind: messageAnswers, items: []item{{id: id, needsTimes: true, state: fullest}}},
+		{kind: messageListRequest, list: listing{from: id, createdUntil: testEpoch}},
+		{kind: messageListPage, list: listing{from: id, idPage: idPage{next: id, ids: slices.Repeat([]decision.ID{id}, maxListedIDs)}, hasEarlierDisk: true}},
+		{kind: messageKeyRequest, key: keyMessage{tag: id.GetKeyTag()}},
+		{kind: messageKeyAnswer, key: keyMessage{tag: id.GetKeyTag(), spec: &spec}},
 	}
 }
 

@@ -1,34 +1,26 @@
 package reconcile
 
 import (
-	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-// receiverLog is a Host that records the receiver of each message.
-type receiverLog []fleet.StationID
-
-func (l *receiverLog) Send(peer fleet.StationID, _ []byte) { *l = append(*l, peer) }
-func (l *receiverLog) Emit(decision.Event)                 {}
-func (l *receiverLog) IsLive(decision.ID) bool             { return false }
-
 func TestCatchUpMovesToNewNeighbors(t *testing.T) {
-	now := clock.Now{Wall: time.Unix(1<<30, 0)}
-	var receivers receiverLog
-	r := New(now, Config{
-		Self: 1, Recovered: decision.Recovered{DiskLost: true}, JoinAfter: now.Wall,
-		Neighbors: []fleet.StationID{2, 3}, Random: rand.New(rand.NewPCG(1, 1)),
-	}, &receivers)
-	r.Advance(now)
-	r.SetNeighbors(now, []fleet.StationID{4})
-	r.Advance(now)
-	if expected := []fleet.StationID{2, 3, 4}; !slices.Equal(receivers, expected) {
-		t.Errorf("requests went to %v, expected %v", receivers, expected)
+	c := newTestCluster(t, 4, 1)
+	s := c.stations[0]
+	s.isDark = true
+	s.startOnLostDisk()
+	s.reconciler.SetNeighbors(c.getNow(), []fleet.StationID{4})
+	s.advance()
+	c.runFor(time.Second)
+	for index, sent := range c.sent {
+		if expected := fleet.StationID(min(index+2, 4)); sent.to != expected {
+			t.Errorf("request %d went to station %d, expected %d", index, sent.to, expected)
+		}
+	}
+	if len(c.sent) < 3 {
+		t.Errorf("%d requests, expected one to each old neighbor and one to the new", len(c.sent))
 	}
 }

@@ -9,16 +9,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-const (
-	// specAnswerBytes is charged for a request that asks for a spec, so that answers are paced too.
-	specAnswerBytes = 100
-	// batchingDelay is the upper limit of the random delay that gathers requests into one message.
-	batchingDelay = 60 * time.Millisecond
-	// A peer that leaves probeAfterCount messages in a row unanswered gets one request at a time.
-	probeAfterCount = 2
-	maxProbeDelay   = 30 * time.Second
-)
-
 // peer holds the unanswered requests to one station. At most one message to it is outstanding.
 type peer struct {
 	station fleet.StationID
@@ -31,8 +21,8 @@ type peer struct {
 	silentSince     time.Duration
 }
 
-// NotePeerHeard ends the backoff for a peer. The engine may call it for any authenticated datagram.
-func (r *Reconciler) NotePeerHeard(now clock.Now, station fleet.StationID) {
+// ResetBackoff retries a silent peer soon. The engine may call it for any authenticated datagram.
+func (r *Reconciler) ResetBackoff(now clock.Now, station fleet.StationID) {
 	if p := r.peers[station]; p != nil && p.unansweredCount > probeAfterCount {
 		// The next message is still a probe, because the path may work in one direction only.
 		p.unansweredCount, p.silentSince = probeAfterCount, now.Mono
@@ -69,9 +59,9 @@ func (r *Reconciler) continueRequests(now clock.Now, station fleet.StationID) {
 }
 
 func (r *Reconciler) sendRequests(now clock.Now, p *peer) {
-	if budgetAt := r.requestBudget.getAvailableAt(); budgetAt > now.Mono && p.requests.Len() > 0 {
+	if delay := r.requestBudget.getDelay(now); delay > 0 && p.requests.Len() > 0 {
 		// The jitter grows with the number of competing peers, so that few of them wake without budget.
-		r.timers.Set(&p.timer, budgetAt+r.drawJitter(batchingDelay+time.Duration(len(r.peers))*5*time.Millisecond))
+		r.timers.Set(&p.timer, now.Mono+delay+r.drawJitter(batchingDelay+time.Duration(len(r.peers))*5*time.Millisecond))
 		return
 	}
 	out, cost := []byte{byte(messageRequests)}, 1
@@ -85,10 +75,10 @@ func (r *Reconciler) sendRequests(now clock.Now, p *peer) {
 		}
 		encoded := appendItem(nil, &request)
 		requestCost := len(encoded)
-		if request.needsSpec {
+		if l := r.lookups[id]; request.needsSpec && (l == nil || !l.isWidened) {
 			requestCost += specAnswerBytes
 		}
-		if cost+requestCost > MaxMessageBytes {
+		if len(out) > 1 && cost+requestCost > batchBytes {
 			break
 		}
 		out, cost = append(out, encoded...), cost+requestCost

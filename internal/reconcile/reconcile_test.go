@@ -84,7 +84,10 @@ func TestMissedAlarmReachesEveryMemberAcrossRestarts(t *testing.T) {
 		s.release(record)
 	}
 	c.runFor(20 * time.Second)
-	full.assertEventCount(spec.ID, decision.EventMissed, 0)
+	full.assertEventCount(spec.ID, decision.EventMissed, 1)
+	if record := full.disk.records[spec.ID]; record.Missed != 0 {
+		t.Fatalf("the full disk has saved %+v", record)
+	}
 	missing.start()
 	dark.isDark, full.syncError = false, nil
 	full.start()
@@ -182,7 +185,7 @@ func TestLostOutcomeIsNeverReportedAsUnsaved(t *testing.T) {
 	s.assertEventCount(id, decision.EventUnsaved, 0)
 	s.syncError = nil
 	c.runFor(time.Second)
-	s.assertAnswer(id, "go/all_go/missed")
+	s.assertAnswer(id, "go/all_go/unknown")
 }
 
 func TestLowLevelOnAnotherLostDiskProvesNothing(t *testing.T) {
@@ -243,7 +246,7 @@ func TestPeerExposesUndetectedRollback(t *testing.T) {
 			clear(c.stations[0].live)
 			clear(c.stations[2].live)
 			c.assertIdle()
-			s.assertAnswer(id, "go/all_go/missed")
+			s.assertAnswer(id, "go/all_go/unknown")
 			if !s.reconciler.IsSuspect(&older) || s.disk.lostBefore.IsZero() {
 				t.Errorf("IsSuspect = %v and LostBefore = %v after the evidence", s.reconciler.IsSuspect(&older), s.disk.lostBefore)
 			}
@@ -328,12 +331,12 @@ func TestNothingDependsOnThresholdBeforeDeadline(t *testing.T) {
 			c.runFor(time.Second)
 			for _, s := range c.stations[1:] {
 				result.answers = append(result.answers, s.formatAnswer(id))
-				if inspection, _ := s.reconciler.Inspect(c.getNow(), id); inspection.Threshold != 0 || s.writeCount != 0 || len(s.events) != 0 {
+				if inspection, _ := s.inspect(id); inspection.Threshold != 0 || s.writeCount != 0 || len(s.events) != 0 {
 					t.Errorf("station %d before the deadline: threshold %d, %d writes, %d events", s.id, inspection.Threshold, s.writeCount, len(s.events))
 				}
 			}
 		}
-		c.runFor(time.Second + testClockError - time.Millisecond)
+		c.runFor(record.Spec.ExecuteAt().Sub(c.getNow().Wall) + testClockError - time.Millisecond)
 		result.sent = c.sent
 		return result
 	}
@@ -364,13 +367,13 @@ func TestInspectCollectsReports(t *testing.T) {
 	c := newTestCluster(t, 5, 1)
 	c.loss = 0.2
 	s, id := c.stations[2], c.decide(k+1, k+1, k+1, k+1, k)
-	if _, err := s.reconciler.Inspect(c.getNow(), id); getErrorCode(err) != decision.CodeTooEarly {
+	if _, err := s.inspect(id); getErrorCode(err) != decision.CodeTooEarly {
 		t.Errorf("Inspect within max_clock_error of the deadline: error = %v, expected too_early", err)
 	}
 	var inspection decision.Inspection
 	for range 10 {
 		c.runFor(time.Second)
-		inspection, _ = s.reconciler.Inspect(c.getNow(), id)
+		inspection, _ = s.inspect(id)
 		s.advance()
 	}
 	var levels []protocol.Level
@@ -497,14 +500,19 @@ func TestLookupsAreBounded(t *testing.T) {
 	s, sender := c.stations[0], c.stations[1]
 	s.isDark = true
 	s.start()
-	for range 2 * maxPeerLookups {
-		request := item{id: c.newSpec(sender).ID}
-		s.reconciler.Receive(c.getNow(), sender.id, appendItem([]byte{byte(messageRequests)}, &request))
+	var ids []decision.ID
+	for range 2*maxPeerLookups + maxClientLookups + 1 {
+		ids = append(ids, c.newSpec(sender).ID)
 	}
-	for range maxClientLookups {
-		s.assertAnswer(c.newSpec(sender).ID, "recovering//")
+	for _, id := range ids[maxClientLookups+1:] {
+		s.reconciler.Receive(c.getNow(), sender.id, appendItem([]byte{byte(messageRequests)}, &item{id: id}))
+		s.advance()
+		c.runFor(time.Millisecond)
 	}
-	s.assertAnswer(c.newSpec(sender).ID, "busy")
+	for _, id := range ids[:maxClientLookups] {
+		s.assertAnswer(id, "recovering//")
+	}
+	s.assertAnswer(ids[maxClientLookups], "busy")
 	if count := len(s.reconciler.lookups); count != maxPeerLookups+maxClientLookups {
 		t.Errorf("%d lookups, expected %d", count, maxPeerLookups+maxClientLookups)
 	}

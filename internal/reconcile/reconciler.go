@@ -1,11 +1,13 @@
 // Package reconcile owns the decisions that are not live in the engine: it recovers outcomes after a
-// restart or a disk loss, compares outcomes in uncertain groups, and delivers the missed and split
-// alarms. docs/recovery.md states the rules.
+// restart or a disk loss, compares outcomes in uncertain groups, gathers late results and keeps
+// alarms open. docs/recovery.md states the rules.
 //
 // A Reconciler is a deterministic state machine and is not safe for concurrent use.
 package reconcile
 
 import (
+	"container/list"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // MaxMessageBytes is the length of the largest message passed to Host.Send.
@@ -25,17 +28,30 @@ type Host interface {
 	Emit(event decision.Event)
 	// IsLive reports whether the engine holds the decision in memory.
 	IsLive(id decision.ID) bool
+	// GetLiveRecord returns the record of a live decision past its deadline, unless it has an unsaved change.
+	GetLiveRecord(id decision.ID) (record decision.Record, isSaved bool)
+	// LearnLiveResults passes on the saved results that a member knows of a live decision.
+	LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet)
+	// RequestHandOver asks for a Track of a live decision as soon as its execution is settled.
+	RequestHandOver(id decision.ID)
+	// HasStation reports whether the fleet includes station.
+	HasStation(station fleet.StationID) bool
+	// ListStations returns the other stations that can be members, nearest first.
+	ListStations() []fleet.StationID
 }
 
 // Config is everything that a Reconciler starts from.
 type Config struct {
-	Self    fleet.StationID
+	Self fleet.StationID
+	// Archive, unless nil, is in memory and is read at once. Otherwise reads go through TakeRead.
 	Archive decision.Archive
 	// Recovered supplies DiskLost, LostBefore and WasDrained. Unfinished records arrive through Track.
 	Recovered decision.Recovered
 	// JoinAfter is the start time plus 2*MaxClockError. The engine joins only decisions created later.
 	JoinAfter                time.Time
 	MaxClockError, Retention time.Duration
+	// ConfirmTimeout is the time from the end of the execution window to the unconfirmed alarm.
+	ConfirmTimeout time.Duration
 	// IsStartProvisional means that JoinAfter comes from an unchecked clock, and ConfirmStart will follow.
 	IsStartProvisional bool
 	// Neighbors lists the stations most likely to share decisions with Self, nearest first.
@@ -51,16 +67,28 @@ type Reconciler struct {
 
 	// lostBefore is the creation time up to which this disk may lack writes. Zero means no loss.
 	lostBefore time.Time
-	catchUp    catchUp
+	// hasEarlierDisk means that something suggests that the loss was not just the station's first boot.
+	hasEarlierDisk, isFirstRecordChecked bool
+	catchUp                              catchUp
+	// peerLosses holds the time of the first disk loss that each peer has shown in its catch-up.
+	peerLosses map[fleet.StationID]time.Time
 
 	entries map[decision.ID]*entry
-	// unresolvedCount is the number of entries whose saved record is not finished.
-	unresolvedCount int
-	overflow        overflowScan
-	lookups         map[decision.ID]*lookup
+	// dormant holds the entries that only keep an alarm open, oldest first.
+	dormant  list.List
+	overflow overflowScan
+	recent   recentIndex
+	lookups  map[decision.ID]*lookup
 	// confirmedLookupCount is the number of lookups that a peer started.
 	confirmedLookupCount int
-	writes               writeQueue
+	// stations caches Host.ListStations.
+	stations  []fleet.StationID
+	inquiries map[decision.KeyTag]*inquiry
+
+	writes writeQueue
+	reads  readQueue
+	// heldMessages wait for a read.
+	heldMessages []message
 
 	peers                       map[fleet.StationID]*peer
 	requestBudget, answerBudget budget
@@ -69,16 +97,18 @@ type Reconciler struct {
 // New starts a Reconciler. It does not call host.
 func New(now clock.Now, config Config, host Host) *Reconciler {
 	r := &Reconciler{
-		config: config, host: host, lostBefore: config.Recovered.LostBefore,
-		entries: map[decision.ID]*entry{}, lookups: map[decision.ID]*lookup{}, peers: map[fleet.StationID]*peer{},
-		requestBudget: budget{bytesPerSecond: requestBytesPerSecond}, answerBudget: budget{bytesPerSecond: answerBytesPerSecond},
+		config: config, host: host, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
+		entries: map[decision.ID]*entry{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.KeyTag]*inquiry{},
+		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{},
+		requestBudget: newBudget(requestBytesPerSecond), answerBudget: newBudget(answerBytesPerSecond),
 	}
 	r.config.Recovered.Unfinished = nil
-	r.catchUp.timer.Fire = r.advanceCatchUp
-	r.overflow.timer.Fire = r.scanOverflow
+	r.catchUp.timer.Fire, r.overflow.timer.Fire = r.advanceCatchUp, r.scanOverflow
+	r.reads.stallTimer.Fire, r.reads.expiryTimer.Fire = r.declareReadStalled, r.expireResults
 	switch {
 	case config.Recovered.DiskLost:
 		r.declareDiskLost(now)
+		r.hasEarlierDisk = !config.Recovered.LostBefore.IsZero()
 	case now.Wall.Before(r.lostBefore.Add(catchUpTimeout)):
 		// The previous process may have stopped in the middle of its catch-up.
 		r.startCatchUp(now)
@@ -86,10 +116,15 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 	return r
 }
 
-// Advance runs the timers that are due and returns the time of the next one, or clock.Never.
-func (r *Reconciler) Advance(now clock.Now) (wakeAt time.Duration) {
-	return r.timers.FireDue(now)
+// Advance runs the timers that are due.
+func (r *Reconciler) Advance(now clock.Now) {
+	r.refreshRecent(now)
+	r.checkFirstRecord()
+	r.timers.FireDue(now)
 }
+
+// GetWakeTime returns the monotonic time of the next Advance, or clock.Never.
+func (r *Reconciler) GetWakeTime() time.Duration { return r.timers.GetNext() }
 
 // Receive takes one message from an authenticated peer. A malformed message changes nothing.
 func (r *Reconciler) Receive(now clock.Now, from fleet.StationID, encoded []byte) {
@@ -97,48 +132,84 @@ func (r *Reconciler) Receive(now clock.Now, from fleet.StationID, encoded []byte
 	if err != nil || from == r.config.Self {
 		return
 	}
-	r.NotePeerHeard(now, from)
-	switch received.kind {
-	case messageRequests:
-		r.answerRequests(now, from, received.items)
-	case messageAnswers:
-		r.receiveAnswers(now, from, received.items)
-	case messageListRequest:
-		r.answerListRequest(now, from, received.list)
-	case messageListPage:
-		r.receiveListPage(now, from, received.list)
+	received.from = from
+	r.ResetBackoff(now, from)
+	r.handleMessage(now, &received)
+}
+
+// handleMessage holds m back, with no effect so far, if it needs a read.
+func (r *Reconciler) handleMessage(now clock.Now, m *message) {
+	err := r.prefetchRecords(m)
+	switch {
+	case err != nil:
+	case m.kind == messageRequests:
+		r.answerRequests(now, m.from, m.items)
+	case m.kind == messageAnswers:
+		r.receiveAnswers(now, m.from, m.items)
+	case m.kind == messageListRequest:
+		err = r.answerListRequest(now, m.from, m.list)
+	case m.kind == messageListPage:
+		r.receiveListPage(now, m.from, m.list)
+	case m.kind == messageKeyRequest:
+		err = r.answerKeyRequest(now, m.from, m.key.tag)
+	case m.kind == messageKeyAnswer:
+		r.receiveKeyAnswer(now, m.from, m.key)
+	}
+	if errors.Is(err, decision.ErrPending) && len(r.heldMessages) < maxHeldMessages {
+		r.heldMessages = append(r.heldMessages, *m)
 	}
 }
 
-// CountUnresolved returns the number of decisions in memory that are being reconciled or recovered.
-func (r *Reconciler) CountUnresolved() int { return r.unresolvedCount }
+// prefetchRecords starts all the reads of records that m needs, and returns decision.ErrPending until they are done.
+func (r *Reconciler) prefetchRecords(m *message) (pending error) {
+	prefetchRecord := func(id decision.ID) {
+		if r.entries[id] != nil || r.config.Archive != nil {
+			return
+		}
+		if _, err := r.loadRecord(id); errors.Is(err, decision.ErrPending) {
+			pending = err
+		}
+	}
+	for i := range m.items {
+		if m.kind == messageRequests || m.items[i].state.spec != nil {
+			prefetchRecord(m.items[i].id)
+		}
+	}
+	for _, id := range m.list.ids {
+		prefetchRecord(id)
+	}
+	if m.key.spec != nil {
+		prefetchRecord(m.key.spec.ID)
+	}
+	return pending
+}
 
-// IsTracked reports whether the Reconciler holds the decision, possibly with a record not yet on disk.
-func (r *Reconciler) IsTracked(id decision.ID) bool { return r.entries[id] != nil }
-
-// SetNeighbors replaces Config.Neighbors. A catch-up that is still listing starts over with them.
+// SetNeighbors replaces Config.Neighbors after any change of the fleet. A catch-up that is still
+// listing starts over with them.
 func (r *Reconciler) SetNeighbors(now clock.Now, neighbors []fleet.StationID) {
+	r.stations = nil
 	if slices.Equal(neighbors, r.config.Neighbors) {
 		return
 	}
-	isListing := slices.ContainsFunc(r.catchUp.cursors, func(cursor listCursor) bool { return !cursor.isDone })
-	r.config.Neighbors, r.catchUp.cursors = neighbors, nil
-	if isListing {
+	r.config.Neighbors = neighbors
+	if slices.ContainsFunc(r.catchUp.cursors, func(cursor listCursor) bool { return !cursor.isDone }) {
 		r.startCatchUp(now)
 	}
 }
 
-// ConfirmStart takes Config.JoinAfter as the peers' clocks date it. If the clock was slow at the
-// start by more than MaxClockError, JoinAfter and the time of a disk loss move forward to joinAfter.
+// ConfirmStart takes Config.JoinAfter as a corrected clock dates it. If the clock was wrong at the start
+// by more than MaxClockError, JoinAfter and the time of a disk loss move to joinAfter.
 func (r *Reconciler) ConfirmStart(now clock.Now, joinAfter time.Time) {
 	r.config.IsStartProvisional = false
-	if joinAfter.Sub(r.config.JoinAfter) <= r.config.MaxClockError {
-		return
-	}
 	isLost := r.isLostSinceStart()
-	r.config.JoinAfter = joinAfter
-	if isLost {
-		r.declareDiskLost(now)
+	if joinAfter.Sub(r.config.JoinAfter).Abs() > r.config.MaxClockError {
+		r.config.JoinAfter = joinAfter
+	}
+	// No loss can follow the start, so a later one was dated by the fast clock of some process.
+	isLost = isLost || r.isLostSinceStart()
+	if isLost && r.lostBefore.Sub(r.config.JoinAfter).Abs() > r.config.MaxClockError {
+		r.lostBefore = r.config.JoinAfter
+		r.markDiskLost(now)
 	}
 }
 
@@ -172,6 +243,12 @@ func (r *Reconciler) declareDiskLost(now clock.Now) {
 	if r.config.JoinAfter.After(r.lostBefore) {
 		r.lostBefore = r.config.JoinAfter
 	}
+	r.hasEarlierDisk = true
+	r.markDiskLost(now)
+}
+
+// markDiskLost saves lostBefore and starts the catch-up.
+func (r *Reconciler) markDiskLost(now clock.Now) {
 	r.writes.lostBefore = writeQueued
 	r.startCatchUp(now)
 	r.catchUp.isBlocking = true

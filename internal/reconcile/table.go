@@ -1,21 +1,8 @@
 package reconcile
 
 import (
-	"bytes"
-	"time"
-
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
-)
-
-const (
-	// maxTrackedEntries limits the entries that Track and the overflow scan add.
-	maxTrackedEntries = 2048
-	// maxEntries leaves room for the records that a client or a peer needs now.
-	maxEntries = maxTrackedEntries + 256
-	// maxScannedRecords limits one Archive scan, which blocks the engine.
-	maxScannedRecords    = 256
-	overflowScanInterval = 100 * time.Millisecond
 )
 
 // overflowScan finds the unfinished records that did not fit into memory.
@@ -32,11 +19,17 @@ func (r *Reconciler) Track(now clock.Now, record decision.Record) {
 	switch {
 	case r.entries[id] != nil:
 	case len(r.entries) < maxTrackedEntries:
-		r.addEntry(now, r.newEntry(now, record))
-	case !r.overflow.isPending || bytes.Compare(id[:], r.overflow.from[:]) < 0:
+		e := r.newEntry(now, record)
+		// The alarms that the engine raised stay counted without a gap.
+		r.raiseAlarms(now, e)
+		r.addEntry(now, e)
+	case !r.overflow.isPending || compareIDs(id, r.overflow.from) < 0:
 		r.overflow.isPending, r.overflow.from = true, id
 	}
 }
+
+// IsTracked reports whether the Reconciler holds the decision, possibly with a record not yet on disk.
+func (r *Reconciler) IsTracked(id decision.ID) bool { return r.entries[id] != nil }
 
 // findEntry returns the entry of id, or nil if there is no record. An entry that is read from the
 // Archive is not in r.entries until retainEntry is called.
@@ -44,11 +37,11 @@ func (r *Reconciler) findEntry(now clock.Now, id decision.ID) (*entry, error) {
 	if e := r.entries[id]; e != nil {
 		return e, nil
 	}
-	record, found, err := r.config.Archive.FindRecord(id)
-	if err != nil || !found {
+	record, err := r.loadRecord(id)
+	if err != nil || record == nil {
 		return nil, err
 	}
-	return r.newEntry(now, record), nil
+	return r.newEntry(now, *record), nil
 }
 
 // retainEntry schedules e for the next Advance. It returns false if the table is full.
@@ -69,15 +62,17 @@ func (r *Reconciler) addEntry(now clock.Now, e *entry) {
 		r.removeLookup(l)
 	}
 	r.entries[e.getID()] = e
-	r.unresolvedCount += e.countUnresolved()
 	r.timers.Set(&e.timer, now.Mono)
 }
 
-func (e *entry) countUnresolved() int {
-	if e.saved != nil && e.saved.Finished {
-		return 0
+// CountUnresolved returns the number of decisions in memory that are being reconciled or recovered.
+func (r *Reconciler) CountUnresolved() (count int) {
+	for _, e := range r.entries {
+		if e.saved == nil || !e.saved.Finished && (e.dormant == nil || e.isDirty || e.isWriting) {
+			count++
+		}
 	}
-	return 1
+	return count
 }
 
 func (r *Reconciler) removeEntry(now clock.Now, e *entry) {
@@ -92,20 +87,26 @@ func (r *Reconciler) removeEntry(now clock.Now, e *entry) {
 }
 
 func (r *Reconciler) scanOverflow(now clock.Now) {
-	scannedCount, isComplete := 0, true
-	err := r.config.Archive.ScanRecords(r.overflow.from, func(record decision.Record) bool {
-		r.overflow.from = record.Spec.ID
-		if scannedCount++; scannedCount > maxScannedRecords || len(r.entries) >= maxTrackedEntries {
+	o := &r.overflow
+	scan := idScan{from: o.from, maxScanned: maxScannedRecords, maxIDs: maxScannedRecords}
+	scan.isSelected = func(record *decision.Record) bool { return !record.Finished }
+	page, err := load(r, query{kind: queryUnfinished, id: o.from}, scan.fetchPage)
+	isComplete := err == nil
+	for _, id := range page.ids {
+		if r.entries[id] != nil || r.host.IsLive(id) {
+			continue
+		}
+		record, err := r.loadRecord(id)
+		if err != nil || len(r.entries) >= maxTrackedEntries {
 			isComplete = false
-			return false
+		} else if record != nil && !record.Finished {
+			r.Track(now, *record)
 		}
-		if !record.Finished && !r.host.IsLive(record.Spec.ID) {
-			r.Track(now, record)
-		}
-		return true
-	})
-	r.overflow.isPending = err != nil || !isComplete
-	if r.overflow.isPending && len(r.entries) < maxTrackedEntries {
-		r.timers.Set(&r.overflow.timer, now.Mono+overflowScanInterval)
+	}
+	if isComplete {
+		o.from, o.isPending = page.next, !page.next.IsZero()
+	}
+	if o.isPending && len(r.entries) < maxTrackedEntries {
+		r.timers.Set(&o.timer, now.Mono+overflowScanInterval)
 	}
 }

@@ -9,18 +9,13 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-const (
-	// inspectTimeout is the time after the last Inspect for which missing reports are requested.
-	inspectTimeout = 30 * time.Second
-	busyRetryAfter = time.Second
-)
-
-// Get returns a decision that is not live. It may start a recovery.
+// Get returns a decision that is not live. It may start a recovery. Like every method that reads the
+// archive, it may return decision.ErrPending.
 func (r *Reconciler) Get(now clock.Now, id decision.ID) (decision.View, error) {
 	e, err := r.findEntry(now, id)
 	switch {
 	case err != nil:
-		return decision.View{}, newReadError(id, err)
+		return decision.View{}, err
 	case e == nil:
 		return r.describeMissing(now, id)
 	case !e.latest.Finished && r.entries[id] == nil:
@@ -45,7 +40,7 @@ func (r *Reconciler) Inspect(now clock.Now, id decision.ID) (decision.Inspection
 	e, err := r.findEntry(now, id)
 	switch {
 	case err != nil:
-		return decision.Inspection{}, newReadError(id, err)
+		return decision.Inspection{}, err
 	case e == nil:
 		view, err := r.describeMissing(now, id)
 		return decision.Inspection{View: view}, err
@@ -54,7 +49,8 @@ func (r *Reconciler) Inspect(now clock.Now, id decision.ID) (decision.Inspection
 			"decision %s can be inspected in %v, at its deadline plus max_clock_error", id, (e.discloseAt - now.Mono).Round(time.Millisecond))
 	}
 	if now.Mono >= e.inspectUntil {
-		e.restartAsking(now)
+		e.inspected = 0
+		e.restartRounds(now, 0)
 	}
 	e.inspectUntil = now.Mono + inspectTimeout
 	if !r.retainEntry(now, e) {
@@ -71,13 +67,13 @@ func (r *Reconciler) Inspect(now clock.Now, id decision.ID) (decision.Inspection
 
 func (r *Reconciler) describeEntry(now clock.Now, e *entry) decision.View {
 	record := decision.Record{Spec: e.latest.Spec}
-	if e.saved != nil {
-		record = *e.saved
+	if e.shown != nil {
+		record = *e.shown
 	}
 	// Before the deadline an open record looks the same at every level up to K.
 	isReleased := now.Mono >= e.dueAt || record.Level > record.Threshold
 	if record.Outcome == protocol.OutcomeNone && isReleased && getOutcome(&record) == protocol.OutcomeGo {
-		record.Outcome, record.Reason, record.Group = protocol.OutcomeGo, decision.ReasonThresholdReached, inferGroup(&record)
+		record.Outcome, record.Reason, record.Group = protocol.OutcomeGo, decision.ReasonThresholdReached, inferGroup(&record, r.config.Self)
 	}
 	view := decision.NewView(&record, r.config.Self)
 	switch {
@@ -115,25 +111,23 @@ func (r *Reconciler) describeMissing(now clock.Now, id decision.ID) (decision.Vi
 	case l.isForeign:
 		return decision.View{}, notFound
 	case r.predatesLoss(id):
-		if isSilent || l.isExhausted() {
+		if isSilent || r.isExhausted(l) {
 			view.Status, view.Reason = decision.StatusUnknown, decision.ReasonDiskLost
 		}
 	case r.isLossTimeProvisional():
 		// The answer stays recovering until ConfirmStart shows whether id predates the loss.
-	case l.isExhausted() || isSilent && id.Initiator() == r.config.Self:
+	case r.isExhausted(l) || isSilent && l.isFleetWide && l.hasDenial && r.isSearched(l):
 		return decision.View{}, notFound
 	}
 	return view, nil
 }
 
-func newReadError(id decision.ID, cause error) *decision.Error {
-	err := decision.NewError(decision.CodeUnavailable, "", "read decision %s from disk: %v", id, cause)
-	err.RetryAfter = busyRetryAfter
+func newRetryError(code decision.ErrorCode, format string, args ...any) *decision.Error {
+	err := decision.NewError(code, "", format, args...)
+	err.RetryAfter = retryAfter
 	return err
 }
 
 func newBusyError(activity string, limit int) *decision.Error {
-	err := decision.NewError(decision.CodeBusy, "", "the limit of %d decisions being %s at once is reached", limit, activity)
-	err.RetryAfter = busyRetryAfter
-	return err
+	return newRetryError(decision.CodeBusy, "the limit of %d decisions being %s at once is reached", limit, activity)
 }

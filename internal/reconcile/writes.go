@@ -5,12 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/protocol"
 )
-
-// maxBatchRecords keeps a backlog from delaying the levels that share its sync.
-const maxBatchRecords = 128
 
 type writeState uint8
 
@@ -29,6 +24,8 @@ type writeQueue struct {
 	queued      []*entry
 	outstanding []outstandingWrite
 	lostBefore  writeState
+	// batch is the last one passed to AppendWrites.
+	batch *decision.Batch
 }
 
 func (r *Reconciler) queueWrite(e *entry) {
@@ -38,10 +35,11 @@ func (r *Reconciler) queueWrite(e *entry) {
 	}
 }
 
-// AppendWrites adds the state that must be saved to batch. If it adds anything, CompleteSync must
-// be called before the next AppendWrites.
+// AppendWrites adds the state that must be saved to batch, which holds the engine's own writes. If
+// batch is then written, CompleteSync must be called before batch changes.
 func (r *Reconciler) AppendWrites(batch *decision.Batch) {
 	writes := &r.writes
+	writes.batch = batch
 	if writes.lostBefore == writeQueued {
 		batch.LostBefore, writes.lostBefore = r.lostBefore, writeOutstanding
 	}
@@ -57,6 +55,11 @@ func (r *Reconciler) AppendWrites(batch *decision.Batch) {
 // CompleteSync takes the result of the last AppendWrites. After an error the state is offered again.
 func (r *Reconciler) CompleteSync(now clock.Now, err error) {
 	writes := &r.writes
+	// Even a failed write may have reached the disk.
+	r.reads.invalidateResults(writes.batch)
+	for i := range writes.batch.Records {
+		r.recent.addID(now, writes.batch.Records[i].Spec.ID)
+	}
 	if writes.lostBefore == writeOutstanding {
 		writes.lostBefore = writeNone
 		if err != nil {
@@ -76,38 +79,13 @@ func (r *Reconciler) CompleteSync(now clock.Now, err error) {
 	writes.outstanding = nil
 }
 
-// confirmSaved emits an event for each fact that record adds to the previously saved state.
 func (r *Reconciler) confirmSaved(now clock.Now, e *entry, record decision.Record) {
-	var before decision.Record
-	if e.saved != nil {
-		before = *e.saved
-	}
-	r.unresolvedCount -= e.countUnresolved()
+	before := e.saved
 	e.saved = &record
-	r.unresolvedCount += e.countUnresolved()
+	r.publishRecord(now, e)
 	r.timers.Set(&e.timer, now.Mono)
-
-	view := r.describeEntry(now, e)
-	emitEvent := func(eventType decision.EventType, member fleet.StationID) {
-		r.host.Emit(decision.Event{Type: eventType, View: view, Member: member})
-	}
-	if before.Outcome == protocol.OutcomeNone && record.Outcome != protocol.OutcomeNone {
-		emitEvent(decision.EventDecided, 0)
-	}
-	if before.Group == protocol.GroupUncertain && isUnanimous(record.Group) {
-		emitEvent(decision.EventReconciled, 0)
-	}
-	if before.Group != protocol.GroupSplit && record.Group == protocol.GroupSplit {
-		emitEvent(decision.EventSplit, 0)
-		e.restartAsking(now)
-	}
-	missedBefore := decision.NewView(&before, r.config.Self).MissedBy
-	for _, member := range view.MissedBy {
-		if !slices.Contains(missedBefore, member) {
-			emitEvent(decision.EventMissed, member)
-			if member == r.config.Self {
-				e.restartAsking(now)
-			}
-		}
+	isOwnNews := before == nil || before.Result != record.Result || before.Execution != record.Execution || before.Group != record.Group
+	if isOwnNews && e.getUntoldMembers(now) != 0 {
+		e.restartRounds(now, 0)
 	}
 }

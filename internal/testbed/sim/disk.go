@@ -105,6 +105,16 @@ func (d *disk) FindIdempotencyKey(key string) (decision.ID, bool, error) {
 	return id, found, nil
 }
 
+// ListSameKey implements decision.Archive.
+func (d *disk) ListSameKey(id decision.ID) (ids []decision.ID, err error) {
+	for _, other := range d.ids {
+		if other.GetKeyTag() == id.GetKeyTag() {
+			ids = append(ids, other)
+		}
+	}
+	return ids, nil
+}
+
 // ScanRecords implements decision.Archive.
 func (d *disk) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
 	for _, id := range d.ids[d.findIndex(from):] {

@@ -1,0 +1,128 @@
+package reconcile
+
+import (
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// A record with an open alarm stays unfinished, so that the alarm survives a restart.
+
+type alarmSet uint8
+
+const (
+	alarmUnconfirmed alarmSet = 1 << iota
+	alarmFailed
+	alarmMissed
+	alarmSplit
+)
+
+func getAlarms(record *decision.Record, self fleet.StationID) alarmSet {
+	return encodeFlag(record.Confirmation == decision.ConfirmationUnconfirmed, alarmUnconfirmed) |
+		encodeFlag(record.Confirmation == decision.ConfirmationFailed, alarmFailed) |
+		encodeFlag(record.GetMissed(self)&^record.Switched != 0, alarmMissed) |
+		encodeFlag(record.Group == protocol.GroupSplit, alarmSplit)
+}
+
+// raiseAlarms brings e.alarms up to date with e.latest.
+func (r *Reconciler) raiseAlarms(now clock.Now, e *entry) {
+	alarms := getAlarms(&e.latest, r.config.Self)
+	if alarms&^e.alarms != 0 {
+		if e.saved == nil || getAlarms(e.saved, r.config.Self) == e.alarms {
+			e.showAlarmAt = now.Mono + alarmSyncTimeout
+		}
+		e.alarmUntil = now.Mono + alarmLifetime
+		e.reopen(now)
+	}
+	e.alarms = alarms
+}
+
+func (e *entry) reopen(now clock.Now) {
+	e.isRetired, e.askUntil = false, now.Mono+exchangeTimeout
+}
+
+// getOpenAlarms keeps unconfirmed open for as long as a missing result can still arrive.
+func (r *Reconciler) getOpenAlarms(now clock.Now, e *entry) (open alarmSet) {
+	if e.isRetired {
+		return 0
+	}
+	if now.Mono < e.alarmUntil {
+		open = e.alarms &^ alarmUnconfirmed
+	}
+	if record := &e.latest; e.alarms&alarmUnconfirmed != 0 && !r.isExpired(now, e.getID()) &&
+		slices.ContainsFunc(record.Spec.ListMembers(record.GetUnreported()), r.host.HasStation) {
+		open |= alarmUnconfirmed
+	}
+	return open
+}
+
+// setDormant keeps r.dormant in order of age. Too many dormant entries close the oldest one's alarms.
+func (r *Reconciler) setDormant(now clock.Now, e *entry, isDormant bool) {
+	switch {
+	case isDormant == (e.dormant != nil):
+	case !isDormant:
+		r.dormant.Remove(e.dormant)
+		e.dormant = nil
+	default:
+		if r.dormant.Len() == maxDormantEntries {
+			oldest := r.dormant.Remove(r.dormant.Front()).(*entry)
+			oldest.dormant, oldest.isRetired = nil, true
+			r.timers.Set(&oldest.timer, now.Mono)
+		}
+		e.dormant = r.dormant.PushBack(e)
+	}
+}
+
+// CountAlarms returns the open alarms of the decisions that are not live. An alarm counts even if
+// the disk cannot save it.
+func (r *Reconciler) CountAlarms(now clock.Now) (counts decision.AlarmCounts) {
+	for _, e := range r.entries {
+		open := r.getOpenAlarms(now, e)
+		counts.Unconfirmed += encodeFlag(open&alarmUnconfirmed != 0, 1)
+		counts.Failed += encodeFlag(open&alarmFailed != 0, 1)
+		counts.Missed += encodeFlag(open&alarmMissed != 0, 1)
+		counts.Split += encodeFlag(open&alarmSplit != 0, 1)
+		counts.Uncertain += encodeFlag(e.latest.Group == protocol.GroupUncertain && !e.latest.Finished && now.Mono >= e.overdueAt+unknownTimeout, 1)
+		counts.Unsaved += encodeFlag(r.isUnsaved(now, e), 1)
+	}
+	return counts
+}
+
+// ReportResult records the controller's result for a decision that is not live, and announces it to
+// the members. The caller answers its client once IsSaved(id).
+func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision.Result) error {
+	view, err := r.Get(now, id)
+	if err != nil {
+		return err
+	}
+	e, err := r.findEntry(now, id)
+	switch {
+	case err != nil:
+		return err
+	case e != nil && now.Mono < e.dueAt:
+		return decision.NewError(decision.CodeTooEarly, "result", "decision %s has not reached execute_at", id)
+	case view.Status == decision.StatusRecovering:
+		return newRetryError(decision.CodeUnavailable, "the station is recovering decision %s", id)
+	case view.Status != decision.StatusGo:
+		return decision.NewError(decision.CodeConflict, "result", "decision %s is %q at this station, and only %q has a result", id, view.Status, decision.StatusGo)
+	}
+	changed, err := e.latest.SetResult(r.config.Self, result, now.Wall)
+	if !changed {
+		return err
+	}
+	if !r.retainEntry(now, e) {
+		return newBusyError("reconciled or inspected", maxEntries)
+	}
+	e.isDirty, e.owesResult = true, true
+	e.reopen(now)
+	return nil
+}
+
+// IsSaved reports whether the result, if the controller has reported one, is on disk.
+func (r *Reconciler) IsSaved(id decision.ID) bool {
+	e := r.entries[id]
+	return e == nil || e.saved == nil || e.saved.Result == e.latest.Result
+}

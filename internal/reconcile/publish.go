@@ -1,0 +1,50 @@
+package reconcile
+
+import (
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// publishRecord brings e.shown up to date, and emits an event for each fact that this adds.
+//
+// e.shown is e.saved, with one exception: a faulty disk must not silence an alarm. What the group did is
+// on the other members' disks, so it is shown once its write is late.
+func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
+	before, record, self := e.shown, e.saved, r.config.Self
+	if record == nil {
+		return
+	}
+	if now.Mono >= e.showAlarmAt && record.Outcome != protocol.OutcomeNone && e.alarms&^getAlarms(record, self) != 0 {
+		early, latest := *record, &e.latest
+		early.Group, early.Confirmation, early.SavedNoGo, early.Missed = latest.Group, latest.Confirmation, latest.SavedNoGo, latest.Missed
+		early.Switched, early.Failed = early.Switched|latest.Switched&e.others, early.Failed|latest.Failed&e.others
+		record = &early
+	}
+	if e.shown = record; record == before {
+		return
+	}
+	if before == nil {
+		before = &decision.Record{}
+	}
+	view := r.describeEntry(now, e)
+	emitEvent := func(eventType decision.EventType, member fleet.StationID) {
+		r.host.Emit(decision.Event{Type: eventType, View: view, Member: member})
+	}
+	if before.Outcome == protocol.OutcomeNone && record.Outcome != protocol.OutcomeNone {
+		emitEvent(decision.EventDecided, 0)
+	}
+	if before.Group == protocol.GroupUncertain && isUnanimous(record.Group) {
+		emitEvent(decision.EventReconciled, 0)
+	}
+	if before.Group != protocol.GroupSplit && record.Group == protocol.GroupSplit {
+		emitEvent(decision.EventSplit, 0)
+	}
+	for _, member := range record.Spec.ListMembers(record.GetMissed(self) &^ before.GetMissed(self)) {
+		emitEvent(decision.EventMissed, member)
+	}
+	if before.Confirmation != record.Confirmation && record.Confirmation != decision.ConfirmationPending {
+		emitEvent(decision.EventType(record.Confirmation), 0)
+	}
+}

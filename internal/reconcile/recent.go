@@ -1,0 +1,86 @@
+package reconcile
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+// recentIndex holds every stored ID in a range around the present, so that joining a decision needs no
+// read. The range is read again only after a step of the clock.
+type recentIndex struct {
+	ids      []decision.ID
+	isLoaded bool
+	// The range is from to before. A zero before means no upper limit.
+	from, before decision.ID
+	// loadFrom is the start of the scan in progress, or zero. No scan starts before loadAt.
+	loadFrom decision.ID
+	loadAt   time.Duration
+}
+
+func compareIDs(a, b decision.ID) int { return bytes.Compare(a[:], b[:]) }
+
+func getLowestID(createdAt time.Time) decision.ID {
+	return decision.NewID(createdAt, 0, [decision.IDRandomBytes]byte{})
+}
+
+func (x *recentIndex) coversID(id decision.ID) bool {
+	return x.isLoaded && compareIDs(id, x.from) >= 0 && (x.before.IsZero() || compareIDs(id, x.before) < 0)
+}
+
+func (x *recentIndex) findID(id decision.ID) (index int, found bool) {
+	return slices.BinarySearchFunc(x.ids, id, compareIDs)
+}
+
+// MayHaveRecord is false only if the station has no record of id, apart from a live one. A wall clock
+// that stepped back can make a finished decision look current, and the station must not vote in it again.
+func (r *Reconciler) MayHaveRecord(id decision.ID) bool {
+	_, found := r.recent.findID(id)
+	return found || !r.recent.coversID(id) || r.IsTracked(id)
+}
+
+// addID also forgets the IDs that are too old to join.
+func (x *recentIndex) addID(now clock.Now, id decision.ID) {
+	index, found := x.findID(id)
+	if found {
+		return
+	}
+	x.ids = slices.Insert(x.ids, index, id)
+	oldCount, _ := x.findID(getLowestID(now.Wall.Add(-decision.MaxDeadline)))
+	if oldCount = max(oldCount, len(x.ids)-maxRecentIDs); oldCount > 0 {
+		if from := getLowestID(x.ids[oldCount-1].CreatedAt().Add(time.Millisecond)); compareIDs(from, x.from) > 0 {
+			x.from = from
+		}
+		x.ids = x.ids[oldCount:]
+	}
+}
+
+// refreshRecent starts or finishes a scan if the index does not cover the present.
+func (r *Reconciler) refreshRecent(now clock.Now) {
+	x := &r.recent
+	if x.loadFrom.IsZero() {
+		if now.Mono < x.loadAt || x.coversID(getLowestID(now.Wall)) {
+			return
+		}
+		// The initiator makes the ID differ from zero at any time.
+		x.loadFrom = decision.NewID(now.Wall.Add(-time.Minute), r.config.Self, [decision.IDRandomBytes]byte{})
+	}
+	scan := idScan{from: x.loadFrom, maxScanned: maxRecentIDs / 2, maxIDs: maxRecentIDs / 2}
+	page, err := load(r, query{kind: queryRecent, id: scan.from}, scan.fetchPage)
+	if errors.Is(err, decision.ErrPending) {
+		return
+	}
+	x.loadFrom, x.loadAt = decision.ID{}, now.Mono+resultLifetime
+	if err != nil {
+		return
+	}
+	// The index has the writes that the scan was too early for.
+	x.ids = append(x.ids, page.ids...)
+	slices.SortFunc(x.ids, compareIDs)
+	x.isLoaded, x.from, x.before = true, scan.from, page.next
+	x.ids = slices.DeleteFunc(slices.Compact(x.ids), func(id decision.ID) bool { return !x.coversID(id) })
+}

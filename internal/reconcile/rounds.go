@@ -1,0 +1,162 @@
+package reconcile
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// rounds is the schedule of one entry's requests. Every exchange carries both members' tallies, so a
+// round asks a fixed number of members, and the traffic of a decision is linear in its group.
+type rounds struct {
+	// targets are the members with an unanswered request. answered members have replied to any request.
+	targets, answered protocol.MemberSet
+	// askAt is the time of the next round, or clock.Never while nothing is needed. askedSince is the
+	// origin of its backoff.
+	askAt, askedSince time.Duration
+	// Until initiatorUntil only the initiator is asked. askUntil ends all requests but those for an unconfirmed result.
+	initiatorUntil, askUntil time.Duration
+	// owesResult means that members may have stopped asking for this station's result.
+	owesResult bool
+	// acknowledged members have saved what this station has to announce.
+	acknowledged protocol.MemberSet
+	// inspected members have answered the inspection that lasts until inspectUntil.
+	inspected    protocol.MemberSet
+	inspectUntil time.Duration
+}
+
+// getMissingMembers returns the members of which this station needs to know more. Any member can supply that.
+func (r *Reconciler) getMissingMembers(now clock.Now, e *entry) (missing protocol.MemberSet) {
+	record := &e.latest
+	isActive := !e.isRetired && now.Mono < e.askUntil
+	t := buildTally(record, r.config.Self)
+	switch {
+	case !isActive:
+	case record.Outcome == protocol.OutcomeNone:
+		// Any member may hold the only proof. One that is itself recovering holds none that the others lack.
+		missing = e.others &^ (e.final | e.lost)
+	case !isUnanimous(record.Group):
+		// In a split this reaches the members that have no record of the decision.
+		missing = e.others &^ (t.savedGo | t.savedNoGo | e.progress.unknown)
+	}
+	if isActive && record.Confirmation != decision.ConfirmationNone || r.getOpenAlarms(now, e)&alarmUnconfirmed != 0 {
+		missing |= e.others &^ (t.getAccounted() | e.progress.silent | e.progress.unknown)
+	}
+	return missing
+}
+
+// getUntoldMembers returns the members that lack news of this station and may not ask for it: a late
+// result, a missed execution, or an abstention that contradicts a group that they take for unanimous.
+func (e *entry) getUntoldMembers(now clock.Now) protocol.MemberSet {
+	record := &e.latest
+	switch {
+	case e.isRetired || now.Mono >= e.askUntil:
+		return 0
+	case record.Group == protocol.GroupSplit && record.Outcome == protocol.OutcomeAbstained:
+		return e.others &^ e.acknowledged
+	case e.owesResult || record.Execution == decision.ExecutionMissed:
+		return e.others &^ (e.acknowledged | e.progress.informed)
+	default:
+		return 0
+	}
+}
+
+// isAcknowledgedBy reports whether state shows the news of getUntoldMembers.
+func (e *entry) isAcknowledgedBy(state *memberState) bool {
+	t := &state.tally
+	switch {
+	case e.latest.Outcome == protocol.OutcomeAbstained:
+		return state.report.Group == protocol.GroupSplit
+	case e.latest.Execution == decision.ExecutionMissed:
+		return t.missed&e.self != 0
+	default:
+		return (t.switched|t.failed)&e.self != 0
+	}
+}
+
+func (e *entry) getUninspectedMembers(now clock.Now) protocol.MemberSet {
+	if now.Mono >= e.inspectUntil {
+		return 0
+	}
+	return e.others &^ e.inspected
+}
+
+// getAwaitedMembers returns the members that keep the record from being finished.
+func (r *Reconciler) getAwaitedMembers(now clock.Now, e *entry) protocol.MemberSet {
+	return r.getMissingMembers(now, e) | e.getUntoldMembers(now)
+}
+
+// restartRounds makes the next round due after delay at the latest, and ends the backoff.
+func (e *entry) restartRounds(now clock.Now, delay time.Duration) {
+	e.askedSince = max(now.Mono, e.discloseAt)
+	if e.askAt != clock.Never {
+		e.askAt = min(e.askAt, e.askedSince+delay)
+	}
+}
+
+// advanceRounds cancels the requests that have become needless, and starts a round if one is due.
+func (r *Reconciler) advanceRounds(now clock.Now, e *entry) {
+	missing, direct := r.getMissingMembers(now, e), e.getUntoldMembers(now)|e.getUninspectedMembers(now)
+	if missing == 0 {
+		e.targets &= direct
+	}
+	if missing|direct == 0 {
+		e.askAt = clock.Never
+		return
+	}
+	if e.askAt == clock.Never {
+		e.askedSince = max(now.Mono, e.discloseAt)
+		e.askAt, e.initiatorUntil = e.askedSince, e.askedSince+initiatorTime
+		if e.getID().Initiator() == r.config.Self && direct == 0 && !r.predatesStart(e.getID()) {
+			// The members that need the initiator report first, and the rest then hold the proof.
+			e.askAt += minRetryDelay
+		}
+	}
+	if now.Mono < e.askAt {
+		return
+	}
+	e.targets = direct | r.chooseTargets(now, e, missing)
+	for _, station := range e.latest.Spec.ListMembers(e.targets) {
+		r.queueRequest(now, station, e.getID())
+	}
+	e.askAt = now.Mono + r.addJitter(min(max(now.Mono-e.askedSince, e.getRoundDelay()), maxRoundDelay))
+}
+
+// getRoundDelay is shorter while a controller waits for the outcome.
+func (e *entry) getRoundDelay() time.Duration {
+	if e.latest.Outcome == protocol.OutcomeNone {
+		return minRetryDelay
+	}
+	return roundDelay
+}
+
+func (r *Reconciler) chooseTargets(now clock.Now, e *entry, missing protocol.MemberSet) protocol.MemberSet {
+	initiator := getMember(&e.latest.Spec, e.getID().Initiator())
+	switch {
+	case missing == 0:
+		return 0
+	case e.latest.Outcome == protocol.OutcomeNone || initiator == e.self && now.Mono < e.initiatorUntil:
+		return r.drawMembers(missing, targetCount)
+	case now.Mono < e.initiatorUntil:
+		return initiator
+	}
+	// A silent member stays a target, since its probes serve all decisions. The last target is any
+	// member, which may reach one that this station cannot.
+	targets := r.drawMembers(e.targets&missing, 1)
+	targets |= r.drawMembers(missing&^targets, targetCount-1-targets.Count())
+	return targets | r.drawMembers(e.others&^targets, 1)
+}
+
+// drawMembers returns a uniformly random subset of up to count members.
+func (r *Reconciler) drawMembers(members protocol.MemberSet, count int) (drawn protocol.MemberSet) {
+	remaining := members.Count()
+	for index := range members.Indexes() {
+		if r.config.Random.IntN(remaining) < count-drawn.Count() {
+			drawn |= protocol.OnlyMember(index)
+		}
+		remaining--
+	}
+	return drawn
+}
