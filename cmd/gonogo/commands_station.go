@@ -14,7 +14,7 @@ const (
 )
 
 func newTestbedCommands() []*cobra.Command {
-	return newOmittedCommands("demo", "run", "sim", "proxy", "adversary", "check")
+	return newOmittedCommands("demo", "run", "sim", "scenario", "proxy", "adversary", "check")
 }
 
 func newLocalFleetCommands() []*cobra.Command { return newOmittedCommands("up", "kill", "restart") }

@@ -12,7 +12,8 @@ const (
 // newTestbedCommands returns the subcommands of gonogo that test a fleet.
 func newTestbedCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newDemoCommand(), newRunCommand(), newSimCommand(), newProxyCommand(), newAdversaryCommand(), newCheckCommand(), newTestbedNodeCommand(),
+		newDemoCommand(), newRunCommand(), newSimCommand(), newScenarioCommand(), newProxyCommand(),
+		newAdversaryCommand(), newCheckCommand(), newTestbedNodeCommand(),
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // The first release built testdata/version1.csv from testdata/version1_list.csv.
@@ -57,7 +59,7 @@ func TestBuildReadsMeteredAndCentreColumns(t *testing.T) {
 		{"no,yes", "observe,yes", "line 5: relay_only and centre are both set"},
 	} {
 		_, _, err := Build(strings.NewReader(expandKeys(strings.Replace(centreList, test.old, test.replacement, 1))), nil)
-		expectErrorText(t, err, test.expected)
+		require.ErrorContains(t, err, test.expected)
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // expandKeys replaces KEY1 to KEY9 with distinct public keys.
@@ -56,13 +58,6 @@ func expectRoundTrip(t testing.TB, f *Fleet) *Fleet {
 		t.Fatalf("round trip of\n%s\nreturned %+v, %v", formatFleet(t, f), parsed, err)
 	}
 	return parsed
-}
-
-func expectErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected %q", err, expected)
-	}
 }
 
 func TestBuildAppliesDefaults(t *testing.T) {
@@ -127,7 +122,7 @@ func TestBuildErrorsNameLineAndCause(t *testing.T) {
 		{"name", "\x00", "binary"},
 	} {
 		_, _, err := Build(strings.NewReader(strings.Replace(sampleList, expandKeys(test.old), expandKeys(test.replacement), 1)), nil)
-		expectErrorText(t, err, expandKeys(test.expected))
+		require.ErrorContains(t, err, expandKeys(test.expected))
 	}
 }
 
@@ -139,7 +134,7 @@ func TestBuildProjectsAcrossAntimeridian(t *testing.T) {
 		t.Errorf("distances are %v km east and %v km north", east, north)
 	}
 	_, _, err := Build(strings.NewReader(expandKeys(strings.Replace(list, "60,1", "91", 1))), nil)
-	expectErrorText(t, err, "line 4: latitude 91")
+	require.ErrorContains(t, err, "line 4: latitude 91")
 }
 
 func TestRebuildKeepsIDsAndNeverReusesOne(t *testing.T) {
@@ -178,7 +173,7 @@ func TestParseRejectsDamagedFiles(t *testing.T) {
 		{"x,y", "y,x", "line 2: expected the header"},
 	} {
 		_, err := Parse(strings.NewReader(strings.Replace(text, test.old, test.replacement, 1)))
-		expectErrorText(t, err, test.expected)
+		require.ErrorContains(t, err, test.expected)
 	}
 }
 
@@ -212,9 +207,9 @@ func TestPrivateKeyFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, err := LoadPrivateKey(path)
-	expectErrorText(t, err, "mode 0640")
+	require.ErrorContains(t, err, "mode 0640")
 	_, err = LoadPrivateKey(path + ".pub")
-	expectErrorText(t, err, "not an X25519 key")
+	require.ErrorContains(t, err, "not an X25519 key")
 }
 
 func TestPrivateKeyIsRedacted(t *testing.T) {

@@ -59,7 +59,7 @@ func TestUnsafeNamesAreRefused(t *testing.T) {
 		strings.Repeat("a", MaxNameBytes+1): "above the limit",
 	} {
 		_, _, err := Build(strings.NewReader(formatList(name)), nil)
-		expectErrorText(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }
 

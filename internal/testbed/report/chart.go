@@ -27,7 +27,7 @@ type chart struct {
 	Title          string
 	XTicks, YTicks []tick
 	Series         []series
-	// Bands mark the times with any fault.
+	// Bands mark the times with a fault. Those of different kinds overlap.
 	Bands []span
 }
 
@@ -123,7 +123,10 @@ func computeTickStep(extent float64, count int) float64 {
 }
 
 func (a *timeAxis) layOutChart(title, unit string, plots ...plot) chart {
-	laidOut := chart{Title: title, Bands: a.mergeFaults(a.report.Faults)}
+	laidOut := chart{Title: title}
+	for _, lane := range a.layOutLanes() {
+		laidOut.Bands = append(laidOut.Bands, lane.Spans...)
+	}
 	columns, highest := make([][]float64, len(plots)), 1.0
 	for i, p := range plots {
 		columns[i] = a.computeColumns(p)

@@ -74,7 +74,8 @@ type faultRow struct {
 	Details string
 }
 
-// listFaultRows puts the costliest faults first.
+// listFaultRows puts the costliest faults first. Those without targets come last, since their
+// figures include what all other faults of the time cost.
 func (a *timeAxis) listFaultRows() []faultRow {
 	var rows []faultRow
 	for index := range a.report.Faults {
@@ -85,7 +86,10 @@ func (a *timeAxis) listFaultRows() []faultRow {
 		})
 	}
 	slices.SortStableFunc(rows, func(a, b faultRow) int {
-		return cmp.Or(cmp.Compare(b.Splits+b.ExecutionSplits, a.Splits+a.ExecutionSplits), cmp.Compare(b.Eligible-b.Go, a.Eligible-a.Go))
+		return cmp.Or(
+			cmp.Compare(min(len(b.Targets.Shown), 1), min(len(a.Targets.Shown), 1)),
+			cmp.Compare(b.Splits+b.ExecutionSplits, a.Splits+a.ExecutionSplits),
+			cmp.Compare(b.Eligible-b.Go, a.Eligible-a.Go))
 	})
 	return rows
 }

@@ -38,6 +38,7 @@ func newFullReport(t *testing.T) *report.Report {
 		r.Towers[10+index].Tally, r.Towers[10+index].GoRate = tally, tally.Rate()
 	}
 	r.WorstTower, r.GoRateWorstTower = r.Towers[18].Name, r.Towers[18].GoRate
+	r.Faults = append(r.Faults, report.Fault{Kind: history.FaultLinkCut, StartS: 60, EndS: 120, Tally: r.GoCounts.All, Splits: 3})
 	for index := range 14 {
 		r.Faults = append(r.Faults, report.Fault{
 			Kind: history.FaultKill, StartS: float64(90 + 3*index), EndS: float64(91 + 3*index), Disk: history.DiskEmpty,
@@ -120,6 +121,7 @@ func TestPageFiguresEqualJSON(t *testing.T) {
 	for _, selector := range []string{"#towers p b", "#towers .worst", "#towers td"} {
 		require.Equal(t, selector, getText(page, selector), r.WorstTower)
 	}
+	require.Equal(t, "the last fault", getText(page, "#faults > details > .fault:last-child b"), "link_cut")
 	outage := r.Faults[0]
 	for _, expected := range []string{
 		fmt.Sprintf("tower_outage from 50.0 s to 80.0 s\nTowers: t01\n%d of %d all-YES decisions not GO", outage.Eligible-outage.Go, outage.Eligible),
