@@ -166,6 +166,9 @@ type Decision struct {
 	ExecuteNotAfter time.Time `json:"execute_not_after,omitzero"`
 
 	Repeated bool `json:"repeated,omitempty" doc:"Only in the answer to an opening request: an earlier request with this idempotency key opened the decision."`
+
+	MemberStates   []MemberState `json:"member_states,omitempty" doc:"At a control centre, except in events and alarms: what each member has reported."`
+	AcknowledgedBy string        `json:"acknowledged_by,omitempty" doc:"At a control centre: the token that last acknowledged an alarm of the decision."`
 }
 
 // IsAwaitingConfirmation reports whether the outcome is in progress, or is GO with results that are not yet due.

@@ -50,6 +50,8 @@ func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.St
 	if input.Role == client.RoleController {
 		if err := s.requireScope(ctx, access.ScopeControl, "the controller role"); err != nil {
 			return nil, err
+		} else if s.findCentre() != nil {
+			return nil, decision.NewError(decision.CodeInvalid, "role", "a control centre never sends execute; connect the controller to its station")
 		}
 	}
 	from, err := parseCursor(cmp.Or(input.LastEventID, input.Cursor))

@@ -65,7 +65,7 @@ func (s *server) writeExport(ctx context.Context, header http.Header, output *bu
 		}
 	}
 	header.Set("Content-Type", contentType)
-	for view, err := range s.scanDecisions(ctx, selected.from, selected.until) {
+	for view, err := range s.scanDecisions(ctx, selected.hint, selected.from, selected.until) {
 		if err == nil && selected.matches(view) {
 			err = writeDecision(new(s.convertView(view)))
 		}

@@ -18,6 +18,7 @@ var csvHeader = []string{
 	"execution", "missed_by", "rounds", "split_bound", "predicted_go", "vote_by", "execute_at", "execute_not_after",
 	"commit_at", "retry_of", "total_split_bound", "opened_by", "cancelled_by", "note",
 	"voted_at", "result", "result_at", "confirmation", "failed_by", "unreported",
+	"members_voted_at", "members_result_at", "acknowledged_by",
 }
 
 func formatRow(d *client.Decision) []string {
@@ -28,6 +29,8 @@ func formatRow(d *client.Decision) []string {
 		formatTimeCell(d.VoteBy), formatTimeCell(d.ExecuteAt), formatTimeCell(d.ExecuteNotAfter),
 		formatTimeCell(d.CommitAt), d.RetryOf, formatFloatCell(d.TotalSplitBound), escapeFormula(d.OpenedBy), escapeFormula(d.CancelledBy), escapeFormula(d.Note),
 		formatTimeCell(d.VotedAt), string(d.Result), formatTimeCell(d.ResultAt), string(d.Confirmation), formatNamesCell(d.FailedBy), formatNamesCell(d.Unreported),
+		formatMemberTimesCell(d.MemberStates, func(state *client.MemberState) time.Time { return state.VotedAt }),
+		formatMemberTimesCell(d.MemberStates, func(state *client.MemberState) time.Time { return state.ResultAt }), escapeFormula(d.AcknowledgedBy),
 	}
 }
 

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// ringSize covers about 100 s of a station's events in a storm.
-	ringSize     = 1024
-	maxListeners = 64
+	// defaultRingSize covers about 100 s of a station's events in a storm.
+	defaultRingSize = 1024
+	maxListeners    = 64
 )
 
 // Hub passes the engine's events to listeners and waiting requests. It is safe for concurrent use.
@@ -34,6 +34,7 @@ type Hub struct {
 	mutex sync.Mutex
 	// ring holds the entry with sequence s at index (s-1) % ringSize.
 	ring         []*entry
+	ringSize     uint64
 	lastSequence uint64
 	// actionable holds each live decision's proposed or execute event, even after the ring drops it.
 	// The engine's limit on live decisions bounds it.
@@ -65,10 +66,13 @@ type listener struct {
 // NewHub returns an empty hub. now is the station's wall clock, and must be safe for concurrent use.
 func NewHub(now func() time.Time) *Hub {
 	return &Hub{
-		now: now, startedAt: now().UTC(), epoch: rand.Uint64() | 1, closed: make(chan struct{}),
+		now: now, startedAt: now().UTC(), epoch: rand.Uint64() | 1, closed: make(chan struct{}), ringSize: defaultRingSize,
 		actionable: map[decision.ID]*entry{}, waiters: map[decision.ID][]chan struct{}{},
 	}
 }
+
+// SetRingSize sets how many events a listener may lag behind. Call it before any other method.
+func (h *Hub) SetRingSize(eventCount uint64) { h.ringSize = eventCount }
 
 // Publish copies events and wakes their readers. It never waits for I/O or for a reader, so the engine
 // loop calls it directly.
@@ -131,10 +135,10 @@ func (h *Hub) isClosed() bool {
 }
 
 func (h *Hub) addEntry(added *entry) {
-	if len(h.ring) < ringSize {
+	if uint64(len(h.ring)) < h.ringSize {
 		h.ring = append(h.ring, added)
 	} else {
-		h.ring[(added.sequence-1)%ringSize] = added
+		h.ring[(added.sequence-1)%h.ringSize] = added
 	}
 	id := added.View.Spec.ID
 	if added.isActionable() {
@@ -191,7 +195,7 @@ func (h *Hub) collectBacklogLocked(since time.Time) []*entry {
 		return backlog
 	}
 	for sequence := h.lastSequence - uint64(len(h.ring)); sequence < h.lastSequence; sequence++ {
-		if e := h.ring[sequence%ringSize]; !e.isActionable() && !e.publishedAt.Before(since.Add(-clockMargin)) {
+		if e := h.ring[sequence%h.ringSize]; !e.isActionable() && !e.publishedAt.Before(since.Add(-clockMargin)) {
 			backlog = append(backlog, e)
 		}
 	}
@@ -218,13 +222,13 @@ func (h *Hub) appendEntries(entries []*entry, sequence uint64) (_ []*entry, ok b
 		return entries, false
 	}
 	for ; sequence < h.lastSequence; sequence++ {
-		entries = append(entries, h.ring[sequence%ringSize])
+		entries = append(entries, h.ring[sequence%h.ringSize])
 	}
 	return entries, true
 }
 
 func (h *Hub) holdsSuccessorsLocked(sequence uint64) bool {
-	return sequence <= h.lastSequence && h.lastSequence-sequence <= ringSize
+	return sequence <= h.lastSequence && h.lastSequence-sequence <= h.ringSize
 }
 
 // watchDecision returns a channel that is signalled by each event of the decision.

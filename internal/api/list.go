@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
@@ -45,6 +46,7 @@ type filter struct {
 	confirmation decision.Confirmation
 	// hasMember is nil for any members.
 	hasMember func(*decision.Spec) bool
+	hint      centre.Hint
 }
 
 func (s *server) parseFilter(input FilterInput) (filter, error) {
@@ -64,8 +66,9 @@ func (s *server) parseFilter(input FilterInput) (filter, error) {
 		from:         findFirstID(since), until: until,
 		status: decision.Status(input.Outcome), group: client.Group(input.Group), execution: decision.Execution(input.Execution),
 	}
+	result.hint.IsPending = result.status == decision.StatusPending
 	if input.Member != "" {
-		result.hasMember, err = s.newMemberFilter(input.Member)
+		result.hasMember, result.hint.Members, err = s.newMemberFilter(input.Member)
 	}
 	return result, err
 }
@@ -117,7 +120,7 @@ func (s *server) scanPage(ctx context.Context, selected *filter, input *listInpu
 		if bytes.Compare(token[:], selected.from[:]) < 0 {
 			token = selected.from
 		}
-		return s.scanDecisions(ctx, token, selected.until), nil
+		return s.scanDecisions(ctx, selected.hint, token, selected.until), nil
 	}
 	var before decision.ID
 	if input.PageToken != "" {
@@ -126,23 +129,23 @@ func (s *server) scanPage(ctx context.Context, selected *filter, input *listInpu
 	if !selected.until.IsZero() && (input.PageToken == "" || !token.CreatedAt().Before(selected.until)) {
 		before = findFirstID(selected.until)
 	}
-	return s.scanBackend(ctx, before, true, func(id decision.ID) bool {
+	return s.scanBackend(ctx, selected.hint, before, true, func(id decision.ID) bool {
 		return bytes.Compare(id[:], selected.from[:]) < 0 || !selected.until.IsZero() && !id.CreatedAt().Before(selected.until)
 	}), nil
 }
 
 // scanDecisions iterates over stored decisions from an ID, up to a creation time unless until is zero.
 // An error is the last element.
-func (s *server) scanDecisions(ctx context.Context, from decision.ID, until time.Time) iter.Seq2[*decision.View, error] {
-	return s.scanBackend(ctx, from, false, func(id decision.ID) bool { return !until.IsZero() && !id.CreatedAt().Before(until) })
+func (s *server) scanDecisions(ctx context.Context, hint centre.Hint, from decision.ID, until time.Time) iter.Seq2[*decision.View, error] {
+	return s.scanBackend(ctx, hint, from, false, func(id decision.ID) bool { return !until.IsZero() && !id.CreatedAt().Before(until) })
 }
 
 // scanBackend repeats Backend.List until isPastEnd.
-func (s *server) scanBackend(ctx context.Context, from decision.ID, isDescending bool, isPastEnd func(decision.ID) bool) iter.Seq2[*decision.View, error] {
+func (s *server) scanBackend(ctx context.Context, hint centre.Hint, from decision.ID, isDescending bool, isPastEnd func(decision.ID) bool) iter.Seq2[*decision.View, error] {
 	return func(yield func(*decision.View, error) bool) {
 		for next := from; ; {
 			batchCtx, cancel := context.WithTimeout(ctx, backendTimeout)
-			views, err := s.Backend.List(batchCtx, next, scanBatchSize, isDescending)
+			views, err := s.listViews(batchCtx, hint, next, isDescending)
 			cancel()
 			if err != nil {
 				yield(nil, err)

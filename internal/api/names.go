@@ -62,8 +62,9 @@ func (n stationNames) formatStations(ids []fleet.StationID) []string {
 	return names
 }
 
-// newMemberFilter returns a test for a member that has name now, or had it at the time of the decision.
-func (s *server) newMemberFilter(name string) (func(*decision.Spec) bool, error) {
+// newMemberFilter returns a test for a member that has name now, or had it at the time of the decision,
+// and the stations that can pass it.
+func (s *server) newMemberFilter(name string) (func(*decision.Spec) bool, []fleet.StationID, error) {
 	name = norm.NFC.String(name)
 	current := s.Backend.GetFleet().FindByName(name)
 	var holders []fleet.StationID
@@ -71,11 +72,13 @@ func (s *server) newMemberFilter(name string) (func(*decision.Spec) bool, error)
 		holders = s.NameHistory.FindStationIDs(name)
 	}
 	if current == nil && len(holders) == 0 {
-		return nil, decision.NewError(decision.CodeInvalid, "member", "no station is or was named %.128q", name)
+		return nil, nil, decision.NewError(decision.CodeInvalid, "member", "no station is or was named %.128q", name)
+	} else if current != nil && !slices.Contains(holders, current.ID) {
+		holders = append(slices.Clip(holders), current.ID)
 	}
 	return func(spec *decision.Spec) bool {
 		return slices.ContainsFunc(spec.Members, func(id fleet.StationID) bool {
 			return current != nil && id == current.ID || slices.Contains(holders, id) && s.getNames(spec.ID).formatStation(id) == name
 		})
-	}, nil
+	}, holders, nil
 }

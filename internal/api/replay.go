@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
@@ -16,7 +17,7 @@ const alarmLookback = 24 * time.Hour
 // those in sentIDs. It serves live events between batches, so a long replay cannot delay an execute.
 func (e *eventStream) replayStored(ctx context.Context, since time.Time, sentIDs map[string]bool) error {
 	scannedCount := 0
-	for view, err := range e.scanDecisions(ctx, findFirstID(since.Add(-alarmLookback)), time.Time{}) {
+	for view, err := range e.scanDecisions(ctx, centre.Hint{}, findFirstID(since.Add(-alarmLookback)), time.Time{}) {
 		if err != nil {
 			return err
 		}
@@ -33,6 +34,7 @@ func (e *eventStream) replayStored(ctx context.Context, since time.Time, sentIDs
 			}
 		}
 		scannedCount++
+		view.Members = nil
 		for _, event := range regenerateEvents(view, since) {
 			if sentIDs[event.FormatID()] {
 				continue
@@ -50,6 +52,8 @@ func (e *eventStream) replayStored(ctx context.Context, since time.Time, sentIDs
 func regenerateEvents(view *decision.View, since time.Time) []decision.Event {
 	var events []decision.Event
 	wasLive := !view.Spec.ExecuteNotAfter().Before(since.Add(-clockMargin))
+	// A centre may hear of a decision long after its end.
+	wasLive = wasLive || view.ChangedAt.After(since.Add(-clockMargin))
 	decidedAfterRestart := view.Status == decision.StatusAbstained || view.Reason == decision.ReasonRecovered
 	if view.Status.IsSaved() && (wasLive || decidedAfterRestart) {
 		events = append(events, decision.Event{Type: decision.EventDecided, View: *view})

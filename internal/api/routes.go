@@ -39,6 +39,7 @@ func (s *server) newRouter() http.Handler {
 	})
 	router.UseMiddleware(s.requireUnambiguousQuery)
 	s.registerOperations(router)
+	s.registerCentreOperations(router)
 
 	// huma's own document routes fill their caches without a lock.
 	encodeDocument := sync.OnceValues(router.OpenAPI().MarshalJSON)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/access"
 	"github.com/pelham-grid/gonogo/internal/api"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -38,6 +39,8 @@ type daemon struct {
 	self    fleet.StationID
 	driver  *driver
 	server  *httpServer
+	// history is nil at a station.
+	history *database.Database
 }
 
 // Run serves until the station has drained or ctx is cancelled, which both return nil.
@@ -81,6 +84,11 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 		return err
 	}
 	d.driver.store.SetFleet(member.fleet)
+	if member.self.IsCentre {
+		if err := d.openCentre(); err != nil {
+			return err
+		}
+	}
 	if d.driver.socket, err = listenUDP(member.getUDPAddress(&d.config)); err != nil {
 		return &fieldError{field: "listen_address", cause: err}
 	}
@@ -92,7 +100,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	registerRefusalMetrics(d.driver.metrics.registry, guard)
 	d.server, err = listenHTTP(&d.config, api.Config{
 		Guard:   guard,
-		Backend: d.driver, Hub: d.driver.hub, Station: member.self.Name, Version: getVersion(),
+		Backend: d.driver.getBackend(), Hub: d.driver.hub, Station: member.self.Name, Version: getVersion(),
 		Metrics: d.driver.metrics.newHandler(d.driver, d.self, logs), NameHistory: d.driver.store, GetDiskFault: d.driver.getDiskFault, Logger: d.logger,
 	})
 	if err != nil {
@@ -100,7 +108,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	}
 	d.driver.engine, err = engine.New(d.options.Clock(), engine.Config{
 		Settings: d.config.getSettings(), Self: d.self, Key: member.key, Fleet: member.fleet,
-		Random: rand.Reader, ThresholdRandom: rand.Reader, Recovered: recovered,
+		Random: rand.Reader, ThresholdRandom: rand.Reader, Recovered: recovered, Version: getVersion(),
 	})
 	if err != nil {
 		return err
@@ -108,7 +116,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 
 	d.logger.Info("started", "version", getVersion(), "udp_address", d.driver.socket.getLocalAddress(),
 		"api_address", d.server.getLocalAddress(), "token_file", d.config.GetTokenFile(), "unfinished_decisions", len(recovered.Unfinished))
-	if recovered.DiskLost {
+	if recovered.DiskLost && !member.self.IsCentre {
 		d.logger.Warn("the data directory is new or a restored copy; earlier outcomes come from the other members")
 	}
 	if granted := d.driver.socket.receiveBufferBytes; granted < socketBufferBytes {
@@ -152,6 +160,10 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	workers.Go(func() { failures <- fmt.Errorf("serve the API: %w", d.server.Serve(d.server.listener)) })
 	workers.Go(d.driver.runWriter)
 	workers.Go(d.driver.runReader)
+	centreContext, stopCentre := context.WithCancel(ctx)
+	if d.driver.centre != nil {
+		workers.Go(func() { d.driver.centre.Run(centreContext) })
+	}
 	if d.options.OnListening != nil {
 		d.options.OnListening(d.driver.socket.getLocalAddress(), d.server.getLocalAddress())
 	}
@@ -168,6 +180,7 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	if d.server.Shutdown(shutdownContext) != nil {
 		_ = d.server.Close() // It can fail only on the listener, which Shutdown has closed.
 	}
+	stopCentre()
 	d.driver.stop()
 	err = errors.Join(err, d.closeSockets())
 
@@ -203,6 +216,9 @@ func (d *daemon) closeSockets() (err error) {
 func (d *daemon) closeStore() error {
 	if d.driver.store == nil {
 		return nil
+	}
+	if d.history != nil {
+		return errors.Join(d.history.Close(), d.driver.store.Close())
 	}
 	return d.driver.store.Close()
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/api"
+	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
@@ -30,6 +31,8 @@ type driver struct {
 	metrics   *metrics
 	logger    *slog.Logger
 	fleet     atomic.Pointer[fleet.Fleet]
+	// centre is nil at a station.
+	centre *centre.Centre
 	// batches has room for the engine's one outstanding batch.
 	batches chan *decision.Batch
 	// reads has room for its one outstanding read.
@@ -58,12 +61,9 @@ func (d *driver) callEngine(input func(now clock.Now) error) error {
 	output := d.engine.Advance(now)
 	d.timer.setExpiry(now.Mono, output.WakeAt)
 	d.socket.sendDatagrams(output.Datagrams)
-	if len(output.Events) > 0 {
-		d.hub.Publish(output.Events)
-		for index := range output.Events {
-			d.metrics.countEvent(&output.Events[index])
-			logEvent(d.logger, d.fleet.Load(), &output.Events[index])
-		}
+	d.PublishEvents(output.Events)
+	for _, message := range output.CentreMessages {
+		d.centre.Receive(message)
 	}
 	d.deliverAnswers(output.Answers)
 	if output.Batch != nil {
@@ -81,6 +81,15 @@ func (d *driver) callEngine(input func(now clock.Now) error) error {
 		close(d.drained)
 	}
 	return err
+}
+
+// PublishEvents streams, counts and logs events. It does not block.
+func (d *driver) PublishEvents(events []decision.Event) {
+	d.hub.Publish(events)
+	for index := range events {
+		d.metrics.countEvent(&events[index])
+		logEvent(d.logger, d.fleet.Load(), &events[index])
+	}
 }
 
 // unlockOrCrash ends the process after a panic in the engine. net/http would recover it and leave

@@ -32,7 +32,7 @@ func (snapshotCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	d := c.driver
-	status, err := d.GetStatus(context.Background())
+	status, err := d.getBackend().GetStatus(context.Background())
 	if err != nil {
 		return // The station is stopping.
 	}

@@ -41,7 +41,7 @@ func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) er
 				_ = d.driver.Drain(ctx) // It fails only after driver.stop.
 			}
 		case <-ticker.C:
-			status, err := d.driver.GetStatus(ctx)
+			status, err := d.driver.getBackend().GetStatus(ctx)
 			if isFirstPoll && !status.Ready && time.Now().Before(startupEnd) {
 				continue
 			}
@@ -80,6 +80,9 @@ func (d *daemon) reloadMembership() error {
 	}
 	if member.self.ID != d.self {
 		return newFieldError("fleet_file", "the ID of station %s changed from %d to %d", d.config.Station, d.self, member.self.ID)
+	}
+	if member.self.IsCentre != (d.driver.centre != nil) {
+		return newFieldError("fleet_file", "%s would change between station and control centre, which needs a restart", d.config.Station)
 	}
 	if err := d.driver.setMembership(member); err != nil {
 		return err

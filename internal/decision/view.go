@@ -52,8 +52,11 @@ type View struct {
 	// FailedBy lists the members that are known not to have switched, and Unreported the others with
 	// no known result, once Confirmation is failed or unconfirmed.
 	FailedBy, Unreported []fleet.StationID
-	// Members is set at a control centre only, in the order of Spec.Members.
-	Members []MemberState
+	// The next fields are set at a control centre only. Members is in the order of Spec.Members, and
+	// ChangedAt is when the centre last learned something.
+	Members        []MemberState
+	ChangedAt      time.Time
+	AcknowledgedBy string
 }
 
 // NewView describes a saved record, as seen at the station self.

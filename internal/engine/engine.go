@@ -74,6 +74,7 @@ type Engine struct {
 	isControllerConnected bool
 	// awaited lists the decisions that owe a caller an Answer.
 	awaited []decision.ID
+	centre  centreState
 
 	// now is the time of the current call, for callbacks that have none.
 	now      clock.Now
@@ -120,6 +121,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	for _, record := range config.Recovered.Unfinished {
 		e.restore(now, record)
 	}
+	e.startCentreFeed(now, &config)
 	return e, nil
 }
 
@@ -158,6 +160,7 @@ func (e *Engine) Advance(now clock.Now) Output {
 	e.now = now
 	e.checkStartTime(now)
 	e.probeClocks(now)
+	e.advanceCentreFeed(now)
 	for e.timers.FireNext(now, now.Mono) {
 	}
 	e.reconciler.Advance(e.correctClock(now))
@@ -169,6 +172,7 @@ func (e *Engine) Advance(now clock.Now) Output {
 	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.timers.GetNext())
 	output.Events, e.events = e.events, e.events[:0]
 	output.Answers, e.answers = e.answers, e.answers[:0]
+	e.completeCentreOutput(now, &output)
 	return output
 }
 
@@ -186,5 +190,6 @@ func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) e
 	e.planner.SetFleet(self)
 	e.measureRelays(now)
 	e.reconciler.SetNeighbors(e.correctClock(now), e.listNeighbors())
+	e.updateCentres(now)
 	return nil
 }

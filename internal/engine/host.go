@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -57,6 +58,10 @@ func (h *host) Bind(now clock.Now, inbound link.Inbound, binding wire.Binding) l
 }
 
 func (h *host) ReceiveControl(now clock.Now, peer fleet.StationID, message []byte) {
+	if feed.IsMessage(message) {
+		(*Engine)(h).receiveCentreMessage(peer, message)
+		return
+	}
 	h.reconciler.Receive((*Engine)(h).correctClock(now), peer, message)
 }
 

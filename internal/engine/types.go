@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
@@ -43,6 +44,8 @@ type Config struct {
 	// Archive, unless nil, is in memory and is read at once. A real disk is read through Output.Read.
 	Archive   decision.Archive
 	Recovered decision.Recovered
+	// Version is reported to control centres.
+	Version string
 }
 
 // Answer ends the wait of every caller whose Open, CastVote, Cancel or ReportResult for the decision
@@ -60,6 +63,8 @@ type Output struct {
 	Datagrams []Datagram
 	Events    []decision.Event
 	Answers   []Answer
+	// CentreMessages holds what stations have sent, if this node is a control centre. The caller may keep them.
+	CentreMessages []feed.Envelope
 	// Batch, if not nil, must be written and synced, and the result passed to CompleteSync. It is
 	// valid until then. At most one batch is outstanding.
 	Batch *decision.Batch

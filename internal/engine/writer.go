@@ -89,6 +89,9 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 	} else if w.batch.DrainMark == w.drainMark {
 		w.drainMark = decision.DrainUnchanged
 	}
+	if err == nil {
+		e.reportRecords(now, w.batch.Records)
+	}
 	e.reconciler.CompleteSync(e.correctClock(now), err)
 	for _, write := range w.writing {
 		m := write.membership

@@ -28,6 +28,7 @@ const (
 	queryUnfinished
 	queryRecent
 	queryFirst
+	queryRecordPage
 )
 
 // query identifies a read. Its kind fixes the type of the result.

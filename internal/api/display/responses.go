@@ -12,7 +12,9 @@ import (
 )
 
 // FormatDecision returns one field per line.
-func FormatDecision(d client.Decision) string { return listFields(d).format() }
+func FormatDecision(d client.Decision) string {
+	return listFields(d).format() + formatMemberStates(d.MemberStates)
+}
 
 func listFields(d client.Decision) table {
 	var fields table
@@ -29,6 +31,7 @@ func listFields(d client.Decision) table {
 	fields.addField("confirmation", string(d.Confirmation))
 	fields.addField("failed at", formatNames(d.FailedBy))
 	fields.addField("no result from", formatNames(d.Unreported))
+	fields.addField("acknowledged by", d.AcknowledgedBy)
 	fields.addField("action", d.Action)
 	if d.Test {
 		fields.addField("test", "yes, never executes")

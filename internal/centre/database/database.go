@@ -71,6 +71,8 @@ func (h *header) codeFields(c *codec.Coder) {
 // Database is safe for concurrent use.
 type Database struct {
 	db *pebble.DB
+	// openMutex is read-locked during each use of db, and stays locked after Close.
+	openMutex sync.RWMutex
 	// writeMutex orders transactions, and is held during a sync.
 	writeMutex sync.Mutex
 
@@ -137,8 +139,34 @@ func (d *Database) countAlarms() error {
 	return err
 }
 
-// Close releases the directory. No other call may be in progress or follow.
-func (d *Database) Close() error { return d.db.Close() }
+var errClosed = errors.New("the centre's database is closed")
+
+// Close waits for the disk operations in progress, and releases the directory. Call it once.
+func (d *Database) Close() error {
+	d.openMutex.Lock()
+	return d.db.Close()
+}
+
+// useDisk runs use unless the database is closed. Calls may nest.
+func (d *Database) useDisk(use func() error) error {
+	if !d.openMutex.TryRLock() {
+		return errClosed
+	}
+	defer d.openMutex.RUnlock()
+	return use()
+}
+
+// writeBatch saves what fill adds to a batch, with one sync. Set and Delete cannot fail on that batch.
+func (d *Database) writeBatch(fill func(*pebble.Batch) error) error {
+	return d.useDisk(func() error {
+		batch := d.db.NewBatch()
+		defer batch.Close()
+		if err := fill(batch); err != nil {
+			return err
+		}
+		return batch.Commit(pebble.Sync)
+	})
+}
 
 // ListStations returns every station that has ever reported.
 func (d *Database) ListStations() map[fleet.StationID]Station {
@@ -162,7 +190,13 @@ func (d *Database) GetPrunedBefore() time.Time {
 }
 
 // GetDiskBytes returns the size of the files.
-func (d *Database) GetDiskBytes() uint64 { return d.db.Metrics().DiskSpaceUsage() }
+func (d *Database) GetDiskBytes() (byteCount uint64) {
+	_ = d.useDisk(func() error {
+		byteCount = d.db.Metrics().DiskSpaceUsage()
+		return nil
+	})
+	return byteCount
+}
 
 type storedValue interface{ codeFields(*codec.Coder) }
 
@@ -183,13 +217,17 @@ func decodeValue(key, encoded []byte, value storedValue) error {
 }
 
 func (d *Database) readValue(key []byte, value storedValue) (isFound bool, err error) {
-	encoded, closer, err := d.db.Get(key)
+	err = d.useDisk(func() error {
+		encoded, closer, err := d.db.Get(key)
+		if err != nil {
+			return err
+		}
+		return errors.Join(decodeValue(key, encoded, value), closer.Close())
+	})
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
-	} else if err != nil {
-		return false, err
 	}
-	return true, errors.Join(decodeValue(key, encoded, value), closer.Close())
+	return err == nil, err
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

@@ -37,10 +37,16 @@ func (s *Span) getBounds(prefix []byte) (lower, upper []byte) {
 
 // scanRange visits the keys from lower to below upper. It ends at visit's first error.
 func (d *Database) scanRange(lower, upper []byte, isDescending bool, visit func(key, value []byte) error) error {
-	iterator, err := d.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
+	return d.useDisk(func() error {
+		iterator, err := d.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		if err != nil {
+			return err
+		}
+		return errors.Join(visitKeys(iterator, isDescending, visit), iterator.Close())
+	})
+}
+
+func visitKeys(iterator *pebble.Iterator, isDescending bool, visit func(key, value []byte) error) (err error) {
 	seekFirst, seekNext := iterator.First, iterator.Next
 	if isDescending {
 		seekFirst, seekNext = iterator.Last, iterator.Prev
@@ -52,9 +58,9 @@ func (d *Database) scanRange(lower, upper []byte, isDescending bool, visit func(
 		}
 	}
 	if errors.Is(err, errStop) {
-		err = nil
+		return nil
 	}
-	return errors.Join(err, iterator.Close())
+	return err
 }
 
 func (d *Database) scanPrefix(prefix []byte, visit func(key, value []byte) error) error {

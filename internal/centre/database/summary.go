@@ -174,7 +174,7 @@ func (s *Summary) BuildView(now time.Time) decision.View {
 		return view
 	}
 	view.Spec, view.Members, view.Group = *s.Spec, s.States, s.inferGroup()
-	view.OpenedBy, view.CancelledBy = s.OpenedBy, s.CancelledBy
+	view.OpenedBy, view.CancelledBy, view.AcknowledgedBy, view.ChangedAt = s.OpenedBy, s.CancelledBy, s.AcknowledgedBy, s.ChangedAt
 	if view.Status == decision.StatusPending {
 		if now.After(s.Spec.ExecuteAt()) {
 			view.Status = decision.StatusRecovering

@@ -36,20 +36,20 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	if change(t); t.err != nil {
 		return nil, t.err
 	}
-	// Set and Delete fail only on an indexed batch.
-	batch := d.db.NewBatch()
-	defer batch.Close()
 	alarmCounts := d.alarmCounts
 	changes := slices.DeleteFunc(t.changes, func(c Change) bool { return bytes.Equal(encodeValue(c.Before), encodeValue(c.After)) })
-	for _, c := range changes {
-		c.After.ChangedAt = now.Truncate(time.Millisecond).UTC()
-		_ = batch.Set(makeSummaryKey(c.After.ID), encodeValue(c.After), nil)
-		updateIndexes(batch, c, &alarmCounts)
-	}
-	for id, station := range t.stations {
-		_ = batch.Set(makeStationKey(id), encodeValue(&station), nil)
-	}
-	if err := batch.Commit(pebble.Sync); err != nil {
+	err := d.writeBatch(func(batch *pebble.Batch) error {
+		for _, c := range changes {
+			c.After.ChangedAt = now.Truncate(time.Millisecond).UTC()
+			_ = batch.Set(makeSummaryKey(c.After.ID), encodeValue(c.After), nil)
+			updateIndexes(batch, c, &alarmCounts)
+		}
+		for id, station := range t.stations {
+			_ = batch.Set(makeStationKey(id), encodeValue(&station), nil)
+		}
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	d.mutex.Lock()
@@ -149,14 +149,17 @@ func (d *Database) UpdateOpening(key string, change func(stored *Opening) *Openi
 	} else if !isFound {
 		stored = nil
 	}
-	switch next := change(stored); next {
-	case stored:
-		return nil
-	case nil:
-		return d.db.Delete(makeOpeningKey(key), pebble.Sync)
-	default:
-		return d.db.Set(makeOpeningKey(key), encodeValue(next), pebble.Sync)
-	}
+	next := change(stored)
+	return d.writeBatch(func(batch *pebble.Batch) error {
+		switch next {
+		case stored:
+			return nil
+		case nil:
+			return batch.Delete(makeOpeningKey(key), nil)
+		default:
+			return batch.Set(makeOpeningKey(key), encodeValue(next), nil)
+		}
+	})
 }
 
 // DeleteBefore deletes the decisions that were created, and the idempotency keys that were used, on
@@ -167,37 +170,38 @@ func (d *Database) DeleteBefore(limit time.Time) error {
 	if day <= 0 || !first.CreatedAt().After(d.GetPrunedBefore()) {
 		return nil
 	}
-	batch := d.db.NewBatch()
-	defer batch.Close()
-	err := d.scanPrefix([]byte{openingPrefix}, func(key, value []byte) error {
-		var opening Opening
-		err := decodeValue(key, value, &opening)
-		if err == nil && opening.UsedAt.Before(first.CreatedAt()) {
-			_ = batch.Delete(key, nil)
-		}
-		return err
-	})
-	if err != nil {
+	if err := d.writeBatch(func(batch *pebble.Batch) error { return d.deleteOpenings(batch, first.CreatedAt()) }); err != nil {
 		return err
 	}
-	prefixes := [][]byte{{summaryPrefix}, {specLackingPrefix}, {pendingPrefix}}
-	for alarm := range AlarmTypeCount {
-		prefixes = append(prefixes, makeAlarmPrefix(alarm))
-	}
-	for _, prefix := range prefixes {
-		_ = batch.DeleteRange(prefix, makeKey(prefix, first), nil)
-	}
-	_ = batch.DeleteRange([]byte{memberPrefix}, makeDayPrefix(day), nil)
-	next := header{version: formatVersion, prunedBefore: first.CreatedAt()}
-	_ = batch.Set([]byte{headerKey}, encodeValue(&next), nil)
-
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
-	if err := batch.Commit(pebble.Sync); err != nil {
+	next := header{version: formatVersion, prunedBefore: first.CreatedAt()}
+	err := d.writeBatch(func(batch *pebble.Batch) error {
+		prefixes := [][]byte{{summaryPrefix}, {specLackingPrefix}, {pendingPrefix}}
+		for alarm := range AlarmTypeCount {
+			prefixes = append(prefixes, makeAlarmPrefix(alarm))
+		}
+		for _, prefix := range prefixes {
+			_ = batch.DeleteRange(prefix, makeKey(prefix, first), nil)
+		}
+		_ = batch.DeleteRange([]byte{memberPrefix}, makeDayPrefix(day), nil)
+		return batch.Set([]byte{headerKey}, encodeValue(&next), nil)
+	})
+	if err != nil {
 		return err
 	}
 	d.mutex.Lock()
 	d.header = next
 	d.mutex.Unlock()
 	return d.countAlarms()
+}
+
+func (d *Database) deleteOpenings(batch *pebble.Batch, before time.Time) error {
+	return d.scanPrefix([]byte{openingPrefix}, func(key, value []byte) error {
+		var opening Opening
+		if err := decodeValue(key, value, &opening); err != nil || !opening.UsedAt.Before(before) {
+			return err
+		}
+		return batch.Delete(key, nil)
+	})
 }

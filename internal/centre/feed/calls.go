@@ -24,6 +24,8 @@ type answeredCall struct {
 	key      callKey
 	decision decision.ID
 	err      error
+	// isRepeat means that the call found its change already made.
+	isRepeat bool
 }
 
 // callLog makes a call that writes run at most once. Without it, a copy of a refused call could
@@ -32,9 +34,10 @@ type callLog struct {
 	// replies holds nil while a call waits for its write.
 	replies map[callKey][]byte
 	// order is oldest first.
-	order    []loggedCall
-	waiting  map[decision.ID][]callKey
-	answered []answeredCall
+	order   []loggedCall
+	waiting map[decision.ID][]callKey
+	// held has the answered calls whose reply waits for a read of the disk.
+	answered, held []answeredCall
 }
 
 func newCallLog() callLog {
@@ -47,47 +50,60 @@ func (l *callLog) forgetExpired(now clock.Now) {
 	}
 }
 
-func (s *Station) serveCall(now clock.Now, from *sender, call *Call) {
+// serveCall returns false if the call has to wait for a read of the disk.
+func (s *Station) serveCall(now clock.Now, from *sender, call *Call) (isServed bool) {
 	key := callKey{from.centre, call.ID}
+	var reply *Reply
 	switch call.Operation {
 	case OperationGet:
 		// A centre that asks is waiting for the entry, which has the level and threshold that a view lacks.
 		if queued := from.items[call.Decision]; queued != nil && queued.isQueued {
 			from.offerEntry(now, queued.entry, priorityUrgent)
 		}
-		s.sendReply(key, s.describeDecision(now, call.Decision))
+		reply = s.describeDecision(now, call.Decision)
 	case OperationPlan:
-		var plans decision.PlanTable
-		request, err := s.resolveRequest(call)
-		if err == nil {
-			plans, err = s.host.Plan(now, request)
-		}
-		if err != nil {
-			s.sendReply(key, describeError(err))
-		} else {
-			s.sendReply(key, &Reply{Plans: &plans})
-		}
+		reply = s.planDecision(now, call)
 	default:
-		s.serveWrite(now, key, call)
+		return s.serveWrite(now, key, call)
 	}
+	if reply != nil {
+		s.sendReply(key, reply)
+	}
+	return reply != nil
 }
 
-func (s *Station) serveWrite(now clock.Now, key callKey, call *Call) {
+func (s *Station) planDecision(now clock.Now, call *Call) *Reply {
+	request, err := s.resolveRequest(call)
+	if err != nil {
+		return describeError(err)
+	}
+	plans, err := s.host.Plan(now, request)
+	if err != nil {
+		return describeError(err)
+	}
+	return &Reply{Plans: &plans}
+}
+
+func (s *Station) serveWrite(now clock.Now, key callKey, call *Call) (isServed bool) {
 	log := &s.calls
 	log.forgetExpired(now)
 	if reply, isRepeat := log.replies[key]; isRepeat || len(log.order) == maxRememberedCalls {
 		if reply != nil {
 			s.output = append(s.output, Envelope{Peer: key.centre, Payload: reply, IsUrgent: true})
 		}
-		return
+		return true
+	}
+	id, err := s.applyWrite(now, s.fleet.FindByID(key.centre), call)
+	if errors.Is(err, decision.ErrPending) {
+		return false
 	}
 	log.replies[key], log.order = nil, append(log.order, loggedCall{key, now.Mono + replyRetention})
-	id, err := s.applyWrite(now, s.fleet.FindByID(key.centre), call)
 	if err != nil || s.host.IsSaved(id) {
-		log.answered = append(log.answered, answeredCall{key, id, err})
+		log.answered = append(log.answered, answeredCall{key, id, err, true})
 	} else {
 		log.waiting[id] = append(log.waiting[id], key)
 	}
+	return true
 }
 
 var errCallExpired = errors.New("the call is too old, or older than this process")
@@ -125,8 +141,8 @@ func (s *Station) resolveRequest(call *Call) (decision.Request, error) {
 
 // ObserveAnswer takes each engine.Answer.
 func (s *Station) ObserveAnswer(id decision.ID, err error) {
-	for _, key := range s.calls.waiting[id] {
-		s.calls.answered = append(s.calls.answered, answeredCall{key, id, err})
+	for index, key := range s.calls.waiting[id] {
+		s.calls.answered = append(s.calls.answered, answeredCall{key, id, err, index > 0})
 	}
 	delete(s.calls.waiting, id)
 }
@@ -136,9 +152,11 @@ func (s *Station) replyToAnswered(now clock.Now) {
 		var reply *Reply
 		if call.err != nil {
 			reply = describeError(call.err)
+		} else if reply = s.describeDecision(now, call.decision); reply == nil {
+			s.calls.held = append(s.calls.held, call)
+			continue
 		} else {
-			reply = s.describeDecision(now, call.decision)
-			reply.Refusal = nil // The write took effect, even if it cannot be read now.
+			reply.IsRepeat, reply.Refusal = call.isRepeat, nil // The write took effect, even if it cannot be read now.
 		}
 		encoded := s.sendReply(call.key, reply)
 		if _, isLogged := s.calls.replies[call.key]; isLogged {
@@ -160,7 +178,11 @@ func (s *Station) describeDecision(now clock.Now, id decision.ID) *Reply {
 	}
 }
 
+// describeError returns nil for decision.ErrPending.
 func describeError(err error) *Reply {
+	if errors.Is(err, decision.ErrPending) {
+		return nil
+	}
 	refusal, isRefusal := errors.AsType[*decision.Error](err)
 	if !isRefusal {
 		return &Reply{}

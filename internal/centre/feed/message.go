@@ -18,6 +18,7 @@ const (
 	kindAcknowledgement
 	kindCall
 	kindReply
+	kindGreeting
 )
 
 // Limits of the texts and lists that the decision package does not limit.
@@ -40,7 +41,7 @@ type Envelope struct {
 	IsUrgent bool
 }
 
-// Message is a *Report, *Acknowledgement, *Call or *Reply.
+// Message is a *Report, *Acknowledgement, *Call, *Reply or *Greeting.
 type Message interface {
 	getKind() byte
 	codeFields(c *codec.Coder)
@@ -67,6 +68,8 @@ func Decode(encoded []byte) (message Message, err error) {
 		message = new(Call)
 	case kindReply:
 		message = new(Reply)
+	case kindGreeting:
+		message = new(Greeting)
 	default:
 		return nil, fmt.Errorf("message kind %#x is unknown", encoded[0])
 	}
@@ -155,6 +158,13 @@ func (a *Acknowledgement) codeFields(c *codec.Coder) {
 	}
 }
 
+// Greeting tells a station that a centre has started, so that it need not wait for its next heartbeat.
+type Greeting struct{}
+
+func (*Greeting) getKind() byte { return kindGreeting }
+
+func (*Greeting) codeFields(*codec.Coder) {}
+
 // Operation is what a Call asks for.
 type Operation uint8
 
@@ -220,7 +230,9 @@ type Reply struct {
 	// Entry and MissingVotes answer get, open and cancel.
 	Entry        *Entry
 	MissingVotes []fleet.StationID
-	Plans        *decision.PlanTable
+	// IsRepeat means that an earlier call with the same idempotency key opened the decision.
+	IsRepeat bool
+	Plans    *decision.PlanTable
 }
 
 func (*Reply) getKind() byte { return kindReply }
@@ -246,6 +258,7 @@ func (r *Reply) codeFields(c *codec.Coder) {
 	})
 	codec.Optional(c, &r.Entry, func(entry *Entry) { new(entryCoder).codeEntry(c, entry) })
 	codeStations(c, &r.MissingVotes)
+	c.Flags(&r.IsRepeat)
 	codec.Optional(c, &r.Plans, func(table *decision.PlanTable) {
 		codePlan(&table.Chosen)
 		codec.Slice(c, &table.Alternatives, maxPlans, codePlan)

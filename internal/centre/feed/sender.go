@@ -116,23 +116,20 @@ func (s *sender) isUnreachable() bool { return s.timeoutCount >= maxTimeoutCount
 
 func (s *sender) canScan() bool { return s.isScanning && len(s.items) < maxQueuedEntries/2 }
 
-// scanArchive queues the next stored records. After an error it continues where it stopped.
+// scanArchive queues the next stored records. A record that has changed since the read is queued already.
 func (s *sender) scanArchive(now clock.Now) {
-	count := 0
-	err := s.station.config.Archive.ScanRecords(s.scanFrom, func(record decision.Record) bool {
-		if s.scanFrom = record.Spec.ID; count == scanRecordCount {
-			count++
-			return false
-		}
-		count++
-		if entry, requested := s.station.describeStored(&record); entry != nil && s.items[entry.ID] == nil {
+	s.scanAt = now.Mono + scanInterval
+	records, err := s.station.host.LoadRecords(s.scanFrom, scanRecordCount+1)
+	if err != nil {
+		return
+	}
+	if s.isScanning = len(records) > scanRecordCount; s.isScanning {
+		s.scanFrom, records = records[scanRecordCount].Spec.ID, records[:scanRecordCount]
+	}
+	for index := range records {
+		if entry, requested := s.station.describeStored(&records[index]); entry != nil && s.items[entry.ID] == nil {
 			s.addEntry(entry, requested)
 		}
-		return true
-	})
-	s.isScanning, s.scanAt = err != nil || count > scanRecordCount, now.Mono+scanRetryDelay/5
-	if err != nil {
-		s.scanAt = now.Mono + scanRetryDelay
 	}
 }
 
@@ -186,7 +183,7 @@ func (s *sender) sendReport(now clock.Now) {
 	s.sequence++
 	report := &Report{
 		Sequence: s.sequence, Receipt: s.receipt, Health: station.health,
-		ResumeFrom: s.findOldest(station.findOldestUnfinished(now, now.Wall.Add(-resumeMargin))),
+		ResumeFrom: s.findOldest(station.findOldestUnfinished(now, now.Wall.Add(-ResumeMargin))),
 		// A heartbeat repeats the texts, which repairs the effect of reordered reports.
 		HasTexts: station.health != s.deliveredHealth || s.findFirst(lowest) == nil,
 	}

@@ -12,13 +12,16 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-// Host is the engine, as a Station sees it. Only Station.Advance calls it.
+// Host is the engine, as a Station sees it. Only Station.Advance calls it. After
+// decision.ErrPending, Station.RetryCalls must follow.
 type Host interface {
 	Open(now clock.Now, request decision.Request) (decision.ID, error)
 	Plan(now clock.Now, request decision.Request) (decision.PlanTable, error)
 	Cancel(now clock.Now, id decision.ID, note, caller string) error
 	Get(now clock.Now, id decision.ID) (decision.View, error)
 	IsSaved(id decision.ID) bool
+	// LoadRecords returns the first limit stored records with IDs at or above from.
+	LoadRecords(from decision.ID, limit int) ([]decision.Record, error)
 	// GetHealth may leave Revision zero.
 	GetHealth(now clock.Now) Health
 }
@@ -26,7 +29,6 @@ type Host interface {
 // Config is what a Station starts from.
 type Config struct {
 	Self          fleet.StationID
-	Archive       decision.Archive
 	MaxClockError time.Duration
 	// StartedAt is the start of the process, on the monotonic clock.
 	StartedAt time.Duration
@@ -55,8 +57,9 @@ type Station struct {
 	unfinished  map[decision.ID]*unfinished
 	health      Health
 	healthTimer clock.Timer
-	unread      []Envelope
-	output      []Envelope
+	// held has the calls that wait for a read of the disk.
+	unread, held []Envelope
+	output       []Envelope
 }
 
 // NewStation returns a Station that reports to the centres of stations.
@@ -130,14 +133,25 @@ func (s *Station) Advance(now clock.Now) []Envelope {
 		switch message, _ := Decode(received.Payload); message := message.(type) {
 		case *Acknowledgement:
 			sender.receiveAcknowledgement(now, message)
+		case *Greeting:
+			sender.timeoutCount, sender.isRetryDue = 0, true
+			sender.wake(now)
 		case *Call:
-			s.serveCall(now, sender, message)
+			if !s.serveCall(now, sender, message) && len(s.held) < maxUnreadMessages {
+				s.held = append(s.held, received)
+			}
 		}
 	}
 	s.unread = nil
 	s.replyToAnswered(now)
 	s.timers.FireDue(now)
 	return s.output
+}
+
+// RetryCalls repeats, in the next Advance, the calls of Host that returned decision.ErrPending.
+func (s *Station) RetryCalls() {
+	s.unread, s.held = append(s.unread, s.held...), nil
+	s.calls.answered, s.calls.held = append(s.calls.answered, s.calls.held...), nil
 }
 
 // GetWakeAt returns when Advance has to be called next.

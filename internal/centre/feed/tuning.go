@@ -43,6 +43,8 @@ const (
 	arrivalWindow         = 10 * time.Second
 	// urgentInterval keeps a flood of alarms under 15% of a 256 kbit/s link.
 	urgentInterval = 100 * time.Millisecond
+	// scanInterval spaces the reads of the disk, also after an error.
+	scanInterval = 100 * time.Millisecond
 	// holdTime after the deadline, an entry is sent although its decision is unfinished.
 	holdTime = 30 * time.Second
 )
@@ -58,13 +60,12 @@ const (
 	// heartbeats, or alarms at unreachableAlarmInterval.
 	maxTimeoutCount          = 6
 	unreachableAlarmInterval = 3 * time.Second
-	scanRetryDelay           = 250 * time.Millisecond
 )
 
 // Lifetimes.
 const (
-	// resumeMargin covers the decisions that exist and have not reached the station yet.
-	resumeMargin = decision.MaxDeadline + time.Minute
+	// ResumeMargin covers the decisions that exist and have not reached the station yet.
+	ResumeMargin = decision.MaxDeadline + time.Minute
 	// maxUnfinishedAge is twice the time for which members keep asking each other.
 	maxUnfinishedAge = 48 * time.Hour
 	// CallLifetime is the age at which a call no longer opens a decision.

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// AlarmType is the type of an Alarm. Ignore types that you do not know.
+type AlarmType string
+
+// Alarms about a decision. Each stays open until its cause ends or an operator acknowledges it.
+const (
+	AlarmSplit       AlarmType = "split"
+	AlarmFailed      AlarmType = "failed"
+	AlarmMissed      AlarmType = "missed"
+	AlarmUnconfirmed AlarmType = "unconfirmed"
+	AlarmUnsaved     AlarmType = "unsaved"
+	AlarmUncertain   AlarmType = "uncertain"
+)
+
+// Alarms about a station. Each stays open until its cause ends.
+const (
+	// AlarmSilent means no report for 30 s.
+	AlarmSilent       AlarmType = "silent"
+	AlarmNotReady     AlarmType = "not_ready"
+	AlarmNoController AlarmType = "no_controller"
+	// AlarmFleetMismatch means that the station's fleet file differs from the centre's.
+	AlarmFleetMismatch AlarmType = "fleet_mismatch"
+)
+
+// StationAlarmTypes lists the alarms about a station, most severe first.
+var StationAlarmTypes = []AlarmType{AlarmSilent, AlarmNotReady, AlarmNoController, AlarmFleetMismatch}
+
+// Alarm is an open alarm at a control centre.
+type Alarm struct {
+	Type     AlarmType `json:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,silent,not_ready,no_controller,fleet_mismatch"`
+	Stations []string  `json:"stations" doc:"The stations to check."`
+	// Either Decision or Station is set.
+	Decision *Decision     `json:"decision,omitempty"`
+	Station  *StationState `json:"station,omitempty"`
+}
+
+// AlarmList is the open alarms of the fleet.
+type AlarmList struct {
+	Counts map[AlarmType]int `json:"counts" doc:"The number of open alarms of each type, listed or not."`
+	Alarms []Alarm           `json:"alarms" doc:"Most severe type first; within a type, the newest decision first."`
+}
+
+// Location is a position in the fleet file's coordinates.
+type Location struct {
+	X float64 `json:"x"`
+	Y float64 `json:"y"`
+}
+
+// StationState is what a control centre knows of a station. The fields from LastContact to Controller
+// are those of the station's last report, and zero if there has been none.
+type StationState struct {
+	Name      string    `json:"name"`
+	Tower     string    `json:"tower,omitempty"`
+	Location  *Location `json:"location,omitempty"`
+	RelayOnly bool      `json:"relay_only,omitempty"`
+
+	LastContact    time.Time `json:"last_contact,omitzero"`
+	Version        string    `json:"version,omitempty"`
+	FleetRevision  string    `json:"fleet_revision,omitempty"`
+	Ready          bool      `json:"ready"`
+	NotReadyReason string    `json:"not_ready_reason,omitempty"`
+	Draining       bool      `json:"draining,omitempty"`
+	Controller     bool      `json:"controller" doc:"Whether a controller is connected."`
+
+	Alarms []AlarmType `json:"alarms,omitempty" enum:"silent,not_ready,no_controller,fleet_mismatch"`
+}
+
+// Fleet is every station, as a control centre sees it.
+type Fleet struct {
+	Centre        string         `json:"centre"`
+	CanOperate    bool           `json:"can_operate" doc:"Whether the fleet file lets this centre open and cancel decisions."`
+	FleetRevision string         `json:"fleet_revision" doc:"Of the centre's own fleet file."`
+	Time          time.Time      `json:"time" doc:"The centre's clock."`
+	Stations      []StationState `json:"stations"`
+}
+
+// MemberState is what one member has reported to a control centre. Only Station is set until it reports.
+type MemberState struct {
+	Station   string    `json:"station"`
+	Vote      Vote      `json:"vote,omitempty" enum:"yes,no"`
+	VotedAt   time.Time `json:"voted_at,omitzero"`
+	Outcome   Outcome   `json:"outcome,omitempty" enum:"pending,go,no_go,abstained,unsaved,unknown"`
+	Reason    Reason    `json:"reason,omitempty"`
+	Execution Execution `json:"execution,omitempty" enum:"executed,missed,unknown"`
+	Result    Result    `json:"result,omitempty" enum:"switched,failed"`
+	ResultAt  time.Time `json:"result_at,omitzero"`
+}
+
+// ListStations returns the state of every station. Only a control centre answers it.
+func (c *Client) ListStations(ctx context.Context) (Fleet, error) {
+	return fetch[Fleet](ctx, c, call{method: http.MethodGet, path: "/v1/stations"})
+}
+
+// ListAlarms returns up to limit open alarms of each type, or 100 if limit is zero. Only a control centre answers it.
+func (c *Client) ListAlarms(ctx context.Context, limit int) (AlarmList, error) {
+	request := call{method: http.MethodGet, path: "/v1/alarms"}
+	if limit != 0 {
+		request.query = url.Values{"limit": {strconv.Itoa(limit)}}
+	}
+	return fetch[AlarmList](ctx, c, request)
+}
+
+// AcknowledgeAlarms closes the open alarms of a decision at this control centre.
+func (c *Client) AcknowledgeAlarms(ctx context.Context, id string) (Decision, error) {
+	return c.updateDecision(ctx, id, "/acknowledge", nil)
+}

@@ -1,0 +1,112 @@
+package centre
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+const (
+	// repeatInterval exceeds the round trip to a station on a radio link.
+	repeatInterval = 300 * time.Millisecond
+	// repeatsPerPeer go unanswered before a call that any member can serve goes to one more.
+	repeatsPerPeer = 3
+	maxCallPeers   = 4
+)
+
+// errNoAnswer means that a call may or may not have taken effect.
+var errNoAnswer = errors.New("no answer")
+
+type receivedReply struct {
+	from fleet.StationID
+	*feed.Reply
+}
+
+func (c *Centre) deliverReply(reply receivedReply) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	select {
+	case c.replies[reply.CallID] <- reply:
+	default:
+	}
+}
+
+// sendCall repeats call until a peer serves it, and stores the entry of the reply. It turns to the next
+// peer when one is silent, or gives a refusal that is not isFinal. It returns a refusal only if every
+// peer that it has asked has refused.
+func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.Call, peers []fleet.StationID, isFinal func(*decision.Error) bool) (*feed.Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	call.ID, call.IssuedAt = rand.Uint64(), c.config.ReadClock()
+	replies, payload := make(chan receivedReply, maxCallPeers), feed.Encode(&call)
+	c.mutex.Lock()
+	c.replies[call.ID] = replies
+	c.mutex.Unlock()
+	defer func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.replies, call.ID)
+	}()
+
+	var unanswered []feed.Envelope
+	var failure error
+	ticker := time.NewTicker(repeatInterval)
+	defer ticker.Stop()
+	peers = peers[:min(len(peers), maxCallPeers)]
+	for repeatCount := 0; len(unanswered)+len(peers) > 0; {
+		if len(peers) > 0 && (len(unanswered) == 0 || repeatCount == repeatsPerPeer) {
+			unanswered, peers, repeatCount = append(unanswered, feed.Envelope{Peer: peers[0], Payload: payload, IsUrgent: true}), peers[1:], 0
+			c.SendMessages(unanswered[len(unanswered)-1:])
+		}
+		select {
+		case <-ctx.Done():
+			return nil, errNoAnswer
+		case <-ticker.C:
+			repeatCount++
+			c.SendMessages(unanswered)
+		case reply := <-replies:
+			index := slices.IndexFunc(unanswered, func(sent feed.Envelope) bool { return sent.Peer == reply.from })
+			switch {
+			case index < 0:
+				continue
+			case reply.Entry != nil:
+				return reply.Reply, c.updateDatabase(func(t *database.Transaction) { t.AddEntry(reply.from, reply.Entry) })
+			case reply.Plans != nil:
+				return reply.Reply, nil
+			case reply.Refusal == nil:
+				failure = errNoAnswer
+			case failure == nil:
+				failure = reply.Refusal
+			}
+			if unanswered = slices.Delete(unanswered, index, index+1); reply.Refusal != nil && isFinal(reply.Refusal) {
+				peers = nil
+			}
+		}
+	}
+	return nil, failure
+}
+
+func isAlwaysFinal(*decision.Error) bool { return true }
+
+func isNeverFinal(*decision.Error) bool { return false }
+
+// listPeers returns the stations to ask about a decision: the initiator first, and silent ones last.
+func (c *Centre) listPeers(id decision.ID, summary *database.Summary) []fleet.StationID {
+	peers := []fleet.StationID{id.Initiator()}
+	if summary != nil {
+		peers = append(peers, slices.DeleteFunc(slices.Clone(summary.Stations), func(member fleet.StationID) bool { return member == id.Initiator() })...)
+	}
+	stations := c.GetFleet()
+	peers = slices.DeleteFunc(peers, func(peer fleet.StationID) bool {
+		return stations.FindByID(peer) == nil || !stations.FindByID(peer).CanBeMember()
+	})
+	silent := slices.DeleteFunc(slices.Clone(peers), func(peer fleet.StationID) bool { return !c.contacts.isSilent(peer) })
+	return append(slices.DeleteFunc(peers, func(peer fleet.StationID) bool { return slices.Contains(silent, peer) }), silent...)
+}

@@ -1,0 +1,214 @@
+// Package centre is a control centre: it stores what all stations report, and opens, cancels and
+// follows decisions by calling their members. A Centre is the backend of the node's API.
+package centre
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+const (
+	// maxQueuedReports of each priority take under a second to store. Stations repeat the ones dropped.
+	maxQueuedReports = 1024
+	// maxReportsPerSync bounds the time for which an alarm waits behind other reports.
+	maxReportsPerSync   = 128
+	maintenanceInterval = 2 * time.Second
+	// greetingInterval spreads the handshakes of 2,000 stations over 4 s.
+	greetingInterval = 2 * time.Millisecond
+	pruneInterval    = time.Hour
+)
+
+// Node is the daemon around a Centre. Its methods are safe for concurrent use.
+type Node interface {
+	GetFleet() *fleet.Fleet
+	GetStatus(ctx context.Context) (engine.Status, error)
+	Drain(ctx context.Context) error
+	SendMessages(messages []feed.Envelope)
+	PublishEvents(events []decision.Event)
+}
+
+// Config is what a Centre starts from.
+type Config struct {
+	Self     fleet.StationID
+	Node     Node
+	Database *database.Database
+	// Settings supplies MaxClockError and Retention.
+	Settings engine.Settings
+	// ReadClock returns the wall clock.
+	ReadClock func() time.Time
+	Logger    *slog.Logger
+}
+
+// Centre is safe for concurrent use.
+type Centre struct {
+	Node
+	config             Config
+	db                 *database.Database
+	alarmReports       chan ReceivedReport
+	otherReports       chan ReceivedReport
+	contacts           contactLog
+	reportCount        atomic.Uint64
+	droppedReportCount atomic.Uint64
+
+	mutex sync.Mutex
+	// replies has a channel for each call in progress.
+	replies   map[uint64]chan receivedReply
+	refreshes map[decision.ID]*refresh
+}
+
+// New returns a Centre, which stores no report until Run is called.
+func New(config Config) *Centre {
+	c := &Centre{
+		Node: config.Node, config: config, db: config.Database,
+		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
+		replies: map[uint64]chan receivedReply{}, refreshes: map[decision.ID]*refresh{},
+	}
+	c.contacts.restore(c.db.ListStations())
+	return c
+}
+
+// Receive takes a message from an authenticated peer. It never blocks, and drops a malformed message.
+func (c *Centre) Receive(received feed.Envelope) {
+	switch message, _ := feed.Decode(received.Payload); message := message.(type) {
+	case *feed.Reply:
+		c.deliverReply(receivedReply{received.Peer, message})
+	case *feed.Report:
+		c.contacts.recordContact(received.Peer)
+		report, queue := ReceivedReport{received.Peer, message}, c.otherReports
+		if report.hasAlarm() || len(message.Entries) == 0 {
+			queue = c.alarmReports
+		}
+		select {
+		case queue <- report:
+		default:
+			c.droppedReportCount.Add(1)
+		}
+	}
+}
+
+// Run stores reports and maintains the database until ctx ends.
+func (c *Centre) Run(ctx context.Context) {
+	var maintenance sync.WaitGroup
+	defer maintenance.Wait()
+	maintenance.Go(func() { c.runMaintenance(ctx) })
+	maintenance.Go(func() { c.greetStations(ctx) })
+	isFailing := false
+	for reports := c.takeReports(ctx); reports != nil; reports = c.takeReports(ctx) {
+		acknowledgements, events, err := SaveReports(c.db, c.config.ReadClock(), reports)
+		if err != nil && !isFailing {
+			c.config.Logger.Error("cannot store reports; stations keep them", "error", err)
+		}
+		if isFailing = err != nil; isFailing {
+			c.droppedReportCount.Add(uint64(len(reports)))
+			continue
+		}
+		c.reportCount.Add(uint64(len(reports)))
+		c.SendMessages(acknowledgements)
+		c.PublishEvents(events)
+	}
+}
+
+func (c *Centre) greetStations(ctx context.Context) {
+	ticker := time.NewTicker(greetingInterval)
+	defer ticker.Stop()
+	for _, station := range c.GetFleet().Stations() {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if !station.IsCentre {
+			c.SendMessages([]feed.Envelope{{Peer: station.ID, Payload: feed.Encode(&feed.Greeting{})}})
+		}
+	}
+}
+
+// takeReports waits for a report and returns those that are queued, alarms first, or nil once ctx has ended.
+func (c *Centre) takeReports(ctx context.Context) (reports []ReceivedReport) {
+	select {
+	case report := <-c.alarmReports:
+		reports = append(reports, report)
+	case report := <-c.otherReports:
+		reports = append(reports, report)
+	case <-ctx.Done():
+		return nil
+	}
+	for _, queue := range []chan ReceivedReport{c.alarmReports, c.otherReports} {
+		for range min(len(queue), maxReportsPerSync-len(reports)) {
+			reports = append(reports, <-queue)
+		}
+	}
+	return reports
+}
+
+// updateDatabase saves a change that no report carries, and publishes its events.
+func (c *Centre) updateDatabase(change func(*database.Transaction)) error {
+	now := c.config.ReadClock()
+	changes, err := c.db.Update(now, change)
+	c.PublishEvents(listEvents(now, changes))
+	return err
+}
+
+func (c *Centre) runMaintenance(ctx context.Context) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	var repairFrom decision.ID
+	var prunedAt time.Time
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		c.forgetRefreshes()
+		var err error
+		if repairFrom, err = c.fetchLackingSpecs(ctx, repairFrom); err == nil && time.Since(prunedAt) > pruneInterval {
+			prunedAt, err = time.Now(), c.pruneHistory()
+		}
+		if err != nil {
+			c.config.Logger.Error("cannot maintain the centre's database", "error", err)
+		}
+	}
+}
+
+// pruneHistory goes by the median station's position, which is never ahead of either clock. So a
+// wrong clock, here or at some stations, erases nothing.
+func (c *Centre) pruneHistory() error {
+	stations := c.GetFleet()
+	var positions []time.Time
+	for id, station := range c.db.ListStations() {
+		if stations.FindByID(id) != nil {
+			positions = append(positions, station.ResumeFrom)
+		}
+	}
+	if len(positions) == 0 {
+		return nil
+	}
+	slices.SortFunc(positions, time.Time.Compare)
+	return c.db.DeleteBefore(positions[(len(positions)-1)/2].Add(-c.config.Settings.Retention))
+}
+
+// GetStatus returns the node's status with the fleet's alarms. A centre needs no peer to be ready.
+func (c *Centre) GetStatus(ctx context.Context) (engine.Status, error) {
+	status, err := c.Node.GetStatus(ctx)
+	if !status.Draining {
+		status.Ready, status.NotReadyReason = true, ""
+	}
+	counts := c.db.GetAlarmCounts()
+	status.UnresolvedDecisions = counts[database.AlarmUncertain]
+	status.OpenAlarms = decision.AlarmCounts{
+		Split: counts[database.AlarmSplit], Failed: counts[database.AlarmFailed], Missed: counts[database.AlarmMissed],
+		Unconfirmed: counts[database.AlarmUnconfirmed], Unsaved: counts[database.AlarmUnsaved],
+	}
+	return status, err
+}

@@ -1,0 +1,89 @@
+package centre
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// ReceivedReport is a report and its sender.
+type ReceivedReport struct {
+	From fleet.StationID
+	*feed.Report
+}
+
+func (r ReceivedReport) hasAlarm() bool { return slices.ContainsFunc(r.Entries, (*feed.Entry).IsAlarm) }
+
+// SaveReports stores reports with one sync, and returns their acknowledgements and the events that
+// they cause. It is a function of its arguments, so the simulator uses it too.
+func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport) (acknowledgements []feed.Envelope, events []decision.Event, err error) {
+	changes, err := db.Update(now, func(t *database.Transaction) {
+		for _, report := range reports {
+			for _, entry := range report.Entries {
+				t.AddEntry(report.From, entry)
+			}
+			station := t.GetStation(report.From)
+			acknowledgement := advanceStation(&station, now, report.Report)
+			t.SetStation(report.From, station)
+			acknowledgements = append(acknowledgements, feed.Envelope{Peer: report.From, Payload: feed.Encode(acknowledgement), IsUrgent: report.hasAlarm()})
+		}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return acknowledgements, listEvents(now, changes), nil
+}
+
+// advanceStation moves a station's position forward only if the centre holds every report that the
+// station takes for delivered. Otherwise it sends the station back to the stored position.
+func advanceStation(station *database.Station, now time.Time, report *feed.Report) *feed.Acknowledgement {
+	health := report.Health
+	if !report.HasTexts {
+		health.Version, health.NotReadyReason = station.Health.Version, station.Health.NotReadyReason
+	}
+	station.Health, station.LastContact = health, now.Truncate(time.Millisecond).UTC()
+	if report.Receipt == 0 || report.Receipt > station.Receipt {
+		station.Receipt = max(station.Receipt, 1)
+		return &feed.Acknowledgement{Sequence: report.Sequence, Receipt: station.Receipt, MustResume: true, ResumeFrom: station.ResumeFrom}
+	}
+	station.Receipt++
+	// A station whose clock is far ahead must not skip the decisions up to that time.
+	if station.ResumeFrom = report.ResumeFrom; station.ResumeFrom.After(now) {
+		station.ResumeFrom = station.LastContact.Add(-feed.ResumeMargin)
+	}
+	return &feed.Acknowledgement{Sequence: report.Sequence, Receipt: station.Receipt}
+}
+
+// listEvents returns the events that a member would emit for the same changes, except execute.
+func listEvents(now time.Time, changes []database.Change) (events []decision.Event) {
+	for _, change := range changes {
+		before, after := change.Before.BuildView(now), change.After.BuildView(now)
+		// The members' states change with no event, so an event would hold an arbitrary part of them.
+		after.Members = nil
+		addEvent := func(isDue bool, eventType decision.EventType) {
+			if isDue {
+				events = append(events, decision.Event{Type: eventType, View: after})
+			}
+		}
+		opened := change.After.GetOpenAlarms() &^ change.Before.GetOpenAlarms()
+		isUnanimous := after.Group == protocol.GroupAllGo || after.Group == protocol.GroupAllNoGo
+		addEvent(change.Before.Spec == nil && after.Status == decision.StatusPending, decision.EventProposed)
+		addEvent(!before.Status.IsSaved() && after.Status.IsSaved(), decision.EventDecided)
+		addEvent(before.Group == protocol.GroupUncertain && isUnanimous, decision.EventReconciled)
+		addEvent(opened.Has(database.AlarmSplit), decision.EventSplit)
+		addEvent(opened.Has(database.AlarmUnsaved), decision.EventUnsaved)
+		for _, member := range after.MissedBy {
+			if !slices.Contains(before.MissedBy, member) {
+				events = append(events, decision.Event{Type: decision.EventMissed, View: after, Member: member})
+			}
+		}
+		isSettled := after.Confirmation != decision.ConfirmationNone && after.Confirmation != decision.ConfirmationPending
+		addEvent(isSettled && after.Confirmation != before.Confirmation, decision.EventType(after.Confirmation))
+	}
+	return events
+}

@@ -1,0 +1,145 @@
+package database
+
+import (
+	"encoding/hex"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func openInMemory(t *testing.T) *Database {
+	d, err := Open(Options{Directory: "centre", FS: vfs.NewMem()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, d.Close()) })
+	return d
+}
+
+func addEntry(t *testing.T, d *Database, station fleet.StationID, entry *feed.Entry) {
+	_, err := d.Update(benchmarkStart, func(transaction *Transaction) { transaction.AddEntry(station, entry) })
+	require.NoError(t, err)
+}
+
+func newSpec(createdAt time.Time, random byte, members ...fleet.StationID) *decision.Spec {
+	return &decision.Spec{ID: decision.NewID(createdAt, members[0], [6]byte{random}), Members: members, Action: "a", Rounds: 50, Deadline: time.Minute}
+}
+
+func choose[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }
+
+func TestMergeIgnoresOrderAndRepetition(t *testing.T) {
+	type report struct {
+		station fleet.StationID
+		entry   feed.Entry
+	}
+	random, spec := rand.New(rand.NewPCG(1, 1)), newSpec(benchmarkStart, 0, 1, 2, 3)
+	for range 2000 {
+		reports := make([]report, 5)
+		for index := range reports {
+			reports[index] = report{choose(random, spec.Members), feed.Entry{
+				ID: spec.ID, Spec: choose(random, []*decision.Spec{spec, nil, nil}),
+				Own: decision.MemberState{
+					Vote: choose(random, voteOrder), Status: choose(random, statusOrder), Reason: choose(random, append(reasonOrder[5:], decision.ReasonCancelled)),
+					Execution: choose(random, executionOrder), Result: choose(random, resultOrder), Level: protocol.Level(random.IntN(3)),
+				},
+				GroupState: feed.GroupState{Group: choose(random, groupOrder), Confirmation: choose(random, confirmationOrder), Details: feed.Details{
+					HeldUpBy: protocol.MemberSet(random.IntN(8)), Failed: protocol.MemberSet(random.IntN(8)), OpenedBy: choose(random, []string{"", "a"}),
+				}},
+			}}
+		}
+		mergeAll := func() Summary {
+			summary := Summary{ID: spec.ID}
+			for _, r := range reports {
+				summary.mergeEntry(r.station, &r.entry)
+			}
+			return summary
+		}
+		expected := mergeAll()
+		reports = append(reports, reports[:2]...)
+		random.Shuffle(len(reports), func(i, j int) { reports[i], reports[j] = reports[j], reports[i] })
+		require.Equal(t, "summary", mergeAll(), expected)
+	}
+}
+
+func TestListByMemberEqualsFilteredList(t *testing.T) {
+	d, random := openInMemory(t), rand.New(rand.NewPCG(2, 2))
+	var ids []decision.ID
+	for index := range 300 {
+		// Few distinct times, so that decisions share milliseconds, at both ends of days with gaps between them.
+		createdAt := benchmarkStart.AddDate(0, 0, choose(random, []int{0, 1, 2, 9, 4000})).Add(time.Duration(random.IntN(9)-4) * time.Millisecond)
+		first := fleet.StationID(1 + random.IntN(8))
+		spec := newSpec(createdAt, byte(index), first, first+fleet.StationID(1+random.IntN(3)))
+		addEntry(t, d, first, &feed.Entry{ID: spec.ID, Spec: spec})
+		ids = append(ids, spec.ID, decision.ID{})
+	}
+	for range 300 {
+		station, span := fleet.StationID(1+random.IntN(12)), Span{From: choose(random, ids), IsDescending: random.IntN(2) == 0, Limit: 1000}
+		expected, err := d.ListAll(span)
+		require.NoError(t, err)
+		expected = slices.DeleteFunc(expected, func(summary *Summary) bool { return !slices.Contains(summary.Stations, station) })
+		span.Limit = 1 + random.IntN(40)
+		actual, err := d.ListByMember(station, span)
+		require.NoError(t, err)
+		require.Equal(t, "summaries", append([]*Summary{}, actual...), append([]*Summary{}, expected[:min(len(expected), span.Limit)]...))
+	}
+}
+
+func TestAlarmsOpenAndClose(t *testing.T) {
+	d, spec := openInMemory(t), newSpec(benchmarkStart, 0, 1, 2, 3)
+	report := func(station fleet.StationID, status decision.Status, result decision.Result, state feed.GroupState, expected ...AlarmType) {
+		t.Helper()
+		addEntry(t, d, station, &feed.Entry{ID: spec.ID, Spec: spec, Own: decision.MemberState{Status: status, Result: result}, GroupState: state})
+		var counts [AlarmTypeCount]int
+		for _, alarm := range expected {
+			counts[alarm]++
+			listed, err := d.ListAlarmed(alarm, Span{Limit: 9})
+			require.NoError(t, err)
+			require.Equal(t, "listed alarms", len(listed), 1)
+		}
+		require.Equal(t, "alarm counts", d.GetAlarmCounts(), counts)
+	}
+	unconfirmed := feed.GroupState{Group: protocol.GroupUncertain, Confirmation: decision.ConfirmationUnconfirmed}
+	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed, AlarmUnconfirmed, AlarmUncertain)
+	// No member knows of the split yet.
+	report(2, decision.StatusNoGo, "", feed.GroupState{Group: protocol.GroupUncertain}, AlarmUnconfirmed, AlarmSplit)
+	_, err := d.Update(benchmarkStart, func(transaction *Transaction) { transaction.AcknowledgeAlarms(spec.ID, "operator") })
+	require.NoError(t, err)
+	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed)
+	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed, AlarmFailed)
+
+	require.NoError(t, d.DeleteBefore(benchmarkStart.Add(23*time.Hour)))
+	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed, AlarmFailed)
+	require.NoError(t, d.DeleteBefore(benchmarkStart.Add(24*time.Hour)))
+	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed)
+	remaining, err := d.ListByMember(3, Span{Limit: 9})
+	require.NoError(t, err)
+	require.Equal(t, "decisions after retention", len(remaining), 0)
+}
+
+// TestStoredSummaryKeepsItsFormat fails if a change of the feed's encoding would need a new formatVersion.
+func TestStoredSummaryKeepsItsFormat(t *testing.T) {
+	const stored = "010232e807d00fe0d403de4d010000000000000000000000000000a09c010200aa020161000f010102ff147265636f76657265645f66726f6d5f67726f7570020209d00fc0a907070104030901020304016e0161016203016380d0dee8d968"
+	spec := newSpec(benchmarkStart, 0, 1, 300)
+	spec.RetryOf, spec.PriorBound, spec.PredictedGo, spec.VoteBy, spec.CommitAt = decision.ID{1}, 0.02, 0.995, time.Second, 2*time.Second
+	expected := Summary{
+		ID: spec.ID, Spec: spec, Stations: spec.Members, Reason: decision.ReasonCancelled, ChangedAt: benchmarkStart, Acknowledged: 3, AcknowledgedBy: "c",
+		States: []decision.MemberState{{}, {
+			Vote: protocol.VoteYes, Status: decision.StatusGo, Reason: decision.ReasonRecovered, Execution: decision.ExecutionMissed, Result: decision.ResultFailed,
+			HasLevel: true, Level: 9, VotedAt: benchmarkStart.Add(time.Second), ResultAt: benchmarkStart.Add(time.Minute),
+		}},
+		GroupState: feed.GroupState{Group: protocol.GroupSplit, Confirmation: decision.ConfirmationFailed, Threshold: 9, Details: feed.Details{
+			HeldUpBy: 1, Missed: 2, Failed: 3, Switched: 4, Note: "n", OpenedBy: "a", CancelledBy: "b",
+		}},
+	}
+	require.Equal(t, "encoding", hex.EncodeToString(encodeValue(&expected)), stored)
+	actual, err := decodeSummary(makeSummaryKey(spec.ID), encodeValue(&expected))
+	require.NoError(t, err)
+	require.Equal(t, "summary", *actual, expected)
+}

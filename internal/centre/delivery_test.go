@@ -1,0 +1,281 @@
+package centre
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+const (
+	stationID, partnerID, centreID fleet.StationID = 1, 2, 3
+	step                                           = 50 * time.Millisecond
+)
+
+var testStart = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+func newTestFleet(t *testing.T) *fleet.Fleet {
+	var rows []fleet.Station
+	for id := stationID; id <= centreID; id++ {
+		rows = append(rows, fleet.Station{
+			ID: id, Name: fmt.Sprint("n", id), Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(id)),
+			PublicKey: fleet.PrivateKey{1: byte(id)}.DerivePublicKey(), Link: fleet.Link{Rate: fleet.Mbit, Delay: 20 * time.Millisecond},
+			IsCentre: id == centreID, CanOperate: id == centreID,
+		})
+	}
+	stations, err := fleet.New(rows)
+	require.NoError(t, err)
+	return stations
+}
+
+// deliveryTest joins one station's feed to a centre's database by a lossy link, in virtual time.
+type deliveryTest struct {
+	// Host is nil, since no call is made.
+	feed.Host
+	t       *testing.T
+	random  *rand.Rand
+	now     clock.Now
+	loss    float64
+	records []decision.Record
+	station *feed.Station
+	health  feed.Health
+	fs      *vfs.MemFS
+	// db is nil while the centre is down.
+	db *database.Database
+	// toCentre and toStation are in flight. Each step delivers some, in any order.
+	toCentre, toStation [][]byte
+	sentBytes           int
+}
+
+func newDeliveryTest(t *testing.T, seed uint64, loss float64) *deliveryTest {
+	d := &deliveryTest{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: clock.Now{Wall: testStart}, loss: loss, fs: vfs.NewCrashableMem()}
+	d.restartStation()
+	d.startCentre()
+	t.Cleanup(d.stopCentre)
+	return d
+}
+
+func (d *deliveryTest) GetHealth(clock.Now) feed.Health { return d.health }
+
+func compareRecordID(record decision.Record, id decision.ID) int {
+	return bytes.Compare(record.Spec.ID[:], id[:])
+}
+
+// LoadRecords often has to be repeated, as with a real disk.
+func (d *deliveryTest) LoadRecords(from decision.ID, limit int) ([]decision.Record, error) {
+	if d.random.IntN(2) == 0 {
+		return nil, decision.ErrPending
+	}
+	first, _ := slices.BinarySearchFunc(d.records, from, compareRecordID)
+	return d.records[first:min(first+limit, len(d.records))], nil
+}
+
+func (d *deliveryTest) restartStation() {
+	d.station = feed.NewStation(d.now, feed.Config{Self: stationID, Random: d.random}, d, newTestFleet(d.t))
+	for index := range d.records {
+		if !d.records[index].Finished {
+			d.station.ObserveRecord(d.now, &d.records[index])
+		}
+	}
+}
+
+func (d *deliveryTest) startCentre() {
+	var err error
+	d.db, err = database.Open(database.Options{Directory: "centre", FS: d.fs})
+	require.NoError(d.t, err)
+}
+
+// stopCentre keeps only what was synced.
+func (d *deliveryTest) stopCentre() {
+	if d.db != nil {
+		d.fs = d.fs.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(d.t, d.db.Close())
+		d.db = nil
+	}
+}
+
+func (d *deliveryTest) saveRecord(record decision.Record) {
+	if index, isStored := slices.BinarySearchFunc(d.records, record.Spec.ID, compareRecordID); isStored {
+		d.records[index] = record
+	} else {
+		d.records = slices.Insert(d.records, index, record)
+	}
+	d.station.ObserveRecord(d.now, &record)
+}
+
+// newRecord returns a completed decision that was created age ago.
+func (d *deliveryTest) newRecord(initiator fleet.StationID, age time.Duration) decision.Record {
+	id := decision.NewID(d.now.Wall.Add(-age), initiator, [6]byte{byte(d.random.Uint32()), byte(d.random.Uint32()), byte(len(d.records))})
+	return decision.Record{
+		Spec:      decision.Spec{ID: id, Members: []fleet.StationID{stationID, partnerID}, Action: "open 7", Rounds: 50, Deadline: 20 * time.Second},
+		Threshold: 7, Durable: protocol.Durable{Vote: protocol.VoteYes, Level: 8, Outcome: protocol.OutcomeGo}, Group: protocol.GroupAllGo,
+		Reason: decision.ReasonThresholdReached, Execution: decision.ExecutionExecuted, Result: decision.ResultSwitched,
+		VotedAt: id.CreatedAt().Add(time.Duration(d.random.IntN(1000)) * time.Millisecond), ResultAt: id.CreatedAt().Add(20 * time.Second),
+		Switched: 0b11, Confirmation: decision.ConfirmationCompleted, Finished: true,
+	}
+}
+
+func (d *deliveryTest) takeArrivals(inFlight *[][]byte) (arrived [][]byte) {
+	*inFlight = slices.DeleteFunc(*inFlight, func(payload []byte) bool {
+		isDue := d.random.IntN(2) == 0
+		if isDue && d.random.Float64() >= d.loss {
+			arrived = append(arrived, payload)
+		}
+		return isDue && d.random.IntN(50) > 0 // The rest are duplicated.
+	})
+	return arrived
+}
+
+func (d *deliveryTest) runFor(duration time.Duration) {
+	for range duration / step {
+		d.now = clock.Now{Mono: d.now.Mono + step, Wall: d.now.Wall.Add(step)}
+		for _, payload := range d.takeArrivals(&d.toStation) {
+			d.station.Receive(centreID, payload)
+		}
+		for _, sent := range d.station.Advance(d.now) {
+			d.toCentre, d.sentBytes = append(d.toCentre, sent.Payload), d.sentBytes+len(sent.Payload)
+		}
+		for _, payload := range d.takeArrivals(&d.toCentre) {
+			message, err := feed.Decode(payload)
+			if require.NoError(d.t, err); d.db != nil {
+				acknowledgements, _, err := SaveReports(d.db, d.now.Wall, []ReceivedReport{{stationID, message.(*feed.Report)}})
+				require.NoError(d.t, err)
+				d.toStation = append(d.toStation, acknowledgements[0].Payload)
+			}
+		}
+	}
+}
+
+func (d *deliveryTest) requireAllDelivered() {
+	d.t.Helper()
+	for index := range d.records {
+		record := &d.records[index]
+		summary, err := d.db.FindSummary(record.Spec.ID)
+		if require.NoError(d.t, err); summary == nil {
+			d.t.Fatalf("record %d of %d is not at the centre", index, len(d.records))
+		}
+		require.Equal(d.t, "member state", summary.States[0], feed.NewRecordEntry(record, stationID).Own)
+		require.Equal(d.t, "confirmation", summary.Confirmation, record.Confirmation)
+		if record.Spec.ID.Initiator() == stationID {
+			require.Equal(d.t, "spec", summary.Spec, &record.Spec)
+		}
+	}
+}
+
+func TestEveryRecordArrivesDespiteRestartsOutagesAndLostDisks(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			d := newDeliveryTest(t, seed, 0.3)
+			backup := vfs.NewCrashableMem()
+			for range 40 {
+				switch choice := d.random.IntN(8); {
+				case choice == 0:
+					d.restartStation()
+				case choice == 1:
+					d.stopCentre()
+				case choice == 2:
+					backup = d.fs.CrashClone(vfs.CrashCloneCfg{})
+				case choice == 3:
+					d.stopCentre()
+					d.fs = backup.CrashClone(vfs.CrashCloneCfg{})
+				case d.db == nil:
+					d.startCentre()
+				}
+				for range d.random.IntN(20) {
+					d.saveRecord(d.newRecord(stationID+fleet.StationID(d.random.IntN(2)), time.Duration(d.random.Int64N(int64(time.Hour)))))
+				}
+				d.runFor(time.Duration(d.random.IntN(20)) * time.Second)
+				// The wall clock passes the margin within which a restart sends everything again anyway.
+				d.now.Wall = d.now.Wall.Add(time.Duration(d.random.IntN(2)) * 2 * time.Hour)
+			}
+			if d.db == nil {
+				d.startCentre()
+			}
+			d.runFor(5 * time.Minute)
+			d.requireAllDelivered()
+		})
+	}
+}
+
+func TestLateResultOfOldDecisionSurvivesRestart(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0)
+	completed := d.newRecord(stationID, 0)
+	unconfirmed := completed
+	unconfirmed.Confirmation, unconfirmed.Switched, unconfirmed.Finished = decision.ConfirmationUnconfirmed, 0b01, false
+	d.saveRecord(unconfirmed)
+	d.now.Wall = d.now.Wall.Add(10 * time.Hour)
+	d.runFor(time.Minute)
+	require.Equal(t, "open alarms", d.db.GetAlarmCounts()[database.AlarmUnconfirmed], 1)
+	d.saveRecord(completed)
+	d.restartStation()
+	d.runFor(time.Minute)
+	d.requireAllDelivered()
+	require.Equal(t, "open alarms", d.db.GetAlarmCounts()[database.AlarmUnconfirmed], 0)
+}
+
+func TestAlarmOvertakesBacklogThatExceedsTheOutbox(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0.2)
+	d.runFor(5 * time.Second)
+	d.stopCentre()
+	for range 1000 {
+		for range 6 {
+			d.saveRecord(d.newRecord(partnerID, 0))
+		}
+		d.runFor(time.Second)
+	}
+	if perSecond := d.sentBytes / 1000; perSecond > 20 {
+		t.Errorf("the station sent %d bytes a second to a centre that was down", perSecond)
+	}
+	d.startCentre()
+	d.runFor(30 * time.Second)
+	for count := 1; count <= 20; count++ {
+		failed := d.newRecord(partnerID, 0)
+		failed.Confirmation, failed.Switched, failed.Failed = decision.ConfirmationFailed, 0b01, 0b10
+		d.saveRecord(failed)
+		d.runFor(5 * time.Second)
+		require.Equal(t, "open alarms", d.db.GetAlarmCounts()[database.AlarmFailed], count)
+	}
+	last, err := d.db.FindSummary(d.records[5999].Spec.ID)
+	require.NoError(t, err)
+	require.Equal(t, "end of the backlog while the alarms arrived", last, nil)
+	d.runFor(10 * time.Minute)
+	d.requireAllDelivered()
+}
+
+func TestStormEntriesCostUnder25BytesEach(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0.1)
+	for range 2000 {
+		d.saveRecord(d.newRecord(partnerID, 0))
+		d.runFor(300 * time.Millisecond)
+	}
+	d.runFor(30 * time.Second)
+	d.requireAllDelivered()
+	if average := d.sentBytes / len(d.records); average >= 25 {
+		t.Errorf("an entry cost %d bytes of payload, with repetitions", average)
+	}
+}
+
+func TestChangeOfHealthArrivesWithin5Seconds(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0.2)
+	d.health.Version = "v1"
+	for range 20 {
+		d.health.HasController = !d.health.HasController
+		d.runFor(5 * time.Second)
+		expected := d.health
+		expected.Revision = newTestFleet(t).GetRevision()
+		require.Equal(t, "health", d.db.ListStations()[stationID].Health, expected)
+	}
+}

@@ -1,0 +1,176 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+var (
+	testTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	testID   = decision.NewID(testTime, 1, [6]byte{1, 2, 3, 4, 5, 6})
+	testSpec = decision.Spec{
+		ID: testID, Members: []fleet.StationID{1, 2, 900}, Action: "open 7", Test: true, Rounds: 50, PredictedGo: 0.9951,
+		VoteBy: time.Second, CommitAt: 2 * time.Second, Deadline: time.Minute, RetryOf: decision.ID{1}, PriorBound: 0.02,
+	}
+)
+
+func listSampleMessages() []Message {
+	full := &Entry{
+		ID: testID, Spec: &testSpec,
+		Own: decision.MemberState{
+			Vote: protocol.VoteYes, Status: decision.StatusGo, Reason: "a future reason", Execution: decision.ExecutionMissed, Result: decision.ResultFailed,
+			HasLevel: true, Level: 300, VotedAt: testTime.Add(-time.Second), ResultAt: testTime.Add(time.Hour),
+		},
+		GroupState: GroupState{protocol.GroupSplit, decision.ConfirmationFailed, 300, Details{1, 2, 1 << 63, 4, "note", "a@c", "b@c"}},
+	}
+	older := &Entry{ID: decision.NewID(testTime.Add(-time.Hour), fleet.MaxStationID, [6]byte{9}), Own: full.Own, GroupState: getUsualGroupState(&full.Own)}
+	plan := decision.Plan{Rounds: 50, Deadline: time.Minute, VoteBy: time.Second, CommitAt: 2 * time.Second, PredictedGo: 0.99, ExpectedBytes: 9, Topology: "star"}
+	return []Message{
+		&Report{Sequence: 1 << 31, Receipt: 7, ResumeFrom: testTime, Health: Health{true, true, true, 5, "v1", "why"}, HasTexts: true, Entries: []*Entry{full, older, {ID: testID}}},
+		&Acknowledgement{Sequence: 3, Receipt: 4, MustResume: true, ResumeFrom: testTime},
+		&Call{ID: 1 << 63, Operation: OperationCancel, Decision: testID, Note: "note", Caller: "a@c"},
+		&Call{ID: 1, Operation: OperationOpen, IssuedAt: testTime, Members: testSpec.Members, Request: decision.Request{
+			Action: "a", Vote: protocol.VoteYes, Rounds: -1, MaxRisk: 0.02, Deadline: 1, ExecuteAt: testTime, VoteTime: -2, RideThrough: 3,
+			RetryOf: testID, OpenedBy: "a@c", Test: true, IdempotencyKey: "k",
+		}},
+		&Reply{
+			CallID: 2, Entry: full, MissingVotes: []fleet.StationID{2}, IsRepeat: true, Plans: &decision.PlanTable{Chosen: plan, Alternatives: []decision.Plan{plan}},
+			Refusal: &decision.Error{Code: decision.CodeBusy, Field: "f", Message: "m", RetryAfter: time.Second, Nearest: &plan, Alternatives: []decision.Plan{plan}},
+		},
+	}
+}
+
+func TestMessagesSurviveEncoding(t *testing.T) {
+	for _, message := range listSampleMessages() {
+		decoded, err := Decode(Encode(message))
+		require.NoError(t, err)
+		require.Equal(t, "message", decoded, message)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, message := range listSampleMessages() {
+		f.Add(Encode(message))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if message, err := Decode(encoded); err == nil {
+			_, err := Decode(Encode(message))
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestEntryOfOpenMemberRevealsNoLevelOrThreshold(t *testing.T) {
+	encodeAt := func(level, threshold protocol.Level) []byte {
+		record := decision.Record{Spec: testSpec, Threshold: threshold, Durable: protocol.Durable{Vote: protocol.VoteYes, Level: level}}
+		return Encode(&Reply{Entry: NewRecordEntry(&record, 1)})
+	}
+	require.Equal(t, "entry at the threshold", encodeAt(7, 7), encodeAt(3, 50))
+}
+
+// callTest is a Host that refuses or opens, and the Station around it.
+type callTest struct {
+	Host
+	now       clock.Now
+	station   *Station
+	refusal   error
+	isSaved   bool
+	openCount int
+}
+
+const operatingCentre, observingCentre fleet.StationID = 3, 4
+
+func newCallTest(t *testing.T) *callTest {
+	var rows []fleet.Station
+	for id := range observingCentre {
+		rows = append(rows, fleet.Station{
+			ID: id + 1, Name: string(rune('a' + id)), Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(id+1)),
+			PublicKey: fleet.PrivateKey{1: byte(id + 1)}.DerivePublicKey(), Link: fleet.Link{Rate: fleet.Mbit},
+			IsCentre: id+1 >= operatingCentre, CanOperate: id+1 == operatingCentre,
+		})
+	}
+	stations, err := fleet.New(rows)
+	require.NoError(t, err)
+	c := &callTest{now: clock.Now{Wall: testTime}}
+	c.station = NewStation(c.now, Config{Self: 1, MaxClockError: 400 * time.Millisecond, Random: rand.New(rand.NewPCG(1, 1))}, c, stations)
+	return c
+}
+
+func (c *callTest) Open(clock.Now, decision.Request) (decision.ID, error) {
+	c.openCount++
+	return testID, c.refusal
+}
+
+func (c *callTest) Get(clock.Now, decision.ID) (decision.View, error) {
+	return decision.View{Spec: testSpec, Status: decision.StatusPending}, nil
+}
+
+func (c *callTest) IsSaved(decision.ID) bool { return c.isSaved }
+
+func (c *callTest) GetHealth(clock.Now) Health { return Health{} }
+
+// sendOpenCall delivers, at the time arrival, one and the same call. It returns the reply, or nil.
+func (c *callTest) sendOpenCall(from fleet.StationID, issuedAt, arrival time.Duration) (reply *Reply) {
+	c.now = clock.Now{Mono: arrival, Wall: testTime.Add(arrival)}
+	c.station.Receive(from, Encode(&Call{ID: 9, Operation: OperationOpen, IssuedAt: testTime.Add(issuedAt), Members: []fleet.StationID{1, 2}}))
+	for _, sent := range c.station.Advance(c.now) {
+		if message, _ := Decode(sent.Payload); sent.Payload[0] == kindReply {
+			reply = message.(*Reply)
+		}
+	}
+	return reply
+}
+
+func TestCopyOfRefusedCallNeverOpens(t *testing.T) {
+	c := newCallTest(t)
+	c.refusal = decision.NewError(decision.CodeBusy, "", "busy")
+	require.Equal(t, "code", c.sendOpenCall(operatingCentre, time.Minute, time.Minute).Refusal.Code, decision.CodeBusy)
+	c.refusal = nil
+	require.Equal(t, "code for the copy", c.sendOpenCall(operatingCentre, time.Minute, 61*time.Second).Refusal.Code, decision.CodeBusy)
+	require.Equal(t, "reply to a forgotten copy", c.sendOpenCall(operatingCentre, time.Minute, time.Hour), &Reply{CallID: 9})
+	require.Equal(t, "calls of Open", c.openCount, 1)
+
+	restarted := newCallTest(t)
+	require.Equal(t, "reply to a copy from before the start", restarted.sendOpenCall(operatingCentre, -time.Second, 2*time.Second), &Reply{CallID: 9})
+	require.Equal(t, "calls of Open after the restart", restarted.openCount, 0)
+}
+
+func TestOpenIsAnsweredOnceSavedAndRunsOnce(t *testing.T) {
+	c := newCallTest(t)
+	for range 2 {
+		require.Equal(t, "reply before the sync", c.sendOpenCall(operatingCentre, time.Minute, time.Minute), nil)
+	}
+	c.station.ObserveAnswer(testID, nil)
+	for range 2 {
+		require.Equal(t, "ID", c.sendOpenCall(operatingCentre, time.Minute, time.Minute).Entry.ID, testID)
+	}
+	require.Equal(t, "calls of Open", c.openCount, 1)
+}
+
+func TestOnlyOperatingCentreOpens(t *testing.T) {
+	c := newCallTest(t)
+	require.Equal(t, "reply to a station", c.sendOpenCall(2, time.Minute, time.Minute), nil)
+	require.Equal(t, "code", c.sendOpenCall(observingCentre, time.Minute, time.Minute).Refusal.Code, decision.CodeInvalid)
+	require.Equal(t, "calls of Open", c.openCount, 0)
+}
+
+func TestOpenThatWaitsForTheDiskIsNotRefused(t *testing.T) {
+	c := newCallTest(t)
+	c.refusal, c.isSaved = decision.ErrPending, true
+	require.Equal(t, "reply during the read", c.sendOpenCall(operatingCentre, time.Minute, time.Minute), nil)
+	c.refusal = nil
+	c.station.RetryCalls()
+	sent := c.station.Advance(c.now)
+	require.Equal(t, "messages", len(sent), 1)
+	reply, err := Decode(sent[0].Payload)
+	require.NoError(t, err)
+	require.Equal(t, "ID", reply.(*Reply).Entry.ID, testID)
+}

@@ -1,0 +1,83 @@
+package centre
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// Hint lets a listing use an index. The listing may also hold decisions that do not match it.
+type Hint struct {
+	// Members selects the decisions of any of these stations.
+	Members []fleet.StationID
+	// IsPending selects the decisions with no outcome.
+	IsPending bool
+}
+
+// List is api.Backend.List.
+func (c *Centre) List(_ context.Context, from decision.ID, limit int, isDescending bool) ([]decision.View, error) {
+	return c.ListWithHint(Hint{}, from, limit, isDescending)
+}
+
+// ListWithHint is List, except that it may skip the decisions that do not match hint.
+func (c *Centre) ListWithHint(hint Hint, from decision.ID, limit int, isDescending bool) ([]decision.View, error) {
+	summaries, err := c.listSummaries(hint, database.Span{From: from, IsDescending: isDescending, Limit: limit})
+	if err != nil {
+		return nil, err
+	}
+	views, now := make([]decision.View, len(summaries)), c.config.ReadClock()
+	for index, summary := range summaries {
+		views[index] = summary.BuildView(now)
+	}
+	return views, nil
+}
+
+func (c *Centre) listSummaries(hint Hint, span database.Span) (summaries []*database.Summary, err error) {
+	if hint.IsPending {
+		return c.db.ListPending(span)
+	} else if len(hint.Members) == 0 {
+		return c.db.ListAll(span)
+	}
+	for _, member := range hint.Members {
+		found, err := c.db.ListByMember(member, span)
+		if err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, found...)
+	}
+	slices.SortFunc(summaries, func(a, b *database.Summary) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	if summaries = slices.CompactFunc(summaries, func(a, b *database.Summary) bool { return a.ID == b.ID }); span.IsDescending {
+		slices.Reverse(summaries)
+	}
+	return summaries[:min(len(summaries), span.Limit)], nil
+}
+
+// DecisionAlarm is an open alarm about a decision.
+type DecisionAlarm struct {
+	Type     database.AlarmType
+	Stations []fleet.StationID
+	View     decision.View
+}
+
+// ListDecisionAlarms returns the newest limit alarms of each type, most severe type first, and the counts of all.
+func (c *Centre) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts [database.AlarmTypeCount]int, err error) {
+	for alarm := range database.AlarmTypeCount {
+		summaries, err := c.db.ListAlarmed(alarm, database.Span{IsDescending: true, Limit: limit})
+		if err != nil {
+			return nil, counts, err
+		}
+		for _, summary := range summaries {
+			// The alarm may have closed since the index was read.
+			if summary.GetOpenAlarms().Has(alarm) {
+				view := summary.BuildView(c.config.ReadClock())
+				view.Members = nil
+				alarms = append(alarms, DecisionAlarm{Type: alarm, Stations: summary.ListAlarmStations()[alarm], View: view})
+			}
+		}
+	}
+	return alarms, c.db.GetAlarmCounts(), nil
+}

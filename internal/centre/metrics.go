@@ -1,0 +1,60 @@
+package centre
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+func newDescription(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("gonogo_centre_"+name, help, labels, nil)
+}
+
+var (
+	stationInfoMetric    = newDescription("station_info", "1, with what the station last reported as labels.", "station", "tower", "version", "fleet_revision")
+	lastContactMetric    = newDescription("station_last_contact_timestamp_seconds", "When the station last reported, or 0.", "station")
+	stationAlarmMetric   = newDescription("station_alarm", "1 while the alarm is open, and absent otherwise.", "station", "alarm")
+	stationAlarmsMetric  = newDescription("stations_with_alarm", "Stations that have the alarm.", "alarm")
+	controllerMetric     = newDescription("station_controller_connected", "1 if the station last reported a controller.", "station")
+	reportsMetric        = newDescription("reports_total", "Reports stored.")
+	droppedReportsMetric = newDescription("reports_dropped_total", "Reports that were not stored in time. Stations repeat them.")
+	diskMetric           = newDescription("disk_bytes", "Size of the fleet's history.")
+)
+
+// Describe sends nothing, which makes a Centre an unchecked prometheus.Collector.
+func (*Centre) Describe(chan<- *prometheus.Desc) {}
+
+// Collect sends the state of each station, and of the centre's database.
+func (c *Centre) Collect(out chan<- prometheus.Metric) {
+	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
+		out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+	}
+	stations := c.DescribeFleet().Stations
+	for _, station := range stations {
+		var contactSeconds, controllerCount float64
+		if !station.LastContact.IsZero() {
+			contactSeconds = float64(station.LastContact.Unix())
+		}
+		if station.Controller {
+			controllerCount = 1
+		}
+		sendGauge(stationInfoMetric, 1, station.Name, station.Tower, station.Version, station.FleetRevision)
+		sendGauge(lastContactMetric, contactSeconds, station.Name)
+		sendGauge(controllerMetric, controllerCount, station.Name)
+	}
+	for _, alarm := range client.StationAlarmTypes {
+		var count float64
+		for _, station := range stations {
+			if slices.Contains(station.Alarms, alarm) {
+				count++
+				sendGauge(stationAlarmMetric, 1, station.Name, string(alarm))
+			}
+		}
+		sendGauge(stationAlarmsMetric, count, string(alarm))
+	}
+	sendGauge(diskMetric, float64(c.db.GetDiskBytes()))
+	out <- prometheus.MustNewConstMetric(reportsMetric, prometheus.CounterValue, float64(c.reportCount.Load()))
+	out <- prometheus.MustNewConstMetric(droppedReportsMetric, prometheus.CounterValue, float64(c.droppedReportCount.Load()))
+}

@@ -1,0 +1,53 @@
+package daemon
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/pelham-grid/gonogo/internal/api"
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/clock"
+)
+
+const (
+	// centreDirectoryName is the fleet's history, inside a centre's data directory.
+	centreDirectoryName = "centre"
+	// centreRingSize covers 30 s of the fleet's events in a storm.
+	centreRingSize = 1 << 15
+)
+
+// openCentre makes the node a control centre. Its engine then only carries messages.
+func (d *daemon) openCentre() (err error) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		// TuneRuntime leaves one processor, on which an export would delay every alarm.
+		runtime.SetDefaultGOMAXPROCS()
+	}
+	d.history, err = database.Open(database.Options{Directory: filepath.Join(d.config.DataDirectory, centreDirectoryName), FS: d.options.FS, Logger: d.logger})
+	if err != nil {
+		return newFieldError("data_directory", "%w; if it is corrupt, move it away, and the stations send their decisions again", err)
+	}
+	d.driver.centre = centre.New(centre.Config{
+		Self: d.self, Node: d.driver, Database: d.history, Settings: d.config.getSettings(), ReadClock: d.readWallClock, Logger: d.logger,
+	})
+	d.driver.hub.SetRingSize(centreRingSize)
+	return d.driver.metrics.registry.Register(d.driver.centre)
+}
+
+// getBackend returns what the API and the metrics describe.
+func (d *driver) getBackend() api.Backend {
+	if d.centre != nil {
+		return d.centre
+	}
+	return d
+}
+
+// SendMessages is centre.Node.SendMessages.
+func (d *driver) SendMessages(messages []feed.Envelope) {
+	_ = d.callEngine(func(now clock.Now) error { // It fails only after stop.
+		d.engine.SendCentreMessages(now, messages)
+		return nil
+	})
+}

@@ -1,0 +1,166 @@
+package daemon
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// startFleetWithCentres starts the members s0 to s2, and the centres s3 and s4, of which the second may only observe unless bothOperate.
+func startFleetWithCentres(t *testing.T, bothOperate bool) (members, centres []*testStation) {
+	configs, declared := createFleet(t, 5)
+	declared[3].IsCentre, declared[3].CanOperate, declared[4].IsCentre, declared[4].CanOperate = true, true, true, bothOperate
+	saveFleet(t, configs[0].FleetFile, declared)
+	for index := range configs {
+		configs[index].ConfirmTimeout = time.Second
+	}
+	nodes := startReadyStations(t, configs)
+	return nodes[:3], nodes[3:]
+}
+
+func makeCentreRequest(key string, deadline time.Duration) client.OpenRequest {
+	return client.OpenRequest{Members: []string{"s2", "s0", "s1"}, Action: "close breaker 7", Rounds: 10, Deadline: client.Duration(deadline), IdempotencyKey: key}
+}
+
+// openAtCentre repeats the request while its member has only just started, as an operator would.
+func (s *testStation) openAtCentre(t *testing.T, request client.OpenRequest) (opened client.Decision) {
+	t.Helper()
+	require.WaitUntil(t, "the centre has opened the decision", func() bool {
+		var err error
+		opened, err = s.Open(t.Context(), request)
+		if _, isIndeterminate := errors.AsType[*client.IndeterminateError](err); !isIndeterminate {
+			require.NoError(t, err)
+		}
+		return err == nil
+	})
+	return opened
+}
+
+func (s *testStation) stop(t *testing.T) {
+	s.cancel()
+	require.NoError(t, s.waitForExit(t))
+}
+
+func (s *testStation) waitForMemberResults(t *testing.T, id string) (found client.Decision) {
+	t.Helper()
+	require.WaitUntil(t, "every member's result is at the centre", func() bool {
+		page, err := s.List(t.Context(), client.ListRequest{Filter: client.Filter{Member: "s1"}})
+		require.NoError(t, err)
+		if index := slices.IndexFunc(page.Decisions, func(d client.Decision) bool { return d.ID == id }); index >= 0 {
+			found = page.Decisions[index]
+		}
+		return found.MemberStates != nil && !slices.ContainsFunc(found.MemberStates, func(state client.MemberState) bool { return state.ResultAt.IsZero() })
+	})
+	return found
+}
+
+func TestCentresOpenOnceAndRecordEveryMember(t *testing.T) {
+	t.Parallel()
+	members, centres := startFleetWithCentres(t, true)
+	for _, member := range members {
+		member.runController(t)
+	}
+	request := makeCentreRequest("order-1", 8*time.Second)
+	opened := centres[0].openAtCentre(t, request)
+	for _, centre := range centres {
+		repeated := centre.openAtCentre(t, request)
+		require.Equal(t, "repetition", []any{repeated.ID, repeated.Repeated}, []any{opened.ID, true})
+	}
+	request.Members = []string{"s1", "s2"}
+	_, err := centres[0].Open(t.Context(), request)
+	require.Equal(t, "error for the key with another initiator", client.GetErrorCode(err), client.CodeConflict)
+
+	confirmed, err := centres[1].WaitForConfirmation(t.Context(), opened.ID)
+	require.NoError(t, err)
+	require.Equal(t, "decision", []any{confirmed.Outcome, confirmed.Confirmation, confirmed.OpenedBy}, []any{client.OutcomeGo, client.ConfirmationCompleted, "default@s3"})
+	inspection, err := centres[0].Inspect(t.Context(), opened.ID, testTimeout)
+	for ; client.GetErrorCode(err) == client.CodeTooEarly; inspection, err = centres[0].Inspect(t.Context(), opened.ID, testTimeout) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.NoError(t, err)
+	require.Equal(t, "level of the last member", inspection.Members[2].Level, inspection.Threshold+1)
+
+	// A centre that has lost its disk gets the history again.
+	expected := centres[0].waitForMemberResults(t, opened.ID)
+	centres[0].stop(t)
+	require.NoError(t, os.RemoveAll(centres[0].config.DataDirectory))
+	replaced := startStation(t, centres[0].config)
+	require.Equal(t, "decision at the replaced centre", replaced.waitForMemberResults(t, opened.ID), expected)
+	for index, member := range members {
+		own, err := member.Get(t.Context(), opened.ID, 0)
+		require.NoError(t, err)
+		require.Equal(t, "times", []time.Time{expected.MemberStates[index].VotedAt, expected.MemberStates[index].ResultAt}, []time.Time{own.VotedAt, own.ResultAt})
+	}
+	var export bytes.Buffer
+	require.NoError(t, replaced.Export(t.Context(), client.Filter{}, client.FormatCSV, &export))
+	rows, err := csv.NewReader(&export).ReadAll()
+	require.NoError(t, err)
+	require.Equal(t, "rows", len(rows), 2)
+	require.Equal(t, "times of results", strings.Count(rows[1][slices.Index(rows[0], "members_result_at")], "Z"), len(members))
+}
+
+func TestCentreCancelsThroughAnotherMemberWhenTheInitiatorIsDown(t *testing.T) {
+	t.Parallel()
+	members, centres := startFleetWithCentres(t, false)
+	members[0].runController(t)
+	members[1].runController(t)
+	_, err := centres[1].Open(t.Context(), makeCentreRequest("order-1", time.Hour))
+	require.Equal(t, "error at the observing centre", client.GetErrorCode(err), client.CodeForbidden)
+	request := makeCentreRequest("order-1", time.Hour)
+	request.VoteTime = client.Duration(10 * time.Minute)
+	opened := centres[0].openAtCentre(t, request)
+	require.WaitUntil(t, "the centre shows the missing vote", func() bool {
+		pending, err := centres[1].Get(t.Context(), opened.ID, 0)
+		return err == nil && slices.Equal(pending.MissingVotes, []string{"s2"})
+	})
+	members[0].stop(t)
+	cancelled, err := centres[0].Cancel(t.Context(), opened.ID, "crew on site")
+	require.NoError(t, err)
+	require.Equal(t, "decision", []any{cancelled.Outcome, cancelled.Reason, cancelled.Note, cancelled.CancelledBy},
+		[]any{client.OutcomeNoGo, client.ReasonCancelled, "crew on site", "default@s3"})
+}
+
+func TestCentreRaisesAndClosesAlarms(t *testing.T) {
+	t.Parallel()
+	members, centres := startFleetWithCentres(t, false)
+	centre := centres[0]
+	centre.waitForMetric(t, `gonogo_centre_station_alarm{alarm="no_controller",station="s2"} 1`)
+	members[0].runController(t)
+	members[1].runController(t)
+	// The third controller votes and never reports.
+	stream := members[2].NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
+	defer stream.Close()
+	require.NoError(t, stream.Connect())
+	opened := centre.openAtCentre(t, makeCentreRequest("order-1", 8*time.Second))
+	_, err := stream.Next()
+	require.NoError(t, err)
+	_, err = members[2].Vote(t.Context(), opened.ID, client.VoteYes)
+	require.NoError(t, err)
+
+	waitForAlarms := func(expected ...client.AlarmType) {
+		t.Helper()
+		require.WaitUntil(t, "the centre has the expected alarms", func() bool {
+			list, err := centre.ListAlarms(t.Context(), 0)
+			return err == nil && slices.EqualFunc(list.Alarms, expected, func(alarm client.Alarm, alarmType client.AlarmType) bool {
+				return alarm.Type == alarmType && slices.Equal(alarm.Stations, []string{"s2"})
+			})
+		})
+	}
+	waitForAlarms(client.AlarmUnconfirmed)
+	centre.waitForMetric(t, `gonogo_open_alarms{alarm="unconfirmed"} 1`)
+	acknowledged, err := centre.AcknowledgeAlarms(t.Context(), opened.ID)
+	require.NoError(t, err)
+	require.Equal(t, "acknowledged_by", acknowledged.AcknowledgedBy, "default")
+	waitForAlarms()
+
+	_, err = members[0].ListAlarms(t.Context(), 0)
+	require.Equal(t, "error at a station", client.GetErrorCode(err), client.CodeNotFound)
+}

@@ -1,0 +1,113 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// centreState connects the engine to the feed. A node that is itself a centre only passes messages on.
+type centreState struct {
+	// station is nil at a centre, and while the fleet has none.
+	station   *feed.Station
+	version   string
+	startedAt time.Duration
+	// received is the next Output.CentreMessages.
+	received []feed.Envelope
+}
+
+// centreHost is the Engine as feed.Host.
+type centreHost struct{ *Engine }
+
+func (h centreHost) GetHealth(now clock.Now) feed.Health {
+	reason := h.findNotReadyReason(now)
+	return feed.Health{
+		IsReady: reason == "", NotReadyReason: reason, IsDraining: h.drain.isActive, HasController: h.isControllerConnected, Version: h.centre.version,
+	}
+}
+
+func (h centreHost) LoadRecords(from decision.ID, limit int) ([]decision.Record, error) {
+	return h.reconciler.LoadRecords(from, limit)
+}
+
+func (e *Engine) startCentreFeed(now clock.Now, config *Config) {
+	e.centre.version, e.centre.startedAt = config.Version, now.Mono
+	e.updateCentres(now)
+	e.reportRecords(now, config.Recovered.Unfinished)
+}
+
+// updateCentres applies a new fleet.
+func (e *Engine) updateCentres(now clock.Now) {
+	switch c := &e.centre; {
+	case e.self.IsCentre || len(e.fleet.ListCentres()) == 0:
+		c.station = nil
+	case c.station != nil:
+		c.station.SetFleet(now, e.fleet)
+	default:
+		c.station = feed.NewStation(now, feed.Config{
+			Self: e.self.ID, MaxClockError: e.settings.MaxClockError, StartedAt: c.startedAt,
+			// A source of its own keeps the feed from changing any other random draw.
+			Random: rand.New(rand.NewPCG(uint64(e.self.ID), uint64(now.Wall.UnixNano()))),
+		}, centreHost{e}, e.fleet)
+	}
+}
+
+// reportRecords takes records that are on disk.
+func (e *Engine) reportRecords(now clock.Now, records []decision.Record) {
+	if station := e.centre.station; station != nil {
+		for index := range records {
+			station.ObserveRecord(now, &records[index])
+		}
+	}
+}
+
+func (e *Engine) receiveCentreMessage(peer fleet.StationID, message []byte) {
+	if c := &e.centre; c.station != nil {
+		c.station.Receive(peer, message)
+	} else if e.self.IsCentre {
+		c.received = append(c.received, feed.Envelope{Peer: peer, Payload: slices.Clone(message)})
+	}
+}
+
+// SendCentreMessages sends messages of the feed, once each and unreliably.
+func (e *Engine) SendCentreMessages(now clock.Now, messages []feed.Envelope) {
+	e.now = now
+	for _, message := range messages {
+		e.sendCentreMessage(message.Peer, message.Payload, message.IsUrgent)
+	}
+}
+
+func (e *Engine) sendCentreMessage(peer fleet.StationID, message []byte, _ bool) {
+	(*host)(e).Send(peer, message)
+}
+
+// advanceCentreFeed runs first in Advance, because a centre's call is an input like a controller's.
+func (e *Engine) advanceCentreFeed(now clock.Now) {
+	if station := e.centre.station; station != nil {
+		e.SendCentreMessages(now, station.Advance(now))
+	}
+}
+
+// completeCentreOutput runs last in Advance.
+func (e *Engine) completeCentreOutput(now clock.Now, output *Output) {
+	c := &e.centre
+	output.CentreMessages, c.received = c.received, nil
+	if c.station == nil {
+		return
+	}
+	for index := range output.Events {
+		c.station.ObserveEvent(now, &output.Events[index])
+	}
+	for _, answer := range output.Answers {
+		c.station.ObserveAnswer(answer.ID, answer.Err)
+	}
+	if output.RetryCalls {
+		c.station.RetryCalls()
+	}
+	output.WakeAt = min(output.WakeAt, c.station.GetWakeAt(now))
+}
