@@ -154,7 +154,7 @@ func (c *checker) checkRequest(r *request) {
 			unopened.getMember(station)
 		}
 		// Only a fault at the time of the call can excuse a refusal.
-		summary.Affected = c.isAffected(unopened.members, interval{r.submittedAt, r.lastCallAt})
+		summary.Affected = c.isAffected(unopened.members, r.getCallInterval())
 	}
 	summary.Submitted, summary.SubmittedAt, summary.Initiator, summary.Members = true, r.submittedAt, r.initiator, r.open.Members
 	summary.Admitted, summary.PredictedGo, summary.Ceiling = r.admitted != nil, r.predictedGo, r.ceiling

@@ -286,6 +286,7 @@ func TestLegitimateHistoriesPass(t *testing.T) {
 		"paused to the end":                       {addAllNoGo, addFault(history.FaultPause, 15*second, 2*end), removeOutcome},
 		"unsaved under a disk fault":              {addAllNoGo, removeOutcome, addFault(history.FaultDiskFull, second, 30*second), addUnsaved, addResult(31*second, decision.StatusNoGo)},
 		"abstained after a crash":                 {addSplit, removeOutcome, addKill(19*second, history.DiskKeep), addResult(22*second, decision.StatusRecovering), addResult(24*second, decision.StatusAbstained)},
+		"recovering just after a drain":           {addAllNoGo, removeOutcome, addKill(second, history.DiskKeep), addFault(history.FaultDrain, 10*second, 40*second), addResult(40*second, decision.StatusRecovering)},
 		"NO-GO saved just before a crash":         {addAllNoGo, removeOutcome, addKill(19*second, history.DiskKeep), addResult(24*second, decision.StatusNoGo)},
 		"pending again until the deadline":        {addAllGo, addKill(12*second, history.DiskKeep), addResult(16*second, decision.StatusPending)},
 		"unknown after a lost disk":               {addAllGo, addKill(30*second, history.DiskEmpty), addDiskRead(30*second, decision.StatusGo), addResult(33*second, decision.StatusRecovering), addResult(40*second, decision.StatusUnknown)},

@@ -41,6 +41,9 @@ func (g *groupCheck) checkExecution(summary *Decision) {
 	if unwarned != nil {
 		unwarned.fail(RuleSilentExecutionSplit, "it switched and %s did not, and it had no alarm %v after the deadline", unswitched.getName(), history.AlarmTimeout)
 	}
+	if m := g.findMember((*memberCheck).lacksExecute); m != nil {
+		m.fail(RuleExecuteMissing, "it had GO and no fault, and was never told to execute")
+	}
 	g.checkCompletion()
 	g.checkExecuteSkew()
 }
@@ -87,6 +90,13 @@ func (m *memberCheck) getGoTime() time.Duration {
 		return never
 	}
 	return m.resultAt
+}
+
+// lacksExecute reports whether the member had GO and nothing kept it from executing, and it did not.
+func (m *memberCheck) lacksExecute() bool {
+	g := m.group
+	return m.hasGo() && !m.hasExecuted() && g.request != nil && !g.request.open.Test && m.timeline.end > m.getLatest(g.notAfter) &&
+		!m.hadCondition(down|drained|paused|diskFaulty|skewed|unrecorded, m.getLatest(g.notAfter))
 }
 
 // lacksAlarm reports whether the member switched, kept running, and had no alarm in time.

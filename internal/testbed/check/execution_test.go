@@ -25,7 +25,8 @@ func addAlarm(event decision.EventType, station int, at time.Duration) step {
 	return addEntries(subject.NewEvent(event, station, at, decision.StatusGo, ""))
 }
 
-func addFaultAt(station int, kind history.FaultKind, start, end time.Duration) step {
+// addFaultAt adds a fault that lasts to the end of the run.
+func addFaultAt(station int, kind history.FaultKind, start time.Duration) step {
 	return addEntries(history.Entry{Kind: history.KindFault, Time: start, Fault: &history.Fault{Kind: kind, End: end, Stations: []int{station}}})
 }
 
@@ -52,10 +53,10 @@ func TestExecutionRules(t *testing.T) {
 		"no alarm":                     {silent, []step{addSilentSplit}},
 		"alarm just in time":           {nil, []step{addSilentSplit, addAlarm(decision.EventMissed, 1, alarmDue)}},
 		"late alarm":                   {silent, []step{addSilentSplit, addAlarm(decision.EventUnconfirmed, 1, alarmDue+1)}},
-		"no alarm while dark":          {silent, []step{addSilentSplit, addFaultAt(1, history.FaultStationOutage, deadline, end)}},
-		"no alarm after a crash":       {nil, []step{addSilentSplit, addFaultAt(1, history.FaultKill, deadline+5*second, end)}},
-		"no alarm for a hung reader":   {nil, []step{addSilentSplit, addFaultAt(1, history.FaultControllerOutage, deadline+second, end)}},
-		"no alarm before a crash":      {silent, []step{addSilentSplit, addFaultAt(1, history.FaultKill, alarmDue+1, end)}},
+		"no alarm while dark":          {silent, []step{addSilentSplit, addFaultAt(1, history.FaultStationOutage, deadline)}},
+		"no alarm after a crash":       {nil, []step{addSilentSplit, addFaultAt(1, history.FaultKill, deadline+5*second)}},
+		"no alarm for a hung reader":   {nil, []step{addSilentSplit, addFaultAt(1, history.FaultControllerOutage, deadline+second)}},
+		"no alarm before a crash":      {silent, []step{addSilentSplit, addFaultAt(1, history.FaultKill, alarmDue+1)}},
 		"no alarm in format 1":         {nil, []step{setFormat1, addSilentSplit}},
 		"no alarm for a failed switch": {silent, []step{addCompleted, setSwitchFailed, removeEvents(decision.EventCompleted)}},
 
@@ -71,13 +72,17 @@ func TestExecutionRules(t *testing.T) {
 		"slow clock switches late":  {[]check.Rule{check.RuleExecuteSkew}, []step{addAllGo, addSkew(-5 * second), moveEntry("execute", deadline+5*second)}},
 		"late after a pause":        {nil, []step{addAllGo, addFault(history.FaultPause, 15*second, deadline+second), moveEntry("execute", deadline+second)}},
 
+		"GO without execute":               {[]check.Rule{check.RuleExecuteMissing}, []step{addAllGo, removeEntries("execute")}},
+		"GO without execute while dark":    {[]check.Rule{check.RuleExecuteMissing}, []step{addAllGo, removeEntries("execute"), addFaultAt(target, history.FaultStationOutage, 15*second)}},
+		"GO without execute or controller": {nil, []step{addAllGo, removeEntries("execute"), addFaultAt(target, history.FaultControllerOutage, 15*second)}},
+
 		"GO after a cancellation":            {[]check.Rule{check.RuleGoAfterCancel}, []step{addAllGo, addCancel("")}},
 		"GO after a refused cancellation":    {nil, []step{addAllGo, addCancel(decision.CodeTooLate)}},
 		"NO-GO after a cancellation":         {nil, []step{addAllNoGo, setLossless, addCancel("")}},
 		"NO-GO after a refused cancellation": {[]check.Rule{check.RuleNotGoWithoutLoss}, []step{addAllNoGo, setLossless, addCancel(decision.CodeTooLate)}},
 
 		"NO-GO without a member's controller": {nil, []step{addAllNoGo, setLossless, addFault(history.FaultControllerOutage, 5*second, end)}},
-		"NO-GO without another's controller":  {[]check.Rule{check.RuleNotGoWithoutLoss}, []step{addAllNoGo, setLossless, addFaultAt(3, history.FaultControllerOutage, 0, end)}},
+		"NO-GO without another's controller":  {[]check.Rule{check.RuleNotGoWithoutLoss}, []step{addAllNoGo, setLossless, addFaultAt(3, history.FaultControllerOutage, 0)}},
 	} {
 		t.Run(name, func(t *testing.T) { assertRules(t, checkSteps(t, test.steps...), test.expected...) })
 	}

@@ -46,9 +46,9 @@ func (c *checker) checkDecision(state *decisionState, r *request) Decision {
 	g.checkLossFree()
 	g.countShortVoteWindow()
 	if r != nil && r.isRefused() && !summary.Split {
-		// Its plan was never used.
+		// Its plan was never used, and it counts as a decision that was refused at once.
 		summary.Rounds, summary.Deadline, summary.Undetermined, summary.VetoLatency = 0, 0, false, NotMeasured
-		summary.Affected = g.isAffected(state.members, interval{r.submittedAt, r.lastCallAt})
+		summary.Affected = g.isAffected(state.members, r.getCallInterval())
 	}
 	g.countSplit(&c.result.Splits, &summary)
 	if summary.Affected {

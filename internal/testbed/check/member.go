@@ -222,7 +222,7 @@ func (m *memberCheck) checkResultAfterRestart(deadline time.Duration) {
 		hasRecord := m.acceptedAt != never && !m.hadCondition(diskLost, n.at)
 		isOpen := n.status == decision.StatusPending || n.status == decision.StatusRecovering && hasRecord
 		if n.kind == noteStatus && isOpen && n.at > deadline+recoveryTime &&
-			!m.timeline.hasCondition(down|paused|diskFaulty|unrecorded, n.at-recoveryTime, n.at) {
+			!m.timeline.hasCondition(down|drained|paused|diskFaulty|unrecorded, n.at-recoveryTime, n.at) {
 			m.fail(RuleLateResult, "it restarted, and its status was still %s at %s; the deadline was %s", n.status, formatTime(n.at), formatTime(m.group.deadline))
 			return
 		}

@@ -54,6 +54,8 @@ func (r *request) addFailure(entry *history.Entry) {
 	}
 }
 
+func (r *request) getCallInterval() interval { return interval{r.submittedAt, r.lastCallAt} }
+
 func (r *request) hasVeto() bool { return r.open.Vote == protocol.VoteNo }
 
 // isRefused reports whether every call was refused, so that the decision cannot have run.

@@ -66,6 +66,17 @@ func simulateScenario(t *testing.T, workerCount int, overrides ...string) (*repo
 	return report.New(result), content
 }
 
+func checkRun(t *testing.T, config Config) *check.Result {
+	t.Helper()
+	var collector check.Collector
+	config.Sink = collector.NewPart(t.Name())
+	_, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	result, err := collector.Check(check.Options{})
+	require.NoError(t, err)
+	return result
+}
+
 func TestLosslessRunIsAllGo(t *testing.T) {
 	if r, _ := runProductionEngines(t, 0, "network.loss=0"); r.GoRate != 1 || r.Admitted != r.Submitted || r.VetoCount == 0 {
 		t.Errorf("GO rate %g, %d of %d admitted, %d vetoes", r.GoRate, r.Admitted, r.Submitted, r.VetoCount)
@@ -136,11 +147,7 @@ func TestControllerFaults(t *testing.T) {
 			world.AddDecision(0, 0, []int{0, 1, 2}, scenario.Terms{Rounds: 20, Deadline: deadline})
 			test.fault.Kind = cmp.Or(test.fault.Kind, scenario.FaultControllerOutage)
 			world.Faults = []scenario.Fault{{FaultSpec: test.fault, Stations: []int{2}}}
-			var collector check.Collector
-			_, err := Run(t.Context(), Config{World: world, Sink: collector.NewPart(name)})
-			require.NoError(t, err)
-			result, err := collector.Check(check.Options{})
-			require.NoError(t, err)
+			result := checkRun(t, Config{World: world})
 			require.Equal(t, "violations", result.Violations, nil)
 			r := report.New(result)
 			require.Equal(t, "counts", counts{r.ExecutionSplits, r.SwitchFailures, r.Completed, r.GoCounts.All.Go}, test.expected)

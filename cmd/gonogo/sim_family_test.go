@@ -1,0 +1,31 @@
+//go:build !station
+
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestSweepWritesTheScenariosThatGeneratePrints(t *testing.T) {
+	directory := t.TempDir()
+	design := filepath.Join(directory, "design.yaml")
+	require.NoError(t, os.WriteFile(design, []byte("fleet: {stations: 6, towers: 1}"), 0o600))
+	expectRootExit(t, newRootCommand(), 0, "Means over 2 scenarios", "scenario", "sweep", "planned", "--fleet", design, "--seeds", "4-5", "--output", directory)
+	written, err := os.ReadFile(filepath.Join(directory, "planned-5.yaml"))
+	require.NoError(t, err)
+	expectRootExit(t, newRootCommand(), 0, string(written), "scenario", "generate", "planned", "--fleet", design, "--seed", "5")
+	for _, name := range []string{"planned-4.json", "planned-summary.json"} {
+		_, err := os.Stat(filepath.Join(directory, name))
+		require.NoError(t, err)
+	}
+}
+
+func TestScenarioCommandsNameBadInput(t *testing.T) {
+	expectRootExit(t, newRootCommand(), 1, "is not one of planned, tight", "scenario", "generate", "storm")
+	expectRootExit(t, newRootCommand(), 1, "--stations is 1", "scenario", "generate", "tight", "--stations", "1")
+	expectRootExit(t, newRootCommand(), 1, `unknown key "load.rat"`, "scenario", "sweep", "tight", "--set", "load.rat=1")
+}

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
+	"github.com/pelham-grid/gonogo/internal/testbed/report"
+)
+
+const lateRefusalDelay = 800 * time.Millisecond
+
+// lateRefusingEngine answers its one opening call with busy, after the members have seen the decision.
+type lateRefusingEngine struct {
+	*engine.Engine
+	// isHonest means that it also stops the decision.
+	isHonest bool
+	opened   decision.ID
+	refuseAt time.Duration
+}
+
+func (e *lateRefusingEngine) Open(now clock.Now, request decision.Request) (id decision.ID, err error) {
+	e.opened, err = e.Engine.Open(now, request)
+	e.refuseAt = now.Mono + lateRefusalDelay
+	return e.opened, err
+}
+
+func (e *lateRefusingEngine) Advance(now clock.Now) engine.Output {
+	isDue := now.Mono >= e.refuseAt
+	if isDue && e.isHonest {
+		_ = e.Cancel(now, e.opened, "", "") // A failure shows as a violation.
+	}
+	output := e.Engine.Advance(now)
+	if isDue {
+		output.Answers, e.refuseAt = []engine.Answer{{ID: e.opened, Err: decision.NewError(decision.CodeBusy, "", "a relay is full")}}, clock.Never
+	} else if e.refuseAt != clock.Never {
+		output.Answers, output.WakeAt = nil, min(output.WakeAt, e.refuseAt)
+	}
+	return output
+}
+
+func TestLateRefusalIsAViolationOnlyIfTheDecisionRuns(t *testing.T) {
+	for isHonest, expected := range map[bool]map[check.Rule]int{true: {}, false: {check.RuleRefusedRan: 1}} {
+		world := expandScenario(t, "{duration: 0s, fleet: {stations: 3, towers: 1}, network: {loss: 0}}")
+		world.AddDecision(0, 0, []int{0, 1, 2}, world.Scenario.Loads[0].Terms).Deadline = time.Minute
+		result := checkRun(t, Config{World: world, NewEngine: func(_ int, now clock.Now, config engine.Config) (Engine, error) {
+			inner, err := engine.New(now, config)
+			return &lateRefusingEngine{Engine: inner, isHonest: isHonest, refuseAt: clock.Never}, err
+		}})
+		r := report.New(result)
+		require.Equal(t, "violations", r.ViolationsByRule, expected)
+		require.Equal(t, "admitted, busy, its time and the budget", []float64{float64(r.Admitted), float64(r.Busy), r.BusyP99Ms, r.SplitBudget}, []float64{0, 1, 800, 0})
+		if isHonest {
+			require.Equal(t, "members with NO-GO", r.Outcomes[decision.StatusNoGo], 3)
+		}
+	}
+}
