@@ -68,7 +68,10 @@ func (r *Reconciler) newEntry(now clock.Now, record decision.Record) *entry {
 		e.overdueAt = max(e.overdueAt, now.Mono+unknownTimeout)
 	}
 	e.askAt, e.askUntil = clock.Never, e.dueAt+exchangeTimeout
-	e.owesResult = !record.Finished && !record.ResultAt.Before(spec.ExecuteAt().Add(resultTime))
+	// The members stop asking after a late result, and back off while a station is down.
+	wasInterrupted := record.Confirmation == decision.ConfirmationPending && r.predatesStart(spec.ID)
+	e.owesResult = !record.Finished && record.Result != decision.ResultNone &&
+		(wasInterrupted || !record.ResultAt.Before(spec.ExecuteAt().Add(resultTime)))
 	e.timer.Fire = func(now clock.Now) { r.advanceEntry(now, e) }
 	return e
 }

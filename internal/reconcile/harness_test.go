@@ -98,13 +98,14 @@ type testStation struct {
 
 // testCluster runs reconcilers on a virtual clock and a lossy, reordering network.
 type testCluster struct {
-	t        *testing.T
-	random   *rand.Rand
-	mono     time.Duration
-	loss     float64
-	timers   clock.Timers
-	stations []*testStation
-	sent     []sentMessage
+	t          *testing.T
+	random     *rand.Rand
+	mono       time.Duration
+	wallOffset time.Duration
+	loss       float64
+	timers     clock.Timers
+	stations   []*testStation
+	sent       []sentMessage
 }
 
 func newTestCluster(t *testing.T, stationCount int, seed uint64) *testCluster {
@@ -121,7 +122,9 @@ func newTestCluster(t *testing.T, stationCount int, seed uint64) *testCluster {
 	return c
 }
 
-func (c *testCluster) getNow() clock.Now { return clock.Now{Mono: c.mono, Wall: testEpoch.Add(c.mono)} }
+func (c *testCluster) getNow() clock.Now {
+	return clock.Now{Mono: c.mono, Wall: testEpoch.Add(c.mono + c.wallOffset)}
+}
 
 func (c *testCluster) schedule(delay time.Duration, action func()) {
 	c.timers.Set(&clock.Timer{Fire: func(clock.Now) { action() }}, c.mono+delay)
@@ -380,6 +383,10 @@ func (s *testStation) checkStateIsSaved(peer fleet.StationID, message []byte) {
 			saved.VotedAt, saved.ResultAt = time.Time{}, time.Time{}
 		}
 		savedTally := buildTally(&record, s.id)
+		if s.live[it.id] {
+			// The request that this answers may have added results.
+			savedTally.savedGo, savedTally.switched = savedTally.savedGo&it.state.tally.savedGo, savedTally.switched&it.state.tally.switched
+		}
 		if savedTally.progress = it.state.tally.progress; it.state.report != saved || it.state.tally != savedTally {
 			s.cluster.t.Errorf("station %d sent %+v, but the disk has %+v", s.id, it.state.report, record)
 		}
