@@ -220,3 +220,17 @@ func TestTimeOfLossFollowsACorrectedClock(t *testing.T) {
 		})
 	}
 }
+
+func TestClockBeforeAnEarlierLossLosesNoDisk(t *testing.T) {
+	c := newTestCluster(t, 2, 1)
+	s := c.stations[0]
+	s.startOnLostDisk()
+	c.runFor(time.Hour)
+	record := newOpenRecord(c.newSpec(c.stations...), k)
+	c.wallOffset = -24 * time.Hour
+	s.start()
+	c.wallOffset = 0
+	if s.reconciler.ConfirmStart(c.getNow(), c.getNow().Wall.Add(2*testClockError)); s.reconciler.IsSuspect(&record) {
+		t.Error("IsSuspect = true for a record on a current disk")
+	}
+}

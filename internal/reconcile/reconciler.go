@@ -67,6 +67,8 @@ type Reconciler struct {
 
 	// lostBefore is the creation time up to which this disk may lack writes. Zero means no loss.
 	lostBefore time.Time
+	// isLostSinceStart means that the disk may lack writes of the previous process.
+	isLostSinceStart bool
 	// hasEarlierDisk means that something suggests that the loss was not just the station's first boot.
 	hasEarlierDisk, isFirstRecordChecked bool
 	catchUp                              catchUp
@@ -201,13 +203,11 @@ func (r *Reconciler) SetNeighbors(now clock.Now, neighbors []fleet.StationID) {
 // by more than MaxClockError, JoinAfter and the time of a disk loss move to joinAfter.
 func (r *Reconciler) ConfirmStart(now clock.Now, joinAfter time.Time) {
 	r.config.IsStartProvisional = false
-	isLost := r.isLostSinceStart()
 	if joinAfter.Sub(r.config.JoinAfter).Abs() > r.config.MaxClockError {
 		r.config.JoinAfter = joinAfter
 	}
-	// No loss can follow the start, so a later one was dated by the fast clock of some process.
-	isLost = isLost || r.isLostSinceStart()
-	if isLost && r.lostBefore.Sub(r.config.JoinAfter).Abs() > r.config.MaxClockError {
+	// No loss can follow the start, so a later one was dated by the fast clock of an earlier process.
+	if lead := r.lostBefore.Sub(r.config.JoinAfter); lead > r.config.MaxClockError || r.isLostSinceStart && lead < 0 {
 		r.lostBefore = r.config.JoinAfter
 		r.markDiskLost(now)
 	}
@@ -222,12 +222,9 @@ func (r *Reconciler) IsSuspect(record *decision.Record) bool {
 
 func (r *Reconciler) predatesLoss(id decision.ID) bool { return !id.CreatedAt().After(r.lostBefore) }
 
-// isLostSinceStart reports whether the disk may lack writes of the previous process.
-func (r *Reconciler) isLostSinceStart() bool { return !r.lostBefore.Before(r.config.JoinAfter) }
-
 // isLossTimeProvisional reports whether any decision may predate the loss, whatever its creation time.
 func (r *Reconciler) isLossTimeProvisional() bool {
-	return r.config.IsStartProvisional && r.isLostSinceStart()
+	return r.config.IsStartProvisional && r.isLostSinceStart
 }
 
 func (r *Reconciler) predatesStart(id decision.ID) bool {
@@ -243,7 +240,7 @@ func (r *Reconciler) declareDiskLost(now clock.Now) {
 	if r.config.JoinAfter.After(r.lostBefore) {
 		r.lostBefore = r.config.JoinAfter
 	}
-	r.hasEarlierDisk = true
+	r.isLostSinceStart, r.hasEarlierDisk = true, true
 	r.markDiskLost(now)
 }
 
