@@ -58,6 +58,10 @@ func (e *Engine) IsDrained() bool {
 		if m.record.Reason == decision.ReasonDraining && id.Initiator() != e.self.ID {
 			continue
 		}
+		// Nothing is left to execute or to announce, so waiting for a faulty disk gains nothing.
+		if e.now.Mono >= m.getOverdueAt() && e.writer.isFaulty(e.now) {
+			continue
+		}
 		if outcome, _ := m.member.GetResult(); outcome == protocol.OutcomeNone || outcome == protocol.OutcomeGo {
 			return false
 		}

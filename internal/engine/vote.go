@@ -19,11 +19,6 @@ var stationVetoNotes = map[decision.Reason]string{
 
 func formatTime(at time.Time) string { return at.UTC().Format(time.RFC3339Nano) }
 
-// Vote is CastVote without a note.
-func (e *Engine) Vote(now clock.Now, id decision.ID, vote protocol.Vote) error {
-	return e.CastVote(now, id, vote, "")
-}
-
 // CastVote records the controller's vote, and for a NO its reason. Unless IsSaved(id), an Answer
 // follows. Repeating a vote is harmless.
 func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error {

@@ -134,11 +134,6 @@ func (s *Station) Open(now clock.Now, request decision.Request) (decision.ID, er
 	return spec.ID, s.CastVote(now, spec.ID, request.Vote, "")
 }
 
-// Vote implements sim.Engine.
-func (s *Station) Vote(now clock.Now, id decision.ID, vote protocol.Vote) error {
-	return s.CastVote(now, id, vote, "")
-}
-
 // Cancel implements sim.Engine. A comparison protocol commits from its start.
 func (s *Station) Cancel(clock.Now, decision.ID, string, string) error {
 	return decision.NewError(decision.CodeTooLate, "", "this protocol has no cancellation")

@@ -27,7 +27,6 @@ type Engine interface {
 	Advance(now clock.Now) engine.Output
 	CompleteSync(now clock.Now, err error)
 	Open(now clock.Now, request decision.Request) (decision.ID, error)
-	Vote(now clock.Now, id decision.ID, vote protocol.Vote) error
 	CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error
 	Cancel(now clock.Now, id decision.ID, note, caller string) error
 	ReportResult(now clock.Now, id decision.ID, result decision.Result) error
