@@ -41,6 +41,7 @@ func buildSpec() decision.Spec {
 	return decision.Spec{
 		ID: decision.NewID(time.Unix(1, 0), 7, [decision.IDRandomBytes]byte{}), Members: []fleet.StationID{1, 7, fleet.MaxStationID},
 		Action: "close Q1", Test: true, Rounds: protocol.MaxRounds, VoteBy: time.Second, SettleAt: 2 * time.Second, CloseAt: 3 * time.Second,
+		CommitAt: time.Second, RetryOf: decision.ID{1}, PriorBound: 0.020001,
 		Deadline: decision.MaxDeadline, LevelTime: time.Millisecond, FrameInterval: 2 * time.Millisecond, PredictedGo: decision.RoundProbability(0.98765),
 	}
 }
@@ -59,6 +60,8 @@ func TestReadSpecRejectsInvalidFields(t *testing.T) {
 		"too many rounds":        func(s *decision.Spec) { s.Rounds++ },
 		"deadline above limit":   func(s *decision.Spec) { s.Deadline += time.Millisecond },
 		"close before settle":    func(s *decision.Spec) { s.CloseAt = s.VoteBy },
+		"commit after settle":    func(s *decision.Spec) { s.CommitAt = s.CloseAt },
+		"prior bound above 1":    func(s *decision.Spec) { s.PriorBound = 2 },
 		"one member":             func(s *decision.Spec) { s.Members = s.Members[1:2] },
 		"initiator not a member": func(s *decision.Spec) { s.Members[1]++ },
 		"repeated member":        func(s *decision.Spec) { s.Members[0] = s.Members[1] },

@@ -9,14 +9,10 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
-
-// constantSource fixes the threshold, whatever the number of rounds.
-type constantSource []byte
-
-func (s constantSource) Read(out []byte) (int, error) { return copy(out, s[len(s)-len(out):]), nil }
 
 func TestSmallestAndLargestGroupsExecute(t *testing.T) {
 	f := startFleet(t, 80, nil)
@@ -33,9 +29,7 @@ func TestSmallestAndLargestGroupsExecute(t *testing.T) {
 }
 
 func TestHighestThresholdExecutes(t *testing.T) {
-	f := startFleet(t, 2, func(_ int, config *engine.Config) {
-		config.ThresholdRandom = constantSource{(protocol.MaxRounds - 1) >> 8, (protocol.MaxRounds - 1) & 0xff}
-	})
+	f := startFleet(t, 2, fixThreshold(protocol.MaxRounds))
 	request := f.buildRequest(0, 1)
 	request.Rounds, request.Deadline = protocol.MaxRounds, 0
 	id := f.open(0, request)
@@ -76,14 +70,14 @@ func TestVoteRules(t *testing.T) {
 	f.advance(time.Second)
 	requireCode(t, "an unknown vote", f.castVote(1, id, "maybe"), decision.CodeInvalid)
 	requireCode(t, "a vote outside the group", f.castVote(3, id, protocol.VoteYes), decision.CodeNotFound)
-	requireNoError(t, f.castVote(1, id, protocol.VoteYes))
-	requireNoError(t, f.castVote(1, id, protocol.VoteYes))
+	require.NoError(t, f.castVote(1, id, protocol.VoteYes))
+	require.NoError(t, f.castVote(1, id, protocol.VoteYes))
 	requireCode(t, "a NO after a YES", f.castVote(1, id, protocol.VoteNo), decision.CodeConflict)
 	f.advanceToDeadline(id, f.getView(2, id).Spec.VoteBy-testDeadline+time.Millisecond)
 	requireCode(t, "a YES after vote_by", f.castVote(2, id, protocol.VoteYes), decision.CodeTooLate)
 	f.advanceToDeadline(id, time.Second)
 	requireCode(t, "a NO after the deadline", f.castVote(2, id, protocol.VoteNo), decision.CodeTooLate)
-	requireNoError(t, f.castVote(1, id, protocol.VoteYes))
+	require.NoError(t, f.castVote(1, id, protocol.VoteYes))
 	f.requireNoGo(0, id, decision.ReasonVotesMissing, 2)
 	f.requireNoGo(1, id, decision.ReasonVotesMissing, 2)
 	f.requireNoGo(2, id, decision.ReasonNoLocalVote, 2)
@@ -163,7 +157,7 @@ func TestInspectInsideExecutionWindow(t *testing.T) {
 	}
 	f.advanceToDeadline(id, 500*time.Millisecond)
 	_, err := inspect()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.advanceToDeadline(id, decision.ExecuteWindow-100*time.Millisecond)
 	if inspection, _ := inspect(); inspection.Threshold == 0 || len(inspection.Reports) != 3 {
 		t.Errorf("threshold %d with %d reports, expected all 3", inspection.Threshold, len(inspection.Reports))
@@ -227,7 +221,7 @@ func TestRestartAfterEarlyGoExecutesAndDecidesOnce(t *testing.T) {
 
 // Every delay of the last datagrams is tried, so that some arrive between the close and the deadline.
 func TestUncertainResultIsAlwaysFollowedByReconciled(t *testing.T) {
-	f := startFleet(t, 4, func(_ int, config *engine.Config) { config.ThresholdRandom = constantSource{0} })
+	f := startFleet(t, 4, fixThreshold(1))
 	_, others := f.splitByRole()
 	victim, uncertainCount := others[1], 0
 	for lead := time.Duration(0); lead < 400*time.Millisecond; lead += 40 * time.Millisecond {

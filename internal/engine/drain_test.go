@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -40,6 +43,22 @@ func TestDrainExecutesWhatItHasClaimedAndRefusesTheRest(t *testing.T) {
 	}
 }
 
+func TestDrainEndsDespiteFaultyDisk(t *testing.T) {
+	for _, kind := range []scenario.FaultKind{scenario.FaultDiskFull, scenario.FaultDiskStall} {
+		f := startFleet(t, 4, nil)
+		f.applyFault(scenario.FaultSpec{Kind: kind, For: time.Hour}, 1)
+		id := f.open(0, f.buildRequest(0, 1))
+		f.advance(time.Second)
+		f.callEngine(1, func(now clock.Now, e *engine.Engine) { e.Drain(now) })
+		f.advanceToDeadline(id, overdueTime+time.Second)
+		f.callEngine(1, func(_ clock.Now, e *engine.Engine) {
+			if !e.IsDrained() {
+				t.Errorf("%s: the station is not drained %v after the deadline", kind, overdueTime+time.Second)
+			}
+		})
+	}
+}
+
 func TestDowntimeIsNoGoAfterDrainAndAbstainedAfterCrash(t *testing.T) {
 	f := startFleet(t, 4, nil)
 	for _, test := range []struct {
@@ -60,17 +79,17 @@ func TestDowntimeIsNoGoAfterDrainAndAbstainedAfterCrash(t *testing.T) {
 func runShippedScenario(t *testing.T, name string, seed uint64, hooks sim.Hooks) (*scenario.World, *check.Result) {
 	t.Helper()
 	text, err := scenarios.Files.ReadFile(name + ".yaml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	parsed, err := scenario.Parse(text)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	parsed.Seed = seed
 	world := parsed.Expand()
 	var collector check.Collector
 	simulation, err := sim.New(sim.Config{World: world, Sink: collector.NewPart(name), Hooks: hooks})
-	requireNoError(t, err)
-	requireNoError(t, simulation.Run(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, simulation.Run(t.Context()))
 	result, err := collector.Check(check.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, violation := range result.Violations {
 		t.Error(violation)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -26,23 +27,53 @@ type testFleet struct {
 	// hooks may be set at any time.
 	hooks sim.Hooks
 	// votes is each station's answer to a proposal. The default is YES.
-	votes  map[int]protocol.Vote
-	events map[int][]decision.Event
+	votes        map[int]protocol.Vote
+	events       map[int][]decision.Event
+	answers      map[int][]engine.Answer
+	executeTimes map[decision.ID][]time.Duration
+}
+
+// recordingEngine copies the engine's answers to the test.
+type recordingEngine struct {
+	*engine.Engine
+	fleet   *testFleet
+	station int
+}
+
+func (e recordingEngine) Advance(now clock.Now) engine.Output {
+	output := e.Engine.Advance(now)
+	e.fleet.answers[e.station] = append(e.fleet.answers[e.station], output.Answers...)
+	return output
+}
+
+// constantSource fixes the threshold, whatever the number of rounds.
+type constantSource []byte
+
+func (s constantSource) Read(out []byte) (int, error) { return copy(out, s[len(s)-len(out):]), nil }
+
+func fixThreshold(threshold protocol.Level) func(int, *engine.Config) {
+	return func(_ int, config *engine.Config) {
+		config.ThresholdRandom = constantSource{byte((threshold - 1) >> 8), byte(threshold - 1)}
+	}
 }
 
 // startFleet returns a ready fleet. configure, if not nil, edits a station's configuration at each start.
 func startFleet(t *testing.T, stationCount int, configure func(station int, config *engine.Config)) *testFleet {
 	t.Helper()
 	parsed, err := scenario.Parse(fmt.Appendf(nil, "duration: 1h\nfleet: {stations: %d, towers: %d}\nnetwork: {loss: 0}\nload: {rate: 0}", stationCount, 1+stationCount/40))
-	requireNoError(t, err)
-	f := &testFleet{t: t, world: parsed.Expand(), votes: map[int]protocol.Vote{}, events: map[int][]decision.Event{}}
+	require.NoError(t, err)
+	f := &testFleet{
+		t: t, world: parsed.Expand(), votes: map[int]protocol.Vote{}, events: map[int][]decision.Event{},
+		answers: map[int][]engine.Answer{}, executeTimes: map[decision.ID][]time.Duration{},
+	}
 	f.Simulation, err = sim.New(sim.Config{
 		World: f.world,
 		NewEngine: func(station int, now clock.Now, config engine.Config) (sim.Engine, error) {
 			if configure != nil {
 				configure(station, &config)
 			}
-			return engine.New(now, config)
+			started, err := engine.New(now, config)
+			return recordingEngine{started, f, station}, err
 		},
 		Hooks: sim.Hooks{
 			OnSend: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
@@ -54,13 +85,16 @@ func startFleet(t *testing.T, stationCount int, configure func(station int, conf
 			OnEvent: f.handleEvent,
 		},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.advance(3 * time.Second)
 	return f
 }
 
 func (f *testFleet) handleEvent(at time.Duration, station int, event *decision.Event) {
 	f.events[station] = append(f.events[station], *event)
+	if id := event.View.Spec.ID; event.Type == decision.EventExecute {
+		f.executeTimes[id] = append(f.executeTimes[id], at)
+	}
 	vote, isSet := f.votes[station]
 	if !isSet {
 		vote = protocol.VoteYes
@@ -71,13 +105,6 @@ func (f *testFleet) handleEvent(at time.Duration, station int, event *decision.E
 				_ = e.CastVote(now, id, vote, "") // A refused vote shows in the outcome.
 			}
 		})
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -92,7 +119,7 @@ func requireCode(t *testing.T, subject string, err error, expected decision.Erro
 
 func (f *testFleet) advance(duration time.Duration) {
 	f.t.Helper()
-	requireNoError(f.t, f.RunUntil(f.t.Context(), f.Now()+duration))
+	require.NoError(f.t, f.RunUntil(f.t.Context(), f.Now()+duration))
 }
 
 // advanceToDeadline stops at offset after the deadline of a decision.
@@ -112,11 +139,11 @@ func (f *testFleet) advanceToCommit(id decision.ID, offset time.Duration) {
 func (f *testFleet) callEngine(station int, call func(now clock.Now, e *engine.Engine)) {
 	f.t.Helper()
 	f.Call(f.Now(), station, func(now clock.Now, e sim.Engine) {
-		running, ok := e.(*engine.Engine)
+		running, ok := e.(recordingEngine)
 		if !ok {
 			f.t.Fatalf("station %d is not running", station)
 		}
-		call(now, running)
+		call(now, running.Engine)
 	})
 	f.advance(time.Microsecond)
 }
@@ -135,7 +162,7 @@ func (f *testFleet) tryOpen(initiator int, request decision.Request) (id decisio
 func (f *testFleet) open(initiator int, request decision.Request) decision.ID {
 	f.t.Helper()
 	id, err := f.tryOpen(initiator, request)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.advance(10 * time.Millisecond)
 	return id
 }
@@ -154,11 +181,25 @@ func (f *testFleet) castVote(station int, id decision.ID, vote protocol.Vote) (e
 	return err
 }
 
+func (f *testFleet) plan(station int, request decision.Request) decision.Plan {
+	f.t.Helper()
+	var table decision.PlanTable
+	var err error
+	f.callEngine(station, func(now clock.Now, e *engine.Engine) { table, err = e.Plan(now, request) })
+	require.NoError(f.t, err)
+	return table.Chosen
+}
+
+func (f *testFleet) setControllerConnected(station int, isConnected bool) {
+	f.t.Helper()
+	f.callEngine(station, func(now clock.Now, e *engine.Engine) { e.SetControllerConnected(now, isConnected) })
+}
+
 func (f *testFleet) getView(station int, id decision.ID) (view decision.View) {
 	f.t.Helper()
 	var err error
 	f.callEngine(station, func(now clock.Now, e *engine.Engine) { view, err = e.Get(now, id) })
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return view
 }
 
@@ -195,12 +236,18 @@ func (f *testFleet) requireExecuted(id decision.ID, members ...int) {
 	}
 }
 
+func toIndexes(stations []fleet.StationID) (indexes []int) {
+	for _, station := range stations {
+		indexes = append(indexes, scenario.ToIndex(station))
+	}
+	return indexes
+}
+
 // requireNoGo takes heldUpBy as station indexes.
 func (f *testFleet) requireNoGo(station int, id decision.ID, reason decision.Reason, heldUpBy ...int) {
 	f.t.Helper()
 	view := f.getView(station, id)
-	isNamed := slices.EqualFunc(view.HeldUpBy, heldUpBy, func(id fleet.StationID, index int) bool { return scenario.ToIndex(id) == index })
-	if view.Status != decision.StatusNoGo || view.Reason != reason || !isNamed {
+	if view.Status != decision.StatusNoGo || view.Reason != reason || !slices.Equal(toIndexes(view.HeldUpBy), heldUpBy) {
 		f.t.Fatalf("station %d has %s (%s), held up by IDs %v; expected no_go (%s), held up by indexes %v", station, view.Status, view.Reason, view.HeldUpBy, reason, heldUpBy)
 	}
 }
@@ -220,7 +267,7 @@ func (f *testFleet) splitByRole() (relays, others []int) {
 func editFleet(t *testing.T, original *fleet.Fleet, edit func([]fleet.Station) []fleet.Station) *fleet.Fleet {
 	t.Helper()
 	edited, err := fleet.New(edit(slices.Clone(original.Stations())))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return edited
 }
 
@@ -228,7 +275,7 @@ func (f *testFleet) setFleet(replacement *fleet.Fleet, stations ...int) {
 	f.t.Helper()
 	for _, station := range stations {
 		f.callEngine(station, func(now clock.Now, e *engine.Engine) {
-			requireNoError(f.t, e.SetFleet(now, replacement, f.world.Stations[station].Key))
+			require.NoError(f.t, e.SetFleet(now, replacement, f.world.Stations[station].Key))
 		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
@@ -79,7 +80,7 @@ func TestReloadRemovesAddsAndRekeysStation(t *testing.T) {
 	f.requireExecuted(f.decide(0, 1, changed), 0, 1, changed)
 
 	key, err := fleet.GeneratePrivateKey(rand.NewChaCha8([32]byte{1}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rekeyed := editFleet(t, f.GetFleet(), func(stations []fleet.Station) []fleet.Station {
 		stations[changed].PublicKey = key.DerivePublicKey()
 		return stations
@@ -92,6 +93,28 @@ func TestReloadRemovesAddsAndRekeysStation(t *testing.T) {
 	f.world.Stations[changed].Key = key
 	f.setFleet(rekeyed, listIndexes(6)...)
 	f.requireExecuted(f.decide(0, 1, changed), 0, 1, changed)
+}
+
+func TestReloadKeepsLoadAndPlans(t *testing.T) {
+	f := startFleet(t, 8, nil)
+	request := f.buildRequest(listIndexes(8)...)
+	for index := range 40 {
+		_, _ = f.tryOpen(index%8, request) // A refusal also means load.
+		f.advance(20 * time.Millisecond)
+	}
+	relays, _ := f.splitByRole()
+	f.callEngine(relays[0], func(now clock.Now, e *engine.Engine) {
+		before := e.GetStatus(now).Utilization
+		planBefore, errBefore := e.Plan(now, request)
+		reloaded := editFleet(t, f.GetFleet(), func(stations []fleet.Station) []fleet.Station { return stations })
+		require.NoError(t, e.SetFleet(now, reloaded, f.world.Stations[relays[0]].Key))
+		if after := e.GetStatus(now).Utilization; before == 0 || after != before {
+			t.Errorf("utilization is %v before the reload and %v after it", before, after)
+		}
+		if plan, err := e.Plan(now, request); plan.Chosen != planBefore.Chosen || (err == nil) != (errBefore == nil) {
+			t.Errorf("the plan changed from %+v (%v) to %+v (%v)", planBefore.Chosen, errBefore, plan.Chosen, err)
+		}
+	})
 }
 
 func TestDifferentFleetFilesNeverSplit(t *testing.T) {

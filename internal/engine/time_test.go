@@ -1,6 +1,8 @@
 package engine_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,8 +11,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
+
+var maxClockError = engine.DefaultSettings().MaxClockError
 
 func TestSkewedMemberRefuses(t *testing.T) {
 	for _, offset := range []time.Duration{2 * time.Second, -2 * time.Second} {
@@ -43,7 +48,6 @@ func TestSkewedRelayDoesNotAffectItsMembers(t *testing.T) {
 	}
 }
 
-// An idle station has no sample of any peer, so only its monotonic clock shows the step.
 func TestClockStepAfterProposalRefusesYes(t *testing.T) {
 	f := startFleet(t, 4, nil)
 	f.votes[1] = protocol.VoteNone
@@ -53,7 +57,7 @@ func TestClockStepAfterProposalRefusesYes(t *testing.T) {
 	f.advance(2 * time.Minute)
 	f.stepClock(1, 2*time.Second)
 	requireCode(t, "a YES after a clock step", f.castVote(1, id, protocol.VoteYes), decision.CodeUnavailable)
-	requireNoError(t, f.castVote(1, id, protocol.VoteNo))
+	require.NoError(t, f.castVote(1, id, protocol.VoteNo))
 }
 
 func TestClockBeforeStartOpensNothing(t *testing.T) {
@@ -76,7 +80,7 @@ func TestRecoveryUsesCorrectedClock(t *testing.T) {
 	f.requireExecuted(id, members...)
 	f.callEngine(members[1], func(now clock.Now, e *engine.Engine) {
 		_, err := e.Inspect(now, id)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 }
 
@@ -105,5 +109,131 @@ func TestDiskLossWithSlowClockNeverDeniesDecision(t *testing.T) {
 		if view := f.getView(restarted, id); view.Status != expected || view.Reason != decision.ReasonRecovered {
 			t.Errorf("offset %v: status %s (%s), expected %s, recovered from the group", offset, view.Status, view.Reason, expected)
 		}
+	}
+}
+
+// requireTogetherOrNoGo fails if only some members executed, or if they did so at different times.
+func (f *testFleet) requireTogetherOrNoGo(id decision.ID, members ...int) {
+	f.t.Helper()
+	times := f.executeTimes[id]
+	if len(times) > 0 && (len(times) != len(members) || slices.Max(times)-slices.Min(times) > 2*maxClockError) {
+		f.t.Fatalf("%d members executed at %v", len(members), times)
+	}
+}
+
+// With a threshold of 1, a single claim before the error is noticed would be enough for GO.
+func TestWrongClockAfterIdlePeriodNeverExecutesApart(t *testing.T) {
+	for _, stationCount := range []int{2, 3, 8} {
+		for _, offset := range []time.Duration{5 * time.Second, -5 * time.Second} {
+			for skewed := range min(stationCount, 3) {
+				t.Run(fmt.Sprintf("stations=%d,offset=%v,skewed=%d", stationCount, offset, skewed), func(t *testing.T) {
+					f := startFleet(t, stationCount, fixThreshold(1))
+					members := listIndexes(min(stationCount, 3))
+					f.advance(10 * time.Minute)
+					f.stepClock(skewed, offset)
+					request := f.buildRequest(members...)
+					request.Deadline = 0
+					if id, err := f.tryOpen(0, request); err == nil {
+						f.advance(time.Minute)
+						f.requireTogetherOrNoGo(id, members...)
+					} else if skewed != 0 {
+						t.Fatalf("a station with a correct clock opened nothing: %v", err)
+					}
+				})
+			}
+		}
+	}
+}
+
+// The member's clock is right again by commit_at, but its timers date from when it was wrong.
+func TestTimersSetByWrongClockNeverExecuteApart(t *testing.T) {
+	f := startFleet(t, 2, fixThreshold(1))
+	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultClockSkew, For: 2 * time.Second, Offset: -3 * time.Second}, 1)
+	request := f.buildRequest(0, 1)
+	request.Deadline = time.Minute
+	id := f.open(0, request)
+	f.advanceToDeadline(id, 10*time.Second)
+	f.requireTogetherOrNoGo(id, 0, 1)
+	f.requireNoGo(1, id, decision.ReasonClockOffset, 1)
+}
+
+func TestOneWrongClockLeavesOthersReady(t *testing.T) {
+	for _, stationCount := range []int{2, 3, 4} {
+		for skewed := range stationCount {
+			f := startFleet(t, stationCount, nil)
+			f.advance(time.Minute)
+			f.stepClock(skewed, time.Hour)
+			f.restartStations(time.Second, skewed)
+			correct := (skewed + 1) % stationCount
+			f.open(correct, f.buildRequest(correct, skewed))
+			for range 200 {
+				f.advance(200 * time.Millisecond)
+				for station := range stationCount {
+					if status := f.getStatus(station); station != skewed && !status.Ready {
+						t.Fatalf("station %d of %d has a wrong clock, and station %d is not ready: %s", skewed, stationCount, station, status.NotReadyReason)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestClockThatWasWrongAtStartResumesOnceCorrected(t *testing.T) {
+	const wrongTime, year = 90 * time.Second, 365 * 24 * time.Hour
+	for _, stationCount := range []int{2, 8} {
+		for _, disk := range []scenario.Disk{scenario.DiskKeep, scenario.DiskEmpty} {
+			for _, offset := range []time.Duration{5 * time.Second, time.Hour, 50 * year, -time.Hour, -50 * year} {
+				t.Run(fmt.Sprintf("stations=%d,disk=%s,offset=%v", stationCount, disk, offset), func(t *testing.T) {
+					f := startFleet(t, stationCount, nil)
+					f.applyFault(scenario.FaultSpec{Kind: scenario.FaultClockSkew, For: wrongTime, Offset: offset}, 1)
+					f.Kill(1, time.Second, disk)
+					f.advance(wrongTime + time.Second)
+					f.getStatus(1)
+					f.advance(30 * time.Second)
+					for _, members := range [][]int{{1, 0}, {0, 1}} {
+						id := f.decide(members...)
+						f.requireExecuted(id, members...)
+						f.requireConfirmation(1, id, decision.ConfirmationCompleted)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestClockStepAfterGoMovesNoExecution(t *testing.T) {
+	for _, stepped := range [][]int{{1}, {0, 1}, {0, 1, 2, 3}} {
+		for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+			f := startFleet(t, 4, fixThreshold(1))
+			id := f.open(0, f.buildRequest(0, 1, 2))
+			f.advanceToCommit(id, time.Second)
+			for _, station := range stepped {
+				f.stepClock(station, offset)
+			}
+			f.advanceToDeadline(id, time.Millisecond)
+			f.requireExecuted(id, 0, 1, 2)
+			f.callEngine(1, func(now clock.Now, e *engine.Engine) {
+				if left := e.GetExecuteWindowLeft(now, id); (decision.ExecuteWindow - left).Abs() > 10*time.Millisecond {
+					t.Errorf("%v of the window is left, expected about %v", left, decision.ExecuteWindow)
+				}
+			})
+			f.requireTogetherOrNoGo(id, 0, 1, 2)
+		}
+	}
+}
+
+func TestRestartWithWrongClockExecutesTogether(t *testing.T) {
+	for _, offset := range []time.Duration{time.Second, 3 * time.Second, time.Hour, -3 * time.Second, -time.Minute} {
+		f := startFleet(t, 8, fixThreshold(1))
+		f.advance(2 * time.Minute)
+		_, others := f.splitByRole()
+		members := others[:3]
+		id := f.open(members[0], f.buildRequest(members...))
+		f.advanceToDeadline(id, -2*time.Second)
+		f.stepClock(members[1], offset)
+		f.Kill(members[1], 100*time.Millisecond, scenario.DiskKeep)
+		f.advanceToDeadline(id, 5*time.Second)
+		f.requireExecuted(id, members...)
+		f.requireTogetherOrNoGo(id, members...)
 	}
 }

@@ -1,0 +1,30 @@
+package engine
+
+import (
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// These methods let a test stand in for the route of a live decision.
+
+func (e *Engine) LearnLevel(now clock.Now, id decision.ID, level protocol.Level) {
+	e.live[id].learnState(now, protocol.State{Level: level})
+}
+
+func (e *Engine) LearnAllGo(now clock.Now, id decision.ID) { e.live[id].learnAllGo(now) }
+
+func (e *Engine) LearnVeto(now clock.Now, id decision.ID) {
+	e.live[id].learnVeto(now, 0, decision.Veto{})
+}
+
+func (e *Engine) RefuseReservation(now clock.Now, id decision.ID, refusal *decision.Error) {
+	e.live[id].refuseReservation(now, refusal)
+}
+
+// SyncBatch confirms the next batch without writing it.
+func (e *Engine) SyncBatch(now clock.Now) {
+	if e.takeBatch(now) != nil {
+		e.CompleteSync(now, nil)
+	}
+}
