@@ -93,7 +93,7 @@ func (f *adversaryFlags) buildExperiments(names []string, log io.Writer) ([]adve
 		for _, a := range selected {
 			experiment := adversary.Experiment{
 				Adversary: a, Rounds: rounds, Trials: cmp.Or(f.trials, defaultTrialsPerRound*rounds), Seed: f.seed,
-				Workers: cmp.Or(f.workers, runtime.GOMAXPROCS(0)), NewEngine: f.protocol.newEngine,
+				Workers: cmp.Or(f.workers, runtime.GOMAXPROCS(0)), NewEngine: f.protocol.newEngine, Protocol: history.Protocol(f.protocol.name),
 			}
 			if f.isReal {
 				experiment.Workers = 1

@@ -9,12 +9,13 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 	"github.com/pelham-grid/gonogo/internal/testbed/textbook"
 	"github.com/pelham-grid/gonogo/internal/testbed/twophase"
 )
 
-const productProtocol = "gonogo"
+const productProtocol = string(history.ProtocolGonogo)
 
 // engineFactory is the type of sim.Config.NewEngine.
 type engineFactory = func(int, clock.Now, engine.Config) (sim.Engine, error)
@@ -35,9 +36,9 @@ func (f *protocolFlag) Set(name string) error {
 	switch name {
 	case productProtocol:
 		f.newEngine = nil
-	case "two-phase":
+	case string(history.ProtocolTwoPhase):
 		f.newEngine = twophase.NewEngine
-	case "textbook":
+	case string(history.ProtocolTextbook):
 		f.newEngine = textbook.NewEngine
 	default:
 		return fmt.Errorf("expected %s, two-phase or textbook", productProtocol)

@@ -23,7 +23,8 @@ type Experiment struct {
 	Seed   uint64
 	// Workers is the number of worlds that run at once. It does not affect a simulated result.
 	Workers int
-	// NewEngine is sim.Config.NewEngine.
+	// Protocol and NewEngine are those of sim.Config.
+	Protocol  history.Protocol
 	NewEngine func(station int, now clock.Now, config engine.Config) (sim.Engine, error)
 	// RunWorld, if set, replaces the simulator. The adversary must not be adaptive.
 	RunWorld func(ctx context.Context, world *scenario.World, sink history.Sink) error
@@ -80,7 +81,7 @@ func (e *Experiment) checkWorld(ctx context.Context, world *scenario.World) (*ch
 }
 
 func (e *Experiment) simulateWorld(ctx context.Context, world *scenario.World, sink history.Sink) (err error) {
-	config := sim.Config{World: world, Sink: sink, Workers: 1, NewEngine: e.NewEngine}
+	config := sim.Config{World: world, Sink: sink, Workers: 1, Protocol: e.Protocol, NewEngine: e.NewEngine}
 	state := attack{deadline: getDeadline(e.Rounds), victim: scenario.NoStation}
 	if e.Adversary.IsAdaptive() {
 		config.Hooks = e.Adversary.newHooks(&state)

@@ -10,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -100,6 +101,14 @@ var disturbances = []disturbance{
 		r.applyFault(scenario.FaultDiskFull, time.Second, r.target.Initiator)
 		r.applyFault(scenario.FaultDiskStall, longFault, plainMembers[0])
 	}},
+	{"controller outage", func(r *run, plainMembers, _ []int) {
+		r.failController(r.target.Initiator, history.OutageDisconnect, 500*time.Millisecond)
+		r.Schedule(r.Now()+time.Second, func() { r.failController(plainMembers[0], history.OutageDisconnect, longFault) })
+	}},
+	{"clock step and drain", func(r *run, plainMembers, _ []int) {
+		r.applyFault(scenario.FaultDrain, time.Second, r.target.Initiator)
+		r.ApplyFault(scenario.Fault{Stations: plainMembers[:1], FaultSpec: scenario.FaultSpec{Kind: scenario.FaultClockSkew, For: longFault, Offset: time.Minute}})
+	}},
 }
 
 // restartBesideCutMember restarts a member that is one level ahead of another. Its side of K would
@@ -170,6 +179,13 @@ func (tr *trace) pollStations(r *run, request decision.Request) {
 			if record, found := r.ReadRecord(station, r.spec.ID); found {
 				listed, err := e.(fullEngine).Describe(now, &record)
 				tr.addLine(r.Now(), "list at %d: %v %v", station, listed, err)
+			}
+			// Before the deadline these calls are refused, and the refusal must not show the threshold.
+			if record, _ := r.ReadRecord(station, r.spec.ID); record.Level > 0 && r.Now() < tr.closeAt {
+				retry := request
+				retry.RetryOf, retry.IdempotencyKey = r.spec.ID, ""
+				_, retryErr := e.Open(now, retry)
+				tr.addLine(r.Now(), "calls at %d: %v, %v, %v", station, retryErr, e.Cancel(now, r.spec.ID, "", ""), e.ReportResult(now, r.spec.ID, decision.ResultSwitched))
 			}
 			if station == r.target.Initiator {
 				plans, err := e.(fullEngine).Plan(now, request)

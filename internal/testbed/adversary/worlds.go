@@ -42,7 +42,8 @@ func buildGroupWorld(rounds int, seed uint64) (*scenario.World, error) {
 }
 
 // buildScheduledCutWorld returns bursts of decisions that have one victim each. Soon after a burst
-// opens, a one-way partition stops the victims from receiving until it has ended.
+// opens, a one-way partition stops the victims from receiving until it has ended. The decisions have
+// the shortest deadline for their rounds, so that their levels have started by then.
 func buildScheduledCutWorld(rounds int, seed uint64) (*scenario.World, error) {
 	const (
 		stationCount, victimCount = 60, 10
@@ -66,7 +67,7 @@ func buildScheduledCutWorld(rounds int, seed uint64) (*scenario.World, error) {
 		for i := range burstSize {
 			random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
 			members := append([]int{victims[i%victimCount]}, others[:groupSize-1]...)
-			world.AddDecision(start+time.Duration(i)*openInterval, others[0], members, scenario.Terms{Rounds: rounds, Deadline: deadline})
+			world.AddDecision(start+time.Duration(i)*openInterval, others[0], members, scenario.Terms{Rounds: rounds})
 		}
 		world.Faults = append(world.Faults, scenario.Fault{
 			FaultSpec: scenario.FaultSpec{Kind: scenario.FaultPartition, At: start + cutDelay, For: deadline - cutDelay + time.Second, OneWay: true},
@@ -81,7 +82,8 @@ func buildScheduledCutWorld(rounds int, seed uint64) (*scenario.World, error) {
 func buildTowerWorld(rounds int, seed uint64) (*scenario.World, error) {
 	const decisionCount = 400
 	deadline := getDeadline(rounds)
-	duration := deadline / 2
+	// The outage finds decisions at every age, whenever their protocol is at risk.
+	duration := deadline
 	world, err := expandWorld(seed, `duration: %v
 fleet: {stations: 160, towers: 4}
 load: {rate: %f, group_size: {min: 5, max: 15}, spread: 0, rounds: %d, deadline: %v}
