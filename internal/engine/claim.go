@@ -36,15 +36,7 @@ func (m *membership) getClaim() claim {
 	return current
 }
 
-// paceMargin is the time that an even pace leaves between the last claim and the settle period.
-const paceMargin = 500 * time.Millisecond
-
-// getCommitAt spreads the claims evenly from commit_at to the settle period.
-func (m *membership) getCommitAt() time.Duration {
-	spec := &m.record.Spec
-	step := max(spec.SettleAt-spec.CommitAt-paceMargin, 0) / time.Duration(spec.Rounds+1)
-	return m.createdAt + spec.CommitAt + step*time.Duration(m.member.GetSaved().Level)
-}
+func (m *membership) getCommitAt() time.Duration { return m.createdAt + m.record.Spec.CommitAt }
 
 // claimIfAllowed claims the saved level from commit_at on, while the member could execute together
 // with its group. No condition depends on the threshold.
