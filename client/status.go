@@ -32,6 +32,7 @@ type AlarmCounts struct {
 	Missed      int `json:"missed"`
 	Split       int `json:"split"`
 	Unsaved     int `json:"unsaved"`
+	Uncertain   int `json:"uncertain" doc:"Groups that have not compared their outcomes long after the deadline."`
 }
 
 // Status is a snapshot of a station.

@@ -120,7 +120,7 @@ const (
 	ConfirmationPending Confirmation = "pending"
 	// ConfirmationCompleted means that every member reported ResultSwitched.
 	ConfirmationCompleted Confirmation = "completed"
-	// ConfirmationFailed means that the members in Decision.FailedBy reported ResultFailed.
+	// ConfirmationFailed means that the members in Decision.FailedBy did not switch.
 	ConfirmationFailed Confirmation = "failed"
 	// ConfirmationUnconfirmed means that the results of the members in Decision.Unreported are overdue.
 	ConfirmationUnconfirmed Confirmation = "unconfirmed"
@@ -142,7 +142,7 @@ type Decision struct {
 	Execution    Execution    `json:"execution,omitempty" enum:"scheduled,due,executed,missed,unknown" doc:"Whether this station's controller was handed execute."`
 	MissedBy     []string     `json:"missed_by,omitempty" doc:"Members known to have saved GO with no controller taking execute."`
 	Confirmation Confirmation `json:"confirmation,omitempty" enum:"pending,completed,failed,unconfirmed" doc:"After GO: what this station knows of all members' results."`
-	FailedBy     []string     `json:"failed_by,omitempty" doc:"Members that reported failed."`
+	FailedBy     []string     `json:"failed_by,omitempty" doc:"Members known not to have switched."`
 	Unreported   []string     `json:"unreported,omitempty" doc:"Once failed or unconfirmed: the members with no known result."`
 
 	Vote        Vote      `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote."`

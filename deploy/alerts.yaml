@@ -30,8 +30,7 @@ groups:
         annotations:
           summary: A deadline passed with the outcome not on disk, so this station did not execute.
       - alert: GonogoUncertain
-        expr: gonogo_unresolved_decisions > 0
-        for: 2m
+        expr: last_over_time(gonogo_open_alarms{alarm="uncertain"}[1d]) > 0
         labels: {severity: warning}
         annotations:
           summary: A decision may have split, and the members have not yet compared outcomes.

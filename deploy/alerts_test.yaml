@@ -45,7 +45,7 @@ tests:
       - {series: 'up{job="gonogo"}', values: 0x180 1x30}
       - {series: gonogo_ready, values: 0x180 1x30}
       - {series: gonogo_draining, values: 0x211}
-      - {series: gonogo_unresolved_decisions, values: 1x180 0x30}
+      - {series: 'gonogo_open_alarms{alarm="uncertain"}', values: 1x180 0x30}
       - {series: gonogo_cloned_stations, values: 1x180 0x30}
       - {series: gonogo_clock_offset_seconds, values: -0.3x180 0x30}
       - {series: gonogo_disk_faulty, values: 1x180 0x30}

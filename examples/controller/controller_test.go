@@ -217,8 +217,8 @@ completed
 resumed: decided
 resumed: completed
 \d+
-\{"station":"north","outcome":"go","execution":"executed"}
-\{"station":"east","outcome":"go","execution":"executed"}
+\{"station":"north","outcome":"go","result":"switched"}
+\{"station":"east","outcome":"go","result":"switched"}
 $`)
 	if !expected.Match(output) {
 		t.Errorf("output does not match:\n%s", expected)

@@ -108,6 +108,7 @@ func (n stationNames) convertInspection(inspection *decision.Inspection) client.
 		result.Members[i] = client.MemberReport{
 			Station: result.Members[i].Station, Answered: true, Vote: client.Vote(report.Vote), Level: int(report.Level),
 			Outcome: client.Outcome(report.Outcome), Group: client.Group(report.Group), Execution: client.Execution(report.Execution),
+			VotedAt: report.VotedAt, Result: client.Result(report.Result), ResultAt: report.ResultAt,
 		}
 	}
 	return result
@@ -137,7 +138,7 @@ func convertStatus(stations *fleet.Fleet, status engine.Status) client.Status {
 		LiveDecisions: status.LiveDecisions, RelayedDecisions: status.RelayedDecisions, UnresolvedDecisions: status.UnresolvedDecisions,
 		FleetRevision: stations.GetRevision().String(), ClonedStations: names.formatStations(status.ClonedStations),
 		OpenAlarms: client.AlarmCounts{
-			Failed: alarms.Failed, Unconfirmed: alarms.Unconfirmed, Missed: alarms.Missed, Split: alarms.Split, Unsaved: alarms.Unsaved,
+			Failed: alarms.Failed, Unconfirmed: alarms.Unconfirmed, Missed: alarms.Missed, Split: alarms.Split, Unsaved: alarms.Unsaved, Uncertain: alarms.Uncertain,
 		},
 		Counters: client.Counters{
 			Opened: counters.Opened, Busy: counters.Busy, Infeasible: counters.Infeasible,

@@ -40,8 +40,9 @@ type eventStream struct {
 	buffer bytes.Buffer
 	// catchUp, while its time is set, is sent in place of position: a listener that disconnects before
 	// the catch-up ends must repeat the rest of it.
-	catchUp cursor
-	entries []*entry
+	catchUp    cursor
+	backlogIDs map[string]bool
+	entries    []*entry
 	// startedAt is the origin of the elapsed lines, from which a client learns the age of an execute.
 	startedAt time.Time
 }
@@ -87,9 +88,16 @@ func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.St
 }
 
 func (e *eventStream) run(ctx context.Context, from cursor) error {
+	var replayed <-chan []decision.View
 	if !e.resumed {
-		if err := e.sendCatchUp(ctx, from.time); err != nil {
+		e.catchUp = cursor{time: cmp.Or(from.time, e.position.time)}
+		if err := e.writeBacklog(ctx); err != nil {
 			return err
+		}
+		if from.time.IsZero() {
+			e.endCatchUp()
+		} else {
+			replayed = e.startReplay(ctx, from.time)
 		}
 	}
 	keepalive := time.NewTicker(client.KeepaliveInterval)
@@ -109,6 +117,14 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 		checkpointDue = false
 		select {
 		case <-e.wake:
+		case views, hasMore := <-replayed:
+			if err := e.writeReplayed(ctx, views, from.time); err != nil {
+				return err
+			}
+			if checkpointDue = true; !hasMore {
+				replayed = nil
+				e.endCatchUp()
+			}
 		case <-keepalive.C:
 			checkpointDue = true
 		case <-e.Hub.closed:
@@ -119,25 +135,20 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 	}
 }
 
-// sendCatchUp sends the events that need action now and, unless since is zero, all events since then.
-func (e *eventStream) sendCatchUp(ctx context.Context, since time.Time) error {
-	e.catchUp = cursor{time: cmp.Or(since, e.position.time)}
-	sentIDs := map[string]bool{}
+// writeBacklog writes the events that need action now, and those since the requested cursor that the ring holds.
+func (e *eventStream) writeBacklog(ctx context.Context) error {
+	e.backlogIDs = map[string]bool{}
 	for _, published := range e.backlog {
-		sentIDs[published.FormatID()] = true
+		e.backlogIDs[published.FormatID()] = true
 		if err := e.writeBacklogEvent(ctx, published.Event); err != nil {
 			return err
 		}
 	}
 	e.backlog = nil
-	if !since.IsZero() {
-		if err := e.replayStored(ctx, since, sentIDs); err != nil {
-			return err
-		}
-	}
-	e.catchUp = cursor{}
 	return nil
 }
+
+func (e *eventStream) endCatchUp() { e.catchUp, e.backlogIDs = cursor{}, nil }
 
 // writeBacklogEvent is writeEvent, except that it drops a proposal that is closed to this station's vote.
 func (e *eventStream) writeBacklogEvent(ctx context.Context, event decision.Event) error {

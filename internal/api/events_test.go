@@ -3,6 +3,7 @@ package api_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -276,4 +277,23 @@ func TestIdleConnectionsCannotLockOutTheController(t *testing.T) {
 			requireNoPendingEvent(t, station, earlier)
 		})
 	}
+}
+
+func TestUnreadableHistoryDelaysOnlyTheReplay(t *testing.T) {
+	station := apitest.Start(t)
+	first := connectStream(t, station, client.StreamOptions{})
+	requireNoPendingEvent(t, station, first)
+	station.Stop()
+	stored := apitest.NewView(time.Now(), 1, decision.StatusNoGo)
+	station.Store(stored)
+	station.Update(func(script *apitest.Script) { script.Err = errors.New("corrupt block") })
+	station.Serve()
+	stream := connectStream(t, station, client.StreamOptions{
+		Role: client.RoleController, State: first.GetState(), OnDisconnect: func(err error) { t.Errorf("disconnected: %v", err) },
+	})
+	due := newDueView(2)
+	station.Store(due, decision.EventExecute)
+	requireEvents(t, stream, formatEventID(due, "execute"))
+	station.Update(func(script *apitest.Script) { script.Err = nil })
+	requireEvents(t, stream, formatEventID(stored, "decided"))
 }

@@ -144,9 +144,7 @@ func (s *server) scanDecisions(ctx context.Context, hint centre.Hint, from decis
 func (s *server) scanBackend(ctx context.Context, hint centre.Hint, from decision.ID, isDescending bool, isPastEnd func(decision.ID) bool) iter.Seq2[*decision.View, error] {
 	return func(yield func(*decision.View, error) bool) {
 		for next := from; ; {
-			batchCtx, cancel := context.WithTimeout(ctx, backendTimeout)
-			views, err := s.listViews(batchCtx, hint, next, isDescending)
-			cancel()
+			views, err := s.listBatch(ctx, hint, next, isDescending)
 			if err != nil {
 				yield(nil, err)
 				return
@@ -164,6 +162,12 @@ func (s *server) scanBackend(ctx context.Context, hint centre.Hint, from decisio
 			}
 		}
 	}
+}
+
+func (s *server) listBatch(ctx context.Context, hint centre.Hint, from decision.ID, isDescending bool) ([]decision.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
+	defer cancel()
+	return s.listViews(ctx, hint, from, isDescending)
 }
 
 // findFirstID returns the lowest ID created at or after t.

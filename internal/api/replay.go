@@ -13,30 +13,48 @@ import (
 // regenerated. Records do not hold the time of an alarm, so all alarms in this span are repeated.
 const alarmLookback = 24 * time.Hour
 
-// replayStored regenerates from the store the events that may have been published after since, except
-// those in sentIDs. It serves live events between batches, so a long replay cannot delay an execute.
-func (e *eventStream) replayStored(ctx context.Context, since time.Time, sentIDs map[string]bool) error {
-	scannedCount := 0
-	for view, err := range e.scanDecisions(ctx, centre.Hint{}, findFirstID(since.Add(-alarmLookback)), time.Time{}) {
-		if err != nil {
-			return err
+// replayRetryInterval applies while the store cannot be read.
+const replayRetryInterval = time.Second
+
+// startReplay reads the decisions that may have had an event after since, and closes the channel at the
+// end. It runs beside the stream, so that neither a long replay nor a faulty disk can delay an execute.
+func (s *server) startReplay(ctx context.Context, since time.Time) <-chan []decision.View {
+	batches := make(chan []decision.View)
+	go func() {
+		for next, hasLogged := findFirstID(since.Add(-alarmLookback)), false; ctx.Err() == nil; {
+			views, err := s.listBatch(ctx, centre.Hint{}, next, false)
+			if err != nil {
+				if !hasLogged && ctx.Err() == nil {
+					s.Logger.Warn("cannot replay past events; retrying", "error", err)
+				}
+				hasLogged = true
+				time.Sleep(replayRetryInterval)
+				continue
+			}
+			select {
+			case batches <- views:
+			case <-ctx.Done():
+				return
+			}
+			if len(views) < scanBatchSize {
+				close(batches)
+				return
+			}
+			next = incrementID(views[len(views)-1].Spec.ID)
 		}
-		if createdAt := view.Spec.ID.CreatedAt(); createdAt.After(e.catchUp.time) {
+	}()
+	return batches
+}
+
+// writeReplayed writes the events of views that may have been published after since, except those of the backlog.
+func (e *eventStream) writeReplayed(ctx context.Context, views []decision.View, since time.Time) error {
+	for i := range views {
+		if createdAt := views[i].Spec.ID.CreatedAt(); createdAt.After(e.catchUp.time) {
 			e.catchUp.time = createdAt
 		}
-		if scannedCount%scanBatchSize == 0 {
-			if err := e.writePublished(ctx); err != nil {
-				return err
-			}
-			e.writeCheckpoint()
-			if err := e.flush(streamWriteTimeout); err != nil {
-				return err
-			}
-		}
-		scannedCount++
-		view.Members = nil
-		for _, event := range regenerateEvents(view, since) {
-			if sentIDs[event.FormatID()] {
+		views[i].Members = nil
+		for _, event := range regenerateEvents(&views[i], since) {
+			if e.backlogIDs[event.FormatID()] {
 				continue
 			}
 			if err := e.writeEvent(ctx, event); err != nil {

@@ -16,6 +16,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/store"
 )
 
+// maxScans is the number of listings that read the disk at once.
+const maxScans = 8
+
 var _ api.Backend = (*driver)(nil)
 
 // queryEngine is callEngine for a request, which is dropped if ctx ends while it waits for the mutex
@@ -43,17 +46,35 @@ func (d *driver) Get(ctx context.Context, id decision.ID) (decision.View, error)
 	return queryEngine(ctx, d, func(now clock.Now) (decision.View, error) { return d.engine.Get(now, id) })
 }
 
+// scanRecords returns when ctx ends, even if the disk does not. maxScans bounds the reads left behind.
+func (d *driver) scanRecords(ctx context.Context, span store.Span, limit int) ([]decision.Record, error) {
+	errStalled := errors.New("a read is stalled")
+	if d.scans.Acquire(ctx, 1) != nil {
+		return nil, errStalled
+	}
+	records, result := make([]decision.Record, 0, limit), make(chan error, 1)
+	go func() {
+		defer d.scans.Release(1)
+		result <- d.store.ScanSpan(span, func(record decision.Record) bool {
+			records = append(records, record)
+			return len(records) < limit
+		})
+	}()
+	select {
+	case err := <-result:
+		return records, err
+	case <-ctx.Done():
+		return nil, errStalled
+	}
+}
+
 // List reads the disk without holding the engine's mutex.
 func (d *driver) List(ctx context.Context, from decision.ID, limit int, isDescending bool) ([]decision.View, error) {
-	records := make([]decision.Record, 0, limit)
 	span := store.Span{From: from}
 	if isDescending {
 		span = store.Span{Before: from, Descending: true}
 	}
-	err := d.store.ScanSpan(span, func(record decision.Record) bool {
-		records = append(records, record)
-		return len(records) < limit
-	})
+	records, err := d.scanRecords(ctx, span, limit)
 	if err != nil {
 		return nil, &decision.Error{Code: decision.CodeUnavailable, Message: describeDiskError(err).Error(), RetryAfter: time.Second}
 	}

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pelham-grid/gonogo/internal/access"
 	"github.com/pelham-grid/gonogo/internal/api"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
@@ -59,7 +61,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	}
 	d := &daemon{config: config, options: options, logger: options.Logger.With("station", config.Station)}
 	d.driver = &driver{
-		readClock: options.Clock, hub: api.NewHub(d.readWallClock), metrics: newMetrics(), logger: d.logger,
+		readClock: options.Clock, hub: api.NewHub(d.readWallClock), metrics: newMetrics(), scans: semaphore.NewWeighted(maxScans), logger: d.logger,
 		batches: make(chan *decision.Batch, 1), drained: make(chan struct{}),
 		reads: make(chan *engine.Read, 1), retry: make(chan struct{}), answers: map[decision.ID]*pendingAnswer{},
 	}

@@ -41,6 +41,7 @@ type testStation struct {
 	exitErr                error
 	// wallOffset is added to the wall clock of the station and of its controller.
 	wallOffset        atomic.Int64
+	isReadStalled     atomic.Bool
 	isStalled, isFull atomic.Bool
 }
 
@@ -68,6 +69,7 @@ func startStation(t *testing.T, config Config) *testStation {
 	}()
 	t.Cleanup(func() {
 		s.isStalled.Store(false)
+		s.isReadStalled.Store(false)
 		<-s.exited
 	})
 	select {
@@ -85,7 +87,8 @@ func startStation(t *testing.T, config Config) *testStation {
 }
 
 func (s *testStation) injectDiskFault(operation errorfs.Op) error {
-	for operation.Kind == errorfs.OpFileSyncData && s.isStalled.Load() {
+	isArchiveRead := operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst")
+	for operation.Kind == errorfs.OpFileSyncData && s.isStalled.Load() || isArchiveRead && s.isReadStalled.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	if operation.Kind == errorfs.OpFileWriteAt && s.isFull.Load() {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pelham-grid/gonogo/internal/api"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -31,6 +33,7 @@ type driver struct {
 	metrics   *metrics
 	logger    *slog.Logger
 	fleet     atomic.Pointer[fleet.Fleet]
+	scans     *semaphore.Weighted
 	// centre is nil at a station.
 	centre *centre.Centre
 	// batches has room for the engine's one outstanding batch.

@@ -2,15 +2,21 @@ package daemon
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/csv"
 	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/store"
 )
 
 // openVetoed stores a decision that needs no answer from its other members.
@@ -88,4 +94,59 @@ func TestFullDiskIsNamedAndHistoryStaysReadable(t *testing.T) {
 	})
 	require.Equal(t, "export", station.exportMembersColumn(t, "s1"), []string{"s0 s1"})
 	station.isFull.Store(false)
+}
+
+// seedArchive stores more finished decisions than the log holds, and returns the oldest.
+func seedArchive(t *testing.T, config Config) decision.ID {
+	t.Helper()
+	const batchCount, batchSize = 40, 100
+	stored, _, err := store.Open(store.Options{Directory: config.DataDirectory, Station: 1})
+	require.NoError(t, err)
+	start := time.Now().Add(-48 * time.Hour)
+	makeID := func(index int) decision.ID {
+		return decision.NewID(start.Add(time.Duration(index)*time.Second), 1, [decision.IDRandomBytes]byte{})
+	}
+	for batchIndex := range batchCount {
+		var batch decision.Batch
+		for index := range batchSize {
+			batch.Records = append(batch.Records, decision.Record{
+				Spec:    decision.Spec{ID: makeID(batchIndex*batchSize + index), Members: []fleet.StationID{1, 2}, Action: strings.Repeat(rand.Text(), 9), Rounds: 10},
+				Durable: protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo, Finished: true,
+			})
+		}
+		require.NoError(t, stored.Write(&batch))
+	}
+	require.NoError(t, stored.Close())
+	return makeID(0)
+}
+
+func TestStalledArchiveReadStopsOnlyTheRequestsThatNeedIt(t *testing.T) {
+	t.Parallel()
+	configs, _ := createFleet(t, 3)
+	oldID := seedArchive(t, configs[0]).String()
+	stations := startReadyStations(t, configs)
+	var executions []<-chan string
+	for _, station := range stations {
+		executions = append(executions, station.runController(t))
+	}
+	opened, err := stations[1].Open(t.Context(), makeOpenRequest("s0", "s2"))
+	require.NoError(t, err)
+	require.WaitUntil(t, "s0 has voted", func() bool {
+		current, err := stations[0].Get(t.Context(), opened.ID, 0)
+		return err == nil && current.Vote == client.VoteYes
+	})
+
+	stations[0].isReadStalled.Store(true)
+	_, err = stations[0].Get(t.Context(), oldID, 0)
+	require.Equal(t, "error of a get", client.GetErrorCode(err), client.CodeUnavailable)
+	_, err = stations[0].List(t.Context(), client.ListRequest{})
+	require.Equal(t, "error of a list", client.GetErrorCode(err), client.CodeUnavailable)
+	for _, executed := range executions {
+		requireExecution(t, executed, opened)
+	}
+	stations[0].isReadStalled.Store(false)
+	require.WaitUntil(t, "the old decision is readable", func() bool {
+		stored, err := stations[0].Get(t.Context(), oldID, 0)
+		return err == nil && stored.Outcome == client.OutcomeNoGo
+	})
 }

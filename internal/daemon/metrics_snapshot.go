@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
@@ -51,11 +50,11 @@ func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	info := prometheus.Labels{"name": self.Name, "version": getVersion(), "fleet_revision": stations.GetRevision().String()}
 	out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+"station_info", "1, with the station's identity as labels.", nil, info), prometheus.GaugeValue, 1)
 	alarms := status.OpenAlarms
-	for alarm, count := range map[decision.EventType]int{
-		decision.EventFailed: alarms.Failed, decision.EventUnconfirmed: alarms.Unconfirmed, decision.EventMissed: alarms.Missed,
-		decision.EventSplit: alarms.Split, decision.EventUnsaved: alarms.Unsaved,
+	for alarm, count := range map[string]int{
+		"failed": alarms.Failed, "unconfirmed": alarms.Unconfirmed, "missed": alarms.Missed,
+		"split": alarms.Split, "unsaved": alarms.Unsaved, "uncertain": alarms.Uncertain,
 	} {
-		out <- prometheus.MustNewConstMetric(openAlarmsDescription, prometheus.GaugeValue, float64(count), string(alarm))
+		out <- prometheus.MustNewConstMetric(openAlarmsDescription, prometheus.GaugeValue, float64(count), alarm)
 	}
 	sendGauge("member", convertBool(self.CanBeMember()), "1 if the station can be a member, and so needs a controller.")
 	sendGauge("cloned_stations", float64(len(status.ClonedStations)), "Stations whose key two running processes hold.")

@@ -189,7 +189,8 @@ func formatAlarms(alarms client.AlarmCounts) string {
 	if alarms == (client.AlarmCounts{}) {
 		return "none"
 	}
-	return fmt.Sprintf("%d failed, %d unconfirmed, %d missed, %d split, %d unsaved", alarms.Failed, alarms.Unconfirmed, alarms.Missed, alarms.Split, alarms.Unsaved)
+	return fmt.Sprintf("%d failed, %d unconfirmed, %d missed, %d split, %d unsaved, %d uncertain",
+		alarms.Failed, alarms.Unconfirmed, alarms.Missed, alarms.Split, alarms.Unsaved, alarms.Uncertain)
 }
 
 // FormatError returns err's message, with what the caller can do about a refusal.

@@ -1,0 +1,40 @@
+package daemon
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestAlarmMetricLastsUntilALateResultArrives(t *testing.T) {
+	t.Parallel()
+	configs, _ := createFleet(t, 2)
+	for index := range configs {
+		configs[index].ConfirmTimeout = time.Second
+	}
+	stations := startReadyStations(t, configs)
+	stations[0].runController(t)
+	hung := stations[1].NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
+	defer hung.Close()
+	require.NoError(t, hung.Connect())
+	opened, err := stations[0].Open(t.Context(), makeOpenRequest("s1"))
+	require.NoError(t, err)
+	_, err = hung.Next()
+	require.NoError(t, err)
+	_, err = stations[1].Vote(t.Context(), opened.ID, client.VoteYes)
+	require.NoError(t, err)
+
+	overdue, err := stations[0].WaitForConfirmation(t.Context(), opened.ID)
+	require.NoError(t, err)
+	require.Equal(t, "confirmation", []any{overdue.Confirmation, overdue.Unreported}, []any{client.ConfirmationUnconfirmed, []string{"s1"}})
+	stations[0].waitForMetric(t, `gonogo_open_alarms\{alarm="unconfirmed"\} 1`)
+	stations[1].waitForMetric(t, `gonogo_live_decisions 0`)
+
+	_, err = stations[1].ReportResult(t.Context(), opened.ID, client.ResultFailed)
+	require.NoError(t, err)
+	stations[0].waitForMetric(t, `gonogo_open_alarms\{alarm="unconfirmed"\} 0`)
+	stations[0].waitForMetric(t, `gonogo_open_alarms\{alarm="failed"\} 1`)
+	stations[0].waitForMetric(t, `gonogo_failed_total 1`)
+}
