@@ -219,12 +219,9 @@ func (s *testStation) start() {
 	// An alarm that a faulty disk kept from being saved is raised again.
 	s.events = slices.DeleteFunc(s.events, func(event decision.Event) bool { return !s.isOnDisk(&event) })
 	s.reconciler, s.isSyncing, s.read = New(c.getNow(), config, s), false, nil
-	_ = s.disk.ScanRecords(decision.ID{}, func(record decision.Record) bool {
-		if !record.Finished {
-			s.reconciler.Track(c.getNow(), record)
-		}
-		return true
-	})
+	for _, record := range s.disk.RecoverState().Unfinished {
+		s.reconciler.Track(c.getNow(), record)
+	}
 	s.advance()
 }
 
@@ -334,12 +331,9 @@ func (s *testStation) applyBatch(batch *decision.Batch) {
 		if s.live[id] {
 			s.cluster.t.Errorf("station %d: wrote live decision %s", s.id, id)
 		}
-		s.disk.records[id] = record
 		s.writeCount++
 	}
-	if !batch.LostBefore.IsZero() {
-		s.disk.lostBefore, s.disk.isLost = batch.LostBefore, false
-	}
+	s.disk.WriteBatch(batch)
 }
 
 func (s *testStation) Send(peer fleet.StationID, message []byte) {
