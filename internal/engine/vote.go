@@ -110,18 +110,27 @@ func (m *membership) castVote(now clock.Now, vote protocol.Vote, note string) {
 
 // voteYesUnlessDuplicate keeps an action from executing twice after its initiator has lost its disk.
 func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
-	e := m.engine
-	first, err := e.reconciler.FindDuplicate(e.correctClock(now), m.record.Spec.ID)
-	switch {
-	case err != nil:
+	e, id := m.engine, m.record.Spec.ID
+	duplicates, err := e.reconciler.ListDuplicates(e.correctClock(now), id)
+	if err != nil {
 		return err
-	case first.IsZero():
-		m.castVote(now, protocol.VoteYes, "")
-		return nil
 	}
-	m.veto(decision.ReasonDuplicate, first.String())
-	m.advance(now)
-	return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: decision %s has the same idempotency key, and may have executed", protocol.VoteNo, first)
+	for _, other := range duplicates {
+		earlier := e.live[other]
+		switch {
+		case earlier != nil && earlier.record.Group == protocol.GroupAllNoGo:
+		case earlier != nil && earlier.member.CanCancel() && other.CreatedAt().Before(id.CreatedAt()):
+			// The initiator has given that attempt up, and its refusal may still be on the way.
+			earlier.veto(decision.ReasonDuplicate, id.String())
+			earlier.advance(now)
+		default:
+			m.veto(decision.ReasonDuplicate, other.String())
+			m.advance(now)
+			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: decision %s has the same idempotency key, and may execute or have executed", protocol.VoteNo, other)
+		}
+	}
+	m.castVote(now, protocol.VoteYes, "")
+	return nil
 }
 
 // veto votes NO, in place of a YES if there is one. It requires CanCancel, and an advance after it.

@@ -48,13 +48,15 @@ type network struct {
 	mono      time.Duration
 	timers    clock.Timers
 	processes []*process
+	// deadline is that of every request.
+	deadline time.Duration
 }
 
 func makeKey(id fleet.StationID) fleet.PrivateKey { return fleet.PrivateKey{1: byte(id), 2: 7} }
 
 // startNetwork returns once the stations, which stand in a row, are ready.
 func startNetwork(t *testing.T, stationCount int) *network {
-	n := &network{t: t, random: rand.NewChaCha8([32]byte{})}
+	n := &network{t: t, deadline: decisionDeadline, random: rand.NewChaCha8([32]byte{})}
 	var stations []fleet.Station
 	for index := range stationCount {
 		id := fleet.StationID(index + 1)
@@ -211,7 +213,7 @@ func (p *process) countEvents(eventType decision.EventType) (count int) {
 }
 
 func (p *process) tryOpen(key, action string, members ...*process) (decision.ID, error) {
-	request := decision.Request{Action: action, Vote: protocol.VoteYes, Rounds: 10, Deadline: decisionDeadline, IdempotencyKey: key}
+	request := decision.Request{Action: action, Vote: protocol.VoteYes, Rounds: 10, Deadline: p.network.deadline, IdempotencyKey: key}
 	for _, member := range members {
 		request.Members = append(request.Members, member.station.Name)
 	}

@@ -52,16 +52,32 @@ func TestMembersStopARepeatThatARollbackHides(t *testing.T) {
 	n.runFor(decisionDeadline + settleTime)
 	initiator = initiator.restartOn(image)
 	n.runFor(4 * time.Second)
-	if second := initiator.open("key", members...); second != first {
-		n.runFor(decisionDeadline + settleTime)
-		if view := initiator.getView(second); view.Status != decision.StatusNoGo || view.Reason != decision.ReasonDuplicate || view.Note != first.String() {
-			t.Errorf("the repeat has %s, reason %q and note %q; expected no_go as a duplicate of %s", view.Status, view.Reason, view.Note, first)
-		}
+	second := initiator.open("key", members...)
+	n.runFor(decisionDeadline + settleTime)
+	if view := initiator.getView(second); view.Status != decision.StatusNoGo || view.Reason != decision.ReasonDuplicate || view.Note != first.String() {
+		t.Errorf("the repeat has %s, reason %q and note %q; expected no_go as a duplicate of %s", view.Status, view.Reason, view.Note, first)
 	}
 	if third := initiator.open("key", members...); third != first {
 		t.Errorf("the next repeat returned %s, expected %s", third, first)
 	}
 	n.assertEventCounts(decision.EventExecute, 1, members...)
+}
+
+func TestRepeatReplacesAnAttemptThatHasNotStarted(t *testing.T) {
+	n := startNetwork(t, 5)
+	initiator, members := n.processes[1], n.processes[2:5]
+	image := initiator.disk.CopyImage()
+	n.deadline = time.Minute
+	first := initiator.open("key", members...)
+	n.runFor(time.Second)
+	initiator = initiator.restartOn(image)
+	n.runFor(4 * time.Second)
+	second := initiator.open("key", members...)
+	n.runFor(n.deadline + settleTime)
+	n.assertEventCounts(decision.EventExecute, 1, members...)
+	if view := members[0].getView(first); view.Reason != decision.ReasonDuplicate || view.Note != second.String() {
+		t.Errorf("the first attempt has reason %q and note %q, expected a duplicate of %s", view.Reason, view.Note, second)
+	}
 }
 
 func TestIsolatedStationOnARolledBackLogIsUncertain(t *testing.T) {

@@ -34,9 +34,8 @@ func isAttempt(record *decision.Record) bool {
 	return record.Reason != decision.ReasonRefused && record.Reason != decision.ReasonDuplicate
 }
 
-// findAttempt returns the unexpired record, other than except, that holds tag's key. It prefers one
-// that may have executed, and returns nil if there is none.
-func (r *Reconciler) findAttempt(now clock.Now, tag decision.KeyTag, except decision.ID) (attempt *decision.Record, err error) {
+// listAttempts returns the unexpired records that hold tag's key, oldest first.
+func (r *Reconciler) listAttempts(now clock.Now, tag decision.KeyTag) ([]*decision.Record, error) {
 	records, err := load(r, query{kind: queryKeyTag, tag: tag}, func(archive decision.Archive) (records []*decision.Record, err error) {
 		ids, err := archive.ListSameKey(tag.ToID())
 		for i := 0; i < len(ids) && err == nil; i++ {
@@ -47,25 +46,35 @@ func (r *Reconciler) findAttempt(now clock.Now, tag decision.KeyTag, except deci
 		}
 		return records, err
 	})
-	for _, record := range records {
-		if id := record.Spec.ID; id != except && isAttempt(record) && !r.isExpired(now, id) && (attempt == nil || attempt.Group == protocol.GroupAllNoGo) {
-			attempt = record
+	return slices.DeleteFunc(slices.Clone(records), func(record *decision.Record) bool {
+		return !isAttempt(record) || r.isExpired(now, record.Spec.ID)
+	}), err
+}
+
+// findAttempt returns the first record with tag's key that may have executed, else the last one, else nil.
+func (r *Reconciler) findAttempt(now clock.Now, tag decision.KeyTag) (attempt *decision.Record, err error) {
+	attempts, err := r.listAttempts(now, tag)
+	for _, attempt = range attempts {
+		if attempt.Group != protocol.GroupAllNoGo {
+			break
 		}
 	}
 	return attempt, err
 }
 
-// FindDuplicate returns another decision with the initiator and idempotency key of id that has executed
-// or still may, or the zero ID. The station must then not vote YES in id.
-func (r *Reconciler) FindDuplicate(now clock.Now, id decision.ID) (decision.ID, error) {
+// ListDuplicates returns the other decisions with the initiator and idempotency key of id that have
+// executed or still may. While there is one, the station must not vote YES in id.
+func (r *Reconciler) ListDuplicates(now clock.Now, id decision.ID) (duplicates []decision.ID, err error) {
 	if !id.HasKey() {
-		return decision.ID{}, nil
+		return nil, nil
 	}
-	first, err := r.findAttempt(now, id.GetKeyTag(), id)
-	if err != nil || first == nil || first.Group == protocol.GroupAllNoGo {
-		return decision.ID{}, err
+	attempts, err := r.listAttempts(now, id.GetKeyTag())
+	for _, attempt := range attempts {
+		if attempt.Spec.ID != id && attempt.Group != protocol.GroupAllNoGo {
+			duplicates = append(duplicates, attempt.Spec.ID)
+		}
 	}
-	return first.Spec.ID, nil
+	return duplicates, err
 }
 
 // FindRepeat returns the decision that this station opened with key, or nil. members are those of the
@@ -85,7 +94,7 @@ func (r *Reconciler) FindRepeat(now clock.Now, key string, members []fleet.Stati
 		own = nil
 	}
 	tag := decision.NewKeyTag(r.config.Self, key)
-	if recovered, err := r.findAttempt(now, tag, decision.ID{}); err != nil || recovered != nil {
+	if recovered, err := r.findAttempt(now, tag); err != nil || recovered != nil {
 		return recovered, err
 	}
 	if own == nil && (!r.hasEarlierDisk || now.Wall.Sub(r.lostBefore) > inquiryPeriod) {
@@ -140,7 +149,7 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, tag d
 	if tag.ToID().Initiator() != from {
 		return nil
 	}
-	first, err := r.findAttempt(now, tag, decision.ID{})
+	first, err := r.findAttempt(now, tag)
 	if err != nil {
 		return err
 	}

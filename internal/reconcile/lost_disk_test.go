@@ -44,11 +44,11 @@ func (s *testStation) assertRepeat(key string, members []fleet.StationID, expect
 	}
 }
 
-func (s *testStation) assertDuplicate(id, expected decision.ID) {
+func (s *testStation) assertDuplicates(id decision.ID, expected ...decision.ID) {
 	s.cluster.t.Helper()
-	actual, err := repeatCall(s, func(now clock.Now) (decision.ID, error) { return s.reconciler.FindDuplicate(now, id) })
-	if err != nil || actual != expected {
-		s.cluster.t.Errorf("station %d: FindDuplicate(%s) = %s, %v; expected %s", s.id, id, actual, err, expected)
+	actual, err := repeatCall(s, func(now clock.Now) ([]decision.ID, error) { return s.reconciler.ListDuplicates(now, id) })
+	if err != nil || !slices.Equal(actual, expected) {
+		s.cluster.t.Errorf("station %d: ListDuplicates(%s) = %v, %v; expected %v", s.id, id, actual, err, expected)
 	}
 }
 
@@ -180,15 +180,15 @@ func TestMemberRefusesAKeyThatMayHaveExecuted(t *testing.T) {
 			s.applyEngineWrite(first)
 			// A later attempt that a member refused must not hide the first.
 			c.saveKeyedDecision(0, initiator, s)
-			var expected decision.ID
+			var expected []decision.ID
 			if test.isDuplicate {
-				expected = first.Spec.ID
+				expected = append(expected, first.Spec.ID)
 			}
-			s.assertDuplicate(c.newKeyedID(initiator), expected)
-			s.assertDuplicate(first.Spec.ID, decision.ID{})
-			s.assertDuplicate(c.newKeyedID(c.stations[2]), decision.ID{})
+			s.assertDuplicates(c.newKeyedID(initiator), expected...)
+			s.assertDuplicates(first.Spec.ID)
+			s.assertDuplicates(c.newKeyedID(c.stations[2]))
 			c.runFor(testRetention)
-			s.assertDuplicate(c.newKeyedID(initiator), decision.ID{})
+			s.assertDuplicates(c.newKeyedID(initiator))
 		})
 	}
 }

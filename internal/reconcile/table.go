@@ -18,7 +18,7 @@ func (r *Reconciler) Track(now clock.Now, record decision.Record) {
 	id := record.Spec.ID
 	switch {
 	case r.entries[id] != nil:
-	case len(r.entries) < maxTrackedEntries:
+	case len(r.entries) < maxTrackedEntries || record.Confirmation == decision.ConfirmationPending && len(r.entries) < maxEntries:
 		e := r.newEntry(now, record)
 		// The alarms that the engine raised stay counted without a gap.
 		r.raiseAlarms(now, e)

@@ -101,7 +101,7 @@ const (
 const (
 	// maxTrackedEntries limits the entries that Track and the overflow scan add.
 	maxTrackedEntries = 2048
-	// maxEntries leaves room for the records that a client or a peer needs now.
+	// maxEntries leaves room for the records that a client or a peer needs now, or that may soon raise an alarm.
 	maxEntries = maxTrackedEntries + 256
 	// maxDormantEntries leaves half of the table to the decisions that have work to do.
 	maxDormantEntries = maxTrackedEntries / 2
