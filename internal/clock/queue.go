@@ -36,15 +36,21 @@ func (q *Queue[T]) GetNextTime() time.Duration {
 }
 
 // Push adds an item. Items with equal times leave in the order of their pushes.
-func (q *Queue[T]) Push(at time.Duration, item T) {
-	q.pushCount++
-	q.PushOrdered(at, q.pushCount, item)
-}
+func (q *Queue[T]) Push(at time.Duration, item T) { q.insert(q.newEntry(at, item)) }
 
 // PushOrdered adds an item. Items with equal times leave by increasing order.
 func (q *Queue[T]) PushOrdered(at time.Duration, order uint64, item T) {
-	q.entries = append(q.entries, queueEntry[T]{})
-	q.replace(len(q.entries)-1, queueEntry[T]{at, order, item})
+	q.insert(queueEntry[T]{at, order, item})
+}
+
+func (q *Queue[T]) newEntry(at time.Duration, item T) queueEntry[T] {
+	q.pushCount++
+	return queueEntry[T]{at, q.pushCount, item}
+}
+
+func (q *Queue[T]) insert(entry queueEntry[T]) {
+	q.entries = append(q.entries, entry)
+	q.replace(len(q.entries)-1, entry)
 }
 
 // Pop removes the earliest item. The queue must not be empty.
