@@ -253,6 +253,9 @@ func (s *Station) CompleteSync(now clock.Now, err error) {
 	}
 }
 
+// CompleteRead implements sim.Engine. A Station reads its archive directly.
+func (s *Station) CompleteRead(clock.Now) {}
+
 // IsSaved implements sim.Engine.
 func (s *Station) IsSaved(id decision.ID) bool {
 	d := s.decisions[id]

@@ -23,8 +23,8 @@ type call struct {
 
 // callState holds the calls in progress.
 type callState struct {
-	// blockedCalls wait for a paused station, and unsavedCalls for an engine.Answer.
-	blockedCalls, unsavedCalls []call
+	// waitingCalls wait for a paused station or for Output.RetryCalls, and unsavedCalls for an engine.Answer.
+	waitingCalls, unsavedCalls []call
 	// admittedCalls are opening calls that have succeeded and have yet to read their decisions.
 	admittedCalls []call
 }
@@ -81,7 +81,7 @@ func (c *controller) makeCall(pending call) {
 		return
 	}
 	if !st.isRunning() {
-		c.blockedCalls = append(c.blockedCalls, pending)
+		c.waitingCalls = append(c.waitingCalls, pending)
 		return
 	}
 	var err error
@@ -95,68 +95,88 @@ func (c *controller) makeCall(pending call) {
 	default:
 		err = st.engine.ReportResult(now, pending.id, pending.result)
 	}
-	if err != nil || st.engine.IsSaved(pending.id) {
-		c.answerCall(pending, getErrorCode(err))
+	switch {
+	case errors.Is(err, decision.ErrPending):
+		c.waitingCalls = append(c.waitingCalls, pending)
+	case err != nil || st.engine.IsSaved(pending.id):
+		c.endCall(pending, err)
 		return
+	default:
+		c.unsavedCalls = append(c.unsavedCalls, pending)
 	}
-	c.unsavedCalls = append(c.unsavedCalls, pending)
 	if pending.kind == eventSubmit {
 		// The answer that makes the deadline known may be a few windows away.
 		c.busyUntil = max(c.busyUntil, st.now+st.sim.refusalTimeout+decision.ExecuteWindow)
 	}
 }
 
-// makeBlockedCalls makes the calls that waited for a pause to end. An opening call that is still
-// blocked after the last deadline has timed out.
-func (c *controller) makeBlockedCalls() {
-	blocked := c.blockedCalls
-	c.blockedCalls = nil
-	for _, pending := range blocked {
+// repeatWaitingCalls reports whether there were any. An opening call that still waits after the last
+// deadline has timed out.
+func (c *controller) repeatWaitingCalls() (hasCalled bool) {
+	waiting := c.waitingCalls
+	c.waitingCalls = nil
+	for _, pending := range waiting {
 		if c.station.sim.isFinishing && pending.kind == eventSubmit {
 			c.answerCall(pending, history.CodeTransport)
 		} else {
 			c.makeCall(pending)
 		}
 	}
+	return len(waiting) > 0
 }
 
-// handleAnswer ends the calls that wait for the decision. It does not call the engine, so it leaves
-// the opening calls that succeeded to finishAdmittedCalls.
+// handleAnswer ends the calls that wait for the decision. It does not call the engine.
 func (c *controller) handleAnswer(answer engine.Answer) {
 	c.unsavedCalls = slices.DeleteFunc(c.unsavedCalls, func(pending call) bool {
+		if pending.id == answer.ID {
+			c.endCall(pending, answer.Err)
+		}
+		return pending.id == answer.ID
+	})
+}
+
+func (c *controller) endCall(ended call, err error) {
+	if ended.kind == eventSubmit && err == nil {
+		c.admittedCalls = append(c.admittedCalls, ended)
+	} else {
+		c.answerCall(ended, getErrorCode(err))
+	}
+}
+
+// finishAdmittedCalls answers each with its decision, as the API does.
+func (c *controller) finishAdmittedCalls() {
+	st := c.station
+	c.admittedCalls = slices.DeleteFunc(c.admittedCalls, func(admitted call) bool {
+		view, err := st.engine.Get(st.readClock(), admitted.id)
 		switch {
-		case pending.id != answer.ID:
+		case errors.Is(err, decision.ErrPending):
 			return false
-		case pending.kind == eventSubmit && answer.Err == nil:
-			c.admittedCalls = append(c.admittedCalls, pending)
+		case err != nil:
+			c.answerCall(admitted, getErrorCode(err))
 		default:
-			c.answerCall(pending, getErrorCode(answer.Err))
+			c.observeSpec(&view.Spec)
+			st.record(history.Entry{Kind: history.KindOpened, Request: admitted.script.GetRequestNumber(), Decision: admitted.id, View: history.NewView(&view)})
 		}
 		return true
 	})
 }
 
-func (c *controller) finishAdmittedCalls() {
-	for _, admitted := range c.admittedCalls {
-		c.answerCall(admitted, "")
-	}
-	c.admittedCalls = c.admittedCalls[:0]
-}
-
 func (c *controller) abortCalls() {
-	for _, pending := range slices.Concat(c.unsavedCalls, c.blockedCalls) {
+	for _, pending := range slices.Concat(c.admittedCalls, c.unsavedCalls, c.waitingCalls) {
 		c.answerCall(pending, history.CodeTransport)
 	}
-	c.unsavedCalls, c.blockedCalls = nil, nil
+	c.callState = callState{}
 }
 
-// answerCall records the end of a call, and repeats it if the policy says so. code is empty on success.
+// answerCall records the end of a call, and repeats it if the policy says so. code is empty on success,
+// except that finishAdmittedCalls records a successful opening call.
 func (c *controller) answerCall(answered call, code decision.ErrorCode) {
+	st := c.station
 	if answered.kind == eventSubmit {
-		c.answerOpeningCall(answered, code)
+		st.sim.isRefused[answered.script.Index] = code == decision.CodeBusy || code == decision.CodeInfeasible
+		st.record(history.Entry{Kind: history.KindOpened, Request: answered.script.GetRequestNumber(), Error: code})
 		return
 	}
-	st := c.station
 	st.record(history.Entry{Kind: entryKinds[answered.kind].GetAnswerKind(), Decision: answered.id, Vote: answered.vote, Result: answered.result, Error: code})
 	if code == "" {
 		return
@@ -166,19 +186,4 @@ func (c *controller) answerCall(answered call, code decision.ErrorCode) {
 		answered.kind == eventReport && scenario.ShouldRetryReport(code, now, executeAt) {
 		st.schedule(st.now+scenario.RetryInterval, event{kind: answered.kind, index: index})
 	}
-}
-
-func (c *controller) answerOpeningCall(answered call, code decision.ErrorCode) {
-	st := c.station
-	entry := history.Entry{Kind: history.KindOpened, Request: answered.script.GetRequestNumber(), Error: code}
-	if code == "" {
-		if view, err := st.engine.Get(st.readClock(), answered.id); err != nil {
-			entry.Error = getErrorCode(err)
-		} else {
-			entry.Decision, entry.View = answered.id, history.NewView(&view)
-			c.observeSpec(&view.Spec)
-		}
-	}
-	st.sim.isRefused[answered.script.Index] = code == decision.CodeBusy || code == decision.CodeInfeasible
-	st.record(entry)
 }

@@ -26,6 +26,7 @@ type Engine interface {
 	Receive(now clock.Now, from netip.AddrPort, payload []byte)
 	Advance(now clock.Now) engine.Output
 	CompleteSync(now clock.Now, err error)
+	CompleteRead(now clock.Now)
 	Open(now clock.Now, request decision.Request) (decision.ID, error)
 	CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error
 	Cancel(now clock.Now, id decision.ID, note, caller string) error
@@ -51,7 +52,8 @@ type Config struct {
 	// NewThresholdRandom, if set, supplies a station's source of thresholds at each of its starts.
 	// It and NewEngine are called concurrently unless a hook is set or Workers is 1.
 	NewThresholdRandom func(station int) io.Reader
-	// NewEngine, if set, replaces engine.New at each start of a station.
+	// NewEngine, if set, replaces engine.New at each start of a station. Its config has an Archive, so
+	// that a test's own calls never wait for a read.
 	NewEngine func(station int, now clock.Now, config engine.Config) (Engine, error)
 	// Protocol names what NewEngine runs, if that is a comparison protocol.
 	Protocol history.Protocol

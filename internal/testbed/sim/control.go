@@ -59,7 +59,10 @@ func (s *Simulation) Kill(station int, downtime time.Duration, disk scenario.Dis
 
 // ReadRecord returns what is durable on a station's disk.
 func (s *Simulation) ReadRecord(station int, id decision.ID) (record decision.Record, found bool) {
-	record, found, _ = s.stations[station].disk.FindRecord(id) // The simulated disk never fails a read.
+	record, found, err := s.stations[station].disk.FindRecord(id)
+	if err != nil {
+		panic(err) // Only a defect of the engine or of the encoding makes a stored record unreadable.
+	}
 	return record, found
 }
 

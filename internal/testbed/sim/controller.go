@@ -116,7 +116,7 @@ func (c *controller) updateConnection() {
 // resume catches up with a running station after a fault.
 func (c *controller) resume() {
 	c.updateConnection()
-	c.makeBlockedCalls()
+	c.repeatWaitingCalls()
 	if c.isOut() {
 		return
 	}

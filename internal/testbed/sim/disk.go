@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/store"
 )
 
 var errDiskFull = errors.New("no space left on the simulated disk")
 
 // disk is a station's durable state, and its decision.Archive. It shares no memory with an engine.
 type disk struct {
-	records map[decision.ID]*decision.Record
+	records map[decision.ID]storedRecord
 	// ids is in increasing order.
 	ids        []decision.ID
 	idByKey    map[string]decision.ID
@@ -24,14 +25,13 @@ type disk struct {
 	wasDrained bool
 }
 
-func newDisk() *disk {
-	return &disk{records: map[decision.ID]*decision.Record{}, idByKey: map[string]decision.ID{}, isLost: true}
+type storedRecord struct {
+	store.EncodedRecord
+	isFinished bool
 }
 
-func cloneRecord(record *decision.Record) decision.Record {
-	clone := *record
-	clone.Spec.Members, clone.Reports = slices.Clone(record.Spec.Members), slices.Clone(record.Reports)
-	return clone
+func newDisk() *disk {
+	return &disk{records: map[decision.ID]storedRecord{}, idByKey: map[string]decision.ID{}, isLost: true}
 }
 
 // makeCopy returns a backup, which a station recognizes as a restored copy.
@@ -39,8 +39,7 @@ func (d *disk) makeCopy() *disk {
 	backup := newDisk()
 	backup.ids, backup.idByKey, backup.lostBefore = slices.Clone(d.ids), maps.Clone(d.idByKey), d.lostBefore
 	for id, record := range d.records {
-		clone := cloneRecord(record)
-		backup.records[id] = &clone
+		backup.records[id] = storedRecord{slices.Clone(record.EncodedRecord), record.isFinished}
 	}
 	return backup
 }
@@ -55,24 +54,22 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 	for index := range batch.Records {
 		record := &batch.Records[index]
 		id := record.Spec.ID
-		stored := d.records[id]
-		if stored == nil {
-			stored = new(decision.Record)
-			d.records[id], d.ids = stored, slices.Insert(d.ids, d.findIndex(id), id)
+		stored, found := d.records[id]
+		if !found {
+			d.ids = slices.Insert(d.ids, d.findIndex(id), id)
 		}
-		members, reports := append(stored.Spec.Members[:0], record.Spec.Members...), append(stored.Reports[:0], record.Reports...)
-		*stored = *record
-		stored.Spec.Members, stored.Reports = members, reports
+		stored.Encode(record)
+		d.records[id] = storedRecord{stored.EncodedRecord, record.Finished}
 		if record.IdempotencyKey != "" {
 			d.idByKey[record.IdempotencyKey] = id
 		}
 	}
 	for _, update := range batch.Levels {
-		stored := d.records[update.ID]
-		if stored == nil || stored.Finished {
+		stored, found := d.records[update.ID]
+		if !found || stored.isFinished {
 			return fmt.Errorf("batch raises decision %v to level %d, but the disk has no unfinished record of it", update.ID, update.Level)
 		}
-		stored.Level = update.Level
+		stored.SetLevel(update.Level)
 	}
 	d.wasDrained = batch.DrainMark.Apply(d.wasDrained)
 	if !batch.LostBefore.IsZero() {
@@ -81,22 +78,29 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 	return nil
 }
 
-func (d *disk) recoverState() decision.Recovered {
+func (d *disk) recoverState() (decision.Recovered, error) {
 	recovered := decision.Recovered{DiskLost: d.isLost, LostBefore: d.lostBefore, WasDrained: d.wasDrained}
 	for _, id := range d.ids {
-		if record := d.records[id]; !record.Finished {
-			recovered.Unfinished = append(recovered.Unfinished, cloneRecord(record))
+		if d.records[id].isFinished {
+			continue
 		}
+		record, _, err := d.FindRecord(id)
+		if err != nil {
+			return recovered, err
+		}
+		recovered.Unfinished = append(recovered.Unfinished, record)
 	}
-	return recovered
+	return recovered, nil
 }
 
 // FindRecord implements decision.Archive.
 func (d *disk) FindRecord(id decision.ID) (decision.Record, bool, error) {
-	if record := d.records[id]; record != nil {
-		return cloneRecord(record), true, nil
+	stored, found := d.records[id]
+	if !found {
+		return decision.Record{}, false, nil
 	}
-	return decision.Record{}, false, nil
+	record, err := stored.Decode(id)
+	return record, err == nil, err
 }
 
 // FindIdempotencyKey implements decision.Archive.
@@ -118,8 +122,8 @@ func (d *disk) ListSameKey(id decision.ID) (ids []decision.ID, err error) {
 // ScanRecords implements decision.Archive.
 func (d *disk) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
 	for _, id := range d.ids[d.findIndex(from):] {
-		if !visit(cloneRecord(d.records[id])) {
-			break
+		if record, _, err := d.FindRecord(id); err != nil || !visit(record) {
+			return err
 		}
 	}
 	return nil

@@ -62,7 +62,7 @@ func (e *fakeEngine) Advance(now clock.Now) engine.Output {
 	output := engine.Output{Datagrams: e.datagram[:], WakeAt: e.nextTick}
 	if !e.isWriting && e.tickCount%2 == 0 {
 		e.isWriting = true
-		e.record[0] = decision.Record{Spec: decision.Spec{ID: getFakeID(e.config.Self)}, Durable: protocol.Durable{Level: protocol.Level(e.syncedCount + 1)}}
+		e.record[0] = decision.Record{Spec: decision.Spec{ID: getFakeID(e.config.Self), Rounds: 1, Members: []fleet.StationID{e.config.Self}}, Durable: protocol.Durable{Level: protocol.Level(e.syncedCount + 1)}}
 		e.batch = decision.Batch{Records: e.record[:], LostBefore: e.startedAt}
 		output.Batch = &e.batch
 	}

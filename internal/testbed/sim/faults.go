@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -139,7 +141,7 @@ func (st *station) stop() {
 	}
 	st.batchNumber++
 	st.engine, st.wakeAt, st.batch, st.hasSyncResult = nil, clock.Never, nil, false
-	st.isDraining, st.socketBuffer = false, nil
+	st.isDraining, st.socketBuffer, st.read = false, nil, nil
 	st.controller.abortCalls()
 }
 
@@ -171,8 +173,12 @@ func (st *station) pollReady() {
 
 // replaceDisk records what the current disk holds, since a split counts a lost disk by its contents.
 func (st *station) replaceDisk(replacement *disk) {
-	for _, id := range st.disk.ids {
-		st.record(history.Entry{Kind: history.KindDisk, Decision: id, View: history.View{Status: history.GetDiskStatus(st.disk.records[id])}})
+	err := st.disk.ScanRecords(decision.ID{}, func(record decision.Record) bool {
+		st.record(history.Entry{Kind: history.KindDisk, Decision: record.Spec.ID, View: history.View{Status: history.GetDiskStatus(&record)}})
+		return true
+	})
+	if err != nil {
+		st.fail(fmt.Errorf("read the disk: %w", err))
 	}
 	st.record(history.Entry{Kind: history.KindDiskRead})
 	st.disk = replacement

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -44,13 +46,14 @@ func (c *controller) queryAll(now time.Duration) {
 
 func (c *controller) runQueries() {
 	st := c.station
-	batch := c.queries[:min(len(c.queries), queryBatchSize)]
-	c.queries = c.queries[len(batch):]
-	for _, index := range batch {
-		if !c.query(&c.known[index]) && st.now < c.retryUntil {
-			c.retries = append(c.retries, index)
-		}
+	batchSize := min(len(c.queries), queryBatchSize)
+	waiting := slices.DeleteFunc(slices.Clone(c.queries[:batchSize]), c.tryQuery)
+	if len(waiting) > 0 {
+		st.advance() // This runs the reads that they wait for.
+		waiting = slices.DeleteFunc(waiting, c.tryQuery)
 	}
+	c.queries = c.queries[batchSize-len(waiting):]
+	copy(c.queries, waiting)
 	switch {
 	case len(c.queries) > 0:
 		st.schedule(st.now+queryInterval, event{kind: eventQuery})
@@ -60,18 +63,23 @@ func (c *controller) runQueries() {
 	}
 }
 
-// query records a decision's result, and reports whether it is final.
-func (c *controller) query(known *knownDecision) (isFinal bool) {
-	st := c.station
+// tryQuery records a decision's result, unless the station has yet to read it.
+func (c *controller) tryQuery(knownIndex int) (isAnswered bool) {
+	st, known := c.station, &c.known[knownIndex]
 	entry := history.Entry{Kind: history.KindResult, Request: known.getRequestNumber(), Decision: known.id, Error: history.CodeTransport}
 	if st.isRunning() && !c.isOut() {
-		if view, err := st.engine.Get(st.readClock(), known.id); err != nil {
-			entry.Error = getErrorCode(err)
-			isFinal = entry.Error == decision.CodeNotFound
-		} else {
-			entry.Error, entry.View, isFinal = "", history.NewView(&view), scenario.IsFinalStatus(view.Status)
+		view, err := st.engine.Get(st.readClock(), known.id)
+		if errors.Is(err, decision.ErrPending) {
+			return false
+		}
+		if entry.Error = getErrorCode(err); err == nil {
+			entry.View = history.NewView(&view)
 		}
 	}
 	st.record(entry)
-	return isFinal
+	isFinal := entry.Error == decision.CodeNotFound || entry.Error == "" && scenario.IsFinalStatus(entry.View.Status)
+	if !isFinal && st.now < c.retryUntil {
+		c.retries = append(c.retries, knownIndex)
+	}
+	return true
 }

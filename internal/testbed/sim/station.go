@@ -73,7 +73,9 @@ type station struct {
 	// fixed when the batch starts, since a full disk fails the write and not the sync.
 	hasSyncResult bool
 	syncErr       error
-	disk          *disk
+	// read waits for the end of a disk stall. Otherwise a read takes no time.
+	read *engine.Read
+	disk *disk
 
 	faultState
 	controller controller
@@ -183,16 +185,21 @@ func (st *station) handleEvent(e event) bool {
 func (st *station) start() {
 	s := st.sim
 	declared := &s.world.Stations[st.index]
+	recovered, err := st.disk.recoverState()
+	if err != nil {
+		st.fail(fmt.Errorf("read the disk: %w", err))
+		return
+	}
 	config := engine.Config{
 		Settings: s.config.Settings, Self: declared.ID, Key: declared.Key, Fleet: s.fleet,
-		Random: st.engineRandom, ThresholdRandom: st.thresholdRandom, Archive: st.disk, Recovered: st.disk.recoverState(),
+		Random: st.engineRandom, ThresholdRandom: st.thresholdRandom, Recovered: recovered,
 	}
 	if s.config.NewThresholdRandom != nil {
 		config.ThresholdRandom = s.config.NewThresholdRandom(st.index)
 	}
 	st.startedAt = st.now
-	var err error
 	if s.config.NewEngine != nil {
+		config.Archive = st.disk
 		st.engine, err = s.config.NewEngine(st.index, st.readClock(), config)
 	} else {
 		st.engine, err = engine.New(st.readClock(), config)
@@ -250,6 +257,9 @@ func (st *station) advance() {
 			return
 		}
 		hasInput = false
+		if output.Read != nil {
+			st.read = output.Read
+		}
 		// The controller's calls invalidate output.
 		st.engineEvents = append(st.engineEvents[:0], output.Events...)
 		st.controller.finishAdmittedCalls()
@@ -258,6 +268,14 @@ func (st *station) advance() {
 				hook(st.now, st.index, &st.engineEvents[index])
 			}
 			hasInput = st.controller.handleEvent(&st.engineEvents[index]) || hasInput
+		}
+		if output.RetryCalls {
+			hasInput = st.controller.repeatWaitingCalls() || hasInput
+		}
+		if st.read != nil && st.diskStallCount == 0 {
+			st.read.Run(st.disk)
+			st.read, hasInput = nil, true
+			st.engine.CompleteRead(st.readClock())
 		}
 	}
 	if st.isDraining && st.batch == nil && st.engine.IsDrained() {
