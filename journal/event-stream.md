@@ -76,3 +76,12 @@ is one until its first request arrives.
 The first table rejects an acknowledgement call. It was the wrong guess: a written `execute` proves nothing about a hung controller or
 a failed breaker. The result call is that acknowledgement, moved after the switching and outside the window, where losing it
 delays `completed` instead of raising a false `missed`.
+
+## Replay beside the stream
+
+The replay of stored decisions ran on the stream's goroutine and served live events between batches. A stalled or damaged archive
+therefore blocked, or kept disconnecting, a controller that had just reconnected, while its station counted it as able to switch. The
+scan now runs on its own goroutine and retries, and the stream takes its batches in the same `select` as live events.
+
+A bounded wait for archive reads under the engine's lock (5 ms, then an error) was considered and dropped: it still holds the lock, and
+a busy CPU would turn into refused proposals. The engine hands its reads to the driver instead.
