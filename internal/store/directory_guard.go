@@ -54,15 +54,21 @@ func (g directoryGuard) readFileID(path string) (fileID, error) {
 }
 
 func (g directoryGuard) verifyPaths() error {
-	for path, expected := range g.expected {
-		switch actual, err := g.readFileID(path); {
-		case errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENOTDIR):
-			return newDirectoryLostError(fmt.Errorf("%s does not exist", path))
-		case err != nil:
+	for path := range g.expected {
+		if err := g.verifyPath(path); err != nil {
 			return err
-		case actual != expected:
-			return newDirectoryLostError(fmt.Errorf("%s is not the file that was opened", path))
 		}
 	}
 	return nil
+}
+
+func (g directoryGuard) verifyPath(path string) error {
+	switch actual, err := g.readFileID(path); {
+	case errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENOTDIR):
+		return newDirectoryLostError(fmt.Errorf("%s does not exist", path))
+	case err == nil && actual != g.expected[path]:
+		return newDirectoryLostError(fmt.Errorf("%s is not the file that was opened", path))
+	default:
+		return err
+	}
 }

@@ -38,6 +38,9 @@ func TestLostDirectoryStopsWritesAndReads(t *testing.T) {
 			"write":       func(s *Store) error { return s.Write(&decision.Batch{Records: makeRecords(2, 3, true)}) },
 			"maintenance": func(s *Store) error { return s.maintainLog(false) },
 		} {
+			if detector == "write" && (name == "identity deleted" || name == "archive deleted") {
+				continue // The write itself is still in the log.
+			}
 			t.Run(name+"/"+detector, func(t *testing.T) {
 				options, backup := Options{Directory: filepath.Join(t.TempDir(), "data"), Station: testStation}, t.TempDir()+"/backup"
 				store, _ := openManualStore(t, options)

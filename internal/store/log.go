@@ -16,7 +16,7 @@ var segmentNames = [2]string{"0.wal", "1.wal"}
 // segment is one of the log's two files.
 type segment struct {
 	sectorCodec
-	name string
+	path string
 	file vfs.File
 	// formattedBytes is the length of the prefix in which every sector is valid and synced.
 	formattedBytes int
@@ -55,11 +55,12 @@ func getSegmentLimit(checkpointBytes int) int {
 func openSegments(fs vfs.FS, directory string, salt uint32) (*writeAheadLog, error) {
 	log := &writeAheadLog{}
 	for index, name := range segmentNames {
-		file, err := fs.OpenReadWrite(fs.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+		path := fs.PathJoin(directory, name)
+		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return nil, errors.Join(err, log.close())
 		}
-		log.segments[index] = segment{sectorCodec: newSectorCodec(salt, index), name: name, file: file}
+		log.segments[index] = segment{sectorCodec: newSectorCodec(salt, index), path: path, file: file}
 	}
 	return log, nil
 }
@@ -164,7 +165,7 @@ func (l *writeAheadLog) writeAndSyncPages(target *segment, start, end int, paylo
 		err = target.file.SyncData()
 	}
 	if err != nil {
-		return frameHeader{}, fmt.Errorf("write log segment %s: %w", target.name, err)
+		return frameHeader{}, fmt.Errorf("write the log: %w", err)
 	}
 	return header, nil
 }
@@ -187,13 +188,13 @@ func (l *writeAheadLog) verifyLastFrame() error {
 	if !l.isOverwritten && l.last.sequence != 0 {
 		length, err := active.file.ReadAt(l.page[:sectorBytes], int64(l.lastOffset))
 		if err != nil && !errors.Is(err, io.EOF) {
-			return fmt.Errorf("read log segment %s: %w", active.name, err)
+			return fmt.Errorf("read the log: %w", err)
 		}
 		header, _ := active.decodeHeader(l.page[:length], l.lastOffset)
 		l.isOverwritten = header != l.last
 	}
 	if l.isOverwritten {
-		return newDirectoryLostError(fmt.Errorf("log segment %s no longer holds frame %d", active.name, l.last.sequence))
+		return newDirectoryLostError(fmt.Errorf("%s no longer holds frame %d", active.path, l.last.sequence))
 	}
 	return nil
 }

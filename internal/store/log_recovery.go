@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -78,7 +79,7 @@ func (l *writeAheadLog) scanSectors(target *segment, image segmentImage) error {
 		}
 		if header.confirmedSequence > l.last.sequence {
 			return fmt.Errorf("%w: the log is readable up to frame %d, and %s shows at offset %d that frame %d was confirmed",
-				ErrCorrupt, l.last.sequence, target.name, offset, header.confirmedSequence)
+				ErrCorrupt, l.last.sequence, filepath.Base(target.path), offset, header.confirmedSequence)
 		}
 		l.sequence = max(l.sequence, header.sequence)
 		l.isTailDamaged = l.isTailDamaged || header.followsDamage && header.sequence > l.last.sequence

@@ -280,3 +280,24 @@ func TestRemovedLogKeepsArchiveAndMarksDiskAsLost(t *testing.T) {
 		require.NoError(t, errors.Join(store.Write(&decision.Batch{LostBefore: testEpoch}), store.Close()))
 	}
 }
+
+func FuzzRecoverLog(f *testing.F) {
+	f.Add([]byte{1, 0, 1, 0, 2, 1, 9, 0, 3, 2, 1, 1})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		// Each four bytes describe a page with valid checksums, which random bytes would never have.
+		var image logImage
+		for fields := range slices.Chunk(input[:len(input)/4*4], 4) {
+			var page [pageBytes]byte
+			index := int(fields[3] % 2)
+			header := frameHeader{sequence: uint64(fields[0]), confirmedSequence: uint64(fields[1]), payloadBytes: uint32(fields[2]) << (fields[3] / 8)}
+			newSectorCodec(0, index).encodePage(&page, len(image[index]), header, nil)
+			image[index] = append(image[index], page[:]...)
+		}
+		if log, err := recoverLogImage(image, 0); err == nil && log.getEndOffset() > len(image[log.active]) {
+			t.Fatalf("the last frame ends at offset %d of %d bytes", log.getEndOffset(), len(image[log.active]))
+		}
+		if log, err := recoverFormat1Log([2][]byte{input, nil}, 0); err == nil && len(log.payloads) == 0 {
+			t.Fatal("a format 1 log has no checkpoint")
+		}
+	})
+}

@@ -180,7 +180,8 @@ func (s *Store) writePayload(isCheckpoint bool) error {
 		return err
 	}
 	// Only a check after the sync shows that the payload went where the next start will read it.
-	return s.guard.verifyPaths()
+	// Maintenance verifies the other paths.
+	return s.guard.verifyPath(s.log.segments[s.log.active].path)
 }
 
 // verifyDirectory requires writeMutex.
