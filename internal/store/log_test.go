@@ -7,7 +7,8 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
-	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -110,7 +111,7 @@ func TestLogDamageNeverPassesAsTornTail(t *testing.T) {
 							for start := 0; start < len(content); start += min(length, pageBytes) {
 								copy(content[start:], filling[:length])
 								log, err := recoverLogImage(image, f.salt)
-								copy(content, original)
+								copy(content[start:], original[start:min(start+length, len(content))])
 								switch {
 								case errors.Is(err, ErrCorrupt):
 									counts["refused"]++
@@ -161,28 +162,30 @@ func TestTornWriteIsDiscardedSilently(t *testing.T) {
 
 // A power loss may destroy every page that is being written, as it does on flash.
 func TestWritesNeverEndangerConfirmedData(t *testing.T) {
-	disk, confirmed := vfs.NewCrashableMem(), []decision.Record(nil)
+	disk, records := vfs.NewCrashableMem(), makeRecords(0, 140, true)
 	type hazard struct {
-		disk      *vfs.MemFS
-		operation errorfs.Op
-		confirmed []decision.Record
+		disk           *vfs.MemFS
+		operation      errorfs.Op
+		confirmedCount int
 	}
 	var hazards []hazard
-	var isRecording bool
+	var hazardsMutex sync.Mutex
+	var confirmedCount atomic.Int64
 	options := makeOptions(injectFault(disk, func(operation errorfs.Op) error {
-		// A table is written once, in pebble's goroutines.
-		if isWrite := operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpFileWrite; isWrite && !strings.HasSuffix(operation.Path, ".sst") && isRecording {
-			hazards = append(hazards, hazard{cloneAfterProcessCrash(disk), operation, confirmed})
+		if isWrite := operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpFileWrite; isWrite && confirmedCount.Load() > 0 {
+			hazardsMutex.Lock()
+			defer hazardsMutex.Unlock()
+			count := int(confirmedCount.Load())
+			hazards = append(hazards, hazard{cloneAfterProcessCrash(disk), operation, count})
 		}
 		return nil
 	}))
-	for run := range 2 {
+	for runRecords := range slices.Chunk(records, 70) {
 		store, _ := openManualStore(t, options)
-		isRecording = true
-		for index := range 70 {
-			writeRecords(t, store, makeRecord(run*70+index, true))
-			confirmed = makeRecords(0, run*70+index+1, true)
-			if index == 30 {
+		for index, record := range runRecords {
+			writeRecords(t, store, record)
+			confirmedCount.Add(1)
+			if index == 30 || index == 60 {
 				require.NoError(t, store.maintainArchive(1))
 			}
 		}
@@ -198,8 +201,8 @@ func TestWritesNeverEndangerConfirmedData(t *testing.T) {
 			return content
 		})
 		store, _ := openManualStore(t, makeOptions(h.disk))
-		records := listRecords(t, store, Span{Before: makeID(len(h.confirmed))}, -1)
-		require.Equal(t, fmt.Sprintf("records after the loss of offset %d in %s", h.operation.Offset, h.operation.Path), records, h.confirmed)
+		found := listRecords(t, store, Span{Before: makeID(h.confirmedCount)}, -1)
+		require.Equal(t, fmt.Sprintf("records after the loss of offset %d in %s", h.operation.Offset, h.operation.Path), found, records[:h.confirmedCount])
 		require.NoError(t, store.Close())
 	}
 }
