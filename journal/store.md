@@ -36,6 +36,8 @@ One batch of 20 levels, real files, GOMAXPROCS=1, three alternating runs on a sh
 
 ## Design
 
+This is disk format 1. [store-log-damage.md](store-log-damage.md) tells why its framing and its rewrites at start were replaced.
+
 - Two segment files, overwritten in place. A segment starts with a checkpoint of the working set, which is also the index
   of unfinished records. A batch is one `pwrite` and one `fdatasync`, and levels never reach pebble.
 - Each frame is synced before the next is written, so a valid later frame at any offset proves corruption. A test flips a

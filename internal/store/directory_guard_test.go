@@ -62,6 +62,7 @@ func TestLostDirectoryStopsWritesAndReads(t *testing.T) {
 }
 
 func TestIdleStoreNoticesLostDirectoryAndResumesWhenItReturns(t *testing.T) {
+	t.Parallel()
 	options, records := Options{Directory: filepath.Join(t.TempDir(), "data"), Station: testStation}, makeRecords(0, 2, true)
 	store, _ := openStore(t, options)
 	require.NoError(t, store.Write(&decision.Batch{Records: records[:1], LostBefore: testEpoch}))

@@ -127,6 +127,7 @@ func TestRandomFaultsAndPowerLosses(t *testing.T) {
 }
 
 func TestFailedInitialisationIsNeverTrusted(t *testing.T) {
+	t.Parallel()
 	for failAt := int64(0); ; failAt++ {
 		var count atomic.Int64
 		disk := vfs.NewCrashableMem()

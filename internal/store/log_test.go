@@ -136,6 +136,7 @@ func TestLogDamageNeverPassesAsTornTail(t *testing.T) {
 
 // Any subset of a write's sectors may reach the disk. That is neither damage nor a loss of earlier frames.
 func TestTornWriteIsDiscardedSilently(t *testing.T) {
+	t.Parallel()
 	f, random := newLogFixture(t), rand.New(rand.NewPCG(2, 2))
 	defer f.store.Close()
 	for range 60 {
@@ -162,6 +163,7 @@ func TestTornWriteIsDiscardedSilently(t *testing.T) {
 
 // A power loss may destroy every page that is being written, as it does on flash.
 func TestWritesNeverEndangerConfirmedData(t *testing.T) {
+	t.Parallel()
 	disk, records := vfs.NewCrashableMem(), makeRecords(0, 140, true)
 	type hazard struct {
 		disk           *vfs.MemFS

@@ -109,6 +109,7 @@ func TestFormat1OpensWhole(t *testing.T) {
 }
 
 func TestMigrationSurvivesCrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 3))
 	for failAt, isComplete := int64(0), false; !isComplete; failAt++ {
 		var count atomic.Int64
