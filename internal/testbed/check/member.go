@@ -197,7 +197,11 @@ func (m *memberCheck) checkResultTime() {
 		return
 	}
 	due := m.timeline.postponeDeadline(deadline, paused)
-	if m.timeline.hasCondition(down|unrecorded, m.knownAt, due) {
+	joinedAt := m.knownAt
+	if m.hadCondition(paused, m.knownAt) {
+		joinedAt = g.startedAt // The controller may have read the proposal long after the station got it.
+	}
+	if m.timeline.hasCondition(down|unrecorded, joinedAt, due) {
 		m.checkResultAfterRestart(deadline)
 		return
 	}
