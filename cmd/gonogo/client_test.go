@@ -110,7 +110,10 @@ func TestHistoryPlanAndStatusCommands(t *testing.T) {
 	requireClientCommand(t, 0, old.Spec.ID.String(), "list", "--since", "3d", "--outcome", "NO-GO")
 	requireClientCommand(t, 0, "newer decisions exist", "list", "--since", "2000-01-01", "--limit", "1")
 	requireClientCommand(t, 2, `--since "soon"`, "list", "--since", "soon")
-	requireClientCommand(t, 0, "unreported "+old.Spec.ID.String()+",", "export")
+	exported := requireClientCommand(t, 0, "id,created_at,", "export")
+	if _, rows, _ := strings.Cut(exported, "\n"); !strings.HasPrefix(rows, old.Spec.ID.String()+",") {
+		t.Errorf("export does not start with the oldest decision:\n%s", exported)
+	}
 	requireClientCommand(t, 0, "5s 0s 0s 10 1/10 99% 0 relay - 20s 0s 9s 50 1/50 99.99% 4200 relay yes", "plan", "-m", "east")
 	requireClientCommand(t, 0, "east yes 240ms 20%", "status")
 	station.Update(func(script *apitest.Script) { script.Status = engine.Status{NotReadyReason: "starting"} })
