@@ -166,7 +166,9 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	if record.Threshold == 0 && state.threshold > 0 && int(state.threshold) <= record.Spec.Rounds {
 		record.Threshold, e.isDirty = state.threshold, true
 	}
-	if r.predatesStart(id) && !r.predatesLoss(id) && provesDiskBehind(record, r.config.Self, state) {
+	// A wrong clock can date a lost decision after the start, but its record is then one just fetched.
+	if (r.predatesStart(id) || e.saved == nil) && !r.predatesLoss(id) && provesDiskBehind(record, r.config.Self, state) {
+		r.lostBefore = id.CreatedAt()
 		r.declareDiskLost(now)
 	}
 	if state.echo != nil && r.predatesLoss(id) && restoreFromEcho(record, state.echo) {

@@ -117,6 +117,21 @@ func TestRolledBackInitiatorDeniesNoDecision(t *testing.T) {
 	}
 }
 
+func TestSlowClockDoesNotTurnALostDecisionIntoNoGo(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	s := c.stations[2]
+	s.reconciler = nil
+	id := c.execute(switched, switched, switched)
+	// No quorum corrects the start, so the decision seems to follow it.
+	c.wallOffset = -time.Hour
+	s.startOnLostDisk()
+	c.wallOffset = 0
+	c.runFor(alarmTime)
+	if view, err := s.getView(id); err != nil || view.Status != decision.StatusGo || view.Group != protocol.GroupAllGo {
+		t.Errorf("Get = %s with %s, error %v; expected go with all_go", view.Status, view.Group, err)
+	}
+}
+
 func TestRepeatedKeyReturnsTheLostDecision(t *testing.T) {
 	for name, age := range map[string]time.Duration{"live": 0, "finished": 30 * 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {

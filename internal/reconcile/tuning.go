@@ -16,6 +16,8 @@ const (
 	// alarmLifetime is how long a split, missed or failed alarm stays open. No later message can end
 	// its cause, and a day spans every shift of the operators.
 	alarmLifetime = 24 * time.Hour
+	// minAlarmLifetime applies after a restart, since the record does not say when the alarm was raised.
+	minAlarmLifetime = time.Hour
 	// inspectTimeout is the time after the last Inspect for which missing reports are requested.
 	inspectTimeout = 30 * time.Second
 	// retryAfter is the advice in a busy or unavailable error.
