@@ -49,7 +49,7 @@ func (m *membership) claimIfAllowed(now clock.Now) {
 	case m.withholdReason == decision.ReasonNone:
 		m.member.ClaimSavedLevel()
 	case isLasting && m.member.CanCancel():
-		m.vetoForStation(m.withholdReason)
+		m.voteNoForStation(m.withholdReason)
 	}
 }
 

@@ -35,7 +35,7 @@ func (e *Engine) Drain(now clock.Now) {
 		if m.member.GetLatest().Vote == protocol.VoteYes {
 			reason = decision.ReasonCancelled
 		}
-		m.veto(reason, stationVetoNotes[decision.ReasonDraining])
+		m.voteNo(reason, stationVetoNotes[decision.ReasonDraining])
 		m.advance(now)
 		lingerTime = max(lingerTime, vetoDeliveryTime)
 	}

@@ -67,9 +67,7 @@ type Engine struct {
 	// isStartProvisional means that no quorum of peers has checked the clock since the start.
 	isStartProvisional bool
 	// isStartDated is the opposite, except that in a fleet too small for a quorum one peer must agree.
-	isStartDated bool
-	// latestTime is at or after the deadline of every decision that this process has finished.
-	latestTime            time.Time
+	isStartDated          bool
 	drain                 drainState
 	isControllerConnected bool
 	// awaited lists the decisions that owe a caller an Answer.

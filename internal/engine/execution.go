@@ -14,8 +14,8 @@ func (e *Engine) SetControllerConnected(now clock.Now, isConnected bool) {
 	e.now, e.isControllerConnected = now, isConnected
 }
 
-// findExecuting also returns a retired decision whose execution window is open.
-func (e *Engine) findExecuting(now clock.Now, id decision.ID) *membership {
+// refreshExecuting is refreshLive that also returns a retired decision whose execution window is open.
+func (e *Engine) refreshExecuting(now clock.Now, id decision.ID) *membership {
 	if m := e.refreshLive(now, id); m != nil {
 		return m
 	}
@@ -26,7 +26,7 @@ func (e *Engine) findExecuting(now clock.Now, id decision.ID) *membership {
 // the execution window is still open by the monotonic clock. Hand the event over only on true. It may
 // be called once for each listener. With no call inside the window, the execution is missed.
 func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
-	m := e.findExecuting(now, id)
+	m := e.refreshExecuting(now, id)
 	if m == nil {
 		return false
 	}
@@ -36,7 +36,7 @@ func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
 
 // GetExecuteWindowLeft returns the monotonic time until the execution window closes, or zero.
 func (e *Engine) GetExecuteWindowLeft(now clock.Now, id decision.ID) time.Duration {
-	if m := e.findExecuting(now, id); m != nil {
+	if m := e.refreshExecuting(now, id); m != nil {
 		return max(m.getExecuteNotAfter()-now.Mono, 0)
 	}
 	return 0

@@ -56,7 +56,7 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request) (d draft
 	if err := d.terms.resolveExecuteAt(now, request.ExecuteAt); err != nil {
 		return d, err
 	}
-	if d.record.Spec.PriorBound, err = e.getPriorBound(now, request.RetryOf); err != nil {
+	if d.record.Spec.PriorBound, err = e.sumPriorBounds(now, request.RetryOf); err != nil {
 		return d, err
 	}
 	if len(e.live) >= maxLiveDecisions/2 {
@@ -122,9 +122,9 @@ func (e *Engine) drawID(now clock.Now, key string) (decision.ID, error) {
 	return id, nil
 }
 
-// getPriorBound returns the summed bound of the attempts up to previous, which may be zero. It refuses
+// sumPriorBounds returns the summed bound of the attempts up to previous, which may be zero. It refuses
 // unless previous has provably switched nothing; each attempt before it passed the same test.
-func (e *Engine) getPriorBound(now clock.Now, previous decision.ID) (float64, error) {
+func (e *Engine) sumPriorBounds(now clock.Now, previous decision.ID) (float64, error) {
 	if previous.IsZero() {
 		return 0, nil
 	}
@@ -180,7 +180,7 @@ func (m *membership) refuseReservation(now clock.Now, refusal *decision.Error) {
 	m.isAwaitingReservation = false
 	delete(e.liveKeys, m.record.IdempotencyKey)
 	m.record.IdempotencyKey, m.record.RequestDigest = "", 0
-	m.veto(decision.ReasonRefused, "")
+	m.voteNo(decision.ReasonRefused, "")
 	m.advance(now)
 	e.countRefusal(refusal)
 	e.awaited = slices.DeleteFunc(e.awaited, func(other decision.ID) bool { return other == id })

@@ -43,7 +43,7 @@ func (e *Engine) join(now clock.Now, offer *wire.Offer) *membership {
 	}
 	m := e.addMembership(now, decision.Record{Spec: *spec, Threshold: protocol.Level(threshold)}, false)
 	if reason := e.findVetoReason(now, spec); reason != decision.ReasonNone && m.member.CanCancel() {
-		m.vetoForStation(reason)
+		m.voteNoForStation(reason)
 		m.advance(now)
 	}
 	return m
@@ -62,10 +62,8 @@ func (e *Engine) canJoin(now clock.Now, spec *decision.Spec) bool {
 		// A slow clock dates an old decision after the start. An offer that arrives this early is old by
 		// any clock, and the catch-up after a disk loss gives the peers time to check this one.
 		return false
-	case e.isStartDated && spec.ExecuteAt().After(e.latestTime):
-		return true
 	default:
-		// Only an unchecked clock, or one that stepped back, can make a finished decision look current.
+		// A clock that stepped back can make a finished decision look current.
 		return !e.reconciler.MayHaveRecord(spec.ID)
 	}
 }

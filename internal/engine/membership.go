@@ -232,7 +232,6 @@ func (m *membership) retire(now clock.Now) {
 	m.closeRoute(now)
 	delete(e.live, id)
 	delete(e.liveKeys, m.record.IdempotencyKey)
-	e.raiseLatestTime(m.record.Spec.ExecuteAt())
 	if record := m.buildRecord(); !record.Finished {
 		e.reconciler.Track(e.correctClock(now), record)
 	}

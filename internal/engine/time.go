@@ -63,13 +63,12 @@ func (e *Engine) checkStartTime(now clock.Now) {
 	if state != clockConfirmed && state != clockWrong {
 		return
 	}
-	corrected := e.correctClock(now)
-	e.raiseLatestTime(corrected.Wall)
 	isFirstCheck := !e.isStartDated && (offset.HasQuorum || !e.isStartProvisional)
 	isBeforeStart := state == clockConfirmed && offset.IsFresh && now.Wall.Before(e.joinAfter)
 	if !isFirstCheck && !isBeforeStart {
 		return
 	}
+	corrected := e.correctClock(now)
 	joinAfter := corrected.Wall.Add(e.joinAfterMono - now.Mono)
 	if joinAfter.Sub(e.joinAfter).Abs() > e.settings.MaxClockError {
 		e.joinAfter = joinAfter
@@ -83,12 +82,6 @@ func (e *Engine) checkStartTime(now clock.Now) {
 		for _, m := range e.listLive() {
 			m.retimeIfRestored(now)
 		}
-	}
-}
-
-func (e *Engine) raiseLatestTime(wall time.Time) {
-	if wall.After(e.latestTime) {
-		e.latestTime = wall
 	}
 }
 

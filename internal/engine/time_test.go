@@ -223,9 +223,8 @@ func TestClockStepAfterGoMovesNoExecution(t *testing.T) {
 }
 
 func TestRestartWithWrongClockExecutesTogether(t *testing.T) {
-	for _, offset := range []time.Duration{time.Second, 3 * time.Second, time.Hour, -3 * time.Second, -time.Minute} {
+	for _, offset := range []time.Duration{time.Second, 3 * time.Second, time.Hour, -3 * time.Second, -time.Hour} {
 		f := startFleet(t, 8, fixThreshold(1))
-		f.advance(2 * time.Minute)
 		_, others := f.splitByRole()
 		members := others[:3]
 		id := f.open(members[0], f.buildRequest(members...))

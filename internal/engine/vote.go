@@ -28,7 +28,7 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, not
 	if err := validateVote(vote, note); err != nil {
 		return err
 	}
-	m, current, err := e.findVote(now, id)
+	m, current, err := e.loadVote(now, id)
 	switch {
 	case err != nil:
 		return err
@@ -72,7 +72,7 @@ func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string) erro
 		return err
 	case m != nil && m.member.CanCancel():
 		m.record.CancelledBy = caller
-		m.veto(decision.ReasonCancelled, note)
+		m.voteNo(decision.ReasonCancelled, note)
 		m.advance(now)
 	case view.Group == protocol.GroupAllNoGo || m != nil && m.member.IsClosed() && m.member.InferGroup() == protocol.GroupAllNoGo:
 	case m == nil || m.isRestored || m.member.IsClosed():
@@ -88,8 +88,8 @@ func newClosedError(field string) error {
 	return decision.NewError(decision.CodeTooLate, field, "the decision has closed, or the station has restarted since its proposal")
 }
 
-// findVote returns the station's latest vote, saved or not, and the decision if it is live.
-func (e *Engine) findVote(now clock.Now, id decision.ID) (*membership, protocol.Vote, error) {
+// loadVote returns the station's latest vote, saved or not, and the decision if it is live.
+func (e *Engine) loadVote(now clock.Now, id decision.ID) (*membership, protocol.Vote, error) {
 	if m := e.refreshLive(now, id); m != nil {
 		return m, m.member.GetLatest().Vote, nil
 	}
@@ -101,7 +101,7 @@ func (e *Engine) findVote(now clock.Now, id decision.ID) (*membership, protocol.
 func (m *membership) castVote(now clock.Now, vote protocol.Vote, note string) {
 	m.record.VotedAt = now.Wall.Truncate(time.Millisecond).UTC()
 	if vote == protocol.VoteNo {
-		m.veto(decision.ReasonVetoed, note)
+		m.voteNo(decision.ReasonVetoed, note)
 	} else {
 		m.member.CastVote(vote)
 	}
@@ -121,10 +121,10 @@ func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 		case earlier != nil && earlier.record.Group == protocol.GroupAllNoGo:
 		case earlier != nil && earlier.member.CanCancel() && other.CreatedAt().Before(id.CreatedAt()):
 			// The initiator has given that attempt up, and its refusal may still be on the way.
-			earlier.veto(decision.ReasonDuplicate, id.String())
+			earlier.voteNo(decision.ReasonDuplicate, id.String())
 			earlier.advance(now)
 		default:
-			m.veto(decision.ReasonDuplicate, other.String())
+			m.voteNo(decision.ReasonDuplicate, other.String())
 			m.advance(now)
 			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: decision %s has the same idempotency key, and may execute or have executed", protocol.VoteNo, other)
 		}
@@ -133,14 +133,16 @@ func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 	return nil
 }
 
-// veto votes NO, in place of a YES if there is one. It requires CanCancel, and an advance after it.
-func (m *membership) veto(reason decision.Reason, note string) {
+// voteNo votes NO, in place of a YES if there is one. It requires CanCancel, and an advance after it.
+func (m *membership) voteNo(reason decision.Reason, note string) {
 	m.record.Reason, m.record.Note, m.record.HeldUpBy = reason, note, protocol.OnlyMember(m.selfIndex)
 	m.member.Cancel()
 }
 
-// vetoForStation is veto for one of stationVetoNotes.
-func (m *membership) vetoForStation(reason decision.Reason) { m.veto(reason, stationVetoNotes[reason]) }
+// voteNoForStation is voteNo for one of stationVetoNotes.
+func (m *membership) voteNoForStation(reason decision.Reason) {
+	m.voteNo(reason, stationVetoNotes[reason])
+}
 
 // findVetoReason returns why the station votes NO in a new decision without asking its controller, if
 // it does. A saved NO, unlike silence, releases the other members at once.
