@@ -48,4 +48,5 @@ boundary could be the start of the next frame. If fewer than 9 such bytes exist 
 stop or an idle period, it trusts the log; otherwise 1 clean upgrade in 60 would start a recovery.
 
 Old records get no confirmation state. Calling `executed` "completed" would claim what no controller reported, and "pending"
-would raise an alarm for each old GO.
+would raise an alarm for each old GO. Applying that to every old record was wrong, as a run on real processes showed: a GO
+saved before the upgrade and due during the downtime ended with no alarm at all. A GO with no execution state is therefore "pending".

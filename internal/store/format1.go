@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // This file reads disk format 1, which is released and must not change.
@@ -21,7 +22,7 @@ const format1HeaderBytes = 16
 
 var format1SegmentNames = [2]string{"0.log", "1.log"}
 
-// decodeFormat1Record leaves the newer fields zero. In particular, Confirmation is ConfirmationNone:
+// decodeFormat1Record leaves the newer fields zero. In particular, a past execution has ConfirmationNone:
 // no controller could report a result, so none is overdue.
 func decodeFormat1Record(id decision.ID, encoded []byte) (decision.Record, error) {
 	decoder, record := newDecoder(encoded), decision.Record{Spec: decision.Spec{ID: id}}
@@ -43,6 +44,10 @@ func decodeFormat1Record(id decision.ID, encoded []byte) (decision.Record, error
 		c.codeDurable(&report.Durable)
 		codeEnumeration(c, &report.Group, groups)
 		codeEnumeration(c, &report.Execution, executions)
+	}
+	// An execution that is still open now ends under this version, whose only alarm for it may be "unconfirmed".
+	if record.Outcome == protocol.OutcomeGo && record.Execution == decision.ExecutionNone && !record.Spec.Test && !record.Finished {
+		record.Confirmation = decision.ConfirmationPending
 	}
 	return record, c.checkDecodedRecord(&record)
 }

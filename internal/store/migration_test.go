@@ -177,3 +177,26 @@ func TestMigrationModifiesNothingInRefusedDirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "log file count", len(files), len(format1SegmentNames))
 }
+
+func TestOnlyOpenExecutionOfFormat1AwaitsConfirmation(t *testing.T) {
+	const executionOffset, roundsAndTestOffset = 9, 11
+	// An unfinished GO at level 3 with threshold 2, of 10 rounds, between stations 3 and 4.
+	openExecution := []byte{3, 0, 1, 1, 2, 0, 0, 1, 1, 0, 0, 20, 1, 1, 1, 1, 0, 0, 0, 2, 2, 0, 0, 0, 0, 0}
+	for name, test := range map[string]struct {
+		offset   int
+		value    byte
+		expected decision.Confirmation
+	}{
+		"open":     {executionOffset, 0, decision.ConfirmationPending},
+		"executed": {executionOffset, 1, decision.ConfirmationNone},
+		"missed":   {executionOffset, 2, decision.ConfirmationNone},
+		"unknown":  {executionOffset, 3, decision.ConfirmationNone},
+		"test":     {roundsAndTestOffset, 21, decision.ConfirmationNone},
+	} {
+		encoded := bytes.Clone(openExecution)
+		encoded[test.offset] = test.value
+		record, err := decodeFormat1Record(makeID(0), encoded)
+		require.NoError(t, err)
+		require.Equal(t, "confirmation if "+name, record.Confirmation, test.expected)
+	}
+}
