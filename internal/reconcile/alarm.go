@@ -35,12 +35,12 @@ func (r *Reconciler) raiseAlarms(now clock.Now, e *entry) {
 			e.showAlarmAt = now.Mono + alarmSyncTimeout
 		}
 		e.alarmUntil = now.Mono + alarmLifetime
-		e.reopen(now)
+		e.reopenRecord(now)
 	}
 	e.alarms = alarms
 }
 
-func (e *entry) reopen(now clock.Now) {
+func (e *entry) reopenRecord(now clock.Now) {
 	e.isRetired, e.askUntil = false, now.Mono+exchangeTimeout
 }
 
@@ -117,7 +117,7 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 		return newBusyError("reconciled or inspected", maxEntries)
 	}
 	e.isDirty, e.owesResult = true, true
-	e.reopen(now)
+	e.reopenRecord(now)
 	return nil
 }
 

@@ -16,8 +16,8 @@ const (
 	alarmTime = 15 * time.Second
 )
 
-// execute ends a decision with all_go at its deadline. Each member knows only its own result.
-func (c *testCluster) execute(results ...decision.Result) decision.ID {
+// executeDecision ends a decision with all_go at its deadline. Each member knows only its own result.
+func (c *testCluster) executeDecision(results ...decision.Result) decision.ID {
 	spec := c.newSpec(c.stations[:len(results)]...)
 	c.runFor(testDeadline)
 	for i, result := range results {
@@ -50,7 +50,7 @@ func TestUnconfirmedLastsUntilTheMissingInitiatorAnswers(t *testing.T) {
 			c.loss = 0.2
 			initiator, others := c.stations[0], c.stations[1:]
 			initiator.isDark = true
-			id := c.execute(result, switched, switched, switched, switched, switched, switched, switched)
+			id := c.executeDecision(result, switched, switched, switched, switched, switched, switched, switched)
 			c.runFor(alarmTime)
 			for _, s := range others {
 				s.assertEventCount(id, decision.EventUnconfirmed, 1)
@@ -78,7 +78,7 @@ func TestUnconfirmedLastsUntilTheMissingInitiatorAnswers(t *testing.T) {
 func TestSilentControllerCausesNoTrafficUntilItReports(t *testing.T) {
 	c := newTestCluster(t, 5, 1)
 	late := c.stations[3]
-	id := c.execute(switched, switched, switched, noResult, switched)
+	id := c.executeDecision(switched, switched, switched, noResult, switched)
 	c.runFor(2 * time.Minute)
 	sentCount := len(c.sent)
 	if c.runFor(2 * exchangeTimeout); len(c.sent) != sentCount {
@@ -143,7 +143,7 @@ func TestFaultyDiskDoesNotSilenceUnconfirmed(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	s := c.stations[0]
 	s.syncError, c.stations[1].isDark = errDiskFull, true
-	id := c.execute(switched, switched)
+	id := c.executeDecision(switched, switched)
 	c.runFor(alarmTime)
 	s.assertConfirmation(id, decision.ConfirmationUnconfirmed, 2)
 	s.assertAlarms(decision.AlarmCounts{Unconfirmed: 1})
@@ -157,7 +157,7 @@ func TestRestartedMemberClearsTheAlarmWithoutRaisingOne(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
 	s := c.stations[1]
 	s.reconciler = nil
-	id := c.execute(switched, switched, switched)
+	id := c.executeDecision(switched, switched, switched)
 	c.runFor(time.Hour)
 	s.start()
 	c.runFor(2 * time.Second)
@@ -170,7 +170,7 @@ func TestRestartedMemberClearsTheAlarmWithoutRaisingOne(t *testing.T) {
 
 func TestLostDiskGetsItsResultAndAlarmsBack(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
-	s, id := c.stations[1], c.execute(switched, switched, failed)
+	s, id := c.stations[1], c.executeDecision(switched, switched, failed)
 	c.runFor(time.Minute)
 	s.startOnLostDisk()
 	c.runFor(alarmTime)
@@ -196,7 +196,7 @@ func TestUnconfirmedClosesWhenTheMemberLeavesTheFleet(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	s, gone := c.stations[0], c.stations[1]
 	gone.reconciler = nil
-	id := c.execute(switched, noResult)
+	id := c.executeDecision(switched, noResult)
 	c.runFor(time.Hour)
 	s.assertAlarms(decision.AlarmCounts{Unconfirmed: 1})
 	gone.isRemoved = true
@@ -210,10 +210,10 @@ func TestOldestAlarmGivesWayToANewOne(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	s := c.stations[0]
 	for range maxDormantEntries + 10 {
-		c.execute(switched, noResult)
+		c.executeDecision(switched, noResult)
 	}
 	c.runFor(time.Minute)
-	c.execute(switched, failed)
+	c.executeDecision(switched, failed)
 	c.runFor(time.Minute)
 	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxDormantEntries - 1, Failed: 1})
 	if count := len(s.reconciler.entries); count != maxDormantEntries || s.reconciler.CountUnresolved() != 0 {

@@ -6,8 +6,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 )
 
-// getRetryDelay grows with the time already spent waiting, which is exponential backoff with a factor of 3/2.
-func (r *Reconciler) getRetryDelay(elapsed, limit time.Duration) time.Duration {
+// drawRetryDelay grows with the time already spent waiting, which is exponential backoff with a factor of 3/2.
+func (r *Reconciler) drawRetryDelay(elapsed, limit time.Duration) time.Duration {
 	return r.addJitter(min(max(elapsed/2, minRetryDelay), limit))
 }
 

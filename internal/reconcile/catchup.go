@@ -81,7 +81,7 @@ func (r *Reconciler) advanceCatchUp(now clock.Now) {
 		}
 		if now.Mono >= cursor.askAt {
 			r.host.Send(cursor.station, encodeListRequest(listing{from: cursor.from, createdUntil: r.lostBefore}))
-			cursor.askAt = now.Mono + r.getRetryDelay(now.Mono-cursor.silentSince, maxProbeDelay)
+			cursor.askAt = now.Mono + r.drawRetryDelay(now.Mono-cursor.silentSince, maxProbeDelay)
 		}
 		wakeAt = min(wakeAt, cursor.askAt)
 	}
@@ -130,7 +130,7 @@ func (r *Reconciler) answerListRequest(now clock.Now, from fleet.StationID, requ
 	scan.isSelected = func(record *decision.Record) bool {
 		return getMember(&record.Spec, from) != 0 && record.Spec.ExecuteAt().After(deadlineAfter)
 	}
-	page, err := load(r, query{kind: queryListPage, id: request.from, text: fmt.Sprint(from, request.createdUntil.UnixMilli())}, scan.fetchPage)
+	page, err := loadResult(r, query{kind: queryListPage, id: request.from, text: fmt.Sprint(from, request.createdUntil.UnixMilli())}, scan.fetchPage)
 	if err != nil {
 		return err
 	}

@@ -220,7 +220,7 @@ func (p *process) tryOpen(key, action string, members ...*process) (decision.ID,
 	return finishCall(p, func(now clock.Now) (decision.ID, error) { return p.Open(now, request) })
 }
 
-func (p *process) open(key string, members ...*process) decision.ID {
+func (p *process) openDecision(key string, members ...*process) decision.ID {
 	p.network.t.Helper()
 	id, err := p.tryOpen(key, "close Q1", members...)
 	if err != nil {

@@ -26,11 +26,11 @@ func TestRepeatedKeyAfterDiskLossExecutesOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 24)
 			initiator, members := n.processes[1], n.processes[21:24]
-			first := initiator.open("key", members...)
+			first := initiator.openDecision("key", members...)
 			n.runFor(delay)
 			initiator = initiator.restartOn(reconcile.NewEmptyDisk())
 			n.runFor(4 * time.Second)
-			if second := initiator.open("key", members...); second != first {
+			if second := initiator.openDecision("key", members...); second != first {
 				t.Errorf("the repeated request returned %s, expected %s", second, first)
 			}
 			_, err := initiator.tryOpen("key", "open Q1", members...)
@@ -48,16 +48,16 @@ func TestMembersStopARepeatThatARollbackHides(t *testing.T) {
 	n := startNetwork(t, 5)
 	initiator, members := n.processes[1], n.processes[2:5]
 	image := initiator.disk.CopyImage()
-	first := initiator.open("key", members...)
+	first := initiator.openDecision("key", members...)
 	n.runFor(decisionDeadline + settleTime)
 	initiator = initiator.restartOn(image)
 	n.runFor(4 * time.Second)
-	second := initiator.open("key", members...)
+	second := initiator.openDecision("key", members...)
 	n.runFor(decisionDeadline + settleTime)
 	if view := initiator.getView(second); view.Status != decision.StatusNoGo || view.Reason != decision.ReasonDuplicate || view.Note != first.String() {
 		t.Errorf("the repeat has %s, reason %q and note %q; expected no_go as a duplicate of %s", view.Status, view.Reason, view.Note, first)
 	}
-	if third := initiator.open("key", members...); third != first {
+	if third := initiator.openDecision("key", members...); third != first {
 		t.Errorf("the next repeat returned %s, expected %s", third, first)
 	}
 	n.assertEventCounts(decision.EventExecute, 1, members...)
@@ -68,11 +68,11 @@ func TestRepeatReplacesAnAttemptThatHasNotStarted(t *testing.T) {
 	initiator, members := n.processes[1], n.processes[2:5]
 	image := initiator.disk.CopyImage()
 	n.deadline = time.Minute
-	first := initiator.open("key", members...)
+	first := initiator.openDecision("key", members...)
 	n.runFor(time.Second)
 	initiator = initiator.restartOn(image)
 	n.runFor(4 * time.Second)
-	second := initiator.open("key", members...)
+	second := initiator.openDecision("key", members...)
 	n.runFor(n.deadline + settleTime)
 	n.assertEventCounts(decision.EventExecute, 1, members...)
 	if view := members[0].getView(first); view.Reason != decision.ReasonDuplicate || view.Note != second.String() {
@@ -83,7 +83,7 @@ func TestRepeatReplacesAnAttemptThatHasNotStarted(t *testing.T) {
 func TestIsolatedStationOnARolledBackLogIsUncertain(t *testing.T) {
 	n := startNetwork(t, 4)
 	p, others := n.processes[3], n.processes[:3]
-	id := others[0].open("", n.processes...)
+	id := others[0].openDecision("", n.processes...)
 	n.runFor(500 * time.Millisecond)
 	image := p.disk.CopyImage()
 	n.runFor(decisionDeadline - 600*time.Millisecond)
@@ -103,14 +103,14 @@ func TestIsolatedStationOnARolledBackLogIsUncertain(t *testing.T) {
 func TestStalledReadsStopNoDecision(t *testing.T) {
 	n := startNetwork(t, 4)
 	members := n.processes
-	old := members[0].open("", members...)
+	old := members[0].openDecision("", members...)
 	n.runFor(decisionDeadline + settleTime)
 	for _, p := range members {
 		p.isReadStalled = true
 		_, err := finishCall(p, func(now clock.Now) (decision.View, error) { return p.Get(now, old) })
 		assertCode(t, err, decision.CodeUnavailable)
 	}
-	members[0].open("", members...)
+	members[0].openDecision("", members...)
 	n.runFor(decisionDeadline + settleTime)
 	n.assertEventCounts(decision.EventCompleted, 2, members...)
 }
@@ -125,12 +125,12 @@ func TestClonedStationGivesNoGoAndAnAlarm(t *testing.T) {
 				members, original := n.processes, n.processes[index]
 				initiator := members[(index+1)%stationCount]
 				if !startsFirst {
-					initiator.open("", members...)
+					initiator.openDecision("", members...)
 				}
 				clone := n.startProcess(original.station.ID, makeAddress(100), original.disk.CopyImage())
 				if startsFirst {
 					n.runFor(4 * time.Second)
-					initiator.open("", members...)
+					initiator.openDecision("", members...)
 				}
 				n.runFor(decisionDeadline + settleTime)
 				n.assertEventCounts(decision.EventExecute, 0, n.processes...)
@@ -142,7 +142,7 @@ func TestClonedStationGivesNoGoAndAnAlarm(t *testing.T) {
 
 				clone.isStopped = true
 				n.runFor(time.Minute)
-				initiator.open("", members...)
+				initiator.openDecision("", members...)
 				n.runFor(decisionDeadline + settleTime)
 				n.assertEventCounts(decision.EventCompleted, 1, members...)
 			})

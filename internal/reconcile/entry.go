@@ -96,9 +96,13 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		e.isUnsavedAnnounced = true
 		r.host.Emit(decision.Event{Type: decision.EventUnsaved, View: r.describeEntry(now, e)})
 	}
-	// The last time lets an unconfirmed alarm notice that its record has expired or its member has left the fleet.
+	recheckAt := clock.Never
+	if e.alarms&alarmUnconfirmed != 0 {
+		// The record may expire, or the missing member may leave the fleet.
+		recheckAt = now.Mono + minAlarmLifetime
+	}
 	r.timers.Set(&e.timer, findNextTime(now, e.askAt, e.askUntil, e.inspectUntil,
-		e.dueAt+abstainDelay, e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, now.Mono+maxRoundDelay))
+		e.dueAt+abstainDelay, e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt))
 }
 
 // isUnsaved is false after a disk loss, because unsaved would deny an outcome that was once saved.

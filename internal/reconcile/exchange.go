@@ -40,7 +40,7 @@ func (r *Reconciler) buildStateItem(now clock.Now, e *entry, receiver fleet.Stat
 	isUnknown := !hasOutcome && (saved.Finished || e.dormant != nil)
 	isSilent := hasOutcome && e.latest.Result == decision.ResultNone && now.Mono >= e.overdueAt && !r.host.IsLive(id)
 	state.isFinal, state.tally.progress = hasOutcome || isUnknown, e.progress
-	state.tally.merge(progress{
+	state.tally.mergeProgress(progress{
 		unknown:  encodeFlag(isUnknown, e.self),
 		silent:   encodeFlag(isSilent && saved.Outcome == protocol.OutcomeGo, e.self),
 		informed: encodeFlag(state.tally.savedGo != 0 && state.tally.getAccounted().Covers(e.others|e.self), e.self),
@@ -183,7 +183,7 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	e.acknowledged |= encodeFlag(e.isAcknowledgedBy(state), member)
 	e.inspected |= encodeFlag(state.hasTimes && state.isFinal && !lacksExecution(&record.Spec, report.Outcome, report.Execution), member)
 	e.isConfirmable = e.isConfirmable || state.isConfirmable
-	e.progress.merge(state.tally.progress)
+	e.progress.mergeProgress(state.tally.progress)
 	if mergeTally(record, &state.tally) {
 		// The group is in motion, so the rest may be known by now.
 		e.isDirty = true

@@ -310,7 +310,7 @@ func (s *testStation) getView(id decision.ID) (decision.View, error) {
 	return repeatCall(s, func(now clock.Now) (decision.View, error) { return s.reconciler.Get(now, id) })
 }
 
-func (s *testStation) inspect(id decision.ID) (decision.Inspection, error) {
+func (s *testStation) inspectDecision(id decision.ID) (decision.Inspection, error) {
 	return repeatCall(s, func(now clock.Now) (decision.Inspection, error) { return s.reconciler.Inspect(now, id) })
 }
 
@@ -397,7 +397,7 @@ func (s *testStation) Emit(event decision.Event) {
 	s.events = append(s.events, event)
 	isAlarm := slices.Contains([]decision.EventType{decision.EventSplit, decision.EventMissed, decision.EventFailed, decision.EventUnconfirmed}, event.Type)
 	record := s.disk.records[event.View.Spec.ID]
-	if event.View.Status.IsSaved() && getOutcome(&record) != protocol.Outcome(event.View.Status) || !s.isOnDisk(&event) && !(isAlarm && s.hasFailedSync) {
+	if event.View.Status.IsSaved() && getOutcome(&record) != protocol.Outcome(event.View.Status) || !s.isOnDisk(&event) && (!isAlarm || !s.hasFailedSync) {
 		s.cluster.t.Errorf("station %d: event %+v precedes its write; the disk has %+v", s.id, event, record)
 	}
 }

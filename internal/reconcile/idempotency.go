@@ -36,7 +36,7 @@ func isAttempt(record *decision.Record) bool {
 
 // listAttempts returns the unexpired records that hold tag's key, oldest first.
 func (r *Reconciler) listAttempts(now clock.Now, tag decision.KeyTag) ([]*decision.Record, error) {
-	records, err := load(r, query{kind: queryKeyTag, tag: tag}, func(archive decision.Archive) (records []*decision.Record, err error) {
+	records, err := loadResult(r, query{kind: queryKeyTag, tag: tag}, func(archive decision.Archive) (records []*decision.Record, err error) {
 		ids, err := archive.ListSameKey(tag.ToID())
 		for i := 0; i < len(ids) && err == nil; i++ {
 			var record *decision.Record
@@ -80,7 +80,7 @@ func (r *Reconciler) ListDuplicates(now clock.Now, id decision.ID) (duplicates [
 // FindRepeat returns the decision that this station opened with key, or nil. members are those of the
 // repeated request. A record that was lost with the disk has no IdempotencyKey, and may have only its Spec.
 func (r *Reconciler) FindRepeat(now clock.Now, key string, members []fleet.StationID) (*decision.Record, error) {
-	own, err := load(r, query{kind: queryKey, text: key}, func(archive decision.Archive) (*decision.Record, error) {
+	own, err := loadResult(r, query{kind: queryKey, text: key}, func(archive decision.Archive) (*decision.Record, error) {
 		id, found, err := archive.FindIdempotencyKey(key)
 		if err != nil || !found {
 			return nil, err
@@ -187,7 +187,7 @@ func (r *Reconciler) checkFirstRecord() {
 	if r.isFirstRecordChecked {
 		return
 	}
-	page, err := load(r, query{kind: queryFirst}, idScan{maxScanned: 1, maxIDs: 1}.fetchPage)
+	page, err := loadResult(r, query{kind: queryFirst}, idScan{maxScanned: 1, maxIDs: 1}.fetchPage)
 	r.isFirstRecordChecked = !errors.Is(err, decision.ErrPending)
 	r.hasEarlierDisk = r.hasEarlierDisk || len(page.ids) > 0 && r.predatesLoss(page.ids[0])
 }

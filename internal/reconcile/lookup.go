@@ -38,9 +38,6 @@ func (r *Reconciler) getSearchOrder(l *lookup) []fleet.StationID {
 	if !l.isFleetWide {
 		return r.getNeighbors()
 	}
-	if r.stations == nil {
-		r.stations = r.host.ListStations()
-	}
 	return r.stations
 }
 
@@ -88,6 +85,9 @@ func (r *Reconciler) startClientLookup(now clock.Now, id decision.ID) *lookup {
 }
 
 func (r *Reconciler) searchFleet(now clock.Now, l *lookup) {
+	if r.stations == nil {
+		r.stations = r.host.ListStations()
+	}
 	l.isFleetWide, l.searchedCount = true, 0
 	r.timers.Set(&l.timer, now.Mono)
 }
@@ -156,7 +156,7 @@ func (r *Reconciler) advanceLookup(now clock.Now, l *lookup) {
 		for _, station := range l.sources {
 			r.queueRequest(now, station, l.id)
 		}
-		l.askAt = now.Mono + r.getRetryDelay(now.Mono-l.askedSince, maxRoundDelay)
+		l.askAt = now.Mono + r.drawRetryDelay(now.Mono-l.askedSince, maxRoundDelay)
 	}
 	r.timers.Set(&l.timer, findNextTime(now, l.askAt, l.expireAt, searchAt))
 }

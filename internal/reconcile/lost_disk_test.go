@@ -121,7 +121,7 @@ func TestSlowClockDoesNotTurnALostDecisionIntoNoGo(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
 	s := c.stations[2]
 	s.reconciler = nil
-	id := c.execute(switched, switched, switched)
+	id := c.executeDecision(switched, switched, switched)
 	// No quorum corrects the start, so the decision seems to follow it.
 	c.wallOffset = -time.Hour
 	s.startOnLostDisk()

@@ -97,5 +97,5 @@ func (r *Reconciler) sendRequests(now clock.Now, p *peer) {
 		p.silentSince = now.Mono
 	}
 	p.unansweredCount++
-	r.timers.Set(&p.timer, now.Mono+r.getRetryDelay(now.Mono-p.silentSince, maxProbeDelay))
+	r.timers.Set(&p.timer, now.Mono+r.drawRetryDelay(now.Mono-p.silentSince, maxProbeDelay))
 }

@@ -71,9 +71,9 @@ type readQueue struct {
 	stallTimer, expiryTimer clock.Timer
 }
 
-// load returns the result of fetch, or decision.ErrPending, or a *decision.Error. fetch must not
+// loadResult returns the result of fetch, or decision.ErrPending, or a *decision.Error. fetch must not
 // refer to the Reconciler.
-func load[T any](r *Reconciler, q query, fetch func(decision.Archive) (T, error)) (value T, err error) {
+func loadResult[T any](r *Reconciler, q query, fetch func(decision.Archive) (T, error)) (value T, err error) {
 	reads := &r.reads
 	switch job := reads.jobs[q]; {
 	case r.config.Archive != nil:
@@ -99,7 +99,7 @@ func load[T any](r *Reconciler, q query, fetch func(decision.Archive) (T, error)
 
 // loadRecord returns a stored record, which the caller must not modify, or nil.
 func (r *Reconciler) loadRecord(id decision.ID) (*decision.Record, error) {
-	return load(r, query{kind: queryRecord, id: id}, func(archive decision.Archive) (*decision.Record, error) {
+	return loadResult(r, query{kind: queryRecord, id: id}, func(archive decision.Archive) (*decision.Record, error) {
 		return fetchRecord(archive, id)
 	})
 }

@@ -70,7 +70,7 @@ func (r *Reconciler) refreshRecent(now clock.Now) {
 		x.loadFrom = decision.NewID(now.Wall.Add(-time.Minute), r.config.Self, [decision.IDRandomBytes]byte{})
 	}
 	scan := idScan{from: x.loadFrom, maxScanned: maxRecentIDs / 2, maxIDs: maxRecentIDs / 2}
-	page, err := load(r, query{kind: queryRecent, id: scan.from}, scan.fetchPage)
+	page, err := loadResult(r, query{kind: queryRecent, id: scan.from}, scan.fetchPage)
 	if errors.Is(err, decision.ErrPending) {
 		return
 	}

@@ -331,7 +331,7 @@ func TestNothingDependsOnThresholdBeforeDeadline(t *testing.T) {
 			c.runFor(time.Second)
 			for _, s := range c.stations[1:] {
 				result.answers = append(result.answers, s.formatAnswer(id))
-				if inspection, _ := s.inspect(id); inspection.Threshold != 0 || s.writeCount != 0 || len(s.events) != 0 {
+				if inspection, _ := s.inspectDecision(id); inspection.Threshold != 0 || s.writeCount != 0 || len(s.events) != 0 {
 					t.Errorf("station %d before the deadline: threshold %d, %d writes, %d events", s.id, inspection.Threshold, s.writeCount, len(s.events))
 				}
 			}
@@ -367,13 +367,13 @@ func TestInspectCollectsReports(t *testing.T) {
 	c := newTestCluster(t, 5, 1)
 	c.loss = 0.2
 	s, id := c.stations[2], c.decide(k+1, k+1, k+1, k+1, k)
-	if _, err := s.inspect(id); getErrorCode(err) != decision.CodeTooEarly {
+	if _, err := s.inspectDecision(id); getErrorCode(err) != decision.CodeTooEarly {
 		t.Errorf("Inspect within max_clock_error of the deadline: error = %v, expected too_early", err)
 	}
 	var inspection decision.Inspection
 	for range 10 {
 		c.runFor(time.Second)
-		inspection, _ = s.inspect(id)
+		inspection, _ = s.inspectDecision(id)
 		s.advance()
 	}
 	var levels []protocol.Level

@@ -83,7 +83,7 @@ type Reconciler struct {
 	lookups  map[decision.ID]*lookup
 	// confirmedLookupCount is the number of lookups that a peer started.
 	confirmedLookupCount int
-	// stations caches Host.ListStations.
+	// stations holds Host.ListStations, from the first search of the fleet.
 	stations  []fleet.StationID
 	inquiries map[decision.KeyTag]*inquiry
 
@@ -189,7 +189,9 @@ func (r *Reconciler) prefetchRecords(m *message) (pending error) {
 // SetNeighbors replaces Config.Neighbors after any change of the fleet. A catch-up that is still
 // listing starts over with them.
 func (r *Reconciler) SetNeighbors(now clock.Now, neighbors []fleet.StationID) {
-	r.stations = nil
+	if r.stations != nil {
+		r.stations = r.host.ListStations()
+	}
 	if slices.Equal(neighbors, r.config.Neighbors) {
 		return
 	}

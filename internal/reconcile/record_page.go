@@ -9,7 +9,7 @@ import (
 // LoadRecords returns the first limit stored records with IDs at or above from, or decision.ErrPending.
 // They may predate the latest writes, and the caller must not modify them.
 func (r *Reconciler) LoadRecords(from decision.ID, limit int) ([]decision.Record, error) {
-	return load(r, query{kind: queryRecordPage, id: from, text: strconv.Itoa(limit)}, func(archive decision.Archive) (records []decision.Record, err error) {
+	return loadResult(r, query{kind: queryRecordPage, id: from, text: strconv.Itoa(limit)}, func(archive decision.Archive) (records []decision.Record, err error) {
 		err = archive.ScanRecords(from, func(record decision.Record) bool {
 			records = append(records, record)
 			return len(records) < limit

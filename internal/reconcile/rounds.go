@@ -47,9 +47,9 @@ func (r *Reconciler) getMissingMembers(now clock.Now, e *entry) (missing protoco
 	return missing
 }
 
-// getUntoldMembers returns the members that lack news of this station and may not ask for it: a late
+// getUnnotifiedMembers returns the members that lack news of this station and may not ask for it: a late
 // result, a missed execution, or an abstention that contradicts a group that they take for unanimous.
-func (e *entry) getUntoldMembers(now clock.Now) protocol.MemberSet {
+func (e *entry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
 	record := &e.latest
 	switch {
 	case e.isRetired || now.Mono >= e.askUntil:
@@ -63,7 +63,7 @@ func (e *entry) getUntoldMembers(now clock.Now) protocol.MemberSet {
 	}
 }
 
-// isAcknowledgedBy reports whether state shows the news of getUntoldMembers.
+// isAcknowledgedBy reports whether state shows the news of getUnnotifiedMembers.
 func (e *entry) isAcknowledgedBy(state *memberState) bool {
 	t := &state.tally
 	switch {
@@ -85,7 +85,7 @@ func (e *entry) getUninspectedMembers(now clock.Now) protocol.MemberSet {
 
 // getAwaitedMembers returns the members that keep the record from being finished.
 func (r *Reconciler) getAwaitedMembers(now clock.Now, e *entry) protocol.MemberSet {
-	return r.getMissingMembers(now, e) | e.getUntoldMembers(now)
+	return r.getMissingMembers(now, e) | e.getUnnotifiedMembers(now)
 }
 
 // restartRounds makes the next round due after delay at the latest, and ends the backoff.
@@ -98,7 +98,7 @@ func (e *entry) restartRounds(now clock.Now, delay time.Duration) {
 
 // advanceRounds cancels the requests that have become needless, and starts a round if one is due.
 func (r *Reconciler) advanceRounds(now clock.Now, e *entry) {
-	missing, direct := r.getMissingMembers(now, e), e.getUntoldMembers(now)|e.getUninspectedMembers(now)
+	missing, direct := r.getMissingMembers(now, e), e.getUnnotifiedMembers(now)|e.getUninspectedMembers(now)
 	if missing == 0 {
 		e.targets &= direct
 	}

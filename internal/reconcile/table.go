@@ -91,7 +91,7 @@ func (r *Reconciler) scanOverflow(now clock.Now) {
 	o := &r.overflow
 	scan := idScan{from: o.from, maxScanned: maxScannedRecords, maxIDs: maxScannedRecords}
 	scan.isSelected = func(record *decision.Record) bool { return !record.Finished }
-	page, err := load(r, query{kind: queryUnfinished, id: o.from}, scan.fetchPage)
+	page, err := loadResult(r, query{kind: queryUnfinished, id: o.from}, scan.fetchPage)
 	isComplete := err == nil
 	for _, id := range page.ids {
 		if r.entries[id] != nil || r.host.IsLive(id) {

@@ -24,7 +24,7 @@ type progress struct {
 	informed protocol.MemberSet
 }
 
-func (p *progress) merge(other progress) {
+func (p *progress) mergeProgress(other progress) {
 	p.unknown, p.silent, p.informed = p.unknown|other.unknown, p.silent|other.silent, p.informed|other.informed
 }
 

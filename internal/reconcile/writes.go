@@ -85,7 +85,7 @@ func (r *Reconciler) confirmSaved(now clock.Now, e *entry, record decision.Recor
 	r.publishRecord(now, e)
 	r.timers.Set(&e.timer, now.Mono)
 	isOwnNews := before == nil || before.Result != record.Result || before.Execution != record.Execution || before.Group != record.Group
-	if isOwnNews && e.getUntoldMembers(now) != 0 {
+	if isOwnNews && e.getUnnotifiedMembers(now) != 0 {
 		e.restartRounds(now, 0)
 	}
 }

@@ -1,0 +1,59 @@
+# Traffic of reconciliation
+
+## Problem
+
+An uncertain member needed a report from each of the others. For 10 s it asked only the initiator, which asked everyone;
+then all asked all. Gathering results after execution needs the same exchange for every decision with a missing member, so
+its cost had to become linear in the group. All figures are simulated.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| An elected collector, with the next member taking over on silence | Not built. A dark member hears nobody, elects itself and asks everyone, and after a silent initiator about a third of the members are local minima |
+| Gossip alone | Not built. It needs about log n rounds where the usual case needs two |
+| Every message carries sets of members (GO, no GO, missed, switched, failed); the initiator first, then 3 members a round | Chosen |
+
+The sets are facts about disks that stay true, so they merge by union and anyone can pass them on. Bytes per member with
+headers, and the time until all know the group's outcome (`TestTrafficIsLinearInTheGroup`, 20% loss, 10 seeds):
+
+| Case | Before, 10 members | Before, 40 | After, 10 | After, 40 |
+|---|---|---|---|---|
+| All at K-1 | 1,112 B, 2.4 s | 4,562 B, 4.3 s | 406 B, 3.4 s | 496 B, 5.7 s |
+| One at K+1 | 980 B, 2.1 s | 3,673 B, 2.2 s | 399 B, 4.5 s | 646 B, 6.7 s |
+| Split | 1,610 B, 0.8 s | 5,451 B, 0.8 s | 408 B, 3.2 s | 509 B, 4.6 s |
+| Initiator dark for 30 s | 2,690 B, 67 s | 6,092 B, 98 s | 3,142 B, 63 s | 3,720 B, 90 s |
+| Half dark for 30 s | 7,091 B, 77 s | 27,210 B, 131 s | 3,979 B, 35 s | 4,800 B, 37 s |
+
+The price is time: a split reaches the last of 40 members after 4.6 s instead of 0.8 s, because members poll instead of
+all broadcasting. The sets and the slower retries (factor 1.5 from 0.5 s, rounds doubling from 1.5 s) were measured only together.
+With 300 decisions waiting behind an outage, a station sends 360 B/s while dark instead of 1,531, and resolves them in 10 s instead of 15.
+
+In `gonogo sim` with 200 stations on 4 towers for 30 s, one seed, with the link layer of that day. Bytes are control messages plus 56 each, per admitted decision:
+
+| Scenario | Before | After |
+|---|---|---|
+| storm at 25/s | 247 B | 145 B |
+| overload at 90/s | 1,801 B | 291 B |
+| tower-dark at 20/s | 3,810 B | 19,420 B |
+
+The last row rose because results are now asked for: a quarter of that fleet goes dark, and 136 of 604 decisions are
+`unconfirmed` until it returns. That is 14% of all bytes.
+
+## Asking without end
+
+A controller that never reports would make every member poll for ever, and an old controller would do so for every decision.
+A member whose result is overdue therefore says so once, the others stop asking, and it announces a late result itself.
+Only a member that does not answer at all is probed, once per peer and not per decision.
+
+## False alarms
+
+A relay that dies between GO and the results leaves the route incomplete. With one of 100 stations killed every 4 s, 31 of
+298 decisions raised `unconfirmed` although all had switched. With direct requests from 4 s after the deadline, and restarted
+members announcing their results, none did.
+
+## What closes an alarm
+
+An acknowledgement by an operator would be needed at up to 40 stations per decision. `unconfirmed` has a cause that ends,
+and stays open until then; the other alarms are facts, and stay open for a day. An alarm first waited for its write. A member
+that switched and then had a full disk stayed silent, so it now waits at most 0.5 s.
