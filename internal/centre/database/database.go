@@ -25,7 +25,7 @@ const formatVersion = 1
 
 const (
 	// memTableBytes also bounds the log that a start has to replay.
-	memTableBytes = 16 << 20
+	memTableBytes = 4 << 20
 	// cacheBytes holds the memtables, and the index blocks of several days.
 	cacheBytes = 128 << 20
 	// bloomBitsPerKey gives 1% false positives.

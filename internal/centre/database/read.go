@@ -37,12 +37,19 @@ func (s *Span) getBounds(prefix []byte) (lower, upper []byte) {
 
 // scanRange visits the keys from lower to below upper. It ends at visit's first error.
 func (d *Database) scanRange(lower, upper []byte, isDescending bool, visit func(key, value []byte) error) error {
+	return d.useIterator(func(iterator *pebble.Iterator) error {
+		iterator.SetBounds(lower, upper)
+		return visitKeys(iterator, isDescending, visit)
+	})
+}
+
+func (d *Database) useIterator(use func(*pebble.Iterator) error) error {
 	return d.useDisk(func() error {
-		iterator, err := d.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		iterator, err := d.db.NewIter(nil)
 		if err != nil {
 			return err
 		}
-		return errors.Join(visitKeys(iterator, isDescending, visit), iterator.Close())
+		return errors.Join(use(iterator), iterator.Close())
 	})
 }
 
@@ -60,7 +67,7 @@ func visitKeys(iterator *pebble.Iterator, isDescending bool, visit func(key, val
 	if errors.Is(err, errStop) {
 		return nil
 	}
-	return err
+	return errors.Join(err, iterator.Error())
 }
 
 func (d *Database) scanPrefix(prefix []byte, visit func(key, value []byte) error) error {
@@ -184,22 +191,28 @@ func (d *Database) listMemberTimes(station fleet.StationID, start int64, isDesce
 	return times, err
 }
 
-// parallelReadCount hides the disk's latency: one station's decisions are each in another block.
-const parallelReadCount = 16
+// lookupsPerWorker gives a page 32 reads at a time. That hides the disk's latency, since each of one
+// station's decisions is in another block.
+const lookupsPerWorker = 8
 
 // listCreatedAt returns the summaries created in each of the given Unix milliseconds.
 func (d *Database) listCreatedAt(times []int64) ([][]*Summary, error) {
 	found := make([][]*Summary, len(times))
-	var group errgroup.Group
-	group.SetLimit(parallelReadCount)
-	for index, createdAt := range times {
-		group.Go(func() error {
-			return d.scanRange(makeSummaryKey(findFirstID(createdAt)), makeSummaryKey(findFirstID(createdAt+1)), false, func(key, value []byte) error {
-				summary, err := decodeSummary(key, value)
-				found[index] = append(found[index], summary)
+	var workers errgroup.Group
+	for first := 0; first < len(times); first += lookupsPerWorker {
+		workers.Go(func() error {
+			return d.useIterator(func(iterator *pebble.Iterator) (err error) {
+				for index := first; index < min(first+lookupsPerWorker, len(times)) && err == nil; index++ {
+					iterator.SetBounds(makeSummaryKey(findFirstID(times[index])), makeSummaryKey(findFirstID(times[index]+1)))
+					err = visitKeys(iterator, false, func(key, value []byte) error {
+						summary, err := decodeSummary(key, value)
+						found[index] = append(found[index], summary)
+						return err
+					})
+				}
 				return err
 			})
 		})
 	}
-	return found, group.Wait()
+	return found, workers.Wait()
 }
