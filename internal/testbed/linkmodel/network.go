@@ -51,7 +51,7 @@ func New(world *scenario.World) *Network {
 	for index := range world.Stations {
 		station := &world.Stations[index]
 		shard := station.Tower
-		if station.IsWiredRelay() {
+		if station.IsWired() {
 			shard = len(n.shards)
 			n.shards = append(n.shards, &Shard{network: n, tower: scenario.NoTower})
 		}

@@ -41,7 +41,7 @@ func NewPlacement(world *scenario.World, hostCount int) (*Placement, error) {
 			placement.StationHosts[station], placement.LinkHosts[station] = firstHost+rank%rangeLength, linkHost
 		}
 	}
-	wiredCount := world.Scenario.Fleet.WiredRelays
+	wiredCount := len(world.Stations) - world.Scenario.Fleet.Stations
 	for rank := range wiredCount {
 		station, host := world.Scenario.Fleet.Stations+rank, getFirstHost(rank*len(world.Towers)/wiredCount)
 		placement.StationHosts[station], placement.LinkHosts[station] = host, host

@@ -10,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -30,6 +31,8 @@ type controller struct {
 	// known maps the IDs of the station's decisions, as far as any controller of this host has seen
 	// them, to their request numbers.
 	known map[decision.ID]int
+	// audit is nil unless the node is a control centre.
+	audit *audit.Audit
 }
 
 func (c *controller) record(entry *history.Entry) {
@@ -101,6 +104,10 @@ func (c *controller) readClock() time.Time {
 
 // listen handles the station's events until ctx ends.
 func (c *controller) listen(ctx context.Context) {
+	if c.IsCentre() {
+		c.observeCentre(ctx)
+		return
+	}
 	var state client.StreamState
 	for c.outage.waitForEnd(ctx) {
 		streamCtx, disconnect := context.WithCancel(ctx)

@@ -33,23 +33,37 @@ func (c *controller) addKnown(id decision.ID, request int) {
 // queryAll records the station's answer for every decision that it lists or that the controller
 // knows of. It returns the decisions whose answers are not final.
 func (c *controller) queryAll(ctx context.Context) (unsettled map[decision.ID]int, err error) {
+	if c.IsCentre() {
+		return nil, nil
+	}
 	c.knownMutex.Lock()
 	unsettled = maps.Clone(c.known)
 	c.knownMutex.Unlock()
+	err = c.visitDecisions(ctx, func(answer *client.Decision) {
+		entry := &history.Entry{Kind: history.KindResult}
+		c.recordAnswer(entry, answer)
+		if unsettled[entry.Decision] = entry.Request; scenario.IsFinalStatus(entry.View.Status) {
+			delete(unsettled, entry.Decision)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return unsettled, c.queryEach(ctx, unsettled)
+}
+
+// visitDecisions lists all of the node's decisions.
+func (c *controller) visitDecisions(ctx context.Context, visit func(*client.Decision)) error {
 	for request := (client.ListRequest{Limit: listPageSize}); ; {
 		page, err := c.Client.List(ctx, request)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for index := range page.Decisions {
-			entry := &history.Entry{Kind: history.KindResult}
-			c.recordAnswer(entry, &page.Decisions[index])
-			if unsettled[entry.Decision] = entry.Request; scenario.IsFinalStatus(entry.View.Status) {
-				delete(unsettled, entry.Decision)
-			}
+			visit(&page.Decisions[index])
 		}
 		if request.PageToken = page.NextPageToken; request.PageToken == "" {
-			return unsettled, c.queryEach(ctx, unsettled)
+			return nil
 		}
 	}
 }

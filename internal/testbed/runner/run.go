@@ -88,6 +88,7 @@ func Run(ctx context.Context, options Options) error {
 	for _, station := range r.stations {
 		r.controllers[station.Index] = &controller{Station: station, run: r, known: map[decision.ID]int{}}
 	}
+	options.Sink = r.addAudits(options.Sink)
 	var recording sync.WaitGroup
 	recording.Go(func() {
 		var entry history.Entry
@@ -137,6 +138,7 @@ func (r *run) execute(ctx context.Context, options *Options) error {
 	cancelFaults()
 	applyingFaults.Wait()
 	r.queryFinalResults(ctx)
+	r.auditCentres(ctx)
 	if r.config.Hosts != nil {
 		r.sleepUntil(ctx, r.getCommonEnd())
 	}

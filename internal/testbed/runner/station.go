@@ -246,7 +246,7 @@ func (s *Station) checkReady(ctx context.Context) error {
 		return err
 	case !status.Ready:
 		return errors.New(status.NotReadyReason)
-	case status.Controllers == 0:
+	case status.Controllers == 0 && !s.IsCentre():
 		return errors.New("no controller is connected")
 	}
 	s.isRelay.Store(status.Relay)

@@ -106,6 +106,10 @@ func (w *World) generateFaults(stationGrid *grid) {
 				fault.PairSeed = random.Uint64()
 			case spec.Kind == FaultPartition:
 				fault.Stations = stations.selectTargets(SelectAdjacent, scaleCount(len(stationMemberships), spec.Share), random)
+			case spec.Select == SelectCentres:
+				for rank := range spec.Count {
+					fault.Stations = append(fault.Stations, len(w.Stations)-w.Scenario.Fleet.Centres+rank)
+				}
 			case spec.Kind.TargetsTowers():
 				fault.Towers = towers.selectTargets(spec.Select, spec.Count, random)
 			default:

@@ -19,7 +19,7 @@ func (w *World) BuildHeader(mode history.Mode, start time.Time, maxClockError ti
 	for index := range w.Stations {
 		station := &w.Stations[index]
 		header.Stations[index] = history.Station{Name: station.Name, X: station.Location.X, Y: station.Location.Y}
-		if !station.IsWiredRelay() {
+		if !station.IsWired() {
 			header.Stations[index].Tower = w.Towers[station.Tower].Name
 		}
 	}

@@ -28,6 +28,7 @@ const (
 	maxNesting      = 32
 	maxStations     = 200_000
 	maxWiredRelays  = 1000
+	maxCentres      = 2
 	maxDecisions    = 10_000_000
 	maxFaultTargets = 10_000_000
 	maxRate         = 1e6
@@ -159,6 +160,7 @@ func readFleet(v value) FleetSpec {
 	f.Towers = m.get("towers").readInt(min(5, f.Stations), 1, f.Stations)
 	f.TowerRate = m.get("tower_rate").readBitRate(4_000_000)
 	f.WiredRelays = m.get("wired_relays").readInt(0, 0, maxWiredRelays)
+	f.Centres = m.get("centres").readInt(0, 0, maxCentres)
 	f.Queue = m.get("queue").readDuration(200*time.Millisecond, 0, maxLinkDelay)
 	if links := m.get("links"); links.isSet() {
 		f.Links = nil
@@ -312,12 +314,20 @@ func readFault(v value, fleetSpec *FleetSpec) FaultSpec {
 	f.For = m.get("for").readDuration(f.For, 0, maxSpan)
 	f.Every = m.get("every").readDuration(0, 0, maxSpan)
 	if f.Count != 0 {
+		selections := []Selection{SelectBusiest, SelectRandom, SelectAdjacent}
+		if kind == FaultKill || kind == FaultPause || kind == FaultStationOutage {
+			selections = append(selections, SelectCentres)
+		}
+		f.Select = readChoice(m.get("select"), f.Select, selections...)
 		population := fleetSpec.Stations
 		if kind.TargetsTowers() {
 			population = fleetSpec.Towers
+		} else if f.Select == SelectCentres {
+			if population = fleetSpec.Centres; population == 0 {
+				m.fail("select is centres, and fleet.centres is 0")
+			}
 		}
 		f.Count = m.get("count").readInt(min(f.Count, population), 0, population)
-		f.Select = readChoice(m.get("select"), f.Select, SelectBusiest, SelectRandom, SelectAdjacent)
 	}
 	switch kind {
 	case FaultLinkCut, FaultPartition:

@@ -29,6 +29,7 @@ type FleetSpec struct {
 	Towers      int
 	TowerRate   fleet.BitRate
 	WiredRelays int
+	Centres     int
 	// Queue is the length of each drop-tail queue, in time at the queue's rate.
 	Queue time.Duration
 	Links []LinkClass
@@ -146,6 +147,8 @@ const (
 	SelectBusiest  Selection = "busiest"
 	SelectRandom   Selection = "random"
 	SelectAdjacent Selection = "adjacent"
+	// SelectCentres picks the first control centres.
+	SelectCentres Selection = "centres"
 )
 
 // Disk says which disk a killed station restarts with.

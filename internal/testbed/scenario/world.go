@@ -10,7 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-// NoTower is the Station.Tower of a wired relay.
+// NoTower is the Station.Tower of a wired relay or a control centre.
 const NoTower = -1
 
 // NoStation marks an absent station index.
@@ -22,7 +22,7 @@ var wiredLink = LinkClass{Class: "wired", Delay: 5 * time.Millisecond, Rate: 1_0
 // their indexes in it. A test may edit its fields before a run starts.
 type World struct {
 	Scenario *Scenario
-	// Stations holds the scenario's stations, then its wired relays.
+	// Stations holds the scenario's stations, then its wired relays, then its control centres.
 	Stations []Station
 	Towers   []Tower
 	// Decisions and Faults are in order of At.
@@ -30,7 +30,7 @@ type World struct {
 	Faults    []Fault
 }
 
-// Station is a station or a wired relay.
+// Station is a station, a wired relay or a control centre.
 type Station struct {
 	// ID is the index plus one.
 	ID       fleet.StationID
@@ -39,11 +39,12 @@ type Station struct {
 	Tower    int
 	Link     LinkClass
 	// Key is derived from the seed, so it protects nothing outside a test.
-	Key fleet.PrivateKey
+	Key      fleet.PrivateKey
+	IsCentre bool
 }
 
-// IsWiredRelay reports whether the node is behind the towers and never a member.
-func (s *Station) IsWiredRelay() bool { return s.Tower == NoTower }
+// IsWired reports whether the node is behind the towers and never a member.
+func (s *Station) IsWired() bool { return s.Tower == NoTower }
 
 // ToIndex returns the index in World.Stations of the station with id.
 func ToIndex(id fleet.StationID) int { return int(id) - 1 }
@@ -77,11 +78,15 @@ func (w *World) generateStations() {
 	spec := &w.Scenario.Fleet
 	random := newRandom(w.Scenario.Seed, "stations", 0)
 	keys := NewSource(w.Scenario.Seed, "keys", 0)
-	w.Stations = make([]Station, spec.Stations+spec.WiredRelays)
+	w.Stations = make([]Station, spec.Stations+spec.WiredRelays+spec.Centres)
 	for index := range w.Stations {
 		station := &w.Stations[index]
 		station.ID, station.Tower = fleet.StationID(index+1), NoTower
 		_, _ = keys.Read(station.Key[:]) // ChaCha8.Read never fails.
+		if rank := index - spec.Stations - spec.WiredRelays; rank >= 0 {
+			station.Name, station.Link, station.IsCentre = fmt.Sprintf("c%02d", rank), wiredLink, true
+			continue
+		}
 		if index >= spec.Stations {
 			station.Name, station.Link = fmt.Sprintf("w%02d", index-spec.Stations), wiredLink
 			continue
@@ -139,9 +144,9 @@ func (w *World) BuildFleet(getAddress func(station int) netip.AddrPort) (*fleet.
 		rows[index] = fleet.Station{
 			ID: station.ID, Name: station.Name, Address: getAddress(index), PublicKey: station.Key.DerivePublicKey(),
 			Link:      fleet.Link{Class: station.Link.Class, Rate: station.Link.Rate, Delay: station.Link.Delay},
-			RelayOnly: station.IsWiredRelay(),
+			RelayOnly: station.IsWired() && !station.IsCentre, IsCentre: station.IsCentre, CanOperate: station.IsCentre,
 		}
-		if !station.IsWiredRelay() {
+		if !station.IsWired() {
 			tower := &w.Towers[station.Tower]
 			rows[index].Tower = fleet.Tower{Name: tower.Name, Rate: tower.Rate}
 			rows[index].Location, rows[index].HasLocation = station.Location, true

@@ -182,4 +182,5 @@ func (st *station) replaceDisk(replacement *disk) {
 	}
 	st.record(history.Entry{Kind: history.KindDiskRead})
 	st.disk = replacement
+	st.centre.discardDatabase()
 }

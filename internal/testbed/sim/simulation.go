@@ -72,6 +72,7 @@ func New(config Config) (*Simulation, error) {
 		st := newStation(s, owner, index)
 		s.stations, owner.stations = append(s.stations, st), append(owner.stations, st)
 	}
+	s.addCentres()
 	return s, nil
 }
 
@@ -142,6 +143,7 @@ func (s *Simulation) RunUntil(ctx context.Context, end time.Duration) error {
 // Run continues past the last execution window and alarm, lifts the process faults that remain, has every
 // member's controller query its results, and ends the history.
 func (s *Simulation) Run(ctx context.Context) error {
+	defer s.closeCentres()
 	if err := s.Start(ctx); err != nil {
 		return err
 	}
@@ -164,6 +166,9 @@ func (s *Simulation) Run(ctx context.Context) error {
 		if err := s.RunUntil(ctx, s.now+pollInterval); err != nil {
 			return err
 		}
+	}
+	if err := s.auditCentres(ctx); err != nil {
+		return err
 	}
 	s.recordTraffic()
 	s.recordUsage()

@@ -79,6 +79,8 @@ type station struct {
 
 	faultState
 	controller controller
+	// centre is nil unless the node is a control centre.
+	centre *centreState
 
 	machineRandom                 *rand.Rand
 	engineRandom, thresholdRandom io.Reader
@@ -256,13 +258,13 @@ func (st *station) advance() {
 			st.fail(err)
 			return
 		}
-		hasInput = false
 		if output.Read != nil {
 			st.read = output.Read
 		}
 		// The controller's calls invalidate output.
 		st.engineEvents = append(st.engineEvents[:0], output.Events...)
 		st.controller.finishAdmittedCalls()
+		hasInput = st.saveReports(output.CentreMessages)
 		for index := range st.engineEvents {
 			if hook := st.sim.config.Hooks.OnEvent; hook != nil {
 				hook(st.now, st.index, &st.engineEvents[index])
