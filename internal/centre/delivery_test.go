@@ -279,3 +279,17 @@ func TestChangeOfHealthArrivesWithin5Seconds(t *testing.T) {
 		require.Equal(t, "health", d.db.ListStations()[stationID].Health, expected)
 	}
 }
+
+func TestSpecIsSentAgainWhenItsDecisionEndsWhileTheCentreIsReplaced(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0)
+	completed := d.newRecord(stationID, 0)
+	d.saveRecord(decision.Record{Spec: completed.Spec})
+	d.runFor(10 * time.Second)
+	d.stopCentre()
+	d.fs = vfs.NewCrashableMem()
+	d.saveRecord(completed)
+	d.runFor(time.Minute)
+	d.startCentre()
+	d.runFor(time.Minute)
+	d.requireAllDelivered()
+}

@@ -127,8 +127,13 @@ func (s *sender) scanArchive(now clock.Now) {
 		s.scanFrom, records = records[scanRecordCount].Spec.ID, records[:scanRecordCount]
 	}
 	for index := range records {
-		if entry, requested := s.station.describeStored(&records[index]); entry != nil && s.items[entry.ID] == nil {
+		entry, requested := s.station.describeStored(&records[index])
+		switch newer := s.items[records[index].Spec.ID]; {
+		case entry == nil:
+		case newer == nil:
 			s.addEntry(entry, requested)
+		case entry.Spec != nil && newer.entry.Spec == nil:
+			s.addEntry(newer.entry.copyWithSpec(entry.Spec), requested)
 		}
 	}
 }
