@@ -58,6 +58,15 @@ state is redrawn at the ticks of a Poisson process whose ticks are a hash of the
 query looks back about one cell. Fade lengths are exactly exponential, which a test confirms by their
 mean and median.
 
+## Memory of the simulated disks
+
+Records were the largest part of a run's live heap, and they grow with every decision. As Go structs they took 56 MB for
+3,616 decisions on 400 stations, or about 690 bytes a member. In the store's own encoding they take 19 MB (one heap profile
+each). The encoding also makes a simulated restart lose any field that a real disk would.
+
+In a profile of 600 decisions a second on 400 stations, the disks, controllers, link model, checker and ceiling together
+took about a tenth of the CPU time and the engines most of the rest, so the scheduler was left as it is.
+
 ## Not built
 
 - Optimistic scheduling with rollback: engines cannot be copied cheaply, and the lookahead is large.

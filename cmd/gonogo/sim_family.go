@@ -25,7 +25,11 @@ func newScenarioCommand() *cobra.Command {
 	for _, listed := range family.List() {
 		description += fmt.Sprintf("\n  %-10s %s", listed.Name, listed.Summary)
 	}
-	command := &cobra.Command{Use: "scenario", Short: "Generate random scenarios, and simulate many at once", Long: description}
+	command := &cobra.Command{
+		Use: "scenario", Short: "Generate random scenarios, and simulate many at once", Long: description,
+		// Cobra validates Args only if there is a RunE.
+		Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
 	command.AddCommand(newGenerateCommand(), newSweepCommand())
 	return command
 }

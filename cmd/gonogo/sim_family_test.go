@@ -25,6 +25,7 @@ func TestSweepWritesTheScenariosThatGeneratePrints(t *testing.T) {
 }
 
 func TestScenarioCommandsNameBadInput(t *testing.T) {
+	expectRootExit(t, newRootCommand(), exitCodeUsage, `unknown command "surge"`, "scenario", "surge")
 	expectRootExit(t, newRootCommand(), 1, "is not one of planned, tight", "scenario", "generate", "storm")
 	expectRootExit(t, newRootCommand(), 1, "--stations is 1", "scenario", "generate", "tight", "--stations", "1")
 	expectRootExit(t, newRootCommand(), 1, `unknown key "load.rat"`, "scenario", "sweep", "tight", "--set", "load.rat=1")

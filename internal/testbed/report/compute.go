@@ -251,7 +251,8 @@ func (r *Report) computeUsage(result *check.Result) {
 		var stationCount int
 		var sum history.Usage
 		for index := range result.UsageByStation {
-			if usage := &result.UsageByStation[index]; isIncluded(usage, &result.Header.Stations[index]) {
+			// A station whose host was lost has no usage in the history.
+			if usage := &result.UsageByStation[index]; *usage != (history.Usage{}) && isIncluded(usage, &result.Header.Stations[index]) {
 				stationCount++
 				sum.BytesSent, sum.BytesReceived, sum.Syncs = sum.BytesSent+usage.BytesSent, sum.BytesReceived+usage.BytesReceived, sum.Syncs+usage.Syncs
 			}

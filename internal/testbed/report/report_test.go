@@ -171,7 +171,8 @@ func TestMap(t *testing.T) {
 }
 
 func TestUsageIsSeparateForMembersAndRelays(t *testing.T) {
-	header := historytest.NewHeader(4)
+	// Station 3 is a wired relay, and station 4 has no record.
+	header := historytest.NewHeader(5)
 	header.Stations[3].Tower = ""
 	newUsage := func(station int, usage history.Usage) history.Entry {
 		return history.Entry{Kind: history.KindUsage, Station: station, Usage: &usage}
