@@ -50,12 +50,12 @@ func TestLostDirectoryStopsWritesAndReads(t *testing.T) {
 				writeRecords(t, store, makeRecord(1, true))
 				require.NoError(t, loseDirectory(options.Directory, backup))
 
-				requireErrorIs(t, detector, detectLoss(store), ErrDirectoryLost)
-				requireErrorIs(t, "a later Write", store.Write(&decision.Batch{}), ErrDirectoryLost)
-				requireErrorIs(t, "GetFailure", store.GetFailure(), ErrDirectoryLost)
+				require.ErrorIs(t, detector, detectLoss(store), ErrDirectoryLost)
+				require.ErrorIs(t, "a later Write", store.Write(&decision.Batch{}), ErrDirectoryLost)
+				require.ErrorIs(t, "GetFailure", store.GetFailure(), ErrDirectoryLost)
 				_, _, err := store.FindRecord(makeID(1))
-				requireErrorIs(t, "FindRecord", err, ErrDirectoryLost)
-				requireErrorIs(t, "ScanRecords", store.ScanRecords(decision.ID{}, func(decision.Record) bool { return false }), ErrDirectoryLost)
+				require.ErrorIs(t, "FindRecord", err, ErrDirectoryLost)
+				require.ErrorIs(t, "ScanRecords", store.ScanRecords(decision.ID{}, func(decision.Record) bool { return false }), ErrDirectoryLost)
 			})
 		}
 	}
@@ -86,7 +86,7 @@ func TestArchiveNeverWritesIntoReplacementDirectory(t *testing.T) {
 	writeRecords(t, store, makeRecord(0, true))
 	archivePath := filepath.Join(options.Directory, archiveName)
 	require.NoError(t, errors.Join(os.Rename(options.Directory, options.Directory+".old"), os.MkdirAll(archivePath, 0o700)))
-	requireErrorIs(t, "maintainArchive", store.maintainArchive(1), ErrDirectoryLost)
+	require.ErrorIs(t, "maintainArchive", store.maintainArchive(1), ErrDirectoryLost)
 	files, err := os.ReadDir(archivePath)
 	require.NoError(t, err)
 	require.Equal(t, "file count in the replacement", len(files), 0)

@@ -209,8 +209,8 @@ func TestHistoryIsReadableOnFullDisk(t *testing.T) {
 
 	isFull.Store(true)
 	for range 2 {
-		requireErrorIs(t, "maintainArchive", store.maintainArchive(1), syscall.ENOSPC)
-		requireErrorIs(t, "Write", store.Write(&decision.Batch{Records: makeRecords(60, 61, true)}), syscall.ENOSPC)
+		require.ErrorIs(t, "maintainArchive", store.maintainArchive(1), syscall.ENOSPC)
+		require.ErrorIs(t, "Write", store.Write(&decision.Batch{Records: makeRecords(60, 61, true)}), syscall.ENOSPC)
 		require.Equal(t, "records", listRecords(t, store, Span{}, -1), records)
 		id, _, err := store.FindIdempotencyKey("key-20")
 		require.NoError(t, err)
@@ -220,7 +220,7 @@ func TestHistoryIsReadableOnFullDisk(t *testing.T) {
 
 		require.NoError(t, store.Close())
 		store, _ = openManualStore(t, options)
-		requireErrorIs(t, "GetFailure after a restart", store.GetFailure(), syscall.ENOSPC)
+		require.ErrorIs(t, "GetFailure after a restart", store.GetFailure(), syscall.ENOSPC)
 	}
 	isFull.Store(false)
 	require.NoError(t, errors.Join(store.maintainArchive(1), store.GetFailure()))

@@ -131,13 +131,6 @@ func cloneAfterProcessCrash(disk *vfs.MemFS) *vfs.MemFS {
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 }
 
-func requireErrorIs(t testing.TB, name string, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("%s returned %v, expected %v", name, actual, expected)
-	}
-}
-
 func listRecords(t testing.TB, store *Store, span Span, limit int) []decision.Record {
 	t.Helper()
 	var records []decision.Record

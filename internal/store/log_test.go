@@ -256,7 +256,7 @@ func TestRollbackOfActiveSegmentIsRefused(t *testing.T) {
 	image := readLogImage(t, f.disk)
 	image[f.store.log.active] = before[f.store.log.active]
 	_, err := recoverLogImage(image, f.salt)
-	requireErrorIs(t, "recovery", err, ErrCorrupt)
+	require.ErrorIs(t, "recovery", err, ErrCorrupt)
 }
 
 func TestLargeCheckpointExtendsSegments(t *testing.T) {

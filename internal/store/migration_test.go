@@ -172,7 +172,7 @@ func TestMigrationModifiesNothingInRefusedDirectory(t *testing.T) {
 	activePath, _ := installFormat1(t, &options)
 	modifyFile(t, options.FS, activePath, func(content []byte) []byte { content[100] ^= 1; return content })
 	_, _, err := Open(options)
-	requireErrorIs(t, "Open", err, ErrCorrupt)
+	require.ErrorIs(t, "Open", err, ErrCorrupt)
 	files, err := os.ReadDir(options.getPath(logName))
 	require.NoError(t, err)
 	require.Equal(t, "log file count", len(files), len(format1SegmentNames))

@@ -85,7 +85,7 @@ func TestNamesAreSavedOnceTheDiskWorks(t *testing.T) {
 	store, _ := openStore(t, options)
 	isFull.Store(true)
 	setNames(t, store, map[fleet.StationID]string{testStation: "quartz", otherStation: "basalt"})
-	requireErrorIs(t, "GetFailure", store.GetFailure(), syscall.ENOSPC)
+	require.ErrorIs(t, "GetFailure", store.GetFailure(), syscall.ENOSPC)
 	isFull.Store(false)
 	require.WaitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
 	require.NoError(t, store.Close())
