@@ -38,8 +38,8 @@ func (f *liveFlags) addFlags(command *cobra.Command) {
 	command.Flags().Uint16Var(&f.port, "port", 0, "serve control calls on this `PORT` of 127.0.0.1 (default: a free one)")
 }
 
-// openTestbed uses the scenario that args names, if any.
-func (f *liveFlags) openTestbed(command *cobra.Command, args []string) (*runner.Testbed, error) {
+// openTestbed uses the scenario that args names, if any, with at least minCentres control centres.
+func (f *liveFlags) openTestbed(command *cobra.Command, args []string, minCentres int) (*runner.Testbed, error) {
 	parsed, err := scenario.Parse([]byte(defaultLiveScenario), f.getOverrides(command)...)
 	if len(args) > 0 {
 		parsed, err = scenario.ReadFile(args[0], f.getOverrides(command)...)
@@ -47,6 +47,7 @@ func (f *liveFlags) openTestbed(command *cobra.Command, args []string) (*runner.
 	if err != nil {
 		return nil, err
 	}
+	parsed.Fleet.Centres = max(parsed.Fleet.Centres, minCentres)
 	return runner.Open(newTestbedConfig(parsed.Expand(), f.directory, command.ErrOrStderr()))
 }
 
@@ -56,12 +57,13 @@ func newFleetUpCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "up [SCENARIO]",
 		Short: "Start a local fleet to operate by hand, until Ctrl-C",
-		Long: `Up starts the proxy, a process and a controller for each station, and a live page. It uses
-the fleet and the network of SCENARIO, and neither its load nor its faults. Without SCENARIO
-the fleet has 12 stations, 3 towers and 20% loss. Each start has empty disks.`,
+		Long: `Up starts the proxy, a process and a controller for each station, and a control centre
+whose page has controls for faults. It uses the fleet and the network of SCENARIO, and neither
+its load nor its faults. Without SCENARIO the fleet has 12 stations, 3 towers and 20% loss.
+Each start has empty disks.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			testbed, err := flags.openTestbed(cmd, args)
+			testbed, err := flags.openTestbed(cmd, args, 1)
 			if err != nil {
 				return err
 			}
@@ -113,20 +115,24 @@ func printFleetGuide(out io.Writer, testbed *runner.Testbed, pageURL string, aut
 	for _, member := range members {
 		names = append(names, member.Name)
 	}
-	fmt.Fprintf(out, "%d stations on %d towers are ready, with %.4g%% loss. Ctrl-C stops them.\n\nLive page: %s\n\nIn another terminal:\n\n",
-		len(world.Stations), len(world.Towers), 100*world.Scenario.Network.Loss, pageURL)
-	fmt.Fprintf(out, "  export %[1]s=%[2]s\n  export GONOGO_TOKEN_FILE=\"$%[1]s/%[3]s\"\n\n  # Propose. It prints the decision's ID.\n",
-		testbedVariable, quoteForShell(testbed.GetDirectory()), filepath.Base(testbed.GetTokenPath()))
-	printCommand(`propose "open breaker 12" --members %s --max-risk 0.05 --deadline 60s --no-wait %s`, strings.Join(names, ","), getAPIFlag(first))
-	if !autoVote {
-		fmt.Fprintln(out, "  # Vote at the other members.")
-		for _, member := range members[1:] {
+	centre := testbed.GetStations()[len(world.Stations)-world.Scenario.Fleet.Centres]
+	fmt.Fprintf(out, "%d stations on %d towers and the control centre %s are ready, with %.4g%% loss. Ctrl-C stops them.\n\nLive page: %s\n\nIn another terminal:\n\n",
+		world.Scenario.Fleet.Stations, len(world.Towers), centre.Name, 100*world.Scenario.Network.Loss, pageURL)
+	fmt.Fprintf(out, "  export %[1]s=%[2]s\n  export GONOGO_TOKEN_FILE=\"$%[1]s/%[3]s\"\n  export GONOGO_API=%[4]v  # the centre\n\n  # Propose. It prints the decision's ID.\n",
+		testbedVariable, quoteForShell(testbed.GetDirectory()), filepath.Base(testbed.GetTokenPath()), centre.APIAddress)
+	if autoVote {
+		printCommand(`propose "open breaker 12" --members %s --max-risk 0.05 --no-wait`, strings.Join(names, ","))
+	} else {
+		printCommand(`propose "open breaker 12" --members %s --max-risk 0.05 --vote-time 60s --no-wait`, strings.Join(names, ","))
+		fmt.Fprintln(out, "  # Vote at each member.")
+		for _, member := range members {
 			printCommand("vote ID yes %s", getAPIFlag(member))
 		}
 	}
 	fmt.Fprintln(out, "  # See results.")
-	printCommand("get ID --wait %s", getAPIFlag(last))
-	printCommand("list %s", getAPIFlag(first))
+	printCommand("get ID --wait")
+	printCommand("list")
+	printCommand("alarms")
 	fmt.Fprintln(out, "  # Break and repair the network.")
 	printCommand("proxy cut %s %s", first.Name, last.Name)
 	printCommand("proxy darken %s --for 30s", world.Towers[0].Name)
@@ -135,7 +141,7 @@ func printFleetGuide(out io.Writer, testbed *runner.Testbed, pageURL string, aut
 	fmt.Fprintln(out, "  # Crash and restart a station.")
 	printCommand("fleet kill %s", last.Name)
 	printCommand("fleet restart %s", last.Name)
-	fmt.Fprintf(out, "\nFor any other station, use --config \"$%s/stations/NAME/node.yaml\" in place of --api. Events follow.\n\n", testbedVariable)
+	fmt.Fprintf(out, "\nTo talk to any station, add --config \"$%s/stations/NAME/node.yaml\". Events follow.\n\n", testbedVariable)
 }
 
 var shellSafeText = regexp.MustCompile(`^[\w./-]+$`)

@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/centre/page"
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
@@ -30,6 +31,17 @@ type acknowledgeInput struct {
 func (s *server) findCentre() *centre.Centre {
 	found, _ := s.Backend.(*centre.Centre)
 	return found
+}
+
+// addPage serves a centre's page, whose files need no token, and everything else with next.
+func (s *server) addPage(next http.Handler) http.Handler {
+	if s.findCentre() == nil {
+		return next
+	}
+	routes := http.NewServeMux()
+	page.AddRoutes(routes)
+	routes.Handle("/", next)
+	return routes
 }
 
 func (s *server) registerCentreOperations(router huma.API) {

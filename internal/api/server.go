@@ -62,7 +62,7 @@ func NewServer(config Config) (*http.Server, error) {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Server{
-		Handler:        s.requireAuthorization(trackConnectionUse(s.newRouter())),
+		Handler:        s.addPage(s.requireAuthorization(trackConnectionUse(s.newRouter()))),
 		Protocols:      &protocols,
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readTimeout,

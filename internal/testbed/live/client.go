@@ -11,7 +11,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
+
+	"github.com/pelham-grid/gonogo/client"
 )
 
 // Client calls the Server of a testbed. Calls that change something return a line that describes it.
@@ -59,7 +60,7 @@ func sendCall[Response any](ctx context.Context, c *Client, name string, request
 	if err != nil {
 		return response, err
 	}
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, c.endpoint.URL+"/api/"+name, bytes.NewReader(body))
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, c.endpoint.URL+"/testbed/"+name, bytes.NewReader(body))
 	if err != nil {
 		return response, err
 	}
@@ -70,8 +71,9 @@ func sendCall[Response any](ctx context.Context, c *Client, name string, request
 	}
 	defer answer.Body.Close()
 	if answer.StatusCode != http.StatusOK {
-		message, _ := io.ReadAll(io.LimitReader(answer.Body, maxRequestBytes))
-		return response, errors.New(strings.TrimSpace(string(message)))
+		refusal := client.Error{Message: answer.Status}
+		_ = json.NewDecoder(io.LimitReader(answer.Body, maxRequestBytes)).Decode(&refusal) // The status is the fallback.
+		return response, errors.New(refusal.Message)
 	}
 	return response, json.NewDecoder(answer.Body).Decode(&response)
 }

@@ -37,9 +37,12 @@ type HealRequest struct {
 
 // ActiveFault is a fault in force.
 type ActiveFault struct {
-	ID          linkmodel.FaultID `json:"id"`
-	Description string            `json:"description"`
-	DarkTowers  []string          `json:"dark_towers,omitempty"`
+	ID          linkmodel.FaultID  `json:"id"`
+	Description string             `json:"description"`
+	Kind        scenario.FaultKind `json:"kind"`
+	// Targets holds the names of stations or towers.
+	Targets    []string `json:"targets,omitempty"`
+	DarkTowers []string `json:"dark_towers,omitempty"`
 }
 
 // NetworkStatus holds the proxy's totals since its start, and the faults in force.
@@ -139,7 +142,9 @@ func (s *Server) listActiveFaults() []ActiveFault {
 	now := proxy.ToModelTime(time.Now())
 	proxy.GetNetwork().RemoveFaults(func(fault linkmodel.ScheduledFault) bool { return fault.GetEnd() <= now })
 	for _, fault := range proxy.GetNetwork().ListFaults() {
-		active = append(active, ActiveFault{fault.ID, s.describeFault(&fault.Fault), s.getTowerNames(fault.Towers)})
+		towers := s.getTowerNames(fault.Towers)
+		targets := append(s.testbed.GetWorld().GetStationNames(fault.Stations), towers...)
+		active = append(active, ActiveFault{fault.ID, s.describeFault(&fault.Fault), fault.Kind, targets, towers})
 	}
 	return active
 }

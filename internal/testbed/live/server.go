@@ -1,16 +1,14 @@
 // Package live lets a person operate a running testbed: an HTTP server on loopback that applies
-// faults, its client for the command line, and a page with the fleet's map and decisions.
+// faults, its client for the command line, and the control centre's page with controls for them.
 package live
 
 import (
 	"context"
 	"crypto/subtle"
-	"embed"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net"
 	"net/http"
 	"os"
@@ -18,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/testbed/runner"
 )
 
@@ -27,9 +26,6 @@ const (
 	maxRequestBytes = 64 << 10
 	requestTimeout  = 10 * time.Second
 )
-
-//go:embed page
-var pageFiles embed.FS
 
 // endpoint is how a Client finds a Server.
 type endpoint struct {
@@ -56,9 +52,10 @@ type Server struct {
 	options    Options
 	url        string
 	httpServer *http.Server
-	board      board
-	cancel     context.CancelFunc
-	running    sync.WaitGroup
+	// centre is nil unless options.RunsStations is set.
+	centre  *runner.Station
+	cancel  context.CancelFunc
+	running sync.WaitGroup
 	// stationMutex orders kills and restarts.
 	stationMutex sync.Mutex
 	isKilled     map[int]bool
@@ -66,11 +63,15 @@ type Server struct {
 
 // Start begins to serve, and connects a controller to each station if options.RunsStations is set.
 func Start(testbed *runner.Testbed, options Options) (*Server, error) {
+	centre, err := findCentre(testbed)
+	if err != nil && options.RunsStations {
+		return nil, err
+	}
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(options.Port)})
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{testbed: testbed, options: options, url: "http://" + listener.Addr().String(), isKilled: map[int]bool{}}
+	s := &Server{testbed: testbed, options: options, centre: centre, url: "http://" + listener.Addr().String(), isKilled: map[int]bool{}}
 	content, _ := json.Marshal(endpoint{s.url, testbed.GetToken()}) // Two strings always encode.
 	if err := os.WriteFile(filepath.Join(testbed.GetDirectory(), controlFileName), content, 0o600); err != nil {
 		return nil, errors.Join(err, listener.Close())
@@ -81,14 +82,16 @@ func Start(testbed *runner.Testbed, options Options) (*Server, error) {
 	s.cancel = cancel
 	if options.RunsStations {
 		for _, station := range testbed.GetStations() {
-			s.running.Go(func() { s.runController(ctx, station) })
+			if !station.IsCentre() {
+				s.running.Go(func() { s.runController(ctx, station) })
+			}
 		}
 	}
 	return s, nil
 }
 
 // GetPageURL returns the page's address. The token is in the fragment, which a browser never sends.
-func (s *Server) GetPageURL() string { return s.url + "/#" + s.testbed.GetToken() }
+func (s *Server) GetPageURL() string { return s.url + "/#token=" + s.testbed.GetToken() }
 
 // Close stops the server and the controllers.
 func (s *Server) Close() {
@@ -106,39 +109,38 @@ func (s *Server) newHandler() http.Handler {
 	addCall(s, routes, "kill", s.killStation)
 	addCall(s, routes, "restart", s.restartStation)
 	if s.options.RunsStations {
-		addCall(s, routes, "state", s.getPageState)
-		addCall(s, routes, "open", s.openDecision)
-		addCall(s, routes, "vote", s.castVotes)
-		page, _ := fs.Sub(pageFiles, "page") // The path is valid.
-		routes.Handle("GET /", http.FileServerFS(page))
+		s.addPageRoutes(routes)
 	}
-	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		routes.ServeHTTP(w, r)
-	}))
+	return http.NewCrossOriginProtection().Handler(routes)
 }
 
-// addCall serves POST /api/name, with JSON in both directions and an error as plain text. The token
+func writeError(writer http.ResponseWriter, status int, code client.ErrorCode, message string) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(client.Error{Code: code, Message: message}) // A failure means that the client has gone.
+}
+
+// addCall serves POST /testbed/name, with JSON in both directions and errors as the API has them. The token
 // keeps out other users of the machine, and pages of other sites, even through DNS rebinding.
 func addCall[Request, Response any](s *Server, routes *http.ServeMux, name string, call func(context.Context, Request) (Response, error)) {
-	routes.HandleFunc("POST /api/"+name, func(w http.ResponseWriter, r *http.Request) {
+	routes.HandleFunc("POST /testbed/"+name, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Content-Type-Options", "nosniff")
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.testbed.GetToken())) != 1 {
-			http.Error(w, "the token is missing or wrong; open the full address that gonogo fleet up printed", http.StatusUnauthorized)
+			writeError(w, http.StatusUnauthorized, client.CodeUnauthorized, "the token is missing or wrong; open the full address that gonogo fleet up printed")
 			return
 		}
 		var request Request
 		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes))
 		decoder.DisallowUnknownFields()
 		if err := decoder.Decode(&request); err != nil {
-			http.Error(w, "request body: "+err.Error(), http.StatusBadRequest)
+			writeError(w, http.StatusBadRequest, client.CodeInvalid, "request body: "+err.Error())
 			return
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 		defer cancel()
 		response, err := call(ctx, request)
 		if err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
+			writeError(w, http.StatusConflict, client.CodeConflict, err.Error())
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -13,14 +14,14 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
-// startTestServer serves a testbed whose stations are never started.
+// startTestServer serves a testbed whose stations have not been started.
 func startTestServer(t *testing.T) (*Server, *Client) {
 	t.Helper()
-	parsed, err := scenario.Parse([]byte("{fleet: {stations: 4, towers: 2}, network: {loss: 0}, load: {group_size: {min: 2, max: 2}}}"))
+	parsed, err := scenario.Parse([]byte("{fleet: {stations: 4, towers: 2, centres: 1}, network: {loss: 0}, load: {group_size: {min: 2, max: 2}}}"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	testbed, err := runner.Open(runner.Config{World: parsed.Expand(), Directory: t.TempDir(), Log: io.Discard})
+	testbed, err := runner.Open(runner.Config{World: parsed.Expand(), Directory: t.TempDir(), Log: io.Discard, NodeCommand: []string{os.Args[0], nodeArgument}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,7 +94,7 @@ func TestCallsNeedTheTokenAndTheSameOrigin(t *testing.T) {
 		http.StatusUnauthorized: {"Sec-Fetch-Site": {"same-origin"}},
 		http.StatusForbidden:    {"Authorization": {token}, "Sec-Fetch-Site": {"cross-site"}},
 	} {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.url+"/api/state", strings.NewReader("{}"))
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.url+"/testbed/state", strings.NewReader("{}"))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -106,16 +107,5 @@ func TestCallsNeedTheTokenAndTheSameOrigin(t *testing.T) {
 		if response.StatusCode != expected {
 			t.Errorf("headers %v gave status %d, expected %d", header, response.StatusCode, expected)
 		}
-	}
-}
-
-func TestBoardKeepsTheNewestDecisions(t *testing.T) {
-	var b board
-	for index := range 2 * maxBoardDecisions {
-		b.update("s0000", &client.Decision{ID: string(rune('A' + index*7%(2*maxBoardDecisions))), Members: []string{"s0000"}})
-	}
-	snapshot := b.takeSnapshot()
-	if len(snapshot) != maxBoardDecisions || snapshot[maxBoardDecisions-1].Spec.ID != string(rune('A'+maxBoardDecisions)) {
-		t.Errorf("the board holds %d decisions, down to %q", len(snapshot), snapshot[len(snapshot)-1].Spec.ID)
 	}
 }

@@ -4,13 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/runner"
 )
 
-// maxConcurrentVotes bounds one controller's automatic votes in flight.
-const maxConcurrentVotes = 16
+const (
+	// maxConcurrentCalls bounds one controller's votes and results in flight.
+	maxConcurrentCalls   = 16
+	proposalTimeout      = 3 * time.Second
+	proposalPollInterval = 100 * time.Millisecond
+)
 
 type stationRequest struct {
 	Station string `json:"station"`
@@ -62,11 +72,13 @@ func (s *Server) restartStation(ctx context.Context, request stationRequest) (st
 	return s.logf("%s restarted", station.Name), nil
 }
 
-// runController takes the station's events, including execute, until ctx ends.
+// runController takes the station's events, and reports each execute as switched, until ctx ends.
 func (s *Server) runController(ctx context.Context, station *runner.Station) {
 	stream := station.Client.NewStream(ctx, client.StreamOptions{Role: client.RoleController})
 	defer stream.Close()
-	voteSlots := make(chan struct{}, maxConcurrentVotes)
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
+	defer func() { _ = calls.Wait() }() // The calls log their errors.
 	for {
 		event, err := stream.Next()
 		if err != nil {
@@ -75,53 +87,69 @@ func (s *Server) runController(ctx context.Context, station *runner.Station) {
 			}
 			return
 		}
-		view := &event.Decision
-		s.board.update(station.Name, view)
-		detail := event.Member
-		switch event.Type {
-		case client.EventProposed, client.EventExecute:
-			detail = fmt.Sprintf("%q", view.Action)
-		case client.EventDecided:
-			detail = fmt.Sprintf("%s (%s)", view.Outcome, view.Reason)
+		s.logEvent(station, &event)
+		var respond func() error
+		switch id := event.Decision.ID; {
+		case event.Type == client.EventExecute:
+			respond = func() error { return reportResult(ctx, station, id, client.ResultSwitched) }
+		case event.Type == client.EventExecuteExpired:
+			respond = func() error { return reportResult(ctx, station, id, client.ResultFailed) }
+		case event.Type == client.EventProposed && s.options.AutoVote && event.Decision.Vote == "":
+			respond = func() error { return castVote(ctx, station, id, client.VoteYes) }
+		default:
+			continue
 		}
-		s.logf("%s %-8s %s %s", station.Name, event.Type, view.ID, detail)
-		if s.options.AutoVote && event.Type == client.EventProposed && view.Vote == "" {
-			voteSlots <- struct{}{}
-			s.running.Go(func() {
-				defer func() { <-voteSlots }()
-				if err := s.castVote(ctx, station, view.ID, client.VoteYes); err != nil {
-					s.logf("%v", err)
-				}
-			})
+		calls.Go(func() error {
+			if err := respond(); err != nil && ctx.Err() == nil {
+				s.logf("%v", err)
+			}
+			return nil
+		})
+	}
+}
+
+func (s *Server) logEvent(station *runner.Station, event *client.Event) {
+	view, detail := &event.Decision, event.Member
+	switch event.Type {
+	case client.EventProposed, client.EventExecute:
+		detail = fmt.Sprintf("%q", view.Action)
+	case client.EventDecided:
+		detail = fmt.Sprintf("%s (%s)", view.Outcome, view.Reason)
+	case client.EventFailed, client.EventUnconfirmed:
+		detail = strings.Join(slices.Concat(view.FailedBy, view.Unreported), " ")
+	}
+	s.logf("%s %-11s %s %s", station.Name, event.Type, view.ID, detail)
+}
+
+func reportResult(ctx context.Context, station *runner.Station, id string, result client.Result) error {
+	_, err := station.Client.ReportResult(ctx, id, result)
+	return describeFailure(station, "report its result", err)
+}
+
+// castVote waits for a proposal that is still in transit.
+func castVote(ctx context.Context, station *runner.Station, id string, vote client.Vote) error {
+	for timeout := time.Now().Add(proposalTimeout); ; time.Sleep(proposalPollInterval) {
+		_, err := station.Client.Vote(ctx, id, vote)
+		if client.GetErrorCode(err) != client.CodeNotFound || time.Now().After(timeout) {
+			return describeFailure(station, "vote", err)
 		}
 	}
 }
 
-func (s *Server) castVote(ctx context.Context, station *runner.Station, id string, vote client.Vote) error {
-	view, err := station.Client.Vote(ctx, id, vote)
-	if err != nil {
-		return fmt.Errorf("vote at %s: %w", station.Name, err)
+// describeFailure returns a sentence for a person in place of err, or nil.
+func describeFailure(station *runner.Station, attempt string, err error) error {
+	cause := "it does not answer"
+	switch refusal, isRefusal := errors.AsType[*client.Error](err); {
+	case err == nil:
+		return nil
+	case isRefusal && refusal.Code == client.CodeNotFound:
+		cause = "the proposal has not reached it"
+	case isRefusal:
+		cause = refusal.Message
+	case !station.IsRunning():
+		cause = "it is down"
 	}
-	s.board.update(station.Name, &view)
-	return nil
-}
-
-type openRequest struct {
-	Initiator string             `json:"initiator"`
-	Request   client.OpenRequest `json:"request"`
-}
-
-func (s *Server) openDecision(ctx context.Context, request openRequest) (string, error) {
-	station, err := s.findStation(request.Initiator)
-	if err != nil {
-		return "", err
-	}
-	view, err := station.Client.Open(ctx, request.Request)
-	if err != nil {
-		return "", err
-	}
-	s.board.update(station.Name, &view)
-	return fmt.Sprintf("%s opened %s", station.Name, view.ID), nil
+	return fmt.Errorf("%s could not %s: %s", station.Name, attempt, cause)
 }
 
 type voteRequest struct {
@@ -130,14 +158,21 @@ type voteRequest struct {
 	Vote     client.Vote `json:"vote"`
 }
 
+// castVotes tries every station, and names each one that did not vote.
 func (s *Server) castVotes(ctx context.Context, request voteRequest) (string, error) {
-	var problems []error
-	for _, name := range request.Stations {
-		station, err := s.findStation(name)
-		if err == nil {
-			err = s.castVote(ctx, station, request.ID, request.Vote)
-		}
-		problems = append(problems, err)
+	problems := make([]error, len(request.Stations))
+	var votes errgroup.Group
+	votes.SetLimit(protocol.MaxMembers)
+	for index, name := range request.Stations {
+		votes.Go(func() error {
+			station, err := s.findStation(name)
+			if err == nil {
+				err = castVote(ctx, station, request.ID, request.Vote)
+			}
+			problems[index] = err
+			return nil
+		})
 	}
-	return fmt.Sprintf("voted %s at %v", request.Vote, request.Stations), errors.Join(problems...)
+	_ = votes.Wait() // The errors are in problems.
+	return fmt.Sprintf("Voted %s at %s.", strings.ToUpper(string(request.Vote)), strings.Join(request.Stations, ", ")), errors.Join(problems...)
 }

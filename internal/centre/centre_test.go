@@ -1,0 +1,140 @@
+package centre_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestLostReplyLeavesTheKeyBoundAndRefusalFreesIt(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	request := client.OpenRequest{Members: []string{formatStationName(2), formatStationName(1)}, Action: "a", IdempotencyKey: "k"}
+	otherGroup := request
+	otherGroup.Members = []string{formatStationName(2), formatStationName(3)}
+
+	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply {
+		clear(s.openedByKey)
+		return &feed.Reply{Refusal: decision.NewError(decision.CodeBusy, "", "the links are full")}
+	})
+	_, err := s.client.Open(t.Context(), otherGroup)
+	require.ErrorContains(t, err, "the links are full (answered by Station <2>)")
+
+	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return nil })
+	_, err = s.client.Open(t.Context(), request)
+	_, isIndeterminate := errors.AsType[*client.IndeterminateError](err)
+	require.Equal(t, "indeterminacy after a lost reply", isIndeterminate, true)
+
+	s.setAnswerCall(nil)
+	_, err = s.client.Open(t.Context(), otherGroup)
+	require.Equal(t, "error for the key with another group", client.GetErrorCode(err), client.CodeConflict)
+	opened, err := s.client.Open(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, "repetition", []any{opened.Repeated, opened.Initiator, s.countOpened()}, []any{true, formatStationName(1), 1})
+}
+
+func TestInvalidRequestsNameTheirField(t *testing.T) {
+	t.Parallel()
+	s, group := startScriptedFleet(t), []string{formatStationName(1), formatStationName(2)}
+	for expected, request := range map[string]client.OpenRequest{
+		"members: the group has 1 members":       {Members: group[:1], Action: "a"},
+		"is listed twice":                        {Members: []string{group[0], group[0]}, Action: "a"},
+		`"North" is a wired relay or a centre`:   {Members: []string{group[0], "North"}, Action: "a"},
+		`station "nowhere" is not in the fleet`:  {Members: []string{group[0], "nowhere"}, Action: "a"},
+		"action: 257 bytes exceed the limit":     {Members: group, Action: string(make([]byte, 257))},
+		"vote: a centre has no vote and no note": {Members: group, Action: "a", Vote: client.VoteYes},
+	} {
+		_, err := s.client.Open(t.Context(), request)
+		require.ErrorContains(t, err, expected)
+	}
+	_, err := s.client.Get(t.Context(), decision.NewID(time.Now(), 5, [6]byte{}).String(), 0)
+	require.Equal(t, "error for an unknown decision", client.GetErrorCode(err), client.CodeNotFound)
+	require.Equal(t, "decisions opened", s.countOpened(), 0)
+}
+
+func TestSpecOfLostInitiatorComesFromAnotherMember(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	record := s.newRecord(time.Now().Add(-time.Hour))
+	member := record.Spec.Members[1]
+	entry := feed.NewRecordEntry(&record, member)
+	withoutSpec := *entry
+	withoutSpec.Spec = nil
+	_, _, err := centre.SaveReports(s.db, time.Now().Add(-time.Minute), []centre.ReceivedReport{s.newReport(member, &withoutSpec)})
+	require.NoError(t, err)
+	callCount := 0
+	s.setAnswerCall(func(_ *feed.Call, refusal *feed.Reply) *feed.Reply {
+		if callCount++; callCount == 1 {
+			return refusal
+		}
+		return &feed.Reply{Entry: entry}
+	})
+	require.WaitUntil(t, "the listing has the action", func() bool {
+		page, err := s.client.List(t.Context(), client.ListRequest{Filter: client.Filter{Member: formatStationName(record.Spec.Members[2])}})
+		return err == nil && len(page.Decisions) == 1 && page.Decisions[0].Action == record.Spec.Action
+	})
+}
+
+func TestListenerThatReconnectsGetsDecisionsThatArrivedLate(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	first, late := s.newRecord(time.Now()), s.newRecord(time.Now().Add(-5*time.Hour))
+	stream := s.client.NewStream(t.Context(), client.StreamOptions{})
+	require.NoError(t, stream.Connect())
+	s.saveRecord(&first)
+	_, err := stream.Next()
+	require.NoError(t, err)
+	state := stream.GetState()
+	stream.Close()
+	// The event ring then loses the listener's position, and the events of the late decision.
+	s.saveRecord(&late)
+	s.hub.Publish(slices.Repeat([]decision.Event{{Type: decision.EventReconciled, View: decision.View{Spec: first.Spec}}}, 2000))
+
+	stream = s.client.NewStream(t.Context(), client.StreamOptions{State: state})
+	defer stream.Close()
+	defer time.AfterFunc(30*time.Second, stream.Close).Stop()
+	for event := (client.Event{}); event.Type != client.EventCompleted || event.Decision.ID != late.Spec.ID.String(); {
+		event, err = stream.Next()
+		require.NoError(t, err)
+	}
+}
+
+// BenchmarkStorm stores each decision as stations report it: its opening, its outcome, and each
+// member's final entry, in reports of 22 entries and 8 reports to a sync.
+func BenchmarkStorm(b *testing.B) {
+	const entriesPerReport, reportsPerSync, stormInterval = 22, 8, time.Second / 300
+	s, createdAt := startScriptedFleet(b), time.Now()
+	outboxes := map[fleet.StationID][]*feed.Entry{}
+	var reports []centre.ReceivedReport
+	addEntry := func(station fleet.StationID, record *decision.Record, hasSpec bool) {
+		entry := feed.NewRecordEntry(record, station)
+		if !hasSpec {
+			entry.Spec = nil
+		}
+		if outboxes[station] = append(outboxes[station], entry); len(outboxes[station]) == entriesPerReport {
+			reports, outboxes[station] = append(reports, s.newReport(station, outboxes[station]...)), nil
+		}
+		if len(reports) == reportsPerSync {
+			s.saveReports(reports...)
+			reports = nil
+		}
+	}
+	for b.Loop() {
+		createdAt = createdAt.Add(stormInterval)
+		record := s.newRecord(createdAt)
+		addEntry(record.Spec.ID.Initiator(), &decision.Record{Spec: record.Spec}, true)
+		addEntry(record.Spec.ID.Initiator(), &record, false)
+		for _, member := range record.Spec.Members {
+			addEntry(member, &record, false)
+		}
+	}
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "decisions/s")
+}

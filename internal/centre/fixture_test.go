@@ -1,0 +1,194 @@
+package centre_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http/httptest"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/access"
+	"github.com/pelham-grid/gonogo/internal/api"
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+const (
+	stationCount = 2000
+	testToken    = "test-token"
+)
+
+// scriptedFleet is a real centre and its API, with 2,000 stations that the test plays.
+type scriptedFleet struct {
+	t      testing.TB
+	fleet  *fleet.Fleet
+	random *rand.Rand
+	db     *database.Database
+	centre *centre.Centre
+	hub    *api.Hub
+	guard  *access.Guard
+	server *httptest.Server
+	client *client.Client
+
+	mutex sync.Mutex
+	// openedByKey is the members' memory of idempotency keys.
+	openedByKey map[string]*decision.Spec
+	// answerCall may replace a reply, or return nil to lose it.
+	answerCall func(call *feed.Call, reply *feed.Reply) *feed.Reply
+}
+
+func formatStationName(id fleet.StationID) string { return fmt.Sprintf("Station <%d>", id) }
+
+func startScriptedFleet(t testing.TB) *scriptedFleet {
+	s := &scriptedFleet{t: t, random: rand.New(rand.NewPCG(1, 1)), hub: api.NewHub(time.Now), openedByKey: map[string]*decision.Spec{}}
+	rows := make([]fleet.Station, stationCount+1)
+	for index := range rows {
+		id := fleet.StationID(index + 1)
+		rows[index] = fleet.Station{
+			ID: id, Name: formatStationName(id), Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(id)),
+			PublicKey: fleet.PublicKey{9, byte(id), byte(id >> 8)}, Link: fleet.Link{Rate: fleet.Mbit},
+			Location: fleet.Location{X: s.random.Float64(), Y: s.random.Float64()}, HasLocation: true,
+		}
+	}
+	rows[stationCount].Name, rows[stationCount].IsCentre, rows[stationCount].CanOperate = "North", true, true
+	var err error
+	s.fleet, err = fleet.New(rows)
+	require.NoError(t, err)
+	s.db, err = database.Open(database.Options{Directory: t.TempDir()})
+	require.NoError(t, err)
+	logger := slog.New(slog.DiscardHandler)
+	s.centre = centre.New(centre.Config{Self: stationCount + 1, Node: s, Database: s.db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: logger})
+	s.guard = access.NewGuard(logger, access.NewDefaultToken(testToken))
+	server, err := api.NewServer(api.Config{Backend: s.centre, Hub: s.hub, Guard: s.guard, Logger: logger})
+	require.NoError(t, err)
+	s.server = httptest.NewServer(server.Handler)
+	s.client, err = client.New(client.Config{Address: s.server.URL, Token: testToken})
+	require.NoError(t, err)
+	var running sync.WaitGroup
+	running.Go(func() { s.centre.Run(t.Context()) })
+	t.Cleanup(func() {
+		s.hub.Close()
+		s.server.Close()
+		running.Wait()
+		require.NoError(t, s.db.Close())
+	})
+	return s
+}
+
+func (s *scriptedFleet) GetFleet() *fleet.Fleet { return s.fleet }
+
+func (s *scriptedFleet) GetStatus(context.Context) (engine.Status, error) {
+	return engine.Status{}, nil
+}
+
+func (s *scriptedFleet) Drain(context.Context) error { return nil }
+
+func (s *scriptedFleet) PublishEvents(events []decision.Event) { s.hub.Publish(events) }
+
+func (s *scriptedFleet) setAnswerCall(answerCall func(*feed.Call, *feed.Reply) *feed.Reply) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.answerCall = answerCall
+}
+
+func (s *scriptedFleet) countOpened() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.openedByKey)
+}
+
+// SendMessages answers the centre's calls.
+func (s *scriptedFleet) SendMessages(messages []feed.Envelope) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, sent := range messages {
+		message, _ := feed.Decode(sent.Payload)
+		call, isCall := message.(*feed.Call)
+		if !isCall {
+			continue
+		}
+		reply := s.serveCall(sent.Peer, call)
+		if s.answerCall != nil {
+			reply = s.answerCall(call, reply)
+		}
+		if reply != nil {
+			reply.CallID = call.ID
+			s.centre.Receive(feed.Envelope{Peer: sent.Peer, Payload: feed.Encode(reply)})
+		}
+	}
+}
+
+func (s *scriptedFleet) serveCall(station fleet.StationID, call *feed.Call) *feed.Reply {
+	switch request := &call.Request; call.Operation {
+	case feed.OperationPlan:
+		return &feed.Reply{Plans: &decision.PlanTable{Chosen: decision.Plan{Rounds: 50, Deadline: time.Hour, CommitAt: 50 * time.Minute, PredictedGo: 0.997}}}
+	case feed.OperationOpen:
+		spec, isRepeat := s.openedByKey[request.IdempotencyKey]
+		if !isRepeat {
+			spec = &decision.Spec{
+				ID: decision.NewID(time.Now(), station, [6]byte{byte(len(s.openedByKey))}), Members: call.Members, Action: request.Action, Test: request.Test,
+				Rounds: 50, VoteBy: 50 * time.Minute, CommitAt: 50 * time.Minute, Deadline: time.Hour,
+			}
+			s.openedByKey[request.IdempotencyKey] = spec
+		}
+		return &feed.Reply{IsRepeat: isRepeat, Entry: feed.NewRecordEntry(&decision.Record{Spec: *spec, OpenedBy: request.OpenedBy}, station)}
+	case feed.OperationCancel:
+		return &feed.Reply{Entry: &feed.Entry{
+			ID: call.Decision, Own: decision.MemberState{Vote: protocol.VoteNo, Status: decision.StatusNoGo, Reason: decision.ReasonCancelled},
+			GroupState: feed.GroupState{Group: protocol.GroupAllNoGo, Details: feed.Details{HeldUpBy: 1, Note: call.Note, CancelledBy: call.Caller}},
+		}}
+	default:
+		return &feed.Reply{Refusal: decision.NewError(decision.CodeNotFound, "id", "unknown")}
+	}
+}
+
+// newRecord returns a completed decision of 5 to 40 stations.
+func (s *scriptedFleet) newRecord(createdAt time.Time) decision.Record {
+	members := make([]fleet.StationID, 5+s.random.IntN(36))
+	for index, first := 0, s.random.IntN(stationCount-2*len(members)); index < len(members); index++ {
+		members[index] = fleet.StationID(first + 2*index + 1 + s.random.IntN(2))
+	}
+	return decision.Record{
+		Spec: decision.Spec{
+			ID: decision.NewID(createdAt, members[0], [6]byte{byte(s.random.Uint32()), byte(s.random.Uint32())}), Members: members,
+			Action: fmt.Sprint("open breaker ", s.random.IntN(1000)), Rounds: 50, Deadline: 20 * time.Second,
+		},
+		Threshold: 7, Durable: protocol.Durable{Vote: protocol.VoteYes, Level: 8, Outcome: protocol.OutcomeGo}, Group: protocol.GroupAllGo,
+		Reason: decision.ReasonThresholdReached, Execution: decision.ExecutionExecuted, Result: decision.ResultSwitched,
+		VotedAt: createdAt.Add(time.Second), ResultAt: createdAt.Add(20 * time.Second), Confirmation: decision.ConfirmationCompleted, Finished: true,
+	}
+}
+
+func (s *scriptedFleet) newReport(station fleet.StationID, entries ...*feed.Entry) centre.ReceivedReport {
+	health := feed.Health{IsReady: true, HasController: true, Revision: s.fleet.GetRevision(), Version: "v1"}
+	return centre.ReceivedReport{From: station, Report: &feed.Report{Health: health, HasTexts: true, Entries: entries}}
+}
+
+func (s *scriptedFleet) saveReports(reports ...centre.ReceivedReport) {
+	_, events, err := centre.SaveReports(s.db, time.Now(), reports)
+	require.NoError(s.t, err)
+	s.hub.Publish(events)
+}
+
+// saveRecord has every member but those in silent report record.
+func (s *scriptedFleet) saveRecord(record *decision.Record, silent ...fleet.StationID) {
+	var reports []centre.ReceivedReport
+	for _, member := range record.Spec.Members {
+		if !slices.Contains(silent, member) {
+			reports = append(reports, s.newReport(member, feed.NewRecordEntry(record, member)))
+		}
+	}
+	s.saveReports(reports...)
+}

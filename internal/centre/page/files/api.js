@@ -1,0 +1,57 @@
+const tokenKey = "gonogo-token";
+// The centre gives up on a member after 8 s.
+const requestTimeoutMs = 15000;
+
+export const getToken = () => sessionStorage.getItem(tokenKey);
+
+export function setToken(token) {
+  if (token) sessionStorage.setItem(tokenKey, token);
+  else sessionStorage.removeItem(tokenKey);
+}
+
+const leadByCode = {
+  invalid: "The request is not valid",
+  infeasible: "The links cannot meet this request",
+  busy: "The links are busy; try again shortly",
+  unavailable: "Not available at the moment",
+  not_found: "Not found",
+  conflict: "Refused",
+  too_late: "Too late",
+  too_early: "Too early",
+  forbidden: "Not permitted",
+  timeout: "No confirmation arrived",
+};
+
+// A RequestError has a message for an operator. Unless isRefusal, the request may have taken effect.
+class RequestError extends Error {
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+    this.isRefusal = !["timeout", "internal", "no_answer"].includes(code);
+  }
+}
+
+function describeRefusal({ code, field, message, nearest }) {
+  if (code === "unauthorized") return "The centre does not know this token.";
+  if (code === "internal") return "The centre has a fault, which its log describes.";
+  const suggestion = nearest ? ` The nearest possible plan executes in ${nearest.deadline} with a split risk of 1 in ${nearest.rounds}.` : "";
+  return `${leadByCode[code] ?? "Refused"}: ${field ? `${field.replaceAll("_", " ")}: ` : ""}${message}.${suggestion}`;
+}
+
+// sendRequest sends a GET, or a POST if there is a body, and returns the decoded answer.
+export async function sendRequest(path, body) {
+  let response, answer;
+  try {
+    response = await fetch(path, {
+      method: body ? "POST" : "GET",
+      headers: { Authorization: `Bearer ${getToken()}`, ...(body && { "Content-Type": "application/json" }) },
+      body: body && JSON.stringify(body),
+      signal: AbortSignal.timeout(requestTimeoutMs),
+    });
+    answer = await response.json();
+  } catch {
+    throw new RequestError("no_answer", "The centre does not answer.");
+  }
+  if (!response.ok) throw new RequestError(answer.code, describeRefusal(answer));
+  return answer;
+}

@@ -1,0 +1,104 @@
+import { sendRequest } from "./api.js";
+import { showDecision } from "./detail.js";
+import { describe, describeButton, getElement, handleSubmit, render, revealElement } from "./dom.js";
+import { formatCause, formatCount, formatTime, getResult } from "./format.js";
+import { renderers, renderPage, state } from "./state.js";
+
+const pageLength = 15;
+// Each list pages by itself. tokens holds the page tokens that led to the page shown.
+const lists = {
+  // With the oldest first, no newer decision can push a waiting one off the list.
+  pending: { title: "In progress, oldest first", query: "outcome=pending", tokens: [] },
+  history: { title: "Newest first", query: "order=newest", tokens: [] },
+};
+let filterQuery = "";
+let filterError = "";
+// generation discards the answers to requests that were made before the last change of filter or page.
+let generation = 0;
+
+export const describeBadges = (decision) => [
+  describe("span", { class: `badge result ${getResult(decision).tone}` }, getResult(decision).label),
+  decision.test && describe("span", { class: "badge test" }, "Test"),
+];
+
+export async function refreshLists(isForced) {
+  if (getElement("pause").checked && !isForced) return;
+  const requestedGeneration = generation;
+  const resultQuery = getElement("filter-result").value;
+  const fetchPage = (list, extraQuery) => sendRequest(`v1/decisions?${[`limit=${pageLength}`, list.query, filterQuery, extraQuery,
+    list.tokens.length && `page_token=${list.tokens.at(-1)}`].filter(Boolean).join("&")}`);
+  let pages = [{ decisions: [] }, { decisions: [] }];
+  let errorText = "";
+  try {
+    pages = await Promise.all([resultQuery ? pages[0] : fetchPage(lists.pending), fetchPage(lists.history, resultQuery)]);
+  } catch (error) {
+    if (error.code !== "invalid") throw error;
+    errorText = error.message;
+  }
+  if (requestedGeneration === generation) [state.pending, state.history, filterError] = [...pages, errorText];
+}
+
+function reloadLists() {
+  generation++;
+  // The page's own polling reports a centre that does not answer.
+  refreshLists(true).then(renderPage, () => {});
+}
+
+function applyFilter() {
+  const query = new URLSearchParams();
+  if (getElement("filter-station").value.trim()) query.set("member", getElement("filter-station").value.trim());
+  for (const name of ["since", "until"]) {
+    const time = new Date(getElement(`filter-${name}`).value);
+    if (!Number.isNaN(time.getTime())) query.set(name, time.toISOString());
+  }
+  filterQuery = query.toString();
+  for (const list of Object.values(lists)) list.tokens = [];
+  reloadLists();
+}
+
+export function filterByStation(name) {
+  getElement("filter-station").value = name;
+  applyFilter();
+  revealElement("list-heading");
+}
+
+function describeEntry(decision) {
+  const size = decision.members && formatCount(decision.members.length, "station");
+  return describe("li", { key: decision.id, "data-decision": decision.id }, describeButton([
+    describeBadges(decision),
+    describe("strong", null, decision.action ?? `Opened at ${decision.initiator}`),
+    describe("span", { class: "hint line" }, [formatTime(decision.created_at), size, formatCause(decision)].filter(Boolean).join(" · ")),
+  ], () => showDecision(decision), { class: "entry", "aria-current": String(decision.id === state.selectedDecision?.id) }));
+}
+
+function describeList(name) {
+  const [list, page] = [lists[name], state[name]];
+  const describePageButton = (label, change) => describeButton(label, () => {
+    change();
+    reloadLists();
+  }, { key: label });
+  const isListedAbove = ({ id }) => state.followed.has(id) || (name === "history" && state.pending.decisions.some((other) => other.id === id));
+  const decisions = page.decisions.filter((decision) => !isListedAbove(decision));
+  if (name === "pending" && !decisions.length && !list.tokens.length) return null;
+  return describe("div", { key: name, id: `${name}-list` },
+    describe("h3", null, list.title),
+    describe("ul", { class: "entries" }, decisions.map(describeEntry)),
+    describe("p", { class: "hint row" },
+      !decisions.length && (page.next_page_token ? "None among the decisions searched so far." : "None."),
+      list.tokens.length > 0 && describePageButton("Previous page", () => list.tokens.pop()),
+      page.next_page_token && describePageButton("Next page", () => list.tokens.at(-1) === page.next_page_token || list.tokens.push(page.next_page_token))));
+}
+
+function renderLists() {
+  render(getElement("decisions"),
+    filterError && describe("p", { key: "error", class: "error", role: "alert" }, filterError),
+    state.followed.size > 0 && describe("div", { key: "followed", id: "followed-list" },
+      describe("h3", null, "In progress, opened from this page"), describe("ul", { class: "entries" }, [...state.followed.values()].reverse().map(describeEntry))),
+    describeList("pending"), describeList("history"));
+}
+
+export function installLists() {
+  renderers.push(renderLists);
+  getElement("filter-form").onchange = ({ target }) => target.id === "pause" || applyFilter();
+  handleSubmit("filter-form", applyFilter);
+}

@@ -1,0 +1,137 @@
+package centre_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/access"
+	"github.com/pelham-grid/gonogo/internal/browsertest"
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/feed"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// openPage has every station report, so that none is silent, and signs in.
+func (s *scriptedFleet) openPage(t *testing.T, viewport browsertest.Viewport) *browsertest.Page {
+	var reports []centre.ReceivedReport
+	for id := range fleet.StationID(stationCount) {
+		reports = append(reports, s.newReport(id+1))
+	}
+	s.saveReports(reports...)
+	go func() {
+		for ticker := time.Tick(5 * time.Second); t.Context().Err() == nil; <-ticker {
+			for _, report := range reports {
+				s.centre.Receive(feed.Envelope{Peer: report.From, Payload: feed.Encode(report.Report)})
+			}
+		}
+	}()
+	page := browsertest.Open(t, s.server.URL+"/#token="+testToken, viewport)
+	page.WaitForText("#summary", "2,000 of 2,000 stations")
+	return page
+}
+
+func getDotClass(page *browsertest.Page, station fleet.StationID) string {
+	return browsertest.Evaluate[string](page, fmt.Sprintf(`document.querySelector('[data-station=%q]').classList[1]`, formatStationName(station)))
+}
+
+func TestPageShowsTheCausesInALargeFleet(t *testing.T) {
+	for _, viewport := range []browsertest.Viewport{browsertest.Desktop, browsertest.Phone} {
+		t.Run(viewport.Name, func(t *testing.T) {
+			s, now := startScriptedFleet(t), time.Now()
+			waiting := decision.Record{Spec: s.newRecord(now.Add(-10 * time.Minute)).Spec}
+			waiting.Spec.Deadline, waiting.Spec.Test = time.Hour, true
+			s.saveRecord(&waiting)
+			for index := range 100 {
+				s.saveRecord(new(s.newRecord(now.Add(time.Duration(index-200) * time.Second))))
+			}
+			unconfirmed, vetoed := s.newRecord(now.Add(-50*time.Second)), decision.Record{Spec: s.newRecord(now.Add(-40 * time.Second)).Spec}
+			unconfirmed.Confirmation, unconfirmed.Switched = decision.ConfirmationUnconfirmed, protocol.AllMembers(len(unconfirmed.Spec.Members))&^0b10
+			lost := unconfirmed.Spec.Members[1]
+			s.saveRecord(&unconfirmed, lost)
+			vetoed.Outcome, vetoed.Group, vetoed.Reason, vetoed.HeldUpBy, vetoed.Note = protocol.OutcomeNoGo, protocol.GroupAllNoGo, decision.ReasonVetoed, 0b100, "<i>crew</i>"
+			s.saveRecord(&vetoed)
+
+			page := s.openPage(t, viewport)
+			page.WaitForText("#pending-list", "PendingTest"+waiting.Spec.Action)
+			page.WaitForText("#history-list", fmt.Sprintf("NO vote at %s: “<i>crew</i>”", formatStationName(vetoed.Spec.Members[2])))
+			require.Equal(t, "colours", []string{getDotClass(page, vetoed.Spec.Members[2]), getDotClass(page, vetoed.Spec.Members[3]), getDotClass(page, lost)}, []string{"blocker", "good", "bad"})
+			page.WaitForText("#map .labels", formatStationName(lost))
+			listed, err := s.client.List(t.Context(), client.ListRequest{NewestFirst: true, Limit: 15})
+			require.NoError(t, err)
+			shownIDs := browsertest.Evaluate[[]string](page, `[...document.querySelectorAll("#history-list li")].map(e => e.dataset.decision)`)
+			for index, d := range listed.Decisions {
+				require.Equal(t, "listed decision", shownIDs[index], d.ID)
+			}
+
+			page.Click("[data-alarm=unconfirmed] .entry")
+			page.WaitForText(fmt.Sprintf("[data-member=%q]", formatStationName(lost)), "no report")
+			page.RequireNoOverflow()
+			page.SaveScreenshot()
+			page.Click(".acknowledge")
+			page.Click("#confirm")
+			page.WaitForText("#summary", "0 open alarms")
+
+			page.Click(fmt.Sprintf("[data-member=%q] .link", formatStationName(lost)))
+			page.Click("#station-decisions")
+			listed, err = s.client.List(t.Context(), client.ListRequest{Filter: client.Filter{Member: formatStationName(lost)}})
+			require.NoError(t, err)
+			page.WaitUntil(fmt.Sprintf(`document.querySelectorAll("#decisions li").length === %d`, len(listed.Decisions)))
+			page.RunSteps(chromedp.Focus(chromedp.CSS("#history-list .entry")))
+			s.saveRecord(&decision.Record{Spec: decision.Spec{ID: decision.NewID(time.Now(), lost, [6]byte{}), Members: []fleet.StationID{lost, stationCount}, Action: "new", Rounds: 50, Deadline: time.Hour}})
+			page.WaitForText("#pending-list", "new")
+			require.Equal(t, "focus after a refresh", browsertest.Evaluate[string](page, `document.activeElement.className`), "entry")
+		})
+	}
+}
+
+func TestPageOpensOnceAndCancels(t *testing.T) {
+	s := startScriptedFleet(t)
+	page := s.openPage(t, browsertest.Phone)
+	page.TypeText("#member", strings.ToLower(formatStationName(7))+", "+formatStationName(9)+"\r")
+	page.TypeText("#action", "open <b>7</b>\r")
+	page.WaitForText("#confirmation", "open <b>7</b>")
+	require.Equal(t, "decisions opened before the confirmation", s.countOpened(), 0)
+	page.RequireNoOverflow()
+
+	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return &feed.Reply{} })
+	page.Click("#confirm")
+	page.WaitForText("#confirmation", "Confirming again is safe")
+	s.setAnswerCall(nil)
+	browsertest.Evaluate[bool](page, `[1, 2].map(() => document.getElementById("confirm").click()).length > 0`)
+	page.WaitForText("#detail", "Pendingopen <b>7</b>")
+	require.Equal(t, "decisions opened", s.countOpened(), 1)
+
+	page.Click("#cancel")
+	page.TypeText("#note", "crew on site")
+	page.Click("#confirm")
+	page.WaitForText("#cause", "Cancelled by default@North: “crew on site”")
+	require.Equal(t, "focus", browsertest.Evaluate[string](page, `document.activeElement.id`), "detail")
+
+	s.server.Close()
+	page.WaitForText("#connection", "The centre does not answer. What you see is from")
+	page.SaveScreenshot()
+}
+
+func TestPageNeedsATokenAndHidesWhatItMayNotDo(t *testing.T) {
+	s := startScriptedFleet(t)
+	token, secret, err := access.GenerateToken("auditor", []access.Scope{access.ScopeObserve})
+	require.NoError(t, err)
+	s.guard.SetTokens([]access.Token{token})
+	page := browsertest.Open(t, s.server.URL, browsertest.Desktop)
+	page.TypeText("#token", "wrong\r")
+	page.WaitForText("#sign-in-error", "does not know this token")
+	require.Equal(t, "stations shown without a token", browsertest.Evaluate[int](page, `document.querySelectorAll("[data-station]").length`), 0)
+	page.TypeText("#token", secret+"\r")
+	page.WaitForText("#token-name", "auditor")
+	require.Equal(t, "absence of the form", browsertest.Evaluate[bool](page, `document.getElementById("open-section").hidden`), true)
+	s.guard.SetTokens(nil)
+	page.WaitUntil(`document.getElementById("main").hidden`)
+}
