@@ -101,3 +101,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A peer has another fleet file or wire version.
+  # Scraping one control centre gives the rules above the decision alarms of the whole fleet. These cover its stations.
+  - name: gonogo-centre
+    rules:
+      - alert: GonogoStationSilent
+        expr: gonogo_centre_station_alarm{alarm="silent"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The centre has not heard from {{ $labels.station }} for 30 s."
+      - alert: GonogoStationNotReady
+        expr: gonogo_centre_station_alarm{alarm="not_ready"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.station }} refuses decisions. "gonogo alarms" gives the reason.'
+      - alert: GonogoStationNoController
+        expr: gonogo_centre_station_alarm{alarm="no_controller"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller is connected to {{ $labels.station }}, so every decision with it ends in NO-GO."
+      - alert: GonogoFleetMismatch
+        expr: gonogo_centre_stations_with_alarm{alarm="fleet_mismatch"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stations have another fleet file than the centre."

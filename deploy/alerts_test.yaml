@@ -79,3 +79,21 @@ tests:
     input_series: [{series: gonogo_levels_refused_total, values: 0 1x600}]
     promql_expr_test:
       - {eval_time: 600m, expr: *firing, exp_samples: [{labels: '{alertname="GonogoLevelRefused"}', value: 1}]}
+
+  - name: a centre reports each station by name, and ignores a brief restart
+    interval: 1m
+    input_series:
+      - {series: 'gonogo_centre_station_alarm{alarm="silent", station="a"}', values: 1x30 stale}
+      - {series: 'gonogo_centre_station_alarm{alarm="not_ready", station="b"}', values: 1x30 stale}
+      - {series: 'gonogo_centre_station_alarm{alarm="no_controller", station="c"}', values: 1x30 stale}
+      - {series: 'gonogo_centre_station_alarm{alarm="no_controller", station="restarting"}', values: _x30 1 stale}
+      - {series: 'gonogo_centre_stations_with_alarm{alarm="fleet_mismatch"}', values: 3x30 0x5}
+    promql_expr_test:
+      - eval_time: 30m
+        expr: count by (alertname, station) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="GonogoStationSilent", station="a"}', value: 1}
+          - {labels: '{alertname="GonogoStationNotReady", station="b"}', value: 1}
+          - {labels: '{alertname="GonogoStationNoController", station="c"}', value: 1}
+          - {labels: '{alertname="GonogoFleetMismatch"}', value: 1}
+      - {eval_time: 32m, expr: ALERTS, exp_samples: []}

@@ -1,7 +1,6 @@
 package database
 
 import (
-	"bytes"
 	"errors"
 	"maps"
 	"math"
@@ -18,6 +17,11 @@ import (
 
 // Change is a summary before and after a transaction. Before has only its ID if the decision is new.
 type Change struct{ Before, After *Summary }
+
+func (c Change) isEmpty() bool {
+	a, b := c.Before, c.After
+	return a.Spec == b.Spec && slices.Equal(a.States, b.States) && a.Reason == b.Reason && a.GroupState == b.GroupState && a.Acknowledged == b.Acknowledged
+}
 
 // Transaction collects changes that are saved together. Its first error fails the whole of it.
 type Transaction struct {
@@ -37,7 +41,7 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 		return nil, t.err
 	}
 	alarmCounts := d.alarmCounts
-	changes := slices.DeleteFunc(t.changes, func(c Change) bool { return bytes.Equal(encodeValue(c.Before), encodeValue(c.After)) })
+	changes := slices.DeleteFunc(t.changes, Change.isEmpty)
 	err := d.writeBatch(func(batch *pebble.Batch) error {
 		for _, c := range changes {
 			c.After.ChangedAt = now.Truncate(time.Millisecond).UTC()
