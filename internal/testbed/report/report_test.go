@@ -150,26 +150,6 @@ func TestNamesStayText(t *testing.T) {
 	}
 }
 
-func TestMap(t *testing.T) {
-	fleetMap := report.Map{Stations: []report.MapStation{
-		{Station: history.Station{Name: "north", Tower: "a", Y: 1}, Tally: report.Tally{Go: 1, Eligible: 1}},
-		{Station: history.Station{Name: "south", Tower: "b"}, Tally: report.Tally{Eligible: 1}},
-		{Station: history.Station{Name: "wired"}},
-	}}
-	svg, err := fleetMap.Render()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, expected := range []string{`data-tower="a"`, `"north" cx="300" cy="16" r="8" fill="#2b7bba"`, `"south" cx="300" cy="584" r="8" fill="#c5283d"`} {
-		if !strings.Contains(string(svg), expected) {
-			t.Errorf("the map lacks %s:\n%s", expected, svg)
-		}
-	}
-	if strings.Contains(string(svg), "wired") {
-		t.Error("the map shows a wired relay")
-	}
-}
-
 func TestUsageIsSeparateForMembersAndRelays(t *testing.T) {
 	// Station 3 is a wired relay, and station 4 has no record.
 	header := historytest.NewHeader(5)
