@@ -26,6 +26,8 @@ so the variant now also deceives the member about its disk, as a real defect wou
 
 The adversaries needed the plan. A cut after the vote now fell before `commit_at` and split 0 of 300 decisions, as did the fixed-time cut at
 R = 50 (0 of 1,000). Both passed "within the bound" while testing nothing; only the test that an adversary must approach the bound noticed.
+With the cut moved into the levels, `scheduled-cut` at R = 10 first split 233 of 2,000 (11.65%, interval 10.28 to 13.14%). The adversary is
+tight, so the run was extended: 3,084 of 30,000 (10.28%, interval 9.94 to 10.63%).
 
 ## Running ahead against an even pace
 
