@@ -21,6 +21,9 @@ raise it. That one field gives the claim, the right to cancel (it is zero), and 
 | More than 1 above the saved level | Not built. It accepts level 1 before `commit_at`, and so beside a cancellation |
 | **More than 1 above the last claim** | Kept. The exhaustive search shows that it refuses no true message |
 
+The search has two more inputs, cancelling and claiming, which add 4 to 35% to its positions. Four members with R = 2 had not finished
+after 20 minutes and 20 GB, so that size left the list; it had passed before these rules.
+
 Wrong guess: the broken variant "sync only at K" would still split every threshold. The new test refused its levels (1 of 3),
 so the variant now also deceives the member about its disk, as a real defect would (3 of 3).
 

@@ -8,7 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-var largeSearch = flag.Bool("large", false, "also search the model sizes that take 16 minutes and 14 GB of memory")
+var largeSearch = flag.Bool("large", false, "also search the model sizes that take about 10 minutes")
 
 // position is the adversary's knowledge: for each draw 1..R, the index plus one of the world that
 // the draw has led to, or zero if the adversary's observations exclude the draw.
@@ -142,7 +142,7 @@ func (size modelSize) String() string {
 func TestAdaptiveAdversarySplitsExactlyOneThreshold(t *testing.T) {
 	sizes := []modelSize{{2, 1, 1}, {2, 4, 1}, {2, 2, 2}}
 	if *largeSearch {
-		sizes = append(sizes, modelSize{2, 8, 1}, modelSize{2, 5, 2}, modelSize{2, 2, 3}, modelSize{3, 5, 1}, modelSize{3, 3, 2}, modelSize{4, 2, 1})
+		sizes = append(sizes, modelSize{2, 8, 1}, modelSize{2, 5, 2}, modelSize{2, 2, 3}, modelSize{3, 5, 1}, modelSize{3, 3, 2})
 	}
 	for _, size := range sizes {
 		t.Run(size.String(), func(t *testing.T) {
