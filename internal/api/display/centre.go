@@ -1,6 +1,7 @@
 package display
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -69,17 +70,21 @@ func describeStationAlarm(alarm client.AlarmType, station *client.StationState) 
 	}
 }
 
-// formatMemberStates returns a blank line and one member per row, or nothing at a station.
-func formatMemberStates(states []client.MemberState) string {
-	if len(states) == 0 {
+// formatMemberStates returns a blank line and one member per row, or nothing at a station. For a member
+// whose own report has not arrived it shows what is known of the whole group.
+func formatMemberStates(d *client.Decision) string {
+	if len(d.MemberStates) == 0 {
 		return ""
 	}
 	rows := table{{"MEMBER", "VOTE", "OUTCOME", "REASON", "EXECUTION", "RESULT"}}
-	for _, state := range states {
-		outcome := formatOutcome(state.Outcome)
-		if outcome == "" {
-			outcome = "no report yet"
+	for _, state := range d.MemberStates {
+		if !state.Outcome.IsSaved() && d.Group == client.GroupAllGo {
+			state.Outcome = client.OutcomeGo
 		}
+		if d.Confirmation == client.ConfirmationCompleted {
+			state.Result = client.ResultSwitched
+		}
+		outcome := cmp.Or(formatOutcome(state.Outcome), "no report yet")
 		rows.addRow(state.Station, formatWithTime(string(state.Vote), state.VotedAt), outcome, string(state.Reason),
 			string(state.Execution), formatWithTime(string(state.Result), state.ResultAt))
 	}

@@ -13,7 +13,7 @@ import (
 
 // FormatDecision returns one field per line.
 func FormatDecision(d client.Decision) string {
-	return listFields(d).format() + formatMemberStates(d.MemberStates)
+	return listFields(d).format() + formatMemberStates(&d)
 }
 
 func listFields(d client.Decision) table {
