@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"io"
 	"net/http"
 	"slices"
 	"testing"
@@ -72,6 +71,5 @@ func TestControllerStreamNeedsItsScopeAndEndsOnRevocation(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, "status", response.StatusCode, http.StatusOK)
 	station.Guard.SetTokens(nil)
-	go func() { _, _ = io.Copy(io.Discard, response.Body) }()
 	require.WaitUntil(t, "the stream has ended", func() bool { return station.Hub.CountListeners("controller") == 0 })
 }

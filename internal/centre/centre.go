@@ -4,11 +4,14 @@ package centre
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/centre/feed"
@@ -23,9 +26,10 @@ const (
 	// maxReportsPerSync bounds the time for which an alarm waits behind other reports.
 	maxReportsPerSync   = 128
 	maintenanceInterval = 2 * time.Second
-	// greetingInterval spreads the handshakes of 2,000 stations over 4 s.
-	greetingInterval = 2 * time.Millisecond
-	pruneInterval    = time.Hour
+	// greetingsPerSecond spreads the handshakes of 2,000 stations over 4 s.
+	greetingsPerSecond = 500
+	greetingInterval   = 2 * time.Second
+	pruneInterval      = time.Hour
 )
 
 // Node is the daemon around a Centre. Its methods are safe for concurrent use.
@@ -42,7 +46,7 @@ type Config struct {
 	Self     fleet.StationID
 	Node     Node
 	Database *database.Database
-	// Settings supplies MaxClockError and Retention.
+	// Settings supplies MaxClockError, ConfirmTimeout and Retention.
 	Settings engine.Settings
 	// ReadClock returns the wall clock.
 	ReadClock func() time.Time
@@ -118,17 +122,17 @@ func (c *Centre) Run(ctx context.Context) {
 	}
 }
 
+// greetStations repeats the greeting to each station until it has reported, or counts as silent.
 func (c *Centre) greetStations(ctx context.Context) {
-	ticker := time.NewTicker(greetingInterval)
-	defer ticker.Stop()
-	for _, station := range c.GetFleet().Stations() {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
-		if !station.IsCentre {
-			c.SendMessages([]feed.Envelope{{Peer: station.ID, Payload: feed.Encode(&feed.Greeting{})}})
+	messages := rate.NewLimiter(greetingsPerSecond, 1)
+	rounds := rate.NewLimiter(rate.Every(greetingInterval), 1)
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	defer cancel()
+	for rounds.Wait(ctx) == nil {
+		for _, station := range c.GetFleet().Stations() {
+			if !station.IsCentre && !c.contacts.isHeardSinceStart(station.ID) && messages.Wait(ctx) == nil {
+				c.SendMessages([]feed.Envelope{{Peer: station.ID, Payload: feed.Encode(&feed.Greeting{})}})
+			}
 		}
 	}
 }
@@ -204,11 +208,10 @@ func (c *Centre) GetStatus(ctx context.Context) (engine.Status, error) {
 	if !status.Draining {
 		status.Ready, status.NotReadyReason = true, ""
 	}
-	counts := c.db.GetAlarmCounts()
-	status.UnresolvedDecisions = counts[database.AlarmUncertain]
+	counts, countErr := c.countAlarms()
 	status.OpenAlarms = decision.AlarmCounts{
 		Split: counts[database.AlarmSplit], Failed: counts[database.AlarmFailed], Missed: counts[database.AlarmMissed],
-		Unconfirmed: counts[database.AlarmUnconfirmed], Unsaved: counts[database.AlarmUnsaved],
+		Unconfirmed: counts[database.AlarmUnconfirmed], Unsaved: counts[database.AlarmUnsaved], Uncertain: counts[database.AlarmUncertain],
 	}
-	return status, err
+	return status, errors.Join(err, countErr)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/centre/feed"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -105,6 +106,23 @@ func TestListenerThatReconnectsGetsDecisionsThatArrivedLate(t *testing.T) {
 		event, err = stream.Next()
 		require.NoError(t, err)
 	}
+}
+
+func TestUncertainGroupIsAnAlarmOnlyOnceItLasts(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	var record decision.Record
+	for _, age := range []time.Duration{0, time.Hour} {
+		record = decision.Record{Spec: s.newRecord(time.Now().Add(-age)).Spec, Durable: protocol.Durable{Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupUncertain}
+		s.saveRecord(&record, record.Spec.Members[1])
+	}
+	list, err := s.client.ListAlarms(t.Context(), 0)
+	require.NoError(t, err)
+	require.Equal(t, "alarms", []int{list.Counts[client.AlarmUncertain], len(list.Alarms)}, []int{1, 1})
+	require.Equal(t, "alarm", []any{list.Alarms[0].Decision.ID, list.Alarms[0].Stations}, []any{record.Spec.ID.String(), []string{formatStationName(record.Spec.Members[1])}})
+	status, err := s.client.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "count in the status", status.OpenAlarms.Uncertain, 1)
 }
 
 // BenchmarkStorm stores each decision as stations report it: its opening, its outcome, and each

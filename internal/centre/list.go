@@ -55,29 +55,3 @@ func (c *Centre) listSummaries(hint Hint, span database.Span) (summaries []*data
 	}
 	return summaries[:min(len(summaries), span.Limit)], nil
 }
-
-// DecisionAlarm is an open alarm about a decision.
-type DecisionAlarm struct {
-	Type     database.AlarmType
-	Stations []fleet.StationID
-	View     decision.View
-}
-
-// ListDecisionAlarms returns the newest limit alarms of each type, most severe type first, and the counts of all.
-func (c *Centre) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts [database.AlarmTypeCount]int, err error) {
-	for alarm := range database.AlarmTypeCount {
-		summaries, err := c.db.ListAlarmed(alarm, database.Span{IsDescending: true, Limit: limit})
-		if err != nil {
-			return nil, counts, err
-		}
-		for _, summary := range summaries {
-			// The alarm may have closed since the index was read.
-			if summary.GetOpenAlarms().Has(alarm) {
-				view := summary.BuildView(c.config.ReadClock())
-				view.Members = nil
-				alarms = append(alarms, DecisionAlarm{Type: alarm, Stations: summary.ListAlarmStations()[alarm], View: view})
-			}
-		}
-	}
-	return alarms, c.db.GetAlarmCounts(), nil
-}

@@ -42,6 +42,12 @@ func (l *contactLog) recordContact(station fleet.StationID) {
 	l.heardAt[station] = time.Now()
 }
 
+func (l *contactLog) isHeardSinceStart(station fleet.StationID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !l.heardAt[station].IsZero()
+}
+
 func (l *contactLog) isSilent(station fleet.StationID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

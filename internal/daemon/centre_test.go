@@ -26,8 +26,8 @@ func startFleetWithCentres(t *testing.T, bothOperate bool) (members, centres []*
 	return nodes[:3], nodes[3:]
 }
 
-func makeCentreRequest(key string, deadline time.Duration) client.OpenRequest {
-	return client.OpenRequest{Members: []string{"s2", "s0", "s1"}, Action: "close breaker 7", Rounds: 10, Deadline: client.Duration(deadline), IdempotencyKey: key}
+func makeCentreRequest(deadline time.Duration) client.OpenRequest {
+	return client.OpenRequest{Members: []string{"s2", "s0", "s1"}, Action: "close breaker 7", Rounds: 10, Deadline: client.Duration(deadline), IdempotencyKey: "order-1"}
 }
 
 // openAtCentre repeats the request while its member has only just started, as an operator would.
@@ -68,7 +68,7 @@ func TestCentresOpenOnceAndRecordEveryMember(t *testing.T) {
 	for _, member := range members {
 		member.runController(t)
 	}
-	request := makeCentreRequest("order-1", 8*time.Second)
+	request := makeCentreRequest(8 * time.Second)
 	opened := centres[0].openAtCentre(t, request)
 	for _, centre := range centres {
 		repeated := centre.openAtCentre(t, request)
@@ -112,9 +112,9 @@ func TestCentreCancelsThroughAnotherMemberWhenTheInitiatorIsDown(t *testing.T) {
 	members, centres := startFleetWithCentres(t, false)
 	members[0].runController(t)
 	members[1].runController(t)
-	_, err := centres[1].Open(t.Context(), makeCentreRequest("order-1", time.Hour))
+	_, err := centres[1].Open(t.Context(), makeCentreRequest(time.Hour))
 	require.Equal(t, "error at the observing centre", client.GetErrorCode(err), client.CodeForbidden)
-	request := makeCentreRequest("order-1", time.Hour)
+	request := makeCentreRequest(time.Hour)
 	request.VoteTime = client.Duration(10 * time.Minute)
 	opened := centres[0].openAtCentre(t, request)
 	require.WaitUntil(t, "the centre shows the missing vote", func() bool {
@@ -139,7 +139,7 @@ func TestCentreRaisesAndClosesAlarms(t *testing.T) {
 	stream := members[2].NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
 	defer stream.Close()
 	require.NoError(t, stream.Connect())
-	opened := centre.openAtCentre(t, makeCentreRequest("order-1", 8*time.Second))
+	opened := centre.openAtCentre(t, makeCentreRequest(8*time.Second))
 	_, err := stream.Next()
 	require.NoError(t, err)
 	_, err = members[2].Vote(t.Context(), opened.ID, client.VoteYes)
@@ -155,7 +155,10 @@ func TestCentreRaisesAndClosesAlarms(t *testing.T) {
 		})
 	}
 	waitForAlarms(client.AlarmUnconfirmed)
-	centre.waitForMetric(t, `gonogo_open_alarms{alarm="unconfirmed"} 1`)
+	_, err = members[2].ReportResult(t.Context(), opened.ID, client.ResultFailed)
+	require.NoError(t, err)
+	waitForAlarms(client.AlarmFailed)
+	centre.waitForMetric(t, `gonogo_open_alarms{alarm="failed"} 1`)
 	acknowledged, err := centre.AcknowledgeAlarms(t.Context(), opened.ID)
 	require.NoError(t, err)
 	require.Equal(t, "acknowledged_by", acknowledged.AcknowledgedBy, "default")

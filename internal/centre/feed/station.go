@@ -195,7 +195,7 @@ func (s *Station) observeEntry(now clock.Now, entry *Entry, isFinished bool) {
 		}
 	case isInitiator && !isKnown:
 		s.offerEntry(now, entry, priorityPrompt)
-	case isInitiator && (isFinished || entry.Own.Status != previous.Own.Status), entry.Group == protocol.GroupUncertain:
+	case isInitiator && (isFinished || entry.Own.Status != previous.Own.Status), entry.Group == protocol.GroupUncertain, previous.Group == protocol.GroupUncertain:
 		s.offerEntry(now, entry.copyWithSpec(nil), priorityPrompt)
 	case isFinished:
 		s.offerEntry(now, entry.copyWithSpec(nil), priorityBulk)
