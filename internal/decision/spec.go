@@ -44,10 +44,6 @@ type Spec struct {
 	// CloseAt is when members fix their outcomes.
 	CloseAt  time.Duration
 	Deadline time.Duration
-	// LevelTime is the planned time per level, and FrameInterval the planned time between
-	// datagrams on a link. They affect speed only.
-	LevelTime     time.Duration
-	FrameInterval time.Duration
 	// PredictedGo is the planner's GO probability, in steps of 1/10,000.
 	PredictedGo float64
 	// RetryOf is the previous attempt at the same action, or zero.

@@ -39,7 +39,7 @@ func (s *Spec) AppendBody(out []byte) []byte {
 		out = append(binary.AppendUvarint(out, header|flagRetry), s.RetryOf[:]...)
 		out = binary.AppendUvarint(out, uint64(math.Round(s.PriorBound*BoundSteps)))
 	}
-	for _, span := range [...]time.Duration{s.VoteBy, s.SettleAt - s.VoteBy, s.CloseAt - s.SettleAt, s.Deadline - s.CloseAt, s.CommitAt, s.LevelTime, s.FrameInterval} {
+	for _, span := range [...]time.Duration{s.VoteBy, s.SettleAt - s.VoteBy, s.CloseAt - s.SettleAt, s.Deadline - s.CloseAt, s.CommitAt} {
 		out = binary.AppendUvarint(out, uint64(span.Milliseconds()))
 	}
 	out = binary.AppendUvarint(out, uint64(math.Round((1-s.PredictedGo)*probabilitySteps)))
@@ -68,8 +68,6 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 	spec.CloseAt = spec.SettleAt + readSpan()
 	spec.Deadline = spec.CloseAt + readSpan()
 	spec.CommitAt = readSpan()
-	spec.LevelTime = readSpan()
-	spec.FrameInterval = readSpan()
 	spec.PredictedGo = float64(probabilitySteps-reader.ReadUvarint(probabilitySteps)) / probabilitySteps
 	spec.Members = make([]fleet.StationID, reader.ReadUvarint(protocol.MaxMembers))
 	var previous fleet.StationID

@@ -78,12 +78,8 @@ func (e *Engine) receiveCentreMessage(peer fleet.StationID, message []byte) {
 func (e *Engine) SendCentreMessages(now clock.Now, messages []feed.Envelope) {
 	e.now = now
 	for _, message := range messages {
-		e.sendCentreMessage(message.Peer, message.Payload, message.IsUrgent)
+		e.network.SendControl(now, message.Peer, message.Payload, message.IsUrgent)
 	}
-}
-
-func (e *Engine) sendCentreMessage(peer fleet.StationID, message []byte, _ bool) {
-	(*host)(e).Send(peer, message)
 }
 
 // advanceCentreFeed runs first in Advance, because a centre's call is an input like a controller's.

@@ -18,19 +18,17 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clockoffset"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/link"
-	"github.com/pelham-grid/gonogo/internal/planner"
+	"github.com/pelham-grid/gonogo/internal/network"
 	"github.com/pelham-grid/gonogo/internal/reconcile"
-	"github.com/pelham-grid/gonogo/internal/relay"
 	"github.com/pelham-grid/gonogo/internal/session"
 )
 
 const (
 	// maxLiveDecisions bounds memory. Admission refuses far below it.
 	maxLiveDecisions = 1 << 14
-	// connectTime is how long a station keeps trying to reach its relays at start.
-	connectTime   = 30 * time.Second
-	neighborCount = 8
+	// clockProbeInterval is the time between requests for neighbours' clocks.
+	clockProbeInterval = 30 * time.Second
+	neighborCount      = 8
 	// minQuorumFleetSize is the smallest fleet in which peers can outvote a station's clock.
 	minQuorumFleetSize = 3
 )
@@ -44,12 +42,10 @@ type Engine struct {
 	thresholdRandom io.Reader
 
 	sessions   *session.Manager
-	transport  *link.Transport
-	relay      *relay.Relay
-	planner    *planner.Planner
+	network    *network.Network
 	reconciler *reconcile.Reconciler
 	timers     clock.Timers
-	clocks     *clockoffset.Estimator
+	clocks     clockoffset.Estimator
 	// clockProbeAt is the earliest time of the next request for clock samples.
 	clockProbeAt time.Duration
 
@@ -60,6 +56,7 @@ type Engine struct {
 	// unannounced waits for the station to catch up before its controller is asked to vote.
 	unannounced []*membership
 	writer      writer
+	syncProbe   syncProbe
 	// The station joins only decisions created after it started, by both of its clocks. It may have
 	// voted in an earlier one and lost the record.
 	joinAfter     time.Time
@@ -103,15 +100,13 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
 	}
-	e.transport = link.NewTransport(self, config.Fleet, sessions, jitter, (*host)(e))
-	e.clocks = &e.transport.Clocks
-	e.relay = relay.New(self.ID, e.transport, &e.timers, (*host)(e))
-	e.planner = planner.New(self, e.transport, config.MaxClockError)
-	e.measureRelays(now)
+	e.network = network.New(now, network.Config{
+		Self: self, Fleet: config.Fleet, Sessions: sessions, Clocks: &e.clocks, Random: jitter, MaxClockError: config.MaxClockError, ToMono: e.toMono,
+	})
 	e.reconciler = reconcile.New(now, reconcile.Config{
 		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
 		MaxClockError: config.MaxClockError, Retention: config.Retention, ConfirmTimeout: config.ConfirmTimeout, Random: jitter,
-		Neighbors: e.listNeighbors(), IsStartProvisional: e.isStartProvisional,
+		Neighbors: e.network.ListNeighbors(neighborCount), IsStartProvisional: e.isStartProvisional,
 	}, (*host)(e))
 	if config.Recovered.WasDrained {
 		e.writer.drainMark = decision.DrainCleared
@@ -120,18 +115,8 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		e.restore(now, record)
 	}
 	e.startCentreFeed(now, &config)
+	e.startSyncProbe(now)
 	return e, nil
-}
-
-func (e *Engine) listNeighbors() []fleet.StationID {
-	return planner.GetPlacement(e.fleet).ListNeighbors(e.self, neighborCount)
-}
-
-// measureRelays sets up the sessions that every decision will need.
-func (e *Engine) measureRelays(now clock.Now) {
-	for _, station := range planner.GetPlacement(e.fleet).ListRelays(e.self.ID) {
-		e.transport.GetLink(station.ID).Measure(now, connectTime)
-	}
 }
 
 // probeClocks asks for new samples when only old ones speak against the clock.
@@ -139,18 +124,16 @@ func (e *Engine) probeClocks(now clock.Now) {
 	offset := e.clocks.GetOffset(now)
 	isDoubtful := offset.Proven.Abs() > e.settings.MaxClockError || now.Mono > e.joinAfterMono && now.Wall.Before(e.joinAfter)
 	if isDoubtful && !offset.IsFresh && now.Mono >= e.clockProbeAt {
-		e.clockProbeAt = now.Mono + connectTime
-		e.measureRelays(now)
-		for _, neighbor := range planner.GetPlacement(e.fleet).ListNeighbors(e.self, minQuorumFleetSize) {
-			e.transport.GetLink(neighbor).Measure(now, connectTime)
-		}
+		e.clockProbeAt = now.Mono + clockProbeInterval
+		e.network.ProbeNeighbors(now, minQuorumFleetSize)
 	}
 }
 
 // Receive takes one datagram. It does not retain payload.
 func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 	e.now = now
-	e.transport.Receive(now, from, payload)
+	e.network.Receive(now, from, payload)
+	e.pollNetwork(now)
 }
 
 // Advance runs timers and returns the pending work.
@@ -161,11 +144,12 @@ func (e *Engine) Advance(now clock.Now) Output {
 	e.advanceCentreFeed(now)
 	for e.timers.FireNext(now, now.Mono) {
 	}
+	e.network.RunTimers(now)
 	e.reconciler.Advance(e.correctClock(now))
 	e.announceWaiting(now)
-	e.transport.DeliverLocal(now)
+	e.pollNetwork(now)
 	output := Output{Batch: e.takeBatch(now)}
-	output.Datagrams, output.WakeAt = e.transport.Transmit(now)
+	output.Datagrams, output.WakeAt = e.network.Transmit(now)
 	output.Read, output.RetryCalls = e.reconciler.TakeRead(now), e.reconciler.TakeRetrySignal()
 	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.timers.GetNext())
 	output.Events, e.events = e.events, e.events[:0]
@@ -184,10 +168,8 @@ func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) e
 		return fmt.Errorf("the private key does not match the fleet's public key of station %q", self.Name)
 	}
 	e.now, e.self, e.fleet = now, self, f
-	e.transport.SetFleet(now, self, f, e.sessions.SetFleet(f, key))
-	e.planner.SetFleet(self)
-	e.measureRelays(now)
-	e.reconciler.SetNeighbors(e.correctClock(now), e.listNeighbors())
+	e.network.SetFleet(now, self, f, e.sessions.SetFleet(f, key))
+	e.reconciler.SetNeighbors(e.correctClock(now), e.network.ListNeighbors(neighborCount))
 	e.updateCentres(now)
 	return nil
 }

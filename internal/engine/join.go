@@ -28,25 +28,24 @@ func (e *Engine) digestSpec(spec *decision.Spec) (digest [sha256.Size]byte, ok b
 	return sha256.Sum256(encoded), true
 }
 
-// join takes part in a decision that a relay offers, or returns nil. Staying out equals a cut link.
-func (e *Engine) join(now clock.Now, offer *wire.Offer) *membership {
-	spec := &offer.Spec
+// join takes part in a decision that a relay offers, if it can. Staying out equals a cut link.
+func (e *Engine) join(now clock.Now, invitation *wire.Invitation) {
+	spec := invitation.Spec
 	e.checkStartTime(now)
 	if !e.canJoin(now, spec) {
-		return nil
+		return
 	}
 	digest, isKnown := e.digestSpec(spec)
-	threshold, isAuthentic := e.sessions.UnsealThreshold(spec.ID.Initiator(), digest[:], offer.Seals[0])
+	threshold, isAuthentic := e.sessions.UnsealThreshold(spec.ID.Initiator(), digest[:], invitation.Seal)
 	if !isKnown || !isAuthentic || threshold < 1 || int(threshold) > spec.Rounds {
 		e.counters.SpecsRejected++
-		return nil
+		return
 	}
 	m := e.addMembership(now, decision.Record{Spec: *spec, Threshold: protocol.Level(threshold)}, false)
 	if reason := e.findVetoReason(now, spec); reason != decision.ReasonNone && m.member.CanCancel() {
 		m.voteNoForStation(reason)
 		m.advance(now)
 	}
-	return m
 }
 
 // canJoin reports whether spec is current, and this station provably has not voted in it.

@@ -30,25 +30,29 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	if err != nil || !d.repeatOf.IsZero() {
 		return d.repeatOf, err
 	}
-	plan, err := e.planner.Plan(now, planner.Request(d.terms))
+	if err := e.network.CheckLease(now); err != nil {
+		return decision.ID{}, err
+	}
+	plan, err := e.network.Plan(now, d.terms.buildPlanRequest(request))
 	if err != nil {
 		return decision.ID{}, err
 	}
 	d.applyPlan(plan.Spec)
-	spec := &d.record.Spec
-	if excess := wire.GetOfferBytes(spec, plan.Route) - wire.MaxBindingBytes; excess > 0 {
-		return decision.ID{}, newInvalidError("action", "with these %d members the proposal exceeds one datagram by %d bytes; shorten the action",
-			len(spec.Members), excess)
-	}
-	if err := e.planner.Admit(now, &plan); err != nil {
+	offer := &plan.Offer
+	if offer.Seals, err = e.drawSecrets(now, &d.record); err != nil {
 		return decision.ID{}, err
 	}
-	seals, err := e.drawSecrets(now, &d.record)
-	if err != nil {
-		return decision.ID{}, err
+	offer.Spec, offer.Sealed = d.record.Spec, protocol.AllMembers(len(offer.Seals))
+	e.network.Debit(offer)
+	e.startOwnDecision(now, d.record, request).route.unsentOffer = offer
+	return offer.Spec.ID, nil
+}
+
+func (t *terms) buildPlanRequest(request *decision.Request) planner.Request {
+	return planner.Request{
+		Members: t.Members, Rounds: t.Rounds, MinRounds: t.MinRounds,
+		Deadline: t.Deadline, RideThrough: t.RideThrough, VoteTime: t.VoteTime, Action: request.Action,
 	}
-	e.startOwnDecision(now, d.record, request).route.unsentOffer = &wire.Offer{Spec: *spec, Seals: seals, Route: plan.Route}
-	return spec.ID, nil
 }
 
 // drawSecrets gives record its ID and threshold, and returns the threshold sealed for each member.
@@ -81,8 +85,8 @@ func (e *Engine) Plan(now clock.Now, request decision.Request) (decision.PlanTab
 	if err != nil {
 		return decision.PlanTable{}, err
 	}
-	planRequest := planner.Request(requested)
-	chosen, err := e.planner.Plan(now, planRequest)
+	planRequest := requested.buildPlanRequest(&request)
+	chosen, err := e.network.Plan(now, planRequest)
 	if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeInfeasible {
 		refusal.Alternatives = e.listAlternatives(now, planRequest)
 	}
@@ -96,7 +100,7 @@ func (e *Engine) Plan(now clock.Now, request decision.Request) (decision.PlanTab
 func (e *Engine) listAlternatives(now clock.Now, request planner.Request) (plans []decision.Plan) {
 	request.Deadline = 0
 	for _, request.Rounds = range [...]int{10, 20, 50, 100, 200, 500, 1000, 2000, 5000, protocol.MaxRounds} {
-		if plan, err := e.planner.Plan(now, request); err == nil && request.Rounds >= request.MinRounds {
+		if plan, err := e.network.Plan(now, request); err == nil && request.Rounds >= request.MinRounds {
 			plans = append(plans, plan.Summarize())
 		}
 	}

@@ -2,170 +2,198 @@ package planner
 
 import (
 	"math"
-	"sort"
-	"time"
+	"slices"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/link"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/prediction"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
-// candidate is one topology's timing for a request. Times are in seconds.
+// candidate is one topology for a group. Times are in seconds. An interval is that of the slowest members.
 type candidate struct {
-	*model
-	network wire.Advert
-	// interval is the shortest frame interval under load, and levelTime the time per level at it.
-	interval, levelTime float64
-	// lossFreeTime and idleTime are the times per level with no loss, under load and on idle links.
-	lossFreeTime, idleTime float64
-	// promisedTime is the time per level behind vote_by. Where there is no loss, an accepted vote is
-	// a promise of GO whatever is admitted later, so it allows for a crowded relay.
-	promisedTime float64
-	// sizingTime is the time per level from which the planner chooses a deadline or rounds.
-	sizingTime float64
-	// A request is feasible if it finishes at leastTime after votes by leastVoteTime. Where there is
-	// no loss these allow for busy links and first handshakes, since admission is then a promise.
-	leastTime     float64
-	leastVoteTime time.Duration
-	// voteTime is the time that the offer and the votes are expected to need at most.
-	voteTime time.Duration
-	// reserved is the part of the deadline in which no level can be counted on.
-	settle, reserved time.Duration
-	rounds           int
-	deadline         time.Duration
-	predictedGo      float64
+	*group
+	topology wire.Topology
+	// hubs is the route of the levels. area is the candidate of the area route, which may be this one.
+	hubs wire.Route
+	area *candidate
+	// edgeCount is the number of directed links that a level crosses.
+	edgeCount float64
+
+	// Without loss a level takes at most roundTrip + hop + burst + waitCount intervals.
+	roundTrip, hop, burst, waitCount float64
+	relayFactor                      float64
+	// minLevelTime keeps a star or a flood within half of what the towers have left for such traffic.
+	minLevelTime float64
+	// contactTime is what first contact between the hubs and members adds to the start.
+	contactTime float64
+	// At fullInterval the busiest hub is full when all its links are as demanding as this decision.
+	// minInterval is the shortest one that this decision may reserve.
+	fullInterval, minInterval float64
+	// hubIntervals is each hub's own fullInterval.
+	hubIntervals []float64
 }
 
-func (p *Planner) listCandidates(now clock.Now, request Request) []*candidate {
-	var candidates []*candidate
-	selfIndex := sort.Search(len(request.Members), func(i int) bool { return request.Members[i].ID >= p.self.ID })
-	for _, topology := range [...]Topology{TopologyWired, TopologyArea, TopologyStar, TopologyFlood} {
-		relays := p.assignRelays(topology, request.Members)
-		if relays == nil {
-			continue
-		}
-		c := &candidate{model: newModel(topology, request.Members, relays)}
-		c.interval = c.minInterval
-		crowdedInterval := p.placement.getBusyInterval(relays[selfIndex]) / (1 - maxPayloadShare)
-		if topology.isShared() {
-			c.network = p.getNetwork(now, relays[selfIndex])
-			c.interval = max(c.interval, c.network.FloorInterval.Seconds(), p.placement.getBusyInterval(relays[selfIndex]))
-		} else {
-			c.network = p.getNetwork(now, p.placement.areaRelay[p.self.ID])
-		}
-		lossFree := wire.Advert{DelayRatio: c.network.DelayRatio}
-		c.levelTime = c.getLevelTime(c.network, c.interval)
-		c.lossFreeTime, c.idleTime = c.getLevelTime(lossFree, c.interval), c.getLevelTime(lossFree, c.minInterval)
-		c.promisedTime, c.leastTime, c.leastVoteTime = c.lossFreeTime, c.idleTime, request.VoteTime+toDuration(c.idleTime)
-		c.sizingTime = c.lossFreeTime
-		if isLossFree(c.network) {
-			c.leastVoteTime += toDuration(c.offerTime)
-			if topology.isShared() {
-				c.leastTime = c.lossFreeTime * promiseMargin
-			}
-			c.promisedTime = max(c.getLevelTime(lossFree, max(c.interval, crowdedInterval)), c.leastTime)
-			c.sizingTime = max(c.sizingTime, c.leastTime)
-			if p.placement.hasSlowLink {
-				c.sizingTime = c.promisedTime * slowLinkMargin
-			}
-		}
-		c.voteTime = request.VoteTime + toDuration(max(c.levelTime*(2+15*min(c.network.Loss, 0.3)), c.idleTime+c.offerTime))
-		c.voteTime = max(c.voteTime, c.leastVoteTime)
-		// Settling lets a lagging member catch up, so it lasts a few level times at least.
-		c.settle = toDuration(max(2*p.maxClockError.Seconds(), 2*c.levelTime+4*c.network.Fade.Seconds()))
-		if request.RideThrough > 0 {
-			c.settle = max(c.settle, 2*failoverTime) + request.RideThrough
-			c.reserved = request.RideThrough + failoverTime
-		}
-		c.reserved += c.settle + closeMargin + request.VoteTime*3/4
-		c.fit(request)
-		if len(candidates) == 0 || topology.isShared() || p.isAffordable(now, c, candidates[0], request.Members) {
-			candidates = append(candidates, c)
-		}
+// solveInterval returns the interval at which getShare, which falls as the interval grows, is target.
+// Starting from above keeps every step feasible.
+func solveInterval(target float64, getShare func(interval float64) float64) float64 {
+	const stepCount, start = 6, 3600.0
+	interval := start
+	for range stepCount {
+		interval *= getShare(interval) / target
 	}
-	return candidates
+	return max(interval, minFrameInterval)
 }
 
-func (c *candidate) predictGo(rounds int, deadline time.Duration) float64 {
-	return predictGo(c.network, c.levelTime, rounds, (deadline - c.reserved).Seconds())
+func (c *candidate) getSlack(relay, member *fleet.Station) float64 {
+	return prediction.GetSlack(c.roundTrip, c.boundRoundTrip(relay, member), len(c.memberIDs), c.conditions.Loss)
 }
 
-// fit fills in the lowest risk for the request's deadline, or the shortest deadline for its risk.
-func (c *candidate) fit(request Request) {
-	const deadlineStep = 100 * time.Millisecond
-	c.rounds, c.deadline = request.Rounds, request.Deadline
-	if c.rounds == 0 {
-		c.rounds = max(sort.Search(protocol.MaxRounds, func(n int) bool { return !c.meetsTarget(n+1, c.deadline) }), request.MinRounds)
-	} else if c.deadline == 0 {
-		c.deadline = deadlineStep * time.Duration(sort.Search(int(decision.MaxDeadline/deadlineStep), func(n int) bool {
-			return c.meetsTarget(c.rounds, deadlineStep*time.Duration(n))
-		}))
+// getCellInterval returns the interval at which members and peerCount other relays take share of a relay.
+func (c *candidate) getCellInterval(relay *fleet.Station, members []*fleet.Station, peerCount int, share float64) float64 {
+	capacity := admission.NewCapacity(relay.ID, c.planner.placement.FindServedCell(relay.ID).Capacity)
+	// Members of one class cost the same, so one entry stands for them all.
+	type linkKind struct {
+		link         fleet.Link
+		slack, count float64
+		shares       admission.Shares
 	}
-	c.predictedGo = c.predictGo(c.rounds, c.deadline)
-}
-
-func (c *candidate) meetsTarget(rounds int, deadline time.Duration) bool {
-	return c.predictGo(rounds, deadline) >= targetGo && c.getVoteBy(c.sizingTime, rounds, deadline) >= c.voteTime
-}
-
-// getVoteBy returns the last moment of a vote after which the levels still finish at levelTime.
-func (c *candidate) getVoteBy(levelTime float64, rounds int, deadline time.Duration) time.Duration {
-	return deadline - closeMargin - c.settle - toDuration(float64(rounds+1)*levelTime)
-}
-
-// isFeasible reports whether a run with prompt votes and no loss would finish.
-func (c *candidate) isFeasible() bool {
-	return c.getVoteBy(c.leastTime, c.rounds, c.deadline) >= c.leastVoteTime
-}
-
-// getDedicatedBytes returns the expected traffic of a decision whose frames carry nothing else.
-func (c *candidate) getDedicatedBytes() float64 {
-	frameCount := float64(link.GetCopyCount(c.network.Loss)) + 0.5
-	return c.edgeCount * frameCount * link.FrameBytes * float64(c.rounds) / 2
-}
-
-// isAffordable reports whether the towers could carry the present load if every decision used a
-// route like c's. Such traffic grows with each decision, so it gets only part of the capacity,
-// unless scattered groups have given the relays so many links that the shared route is too slow.
-func (p *Planner) isAffordable(now clock.Now, c, shared *candidate, members []*fleet.Station) bool {
-	budget := math.Inf(1)
+	kinds := make([]linkKind, 0, 4)
 	for _, member := range members {
-		budget = min(budget, 0.3*p.placement.getTowerShare(member), 0.3*member.Link.Rate.BytesPerSecond())
-	}
-	if shared.predictedGo < 0.9 && shared.network.FloorInterval.Seconds() > 2*p.placement.getBusyInterval(shared.relays[0]) {
-		budget *= 2
-	}
-	perMember := c.getDedicatedBytes() / c.nodeCount
-	// A decision's own rate matters too: nothing else may be running yet.
-	ownRate := 2 * perMember / (float64(c.rounds) * c.levelTime)
-	return max(p.memberships.Get(now.Mono), p.recentMemberships.Get(now.Mono))*perMember+ownRate <= budget
-}
-
-// isBetterThan prefers the earlier, cheaper candidate unless c gains something that matters.
-func (c *candidate) isBetterThan(other *candidate) bool {
-	const margin = 1.05
-	switch {
-	case c.isFeasible() != other.isFeasible():
-		return c.isFeasible()
-	case c.predictedGo < targetGo || other.predictedGo < targetGo:
-		return (1-c.predictedGo)*margin < 1-other.predictedGo
-	case c.rounds != other.rounds:
-		return float64(c.rounds) > float64(other.rounds)*margin
-	default:
-		return clock.Scale(c.deadline, margin) < other.deadline
-	}
-}
-
-func (p *Planner) chooseCandidate(now clock.Now, request Request) *candidate {
-	candidates := p.listCandidates(now, request)
-	best := candidates[0]
-	for _, c := range candidates[1:] {
-		if c.isBetterThan(best) {
-			best = c
+		if index := slices.IndexFunc(kinds, func(kind linkKind) bool { return kind.link == member.Link }); member.ID == relay.ID {
+			continue
+		} else if index >= 0 {
+			kinds[index].count++
+		} else {
+			shares := capacity.GetFrameShares([]admission.LinkCost{{Peer: member, IsMember: true, FrameRate: 1}})
+			kinds = append(kinds, linkKind{link: member.Link, slack: c.getSlack(relay, member), count: 1, shares: shares})
 		}
 	}
-	return best
+	peers := capacity.GetFrameShares([]admission.LinkCost{{Peer: &fleet.Station{}, FrameRate: float64(peerCount) / c.relayFactor}})
+	return solveInterval(share, func(interval float64) float64 {
+		total := admission.Shares{Link: peers.Link / interval, Tower: peers.Tower / interval}
+		for _, kind := range kinds {
+			rate := 1 / (interval + kind.slack)
+			total.Link, total.Tower = total.Link+kind.count*rate*kind.shares.Link, total.Tower+kind.count*rate*kind.shares.Tower
+			total.Member = max(total.Member, rate*kind.shares.Member)
+		}
+		return total.GetMax()
+	})
+}
+
+func (g *group) newAreaCandidate() *candidate {
+	p := g.planner
+	c := &candidate{group: g, topology: wire.TopologyArea, waitCount: boundWaits, relayFactor: 1}
+	c.area, c.hubs = c, slices.DeleteFunc(slices.Clone(g.route), func(a wire.Assignment) bool { return a.Members == 0 })
+	c.roundTrip, c.hop = g.boundPaths(c.hubs)
+	hubCount, ownCell := len(c.hubs), p.placement.FindAreaCell(p.self.ID)
+	c.edgeCount = float64(2*len(g.memberIDs) + hubCount*(hubCount-1))
+	peerCount := min(max(g.conditions.PeerCount, peerGrowth*hubCount), p.placement.CountAreaRelays()-1)
+	// Each kind of link gets frames in proportion to the root of what they gain over what they cost.
+	criticalCount := 0.0
+	for _, member := range ownCell.Members {
+		criticalCount += math.Pow(1-min(c.getSlack(ownCell.Relay, member)*memberWaits/c.roundTrip, 1), 2*memberWaits)
+	}
+	c.relayFactor = min(max(math.Sqrt(float64(peerCount)/relayWaits*memberWaits/max(criticalCount, 1)), 1), maxRelayFactor)
+	if hubCount > 1 {
+		c.waitCount += c.relayFactor
+	}
+	for _, assignment := range c.hubs {
+		cell := p.placement.FindServedCell(assignment.Relay)
+		members := make([]*fleet.Station, 0, assignment.Members.Count())
+		for index := range assignment.Members.Indexes() {
+			members = append(members, g.request.Members[index])
+			// A level may find an offer on the member's link.
+			c.burst = max(c.burst, members[len(members)-1].Link.GetSendTime(2*scheduler.FrameBytes).Seconds())
+		}
+		interval := c.getCellInterval(cell.Relay, cell.Members, peerCount, 1)
+		c.hubIntervals, c.fullInterval = append(c.hubIntervals, interval), max(c.fullInterval, interval)
+		c.minInterval = max(c.minInterval, c.getCellInterval(cell.Relay, members, hubCount-1, ownFrameShare))
+	}
+	return c
+}
+
+// newDirectCandidate returns nil if the fleet or the group does not allow topology.
+func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *candidate {
+	p, members := g.planner, g.request.Members
+	c := &candidate{group: g, topology: topology, area: area, waitCount: boundWaits, relayFactor: 1}
+	switch hub := g.chooseHub(); {
+	case topology == wire.TopologyWired && p.placement.FindWiredCell(p.self.ID) != nil:
+		c.hubs = g.buildRoute(func(member *fleet.Station) *fleet.Station { return p.placement.FindWiredCell(member.ID).Relay })
+	case topology == wire.TopologyStar && hub != nil && !hub.Link.Metered && len(members) > 2:
+		c.hubs = g.buildRoute(func(*fleet.Station) *fleet.Station { return hub })
+	case topology == wire.TopologyFlood && len(members) <= maxFloodSize && !slices.ContainsFunc(members, func(s *fleet.Station) bool { return s.Link.Metered }):
+		c.hubs, c.waitCount = wire.NewFloodRoute(g.memberIDs), boundWaits-1
+	default:
+		return nil
+	}
+	c.roundTrip, c.hop = g.boundPaths(c.hubs)
+	c.edgeCount = float64(len(c.hubs) * (len(c.hubs) - 1))
+	for _, assignment := range c.hubs {
+		c.edgeCount += 2 * float64(assignment.Members.Count())
+		if slices.Contains(g.memberIDs, assignment.Relay) {
+			c.edgeCount -= 2
+		}
+	}
+	for _, assignment := range area.hubs {
+		cell := p.placement.FindServedCell(assignment.Relay)
+		var cellEdgeCount float64
+		for index := range assignment.Members.Indexes() {
+			edgeCount := 1.0
+			if topology != wire.TopologyWired && c.hubs.FindRelay(members[index].ID) >= 0 {
+				edgeCount = float64(len(members) - 1)
+			}
+			cellEdgeCount += edgeCount
+			c.fullInterval = max(c.fullInterval, edgeCount*scheduler.FrameBytes/scheduler.GetUsableRate(members[index].Link.Rate))
+		}
+		if share := cell.Capacity.TowerShare; share > 0 && topology == wire.TopologyWired {
+			// Every member of the cell may be in some decision, and all share the frames of one link each.
+			c.fullInterval = max(c.fullInterval, float64(len(cell.Members))*scheduler.FrameBytes/(directShare*share))
+		} else if share > 0 {
+			c.burst = max(c.burst, 2*cellEdgeCount*scheduler.FrameBytes/cell.Capacity.TowerRate)
+			bytesPerLevel := cellEdgeCount * scheduler.FrameBytes * admission.GetDirectCopies(g.conditions.Loss)
+			c.minLevelTime = max(c.minLevelTime, bytesPerLevel/(share*max(directShare-g.conditions.DirectShare, 1e-6)/2))
+		}
+	}
+	c.fullInterval = max(c.fullInterval, minFrameInterval)
+	c.minInterval, c.hubIntervals = c.fullInterval/directLinkShare, slices.Repeat([]float64{c.fullInterval}, len(c.hubs))
+	if topology == wire.TopologyWired {
+		// The wired relay's own link must not be the bottleneck.
+		cell := p.placement.FindWiredCell(p.self.ID)
+		c.minInterval = max(c.minInterval, float64(len(cell.Members))*scheduler.FrameBytes/scheduler.GetUsableRate(cell.Relay.Link.Rate)/directLinkShare)
+	} else {
+		c.contactTime = handshakeTrips*max(c.roundTrip, 2*c.hop) + (2*c.fullInterval+c.burst)*handshakeBytes/scheduler.FrameBytes
+	}
+	return c
+}
+
+// boundLevelTime bounds a level's time without loss.
+func (c *candidate) boundLevelTime(interval float64) float64 {
+	return max(c.roundTrip+c.hop+c.burst+c.waitCount*interval, c.minLevelTime*periodRounding)
+}
+
+func (c *candidate) getLoss() scheduler.Loss {
+	return scheduler.Loss{Probability: c.conditions.Loss, Fade: c.conditions.Fade}
+}
+
+// sampleLevelTime returns the level time when each hub's intervals are factor times its full one.
+func (c *candidate) sampleLevelTime(factor float64) prediction.LevelTime {
+	model := prediction.Group{Hubs: make([]prediction.Hub, len(c.hubs)), Members: make([]prediction.Member, len(c.memberIDs))}
+	for hubIndex, assignment := range c.hubs {
+		hub, interval := c.planner.fleet.FindByID(assignment.Relay), factor*c.hubIntervals[hubIndex]
+		model.Hubs[hubIndex] = prediction.Hub{Crossing: c.getCrossing(hub), Interval: interval, PeerInterval: interval * c.relayFactor}
+		for index := range assignment.Members.Indexes() {
+			station := c.request.Members[index]
+			model.Members[index] = prediction.Member{Crossing: c.getCrossing(station), Hub: hubIndex, IsHub: station.ID == hub.ID}
+			if c.topology == wire.TopologyArea {
+				model.Members[index].Slack = c.getSlack(hub, station)
+			}
+		}
+	}
+	levelTime := model.Sample(c.getLoss())
+	if c.topology != wire.TopologyArea {
+		levelTime.Mean = max(levelTime.Mean+c.burst/2, c.minLevelTime)
+	}
+	return levelTime
 }

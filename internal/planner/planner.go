@@ -1,81 +1,15 @@
-// Package planner chooses a decision's rounds, deadline, route and pace, and admits it.
+// Package planner chooses a decision's rounds, deadline, route and pace.
 // Nothing here affects the split bound: a bad plan can only lower the chance of GO.
 package planner
 
 import (
-	"math"
-	"sort"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/link"
+	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
-
-const (
-	// targetGo is the predicted GO probability of a plan whose rounds or deadline the planner
-	// chooses. It is above the documented 99% because predictions err.
-	targetGo = 0.995
-	// promiseMargin covers the error of the model where there is no loss, and every run must finish.
-	promiseMargin = 1.02
-	// slowLinkMargin multiplies the promised level time in a fleet with slow links. A surge queues on
-	// those links, and their relays then raise the frame interval of every decision that they carry.
-	slowLinkMargin = 2
-	// closeMargin is the time for saving a NO-GO before the deadline.
-	closeMargin = 100 * time.Millisecond
-	// failoverTime covers noticing that a link is back or gone, and an adoption.
-	failoverTime = 1500 * time.Millisecond
-	// maxInterval keeps a decision with a distant deadline moving: an early result is safe from later outages.
-	maxInterval = 0.1
-)
-
-// Planner plans the decisions that one station opens.
-type Planner struct {
-	self          *fleet.Station
-	isRelay       bool
-	placement     *Placement
-	transport     *link.Transport
-	maxClockError time.Duration
-
-	advert   wire.Advert
-	advertAt time.Duration
-	// lateness is the mean ratio of actual to planned level time at this relay.
-	lateness float64
-	// credit accumulates the share of decisions to admit.
-	credit                                            float64
-	admittedBytes, reservedBytes, recentReservedBytes clock.Rate
-	// frameDemand over offerWeight is the mean planned frame rate of the decisions at this relay.
-	frameDemand, offerWeight clock.Rate
-	// The larger of the two rates rises within moments of a storm's start, and falls slowly.
-	memberships, recentMemberships clock.Rate
-}
-
-// New returns the planner of self.
-func New(self *fleet.Station, transport *link.Transport, maxClockError time.Duration) *Planner {
-	placement := GetPlacement(transport.GetFleet())
-	return &Planner{
-		self: self, isRelay: placement.IsRelay(self.ID), placement: placement, transport: transport,
-		maxClockError: maxClockError, credit: 0.5, advertAt: -time.Hour,
-		admittedBytes: clock.Rate{Window: 2 * time.Second},
-		frameDemand:   clock.Rate{Window: 8 * time.Second}, offerWeight: clock.Rate{Window: 8 * time.Second},
-		reservedBytes: clock.Rate{Window: 4 * time.Second}, recentReservedBytes: clock.Rate{Window: time.Second},
-		memberships: clock.Rate{Window: time.Minute}, recentMemberships: clock.Rate{Window: 2 * time.Second},
-	}
-}
-
-// NoteMembership takes in that the station has joined a decision, which is its measure of the area's load.
-func (p *Planner) NoteMembership(now clock.Now) {
-	p.memberships.Add(now.Mono, 1)
-	p.recentMemberships.Add(now.Mono, 1)
-}
-
-// SetFleet follows the transport's fleet, and keeps every measurement and reservation.
-func (p *Planner) SetFleet(self *fleet.Station) {
-	p.self, p.placement = self, GetPlacement(p.transport.GetFleet())
-	p.isRelay = p.placement.IsRelay(self.ID)
-}
 
 // Request is a validated request. At least one of Rounds and Deadline is set.
 type Request struct {
@@ -84,78 +18,129 @@ type Request struct {
 	// MinRounds follows from the station's risk ceiling.
 	Rounds, MinRounds               int
 	Deadline, RideThrough, VoteTime time.Duration
+	Action                          string
 }
 
-// Plan is the planner's answer. Spec lacks the ID, the action and the test flag.
+// Plan is the planner's answer. Its offer lacks the seals, and the parts of the spec that the request fixes.
 type Plan struct {
-	Spec     decision.Spec
-	Route    wire.Route
-	Topology Topology
-
-	utilization float64
+	wire.Offer
+	ExpectedBytes int
 }
 
 // Summarize returns what a caller sees of the plan.
 func (p *Plan) Summarize() decision.Plan {
-	return decision.Plan{Rounds: p.Spec.Rounds, Deadline: p.Spec.Deadline, VoteBy: p.Spec.VoteBy, CommitAt: p.Spec.CommitAt, PredictedGo: p.Spec.PredictedGo, Topology: string(p.Topology)}
+	spec := &p.Spec
+	return decision.Plan{
+		Rounds: spec.Rounds, Deadline: spec.Deadline, VoteBy: spec.VoteBy, CommitAt: spec.CommitAt,
+		PredictedGo: spec.PredictedGo, ExpectedBytes: p.ExpectedBytes, Topology: p.Pace.Topology.String(),
+	}
 }
 
-// Plan returns the best plan for request, or CodeInfeasible with the nearest possible one.
-func (p *Planner) Plan(now clock.Now, request Request) (Plan, error) {
-	c := p.chooseCandidate(now, request)
-	if c.isFeasible() {
-		return p.buildPlan(c, request), nil
+type penalty struct{ extra, expiresAt time.Duration }
+
+// Planner plans the decisions that one station opens.
+type Planner struct {
+	self          *fleet.Station
+	fleet         *fleet.Fleet
+	placement     *placement.Placement
+	maxClockError time.Duration
+	// penalties holds, for a member, how much slower than its class a relay has found it to be.
+	penalties map[fleet.StationID]penalty
+}
+
+// New returns the planner of self.
+func New(self *fleet.Station, f *fleet.Fleet, maxClockError time.Duration) *Planner {
+	p := &Planner{maxClockError: maxClockError, penalties: map[fleet.StationID]penalty{}}
+	p.SetFleet(self, f)
+	return p
+}
+
+// SetFleet replaces the fleet.
+func (p *Planner) SetFleet(self *fleet.Station, f *fleet.Fleet) {
+	p.self, p.fleet, p.placement = self, f, placement.Get(f)
+}
+
+// AddPenalty takes in that a relay has refused a plan, because member needs extra more for a level.
+func (p *Planner) AddPenalty(now time.Duration, member fleet.StationID, extra time.Duration) {
+	p.penalties[member] = penalty{extra: p.getPenalty(now, member) + extra, expiresAt: now + penaltyLifetime}
+}
+
+func (p *Planner) getPenalty(now time.Duration, member fleet.StationID) time.Duration {
+	if found := p.penalties[member]; now < found.expiresAt {
+		return found.extra
 	}
-	if utilization := c.network.AreaUtilization; utilization > shedStart {
-		return Plan{}, newBusyError(utilization) // Load, not the request, has made the levels too slow.
+	return 0
+}
+
+// Plan returns the best plan for request under conditions, which are the advert of the station's
+// relay. If there is none it returns CodeBusy where an idle fleet would have one, and else
+// CodeInfeasible with the nearest possible plan.
+func (p *Planner) Plan(now time.Duration, request Request, conditions *wire.Advert) (Plan, error) {
+	best := p.chooseSchedule(now, request, conditions)
+	if best.isFeasible {
+		return best.buildPlan(), nil
 	}
-	err := decision.NewError(decision.CodeInfeasible, "deadline", "%d rounds cannot finish in %v for this group, even with no loss", c.rounds, c.deadline)
+	if conditions.MessageShare > stormMessageShare || conditions.DirectShare > 0 {
+		idle := *conditions
+		idle.MessageShare, idle.DirectShare, idle.PeerCount = 0, 0, 0
+		if p.chooseSchedule(now, request, &idle).isFeasible {
+			return Plan{}, NewBusyError("the area has no capacity for %d rounds in %v now", best.rounds, toDuration(best.deadline))
+		}
+	}
+	err := decision.NewError(decision.CodeInfeasible, "deadline", "%d rounds cannot finish in %v for this group", best.rounds, toDuration(best.deadline))
 	// Keep the risk, which the equipment sets, and move the deadline, unless that passes its limit.
-	request.Rounds, request.Deadline = c.rounds, 0
-	if c = p.chooseCandidate(now, request); c.deadline >= decision.MaxDeadline {
+	request.Rounds, request.Deadline = best.rounds, 0
+	if best = p.chooseSchedule(now, request, conditions); !best.isFeasible {
 		request.Rounds, request.Deadline = 0, decision.MaxDeadline
-		c = p.chooseCandidate(now, request)
+		best = p.chooseSchedule(now, request, conditions)
 	}
-	if c.isFeasible() {
-		nearest := p.buildPlan(c, request)
+	if best.isFeasible {
+		nearest := best.buildPlan()
 		err.Nearest = new(nearest.Summarize())
 	}
 	return Plan{}, err
 }
 
-func (p *Planner) buildPlan(c *candidate, request Request) Plan {
-	// spare is by how much the deadline could be shorter.
-	spare := time.Millisecond * time.Duration(sort.Search(int(c.deadline.Milliseconds()), func(millis int) bool {
-		return !c.meetsTarget(c.rounds, c.deadline-time.Duration(millis+1)*time.Millisecond)
-	}))
-	commitAt := max(spare+request.VoteTime-failoverTime, 0)
-	if spare == 0 {
-		commitAt = 0
-	}
-	available := max((c.deadline - c.reserved - spare).Seconds(), float64(c.rounds)*c.idleTime)
-	slotCount := c.getSlotCount(c.network)
-	// A decision with time to spare needs less margin, since it can still speed up.
-	finishShare := 0.95 + 0.04*min(max(available/float64(c.rounds+startupLevels)/c.levelTime-1.2, 0), 1)
-	levelTime := available * finishShare / float64(c.rounds+startupLevels)
-	interval := min(max((levelTime-c.getFixedTime(c.network))/slotCount, c.interval), max(maxInterval, c.interval))
-	levelTime = min(levelTime, c.getLevelTime(c.network, 2*interval))
-	plan := Plan{
-		Route: p.buildRoute(c.relays), Topology: c.topology, utilization: c.network.AreaUtilization,
-		Spec: decision.Spec{
-			Members: make([]fleet.StationID, len(request.Members)), Rounds: c.rounds,
-			VoteBy:   max(c.getVoteBy(c.promisedTime, c.rounds, c.deadline), min(c.voteTime, c.getVoteBy(c.leastTime, c.rounds, c.deadline))),
-			CommitAt: commitAt, SettleAt: c.deadline - closeMargin - c.settle, CloseAt: c.deadline - closeMargin, Deadline: c.deadline,
-			LevelTime: toDuration(levelTime), FrameInterval: toDuration(interval),
-			PredictedGo: decision.RoundProbability(c.predictedGo),
-		},
-	}
-	for index, member := range request.Members {
-		plan.Spec.Members[index] = member.ID
-	}
-	return plan
+// NewBusyError formats a CodeBusy error.
+func NewBusyError(format string, args ...any) *decision.Error {
+	err := decision.NewError(decision.CodeBusy, "", format, args...)
+	err.RetryAfter = time.Second
+	return err
 }
 
-// toDuration rounds seconds up to the whole milliseconds of a spec.
-func toDuration(seconds float64) time.Duration {
-	return time.Duration(math.Ceil(min(seconds, 1e6)*1000)) * time.Millisecond
+// chooseSchedule prefers the area route, whose frames all decisions share, unless another is worth
+// its own links.
+func (p *Planner) chooseSchedule(now time.Duration, request Request, conditions *wire.Advert) schedule {
+	g := p.newGroup(now, request, conditions)
+	area := g.newAreaCandidate().solve()
+	best := area
+	isFree := request.Rounds == 0 || request.Deadline == 0
+	for _, topology := range [...]wire.Topology{wire.TopologyWired, wire.TopologyStar, wire.TopologyFlood} {
+		isSatisfied := best.isFeasible && !isFree && best.predictedGo >= targetGo
+		isOptional := best.isFeasible && isFree && topology != wire.TopologyWired
+		if isSatisfied || isOptional && conditions.Sharing >= quietSharing {
+			break
+		}
+		c := g.newDirectCandidate(topology, area.candidate)
+		if c == nil || isOptional && c.edgeCount > directCostRatio*area.edgeCount {
+			continue
+		}
+		if other := c.solve(); other.isFeasible && other.isBetterThan(&best) {
+			best = other
+		}
+	}
+	return best
+}
+
+func (s *schedule) isBetterThan(other *schedule) bool {
+	switch {
+	case !other.isFeasible:
+		return true
+	case s.request.Deadline == 0:
+		return s.deadline*directGain < other.deadline
+	case s.request.Rounds == 0:
+		return float64(s.rounds) > directGain*float64(other.rounds)
+	default:
+		return s.predictedGo > other.predictedGo+directGoGain
+	}
 }

@@ -6,11 +6,15 @@ import "math/bits"
 type bitWriter struct {
 	out      []byte
 	pending  uint64
-	bitCount uint
+	bitCount int
 }
 
-// writeBits appends the low width bits of value; width is at most 32.
-func (w *bitWriter) writeBits(value uint64, width uint) {
+// writeBits appends the low width bits of value; width is at most 64.
+func (w *bitWriter) writeBits(value uint64, width int) {
+	if width > 32 {
+		w.writeBits(value, 32)
+		value, width = value>>32, width-32
+	}
 	w.pending |= (value & (1<<width - 1)) << w.bitCount
 	for w.bitCount += width; w.bitCount >= 8; w.bitCount -= 8 {
 		w.out = append(w.out, byte(w.pending))
@@ -18,12 +22,27 @@ func (w *bitWriter) writeBits(value uint64, width uint) {
 	}
 }
 
+func (w *bitWriter) writeBool(isSet bool) {
+	if isSet {
+		w.writeBits(1, 1)
+	} else {
+		w.writeBits(0, 1)
+	}
+}
+
 // writeGolomb appends value, below 1<<31, as an exponential Golomb code of the given order.
-func (w *bitWriter) writeGolomb(value uint64, order uint) {
+func (w *bitWriter) writeGolomb(value uint64, order int) {
 	value += 1 << order
-	width := uint(bits.Len64(value)) - 1
+	width := bits.Len64(value) - 1
 	w.writeBits(1<<(width-order), width-order+1)
 	w.writeBits(value, width)
+}
+
+// writeSized appends any value as its width and then its bits, which suits large values.
+func (w *bitWriter) writeSized(value uint64) {
+	width := bits.Len64(value)
+	w.writeGolomb(uint64(width), 2)
+	w.writeBits(value, max(width-1, 0))
 }
 
 // finish pads the last byte with zero bits, which start no Golomb code.
@@ -32,12 +51,12 @@ func (w *bitWriter) finish() []byte {
 	return w.out
 }
 
-// bitReader reads what bitWriter wrote. A read past the end sets failed and returns zero.
+// bitReader reads what bitWriter wrote. A read past the end sets hasFailed and returns zero.
 type bitReader struct {
-	rest     []byte
-	pending  uint64
-	bitCount uint
-	failed   bool
+	rest      []byte
+	pending   uint64
+	bitCount  int
+	hasFailed bool
 }
 
 func (r *bitReader) refill() {
@@ -49,15 +68,16 @@ func (r *bitReader) refill() {
 }
 
 // isExhausted reports whether only padding remains.
-func (r *bitReader) isExhausted() bool {
-	r.refill()
-	return r.bitCount < 8 && r.pending == 0
-}
+func (r *bitReader) isExhausted() bool { return len(r.rest) == 0 && r.bitCount < 8 && r.pending == 0 }
 
-func (r *bitReader) readBits(width uint) uint64 {
+func (r *bitReader) readBits(width int) uint64 {
+	if width > 32 {
+		low := r.readBits(32)
+		return low | r.readBits(width-32)<<32
+	}
 	r.refill()
-	if width > min(r.bitCount, 32) {
-		r.failed = true
+	if width > r.bitCount {
+		r.hasFailed = true
 		return 0
 	}
 	value := r.pending & (1<<width - 1)
@@ -66,14 +86,26 @@ func (r *bitReader) readBits(width uint) uint64 {
 	return value
 }
 
-func (r *bitReader) readGolomb(order uint) uint64 {
+func (r *bitReader) readBool() bool { return r.readBits(1) != 0 }
+
+// readGolomb fails for a value above limit.
+func (r *bitReader) readGolomb(order int, limit uint64) uint64 {
 	r.refill()
-	zeroCount := uint(bits.TrailingZeros64(r.pending))
-	r.readBits(zeroCount + 1)
-	width := zeroCount + order
-	if width > 31 {
-		r.failed = true
+	zeroCount := bits.TrailingZeros64(r.pending)
+	if width := zeroCount + order; width <= 31 {
+		r.readBits(zeroCount + 1)
+		if value := 1<<width + r.readBits(width) - 1<<order; value <= limit && !r.hasFailed {
+			return value
+		}
+	}
+	r.hasFailed = true
+	return 0
+}
+
+func (r *bitReader) readSized() uint64 {
+	width := int(r.readGolomb(2, 64))
+	if width == 0 {
 		return 0
 	}
-	return 1<<width + r.readBits(width) - 1<<order
+	return 1<<(width-1) | r.readBits(width-1)
 }

@@ -1,5 +1,5 @@
-// Package wire encodes the plaintext of a datagram. The session header carries the version.
-// docs/architecture.md describes the format.
+// Package wire encodes the plaintext of a datagram, and the messages that it carries. The session
+// header holds the version. docs/wire.md describes the format.
 package wire
 
 import (
@@ -11,163 +11,167 @@ import (
 	"github.com/pelham-grid/gonogo/internal/codec"
 )
 
-// Ack reports which datagrams arrived. It only stops repeats; it never attests a level.
+// Ack reports which frames arrived. It only stops repeats; it never attests a level.
 type Ack struct {
-	// Largest is the low 16 bits of the highest counter received.
-	Largest uint16
-	// Earlier has bit i set if counter Largest-1-i was received.
-	Earlier uint8
-	// DelayMillis is the time since Largest arrived, or UnknownAckDelay.
-	DelayMillis uint8
+	// Largest is the highest counter received. A short acknowledgement has only its low 8 bits.
+	Largest uint64
+	// Earlier has bit i set if counter Largest-1-i was received. A short acknowledgement has 8 bits.
+	Earlier uint32
+	// The fields below are in a full acknowledgement only. Delay is the time since Largest arrived.
+	Delay time.Duration
+	Load  Load
 }
 
-// UnknownAckDelay marks an Ack that gives no round-trip sample.
-const UnknownAckDelay = math.MaxUint8
-
-// ClockSample lets the receiver measure its clock offset.
-type ClockSample = clockoffset.Sample
-
-// Advert is what a relay has measured of its area. Each field travels in one byte.
-type Advert struct {
-	// Utilization is the reserved share of the relay's capacity. AreaUtilization also covers the
-	// relays that it exchanges with, since its members' decisions load those too.
-	Utilization, AreaUtilization float64
-	Loss                         float64
-	// BaseLoss is the loss without congestion, and zero before any measurement.
-	BaseLoss float64
-	// Fade is the mean length of a loss burst, or zero for independent loss.
-	Fade time.Duration
-	// FloorInterval is the shortest frame interval that the relay's links and tower have capacity for now.
-	FloorInterval time.Duration
-	// DelayRatio is measured over nominal delay.
-	DelayRatio float64
+// Load is the part of a relay's state that changes too quickly for its Advert.
+type Load struct {
+	// Stretch multiplies the frame intervals of the sender's links.
+	Stretch float64
+	// Pressure is the share of new decisions through the sender that should be refused. To a member,
+	// it also covers the relays that the sender exchanges with.
+	Pressure float64
 }
 
-// Message is a Binding for Handle, or a control message if Handle is zero.
-type Message struct {
-	Handle Handle
-	Body   []byte
+// Widths of Ack.Earlier, in bits.
+const (
+	ShortAckWidth = 8
+	FullAckWidth  = 32
+)
+
+// Fragment is a part of a reliable message. Fragments of one message have consecutive sequence
+// numbers. Sequence zero marks a whole message that is sent once.
+type Fragment struct {
+	Sequence        uint64
+	IsFirst, IsLast bool
+	// IsOpening means that the message opens a channel.
+	IsOpening bool
+	Body      []byte
 }
 
 // Frame is the plaintext of one datagram.
 type Frame struct {
-	// NeedsAck is false for a frame that only acknowledges.
-	NeedsAck bool
-	// Overdue asks for the acknowledgement without delay.
-	Overdue bool
-	// Draining says that the sender is about to exit, so other relays should take over.
-	Draining  bool
-	HasAck    bool
-	HasClock  bool
-	HasAdvert bool
-	Ack       Ack
-	Clock     ClockSample
-	Advert    Advert
-	Messages  []Message
+	// AckSoon asks for an acknowledgement even if the receiver has nothing else to send. AckNow asks
+	// for a full one without delay.
+	AckSoon, AckNow   bool
+	HasAck, IsFullAck bool
+	HasClock          bool
+	Ack               Ack
+	Clock             clockoffset.Sample
+	// Advert is an encoded Advert, or empty.
+	Advert    []byte
+	Fragments []Fragment
 	Entries   []Entry
+	Parities  Parities
 }
 
 const (
-	flagNeedsAck = 1 << iota
-	flagOverdue
-	flagDraining
+	flagAckSoon = 1 << iota
+	flagAckNow
 	flagAck
+	flagFullAck
 	flagClock
 	flagAdvert
-	flagMessages
+	flagFragments
 	flagLimit
 )
 
 // Size bounds for filling a frame.
 const (
-	// MaxHeaderBytes covers everything but messages and entries.
-	MaxHeaderBytes = 1 + 4 + 3*binary.MaxVarintLen64 + 7 + 2 + binary.MaxVarintLen64
-	// MaxMessageOverhead covers a message's handle and length.
-	MaxMessageOverhead = binary.MaxVarintLen64 + 2
-	maxFrameBytes      = 1200
+	// MaxHeaderBytes covers the flags, the acknowledgement, the clock sample and the counts.
+	MaxHeaderBytes = 1 + (binary.MaxVarintLen64 + 4 + 4 + 2) + 3*binary.MaxVarintLen64 + 12
+	// MaxFragmentOverhead covers a fragment's sequence number, flags and length.
+	MaxFragmentOverhead = binary.MaxVarintLen64 + 2
+	// MaxAckDelay is the largest Ack.Delay.
+	MaxAckDelay   = time.Hour
+	maxFrameBytes = 1200
 )
+
+func packFlags(flags ...bool) (packed uint64) {
+	for bit, isSet := range flags {
+		if isSet {
+			packed |= 1 << bit
+		}
+	}
+	return packed
+}
 
 // Append encodes the frame.
 func (f *Frame) Append(out []byte) []byte {
-	var flags byte
-	for bit, isSet := range [...]bool{f.NeedsAck, f.Overdue, f.Draining, f.HasAck, f.HasClock, f.HasAdvert, len(f.Messages) > 0} {
-		if isSet {
-			flags |= 1 << bit
-		}
-	}
-	out = append(out, flags)
-	if f.HasAck {
-		out = append(binary.LittleEndian.AppendUint16(out, f.Ack.Largest), f.Ack.Earlier, f.Ack.DelayMillis)
+	out = append(out, byte(packFlags(f.AckSoon, f.AckNow, f.HasAck, f.IsFullAck, f.HasClock, len(f.Advert) > 0, len(f.Fragments) > 0)))
+	switch ack := &f.Ack; {
+	case f.HasAck && f.IsFullAck:
+		out = binary.LittleEndian.AppendUint32(binary.AppendUvarint(out, ack.Largest), ack.Earlier)
+		out = append(appendMillis(out, ack.Delay), compressScalar(ack.Load.Stretch), compressShare(ack.Load.Pressure))
+	case f.HasAck:
+		out = append(out, byte(ack.Largest), byte(ack.Earlier))
 	}
 	if f.HasClock {
 		for _, value := range [...]int64{f.Clock.UnixMillis, f.Clock.MinOffsetMillis, f.Clock.MaxOffsetMillis} {
 			out = binary.AppendVarint(out, value)
 		}
 	}
-	if f.HasAdvert {
-		a := &f.Advert
-		for _, value := range [...]float64{a.Utilization, a.AreaUtilization, a.Loss, a.BaseLoss, a.Fade.Seconds(), a.FloorInterval.Seconds(), a.DelayRatio} {
-			out = append(out, compressScalar(value))
-		}
+	if len(f.Advert) > 0 {
+		out = codec.AppendBytes(out, f.Advert)
 	}
-	if len(f.Messages) > 0 {
-		out = binary.AppendUvarint(out, uint64(len(f.Messages)))
-		for _, message := range f.Messages {
-			out = codec.AppendBytes(binary.AppendUvarint(out, uint64(message.Handle)), message.Body)
-		}
+	var previous uint64
+	for index := range f.Fragments {
+		fragment := &f.Fragments[index]
+		out = binary.AppendVarint(out, int64(fragment.Sequence-previous))
+		flags := packFlags(fragment.IsFirst, fragment.IsLast, fragment.IsOpening, index < len(f.Fragments)-1)
+		out = append(binary.AppendUvarint(out, uint64(len(fragment.Body))<<4|flags), fragment.Body...)
+		previous = fragment.Sequence
 	}
-	return appendEntries(out, f.Entries)
+	if len(f.Entries) == 0 && f.Parities.Count == 0 {
+		return out
+	}
+	writer := bitWriter{out: out}
+	writeEntries(&writer, f.Entries)
+	f.Parities.write(&writer)
+	return writer.finish()
 }
 
-// Decode replaces the frame, reusing its slices. Message bodies alias plaintext.
+// Reset empties the frame and keeps its buffers.
+func (f *Frame) Reset() {
+	f.AckSoon, f.AckNow, f.HasAck, f.IsFullAck, f.HasClock = false, false, false, false, false
+	f.Ack, f.Clock, f.Advert = Ack{}, clockoffset.Sample{}, nil
+	f.Fragments, f.Entries, f.Parities.Count = f.Fragments[:0], f.Entries[:0], 0
+}
+
+// Decode replaces the frame, reusing its slices. Advert and the fragments' bodies alias plaintext.
 func (f *Frame) Decode(plaintext []byte) error {
 	reader := codec.NewReader(plaintext)
 	flags := reader.ReadUvarint(flagLimit - 1)
-	*f = Frame{
-		NeedsAck: flags&flagNeedsAck != 0, Overdue: flags&flagOverdue != 0, Draining: flags&flagDraining != 0,
-		HasAck: flags&flagAck != 0, HasClock: flags&flagClock != 0, HasAdvert: flags&flagAdvert != 0,
-		Messages: f.Messages[:0], Entries: f.Entries[:0],
-	}
-	if f.HasAck {
-		ack := reader.ReadFixed(4)
-		f.Ack = Ack{Largest: binary.LittleEndian.Uint16(ack), Earlier: ack[2], DelayMillis: ack[3]}
+	f.Reset()
+	f.AckSoon, f.AckNow, f.HasAck = flags&flagAckSoon != 0, flags&flagAckNow != 0, flags&flagAck != 0
+	f.IsFullAck, f.HasClock = flags&flagFullAck != 0, flags&flagClock != 0
+	switch ack := &f.Ack; {
+	case f.HasAck && f.IsFullAck:
+		ack.Largest, ack.Earlier = reader.ReadUvarint(math.MaxInt64), binary.LittleEndian.Uint32(reader.ReadFixed(4))
+		ack.Delay = readMillis(&reader, MaxAckDelay)
+		ack.Load = Load{Stretch: expandScalar(reader.ReadUint8()), Pressure: expandShare(reader.ReadUint8())}
+	case f.HasAck:
+		ack.Largest, ack.Earlier = uint64(reader.ReadUint8()), uint32(reader.ReadUint8())
 	}
 	if f.HasClock {
-		f.Clock = ClockSample{UnixMillis: reader.ReadVarint(), MinOffsetMillis: reader.ReadVarint(), MaxOffsetMillis: reader.ReadVarint()}
+		f.Clock = clockoffset.Sample{UnixMillis: reader.ReadVarint(), MinOffsetMillis: reader.ReadVarint(), MaxOffsetMillis: reader.ReadVarint()}
 	}
-	if f.HasAdvert {
-		readScalar := func() float64 { return expandScalar(reader.ReadUint8()) }
-		readDuration := func() time.Duration { return time.Duration(readScalar() * float64(time.Second)) }
-		f.Advert = Advert{
-			Utilization: readScalar(), AreaUtilization: readScalar(), Loss: readScalar(), BaseLoss: readScalar(), Fade: readDuration(),
-			FloorInterval: readDuration(), DelayRatio: readScalar(),
+	if flags&flagAdvert != 0 {
+		f.Advert = reader.ReadBytes(MaxAdvertBytes)
+	}
+	var sequence uint64
+	for hasMore := flags&flagFragments != 0; hasMore && reader.Err() == nil; {
+		sequence += uint64(reader.ReadVarint())
+		header := reader.ReadUvarint(maxFrameBytes << 4)
+		f.Fragments = append(f.Fragments, Fragment{
+			Sequence: sequence, IsFirst: header&1 != 0, IsLast: header&2 != 0, IsOpening: header&4 != 0, Body: reader.ReadFixed(int(header >> 4)),
+		})
+		hasMore = header&8 != 0
+	}
+	if reader.Len() > 0 {
+		bits := bitReader{rest: reader.ReadFixed(reader.Len())}
+		f.Entries = readEntries(&bits, f.Entries)
+		if f.Parities.read(&bits); bits.hasFailed || !bits.isExhausted() {
+			reader.Fail(codec.ErrOutOfRange)
 		}
 	}
-	if flags&flagMessages != 0 {
-		for range reader.ReadUvarint(uint64(reader.Len() / 2)) {
-			f.Messages = append(f.Messages, Message{Handle: Handle(reader.ReadUvarint(1 << 62)), Body: reader.ReadBytes(maxFrameBytes)})
-		}
-	}
-	f.Entries = readEntries(&reader, f.Entries)
 	return reader.Err()
-}
-
-// A scalar travels as a logarithm: 16 steps per octave from 2^-10 to about 60, and code 0 for less.
-const (
-	scalarStepsPerOctave = 16
-	scalarCodeOfOne      = 10 * scalarStepsPerOctave
-)
-
-func compressScalar(value float64) byte {
-	if !(value > 0) {
-		return 0
-	}
-	return byte(min(max(math.Round(math.Log2(value)*scalarStepsPerOctave)+scalarCodeOfOne, 0), math.MaxUint8))
-}
-
-func expandScalar(code byte) float64 {
-	if code == 0 {
-		return 0
-	}
-	return math.Exp2((float64(code) - scalarCodeOfOne) / scalarStepsPerOctave)
 }

@@ -8,11 +8,11 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
 // Rule 2: runs that differ only in one decision's threshold K are indistinguishable until level K+1
@@ -67,8 +67,8 @@ func findLayouts(t *testing.T) map[string]layout {
 			}
 		})
 	}
-	for _, topology := range []planner.Topology{planner.TopologyArea, planner.TopologyWired, planner.TopologyStar, planner.TopologyFlood} {
-		if _, isCovered := layouts[string(topology)]; !isCovered {
+	for _, topology := range []wire.Topology{wire.TopologyArea, wire.TopologyWired, wire.TopologyStar, wire.TopologyFlood} {
+		if _, isCovered := layouts[topology.String()]; !isCovered {
 			t.Errorf("the planner chose topology %q for no layout; add one", topology)
 		}
 	}

@@ -1,0 +1,25 @@
+package admission
+
+import "time"
+
+const (
+	// maxShare of a bottleneck can be reserved. The rest carries keepalives and control messages.
+	maxShare = 0.95
+	// MaxFrameShare is the part of it that levels may take, so that offers always move.
+	MaxFrameShare = 0.85
+	// streamBytes is what one decision adds to each frame of its link: a bit, and the unused slots
+	// between decisions.
+	streamBytes = 1.0 / 6
+	// epochLength is the resolution of the ledger in time.
+	epochLength = 2 * time.Second
+	// shareWindow is the time over which the messages' share is averaged.
+	shareWindow = time.Second
+	// The pressure rises from 0 to 1 as the messages' use of their capacity goes from pressureStart to
+	// pressureEnd. Initiators then refuse that share of requests, before a relay has to.
+	pressureStart, pressureEnd = 0.85, 1.1
+
+	// leaseTime of a relay's capacity may be in unconfirmed offers from one initiator. Refused offers
+	// keep counting against it, and are forgiven at a rate of leaseShare of the capacity for the whole cell.
+	leaseTime  = 250 * time.Millisecond
+	leaseShare = 0.1
+)

@@ -1,0 +1,53 @@
+package admission
+
+import "time"
+
+// Lease is an initiator's right to send offers that its relay has not yet reserved. It bounds what
+// refused offers cost the admitted decisions, and lets a known overload be refused at once.
+type Lease struct {
+	// limit is in bytes, and forgiveRate in bytes per second.
+	limit, forgiveRate float64
+	unconfirmedBytes   float64
+	// forgivenAt is when the refused offers stop counting.
+	forgivenAt time.Duration
+	// credit accumulates the share of requests that the pressure lets through.
+	credit float64
+}
+
+// SetCapacity sizes the lease for a relay with memberCount members, and an own link of bytesPerSecond.
+func (l *Lease) SetCapacity(relay Capacity, memberCount int, bytesPerSecond float64) {
+	rate := relay.link
+	if relay.tower > 0 {
+		rate = min(rate, relay.tower/2)
+	}
+	l.limit, l.forgiveRate = min(rate, bytesPerSecond)*leaseTime.Seconds(), rate*leaseShare/float64(memberCount)
+}
+
+// Allow reports whether a request may go on to the route, given the pressure that the relay reports.
+// It does not look at the request, so large groups are refused no more often than small ones.
+func (l *Lease) Allow(now time.Duration, pressure float64) bool {
+	if l.unconfirmedBytes+max(l.forgivenAt-now, 0).Seconds()*l.forgiveRate > l.limit {
+		return false
+	}
+	// A station opens few decisions, so the credit starts at a value of its own; see SetCredit.
+	l.credit += 1 - min(pressure, 1)
+	if l.credit < 1 {
+		return false
+	}
+	l.credit--
+	return true
+}
+
+// SetCredit sets the phase, from 0 to 1, of the requests that pass under pressure.
+func (l *Lease) SetCredit(credit float64) { l.credit = credit }
+
+// Debit counts an offer that is on its way.
+func (l *Lease) Debit(offerBytes int) { l.unconfirmedBytes += float64(offerBytes) }
+
+// Settle takes in the route's answer to an offer.
+func (l *Lease) Settle(now time.Duration, offerBytes int, isRefused bool) {
+	l.unconfirmedBytes -= float64(offerBytes)
+	if isRefused {
+		l.forgivenAt = max(l.forgivenAt, now) + time.Duration(float64(offerBytes)/l.forgiveRate*float64(time.Second))
+	}
+}

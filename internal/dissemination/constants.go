@@ -1,0 +1,52 @@
+package dissemination
+
+import "time"
+
+const (
+	// maxExchanges and maxMembers bound memory. Admission refuses far below them.
+	maxExchanges = 1 << 16
+	maxMembers   = 1 << 16
+	// placeholderLifetime is how long a channel waits for the offer of its decision.
+	placeholderLifetime = 20 * time.Second
+	// maxCreationLead rejects a decision from a clock so far ahead that it would hold memory for long.
+	maxCreationLead = time.Minute
+	// confirmationTime is how long after the deadline a relay gathers results.
+	confirmationTime = 15 * time.Second
+
+	// A decision that is behind schedule shortens its frame interval to minIntervalScale of the plan's,
+	// and one that is ahead lengthens it to maxIntervalScale.
+	minIntervalScale, maxIntervalScale = 0.5, 1.5
+	// A value gets copies until timeouts are expected to cost only the decision's spare time, or
+	// minSpareShare of its time. A level is taken to need fixedTimeMargin times its fixed time.
+	minSpareShare   = 0.02
+	fixedTimeMargin = 1.4
+	// edgesPerMember is about the number of values that one level needs for each member.
+	edgesPerMember = 3
+	// urgentMessageAssurance is for the messages of a decision with no time to spare, on top of the
+	// logarithm of their number. Messages are long, so each copy costs more than that of a level.
+	urgentMessageAssurance = 0.5
+	// relaxedAssurance is for values that no level waits for, and relaxedInterval their least interval.
+	relaxedAssurance = 3
+	relaxedInterval  = 100 * time.Millisecond
+
+	// partialReportDelay is how long a relay waits for all votes or results before it reports some.
+	partialReportDelay = time.Second
+	// Relays that could take a member over try in turns, takeoverLevels level times apart: about a
+	// handshake, an invitation and a report. Several at once are safe, but cost traffic.
+	takeoverLevels     = 2
+	minTakeoverStagger = 400 * time.Millisecond
+	maxTakeoverRank    = 3
+	takeoverRetryDelay = time.Second
+	// stallLevels level times without a new level make a member use its area relay beside its hub.
+	stallLevels = 2.5
+	// directBurstLevels is how many levels a star or a flood may run ahead of its reserved rate.
+	directBurstLevels = 3
+	// directLead is how long before the levels a hub makes contact.
+	directLead = 3 * time.Second
+
+	// answerTimeout is the longest that an opening call waits for the route, on fast links. On slow
+	// ones it is the time of answerHopCount hops with a full datagram.
+	answerTimeout       = 900 * time.Millisecond
+	answerHopCount      = 4
+	answerDatagramBytes = 576
+)

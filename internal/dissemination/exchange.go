@@ -1,0 +1,266 @@
+package dissemination
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/admission"
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/transport"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// phase is what an exchange is gathering. It only moves forward.
+type phase uint8
+
+const (
+	// phaseUnknown means that other relays' channels have arrived ahead of the offer.
+	phaseUnknown phase = iota
+	phaseVotes
+	phaseLevels
+	// phaseAllGo waits for the deadline.
+	phaseAllGo
+	phaseResults
+	phaseVetoed
+)
+
+// exchange is one decision at one relay, or at one hub of a direct topology. A hub moves levels only.
+type exchange struct {
+	node  *Node
+	key   exchangeKey
+	phase phase
+	offer *wire.Offer
+	// route is the offer's route and then the initiator as the relay of last resort, or the offer's hubs.
+	route       wire.Route
+	selfIndex   int
+	all         protocol.MemberSet
+	pacer       pacer
+	reservation *admission.Reservation
+
+	knowledge
+	// released is the level that the members have been told, and releaseAt when the next one is due.
+	released  protocol.Level
+	releaseAt time.Duration
+	// reportAt is until when the report of a released level waits for those of other decisions.
+	reportAt time.Duration
+	// assignedLevel is one above the highest level that every assigned member is known to hold.
+	assignedLevel protocol.Level
+	// partialAt is when incomplete votes or results, or the group's result, are passed on.
+	partialAt  time.Duration
+	isSettling bool
+
+	// members is indexed like the spec's members, and peers like route.
+	members []memberEdge
+	peers   []peerEdge
+	// early holds the channels that other relays opened before the offer came.
+	early []*transport.Channel
+	// initiator is the channel that awaits the route's answer, at the distributor.
+	initiator *transport.Channel
+	failover
+
+	endAt time.Duration
+	timer clock.Timer
+}
+
+// knowledge is what a relay knows of the group. Every field only grows.
+type knowledge struct {
+	state                   protocol.State
+	voted, switched, failed protocol.MemberSet
+	// informed is the members that have claimed that level K+1 exists.
+	informed protocol.MemberSet
+	veto     wire.Value
+}
+
+func (n *Node) ensureExchange(now clock.Now, key exchangeKey) *exchange {
+	x := n.exchanges[key]
+	if x == nil && len(n.exchanges) < maxExchanges {
+		x = &exchange{node: n, key: key, endAt: now.Mono + placeholderLifetime}
+		x.timer.Fire = x.runTimer
+		n.timers.Set(&x.timer, x.endAt)
+		n.exchanges[key] = x
+	}
+	return x
+}
+
+func (x *exchange) getAssigned() protocol.MemberSet { return x.route[x.selfIndex].Members }
+
+func (x *exchange) setPhase(now clock.Now, next phase) {
+	if next <= x.phase {
+		return
+	}
+	if x.phase == phaseUnknown {
+		x.node.activeCount++
+	}
+	x.phase, x.progressAt = next, now.Mono
+	switch next {
+	case phaseVotes, phaseResults:
+		x.partialAt = now.Mono + max(partialReportDelay, x.pacer.LevelTime+x.pacer.OfferTime)
+	case phaseAllGo:
+		// By then nearly every member has seen level K+1 for itself.
+		x.partialAt = now.Mono + x.pacer.getPeriod()
+	}
+	if next >= phaseAllGo {
+		x.releaseReservation()
+	}
+}
+
+func (x *exchange) releaseReservation() {
+	if x.reservation != nil {
+		x.node.host.Release(x.offer, x.reservation)
+		x.reservation = nil
+	}
+}
+
+// mergeState takes in a true state, and creates the next level if it completes the current one.
+func (x *exchange) mergeState(now clock.Now, other protocol.State) (isNew bool) {
+	other.Seen &= x.all
+	merged := x.state.Merge(other)
+	if merged == x.state || int(merged.Level) > x.offer.Spec.Rounds+1 || x.phase == phaseVetoed {
+		return false
+	}
+	previousLevel := x.state.Level
+	if x.state, x.voted = merged, x.voted|merged.Seen; merged.Level > 0 {
+		x.voted = x.all
+		x.setPhase(now, phaseLevels)
+	}
+	if assigned := x.getAssigned(); merged.Seen.Covers(assigned) && assigned != 0 {
+		x.assignedLevel = merged.Level + 1
+	}
+	if merged.Seen == x.all && x.mayRaise(now) {
+		x.state = merged.Raise(x.all)
+		x.setPhase(now, phaseLevels)
+	}
+	if x.state.Level != previousLevel {
+		x.progressAt = now.Mono
+		x.scheduleRelease(now)
+	}
+	return true
+}
+
+func (x *exchange) mayRaise(now clock.Now) bool {
+	// A relay that was idle may have learned only since the offer that its clock is slow.
+	p := &x.pacer
+	p.settleAt = min(p.settleAt, x.node.host.ToMono(now, x.key.id.CreatedAt())+x.offer.Spec.SettleAt)
+	for index := 0; x.state.Level == 0 && index < len(x.offer.Route); index++ {
+		if index != x.selfIndex && !x.node.host.SharesTime(now, x.route[index].Relay) {
+			return false
+		}
+	}
+	return now.Mono < p.settleAt
+}
+
+func (x *exchange) scheduleRelease(now clock.Now) {
+	p := &x.pacer
+	releaseAt, isShared := p.takeReleaseTime(now.Mono, p.createdAt-time.Duration(x.key.id.CreatedAt().UnixNano()), x.state.Level)
+	// A level that another relay has already collected from its members is late.
+	if x.state.Seen != 0 && !x.key.isDirect {
+		releaseAt, isShared = now.Mono, false
+	}
+	if x.releaseAt, x.reportAt = releaseAt, 0; isShared {
+		x.reportAt = releaseAt + p.Period
+	}
+}
+
+// takeValue merges what a member or a relay says of scope, the members that it speaks for.
+func (x *exchange) takeValue(now clock.Now, value wire.Value, scope protocol.MemberSet) (isNew bool) {
+	before, beforePhase := x.knowledge, x.phase
+	switch value.Kind {
+	case wire.KindLevel:
+		return x.mergeState(now, protocol.State{Level: value.Level, Seen: scope})
+	case wire.KindState:
+		return x.mergeState(now, protocol.State{Level: value.Level, Seen: value.Members})
+	case wire.KindVoted:
+		x.voted |= scope
+	case wire.KindVotes:
+		x.voted |= value.Members & x.all
+	case wire.KindAllGo:
+		x.setPhase(now, phaseAllGo)
+	case wire.KindSwitched:
+		x.switched |= scope
+		x.setPhase(now, phaseResults)
+	case wire.KindResults:
+		x.switched, x.failed = x.switched|value.Members&x.all, x.failed|value.Failed&x.all
+		x.setPhase(now, phaseResults)
+	case wire.KindVeto:
+		if x.phase < phaseLevels {
+			x.veto = value
+			x.setPhase(now, phaseVetoed)
+		}
+	}
+	return x.knowledge != before || x.phase != beforePhase
+}
+
+// update derives every consequence of the exchange's state and the time.
+func (x *exchange) update(now clock.Now) {
+	if x.state.Level > x.released && (now.Mono >= x.releaseAt || x.isSettling) {
+		x.released, x.progressAt = x.state.Level, now.Mono
+		x.pacer.setLevel(now.Mono, x.released)
+	}
+	if !x.key.isDirect {
+		x.checkCoverage(now)
+		x.answerInitiator(now)
+	}
+	x.publishToMembers(now)
+	x.publishToPeers(now)
+	if x.isComplete(now) {
+		x.free(now)
+		return
+	}
+	wakeAt := min(x.endAt, x.takeoverAt)
+	for _, at := range [...]time.Duration{x.releaseAt, x.partialAt, x.silenceCheckAt, x.pacer.commitAt, x.pacer.settleAt} {
+		if at > now.Mono {
+			wakeAt = min(wakeAt, at)
+		}
+	}
+	x.node.timers.Set(&x.timer, wakeAt)
+}
+
+// isComplete reports whether nothing is left to gather.
+func (x *exchange) isComplete(now clock.Now) bool {
+	switch {
+	case x.key.isDirect:
+		return x.phase >= phaseAllGo
+	case x.phase == phaseVetoed:
+		return true
+	case x.offer.Spec.Test:
+		return x.phase == phaseAllGo && now.Mono >= x.partialAt
+	default:
+		return x.switched|x.failed == x.all
+	}
+}
+
+func (x *exchange) runTimer(now clock.Now) {
+	switch {
+	case now.Mono >= x.endAt:
+		x.free(now)
+		return
+	case x.key.isDirect && x.served == 0:
+		x.connectHub(now)
+	case now.Mono >= x.pacer.settleAt:
+		x.isSettling = true
+		x.releaseReservation()
+	}
+	x.update(now)
+}
+
+// free ends the exchange. Values that are on their way are still delivered.
+func (x *exchange) free(now clock.Now) {
+	if x.phase != phaseUnknown {
+		x.node.activeCount--
+	}
+	x.releaseReservation()
+	expiresAt := min(x.endAt, now.Mono+confirmationTime)
+	for index := range x.members {
+		x.members[index].channel.Finish(expiresAt)
+	}
+	for index := range x.peers {
+		x.peers[index].opened.Finish(expiresAt)
+		x.peers[index].accepted.Finish(expiresAt)
+	}
+	for _, c := range x.early {
+		c.Close()
+	}
+	x.initiator.Finish(expiresAt)
+	x.node.timers.Set(&x.timer, clock.Never)
+	delete(x.node.exchanges, x.key)
+}

@@ -1,0 +1,203 @@
+package dissemination
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/transport"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// Member is this station as a member of one decision. It answers every relay that invites it, so it
+// needs to know neither the route nor who has failed.
+type Member struct {
+	// Owner is for the engine. It is nil while channels wait for the station to join.
+	Owner any
+
+	node *Node
+	id   decision.ID
+	spec *decision.Spec
+	// pacer has no Pace until a relay's invitation.
+	pacer       pacer
+	hub         fleet.StationID
+	attachments []*attachment
+	claim       wire.Value
+	// isStalled means that the hub has been too slow once, so levels go to the area relays too.
+	isStalled bool
+	timer     clock.Timer
+}
+
+// attachment is a member's channel with one relay or hub.
+type attachment struct {
+	member   *Member
+	channel  *transport.Channel
+	isDirect bool
+	slack    time.Duration
+}
+
+func (n *Node) ensureMember(now clock.Now, id decision.ID) *Member {
+	m := n.members[id]
+	if m == nil && len(n.members) < maxMembers {
+		m = &Member{node: n, id: id}
+		m.timer.Fire = m.runTimer
+		n.timers.Set(&m.timer, now.Mono+placeholderLifetime)
+		n.members[id] = m
+	}
+	return m
+}
+
+// AddMember takes part in a decision until Close. spec must not change.
+func (n *Node) AddMember(now clock.Now, spec *decision.Spec, createdAt time.Duration, owner any) *Member {
+	m := n.members[spec.ID]
+	if m == nil {
+		m = &Member{node: n, id: spec.ID}
+		m.timer.Fire, n.members[spec.ID] = m.runTimer, m
+	}
+	m.Owner, m.spec = owner, spec
+	m.pacer.setSpec(spec, createdAt)
+	n.timers.Set(&m.timer, clock.Never)
+	for _, a := range m.attachments {
+		if a.channel.GetReceived().Kind != wire.KindNone {
+			a.receiveValue(now, a.channel)
+		}
+	}
+	m.startHub(now)
+	return m
+}
+
+func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
+	// A relay has one channel to a member, so a new one replaces the last.
+	for _, a := range m.attachments {
+		if a.channel.Link() == c.Link() && a.isDirect == opening.IsDirect {
+			if a.channel.IsNewerThan(c) {
+				return false
+			}
+			a.detach()
+			break
+		}
+	}
+	if len(m.attachments) > wire.MaxRelays {
+		return false
+	}
+	invitation := &opening.Invitation
+	a := &attachment{member: m, channel: c, isDirect: opening.IsDirect, slack: invitation.Slack}
+	c.Owner, m.attachments = a, append(m.attachments, a)
+	if m.pacer.LevelTime == 0 {
+		m.pacer.Pace, m.hub = invitation.Pace, invitation.Hub
+		m.startHub(now)
+	}
+	if m.Owner != nil {
+		m.publish(now)
+	} else if invitation.Spec != nil {
+		m.node.notices = append(m.node.notices, Notice{Kind: NoticeInvited, Member: m, Invitation: invitation})
+	}
+	return true
+}
+
+// startHub makes the station a hub, once it has both joined and learned the topology.
+func (m *Member) startHub(now clock.Now) {
+	if m.Owner == nil || m.pacer.LevelTime == 0 {
+		return
+	}
+	offer := &wire.Offer{Spec: *m.spec, Pace: m.pacer.Pace}
+	switch {
+	case offer.Pace.Topology == wire.TopologyFlood:
+		offer.Hubs = wire.NewFloodRoute(m.spec.Members)
+	case offer.Pace.Topology == wire.TopologyStar && m.hub == m.node.self:
+		offer.Hubs = wire.Route{{Relay: m.hub, Members: protocol.AllMembers(len(m.spec.Members))}}
+	default:
+		return
+	}
+	if x := m.node.ensureExchange(now, exchangeKey{m.id, true}); x != nil && x.phase == phaseUnknown {
+		x.startHub(now, offer)
+	}
+}
+
+// SetClaim tells every relay what the member has saved.
+func (m *Member) SetClaim(now clock.Now, claim wire.Value) {
+	if claim != m.claim {
+		m.claim = claim
+		m.publish(now)
+	}
+}
+
+// GetClaim returns the last claim.
+func (m *Member) GetClaim() wire.Value { return m.claim }
+
+func (m *Member) publish(now clock.Now) {
+	claim, p := m.claim, &m.pacer
+	if claim.Kind == wire.KindNone || len(m.attachments) == 0 {
+		return
+	}
+	// Level 1 always comes from the area relays, which check the clocks and the reservation.
+	isDirectLevel := p.Topology != wire.TopologyArea && claim.Kind == wire.KindLevel && claim.Level > 0
+	if claim.Kind == wire.KindLevel || p.scale == 0 {
+		p.setLevel(now.Mono, claim.Level)
+	}
+	for _, a := range m.attachments {
+		demand := p.getRelaxedDemand(now.Mono)
+		switch {
+		case a.isDirect && !isDirectLevel && claim.Kind != wire.KindAllGo, !a.isDirect && isDirectLevel && !m.isStalled:
+			continue
+		case claim.Kind == wire.KindLevel:
+			demand = p.getLevelDemand(1, a.slack, a.isDirect)
+		case claim.Kind == wire.KindVeto || claim.Kind == wire.KindVoted && !p.hasSpareTime():
+			demand = p.getStartDemand(1, a.slack)
+		}
+		a.channel.Set(now, claim, demand)
+	}
+	stallAt := clock.Never
+	if isDirectLevel && !m.isStalled {
+		stallAt = now.Mono + clock.Scale(p.LevelTime, stallLevels)
+	}
+	m.node.timers.Set(&m.timer, stallAt)
+}
+
+func (m *Member) runTimer(now clock.Now) {
+	if m.Owner == nil {
+		m.Close(now)
+		return
+	}
+	m.isStalled = true
+	// Behind a NAT the hub's frames arrive only after one has gone out to it.
+	if m.hub != 0 && !slices.ContainsFunc(m.attachments, func(a *attachment) bool { return a.isDirect }) {
+		m.node.transport.EnsureLink(m.hub).Probe(now)
+	}
+	m.publish(now)
+}
+
+// Close leaves the decision. A claim that is on its way is still delivered.
+func (m *Member) Close(now clock.Now) {
+	for _, a := range m.attachments {
+		a.channel.Finish(now.Mono + confirmationTime)
+	}
+	m.Owner, m.attachments = nil, nil
+	m.node.timers.Set(&m.timer, clock.Never)
+	if m.node.members[m.id] == m {
+		delete(m.node.members, m.id)
+	}
+}
+
+func (a *attachment) detach() {
+	a.channel.Close()
+	a.member.attachments = slices.DeleteFunc(a.member.attachments, func(other *attachment) bool { return other == a })
+}
+
+func (a *attachment) receiveValue(_ clock.Now, c *transport.Channel) {
+	m, value := a.member, c.GetReceived()
+	switch {
+	case m.Owner == nil:
+	case value.Kind == wire.KindReleased:
+		c.Close()
+	default:
+		m.node.notices = append(m.node.notices, Notice{Kind: NoticeValue, Member: m, Value: value})
+	}
+}
+
+func (a *attachment) handleReset(clock.Now, *transport.Channel) { a.detach() }
+
+func (a *attachment) handleReachability(clock.Now) {}

@@ -1,0 +1,190 @@
+// Package dissemination decides who tells whom what, for each decision: routes, merging and failover.
+//
+// A wire.Route assigns each member to a relay. A relay collects its members' saved levels, tells the
+// route's other relays when all of them have the current one, and creates the next level once it has
+// heard that of every member. Votes and results travel the same way. A relay keeps nothing on disk and
+// cannot read a threshold.
+//
+// Transport events and timers go in; values on channels and notices come out. The package knows
+// nothing of bytes or sockets.
+package dissemination
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/admission"
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/transport"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// Grant is a relay's answer to an offer.
+type Grant struct {
+	IsAccepted bool
+	// Reservation is nil at a relay that keeps no ledger.
+	Reservation *admission.Reservation
+	// Slacks is indexed like the spec's members, and set for those assigned to the relay.
+	Slacks []time.Duration
+	// Excess, unless zero, is how much slower than planned the slowest of SlowMembers is.
+	Excess      time.Duration
+	SlowMembers protocol.MemberSet
+}
+
+// Host is the station that a Node runs on. Its methods must not call the Node.
+type Host interface {
+	// ToMono converts a time of a spec, so that a station with a wrong clock still keeps the group's time.
+	ToMono(now clock.Now, wall time.Time) time.Duration
+	// SharesTime is false if peer's area provably keeps another time than this one.
+	SharesTime(now clock.Now, peer fleet.StationID) bool
+	// Reserve debits the relay's part of an offer. With isForced it must accept.
+	Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isDistributor, isForced bool) Grant
+	// GetSyncTime returns how long the peer of a link, which may be nil, usually needs to save a level.
+	GetSyncTime(l *transport.Link) time.Duration
+	Release(offer *wire.Offer, reservation *admission.Reservation)
+}
+
+// NoticeKind is the type of a Notice.
+type NoticeKind uint8
+
+// Notice kinds.
+const (
+	// NoticeInvited offers this station a decision. To take part, call AddMember.
+	NoticeInvited NoticeKind = iota
+	// NoticeValue is what a relay knows of Member's decision.
+	NoticeValue
+	// NoticeAnswer is the route's answer to Originate: a Value of wire.KindAccepted or wire.KindRefused.
+	NoticeAnswer
+)
+
+// Notice is something for the station's engine.
+type Notice struct {
+	Kind   NoticeKind
+	Member *Member
+	Value  wire.Value
+	// Invitation is set for NoticeInvited, and Offer for NoticeAnswer.
+	Invitation *wire.Invitation
+	Offer      *wire.Offer
+}
+
+type exchangeKey struct {
+	id       decision.ID
+	isDirect bool
+}
+
+// Node is one station's part in all decisions: as a member, a relay and an initiator.
+type Node struct {
+	self      fleet.StationID
+	transport *transport.Transport
+	timers    *clock.Timers
+	host      Host
+
+	members   map[decision.ID]*Member
+	exchanges map[exchangeKey]*exchange
+	// endpoints holds what must react when a link's peer is lost or returns, in order of creation.
+	endpoints   map[*transport.Link][]*transport.Channel
+	activeCount int
+	isDraining  bool
+	notices     []Notice
+}
+
+// endpoint is the owner of a channel.
+type endpoint interface {
+	receiveValue(now clock.Now, c *transport.Channel)
+	// handleReset takes in that c is closed, because the peer has lost its state.
+	handleReset(now clock.Now, c *transport.Channel)
+	handleReachability(now clock.Now)
+}
+
+// NewNode returns a node with no decisions.
+func NewNode(self fleet.StationID, t *transport.Transport, timers *clock.Timers, host Host) *Node {
+	return &Node{
+		self: self, transport: t, timers: timers, host: host,
+		members: map[decision.ID]*Member{}, exchanges: map[exchangeKey]*exchange{}, endpoints: map[*transport.Link][]*transport.Channel{},
+	}
+}
+
+// TakeNotices returns the notices so far, appended to out.
+func (n *Node) TakeNotices(out []Notice) []Notice {
+	out = append(out, n.notices...)
+	clear(n.notices)
+	n.notices = n.notices[:0]
+	return out
+}
+
+// HasNotice reports whether TakeNotices would add any.
+func (n *Node) HasNotice() bool { return len(n.notices) > 0 }
+
+// HandleEvent takes an event of a channel, or a change of reachability. It reports whether the
+// event's message was valid.
+func (n *Node) HandleEvent(now clock.Now, event transport.Event) (isValid bool) {
+	c := event.Channel
+	switch event.Kind {
+	case transport.EventOpened:
+		opening, err := wire.DecodeOpening(event.Message)
+		if err != nil || !c.IsOpen() || !n.acceptChannel(now, c, &opening) {
+			c.Close()
+		}
+		return err == nil
+	case transport.EventValue:
+		if owner, ok := c.Owner.(endpoint); ok && c.IsOpen() {
+			owner.receiveValue(now, c)
+		}
+	case transport.EventReset:
+		if owner, ok := c.Owner.(endpoint); ok {
+			owner.handleReset(now, c)
+		}
+	case transport.EventReachability:
+		// Owners may open channels on this link, which changes the list.
+		for _, c := range slices.Clone(n.endpoints[event.Link]) {
+			if owner, ok := c.Owner.(endpoint); ok && c.IsOpen() {
+				owner.handleReachability(now)
+			}
+		}
+	}
+	return true
+}
+
+// watchChannel gives c to owner, and tells owner of changes in the reachability of c's link.
+func (n *Node) watchChannel(c *transport.Channel, owner endpoint) *transport.Channel {
+	if c == nil {
+		return nil
+	}
+	c.Owner = owner
+	channels := n.endpoints[c.Link()]
+	if len(channels) == cap(channels) {
+		// Closed channels go when the list would grow, which takes amortized constant time.
+		channels = slices.DeleteFunc(channels, func(c *transport.Channel) bool { return !c.IsOpen() })
+		channels = slices.Grow(channels, len(channels))
+	}
+	n.endpoints[c.Link()] = append(channels, c)
+	return c
+}
+
+func (n *Node) acceptChannel(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
+	if opening.Role == wire.RoleRelay {
+		m := n.ensureMember(now, opening.ID)
+		return m != nil && m.attach(now, c, opening)
+	}
+	x := n.ensureExchange(now, exchangeKey{opening.ID, opening.IsDirect})
+	return x != nil && x.acceptChannel(now, c, opening)
+}
+
+// CountActive returns the number of decisions that the station relays and that have not ended.
+func (n *Node) CountActive() int { return n.activeCount }
+
+// Drain tells the other relays to take this one's members over. It goes on serving them until it exits.
+func (n *Node) Drain(now clock.Now) {
+	n.isDraining = true
+	keys := slices.SortedFunc(maps.Keys(n.exchanges), func(a, b exchangeKey) int { return bytes.Compare(a.id[:], b.id[:]) })
+	for _, key := range keys {
+		if x := n.exchanges[key]; !key.isDirect && x.phase != phaseUnknown {
+			x.update(now)
+		}
+	}
+}

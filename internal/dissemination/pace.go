@@ -1,0 +1,99 @@
+package dissemination
+
+import (
+	"math"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// pacer turns a decision's plan and progress into demands on the scheduler. It reads only times and
+// the current level, which do not depend on the threshold.
+type pacer struct {
+	wire.Pace
+	rounds, memberCount int
+	// These are on the monotonic clock.
+	createdAt, commitAt, settleAt, executeAt time.Duration
+	// nextReleaseAt is the earliest time of the next level of a star or a flood.
+	nextReleaseAt time.Duration
+	// scale and assurance are for the current level.
+	scale     float64
+	assurance float32
+}
+
+func (p *pacer) setSpec(spec *decision.Spec, createdAt time.Duration) {
+	p.rounds, p.memberCount, p.createdAt = spec.Rounds, len(spec.Members), createdAt
+	p.commitAt, p.settleAt, p.executeAt = createdAt+spec.CommitAt, createdAt+spec.SettleAt, createdAt+spec.Deadline
+}
+
+// setLevel takes in that level has started.
+func (p *pacer) setLevel(now time.Duration, level protocol.Level) {
+	available := (p.settleAt - max(now, p.commitAt)).Seconds() / float64(max(p.rounds+1-int(level), 1))
+	planned, fixed := p.LevelTime.Seconds(), min(p.FixedTime, p.LevelTime-time.Millisecond).Seconds()
+	p.scale = min(max((available-fixed)/(planned-fixed), minIntervalScale), maxIntervalScale)
+	if p.IsGuaranteed {
+		p.scale = 1 // The ledger holds exactly this interval.
+	}
+	spareShare := min(max(min(available, max(planned, p.Period.Seconds()))/(fixedTimeMargin*fixed)-1, minSpareShare), 1)
+	p.assurance = float32(math.Log(float64(edgesPerMember*max(p.memberCount, 1)) / spareShare))
+}
+
+// getPeriod returns the expected time from one level to the next.
+func (p *pacer) getPeriod() time.Duration { return max(p.LevelTime, p.Period) }
+
+// getLevelDemand returns the demand of a level, on a link whose interval is factor times the plan's.
+func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect bool) scheduler.Demand {
+	demand := scheduler.Demand{Interval: clock.Scale(p.Interval, factor*p.scale), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance}
+	switch {
+	case isDirect:
+		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.
+		demand.Interval, demand.Slack = 0, p.Interval
+	case p.Topology != wire.TopologyArea:
+		demand.Interval = clock.Scale(max(p.ReservedInterval/2, p.Interval), factor)
+	}
+	return demand
+}
+
+// hasSpareTime reports whether the levels start late enough for a message to wait for a timeout.
+func (p *pacer) hasSpareTime() bool { return p.commitAt-p.createdAt > 4*p.LevelTime }
+
+// getStartDemand returns the demand of an offer, or of a value on the way to the first level.
+func (p *pacer) getStartDemand(factor float64, slack time.Duration) scheduler.Demand {
+	demand := p.getLevelDemand(factor, slack, false)
+	demand.AckDelay, demand.Assurance = 0, float32(math.Log(float64(max(p.memberCount, 1)))+urgentMessageAssurance)
+	if p.hasSpareTime() {
+		demand.Assurance = 0
+	}
+	return demand
+}
+
+// getRelaxedDemand returns the demand of a value that no level waits for.
+func (p *pacer) getRelaxedDemand(now time.Duration) scheduler.Demand {
+	return scheduler.Demand{
+		DueAt: now + min(p.getPeriod(), partialReportDelay)/4, Interval: max(relaxedInterval, 2*p.Interval),
+		AckDelay: min(p.getPeriod(), partialReportDelay/2), Assurance: relaxedAssurance,
+	}
+}
+
+// takeReleaseTime returns when a relay passes on a level that it has created now: at the next multiple
+// of the period, so that it shares frames and syncs with other decisions, unless it is behind schedule.
+// origin is the monotonic time of the Unix epoch.
+func (p *pacer) takeReleaseTime(now, origin time.Duration, level protocol.Level) (releaseAt time.Duration, isShared bool) {
+	switch {
+	case p.Period == 0:
+		return now, false
+	case p.Topology != wire.TopologyArea:
+		// After a stall the decision may catch up by a few levels only.
+		p.nextReleaseAt = max(p.nextReleaseAt, now-directBurstLevels*p.Period) + p.Period
+		return max(now, p.nextReleaseAt-p.Period), false
+	}
+	releaseAt = now + p.Period - 1 - (now-origin+p.Period-1)%p.Period
+	if releaseAt > p.settleAt-p.Reserve-time.Duration(p.rounds+1-int(level))*p.getPeriod() {
+		return now, false
+	}
+	return releaseAt, true
+}

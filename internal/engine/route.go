@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"math/bits"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/dissemination"
+	"github.com/pelham-grid/gonogo/internal/network"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// routeState is the network's part of a membership.
+type routeState struct {
+	member *dissemination.Member
+	// unsentOffer waits for the initiator's first sync. Members rely on the initiator's disk to know
+	// every decision that exists, and so does its idempotency key.
+	unsentOffer *wire.Offer
+}
+
+func (m *membership) openRoute(now clock.Now) {
+	m.route.member = m.engine.network.AddMember(now, &m.record.Spec, m.createdAt, m)
+}
+
+func (m *membership) handleSpecSaved(now clock.Now) {
+	if offer := m.route.unsentOffer; offer != nil {
+		m.route.unsentOffer = nil
+		m.engine.network.Originate(now, offer)
+	}
+}
+
+func (m *membership) closeRoute(now clock.Now) {
+	if offer := m.route.unsentOffer; offer != nil {
+		m.route.unsentOffer = nil
+		m.engine.network.Withdraw(now, offer)
+	}
+	m.route.member.Close(now)
+}
+
+// publishClaim sends the member's claim to each of its relays.
+func (m *membership) publishClaim(now clock.Now) {
+	var value wire.Value
+	self, route := protocol.OnlyMember(m.selfIndex), m.route.member
+	switch claim := m.getClaim(); {
+	case claim.Result == decision.ResultSwitched:
+		value.Kind = wire.KindSwitched
+	case claim.Result == decision.ResultFailed:
+		value = wire.Value{Kind: wire.KindResults, Failed: self}
+	case claim.Kind == protocol.ClaimVoted:
+		value.Kind = wire.KindVoted
+	case claim.Kind == protocol.ClaimLevel:
+		value = wire.Value{Kind: wire.KindLevel, Level: claim.Level}
+	case claim.Kind == protocol.ClaimAllGo:
+		value.Kind = wire.KindAllGo
+	case claim.Kind == protocol.ClaimVeto && route.GetClaim().Kind != wire.KindVeto:
+		value = wire.Value{Kind: wire.KindVeto, Members: self, Veto: new(claim.Veto)}
+	default:
+		return
+	}
+	route.SetClaim(now, value)
+}
+
+// takeValue takes what a relay knows of the group.
+func (m *membership) takeValue(now clock.Now, value wire.Value) {
+	all := protocol.AllMembers(len(m.record.Spec.Members))
+	switch value.Kind {
+	case wire.KindVoted:
+		m.learnVotes(all)
+	case wire.KindVotes:
+		m.learnVotes(value.Members & all)
+	case wire.KindLevel, wire.KindState:
+		m.learnState(now, protocol.State{Level: value.Level, Seen: value.Members & all})
+	case wire.KindAllGo:
+		m.learnAllGo(now)
+	case wire.KindVeto:
+		if value.Members&all != 0 {
+			m.learnVeto(now, bits.TrailingZeros64(uint64(value.Members)), *value.Veto)
+		}
+	case wire.KindSwitched:
+		m.learnResults(now, all, 0)
+	case wire.KindResults:
+		m.learnResults(now, value.Members&all, value.Failed&all)
+	}
+}
+
+// pollNetwork handles what the network has for the engine, and what follows from that on this station.
+func (e *Engine) pollNetwork(now clock.Now) {
+	for inbox := e.network.Poll(now); inbox != nil; inbox = e.network.Poll(now) {
+		for index := range inbox.Notices {
+			e.handleNotice(now, &inbox.Notices[index])
+		}
+		for _, control := range inbox.Controls {
+			e.handleControl(now, control)
+		}
+	}
+}
+
+func (e *Engine) handleNotice(now clock.Now, notice *dissemination.Notice) {
+	switch notice.Kind {
+	case dissemination.NoticeInvited:
+		if e.live[notice.Invitation.Spec.ID] == nil {
+			e.join(now, notice.Invitation)
+		}
+	case dissemination.NoticeValue:
+		if m, isLive := notice.Member.Owner.(*membership); isLive {
+			m.takeValue(now, notice.Value)
+		}
+	case dissemination.NoticeAnswer:
+		if m := e.live[notice.Offer.Spec.ID]; m != nil && notice.Value.Kind == wire.KindRefused {
+			m.refuseReservation(now, network.DescribeRefusal(notice.Value))
+		} else if m != nil {
+			m.confirmReservation(now)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package network
+
+import "time"
+
+const (
+	// keepaliveInterval is well below the 30 s after which common NATs and firewalls forget a path.
+	// Where keepalives would take more than keepaliveShare of a relay, it grows up to maxKeepaliveInterval.
+	keepaliveInterval    = 8 * time.Second
+	maxKeepaliveInterval = 25 * time.Second
+	keepaliveShare       = 0.03
+	keepaliveBytes       = 100
+	// maxWarmPeers other relays keep a session with a relay while it is idle.
+	maxWarmPeers = 128
+	// startShare of a relay carries the first handshakes and measurements, and handshakeBytes is one
+	// handshake in one direction.
+	startShare     = 0.3
+	handshakeBytes = 250
+	// A relay sends memberProbeCount probes to each member, and peerProbeCount to each of its
+	// measuredPeerCount nearest relays.
+	memberProbeCount  = 20
+	peerProbeCount    = 6
+	measuredPeerCount = 4
+	// measurementTimeout ends the first measurement on slow or failed links, and readyTimeout the wait for it.
+	measurementTimeout = 8 * time.Second
+	readyTimeout       = 12 * time.Second
+	// enoughDelaySamples round trips end the first measurement on slow links.
+	enoughDelaySamples = 24
+
+	// surveyPeriod is the time between a relay's summaries, and firstSurveyPeriod before it has measured.
+	surveyPeriod      = 500 * time.Millisecond
+	firstSurveyPeriod = 100 * time.Millisecond
+	// advertLifetime is how long another relay's measurements count, and loadLifetime its load.
+	advertLifetime = time.Minute
+	loadLifetime   = 2 * time.Second
+	// ownLossSamples frames make a relay's own estimate of loss better than its neighbours' mean.
+	ownLossSamples = 3000
+	// Links count as lossy if minQuietLoss of the frames sent while queues were short were lost, at least
+	// minQuietLosses in all, and one of the last maxSinceLoss frames.
+	minQuietLoss   = 0.008
+	minQuietLosses = 2.5
+	maxSinceLoss   = 600
+	// syncMemory is the number of syncs that their mean covers.
+	syncMemory = 16
+
+	// controlShare of a relay carries other stations' control messages, in bursts of up to controlBurst.
+	controlShare = 0.1
+	controlBurst = 2 * time.Second
+	// The members' budgets add up to the relay's for each controlOverbookingRate bytes per second that it
+	// has, up to maxControlOverbooking times.
+	controlOverbookingRate = 20_000
+	maxControlOverbooking  = 6
+	// A control message waits controlDelay for a frame to travel in, and is dropped after controlLifetime.
+	controlDelay    = 20 * time.Millisecond
+	controlLifetime = 3 * time.Second
+	controlInterval = 100 * time.Millisecond
+	// maxControlBacklog bounds the messages that wait on one link.
+	maxControlBacklog = 16 << 10
+	// pressureCacheTime keeps the loop over a relay's links off the path of each frame.
+	pressureCacheTime = 50 * time.Millisecond
+	// peerShareWindow is the time over which a relay counts the decisions that it shares with each other relay.
+	peerShareWindow = 5 * time.Second
+)

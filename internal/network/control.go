@@ -1,0 +1,109 @@
+package network
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+	"github.com/pelham-grid/gonogo/internal/transport"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// Control messages travel through the two stations' relays. They then share frames with the levels,
+// need no handshake for each peer, and reach a station that only its relay can reach. A hop that is
+// suspected is skipped.
+
+// controlBudget limits control messages, so that a wave of reconciliation cannot take the capacity of
+// live decisions. Its zero value allows nothing.
+type controlBudget struct{ limiter rate.Limiter }
+
+func toTime(now clock.Now) time.Time { return time.Unix(0, int64(now.Mono)) }
+
+func (b *controlBudget) setRate(now clock.Now, bytesPerSecond float64) {
+	b.limiter.SetLimitAt(toTime(now), rate.Limit(bytesPerSecond))
+	b.limiter.SetBurstAt(toTime(now), max(int(bytesPerSecond*controlBurst.Seconds()), 1))
+}
+
+// spend reports whether a message may be sent. Any positive balance allows one, so that a long message
+// is not starved on a slow link.
+func (b *controlBudget) spend(now clock.Now, messageBytes int) bool {
+	if b.limiter.TokensAt(toTime(now)) < 0 {
+		return false
+	}
+	for rest := messageBytes + scheduler.FrameBytes; rest > 0; rest -= b.limiter.Burst() {
+		b.limiter.ReserveN(toTime(now), min(rest, b.limiter.Burst()))
+	}
+	return true
+}
+
+// SendControl sends a copy of message, which may be lost. An urgent one is not held to the budgets.
+func (n *Network) SendControl(now clock.Now, destination fleet.StationID, message []byte, isUrgent bool) {
+	if n.ownControl.spend(now, len(message)) || isUrgent {
+		n.routeEnvelope(now, &wire.Envelope{Source: n.config.Self.ID, Destination: destination, IsUrgent: isUrgent, Body: message})
+	}
+}
+
+// listHops returns the stations through which this one can reach destination, in order of preference.
+func (n *Network) listHops(source, destination *fleet.Station) []*fleet.Station {
+	self := n.config.Self
+	hops := make([]*fleet.Station, 0, 3)
+	if n.home != nil && source.ID == self.ID && !n.isAreaRelay() {
+		hops = append(hops, n.home.Relay)
+	}
+	if cell := n.placement.FindAreaCell(destination.ID); cell != nil && cell.Relay.ID != self.ID {
+		hops = append(hops, cell.Relay)
+	}
+	if source.ID == self.ID && (source.IsCentre || destination.IsCentre) {
+		// A centre's link is fast, and each station keeps its path to it open.
+		return append([]*fleet.Station{destination}, hops...)
+	}
+	return append(hops, destination)
+}
+
+func (n *Network) routeEnvelope(now clock.Now, envelope *wire.Envelope) {
+	source, destination := n.config.Fleet.FindByID(envelope.Source), n.config.Fleet.FindByID(envelope.Destination)
+	if source == nil || destination == nil || destination.ID == n.config.Self.ID {
+		return
+	}
+	demand := scheduler.Demand{DueAt: now.Mono + controlDelay}
+	hops := n.listHops(source, destination)
+	for index, hop := range hops {
+		l := n.transport.EnsureLink(hop.ID)
+		demand.Interval = max(controlInterval, l.GetRole().ProbeSpacing)
+		switch {
+		case !l.IsReachable() && index < len(hops)-1:
+			l.Probe(now)
+		case l.GetQueuedBytes() > maxControlBacklog:
+			return
+		case hop.ID == destination.ID && source.ID == n.config.Self.ID && (source.IsCentre || destination.IsCentre):
+			l.SendDatagram(now, envelope.Encode(), demand, now.Mono+controlLifetime)
+			return
+		default:
+			l.SendMessage(now, envelope.Encode(), demand, now.Mono+controlLifetime)
+			return
+		}
+	}
+}
+
+func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []byte) (isValid bool) {
+	envelope, err := wire.DecodeEnvelope(message)
+	sender := l.Peer().ID
+	// Only a relay may speak for another station.
+	if err != nil || len(envelope.Body) == 0 || envelope.Source != sender && n.placement.FindServedCell(sender) == nil {
+		return false
+	}
+	switch {
+	case envelope.Destination == n.config.Self.ID:
+		n.inbox.Controls = append(n.inbox.Controls, Control{Source: envelope.Source, Message: envelope.Body})
+	case n.cell == nil:
+	case n.forwardedControl.spend(now, len(message)) || envelope.IsUrgent:
+		// A relay passes a message on only toward its own cell or from it, so none can circle.
+		if destination := n.placement.FindAreaCell(envelope.Destination); envelope.Source == sender || destination == n.cell {
+			n.routeEnvelope(now, &envelope)
+		}
+	}
+	return true
+}

@@ -1,0 +1,86 @@
+package planner
+
+import "time"
+
+const (
+	// targetGo is the predicted GO probability of a plan whose rounds or deadline the planner chooses.
+	targetGo = 0.995
+	// comfortableGo is the probability up to which spare time buys speed rather than a lower cost.
+	comfortableGo = 0.9995
+	// minGo is the lowest predicted GO probability at which a request is not refused.
+	minGo = 0.25
+
+	// minCloseMargin is the least time for saving a NO-GO before the deadline.
+	minCloseMargin = 0.1
+	// failoverTime covers noticing that a relay is gone, and the takeover of its members.
+	failoverTime = 1.5
+	// suspicionFades is the number of mean fades that noticing takes in addition.
+	suspicionFades = 4
+	// settleFades is the number of mean fades that the settle period outlasts. Its last level then
+	// misses a member less than once in a hundred times.
+	settleFades = 5
+
+	// A plan with a free deadline or free rounds reserves freeFrameShare of what messages leave of a
+	// relay, if every link of the relay were as demanding. With time to spare it takes only spareFrameShare.
+	freeFrameShare, spareFrameShare = 0.6, 0.35
+	// Under loss nothing is guaranteed, and a plan reserves at most lossyFrameShare.
+	lossyFrameShare = 0.3
+	// ownFrameShare is the most that a single decision may reserve.
+	ownFrameShare = 0.7
+	// stormMessageShare is the share of messages that a prediction assumes at least, since a storm
+	// may begin while the decision runs.
+	stormMessageShare = 0.15
+	// peerGrowth is how many more relays a busy relay exchanges with than one route has.
+	peerGrowth = 2
+	// memberWaits and relayWaits are the frames that a level waits for on a member's link and between
+	// relays, under typical loss. The best ratio of the two intervals follows from them.
+	memberWaits, relayWaits = 3.2, 1.7
+	maxRelayFactor          = 6
+	// minFrameInterval is the shortest interval that timers keep.
+	minFrameInterval = 0.002
+	// boundWaits is the number of intervals that a bound allows a member's round trip: a turn in each
+	// direction, and the relay's own queue.
+	boundWaits = 3
+
+	// offerHeadroom multiplies the time that the offers need on an idle relay. With time to spare they
+	// may wait up to maxOfferTime, which absorbs bursts of requests.
+	offerHeadroom = 2
+	maxOfferTime  = 1.5
+	// offerStageCount is the number of stations at which an offer waits: the initiator and two relays.
+	offerStageCount = 3
+	// handshakeTrips is the round trips that a first contact adds, and handshakeBytes its size each way.
+	handshakeTrips = 1.5
+	handshakeBytes = 180
+
+	// directShare of a tower may carry levels that bypass the relays.
+	directShare = 0.6
+	// directLinkShare of a member's link may go to one such decision.
+	directLinkShare = 0.5
+	// A topology with links of its own is worth them if it gains directGain in time or risk, or
+	// directGoGain in the probability of GO.
+	directGain, directGoGain = 1.15, 0.005
+	// An area is quiet if a link carries fewer than quietSharing decisions. There such a topology may
+	// cost up to directCostRatio of the area route.
+	quietSharing    = 0.5
+	directCostRatio = 4
+	// maxFloodSize keeps the sampling of a flood, whose cost grows with the square, short.
+	maxFloodSize = 24
+
+	// Periods are periodsPerOctave steps of a ladder, so that neighbours choose the same one.
+	periodsPerOctave = 8
+	// periodRounding covers the encoding of a period.
+	periodRounding = 1.025
+	// directPeriodRatio of its planned level time is the fastest that a star or a flood runs.
+	directPeriodRatio = 0.85
+	// slotIntervalRatio scales the frame interval within a shared period: a relay then sends to its
+	// members and to other relays at different times.
+	slotIntervalRatio = 0.5
+	// maxPeriodRatio is how much slower than necessary a decision runs in order to share frames.
+	maxPeriodRatio = 1.7
+	// maxSlottedLoss is the loss up to which a free deadline or free rounds are rounded to a period.
+	// Above it time is scarcer than bytes.
+	maxSlottedLoss = 0.05
+
+	// penaltyLifetime is how long a relay's report of slow members lengthens the plans through it.
+	penaltyLifetime = 10 * time.Minute
+)

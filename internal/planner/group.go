@@ -1,0 +1,122 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/placement"
+	"github.com/pelham-grid/gonogo/internal/prediction"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// group is one request, and what is known of its stations.
+type group struct {
+	planner    *Planner
+	request    Request
+	conditions *wire.Advert
+	now        time.Duration
+	memberIDs  []fleet.StationID
+	// route is the area route, which carries the offers under every topology.
+	route wire.Route
+	tail  prediction.Tail
+}
+
+func (p *Planner) newGroup(now time.Duration, request Request, conditions *wire.Advert) *group {
+	g := &group{
+		planner: p, request: request, conditions: conditions, now: now, memberIDs: make([]fleet.StationID, len(request.Members)),
+		tail: prediction.NewTail(len(request.Members), max(request.Rounds, request.MinRounds)),
+	}
+	for index, member := range request.Members {
+		g.memberIDs[index] = member.ID
+	}
+	g.route = g.buildRoute(func(member *fleet.Station) *fleet.Station { return p.placement.FindAreaCell(member.ID).Relay })
+	if len(g.route) == 1 {
+		if standby := g.findStandby(); standby != nil {
+			g.route = append(g.route, wire.Assignment{Relay: standby.ID})
+		}
+	}
+	return g
+}
+
+// buildRoute orders the relays by their number of members, so that the most central one takes over
+// first. It includes relays that are down: the others serve their members, and give them back on their return.
+func (g *group) buildRoute(getRelay func(member *fleet.Station) *fleet.Station) (route wire.Route) {
+	for member, station := range g.request.Members {
+		relay := getRelay(station).ID
+		index := route.FindRelay(relay)
+		if index < 0 {
+			index, route = len(route), append(route, wire.Assignment{Relay: relay})
+		}
+		route[index].Members |= protocol.OnlyMember(member)
+	}
+	slices.SortStableFunc(route, func(a, b wire.Assignment) int { return b.Members.Count() - a.Members.Count() })
+	return route
+}
+
+// findStandby returns the station that takes over from a route's only relay: the nearest other relay,
+// or else the member with the best link.
+func (g *group) findStandby() *fleet.Station {
+	p := g.planner
+	if nearest := p.placement.ListNearestRelays(p.fleet.FindByID(g.route[0].Relay), 1); len(nearest) > 0 {
+		return nearest[0]
+	}
+	return g.chooseHub()
+}
+
+// chooseHub returns the member with the best link that is not an area relay, or nil. The initiator
+// wins a tie, which spreads the hubs over the fleet.
+func (g *group) chooseHub() *fleet.Station {
+	candidates := slices.DeleteFunc(append([]*fleet.Station{g.planner.self}, g.request.Members...), func(member *fleet.Station) bool {
+		return g.planner.placement.FindServedCell(member.ID) != nil
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	return placement.ChooseRelay(candidates)
+}
+
+func (g *group) getCrossing(station *fleet.Station) prediction.Crossing {
+	var class wire.ClassDelay
+	if index := g.planner.placement.GetClass(station); index < len(g.conditions.Classes) {
+		class = g.conditions.Classes[index]
+	}
+	crossing := prediction.NewCrossing(station.Link, class)
+	crossing.Delay += g.planner.getPenalty(g.now, station.ID).Seconds() / 2
+	return crossing
+}
+
+// boundRoundTrip bounds the time from a frame of hub to the saved answer of member.
+func (g *group) boundRoundTrip(hub, member *fleet.Station) float64 {
+	if hub.ID == member.ID {
+		return g.tail.BoundSync(g.getCrossing(member))
+	}
+	return g.tail.BoundRoundTrip(g.getCrossing(hub), g.getCrossing(member))
+}
+
+// boundPaths returns bounds on the slowest member's round trip, and on the slowest hop between relays.
+func (g *group) boundPaths(route wire.Route) (roundTrip, hop float64) {
+	var slowest [2]prediction.Crossing
+	relayCount := 0
+	for _, assignment := range route {
+		if assignment.Members == 0 {
+			continue
+		}
+		relay := g.planner.fleet.FindByID(assignment.Relay)
+		for index := range assignment.Members.Indexes() {
+			roundTrip = max(roundTrip, g.boundRoundTrip(relay, g.request.Members[index]))
+		}
+		relayCount++
+		crossing, none := g.getCrossing(relay), prediction.Crossing{}
+		for index := range slowest {
+			if g.tail.BoundHop(crossing, none) > g.tail.BoundHop(slowest[index], none) {
+				slowest[index], crossing = crossing, slowest[index]
+			}
+		}
+	}
+	if relayCount > 1 {
+		hop = g.tail.BoundHop(slowest[0], slowest[1])
+	}
+	return roundTrip, hop
+}

@@ -1,0 +1,230 @@
+package prediction
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+)
+
+const (
+	// A sample runs as many levels as hopBudget allows, within these limits. Levels vary far more in
+	// fades, so the budget is then fadeBudgetFactor times as large.
+	hopBudget                        = 3000
+	fadeBudgetFactor                 = 6
+	minSampleLevels, maxSampleLevels = 12, 300
+	// maxSampleCopies ends a hop under total loss.
+	maxSampleCopies = 32
+)
+
+// Hub is a station that merges levels.
+type Hub struct {
+	Crossing
+	// Interval is the time between its frames to its slowest members, and PeerInterval to other hubs.
+	Interval, PeerInterval float64
+}
+
+// Member is one member of a Group.
+type Member struct {
+	Crossing
+	// Hub is an index into Group.Hubs. IsHub means that the member is that station itself.
+	Hub   int
+	IsHub bool
+	Slack float64
+}
+
+// Group is the stations that one decision's levels pass.
+type Group struct {
+	Hubs    []Hub
+	Members []Member
+}
+
+// LevelTime is the distribution of the time per level.
+type LevelTime struct {
+	Mean, Deviation float64
+	// Waiting is the part of Mean that grows in proportion to the frame intervals.
+	Waiting float64
+	// Error is the standard error of Mean.
+	Error float64
+}
+
+// Scale returns the level time with every frame interval multiplied by factor.
+func (l LevelTime) Scale(factor float64) LevelTime {
+	mean := l.Mean + (factor-1)*l.Waiting
+	return LevelTime{Mean: mean, Deviation: l.Deviation * mean / l.Mean, Waiting: factor * l.Waiting, Error: l.Error}
+}
+
+// instant is a time, and how much of the chain of events that led to it was waiting for frames.
+type instant struct{ at, waiting float64 }
+
+func getLater(a, b instant) instant {
+	if b.at > a.at {
+		return b
+	}
+	return a
+}
+
+type span struct{ start, end float64 }
+
+// sampledLink is one station's link, with the fades that have been drawn so far.
+type sampledLink struct {
+	Crossing
+	fades []span
+	// drawnUntil is the end of the last fade.
+	drawnUntil float64
+}
+
+type sampler struct {
+	random     rand.PCG
+	redundancy scheduler.Redundancy
+	// fade is the mean length of a fade, and gap of the time between two.
+	fade, gap float64
+}
+
+func (s *sampler) drawUniform() float64 { return float64(s.random.Uint64()>>11) / (1 << 53) }
+
+func (s *sampler) drawExponential(mean float64) float64 { return -mean * math.Log(1-s.drawUniform()) }
+
+// drawDelay draws a uniform delay with the link's mean and deviation.
+func (s *sampler) drawDelay(link *sampledLink) float64 {
+	return link.Delay + link.Deviation*2*math.Sqrt(3)*(s.drawUniform()-0.5)
+}
+
+// getFadeLeft returns how long the link stays faded after the given time.
+func (s *sampler) getFadeLeft(link *sampledLink, at float64) float64 {
+	for link.drawnUntil <= at {
+		start := link.drawnUntil + s.drawExponential(s.gap)
+		link.drawnUntil = start + s.drawExponential(s.fade)
+		link.fades = append(link.fades, span{start, link.drawnUntil})
+	}
+	for _, fade := range link.fades {
+		if at < fade.end {
+			if at >= fade.start {
+				return fade.end - at
+			}
+			break
+		}
+	}
+	return 0
+}
+
+// drawHop returns when a value that is ready at from reaches to. It follows the scheduler's rules.
+func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack float64) instant {
+	demand := scheduler.Demand{Interval: time.Duration((interval + slack) * float64(time.Second))}
+	sent, share := ready, interval/(interval+slack)
+	wait := func(seconds float64) { sent.at, sent.waiting = sent.at+seconds, sent.waiting+share*seconds }
+	wait(s.drawUniform() * (interval + slack))
+	if s.fade > 0 {
+		for range maxSampleCopies {
+			fadeLeft := max(s.getFadeLeft(from, sent.at), s.getFadeLeft(to, sent.at+from.Delay))
+			if fadeLeft == 0 {
+				break
+			}
+			sent.at += fadeLeft
+			wait(s.drawUniform() * s.redundancy.GetSpacing(&demand, 1, 1).Seconds())
+		}
+		return instant{sent.at + s.drawDelay(from) + s.drawDelay(to), sent.waiting}
+	}
+	// With jitter a later copy may arrive first.
+	first, leastDelay := instant{at: math.Inf(1)}, from.Delay+to.Delay-from.Deviation-to.Deviation
+	for copyCount := 1; sent.at+leastDelay < first.at; copyCount++ {
+		if s.drawUniform() >= s.redundancy.Probability || copyCount == maxSampleCopies {
+			if at := sent.at + s.drawDelay(from) + s.drawDelay(to); at < first.at {
+				first = instant{at, sent.waiting}
+			}
+		}
+		wait(s.redundancy.GetSpacing(&demand, copyCount, 1).Seconds())
+	}
+	return first
+}
+
+// Sample runs the group's levels with random delays and losses. The same input gives the same result.
+func (g *Group) Sample(loss scheduler.Loss) LevelTime {
+	s := sampler{random: *rand.NewPCG(1, uint64(len(g.Members))), redundancy: scheduler.NewRedundancy(loss)}
+	budget := hopBudget
+	if linkLoss := 1 - math.Sqrt(1-min(loss.Probability, 0.9)); loss.Fade > 0 && linkLoss > 0 {
+		s.fade, budget = loss.Fade.Seconds(), budget*fadeBudgetFactor
+		s.gap = s.fade * (1 - linkLoss) / linkLoss
+	}
+	hubCount := len(g.Hubs)
+	links := make([]sampledLink, hubCount+len(g.Members))
+	for index, hub := range g.Hubs {
+		links[index].Crossing = hub.Crossing
+	}
+	for index, member := range g.Members {
+		links[hubCount+index].Crossing = member.Crossing
+	}
+	levelCount := min(max(budget/(2*len(g.Members)+hubCount*(hubCount-1)), minSampleLevels), maxSampleLevels)
+	created, collected := make([]instant, hubCount), make([]instant, hubCount)
+	var previous, start instant
+	var sumOfSquares float64
+	// The first level is left out: all hubs start it at once, which later levels do not.
+	for level := -1; level < levelCount; level++ {
+		copy(collected, created)
+		for index := range g.Members {
+			member := &g.Members[index]
+			hub, at := &links[member.Hub], created[member.Hub]
+			interval, link := g.Hubs[member.Hub].Interval, &links[hubCount+index]
+			if !member.IsHub {
+				at = s.drawHop(at, hub, link, interval, member.Slack)
+			}
+			at.at += member.Sync * (1 + 2*s.drawUniform()*syncVariation)
+			if !member.IsHub {
+				at = s.drawHop(at, link, hub, interval, member.Slack)
+			}
+			collected[member.Hub] = getLater(collected[member.Hub], at)
+		}
+		var mean instant
+		earliest := math.Inf(1)
+		for receiver := range g.Hubs {
+			at := collected[receiver]
+			for sender := range g.Hubs {
+				if sender != receiver {
+					interval := max(g.Hubs[sender].PeerInterval, g.Hubs[receiver].PeerInterval)
+					at = getLater(at, s.drawHop(collected[sender], &links[sender], &links[receiver], interval, 0))
+				}
+			}
+			created[receiver], earliest = at, min(earliest, at.at)
+			mean.at, mean.waiting = mean.at+at.at/float64(hubCount), mean.waiting+at.waiting/float64(hubCount)
+		}
+		for index := range links {
+			for link := &links[index]; len(link.fades) > 0 && link.fades[0].end < earliest; {
+				link.fades = link.fades[:copy(link.fades, link.fades[1:])]
+			}
+		}
+		if level < 0 {
+			start = mean
+		} else {
+			sumOfSquares += (mean.at - previous.at) * (mean.at - previous.at)
+		}
+		previous = mean
+	}
+	count := float64(levelCount)
+	mean := (previous.at - start.at) / count
+	deviation := math.Sqrt(max(sumOfSquares/count-mean*mean, 0))
+	return LevelTime{Mean: mean, Deviation: deviation, Waiting: min(max((previous.waiting-start.waiting)/count, 0), mean), Error: deviation / math.Sqrt(count)}
+}
+
+// modelError is the relative error of a sample's mean that comes from its inputs and simplifications.
+// Fades are harder to measure, so in them it is fadeModelError.
+const modelError, fadeModelError = 0.03, 0.07
+
+// PredictGo returns the probability of reaching a uniform threshold in 1..rounds within seconds.
+// The number of levels reached is taken as normal.
+func (l LevelTime) PredictGo(rounds int, seconds float64, hasFades bool) float64 {
+	mean := seconds / l.Mean
+	if mean <= 0 {
+		return 0
+	}
+	relativeError := math.Hypot(modelError, l.Error/l.Mean)
+	if hasFades {
+		relativeError = math.Hypot(fadeModelError, l.Error/l.Mean)
+	}
+	deviation := math.Hypot(l.Deviation/l.Mean*math.Sqrt(mean), relativeError*mean)
+	getShortfall := func(target float64) float64 {
+		z := (target - mean) / deviation
+		return deviation * (math.Exp(-z*z/2)/math.Sqrt(2*math.Pi) + z*math.Erfc(-z/math.Sqrt2)/2)
+	}
+	return min(max(1-(getShortfall(float64(rounds))-getShortfall(0))/float64(rounds), 0), 1)
+}

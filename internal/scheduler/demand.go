@@ -1,0 +1,71 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+)
+
+// Demand says how urgently one value must reach the peer.
+type Demand struct {
+	// DueAt is the time before which the value causes no frame.
+	DueAt time.Duration
+	// Interval is the time between frames that admission has reserved for the value. Slack is added
+	// to it on a link that is not on the critical path.
+	Interval, Slack time.Duration
+	// AckDelay is how long the acknowledgement may wait for a frame that the peer sends anyway.
+	AckDelay time.Duration
+	// Assurance is -ln of the accepted probability that every copy is lost, which costs a timeout.
+	Assurance float32
+}
+
+// Loss is how a link loses frames.
+type Loss struct {
+	Probability float64
+	// Fade is the mean length of a loss burst, or zero for independent loss.
+	Fade time.Duration
+}
+
+// Redundancy turns a Loss into the number and spacing of copies.
+type Redundancy struct {
+	Loss
+	// copyAssurance is the assurance that one copy gives.
+	copyAssurance float32
+	// slowdown is indexed by the number of copies already sent.
+	slowdown [maxCopyCount]float32
+}
+
+// NewRedundancy returns the redundancy for loss.
+func NewRedundancy(loss Loss) Redundancy {
+	r := Redundancy{Loss: loss, copyAssurance: float32(-math.Log(max(loss.Probability, 1e-9)))}
+	waitingCount := float64(barrierWidth)
+	for copyCount := range r.slowdown {
+		r.slowdown[copyCount] = float32(min(max(1/waitingCount, 1), maxCopySlowdown))
+		waitingCount *= loss.Probability
+	}
+	return r
+}
+
+// NeedsCopy reports whether a value that has been sent copyCount times is sent again before its
+// timeout. A fade loses consecutive copies together, so in fades a small value repeats until it is
+// acknowledged.
+func (r *Redundancy) NeedsCopy(demand *Demand, copyCount int, isSmall bool) bool {
+	if r.Fade > 0 {
+		return copyCount == 0 || isSmall && demand.Assurance > 0
+	}
+	return copyCount == 0 || copyCount < maxCopyCount && float32(copyCount)*r.copyAssurance < demand.Assurance
+}
+
+// GetSpacing returns the time from a link's last frame to the next copy of a value.
+func (r *Redundancy) GetSpacing(demand *Demand, copyCount int, stretch float64) time.Duration {
+	spacing := clock.Scale(demand.Interval, stretch) + demand.Slack
+	switch {
+	case copyCount == 0:
+		return spacing
+	case r.Fade > 0:
+		return max(spacing, clock.Scale(r.Fade, fadeRepeatFactor), minFadeRepeat)
+	default:
+		return clock.Scale(spacing, float64(r.slowdown[min(copyCount, maxCopyCount-1)]))
+	}
+}

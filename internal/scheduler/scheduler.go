@@ -1,0 +1,232 @@
+// Package scheduler decides when a station sends which frames, and how many copies. It is the only
+// owner of a send rate, and knows nothing of what the values mean.
+//
+// Admission reserves a frame interval for each value, such that all links fit their bottleneck. The
+// scheduler multiplies every interval by one stretch, which it lowers until the bottleneck is full.
+// Spare capacity thus goes to the most urgent values first.
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// FrameBytes is the size on the wire of a typical frame without messages, IP and UDP headers included.
+const FrameBytes = 56
+
+// GetUsableRate returns the bytes per second that may be sent at a nominal rate. A slow link has
+// room for few frames in its queue, so less of it is usable.
+func GetUsableRate(rate fleet.BitRate) float64 {
+	queuedFrameCount := assumedQueue.Seconds() * rate.BytesPerSecond() / FrameBytes
+	return rate.BytesPerSecond() * min(max(math.Exp(-queueExponent/queuedFrameCount), minUsableShare), maxUsableShare)
+}
+
+// Capacity is what one station may send and receive.
+type Capacity struct {
+	Link fleet.BitRate
+	// TowerShare is the usable bytes per second of the tower that a relay and its members have, and
+	// TowerRate those of the whole tower. Both are zero for other stations.
+	TowerShare, TowerRate float64
+}
+
+// Flow is one link's position in the schedule.
+type Flow struct {
+	// Send is called when it is the link's turn.
+	Send    func(now clock.Now)
+	timer   clock.Timer
+	dueAt   time.Duration
+	spacing time.Duration
+	isReady bool
+}
+
+// traffic counts the bytes of one control period.
+type traffic struct {
+	sent, received float64
+	// These are the parts whose other end is a member of the relay's cell, which cross the tower twice.
+	cellSent, cellReceived float64
+	// sampleCount round trips were measured, and queuedCount of them met a queue.
+	sampleCount, queuedCount int
+}
+
+// Scheduler is the byte budget of one station.
+type Scheduler struct {
+	capacity Capacity
+	// linkRate is the usable part of the link's rate.
+	linkRate float64
+	// towerReserve is the part of the tower share that other stations' schedulers use.
+	towerReserve float64
+	timers       clock.Timers
+	// ready holds the flows that are due and wait for the budget.
+	ready []*Flow
+	// linkBusyUntil and towerBusyUntil are when everything sent so far conforms to those rates.
+	linkBusyUntil, towerBusyUntil time.Duration
+
+	stretch float64
+	// health is the share of the nominal capacity that queueing delay shows to exist.
+	health              float64
+	utilization         float64
+	deliveryShare       float64
+	period, periodStart time.Duration
+	traffic             traffic
+}
+
+// New returns an idle scheduler.
+func New(capacity Capacity) *Scheduler {
+	s := &Scheduler{stretch: minStretch, health: 1, deliveryShare: 1}
+	s.SetCapacity(capacity)
+	return s
+}
+
+// SetCapacity replaces the capacity.
+func (s *Scheduler) SetCapacity(capacity Capacity) {
+	s.capacity, s.linkRate = capacity, GetUsableRate(capacity.Link)
+	slowestRate := s.linkRate
+	if capacity.TowerShare > 0 {
+		slowestRate = min(slowestRate, capacity.TowerShare)
+	}
+	s.period = max(minControlPeriod, toDuration(controlPeriodFrames*FrameBytes, slowestRate))
+}
+
+// SetTowerReserve leaves bytesPerSecond of the tower share to traffic that bypasses the relay.
+func (s *Scheduler) SetTowerReserve(bytesPerSecond float64) { s.towerReserve = bytesPerSecond }
+
+// SetLoss takes in the loss between two stations, half of which comes after the bottleneck.
+func (s *Scheduler) SetLoss(probability float64) {
+	s.deliveryShare = math.Sqrt(1 - min(probability, 0.5))
+}
+
+func toDuration(bytes, bytesPerSecond float64) time.Duration {
+	return time.Duration(bytes / bytesPerSecond * float64(time.Second))
+}
+
+func (s *Scheduler) getTowerShare() float64 {
+	return max(s.capacity.TowerShare-s.towerReserve, s.capacity.TowerShare*minHealth) * s.health
+}
+
+// GetStretch returns the factor by which the station's links multiply their reserved intervals.
+func (s *Scheduler) GetStretch() float64 { return s.stretch }
+
+// GetUtilization returns the recently used share of the capacity.
+func (s *Scheduler) GetUtilization() float64 { return s.utilization }
+
+// IsQueueOwn reports whether a longer round trip may be a queue that this station can shorten.
+func (s *Scheduler) IsQueueOwn() bool { return s.utilization > minHealth && s.health > minHealth }
+
+// Schedule makes flow due at dueAt, or stops it for clock.Never. When several flows wait for the
+// budget, the one with the earliest dueAt+spacing goes first.
+func (s *Scheduler) Schedule(flow *Flow, dueAt, spacing time.Duration) {
+	if flow.timer.Fire == nil {
+		flow.timer.Fire = func(clock.Now) { flow.isReady, s.ready = true, append(s.ready, flow) }
+	}
+	flow.dueAt, flow.spacing = dueAt, spacing
+	if !flow.isReady {
+		s.timers.Set(&flow.timer, dueAt)
+	}
+}
+
+// Expedite is Schedule, unless flow is already due by dueAt.
+func (s *Scheduler) Expedite(flow *Flow, dueAt, spacing time.Duration) {
+	if flow.timer.Fire == nil || dueAt < flow.dueAt {
+		s.Schedule(flow, dueAt, spacing)
+	} else if dueAt+spacing < flow.dueAt+flow.spacing {
+		flow.spacing = dueAt + spacing - flow.dueAt
+	}
+}
+
+func (s *Scheduler) getBudgetAt() time.Duration {
+	budgetAt := s.linkBusyUntil - linkBurst
+	if s.capacity.TowerShare > 0 {
+		budgetAt = max(budgetAt, s.towerBusyUntil-clock.Scale(towerBurst, s.capacity.TowerRate/s.capacity.TowerShare))
+	}
+	return budgetAt
+}
+
+// GetBacklog returns how long a new frame would wait behind the frames already sent.
+func (s *Scheduler) GetBacklog(now time.Duration) time.Duration { return max(s.getBudgetAt()-now, 0) }
+
+// Run calls Send of the flows that are due, while the budget lasts, and returns when to call it again.
+func (s *Scheduler) Run(now clock.Now) (wakeAt time.Duration) {
+	s.control(now.Mono)
+	for s.timers.FireDue(now); len(s.ready) > 0; s.timers.FireDue(now) {
+		if s.getBudgetAt() > now.Mono {
+			// Waking halfway through the burst lets one wakeup send several frames.
+			return s.getBudgetAt() + linkBurst/2
+		}
+		first := 0
+		for index, flow := range s.ready {
+			if flow.dueAt-s.ready[first].dueAt < s.ready[first].spacing-flow.spacing {
+				first = index
+			}
+		}
+		flow := s.ready[first]
+		s.ready = slices.Delete(s.ready, first, first+1)
+		flow.isReady, flow.dueAt = false, clock.Never
+		flow.Send(now)
+	}
+	return s.timers.GetNext()
+}
+
+// RecordSent charges a datagram of wireBytes. isInCell means that its receiver is one of the
+// relay's own members.
+func (s *Scheduler) RecordSent(now time.Duration, wireBytes int, isInCell bool) {
+	bytes := float64(wireBytes)
+	s.traffic.sent += bytes
+	// Frames wait here, where a newer value replaces an older one, and not in the modem's queue.
+	s.linkBusyUntil = max(s.linkBusyUntil, now) + toDuration(bytes, s.capacity.Link.BytesPerSecond()*maxPacingShare)
+	if isInCell {
+		s.traffic.cellSent += bytes
+		bytes += FrameBytes // The member's answer.
+	}
+	if s.capacity.TowerShare > 0 {
+		s.towerBusyUntil = max(s.towerBusyUntil, now) + toDuration(bytes*s.deliveryShare, s.getTowerShare())
+	}
+}
+
+// RecordReceived counts a datagram of wireBytes, like RecordSent.
+func (s *Scheduler) RecordReceived(wireBytes int, isInCell bool) {
+	s.traffic.received += float64(wireBytes)
+	if isInCell {
+		s.traffic.cellReceived += float64(wireBytes)
+	}
+}
+
+// RecordRoundTrip takes in whether a round trip met a queue.
+func (s *Scheduler) RecordRoundTrip(hasQueued bool) {
+	s.traffic.sampleCount++
+	if hasQueued {
+		s.traffic.queuedCount++
+	}
+}
+
+// control moves the stretch toward the value at which the fullest bottleneck is just full. Loss
+// alone slows nothing: on these links it is mostly random, and slowing down would only miss deadlines.
+func (s *Scheduler) control(now time.Duration) {
+	elapsed := now - s.periodStart
+	if elapsed < s.period {
+		return
+	}
+	t, periodCount := s.traffic, float64(elapsed)/float64(s.period)
+	s.traffic, s.periodStart = traffic{}, now
+	if float64(t.queuedCount) > queuedShareLimit*float64(t.sampleCount) && t.sampleCount >= minQueueSamples && s.IsQueueOwn() {
+		s.health = max(min(s.health, s.health*s.utilization)*healthDecrease, minHealth)
+	} else {
+		s.health = min(s.health+healthIncrease*periodCount, 1)
+	}
+	seconds := elapsed.Seconds()
+	utilization := max(t.sent, t.received/s.deliveryShare) / (s.linkRate * s.health * seconds)
+	if s.capacity.TowerShare > 0 {
+		up, down := t.sent*s.deliveryShare+t.cellReceived/s.deliveryShare, t.received/s.deliveryShare+t.cellSent*s.deliveryShare
+		utilization = max(utilization, max(up, down)/(s.getTowerShare()*seconds))
+	}
+	s.utilization += (utilization - s.utilization) * min(periodCount/2, 1)
+	if utilization > maxUsableShare && len(s.ready) > backlogFlowCount {
+		utilization = max(utilization, backlogOverload)
+	}
+	// A burst of one period is no reason to speed up by much.
+	factor := math.Pow(max(utilization, minUsableShare), stretchGain*periodCount)
+	s.stretch = min(max(s.stretch*factor, minStretch), maxStretch)
+}

@@ -1,0 +1,74 @@
+package transport
+
+import "time"
+
+const (
+	// HeaderBytes is the IP and UDP header, which counts against link rates.
+	HeaderBytes = 28
+	// maxPacketBytes is the size that every IPv4 path must carry, so that no path's MTU is exceeded.
+	maxPacketBytes = 576
+	// MaxMessageBytes is the length of the longest reliable message.
+	MaxMessageBytes = 4096
+	// MaxDatagramMessageBytes is the length of the longest message that is sent once.
+	MaxDatagramMessageBytes = 420
+	// minFragmentBytes keeps the overhead of a fragment on a slow link below its payload.
+	minFragmentBytes = 96
+	// messageWindow is the most fragments that may follow an unacknowledged one. It bounds the
+	// receiver's memory.
+	messageWindow = 1024
+	// maxQueuedMessageBytes bounds the unsent messages of a link. Admission refuses far below it.
+	maxQueuedMessageBytes = 1 << 20
+	// maxInboundChannels bounds the channels that one peer may open.
+	maxInboundChannels = 1 << 17
+
+	// minSpacing is the shortest time between two frames of a link.
+	minSpacing = 2 * time.Millisecond
+	// earlySend lets one wakeup serve the links that are almost due.
+	earlySend = 500 * time.Microsecond
+	// fullAckPeriod is the number of frames from one full acknowledgement to the next.
+	fullAckPeriod = 8
+	// ackWaitDivisor of a round trip is how long an acknowledgement waits for a frame to travel in.
+	ackWaitDivisor = 4
+	// advertPeriod and clockPeriod are the times between adverts and clock samples on a busy link.
+	advertPeriod = 2 * time.Second
+	clockPeriod  = 4 * time.Second
+
+	// suspicionAssurance is -ln of the probability that loss alone makes a peer suspected. A wrong
+	// suspicion costs only traffic.
+	suspicionAssurance = 7
+	// minSuspicionTime covers a peer's garbage collection or a slow system call.
+	minSuspicionTime = 150 * time.Millisecond
+	// A silent peer is probed every silence/probeBackoffDivisor, and at least every maxProbeInterval.
+	probeBackoffDivisor = 6
+	maxProbeInterval    = 600 * time.Millisecond
+	// idleProbeInterval takes the place of maxProbeInterval when no decision waits for the peer.
+	idleProbeInterval = 3 * time.Second
+	// probeLifetime is how long one request to probe a peer lasts.
+	probeLifetime = 4 * time.Second
+	// initiationInterval is the time between handshakes with a silent peer that may have restarted.
+	initiationInterval = time.Second
+
+	// outageTime separates fades, which shape the estimates, from outages, which must not.
+	outageTime = 2500 * time.Millisecond
+	// coldLoss is assumed until minLossSamples frames have a known fate. Assuming a bad link costs a
+	// few copies; assuming a good one costs deadlines.
+	coldLoss       = 0.1
+	minLossSamples = 16
+	// lossMemory is the number of frames that the loss estimate covers, and lossHalfLife their age limit.
+	lossMemory   = 8192
+	lossHalfLife = time.Minute
+	// minFadeEvidence is the gain in log-likelihood at which fades are preferred to independent loss.
+	minFadeEvidence = 5
+	// quietUtilization is the utilization below which a loss cannot be blamed on the station's queues.
+	quietUtilization = 0.5
+	// delayMemory is the number of round trips that a link's delay statistics cover.
+	delayMemory = 64
+	// measurementDelaySamples is the number of probes of a measurement that are sent alone.
+	measurementDelaySamples = 5
+	// minQueueDelay is the least rise of a round trip that counts as a queue.
+	minQueueDelay = 25 * time.Millisecond
+	// baselineTime is the time constant with which a lasting delay becomes the new baseline.
+	baselineTime = 2 * time.Second
+	// sentFrameCount frames are remembered for round trips and fates.
+	sentFrameCount = 128
+)

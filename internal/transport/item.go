@@ -1,0 +1,124 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// item is something that the peer has yet to acknowledge: a channel's value, or a message's fragment.
+type item struct {
+	demand scheduler.Demand
+	// isPending is false once the item needs no more frames. isListed means that Link.items holds it.
+	isPending, isListed bool
+	// copyCount counts the frames since the value was set, or was last found to be lost.
+	copyCount int
+	// Bit i of frames is set if the frame with the counter lastCounter-i carried the item.
+	frames, lastCounter uint64
+	lastSentAt          time.Duration
+	// Exactly one of channel and fragment is set.
+	channel  *Channel
+	fragment *wire.Fragment
+	// expiresAt, unless zero, is when a finished channel gives up.
+	expiresAt time.Duration
+}
+
+func (it *item) restart(demand scheduler.Demand) {
+	it.demand, it.isPending, it.copyCount, it.frames = demand, true, 0, 0
+}
+
+func (it *item) isFlip() bool { return it.channel != nil && it.channel.out.isFlip }
+
+// isSendable is false for the value of a channel whose opening message is still queued.
+func (it *item) isSendable() bool {
+	return it.isPending && (it.channel == nil || it.channel.handle != 0)
+}
+
+func (it *item) needsCopy(redundancy *scheduler.Redundancy) bool {
+	return redundancy.NeedsCopy(&it.demand, it.copyCount, it.channel != nil)
+}
+
+func (it *item) recordFrame(counter uint64) {
+	it.frames, it.lastCounter = it.frames<<(counter-it.lastCounter)|1, counter
+}
+
+// hasArrived takes an acknowledgement. Bit i of arrived is set if frame largest-i arrived.
+func (it *item) hasArrived(largest, arrived uint64) bool {
+	switch {
+	case it.frames == 0:
+		return false
+	case largest < it.lastCounter:
+		return arrived<<(it.lastCounter-largest)&it.frames != 0 || it.isFlip() && it.frames>>63 != 0 && it.lastCounter-largest < 64
+	default:
+		// Every frame since its first has carried a flip.
+		return it.isFlip() || arrived>>(largest-it.lastCounter)&it.frames != 0
+	}
+}
+
+// addItem lists an item that has just been restarted, and makes the link due for it.
+func (l *Link) addItem(now time.Duration, it *item) {
+	if !it.isListed {
+		it.isListed, l.items = true, append(l.items, it)
+	}
+	l.expedite(now, &it.demand)
+}
+
+// expedite makes the link due for the first copy of a value.
+func (l *Link) expedite(now time.Duration, demand *scheduler.Demand) {
+	spacing := l.transport.redundancy.GetSpacing(demand, 0, l.getStretch(now))
+	l.wakeBy(max(now, demand.DueAt, l.getSlot(spacing)), spacing)
+}
+
+// sweepItems drops the items that are done, and returns when the link must next send for the others
+// and at what spacing.
+func (l *Link) sweepItems(now time.Duration) (dueAt, spacing time.Duration) {
+	redundancy, stretch, timeout := &l.transport.redundancy, l.getStretch(now), l.path.getTimeout()
+	dueAt, spacing = clock.Never, clock.Never
+	kept := l.items[:0]
+	for _, it := range l.items {
+		if it.expiresAt != 0 && it.expiresAt <= now {
+			it.channel.Close()
+		}
+		if it.isListed = it.isPending; !it.isPending {
+			continue
+		}
+		kept = append(kept, it)
+		if !it.isSendable() {
+			continue
+		}
+		if !it.needsCopy(redundancy) {
+			if timeoutAt := it.lastSentAt + timeout + it.demand.AckDelay; timeoutAt > now+earlySend {
+				dueAt = min(dueAt, timeoutAt)
+				continue
+			}
+			it.copyCount, l.isAckOverdue = 0, true
+		}
+		itemSpacing := redundancy.GetSpacing(&it.demand, it.copyCount, stretch)
+		dueAt, spacing = min(dueAt, max(it.demand.DueAt, l.getSlot(itemSpacing))), min(spacing, itemSpacing)
+	}
+	clear(l.items[len(kept):])
+	l.items = kept
+	return dueAt, spacing
+}
+
+// ackItems takes an acknowledgement. An item whose last frame was sent before lostBefore is lost if
+// it is not acknowledged.
+func (l *Link) ackItems(now time.Duration, largest, arrived uint64, ackWidth int, lostBefore time.Duration) {
+	for _, it := range l.items {
+		switch {
+		case !it.isPending:
+		case it.hasArrived(largest, arrived):
+			it.isPending = false
+			if it.fragment != nil {
+				l.outbox.inFlightBytes -= len(it.fragment.Body)
+			} else if it.channel.isFinal {
+				it.channel.Close()
+			}
+		case it.copyCount > 0 && it.lastSentAt < lostBefore && largest-it.lastCounter <= uint64(ackWidth):
+			it.copyCount = 0
+			l.expedite(now, &it.demand)
+		}
+	}
+}

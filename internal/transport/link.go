@@ -1,0 +1,183 @@
+package transport
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// longAgo is before every monotonic time, by a margin that sums cannot overflow.
+const longAgo = -24 * time.Hour
+
+// Role is what the layer above knows of a link.
+type Role struct {
+	// IsInCell means that the peer is one of this relay's own members.
+	IsInCell bool
+	// HasAdvert means that the two ends exchange adverts.
+	HasAdvert bool
+	// Keepalive, unless zero, is the longest time for which the link stays idle.
+	Keepalive time.Duration
+	// ProbeSpacing is the least time between the frames of probes and handshakes.
+	ProbeSpacing time.Duration
+}
+
+// Link is the path to one peer.
+type Link struct {
+	transport *Transport
+	peer      *fleet.Station
+	role      Role
+	// address follows the peer's newest authenticated datagram, for peers behind NAT.
+	address netip.AddrPort
+	flow    scheduler.Flow
+	// isRemoved means that the peer has left the fleet.
+	isRemoved bool
+
+	exchange
+
+	path path
+	// lastSentAt is when the last frame was sent, and minGap the time that the slower end needs for it.
+	lastSentAt, minGap time.Duration
+	// spacing is the time between frames that the link's values last asked for.
+	spacing time.Duration
+	sent    *[sentFrameCount]sentFrame
+	fates   fateCell
+	load    wire.Load
+	loadAt  time.Duration
+
+	liveness
+}
+
+// exchange is the part of a link that belongs to one process of the peer.
+type exchange struct {
+	channels  map[channelKey]*Channel
+	openCount int
+	items     []*item
+	writer    parityWriter
+	reader    parityReader
+	outbox    outbox
+	inbox     inbox
+
+	// Bit i of arrived is set if the peer's frame largest-i arrived; zero means that none has.
+	largest, arrived uint64
+	largestAt        time.Duration
+	// ackAt is when an acknowledgement is due even with nothing else to send.
+	ackAt time.Duration
+	// These count the frames received since the last acknowledgement, and sent since the last full one.
+	unackedCount, shortAckCount int
+	needsFullAck                bool
+	// ackedEnd is one above the highest counter that the peer has acknowledged.
+	ackedEnd uint64
+	// fateCounter is the first frame whose fate is not counted. If hasFate, wasLost is that of the one before.
+	fateCounter       uint64
+	hasFate, wasLost  bool
+	advertAt, clockAt time.Duration
+	// Every frame carries a new version of the advert until the counter advertEnd-1 is acknowledged.
+	advertVersion uint32
+	advertEnd     uint64
+}
+
+func newLink(t *Transport, peer *fleet.Station) *Link {
+	l := &Link{
+		transport: t, peer: peer, address: peer.Address, lastSentAt: longAgo, loadAt: longAgo, spacing: minSpacing,
+		path:     newPath(2 * t.self.Link.GetHopTime(peer.Link, scheduler.FrameBytes)),
+		liveness: liveness{silentSince: clock.Never, overdueAt: clock.Never, initiatedAt: longAgo, heardAt: longAgo, returnedAt: longAgo},
+	}
+	l.flow.Send = l.transmit
+	l.startExchange()
+	return l
+}
+
+func (l *Link) startExchange() {
+	next := l.transport.sessions.GetNextCounter(l.peer.ID)
+	l.exchange = exchange{channels: map[channelKey]*Channel{}, ackAt: clock.Never, ackedEnd: next, fateCounter: next}
+}
+
+// reset closes every channel, because the peer has lost its side of them.
+func (l *Link) reset() {
+	// Sorting keeps the order of events deterministic.
+	channels := slices.SortedFunc(maps.Values(l.channels), func(a, b *Channel) int {
+		return cmp.Or(cmp.Compare(a.handle, b.handle), cmp.Compare(a.getSide(), b.getSide()))
+	})
+	for _, m := range l.outbox.queue {
+		if m.channel != nil && m.channel.handle == 0 {
+			channels = append(channels, m.channel)
+		}
+	}
+	for _, c := range channels {
+		owner := c.Owner
+		c.Close()
+		if c.Owner = owner; owner != nil {
+			l.transport.emit(Event{Kind: EventReset, Link: l, Channel: c})
+		}
+	}
+	l.startExchange()
+}
+
+func (c *Channel) getSide() int {
+	if c.isReply {
+		return 1
+	}
+	return 0
+}
+
+// Peer returns the station at the other end.
+func (l *Link) Peer() *fleet.Station { return l.peer }
+
+func (l *Link) isLoopback() bool { return l == l.transport.loopback }
+
+// GetRole returns the link's role.
+func (l *Link) GetRole() Role { return l.role }
+
+// SetRole replaces the link's role.
+func (l *Link) SetRole(now clock.Now, role Role) {
+	if l.role = role; role.Keepalive > 0 && !l.isLoopback() {
+		l.wakeBy(now.Mono, role.Keepalive)
+	}
+}
+
+// GetLoad returns the peer's last load, and its age.
+func (l *Link) GetLoad(now time.Duration) (load wire.Load, age time.Duration) {
+	return l.load, now - l.loadAt
+}
+
+// GetTimeout returns the time from a frame to its acknowledgement, if that is not held back.
+func (l *Link) GetTimeout() time.Duration { return l.path.getTimeout() }
+
+// getStretch follows the fuller of the link's two ends.
+func (l *Link) getStretch(now time.Duration) float64 {
+	stretch := l.transport.scheduler.GetStretch()
+	if now-l.loadAt < advertPeriod+2*l.path.roundTrip+fullAckPeriod*l.spacing {
+		stretch = max(stretch, l.load.Stretch)
+	}
+	return stretch
+}
+
+func (l *Link) getSlowerRate() fleet.BitRate {
+	return min(l.peer.Link.Rate, l.transport.self.Link.Rate)
+}
+
+// getSlot returns the earliest time of the next frame at the given spacing.
+func (l *Link) getSlot(spacing time.Duration) time.Duration {
+	return l.lastSentAt + max(spacing, l.minGap)
+}
+
+// wakeBy moves the link's turn earlier. An early turn is harmless: transmit recomputes the time.
+func (l *Link) wakeBy(at, spacing time.Duration) {
+	if !l.isRemoved {
+		l.transport.scheduler.Expedite(&l.flow, at, spacing)
+	}
+}
+
+func (l *Link) getSentFrame(counter uint64) *sentFrame {
+	if l.sent == nil {
+		l.sent = new([sentFrameCount]sentFrame)
+	}
+	return &l.sent[counter%sentFrameCount]
+}

@@ -1,0 +1,180 @@
+package transport
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, frame *wire.Frame, wireBytes int) {
+	t := l.transport
+	isFirst := l.arrived == 0
+	isNewest := isFirst || counter > l.largest
+	if l.unackedCount++; isNewest {
+		l.arrived, l.largest, l.largestAt, l.address = l.arrived<<(counter-l.largest)|1, counter, now.Mono, from
+	} else {
+		l.arrived |= 1 << (l.largest - counter)
+	}
+	if l.heardAt = now.Mono; isFirst {
+		// The handshake has shown that the peer is alive.
+		l.confirmAlive(now.Mono, l.lastNeedsAck)
+		l.wakeBy(now.Mono, l.spacing)
+		t.emit(Event{Kind: EventConnected, Link: l})
+	}
+	// Acknowledgements must be read in order, since a short one is relative to the last.
+	if isNewest && frame.HasAck {
+		l.receiveAck(now, frame, wireBytes)
+	}
+	if isNewest && len(frame.Advert) > 0 {
+		t.emit(Event{Kind: EventAdvert, Link: l, Message: frame.Advert})
+	}
+	hasNews := l.receiveFragments(frame.Fragments)
+	for index := range frame.Entries {
+		entry := &frame.Entries[index]
+		c := l.findChannel(entry)
+		if c == nil {
+			l.reader.applyEntry(nil, entry, counter)
+			hasNews = true
+		} else if l.reader.applyEntry(&c.in, entry, counter) {
+			hasNews = true
+			l.announceValue(c)
+		}
+	}
+	if isNewest && frame.Parities.Count > 0 {
+		t.changed = l.reader.applyParities(&frame.Parities, t.changed[:0])
+		for _, in := range t.changed {
+			l.announceValue(in.channel)
+		}
+		hasNews = hasNews || len(t.changed) > 0
+	}
+	switch {
+	case frame.AckNow:
+		l.needsFullAck = true
+		l.scheduleAck(now.Mono)
+	case frame.AckSoon && (hasNews || t.redundancy.Fade > 0 && now.Mono-l.lastSentAt > l.path.roundTrip+l.path.getReorderTime()):
+		// Repeats that go on for longer than a round trip mean that the acknowledgement was lost.
+		l.scheduleAck(now.Mono + l.path.getAckWait())
+	}
+}
+
+func (l *Link) scheduleAck(at time.Duration) {
+	spacing := min(l.spacing, l.path.getAckWait())
+	l.ackAt = min(l.ackAt, max(at, l.getSlot(spacing)))
+	l.wakeBy(l.ackAt, spacing)
+}
+
+func (l *Link) announceValue(c *Channel) {
+	if c.isOpen && !c.isFinal {
+		l.transport.emit(Event{Kind: EventValue, Link: l, Channel: c})
+	}
+}
+
+// findChannel returns the channel of an entry, or nil if it is closed. A value that overtakes its
+// opening message waits in a channel that is not yet open.
+func (l *Link) findChannel(entry *wire.Entry) *Channel {
+	key := channelKey{entry.Handle, !entry.IsReply}
+	c, sequence := l.channels[key], uint64(entry.Handle)
+	if c == nil && key.isReply && !l.inbox.isDelivered(sequence) && l.inbox.isInWindow(sequence) {
+		c = newChannel(l, entry.Handle, true)
+		l.channels[key] = c
+	}
+	return c
+}
+
+func (l *Link) receiveFragments(fragments []wire.Fragment) (hasNews bool) {
+	for index := range fragments {
+		fragment := &fragments[index]
+		if fragment.Sequence == 0 {
+			l.transport.emit(Event{Kind: EventMessage, Link: l, Message: fragment.Body})
+			continue
+		}
+		// A repeat means that the peer has missed the acknowledgement.
+		hasNews = true
+		body, first, isComplete := l.inbox.addFragment(fragment)
+		switch {
+		case !isComplete:
+		case fragment.IsOpening:
+			l.acceptChannel(wire.Handle(first), body)
+		default:
+			l.transport.emit(Event{Kind: EventMessage, Link: l, Message: body})
+		}
+	}
+	return hasNews
+}
+
+func (l *Link) acceptChannel(handle wire.Handle, opening []byte) {
+	key := channelKey{handle, true}
+	c := l.channels[key]
+	if c == nil {
+		c = newChannel(l, handle, true)
+		l.channels[key] = c
+	}
+	if len(l.channels) > maxInboundChannels {
+		c.Close()
+		return
+	}
+	c.isOpen = true
+	l.openCount++
+	l.transport.emit(Event{Kind: EventOpened, Link: l, Channel: c, Message: opening})
+	if c.in.value.Kind != wire.KindNone {
+		l.announceValue(c)
+	}
+}
+
+// expandAck returns the counter that an acknowledgement names. A short one names the only counter
+// with its low bits from the last acknowledged to the last sent, if there is only one.
+func (l *Link) expandAck(frame *wire.Frame, next uint64) (largest uint64, ok bool) {
+	if frame.IsFullAck {
+		return frame.Ack.Largest, frame.Ack.Largest < next && frame.Ack.Largest+1 >= l.ackedEnd
+	}
+	age := uint64(uint8(next-1) - uint8(frame.Ack.Largest))
+	return next - 1 - age, next-l.ackedEnd < 256 && age <= next-l.ackedEnd && age < next
+}
+
+func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
+	next := l.transport.sessions.GetNextCounter(l.peer.ID)
+	largest, ok := l.expandAck(frame, next)
+	if !ok {
+		return
+	}
+	arrived, ackWidth := uint64(frame.Ack.Earlier)<<1|1, wire.ShortAckWidth
+	isRemembered, isNew := next-largest < sentFrameCount, largest >= l.ackedEnd
+	lostBefore := longAgo
+	if isRemembered {
+		lostBefore = l.getSentFrame(largest).sentAt - l.path.getReorderTime()
+	}
+	if frame.IsFullAck {
+		ackWidth, l.load, l.loadAt = wire.FullAckWidth, frame.Ack.Load, now.Mono
+		if isRemembered && frame.Ack.Delay < wire.MaxAckDelay {
+			l.sampleRoundTrip(now, frame, largest, next, wireBytes)
+			l.recordFates(largest, arrived, next, lostBefore)
+		}
+	}
+	wasWindowOpen := len(l.outbox.queue) == 0 || l.isWindowOpen()
+	l.ackItems(now.Mono, largest, arrived, ackWidth, lostBefore)
+	if !wasWindowOpen {
+		l.expedite(now.Mono, &l.outbox.queue[0].demand)
+	}
+	if l.ackedEnd = largest + 1; isNew {
+		l.confirmAlive(now.Mono, largest)
+	}
+}
+
+func (l *Link) sampleRoundTrip(now clock.Now, frame *wire.Frame, largest, next uint64, ackBytes int) {
+	t, sent := l.transport, l.getSentFrame(largest)
+	roundTrip := max(now.Mono-sent.sentAt-frame.Ack.Delay, 0)
+	if frame.HasClock {
+		t.clocks.AddSample(now, l.peer.ID, frame.Clock, roundTrip)
+	}
+	nominal := t.self.Link.GetHopTime(l.peer.Link, int(sent.wireBytes)) + t.self.Link.GetHopTime(l.peer.Link, ackBytes)
+	gap := l.path.roundTrip / 3
+	isAlone := (largest == 0 || sent.sentAt-l.getSentFrame(largest-1).sentAt >= gap) && (largest == next-1 || l.getSentFrame(largest+1).sentAt-sent.sentAt >= gap)
+	hasQueued := l.path.addSample(now.Mono, roundTrip, nominal, t.scheduler.IsQueueOwn())
+	t.scheduler.RecordRoundTrip(hasQueued)
+	// A paused peer's answer says nothing of the path.
+	if isAlone && sent.isQuiet && largest >= l.ackedEnd && roundTrip < l.path.roundTrip+2*l.path.getReorderTime() {
+		l.path.delay.addSample((roundTrip - nominal).Seconds())
+	}
+}

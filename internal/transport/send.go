@@ -1,0 +1,224 @@
+package transport
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+	"github.com/pelham-grid/gonogo/internal/session"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+const maxBodyBytes = maxPacketBytes - HeaderBytes - session.Overhead - wire.MaxHeaderBytes
+
+// transmit is the link's turn: it sends what is due and sets the next time.
+func (l *Link) transmit(now clock.Now) {
+	if l.isRemoved {
+		return
+	}
+	t := l.transport
+	l.checkSuspicion(now.Mono)
+	isEstablished := t.sessions.IsEstablished(l.peer.ID)
+	sendAt, spacing := l.getSendAt(now.Mono, isEstablished)
+	if sendAt <= now.Mono+earlySend {
+		// A long silence may mean that the peer restarted and lost the session.
+		isStale := l.isSuspected || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
+		l.minGap = minSpacing
+		if !isEstablished || isStale && now.Mono-l.initiatedAt > initiationInterval {
+			l.initiatedAt = now.Mono
+			l.sendDatagram(now.Mono, t.sessions.Initiate(now.Mono, l.peer.ID, t.arena))
+		}
+		if isEstablished {
+			l.sendFrame(now, spacing)
+		} else {
+			l.expectAck(now.Mono, 0, 2*l.minGap)
+		}
+		l.lastSentAt = now.Mono
+		sendAt, spacing = l.getSendAt(now.Mono, isEstablished)
+	}
+	if suspicionAt := l.getSuspicionAt(); !l.isSuspected && suspicionAt > now.Mono {
+		sendAt = min(sendAt, suspicionAt)
+	}
+	t.scheduler.Schedule(&l.flow, max(sendAt, now.Mono+earlySend+1), min(spacing, maxProbeInterval))
+}
+
+// getSendAt returns when the link next has a reason to send, and the spacing that its values ask for.
+func (l *Link) getSendAt(now time.Duration, isEstablished bool) (sendAt, spacing time.Duration) {
+	sendAt, spacing = l.sweepItems(now)
+	if m := l.outbox.peekMessage(now); m != nil && l.isWindowOpen() {
+		messageSpacing := l.transport.redundancy.GetSpacing(&m.demand, 0, l.getStretch(now))
+		slot := l.getSlot(messageSpacing)
+		if m.demand.DueAt <= l.lastSentAt && l.getStretch(now) <= 1 {
+			// The last frame had no room for the message. Admission has paced it by its DueAt.
+			slot = l.getSlot(min(messageSpacing, 2*l.minGap))
+		}
+		sendAt, spacing = min(sendAt, max(m.demand.DueAt, slot)), min(spacing, messageSpacing)
+	}
+	if spacing != clock.Never {
+		l.spacing = spacing
+	}
+	switch probeAt := l.getProbeAt(now); {
+	case !isEstablished && l.overdueAt != clock.Never:
+		// A handshake is a round trip, so it is repeated without waiting for the timeout.
+		if l.unansweredCount == 0 && sendAt != clock.Never && l.transport.redundancy.Probability > 0 {
+			probeAt = min(probeAt, l.getSlot(max(l.getProbeSpacing(), l.path.roundTrip/2)))
+		}
+		return probeAt, spacing
+	case !isEstablished:
+		return min(sendAt, probeAt), spacing
+	case l.isSuspected:
+		return min(probeAt, l.ackAt), spacing
+	case now > l.overdueAt:
+		// Repeats back off while the peer stays silent.
+		return min(max(sendAt, l.getSlot((now-l.overdueAt)/(2*probeBackoffDivisor))), probeAt, l.ackAt), spacing
+	default:
+		return min(sendAt, probeAt, l.ackAt), spacing
+	}
+}
+
+// chooseAddress also tries the fleet's address of a silent peer, since a learned NAT mapping expires.
+func (l *Link) chooseAddress() netip.AddrPort {
+	if l.address != l.peer.Address && l.isSuspected && l.transport.random.IntN(2) == 0 {
+		return l.peer.Address
+	}
+	return l.address
+}
+
+// sendDatagram sends what has just been appended to the arena.
+func (l *Link) sendDatagram(now time.Duration, arena []byte) (wireBytes int) {
+	wireBytes = l.transport.queueDatagram(now, l.peer.ID, l.chooseAddress(), arena, l.role.IsInCell)
+	l.minGap = max(l.minGap, time.Duration(float64(wireBytes)/scheduler.GetUsableRate(l.peer.Link.Rate)*float64(time.Second)))
+	return wireBytes
+}
+
+func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
+	t := l.transport
+	counter := t.sessions.GetNextCounter(l.peer.ID)
+	frame := &t.sending
+	frame.Reset()
+	isProbe := l.getProbeAt(now.Mono) <= now.Mono+earlySend
+	// A short acknowledgement is ambiguous after 256 frames, so a full one is requested well before.
+	frame.AckNow = isProbe || l.isAckOverdue || now.Mono >= l.overdueAt || counter-l.ackedEnd >= 128
+	if isProbe && l.measurementCount > 0 {
+		l.measurementCount--
+	}
+	l.fillHeader(now, frame, counter)
+	ackDelay := l.fillItems(now.Mono, frame, counter, spacing)
+	if frame.AckNow {
+		ackDelay = 0
+	}
+	if ackDelay != clock.Never {
+		frame.AckSoon = ackDelay == 0 || t.redundancy.Fade > 0
+		if frame.AckSoon {
+			ackDelay = 0
+		}
+		l.expectAck(now.Mono, counter, ackDelay)
+	}
+	l.isAckOverdue = false
+	t.plaintext = frame.Append(t.plaintext[:0])
+	wireBytes := l.sendDatagram(now.Mono, t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext))
+	*l.getSentFrame(counter) = sentFrame{sentAt: now.Mono, wireBytes: uint16(wireBytes), isQuiet: t.scheduler.GetUtilization() < quietUtilization}
+}
+
+func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
+	t := l.transport
+	if l.role.HasAdvert {
+		advert, version := t.host.GetAdvert(l)
+		if version != l.advertVersion {
+			l.advertVersion, l.advertEnd = version, counter+1
+		}
+		if now.Mono >= l.advertAt || l.ackedEnd < l.advertEnd {
+			frame.Advert, l.advertAt = advert, now.Mono+advertPeriod
+		}
+	}
+	if frame.HasAck = l.arrived != 0; !frame.HasAck {
+		l.ackAt = clock.Never
+		return
+	}
+	delay := min(now.Mono-l.largestAt, wire.MaxAckDelay)
+	frame.Ack = wire.Ack{Largest: l.largest, Earlier: uint32(l.arrived >> 1), Delay: delay}
+	frame.HasClock = now.Mono >= l.clockAt && delay < wire.MaxAckDelay
+	frame.IsFullAck = l.needsFullAck || frame.HasClock || l.unackedCount > wire.ShortAckWidth || l.shortAckCount >= fullAckPeriod-1
+	if l.shortAckCount++; frame.IsFullAck {
+		l.shortAckCount, frame.Ack.Load = 0, t.host.GetLoad(l)
+	}
+	if frame.HasClock {
+		frame.Clock = t.clocks.MakeSample(now)
+		// The first samples are repeated, since a station is not ready without one.
+		if l.path.sampleCount > 1 || !l.needsFullAck && l.largest > fullAckPeriod {
+			l.clockAt = now.Mono + clockPeriod
+		}
+	}
+	l.ackAt, l.unackedCount, l.needsFullAck = clock.Never, 0, false
+}
+
+// fillItems adds every parity that is unacknowledged, the entries and fragments that need a copy,
+// and new fragments. It returns the shortest AckDelay among them, or clock.Never.
+func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, spacing time.Duration) (ackDelay time.Duration) {
+	redundancy := &l.transport.redundancy
+	ackDelay = clock.Never
+	recordCopy := func(it *item) {
+		it.recordFrame(counter)
+		it.copyCount, it.lastSentAt, ackDelay = it.copyCount+1, now, min(ackDelay, it.demand.AckDelay)
+	}
+	firstSlot, lastSlot := wire.MaxSlots, -1
+	for _, it := range l.items {
+		if it.isPending && it.isFlip() {
+			firstSlot, lastSlot = min(firstSlot, it.channel.out.slot), max(lastSlot, it.channel.out.slot)
+			if it.needsCopy(redundancy) {
+				recordCopy(it)
+			} else {
+				it.recordFrame(counter)
+			}
+		}
+	}
+	if lastSlot >= 0 {
+		frame.Parities = wire.Parities{First: firstSlot, Count: lastSlot + 1 - firstSlot, Words: l.writer.parities}
+	}
+	if l.isSuspected {
+		return ackDelay
+	}
+	freeBytes := maxBodyBytes - len(frame.Advert) - frame.Parities.Count/8
+	// On a slow link a long frame would hold up the values that follow it.
+	messageBytes := max(int(l.getSlowerRate().BytesPerSecond()*min(spacing, maxProbeInterval).Seconds()), minFragmentBytes)
+	for _, it := range l.items {
+		if !it.isSendable() || it.isFlip() || !it.needsCopy(redundancy) {
+			continue
+		}
+		if c := it.channel; c != nil {
+			entry := l.writer.buildEntry(&c.out, c.handle, c.isReply)
+			if size := entry.GetMaxBytes(); size <= freeBytes {
+				frame.Entries, freeBytes = append(frame.Entries, entry), freeBytes-size
+				recordCopy(it)
+			}
+		} else if size := len(it.fragment.Body) + wire.MaxFragmentOverhead; size <= freeBytes && messageBytes > 0 {
+			frame.Fragments, freeBytes, messageBytes = append(frame.Fragments, *it.fragment), freeBytes-size, messageBytes-size
+			recordCopy(it)
+		}
+	}
+	isWindowOpen := l.isWindowOpen()
+	for m := l.outbox.peekMessage(now); m != nil && m.demand.DueAt <= now+earlySend && messageBytes > 0 && isWindowOpen; m = l.outbox.peekMessage(now) {
+		restBytes, roomBytes := len(m.body)-m.sentBytes, freeBytes-wire.MaxFragmentOverhead
+		if m.isDatagram {
+			if restBytes > roomBytes {
+				break
+			}
+			frame.Fragments = append(frame.Fragments, wire.Fragment{IsFirst: true, IsLast: true, Body: m.body})
+			l.outbox.queuedBytes -= restBytes
+			l.outbox.removeFirst()
+		} else {
+			// A repeat of the fragment must fit a frame with the longest range of parities.
+			cutBytes := min(roomBytes, max(messageBytes, minFragmentBytes), maxBodyBytes-wire.MaxSlots/8-wire.MaxFragmentOverhead)
+			if cutBytes < min(restBytes, minFragmentBytes) {
+				break
+			}
+			it := l.cutFragment(m, cutBytes)
+			frame.Fragments = append(frame.Fragments, *it.fragment)
+			recordCopy(it)
+		}
+		size := len(frame.Fragments[len(frame.Fragments)-1].Body) + wire.MaxFragmentOverhead
+		freeBytes, messageBytes = freeBytes-size, messageBytes-size
+	}
+	return ackDelay
+}

@@ -1,0 +1,97 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+// Topology says how a decision's levels travel. Everything else always travels through the area relays.
+type Topology uint8
+
+// Topologies.
+const (
+	// TopologyArea uses each member's area relay. A level takes three hops, but a station has one link
+	// however many decisions it is in, so the cost barely grows with load.
+	TopologyArea Topology = iota
+	// TopologyWired uses each member's wired relay. A level takes two slow hops.
+	TopologyWired
+	// TopologyStar uses the member with the best link. A level takes two hops.
+	TopologyStar
+	// TopologyFlood lets every member tell every other. A level takes one hop, the least possible,
+	// and the cost grows with the square of the group.
+	TopologyFlood
+)
+
+func (t Topology) String() string { return [...]string{"area", "wired", "star", "flood"}[t] }
+
+// Pace is the part of a plan that affects speed only.
+type Pace struct {
+	Topology Topology
+	// IsGuaranteed means that the decision must reach GO unless something is lost, so a relay that
+	// cannot reserve everything refuses it.
+	IsGuaranteed bool
+	// A level is planned to take LevelTime when the slowest members get a frame every Interval, and
+	// FixedTime at any frame rate.
+	LevelTime, FixedTime, Interval time.Duration
+	// Period, unless zero, is the spacing of the times at which area relays release levels together.
+	// For a star or a flood it is the least mean time per level, which bounds their traffic.
+	Period time.Duration
+
+	// The fields below reach relays only.
+
+	// ReservedInterval is the interval that the relays reserve for the slowest members, and RelayFactor
+	// multiplies it between relays.
+	ReservedInterval time.Duration
+	RelayFactor      float64
+	// RoundTrip is what the plan allows a member from a relay's frame to its answer, sync included.
+	RoundTrip time.Duration
+	// OfferTime is what the plan allows an offer for waiting at one station.
+	OfferTime time.Duration
+	// Reserve is how long before the settle period the last level is due.
+	Reserve time.Duration
+}
+
+// paceUnit scales the durations of a Pace into the range of a scalar: from 2 ms to 2 minutes.
+const paceUnit = 4
+
+// Quantize rounds the pace as its encoding does, so that all stations use the same values.
+func (p *Pace) Quantize() {
+	reader := codec.NewReader(p.appendTo(nil, true))
+	*p = readPace(&reader, true)
+}
+
+// QuantizePeriod rounds a Pace.Period as its encoding does.
+func QuantizePeriod(period time.Duration) time.Duration {
+	return paceUnit * expandDuration(compressDuration(period/paceUnit))
+}
+
+func (p *Pace) appendTo(out []byte, isForRelay bool) []byte {
+	compress := func(value time.Duration) byte { return compressDuration(value / paceUnit) }
+	compressPositive := func(value time.Duration) byte { return max(compress(value), 1) }
+	out = append(out, byte(p.Topology)<<1|byte(packFlags(p.IsGuaranteed)), compressPositive(p.LevelTime), compress(p.FixedTime), compressPositive(p.Interval))
+	if isForRelay || p.Topology != TopologyArea {
+		out = append(out, compress(p.Period))
+	}
+	if isForRelay {
+		out = append(out, compressPositive(p.ReservedInterval), max(compressScalar(p.RelayFactor), scalarCodeOfOne), compress(p.RoundTrip), compress(p.Reserve))
+		out = appendMillis(out, min(p.OfferTime, decision.MaxDeadline))
+	}
+	return out
+}
+
+func readPace(reader *codec.Reader, isForRelay bool) Pace {
+	read := func() time.Duration { return paceUnit * expandDuration(reader.ReadUint8()) }
+	readPositive := func() time.Duration { return paceUnit * expandDuration(max(reader.ReadUint8(), 1)) }
+	flags := reader.ReadUvarint(uint64(TopologyFlood)<<1 | 1)
+	p := Pace{Topology: Topology(flags >> 1), IsGuaranteed: flags&1 != 0, LevelTime: readPositive(), FixedTime: read(), Interval: readPositive()}
+	if isForRelay || p.Topology != TopologyArea {
+		p.Period = read()
+	}
+	if isForRelay {
+		p.ReservedInterval, p.RelayFactor = readPositive(), expandScalar(max(reader.ReadUint8(), scalarCodeOfOne))
+		p.RoundTrip, p.Reserve, p.OfferTime = read(), read(), readMillis(reader, decision.MaxDeadline)
+	}
+	return p
+}

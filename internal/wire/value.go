@@ -1,0 +1,232 @@
+package wire
+
+import (
+	"unicode/utf8"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Kind is the type of a Value. Common kinds come first, since they get the shortest codes.
+type Kind uint8
+
+// A kind that says something of "its members" speaks for the sender's scope: from a member, that
+// member; from a relay to a relay, the members assigned to the sender; from a relay to a member,
+// the whole group.
+const (
+	// KindNone is never sent.
+	KindNone Kind = iota
+	// KindLevel says that its members have a YES and Level on disk. To a member it says that Level exists.
+	KindLevel
+	// KindAllGo says that level K+1 exists.
+	KindAllGo
+	// KindSwitched says that its members have saved the result switched.
+	KindSwitched
+	// KindVoted says that its members have a YES on disk.
+	KindVoted
+	// KindAccepted confirms a reservation.
+	KindAccepted
+	// KindState is a protocol.State, with Members as the seen set, and the sender's Cover.
+	KindState
+	// KindVotes says that Members have a YES on disk, and gives the sender's Cover.
+	KindVotes
+	// KindResults says that Members have switched and Failed have not, and gives the sender's Cover.
+	KindResults
+	// KindVeto says that the member in Members has a NO on disk, as Veto explains.
+	KindVeto
+	// KindRefused denies a reservation. Level, unless zero, is the number of milliseconds by which
+	// Members are slower than the plan assumes.
+	KindRefused
+	// KindReleased tells a member that the sending relay no longer serves it.
+	KindReleased
+
+	kindLimit
+)
+
+func (k Kind) hasLevel() bool { return k == KindLevel || k == KindState || k == KindRefused }
+
+// HasCover reports whether a value of this kind states the sender's cover.
+func (k Kind) HasCover() bool { return k >= KindState && k <= KindResults }
+
+// Value is the newest state of one direction of a channel. Its level is always absolute.
+type Value struct {
+	Kind            Kind
+	Level           protocol.Level
+	Members, Failed protocol.MemberSet
+	// Cover is the members that the sending relay serves and can reach.
+	Cover protocol.MemberSet
+	// IsCut goes with Cover. It means that the sender cannot hear some relay, and needs its news passed on.
+	IsCut bool
+	Veto  *decision.Veto
+}
+
+const maxLevel = protocol.MaxRounds + 1
+
+// Handle names a channel. It is the sequence number of the message that opened the channel, so it
+// is never reused within a session.
+type Handle uint64
+
+// MaxSlots is the number of parity bits of a link. Further channels send every level in full.
+const MaxSlots = 1024
+
+// NoSlot is the slot of an entry that binds none.
+const NoSlot = -1
+
+// Entry sets the value of a channel. A KindLevel entry may also bind Slot, whose bit is now
+// Parity: from then on each change of that bit raises the level by one.
+type Entry struct {
+	Handle Handle
+	// IsReply means that the receiver of the frame opened the channel.
+	IsReply bool
+	Value   Value
+	Slot    int
+	Parity  bool
+}
+
+// GetMaxBytes returns an upper bound on the size of the entry.
+func (e *Entry) GetMaxBytes() int {
+	const plainBytes, setBytes = 16, 10
+	switch value := &e.Value; {
+	case value.Veto != nil:
+		return plainBytes + setBytes + 4 + len(value.Veto.Note)
+	case value.Kind.HasCover() || value.Kind == KindRefused:
+		return plainBytes + 3*setBytes
+	default:
+		return plainBytes
+	}
+}
+
+// Parities is the bits First to First+Count-1 of Words. The other bits have no meaning.
+type Parities struct {
+	First, Count int
+	Words        [MaxSlots / 64]uint64
+}
+
+func (p *Parities) write(w *bitWriter) {
+	if p.Count == 0 {
+		return
+	}
+	w.writeGolomb(uint64(p.First), 2)
+	w.writeGolomb(uint64(p.Count-1), 3)
+	for slot, end := p.First, p.First+p.Count; slot < end; {
+		width := min(64-slot%64, end-slot)
+		w.writeBits(p.Words[slot/64]>>(slot%64), width)
+		slot += width
+	}
+}
+
+func (p *Parities) read(r *bitReader) {
+	if p.Count = 0; r.isExhausted() {
+		return
+	}
+	p.First = int(r.readGolomb(2, MaxSlots-1))
+	p.Count = 1 + int(r.readGolomb(3, uint64(MaxSlots-1-p.First)))
+	for slot, end := p.First, p.First+p.Count; slot < end; {
+		width := min(64-slot%64, end-slot)
+		p.Words[slot/64] = r.readBits(width) << (slot % 64)
+		slot += width
+	}
+}
+
+// writeEntries codes each handle as a difference from the one before it, so entries of similar age
+// should be adjacent.
+func writeEntries(w *bitWriter, entries []Entry) {
+	w.writeGolomb(uint64(len(entries)), 0)
+	var previous [2]Handle
+	for index := range entries {
+		entry := &entries[index]
+		last := &previous[0]
+		if entry.IsReply {
+			last = &previous[1]
+		}
+		difference := int64(entry.Handle - *last)
+		*last = entry.Handle
+		w.writeBool(entry.IsReply)
+		w.writeSized(uint64(difference<<1 ^ difference>>63))
+		entry.Value.write(w)
+		if entry.Value.Kind == KindLevel {
+			w.writeGolomb(uint64(entry.Slot-NoSlot), 4)
+			w.writeBool(entry.Parity)
+		}
+	}
+}
+
+func readEntries(r *bitReader, entries []Entry) []Entry {
+	var previous [2]Handle
+	for count := r.readGolomb(0, maxFrameBytes); count > 0 && !r.hasFailed; count-- {
+		entry := Entry{IsReply: r.readBool(), Slot: NoSlot}
+		last := &previous[0]
+		if entry.IsReply {
+			last = &previous[1]
+		}
+		zigzag := r.readSized()
+		*last += Handle(zigzag>>1 ^ -(zigzag & 1))
+		entry.Handle, entry.Value = *last, readValue(r)
+		if entry.Value.Kind == KindLevel {
+			entry.Slot = int(r.readGolomb(4, MaxSlots)) + NoSlot
+			entry.Parity = r.readBool()
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func (v *Value) write(w *bitWriter) {
+	w.writeGolomb(uint64(v.Kind-KindLevel), 1)
+	if v.Kind.hasLevel() {
+		w.writeGolomb(uint64(v.Level), 2)
+	}
+	if v.Kind.HasCover() {
+		w.writeSized(uint64(v.Members))
+		w.writeSized(uint64(v.Cover))
+		w.writeBool(v.IsCut)
+	}
+	switch v.Kind {
+	case KindResults:
+		w.writeSized(uint64(v.Failed))
+	case KindRefused:
+		w.writeSized(uint64(v.Members))
+	case KindVeto:
+		w.writeSized(uint64(v.Members))
+		w.writeGolomb(uint64(v.Veto.Kind), 1)
+		writeText(w, v.Veto.Note)
+	}
+}
+
+func readValue(r *bitReader) Value {
+	v := Value{Kind: KindLevel + Kind(r.readGolomb(1, uint64(kindLimit-1-KindLevel)))}
+	if v.Kind.hasLevel() {
+		v.Level = protocol.Level(r.readGolomb(2, maxLevel))
+	}
+	if v.Kind.HasCover() {
+		v.Members = protocol.MemberSet(r.readSized())
+		v.Cover = protocol.MemberSet(r.readSized())
+		v.IsCut = r.readBool()
+	}
+	switch v.Kind {
+	case KindResults:
+		v.Failed = protocol.MemberSet(r.readSized())
+	case KindRefused:
+		v.Members = protocol.MemberSet(r.readSized())
+	case KindVeto:
+		v.Members = protocol.MemberSet(r.readSized())
+		v.Veto = &decision.Veto{Kind: decision.VetoKind(r.readGolomb(1, uint64(decision.VetoKindCount-1))), Note: readText(r, decision.MaxNoteBytes)}
+	}
+	return v
+}
+
+func writeText(w *bitWriter, text string) {
+	w.writeGolomb(uint64(len(text)), 3)
+	for index := range len(text) {
+		w.writeBits(uint64(text[index]), 8)
+	}
+}
+
+func readText(r *bitReader, maxBytes uint64) string {
+	text := make([]byte, r.readGolomb(3, maxBytes))
+	for index := range text {
+		text[index] = byte(r.readBits(8))
+	}
+	r.hasFailed = r.hasFailed || !utf8.Valid(text)
+	return string(text)
+}
