@@ -3,7 +3,7 @@ package session
 import "errors"
 
 // WireVersion is the high four bits of a datagram's first byte. The low four bits are its type.
-const WireVersion = 1
+const WireVersion = 2
 
 // Datagram layouts, with field sizes in bytes. Integers are big-endian. An index selects a session
 // at the station that chose it. noise is an ephemeral key, an encrypted hello and a tag.
