@@ -47,7 +47,8 @@ type Status struct {
 	Draining            bool         `json:"draining"`
 	Relay               bool         `json:"relay"`
 	ClockOffset         Duration     `json:"clock_offset" doc:"This station's clock minus its peers' clocks."`
-	Utilization         float64      `json:"utilization" doc:"Reserved share of the area's capacity; at 1, new decisions get busy."`
+	BusyShare           float64      `json:"busy_share" doc:"Share of requests that the station refuses at once as busy, because its area is overloaded."`
+	Utilization         float64      `json:"utilization" doc:"Another name for busy_share."`
 	LiveDecisions       int          `json:"live_decisions"`
 	RelayedDecisions    int          `json:"relayed_decisions"`
 	UnresolvedDecisions int          `json:"unresolved_decisions" doc:"Decisions still being reconciled or recovered."`

@@ -34,7 +34,7 @@ func TestRootExitCodes(t *testing.T) {
 		expectRootExit(t, newRootCommand(), exitCodeUsage, "--help", args...)
 	}
 	expectRootExit(t, newRootCommand(), exitCodeFailure, "no such file", "fleet", "check", "missing")
-	expectRootExit(t, newRootCommand(), 0, "wire version 1", "version")
+	expectRootExit(t, newRootCommand(), 0, "wire version 2", "version")
 	root := newRootCommand()
 	root.AddCommand(&cobra.Command{Use: "fail", RunE: func(*cobra.Command, []string) error {
 		return fmt.Errorf("first\n%w", exitCodeSevenError{os.ErrClosed})

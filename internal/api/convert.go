@@ -134,7 +134,7 @@ func convertStatus(stations *fleet.Fleet, status engine.Status) client.Status {
 	counters, alarms := status.Counters, status.OpenAlarms
 	result := client.Status{
 		Ready: status.Ready, NotReadyReason: status.NotReadyReason, Draining: status.Draining, Relay: status.IsRelay,
-		ClockOffset: client.Duration(status.ClockOffset), Utilization: status.Utilization,
+		ClockOffset: client.Duration(status.ClockOffset), BusyShare: status.BusyShare, Utilization: status.BusyShare,
 		LiveDecisions: status.LiveDecisions, RelayedDecisions: status.RelayedDecisions, UnresolvedDecisions: status.UnresolvedDecisions,
 		FleetRevision: stations.GetRevision().String(), ClonedStations: names.formatStations(status.ClonedStations),
 		OpenAlarms: client.AlarmCounts{

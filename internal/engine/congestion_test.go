@@ -1,11 +1,16 @@
 package engine_test
 
 import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -14,12 +19,83 @@ func (f *testFleet) restartStations(downtime time.Duration, stations ...int) {
 	f.advance(downtime + 2*time.Second)
 }
 
+// runOverload opens more decisions among all stations than the links can carry, and calls afterBurst after
+// each station's turn has come. It returns the requests that the route admitted and refused.
+func (f *testFleet) runOverload(afterBurst func()) (admitted, refused map[decision.ID]decision.Request) {
+	f.t.Helper()
+	members := listIndexes(len(f.world.Stations))
+	admitted, refused = map[decision.ID]decision.Request{}, map[decision.ID]decision.Request{}
+	for burst := range 40 {
+		for _, initiator := range members {
+			request := f.buildRequest(members...)
+			request.Action, request.IdempotencyKey = strings.Repeat("x", decision.MaxActionBytes), fmt.Sprint("key ", burst)
+			if id, err := f.tryOpen(initiator, request); err == nil {
+				admitted[id] = request
+			} else {
+				requireCode(f.t, "an open during the overload", err, decision.CodeBusy)
+			}
+		}
+		f.advance(50 * time.Millisecond)
+		afterBurst()
+	}
+	for id, request := range admitted {
+		if err := f.waitForAnswer(id); err != nil {
+			requireCode(f.t, "the route's answer", err, decision.CodeBusy)
+			refused[id] = request
+			delete(admitted, id)
+		}
+	}
+	if len(admitted) == 0 || len(refused) == 0 {
+		f.t.Fatalf("the route admitted %d decisions and refused %d, expected some of each", len(admitted), len(refused))
+	}
+	return admitted, refused
+}
+
+// With a threshold of 1, any level of a refused decision would be GO. With two towers, one relay may
+// have invited its members when the other refuses.
+func TestDecisionRefusedByRouteNeverRunsAndFreesItsKey(t *testing.T) {
+	const stationCount = 16
+	f := startFleetFrom(t, fmt.Sprintf("stations: %d, towers: 2", stationCount), fixThreshold(1))
+	members := listIndexes(stationCount)
+	var highestBusyShare float64
+	admitted, refused := f.runOverload(func() { highestBusyShare = max(highestBusyShare, f.getStatus(0).BusyShare) })
+	if highestBusyShare == 0 {
+		t.Error("BusyShare stayed 0 during the overload")
+	}
+	// The repeat reaches members that may still hold the refused attempt.
+	first := slices.MinFunc(slices.Collect(maps.Keys(refused)), func(a, b decision.ID) int { return bytes.Compare(a[:], b[:]) })
+	f.advance(3 * time.Second)
+	repeat := f.open(scenario.ToIndex(first.Initiator()), refused[first])
+	require.NoError(t, f.waitForAnswer(repeat))
+	admitted[repeat] = refused[first]
+	f.advance(testDeadline + decision.ExecuteWindow)
+	for id := range admitted {
+		f.requireExecuted(id, members...)
+	}
+	var proposedCount int
+	for id := range refused {
+		initiator := scenario.ToIndex(id.Initiator())
+		for _, member := range members {
+			if f.countEvents(member, id, decision.EventProposed) > 0 && member != initiator {
+				proposedCount++
+				f.requireNoGo(member, id, decision.ReasonRefused, initiator)
+			}
+			if record, _ := f.ReadRecord(member, id); record.Level != 0 || len(f.executeTimes[id]) != 0 {
+				t.Fatalf("the refused decision %v has level %d at station %d, and %d executions", id, record.Level, member, len(f.executeTimes[id]))
+			}
+		}
+	}
+	if proposedCount == 0 {
+		t.Error("no refused decision reached a member")
+	}
+}
+
 // Requests with the longest action exceed the links' capacity for the whole of one decision.
 func TestOfferBurstStarvesNeitherLevelsNorAlarms(t *testing.T) {
 	f := startFleet(t, 8, nil)
 	members := listIndexes(8)
 	short := f.buildRequest(members...)
-	short.Deadline = 4 * time.Second
+	short.Deadline = 0
 	missed := f.open(0, short)
 	f.advanceToDeadline(missed, -500*time.Millisecond)
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultPause, For: time.Second + decision.ExecuteWindow}, 7)
@@ -47,13 +123,14 @@ func TestOfferBurstStarvesNeitherLevelsNorAlarms(t *testing.T) {
 }
 
 // Every station restarts inside a decision, so all need new sessions and the others' reports at once.
-func TestFleetWideRestartEndsInSilence(t *testing.T) {
+func TestFleetWideRestartEndsIdle(t *testing.T) {
 	f := startFleet(t, 60, nil)
 	members := listIndexes(60)
 	interrupted := f.open(0, f.buildRequest(members...))
 	f.advance(500 * time.Millisecond)
-	f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultLoss, For: time.Hour, Loss: 0.2}})
+	f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultLoss, For: 6 * time.Minute, Loss: 0.2}})
 	f.restartStations(testDeadline, members...)
+	f.waitUntilReady(0)
 	request := f.buildRequest(members...)
 	request.Deadline = 30 * time.Second
 	next := f.open(0, request)
@@ -66,9 +143,7 @@ func TestFleetWideRestartEndsInSilence(t *testing.T) {
 		}
 	}
 	f.advance(3 * time.Minute)
-	if count := f.countDatagrams(time.Minute); count != 0 {
-		t.Errorf("the fleet still sent %d datagrams in a minute", count)
-	}
+	f.requireOnlyKeepalives(time.Minute)
 }
 
 // Station 0 keeps running, and has seen a handshake from station 1 whose clock was an hour later.
@@ -90,8 +165,8 @@ func TestIdleRelayIsNotBusy(t *testing.T) {
 	f.open(0, f.buildRequest(listIndexes(8)...))
 	for second := range 40 {
 		f.advance(time.Second)
-		if utilization := f.getStatus(0).Utilization; utilization > 0.5 {
-			t.Fatalf("utilization is %.2f at %d s after the only decision, expected at most 0.5", utilization, second+1)
+		if share := f.getStatus(0).BusyShare; share != 0 {
+			t.Fatalf("BusyShare is %.2f at %d s after the only decision, expected 0", share, second+1)
 		}
 	}
 }

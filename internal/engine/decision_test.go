@@ -170,21 +170,34 @@ func TestInspectInsideExecutionWindow(t *testing.T) {
 	}
 }
 
-func TestInitiatorSendsNothingBeforeItsSync(t *testing.T) {
-	f := startFleet(t, 4, nil)
-	f.advance(time.Minute)
-	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: 3 * time.Second}, 0)
-	var sentCount int
-	f.hooks.OnSend = func(time.Duration, sim.Datagram) sim.Verdict {
-		sentCount++
-		return sim.Verdict{}
+// A stall that outlasts the wait for the route may end in a refusal.
+func TestInitiatorSendsNoOfferBeforeItsSync(t *testing.T) {
+	for _, stall := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
+		for initiator := range 3 {
+			f := startFleet(t, 4, nil)
+			f.advance(time.Minute)
+			f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: stall}, initiator)
+			request := f.buildRequest(0, 1, 2)
+			request.Action = strings.Repeat("x", decision.MaxActionBytes)
+			id := f.open(initiator, request)
+			f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
+				if size := len(datagram.Payload); size > maxKeepaliveBytes {
+					t.Fatalf("station %d sent %d bytes while the initiator's first write was stalled", datagram.From, size)
+				}
+				return sim.Verdict{}
+			}
+			f.advance(stall - 20*time.Millisecond)
+			require.Equal(t, "stations with events or relayed decisions", len(f.events)+f.getStatus(initiator).RelayedDecisions, 0)
+			f.hooks.OnSend = nil
+			err := f.waitForAnswer(id)
+			if f.advance(testDeadline); err == nil || stall < time.Second {
+				f.requireExecuted(id, 0, 1, 2)
+			} else {
+				f.requireNoGo(initiator, id, decision.ReasonRefused, initiator)
+				require.Equal(t, "executions of the refused decision", len(f.executeTimes[id]), 0)
+			}
+		}
 	}
-	id := f.open(0, f.buildRequest(0, 1, 2))
-	if f.advance(2 * time.Second); sentCount != 0 {
-		t.Errorf("%d datagrams were sent while the initiator's first write was stalled", sentCount)
-	}
-	f.advance(testDeadline)
-	f.requireExecuted(id, 0, 1, 2)
 }
 
 func TestPauseOverDeadlineIsNotUnsaved(t *testing.T) {

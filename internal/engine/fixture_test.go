@@ -60,7 +60,13 @@ func fixThreshold(threshold protocol.Level) func(int, *engine.Config) {
 // startFleet returns a ready fleet. configure, if not nil, edits a station's configuration at each start.
 func startFleet(t *testing.T, stationCount int, configure func(station int, config *engine.Config)) *testFleet {
 	t.Helper()
-	parsed, err := scenario.Parse(fmt.Appendf(nil, "duration: 1h\nfleet: {stations: %d, towers: %d}\nnetwork: {loss: 0}\nload: {rate: 0}", stationCount, 1+stationCount/40))
+	return startFleetFrom(t, fmt.Sprintf("stations: %d, towers: %d", stationCount, 1+stationCount/40), configure)
+}
+
+// startFleetFrom is startFleet for the keys of a scenario's fleet.
+func startFleetFrom(t *testing.T, fleetKeys string, configure func(station int, config *engine.Config)) *testFleet {
+	t.Helper()
+	parsed, err := scenario.Parse(fmt.Appendf(nil, "duration: 1h\nfleet: {%s}\nnetwork: {loss: 0}\nload: {rate: 0}", fleetKeys))
 	require.NoError(t, err)
 	f := &testFleet{
 		t: t, world: parsed.Expand(), votes: map[int]protocol.Vote{}, events: map[int][]decision.Event{},
@@ -122,6 +128,18 @@ func (f *testFleet) advance(duration time.Duration) {
 	require.NoError(f.t, f.RunUntil(f.t.Context(), f.Now()+duration))
 }
 
+func (f *testFleet) waitUntilReady(stations ...int) {
+	f.t.Helper()
+	timeoutAt := f.Now() + 15*time.Second
+	for _, station := range stations {
+		for status := f.getStatus(station); !status.Ready; status = f.getStatus(station) {
+			if f.advance(100 * time.Millisecond); f.Now() > timeoutAt {
+				f.t.Fatalf("station %d is not ready: %s", station, status.NotReadyReason)
+			}
+		}
+	}
+}
+
 // advanceToDeadline stops at offset after the deadline of a decision.
 func (f *testFleet) advanceToDeadline(id decision.ID, offset time.Duration) {
 	f.t.Helper()
@@ -173,6 +191,20 @@ func (f *testFleet) decide(members ...int) decision.ID {
 	id := f.open(members[0], f.buildRequest(members...))
 	f.advanceToDeadline(id, decision.ExecuteWindow)
 	return id
+}
+
+// waitForAnswer returns the error of the answer that ends an opening call.
+func (f *testFleet) waitForAnswer(id decision.ID) error {
+	f.t.Helper()
+	for timeoutAt := f.Now() + 5*time.Second; f.Now() < timeoutAt; f.advance(10 * time.Millisecond) {
+		for _, answer := range f.answers[scenario.ToIndex(id.Initiator())] {
+			if answer.ID == id {
+				return answer.Err
+			}
+		}
+	}
+	f.t.Fatalf("the opening call of %v got no answer", id)
+	return nil
 }
 
 func (f *testFleet) castVote(station int, id decision.ID, vote protocol.Vote) (err error) {

@@ -14,32 +14,46 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
-func (f *testFleet) countDatagrams(duration time.Duration) (count int) {
-	f.hooks.OnSend = func(time.Duration, sim.Datagram) sim.Verdict {
-		count++
+const keepaliveInterval, maxKeepaliveBytes = 8 * time.Second, 100
+
+// requireOnlyKeepalives runs for duration. No station may hold a decision, and each link of a relay may
+// carry one short datagram each way for each keepalive interval.
+func (f *testFleet) requireOnlyKeepalives(duration time.Duration) {
+	f.t.Helper()
+	relays, _ := f.splitByRole()
+	counts := map[[2]int]int{}
+	f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
+		if size := len(datagram.Payload); size > maxKeepaliveBytes || !slices.Contains(relays, datagram.From) && !slices.Contains(relays, datagram.To) {
+			f.t.Fatalf("station %d sent %d bytes to station %d, and the relays are %v", datagram.From, size, datagram.To, relays)
+		}
+		counts[[2]int{datagram.From, datagram.To}]++
 		return sim.Verdict{}
 	}
 	f.advance(duration)
 	f.hooks.OnSend = nil
-	return count
+	for pair, count := range counts {
+		if limit := int(duration/keepaliveInterval) + 1; count > limit {
+			f.t.Errorf("station %d sent %d datagrams to station %d in %v, expected at most %d", pair[0], count, pair[1], duration, limit)
+		}
+	}
+	for station := range f.world.Stations {
+		if status := f.getStatus(station); status.LiveDecisions+status.RelayedDecisions+status.UnresolvedDecisions != 0 {
+			f.t.Errorf("station %d still holds decisions: %+v", station, status)
+		}
+	}
 }
 
-func TestIdleFleetIsSilent(t *testing.T) {
+func TestIdleFleetSendsOnlyKeepalives(t *testing.T) {
 	f := startFleet(t, 20, nil)
 	f.requireExecuted(f.decide(0, 5, 10, 15), 0, 5, 10, 15)
 	f.advance(time.Minute)
-	if count := f.countDatagrams(30 * time.Minute); count != 0 {
-		t.Errorf("an idle fleet sent %d datagrams", count)
-	}
+	f.requireOnlyKeepalives(30 * time.Minute)
 	for station := range 20 {
-		status := f.getStatus(station)
-		if status.LiveDecisions+status.RelayedDecisions+status.UnresolvedDecisions != 0 {
-			t.Errorf("station %d still holds decisions: %+v", station, status)
-		}
-		for _, peer := range status.Peers {
+		for _, peer := range f.getStatus(station).Peers {
 			if peer.Loss != 0 {
 				t.Errorf("station %d reports a loss of %v from ID %d on a lossless network", station, peer.Loss, peer.Station)
 			}
@@ -95,26 +109,49 @@ func TestReloadRemovesAddsAndRekeysStation(t *testing.T) {
 	f.requireExecuted(f.decide(0, 1, changed), 0, 1, changed)
 }
 
-func TestReloadKeepsLoadAndPlans(t *testing.T) {
+func (f *testFleet) reloadFleet(stations ...int) {
+	f.setFleet(editFleet(f.t, f.GetFleet(), func(stations []fleet.Station) []fleet.Station { return stations }), stations...)
+}
+
+func TestReloadKeepsMeasurements(t *testing.T) {
 	f := startFleet(t, 8, nil)
-	request := f.buildRequest(listIndexes(8)...)
-	for index := range 40 {
-		_, _ = f.tryOpen(index%8, request) // A refusal also means load.
-		f.advance(20 * time.Millisecond)
+	members := listIndexes(8)
+	f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultLoss, For: time.Hour, Loss: 0.2}})
+	request := f.buildRequest(members...)
+	request.Deadline = 0
+	unmeasured := f.plan(0, request)
+	for range 5 {
+		f.decide(members...)
 	}
-	relays, _ := f.splitByRole()
-	f.callEngine(relays[0], func(now clock.Now, e *engine.Engine) {
-		before := e.GetStatus(now).Utilization
-		planBefore, errBefore := e.Plan(now, request)
-		reloaded := editFleet(t, f.GetFleet(), func(stations []fleet.Station) []fleet.Station { return stations })
-		require.NoError(t, e.SetFleet(now, reloaded, f.world.Stations[relays[0]].Key))
-		if after := e.GetStatus(now).Utilization; before == 0 || after != before {
-			t.Errorf("utilization is %v before the reload and %v after it", before, after)
+	for _, station := range members {
+		plan, peers := f.plan(station, request), f.getStatus(station).Peers
+		if plan == unmeasured {
+			t.Fatalf("the plan %+v of station %d does not reflect the loss", plan, station)
 		}
-		if plan, err := e.Plan(now, request); plan.Chosen != planBefore.Chosen || (err == nil) != (errBefore == nil) {
-			t.Errorf("the plan changed from %+v (%v) to %+v (%v)", planBefore.Chosen, errBefore, plan.Chosen, err)
+		f.reloadFleet(station)
+		require.Equal(t, "plan after the reload", f.plan(station, request), plan)
+		require.Equal(t, "peers after the reload", f.getStatus(station).Peers, peers)
+		require.Equal(t, "reason not to be ready", f.getStatus(station).NotReadyReason, "")
+	}
+}
+
+// A relay that forgot its ledger at each reload would admit more than its link can carry.
+func TestReloadKeepsReservations(t *testing.T) {
+	countAdmitted := func(isReloading bool) int {
+		f := startFleet(t, 16, nil)
+		admitted, _ := f.runOverload(func() {
+			if isReloading {
+				f.reloadFleet(listIndexes(16)...)
+			}
+		})
+		f.advance(testDeadline + decision.ExecuteWindow)
+		for id := range admitted {
+			f.requireExecuted(id, listIndexes(16)...)
 		}
-	})
+		return len(admitted)
+	}
+	expected := float64(countAdmitted(false))
+	require.Near(t, "admitted decisions with reloads", float64(countAdmitted(true)), expected, expected/10)
 }
 
 func TestDifferentFleetFilesNeverSplit(t *testing.T) {

@@ -236,3 +236,37 @@ func TestRestartWithWrongClockExecutesTogether(t *testing.T) {
 		f.requireTogetherOrNoGo(id, members...)
 	}
 }
+
+// Within each tower all clocks agree, so no member's own relay disputes its clock.
+func TestAreasWithDifferentTimesNeverExecuteApart(t *testing.T) {
+	for _, offset := range []time.Duration{3 * time.Second, -3 * time.Second} {
+		for _, idleTime := range []time.Duration{0, time.Second, 5 * time.Second, 10 * time.Minute} {
+			t.Run(fmt.Sprintf("offset=%v,idle=%v", offset, idleTime), func(t *testing.T) {
+				f := startFleetFrom(t, "stations: 16, towers: 2", fixThreshold(1))
+				f.advance(time.Minute)
+				skewed, correct := f.world.Towers[0].Stations, f.world.Towers[1].Stations
+				f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultClockSkew, For: time.Hour, Offset: offset}, Stations: skewed})
+				f.advance(idleTime + time.Millisecond)
+				groups := map[decision.ID][]int{}
+				for index := range 4 {
+					for _, members := range [][]int{{skewed[index], correct[index]}, {correct[index], skewed[index], skewed[7], correct[7]}} {
+						for _, deadline := range []time.Duration{0, 20 * time.Second} {
+							request := f.buildRequest(members...)
+							request.Deadline = deadline
+							if id, err := f.tryOpen(members[0], request); err == nil {
+								groups[id] = members
+							}
+						}
+					}
+				}
+				if f.advance(time.Minute); len(groups) == 0 {
+					t.Fatal("no decision was opened")
+				}
+				for id, members := range groups {
+					f.requireTogetherOrNoGo(id, members...)
+				}
+				f.requireExecuted(f.decide(correct[:4]...), correct[:4]...)
+			})
+		}
+	}
+}

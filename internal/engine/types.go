@@ -102,8 +102,8 @@ type Status struct {
 	ClonedStations []fleet.StationID
 	// ClockOffset is the proven part of this station's clock minus its peers' clocks.
 	ClockOffset time.Duration
-	// Utilization is the reserved share of the area's capacity; at 1, new decisions get busy.
-	Utilization      float64
+	// BusyShare is the share of requests that the station refuses at once because its area is overloaded.
+	BusyShare        float64
 	LiveDecisions    int
 	RelayedDecisions int
 	// UnresolvedDecisions counts decisions that are still being reconciled or recovered.

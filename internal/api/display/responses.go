@@ -170,7 +170,7 @@ func FormatStatus(status client.Status) string {
 	fields.addField("draining", formatBool(status.Draining))
 	fields.addField("relay", formatBool(status.Relay))
 	fields.addField("clock offset", formatDuration(status.ClockOffset))
-	fields.addField("utilization", formatPercent(status.Utilization))
+	fields.addField("busy share", formatPercent(status.BusyShare))
 	fields.addField("listeners", fmt.Sprintf("%d controllers, %d observers", status.Controllers, status.Observers))
 	fields.addField("decisions", fmt.Sprintf("%d live, %d relayed, %d unresolved", status.LiveDecisions, status.RelayedDecisions, status.UnresolvedDecisions))
 	fields.addField("requests", fmt.Sprintf("%d opened, %d busy, %d infeasible", counters.Opened, counters.Busy, counters.Infeasible))
