@@ -31,11 +31,16 @@ type layout struct {
 
 // startRun returns a run just before the target opens. A background load shares its links and batches.
 func (l layout) startRun(t *testing.T, threshold protocol.Level, newEngine engineFactory) (*run, decision.Request) {
+	// The simulator runs a control centre on the production engine only.
+	centreCount := 0
+	if newEngine == nil {
+		centreCount = 1
+	}
 	world := parseWorld(t, fmt.Sprintf(`
 duration: 8s
-fleet: {stations: 14, towers: 2, wired_relays: %d}
+fleet: {stations: 14, towers: 2, centres: %d, wired_relays: %d}
 network: {loss: 0.2, duplicate: 0.02}
-load: {rate: 2, group_size: {min: 3, max: 6}, no_vote: 0.2, rounds: 10, deadline: 8s}`, l.wiredRelayCount))
+load: {rate: 2, group_size: {min: 3, max: 6}, no_vote: 0.2, rounds: 10, deadline: 8s}`, centreCount, l.wiredRelayCount))
 	// Every threshold that station 0 draws is the chosen one, so it opens nothing else.
 	world.Decisions = slices.DeleteFunc(world.Decisions, func(other scenario.Decision) bool { return other.Initiator == 0 })
 	for index := range world.Decisions {
@@ -55,10 +60,17 @@ load: {rate: 2, group_size: {min: 3, max: 6}, no_vote: 0.2, rounds: 10, deadline
 // findLayouts asks the planner for a layout of each topology, so that retuning it loses no coverage.
 func findLayouts(t *testing.T) map[string]layout {
 	layouts := map[string]layout{}
-	for _, l := range []layout{
-		{0, 5, 20 * time.Second}, {1, 5, 20 * time.Second}, {0, 4, 0}, {0, 6, 0}, {0, 8, 0}, {0, 10, 0}, {0, 14, 0},
-		{0, 4, 5 * time.Second}, {0, 5, 6 * time.Second}, {0, 7, 7 * time.Second}, {0, 10, 8 * time.Second}, {1, 14, 0},
-	} {
+	topologies := []wire.Topology{wire.TopologyArea, wire.TopologyWired, wire.TopologyStar, wire.TopologyFlood}
+	candidates := []layout{{0, 10, 20 * time.Second}, {1, 5, 0}, {1, 14, 0}}
+	for deadline := 8 * time.Second; deadline >= 3*time.Second; deadline -= 500 * time.Millisecond {
+		for _, memberCount := range []int{5, 6, 10} {
+			candidates = append(candidates, layout{0, memberCount, deadline})
+		}
+	}
+	for _, l := range candidates {
+		if len(layouts) == len(topologies) {
+			break
+		}
 		r, request := l.startRun(t, traceRounds, nil)
 		r.callEngine(r.target.Initiator, func(now clock.Now, e sim.Engine) {
 			plans, err := e.(fullEngine).Plan(now, request)
@@ -67,7 +79,7 @@ func findLayouts(t *testing.T) map[string]layout {
 			}
 		})
 	}
-	for _, topology := range []wire.Topology{wire.TopologyArea, wire.TopologyWired, wire.TopologyStar, wire.TopologyFlood} {
+	for _, topology := range topologies {
 		if _, isCovered := layouts[topology.String()]; !isCovered {
 			t.Errorf("the planner chose topology %q for no layout; add one", topology)
 		}
@@ -125,9 +137,35 @@ func restartBesideCutMember(disk scenario.Disk) func(*run, []int, []int) {
 type traceLine struct {
 	at   time.Duration
 	text string
+	// payload is the ciphertext of a datagram.
+	payload string
 }
 
-// trace is everything that an outside observer of one run could see.
+// differsOnlyInSeals compares two datagrams of one size. Both runs have the same keys and a stream
+// cipher, so the bytes that differ are those that differ for the relay that decrypts them, also in the
+// control messages that it forwards. Nearly all bytes of a seal differ, and at most two of a threshold.
+func differsOnlyInSeals(a, b string) bool {
+	const tagBytes, sealBytes = 16, len(wire.Seal{})
+	end := len(a) - tagBytes
+	for start := 0; start < end; start++ {
+		if a[start] == b[start] {
+			continue
+		}
+		differenceCount := 0
+		for index := start; index < min(start+sealBytes, end); index++ {
+			if a[index] != b[index] {
+				differenceCount++
+			}
+		}
+		if differenceCount <= sealBytes/2 {
+			return false
+		}
+		start += sealBytes - 1
+	}
+	return true
+}
+
+// trace is everything that an outside observer or a relay of one run could see.
 type trace struct {
 	lines []traceLine
 	// allSavedAt[L] is when the last member saved level L, and highestLevel is the highest saved anywhere.
@@ -144,12 +182,13 @@ type fullEngine interface {
 }
 
 func (tr *trace) addLine(at time.Duration, format string, args ...any) {
-	tr.lines = append(tr.lines, traceLine{at, fmt.Sprintf(format, args...)})
+	tr.lines = append(tr.lines, traceLine{at: at, text: fmt.Sprintf(format, args...)})
 }
 
 func (tr *trace) attachHooks(r *run) {
 	r.hooks.OnSend = func(now time.Duration, datagram sim.Datagram) sim.Verdict {
 		tr.addLine(now, "datagram %d to %d, %d bytes", datagram.From, datagram.To, len(datagram.Payload))
+		tr.lines[len(tr.lines)-1].payload = string(datagram.Payload)
 		return sim.Verdict{}
 	}
 	r.hooks.OnBatch = func(now time.Duration, station int, batch *decision.Batch) {
@@ -243,8 +282,9 @@ func (tr *trace) getSecrecyEnd(threshold protocol.Level) time.Duration {
 // prefix of the other.
 func (tr *trace) findDifference(other *trace) (difference traceLine, found bool) {
 	for i := range min(len(tr.lines), len(other.lines)) {
-		if a, b := tr.lines[i], other.lines[i]; a != b {
-			return traceLine{min(a.at, b.at), fmt.Sprintf("\n  %v: %s\nversus\n  %v: %s", a.at, a.text, b.at, b.text)}, true
+		if a, b := tr.lines[i], other.lines[i]; a.at != b.at || a.text != b.text || !differsOnlyInSeals(a.payload, b.payload) {
+			text := fmt.Sprintf("\n  %v: %s %x\nversus\n  %v: %s %x", a.at, a.text, a.payload, b.at, b.text, b.payload)
+			return traceLine{at: min(a.at, b.at), text: text}, true
 		}
 	}
 	return traceLine{}, false
