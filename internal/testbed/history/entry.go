@@ -184,7 +184,7 @@ type Traffic struct {
 	Drops map[string]uint64 `json:"drops,omitempty"`
 }
 
-// Usage is what one station consumed from the start of the load to the end of the run.
+// Usage is what one station consumed during the load.
 type Usage struct {
 	// BytesSent and BytesReceived include IP and UDP headers.
 	BytesSent     uint64 `json:"bytes_sent,omitempty"`

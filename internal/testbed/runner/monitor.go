@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -58,9 +59,10 @@ func (m *monitor) sampleUntil(ctx context.Context) {
 	startup, _ := m.run.proxy.ReadCounters()
 	m.previous.Late, m.previous.KernelDrops, m.previous.BundlesLost = startup.Late, startup.KernelDrops, startup.BundlesLost
 	m.readCPUShare()
-	if sleepUntil(ctx, m.run.startAt) {
-		m.takeUsage()
-	}
+	var usages []history.Usage
+	var measuring sync.WaitGroup
+	measuring.Go(func() { usages = m.measureLoadUsage(ctx) })
+	sleepUntil(ctx, m.run.startAt)
 	var worstLateness time.Duration
 	for count := 1; sleepUntil(ctx, m.run.startAt.Add(max(m.run.getElapsed(), 0).Truncate(sampleInterval)+sampleInterval)); count++ {
 		traffic, health := m.recordSample(processesPerSample)
@@ -70,11 +72,20 @@ func (m *monitor) sampleUntil(ctx context.Context) {
 		}
 	}
 	m.recordSample(len(m.run.stations))
-	for station, usage := range m.takeUsage() {
+	measuring.Wait()
+	for station, usage := range usages {
 		if usage != (history.Usage{}) {
 			m.run.record(&history.Entry{Kind: history.KindUsage, Station: station, Usage: &usage})
 		}
 	}
+}
+
+// measureLoadUsage returns, by station, what this host counts from the start of the load to its end.
+func (m *monitor) measureLoadUsage(ctx context.Context) []history.Usage {
+	sleepUntil(ctx, m.run.startAt)
+	m.takeUsage()
+	sleepUntil(ctx, m.run.startAt.Add(m.run.world.Scenario.Duration))
+	return m.takeUsage()
 }
 
 // takeUsage returns, by station, what this host has counted since the previous call.

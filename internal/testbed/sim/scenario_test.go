@@ -97,17 +97,25 @@ func TestEveryFaultReplaysExactly(t *testing.T) {
 }
 
 // Without loss, the checker excuses no admitted all-YES decision that is not GO.
-func TestLosslessSurgeHasOneViolationForEachFailure(t *testing.T) {
-	r, _ := simulateScenario(t, 0, "network.loss=0", "duration=3s", "fleet.stations=100", "fleet.towers=3",
+func TestLosslessSurgeRefusesSomeAndCompletesTheRest(t *testing.T) {
+	r, _ := runProductionEngines(t, 0, "network.loss=0", "duration=3s", "fleet.stations=100", "fleet.towers=3",
 		`fleet.links=[{class: cellular, share: 0.7, delay: 30ms, jitter: 20ms, rate: 512kbit},
 		  {class: narrowband, share: 0.3, delay: 100ms, jitter: 60ms, rate: 32kbit}]`,
 		"load={rate: 100, max_risk: 0.02}")
 	if r.Admitted == 0 || r.Admitted == r.Submitted {
 		t.Errorf("%d of %d requests were admitted, expected some and not all", r.Admitted, r.Submitted)
 	}
-	failedCount := r.Admitted - r.GoCounts.Admitted.Go
-	require.Equal(t, "violations of promise 2", r.ViolationsByRule[check.RuleNotGoWithoutLoss], failedCount)
-	require.Equal(t, "violations", r.Violations, failedCount)
+	require.Equal(t, "admitted decisions without GO", r.Admitted-r.GoCounts.Admitted.Go, 0)
+}
+
+func TestUsageCoversOnlyTheLoad(t *testing.T) {
+	// The levels of these decisions start long after the load has ended.
+	short, _ := runProductionEngines(t, 0, "duration=3s", "load.deadline=2m", "load.rounds=10")
+	long, _ := runProductionEngines(t, 0, "duration=3s", "load.deadline=2m", "load.rounds=100")
+	if short.SyncsPerStationSecond == 0 {
+		t.Error("no sync was counted")
+	}
+	require.Near(t, "syncs with ten times the rounds", long.SyncsPerStationSecond, short.SyncsPerStationSecond, short.SyncsPerStationSecond/5)
 }
 
 func TestSyncTimeSlowsTheDisk(t *testing.T) {

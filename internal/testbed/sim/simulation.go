@@ -105,6 +105,7 @@ func (s *Simulation) Start(ctx context.Context) error {
 	s.config.Sink.Append(&history.Entry{Kind: history.KindHeader, Time: -s.loadStart, Header: header})
 	s.recordTraffic()
 	s.resetUsage()
+	s.Schedule(s.loadStart+s.world.Scenario.Duration, s.takeUsage)
 	for index := range s.world.Decisions {
 		d := &s.world.Decisions[index]
 		c := &s.stations[d.Initiator].controller

@@ -61,7 +61,7 @@ type station struct {
 	shard     *shard
 	index     int
 
-	usage              history.Usage
+	usage, loadUsage   history.Usage
 	sentCount          uint64
 	immediateWakeCount int
 	engineEvents       []decision.Event

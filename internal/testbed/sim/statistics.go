@@ -75,9 +75,16 @@ func (s *Simulation) resetUsage() {
 	}
 }
 
-func (s *Simulation) recordUsage() {
+// takeUsage keeps what the stations have consumed since resetUsage.
+func (s *Simulation) takeUsage() {
 	for _, st := range s.stations {
 		st.usage.BytesSent, st.usage.BytesReceived = st.shard.model.TakeStationBytes(st.index)
-		s.config.Sink.Append(&history.Entry{Kind: history.KindUsage, Time: s.now - s.loadStart, Station: st.index, Usage: &st.usage})
+		st.loadUsage = st.usage
+	}
+}
+
+func (s *Simulation) recordUsage() {
+	for _, st := range s.stations {
+		s.config.Sink.Append(&history.Entry{Kind: history.KindUsage, Time: s.now - s.loadStart, Station: st.index, Usage: &st.loadUsage})
 	}
 }
