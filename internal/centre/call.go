@@ -70,6 +70,9 @@ func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.
 			return nil, errNoAnswer
 		case <-ticker.C:
 			repeatCount++
+			for index := range unanswered {
+				unanswered[index].NeedsProbe = true
+			}
 			c.SendMessages(unanswered)
 		case reply := <-replies:
 			index := slices.IndexFunc(unanswered, func(sent feed.Envelope) bool { return sent.Peer == reply.from })

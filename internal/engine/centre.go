@@ -78,6 +78,9 @@ func (e *Engine) receiveCentreMessage(peer fleet.StationID, message []byte) {
 func (e *Engine) SendCentreMessages(now clock.Now, messages []feed.Envelope) {
 	e.now = now
 	for _, message := range messages {
+		if message.NeedsProbe {
+			e.network.ProbePeer(now, message.Peer)
+		}
 		e.network.SendControl(now, message.Peer, message.Payload, message.IsUrgent)
 	}
 }

@@ -39,6 +39,8 @@ type Envelope struct {
 	Payload []byte
 	// IsUrgent marks alarms and operators' calls. Other messages use spare capacity only.
 	IsUrgent bool
+	// NeedsProbe means that messages to or from Peer have been lost repeatedly, so the path needs a test.
+	NeedsProbe bool
 }
 
 // Message is a *Report, *Acknowledgement, *Call, *Reply or *Greeting.
@@ -118,7 +120,9 @@ type Report struct {
 	Health     Health
 	// HasTexts means that Health.Version and Health.NotReadyReason are included.
 	HasTexts bool
-	Entries  []*Entry
+	// NeedsProbe asks the centre to test the path of its acknowledgements.
+	NeedsProbe bool
+	Entries    []*Entry
 }
 
 func (*Report) getKind() byte { return kindReport }
@@ -127,6 +131,7 @@ func (r *Report) codeFields(c *codec.Coder) {
 	codeUint32(c, &r.Sequence)
 	codec.Unsigned(c, &r.Receipt, math.MaxUint64)
 	c.Time(&r.ResumeFrom)
+	c.Flags(&r.NeedsProbe)
 	r.HasTexts = CodeHealth(c, &r.Health, r.HasTexts)
 	var entries entryCoder
 	for _, entry := range r.Entries {

@@ -187,7 +187,7 @@ func (s *sender) sendReport(now clock.Now) {
 	}
 	s.sequence++
 	report := &Report{
-		Sequence: s.sequence, Receipt: s.receipt, Health: station.health,
+		Sequence: s.sequence, Receipt: s.receipt, Health: station.health, NeedsProbe: s.timeoutCount >= probeTimeoutCount,
 		ResumeFrom: s.findOldest(station.findOldestUnfinished(now, now.Wall.Add(-ResumeMargin))),
 		// A heartbeat repeats the texts, which repairs the effect of reordered reports.
 		HasTexts: station.health != s.deliveredHealth || s.findFirst(lowest) == nil,
@@ -203,7 +203,7 @@ func (s *sender) sendReport(now clock.Now) {
 		s.markDequeued(next)
 		report.Entries = append(report.Entries, next.entry)
 	}
-	station.output = append(station.output, Envelope{Peer: s.centre, Payload: c.Output, IsUrgent: isUrgent})
+	station.output = append(station.output, Envelope{Peer: s.centre, Payload: c.Output, IsUrgent: isUrgent, NeedsProbe: report.NeedsProbe})
 
 	timeoutAt := now.Mono + s.urgentTimeout
 	if !isUrgent {

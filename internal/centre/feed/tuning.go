@@ -56,6 +56,8 @@ const (
 	minUrgentTimeout = 500 * time.Millisecond
 	// bulkExtraTimeout allows for the wait for spare capacity.
 	bulkExtraTimeout = 1500 * time.Millisecond
+	// probeTimeoutCount timeouts in a row follow 4% of the reports at 20% loss.
+	probeTimeoutCount = 2
 	// After maxTimeoutCount timeouts in a row the centre counts as unreachable. It then gets only
 	// heartbeats, or alarms at unreachableAlarmInterval.
 	maxTimeoutCount          = 6
