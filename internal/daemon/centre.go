@@ -29,11 +29,29 @@ func (d *daemon) openCentre() (err error) {
 	if err != nil {
 		return newFieldError("data_directory", "%w; if it is corrupt, move it away, and the stations send their decisions again", err)
 	}
+	if err := d.saveCentreNames(); err != nil {
+		return err
+	}
 	d.driver.centre = centre.New(centre.Config{
 		Self: d.self, Node: d.driver, Database: d.history, Settings: d.config.getSettings(), ReadClock: d.readWallClock, Logger: d.logger,
 	})
 	d.driver.hub.SetRingSize(centreRingSize)
 	return d.driver.metrics.registry.Register(d.driver.centre)
+}
+
+// saveCentreNames records the current fleet's names, if the node is a centre.
+func (d *daemon) saveCentreNames() error {
+	if d.history == nil {
+		return nil
+	}
+	return d.history.SaveNames(d.readWallClock(), d.driver.GetFleet())
+}
+
+func (d *daemon) getNameHistory() api.NameHistory {
+	if d.history != nil {
+		return d.history
+	}
+	return d.driver.store
 }
 
 // getBackend returns what the API and the metrics describe.

@@ -5,12 +5,15 @@ import (
 	"encoding/csv"
 	"errors"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -166,4 +169,42 @@ func TestCentreRaisesAndClosesAlarms(t *testing.T) {
 
 	_, err = members[0].ListAlarms(t.Context(), 0)
 	require.Equal(t, "error at a station", client.GetErrorCode(err), client.CodeNotFound)
+}
+
+func TestCentreExportsWhatTheAlertsAndItsManualName(t *testing.T) {
+	t.Parallel()
+	_, centres := startFleetWithCentres(t, false)
+	centres[0].waitForMetric(t, `gonogo_centre_station_alarm{.*`)
+	_, page := centres[0].getPage(t, "/metrics")
+	alerts, alertsErr := os.ReadFile("../../deploy/alerts.yaml")
+	manual, manualErr := os.ReadFile("../../docs/centre.md")
+	require.NoError(t, errors.Join(alertsErr, manualErr))
+	for _, name := range regexp.MustCompile(`gonogo_\w+`).FindAllString(string(alerts), -1) {
+		require.Equal(t, name+" is exported", strings.Contains(page, "\n"+name), true)
+	}
+	for _, match := range regexp.MustCompile(`# TYPE gonogo_centre_(\w+)`).FindAllStringSubmatch(page, -1) {
+		require.Equal(t, match[1]+" is documented", strings.Contains(string(manual), "`"+match[1]), true)
+	}
+}
+
+func TestCentreKeepsTheNamesOfADecisionsTime(t *testing.T) {
+	t.Parallel()
+	members, centres := startFleetWithCentres(t, false)
+	centre := centres[0]
+	members[0].openVetoed(t, "before", "s1", "s2")
+	require.WaitUntil(t, "the centre has the decision", func() bool { return len(centre.exportMembersColumn(t, "s1")) == 1 })
+	declared, err := fleet.Load(centre.config.FleetFile)
+	require.NoError(t, err)
+	changed := slices.Delete(slices.Clone(declared.Stations()), 2, 3)
+	changed[1].Name = "renamed"
+	saveFleet(t, centre.config.FleetFile, changed)
+	centre.signals <- syscall.SIGHUP
+	centre.waitForMetric(t, `gonogo_centre_station_info{.*station="renamed".*`)
+	centre.stop(t)
+	centre = startStation(t, centre.config)
+	members[0].openVetoed(t, "after", "s1")
+	require.WaitUntil(t, "the centre has both decisions", func() bool {
+		return slices.Equal(centre.exportMembersColumn(t, "renamed"), []string{"s0 s1 s2", "s0 renamed"})
+	})
+	require.Equal(t, "export for the removed station", centre.exportMembersColumn(t, "s2"), []string{"s0 s1 s2"})
 }

@@ -103,7 +103,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	d.server, err = listenHTTP(&d.config, api.Config{
 		Guard:   guard,
 		Backend: d.driver.getBackend(), Hub: d.driver.hub, Station: member.self.Name, Version: getVersion(),
-		Metrics: d.driver.metrics.newHandler(d.driver, d.self, logs), NameHistory: d.driver.store, GetDiskFault: d.driver.getDiskFault, Logger: d.logger,
+		Metrics: d.driver.metrics.newHandler(d.driver, d.self, logs), NameHistory: d.getNameHistory(), GetDiskFault: d.driver.getDiskFault, Logger: d.logger,
 	})
 	if err != nil {
 		return err

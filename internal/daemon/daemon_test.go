@@ -355,7 +355,9 @@ func TestDefaultsAndMetrics(t *testing.T) {
 	alerts, alertsErr := os.ReadFile("../../deploy/alerts.yaml")
 	manual, manualErr := os.ReadFile("../../docs/operations.md")
 	require.NoError(t, errors.Join(alertsErr, manualErr))
-	for _, name := range regexp.MustCompile(`gonogo_\w+`).FindAllString(string(alerts), -1) {
+	// TestCentreExportsWhatTheAlertsAndItsManualName covers the rest of the file.
+	stationAlerts, _, _ := strings.Cut(string(alerts), "- name: gonogo-centre")
+	for _, name := range regexp.MustCompile(`gonogo_\w+`).FindAllString(stationAlerts, -1) {
 		require.Equal(t, name+" is exported", strings.Contains(page, "\n"+name), true)
 	}
 	for _, match := range regexp.MustCompile(`# TYPE gonogo_(\w+)`).FindAllStringSubmatch(page, -1) {

@@ -88,5 +88,5 @@ func (d *daemon) reloadMembership() error {
 		return err
 	}
 	d.driver.socket.setSourceAddress(member.self.Address.Addr())
-	return nil
+	return d.saveCentreNames()
 }

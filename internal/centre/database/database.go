@@ -1,6 +1,6 @@
 // Package database is a control centre's disk: a summary of every decision of the fleet, indexes by
 // time, member and alarm, and each station's position in its reports. Everything in it but
-// acknowledgements and idempotency keys is a copy of what stations hold, and they send again what it loses.
+// acknowledgements, past names and idempotency keys is a copy of what stations hold, and they send again what it loses.
 package database
 
 import (
@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -75,6 +76,7 @@ type Database struct {
 	openMutex sync.RWMutex
 	// writeMutex orders transactions, and is held during a sync.
 	writeMutex sync.Mutex
+	names      atomic.Pointer[nameTable]
 
 	// mutex guards the copies in memory. Changing them needs writeMutex too.
 	mutex       sync.Mutex
@@ -116,7 +118,9 @@ func (d *Database) loadState() error {
 	case err != nil:
 		return err
 	case !isFound:
-		return d.db.Set([]byte{headerKey}, encodeValue(&d.header), pebble.Sync)
+		if err := d.db.Set([]byte{headerKey}, encodeValue(&d.header), pebble.Sync); err != nil {
+			return err
+		}
 	}
 	err = d.scanPrefix([]byte{stationPrefix}, func(key, value []byte) error {
 		var station Station
@@ -124,7 +128,7 @@ func (d *Database) loadState() error {
 		d.stations[parseStationKey(key)] = station
 		return err
 	})
-	return errors.Join(err, d.countAlarms())
+	return errors.Join(err, d.countAlarms(), d.loadNames())
 }
 
 func (d *Database) countAlarms() error {

@@ -14,6 +14,8 @@ const (
 	alarmPrefix = 'a'
 	// summaryPrefix + ID maps to a Summary. IDs sort by creation time, so this is also the time index.
 	summaryPrefix = 'd'
+	// namePrefix + station + Unix milliseconds maps to the name that the station had from then on.
+	namePrefix = 'f'
 	// headerKey maps to the header.
 	headerKey = 'h'
 	// openingPrefix + idempotency key maps to an Opening.
