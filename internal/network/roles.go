@@ -83,6 +83,11 @@ func (n *Network) applyPlacement(now clock.Now) {
 	peerCount := int(keepaliveShare * getCellRate(n.cell) * role.Keepalive.Seconds() / keepaliveBytes * 2)
 	peers := p.ListNearestRelays(self, min(max(peerCount, 2*measuredPeerCount), maxWarmPeers))
 	n.survey.measuredPeers = peers[:min(len(peers), measuredPeerCount)]
+	if others := p.ListNeighbors(self, 1); len(peers) == 0 && len(others) > 0 {
+		// A clone at this relay's address is noticed only if the relay sends while it hears nothing.
+		memberRole.Keepalive = role.Keepalive + role.Keepalive/8
+		keepOpen(n.config.Fleet.FindByID(others[0]), memberRole, memberRole.Keepalive)
+	}
 	for rank, peer := range peers {
 		// Of two relays the one with the lower ID goes first, so that they rarely shake hands twice.
 		delay := clock.Scale(startWindow, float64(rank)/float64(len(n.cell.Members)))

@@ -149,3 +149,23 @@ func TestClonedStationGivesNoGoAndAnAlarm(t *testing.T) {
 		}
 	}
 }
+
+// The original hears nothing more, so only its own keepalives can show that it is alive.
+func TestCloneAtOriginalsAddressGivesNoGo(t *testing.T) {
+	const stationCount = 4
+	for index := range stationCount {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			n := startNetwork(t, stationCount)
+			members, original := n.processes, n.processes[index]
+			n.runFor(time.Minute)
+			clone := n.startProcess(original.station.ID, original.address, original.disk.CopyImage())
+			n.runFor(15 * time.Second)
+			if status := clone.getStatus(); status.Ready || !slices.Equal(status.ClonedStations, []fleet.StationID{original.station.ID}) {
+				t.Errorf("the clone has Ready = %v and ClonedStations = %v", status.Ready, status.ClonedStations)
+			}
+			_, _ = members[(index+1)%stationCount].tryOpen("", "close Q1", members...) // A refusal switches nothing either.
+			n.runFor(decisionDeadline + settleTime)
+			n.assertEventCounts(decision.EventExecute, 0, n.processes...)
+		})
+	}
+}
