@@ -7,6 +7,9 @@ const (
 	maxShare = 0.95
 	// MaxFrameShare is the part of it that levels may take, so that offers always move.
 	MaxFrameShare = 0.85
+	// Under loss, levels may reserve up to maxOverbooking, and give way to offers down to yieldingFrameShare.
+	maxOverbooking     = 1.4
+	yieldingFrameShare = 0.35
 	// streamBytes is what one decision adds to each frame of its link: a bit, and the unused slots
 	// between decisions.
 	streamBytes = 1.0 / 6

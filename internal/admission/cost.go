@@ -37,6 +37,9 @@ type Cost struct {
 	Start, End time.Duration
 	// OfferTime is how long the offers may wait.
 	OfferTime time.Duration
+	// IsGuaranteed means that the reserved intervals must hold. Otherwise the levels may yield to
+	// offers, and to traffic that bypasses the relay.
+	IsGuaranteed bool
 }
 
 // Shares is the reserved part of each kind of bottleneck. Member is that of the fullest member link.
@@ -86,6 +89,11 @@ func (c Capacity) getFrameShares(link *LinkCost, streamCount int) Shares {
 
 func (s *Shares) add(other Shares) {
 	s.Link, s.Tower, s.Member = s.Link+other.Link, s.Tower+other.Tower, max(s.Member, other.Member)
+}
+
+// GetFrameGrowth returns the factor by which streamCount decisions lengthen the frames of their link.
+func GetFrameGrowth(streamCount float64) float64 {
+	return 1 + streamCount*streamBytes/scheduler.FrameBytes
 }
 
 // GetFrameShares returns the shares that the frames of links take on an idle relay.

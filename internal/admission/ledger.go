@@ -62,6 +62,8 @@ type Ledger struct {
 	capacity    Capacity
 	linkIndexes map[fleet.StationID]int
 	epochs      map[int]*epoch
+	// isYielding means that the last decision had no guarantee.
+	isYielding bool
 	// firstEpoch is the oldest epoch that may exist.
 	firstEpoch            int
 	linkQueue, towerQueue queue
@@ -181,29 +183,32 @@ func (l *Ledger) Reserve(now time.Duration, cost Cost, isForced bool) *Reservati
 		linkIndexes[index] = l.ensureLinkIndex(link.Peer.ID)
 	}
 	first, last := max(getEpochIndex(cost.Start), l.firstEpoch), getEpochIndex(cost.End)
-	fits := true
+	fits, limit := true, MaxFrameShare
+	if l.isYielding = !cost.IsGuaranteed; l.isYielding {
+		limit = maxOverbooking
+	}
 	// The offers wait beside the levels of this epoch and the next.
 	var current Shares
 	for index := l.firstEpoch; index <= last && (fits || isForced); index++ {
 		shares := l.getEpoch(index).total
 		if index >= first {
 			shares = l.getSharesWith(l.getEpoch(index), &cost, linkIndexes)
-			fits = fits && shares.GetMax() <= MaxFrameShare
+			fits = fits && shares.GetMax() <= limit
 		}
 		if index <= getEpochIndex(now+cost.OfferTime) {
 			current = Shares{max(current.Link, shares.Link), max(current.Tower, shares.Tower), max(current.Member, shares.Member)}
 		}
 	}
 	times := l.capacity.GetMessageTimes(cost.Links)
-	linkQueue, isLinkOnTime := l.linkQueue.getNext(now, times.Link, GetMessageShare(current.Link), cost.OfferTime)
-	towerQueue, isTowerOnTime := l.towerQueue.getNext(now, times.Tower, GetMessageShare(current.Tower), cost.OfferTime)
+	linkQueue, isLinkOnTime := l.linkQueue.getNext(now, times.Link, l.getMessageShare(current.Link), cost.OfferTime)
+	towerQueue, isTowerOnTime := l.towerQueue.getNext(now, times.Tower, l.getMessageShare(current.Tower), cost.OfferTime)
 	fits = fits && isLinkOnTime && isTowerOnTime
 	memberQueues := make([]queue, len(cost.Links))
 	for index := range cost.Links {
 		share := max(current.Member, l.getEpoch(l.firstEpoch).getAccount(linkIndexes[index]).shares.Member)
 		var isOnTime bool
 		memberQueues[index], isOnTime = l.memberQueues[linkIndexes[index]].getNext(now,
-			l.capacity.GetMessageTimes(cost.Links[index:index+1]).Member, GetMessageShare(share), cost.OfferTime)
+			l.capacity.GetMessageTimes(cost.Links[index:index+1]).Member, l.getMessageShare(share), cost.OfferTime)
 		fits = fits && isOnTime
 	}
 	if !fits && !isForced {
@@ -226,6 +231,13 @@ func (l *Ledger) Reserve(now time.Duration, cost Cost, isForced bool) *Reservati
 		}
 	}
 	return &Reservation{cost: cost, SendAt: now + time.Duration(wait*float64(time.Second))}
+}
+
+func (l *Ledger) getMessageShare(frameShare float64) float64 {
+	if l.isYielding {
+		frameShare = min(frameShare, yieldingFrameShare)
+	}
+	return GetMessageShare(frameShare)
 }
 
 // Release credits a reservation, which may be nil. It must be called once for each.
@@ -259,8 +271,8 @@ func (l *Ledger) GetUsage(now time.Duration) Usage {
 	e := l.getEpoch(getEpochIndex(now))
 	link, tower := l.linkDemand.Get(now), l.towerDemand.Get(now)
 	// A backlog counts as demand that must be met within the window.
-	use := max((link+l.linkQueue.getBacklog(now)/shareWindow.Seconds())/GetMessageShare(e.total.Link),
-		(tower+l.towerQueue.getBacklog(now)/shareWindow.Seconds())/GetMessageShare(e.total.Tower))
+	use := max((link+l.linkQueue.getBacklog(now)/shareWindow.Seconds())/l.getMessageShare(e.total.Link),
+		(tower+l.towerQueue.getBacklog(now)/shareWindow.Seconds())/l.getMessageShare(e.total.Tower))
 	return Usage{
 		FrameShare: max(e.total.GetMax(), 0), MessageShare: max(link, tower), BypassBytes: max(e.bypassBytes, 0),
 		Pressure: min(max((use-pressureStart)/(pressureEnd-pressureStart), 0), 1),

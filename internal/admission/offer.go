@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -14,13 +15,15 @@ const (
 	nameBytes = 19
 	// valueBytes is the values of one channel that are not a level: vote, result and confirmation.
 	valueBytes = 12
+	// FadeCopies is how often a value on a link of its own repeats in one round trip, in fades.
+	FadeCopies = 5
 	sealBytes  = float64(len(wire.Seal{}))
 )
 
 // Terms is what the cost of an offer depends on besides the offer.
 type Terms struct {
 	Fleet *fleet.Fleet
-	Loss  float64
+	Loss  scheduler.Loss
 	// GetSlack returns the seconds that a member adds to the reserved interval.
 	GetSlack func(member *fleet.Station) float64
 }
@@ -36,9 +39,12 @@ func getInvitationBytes(offer *wire.Offer) float64 {
 }
 
 // GetDirectCopies returns the mean number of frames that a value takes on a link of its own.
-func GetDirectCopies(loss float64) float64 {
-	const assurance = 7
-	return math.Ceil(assurance / -math.Log(min(max(loss, 1e-9), 0.6)))
+func GetDirectCopies(loss scheduler.Loss) float64 {
+	const assurance = 7.5
+	if loss.Fade > 0 {
+		return FadeCopies + 2
+	}
+	return math.Ceil(assurance / -math.Log(min(max(loss.Probability, 1e-9), 0.6)))
 }
 
 // ListLinkCosts is the cost function: it returns what offer needs on each link of the relay with the
@@ -47,7 +53,7 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, isDistributor bool, terms 
 	pace, assigned := &offer.Pace, offer.Route[relayIndex].Members
 	links := make([]LinkCost, 0, assigned.Count()+len(offer.Route)-1)
 	// A message is repeated until both it and its acknowledgement have arrived, or sent in copies.
-	repeats := 1 / (1 - min(terms.Loss, 0.5)) / (1 - min(terms.Loss, 0.5))
+	repeats := 1 / (1 - min(terms.Loss.Probability, 0.5)) / (1 - min(terms.Loss.Probability, 0.5))
 	reserved := pace.ReservedInterval.Seconds()
 	for index := range assigned.Indexes() {
 		member := terms.Fleet.FindByID(offer.Spec.Members[index])
@@ -67,7 +73,7 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, isDistributor bool, terms 
 		}
 		if edgeCount > 0 {
 			link.DirectMeanRate = edgeCount * min(GetDirectCopies(terms.Loss)/max(pace.Period, pace.Interval).Seconds(), 1/pace.Interval.Seconds())
-			if link.DirectRate = link.DirectMeanRate; pace.IsGuaranteed {
+			if pace.IsGuaranteed {
 				link.DirectRate = edgeCount / pace.Interval.Seconds()
 			}
 		}

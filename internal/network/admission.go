@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -202,9 +203,9 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isDistr
 	}
 	createdAt := n.config.ToMono(now, spec.ID.CreatedAt())
 	grant.Reservation = n.ledger.Reserve(now.Mono, admission.Cost{
-		Start: createdAt + spec.CommitAt, End: createdAt + spec.SettleAt, OfferTime: max(pace.OfferTime, time.Millisecond),
+		Start: createdAt + spec.CommitAt, End: createdAt + spec.SettleAt, OfferTime: max(pace.OfferTime, time.Millisecond), IsGuaranteed: pace.IsGuaranteed,
 		Links: admission.ListLinkCosts(offer, relayIndex, isDistributor, admission.Terms{
-			Fleet: n.config.Fleet, Loss: loss,
+			Fleet: n.config.Fleet, Loss: scheduler.Loss{Probability: loss, Fade: n.survey.conditions.Fade},
 			GetSlack: func(member *fleet.Station) float64 {
 				index, _ := spec.FindMember(member.ID)
 				return grant.Slacks[index].Seconds()

@@ -27,8 +27,10 @@ const (
 	enoughDelaySamples = 24
 
 	// surveyPeriod is the time between a relay's summaries, and firstSurveyPeriod before it has measured.
-	surveyPeriod      = 500 * time.Millisecond
+	surveyPeriod      = 250 * time.Millisecond
 	firstSurveyPeriod = 100 * time.Millisecond
+	// loadStep is the rise of a relay's load that its next frames announce.
+	loadStep = 0.06
 	// advertLifetime is how long another relay's measurements count, and loadLifetime its load.
 	advertLifetime = time.Minute
 	loadLifetime   = 2 * time.Second

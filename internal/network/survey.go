@@ -21,6 +21,7 @@ type survey struct {
 	// forMembers and forPeers are this station's adverts. version changes when they must not wait.
 	forMembers, forPeers []byte
 	version              uint32
+	announcedLoad float64
 
 	sync          time.Duration
 	syncCount     int
@@ -118,6 +119,9 @@ func (n *Network) runSurvey(now clock.Now) {
 				l.Announce(now)
 			}
 		}
+	}
+	if load := pooled.MessageShare + pooled.DirectShare; load > s.announcedLoad+loadStep || load < s.announcedLoad/2-loadStep {
+		s.version, s.announcedLoad = s.version+1, load
 	}
 	s.conditions, s.forMembers, s.forPeers = pooled, pooled.Append(s.forMembers[:0]), own.Append(s.forPeers[:0])
 	n.transport.SetLoss(scheduler.Loss{Probability: pooled.Loss, Fade: pooled.Fade})

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -28,88 +29,74 @@ type candidate struct {
 	minLevelTime float64
 	// contactTime is what first contact between the hubs and members adds to the start.
 	contactTime float64
-	// At fullInterval the busiest hub is full when all its links are as demanding as this decision.
-	// minInterval is the shortest one that this decision may reserve.
-	fullInterval, minInterval float64
-	// hubIntervals is each hub's own fullInterval.
-	hubIntervals []float64
-}
-
-// solveInterval returns the interval at which getShare, which falls as the interval grows, is target.
-// Starting from above keeps every step feasible.
-func solveInterval(target float64, getShare func(interval float64) float64) float64 {
-	const stepCount, start = 6, 3600.0
-	interval := start
-	for range stepCount {
-		interval *= getShare(interval) / target
-	}
-	return max(interval, minFrameInterval)
+	// minInterval is the shortest interval that this decision may reserve.
+	minInterval float64
+	// cells models each area relay with all its links as demanding as this decision.
+	cells []cellModel
 }
 
 func (c *candidate) getSlack(relay, member *fleet.Station) float64 {
 	return prediction.GetSlack(c.roundTrip, c.boundRoundTrip(relay, member), len(c.memberIDs), c.conditions.Loss)
 }
 
-// getCellInterval returns the interval at which members and peerCount other relays take share of a relay.
-func (c *candidate) getCellInterval(relay *fleet.Station, members []*fleet.Station, peerCount int, share float64) float64 {
-	capacity := admission.NewCapacity(relay.ID, c.planner.placement.FindServedCell(relay.ID).Capacity)
-	// Members of one class cost the same, so one entry stands for them all.
-	type linkKind struct {
-		link         fleet.Link
-		slack, count float64
-		shares       admission.Shares
+// getSharedInterval returns the interval at which all links of the busiest area relay take share of it.
+func (c *candidate) getSharedInterval(share float64) (interval float64) {
+	for index := range c.cells {
+		interval = max(interval, c.cells[index].getInterval(share/admission.GetFrameGrowth(c.conditions.Sharing)))
 	}
-	kinds := make([]linkKind, 0, 4)
-	for _, member := range members {
-		if index := slices.IndexFunc(kinds, func(kind linkKind) bool { return kind.link == member.Link }); member.ID == relay.ID {
-			continue
-		} else if index >= 0 {
-			kinds[index].count++
-		} else {
-			shares := capacity.GetFrameShares([]admission.LinkCost{{Peer: member, IsMember: true, FrameRate: 1}})
-			kinds = append(kinds, linkKind{link: member.Link, slack: c.getSlack(relay, member), count: 1, shares: shares})
-		}
-	}
-	peers := capacity.GetFrameShares([]admission.LinkCost{{Peer: &fleet.Station{}, FrameRate: float64(peerCount) / c.relayFactor}})
-	return solveInterval(share, func(interval float64) float64 {
-		total := admission.Shares{Link: peers.Link / interval, Tower: peers.Tower / interval}
-		for _, kind := range kinds {
-			rate := 1 / (interval + kind.slack)
-			total.Link, total.Tower = total.Link+kind.count*rate*kind.shares.Link, total.Tower+kind.count*rate*kind.shares.Tower
-			total.Member = max(total.Member, rate*kind.shares.Member)
-		}
-		return total.GetMax()
-	})
+	return interval
 }
 
-func (g *group) newAreaCandidate() *candidate {
+// getReferenceRoundTrip returns the round trip of the slowest link in the cells of route.
+func (g *group) getReferenceRoundTrip(route wire.Route) (roundTrip float64) {
+	for _, assignment := range route {
+		cell := g.planner.placement.FindServedCell(assignment.Relay)
+		slowest := g.getCrossing(slices.MaxFunc(cell.Members, func(a, b *fleet.Station) int { return cmp.Compare(a.Link.Delay, b.Link.Delay) }))
+		slowest.Sync = 0
+		roundTrip = max(roundTrip, g.tail.BoundRoundTrip(g.getCrossing(cell.Relay), slowest))
+	}
+	return roundTrip
+}
+
+// newAreaCandidate paces the group as if it had the slowest link of its cells, unless isUrgent. A link
+// runs at the rate of its most demanding decision, so a group of fast members would otherwise take
+// frames from every other decision.
+func (g *group) newAreaCandidate(isUrgent bool) *candidate {
 	p := g.planner
 	c := &candidate{group: g, topology: wire.TopologyArea, waitCount: boundWaits, relayFactor: 1}
 	c.area, c.hubs = c, slices.DeleteFunc(slices.Clone(g.route), func(a wire.Assignment) bool { return a.Members == 0 })
 	c.roundTrip, c.hop = g.boundPaths(c.hubs)
+	if reference := g.getReferenceRoundTrip(c.hubs); !isUrgent {
+		c.roundTrip = max(c.roundTrip, reference)
+	} else if reference < c.roundTrip*directGain {
+		return nil
+	}
 	hubCount, ownCell := len(c.hubs), p.placement.FindAreaCell(p.self.ID)
 	c.edgeCount = float64(2*len(g.memberIDs) + hubCount*(hubCount-1))
-	peerCount := min(max(g.conditions.PeerCount, peerGrowth*hubCount), p.placement.CountAreaRelays()-1)
+	peerCount := min(max(g.conditions.PeerCount, peerGrowth*hubCount, minPeerCount), p.placement.CountAreaRelays()-1)
 	// Each kind of link gets frames in proportion to the root of what they gain over what they cost.
+	// A member with slack gets fewer, so it counts for less.
 	criticalCount := 0.0
-	for _, member := range ownCell.Members {
-		criticalCount += math.Pow(1-min(c.getSlack(ownCell.Relay, member)*memberWaits/c.roundTrip, 1), 2*memberWaits)
+	c.cells = append(make([]cellModel, 0, hubCount), c.newCellModel(ownCell.Relay, ownCell.Members, 0))
+	fullInterval := c.cells[0].getInterval(0.5)
+	for _, kind := range c.cells[0].members {
+		criticalCount += kind.count * math.Pow(fullInterval/(fullInterval+kind.slack), 2)
 	}
 	c.relayFactor = min(max(math.Sqrt(float64(peerCount)/relayWaits*memberWaits/max(criticalCount, 1)), 1), maxRelayFactor)
-	if hubCount > 1 {
+	if c.cells = c.cells[:0]; hubCount > 1 {
 		c.waitCount += c.relayFactor
 	}
+	members := make([]*fleet.Station, 0, len(g.memberIDs))
 	for _, assignment := range c.hubs {
 		cell := p.placement.FindServedCell(assignment.Relay)
-		members := make([]*fleet.Station, 0, assignment.Members.Count())
+		members = members[:0]
 		for index := range assignment.Members.Indexes() {
 			members = append(members, g.request.Members[index])
 			// A level may find an offer on the member's link.
-			c.burst = max(c.burst, members[len(members)-1].Link.GetSendTime(2*scheduler.FrameBytes).Seconds())
+			c.burst = max(c.burst, g.request.Members[index].Link.GetSendTime(2*scheduler.FrameBytes).Seconds())
 		}
-		interval := c.getCellInterval(cell.Relay, cell.Members, peerCount, 1)
-		c.hubIntervals, c.fullInterval = append(c.hubIntervals, interval), max(c.fullInterval, interval)
-		c.minInterval = max(c.minInterval, c.getCellInterval(cell.Relay, members, hubCount-1, ownFrameShare))
+		own := c.newCellModel(cell.Relay, members, hubCount-1)
+		c.cells, c.minInterval = append(c.cells, c.newCellModel(cell.Relay, cell.Members, peerCount)), max(c.minInterval, own.getInterval(ownFrameShare))
 	}
 	return c
 }
@@ -124,7 +111,7 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 	case topology == wire.TopologyStar && hub != nil && !hub.Link.Metered && len(members) > 2:
 		c.hubs = g.buildRoute(func(*fleet.Station) *fleet.Station { return hub })
 	case topology == wire.TopologyFlood && len(members) <= maxFloodSize && !slices.ContainsFunc(members, func(s *fleet.Station) bool { return s.Link.Metered }):
-		c.hubs, c.waitCount = wire.NewFloodRoute(g.memberIDs), boundWaits-1
+		c.hubs, c.waitCount = wire.NewFloodRoute(g.memberIDs), boundWaits/2
 	default:
 		return nil
 	}
@@ -145,27 +132,48 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 				edgeCount = float64(len(members) - 1)
 			}
 			cellEdgeCount += edgeCount
-			c.fullInterval = max(c.fullInterval, edgeCount*scheduler.FrameBytes/scheduler.GetUsableRate(members[index].Link.Rate))
+			c.minInterval = max(c.minInterval, edgeCount*scheduler.FrameBytes/scheduler.GetUsableRate(members[index].Link.Rate)/directLinkShare)
 		}
 		if share := cell.Capacity.TowerShare; share > 0 && topology == wire.TopologyWired {
 			// Every member of the cell may be in some decision, and all share the frames of one link each.
-			c.fullInterval = max(c.fullInterval, float64(len(cell.Members))*scheduler.FrameBytes/(directShare*share))
+			c.minInterval = max(c.minInterval, float64(len(cell.Members))*scheduler.FrameBytes/(wiredShare*share))
 		} else if share > 0 {
 			c.burst = max(c.burst, 2*cellEdgeCount*scheduler.FrameBytes/cell.Capacity.TowerRate)
-			bytesPerLevel := cellEdgeCount * scheduler.FrameBytes * admission.GetDirectCopies(g.conditions.Loss)
+			bytesPerLevel := cellEdgeCount * scheduler.FrameBytes * admission.GetDirectCopies(c.getLoss())
 			c.minLevelTime = max(c.minLevelTime, bytesPerLevel/(share*max(directShare-g.conditions.DirectShare, 1e-6)/2))
 		}
 	}
-	c.fullInterval = max(c.fullInterval, minFrameInterval)
-	c.minInterval, c.hubIntervals = c.fullInterval/directLinkShare, slices.Repeat([]float64{c.fullInterval}, len(c.hubs))
+	c.minInterval = max(c.minInterval, minFrameInterval)
+	if g.conditions.Fade > 0 && topology != wire.TopologyWired {
+		// In fades a value repeats until it is acknowledged, which must stay within its reserved copies.
+		c.minInterval = max(c.minInterval, max(c.roundTrip, 2*c.hop)/admission.FadeCopies)
+	}
 	if topology == wire.TopologyWired {
 		// The wired relay's own link must not be the bottleneck.
 		cell := p.placement.FindWiredCell(p.self.ID)
 		c.minInterval = max(c.minInterval, float64(len(cell.Members))*scheduler.FrameBytes/scheduler.GetUsableRate(cell.Relay.Link.Rate)/directLinkShare)
 	} else {
-		c.contactTime = handshakeTrips*max(c.roundTrip, 2*c.hop) + (2*c.fullInterval+c.burst)*handshakeBytes/scheduler.FrameBytes
+		c.contactTime = handshakeTrips*max(c.roundTrip, 2*c.hop) + (c.minInterval+c.burst)*handshakeBytes/scheduler.FrameBytes
 	}
 	return c
+}
+
+// isAffordable reports whether the tower could carry a star or a flood for every decision that the
+// cell now sees. Otherwise each would gain a little, at the cost of all.
+func (c *candidate) isAffordable() bool {
+	cell := c.planner.placement.FindAreaCell(c.planner.self.ID)
+	if c.topology == wire.TopologyWired || cell.Capacity.TowerShare == 0 {
+		return true
+	}
+	// The messages' share of the relay shows how many members it invites a second.
+	relayRate := min(scheduler.GetUsableRate(cell.Capacity.Link), cell.Capacity.TowerShare/2)
+	inviteRate := c.conditions.MessageShare * relayRate * math.Pow(1-min(c.conditions.Loss, 0.5), 2) / invitationBytes
+	rounds := float64(c.request.Rounds)
+	if rounds == 0 {
+		rounds = c.request.Deadline.Seconds() / (c.roundTrip + c.hop)
+	}
+	bytesPerMember := rounds / 2 * c.edgeCount / float64(len(c.memberIDs)) * admission.GetDirectCopies(c.getLoss()) * scheduler.FrameBytes
+	return inviteRate*bytesPerMember <= affordableShare*cell.Capacity.TowerShare
 }
 
 // boundLevelTime bounds a level's time without loss.
@@ -177,11 +185,15 @@ func (c *candidate) getLoss() scheduler.Loss {
 	return scheduler.Loss{Probability: c.conditions.Loss, Fade: c.conditions.Fade}
 }
 
-// sampleLevelTime returns the level time when each hub's intervals are factor times its full one.
-func (c *candidate) sampleLevelTime(factor float64) prediction.LevelTime {
+// sampleLevelTime returns the level time when the area relays' links take share of each, or other links
+// have minInterval.
+func (c *candidate) sampleLevelTime(share float64) prediction.LevelTime {
 	model := prediction.Group{Hubs: make([]prediction.Hub, len(c.hubs)), Members: make([]prediction.Member, len(c.memberIDs))}
 	for hubIndex, assignment := range c.hubs {
-		hub, interval := c.planner.fleet.FindByID(assignment.Relay), factor*c.hubIntervals[hubIndex]
+		hub, interval := c.planner.fleet.FindByID(assignment.Relay), c.minInterval
+		if c.topology == wire.TopologyArea {
+			interval = c.cells[hubIndex].getInterval(share / admission.GetFrameGrowth(c.conditions.Sharing))
+		}
 		model.Hubs[hubIndex] = prediction.Hub{Crossing: c.getCrossing(hub), Interval: interval, PeerInterval: interval * c.relayFactor}
 		for index := range assignment.Members.Indexes() {
 			station := c.request.Members[index]

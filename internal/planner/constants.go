@@ -22,16 +22,24 @@ const (
 
 	// A plan with a free deadline or free rounds reserves freeFrameShare of what messages leave of a
 	// relay, if every link of the relay were as demanding. With time to spare it takes only spareFrameShare.
-	freeFrameShare, spareFrameShare = 0.6, 0.35
+	freeFrameShare, spareFrameShare = 0.4, 0.25
 	// Under loss nothing is guaranteed, and a plan reserves at most lossyFrameShare.
-	lossyFrameShare = 0.3
+	lossyFrameShare = 0.25
+	// With time to spare it then asks the scheduler for lossySpareFrameShare, and with none for as
+	// little as urgentIntervalRatio of the expected interval.
+	lossySpareFrameShare = 0.35
+	urgentIntervalRatio  = 0.7
+	// fallbackFrameShare is for a decision whose levels take another route.
+	fallbackFrameShare = 0.1
 	// ownFrameShare is the most that a single decision may reserve.
 	ownFrameShare = 0.7
 	// stormMessageShare is the share of messages that a prediction assumes at least, since a storm
 	// may begin while the decision runs.
 	stormMessageShare = 0.15
 	// peerGrowth is how many more relays a busy relay exchanges with than one route has.
-	peerGrowth = 2
+	// A relay among local groups has about minPeerCount.
+	peerGrowth   = 2
+	minPeerCount = 12
 	// memberWaits and relayWaits are the frames that a level waits for on a member's link and between
 	// relays, under typical loss. The best ratio of the two intervals follows from them.
 	memberWaits, relayWaits = 3.2, 1.7
@@ -40,12 +48,14 @@ const (
 	minFrameInterval = 0.002
 	// boundWaits is the number of intervals that a bound allows a member's round trip: a turn in each
 	// direction, and the relay's own queue.
-	boundWaits = 3
+	boundWaits = 2.25
 
 	// offerHeadroom multiplies the time that the offers need on an idle relay. With time to spare they
 	// may wait up to maxOfferTime, which absorbs bursts of requests.
 	offerHeadroom = 2
 	maxOfferTime  = 1.5
+	// offerTimeShare of a decision's time goes to that wait even if it has none to spare.
+	offerTimeShare = 0.025
 	// offerStageCount is the number of stations at which an offer waits: the initiator and two relays.
 	offerStageCount = 3
 	// handshakeTrips is the round trips that a first contact adds, and handshakeBytes its size each way.
@@ -53,7 +63,13 @@ const (
 	handshakeBytes = 180
 
 	// directShare of a tower may carry levels that bypass the relays.
-	directShare = 0.6
+	directShare = 0.4
+	// wiredShare of a tower may carry levels to wired relays, which then take the place of area relays.
+	wiredShare = 0.5
+	// affordableShare of a tower must suffice if every decision bypassed the relays. invitationBytes is
+	// what a relay typically sends for each member of a decision, other relays' offers included.
+	affordableShare = 0.8
+	invitationBytes = 130
 	// directLinkShare of a member's link may go to one such decision.
 	directLinkShare = 0.5
 	// A topology with links of its own is worth them if it gains directGain in time or risk, or
@@ -68,6 +84,10 @@ const (
 
 	// Periods are periodsPerOctave steps of a ladder, so that neighbours choose the same one.
 	periodsPerOctave = 8
+	// periodAnchor is one step of the ladder. Any value that the encoding holds exactly would do.
+	periodAnchor = 0.2847
+	// A period exceeds the mean level time by periodDeviations. A level that misses one catches up later.
+	periodDeviations = 0.5
 	// periodRounding covers the encoding of a period.
 	periodRounding = 1.025
 	// directPeriodRatio of its planned level time is the fastest that a star or a flood runs.

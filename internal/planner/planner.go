@@ -112,9 +112,16 @@ func NewBusyError(format string, args ...any) *decision.Error {
 // its own links.
 func (p *Planner) chooseSchedule(now time.Duration, request Request, conditions *wire.Advert) schedule {
 	g := p.newGroup(now, request, conditions)
-	area := g.newAreaCandidate().solve()
+	area := g.newAreaCandidate(false).solve()
 	best := area
 	isFree := request.Rounds == 0 || request.Deadline == 0
+	if !area.isFeasible || area.predictedGo < targetGo && !isFree {
+		if c := g.newAreaCandidate(true); c != nil {
+			if urgent := c.solve(); urgent.isFeasible && urgent.isBetterThan(&best) {
+				best = urgent
+			}
+		}
+	}
 	for _, topology := range [...]wire.Topology{wire.TopologyWired, wire.TopologyStar, wire.TopologyFlood} {
 		isSatisfied := best.isFeasible && !isFree && best.predictedGo >= targetGo
 		isOptional := best.isFeasible && isFree && topology != wire.TopologyWired
@@ -122,7 +129,7 @@ func (p *Planner) chooseSchedule(now time.Duration, request Request, conditions 
 			break
 		}
 		c := g.newDirectCandidate(topology, area.candidate)
-		if c == nil || isOptional && c.edgeCount > directCostRatio*area.edgeCount {
+		if c == nil || !c.isAffordable() || isOptional && c.edgeCount > directCostRatio*area.edgeCount {
 			continue
 		}
 		if other := c.solve(); other.isFeasible && other.isBetterThan(&best) {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -24,6 +25,8 @@ type schedule struct {
 	isGuaranteed, hasLoss bool
 	sampled               prediction.LevelTime
 	expectedInterval      float64
+	// reservedInterval is reserved on the area route if the decision does not depend on a shorter one.
+	reservedInterval float64
 	// offerSendTime is the time for which the offers fill the slowest station on their way.
 	offerSendTime float64
 }
@@ -56,9 +59,9 @@ func (c *candidate) getMessageShare() float64 {
 // getInterval returns the interval at which the decision takes share of what messages leave.
 func (c *candidate) getInterval(share float64) float64 {
 	if c.topology != wire.TopologyArea {
-		return c.minInterval * freeFrameShare / share
+		return c.minInterval * directLinkShare / share
 	}
-	return max(c.fullInterval/share/(1-min(c.conditions.MessageShare, 1-lossyFrameShare)), c.minInterval)
+	return max(c.getSharedInterval(share*(1-min(c.conditions.MessageShare, 1-lossyFrameShare))), c.minInterval)
 }
 
 // solve fills in what the request leaves free.
@@ -69,19 +72,29 @@ func (c *candidate) solve() schedule {
 		isGuaranteed: !c.conditions.IsLossy, hasLoss: c.conditions.Loss > 0, expectedInterval: c.minInterval,
 	}
 	if c.topology == wire.TopologyArea {
-		s.expectedInterval = c.fullInterval / (1 - c.getMessageShare())
+		s.expectedInterval = c.getSharedInterval(1 - c.getMessageShare())
+	}
+	if s.reservedInterval = c.area.getInterval(fallbackFrameShare); !s.isGuaranteed {
+		s.reservedInterval = max(c.area.getSharedInterval(lossyFrameShare), c.area.minInterval)
 	}
 	if s.hasLoss {
-		s.sampled = c.sampleLevelTime(s.expectedInterval / c.fullInterval)
+		s.sampled = c.sampleLevelTime(1 - c.getMessageShare())
 	}
 	if s.interval = s.expectedInterval; s.isGuaranteed {
 		s.interval = c.getInterval(freeFrameShare)
 	}
 	s.measureOffers()
+	// A longer wait for the offers lets the relays absorb bursts of requests.
+	leastOfferTime := s.offerTime
+	s.offerTime = max(leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*s.getLevelTime(s.interval)), maxOfferTime))
 	if s.rounds == 0 || s.deadline == 0 {
 		s.solveFree()
 	}
 	if !s.isFeasible {
+		s.solveFixed()
+	}
+	if !s.isFeasible {
+		s.offerTime = leastOfferTime
 		s.solveFixed()
 	}
 	if s.hasLoss {
@@ -104,8 +117,8 @@ func (s *schedule) solveFree() {
 	if s.topology == wire.TopologyArea && s.conditions.Loss <= maxSlottedLoss && s.conditions.Fade == 0 {
 		s.period = s.choosePeriod(math.Inf(1))
 		if s.period > 0 && !s.isGuaranteed {
-			s.expectedInterval = min(s.expectedInterval, s.fullInterval*slotIntervalRatio)
-			s.sampled, s.interval = s.sampled.Scale(s.expectedInterval/s.interval), s.expectedInterval
+			s.expectedInterval *= slotIntervalRatio
+			s.sampled, s.interval = s.sampled.Scale(slotIntervalRatio), s.expectedInterval
 		}
 	}
 	if s.deadline == 0 {
@@ -129,7 +142,7 @@ func (s *schedule) solveFixed() {
 	s.period = 0
 	low, high := s.minInterval, s.getInterval(spareFrameShare)
 	if !s.isGuaranteed && s.topology == wire.TopologyArea {
-		low = s.fullInterval
+		low, high = s.expectedInterval*urgentIntervalRatio, s.getInterval(lossySpareFrameShare)
 	}
 	s.interval = findLargest(low, high, func(interval float64) bool { return s.isEnough(interval, comfortableGo) })
 	s.isFeasible = s.getLevelsTime(s.interval) > 0 && (!s.isGuaranteed || s.isBoundMet(s.interval))
@@ -137,7 +150,7 @@ func (s *schedule) solveFixed() {
 		return
 	}
 	spare := s.getLevelsTime(s.interval) - float64(s.rounds+1)*s.getLevelTime(s.interval)
-	s.offerTime += min(max(spare, 0)/(2*offerStageCount), max(maxOfferTime-s.offerTime, 0))
+	s.offerTime += min(max(spare, 0)/2, max(maxOfferTime-s.offerTime, 0))
 	if s.topology == wire.TopologyArea {
 		s.period = s.choosePeriod((s.getLevelsTime(s.interval) - failoverTime) / float64(s.rounds+1))
 	}
@@ -148,8 +161,8 @@ func (s *schedule) solveFixed() {
 func (s *schedule) choosePeriod(limit float64) float64 {
 	shortest := s.roundTrip + s.hop
 	if s.hasLoss {
-		sampled := s.sampled.Scale(slotIntervalRatio * s.fullInterval / (1 - min(s.conditions.MessageShare, 1-lossyFrameShare)) / s.expectedInterval)
-		shortest = sampled.Mean + sampled.Deviation
+		sampled := s.sampled.Scale(slotIntervalRatio)
+		shortest = sampled.Mean + periodDeviations*sampled.Deviation
 	}
 	preferred := s.getLevelTime(s.interval)
 	if math.IsInf(limit, 1) && !s.isGuaranteed {
@@ -158,9 +171,9 @@ func (s *schedule) choosePeriod(limit float64) float64 {
 	if common := s.conditions.Period.Seconds(); common >= shortest && common <= min(limit, maxPeriodRatio*preferred) {
 		return common
 	}
-	step := math.Floor(math.Log2(min(preferred, limit)) * periodsPerOctave)
-	step = max(step, math.Ceil(math.Log2(shortest)*periodsPerOctave))
-	if period := wire.QuantizePeriod(toDuration(math.Exp2(step / periodsPerOctave))).Seconds(); period <= limit {
+	step := math.Floor(math.Log2(min(preferred, limit)/periodAnchor) * periodsPerOctave)
+	step = max(step, math.Ceil(math.Log2(shortest/periodAnchor)*periodsPerOctave))
+	if period := wire.QuantizePeriod(toDuration(periodAnchor * math.Exp2(step/periodsPerOctave))).Seconds(); period <= limit {
 		return period
 	}
 	return 0
@@ -212,7 +225,7 @@ func (s *schedule) getProposalTime(interval float64) float64 {
 		return s.getLevelTime(interval)*(area.roundTrip+area.hop)/(s.roundTrip+s.hop) + offerStageCount*s.offerSendTime
 	}
 	// The offer takes a member's round trip and a hop between relays, like a level, and waits at three stations.
-	return area.boundLevelTime(s.getAreaInterval(interval)) + s.getSlowestSync() + offerStageCount*s.offerTime
+	return area.boundLevelTime(s.getAreaInterval(interval)) + s.getSlowestSync() + offerStageCount*offerHeadroom*s.offerSendTime + s.offerTime
 }
 
 // getStartTime returns what the first level, which takes the area route, and first contact add to the levels.
@@ -229,10 +242,10 @@ func (s *schedule) getStartTime(interval float64) float64 {
 // getAreaInterval returns the interval that the decision reserves on the area route.
 func (s *schedule) getAreaInterval(interval float64) float64 {
 	switch {
-	case !s.isGuaranteed:
-		return max(s.area.fullInterval/lossyFrameShare, s.area.minInterval, interval)
 	case s.topology != wire.TopologyArea:
-		return s.area.getInterval(spareFrameShare)
+		return s.reservedInterval
+	case !s.isGuaranteed:
+		return max(s.reservedInterval, interval)
 	default:
 		return interval
 	}
@@ -289,7 +302,7 @@ func (s *schedule) visitCosts(offer *wire.Offer, visit func(capacity scheduler.C
 	for index, assignment := range s.area.hubs {
 		cell := p.placement.FindServedCell(assignment.Relay)
 		visit(cell.Capacity, cell.Relay, admission.ListLinkCosts(offer, index, cell == p.placement.FindAreaCell(p.self.ID), admission.Terms{
-			Fleet: p.fleet, Loss: s.conditions.Loss, GetSlack: func(member *fleet.Station) float64 { return s.area.getSlack(cell.Relay, member) },
+			Fleet: p.fleet, Loss: s.getLoss(), GetSlack: func(member *fleet.Station) float64 { return s.area.getSlack(cell.Relay, member) },
 		}))
 	}
 }
@@ -348,7 +361,7 @@ func (s *schedule) estimateBytes(offer *wire.Offer) int {
 			bytes += link.MessageBytes
 		}
 	})
-	frameCount := admission.GetDirectCopies(s.conditions.Loss)
+	frameCount := admission.GetDirectCopies(s.getLoss())
 	if s.topology == wire.TopologyArea || s.topology == wire.TopologyWired {
 		// Decisions on one link share frames: all of them in a period, and otherwise once the link is busy.
 		sharers := 1 + s.conditions.Sharing
