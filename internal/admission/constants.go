@@ -10,6 +10,14 @@ const (
 	// Under loss, levels may reserve up to maxOverbooking, and give way to offers down to yieldingFrameShare.
 	maxOverbooking     = 1.4
 	yieldingFrameShare = 0.35
+	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers
+	// that are refused, which no reservation holds.
+	guaranteedMessageShare = 0.7
+	// safeFrameShare is how much of a bottleneck guaranteed levels may fill when they run ahead.
+	safeFrameShare = 0.7
+	// extraFrameCount is the frames of one decision on one link outside its levels: for the offer, the
+	// vote, the result and the confirmation.
+	extraFrameCount = 4
 	// streamBytes is what one decision adds to each frame of its link: a bit, and the unused slots
 	// between decisions.
 	streamBytes = 1.0 / 6

@@ -112,5 +112,7 @@ func (c Capacity) GetMessageTimes(links []LinkCost) (total Shares) {
 	return total
 }
 
-// GetMessageShare returns the share that is left for messages beside frameShare.
-func GetMessageShare(frameShare float64) float64 { return maxShare - min(frameShare, MaxFrameShare) }
+// GetMessageShare returns the share that messages can count on beside frameShare.
+func GetMessageShare(frameShare float64) float64 {
+	return guaranteedMessageShare * (maxShare - min(frameShare, MaxFrameShare))
+}

@@ -1,6 +1,13 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+)
+
+// offerOverheadBytes is the frames of an offer and of the acknowledgement of its answer.
+const offerOverheadBytes = 2 * scheduler.FrameBytes
 
 // Lease is an initiator's right to send offers that its relay has not yet reserved. It bounds what
 // refused offers cost the admitted decisions, and lets a known overload be refused at once.
@@ -42,10 +49,11 @@ func (l *Lease) Allow(now time.Duration, pressure float64) bool {
 func (l *Lease) SetCredit(credit float64) { l.credit = credit }
 
 // Debit counts an offer that is on its way.
-func (l *Lease) Debit(offerBytes int) { l.unconfirmedBytes += float64(offerBytes) }
+func (l *Lease) Debit(offerBytes int) { l.unconfirmedBytes += float64(offerBytes + offerOverheadBytes) }
 
 // Settle takes in the route's answer to an offer.
 func (l *Lease) Settle(now time.Duration, offerBytes int, isRefused bool) {
+	offerBytes += offerOverheadBytes
 	l.unconfirmedBytes -= float64(offerBytes)
 	if isRefused {
 		l.forgivenAt = max(l.forgivenAt, now) + time.Duration(float64(offerBytes)/l.forgiveRate*float64(time.Second))

@@ -199,6 +199,11 @@ func (l *Ledger) Reserve(now time.Duration, cost Cost, isForced bool) *Reservati
 			current = Shares{max(current.Link, shares.Link), max(current.Tower, shares.Tower), max(current.Member, shares.Member)}
 		}
 	}
+	for index := range cost.Links {
+		// The exchanges outside the levels need frames of their own, unless other decisions keep the link busy.
+		streamCount := l.getEpoch(l.firstEpoch).getAccount(linkIndexes[index]).streamCount
+		cost.Links[index].MessageBytes += extraFrameCount * scheduler.FrameBytes / float64(1+streamCount)
+	}
 	times := l.capacity.GetMessageTimes(cost.Links)
 	linkQueue, isLinkOnTime := l.linkQueue.getNext(now, times.Link, l.getMessageShare(current.Link), cost.OfferTime)
 	towerQueue, isTowerOnTime := l.towerQueue.getNext(now, times.Tower, l.getMessageShare(current.Tower), cost.OfferTime)
@@ -235,7 +240,7 @@ func (l *Ledger) Reserve(now time.Duration, cost Cost, isForced bool) *Reservati
 
 func (l *Ledger) getMessageShare(frameShare float64) float64 {
 	if l.isYielding {
-		frameShare = min(frameShare, yieldingFrameShare)
+		return maxShare - min(frameShare, yieldingFrameShare)
 	}
 	return GetMessageShare(frameShare)
 }
@@ -262,6 +267,8 @@ type Usage struct {
 	FrameShare, MessageShare float64
 	// Pressure is the share of new decisions that initiators should refuse.
 	Pressure float64
+	// SafeStretch is the factor by which the links may shorten their reserved intervals beside the offers.
+	SafeStretch float64
 	// BypassBytes is the bytes per second that cross the tower and not the relay.
 	BypassBytes float64
 }
@@ -273,8 +280,13 @@ func (l *Ledger) GetUsage(now time.Duration) Usage {
 	// A backlog counts as demand that must be met within the window.
 	use := max((link+l.linkQueue.getBacklog(now)/shareWindow.Seconds())/l.getMessageShare(e.total.Link),
 		(tower+l.towerQueue.getBacklog(now)/shareWindow.Seconds())/l.getMessageShare(e.total.Tower))
+	var safeStretch float64
+	if frameShare := l.getEpoch(getEpochIndex(now + epochLength/2)).total.GetMax(); !l.isYielding {
+		safeStretch = min(max(e.total.GetMax(), frameShare)/safeFrameShare+use, 1)
+	}
 	return Usage{
-		FrameShare: max(e.total.GetMax(), 0), MessageShare: max(link, tower), BypassBytes: max(e.bypassBytes, 0),
+		SafeStretch: safeStretch,
+		FrameShare:  max(e.total.GetMax(), 0), MessageShare: max(link, tower), BypassBytes: max(e.bypassBytes, 0),
 		Pressure: min(max((use-pressureStart)/(pressureEnd-pressureStart), 0), 1),
 	}
 }

@@ -61,10 +61,14 @@ func getOfferBytes(offer *wire.Offer) int {
 
 // Originate distributes an offer that was passed to Debit. A dissemination.NoticeAnswer follows.
 func (n *Network) Originate(now clock.Now, offer *wire.Offer) {
-	slowest := n.config.Self.Link
+	slowest := fleet.Link{Rate: n.config.Self.Link.Rate}
 	for _, id := range offer.Spec.Members {
-		if member := n.config.Fleet.FindByID(id); member != nil && member.Link.GetHopTime(member.Link, handshakeBytes) > slowest.GetHopTime(slowest, handshakeBytes) {
-			slowest = member.Link
+		if member := n.config.Fleet.FindByID(id); member != nil {
+			link, crossing := member.Link, n.getCrossing(member)
+			link.Delay = toDuration(crossing.Delay + crossing.Deviation)
+			if link.GetHopTime(link, answerBytes) > slowest.GetHopTime(slowest, answerBytes) {
+				slowest = link
+			}
 		}
 	}
 	n.node.Originate(now, offer, slowest)
@@ -148,6 +152,7 @@ func (n *Network) addLoad(now time.Duration, advert *wire.Advert) {
 		advert.DirectShare = usage.BypassBytes / share
 	}
 	n.scheduler.SetTowerReserve(usage.BypassBytes)
+	n.scheduler.SetFloor(usage.SafeStretch)
 	advert.PeerCount, advert.Sharing = n.ledger.CountLinks(now, len(n.cell.Members))
 	for period, count := range n.load.periods {
 		if best := n.load.periods[advert.Period]; count > best || count == best && period > advert.Period {
@@ -212,6 +217,7 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isDistr
 			},
 		}),
 	}, isForced)
+	n.scheduler.SetFloor(n.ledger.GetUsage(now.Mono).SafeStretch)
 	n.load.countOffer(now.Mono, offer.Route, relayIndex)
 	if grant.IsAccepted = grant.Reservation != nil; grant.IsAccepted && pace.Period > 0 {
 		if n.load.periods == nil {

@@ -15,6 +15,8 @@ const (
 	// handshake in one direction.
 	startShare     = 0.3
 	handshakeBytes = 250
+	// wiredProbeSpacing is for a wired relay or a centre, whose own link says nothing of its peers' towers.
+	wiredProbeSpacing = 200 * time.Millisecond
 	// A relay sends memberProbeCount probes to each member, and peerProbeCount to each of its
 	// measuredPeerCount nearest relays.
 	memberProbeCount  = 20
@@ -57,6 +59,8 @@ const (
 	controlInterval = 100 * time.Millisecond
 	// maxControlBacklog bounds the messages that wait on one link.
 	maxControlBacklog = 16 << 10
+	// answerBytes is the datagram by which links are compared for the time of a route's answer.
+	answerBytes = 576
 	// pressureCacheTime keeps the loop over a relay's links off the path of each frame.
 	pressureCacheTime = 50 * time.Millisecond
 	// peerShareWindow is the time over which a relay counts the decisions that it shares with each other relay.

@@ -48,6 +48,7 @@ func (n *Network) applyPlacement(now clock.Now) {
 	n.ownControl.setRate(now, scheduler.GetUsableRate(self.Link.Rate)/2)
 	n.forwardedControl.setRate(now, controlShare*scheduler.GetUsableRate(self.Link.Rate))
 	if n.home == nil {
+		n.transport.SetProbeSpacing(wiredProbeSpacing)
 		return
 	}
 	n.lease.SetCapacity(admission.NewCapacity(n.home.Relay.ID, n.home.Capacity), len(n.home.Members), scheduler.GetUsableRate(self.Link.Rate))

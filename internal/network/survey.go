@@ -21,7 +21,7 @@ type survey struct {
 	// forMembers and forPeers are this station's adverts. version changes when they must not wait.
 	forMembers, forPeers []byte
 	version              uint32
-	announcedLoad float64
+	announcedLoad        float64
 
 	sync          time.Duration
 	syncCount     int

@@ -53,7 +53,9 @@ const (
 	// offerHeadroom multiplies the time that the offers need on an idle relay. With time to spare they
 	// may wait up to maxOfferTime, which absorbs bursts of requests.
 	offerHeadroom = 2
-	maxOfferTime  = 1.5
+	// idleOfferFactor covers the frames that the offers need of their own on an idle relay.
+	idleOfferFactor = 4
+	maxOfferTime    = 1.5
 	// offerTimeShare of a decision's time goes to that wait even if it has none to spare.
 	offerTimeShare = 0.025
 	// offerStageCount is the number of stations at which an offer waits: the initiator and two relays.

@@ -314,7 +314,7 @@ func (s *schedule) measureOffers() {
 	s.visitCosts(&offer, func(capacity scheduler.Capacity, relay *fleet.Station, links []admission.LinkCost) {
 		s.offerSendTime = max(s.offerSendTime, admission.NewCapacity(relay.ID, capacity).GetMessageTimes(links).GetMax())
 	})
-	s.offerTime = s.offerSendTime * offerHeadroom / admission.GetMessageShare(ownFrameShare)
+	s.offerTime = s.offerSendTime * idleOfferFactor / admission.GetMessageShare(freeFrameShare)
 }
 
 func (s *schedule) buildPlan() Plan {

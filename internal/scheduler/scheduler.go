@@ -65,7 +65,7 @@ type Scheduler struct {
 	// linkBusyUntil and towerBusyUntil are when everything sent so far conforms to those rates.
 	linkBusyUntil, towerBusyUntil time.Duration
 
-	stretch float64
+	stretch, floor float64
 	// health is the share of the nominal capacity that queueing delay shows to exist.
 	health              float64
 	utilization         float64
@@ -108,7 +108,11 @@ func (s *Scheduler) getTowerShare() float64 {
 }
 
 // GetStretch returns the factor by which the station's links multiply their reserved intervals.
-func (s *Scheduler) GetStretch() float64 { return s.stretch }
+func (s *Scheduler) GetStretch() float64 { return max(s.stretch, s.floor) }
+
+// SetFloor sets the stretch at which all reserved links fit their bottleneck even if they send at once.
+// Feedback alone lets a queue overflow first, which a guaranteed decision cannot afford.
+func (s *Scheduler) SetFloor(stretch float64) { s.floor = stretch }
 
 // GetUtilization returns the recently used share of the capacity.
 func (s *Scheduler) GetUtilization() float64 { return s.utilization }
@@ -228,5 +232,5 @@ func (s *Scheduler) control(now time.Duration) {
 	}
 	// A burst of one period is no reason to speed up by much.
 	factor := math.Pow(max(utilization, minUsableShare), stretchGain*periodCount)
-	s.stretch = min(max(s.stretch*factor, minStretch), maxStretch)
+	s.stretch = min(max(s.stretch*factor, minStretch, s.floor), maxStretch)
 }

@@ -92,7 +92,7 @@ func (l *Link) getSuspicionAt() time.Duration {
 	if l.overdueAt == clock.Never {
 		return clock.Never
 	}
-	return l.overdueAt + max(minSuspicionTime, l.path.getTimeout()) + clock.Scale(l.transport.redundancy.Fade, suspicionAssurance)
+	return l.overdueAt + max(minSuspicionTime, l.path.getTimeout()) + 2*l.getProbeSpacing() + clock.Scale(l.transport.redundancy.Fade, suspicionAssurance)
 }
 
 // getProbeCount returns how many probes in a row loss alone cannot plausibly leave unanswered.
