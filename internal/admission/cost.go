@@ -42,7 +42,7 @@ type Cost struct {
 	IsGuaranteed bool
 }
 
-// Shares is the reserved part of each kind of bottleneck. Member is that of the fullest member link.
+// Shares is the reserved part of each kind of bottleneck. Member is that of the fullest link at the other end.
 type Shares struct{ Link, Tower, Member float64 }
 
 // GetMax returns the share of the fullest bottleneck.
@@ -71,7 +71,10 @@ func (c Capacity) getByteShares(peer *fleet.Station, isMember bool, shared, bypa
 		s.Link, s.Member = shared/c.link, (shared+bypass)/scheduler.GetUsableRate(peer.Link.Rate)
 		shared *= 2 // It crosses the tower up and down.
 	default:
-		s.Link = shared / c.link
+		// The other relay's own ledger has the last word, but learns of an offer only once it has arrived.
+		if s.Link = shared / c.link; peer.Link.Rate > 0 {
+			s.Member = shared / scheduler.GetUsableRate(peer.Link.Rate)
+		}
 	}
 	if c.tower > 0 {
 		s.Tower = (shared + meanBypass) / c.tower

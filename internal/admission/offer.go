@@ -90,5 +90,15 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, isDistributor bool, terms 
 		}
 		links = append(links, LinkCost{Peer: peer, FrameRate: 1 / (reserved * pace.RelayFactor), MessageBytes: repeats * (openingBytes + valueBytes)})
 	}
+	// Each direction has the same capacity, so the offer that came in counts only where less goes out.
+	receivedBytes := repeats * GetOfferBytes(offer, len(offer.Spec.Members))
+	for _, link := range links {
+		if link.Peer.ID != offer.Route[relayIndex].Relay {
+			receivedBytes -= link.MessageBytes
+		}
+	}
+	if last := len(links) - 1; receivedBytes > 0 && last >= 0 {
+		links[last].MessageBytes += receivedBytes
+	}
 	return links
 }

@@ -24,7 +24,7 @@ const (
 	edgesPerMember = 3
 	// urgentMessageAssurance is for the messages of a decision with no time to spare, on top of the
 	// logarithm of their number. Messages are long, so each copy costs more than that of a level.
-	urgentMessageAssurance = 0.5
+	urgentMessageAssurance = -1
 	// relaxedAssurance is for values that no level waits for, and relaxedInterval their least interval.
 	relaxedAssurance = 3
 	relaxedInterval  = 100 * time.Millisecond

@@ -65,7 +65,12 @@ func (n *Network) Originate(now clock.Now, offer *wire.Offer) {
 	for _, id := range offer.Spec.Members {
 		if member := n.config.Fleet.FindByID(id); member != nil {
 			link, crossing := member.Link, n.getCrossing(member)
-			link.Delay = toDuration(crossing.Delay + crossing.Deviation)
+			// What the station's own queues could explain of the measured delay does not count.
+			queueTime := queuedFrameCount * link.GetSendTime(scheduler.FrameBytes)
+			if rate := member.Tower.Rate; rate > 0 {
+				queueTime += queuedFrameCount * queuedFrameCount * fleet.Link{Rate: rate}.GetSendTime(scheduler.FrameBytes)
+			}
+			link.Delay = min(max(toDuration(crossing.Delay+crossing.Deviation)-queueTime, link.Delay), maxJitterRatio*link.Delay)
 			if link.GetHopTime(link, answerBytes) > slowest.GetHopTime(slowest, answerBytes) {
 				slowest = link
 			}

@@ -86,6 +86,7 @@ func (g *group) newAreaCandidate(isUrgent bool) *candidate {
 	if c.cells = c.cells[:0]; hubCount > 1 {
 		c.waitCount += c.relayFactor
 	}
+	c.minInterval = max(c.roundTrip, 2*c.hop) / framesPerRoundTrip
 	members := make([]*fleet.Station, 0, len(g.memberIDs))
 	for _, assignment := range c.hubs {
 		cell := p.placement.FindServedCell(assignment.Relay)
@@ -143,7 +144,7 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 			c.minLevelTime = max(c.minLevelTime, bytesPerLevel/(share*max(directShare-g.conditions.DirectShare, 1e-6)/2))
 		}
 	}
-	c.minInterval = max(c.minInterval, minFrameInterval)
+	c.minInterval = max(c.minInterval, minFrameInterval, max(c.roundTrip, 2*c.hop)/framesPerRoundTrip)
 	if g.conditions.Fade > 0 && topology != wire.TopologyWired {
 		// In fades a value repeats until it is acknowledged, which must stay within its reserved copies.
 		c.minInterval = max(c.minInterval, max(c.roundTrip, 2*c.hop)/admission.FadeCopies)

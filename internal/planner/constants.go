@@ -22,13 +22,13 @@ const (
 
 	// A plan with a free deadline or free rounds reserves freeFrameShare of what messages leave of a
 	// relay, if every link of the relay were as demanding. With time to spare it takes only spareFrameShare.
-	freeFrameShare, spareFrameShare = 0.4, 0.25
+	freeFrameShare, spareFrameShare = 0.3, 0.2
 	// Under loss nothing is guaranteed, and a plan reserves at most lossyFrameShare.
 	lossyFrameShare = 0.25
 	// With time to spare it then asks the scheduler for lossySpareFrameShare, and with none for as
 	// little as urgentIntervalRatio of the expected interval.
 	lossySpareFrameShare = 0.35
-	urgentIntervalRatio  = 0.7
+	urgentIntervalRatio  = 0.4
 	// fallbackFrameShare is for a decision whose levels take another route.
 	fallbackFrameShare = 0.1
 	// ownFrameShare is the most that a single decision may reserve.
@@ -46,6 +46,8 @@ const (
 	maxRelayFactor          = 6
 	// minFrameInterval is the shortest interval that timers keep.
 	minFrameInterval = 0.002
+	// framesPerRoundTrip is the most that a link sends.
+	framesPerRoundTrip = 48
 	// boundWaits is the number of intervals that a bound allows a member's round trip: a turn in each
 	// direction, and the relay's own queue.
 	boundWaits = 2.25

@@ -134,7 +134,8 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 				first = instant{at, sent.waiting}
 			}
 		}
-		wait(s.redundancy.GetSpacing(&demand, copyCount, 1).Seconds())
+		// On a busy link a level rides in every frame, whichever decision causes it.
+		wait(interval + slack)
 	}
 	return first
 }

@@ -23,6 +23,8 @@ const (
 
 	// minSpacing is the shortest time between two frames of a link.
 	minSpacing = 2 * time.Millisecond
+	// maxFramesPerRoundTrip keeps the frames in flight, and their reordering, within reach of an acknowledgement.
+	maxFramesPerRoundTrip = 48
 	// earlySend lets one wakeup serve the links that are almost due.
 	earlySend = 500 * time.Microsecond
 	// fullAckPeriod is the number of frames from one full acknowledgement to the next.

@@ -24,7 +24,7 @@ func (l *Link) transmit(now clock.Now) {
 	if sendAt <= now.Mono+earlySend {
 		// A long silence may mean that the peer restarted and lost the session.
 		isStale := l.isSuspected || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
-		l.minGap = minSpacing
+		l.minGap = max(minSpacing, l.path.roundTrip/maxFramesPerRoundTrip)
 		if !isEstablished || isStale && now.Mono-l.initiatedAt > initiationInterval {
 			l.initiatedAt = now.Mono
 			l.sendDatagram(now.Mono, t.sessions.Initiate(now.Mono, l.peer.ID, t.arena))
