@@ -62,7 +62,9 @@ type Manager struct {
 	keys   *keyring
 	random io.Reader
 	peers  map[fleet.StationID]*peerState
-	// byIndex has a list for each index, because a relay may hold more than 65,536 sessions.
+	// lastPeer caches a lookup in peers, since sending one frame takes several.
+	lastPeer *peerState
+	// byIndex has a list for each index, because a relay may hold more sessions than there are indexes.
 	byIndex   map[uint16][]*session
 	nextIndex uint16
 	// sequence is a logical clock that orders handshake events.
@@ -101,9 +103,17 @@ func New(self fleet.StationID, key fleet.PrivateKey, f *fleet.Fleet, random io.R
 	}, nil
 }
 
+// findPeer returns nil for a peer with which no handshake has started.
+func (m *Manager) findPeer(peer fleet.StationID) *peerState {
+	if m.lastPeer == nil || m.lastPeer.id != peer {
+		m.lastPeer = m.peers[peer]
+	}
+	return m.lastPeer
+}
+
 // IsEstablished reports whether Encrypt would work for peer.
 func (m *Manager) IsEstablished(peer fleet.StationID) bool {
-	p := m.peers[peer]
+	p := m.findPeer(peer)
 	return p != nil && p.current != nil
 }
 
@@ -112,7 +122,7 @@ func (m *Manager) NeedsRekey(now time.Duration, peer fleet.StationID) bool {
 	if !m.IsEstablished(peer) {
 		return false
 	}
-	current := m.peers[peer].current
+	current := m.findPeer(peer).current
 	if current.isResponder() {
 		now -= responderRekeyDelay
 	}
@@ -122,7 +132,7 @@ func (m *Manager) NeedsRekey(now time.Duration, peer fleet.StationID) bool {
 // GetNextCounter returns the counter that the next Encrypt for peer will use. It starts at 0 and
 // continues across handshakes and the peer's restarts.
 func (m *Manager) GetNextCounter(peer fleet.StationID) uint64 {
-	if p := m.peers[peer]; p != nil {
+	if p := m.findPeer(peer); p != nil {
 		return p.nextCounter
 	}
 	return 0
@@ -156,6 +166,7 @@ func (m *Manager) Decrypt(now time.Duration, from netip.AddrPort, datagram []byt
 // re-keyed, or all peers if key changed, and returns their IDs in ascending order.
 func (m *Manager) SetFleet(f *fleet.Fleet, key fleet.PrivateKey) (dropped []fleet.StationID) {
 	m.keys.update(f, key)
+	m.lastPeer = nil
 	for id, p := range m.peers {
 		if m.keys.pairs[id] != p.keys {
 			m.dropSessions(p, func(*session) bool { return true })

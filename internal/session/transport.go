@@ -12,7 +12,7 @@ import (
 // It returns nil, without using a counter, if peer is not established or plaintext is longer than
 // MaxDatagramBytes - Overhead.
 func (m *Manager) Encrypt(peer fleet.StationID, dst, plaintext []byte) []byte {
-	p := m.peers[peer]
+	p := m.findPeer(peer)
 	if p == nil || p.current == nil || len(plaintext) > MaxDatagramBytes-Overhead {
 		return nil
 	}
@@ -55,6 +55,7 @@ func (m *Manager) receiveTransport(now time.Duration, from netip.AddrPort, datag
 
 func (m *Manager) acceptTransport(now time.Duration, from netip.AddrPort, s *session, counter uint64, payload []byte) (Received, error) {
 	p := s.peer
+	m.lastPeer = p
 	if p.isEstablishedWith(s) && !p.window.isFresh(counter) {
 		return Received{}, ErrReplay
 	}

@@ -11,19 +11,20 @@ import (
 // Channel holds one value in each direction of a link. Only the newest value is delivered.
 // Its methods do nothing on a nil or closed channel.
 type Channel struct {
-	// Owner is for the layer above, which finds it again in events.
-	Owner any
-
-	link *Link
+	// The fields that each frame reads are adjacent, since cache misses dominate a relay's time.
+	item item
 	// handle is zero until the opening message has been sent.
 	handle wire.Handle
+	out    outbound
+
+	in inbound
 	// isReply means that the peer opened the channel, and isOpen that its opening message has arrived.
 	isReply, isOpen bool
 	// isFinal means that the channel closes when its value is acknowledged.
 	isFinal, isClosed bool
-	out               outbound
-	in                inbound
-	item              item
+	link              *Link
+	// Owner is for the layer above, which finds it again in events.
+	Owner any
 }
 
 func newChannel(l *Link, handle wire.Handle, isReply bool) *Channel {
@@ -114,13 +115,17 @@ func (c *Channel) Close() {
 	}
 	l.writer.freeSlot(&c.out)
 	l.reader.unbind(&c.in)
-	delete(l.channels, channelKey{c.handle, c.isReply})
+	delete(l.channels, newChannelKey(c.handle, c.isReply))
 }
 
-// channelKey tells the two ends' handles apart.
-type channelKey struct {
-	handle  wire.Handle
-	isReply bool
+// channelKey tells the two ends' handles apart. It is an integer, for the map's fast path.
+type channelKey uint64
+
+func newChannelKey(handle wire.Handle, isReply bool) channelKey {
+	if isReply {
+		return channelKey(handle<<1 | 1)
+	}
+	return channelKey(handle << 1)
 }
 
 // openLoopback gives c its other end, for the roles of one station.
@@ -130,12 +135,12 @@ func (l *Link) openLoopback(c *Channel, opening []byte) {
 	other := newChannel(l, c.handle, true)
 	other.isOpen = true
 	l.openCount++
-	l.channels[channelKey{c.handle, false}], l.channels[channelKey{c.handle, true}] = c, other
+	l.channels[newChannelKey(c.handle, false)], l.channels[newChannelKey(c.handle, true)] = c, other
 	l.transport.emit(Event{Kind: EventOpened, Link: l, Channel: other, Message: opening})
 }
 
 func (l *Link) deliverLoopback(c *Channel) {
-	if other := l.channels[channelKey{c.handle, !c.isReply}]; other != nil {
+	if other := l.channels[newChannelKey(c.handle, !c.isReply)]; other != nil {
 		other.in.value = c.out.value
 		l.transport.emit(Event{Kind: EventValue, Link: l, Channel: other})
 	}

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -32,7 +31,9 @@ type Role struct {
 type Link struct {
 	transport *Transport
 	peer      *fleet.Station
-	role      Role
+	// usableRate is the bytes per second that the peer's link can take.
+	usableRate float64
+	role       Role
 	// address follows the peer's newest authenticated datagram, for peers behind NAT.
 	address netip.AddrPort
 	flow    scheduler.Flow
@@ -85,13 +86,18 @@ type exchange struct {
 
 func newLink(t *Transport, peer *fleet.Station) *Link {
 	l := &Link{
-		transport: t, peer: peer, address: peer.Address, lastSentAt: longAgo, loadAt: longAgo, spacing: minSpacing,
+		transport: t, address: peer.Address, lastSentAt: longAgo, loadAt: longAgo, spacing: minSpacing,
 		path:     newPath(2 * t.self.Link.GetHopTime(peer.Link, scheduler.FrameBytes)),
 		liveness: liveness{silentSince: clock.Never, overdueAt: clock.Never, initiatedAt: longAgo, heardAt: longAgo, returnedAt: longAgo},
 	}
 	l.flow.Send = l.transmit
+	l.setPeer(peer)
 	l.startExchange()
 	return l
+}
+
+func (l *Link) setPeer(peer *fleet.Station) {
+	l.peer, l.usableRate = peer, scheduler.GetUsableRate(peer.Link.Rate)
 }
 
 func (l *Link) startExchange() {
@@ -102,9 +108,10 @@ func (l *Link) startExchange() {
 // reset closes every channel, because the peer has lost its side of them.
 func (l *Link) reset() {
 	// Sorting keeps the order of events deterministic.
-	channels := slices.SortedFunc(maps.Values(l.channels), func(a, b *Channel) int {
-		return cmp.Or(cmp.Compare(a.handle, b.handle), cmp.Compare(a.getSide(), b.getSide()))
-	})
+	var channels []*Channel
+	for _, key := range slices.Sorted(maps.Keys(l.channels)) {
+		channels = append(channels, l.channels[key])
+	}
 	for _, m := range l.outbox.queue {
 		if m.channel != nil && m.channel.handle == 0 {
 			channels = append(channels, m.channel)
@@ -118,13 +125,6 @@ func (l *Link) reset() {
 		}
 	}
 	l.startExchange()
-}
-
-func (c *Channel) getSide() int {
-	if c.isReply {
-		return 1
-	}
-	return 0
 }
 
 // Peer returns the station at the other end.

@@ -108,7 +108,7 @@ func (l *Link) cutFragment(m *message, maxBytes int) *item {
 	}
 	if c := m.channel; c != nil && fragment.IsFirst {
 		c.handle = wire.Handle(fragment.Sequence)
-		l.channels[channelKey{c.handle, false}] = c
+		l.channels[newChannelKey(c.handle, false)] = c
 	}
 	it := &item{fragment: fragment, isListed: true}
 	it.restart(m.demand)

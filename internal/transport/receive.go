@@ -74,9 +74,9 @@ func (l *Link) announceValue(c *Channel) {
 // findChannel returns the channel of an entry, or nil if it is closed. A value that overtakes its
 // opening message waits in a channel that is not yet open.
 func (l *Link) findChannel(entry *wire.Entry) *Channel {
-	key := channelKey{entry.Handle, !entry.IsReply}
+	key := newChannelKey(entry.Handle, !entry.IsReply)
 	c, sequence := l.channels[key], uint64(entry.Handle)
-	if c == nil && key.isReply && !l.inbox.isDelivered(sequence) && l.inbox.isInWindow(sequence) {
+	if c == nil && !entry.IsReply && !l.inbox.isDelivered(sequence) && l.inbox.isInWindow(sequence) {
 		c = newChannel(l, entry.Handle, true)
 		l.channels[key] = c
 	}
@@ -105,7 +105,7 @@ func (l *Link) receiveFragments(fragments []wire.Fragment) (hasNews bool) {
 }
 
 func (l *Link) acceptChannel(handle wire.Handle, opening []byte) {
-	key := channelKey{handle, true}
+	key := newChannelKey(handle, true)
 	c := l.channels[key]
 	if c == nil {
 		c = newChannel(l, handle, true)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/session"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -88,7 +87,7 @@ func (l *Link) chooseAddress() netip.AddrPort {
 // sendDatagram sends what has just been appended to the arena.
 func (l *Link) sendDatagram(now time.Duration, arena []byte) (wireBytes int) {
 	wireBytes = l.transport.queueDatagram(now, l.peer.ID, l.chooseAddress(), arena, l.role.IsInCell)
-	l.minGap = max(l.minGap, time.Duration(float64(wireBytes)/scheduler.GetUsableRate(l.peer.Link.Rate)*float64(time.Second)))
+	l.minGap = max(l.minGap, time.Duration(float64(wireBytes)/l.usableRate*float64(time.Second)))
 	return wireBytes
 }
 

@@ -40,10 +40,10 @@ func (w *parityWriter) freeSlot(c *outbound) {
 
 // outbound is the sender's side of one direction of a channel.
 type outbound struct {
-	value wire.Value
-	slot  int
+	slot int
 	// isFlip means that value travels as a change of the slot's parity.
 	isFlip bool
+	value  wire.Value
 }
 
 // setValue replaces c's value. isAcked says whether the peer has acknowledged the previous one.
@@ -69,10 +69,10 @@ func (w *parityWriter) buildEntry(c *outbound, handle wire.Handle, isReply bool)
 
 // inbound is the receiver's side of one direction of a channel.
 type inbound struct {
-	value wire.Value
 	// entry is the newest entry applied, and entryEnd is one above the counter of its frame.
 	entry    wire.Entry
 	entryEnd uint64
+	value    wire.Value
 	channel  *Channel
 }
 

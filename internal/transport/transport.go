@@ -249,7 +249,7 @@ func (t *Transport) SetFleet(self *fleet.Station, f *fleet.Fleet, rekeyed []flee
 		if station.Address != l.peer.Address {
 			l.address = station.Address
 		}
-		l.peer = station
+		l.setPeer(station)
 		return false
 	})
 }
