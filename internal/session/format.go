@@ -3,6 +3,7 @@ package session
 import "errors"
 
 // WireVersion is the high four bits of a datagram's first byte. The low four bits are its type.
+// A transport datagram has only transportBit, since its session's handshake has fixed the version.
 const WireVersion = 2
 
 // Datagram layouts, with field sizes in bytes. Integers are big-endian. An index selects a session
@@ -11,17 +12,22 @@ const WireVersion = 2
 //	initiation  type 1, sender ID 3, sender index 2, noise 64, [cookie 8], MAC 8
 //	response    type 1, receiver index 2, sender index 2, noise 64, MAC 8
 //	challenge   type 1, receiver index 2, cookie 8, MAC 8
-//	transport   type 1, receiver index 2, low bits of the counter 2, ciphertext, tag 16
+//	transport   transportBit and receiver index 2, low bits of the counter 2, ciphertext, tag 16
 //	probe, probe answer and clone notice
 //	            type 1, sender ID 3, sender's stamp 24, receiver's stamp 24, MAC 8
 const (
 	typeInitiation = WireVersion<<4 | iota + 1
 	typeResponse
 	typeChallenge
-	typeTransport
 	typeProbe
 	typeProbeAnswer
 	typeCloneNotice
+)
+
+const (
+	// transportBit is the first bit of a transport datagram, so versions end at 7.
+	transportBit = 1 << 15
+	indexMask    = transportBit - 1
 )
 
 const (
@@ -41,7 +47,7 @@ const (
 	initiationHeaderBytes = 6
 	responseHeaderBytes   = 5
 	challengeHeaderBytes  = 3
-	transportHeaderBytes  = 5
+	transportHeaderBytes  = 4
 	probeHeaderBytes      = 4
 
 	initiationBodyBytes = initiationHeaderBytes + noiseBytes

@@ -146,10 +146,12 @@ func (m *Manager) Decrypt(now time.Duration, from netip.AddrPort, datagram []byt
 		return Received{}, ErrMalformed
 	}
 	switch first := datagram[0]; {
+	case first&(transportBit>>8) != 0:
+		if length >= Overhead && length <= MaxDatagramBytes {
+			return m.receiveTransport(now, from, datagram)
+		}
 	case first>>4 != WireVersion:
 		return Received{}, ErrUnknownVersion
-	case first == typeTransport && length >= Overhead && length <= MaxDatagramBytes:
-		return m.receiveTransport(now, from, datagram)
 	case first == typeInitiation && (length == initiationBytes || length == initiationBytes+cookieBytes):
 		return m.receiveInitiation(now, datagram)
 	case first == typeResponse && length == responseBytes:

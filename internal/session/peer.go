@@ -115,7 +115,7 @@ func (m *Manager) advanceSequence() uint64 {
 
 func (m *Manager) newSession(now time.Duration, p *peerState, state sessionState) *session {
 	m.nextIndex++
-	return &session{peer: p, state: state, localIndex: m.nextIndex, createdAt: now, createdSequence: m.advanceSequence()}
+	return &session{peer: p, state: state, localIndex: m.nextIndex & indexMask, createdAt: now, createdSequence: m.advanceSequence()}
 }
 
 func (m *Manager) addSession(s *session) {

@@ -95,9 +95,25 @@ func TestCorruptDatagramsChangeNothing(t *testing.T) {
 	if _, err := second.Decrypt(b.now, testAddress, datagram); !errors.Is(err, ErrReplay) {
 		t.Errorf("replay: %v", err)
 	}
-	datagram[0] += 1 << 4
-	if _, err := second.Decrypt(b.now, testAddress, datagram); !errors.Is(err, ErrUnknownVersion) {
-		t.Errorf("next version: %v", err)
+	for _, version := range []byte{WireVersion - 1, WireVersion + 1} {
+		initiation[0] = version<<4 | initiation[0]&0xf
+		if _, err := second.Decrypt(b.now, testAddress, initiation); !errors.Is(err, ErrUnknownVersion) {
+			t.Errorf("version %d: %v", version, err)
+		}
+	}
+}
+
+// A station of wire version 1 drops every datagram whose high four bits are not 1.
+func TestTransportDatagramWorksWithAnyIndexAndNeverLooksLikeVersion1(t *testing.T) {
+	for _, nextIndex := range []uint16{0x0fff, 0x1fff, 0x7ffe, 0x7fff, 0x8fff, 0xffff} {
+		b := newTestbed(t, 2)
+		first, second := b.start(1), b.start(2)
+		first.nextIndex, second.nextIndex = nextIndex, nextIndex
+		b.connect(first, second)
+		b.send(second, first)
+		if datagram := encryptText(first, second); datagram[0]>>4 < 8 || len(datagram) != len("text")+20 {
+			t.Errorf("nextIndex %#x: datagram is %x, expected the top bit and 20 bytes of overhead", nextIndex, datagram)
+		}
 	}
 }
 
@@ -212,7 +228,7 @@ func TestRelayAcceptsAllPeersAtOnce(t *testing.T) {
 	b := newTestbed(t, 2100)
 	relay := b.start(1)
 	for _, station := range b.fleet.Stations()[1:] {
-		// Pairs of peers share an index, as they do beyond 65,536 sessions.
+		// Pairs of peers share an index, as they do beyond 32,768 sessions.
 		relay.nextIndex = uint16(station.ID / 2)
 		b.connect(b.start(station.ID), relay)
 	}

@@ -18,14 +18,14 @@ func (m *Manager) Encrypt(peer fleet.StationID, dst, plaintext []byte) []byte {
 	}
 	counter := p.nextCounter
 	p.nextCounter++
-	dst = binary.BigEndian.AppendUint16(append(dst, typeTransport), p.current.remoteIndex)
+	dst = binary.BigEndian.AppendUint16(dst, transportBit|p.current.remoteIndex)
 	dst = binary.BigEndian.AppendUint16(dst, uint16(counter))
 	return p.current.send.Seal(dst, m.encodeNonce(counter), plaintext, dst[len(dst)-transportHeaderBytes:])
 }
 
 func (m *Manager) receiveTransport(now time.Duration, from netip.AddrPort, datagram []byte) (Received, error) {
 	err := ErrUnknownSession
-	for _, s := range m.byIndex[binary.BigEndian.Uint16(datagram[1:])] {
+	for _, s := range m.byIndex[binary.BigEndian.Uint16(datagram)&indexMask] {
 		if s.state == stateInitiated {
 			continue
 		}
@@ -39,7 +39,7 @@ func (m *Manager) receiveTransport(now time.Duration, from netip.AddrPort, datag
 		} else if s.peer.isEstablishedWith(s) {
 			expected = max(expected, s.peer.window.next)
 		}
-		counter := expandCounter(binary.BigEndian.Uint16(datagram[3:]), expected)
+		counter := expandCounter(binary.BigEndian.Uint16(datagram[2:]), expected)
 		payload, decryptErr := s.receive.Open(m.output[:0], m.encodeNonce(counter), datagram[transportHeaderBytes:], datagram[:transportHeaderBytes])
 		switch {
 		case decryptErr != nil:
