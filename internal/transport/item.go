@@ -14,10 +14,9 @@ type item struct {
 	// isPending is false once the item needs no more frames. isListed means that Link.items holds it.
 	isPending, isListed bool
 	// copyCount counts the frames since the value was set, or was last found to be lost.
-	copyCount int
-	// Bit i of frames is set if the frame with the counter lastCounter-i carried the item.
-	frames, lastCounter uint64
-	lastSentAt          time.Duration
+	copyCount  int
+	carriers   carrierSet
+	lastSentAt time.Duration
 	// Exactly one of channel and fragment is set.
 	channel  *Channel
 	fragment *wire.Fragment
@@ -26,7 +25,7 @@ type item struct {
 }
 
 func (it *item) restart(demand scheduler.Demand) {
-	it.demand, it.isPending, it.copyCount, it.frames = demand, true, 0, 0
+	it.demand, it.isPending, it.copyCount, it.carriers = demand, true, 0, carrierSet{}
 }
 
 func (it *item) isFlip() bool { return it.channel != nil && it.channel.out.isFlip }
@@ -38,23 +37,6 @@ func (it *item) isSendable() bool {
 
 func (it *item) needsCopy(redundancy *scheduler.Redundancy) bool {
 	return redundancy.NeedsCopy(&it.demand, it.copyCount, it.channel != nil)
-}
-
-func (it *item) recordFrame(counter uint64) {
-	it.frames, it.lastCounter = it.frames<<(counter-it.lastCounter)|1, counter
-}
-
-// hasArrived takes an acknowledgement. Bit i of arrived is set if frame largest-i arrived.
-func (it *item) hasArrived(largest, arrived uint64) bool {
-	switch {
-	case it.frames == 0:
-		return false
-	case largest < it.lastCounter:
-		return arrived<<(it.lastCounter-largest)&it.frames != 0 || it.isFlip() && it.frames>>63 != 0 && it.lastCounter-largest < 64
-	default:
-		// Every frame since its first has carried a flip.
-		return it.isFlip() || arrived>>(largest-it.lastCounter)&it.frames != 0
-	}
 }
 
 // addItem lists an item that has just been restarted, and makes the link due for it.
@@ -109,14 +91,14 @@ func (l *Link) ackItems(now time.Duration, largest, arrived uint64, ackWidth int
 	for _, it := range l.items {
 		switch {
 		case !it.isPending:
-		case it.hasArrived(largest, arrived):
+		case it.carriers.hasArrived(largest, arrived):
 			it.isPending = false
 			if it.fragment != nil {
 				l.outbox.inFlightBytes -= len(it.fragment.Body)
 			} else if it.channel.isFinal {
 				it.channel.Close()
 			}
-		case it.copyCount > 0 && it.lastSentAt < lostBefore && largest-it.lastCounter <= uint64(ackWidth):
+		case it.copyCount > 0 && it.lastSentAt < lostBefore && largest-it.carriers.last <= uint64(ackWidth):
 			it.copyCount = 0
 			l.expedite(now, &it.demand)
 		}

@@ -162,7 +162,7 @@ func (l *Link) confirmAlive(now time.Duration, largest uint64) {
 
 func hasUnackedItem(items []*item) bool {
 	for _, it := range items {
-		if it.isPending && it.frames != 0 {
+		if it.isPending && it.carriers.bits != 0 {
 			return true
 		}
 	}

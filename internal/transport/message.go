@@ -54,6 +54,10 @@ func (l *Link) enqueueMessage(now time.Duration, m message) (ok bool) {
 		return false
 	}
 	m.demand.DueAt = max(m.demand.DueAt, now)
+	if len(o.queue) > 0 && o.queue[0].sentBytes > 0 {
+		// A message may start just before its DueAt, and its fragments must stay consecutive.
+		m.demand.DueAt = max(m.demand.DueAt, o.queue[0].demand.DueAt)
+	}
 	index := sort.Search(len(o.queue), func(index int) bool { return o.queue[index].demand.DueAt > m.demand.DueAt })
 	o.queue, o.queuedBytes = slices.Insert(o.queue, index, m), o.queuedBytes+len(m.body)
 	l.expedite(now, &m.demand)

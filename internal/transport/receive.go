@@ -123,19 +123,9 @@ func (l *Link) acceptChannel(handle wire.Handle, opening []byte) {
 	}
 }
 
-// expandAck returns the counter that an acknowledgement names. A short one names the only counter
-// with its low bits from the last acknowledged to the last sent, if there is only one.
-func (l *Link) expandAck(frame *wire.Frame, next uint64) (largest uint64, ok bool) {
-	if frame.IsFullAck {
-		return frame.Ack.Largest, frame.Ack.Largest < next && frame.Ack.Largest+1 >= l.ackedEnd
-	}
-	age := uint64(uint8(next-1) - uint8(frame.Ack.Largest))
-	return next - 1 - age, next-l.ackedEnd < 256 && age <= next-l.ackedEnd && age < next
-}
-
 func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	next := l.transport.sessions.GetNextCounter(l.peer.ID)
-	largest, ok := l.expandAck(frame, next)
+	largest, ok := expandAck(frame.Ack.Largest, frame.IsFullAck, l.ackedEnd, next)
 	if !ok {
 		return
 	}

@@ -5,11 +5,8 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/session"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
-
-const maxBodyBytes = maxPacketBytes - HeaderBytes - session.Overhead - wire.MaxHeaderBytes
 
 // transmit is the link's turn: it sends what is due and sets the next time.
 func (l *Link) transmit(now clock.Now) {
@@ -158,7 +155,7 @@ func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, s
 	redundancy := &l.transport.redundancy
 	ackDelay = clock.Never
 	recordCopy := func(it *item) {
-		it.recordFrame(counter)
+		it.carriers.add(counter)
 		it.copyCount, it.lastSentAt, ackDelay = it.copyCount+1, now, min(ackDelay, it.demand.AckDelay)
 	}
 	firstSlot, lastSlot := wire.MaxSlots, -1
@@ -168,7 +165,7 @@ func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, s
 			if it.needsCopy(redundancy) {
 				recordCopy(it)
 			} else {
-				it.recordFrame(counter)
+				it.carriers.add(counter)
 			}
 		}
 	}
@@ -178,7 +175,7 @@ func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, s
 	if l.isSuspected {
 		return ackDelay
 	}
-	freeBytes := maxBodyBytes - len(frame.Advert) - frame.Parities.Count/8
+	space := newFrameSpace(frame, l.transport.plaintext)
 	// On a slow link a long frame would hold up the values that follow it.
 	messageBytes := max(int(l.getSlowerRate().BytesPerSecond()*min(spacing, maxProbeInterval).Seconds()), minFragmentBytes)
 	for _, it := range l.items {
@@ -187,18 +184,21 @@ func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, s
 		}
 		if c := it.channel; c != nil {
 			entry := l.writer.buildEntry(&c.out, c.handle, c.isReply)
-			if size := entry.GetMaxBytes(); size <= freeBytes {
-				frame.Entries, freeBytes = append(frame.Entries, entry), freeBytes-size
+			if size := entry.GetMaxBytes(); space.getFreeBytes(size) >= size {
+				frame.Entries = append(frame.Entries, entry)
+				space.consume(size)
 				recordCopy(it)
 			}
-		} else if size := len(it.fragment.Body) + wire.MaxFragmentOverhead; size <= freeBytes && messageBytes > 0 {
-			frame.Fragments, freeBytes, messageBytes = append(frame.Fragments, *it.fragment), freeBytes-size, messageBytes-size
+		} else if size := len(it.fragment.Body) + wire.MaxFragmentOverhead; messageBytes > 0 && space.getFreeBytes(size) >= size {
+			frame.Fragments, messageBytes = append(frame.Fragments, *it.fragment), messageBytes-size
+			space.consume(size)
 			recordCopy(it)
 		}
 	}
 	isWindowOpen := l.isWindowOpen()
 	for m := l.outbox.peekMessage(now); m != nil && m.demand.DueAt <= now+earlySend && messageBytes > 0 && isWindowOpen; m = l.outbox.peekMessage(now) {
-		restBytes, roomBytes := len(m.body)-m.sentBytes, freeBytes-wire.MaxFragmentOverhead
+		restBytes := len(m.body) - m.sentBytes
+		roomBytes := space.getFreeBytes(restBytes+wire.MaxFragmentOverhead) - wire.MaxFragmentOverhead
 		if m.isDatagram {
 			if restBytes > roomBytes {
 				break
@@ -207,8 +207,7 @@ func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, s
 			l.outbox.queuedBytes -= restBytes
 			l.outbox.removeFirst()
 		} else {
-			// A repeat of the fragment must fit a frame with the longest range of parities.
-			cutBytes := min(roomBytes, max(messageBytes, minFragmentBytes), maxBodyBytes-wire.MaxSlots/8-wire.MaxFragmentOverhead)
+			cutBytes := min(roomBytes, max(messageBytes, minFragmentBytes), maxFragmentBytes)
 			if cutBytes < min(restBytes, minFragmentBytes) {
 				break
 			}
@@ -217,7 +216,8 @@ func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, s
 			recordCopy(it)
 		}
 		size := len(frame.Fragments[len(frame.Fragments)-1].Body) + wire.MaxFragmentOverhead
-		freeBytes, messageBytes = freeBytes-size, messageBytes-size
+		messageBytes -= size
+		space.consume(size)
 	}
 	return ackDelay
 }

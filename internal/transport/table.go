@@ -3,6 +3,7 @@ package transport
 import (
 	"math/bits"
 
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -14,6 +15,9 @@ import (
 //     each change exactly once, and for the channel that the sender meant.
 //   - Any other change is an entry with an absolute level. Entries apply in the order of their
 //     frames' counters, and a repeated entry does not undo the changes that followed it.
+//   - A level below the channel's highest gets no slot, so it cannot be taken for such a repeat.
+//
+// table_test.go checks this exhaustively.
 
 // parityWriter is the sender's side of a link's slots.
 type parityWriter struct {
@@ -42,18 +46,22 @@ func (w *parityWriter) freeSlot(c *outbound) {
 type outbound struct {
 	slot int
 	// isFlip means that value travels as a change of the slot's parity.
-	isFlip bool
-	value  wire.Value
+	isFlip       bool
+	highestLevel protocol.Level
+	value        wire.Value
 }
 
 // setValue replaces c's value. isAcked says whether the peer has acknowledged the previous one.
 func (w *parityWriter) setValue(c *outbound, value wire.Value, isAcked bool) {
-	c.isFlip = isAcked && c.slot != wire.NoSlot && value.Kind == wire.KindLevel && value.Level == c.value.Level+1
-	c.value = value
+	needsSlot := value.Kind == wire.KindLevel && value.Level >= c.highestLevel
+	c.isFlip = needsSlot && isAcked && c.slot != wire.NoSlot && value.Level == c.value.Level+1
+	if c.value = value; needsSlot {
+		c.highestLevel = value.Level
+	}
 	switch {
 	case c.isFlip:
 		w.parities[c.slot/64] ^= 1 << (c.slot % 64)
-	case value.Kind != wire.KindLevel:
+	case !needsSlot:
 		w.freeSlot(c)
 	case c.slot == wire.NoSlot:
 		c.slot = w.allocateSlot()
@@ -105,13 +113,13 @@ func (r *parityReader) applyEntry(c *inbound, entry *wire.Entry, counter uint64)
 		if counter < c.entryEnd {
 			return false
 		}
-		isRepeat := c.entryEnd > 0 && *entry == c.entry && r.isBound(c)
+		isRepeat := c.entryEnd > 0 && *entry == c.entry
 		if !isRepeat {
 			r.unbind(c)
 			isNew = c.value != entry.Value && (entry.Value.Kind != wire.KindVeto || c.value.Kind != wire.KindVeto)
 			c.value, c.entry = entry.Value, *entry
 		}
-		if c.entryEnd = counter + 1; isRepeat {
+		if c.entryEnd = counter + 1; isRepeat && r.isBound(c) {
 			r.slots[entry.Slot].entryEnd = c.entryEnd
 			return false
 		}

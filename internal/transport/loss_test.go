@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+)
+
+func requireLoss(t *testing.T, actual, expected scheduler.Loss) {
+	t.Helper()
+	require.Near(t, "the loss", actual.Probability, expected.Probability, 0.3*expected.Probability)
+	require.Near(t, "the fade", actual.Fade.Seconds(), expected.Fade.Seconds(), 0.35*expected.Fade.Seconds())
+}
+
+func TestEstimatorIsNotBiasedByRepeatsInFades(t *testing.T) {
+	for _, loss := range testLosses {
+		t.Run(fmt.Sprint(loss), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(1, 1))
+			var estimator lossEstimator
+			var process lossProcess
+			require.Equal(t, "the cold estimate", estimator.estimate(), scheduler.Loss{Probability: coldLoss})
+			for now := time.Duration(0); estimator.count < 2*lossMemory; {
+				wasLost, spacing := process.isFading, 100*time.Millisecond
+				if wasLost {
+					spacing /= 5
+				}
+				now += spacing
+				estimator.addFate(spacing, wasLost, process.isLost(random, loss, now), true)
+			}
+			requireLoss(t, estimator.estimate(), loss)
+		})
+	}
+}
+
+func TestLinkMeasuresLossAndFades(t *testing.T) {
+	for _, loss := range testLosses {
+		t.Run(fmt.Sprint(loss), func(t *testing.T) {
+			// The jitter reorders frames, which must not count as loss.
+			p := newPair(t, 1, cellularLink, conditions{loss: loss, jitter: 60 * time.Millisecond})
+			opened, accepted := p.openChannel()
+			p.exchangeLevels(opened, accepted, 50*time.Millisecond, 10*time.Minute)
+			requireLoss(t, p.ends[0].MeasureLoss(p.now.Mono).Loss, loss)
+		})
+	}
+}
+
+func TestOutageIsNotLoss(t *testing.T) {
+	for cutSide := range 2 {
+		p := newPair(t, 1, cellularLink, conditions{})
+		opened, accepted := p.openChannel()
+		for _, isCut := range []bool{false, true, false} {
+			p.ends[cutSide].isCut = isCut
+			p.exchangeLevels(opened, accepted, 50*time.Millisecond, 10*time.Second)
+		}
+		require.Equal(t, fmt.Sprint("the loss after a cut of side ", cutSide), p.ends[0].MeasureLoss(p.now.Mono).Loss, scheduler.Loss{})
+	}
+}
+
+func TestEstimateForgetsOldLoss(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	opened, accepted := p.openChannel()
+	for _, probability := range []float64{0.3, 0, 0.1} {
+		p.loss.Probability = probability
+		var report LossReport
+		for range 5 * lossHalfLife / time.Second {
+			p.exchangeLevels(opened, accepted, 50*time.Millisecond, time.Second)
+			report = p.ends[0].MeasureLoss(p.now.Mono)
+		}
+		require.Near(t, "the loss", report.Probability, probability, 0.03)
+	}
+}

@@ -1,0 +1,162 @@
+package transport
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+func makeLevel(level int) wire.Value {
+	return wire.Value{Kind: wire.KindLevel, Level: protocol.Level(level)}
+}
+
+func (p *pair) openChannels(count int) (opened, accepted []*Channel) {
+	for range count {
+		first, second := p.openChannel()
+		opened, accepted = append(opened, first), append(accepted, second)
+	}
+	p.advance(time.Second)
+	return opened, accepted
+}
+
+func TestOneFrameCarriesManyValuesAndTheNextLevelCostsABit(t *testing.T) {
+	const channelCount = 100
+	p := newPair(t, 1, cellularLink, conditions{})
+	opened, accepted := p.openChannels(channelCount)
+	for level, maxBytesPerValue := range []float64{4, 1.0 / 8} {
+		before := p.ends[0].GetCounters()
+		for _, c := range opened {
+			c.Set(p.now, makeLevel(level), scheduler.Demand{Interval: time.Millisecond})
+		}
+		p.advance(time.Second)
+		for _, c := range accepted {
+			require.Equal(t, "the received value", c.GetReceived(), makeLevel(level))
+		}
+		after := p.ends[0].GetCounters()
+		require.Equal(t, "the number of datagrams", after.DatagramsSent-before.DatagramsSent, 1)
+		if size, limit := after.BytesSent-before.BytesSent, 80+maxBytesPerValue*channelCount; float64(size) > limit {
+			t.Errorf("level %d took %d bytes, expected at most %g", level, size, limit)
+		}
+	}
+}
+
+func TestValuesAreAcknowledgedWithMoreThan64FramesInFlight(t *testing.T) {
+	// In fades every frame repeats an unacknowledged entry, as it always does a parity.
+	p := newPair(t, 1, fleet.Link{Rate: 10_000_000, Delay: 150 * time.Millisecond}, conditions{})
+	p.ends[0].SetLoss(scheduler.Loss{Probability: 0.1, Fade: 100 * time.Millisecond})
+	opened, _ := p.openChannels(2)
+	busyLevel := 0
+	for level := range 2 {
+		opened[0].Set(p.now, makeLevel(level), testDemand)
+		for range 500 {
+			busyLevel += 2
+			opened[1].Set(p.now, makeLevel(busyLevel), scheduler.Demand{})
+			p.advance(2 * minSpacing)
+		}
+		if inFlightCount := p.ends[0].countFrames() - p.ends[0].link.ackedEnd; inFlightCount <= 64 || opened[0].item.isPending {
+			t.Fatalf("level %d: isPending is %t with %d frames in flight", level, opened[0].item.isPending, inFlightCount)
+		}
+	}
+}
+
+func TestMessageDoesNotInterruptOneThatStartedEarly(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	p.openChannels(1)
+	var delivered [][]byte
+	p.handleEvent = func(_ int, event Event) {
+		if event.Kind == EventMessage {
+			delivered = append(delivered, bytes.Clone(event.Message))
+		}
+	}
+	l, messages := p.ends[0].link, [][]byte{bytes.Repeat([]byte{1}, 2000), {2}}
+	l.SendMessage(p.now, messages[0], scheduler.Demand{DueAt: p.now.Mono + earlySend}, 0)
+	l.Announce(p.now)
+	if p.advance(0); l.outbox.queue[0].sentBytes == 0 {
+		t.Fatal("the first message did not start before its DueAt")
+	}
+	l.SendMessage(p.now, messages[1], scheduler.Demand{}, 0)
+	p.advance(5 * time.Second)
+	require.Equal(t, "the delivered messages", delivered, messages)
+}
+
+func TestCopiesFollowTheLoss(t *testing.T) {
+	for probability, expected := range map[float64]int{0: 1, 0.1: 2, 0.3: 4} {
+		p := newPair(t, 1, fleet.Link{Rate: 1_000_000, Delay: 200 * time.Millisecond}, conditions{})
+		opened, _ := p.openChannels(1)
+		p.advance(10 * time.Second)
+		p.ends[0].SetLoss(scheduler.Loss{Probability: probability})
+		before := p.ends[0].countFrames()
+		opened[0].Set(p.now, makeLevel(1), testDemand)
+		p.advance(10 * time.Second)
+		require.Equal(t, "the number of copies for an assurance of 4", int(p.ends[0].countFrames()-before), expected)
+	}
+}
+
+func TestUnstartedMessagesAndFinishedChannelsExpire(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	opened, _ := p.openChannels(1)
+	p.handleEvent = func(_ int, event Event) {
+		if event.Kind == EventMessage || event.Kind == EventOpened {
+			t.Errorf("delivered %q", event.Message)
+		}
+	}
+	l, later := p.ends[0].link, scheduler.Demand{DueAt: p.now.Mono + 2*time.Second}
+	p.ends[0].isCut = true
+	l.SendMessage(p.now, []byte("expired"), later, p.now.Mono+time.Second)
+	l.Open(p.now, []byte("closed"), later).Close()
+	opened[0].Set(p.now, makeLevel(1), testDemand)
+	opened[0].Finish(p.now.Mono + time.Second)
+	p.advance(time.Minute)
+	p.ends[0].isCut = false
+	require.Equal(t, "the next wakeup after the outage", p.advance(time.Minute), clock.Never)
+	require.Equal(t, "the retained counts", []int{len(l.channels), l.GetQueuedBytes()}, []int{0, 0})
+}
+
+func TestQueueOfMessagesIsBounded(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	l, body := p.ends[0].link, make([]byte, MaxMessageBytes+1)
+	if l.Open(p.now, body, testDemand) != nil {
+		t.Error("Open accepted a message above MaxMessageBytes")
+	}
+	for l.Open(p.now, body[1:], testDemand) != nil && l.GetQueuedBytes() <= maxQueuedMessageBytes {
+	}
+	require.Equal(t, "the queued bytes", l.GetQueuedBytes(), maxQueuedMessageBytes)
+}
+
+func TestRemovedPeerResetsItsChannels(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	opened, _ := p.openChannels(1)
+	e := p.ends[0]
+	queued := e.link.Open(p.now, []byte("queued"), testDemand)
+	opened[0].Owner, queued.Owner = "opened", "queued"
+	var owners []any
+	p.handleEvent = func(_ int, event Event) { owners = append(owners, event.Channel.Owner) }
+	smaller, err := fleet.New(p.fleet.Stations()[:1])
+	require.NoError(t, err)
+	e.SetFleet(&smaller.Stations()[0], smaller, e.sessions.SetFleet(smaller, makeKey(0)))
+	require.Equal(t, "the next wakeup", p.advance(time.Minute), clock.Never)
+	require.Equal(t, "the owners of the reset channels", owners, []any{"opened", "queued"})
+	if opened[0].IsOpen() || queued.IsOpen() || e.link.IsReachable() || len(e.ListLinks()) > 0 || e.link.Open(p.now, nil, testDemand) != nil {
+		t.Error("the removed peer's link is still in use")
+	}
+}
+
+func TestLoopbackDeliversWithoutDatagrams(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	e := p.ends[0]
+	opened := e.EnsureLink(e.self.ID).Open(p.now, []byte("opening"), testDemand)
+	event, _ := e.TakeEvent()
+	require.Equal(t, "the opening", string(event.Message), "opening")
+	opened.Set(p.now, makeLevel(1), testDemand)
+	event.Channel.Set(p.now, makeLevel(2), testDemand)
+	require.Equal(t, "the values", []wire.Value{event.Channel.GetReceived(), opened.GetReceived()}, []wire.Value{makeLevel(1), makeLevel(2)})
+	p.advance(time.Second)
+	require.Equal(t, "the counters", e.GetCounters(), Counters{})
+}
