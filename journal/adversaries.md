@@ -90,3 +90,20 @@ for all its K levels, and a restarted member may not resume. What the engine buy
 
 The textbook level protocol on 160 stations at storm density gave GO 3.1%, 18 splits in 1,393, 2,119 kB a
 decision and 95% loss.
+
+## Adversaries for the layered network
+
+Two adversaries lost their strength when levels became one bit in a shared frame.
+
+`watch-silence` learned which datagram sizes are always answered. A level and an acknowledgement now have the same size, and it split
+an engine that stops at K in only 21 of 80 decisions. It now delays each datagram to the victim, and drops it unless a third station
+has sent something meanwhile. Splits of that broken engine in 200 decisions at R = 10, by delay and required silence: 400 and 600 ms, 48;
+200 and 350 ms, 193; 150 and 250 ms, 200 (kept); 100 and 200 ms, 200. The production engine had none in any of them.
+
+`scheduled-cut` used the shortest plan and cut 1.3 s after opening. The relays refused 60 to 80% of such a burst, and the rest split
+3.5% at R = 10. Smaller bursts and earlier cuts gave 2.8 to 4.6%. A fixed deadline with the cut 4 s before it gave 6.8% (R = 10) and
+0.8% (R = 50); adding 0.1 s a round to that lead gave 7.8% and 1.1% (kept).
+
+The non-interference test compared only datagram sizes, but relays now forward control messages that they can read. It now compares
+ciphertexts, which differ exactly where the plaintexts do. A threshold added to `retryAfter` in a reconciliation answer changes one
+byte and no size; the test fails on it. Seals also differ, and travel late after a failover, so a run of 8 differing bytes is allowed.

@@ -28,7 +28,7 @@ func List() []Adversary {
 	return []Adversary{
 		{"cut-after-vote", "drops everything sent to the last voter once its YES is saved and final", buildGroupWorld, cutAfterVote},
 		{"cut-midway", "drops everything sent to the last voter a quarter of the way from its final YES to the deadline", buildGroupWorld, cutMidway},
-		{"watch-silence", "delays one member, and cuts it off when another stops answering", buildGroupWorld, watchSilence},
+		{"watch-silence", "delays one member, and cuts it off while the others are silent", buildGroupWorld, watchSilence},
 		{"watch-sizes", "cuts one member off once it has answered and its datagrams get smaller", buildGroupWorld, watchSizes},
 		{"crash-after-vote", "kills the last voter once it has sent its final YES, until after the deadline", buildGroupWorld, crashAfterVote},
 		{"crash-in-sync", "kills the last voter during its first write after the vote, for one second", buildGroupWorld, crashInSync},

@@ -129,34 +129,25 @@ func (w *trafficWatcher) observeStart(to int) (hasStarted bool) {
 	return true
 }
 
-// watchSilence looks for a member that stops at its threshold. It learns which datagram sizes are
-// always answered, and cuts when one of them is not. The victim gets everything late, so that it is
-// still one level behind by then.
+// watchSilence looks for members that stop at their threshold. It delays each datagram to the victim,
+// and then drops it unless a third station has sent something since about the time it was sent. The
+// victim therefore never gets a level that the others leave unanswered.
 func watchSilence(a *attack) sim.Hooks {
-	const answerTimeout, victimDelay = 200 * time.Millisecond, 400 * time.Millisecond
-	// While the links' start-up probes last, even an acknowledgement seems to be answered.
-	const learningTime = time.Second
+	const victimDelay, silenceTime = 150 * time.Millisecond, 250 * time.Millisecond
 	watcher := trafficWatcher{attack: a}
-	var sentCounts [groupSize][groupSize]int
-	isAlwaysAnswered := map[int]bool{}
+	var lastSendTimes [groupSize]time.Duration
 	return sim.Hooks{
-		OnSend: func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
-			sentCounts[datagram.From][datagram.To]++
+		OnSend: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
+			lastSendTimes[datagram.From] = now
 			if watcher.observeStart(datagram.To) && datagram.To == a.victim {
 				return sim.Verdict{Delay: victimDelay}
 			}
 			return sim.Verdict{}
 		},
 		OnDeliver: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
-			from, to, size := datagram.From, datagram.To, len(datagram.Payload)
-			if sentCount := sentCounts[to][from]; a.victim != scenario.NoStation && now >= a.commitTime && from != a.victim && to != a.victim && !a.isCut {
-				a.simulation.Schedule(now+answerTimeout, func() {
-					wasAlwaysAnswered, isKnown := isAlwaysAnswered[size]
-					isAnswered := sentCounts[to][from] > sentCount
-					hasLearned := now > max(a.simulation.GetLoadStart()+learningTime, a.commitTime)
-					a.isCut = a.isCut || hasLearned && wasAlwaysAnswered && !isAnswered
-					isAlwaysAnswered[size] = isAnswered && (wasAlwaysAnswered || !isKnown)
-				})
+			a.isCut = now >= a.commitTime
+			for station, sentAt := range lastSendTimes {
+				a.isCut = a.isCut && (station == a.victim || station == datagram.From || now-sentAt > silenceTime)
 			}
 			return a.dropIfCut(now, datagram)
 		},

@@ -41,18 +41,17 @@ func buildGroupWorld(rounds int, seed uint64) (*scenario.World, error) {
 	return world, nil
 }
 
-// buildScheduledCutWorld returns bursts of decisions that have one victim each. Soon after a burst
-// opens, a one-way partition stops the victims from receiving until it has ended. The decisions have
-// the shortest deadline for their rounds, so that their levels have started by then.
+// buildScheduledCutWorld returns bursts of decisions that have one victim each. From cutLead
+// before a burst's deadline, about halfway through its levels, a one-way partition stops the victims from receiving.
 func buildScheduledCutWorld(rounds int, seed uint64) (*scenario.World, error) {
 	const (
 		stationCount, victimCount = 60, 10
 		burstCount, burstSize     = 5, 100
 		openInterval              = 3 * time.Millisecond
-		cutDelay                  = 1300 * time.Millisecond
 		recoveryTime              = 5 * time.Second
 	)
 	deadline := getDeadline(rounds)
+	cutLead := 4*time.Second + time.Duration(rounds)*100*time.Millisecond
 	period := deadline + recoveryTime
 	world, err := expandWorld(seed, "duration: %v\nfleet: {stations: %d, towers: 2}\nnetwork: {loss: 0}\nload: {rate: 0}",
 		(burstCount-1)*period+time.Second, stationCount)
@@ -67,10 +66,10 @@ func buildScheduledCutWorld(rounds int, seed uint64) (*scenario.World, error) {
 		for i := range burstSize {
 			random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
 			members := append([]int{victims[i%victimCount]}, others[:groupSize-1]...)
-			world.AddDecision(start+time.Duration(i)*openInterval, others[0], members, scenario.Terms{Rounds: rounds})
+			world.AddDecision(start+time.Duration(i)*openInterval, others[0], members, scenario.Terms{Rounds: rounds, Deadline: deadline})
 		}
 		world.Faults = append(world.Faults, scenario.Fault{
-			FaultSpec: scenario.FaultSpec{Kind: scenario.FaultPartition, At: start + cutDelay, For: deadline - cutDelay + time.Second, OneWay: true},
+			FaultSpec: scenario.FaultSpec{Kind: scenario.FaultPartition, At: start + deadline - cutLead, For: cutLead + time.Second, OneWay: true},
 			Stations:  slices.Sorted(slices.Values(others)),
 		})
 	}
