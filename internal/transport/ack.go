@@ -16,6 +16,8 @@ func (s *carrierSet) add(counter uint64) {
 	s.bits, s.last = s.bits<<(counter-s.last)|1, counter
 }
 
+func (s *carrierSet) endsWith(counter uint64) bool { return s.bits != 0 && s.last == counter }
+
 // hasArrived takes an acknowledgement. Bit i of arrived is set if frame largest-i arrived.
 func (s *carrierSet) hasArrived(largest, arrived uint64) bool {
 	if largest > s.last {

@@ -13,6 +13,9 @@ const (
 	MaxDatagramMessageBytes = 420
 	// minFragmentBytes keeps the overhead of a fragment on a slow link below its payload.
 	minFragmentBytes = 96
+	// backlogFactor multiplies a frame's bytes for messages while they queue. Admission counts on a
+	// slow link's whole rate for them, and short fragments would spend half of it on headers.
+	backlogFactor = 4
 	// messageWindow is the most fragments that may follow an unacknowledged one. It bounds the
 	// receiver's memory.
 	messageWindow = 1024

@@ -60,10 +60,12 @@ type exchange struct {
 	channels  map[channelKey]*Channel
 	openCount int
 	items     []*item
-	writer    parityWriter
-	reader    parityReader
-	outbox    outbox
-	inbox     inbox
+	// hasLeftOverItem means that the last frame had no room for the first copy of an item.
+	hasLeftOverItem bool
+	writer          parityWriter
+	reader          parityReader
+	outbox          outbox
+	inbox           inbox
 
 	// Bit i of arrived is set if the peer's frame largest-i arrived; zero means that none has.
 	largest, arrived uint64

@@ -42,6 +42,14 @@ func (l *Link) IsSteady(now time.Duration) bool {
 	return l.IsReachable() && now-l.returnedAt > 2*maxProbeInterval
 }
 
+// GetSilence returns the time since the peer's last frame, which is zero on the link to the station itself.
+func (l *Link) GetSilence(now time.Duration) time.Duration {
+	if l.isLoopback() {
+		return 0
+	}
+	return now - l.heardAt
+}
+
 // HasSession reports whether a frame can be sent without a handshake.
 func (l *Link) HasSession() bool { return l.isLoopback() || l.arrived != 0 }
 

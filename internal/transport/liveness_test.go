@@ -69,7 +69,9 @@ func TestCutInEitherDirectionIsSuspectedAndHeals(t *testing.T) {
 func TestIdleLinkIsSilentWithoutKeepalive(t *testing.T) {
 	p := newPair(t, 1, cellularLink, conditions{})
 	p.openChannel()
-	require.Equal(t, "the next wakeup", p.advance(time.Second), clock.Never)
+	require.Equal(t, "the next wakeup", p.advance(10*time.Second), clock.Never)
+	require.Near(t, "the silence", p.ends[1].link.GetSilence(p.now.Mono).Seconds(), 10, 0.5)
+	require.Equal(t, "the loopback's silence", p.ends[1].loopback.GetSilence(p.now.Mono), 0)
 }
 
 func TestKeepaliveCostsOneExchangeAPeriodAndFindsARestart(t *testing.T) {

@@ -88,6 +88,9 @@ func (o *outbox) peekMessage(now time.Duration) *message {
 	return &o.queue[0]
 }
 
+// isLeftOver reports whether m was already due when the last frame was sent.
+func (l *Link) isLeftOver(m *message) bool { return m != nil && m.demand.DueAt <= l.lastSentAt }
+
 // isWindowOpen reports whether a further fragment may be sent before an acknowledgement comes.
 func (l *Link) isWindowOpen() bool {
 	if l.outbox.inFlightBytes == 0 {

@@ -42,10 +42,14 @@ func (l *Link) transmit(now clock.Now) {
 // getSendAt returns when the link next has a reason to send, and the spacing that its values ask for.
 func (l *Link) getSendAt(now time.Duration, isEstablished bool) (sendAt, spacing time.Duration) {
 	sendAt, spacing = l.sweepItems(now)
+	if l.hasLeftOverItem && spacing != clock.Never {
+		// A first copy must go anyway, and a full frame has the least overhead.
+		sendAt = min(sendAt, l.getSlot(2*l.minGap))
+	}
 	if m := l.outbox.peekMessage(now); m != nil && l.isWindowOpen() {
 		messageSpacing := l.transport.redundancy.GetSpacing(&m.demand, 0, l.getStretch(now))
 		slot := l.getSlot(messageSpacing)
-		if m.demand.DueAt <= l.lastSentAt && l.getStretch(now) <= 1 {
+		if l.isLeftOver(m) {
 			// The last frame had no room for the message. Admission has paced it by its DueAt.
 			slot = l.getSlot(min(messageSpacing, 2*l.minGap))
 		}
@@ -147,77 +151,4 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 		}
 	}
 	l.ackAt, l.unackedCount, l.needsFullAck = clock.Never, 0, false
-}
-
-// fillItems adds every parity that is unacknowledged, the entries and fragments that need a copy,
-// and new fragments. It returns the shortest AckDelay among them, or clock.Never.
-func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, spacing time.Duration) (ackDelay time.Duration) {
-	redundancy := &l.transport.redundancy
-	ackDelay = clock.Never
-	recordCopy := func(it *item) {
-		it.carriers.add(counter)
-		it.copyCount, it.lastSentAt, ackDelay = it.copyCount+1, now, min(ackDelay, it.demand.AckDelay)
-	}
-	firstSlot, lastSlot := wire.MaxSlots, -1
-	for _, it := range l.items {
-		if it.isPending && it.isFlip() {
-			firstSlot, lastSlot = min(firstSlot, it.channel.out.slot), max(lastSlot, it.channel.out.slot)
-			if it.needsCopy(redundancy) {
-				recordCopy(it)
-			} else {
-				it.carriers.add(counter)
-			}
-		}
-	}
-	if lastSlot >= 0 {
-		frame.Parities = wire.Parities{First: firstSlot, Count: lastSlot + 1 - firstSlot, Words: l.writer.parities}
-	}
-	if l.isSuspected {
-		return ackDelay
-	}
-	space := newFrameSpace(frame, l.transport.plaintext)
-	// On a slow link a long frame would hold up the values that follow it.
-	messageBytes := max(int(l.getSlowerRate().BytesPerSecond()*min(spacing, maxProbeInterval).Seconds()), minFragmentBytes)
-	for _, it := range l.items {
-		if !it.isSendable() || it.isFlip() || !it.needsCopy(redundancy) {
-			continue
-		}
-		if c := it.channel; c != nil {
-			entry := l.writer.buildEntry(&c.out, c.handle, c.isReply)
-			if size := entry.GetMaxBytes(); space.getFreeBytes(size) >= size {
-				frame.Entries = append(frame.Entries, entry)
-				space.consume(size)
-				recordCopy(it)
-			}
-		} else if size := len(it.fragment.Body) + wire.MaxFragmentOverhead; messageBytes > 0 && space.getFreeBytes(size) >= size {
-			frame.Fragments, messageBytes = append(frame.Fragments, *it.fragment), messageBytes-size
-			space.consume(size)
-			recordCopy(it)
-		}
-	}
-	isWindowOpen := l.isWindowOpen()
-	for m := l.outbox.peekMessage(now); m != nil && m.demand.DueAt <= now+earlySend && messageBytes > 0 && isWindowOpen; m = l.outbox.peekMessage(now) {
-		restBytes := len(m.body) - m.sentBytes
-		roomBytes := space.getFreeBytes(restBytes+wire.MaxFragmentOverhead) - wire.MaxFragmentOverhead
-		if m.isDatagram {
-			if restBytes > roomBytes {
-				break
-			}
-			frame.Fragments = append(frame.Fragments, wire.Fragment{IsFirst: true, IsLast: true, Body: m.body})
-			l.outbox.queuedBytes -= restBytes
-			l.outbox.removeFirst()
-		} else {
-			cutBytes := min(roomBytes, max(messageBytes, minFragmentBytes), maxFragmentBytes)
-			if cutBytes < min(restBytes, minFragmentBytes) {
-				break
-			}
-			it := l.cutFragment(m, cutBytes)
-			frame.Fragments = append(frame.Fragments, *it.fragment)
-			recordCopy(it)
-		}
-		size := len(frame.Fragments[len(frame.Fragments)-1].Body) + wire.MaxFragmentOverhead
-		messageBytes -= size
-		space.consume(size)
-	}
-	return ackDelay
 }

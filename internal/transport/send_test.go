@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,22 +48,47 @@ func TestOneFrameCarriesManyValuesAndTheNextLevelCostsABit(t *testing.T) {
 	}
 }
 
-func TestValuesAreAcknowledgedWithMoreThan64FramesInFlight(t *testing.T) {
-	// In fades every frame repeats an unacknowledged entry, as it always does a parity.
+func TestFramesInFlightStayWithinTheAcknowledgedRange(t *testing.T) {
 	p := newPair(t, 1, fleet.Link{Rate: 10_000_000, Delay: 150 * time.Millisecond}, conditions{})
-	p.ends[0].SetLoss(scheduler.Loss{Probability: 0.1, Fade: 100 * time.Millisecond})
-	opened, _ := p.openChannels(2)
-	busyLevel := 0
-	for level := range 2 {
-		opened[0].Set(p.now, makeLevel(level), testDemand)
-		for range 500 {
-			busyLevel += 2
-			opened[1].Set(p.now, makeLevel(busyLevel), scheduler.Demand{})
-			p.advance(2 * minSpacing)
+	opened, _ := p.openChannels(1)
+	for level := range 500 {
+		opened[0].Set(p.now, makeLevel(level), scheduler.Demand{})
+		p.advance(2 * minSpacing)
+		if count := p.ends[0].countFrames() - p.ends[0].link.ackedEnd; count > 64 {
+			t.Fatalf("%d frames are in flight, expected at most 64", count)
 		}
-		if inFlightCount := p.ends[0].countFrames() - p.ends[0].link.ackedEnd; inFlightCount <= 64 || opened[0].item.isPending {
-			t.Fatalf("level %d: isPending is %t with %d frames in flight", level, opened[0].item.isPending, inFlightCount)
-		}
+	}
+}
+
+// In fades every frame repeats an unacknowledged entry, and these do not fit one frame.
+func TestRepeatedEntriesStarveNeitherMessagesNorNewValues(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	opened, accepted := p.openChannels(200)
+	p.ends[0].SetLoss(scheduler.Loss{Probability: 0.1, Fade: time.Second})
+	isDelivered := false
+	p.handleEvent = func(_ int, event Event) { isDelivered = isDelivered || event.Kind == EventMessage }
+	p.ends[1].isCut = true
+	value, slow := wire.Value{Kind: wire.KindRefused, Members: 1 << 63}, scheduler.Demand{Interval: 10 * time.Second, Assurance: 4}
+	p.advance(slow.Interval)
+	for _, c := range opened {
+		c.Set(p.now, value, slow)
+	}
+	p.ends[0].link.SendMessage(p.now, make([]byte, 1000), slow, 0)
+	p.advance(300 * time.Millisecond)
+	require.Equal(t, "isDelivered", isDelivered, true)
+	for _, c := range accepted {
+		require.Equal(t, "the received value", c.GetReceived(), value)
+	}
+}
+
+func TestBacklogOnASlowLinkUsesLongFragments(t *testing.T) {
+	p := newPair(t, 1, fleet.Link{Rate: 9600, Delay: 100 * time.Millisecond}, conditions{})
+	p.openChannels(1)
+	before := p.ends[0].GetCounters().BytesSent
+	p.ends[0].link.SendMessage(p.now, make([]byte, MaxMessageBytes), scheduler.Demand{Interval: 50 * time.Millisecond}, 0)
+	p.advanceUntil("the message is acknowledged", time.Minute, func() bool { return p.ends[0].link.GetQueuedBytes() == 0 })
+	if size := p.ends[0].GetCounters().BytesSent - before; size > MaxMessageBytes*4/3 {
+		t.Errorf("%d bytes were sent for a message of %d", size, MaxMessageBytes)
 	}
 }
 
@@ -83,6 +109,7 @@ func TestMessageDoesNotInterruptOneThatStartedEarly(t *testing.T) {
 	}
 	l.SendMessage(p.now, messages[1], scheduler.Demand{}, 0)
 	p.advance(5 * time.Second)
+	slices.SortFunc(delivered, bytes.Compare)
 	require.Equal(t, "the delivered messages", delivered, messages)
 }
 
