@@ -84,7 +84,9 @@ func build(f *fleet.Fleet) *Placement {
 		for towerSize < len(rest) && rest[towerSize].Tower.Name == rest[0].Tower.Name {
 			towerSize++
 		}
-		for _, stations := range splitIntoCells(rest[:towerSize], countRelays(rest[:towerSize])) {
+		cells := splitIntoCells(rest[:towerSize], countRelays(rest[:towerSize]))
+		shareUnmetered(cells)
+		for _, stations := range cells {
 			cell := p.addCell(p.areaCells, ChooseRelay(stations), stations)
 			if tower := rest[0].Tower; tower.Name != "" {
 				cell.Capacity.TowerRate = scheduler.GetUsableRate(tower.Rate)
@@ -119,7 +121,42 @@ func countRelays(stations []*fleet.Station) int {
 	if tower := stations[0].Tower; tower.Name != "" {
 		count = float64(tower.Rate) / float64(2*ChooseRelay(stations).Link.Rate)
 	}
+	if unmeteredCount := countUnmetered(stations); unmeteredCount > 0 {
+		count = min(count, float64(unmeteredCount))
+	}
 	return max(int(math.Round(min(max(count, size/maxCellSize), size/minCellSize))), 1)
+}
+
+func countUnmetered(stations []*fleet.Station) (count int) {
+	for _, station := range stations {
+		if !station.Link.Metered {
+			count++
+		}
+	}
+	return count
+}
+
+// shareUnmetered gives each cell of only metered stations the nearest unmetered one that another cell
+// can spare, in exchange for one of its own.
+func shareUnmetered(cells [][]*fleet.Station) {
+	for _, cell := range cells {
+		if countUnmetered(cell) > 0 {
+			continue
+		}
+		var nearest **fleet.Station
+		for _, other := range cells {
+			relay := ChooseRelay(other)
+			for index, station := range other {
+				if !station.Link.Metered && station != relay && (nearest == nil || compareDistance(cell[0], station, *nearest) < 0) {
+					nearest = &other[index]
+				}
+			}
+		}
+		if nearest == nil {
+			return
+		}
+		cell[0], *nearest = *nearest, cell[0]
+	}
 }
 
 // splitIntoCells cuts stations, which it reorders, across their longer extent until there are
