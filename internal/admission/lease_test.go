@@ -1,0 +1,55 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+const testMemberCount, testOfferBytes = 20, 400
+
+func newTestLease() *Lease {
+	var l Lease
+	l.SetCapacity(testCapacity, testMemberCount, testCapacity.link)
+	return &l
+}
+
+func TestLeaseBoundsUnconfirmedOffersUntilTheyAreAccepted(t *testing.T) {
+	l, count := newTestLease(), 0
+	for ; l.Allow(0, 0) && count < 10_000; count++ {
+		l.Debit(testOfferBytes)
+	}
+	if seconds := float64(count*testOfferBytes) / testCapacity.link; count == 0 || seconds > leaseTime.Seconds()*1.05 {
+		t.Fatalf("%d unconfirmed offers fill the relay for %g s", count, seconds)
+	}
+	require.Equal(t, "Allow an hour later, without an answer", l.Allow(time.Hour, 0), false)
+	l.Settle(time.Hour, testOfferBytes, false)
+	require.Equal(t, "Allow after an acceptance", l.Allow(time.Hour, 0), true)
+}
+
+func TestRefusedOffersOfACellTakeOnlyTheLeaseShare(t *testing.T) {
+	const duration = 20 * time.Minute
+	l, sentBytes := newTestLease(), 0.0
+	for now := time.Duration(0); now < duration; now += 10 * time.Millisecond {
+		if l.Allow(now, 0) {
+			l.Debit(testOfferBytes)
+			l.Settle(now, testOfferBytes, true)
+			sentBytes += testOfferBytes + offerOverheadBytes
+		}
+	}
+	require.Near(t, "the share of the relay", sentBytes*testMemberCount/duration.Seconds()/testCapacity.link, leaseShare, leaseShare/10)
+}
+
+func TestPressureRefusesItsShareOfRequests(t *testing.T) {
+	for _, pressure := range []float64{0, 0.25, 0.9, 1, 2} {
+		l, allowedCount := newTestLease(), 0.0
+		l.SetCredit(0.5)
+		for range 1000 {
+			if l.Allow(0, pressure) {
+				allowedCount++
+			}
+		}
+		require.Near(t, "the number of allowed requests", allowedCount, 1000*max(1-pressure, 0), 1)
+	}
+}
