@@ -1,6 +1,10 @@
 package dissemination
 
-import "time"
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
 
 const (
 	// maxExchanges and maxMembers bound memory. Admission refuses far below them.
@@ -8,6 +12,11 @@ const (
 	maxMembers   = 1 << 16
 	// placeholderLifetime is how long a channel waits for the offer of its decision.
 	placeholderLifetime = 20 * time.Second
+	// maxEarlyChannels bounds the channels that wait for an offer: two openings from each relay.
+	maxEarlyChannels = 2 * (wire.MaxRelays + 1)
+	// lingerTime is how long a relay that has finished still answers one that changes its coverage, and
+	// finishTimeout how long it then repeats a last value.
+	lingerTime, finishTimeout = 2 * time.Second, 10 * time.Second
 	// maxCreationLead rejects a decision from a clock so far ahead that it would hold memory for long.
 	maxCreationLead = time.Minute
 	// confirmationTime is how long after the deadline a relay gathers results.
@@ -31,13 +40,25 @@ const (
 
 	// partialReportDelay is how long a relay waits for all votes or results before it reports some.
 	partialReportDelay = time.Second
-	// Relays that could take a member over try in turns, takeoverLevels level times apart: about a
-	// handshake, an invitation and a report. Several at once are safe, but cost traffic.
-	takeoverLevels     = 2
-	minTakeoverStagger = 400 * time.Millisecond
-	maxTakeoverRank    = 3
-	takeoverRetryDelay = time.Second
-	// stallLevels level times without a new level make a member use its area relay beside its hub.
+	// partialReportInterval is the least time between two such reports.
+	partialReportInterval = 500 * time.Millisecond
+	// Up to maxHelperCount helpers try in turns of turnLevels level times: about a handshake, an
+	// invitation and a report. Several at once are safe, but cost traffic.
+	maxHelperCount = 3
+	turnLevels     = 2
+	minTurnTime    = 400 * time.Millisecond
+	// silenceTurns turns after its first report was due, a relay counts as lost although its link works.
+	silenceTurns = 2
+	// reviewInterval is the time between looks at a failover that waits, and between two coverages on a link.
+	reviewInterval = 200 * time.Millisecond
+	// A station that hears nobody and suspects isolationLinkCount peers has lost its own link. Nearly all
+	// links return within recoveryTime of the first, which is three of their probes.
+	isolationLinkCount = 3
+	recoveryTime       = 2 * time.Second
+	// areaProbeCount members of a lost relay are probed, to tell its death from that of its tower.
+	areaProbeCount = 2
+	// stallLevels level times without a new level make a member use its area relay beside its hub, and a
+	// relay that depends on forwarding send its whole state.
 	stallLevels = 2.5
 	// directBurstLevels is how many levels a star or a flood may run ahead of its reserved rate.
 	directBurstLevels = 3

@@ -43,17 +43,27 @@ type exchange struct {
 	releaseAt time.Duration
 	// reportAt is until when the report of a released level waits for those of other decisions.
 	reportAt time.Duration
-	// assignedLevel is one above the highest level that every assigned member is known to hold.
-	assignedLevel protocol.Level
+	// progressAt is when the phase or the level last changed.
+	progressAt time.Duration
 	// partialAt is when incomplete votes or results, or the group's result, are passed on.
-	partialAt  time.Duration
-	isSettling bool
+	partialAt time.Duration
+	// partial is the copy of knowledge that incomplete reports use. It is renewed from renewPartialAt on,
+	// since a report to every member for each late member would grow with the square of the group.
+	partial        knowledge
+	renewPartialAt time.Duration
+	isSettling     bool
+	// isDistributor means that the offer came from the initiator, and isConfirmed that its opening call has succeeded.
+	isDistributor, isConfirmed bool
+	// isEnded means that nothing is left to gather, and the exchange only answers late channels.
+	isEnded bool
+	// published is the last value that the served members were told.
+	published wire.Value
 
 	// members is indexed like the spec's members, and peers like route.
 	members []memberEdge
 	peers   []peerEdge
 	// early holds the channels that other relays opened before the offer came.
-	early []*transport.Channel
+	early []incoming
 	// initiator is the channel that awaits the route's answer, at the distributor.
 	initiator *transport.Channel
 	failover
@@ -83,6 +93,11 @@ func (n *Node) ensureExchange(now clock.Now, key exchangeKey) *exchange {
 }
 
 func (x *exchange) getAssigned() protocol.MemberSet { return x.route[x.selfIndex].Members }
+
+// areLevelsDirect reports whether hubs move the levels, with no member stalled so far.
+func (x *exchange) areLevelsDirect() bool {
+	return !x.key.isDirect && x.offer.Pace.Topology != wire.TopologyArea && x.state == protocol.State{Level: 1}
+}
 
 func (x *exchange) setPhase(now clock.Now, next phase) {
 	if next <= x.phase {
@@ -123,9 +138,6 @@ func (x *exchange) mergeState(now clock.Now, other protocol.State) (isNew bool) 
 		x.voted = x.all
 		x.setPhase(now, phaseLevels)
 	}
-	if assigned := x.getAssigned(); merged.Seen.Covers(assigned) && assigned != 0 {
-		x.assignedLevel = merged.Level + 1
-	}
 	if merged.Seen == x.all && x.mayRaise(now) {
 		x.state = merged.Raise(x.all)
 		x.setPhase(now, phaseLevels)
@@ -141,8 +153,9 @@ func (x *exchange) mayRaise(now clock.Now) bool {
 	// A relay that was idle may have learned only since the offer that its clock is slow.
 	p := &x.pacer
 	p.settleAt = min(p.settleAt, x.node.host.ToMono(now, x.key.id.CreatedAt())+x.offer.Spec.SettleAt)
-	for index := 0; x.state.Level == 0 && index < len(x.offer.Route); index++ {
-		if index != x.selfIndex && !x.node.host.SharesTime(now, x.route[index].Relay) {
+	// No other relay has checked the clock of a standby.
+	for index := 0; (x.state.Level == 0 || x.getAssigned() == 0) && index < len(x.offer.Route); index++ {
+		if index != x.selfIndex && x.route[index].Members != 0 && !x.node.host.SharesTime(now, x.route[index].Relay) {
 			return false
 		}
 	}
@@ -196,18 +209,31 @@ func (x *exchange) update(now clock.Now) {
 		x.released, x.progressAt = x.state.Level, now.Mono
 		x.pacer.setLevel(now.Mono, x.released)
 	}
-	if !x.key.isDirect {
-		x.checkCoverage(now)
+	if now.Mono >= max(x.partialAt, x.renewPartialAt) && (x.partial.voted != x.voted || x.partial.switched != x.switched) {
+		x.partial, x.renewPartialAt = x.knowledge, now.Mono+partialReportInterval
+	}
+	if x.needsReview = false; x.key.isDirect {
+		x.connectHub(now)
+	} else {
+		x.reviewCoverage(now)
 		x.answerInitiator(now)
 	}
 	x.publishToMembers(now)
 	x.publishToPeers(now)
-	if x.isComplete(now) {
-		x.free(now)
-		return
+	if !x.isEnded && x.isComplete(now) {
+		x.isEnded, x.endAt = true, min(x.endAt, now.Mono+lingerTime)
+		x.node.activeCount--
 	}
-	wakeAt := min(x.endAt, x.takeoverAt)
-	for _, at := range [...]time.Duration{x.releaseAt, x.partialAt, x.silenceCheckAt, x.pacer.commitAt, x.pacer.settleAt} {
+	x.setTimer(now)
+}
+
+// setTimer wakes the exchange at the next time that update depends on.
+func (x *exchange) setTimer(now clock.Now) {
+	p, wakeAt := &x.pacer, x.endAt
+	if x.needsReview {
+		wakeAt = min(wakeAt, now.Mono+reviewInterval)
+	}
+	for _, at := range [...]time.Duration{x.releaseAt, x.partialAt, x.renewPartialAt, x.silenceCheckAt, x.getStallAt(), x.getConnectAt(), p.commitAt, p.settleAt} {
 		if at > now.Mono {
 			wakeAt = min(wakeAt, at)
 		}
@@ -234,8 +260,6 @@ func (x *exchange) runTimer(now clock.Now) {
 	case now.Mono >= x.endAt:
 		x.free(now)
 		return
-	case x.key.isDirect && x.served == 0:
-		x.connectHub(now)
 	case now.Mono >= x.pacer.settleAt:
 		x.isSettling = true
 		x.releaseReservation()
@@ -245,11 +269,11 @@ func (x *exchange) runTimer(now clock.Now) {
 
 // free ends the exchange. Values that are on their way are still delivered.
 func (x *exchange) free(now clock.Now) {
-	if x.phase != phaseUnknown {
+	if x.phase != phaseUnknown && !x.isEnded {
 		x.node.activeCount--
 	}
 	x.releaseReservation()
-	expiresAt := min(x.endAt, now.Mono+confirmationTime)
+	expiresAt := now.Mono + finishTimeout
 	for index := range x.members {
 		x.members[index].channel.Finish(expiresAt)
 	}
@@ -257,8 +281,8 @@ func (x *exchange) free(now clock.Now) {
 		x.peers[index].opened.Finish(expiresAt)
 		x.peers[index].accepted.Finish(expiresAt)
 	}
-	for _, c := range x.early {
-		c.Close()
+	for _, in := range x.early {
+		in.channel.Close()
 	}
 	x.initiator.Finish(expiresAt)
 	x.node.timers.Set(&x.timer, clock.Never)

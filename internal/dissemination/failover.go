@@ -1,192 +1,252 @@
 package dissemination
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/protocol"
-	"github.com/pelham-grid/gonogo/internal/wire"
+	"github.com/pelham-grid/gonogo/internal/transport"
 )
 
-// Two rules cover a dead relay, a cut between two relays and a cut between a member and its relay,
-// and need no agreement on who takes over:
+// A member is missing at a relay if neither that relay nor one that it can hear serves it. These rules
+// cover a dead relay, a cut between two relays and a cut between a member and its relay, and need no
+// agreement on who takes over:
 //
-//   - A relay that cannot hear another says so, and the rest pass that one's news on.
-//   - A relay serves every member that it is still waiting for and that no relay it can hear serves.
+//   - A relay requests its missing members from a helper, and from one more after each turn.
+//   - A helper that hears the relay of a requested member forwards that relay's reports.
+//   - A missing member that nobody forwards is an orphan. The helpers invite it, one in each turn.
+//   - A helper releases a member once its own relay, or an earlier helper, serves it.
 
 // failover is the part of an exchange that says whom the relay serves.
 type failover struct {
 	// served is the assigned members plus those taken over; reachable is the part of it that answers.
 	served, reachable protocol.MemberSet
-	// published is the last value that the served members were told.
-	published wire.Value
-	// shared is the members whose seals the relay has passed to the others.
-	shared protocol.MemberSet
-	// isConfirmed means that the opening call has succeeded.
-	isConfirmed bool
-	// progressAt is when the phase or the level last changed, and orphanedAt since when orphans exist.
-	progressAt, orphanedAt time.Duration
-	hasOrphans             bool
-	// takeoverAt is this relay's next turn to take orphans over, or clock.Never. retryAt limits it.
-	takeoverAt, retryAt time.Duration
+	// missing is as of the last reviewCoverage.
+	missing protocol.MemberSet
 	// silenceCheckAt, unless zero, is when every other relay must have shown that it has the offer.
 	silenceCheckAt time.Duration
+	// needsReview means that something waits for a turn or for a link, neither of which causes an event.
+	needsReview bool
 }
 
-func (x *exchange) getStagger() time.Duration {
-	return max(minTakeoverStagger, takeoverLevels*x.pacer.LevelTime)
+// getCover returns the members that the other relays may rely on this one for.
+func (x *exchange) getCover() protocol.MemberSet {
+	if x.node.isDraining {
+		return 0
+	}
+	return x.reachable
 }
 
-// getAwaited returns the members that the current phase is waiting for.
-func (x *exchange) getAwaited(now clock.Now) protocol.MemberSet {
+// getTurnTime returns how long a helper gets before the next one tries.
+func (x *exchange) getTurnTime() time.Duration {
+	return max(minTurnTime, turnLevels*x.pacer.LevelTime)
+}
+
+// getAwaited returns the members that the decision still needs a path to.
+func (x *exchange) getAwaited() protocol.MemberSet {
 	switch {
 	case x.phase == phaseResults:
 		return x.all &^ x.switched &^ x.failed
-	case x.phase >= phaseAllGo || x.isSettling || x.offer.Pace.Topology != wire.TopologyArea && x.state == protocol.State{Level: 1}:
+	case x.phase >= phaseAllGo || x.areLevelsDirect():
 		return 0
-	case now.Mono < x.pacer.commitAt:
-		return x.all &^ x.voted
-	default:
+	case x.isSettling && x.state.Level == 0:
+		return 0
+	case x.isSettling:
 		return x.all &^ x.state.Seen
+	default:
+		return x.all
 	}
 }
 
-func (x *exchange) checkCoverage(now clock.Now) {
-	if x.takeoverAt = clock.Never; x.phase == phaseVetoed {
+// reviewCoverage applies the failover rules. publishToPeers then sends the resulting requests.
+func (x *exchange) reviewCoverage(now clock.Now) {
+	x.missing = 0
+	if x.getAwaited() == 0 || x.isRefusing() {
 		return
 	}
-	if x.silenceCheckAt != 0 && now.Mono >= x.silenceCheckAt {
-		x.checkSilence(now)
+	if x.node.isolation.isRecovering(now) {
+		x.restartTurns(now)
+		return
 	}
-	assigned := x.getAssigned()
-	// disowned members are assigned to a relay that says that it cannot reach them.
-	var covered, preferred, disowned, failedOver protocol.MemberSet
-	var unreached uint64
-	usableCount := 0
+	x.checkSilence(now)
+	x.releaseDuplicates(now)
+	var covered, forwarded protocol.MemberSet
+	hasLostPeer := false
 	for index := range x.peers {
-		e, peerAssigned := &x.peers[index], x.route[index].Members
-		switch {
-		case index == x.selfIndex:
-		case !e.isUsable():
-			if failedOver |= peerAssigned; !e.isHeard {
-				unreached |= 1 << (index % wire.MaxRelays)
-			}
-		case peerAssigned != 0 || e.getChannel() != nil:
-			usableCount++
-			covered, disowned = covered|e.cover, disowned|peerAssigned&^e.cover
-			if preferred |= e.cover & peerAssigned; index < x.selfIndex {
-				preferred |= e.cover
-			}
+		if e := &x.peers[index]; e.isUsable() {
+			covered, forwarded = covered|e.received.Served, forwarded|e.received.Forwarded
+		} else if !e.isSelf() && e.isServing() {
+			hasLostPeer, x.needsReview = true, true
+			// Without a channel nothing else would notice its return.
+			e.link.Probe(now)
 		}
 	}
-	own := x.reachable
-	if x.node.isDraining {
-		own = 0
+	x.missing = x.getAwaited() &^ covered &^ x.getCover()
+	for index := range x.peers {
+		owner := &x.peers[index]
+		if orphans := x.missing & owner.getAssigned() &^ forwarded; orphans != 0 {
+			x.handleOrphans(now, owner, orphans, hasLostPeer)
+		} else {
+			owner.orphanedAt = clock.Never
+		}
 	}
-	if x.served == assigned && own == assigned && covered|assigned == x.all {
-		x.hasOrphans = false
-		return
-	}
-	// A relay whose refusal is on its way to the initiator has not failed.
-	if !x.isConfirmed && x.initiator.GetSent().Kind == wire.KindRefused {
-		return
-	}
-	x.releaseMembers(now, x.served&^assigned&(preferred|^x.reachable))
-	if usableCount == 0 && assigned&^own != 0 {
-		x.engageStandby(now)
-	}
-	x.shareSeals(now, (assigned&^own|failedOver)&^x.voted&x.offer.Sealed, unreached)
+}
 
-	orphans := x.all &^ covered &^ x.served
-	if x.node.isDraining {
-		orphans = 0
+// handleOrphans requests and takes over orphans, which are assigned to owner, as their turns come.
+func (x *exchange) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.MemberSet, hasLostPeer bool) {
+	if x.needsReview = true; owner.orphanedAt == clock.Never {
+		owner.orphanedAt, owner.areaHeardAt = now.Mono, clock.Never
 	}
-	if orphans != 0 && !x.hasOrphans {
-		x.orphanedAt = now.Mono
+	turn := int((now.Mono - owner.orphanedAt) / x.getTurnTime())
+	// If no member of a lost relay answers anyone, its area is dark, and further helpers would not help.
+	isAreaAlive := owner.isSelf() || owner.isUsable() || x.getAwaited()&owner.getAssigned() != orphans
+	helpers := x.listHelpers(owner, isAreaAlive || x.getAssigned() == 0)
+	switch {
+	case !owner.isSelf() && !hasLostPeer:
+		// With every relay in reach, the helpers see for themselves whom the owner has given up.
+	case isAreaAlive:
+		requestMembers(helpers, turn+1, orphans)
+	default:
+		requestMembers(helpers, 1, orphans)
 	}
-	x.hasOrphans = orphans != 0
-	// A disowned member is needed sooner or later. Another may be heard through a third relay.
-	if orphans &= (disowned | x.getAwaited(now)) & (x.voted | x.offer.Sealed); orphans == 0 {
-		return
-	}
-	turnAt := x.orphanedAt
-	if orphans&disowned == 0 && usableCount > 0 && x.phase != phaseVotes {
-		turnAt = max(turnAt, x.progressAt+x.pacer.getPeriod()*3/2)
-	}
-	if x.takeoverAt = max(turnAt+x.getTakeoverDelay(orphans), x.retryAt); x.takeoverAt <= now.Mono {
+	if isOwnTurn(helpers, owner, orphans, turn) && (owner.isUsable() || x.confirmArea(now, owner)) {
 		x.takeOver(now, orphans)
 	}
 }
 
-// checkSilence offers the decision to the relays that may lack it, and stops relying on them.
+// restartTurns forgets how long the relay has waited for others, since it could not have heard them.
+func (x *exchange) restartTurns(now clock.Now) {
+	x.needsReview = true
+	if x.silenceCheckAt != 0 {
+		x.silenceCheckAt = max(x.silenceCheckAt, now.Mono+x.getTurnTime())
+	}
+	for index := range x.peers {
+		x.peers[index].orphanedAt, x.peers[index].requested = clock.Never, 0
+	}
+}
+
+// checkSilence stops relying on the relays that have not shown that they have the offer.
 func (x *exchange) checkSilence(now clock.Now) {
+	if x.silenceCheckAt == 0 || now.Mono < x.silenceCheckAt {
+		return
+	}
 	x.silenceCheckAt = 0
 	for index := range x.peers {
-		e := &x.peers[index]
-		isExpected := e.getChannel() != nil || x.route[index].Members != 0 && x.getAssigned() != 0
-		if index != x.selfIndex && isExpected && !e.isHeard && e.refusal.Kind == wire.KindNone {
-			if e.isSilent = true; e.link == nil || e.link.IsReachable() {
-				x.isConfirmed = x.isConfirmed || x.voted != 0
-				e.open(now, x.all, 0)
-			}
+		if e := &x.peers[index]; e.getAssigned() != 0 && !e.isHeard {
+			e.isSilent = true
 		}
 	}
 }
 
-func (x *exchange) engageStandby(now clock.Now) {
-	for index := range x.offer.Route {
-		if e := &x.peers[index]; index != x.selfIndex && e.getChannel() == nil {
-			e.open(now, x.all, 0)
-			x.shared |= x.offer.Sealed
+// compareHelpers orders the helpers for the members of owner: relays by their IDs, starting after
+// owner's, and then the standbys. Most decisions thus choose the same one, and share its links.
+func compareHelpers(owner, a, b *peerEdge) int {
+	getPosition := func(e *peerEdge) uint64 {
+		if e.getAssigned() == 0 {
+			return 1<<32 + uint64(e.index)
 		}
+		return uint64(uint32(e.getRelay()) - uint32(owner.getRelay()))
 	}
+	return cmp.Compare(getPosition(a), getPosition(b))
 }
 
-// shareSeals lets the other relays invite members that this one cannot get the offer to. A relay
-// normally holds its own members' seals alone.
-func (x *exchange) shareSeals(now clock.Now, members protocol.MemberSet, unreached uint64) {
-	if members&^x.shared == 0 {
-		return
-	}
-	x.shared |= members
+// listHelpers returns the first relays, this one included, that could serve or forward the members of owner.
+func (x *exchange) listHelpers(owner *peerEdge, includesStandbys bool) (helpers []*peerEdge) {
 	for index := range x.peers {
-		if e := &x.peers[index]; index != x.selfIndex && e.isUsable() && (e.getChannel() != nil || x.route[index].Members != 0) {
-			e.open(now, x.shared|x.route[index].Members, unreached)
+		switch e := &x.peers[index]; {
+		case e == owner:
+		case e.isSelf() && !x.node.isDraining,
+			e.isUsable() && e.received.Served != 0,
+			e.isUsable() && e.getAssigned() == 0 && includesStandbys:
+			helpers = append(helpers, e)
+		}
+	}
+	slices.SortFunc(helpers, func(a, b *peerEdge) int { return compareHelpers(owner, a, b) })
+	return helpers[:min(len(helpers), maxHelperCount)]
+}
+
+// requestMembers asks the first helperCount other helpers for members.
+func requestMembers(helpers []*peerEdge, helperCount int, members protocol.MemberSet) {
+	for _, e := range helpers {
+		if helperCount > 0 && !e.isSelf() {
+			e.requested |= members
+			helperCount--
 		}
 	}
 }
 
-// takeOver serves the orphans that may be reachable, and only probes the others. Invitations that
-// waited for the members of a dark tower would all be sent at once, by every relay, when it returns.
+// isOwnTurn reports whether this relay invites the orphans now. Forwarding needs no new links, so a
+// relay that has lost their owner first lets another helper answer, unless that one has lost it too.
+func isOwnTurn(helpers []*peerEdge, owner *peerEdge, orphans protocol.MemberSet, turn int) bool {
+	rank := slices.IndexFunc(helpers, (*peerEdge).isSelf)
+	if rank == 0 && !owner.isUsable() && len(helpers) > 1 && helpers[1].getAssigned() != 0 && helpers[1].received.Requested&orphans == 0 {
+		return turn > 0
+	}
+	return rank >= 0 && turn >= rank
+}
+
+// takeOver invites the orphans that are not known to be out of reach.
 func (x *exchange) takeOver(now clock.Now, orphans protocol.MemberSet) {
-	x.takeoverAt = clock.Never
 	for index := range orphans.Indexes() {
-		if l := x.node.transport.EnsureLink(x.offer.Spec.Members[index]); !l.IsSteady(now.Mono) {
+		if l := x.ensureMemberLink(index); !l.IsSteady(now.Mono) {
 			orphans &^= protocol.OnlyMember(index)
 			l.Probe(now)
-			x.retryAt = now.Mono + takeoverRetryDelay
-			x.takeoverAt = x.retryAt
-		}
-	}
-	if orphans == 0 {
-		return
-	}
-	for index := range x.offer.Route {
-		if e := &x.peers[index]; index != x.selfIndex && x.route[index].Members != 0 && e.getChannel() == nil {
-			e.open(now, 0, 0)
 		}
 	}
 	x.serveMembers(now, orphans)
 }
 
-// getTakeoverDelay gives the first turn to the first working relay of the route that has not already
-// failed to reach the orphans.
-func (x *exchange) getTakeoverDelay(orphans protocol.MemberSet) time.Duration {
-	rank := 0
-	for index := range x.selfIndex {
-		if e := &x.peers[index]; e.isUsable() && e.getChannel() != nil && orphans&^x.route[index].Members != 0 {
-			rank++
+// confirmArea reports whether the members of a lost relay answer without it. An area that was slow to
+// answer may be returning from an outage, so its relay gets as long again to return too.
+func (x *exchange) confirmArea(now clock.Now, owner *peerEdge) bool {
+	if x.reachable&owner.getAssigned() != 0 || owner.isSilent && owner.link.IsReachable() {
+		return true
+	}
+	if owner.areaHeardAt == clock.Never {
+		if !x.probeArea(now, owner) {
+			return false
+		}
+		owner.areaHeardAt = now.Mono
+	}
+	return now.Mono-owner.areaHeardAt >= min(owner.areaHeardAt-owner.orphanedAt-x.getTurnTime(), recoveryTime)
+}
+
+// probeArea reports whether any member of a lost relay answers, and otherwise probes a few. In a dark
+// tower, invitations would cost a handshake with each member, and all arrive at once on its return.
+func (x *exchange) probeArea(now clock.Now, owner *peerEdge) (isAlive bool) {
+	probeCount := 0
+	for index := range owner.getAssigned().Indexes() {
+		l := x.ensureMemberLink(index)
+		if l.IsSteady(now.Mono) && l != x.peers[x.selfIndex].link && isResponsive(now, l) {
+			return true
+		}
+		if l != owner.link && probeCount < areaProbeCount {
+			probeCount++
+			l.Probe(now)
 		}
 	}
-	return time.Duration(min(rank, maxTakeoverRank)) * x.getStagger()
+	return false
+}
+
+// isResponsive reports whether the peer of l has been heard so recently that the path works now.
+func isResponsive(now clock.Now, l *transport.Link) bool {
+	return l.IsReachable() && l.GetSilence(now.Mono) <= l.GetTimeout()+reviewInterval
+}
+
+// releaseDuplicates stops serving the members taken over that this relay cannot reach, or that their
+// own relay or an earlier helper serves.
+func (x *exchange) releaseDuplicates(now clock.Now) {
+	takenOver := x.served &^ x.getAssigned()
+	released := takenOver &^ x.reachable
+	for index := range takenOver.Indexes() {
+		owner := &x.peers[x.route.FindAssignment(index)]
+		for peerIndex := range x.peers {
+			if e := &x.peers[peerIndex]; e.isUsable() && e.received.Served.Has(index) && compareHelpers(owner, e, &x.peers[x.selfIndex]) < 0 {
+				released |= protocol.OnlyMember(index)
+			}
+		}
+	}
+	x.releaseMembers(now, released)
 }

@@ -60,7 +60,8 @@ func (n *Node) AddMember(now clock.Now, spec *decision.Spec, createdAt time.Dura
 	m.Owner, m.spec = owner, spec
 	m.pacer.setSpec(spec, createdAt)
 	n.timers.Set(&m.timer, clock.Never)
-	for _, a := range m.attachments {
+	// A release changes the list.
+	for _, a := range slices.Clone(m.attachments) {
 		if a.channel.GetReceived().Kind != wire.KindNone {
 			a.receiveValue(now, a.channel)
 		}
@@ -192,7 +193,7 @@ func (a *attachment) receiveValue(_ clock.Now, c *transport.Channel) {
 	switch {
 	case m.Owner == nil:
 	case value.Kind == wire.KindReleased:
-		c.Close()
+		a.detach()
 	default:
 		m.node.notices = append(m.node.notices, Notice{Kind: NoticeValue, Member: m, Value: value})
 	}

@@ -23,14 +23,18 @@ type memberEdge struct {
 
 // serveMembers invites members, and from then on sends them each level.
 func (x *exchange) serveMembers(now clock.Now, members protocol.MemberSet) {
-	x.served, x.published = x.served|members, wire.Value{}
+	x.served |= members
 	for index := range members.Indexes() {
 		e := &x.members[index]
 		// A member that is not in this relay's fleet file has no link; another relay may know it.
-		e.exchange, e.index, e.link = x, index, x.node.transport.EnsureLink(x.offer.Spec.Members[index])
+		e.exchange, e.index, e.link = x, index, x.ensureMemberLink(index)
 		e.invite(now)
 		e.updateReachable()
 	}
+}
+
+func (x *exchange) ensureMemberLink(index int) *transport.Link {
+	return x.node.transport.EnsureLink(x.offer.Spec.Members[index])
 }
 
 func (e *memberEdge) invite(now clock.Now) {
@@ -47,6 +51,7 @@ func (e *memberEdge) invite(now clock.Now) {
 	if x.reservation != nil {
 		demand.DueAt = x.reservation.SendAt
 	}
+	x.published = wire.Value{}
 	e.channel.Close()
 	e.channel = x.node.watchChannel(e.link.Open(now, opening.Encode(), demand), e)
 }
@@ -56,7 +61,6 @@ func (x *exchange) reinviteMembers(now clock.Now) {
 	for index := range (x.served & x.offer.Sealed &^ x.voted).Indexes() {
 		if e := &x.members[index]; !e.isSealed {
 			e.invite(now)
-			x.published = wire.Value{}
 		}
 	}
 }
@@ -75,7 +79,7 @@ func (x *exchange) releaseMembers(now clock.Now, members protocol.MemberSet) {
 		e := &x.members[index]
 		if e.link.IsReachable() {
 			e.channel.Set(now, wire.Value{Kind: wire.KindReleased}, x.pacer.getRelaxedDemand(now.Mono))
-			e.channel.Finish(now.Mono + takeoverRetryDelay)
+			e.channel.Finish(now.Mono + lingerTime)
 		} else {
 			e.channel.Close()
 		}
@@ -91,21 +95,23 @@ func (x *exchange) getMemberValue(now clock.Now) wire.Value {
 		return x.veto
 	case x.phase == phaseResults && x.switched == x.all:
 		return wire.Value{Kind: wire.KindSwitched}
-	case x.phase == phaseResults && (isOverdue || x.failed != 0 || x.switched|x.failed == x.all):
+	case x.phase == phaseResults && x.switched|x.failed == x.all:
 		return wire.Value{Kind: wire.KindResults, Members: x.switched, Failed: x.failed}
+	case x.phase == phaseResults && (isOverdue || x.failed != 0):
+		return wire.Value{Kind: wire.KindResults, Members: x.partial.switched, Failed: x.failed}
 	case x.phase == phaseAllGo && (isOverdue || x.isSettling || x.key.isDirect):
 		return wire.Value{Kind: wire.KindAllGo}
 	case x.phase == phaseResults:
 		return x.published
-	case x.isSettling && x.phase < phaseAllGo && (x.offer.Pace.Topology == wire.TopologyArea || x.key.isDirect || x.released != 1):
+	case x.isSettling && x.phase < phaseAllGo && !x.areLevelsDirect():
 		// From the seen set, a member that ends NO-GO names the members that held the group up.
 		return wire.Value{Kind: wire.KindState, Level: x.state.Level, Members: x.state.Seen}
 	case x.released > 0:
 		return wire.Value{Kind: wire.KindLevel, Level: x.released}
 	case x.voted == x.all && (x.pacer.hasSpareTime() && now.Mono < x.pacer.commitAt || isOverdue) && x.phase == phaseVotes:
 		return wire.Value{Kind: wire.KindVoted}
-	case isOverdue && x.voted != 0 && x.phase == phaseVotes:
-		return wire.Value{Kind: wire.KindVotes, Members: x.voted}
+	case isOverdue && x.partial.voted != 0 && x.phase == phaseVotes:
+		return wire.Value{Kind: wire.KindVotes, Members: x.partial.voted}
 	default:
 		return x.published
 	}

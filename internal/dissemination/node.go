@@ -90,6 +90,7 @@ type Node struct {
 	endpoints   map[*transport.Link][]*transport.Channel
 	activeCount int
 	isDraining  bool
+	isolation   isolation
 	notices     []Notice
 }
 
@@ -124,6 +125,9 @@ func (n *Node) HasNotice() bool { return len(n.notices) > 0 }
 // event's message was valid.
 func (n *Node) HandleEvent(now clock.Now, event transport.Event) (isValid bool) {
 	c := event.Channel
+	if event.Link.Peer().ID != n.self {
+		n.isolation.observe(now, event, n.transport.ListLinks())
+	}
 	switch event.Kind {
 	case transport.EventOpened:
 		opening, err := wire.DecodeOpening(event.Message)
@@ -138,6 +142,10 @@ func (n *Node) HandleEvent(now clock.Now, event transport.Event) (isValid bool) 
 	case transport.EventReset:
 		if owner, ok := c.Owner.(endpoint); ok {
 			owner.handleReset(now, c)
+		}
+		// A reset closes every channel of the link, which may have left the fleet.
+		if channels := n.endpoints[event.Link]; len(channels) > 0 && !channels[len(channels)-1].IsOpen() && !slices.ContainsFunc(channels, (*transport.Channel).IsOpen) {
+			delete(n.endpoints, event.Link)
 		}
 	case transport.EventReachability:
 		// Owners may open channels on this link, which changes the list.

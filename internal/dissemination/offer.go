@@ -2,6 +2,7 @@ package dissemination
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -14,33 +15,42 @@ import (
 // relays. Each reserves its part and invites its members at once. The distributor collects their
 // answers for the initiator, which claims no level before it has the result.
 
+// incoming is a channel that another relay has opened, and what its opening says of that relay.
+type incoming struct {
+	channel  *transport.Channel
+	coverage *wire.Coverage
+	hasOffer bool
+}
+
 // acceptChannel takes a channel from the initiator or another relay.
 func (x *exchange) acceptChannel(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
-	sender := c.Link().Peer().ID
+	sender, in := c.Link().Peer().ID, incoming{c, opening.Coverage, opening.Offer != nil}
 	switch {
-	case opening.Role == wire.RoleInitiator && sender != x.key.id.Initiator():
+	case opening.Role == wire.RoleInitiator && (sender != x.key.id.Initiator() || x.initiator.IsNewerThan(c)):
 		return false
 	case opening.Role == wire.RoleInitiator:
 		x.initiator.Close()
 		x.initiator = c
 	case x.phase != phaseUnknown:
-		if !x.attachPeer(now, c) {
-			return false
+		if !x.attachPeer(now, in) {
+			// An opening that was overtaken may still hold seals that are needed.
+			c.Close()
 		}
-	case len(x.early) <= wire.MaxRelays:
-		x.early = append(x.early, c)
+	case len(x.early) < maxEarlyChannels:
+		x.early = append(x.early, in)
 	default:
 		return false
 	}
 	if opening.Offer != nil {
-		x.takeOffer(now, sender, opening)
+		x.takeOffer(now, sender, opening, c)
 	} else if x.phase != phaseUnknown {
 		x.update(now)
 	}
 	return true
 }
 
-func (x *exchange) takeOffer(now clock.Now, sender fleet.StationID, opening *wire.Opening) {
+// takeOffer starts the exchange, or adds seals to it. A refusal goes out on c, which may be nil.
+func (x *exchange) takeOffer(now clock.Now, sender fleet.StationID, opening *wire.Opening, c *transport.Channel) {
 	offer := opening.Offer
 	switch {
 	case x.key.isDirect:
@@ -50,7 +60,7 @@ func (x *exchange) takeOffer(now clock.Now, sender fleet.StationID, opening *wir
 		return
 	case x.phase == phaseUnknown:
 		if refusal, isStarted := x.startRelay(now, sender, opening); !isStarted {
-			x.refuse(now, sender, refusal)
+			x.refuse(now, c, refusal)
 			return
 		}
 	case len(offer.Seals) == len(x.offer.Seals):
@@ -62,11 +72,6 @@ func (x *exchange) takeOffer(now clock.Now, sender fleet.StationID, opening *wir
 	}
 	if opening.Role == wire.RoleInitiator {
 		x.distribute(now, opening.IsConfirmed)
-	}
-	for index := range x.offer.Route {
-		if e := &x.peers[index]; opening.Unreached>>index&1 != 0 && index != x.selfIndex && !e.isHeard && e.link.IsReachable() {
-			e.open(now, x.offer.Sealed, 0)
-		}
 	}
 	x.update(now)
 }
@@ -85,10 +90,10 @@ func (x *exchange) setOffer(now clock.Now, offer *wire.Offer, route wire.Route) 
 	x.pacer = pacer{Pace: offer.Pace}
 	x.pacer.setSpec(spec, createdAt)
 	x.pacer.setLevel(now.Mono, 0)
-	x.isSettling, x.takeoverAt = now.Mono >= x.pacer.settleAt, clock.Never
+	x.isSettling = now.Mono >= x.pacer.settleAt
 	x.members, x.peers = make([]memberEdge, len(spec.Members)), make([]peerEdge, len(route))
 	for index := range x.peers {
-		x.peers[index] = peerEdge{exchange: x, index: index, cover: route[index].Members}
+		x.peers[index] = x.newPeerEdge(index)
 	}
 	return true
 }
@@ -114,40 +119,36 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	}
 	x.reservation, x.isConfirmed = grant.Reservation, opening.IsConfirmed
 	x.setPhase(now, phaseVotes)
-	x.silenceCheckAt = x.partialAt + x.getStagger()
+	if x.silenceCheckAt = x.partialAt; offer.Pace.IsGuaranteed {
+		// A failover forces the offer on a relay, which must not happen while that may still refuse it.
+		x.silenceCheckAt = max(x.partialAt, x.pacer.commitAt)
+	}
+	x.silenceCheckAt += silenceTurns * x.getTurnTime()
 	for index, slack := range grant.Slacks {
 		x.members[index].slack = slack
 	}
 	x.attachEarlyChannels(now)
-	if opening.Role == wire.RolePeer {
-		x.peers[route.FindRelay(sender)].setValue(now, wire.Value{Kind: wire.KindAccepted}, x.getAnswerDemand())
-		// Of two relays the earlier one opens their channel, unless one of them has brought the offer.
-		for index := x.selfIndex + 1; index < len(route) && x.getAssigned() != 0; index++ {
-			if e := &x.peers[index]; route[index].Members != 0 && e.getChannel() == nil {
-				e.open(now, 0, 0)
-			}
-		}
+	// Of two relays the earlier one opens their channel, unless one of them has brought the offer. A
+	// relay that joins after the opening call may have missed those channels.
+	for index := range x.offer.Route {
+		x.peers[index].mustOpen = route[index].Members != 0 && (index > x.selfIndex || opening.IsConfirmed || x.getAssigned() == 0)
 	}
 	x.serveMembers(now, x.getAssigned())
 	return refusal, true
 }
 
 func (x *exchange) attachEarlyChannels(now clock.Now) {
-	for _, c := range x.early {
-		if !c.IsOpen() || !x.attachPeer(now, c) {
-			c.Close()
+	for _, in := range x.early {
+		if !in.channel.IsOpen() || !x.attachPeer(now, in) {
+			in.channel.Close()
 		}
 	}
 	x.early = nil
 }
 
-// refuse answers the sender of the offer, and forgets the decision.
-func (x *exchange) refuse(now clock.Now, sender fleet.StationID, refusal wire.Value) {
-	c := x.initiator
-	if index := slices.IndexFunc(x.early, func(c *transport.Channel) bool { return c.Link().Peer().ID == sender }); c == nil && index >= 0 {
-		c = x.early[index]
-		x.early = slices.Delete(x.early, index, index+1)
-	}
+// refuse answers on the channel of the offer, and forgets the decision.
+func (x *exchange) refuse(now clock.Now, c *transport.Channel, refusal wire.Value) {
+	x.early = slices.DeleteFunc(x.early, func(in incoming) bool { return in.channel == c })
 	c.Set(now, refusal, x.getAnswerDemand())
 	c.Finish(now.Mono + placeholderLifetime)
 	// The other relays' channels wait on, since the offer may come again, confirmed.
@@ -155,15 +156,11 @@ func (x *exchange) refuse(now clock.Now, sender fleet.StationID, refusal wire.Va
 	x.node.timers.Set(&x.timer, x.endAt)
 }
 
-// distribute passes the offer to every relay that has members, with their seals, and to the wired hubs.
+// distribute makes this relay the one that passes the offer on, and sends it to the wired hubs.
 func (x *exchange) distribute(now clock.Now, isConfirmed bool) {
-	x.isConfirmed = x.isConfirmed || isConfirmed
-	for index, assignment := range x.route {
-		if e := &x.peers[index]; index != x.selfIndex && assignment.Members != 0 && (!e.isHeard || e.refusal.Kind != wire.KindNone) {
-			e.open(now, assignment.Members, 0)
-		}
-	}
-	if x.offer.Pace.Topology != wire.TopologyWired {
+	wasDistributor := x.isDistributor
+	x.isDistributor, x.isConfirmed = true, x.isConfirmed || isConfirmed
+	if wasDistributor || x.offer.Pace.Topology != wire.TopologyWired {
 		return
 	}
 	direct := *x.offer
@@ -172,6 +169,11 @@ func (x *exchange) distribute(now clock.Now, isConfirmed bool) {
 	for _, assignment := range x.offer.Hubs {
 		x.node.transport.EnsureLink(assignment.Relay).Send(now, opening, x.pacer.getStartDemand(1, 0), x.pacer.settleAt)
 	}
+}
+
+// isRefusing reports whether a refusal is on its way to the initiator. The relay that refused has not failed.
+func (x *exchange) isRefusing() bool {
+	return !x.isConfirmed && slices.ContainsFunc(x.peers, func(e peerEdge) bool { return e.refusal.Kind != wire.KindNone })
 }
 
 // answerInitiator reports a refusal at once, and acceptance when every relay has answered or failed.
@@ -203,21 +205,27 @@ func (x *exchange) startHub(now clock.Now, offer *wire.Offer) {
 	}
 	x.setPhase(now, phaseLevels)
 	x.attachEarlyChannels(now)
-	if connectAt := x.pacer.commitAt - directLead; connectAt > now.Mono {
-		x.node.timers.Set(&x.timer, connectAt)
-		return
-	}
-	x.connectHub(now)
 	x.update(now)
 }
 
+// getConnectAt returns when a hub makes contact, or zero at a relay.
+func (x *exchange) getConnectAt() time.Duration {
+	if !x.key.isDirect {
+		return 0
+	}
+	return x.pacer.commitAt - directLead
+}
+
 func (x *exchange) connectHub(now clock.Now) {
+	if x.served != 0 || now.Mono < x.getConnectAt() {
+		return
+	}
 	for index := range x.peers {
-		if index > x.selfIndex {
-			x.peers[index].open(now, 0, 0)
-		} else if l := x.node.transport.EnsureLink(x.route[index].Relay); index < x.selfIndex && !x.peers[index].isHeard {
+		if e := &x.peers[index]; index > x.selfIndex {
+			e.mustOpen = true
+		} else if !e.isHeard {
 			// Behind a NAT the other hub's frames arrive only after one has gone out to it.
-			l.Probe(now)
+			e.link.Probe(now)
 		}
 	}
 	x.serveMembers(now, x.getAssigned())

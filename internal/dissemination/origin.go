@@ -18,7 +18,9 @@ type origin struct {
 	link       *transport.Link
 	channel    *transport.Channel
 	isAnswered bool
-	timer      clock.Timer
+	// isForced means that the offer on channel was marked as confirmed.
+	isForced bool
+	timer    clock.Timer
 }
 
 // Originate distributes a decision that this station has opened and saved. A NoticeAnswer follows.
@@ -27,7 +29,8 @@ func (n *Node) Originate(now clock.Now, offer *wire.Offer, slowestLink fleet.Lin
 	o.pacer.setSpec(&offer.Spec, n.host.ToMono(now, offer.Spec.ID.CreatedAt()))
 	o.pacer.setLevel(now.Mono, 0)
 	o.timer.Fire = o.runTimer
-	n.timers.Set(&o.timer, o.pacer.createdAt+max(answerTimeout, answerHopCount*slowestLink.GetHopTime(slowestLink, answerDatagramBytes)))
+	answerTime := answerHopCount*slowestLink.GetHopTime(slowestLink, answerDatagramBytes) + n.host.GetSyncTime(n.transport.FindLink(n.self))
+	n.timers.Set(&o.timer, o.pacer.createdAt+max(answerTimeout, answerTime))
 	selfIndex, _ := offer.Spec.FindMember(n.self)
 	o.link = n.transport.EnsureLink(offer.Route[offer.Route.FindAssignment(selfIndex)].Relay)
 	o.sendOffer(now)
@@ -39,7 +42,8 @@ func (o *origin) sendOffer(now clock.Now) {
 		o.takeOver(now)
 		return
 	}
-	opening := wire.Opening{Role: wire.RoleInitiator, IsConfirmed: o.isAnswered, ID: o.offer.Spec.ID, Offer: o.offer}
+	o.isForced = o.isAnswered
+	opening := wire.Opening{Role: wire.RoleInitiator, IsConfirmed: o.isForced, ID: o.offer.Spec.ID, Offer: o.offer}
 	demand := o.pacer.getStartDemand(1, 0)
 	// The caller waits for this message, whatever the deadline.
 	demand.Assurance = max(demand.Assurance, relaxedAssurance)
@@ -79,6 +83,8 @@ func (o *origin) close() {
 
 func (o *origin) receiveValue(now clock.Now, c *transport.Channel) {
 	switch value := c.GetReceived(); {
+	case value.Kind == wire.KindRefused && o.isForced:
+		o.takeOver(now)
 	case value.Kind == wire.KindRefused && o.isAnswered:
 		o.sendOffer(now)
 	case value.Kind == wire.KindRefused:
@@ -107,6 +113,6 @@ func (o *origin) takeOver(now clock.Now) {
 	o.answer(wire.Value{Kind: wire.KindAccepted})
 	o.close()
 	if x := o.node.ensureExchange(now, exchangeKey{id: o.offer.Spec.ID}); x != nil {
-		x.takeOffer(now, o.node.self, &wire.Opening{Role: wire.RoleInitiator, IsConfirmed: true, Offer: o.offer})
+		x.takeOffer(now, o.node.self, &wire.Opening{Role: wire.RoleInitiator, IsConfirmed: true, Offer: o.offer}, nil)
 	}
 }

@@ -1,29 +1,74 @@
 package dissemination
 
 import (
+	"time"
+
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
+// A relay's report speaks for a scope, which is fixed for the life of a channel: for the opener, the
+// members that its opening serves or forwards, and for the other side its assigned members. A relay
+// changes its scope by opening another channel. So a level costs one bit under any failover, and no
+// loss or reordering can attach it to the wrong members.
+
 // peerEdge is a relay's side of its exchange with another relay of the route.
 type peerEdge struct {
 	exchange *exchange
 	index    int
-	link     *transport.Link
+	// link is nil for a relay that is not in the fleet file.
+	link *transport.Link
 	// opened and accepted are the newest channels that each side has opened. Either may be nil.
 	opened, accepted *transport.Channel
-	// cover is the members that the peer last reported to serve.
-	cover protocol.MemberSet
-	// isHeard means that the peer has shown that it has the offer, and isSilent that it failed to in time.
+	// sent is the coverage of opened and received that of accepted. Without a channel it is the assigned members.
+	sent, received wire.Coverage
+	// reopenAt is the earliest time at which opened is replaced.
+	reopenAt time.Duration
+
+	// isHeard means that the peer has shown that it has the offer, and isSilent that it failed to in time or restarted.
 	isHeard, isSilent bool
-	// isCut means that the peer cannot hear some other relay.
-	isCut   bool
-	refusal wire.Value
+	// mustOpen means that the peer will not open a channel by itself.
+	mustOpen bool
+	// awaitsAnswer means that the peer has brought an offer.
+	awaitsAnswer bool
+	refusal      wire.Value
+	// offerState is about this relay's offer to the peer.
+	offerState offerState
+	// heldSeals are those that the peer is taken to have from others, and sentSeals those in opened.
+	heldSeals, sentSeals protocol.MemberSet
+
+	// requested is every member that this relay has asked the peer for.
+	requested protocol.MemberSet
+	// orphanedAt is since when some of the peer's assigned members are orphans, or clock.Never.
+	// areaHeardAt is when any of its members first answered this relay after that.
+	orphanedAt, areaHeardAt time.Duration
 }
 
+type offerState uint8
+
+const (
+	offerUnsent offerState = iota
+	offerRefusable
+	offerConfirmed
+)
+
+func (e *peerEdge) isSelf() bool                    { return e.index == e.exchange.selfIndex }
+func (e *peerEdge) getRelay() fleet.StationID       { return e.exchange.route[e.index].Relay }
+func (e *peerEdge) getAssigned() protocol.MemberSet { return e.exchange.route[e.index].Members }
+
+// isServing is false for a standby that has no members.
+func (e *peerEdge) isServing() bool { return e.getAssigned()|e.received.Served != 0 }
+
+// isUsable reports whether the peer is another relay whose coverage can be relied on.
+func (e *peerEdge) isUsable() bool {
+	return !e.isSelf() && !e.isSilent && e.refusal.Kind == wire.KindNone && e.link.IsReachable()
+}
+
+// getChannel returns the channel that carries this relay's reports, or nil.
 func (e *peerEdge) getChannel() *transport.Channel {
 	if e.opened != nil {
 		return e.opened
@@ -31,40 +76,13 @@ func (e *peerEdge) getChannel() *transport.Channel {
 	return e.accepted
 }
 
-func (e *peerEdge) setValue(now clock.Now, value wire.Value, demand scheduler.Demand) {
-	e.getChannel().Set(now, value, demand)
-}
-
-// isUsable reports whether the peer's cover can be relied on. A relay that has no channel with the
-// peer assumes that it works.
-func (e *peerEdge) isUsable() bool {
-	return !e.isSilent && e.refusal.Kind == wire.KindNone && (e.link == nil || e.link.IsReachable())
-}
+func getScope(coverage wire.Coverage) protocol.MemberSet { return coverage.Served | coverage.Forwarded }
 
 func (x *exchange) getAnswerDemand() scheduler.Demand {
 	if x.pacer.LevelTime == 0 {
 		return scheduler.Demand{Interval: relaxedInterval, Assurance: relaxedAssurance}
 	}
 	return x.pacer.getLevelDemand(1, 0, false)
-}
-
-// open starts a channel to the peer. Unless sealed is empty, it carries the offer with those of its
-// seals that this relay holds.
-func (e *peerEdge) open(now clock.Now, sealed protocol.MemberSet, unreached uint64) {
-	x := e.exchange
-	opening := wire.Opening{Role: wire.RolePeer, IsDirect: x.key.isDirect, IsConfirmed: x.isConfirmed, ID: x.key.id, Unreached: unreached}
-	demand := x.pacer.getStartDemand(x.getRelayFactor(), 0)
-	if sealed != 0 {
-		offer := *x.offer
-		offer.Sealed &= sealed
-		opening.Offer, e.refusal = &offer, wire.Value{}
-		if !x.isConfirmed {
-			demand.Assurance = max(demand.Assurance, relaxedAssurance) // The caller waits for the answer.
-		}
-	}
-	e.opened.Close()
-	e.link = x.node.transport.EnsureLink(x.route[e.index].Relay)
-	e.opened, e.isSilent = x.node.watchChannel(e.link.Open(now, opening.Encode(), demand), e), e.isSilent || e.link == nil
 }
 
 func (x *exchange) getRelayFactor() float64 {
@@ -74,150 +92,193 @@ func (x *exchange) getRelayFactor() float64 {
 	return x.pacer.RelayFactor
 }
 
+// getCoverage returns what this relay should now declare to the peer.
+func (e *peerEdge) getCoverage(now clock.Now) wire.Coverage {
+	x := e.exchange
+	if x.key.isDirect || x.getAwaited() == 0 || x.node.isolation.isRecovering(now) {
+		return e.sent
+	}
+	coverage := wire.Coverage{Served: x.getCover(), Requested: e.requested & x.missing}
+	requested := e.received.Requested &^ e.received.Served &^ coverage.Served
+	for index := 0; requested != 0 && index < len(x.peers); index++ {
+		// Passing on what is itself forwarded would let two relays each rely on the other.
+		source := &x.peers[index]
+		switch members := requested & source.received.Served; {
+		case members == 0 || !source.isUsable():
+		case e.sent.Forwarded&members != 0 || isResponsive(now, source.link):
+			coverage.Forwarded |= members
+		default:
+			// The peer may only be the first to notice that source is dead.
+			source.link.Probe(now)
+			x.needsReview = true
+		}
+	}
+	return coverage
+}
+
+// needsOffer reports whether it falls to this relay to pass the offer to the peer.
+func (e *peerEdge) needsOffer() bool {
+	x := e.exchange
+	switch {
+	case x.key.isDirect || x.getAwaited() == 0:
+		return false
+	case e.refusal.Kind != wire.KindNone:
+		return x.isConfirmed && e.offerState == offerRefusable
+	case e.isHeard || e.offerState != offerUnsent:
+		return false
+	case e.getAssigned() == 0:
+		return e.requested&x.missing != 0 && !x.node.isolation.isIsolated
+	}
+	for index := range x.peers {
+		if other := &x.peers[index]; other.isUsable() && other.received.Requested&e.getAssigned() != 0 {
+			return true
+		}
+	}
+	return x.isDistributor
+}
+
+// getDueSeals returns the seals that the peer needs from this relay: those of the members that it serves
+// or is asked for, until they have voted. A relay normally holds its own members' seals alone.
+func (e *peerEdge) getDueSeals() protocol.MemberSet {
+	x := e.exchange
+	return (e.received.Served | e.requested&x.missing) & x.offer.Sealed & x.getAwaited() &^ x.voted &^ e.heldSeals
+}
+
+// maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
+func (e *peerEdge) maintainChannel(now clock.Now) {
+	x, needsOffer, hasChannel := e.exchange, e.needsOffer(), e.getChannel() != nil
+	if !needsOffer && !hasChannel && e.getAssigned() == 0 && !e.mustOpen {
+		return
+	}
+	coverage := e.getCoverage(now)
+	isCoverageNew := coverage.Served != e.sent.Served || coverage.Forwarded != e.sent.Forwarded || !e.sent.Requested.Covers(coverage.Requested)
+	switch {
+	case !needsOffer && !isCoverageNew && (hasChannel || !e.mustOpen) && e.sentSeals.Covers(e.getDueSeals()):
+	case !needsOffer && !e.isUsable(), !e.link.IsReachable():
+		// A message that waited for a lost relay would be obsolete on its return.
+		x.needsReview = true
+		e.link.Probe(now)
+	case needsOffer || e.mayDeclare(now):
+		e.open(now, coverage, needsOffer)
+	default:
+		x.needsReview = true
+	}
+}
+
+// mayDeclare reports whether a new coverage goes out now. A relay whose own link fails or returns sees
+// its members do so one by one, which must not make the others take them over.
+func (e *peerEdge) mayDeclare(now clock.Now) bool {
+	switch {
+	case e.getChannel() == nil:
+		return true
+	case e.offerState != offerUnsent && !e.isHeard:
+		return false // Its answer comes on the channel of the offer.
+	case now.Mono < e.reopenAt || !e.link.IsSteady(now.Mono):
+		return false
+	}
+	e.link.Probe(now)
+	return isResponsive(now, e.link)
+}
+
+// open replaces the channel that this relay has opened.
+func (e *peerEdge) open(now clock.Now, coverage wire.Coverage, isOffer bool) {
+	x := e.exchange
+	// Only the distributor can pass a refusal on.
+	opening := wire.Opening{Role: wire.RolePeer, IsDirect: x.key.isDirect, IsConfirmed: x.isConfirmed || !x.isDistributor, ID: x.key.id}
+	if coverage != (wire.Coverage{Served: x.getAssigned()}) {
+		opening.Coverage = &coverage
+	}
+	demand := x.pacer.getStartDemand(x.getRelayFactor(), 0)
+	if isOffer {
+		e.heldSeals, e.refusal, e.offerState = 0, wire.Value{}, offerRefusable
+		if opening.IsConfirmed {
+			e.offerState = offerConfirmed
+		} else {
+			demand.Assurance = max(demand.Assurance, relaxedAssurance) // The caller waits for the answer.
+		}
+	}
+	// The previous opening may never arrive, so its seals are sent again.
+	if e.sentSeals = e.getDueSeals(); isOffer || e.sentSeals != 0 {
+		offer := *x.offer
+		offer.Sealed, opening.Offer = e.sentSeals, &offer
+	}
+	e.opened.Close()
+	e.opened = x.node.watchChannel(e.link.Open(now, opening.Encode(), demand), e)
+	e.sent, e.reopenAt = coverage, now.Mono+reviewInterval
+	if e.opened == nil {
+		e.sent, e.isSilent = wire.Coverage{Served: x.getAssigned()}, true
+	}
+}
+
 // attachPeer takes a channel that another relay has opened.
-func (x *exchange) attachPeer(now clock.Now, c *transport.Channel) (isAccepted bool) {
+func (x *exchange) attachPeer(now clock.Now, in incoming) (isAccepted bool) {
+	c := in.channel
 	index := x.route.FindRelay(c.Link().Peer().ID)
 	if index < 0 || index == x.selfIndex || x.peers[index].accepted.IsNewerThan(c) {
 		return false
 	}
 	e := &x.peers[index]
-	isRepeat := e.accepted != nil || e.opened != nil && !x.key.isDirect && x.phase > phaseVotes
-	e.accepted.Close()
-	e.link, e.accepted, e.isHeard, e.isSilent, e.refusal = c.Link(), x.node.watchChannel(c, e), true, false, wire.Value{}
-	if isRepeat {
-		// The peer may have closed the channel that this relay opened.
+	if !e.isUsable() && !e.isHeard {
+		// The peer has got the offer late, and may have dropped the channel that waited for it.
 		e.opened.Close()
-		e.opened = nil
+		e.opened, e.sent, e.sentSeals = nil, wire.Coverage{Served: x.getAssigned()}, 0
 	}
-	if isRepeat || e.opened == nil && x.phase > phaseVotes {
-		e.setValue(now, wire.Value{Kind: wire.KindAccepted}, x.getAnswerDemand())
+	e.accepted.Close()
+	e.accepted, e.received, e.awaitsAnswer = x.node.watchChannel(c, e), wire.Coverage{Served: e.getAssigned()}, e.awaitsAnswer || in.hasOffer
+	if coverage := in.coverage; coverage != nil {
+		e.received = wire.Coverage{Served: coverage.Served & x.all, Forwarded: coverage.Forwarded & x.all, Requested: coverage.Requested & x.all}
 	}
-	e.takeValue(now, c.GetReceived())
+	e.markHeard()
+	e.takeValue(now, c)
 	return true
 }
 
-func (e *peerEdge) takeValue(now clock.Now, value wire.Value) (isNew bool) {
-	x, before := e.exchange, *e
-	assigned := x.route[e.index].Members
-	switch kind := value.Kind; {
-	case kind == wire.KindNone:
-		return false
-	case kind == wire.KindRefused:
-		e.refusal = value
-		return true
-	case kind.HasCover():
-		e.cover, e.isCut = value.Cover&x.all, value.IsCut
-	case kind == wire.KindLevel || kind == wire.KindVoted || kind == wire.KindSwitched:
-		e.cover, e.isCut = assigned, false
+func (e *peerEdge) markHeard() {
+	if !e.isHeard {
+		e.heldSeals |= e.sentSeals & e.getAssigned()
 	}
-	e.isHeard, e.isSilent = true, false
-	return x.takeValue(now, value, assigned) || *e != before
+	e.isHeard, e.isSilent, e.refusal = true, false, wire.Value{}
+}
+
+func (e *peerEdge) takeValue(now clock.Now, c *transport.Channel) (isNew bool) {
+	value, scope, wasUsable := c.GetReceived(), e.getAssigned(), e.isHeard && e.isUsable()
+	switch {
+	case value.Kind == wire.KindNone:
+		return false
+	case value.Kind == wire.KindRefused:
+		e.refusal, e.isHeard = value, false
+		return true
+	case c == e.accepted:
+		scope = getScope(e.received)
+	}
+	e.markHeard()
+	return e.exchange.takeValue(now, value, scope) || !wasUsable
 }
 
 func (e *peerEdge) receiveValue(now clock.Now, c *transport.Channel) {
-	if e.takeValue(now, c.GetReceived()) {
+	if e.takeValue(now, c) {
 		e.exchange.update(now)
 	}
 }
 
-// handleReset offers the decision again to a relay that restarted.
+// handleReset forgets a relay that restarted. Its members are then missing, so a helper offers it the
+// decision again.
 func (e *peerEdge) handleReset(now clock.Now, c *transport.Channel) {
 	x := e.exchange
 	if c != e.opened && c != e.accepted || !x.isLive() {
 		return
 	}
-	e.opened, e.accepted, e.isHeard = nil, nil, false
-	if !x.key.isDirect {
-		e.open(now, x.all, 0)
-		x.silenceCheckAt = now.Mono + partialReportDelay + x.getStagger()
-	}
+	*e = x.newPeerEdge(e.index)
+	e.isSilent = true
 	x.update(now)
 }
 
 func (e *peerEdge) handleReachability(now clock.Now) { e.exchange.update(now) }
 
-// getPeerValue returns what a peer is told now, or the zero Value to leave it as it is. A healthy
-// relay says only that its own members are complete, which costs a bit for a level. A degraded one,
-// or one whose peer is cut from a third, says all that it knows.
-func (x *exchange) getPeerValue(now clock.Now, e *peerEdge, cover protocol.MemberSet, isCut bool) wire.Value {
-	assigned, last := x.getAssigned(), e.getChannel().GetSent()
-	isPlain := cover == assigned && assigned != 0 && !isCut && !e.isCut
-	lastCover := assigned
-	if last.Kind.HasCover() {
-		lastCover = last.Cover
-	}
-	isCoverNew, isOverdue := cover != lastCover || isCut && !last.IsCut, now.Mono >= x.partialAt
-	full := wire.Value{Cover: cover, IsCut: isCut}
-	switch {
-	case x.phase == phaseVetoed:
-		return x.veto
-	case x.phase == phaseResults && isPlain && x.switched.Covers(assigned):
-		return wire.Value{Kind: wire.KindSwitched}
-	case x.phase == phaseResults:
-		full.Kind, full.Members, full.Failed = wire.KindResults, x.switched, x.failed
-		if isCoverNew || isOverdue || (x.switched | x.failed).Covers(x.reachable) {
-			return full
-		}
-	case x.phase == phaseAllGo && !(isCoverNew && x.node.isDraining):
-		return wire.Value{Kind: wire.KindAllGo}
-	case isPlain && x.assignedLevel > 0 && (x.assignedLevel >= x.state.Level || !x.isSettling) && !(x.isSettling && x.assignedLevel == x.state.Level && x.state.Seen&assigned != 0):
-		return wire.Value{Kind: wire.KindLevel, Level: x.assignedLevel - 1}
-	case x.state.Level > 0 || x.state.Seen != 0 && x.state.Seen.Covers(x.reachable) || x.isSettling:
-		full.Kind, full.Level, full.Members = wire.KindState, x.state.Level, x.state.Seen
-		isOwnComplete := x.state.Seen.Covers(x.reachable)
-		isLevelNew := last.Kind != wire.KindState || last.Level != full.Level
-		isOwnNew := isLevelNew || full.Members&x.served != last.Members&x.served
-		// A relay that created a level without reporting the last one must say so.
-		isBehind := isLevelNew && (e.isCut || last.Level+1 < full.Level || last.Kind == wire.KindState && !last.Members.Covers(x.reachable) || last.Kind != wire.KindState && last.Kind != wire.KindLevel)
-		if isCoverNew || isOwnComplete && (isOwnNew || e.isCut) || !isPlain && isBehind || x.isSettling && isOwnNew {
-			return full
-		}
-	case isPlain && x.voted.Covers(assigned) && (x.pacer.hasSpareTime() || isOverdue):
-		return wire.Value{Kind: wire.KindVoted}
-	case isCoverNew || isOverdue || !isPlain && x.voted.Covers(x.reachable):
-		full.Kind, full.Members = wire.KindVotes, x.voted
-		if !e.isCut {
-			full.Members &= x.served
-		}
-		return full
-	}
-	return wire.Value{}
-}
-
-func (x *exchange) publishToPeers(now clock.Now) {
-	cover, isCut := x.reachable, false
-	if x.node.isDraining {
-		cover = 0
-	}
-	for index := range x.peers {
-		isCut = isCut || !x.peers[index].isUsable() && x.peers[index].cover&^x.served != 0
-	}
-	if x.key.isDirect {
-		cover, isCut = x.getAssigned(), false
-	}
-	p := &x.pacer
-	for index := range x.peers {
-		e := &x.peers[index]
-		c := e.getChannel()
-		// A standby that serves nobody needs no levels, unless this relay is degraded.
-		if c == nil || x.route[index].Members|e.cover == 0 && cover == x.getAssigned() && !isCut && x.phase <= phaseLevels && !c.GetSent().Kind.HasCover() {
-			continue
-		}
-		value := x.getPeerValue(now, e, cover, isCut)
-		if value.Kind == wire.KindNone || value == c.GetSent() {
-			continue
-		}
-		demand := p.getRelaxedDemand(now.Mono)
-		switch {
-		case value.Kind == wire.KindLevel || value.Kind == wire.KindState || value.Kind == wire.KindAllGo && x.isSettling:
-			demand = p.getLevelDemand(x.getRelayFactor(), 0, x.key.isDirect)
-			if value.Kind == wire.KindLevel && value.Level == x.released && x.reportAt > 0 {
-				// The reports of one period share a frame, which must arrive before the next period.
-				demand.DueAt = x.reportAt - e.link.GetTimeout()/2 - demand.Interval
-			}
-		case value.Kind == wire.KindVeto || x.phase == phaseVotes && (!p.hasSpareTime() || value.Cover != x.getAssigned() && value.Kind == wire.KindVotes):
-			demand = p.getStartDemand(x.getRelayFactor(), 0)
-		}
-		c.Set(now, value, demand)
+func (x *exchange) newPeerEdge(index int) peerEdge {
+	assignment := x.route[index]
+	return peerEdge{
+		exchange: x, index: index, link: x.node.transport.EnsureLink(assignment.Relay), heldSeals: assignment.Members, orphanedAt: clock.Never,
+		sent: wire.Coverage{Served: x.getAssigned()}, received: wire.Coverage{Served: assignment.Members},
 	}
 }

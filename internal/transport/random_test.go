@@ -121,7 +121,7 @@ func (w *workload) drawDemand() scheduler.Demand {
 func (w *workload) drawValue(level *protocol.Level) wire.Value {
 	switch draw := w.random.IntN(100); {
 	case draw < 2:
-		return wire.Value{Kind: wire.KindResults, Members: protocol.MemberSet(w.random.Uint64()), Failed: math.MaxUint64, Cover: math.MaxUint64}
+		return wire.Value{Kind: wire.KindResults, Members: protocol.MemberSet(w.random.Uint64()), Failed: math.MaxUint64}
 	case draw < 4:
 		return wire.Value{Kind: wire.KindVoted}
 	case draw < 6:

@@ -52,6 +52,13 @@ const (
 	RoleInitiator
 )
 
+// Coverage is what a relay declares to another when it opens their channel.
+type Coverage struct {
+	// The opener's values speak for Served, which it reaches itself, and Forwarded, which it hears of
+	// from third relays. It asks the receiver for news of Requested.
+	Served, Forwarded, Requested protocol.MemberSet
+}
+
 // Opening is the message that ties a channel to one decision.
 type Opening struct {
 	Role Role
@@ -65,14 +72,14 @@ type Opening struct {
 	// Offer is nil if the receiving relay is expected to know the decision. Only the seals in its
 	// Sealed set are sent.
 	Offer *Offer
-	// Unreached has a bit for each index of the route that the sender cannot pass the offer to.
-	Unreached uint64
+	// Coverage is nil if the sending relay serves exactly its assigned members.
+	Coverage *Coverage
 }
 
 const (
 	openingDirect = 1 << (iota + 2)
 	openingSpec
-	openingUnreached
+	openingCoverage
 	openingConfirmed
 	openingLimit
 )
@@ -85,13 +92,15 @@ func (o *Opening) Encode() []byte {
 	if o.Offer != nil {
 		spec = &o.Offer.Spec
 	}
-	header := byte(o.Role) | byte(packFlags(o.IsDirect, spec != nil, o.Unreached != 0, o.IsConfirmed))<<2
+	header := byte(o.Role) | byte(packFlags(o.IsDirect, spec != nil, o.Coverage != nil, o.IsConfirmed))<<2
 	out := append(append(make([]byte, 0, 128), header), o.ID[:]...)
 	if spec != nil {
 		out = spec.AppendBody(out)
 	}
-	if o.Unreached != 0 {
-		out = binary.AppendUvarint(out, o.Unreached)
+	if c := o.Coverage; c != nil {
+		for _, set := range [...]protocol.MemberSet{c.Served, c.Forwarded, c.Requested} {
+			out = binary.AppendUvarint(out, uint64(set))
+		}
 	}
 	switch {
 	case o.Role == RoleRelay:
@@ -113,8 +122,9 @@ func DecodeOpening(message []byte) (Opening, error) {
 	if header&openingSpec != 0 {
 		spec = new(decision.ReadSpec(&reader, o.ID))
 	}
-	if header&openingUnreached != 0 {
-		o.Unreached = reader.ReadUvarint(math.MaxUint64)
+	if header&openingCoverage != 0 {
+		readSet := func() protocol.MemberSet { return protocol.MemberSet(reader.ReadUvarint(math.MaxUint64)) }
+		o.Coverage = &Coverage{Served: readSet(), Forwarded: readSet(), Requested: readSet()}
 	}
 	switch {
 	case o.Role == RoleRelay:

@@ -11,7 +11,8 @@ import (
 type Kind uint8
 
 // A kind that says something of "its members" speaks for the sender's scope: from a member, that
-// member; from a relay to a relay, the members assigned to the sender; from a relay to a member,
+// member; from a relay to a relay, the members in the Coverage with which the sender
+// opened the channel, or else those assigned to it; from a relay to a member,
 // the whole group.
 const (
 	// KindNone is never sent.
@@ -26,11 +27,11 @@ const (
 	KindVoted
 	// KindAccepted confirms a reservation.
 	KindAccepted
-	// KindState is a protocol.State, with Members as the seen set, and the sender's Cover.
+	// KindState is a protocol.State, with Members as the seen set.
 	KindState
-	// KindVotes says that Members have a YES on disk, and gives the sender's Cover.
+	// KindVotes says that Members have a YES on disk.
 	KindVotes
-	// KindResults says that Members have switched and Failed have not, and gives the sender's Cover.
+	// KindResults says that Members have switched and Failed have not.
 	KindResults
 	// KindVeto says that the member in Members has a NO on disk, as Veto explains.
 	KindVeto
@@ -45,19 +46,14 @@ const (
 
 func (k Kind) hasLevel() bool { return k == KindLevel || k == KindState || k == KindRefused }
 
-// HasCover reports whether a value of this kind states the sender's cover.
-func (k Kind) HasCover() bool { return k >= KindState && k <= KindResults }
+func (k Kind) hasMembers() bool { return k >= KindState && k <= KindResults }
 
 // Value is the newest state of one direction of a channel. Its level is always absolute.
 type Value struct {
 	Kind            Kind
 	Level           protocol.Level
 	Members, Failed protocol.MemberSet
-	// Cover is the members that the sending relay serves and can reach.
-	Cover protocol.MemberSet
-	// IsCut goes with Cover. It means that the sender cannot hear some relay, and needs its news passed on.
-	IsCut bool
-	Veto  *decision.Veto
+	Veto            *decision.Veto
 }
 
 const maxLevel = protocol.MaxRounds + 1
@@ -89,7 +85,7 @@ func (e *Entry) GetMaxBytes() int {
 	switch value := &e.Value; {
 	case value.Veto != nil:
 		return plainBytes + setBytes + 4 + len(value.Veto.Note)
-	case value.Kind.HasCover() || value.Kind == KindRefused:
+	case value.Kind.hasMembers() || value.Kind == KindRefused:
 		return plainBytes + 3*setBytes
 	default:
 		return plainBytes
@@ -176,10 +172,8 @@ func (v *Value) write(w *bitWriter) {
 	if v.Kind.hasLevel() {
 		w.writeGolomb(uint64(v.Level), 2)
 	}
-	if v.Kind.HasCover() {
+	if v.Kind.hasMembers() {
 		w.writeSized(uint64(v.Members))
-		w.writeSized(uint64(v.Cover))
-		w.writeBool(v.IsCut)
 	}
 	switch v.Kind {
 	case KindResults:
@@ -198,10 +192,8 @@ func readValue(r *bitReader) Value {
 	if v.Kind.hasLevel() {
 		v.Level = protocol.Level(r.readGolomb(2, maxLevel))
 	}
-	if v.Kind.HasCover() {
+	if v.Kind.hasMembers() {
 		v.Members = protocol.MemberSet(r.readSized())
-		v.Cover = protocol.MemberSet(r.readSized())
-		v.IsCut = r.readBool()
 	}
 	switch v.Kind {
 	case KindResults:

@@ -1,0 +1,40 @@
+package dissemination
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/transport"
+)
+
+// isolation tells an outage of the station's own link or tower from the failure of its peers. During
+// and just after one, the state of a link says nothing of its peer, so the relay starts no failover.
+type isolation struct {
+	isIsolated  bool
+	recoveredAt time.Duration
+}
+
+// observe takes any event of a link to another station.
+func (i *isolation) observe(now clock.Now, event transport.Event, links []*transport.Link) {
+	switch {
+	case event.Kind == transport.EventReachability && !event.Link.IsReachable():
+		i.isIsolated = i.isIsolated || areLinksDown(now, links)
+	case i.isIsolated:
+		i.isIsolated, i.recoveredAt = false, now.Mono+recoveryTime
+	}
+}
+
+func (i *isolation) isRecovering(now clock.Now) bool { return now.Mono < i.recoveredAt }
+
+func areLinksDown(now clock.Now, links []*transport.Link) bool {
+	suspectedCount := 0
+	for _, l := range links {
+		if isResponsive(now, l) {
+			return false
+		}
+		if !l.IsReachable() {
+			suspectedCount++
+		}
+	}
+	return suspectedCount >= isolationLinkCount
+}
