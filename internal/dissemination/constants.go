@@ -55,6 +55,11 @@ const (
 	// links return within recoveryTime of the first, which is three of their probes.
 	isolationLinkCount = 3
 	recoveryTime       = 2 * time.Second
+	// An offer is late after lateOfferLevels level times. It then waits until its link has fewer than
+	// lateOfferBacklog bytes of messages, and its invitations get lateAssurance.
+	lateOfferLevels  = 6
+	lateOfferBacklog = 300
+	lateAssurance    = 1
 	// areaProbeCount members of a lost relay are probed, to tell its death from that of its tower.
 	areaProbeCount = 2
 	// stallLevels level times without a new level make a member use its area relay beside its hub, and a

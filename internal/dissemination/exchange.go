@@ -233,8 +233,13 @@ func (x *exchange) setTimer(now clock.Now) {
 	if x.needsReview {
 		wakeAt = min(wakeAt, now.Mono+reviewInterval)
 	}
-	for _, at := range [...]time.Duration{x.releaseAt, x.partialAt, x.renewPartialAt, x.silenceCheckAt, x.getStallAt(), x.getConnectAt(), p.commitAt, p.settleAt} {
+	for _, at := range [...]time.Duration{x.releaseAt, x.partialAt, x.renewPartialAt, x.getStallAt(), x.getConnectAt(), p.commitAt, p.settleAt} {
 		if at > now.Mono {
+			wakeAt = min(wakeAt, at)
+		}
+	}
+	for index := range x.peers {
+		if at := x.peers[index].silentAt; at > now.Mono {
 			wakeAt = min(wakeAt, at)
 		}
 	}

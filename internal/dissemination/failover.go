@@ -25,8 +25,6 @@ type failover struct {
 	served, reachable protocol.MemberSet
 	// missing is as of the last reviewCoverage.
 	missing protocol.MemberSet
-	// silenceCheckAt, unless zero, is when every other relay must have shown that it has the offer.
-	silenceCheckAt time.Duration
 	// needsReview means that something waits for a turn or for a link, neither of which causes an event.
 	needsReview bool
 }
@@ -37,6 +35,14 @@ func (x *exchange) getCover() protocol.MemberSet {
 		return 0
 	}
 	return x.reachable
+}
+
+// getSelfMember returns the set of this station as a member, which may be empty.
+func (x *exchange) getSelfMember() protocol.MemberSet {
+	if index, isMember := x.offer.Spec.FindMember(x.node.self); isMember {
+		return protocol.OnlyMember(index)
+	}
+	return 0
 }
 
 // getTurnTime returns how long a helper gets before the next one tries.
@@ -111,30 +117,34 @@ func (x *exchange) handleOrphans(now clock.Now, owner *peerEdge, orphans protoco
 	default:
 		requestMembers(helpers, 1, orphans)
 	}
-	if isOwnTurn(helpers, owner, orphans, turn) && (owner.isUsable() || x.confirmArea(now, owner)) {
+	switch {
+	case !isOwnTurn(helpers, owner, orphans, turn):
+	case owner.isUsable() || x.confirmArea(now, owner):
 		x.takeOver(now, orphans)
+	default:
+		x.takeOver(now, orphans&x.getSelfMember())
 	}
 }
 
 // restartTurns forgets how long the relay has waited for others, since it could not have heard them.
 func (x *exchange) restartTurns(now clock.Now) {
 	x.needsReview = true
-	if x.silenceCheckAt != 0 {
-		x.silenceCheckAt = max(x.silenceCheckAt, now.Mono+x.getTurnTime())
-	}
 	for index := range x.peers {
-		x.peers[index].orphanedAt, x.peers[index].requested = clock.Never, 0
+		e := &x.peers[index]
+		e.orphanedAt, e.requested, e.silentAt = clock.Never, 0, max(e.silentAt, now.Mono+silenceTurns*x.getTurnTime())
 	}
 }
 
 // checkSilence stops relying on the relays that have not shown that they have the offer.
 func (x *exchange) checkSilence(now clock.Now) {
-	if x.silenceCheckAt == 0 || now.Mono < x.silenceCheckAt {
-		return
-	}
-	x.silenceCheckAt = 0
 	for index := range x.peers {
-		if e := &x.peers[index]; e.getAssigned() != 0 && !e.isHeard {
+		switch e := &x.peers[index]; {
+		case e.isHeard || e.isSelf() || e.getAssigned() == 0:
+			e.silentAt = clock.Never
+		case !e.link.IsReachable():
+			// The offer cannot have arrived, and waits behind others when the link returns.
+			e.silentAt = max(e.silentAt, now.Mono+recoveryTime+silenceTurns*x.getTurnTime())
+		case now.Mono >= e.silentAt:
 			e.isSilent = true
 		}
 	}
@@ -201,7 +211,7 @@ func (x *exchange) takeOver(now clock.Now, orphans protocol.MemberSet) {
 // confirmArea reports whether the members of a lost relay answer without it. An area that was slow to
 // answer may be returning from an outage, so its relay gets as long again to return too.
 func (x *exchange) confirmArea(now clock.Now, owner *peerEdge) bool {
-	if x.reachable&owner.getAssigned() != 0 || owner.isSilent && owner.link.IsReachable() {
+	if x.reachable&owner.getAssigned()&^x.getSelfMember() != 0 || owner.isSilent && owner.link.IsReachable() {
 		return true
 	}
 	if owner.areaHeardAt == clock.Never {
@@ -243,7 +253,7 @@ func (x *exchange) releaseDuplicates(now clock.Now) {
 	for index := range takenOver.Indexes() {
 		owner := &x.peers[x.route.FindAssignment(index)]
 		for peerIndex := range x.peers {
-			if e := &x.peers[peerIndex]; e.isUsable() && e.received.Served.Has(index) && compareHelpers(owner, e, &x.peers[x.selfIndex]) < 0 {
+			if e := &x.peers[peerIndex]; e.isHeard && e.isUsable() && e.received.Served.Has(index) && compareHelpers(owner, e, &x.peers[x.selfIndex]) < 0 {
 				released |= protocol.OnlyMember(index)
 			}
 		}

@@ -48,6 +48,10 @@ func (e *memberEdge) invite(now clock.Now) {
 		opening.Invitation.Spec, opening.Invitation.Seal = &x.offer.Spec, x.offer.Seals[e.index]
 	}
 	demand := x.pacer.getStartDemand(1, e.slack)
+	if x.pacer.isLate(now.Mono) {
+		// A failover invites the members of many decisions at once, and copies would only hold up the rest.
+		demand.Assurance = min(demand.Assurance, lateAssurance)
+	}
 	if x.reservation != nil {
 		demand.DueAt = x.reservation.SendAt
 	}

@@ -119,11 +119,11 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	}
 	x.reservation, x.isConfirmed = grant.Reservation, opening.IsConfirmed
 	x.setPhase(now, phaseVotes)
-	if x.silenceCheckAt = x.partialAt; offer.Pace.IsGuaranteed {
+	reportDueAt := x.partialAt
+	if offer.Pace.IsGuaranteed {
 		// A failover forces the offer on a relay, which must not happen while that may still refuse it.
-		x.silenceCheckAt = max(x.partialAt, x.pacer.commitAt)
+		reportDueAt = max(reportDueAt, x.pacer.commitAt)
 	}
-	x.silenceCheckAt += silenceTurns * x.getTurnTime()
 	for index, slack := range grant.Slacks {
 		x.members[index].slack = slack
 	}
@@ -131,6 +131,7 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	// Of two relays the earlier one opens their channel, unless one of them has brought the offer. A
 	// relay that joins after the opening call may have missed those channels.
 	for index := range x.offer.Route {
+		x.peers[index].silentAt = reportDueAt + silenceTurns*x.getTurnTime()
 		x.peers[index].mustOpen = route[index].Members != 0 && (index > x.selfIndex || opening.IsConfirmed || x.getAssigned() == 0)
 	}
 	x.serveMembers(now, x.getAssigned())

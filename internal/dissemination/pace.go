@@ -17,7 +17,7 @@ type pacer struct {
 	wire.Pace
 	rounds, memberCount int
 	// These are on the monotonic clock.
-	createdAt, commitAt, settleAt, executeAt time.Duration
+	createdAt, voteBy, commitAt, settleAt, executeAt time.Duration
 	// nextReleaseAt is the earliest time of the next level of a star or a flood.
 	nextReleaseAt time.Duration
 	// scale and assurance are for the current level.
@@ -27,6 +27,7 @@ type pacer struct {
 
 func (p *pacer) setSpec(spec *decision.Spec, createdAt time.Duration) {
 	p.rounds, p.memberCount, p.createdAt = spec.Rounds, len(spec.Members), createdAt
+	p.voteBy = createdAt + spec.VoteBy
 	p.commitAt, p.settleAt, p.executeAt = createdAt+spec.CommitAt, createdAt+spec.SettleAt, createdAt+spec.Deadline
 }
 
@@ -60,6 +61,11 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect boo
 
 // hasSpareTime reports whether the levels start late enough for a message to wait for a timeout.
 func (p *pacer) hasSpareTime() bool { return p.commitAt-p.createdAt > 4*p.LevelTime }
+
+// isLate reports whether an offer that starts only now has been held up by more than one failover.
+func (p *pacer) isLate(now time.Duration) bool {
+	return now > p.createdAt+p.OfferTime+lateOfferLevels*p.LevelTime
+}
 
 // getStartDemand returns the demand of an offer, or of a value on the way to the first level.
 func (p *pacer) getStartDemand(factor float64, slack time.Duration) scheduler.Demand {

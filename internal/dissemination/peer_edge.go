@@ -31,6 +31,7 @@ type peerEdge struct {
 
 	// isHeard means that the peer has shown that it has the offer, and isSilent that it failed to in time or restarted.
 	isHeard, isSilent bool
+	silentAt          time.Duration
 	// mustOpen means that the peer will not open a channel by itself.
 	mustOpen bool
 	// awaitsAnswer means that the peer has brought an offer.
@@ -117,7 +118,7 @@ func (e *peerEdge) getCoverage(now clock.Now) wire.Coverage {
 }
 
 // needsOffer reports whether it falls to this relay to pass the offer to the peer.
-func (e *peerEdge) needsOffer() bool {
+func (e *peerEdge) needsOffer(now clock.Now) bool {
 	x := e.exchange
 	switch {
 	case x.key.isDirect || x.getAwaited() == 0:
@@ -126,8 +127,10 @@ func (e *peerEdge) needsOffer() bool {
 		return x.isConfirmed && e.offerState == offerRefusable
 	case e.isHeard || e.offerState != offerUnsent:
 		return false
+	case now.Mono > x.pacer.voteBy && e.getAssigned()&^x.voted != 0:
+		return false // A member that it invited now could no longer vote YES.
 	case e.getAssigned() == 0:
-		return e.requested&x.missing != 0 && !x.node.isolation.isIsolated
+		return e.requested&x.missing != 0
 	}
 	for index := range x.peers {
 		if other := &x.peers[index]; other.isUsable() && other.received.Requested&e.getAssigned() != 0 {
@@ -146,7 +149,7 @@ func (e *peerEdge) getDueSeals() protocol.MemberSet {
 
 // maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
 func (e *peerEdge) maintainChannel(now clock.Now) {
-	x, needsOffer, hasChannel := e.exchange, e.needsOffer(), e.getChannel() != nil
+	x, needsOffer, hasChannel := e.exchange, e.needsOffer(now), e.getChannel() != nil
 	if !needsOffer && !hasChannel && e.getAssigned() == 0 && !e.mustOpen {
 		return
 	}
@@ -158,11 +161,27 @@ func (e *peerEdge) maintainChannel(now clock.Now) {
 		// A message that waited for a lost relay would be obsolete on its return.
 		x.needsReview = true
 		e.link.Probe(now)
-	case needsOffer || e.mayDeclare(now):
+	case needsOffer && e.mayOffer(now), !needsOffer && e.mayDeclare(now):
 		e.open(now, coverage, needsOffer)
 	default:
 		x.needsReview = true
 	}
+}
+
+// mayOffer reports whether an offer goes out now.
+func (e *peerEdge) mayOffer(now clock.Now) bool {
+	x := e.exchange
+	if e.getAssigned() == 0 {
+		// A relay that is losing its own link must not engage standbys.
+		e.link.Probe(now)
+		return isResponsive(now, e.link)
+	}
+	if !x.pacer.isLate(now.Mono) || x.pacer.IsGuaranteed && !x.isConfirmed {
+		return true
+	}
+	// The offers that an outage has held up take only what new decisions leave of the link and the peer.
+	load, _ := e.link.GetLoad(now.Mono)
+	return e.link.GetQueuedBytes() < lateOfferBacklog && load.Stretch <= 1
 }
 
 // mayDeclare reports whether a new coverage goes out now. A relay whose own link fails or returns sees
