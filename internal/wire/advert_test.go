@@ -1,0 +1,64 @@
+package wire
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func makeLargestAdvert() Advert {
+	class := ClassDelay{Mean: time.Second / 8, Deviation: time.Second / 16, Sync: time.Second / 32, SampleCount: 255}
+	return Advert{
+		Sync: time.Second / 64, IsMeasured: true, IsLossy: true, Loss: 0.25, Fade: time.Second / 2, MessageShare: 0.5, DirectShare: 0.125,
+		PeerCount: 30, Sharing: 64, Period: time.Second / 4, Classes: slices.Repeat([]ClassDelay{class}, MaxClasses),
+	}
+}
+
+func requireAdvertRoundTrip(t *testing.T, advert Advert) {
+	t.Helper()
+	var decoded Advert
+	encoded := advert.Append(nil)
+	require.NoError(t, decoded.Decode(encoded))
+	require.Equal(t, "the decoded advert", decoded, advert)
+	if len(encoded) > MaxAdvertBytes {
+		t.Fatalf("the advert has %d bytes, expected at most %d", len(encoded), MaxAdvertBytes)
+	}
+}
+
+func TestAdvertRoundTripsAndRejectsAPartialOrExtraClass(t *testing.T) {
+	advert := makeLargestAdvert()
+	requireAdvertRoundTrip(t, advert)
+	requireAdvertRoundTrip(t, Advert{Sync: time.Second / 64})
+	encoded := advert.Append(nil)
+	for _, invalid := range [][]byte{nil, encoded[:5], encoded[:len(encoded)-1], append(encoded, 0, 0, 0, 0)} {
+		if advert.Decode(invalid) == nil {
+			t.Errorf("%x was accepted", invalid)
+		}
+	}
+}
+
+func FuzzAdvertDecode(f *testing.F) {
+	advert := makeLargestAdvert()
+	f.Add(advert.Append(nil))
+	f.Add([]byte{1})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var advert Advert
+		if advert.Decode(encoded) == nil {
+			requireAdvertRoundTrip(t, advert)
+		}
+	})
+}
+
+func TestScalarIsAccurateInItsRangeAndSaturatesOutside(t *testing.T) {
+	for value := 0.0006; value < 30; value *= 1.003 {
+		require.Near(t, "the scalar", expandScalar(compressScalar(value)), value, 0.022*value)
+	}
+	for code := range 256 {
+		require.Equal(t, "the code of an expanded duration", compressDuration(expandDuration(byte(code))), byte(code))
+	}
+	codes := []byte{compressScalar(math.NaN()), compressScalar(-1), compressScalar(1e-9), compressScalar(math.Inf(1)), compressShare(-1), compressShare(9)}
+	require.Equal(t, "the codes of values out of range", codes, []byte{0, 0, 0, 255, 0, 255})
+}
