@@ -56,8 +56,8 @@ load: {rate: 10, group_size: {min: 3, max: 8}, no_vote: 0.1, missing_vote: 0.1, 
 			for _, violation := range result.Violations {
 				t.Error(violation)
 			}
-			if figures := report.New(result); figures.GoRate < test.minGoRate {
-				t.Errorf("GO rate = %.3f, expected at least %.3f", figures.GoRate, test.minGoRate)
+			if figures := report.New(result); *figures.GoRate < test.minGoRate {
+				t.Errorf("GO rate = %.3f, expected at least %.3f", *figures.GoRate, test.minGoRate)
 			}
 		})
 	}

@@ -143,10 +143,10 @@ func (r *Report) computeGoRates(result *check.Result) {
 			r.WorstTower, counts.WorstTower = name, tally
 		}
 	}
-	r.GoRate, r.GoRateAdmitted, r.GoRateUnaffected = counts.All.Rate(), counts.Admitted.Rate(), counts.Unaffected.Rate()
-	r.GoRateLargeGroups, r.GoRateWorstTower = counts.LargeGroups.Rate(), counts.WorstTower.Rate()
-	if r.Mode == history.ModeSimulated && (result.HasCeilings || r.Submitted == 0) {
-		r.GoRateCeiling = new(divide(ceilingSum, float64(counts.All.Eligible)))
+	r.GoRate, r.GoRateAdmitted, r.GoRateUnaffected = counts.All.getOptionalRate(), counts.Admitted.getOptionalRate(), counts.Unaffected.getOptionalRate()
+	r.GoRateLargeGroups, r.GoRateWorstTower = counts.LargeGroups.getOptionalRate(), counts.WorstTower.getOptionalRate()
+	if r.Mode == history.ModeSimulated && result.HasCeilings && counts.All.Eligible > 0 {
+		r.GoRateCeiling = new(ceilingSum / float64(counts.All.Eligible))
 	}
 }
 

@@ -41,7 +41,9 @@ func TestFormat1HistoryGivesItsOriginalReport(t *testing.T) {
 	actual, _, _ := renderAll(t, r)
 	content, err := os.ReadFile("testdata/format1.json")
 	require.NoError(t, err)
-	var expected any
+	var expected map[string]any
 	require.NoError(t, json.Unmarshal(content, &expected))
+	// The history has no large group, and that release wrote a rate of no decision as 0.
+	expected["go_rate_large_groups"] = nil
 	requireSubset(t, "report", actual, expected)
 }

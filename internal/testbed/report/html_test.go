@@ -37,7 +37,7 @@ func newFullReport(t *testing.T) *report.Report {
 		tally := report.Tally{Go: goCount, Eligible: 1000}
 		r.Towers[10+index].Tally, r.Towers[10+index].GoRate = tally, tally.Rate()
 	}
-	r.WorstTower, r.GoRateWorstTower = r.Towers[18].Name, r.Towers[18].GoRate
+	r.WorstTower, r.GoRateWorstTower = r.Towers[18].Name, &r.Towers[18].GoRate
 	r.Faults = append(r.Faults, report.Fault{Kind: history.FaultLinkCut, StartS: 60, EndS: 120, Tally: r.GoCounts.All, Splits: 3})
 	for index := range 14 {
 		r.Faults = append(r.Faults, report.Fault{

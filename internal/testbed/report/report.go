@@ -16,7 +16,8 @@ const Version = 1
 // LargeGroupSize is the smallest group that counts in GoRateLargeGroups.
 const LargeGroupSize = 30
 
-// Report is the JSON report. docs/reports.md defines each key. A rate or percentile of nothing is 0.
+// Report is the JSON report. docs/reports.md defines each key. A GO rate of no decision is nil, and any
+// other rate or percentile of nothing is 0.
 type Report struct {
 	Version  int              `json:"version"`
 	Scenario string           `json:"scenario"`
@@ -42,12 +43,12 @@ type Report struct {
 	// NeverSubmitted counts the decisions of hosts that were down. They are part of Submitted and of Failed.
 	NeverSubmitted int `json:"never_submitted"`
 
-	GoRate            float64 `json:"go_rate"`
-	GoRateAdmitted    float64 `json:"go_rate_admitted"`
-	GoRateUnaffected  float64 `json:"go_rate_unaffected"`
-	GoRateLargeGroups float64 `json:"go_rate_large_groups"`
-	GoRateWorstTower  float64 `json:"go_rate_worst_tower"`
-	// GoRateCeiling is nil unless the history is of a simulation.
+	GoRate            *float64 `json:"go_rate"`
+	GoRateAdmitted    *float64 `json:"go_rate_admitted"`
+	GoRateUnaffected  *float64 `json:"go_rate_unaffected"`
+	GoRateLargeGroups *float64 `json:"go_rate_large_groups"`
+	GoRateWorstTower  *float64 `json:"go_rate_worst_tower"`
+	// GoRateCeiling is nil unless the history is of a simulation with an all-YES decision.
 	GoRateCeiling *float64 `json:"go_rate_ceiling,omitempty"`
 	WorstTower    string   `json:"worst_tower"`
 	GoCounts      struct {
@@ -132,6 +133,14 @@ func (t *Tally) Add(isGo bool) {
 
 // Rate returns the GO rate, or 0 if there was no eligible decision.
 func (t Tally) Rate() float64 { return divide(float64(t.Go), float64(t.Eligible)) }
+
+// getOptionalRate returns nil if there was no eligible decision.
+func (t Tally) getOptionalRate() *float64 {
+	if t.Eligible == 0 {
+		return nil
+	}
+	return new(t.Rate())
+}
 
 // Usage is the mean consumption of the stations in one role, for each second of the load. It includes the
 // work that the load's last decisions cause after its end.

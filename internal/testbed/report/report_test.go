@@ -169,7 +169,19 @@ func TestDecisionsOfAFailedHostCountAgainstTheGoRate(t *testing.T) {
 	header.RequestCount, header.AllYesCount = 5, 4
 	r := computeReport(t, header, historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRun(2)...)
 	require.Equal(t, "submitted, failed and never submitted", []int{r.Submitted, r.Failed, r.NeverSubmitted}, []int{5, 4, 4})
-	require.Equal(t, "overall and unaffected GO rate", []float64{r.GoRate, r.GoRateUnaffected}, []float64{0.25, 1})
+	require.Equal(t, "overall and unaffected GO rate", []float64{*r.GoRate, *r.GoRateUnaffected}, []float64{0.25, 1})
+}
+
+func TestGoRateOfNoDecisionIsNull(t *testing.T) {
+	header := historytest.NewHeader(2)
+	header.RequestCount, header.AllYesCount = 1, 1
+	decoded, _, _ := renderAll(t, computeReport(t, header))
+	for key, expected := range map[string]any{
+		"go_rate": 0.0, "go_rate_admitted": nil, "go_rate_unaffected": nil, "go_rate_large_groups": nil, "go_rate_worst_tower": nil,
+	} {
+		actual, found := decoded[key]
+		require.Equal(t, key+" and its presence", []any{actual, found}, []any{expected, true})
+	}
 }
 
 func TestFaultsCountTheDecisionsThatTheyTouch(t *testing.T) {

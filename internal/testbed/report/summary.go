@@ -90,7 +90,7 @@ func (r *Report) listRows() []row {
 	add("GO rate", "%s (%s of %s all-YES decisions)", formatTally(counts.All), formatCount(counts.All.Go), formatCount(counts.All.Eligible))
 	add("", "admitted %s, unaffected %s, large groups %s, worst tower %s %s",
 		formatTally(counts.Admitted), formatTally(counts.Unaffected), formatTally(counts.LargeGroups), r.WorstTower, formatTally(counts.WorstTower))
-	if r.GoRateCeiling != nil && counts.All.Eligible > 0 {
+	if r.GoRateCeiling != nil {
 		add("", "ceiling %s for any protocol with the same bound", formatPercent(*r.GoRateCeiling))
 	}
 	if r.HasBound {

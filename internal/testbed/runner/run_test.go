@@ -193,8 +193,8 @@ func TestTwoHostsRunOneScenario(t *testing.T) {
 		})
 	}
 	hosts.Wait()
-	if computed := checkHistory(t, &collector); computed.Submitted != 1 || computed.GoRate != 1 {
-		t.Errorf("submitted %d with a GO rate of %v, expected 1 and 1", computed.Submitted, computed.GoRate)
+	if computed := checkHistory(t, &collector); computed.Submitted != 1 || *computed.GoRate != 1 {
+		t.Errorf("submitted %d with a GO rate of %v, expected 1 and 1", computed.Submitted, *computed.GoRate)
 	}
 }
 

@@ -78,8 +78,8 @@ func checkRun(t *testing.T, config Config) *check.Result {
 }
 
 func TestLosslessRunIsAllGo(t *testing.T) {
-	if r, _ := runProductionEngines(t, 0, "network.loss=0"); r.GoRate != 1 || r.Admitted != r.Submitted || r.VetoCount == 0 {
-		t.Errorf("GO rate %g, %d of %d admitted, %d vetoes", r.GoRate, r.Admitted, r.Submitted, r.VetoCount)
+	if r, _ := runProductionEngines(t, 0, "network.loss=0"); *r.GoRate != 1 || r.Admitted != r.Submitted || r.VetoCount == 0 {
+		t.Errorf("GO rate %g, %d of %d admitted, %d vetoes", *r.GoRate, r.Admitted, r.Submitted, r.VetoCount)
 	}
 }
 
@@ -88,8 +88,8 @@ func TestEveryFaultReplaysExactly(t *testing.T) {
 	if r.GoCounts.All.Go == 0 || r.GoCounts.Unaffected.Eligible == r.GoCounts.All.Eligible {
 		t.Errorf("expected some GO and some affected decisions; counts are %+v", r.GoCounts)
 	}
-	if r.GoRate > *r.GoRateCeiling || *r.GoRateCeiling == 1 {
-		t.Errorf("the GO rate is %g and its ceiling %g, expected both in order and below 1", r.GoRate, *r.GoRateCeiling)
+	if *r.GoRate > *r.GoRateCeiling || *r.GoRateCeiling == 1 {
+		t.Errorf("the GO rate is %g and its ceiling %g, expected both in order and below 1", *r.GoRate, *r.GoRateCeiling)
 	}
 	if _, second := runProductionEngines(t, 4, everyFault); !bytes.Equal(first, second) {
 		t.Error("the histories of 1 and 4 workers differ")

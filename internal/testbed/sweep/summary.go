@@ -75,10 +75,10 @@ func (s *Summary) add(parsed *scenario.Scenario, r *report.Report) {
 	s.Add(r)
 	samples, counts := &s.samples, &r.GoCounts
 	if counts.All.Eligible > 0 {
-		samples.all, samples.ceiling = append(samples.all, r.GoRate), append(samples.ceiling, *r.GoRateCeiling)
+		samples.all, samples.ceiling = append(samples.all, *r.GoRate), append(samples.ceiling, *r.GoRateCeiling)
 	}
 	if counts.Unaffected.Eligible > 0 {
-		samples.unaffected = append(samples.unaffected, r.GoRateUnaffected)
+		samples.unaffected = append(samples.unaffected, *r.GoRateUnaffected)
 	}
 	if counts.Admitted.Eligible == 0 {
 		return
@@ -86,8 +86,8 @@ func (s *Summary) add(parsed *scenario.Scenario, r *report.Report) {
 	if counts.Admitted.Go < counts.Admitted.Eligible {
 		s.ScenariosWithNoGo++
 	}
-	samples.admitted = append(samples.admitted, r.GoRateAdmitted)
-	samples.predictionError = append(samples.predictionError, math.Abs(r.MeanPredictedGo-r.GoRateAdmitted))
+	samples.admitted = append(samples.admitted, *r.GoRateAdmitted)
+	samples.predictionError = append(samples.predictionError, math.Abs(r.MeanPredictedGo-*r.GoRateAdmitted))
 	samples.bytes = append(samples.bytes, r.WireBytesPerDecision)
 	if r.HasBound {
 		samples.stretch = append(samples.stretch, r.DeadlineP50S*r.MedianSplitBound/parsed.Fleet.ComputeHopTime().Seconds())
