@@ -108,7 +108,8 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 		return refusal, false
 	}
 	grant := Grant{IsAccepted: true}
-	if x.getAssigned() != 0 && !x.isSettling {
+	// An offer that a fault has held up runs on spare capacity, so that it causes no refusal of a new one.
+	if x.getAssigned() != 0 && !x.isSettling && !(opening.IsConfirmed && x.pacer.isLate(now.Mono)) {
 		grant = x.node.host.Reserve(now, offer, x.selfIndex, opening.Role == wire.RoleInitiator, opening.IsConfirmed)
 	}
 	if !grant.IsAccepted {
