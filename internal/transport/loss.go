@@ -141,10 +141,6 @@ func (l *Link) recordFates(largest, arrived uint64, next uint64, lostBefore time
 	if largest-min(oldest, largest) > 32 && arrived>>25 != 0 {
 		oldest = largest - 32
 	}
-	isOutage := oldest <= largest && arrived&2 == 0 && l.getSentFrame(largest).sentAt-l.silentSince > outageTime
-	if isOutage {
-		oldest = largest
-	}
 	l.hasFate = l.hasFate && oldest == l.fateCounter
 	for l.fateCounter = max(oldest, l.fateCounter); l.fateCounter <= largest; l.fateCounter++ {
 		frame, isLost := l.getSentFrame(l.fateCounter), arrived>>(largest-l.fateCounter)&1 == 0

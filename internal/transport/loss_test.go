@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
@@ -49,14 +50,21 @@ func TestLinkMeasuresLossAndFades(t *testing.T) {
 }
 
 func TestOutageIsNotLoss(t *testing.T) {
-	for cutSide := range 2 {
-		p := newPair(t, 1, cellularLink, conditions{})
-		opened, accepted := p.openChannel()
-		for _, isCut := range []bool{false, true, false} {
-			p.ends[cutSide].isCut = isCut
-			p.exchangeLevels(opened, accepted, 50*time.Millisecond, 10*time.Second)
+	for _, delay := range []time.Duration{25 * time.Millisecond, 200 * time.Millisecond} {
+		for _, isCut := range [][2]bool{{true, false}, {false, true}, {true, true}} {
+			p := newPair(t, 1, fleet.Link{Rate: 1_000_000, Delay: delay}, conditions{})
+			opened, accepted := p.openChannel()
+			for duration := 2 * outageTime; duration < 4*outageTime; duration += 130 * time.Millisecond {
+				p.exchangeLevels(opened, accepted, 50*time.Millisecond, 5*time.Second)
+				p.ends[0].isCut, p.ends[1].isCut = isCut[0], isCut[1]
+				p.exchangeLevels(opened, accepted, 50*time.Millisecond, duration)
+				// The first acknowledgement after the outage is lost.
+				p.ends[0].isCut, p.ends[1].isCut = false, true
+				p.exchangeLevels(opened, accepted, 50*time.Millisecond, 4*delay+maxProbeInterval)
+				p.ends[1].isCut = false
+			}
+			require.Equal(t, fmt.Sprint("the loss after cuts ", isCut, " at a delay of ", delay), p.ends[0].MeasureLoss(p.now.Mono).Loss, scheduler.Loss{})
 		}
-		require.Equal(t, fmt.Sprint("the loss after a cut of side ", cutSide), p.ends[0].MeasureLoss(p.now.Mono).Loss, scheduler.Loss{})
 	}
 }
 

@@ -135,6 +135,10 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	if isRemembered {
 		lostBefore = l.getSentFrame(largest).sentAt - l.path.getReorderTime()
 	}
+	if isNew && now.Mono-l.silentSince > outageTime+l.path.roundTrip {
+		// The frames of an outage have no fate, whichever acknowledgement is the first to arrive.
+		l.fateCounter, l.hasFate = largest, false
+	}
 	if frame.IsFullAck {
 		ackWidth, l.load, l.loadAt = wire.FullAckWidth, frame.Ack.Load, now.Mono
 		if isRemembered && frame.Ack.Delay < wire.MaxAckDelay {
