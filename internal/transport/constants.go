@@ -46,8 +46,6 @@ const (
 	// A silent peer is probed every silence/probeBackoffDivisor, and at least every maxProbeInterval.
 	probeBackoffDivisor = 6
 	maxProbeInterval    = 600 * time.Millisecond
-	// Links that go silent within sharedOutageTime of each other probably return together.
-	sharedOutageTime = 2 * time.Second
 	// idleProbeInterval takes the place of maxProbeInterval when no decision waits for the peer.
 	idleProbeInterval = 3 * time.Second
 	// probeLifetime is how long one request to probe a peer lasts.

@@ -91,8 +91,7 @@ type pair struct {
 func makeKey(side int) fleet.PrivateKey { return fleet.PrivateKey{1: byte(side + 1)} }
 
 func newPair(t testing.TB, seed uint64, link fleet.Link, path conditions) *pair {
-	// The stations after the first two never run.
-	stations := make([]fleet.Station, 4)
+	stations := make([]fleet.Station, 2)
 	for side := range stations {
 		stations[side] = fleet.Station{
 			ID: fleet.StationID(side + 1), Name: fmt.Sprint("s", side), PublicKey: makeKey(side).DerivePublicKey(),
@@ -145,7 +144,7 @@ func (p *pair) transmit(side int) (wakeAt time.Duration) {
 		if p.longestPayload = max(p.longestPayload, len(datagram.Payload)); p.longestPayload > maxPayloadBytes {
 			p.Fatalf("a datagram has %d bytes, expected at most %d", p.longestPayload, maxPayloadBytes)
 		}
-		if datagram.Peer != e.link.peer.ID || e.loss.isLost(p.random, p.loss, p.now.Mono) || e.isCut {
+		if e.loss.isLost(p.random, p.loss, p.now.Mono) || e.isCut {
 			continue
 		}
 		at := p.now.Mono + e.self.Link.GetHopTime(e.self.Link, len(datagram.Payload)+HeaderBytes) + p.drawDuration(p.jitter)

@@ -90,7 +90,7 @@ func newLink(t *Transport, peer *fleet.Station) *Link {
 	l := &Link{
 		transport: t, address: peer.Address, lastSentAt: longAgo, loadAt: longAgo, spacing: minSpacing,
 		path:     newPath(2 * t.self.Link.GetHopTime(peer.Link, scheduler.FrameBytes)),
-		liveness: liveness{silentSince: clock.Never, overdueAt: clock.Never, initiatedAt: longAgo, heardAt: longAgo, returnedAt: longAgo, retriedAt: longAgo},
+		liveness: liveness{silentSince: clock.Never, overdueAt: clock.Never, initiatedAt: longAgo, heardAt: longAgo, returnedAt: longAgo},
 	}
 	l.flow.Send = l.transmit
 	l.setPeer(peer)

@@ -24,8 +24,6 @@ type liveness struct {
 	heardAt         time.Duration
 	returnedAt      time.Duration
 	initiatedAt     time.Duration
-	// retriedAt is when the backoff of probes last started anew.
-	retriedAt time.Duration
 	// The link probes until probeUntil, unless a frame from probeCounter on is acknowledged.
 	// startAt delays its first keepalive.
 	probeUntil, startAt time.Duration
@@ -129,10 +127,9 @@ func (l *Link) getProbeAt(now time.Duration) time.Duration {
 	probeAt := clock.Never
 	switch {
 	case l.overdueAt != clock.Never && (isNeeded || l.role.Keepalive > 0 || !l.isSuspected):
-		silence := now - max(l.silentSince, l.retriedAt)
-		spacing := max(l.getProbeSpacing(), min(silence/probeBackoffDivisor, maxProbeInterval))
+		spacing := max(l.getProbeSpacing(), min((now-l.silentSince)/probeBackoffDivisor, maxProbeInterval))
 		if !isNeeded && l.isSuspected {
-			spacing = max(spacing, min(silence/2, max(idleProbeInterval, l.role.Keepalive)))
+			spacing = max(spacing, min((now-l.silentSince)/2, max(idleProbeInterval, l.role.Keepalive)))
 		}
 		probeAt = max(l.overdueAt, l.getSlot(spacing))
 	case now < l.probeUntil:
@@ -157,9 +154,6 @@ func (l *Link) expectAck(now time.Duration, counter uint64, ackDelay time.Durati
 
 // confirmAlive takes an acknowledgement of a new frame.
 func (l *Link) confirmAlive(now time.Duration, largest uint64) {
-	if l.isSuspected {
-		l.retryOthers(now)
-	}
 	l.silentSince, l.overdueAt, l.unansweredCount = clock.Never, clock.Never, 0
 	if largest >= l.probeCounter {
 		l.probeUntil = 0
@@ -171,17 +165,6 @@ func (l *Link) confirmAlive(now time.Duration, largest uint64) {
 		l.isSuspected, l.returnedAt = false, now
 		l.transport.emit(Event{Kind: EventReachability, Link: l})
 		l.wakeBy(now, l.spacing)
-	}
-}
-
-// retryOthers restarts the probes of the links that went silent together with l, which has returned.
-// They probably share its outage, and a level waits for the last of them.
-func (l *Link) retryOthers(now time.Duration) {
-	for _, other := range l.transport.links {
-		if other != l && other.isSuspected && (other.silentSince-l.silentSince).Abs() < sharedOutageTime && now-other.retriedAt > sharedOutageTime {
-			other.retriedAt = now
-			other.wakeBy(now, other.spacing)
-		}
 	}
 }
 

@@ -66,27 +66,6 @@ func TestCutInEitherDirectionIsSuspectedAndHeals(t *testing.T) {
 	}
 }
 
-func TestReturnOfOneLinkRestartsTheProbesOfThoseThatWentSilentWithIt(t *testing.T) {
-	p := newPair(t, 1, cellularLink, conditions{})
-	opened, _ := p.openChannel()
-	e := p.ends[0]
-	earlier, together := e.EnsureLink(3), e.EnsureLink(4)
-	earlier.Open(p.now, []byte("opening"), testDemand)
-	p.advance(10 * time.Second)
-	e.isCut = true
-	together.Open(p.now, []byte("opening"), testDemand)
-	opened.Set(p.now, makeLevel(1), testDemand)
-	p.advance(10 * time.Second)
-	e.isCut = false
-	p.advanceUntil("the peer is reachable", time.Second, e.link.IsReachable)
-	counts := []int{-earlier.unansweredCount, -together.unansweredCount}
-	p.advance(maxProbeInterval)
-	require.Equal(t, "the probes of the earlier outage", counts[0]+earlier.unansweredCount, 1)
-	if count := counts[1] + together.unansweredCount; count < 5 {
-		t.Errorf("%d probes of the shared outage, expected at least 5", count)
-	}
-}
-
 func TestIdleLinkIsSilentWithoutKeepalive(t *testing.T) {
 	p := newPair(t, 1, cellularLink, conditions{})
 	p.openChannel()
