@@ -102,7 +102,7 @@ func (m *membership) advanceConfirmation(now clock.Now) {
 // isGatheringResults reports whether the route may still complete the confirmation. In every other
 // case the reconciler asks the members itself.
 func (m *membership) isGatheringResults(now clock.Now) bool {
-	return m.record.Execution == decision.ExecutionExecuted && !m.isRestored && !m.isHandOverRequested &&
+	return m.record.Execution == decision.ExecutionExecuted && !m.isHandOverRequested &&
 		now.Mono < m.getOverdueAt() && (m.record.GetUnreported() != 0 || !m.isResultDelivered)
 }
 

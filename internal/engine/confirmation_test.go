@@ -148,3 +148,21 @@ func TestCrashJustAfterExecuteIsNotMissed(t *testing.T) {
 		t.Errorf("the victim recorded %v, expected some unknown and none missed", counts)
 	}
 }
+
+// Without the route, each other member would have to ask the restarted one, from 4 s after the deadline.
+func TestRestartedMemberReportsItsResultOnTheRoute(t *testing.T) {
+	members := listIndexes(40)
+	for _, restarted := range members[:4] {
+		f := startFleetFrom(t, "stations: 40, towers: 2", fixThreshold(1))
+		request := f.buildRequest(members...)
+		request.Rounds, request.Deadline = 20, 20*time.Second
+		id := f.open(0, request)
+		f.advanceToCommit(id, 2*time.Second)
+		require.Equal(t, "group before the restart", f.getView(restarted, id).Group, protocol.GroupAllGo)
+		f.Kill(restarted, time.Second, scenario.DiskKeep)
+		f.advanceToDeadline(id, 2*time.Second)
+		for _, member := range members {
+			f.requireConfirmation(member, id, decision.ConfirmationCompleted)
+		}
+	}
+}
