@@ -234,10 +234,12 @@ func TestRestartAfterEarlyGoExecutesAndDecidesOnce(t *testing.T) {
 
 // Every delay of the last datagrams is tried, so that some arrive between the close and the deadline.
 func TestUncertainResultIsAlwaysFollowedByReconciled(t *testing.T) {
-	f := startFleet(t, 4, fixThreshold(1))
-	_, others := f.splitByRole()
-	victim, uncertainCount := others[1], 0
+	uncertainCount := 0
 	for lead := time.Duration(0); lead < 400*time.Millisecond; lead += 40 * time.Millisecond {
+		// A fleet that has measured such delays rightly refuses the deadline, so each run starts a new one.
+		f := startFleet(t, 4, fixThreshold(1))
+		_, others := f.splitByRole()
+		victim := others[1]
 		id := f.open(others[0], f.buildRequest(others[0], victim))
 		releaseAt := f.Now() + testDeadline - lead
 		f.hooks.OnSend = func(now time.Duration, datagram sim.Datagram) sim.Verdict {
