@@ -9,7 +9,7 @@ const (
 	MaxFrameShare = 0.85
 	// Under loss, levels may reserve up to maxOverbooking, and give way to offers down to yieldingFrameShare.
 	maxOverbooking     = 1.4
-	yieldingFrameShare = 0.35
+	yieldingFrameShare = 0.25
 	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers
 	// that are refused, which no reservation holds.
 	guaranteedMessageShare = 0.85
@@ -18,6 +18,10 @@ const (
 	// extraFrameCount is the frames of one decision on one link outside its levels: for the offer, the
 	// vote, the result and the confirmation.
 	extraFrameCount = 4
+	// bytesPerRoundTrip is the messages that one link carries in a round trip at any rate, in 24 frames.
+	// A decision's values take entryRoomBytes of that room.
+	bytesPerRoundTrip = 24 * 300
+	entryRoomBytes    = 80
 	// streamBytes is what one decision adds to each frame of its link: a bit, and the unused slots
 	// between decisions.
 	streamBytes = 1.0 / 6

@@ -28,6 +28,8 @@ type LinkCost struct {
 	DirectRate, DirectMeanRate float64
 	// MessageBytes is the offer, and the values that are not a level.
 	MessageBytes float64
+	// RoundTrip, unless zero, limits how fast the link carries them.
+	RoundTrip float64
 }
 
 // Cost is what one decision needs of one relay.
@@ -111,6 +113,9 @@ func (c Capacity) GetFrameShares(links []LinkCost) (total Shares) {
 func (c Capacity) GetMessageTimes(links []LinkCost) (total Shares) {
 	for _, link := range links {
 		total.add(c.getByteShares(link.Peer, link.IsMember, link.MessageBytes, 0, 0))
+		if link.Peer.ID != c.relay {
+			total.Member = max(total.Member, (link.MessageBytes+entryRoomBytes)*link.RoundTrip/bytesPerRoundTrip)
+		}
 	}
 	return total
 }

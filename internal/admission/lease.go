@@ -23,11 +23,21 @@ type Lease struct {
 
 // SetCapacity sizes the lease for a relay with memberCount members, and an own link of bytesPerSecond.
 func (l *Lease) SetCapacity(relay Capacity, memberCount int, bytesPerSecond float64) {
-	rate := relay.link
-	if relay.tower > 0 {
-		rate = min(rate, relay.tower/2)
-	}
+	rate := relay.GetCellRate()
 	l.limit, l.forgiveRate = min(rate, bytesPerSecond)*leaseTime.Seconds(), rate*leaseShare/float64(memberCount)
+}
+
+// GetLeaseTime returns the seconds for which one offer from each member would fill the relay.
+func (c Capacity) GetLeaseTime(memberCount int, offerBytes float64) float64 {
+	return float64(memberCount-1) * (offerBytes + offerOverheadBytes) / c.GetCellRate()
+}
+
+// GetCellRate returns the bytes per second that can pass between the relay and its members.
+func (c Capacity) GetCellRate() float64 {
+	if c.tower > 0 {
+		return min(c.link, c.tower/2)
+	}
+	return c.link
 }
 
 // Allow reports whether a request may go on to the route, given the pressure that the relay reports.

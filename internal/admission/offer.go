@@ -52,8 +52,7 @@ func GetDirectCopies(loss scheduler.Loss) float64 {
 func ListLinkCosts(offer *wire.Offer, relayIndex int, isDistributor bool, terms Terms) []LinkCost {
 	pace, assigned := &offer.Pace, offer.Route[relayIndex].Members
 	links := make([]LinkCost, 0, assigned.Count()+len(offer.Route)-1)
-	// A message is repeated until both it and its acknowledgement have arrived, or sent in copies.
-	repeats := 1 / (1 - min(terms.Loss.Probability, 0.5)) / (1 - min(terms.Loss.Probability, 0.5))
+	repeats := 1 / (1 - min(terms.Loss.Probability, 0.5))
 	reserved := pace.ReservedInterval.Seconds()
 	for index := range assigned.Indexes() {
 		member := terms.Fleet.FindByID(offer.Spec.Members[index])
@@ -89,6 +88,11 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, isDistributor bool, terms 
 			openingBytes = GetOfferBytes(offer, assignment.Members.Count())
 		}
 		links = append(links, LinkCost{Peer: peer, FrameRate: 1 / (reserved * pace.RelayFactor), MessageBytes: repeats * (openingBytes + valueBytes)})
+	}
+	if relay := terms.Fleet.FindByID(offer.Route[relayIndex].Relay); relay != nil {
+		for index := range links {
+			links[index].RoundTrip = max(pace.RoundTrip, 3*(relay.Link.Delay+links[index].Peer.Link.Delay)).Seconds()
+		}
 	}
 	// Each direction has the same capacity, so the offer that came in counts only where less goes out.
 	receivedBytes := repeats * GetOfferBytes(offer, len(offer.Spec.Members))

@@ -27,7 +27,7 @@ const (
 	minIntervalScale, maxIntervalScale = 0.5, 1.5
 	// A value gets copies until timeouts are expected to cost only the decision's spare time, or
 	// minSpareShare of its time. A level is taken to need fixedTimeMargin times its fixed time.
-	minSpareShare   = 0.02
+	minSpareShare   = 0.06
 	fixedTimeMargin = 1.4
 	// edgesPerMember is about the number of values that one level needs for each member.
 	edgesPerMember = 3

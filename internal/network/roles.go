@@ -13,11 +13,7 @@ import (
 
 // getCellRate returns the bytes per second that can pass between a relay and its members.
 func getCellRate(cell *placement.Cell) float64 {
-	rate := scheduler.GetUsableRate(cell.Capacity.Link)
-	if share := cell.Capacity.TowerShare; share > 0 {
-		rate = min(rate, share/2)
-	}
-	return rate
+	return admission.NewCapacity(cell.Relay.ID, cell.Capacity).GetCellRate()
 }
 
 func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

@@ -167,8 +167,8 @@ func (c *candidate) isAffordable() bool {
 		return true
 	}
 	// The messages' share of the relay shows how many members it invites a second.
-	relayRate := min(scheduler.GetUsableRate(cell.Capacity.Link), cell.Capacity.TowerShare/2)
-	inviteRate := c.conditions.MessageShare * relayRate * math.Pow(1-min(c.conditions.Loss, 0.5), 2) / invitationBytes
+	relayRate := admission.NewCapacity(cell.Relay.ID, cell.Capacity).GetCellRate()
+	inviteRate := c.conditions.MessageShare * relayRate * (1 - min(c.conditions.Loss, 0.5)) / invitationBytes
 	rounds := float64(c.request.Rounds)
 	if rounds == 0 {
 		rounds = c.request.Deadline.Seconds() / (c.roundTrip + c.hop)

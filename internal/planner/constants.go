@@ -50,16 +50,18 @@ const (
 	framesPerRoundTrip = 48
 	// boundWaits is the number of intervals that a bound allows a member's round trip: a turn in each
 	// direction, and the relay's own queue.
-	boundWaits = 2.25
+	boundWaits = 2
 
 	// offerHeadroom multiplies the time that the offers need on an idle relay. With time to spare they
 	// may wait up to maxOfferTime, which absorbs bursts of requests.
 	offerHeadroom = 2
+	// leaseRepeats is how often an offer is sent when all members of a cell send one at once.
+	leaseRepeats = 2
 	// idleOfferFactor covers the frames that the offers need of their own on an idle relay.
 	idleOfferFactor = 4
 	maxOfferTime    = 1.5
 	// offerTimeShare of a decision's time goes to that wait even if it has none to spare.
-	offerTimeShare = 0.025
+	offerTimeShare = 0.015
 	// offerStageCount is the number of stations at which an offer waits: the initiator and two relays.
 	offerStageCount = 3
 	// handshakeTrips is the round trips that a first contact adds, and handshakeBytes its size each way.

@@ -29,6 +29,8 @@ type schedule struct {
 	reservedInterval float64
 	// offerSendTime is the time for which the offers fill the slowest station on their way.
 	offerSendTime float64
+	// leaseTime is for how long unconfirmed offers of other initiators can hold a relay up.
+	leaseTime float64
 }
 
 // findLargest returns the largest value from low to high for which isEnough holds, or low.
@@ -181,7 +183,8 @@ func (s *schedule) choosePeriod(limit float64) float64 {
 
 // isEnough reports whether the rounds fit the deadline at interval, with a probability of GO of target.
 func (s *schedule) isEnough(interval, target float64) bool {
-	return s.getLevelsTime(interval) >= float64(s.rounds)*s.period &&
+	// A decision whose votes take all of vote_time leaves the period for its last levels.
+	return s.getLevelsTime(interval)+s.request.VoteTime.Seconds()/2 >= float64(s.rounds)*s.period &&
 		(!s.isGuaranteed || s.isBoundMet(interval)) && (!s.hasLoss || s.predictGo(interval) >= target)
 }
 
@@ -225,7 +228,7 @@ func (s *schedule) getProposalTime(interval float64) float64 {
 		return s.getLevelTime(interval)*(area.roundTrip+area.hop)/(s.roundTrip+s.hop) + offerStageCount*s.offerSendTime
 	}
 	// The offer takes a member's round trip and a hop between relays, like a level, and waits at three stations.
-	return area.boundLevelTime(s.getAreaInterval(interval)) + s.getSlowestSync() + offerStageCount*offerHeadroom*s.offerSendTime + s.offerTime
+	return area.boundLevelTime(s.getAreaInterval(interval)) + s.getSlowestSync() + offerStageCount*offerHeadroom*s.offerSendTime + s.offerTime + s.leaseTime
 }
 
 // getStartTime returns what the first level, which takes the area route, and first contact add to the levels.
@@ -313,6 +316,8 @@ func (s *schedule) measureOffers() {
 	s.offerSendTime = admission.GetOfferBytes(&offer, len(s.memberIDs)) / scheduler.GetUsableRate(s.planner.self.Link.Rate)
 	s.visitCosts(&offer, func(capacity scheduler.Capacity, relay *fleet.Station, links []admission.LinkCost) {
 		s.offerSendTime = max(s.offerSendTime, admission.NewCapacity(relay.ID, capacity).GetMessageTimes(links).GetMax())
+		memberCount := len(s.planner.placement.FindServedCell(relay.ID).Members)
+		s.leaseTime = max(s.leaseTime, leaseRepeats*admission.NewCapacity(relay.ID, capacity).GetLeaseTime(memberCount, admission.GetOfferBytes(&offer, len(s.memberIDs))))
 	})
 	s.offerTime = s.offerSendTime * idleOfferFactor / admission.GetMessageShare(freeFrameShare)
 }
@@ -322,7 +327,7 @@ func (s *schedule) buildPlan() Plan {
 	spec, pace := &plan.Spec, &plan.Pace
 	settleAt, levelTime := s.getSettleAt(s.interval), max(s.getLevelTime(s.interval), s.period)
 	// The levels start as late as a failover and the spread of their total time allow.
-	reserve := failoverTime + suspicionFades*s.conditions.Fade.Seconds() + s.request.RideThrough.Seconds()
+	reserve := failoverTime + suspicionFades*s.conditions.Fade.Seconds() + s.request.RideThrough.Seconds() + s.leaseTime
 	levelsTime := float64(s.rounds+1) * levelTime
 	if s.hasLoss {
 		sampled := s.getSampled(s.interval)
