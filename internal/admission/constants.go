@@ -9,7 +9,7 @@ const (
 	MaxFrameShare = 0.85
 	// Under loss, levels may reserve up to maxOverbooking, and give way to offers down to yieldingFrameShare.
 	maxOverbooking     = 1.4
-	yieldingFrameShare = 0.25
+	yieldingFrameShare = 0.34
 	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers
 	// that are refused, which no reservation holds.
 	guaranteedMessageShare = 0.85
@@ -28,7 +28,9 @@ const (
 	// epochLength is the resolution of the ledger in time.
 	epochLength = 2 * time.Second
 	// shareWindow is the time over which the messages' share is averaged.
-	shareWindow = time.Second
+	shareWindow = 2 * time.Second
+	// backlogWindow turns waiting messages into demand, which reacts to a surge before the average does.
+	backlogWindow = 1500 * time.Millisecond
 	// The pressure rises from 0 to 1 as the messages' use of their capacity goes from pressureStart to
 	// pressureEnd. Initiators then refuse that share of requests, before a relay has to.
 	pressureStart, pressureEnd = 0.85, 1.1
@@ -37,4 +39,6 @@ const (
 	// keep counting against it, and are forgiven at a rate of leaseShare of the capacity for the whole cell.
 	leaseTime  = 250 * time.Millisecond
 	leaseShare = 0.1
+	// The leases of a cell add up to leaseOverbooking times that, since few stations open in bursts at once.
+	leaseOverbooking = 4
 )

@@ -109,6 +109,14 @@ func (c Capacity) GetFrameShares(links []LinkCost) (total Shares) {
 	return total
 }
 
+// AddExtraFrames charges each link for the exchanges outside the levels. They need frames of their own,
+// unless the link's other decisions, which getStreamCount counts, keep it busy.
+func AddExtraFrames(links []LinkCost, getStreamCount func(index int) int) {
+	for index := range links {
+		links[index].MessageBytes += extraFrameCount * scheduler.FrameBytes / float64(1+getStreamCount(index))
+	}
+}
+
 // GetMessageTimes returns the seconds for which the messages of links would fill each bottleneck.
 func (c Capacity) GetMessageTimes(links []LinkCost) (total Shares) {
 	for _, link := range links {

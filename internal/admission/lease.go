@@ -24,7 +24,7 @@ type Lease struct {
 // SetCapacity sizes the lease for a relay with memberCount members, and an own link of bytesPerSecond.
 func (l *Lease) SetCapacity(relay Capacity, memberCount int, bytesPerSecond float64) {
 	rate := relay.GetCellRate()
-	l.limit, l.forgiveRate = min(rate, bytesPerSecond)*leaseTime.Seconds(), rate*leaseShare/float64(memberCount)
+	l.limit, l.forgiveRate = min(rate*min(leaseOverbooking/float64(memberCount), 1), bytesPerSecond)*leaseTime.Seconds(), rate*leaseShare/float64(memberCount)
 }
 
 // GetLeaseTime returns the seconds for which one offer from each member would fill the relay.

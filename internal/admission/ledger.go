@@ -199,11 +199,7 @@ func (l *Ledger) Reserve(now time.Duration, cost Cost, isForced bool) *Reservati
 			current = Shares{max(current.Link, shares.Link), max(current.Tower, shares.Tower), max(current.Member, shares.Member)}
 		}
 	}
-	for index := range cost.Links {
-		// The exchanges outside the levels need frames of their own, unless other decisions keep the link busy.
-		streamCount := l.getEpoch(l.firstEpoch).getAccount(linkIndexes[index]).streamCount
-		cost.Links[index].MessageBytes += extraFrameCount * scheduler.FrameBytes / float64(1+streamCount)
-	}
+	AddExtraFrames(cost.Links, func(index int) int { return l.getEpoch(l.firstEpoch).getAccount(linkIndexes[index]).streamCount })
 	times := l.capacity.GetMessageTimes(cost.Links)
 	linkQueue, isLinkOnTime := l.linkQueue.getNext(now, times.Link, l.getMessageShare(current.Link), cost.OfferTime)
 	towerQueue, isTowerOnTime := l.towerQueue.getNext(now, times.Tower, l.getMessageShare(current.Tower), cost.OfferTime)
@@ -277,9 +273,9 @@ type Usage struct {
 func (l *Ledger) GetUsage(now time.Duration) Usage {
 	e := l.getEpoch(getEpochIndex(now))
 	link, tower := l.linkDemand.Get(now), l.towerDemand.Get(now)
-	// A backlog counts as demand that must be met within the window.
-	use := max((link+l.linkQueue.getBacklog(now)/shareWindow.Seconds())/l.getMessageShare(e.total.Link),
-		(tower+l.towerQueue.getBacklog(now)/shareWindow.Seconds())/l.getMessageShare(e.total.Tower))
+	// A backlog counts as demand that must be met within backlogWindow.
+	use := max((link+l.linkQueue.getBacklog(now)/backlogWindow.Seconds())/l.getMessageShare(e.total.Link),
+		(tower+l.towerQueue.getBacklog(now)/backlogWindow.Seconds())/l.getMessageShare(e.total.Tower))
 	var safeStretch float64
 	if frameShare := l.getEpoch(getEpochIndex(now + epochLength/2)).total.GetMax(); !l.isYielding {
 		safeStretch = min(max(e.total.GetMax(), frameShare)/safeFrameShare+use, 1)

@@ -15,6 +15,8 @@ const (
 	nameBytes = 19
 	// valueBytes is the values of one channel that are not a level: vote, result and confirmation.
 	valueBytes = 12
+	// directChannelBytes is the opening of a channel that bypasses the relay, and its last value, with their frames.
+	directChannelBytes = 30 + 2*scheduler.FrameBytes
 	// FadeCopies is how often a value on a link of its own repeats in one round trip, in fades.
 	FadeCopies = 5
 	sealBytes  = float64(len(wire.Seal{}))
@@ -69,6 +71,9 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, isDistributor bool, terms 
 			edgeCount = 0
 		case pace.Topology == wire.TopologyStar && offer.Hubs[0].Relay != member.ID:
 			edgeCount = 1
+		}
+		if pace.Topology != wire.TopologyArea {
+			link.MessageBytes += max(edgeCount, 1) * directChannelBytes
 		}
 		if edgeCount > 0 {
 			link.DirectMeanRate = edgeCount * min(GetDirectCopies(terms.Loss)/max(pace.Period, pace.Interval).Seconds(), 1/pace.Interval.Seconds())

@@ -38,8 +38,9 @@ type peerRate struct {
 func (n *Network) Plan(now clock.Now, request planner.Request) (planner.Plan, error) {
 	conditions := n.survey.conditions
 	if len(conditions.Classes) == 0 {
-		// The relay has never been heard, so something is lost.
-		conditions.Loss, conditions.IsLossy = n.transport.MeasureLoss(now.Mono).Probability, true
+		// The relay has never been heard.
+		conditions.Loss = n.transport.MeasureLoss(now.Mono).Probability
+		conditions.IsLossy = n.home != nil && getCellRate(n.home) >= minLossyRate
 	}
 	return n.planner.Plan(now.Mono, request, &conditions)
 }

@@ -22,9 +22,11 @@ const (
 	memberProbeCount  = 20
 	peerProbeCount    = 6
 	measuredPeerCount = 4
-	// measurementTimeout ends the first measurement on slow or failed links, and readyTimeout the wait for it.
+	// The first measurement ends after measurementTimeout and startWindowCount start windows, on slow or
+	// failed links. A member waits announceTimeout longer for its result.
 	measurementTimeout = 8 * time.Second
-	readyTimeout       = 12 * time.Second
+	startWindowCount   = 4
+	announceTimeout    = 4 * time.Second
 	// enoughDelaySamples round trips end the first measurement on slow links.
 	enoughDelaySamples = 24
 

@@ -28,6 +28,12 @@ func getCellRole(cell *placement.Cell) transport.Role {
 	}
 }
 
+// getStartWindow returns the time in which the stations of a cell, which may all start together, take
+// turns to contact their relay.
+func getStartWindow(role transport.Role) time.Duration {
+	return clock.Scale(role.ProbeSpacing, float64(handshakeBytes)/keepaliveBytes)
+}
+
 // applyPlacement gives each link that every decision may need its role, which keeps it open.
 func (n *Network) applyPlacement(now clock.Now) {
 	self, p := n.config.Self, placement.Get(n.config.Fleet)
@@ -54,8 +60,7 @@ func (n *Network) applyPlacement(now clock.Now) {
 	n.ownControl.setRate(now, min(overbooking*controlShare*getCellRate(n.home)/float64(len(n.home.Members)), scheduler.GetUsableRate(self.Link.Rate)/4))
 	role := getCellRole(n.home)
 	n.transport.SetProbeSpacing(role.ProbeSpacing)
-	// The stations of a cell may all start together, and take turns.
-	startWindow := clock.Scale(role.ProbeSpacing, float64(handshakeBytes)/keepaliveBytes)
+	startWindow := getStartWindow(role)
 	keepOpen := func(peer *fleet.Station, role transport.Role, delay time.Duration) {
 		l := n.transport.EnsureLink(peer.ID)
 		if !l.HasSession() {

@@ -43,7 +43,7 @@ func (n *Network) startSurvey(now clock.Now) {
 
 // IsMeasured reports whether plans can rest on measurements, or waiting for them has timed out.
 func (n *Network) IsMeasured(now time.Duration) bool {
-	if n.home == nil || n.survey.conditions.IsMeasured || now-n.survey.startedAt >= readyTimeout {
+	if n.home == nil || n.survey.conditions.IsMeasured || now-n.survey.startedAt >= n.getMeasurementTimeout()+announceTimeout {
 		return true
 	}
 	return !n.isAreaRelay() && !n.transport.FindLink(n.home.Relay.ID).IsReachable()
@@ -143,7 +143,16 @@ func (n *Network) hasMeasured(now time.Duration, classes []wire.ClassDelay) bool
 		isMeasured := l.GetRole().IsInCell || slices.Contains(n.survey.measuredPeers, l.Peer())
 		isComplete = isComplete && (!isMeasured || l.HasSession() && !l.IsMeasuring())
 	}
-	return isComplete || elapsed >= measurementTimeout || elapsed >= measurementTimeout/2 && sampleCount >= enoughDelaySamples
+	timeout := n.getMeasurementTimeout()
+	return isComplete || elapsed >= timeout || elapsed >= timeout/2 && sampleCount >= enoughDelaySamples
+}
+
+// getMeasurementTimeout leaves the stations of a slow cell the time to take their turns.
+func (n *Network) getMeasurementTimeout() time.Duration {
+	if n.home == nil {
+		return measurementTimeout
+	}
+	return measurementTimeout + startWindowCount*getStartWindow(getCellRole(n.home))
 }
 
 // moments is a weighted sum of means and variances.

@@ -22,7 +22,7 @@ type candidate struct {
 	// edgeCount is the number of directed links that a level crosses.
 	edgeCount float64
 
-	// Without loss a level takes at most roundTrip + hop + burst + waitCount intervals.
+	// Without loss a level takes at most roundTrip + hop + burst, and waitCount waits for a frame.
 	roundTrip, hop, burst, waitCount float64
 	relayFactor                      float64
 	// minLevelTime keeps a star or a flood within half of what the towers have left for such traffic.
@@ -63,7 +63,7 @@ func (g *group) getReferenceRoundTrip(route wire.Route) (roundTrip float64) {
 // frames from every other decision.
 func (g *group) newAreaCandidate(isUrgent bool) *candidate {
 	p := g.planner
-	c := &candidate{group: g, topology: wire.TopologyArea, waitCount: boundWaits, relayFactor: 1}
+	c := &candidate{group: g, topology: wire.TopologyArea, waitCount: 2, relayFactor: 1}
 	c.area, c.hubs = c, slices.DeleteFunc(slices.Clone(g.route), func(a wire.Assignment) bool { return a.Members == 0 })
 	c.roundTrip, c.hop = g.boundPaths(c.hubs)
 	if reference := g.getReferenceRoundTrip(c.hubs); !isUrgent {
@@ -105,14 +105,14 @@ func (g *group) newAreaCandidate(isUrgent bool) *candidate {
 // newDirectCandidate returns nil if the fleet or the group does not allow topology.
 func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *candidate {
 	p, members := g.planner, g.request.Members
-	c := &candidate{group: g, topology: topology, area: area, waitCount: boundWaits, relayFactor: 1}
+	c := &candidate{group: g, topology: topology, area: area, waitCount: 2, relayFactor: 1}
 	switch hub := g.chooseHub(); {
 	case topology == wire.TopologyWired && p.placement.FindWiredCell(p.self.ID) != nil:
 		c.hubs = g.buildRoute(func(member *fleet.Station) *fleet.Station { return p.placement.FindWiredCell(member.ID).Relay })
 	case topology == wire.TopologyStar && hub != nil && !hub.Link.Metered && len(members) > 2:
 		c.hubs = g.buildRoute(func(*fleet.Station) *fleet.Station { return hub })
 	case topology == wire.TopologyFlood && len(members) <= maxFloodSize && !slices.ContainsFunc(members, func(s *fleet.Station) bool { return s.Link.Metered }):
-		c.hubs, c.waitCount = wire.NewFloodRoute(g.memberIDs), boundWaits/2
+		c.hubs, c.waitCount = wire.NewFloodRoute(g.memberIDs), 1
 	default:
 		return nil
 	}
@@ -179,7 +179,7 @@ func (c *candidate) isAffordable() bool {
 
 // boundLevelTime bounds a level's time without loss.
 func (c *candidate) boundLevelTime(interval float64) float64 {
-	return max(c.roundTrip+c.hop+c.burst+c.waitCount*interval, c.minLevelTime*periodRounding)
+	return max(c.roundTrip+c.hop+c.burst+boundWait*c.waitCount*interval, c.minLevelTime*periodRounding)
 }
 
 func (c *candidate) getLoss() scheduler.Loss {

@@ -48,18 +48,16 @@ const (
 	minFrameInterval = 0.002
 	// framesPerRoundTrip is the most that a link sends.
 	framesPerRoundTrip = 48
-	// boundWaits is the number of intervals that a bound allows a member's round trip: a turn in each
-	// direction, and the relay's own queue.
-	boundWaits = 2
+	// boundWait is the part of an interval that a bound allows for each wait for a frame. A wait is at most
+	// an interval, and half of one on average; a level takes the longest of several.
+	boundWait = 0.8
 
-	// offerHeadroom multiplies the time that the offers need on an idle relay. With time to spare they
-	// may wait up to maxOfferTime, which absorbs bursts of requests.
-	offerHeadroom = 2
+	// With time to spare the offers may wait up to maxOfferTime, which absorbs bursts of requests.
 	// leaseRepeats is how often an offer is sent when all members of a cell send one at once.
 	leaseRepeats = 2
-	// idleOfferFactor covers the frames that the offers need of their own on an idle relay.
-	idleOfferFactor = 4
-	maxOfferTime    = 1.5
+	// idleMargin covers the differences between the initiator's view of a relay and the relay's own.
+	idleMargin   = 1.15
+	maxOfferTime = 1.5
 	// offerTimeShare of a decision's time goes to that wait even if it has none to spare.
 	offerTimeShare = 0.015
 	// offerStageCount is the number of stations at which an offer waits: the initiator and two relays.
@@ -92,8 +90,9 @@ const (
 	periodsPerOctave = 8
 	// periodAnchor is one step of the ladder. Any value that the encoding holds exactly would do.
 	periodAnchor = 0.2847
-	// A period exceeds the mean level time by periodDeviations. A level that misses one catches up later.
-	periodDeviations = 0.5
+	// With a given deadline a period exceeds the level time by periodMargin. Each level that misses its
+	// period costs frames and syncs of its own until it has caught up.
+	periodMargin = 1.12
 	// periodRounding covers the encoding of a period.
 	periodRounding = 1.025
 	// directPeriodRatio of its planned level time is the fastest that a star or a flood runs.
@@ -103,6 +102,10 @@ const (
 	slotIntervalRatio = 0.5
 	// maxPeriodRatio is how much slower than necessary a decision runs in order to share frames.
 	maxPeriodRatio = 1.7
+	// minPeriodRatio is how much faster than it needs to a decision may try to run for that.
+	minPeriodRatio = 1.2
+	// missedPeriodShare of the periods are left for levels that miss theirs.
+	missedPeriodShare = 0.02
 	// maxSlottedLoss is the loss up to which a free deadline or free rounds are rounded to a period.
 	// Above it time is scarcer than bytes.
 	maxSlottedLoss = 0.05

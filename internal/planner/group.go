@@ -26,8 +26,8 @@ type group struct {
 func (p *Planner) newGroup(now time.Duration, request Request, conditions *wire.Advert) *group {
 	g := &group{
 		planner: p, request: request, conditions: conditions, now: now, memberIDs: make([]fleet.StationID, len(request.Members)),
-		tail: prediction.NewTail(len(request.Members), max(request.Rounds, request.MinRounds)),
 	}
+	g.tail = prediction.NewTail(len(request.Members), g.getRounds())
 	for index, member := range request.Members {
 		g.memberIDs[index] = member.ID
 	}
@@ -39,6 +39,9 @@ func (p *Planner) newGroup(now time.Duration, request Request, conditions *wire.
 	}
 	return g
 }
+
+// getRounds returns the least number of rounds that the plan can have.
+func (g *group) getRounds() int { return max(g.request.Rounds, g.request.MinRounds) }
 
 // buildRoute orders the relays by their number of members, so that the most central one takes over
 // first. It includes relays that are down: the others serve their members, and give them back on their return.
@@ -116,7 +119,7 @@ func (g *group) boundPaths(route wire.Route) (roundTrip, hop float64) {
 		}
 	}
 	if relayCount > 1 {
-		hop = g.tail.BoundHop(slowest[0], slowest[1])
+		hop = prediction.NewTail(relayCount-1, g.getRounds()).BoundHop(slowest[0], slowest[1])
 	}
 	return roundTrip, hop
 }

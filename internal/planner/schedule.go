@@ -28,7 +28,8 @@ type schedule struct {
 	// reservedInterval is reserved on the area route if the decision does not depend on a shorter one.
 	reservedInterval float64
 	// offerSendTime is the time for which the offers fill the slowest station on their way.
-	offerSendTime float64
+	// idleOfferTime adds the frames that they need of their own on an idle relay.
+	offerSendTime, idleOfferTime float64
 	// leaseTime is for how long unconfirmed offers of other initiators can hold a relay up.
 	leaseTime float64
 }
@@ -87,8 +88,7 @@ func (c *candidate) solve() schedule {
 	}
 	s.measureOffers()
 	// A longer wait for the offers lets the relays absorb bursts of requests.
-	leastOfferTime := s.offerTime
-	s.offerTime = max(leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*s.getLevelTime(s.interval)), maxOfferTime))
+	s.offerTime = max(s.getLeastOfferTime(s.interval), min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*s.getLevelTime(s.interval)), maxOfferTime))
 	if s.rounds == 0 || s.deadline == 0 {
 		s.solveFree()
 	}
@@ -96,12 +96,12 @@ func (c *candidate) solve() schedule {
 		s.solveFixed()
 	}
 	if !s.isFeasible {
-		s.offerTime = leastOfferTime
+		s.offerTime = 0
 		s.solveFixed()
 	}
 	if s.hasLoss {
 		s.predictedGo = s.predictGo(min(s.expectedInterval, s.getAreaLimit()))
-		s.isFeasible = s.isFeasible && s.predictedGo >= minGo
+		s.isFeasible = s.isFeasible && s.predictedGo >= minGo && (!s.isGuaranteed || s.predictedGo >= targetGo)
 	}
 	return s
 }
@@ -152,6 +152,7 @@ func (s *schedule) solveFixed() {
 		return
 	}
 	spare := s.getLevelsTime(s.interval) - float64(s.rounds+1)*s.getLevelTime(s.interval)
+	s.offerTime = max(s.offerTime, s.getLeastOfferTime(s.interval))
 	s.offerTime += min(max(spare, 0)/2, max(maxOfferTime-s.offerTime, 0))
 	if s.topology == wire.TopologyArea {
 		s.period = s.choosePeriod((s.getLevelsTime(s.interval) - failoverTime) / float64(s.rounds+1))
@@ -164,13 +165,15 @@ func (s *schedule) choosePeriod(limit float64) float64 {
 	shortest := s.roundTrip + s.hop
 	if s.hasLoss {
 		sampled := s.sampled.Scale(slotIntervalRatio)
-		shortest = sampled.Mean + periodDeviations*sampled.Deviation
+		if shortest = sampled.Mean + sampled.Deviation; s.request.Deadline > 0 {
+			shortest *= periodMargin
+		}
 	}
 	preferred := s.getLevelTime(s.interval)
 	if math.IsInf(limit, 1) && !s.isGuaranteed {
 		preferred = shortest
 	}
-	if common := s.conditions.Period.Seconds(); common >= shortest && common <= min(limit, maxPeriodRatio*preferred) {
+	if common := s.conditions.Period.Seconds(); common >= max(shortest, min(preferred, limit)/minPeriodRatio) && common <= min(limit, maxPeriodRatio*preferred) {
 		return common
 	}
 	step := math.Floor(math.Log2(min(preferred, limit)/periodAnchor) * periodsPerOctave)
@@ -183,8 +186,12 @@ func (s *schedule) choosePeriod(limit float64) float64 {
 
 // isEnough reports whether the rounds fit the deadline at interval, with a probability of GO of target.
 func (s *schedule) isEnough(interval, target float64) bool {
-	// A decision whose votes take all of vote_time leaves the period for its last levels.
-	return s.getLevelsTime(interval)+s.request.VoteTime.Seconds()/2 >= float64(s.rounds)*s.period &&
+	// With a free deadline, a decision whose votes take all of vote_time leaves the period for its last levels.
+	periodsTime := s.getLevelsTime(interval) + s.request.VoteTime.Seconds()/2
+	if s.request.Deadline > 0 {
+		periodsTime = s.getLevelsTime(interval) * (1 - missedPeriodShare)
+	}
+	return periodsTime >= float64(s.rounds)*s.period &&
 		(!s.isGuaranteed || s.isBoundMet(interval)) && (!s.hasLoss || s.predictGo(interval) >= target)
 }
 
@@ -228,7 +235,7 @@ func (s *schedule) getProposalTime(interval float64) float64 {
 		return s.getLevelTime(interval)*(area.roundTrip+area.hop)/(s.roundTrip+s.hop) + offerStageCount*s.offerSendTime
 	}
 	// The offer takes a member's round trip and a hop between relays, like a level, and waits at three stations.
-	return area.boundLevelTime(s.getAreaInterval(interval)) + s.getSlowestSync() + offerStageCount*offerHeadroom*s.offerSendTime + s.offerTime + s.leaseTime
+	return area.boundLevelTime(s.getAreaInterval(interval)) + s.getSlowestSync() + offerStageCount*s.offerSendTime + max(s.offerTime, s.getLeastOfferTime(interval)) + s.leaseTime
 }
 
 // getStartTime returns what the first level, which takes the area route, and first contact add to the levels.
@@ -316,10 +323,17 @@ func (s *schedule) measureOffers() {
 	s.offerSendTime = admission.GetOfferBytes(&offer, len(s.memberIDs)) / scheduler.GetUsableRate(s.planner.self.Link.Rate)
 	s.visitCosts(&offer, func(capacity scheduler.Capacity, relay *fleet.Station, links []admission.LinkCost) {
 		s.offerSendTime = max(s.offerSendTime, admission.NewCapacity(relay.ID, capacity).GetMessageTimes(links).GetMax())
+		admission.AddExtraFrames(links, func(int) int { return 0 })
+		s.idleOfferTime = max(s.idleOfferTime, admission.NewCapacity(relay.ID, capacity).GetMessageTimes(links).GetMax())
 		memberCount := len(s.planner.placement.FindServedCell(relay.ID).Members)
 		s.leaseTime = max(s.leaseTime, leaseRepeats*admission.NewCapacity(relay.ID, capacity).GetLeaseTime(memberCount, admission.GetOfferBytes(&offer, len(s.memberIDs))))
 	})
-	s.offerTime = s.offerSendTime * idleOfferFactor / admission.GetMessageShare(freeFrameShare)
+}
+
+// getLeastOfferTime returns the time that an idle relay needs for the offers, beside this decision's levels.
+func (s *schedule) getLeastOfferTime(interval float64) float64 {
+	frameShare := min(ownFrameShare*idleMargin*s.minInterval/interval, admission.MaxFrameShare)
+	return idleMargin * s.idleOfferTime / admission.GetMessageShare(frameShare)
 }
 
 func (s *schedule) buildPlan() Plan {

@@ -54,10 +54,10 @@ func NewCrossing(link fleet.Link, class wire.ClassDelay) Crossing {
 type Tail struct{ deviations float64 }
 
 // NewTail returns the tail for levels that each wait for the slowest of count delays. The mean of
-// that maximum is at most sqrt(2 ln count) deviations above a single delay's, if the tail is no
-// heavier than a normal one. The sum over rounds levels varies less, the more there are.
+// that maximum is at most the normal quantile at 1 - 1/(2 count) above a single delay's, if the tail is
+// no heavier than a normal one. The sum over rounds levels varies less, the more there are.
 func NewTail(count, rounds int) Tail {
-	return Tail{math.Sqrt(2*math.Log(float64(max(count, 1)))) + runDeviations/math.Sqrt(float64(max(rounds, 1)))}
+	return Tail{math.Sqrt2*math.Erfinv(1-1/float64(max(count, 1))) + runDeviations/math.Sqrt(float64(max(rounds, 1)))}
 }
 
 // boundPath bounds the time of count hops between a and b.
