@@ -64,17 +64,9 @@ func getOfferBytes(offer *wire.Offer) int {
 func (n *Network) Originate(now clock.Now, offer *wire.Offer) {
 	slowest := fleet.Link{Rate: n.config.Self.Link.Rate}
 	for _, id := range offer.Spec.Members {
-		if member := n.config.Fleet.FindByID(id); member != nil {
-			link, crossing := member.Link, n.getCrossing(member)
-			// What the station's own queues could explain of the measured delay does not count.
-			queueTime := queuedFrameCount * link.GetSendTime(scheduler.FrameBytes)
-			if rate := member.Tower.Rate; rate > 0 {
-				queueTime += queuedFrameCount * queuedFrameCount * fleet.Link{Rate: rate}.GetSendTime(scheduler.FrameBytes)
-			}
-			link.Delay = min(max(toDuration(crossing.Delay+crossing.Deviation)-queueTime, link.Delay), maxJitterRatio*link.Delay)
-			if link.GetHopTime(link, answerBytes) > slowest.GetHopTime(slowest, answerBytes) {
-				slowest = link
-			}
+		// The fleet file alone sets how long a caller can wait, so no fault or queue lengthens a refusal.
+		if member := n.config.Fleet.FindByID(id); member != nil && member.Link.GetHopTime(member.Link, answerBytes) > slowest.GetHopTime(slowest, answerBytes) {
+			slowest = member.Link
 		}
 	}
 	n.node.Originate(now, offer, slowest)

@@ -65,10 +65,6 @@ const (
 	maxControlBacklog = 16 << 10
 	// answerBytes is the datagram by which links are compared for the time of a route's answer.
 	answerBytes = 576
-	// For that time a link's delay is at most maxJitterRatio of its nominal one, and queuedFrameCount frames
-	// on the link, or its square on the tower, count as a queue and not as jitter.
-	maxJitterRatio   = 3
-	queuedFrameCount = 8
 	// pressureCacheTime keeps the loop over a relay's links off the path of each frame.
 	pressureCacheTime = 50 * time.Millisecond
 	// peerShareWindow is the time over which a relay counts the decisions that it shares with each other relay.

@@ -90,7 +90,7 @@ func (n *Network) receiveAdvert(now clock.Now, l *transport.Link, encoded []byte
 		return false
 	}
 	advert.heardAt = now.Mono
-	if n.home != nil && peer == n.home.Relay.ID && len(advert.Classes) > 0 {
+	if n.home != nil && peer == n.home.Relay.ID && len(advert.Classes) > 0 && (advert.IsMeasured || !s.conditions.IsMeasured) {
 		s.conditions = advert.Advert
 		n.transport.SetLoss(scheduler.Loss{Probability: advert.Loss, Fade: advert.Fade})
 	}
@@ -234,7 +234,8 @@ func (n *Network) poolAdverts(now time.Duration, own wire.Advert, report transpo
 		}
 	}
 	// The neighbours' loss matters only while the relay has few samples of its own.
-	add(&own, 1+math.Pow(report.SampleCount/ownLossSamples, 2)*float64(len(n.survey.heard)))
+	sampleRatio := report.SampleCount / ownLossSamples
+	add(&own, 1+sampleRatio*sampleRatio*float64(len(n.survey.heard)))
 	for _, l := range n.transport.ListLinks() {
 		if advert := n.survey.heard[l.Peer().ID]; advert != nil && advert.IsMeasured && now-advert.heardAt < advertLifetime && len(advert.Classes) == len(own.Classes) {
 			add(&advert.Advert, 1)

@@ -80,7 +80,8 @@ func (g *group) newAreaCandidate(isUrgent bool) *candidate {
 	c.cells = append(make([]cellModel, 0, hubCount), c.newCellModel(ownCell.Relay, ownCell.Members, 0))
 	fullInterval := c.cells[0].getInterval(0.5)
 	for _, kind := range c.cells[0].members {
-		criticalCount += kind.count * math.Pow(fullInterval/(fullInterval+kind.slack), 2)
+		urgency := fullInterval / (fullInterval + kind.slack)
+		criticalCount += kind.count * urgency * urgency
 	}
 	c.relayFactor = min(max(math.Sqrt(float64(peerCount)/relayWaits*memberWaits/max(criticalCount, 1)), 1), maxRelayFactor)
 	if c.cells = c.cells[:0]; hubCount > 1 {
