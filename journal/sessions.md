@@ -97,3 +97,9 @@ changes and 20% loss but no such delay, 20 seeds of 30 changes raised no alarm.
 A wrong guess: dropping the payloads of a cloned peer is enough. When the original comes back after the clone, the observer
 has reset its handles twice and the original never, so an old handle could name another decision. A conflict therefore
 renews the observer's own incarnation, and both ends start afresh.
+
+## A 4-byte header
+
+Wire version 1 had a type byte, 2 bytes of index and 2 of counter. Version 2 marks a transport datagram with one bit and keeps 15 for the
+index, which saves 1 of a typical frame's 56 bytes. Indexes could already repeat, and the handshake authenticates the version. With the
+top bit set, a version 1 station reads an unknown version.

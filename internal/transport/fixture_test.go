@@ -31,6 +31,8 @@ type conditions struct {
 	// A datagram is delayed by up to jitter. With the probability replayShare a copy follows within replayDelay.
 	jitter, replayDelay time.Duration
 	replayShare         float64
+	// lateShare of the datagrams are themselves delayed by up to replayDelay.
+	lateShare float64
 }
 
 // lossProcess is a two-state Markov chain in continuous time.
@@ -148,6 +150,9 @@ func (p *pair) transmit(side int) (wakeAt time.Duration) {
 			continue
 		}
 		at := p.now.Mono + e.self.Link.GetHopTime(e.self.Link, len(datagram.Payload)+HeaderBytes) + p.drawDuration(p.jitter)
+		if p.random.Float64() < p.lateShare {
+			at += p.drawDuration(p.replayDelay)
+		}
 		next := delivery{1 - side, slices.Clone(datagram.Payload)}
 		if p.inFlight.Push(at, next); p.random.Float64() < p.replayShare {
 			p.inFlight.Push(at+p.drawDuration(p.replayDelay), next)
@@ -174,8 +179,8 @@ func (p *pair) advance(duration time.Duration) (wakeAt time.Duration) {
 	}
 }
 
-// advanceUntil runs until isMet, which must be within timeout, and returns the time that took.
-func (p *pair) advanceUntil(description string, timeout time.Duration, isMet func() bool) time.Duration {
+// advanceUntil runs until isMet, which must be within timeout.
+func (p *pair) advanceUntil(description string, timeout time.Duration, isMet func() bool) {
 	p.Helper()
 	start := p.now.Mono
 	for !isMet() {
@@ -184,7 +189,6 @@ func (p *pair) advanceUntil(description string, timeout time.Duration, isMet fun
 		}
 		p.advance(max(timeout/2000, time.Millisecond))
 	}
-	return p.now.Mono - start
 }
 
 // openChannel returns both ends of a new channel from side 0.

@@ -189,6 +189,8 @@ func (w *workload) restart(side int) {
 	for _, c := range w.channels {
 		c.ends[side].Close()
 	}
+	// Without a session with the old process, the other side's channels wait for the new one.
+	hadSession := w.ends[1-side].sessions.IsEstablished(w.ends[side].self.ID)
 	w.start(side)
 	w.setRoles()
 	w.advanceUntil("the other side has seen the restart", 10*time.Minute, func() bool {
@@ -198,7 +200,7 @@ func (w *workload) restart(side int) {
 		m.isOptional = true
 	}
 	for _, c := range w.channels {
-		if c.ends[1-side].IsOpen() {
+		if hadSession && c.ends[1-side].IsOpen() {
 			w.Fatal("a channel outlived the peer's restart")
 		}
 	}
@@ -258,13 +260,14 @@ func TestRandomWorkloadDeliversOnlyAndAllThatWasSet(t *testing.T) {
 		channelLimit, callCount int
 		meanGap                 time.Duration
 	}{
-		"no loss":                  {cellularLink, conditions{}, 20, 3000, 5 * time.Millisecond},
-		"heavy loss":               {cellularLink, conditions{loss: scheduler.Loss{Probability: 0.5}, jitter: 30 * time.Millisecond}, 20, 3000, 10 * time.Millisecond},
-		"fades":                    {cellularLink, fades, 50, 3000, 5 * time.Millisecond},
-		"reordering and replay":    {cellularLink, reorderingPath, 4, 3000, 40 * time.Millisecond},
-		"slow link":                {fleet.Link{Rate: 9600, Delay: 100 * time.Millisecond}, reorderingPath, 6, 600, 500 * time.Millisecond},
-		"many frames in flight":    {fleet.Link{Rate: 10_000_000, Delay: 400 * time.Millisecond}, fades, 100, 6000, 3 * time.Millisecond},
-		"more channels than slots": {fleet.Link{Rate: 10_000_000, Delay: 5 * time.Millisecond}, fades, 2 * wire.MaxSlots, 20_000, time.Millisecond / 4},
+		"no loss":                    {cellularLink, conditions{}, 20, 3000, 5 * time.Millisecond},
+		"heavy loss":                 {cellularLink, conditions{loss: scheduler.Loss{Probability: 0.5}, jitter: 30 * time.Millisecond}, 20, 3000, 10 * time.Millisecond},
+		"fades":                      {cellularLink, fades, 50, 3000, 5 * time.Millisecond},
+		"reordering and replay":      {cellularLink, reorderingPath, 4, 3000, 40 * time.Millisecond},
+		"late by hundreds of frames": {cellularLink, conditions{loss: scheduler.Loss{Probability: 0.3}, lateShare: 0.3, replayDelay: 20 * time.Second}, 20, 20_000, 3 * time.Millisecond},
+		"slow link":                  {fleet.Link{Rate: 9600, Delay: 100 * time.Millisecond}, reorderingPath, 6, 600, 500 * time.Millisecond},
+		"many frames in flight":      {fleet.Link{Rate: 10_000_000, Delay: 400 * time.Millisecond}, fades, 100, 6000, 3 * time.Millisecond},
+		"more channels than slots":   {fleet.Link{Rate: 10_000_000, Delay: 5 * time.Millisecond}, fades, 2 * wire.MaxSlots, 20_000, time.Millisecond / 4},
 	} {
 		runSeeds(t, name, func(t *testing.T, seed uint64) {
 			w := newWorkload(newPair(t, seed, c.link, c.path), c.channelLimit, MaxMessageBytes)

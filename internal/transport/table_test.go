@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -403,6 +404,20 @@ func TestLevelEncodingCannotBeMisread(t *testing.T) {
 			t.Logf("%d states, %d transitions with a parity change", len(m.visited), m.flipCount)
 		})
 	}
+}
+
+// This run is longer than the model's bounds.
+func TestLateEntryDoesNotTakeASlotThatItsOwnerHasBoundAgain(t *testing.T) {
+	var m model
+	var s modelState
+	s.channels[0].out.slot, s.channels[1].out.slot = wire.NoSlot, wire.NoSlot
+	for _, next := range []step{
+		{"set", 0, 2}, {"send", 1, 0}, {"set", 0, 0}, {"set", 1, 2}, {"send", 2, 0}, {"close sender", 1, 0}, {"set", 0, 2}, {"send", 1, 0},
+		{"deliver", 0, 0}, {"deliver", 2, 0}, {"deliver", 1, 0}, {"acknowledge", 0, 0}, {"set", 0, 3}, {"send", 0, 0}, {"deliver", 3, 0}, {"acknowledge", 0, 0},
+	} {
+		require.NoError(t, m.applyStep(&s, next))
+	}
+	require.Equal(t, "the number of parity changes", m.flipCount, 1)
 }
 
 func TestModelFindsAViolationWithoutEachRule(t *testing.T) {
