@@ -20,7 +20,9 @@ const (
 	// maxCreationLead rejects a decision from a clock so far ahead that it would hold memory for long.
 	maxCreationLead = time.Minute
 	// confirmationTime is how long after the deadline a relay gathers results.
+	// It gives up after firstResultTime if it knows of no GO by then.
 	confirmationTime = 15 * time.Second
+	firstResultTime  = 5 * time.Second
 
 	// A decision that is behind schedule shortens its frame interval to minIntervalScale of the plan's,
 	// and one that is ahead lengthens it to maxIntervalScale.
@@ -60,6 +62,9 @@ const (
 	lateOfferLevels  = 6
 	lateOfferBacklog = 300
 	lateAssurance    = 1
+	// Late invitations, of about lateInvitationBytes with their repeats and answers, take lateShare of a link.
+	lateInvitationBytes = 200
+	lateShare           = 0.25
 	// areaProbeCount members of a lost relay are probed, to tell its death from that of its tower.
 	areaProbeCount = 2
 	// stallLevels level times without a new level make a member use its area relay beside its hub, and a

@@ -36,6 +36,8 @@ type exchange struct {
 	all         protocol.MemberSet
 	pacer       pacer
 	reservation *admission.Reservation
+	// inviteAt is when the invitations have their turn.
+	inviteAt time.Duration
 
 	knowledge
 	// released is the level that the members have been told, and releaseAt when the next one is due.
@@ -51,7 +53,8 @@ type exchange struct {
 	// since a report to every member for each late member would grow with the square of the group.
 	partial        knowledge
 	renewPartialAt time.Duration
-	isSettling     bool
+	// isVotingOver means that every YES has had time to arrive.
+	isSettling, isVotingOver bool
 	// isDistributor means that the offer came from the initiator, and isConfirmed that its opening call has succeeded.
 	isDistributor, isConfirmed bool
 	// isEnded means that nothing is left to gather, and the exchange only answers late channels.
@@ -116,6 +119,9 @@ func (x *exchange) setPhase(now clock.Now, next phase) {
 	}
 	if next >= phaseAllGo {
 		x.releaseReservation()
+	}
+	if (next == phaseAllGo || next == phaseResults) && !x.key.isDirect && !x.offer.Spec.Test {
+		x.endAt = x.pacer.executeAt + confirmationTime
 	}
 }
 
@@ -212,6 +218,7 @@ func (x *exchange) update(now clock.Now) {
 	if now.Mono >= max(x.partialAt, x.renewPartialAt) && (x.partial.voted != x.voted || x.partial.switched != x.switched) {
 		x.partial, x.renewPartialAt = x.knowledge, now.Mono+partialReportInterval
 	}
+	x.isVotingOver = !x.key.isDirect && now.Mono > x.pacer.voteBy+silenceTurns*x.pacer.getTurnTime()
 	if x.needsReview = false; x.key.isDirect {
 		x.connectHub(now)
 	} else {
@@ -280,11 +287,11 @@ func (x *exchange) free(now clock.Now) {
 	x.releaseReservation()
 	expiresAt := now.Mono + finishTimeout
 	for index := range x.members {
-		x.members[index].channel.Finish(expiresAt)
+		finishChannel(x.members[index].channel, expiresAt)
 	}
 	for index := range x.peers {
-		x.peers[index].opened.Finish(expiresAt)
-		x.peers[index].accepted.Finish(expiresAt)
+		finishChannel(x.peers[index].opened, expiresAt)
+		finishChannel(x.peers[index].accepted, expiresAt)
 	}
 	for _, in := range x.early {
 		in.channel.Close()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/transport"
 )
@@ -45,11 +46,6 @@ func (x *exchange) getSelfMember() protocol.MemberSet {
 	return 0
 }
 
-// getTurnTime returns how long a helper gets before the next one tries.
-func (x *exchange) getTurnTime() time.Duration {
-	return max(minTurnTime, turnLevels*x.pacer.LevelTime)
-}
-
 // getAwaited returns the members that the decision still needs a path to.
 func (x *exchange) getAwaited() protocol.MemberSet {
 	switch {
@@ -57,7 +53,7 @@ func (x *exchange) getAwaited() protocol.MemberSet {
 		return x.all &^ x.switched &^ x.failed
 	case x.phase >= phaseAllGo || x.areLevelsDirect():
 		return 0
-	case x.isSettling && x.state.Level == 0:
+	case x.state.Level == 0 && (x.isSettling || x.isVotingOver && x.voted != x.all):
 		return 0
 	case x.isSettling:
 		return x.all &^ x.state.Seen
@@ -98,6 +94,7 @@ func (x *exchange) reviewCoverage(now clock.Now) {
 			owner.orphanedAt = clock.Never
 		}
 	}
+	x.missing &^= x.getCover()
 }
 
 // handleOrphans requests and takes over orphans, which are assigned to owner, as their turns come.
@@ -105,7 +102,7 @@ func (x *exchange) handleOrphans(now clock.Now, owner *peerEdge, orphans protoco
 	if x.needsReview = true; owner.orphanedAt == clock.Never {
 		owner.orphanedAt, owner.areaHeardAt = now.Mono, clock.Never
 	}
-	turn := int((now.Mono - owner.orphanedAt) / x.getTurnTime())
+	turn := int((now.Mono - owner.orphanedAt) / x.pacer.getTurnTime())
 	// If no member of a lost relay answers anyone, its area is dark, and further helpers would not help.
 	isAreaAlive := owner.isSelf() || owner.isUsable() || x.getAwaited()&owner.getAssigned() != orphans
 	helpers := x.listHelpers(owner, isAreaAlive || x.getAssigned() == 0)
@@ -131,7 +128,7 @@ func (x *exchange) restartTurns(now clock.Now) {
 	x.needsReview = true
 	for index := range x.peers {
 		e := &x.peers[index]
-		e.orphanedAt, e.requested, e.silentAt = clock.Never, 0, max(e.silentAt, now.Mono+silenceTurns*x.getTurnTime())
+		e.orphanedAt, e.requested, e.silentAt = clock.Never, 0, max(e.silentAt, now.Mono+silenceTurns*x.pacer.getTurnTime())
 	}
 }
 
@@ -141,9 +138,9 @@ func (x *exchange) checkSilence(now clock.Now) {
 		switch e := &x.peers[index]; {
 		case e.isHeard || e.isSelf() || e.getAssigned() == 0:
 			e.silentAt = clock.Never
-		case !e.link.IsReachable():
-			// The offer cannot have arrived, and waits behind others when the link returns.
-			e.silentAt = max(e.silentAt, now.Mono+recoveryTime+silenceTurns*x.getTurnTime())
+		case !e.link.IsReachable() || isCongested(now, e.link):
+			// The offer is waiting behind others, and a takeover would only add to them.
+			e.silentAt = max(e.silentAt, now.Mono+recoveryTime+silenceTurns*x.pacer.getTurnTime())
 		case now.Mono >= e.silentAt:
 			e.isSilent = true
 		}
@@ -208,36 +205,47 @@ func (x *exchange) takeOver(now clock.Now, orphans protocol.MemberSet) {
 	x.serveMembers(now, orphans)
 }
 
-// confirmArea reports whether the members of a lost relay answer without it. An area that was slow to
-// answer may be returning from an outage, so its relay gets as long again to return too.
+// confirmArea reports whether the members of a lost relay answer without it. In a dark tower,
+// invitations would cost a handshake with each member, and all arrive at once on its return.
 func (x *exchange) confirmArea(now clock.Now, owner *peerEdge) bool {
 	if x.reachable&owner.getAssigned()&^x.getSelfMember() != 0 || owner.isSilent && owner.link.IsReachable() {
 		return true
 	}
 	if owner.areaHeardAt == clock.Never {
-		if !x.probeArea(now, owner) {
+		if !x.node.probeAny(now, x.offer.Spec.ListMembers(owner.getAssigned()&^x.getSelfMember()), owner.link) {
 			return false
 		}
 		owner.areaHeardAt = now.Mono
 	}
-	return now.Mono-owner.areaHeardAt >= min(owner.areaHeardAt-owner.orphanedAt-x.getTurnTime(), recoveryTime)
+	return hasWaitedForReturn(now, owner.orphanedAt, owner.areaHeardAt, x.pacer.getTurnTime())
 }
 
-// probeArea reports whether any member of a lost relay answers, and otherwise probes a few. In a dark
-// tower, invitations would cost a handshake with each member, and all arrive at once on its return.
-func (x *exchange) probeArea(now clock.Now, owner *peerEdge) (isAlive bool) {
+// hasWaitedForReturn reports whether a relay that was lost at lostAt is given up, now that stations around it
+// have answered at heardAt. If they were slow to, an outage may be ending, and it gets as long again to return.
+func hasWaitedForReturn(now clock.Now, lostAt, heardAt, turnTime time.Duration) bool {
+	return now.Mono-heardAt >= min(heardAt-lostAt-turnTime, recoveryTime)
+}
+
+// probeAny reports whether any of stations answers, and otherwise probes the first few but lost.
+func (n *Node) probeAny(now clock.Now, stations []fleet.StationID, lost *transport.Link) (isAlive bool) {
 	probeCount := 0
-	for index := range owner.getAssigned().Indexes() {
-		l := x.ensureMemberLink(index)
-		if l.IsSteady(now.Mono) && l != x.peers[x.selfIndex].link && isResponsive(now, l) {
+	for _, station := range stations {
+		l := n.transport.EnsureLink(station)
+		if l.IsSteady(now.Mono) && isResponsive(now, l) {
 			return true
 		}
-		if l != owner.link && probeCount < areaProbeCount {
+		if l != lost && probeCount < areaProbeCount {
 			probeCount++
 			l.Probe(now)
 		}
 	}
 	return false
+}
+
+// isCongested reports whether the peer of l has recently said that it is short of capacity.
+func isCongested(now clock.Now, l *transport.Link) bool {
+	load, age := l.GetLoad(now.Mono)
+	return load.Stretch > 1 && age < recoveryTime
 }
 
 // isResponsive reports whether the peer of l has been heard so recently that the path works now.

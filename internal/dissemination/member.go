@@ -174,7 +174,7 @@ func (m *Member) runTimer(now clock.Now) {
 // Close leaves the decision. A claim that is on its way is still delivered.
 func (m *Member) Close(now clock.Now) {
 	for _, a := range m.attachments {
-		a.channel.Finish(now.Mono + confirmationTime)
+		finishChannel(a.channel, now.Mono+finishTimeout)
 	}
 	m.Owner, m.attachments = nil, nil
 	m.node.timers.Set(&m.timer, clock.Never)

@@ -52,9 +52,7 @@ func (e *memberEdge) invite(now clock.Now) {
 		// A failover invites the members of many decisions at once, and copies would only hold up the rest.
 		demand.Assurance = min(demand.Assurance, lateAssurance)
 	}
-	if x.reservation != nil {
-		demand.DueAt = x.reservation.SendAt
-	}
+	demand.DueAt = x.inviteAt
 	x.published = wire.Value{}
 	e.channel.Close()
 	e.channel = x.node.watchChannel(e.link.Open(now, opening.Encode(), demand), e)

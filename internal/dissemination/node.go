@@ -91,7 +91,9 @@ type Node struct {
 	activeCount int
 	isDraining  bool
 	isolation   isolation
-	notices     []Notice
+	// lateQueueEndsAt is when the invitations of the late offers so far have had their turn.
+	lateQueueEndsAt time.Duration
+	notices         []Notice
 }
 
 // endpoint is the owner of a channel.
@@ -195,4 +197,13 @@ func (n *Node) Drain(now clock.Now) {
 			x.update(now)
 		}
 	}
+}
+
+// finishChannel lets c, which may be nil, deliver its value until expiresAt. To a lost peer it sends
+// nothing more, since the values of all ended decisions would crowd out the live ones on its return.
+func finishChannel(c *transport.Channel, expiresAt time.Duration) {
+	if c.IsOpen() && !c.Link().IsReachable() {
+		c.Close()
+	}
+	c.Finish(expiresAt)
 }

@@ -19,12 +19,12 @@ import (
 type incoming struct {
 	channel  *transport.Channel
 	coverage *wire.Coverage
-	hasOffer bool
+	offer    *wire.Offer
 }
 
 // acceptChannel takes a channel from the initiator or another relay.
 func (x *exchange) acceptChannel(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
-	sender, in := c.Link().Peer().ID, incoming{c, opening.Coverage, opening.Offer != nil}
+	sender, in := c.Link().Peer().ID, incoming{c, opening.Coverage, opening.Offer}
 	switch {
 	case opening.Role == wire.RoleInitiator && (sender != x.key.id.Initiator() || x.initiator.IsNewerThan(c)):
 		return false
@@ -81,7 +81,7 @@ func (x *exchange) setOffer(now clock.Now, offer *wire.Offer, route wire.Route) 
 	spec, createdAt := &offer.Spec, x.node.host.ToMono(now, x.key.id.CreatedAt())
 	selfIndex, endAt := route.FindRelay(x.node.self), createdAt+spec.Deadline
 	if !x.key.isDirect && !spec.Test {
-		endAt += confirmationTime
+		endAt += firstResultTime
 	}
 	if selfIndex < 0 || endAt <= now.Mono || createdAt > now.Mono+maxCreationLead {
 		return false
@@ -109,7 +109,8 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	}
 	grant := Grant{IsAccepted: true}
 	// An offer that a fault has held up runs on spare capacity, so that it causes no refusal of a new one.
-	if x.getAssigned() != 0 && !x.isSettling && !(opening.IsConfirmed && x.pacer.isLate(now.Mono)) {
+	isLate := opening.IsConfirmed && x.pacer.isLate(now.Mono)
+	if x.getAssigned() != 0 && !x.isSettling && !isLate {
 		grant = x.node.host.Reserve(now, offer, x.selfIndex, opening.Role == wire.RoleInitiator, opening.IsConfirmed)
 	}
 	if !grant.IsAccepted {
@@ -119,6 +120,11 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 		return refusal, false
 	}
 	x.reservation, x.isConfirmed = grant.Reservation, opening.IsConfirmed
+	if x.reservation != nil {
+		x.inviteAt = x.reservation.SendAt
+	} else if isLate {
+		x.inviteAt = x.node.scheduleLateInvitations(now, (x.getAssigned() & offer.Sealed).Count())
+	}
 	x.setPhase(now, phaseVotes)
 	reportDueAt := x.partialAt
 	if offer.Pace.IsGuaranteed {
@@ -132,11 +138,19 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	// Of two relays the earlier one opens their channel, unless one of them has brought the offer. A
 	// relay that joins after the opening call may have missed those channels.
 	for index := range x.offer.Route {
-		x.peers[index].silentAt = reportDueAt + silenceTurns*x.getTurnTime()
+		x.peers[index].silentAt = reportDueAt + silenceTurns*x.pacer.getTurnTime()
 		x.peers[index].mustOpen = route[index].Members != 0 && (index > x.selfIndex || opening.IsConfirmed || x.getAssigned() == 0)
 	}
 	x.serveMembers(now, x.getAssigned())
 	return refusal, true
+}
+
+// scheduleLateInvitations returns when invitationCount invitations of a late offer have their turn.
+func (n *Node) scheduleLateInvitations(now clock.Now, invitationCount int) (sendAt time.Duration) {
+	sendAt = max(n.lateQueueEndsAt, now.Mono)
+	sendTime := n.transport.FindLink(n.self).Peer().Link.GetSendTime(invitationCount * lateInvitationBytes)
+	n.lateQueueEndsAt = min(sendAt+clock.Scale(sendTime, 1/lateShare), now.Mono+placeholderLifetime)
+	return sendAt
 }
 
 func (x *exchange) attachEarlyChannels(now clock.Now) {

@@ -1,6 +1,7 @@
 package dissemination
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -12,20 +13,24 @@ import (
 // origin is the initiator of one decision. It hands the offer to its own relay, the distributor, and
 // waits for the route's answer. It becomes a relay itself only if the distributor fails.
 type origin struct {
-	node       *Node
-	offer      *wire.Offer
-	pacer      pacer
-	link       *transport.Link
-	channel    *transport.Channel
-	isAnswered bool
+	node    *Node
+	offer   *wire.Offer
+	pacer   pacer
+	link    *transport.Link
+	channel *transport.Channel
+	// isAnswered means that the engine has its answer, and isDelivered that the distributor has accepted the offer.
+	isAnswered, isDelivered bool
 	// isForced means that the offer on channel was marked as confirmed.
 	isForced bool
-	timer    clock.Timer
+	// lostAt is when the distributor was found to be unreachable, and routeHeardAt when another relay
+	// first answered after that. Both are clock.Never until then.
+	lostAt, routeHeardAt time.Duration
+	timer                clock.Timer
 }
 
 // Originate distributes a decision that this station has opened and saved. A NoticeAnswer follows.
 func (n *Node) Originate(now clock.Now, offer *wire.Offer, slowestLink fleet.Link) {
-	o := &origin{node: n, offer: offer, pacer: pacer{Pace: offer.Pace}}
+	o := &origin{node: n, offer: offer, pacer: pacer{Pace: offer.Pace}, lostAt: clock.Never}
 	o.pacer.setSpec(&offer.Spec, n.host.ToMono(now, offer.Spec.ID.CreatedAt()))
 	o.pacer.setLevel(now.Mono, 0)
 	o.timer.Fire = o.runTimer
@@ -39,7 +44,7 @@ func (n *Node) Originate(now clock.Now, offer *wire.Offer, slowestLink fleet.Lin
 func (o *origin) sendOffer(now clock.Now) {
 	o.channel.Close()
 	if !o.link.IsReachable() {
-		o.takeOver(now)
+		o.handleReachability(now)
 		return
 	}
 	o.isForced = o.isAnswered
@@ -47,6 +52,9 @@ func (o *origin) sendOffer(now clock.Now) {
 	demand := o.pacer.getStartDemand(1, 0)
 	// The caller waits for this message, whatever the deadline.
 	demand.Assurance = max(demand.Assurance, relaxedAssurance)
+	if o.isForced && o.pacer.isLate(now.Mono) {
+		demand.Assurance = lateAssurance
+	}
 	o.channel = o.node.watchChannel(o.link.Open(now, opening.Encode(), demand), o)
 }
 
@@ -61,6 +69,8 @@ func (o *origin) answer(value wire.Value) {
 // goes ahead; a guarantee needs every relay's word.
 func (o *origin) runTimer(now clock.Now) {
 	switch {
+	case o.lostAt != clock.Never:
+		o.reviewLoss(now)
 	case o.isAnswered:
 		o.close()
 	case o.offer.Pace.IsGuaranteed:
@@ -68,13 +78,11 @@ func (o *origin) runTimer(now clock.Now) {
 		o.close()
 	default:
 		o.answer(wire.Value{Kind: wire.KindAccepted})
-		o.node.timers.Set(&o.timer, o.getEndAt(now))
+		o.node.timers.Set(&o.timer, o.getEndAt())
 	}
 }
 
-func (o *origin) getEndAt(now clock.Now) time.Duration {
-	return max(o.pacer.executeAt+confirmationTime, now.Mono)
-}
+func (o *origin) getEndAt() time.Duration { return o.pacer.executeAt + confirmationTime }
 
 func (o *origin) close() {
 	o.channel.Close()
@@ -95,24 +103,69 @@ func (o *origin) receiveValue(now clock.Now, c *transport.Channel) {
 		o.answer(value)
 		o.close()
 	default:
+		o.isDelivered = true
 		o.answer(value)
-		o.node.timers.Set(&o.timer, o.getEndAt(now))
+		o.node.timers.Set(&o.timer, o.getEndAt())
 	}
 }
 
 func (o *origin) handleReset(now clock.Now, _ *transport.Channel) { o.sendOffer(now) }
 
 func (o *origin) handleReachability(now clock.Now) {
-	if !o.link.IsReachable() {
+	if o.link.IsReachable() || o.lostAt != clock.Never {
+		return
+	}
+	// Something has failed, so nothing is guaranteed.
+	o.answer(wire.Value{Kind: wire.KindAccepted})
+	if o.lostAt, o.routeHeardAt = now.Mono, clock.Never; !o.isDelivered {
+		o.channel.Close()
+	}
+	o.reviewLoss(now)
+}
+
+// reviewLoss waits for the distributor's return, or for proof that this station is not the one cut off.
+// Otherwise each initiator of a dark tower would become a relay, and all would flood it on its return.
+func (o *origin) reviewLoss(now clock.Now) {
+	if o.routeHeardAt == clock.Never && o.probeRoute(now) {
+		o.routeHeardAt = now.Mono
+	}
+	switch {
+	case now.Mono >= o.getEndAt() || !o.isDelivered && now.Mono > o.pacer.voteBy:
+		o.close()
+	case o.link.IsReachable():
+		o.lostAt = clock.Never
+		if o.node.timers.Set(&o.timer, o.getEndAt()); !o.channel.IsOpen() {
+			o.sendOffer(now)
+		}
+	case o.routeHeardAt != clock.Never && hasWaitedForReturn(now, o.lostAt, o.routeHeardAt, o.pacer.getTurnTime()):
 		o.takeOver(now)
+	default:
+		o.link.Probe(now)
+		o.node.timers.Set(&o.timer, now.Mono+reviewInterval)
 	}
 }
 
-// takeOver distributes the offer from this station. Something has failed, so nothing is guaranteed.
+// probeRoute reports whether another relay answers, or with none to ask whether another member does.
+func (o *origin) probeRoute(now clock.Now) (isAlive bool) {
+	var stations []fleet.StationID
+	for _, assignment := range o.offer.Route {
+		stations = append(stations, assignment.Relay)
+	}
+	stations = slices.DeleteFunc(append(stations, o.offer.Spec.Members...), func(id fleet.StationID) bool {
+		return id == o.node.self || o.node.transport.FindLink(id) == o.link
+	})
+	return len(stations) == 0 || o.node.probeAny(now, stations[:min(len(stations), areaProbeCount)], nil)
+}
+
+// takeOver distributes the offer from this station.
 func (o *origin) takeOver(now clock.Now) {
-	o.answer(wire.Value{Kind: wire.KindAccepted})
 	o.close()
 	if x := o.node.ensureExchange(now, exchangeKey{id: o.offer.Spec.ID}); x != nil {
 		x.takeOffer(now, o.node.self, &wire.Opening{Role: wire.RoleInitiator, IsConfirmed: true, Offer: o.offer}, nil)
+		if x.phase == phaseVotes && now.Mono > o.pacer.voteBy {
+			// Only this station's own claim can show that the decision got past the votes.
+			x.serveMembers(now, x.getSelfMember()&^x.served)
+			x.update(now)
+		}
 	}
 }

@@ -62,6 +62,9 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect boo
 // hasSpareTime reports whether the levels start late enough for a message to wait for a timeout.
 func (p *pacer) hasSpareTime() bool { return p.commitAt-p.createdAt > 4*p.LevelTime }
 
+// getTurnTime returns how long a helper gets before the next one tries.
+func (p *pacer) getTurnTime() time.Duration { return max(minTurnTime, turnLevels*p.LevelTime) }
+
 // isLate reports whether an offer that starts only now has been held up by more than one failover.
 func (p *pacer) isLate(now time.Duration) bool {
 	return now > p.createdAt+p.OfferTime+lateOfferLevels*p.LevelTime

@@ -150,7 +150,7 @@ func (e *peerEdge) getDueSeals() protocol.MemberSet {
 // maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
 func (e *peerEdge) maintainChannel(now clock.Now) {
 	x, needsOffer, hasChannel := e.exchange, e.needsOffer(now), e.getChannel() != nil
-	if !needsOffer && !hasChannel && e.getAssigned() == 0 && !e.mustOpen {
+	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || x.getAwaited() == 0) {
 		return
 	}
 	coverage := e.getCoverage(now)
@@ -180,8 +180,7 @@ func (e *peerEdge) mayOffer(now clock.Now) bool {
 		return true
 	}
 	// The offers that an outage has held up take only what new decisions leave of the link and the peer.
-	load, _ := e.link.GetLoad(now.Mono)
-	return e.link.GetQueuedBytes() < lateOfferBacklog && load.Stretch <= 1
+	return e.link.GetQueuedBytes() < lateOfferBacklog && !isCongested(now, e.link)
 }
 
 // mayDeclare reports whether a new coverage goes out now. A relay whose own link fails or returns sees
@@ -215,6 +214,9 @@ func (e *peerEdge) open(now clock.Now, coverage wire.Coverage, isOffer bool) {
 		} else {
 			demand.Assurance = max(demand.Assurance, relaxedAssurance) // The caller waits for the answer.
 		}
+		if opening.IsConfirmed && x.pacer.isLate(now.Mono) {
+			demand.Assurance = min(demand.Assurance, lateAssurance)
+		}
 	}
 	// The previous opening may never arrive, so its seals are sent again.
 	if e.sentSeals = e.getDueSeals(); isOffer || e.sentSeals != 0 {
@@ -243,7 +245,10 @@ func (x *exchange) attachPeer(now clock.Now, in incoming) (isAccepted bool) {
 		e.opened, e.sent, e.sentSeals = nil, wire.Coverage{Served: x.getAssigned()}, 0
 	}
 	e.accepted.Close()
-	e.accepted, e.received, e.awaitsAnswer = x.node.watchChannel(c, e), wire.Coverage{Served: e.getAssigned()}, e.awaitsAnswer || in.hasOffer
+	e.accepted, e.received, e.awaitsAnswer = x.node.watchChannel(c, e), wire.Coverage{Served: e.getAssigned()}, e.awaitsAnswer || in.offer != nil
+	if in.offer != nil {
+		e.heldSeals |= in.offer.Sealed
+	}
 	if coverage := in.coverage; coverage != nil {
 		e.received = wire.Coverage{Served: coverage.Served & x.all, Forwarded: coverage.Forwarded & x.all, Requested: coverage.Requested & x.all}
 	}
@@ -292,7 +297,14 @@ func (e *peerEdge) handleReset(now clock.Now, c *transport.Channel) {
 	x.update(now)
 }
 
-func (e *peerEdge) handleReachability(now clock.Now) { e.exchange.update(now) }
+func (e *peerEdge) handleReachability(now clock.Now) {
+	x := e.exchange
+	// Those that lost the peer together with this relay will have it back too, and need no forwarding.
+	for index := 0; e.link.IsReachable() && e.orphanedAt != clock.Never && index < len(x.peers); index++ {
+		x.peers[index].received.Requested &^= e.getAssigned()
+	}
+	x.update(now)
+}
 
 func (x *exchange) newPeerEdge(index int) peerEdge {
 	assignment := x.route[index]

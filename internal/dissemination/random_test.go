@@ -75,7 +75,12 @@ func TestOneFaultAtAnyTimeCostsNoDecision(t *testing.T) {
 		c.advance(testDeadline + 10*time.Second)
 		for number, trial := range trials {
 			for _, m := range trial.members {
-				name := fmt.Sprintf("results known to member %d of decision %d, at level %d of %d", m.index, number, m.level, trial.threshold)
+				// A member whose result is delivered, and that cannot hear its relay, asks the others itself.
+				relay := trial.offer.Route[trial.offer.Route.FindAssignment(m.index)].Relay
+				if c.isCut[path{relay, trial.offer.Spec.Members[m.index]}] && m.level >= trial.threshold {
+					continue
+				}
+				name := fmt.Sprintf("results known to member %d of decision %d with route %v, at level %d of %d", m.index, number, trial.offer.Route, m.level, trial.threshold)
 				require.Equal(c, name, m.switched, protocol.AllMembers(len(trial.members)))
 			}
 		}

@@ -44,12 +44,14 @@ func (x *exchange) getPeerValue(now clock.Now, e *peerEdge) wire.Value {
 		return x.getResultReport(now, e)
 	case x.phase == phaseAllGo:
 		return wire.Value{Kind: wire.KindAllGo}
-	case !e.isServing() && e.received.Forwarded == 0:
+	case !e.isServing() && e.received.Forwarded|e.sent.Requested == 0:
 		return wire.Value{} // An idle standby needs no levels.
 	case x.needsFullState(now):
 		return wire.Value{Kind: wire.KindState, Level: x.state.Level, Members: x.state.Seen}
 	case x.state.Seen != 0 && x.state.Seen.Covers(scope):
 		return wire.Value{Kind: wire.KindLevel, Level: x.state.Level}
+	case x.key.isDirect && x.state.Level == 0:
+		return wire.Value{}
 	case x.state.Level > 0:
 		// A level exists only once every member holds the one below.
 		return wire.Value{Kind: wire.KindLevel, Level: x.state.Level - 1}
