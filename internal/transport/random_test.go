@@ -193,9 +193,8 @@ func (w *workload) restart(side int) {
 	hadSession := w.ends[1-side].sessions.IsEstablished(w.ends[side].self.ID)
 	w.start(side)
 	w.setRoles()
-	w.advanceUntil("the other side has seen the restart", 10*time.Minute, func() bool {
-		return w.ends[side].link.ackedEnd > 0
-	})
+	// The other side sends the new process no frame before it has seen the restart.
+	w.advanceUntil("the new process has a frame", time.Minute, w.ends[side].link.HasSession)
 	for _, m := range w.messages {
 		m.isOptional = true
 	}
