@@ -1,0 +1,44 @@
+package sweep
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+)
+
+// limits are about a fifth beyond the simulated bytes and free deadlines, which do not depend on the machine.
+type limits struct {
+	minGoRate, maxPredictionError, maxBytesPerDecision, maxStretch float64
+}
+
+// Each case stands for one regime in which the network layers have their own mechanism. A change that
+// makes levels slower, frames longer or predictions wrong breaks no promise, so no other test sees it.
+func TestGoRateCostAndPredictionStayWithinLimits(t *testing.T) {
+	for name, c := range map[string]struct {
+		keys string
+		limits
+	}{
+		"storm":         {"duration: 8s, load: {rate: 36, rounds: 50, deadline: 16s}", limits{0.95, 0.05, 92_000, 2.8}},
+		"free deadline": {"duration: 8s, load: {rate: 12, rounds: 30}", limits{0.985, 0.015, 148_000, 3.4}},
+		"fades":         {"duration: 8s, network: {loss: 0.2, burst: 300ms}, load: {rate: 12, rounds: 15}", limits{0.985, 0.015, 83_000, 13.5}},
+		"calm":          {"duration: 20s, network: {loss: 0.01}, load: {rate: 3, rounds: 50, deadline: 30s}", limits{1, 0.005, 96_000, 5.3}},
+		"lossless":      {"duration: 8s, network: {loss: 0}, load: {rate: 8, rounds: 30}", limits{1, 0, 35_000, 4.2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sweep := Sweep{FirstSeed: 1, SeedCount: 2, Config: sim.Config{Workers: 1}, NewScenario: func(seed uint64) (*scenario.Scenario, error) {
+				return scenario.Parse(fmt.Appendf(nil, "{seed: %d, fleet: {stations: 120, towers: 3}, %s}", seed, c.keys))
+			}}
+			s, err := sweep.Run(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, "the number of violations", s.Violations, 0)
+			actual := limits{s.MeanGoRate, s.PredictionError, s.BytesPerDecision, s.Stretch}
+			if actual.minGoRate < c.minGoRate || actual.maxPredictionError > c.maxPredictionError || actual.maxBytesPerDecision > c.maxBytesPerDecision || actual.maxStretch > c.maxStretch {
+				t.Errorf("the GO rate, prediction error, bytes per decision and stretch of %d decisions are %v, expected within %+v", s.Submitted, actual, c.limits)
+			}
+		})
+	}
+}
