@@ -251,3 +251,15 @@ func TestAddressChangeIsFollowedOnNewAuthenticDatagramsOnly(t *testing.T) {
 		t.Errorf("answers went to %v, expected only %v", destinations, rebound)
 	}
 }
+
+func TestRelayRestartKeepsItsMembersMeasurements(t *testing.T) {
+	f := startFleet(t, 8, nil)
+	relays, others := f.splitByRole()
+	f.Kill(relays[0], 100*time.Millisecond, scenario.DiskKeep)
+	for range 100 {
+		f.advance(50 * time.Millisecond)
+		for _, member := range others {
+			require.Equal(t, "reason not to be ready", f.getStatus(member).NotReadyReason, "")
+		}
+	}
+}
