@@ -20,13 +20,30 @@ func (p *Page) WaitForText(selector, text string) {
 	p.WaitUntil(fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q)", selector, text))
 }
 
-// Click waits for an element to be visible, and clicks it with the mouse.
+// prepareClick scrolls an element to the middle of the window, where no fixed header or message covers
+// it, and discards the next click unless it is on that element.
+const prepareClick = `(selector => {
+	document.querySelector(selector).scrollIntoView({block: "center"});
+	window.removeEventListener("click", window.checkClick, true);
+	window.hasClickMissed = false;
+	window.checkClick = event => {
+		window.hasClickMissed = !event.target.closest(selector);
+		if (window.hasClickMissed) { event.stopPropagation(); event.preventDefault(); }
+	};
+	window.addEventListener("click", window.checkClick, {capture: true, once: true});
+	return true;
+})(%q)`
+
+// Click waits for an element to be visible, and clicks it with the mouse. It repeats a click that
+// missed because a refresh moved the element after its position was read.
 func (p *Page) Click(selector string) {
 	p.t.Helper()
-	p.WaitUntil(fmt.Sprintf("document.querySelector(%q)?.checkVisibility()", selector))
-	// In the middle of the window no fixed header or message covers it.
-	Evaluate[bool](p, fmt.Sprintf(`!document.querySelector(%q).scrollIntoView({block: "center"})`, selector))
-	p.RunSteps(chromedp.Click(chromedp.CSS(selector)))
+	require.WaitUntil(p.t, "a click hits "+selector, func() bool {
+		p.WaitUntil(fmt.Sprintf("document.querySelector(%q)?.checkVisibility()", selector))
+		Evaluate[bool](p, fmt.Sprintf(prepareClick, selector))
+		p.RunSteps(chromedp.Click(chromedp.CSS(selector)))
+		return !Evaluate[bool](p, "Boolean(window.hasClickMissed)")
+	})
 }
 
 // TypeText sends text to an element as key presses. A carriage return is the Enter key.
