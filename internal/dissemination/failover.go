@@ -253,11 +253,11 @@ func isResponsive(now clock.Now, l *transport.Link) bool {
 	return l.IsReachable() && l.GetSilence(now.Mono) <= l.GetTimeout()+reviewInterval
 }
 
-// releaseDuplicates stops serving the members taken over that this relay cannot reach, or that their
+// releaseDuplicates stops serving the members taken over that this relay waits for in vain, or that their
 // own relay or an earlier helper serves.
 func (x *exchange) releaseDuplicates(now clock.Now) {
 	takenOver := x.served &^ x.getAssigned()
-	released := takenOver &^ x.reachable
+	released := takenOver &^ x.reachable & x.getAwaited()
 	for index := range takenOver.Indexes() {
 		owner := &x.peers[x.route.FindAssignment(index)]
 		for peerIndex := range x.peers {
