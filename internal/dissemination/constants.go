@@ -42,8 +42,8 @@ const (
 
 	// partialReportDelay is how long a relay waits for all votes or results before it reports some.
 	partialReportDelay = time.Second
-	// partialReportInterval is the least time between two such reports.
-	partialReportInterval = 500 * time.Millisecond
+	// The time between two such reports doubles from minPartialInterval to maxPartialInterval.
+	minPartialInterval, maxPartialInterval = 500 * time.Millisecond, 4 * time.Second
 	// Up to maxHelperCount helpers try in turns of turnLevels level times: about a handshake, an
 	// invitation and a report. Several at once are safe, but cost traffic.
 	maxHelperCount = 3
@@ -62,6 +62,8 @@ const (
 	lateOfferLevels  = 6
 	lateOfferBacklog = 300
 	lateAssurance    = 1
+	// lateOfferLead before vote_by, a late offer stops waiting for a congested relay.
+	lateOfferLead = 5 * time.Second
 	// Late invitations, of about lateInvitationBytes with their repeats and answers, take lateShare of a link.
 	lateInvitationBytes = 200
 	lateShare           = 0.25

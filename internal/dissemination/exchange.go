@@ -51,8 +51,8 @@ type exchange struct {
 	partialAt time.Duration
 	// partial is the copy of knowledge that incomplete reports use. It is renewed from renewPartialAt on,
 	// since a report to every member for each late member would grow with the square of the group.
-	partial        knowledge
-	renewPartialAt time.Duration
+	partial                         knowledge
+	renewPartialAt, partialInterval time.Duration
 	// isVotingOver means that every YES has had time to arrive.
 	isSettling, isVotingOver bool
 	// isDistributor means that the offer came from the initiator, and isConfirmed that its opening call has succeeded.
@@ -112,6 +112,7 @@ func (x *exchange) setPhase(now clock.Now, next phase) {
 	x.phase, x.progressAt = next, now.Mono
 	switch next {
 	case phaseVotes, phaseResults:
+		x.renewPartialAt, x.partialInterval = 0, 0
 		x.partialAt = now.Mono + max(partialReportDelay, x.pacer.LevelTime+x.pacer.OfferTime)
 	case phaseAllGo:
 		// By then nearly every member has seen level K+1 for itself.
@@ -216,7 +217,8 @@ func (x *exchange) update(now clock.Now) {
 		x.pacer.setLevel(now.Mono, x.released)
 	}
 	if now.Mono >= max(x.partialAt, x.renewPartialAt) && (x.partial.voted != x.voted || x.partial.switched != x.switched) {
-		x.partial, x.renewPartialAt = x.knowledge, now.Mono+partialReportInterval
+		x.partialInterval = min(max(2*x.partialInterval, minPartialInterval), maxPartialInterval)
+		x.partial, x.renewPartialAt = x.knowledge, now.Mono+x.partialInterval
 	}
 	x.isVotingOver = !x.key.isDirect && now.Mono > x.pacer.voteBy+silenceTurns*x.pacer.getTurnTime()
 	if x.needsReview = false; x.key.isDirect {

@@ -123,7 +123,7 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	if x.reservation != nil {
 		x.inviteAt = x.reservation.SendAt
 	} else if isLate {
-		x.inviteAt = x.node.scheduleLateInvitations(now, (x.getAssigned() & offer.Sealed).Count())
+		x.inviteAt = min(x.node.scheduleLateInvitations(now, (x.getAssigned()&offer.Sealed).Count()), x.pacer.voteBy-lateOfferLead/2)
 	}
 	x.setPhase(now, phaseVotes)
 	reportDueAt := x.partialAt

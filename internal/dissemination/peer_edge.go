@@ -180,7 +180,8 @@ func (e *peerEdge) mayOffer(now clock.Now) bool {
 		return true
 	}
 	// The offers that an outage has held up take only what new decisions leave of the link and the peer.
-	return e.link.GetQueuedBytes() < lateOfferBacklog && !isCongested(now, e.link)
+	isUrgent := now.Mono > x.pacer.voteBy-lateOfferLead
+	return e.link.GetQueuedBytes() < lateOfferBacklog && (isUrgent || !isCongested(now, e.link))
 }
 
 // mayDeclare reports whether a new coverage goes out now. A relay whose own link fails or returns sees
