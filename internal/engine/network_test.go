@@ -88,7 +88,10 @@ func TestReloadRemovesAddsAndRekeysStation(t *testing.T) {
 	requireCode(t, "a group with a removed station", err, decision.CodeInvalid)
 	f.advanceToDeadline(running, time.Second)
 	f.requireExecuted(running, 0, 1, 2)
-	f.requireNoGo(changed, f.decide(changed, 1), decision.ReasonVotesMissing, 1)
+	// No station answers the removed one, so it can blame no member.
+	unheard := f.decide(changed, 1)
+	f.requireNoGo(changed, unheard, decision.ReasonVotesMissing)
+	require.Equal(t, "proposals from the removed station", f.countEvents(1, unheard, decision.EventProposed), 0)
 
 	f.setFleet(f.GetFleet(), rest...)
 	f.requireExecuted(f.decide(0, 1, changed), 0, 1, changed)
