@@ -60,7 +60,7 @@ const (
 	// An offer is late after lateOfferLevels level times. It then waits until its link has fewer than
 	// lateOfferBacklog bytes of messages, and its invitations get lateAssurance.
 	lateOfferLevels  = 6
-	lateOfferBacklog = 300
+	lateOfferBacklog = 1200
 	lateAssurance    = 1
 	// lateOfferLead before vote_by, a late offer stops waiting for a congested relay.
 	lateOfferLead = 5 * time.Second
