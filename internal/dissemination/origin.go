@@ -18,7 +18,7 @@ type origin struct {
 	pacer   pacer
 	link    *transport.Link
 	channel *transport.Channel
-	// isAnswered means that the engine has its answer, and isDelivered that the distributor has accepted the offer.
+	// isAnswered means that the engine has its answer, and isDelivered that the distributor has accepted.
 	isAnswered, isDelivered bool
 	// isForced means that the offer on channel was marked as confirmed.
 	isForced bool
@@ -103,9 +103,10 @@ func (o *origin) receiveValue(now clock.Now, c *transport.Channel) {
 		o.answer(value)
 		o.close()
 	default:
-		o.isDelivered = true
 		o.answer(value)
-		o.node.timers.Set(&o.timer, o.getEndAt())
+		if o.isDelivered = true; o.lostAt == clock.Never {
+			o.node.timers.Set(&o.timer, o.getEndAt())
+		}
 	}
 }
 
