@@ -1,5 +1,8 @@
 # Ablations: what each mechanism gains by itself
 
+This describes the design up to commit a234a0f. [admission.md](admission.md), [scheduler.md](scheduler.md),
+[prediction.md](prediction.md) and [periods.md](periods.md) describe what replaced it.
+
 Links, relays and the planner were tuned together, which does not show that each part is needed. Here one mechanism
 at a time is switched off. **Every figure is simulated**, on commit `0eca44e` except in the last section. No run broke a promise.
 

@@ -1,5 +1,8 @@
 # Moving levels: routes and streaming links
 
+This describes the design up to commit a234a0f. [admission.md](admission.md), [scheduler.md](scheduler.md),
+[prediction.md](prediction.md) and [periods.md](periods.md) describe what replaced it.
+
 ## Problem
 
 A storm needs 50 levels in about 18.5 s, so at most 370 ms a level for groups of 40, at 20% loss, on towers

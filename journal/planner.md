@@ -1,5 +1,8 @@
 # Planning and admission
 
+This describes the design up to commit a234a0f. [admission.md](admission.md), [scheduler.md](scheduler.md),
+[prediction.md](prediction.md) and [periods.md](periods.md) describe what replaced it.
+
 All figures are simulated.
 
 ## The model of a level

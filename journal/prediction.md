@@ -1,0 +1,31 @@
+# Predicting the time of a level
+
+All figures are simulated, on tuning seeds.
+
+## Problem
+
+a234a0f used a formula fitted to the storm. On random fleets it predicted 99.5% and delivered 95.0%, and without loss it ignored jitter
+and sync time.
+
+## Under loss: sample a model
+
+| Option | Result |
+|---|---|
+| A fitted formula | Wrong outside the scenarios that it was fitted to |
+| Sampling the group's own links, with the measured delay, loss and fades | Kept: 99.4% GO where 99.5% was predicted. The mean error in surges fell from 4.3 to 0.65 points |
+
+The model runs the real rule, that a level waits for the slowest member, so pipelining and group size need no coefficient. It is not
+corrected by the level times that relays observe. Its worst scenarios, 91 to 95% GO, are where that correction should help.
+
+## Without loss: a bound
+
+| Option | Result |
+|---|---|
+| Every wait for a frame takes a whole interval, and every delay its extreme | Refused 12 to 20% of the lossless storm, all of which would have been GO |
+| The expected maximum over the members for each level, 4 deviations on the sum, and 0.8 of an interval for each wait | Kept: nothing refused there |
+
+The first guess was that a worst case would be cheap because levels are short. It is multiplied by R, while real variation grows only
+with its square root.
+
+The kept bound is still the reason that extreme fleets reach GO for under half of their requests, against 61.9% in a234a0f, which
+admitted requests that then failed. About a third are `busy` and a fifth `infeasible`.
