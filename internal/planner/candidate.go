@@ -31,8 +31,9 @@ type candidate struct {
 	contactTime float64
 	// minInterval is the shortest interval that this decision may reserve.
 	minInterval float64
-	// cells models each area relay with all its links as demanding as this decision.
-	cells []cellModel
+	// cells models each area relay with all its links as demanding as this decision, and ownCells
+	// with only this decision's links.
+	cells, ownCells []cellModel
 }
 
 func (c *candidate) getSlack(relay, member *fleet.Station) float64 {
@@ -98,6 +99,7 @@ func (g *group) newAreaCandidate(isUrgent bool) *candidate {
 			c.burst = max(c.burst, g.request.Members[index].Link.GetSendTime(2*scheduler.FrameBytes).Seconds())
 		}
 		own := c.newCellModel(cell.Relay, members, hubCount-1)
+		c.ownCells = append(c.ownCells, own)
 		c.cells, c.minInterval = append(c.cells, c.newCellModel(cell.Relay, cell.Members, peerCount)), max(c.minInterval, own.getInterval(ownFrameShare))
 	}
 	return c

@@ -80,6 +80,17 @@ func (p *Planner) Plan(now time.Duration, request Request, conditions *wire.Adve
 	if best.isFeasible {
 		return best.buildPlan(), nil
 	}
+	// Keep the risk, which the equipment sets, and move the deadline.
+	free := request
+	free.Rounds, free.Deadline = best.rounds, 0
+	shortest := best
+	if request.Deadline > 0 {
+		// The two searches try different intervals, and a deadline that one has named must work.
+		if shortest = p.chooseSchedule(now, free, conditions); shortest.isFeasible && toDuration(shortest.deadline) <= request.Deadline {
+			shortest.deadline = request.Deadline.Seconds()
+			return shortest.buildPlan(), nil
+		}
+	}
 	if conditions.MessageShare > stormMessageShare || conditions.DirectShare > 0 {
 		idle := *conditions
 		idle.MessageShare, idle.DirectShare, idle.PeerCount = 0, 0, 0
@@ -88,9 +99,7 @@ func (p *Planner) Plan(now time.Duration, request Request, conditions *wire.Adve
 		}
 	}
 	err := decision.NewError(decision.CodeInfeasible, "deadline", "%d rounds cannot finish in %v for this group", best.rounds, toDuration(best.deadline))
-	// Keep the risk, which the equipment sets, and move the deadline, unless that passes its limit.
-	request.Rounds, request.Deadline = best.rounds, 0
-	if best = p.chooseSchedule(now, request, conditions); !best.isFeasible {
+	if best = shortest; !best.isFeasible {
 		request.Rounds, request.Deadline = 0, decision.MaxDeadline
 		best = p.chooseSchedule(now, request, conditions)
 	}

@@ -332,8 +332,12 @@ func (s *schedule) measureOffers() {
 
 // getLeastOfferTime returns the time that an idle relay needs for the offers, beside this decision's levels.
 func (s *schedule) getLeastOfferTime(interval float64) float64 {
-	frameShare := min(ownFrameShare*idleMargin*s.minInterval/interval, admission.MaxFrameShare)
-	return idleMargin * s.idleOfferTime / admission.GetMessageShare(frameShare)
+	frameShare := ownFrameShare * s.minInterval / interval
+	// A member with slack keeps much of its share however long the interval is.
+	for index := range s.area.ownCells {
+		frameShare = max(frameShare, s.area.ownCells[index].getShare(s.getAreaInterval(interval)))
+	}
+	return idleMargin * s.idleOfferTime / admission.GetMessageShare(idleMargin*frameShare)
 }
 
 func (s *schedule) buildPlan() Plan {

@@ -1,0 +1,257 @@
+package planner
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/admission"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+var seedCount = flag.Uint64("seeds", 60, "random fleets to plan for")
+
+const (
+	testClockError = 250 * time.Millisecond
+	memberCount    = 90
+)
+
+var radioLink = fleet.Link{Rate: 256_000, Delay: 40 * time.Millisecond}
+
+// newTestPlanner puts memberCount stations on three towers, and plans for the second of them.
+func newTestPlanner(t *testing.T, wiredCount int, getLink func(index int) fleet.Link) *Planner {
+	stations := make([]fleet.Station, memberCount+wiredCount)
+	for index := range stations {
+		s := &stations[index]
+		*s = fleet.Station{
+			ID: fleet.StationID(index + 1), Name: fmt.Sprint("s", index), PublicKey: fleet.PublicKey{9, byte(index)},
+			Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(index+1)), Link: fleet.Link{Rate: 100_000_000, Delay: time.Millisecond},
+		}
+		if s.RelayOnly = index >= memberCount; !s.RelayOnly {
+			s.Link, s.Tower = getLink(index), fleet.Tower{Name: fmt.Sprint("t", index%3), Rate: 4_000_000}
+		}
+	}
+	f, err := fleet.New(stations)
+	require.NoError(t, err)
+	return New(f.FindByID(4), f, testClockError)
+}
+
+func getRadioLink(int) fleet.Link { return radioLink }
+
+// makeRequest names size stations with consecutive IDs, from the planner's own on.
+func makeRequest(p *Planner, size, rounds int, deadline time.Duration) Request {
+	request := Request{Rounds: rounds, MinRounds: 1, Deadline: deadline, VoteTime: decision.DefaultVoteTime, Action: "close 52-1"}
+	for index := range fleet.StationID(size) {
+		request.Members = append(request.Members, p.fleet.FindByID(p.self.ID+index))
+	}
+	return request
+}
+
+func makeConditions(loss float64, fade time.Duration) *wire.Advert {
+	class := wire.ClassDelay{Mean: 5 * time.Millisecond, Deviation: 3 * time.Millisecond, Sync: 4 * time.Millisecond, SampleCount: 100}
+	return &wire.Advert{IsMeasured: true, IsLossy: loss > 0, Loss: loss, Fade: fade, Classes: []wire.ClassDelay{class, class, class}}
+}
+
+func requirePlan(t *testing.T, p *Planner, now time.Duration, request Request, conditions *wire.Advert) Plan {
+	t.Helper()
+	plan, err := p.Plan(now, request, conditions)
+	require.NoError(t, err)
+	return plan
+}
+
+func requireRefusal(t *testing.T, err error, code decision.ErrorCode) *decision.Error {
+	t.Helper()
+	refusal, ok := errors.AsType[*decision.Error](err)
+	if !ok || refusal.Code != code {
+		t.Fatalf("the error is %v, expected the code %s", err, code)
+	}
+	return refusal
+}
+
+func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+func drawCase(random *rand.Rand, p *Planner) (Request, *wire.Advert) {
+	request := makeRequest(p, choose(random, 2, 3, 8, 20, protocol.MaxMembers), choose(random, 2, 20, 200, protocol.MaxRounds),
+		choose(random, time.Second, 5*time.Second, 30*time.Second, 5*time.Minute, decision.MaxDeadline))
+	switch request.MinRounds = 2; random.IntN(3) {
+	case 0:
+		request.Rounds = 0
+	case 1:
+		request.Deadline = 0
+	}
+	request.RideThrough, request.VoteTime = choose(random, 0, 0, 10*time.Second), choose(random, 100*time.Millisecond, time.Second, 20*time.Second)
+	conditions := makeConditions(choose(random, 0, 0, 0.01, 0.3), 0)
+	if conditions.IsLossy {
+		conditions.Fade = choose(random, 0, 300*time.Millisecond)
+	}
+	if random.IntN(4) == 0 {
+		conditions.MessageShare, conditions.Sharing, conditions.PeerCount = random.Float64(), 100*random.Float64(), 10
+	}
+	return request, conditions
+}
+
+// checkPlan returns the first property that plan lacks.
+func checkPlan(p *Planner, request Request, conditions *wire.Advert, plan Plan) error {
+	spec := &plan.Spec
+	spec.ID, plan.Seals = decision.NewID(time.UnixMilli(1), p.self.ID, [decision.IDRandomBytes]byte{}), make([]wire.Seal, len(spec.Members))
+	decoded, err := wire.DecodeOpening((&wire.Opening{Role: wire.RoleInitiator, ID: spec.ID, Offer: &plan.Offer}).Encode())
+	switch {
+	case err != nil:
+		return err
+	case decoded.Offer.Pace != plan.Pace || decoded.Offer.Spec.Deadline != spec.Deadline || decoded.Offer.Spec.CommitAt != spec.CommitAt:
+		return errors.New("the offer changes on the wire")
+	case request.Rounds != 0 && spec.Rounds != request.Rounds || spec.Rounds < request.MinRounds || request.Deadline != 0 && spec.Deadline != request.Deadline:
+		return errors.New("the rounds or the deadline differ from the request")
+	case spec.CloseAt-spec.SettleAt < 2*testClockError+request.RideThrough || spec.CloseAt >= spec.Deadline:
+		return errors.New("the settle period or the time for saving is too short")
+	case plan.Pace.IsGuaranteed == conditions.IsLossy || conditions.Loss == 0 && spec.PredictedGo != 1:
+		return errors.New("the plan must be guaranteed exactly if the links lose nothing")
+	case spec.PredictedGo < minGo-1e-4 || plan.ExpectedBytes <= 0:
+		return errors.New("a prediction is out of range")
+	case plan.Pace.IsGuaranteed && spec.VoteBy < request.VoteTime:
+		return errors.New("vote_by precedes the end of vote_time")
+	case plan.Pace.IsGuaranteed && spec.SettleAt-max(spec.VoteBy, spec.CommitAt) < time.Duration(spec.Rounds)*request.Members[0].Link.Delay:
+		return errors.New("the levels have less time than their delays")
+	}
+	return nil
+}
+
+// checkIdleLedgers returns an error if an idle relay would refuse the plan.
+func checkIdleLedgers(p *Planner, request Request, conditions *wire.Advert, plan Plan) (err error) {
+	s := p.chooseSchedule(0, request, conditions)
+	s.visitCosts(&plan.Offer, func(capacity scheduler.Capacity, relay *fleet.Station, links []admission.LinkCost) {
+		cost := admission.Cost{Links: links, Start: plan.Spec.CommitAt, End: min(plan.Spec.SettleAt, plan.Spec.CommitAt+time.Minute), OfferTime: plan.Pace.OfferTime, IsGuaranteed: plan.Pace.IsGuaranteed}
+		if admission.NewLedger(admission.NewCapacity(relay.ID, capacity)).Reserve(0, cost, false) == nil {
+			err = fmt.Errorf("the idle relay %d refuses it", relay.ID)
+		}
+	})
+	return err
+}
+
+func TestRandomRequestsGetValidPlansOrANearestOneThatWorks(t *testing.T) {
+	topologies, nearestCount := map[wire.Topology]bool{}, 0
+	for seed := range *seedCount {
+		random := rand.New(rand.NewPCG(seed, 0))
+		drawLink := func() fleet.Link {
+			return fleet.Link{Rate: choose[fleet.BitRate](random, 9600, 64_000, 256_000, 2_000_000), Delay: choose[time.Duration](random, 2, 40, 300) * time.Millisecond}
+		}
+		links := []fleet.Link{drawLink(), drawLink()}
+		p := newTestPlanner(t, choose(random, 0, 0, 2), func(int) fleet.Link { return choose(random, links...) })
+		for range 10 {
+			request, conditions := drawCase(random, p)
+			plan, err := p.Plan(0, request, conditions)
+			if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Nearest == nil {
+				continue
+			} else if ok {
+				request.Rounds, request.Deadline = refusal.Nearest.Rounds, refusal.Nearest.Deadline
+				plan, err = p.Plan(0, request, conditions)
+				nearestCount++
+			}
+			if err == nil {
+				err = checkPlan(p, request, conditions, plan)
+			}
+			if err == nil && plan.Pace.IsGuaranteed {
+				err = checkIdleLedgers(p, request, conditions, plan)
+			}
+			if size := len(request.Members); err != nil {
+				request.Members = nil
+				t.Errorf("seed %d: %v, for %d members on %v, %+v, loss %g: %+v", seed, err, size, links, request, conditions.Loss, plan.Summarize())
+			}
+			topologies[plan.Pace.Topology] = true
+		}
+	}
+	if len(topologies) < 4 || nearestCount == 0 {
+		t.Errorf("the cases covered the topologies %v and %d nearest plans", topologies, nearestCount)
+	}
+}
+
+func TestFreeDeadlineMeetsTheTargetAndGrowsWithTheDemands(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	var previous time.Duration
+	for _, c := range []struct {
+		rounds            int
+		loss              float64
+		fade, rideThrough time.Duration
+	}{{10, 0.1, 0, 0}, {50, 0.1, 0, 0}, {50, 0.4, 0, 0}, {50, 0.4, time.Second, 0}, {50, 0.4, time.Second, time.Minute}} {
+		request := makeRequest(p, 30, c.rounds, 0)
+		request.RideThrough = c.rideThrough
+		spec := requirePlan(t, p, 0, request, makeConditions(c.loss, c.fade)).Spec
+		if spec.Deadline <= previous || spec.PredictedGo < targetGo-1e-4 {
+			t.Fatalf("%+v: the deadline is %v after %v, with a predicted GO of %g", c, spec.Deadline, previous, spec.PredictedGo)
+		}
+		previous = spec.Deadline
+	}
+}
+
+func TestFreeRoundsAndFreeDeadlineAgree(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	for _, loss := range []float64{0, 0.2} {
+		deadline := requirePlan(t, p, 0, makeRequest(p, 30, 100, 0), makeConditions(loss, 0)).Spec.Deadline
+		require.Near(t, "the rounds for that deadline", float64(requirePlan(t, p, 0, makeRequest(p, 30, 0, deadline), makeConditions(loss, 0)).Spec.Rounds), 100, 25)
+	}
+}
+
+func TestSpareTimeDelaysTheLevels(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	if spec := requirePlan(t, p, 0, makeRequest(p, 10, 20, 10*time.Minute), makeConditions(0.1, 0)).Spec; spec.CommitAt < 9*time.Minute {
+		t.Errorf("20 rounds in 10 minutes start at %v", spec.CommitAt)
+	}
+}
+
+func TestRefusalIsBusyOnlyIfAnIdleFleetHasAPlan(t *testing.T) {
+	p, idle := newTestPlanner(t, 0, getRadioLink), makeConditions(0, 0)
+	_, err := p.Plan(0, makeRequest(p, 5, 100, 2*time.Second), idle)
+	nearest := requireRefusal(t, err, decision.CodeInfeasible).Nearest
+	require.Equal(t, "the rounds of the nearest plan", nearest.Rounds, 100)
+	loaded := makeConditions(0, 0)
+	loaded.MessageShare, loaded.DirectShare, loaded.Sharing = 0.7, 1, 50
+	_, err = p.Plan(0, makeRequest(p, 5, 100, nearest.Deadline), loaded)
+	if requireRefusal(t, err, decision.CodeBusy).RetryAfter <= 0 {
+		t.Error("the busy refusal has no RetryAfter")
+	}
+	_, err = p.Plan(0, makeRequest(p, 5, 100, 2*time.Second), loaded)
+	requireRefusal(t, err, decision.CodeInfeasible)
+}
+
+func TestMeteredMembersCarryNoLevelsOfOthers(t *testing.T) {
+	for _, isMetered := range []bool{false, true} {
+		p := newTestPlanner(t, 0, func(index int) fleet.Link {
+			return fleet.Link{Rate: radioLink.Rate, Delay: radioLink.Delay, Metered: isMetered && index >= 3}
+		})
+		topology := requirePlan(t, p, 0, makeRequest(p, 5, 100, 0), makeConditions(0, 0)).Pace.Topology
+		require.Equal(t, fmt.Sprint("whether the route is the area's, if isMetered is ", isMetered), topology == wire.TopologyArea, isMetered)
+	}
+}
+
+func TestRouteWithOneRelayNamesAStandby(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	request := makeRequest(p, 1, 20, 0)
+	request.Members = append(request.Members, p.fleet.FindByID(p.self.ID+3))
+	route := requirePlan(t, p, 0, request, makeConditions(0, 0)).Route
+	if len(route) != 2 || route[0].Members != protocol.AllMembers(2) || route[1].Members != 0 || route[0].Relay == route[1].Relay {
+		t.Errorf("the route is %+v", route)
+	}
+}
+
+func TestPenaltyLengthensPlansUntilItExpires(t *testing.T) {
+	const rounds, extra = 50, 200 * time.Millisecond
+	p := newTestPlanner(t, 0, getRadioLink)
+	getDeadline := func(now time.Duration) time.Duration {
+		return requirePlan(t, p, now, makeRequest(p, 30, rounds, 0), makeConditions(0, 0)).Spec.Deadline
+	}
+	before := getDeadline(0)
+	p.AddPenalty(0, p.self.ID+1, extra)
+	if after := getDeadline(time.Second); after < before+rounds*extra/2 {
+		t.Errorf("the deadline is %v with the penalty, and %v without", after, before)
+	}
+	require.Equal(t, "the deadline after the penalty's lifetime", getDeadline(penaltyLifetime), before)
+}
