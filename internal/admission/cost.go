@@ -88,8 +88,14 @@ func (c Capacity) getByteShares(peer *fleet.Station, isMember bool, shared, bypa
 func (c Capacity) getFrameShares(link *LinkCost, streamCount int) Shares {
 	frameBytes := scheduler.FrameBytes + float64(streamCount)*streamBytes
 	wired := link.WiredRate * frameBytes
-	return c.getByteShares(link.Peer, link.IsMember, link.FrameRate*frameBytes,
+	shares := c.getByteShares(link.Peer, link.IsMember, link.FrameRate*frameBytes,
 		wired+link.DirectRate*scheduler.FrameBytes, wired+link.DirectMeanRate*scheduler.FrameBytes)
+	if link.Peer.ID != c.relay && link.Peer.Link.Rate > 0 {
+		// A longer frame also arrives later, which delays the decisions that are already planned.
+		growthTime := (frameBytes - scheduler.FrameBytes) * (1/c.link + 1/scheduler.GetUsableRate(link.Peer.Link.Rate))
+		shares.Member = max(shares.Member, growthTime*link.FrameRate/maxGrowthWait)
+	}
+	return shares
 }
 
 func (s *Shares) add(other Shares) {
