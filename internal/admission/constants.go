@@ -25,9 +25,9 @@ const (
 	// streamBytes is what one decision adds to each frame of its link: a bit, and the unused slots
 	// between decisions.
 	streamBytes = 1.0 / 6
-	// maxGrowthWait is the part of an interval by which those bytes may delay a frame: what a plan allows
-	// for each wait beyond its mean of half an interval.
-	maxGrowthWait = 0.3
+	// maxGrowthWait is the part of an interval by which those bytes may delay a frame. A plan allows 0.3
+	// beyond the mean wait, and the offers in the frame take the other half of that.
+	maxGrowthWait = 0.15
 	// epochLength is the resolution of the ledger in time.
 	epochLength = 2 * time.Second
 	// shareWindow is the time over which the messages' share is averaged.

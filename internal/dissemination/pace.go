@@ -100,9 +100,8 @@ func (p *pacer) takeReleaseTime(now, origin time.Duration, level protocol.Level)
 		p.nextReleaseAt = max(p.nextReleaseAt, now-directBurstLevels*p.Period) + p.Period
 		return max(now, p.nextReleaseAt-p.Period), false
 	}
-	// Outside the period a level is faster, so a decision may fall behind by half of that gain.
 	releaseAt = now + p.Period - 1 - (now-origin+p.Period-1)%p.Period
-	if releaseAt > p.settleAt-p.Reserve-time.Duration(p.rounds+1-int(level))*(p.LevelTime+p.getPeriod())/2 {
+	if releaseAt > p.settleAt-p.Reserve-time.Duration(p.rounds+1-int(level))*p.getPeriod() {
 		return now, false
 	}
 	return releaseAt, true
