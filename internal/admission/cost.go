@@ -92,7 +92,11 @@ func (c Capacity) getFrameShares(link *LinkCost, streamCount int) Shares {
 		wired+link.DirectRate*scheduler.FrameBytes, wired+link.DirectMeanRate*scheduler.FrameBytes)
 	if link.Peer.ID != c.relay && link.Peer.Link.Rate > 0 {
 		// A longer frame also arrives later, which delays the decisions that are already planned.
-		growthTime := (frameBytes - scheduler.FrameBytes) * (1/c.link + 1/scheduler.GetUsableRate(link.Peer.Link.Rate))
+		byteTime := 1/c.link + 1/scheduler.GetUsableRate(link.Peer.Link.Rate)
+		if rate := link.Peer.Tower.Rate; rate > 0 {
+			byteTime += 2 / scheduler.GetUsableRate(rate)
+		}
+		growthTime := (frameBytes - scheduler.FrameBytes) * byteTime
 		shares.Member = max(shares.Member, growthTime*link.FrameRate/maxGrowthWait)
 	}
 	return shares

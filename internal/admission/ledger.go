@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -166,7 +167,7 @@ func (l *Ledger) getSharesWith(e *epoch, cost *Cost, linkIndexes []int) Shares {
 		next := l.getDebited(account, &cost.Links[index])
 		total.add(Shares{next.shares.Link - account.shares.Link, next.shares.Tower - account.shares.Tower, next.shares.Member})
 		if next.streamCount > wire.MaxSlots {
-			total.Member = 1
+			total.Member = math.Inf(1)
 		}
 	}
 	return total

@@ -162,18 +162,19 @@ func (s *schedule) solveFixed() {
 // choosePeriod returns a period of at most limit in which a level completes, or zero. It takes the
 // one that the area uses, if that fits.
 func (s *schedule) choosePeriod(limit float64) float64 {
-	shortest := s.roundTrip + s.hop
+	shortest, margin := s.roundTrip+s.hop, 1.0
 	if s.hasLoss {
 		sampled := s.sampled.Scale(slotIntervalRatio)
 		if shortest = sampled.Mean + sampled.Deviation; s.request.Deadline > 0 {
-			shortest *= periodMargin
+			// A second period in an area costs more than a few missed ones.
+			shortest, margin = shortest*periodMargin, periodMargin
 		}
 	}
 	preferred := s.getLevelTime(s.interval)
 	if math.IsInf(limit, 1) && !s.isGuaranteed {
 		preferred = shortest
 	}
-	if common := s.conditions.Period.Seconds(); common >= max(shortest, min(preferred, limit)/minPeriodRatio) && common <= min(limit, maxPeriodRatio*preferred) {
+	if common := s.conditions.Period.Seconds(); common >= max(shortest/margin, min(preferred, limit)/minPeriodRatio) && common <= min(limit, maxPeriodRatio*preferred) {
 		return common
 	}
 	step := math.Floor(math.Log2(min(preferred, limit)/periodAnchor) * periodsPerOctave)
