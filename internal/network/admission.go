@@ -14,6 +14,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
+	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func (n *Network) Plan(now clock.Now, request planner.Request) (planner.Plan, er
 	if len(conditions.Classes) == 0 {
 		// The relay has never been heard.
 		conditions.Loss = n.transport.MeasureLoss(now.Mono).Probability
-		conditions.IsLossy = n.home != nil && getCellRate(n.home) >= minLossyRate
+		conditions.IsLossy = n.home != nil && getCellRate(n.home) >= transport.MinLossyRate
 	}
 	return n.planner.Plan(now.Mono, request, &conditions)
 }

@@ -45,8 +45,6 @@ const (
 	minQuietLoss   = 0.008
 	minQuietLosses = 2.5
 	maxSinceLoss   = 600
-	// minLossyRate is the bytes per second between a relay and its members below which links never count as lossy.
-	minLossyRate = 20_000
 	// syncMemory is the number of syncs that their mean covers.
 	syncMemory = 16
 

@@ -245,7 +245,7 @@ func (n *Network) poolAdverts(now time.Duration, own wire.Advert, report transpo
 	pooled.Classes, pooled.Fade = slices.Clone(own.Classes), 0
 	pooled.IsLossy = own.IsLossy || lossy.weight > loss.weight/2 && report.SinceLoss < maxSinceLoss
 	// On a slow relay a loss cannot be told from an overflow of its own queues, so it waives no guarantee.
-	pooled.IsLossy = pooled.IsLossy && getCellRate(n.cell) >= minLossyRate
+	pooled.IsLossy = pooled.IsLossy && getCellRate(n.cell) >= transport.MinLossyRate
 	if pooled.Loss, _ = loss.getMeans(); fade.weight > loss.weight/3 {
 		seconds, _ := fade.getMeans()
 		pooled.Fade = toDuration(seconds)

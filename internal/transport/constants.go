@@ -64,6 +64,9 @@ const (
 	lossHalfLife = time.Minute
 	// minFadeEvidence is the gain in log-likelihood at which fades are preferred to independent loss.
 	minFadeEvidence = 5
+	// MinLossyRate is the bytes per second below which a few frames fill a queue, so that a loss says
+	// nothing about the link.
+	MinLossyRate = 20_000
 	// quietUtilization is the utilization below which a loss cannot be blamed on the station's queues.
 	quietUtilization = 0.5
 	// delayMemory is the number of round trips that a link's delay statistics cover.

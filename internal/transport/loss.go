@@ -148,7 +148,8 @@ func (l *Link) recordFates(largest, arrived uint64, next uint64, lostBefore time
 			return
 		}
 		if l.hasFate {
-			l.transport.loss.addFate(frame.sentAt-l.getSentFrame(l.fateCounter-1).sentAt, l.wasLost, isLost, frame.isQuiet)
+			isQuiet := frame.isQuiet && scheduler.GetUsableRate(l.peer.Link.Rate) >= MinLossyRate
+			l.transport.loss.addFate(frame.sentAt-l.getSentFrame(l.fateCounter-1).sentAt, l.wasLost, isLost, isQuiet)
 			l.fates.add(0, isLost)
 			if l.fates.count > lossMemory/8 {
 				l.fates.scale(0.5)

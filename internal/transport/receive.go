@@ -143,7 +143,8 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 		ackWidth, l.load, l.loadAt = wire.FullAckWidth, frame.Ack.Load, now.Mono
 		if isRemembered && frame.Ack.Delay < wire.MaxAckDelay {
 			l.sampleRoundTrip(now, frame, largest, next, wireBytes)
-			l.recordFates(largest, arrived, next, lostBefore)
+			// A needless repeat costs one frame, but a false loss would end the guarantee of admission.
+			l.recordFates(largest, arrived, next, lostBefore-l.path.getReorderTime())
 		}
 	}
 	wasWindowOpen := len(l.outbox.queue) == 0 || l.isWindowOpen()
