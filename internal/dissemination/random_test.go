@@ -20,6 +20,7 @@ var seedCount = flag.Uint64("seeds", 12, "seeds of each random test")
 func runSeeds(t *testing.T, run func(c *cluster)) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			c := startCluster(t, seed)
 			c.loss, c.jitter = 0.15, 2*hopTime
 			for _, s := range c.stations[1:] {
