@@ -36,6 +36,11 @@ link in epochs of 2 s. Offers are a queue of bytes with deadlines.
 - **A relay that was never heard is behind a lossy link.** On very slow towers it was only still starting. The first measurement's
   timeout now grows with the start-up traffic. With the lease and the cost of direct channels, this took extreme fleets with a
   breach from 25 of 2,500 to 0 of 1,499.
+- **A decision adds only a bit to a frame, so it delays nobody.** With hundreds of decisions on a link of 122 kbit/s, frames took twice
+  as long to send, and decisions that were planned before the surge ran out of time. The ledger now limits that growth. Real frames
+  could still be twice the ledger's size, so a relay also refuses while its measured traffic is at the guaranteed limit.
+- **A missing frame is a lost frame.** Reordering under heavy jitter, and the queue of a slow peer, both passed for loss and ended the
+  guarantee, in 2 of 6,000 extreme fleets.
 - **Each decision can choose its own slack for each member.** A link takes the highest rate, so a mix of decisions cost more than any one.
 - **The wait for the route can follow the measured delay.** A delay fault then stretched a refusal to 1.23 s. It follows the fleet file.
 

@@ -13,8 +13,8 @@ const (
 	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers
 	// that are refused, which no reservation holds.
 	guaranteedMessageShare = 0.85
-	// safeFrameShare is how much of a bottleneck guaranteed levels may fill when they run ahead.
-	safeFrameShare = 0.7
+	// SafeFrameShare is how much of a bottleneck guaranteed levels may fill when they run ahead.
+	SafeFrameShare = 0.7
 	// extraFrameCount is the frames of one decision on one link outside its levels: for the offer, the
 	// vote, the result and the confirmation.
 	extraFrameCount = 4

@@ -279,7 +279,7 @@ func (l *Ledger) GetUsage(now time.Duration) Usage {
 		(tower+l.towerQueue.getBacklog(now)/backlogWindow.Seconds())/l.getMessageShare(e.total.Tower))
 	var safeStretch float64
 	if frameShare := l.getEpoch(getEpochIndex(now + epochLength/2)).total.GetMax(); !l.isYielding {
-		safeStretch = min(max(e.total.GetMax(), frameShare)/safeFrameShare+use, 1)
+		safeStretch = min(max(e.total.GetMax(), frameShare)/SafeFrameShare+use, 1)
 	}
 	return Usage{
 		SafeStretch: safeStretch,

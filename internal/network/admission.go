@@ -189,6 +189,12 @@ func (n *Network) assessMember(member *fleet.Station, tail prediction.Tail) (bou
 	return max(bound, least), least
 }
 
+// isSaturated reports whether the relay really sends as much as a guarantee allows, with no spare frames.
+// The ledger counts typical frames, and real ones can be longer.
+func (n *Network) isSaturated() bool {
+	return n.scheduler.GetStretch() >= saturatedStretch && n.scheduler.GetUtilization() > admission.SafeFrameShare
+}
+
 func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isDistributor, isForced bool) dissemination.Grant {
 	n, spec, pace := (*Network)(h), &offer.Spec, &offer.Pace
 	grant := dissemination.Grant{Slacks: make([]time.Duration, len(spec.Members))}
@@ -202,7 +208,7 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isDistr
 			}
 		}
 	}
-	if grant.SlowMembers != 0 {
+	if grant.SlowMembers != 0 || pace.IsGuaranteed && !isForced && n.isSaturated() {
 		return grant
 	}
 	createdAt := n.config.ToMono(now, spec.ID.CreatedAt())
