@@ -1,0 +1,46 @@
+package sweep
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+)
+
+// Each fleet loses nothing and meets a tenfold surge. Its bottleneck is one that the ledger's byte count misses.
+func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
+	for name, c := range map[string]struct {
+		fleet, load string
+		rate        int
+	}{
+		"long frames on a slow link": {
+			"stations: 2, towers: 2, links: [{class: a, share: 1, delay: 3ms, jitter: 5ms, rate: 120kbit}]",
+			"group_size: {min: 2, max: 2}, rounds: 200, deadline: 16.7s", 100,
+		},
+		"long frames on a slow tower": {
+			"stations: 3, towers: 3, tower_rate: 170kbit, queue: 500ms, links: [{class: a, share: 1, delay: 5ms, jitter: 1ms, rate: 2Mbit}]",
+			"group_size: {min: 3, max: 3}, rounds: 200, deadline: 15s", 40,
+		},
+		"the queue of a slow peer": {
+			"stations: 12, towers: 8, tower_rate: 50Mbit, queue: 230ms, links: [{class: a, share: 0.65, delay: 1ms, jitter: 2ms, rate: 14kbit}, " +
+				"{class: b, share: 0.35, delay: 3ms, jitter: 4ms, rate: 2Mbit}]",
+			"group_size: {min: 5, max: 12}, rounds: 50", 36,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sweep := Sweep{FirstSeed: 1, SeedCount: 3, Config: sim.Config{Workers: 1}, NewScenario: func(seed uint64) (*scenario.Scenario, error) {
+				return scenario.Parse(fmt.Appendf(nil, "{seed: %d, duration: 12s, network: {loss: 0}, fleet: {%s}, "+
+					"load: {%s, rate: [{at: 0s, rate: %d}, {at: 3s, rate: %d}, {at: 7s, rate: %[4]d}]}}", seed, c.fleet, c.load, c.rate, 10*c.rate))
+			}}
+			s, err := sweep.Run(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, "the number of violations", s.Violations, 0)
+			if s.MeanGoRate == 0 {
+				t.Errorf("none of %d decisions is GO, expected some to be admitted", s.Submitted)
+			}
+		})
+	}
+}
