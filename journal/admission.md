@@ -55,5 +55,7 @@ Under loss nothing is guaranteed, so levels may overbook and then give way to of
 | 0.33 | 99.1% |
 | 0.40 | 99.9%, with fewer admitted |
 
-At 0.34 a relay's uplink is about 55 to 60% offers and 35% frames, so the next gain in capacity must come from smaller offers or from
+0.34 was chosen from these shortened runs, and gave only 97.1% over the scenario's full length, so the share is 0.4.
+
+A relay's uplink in overload is about 55 to 60% offers and 35% frames, so the next gain in capacity must come from smaller offers or from
 more relays. Neither a shorter authentication tag nor a hub between relays has been built.

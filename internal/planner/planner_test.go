@@ -219,7 +219,7 @@ func TestRefusalIsBusyOnlyIfAnIdleFleetHasAPlan(t *testing.T) {
 		t.Error("the busy refusal has no RetryAfter")
 	}
 	_, err = p.Plan(0, makeRequest(p, 5, 100, 2*time.Second), loaded)
-	requireRefusal(t, err, decision.CodeInfeasible)
+	_ = requireRefusal(t, err, decision.CodeInfeasible)
 }
 
 func TestMeteredMembersCarryNoLevelsOfOthers(t *testing.T) {
