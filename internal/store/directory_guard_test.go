@@ -46,14 +46,20 @@ func TestLostDirectoryStopsWritesAndReads(t *testing.T) {
 				store, _ := openManualStore(t, options)
 				defer store.Close()
 				writeRecords(t, store, makeRecord(0, true))
-				require.NoError(t, os.CopyFS(backup, os.DirFS(options.Directory)))
+				// The archive deletes obsolete files in the background, possibly during a copy.
+				err := os.CopyFS(backup, os.DirFS(options.Directory))
+				for attempt := 0; errors.Is(err, os.ErrNotExist) && attempt < 10; attempt++ {
+					require.NoError(t, os.RemoveAll(backup))
+					err = os.CopyFS(backup, os.DirFS(options.Directory))
+				}
+				require.NoError(t, err)
 				writeRecords(t, store, makeRecord(1, true))
 				require.NoError(t, loseDirectory(options.Directory, backup))
 
 				require.ErrorIs(t, detector, detectLoss(store), ErrDirectoryLost)
 				require.ErrorIs(t, "a later Write", store.Write(&decision.Batch{}), ErrDirectoryLost)
 				require.ErrorIs(t, "GetFailure", store.GetFailure(), ErrDirectoryLost)
-				_, _, err := store.FindRecord(makeID(1))
+				_, _, err = store.FindRecord(makeID(1))
 				require.ErrorIs(t, "FindRecord", err, ErrDirectoryLost)
 				require.ErrorIs(t, "ScanRecords", store.ScanRecords(decision.ID{}, func(decision.Record) bool { return false }), ErrDirectoryLost)
 			})

@@ -81,6 +81,8 @@ type exchange struct {
 	fateCounter       uint64
 	hasFate, wasLost  bool
 	advertAt, clockAt time.Duration
+	// isClockAcked means that the peer has received a clock sample since it started.
+	isClockAcked bool
 	// Every frame carries a new version of the advert until the counter advertEnd-1 is acknowledged.
 	advertVersion uint32
 	advertEnd     uint64

@@ -28,6 +28,7 @@ type sentFrame struct {
 	sentAt    time.Duration
 	wireBytes uint16
 	isQuiet   bool
+	hasClock  bool
 }
 
 // path estimates a link's round trip.

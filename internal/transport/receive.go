@@ -134,6 +134,7 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	lostBefore := longAgo
 	if isRemembered {
 		lostBefore = l.getSentFrame(largest).sentAt - l.path.getReorderTime()
+		l.isClockAcked = l.isClockAcked || l.getSentFrame(largest).hasClock
 	}
 	if isNew && now.Mono-l.silentSince > outageTime+l.path.roundTrip {
 		// The frames of an outage have no fate, whichever acknowledgement is the first to arrive.

@@ -118,7 +118,7 @@ func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
 	l.isAckOverdue = false
 	t.plaintext = frame.Append(t.plaintext[:0])
 	wireBytes := l.sendDatagram(now.Mono, t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext))
-	*l.getSentFrame(counter) = sentFrame{sentAt: now.Mono, wireBytes: uint16(wireBytes), isQuiet: t.scheduler.GetUtilization() < quietUtilization}
+	*l.getSentFrame(counter) = sentFrame{sentAt: now.Mono, wireBytes: uint16(wireBytes), hasClock: frame.HasClock, isQuiet: t.scheduler.GetUtilization() < quietUtilization}
 }
 
 func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
@@ -145,8 +145,8 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 	}
 	if frame.HasClock {
 		frame.Clock = t.clocks.MakeSample(now)
-		// The first samples are repeated, since a station is not ready without one.
-		if l.path.sampleCount > 1 || !l.needsFullAck && l.largest > fullAckPeriod {
+		// The first sample is repeated until it is acknowledged, since a member claims no level without one.
+		if l.isClockAcked {
 			l.clockAt = now.Mono + clockPeriod
 		}
 	}
