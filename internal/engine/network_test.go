@@ -140,21 +140,25 @@ func TestReloadKeepsMeasurements(t *testing.T) {
 
 // A relay that forgot its ledger at each reload would admit more than its link can carry.
 func TestReloadKeepsReservations(t *testing.T) {
-	countAdmitted := func(isReloading bool) int {
-		f := startFleet(t, 16, nil)
+	countAdmitted := func(stationCount int, isReloading bool) float64 {
+		f := startFleet(t, stationCount, nil)
 		admitted, _ := f.runOverload(func() {
 			if isReloading {
-				f.reloadFleet(listIndexes(16)...)
+				f.reloadFleet(listIndexes(stationCount)...)
 			}
 		})
 		f.advance(testDeadline + decision.ExecuteWindow)
 		for id := range admitted {
-			f.requireExecuted(id, listIndexes(16)...)
+			f.requireExecuted(id, listIndexes(stationCount)...)
 		}
-		return len(admitted)
+		return float64(len(admitted))
 	}
-	expected := float64(countAdmitted(false))
-	require.Near(t, "admitted decisions with reloads", float64(countAdmitted(true)), expected, expected/10)
+	// One fleet admits about 30, which varies by more than the tolerance with the timing of its frames.
+	var actual, expected float64
+	for stationCount := 12; stationCount <= 20; stationCount++ {
+		actual, expected = actual+countAdmitted(stationCount, true), expected+countAdmitted(stationCount, false)
+	}
+	require.Near(t, "admitted decisions with reloads", actual, expected, expected/10)
 }
 
 func TestDifferentFleetFilesNeverSplit(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
-// Each fleet loses nothing and meets a tenfold surge. Its bottleneck is one that the ledger's byte count misses.
+// Each fleet loses nothing and meets a tenfold surge after a quiet start. Its bottleneck is one that the ledger's byte count misses.
 func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
 	for name, c := range map[string]struct {
 		fleet, load string
@@ -26,14 +26,14 @@ func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
 		"the queue of a slow peer": {
 			"stations: 12, towers: 8, tower_rate: 50Mbit, queue: 230ms, links: [{class: a, share: 0.65, delay: 1ms, jitter: 2ms, rate: 14kbit}, " +
 				"{class: b, share: 0.35, delay: 3ms, jitter: 4ms, rate: 2Mbit}]",
-			"group_size: {min: 5, max: 12}, rounds: 50", 36,
+			"group_size: {min: 2, max: 12}, rounds: 50", 36,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sweep := Sweep{FirstSeed: 1, SeedCount: 3, Config: sim.Config{Workers: 1}, NewScenario: func(seed uint64) (*scenario.Scenario, error) {
-				return scenario.Parse(fmt.Appendf(nil, "{seed: %d, duration: 12s, network: {loss: 0}, fleet: {%s}, "+
-					"load: {%s, rate: [{at: 0s, rate: %d}, {at: 3s, rate: %d}, {at: 7s, rate: %[4]d}]}}", seed, c.fleet, c.load, c.rate, 10*c.rate))
+				return scenario.Parse(fmt.Appendf(nil, "{seed: %d, duration: 22s, network: {loss: 0}, fleet: {%s}, "+
+					"load: {%s, rate: [{at: 0s, rate: 0.3}, {at: 10s, rate: %d}, {at: 13s, rate: %d}, {at: 17s, rate: %[4]d}]}}", seed, c.fleet, c.load, c.rate, 10*c.rate))
 			}}
 			s, err := sweep.Run(t.Context())
 			require.NoError(t, err)
