@@ -17,6 +17,11 @@ and sync time.
 The model runs the real rule, that a level waits for the slowest member, so pipelining and group size need no coefficient. It is not
 corrected by the level times that relays observe. Its worst scenarios, 91 to 95% GO, are where that correction should help.
 
+A failure that looked like a wrong prediction was not one. In one run all 8 NO-GO decisions of 103 shared a member, whose link was healthy
+but nearly idle for its first seconds. A relay stopped repeating its first clock sample once it had round trips of its own, whether
+or not the sample had arrived, and a member claims no level without one. It now repeats the sample until it is acknowledged, and that
+run has no NO-GO. The cause is inferred from the code: 48 other seeds had 2 NO-GO decisions before and none after.
+
 ## Without loss: a bound
 
 | Option | Result |
