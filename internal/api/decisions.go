@@ -153,7 +153,7 @@ func (s *server) pollDecision(ctx context.Context, input *WaitInput, interval ti
 		return err
 	}
 	if !s.waiters.TryAcquire(1) {
-		return newBusyError("the limit of %d waiting requests is reached", maxWaiters)
+		return decision.NewRetryError(decision.CodeBusy, "the limit of %d waiting requests is reached", maxWaiters)
 	}
 	defer s.waiters.Release(1)
 	changed, stopWatching := s.Hub.watchDecision(id)

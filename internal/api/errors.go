@@ -67,12 +67,6 @@ func (e *errorResponse) write(writer http.ResponseWriter) {
 	_ = json.NewEncoder(writer).Encode(e) // A failure means that the client has gone.
 }
 
-func newBusyError(format string, args ...any) *decision.Error {
-	refusal := decision.NewError(decision.CodeBusy, "", format, args...)
-	refusal.RetryAfter = time.Second
-	return refusal
-}
-
 // describeError maps an error of a handler to its response.
 func (s *server) describeError(err error) *errorResponse {
 	if refusal, ok := errors.AsType[*decision.Error](err); ok {

@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
 const (
@@ -32,7 +33,7 @@ func (s *server) exportDecisions(_ context.Context, input *exportInput) (*huma.S
 	}
 	return newStreamResponse(func(writer http.ResponseWriter, request *http.Request) {
 		if !s.exports.TryAcquire(1) {
-			s.describeError(newBusyError("the limit of %d concurrent exports is reached", maxExports)).write(writer)
+			s.describeError(decision.NewRetryError(decision.CodeBusy, "the limit of %d concurrent exports is reached", maxExports)).write(writer)
 			return
 		}
 		defer s.exports.Release(1)

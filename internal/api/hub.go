@@ -174,7 +174,7 @@ func (h *Hub) subscribe(role client.Role, from cursor, disconnect func()) (subsc
 	}
 	if h.countListenersLocked(role) == maxListeners {
 		if role != client.RoleController {
-			return subscription{}, newBusyError("the limit of %d event listeners with role %s is reached", maxListeners, role)
+			return subscription{}, decision.NewRetryError(decision.CodeBusy, "the limit of %d event listeners with role %s is reached", maxListeners, role)
 		}
 		oldest := slices.IndexFunc(h.listeners, func(l *listener) bool { return l.role == role })
 		h.listeners[oldest].disconnect()

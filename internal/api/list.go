@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"iter"
 	"time"
@@ -117,7 +116,7 @@ func (s *server) scanPage(ctx context.Context, selected *filter, input *listInpu
 		}
 	}
 	if input.Order != "newest" {
-		if bytes.Compare(token[:], selected.from[:]) < 0 {
+		if decision.CompareIDs(token, selected.from) < 0 {
 			token = selected.from
 		}
 		return s.scanDecisions(ctx, selected.hint, token, selected.until), nil
@@ -130,7 +129,7 @@ func (s *server) scanPage(ctx context.Context, selected *filter, input *listInpu
 		before = findFirstID(selected.until)
 	}
 	return s.scanBackend(ctx, selected.hint, before, true, func(id decision.ID) bool {
-		return bytes.Compare(id[:], selected.from[:]) < 0 || !selected.until.IsZero() && !id.CreatedAt().Before(selected.until)
+		return decision.CompareIDs(id, selected.from) < 0 || !selected.until.IsZero() && !id.CreatedAt().Before(selected.until)
 	}), nil
 }
 
@@ -172,7 +171,7 @@ func (s *server) listBatch(ctx context.Context, hint centre.Hint, from decision.
 
 // findFirstID returns the lowest ID created at or after t.
 func findFirstID(t time.Time) decision.ID {
-	return decision.NewID(t.Add(time.Millisecond-1), 0, [decision.IDRandomBytes]byte{})
+	return decision.GetLowestID(t.Add(time.Millisecond - 1))
 }
 
 func incrementID(id decision.ID) decision.ID {

@@ -1,7 +1,6 @@
 package centre
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -49,7 +48,7 @@ func (c *Centre) listSummaries(hint Hint, span database.Span) (summaries []*data
 		}
 		summaries = append(summaries, found...)
 	}
-	slices.SortFunc(summaries, func(a, b *database.Summary) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	slices.SortFunc(summaries, func(a, b *database.Summary) int { return decision.CompareIDs(a.ID, b.ID) })
 	if summaries = slices.CompactFunc(summaries, func(a, b *database.Summary) bool { return a.ID == b.ID }); span.IsDescending {
 		slices.Reverse(summaries)
 	}

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// FromSeconds converts seconds to a duration, truncated to nanoseconds.
+func FromSeconds(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
 // Scale multiplies a duration by factor.
 func Scale(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }
 

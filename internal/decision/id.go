@@ -2,6 +2,7 @@
 package decision
 
 import (
+	"bytes"
 	"encoding/base32"
 	"encoding/binary"
 	"fmt"
@@ -28,6 +29,12 @@ func NewID(createdAt time.Time, initiator fleet.StationID, random [IDRandomBytes
 	copy(id[9:], random[:])
 	return id
 }
+
+// GetLowestID returns the ID that sorts first among those created in the millisecond of createdAt.
+func GetLowestID(createdAt time.Time) ID { return NewID(createdAt, 0, [IDRandomBytes]byte{}) }
+
+// CompareIDs orders IDs by their bytes, and so by creation time.
+func CompareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
 
 // ParseID reads the text form, in either letter case.
 func ParseID(text string) (ID, error) {

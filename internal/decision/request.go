@@ -98,6 +98,13 @@ func NewError(code ErrorCode, field, format string, args ...any) *Error {
 	return &Error{Code: code, Field: field, Message: fmt.Sprintf(format, args...)}
 }
 
+// NewRetryError formats an Error that advises the caller to retry after a second.
+func NewRetryError(code ErrorCode, format string, args ...any) *Error {
+	err := NewError(code, "", format, args...)
+	err.RetryAfter = time.Second
+	return err
+}
+
 func (e *Error) Error() string {
 	if e.Field == "" {
 		return e.Message

@@ -81,5 +81,5 @@ const (
 	// ones it is the time of answerHopCount hops with a full datagram.
 	answerTimeout       = 900 * time.Millisecond
 	answerHopCount      = 4
-	answerDatagramBytes = 576
+	AnswerDatagramBytes = 576
 )

@@ -10,7 +10,6 @@
 package dissemination
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -191,7 +190,7 @@ func (n *Node) CountActive() int { return n.activeCount }
 // Drain tells the other relays to take this one's members over. It goes on serving them until it exits.
 func (n *Node) Drain(now clock.Now) {
 	n.isDraining = true
-	keys := slices.SortedFunc(maps.Keys(n.exchanges), func(a, b exchangeKey) int { return bytes.Compare(a.id[:], b.id[:]) })
+	keys := slices.SortedFunc(maps.Keys(n.exchanges), func(a, b exchangeKey) int { return decision.CompareIDs(a.id, b.id) })
 	for _, key := range keys {
 		if x := n.exchanges[key]; !key.isDirect && x.phase != phaseUnknown {
 			x.update(now)

@@ -34,7 +34,7 @@ func (n *Node) Originate(now clock.Now, offer *wire.Offer, slowestLink fleet.Lin
 	o.pacer.setSpec(&offer.Spec, n.host.ToMono(now, offer.Spec.ID.CreatedAt()))
 	o.pacer.setLevel(now.Mono, 0)
 	o.timer.Fire = o.runTimer
-	answerTime := answerHopCount*slowestLink.GetHopTime(slowestLink, answerDatagramBytes) + n.host.GetSyncTime(n.transport.FindLink(n.self))
+	answerTime := answerHopCount*slowestLink.GetHopTime(slowestLink, AnswerDatagramBytes) + n.host.GetSyncTime(n.transport.FindLink(n.self))
 	n.timers.Set(&o.timer, o.pacer.createdAt+max(answerTimeout, answerTime))
 	selfIndex, _ := offer.Spec.FindMember(n.self)
 	o.link = n.transport.EnsureLink(offer.Route[offer.Route.FindAssignment(selfIndex)].Relay)

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -15,14 +14,6 @@ import (
 )
 
 // This file holds the steps of Open that come before and after planning.
-
-const retryAfter = time.Second
-
-func newRetryError(code decision.ErrorCode, format string, args ...any) error {
-	err := decision.NewError(code, "", format, args...)
-	err.RetryAfter = retryAfter
-	return err
-}
 
 // draft is a request that has passed every check but planning and admission.
 type draft struct {
@@ -51,7 +42,7 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request) (d draft
 		}
 	}
 	if reason := e.findNotReadyReason(now); reason != "" {
-		return d, newRetryError(decision.CodeUnavailable, "the station is not ready: %s", reason)
+		return d, decision.NewRetryError(decision.CodeUnavailable, "the station is not ready: %s", reason)
 	}
 	if err := d.terms.resolveExecuteAt(now, request.ExecuteAt); err != nil {
 		return d, err
@@ -60,7 +51,7 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request) (d draft
 		return d, err
 	}
 	if len(e.live) >= maxLiveDecisions/2 {
-		return d, newRetryError(decision.CodeBusy, "the station has %d live decisions, its limit", len(e.live))
+		return d, decision.NewRetryError(decision.CodeBusy, "the station has %d live decisions, its limit", len(e.live))
 	}
 	return d, nil
 }
@@ -117,7 +108,7 @@ func (e *Engine) drawID(now clock.Now, key string) (decision.ID, error) {
 	}
 	id := decision.NewID(now.Wall, e.self.ID, decision.DeriveIDSuffix(key, random))
 	if id.HasKey() && (e.live[id] != nil || e.reconciler.MayHaveRecord(id)) {
-		return decision.ID{}, newRetryError(decision.CodeUnavailable, "an earlier request with this idempotency key may have used the ID %s", id)
+		return decision.ID{}, decision.NewRetryError(decision.CodeUnavailable, "an earlier request with this idempotency key may have used the ID %s", id)
 	}
 	return id, nil
 }

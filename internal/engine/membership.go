@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -81,7 +80,7 @@ func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored
 // listLive returns the live decisions in order of ID, which keeps runs deterministic.
 func (e *Engine) listLive() []*membership {
 	return slices.SortedFunc(maps.Values(e.live), func(a, b *membership) int {
-		return bytes.Compare(a.record.Spec.ID[:], b.record.Spec.ID[:])
+		return decision.CompareIDs(a.record.Spec.ID, b.record.Spec.ID)
 	})
 }
 

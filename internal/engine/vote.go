@@ -44,7 +44,7 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, not
 	case vote == protocol.VoteYes && now.Mono > m.createdAt+m.record.Spec.VoteBy:
 		return decision.NewError(decision.CodeTooLate, "vote", "vote_by was %s", formatTime(id.CreatedAt().Add(m.record.Spec.VoteBy)))
 	case vote == protocol.VoteYes && (!e.reconciler.IsCaughtUp() || e.getClockError(now) != 0):
-		return newRetryError(decision.CodeUnavailable, "the station cannot vote YES: %s", e.findNotReadyReason(now))
+		return decision.NewRetryError(decision.CodeUnavailable, "the station cannot vote YES: %s", e.findNotReadyReason(now))
 	case vote == protocol.VoteYes:
 		if err := m.voteYesUnlessDuplicate(now); err != nil {
 			return err

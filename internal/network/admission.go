@@ -49,7 +49,7 @@ func (n *Network) Plan(now clock.Now, request planner.Request) (planner.Plan, er
 // CheckLease returns CodeBusy for an overload that the station already knows of.
 func (n *Network) CheckLease(now clock.Now) error {
 	if pressure := n.getPressure(now.Mono); !n.lease.Allow(now.Mono, pressure) {
-		return planner.NewBusyError("the area's relays have no capacity for another decision now")
+		return decision.NewRetryError(decision.CodeBusy, "the area's relays have no capacity for another decision now")
 	}
 	return nil
 }
@@ -66,7 +66,7 @@ func (n *Network) Originate(now clock.Now, offer *wire.Offer) {
 	slowest := fleet.Link{Rate: n.config.Self.Link.Rate}
 	for _, id := range offer.Spec.Members {
 		// The fleet file alone sets how long a caller can wait, so no fault or queue lengthens a refusal.
-		if member := n.config.Fleet.FindByID(id); member != nil && member.Link.GetHopTime(member.Link, answerBytes) > slowest.GetHopTime(slowest, answerBytes) {
+		if member := n.config.Fleet.FindByID(id); member != nil && member.Link.GetHopTime(member.Link, dissemination.AnswerDatagramBytes) > slowest.GetHopTime(slowest, dissemination.AnswerDatagramBytes) {
 			slowest = member.Link
 		}
 	}
@@ -89,9 +89,9 @@ func (n *Network) settleLease(now clock.Now, answer *dissemination.Notice) {
 // DescribeRefusal returns the error for a value of wire.KindRefused.
 func DescribeRefusal(value wire.Value) *decision.Error {
 	if value.Members != 0 {
-		return planner.NewBusyError("a member answers %d ms more slowly than planned; the next plan allows for that", value.Level)
+		return decision.NewRetryError(decision.CodeBusy, "a member answers %d ms more slowly than planned; the next plan allows for that", value.Level)
 	}
-	return planner.NewBusyError("a relay of the group has no capacity for another decision now")
+	return decision.NewRetryError(decision.CodeBusy, "a relay of the group has no capacity for another decision now")
 }
 
 func (n *Network) getPressure(now time.Duration) float64 {
@@ -202,9 +202,9 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isDistr
 	for index := range offer.Route[relayIndex].Members.Indexes() {
 		if member := n.config.Fleet.FindByID(spec.Members[index]); member != nil {
 			bound, least := n.assessMember(member, tail)
-			grant.Slacks[index] = toDuration(prediction.GetSlack(pace.RoundTrip.Seconds(), bound, len(spec.Members), loss))
-			if pace.IsGuaranteed && !isForced && toDuration(least) > pace.RoundTrip+pace.Interval {
-				grant.Excess, grant.SlowMembers = max(grant.Excess, toDuration(bound)-pace.RoundTrip), grant.SlowMembers|protocol.OnlyMember(index)
+			grant.Slacks[index] = clock.FromSeconds(prediction.GetSlack(pace.RoundTrip.Seconds(), bound, len(spec.Members), loss))
+			if pace.IsGuaranteed && !isForced && clock.FromSeconds(least) > pace.RoundTrip+pace.Interval {
+				grant.Excess, grant.SlowMembers = max(grant.Excess, clock.FromSeconds(bound)-pace.RoundTrip), grant.SlowMembers|protocol.OnlyMember(index)
 			}
 		}
 	}

@@ -63,8 +63,6 @@ const (
 	maxControlBacklog = 16 << 10
 	// saturatedStretch is the stretch from which a relay sends hardly more frames than are reserved.
 	saturatedStretch = 0.8
-	// answerBytes is the datagram by which links are compared for the time of a route's answer.
-	answerBytes = 576
 	// pressureCacheTime keeps the loop over a relay's links off the path of each frame.
 	pressureCacheTime = 50 * time.Millisecond
 	// peerShareWindow is the time over which a relay counts the decisions that it shares with each other relay.

@@ -16,15 +16,13 @@ func getCellRate(cell *placement.Cell) float64 {
 	return admission.NewCapacity(cell.Relay.ID, cell.Capacity).GetCellRate()
 }
 
-func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
-
 // getCellRole returns the role of a link of cell, such that its idle traffic fits the cell's relay.
 func getCellRole(cell *placement.Cell) transport.Role {
 	secondsPerByte := float64(len(cell.Members)) / getCellRate(cell)
 	return transport.Role{
 		HasAdvert:    true,
-		Keepalive:    min(max(toDuration(keepaliveBytes*secondsPerByte/keepaliveShare), keepaliveInterval), maxKeepaliveInterval),
-		ProbeSpacing: toDuration(keepaliveBytes * secondsPerByte / startShare),
+		Keepalive:    min(max(clock.FromSeconds(keepaliveBytes*secondsPerByte/keepaliveShare), keepaliveInterval), maxKeepaliveInterval),
+		ProbeSpacing: clock.FromSeconds(keepaliveBytes * secondsPerByte / startShare),
 	}
 }
 

@@ -208,7 +208,7 @@ func (n *Network) measureClasses() []wire.ClassDelay {
 		if class == ownClass {
 			mean, variance, weight = ownMean, ownVariance, own.weight
 		}
-		classes[class].Mean, classes[class].Deviation = toDuration(max(mean, 0)), toDuration(math.Sqrt(max(variance, 0)))
+		classes[class].Mean, classes[class].Deviation = clock.FromSeconds(max(mean, 0)), clock.FromSeconds(math.Sqrt(max(variance, 0)))
 		classes[class].SampleCount = int(weight)
 	}
 	return classes
@@ -248,14 +248,14 @@ func (n *Network) poolAdverts(now time.Duration, own wire.Advert, report transpo
 	pooled.IsLossy = pooled.IsLossy && getCellRate(n.cell) >= transport.MinLossyRate
 	if pooled.Loss, _ = loss.getMeans(); fade.weight > loss.weight/3 {
 		seconds, _ := fade.getMeans()
-		pooled.Fade = toDuration(seconds)
+		pooled.Fade = clock.FromSeconds(seconds)
 	}
 	for class := range pooled.Classes {
 		mean, variance := delays[class].getMeans()
 		sync, _ := syncs[class].getMeans()
 		pooled.Classes[class] = wire.ClassDelay{
-			Mean: toDuration(mean), Deviation: toDuration(math.Sqrt(variance)),
-			Sync: max(toDuration(sync), own.Classes[class].Sync), SampleCount: int(delays[class].weight),
+			Mean: clock.FromSeconds(mean), Deviation: clock.FromSeconds(math.Sqrt(variance)),
+			Sync: max(clock.FromSeconds(sync), own.Classes[class].Sync), SampleCount: int(delays[class].weight),
 		}
 	}
 	return pooled

@@ -95,7 +95,7 @@ func (p *Planner) Plan(now time.Duration, request Request, conditions *wire.Adve
 		idle := *conditions
 		idle.MessageShare, idle.DirectShare, idle.PeerCount = 0, 0, 0
 		if p.chooseSchedule(now, request, &idle).isFeasible {
-			return Plan{}, NewBusyError("the area has no capacity for %d rounds in %v now", best.rounds, toDuration(best.deadline))
+			return Plan{}, decision.NewRetryError(decision.CodeBusy, "the area has no capacity for %d rounds in %v now", best.rounds, toDuration(best.deadline))
 		}
 	}
 	err := decision.NewError(decision.CodeInfeasible, "deadline", "%d rounds cannot finish in %v for this group", best.rounds, toDuration(best.deadline))
@@ -108,13 +108,6 @@ func (p *Planner) Plan(now time.Duration, request Request, conditions *wire.Adve
 		err.Nearest = new(nearest.Summarize())
 	}
 	return Plan{}, err
-}
-
-// NewBusyError formats a CodeBusy error.
-func NewBusyError(format string, args ...any) *decision.Error {
-	err := decision.NewError(decision.CodeBusy, "", format, args...)
-	err.RetryAfter = time.Second
-	return err
 }
 
 // chooseSchedule prefers the area route, whose frames all decisions share, unless another is worth

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/admission"
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/prediction"
@@ -289,20 +290,19 @@ func (s *schedule) buildOffer() wire.Offer {
 	if s.hasLoss {
 		fixedTime = s.sampled.Mean - s.sampled.Waiting
 	}
-	toNanos := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 	offer := wire.Offer{
 		Spec: decision.Spec{Members: s.memberIDs, Rounds: s.rounds, Action: s.request.Action}, Route: s.route,
 		Pace: wire.Pace{
-			Topology: s.topology, IsGuaranteed: s.isGuaranteed, LevelTime: toNanos(levelTime), FixedTime: toNanos(fixedTime),
-			Interval: toNanos(s.interval), ReservedInterval: toNanos(s.getAreaInterval(s.interval)), RelayFactor: s.area.relayFactor,
-			RoundTrip: toNanos(s.area.roundTrip), OfferTime: toDuration(s.offerTime), Period: toNanos(s.period),
+			Topology: s.topology, IsGuaranteed: s.isGuaranteed, LevelTime: clock.FromSeconds(levelTime), FixedTime: clock.FromSeconds(fixedTime),
+			Interval: clock.FromSeconds(s.interval), ReservedInterval: clock.FromSeconds(s.getAreaInterval(s.interval)), RelayFactor: s.area.relayFactor,
+			RoundTrip: clock.FromSeconds(s.area.roundTrip), OfferTime: toDuration(s.offerTime), Period: clock.FromSeconds(s.period),
 		},
 	}
 	if s.topology != wire.TopologyArea {
 		offer.Hubs = s.hubs
 	}
 	if s.topology == wire.TopologyStar || s.topology == wire.TopologyFlood {
-		offer.Pace.Period = toNanos(max(s.minLevelTime, directPeriodRatio*levelTime))
+		offer.Pace.Period = clock.FromSeconds(max(s.minLevelTime, directPeriodRatio*levelTime))
 	}
 	return offer
 }

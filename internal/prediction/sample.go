@@ -3,8 +3,8 @@ package prediction
 import (
 	"math"
 	"math/rand/v2"
-	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
@@ -111,7 +111,7 @@ func (s *sampler) getFadeLeft(link *sampledLink, at float64) float64 {
 
 // drawHop returns when a value that is ready at from reaches to. It follows the scheduler's rules.
 func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack float64) instant {
-	demand := scheduler.Demand{Interval: time.Duration((interval + slack) * float64(time.Second))}
+	demand := scheduler.Demand{Interval: clock.FromSeconds(interval + slack)}
 	sent, share := ready, interval/(interval+slack)
 	wait := func(seconds float64) { sent.at, sent.waiting = sent.at+seconds, sent.waiting+share*seconds }
 	wait(s.drawUniform() * (interval + slack))

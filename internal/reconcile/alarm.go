@@ -105,7 +105,7 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 	case e != nil && now.Mono < e.dueAt:
 		return decision.NewError(decision.CodeTooEarly, "result", "decision %s has not reached execute_at", id)
 	case view.Status == decision.StatusRecovering:
-		return newRetryError(decision.CodeUnavailable, "the station is recovering decision %s", id)
+		return decision.NewRetryError(decision.CodeUnavailable, "the station is recovering decision %s", id)
 	case view.Status != decision.StatusGo:
 		return decision.NewError(decision.CodeConflict, "result", "decision %s is %q at this station, and only %q has a result", id, view.Status, decision.StatusGo)
 	}

@@ -62,7 +62,7 @@ func (r *Reconciler) addListSource(now clock.Now, station fleet.StationID) {
 	if r.lostBefore.IsZero() || len(c.cursors) >= maxListCursors || c.findCursor(station) >= 0 {
 		return
 	}
-	from := getLowestID(r.lostBefore.Add(-catchUpWindow - decision.MaxDeadline))
+	from := decision.GetLowestID(r.lostBefore.Add(-catchUpWindow - decision.MaxDeadline))
 	c.cursors = append(c.cursors, listCursor{station: station, from: from, askAt: now.Mono, silentSince: now.Mono})
 	r.timers.Set(&c.timer, now.Mono)
 }
@@ -115,7 +115,7 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 		}
 	}
 	cursor := &c.cursors[index]
-	cursor.isDone = compareIDs(page.next, page.from) <= 0
+	cursor.isDone = decision.CompareIDs(page.next, page.from) <= 0
 	cursor.from, cursor.silentSince, cursor.askAt = page.next, now.Mono, now.Mono+r.drawJitter(batchingDelay)
 	r.timers.Set(&c.timer, now.Mono)
 }

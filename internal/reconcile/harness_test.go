@@ -55,12 +55,12 @@ func (d *testDisk) FindIdempotencyKey(key string) (decision.ID, bool, error) {
 }
 
 func (d *testDisk) ListSameKey(id decision.ID) ([]decision.ID, error) {
-	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(d.records), compareIDs), func(other decision.ID) bool { return other.GetKeyTag() != id.GetKeyTag() }), nil
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(d.records), decision.CompareIDs), func(other decision.ID) bool { return other.GetKeyTag() != id.GetKeyTag() }), nil
 }
 
 func (d *testDisk) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
-	for _, id := range slices.SortedFunc(maps.Keys(d.records), compareIDs) {
-		if compareIDs(id, from) >= 0 && !visit(d.records[id]) {
+	for _, id := range slices.SortedFunc(maps.Keys(d.records), decision.CompareIDs) {
+		if decision.CompareIDs(id, from) >= 0 && !visit(d.records[id]) {
 			break
 		}
 	}

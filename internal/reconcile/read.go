@@ -92,7 +92,7 @@ func loadResult[T any](r *Reconciler, q query, fetch func(decision.Archive) (T, 
 		return value, decision.ErrPending
 	}
 	if err != nil {
-		return value, newRetryError(decision.CodeUnavailable, "the store cannot be read: %v", err)
+		return value, decision.NewRetryError(decision.CodeUnavailable, "the store cannot be read: %v", err)
 	}
 	return value, nil
 }

@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -22,18 +21,12 @@ type recentIndex struct {
 	loadAt   time.Duration
 }
 
-func compareIDs(a, b decision.ID) int { return bytes.Compare(a[:], b[:]) }
-
-func getLowestID(createdAt time.Time) decision.ID {
-	return decision.NewID(createdAt, 0, [decision.IDRandomBytes]byte{})
-}
-
 func (x *recentIndex) coversID(id decision.ID) bool {
-	return x.isLoaded && compareIDs(id, x.from) >= 0 && (x.before.IsZero() || compareIDs(id, x.before) < 0)
+	return x.isLoaded && decision.CompareIDs(id, x.from) >= 0 && (x.before.IsZero() || decision.CompareIDs(id, x.before) < 0)
 }
 
 func (x *recentIndex) findID(id decision.ID) (index int, found bool) {
-	return slices.BinarySearchFunc(x.ids, id, compareIDs)
+	return slices.BinarySearchFunc(x.ids, id, decision.CompareIDs)
 }
 
 // MayHaveRecord is false only if the station has no record of id, apart from a live one. A wall clock
@@ -50,9 +43,9 @@ func (x *recentIndex) addID(now clock.Now, id decision.ID) {
 		return
 	}
 	x.ids = slices.Insert(x.ids, index, id)
-	oldCount, _ := x.findID(getLowestID(now.Wall.Add(-decision.MaxDeadline)))
+	oldCount, _ := x.findID(decision.GetLowestID(now.Wall.Add(-decision.MaxDeadline)))
 	if oldCount = max(oldCount, len(x.ids)-maxRecentIDs); oldCount > 0 {
-		if from := getLowestID(x.ids[oldCount-1].CreatedAt().Add(time.Millisecond)); compareIDs(from, x.from) > 0 {
+		if from := decision.GetLowestID(x.ids[oldCount-1].CreatedAt().Add(time.Millisecond)); decision.CompareIDs(from, x.from) > 0 {
 			x.from = from
 		}
 		x.ids = x.ids[oldCount:]
@@ -63,7 +56,7 @@ func (x *recentIndex) addID(now clock.Now, id decision.ID) {
 func (r *Reconciler) refreshRecent(now clock.Now) {
 	x := &r.recent
 	if x.loadFrom.IsZero() {
-		if now.Mono < x.loadAt || x.coversID(getLowestID(now.Wall)) {
+		if now.Mono < x.loadAt || x.coversID(decision.GetLowestID(now.Wall)) {
 			return
 		}
 		// The initiator makes the ID differ from zero at any time.
@@ -80,7 +73,7 @@ func (r *Reconciler) refreshRecent(now clock.Now) {
 	}
 	// The index has the writes that the scan was too early for.
 	x.ids = append(x.ids, page.ids...)
-	slices.SortFunc(x.ids, compareIDs)
+	slices.SortFunc(x.ids, decision.CompareIDs)
 	x.isLoaded, x.from, x.before = true, scan.from, page.next
 	x.ids = slices.DeleteFunc(slices.Compact(x.ids), func(id decision.ID) bool { return !x.coversID(id) })
 }

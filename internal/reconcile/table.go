@@ -24,7 +24,7 @@ func (r *Reconciler) Track(now clock.Now, record decision.Record) {
 		r.raiseAlarms(now, e)
 		e.alarmUntil = min(e.alarmUntil, max(now.ToMono(record.Spec.ExecuteAt().Add(alarmLifetime)), now.Mono+minAlarmLifetime))
 		r.addEntry(now, e)
-	case !r.overflow.isPending || compareIDs(id, r.overflow.from) < 0:
+	case !r.overflow.isPending || decision.CompareIDs(id, r.overflow.from) < 0:
 		r.overflow.isPending, r.overflow.from = true, id
 	}
 }

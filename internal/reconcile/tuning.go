@@ -20,8 +20,6 @@ const (
 	minAlarmLifetime = time.Hour
 	// inspectTimeout is the time after the last Inspect for which missing reports are requested.
 	inspectTimeout = 30 * time.Second
-	// retryAfter is the advice in a busy or unavailable error.
-	retryAfter = time.Second
 )
 
 // Rounds of requests for one decision.

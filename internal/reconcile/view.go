@@ -122,12 +122,6 @@ func (r *Reconciler) describeMissing(now clock.Now, id decision.ID) (decision.Vi
 	return view, nil
 }
 
-func newRetryError(code decision.ErrorCode, format string, args ...any) *decision.Error {
-	err := decision.NewError(code, "", format, args...)
-	err.RetryAfter = retryAfter
-	return err
-}
-
 func newBusyError(activity string, limit int) *decision.Error {
-	return newRetryError(decision.CodeBusy, "the limit of %d decisions being %s at once is reached", limit, activity)
+	return decision.NewRetryError(decision.CodeBusy, "the limit of %d decisions being %s at once is reached", limit, activity)
 }

@@ -21,15 +21,15 @@ type Span struct {
 }
 
 func (s Span) containsID(id decision.ID) bool {
-	return compareIDs(id, s.From) >= 0 && (s.Before == decision.ID{} || compareIDs(id, s.Before) < 0)
+	return decision.CompareIDs(id, s.From) >= 0 && (s.Before == decision.ID{} || decision.CompareIDs(id, s.Before) < 0)
 }
 
 // compareOrder is negative if a is visited before b.
 func (s Span) compareOrder(a, b decision.ID) int {
 	if s.Descending {
-		return compareIDs(b, a)
+		return decision.CompareIDs(b, a)
 	}
-	return compareIDs(a, b)
+	return decision.CompareIDs(a, b)
 }
 
 // readArchive requires that the caller consulted the working set first: a record enters the archive
@@ -121,7 +121,7 @@ func (s *Store) ListSameKey(id decision.ID) ([]decision.ID, error) {
 	}); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(ids, compareIDs)
+	slices.SortFunc(ids, decision.CompareIDs)
 	return slices.Compact(ids), nil
 }
 

@@ -20,7 +20,7 @@ func (s *Store) getUptime() time.Duration { return s.uptimeAtOpen + time.Since(s
 func (s *Store) pruneExpired(ctx context.Context) (count int, err error) {
 	retention := s.options.Retention
 	archivedBefore := s.getUptime() - retention
-	before := decision.NewID(s.options.Now().Add(-retention), 0, [decision.IDRandomBytes]byte{})
+	before := decision.GetLowestID(s.options.Now().Add(-retention))
 	if retention == 0 || archivedBefore <= 0 || before.IsZero() {
 		return 0, nil
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -112,7 +111,7 @@ func (w *workingSet) selectEntries(isSelected func(*entry) bool) []*entry {
 			selected = append(selected, entry)
 		}
 	}
-	slices.SortFunc(selected, func(a, b *entry) int { return compareIDs(a.id, b.id) })
+	slices.SortFunc(selected, func(a, b *entry) int { return decision.CompareIDs(a.id, b.id) })
 	return selected
 }
 
@@ -137,5 +136,3 @@ func (w *workingSet) appendCheckpoint(out []byte) []byte {
 	}
 	return state.appendChange(w.appendHeader(out))
 }
-
-func compareIDs(a, b decision.ID) int { return bytes.Compare(a[:], b[:]) }

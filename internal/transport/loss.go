@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
@@ -104,7 +105,7 @@ func (e *lossEstimator) estimate() scheduler.Loss {
 	for correlationTime := shortestFade; independentLoss > 0 && correlationTime < outageTime.Seconds()/2; correlationTime *= fadeStep {
 		if loss, likelihood := e.fitLoss(correlationTime); likelihood > bestLikelihood && loss < 1 {
 			fade := correlationTime / math.Sqrt(1-loss)
-			best, bestLikelihood = scheduler.Loss{Probability: loss, Fade: time.Duration(fade * float64(time.Second))}, likelihood
+			best, bestLikelihood = scheduler.Loss{Probability: loss, Fade: clock.FromSeconds(fade)}, likelihood
 		}
 	}
 	return best

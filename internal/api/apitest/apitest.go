@@ -2,7 +2,6 @@
 package apitest
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -150,7 +149,7 @@ func (s *Station) Store(view decision.View, eventTypes ...decision.EventType) {
 }
 
 func (s *Station) findView(id decision.ID) (index int, found bool) {
-	return slices.BinarySearchFunc(s.views, id, func(view decision.View, id decision.ID) int { return bytes.Compare(view.Spec.ID[:], id[:]) })
+	return slices.BinarySearchFunc(s.views, id, func(view decision.View, id decision.ID) int { return decision.CompareIDs(view.Spec.ID, id) })
 }
 
 func (s *Station) recordRequest(request decision.Request) (script Script) {

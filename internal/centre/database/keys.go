@@ -67,7 +67,7 @@ func findUpperBound(prefix []byte) []byte {
 
 // findFirstID returns the lowest ID created in the given Unix millisecond.
 func findFirstID(millisecond int64) decision.ID {
-	return decision.NewID(time.UnixMilli(millisecond), 0, [decision.IDRandomBytes]byte{})
+	return decision.GetLowestID(time.UnixMilli(millisecond))
 }
 
 // listIndexPrefixes returns the indexes, other than that by member, in which summary belongs.

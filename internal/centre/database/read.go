@@ -1,7 +1,6 @@
 package database
 
 import (
-	"bytes"
 	"errors"
 	"math"
 	"slices"
@@ -24,7 +23,7 @@ type Span struct {
 }
 
 func (s *Span) containsID(id decision.ID) bool {
-	return s.From.IsZero() || bytes.Compare(id[:], s.From[:]) < 0 == s.IsDescending
+	return s.From.IsZero() || decision.CompareIDs(id, s.From) < 0 == s.IsDescending
 }
 
 // getBounds returns the range of the keys that consist of prefix and an ID in the span.

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -113,7 +112,7 @@ func (o *outbox) removeEntries(entries []*Entry) {
 }
 
 func (o *outbox) requestScan(from decision.ID) {
-	if !o.isScanning || bytes.Compare(from[:], o.scanFrom[:]) < 0 {
+	if !o.isScanning || decision.CompareIDs(from, o.scanFrom) < 0 {
 		o.isScanning, o.scanFrom = true, from
 	}
 }

@@ -78,7 +78,7 @@ func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowle
 			s.requeueEntries(other.Entries)
 		}
 		s.sent, s.receipt, s.deliveredHealth = nil, acknowledgement.Receipt, Health{}
-		s.requestScan(decision.NewID(acknowledgement.ResumeFrom, 0, [decision.IDRandomBytes]byte{}))
+		s.requestScan(decision.GetLowestID(acknowledgement.ResumeFrom))
 	}
 	s.wake(now)
 }

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -92,7 +91,7 @@ func (c *checker) checkAll(hostFaults []resolvedHostFault) {
 	c.result.Faults = mergeFaults(slices.Concat(c.faults, c.convertHostFaults(hostFaults, hosts)))
 	c.buildTimelines(hosts)
 
-	compareIDs := func(a, b *decisionState) int { return bytes.Compare(a.id[:], b.id[:]) }
+	compareIDs := func(a, b *decisionState) int { return decision.CompareIDs(a.id, b.id) }
 	c.result.Decisions = make([]Decision, 0, len(c.requests))
 	for _, number := range slices.Sorted(maps.Keys(c.requests)) {
 		if request := c.requests[number]; request.callCount > 0 {

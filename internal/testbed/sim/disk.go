@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -45,7 +44,7 @@ func (d *disk) makeCopy() *disk {
 }
 
 func (d *disk) findIndex(id decision.ID) int {
-	index, _ := slices.BinarySearchFunc(d.ids, id, func(a, b decision.ID) int { return bytes.Compare(a[:], b[:]) })
+	index, _ := slices.BinarySearchFunc(d.ids, id, decision.CompareIDs)
 	return index
 }
 
