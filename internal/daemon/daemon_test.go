@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -29,6 +30,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/store"
 )
 
+const testAction = "close breaker 7"
+
 // testStation is a daemon in this process, with a disk that the test can break.
 type testStation struct {
 	*client.Client
@@ -43,6 +46,36 @@ type testStation struct {
 	wallOffset        atomic.Int64
 	isReadStalled     atomic.Bool
 	isStalled, isFull atomic.Bool
+	// armedFault is set to true just before the first write to the log that contains testAction.
+	armedFault atomic.Pointer[atomic.Bool]
+}
+
+// armingFS triggers the station's armedFault. The store opens its log with OpenReadWrite.
+type armingFS struct {
+	vfs.FS
+	station *testStation
+}
+
+func (fs armingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return armingFile{File: file, station: fs.station}, nil
+}
+
+type armingFile struct {
+	vfs.File
+	station *testStation
+}
+
+func (f armingFile) WriteAt(data []byte, offset int64) (int, error) {
+	if bytes.Contains(data, []byte(testAction)) {
+		if fault := f.station.armedFault.Swap(nil); fault != nil {
+			fault.Store(true)
+		}
+	}
+	return f.File.WriteAt(data, offset)
 }
 
 func startStation(t *testing.T, config Config) *testStation {
@@ -55,7 +88,7 @@ func startStation(t *testing.T, config Config) *testStation {
 		defer close(s.exited)
 		s.exitErr = Run(ctx, config, Options{
 			Signals: s.signals, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-			FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(s.injectDiskFault)),
+			FS: armingFS{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(s.injectDiskFault)), station: s},
 			Clock: func() clock.Now {
 				now := ReadSystemClock()
 				now.Wall = now.Wall.Add(time.Duration(s.wallOffset.Load()))
@@ -172,7 +205,7 @@ func startReadyStations(t *testing.T, configs []Config) []*testStation {
 
 func makeOpenRequest(members ...string) client.OpenRequest {
 	return client.OpenRequest{
-		Members: members, Action: "close breaker 7", Vote: client.VoteYes, Rounds: 10,
+		Members: members, Action: testAction, Vote: client.VoteYes, Rounds: 10,
 		Deadline: client.Duration(6 * time.Second), IdempotencyKey: "order-1",
 	}
 }
@@ -237,14 +270,16 @@ func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
 		metric   string
 	}{
 		"stalled": {func(s *testStation) *atomic.Bool { return &s.isStalled }, `gonogo_sync_in_progress_seconds (0\.)?[1-9][\d.]*`},
-		"full":    {func(s *testStation) *atomic.Bool { return &s.isFull }, `gonogo_disk_faulty 1`},
+		"full":    {func(s *testStation) *atomic.Bool { return &s.isFull }, `gonogo_sync_errors_total ([2-9]|\d\d+)`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			stations := startReadyFleet(t, 2)
 			station, executed := stations[0], stations[0].runController(t)
 			stations[1].runController(t)
-			test.getFault(station).Store(true)
+			// An idle station writes too, and refuses Open if such a write has met the fault.
+			fault := test.getFault(station)
+			station.armedFault.Store(fault)
 			var opened client.Decision
 			result := make(chan error, 1)
 			go func() {
@@ -252,9 +287,10 @@ func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
 				opened, err = station.Open(t.Context(), makeOpenRequest("s1"))
 				result <- err
 			}()
+			require.WaitUntil(t, "the station writes the decision", fault.Load)
 			station.waitForMetric(t, test.metric)
 			require.Equal(t, "answers before the sync", len(result), 0)
-			test.getFault(station).Store(false)
+			fault.Store(false)
 			require.NoError(t, <-result)
 			requireExecution(t, executed, opened)
 		})

@@ -92,6 +92,11 @@ func TestFullDiskIsNamedAndHistoryStaysReadable(t *testing.T) {
 		status, err := station.GetStatus(t.Context())
 		return err == nil && !status.Ready && strings.HasPrefix(status.DiskFault, "the disk is full")
 	})
+	station.waitForMetric(t, "gonogo_disk_faulty 1")
+	request := makeOpenRequest("s1")
+	request.IdempotencyKey = "order-2"
+	_, err := station.Open(t.Context(), request)
+	require.Equal(t, "error of Open with a full disk", client.GetErrorCode(err), client.CodeUnavailable)
 	require.Equal(t, "export", station.exportMembersColumn(t, "s1"), []string{"s0 s1"})
 	station.isFull.Store(false)
 }
