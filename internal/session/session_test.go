@@ -286,7 +286,7 @@ func TestThresholdSeal(t *testing.T) {
 			}
 		}
 	}
-	expectInvalid := func(m *Manager, initiator fleet.StationID, context []byte, seal [8]byte) {
+	expectInvalid := func(m *Manager, initiator fleet.StationID, context []byte, seal [SealBytes]byte) {
 		t.Helper()
 		if _, ok := m.UnsealThreshold(initiator, context, seal); ok {
 			t.Errorf("unsealed %x", seal)
@@ -297,7 +297,7 @@ func TestThresholdSeal(t *testing.T) {
 	expectInvalid(third, 1, context, seal)
 	expectInvalid(first, 2, context, seal)
 	expectInvalid(second, 9, context, seal)
-	for bit := range 64 {
+	for bit := range 8 * SealBytes {
 		corrupt := seal
 		corrupt[bit/8] ^= 1 << (bit % 8)
 		expectInvalid(second, 1, context, corrupt)

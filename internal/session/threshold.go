@@ -10,7 +10,14 @@ import (
 // A seal is a synthetic IV of sealTagBytes over the threshold and the context, followed by the
 // threshold masked with a pad that derives from that IV and the context. It needs no nonce and no
 // session, so relays can carry it and it survives restarts.
-const sealTagBytes = 6
+//
+// A wrong key or context passes the tag with probability 2^-32, and then yields a random threshold of
+// 16 bits, which must also be at most the decision's rounds. Only a relay of the route can try a seal.
+const (
+	sealTagBytes = 4
+	// SealBytes is the length of a seal.
+	SealBytes = sealTagBytes + 2
+)
 
 // Domain separators of the two uses of the threshold key.
 const (
@@ -20,7 +27,7 @@ const (
 
 // SealThreshold encrypts threshold for member, which may be this station, and binds it to context:
 // a digest that is unique to the decision. ok is false if member is not in the fleet.
-func (m *Manager) SealThreshold(member fleet.StationID, context []byte, threshold uint16) (seal [8]byte, ok bool) {
+func (m *Manager) SealThreshold(member fleet.StationID, context []byte, threshold uint16) (seal [SealBytes]byte, ok bool) {
 	pair := m.keys.getPairKeys(member)
 	if pair == nil {
 		return seal, false
@@ -32,7 +39,7 @@ func (m *Manager) SealThreshold(member fleet.StationID, context []byte, threshol
 }
 
 // UnsealThreshold returns the threshold that initiator sealed for this station and context.
-func (m *Manager) UnsealThreshold(initiator fleet.StationID, context []byte, seal [8]byte) (uint16, bool) {
+func (m *Manager) UnsealThreshold(initiator fleet.StationID, context []byte, seal [SealBytes]byte) (uint16, bool) {
 	pair := m.keys.getPairKeys(initiator)
 	if pair == nil {
 		return 0, false

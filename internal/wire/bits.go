@@ -45,9 +45,29 @@ func (w *bitWriter) writeSized(value uint64) {
 	w.writeBits(value, max(width-1, 0))
 }
 
+// writeRice appends value as a Rice code: its high bits in unary, and then its low order bits.
+func (w *bitWriter) writeRice(value uint64, order int) {
+	for range value >> order {
+		w.writeBool(false)
+	}
+	w.writeBits(value<<1|1, order+1)
+}
+
+// writeIndex appends an index into count elements.
+func (w *bitWriter) writeIndex(index, count int) { w.writeBits(uint64(index), bits.Len(uint(count-1))) }
+
+func (w *bitWriter) writeBytes(bytes []byte) {
+	for _, value := range bytes {
+		w.writeBits(uint64(value), 8)
+	}
+}
+
+// alignToByte pads the current byte with zero bits.
+func (w *bitWriter) alignToByte() { w.writeBits(0, -w.bitCount&7) }
+
 // finish pads the last byte with zero bits, which start no Golomb code.
 func (w *bitWriter) finish() []byte {
-	w.writeBits(0, 7)
+	w.alignToByte()
 	return w.out
 }
 
@@ -109,3 +129,33 @@ func (r *bitReader) readSized() uint64 {
 	}
 	return 1<<(width-1) | r.readBits(width-1)
 }
+
+// readRice fails for a value above limit.
+func (r *bitReader) readRice(order int, limit uint64) (value uint64) {
+	for !r.readBool() && !r.hasFailed {
+		value++
+	}
+	value = value<<order | r.readBits(order)
+	r.require(value <= limit)
+	return min(value, limit)
+}
+
+// readIndex returns an index below count, which must be positive.
+func (r *bitReader) readIndex(count int) int {
+	index := int(r.readBits(bits.Len(uint(count - 1))))
+	r.require(index < count)
+	return min(index, count-1)
+}
+
+func (r *bitReader) readByte() byte { return byte(r.readBits(8)) }
+
+func (r *bitReader) readBytes(out []byte) {
+	for index := range out {
+		out[index] = r.readByte()
+	}
+}
+
+func (r *bitReader) alignToByte() { r.require(r.readBits(r.bitCount%8) == 0) }
+
+// require fails unless isValid.
+func (r *bitReader) require(isValid bool) { r.hasFailed = r.hasFailed || !isValid }

@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/codec"
@@ -13,7 +12,7 @@ import (
 )
 
 // Seal is the threshold, encrypted by the initiator for one member.
-type Seal = [8]byte
+type Seal = [6]byte
 
 // Offer is a decision as a relay needs it.
 type Offer struct {
@@ -76,117 +75,114 @@ type Opening struct {
 	Coverage *Coverage
 }
 
-const (
-	openingDirect = 1 << (iota + 2)
-	openingSpec
-	openingCoverage
-	openingConfirmed
-	openingLimit
-)
+var errInvalidOpening = errors.New("opening has an invalid length, or a field that is out of range")
 
-var errInvalidOpening = errors.New("opening has an invalid role, seal set or length")
-
-// Encode returns the message.
+// Encode returns the message. A spec must have the opening's ID.
 func (o *Opening) Encode() []byte {
 	spec := o.Invitation.Spec
 	if o.Offer != nil {
 		spec = &o.Offer.Spec
 	}
-	header := byte(o.Role) | byte(packFlags(o.IsDirect, spec != nil, o.Coverage != nil, o.IsConfirmed))<<2
-	out := append(append(make([]byte, 0, 128), header), o.ID[:]...)
+	w := bitWriter{out: make([]byte, 0, 128)}
+	w.writeBits(uint64(o.Role), 2)
+	w.writeBits(packFlags(o.IsDirect, o.IsConfirmed, spec != nil, o.Coverage != nil), 4)
 	if spec != nil {
-		out = spec.AppendBody(out)
+		writeSpec(&w, spec)
+	} else {
+		writeID(&w, o.ID, nil)
 	}
 	if c := o.Coverage; c != nil {
 		for _, set := range [...]protocol.MemberSet{c.Served, c.Forwarded, c.Requested} {
-			out = binary.AppendUvarint(out, uint64(set))
+			w.writeSized(uint64(set))
 		}
 	}
-	switch {
-	case o.Role == RoleRelay:
-		return o.Invitation.appendTo(out)
-	case o.Offer != nil:
-		return o.Offer.appendTo(out)
-	default:
-		return out
+	if o.Role == RoleRelay {
+		o.Invitation.write(&w)
+	} else if o.Offer != nil {
+		o.Offer.write(&w)
 	}
+	return w.finish()
 }
 
 // DecodeOpening reads and validates a message. The result does not alias it.
 func DecodeOpening(message []byte) (Opening, error) {
-	reader := codec.NewReader(message)
-	header := reader.ReadUvarint(openingLimit - 1)
-	o := Opening{Role: Role(header & 3), IsDirect: header&openingDirect != 0, IsConfirmed: header&openingConfirmed != 0}
-	o.ID = decision.ID(reader.ReadFixed(len(o.ID)))
+	r := bitReader{rest: message}
+	o := Opening{Role: Role(r.readBits(2)), IsDirect: r.readBool(), IsConfirmed: r.readBool()}
+	hasSpec, hasCoverage := r.readBool(), r.readBool()
 	var spec *decision.Spec
-	if header&openingSpec != 0 {
-		spec = new(decision.ReadSpec(&reader, o.ID))
+	if hasSpec {
+		spec = readSpec(&r)
+		o.ID = spec.ID
+	} else {
+		o.ID = readID(&r, nil)
 	}
-	if header&openingCoverage != 0 {
-		readSet := func() protocol.MemberSet { return protocol.MemberSet(reader.ReadUvarint(math.MaxUint64)) }
+	if hasCoverage {
+		readSet := func() protocol.MemberSet { return protocol.MemberSet(r.readSized()) }
 		o.Coverage = &Coverage{Served: readSet(), Forwarded: readSet(), Requested: readSet()}
 	}
-	switch {
-	case o.Role == RoleRelay:
-		o.Invitation = readInvitation(&reader, spec)
-	case spec != nil:
-		o.Offer = readOffer(&reader, spec)
+	if o.Role == RoleRelay {
+		o.Invitation = readInvitation(&r, spec)
+	} else if hasSpec {
+		o.Offer = readOffer(&r, spec)
 	}
-	if reader.Len() != 0 || o.Role > RoleInitiator || o.Role == RoleInitiator && (spec == nil || o.IsDirect) ||
+	if r.hasFailed || !r.isExhausted() || o.Role > RoleInitiator || o.Role == RoleInitiator && (!hasSpec || o.IsDirect) ||
 		o.IsDirect && o.Offer != nil && o.Offer.Hubs == nil {
-		reader.Fail(errInvalidOpening)
+		return o, errInvalidOpening
 	}
-	return o, reader.Err()
+	return o, nil
 }
 
-func (i *Invitation) appendTo(out []byte) []byte {
-	out = append(i.Pace.appendTo(out, false), compressDuration(i.Slack))
+func (i *Invitation) write(w *bitWriter) {
+	i.Pace.write(w, false)
+	w.writeBytes([]byte{compressDuration(i.Slack)})
 	if i.Pace.Topology == TopologyStar {
-		out = binary.AppendUvarint(out, uint64(i.Hub))
+		writeStation(w, i.Hub)
 	}
 	if i.Spec != nil {
-		out = append(out, i.Seal[:]...)
+		w.alignToByte()
+		w.writeBytes(i.Seal[:])
 	}
-	return out
 }
 
-func readInvitation(reader *codec.Reader, spec *decision.Spec) Invitation {
-	i := Invitation{Pace: readPace(reader, false), Slack: expandDuration(reader.ReadUint8()), Spec: spec}
+func readInvitation(r *bitReader, spec *decision.Spec) Invitation {
+	i := Invitation{Pace: readPace(r, false), Slack: expandDuration(r.readByte()), Spec: spec}
 	if i.Pace.Topology == TopologyStar {
-		i.Hub = fleet.StationID(reader.ReadUvarint(uint64(fleet.MaxStationID)))
+		i.Hub = readStation(r)
 	}
 	if spec != nil {
-		i.Seal = Seal(reader.ReadFixed(len(Seal{})))
+		r.alignToByte()
+		r.readBytes(i.Seal[:])
 	}
 	return i
 }
 
-func (o *Offer) appendTo(out []byte) []byte {
+func (o *Offer) write(w *bitWriter) {
 	memberCount := len(o.Spec.Members)
-	out = o.Route.appendTo(o.Pace.appendTo(out, true), memberCount)
+	o.Pace.write(w, true)
+	o.Route.write(w, memberCount)
 	if topology := o.Pace.Topology; topology == TopologyWired || topology == TopologyStar {
-		out = o.Hubs.appendTo(out, memberCount)
+		o.Hubs.write(w, memberCount)
 	}
-	out = binary.AppendUvarint(out, uint64(o.Sealed))
+	o.Route.writeSubset(w, o.Sealed, memberCount)
+	w.alignToByte()
 	for index := range o.Sealed.Indexes() {
-		out = append(out, o.Seals[index][:]...)
+		w.writeBytes(o.Seals[index][:])
 	}
-	return out
 }
 
-func readOffer(reader *codec.Reader, spec *decision.Spec) *Offer {
+func readOffer(r *bitReader, spec *decision.Spec) *Offer {
 	memberCount := len(spec.Members)
-	o := &Offer{Spec: *spec, Pace: readPace(reader, true), Seals: make([]Seal, memberCount)}
-	o.Route = readRoute(reader, memberCount)
+	o := &Offer{Spec: *spec, Pace: readPace(r, true), Route: readRoute(r, memberCount), Seals: make([]Seal, memberCount)}
 	switch o.Pace.Topology {
 	case TopologyWired, TopologyStar:
-		o.Hubs = readRoute(reader, memberCount)
+		o.Hubs = readRoute(r, memberCount)
 	case TopologyFlood:
 		o.Hubs = NewFloodRoute(spec.Members)
 	}
-	o.Sealed = protocol.MemberSet(reader.ReadUvarint(uint64(protocol.AllMembers(memberCount))))
+	o.Sealed = o.Route.readSubset(r, memberCount)
+	r.alignToByte()
 	for index := range o.Sealed.Indexes() {
-		o.Seals[index] = Seal(reader.ReadFixed(len(Seal{})))
+		r.readBytes(o.Seals[index][:])
 	}
 	return o
 }

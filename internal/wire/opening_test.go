@@ -39,7 +39,7 @@ func (g generator) drawOffer() *Offer {
 	deadline := g.drawMillis(decision.MaxDeadline)
 	o := &Offer{
 		Spec: decision.Spec{
-			ID: decision.NewID(time.UnixMilli(g.Int64N(1<<42)), members[0], [decision.IDRandomBytes]byte{1}), Members: members,
+			ID: decision.NewID(time.UnixMilli(g.Int64N(1<<42)), members[g.IntN(len(members))], [decision.IDRandomBytes]byte{1}), Members: members,
 			Action: strings.Repeat("a", int(g.drawNumber(decision.MaxActionBytes))), Rounds: 1 + int(g.drawNumber(protocol.MaxRounds-1)),
 			SettleAt: deadline, CloseAt: deadline, Deadline: deadline, PredictedGo: 1,
 		},
@@ -49,6 +49,16 @@ func (g generator) drawOffer() *Offer {
 		},
 		Route: g.drawRoute(len(members)), Seals: make([]Seal, len(members)), Sealed: g.drawSet() & protocol.AllMembers(len(members)),
 	}
+	spec := &o.Spec
+	if g.drawBool() {
+		spec.Action, spec.Test, spec.PredictedGo = spec.Action[:len(spec.Action)/2]+"é", true, float64(g.IntN(decision.ProbabilitySteps))/decision.ProbabilitySteps
+		spec.CloseAt -= g.drawMillis(deadline)
+		spec.SettleAt = spec.CloseAt.Truncate(roundSpan)
+		spec.VoteBy, spec.CommitAt = g.drawMillis(spec.SettleAt), g.drawMillis(spec.SettleAt)
+	}
+	if g.drawBool() {
+		spec.RetryOf, spec.PriorBound = decision.NewID(time.UnixMilli(g.Int64N(1<<42)), 7, [decision.IDRandomBytes]byte{5: 9}), 0.02
+	}
 	o.Pace.Quantize()
 	switch o.Pace.Topology {
 	case TopologyWired, TopologyStar:
@@ -57,7 +67,7 @@ func (g generator) drawOffer() *Offer {
 		o.Hubs = NewFloodRoute(members)
 	}
 	for index := range o.Sealed.Indexes() {
-		o.Seals[index] = Seal{byte(index), 7: 1}
+		o.Seals[index] = Seal{byte(index), 5: 1}
 	}
 	return o
 }
@@ -80,7 +90,7 @@ func (g generator) drawOpening() Opening {
 			i.Hub = offer.Hubs[0].Relay
 		}
 		if g.drawBool() {
-			i.Spec, i.Seal = &offer.Spec, Seal{1, 7: 2}
+			i.Spec, i.Seal = &offer.Spec, Seal{1, 5: 2}
 		}
 	case o.Role == RoleInitiator || g.drawBool():
 		o.Offer = offer
@@ -111,17 +121,59 @@ func TestOpeningRoundTripsAndRejectsEveryTruncation(t *testing.T) {
 	}
 }
 
+// Admission reserves these sizes, so one that is too small breaks its guarantee.
+func TestEstimatedSizesCoverTheEncodingClosely(t *testing.T) {
+	const maxExcessBytes = 8
+	g := newGenerator()
+	for range 500 {
+		offer := g.drawOffer()
+		spec := &offer.Spec
+		spec.Rounds, spec.PredictedGo, offer.Pace.OfferTime = 50, 0.9991, 1234*time.Millisecond
+		spec.CommitAt, spec.VoteBy, spec.SettleAt, spec.CloseAt, spec.Deadline = 5001*time.Millisecond, 9001*time.Millisecond, 29_400*time.Millisecond, 29_900*time.Millisecond, 30*time.Second
+		offer.Sealed = offer.Route[0].Members
+		for _, c := range []struct {
+			opening  Opening
+			estimate int
+		}{
+			{Opening{Role: RolePeer, ID: spec.ID, Offer: offer}, offer.GetOfferBytes(offer.Sealed.Count())},
+			{Opening{Role: RoleRelay, ID: spec.ID, Invitation: Invitation{Pace: offer.Pace, Spec: spec}}, offer.GetInvitationBytes()},
+		} {
+			if size := len(c.opening.Encode()); c.estimate < size || c.estimate > size+maxExcessBytes {
+				t.Fatalf("%+v has %d bytes, and the estimate is %d", c.opening, size, c.estimate)
+			}
+		}
+	}
+}
+
+func TestTypicalInvitationIsShort(t *testing.T) {
+	const stationCount, memberCount, maxBytes = 2000, 27, 73
+	spec := decision.Spec{Action: "switch-12345", Rounds: 50, VoteBy: 9001 * time.Millisecond, PredictedGo: 1}
+	spec.SettleAt, spec.CloseAt, spec.Deadline = 29_400*time.Millisecond, 29_900*time.Millisecond, 30*time.Second
+	for _, index := range newGenerator().Perm(stationCount)[:memberCount] {
+		spec.Members = append(spec.Members, fleet.StationID(index+1))
+	}
+	slices.Sort(spec.Members)
+	spec.ID = decision.NewID(time.UnixMilli(1<<41-1), spec.Members[3], [decision.IDRandomBytes]byte{})
+	if size := len((&Opening{ID: spec.ID, Invitation: Invitation{Spec: &spec}}).Encode()); size > maxBytes {
+		t.Errorf("the invitation has %d bytes, expected at most %d", size, maxBytes)
+	}
+}
+
 func TestOpeningRejectsInvalidRolesAndRoutes(t *testing.T) {
 	for name, corrupt := range map[string]func(o *Opening){
-		"an unknown role":            func(o *Opening) { o.Role = RoleInitiator + 1 },
-		"an initiator with no offer": func(o *Opening) { o.Offer = nil },
-		"a direct channel, no hubs":  func(o *Opening) { o.Role, o.IsDirect = RolePeer, true },
-		"a repeated relay":           func(o *Opening) { o.Offer.Route = append(o.Offer.Route, Assignment{Relay: 1}) },
-		"an unassigned member":       func(o *Opening) { o.Offer.Route[0].Members &^= 1 },
-		"a seal of no member":        func(o *Opening) { o.Offer.Sealed, o.Offer.Seals = 4, make([]Seal, 3) },
+		"an unknown role":             func(o *Opening) { o.Role = RoleInitiator + 1 },
+		"an initiator with no offer":  func(o *Opening) { o.Offer = nil },
+		"a direct channel, no hubs":   func(o *Opening) { o.Role, o.IsDirect = RolePeer, true },
+		"no rounds":                   func(o *Opening) { o.Offer.Spec.Rounds = 0 },
+		"a vote after the levels":     func(o *Opening) { o.Offer.Spec.VoteBy = o.Offer.Spec.SettleAt + time.Millisecond },
+		"an action that is not UTF-8": func(o *Opening) { o.Offer.Spec.Action = "\xff" },
+		"a repeated relay":            func(o *Opening) { o.Offer.Route = append(o.Offer.Route, Assignment{Relay: 1}) },
+		"an unassigned member":        func(o *Opening) { o.Offer.Route[0].Members &^= 1 },
+		"a seal of no member":         func(o *Opening) { o.Offer.Sealed, o.Offer.Seals = 4, make([]Seal, 3) },
 	} {
 		offer := newGenerator().drawOffer()
 		offer.Spec.Members, offer.Route = offer.Spec.Members[:2], Route{{Relay: 1, Members: 3}, {Relay: 2}, {Relay: 3}}
+		offer.Spec.ID = decision.NewID(time.UnixMilli(1), offer.Spec.Members[0], [decision.IDRandomBytes]byte{})
 		offer.Pace.Topology, offer.Hubs, offer.Seals, offer.Sealed = TopologyArea, nil, make([]Seal, 2), 0
 		opening := Opening{Role: RoleInitiator, ID: offer.Spec.ID, Offer: offer}
 		requireOpeningRoundTrip(t, opening)

@@ -3,7 +3,6 @@ package wire
 import (
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
@@ -58,8 +57,9 @@ const paceUnit = 4
 
 // Quantize rounds the pace as its encoding does, so that all stations use the same values.
 func (p *Pace) Quantize() {
-	reader := codec.NewReader(p.appendTo(nil, true))
-	*p = readPace(&reader, true)
+	var writer bitWriter
+	p.write(&writer, true)
+	*p = readPace(&bitReader{rest: writer.finish()}, true)
 }
 
 // QuantizePeriod rounds a Pace.Period as its encoding does.
@@ -67,31 +67,31 @@ func QuantizePeriod(period time.Duration) time.Duration {
 	return paceUnit * expandDuration(compressDuration(period/paceUnit))
 }
 
-func (p *Pace) appendTo(out []byte, isForRelay bool) []byte {
+func (p *Pace) write(w *bitWriter, isForRelay bool) {
 	compress := func(value time.Duration) byte { return compressDuration(value / paceUnit) }
 	compressPositive := func(value time.Duration) byte { return max(compress(value), 1) }
-	out = append(out, byte(p.Topology)<<1|byte(packFlags(p.IsGuaranteed)), compressPositive(p.LevelTime), compress(p.FixedTime), compressPositive(p.Interval))
+	w.writeBits(uint64(p.Topology), 2)
+	w.writeBool(p.IsGuaranteed)
+	w.writeBytes([]byte{compressPositive(p.LevelTime), compress(p.FixedTime), compressPositive(p.Interval)})
 	if isForRelay || p.Topology != TopologyArea {
-		out = append(out, compress(p.Period))
+		w.writeBytes([]byte{compress(p.Period)})
 	}
 	if isForRelay {
-		out = append(out, compressPositive(p.ReservedInterval), max(compressScalar(p.RelayFactor), scalarCodeOfOne), compress(p.RoundTrip), compress(p.Reserve))
-		out = appendMillis(out, min(p.OfferTime, decision.MaxDeadline))
+		w.writeBytes([]byte{compressPositive(p.ReservedInterval), max(compressScalar(p.RelayFactor), scalarCodeOfOne), compress(p.RoundTrip), compress(p.Reserve)})
+		writeSpan(w, min(p.OfferTime, decision.MaxDeadline).Truncate(time.Millisecond))
 	}
-	return out
 }
 
-func readPace(reader *codec.Reader, isForRelay bool) Pace {
-	read := func() time.Duration { return paceUnit * expandDuration(reader.ReadUint8()) }
-	readPositive := func() time.Duration { return paceUnit * expandDuration(max(reader.ReadUint8(), 1)) }
-	flags := reader.ReadUvarint(uint64(TopologyFlood)<<1 | 1)
-	p := Pace{Topology: Topology(flags >> 1), IsGuaranteed: flags&1 != 0, LevelTime: readPositive(), FixedTime: read(), Interval: readPositive()}
+func readPace(r *bitReader, isForRelay bool) Pace {
+	read := func() time.Duration { return paceUnit * expandDuration(r.readByte()) }
+	readPositive := func() time.Duration { return paceUnit * expandDuration(max(r.readByte(), 1)) }
+	p := Pace{Topology: Topology(r.readBits(2)), IsGuaranteed: r.readBool(), LevelTime: readPositive(), FixedTime: read(), Interval: readPositive()}
 	if isForRelay || p.Topology != TopologyArea {
 		p.Period = read()
 	}
 	if isForRelay {
-		p.ReservedInterval, p.RelayFactor = readPositive(), expandScalar(max(reader.ReadUint8(), scalarCodeOfOne))
-		p.RoundTrip, p.Reserve, p.OfferTime = read(), read(), readMillis(reader, decision.MaxDeadline)
+		p.ReservedInterval, p.RelayFactor = readPositive(), expandScalar(max(r.readByte(), scalarCodeOfOne))
+		p.RoundTrip, p.Reserve, p.OfferTime = read(), read(), readSpan(r)
 	}
 	return p
 }

@@ -1,12 +1,8 @@
 package wire
 
 import (
-	"encoding/binary"
-	"errors"
-	"math/bits"
 	"slices"
 
-	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
@@ -22,8 +18,6 @@ type Route []Assignment
 
 // MaxRelays is the length of the longest route: a relay for each member.
 const MaxRelays = protocol.MaxMembers
-
-var errInvalidRoute = errors.New("route has a repeated relay or an unassigned member")
 
 // FindRelay returns the index of relay, or -1.
 func (r Route) FindRelay(relay fleet.StationID) int {
@@ -44,37 +38,49 @@ func NewFloodRoute(members []fleet.StationID) Route {
 	return route
 }
 
-// appendTo writes the relays, then the index of each member's relay.
-func (r Route) appendTo(out []byte, memberCount int) []byte {
-	out = append(out, byte(len(r)))
+// write codes the relays, then the index of each member's relay.
+func (r Route) write(w *bitWriter, memberCount int) {
+	w.writeGolomb(uint64(len(r)-1), 2)
 	for _, assignment := range r {
-		out = binary.AppendUvarint(out, uint64(assignment.Relay))
+		writeStation(w, assignment.Relay)
 	}
-	writer := bitWriter{out: out}
 	for member := range memberCount {
-		writer.writeBits(uint64(r.FindAssignment(member)), bits.Len(uint(len(r)-1)))
+		w.writeIndex(r.FindAssignment(member), len(r))
 	}
-	return writer.finish()
 }
 
-func readRoute(reader *codec.Reader, memberCount int) Route {
-	route := make(Route, reader.ReadUvarint(MaxRelays))
+func readRoute(r *bitReader, memberCount int) Route {
+	route := make(Route, 1+r.readGolomb(2, MaxRelays-1))
 	for index := range route {
-		relay := fleet.StationID(reader.ReadUvarint(uint64(fleet.MaxStationID)))
-		if route.FindRelay(relay) >= 0 {
-			reader.Fail(errInvalidRoute)
-		}
+		relay := readStation(r)
+		r.require(route.FindRelay(relay) < 0)
 		route[index].Relay = relay
 	}
-	width := bits.Len(uint(max(len(route), 1) - 1))
-	indexes := bitReader{rest: reader.ReadFixed((memberCount*width + 7) / 8)}
 	for member := range memberCount {
-		index := int(indexes.readBits(width))
-		if index >= len(route) {
-			reader.Fail(errInvalidRoute)
-			break
-		}
-		route[index].Members |= protocol.OnlyMember(member)
+		route[r.readIndex(len(route))].Members |= protocol.OnlyMember(member)
 	}
 	return route
+}
+
+// writeSubset codes a set that is usually empty, every member, or the members of one relay.
+func (r Route) writeSubset(w *bitWriter, set protocol.MemberSet, memberCount int) {
+	index := slices.IndexFunc(r, func(a Assignment) bool { return a.Members == set })
+	if w.writeBool(index >= 0); index >= 0 {
+		w.writeIndex(index, len(r))
+	} else if w.writeBool(set == protocol.AllMembers(memberCount)); set != protocol.AllMembers(memberCount) {
+		w.writeSized(uint64(set))
+	}
+}
+
+func (r Route) readSubset(reader *bitReader, memberCount int) protocol.MemberSet {
+	all := protocol.AllMembers(memberCount)
+	if reader.readBool() {
+		return r[reader.readIndex(len(r))].Members
+	}
+	if reader.readBool() {
+		return all
+	}
+	set := protocol.MemberSet(reader.readSized())
+	reader.require(all.Covers(set))
+	return set & all
 }

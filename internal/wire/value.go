@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"strings"
 	"unicode/utf8"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -207,18 +208,25 @@ func readValue(r *bitReader) Value {
 	return v
 }
 
+// writeText takes 7 bits for each byte of an ASCII text.
 func writeText(w *bitWriter, text string) {
-	w.writeGolomb(uint64(len(text)), 3)
+	width := 7
+	if strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf }) {
+		width = 8
+	}
+	w.writeGolomb(uint64(len(text)), 4)
+	w.writeBool(width == 8)
 	for index := range len(text) {
-		w.writeBits(uint64(text[index]), 8)
+		w.writeBits(uint64(text[index]), width)
 	}
 }
 
 func readText(r *bitReader, maxBytes uint64) string {
-	text := make([]byte, r.readGolomb(3, maxBytes))
+	text := make([]byte, r.readGolomb(4, maxBytes))
+	width := 7 + int(r.readBits(1))
 	for index := range text {
-		text[index] = byte(r.readBits(8))
+		text[index] = byte(r.readBits(width))
 	}
-	r.hasFailed = r.hasFailed || !utf8.Valid(text)
+	r.require(utf8.Valid(text))
 	return string(text)
 }

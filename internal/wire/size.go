@@ -1,0 +1,48 @@
+package wire
+
+import "math/bits"
+
+// These sizes are computed from the members, action and route alone, so they are the same before and
+// after a plan has its times. They exceed the encoding by a few bytes, unless its times are unusually long.
+
+const (
+	// NameBytes is the size of an opening that only names its decision.
+	NameBytes = 15
+	// fixedInvitationBytes is the header, the ID, the rounds, the times and a member's part of the pace.
+	fixedInvitationBytes = 29
+	// relayPaceBytes is the rest of the pace, the length of the route and the set of seals.
+	relayPaceBytes = 8
+	// retryBytes is Spec.RetryOf and Spec.PriorBound.
+	retryBytes = 17
+	sealBytes  = len(Seal{})
+)
+
+// GetInvitationBytes returns about how long the invitation to one member of the offer is.
+func (o *Offer) GetInvitationBytes() int {
+	var buffer [128]byte
+	w := bitWriter{out: buffer[:0]}
+	writeMembers(&w, o.Spec.Members)
+	writeText(&w, o.Spec.Action)
+	size := fixedInvitationBytes + len(w.finish()) + sealBytes
+	if !o.Spec.RetryOf.IsZero() {
+		size += retryBytes
+	}
+	return size
+}
+
+// GetOfferBytes returns about how long the offer to a relay is, with sealCount seals.
+func (o *Offer) GetOfferBytes(sealCount int) int {
+	size := o.GetInvitationBytes() + relayPaceBytes + o.Route.getBytes(len(o.Spec.Members)) + (sealCount-1)*sealBytes
+	if topology := o.Pace.Topology; topology == TopologyWired || topology == TopologyStar {
+		size += o.Hubs.getBytes(len(o.Spec.Members))
+	}
+	return size
+}
+
+func (r Route) getBytes(memberCount int) int {
+	bitCount := memberCount * bits.Len(uint(len(r)-1))
+	for _, assignment := range r {
+		bitCount += 2*bits.Len(uint(assignment.Relay)+1<<stationOrder) - 1 - stationOrder
+	}
+	return (bitCount + 7) / 8
+}
