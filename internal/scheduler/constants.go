@@ -44,6 +44,11 @@ const (
 	minHealth        = 0.25
 	minQueueSamples  = 4
 
+	// A copy of a message saves a round trip once in several times, and takes its bytes from the frames of
+	// every level. That is a loss once first copies take maxCopiedMessageShare of the link over messageShareWindow.
+	maxCopiedMessageShare = 0.08
+	messageShareWindow    = time.Second
+
 	// barrierWidth is the typical number of values that a level waits for. A copy matters as much as
 	// the first until fewer than one of that many values still needs it.
 	barrierWidth = 24

@@ -48,6 +48,8 @@ type traffic struct {
 	sent, received float64
 	// These are the parts whose other end is a member of the relay's cell, which cross the tower twice.
 	cellSent, cellReceived float64
+	// message is the part of sent that is first copies of messages.
+	message float64
 	// sampleCount round trips were measured, and queuedCount of them met a queue.
 	sampleCount, queuedCount int
 }
@@ -69,6 +71,7 @@ type Scheduler struct {
 	// health is the share of the nominal capacity that queueing delay shows to exist.
 	health              float64
 	utilization         float64
+	messageShare        float64
 	deliveryShare       float64
 	period, periodStart time.Duration
 	traffic             traffic
@@ -190,6 +193,13 @@ func (s *Scheduler) RecordSent(now time.Duration, wireBytes int, isInCell bool) 
 	}
 }
 
+// RecordMessage counts the first copy of a part of a message, and reports whether it may get further
+// copies before it is known to be lost.
+func (s *Scheduler) RecordMessage(bytes int) (mayCopy bool) {
+	s.traffic.message += float64(bytes)
+	return s.messageShare < maxCopiedMessageShare
+}
+
 // RecordReceived counts a datagram of wireBytes, like RecordSent.
 func (s *Scheduler) RecordReceived(wireBytes int, isInCell bool) {
 	s.traffic.received += float64(wireBytes)
@@ -221,6 +231,7 @@ func (s *Scheduler) control(now time.Duration) {
 		s.health = min(s.health+healthIncrease*periodCount, 1)
 	}
 	seconds := elapsed.Seconds()
+	s.messageShare += (t.message/(s.linkRate*seconds) - s.messageShare) * min(seconds/messageShareWindow.Seconds(), 1)
 	utilization := max(t.sent, t.received/s.deliveryShare) / (s.linkRate * s.health * seconds)
 	if s.capacity.TowerShare > 0 {
 		up, down := t.sent*s.deliveryShare+t.cellReceived/s.deliveryShare, t.received/s.deliveryShare+t.cellSent*s.deliveryShare

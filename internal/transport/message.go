@@ -118,7 +118,9 @@ func (l *Link) cutFragment(m *message, maxBytes int) *item {
 		l.channels[newChannelKey(c.handle, false)] = c
 	}
 	it := &item{fragment: fragment, isListed: true}
-	it.restart(m.demand)
+	if it.restart(m.demand); !l.transport.scheduler.RecordMessage(len(fragment.Body)) {
+		it.demand.Assurance = 0
+	}
 	l.items = append(l.items, it)
 	m.sentBytes, o.queuedBytes, o.inFlightBytes = end, o.queuedBytes-len(fragment.Body), o.inFlightBytes+len(fragment.Body)
 	if fragment.IsLast {
