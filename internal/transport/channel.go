@@ -92,6 +92,15 @@ func (c *Channel) Set(now clock.Now, value wire.Value, demand scheduler.Demand) 
 	l.addItem(now.Mono, &c.item)
 }
 
+// Withdraw stops sending the channel's value, which the peer no longer needs, and frees its slot.
+// To the peer that equals a later value whose frames are all lost.
+func (c *Channel) Withdraw() {
+	if c.IsOpen() && !c.isFinal {
+		c.item.isPending = false
+		c.link.writer.freeSlot(&c.out)
+	}
+}
+
 // Finish closes the channel once the peer has its value, or at expiresAt.
 func (c *Channel) Finish(expiresAt time.Duration) {
 	if !c.IsOpen() {
