@@ -21,12 +21,12 @@ const runGCPercent = 300
 
 func newRunCommand() *cobra.Command {
 	var (
-		outputs     reportFlags
-		worlds      worldFlags
-		hosts       hostFlags
-		directory   string
-		workerCount int
-		quiet       bool
+		outputs              reportFlags
+		worlds               worldFlags
+		hosts                hostFlags
+		directory            string
+		workerCount          int
+		quiet, onlyReadDisks bool
 	)
 	command := &cobra.Command{
 		Use:   "run SCENARIO",
@@ -37,7 +37,8 @@ SCENARIO is a file or the name of a shipped scenario. The exit code is 1 if a pr
 broken or a station exits by itself.
 
 For many machines, run the same command on each with --hosts, --host-index and --start-at,
-then merge the histories with "gonogo check". After a power loss, repeat the command to rejoin.`,
+then merge the histories with "gonogo check". After a power loss, repeat the command to rejoin.
+If the machine is to be replaced, or stays down, first repeat it with --read-disks.`,
 		Example: `  gonogo run small --report report.json --html report.html
   gonogo run storm --hosts @hosts.txt --host-index 3 --start-at 2030-01-01T12:00:00Z \
       --dir /data/gonogo --history /logs/host3.jsonl.zst`,
@@ -50,7 +51,7 @@ then merge the histories with "gonogo check". After a power loss, repeat the com
 			if err := outputs.validateOutputs(args[0]); err != nil {
 				return err
 			}
-			options := runner.Options{Config: newTestbedConfig(world, directory, cmd.ErrOrStderr()), Quiet: quiet}
+			options := runner.Options{Config: newTestbedConfig(world, directory, cmd.ErrOrStderr()), Quiet: quiet, OnlyReadDisks: onlyReadDisks}
 			options.ProxyWorkerCount = workerCount
 			if cmd.Flags().Changed("hosts") {
 				if options.Hosts, err = hosts.resolve(cmd.Context(), &outputs); err != nil {
@@ -59,6 +60,9 @@ then merge the histories with "gonogo check". After a power loss, repeat the com
 				if time.Now().After(options.Hosts.StartAt) {
 					outputs.historyPath, options.EarlierParts = runner.FindHistoryPart(outputs.historyPath)
 				}
+			}
+			if onlyReadDisks && (options.Hosts == nil || time.Now().Before(options.Hosts.StartAt)) {
+				return errors.New("--read-disks needs --hosts, and a --start-at that has passed")
 			}
 			debug.SetGCPercent(runGCPercent)
 			return runAndReport(cmd.Context(), options, &outputs, cmd.OutOrStdout())
@@ -69,6 +73,7 @@ then merge the histories with "gonogo check". After a power loss, repeat the com
 	hosts.addFlags(command)
 	command.Flags().StringVar(&directory, "dir", "", "keep the stations' data and logs in `DIR` (default: a temporary directory, in memory above 300 stations)")
 	command.Flags().IntVar(&workerCount, "proxy-workers", 0, "forward datagrams on `N` threads (default: one for each 250 stations)")
+	command.Flags().BoolVar(&onlyReadDisks, "read-disks", false, "after a crash of this host, add what its stations' disks hold to the history, and exit")
 	command.Flags().BoolVarP(&quiet, "quiet", "q", false, "print no progress")
 	return command
 }

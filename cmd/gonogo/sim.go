@@ -134,9 +134,6 @@ func printSimStatistics(out io.Writer, s *sim.Statistics, elapsed time.Duration)
 		s.End.Seconds(), elapsed.Seconds(), s.Traffic.Datagrams, s.SyncCount, s.LoadStart.Seconds())
 	fmt.Fprintf(out, "Tower utilization in the busiest second: mean %.0f%%, highest %.0f%%.\n",
 		100*s.PeakMeanTowerUtilization, 100*s.PeakTowerUtilization)
-	for index := range s.Centres {
-		fmt.Fprintln(out, &s.Centres[index])
-	}
 	if s.NotReadyCount > 0 {
 		fmt.Fprintf(out, "Warning: %d stations were not ready when the load started.\n", s.NotReadyCount)
 	}

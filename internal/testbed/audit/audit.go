@@ -1,8 +1,8 @@
-// Package audit compares a control centre's record with what the stations told their controllers.
+// Package audit compares the control centres' records with what the stations told their controllers.
 package audit
 
 import (
-	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,9 +12,11 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
-// A run waits up to Timeout after its last query for a centre to catch up, and checks at each Interval.
 const (
-	Timeout  = time.Minute
+	// Timeout is how long a run waits for a centre to catch up. A station holds the entry of an unfinished
+	// decision for 30 s, and sends it with its next heartbeat, which it may have to repeat.
+	Timeout = time.Minute
+	// Interval is the time between two reads of a centre that has not caught up.
 	Interval = 5 * time.Second
 )
 
@@ -23,10 +25,12 @@ type memberKey struct {
 	station int
 }
 
-// fact is what a station said of its own part.
-type fact struct {
+// ownRecord is what a station said of its own part.
+type ownRecord struct {
 	status decision.Status
 	result decision.Result
+	// isRecovered means that it lost its disk, after which no_go and abstained may replace each other.
+	isRecovered bool
 }
 
 type alarmKey struct {
@@ -34,124 +38,187 @@ type alarmKey struct {
 	alarm decision.EventType
 }
 
-var alarmTypes = []decision.EventType{decision.EventSplit, decision.EventMissed, decision.EventFailed, decision.EventUnconfirmed, decision.EventUnsaved}
-
-// Audit is a history.Sink that follows one centre. It is safe for concurrent use.
-type Audit struct {
-	centre  string
-	mutex   sync.Mutex
-	indexes map[string]int
-	facts   map[memberKey]fact
-	// raisedAt is when the first controller had an alarm, and arrivedAt when the centre did.
-	raisedAt, arrivedAt map[alarmKey]time.Duration
+// IsAlarm reports whether the audit times events of this type.
+func IsAlarm(event decision.EventType) bool {
+	return slices.Contains([]decision.EventType{decision.EventSplit, decision.EventMissed, decision.EventFailed, decision.EventUnconfirmed, decision.EventUnsaved}, event)
 }
 
-// New returns the audit of the centre with the given name.
-func New(centre string) *Audit {
-	return &Audit{
-		centre: centre, indexes: map[string]int{}, facts: map[memberKey]fact{},
-		raisedAt: map[alarmKey]time.Duration{}, arrivedAt: map[alarmKey]time.Duration{},
+// alarmTimes holds the first time of each alarm.
+type alarmTimes map[alarmKey]time.Duration
+
+func (t alarmTimes) addAlarm(entry *history.Entry) {
+	key := alarmKey{entry.Decision, entry.Event}
+	if first, isKnown := t[key]; !isKnown || entry.Time < first {
+		t[key] = entry.Time
 	}
+}
+
+// centreState is what the history says of one centre.
+type centreState struct {
+	decisions map[decision.ID][]history.MemberRecord
+	isRead    bool
+	raisedAt  alarmTimes
+}
+
+// Audit is a history.Sink that takes the parts of one run in any order. It keeps nothing of a fleet
+// with no centre. The zero value is ready, and it is safe for concurrent use.
+type Audit struct {
+	mutex   sync.Mutex
+	names   []string
+	indexes map[string]int
+	centres map[int]*centreState
+	records map[memberKey]ownRecord
+	// raisedAt is when the first controller had an alarm.
+	raisedAt alarmTimes
 }
 
 // Append implements history.Sink.
 func (a *Audit) Append(entry *history.Entry) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if entry.Kind == history.KindHeader && a.names == nil {
+		a.addHeader(entry.Header)
+	}
+	if len(a.centres) == 0 {
+		return
+	}
+	switch centre := a.centres[entry.Station]; {
+	case centre == nil:
+		a.addMemberEntry(entry)
+	case entry.Kind == history.KindCentreAlarm:
+		centre.raisedAt.addAlarm(entry)
+	case entry.Kind == history.KindCentreRecord:
+		centre.decisions[entry.Decision] = slices.Clone(entry.Members)
+	case entry.Kind == history.KindCentreRead:
+		centre.isRead = true
+	}
+}
+
+func (a *Audit) addHeader(header *history.Header) {
+	a.indexes, a.centres, a.records, a.raisedAt = map[string]int{}, map[int]*centreState{}, map[memberKey]ownRecord{}, alarmTimes{}
+	for index, station := range header.Stations {
+		if a.names, a.indexes[station.Name] = append(a.names, station.Name), index; station.IsCentre {
+			a.centres[index] = &centreState{decisions: map[decision.ID][]history.MemberRecord{}, raisedAt: alarmTimes{}}
+		}
+	}
+}
+
+func (a *Audit) addMemberEntry(entry *history.Entry) {
+	if entry.Kind == history.KindEvent && IsAlarm(entry.Event) {
+		a.raisedAt.addAlarm(entry)
+	}
 	key := memberKey{entry.Decision, entry.Station}
+	record := a.records[key]
 	switch {
-	case entry.Kind == history.KindHeader:
-		for index, station := range entry.Header.Stations {
-			a.indexes[station.Name] = index
-		}
 	case entry.Kind == history.KindReported && entry.Error == "":
-		a.facts[key] = fact{a.facts[key].status, entry.Result}
+		record.result = entry.Result
 	case (entry.Kind == history.KindEvent || entry.Kind == history.KindResult) && entry.View.Status.IsSaved():
-		a.facts[key] = fact{entry.View.Status, a.facts[key].result}
+		record.status, record.isRecovered = entry.View.Status, record.isRecovered || entry.View.Reason == decision.ReasonRecovered
+	default:
+		return
 	}
-	if entry.Kind == history.KindEvent {
-		recordFirstAlarm(a.raisedAt, alarmKey{entry.Decision, entry.Event}, entry.Time)
-	}
+	a.records[key] = record
 }
 
-func recordFirstAlarm(times map[alarmKey]time.Duration, key alarmKey, at time.Duration) {
-	if first, isKnown := times[key]; slices.Contains(alarmTypes, key.alarm) && (!isKnown || at < first) {
-		times[key] = at
-	}
-}
-
-// AddCentreEvent takes an event of the centre, at a time on the history's scale.
-func (a *Audit) AddCentreEvent(id decision.ID, event decision.EventType, at time.Duration) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	recordFirstAlarm(a.arrivedAt, alarmKey{id, event}, at)
-}
-
-// Result is the outcome of a comparison. A fact is one member's outcome and result in one decision.
-type Result struct {
-	Centre string
-	// DecisionCount is of the centre's decisions, and CompleteCount of those with every member's outcome.
-	DecisionCount, CompleteCount int
-	// Of FactCount facts in the history, the centre lacks MissingCount and contradicts WrongCount.
-	FactCount, MissingCount, WrongCount int
-	// AlarmCount is of the members' alarms. AlarmDelays has, in order, the delays of those that the centre raised too.
-	AlarmCount  int
-	AlarmDelays []time.Duration
-}
-
-// Compare checks the decisions that list passes to its argument.
-func (a *Audit) Compare(list func(visit func(*client.Decision)) error) (Result, error) {
-	atCentre, result := map[memberKey]fact{}, Result{Centre: a.centre}
-	err := list(func(d *client.Decision) {
-		id, _ := decision.ParseID(d.ID) // An invalid ID matches no fact.
-		savedCount := 0
-		for _, state := range d.MemberStates {
-			if state.Outcome.IsSaved() {
-				atCentre[memberKey{id, a.indexes[state.Station]}] = fact{decision.Status(state.Outcome), decision.Result(state.Result)}
-				savedCount++
-			}
-		}
-		if result.DecisionCount++; savedCount > 0 && savedCount == len(d.Members) {
-			result.CompleteCount++
-		}
+// ReadCentre converts the decisions that list visits to the history entries of the given centre, with no
+// Time. isCaughtUp says whether they hold every record of a member that the audit has had so far.
+func (a *Audit) ReadCentre(centre int, list func(visit func(*client.Decision)) error) (entries []history.Entry, isCaughtUp bool, err error) {
+	state := centreState{decisions: map[decision.ID][]history.MemberRecord{}}
+	err = list(func(d *client.Decision) {
+		id, _ := decision.ParseID(d.ID) // An invalid ID makes the entry invalid.
+		state.decisions[id] = a.convertMembers(d.MemberStates)
+		entries = append(entries, history.Entry{Kind: history.KindCentreRecord, Station: centre, Decision: id, Members: state.decisions[id]})
 	})
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	result.FactCount, result.AlarmCount = len(a.facts), len(a.raisedAt)
-	for key, told := range a.facts {
-		switch stored, isStored := atCentre[key]; {
-		case !isStored || stored.result == "" && told.result != "":
-			result.MissingCount++
-		case told.status != "" && stored.status != told.status || told.result != "" && stored.result != told.result:
+	return append(entries, history.Entry{Kind: history.KindCentreRead, Station: centre}), a.compareCentre(&state).MissingCount == 0, err
+}
+
+func (a *Audit) convertMembers(states []client.MemberState) []history.MemberRecord {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	members := make([]history.MemberRecord, len(states))
+	for index, state := range states {
+		members[index] = history.MemberRecord{Station: a.indexes[state.Station], Result: decision.Result(state.Result)}
+		if state.Outcome.IsSaved() {
+			members[index].Status = decision.Status(state.Outcome)
+		}
+	}
+	return members
+}
+
+// Result is the comparison of one centre. A record is one member's outcome and result in one decision.
+type Result struct {
+	Centre string `json:"name"`
+	// IsRead is false, and the rest is zero, if the centre could not answer at the end of the run.
+	IsRead bool `json:"read"`
+	// DecisionCount is of the centre's decisions, and CompleteCount of those with every member's outcome.
+	DecisionCount int `json:"decisions"`
+	CompleteCount int `json:"complete_decisions"`
+	// Of RecordCount records in the history, the centre lacks MissingCount and contradicts WrongCount.
+	RecordCount     int      `json:"records"`
+	MissingCount    int      `json:"missing_records"`
+	WrongCount      int      `json:"wrong_records"`
+	MissingStations []string `json:"missing_stations,omitempty"`
+	// Of the members' AlarmCount alarms the centre raised RaisedCount, with these delays.
+	AlarmCount     int     `json:"alarms"`
+	RaisedCount    int     `json:"raised_alarms"`
+	AlarmDelayP50S float64 `json:"alarm_delay_p50_s"`
+	MaxAlarmDelayS float64 `json:"max_alarm_delay_s"`
+}
+
+// ListResults returns one result for each centre of the fleet.
+func (a *Audit) ListResults() (results []Result) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, index := range slices.Sorted(maps.Keys(a.centres)) {
+		var result Result
+		if centre := a.centres[index]; centre.isRead {
+			result = a.compareCentre(centre)
+		}
+		result.Centre = a.names[index]
+		results = append(results, result)
+	}
+	return results
+}
+
+func (a *Audit) compareCentre(centre *centreState) Result {
+	result := Result{IsRead: true, DecisionCount: len(centre.decisions), RecordCount: len(a.records), AlarmCount: len(a.raisedAt)}
+	for _, members := range centre.decisions {
+		if len(members) > 0 && !slices.ContainsFunc(members, func(m history.MemberRecord) bool { return m.Status == "" }) {
+			result.CompleteCount++
+		}
+	}
+	missingStations := map[string]bool{}
+	for key, own := range a.records {
+		var stored history.MemberRecord
+		members := centre.decisions[key.id]
+		if index := slices.IndexFunc(members, func(m history.MemberRecord) bool { return m.Station == key.station }); index >= 0 {
+			stored = members[index]
+		}
+		switch {
+		case own.contradicts(stored):
 			result.WrongCount++
+		case stored.Status == "" || stored.Result == "" && own.result != "":
+			result.MissingCount++
+			missingStations[a.names[key.station]] = true
 		}
 	}
-	for key, raisedAt := range a.raisedAt {
-		if arrivedAt, hasArrived := a.arrivedAt[key]; hasArrived {
-			result.AlarmDelays = append(result.AlarmDelays, max(arrivedAt-raisedAt, 0))
+	result.MissingStations = slices.Sorted(maps.Keys(missingStations))
+	var delays []float64
+	for key, memberAt := range a.raisedAt {
+		if centreAt, isRaised := centre.raisedAt[key]; isRaised {
+			delays = append(delays, max(centreAt-memberAt, 0).Seconds())
 		}
 	}
-	slices.Sort(result.AlarmDelays)
-	return result, err
+	if slices.Sort(delays); len(delays) > 0 {
+		result.RaisedCount, result.AlarmDelayP50S, result.MaxAlarmDelayS = len(delays), delays[len(delays)/2], delays[len(delays)-1]
+	}
+	return result
 }
 
-// Check fails if the centre contradicts a station. A fact may be missing for good reason: its station
-// may still be down or cut off, or may have lost its disk.
-func (r *Result) Check() error {
-	if r.WrongCount > 0 {
-		return fmt.Errorf("centre %s contradicts %d outcomes or results of members", r.Centre, r.WrongCount)
-	}
-	return nil
-}
-
-func (r *Result) String() string {
-	text := fmt.Sprintf("Centre %s has %d decisions, %d with every member's outcome. Of %d members' records, %d are missing and %d differ.",
-		r.Centre, r.DecisionCount, r.CompleteCount, r.FactCount, r.MissingCount, r.WrongCount)
-	if count := len(r.AlarmDelays); count > 0 {
-		text += fmt.Sprintf(" It raised %d of the members' %d alarms, after %v at the median and %v at most.",
-			count, r.AlarmCount, r.AlarmDelays[count/2].Round(time.Millisecond), r.AlarmDelays[count-1].Round(time.Millisecond))
-	} else if r.AlarmCount > 0 {
-		text += fmt.Sprintf(" It raised none of the members' %d alarms.", r.AlarmCount)
-	}
-	return text
+func (r ownRecord) contradicts(stored history.MemberRecord) bool {
+	isStatusReplaced := r.isRecovered && r.status != decision.StatusGo && stored.Status != decision.StatusGo
+	return r.status != "" && stored.Status != "" && r.status != stored.Status && !isStatusReplaced ||
+		r.result != "" && stored.Result != "" && r.result != stored.Result
 }

@@ -10,24 +10,56 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
-func TestCompareFindsMissingAndWrongFacts(t *testing.T) {
-	a, id := New("c00"), decision.ID{1}
-	a.Append(&history.Entry{Kind: history.KindHeader, Header: &history.Header{Stations: []history.Station{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}}})
-	for station := range 4 {
-		a.Append(&history.Entry{Kind: history.KindEvent, Time: time.Second, Station: station, Decision: id, Event: decision.EventFailed, View: history.View{Status: decision.StatusGo}})
-		a.Append(&history.Entry{Kind: history.KindReported, Station: station, Decision: id, Result: decision.ResultSwitched})
-	}
-	a.AddCentreEvent(id, decision.EventFailed, 3*time.Second)
-	result, err := a.Compare(func(visit func(*client.Decision)) error {
-		visit(&client.Decision{ID: id.String(), Members: []string{"a", "b", "c", "d"}, MemberStates: []client.MemberState{
-			{Station: "a", Outcome: client.OutcomeGo, Result: client.ResultSwitched}, {Station: "b", Outcome: client.OutcomeGo},
-			{Station: "c", Outcome: client.OutcomeNoGo, Result: client.ResultSwitched}, {Station: "d"},
-		}})
+const centreIndex = 4
+
+var testID = decision.ID{1}
+
+func newTestAudit() *Audit {
+	a := new(Audit)
+	a.Append(&history.Entry{Kind: history.KindHeader, Header: &history.Header{Stations: []history.Station{
+		{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "c00", IsCentre: true}, {Name: "c01", IsCentre: true},
+	}}})
+	return a
+}
+
+func (a *Audit) recordCentre(t *testing.T, states ...client.MemberState) (isCaughtUp bool) {
+	entries, isCaughtUp, err := a.ReadCentre(centreIndex, func(visit func(*client.Decision)) error {
+		visit(&client.Decision{ID: testID.String(), MemberStates: states})
 		return nil
 	})
 	require.NoError(t, err)
-	require.Equal(t, "result", result, Result{
-		Centre: "c00", DecisionCount: 1, FactCount: 4, MissingCount: 2, WrongCount: 1, AlarmCount: 1, AlarmDelays: []time.Duration{2 * time.Second},
-	})
-	require.ErrorContains(t, result.Check(), "contradicts 1")
+	for index := range entries {
+		a.Append(&entries[index])
+	}
+	return isCaughtUp
+}
+
+func TestAuditFindsMissingAndWrongRecordsOfLaterParts(t *testing.T) {
+	a := newTestAudit()
+	a.Append(&history.Entry{Kind: history.KindCentreAlarm, Time: 3 * time.Second, Station: centreIndex, Decision: testID, Event: decision.EventFailed})
+	states := []client.MemberState{
+		{Station: "a", Outcome: client.OutcomeGo, Result: client.ResultSwitched}, {Station: "b", Outcome: client.OutcomeGo},
+		{Station: "c", Outcome: client.OutcomeNoGo, Result: client.ResultSwitched}, {Station: "d"},
+	}
+	require.Equal(t, "isCaughtUp with no member's entry", a.recordCentre(t, states...), true)
+	for station := range 4 {
+		a.Append(&history.Entry{Kind: history.KindEvent, Time: time.Second, Station: station, Decision: testID, Event: decision.EventFailed, View: history.View{Status: decision.StatusGo}})
+		a.Append(&history.Entry{Kind: history.KindReported, Station: station, Decision: testID, Result: decision.ResultSwitched})
+	}
+	require.Equal(t, "results", a.ListResults(), []Result{{
+		Centre: "c00", IsRead: true, DecisionCount: 1, RecordCount: 4, MissingCount: 2, MissingStations: []string{"b", "d"}, WrongCount: 1,
+		AlarmCount: 1, RaisedCount: 1, AlarmDelayP50S: 2, MaxAlarmDelayS: 2,
+	}, {Centre: "c01"}})
+	require.Equal(t, "isCaughtUp", a.recordCentre(t, states...), false)
+}
+
+func TestOnlyALostDiskTurnsAbstainedIntoNoGo(t *testing.T) {
+	for reason, expected := range map[decision.Reason]int{decision.ReasonBelowThreshold: 2, decision.ReasonRecovered: 1} {
+		a := newTestAudit()
+		for station := range 2 {
+			a.Append(&history.Entry{Kind: history.KindResult, Station: station, Decision: testID, View: history.View{Status: decision.StatusNoGo, Reason: reason}})
+		}
+		a.recordCentre(t, client.MemberState{Station: "a", Outcome: client.OutcomeAbstained}, client.MemberState{Station: "b", Outcome: client.OutcomeGo})
+		require.Equal(t, "wrong records with reason "+string(reason), a.ListResults()[0].WrongCount, expected)
+	}
 }

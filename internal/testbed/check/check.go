@@ -94,8 +94,9 @@ func (c *checker) checkAll(hostFaults []resolvedHostFault) {
 	compareIDs := func(a, b *decisionState) int { return decision.CompareIDs(a.id, b.id) }
 	c.result.Decisions = make([]Decision, 0, len(c.requests))
 	for _, number := range slices.Sorted(maps.Keys(c.requests)) {
-		if request := c.requests[number]; request.callCount > 0 {
-			slices.SortFunc(request.decisions, compareIDs)
+		request := c.requests[number]
+		slices.SortFunc(request.decisions, compareIDs)
+		if c.restoreLostCall(request); request.callCount > 0 {
 			c.checkRequest(request)
 		}
 	}
@@ -112,6 +113,31 @@ func (c *checker) checkAll(hostFaults []resolvedHostFault) {
 	}
 	c.checkSplitRate("decisions", &c.result.Splits)
 	c.checkSplitRate("affected decisions", &c.result.AffectedSplits)
+	c.checkCentres()
+}
+
+// restoreLostCall counts a call with no answer if the request's decision was created during a gap in its
+// initiator's history.
+func (c *checker) restoreLostCall(r *request) {
+	if r.callCount > 0 || len(r.open.Members) == 0 || len(r.decisions) == 0 {
+		return
+	}
+	createdAt, initiator := r.decisions[0].id.CreatedAt().Sub(c.header.Start), &c.timelines[r.initiator]
+	lowestOffset, highestOffset := initiator.getOffsetRange(createdAt, createdAt)
+	if initiator.hasCondition(unrecorded, createdAt-highestOffset, createdAt-lowestOffset) {
+		r.callCount, r.submittedAt, r.lastCallAt = 1, createdAt-highestOffset, createdAt-highestOffset
+	}
+}
+
+func (c *checker) checkCentres() {
+	c.result.Centres = c.audit.ListResults()
+	for _, centre := range c.result.Centres {
+		if centre.WrongCount > 0 {
+			violation := newViolation(RuleCentreDiffers, fmt.Sprintf("it contradicts %d outcomes or results of members", centre.WrongCount))
+			violation.Station = centre.Centre
+			c.addViolation(violation)
+		}
+	}
 }
 
 func (c *checker) countUnsubmitted() {

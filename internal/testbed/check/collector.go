@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
@@ -28,6 +29,7 @@ type Collector struct {
 	readyTimes, diskReadTimes map[int][]time.Duration
 	counters                  counters
 	hasCeilings               bool
+	audit                     audit.Audit
 }
 
 // NewPart returns the Sink for one part. name identifies it in messages.
@@ -53,9 +55,10 @@ type part struct {
 	host         int
 	stationCount int
 	// start is the time of the header, and last that of the latest entry.
-	start, last time.Duration
-	isEnded     bool
-	isRejected  bool
+	start, last  time.Duration
+	isEnded      bool
+	isRejected   bool
+	hasOnlyDisks bool
 }
 
 // Append implements history.Sink.
@@ -78,6 +81,10 @@ func (p *part) Append(entry *history.Entry) {
 		p.isEnded = true
 	case history.KindOpen:
 		c.getRequest(entry.Request).addOpen(entry)
+	case history.KindLostOpen:
+		if request := c.getRequest(entry.Request); request.callCount == 0 {
+			request.setTerms(entry)
+		}
 	case history.KindOpened:
 		c.addOpened(entry)
 	case history.KindVote, history.KindVoted:
@@ -108,7 +115,9 @@ func (p *part) Append(entry *history.Entry) {
 	case history.KindUsage:
 		c.counters.addUsage(entry.Station, p.stationCount, entry.Usage)
 	}
-	p.last = max(p.last, entry.Time)
+	if p.last = max(p.last, entry.Time); !p.isRejected {
+		c.audit.Append(entry)
+	}
 }
 
 func (c *Collector) addHeader(p *part, entry *history.Entry) {
@@ -124,6 +133,7 @@ func (c *Collector) addHeader(p *part, entry *history.Entry) {
 		return
 	}
 	p.host, p.stationCount, p.start, p.last = entry.Header.Host, len(c.header.Stations), entry.Time, entry.Time
+	p.hasOnlyDisks = entry.Header.HasOnlyDisks
 	c.counters.machine.MemoryFileSystem = c.counters.machine.MemoryFileSystem || entry.Header.MemoryFileSystem
 	c.parts = append(c.parts, p)
 }

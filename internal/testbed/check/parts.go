@@ -19,6 +19,8 @@ const (
 // hostRecord says for which times a host's history is complete.
 type hostRecord struct {
 	parts []*part
+	// downTimes are the starts of the parts that only list the disks.
+	downTimes []time.Duration
 	// gaps are the times for which entries may be missing.
 	gaps []interval
 	// end is when the host's last part stops.
@@ -29,7 +31,11 @@ type hostRecord struct {
 func (c *checker) checkParts(hostFaults []resolvedHostFault) []hostRecord {
 	hosts := make([]hostRecord, c.header.HostCount)
 	for _, p := range c.parts {
-		hosts[p.host].parts = append(hosts[p.host].parts, p)
+		if host := &hosts[p.host]; p.hasOnlyDisks {
+			host.downTimes = append(host.downTimes, p.start)
+		} else {
+			host.parts = append(host.parts, p)
+		}
 	}
 	for index := range hosts {
 		var crashes []resolvedHostFault
@@ -92,6 +98,11 @@ func (c *checker) checkHost(index int, host *hostRecord, crashes []resolvedHostF
 		} else {
 			// Nothing is missing for the time without power, so a GO opened then still breaks promise 1.
 			gap.end = min(gap.end, crashes[cause].start+hostFaultSlack)
+		}
+		for _, downAt := range host.downTimes {
+			if downAt >= p.last {
+				gap.end = min(gap.end, downAt)
+			}
 		}
 		host.gaps = append(host.gaps, gap)
 	}

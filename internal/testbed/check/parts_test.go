@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/history/historytest"
@@ -98,6 +99,63 @@ func TestParts(t *testing.T) {
 			assertRules(t, checkCollector(t, collectParts(test.parts...), test.faults...), test.expected...)
 		})
 	}
+}
+
+// newDiskPart returns the part that lists, at the given time, a disk with the given records.
+func newDiskPart(station int, at time.Duration, entries ...history.Entry) []history.Entry {
+	host := 0
+	if station == target {
+		host = 1
+	}
+	part := newPart(host, at, append(entries, history.Entry{Kind: history.KindDiskRead, Station: station, Time: at}))
+	part[0].Header.HasOnlyDisks = true
+	return part
+}
+
+func TestDiskOfCrashedHostDeterminesItsMembers(t *testing.T) {
+	newDisk := func(at time.Duration, status decision.Status) []history.Entry {
+		record := subject.NewResult(target, at, status, "")
+		record.Kind = history.KindDisk
+		return newDiskPart(target, at, record)
+	}
+	crashAt := func(at string) check.HostFault {
+		return check.HostFault{Kind: check.HostReplaceDisk, Hosts: []int{1}, At: at}
+	}
+	run := subject.NewRun(0)
+	host0, host1 := newPart(0, 0, run), newPart(1, 0, run)
+	require.Equal(t, "undetermined with no disk", checkCollector(t, collectParts(host0, host1[:2]), crashAt("1s")).Splits.Undetermined, 1)
+	for status, expected := range map[decision.Status]int{decision.StatusPending: 0, decision.StatusGo: 1} {
+		splits := checkCollector(t, collectParts(host0, host1[:2], newDisk(2*second, status)), crashAt("1s")).Splits
+		require.Equal(t, "undetermined and splits", []int{splits.Undetermined, splits.Splits}, []int{0, expected})
+	}
+	assertRules(t, checkCollector(t, collectParts(host0, host1[:len(host1)-1], newDisk(22*second, decision.StatusPending)), crashAt("21s")), check.RuleOutcomeNotSaved)
+
+	// The declared time leaves it open whether the host still ran at the opening, and the read of the disk does not.
+	later := newPart(0, 0, historytest.Decision{Request: 1, At: 2 * second, Members: subject.Members}.NewRun(0))
+	require.Equal(t, "undetermined after the read", checkCollector(t, collectParts(later, host1[:1], newDiskPart(target, second)), crashAt("0.5s")).Splits.Undetermined, 0)
+}
+
+func TestLostOpenCountsAsACallOnlyDuringAGap(t *testing.T) {
+	for at, expected := range map[time.Duration]bool{0: true, 10 * second: false} {
+		run := historytest.Decision{Request: 1, At: at, Members: []int{target, 0, 1}}.NewRun(0)
+		lost := run[0]
+		lost.Kind = history.KindLostOpen
+		parts := collectParts(newPart(0, 0, run), newPart(1, 0, nil)[:1], newDiskPart(target, 20*second, lost))
+		result := checkCollector(t, parts, check.HostFault{Kind: check.HostPowerLoss, Hosts: []int{1}, At: "1s"})
+		require.Equal(t, "submitted and undetermined", []bool{result.Decisions[0].Submitted, result.Decisions[0].Undetermined}, []bool{expected, !expected})
+	}
+}
+
+func TestCentreIsComparedWithTheMembersOfOtherHosts(t *testing.T) {
+	const centre = 3
+	run := append(subject.NewRun(3),
+		history.Entry{Kind: history.KindCentreRecord, Station: centre, Decision: subject.GetID(), Members: []history.MemberRecord{{Station: target, Status: decision.StatusNoGo}}},
+		history.Entry{Kind: history.KindCentreRead, Station: centre})
+	host0, host1 := newPart(0, 0, run), newPart(1, 0, run)
+	host0[0].Header.Stations[centre].IsCentre, host1[0].Header.Stations[centre].IsCentre = true, true
+	result := checkCollector(t, collectParts(host0, host1))
+	assertRules(t, result, check.RuleCentreDiffers)
+	require.Equal(t, "missing records", result.Centres[0].MissingCount, 2)
 }
 
 func TestOrderOfStationsDoesNotMatter(t *testing.T) {

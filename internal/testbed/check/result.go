@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
@@ -45,6 +46,7 @@ type Result struct {
 	Machine         Machine
 	// UsageByStation is empty if the history has no usage entries.
 	UsageByStation []history.Usage
+	Centres        []audit.Result
 }
 
 // Statuses of members that reported no saved outcome.

@@ -19,7 +19,7 @@ type request struct {
 	number    int
 	initiator int
 	open      history.Open
-	// callCount is 0 if the open entry is not in the history.
+	// callCount is 0 if the open entry is not in the history. A lost_open entry may still have set open.
 	callCount, refusalCount int
 	submittedAt, lastCallAt time.Duration
 	lastError               decision.ErrorCode
@@ -34,11 +34,16 @@ type request struct {
 
 func (r *request) addOpen(entry *history.Entry) {
 	if r.callCount == 0 || entry.Time < r.submittedAt {
-		r.initiator, r.open, r.submittedAt = entry.Station, *entry.Open, entry.Time
-		r.open.Members = slices.Clone(r.open.Members)
+		r.setTerms(entry)
+		r.submittedAt = entry.Time
 	}
 	r.callCount++
 	r.lastCallAt = entry.Time
+}
+
+func (r *request) setTerms(entry *history.Entry) {
+	r.initiator, r.open = entry.Station, *entry.Open
+	r.open.Members = slices.Clone(r.open.Members)
 }
 
 func (r *request) addFailure(entry *history.Entry) {

@@ -37,6 +37,7 @@ const (
 	RuleExecuteInvalid  Rule = "execute_invalid"
 	RuleExecuteRepeated Rule = "execute_repeated"
 	RuleUncleanDrain    Rule = "unclean_drain"
+	RuleCentreDiffers   Rule = "centre_differs"
 
 	RuleExecuteMissing       Rule = "execute_missing"
 	RuleExecuteSkew          Rule = "execute_skew"
@@ -53,7 +54,7 @@ var promiseByRule = map[Rule]int{
 	RuleLateResult:       3, RuleEarlyResult: 3, RuleWrongBound: 3, RuleSplitRate: 3,
 	RuleOutcomeFlipped: 4, RuleOutcomeLost: 4, RuleOutcomeNotSaved: 4, RuleNotAbstained: 4, RuleFalseGroupClaim: 4,
 	RuleExecuteEarly: 4, RuleExecuteLate: 4, RuleExecuteInvalid: 4, RuleExecuteRepeated: 4, RuleUncleanDrain: 4,
-	RuleExecuteMissing: 4, RuleExecuteSkew: 4, RuleSilentExecutionSplit: 4, RuleFalseCompletion: 4,
+	RuleExecuteMissing: 4, RuleExecuteSkew: 4, RuleSilentExecutionSplit: 4, RuleFalseCompletion: 4, RuleCentreDiffers: 4,
 	RuleSlowBusy: 5, RuleRefusedRan: 5,
 }
 

@@ -21,6 +21,9 @@ const (
 	KindHeader Kind = "header"
 	// KindOpen (Station, Request, Open) is recorded before the opening call is made.
 	KindOpen Kind = "open"
+	// KindLostOpen (Station, Request, Open) is recorded by a host that rejoins, for each opening call that
+	// was due earlier and that its earlier parts lack. The call may have been made, and its entry lost.
+	KindLostOpen Kind = "lost_open"
 	// KindOpened (Station, Request; Error, or Decision and View) is the answer to the opening call.
 	KindOpened Kind = "opened"
 	// KindVote (Station, Decision, Vote) is recorded before the voting call is made. A vote inside
@@ -43,7 +46,7 @@ const (
 	// it is the evidence that a member was never reached.
 	KindResult Kind = "result"
 	// KindDisk (Station, Decision, View.Status) is one record that the test harness read from a disk
-	// that it was about to replace, or from a station that is down at the end of the run. Status is
+	// that it was about to replace, or from a station that is down at the end of the run or after a crash of its host. Status is
 	// StatusGo for a level at or above the threshold, and any other status otherwise. See GetDiskStatus.
 	KindDisk Kind = "disk"
 	// KindDiskRead (Station) follows the KindDisk entries of one disk, even if there are none. It
@@ -62,6 +65,12 @@ const (
 	KindUsage Kind = "usage"
 	// KindCeiling (Request, Ceiling) is recorded for each request at the end of a simulation.
 	KindCeiling Kind = "ceiling"
+	// KindCentreAlarm (Station, Decision, Event) is an alarm that a control centre raised.
+	KindCentreAlarm Kind = "centre_alarm"
+	// KindCentreRecord (Station, Decision, Members) is one decision that a control centre held at the end of
+	// the run. KindCentreRead (Station) follows the last one, even if there are none.
+	KindCentreRecord Kind = "centre_record"
+	KindCentreRead   Kind = "centre_read"
 	// KindEnd is the last entry of a run that finished. An interrupted run writes none.
 	KindEnd Kind = "end"
 )
@@ -106,6 +115,7 @@ type Entry struct {
 	View    View
 	// Ceiling is the GO probability of an ideal protocol in this run.
 	Ceiling float64
+	Members []MemberRecord
 
 	Header  *Header
 	Open    *Open
@@ -156,6 +166,14 @@ func GetDiskStatus(record *decision.Record) decision.Status {
 	default:
 		return decision.StatusPending
 	}
+}
+
+// MemberRecord is what a control centre holds of one member's part in a decision.
+type MemberRecord struct {
+	Station int `json:"s"`
+	// Status is empty unless it is a saved outcome.
+	Status decision.Status `json:"st,omitempty"`
+	Result decision.Result `json:"result,omitempty"`
 }
 
 // Open is an opening call. Rounds, MaxRisk and Deadline are zero where the planner chooses.

@@ -64,15 +64,18 @@ type Header struct {
 	Host int `json:"host"`
 	// MemoryFileSystem means that this host's data directories do not survive a power loss.
 	MemoryFileSystem bool `json:"memory_file_system,omitempty"`
+	// HasOnlyDisks means that the part lists what the host's disks held after a crash, and that no station ran.
+	HasOnlyDisks bool `json:"only_disks,omitempty"`
 }
 
 // Station is one node of the fleet.
 type Station struct {
 	Name string `json:"name"`
-	// Tower is empty for a wired relay.
-	Tower string  `json:"tower,omitempty"`
-	X     float64 `json:"x"`
-	Y     float64 `json:"y"`
+	// Tower is empty for a wired relay and a control centre.
+	Tower    string  `json:"tower,omitempty"`
+	IsCentre bool    `json:"centre,omitempty"`
+	X        float64 `json:"x"`
+	Y        float64 `json:"y"`
 	// Host is the index of the host that runs the station and its controller.
 	Host int `json:"host,omitempty"`
 }

@@ -41,6 +41,8 @@ type line struct {
 	CommitAt        int64   `json:"commit_at,omitempty"`
 	PredictedGo     float64 `json:"predicted_go,omitempty"`
 
+	Members []MemberRecord `json:"members,omitempty"`
+
 	Header  *Header  `json:"header,omitempty"`
 	Open    *Open    `json:"open,omitempty"`
 	Fault   *Fault   `json:"fault,omitempty"`
@@ -55,7 +57,7 @@ func newLine(entry *Entry) line {
 		Kind: entry.Kind, Time: entry.Time, Station: entry.Station, Request: entry.Request,
 		Vote: entry.Vote, Result: entry.Result, Ceiling: entry.Ceiling, Error: entry.Error, Event: entry.Event,
 		Status: view.Status, Reason: view.Reason, Group: view.Group, Execution: view.Execution, Confirmation: view.Confirmation,
-		Rounds: view.Rounds, SplitBound: view.SplitBound,
+		Rounds: view.Rounds, SplitBound: view.SplitBound, Members: entry.Members,
 		Header: entry.Header, Open: entry.Open, Fault: entry.Fault, Traffic: entry.Traffic, Health: entry.Health, Usage: entry.Usage,
 	}
 	if entry.Decision != (decision.ID{}) {
@@ -78,7 +80,7 @@ func newLine(entry *Entry) line {
 func (l *line) toEntry() (Entry, error) {
 	entry := Entry{
 		Kind: l.Kind, Time: l.Time, Station: l.Station, Request: l.Request,
-		Vote: l.Vote, Result: l.Result, Ceiling: l.Ceiling, Error: l.Error, Event: l.Event, EventID: l.EventID,
+		Vote: l.Vote, Result: l.Result, Ceiling: l.Ceiling, Error: l.Error, Event: l.Event, EventID: l.EventID, Members: l.Members,
 		View: View{
 			Status: l.Status, Reason: l.Reason, Group: l.Group, Execution: l.Execution, Confirmation: l.Confirmation,
 			Rounds: l.Rounds, SplitBound: l.SplitBound, PredictedGo: l.PredictedGo,

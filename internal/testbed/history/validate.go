@@ -32,7 +32,7 @@ func (e *Entry) Validate(stationCount int) error {
 		return err
 	}
 	switch e.Kind {
-	case KindOpen:
+	case KindOpen, KindLostOpen:
 		return errors.Join(e.require("request number", e.Request > 0), e.Open.validate(stationCount, e.Station))
 	case KindOpened:
 		return errors.Join(e.require("request number", e.Request > 0), e.require("decision ID or error", e.hasDecision() || e.Error != ""))
@@ -58,7 +58,11 @@ func (e *Entry) Validate(stationCount int) error {
 		return e.require("health", e.Health != nil)
 	case KindUsage:
 		return e.require("usage", e.Usage != nil)
-	case KindDiskRead, KindReady, KindEnd:
+	case KindCentreAlarm:
+		return errors.Join(e.require("decision ID", e.hasDecision()), e.require("event type", e.Event != ""))
+	case KindCentreRecord:
+		return e.require("decision ID", e.hasDecision())
+	case KindDiskRead, KindCentreRead, KindReady, KindEnd:
 		return nil
 	default:
 		return fmt.Errorf("unknown entry kind %q", e.Kind)

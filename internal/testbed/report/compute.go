@@ -28,7 +28,7 @@ func New(result *check.Result) *Report {
 		SplitTail:         result.Splits.ComputeTail(result.Splits.Splits),
 		SplitTailAffected: result.AffectedSplits.ComputeTail(result.AffectedSplits.Splits),
 		RepeatedExecutes:  result.RepeatedExecutes, Outcomes: result.Statuses, Reasons: result.Reasons,
-		ShortVoteWindows: result.ShortVoteWindows,
+		ShortVoteWindows: result.ShortVoteWindows, Centres: result.Centres,
 
 		// Empty collections are written as such, not as null.
 		ViolationList: append([]check.Violation{}, result.Violations...), Warnings: []string{}, Drops: map[string]uint64{},
@@ -293,6 +293,14 @@ func (r *Report) addWarnings(result *check.Result) {
 		}
 		warn("%s decisions have a member whose saved outcome the history does not show. They count neither as GO nor as splits. %s",
 			formatCount(r.SplitsUndetermined), verdict)
+	}
+	for _, centre := range r.Centres {
+		if !centre.IsRead {
+			warn("Centre %s was down or paused at the end, so its record is not checked.", centre.Centre)
+		} else if centre.MissingCount > 0 {
+			warn("Centre %s lacks %s of %s, such as %s. A station cannot report while it is down or cut off, nor what its lost disk held.",
+				centre.Centre, formatPlural(centre.MissingCount, "record"), formatPlural(len(centre.MissingStations), "station"), centre.MissingStations[0])
+		}
 	}
 	if r.Admitted == 0 {
 		warn("No decision was admitted, so this run tests no promise about outcomes.")

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
@@ -103,7 +104,8 @@ type Report struct {
 	MemberUsage *Usage `json:"member_usage,omitempty"`
 	RelayUsage  *Usage `json:"relay_usage,omitempty"`
 	// Machine is nil for a simulation.
-	Machine *Machine `json:"machine,omitempty"`
+	Machine *Machine       `json:"machine,omitempty"`
+	Centres []audit.Result `json:"centres,omitempty"`
 
 	Outcomes      map[decision.Status]int `json:"outcomes"`
 	Reasons       map[decision.Reason]int `json:"reasons"`

@@ -128,6 +128,16 @@ func (r *Report) listRows() []row {
 	}
 	addUsage("A member", r.MemberUsage)
 	addUsage("A relay", r.RelayUsage)
+	for _, c := range r.Centres {
+		if !c.IsRead {
+			continue
+		}
+		add("Centre "+c.Centre, "%s, %s with every member's outcome; of %s members' records %s are missing and %s differ",
+			formatPlural(c.DecisionCount, "decision"), formatCount(c.CompleteCount), formatCount(c.RecordCount), formatCount(c.MissingCount), formatCount(c.WrongCount))
+		if c.AlarmCount > 0 {
+			add("", "raised %s of the members' %s, after %.2f s p50, %.2f s at most", formatCount(c.RaisedCount), formatPlural(c.AlarmCount, "alarm"), c.AlarmDelayP50S, c.MaxAlarmDelayS)
+		}
+	}
 	if len(r.Drops) > 0 {
 		add("Drops", "%s", formatCounts(r.Drops))
 	}

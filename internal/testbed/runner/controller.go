@@ -10,7 +10,6 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
-	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -31,8 +30,6 @@ type controller struct {
 	// known maps the IDs of the station's decisions, as far as any controller of this host has seen
 	// them, to their request numbers.
 	known map[decision.ID]int
-	// audit is nil unless the node is a control centre.
-	audit *audit.Audit
 }
 
 func (c *controller) record(entry *history.Entry) {

@@ -67,6 +67,11 @@ func openRunDirectory(path, runID string, preferMemory bool) (directory *runDire
 	return directory, nil
 }
 
+func isDirectoryOfRun(path, runID string) bool {
+	storedID, err := os.ReadFile(filepath.Join(path, markerName))
+	return err == nil && string(storedID) == runID
+}
+
 func containsRunFile(entries []fs.DirEntry) bool {
 	for _, entry := range entries {
 		switch entry.Name() {

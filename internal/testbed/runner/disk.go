@@ -19,13 +19,20 @@ func (s *Station) takeSnapshot(ctx context.Context, name string) error {
 	if s.process != nil {
 		s.process.waitUntilStopped(ctx)
 	}
-	if err := os.RemoveAll(s.getPath(name)); err != nil {
+	return s.copyDisk(name)
+}
+
+// copyDisk replaces name by a copy of the data directory, if there is one.
+func (s *Station) copyDisk(name string) error {
+	if err := os.RemoveAll(s.getPath(name)); err != nil || !s.hasDisk() {
 		return err
 	}
-	if _, err := os.Stat(s.getPath(dataName)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	return os.CopyFS(s.getPath(name), os.DirFS(s.getPath(dataName)))
+}
+
+func (s *Station) hasDisk() bool {
+	_, err := os.Stat(s.getPath(dataName))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // replaceDisk gives a killed station the named snapshot, or an empty disk if there is no such snapshot.
@@ -41,11 +48,16 @@ func (s *Station) replaceDisk(snapshotName string) error {
 	return nil
 }
 
-// scanDisk visits the records of a killed station.
+// scanDisk visits the records of a killed station. It opens a copy, so that the station itself meets what
+// the crash has left.
 func (s *Station) scanDisk(visit func(*decision.Record)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	opened, _, err := store.Open(store.Options{Directory: s.getPath(dataName), Station: s.testbed.config.World.Stations[s.Index].ID})
+	if err := s.copyDisk(scanName); err != nil {
+		return err
+	}
+	defer os.RemoveAll(s.getPath(scanName))
+	opened, _, err := store.Open(store.Options{Directory: s.getPath(scanName), Station: s.testbed.config.World.Stations[s.Index].ID})
 	if err != nil {
 		return err
 	}

@@ -90,16 +90,25 @@ func (c *controller) queryEach(ctx context.Context, unsettled map[decision.ID]in
 
 // recordDisk records what the disk of a killed station holds.
 func (c *controller) recordDisk() error {
-	err := c.scanDisk(func(record *decision.Record) {
-		entry := &history.Entry{Kind: history.KindDisk, Decision: record.Spec.ID, View: history.View{Status: history.GetDiskStatus(record)}}
+	entries, err := c.readDisk()
+	for index := range entries {
+		c.record(&entries[index])
+	}
+	return err
+}
+
+// readDisk returns the history entries of a killed station's disk, with no Station and no Time.
+func (c *controller) readDisk() (entries []history.Entry, err error) {
+	err = c.scanDisk(func(record *decision.Record) {
+		entry := history.Entry{Kind: history.KindDisk, Decision: record.Spec.ID, View: history.View{Status: history.GetDiskStatus(record)}}
 		if script := c.run.world.FindDecision(record.Spec.Action); script != nil {
 			entry.Request = script.GetRequestNumber()
 			c.run.addDecision(entry.Decision, script, record.Spec.ExecuteNotAfter())
 		}
-		c.record(entry)
+		entries = append(entries, entry)
 	})
-	if err == nil {
-		c.record(&history.Entry{Kind: history.KindDiskRead})
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return append(entries, history.Entry{Kind: history.KindDiskRead}), nil
 }

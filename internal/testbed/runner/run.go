@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -33,6 +34,8 @@ type Options struct {
 	Sink history.Sink
 	// EarlierParts are the history files that this host wrote before it rejoined the run.
 	EarlierParts []string
+	// OnlyReadDisks records what the stations of a crashed host have on disk, and starts none of them.
+	OnlyReadDisks bool
 	// Quiet omits progress lines, and keeps warnings.
 	Quiet bool
 }
@@ -50,6 +53,8 @@ type run struct {
 	controllers []*controller
 	tasks       sync.WaitGroup
 	progress    progress
+	// audit tells when a centre has caught up with this host's stations.
+	audit audit.Audit
 
 	// startAt is when the load starts. It and joinedAt are set before isRecording is closed.
 	startAt time.Time
@@ -74,7 +79,7 @@ type execution struct {
 // Run executes the scenario and appends its history to options.Sink. No process outlives it. It
 // returns an error if the harness failed or a station exited by itself; promises are the checker's job.
 func Run(ctx context.Context, options Options) error {
-	testbed, err := Open(options.Config)
+	testbed, err := openTestbed(options.Config, options.OnlyReadDisks)
 	if err != nil {
 		return err
 	}
@@ -88,7 +93,7 @@ func Run(ctx context.Context, options Options) error {
 	for _, station := range r.stations {
 		r.controllers[station.Index] = &controller{Station: station, run: r, known: map[decision.ID]int{}}
 	}
-	options.Sink = r.addAudits(options.Sink)
+	options.Sink = history.Tee{options.Sink, &r.audit}
 	var recording sync.WaitGroup
 	recording.Go(func() {
 		var entry history.Entry
@@ -97,7 +102,11 @@ func Run(ctx context.Context, options Options) error {
 			options.Sink.Append(&entry)
 		}
 	})
-	fail(r.execute(runCtx, &options))
+	if options.OnlyReadDisks {
+		fail(r.recordOnlyDisks(runCtx, &options))
+	} else {
+		fail(r.execute(runCtx, &options))
+	}
 	// A stopped station's crash handler can record no more.
 	r.stopStations()
 	close(r.entries)
@@ -138,9 +147,12 @@ func (r *run) execute(ctx context.Context, options *Options) error {
 	cancelFaults()
 	applyingFaults.Wait()
 	r.queryFinalResults(ctx)
-	r.auditCentres(ctx)
-	if r.config.Hosts != nil {
+	if r.config.Hosts == nil {
+		r.recordCentres(ctx, r.getElapsed()+audit.Timeout)
+	} else {
+		// A host cannot see whether its centre has caught up with the other hosts' stations.
 		r.sleepUntil(ctx, r.getCommonEnd())
+		r.recordCentres(ctx, 0)
 	}
 	stopTasks()
 	if ctx.Err() != nil {
@@ -157,21 +169,22 @@ func (r *run) execute(ctx context.Context, options *Options) error {
 // start brings the stations and their controllers up, fixes the start time and writes the header.
 func (r *run) start(ctx context.Context, options *Options) error {
 	defer close(r.isRecording)
-	isInMemory := isMemoryFileSystem(r.directory.path)
 	if r.showsProgress {
-		r.logf("starting %d stations in %s (memory file system: %t; proxy workers: %d)", len(r.stations), r.directory.path, isInMemory, r.proxy.GetWorkerCount())
+		r.logf("starting %d stations in %s (memory file system: %t; proxy workers: %d)",
+			len(r.stations), r.directory.path, isMemoryFileSystem(r.directory.path), r.proxy.GetWorkerCount())
 	}
-	r.loadEarlierParts(options.EarlierParts)
+	earlier, err := r.recoverEarlierState(ctx, options.EarlierParts)
+	if err != nil {
+		return err
+	}
 	if err := r.StartStations(ctx); err != nil {
 		return err
 	}
 	for _, station := range r.stations {
 		r.tasks.Go(func() { r.controllers[station.Index].listen(ctx) })
 	}
-	if hosts := r.config.Hosts; hosts != nil {
-		// Adding to the current time attaches a monotonic reading, which later steps of the clock leave alone.
-		now := time.Now()
-		r.startAt = now.Add(hosts.StartAt.Sub(now))
+	if r.config.Hosts != nil {
+		r.setCommonStart()
 		r.waitUntilReadyOrStart(ctx)
 	} else {
 		if err := r.WaitUntilReady(ctx); err != nil {
@@ -179,7 +192,8 @@ func (r *run) start(ctx context.Context, options *Options) error {
 		}
 		r.startAt = time.Now()
 	}
-	r.writeHeader(isInMemory)
+	r.writeHeader(false)
+	r.writeEarlierState(earlier)
 	onCrash := func(s *Station) { r.controllers[s.Index].recordDowntime(r.getElapsed() + crashRestartDelay) }
 	r.onCrash.Store(&onCrash)
 	if r.joinedAt > 0 {
@@ -191,9 +205,16 @@ func (r *run) start(ctx context.Context, options *Options) error {
 	return nil
 }
 
+func (r *run) setCommonStart() {
+	// Adding to the current time attaches a monotonic reading, which later steps of the clock leave alone.
+	now := time.Now()
+	r.startAt = now.Add(r.config.Hosts.StartAt.Sub(now))
+	r.joinedAt = r.getElapsed()
+}
+
 // waitUntilReadyOrStart does not fail, because the other hosts start the load regardless.
 func (r *run) waitUntilReadyOrStart(ctx context.Context) {
-	if r.joinedAt = r.getElapsed(); r.joinedAt >= 0 {
+	if r.joinedAt >= 0 {
 		return
 	}
 	ctx, cancel := context.WithDeadline(ctx, r.startAt.Add(-pollInterval))
@@ -205,9 +226,10 @@ func (r *run) waitUntilReadyOrStart(ctx context.Context) {
 	}
 }
 
-func (r *run) writeHeader(isInMemory bool) {
+func (r *run) writeHeader(hasOnlyDisks bool) {
 	header := r.world.BuildHeader(history.ModeReal, r.startAt.UTC(), engine.DefaultSettings().MaxClockError)
-	header.HostCount, header.Host, header.MemoryFileSystem = r.placement.HostCount, r.hostIndex, isInMemory
+	header.HostCount, header.Host = r.placement.HostCount, r.hostIndex
+	header.MemoryFileSystem, header.HasOnlyDisks = isMemoryFileSystem(r.directory.path), hasOnlyDisks
 	if header.HostCount > 1 {
 		header.RequestCount = len(r.world.Decisions)
 		for index := range r.world.Decisions {
@@ -328,7 +350,11 @@ func (r *run) getScriptedEnd(plannedDeadline time.Duration) (end time.Duration) 
 	return end
 }
 
-// getCommonEnd returns when other hosts no longer need this host's relays, towers and answers.
+// getCommonEnd returns when other hosts no longer need this host's relays, towers, answers and reports.
 func (r *run) getCommonEnd() time.Duration {
-	return r.getScriptedEnd(assumedDeadline) - decision.ExecuteWindow + history.AlarmTimeout + scenario.FinalQueryTimeout
+	lastDeadline := r.getScriptedEnd(assumedDeadline) - decision.ExecuteWindow
+	if r.world.Scenario.Fleet.Centres > 0 {
+		return lastDeadline + audit.Timeout
+	}
+	return lastDeadline + history.AlarmTimeout + scenario.FinalQueryTimeout
 }

@@ -169,15 +169,18 @@ func TestControllerFaultsOnRealProcessesRaiseAlarms(t *testing.T) {
 	}
 }
 
+// leaseHostAddresses returns two free loopback addresses.
+func leaseHostAddresses(t *testing.T) []netip.AddrPort {
+	lease, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	t.Cleanup(func() { lease.Close() })
+	port := lease.LocalAddr().(*net.UDPAddr).AddrPort().Port()
+	return []netip.AddrPort{netip.AddrPortFrom(netip.MustParseAddr("127.200.0.1"), port), netip.AddrPortFrom(netip.MustParseAddr("127.200.0.2"), port)}
+}
+
 func TestTwoHostsRunOneScenario(t *testing.T) {
 	t.Parallel()
-	lease, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer lease.Close()
-	port := lease.LocalAddr().(*net.UDPAddr).AddrPort().Port()
-	addresses := []netip.AddrPort{netip.AddrPortFrom(netip.MustParseAddr("127.200.0.1"), port), netip.AddrPortFrom(netip.MustParseAddr("127.200.0.2"), port)}
+	addresses := leaseHostAddresses(t)
 	startAt := time.Now().Add(6 * time.Second).UTC()
 	var collector check.Collector
 	var hosts sync.WaitGroup
@@ -196,6 +199,50 @@ func TestTwoHostsRunOneScenario(t *testing.T) {
 	if computed := checkHistory(t, &collector); computed.Submitted != 1 || *computed.GoRate != 1 {
 		t.Errorf("submitted %d with a GO rate of %v, expected 1 and 1", computed.Submitted, *computed.GoRate)
 	}
+}
+
+func TestDisksOfCrashedHostsReplaceWhatTheirHistoriesLost(t *testing.T) {
+	t.Parallel()
+	addresses, startAt := leaseHostAddresses(t), time.Now().Add(6*time.Second).UTC()
+	ctx, crash := context.WithCancel(t.Context())
+	defer crash()
+	var collector check.Collector
+	var hosts sync.WaitGroup
+	for index := range addresses {
+		options := newTestOptions(t, roleNode, "duration=1s", "network.loss=0")
+		options.World.Decisions = nil
+		options.World.AddDecision(500*time.Millisecond, 0, []int{0, 1, 2, 3, 4, 5}, options.World.Scenario.Loads[0].Terms)
+		options.World.AddDecision(time.Hour, 0, []int{0, 1}, options.World.Scenario.Loads[0].Terms)
+		part := collector.NewPart("run")
+		// Both hosts crash once the first member has an outcome, and their histories keep only the headers.
+		options.Hosts, options.Sink = &Hosts{Addresses: addresses, Index: index, StartAt: startAt}, sinkFunc(func(entry *history.Entry) {
+			if entry.Kind == history.KindHeader {
+				part.Append(entry)
+			} else if entry.Event == decision.EventDecided {
+				crash()
+			}
+		})
+		hosts.Go(func() {
+			if err := Run(ctx, options); !errors.Is(err, ErrInterrupted) {
+				t.Errorf("the error of the run is %v", err)
+			}
+			options.OnlyReadDisks, options.Sink = true, collector.NewPart("disks")
+			otherRun := options
+			otherRun.Hosts = &Hosts{Addresses: addresses, Index: index, StartAt: startAt.Add(-time.Second)}
+			if err := Run(t.Context(), otherRun); err == nil || !strings.Contains(err.Error(), "holds no data of this run") {
+				t.Errorf("the error for another run is %v", err)
+			}
+			if err := Run(t.Context(), options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	hosts.Wait()
+	result, err := collector.Check(check.Options{HostFaults: []check.HostFault{{Kind: check.HostPowerLoss, Hosts: []int{0, 1}, At: "1s"}}})
+	require.NoError(t, err)
+	r := report.New(result)
+	require.Equal(t, "violations, submitted, never submitted, undetermined and members with GO",
+		[]int{r.Violations, r.Submitted, r.NeverSubmitted, r.SplitsUndetermined, r.Outcomes[decision.StatusGo]}, []int{0, 2, 1, 0, 6})
 }
 
 func TestStationThatExitsIsReportedWithItsLog(t *testing.T) {

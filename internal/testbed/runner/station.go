@@ -28,6 +28,7 @@ const (
 	keyName    = "station.key"
 	logName    = "node.log"
 	dataName   = "data"
+	scanName   = "data-scan"
 
 	pollInterval = 50 * time.Millisecond
 	// crashRestartDelay and maxCrashRestarts imitate a service manager.

@@ -66,7 +66,10 @@ type Testbed struct {
 }
 
 // Open writes the fleet file, keys and configurations, and starts the proxy. It starts no station.
-func Open(config Config) (_ *Testbed, err error) {
+func Open(config Config) (*Testbed, error) { return openTestbed(config, false) }
+
+// openTestbed with needsEarlierData fails unless config.Directory holds the data of this run.
+func openTestbed(config Config, needsEarlierData bool) (_ *Testbed, err error) {
 	t := &Testbed{config: config, token: rand.Text(), stationsByIndex: make([]*Station, len(config.World.Stations))}
 	defer func() {
 		if err != nil {
@@ -80,7 +83,11 @@ func Open(config Config) (_ *Testbed, err error) {
 	t.placement, t.hostIndex = proxyConfig.Placement, proxyConfig.HostIndex
 	localStations := t.placement.GetStations(t.hostIndex)
 	isLarge := config.Hosts == nil && len(localStations) > maxStationsOnDisk
-	if t.directory, err = openRunDirectory(config.Directory, fmt.Sprintf("%016x", proxyConfig.RunID), isLarge); err != nil {
+	runID := fmt.Sprintf("%016x", proxyConfig.RunID)
+	if needsEarlierData && !isDirectoryOfRun(config.Directory, runID) {
+		return nil, fmt.Errorf("directory %q holds no data of this run; give the run's scenario, seed, hosts, start time and directory", config.Directory)
+	}
+	if t.directory, err = openRunDirectory(config.Directory, runID, isLarge); err != nil {
 		return nil, err
 	}
 	t.addCleanup(t.directory.close)

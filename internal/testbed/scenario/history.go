@@ -18,7 +18,7 @@ func (w *World) BuildHeader(mode history.Mode, start time.Time, maxClockError ti
 	}
 	for index := range w.Stations {
 		station := &w.Stations[index]
-		header.Stations[index] = history.Station{Name: station.Name, X: station.Location.X, Y: station.Location.Y}
+		header.Stations[index] = history.Station{Name: station.Name, X: station.Location.X, Y: station.Location.Y, IsCentre: station.IsCentre}
 		if !station.IsWired() {
 			header.Stations[index].Tower = w.Towers[station.Tower].Name
 		}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,15 +18,17 @@ import (
 // centreState is the part of a control centre that stores reports. Its disk takes no time, and it makes no calls.
 type centreState struct {
 	// db is nil until the first report.
-	db    *database.Database
+	db *database.Database
+	// audit is shared by all centres.
 	audit *audit.Audit
 }
 
 func (s *Simulation) addCentres() {
+	shared := new(audit.Audit)
+	s.config.Sink = history.Tee{s.config.Sink, shared}
 	for index, declared := range s.world.Stations {
 		if declared.IsCentre {
-			state := &centreState{audit: audit.New(declared.Name)}
-			s.stations[index].centre, s.config.Sink = state, history.Tee{s.config.Sink, state.audit}
+			s.stations[index].centre = &centreState{audit: shared}
 		}
 	}
 }
@@ -65,24 +66,29 @@ func (st *station) saveReports(messages []feed.Envelope) bool {
 		return false
 	}
 	for index := range events {
-		st.centre.audit.AddCentreEvent(events[index].View.Spec.ID, events[index].Type, st.now-st.sim.loadStart)
+		if event := &events[index]; audit.IsAlarm(event.Type) {
+			st.record(history.Entry{Kind: history.KindCentreAlarm, Decision: event.View.Spec.ID, Event: event.Type})
+		}
 	}
 	// Only the product's engine passes reports on.
 	st.engine.(*engine.Engine).SendCentreMessages(st.readClock(), acknowledgements)
 	return true
 }
 
-// auditCentres runs on until the centres have caught up, or for audit.Timeout.
+// auditCentres records what each centre holds once it has caught up, or after audit.Timeout.
 func (s *Simulation) auditCentres(ctx context.Context) error {
 	timeout := s.now + audit.Timeout
 	for _, st := range s.stations {
 		for st.centre != nil {
-			result, err := st.centre.audit.Compare(st.listCentreDecisions)
-			if err = errors.Join(err, result.Check()); err != nil {
+			entries, isCaughtUp, err := st.centre.audit.ReadCentre(st.index, st.listCentreDecisions)
+			if err != nil {
 				return err
 			}
-			if result.MissingCount == 0 || s.now >= timeout {
-				s.statistics.Centres = append(s.statistics.Centres, result)
+			if isCaughtUp || s.now >= timeout {
+				for index := range entries {
+					entries[index].Time = s.now - s.loadStart
+					s.config.Sink.Append(&entries[index])
+				}
 				break
 			}
 			if err := s.RunUntil(ctx, s.now+audit.Interval); err != nil {

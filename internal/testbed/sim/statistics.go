@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
 )
@@ -24,8 +23,6 @@ type Statistics struct {
 	PeakTowerUtilization float64
 	// PeakMeanTowerUtilization is the mean over towers and directions, in the busiest second.
 	PeakMeanTowerUtilization float64
-	// Centres is set at the end of a run.
-	Centres []audit.Result
 }
 
 // GetStatistics returns the totals up to the last whole second, or to the end of a finished run.
