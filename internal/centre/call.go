@@ -81,7 +81,7 @@ func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.
 				continue
 			case reply.Entry != nil:
 				return reply.Reply, c.updateDatabase(func(t *database.Transaction) { t.AddEntry(reply.from, reply.Entry) })
-			case reply.Plans != nil:
+			case reply.Plans != nil || reply.IsAvailable:
 				return reply.Reply, nil
 			case reply.Refusal == nil:
 				failure = errNoAnswer

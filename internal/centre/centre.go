@@ -30,6 +30,8 @@ const (
 	greetingsPerSecond = 500
 	greetingInterval   = 2 * time.Second
 	pruneInterval      = time.Hour
+	// spaceCheckInterval of a storm's reports takes a few megabytes.
+	spaceCheckInterval = time.Second
 )
 
 // Node is the daemon around a Centre. Its methods are safe for concurrent use.
@@ -106,6 +108,7 @@ func (c *Centre) Run(ctx context.Context) {
 	defer maintenance.Wait()
 	maintenance.Go(func() { c.runMaintenance(ctx) })
 	maintenance.Go(func() { c.greetStations(ctx) })
+	maintenance.Go(func() { c.watchSpace(ctx) })
 	isFailing := false
 	for reports := c.takeReports(ctx); reports != nil; reports = c.takeReports(ctx) {
 		acknowledgements, events, err := SaveReports(c.db, c.config.ReadClock(), reports)
@@ -133,6 +136,15 @@ func (c *Centre) greetStations(ctx context.Context) {
 			if !station.IsCentre && !c.contacts.isHeardSinceStart(station.ID) && messages.Wait(ctx) == nil {
 				c.SendMessages([]feed.Envelope{{Peer: station.ID, Payload: feed.Encode(&feed.Greeting{})}})
 			}
+		}
+	}
+}
+
+// watchSpace has its own goroutine, because the other maintenance waits for stations.
+func (c *Centre) watchSpace(ctx context.Context) {
+	for checks := rate.NewLimiter(rate.Every(spaceCheckInterval), 1); checks.Wait(ctx) == nil; {
+		if err := c.db.CheckSpace(); err != nil {
+			c.config.Logger.Error("cannot read the disk's free space", "error", err)
 		}
 	}
 }
@@ -205,7 +217,11 @@ func (c *Centre) pruneHistory() error {
 // GetStatus returns the node's status with the fleet's alarms. A centre needs no peer to be ready.
 func (c *Centre) GetStatus(ctx context.Context) (engine.Status, error) {
 	status, err := c.Node.GetStatus(ctx)
-	if !status.Draining {
+	switch {
+	case status.Draining:
+	case c.db.IsShortOfSpace():
+		status.Ready, status.NotReadyReason = false, "the disk is nearly full, so stations send only alarms and keep their other records"
+	default:
 		status.Ready, status.NotReadyReason = true, ""
 	}
 	counts, countErr := c.countAlarms()

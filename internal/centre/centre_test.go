@@ -42,6 +42,32 @@ func TestLostReplyLeavesTheKeyBoundAndRefusalFreesIt(t *testing.T) {
 	require.Equal(t, "repetition", []any{opened.Repeated, opened.Initiator, s.countOpened()}, []any{true, formatStationName(1), 1})
 }
 
+func TestSilentInitiatorIsARefusalUnlessItWasAskedBefore(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	request := decision.Request{Members: []string{formatStationName(2), formatStationName(1)}, Action: "a", IdempotencyKey: "k"}
+	openRequest := func() error {
+		_, _, err := s.centre.Open(t.Context(), request)
+		return err
+	}
+	s.setDown(1, true)
+	require.ErrorContains(t, openRequest(), `member "Station <1>" did not answer within 3.5s, and GO needs every member; this request opened nothing`)
+	require.Equal(t, "decisions opened", s.countOpened(), 0)
+
+	// The refusal has freed the key for another request, whose reply is lost.
+	request.Action = "b"
+	s.setDown(1, false)
+	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return &feed.Reply{} })
+	require.ErrorContains(t, openRequest(), "the decision may be open")
+	s.setDown(1, true)
+	require.ErrorContains(t, openRequest(), "the decision may be open")
+	s.setDown(1, false)
+	s.setAnswerCall(nil)
+	view, isRepeat, err := s.centre.Open(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, "repetition", []any{isRepeat, view.Spec.ID.Initiator(), s.countOpened()}, []any{true, fleet.StationID(1), 1})
+}
+
 func TestInvalidRequestsNameTheirField(t *testing.T) {
 	t.Parallel()
 	s, group := startScriptedFleet(t), []string{formatStationName(1), formatStationName(2)}

@@ -29,6 +29,7 @@ func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport)
 			}
 			station := t.GetStation(report.From)
 			acknowledgement := advanceStation(&station, now, report.Report)
+			acknowledgement.IsThrottling = db.IsShortOfSpace()
 			t.SetStation(report.From, station)
 			acknowledgements = append(acknowledgements, feed.Envelope{
 				Peer: report.From, Payload: feed.Encode(acknowledgement), IsUrgent: report.hasAlarm(), NeedsProbe: report.NeedsProbe,

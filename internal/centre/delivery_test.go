@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,19 +46,30 @@ func newTestFleet(t *testing.T) *fleet.Fleet {
 type deliveryTest struct {
 	// Host is nil, since no call is made.
 	feed.Host
-	t       *testing.T
-	random  *rand.Rand
-	now     clock.Now
-	loss    float64
-	records []decision.Record
-	station *feed.Station
-	health  feed.Health
-	fs      *vfs.MemFS
+	t         *testing.T
+	random    *rand.Rand
+	now       clock.Now
+	loss      float64
+	records   []decision.Record
+	station   *feed.Station
+	health    feed.Health
+	fs        *vfs.MemFS
+	freeBytes atomic.Uint64
 	// db is nil while the centre is down.
 	db *database.Database
 	// toCentre and toStation are in flight. Each step delivers some, in any order.
 	toCentre, toStation [][]byte
 	sentBytes           int
+}
+
+// deliveryFS reports the test's freeBytes, of 1 GB.
+type deliveryFS struct {
+	vfs.FS
+	test *deliveryTest
+}
+
+func (f deliveryFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1e9, AvailBytes: f.test.freeBytes.Load()}, nil
 }
 
 func newDeliveryTest(t *testing.T, seed uint64, loss float64) *deliveryTest {
@@ -94,7 +106,7 @@ func (d *deliveryTest) restartStation() {
 
 func (d *deliveryTest) startCentre() {
 	var err error
-	d.db, err = database.Open(database.Options{Directory: "centre", FS: d.fs})
+	d.db, err = database.Open(database.Options{Directory: "centre", FS: deliveryFS{d.fs, d}})
 	require.NoError(d.t, err)
 }
 
@@ -252,6 +264,33 @@ func TestAlarmOvertakesBacklogThatExceedsTheOutbox(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "end of the backlog while the alarms arrived", last, nil)
 	d.runFor(10 * time.Minute)
+	d.requireAllDelivered()
+}
+
+func TestNearlyFullDiskTakesOnlyAlarmsAndLosesNothing(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0.2)
+	d.freeBytes.Store(1e6)
+	require.NoError(t, d.db.CheckSpace())
+	d.runFor(10 * time.Second)
+	for range 5000 {
+		d.saveRecord(d.newRecord(stationID, 0))
+		d.runFor(100 * time.Millisecond)
+	}
+	failed := d.newRecord(partnerID, 0)
+	failed.Confirmation, failed.Switched, failed.Failed = decision.ConfirmationFailed, 0b01, 0b10
+	d.saveRecord(failed)
+	d.health.HasController = true
+	d.runFor(5 * time.Second)
+	stored, err := d.db.ListAll(database.Span{Limit: 2})
+	require.NoError(t, err)
+	require.Equal(t, "decisions, alarms and controller", []any{len(stored), d.db.GetAlarmCounts()[database.AlarmFailed], d.db.ListStations()[stationID].Health.HasController}, []any{1, 1, true})
+
+	d.now.Wall = d.now.Wall.Add(2 * time.Hour)
+	d.runFor(time.Minute)
+	d.restartStation()
+	d.freeBytes.Store(1e8)
+	require.NoError(t, d.db.CheckSpace())
+	d.runFor(20 * time.Minute)
 	d.requireAllDelivered()
 }
 

@@ -9,8 +9,11 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/access"
@@ -36,6 +39,7 @@ type scriptedFleet struct {
 	fleet  *fleet.Fleet
 	random *rand.Rand
 	db     *database.Database
+	disk   *sizedFS
 	centre *centre.Centre
 	hub    *api.Hub
 	guard  *access.Guard
@@ -45,14 +49,29 @@ type scriptedFleet struct {
 	mutex sync.Mutex
 	// openedByKey is the members' memory of idempotency keys.
 	openedByKey map[string]*decision.Spec
-	// answerCall may replace a reply, or return nil to lose it.
+	isDown      map[fleet.StationID]bool
+	// answerCall may replace the reply to any call but ping, or return nil to lose it.
 	answerCall func(call *feed.Call, reply *feed.Reply) *feed.Reply
+}
+
+// sizedFS reports a disk that is empty or full.
+type sizedFS struct {
+	vfs.FS
+	isFull atomic.Bool
+}
+
+func (f *sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	const totalBytes = 1 << 40
+	if f.isFull.Load() {
+		return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: 1 << 30}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes}, nil
 }
 
 func formatStationName(id fleet.StationID) string { return fmt.Sprintf("Station <%d>", id) }
 
 func startScriptedFleet(t testing.TB) *scriptedFleet {
-	s := &scriptedFleet{t: t, random: rand.New(rand.NewPCG(1, 1)), hub: api.NewHub(time.Now), openedByKey: map[string]*decision.Spec{}}
+	s := &scriptedFleet{t: t, random: rand.New(rand.NewPCG(1, 1)), hub: api.NewHub(time.Now), openedByKey: map[string]*decision.Spec{}, disk: &sizedFS{FS: vfs.Default}}
 	rows := make([]fleet.Station, stationCount+1)
 	for index := range rows {
 		id := fleet.StationID(index + 1)
@@ -66,7 +85,7 @@ func startScriptedFleet(t testing.TB) *scriptedFleet {
 	var err error
 	s.fleet, err = fleet.New(rows)
 	require.NoError(t, err)
-	s.db, err = database.Open(database.Options{Directory: t.TempDir()})
+	s.db, err = database.Open(database.Options{Directory: t.TempDir(), FS: s.disk})
 	require.NoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
 	s.centre = centre.New(centre.Config{Self: stationCount + 1, Node: s, Database: s.db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: logger})
@@ -103,6 +122,12 @@ func (s *scriptedFleet) setAnswerCall(answerCall func(*feed.Call, *feed.Reply) *
 	s.answerCall = answerCall
 }
 
+func (s *scriptedFleet) setDown(station fleet.StationID, isDown bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isDown = map[fleet.StationID]bool{station: isDown}
+}
+
 func (s *scriptedFleet) countOpened() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -120,7 +145,9 @@ func (s *scriptedFleet) SendMessages(messages []feed.Envelope) {
 			continue
 		}
 		reply := s.serveCall(sent.Peer, call)
-		if s.answerCall != nil {
+		if s.isDown[sent.Peer] {
+			reply = nil
+		} else if s.answerCall != nil && call.Operation != feed.OperationPing {
 			reply = s.answerCall(call, reply)
 		}
 		if reply != nil {
@@ -132,6 +159,8 @@ func (s *scriptedFleet) SendMessages(messages []feed.Envelope) {
 
 func (s *scriptedFleet) serveCall(station fleet.StationID, call *feed.Call) *feed.Reply {
 	switch request := &call.Request; call.Operation {
+	case feed.OperationPing:
+		return &feed.Reply{IsAvailable: true}
 	case feed.OperationPlan:
 		return &feed.Reply{Plans: &decision.PlanTable{Chosen: decision.Plan{Rounds: 50, Deadline: time.Hour, CommitAt: 50 * time.Minute, PredictedGo: 0.997}}}
 	case feed.OperationOpen:

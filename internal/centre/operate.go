@@ -21,6 +21,8 @@ const (
 	// operator has been told of a timeout.
 	writeTimeout = feed.CallLifetime + 2*time.Second
 	planTimeout  = 5 * time.Second
+	// pingTimeout allows 12 attempts, and leaves feed.CallLifetime of the 10 s that the API gives a call.
+	pingTimeout = 3500 * time.Millisecond
 )
 
 // The API has these codes, and a station's engine never needs them. After codeTimeout a write may still have taken effect.
@@ -139,16 +141,12 @@ func (c *Centre) Open(ctx context.Context, request decision.Request) (view decis
 		return view, true, err
 	}
 	call.Request.OpenedBy = operator
-	reply, err := c.sendCall(ctx, writeTimeout, call, []fleet.StationID{initiator.ID}, isAlwaysFinal)
-	if errors.Is(err, errNoAnswer) || err == nil && reply.Entry == nil {
-		return view, false, decision.NewError(codeTimeout, "", "station %q, which opens for this group, is unreachable, has just started, or has a clock far from the centre's; "+
-			"the decision may be open, so repeat the request only with the same idempotency key", initiator.Name)
-	}
-	if _, isRefusal := errors.AsType[*decision.Error](err); isRefusal && isFirstUse {
+	reply, err := c.sendOpenCall(ctx, call, initiator, isFirstUse)
+	if refusal, isRefusal := errors.AsType[*decision.Error](err); isRefusal && refusal.Code != codeTimeout && isFirstUse {
 		c.releaseKey(request.IdempotencyKey)
 	}
 	if err != nil {
-		return view, false, attributeRefusal(err, initiator)
+		return view, false, err
 	}
 	opening.ID = reply.Entry.ID
 	if err := c.db.UpdateOpening(request.IdempotencyKey, func(*database.Opening) *database.Opening { return &opening }); err != nil {
@@ -156,6 +154,23 @@ func (c *Centre) Open(ctx context.Context, request decision.Request) (view decis
 	}
 	view, err = c.describeReply(reply)
 	return view, reply.IsRepeat, err
+}
+
+// sendOpenCall pings the initiator first. The usual failure, a station that is down, is then a refusal,
+// and does not leave the operator in doubt whether the decision is open.
+func (c *Centre) sendOpenCall(ctx context.Context, call feed.Call, initiator *fleet.Station, isFirstUse bool) (*feed.Reply, error) {
+	peers := []fleet.StationID{initiator.ID}
+	reply, err := c.sendCall(ctx, pingTimeout, feed.Call{Operation: feed.OperationPing}, peers, isAlwaysFinal)
+	if errors.Is(err, errNoAnswer) && isFirstUse {
+		return nil, decision.NewError(decision.CodeUnavailable, "", "member %q did not answer within %v, and GO needs every member; this request opened nothing", initiator.Name, pingTimeout)
+	} else if err == nil {
+		reply, err = c.sendCall(ctx, writeTimeout, call, peers, isAlwaysFinal)
+	}
+	if errors.Is(err, errNoAnswer) || err == nil && reply.Entry == nil {
+		return nil, decision.NewError(codeTimeout, "", "member %q was asked to open the decision, and has not answered; "+
+			"the decision may be open, so repeat the request only with the same idempotency key", initiator.Name)
+	}
+	return reply, attributeRefusal(err, initiator)
 }
 
 // claimKey binds the idempotency key to the request before any member sees it. A member could not notice

@@ -120,6 +120,15 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 	page.SaveScreenshot()
 }
 
+func TestPageWarnsOfANearlyFullDisk(t *testing.T) {
+	s := startScriptedFleet(t)
+	page := s.openPage(t, browsertest.Desktop)
+	s.disk.isFull.Store(true)
+	page.WaitForText("#connection", "the disk is nearly full")
+	s.disk.isFull.Store(false)
+	page.WaitUntil(`document.getElementById("connection").hidden`)
+}
+
 func TestPageNeedsATokenAndHidesWhatItMayNotDo(t *testing.T) {
 	s := startScriptedFleet(t)
 	token, secret, err := access.GenerateToken("auditor", []access.Scope{access.ScopeObserve})

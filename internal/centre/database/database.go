@@ -71,7 +71,9 @@ func (h *header) codeFields(c *codec.Coder) {
 
 // Database is safe for concurrent use.
 type Database struct {
-	db *pebble.DB
+	db             *pebble.DB
+	options        Options
+	isShortOfSpace atomic.Bool
 	// openMutex is read-locked during each use of db, and stays locked after Close.
 	openMutex sync.RWMutex
 	// writeMutex orders transactions, and is held during a sync.
@@ -91,6 +93,9 @@ func Open(options Options) (*Database, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
 	settings := &pebble.Options{
 		FS: options.FS, Logger: pebbleLogger{options.Logger}, MemTableSize: memTableBytes, CacheSize: cacheBytes,
 		// Pinned, so that a library upgrade cannot change the disk format.
@@ -103,7 +108,7 @@ func Open(options Options) (*Database, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", options.Directory, err)
 	}
-	d := &Database{db: db, header: header{version: formatVersion}, stations: map[fleet.StationID]Station{}}
+	d := &Database{db: db, options: options, header: header{version: formatVersion}, stations: map[fleet.StationID]Station{}}
 	if err := d.loadState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", options.Directory, err), db.Close())
 	}

@@ -61,6 +61,12 @@ func (s *Station) serveCall(now clock.Now, from *sender, call *Call) (isServed b
 			from.offerEntry(now, queued.entry, priorityUrgent)
 		}
 		reply = s.describeDecision(now, call.Decision)
+	case OperationPing:
+		// A call that is issued after the reply passes the test of applyWrite, with both clocks at their limits.
+		if now.Mono-s.config.StartedAt < 4*s.config.MaxClockError {
+			return true
+		}
+		reply = answerPing(now, call)
 	case OperationPlan:
 		reply = s.planDecision(now, call)
 	default:
@@ -70,6 +76,13 @@ func (s *Station) serveCall(now clock.Now, from *sender, call *Call) (isServed b
 		s.sendReply(key, reply)
 	}
 	return reply != nil
+}
+
+func answerPing(now clock.Now, call *Call) *Reply {
+	if age := now.Wall.Sub(call.IssuedAt); age.Abs() > CallLifetime {
+		return describeError(decision.NewError(decision.CodeUnavailable, "", "the clocks of the station and the centre differ by about %v", age.Abs().Round(time.Second)))
+	}
+	return &Reply{IsAvailable: true}
 }
 
 func (s *Station) planDecision(now clock.Now, call *Call) *Reply {

@@ -37,6 +37,7 @@ func listSampleMessages() []Message {
 		&Report{Sequence: 1 << 31, Receipt: 7, ResumeFrom: testTime, Health: Health{true, true, true, 5, "v1", "why"}, HasTexts: true, Entries: []*Entry{full, older, {ID: testID}}},
 		&Acknowledgement{Sequence: 3, Receipt: 4, MustResume: true, ResumeFrom: testTime},
 		&Call{ID: 1 << 63, Operation: OperationCancel, Decision: testID, Note: "note", Caller: "a@c"},
+		&Call{ID: 2, Operation: OperationPing, IssuedAt: testTime}, &Reply{CallID: 2, IsAvailable: true}, &Acknowledgement{Sequence: 1, IsThrottling: true},
 		&Call{ID: 1, Operation: OperationOpen, IssuedAt: testTime, Members: testSpec.Members, Request: decision.Request{
 			Action: "a", Vote: protocol.VoteYes, Rounds: -1, MaxRisk: 0.02, Deadline: 1, ExecuteAt: testTime, VoteTime: -2, RideThrough: 3,
 			RetryOf: testID, OpenedBy: "a@c", Test: true, IdempotencyKey: "k",
@@ -118,9 +119,13 @@ func (c *callTest) IsSaved(decision.ID) bool { return c.isSaved }
 func (c *callTest) GetHealth(clock.Now) Health { return Health{} }
 
 // sendOpenCall delivers, at the time arrival, one and the same call. It returns the reply, or nil.
-func (c *callTest) sendOpenCall(from fleet.StationID, issuedAt, arrival time.Duration) (reply *Reply) {
+func (c *callTest) sendOpenCall(from fleet.StationID, issuedAt, arrival time.Duration) *Reply {
+	return c.sendCall(from, OperationOpen, issuedAt, arrival)
+}
+
+func (c *callTest) sendCall(from fleet.StationID, operation Operation, issuedAt, arrival time.Duration) (reply *Reply) {
 	c.now = clock.Now{Mono: arrival, Wall: testTime.Add(arrival)}
-	c.station.Receive(from, Encode(&Call{ID: 9, Operation: OperationOpen, IssuedAt: testTime.Add(issuedAt), Members: []fleet.StationID{1, 2}}))
+	c.station.Receive(from, Encode(&Call{ID: 9, Operation: operation, IssuedAt: testTime.Add(issuedAt), Members: []fleet.StationID{1, 2}}))
 	for _, sent := range c.station.Advance(c.now) {
 		if message, _ := Decode(sent.Payload); sent.Payload[0] == kindReply {
 			reply = message.(*Reply)
@@ -141,6 +146,16 @@ func TestCopyOfRefusedCallNeverOpens(t *testing.T) {
 	restarted := newCallTest(t)
 	require.Equal(t, "reply to a copy from before the start", restarted.sendOpenCall(operatingCentre, -time.Second, 2*time.Second), &Reply{CallID: 9})
 	require.Equal(t, "calls of Open after the restart", restarted.openCount, 0)
+}
+
+func TestPingSucceedsOnlyWhenAnOpenCallWould(t *testing.T) {
+	c := newCallTest(t)
+	c.isSaved = true
+	require.Equal(t, "reply just after the start", c.sendCall(operatingCentre, OperationPing, time.Second, time.Second), nil)
+	const availableAt, clockDifference = 1600 * time.Millisecond, 800 * time.Millisecond
+	require.Equal(t, "availability", c.sendCall(operatingCentre, OperationPing, time.Second, availableAt).IsAvailable, true)
+	require.Equal(t, "ID", c.sendOpenCall(operatingCentre, availableAt-clockDifference, availableAt).Entry.ID, testID)
+	require.ErrorContains(t, c.sendCall(operatingCentre, OperationPing, time.Hour, time.Minute).Refusal, "differ by about 59m0s")
 }
 
 func TestOpenIsAnsweredOnceSavedAndRunsOnce(t *testing.T) {

@@ -151,6 +151,8 @@ type Acknowledgement struct {
 	// MustResume tells the station to report its decisions again, from the creation time ResumeFrom.
 	MustResume bool
 	ResumeFrom time.Time
+	// IsThrottling tells the station to keep all but its urgent entries, until an acknowledgement without it.
+	IsThrottling bool
 }
 
 func (*Acknowledgement) getKind() byte { return kindAcknowledgement }
@@ -158,7 +160,7 @@ func (*Acknowledgement) getKind() byte { return kindAcknowledgement }
 func (a *Acknowledgement) codeFields(c *codec.Coder) {
 	codeUint32(c, &a.Sequence)
 	codec.Unsigned(c, &a.Receipt, math.MaxUint64)
-	if c.Flags(&a.MustResume); a.MustResume {
+	if c.Flags(&a.MustResume, &a.IsThrottling); a.MustResume {
 		c.Time(&a.ResumeFrom)
 	}
 }
@@ -176,6 +178,8 @@ type Operation uint8
 // Operations. Open and cancel need a centre that the fleet file permits to operate.
 const (
 	OperationGet Operation = iota
+	// OperationPing asks whether the station would take an open call now.
+	OperationPing
 	OperationPlan
 	OperationOpen
 	OperationCancel
@@ -190,7 +194,7 @@ type Call struct {
 	Decision decision.ID
 	// Note and Caller are set for cancel.
 	Note, Caller string
-	// IssuedAt, Members and Request are set for plan and open. Members replaces Request.Members.
+	// IssuedAt is set for ping, plan and open, and Members and Request for the last two. Members replaces Request.Members.
 	IssuedAt time.Time
 	Members  []fleet.StationID
 	Request  decision.Request
@@ -207,9 +211,11 @@ func (call *Call) codeFields(c *codec.Coder) {
 		c.Text(&call.Caller, decision.MaxCallerBytes)
 		return
 	}
+	if c.Time(&call.IssuedAt); call.Operation == OperationPing {
+		return
+	}
 	// The station checks the ranges, as it does for its own API.
 	request := &call.Request
-	c.Time(&call.IssuedAt)
 	codeStations(c, &call.Members)
 	c.Text(&request.Action, decision.MaxActionBytes)
 	codec.Enumeration(c, &request.Vote, votes)
@@ -238,6 +244,8 @@ type Reply struct {
 	// IsRepeat means that an earlier call with the same idempotency key opened the decision.
 	IsRepeat bool
 	Plans    *decision.PlanTable
+	// IsAvailable answers ping.
+	IsAvailable bool
 }
 
 func (*Reply) getKind() byte { return kindReply }
@@ -263,7 +271,7 @@ func (r *Reply) codeFields(c *codec.Coder) {
 	})
 	codec.Optional(c, &r.Entry, func(entry *Entry) { new(entryCoder).codeEntry(c, entry) })
 	codeStations(c, &r.MissingVotes)
-	c.Flags(&r.IsRepeat)
+	c.Flags(&r.IsRepeat, &r.IsAvailable)
 	codec.Optional(c, &r.Plans, func(table *decision.PlanTable) {
 		codePlan(&table.Chosen)
 		codec.Slice(c, &table.Alternatives, maxPlans, codePlan)

@@ -32,6 +32,8 @@ type sender struct {
 	timeoutCount int
 	// isRetryDue means that a report has timed out since the last one was sent.
 	isRetryDue bool
+	// isThrottled is the last Acknowledgement.IsThrottling.
+	isThrottled bool
 	// sentHealth is in the newest report that has not timed out, and deliveredHealth in the last
 	// acknowledged one that had the texts.
 	sentHealth, deliveredHealth Health
@@ -68,7 +70,7 @@ func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowle
 	report := s.sent[index]
 	s.sent = slices.Delete(s.sent, index, index+1)
 	s.removeEntries(report.Entries)
-	s.timeoutCount, s.receipt = 0, max(s.receipt, acknowledgement.Receipt)
+	s.timeoutCount, s.receipt, s.isThrottled = 0, max(s.receipt, acknowledgement.Receipt), acknowledgement.IsThrottling
 	if report.HasTexts {
 		s.deliveredHealth = report.Health
 	}
@@ -164,6 +166,7 @@ func (s *sender) getSendAt(now clock.Now) time.Duration {
 	const burstTime = partialBurst * partialInterval
 	sendAt := clock.Never
 	switch {
+	case s.isThrottled && !s.isRetryDue:
 	case s.isRetryDue || s.countQueuedBytes(priorityBacklog) >= fullReportBytes:
 		sendAt = now.Mono
 	case s.queuedBytes[priorityPrompt] > 0:
@@ -182,7 +185,7 @@ func (s *sender) getSendAt(now clock.Now) time.Duration {
 func (s *sender) sendReport(now clock.Now) {
 	station := s.station
 	isUrgent, lowest := s.hasUrgentNews(), priorityBacklog
-	if s.isUnreachable() {
+	if s.isUnreachable() || s.isThrottled {
 		lowest = priorityUrgent
 	}
 	s.sequence++

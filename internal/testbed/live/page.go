@@ -33,14 +33,16 @@ func (s *Server) addPageRoutes(routes *http.ServeMux) {
 		writer.Header().Set("Content-Type", "text/javascript; charset=utf-8")
 		_, _ = writer.Write(extension) // A failure means that the client has gone.
 	})
-	routes.Handle("/v1/", &httputil.ReverseProxy{
+	centreAPI := &httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.SetURL(&url.URL{Scheme: "http", Host: s.centre.APIAddress.String()})
 		},
 		// The default transport would obey proxy variables in the environment.
 		Transport:    &http.Transport{},
 		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) },
-	})
+	}
+	routes.Handle("/v1/", centreAPI)
+	routes.Handle("/readyz", centreAPI)
 	addCall(s, routes, "state", s.getPageState)
 	addCall(s, routes, "vote", s.castVotes)
 }

@@ -1,5 +1,5 @@
 const tokenKey = "gonogo-token";
-// The centre gives up on a member after 8 s.
+// The centre gives up on a member within 10 s.
 const requestTimeoutMs = 15000;
 
 export const getToken = () => sessionStorage.getItem(tokenKey);

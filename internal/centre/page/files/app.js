@@ -18,18 +18,26 @@ function showSignIn(isShown, errorText = "") {
   getElement("sign-in-error").textContent = errorText;
 }
 
-function showConnectionError(text) {
+function showConnectionError(text, isStale = Boolean(text)) {
   Object.assign(getElement("connection"), { hidden: !text, textContent: text });
-  document.body.classList.toggle("stale", Boolean(text));
+  document.body.classList.toggle("stale", isStale);
+}
+
+// fetchCentreFault returns the empty text if the centre is ready.
+async function fetchCentreFault() {
+  const response = await fetch("readyz", { signal: AbortSignal.timeout(fleetIntervalMs) }).catch(() => null);
+  return response?.status === 503 ? `The centre is ${(await response.json()).message}.` : "";
 }
 
 async function refreshFleet() {
   if (!getToken()) return;
   try {
-    const [token, fleet, alarms] = await Promise.all([state.token ?? sendRequest("v1/token"), sendRequest("v1/stations"), fetchAlarms(), refreshLists()]);
+    const [token, fleet, alarms, fault] = await Promise.all([
+      state.token ?? sendRequest("v1/token"), sendRequest("v1/stations"), fetchAlarms(), fetchCentreFault(), refreshLists(),
+    ]);
     Object.assign(state, { token, fleet, alarms, clockOffsetMs: Date.parse(fleet.time) - Date.now() });
     state.stationsByName = new Map(fleet.stations.map((station) => [station.name, station]));
-    showConnectionError("");
+    showConnectionError(fault, false);
     showSignIn(false);
     renderPage();
   } catch (error) {
