@@ -149,6 +149,9 @@ func (e *memberEdge) receiveValue(now clock.Now, c *transport.Channel) {
 	x, value, member := e.exchange, c.GetReceived(), protocol.OnlyMember(e.index)
 	if value.Kind == wire.KindAllGo {
 		x.informed |= member
+		if c.GetSent().Kind == wire.KindLevel {
+			c.Withdraw()
+		}
 	}
 	// A member speaks for itself alone.
 	value.Members, value.Failed = value.Members&member, value.Failed&member
