@@ -69,6 +69,8 @@ const (
 	lateShare           = 0.25
 	// areaProbeCount members of a lost relay are probed, to tell its death from that of its tower.
 	areaProbeCount = 2
+	// overdueLevels level times without a new level make a relay probe the stations that it waits for.
+	overdueLevels = 1.5
 	// stallLevels level times without a new level make a member use its area relay beside its hub, and a
 	// relay that depends on forwarding send its whole state.
 	stallLevels = 2.5

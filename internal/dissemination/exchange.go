@@ -224,6 +224,7 @@ func (x *exchange) update(now clock.Now) {
 	if x.needsReview = false; x.key.isDirect {
 		x.connectHub(now)
 	} else {
+		x.probeOverdue(now)
 		x.reviewCoverage(now)
 		x.answerInitiator(now)
 	}
@@ -242,7 +243,7 @@ func (x *exchange) setTimer(now clock.Now) {
 	if x.needsReview {
 		wakeAt = min(wakeAt, now.Mono+reviewInterval)
 	}
-	for _, at := range [...]time.Duration{x.releaseAt, x.partialAt, x.renewPartialAt, x.getStallAt(), x.getConnectAt(), p.commitAt, p.settleAt} {
+	for _, at := range [...]time.Duration{x.releaseAt, x.partialAt, x.renewPartialAt, x.getStallAt(), x.getProbeAt(), x.getConnectAt(), p.commitAt, p.settleAt} {
 		if at > now.Mono {
 			wakeAt = min(wakeAt, at)
 		}

@@ -28,6 +28,8 @@ type failover struct {
 	missing protocol.MemberSet
 	// needsReview means that something waits for a turn or for a link, neither of which causes an event.
 	needsReview bool
+	// probedAt is when the relay last probed the stations that a level was waiting for.
+	probedAt time.Duration
 }
 
 // getCover returns the members that the other relays may rely on this one for.
