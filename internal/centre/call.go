@@ -70,8 +70,9 @@ func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.
 			return nil, errNoAnswer
 		case <-ticker.C:
 			repeatCount++
+			call.NeedsProbe = true
 			for index := range unanswered {
-				unanswered[index].NeedsProbe = true
+				unanswered[index].Payload, unanswered[index].NeedsProbe = feed.Encode(&call), true
 			}
 			c.SendMessages(unanswered)
 		case reply := <-replies:

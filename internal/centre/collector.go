@@ -32,7 +32,7 @@ func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport)
 			acknowledgement.IsThrottling = db.IsShortOfSpace()
 			t.SetStation(report.From, station)
 			acknowledgements = append(acknowledgements, feed.Envelope{
-				Peer: report.From, Payload: feed.Encode(acknowledgement), IsUrgent: report.hasAlarm(), NeedsProbe: report.NeedsProbe,
+				Peer: report.From, Payload: feed.Encode(acknowledgement), IsUrgent: report.hasAlarm() || report.NeedsProbe, NeedsProbe: report.NeedsProbe,
 			})
 		}
 	})

@@ -82,6 +82,9 @@ func (e *Engine) SendCentreMessages(now clock.Now, messages []feed.Envelope) {
 			e.network.ProbePeer(now, message.Peer)
 		}
 		e.network.SendControl(now, message.Peer, message.Payload, message.IsUrgent)
+		if message.NeedsProbe && message.IsUrgent {
+			e.network.SendControlThroughRelay(now, message.Peer, message.Payload)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -46,6 +47,18 @@ func (n *Network) SendControl(now clock.Now, destination fleet.StationID, messag
 	}
 }
 
+// SendControlThroughRelay sends an urgent message to or from a centre a second time, on another path. A
+// cut of the direct path takes several seconds to be noticed, which is too long for an alarm or an operator.
+func (n *Network) SendControlThroughRelay(now clock.Now, destinationID fleet.StationID, message []byte) {
+	destination := n.config.Fleet.FindByID(destinationID)
+	// With a suspected direct path, SendControl has taken the relay already.
+	if destination == nil || destinationID == n.config.Self.ID || !n.transport.EnsureLink(destinationID).IsReachable() {
+		return
+	}
+	relays := slices.DeleteFunc(n.listHops(n.config.Self, destination), func(hop *fleet.Station) bool { return hop.ID == destinationID })
+	n.sendEnvelope(now, &wire.Envelope{Source: n.config.Self.ID, Destination: destinationID, IsUrgent: true, Body: message}, relays, false)
+}
+
 // listHops returns the stations through which this one can reach destination, in order of preference.
 func (n *Network) listHops(source, destination *fleet.Station) []*fleet.Station {
 	self := n.config.Self
@@ -57,6 +70,14 @@ func (n *Network) listHops(source, destination *fleet.Station) []*fleet.Station 
 		hops = append(hops, cell.Relay)
 	}
 	if source.ID == self.ID && (source.IsCentre || destination.IsCentre) {
+		station := source
+		if source.IsCentre {
+			station = destination
+		}
+		if n.placement.FindServedCell(station.ID) != nil {
+			// A relay has no relay of its own, so the nearest one forwards for it.
+			hops = n.placement.ListNearestRelays(station, 1)
+		}
 		// A centre's link is fast, and each station keeps its path to it open.
 		return append([]*fleet.Station{destination}, hops...)
 	}
@@ -68,8 +89,13 @@ func (n *Network) routeEnvelope(now clock.Now, envelope *wire.Envelope) {
 	if source == nil || destination == nil || destination.ID == n.config.Self.ID {
 		return
 	}
+	n.sendEnvelope(now, envelope, n.listHops(source, destination), source.ID == n.config.Self.ID && (source.IsCentre || destination.IsCentre))
+}
+
+// sendEnvelope uses the first of hops that is reachable, or else the last. With repeatsEndToEnd, the link
+// to the destination does not repeat the message.
+func (n *Network) sendEnvelope(now clock.Now, envelope *wire.Envelope, hops []*fleet.Station, repeatsEndToEnd bool) {
 	demand := scheduler.Demand{DueAt: now.Mono + controlDelay}
-	hops := n.listHops(source, destination)
 	for index, hop := range hops {
 		l := n.transport.EnsureLink(hop.ID)
 		demand.Interval = max(controlInterval, l.GetRole().ProbeSpacing)
@@ -78,7 +104,7 @@ func (n *Network) routeEnvelope(now clock.Now, envelope *wire.Envelope) {
 			l.Probe(now)
 		case l.GetQueuedBytes() > maxControlBacklog:
 			return
-		case hop.ID == destination.ID && source.ID == n.config.Self.ID && (source.IsCentre || destination.IsCentre):
+		case hop.ID == envelope.Destination && repeatsEndToEnd:
 			l.SendDatagram(now, envelope.Encode(), demand, now.Mono+controlLifetime)
 			return
 		default:

@@ -37,7 +37,7 @@ func listSampleMessages() []Message {
 		&Report{Sequence: 1 << 31, Receipt: 7, ResumeFrom: testTime, Health: Health{true, true, true, 5, "v1", "why"}, HasTexts: true, Entries: []*Entry{full, older, {ID: testID}}},
 		&Acknowledgement{Sequence: 3, Receipt: 4, MustResume: true, ResumeFrom: testTime},
 		&Call{ID: 1 << 63, Operation: OperationCancel, Decision: testID, Note: "note", Caller: "a@c"},
-		&Call{ID: 2, Operation: OperationPing, IssuedAt: testTime}, &Reply{CallID: 2, IsAvailable: true}, &Acknowledgement{Sequence: 1, IsThrottling: true},
+		&Call{ID: 2, Operation: OperationPing, IssuedAt: testTime, NeedsProbe: true}, &Reply{CallID: 2, IsAvailable: true}, &Acknowledgement{Sequence: 1, IsThrottling: true},
 		&Call{ID: 1, Operation: OperationOpen, IssuedAt: testTime, Members: testSpec.Members, Request: decision.Request{
 			Action: "a", Vote: protocol.VoteYes, Rounds: -1, MaxRisk: 0.02, Deadline: 1, ExecuteAt: testTime, VoteTime: -2, RideThrough: 3,
 			RetryOf: testID, OpenedBy: "a@c", Test: true, IdempotencyKey: "k",
@@ -156,6 +156,15 @@ func TestPingSucceedsOnlyWhenAnOpenCallWould(t *testing.T) {
 	require.Equal(t, "availability", c.sendCall(operatingCentre, OperationPing, time.Second, availableAt).IsAvailable, true)
 	require.Equal(t, "ID", c.sendOpenCall(operatingCentre, availableAt-clockDifference, availableAt).Entry.ID, testID)
 	require.ErrorContains(t, c.sendCall(operatingCentre, OperationPing, time.Hour, time.Minute).Refusal, "differ by about 59m0s")
+}
+
+func TestReplyToARepeatedCallAsksForASecondPath(t *testing.T) {
+	c := newCallTest(t)
+	for _, isRepeated := range []bool{false, true} {
+		c.station.Receive(operatingCentre, Encode(&Call{Operation: OperationGet, NeedsProbe: isRepeated, Decision: testID}))
+		reply := c.station.Advance(c.now)[0]
+		require.Equal(t, "kind, urgency and probe", []any{reply.Payload[0], reply.IsUrgent, reply.NeedsProbe}, []any{kindReply, true, isRepeated})
+	}
 }
 
 func TestOpenIsAnsweredOnceSavedAndRunsOnce(t *testing.T) {

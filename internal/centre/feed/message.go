@@ -39,7 +39,8 @@ type Envelope struct {
 	Payload []byte
 	// IsUrgent marks alarms and operators' calls. Other messages use spare capacity only.
 	IsUrgent bool
-	// NeedsProbe means that messages to or from Peer have been lost repeatedly, so the path needs a test.
+	// NeedsProbe means that messages to or from Peer have been lost repeatedly, so the path needs a test,
+	// and an urgent message a second path.
 	NeedsProbe bool
 }
 
@@ -185,11 +186,13 @@ const (
 	OperationCancel
 )
 
-// Call goes from a centre to a station. The centre repeats it unchanged until it has the Reply.
+// Call goes from a centre to a station. The centre repeats it, unchanged but for NeedsProbe, until it has the Reply.
 type Call struct {
 	// ID is random.
 	ID        uint64
 	Operation Operation
+	// NeedsProbe asks the station to test the path of its reply.
+	NeedsProbe bool
 	// Decision is set for get and cancel.
 	Decision decision.ID
 	// Note and Caller are set for cancel.
@@ -205,6 +208,7 @@ func (*Call) getKind() byte { return kindCall }
 func (call *Call) codeFields(c *codec.Coder) {
 	codec.Unsigned(c, &call.ID, math.MaxUint64)
 	codec.Unsigned(c, &call.Operation, uint64(OperationCancel))
+	c.Flags(&call.NeedsProbe)
 	if call.Operation == OperationGet || call.Operation == OperationCancel {
 		c.Fixed(call.Decision[:])
 		c.Text(&call.Note, decision.MaxNoteBytes)

@@ -137,8 +137,12 @@ func (s *Station) Advance(now clock.Now) []Envelope {
 			sender.timeoutCount, sender.isRetryDue = 0, true
 			sender.wake(now)
 		case *Call:
+			firstReply := len(s.output)
 			if !s.serveCall(now, sender, message) && len(s.held) < maxUnreadMessages {
 				s.held = append(s.held, received)
+			}
+			for index := firstReply; index < len(s.output); index++ {
+				s.output[index].NeedsProbe = message.NeedsProbe
 			}
 		}
 	}

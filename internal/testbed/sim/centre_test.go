@@ -1,10 +1,11 @@
 package sim
 
 import (
-	"slices"
+	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -26,15 +27,44 @@ func TestCentresEndWithEveryRecordAndGetAlarmsInTime(t *testing.T) {
 	}
 }
 
+// listStationsInRole returns the indexes of the area relays, or of the other stations that can be members.
+func listStationsInRole(t *testing.T, world *scenario.World, isRelay bool) (stations []int) {
+	declared, err := world.BuildFleet(func(index int) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(index+1)) })
+	require.NoError(t, err)
+	for index, station := range world.Stations[:world.Scenario.Fleet.Stations] {
+		if placement.Get(declared).FindServedCell(station.ID) != nil == isRelay {
+			stations = append(stations, index)
+		}
+	}
+	return stations
+}
+
+func cutFromCentre(world *scenario.World, station int, at time.Duration, isOneWay bool) {
+	cut := scenario.FaultSpec{Kind: scenario.FaultLinkCut, At: at, For: time.Hour, OneWay: isOneWay}
+	world.Faults = append(world.Faults, scenario.Fault{FaultSpec: cut, Stations: []int{len(world.Stations) - 1, station}})
+}
+
 func TestReportsBypassACutToTheCentre(t *testing.T) {
 	for _, isOneWay := range []bool{false, true} {
-		world := expandScenario(t, smallScenario, "fleet.centres=1")
-		centre := len(world.Stations) - 1
-		// A station that is itself a relay has no other path, and is not expected to.
-		member := slices.IndexFunc(world.Stations, func(s scenario.Station) bool { return s.Link.Class == "radio" })
-		world.Faults = []scenario.Fault{{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultLinkCut, For: time.Hour, OneWay: isOneWay}, Stations: []int{centre, member}}}
-		if result := checkRun(t, Config{World: world, Workers: 2}).Centres[0]; result.RecordCount < 200 || result.MissingCount+result.WrongCount > 0 {
-			t.Errorf("one_way %t: %+v", isOneWay, result)
+		for _, isRelay := range []bool{false, true} {
+			world := expandScenario(t, smallScenario, "fleet.centres=1")
+			cutFromCentre(world, listStationsInRole(t, world, isRelay)[0], 0, isOneWay)
+			if result := checkRun(t, Config{World: world, Workers: 2}).Centres[0]; result.RecordCount < 200 || result.MissingCount+result.WrongCount > 0 {
+				t.Errorf("one_way %t, relay %t: %+v", isOneWay, isRelay, result)
+			}
 		}
+	}
+}
+
+func TestAlarmBypassesACutThatIsNotYetNoticed(t *testing.T) {
+	world := expandScenario(t, smallScenario, "fleet.centres=1", "network.loss=0")
+	members, terms := listStationsInRole(t, world, false)[:2], world.Scenario.Loads[0].Terms
+	world.Decisions, world.Faults = nil, []scenario.Fault{{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultSwitchFailure, For: time.Hour}, Stations: members}}
+	world.AddDecision(0, members[0], members, terms)
+	for _, member := range members {
+		cutFromCentre(world, member, terms.Deadline, false)
+	}
+	if result := checkRun(t, Config{World: world, Workers: 2}).Centres[0]; result.RaisedCount != 1 || result.MaxAlarmDelayS > 5 {
+		t.Errorf("the centre raised %d alarms after %g s, expected 1 within 5 s", result.RaisedCount, result.MaxAlarmDelayS)
 	}
 }
