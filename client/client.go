@@ -25,7 +25,7 @@ const MaxWait = time.Minute
 
 // Config says how to reach a station.
 type Config struct {
-	// Address is a URL such as https://host:7401, or host:port for plain HTTP.
+	// Address is a URL such as https://host:7480, or host:port for plain HTTP.
 	Address string
 	Token   string
 	// TLS configures https addresses; nil means the system's roots. It is ignored if HTTPClient is set.

@@ -16,8 +16,8 @@ import (
 )
 
 // Backend is the station behind the API. Its methods are called concurrently and return when ctx ends.
-// A *decision.Error means that the request had no effect, unless a centre gives it the code timeout. Any other error, including ctx.Err(), tells
-// the client that a write may still take effect.
+// A *decision.Error means that the request had no effect, unless a centre gives it the code timeout.
+// Any other error, including ctx.Err(), tells the client that a write may still take effect.
 type Backend interface {
 	// Open, Vote, Cancel and ReportResult return the decision once the change is on disk. isRepeat means
 	// that an earlier request with the same idempotency key opened it.

@@ -168,7 +168,7 @@ func (s *server) pollDecision(ctx context.Context, input *WaitInput, interval ti
 		case <-changed:
 		case <-time.After(min(interval, remaining)):
 		case <-s.Hub.closed:
-			return errStopping
+			return ErrStopping
 		case <-ctx.Done():
 			return ctx.Err()
 		}

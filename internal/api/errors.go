@@ -17,7 +17,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
-var errStopping = &decision.Error{Code: decision.CodeUnavailable, Message: "the station is stopping", RetryAfter: time.Second}
+// ErrStopping refuses a request that arrives, or still waits, while the process exits.
+var ErrStopping = &decision.Error{Code: decision.CodeUnavailable, Message: "the station is stopping", RetryAfter: time.Second}
 
 var statusByCode = map[client.ErrorCode]int{
 	client.CodeInvalid:      http.StatusBadRequest,

@@ -170,7 +170,7 @@ func (h *Hub) subscribe(role client.Role, from cursor, disconnect func()) (subsc
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.isClosed() {
-		return subscription{}, errStopping
+		return subscription{}, ErrStopping
 	}
 	if h.countListenersLocked(role) == maxListeners {
 		if role != client.RoleController {

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/pelham-grid/gonogo/internal/access"
+	"github.com/pelham-grid/gonogo/internal/durable"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
@@ -99,21 +99,12 @@ func loadNamedTokens(config *Config) ([]access.Token, error) {
 	return tokens, nil
 }
 
-// createTokenIfAbsent gives the file its name last, so neither a crash nor a client sees it empty.
+// createTokenIfAbsent needs no write access to the directory if the file exists.
 func createTokenIfAbsent(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	draft, err := os.CreateTemp(filepath.Dir(path), ".token-*") // Its mode is 0600.
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	_, err = fmt.Fprintln(draft, rand.Text())
-	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	if err := os.Link(draft.Name(), path); !errors.Is(err, os.ErrExist) {
+	if err := durable.CreateFile(path, []byte(rand.Text()+"\n"), 0o600); !errors.Is(err, os.ErrExist) {
 		return err
 	}
 	return nil

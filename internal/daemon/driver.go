@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,8 +17,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/store"
 )
-
-var errStopped = &decision.Error{Code: decision.CodeUnavailable, Message: "the station is stopping", RetryAfter: time.Second}
 
 // driver feeds the engine and carries its output out. There is no engine goroutine: whichever
 // goroutine has an input takes the mutex, calls the engine and sends the result, so a datagram
@@ -51,12 +48,12 @@ type driver struct {
 	retry chan struct{}
 }
 
-// callEngine runs input and then advances the engine. It returns errStopped instead after stop.
+// callEngine runs input and then advances the engine. It returns api.ErrStopping instead after stop.
 func (d *driver) callEngine(input func(now clock.Now) error) error {
 	d.mutex.Lock()
 	defer d.unlockOrCrash()
 	if d.isStopped {
-		return errStopped
+		return api.ErrStopping
 	}
 	now := d.readClock()
 	err := input(now)

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/pelham-grid/gonogo/internal/durable"
 )
 
 // FileVersion is the version of the fleet file that this package writes.
@@ -158,17 +161,15 @@ func Save(path string, f *Fleet) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	var content bytes.Buffer
+	err := Write(&content, f)
+	if err == nil {
+		err = durable.ReplaceFile(path, content.Bytes(), 0o644)
+	}
 	if err != nil {
 		return fmt.Errorf("write fleet file %s: %w", path, err)
 	}
-	if err = errors.Join(Write(file, f), file.Chmod(0o644), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return fmt.Errorf("write fleet file %s: %w", path, errors.Join(err, os.Remove(file.Name())))
-	}
-	return syncDirectory(filepath.Dir(path))
+	return nil
 }
 
 // sizeLimitedReader fails after maxFileBytes, where io.LimitReader would truncate silently.

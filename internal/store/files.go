@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/pelham-grid/gonogo/internal/durable"
 )
 
 // runSteps stops at the first error.
@@ -81,7 +83,7 @@ func replaceFile(fs vfs.FS, path string, content []byte) error {
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return syncDirectory(fs, directory)
+	return durable.SyncDirectory(fs.OpenDir, directory)
 }
 
 // probeFreeSpace fails unless a file of sizeBytes can be written at path.
@@ -98,14 +100,6 @@ func removeIfPresent(fs vfs.FS, path string) error {
 	return nil
 }
 
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // createDirectory creates path and its missing parents, durably and for the owner only.
 func createDirectory(fs vfs.FS, path string) error {
 	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) {
@@ -120,7 +114,7 @@ func createDirectory(fs vfs.FS, path string) error {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(fs, parent)
+	return durable.SyncDirectory(fs.OpenDir, parent)
 }
 
 func markMissingAsCorrupt(err error) error {

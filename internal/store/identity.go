@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pelham-grid/gonogo/internal/durable"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
@@ -92,7 +93,7 @@ func createEmptyLog(options *Options, salt uint32) error {
 		func() error { return createDirectory(fs, draftPath) },
 		func() error { return initialiseLog(fs, draftPath, salt, 0, empty.appendCheckpoint(nil)) },
 		func() error { return fs.Rename(draftPath, options.getPath(logName)) },
-		func() error { return syncDirectory(fs, options.Directory) },
+		func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) },
 	)
 }
 
@@ -116,7 +117,7 @@ func initialiseDirectory(options *Options) (identity, error) {
 	created := identity{Format: FormatVersion, Station: options.Station, LogSalt: binary.LittleEndian.Uint32(salt[:])}
 	if err := runSteps(
 		func() error { return writeIdentity(options, draftIdentityName, created) },
-		func() error { return syncDirectory(fs, options.Directory) },
+		func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) },
 		func() error { return errors.Join(fs.RemoveAll(logPath), fs.RemoveAll(archivePath)) },
 		func() error { return createDirectory(fs, archivePath) },
 		func() error { return createEmptyLog(options, created.LogSalt) },

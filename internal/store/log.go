@@ -6,6 +6,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/durable"
 )
 
 // segmentBytes is the initial size of a segment file, and the step in which a large checkpoint extends it.
@@ -89,7 +91,7 @@ func initialiseLog(fs vfs.FS, directory string, salt uint32, lastSequence uint64
 	if err = errors.Join(err, log.close()); err != nil {
 		return err
 	}
-	return syncDirectory(fs, directory)
+	return durable.SyncDirectory(fs.OpenDir, directory)
 }
 
 func (l *writeAheadLog) getEndOffset() int {

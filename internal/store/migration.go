@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+
+	"github.com/pelham-grid/gonogo/internal/durable"
 )
 
 // migrateFormat1 converts the log, and returns the new identity. The archive needs no conversion,
@@ -28,7 +30,7 @@ func migrateFormat1(options *Options, stored identity) (identity, error) {
 		func() error {
 			return initialiseLog(fs, logPath, stored.LogSalt, working.sequence, working.appendCheckpoint(nil))
 		},
-		func() error { return syncDirectory(fs, options.Directory) },
+		func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) },
 		func() error { return fs.Rename(options.getPath(migratedIdentityName), options.getPath(identityName)) },
 	); err != nil {
 		return identity{}, fmt.Errorf("migrate from disk format 1: %w", err)

@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/durable"
 )
 
 func (s *Store) recoverState() (decision.Recovered, error) {
@@ -41,7 +42,7 @@ func (s *Store) claimDirectory() (identity, error) {
 		return identity{}, err
 	}
 	// The identity file's new name may be unsynced, from this start or an interrupted one.
-	return stored, syncDirectory(fs, directory)
+	return stored, durable.SyncDirectory(fs.OpenDir, directory)
 }
 
 func (s *Store) recoverLog() error {
