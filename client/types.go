@@ -185,7 +185,7 @@ type Plan struct {
 	SplitBound    float64  `json:"split_bound"`
 	PredictedGo   float64  `json:"predicted_go"`
 	ExpectedBytes int      `json:"expected_bytes" doc:"Predicted traffic of all stations, with UDP and IP headers."`
-	Topology      string   `json:"topology" doc:"How levels travel."`
+	Topology      string   `json:"topology" enum:"area,wired,star,flood" doc:"How levels travel."`
 }
 
 // PlanTable is the plan that a request would get, and alternatives in order of deadline.

@@ -1,12 +1,10 @@
 package main
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,7 +14,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/daemon"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -42,19 +40,12 @@ func newMainProcess(t *testing.T, args ...string) *exec.Cmd {
 // writeLoneStation writes the files of a fleet of one into directory, and returns its configuration and that file's path.
 func writeLoneStation(t *testing.T, directory string) (daemon.Config, string) {
 	t.Helper()
-	// A loopback address of its own makes fixed ports safe.
-	host := [4]byte{127, 0, 0, 3}
-	rand.Read(host[1:3])
+	files := fleettest.Create(t, directory, "Mill Lane S/S")
 	config, path := daemon.DefaultConfig(), filepath.Join(directory, "node.yaml")
-	config.Station, config.FleetFile, config.KeyFile, config.DataDirectory = "Mill Lane S/S", "fleet.csv", "station.key", "data"
-	config.API.ListenAddress = netip.AddrPortFrom(netip.AddrFrom4(host), 7480).String()
-	key, err := createPrivateKeyFile(filepath.Join(directory, config.KeyFile))
-	require.NoError(t, err)
-	stations, err := fleet.New([]fleet.Station{
-		{ID: 1, Name: config.Station, Address: netip.AddrPortFrom(netip.AddrFrom4(host), 7400), PublicKey: key.DerivePublicKey()},
-	})
-	require.NoError(t, err)
-	require.NoError(t, errors.Join(fleet.Save(filepath.Join(directory, config.FleetFile), stations), config.WriteFile(path)))
+	config.Station, config.FleetFile, config.KeyFile = files.Stations[0].Name, filepath.Base(files.FleetFile), filepath.Base(files.KeyFiles[0])
+	// TCP has its own ports, so the API can have the station's UDP address.
+	config.DataDirectory, config.API.ListenAddress = "data", files.Stations[0].Address.String()
+	require.NoError(t, config.WriteFile(path))
 	return config, path
 }
 

@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"log/slog"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -12,7 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/daemon"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -24,32 +22,12 @@ type testStation struct {
 // startStations runs the real stations north and east on loopback, and returns once both are ready.
 func startStations(t *testing.T) (north, east testStation) {
 	directory := t.TempDir()
-	fleetFile := filepath.Join(directory, "fleet.csv")
-	var (
-		members      []fleet.Station
-		reservations []*net.UDPConn
-	)
-	for i, name := range []string{"north", "east"} {
-		key, err := fleet.GeneratePrivateKey(rand.Reader)
-		require.NoError(t, err)
-		require.NoError(t, fleet.WritePrivateKey(filepath.Join(directory, name+".key"), key))
-		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
-		require.NoError(t, err)
-		reservations = append(reservations, socket)
-		members = append(members, fleet.Station{
-			ID: fleet.StationID(i + 1), Name: name, Address: socket.LocalAddr().(*net.UDPAddr).AddrPort(), PublicKey: key.DerivePublicKey(),
-		})
-	}
-	stations, err := fleet.New(members)
-	require.NoError(t, err)
-	require.NoError(t, fleet.Save(fleetFile, stations))
-
+	files := fleettest.Create(t, directory, "north", "east")
 	var started []testStation
-	for i, member := range members {
+	for index, member := range files.Stations {
 		config := daemon.DefaultConfig()
-		config.Station, config.FleetFile, config.API.ListenAddress = member.Name, fleetFile, "127.0.0.1:0"
-		config.KeyFile, config.DataDirectory = filepath.Join(directory, member.Name+".key"), filepath.Join(directory, member.Name)
-		require.NoError(t, reservations[i].Close())
+		config.Station, config.FleetFile, config.KeyFile = member.Name, files.FleetFile, files.KeyFiles[index]
+		config.DataDirectory, config.API.ListenAddress = filepath.Join(directory, member.Name), "127.0.0.1:0"
 		started = append(started, startStation(t, config))
 	}
 	for _, station := range started {

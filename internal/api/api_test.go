@@ -23,6 +23,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
 var updateDocument = flag.Bool("update", false, "rewrite docs/openapi.json")
@@ -326,6 +327,11 @@ func TestOpenAPIEnumsListEveryConstant(t *testing.T) {
 		}
 	}
 	require.NoError(t, json.Unmarshal(sendRaw(t, apitest.Start(t), http.MethodGet, "/openapi.json", "").body, &document))
+	for topology := range wire.TopologyFlood + 1 {
+		if !slices.Contains(document.Components.Schemas["Plan"].Properties["topology"].Enum, topology.String()) {
+			t.Errorf("the enum of Plan.topology in the client package lacks %q", topology)
+		}
+	}
 	paths, err := filepath.Glob("../decision/*.go")
 	require.NoError(t, err)
 	var source []byte
@@ -335,7 +341,7 @@ func TestOpenAPIEnumsListEveryConstant(t *testing.T) {
 		source = append(source, content...)
 	}
 	for _, test := range []struct{ goType, schema, property string }{
-		{"Reason", "Decision", "reason"}, {"Status", "Decision", "outcome"}, {"Execution", "Decision", "execution"},
+		{"Reason", "Decision", "reason"}, {"Reason", "MemberState", "reason"}, {"Status", "Decision", "outcome"}, {"Execution", "Decision", "execution"},
 		{"Confirmation", "Decision", "confirmation"}, {"Result", "Decision", "result"}, {"EventType", "Event", "type"}, {"ErrorCode", "Error", "code"},
 	} {
 		constants := regexp.MustCompile(`\s`+test.goType+` = "(\w+)"`).FindAllSubmatch(source, -1)

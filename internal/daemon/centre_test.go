@@ -14,6 +14,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -21,7 +22,7 @@ import (
 func startFleetWithCentres(t *testing.T, bothOperate bool) (members, centres []*testStation) {
 	configs, declared := createFleet(t, 5)
 	declared[3].IsCentre, declared[3].CanOperate, declared[4].IsCentre, declared[4].CanOperate = true, true, true, bothOperate
-	saveFleet(t, configs[0].FleetFile, declared)
+	fleettest.Save(t, configs[0].FleetFile, declared)
 	for index := range configs {
 		configs[index].ConfirmTimeout = time.Second
 	}
@@ -197,7 +198,7 @@ func TestCentreKeepsTheNamesOfADecisionsTime(t *testing.T) {
 	require.NoError(t, err)
 	changed := slices.Delete(slices.Clone(declared.Stations()), 2, 3)
 	changed[1].Name = "renamed"
-	saveFleet(t, centre.config.FleetFile, changed)
+	fleettest.Save(t, centre.config.FleetFile, changed)
 	centre.signals <- syscall.SIGHUP
 	centre.waitForMetric(t, `gonogo_centre_station_info{.*station="renamed".*`)
 	centre.stop(t)

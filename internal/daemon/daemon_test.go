@@ -26,6 +26,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/store"
 )
@@ -317,7 +318,7 @@ func TestSecondSignalInterruptsDrain(t *testing.T) {
 func TestReloadReplacesGoodFilesAndKeepsBadOnesOut(t *testing.T) {
 	t.Parallel()
 	configs, declared := createFleet(t, 3)
-	saveFleet(t, configs[0].FleetFile, declared[:2])
+	fleettest.Save(t, configs[0].FleetFile, declared[:2])
 	station := startStation(t, configs[0])
 	planWithNewStation := func() client.ErrorCode {
 		_, err := station.Plan(t.Context(), client.PlanRequest{Members: []string{"s2"}})
@@ -332,7 +333,7 @@ func TestReloadReplacesGoodFilesAndKeepsBadOnesOut(t *testing.T) {
 	key, err := fleet.GeneratePrivateKey(rand.Reader)
 	require.NoError(t, errors.Join(err, os.Remove(configs[0].KeyFile), fleet.WritePrivateKey(configs[0].KeyFile, key)))
 	declared[0].PublicKey = key.DerivePublicKey()
-	saveFleet(t, configs[0].FleetFile, declared)
+	fleettest.Save(t, configs[0].FleetFile, declared)
 	station.signals <- syscall.SIGHUP
 	station.waitForMetric(t, "gonogo_last_reload_successful 1")
 	if code := planWithNewStation(); code == client.CodeInvalid {

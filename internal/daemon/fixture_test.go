@@ -9,53 +9,34 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 const testTimeout = 30 * time.Second
 
-// createFleet writes a fleet file and keys for the stations s0, s1 and so on, on free loopback ports.
+// createFleet writes a fleet file and keys for the stations s0, s1 and so on.
 func createFleet(t *testing.T, stationCount int) ([]Config, []fleet.Station) {
 	t.Helper()
-	directory := t.TempDir()
-	var configs []Config
-	var stations []fleet.Station
-	// An address of its own keeps other tests from taking a port while its station is down.
-	host := [4]byte{127}
-	rand.Read(host[1:3])
-	host[3] = 2
-	for index := range stationCount {
-		config := DefaultConfig()
-		config.Station, config.FleetFile = fmt.Sprint("s", index), filepath.Join(directory, "fleet.csv")
-		config.KeyFile, config.DataDirectory = filepath.Join(directory, config.Station+".key"), filepath.Join(directory, config.Station)
-		config.API.ListenAddress = "127.0.0.1:0"
-		key, err := fleet.GeneratePrivateKey(rand.Reader)
-		require.NoError(t, errors.Join(err, fleet.WritePrivateKey(config.KeyFile, key)))
-		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom4(host), 0)))
-		require.NoError(t, err)
-		defer socket.Close()
-		configs = append(configs, config)
-		stations = append(stations, fleet.Station{
-			ID: fleet.StationID(index + 1), Name: config.Station, PublicKey: key.DerivePublicKey(),
-			Address: socket.LocalAddr().(*net.UDPAddr).AddrPort(), Link: fleet.Link{Rate: 10 * fleet.Mbit, Delay: 5 * time.Millisecond},
-		})
+	directory, names := t.TempDir(), make([]string, stationCount)
+	for index := range names {
+		names[index] = fmt.Sprint("s", index)
 	}
-	saveFleet(t, configs[0].FleetFile, stations)
-	return configs, stations
-}
-
-func saveFleet(t *testing.T, path string, stations []fleet.Station) {
-	t.Helper()
-	declared, err := fleet.New(stations)
-	require.NoError(t, err)
-	require.NoError(t, fleet.Save(path, declared))
+	files := fleettest.Create(t, directory, names...)
+	var configs []Config
+	for index, name := range names {
+		config := DefaultConfig()
+		config.Station, config.FleetFile, config.KeyFile = name, files.FleetFile, files.KeyFiles[index]
+		config.DataDirectory, config.API.ListenAddress = filepath.Join(directory, name), "127.0.0.1:0"
+		configs = append(configs, config)
+	}
+	return configs, files.Stations
 }
 
 // writeCertificate gives config a new self-signed certificate, and returns the pool that trusts it.

@@ -14,6 +14,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/store"
@@ -48,14 +49,14 @@ func TestHistoryKeepsTheNamesOfItsTime(t *testing.T) {
 	for index, name := range []string{ownName, oldName, removedName} {
 		configs[index].Station, declared[index].Name = name, name
 	}
-	saveFleet(t, configs[0].FleetFile, declared)
+	fleettest.Save(t, configs[0].FleetFile, declared)
 	stations := startReadyStations(t, configs)
 	station := stations[0]
 	station.waitForMetric(t, `gonogo_station_info\{.*`+regexp.QuoteMeta(`name="Bus \"A\""`)+`.*`)
 	station.openVetoed(t, "before", oldName, removedName)
 
 	declared[1].Name = "renamed"
-	saveFleet(t, configs[0].FleetFile, declared[:2])
+	fleettest.Save(t, configs[0].FleetFile, declared[:2])
 	station.signals <- syscall.SIGHUP
 	require.WaitUntil(t, "the new name is stored", func() bool {
 		_, err := station.List(t.Context(), client.ListRequest{Filter: client.Filter{Member: "renamed"}})

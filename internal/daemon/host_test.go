@@ -18,6 +18,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -66,7 +67,7 @@ func TestQuotedStationNamesSurviveYAML(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "node.yaml")
 	for _, name := range []string{"Mill Lane", "Plant #2", "Yard: north", "[Old] Côte S/S", `"B" d'été`, "007", "1e3", "null", "no", "*x", "? x", "2027-01-08"} {
 		stations[0].Name = name
-		saveFleet(t, configs[0].FleetFile, stations)
+		fleettest.Save(t, configs[0].FleetFile, stations)
 		text := fmt.Sprintf("station: %q\nfleet_file: %q\nkey_file: %q\ndata_directory: data\n", name, configs[0].FleetFile, configs[0].KeyFile)
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 		if _, err := CheckConfig(path); err != nil {
@@ -123,7 +124,7 @@ func TestServiceUnitAgreesWithCheckConfig(t *testing.T) {
 func TestConfirmationAlarmsNameMembers(t *testing.T) {
 	configs, stations := createFleet(t, 2)
 	stations[1].Name = "Ford, East"
-	saveFleet(t, configs[0].FleetFile, stations)
+	fleettest.Save(t, configs[0].FleetFile, stations)
 	declared, err := fleet.Load(configs[0].FleetFile)
 	require.NoError(t, err)
 	view := decision.View{FailedBy: []fleet.StationID{1}, Unreported: []fleet.StationID{2, 9}}
@@ -140,7 +141,7 @@ func TestConfirmationAlarmsNameMembers(t *testing.T) {
 
 func TestStationSendsFromItsFleetAddress(t *testing.T) {
 	configs, stations := createFleet(t, 2)
-	configs[0].ListenAddress = fmt.Sprint("0.0.0.0:", stations[0].Address.Port())
+	configs[0].ListenAddress = "0.0.0.0:0"
 	peer := openTestSocket(t, stations[1].Address.String())
 	station := startStation(t, configs[0])
 	go func() {
@@ -152,7 +153,7 @@ func TestStationSendsFromItsFleetAddress(t *testing.T) {
 	}()
 	_, source, err := peer.connection.ReadFromUDPAddrPort(make([]byte, 1))
 	require.NoError(t, err)
-	require.Equal(t, "source", source, stations[0].Address)
+	require.Equal(t, "source", source, netip.AddrPortFrom(stations[0].Address.Addr(), station.udpAddress.Port()))
 }
 
 func TestClonesAreLoggedOncePerChange(t *testing.T) {

@@ -20,7 +20,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 // Token is the API token of every Station.
@@ -69,14 +71,14 @@ func Start(t testing.TB) *Station {
 			PublicKey: fleet.PrivateKey{1: byte(i + 1)}.DerivePublicKey(), Link: fleet.Link{Rate: 1e6},
 		})
 	}
-	s := &Station{t: t, Address: "127.0.0.1:0", script: Script{Status: engine.Status{Ready: true}}}
+	s := &Station{t: t, Address: netip.AddrPortFrom(fleettest.DrawHost(), 0).String(), script: Script{Status: engine.Status{Ready: true}}}
 	s.Guard = access.NewGuard(slog.New(slog.DiscardHandler), access.NewDefaultToken(Token))
 	var err error
 	s.fleet, err = fleet.New(stations)
-	s.check(err)
+	require.NoError(s.t, err)
 	s.Serve()
 	s.Client, err = client.New(client.Config{Address: s.Address, Token: Token})
-	s.check(err)
+	require.NoError(s.t, err)
 	t.Cleanup(s.Stop)
 	t.Cleanup(s.Client.Close)
 	return s
@@ -85,13 +87,13 @@ func Start(t testing.TB) *Station {
 // Serve starts a new process's API on the same address, with the stored decisions and no events.
 func (s *Station) Serve() {
 	listener, err := net.Listen("tcp", s.Address)
-	s.check(err)
+	require.NoError(s.t, err)
 	s.Address, s.Hub = listener.Addr().String(), api.NewHub(time.Now)
 	server, err := api.NewServer(api.Config{Backend: s, Hub: s.Hub, Station: "north", Guard: s.Guard, Logger: slog.New(slog.DiscardHandler)})
-	s.check(err)
+	require.NoError(s.t, err)
 	s.server = server
 	go func() { _ = server.Serve(listener) }()
-	s.check(s.awaitServing())
+	require.NoError(s.t, s.awaitServing())
 }
 
 // awaitServing makes sure that the server owns its listener, so that Stop frees the address.
@@ -106,13 +108,6 @@ func (s *Station) awaitServing() error {
 
 // Stop drops every connection, as a crash does.
 func (s *Station) Stop() { s.server.Close() }
-
-func (s *Station) check(err error) {
-	s.t.Helper()
-	if err != nil {
-		s.t.Fatal(err)
-	}
-}
 
 // Update reads or changes the script.
 func (s *Station) Update(change func(*Script)) {

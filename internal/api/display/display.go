@@ -89,8 +89,8 @@ func formatDuration(d client.Duration) string {
 	return time.Duration(d).Round(time.Millisecond).String()
 }
 
-// formatPercent rounds down, so that only certainty is shown as 100%.
-func formatPercent(fraction float64) string {
+// FormatPercent rounds down, so that only certainty is shown as 100%.
+func FormatPercent(fraction float64) string {
 	return strconv.FormatFloat(math.Floor(fraction*10_000+1e-6)/100, 'f', -1, 64) + "%"
 }
 

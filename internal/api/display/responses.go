@@ -43,7 +43,7 @@ func listFields(d client.Decision) table {
 	fields.addField("own result", formatWithTime(string(d.Result), d.ResultAt))
 	if d.Rounds > 0 {
 		fields.addField("split bound", fmt.Sprintf("%s (%d rounds)", formatBound(d.Rounds), d.Rounds))
-		fields.addField("predicted GO", formatPercent(d.PredictedGo))
+		fields.addField("predicted GO", FormatPercent(d.PredictedGo))
 	}
 	if d.RetryOf != "" {
 		fields.addField("retry of", d.RetryOf)
@@ -127,7 +127,7 @@ func FormatPlans(plans client.PlanTable) string {
 			mark = "yes"
 		}
 		rows.addRow(formatDuration(plan.Deadline), formatDuration(plan.VoteBy), formatDuration(plan.CommitAt), strconv.Itoa(plan.Rounds), formatBound(plan.Rounds),
-			formatPercent(plan.PredictedGo), strconv.Itoa(plan.ExpectedBytes), plan.Topology, mark)
+			FormatPercent(plan.PredictedGo), strconv.Itoa(plan.ExpectedBytes), plan.Topology, mark)
 	}
 	return rows.format()
 }
@@ -170,7 +170,7 @@ func FormatStatus(status client.Status) string {
 	fields.addField("draining", formatBool(status.Draining))
 	fields.addField("relay", formatBool(status.Relay))
 	fields.addField("clock offset", formatDuration(status.ClockOffset))
-	fields.addField("busy share", formatPercent(status.BusyShare))
+	fields.addField("busy share", FormatPercent(status.BusyShare))
 	fields.addField("listeners", fmt.Sprintf("%d controllers, %d observers", status.Controllers, status.Observers))
 	fields.addField("decisions", fmt.Sprintf("%d live, %d relayed, %d unresolved", status.LiveDecisions, status.RelayedDecisions, status.UnresolvedDecisions))
 	fields.addField("requests", fmt.Sprintf("%d opened, %d busy, %d infeasible", counters.Opened, counters.Busy, counters.Infeasible))
@@ -180,7 +180,7 @@ func FormatStatus(status client.Status) string {
 	}
 	rows := table{{"PEER", "REACHABLE", "ROUND TRIP", "LOSS", "CLOCK OFFSET"}}
 	for _, peer := range status.Peers {
-		rows.addRow(peer.Station, formatBool(peer.Reachable), formatDuration(peer.RoundTrip), formatPercent(peer.Loss), formatDuration(peer.ClockOffset))
+		rows.addRow(peer.Station, formatBool(peer.Reachable), formatDuration(peer.RoundTrip), FormatPercent(peer.Loss), formatDuration(peer.ClockOffset))
 	}
 	return fields.format() + "\n" + rows.format()
 }
@@ -201,7 +201,7 @@ func FormatError(err error) string {
 			message += "; retry after " + formatDuration(refusal.RetryAfter)
 		}
 		if plan := refusal.Nearest; plan != nil {
-			message += fmt.Sprintf("; nearest possible: --deadline %s --rounds %d (predicted GO %s)", plan.Deadline, plan.Rounds, formatPercent(plan.PredictedGo))
+			message += fmt.Sprintf("; nearest possible: --deadline %s --rounds %d (predicted GO %s)", plan.Deadline, plan.Rounds, FormatPercent(plan.PredictedGo))
 		}
 	}
 	return Escape(message)
