@@ -5,14 +5,14 @@ import (
 	"errors"
 	"math"
 	"time"
-	"unicode/utf8"
 
 	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-const probabilitySteps = 10_000
+// ProbabilitySteps is the precision of Spec.PredictedGo.
+const ProbabilitySteps = 10_000
 
 // BoundSteps is the precision of Spec.PriorBound.
 const BoundSteps = 1_000_000
@@ -42,7 +42,7 @@ func (s *Spec) AppendBody(out []byte) []byte {
 	for _, span := range [...]time.Duration{s.VoteBy, s.SettleAt - s.VoteBy, s.CloseAt - s.SettleAt, s.Deadline - s.CloseAt, s.CommitAt} {
 		out = binary.AppendUvarint(out, uint64(span.Milliseconds()))
 	}
-	out = binary.AppendUvarint(out, uint64(math.Round((1-s.PredictedGo)*probabilitySteps)))
+	out = binary.AppendUvarint(out, uint64(math.Round((1-s.PredictedGo)*ProbabilitySteps)))
 	out = append(out, byte(len(s.Members)))
 	var previous fleet.StationID
 	for _, member := range s.Members {
@@ -68,7 +68,7 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 	spec.CloseAt = spec.SettleAt + readSpan()
 	spec.Deadline = spec.CloseAt + readSpan()
 	spec.CommitAt = readSpan()
-	spec.PredictedGo = float64(probabilitySteps-reader.ReadUvarint(probabilitySteps)) / probabilitySteps
+	spec.PredictedGo = float64(ProbabilitySteps-reader.ReadUvarint(ProbabilitySteps)) / ProbabilitySteps
 	spec.Members = make([]fleet.StationID, reader.ReadUvarint(protocol.MaxMembers))
 	var previous fleet.StationID
 	for i := range spec.Members {
@@ -76,13 +76,11 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 		spec.Members[i] = previous
 	}
 	spec.Action = string(reader.ReadBytes(MaxActionBytes))
-	_, hasInitiator := spec.FindMember(id.Initiator())
-	if spec.Rounds < 1 || spec.Deadline > MaxDeadline || spec.CommitAt > spec.SettleAt || len(spec.Members) < protocol.MinMembers ||
-		(header&flagRetry != 0) == spec.RetryOf.IsZero() || previous > fleet.MaxStationID || !hasInitiator || !utf8.ValidString(spec.Action) {
+	if !spec.IsValid() || (header&flagRetry != 0) == spec.RetryOf.IsZero() {
 		reader.Fail(errInvalidSpec)
 	}
 	return spec
 }
 
 // RoundProbability rounds p down to the precision of Spec.PredictedGo.
-func RoundProbability(p float64) float64 { return math.Floor(p*probabilitySteps) / probabilitySteps }
+func RoundProbability(p float64) float64 { return math.Floor(p*ProbabilitySteps) / ProbabilitySteps }

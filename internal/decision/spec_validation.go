@@ -14,6 +14,3 @@ func (s *Spec) IsValid() bool {
 		max(s.VoteBy, s.CommitAt) <= s.SettleAt && s.SettleAt <= s.CloseAt && s.CloseAt <= s.Deadline && s.Deadline <= MaxDeadline &&
 		utf8.ValidString(s.Action)
 }
-
-// ProbabilitySteps is the precision of Spec.PredictedGo.
-const ProbabilitySteps = probabilitySteps
