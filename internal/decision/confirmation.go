@@ -85,3 +85,9 @@ func (r *Record) SetResult(self fleet.StationID, result Result, reportedAt time.
 	}
 	return true, nil
 }
+
+// MinCommitAt is the least Spec.CommitAt of a new decision. Zero marks a decision of disk format 1.
+const MinCommitAt = time.Millisecond
+
+// GathersResults is false for a decision of disk format 1, whose controllers reported no results.
+func (s *Spec) GathersResults() bool { return s.CommitAt >= MinCommitAt }
