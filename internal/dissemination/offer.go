@@ -244,5 +244,21 @@ func (x *exchange) connectHub(now clock.Now) {
 			e.link.Probe(now)
 		}
 	}
+	x.setHubSlacks()
 	x.serveMembers(now, x.getAssigned())
+}
+
+// setHubSlacks gives fewer frames to the members that answer sooner than the hub's slowest. A guarantee
+// rests on bounds, of which a mean round trip says nothing.
+func (x *exchange) setHubSlacks() {
+	if x.pacer.IsGuaranteed {
+		return
+	}
+	var slowest time.Duration
+	for index := range x.getAssigned().Indexes() {
+		slowest = max(slowest, x.ensureMemberLink(index).GetRoundTrip())
+	}
+	for index := range x.getAssigned().Indexes() {
+		x.members[index].slack = clock.Scale(slowest-x.ensureMemberLink(index).GetRoundTrip(), hubSlackShare)
+	}
 }

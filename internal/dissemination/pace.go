@@ -11,6 +11,15 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
+const (
+	// catchUpShare of the time by which a period exceeds a level is counted on for catching up. The rest
+	// covers an error in the planned level time.
+	catchUpShare = 0.7
+	// hubSlackShare of the time by which a member answers sooner than its hub's slowest is added to its
+	// frame interval. A level waits for about three frames of the unluckiest member.
+	hubSlackShare = 0.3
+)
+
 // pacer turns a decision's plan and progress into demands on the scheduler. It reads only times and
 // the current level, which do not depend on the threshold.
 type pacer struct {
@@ -46,13 +55,19 @@ func (p *pacer) setLevel(now time.Duration, level protocol.Level) {
 // getPeriod returns the expected time from one level to the next.
 func (p *pacer) getPeriod() time.Duration { return max(p.LevelTime, p.Period) }
 
+// getCatchUpTime returns the time per level that a decision counts on once it leaves its periods. Most
+// decisions reach their threshold before they have to, so catching up late is much cheaper than at once.
+func (p *pacer) getCatchUpTime() time.Duration {
+	return p.getPeriod() - clock.Scale(p.getPeriod()-p.LevelTime, catchUpShare)
+}
+
 // getLevelDemand returns the demand of a level, on a link whose interval is factor times the plan's.
 func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect bool) scheduler.Demand {
-	demand := scheduler.Demand{Interval: clock.Scale(p.Interval, factor*p.scale), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance}
+	demand := scheduler.Demand{Interval: clock.Scale(p.Interval, factor*p.scale), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance, RepeatScale: float32(p.scale)}
 	switch {
 	case isDirect:
 		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.
-		demand.Interval, demand.Slack = 0, p.Interval
+		demand.Interval, demand.Slack = 0, clock.Scale(p.Interval, max(p.scale, 1))+slack
 	case p.Topology != wire.TopologyArea:
 		demand.Interval = clock.Scale(max(p.ReservedInterval/2, p.Interval), factor)
 	}
@@ -101,7 +116,7 @@ func (p *pacer) takeReleaseTime(now, origin time.Duration, level protocol.Level)
 		return max(now, p.nextReleaseAt-p.Period), false
 	}
 	releaseAt = now + p.Period - 1 - (now-origin+p.Period-1)%p.Period
-	if releaseAt > p.settleAt-p.Reserve-time.Duration(p.rounds+1-int(level))*p.getPeriod() {
+	if releaseAt > p.settleAt-p.Reserve-time.Duration(p.rounds+1-int(level))*p.getCatchUpTime() {
 		return now, false
 	}
 	return releaseAt, true

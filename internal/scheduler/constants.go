@@ -56,8 +56,9 @@ const (
 	maxCopySlowdown = 3
 	// maxCopyCount bounds the copies of a value between timeouts, under any loss.
 	maxCopyCount = 12
-	// In fades a value repeats every fadeRepeatFactor of a fade, and at most every minFadeRepeat. Half of
-	// that spacing is added to each fade that a level waits for.
-	fadeRepeatFactor = 0.2
-	minFadeRepeat    = 20 * time.Millisecond
+	// In fades a value repeats every fadeRepeatFactor of a fade, since most repeats follow a copy that has
+	// arrived. Once it is overdue it repeats every overdueRepeatFactor of its interval. Neither is below minFadeRepeat.
+	fadeRepeatFactor    = 0.6
+	overdueRepeatFactor = 0.5
+	minFadeRepeat       = 20 * time.Millisecond
 )

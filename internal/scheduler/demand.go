@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -18,6 +19,8 @@ type Demand struct {
 	AckDelay time.Duration
 	// Assurance is -ln of the accepted probability that every copy is lost, which costs a timeout.
 	Assurance float32
+	// RepeatScale, unless zero, multiplies the time between repeats in fades.
+	RepeatScale float32
 }
 
 // Loss is how a link loses frames.
@@ -64,8 +67,17 @@ func (r *Redundancy) GetSpacing(demand *Demand, copyCount int, stretch float64) 
 	case copyCount == 0:
 		return spacing
 	case r.Fade > 0:
-		return max(spacing, clock.Scale(r.Fade, fadeRepeatFactor), minFadeRepeat)
+		return max(spacing, clock.Scale(r.Fade, fadeRepeatFactor*float64(cmp.Or(demand.RepeatScale, 1))), minFadeRepeat)
 	default:
 		return clock.Scale(spacing, float64(r.slowdown[min(copyCount, maxCopyCount-1)]))
 	}
+}
+
+// GetOverdueSpacing is GetSpacing on a link whose acknowledgement is overdue. In fades that shows a long
+// fade, whose end a level is likely to wait for, so these repeats are worth more than any other frame.
+func (r *Redundancy) GetOverdueSpacing(demand *Demand, copyCount int, stretch float64) time.Duration {
+	if r.Fade == 0 {
+		return r.GetSpacing(demand, copyCount, stretch)
+	}
+	return max(clock.Scale(r.GetSpacing(demand, 0, stretch), overdueRepeatFactor), minFadeRepeat)
 }

@@ -46,6 +46,8 @@ const (
 	// A silent peer is probed every silence/probeBackoffDivisor, and at least every maxProbeInterval.
 	probeBackoffDivisor = 6
 	maxProbeInterval    = 600 * time.Millisecond
+	// backoffFades mean fades pass before repeats back off. A level waits for the longest of several fades.
+	backoffFades = 3
 	// idleProbeInterval takes the place of maxProbeInterval when no decision waits for the peer.
 	idleProbeInterval = 3 * time.Second
 	// probeLifetime is how long one request to probe a peer lasts.

@@ -78,6 +78,9 @@ func (l *Link) sweepItems(now time.Duration) (dueAt, spacing time.Duration) {
 			it.copyCount, l.isAckOverdue = 0, true
 		}
 		itemSpacing := redundancy.GetSpacing(&it.demand, it.copyCount, stretch)
+		if now >= l.overdueAt {
+			itemSpacing = redundancy.GetOverdueSpacing(&it.demand, it.copyCount, stretch)
+		}
 		dueAt, spacing = min(dueAt, max(it.demand.DueAt, l.getSlot(itemSpacing))), min(spacing, itemSpacing)
 	}
 	clear(l.items[len(kept):])

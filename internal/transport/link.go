@@ -154,6 +154,14 @@ func (l *Link) GetLoad(now time.Duration) (load wire.Load, age time.Duration) {
 // GetTimeout returns the time from a frame to its acknowledgement, if that is not held back.
 func (l *Link) GetTimeout() time.Duration { return l.path.getTimeout() }
 
+// GetRoundTrip returns the mean round trip, or zero for a nil link or that to the station itself.
+func (l *Link) GetRoundTrip() time.Duration {
+	if l == nil || l.isLoopback() {
+		return 0
+	}
+	return l.path.roundTrip
+}
+
 // getStretch follows the fuller of the link's two ends.
 func (l *Link) getStretch(now time.Duration) float64 {
 	stretch := l.transport.scheduler.GetStretch()

@@ -70,8 +70,9 @@ func (l *Link) getSendAt(now time.Duration, isEstablished bool) (sendAt, spacing
 	case l.isSuspected:
 		return min(probeAt, l.ackAt), spacing
 	case now > l.overdueAt:
-		// Repeats back off while the peer stays silent.
-		return min(max(sendAt, l.getSlot((now-l.overdueAt)/(2*probeBackoffDivisor))), probeAt, l.ackAt), spacing
+		// Repeats back off once the peer has been silent for longer than most fades last.
+		silence := now - l.overdueAt - clock.Scale(l.transport.redundancy.Fade, backoffFades)
+		return min(max(sendAt, l.getSlot(silence/(2*probeBackoffDivisor))), probeAt, l.ackAt), spacing
 	default:
 		return min(sendAt, probeAt, l.ackAt), spacing
 	}
