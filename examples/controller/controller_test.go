@@ -46,10 +46,10 @@ func startGroup(t *testing.T) *testGroup {
 
 func (g *testGroup) openDecision(action string, vote client.Vote) client.Decision {
 	g.t.Helper()
-	opened, err := g.north.Open(g.t.Context(), client.OpenRequest{
+	opened, err := g.north.Open(g.t.Context(), apitest.FitDeadline(g.t, g.north.Client, client.OpenRequest{
 		Members: []string{"east"}, Action: action, Vote: vote, Rounds: 10,
 		Deadline: client.Duration(8 * time.Second), VoteTime: client.Duration(3 * time.Second),
-	})
+	}))
 	require.NoError(g.t, err)
 	return opened
 }
@@ -99,7 +99,7 @@ func TestStepsChainAndInterlockSurvivesRestart(t *testing.T) {
 	})
 	g.stopEast()
 	g.stopEast = startController(t, g.east, g.eastDirectory)
-	conflicting, err := g.east.Open(t.Context(), client.OpenRequest{Members: []string{"north"}, Action: "open tie", Rounds: 10, Deadline: client.Duration(8 * time.Second)})
+	conflicting, err := g.east.Open(t.Context(), client.OpenRequest{Members: []string{"north"}, Action: "open tie", Rounds: 10, Deadline: client.Duration(time.Minute)})
 	require.NoError(t, err)
 	g.requireRefusal(conflicting, first.ID)
 	g.requireConfirmation(first, client.ConfirmationCompleted)

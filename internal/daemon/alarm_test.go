@@ -19,7 +19,7 @@ func TestAlarmMetricLastsUntilALateResultArrives(t *testing.T) {
 	hung := stations[1].NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
 	defer hung.Close()
 	require.NoError(t, hung.Connect())
-	opened, err := stations[0].Open(t.Context(), makeOpenRequest("s1"))
+	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
 	require.NoError(t, err)
 	_, err = hung.Next()
 	require.NoError(t, err)

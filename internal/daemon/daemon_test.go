@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
@@ -204,11 +205,12 @@ func startReadyStations(t *testing.T, configs []Config) []*testStation {
 	return stations
 }
 
-func makeOpenRequest(members ...string) client.OpenRequest {
-	return client.OpenRequest{
+func (s *testStation) makeOpenRequest(t *testing.T, members ...string) client.OpenRequest {
+	t.Helper()
+	return apitest.FitDeadline(t, s.Client, client.OpenRequest{
 		Members: members, Action: testAction, Vote: client.VoteYes, Rounds: 10,
 		Deadline: client.Duration(6 * time.Second), IdempotencyKey: "order-1",
-	}
+	})
 }
 
 func requireExecution(t *testing.T, executed <-chan string, opened client.Decision) {
@@ -229,7 +231,7 @@ func TestGroupExecutesThroughDrainAndKeepsOutcomeOverRestart(t *testing.T) {
 	for _, station := range stations {
 		executions = append(executions, station.runController(t))
 	}
-	request := makeOpenRequest("s1", "s2")
+	request := stations[0].makeOpenRequest(t, "s1", "s2")
 	opened, err := stations[0].Open(t.Context(), request)
 	require.NoError(t, err)
 	_, err = stations[0].WaitForOutcome(t.Context(), opened.ID) // An earlier drain would cancel the decision.
@@ -278,6 +280,7 @@ func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
 			stations := startReadyFleet(t, 2)
 			station, executed := stations[0], stations[0].runController(t)
 			stations[1].runController(t)
+			request := station.makeOpenRequest(t, "s1")
 			// An idle station writes too, and refuses Open if such a write has met the fault.
 			fault := test.getFault(station)
 			station.armedFault.Store(fault)
@@ -285,7 +288,7 @@ func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
 			result := make(chan error, 1)
 			go func() {
 				var err error
-				opened, err = station.Open(t.Context(), makeOpenRequest("s1"))
+				opened, err = station.Open(t.Context(), request)
 				result <- err
 			}()
 			require.WaitUntil(t, "the station writes the decision", fault.Load)
@@ -301,7 +304,7 @@ func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
 func TestSecondSignalInterruptsDrain(t *testing.T) {
 	t.Parallel()
 	station := startReadyFleet(t, 2)[0]
-	request := makeOpenRequest("s1")
+	request := station.makeOpenRequest(t, "s1")
 	request.Deadline = client.Duration(10 * time.Minute)
 	_, err := station.Open(t.Context(), request)
 	require.NoError(t, err)

@@ -27,7 +27,7 @@ func TestMemberWhoseControllerLeftHoldsTheGroupBack(t *testing.T) {
 	require.NoError(t, stream.Connect())
 	stream.Close()
 	stations[1].waitForMetric(t, "gonogo_controllers 0")
-	opened, err := stations[0].Open(t.Context(), makeOpenRequest("s1"))
+	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
 	require.NoError(t, err)
 	require.WaitUntil(t, "s1 has voted", func() bool {
 		_, err := stations[1].Vote(t.Context(), opened.ID, client.VoteYes)
@@ -46,7 +46,7 @@ func TestClockStepAfterGoDoesNotDropExecute(t *testing.T) {
 	stations := startReadyFleet(t, 2)
 	executed := stations[0].runController(t)
 	stations[1].runController(t)
-	opened, err := stations[0].Open(t.Context(), makeOpenRequest("s1"))
+	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
 	require.NoError(t, err)
 	_, err = stations[0].WaitForOutcome(t.Context(), opened.ID)
 	require.NoError(t, err)

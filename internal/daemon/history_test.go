@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/csv"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ import (
 // openVetoed stores a decision that needs no answer from its other members.
 func (s *testStation) openVetoed(t *testing.T, key string, members ...string) client.Decision {
 	t.Helper()
-	request := makeOpenRequest(members...)
+	request := s.makeOpenRequest(t, members...)
 	request.Vote, request.IdempotencyKey = client.VoteNo, key
 	opened, err := s.Open(t.Context(), request)
 	require.NoError(t, err)
@@ -79,7 +80,10 @@ func TestHistoryKeepsTheNamesOfItsTime(t *testing.T) {
 func TestRepeatedOpenIsMarked(t *testing.T) {
 	t.Parallel()
 	station := startReadyFleet(t, 2)[0]
-	first, second := station.openVetoed(t, "k", "s1"), station.openVetoed(t, "k", "s1")
+	request := station.makeOpenRequest(t, "s1")
+	first, firstErr := station.Open(t.Context(), request)
+	second, secondErr := station.Open(t.Context(), request)
+	require.NoError(t, errors.Join(firstErr, secondErr))
 	require.Equal(t, "answers", []any{first.Repeated, second.Repeated, second.ID}, []any{false, true, first.ID})
 }
 
@@ -87,16 +91,17 @@ func TestFullDiskIsNamedAndHistoryStaysReadable(t *testing.T) {
 	t.Parallel()
 	station := startReadyFleet(t, 2)[0]
 	station.openVetoed(t, "saved", "s1")
+	request := station.makeOpenRequest(t, "s1")
+	laterRequest := request
+	laterRequest.IdempotencyKey = "order-2"
 	station.isFull.Store(true)
-	go func() { _, _ = station.Open(t.Context(), makeOpenRequest("s1")) }() // Its write fails until the test ends.
+	go func() { _, _ = station.Open(t.Context(), request) }() // Its write fails until the test ends.
 	require.WaitUntil(t, "the status names the full disk", func() bool {
 		status, err := station.GetStatus(t.Context())
 		return err == nil && !status.Ready && strings.HasPrefix(status.DiskFault, "the disk is full")
 	})
 	station.waitForMetric(t, "gonogo_disk_faulty 1")
-	request := makeOpenRequest("s1")
-	request.IdempotencyKey = "order-2"
-	_, err := station.Open(t.Context(), request)
+	_, err := station.Open(t.Context(), laterRequest)
 	require.Equal(t, "error of Open with a full disk", client.GetErrorCode(err), client.CodeUnavailable)
 	require.Equal(t, "export", station.exportMembersColumn(t, "s1"), []string{"s0 s1"})
 	station.isFull.Store(false)
@@ -135,7 +140,7 @@ func TestStalledArchiveReadStopsOnlyTheRequestsThatNeedIt(t *testing.T) {
 	for _, station := range stations {
 		executions = append(executions, station.runController(t))
 	}
-	opened, err := stations[1].Open(t.Context(), makeOpenRequest("s0", "s2"))
+	opened, err := stations[1].Open(t.Context(), stations[1].makeOpenRequest(t, "s0", "s2"))
 	require.NoError(t, err)
 	require.WaitUntil(t, "s0 has voted", func() bool {
 		current, err := stations[0].Get(t.Context(), opened.ID, 0)
