@@ -2,6 +2,8 @@ package api
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"encoding/json"
@@ -17,6 +19,10 @@ import (
 
 const (
 	exportBufferBytes = 32 << 10
+	// exportBlockSize decisions are up to 300 kB of text.
+	exportBlockSize = 64
+	// maxQueuedExportBlocks covers the time for which one scanned batch is read.
+	maxQueuedExportBlocks = 2 * scanBatchSize / exportBlockSize
 	// exportWriteTimeout bounds one write, not the whole export.
 	exportWriteTimeout = time.Minute
 )
@@ -54,27 +60,81 @@ func (s *server) exportDecisions(_ context.Context, input *exportInput) (*huma.S
 }
 
 func (s *server) writeExport(ctx context.Context, header http.Header, output *bufio.Writer, selected filter, format client.ExportFormat) error {
-	contentType, encode := "application/jsonl", json.NewEncoder(output).Encode
-	writeDecision := func(decision *client.Decision) error { return encode(decision) }
+	header.Set("Content-Type", "application/jsonl")
 	if format == client.FormatCSV {
-		// csv.NewWriter adopts a bufio.Writer of this size, so flushing output flushes the rows.
-		rows := csv.NewWriter(output)
-		contentType = "text/csv; charset=utf-8"
-		writeDecision = func(decision *client.Decision) error { return rows.Write(formatRow(decision)) }
-		if err := rows.Write(csvHeader); err != nil {
+		header.Set("Content-Type", "text/csv; charset=utf-8")
+		// csv.NewWriter adopts a bufio.Writer of this size, so flushing output flushes the row.
+		if err := csv.NewWriter(output).Write(csvHeader); err != nil {
 			return err
 		}
 	}
-	header.Set("Content-Type", contentType)
-	for view, err := range s.scanDecisions(ctx, selected.hint, selected.from, selected.until) {
-		if err == nil && selected.matches(view) {
-			err = writeDecision(new(s.convertView(view)))
+	// Formatting takes longer than reading, so blocks are formatted in parallel while the next ones are read.
+	blocks := make(chan chan exportBlock, maxQueuedExportBlocks)
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer close(blocks)
+		s.scanBlocks(ctx, selected, func(views []*decision.View, scanErr error) {
+			block := make(chan exportBlock, 1)
+			blocks <- block
+			go func() {
+				text, err := s.formatDecisions(views, format)
+				block <- exportBlock{text, cmp.Or(err, scanErr)}
+			}()
+		})
+	}()
+	defer func() {
+		cancel()
+		for range blocks {
 		}
-		if err != nil {
-			return err
+	}()
+	for pending := range blocks {
+		block := <-pending
+		if _, err := output.Write(block.text); err != nil || block.err != nil {
+			return cmp.Or(err, block.err)
 		}
 	}
 	return output.Flush()
+}
+
+// exportBlock is the text of consecutive decisions, and the error that follows them.
+type exportBlock struct {
+	text []byte
+	err  error
+}
+
+// scanBlocks visits the decisions that match selected, in order. Only the last visit can have an error.
+func (s *server) scanBlocks(ctx context.Context, selected filter, visit func([]*decision.View, error)) {
+	var views []*decision.View
+	for view, err := range s.scanDecisions(ctx, selected.hint, selected.from, selected.until) {
+		if err != nil {
+			visit(views, err)
+			return
+		}
+		if selected.matches(view) {
+			// A copy lets the rest of the scanned batch be freed.
+			views = append(views, new(*view))
+		}
+		if len(views) == exportBlockSize {
+			visit(views, nil)
+			views = nil
+		}
+	}
+	visit(views, nil)
+}
+
+func (s *server) formatDecisions(views []*decision.View, format client.ExportFormat) ([]byte, error) {
+	var text bytes.Buffer
+	lines, rows := json.NewEncoder(&text), csv.NewWriter(&text)
+	var err error
+	for index := 0; index < len(views) && err == nil; index++ {
+		if converted := s.convertView(views[index]); format == client.FormatCSV {
+			err = rows.Write(formatRow(&converted))
+		} else {
+			err = lines.Encode(&converted)
+		}
+	}
+	rows.Flush()
+	return text.Bytes(), err
 }
 
 // exportWriter gives each write its own deadline.

@@ -2,6 +2,7 @@ package centre_test
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -181,4 +182,23 @@ func BenchmarkStorm(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "decisions/s")
+}
+
+// BenchmarkExport exports one station's decisions of a day, from the page cache.
+func BenchmarkExport(b *testing.B) {
+	const decisionCount = 13_500
+	s, start := startScriptedFleet(b), time.Now().Add(-24*time.Hour)
+	require.NoError(b, s.db.SaveNames(start, s.fleet))
+	for index := range decisionCount {
+		record := s.newRecord(start.Add(time.Duration(index) * 6 * time.Second))
+		record.Spec.ID, record.Spec.Members[0] = decision.NewID(record.Spec.ID.CreatedAt(), 1, [6]byte{}), 1
+		s.saveRecord(&record)
+	}
+	for _, format := range []client.ExportFormat{client.FormatCSV, client.FormatJSONLines} {
+		b.Run(string(format), func(b *testing.B) {
+			for b.Loop() {
+				require.NoError(b, s.client.Export(b.Context(), client.Filter{Member: formatStationName(1)}, format, io.Discard))
+			}
+		})
+	}
 }

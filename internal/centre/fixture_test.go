@@ -90,7 +90,7 @@ func startScriptedFleet(t testing.TB) *scriptedFleet {
 	logger := slog.New(slog.DiscardHandler)
 	s.centre = centre.New(centre.Config{Self: stationCount + 1, Node: s, Database: s.db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: logger})
 	s.guard = access.NewGuard(logger, access.NewDefaultToken(testToken))
-	server, err := api.NewServer(api.Config{Backend: s.centre, Hub: s.hub, Guard: s.guard, Logger: logger})
+	server, err := api.NewServer(api.Config{Backend: s.centre, Hub: s.hub, Guard: s.guard, NameHistory: s.db, Logger: logger})
 	require.NoError(t, err)
 	s.server = httptest.NewServer(server.Handler)
 	s.client, err = client.New(client.Config{Address: s.server.URL, Token: testToken})

@@ -71,7 +71,7 @@ func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string) erro
 	case err != nil:
 		return err
 	case m != nil && m.member.CanCancel():
-		m.record.CancelledBy = caller
+		m.record.CancelledBy, m.record.VotedAt = caller, now.Wall.Truncate(time.Millisecond).UTC()
 		m.voteNo(decision.ReasonCancelled, note)
 		m.advance(now)
 	case view.Group == protocol.GroupAllNoGo || m != nil && m.member.IsClosed() && m.member.InferGroup() == protocol.GroupAllNoGo:

@@ -46,6 +46,7 @@ func TestCancellationReplacesYesUntilCommit(t *testing.T) {
 	id := f.open(0, f.buildRequest(0, 1, 2))
 	f.advanceToCommit(id, -time.Millisecond)
 	f.answers[1] = nil
+	votedAt := f.getView(1, id).VotedAt
 	require.NoError(t, f.cancel(1, id, "crew on the line"))
 	if view := f.getView(1, id); view.Vote != protocol.VoteYes || view.Status != decision.StatusPending || len(f.answers[1]) != 0 {
 		t.Errorf("before the sync: vote %q, status %s and %d answers; expected yes, pending and none", view.Vote, view.Status, len(f.answers[1]))
@@ -54,6 +55,7 @@ func TestCancellationReplacesYesUntilCommit(t *testing.T) {
 	if !slices.Equal(f.answers[1], []engine.Answer{{ID: id}}) {
 		t.Errorf("answers %v, expected one without an error", f.answers[1])
 	}
+	require.Equal(t, "whether the NO has a later time than the YES", f.getView(1, id).VotedAt.After(votedAt), true)
 	for member, expectedCaller := range []string{"", "dispatcher", ""} {
 		require.NoError(t, f.cancel(member, id, "again"))
 		f.requireNoGo(member, id, decision.ReasonCancelled, 1)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"html/template"
 	"strings"
+
+	"github.com/pelham-grid/gonogo/internal/api/display"
 )
 
 // figures is the JSON report, decoded. The page takes its numbers from here by key, so that it
@@ -50,7 +52,7 @@ func (f figures) listFunctions() template.FuncMap {
 	functions := template.FuncMap{}
 	for name, format := range map[string]func(float64) string{
 		"count":   func(value float64) string { return formatCount(uint64(value)) },
-		"percent": formatPercent, "bound": formatBound, "decimal": formatScaled(1, ""),
+		"percent": display.FormatPercent, "bound": formatBound, "decimal": formatScaled(1, ""),
 		"seconds": formatScaled(1, " s"), "milliseconds": formatScaled(1, " ms"),
 		"kilobytes": formatScaled(1e3, " kB"), "megabytes": formatScaled(1e6, " MB"),
 	} {

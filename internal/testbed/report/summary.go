@@ -5,15 +5,14 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
 
+	"github.com/pelham-grid/gonogo/internal/api/display"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
@@ -91,7 +90,7 @@ func (r *Report) listRows() []row {
 	add("", "admitted %s, unaffected %s, large groups %s, worst tower %s %s",
 		formatTally(counts.Admitted), formatTally(counts.Unaffected), formatTally(counts.LargeGroups), r.WorstTower, formatTally(counts.WorstTower))
 	if r.GoRateCeiling != nil {
-		add("", "ceiling %s for any protocol with the same bound", formatPercent(*r.GoRateCeiling))
+		add("", "ceiling %s for any protocol with the same bound", display.FormatPercent(*r.GoRateCeiling))
 	}
 	if r.HasBound {
 		add("Splits", "saved: %s against a budget of %.1f; among affected decisions %s against %.1f",
@@ -102,7 +101,7 @@ func (r *Report) listRows() []row {
 	add("", "execution: %s, of which %s silent; mean exposure %.1f s", formatCount(r.ExecutionSplits), formatCount(r.SilentExecutionSplits), r.MeanExposureS)
 	if r.MaxSplitBound > 0 {
 		add("Plans", "bound %s median, %s at most; deadline %.1f s p50, %.1f s p99; predicted GO %s",
-			formatBound(r.MedianSplitBound), formatBound(r.MaxSplitBound), r.DeadlineP50S, r.DeadlineP99S, formatPercent(r.MeanPredictedGo))
+			formatBound(r.MedianSplitBound), formatBound(r.MaxSplitBound), r.DeadlineP50S, r.DeadlineP99S, display.FormatPercent(r.MeanPredictedGo))
 	}
 	add("Execution", "skew %.1f ms p99; %s confirmed to all members, after %.1f s p99; %s, %s", r.ExecuteSkewP99Ms,
 		formatCount(r.Completed), r.CompletedP99S, formatPlural(r.SwitchFailures, "switch failure"), formatPlural(r.FalseAlarms, "false alarm"))
@@ -179,17 +178,11 @@ func formatCounts[Key ~string, Count integer](counts map[Key]Count) string {
 	return cmp.Or(strings.Join(items, ", "), "none")
 }
 
-// formatPercent rounds down, so that only a perfect rate reads 100%.
-func formatPercent(rate float64) string {
-	const floatingPointError = 1e-6
-	return strconv.FormatFloat(math.Floor(rate*10_000+floatingPointError)/100, 'f', -1, 64) + "%"
-}
-
 func formatTally(tally Tally) string {
 	if tally.Eligible == 0 {
 		return "n/a"
 	}
-	return formatPercent(tally.Rate())
+	return display.FormatPercent(tally.Rate())
 }
 
 func formatBound(bound float64) string {
