@@ -57,16 +57,17 @@ const (
 	// links return within recoveryTime of the first, which is three of their probes.
 	isolationLinkCount = 3
 	recoveryTime       = 2 * time.Second
+	// detourInterval is half of a probe's lifetime, so an isolated station tests two further links at once.
+	detourInterval = 2 * time.Second
 	// An offer is late after lateOfferLevels level times. It then waits until its link has fewer than
 	// lateOfferBacklog bytes of messages, and its invitations get lateAssurance.
 	lateOfferLevels  = 6
 	lateOfferBacklog = 1200
 	lateAssurance    = 1
-	// lateOfferLead before vote_by, a late offer stops waiting for a congested relay.
-	lateOfferLead = 5 * time.Second
-	// Late invitations, of about lateInvitationBytes with their repeats and answers, take lateShare of a link.
-	lateInvitationBytes = 200
-	lateShare           = 0.25
+	// The invitations and offers of late decisions, of about lateMessageBytes with their repeats, take
+	// lateShare of a relay's link.
+	lateMessageBytes = 120
+	lateShare        = 0.35
 	// areaProbeCount members of a lost relay are probed, to tell its death from that of its tower.
 	areaProbeCount = 2
 	// overdueLevels level times without a new level make a relay probe the stations that it waits for.

@@ -28,6 +28,8 @@ type failover struct {
 	missing protocol.MemberSet
 	// needsReview means that something waits for a turn or for a link, neither of which causes an event.
 	needsReview bool
+	// isDeferred means that the offer waits in the lateQueue, so the relay has invited nobody.
+	isDeferred bool
 	// probedAt is when the relay last probed the stations that a level was waiting for.
 	probedAt time.Duration
 }
@@ -66,11 +68,14 @@ func (x *exchange) getAwaited() protocol.MemberSet {
 
 // reviewCoverage applies the failover rules. publishToPeers then sends the resulting requests.
 func (x *exchange) reviewCoverage(now clock.Now) {
-	x.missing = 0
+	if x.missing = 0; x.isDeferred && x.voted.Covers(x.getAssigned()) {
+		// A helper has invited the members, and gives them back now.
+		x.endDeferral(now)
+	}
 	if x.getAwaited() == 0 || x.isRefusing() {
 		return
 	}
-	if x.node.isolation.isRecovering(now) {
+	if x.node.isolation.isRecovering(now) || x.isDeferred {
 		x.restartTurns(now)
 		return
 	}
@@ -140,7 +145,7 @@ func (x *exchange) checkSilence(now clock.Now) {
 		switch e := &x.peers[index]; {
 		case e.isHeard || e.isSelf() || e.getAssigned() == 0:
 			e.silentAt = clock.Never
-		case !e.link.IsReachable() || isCongested(now, e.link):
+		case !e.link.IsReachable() || x.node.IsCongested(now, e.link):
 			// The offer is waiting behind others, and a takeover would only add to them.
 			e.silentAt = max(e.silentAt, now.Mono+recoveryTime+silenceTurns*x.pacer.getTurnTime())
 		case now.Mono >= e.silentAt:
@@ -237,17 +242,19 @@ func (n *Node) probeAny(now clock.Now, stations []fleet.StationID, lost *transpo
 			return true
 		}
 		if l != lost && probeCount < areaProbeCount {
-			probeCount++
-			l.Probe(now)
+			if probeCount++; n.AllowDetour(now) {
+				l.Probe(now)
+			}
 		}
 	}
 	return false
 }
 
-// isCongested reports whether the peer of l has recently said that it is short of capacity.
-func isCongested(now clock.Now, l *transport.Link) bool {
+// IsCongested reports whether the peer of l has recently said that it is short of capacity, or an outage
+// of this station has just ended, so that it cannot have said so yet.
+func (n *Node) IsCongested(now clock.Now, l *transport.Link) bool {
 	load, age := l.GetLoad(now.Mono)
-	return load.Stretch > 1 && age < recoveryTime
+	return load.Stretch > 1 && age < recoveryTime || n.isolation.isRecovering(now)
 }
 
 // isResponsive reports whether the peer of l has been heard so recently that the path works now.

@@ -12,6 +12,20 @@ import (
 type isolation struct {
 	isIsolated  bool
 	recoveredAt time.Duration
+	// detourAt is the earliest time at which an isolated station tries another link.
+	detourAt time.Duration
+}
+
+// AllowDetour reports whether the station may contact a further peer in place of one that is suspected.
+// An isolated station does so only once in detourInterval, which finds out if it is wrong. Otherwise each
+// station of a dark tower would be in a handshake with most of the fleet, and fill the tower on its return.
+func (n *Node) AllowDetour(now clock.Now) bool {
+	i := &n.isolation
+	if i.isRecovering(now) || i.isIsolated && now.Mono < i.detourAt {
+		return false
+	}
+	i.detourAt = now.Mono + detourInterval
+	return true
 }
 
 // observe takes any event of a link to another station.

@@ -39,6 +39,9 @@ func (x *exchange) ensureMemberLink(index int) *transport.Link {
 
 func (e *memberEdge) invite(now clock.Now) {
 	x := e.exchange
+	if x.isDeferred {
+		return
+	}
 	opening := wire.Opening{Role: wire.RoleRelay, IsDirect: x.key.isDirect, ID: x.key.id, Invitation: wire.Invitation{Pace: x.offer.Pace, Slack: e.slack}}
 	if x.offer.Pace.Topology == wire.TopologyStar {
 		opening.Invitation.Hub = x.offer.Hubs[0].Relay

@@ -90,9 +90,8 @@ type Node struct {
 	activeCount int
 	isDraining  bool
 	isolation   isolation
-	// lateQueueEndsAt is when the invitations of the late offers so far have had their turn.
-	lateQueueEndsAt time.Duration
-	notices         []Notice
+	lateQueue   lateQueue
+	notices     []Notice
 }
 
 // endpoint is the owner of a channel.

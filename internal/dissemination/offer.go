@@ -122,8 +122,9 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	x.reservation, x.isConfirmed = grant.Reservation, opening.IsConfirmed
 	if x.reservation != nil {
 		x.inviteAt = x.reservation.SendAt
-	} else if isLate {
-		x.inviteAt = min(x.node.scheduleLateInvitations(now, (x.getAssigned()&offer.Sealed).Count()), x.pacer.voteBy-lateOfferLead/2)
+	} else if isLate && x.getAssigned()&offer.Sealed != 0 && now.Mono < x.pacer.voteBy {
+		// A later offer is for a relay that has restarted, and its members have voted.
+		x.node.deferStart(now, x)
 	}
 	x.setPhase(now, phaseVotes)
 	reportDueAt := x.partialAt
@@ -143,14 +144,6 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	}
 	x.serveMembers(now, x.getAssigned())
 	return refusal, true
-}
-
-// scheduleLateInvitations returns when invitationCount invitations of a late offer have their turn.
-func (n *Node) scheduleLateInvitations(now clock.Now, invitationCount int) (sendAt time.Duration) {
-	sendAt = max(n.lateQueueEndsAt, now.Mono)
-	sendTime := n.transport.FindLink(n.self).Peer().Link.GetSendTime(invitationCount * lateInvitationBytes)
-	n.lateQueueEndsAt = min(sendAt+clock.Scale(sendTime, 1/lateShare), now.Mono+placeholderLifetime)
-	return sendAt
 }
 
 func (x *exchange) attachEarlyChannels(now clock.Now) {

@@ -121,7 +121,7 @@ func (e *peerEdge) getCoverage(now clock.Now) wire.Coverage {
 func (e *peerEdge) needsOffer(now clock.Now) bool {
 	x := e.exchange
 	switch {
-	case x.key.isDirect || x.getAwaited() == 0:
+	case x.key.isDirect || x.getAwaited() == 0 || x.isDeferred:
 		return false
 	case e.refusal.Kind != wire.KindNone:
 		return x.isConfirmed && e.offerState == offerRefusable
@@ -150,7 +150,7 @@ func (e *peerEdge) getDueSeals() protocol.MemberSet {
 // maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
 func (e *peerEdge) maintainChannel(now clock.Now) {
 	x, needsOffer, hasChannel := e.exchange, e.needsOffer(now), e.getChannel() != nil
-	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || x.getAwaited() == 0) {
+	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || x.getAwaited() == 0 || x.isDeferred) {
 		return
 	}
 	coverage := e.getCoverage(now)
@@ -179,9 +179,8 @@ func (e *peerEdge) mayOffer(now clock.Now) bool {
 	if !x.pacer.isLate(now.Mono) || x.pacer.IsGuaranteed && !x.isConfirmed {
 		return true
 	}
-	// The offers that an outage has held up take only what new decisions leave of the link and the peer.
-	isUrgent := now.Mono > x.pacer.voteBy-lateOfferLead
-	return e.link.GetQueuedBytes() < lateOfferBacklog && (isUrgent || !isCongested(now, e.link))
+	// The offers that an outage has held up leave room on the link for new ones.
+	return e.link.GetQueuedBytes() < lateOfferBacklog
 }
 
 // mayDeclare reports whether a new coverage goes out now. A relay whose own link fails or returns sees

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -30,19 +31,35 @@ func (b *controlBudget) setRate(now clock.Now, bytesPerSecond float64) {
 
 // spend reports whether a message may be sent. Any positive balance allows one, so that a long message
 // is not starved on a slow link.
-func (b *controlBudget) spend(now clock.Now, messageBytes int) bool {
+func (b *controlBudget) spend(now clock.Now, wireBytes int) bool {
 	if b.limiter.TokensAt(toTime(now)) < 0 {
 		return false
 	}
-	for rest := messageBytes + scheduler.FrameBytes; rest > 0; rest -= b.limiter.Burst() {
+	for rest := wireBytes; rest > 0; rest -= b.limiter.Burst() {
 		b.limiter.ReserveN(toTime(now), min(rest, b.limiter.Burst()))
 	}
 	return true
 }
 
+// getControlOverbooking returns how many times the members' budgets exceed that of their relay. On a slow
+// relay, whose queue holds few frames, they do not. On a fast one they may, since few stations reconcile at once.
+func getControlOverbooking(cell *placement.Cell) float64 {
+	return min(max(getCellRate(cell)/controlOverbookingRate, 1), maxControlOverbooking)
+}
+
+// getControlCost returns what a message takes of the station's own budget. After an outage all stations
+// of a cell do reconcile at once, so the overbooking ends while their relay is short of capacity.
+func (n *Network) getControlCost(now clock.Now, messageBytes int) int {
+	wireBytes := messageBytes + scheduler.FrameBytes
+	if n.home == nil || !n.node.IsCongested(now, n.transport.EnsureLink(n.home.Relay.ID)) {
+		return wireBytes
+	}
+	return int(float64(wireBytes) * getControlOverbooking(n.home))
+}
+
 // SendControl sends a copy of message, which may be lost. An urgent one is not held to the budgets.
 func (n *Network) SendControl(now clock.Now, destination fleet.StationID, message []byte, isUrgent bool) {
-	if n.ownControl.spend(now, len(message)) || isUrgent {
+	if n.ownControl.spend(now, n.getControlCost(now, len(message))) || isUrgent {
 		n.routeEnvelope(now, &wire.Envelope{Source: n.config.Self.ID, Destination: destination, IsUrgent: isUrgent, Body: message})
 	}
 }
@@ -101,7 +118,9 @@ func (n *Network) sendEnvelope(now clock.Now, envelope *wire.Envelope, hops []*f
 		demand.Interval = max(controlInterval, l.GetRole().ProbeSpacing)
 		switch {
 		case !l.IsReachable() && index < len(hops)-1:
-			l.Probe(now)
+			if l.Probe(now); index == 0 && !envelope.IsUrgent && !n.node.AllowDetour(now) {
+				return
+			}
 		case l.GetQueuedBytes() > maxControlBacklog:
 			return
 		case hop.ID == envelope.Destination && repeatsEndToEnd:
@@ -125,7 +144,7 @@ func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []by
 	case envelope.Destination == n.config.Self.ID:
 		n.inbox.Controls = append(n.inbox.Controls, Control{Source: envelope.Source, Message: envelope.Body})
 	case n.cell == nil:
-	case n.forwardedControl.spend(now, len(message)) || envelope.IsUrgent:
+	case n.forwardedControl.spend(now, len(message)+scheduler.FrameBytes) || envelope.IsUrgent:
 		// A relay passes a message on only toward its own cell or from it, so none can circle.
 		if destination := n.placement.FindAreaCell(envelope.Destination); envelope.Source == sender || destination == n.cell {
 			n.routeEnvelope(now, &envelope)

@@ -1,0 +1,32 @@
+package sweep
+
+import (
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/report"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+)
+
+func simulateText(t *testing.T, text string) *report.Report {
+	t.Helper()
+	parsed, err := scenario.Parse([]byte(text))
+	require.NoError(t, err)
+	r, err := Simulate(t.Context(), parsed, sim.Config{Workers: 1})
+	require.NoError(t, err)
+	require.Equal(t, "the number of violations", r.Violations, 0)
+	return r
+}
+
+// The stations of a dark tower hold decisions to reconcile with most of the fleet. Whatever they are sending
+// when the tower returns competes with the decisions that can still reach GO.
+func TestDarkTowerStartsFewHandshakes(t *testing.T) {
+	t.Parallel()
+	const maxDarkDatagrams = 20_000
+	r := simulateText(t, `{seed: 1, duration: 14s, fleet: {stations: 120, towers: 3}, load: {rate: 12, rounds: 10, deadline: 8s},
+		faults: [{kind: tower_outage, at: 6s, for: 16s}]}`)
+	if count := r.Drops["tower_outage"]; count == 0 || count > maxDarkDatagrams {
+		t.Errorf("%d datagrams were sent to or from the dark tower, expected 1 to %d", count, maxDarkDatagrams)
+	}
+}
