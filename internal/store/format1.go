@@ -10,7 +10,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -25,26 +24,23 @@ var format1SegmentNames = [2]string{"0.log", "1.log"}
 // decodeFormat1Record leaves the newer fields zero. In particular, a past execution has ConfirmationNone:
 // no controller could report a result, so none is overdue.
 func decodeFormat1Record(id decision.ID, encoded []byte) (decision.Record, error) {
-	decoder, record := newDecoder(encoded), decision.Record{Spec: decision.Spec{ID: id}}
-	c := &decoder
+	c, record := fieldCodec{codec.NewDecoder(encoded)}, decision.Record{Spec: decision.Spec{ID: id}}
 	c.codeDurable(&record.Durable)
 	c.codeLevel(&record.Threshold)
-	c.codeBool(&record.Finished)
-	codeEnumeration(c, &record.Reason, reasons)
-	codeEnumeration(c, &record.Group, groups)
-	codeEnumeration(c, &record.Execution, executions)
+	c.Flags(&record.Finished)
+	codec.Enumeration(c.Coder, &record.Reason, reasons)
+	codec.Enumeration(c.Coder, &record.Group, groups)
+	codec.Enumeration(c.Coder, &record.Execution, executions)
 	c.codeMemberSet(&record.HeldUpBy)
 	decodeFormat1Spec(c, &record.Spec)
 	c.codeText(&record.IdempotencyKey)
-	codeUvarint(c, &record.RequestDigest, math.MaxUint64)
-	codeLength(c, &record.Reports)
-	for index := range record.Reports {
-		report := &record.Reports[index]
-		codeUvarint(c, &report.Station, uint64(fleet.MaxStationID))
+	codec.Unsigned(c.Coder, &record.RequestDigest, math.MaxUint64)
+	codec.Slice(c.Coder, &record.Reports, protocol.MaxMembers, func(report *decision.MemberReport) {
+		c.codeStationID(&report.Station)
 		c.codeDurable(&report.Durable)
-		codeEnumeration(c, &report.Group, groups)
-		codeEnumeration(c, &report.Execution, executions)
-	}
+		codec.Enumeration(c.Coder, &report.Group, groups)
+		codec.Enumeration(c.Coder, &report.Execution, executions)
+	})
 	// An execution that is still open now ends under this version, whose only alarm for it may be "unconfirmed".
 	if record.Outcome == protocol.OutcomeGo && record.Execution == decision.ExecutionNone && !record.Spec.Test && !record.Finished {
 		record.Confirmation = decision.ConfirmationPending
@@ -52,10 +48,11 @@ func decodeFormat1Record(id decision.ID, encoded []byte) (decision.Record, error
 	return record, c.checkDecodedRecord(&record)
 }
 
-func decodeFormat1Spec(c *fieldCodec, spec *decision.Spec) {
+func decodeFormat1Spec(c fieldCodec, spec *decision.Spec) {
 	const probabilitySteps = 10_000
-	roundsAndTest := c.reader.ReadUvarint(math.MaxUint16)
-	spec.Rounds, spec.Test = int(roundsAndTest>>1), roundsAndTest&1 != 0
+	var roundsAndTest, noGoSteps int
+	codec.Unsigned(c.Coder, &roundsAndTest, math.MaxUint16)
+	spec.Rounds, spec.Test = roundsAndTest>>1, roundsAndTest&1 != 0
 	// The last two durations are pacing hints, which mean nothing once the process has ended.
 	var spans [6]time.Duration
 	for index := range spans {
@@ -65,7 +62,8 @@ func decodeFormat1Spec(c *fieldCodec, spec *decision.Spec) {
 	spec.SettleAt = spec.VoteBy + spans[1]
 	spec.CloseAt = spec.SettleAt + spans[2]
 	spec.Deadline = spec.CloseAt + spans[3]
-	spec.PredictedGo = float64(probabilitySteps-c.reader.ReadUvarint(probabilitySteps)) / probabilitySteps
+	codec.Unsigned(c.Coder, &noGoSteps, probabilitySteps)
+	spec.PredictedGo = float64(probabilitySteps-noGoSteps) / probabilitySteps
 	c.codeMembers(&spec.Members)
 	c.codeText(&spec.Action)
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
@@ -65,20 +66,20 @@ func (t *nameTable) mergeFleet(stations *fleet.Fleet) *nameTable {
 	return merged
 }
 
-func (c *fieldCodec) codeStationName(row *stationName) {
-	codeUvarint(c, &row.station, uint64(fleet.MaxStationID))
-	codeUvarint(c, &row.since, math.MaxUint32)
+func (c fieldCodec) codeStationName(row *stationName) {
+	c.codeStationID(&row.station)
+	codec.Unsigned(c.Coder, &row.since, math.MaxUint32)
 	c.codeText(&row.name)
 }
 
 // encodeTable returns a CRC-32C, followed by the rows.
 func (t *nameTable) encodeTable() []byte {
-	encoder := fieldCodec{output: make([]byte, crc32.Size)}
+	encoder := fieldCodec{&codec.Coder{Output: make([]byte, crc32.Size)}}
 	for index := range t.rows {
 		encoder.codeStationName(&t.rows[index])
 	}
-	binary.LittleEndian.PutUint32(encoder.output, crc32.Checksum(encoder.output[crc32.Size:], checksumTable))
-	return encoder.output
+	binary.LittleEndian.PutUint32(encoder.Output, crc32.Checksum(encoder.Output[crc32.Size:], checksumTable))
+	return encoder.Output
 }
 
 func readNameTable(options *Options) (*nameTable, error) {
@@ -89,14 +90,15 @@ func readNameTable(options *Options) (*nameTable, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	decoder := newDecoder(content)
-	checksum := binary.LittleEndian.Uint32(decoder.reader.ReadFixed(crc32.Size))
-	for decoder.reader.Len() > 0 {
+	var checksum [crc32.Size]byte
+	decoder := fieldCodec{codec.NewDecoder(content)}
+	decoder.Fixed(checksum[:])
+	for decoder.HasInput() {
 		var row stationName
 		decoder.codeStationName(&row)
 		table.rows, table.version = append(table.rows, row), max(table.version, row.since)
 	}
-	if decoder.reader.Err() != nil || checksum != crc32.Checksum(content[crc32.Size:], checksumTable) {
+	if decoder.Finish() != nil || binary.LittleEndian.Uint32(checksum[:]) != crc32.Checksum(content[crc32.Size:], checksumTable) {
 		return nil, fmt.Errorf("%s is damaged; restore it, or delete it to show all history with the current station names", namesName)
 	}
 	return table, nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
@@ -44,21 +45,21 @@ var (
 )
 
 // codeRecord is the record layout of the current format: everything but the ID.
-func (c *fieldCodec) codeRecord(record *decision.Record) {
+func (c fieldCodec) codeRecord(record *decision.Record) {
 	createdAt := record.Spec.ID.CreatedAt()
 	c.codeDurable(&record.Durable)
 	c.codeLevel(&record.Threshold)
-	c.codeBool(&record.Finished)
-	codeEnumeration(c, &record.Reason, reasons)
-	codeEnumeration(c, &record.Group, groups)
-	codeEnumeration(c, &record.Execution, executions)
-	codeEnumeration(c, &record.Result, results)
-	codeEnumeration(c, &record.Confirmation, confirmations)
+	c.Flags(&record.Finished)
+	codec.Enumeration(c.Coder, &record.Reason, reasons)
+	codec.Enumeration(c.Coder, &record.Group, groups)
+	codec.Enumeration(c.Coder, &record.Execution, executions)
+	codec.Enumeration(c.Coder, &record.Result, results)
+	codec.Enumeration(c.Coder, &record.Confirmation, confirmations)
 	c.codeText(&record.Note)
 	c.codeText(&record.OpenedBy)
 	c.codeText(&record.CancelledBy)
 	c.codeText(&record.IdempotencyKey)
-	codeUvarint(c, &record.RequestDigest, math.MaxUint64)
+	codec.Unsigned(c.Coder, &record.RequestDigest, math.MaxUint64)
 	c.codeMemberSet(&record.HeldUpBy)
 	c.codeMemberSet(&record.Failed)
 	c.codeMemberSet(&record.Missed)
@@ -68,22 +69,20 @@ func (c *fieldCodec) codeRecord(record *decision.Record) {
 	c.codeOptionalTime(&record.VotedAt, createdAt)
 	c.codeOptionalTime(&record.ResultAt, createdAt)
 	c.codeSpec(&record.Spec)
-	codeLength(c, &record.Reports)
-	for index := range record.Reports {
-		report := &record.Reports[index]
-		codeUvarint(c, &report.Station, uint64(fleet.MaxStationID))
+	codec.Slice(c.Coder, &record.Reports, protocol.MaxMembers, func(report *decision.MemberReport) {
+		c.codeStationID(&report.Station)
 		c.codeDurable(&report.Durable)
-		codeEnumeration(c, &report.Group, groups)
-		codeEnumeration(c, &report.Execution, executions)
-		codeEnumeration(c, &report.Result, results)
+		codec.Enumeration(c.Coder, &report.Group, groups)
+		codec.Enumeration(c.Coder, &report.Execution, executions)
+		codec.Enumeration(c.Coder, &report.Result, results)
 		c.codeOptionalTime(&report.VotedAt, createdAt)
 		c.codeOptionalTime(&report.ResultAt, createdAt)
-	}
+	})
 }
 
-func (c *fieldCodec) codeSpec(spec *decision.Spec) {
-	codeUvarint(c, &spec.Rounds, math.MaxUint16)
-	c.codeBool(&spec.Test)
+func (c fieldCodec) codeSpec(spec *decision.Spec) {
+	codec.Unsigned(c.Coder, &spec.Rounds, math.MaxUint16)
+	c.Flags(&spec.Test)
 	c.codeDuration(&spec.VoteBy)
 	c.codeDuration(&spec.CommitAt)
 	c.codeDuration(&spec.SettleAt)
@@ -97,51 +96,46 @@ func (c *fieldCodec) codeSpec(spec *decision.Spec) {
 }
 
 // codeDurable is shared with format 1.
-func (c *fieldCodec) codeDurable(state *protocol.Durable) {
+func (c fieldCodec) codeDurable(state *protocol.Durable) {
 	c.codeLevel(&state.Level)
-	codeEnumeration(c, &state.Vote, votes)
-	codeEnumeration(c, &state.Outcome, outcomes)
+	codec.Enumeration(c.Coder, &state.Vote, votes)
+	codec.Enumeration(c.Coder, &state.Outcome, outcomes)
 }
 
 // codeMembers stores the gaps between increasing IDs. It is shared with format 1.
-func (c *fieldCodec) codeMembers(members *[]fleet.StationID) {
-	codeLength(c, members)
+func (c fieldCodec) codeMembers(members *[]fleet.StationID) {
 	var previous fleet.StationID
-	for index := range *members {
-		member := &(*members)[index]
+	codec.Slice(c.Coder, members, protocol.MaxMembers, func(member *fleet.StationID) {
 		gap := *member - previous - 1
-		if codeUvarint(c, &gap, uint64(fleet.MaxStationID)); c.isDecoding {
+		if c.codeStationID(&gap); c.IsDecoding() {
 			*member = previous + gap + 1
 		}
 		previous = *member
-	}
+	})
 }
 
 // setEncodedLevel replaces the level, which is the first field of an encoded record.
 func setEncodedLevel(encoded []byte, level protocol.Level) { appendLevel(encoded[:0], level) }
 
 func appendRecord(out []byte, record *decision.Record) []byte {
-	encoder := fieldCodec{output: out}
+	encoder := fieldCodec{&codec.Coder{Output: out}}
 	encoder.codeRecord(record)
-	return encoder.output
+	return encoder.Output
 }
 
 // decodeRecord returns a record that does not alias encoded.
 func decodeRecord(id decision.ID, encoded []byte) (decision.Record, error) {
-	decoder, record := newDecoder(encoded), decision.Record{Spec: decision.Spec{ID: id}}
+	decoder, record := fieldCodec{codec.NewDecoder(encoded)}, decision.Record{Spec: decision.Spec{ID: id}}
 	decoder.codeRecord(&record)
 	return record, decoder.checkDecodedRecord(&record)
 }
 
-func (c *fieldCodec) checkDecodedRecord(record *decision.Record) error {
-	if c.reader.Len() > 0 {
-		c.reader.Fail(fmt.Errorf("%d bytes follow the last field", c.reader.Len()))
+func (c fieldCodec) checkDecodedRecord(record *decision.Record) error {
+	spec, err := &record.Spec, c.Finish()
+	if _, hasInitiator := spec.FindMember(spec.ID.Initiator()); err == nil && (spec.Rounds < 1 || !hasInitiator) {
+		err = errInvalidSpec
 	}
-	spec := &record.Spec
-	if _, hasInitiator := spec.FindMember(spec.ID.Initiator()); spec.Rounds < 1 || !hasInitiator {
-		c.reader.Fail(errInvalidSpec)
-	}
-	if err := c.reader.Err(); err != nil {
+	if err != nil {
 		return fmt.Errorf("record %s: %w", spec.ID, err)
 	}
 	return nil
