@@ -17,7 +17,7 @@ import (
 // proposeAndReadRequest runs propose with flags, and returns what reached the station.
 func proposeAndReadRequest(t *testing.T, station *apitest.Station, flags ...string) (request decision.Request) {
 	t.Helper()
-	requireClientCommand(t, 0, "PENDING", append([]string{"propose", "a", "--no-wait"}, flags...)...)
+	requireCommand(t, 0, "PENDING", append([]string{"propose", "a", "--no-wait"}, flags...)...)
 	station.Update(func(script *apitest.Script) { request = script.Requests[len(script.Requests)-1] })
 	return request
 }
@@ -68,7 +68,7 @@ func TestFlagsThatWouldBeIgnoredAreRefused(t *testing.T) {
 		"with a zone":                {"--execute-at", "2030-01-02T03:00:00"},
 		"not valid UTF-8":            {"--idempotency-key", "caf\xe9"},
 	} {
-		requireClientCommand(t, exitCodeUsage, expected, append([]string{"propose", "a", "-m", "east"}, flags...)...)
+		requireCommand(t, exitCodeUsage, expected, append([]string{"propose", "a", "-m", "east"}, flags...)...)
 	}
 	station.Update(func(script *apitest.Script) { require.Equal(t, "requests at the station", len(script.Requests), 0) })
 }
@@ -76,8 +76,8 @@ func TestFlagsThatWouldBeIgnoredAreRefused(t *testing.T) {
 func TestRepeatedProposalIsNotReportedAsOpened(t *testing.T) {
 	station := startScriptedStation(t)
 	station.Update(func(script *apitest.Script) { script.OpenedStatus, script.IsRepeat = decision.StatusGo, true })
-	requireClientCommand(t, 0, "nothing new: this idempotency key belongs to decision", "propose", "a", "-m", "east", "--idempotency-key", "k")
-	requireClientCommand(t, 0, `"repeated":true`, "propose", "a", "-m", "east", "--idempotency-key", "k", "--json")
+	requireCommand(t, 0, "nothing new: this idempotency key belongs to decision", "propose", "a", "-m", "east", "--idempotency-key", "k")
+	requireCommand(t, 0, `"repeated":true`, "propose", "a", "-m", "east", "--idempotency-key", "k", "--json")
 }
 
 func TestExitCodeInvitesARetryOnlyIfNoMemberSwitches(t *testing.T) {
@@ -104,7 +104,7 @@ func TestExitCodeInvitesARetryOnlyIfNoMemberSwitches(t *testing.T) {
 	} {
 		test.view.Spec = apitest.NewView(time.Now(), 1, test.view.Status).Spec
 		station.Store(test.view)
-		requireClientCommand(t, test.code, test.text, "get", test.view.Spec.ID.String())
+		requireCommand(t, test.code, test.text, "get", test.view.Spec.ID.String())
 	}
 }
 
@@ -119,7 +119,7 @@ func TestWaitForConfirmationOutlastsGo(t *testing.T) {
 		id := view.Spec.ID.String()
 		view.Confirmation = final
 		time.AfterFunc(50*time.Millisecond, func() { station.Store(view, decision.EventType(final)) })
-		requireClientCommand(t, code, string(final), "get", id, "--wait-for-confirmation")
+		requireCommand(t, code, string(final), "get", id, "--wait-for-confirmation")
 	}
 }
 
@@ -128,10 +128,10 @@ func TestVoteCancelAndResultCommands(t *testing.T) {
 	view := apitest.NewView(time.Now(), 1, decision.StatusPending)
 	station.Store(view)
 	id := view.Spec.ID.String()
-	requireClientCommand(t, 0, "note earth applied", "vote", id, "no", "--note", "earth applied")
-	requireClientCommand(t, 0, "reason cancelled note crew on site", "cancel", id, "--note", "crew on site")
-	requireClientCommand(t, 0, "own result failed", "result", id, "FAILED")
-	requireClientCommand(t, 2, "switched", "result", id, "done")
+	requireCommand(t, 0, "note earth applied", "vote", id, "no", "--note", "earth applied")
+	requireCommand(t, 0, "reason cancelled note crew on site", "cancel", id, "--note", "crew on site")
+	requireCommand(t, 0, "own result failed", "result", id, "FAILED")
+	requireCommand(t, 2, "switched", "result", id, "done")
 }
 
 func TestWaitGivesAnUncertainGroupTimeToReconcile(t *testing.T) {
@@ -141,5 +141,5 @@ func TestWaitGivesAnUncertainGroupTimeToReconcile(t *testing.T) {
 	uncertain.Group = protocol.GroupUncertain
 	station.Store(uncertain)
 	time.AfterFunc(2*retryInterval, func() { station.Store(reconciled, decision.EventReconciled) })
-	requireClientCommand(t, exitCodeNoGo, "all_no_go", "get", reconciled.Spec.ID.String(), "--wait")
+	requireCommand(t, exitCodeNoGo, "all_no_go", "get", reconciled.Spec.ID.String(), "--wait")
 }

@@ -28,23 +28,6 @@ func startScriptedStation(t *testing.T) *apitest.Station {
 	return station
 }
 
-// requireClientCommand runs a command line and returns its standard output. expectedText may be in either stream.
-func requireClientCommand(t *testing.T, expectedCode int, expectedText string, args ...string) string {
-	t.Helper()
-	var stdout, stderr strings.Builder
-	root := newRootCommand()
-	root.SetArgs(args)
-	root.SetOut(&stdout)
-	root.SetErr(&stderr)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	code := executeRoot(ctx, root)
-	if output := stdout.String() + stderr.String(); code != expectedCode || !strings.Contains(strings.Join(strings.Fields(output), " "), expectedText) {
-		t.Errorf("%q: exit code %d, expected %d and %q in:\n%s", args, code, expectedCode, expectedText, output)
-	}
-	return stdout.String()
-}
-
 func TestProposeExitCodes(t *testing.T) {
 	station := startScriptedStation(t)
 	for _, test := range []struct {
@@ -64,15 +47,15 @@ func TestProposeExitCodes(t *testing.T) {
 		{apitest.Script{Err: context.DeadlineExceeded}, 12, "idempotency key"},
 	} {
 		station.Update(func(script *apitest.Script) { *script = test.script })
-		requireClientCommand(t, test.code, test.text, "propose", "close tie", "--members", "east, west")
+		requireCommand(t, test.code, test.text, "propose", "close tie", "--members", "east, west")
 	}
-	requireClientCommand(t, 2, "--max-risk is 0", "propose", "a", "-m", "east", "--max-risk", "0")
-	requireClientCommand(t, 2, "missing ACTION", "propose", "-m", "east")
-	requireClientCommand(t, 2, `unexpected argument "tie" after ACTION`, "propose", "close", "tie", "-m", "east")
-	requireClientCommand(t, 2, "not yes or no", "propose", "a", "-m", "east", "--vote", "maybe")
-	requireClientCommand(t, 9, `"code":"not_found"`, "get", "--json", decision.ID{}.String())
+	requireCommand(t, 2, "--max-risk is 0", "propose", "a", "-m", "east", "--max-risk", "0")
+	requireCommand(t, 2, "missing ACTION", "propose", "-m", "east")
+	requireCommand(t, 2, `unexpected argument "tie" after ACTION`, "propose", "close", "tie", "-m", "east")
+	requireCommand(t, 2, "not yes or no", "propose", "a", "-m", "east", "--vote", "maybe")
+	requireCommand(t, 9, `"code":"not_found"`, "get", "--json", decision.ID{}.String())
 	t.Setenv("GONOGO_TOKEN", "wrong")
-	requireClientCommand(t, 11, "unauthorized", "events")
+	requireCommand(t, 11, "unauthorized", "events")
 }
 
 func TestClientCommandsEscapeUserText(t *testing.T) {
@@ -83,10 +66,10 @@ func TestClientCommandsEscapeUserText(t *testing.T) {
 	station.Store(view, decision.EventProposed)
 	id := view.Spec.ID.String()
 	for _, args := range [][]string{{"events", "--count", "1"}, {"list"}, {"inspect", id, "--wait", "0"}, {"vote", id, "YES"}} {
-		requireClientCommand(t, 0, `é\x1b[2J\u009b\u202e\n\U000e0041`, args...)
+		requireCommand(t, 0, `é\x1b[2J\u009b\u202e\n\U000e0041`, args...)
 	}
 	var decoded client.Decision
-	output := requireClientCommand(t, 5, `\u009b\u202e`, "get", id, "--json")
+	output := requireCommand(t, 5, `\u009b\u202e`, "get", id, "--json")
 	if err := json.Unmarshal([]byte(output), &decoded); err != nil || decoded.Action != action || decoded.Vote != client.VoteYes {
 		t.Errorf("decoded %+v, error %v", decoded, err)
 	}
@@ -104,25 +87,25 @@ func TestHistoryPlanAndStatusCommands(t *testing.T) {
 		}
 		script.Status.Peers = []engine.PeerStatus{{Station: 2, Reachable: true, RoundTrip: 240 * time.Millisecond, Loss: 0.2}}
 	})
-	if output := requireClientCommand(t, 0, `"outcome":"go"`, "list", "--json"); strings.Count(output, "\n") != 1 {
+	if output := requireCommand(t, 0, `"outcome":"go"`, "list", "--json"); strings.Count(output, "\n") != 1 {
 		t.Errorf("list of the last hour:\n%s", output)
 	}
-	requireClientCommand(t, 0, old.Spec.ID.String(), "list", "--since", "3d", "--outcome", "NO-GO")
-	requireClientCommand(t, 0, "newer decisions exist", "list", "--since", "2000-01-01", "--limit", "1")
-	requireClientCommand(t, 2, `--since "soon"`, "list", "--since", "soon")
-	exported := requireClientCommand(t, 0, "id,created_at,", "export")
+	requireCommand(t, 0, old.Spec.ID.String(), "list", "--since", "3d", "--outcome", "NO-GO")
+	requireCommand(t, 0, "newer decisions exist", "list", "--since", "2000-01-01", "--limit", "1")
+	requireCommand(t, 2, `--since "soon"`, "list", "--since", "soon")
+	exported := requireCommand(t, 0, "id,created_at,", "export")
 	if _, rows, _ := strings.Cut(exported, "\n"); !strings.HasPrefix(rows, old.Spec.ID.String()+",") {
 		t.Errorf("export does not start with the oldest decision:\n%s", exported)
 	}
-	requireClientCommand(t, 0, "5s 0s 0s 10 1/10 99% 0 relay - 20s 0s 9s 50 1/50 99.99% 4200 relay yes", "plan", "-m", "east")
-	requireClientCommand(t, 0, "east yes 240ms 20%", "status")
+	requireCommand(t, 0, "5s 0s 0s 10 1/10 99% 0 relay - 20s 0s 9s 50 1/50 99.99% 4200 relay yes", "plan", "-m", "east")
+	requireCommand(t, 0, "east yes 240ms 20%", "status")
 	station.Update(func(script *apitest.Script) { script.Status = engine.Status{NotReadyReason: "starting"} })
-	requireClientCommand(t, 8, "starting", "status")
+	requireCommand(t, 8, "starting", "status")
 }
 
 func TestDrainWaitsForTheExit(t *testing.T) {
 	station := startScriptedStation(t)
-	requireClientCommand(t, 1, "still draining", "drain", "--timeout", "50ms")
+	requireCommand(t, 1, "still draining", "drain", "--timeout", "50ms")
 	station.Update(func(script *apitest.Script) { script.Status.Draining = false })
 	go func() {
 		for isDraining := false; !isDraining && t.Context().Err() == nil; {
@@ -131,7 +114,7 @@ func TestDrainWaitsForTheExit(t *testing.T) {
 		}
 		station.Stop()
 	}()
-	requireClientCommand(t, 0, "north has stopped", "drain")
+	requireCommand(t, 0, "north has stopped", "drain")
 }
 
 func TestClientConnectsFromConfigFileOverTLS(t *testing.T) {
@@ -153,21 +136,21 @@ func TestClientConnectsFromConfigFileOverTLS(t *testing.T) {
 		}
 	}
 	t.Setenv("GONOGO_TOKEN", "another station's token")
-	requireClientCommand(t, 0, "station north", "status", "--config", configFile)
-	requireClientCommand(t, 8, "certificate", "status", "--api", secured.URL, "--token-file", tokenFile)
-	requireClientCommand(t, 2, "name the station", "status", "--config", filepath.Join(directory, "absent.yaml"))
+	requireCommand(t, 0, "station north", "status", "--config", configFile)
+	requireCommand(t, 8, "certificate", "status", "--api", secured.URL, "--token-file", tokenFile)
+	requireCommand(t, 2, "name the station", "status", "--config", filepath.Join(directory, "absent.yaml"))
 	if err := os.Remove(tokenFile); err != nil {
 		t.Fatal(err)
 	}
-	requireClientCommand(t, 8, "not running", "status", "--config", configFile)
-	requireClientCommand(t, 2, "read API token", "status", "--config", configFile, "--token-file", tokenFile)
+	requireCommand(t, 8, "not running", "status", "--config", configFile)
+	requireCommand(t, 2, "read API token", "status", "--config", configFile, "--token-file", tokenFile)
 }
 
 func TestVoteWaitsForTheProposal(t *testing.T) {
 	station := startScriptedStation(t)
 	view := apitest.NewView(time.Now(), 1, decision.StatusPending)
 	time.AfterFunc(3*retryInterval, func() { station.Store(view, decision.EventProposed) })
-	requireClientCommand(t, 0, `"vote":"yes"`, "vote", view.Spec.ID.String(), "yes", "--json")
+	requireCommand(t, 0, `"vote":"yes"`, "vote", view.Spec.ID.String(), "yes", "--json")
 }
 
 func TestInterruptIsNotReportedAsAnUnreachableStation(t *testing.T) {

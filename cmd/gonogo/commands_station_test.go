@@ -6,6 +6,6 @@ import "testing"
 
 func TestStationBuildNamesTheBuildThatHasTheTestbed(t *testing.T) {
 	for _, args := range [][]string{{"demo"}, {"sim", "storm", "--seed", "2"}, {"fleet", "up"}} {
-		expectRootExit(t, newRootCommand(), exitCodeFailure, "builds the full program", args...)
+		requireCommand(t, exitCodeFailure, "builds the full program", args...)
 	}
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,33 +12,21 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-func expectRootExit(t *testing.T, root *cobra.Command, expectedCode int, expectedText string, args ...string) string {
-	t.Helper()
-	var output bytes.Buffer
-	root.SetOut(&output)
-	root.SetErr(&output)
-	root.SetArgs(args)
-	if code := executeRoot(t.Context(), root); code != expectedCode || !strings.Contains(output.String(), expectedText) {
-		t.Fatalf("%v: exit code %d and output %q, expected %d and %q", args, code, &output, expectedCode, expectedText)
-	}
-	return strings.TrimSpace(output.String())
-}
-
 type exitCodeSevenError struct{ error }
 
 func (exitCodeSevenError) ExitCode() int { return 7 }
 
 func TestRootExitCodes(t *testing.T) {
 	for _, args := range [][]string{{"unknown"}, {"fleet", "unknown"}, {"keygen"}, {"version", "--unknown"}, {"fleet", "build", "list.csv"}} {
-		expectRootExit(t, newRootCommand(), exitCodeUsage, "--help", args...)
+		requireCommand(t, exitCodeUsage, "--help", args...)
 	}
-	expectRootExit(t, newRootCommand(), exitCodeFailure, "no such file", "fleet", "check", "missing")
-	expectRootExit(t, newRootCommand(), 0, "wire version 2", "version")
+	requireCommand(t, exitCodeFailure, "no such file", "fleet", "check", "missing")
+	requireCommand(t, 0, "wire version 2", "version")
 	root := newRootCommand()
 	root.AddCommand(&cobra.Command{Use: "fail", RunE: func(*cobra.Command, []string) error {
 		return fmt.Errorf("first\n%w", exitCodeSevenError{os.ErrClosed})
 	}})
-	expectRootExit(t, root, 7, "gonogo: first; file already closed\n", "fail")
+	requireRootCommand(t, root, 7, "gonogo: first; file already closed\n", "fail")
 }
 
 func TestFleetSetup(t *testing.T) {
@@ -50,9 +37,9 @@ func TestFleetSetup(t *testing.T) {
 	t.Chdir(t.TempDir())
 	expectExit := func(code int, text, commandLine string) string {
 		t.Helper()
-		return expectRootExit(t, newRootCommand(), code, text, strings.Fields(commandLine)...)
+		return requireCommand(t, code, text, strings.Fields(commandLine)...)
 	}
-	expectRootExit(t, newRootCommand(), 0, "stations 7", "fleet", "build", examplePath, "--out", "fleet.csv")
+	requireCommand(t, 0, "stations 7", "fleet", "build", examplePath, "--out", "fleet.csv")
 	publicKey := expectExit(0, "", "keygen a.key")
 	expectExit(1, "never overwritten", "keygen a.key")
 	expectExit(0, publicKey, "keygen --show a.key")
@@ -79,9 +66,9 @@ func writeStationList(t *testing.T, rows ...string) string {
 
 func TestFleetBuildPrintsEveryErrorOnItsOwnLine(t *testing.T) {
 	list := writeStationList(t, "Mill Lane,nowhere", "Dam (Lower),192.0.2.1:1", "Mill Lane,192.0.2.1:1")
-	output := expectRootExit(t, newRootCommand(), exitCodeFailure, "3 errors", "fleet", "build", list, "--out", list+".fleet")
+	output := requireCommand(t, exitCodeFailure, "3 errors", "fleet", "build", list, "--out", list+".fleet")
 	require.Equal(t, "lines that name a row", strings.Count("\n"+output, "\n"+list+": line "), 3)
-	expectRootExit(t, newRootCommand(), exitCodeFailure, "no such file", "fleet", "check", list+".fleet")
+	requireCommand(t, exitCodeFailure, "no such file", "fleet", "check", list+".fleet")
 }
 
 func TestFleetCheckFindsStationsThatCannotReachEachOther(t *testing.T) {
@@ -95,8 +82,8 @@ func TestFleetCheckFindsStationsThatCannotReachEachOther(t *testing.T) {
 		{"127.0.0.1:1", "loopback addresses (b)", 1, 1},
 	} {
 		list := writeStationList(t, "a,192.0.2.1:1", "b,"+test.address)
-		expectRootExit(t, newRootCommand(), 0, test.expected, "fleet", "build", list, "--out", list+".fleet")
-		expectRootExit(t, newRootCommand(), test.exitCode, test.expected, "fleet", "check", list+".fleet")
-		expectRootExit(t, newRootCommand(), test.dualStackCode, "", "fleet", "check", list+".fleet", "--dual-stack")
+		requireCommand(t, 0, test.expected, "fleet", "build", list, "--out", list+".fleet")
+		requireCommand(t, test.exitCode, test.expected, "fleet", "check", list+".fleet")
+		requireCommand(t, test.dualStackCode, "", "fleet", "check", list+".fleet", "--dual-stack")
 	}
 }

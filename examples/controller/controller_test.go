@@ -46,7 +46,7 @@ func startGroup(t *testing.T) *testGroup {
 
 func (g *testGroup) openDecision(action string, vote client.Vote) client.Decision {
 	g.t.Helper()
-	opened, err := g.north.Open(g.t.Context(), apitest.FitDeadline(g.t, g.north.Client, client.OpenRequest{
+	opened, err := g.north.Open(g.t.Context(), apitest.ExtendDeadline(g.t, g.north.Client, client.OpenRequest{
 		Members: []string{"east"}, Action: action, Vote: vote, Rounds: 10,
 		Deadline: client.Duration(8 * time.Second), VoteTime: client.Duration(3 * time.Second),
 	}))

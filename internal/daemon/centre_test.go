@@ -73,7 +73,7 @@ func TestCentresOpenOnceAndRecordEveryMember(t *testing.T) {
 	for _, member := range members {
 		member.runController(t)
 	}
-	request := apitest.FitDeadline(t, members[0].Client, makeCentreRequest(8*time.Second))
+	request := apitest.ExtendDeadline(t, members[0].Client, makeCentreRequest(8*time.Second))
 	opened := centres[0].openAtCentre(t, request)
 	for _, centre := range centres {
 		repeated := centre.openAtCentre(t, request)
@@ -144,7 +144,7 @@ func TestCentreRaisesAndClosesAlarms(t *testing.T) {
 	stream := members[2].NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
 	defer stream.Close()
 	require.NoError(t, stream.Connect())
-	opened := centre.openAtCentre(t, apitest.FitDeadline(t, members[0].Client, makeCentreRequest(8*time.Second)))
+	opened := centre.openAtCentre(t, apitest.ExtendDeadline(t, members[0].Client, makeCentreRequest(8*time.Second)))
 	_, err := stream.Next()
 	require.NoError(t, err)
 	_, err = members[2].Vote(t.Context(), opened.ID, client.VoteYes)

@@ -207,7 +207,7 @@ func startReadyStations(t *testing.T, configs []Config) []*testStation {
 
 func (s *testStation) makeOpenRequest(t *testing.T, members ...string) client.OpenRequest {
 	t.Helper()
-	return apitest.FitDeadline(t, s.Client, client.OpenRequest{
+	return apitest.ExtendDeadline(t, s.Client, client.OpenRequest{
 		Members: members, Action: testAction, Vote: client.VoteYes, Rounds: 10,
 		Deadline: client.Duration(6 * time.Second), IdempotencyKey: "order-1",
 	})
