@@ -319,6 +319,16 @@ func TestChangeOfHealthArrivesWithin5Seconds(t *testing.T) {
 	}
 }
 
+func TestFirstReportAfterARestartHasTheRealHealth(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0)
+	d.health.IsReady = true
+	d.saveRecord(decision.Record{Spec: d.newRecord(stationID, 0).Spec})
+	d.restartStation()
+	message, err := feed.Decode(d.station.Advance(d.now)[0].Payload)
+	require.NoError(t, err)
+	require.Equal(t, "health", message.(*feed.Report).Health, feed.Health{IsReady: true, Revision: newTestFleet(t).GetRevision()})
+}
+
 func TestSpecIsSentAgainWhenItsDecisionEndsWhileTheCentreIsReplaced(t *testing.T) {
 	d := newDeliveryTest(t, 1, 0)
 	completed := d.newRecord(stationID, 0)

@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 
 	"github.com/pelham-grid/gonogo/internal/api"
 	"github.com/pelham-grid/gonogo/internal/centre"
@@ -26,7 +28,9 @@ func (d *daemon) openCentre() (err error) {
 		runtime.SetDefaultGOMAXPROCS()
 	}
 	d.history, err = database.Open(database.Options{Directory: filepath.Join(d.config.DataDirectory, centreDirectoryName), FS: d.options.FS, Logger: d.logger})
-	if err != nil {
+	if errors.Is(err, syscall.ENOSPC) {
+		return newFieldError("data_directory", "%w; free some space, and the stations send what the centre has missed", err)
+	} else if err != nil {
 		return newFieldError("data_directory", "%w; if it is corrupt, move it away, and the stations send their decisions again", err)
 	}
 	if err := d.saveCentreNames(); err != nil {

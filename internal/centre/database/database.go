@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/pelham-grid/gonogo/internal/centre/feed"
 	"github.com/pelham-grid/gonogo/internal/codec"
@@ -32,6 +33,8 @@ const (
 	// bloomBitsPerKey gives 1% false positives.
 	bloomBitsPerKey = 10
 	maxCompactions  = 4
+	// errorLogInterval is needed because pebble repeats a failed flush hundreds of times a second.
+	errorLogInterval = 10 * time.Second
 )
 
 // Options configure Open.
@@ -97,7 +100,7 @@ func Open(options Options) (*Database, error) {
 		options.FS = vfs.Default
 	}
 	settings := &pebble.Options{
-		FS: options.FS, Logger: pebbleLogger{options.Logger}, MemTableSize: memTableBytes, CacheSize: cacheBytes,
+		FS: options.FS, Logger: pebbleLogger{options.Logger, &rate.Sometimes{Interval: errorLogInterval}}, MemTableSize: memTableBytes, CacheSize: cacheBytes,
 		// Pinned, so that a library upgrade cannot change the disk format.
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactions },
@@ -239,12 +242,15 @@ func (d *Database) readValue(key []byte, value storedValue) (isFound bool, err e
 	return err == nil, err
 }
 
-type pebbleLogger struct{ logger *slog.Logger }
+type pebbleLogger struct {
+	logger *slog.Logger
+	errors *rate.Sometimes
+}
 
 func (pebbleLogger) Infof(string, ...any) {}
 
 func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.logger.Error("the centre's database failed", "error", fmt.Sprintf(format, args...))
+	l.errors.Do(func() { l.logger.Error("the centre's database failed", "error", fmt.Sprintf(format, args...)) })
 }
 
 // Fatalf ends the process, as after a failed write. Stations keep what it has not acknowledged.

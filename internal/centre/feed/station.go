@@ -57,6 +57,8 @@ type Station struct {
 	unfinished  map[decision.ID]*unfinished
 	health      Health
 	healthTimer clock.Timer
+	// isHealthStale means that health is from before the current fleet, or has never been read.
+	isHealthStale bool
 	// held has the calls that wait for a read of the disk.
 	unread, held []Envelope
 	output       []Envelope
@@ -89,10 +91,11 @@ func (s *Station) SetFleet(now clock.Now, stations *fleet.Fleet) {
 	}
 	// The poll wakes the senders.
 	s.timers.Set(&s.healthTimer, now.Mono)
+	s.isHealthStale = true
 }
 
 func (s *Station) pollHealth(now clock.Now) {
-	s.health = s.host.GetHealth(now)
+	s.health, s.isHealthStale = s.host.GetHealth(now), false
 	s.health.Revision = s.fleet.GetRevision()
 	s.health.Version = TruncateText(s.health.Version, maxVersionBytes)
 	s.health.NotReadyReason = TruncateText(s.health.NotReadyReason, maxReasonBytes)
@@ -124,6 +127,9 @@ func (s *Station) findSender(centre fleet.StationID) *sender {
 // Advance does the pending work, and returns the messages to send, which are valid until its next call.
 func (s *Station) Advance(now clock.Now) []Envelope {
 	s.output = s.output[:0]
+	if s.isHealthStale {
+		s.pollHealth(now)
+	}
 	for _, received := range s.unread {
 		sender := s.findSender(received.Peer)
 		if sender == nil {

@@ -176,7 +176,7 @@ func (c *checker) checkRequest(r *request) {
 	} else {
 		unopened := &decisionState{}
 		for _, station := range r.open.Members {
-			unopened.getMember(station)
+			unopened.getOrCreateMember(station)
 		}
 		// Only a fault at the time of the call can excuse a refusal.
 		summary.Affected = c.isAffected(unopened.members, r.getCallInterval())

@@ -80,25 +80,25 @@ func (p *part) Append(entry *history.Entry) {
 	case history.KindEnd:
 		p.isEnded = true
 	case history.KindOpen:
-		c.getRequest(entry.Request).addOpen(entry)
+		c.getOrCreateRequest(entry.Request).addOpen(entry)
 	case history.KindLostOpen:
-		if request := c.getRequest(entry.Request); request.callCount == 0 {
+		if request := c.getOrCreateRequest(entry.Request); request.callCount == 0 {
 			request.setTerms(entry)
 		}
 	case history.KindOpened:
 		c.addOpened(entry)
 	case history.KindVote, history.KindVoted:
-		c.getDecision(entry).addVote(entry)
+		c.getOrCreateDecision(entry).addVote(entry)
 	case history.KindCancel, history.KindCancelled:
-		c.getDecision(entry).addCancel(entry)
+		c.getOrCreateDecision(entry).addCancel(entry)
 	case history.KindReport:
-		c.getDecision(entry).addReport(entry)
+		c.getOrCreateDecision(entry).addReport(entry)
 	case history.KindCeiling:
-		c.getRequest(entry.Request).ceiling, c.hasCeilings = entry.Ceiling, true
+		c.getOrCreateRequest(entry.Request).ceiling, c.hasCeilings = entry.Ceiling, true
 	case history.KindEvent, history.KindResult:
-		c.getDecision(entry).addAnswer(entry, c.internReason(entry.View.Reason))
+		c.getOrCreateDecision(entry).addAnswer(entry, c.internReason(entry.View.Reason))
 	case history.KindDisk:
-		c.getDecision(entry).addNote(entry, noteDisk)
+		c.getOrCreateDecision(entry).addNote(entry, noteDisk)
 	case history.KindDiskRead:
 		c.diskReadTimes[entry.Station] = append(c.diskReadTimes[entry.Station], entry.Time)
 	case history.KindReady:
@@ -163,7 +163,7 @@ func findDifference(a, b *history.Header) string {
 	return ""
 }
 
-func (c *Collector) getRequest(number int) *request {
+func (c *Collector) getOrCreateRequest(number int) *request {
 	found := c.requests[number]
 	if found == nil {
 		found = &request{number: number}
@@ -172,14 +172,14 @@ func (c *Collector) getRequest(number int) *request {
 	return found
 }
 
-func (c *Collector) getDecision(entry *history.Entry) *decisionState {
+func (c *Collector) getOrCreateDecision(entry *history.Entry) *decisionState {
 	state := c.decisions[entry.Decision]
 	if state == nil {
 		state = &decisionState{id: entry.Decision}
 		c.decisions[entry.Decision] = state
 	}
 	if state.request == nil && entry.Request > 0 {
-		state.request = c.getRequest(entry.Request)
+		state.request = c.getOrCreateRequest(entry.Request)
 		state.request.decisions = append(state.request.decisions, state)
 		state.members = slices.Grow(state.members, max(len(state.request.open.Members)-len(state.members), 0))
 	}
@@ -187,19 +187,19 @@ func (c *Collector) getDecision(entry *history.Entry) *decisionState {
 }
 
 func (c *Collector) addOpened(entry *history.Entry) {
-	request := c.getRequest(entry.Request)
+	request := c.getOrCreateRequest(entry.Request)
 	if entry.Error != "" {
 		request.addFailure(entry)
 		return
 	}
-	state := c.getDecision(entry)
+	state := c.getOrCreateDecision(entry)
 	request.admitted, request.predictedGo = state, entry.View.PredictedGo
 	if !entry.View.CommitAt.IsZero() {
 		request.commitAt = entry.View.CommitAt.Sub(entry.Decision.CreatedAt())
 	}
 	state.addAnswer(entry, c.internReason(entry.View.Reason))
 	if request.open.Vote == protocol.VoteYes {
-		initiator := state.getMember(entry.Station)
+		initiator := state.getOrCreateMember(entry.Station)
 		initiator.acceptedAt = min(initiator.acceptedAt, entry.Time)
 	}
 }

@@ -72,7 +72,7 @@ func (g *groupCheck) isAdmitted() bool { return g.request != nil && g.request.ad
 func (g *groupCheck) checkOrigin() {
 	state, r := g.state, g.request
 	for _, n := range state.notes {
-		state.getMember(int(n.station))
+		state.getOrCreateMember(int(n.station))
 	}
 	if r == nil {
 		if !g.hasGaps {
@@ -90,9 +90,9 @@ func (g *groupCheck) checkOrigin() {
 		return isOutsider
 	})
 	for _, station := range r.open.Members {
-		state.getMember(station)
+		state.getOrCreateMember(station)
 	}
-	if initiator := state.getMember(r.initiator); r.open.Vote == protocol.VoteYes {
+	if initiator := state.getOrCreateMember(r.initiator); r.open.Vote == protocol.VoteYes {
 		initiator.yesCallCount = max(initiator.yesCallCount, 1)
 	}
 	// The order of arrival differs between runs of check, and messages must not.

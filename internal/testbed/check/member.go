@@ -36,13 +36,13 @@ func newMemberCheck(g *groupCheck, observed *member) memberCheck {
 	}
 	slices.SortStableFunc(m.notes, func(a, b note) int { return cmp.Compare(a.at, b.at) })
 	m.lowestOffset, m.highestOffset = m.timeline.getOffsetRange(g.startedAt, max(g.notAfter, g.startedAt))
-	m.findVeto()
-	m.findDiskRecord()
+	m.recordVeto()
+	m.recordDiskStatus()
 	m.status = m.inferStatus()
 	return m
 }
 
-func (m *memberCheck) findVeto() {
+func (m *memberCheck) recordVeto() {
 	if r := m.group.request; r != nil && r.hasVeto() && r.initiator == int(m.station) {
 		m.vetoedAt = r.submittedAt
 	}
@@ -54,9 +54,9 @@ func (m *memberCheck) findVeto() {
 	}
 }
 
-// findDiskRecord uses the first disk read after the decision began. A restarted member never raises
+// recordDiskStatus uses the first disk read after the decision began. A restarted member never raises
 // a level, so whether that disk held GO is final.
-func (m *memberCheck) findDiskRecord() {
+func (m *memberCheck) recordDiskStatus() {
 	index, _ := slices.BinarySearch(m.timeline.diskReads, m.group.createdAt)
 	if index == len(m.timeline.diskReads) {
 		return

@@ -180,8 +180,8 @@ func (d *decisionState) isInert() bool {
 	return len(d.members) == 0 && !slices.ContainsFunc(d.notes, func(n note) bool { return n.status == decision.StatusGo })
 }
 
-// getMember returns a pointer that is valid until the next call.
-func (d *decisionState) getMember(station int) *member {
+// getOrCreateMember returns a pointer that is valid until the next call.
+func (d *decisionState) getOrCreateMember(station int) *member {
 	for i := range d.members {
 		if int(d.members[i].station) == station {
 			return &d.members[i]
@@ -199,7 +199,7 @@ func (d *decisionState) addNote(entry *history.Entry, kind noteKind) {
 }
 
 func (d *decisionState) addVote(entry *history.Entry) {
-	m := d.getMember(entry.Station)
+	m := d.getOrCreateMember(entry.Station)
 	isAccepted := entry.Kind == history.KindVoted && entry.Error == ""
 	switch {
 	case entry.Vote == protocol.VoteYes && isAccepted:
@@ -219,7 +219,7 @@ func (d *decisionState) addVote(entry *history.Entry) {
 }
 
 func (d *decisionState) addCancel(entry *history.Entry) {
-	d.getMember(entry.Station)
+	d.getOrCreateMember(entry.Station)
 	switch {
 	case entry.Kind == history.KindCancel:
 		d.addNote(entry, noteCancelSent)
@@ -231,7 +231,7 @@ func (d *decisionState) addCancel(entry *history.Entry) {
 }
 
 func (d *decisionState) addReport(entry *history.Entry) {
-	if m := d.getMember(entry.Station); entry.Result == decision.ResultSwitched {
+	if m := d.getOrCreateMember(entry.Station); entry.Result == decision.ResultSwitched {
 		m.switchedAt = min(m.switchedAt, entry.Time)
 	} else {
 		d.addNote(entry, noteSwitchFailed)
@@ -240,7 +240,7 @@ func (d *decisionState) addReport(entry *history.Entry) {
 
 // addAnswer takes in an event, or the answer to an opening call or a query.
 func (d *decisionState) addAnswer(entry *history.Entry, reason reasonIndex) {
-	m := d.getMember(entry.Station)
+	m := d.getOrCreateMember(entry.Station)
 	if entry.Error != "" {
 		if entry.Error == decision.CodeNotFound {
 			d.addNote(entry, noteNotFound)

@@ -43,12 +43,12 @@ func New(result *check.Result) *Report {
 	r.computeCalibration(result)
 	r.countTraffic(result)
 	r.computeUsage(result)
-	r.listFaults(result)
+	r.addFaults(result)
 	r.addWarnings(result)
 	return r
 }
 
-func (r *Report) getSecond(index int) *Second {
+func (r *Report) getOrCreateSecond(index int) *Second {
 	index = min(max(index, 0), int(history.MaxTime/time.Second))
 	for len(r.Series) <= index {
 		r.Series = append(r.Series, Second{Second: len(r.Series)})
@@ -74,7 +74,7 @@ func (r *Report) countDecisions(result *check.Result) {
 	r.Submitted, r.Failed, r.NeverSubmitted = result.UnsubmittedCount, result.UnsubmittedCount, result.UnsubmittedCount
 	for i := range result.Decisions {
 		d := &result.Decisions[i]
-		second := r.getSecond(int(min(d.SubmittedAt, result.End) / time.Second))
+		second := r.getOrCreateSecond(int(min(d.SubmittedAt, result.End) / time.Second))
 		countIf(&second.Splits, d.Split)
 		countIf(&second.ExecutionSplits, d.ExecutionSplit)
 		countIf(&r.ExecutionSplits, d.ExecutionSplit)
@@ -225,7 +225,7 @@ func (r *Report) computeCalibration(result *check.Result) {
 func (r *Report) countTraffic(result *check.Result) {
 	var dropCount uint64
 	for index, traffic := range result.TrafficBySecond {
-		second := r.getSecond(index)
+		second := r.getOrCreateSecond(index)
 		// A datagram can be dropped in a later second than it was sent in.
 		second.Datagrams, second.Loss = traffic.Datagrams, min(divide(float64(traffic.Drops), float64(traffic.Datagrams)), 1)
 		r.Datagrams += traffic.Datagrams

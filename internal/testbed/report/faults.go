@@ -5,8 +5,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
-// listFaults describes each fault, and counts the decisions that it touched.
-func (r *Report) listFaults(result *check.Result) {
+// addFaults describes each fault, and counts the decisions that it touched.
+func (r *Report) addFaults(result *check.Result) {
 	stations := result.Header.Stations
 	// These hold indexes into result.Faults.
 	var fleetWide []int
