@@ -21,6 +21,10 @@ import (
 
 const defaultStationConfigFile = "/etc/gonogo/node.yaml"
 
+func getDefaultConfigFile() string {
+	return cmp.Or(os.Getenv("GONOGO_CONFIG"), defaultStationConfigFile)
+}
+
 // errNeverStarted means that the token file of a station's configuration is absent. The station creates it at its first start.
 var errNeverStarted = errors.New("the station is not running")
 
@@ -98,7 +102,7 @@ func (f stationFlags) resolve() (client.Config, error) {
 		}
 		f.address = cmp.Or(f.address, os.Getenv("GONOGO_API"))
 		if f.address == "" {
-			f.configFile = cmp.Or(os.Getenv("GONOGO_CONFIG"), defaultStationConfigFile)
+			f.configFile = getDefaultConfigFile()
 		}
 	}
 	f.caFile = cmp.Or(f.caFile, os.Getenv("GONOGO_CA_FILE"))

@@ -18,7 +18,7 @@ func newTokenCommand() *cobra.Command {
 		Long: `Create, list and revoke the named API tokens in a node's api.tokens_file.
 A running node reads the file again on SIGHUP (systemctl reload gonogo).`,
 	}
-	configPath := command.PersistentFlags().StringP("config", "c", defaultStationConfigFile, "configuration `file`")
+	configPath := command.PersistentFlags().StringP("config", "c", getDefaultConfigFile(), "configuration `file` ($GONOGO_CONFIG)")
 	addCommand := func(added *cobra.Command, run func(cmd *cobra.Command, tokensFile string, args []string) error) {
 		added.RunE = func(cmd *cobra.Command, args []string) error {
 			config, err := daemon.LoadConfig(*configPath)

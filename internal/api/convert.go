@@ -58,11 +58,6 @@ func (n stationNames) convertView(view *decision.View) client.Decision {
 	return result
 }
 
-// ConvertEvent returns the client's form of event, with the names in stations.
-func ConvertEvent(stations *fleet.Fleet, event decision.Event) client.Event {
-	return stationNames{fleet: stations}.convertEvent(&event)
-}
-
 func (n stationNames) convertEvent(event *decision.Event) client.Event {
 	result := client.Event{ID: event.FormatID(), Type: client.EventType(event.Type), Decision: n.convertView(&event.View)}
 	if event.Member != 0 {
@@ -86,11 +81,7 @@ func ConvertError(refusal *decision.Error) *client.Error {
 	return result
 }
 
-// ConvertInspection returns the client's form of inspection, with one report for each member.
-func ConvertInspection(stations *fleet.Fleet, inspection decision.Inspection) client.Inspection {
-	return stationNames{fleet: stations}.convertInspection(&inspection)
-}
-
+// convertInspection gives one report for each member.
 func (n stationNames) convertInspection(inspection *decision.Inspection) client.Inspection {
 	members := inspection.View.Spec.Members
 	result := client.Inspection{
