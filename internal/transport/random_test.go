@@ -29,6 +29,8 @@ type trackedChannel struct {
 	deliveredEnd [2]int
 	levels       [2]protocol.Level
 	isFinished   [2]bool
+	// isWithdrawn means that the last value of history need not arrive.
+	isWithdrawn [2]bool
 }
 
 type trackedMessage struct {
@@ -135,7 +137,7 @@ func (w *workload) drawValue(level *protocol.Level) wire.Value {
 }
 
 func (w *workload) setValue(c *trackedChannel, side int, value wire.Value) {
-	c.history[side] = append(c.history[side], value)
+	c.history[side], c.isWithdrawn[side] = append(c.history[side], value), c.isWithdrawn[side] && value == c.ends[side].GetSent()
 	if c.ends[side].Set(w.now, value, w.drawDemand()); c.ends[side].out.isFlip {
 		w.flipCount++
 	}
@@ -171,6 +173,9 @@ func (w *workload) makeCall() {
 			w.setValue(c, side, wire.Value{Kind: wire.KindVeto, Members: 1 << 63, Veto: &decision.Veto{Note: strings.Repeat("n", decision.MaxNoteBytes)}})
 			c.ends[side].Finish(clock.Never)
 			c.isFinished[side] = true
+		case draw < 10:
+			c.ends[side].Withdraw()
+			c.isWithdrawn[side] = true
 		default:
 			w.setValue(c, side, w.drawValue(&c.levels[side]))
 		}
@@ -216,7 +221,7 @@ func (w *workload) finish() {
 	}
 	for _, c := range w.channels {
 		for side, history := range c.history {
-			isOwed := len(history) > 0 && c.ends[1-side].IsOpen() && (c.ends[side].IsOpen() || c.isFinished[side])
+			isOwed := len(history) > 0 && !c.isWithdrawn[side] && c.ends[1-side].IsOpen() && (c.ends[side].IsOpen() || c.isFinished[side])
 			if isOwed && !areValuesEqual(history[max(c.deliveredEnd[side]-1, 0)], history[len(history)-1]) || isOwed && c.deliveredEnd[side] == 0 {
 				w.Fatalf("%d values were delivered of %+v", c.deliveredEnd[side], history)
 			}

@@ -33,7 +33,7 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	hasNews := l.receiveFragments(frame.Fragments)
 	for index := range frame.Entries {
 		entry := &frame.Entries[index]
-		c := l.findChannel(entry)
+		c := l.getOrCreateChannel(entry)
 		if c == nil {
 			l.reader.applyEntry(nil, entry, counter)
 			hasNews = true
@@ -71,9 +71,9 @@ func (l *Link) announceValue(c *Channel) {
 	}
 }
 
-// findChannel returns the channel of an entry, or nil if it is closed. A value that overtakes its
+// getOrCreateChannel returns the channel of an entry, or nil if it is closed. A value that overtakes its
 // opening message waits in a channel that is not yet open.
-func (l *Link) findChannel(entry *wire.Entry) *Channel {
+func (l *Link) getOrCreateChannel(entry *wire.Entry) *Channel {
 	key := newChannelKey(entry.Handle, !entry.IsReply)
 	c, sequence := l.channels[key], uint64(entry.Handle)
 	if c == nil && !entry.IsReply && !l.inbox.isDelivered(sequence) && l.inbox.isInWindow(sequence) {

@@ -16,7 +16,7 @@ func (l *Link) transmit(now clock.Now) {
 	t := l.transport
 	l.checkSuspicion(now.Mono)
 	isEstablished := t.sessions.IsEstablished(l.peer.ID)
-	sendAt, spacing := l.getSendAt(now.Mono, isEstablished)
+	sendAt, spacing := l.updateSendAt(now.Mono, isEstablished)
 	if sendAt <= now.Mono+earlySend {
 		// A long silence may mean that the peer restarted and lost the session.
 		isStale := l.isSuspected || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
@@ -31,7 +31,7 @@ func (l *Link) transmit(now clock.Now) {
 			l.expectAck(now.Mono, 0, 2*l.minGap)
 		}
 		l.lastSentAt = now.Mono
-		sendAt, spacing = l.getSendAt(now.Mono, isEstablished)
+		sendAt, spacing = l.updateSendAt(now.Mono, isEstablished)
 	}
 	if suspicionAt := l.getSuspicionAt(); !l.isSuspected && suspicionAt > now.Mono {
 		sendAt = min(sendAt, suspicionAt)
@@ -39,8 +39,8 @@ func (l *Link) transmit(now clock.Now) {
 	t.scheduler.Schedule(&l.flow, max(sendAt, now.Mono+earlySend+1), min(spacing, maxProbeInterval))
 }
 
-// getSendAt returns when the link next has a reason to send, and the spacing that its values ask for.
-func (l *Link) getSendAt(now time.Duration, isEstablished bool) (sendAt, spacing time.Duration) {
+// updateSendAt returns when the link next has a reason to send, and the spacing that its values ask for.
+func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spacing time.Duration) {
 	sendAt, spacing = l.sweepItems(now)
 	if l.hasLeftOverItem && spacing != clock.Never {
 		// A first copy must go anyway, and a full frame has the least overhead.

@@ -48,6 +48,58 @@ func TestOneFrameCarriesManyValuesAndTheNextLevelCostsABit(t *testing.T) {
 	}
 }
 
+func TestWithdrawnValueFreesItsSlotForTheNextChannel(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	opened, accepted := p.openChannels(2)
+	for level, c := range opened {
+		c.Set(p.now, makeLevel(10*level), testDemand)
+		require.Equal(t, "the slot", c.out.slot, 0)
+		p.advance(time.Second)
+		c.Set(p.now, makeLevel(10*level+1), testDemand)
+		p.advance(time.Second)
+		c.Withdraw()
+	}
+	require.Equal(t, "the received values", []wire.Value{accepted[0].GetReceived(), accepted[1].GetReceived()}, []wire.Value{makeLevel(1), makeLevel(11)})
+}
+
+func TestMessagesAreSentOnceWhileTheyFillMuchOfTheLink(t *testing.T) {
+	const messageBytes, duration = 100, 10 * time.Second
+	for interval, expectedCopies := range map[time.Duration]float64{100 * time.Millisecond: 3, 4 * time.Millisecond: 1} {
+		p := newPair(t, 1, cellularLink, conditions{})
+		p.openChannels(1)
+		p.ends[0].SetLoss(scheduler.Loss{Probability: 0.2})
+		var before Counters
+		for elapsed := -duration; elapsed < duration; elapsed += interval {
+			if elapsed == 0 {
+				before = p.ends[0].GetCounters()
+			}
+			p.ends[0].link.SendMessage(p.now, make([]byte, messageBytes), scheduler.Demand{Interval: 10 * time.Millisecond, Assurance: 4}, 0)
+			p.advance(interval)
+		}
+		after := p.ends[0].GetCounters()
+		payloadBytes := float64(after.BytesSent-before.BytesSent) - float64(after.DatagramsSent-before.DatagramsSent)*scheduler.FrameBytes
+		require.Near(t, "the copies of a message", payloadBytes/messageBytes/float64(duration/interval), expectedCopies, 0.3)
+	}
+}
+
+func TestRepeatsInAFadeAreRareUntilTheAcknowledgementIsOverdue(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	opened, _ := p.openChannels(1)
+	p.ends[0].SetLoss(scheduler.Loss{Probability: 0.1, Fade: 300 * time.Millisecond})
+	p.ends[0].isCut = true
+	opened[0].Set(p.now, makeLevel(1), scheduler.Demand{Interval: 10 * time.Millisecond, Assurance: 4})
+	countFrames := func(duration time.Duration) uint64 {
+		before := p.ends[0].countFrames()
+		p.advance(duration)
+		return p.ends[0].countFrames() - before
+	}
+	if count := countFrames(p.ends[0].link.GetTimeout() - time.Millisecond); count > 2 {
+		t.Errorf("%d frames were sent before the timeout, expected at most 2", count)
+	}
+	p.advance(200 * time.Millisecond)
+	require.Near(t, "the number of frames in a later 600 ms", float64(countFrames(600*time.Millisecond)), 30, 1)
+}
+
 func TestFramesInFlightStayWithinTheAcknowledgedRange(t *testing.T) {
 	p := newPair(t, 1, fleet.Link{Rate: 10_000_000, Delay: 150 * time.Millisecond}, conditions{})
 	opened, _ := p.openChannels(1)

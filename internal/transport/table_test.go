@@ -90,7 +90,7 @@ type modelState struct {
 	largest, arrived uint64
 }
 
-func (s *modelState) findChannel(in *inbound) int {
+func (s *modelState) getOrCreateChannel(in *inbound) int {
 	for index := range s.channels {
 		if in == &s.channels[index].in {
 			return index
@@ -105,7 +105,7 @@ func (s *modelState) copyFrom(other *modelState) {
 	s.reader.slots = slots
 	for slot := range slots {
 		if owner := slots[slot].owner; owner != nil {
-			slots[slot].owner = &s.channels[other.findChannel(owner)].in
+			slots[slot].owner = &s.channels[other.getOrCreateChannel(owner)].in
 		}
 	}
 }
@@ -136,7 +136,7 @@ func (s *modelState) computeHash(seed maphash.Seed) uint64 {
 		}
 	}
 	for slot, binding := range s.reader.slots {
-		key.slots[slot] = [...]int8{int8(s.findChannel(binding.owner)), int8(binding.entryEnd)}
+		key.slots[slot] = [...]int8{int8(s.getOrCreateChannel(binding.owner)), int8(binding.entryEnd)}
 	}
 	return maphash.Comparable(seed, key)
 }
