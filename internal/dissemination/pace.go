@@ -18,6 +18,8 @@ const (
 	// hubSlackShare of the time by which a member answers sooner than its hub's slowest is added to its
 	// frame interval. A level waits for about three frames of the unluckiest member.
 	hubSlackShare = 0.3
+	// backupAssurance is for the levels of a backup hub. The area route delivers those whose copies are all lost.
+	backupAssurance = 4
 )
 
 // pacer turns a decision's plan and progress into demands on the scheduler. It reads only times and
@@ -68,6 +70,9 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect boo
 	case isDirect:
 		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.
 		demand.Interval, demand.Slack = 0, clock.Scale(p.Interval, max(p.scale, 1))+slack
+		if p.Topology == wire.TopologyArea {
+			demand.Assurance, demand.RepeatScale = backupAssurance, maxIntervalScale
+		}
 	case p.Topology != wire.TopologyArea:
 		demand.Interval = clock.Scale(max(p.ReservedInterval/2, p.Interval), factor)
 	}

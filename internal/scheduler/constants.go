@@ -45,9 +45,10 @@ const (
 	minQueueSamples  = 4
 
 	// A copy of a message saves a round trip once in several times, and takes its bytes from the frames of
-	// every level. That is a loss once first copies take maxCopiedMessageShare of the link over messageShareWindow.
+	// every level. That is a loss once first copies take maxCopiedMessageShare of the link.
 	maxCopiedMessageShare = 0.08
-	messageShareWindow    = time.Second
+	// meanWindow smooths that share and the tower's load over several control periods.
+	meanWindow = time.Second
 
 	// barrierWidth is the typical number of values that a level waits for. A copy matters as much as
 	// the first until fewer than one of that many values still needs it.

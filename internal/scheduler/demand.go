@@ -81,3 +81,12 @@ func (r *Redundancy) GetOverdueSpacing(demand *Demand, copyCount int, stretch fl
 	}
 	return max(clock.Scale(r.GetSpacing(demand, 0, stretch), overdueRepeatFactor), minFadeRepeat)
 }
+
+// CountCopies returns about how many frames a small value takes on a link of its own.
+func (r *Redundancy) CountCopies(demand *Demand, roundTrip time.Duration) float64 {
+	if r.Fade > 0 {
+		const firstCopyAndAck = 2
+		return firstCopyAndAck + float64(roundTrip)/float64(r.GetSpacing(demand, 1, 1))
+	}
+	return min(max(math.Ceil(float64(demand.Assurance/r.copyAssurance)), 1), maxCopyCount)
+}

@@ -71,6 +71,7 @@ type Scheduler struct {
 	// health is the share of the nominal capacity that queueing delay shows to exist.
 	health              float64
 	utilization         float64
+	towerRate           float64
 	messageShare        float64
 	deliveryShare       float64
 	period, periodStart time.Duration
@@ -119,6 +120,14 @@ func (s *Scheduler) SetFloor(stretch float64) { s.floor = stretch }
 
 // GetUtilization returns the recently used share of the capacity.
 func (s *Scheduler) GetUtilization() float64 { return s.utilization }
+
+// GetSpareTowerRate returns the bytes per second of its tower share that a relay has lately left unused.
+func (s *Scheduler) GetSpareTowerRate() float64 {
+	if s.capacity.TowerShare == 0 {
+		return math.Inf(1)
+	}
+	return s.getTowerShare() - s.towerRate
+}
 
 // IsQueueOwn reports whether a longer round trip may be a queue that this station can shorten.
 func (s *Scheduler) IsQueueOwn() bool { return s.utilization > minHealth && s.health > minHealth }
@@ -231,10 +240,11 @@ func (s *Scheduler) control(now time.Duration) {
 		s.health = min(s.health+healthIncrease*periodCount, 1)
 	}
 	seconds := elapsed.Seconds()
-	s.messageShare += (t.message/(s.linkRate*seconds) - s.messageShare) * min(seconds/messageShareWindow.Seconds(), 1)
+	s.messageShare += (t.message/(s.linkRate*seconds) - s.messageShare) * min(seconds/meanWindow.Seconds(), 1)
 	utilization := max(t.sent, t.received/s.deliveryShare) / (s.linkRate * s.health * seconds)
 	if s.capacity.TowerShare > 0 {
 		up, down := t.sent*s.deliveryShare+t.cellReceived/s.deliveryShare, t.received/s.deliveryShare+t.cellSent*s.deliveryShare
+		s.towerRate += (max(up, down)/seconds - s.towerRate) * min(seconds/meanWindow.Seconds(), 1)
 		utilization = max(utilization, max(up, down)/(s.getTowerShare()*seconds))
 	}
 	s.utilization += (utilization - s.utilization) * min(periodCount/2, 1)

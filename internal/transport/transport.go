@@ -254,6 +254,14 @@ func (t *Transport) SetFleet(self *fleet.Station, f *fleet.Fleet, rekeyed []flee
 	})
 }
 
+// GetSpareTowerRate is scheduler.Scheduler.GetSpareTowerRate.
+func (t *Transport) GetSpareTowerRate() float64 { return t.scheduler.GetSpareTowerRate() }
+
+// CountCopies is scheduler.Redundancy.CountCopies at the current loss.
+func (t *Transport) CountCopies(demand *scheduler.Demand, roundTrip time.Duration) float64 {
+	return t.redundancy.CountCopies(demand, roundTrip)
+}
+
 // GetCounters returns the traffic totals.
 func (t *Transport) GetCounters() Counters { return t.counters }
 

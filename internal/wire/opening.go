@@ -19,7 +19,7 @@ type Offer struct {
 	Spec  decision.Spec
 	Pace  Pace
 	Route Route
-	// Hubs is the route of the levels, unless the topology is TopologyArea.
+	// Hubs is the route of the levels. With TopologyArea it is nil, except in the offer to a backup hub.
 	Hubs Route
 	// Seals is indexed like the members, and is valid for those in Sealed.
 	Seals  []Seal
@@ -160,7 +160,10 @@ func (o *Offer) write(w *bitWriter) {
 	memberCount := len(o.Spec.Members)
 	o.Pace.write(w, true)
 	o.Route.write(w, memberCount)
-	if topology := o.Pace.Topology; topology == TopologyWired || topology == TopologyStar {
+	if o.Pace.Topology == TopologyArea {
+		w.writeBool(o.Hubs != nil)
+	}
+	if o.Hubs != nil && o.Pace.Topology != TopologyFlood {
 		o.Hubs.write(w, memberCount)
 	}
 	o.Route.writeSubset(w, o.Sealed, memberCount)
@@ -173,11 +176,10 @@ func (o *Offer) write(w *bitWriter) {
 func readOffer(r *bitReader, spec *decision.Spec) *Offer {
 	memberCount := len(spec.Members)
 	o := &Offer{Spec: *spec, Pace: readPace(r, true), Route: readRoute(r, memberCount), Seals: make([]Seal, memberCount)}
-	switch o.Pace.Topology {
-	case TopologyWired, TopologyStar:
-		o.Hubs = readRoute(r, memberCount)
-	case TopologyFlood:
+	if o.Pace.Topology == TopologyFlood {
 		o.Hubs = NewFloodRoute(spec.Members)
+	} else if o.Pace.Topology != TopologyArea || r.readBool() {
+		o.Hubs = readRoute(r, memberCount)
 	}
 	o.Sealed = o.Route.readSubset(r, memberCount)
 	r.alignToByte()

@@ -60,11 +60,10 @@ func (g generator) drawOffer() *Offer {
 		spec.RetryOf, spec.PriorBound = decision.NewID(time.UnixMilli(g.Int64N(1<<42)), 7, [decision.IDRandomBytes]byte{5: 9}), 0.02
 	}
 	o.Pace.Quantize()
-	switch o.Pace.Topology {
-	case TopologyWired, TopologyStar:
-		o.Hubs = g.drawRoute(len(members))
-	case TopologyFlood:
+	if o.Pace.Topology == TopologyFlood {
 		o.Hubs = NewFloodRoute(members)
+	} else if o.Pace.Topology != TopologyArea || g.drawBool() {
+		o.Hubs = g.drawRoute(len(members))
 	}
 	for index := range o.Sealed.Indexes() {
 		o.Seals[index] = Seal{byte(index), 5: 1}

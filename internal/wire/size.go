@@ -33,7 +33,7 @@ func (o *Offer) GetInvitationBytes() int {
 // GetOfferBytes returns about how long the offer to a relay is, with sealCount seals.
 func (o *Offer) GetOfferBytes(sealCount int) int {
 	size := o.GetInvitationBytes() + relayPaceBytes + o.Route.getBytes(len(o.Spec.Members)) + (sealCount-1)*sealBytes
-	if topology := o.Pace.Topology; topology == TopologyWired || topology == TopologyStar {
+	if o.Hubs != nil && o.Pace.Topology != TopologyFlood {
 		size += o.Hubs.getBytes(len(o.Spec.Members))
 	}
 	return size
