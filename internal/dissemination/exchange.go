@@ -70,6 +70,7 @@ type exchange struct {
 	// initiator is the channel that awaits the route's answer, at the distributor.
 	initiator *transport.Channel
 	failover
+	backup backupState
 
 	endAt time.Duration
 	timer clock.Timer
@@ -215,6 +216,7 @@ func (x *exchange) update(now clock.Now) {
 	if x.state.Level > x.released && (now.Mono >= x.releaseAt || x.isSettling) {
 		x.released, x.progressAt = x.state.Level, now.Mono
 		x.pacer.setLevel(now.Mono, x.released)
+		x.reviewBackupHub(now)
 	}
 	if now.Mono >= max(x.partialAt, x.renewPartialAt) && (x.partial.voted != x.voted || x.partial.switched != x.switched) {
 		x.partialInterval = min(max(2*x.partialInterval, minPartialInterval), maxPartialInterval)

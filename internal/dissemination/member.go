@@ -135,14 +135,15 @@ func (m *Member) publish(now clock.Now) {
 		return
 	}
 	// Level 1 always comes from the area relays, which check the clocks and the reservation.
-	isDirectLevel := p.Topology != wire.TopologyArea && claim.Kind == wire.KindLevel && claim.Level > 0
+	isHubLevel := claim.Kind == wire.KindLevel && claim.Level > 0
+	isDirectLevel := p.Topology != wire.TopologyArea && isHubLevel
 	if claim.Kind == wire.KindLevel || p.scale == 0 {
 		p.setLevel(now.Mono, claim.Level)
 	}
 	for _, a := range m.attachments {
 		demand := p.getRelaxedDemand(now.Mono)
 		switch {
-		case a.isDirect && !isDirectLevel && claim.Kind != wire.KindAllGo, !a.isDirect && isDirectLevel && !m.isStalled:
+		case a.isDirect && !isHubLevel && claim.Kind != wire.KindAllGo, !a.isDirect && isDirectLevel && !m.isStalled:
 			continue
 		case claim.Kind == wire.KindLevel:
 			demand = p.getLevelDemand(1, a.slack, a.isDirect)
