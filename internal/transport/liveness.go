@@ -150,6 +150,7 @@ func (l *Link) expectAck(now time.Duration, counter uint64, ackDelay time.Durati
 	}
 	l.silentSince, l.overdueAt = min(l.silentSince, now), min(l.overdueAt, now+l.path.getTimeout()+ackDelay)
 	l.lastNeedsAck, l.lastAckDelay = counter, ackDelay
+	l.transport.silentSince = min(l.transport.silentSince, now+ackDelay)
 }
 
 // confirmAlive takes an acknowledgement of a new frame.

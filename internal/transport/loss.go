@@ -148,7 +148,9 @@ func (l *Link) recordFates(largest, arrived uint64, next uint64, lostBefore time
 		if isLost && frame.sentAt >= lostBefore {
 			return
 		}
-		if l.hasFate {
+		// A link may have started to send only near the end of an outage of the whole station.
+		isInOutage := frame.sentAt < l.transport.outageEndAt
+		if l.hasFate && !isInOutage {
 			isQuiet := frame.isQuiet && scheduler.GetUsableRate(l.peer.Link.Rate) >= MinLossyRate
 			l.transport.loss.addFate(frame.sentAt-l.getSentFrame(l.fateCounter-1).sentAt, l.wasLost, isLost, isQuiet)
 			l.fates.add(0, isLost)
@@ -156,6 +158,6 @@ func (l *Link) recordFates(largest, arrived uint64, next uint64, lostBefore time
 				l.fates.scale(0.5)
 			}
 		}
-		l.hasFate, l.wasLost = true, isLost
+		l.hasFate, l.wasLost = !isInOutage, isLost
 	}
 }

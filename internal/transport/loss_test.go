@@ -68,6 +68,21 @@ func TestOutageIsNotLoss(t *testing.T) {
 	}
 }
 
+func TestEndOfAnOutageThatAnotherLinkHasSeenIsNotLoss(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	opened, accepted := p.openChannel()
+	p.exchangeLevels(opened, accepted, 50*time.Millisecond, 5*time.Second)
+	p.advance(time.Second)
+	e := p.ends[0]
+	e.isCut, p.ends[1].isCut = true, true
+	newLink(e.Transport, e.link.peer).expectAck(p.now.Mono, 0, 0)
+	p.advance(outageTime)
+	p.exchangeLevels(opened, accepted, 50*time.Millisecond, outageTime/3)
+	e.isCut, p.ends[1].isCut = false, false
+	p.exchangeLevels(opened, accepted, 50*time.Millisecond, 5*time.Second)
+	require.Equal(t, "the loss", e.MeasureLoss(p.now.Mono).Loss, scheduler.Loss{})
+}
+
 func TestEstimateForgetsOldLoss(t *testing.T) {
 	p := newPair(t, 1, cellularLink, conditions{})
 	opened, accepted := p.openChannel()

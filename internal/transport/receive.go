@@ -10,6 +10,10 @@ import (
 
 func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, frame *wire.Frame, wireBytes int) {
 	t := l.transport
+	if now.Mono-t.silentSince > outageTime+l.path.roundTrip {
+		t.outageEndAt = now.Mono
+	}
+	t.silentSince = clock.Never
 	isFirst := l.arrived == 0
 	isNewest := isFirst || counter > l.largest
 	if l.unackedCount++; isNewest {

@@ -99,6 +99,10 @@ type Transport struct {
 	byPeer   map[fleet.StationID]*Link
 	loopback *Link
 
+	// silentSince is since when the station has waited for an acknowledgement and received nothing on any
+	// link. outageEndAt is when such a silence of more than outageTime last ended.
+	silentSince, outageEndAt time.Duration
+
 	loss         lossEstimator
 	redundancy   scheduler.Redundancy
 	probeSpacing time.Duration
@@ -118,7 +122,7 @@ type Transport struct {
 func New(config Config) *Transport {
 	t := &Transport{
 		self: config.Self, fleet: config.Fleet, sessions: config.Sessions, scheduler: config.Scheduler, clocks: config.Clocks,
-		random: config.Random, host: config.Host, byPeer: map[fleet.StationID]*Link{},
+		random: config.Random, host: config.Host, byPeer: map[fleet.StationID]*Link{}, silentSince: clock.Never,
 	}
 	t.loopback = newLink(t, t.self)
 	t.SetLoss(t.loss.estimate())
