@@ -161,13 +161,18 @@ func (x *exchange) mayRaise(now clock.Now) bool {
 	// A relay that was idle may have learned only since the offer that its clock is slow.
 	p := &x.pacer
 	p.settleAt = min(p.settleAt, x.node.host.ToMono(now, x.key.id.CreatedAt())+x.offer.Spec.SettleAt)
-	// No other relay has checked the clock of a standby.
+	return now.Mono < p.settleAt && x.doesRouteShareTime(now)
+}
+
+// doesRouteShareTime checks the other relays' clocks before level 1. A standby checks them at every level,
+// since no other relay has checked its own.
+func (x *exchange) doesRouteShareTime(now clock.Now) bool {
 	for index := 0; (x.state.Level == 0 || x.getAssigned() == 0) && index < len(x.offer.Route); index++ {
 		if index != x.selfIndex && x.route[index].Members != 0 && !x.node.host.SharesTime(now, x.route[index].Relay) {
 			return false
 		}
 	}
-	return now.Mono < p.settleAt
+	return true
 }
 
 func (x *exchange) scheduleRelease(now clock.Now) {
@@ -226,6 +231,7 @@ func (x *exchange) update(now clock.Now) {
 	if x.needsReview = false; x.key.isDirect {
 		x.connectHub(now)
 	} else {
+		x.reviewRoot(now)
 		x.probeOverdue(now)
 		x.reviewCoverage(now)
 		x.answerInitiator(now)

@@ -28,6 +28,8 @@ type failover struct {
 	missing protocol.MemberSet
 	// needsReview means that something waits for a turn or for a link, neither of which causes an event.
 	needsReview bool
+	// root is nil unless the route has one; see root.go.
+	root *peerEdge
 	// isDeferred means that the offer waits in the lateQueue, so the relay has invited nobody.
 	isDeferred bool
 	// probedAt is when the relay last probed the stations that a level was waiting for.
@@ -84,7 +86,9 @@ func (x *exchange) reviewCoverage(now clock.Now) {
 	var covered, forwarded protocol.MemberSet
 	hasLostPeer := false
 	for index := range x.peers {
-		if e := &x.peers[index]; e.isUsable() {
+		if e := &x.peers[index]; e.isBehindRoot {
+			covered |= e.getAssigned()
+		} else if e.isUsable() {
 			covered, forwarded = covered|e.received.Served, forwarded|e.received.Forwarded
 		} else if !e.isSelf() && e.isServing() {
 			hasLostPeer, x.needsReview = true, true
@@ -114,6 +118,8 @@ func (x *exchange) handleOrphans(now clock.Now, owner *peerEdge, orphans protoco
 	isAreaAlive := owner.isSelf() || owner.isUsable() || x.getAwaited()&owner.getAssigned() != orphans
 	helpers := x.listHelpers(owner, isAreaAlive || x.getAssigned() == 0)
 	switch {
+	case x.isRoot() && owner.isUsable():
+		requestMembers(helpers, turn, orphans)
 	case !owner.isSelf() && !hasLostPeer:
 		// With every relay in reach, the helpers see for themselves whom the owner has given up.
 	case isAreaAlive:
@@ -143,7 +149,7 @@ func (x *exchange) restartTurns(now clock.Now) {
 func (x *exchange) checkSilence(now clock.Now) {
 	for index := range x.peers {
 		switch e := &x.peers[index]; {
-		case e.isHeard || e.isSelf() || e.getAssigned() == 0:
+		case e.isHeard || e.isSelf() || e.isBehindRoot || e.getAssigned() == 0:
 			e.silentAt = clock.Never
 		case !e.link.IsReachable() || x.node.IsCongested(now, e.link):
 			// The offer is waiting behind others, and a takeover would only add to them.
@@ -154,14 +160,18 @@ func (x *exchange) checkSilence(now clock.Now) {
 	}
 }
 
-// compareHelpers orders the helpers for the members of owner: relays by their IDs, starting after
-// owner's, and then the standbys. Most decisions thus choose the same one, and share its links.
+// compareHelpers orders the helpers for the members of owner: the root, relays by their IDs, starting
+// after owner's, and then the standbys. Most decisions thus choose the same one, and share its links.
 func compareHelpers(owner, a, b *peerEdge) int {
 	getPosition := func(e *peerEdge) uint64 {
-		if e.getAssigned() == 0 {
-			return 1<<32 + uint64(e.index)
+		switch {
+		case e.getAssigned() == 0:
+			return 1<<33 + uint64(e.index)
+		case e.isRoot() && e != owner:
+			return 1
+		default:
+			return 2 * uint64(uint32(e.getRelay())-uint32(owner.getRelay()))
 		}
-		return uint64(uint32(e.getRelay()) - uint32(owner.getRelay()))
 	}
 	return cmp.Compare(getPosition(a), getPosition(b))
 }

@@ -90,14 +90,16 @@ type station struct {
 	members          []*trialMember
 	isFull           bool
 	reservationCount int
+	// skewedPeer, unless zero, is known to keep another time.
+	skewedPeer fleet.StationID
 }
 
-func (*station) GetAdvert(*transport.Link) ([]byte, uint32)       { return nil, 0 }
-func (*station) GetLoad(*transport.Link) wire.Load                { return wire.Load{} }
-func (*station) ToMono(_ clock.Now, wall time.Time) time.Duration { return wall.Sub(testEpoch) }
-func (*station) SharesTime(clock.Now, fleet.StationID) bool       { return true }
-func (*station) GetSyncTime(*transport.Link) time.Duration        { return 0 }
-func (s *station) Release(*wire.Offer, *admission.Reservation)    { s.reservationCount-- }
+func (*station) GetAdvert(*transport.Link) ([]byte, uint32)          { return nil, 0 }
+func (*station) GetLoad(*transport.Link) wire.Load                   { return wire.Load{} }
+func (*station) ToMono(_ clock.Now, wall time.Time) time.Duration    { return wall.Sub(testEpoch) }
+func (s *station) SharesTime(_ clock.Now, peer fleet.StationID) bool { return peer != s.skewedPeer }
+func (*station) GetSyncTime(*transport.Link) time.Duration           { return 0 }
+func (s *station) Release(*wire.Offer, *admission.Reservation)       { s.reservationCount-- }
 
 func (s *station) Reserve(_ clock.Now, _ *wire.Offer, _ int, _, isForced bool) Grant {
 	if s.isFull && !isForced {
@@ -168,6 +170,7 @@ type parameters struct {
 	threshold   protocol.Level
 	period      time.Duration
 	commitAt    time.Duration
+	hasRoot     bool
 }
 
 func (c *cluster) open(p parameters) *trial {
@@ -178,7 +181,7 @@ func (c *cluster) open(p parameters) *trial {
 			VoteBy: testDeadline / 2, CommitAt: p.commitAt, SettleAt: testDeadline - 2*time.Second, CloseAt: testDeadline, Deadline: testDeadline,
 		},
 		Pace: wire.Pace{
-			Topology: p.topology, LevelTime: 8 * hopTime, FixedTime: 3 * hopTime, Interval: hopTime, ReservedInterval: hopTime,
+			Topology: p.topology, HasRoot: p.hasRoot, LevelTime: 8 * hopTime, FixedTime: 3 * hopTime, Interval: hopTime, ReservedInterval: hopTime,
 			RelayFactor: 1, RoundTrip: 2 * hopTime, OfferTime: 500 * time.Millisecond, Period: p.period,
 		},
 		Route: p.route, Hubs: p.hubs, Seals: make([]wire.Seal, len(p.members)), Sealed: protocol.AllMembers(len(p.members)),

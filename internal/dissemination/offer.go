@@ -95,6 +95,7 @@ func (x *exchange) setOffer(now clock.Now, offer *wire.Offer, route wire.Route) 
 	for index := range x.peers {
 		x.peers[index] = x.newPeerEdge(index)
 	}
+	x.root = x.findRoot()
 	return true
 }
 

@@ -29,7 +29,7 @@ func (x *exchange) probeOverdue(now clock.Now) {
 		x.members[index].link.Probe(now)
 	}
 	for index := range x.peers {
-		if e := &x.peers[index]; e.isUsable() && !x.state.Seen.Covers(getScope(e.received)) {
+		if e := &x.peers[index]; e.isUsable() && !e.isBehindRoot && !x.state.Seen.Covers(getScope(e.received)) {
 			e.link.Probe(now)
 		}
 	}

@@ -34,6 +34,8 @@ type peerEdge struct {
 	silentAt          time.Duration
 	// mustOpen means that the peer will not open a channel by itself.
 	mustOpen bool
+	// isBehindRoot means that this relay relies on the root for the peer's members.
+	isBehindRoot bool
 	// awaitsAnswer means that the peer has brought an offer.
 	awaitsAnswer bool
 	refusal      wire.Value
@@ -99,6 +101,9 @@ func (e *peerEdge) getCoverage(now clock.Now) wire.Coverage {
 	if x.key.isDirect || x.getAwaited() == 0 || x.node.isolation.isRecovering(now) {
 		return e.sent
 	}
+	if x.isRoot() && e.getAssigned() != 0 {
+		return e.getRootCoverage()
+	}
 	coverage := wire.Coverage{Served: x.getCover(), Requested: e.requested & x.missing}
 	requested := e.received.Requested &^ e.received.Served &^ coverage.Served
 	for index := 0; requested != 0 && index < len(x.peers); index++ {
@@ -150,7 +155,7 @@ func (e *peerEdge) getDueSeals() protocol.MemberSet {
 // maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
 func (e *peerEdge) maintainChannel(now clock.Now) {
 	x, needsOffer, hasChannel := e.exchange, e.needsOffer(now), e.getChannel() != nil
-	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || x.getAwaited() == 0 || x.isDeferred) {
+	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || x.getAwaited() == 0 || x.isDeferred || e.isBehindRoot) {
 		return
 	}
 	coverage := e.getCoverage(now)

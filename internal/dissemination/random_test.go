@@ -45,6 +45,8 @@ func (c *cluster) openRandom() *trial {
 		p.topology, p.hubs = wire.TopologyStar, wire.Route{{Relay: 5, Members: protocol.AllMembers(len(p.members))}}
 	case 2:
 		p.period = 200 * time.Millisecond
+	case 3, 4:
+		p.hasRoot = len(p.route) > 2 && p.route[2].Members != 0
 	}
 	return c.open(p)
 }

@@ -46,6 +46,9 @@ func (x *exchange) getPeerValue(now clock.Now, e *peerEdge) wire.Value {
 		return wire.Value{Kind: wire.KindAllGo}
 	case !e.isServing() && e.received.Forwarded|e.sent.Requested == 0:
 		return wire.Value{} // An idle standby needs no levels.
+	case x.isRoot() && !x.doesRouteShareTime(now):
+		// A leaf has no samples of the other leaves' clocks, and would create level 1.
+		return x.getVoteReport(now, scope)
 	case x.needsFullState(now):
 		return wire.Value{Kind: wire.KindState, Level: x.state.Level, Members: x.state.Seen}
 	case x.state.Seen != 0 && x.state.Seen.Covers(scope):

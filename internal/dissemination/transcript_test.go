@@ -26,7 +26,7 @@ var shouldRewrite = flag.Bool("rewrite", false, "replace the output in testdata 
 // line is the expected output of the command above it, and the commands are:
 //
 //	open 2 route=1:12,3:34,5: ...  station 2 opens a decision; relay 1 has members 1 and 2, and 5 is a standby.
-//	                               Options: threshold, topology, hubs, period and commit_at.
+//	                               Options: threshold, topology, hubs, period, commit_at and root.
 //	run 1s [relays|openings]       prints who told whom what; optionally only between relays, or only openings
 //	skip 1s                        runs without output
 //	status                         prints the route's answer and each member's state
@@ -136,6 +136,8 @@ func (s *script) parseParameters(arguments []string) parameters {
 			p.topology = map[string]wire.Topology{"wired": wire.TopologyWired, "star": wire.TopologyStar, "flood": wire.TopologyFlood}[value]
 		case "period":
 			p.period = s.parseDuration(value)
+		case "root":
+			p.hasRoot = true
 		case "commit_at":
 			p.commitAt = s.parseDuration(value)
 		default:

@@ -19,6 +19,8 @@ type candidate struct {
 	// hubs is the route of the levels. area is the candidate of the area route, which may be this one.
 	hubs wire.Route
 	area *candidate
+	// hasRoot means that the area relays report through the initiator's.
+	hasRoot bool
 	// edgeCount is the number of directed links that a level crosses.
 	edgeCount float64
 
@@ -206,6 +208,9 @@ func (c *candidate) sampleLevelTime(share float64) prediction.LevelTime {
 				model.Members[index].Slack = c.getSlack(hub, station)
 			}
 		}
+	}
+	if model.HasRoot = c.hasRoot; c.hasRoot {
+		model.Root = c.hubs.FindRelay(c.planner.placement.FindAreaCell(c.planner.self.ID).Relay.ID)
 	}
 	levelTime := model.Sample(c.getLoss())
 	if c.topology != wire.TopologyArea {

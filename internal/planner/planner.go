@@ -114,9 +114,14 @@ func (p *Planner) Plan(now time.Duration, request Request, conditions *wire.Adve
 // its own links.
 func (p *Planner) chooseSchedule(now time.Duration, request Request, conditions *wire.Advert) schedule {
 	g := p.newGroup(now, request, conditions)
-	area := g.newAreaCandidate(false).solve()
+	areaCandidate, isFree := g.newAreaCandidate(false), request.Rounds == 0 || request.Deadline == 0
+	if !isFree {
+		if rooted, isBetter := areaCandidate.solveWithRoot(); isBetter {
+			return rooted
+		}
+	}
+	area := areaCandidate.solve()
 	best := area
-	isFree := request.Rounds == 0 || request.Deadline == 0
 	if !area.isFeasible || area.predictedGo < targetGo && !isFree {
 		if c := g.newAreaCandidate(true); c != nil {
 			if urgent := c.solve(); urgent.isFeasible && urgent.isBetterThan(&best) {

@@ -293,7 +293,7 @@ func (s *schedule) buildOffer() wire.Offer {
 	offer := wire.Offer{
 		Spec: decision.Spec{Members: s.memberIDs, Rounds: s.rounds, Action: s.request.Action}, Route: s.route,
 		Pace: wire.Pace{
-			Topology: s.topology, IsGuaranteed: s.isGuaranteed, LevelTime: clock.FromSeconds(levelTime), FixedTime: clock.FromSeconds(fixedTime),
+			Topology: s.topology, HasRoot: s.hasRoot, IsGuaranteed: s.isGuaranteed, LevelTime: clock.FromSeconds(levelTime), FixedTime: clock.FromSeconds(fixedTime),
 			Interval: clock.FromSeconds(s.interval), ReservedInterval: clock.FromSeconds(s.getAreaInterval(s.interval)), RelayFactor: s.area.relayFactor,
 			RoundTrip: clock.FromSeconds(s.area.roundTrip), OfferTime: toDuration(s.offerTime), Period: clock.FromSeconds(s.period),
 		},

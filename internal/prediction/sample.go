@@ -38,6 +38,9 @@ type Member struct {
 type Group struct {
 	Hubs    []Hub
 	Members []Member
+	// With HasRoot the hubs exchange their reports through the one with the index Root.
+	HasRoot bool
+	Root    int
 }
 
 // LevelTime is the distribution of the time per level.
@@ -140,6 +143,48 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 	return first
 }
 
+// drawReport returns when a report that is ready at the hub sender reaches the hub receiver.
+func (g *Group) drawReport(s *sampler, links []sampledLink, ready instant, sender, receiver int) instant {
+	return s.drawHop(ready, &links[sender], &links[receiver], max(g.Hubs[sender].PeerInterval, g.Hubs[receiver].PeerInterval), 0)
+}
+
+// exchangeDirectly sets when each hub creates the next level, from when each has collected the last.
+func (g *Group) exchangeDirectly(s *sampler, links []sampledLink, collected, created []instant) {
+	for receiver := range g.Hubs {
+		created[receiver] = collected[receiver]
+		for sender := range g.Hubs {
+			if sender != receiver {
+				created[receiver] = getLater(created[receiver], g.drawReport(s, links, collected[sender], sender, receiver))
+			}
+		}
+	}
+}
+
+// exchangeThroughRoot is exchangeDirectly for a group with a root, which tells each hub when all others have reported.
+func (g *Group) exchangeThroughRoot(s *sampler, links []sampledLink, collected, created []instant) {
+	last, secondLast, lastSender := collected[g.Root], collected[g.Root], g.Root
+	for sender := range g.Hubs {
+		if sender == g.Root {
+			continue
+		}
+		if at := g.drawReport(s, links, collected[sender], sender, g.Root); at.at > last.at {
+			last, secondLast, lastSender = at, last, sender
+		} else {
+			secondLast = getLater(secondLast, at)
+		}
+	}
+	for receiver := range g.Hubs {
+		switch receiver {
+		case g.Root:
+			created[receiver] = last
+		case lastSender:
+			created[receiver] = getLater(collected[receiver], g.drawReport(s, links, secondLast, g.Root, receiver))
+		default:
+			created[receiver] = g.drawReport(s, links, last, g.Root, receiver)
+		}
+	}
+}
+
 // Sample runs the group's levels with random delays and losses. The same input gives the same result.
 func (g *Group) Sample(loss scheduler.Loss) LevelTime {
 	s := sampler{random: *rand.NewPCG(1, uint64(len(g.Members))), redundancy: scheduler.NewRedundancy(loss)}
@@ -156,7 +201,11 @@ func (g *Group) Sample(loss scheduler.Loss) LevelTime {
 	for index, member := range g.Members {
 		links[hubCount+index].Crossing = member.Crossing
 	}
-	levelCount := min(max(budget/(2*len(g.Members)+hubCount*(hubCount-1)), minSampleLevels), maxSampleLevels)
+	reportCount := hubCount * (hubCount - 1)
+	if g.HasRoot {
+		reportCount = 2 * (hubCount - 1)
+	}
+	levelCount := min(max(budget/(2*len(g.Members)+reportCount), minSampleLevels), maxSampleLevels)
 	created, collected := make([]instant, hubCount), make([]instant, hubCount)
 	var previous, start instant
 	var sumOfSquares float64
@@ -176,17 +225,15 @@ func (g *Group) Sample(loss scheduler.Loss) LevelTime {
 			}
 			collected[member.Hub] = getLater(collected[member.Hub], at)
 		}
+		if g.HasRoot {
+			g.exchangeThroughRoot(&s, links, collected, created)
+		} else {
+			g.exchangeDirectly(&s, links, collected, created)
+		}
 		var mean instant
 		earliest := math.Inf(1)
-		for receiver := range g.Hubs {
-			at := collected[receiver]
-			for sender := range g.Hubs {
-				if sender != receiver {
-					interval := max(g.Hubs[sender].PeerInterval, g.Hubs[receiver].PeerInterval)
-					at = getLater(at, s.drawHop(collected[sender], &links[sender], &links[receiver], interval, 0))
-				}
-			}
-			created[receiver], earliest = at, min(earliest, at.at)
+		for _, at := range created {
+			earliest = min(earliest, at.at)
 			mean.at, mean.waiting = mean.at+at.at/float64(hubCount), mean.waiting+at.waiting/float64(hubCount)
 		}
 		for index := range links {

@@ -40,6 +40,8 @@ type Pace struct {
 
 	// The fields below reach relays only.
 
+	// HasRoot means that the area relays exchange their reports through the initiator's relay.
+	HasRoot bool
 	// ReservedInterval is the interval that the relays reserve for the slowest members, and RelayFactor
 	// multiplies it between relays.
 	ReservedInterval time.Duration
@@ -77,6 +79,7 @@ func (p *Pace) write(w *bitWriter, isForRelay bool) {
 		w.writeBytes([]byte{compress(p.Period)})
 	}
 	if isForRelay {
+		w.writeBool(p.HasRoot)
 		w.writeBytes([]byte{compressPositive(p.ReservedInterval), max(compressScalar(p.RelayFactor), scalarCodeOfOne), compress(p.RoundTrip), compress(p.Reserve)})
 		writeSpan(w, min(p.OfferTime, decision.MaxDeadline).Truncate(time.Millisecond))
 	}
@@ -90,6 +93,7 @@ func readPace(r *bitReader, isForRelay bool) Pace {
 		p.Period = read()
 	}
 	if isForRelay {
+		p.HasRoot = r.readBool()
 		p.ReservedInterval, p.RelayFactor = readPositive(), expandScalar(max(r.readByte(), scalarCodeOfOne))
 		p.RoundTrip, p.Reserve, p.OfferTime = read(), read(), readSpan(r)
 	}

@@ -1,0 +1,56 @@
+package dissemination
+
+import (
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// The channels between all pairs of a long route cost more than its members do. With Pace.HasRoot the
+// other relays, the leaves, use only the channel of their offer. On it the initiator's relay, the root,
+// forwards the reports of all the rest, which adds a hop to each level.
+//
+// The root is also the first helper, so most faults involve no other leaf. A leaf contacts another only if
+// the root requests that one's members, and all of them only while it cannot hear the root.
+
+// findRoot returns the edge to the root, which may be this relay, or nil if the route has none.
+func (x *exchange) findRoot() *peerEdge {
+	if !x.offer.Pace.HasRoot || x.key.isDirect {
+		return nil
+	}
+	initiatorIndex, _ := x.offer.Spec.FindMember(x.key.id.Initiator())
+	return &x.peers[x.route.FindAssignment(initiatorIndex)]
+}
+
+func (e *peerEdge) isRoot() bool { return e == e.exchange.root }
+
+func (x *exchange) isRoot() bool { return x.root != nil && x.root.isSelf() }
+
+// reviewRoot works out which peers this relay leaves to the root.
+func (x *exchange) reviewRoot(now clock.Now) {
+	if x.root == nil || x.root.isSelf() {
+		return
+	}
+	isRootUsable := x.root.isHeard && x.root.isUsable()
+	for index := range x.peers {
+		e := &x.peers[index]
+		wasBehindRoot := e.isBehindRoot
+		e.isBehindRoot = isRootUsable && !e.isRoot() && !e.isSelf() && x.root.received.Requested&e.getAssigned() == 0
+		if wasBehindRoot && !e.isBehindRoot {
+			// The peer may still hear the root, and then opens no channel by itself.
+			e.mustOpen, e.isSilent, e.silentAt = e.getAssigned() != 0, false, now.Mono+silenceTurns*x.pacer.getTurnTime()
+		}
+	}
+}
+
+// getRootCoverage returns what the root declares to a leaf: every member but those that the leaf serves or
+// is asked for. Who serves them does not matter to a leaf that is asked for none, so that causes no message.
+func (e *peerEdge) getRootCoverage() wire.Coverage {
+	x := e.exchange
+	served, requested := x.getCover(), e.requested&x.missing
+	leafMembers := e.received.Served & e.getAssigned()
+	coverage := wire.Coverage{Served: served, Forwarded: x.all &^ served &^ leafMembers &^ requested, Requested: requested}
+	if requested|e.sent.Requested == 0 && getScope(coverage) == getScope(e.sent) {
+		return e.sent
+	}
+	return coverage
+}
