@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	_ "github.com/pelham-grid/gonogo/internal/require/fixedseed"
 )
 
 func TestTimersAgreeWithSliceModel(t *testing.T) {

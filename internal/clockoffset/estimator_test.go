@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	_ "github.com/pelham-grid/gonogo/internal/require/fixedseed"
 )
 
 const tolerance = 20 * time.Millisecond

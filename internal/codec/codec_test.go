@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pelham-grid/gonogo/internal/codec"
+	_ "github.com/pelham-grid/gonogo/internal/require/fixedseed"
 )
 
 func TestFieldsRoundTripAndTruncationIsReported(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	_ "github.com/pelham-grid/gonogo/internal/require/fixedseed"
 )
 
 func TestIDRoundTripsAndSortsByTime(t *testing.T) {
