@@ -2,7 +2,6 @@ package centre_test
 
 import (
 	"errors"
-	"io"
 	"slices"
 	"testing"
 	"time"
@@ -150,55 +149,4 @@ func TestUncertainGroupIsAnAlarmOnlyOnceItLasts(t *testing.T) {
 	status, err := s.client.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "count in the status", status.OpenAlarms.Uncertain, 1)
-}
-
-// BenchmarkStorm stores each decision as stations report it: its opening, its outcome, and each
-// member's final entry, in reports of 22 entries and 8 reports to a sync.
-func BenchmarkStorm(b *testing.B) {
-	const entriesPerReport, reportsPerSync, stormInterval = 22, 8, time.Second / 300
-	s, createdAt := startScriptedFleet(b), time.Now()
-	outboxes := map[fleet.StationID][]*feed.Entry{}
-	var reports []centre.ReceivedReport
-	addEntry := func(station fleet.StationID, record *decision.Record, hasSpec bool) {
-		entry := feed.NewRecordEntry(record, station)
-		if !hasSpec {
-			entry.Spec = nil
-		}
-		if outboxes[station] = append(outboxes[station], entry); len(outboxes[station]) == entriesPerReport {
-			reports, outboxes[station] = append(reports, s.newReport(station, outboxes[station]...)), nil
-		}
-		if len(reports) == reportsPerSync {
-			s.saveReports(reports...)
-			reports = nil
-		}
-	}
-	for b.Loop() {
-		createdAt = createdAt.Add(stormInterval)
-		record := s.newRecord(createdAt)
-		addEntry(record.Spec.ID.Initiator(), &decision.Record{Spec: record.Spec}, true)
-		addEntry(record.Spec.ID.Initiator(), &record, false)
-		for _, member := range record.Spec.Members {
-			addEntry(member, &record, false)
-		}
-	}
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "decisions/s")
-}
-
-// BenchmarkExport exports one station's decisions of a day, from the page cache.
-func BenchmarkExport(b *testing.B) {
-	const decisionCount = 13_500
-	s, start := startScriptedFleet(b), time.Now().Add(-24*time.Hour)
-	require.NoError(b, s.db.SaveNames(start, s.fleet))
-	for index := range decisionCount {
-		record := s.newRecord(start.Add(time.Duration(index) * 6 * time.Second))
-		record.Spec.ID, record.Spec.Members[0] = decision.NewID(record.Spec.ID.CreatedAt(), 1, [6]byte{}), 1
-		s.saveRecord(&record)
-	}
-	for _, format := range []client.ExportFormat{client.FormatCSV, client.FormatJSONLines} {
-		b.Run(string(format), func(b *testing.B) {
-			for b.Loop() {
-				require.NoError(b, s.client.Export(b.Context(), client.Filter{Member: formatStationName(1)}, format, io.Discard))
-			}
-		})
-	}
 }

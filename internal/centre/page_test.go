@@ -20,7 +20,7 @@ import (
 )
 
 // openPage has every station report, so that none is silent, and signs in.
-func (s *scriptedFleet) openPage(t *testing.T, viewport browsertest.Viewport) *browsertest.Page {
+func (s *scriptedFleet) openPage(t testing.TB, viewport browsertest.Viewport) *browsertest.Page {
 	var reports []centre.ReceivedReport
 	for id := range fleet.StationID(stationCount) {
 		reports = append(reports, s.newReport(id+1))
