@@ -61,7 +61,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The station refuses decisions. "gonogo status" gives the reason.
+          summary: The station refuses decisions, or the centre is short of disk space. "gonogo status" gives the reason.
       - alert: GonogoBusy
         expr: rate(gonogo_busy_total[5m]) > 0.01 * (rate(gonogo_opened_total[5m]) + rate(gonogo_busy_total[5m]))
         for: 5m
