@@ -13,23 +13,25 @@ const (
 	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers
 	// that are refused, which no reservation holds.
 	guaranteedMessageShare = 0.85
+	// areaHeadroom is about the ratio of a decision's frames on the area route to those that a star or a
+	// flood reserves there for its votes and results.
+	areaHeadroom = 3.0
+	// minRate is above the rounding error of a sum of rates whose terms have all been credited.
+	minRate = 1e-6
 	// SafeFrameShare is how much of a bottleneck guaranteed levels may fill when they run ahead.
 	SafeFrameShare = 0.7
-	// extraFrameCount is the frames of one decision on one link outside its levels: for the offer, the
-	// vote, the result and the confirmation.
-	extraFrameCount = 4
-	// bytesPerRoundTrip is the messages that one link carries in a round trip at any rate, in 24 frames.
-	// A decision's values take entryRoomBytes of that room.
-	bytesPerRoundTrip = 24 * 300
-	entryRoomBytes    = 80
+	// extraFrameCount is the frames of one decision on one link that its reserved interval does not
+	// cover: for the offer's answer, the result and the confirmation.
+	extraFrameCount = 3.0
+	// bytesPerRoundTrip is the messages that one link carries in a round trip at any rate: 24 frames, with
+	// room for values.
+	bytesPerRoundTrip = 24 * 300.0
 	// streamBytes is what one decision adds to each frame of its link: a bit, and the unused slots
 	// between decisions.
 	streamBytes = 1.0 / 6
-	// maxGrowthWait is the part of an interval by which those bytes may delay a frame. A plan allows 0.3
-	// beyond the mean wait, and the offers in the frame take the other half of that.
-	maxGrowthWait = 0.15
-	// epochLength is the resolution of the ledger in time.
-	epochLength = 2 * time.Second
+	// maxGrowthWait is the part of an interval by which those bytes may delay a frame. It is what a plan
+	// allows beyond the mean wait.
+	maxGrowthWait = 0.3
 	// shareWindow is the time over which the messages' share is averaged.
 	shareWindow = 2 * time.Second
 	// backlogWindow turns waiting messages into demand, which reacts to a surge before the average does.
@@ -37,6 +39,10 @@ const (
 	// The pressure rises from 0 to 1 as the messages' use of their capacity goes from pressureStart to
 	// pressureEnd. Initiators then refuse that share of requests, before a relay has to.
 	pressureStart, pressureEnd = 0.85, 1.1
+	// It also rises as the queue of invitations goes from needing fullnessStart of its share to all of it.
+	fullnessStart = 0.85
+	// Plans allow for a queue once the messages use queueingStart of their capacity, or a decision that much of its time.
+	queueingStart = 0.6
 
 	// leaseTime of a relay's capacity may be in unconfirmed offers from one initiator. Refused offers
 	// keep counting against it, and are forgiven at a rate of leaseShare of the capacity for the whole cell.

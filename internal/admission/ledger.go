@@ -1,267 +1,292 @@
 package admission
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
-// linkAccount is the reservations on one link in one epoch. Its shared rates are maxima, and fall only
-// when its last decision ends.
-type linkAccount struct {
-	LinkCost
-	streamCount int
-	shares      Shares
+// rateSet counts the decisions that need each rate of frames that they all share.
+type rateSet map[float64]int
+
+func (s rateSet) add(rate float64) {
+	if rate > 0 {
+		s[rate]++
+	}
 }
 
-// epoch holds the reservations of one epochLength. accounts is indexed by Ledger.linkIndexes.
-type epoch struct {
-	accounts []linkAccount
+// remove returns the highest rate that is left, given the highest so far.
+func (s rateSet) remove(rate, highest float64) float64 {
+	if s[rate]--; s[rate] > 0 {
+		return highest
+	}
+	if delete(s, rate); rate < highest {
+		return highest
+	}
+	return slices.Max(slices.AppendSeq([]float64{0}, maps.Keys(s)))
+}
+
+// account is the reservations on one link. Its shared rates are maxima, and the others sums.
+type account struct {
+	LinkCost
+	frameRates, wiredRates rateSet
+	streamCount            int
+	shares                 Shares
+	// freeAt is when the link has carried the messages so far, at no more than messageShare of it.
+	freeAt       time.Duration
+	messageShare float64
+}
+
+// getDebited returns the link's rates with cost added.
+func (a *account) getDebited(cost *LinkCost) LinkCost {
+	return LinkCost{
+		Peer: cost.Peer, IsMember: cost.IsMember, FrameRate: max(a.FrameRate, cost.FrameRate), WiredRate: max(a.WiredRate, cost.WiredRate),
+		DirectRate: a.DirectRate + cost.DirectRate, DirectMeanRate: a.DirectMeanRate + cost.DirectMeanRate, EntryRate: a.EntryRate + cost.EntryRate,
+	}
+}
+
+// Ledger is the reservations of one relay. Each holds from the offer on, so the load that they allow
+// only falls with time, and a decision that fits now fits until its end.
+type Ledger struct {
+	capacity Capacity
+	accounts map[fleet.StationID]*account
 	// total has no Member share.
 	total Shares
 	// bypassBytes is the bytes per second that cross the tower and not the relay.
-	bypassBytes float64
+	bypassBytes                  float64
+	guaranteedCount, unsureCount int
+	isLossy                      bool
+	queue                        turnQueue
+	// busyUntil is until when a decision that barely fitted, or did not, makes the relay report that it is queueing.
+	busyUntil time.Duration
+	// offers is the offers' work per second, refused ones included, and messages all admitted work.
+	offers, messages workRate
 }
 
-// queue is the messages that wait for one bottleneck.
-type queue struct {
-	// backlog is the seconds for which they would fill it, as of updatedAt.
-	backlog   float64
-	updatedAt time.Duration
-	// share is the part of the bottleneck that drains them.
-	share float64
-	// dueAt is when the backlog must be gone, for the tightest decision in it, and dueBacklog is the
-	// part of the backlog that came after that decision.
-	dueAt      time.Duration
-	dueBacklog float64
+type workRate struct{ link, tower clock.Rate }
+
+func newWorkRate() workRate {
+	return workRate{clock.Rate{Window: shareWindow}, clock.Rate{Window: shareWindow}}
 }
 
-func (q *queue) getBacklog(now time.Duration) float64 {
-	return max(q.backlog-(now-q.updatedAt).Seconds()*q.share, 0)
+func (r *workRate) add(now time.Duration, w work) {
+	r.link.Add(now, w.link)
+	r.tower.Add(now, w.tower)
 }
 
-// getNext returns the queue with seconds of messages added and a new share, and whether every
-// decision in it still gets its messages out in time.
-func (q queue) getNext(now time.Duration, seconds, share float64, offerTime time.Duration) (next queue, isOnTime bool) {
-	backlog := q.getBacklog(now)
-	next = queue{backlog: backlog + seconds, updatedAt: now, share: share, dueAt: now + offerTime}
-	ownShare, earlierShare := next.backlog/offerTime.Seconds(), 0.0
-	if earlier := backlog - q.dueBacklog; earlier > 0 && q.dueAt > now {
-		if earlierShare = earlier / (q.dueAt - now).Seconds(); earlierShare > ownShare {
-			next.dueAt, next.dueBacklog = q.dueAt, q.dueBacklog+seconds
-		}
-	}
-	return next, max(ownShare, earlierShare) <= share
-}
-
-// Ledger is the reservations of one relay.
-type Ledger struct {
-	capacity    Capacity
-	linkIndexes map[fleet.StationID]int
-	epochs      map[int]*epoch
-	// isYielding means that the last decision had no guarantee.
-	isYielding bool
-	// firstEpoch is the oldest epoch that may exist.
-	firstEpoch            int
-	linkQueue, towerQueue queue
-	memberQueues          []queue
-	// linkDemand and towerDemand are the seconds of messages per second.
-	linkDemand, towerDemand clock.Rate
-}
+func (r *workRate) get(now time.Duration) work { return work{r.link.Get(now), r.tower.Get(now)} }
 
 // Reservation is a Cost that the ledger has debited.
 type Reservation struct {
-	cost Cost
-	// SendAt is when the offers' turn comes.
-	SendAt time.Duration
+	id              decision.ID
+	cost            Cost
+	offer, deferred work
+	isWaiting       bool
+	// turns is indexed like cost.Links.
+	turns []time.Duration
+}
+
+// IsWaiting reports whether the invitations wait for TakeTurn. r may be nil.
+func (r *Reservation) IsWaiting() bool { return r != nil && r.isWaiting }
+
+// GetMemberTurn returns the time before which the link to member has no room for its invitation. r may be nil.
+func (r *Reservation) GetMemberTurn(member fleet.StationID) time.Duration {
+	for index := 0; r != nil && index < len(r.turns); index++ {
+		if r.cost.Links[index].Peer.ID == member {
+			return r.turns[index]
+		}
+	}
+	return 0
 }
 
 // NewLedger returns an empty ledger.
 func NewLedger(capacity Capacity) *Ledger {
-	return &Ledger{
-		capacity: capacity, linkIndexes: map[fleet.StationID]int{}, epochs: map[int]*epoch{},
-		linkDemand: clock.Rate{Window: shareWindow}, towerDemand: clock.Rate{Window: shareWindow},
-	}
+	l := &Ledger{capacity: capacity, accounts: map[fleet.StationID]*account{}, offers: newWorkRate(), messages: newWorkRate()}
+	l.updateQueue(0)
+	return l
 }
 
 // SetCapacity replaces the capacity. Reservations stay.
-func (l *Ledger) SetCapacity(capacity Capacity) {
+func (l *Ledger) SetCapacity(now time.Duration, capacity Capacity) {
 	l.capacity = capacity
-	for _, e := range l.epochs {
-		e.total = Shares{}
-		for index := range e.accounts {
-			if account := &e.accounts[index]; account.streamCount > 0 {
-				account.shares = capacity.getFrameShares(&account.LinkCost, account.streamCount)
-				e.total.Link, e.total.Tower = e.total.Link+account.shares.Link, e.total.Tower+account.shares.Tower
-			}
-		}
+	// Sorting keeps the rounding of the sums deterministic.
+	for _, peer := range slices.Sorted(maps.Keys(l.accounts)) {
+		a := l.accounts[peer]
+		l.setRates(a, a.LinkCost)
 	}
+	l.updateQueue(now)
 }
 
-func getEpochIndex(at time.Duration) int { return int(max(at, 0) / epochLength) }
-
-func (l *Ledger) ensureLinkIndex(peer fleet.StationID) int {
-	index, found := l.linkIndexes[peer]
-	if !found {
-		index = len(l.linkIndexes)
-		l.linkIndexes[peer], l.memberQueues = index, append(l.memberQueues, queue{})
-	}
-	return index
+// SetLossy takes in whether the relay's own links lose frames, which ends every guarantee.
+func (l *Ledger) SetLossy(now time.Duration, isLossy bool) {
+	l.isLossy = isLossy
+	l.updateQueue(now)
 }
 
-var emptyEpoch epoch
+// isYielding reports whether the levels may give way to messages, because no guarantee is at stake.
+func (l *Ledger) isYielding() bool { return l.isLossy || l.guaranteedCount == 0 && l.unsureCount > 0 }
 
-func (l *Ledger) getEpoch(index int) *epoch {
-	if e := l.epochs[index]; e != nil {
-		return e
-	}
-	return &emptyEpoch
-}
-
-func (e *epoch) getAccount(linkIndex int) linkAccount {
-	if linkIndex < len(e.accounts) {
-		return e.accounts[linkIndex]
-	}
-	return linkAccount{}
-}
-
-// getDebited returns account with cost added.
-func (l *Ledger) getDebited(account linkAccount, cost *LinkCost) linkAccount {
-	account.Peer, account.IsMember = cost.Peer, cost.IsMember
-	account.FrameRate, account.WiredRate = max(account.FrameRate, cost.FrameRate), max(account.WiredRate, cost.WiredRate)
-	account.DirectRate, account.DirectMeanRate = account.DirectRate+cost.DirectRate, account.DirectMeanRate+cost.DirectMeanRate
-	account.streamCount++
-	account.shares = l.capacity.getFrameShares(&account.LinkCost, account.streamCount)
-	return account
-}
-
-func (l *Ledger) getCredited(account linkAccount, cost *LinkCost) linkAccount {
-	if account.streamCount--; account.streamCount <= 0 {
-		return linkAccount{}
-	}
-	account.DirectRate, account.DirectMeanRate = account.DirectRate-cost.DirectRate, account.DirectMeanRate-cost.DirectMeanRate
-	account.shares = l.capacity.getFrameShares(&account.LinkCost, account.streamCount)
-	return account
-}
-
-func (e *epoch) setAccount(linkIndex int, account linkAccount) {
-	if missing := linkIndex + 1 - len(e.accounts); missing > 0 {
-		e.accounts = append(e.accounts, make([]linkAccount, missing)...)
-	}
-	previous := &e.accounts[linkIndex]
-	e.total.Link += account.shares.Link - previous.shares.Link
-	e.total.Tower += account.shares.Tower - previous.shares.Tower
-	e.bypassBytes += (account.WiredRate + account.DirectMeanRate - previous.WiredRate - previous.DirectMeanRate) * scheduler.FrameBytes
-	*previous = account
-}
-
-// getSharesWith returns the shares of an epoch if cost were debited in it.
-func (l *Ledger) getSharesWith(e *epoch, cost *Cost, linkIndexes []int) Shares {
-	total := e.total
-	for index := range cost.Links {
-		account := e.getAccount(linkIndexes[index])
-		next := l.getDebited(account, &cost.Links[index])
-		total.add(Shares{next.shares.Link - account.shares.Link, next.shares.Tower - account.shares.Tower, next.shares.Member})
-		if next.streamCount > wire.MaxSlots {
-			total.Member = math.Inf(1)
-		}
-	}
-	return total
-}
-
-// Reserve debits cost and returns the reservation, or nil if cost does not fit and isForced is false.
-func (l *Ledger) Reserve(now time.Duration, cost Cost, isForced bool) *Reservation {
-	for ; l.firstEpoch < getEpochIndex(now) && len(l.epochs) > 0; l.firstEpoch++ {
-		delete(l.epochs, l.firstEpoch)
-	}
-	l.firstEpoch = getEpochIndex(now)
-	linkIndexes := make([]int, len(cost.Links))
-	for index, link := range cost.Links {
-		linkIndexes[index] = l.ensureLinkIndex(link.Peer.ID)
-	}
-	first, last := max(getEpochIndex(cost.Start), l.firstEpoch), getEpochIndex(cost.End)
-	fits, limit := true, MaxFrameShare
-	if l.isYielding = !cost.IsGuaranteed; l.isYielding {
-		limit = maxOverbooking
-	}
-	// The offers wait beside the levels of this epoch and the next.
-	var current Shares
-	for index := l.firstEpoch; index <= last && (fits || isForced); index++ {
-		shares := l.getEpoch(index).total
-		if index >= first {
-			shares = l.getSharesWith(l.getEpoch(index), &cost, linkIndexes)
-			fits = fits && shares.GetMax() <= limit
-		}
-		if index <= getEpochIndex(now+cost.OfferTime) {
-			current = Shares{max(current.Link, shares.Link), max(current.Tower, shares.Tower), max(current.Member, shares.Member)}
-		}
-	}
-	AddExtraFrames(cost.Links, func(index int) int { return l.getEpoch(l.firstEpoch).getAccount(linkIndexes[index]).streamCount })
-	times := l.capacity.GetMessageTimes(cost.Links)
-	linkQueue, isLinkOnTime := l.linkQueue.getNext(now, times.Link, l.getMessageShare(current.Link), cost.OfferTime)
-	towerQueue, isTowerOnTime := l.towerQueue.getNext(now, times.Tower, l.getMessageShare(current.Tower), cost.OfferTime)
-	fits = fits && isLinkOnTime && isTowerOnTime
-	memberQueues := make([]queue, len(cost.Links))
-	for index := range cost.Links {
-		share := max(current.Member, l.getEpoch(l.firstEpoch).getAccount(linkIndexes[index]).shares.Member)
-		var isOnTime bool
-		memberQueues[index], isOnTime = l.memberQueues[linkIndexes[index]].getNext(now,
-			l.capacity.GetMessageTimes(cost.Links[index:index+1]).Member, l.getMessageShare(share), cost.OfferTime)
-		fits = fits && isOnTime
-	}
-	if !fits && !isForced {
-		return nil
-	}
-	wait := max(l.linkQueue.getBacklog(now)/linkQueue.share, l.towerQueue.getBacklog(now)/towerQueue.share)
-	l.linkQueue, l.towerQueue = linkQueue, towerQueue
-	l.linkDemand.Add(now, times.Link)
-	l.towerDemand.Add(now, times.Tower)
-	for index, linkIndex := range linkIndexes {
-		l.memberQueues[linkIndex] = memberQueues[index]
-	}
-	for index := first; index <= last; index++ {
-		if l.epochs[index] == nil {
-			l.epochs[index] = &epoch{accounts: make([]linkAccount, 0, len(l.linkIndexes))}
-		}
-		for position, linkIndex := range linkIndexes {
-			e := l.epochs[index]
-			e.setAccount(linkIndex, l.getDebited(e.getAccount(linkIndex), &cost.Links[position]))
-		}
-	}
-	return &Reservation{cost: cost, SendAt: now + time.Duration(wait*float64(time.Second))}
-}
-
-func (l *Ledger) getMessageShare(frameShare float64) float64 {
-	if l.isYielding {
+func getMessageShare(frameShare float64, isYielding bool) float64 {
+	if isYielding {
 		return maxShare - min(frameShare, yieldingFrameShare)
 	}
 	return GetMessageShare(frameShare)
 }
 
-// Release credits a reservation, which may be nil. It must be called once for each.
-func (l *Ledger) Release(r *Reservation) {
-	if r == nil {
-		return
+func getMessageShares(frames Shares, isYielding bool) work {
+	return work{getMessageShare(frames.Link, isYielding), getMessageShare(frames.Tower, isYielding)}
+}
+
+func (l *Ledger) updateQueue(now time.Duration) {
+	l.queue.setShares(now, getMessageShares(l.total, l.isYielding()))
+}
+
+func (l *Ledger) ensureAccount(peer *fleet.Station) *account {
+	a := l.accounts[peer.ID]
+	if a == nil {
+		a = &account{LinkCost: LinkCost{Peer: peer}, frameRates: rateSet{}, wiredRates: rateSet{}}
+		l.accounts[peer.ID] = a
 	}
-	for position := range r.cost.Links {
-		link := &r.cost.Links[position]
-		linkIndex := l.linkIndexes[link.Peer.ID]
-		for index := max(getEpochIndex(r.cost.Start), l.firstEpoch); index <= getEpochIndex(r.cost.End); index++ {
-			if e := l.epochs[index]; e != nil {
-				e.setAccount(linkIndex, l.getCredited(e.getAccount(linkIndex), link))
-			}
+	return a
+}
+
+func (l *Ledger) setRates(a *account, rates LinkCost) {
+	shares := l.capacity.getFrameShares(&rates, a.streamCount)
+	l.total.Link += shares.Link - a.shares.Link
+	l.total.Tower += shares.Tower - a.shares.Tower
+	l.bypassBytes += (rates.WiredRate + rates.DirectMeanRate - a.WiredRate - a.DirectMeanRate) * scheduler.FrameBytes
+	a.LinkCost, a.shares = rates, shares
+}
+
+// Reserve debits the cost of decision id and returns the reservation, or nil if cost does not fit and
+// isForced is false.
+func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced bool) *Reservation {
+	accounts := make([]*account, len(cost.Links))
+	for index := range cost.Links {
+		accounts[index] = l.ensureAccount(cost.Links[index].Peer)
+	}
+	AddExtraFrames(cost.Links, func(index int) int { return accounts[index].streamCount })
+	offer, all := l.capacity.GetOfferTimes(cost.Links), l.capacity.GetMessageTimes(cost.Links)
+	r := &Reservation{id: id, cost: cost, offer: toWork(offer), deferred: work{all.Link - offer.Link, all.Tower - offer.Tower}}
+	l.offers.add(now, r.offer)
+	mayYield := !cost.IsGuaranteed && (l.isLossy || l.guaranteedCount == 0)
+	fullness := l.getFullness(now, r, accounts, mayYield)
+	if fullness > queueingStart {
+		l.busyUntil = now + shareWindow
+	}
+	if fullness > 1 && !isForced {
+		return nil
+	}
+	l.messages.add(now, toWork(all))
+	l.countDecision(&cost, 1)
+	r.turns = make([]time.Duration, len(cost.Links))
+	for index, a := range accounts {
+		link := &cost.Links[index]
+		a.streamCount++
+		a.frameRates.add(link.FrameRate)
+		a.wiredRates.add(link.WiredRate)
+		l.setRates(a, a.getDebited(link))
+		r.turns[index], a.messageShare = max(a.freeAt, now), getMessageShare(a.shares.Member, mayYield)
+		a.freeAt = l.getFreeAt(now, a, cost.Links[index:index+1], a.messageShare)
+	}
+	l.updateQueue(now)
+	l.queue.add(r)
+	return r
+}
+
+// getFreeAt returns when the link of a has also carried the messages of link, at share.
+func (l *Ledger) getFreeAt(now time.Duration, a *account, link []LinkCost, share float64) time.Duration {
+	return max(a.freeAt, now) + clock.FromSeconds(l.capacity.GetMessageTimes(link).Member/share)
+}
+
+// getFullness returns the largest part of its time that any decision would wait for its invitations if r
+// were added, or infinity if the frames would not fit.
+func (l *Ledger) getFullness(now time.Duration, r *Reservation, accounts []*account, mayYield bool) (fullness float64) {
+	total, limit := l.total, MaxFrameShare
+	if mayYield {
+		limit = maxOverbooking
+	}
+	// Stars and floods share no frames, so a second one on a link must leave room for the area route, on
+	// which any number of decisions fit.
+	headroom := 1.0
+	for index, a := range accounts {
+		if !mayYield && a.DirectRate > minRate && r.cost.Links[index].DirectRate > 0 {
+			headroom = areaHeadroom
 		}
 	}
+	for index, a := range accounts {
+		link := r.cost.Links[index]
+		link.FrameRate *= headroom
+		rates := a.getDebited(&link)
+		shares := l.capacity.getFrameShares(&rates, a.streamCount+1)
+		total.add(Shares{shares.Link - a.shares.Link, shares.Tower - a.shares.Tower, shares.Member})
+		if a.streamCount >= wire.MaxSlots || !mayYield && a.streamCount > 0 && l.capacity.getGrowthWait(&rates, a.streamCount) > maxGrowthWait {
+			return math.Inf(1)
+		}
+		// The turns that the link has given out cannot move, so new frames must fit beside them.
+		if !mayYield && a.freeAt > now && shares.Member+a.messageShare > 1 {
+			return math.Inf(1)
+		}
+		// A decision's levels follow its invitations, so they leave them room.
+		freeAt := l.getFreeAt(now, a, r.cost.Links[index:index+1], getMessageShare(a.shares.Member, mayYield))
+		fullness = max(fullness, float64(freeAt-now)/float64(max(r.cost.DueAt-now, 1)))
+	}
+	if total.GetMax() > limit {
+		return math.Inf(1)
+	}
+	queueFullness, _ := l.queue.getFullness(now, getMessageShares(total, mayYield), r, getMessageShares(l.total, mayYield))
+	return max(fullness, queueFullness)
+}
+
+func (l *Ledger) countDecision(cost *Cost, change int) {
+	if cost.IsGuaranteed {
+		l.guaranteedCount += change
+	} else {
+		l.unsureCount += change
+	}
+}
+
+// GetTurnAt returns when TakeTurn next has a decision, or clock.Never.
+func (l *Ledger) GetTurnAt() time.Duration { return l.queue.getTurnAt() }
+
+// TakeTurn returns the next decision that may invite its members now.
+func (l *Ledger) TakeTurn(now time.Duration) (id decision.ID, found bool) {
+	if r := l.queue.takeTurn(now); r != nil {
+		return r.id, true
+	}
+	return id, false
+}
+
+// Release credits a reservation, and its turn if that has not come. It must be called once for each.
+func (l *Ledger) Release(now time.Duration, r *Reservation) {
+	for index := range r.cost.Links {
+		link := &r.cost.Links[index]
+		a := l.accounts[link.Peer.ID]
+		rates := a.LinkCost
+		rates.FrameRate, rates.WiredRate = a.frameRates.remove(link.FrameRate, a.FrameRate), a.wiredRates.remove(link.WiredRate, a.WiredRate)
+		rates.DirectRate, rates.DirectMeanRate = a.DirectRate-link.DirectRate, a.DirectMeanRate-link.DirectMeanRate
+		rates.EntryRate -= link.EntryRate
+		a.streamCount--
+		l.setRates(a, rates)
+	}
+	l.countDecision(&r.cost, -1)
+	l.queue.remove(r)
+	l.updateQueue(now)
 }
 
 // Usage is a relay's load at one moment.
 type Usage struct {
-	// FrameShare is reserved for levels, and MessageShare goes to offers.
+	// FrameShare is reserved for levels, and MessageShare goes to offers and invitations.
 	FrameShare, MessageShare float64
+	// IsQueueing means that messages come about as fast as they can leave, or faster.
+	IsQueueing bool
 	// Pressure is the share of new decisions that initiators should refuse.
 	Pressure float64
 	// SafeStretch is the factor by which the links may shorten their reserved intervals beside the offers.
@@ -270,33 +295,36 @@ type Usage struct {
 	BypassBytes float64
 }
 
+func getRamp(value, start, end float64) float64 { return min(max((value-start)/(end-start), 0), 1) }
+
 // GetUsage returns the current load.
 func (l *Ledger) GetUsage(now time.Duration) Usage {
-	e := l.getEpoch(getEpochIndex(now))
-	link, tower := l.linkDemand.Get(now), l.towerDemand.Get(now)
+	shares, messages := l.queue.shares, l.messages.get(now)
+	fullness, backlog := l.queue.getFullness(now, shares, nil, shares)
 	// A backlog counts as demand that must be met within backlogWindow.
-	use := max((link+l.linkQueue.getBacklog(now)/backlogWindow.Seconds())/l.getMessageShare(e.total.Link),
-		(tower+l.towerQueue.getBacklog(now)/backlogWindow.Seconds())/l.getMessageShare(e.total.Tower))
-	var safeStretch float64
-	if frameShare := l.getEpoch(getEpochIndex(now + epochLength/2)).total.GetMax(); !l.isYielding {
-		safeStretch = min(max(e.total.GetMax(), frameShare)/SafeFrameShare+use, 1)
+	use := messages.plus(work{backlog.link / backlogWindow.Seconds(), backlog.tower / backlogWindow.Seconds()}).getTime(shares)
+	usage := Usage{
+		FrameShare: max(l.total.GetMax(), 0), MessageShare: max(messages.link, messages.tower), BypassBytes: max(l.bypassBytes, 0),
+		IsQueueing: use > queueingStart || now < l.busyUntil, Pressure: getRamp(use, pressureStart, pressureEnd),
 	}
-	return Usage{
-		SafeStretch: safeStretch,
-		FrameShare:  max(e.total.GetMax(), 0), MessageShare: max(link, tower), BypassBytes: max(e.bypassBytes, 0),
-		Pressure: min(max((use-pressureStart)/(pressureEnd-pressureStart), 0), 1),
+	if !l.isYielding() {
+		// Guaranteed invitations may queue for as long as their plans allow.
+		usage.Pressure = max(getRamp(l.offers.get(now).getTime(shares), pressureStart, pressureEnd), getRamp(fullness, fullnessStart, 1))
+		usage.SafeStretch = min(usage.FrameShare/SafeFrameShare+use, 1)
 	}
+	return usage
 }
 
-// CountLinks returns the number of other relays with a reservation now, and the mean number of
-// decisions on a link to a member.
-func (l *Ledger) CountLinks(now time.Duration, memberCount int) (peerCount int, sharing float64) {
-	for _, account := range l.getEpoch(getEpochIndex(now)).accounts {
-		if account.IsMember {
-			sharing += float64(account.streamCount) / float64(memberCount)
-		} else if account.streamCount > 0 {
+// CountLinks returns the number of other relays with a reservation, and the mean number of decisions on
+// a link to a member.
+func (l *Ledger) CountLinks(memberCount int) (peerCount int, sharing float64) {
+	streamCount := 0
+	for _, a := range l.accounts {
+		if a.IsMember {
+			streamCount += a.streamCount
+		} else if a.streamCount > 0 {
 			peerCount++
 		}
 	}
-	return peerCount, sharing
+	return peerCount, float64(streamCount) / float64(memberCount)
 }

@@ -2,9 +2,12 @@ package admission
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
@@ -19,51 +22,76 @@ func makePeer(id int) *fleet.Station {
 }
 
 // makeCost returns a guaranteed decision whose frames take linkShare of the relay's link, on the link to one member.
-func makeCost(peer int, linkShare float64, start, end time.Duration) Cost {
+func makeCost(peer int, linkShare float64) Cost {
 	return Cost{
 		Links: []LinkCost{{Peer: makePeer(peer), IsMember: true, FrameRate: linkShare * testCapacity.link / scheduler.FrameBytes}},
-		Start: start, End: end, OfferTime: time.Second, IsGuaranteed: true,
+		DueAt: time.Hour, IsGuaranteed: true,
 	}
+}
+
+// makeInvitations returns a guaranteed decision whose invitations to 20 members fill the relay's messages' share for seconds.
+func makeInvitations(seconds float64, dueAt time.Duration) Cost {
+	const memberCount = 20
+	cost := Cost{DueAt: dueAt, IsGuaranteed: true}
+	for peer := range memberCount {
+		bytes := seconds * GetMessageShare(0) * testCapacity.uplink / memberCount
+		cost.Links = append(cost.Links, LinkCost{Peer: makePeer(peer), IsMember: true, Deferred: Bytes{Sent: bytes}})
+	}
+	return cost
+}
+
+func reserve(l *Ledger, now time.Duration, cost Cost) *Reservation {
+	return l.Reserve(now, decision.ID{}, cost, false)
 }
 
 func TestLedgerRefusesWhatDoesNotFitUntilACredit(t *testing.T) {
 	const share = MaxFrameShare * 0.4
 	l := NewLedger(testCapacity)
-	reserve := func(peer int, start, end time.Duration) *Reservation {
-		return l.Reserve(0, makeCost(peer, share, start, end), false)
-	}
-	first := reserve(0, 0, 5*epochLength)
-	require.Equal(t, "the second decision fits", reserve(1, 4*epochLength, 8*epochLength) != nil, true)
-	before := l.GetUsage(4 * epochLength)
-	require.Near(t, "the frame share of both", before.FrameShare, 2*share, 0.01)
-	require.Equal(t, "a third fits while both run", reserve(2, 0, 4*epochLength) != nil, false)
-	require.Equal(t, "the usage after a refusal", l.GetUsage(4*epochLength), before)
-	require.Equal(t, "a third fits on a link that is reserved anyway", reserve(1, 4*epochLength, 8*epochLength) != nil, true)
-	require.Equal(t, "a third fits after the first's end", reserve(2, 6*epochLength, 9*epochLength) != nil, true)
-	l.Release(first)
-	l.Release(nil)
-	require.Equal(t, "a third fits after the first's release", reserve(3, 0, 4*epochLength) != nil, true)
-	require.Equal(t, "a forced decision is debited", l.Reserve(0, makeCost(4, 1, 0, epochLength), true) != nil, true)
-	require.Near(t, "the frame share with it", l.GetUsage(0).FrameShare, 1+share, 0.01)
+	first := reserve(l, 0, makeCost(0, share))
+	require.Equal(t, "the second decision fits", reserve(l, 0, makeCost(1, share)) != nil, true)
+	require.Equal(t, "a third fits", reserve(l, 0, makeCost(2, share)) != nil, false)
+	require.Near(t, "the frame share after the refusal", l.GetUsage(0).FrameShare, 2*share, 0.01)
+	require.Equal(t, "a third fits on a link that is reserved anyway", reserve(l, 0, makeCost(1, share)) != nil, true)
+	l.Release(0, first)
+	require.Equal(t, "a third fits after the first's release", reserve(l, 0, makeCost(3, share)) != nil, true)
+	require.Equal(t, "a forced decision is debited", l.Reserve(0, decision.ID{}, makeCost(4, 1), true) != nil, true)
+	require.Near(t, "the frame share with it", l.GetUsage(0).FrameShare, 1+2*share, 0.02)
 }
 
 func TestEachBottleneckLimitsAlone(t *testing.T) {
-	slowMember, direct := makeCost(0, 0.1, 0, time.Second), makeCost(0, 0, 0, time.Second)
+	slowMember, direct, slowInvitation := makeCost(0, 0.1), makeCost(0, 0), makeInvitations(0.1, time.Second)
 	slowMember.Links[0].Peer.Link.Rate = relayRate / 10
 	direct.Links[0].DirectRate = testCapacity.link / scheduler.FrameBytes
+	slowInvitation.Links[0].Peer.Link.Rate = relayRate / 250
 	for name, c := range map[string]struct {
 		towerShare float64
 		cost       Cost
 	}{
-		"a member's link":                  {0, slowMember},
-		"traffic that bypasses the relay":  {0, direct},
-		"a tower that frames cross twice ": {testCapacity.link, makeCost(0, 0.5, 0, time.Second)},
+		"a member's link":                 {0, slowMember},
+		"traffic that bypasses the relay": {0, direct},
+		"a tower that frames cross twice": {testCapacity.link, makeCost(0, 0.5)},
+		"an invitation on a slow link":    {0, slowInvitation},
+		"invitations on a slow tower":     {testCapacity.link / 20, makeInvitations(0.1, time.Second)},
 	} {
-		if NewLedger(NewCapacity(relayID, scheduler.Capacity{Link: relayRate, TowerShare: c.towerShare})).Reserve(0, c.cost, false) != nil {
+		if reserve(NewLedger(NewCapacity(relayID, scheduler.Capacity{Link: relayRate, TowerShare: c.towerShare})), 0, c.cost) != nil {
 			t.Errorf("%s: an overload was admitted", name)
 		}
 	}
-	require.Equal(t, "half the link fits without a tower", NewLedger(testCapacity).Reserve(0, makeCost(0, 0.5, 0, time.Second), false) != nil, true)
+	require.Equal(t, "half the link fits without a tower", reserve(NewLedger(testCapacity), 0, makeCost(0, 0.5)) != nil, true)
+	require.Equal(t, "the invitations fit on fast links", reserve(NewLedger(testCapacity), 0, makeInvitations(0.1, time.Second)) != nil, true)
+}
+
+func TestUnguaranteedDecisionsOverbookOnlyWhereNoGuaranteeHolds(t *testing.T) {
+	unguaranteed := func() Cost {
+		cost := makeCost(1, 0.5)
+		cost.IsGuaranteed = false
+		return cost
+	}
+	l := NewLedger(testCapacity)
+	reserve(l, 0, makeCost(0, 0.5))
+	require.Equal(t, "it fits beside a guaranteed decision", reserve(l, 0, unguaranteed()) != nil, false)
+	l.SetLossy(0, true)
+	require.Equal(t, "it fits once the relay's links lose frames", reserve(l, 0, unguaranteed()) != nil, true)
 }
 
 func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
@@ -74,74 +102,89 @@ func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
 	refusedCount := 0
 	for range 5000 {
 		now += time.Duration(random.IntN(100)) * time.Millisecond
-		start := now + time.Duration(random.IntN(10))*time.Second
-		cost := makeCost(random.IntN(20), random.Float64()/8, start, start+time.Duration(random.IntN(10))*time.Second)
+		cost := makeCost(random.IntN(20), random.Float64()/8)
 		cost.Links[0].DirectMeanRate = random.Float64()
-		if r := l.Reserve(now, cost, false); r != nil {
+		if r := reserve(l, now, cost); r != nil {
 			held = append(held, r)
 		} else {
 			refusedCount++
 		}
-		if len(held) > 100 {
+		if len(held) > 12 {
 			index := random.IntN(len(held))
-			l.Release(held[index])
-			held = append(held[:index], held[index+1:]...)
+			l.Release(now, held[index])
+			held = slices.Delete(held, index, index+1)
 		}
-		// Decisions share a link's frames, so it needs the highest rate among those that run.
+		// Decisions share a link's frames, so it needs the highest rate among them.
 		rates, total := map[fleet.StationID]float64{}, 0.0
 		for _, r := range held {
-			if link := r.cost.Links[0]; r.cost.Start <= now && now <= r.cost.End {
-				rates[link.Peer.ID] = max(rates[link.Peer.ID], link.FrameRate)
-			}
+			link := r.cost.Links[0]
+			rates[link.Peer.ID] = max(rates[link.Peer.ID], link.FrameRate)
 		}
 		for _, rate := range rates {
 			total += rate * scheduler.FrameBytes / testCapacity.link
 		}
-		if share := l.GetUsage(now).FrameShare; share < total-1e-9 || share > MaxFrameShare+1e-9 {
-			t.Fatalf("the frame share is %g, expected from %g to %g", share, total, MaxFrameShare)
+		if share := l.GetUsage(now).FrameShare; share < total-1e-9 || share > min(1.02*total, MaxFrameShare)+1e-9 {
+			t.Fatalf("the frame share is %g, expected about %g and at most %g", share, total, MaxFrameShare)
 		}
 	}
-	if refusedCount == 0 || refusedCount > 4000 || len(l.epochs) > int(20*time.Second/epochLength)+1 {
-		t.Fatalf("%d refusals and %d epochs", refusedCount, len(l.epochs))
+	if refusedCount == 0 || refusedCount > 4000 {
+		t.Fatalf("%d of 5000 decisions were refused", refusedCount)
 	}
 	for _, r := range held {
-		l.Release(r)
+		l.Release(now, r)
 	}
-	for at := now; at < now+20*time.Second; at += epochLength {
-		usage := l.GetUsage(at)
-		require.Near(t, "the shares after every credit", usage.FrameShare+usage.BypassBytes, 0, 1e-6)
-	}
+	usage := l.GetUsage(now)
+	require.Near(t, "the shares after every credit", usage.FrameShare+usage.BypassBytes, 0, 1e-6)
 }
 
 func TestNewCapacityAppliesToExistingReservations(t *testing.T) {
 	l := NewLedger(testCapacity)
-	r := l.Reserve(0, makeCost(0, 0.2, 0, time.Second), false)
-	l.SetCapacity(Capacity{relay: relayID, link: testCapacity.link / 2})
+	r := reserve(l, 0, makeCost(0, 0.2))
+	l.SetCapacity(0, Capacity{relay: relayID, link: testCapacity.link / 2, uplink: testCapacity.uplink / 2})
 	require.Near(t, "the frame share", l.GetUsage(0).FrameShare, 0.4, 0.01)
-	l.Release(r)
+	l.Release(0, r)
 	require.Near(t, "the frame share after the credit", l.GetUsage(0).FrameShare, 0, 1e-9)
 }
 
-func TestAdmittedOffersLeaveInTimeAndOverloadRaisesThePressure(t *testing.T) {
+func TestUrgentDecisionOvertakesTheQueueUnlessThatMakesAnotherLate(t *testing.T) {
+	l := NewLedger(testCapacity)
+	require.Equal(t, "the first decision waits", reserve(l, 0, makeInvitations(1, 2*time.Second)).IsWaiting(), false)
+	relaxed, urgent := reserve(l, 0, makeInvitations(5, 8*time.Second)), reserve(l, 0, makeInvitations(1, 3*time.Second))
+	require.Equal(t, "both others wait", relaxed.IsWaiting() && urgent.IsWaiting(), true)
+	require.Equal(t, "a decision that would make the relaxed one late fits", reserve(l, 0, makeInvitations(1.5, 5*time.Second)) != nil, false)
+	l.TakeTurn(l.GetTurnAt())
+	require.Equal(t, "who waits after the next turn", [2]bool{relaxed.IsWaiting(), urgent.IsWaiting()}, [2]bool{true, false})
+	l.Release(time.Second, relaxed)
+	require.Equal(t, "the next turn after a release", l.GetTurnAt(), clock.Never)
+}
+
+func TestAdmittedInvitationsLeaveInTimeAndOverloadRaisesThePressure(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	l, rate := NewLedger(testCapacity), GetMessageShare(0)*testCapacity.link
+	l := NewLedger(testCapacity)
 	var now, busyUntil time.Duration
-	var admittedBytes float64
-	for now < time.Minute {
-		now += time.Duration(random.IntN(40)) * time.Millisecond
-		cost, bytes := makeCost(random.IntN(20), 0, now, now), float64(2000+random.IntN(8000))
-		cost.Links[0].MessageBytes, cost.OfferTime = bytes, time.Duration(200+random.IntN(1500))*time.Millisecond
-		r := l.Reserve(now, cost, false)
-		if r == nil {
-			continue
-		}
-		// The offers leave in order, each from its turn on.
-		busyUntil, admittedBytes = max(busyUntil, r.SendAt)+time.Duration(bytes/rate*float64(time.Second)), admittedBytes+bytes
-		if r.SendAt < now || busyUntil > now+cost.OfferTime {
-			t.Fatalf("an offer at %v with an OfferTime of %v leaves from %v to %v", now, cost.OfferTime, r.SendAt, busyUntil)
+	var sentSeconds, maxPressure float64
+	costs := map[decision.ID]Cost{}
+	send := func(at time.Duration, cost Cost) {
+		seconds := testCapacity.GetMessageTimes(cost.Links).Link / GetMessageShare(0)
+		busyUntil, sentSeconds = max(busyUntil, at)+clock.FromSeconds(seconds), sentSeconds+seconds
+		if busyUntil > cost.DueAt+time.Millisecond {
+			t.Fatalf("invitations that are due at %v leave from %v to %v", cost.DueAt, at, busyUntil)
 		}
 	}
-	require.Near(t, "the used share of the messages' rate", admittedBytes/rate/now.Seconds(), 0.95, 0.08)
-	require.Near(t, "the pressure under overload", l.GetUsage(now).Pressure, 1, 0.2)
+	for now < time.Minute {
+		now += time.Duration(1+random.IntN(40)) * time.Millisecond
+		for turnAt := l.GetTurnAt(); turnAt <= now; turnAt = l.GetTurnAt() {
+			id, _ := l.TakeTurn(turnAt)
+			send(turnAt, costs[id])
+		}
+		id := decision.NewID(time.UnixMilli(now.Milliseconds()), 1, [decision.IDRandomBytes]byte{})
+		costs[id] = makeInvitations(0.02+0.08*random.Float64(), now+time.Duration(200+random.IntN(3000))*time.Millisecond)
+		if r := l.Reserve(now, id, costs[id], false); r != nil && !r.IsWaiting() {
+			send(now, costs[id])
+		}
+		maxPressure = max(maxPressure, l.GetUsage(now).Pressure)
+	}
+	require.Near(t, "the used share of the messages' rate", sentSeconds/now.Seconds(), 1, 0.04)
+	require.Near(t, "the pressure under overload", maxPressure, 1, 0.05)
 	require.Equal(t, "the pressure after it", l.GetUsage(now+10*time.Second).Pressure, 0)
 }

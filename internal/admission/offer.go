@@ -9,35 +9,28 @@ import (
 )
 
 const (
-	// specBytes is an opening's ID, times and pace, and memberBytes what each member adds to its spec.
-	specBytes, memberBytes = 42, 1.5
-	// nameBytes is an opening that only names its decision.
-	nameBytes = 19
 	// valueBytes is the values of one channel that are not a level: vote, result and confirmation.
 	valueBytes = 12
+	// entryBytes is a level that is sent in full.
+	entryBytes = 4
 	// directChannelBytes is the opening of a channel that bypasses the relay, and its last value, with their frames.
 	directChannelBytes = 30 + 2*scheduler.FrameBytes
 	// FadeCopies is how often a value on a link of its own repeats in one round trip, in fades.
 	FadeCopies = 5
-	sealBytes  = float64(len(wire.Seal{}))
 )
 
 // Terms is what the cost of an offer depends on besides the offer.
 type Terms struct {
-	Fleet *fleet.Fleet
-	Loss  scheduler.Loss
+	Fleet     *fleet.Fleet
+	Initiator fleet.StationID
+	Loss      scheduler.Loss
 	// GetSlack returns the seconds that a member adds to the reserved interval.
 	GetSlack func(member *fleet.Station) float64
 }
 
 // GetOfferBytes returns about how long the offer to a relay is, with sealCount seals.
 func GetOfferBytes(offer *wire.Offer, sealCount int) float64 {
-	memberCount := float64(len(offer.Spec.Members))
-	return getInvitationBytes(offer) + 12 + 2*float64(len(offer.Route)) + memberCount/2 + float64(sealCount)*sealBytes
-}
-
-func getInvitationBytes(offer *wire.Offer) float64 {
-	return specBytes + memberBytes*float64(len(offer.Spec.Members)) + float64(len(offer.Spec.Action)) + sealBytes
+	return float64(offer.GetOfferBytes(sealCount))
 }
 
 // GetDirectCopies returns the mean number of frames that a value takes on a link of its own.
@@ -49,20 +42,35 @@ func GetDirectCopies(loss scheduler.Loss) float64 {
 	return math.Ceil(assurance / -math.Log(min(max(loss.Probability, 1e-9), 0.6)))
 }
 
+// getEntryRate returns LinkCost.EntryRate between two relays. A report is a bit only if the one before it is
+// acknowledged, and members that answer sooner than another relay make reports follow each other faster.
+func getEntryRate(pace *wire.Pace) float64 {
+	if pace.Topology != wire.TopologyArea || pace.LevelTime == 0 {
+		return 0
+	}
+	peerTime := max(pace.FixedTime-pace.RoundTrip, 0).Seconds() + pace.ReservedInterval.Seconds()*pace.RelayFactor
+	return max(1-(pace.RoundTrip.Seconds()/peerTime), 0) * entryBytes / pace.LevelTime.Seconds()
+}
+
 // ListLinkCosts is the cost function: it returns what offer needs on each link of the relay with the
-// given index in its route. isDistributor means that this relay passes the offer to the others.
-func ListLinkCosts(offer *wire.Offer, relayIndex int, isDistributor bool, terms Terms) []LinkCost {
+// given index in its route.
+func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
+	initiatorIndex, _ := offer.Spec.FindMember(terms.Initiator)
+	distributorIndex := offer.Route.FindAssignment(initiatorIndex)
 	pace, assigned := &offer.Pace, offer.Route[relayIndex].Members
 	links := make([]LinkCost, 0, assigned.Count()+len(offer.Route)-1)
 	repeats := 1 / (1 - min(terms.Loss.Probability, 0.5))
-	reserved := pace.ReservedInterval.Seconds()
+	reserved, invitationBytes := pace.ReservedInterval.Seconds(), float64(offer.GetInvitationBytes())
 	for index := range assigned.Indexes() {
 		member := terms.Fleet.FindByID(offer.Spec.Members[index])
 		if member == nil {
 			continue
 		}
 		slack := terms.GetSlack(member)
-		link := LinkCost{Peer: member, IsMember: true, FrameRate: 1 / (reserved + slack), MessageBytes: repeats * (getInvitationBytes(offer) + valueBytes)}
+		link := LinkCost{Peer: member, IsMember: true, FrameRate: 1 / (reserved + slack), Deferred: Bytes{repeats * (invitationBytes + valueBytes), repeats * valueBytes}}
+		if member.ID == terms.Initiator {
+			link.Offer, link.Deferred.Sent = Bytes{repeats * wire.NameBytes, repeats * GetOfferBytes(offer, len(offer.Spec.Members))}, repeats*valueBytes
+		}
 		edgeCount := float64(len(offer.Spec.Members) - 1)
 		switch {
 		case pace.Topology == wire.TopologyWired:
@@ -73,7 +81,8 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, isDistributor bool, terms 
 			edgeCount = 1
 		}
 		if pace.Topology != wire.TopologyArea {
-			link.MessageBytes += max(edgeCount, 1) * directChannelBytes
+			bytes := max(edgeCount, 1) * directChannelBytes
+			link.Deferred = Bytes{link.Deferred.Sent + bytes, link.Deferred.Received + bytes}
 		}
 		if edgeCount > 0 {
 			link.DirectMeanRate = edgeCount * min(GetDirectCopies(terms.Loss)/max(pace.Period, pace.Interval).Seconds(), 1/pace.Interval.Seconds())
@@ -85,29 +94,27 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, isDistributor bool, terms 
 	}
 	for index, assignment := range offer.Route {
 		peer := terms.Fleet.FindByID(assignment.Relay)
-		if index == relayIndex || assignment.Members == 0 || peer == nil {
+		isBetweenLeaves := pace.HasRoot && relayIndex != distributorIndex && index != distributorIndex
+		if index == relayIndex || assignment.Members == 0 || peer == nil || isBetweenLeaves {
 			continue
 		}
-		openingBytes := nameBytes / 2.0
-		if isDistributor {
-			openingBytes = GetOfferBytes(offer, assignment.Members.Count())
+		link := LinkCost{Peer: peer, FrameRate: 1 / (reserved * pace.RelayFactor), EntryRate: getEntryRate(pace), Deferred: Bytes{repeats * valueBytes, repeats * valueBytes}}
+		switch {
+		case relayIndex == distributorIndex:
+			link.Offer.Sent = repeats * GetOfferBytes(offer, assignment.Members.Count())
+		case index == distributorIndex:
+			link.Offer.Received = repeats * GetOfferBytes(offer, assigned.Count())
+		case index > relayIndex:
+			link.Offer.Sent = repeats * wire.NameBytes
+		default:
+			link.Offer.Received = repeats * wire.NameBytes
 		}
-		links = append(links, LinkCost{Peer: peer, FrameRate: 1 / (reserved * pace.RelayFactor), MessageBytes: repeats * (openingBytes + valueBytes)})
+		links = append(links, link)
 	}
 	if relay := terms.Fleet.FindByID(offer.Route[relayIndex].Relay); relay != nil {
 		for index := range links {
 			links[index].RoundTrip = max(pace.RoundTrip, 3*(relay.Link.Delay+links[index].Peer.Link.Delay)).Seconds()
 		}
-	}
-	// Each direction has the same capacity, so the offer that came in counts only where less goes out.
-	receivedBytes := repeats * GetOfferBytes(offer, len(offer.Spec.Members))
-	for _, link := range links {
-		if link.Peer.ID != offer.Route[relayIndex].Relay {
-			receivedBytes -= link.MessageBytes
-		}
-	}
-	if last := len(links) - 1; receivedBytes > 0 && last >= 0 {
-		links[last].MessageBytes += receivedBytes
 	}
 	return links
 }

@@ -80,9 +80,6 @@ const (
 	// directLead is how long before the levels a hub makes contact.
 	directLead = 3 * time.Second
 
-	// answerTimeout is the longest that an opening call waits for the route, on fast links. On slow
-	// ones it is the time of answerHopCount hops with a full datagram.
-	answerTimeout       = 900 * time.Millisecond
-	answerHopCount      = 4
-	AnswerDatagramBytes = 576
+	// callerInterval is the longest that an offer or its answer waits for a frame, while a caller needs it.
+	callerInterval = 80 * time.Millisecond
 )

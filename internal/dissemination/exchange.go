@@ -5,6 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -36,8 +37,8 @@ type exchange struct {
 	all         protocol.MemberSet
 	pacer       pacer
 	reservation *admission.Reservation
-	// inviteAt is when the invitations have their turn.
-	inviteAt time.Duration
+	// isQueued means that the invitations wait for the reservation's turn.
+	isQueued bool
 
 	knowledge
 	// released is the level that the members have been told, and releaseAt when the next one is due.
@@ -114,12 +115,13 @@ func (x *exchange) setPhase(now clock.Now, next phase) {
 	switch next {
 	case phaseVotes, phaseResults:
 		x.renewPartialAt, x.partialInterval = 0, 0
-		x.partialAt = now.Mono + max(partialReportDelay, x.pacer.LevelTime+x.pacer.OfferTime)
+		x.partialAt = now.Mono + max(partialReportDelay, x.pacer.LevelTime+min(x.pacer.OfferTime, maxPartialInterval))
 	case phaseAllGo:
 		// By then nearly every member has seen level K+1 for itself.
 		x.partialAt = now.Mono + x.pacer.getPeriod()
 	}
-	if next >= phaseAllGo {
+	// The members of a vetoed decision are still told of it in their turn, unless it was never admitted.
+	if next >= phaseAllGo && (!x.isQueued || next != phaseVetoed || x.veto.Veto.GetReason() == decision.ReasonRefused) {
 		x.releaseReservation()
 	}
 	if (next == phaseAllGo || next == phaseResults) && !x.key.isDirect && !x.offer.Spec.Test {
@@ -270,7 +272,7 @@ func (x *exchange) isComplete(now clock.Now) bool {
 	case x.key.isDirect:
 		return x.phase >= phaseAllGo
 	case x.phase == phaseVetoed:
-		return true
+		return x.reservation == nil
 	case x.offer.Spec.Test:
 		return x.phase == phaseAllGo && now.Mono >= x.partialAt
 	default:

@@ -101,7 +101,7 @@ func (s *station) SharesTime(_ clock.Now, peer fleet.StationID) bool { return pe
 func (*station) GetSyncTime(*transport.Link) time.Duration           { return 0 }
 func (s *station) Release(*wire.Offer, *admission.Reservation)       { s.reservationCount-- }
 
-func (s *station) Reserve(_ clock.Now, _ *wire.Offer, _ int, _, isForced bool) Grant {
+func (s *station) Reserve(_ clock.Now, _ *wire.Offer, _ int, isForced bool) Grant {
 	if s.isFull && !isForced {
 		return Grant{}
 	}
@@ -193,7 +193,7 @@ func (c *cluster) open(p parameters) *trial {
 	c.trials[t.offer.Spec.ID] = t
 	s, offer := c.stations[p.initiator], t.offer
 	c.join(s, t)
-	s.node.Originate(c.now, &offer, c.fleet.FindByID(p.initiator).Link)
+	s.node.Originate(c.now, &offer, 900*time.Millisecond)
 	return t
 }
 

@@ -39,7 +39,10 @@ func (x *exchange) ensureMemberLink(index int) *transport.Link {
 
 func (e *memberEdge) invite(now clock.Now) {
 	x := e.exchange
-	if x.isDeferred {
+	member := x.offer.Spec.Members[e.index]
+	// The initiator's channel carries its NO after a refusal, which saves the other invitations.
+	isInitiator := member == x.key.id.Initiator()
+	if x.isDeferred || x.isQueued && !isInitiator {
 		return
 	}
 	opening := wire.Opening{Role: wire.RoleRelay, IsDirect: x.key.isDirect, ID: x.key.id, Invitation: wire.Invitation{Pace: x.offer.Pace, Slack: e.slack}}
@@ -47,7 +50,7 @@ func (e *memberEdge) invite(now clock.Now) {
 		opening.Invitation.Hub = x.offer.Hubs[0].Relay
 	}
 	e.isSealed = x.offer.Sealed.Has(e.index)
-	if isKnown := x.voted.Has(e.index) || x.offer.Spec.Members[e.index] == x.key.id.Initiator(); e.isSealed && !isKnown {
+	if isKnown := x.voted.Has(e.index) || isInitiator; e.isSealed && !isKnown {
 		opening.Invitation.Spec, opening.Invitation.Seal = &x.offer.Spec, x.offer.Seals[e.index]
 	}
 	demand := x.pacer.getStartDemand(1, e.slack)
@@ -55,7 +58,9 @@ func (e *memberEdge) invite(now clock.Now) {
 		// A failover invites the members of many decisions at once, and copies would only hold up the rest.
 		demand.Assurance = min(demand.Assurance, lateAssurance)
 	}
-	demand.DueAt = x.inviteAt
+	if !isInitiator {
+		demand.DueAt = x.reservation.GetMemberTurn(member)
+	}
 	x.published = wire.Value{}
 	e.channel.Close()
 	e.channel = x.node.watchChannel(e.link.Open(now, opening.Encode(), demand), e)

@@ -41,8 +41,9 @@ type Host interface {
 	ToMono(now clock.Now, wall time.Time) time.Duration
 	// SharesTime is false if peer's area provably keeps another time than this one.
 	SharesTime(now clock.Now, peer fleet.StationID) bool
-	// Reserve debits the relay's part of an offer. With isForced it must accept.
-	Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isDistributor, isForced bool) Grant
+	// Reserve debits the relay's part of an offer. With isForced it must accept. If the reservation is
+	// waiting, a call of StartInvitations follows.
+	Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) Grant
 	// GetSyncTime returns how long the peer of a link, which may be nil, usually needs to save a level.
 	GetSyncTime(l *transport.Link) time.Duration
 	Release(offer *wire.Offer, reservation *admission.Reservation)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/transport"
@@ -112,7 +113,7 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	// An offer that a fault has held up runs on spare capacity, so that it causes no refusal of a new one.
 	isLate := opening.IsConfirmed && x.pacer.isLate(now.Mono)
 	if x.getAssigned() != 0 && !x.isSettling && !isLate {
-		grant = x.node.host.Reserve(now, offer, x.selfIndex, opening.Role == wire.RoleInitiator, opening.IsConfirmed)
+		grant = x.node.host.Reserve(now, offer, x.selfIndex, opening.IsConfirmed)
 	}
 	if !grant.IsAccepted {
 		if grant.Excess > 0 {
@@ -121,9 +122,7 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 		return refusal, false
 	}
 	x.reservation, x.isConfirmed = grant.Reservation, opening.IsConfirmed
-	if x.reservation != nil {
-		x.inviteAt = x.reservation.SendAt
-	} else if isLate && x.getAssigned()&offer.Sealed != 0 && now.Mono < x.pacer.voteBy {
+	if x.isQueued = x.reservation.IsWaiting(); isLate && x.getAssigned()&offer.Sealed != 0 && now.Mono < x.pacer.voteBy {
 		// A later offer is for a relay that has restarted, and its members have voted.
 		x.node.deferStart(now, x)
 	}
@@ -145,6 +144,21 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	}
 	x.serveMembers(now, x.getAssigned())
 	return refusal, true
+}
+
+// StartInvitations takes in that the turn of a decision's reservation has come.
+func (n *Node) StartInvitations(now clock.Now, id decision.ID) {
+	x := n.exchanges[exchangeKey{id: id}]
+	x.isQueued, x.partialAt = false, max(x.partialAt, now.Mono+x.pacer.LevelTime)
+	for index := range x.served.Indexes() {
+		if e := &x.members[index]; e.channel == nil {
+			e.invite(now)
+		}
+	}
+	if x.phase == phaseVetoed {
+		x.releaseReservation()
+	}
+	x.update(now)
 }
 
 func (x *exchange) attachEarlyChannels(now clock.Now) {

@@ -28,14 +28,14 @@ type origin struct {
 	timer                clock.Timer
 }
 
-// Originate distributes a decision that this station has opened and saved. A NoticeAnswer follows.
-func (n *Node) Originate(now clock.Now, offer *wire.Offer, slowestLink fleet.Link) {
+// Originate distributes a decision that this station has opened and saved. A NoticeAnswer follows
+// within answerTime of its creation.
+func (n *Node) Originate(now clock.Now, offer *wire.Offer, answerTime time.Duration) {
 	o := &origin{node: n, offer: offer, pacer: pacer{Pace: offer.Pace}, lostAt: clock.Never}
 	o.pacer.setSpec(&offer.Spec, n.host.ToMono(now, offer.Spec.ID.CreatedAt()))
 	o.pacer.setLevel(now.Mono, 0)
 	o.timer.Fire = o.runTimer
-	answerTime := answerHopCount*slowestLink.GetHopTime(slowestLink, AnswerDatagramBytes) + n.host.GetSyncTime(n.transport.FindLink(n.self))
-	n.timers.Set(&o.timer, o.pacer.createdAt+max(answerTimeout, answerTime))
+	n.timers.Set(&o.timer, o.pacer.createdAt+answerTime)
 	selfIndex, _ := offer.Spec.FindMember(n.self)
 	o.link = n.transport.EnsureLink(offer.Route[offer.Route.FindAssignment(selfIndex)].Relay)
 	o.sendOffer(now)
@@ -49,7 +49,7 @@ func (o *origin) sendOffer(now clock.Now) {
 	}
 	o.isForced = o.isAnswered
 	opening := wire.Opening{Role: wire.RoleInitiator, IsConfirmed: o.isForced, ID: o.offer.Spec.ID, Offer: o.offer}
-	demand := o.pacer.getStartDemand(1, 0)
+	demand := o.pacer.limitForCaller(o.pacer.getStartDemand(1, 0))
 	// The caller waits for this message, whatever the deadline.
 	demand.Assurance = max(demand.Assurance, relaxedAssurance)
 	if o.isForced && o.pacer.isLate(now.Mono) {

@@ -100,6 +100,14 @@ func (p *pacer) getStartDemand(factor float64, slack time.Duration) scheduler.De
 	return demand
 }
 
+// limitForCaller shortens the wait of a value without which a guaranteed decision is refused.
+func (p *pacer) limitForCaller(demand scheduler.Demand) scheduler.Demand {
+	if p.IsGuaranteed {
+		demand.Interval = min(demand.Interval, callerInterval)
+	}
+	return demand
+}
+
 // getRelaxedDemand returns the demand of a value that no level waits for.
 func (p *pacer) getRelaxedDemand(now time.Duration) scheduler.Demand {
 	return scheduler.Demand{

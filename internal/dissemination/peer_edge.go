@@ -85,7 +85,7 @@ func (x *exchange) getAnswerDemand() scheduler.Demand {
 	if x.pacer.LevelTime == 0 {
 		return scheduler.Demand{Interval: relaxedInterval, Assurance: relaxedAssurance}
 	}
-	return x.pacer.getLevelDemand(1, 0, false)
+	return x.pacer.limitForCaller(x.pacer.getLevelDemand(1, 0, false))
 }
 
 func (x *exchange) getRelayFactor() float64 {
@@ -217,6 +217,7 @@ func (e *peerEdge) open(now clock.Now, coverage wire.Coverage, isOffer bool) {
 		if opening.IsConfirmed {
 			e.offerState = offerConfirmed
 		} else {
+			demand = x.pacer.limitForCaller(demand)
 			demand.Assurance = max(demand.Assurance, relaxedAssurance) // The caller waits for the answer.
 		}
 		if opening.IsConfirmed && x.pacer.isLate(now.Mono) {

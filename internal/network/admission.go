@@ -28,6 +28,8 @@ type load struct {
 
 	ownPressure, areaPressure float64
 	pressureValidUntil        time.Duration
+	// turnTimer fires when the next decision in the ledger's queue may invite its members.
+	turnTimer clock.Timer
 }
 
 type peerRate struct {
@@ -63,14 +65,26 @@ func getOfferBytes(offer *wire.Offer) int {
 
 // Originate distributes an offer that was passed to Debit. A dissemination.NoticeAnswer follows.
 func (n *Network) Originate(now clock.Now, offer *wire.Offer) {
-	slowest := fleet.Link{Rate: n.config.Self.Link.Rate}
+	var crossingTime time.Duration
 	for _, id := range offer.Spec.Members {
-		// The fleet file alone sets how long a caller can wait, so no fault or queue lengthens a refusal.
-		if member := n.config.Fleet.FindByID(id); member != nil && member.Link.GetHopTime(member.Link, dissemination.AnswerDatagramBytes) > slowest.GetHopTime(slowest, dissemination.AnswerDatagramBytes) {
-			slowest = member.Link
+		if member := n.config.Fleet.FindByID(id); member != nil {
+			crossingTime = max(crossingTime, n.getQuietCrossingTime(member))
 		}
 	}
-	n.node.Originate(now, offer, slowest)
+	answerTime := clock.Scale(crossingTime, 2*answerHopCount) + (*host)(n).GetSyncTime(n.transport.FindLink(n.config.Self.ID))
+	n.node.Originate(now, offer, max(minAnswerTime, answerTime))
+}
+
+// getQuietCrossingTime returns the time for a full datagram to cross a station's link and tower. It
+// ignores faults and queues, so that neither lengthens a refusal.
+func (n *Network) getQuietCrossingTime(station *fleet.Station) time.Duration {
+	sendTime := station.Link.GetSendTime(answerDatagramBytes)
+	if rate := station.Tower.Rate; rate > 0 {
+		sendTime += fleet.Link{Rate: rate}.GetSendTime(answerDatagramBytes)
+	}
+	// Few datagrams of an exchange are full and meet the worst jitter too, so the two do not add up.
+	jitter := n.survey.quietJitters[n.placement.GetClass(station)]
+	return station.Link.Delay + clock.FromSeconds(math.Hypot(sendTime.Seconds(), jitter.Seconds()))
 }
 
 // Withdraw credits an offer that was passed to Debit and will not be sent.
@@ -146,13 +160,13 @@ func (l *load) countOffer(now time.Duration, route wire.Route, relayIndex int) {
 // addLoad fills in the load of an advert.
 func (n *Network) addLoad(now time.Duration, advert *wire.Advert) {
 	usage := n.ledger.GetUsage(now)
-	advert.MessageShare = usage.MessageShare
+	advert.MessageShare, advert.IsQueueing = usage.MessageShare, usage.IsQueueing
 	if share := n.cell.Capacity.TowerShare; share > 0 {
 		advert.DirectShare = usage.BypassBytes / share
 	}
 	n.scheduler.SetTowerReserve(usage.BypassBytes)
 	n.scheduler.SetFloor(usage.SafeStretch)
-	advert.PeerCount, advert.Sharing = n.ledger.CountLinks(now, len(n.cell.Members))
+	advert.PeerCount, advert.Sharing = n.ledger.CountLinks(len(n.cell.Members))
 	for period, count := range n.load.periods {
 		if best := n.load.periods[advert.Period]; count > best || count == best && period > advert.Period {
 			advert.Period = period
@@ -189,13 +203,7 @@ func (n *Network) assessMember(member *fleet.Station, tail prediction.Tail) (bou
 	return max(bound, least), least
 }
 
-// isSaturated reports whether the relay really sends as much as a guarantee allows, with no spare frames.
-// The ledger counts typical frames, and real ones can be longer.
-func (n *Network) isSaturated() bool {
-	return n.scheduler.GetStretch() >= saturatedStretch && n.scheduler.GetUtilization() > admission.SafeFrameShare
-}
-
-func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isDistributor, isForced bool) dissemination.Grant {
+func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) dissemination.Grant {
 	n, spec, pace := (*Network)(h), &offer.Spec, &offer.Pace
 	grant := dissemination.Grant{Slacks: make([]time.Duration, len(spec.Members))}
 	tail, loss := prediction.NewTail(len(spec.Members), spec.Rounds), n.survey.conditions.Loss
@@ -208,14 +216,13 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isDistr
 			}
 		}
 	}
-	if grant.SlowMembers != 0 || pace.IsGuaranteed && !isForced && n.isSaturated() {
+	if grant.SlowMembers != 0 {
 		return grant
 	}
-	createdAt := n.config.ToMono(now, spec.ID.CreatedAt())
-	grant.Reservation = n.ledger.Reserve(now.Mono, admission.Cost{
-		Start: createdAt + spec.CommitAt, End: createdAt + spec.SettleAt, OfferTime: max(pace.OfferTime, time.Millisecond), IsGuaranteed: pace.IsGuaranteed,
-		Links: admission.ListLinkCosts(offer, relayIndex, isDistributor, admission.Terms{
-			Fleet: n.config.Fleet, Loss: scheduler.Loss{Probability: loss, Fade: n.survey.conditions.Fade},
+	grant.Reservation = n.ledger.Reserve(now.Mono, spec.ID, admission.Cost{
+		DueAt: now.Mono + pace.OfferTime, IsGuaranteed: pace.IsGuaranteed,
+		Links: admission.ListLinkCosts(offer, relayIndex, admission.Terms{
+			Fleet: n.config.Fleet, Initiator: spec.ID.Initiator(), Loss: scheduler.Loss{Probability: loss, Fade: n.survey.conditions.Fade},
 			GetSlack: func(member *fleet.Station) float64 {
 				index, _ := spec.FindMember(member.ID)
 				return grant.Slacks[index].Seconds()
@@ -223,8 +230,9 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isDistr
 		}),
 	}, isForced)
 	n.scheduler.SetFloor(n.ledger.GetUsage(now.Mono).SafeStretch)
+	n.timers.Set(&n.load.turnTimer, n.ledger.GetTurnAt())
 	n.load.countOffer(now.Mono, offer.Route, relayIndex)
-	if grant.IsAccepted = grant.Reservation != nil; grant.IsAccepted && pace.Period > 0 {
+	if grant.IsAccepted = grant.Reservation != nil; grant.IsAccepted && pace.Period > 0 && pace.Topology == wire.TopologyArea {
 		if n.load.periods == nil {
 			n.load.periods = map[time.Duration]int{}
 		}
@@ -233,8 +241,18 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isDistr
 	return grant
 }
 
+// runTurns starts the invitations of each decision whose turn has come.
+func (n *Network) runTurns(now clock.Now) {
+	for id, found := n.ledger.TakeTurn(now.Mono); found; id, found = n.ledger.TakeTurn(now.Mono) {
+		n.node.StartInvitations(now, id)
+	}
+	n.timers.Set(&n.load.turnTimer, n.ledger.GetTurnAt())
+}
+
 func (h *host) Release(offer *wire.Offer, reservation *admission.Reservation) {
-	h.ledger.Release(reservation)
+	if h.ledger.Release(h.now.Mono, reservation); offer.Pace.Topology != wire.TopologyArea {
+		return
+	}
 	if period := offer.Pace.Period; h.load.periods[period] > 1 {
 		h.load.periods[period]--
 	} else {

@@ -47,6 +47,8 @@ const (
 	maxSinceLoss   = 600
 	// syncMemory is the number of syncs that their mean covers.
 	syncMemory = 16
+	// startupSyncCount syncs come before a station is ready, while its host is busy with the start.
+	startupSyncCount = 5
 
 	// controlShare of a relay carries other stations' control messages, in bursts of up to controlBurst.
 	controlShare = 0.1
@@ -61,8 +63,15 @@ const (
 	controlInterval = 100 * time.Millisecond
 	// maxControlBacklog bounds the messages that wait on one link.
 	maxControlBacklog = 16 << 10
-	// saturatedStretch is the stretch from which a relay sends hardly more frames than are reserved.
-	saturatedStretch = 0.8
+	// An opening call waits minAnswerTime for the route, or on slow links for answerHopCount hops of a full
+	// datagram: to the initiator's relay, to the others, back, and half a hop for the waits.
+	minAnswerTime       = 900 * time.Millisecond
+	answerHopCount      = 4.5
+	answerDatagramBytes = 576
+	// Each of the 8 crossings is allowed answerDeviations of its jitter, which is 4 deviations of their sum.
+	answerDeviations = 1.4
+	// quietJitterMemory is how long a higher jitter must last before it lengthens that wait.
+	quietJitterMemory = 30 * time.Minute
 	// pressureCacheTime keeps the loop over a relay's links off the path of each frame.
 	pressureCacheTime = 50 * time.Millisecond
 	// peerShareWindow is the time over which a relay counts the decisions that it shares with each other relay.

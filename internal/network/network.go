@@ -80,6 +80,7 @@ func New(now clock.Now, config Config) *Network {
 	n.node = dissemination.NewNode(config.Self.ID, n.transport, &n.timers, (*host)(n))
 	n.planner = planner.New(config.Self, config.Fleet, config.MaxClockError)
 	n.ledger = admission.NewLedger(admission.Capacity{})
+	n.load.turnTimer.Fire = n.runTurns
 	n.lease.SetCredit(config.Random.Float64())
 	n.startSurvey(now)
 	n.applyPlacement(now)

@@ -44,7 +44,7 @@ func (n *Network) applyPlacement(now clock.Now) {
 		capacity = n.cell.Capacity
 	}
 	n.scheduler.SetCapacity(capacity)
-	n.ledger.SetCapacity(admission.NewCapacity(self.ID, capacity))
+	n.ledger.SetCapacity(now.Mono, admission.NewCapacity(self.ID, capacity))
 	n.ownControl.setRate(now, scheduler.GetUsableRate(self.Link.Rate)/2)
 	n.forwardedControl.setRate(now, controlShare*scheduler.GetUsableRate(self.Link.Rate))
 	if n.home == nil {
@@ -52,10 +52,7 @@ func (n *Network) applyPlacement(now clock.Now) {
 		return
 	}
 	n.lease.SetCapacity(admission.NewCapacity(n.home.Relay.ID, n.home.Capacity), len(n.home.Members), scheduler.GetUsableRate(self.Link.Rate))
-	// On a slow relay, whose queue holds few frames, the members' budgets add up to its own. On a fast one
-	// they may exceed it, since few stations reconcile at once.
-	overbooking := min(max(getCellRate(n.home)/controlOverbookingRate, 1), maxControlOverbooking)
-	n.ownControl.setRate(now, min(overbooking*controlShare*getCellRate(n.home)/float64(len(n.home.Members)), scheduler.GetUsableRate(self.Link.Rate)/4))
+	n.ownControl.setRate(now, min(getControlOverbooking(n.home)*controlShare*getCellRate(n.home)/float64(len(n.home.Members)), scheduler.GetUsableRate(self.Link.Rate)/4))
 	role := getCellRole(n.home)
 	n.transport.SetProbeSpacing(role.ProbeSpacing)
 	startWindow := getStartWindow(role)

@@ -23,11 +23,18 @@ type survey struct {
 	version              uint32
 	announcedLoad        float64
 
+	// quietJitters is, for each class, about the most that a crossing adds to its nominal delay while
+	// nothing is wrong. conditionsAt is when it was last updated, or zero.
+	quietJitters [wire.MaxClasses]time.Duration
+	conditionsAt time.Duration
+
 	sync          time.Duration
 	syncCount     int
 	measuredPeers []*fleet.Station
 	startedAt     time.Duration
-	timer         clock.Timer
+	// lossSeenAt is when a loss was last among the newest maxSinceLoss frames.
+	lossSeenAt time.Duration
+	timer      clock.Timer
 }
 
 type heardAdvert struct {
@@ -53,11 +60,15 @@ func (n *Network) IsMeasured(now time.Duration) bool {
 func (n *Network) RecordSync(elapsed time.Duration) {
 	s := &n.survey
 	// A stall is a fault, and says little about the next sync.
-	if s.syncCount > 1 {
-		elapsed = min(elapsed, 4*s.sync+time.Millisecond)
+	previous := s.sync
+	if s.syncCount > 0 {
+		elapsed = min(elapsed, getStallTime(s.sync))
+	}
+	// Only a later sync can show that the first ones stalled.
+	if s.syncCount < startupSyncCount {
+		s.sync = min(s.sync, getStallTime(elapsed))
 	}
 	// The first write may create files, so the second replaces it.
-	previous := s.sync
 	s.syncCount = min(s.syncCount+1, syncMemory)
 	s.sync = max(s.sync+(elapsed-s.sync)/time.Duration(max(s.syncCount-1, 1)), time.Millisecond/2)
 	if n.cell == nil {
@@ -67,6 +78,9 @@ func (n *Network) RecordSync(elapsed time.Duration) {
 		}
 	}
 }
+
+// getStallTime returns the time above which a sync counts as a stall, on a disk with the given usual time.
+func getStallTime(usual time.Duration) time.Duration { return 4*usual + time.Millisecond }
 
 func (n *Network) measureLink(now clock.Now, l *transport.Link) {
 	switch {
@@ -91,10 +105,24 @@ func (n *Network) receiveAdvert(now clock.Now, l *transport.Link, encoded []byte
 	}
 	advert.heardAt = now.Mono
 	if n.home != nil && peer == n.home.Relay.ID && len(advert.Classes) > 0 && (advert.IsMeasured || !s.conditions.IsMeasured) {
-		s.conditions = advert.Advert
-		n.transport.SetLoss(scheduler.Loss{Probability: advert.Loss, Fade: advert.Fade})
+		n.setConditions(now.Mono, advert.Advert)
 	}
 	return true
+}
+
+func (n *Network) setConditions(now time.Duration, conditions wire.Advert) {
+	s := &n.survey
+	// A jitter follows a fall at once, and a rise only if that lasts.
+	riseShare := min(float64(now-s.conditionsAt)/float64(quietJitterMemory), 1)
+	if !s.conditions.IsMeasured {
+		riseShare = 1
+	}
+	for class, delay := range conditions.Classes {
+		jitter, quiet := delay.Mean+clock.Scale(delay.Deviation, answerDeviations), &s.quietJitters[class]
+		*quiet = min(jitter, *quiet+clock.Scale(jitter-*quiet, riseShare))
+	}
+	s.conditions, s.conditionsAt = conditions, now
+	n.transport.SetLoss(scheduler.Loss{Probability: conditions.Loss, Fade: conditions.Fade})
 }
 
 func (n *Network) runSurvey(now clock.Now) {
@@ -105,9 +133,12 @@ func (n *Network) runSurvey(now clock.Now) {
 		return
 	}
 	report := n.transport.MeasureLoss(now.Mono)
+	if report.SinceLoss < maxSinceLoss {
+		s.lossSeenAt = now.Mono
+	}
 	own := wire.Advert{
 		Sync: s.sync, Loss: report.Probability, Fade: report.Fade, Classes: n.measureClasses(),
-		IsLossy: report.QuietLostCount >= max(minQuietLosses, minQuietLoss*report.QuietCount) && report.SinceLoss < maxSinceLoss,
+		IsLossy: report.QuietLostCount >= max(minQuietLosses, minQuietLoss*report.QuietCount) && s.hasRecentLoss(now.Mono, report),
 	}
 	own.IsMeasured = s.conditions.IsMeasured || n.hasMeasured(now.Mono, own.Classes)
 	n.addLoad(now.Mono, &own)
@@ -120,16 +151,23 @@ func (n *Network) runSurvey(now clock.Now) {
 			}
 		}
 	}
-	if load := pooled.MessageShare + pooled.DirectShare; load > s.announcedLoad+loadStep || load < s.announcedLoad/2-loadStep {
+	if load := pooled.MessageShare + pooled.DirectShare; load > s.announcedLoad+loadStep || load < s.announcedLoad/2-loadStep || pooled.IsQueueing != s.conditions.IsQueueing {
 		s.version, s.announcedLoad = s.version+1, load
 	}
-	s.conditions, s.forMembers, s.forPeers = pooled, pooled.Append(s.forMembers[:0]), own.Append(s.forPeers[:0])
-	n.transport.SetLoss(scheduler.Loss{Probability: pooled.Loss, Fade: pooled.Fade})
+	s.forMembers, s.forPeers = pooled.Append(s.forMembers[:0]), own.Append(s.forPeers[:0])
+	n.setConditions(now.Mono, pooled)
+	n.ledger.SetLossy(now.Mono, pooled.IsLossy)
 	if pooled.IsMeasured {
 		n.timers.Set(&s.timer, now.Mono+surveyPeriod)
 	} else {
 		n.timers.Set(&s.timer, now.Mono+firstSurveyPeriod)
 	}
+}
+
+// hasRecentLoss reports whether the links may still be lossy. Fades come in time and not in frames, so a
+// busy relay sends thousands of frames between two. They count as over after the mean time from one to the next.
+func (s *survey) hasRecentLoss(now time.Duration, report transport.LossReport) bool {
+	return now-s.lossSeenAt <= clock.Scale(report.Fade, 1/max(report.Probability, minQuietLoss))
 }
 
 // hasMeasured reports whether the first measurement is complete, or has enough samples and takes too long.
@@ -239,11 +277,12 @@ func (n *Network) poolAdverts(now time.Duration, own wire.Advert, report transpo
 	for _, l := range n.transport.ListLinks() {
 		if advert := n.survey.heard[l.Peer().ID]; advert != nil && advert.IsMeasured && now-advert.heardAt < advertLifetime && len(advert.Classes) == len(own.Classes) {
 			add(&advert.Advert, 1)
+			own.IsQueueing = own.IsQueueing || advert.IsQueueing && now-advert.heardAt < 2*loadLifetime
 		}
 	}
 	pooled := own
 	pooled.Classes, pooled.Fade = slices.Clone(own.Classes), 0
-	pooled.IsLossy = own.IsLossy || lossy.weight > loss.weight/2 && report.SinceLoss < maxSinceLoss
+	pooled.IsLossy = own.IsLossy || lossy.weight > loss.weight/2 && n.survey.hasRecentLoss(now, report)
 	// On a slow relay a loss cannot be told from an overflow of its own queues, so it waives no guarantee.
 	pooled.IsLossy = pooled.IsLossy && getCellRate(n.cell) >= transport.MinLossyRate
 	if pooled.Loss, _ = loss.getMeans(); fade.weight > loss.weight/3 {

@@ -22,7 +22,8 @@ const (
 
 	// A plan with a free deadline or free rounds reserves freeFrameShare of what messages leave of a
 	// relay, if every link of the relay were as demanding. With time to spare it takes only spareFrameShare.
-	freeFrameShare, spareFrameShare = 0.3, 0.2
+	freeFrameShare  = 0.3
+	spareFrameShare = 0.2
 	// Under loss nothing is guaranteed, and a plan reserves at most lossyFrameShare.
 	lossyFrameShare = 0.25
 	// With time to spare it then asks the scheduler for lossySpareFrameShare, and with none for as
@@ -31,6 +32,9 @@ const (
 	urgentIntervalRatio  = 0.4
 	// fallbackFrameShare is for a decision whose levels take another route.
 	fallbackFrameShare = 0.1
+	// Without loss an interval is at least idleRoundTripShare of the round trip, divided by the share that it
+	// reserves. A shorter one gains little time, and leaves its frames no room for other decisions' bits.
+	idleRoundTripShare = 0.02
 	// ownFrameShare is the most that a single decision may reserve.
 	ownFrameShare = 0.7
 	// stormMessageShare is the share of messages that a prediction assumes at least, since a storm
@@ -52,12 +56,23 @@ const (
 	// an interval, and half of one on average; a level takes the longest of several.
 	boundWait = 0.8
 
-	// With time to spare the offers may wait up to maxOfferTime, which absorbs bursts of requests.
 	// leaseRepeats is how often an offer is sent when all members of a cell send one at once.
-	leaseRepeats = 2
+	leaseRepeats = 2.0
 	// idleMargin covers the differences between the initiator's view of a relay and the relay's own.
-	idleMargin   = 1.15
-	maxOfferTime = 1.5
+	idleMargin = 1.15
+	// A plan lets its invitations wait for those of burstOfferCount decisions like it, and with time to
+	// spare under loss for up to maxOfferTime.
+	burstOfferCount = 3.0
+	maxOfferTime    = 1.5
+	// A free deadline or free rounds allow it freeOfferLevels level times, since a refusal costs more.
+	freeOfferLevels = 1.0
+	// A guaranteed plan gives queueSlackShare of its slack to that wait, and the rest to a longer interval.
+	queueSlackShare = 0.2
+	// While its relay is queueing, a free deadline allows a wait of queueTimeRatio of itself, and at least
+	// minQueueTime. Free rounds give up queueShare of those above the least that the station allows.
+	queueTimeRatio = 1.0
+	minQueueTime   = 10.0
+	queueShare     = 0.5
 	// offerTimeShare of a decision's time goes to that wait even if it has none to spare.
 	offerTimeShare = 0.015
 	// offerStageCount is the number of stations at which an offer waits: the initiator and two relays.

@@ -132,7 +132,7 @@ func (p *Planner) chooseSchedule(now time.Duration, request Request, conditions 
 	for _, topology := range [...]wire.Topology{wire.TopologyWired, wire.TopologyStar, wire.TopologyFlood} {
 		isSatisfied := best.isFeasible && !isFree && best.predictedGo >= targetGo
 		isOptional := best.isFeasible && isFree && topology != wire.TopologyWired
-		if isSatisfied || isOptional && conditions.Sharing >= quietSharing {
+		if isSatisfied || isOptional && (conditions.Sharing >= quietSharing || conditions.IsQueueing) {
 			break
 		}
 		c := g.newDirectCandidate(topology, area.candidate)

@@ -109,6 +109,8 @@ func checkPlan(p *Planner, request Request, conditions *wire.Advert, plan Plan) 
 		return err
 	case decoded.Offer.Pace != plan.Pace || decoded.Offer.Spec.Deadline != spec.Deadline || decoded.Offer.Spec.CommitAt != spec.CommitAt:
 		return errors.New("the offer changes on the wire")
+	case !spec.GathersResults():
+		return errors.New("the spec would be taken for one of disk format 1")
 	case request.Rounds != 0 && spec.Rounds != request.Rounds || spec.Rounds < request.MinRounds || request.Deadline != 0 && spec.Deadline != request.Deadline:
 		return errors.New("the rounds or the deadline differ from the request")
 	case spec.CloseAt-spec.SettleAt < 2*testClockError+request.RideThrough || spec.CloseAt >= spec.Deadline:
@@ -129,8 +131,8 @@ func checkPlan(p *Planner, request Request, conditions *wire.Advert, plan Plan) 
 func checkIdleLedgers(p *Planner, request Request, conditions *wire.Advert, plan Plan) (err error) {
 	s := p.chooseSchedule(0, request, conditions)
 	s.visitCosts(&plan.Offer, func(capacity scheduler.Capacity, relay *fleet.Station, links []admission.LinkCost) {
-		cost := admission.Cost{Links: links, Start: plan.Spec.CommitAt, End: min(plan.Spec.SettleAt, plan.Spec.CommitAt+time.Minute), OfferTime: plan.Pace.OfferTime, IsGuaranteed: plan.Pace.IsGuaranteed}
-		if admission.NewLedger(admission.NewCapacity(relay.ID, capacity)).Reserve(0, cost, false) == nil {
+		cost := admission.Cost{Links: links, DueAt: plan.Pace.OfferTime, IsGuaranteed: plan.Pace.IsGuaranteed}
+		if admission.NewLedger(admission.NewCapacity(relay.ID, capacity)).Reserve(0, plan.Spec.ID, cost, false) == nil {
 			err = fmt.Errorf("the idle relay %d refuses it", relay.ID)
 		}
 	})

@@ -29,8 +29,10 @@ type schedule struct {
 	// reservedInterval is reserved on the area route if the decision does not depend on a shorter one.
 	reservedInterval float64
 	// offerSendTime is the time for which the offers fill the slowest station on their way.
-	// idleOfferTime adds the frames that they need of their own on an idle relay.
-	offerSendTime, idleOfferTime float64
+	// leastOfferTime is what an idle relay needs for them and for the invitations.
+	offerSendTime, leastOfferTime float64
+	// queueTime is what the invitations may wait beyond offerTime, at the cost of a late start.
+	queueTime float64
 	// leaseTime is for how long unconfirmed offers of other initiators can hold a relay up.
 	leaseTime float64
 }
@@ -65,7 +67,11 @@ func (c *candidate) getInterval(share float64) float64 {
 	if c.topology != wire.TopologyArea {
 		return c.minInterval * directLinkShare / share
 	}
-	return max(c.getSharedInterval(share*(1-min(c.conditions.MessageShare, 1-lossyFrameShare))), c.minInterval)
+	interval := max(c.getSharedInterval(share*(1-min(c.conditions.MessageShare, 1-lossyFrameShare))), c.minInterval)
+	if !c.conditions.IsLossy {
+		interval = max(interval, c.roundTrip*idleRoundTripShare/share)
+	}
+	return interval
 }
 
 // solve fills in what the request leaves free.
@@ -89,14 +95,24 @@ func (c *candidate) solve() schedule {
 	}
 	s.measureOffers()
 	// A longer wait for the offers lets the relays absorb bursts of requests.
-	s.offerTime = max(s.getLeastOfferTime(s.interval), min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*s.getLevelTime(s.interval)), maxOfferTime))
+	s.offerTime = max(burstOfferCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*s.getLevelTime(s.interval)), maxOfferTime))
 	if s.rounds == 0 || s.deadline == 0 {
+		if s.isGuaranteed {
+			s.offerTime = max(s.offerTime, freeOfferLevels*s.getLevelTime(s.interval))
+		}
 		s.solveFree()
+		if queued := s; s.isFeasible && s.isGuaranteed && c.conditions.IsQueueing {
+			queued.rounds, queued.deadline = request.Rounds, request.Deadline.Seconds()
+			queued.offerTime += s.getQueueTime()
+			if queued.solveFree(); queued.isFeasible {
+				s = queued
+			}
+		}
 	}
 	if !s.isFeasible {
 		s.solveFixed()
 	}
-	if !s.isFeasible {
+	if !s.isFeasible && !s.isGuaranteed {
 		s.offerTime = 0
 		s.solveFixed()
 	}
@@ -105,6 +121,14 @@ func (c *candidate) solve() schedule {
 		s.isFeasible = s.isFeasible && s.predictedGo >= minGo && (!s.isGuaranteed || s.predictedGo >= targetGo)
 	}
 	return s
+}
+
+// getQueueTime returns how much longer the invitations of a solved free plan may wait in a relay's queue.
+func (s *schedule) getQueueTime() float64 {
+	if s.request.Deadline == 0 {
+		return max(s.deadline*queueTimeRatio, minQueueTime)
+	}
+	return float64(s.rounds-s.request.MinRounds) * max(s.getLevelTime(s.interval), s.period) * queueShare
 }
 
 // getAreaLimit returns the longest interval that the scheduler gives the decision.
@@ -147,16 +171,25 @@ func (s *schedule) solveFixed() {
 	if !s.isGuaranteed && s.topology == wire.TopologyArea {
 		low, high = s.expectedInterval*urgentIntervalRatio, s.getInterval(lossySpareFrameShare)
 	}
+	if s.isGuaranteed {
+		// Slack buys a longer interval, which leaves the relay more capacity, and a longer queue, which absorbs a burst.
+		s.offerTime = s.leastOfferTime
+		s.offerTime += queueSlackShare * max(s.getLevelsTime(low)-float64(s.rounds)*s.boundLevelTime(low), 0)
+	}
 	s.interval = findLargest(low, high, func(interval float64) bool { return s.isEnough(interval, comfortableGo) })
 	s.isFeasible = s.getLevelsTime(s.interval) > 0 && (!s.isGuaranteed || s.isBoundMet(s.interval))
 	if !s.isFeasible {
 		return
 	}
 	spare := s.getLevelsTime(s.interval) - float64(s.rounds+1)*s.getLevelTime(s.interval)
-	s.offerTime = max(s.offerTime, s.getLeastOfferTime(s.interval))
+	s.offerTime = max(s.offerTime, s.leastOfferTime)
 	s.offerTime += min(max(spare, 0)/2, max(maxOfferTime-s.offerTime, 0))
 	if s.topology == wire.TopologyArea {
 		s.period = s.choosePeriod((s.getLevelsTime(s.interval) - failoverTime) / float64(s.rounds+1))
+	}
+	if s.isGuaranteed {
+		// The invitations may use all the time that the levels leave, which costs nothing unless they need it.
+		s.queueTime = max(s.getLevelsTime(s.interval)-float64(s.rounds+1)*s.getLevelTime(s.interval), 0)
 	}
 }
 
@@ -237,7 +270,7 @@ func (s *schedule) getProposalTime(interval float64) float64 {
 		return s.getLevelTime(interval)*(area.roundTrip+area.hop)/(s.roundTrip+s.hop) + offerStageCount*s.offerSendTime
 	}
 	// The offer takes a member's round trip and a hop between relays, like a level, and waits at three stations.
-	return area.boundLevelTime(s.getAreaInterval(interval)) + s.getSlowestSync() + offerStageCount*s.offerSendTime + max(s.offerTime, s.getLeastOfferTime(interval)) + s.leaseTime
+	return area.boundLevelTime(s.getAreaInterval(interval)) + s.getSlowestSync() + offerStageCount*s.offerSendTime + max(s.offerTime, s.leastOfferTime) + s.leaseTime
 }
 
 // getStartTime returns what the first level, which takes the area route, and first contact add to the levels.
@@ -248,7 +281,8 @@ func (s *schedule) getStartTime(interval float64) float64 {
 	if !s.isGuaranteed {
 		return max(s.area.roundTrip/2+s.area.hop, s.contactTime-s.request.VoteTime.Seconds()/2)
 	}
-	return s.area.boundLevelTime(s.getAreaInterval(interval)) + s.contactTime
+	// Contact is made while the members vote, and the first level takes the place of a direct one.
+	return max(s.area.boundLevelTime(s.getAreaInterval(interval)), s.contactTime-s.request.VoteTime.Seconds()) - s.boundLevelTime(interval)
 }
 
 // getAreaInterval returns the interval that the decision reserves on the area route.
@@ -295,7 +329,7 @@ func (s *schedule) buildOffer() wire.Offer {
 		Pace: wire.Pace{
 			Topology: s.topology, HasRoot: s.hasRoot, IsGuaranteed: s.isGuaranteed, LevelTime: clock.FromSeconds(levelTime), FixedTime: clock.FromSeconds(fixedTime),
 			Interval: clock.FromSeconds(s.interval), ReservedInterval: clock.FromSeconds(s.getAreaInterval(s.interval)), RelayFactor: s.area.relayFactor,
-			RoundTrip: clock.FromSeconds(s.area.roundTrip), OfferTime: toDuration(s.offerTime), Period: clock.FromSeconds(s.period),
+			RoundTrip: clock.FromSeconds(s.area.roundTrip), OfferTime: toDuration(s.offerTime + s.queueTime), Period: clock.FromSeconds(s.period),
 		},
 	}
 	if s.topology != wire.TopologyArea {
@@ -312,8 +346,8 @@ func (s *schedule) visitCosts(offer *wire.Offer, visit func(capacity scheduler.C
 	p := s.planner
 	for index, assignment := range s.area.hubs {
 		cell := p.placement.FindServedCell(assignment.Relay)
-		visit(cell.Capacity, cell.Relay, admission.ListLinkCosts(offer, index, cell == p.placement.FindAreaCell(p.self.ID), admission.Terms{
-			Fleet: p.fleet, Loss: s.getLoss(), GetSlack: func(member *fleet.Station) float64 { return s.area.getSlack(cell.Relay, member) },
+		visit(cell.Capacity, cell.Relay, admission.ListLinkCosts(offer, index, admission.Terms{
+			Fleet: p.fleet, Initiator: p.self.ID, Loss: s.getLoss(), GetSlack: func(member *fleet.Station) float64 { return s.area.getSlack(cell.Relay, member) },
 		}))
 	}
 }
@@ -323,22 +357,17 @@ func (s *schedule) measureOffers() {
 	offer := s.buildOffer()
 	s.offerSendTime = admission.GetOfferBytes(&offer, len(s.memberIDs)) / scheduler.GetUsableRate(s.planner.self.Link.Rate)
 	s.visitCosts(&offer, func(capacity scheduler.Capacity, relay *fleet.Station, links []admission.LinkCost) {
-		s.offerSendTime = max(s.offerSendTime, admission.NewCapacity(relay.ID, capacity).GetMessageTimes(links).GetMax())
+		relayCapacity := admission.NewCapacity(relay.ID, capacity)
+		getTimes := relayCapacity.GetMessageTimes
+		if s.isGuaranteed {
+			getTimes = relayCapacity.GetOfferTimes // The invitations are in offerTime.
+		}
+		s.offerSendTime = max(s.offerSendTime, getTimes(links).GetMax())
 		admission.AddExtraFrames(links, func(int) int { return 0 })
-		s.idleOfferTime = max(s.idleOfferTime, admission.NewCapacity(relay.ID, capacity).GetMessageTimes(links).GetMax())
+		s.leastOfferTime = max(s.leastOfferTime, idleMargin*relayCapacity.GetMessageTimes(links).GetMax()/admission.GetMessageShare(0))
 		memberCount := len(s.planner.placement.FindServedCell(relay.ID).Members)
-		s.leaseTime = max(s.leaseTime, leaseRepeats*admission.NewCapacity(relay.ID, capacity).GetLeaseTime(memberCount, admission.GetOfferBytes(&offer, len(s.memberIDs))))
+		s.leaseTime = max(s.leaseTime, leaseRepeats*relayCapacity.GetLeaseTime(memberCount, admission.GetOfferBytes(&offer, len(s.memberIDs))))
 	})
-}
-
-// getLeastOfferTime returns the time that an idle relay needs for the offers, beside this decision's levels.
-func (s *schedule) getLeastOfferTime(interval float64) float64 {
-	frameShare := ownFrameShare * s.minInterval / interval
-	// A member with slack keeps much of its share however long the interval is.
-	for index := range s.area.ownCells {
-		frameShare = max(frameShare, s.area.ownCells[index].getShare(s.getAreaInterval(interval)))
-	}
-	return idleMargin * s.idleOfferTime / admission.GetMessageShare(idleMargin*frameShare)
 }
 
 func (s *schedule) buildPlan() Plan {
@@ -366,7 +395,7 @@ func (s *schedule) buildPlan() Plan {
 		pace.OfferTime = max(pace.OfferTime, toDuration(maxOfferTime/2))
 	}
 	spec.Deadline, spec.CloseAt, spec.SettleAt = toDuration(s.deadline), toDuration(s.getCloseAt()), toDuration(settleAt)
-	spec.VoteBy, spec.CommitAt = min(toDuration(voteBy), spec.SettleAt), toDuration(commitAt)
+	spec.VoteBy, spec.CommitAt = min(toDuration(voteBy), spec.SettleAt), max(toDuration(commitAt), decision.MinCommitAt)
 	spec.PredictedGo = decision.RoundProbability(s.predictedGo)
 	pace.Reserve = toDuration(reserve)
 	if s.request.Rounds == 0 || s.request.Deadline == 0 {
@@ -382,7 +411,7 @@ func (s *schedule) estimateBytes(offer *wire.Offer) int {
 	var bytes float64
 	s.visitCosts(offer, func(_ scheduler.Capacity, _ *fleet.Station, links []admission.LinkCost) {
 		for _, link := range links {
-			bytes += link.MessageBytes
+			bytes += link.GetTotal().Sent
 		}
 	})
 	frameCount := admission.GetDirectCopies(s.getLoss())

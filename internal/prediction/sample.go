@@ -14,6 +14,8 @@ const (
 	hopBudget                        = 3000
 	fadeBudgetFactor                 = 6
 	minSampleLevels, maxSampleLevels = 12, 300
+	// timeoutHops is about the transport's timeout, in hops of the link.
+	timeoutHops = 3
 	// maxSampleCopies ends a hop under total loss.
 	maxSampleCopies = 32
 )
@@ -119,13 +121,15 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 	wait := func(seconds float64) { sent.at, sent.waiting = sent.at+seconds, sent.waiting+share*seconds }
 	wait(s.drawUniform() * (interval + slack))
 	if s.fade > 0 {
+		overdueAt := sent.at + timeoutHops*(from.Delay+to.Delay)
 		for range maxSampleCopies {
 			fadeLeft := max(s.getFadeLeft(from, sent.at), s.getFadeLeft(to, sent.at+from.Delay))
 			if fadeLeft == 0 {
 				break
 			}
 			sent.at += fadeLeft
-			wait(s.drawUniform() * s.redundancy.GetSpacing(&demand, 1, 1).Seconds())
+			spacing := min(s.redundancy.GetSpacing(&demand, 1, 1).Seconds(), max(overdueAt-sent.at, s.redundancy.GetOverdueSpacing(&demand, 1, 1).Seconds()))
+			wait(s.drawUniform() * spacing)
 		}
 		return instant{sent.at + s.drawDelay(from) + s.drawDelay(to), sent.waiting}
 	}

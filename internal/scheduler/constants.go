@@ -28,6 +28,8 @@ const (
 	queueExponent = 3.5
 	// The usable share of a rate stays within these limits.
 	minUsableShare, maxUsableShare = 0.4, 0.96
+	// minPacedShare is the least usable share of a link with a single sender.
+	minPacedShare = 0.8
 	// maxPacingShare of the link's rate is the most that is ever sent, which allows for a slow clock.
 	maxPacingShare = 0.99
 	// linkBurst is the time on the wire that one wakeup may send at once.

@@ -25,6 +25,12 @@ func GetUsableRate(rate fleet.BitRate) float64 {
 	return rate.BytesPerSecond() * min(max(math.Exp(-queueExponent/queuedFrameCount), minUsableShare), maxUsableShare)
 }
 
+// GetPacedRate is GetUsableRate for a link with a single sender, whose evenly spaced frames queue only
+// as far as jitter brings them together.
+func GetPacedRate(rate fleet.BitRate) float64 {
+	return max(GetUsableRate(rate), minPacedShare*rate.BytesPerSecond())
+}
+
 // Capacity is what one station may send and receive.
 type Capacity struct {
 	Link fleet.BitRate
@@ -241,7 +247,7 @@ func (s *Scheduler) control(now time.Duration) {
 	}
 	seconds := elapsed.Seconds()
 	s.messageShare += (t.message/(s.linkRate*seconds) - s.messageShare) * min(seconds/meanWindow.Seconds(), 1)
-	utilization := max(t.sent, t.received/s.deliveryShare) / (s.linkRate * s.health * seconds)
+	utilization := max(t.sent/GetPacedRate(s.capacity.Link), t.received/s.deliveryShare/s.linkRate) / (s.health * seconds)
 	if s.capacity.TowerShare > 0 {
 		up, down := t.sent*s.deliveryShare+t.cellReceived/s.deliveryShare, t.received/s.deliveryShare+t.cellSent*s.deliveryShare
 		s.towerRate += (max(up, down)/seconds - s.towerRate) * min(seconds/meanWindow.Seconds(), 1)

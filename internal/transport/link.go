@@ -101,7 +101,7 @@ func newLink(t *Transport, peer *fleet.Station) *Link {
 }
 
 func (l *Link) setPeer(peer *fleet.Station) {
-	l.peer, l.usableRate = peer, scheduler.GetUsableRate(peer.Link.Rate)
+	l.peer, l.usableRate = peer, scheduler.GetPacedRate(peer.Link.Rate)
 }
 
 func (l *Link) startExchange() {

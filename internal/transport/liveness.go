@@ -25,7 +25,7 @@ type liveness struct {
 	returnedAt      time.Duration
 	initiatedAt     time.Duration
 	// The link probes until probeUntil, unless a frame from probeCounter on is acknowledged.
-	// startAt delays its first keepalive.
+	// startAt delays its first handshake.
 	probeUntil, startAt time.Duration
 	probeCounter        uint64
 	// measurementCount is the number of frames left to send for the first estimates.
@@ -66,7 +66,7 @@ func (l *Link) Announce(now clock.Now) {
 	l.wakeBy(now.Mono, l.path.roundTrip)
 }
 
-// DelayStart postpones the link's first keepalive, so that stations that start together take turns.
+// DelayStart postpones the link's first handshake, so that stations that start together take turns.
 func (l *Link) DelayStart(until time.Duration) { l.startAt = until }
 
 // Measure sends frameCount probes: the first third alone, for the delay, and the others close

@@ -66,7 +66,7 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 		}
 		return probeAt, spacing
 	case !isEstablished:
-		return min(sendAt, probeAt), spacing
+		return max(min(sendAt, probeAt), l.startAt), spacing
 	case l.isSuspected:
 		return min(probeAt, l.ackAt), spacing
 	case now > l.overdueAt:

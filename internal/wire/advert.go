@@ -31,7 +31,9 @@ type Advert struct {
 	IsMeasured bool
 	// IsLossy means that links have lately lost frames, and not because of the stations' own queues.
 	IsLossy bool
-	Loss    float64
+	// IsQueueing means that invitations wait for their turn, so a plan should allow for that if it can.
+	IsQueueing bool
+	Loss       float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.
 	Fade time.Duration
 	// MessageShare of the relay's capacity goes to offers, and DirectShare of its tower share to
@@ -55,7 +57,7 @@ func (a *Advert) Append(out []byte) []byte {
 	if len(a.Classes) == 0 {
 		return out
 	}
-	out = append(out, byte(packFlags(a.IsMeasured, a.IsLossy)), compressScalar(a.Loss), compressDuration(a.Fade), compressShare(a.MessageShare),
+	out = append(out, byte(packFlags(a.IsMeasured, a.IsLossy, a.IsQueueing)), compressScalar(a.Loss), compressDuration(a.Fade), compressShare(a.MessageShare),
 		compressShare(a.DirectShare), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period))
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, 255)))
@@ -71,7 +73,8 @@ func (a *Advert) Decode(encoded []byte) error {
 	if reader.Len() == 0 {
 		return reader.Err()
 	}
-	flags := reader.ReadUvarint(3)
+	flags := reader.ReadUvarint(7)
+	a.IsQueueing = flags&4 != 0
 	a.IsMeasured, a.IsLossy, a.Loss, a.Fade = flags&1 != 0, flags&2 != 0, min(expandScalar(reader.ReadUint8()), 1), readDuration()
 	a.MessageShare, a.DirectShare = expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8())
 	a.PeerCount, a.Sharing, a.Period = int(reader.ReadUint8()), sharingUnit*expandScalar(reader.ReadUint8()), readDuration()

@@ -1,0 +1,109 @@
+package admission
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+)
+
+// work is the seconds for which messages fill the relay's link and its share of the tower.
+type work struct{ link, tower float64 }
+
+func toWork(times Shares) work { return work{times.Link, times.Tower} }
+
+func (w work) plus(other work) work { return work{w.link + other.link, w.tower + other.tower} }
+
+// getTime returns the seconds that the work takes at the given shares of each bottleneck.
+func (w work) getTime(shares work) float64 { return max(w.link/shares.link, w.tower/shares.tower) }
+
+// drain returns what is left of the work after elapsed.
+func (w work) drain(shares work, elapsed time.Duration) work {
+	return work{max(w.link-shares.link*elapsed.Seconds(), 0), max(w.tower-shares.tower*elapsed.Seconds(), 0)}
+}
+
+// turnQueue gives decisions their turns to invite their members, earliest deadline first. Offers cannot
+// wait, so their work delays every turn.
+type turnQueue struct {
+	// waiting is in order of DueAt.
+	waiting []*Reservation
+	// started is the work that must be done before the next turn, as of updatedAt. It drains at shares.
+	started, shares work
+	updatedAt       time.Duration
+}
+
+// setShares changes the shares at which the queue drains from now on.
+func (q *turnQueue) setShares(now time.Duration, shares work) {
+	q.started, q.updatedAt, q.shares = q.started.drain(q.shares, now-q.updatedAt), now, shares
+}
+
+func (q *turnQueue) findIndex(dueAt time.Duration) int {
+	return sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].cost.DueAt > dueAt })
+}
+
+// getFullness returns the largest part of its remaining time that any decision would need at shares. Above 1
+// a decision would be late. It also returns all the work. added, unless nil, joins the queue, and its own
+// invitations leave at ownShares, since its levels come after them.
+func (q *turnQueue) getFullness(now time.Duration, shares work, added *Reservation, ownShares work) (fullness float64, total work) {
+	total = q.started.drain(q.shares, now-q.updatedAt)
+	visit := func(waiting []*Reservation) {
+		for _, r := range waiting {
+			// Refusing cannot help a decision that was forced in and is already late.
+			if total = total.plus(r.deferred); r.cost.DueAt > now {
+				fullness = max(fullness, total.getTime(shares)/(r.cost.DueAt-now).Seconds())
+			}
+		}
+	}
+	if added == nil {
+		visit(q.waiting)
+		return fullness, total
+	}
+	index, ahead := q.findIndex(added.cost.DueAt), total
+	total = total.plus(added.offer)
+	visit(q.waiting[:index])
+	for _, r := range q.waiting[:index] {
+		ahead = ahead.plus(r.deferred)
+	}
+	seconds := ahead.getTime(shares) + added.offer.plus(added.deferred).getTime(ownShares)
+	fullness, total = max(fullness, seconds/max(added.cost.DueAt-now, 1).Seconds()), total.plus(added.deferred)
+	visit(q.waiting[index:])
+	return fullness, total
+}
+
+// add gives r its turn at once if nothing is ahead of it. setShares must have been called for now.
+func (q *turnQueue) add(r *Reservation) {
+	if r.isWaiting = len(q.waiting) > 0 || q.started != (work{}); r.isWaiting {
+		q.waiting = slices.Insert(q.waiting, q.findIndex(r.cost.DueAt), r)
+	} else {
+		q.started = r.deferred
+	}
+	q.started = q.started.plus(r.offer)
+}
+
+func (q *turnQueue) remove(r *Reservation) {
+	if r.isWaiting {
+		index := slices.Index(q.waiting, r)
+		q.waiting, r.isWaiting = slices.Delete(q.waiting, index, index+1), false
+	}
+}
+
+func (q *turnQueue) getTurnAt() time.Duration {
+	if len(q.waiting) == 0 {
+		return clock.Never
+	}
+	return q.updatedAt + clock.FromSeconds(q.started.getTime(q.shares))
+}
+
+// takeTurn returns the next decision if its turn has come, or else nil.
+func (q *turnQueue) takeTurn(now time.Duration) *Reservation {
+	turnAt := q.getTurnAt()
+	if turnAt > now {
+		return nil
+	}
+	// The work starts at the turn, so that a timer that fires late costs no capacity.
+	r := q.waiting[0]
+	q.remove(r)
+	q.started, q.updatedAt = r.deferred, turnAt
+	return r
+}
