@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "github.com/pelham-grid/gonogo/internal/require/fixedseed"
 )
 
 func TestTailBoundsTheExactDistribution(t *testing.T) {

@@ -56,8 +56,13 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// testTolerance allows for a machine that runs other packages' tests at the same time.
-const testTolerance = 2 * time.Second
+// These times allow for a machine that runs other packages' tests under the race detector. Its stations
+// start slowly, and measure syncs of up to 200 ms, with which they refuse 10 rounds in less than about 11 s.
+const (
+	testTolerance  = 2 * time.Second
+	testDeadline   = 14 * time.Second
+	hostStartDelay = 14 * time.Second
+)
 
 // lockedLog is a Config.Log that a test can read.
 type lockedLog struct {
@@ -86,7 +91,7 @@ fleet:
   towers: 2
   links: [{class: cellular, share: 1, delay: 10ms, jitter: 5ms, rate: 1Mbit}]
 network: {loss: 0.1}
-load: {rate: 4, group_size: {min: 2, max: 4}, rounds: 10, deadline: 8s}`), overrides...)
+load: {rate: 4, group_size: {min: 2, max: 4}, rounds: 10, deadline: `+testDeadline.String()+`}`), overrides...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -121,9 +126,9 @@ func TestRunAppliesFaultsToRealProcessesAndKeepsThePromises(t *testing.T) {
 	addFault := func(spec scenario.FaultSpec, station int) {
 		world.Faults = append(world.Faults, scenario.Fault{FaultSpec: spec, Stations: []int{station}})
 	}
-	addFault(scenario.FaultSpec{Kind: scenario.FaultKill, At: 9 * time.Second, For: time.Second, Disk: scenario.DiskEmpty}, 3)
-	addFault(scenario.FaultSpec{Kind: scenario.FaultKill, At: 9 * time.Second, For: time.Second, Disk: scenario.DiskStale}, 4)
-	addFault(scenario.FaultSpec{Kind: scenario.FaultPause, At: 9 * time.Second, For: time.Hour}, 5)
+	addFault(scenario.FaultSpec{Kind: scenario.FaultKill, At: testDeadline + time.Second, For: time.Second, Disk: scenario.DiskEmpty}, 3)
+	addFault(scenario.FaultSpec{Kind: scenario.FaultKill, At: testDeadline + time.Second, For: time.Second, Disk: scenario.DiskStale}, 4)
+	addFault(scenario.FaultSpec{Kind: scenario.FaultPause, At: testDeadline + time.Second, For: time.Hour}, 5)
 
 	var collector check.Collector
 	var mutex sync.Mutex
@@ -151,8 +156,8 @@ func TestControllerFaultsOnRealProcessesRaiseAlarms(t *testing.T) {
 	world.Decisions = nil
 	// Each pair has one decision, and its second station has the fault.
 	for index, spec := range []scenario.FaultSpec{
-		{Kind: scenario.FaultControllerOutage, Mode: history.OutageHang, At: 4 * time.Second, For: 9 * time.Second},
-		{Kind: scenario.FaultControllerOutage, Mode: history.OutageDisconnect, For: 13 * time.Second},
+		{Kind: scenario.FaultControllerOutage, Mode: history.OutageHang, At: testDeadline - 4*time.Second, For: 9 * time.Second},
+		{Kind: scenario.FaultControllerOutage, Mode: history.OutageDisconnect, For: testDeadline + 5*time.Second},
 		{Kind: scenario.FaultSwitchFailure, For: time.Hour},
 		{Kind: scenario.FaultClockSkew, Offset: 100 * time.Millisecond, For: time.Hour},
 	} {
@@ -181,7 +186,7 @@ func leaseHostAddresses(t *testing.T) []netip.AddrPort {
 func TestTwoHostsRunOneScenario(t *testing.T) {
 	t.Parallel()
 	addresses := leaseHostAddresses(t)
-	startAt := time.Now().Add(6 * time.Second).UTC()
+	startAt := time.Now().Add(hostStartDelay).UTC()
 	var collector check.Collector
 	var hosts sync.WaitGroup
 	for index := range addresses {
@@ -203,7 +208,7 @@ func TestTwoHostsRunOneScenario(t *testing.T) {
 
 func TestDisksOfCrashedHostsReplaceWhatTheirHistoriesLost(t *testing.T) {
 	t.Parallel()
-	addresses, startAt := leaseHostAddresses(t), time.Now().Add(6*time.Second).UTC()
+	addresses, startAt := leaseHostAddresses(t), time.Now().Add(hostStartDelay).UTC()
 	ctx, crash := context.WithCancel(t.Context())
 	defer crash()
 	var collector check.Collector
