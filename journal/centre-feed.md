@@ -52,6 +52,35 @@ could still open a decision that the operator had been told was not open, or ope
 arrive late, so stations remember replies and ignore old calls. A key may return with another group, and so another
 initiator, so the centre binds each key to its request first.
 
+A dead initiator first gave "the decision may be open" after 8 s, on real processes, although no call had reached it.
+
+| Option | Verdict |
+|---|---|
+| Choose a member that answers, and bind the key to it at this centre | The other centre, or this one after a lost disk, may choose another. The key then opens two decisions that can both execute. Not built |
+| Members refuse a second decision with the same key, whoever opened it | Keys are for each initiator, so two stations' `order-1` would collide. It also costs a disk lookup for each member of each decision. Not built |
+| Ping the initiator, and send the open call only after its answer | Chosen. One more round trip. A dead or dark member is a refusal after 3.5 s |
+
+Both centres then opened the same 100 keys at once, on real processes at 40% loss, while an initiator was killed, one was
+isolated, one was cut from a centre, and a centre was killed. Each key gave one decision, and the centres' exports were equal.
+
+The ping exposed that a cut between a centre and a member took over 7 s to be bypassed: 8 of 10 openings failed just after
+one. Each end had to suspect the path by itself. A repeated call, and its reply, now also go through the member's relay, and
+a relay uses its nearest neighbour. All 20 openings after such a cut then succeeded, within 2 s.
+
+## A full disk
+
+Pebble ends the process when a write to its log fails, and a centre that is down can neither show an alarm nor cancel.
+
+| Option | Verdict |
+|---|---|
+| Block writes that get ENOSPC until there is space | Alarms and cancellations would wait behind them. Not built |
+| Drop reports with no alarm below a reserve | Stations would repeat them for ever, and their health would be dropped too. Not built |
+| Below a reserve, acknowledgements tell stations to send only what is urgent | Chosen. It needs no new state, since a station already keeps what is undelivered |
+
+On a 400 MB tmpfs with 15 MB free, an opening, a cancellation and an alarm worked, and the withheld decisions were there 20 s
+after space was freed. With 0 bytes free the centre lived on its preallocated log through 240 openings. Started on that
+disk, it waited for space, and logged 600 failed flushes a second until that log was limited. It then had all 240.
+
 ## What failed
 
 - **A centre with an empty disk lacked 19% of the records.** A rescan skipped decisions that had a newer entry queued, and
@@ -62,3 +91,10 @@ initiator, so the centre binds each key to its request first.
   in a row now probe the path, at both ends, and the relays carry the reports meanwhile.
 - **`uncertain` would have flickered as an alarm**, because the centre hears of it before the members have compared
   outcomes. It counts only once it has lasted.
+- **On 50 machines, 8 of 15,139 decisions lacked an outcome at the centre.** Nothing was lost: the centre's host read it too
+  early, once its own stations had delivered. After a storm a station's last entries do not fill a report, so they wait for the
+  next heartbeat. Simulated with the same seed, the incomplete decisions were 2,079 at 5 s after the last deadline, 334 at 15 s,
+  20 at 19 s and 0 at 21 s, and the real host had read after about 21 s. With 8 hosts on one machine the old audit showed 10 of
+  282, and none once all hosts waited 60 s. The record now goes into the history, and `check` compares it with every host.
+- **A restarted station raised `fleet_mismatch`.** Its first report left before the first read of its health, because two timers
+  were due at the same instant.

@@ -49,3 +49,19 @@ exact when all bounds are equal. A property test compares it with the exact dist
   paused initiator was dated from its submission, so a disk lost in between seemed to be this decision's. A decision that
   existed only on its initiator's lost disk seemed unrequested. And `unsaved` for a recovered outcome on a full disk seemed
   a lost outcome. Each is now a test.
+
+## Crashed hosts
+
+A crash takes the last second of a host's history, and a replaced machine takes its disks. The rehearsal had 8 hosts of 8
+stations on one machine, real processes and 60 s of load, with two power losses, a pause, a partition, a slow disk and a replacement.
+
+| Change | Undetermined decisions |
+|---|---|
+| None. The replaced host's history and disks were lost, and one host stayed down unread | 82 of 472 |
+| A host records its disks when it rejoins, or with `--read-disks`, and lists the opening calls that its history lacks | 1 of 472 |
+| The read of the disks ends the gap in the history, in place of the declared time plus 2 s | 0 of 502 |
+
+Syncing the history before each call was not built: on a slow disk it would delay the load that it measures. Sending the
+history to another host was not built either, since the disks, not the history, decide whether a lost member had GO.
+
+The disks are read from a copy. Opening the original would recover its log, and the station would no longer meet the crash.
