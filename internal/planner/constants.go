@@ -98,6 +98,9 @@ const (
 	// cost up to directCostRatio of the area route.
 	quietSharing    = 0.5
 	directCostRatio = 4
+	// With a given deadline it holds its links for that long, while the area may not stay quiet. Their number
+	// times the deadline is at most maxDirectEdgeSeconds: a flood of 5 for 2 minutes, or a star of 40 for 30 s.
+	maxDirectEdgeSeconds = 2400
 	// maxFloodSize keeps the sampling of a flood, whose cost grows with the square, short.
 	maxFloodSize = 24
 

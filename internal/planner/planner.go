@@ -136,7 +136,7 @@ func (p *Planner) chooseSchedule(now time.Duration, request Request, conditions 
 			break
 		}
 		c := g.newDirectCandidate(topology, area.candidate)
-		if c == nil || !c.isAffordable() || isOptional && c.edgeCount > directCostRatio*area.edgeCount {
+		if c == nil || !c.isAffordable() || isOptional && (c.edgeCount > directCostRatio*area.edgeCount || c.edgeCount*request.Deadline.Seconds() > maxDirectEdgeSeconds) {
 			continue
 		}
 		if other := c.solve(); other.isFeasible && other.isBetterThan(&best) {
