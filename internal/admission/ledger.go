@@ -256,6 +256,17 @@ func (l *Ledger) countDecision(cost *Cost, change int) {
 // GetTurnAt returns when TakeTurn next has a decision, or clock.Never.
 func (l *Ledger) GetTurnAt() time.Duration { return l.queue.getTurnAt() }
 
+// DelayTurns leaves the messages' share unused for delay, unless a decision could then be late or the
+// levels yield to messages anyway.
+func (l *Ledger) DelayTurns(now, delay time.Duration) {
+	l.updateQueue(now)
+	q := l.queue
+	q.started = q.started.plus(work{q.shares.link * delay.Seconds(), q.shares.tower * delay.Seconds()})
+	if fullness, _ := q.getFullness(now, q.shares, nil, q.shares); fullness < fullnessStart && !l.isYielding() {
+		l.queue = q
+	}
+}
+
 // TakeTurn returns the next decision that may invite its members now.
 func (l *Ledger) TakeTurn(now time.Duration) (id decision.ID, found bool) {
 	if r := l.queue.takeTurn(now); r != nil {

@@ -155,7 +155,7 @@ func (n *Node) StartInvitations(now clock.Now, id decision.ID) {
 			e.invite(now)
 		}
 	}
-	if x.phase == phaseVetoed {
+	if x.offerToWiredHubs(now); x.phase == phaseVetoed {
 		x.releaseReservation()
 	}
 	x.update(now)
@@ -180,11 +180,18 @@ func (x *exchange) refuse(now clock.Now, c *transport.Channel, refusal wire.Valu
 	x.node.timers.Set(&x.timer, x.endAt)
 }
 
-// distribute makes this relay the one that passes the offer on, and sends it to the wired hubs.
+// distribute makes this relay the one that passes the offer on.
 func (x *exchange) distribute(now clock.Now, isConfirmed bool) {
 	wasDistributor := x.isDistributor
 	x.isDistributor, x.isConfirmed = true, x.isConfirmed || isConfirmed
-	if wasDistributor || x.offer.Pace.Topology != wire.TopologyWired {
+	if !wasDistributor {
+		x.offerToWiredHubs(now)
+	}
+}
+
+// offerToWiredHubs waits for the invitations' turn, since the hubs at once contact every member.
+func (x *exchange) offerToWiredHubs(now clock.Now) {
+	if !x.isDistributor || x.isQueued || x.phase == phaseVetoed || x.offer.Pace.Topology != wire.TopologyWired {
 		return
 	}
 	direct := *x.offer
@@ -212,7 +219,7 @@ func (x *exchange) answerInitiator(now clock.Now) {
 		case e.refusal.Kind != wire.KindNone && !x.isConfirmed:
 			x.initiator.Set(now, e.refusal, x.getAnswerDemand())
 			return
-		case !e.isHeard && (e.isUsable() || x.pacer.IsGuaranteed && !x.isConfirmed && e.link.IsReachable()):
+		case !e.isHeard && (e.isUsable() || x.pacer.IsGuaranteed && !x.isConfirmed && (e.link.IsReachable() || wasFull(now, e.link))):
 			answer = wire.Value{}
 		}
 	}

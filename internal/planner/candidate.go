@@ -145,6 +145,10 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 			c.minInterval = max(c.minInterval, float64(len(cell.Members))*scheduler.FrameBytes/(wiredShare*share))
 		} else if share > 0 {
 			c.burst = max(c.burst, 2*cellEdgeCount*scheduler.FrameBytes/cell.Capacity.TowerRate)
+			// No scheduler paces these links on the tower, so a guarantee needs a level's frames to fit its queue.
+			if !g.conditions.IsLossy && c.burst > maxDirectBurst {
+				return nil
+			}
 			bytesPerLevel := cellEdgeCount * scheduler.FrameBytes * admission.GetDirectCopies(c.getLoss())
 			c.minLevelTime = max(c.minLevelTime, bytesPerLevel/(share*max(directShare-g.conditions.DirectShare, 1e-6)/2))
 		}

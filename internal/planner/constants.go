@@ -89,6 +89,9 @@ const (
 	// what a relay typically sends for each member of a decision, other relays' offers included.
 	affordableShare = 0.8
 	invitationBytes = 130
+	// maxDirectBurst is the time for which one level of a guaranteed star or flood may fill a tower, up and
+	// down: twice the least queue that it is assumed to have.
+	maxDirectBurst = 0.1
 	// directLinkShare of a member's link may go to one such decision.
 	directLinkShare = 0.5
 	// A topology with links of its own is worth them if it gains directGain in time or risk, or

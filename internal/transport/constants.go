@@ -61,6 +61,8 @@ const (
 	// few copies; assuming a good one costs deadlines.
 	coldLoss       = 0.1
 	minLossSamples = 16
+	// rareLoss is the loss below which a timeout is taken for a queue.
+	rareLoss = 0.05
 	// lossMemory is the number of frames that the loss estimate covers, and lossHalfLife their age limit.
 	lossMemory   = 8192
 	lossHalfLife = time.Minute

@@ -75,6 +75,11 @@ func (l *Link) sweepItems(now time.Duration) (dueAt, spacing time.Duration) {
 				dueAt = min(dueAt, timeoutAt)
 				continue
 			}
+			// Where loss is rare, silence means a queue, and a repeated message would lengthen it. A probe finds out.
+			if it.fragment != nil && redundancy.Probability < rareLoss && l.ackedEnd <= it.carriers.last {
+				dueAt = min(dueAt, now+timeout)
+				continue
+			}
 			it.copyCount, l.isAckOverdue = 0, true
 		}
 		itemSpacing := redundancy.GetSpacing(&it.demand, it.copyCount, stretch)

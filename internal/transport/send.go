@@ -70,9 +70,13 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 	case l.isSuspected:
 		return min(probeAt, l.ackAt), spacing
 	case now > l.overdueAt:
-		// Repeats back off once the peer has been silent for longer than most fades last.
+		// Repeats back off once the peer has been silent for longer than most fades last. Where loss is
+		// rare the cause is probably a queue, so they back off exponentially.
 		silence := now - l.overdueAt - clock.Scale(l.transport.redundancy.Fade, backoffFades)
-		return min(max(sendAt, l.getSlot(silence/(2*probeBackoffDivisor))), probeAt, l.ackAt), spacing
+		if l.transport.redundancy.Probability >= rareLoss {
+			silence /= 2 * probeBackoffDivisor
+		}
+		return min(max(sendAt, l.getSlot(silence)), probeAt, l.ackAt), spacing
 	default:
 		return min(sendAt, probeAt, l.ackAt), spacing
 	}
