@@ -60,6 +60,9 @@ func (p *pacer) getPeriod() time.Duration { return max(p.LevelTime, p.Period) }
 // getCatchUpTime returns the time per level that a decision counts on once it leaves its periods. Most
 // decisions reach their threshold before they have to, so catching up late is much cheaper than at once.
 func (p *pacer) getCatchUpTime() time.Duration {
+	if p.IsGuaranteed {
+		return p.getPeriod() // A guarantee gives up none of its margin.
+	}
 	return p.getPeriod() - clock.Scale(p.getPeriod()-p.LevelTime, catchUpShare)
 }
 
