@@ -17,7 +17,9 @@ const (
 	catchUpShare = 0.7
 	// hubSlackShare of the time by which a member answers sooner than its hub's slowest is added to its
 	// frame interval. A level waits for about three frames of the unluckiest member.
-	hubSlackShare = 0.3
+	hubSlackShare = 1.0 / 3
+	// relaxedLinger lets the values that no level waits for share frames, also where capacity is spare.
+	relaxedLinger = 150 * time.Millisecond
 	// backupAssurance is for the levels of a backup hub. The area route delivers those whose copies are all lost.
 	backupAssurance = 4
 )
@@ -31,7 +33,8 @@ type pacer struct {
 	createdAt, voteBy, commitAt, settleAt, executeAt time.Duration
 	// nextReleaseAt is the earliest time of the next level of a star or a flood.
 	nextReleaseAt time.Duration
-	// scale and assurance are for the current level.
+	// scale and assurance are for level, the current one.
+	level     protocol.Level
 	scale     float64
 	assurance float32
 }
@@ -44,6 +47,7 @@ func (p *pacer) setSpec(spec *decision.Spec, createdAt time.Duration) {
 
 // setLevel takes in that level has started.
 func (p *pacer) setLevel(now time.Duration, level protocol.Level) {
+	p.level = level
 	available := (p.settleAt - max(now, p.commitAt)).Seconds() / float64(max(p.rounds+1-int(level), 1))
 	planned, fixed := p.LevelTime.Seconds(), min(p.FixedTime, p.LevelTime-time.Millisecond).Seconds()
 	p.scale = min(max((available-fixed)/(planned-fixed), minIntervalScale), maxIntervalScale)
@@ -78,6 +82,10 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect boo
 		}
 	case p.Topology != wire.TopologyArea:
 		demand.Interval = clock.Scale(max(p.ReservedInterval/2, p.Interval), factor)
+		if p.level <= 1 {
+			// Only these levels take the area route, so their timeouts do not add up.
+			demand.Assurance = min(demand.Assurance, relaxedAssurance)
+		}
 	}
 	return demand
 }
@@ -114,7 +122,7 @@ func (p *pacer) limitForCaller(demand scheduler.Demand) scheduler.Demand {
 // getRelaxedDemand returns the demand of a value that no level waits for.
 func (p *pacer) getRelaxedDemand(now time.Duration) scheduler.Demand {
 	return scheduler.Demand{
-		DueAt: now + min(p.getPeriod(), partialReportDelay)/4, Interval: max(relaxedInterval, 2*p.Interval),
+		DueAt: now + min(p.getPeriod(), partialReportDelay)/4, Interval: max(relaxedInterval, 2*p.Interval), Linger: relaxedLinger,
 		AckDelay: min(p.getPeriod(), partialReportDelay/2), Assurance: relaxedAssurance,
 	}
 }

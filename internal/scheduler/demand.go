@@ -15,6 +15,8 @@ type Demand struct {
 	// Interval is the time between frames that admission has reserved for the value. Slack is added
 	// to it on a link that is not on the critical path.
 	Interval, Slack time.Duration
+	// Linger is added too, in case another value causes a frame. It does not slow the link's probes.
+	Linger time.Duration
 	// AckDelay is how long the acknowledgement may wait for a frame that the peer sends anyway.
 	AckDelay time.Duration
 	// Assurance is -ln of the accepted probability that every copy is lost, which costs a timeout.

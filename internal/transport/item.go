@@ -50,7 +50,7 @@ func (l *Link) addItem(now time.Duration, it *item) {
 // expedite makes the link due for the first copy of a value.
 func (l *Link) expedite(now time.Duration, demand *scheduler.Demand) {
 	spacing := l.transport.redundancy.GetSpacing(demand, 0, l.getStretch(now))
-	l.wakeBy(max(now, demand.DueAt, l.getSlot(spacing)), spacing)
+	l.wakeBy(max(now, demand.DueAt, l.getSlot(spacing+demand.Linger)), spacing)
 }
 
 // sweepItems drops the items that are done, and returns when the link must next send for the others
@@ -86,7 +86,7 @@ func (l *Link) sweepItems(now time.Duration) (dueAt, spacing time.Duration) {
 		if now >= l.overdueAt {
 			itemSpacing = redundancy.GetOverdueSpacing(&it.demand, it.copyCount, stretch)
 		}
-		dueAt, spacing = min(dueAt, max(it.demand.DueAt, l.getSlot(itemSpacing))), min(spacing, itemSpacing)
+		dueAt, spacing = min(dueAt, max(it.demand.DueAt, l.getSlot(itemSpacing+it.demand.Linger))), min(spacing, itemSpacing)
 	}
 	clear(l.items[len(kept):])
 	l.items = kept
