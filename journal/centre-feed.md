@@ -65,7 +65,7 @@ isolated, one was cut from a centre, and a centre was killed. Each key gave one 
 
 The ping exposed that a cut between a centre and a member took over 7 s to be bypassed: 8 of 10 openings failed just after
 one. Each end had to suspect the path by itself. A repeated call, and its reply, now also go through the member's relay, and
-a relay uses its nearest neighbour. All 20 openings after such a cut then succeeded, within 2 s.
+a relay uses its nearest neighbour. After that, 14 openings through members and 6 through relays all succeeded within 2 s.
 
 ## A full disk
 
@@ -94,7 +94,7 @@ disk, it waited for space, and logged 600 failed flushes a second until that log
 - **On 50 machines, 8 of 15,139 decisions lacked an outcome at the centre.** Nothing was lost: the centre's host read it too
   early, once its own stations had delivered. After a storm a station's last entries do not fill a report, so they wait for the
   next heartbeat. Simulated with the same seed, the incomplete decisions were 2,079 at 5 s after the last deadline, 334 at 15 s,
-  20 at 19 s and 0 at 21 s, and the real host had read after about 21 s. With 8 hosts on one machine the old audit showed 10 of
+  20 at 19 s and 0 at 21 s, and the real host had read after about 20 s. With 8 hosts on one machine the old audit showed 10 of
   282, and none once all hosts waited 60 s. The record now goes into the history, and `check` compares it with every host.
 - **A restarted station raised `fleet_mismatch`.** Its first report left before the first read of its health, because two timers
   were due at the same instant.

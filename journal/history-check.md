@@ -59,7 +59,7 @@ stations on one machine, real processes and 60 s of load, with two power losses,
 |---|---|
 | None. The replaced host's history and disks were lost, and one host stayed down unread | 82 of 472 |
 | A host records its disks when it rejoins, or with `--read-disks`, and lists the opening calls that its history lacks | 1 of 472 |
-| The read of the disks ends the gap in the history, in place of the declared time plus 2 s | 0 of 502 |
+| The read of the disks ends the gap in the history, in place of the declared time plus 2 s | 0 of 472, and 0 of 502 with another seed |
 
 Syncing the history before each call was not built: on a slow disk it would delay the load that it measures. Sending the
 history to another host was not built either, since the disks, not the history, decide whether a lost member had GO.

@@ -50,18 +50,18 @@ func TestSilentInitiatorIsARefusalUnlessItWasAskedBefore(t *testing.T) {
 		_, _, err := s.centre.Open(t.Context(), request)
 		return err
 	}
-	s.setDown(1, true)
+	s.setDownStations(1)
 	require.ErrorContains(t, openRequest(), `member "Station <1>" did not answer within 3.5s, and GO needs every member; this request opened nothing`)
 	require.Equal(t, "decisions opened", s.countOpened(), 0)
 
 	// The refusal has freed the key for another request, whose reply is lost.
 	request.Action = "b"
-	s.setDown(1, false)
+	s.setDownStations()
 	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return &feed.Reply{} })
 	require.ErrorContains(t, openRequest(), "the decision may be open")
-	s.setDown(1, true)
+	s.setDownStations(1)
 	require.ErrorContains(t, openRequest(), "the decision may be open")
-	s.setDown(1, false)
+	s.setDownStations()
 	s.setAnswerCall(nil)
 	view, isRepeat, err := s.centre.Open(t.Context(), request)
 	require.NoError(t, err)

@@ -48,8 +48,8 @@ type scriptedFleet struct {
 
 	mutex sync.Mutex
 	// openedByKey is the members' memory of idempotency keys.
-	openedByKey map[string]*decision.Spec
-	isDown      map[fleet.StationID]bool
+	openedByKey  map[string]*decision.Spec
+	downStations []fleet.StationID
 	// answerCall may replace the reply to any call but ping, or return nil to lose it.
 	answerCall func(call *feed.Call, reply *feed.Reply) *feed.Reply
 }
@@ -122,10 +122,10 @@ func (s *scriptedFleet) setAnswerCall(answerCall func(*feed.Call, *feed.Reply) *
 	s.answerCall = answerCall
 }
 
-func (s *scriptedFleet) setDown(station fleet.StationID, isDown bool) {
+func (s *scriptedFleet) setDownStations(stations ...fleet.StationID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isDown = map[fleet.StationID]bool{station: isDown}
+	s.downStations = stations
 }
 
 func (s *scriptedFleet) countOpened() int {
@@ -145,7 +145,7 @@ func (s *scriptedFleet) SendMessages(messages []feed.Envelope) {
 			continue
 		}
 		reply := s.serveCall(sent.Peer, call)
-		if s.isDown[sent.Peer] {
+		if slices.Contains(s.downStations, sent.Peer) {
 			reply = nil
 		} else if s.answerCall != nil && call.Operation != feed.OperationPing {
 			reply = s.answerCall(call, reply)
