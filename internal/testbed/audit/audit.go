@@ -120,18 +120,25 @@ func (a *Audit) addMemberEntry(entry *history.Entry) {
 	a.records[key] = record
 }
 
-// ReadCentre converts the decisions that list visits to the history entries of the given centre, with no
-// Time. isCaughtUp says whether they hold every record of a member that the audit has had so far.
-func (a *Audit) ReadCentre(centre int, list func(visit func(*client.Decision)) error) (entries []history.Entry, isCaughtUp bool, err error) {
-	state := centreState{decisions: map[decision.ID][]history.MemberRecord{}}
-	err = list(func(d *client.Decision) {
-		id, _ := decision.ParseID(d.ID) // An invalid ID makes the entry invalid.
-		state.decisions[id] = a.convertMembers(d.MemberStates)
-		entries = append(entries, history.Entry{Kind: history.KindCentreRecord, Station: centre, Decision: id, Members: state.decisions[id]})
-	})
+// ReadCentres converts the decisions that list visits at each of centres to history entries with no Time.
+// isCaughtUp says whether all of them hold every record of a member that the audit has had so far. They
+// are read together, because stations may add records while one is awaited.
+func (a *Audit) ReadCentres(centres []int, list func(centre int, visit func(*client.Decision)) error) (entries []history.Entry, isCaughtUp bool, err error) {
+	states := make([]centreState, len(centres))
+	for index, centre := range centres {
+		decisions := map[decision.ID][]history.MemberRecord{}
+		if err := list(centre, func(d *client.Decision) {
+			id, _ := decision.ParseID(d.ID) // An invalid ID makes the entry invalid.
+			decisions[id] = a.convertMembers(d.MemberStates)
+			entries = append(entries, history.Entry{Kind: history.KindCentreRecord, Station: centre, Decision: id, Members: decisions[id]})
+		}); err != nil {
+			return nil, false, err
+		}
+		states[index].decisions, entries = decisions, append(entries, history.Entry{Kind: history.KindCentreRead, Station: centre})
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return append(entries, history.Entry{Kind: history.KindCentreRead, Station: centre}), a.compareCentre(&state).MissingCount == 0, err
+	return entries, !slices.ContainsFunc(states, func(state centreState) bool { return a.compareCentre(&state).MissingCount > 0 }), nil
 }
 
 func (a *Audit) convertMembers(states []client.MemberState) []history.MemberRecord {
@@ -207,7 +214,12 @@ func (a *Audit) compareCentre(centre *centreState) Result {
 	result.MissingStations = slices.Sorted(maps.Keys(missingStations))
 	var delays []float64
 	for key, memberAt := range a.raisedAt {
-		if centreAt, isRaised := centre.raisedAt[key]; isRaised {
+		centreAt, isRaised := centre.raisedAt[key]
+		if !isRaised && key.alarm == decision.EventUnconfirmed {
+			// A centre that knows of a failure raises that in its place.
+			centreAt, isRaised = centre.raisedAt[alarmKey{key.id, decision.EventFailed}]
+		}
+		if isRaised {
 			delays = append(delays, max(centreAt-memberAt, 0).Seconds())
 		}
 	}

@@ -23,7 +23,7 @@ func newTestAudit() *Audit {
 }
 
 func (a *Audit) recordCentre(t *testing.T, states ...client.MemberState) (isCaughtUp bool) {
-	entries, isCaughtUp, err := a.ReadCentre(centreIndex, func(visit func(*client.Decision)) error {
+	entries, isCaughtUp, err := a.ReadCentres([]int{centreIndex}, func(_ int, visit func(*client.Decision)) error {
 		visit(&client.Decision{ID: testID.String(), MemberStates: states})
 		return nil
 	})
@@ -42,13 +42,15 @@ func TestAuditFindsMissingAndWrongRecordsOfLaterParts(t *testing.T) {
 		{Station: "c", Outcome: client.OutcomeNoGo, Result: client.ResultSwitched}, {Station: "d"},
 	}
 	require.Equal(t, "isCaughtUp with no member's entry", a.recordCentre(t, states...), true)
+	a.Append(&history.Entry{Kind: history.KindEvent, Time: 2 * time.Second, Decision: testID, Event: decision.EventUnconfirmed})
+	a.Append(&history.Entry{Kind: history.KindEvent, Time: 2 * time.Second, Decision: testID, Event: decision.EventMissed})
 	for station := range 4 {
 		a.Append(&history.Entry{Kind: history.KindEvent, Time: time.Second, Station: station, Decision: testID, Event: decision.EventFailed, View: history.View{Status: decision.StatusGo}})
 		a.Append(&history.Entry{Kind: history.KindReported, Station: station, Decision: testID, Result: decision.ResultSwitched})
 	}
 	require.Equal(t, "results", a.ListResults(), []Result{{
 		Centre: "c00", IsRead: true, DecisionCount: 1, RecordCount: 4, MissingCount: 2, MissingStations: []string{"b", "d"}, WrongCount: 1,
-		AlarmCount: 1, RaisedCount: 1, AlarmDelayP50S: 2, MaxAlarmDelayS: 2,
+		AlarmCount: 3, RaisedCount: 2, AlarmDelayP50S: 2, MaxAlarmDelayS: 2,
 	}, {Centre: "c01"}})
 	require.Equal(t, "isCaughtUp", a.recordCentre(t, states...), false)
 }

@@ -25,19 +25,26 @@ func (c *controller) observeCentre(ctx context.Context) {
 	}
 }
 
-// recordCentres records what each of this host's centres holds once it has caught up, or at timeout.
+// recordCentres records what this host's running centres hold once they have caught up, or at timeout.
 func (r *run) recordCentres(ctx context.Context, timeout time.Duration) {
+	var centres []int
 	for _, station := range r.stations {
-		for c := r.controllers[station.Index]; c.IsCentre() && sleepFor(ctx, audit.Interval) && c.canAnswer(); {
-			entries, isCaughtUp, err := r.audit.ReadCentre(c.Index, func(visit func(*client.Decision)) error { return c.visitDecisions(ctx, visit) })
-			if err != nil {
-				r.fail(err)
-			} else if isCaughtUp || r.getElapsed() >= timeout {
-				for index := range entries {
-					c.record(&entries[index])
-				}
-				break
+		if station.IsCentre() && station.canAnswer() {
+			centres = append(centres, station.Index)
+		}
+	}
+	list := func(centre int, visit func(*client.Decision)) error {
+		return r.controllers[centre].visitDecisions(ctx, visit)
+	}
+	for len(centres) > 0 && sleepFor(ctx, audit.Interval) {
+		entries, isCaughtUp, err := r.audit.ReadCentres(centres, list)
+		if err != nil {
+			r.fail(err)
+		} else if isCaughtUp || r.getElapsed() >= timeout {
+			for index := range entries {
+				r.controllers[entries[index].Station].record(&entries[index])
 			}
+			return
 		}
 	}
 }

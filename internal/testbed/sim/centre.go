@@ -75,25 +75,28 @@ func (st *station) saveReports(messages []feed.Envelope) bool {
 	return true
 }
 
-// auditCentres records what each centre holds once it has caught up, or after audit.Timeout.
+// auditCentres records what the centres hold once they have caught up, or after audit.Timeout.
 func (s *Simulation) auditCentres(ctx context.Context) error {
-	timeout := s.now + audit.Timeout
+	var centres []int
 	for _, st := range s.stations {
-		for st.centre != nil {
-			entries, isCaughtUp, err := st.centre.audit.ReadCentre(st.index, st.listCentreDecisions)
-			if err != nil {
-				return err
+		if st.centre != nil {
+			centres = append(centres, st.index)
+		}
+	}
+	list := func(centre int, visit func(*client.Decision)) error {
+		return s.stations[centre].listCentreDecisions(visit)
+	}
+	for timeout := s.now + audit.Timeout; len(centres) > 0; {
+		entries, isCaughtUp, err := s.stations[centres[0]].centre.audit.ReadCentres(centres, list)
+		if err != nil || isCaughtUp || s.now >= timeout {
+			for index := range entries {
+				entries[index].Time = s.now - s.loadStart
+				s.config.Sink.Append(&entries[index])
 			}
-			if isCaughtUp || s.now >= timeout {
-				for index := range entries {
-					entries[index].Time = s.now - s.loadStart
-					s.config.Sink.Append(&entries[index])
-				}
-				break
-			}
-			if err := s.RunUntil(ctx, s.now+audit.Interval); err != nil {
-				return err
-			}
+			return err
+		}
+		if err := s.RunUntil(ctx, s.now+audit.Interval); err != nil {
+			return err
 		}
 	}
 	return nil
