@@ -1,12 +1,17 @@
 package planner
 
-// minRootRelays is the shortest route on which a root halves the channels between relays.
-const minRootRelays = 4
+const (
+	// minRootRelays is the shortest route on which a root halves the channels between relays.
+	minRootRelays = 4
+	// minRootMessageShare is about half of the share at which a relay refuses. Below it, the time of the
+	// root's hop is worth more as a margin for faults.
+	minRootMessageShare = 0.2
+)
 
 // solveWithRoot returns the schedule of the area candidate c with a root, and whether to prefer it. A root
 // trades a hop of each level for the relays' capacity, so it needs spare time and relays that are short of it.
 func (c *candidate) solveWithRoot() (s schedule, isBetter bool) {
-	if !c.conditions.IsLossy || len(c.hubs) < minRootRelays || c.conditions.MessageShare <= stormMessageShare {
+	if !c.conditions.IsLossy || len(c.hubs) < minRootRelays || c.conditions.MessageShare < minRootMessageShare {
 		return s, false
 	}
 	rooted := *c

@@ -384,14 +384,14 @@ func (s *schedule) buildPlan() Plan {
 		}))
 	}
 	reserve += levelsTime - float64(s.rounds+1)*levelTime
-	commitAt := settleAt - reserve - float64(s.rounds+1)*levelTime - s.getStartTime(s.interval)
+	commitAt := settleAt - reserve - float64(s.rounds+1)*levelTime - s.getStartTime(s.interval) - s.getSlowFailoverReserve(levelTime)
 	if commitAt < s.getProposalTime(s.interval) {
 		commitAt = 0
 	}
 	// A later vote leaves the rounds too little time even without loss.
 	voteBy := settleAt - float64(s.rounds)*s.boundLevelTime(s.interval) - s.getStartTime(s.interval)
 	if !s.isGuaranteed {
-		voteBy = max(settleAt-float64(s.rounds)*s.getLevelTime(s.interval), 3*s.getProposalTime(s.interval)+s.request.VoteTime.Seconds()+reserve)
+		voteBy = max(settleAt-lateVoteShare*float64(s.rounds)*s.getLevelTime(s.interval), 3*s.getProposalTime(s.interval)+s.request.VoteTime.Seconds()+reserve)
 		pace.OfferTime = max(pace.OfferTime, toDuration(maxOfferTime/2))
 	}
 	spec.Deadline, spec.CloseAt, spec.SettleAt = toDuration(s.deadline), toDuration(s.getCloseAt()), toDuration(settleAt)

@@ -30,3 +30,14 @@ func TestDarkTowerStartsFewHandshakes(t *testing.T) {
 		t.Errorf("%d datagrams were sent to or from the dark tower, expected 1 to %d", count, maxDarkDatagrams)
 	}
 }
+
+// Decisions that are opened during an outage have 5 to 15 of their 16 s left when it ends.
+func TestDecisionsOpenedInAnOutageRunAfterIt(t *testing.T) {
+	t.Parallel()
+	const minGoRate = 0.9
+	r := simulateText(t, `{seed: 1, duration: 10s, fleet: {stations: 120, towers: 3}, load: {rate: 12, rounds: 20, deadline: 16s},
+		faults: [{kind: tower_outage, at: 0s, for: 11s}]}`)
+	if *r.GoRate < minGoRate {
+		t.Errorf("the GO rate is %.3f, expected at least %g", *r.GoRate, minGoRate)
+	}
+}
