@@ -19,6 +19,7 @@ const (
 // executeDecision ends a decision with all_go at its deadline. Each member knows only its own result.
 func (c *testCluster) executeDecision(results ...decision.Result) decision.ID {
 	spec := c.newSpec(c.stations[:len(results)]...)
+	spec.CommitAt = decision.MinCommitAt
 	c.runFor(testDeadline)
 	for i, result := range results {
 		c.stations[i].release(c.stations[i].closeWithResult(newOpenRecord(spec, k+1), result))
@@ -179,6 +180,19 @@ func TestLostDiskGetsItsResultAndAlarmsBack(t *testing.T) {
 	if err := s.reportResult(id, failed); getErrorCode(err) != decision.CodeConflict {
 		t.Errorf("a second, different result: error = %v, expected conflict", err)
 	}
+}
+
+func TestLostDiskRaisesFailedWhenOnlyAMemberWithoutGoAnswers(t *testing.T) {
+	c := newTestCluster(t, 2, 1)
+	spec, s := c.newSpec(c.stations...), c.stations[0]
+	spec.CommitAt = decision.MinCommitAt
+	c.runFor(testDeadline)
+	s.release(s.closeWithResult(newOpenRecord(spec, k), switched))
+	c.stations[1].release(closeRecord(newOpenRecord(spec, k-1)))
+	c.runFor(time.Minute)
+	s.startOnLostDisk()
+	c.runFor(alarmTime)
+	s.assertConfirmation(spec.ID, decision.ConfirmationFailed, 2)
 }
 
 func TestDecisionOfAnEarlierVersionNeedsNoResults(t *testing.T) {

@@ -20,8 +20,6 @@ type entry struct {
 	// isDirty means that latest is in no batch yet; isQueued that the entry is in writeQueue.queued.
 	isDirty, isQueued, isWriting bool
 	isUnsavedAnnounced           bool
-	// isConfirmable means that the group gathers results, which it did not in earlier versions.
-	isConfirmable bool
 
 	// self is this station, and others every other member.
 	self, others protocol.MemberSet
@@ -54,7 +52,6 @@ func (r *Reconciler) newEntry(now clock.Now, record decision.Record) *entry {
 	spec := &record.Spec
 	e := &entry{latest: record, saved: &record, shown: &record, self: getMember(spec, r.config.Self), isRetired: record.Finished}
 	e.others = protocol.AllMembers(len(spec.Members)) &^ e.self
-	e.isConfirmable = record.Confirmation != decision.ConfirmationNone || spec.CommitAt != 0
 	if record.Finished {
 		e.alarms = getAlarms(&record, r.config.Self)
 	}
@@ -178,7 +175,8 @@ func (r *Reconciler) settleExecution(now clock.Now, e *entry) {
 			record.Execution = decision.ExecutionMissed
 		}
 	}
-	if e.isConfirmable && record.Confirmation != decision.ConfirmationCompleted && record.Confirmation != decision.ConfirmationFailed {
+	isConfirmable := record.Spec.GathersResults() || record.Confirmation != decision.ConfirmationNone
+	if isConfirmable && record.Confirmation != decision.ConfirmationCompleted && record.Confirmation != decision.ConfirmationFailed {
 		record.Missed = record.GetMissed(r.config.Self)
 		record.Confirmation = record.InferConfirmation(now.Mono >= e.overdueAt)
 	}

@@ -34,7 +34,7 @@ func (r *Reconciler) buildStateItem(now clock.Now, e *entry, receiver fleet.Stat
 	}
 	state := memberState{
 		report: buildOwnReport(saved, 0), echo: findReport(saved, receiver), tally: buildTally(saved, r.config.Self),
-		isLost: r.predatesLoss(id), isConfirmable: saved.Confirmation != decision.ConfirmationNone, hasTimes: request.needsTimes,
+		isLost: r.predatesLoss(id), hasTimes: request.needsTimes,
 	}
 	hasOutcome := state.report.Outcome != protocol.OutcomeNone
 	isUnknown := !hasOutcome && (saved.Finished || e.dormant != nil)
@@ -182,7 +182,6 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	e.final |= encodeFlag(state.isFinal, member)
 	e.acknowledged |= encodeFlag(e.isAcknowledgedBy(state), member)
 	e.inspected |= encodeFlag(state.hasTimes && state.isFinal && !lacksExecution(&record.Spec, report.Outcome, report.Execution), member)
-	e.isConfirmable = e.isConfirmable || state.isConfirmable
 	e.progress.mergeProgress(state.tally.progress)
 	if mergeTally(record, &state.tally) {
 		// The group is in motion, so the rest may be known by now.

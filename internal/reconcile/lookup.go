@@ -195,7 +195,7 @@ func (r *Reconciler) receiveLookupAnswer(now clock.Now, l *lookup, from fleet.St
 	isFromInitiator := from == l.id.Initiator() && !l.isConfirmed
 	switch {
 	case answer.kind == itemState:
-		if spec := answer.state.spec; spec != nil && r.adoptSpec(now, from, spec, answer.state.threshold) && !l.isConfirmed {
+		if spec := answer.state.spec; spec != nil && r.addFetchedSpec(now, from, spec, answer.state.threshold) && !l.isConfirmed {
 			// The catch-up missed this decision, so its members may hold more that it missed.
 			r.addListSource(now, from)
 		}
@@ -218,9 +218,9 @@ func (r *Reconciler) receiveLookupAnswer(now clock.Now, l *lookup, from fleet.St
 	r.timers.Set(&l.timer, now.Mono)
 }
 
-// adoptSpec adds an entry that has no vote, level or outcome, and reports whether it did. A zero
+// addFetchedSpec adds an entry that has no vote, level or outcome, and reports whether it did. A zero
 // threshold is fetched later.
-func (r *Reconciler) adoptSpec(now clock.Now, from fleet.StationID, spec *decision.Spec, threshold protocol.Level) bool {
+func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, spec *decision.Spec, threshold protocol.Level) bool {
 	id := spec.ID
 	if getMember(spec, r.config.Self) == 0 || getMember(spec, from) == 0 {
 		return false
@@ -241,7 +241,7 @@ func (r *Reconciler) adoptSpec(now clock.Now, from fleet.StationID, spec *decisi
 		// By this station's clock the engine can still join it.
 		return false
 	}
-	e.saved, e.shown, e.isDirty, e.isConfirmable = nil, nil, true, spec.CommitAt != 0
+	e.saved, e.shown, e.isDirty = nil, nil, true
 	r.hasEarlierDisk = r.hasEarlierDisk || r.predatesLoss(id)
 	return r.retainEntry(now, e)
 }

@@ -74,9 +74,9 @@ type memberState struct {
 	report decision.MemberReport
 	// isFinal means that report.Outcome will not change; isLost that the record predates a disk loss.
 	isFinal, isLost bool
-	// isConfirmable means that the record has a Confirmation; hasTimes that report includes its times.
-	isConfirmable, hasTimes bool
-	tally                   tally
+	// hasTimes means that report includes its times.
+	hasTimes bool
+	tally    tally
 	// echo is the sender's saved copy of the receiver's report. It restores that report after a disk loss.
 	echo      *decision.MemberReport
 	spec      *decision.Spec
@@ -105,7 +105,6 @@ const (
 const (
 	flagFinal byte = 1 << iota
 	flagLost
-	flagConfirmable
 	flagTimes
 	flagEcho
 	flagSpec
@@ -149,7 +148,7 @@ func appendItem(out []byte, it *item) []byte {
 }
 
 func appendState(out []byte, state *memberState) []byte {
-	out = append(out, encodeFlag(state.isFinal, flagFinal)|encodeFlag(state.isLost, flagLost)|encodeFlag(state.isConfirmable, flagConfirmable)|
+	out = append(out, encodeFlag(state.isFinal, flagFinal)|encodeFlag(state.isLost, flagLost)|
 		encodeFlag(state.hasTimes, flagTimes)|encodeFlag(state.echo != nil, flagEcho)|encodeFlag(state.spec != nil, flagSpec))
 	out = appendReport(out, &state.report)
 	for _, set := range state.tally.listSets() {
@@ -259,7 +258,7 @@ func readState(reader *codec.Reader, id decision.ID) memberState {
 	flags := reader.ReadUint8()
 	state := memberState{
 		report: readReport(reader), isFinal: flags&flagFinal != 0, isLost: flags&flagLost != 0,
-		isConfirmable: flags&flagConfirmable != 0, hasTimes: flags&flagTimes != 0,
+		hasTimes: flags&flagTimes != 0,
 	}
 	for _, set := range state.tally.listSets() {
 		*set = protocol.MemberSet(reader.ReadUvarint(math.MaxUint64))

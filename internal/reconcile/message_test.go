@@ -42,7 +42,7 @@ func buildSampleMessages(id decision.ID) []message {
 		Durable: protocol.Durable{Vote: protocol.VoteYes, Level: protocol.MaxRounds + 1, Outcome: protocol.OutcomeGo},
 		Group:   protocol.GroupSplit, Execution: decision.ExecutionMissed, Result: decision.ResultFailed,
 	}
-	fullest := memberState{report: report, isFinal: true, isConfirmable: true, hasTimes: true, echo: &report, spec: &spec, threshold: protocol.MaxRounds}
+	fullest := memberState{report: report, isFinal: true, hasTimes: true, echo: &report, spec: &spec, threshold: protocol.MaxRounds}
 	fullest.report.VotedAt, fullest.report.ResultAt = testEpoch, testEpoch.Add(time.Minute)
 	for index, set := range fullest.tally.listSets() {
 		*set = ^protocol.OnlyMember(index)
