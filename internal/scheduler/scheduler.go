@@ -16,7 +16,7 @@ import (
 )
 
 // FrameBytes is the size on the wire of a typical frame without messages, IP and UDP headers included.
-const FrameBytes = 47
+const FrameBytes = 55
 
 // GetUsableRate returns the bytes per second that may be sent at a nominal rate. A slow link has
 // room for few frames in its queue, so less of it is usable.

@@ -32,7 +32,7 @@ const (
 
 const (
 	// Overhead is the number of bytes that Encrypt adds to a plaintext.
-	Overhead = transportHeaderBytes + 8
+	Overhead = transportHeaderBytes + tagBytes
 	// MaxDatagramBytes is the largest UDP payload that is sent or accepted.
 	MaxDatagramBytes = 1200
 

@@ -7,9 +7,8 @@ import (
 	"net/netip"
 	"time"
 
-	"crypto/aes"
 	"github.com/flynn/noise"
-	"github.com/pion/dtls/v3/pkg/crypto/ccm"
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
@@ -236,8 +235,7 @@ func (m *Manager) newHandshake(keys *pairKeys, header []byte, initiator bool) (*
 // newTransportCipher takes the key out of state, whose own methods allocate a nonce in every call.
 func newTransportCipher(state *noise.CipherState) cipher.AEAD {
 	key := state.UnsafeKey()
-	block, _ := aes.NewCipher(key[:])
-	aead, err := ccm.NewCCM(block, 8, 12)
+	aead, err := chacha20poly1305.New(key[:])
 	if err != nil {
 		panic(err) // The key length is constant.
 	}
