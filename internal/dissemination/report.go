@@ -115,11 +115,7 @@ func (x *exchange) getPeerDemand(now clock.Now, e *peerEdge, value wire.Value) s
 	case value.Kind == wire.KindAccepted:
 		return x.getAnswerDemand()
 	case value.Kind == wire.KindLevel || value.Kind == wire.KindState || value.Kind == wire.KindAllGo && x.isSettling:
-		urgency := 2.0
-		if value.Level < x.state.Level {
-			urgency = 0.2 // Every other relay has reported, and waits for this one.
-		}
-		demand := p.getLevelDemand(urgency*x.getRelayFactor(), 0, x.key.isDirect)
+		demand := p.getLevelDemand(x.getRelayFactor(), 0, x.key.isDirect)
 		// The reports of one period share a frame, which must arrive before the next period. One that is
 		// forwarded has two hops to go.
 		if value.Kind == wire.KindLevel && value.Level == x.released && x.reportAt > 0 && !x.isForwarding() {
