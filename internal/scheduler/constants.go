@@ -49,6 +49,10 @@ const (
 	// A copy of a message saves a round trip once in several times, and takes its bytes from the frames of
 	// every level. That is a loss once first copies take maxCopiedMessageShare of the link.
 	maxCopiedMessageShare = 0.08
+	// From surgeMessageShare on, offers are what makes the levels late.
+	surgeMessageShare = 0.15
+	// spareTowerShare of a tower's unused rate counts as spare. The rest absorbs bursts that no scheduler sees.
+	spareTowerShare = 0.75
 	// meanWindow smooths that share and the tower's load over several control periods.
 	meanWindow = time.Second
 

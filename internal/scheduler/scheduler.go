@@ -127,12 +127,17 @@ func (s *Scheduler) SetFloor(stretch float64) { s.floor = stretch }
 // GetUtilization returns the recently used share of the capacity.
 func (s *Scheduler) GetUtilization() float64 { return s.utilization }
 
-// GetSpareTowerRate returns the bytes per second of its tower share that a relay has lately left unused.
+// GetSpareTowerRate returns the bytes per second of its tower share that a relay can give to traffic that
+// bypasses it. In a surge of offers that is nothing: a queue at the tower would slow every decision.
 func (s *Scheduler) GetSpareTowerRate() float64 {
-	if s.capacity.TowerShare == 0 {
+	switch {
+	case s.messageShare >= surgeMessageShare:
+		return 0
+	case s.capacity.TowerShare == 0:
 		return math.Inf(1)
+	default:
+		return spareTowerShare * (s.getTowerShare() - s.towerRate)
 	}
-	return s.getTowerShare() - s.towerRate
 }
 
 // IsQueueOwn reports whether a longer round trip may be a queue that this station can shorten.

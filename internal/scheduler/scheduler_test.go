@@ -147,6 +147,22 @@ func TestQueueingDelayLowersTheRateUntilItEnds(t *testing.T) {
 	require.Near(t, "the share after the queues", measureRate(false), 1, 0.05)
 }
 
+func TestSpareTowerRateFallsWithTheLoadAndIsZeroInASurgeOfMessages(t *testing.T) {
+	const towerShare, frameRate = 200_000, 500
+	s := New(Capacity{Link: 1_000_000, TowerShare: towerShare, TowerRate: towerShare})
+	var now time.Duration
+	measureSpareRate := func(messageBytes int) float64 {
+		for end := now + 10*meanWindow; now < end; now += time.Second / frameRate {
+			s.RecordMessage(messageBytes)
+			s.RecordSent(now, 100, false)
+			s.Run(clock.Now{Mono: now})
+		}
+		return s.GetSpareTowerRate()
+	}
+	require.Near(t, "the spare rate", measureSpareRate(0), spareTowerShare*(towerShare-100*frameRate), 1000)
+	require.Equal(t, "the spare rate in a surge", measureSpareRate(50), 0)
+}
+
 func TestCopiesAreTheFewestThatGiveTheAssurance(t *testing.T) {
 	for _, probability := range []float64{0, 0.01, 0.2, 0.5, 0.99} {
 		r, demand := NewRedundancy(Loss{Probability: probability}), Demand{Interval: time.Second, Slack: time.Millisecond, Assurance: 5}
