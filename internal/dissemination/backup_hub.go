@@ -21,6 +21,9 @@ const (
 	// With the hub a level takes backupLevelRatio of its time, after backupLeadLevels for making contact.
 	backupLevelRatio = 0.8
 	backupLeadLevels = 2
+	// Levels that take over maxBackupSlowdown times their planned time have met a fault or a full tower,
+	// which further frames would only make worse.
+	maxBackupSlowdown = 1.2
 )
 
 // backupState is an exchange's part in starting a backup hub.
@@ -48,6 +51,7 @@ func (x *exchange) reviewBackupHub(now clock.Now) {
 	levelTime := (now.Mono - backup.firstAt).Seconds() / float64(level-backup.firstLevel) * float64(p.LevelTime) / float64(p.getPeriod())
 	neededCount, possibleCount := float64(p.rounds-level), (p.settleAt-now.Mono).Seconds()/levelTime
 	if backup.link == nil && x.isCreatingLevels() && neededCount <= backupWindow*float64(p.rounds) &&
+		levelTime <= maxBackupSlowdown*p.LevelTime.Seconds() &&
 		possibleCount < min(neededCount, backupLevelRatio*neededCount+backupLeadLevels) {
 		x.startBackupHub(now, levelTime)
 	}
