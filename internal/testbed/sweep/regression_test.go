@@ -9,7 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
-// limits are about a fifth beyond the simulated bytes and free deadlines, which do not depend on the machine.
+// limits are about a sixth beyond the simulated bytes and free deadlines, which do not depend on the machine.
 type limits struct {
 	minGoRate, maxPredictionError, maxBytesPerDecision, maxStretch float64
 }
@@ -21,16 +21,24 @@ func TestGoRateCostAndPredictionStayWithinLimits(t *testing.T) {
 		keys string
 		limits
 	}{
-		"storm":         {"duration: 8s, load: {rate: 36, rounds: 50, deadline: 16s}", limits{0.95, 0.05, 92_000, 2.8}},
+		"storm":         {"duration: 8s, load: {rate: 36, rounds: 50, deadline: 16s}", limits{0.99, 0.02, 84_000, 2.8}},
 		"free deadline": {"duration: 8s, load: {rate: 12, rounds: 30}", limits{0.985, 0.015, 148_000, 3.4}},
-		"fades":         {"duration: 8s, network: {loss: 0.2, burst: 300ms}, load: {rate: 12, rounds: 15}", limits{0.985, 0.015, 83_000, 13.5}},
+		"fades":         {"duration: 8s, network: {loss: 0.2, burst: 300ms}, load: {rate: 12, rounds: 15}", limits{0.985, 0.015, 66_000, 13.5}},
 		"calm":          {"duration: 20s, network: {loss: 0.01}, load: {rate: 3, rounds: 50, deadline: 30s}", limits{1, 0.005, 96_000, 5.3}},
+		"short fades":   {"duration: 8s, network: {loss: 0.1, burst: 100ms}, load: {rate: 6, rounds: 30, deadline: 20s}", limits{0.985, 0.015, 115_000, 5.8}},
+		"overload":      {"duration: 5s, load: {rate: 180, rounds: 15, deadline: 10s}", limits{0.7, 0.01, 17_500, 5.8}},
+		"calm start":    {"duration: 8s, network: {loss: 0.02}, load: {rate: 1, group_size: {min: 25, max: 40}, deadline: 60s}", limits{1, 0.005, 740_000, 3}},
+		"wired":         {"duration: 6s, load: {rate: 18, rounds: 50, deadline: 10s}", limits{0.99, 0.015, 96_000, 1.75}},
 		"lossless":      {"duration: 8s, network: {loss: 0}, load: {rate: 8, rounds: 30}", limits{1, 0, 35_000, 4.2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			wiredRelayCount := 0
+			if name == "wired" {
+				wiredRelayCount = 1
+			}
 			sweep := Sweep{FirstSeed: 1, SeedCount: 2, Config: sim.Config{Workers: 1}, NewScenario: func(seed uint64) (*scenario.Scenario, error) {
-				return scenario.Parse(fmt.Appendf(nil, "{seed: %d, fleet: {stations: 120, towers: 3}, %s}", seed, c.keys))
+				return scenario.Parse(fmt.Appendf(nil, "{seed: %d, fleet: {stations: 120, towers: 3, wired_relays: %d}, %s}", seed, wiredRelayCount, c.keys))
 			}}
 			s, err := sweep.Run(t.Context())
 			require.NoError(t, err)
