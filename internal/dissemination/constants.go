@@ -68,8 +68,6 @@ const (
 	// lateShare of a relay's link.
 	lateMessageBytes = 120
 	lateShare        = 0.35
-	// An initiator delays a late offer by lateAgeShare of its age.
-	lateAgeShare = 0.15
 	// areaProbeCount members of a lost relay are probed, to tell its death from that of its tower.
 	areaProbeCount = 2
 	// overdueLevels level times without a new level make a relay probe the stations that it waits for.

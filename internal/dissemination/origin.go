@@ -54,8 +54,6 @@ func (o *origin) sendOffer(now clock.Now) {
 	demand.Assurance = max(demand.Assurance, relaxedAssurance)
 	if o.isForced && o.pacer.isLate(now.Mono) {
 		demand.Assurance = lateAssurance
-		// The initiators of a returning tower thus send their newest offers first, with no coordination.
-		demand.DueAt = now.Mono + clock.Scale(now.Mono-o.pacer.createdAt, lateAgeShare)
 	}
 	o.channel = o.node.watchChannel(o.link.Open(now, opening.Encode(), demand), o)
 }
