@@ -33,9 +33,6 @@ func (n *Node) deferStart(now clock.Now, x *exchange) {
 
 func (n *Node) startDeferred(now clock.Now) {
 	q := &n.lateQueue
-	if n.transport.GetStretch() > 1 {
-		q.busyUntil = now.Mono + reviewInterval/4
-	}
 	for len(q.exchanges) > 0 && q.busyUntil <= now.Mono {
 		last := len(q.exchanges) - 1
 		x := q.exchanges[last]
