@@ -385,7 +385,7 @@ func (s *schedule) buildPlan() Plan {
 	}
 	reserve += levelsTime - float64(s.rounds+1)*levelTime
 	commitAt := settleAt - reserve - float64(s.rounds+1)*levelTime - s.getStartTime(s.interval) - s.getSlowFailoverReserve(levelTime)
-	if commitAt < max(s.getProposalTime(s.interval), settleAt-commitAt) {
+	if commitAt < s.getProposalTime(s.interval) {
 		commitAt = 0
 	}
 	// A later vote leaves the rounds too little time even without loss.
