@@ -28,5 +28,6 @@ cache was emptied before each start, and the machine was busy with other tests. 
 The two starts are not the same experiment: the first had the bulk load's last log to replay, at a low priority. Any start
 with an empty log takes 20 to 40 ms.
 
-Exporting that day takes 1.7 s with a cold cache and 1.2 s with a warm one. Most of it is formatting 600,000 times and names
-on one core, which was left.
+Exporting that day took 1.7 s with a cold cache and 1.2 s with a warm one. Most of it was formatting 600,000 times and names
+on one core. Blocks of 64 decisions are now formatted in parallel while the next are read: 1.1 to 1.3 s and 0.6 to 0.9 s on 4
+busy cores. `BenchmarkExport` went from 0.95 s on 2 cores to 0.57 s on 4, so those two runs do not isolate the change.

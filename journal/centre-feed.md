@@ -98,3 +98,9 @@ disk, it waited for space, and logged 600 failed flushes a second until that log
   282, and none once all hosts waited 60 s. The record now goes into the history, and `check` compares it with every host.
 - **A restarted station raised `fleet_mismatch`.** Its first report left before the first read of its health, because two timers
   were due at the same instant.
+
+## Two centres
+
+Each centre gets its own reports, so two cost twice as much: 3.0 to 3.1% of the storm's bytes, against 1.1 to 1.7% for one.
+Reporting to one and replicating between them would halve that, and make each centre's record depend on the other. Fuller
+reports and a merged flag byte were estimated at 7% of the feed together. None of these was built.
