@@ -243,8 +243,8 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForce
 
 // runTurns starts the invitations of each decision whose turn has come.
 func (n *Network) runTurns(now clock.Now) {
-	// When the scheduler has to slow the levels down, invitations that have time give way to them.
-	if n.scheduler.GetStretch() > 1 {
+	// Refused offers can fill a relay beyond its ledger. Invitations that have time then wait.
+	if n.scheduler.GetUtilization() > 1 {
 		n.ledger.DelayTurns(now.Mono, surveyPeriod)
 	}
 	for id, found := n.ledger.TakeTurn(now.Mono); found; id, found = n.ledger.TakeTurn(now.Mono) {

@@ -121,7 +121,8 @@ func (s *Scheduler) getTowerShare() float64 {
 func (s *Scheduler) GetStretch() float64 { return max(s.stretch, s.floor) }
 
 // SetFloor sets the stretch at which all reserved links fit their bottleneck even if they send at once.
-// Feedback alone lets a queue overflow first, which a guaranteed decision cannot afford.
+// Feedback alone lets a queue overflow first, which a guaranteed decision cannot afford. Unless it is zero,
+// no interval becomes longer than reserved: an overload is then the offers' doing, and they must give way.
 func (s *Scheduler) SetFloor(stretch float64) { s.floor = stretch }
 
 // GetUtilization returns the recently used share of the capacity.
@@ -265,4 +266,7 @@ func (s *Scheduler) control(now time.Duration) {
 	// A burst of one period is no reason to speed up by much.
 	factor := math.Pow(max(utilization, minUsableShare), stretchGain*periodCount)
 	s.stretch = min(max(s.stretch*factor, minStretch, s.floor), maxStretch)
+	if s.floor > 0 {
+		s.stretch = min(s.stretch, 1)
+	}
 }
