@@ -72,7 +72,11 @@ func (n *Network) Originate(now clock.Now, offer *wire.Offer) {
 		}
 	}
 	answerTime := clock.Scale(crossingTime, 2*answerHopCount) + (*host)(n).GetSyncTime(n.transport.FindLink(n.config.Self.ID))
-	n.node.Originate(now, offer, max(minAnswerTime, answerTime))
+	if answerTime = max(minAnswerTime, answerTime); offer.Pace.IsGuaranteed {
+		// The initiator claims no level before the answer, and the levels need the time from vote_by on.
+		answerTime = min(answerTime, offer.Spec.VoteBy)
+	}
+	n.node.Originate(now, offer, answerTime)
 }
 
 // getQuietCrossingTime returns the time for a full datagram to cross a station's link and tower. It
@@ -219,8 +223,12 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForce
 	if grant.SlowMembers != 0 {
 		return grant
 	}
+	dueAt := now.Mono + pace.OfferTime
+	if pace.IsGuaranteed {
+		dueAt = n.config.ToMono(now, spec.ID.CreatedAt()) + pace.OfferTime
+	}
 	grant.Reservation = n.ledger.Reserve(now.Mono, spec.ID, admission.Cost{
-		DueAt: now.Mono + pace.OfferTime, IsGuaranteed: pace.IsGuaranteed,
+		DueAt: dueAt, IsGuaranteed: pace.IsGuaranteed,
 		Links: admission.ListLinkCosts(offer, relayIndex, admission.Terms{
 			Fleet: n.config.Fleet, Initiator: spec.ID.Initiator(), Loss: scheduler.Loss{Probability: loss, Fade: n.survey.conditions.Fade},
 			GetSlack: func(member *fleet.Station) float64 {

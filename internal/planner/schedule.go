@@ -273,6 +273,15 @@ func (s *schedule) getProposalTime(interval float64) float64 {
 	return area.boundLevelTime(s.getAreaInterval(interval)) + s.getSlowestSync() + offerStageCount*s.offerSendTime + max(s.offerTime, s.leastOfferTime) + s.leaseTime
 }
 
+// getOfferTime returns wire.Pace.OfferTime.
+func (s *schedule) getOfferTime() float64 {
+	if !s.isGuaranteed {
+		return s.offerTime
+	}
+	lastHop := s.area.roundTrip/2 + s.area.burst + boundWait*s.getAreaInterval(s.interval)
+	return s.getProposalTime(s.interval) - s.leaseTime - lastHop + s.queueTime
+}
+
 // getStartTime returns what the first level, which takes the area route, and first contact add to the levels.
 func (s *schedule) getStartTime(interval float64) float64 {
 	if s.topology == wire.TopologyArea {
@@ -329,7 +338,7 @@ func (s *schedule) buildOffer() wire.Offer {
 		Pace: wire.Pace{
 			Topology: s.topology, HasRoot: s.hasRoot, IsGuaranteed: s.isGuaranteed, LevelTime: clock.FromSeconds(levelTime), FixedTime: clock.FromSeconds(fixedTime),
 			Interval: clock.FromSeconds(s.interval), ReservedInterval: clock.FromSeconds(s.getAreaInterval(s.interval)), RelayFactor: s.area.relayFactor,
-			RoundTrip: clock.FromSeconds(s.area.roundTrip), OfferTime: toDuration(s.offerTime + s.queueTime), Period: clock.FromSeconds(s.period),
+			RoundTrip: clock.FromSeconds(s.area.roundTrip), OfferTime: toDuration(s.getOfferTime()), Period: clock.FromSeconds(s.period),
 		},
 	}
 	if s.topology != wire.TopologyArea {
