@@ -41,8 +41,10 @@ const (
 	pressureStart, pressureEnd = 0.85, 1.1
 	// It also rises as the queue of invitations goes from needing fullnessStart of its share to all of it.
 	fullnessStart = 0.85
-	// Plans allow for a queue once the messages use queueingStart of their capacity, or a decision that much of its time.
-	queueingStart = 0.6
+	// Plans allow for a queue once the messages use queueingStart of their capacity, or a decision
+	// queueingFullness of its time.
+	queueingStart    = 0.6
+	queueingFullness = 0.4
 
 	// leaseTime of a relay's capacity may be in unconfirmed offers from one initiator. Refused offers
 	// keep counting against it, and are forgiven at a rate of leaseShare of the capacity for the whole cell.

@@ -178,11 +178,15 @@ func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced 
 	l.offers.add(now, r.offer)
 	mayYield := !cost.IsGuaranteed && (l.isLossy || l.guaranteedCount == 0)
 	fullness := l.getFullness(now, r, accounts, mayYield)
-	if fullness > queueingStart {
+	if fullness > queueingFullness {
 		l.busyUntil = now + shareWindow
 	}
 	if fullness > 1 && !isForced {
 		return nil
+	}
+	if count := len(l.queue.waiting); fullness > 1 && !mayYield && count > 0 {
+		// A forced decision must not make the guaranteed ones late.
+		r.cost.DueAt = max(cost.DueAt, l.queue.waiting[count-1].cost.DueAt)
 	}
 	l.messages.add(now, toWork(all))
 	l.countDecision(&cost, 1)

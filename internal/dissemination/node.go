@@ -178,11 +178,20 @@ func (n *Node) watchChannel(c *transport.Channel, owner endpoint) *transport.Cha
 }
 
 func (n *Node) acceptChannel(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
+	// A hub may make contact as soon as it has the offer, while this station's invitation waits for its turn.
+	hubEndAt := now.Mono + wire.MaxOfferTime + placeholderLifetime
 	if opening.Role == wire.RoleRelay {
 		m := n.ensureMember(now, opening.ID)
+		if m != nil && m.Owner == nil && opening.IsDirect {
+			n.timers.Set(&m.timer, hubEndAt)
+		}
 		return m != nil && m.attach(now, c, opening)
 	}
 	x := n.ensureExchange(now, exchangeKey{opening.ID, opening.IsDirect})
+	if x != nil && x.phase == phaseUnknown && opening.IsDirect {
+		x.endAt = hubEndAt
+		n.timers.Set(&x.timer, x.endAt)
+	}
 	return x != nil && x.acceptChannel(now, c, opening)
 }
 

@@ -87,7 +87,7 @@ func (n *Network) getQuietCrossingTime(station *fleet.Station) time.Duration {
 		sendTime += fleet.Link{Rate: rate}.GetSendTime(answerDatagramBytes)
 	}
 	// Few datagrams of an exchange are full and meet the worst jitter too, so the two do not add up.
-	jitter := n.survey.quietJitters[n.placement.GetClass(station)]
+	jitter := min(n.survey.quietJitters[n.placement.GetClass(station)], maxJitterRatio*station.Link.Delay)
 	return station.Link.Delay + clock.FromSeconds(math.Hypot(sendTime.Seconds(), jitter.Seconds()))
 }
 

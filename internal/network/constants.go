@@ -70,6 +70,8 @@ const (
 	answerDatagramBytes = 576
 	// Each of the 8 crossings is allowed answerDeviations of its jitter, which is 4 deviations of their sum.
 	answerDeviations = 1.4
+	// Jitter above maxJitterRatio of a link's delay is taken for a queue that was measured at the start.
+	maxJitterRatio = 3
 	// quietJitterMemory is how long a higher jitter must last before it lengthens that wait.
 	quietJitterMemory = 30 * time.Minute
 	// pressureCacheTime keeps the loop over a relay's links off the path of each frame.

@@ -68,11 +68,10 @@ const (
 	freeOfferLevels = 1.0
 	// A guaranteed plan gives queueSlackShare of its slack to that wait, and the rest to a longer interval.
 	queueSlackShare = 0.2
-	// While its relay is queueing, a free deadline allows a wait of queueTimeRatio of itself, and at least
+	// While its relay is queueing, a free deadline allows a wait as long as itself, and at least
 	// minQueueTime. Free rounds give up queueShare of those above the least that the station allows.
-	queueTimeRatio = 1.0
-	minQueueTime   = 10.0
-	queueShare     = 0.5
+	minQueueTime = 10.0
+	queueShare   = 0.5
 	// offerTimeShare of a decision's time goes to that wait even if it has none to spare.
 	offerTimeShare = 0.015
 	// offerStageCount is the number of stations at which an offer waits: the initiator and two relays.

@@ -126,9 +126,9 @@ func (c *candidate) solve() schedule {
 // getQueueTime returns how much longer the invitations of a solved free plan may wait in a relay's queue.
 func (s *schedule) getQueueTime() float64 {
 	if s.request.Deadline == 0 {
-		return max(s.deadline*queueTimeRatio, minQueueTime)
+		return min(max(s.deadline, minQueueTime), wire.MaxOfferTime.Seconds())
 	}
-	return float64(s.rounds-s.request.MinRounds) * max(s.getLevelTime(s.interval), s.period) * queueShare
+	return min(float64(s.rounds-s.request.MinRounds)*max(s.getLevelTime(s.interval), s.period)*queueShare, wire.MaxOfferTime.Seconds())
 }
 
 // getAreaLimit returns the longest interval that the scheduler gives the decision.
@@ -338,7 +338,7 @@ func (s *schedule) buildOffer() wire.Offer {
 		Pace: wire.Pace{
 			Topology: s.topology, HasRoot: s.hasRoot, IsGuaranteed: s.isGuaranteed, LevelTime: clock.FromSeconds(levelTime), FixedTime: clock.FromSeconds(fixedTime),
 			Interval: clock.FromSeconds(s.interval), ReservedInterval: clock.FromSeconds(s.getAreaInterval(s.interval)), RelayFactor: s.area.relayFactor,
-			RoundTrip: clock.FromSeconds(s.area.roundTrip), OfferTime: toDuration(s.getOfferTime()), Period: clock.FromSeconds(s.period),
+			RoundTrip: clock.FromSeconds(s.area.roundTrip), OfferTime: min(toDuration(s.getOfferTime()), wire.MaxOfferTime), Period: clock.FromSeconds(s.period),
 		},
 	}
 	if s.topology != wire.TopologyArea {

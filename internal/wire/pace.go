@@ -55,6 +55,9 @@ type Pace struct {
 	Reserve time.Duration
 }
 
+// MaxOfferTime limits Pace.OfferTime, and so how long a hub's channel may precede a member's invitation.
+const MaxOfferTime = 2 * time.Minute
+
 // paceUnit scales the durations of a Pace into the range of a scalar: from 2 ms to 2 minutes.
 const paceUnit = 4
 
