@@ -80,8 +80,6 @@ const (
 	// directLead is how long before the levels a hub makes contact.
 	directLead = 3 * time.Second
 
-	// overloadMemory is how long a relay that was full may be silent before guaranteed decisions go ahead without it.
-	overloadMemory = 10 * time.Second
 	// callerInterval is the longest that an offer or its answer waits for a frame, while a caller needs it.
 	callerInterval = 80 * time.Millisecond
 )

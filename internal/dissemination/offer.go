@@ -219,7 +219,7 @@ func (x *exchange) answerInitiator(now clock.Now) {
 		case e.refusal.Kind != wire.KindNone && !x.isConfirmed:
 			x.initiator.Set(now, e.refusal, x.getAnswerDemand())
 			return
-		case !e.isHeard && (e.isUsable() || x.pacer.IsGuaranteed && !x.isConfirmed && (e.link.IsReachable() || wasFull(now, e.link))):
+		case !e.isHeard && (e.isUsable() || x.pacer.IsGuaranteed && !x.isConfirmed && e.link.IsReachable()):
 			answer = wire.Value{}
 		}
 	}

@@ -116,27 +116,12 @@ func (o *origin) handleReachability(now clock.Now) {
 	if o.link.IsReachable() || o.lostAt != clock.Never {
 		return
 	}
-	if o.offer.Pace.IsGuaranteed && !o.isAnswered && wasFull(now, o.link) {
-		o.answer(wire.Value{Kind: wire.KindRefused})
-		o.close()
-		return
-	}
 	// Something has failed, so nothing is guaranteed.
 	o.answer(wire.Value{Kind: wire.KindAccepted})
 	if o.lostAt, o.routeHeardAt = now.Mono, clock.Never; !o.isDelivered {
 		o.channel.Close()
 	}
 	o.reviewLoss(now)
-}
-
-// wasFull reports whether the last word of the relay on l, which may be nil, was that it had no spare
-// capacity. Its silence may then be its queue, and no sign of the fault that lets a decision skip admission.
-func wasFull(now clock.Now, l *transport.Link) bool {
-	if l == nil {
-		return false
-	}
-	load, age := l.GetLoad(now.Mono)
-	return load.Stretch >= 1 && age < overloadMemory
 }
 
 // reviewLoss waits for the distributor's return, or for proof that this station is not the one cut off.

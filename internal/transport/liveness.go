@@ -106,6 +106,11 @@ func (l *Link) getSuspicionAt() time.Duration {
 // getProbeCount returns how many probes in a row loss alone cannot plausibly leave unanswered.
 func (l *Link) getProbeCount() int {
 	loss := min(max(l.transport.redundancy.Probability, coldLoss), 0.5)
+	// The queue of a relay that was last full drops probes too. Where loss is rare, suspecting it would
+	// let decisions skip its admission and break its guarantees.
+	if l.transport.redundancy.Probability < rareLoss && l.load.Stretch >= 1 {
+		loss = 0.5
+	}
 	return int(suspicionAssurance / -math.Log(loss*(2-loss)))
 }
 
