@@ -32,6 +32,10 @@ const (
 	// maxGrowthWait is the part of an interval by which those bytes may delay a frame. It is what a plan
 	// allows beyond the mean wait.
 	maxGrowthWait = 0.3
+	// A relay refuses while its offers need more than maxOfferWait seconds, which is half of what an opening
+	// call waits. On a slow relay that wait is longer, and allows for minOfferBacklogBytes.
+	maxOfferWait         = 0.45
+	minOfferBacklogBytes = 2500.0
 	// shareWindow is the time over which the messages' share is averaged.
 	shareWindow = 2 * time.Second
 	// backlogWindow turns waiting messages into demand, which reacts to a surge before the average does.

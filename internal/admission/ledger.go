@@ -217,6 +217,10 @@ func (l *Ledger) getFullness(now time.Duration, r *Reservation, accounts []*acco
 	if mayYield {
 		limit = maxOverbooking
 	}
+	// Offers cannot wait for a turn. A backlog of them would hold up the levels, and outlast the opening calls.
+	if !mayYield && l.queue.getOfferWait(now) > max(maxOfferWait, minOfferBacklogBytes/l.capacity.GetCellRate()) {
+		return math.Inf(1)
+	}
 	// Stars and floods share no frames, so a second one on a link must leave room for the area route, on
 	// which any number of decisions fit.
 	headroom := 1.0

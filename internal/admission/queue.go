@@ -30,12 +30,20 @@ type turnQueue struct {
 	waiting []*Reservation
 	// started is the work that must be done before the next turn, as of updatedAt. It drains at shares.
 	started, shares work
-	updatedAt       time.Duration
+	// offers is the part of it that callers wait for, which goes first.
+	offers    work
+	updatedAt time.Duration
 }
 
 // setShares changes the shares at which the queue drains from now on.
 func (q *turnQueue) setShares(now time.Duration, shares work) {
-	q.started, q.updatedAt, q.shares = q.started.drain(q.shares, now-q.updatedAt), now, shares
+	elapsed := now - q.updatedAt
+	q.started, q.offers, q.updatedAt, q.shares = q.started.drain(q.shares, elapsed), q.offers.drain(q.shares, elapsed), now, shares
+}
+
+// getOfferWait returns the seconds until the offers so far have left.
+func (q *turnQueue) getOfferWait(now time.Duration) float64 {
+	return q.offers.drain(q.shares, now-q.updatedAt).getTime(q.shares)
 }
 
 func (q *turnQueue) findIndex(dueAt time.Duration) int {
@@ -78,7 +86,7 @@ func (q *turnQueue) add(r *Reservation) {
 	} else {
 		q.started = r.deferred
 	}
-	q.started = q.started.plus(r.offer)
+	q.started, q.offers = q.started.plus(r.offer), q.offers.plus(r.offer)
 }
 
 func (q *turnQueue) remove(r *Reservation) {
@@ -104,6 +112,6 @@ func (q *turnQueue) takeTurn(now time.Duration) *Reservation {
 	// The work starts at the turn, so that a timer that fires late costs no capacity.
 	r := q.waiting[0]
 	q.remove(r)
-	q.started, q.updatedAt = r.deferred, turnAt
+	q.started, q.offers, q.updatedAt = r.deferred, work{}, turnAt
 	return r
 }
