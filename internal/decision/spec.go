@@ -35,7 +35,7 @@ type Spec struct {
 	// Test marks a decision that runs in full and never executes.
 	Test   bool
 	Rounds int
-	// VoteBy is the last moment at which a loss-free run still finishes.
+	// VoteBy is the last moment at which a YES is accepted. A guaranteed plan still finishes from then.
 	VoteBy time.Duration
 	// CommitAt is when the levels start. Until then a member can cancel.
 	CommitAt time.Duration

@@ -326,7 +326,7 @@ func (c *cluster) advance(duration time.Duration) {
 // requireEverythingFreed runs past the end of every decision, and checks that no station holds any state.
 func (c *cluster) requireEverythingFreed() {
 	c.observe = nil
-	c.advance(testDeadline + confirmationTime + 2*placeholderLifetime)
+	c.advance(testDeadline + confirmationTime + wire.MaxOfferTime + 2*placeholderLifetime)
 	for _, s := range c.stations {
 		if s == nil {
 			continue

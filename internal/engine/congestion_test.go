@@ -64,7 +64,7 @@ func TestDecisionRefusedByRouteNeverRunsAndFreesItsKey(t *testing.T) {
 	}
 	// The repeat reaches members that may still hold the refused attempt.
 	first := slices.MinFunc(slices.Collect(maps.Keys(refused)), func(a, b decision.ID) int { return bytes.Compare(a[:], b[:]) })
-	f.advance(3 * time.Second)
+	f.advance(testDeadline / 2) // The queued invitations leave within this time.
 	repeat := f.open(scenario.ToIndex(first.Initiator()), refused[first])
 	require.NoError(t, f.waitForAnswer(repeat))
 	admitted[repeat] = refused[first]

@@ -273,6 +273,9 @@ func (n *Network) poolAdverts(now time.Duration, own wire.Advert, report transpo
 	}
 	// The neighbours' loss matters only while the relay has few samples of its own.
 	sampleRatio := report.SampleCount / ownLossSamples
+	if own.Fade > 0 {
+		sampleRatio = 0 // All its frames share the few fades of its own link, so their number says little.
+	}
 	add(&own, 1+sampleRatio*sampleRatio*float64(len(n.survey.heard)))
 	for _, l := range n.transport.ListLinks() {
 		if advert := n.survey.heard[l.Peer().ID]; advert != nil && advert.IsMeasured && now-advert.heardAt < advertLifetime && len(advert.Classes) == len(own.Classes) {
