@@ -38,7 +38,6 @@ func (n *Node) Originate(now clock.Now, offer *wire.Offer, answerTime time.Durat
 	n.timers.Set(&o.timer, o.pacer.createdAt+answerTime)
 	selfIndex, _ := offer.Spec.FindMember(n.self)
 	o.link = n.transport.EnsureLink(offer.Route[offer.Route.FindAssignment(selfIndex)].Relay)
-	o.answer(wire.Value{Kind: wire.KindAccepted})
 	o.sendOffer(now)
 }
 

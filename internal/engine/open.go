@@ -37,9 +37,6 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	if err != nil {
 		return decision.ID{}, err
 	}
-	if err := e.network.TakeLease(now, &plan.Offer); err != nil {
-		return decision.ID{}, err
-	}
 	d.applyPlan(plan.Spec)
 	offer := &plan.Offer
 	if offer.Seals, err = e.drawSecrets(now, &d.record); err != nil {

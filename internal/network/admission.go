@@ -28,7 +28,6 @@ type load struct {
 
 	ownPressure, areaPressure float64
 	pressureValidUntil        time.Duration
-	leaseFreeAt               time.Duration
 	// turnTimer fires when the next decision in the ledger's queue may invite its members.
 	turnTimer clock.Timer
 }
@@ -56,28 +55,6 @@ func (n *Network) CheckLease(now clock.Now) error {
 	}
 	return nil
 }
-
-// TakeLease charges the messages of offer at all its relays to this station's equal share of its own relay.
-func (n *Network) TakeLease(now clock.Now, offer *wire.Offer) error {
-	var seconds float64
-	for index, assignment := range offer.Route {
-		if cell := n.placement.FindServedCell(assignment.Relay); assignment.Members != 0 {
-			links := admission.ListLinkCosts(offer, index, admission.Terms{
-				Fleet: n.config.Fleet, Initiator: n.config.Self.ID, GetSlack: func(*fleet.Station) float64 { return 0 },
-			})
-			seconds += admission.NewCapacity(assignment.Relay, cell.Capacity).GetMessageTimes(links).GetMax()
-		}
-	}
-	if n.load.leaseFreeAt > now.Mono+offer.Pace.OfferTime {
-		return decision.NewRetryError(decision.CodeBusy, "the station has used its lease")
-	}
-	share := admission.GetMessageShare(leaseFrameShare) / float64(len(n.home.Members))
-	n.load.leaseFreeAt = max(n.load.leaseFreeAt, now.Mono) + clock.FromSeconds(seconds/share)
-	return nil
-}
-
-// leaseFrameShare of a relay is left to levels.
-const leaseFrameShare = 0.3
 
 // Debit counts an offer against the lease, from its opening call until the route's answer.
 func (n *Network) Debit(offer *wire.Offer) { n.lease.Debit(getOfferBytes(offer)) }
