@@ -9,7 +9,7 @@ const (
 	MaxFrameShare = 0.85
 	// Under loss, levels may reserve up to maxOverbooking, and give way to offers down to yieldingFrameShare.
 	maxOverbooking     = 1.4
-	yieldingFrameShare = 0.4
+	yieldingFrameShare = 0.42
 	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers
 	// that are refused, which no reservation holds.
 	guaranteedMessageShare = 0.85
