@@ -34,3 +34,20 @@ link between them, and its groups chose two different periods. On 1,000 stations
 The first row ran for 200 s and the others for 160 s.
 
 A free deadline is rounded to a period only up to 5% loss. Above that, time is scarcer than bytes.
+
+## What still ran outside the period
+
+Counting each release by its period showed three leaks.
+
+| Change | Fleet and load | kB a decision | Syncs |
+|---|---|---|---|
+| A star's pace had been advertised as the area's period, so areas ran both 273 and 285 ms | 400 stations | 15% fewer bytes on the area route in the steady state | About 6.1 to 5.0 |
+| A decision that has missed a period catches up as late as it can, with 60% of its margin (70% is kept) | 400 stations, 200 s | 314 to 308 | 5.19 to 4.96 |
+| An optional star or flood holds at most 2,400 link-seconds (9165da1) | 1,000 stations, 100 s | 448 to 363 | 6.06 to 4.11 |
+| 3% of the periods for misses in place of 2%, at a bound of 1/401 (not kept) | The same | 363 to 359 | 4.11 to 3.92 |
+
+The first guess was that missed periods cost the most. About 6% of the levels miss one, mostly because both copies of one of their 80
+values are lost, but most decisions end before they must catch up. The largest cost was a few decisions of the first quiet seconds, which
+took a star for two minutes. The first two changes together gained nothing on 2,000 stations (309 kB, 5.4 syncs) until that was limited.
+
+With all that were kept, the whole scenario takes 291 kB and 4.87 syncs. Second copies are 46% of the remaining frames. With one copy at 2% loss, four in five levels of a large group would miss their period.

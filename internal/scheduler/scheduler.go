@@ -98,7 +98,7 @@ func (s *Scheduler) SetCapacity(capacity Capacity) {
 	if capacity.TowerShare > 0 {
 		slowestRate = min(slowestRate, capacity.TowerShare)
 	}
-	s.period = max(minControlPeriod, toDuration(controlPeriodFrames*FrameBytes, slowestRate))
+	s.period = max(minControlPeriod, getSendTime(controlPeriodFrames*FrameBytes, slowestRate))
 }
 
 // SetTowerReserve leaves bytesPerSecond of the tower share to traffic that bypasses the relay.
@@ -109,8 +109,8 @@ func (s *Scheduler) SetLoss(probability float64) {
 	s.deliveryShare = math.Sqrt(1 - min(probability, 0.5))
 }
 
-func toDuration(bytes, bytesPerSecond float64) time.Duration {
-	return time.Duration(bytes / bytesPerSecond * float64(time.Second))
+func getSendTime(bytes, bytesPerSecond float64) time.Duration {
+	return clock.FromSeconds(bytes / bytesPerSecond)
 }
 
 func (s *Scheduler) getTowerShare() float64 {
@@ -204,13 +204,13 @@ func (s *Scheduler) RecordSent(now time.Duration, wireBytes int, isInCell bool) 
 	bytes := float64(wireBytes)
 	s.traffic.sent += bytes
 	// Frames wait here, where a newer value replaces an older one, and not in the modem's queue.
-	s.linkBusyUntil = max(s.linkBusyUntil, now) + toDuration(bytes, s.capacity.Link.BytesPerSecond()*maxPacingShare)
+	s.linkBusyUntil = max(s.linkBusyUntil, now) + getSendTime(bytes, s.capacity.Link.BytesPerSecond()*maxPacingShare)
 	if isInCell {
 		s.traffic.cellSent += bytes
 		bytes += FrameBytes // The member's answer.
 	}
 	if s.capacity.TowerShare > 0 {
-		s.towerBusyUntil = max(s.towerBusyUntil, now) + toDuration(bytes*s.deliveryShare, s.getTowerShare())
+		s.towerBusyUntil = max(s.towerBusyUntil, now) + getSendTime(bytes*s.deliveryShare, s.getTowerShare())
 	}
 }
 

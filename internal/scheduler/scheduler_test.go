@@ -109,7 +109,7 @@ func TestStretchSettlesWhereTheBottleneckIsFull(t *testing.T) {
 	const flowCount, rate = 40, 1_000_000
 	for _, reservedShare := range []float64{0.01, 0.5, 1, 3} {
 		s := New(Capacity{Link: rate})
-		addFlows(s, flowCount, toDuration(flowCount*FrameBytes, reservedShare*GetUsableRate(rate)), false)
+		addFlows(s, flowCount, getSendTime(flowCount*FrameBytes, reservedShare*GetUsableRate(rate)), false)
 		runUntil(s, 0, 20*time.Second)
 		expected := max(reservedShare, minStretch)
 		require.Near(t, "the stretch", s.GetStretch(), expected, 0.15*expected)
