@@ -35,6 +35,8 @@ const (
 	firstSurveyPeriod = 100 * time.Millisecond
 	// loadStep is the rise of a relay's load that its next frames announce.
 	loadStep = 0.06
+	// lossStep is the factor by which the loss or the length of fades must rise for a relay to tell its members at once.
+	lossStep = 1.15
 	// advertLifetime is how long another relay's measurements count, and loadLifetime its load.
 	advertLifetime = time.Minute
 	loadLifetime   = 2 * time.Second

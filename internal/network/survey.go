@@ -22,6 +22,7 @@ type survey struct {
 	forMembers, forPeers []byte
 	version              uint32
 	announcedLoad        float64
+	announcedLoss        scheduler.Loss
 
 	// quietJitters is, for each class, about the most that a crossing adds to its nominal delay while
 	// nothing is wrong. conditionsAt is when it was last updated, or zero.
@@ -143,8 +144,8 @@ func (n *Network) runSurvey(now clock.Now) {
 	own.IsMeasured = s.conditions.IsMeasured || n.hasMeasured(now.Mono, own.Classes)
 	n.addLoad(now.Mono, &own)
 	pooled := n.poolAdverts(now.Mono, own, report)
-	if pooled.IsMeasured != s.conditions.IsMeasured || pooled.IsLossy != s.conditions.IsLossy {
-		s.version++
+	if pooled.IsMeasured != s.conditions.IsMeasured || pooled.IsLossy != s.conditions.IsLossy || s.hasLossRisen(&pooled) {
+		s.version, s.announcedLoss = s.version+1, scheduler.Loss{Probability: pooled.Loss, Fade: pooled.Fade}
 		for _, l := range n.transport.ListLinks() {
 			if l.GetRole().IsInCell && l.HasSession() && pooled.IsMeasured {
 				l.Announce(now)
@@ -162,6 +163,15 @@ func (n *Network) runSurvey(now clock.Now) {
 	} else {
 		n.timers.Set(&s.timer, now.Mono+firstSurveyPeriod)
 	}
+}
+
+// hasLossRisen reports whether members that plan with the last announced loss would be too optimistic.
+// An idle member would otherwise hear of it only with its next keepalive.
+func (s *survey) hasLossRisen(pooled *wire.Advert) bool {
+	announced := &s.announcedLoss
+	// After a fall, which keepalives pass on, the next rise counts from the lower value.
+	announced.Probability, announced.Fade = min(announced.Probability, pooled.Loss*lossStep), min(announced.Fade, clock.Scale(pooled.Fade, lossStep))
+	return pooled.IsLossy && (pooled.Loss > announced.Probability*lossStep+minQuietLoss || pooled.Fade > clock.Scale(announced.Fade, lossStep))
 }
 
 // hasRecentLoss reports whether the links may still be lossy. Fades come in time and not in frames, so a
