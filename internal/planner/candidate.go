@@ -191,6 +191,14 @@ func (c *candidate) boundLevelTime(interval float64) float64 {
 	return max(c.roundTrip+c.hop+c.burst+boundWait*c.waitCount*interval, c.minLevelTime*periodRounding)
 }
 
+// getSharing returns the number of other decisions in the frames of the candidate's links.
+func (c *candidate) getSharing() float64 {
+	if c.topology == wire.TopologyStar || c.topology == wire.TopologyFlood {
+		return 0
+	}
+	return c.conditions.Sharing
+}
+
 func (c *candidate) getLoss() scheduler.Loss {
 	return scheduler.Loss{Probability: c.conditions.Loss, Fade: c.conditions.Fade}
 }
@@ -198,7 +206,7 @@ func (c *candidate) getLoss() scheduler.Loss {
 // sampleLevelTime returns the level time when the area relays' links take share of each, or other links
 // have minInterval.
 func (c *candidate) sampleLevelTime(share float64) prediction.LevelTime {
-	model := prediction.Group{Hubs: make([]prediction.Hub, len(c.hubs)), Members: make([]prediction.Member, len(c.memberIDs))}
+	model := prediction.Group{Sharing: c.getSharing(), Hubs: make([]prediction.Hub, len(c.hubs)), Members: make([]prediction.Member, len(c.memberIDs))}
 	for hubIndex, assignment := range c.hubs {
 		hub, interval := c.planner.fleet.FindByID(assignment.Relay), c.minInterval
 		if c.topology == wire.TopologyArea {

@@ -16,6 +16,8 @@ const (
 	minSampleLevels, maxSampleLevels = 12, 300
 	// timeoutHops is about the transport's timeout, in hops of the link.
 	timeoutHops = 3
+	// typicalAssurance is that of a level of a dozen members with little time to spare.
+	typicalAssurance = 6
 	// maxSampleCopies ends a hop under total loss.
 	maxSampleCopies = 32
 )
@@ -40,6 +42,8 @@ type Member struct {
 type Group struct {
 	Hubs    []Hub
 	Members []Member
+	// Sharing is the number of other decisions on a link.
+	Sharing float64
 	// With HasRoot the hubs exchange their reports through the one with the index Root.
 	HasRoot bool
 	Root    int
@@ -85,6 +89,9 @@ type sampler struct {
 	redundancy scheduler.Redundancy
 	// fade is the mean length of a fade, and gap of the time between two.
 	fade, gap float64
+	// A value causes ownCopyCount frames, and so does each of sharing other decisions in a round trip.
+	ownCopyCount int
+	sharing      float64
 }
 
 func (s *sampler) drawUniform() float64 { return float64(s.random.Uint64()>>11) / (1 << 53) }
@@ -141,8 +148,11 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 				first = instant{at, sent.waiting}
 			}
 		}
-		// On a busy link a level rides in every frame, whichever decision causes it.
 		wait(interval + slack)
+		if copyCount >= s.ownCopyCount && !math.IsInf(first.at, 1) {
+			// From here on only the frames of other decisions could overtake the copy that is on its way.
+			sent.at += max(2*(from.Delay+to.Delay)/(1+s.sharing*float64(s.ownCopyCount))-interval-slack, 0)
+		}
 	}
 	return first
 }
@@ -192,6 +202,9 @@ func (g *Group) exchangeThroughRoot(s *sampler, links []sampledLink, collected, 
 // Sample runs the group's levels with random delays and losses. The same input gives the same result.
 func (g *Group) Sample(loss scheduler.Loss) LevelTime {
 	s := sampler{random: *rand.NewPCG(1, uint64(len(g.Members))), redundancy: scheduler.NewRedundancy(loss)}
+	for s.sharing = g.Sharing; s.redundancy.NeedsCopy(&scheduler.Demand{Assurance: typicalAssurance}, s.ownCopyCount, false); {
+		s.ownCopyCount++
+	}
 	budget := hopBudget
 	if linkLoss := 1 - math.Sqrt(1-min(loss.Probability, 0.9)); loss.Fade > 0 && linkLoss > 0 {
 		s.fade, budget = loss.Fade.Seconds(), budget*fadeBudgetFactor
