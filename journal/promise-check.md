@@ -98,3 +98,50 @@ The checker does not count those 9 decisions against promise 2, since not every 
 - Its fixed wait for alarms became a wait until no station has an unresolved decision, for at most 75 s. Finding 2 stands.
 - It measured `busy` at up to 551 ms. That was its own event loop under 1,000 votes a second or more: a separate process
   measured at most 1.6 ms under the same load, against the same limit.
+
+## Second check: execution, cancellation and confirmation
+
+Another model that wrote none of the product built a new harness: its own HTTP client, controllers and lossy UDP forwarder in Go,
+and a checker in Python with 58 rules. Each run has 24 real `gonogo node` processes on loopback and about 2,100 decisions:
+
+1. 30 s without loss, with a burst of 400 requests at three stations in about a second.
+2. 90 s at 20% loss with late duplicates and about 70 faults, two thirds of them aimed at `commit_at` or `execute_at`: SIGKILL with a kept,
+   empty or copied-back disk, SIGSTOP, drains, disconnected controllers, dark stations and one-way cuts.
+3. Healed links, a query of every member of every decision, SIGKILL of all stations, and the same query again.
+
+Controllers veto, stay silent, vote late, cancel within 500 ms of `commit_at`, fail to switch, report late, and repeat or retry requests.
+The rules add these promises to the table above:
+
+| Source | Promise |
+|---|---|
+| Cancellation | It works until `commit_at`, and an accepted one allows no GO |
+| Rule 10 | No GO while a member has no controller from before `commit_at` to the deadline |
+| Rule 11 | A member that executed has `completed` or an alarm by the timeout. `completed`, `failed_by` and `missed_by` are true. A partial switch ends in an alarm, and a full one in `completed` |
+| Drain | It exits with 0, and costs no execution |
+| `retry_of` | It is refused after any switch, and the bounds add |
+| Inspection | None before the deadline; levels differ by at most 1; GO exactly from level K |
+
+The checker can fail. A build with four planted faults (a veto counted as a yes, a late cancellation acknowledged, `failed` merged as
+`switched`, levels claimed without a controller) broke the matching rule for each. The last was missed at first, so every run now
+disconnects three controllers for at least 5 s. Clock faults, disk faults and power loss are again not exercised.
+
+| Seeds | Cores | Decisions | Splits; budget | Result |
+|---|---|---|---|---|
+| 1, 5, 7, 8 | 2 | 2,303, 2,054, 2,013, 2,006 | 5, 2, 3, 13; 191, 172, 169, 168 | Passed |
+| 3, 4 | 2, shared with a compiler | 2,320, 2,318 | 6, 4; 193, 195 | Promise 2 and several time limits were broken; seed 3 also had finding 1 |
+| 6 | 2 | 2,045 | 4; 170 | Findings 2 and 3 |
+| 9 | 2 | 2,189 | 3; 181 | 7 of 352 decisions without loss were not GO: in the burst their proposals came about 0.3 s after `vote_by` |
+| 10, 11, 12 | 4 | 1,327, 2,070, 2,016 | 0, 5, 4; 110, 174, 169 | Passed |
+
+Seeds 9 to 12 ran after admission began to queue invitations. The ledger counts links and not CPU time, and 24 stations share the cores here.
+A like burst in the simulator broke nothing in 6 runs, so the cause of seed 9 is probably the CPU; that is not proven.
+
+1. **A restored GO could lack its confirmation and alarm (fixed).** A zero `commit_at` marked a decision of disk format 1, which gathers no
+   results, but the planner also gave zero at the shortest deadline. A flag from a member with a confirmation hid this, until the only member
+   to answer had no GO. Widening that flag was tried first and dropped, since it still guessed. `commit_at` is now at least 1 ms, and the flag is gone.
+2. **A result is refused while the outcome is `unknown`,** although that can still become `go`. The controller must report again on `unconfirmed`.
+3. **A flood of lookups is slow.** When all stations searched for about 100 decisions each at once, two answers stayed `recovering` for over 34 s on
+   healed links. Probably the control budget dropped the requests, and a healthy peer counted as silent. The checker now waits the documented 45 s.
+
+The checker's own errors: it expected an outcome at a member that never got the proposal, and called `unknown` wrong for a decision created
+within a second after a disk loss.

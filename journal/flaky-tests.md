@@ -1,0 +1,23 @@
+# Flaky tests
+
+One test failed in CI under the race detector. To find the rest, the packages that use real time, sockets or processes ran in a loop,
+five or six at once on two cores, with and without `-race`.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `Open` answered before its sync, with a full disk | The station's write that times an idle disk met the fault first, so `Open` was rightly refused | The fault starts at the write that holds the decision |
+| `infeasible` for 10 rounds in 6 or 8 s, in 6 of 12 race runs of `daemon` and the example; refusals in 3 of 6 of `runner` | The second sync of a process set the estimate with no limit. A starved process also really measures 130 to 185 ms | A later sync now limits the first five. Tests take twice the offered deadline; the runner's use 14 s |
+| Two hosts were not ready at their start time | 6 s is too short under the race detector | 14 s |
+| None seen | Tests released an ephemeral port before its station bound it | Each fleet has its own loopback address and fixed ports |
+| None seen in 30,000 or more cases each | Property tests drew a new seed in every run | A fixed seed |
+
+The first guess for the refusals was the delay's variance. Printing the planner's inputs showed deviations of 0 to 11 ms, and syncs with a median of 2 ms
+and single values above 100 ms. Clamping to a multiple of the median was rejected without a trial: it would underestimate a disk that is slow for a third of its writes.
+
+| Code | Runs of `daemon`, `runner` and the example | Failed |
+|---|---|---|
+| Before | 36 | 9 |
+| The estimate and the derived deadlines | 35 | 4 |
+| Also the runner's times, and a planned deadline in the curl walk-through | 97 | 0 |
+
+A stall of more than about 1.5 s during the levels can still make a real-time test's decision NO-GO.
