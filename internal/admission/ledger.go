@@ -2,55 +2,13 @@ package admission
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
-	"github.com/pelham-grid/gonogo/internal/wire"
 )
-
-// rateSet counts the decisions that need each rate of frames that they all share.
-type rateSet map[float64]int
-
-func (s rateSet) add(rate float64) {
-	if rate > 0 {
-		s[rate]++
-	}
-}
-
-// remove returns the highest rate that is left, given the highest so far.
-func (s rateSet) remove(rate, highest float64) float64 {
-	if s[rate]--; s[rate] > 0 {
-		return highest
-	}
-	if delete(s, rate); rate < highest {
-		return highest
-	}
-	return slices.Max(slices.AppendSeq([]float64{0}, maps.Keys(s)))
-}
-
-// account is the reservations on one link. Its shared rates are maxima, and the others sums.
-type account struct {
-	LinkCost
-	frameRates, wiredRates rateSet
-	streamCount            int
-	shares                 Shares
-	// freeAt is when the link has carried the messages so far, at no more than messageShare of it.
-	freeAt       time.Duration
-	messageShare float64
-}
-
-// getDebited returns the link's rates with cost added.
-func (a *account) getDebited(cost *LinkCost) LinkCost {
-	return LinkCost{
-		Peer: cost.Peer, IsMember: cost.IsMember, FrameRate: max(a.FrameRate, cost.FrameRate), WiredRate: max(a.WiredRate, cost.WiredRate),
-		DirectRate: a.DirectRate + cost.DirectRate, DirectMeanRate: a.DirectMeanRate + cost.DirectMeanRate, EntryRate: a.EntryRate + cost.EntryRate,
-	}
-}
 
 // Ledger is the reservations of one relay. Each holds from the offer on, so the load that they allow
 // only falls with time, and a decision that fits now fits until its end.
@@ -60,28 +18,15 @@ type Ledger struct {
 	// total has no Member share.
 	total Shares
 	// bypassBytes is the bytes per second that cross the tower and not the relay.
-	bypassBytes                  float64
-	guaranteedCount, unsureCount int
-	isLossy                      bool
-	queue                        turnQueue
+	bypassBytes                        float64
+	guaranteedCount, unguaranteedCount int
+	isLossy                            bool
+	queue                              turnQueue
 	// busyUntil is until when a decision that barely fitted, or did not, makes the relay report that it is queueing.
 	busyUntil time.Duration
 	// offers is the offers' work per second, refused ones included, and messages all admitted work.
 	offers, messages workRate
 }
-
-type workRate struct{ link, tower clock.Rate }
-
-func newWorkRate() workRate {
-	return workRate{clock.Rate{Window: shareWindow}, clock.Rate{Window: shareWindow}}
-}
-
-func (r *workRate) add(now time.Duration, w work) {
-	r.link.Add(now, w.link)
-	r.tower.Add(now, w.tower)
-}
-
-func (r *workRate) get(now time.Duration) work { return work{r.link.Get(now), r.tower.Get(now)} }
 
 // Reservation is a Cost that the ledger has debited.
 type Reservation struct {
@@ -131,7 +76,9 @@ func (l *Ledger) SetLossy(now time.Duration, isLossy bool) {
 }
 
 // isYielding reports whether the levels may give way to messages, because no guarantee is at stake.
-func (l *Ledger) isYielding() bool { return l.isLossy || l.guaranteedCount == 0 && l.unsureCount > 0 }
+func (l *Ledger) isYielding() bool {
+	return l.isLossy || l.guaranteedCount == 0 && l.unguaranteedCount > 0
+}
 
 func getMessageShare(frameShare float64, isYielding bool) float64 {
 	if isYielding {
@@ -193,10 +140,7 @@ func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced 
 	r.turns = make([]time.Duration, len(cost.Links))
 	for index, a := range accounts {
 		link := &cost.Links[index]
-		a.streamCount++
-		a.frameRates.add(link.FrameRate)
-		a.wiredRates.add(link.WiredRate)
-		l.setRates(a, a.getDebited(link))
+		l.setRates(a, a.debit(link))
 		r.turns[index], a.messageShare = max(a.freeAt, now), getMessageShare(a.shares.Member, mayYield)
 		a.freeAt = l.getFreeAt(now, a, cost.Links[index:index+1], a.messageShare)
 	}
@@ -205,59 +149,11 @@ func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced 
 	return r
 }
 
-// getFreeAt returns when the link of a has also carried the messages of link, at share.
-func (l *Ledger) getFreeAt(now time.Duration, a *account, link []LinkCost, share float64) time.Duration {
-	return max(a.freeAt, now) + clock.FromSeconds(l.capacity.GetMessageTimes(link).Member/share)
-}
-
-// getFullness returns the largest part of its time that any decision would wait for its invitations if r
-// were added, or infinity if the frames would not fit.
-func (l *Ledger) getFullness(now time.Duration, r *Reservation, accounts []*account, mayYield bool) (fullness float64) {
-	total, limit := l.total, MaxFrameShare
-	if mayYield {
-		limit = maxOverbooking
-	}
-	// Offers cannot wait for a turn. A backlog of them would hold up the levels, and outlast the opening calls.
-	if !mayYield && l.queue.getOfferWait(now) > max(maxOfferWait, minOfferBacklogBytes/l.capacity.GetCellRate()) {
-		return math.Inf(1)
-	}
-	// Stars and floods share no frames, so a second one on a link must leave room for the area route, on
-	// which any number of decisions fit.
-	headroom := 1.0
-	for index, a := range accounts {
-		if !mayYield && a.DirectRate > minRate && r.cost.Links[index].DirectRate > 0 {
-			headroom = areaHeadroom
-		}
-	}
-	for index, a := range accounts {
-		link := r.cost.Links[index]
-		link.FrameRate *= headroom
-		rates := a.getDebited(&link)
-		shares := l.capacity.getFrameShares(&rates, a.streamCount+1)
-		total.add(Shares{shares.Link - a.shares.Link, shares.Tower - a.shares.Tower, shares.Member})
-		if a.streamCount >= wire.MaxSlots || !mayYield && a.streamCount > 0 && l.capacity.getGrowthWait(&rates, a.streamCount) > maxGrowthWait {
-			return math.Inf(1)
-		}
-		// The turns that the link has given out cannot move, so new frames must fit beside them.
-		if !mayYield && a.freeAt > now && shares.Member+a.messageShare > 1 {
-			return math.Inf(1)
-		}
-		// A decision's levels follow its invitations, so they leave them room.
-		freeAt := l.getFreeAt(now, a, r.cost.Links[index:index+1], getMessageShare(a.shares.Member, mayYield))
-		fullness = max(fullness, float64(freeAt-now)/float64(max(r.cost.DueAt-now, 1)))
-	}
-	if total.GetMax() > limit {
-		return math.Inf(1)
-	}
-	queueFullness, _ := l.queue.getFullness(now, getMessageShares(total, mayYield), r, getMessageShares(l.total, mayYield))
-	return max(fullness, queueFullness)
-}
-
 func (l *Ledger) countDecision(cost *Cost, change int) {
 	if cost.IsGuaranteed {
 		l.guaranteedCount += change
 	} else {
-		l.unsureCount += change
+		l.unguaranteedCount += change
 	}
 }
 
@@ -288,62 +184,9 @@ func (l *Ledger) Release(now time.Duration, r *Reservation) {
 	for index := range r.cost.Links {
 		link := &r.cost.Links[index]
 		a := l.accounts[link.Peer.ID]
-		rates := a.LinkCost
-		rates.FrameRate, rates.WiredRate = a.frameRates.remove(link.FrameRate, a.FrameRate), a.wiredRates.remove(link.WiredRate, a.WiredRate)
-		rates.DirectRate, rates.DirectMeanRate = a.DirectRate-link.DirectRate, a.DirectMeanRate-link.DirectMeanRate
-		rates.EntryRate -= link.EntryRate
-		a.streamCount--
-		l.setRates(a, rates)
+		l.setRates(a, a.credit(link))
 	}
 	l.countDecision(&r.cost, -1)
 	l.queue.remove(r)
 	l.updateQueue(now)
-}
-
-// Usage is a relay's load at one moment.
-type Usage struct {
-	// FrameShare is reserved for levels, and MessageShare goes to offers and invitations.
-	FrameShare, MessageShare float64
-	// IsQueueing means that messages come about as fast as they can leave, or faster.
-	IsQueueing bool
-	// Pressure is the share of new decisions that initiators should refuse.
-	Pressure float64
-	// SafeStretch is the factor by which the links may shorten their reserved intervals beside the offers.
-	SafeStretch float64
-	// BypassBytes is the bytes per second that cross the tower and not the relay.
-	BypassBytes float64
-}
-
-func getRamp(value, start, end float64) float64 { return min(max((value-start)/(end-start), 0), 1) }
-
-// GetUsage returns the current load.
-func (l *Ledger) GetUsage(now time.Duration) Usage {
-	shares, messages := l.queue.shares, l.messages.get(now)
-	fullness, backlog := l.queue.getFullness(now, shares, nil, shares)
-	// A backlog counts as demand that must be met within backlogWindow.
-	use := messages.plus(work{backlog.link / backlogWindow.Seconds(), backlog.tower / backlogWindow.Seconds()}).getTime(shares)
-	usage := Usage{
-		FrameShare: max(l.total.GetMax(), 0), MessageShare: max(messages.link, messages.tower), BypassBytes: max(l.bypassBytes, 0),
-		IsQueueing: use > queueingStart || now < l.busyUntil, Pressure: getRamp(use, pressureStart, pressureEnd),
-	}
-	if !l.isYielding() {
-		// Guaranteed invitations may queue for as long as their plans allow.
-		usage.Pressure = max(getRamp(l.offers.get(now).getTime(shares), pressureStart, pressureEnd), getRamp(fullness, fullnessStart, 1))
-		usage.SafeStretch = min(usage.FrameShare/SafeFrameShare+use, 1)
-	}
-	return usage
-}
-
-// CountLinks returns the number of other relays with a reservation, and the mean number of decisions on
-// a link to a member.
-func (l *Ledger) CountLinks(memberCount int) (peerCount int, sharing float64) {
-	streamCount := 0
-	for _, a := range l.accounts {
-		if a.IsMember {
-			streamCount += a.streamCount
-		} else if a.streamCount > 0 {
-			peerCount++
-		}
-	}
-	return peerCount, float64(streamCount) / float64(memberCount)
 }

@@ -262,7 +262,8 @@ func (n *Network) runTurns(now clock.Now) {
 }
 
 func (h *host) Release(offer *wire.Offer, reservation *admission.Reservation) {
-	if h.ledger.Release(h.now.Mono, reservation); offer.Pace.Topology != wire.TopologyArea {
+	h.ledger.Release(h.now.Mono, reservation)
+	if h.timers.Set(&h.load.turnTimer, h.ledger.GetTurnAt()); offer.Pace.Topology != wire.TopologyArea {
 		return
 	}
 	if period := offer.Pace.Period; h.load.periods[period] > 1 {

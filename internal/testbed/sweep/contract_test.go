@@ -9,7 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
-// Each fleet loses nothing and meets a tenfold surge after a quiet start. Its bottleneck is one that the ledger's byte count misses.
+// Each fleet loses nothing and meets a tenfold surge after a quiet start. Each has a bottleneck that is easy to miscount.
 func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
 	for name, c := range map[string]struct {
 		fleet, load string
@@ -22,6 +22,14 @@ func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
 		"long frames on a slow tower": {
 			"stations: 3, towers: 3, tower_rate: 170kbit, queue: 500ms, links: [{class: a, share: 1, delay: 5ms, jitter: 1ms, rate: 2Mbit}]",
 			"group_size: {min: 3, max: 3}, rounds: 200, deadline: 15s", 40,
+		},
+		"repeated offers on a slow tower": {
+			"stations: 100, towers: 1, tower_rate: 500kbit, wired_relays: 2, queue: 380ms, links: [{class: a, share: 1, delay: 1ms, jitter: 0ms, rate: 7Mbit}]",
+			"spread: 0, rounds: 20", 20,
+		},
+		"offers that a relay passes on": {
+			"stations: 100, towers: 8, tower_rate: 160kbit, queue: 530ms, links: [{class: a, share: 1, delay: 1ms, jitter: 2ms, rate: 9Mbit}]",
+			"group_size: {min: 40, max: 40}, rounds: 10", 25,
 		},
 		"the queue of a slow peer": {
 			"stations: 12, towers: 8, tower_rate: 50Mbit, queue: 230ms, links: [{class: a, share: 0.65, delay: 1ms, jitter: 2ms, rate: 14kbit}, " +
@@ -41,6 +49,23 @@ func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
 			if s.MeanGoRate == 0 {
 				t.Errorf("none of %d decisions is GO, expected some to be admitted", s.Submitted)
 			}
+		})
+	}
+}
+
+// The burst needs the relay for about three times as long as it lasts, and the deadlines leave time for that.
+func TestBurstIsQueuedWhenItsPlansHaveTime(t *testing.T) {
+	for name, request := range map[string]string{"given deadline": "rounds: 20, deadline: 90s", "free deadline": "rounds: 50"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sweep := Sweep{FirstSeed: 1, SeedCount: 2, Config: sim.Config{Workers: 1}, NewScenario: func(seed uint64) (*scenario.Scenario, error) {
+				return scenario.Parse(fmt.Appendf(nil, "{seed: %d, duration: 8s, network: {loss: 0}, fleet: {stations: 40, towers: 1, tower_rate: 1Mbit}, "+
+					"load: {%s, group_size: {min: 30, max: 40}, rate: [{at: 0s, rate: 5}, {at: 4s, rate: 30}]}}", seed, request))
+			}}
+			s, err := sweep.Run(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, "the number of violations", s.Violations, 0)
+			require.Near(t, "the GO rate", s.MeanGoRate, 1, 0.05)
 		})
 	}
 }
