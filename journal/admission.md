@@ -13,7 +13,7 @@ an admitted decision failed.
 
 | Option | For | Against | Result |
 |---|---|---|---|
-| Leases alone | No wait at the opening call | A lease for each pair of initiator and distant relay divides a relay's capacity by up to 2,000 | Rejected on this arithmetic; not built alone |
+| Leases alone (c9b58a2): each station has an equal share of its relay, and obeys the advertised pressure | No wait at the opening call | A lease says nothing of the other members' links, or of frames | On 199 extreme fleets an admitted decision failed in 53, and 86.4% of the admitted were GO. The GO rate was 59.3%, against 59.0% and no failure for the kept design |
 | Reservation alone | Exact | A refused offer has already used the bottleneck. On slow links a burst of offers delayed admitted decisions past their plans | Built first; broke promise 2 on extreme fleets |
 | Reservation, a lease at the initiator's own relay, and advertised pressure | Exact, and refused offers are bounded | One exchange before the call returns | Kept |
 
@@ -22,8 +22,49 @@ Pressure is one probability for all requests, so a large group is not refused mo
 
 ## What a decision reserves
 
-Frames are shared, so a link costs the highest frame rate among its decisions, not their sum. The ledger keeps that maximum for each
-link in epochs of 2 s. Offers are a queue of bytes with deadlines.
+Frames are shared, so a link costs the highest frame rate among its decisions, not their sum. The first ledger kept that maximum in epochs
+of 2 s from `commit_at` on, and charged four frames of its own for each member's invitation and vote. Reserving the rate from the offer on
+covers most of those frames, and makes the reserved load fall with time, so only the present needs checking and the epochs went.
+
+## Refusing less
+
+The first ledger kept promise 2 by refusing: 45% GO on extreme fleets. Counting the refusals by cause on seeds 1 to 200 gave 20 points
+`infeasible`, 13 lease, 10 relay, 8 pressure and 3 timeout. Most came from one limit: invitations had to leave within 1.5 s, even with a
+deadline of minutes. Each row adds to those above it.
+
+| Change | GO, seeds 1 to 200 |
+|---|---|
+| Start | 43.9% |
+| Invitations wait in deadline order for the plan's slack; free plans make room while a relay queues; each direction is counted by itself (a tower's bytes had been doubled); a single sender may use 0.8 of a slow link; the call allows for jitter; smaller offers. Not measured apart | 54.6% |
+| Stations take turns for the first handshake; a decision's own frames do not count against its invitations; a second star leaves room | 55.3% |
+| A fifth of a plan's slack goes to the queue before the interval takes the rest | 56.7% |
+| Without the first idea in the table below | 57.6% |
+| Full levels between relays are counted, and the growth limit returns from 0.15 to 0.3 | 58.0% |
+| 4.5 hops for the answer, in place of 4 | 58.4% |
+| `OfferTime` counts from creation, and the fixes below | 59.0% |
+
+Seeds 201 to 1,550 are easier: 62%. On 44 `lossless` fleets the same changes went from 88.7% to 94.2%.
+
+| Tried and dropped | Result |
+|---|---|
+| A shorter reserved interval for the area route of a star or flood, so that it starts sooner | 1.7 points fewer `infeasible`, but 0.9 less GO: the stars that became possible blocked others |
+| Forgiving refused offers four times as fast | 0.1 points; the relays were full anyway |
+| Planning for one burst of offers and not two | 0.4 points, and an admitted decision failed |
+| A fixed cap of 0.53 on the stars and floods of a link | 0.6 points, but refusals on an idle fleet |
+
+## Finding the rare failures
+
+At one failure in a thousand fleets, plain sweeps were too slow. Forcing every second threshold to R, and keeping only the 5% of fleets with
+slow towers or links and a large surge, gave about one failure in 300 at first. Every one was a collapse by traffic that no reservation held:
+
+| Cause | Fix |
+|---|---|
+| A tower's queue of 380 ms against a timeout of 10 ms: offers were repeated until they filled it | Where loss is rare, a message is repeated only once a later frame is acknowledged, and values back off exponentially |
+| The scheduler answered an overload by offers with longer intervals, up to 8 times the reserved | A guaranteed interval never grows. Invitations with time to spare wait instead |
+| A relay passes each offer to seven others, which the initiator's lease does not count | It refuses while its offers queue for more than half of the call's wait |
+| An offer arrived seconds late, and was accepted with its whole allowance | The allowance counts from the decision's creation |
+| An overloaded relay was suspected, and the failover forced refused decisions on it | A relay that was last full gets six times the probes, and forced decisions queue last |
+| Wired hubs contacted members at once, and gave up after 20 s, while the invitation still waited | They get the offer at its turn, and their channel waits as long as an invitation can |
 
 ## Wrong guesses
 
@@ -37,12 +78,17 @@ link in epochs of 2 s. Offers are a queue of bytes with deadlines.
   timeout now grows with the start-up traffic. With the lease and the cost of direct channels, this took extreme fleets with a
   breach from 25 of 2,500 to 0 of 1,499.
 - **A decision adds only a bit to a frame, so it delays nobody.** With hundreds of decisions on a link of 122 kbit/s, frames took twice
-  as long to send, and decisions that were planned before the surge ran out of time. The ledger now limits that growth. Real frames
-  could still be twice the ledger's size, so a relay also refuses while its measured traffic is at the guaranteed limit.
+  as long to send, and decisions that were planned before the surge ran out of time. The ledger now limits that growth.
+- **Then real frames were still twice the ledger's size, and a gate on measured traffic hid it.** A dump of the frames showed 50 full
+  entries in each: a level is a bit only if the one before is acknowledged, and between relays with fast members it seldom is. The ledger
+  counts those entries now, and the gate is gone.
+- **The first samples measure the link.** Every station contacted its relay at once, and round trips of 1 ms were measured as 60. Plans
+  stayed several times too long for minutes.
 - **A missing frame is a lost frame.** Reordering under heavy jitter, and the queue of a slow peer, both passed for loss and ended the
   guarantee, in 2 of 6,000 extreme fleets.
 - **Each decision can choose its own slack for each member.** A link takes the highest rate, so a mix of decisions cost more than any one.
-- **The wait for the route can follow the measured delay.** A delay fault then stretched a refusal to 1.23 s. It follows the fleet file.
+- **The wait for the route can follow the measured delay.** A delay fault then stretched a refusal to 1.23 s. The fleet file
+  alone was too short under jitter: 60% of one idle fleet's calls timed out. It now adds the lowest jitter measured so far.
 
 ## Levels against offers, under loss
 
@@ -55,7 +101,5 @@ Under loss nothing is guaranteed, so levels may overbook and then give way to of
 | 0.33 | 99.1% |
 | 0.40 | 99.9%, with fewer admitted |
 
-0.34 was chosen from these shortened runs, and gave only 97.1% over the scenario's full length, so the share is 0.4.
-
-A relay's uplink in overload is about 55 to 60% offers and 35% frames, so the next gain in capacity must come from smaller offers or from
-more relays. Neither a shorter authentication tag nor a hub between relays has been built.
+0.34 was chosen from these shortened runs, and gave only 97.1% over the scenario's full length. [Offer bytes](offer-bytes.md) has the later
+work on overload.

@@ -15,7 +15,14 @@ and sync time.
 | Sampling the group's own links, with the measured delay, loss and fades | Kept: 99.4% GO where 99.5% was predicted. The mean error in surges fell from 4.3 to 0.65 points |
 
 The model runs the real rule, that a level waits for the slowest member, so pipelining and group size need no coefficient. It is not
-corrected by the level times that relays observe. Its worst scenarios, 91 to 95% GO, are where that correction should help.
+corrected by the level times that relays observe. That correction was expected to fix its worst scenarios, but both had other causes:
+
+| Worst `planned` fleet | Cause | After the fix |
+|---|---|---|
+| 93.1% | Idle members planned with their relay's first estimate, 6% loss where it was 23%, until a keepalive. A relay now announces each rise of 15% | 100% |
+| 96.2% | The model sent a copy at every interval, and the fastest of many hid 180 ms of jitter. A quiet link sends two | 99.7%; stretch of the family 3.07 to 3.09 or less |
+
+Also making lost values wait for a timeout in the model lengthened the periods of calm fleets by 9%, for no GO, and was dropped.
 
 A failure that looked like a wrong prediction was not one. In one run all 8 NO-GO decisions of 103 shared a member, whose link was healthy
 but nearly idle for its first seconds. A relay stopped repeating its first clock sample once it had round trips of its own, whether
@@ -32,5 +39,4 @@ run has no NO-GO. The cause is inferred from the code: 48 other seeds had 2 NO-G
 The first guess was that a worst case would be cheap because levels are short. It is multiplied by R, while real variation grows only
 with its square root.
 
-The kept bound is still the reason that extreme fleets reach GO for under half of their requests, against 61.9% in a234a0f, which
-admitted requests that then failed. About a third are `busy` and a fifth `infeasible`.
+The kept bound is the reason that a seventh of the requests of extreme fleets are `infeasible`.
