@@ -1,6 +1,7 @@
 package dissemination
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,11 +19,16 @@ import (
 const (
 	// backupWindow is the share of the rounds, at their end, in which a backup hub may start.
 	backupWindow = 0.3
+	// An earlier one, within earlyBackupWindow, gains less for its bytes. It must leave all but
+	// earlyBackupShare of the spare capacity to the others.
+	earlyBackupWindow, earlyBackupShare = 0.4, 0.4
 	// With the hub a level takes backupLevelRatio of its time, after backupLeadLevels for making contact.
 	backupLevelRatio = 0.8
 	backupLeadLevels = 2
-	// Levels that take over maxBackupSlowdown times their planned time have met a fault or a full tower,
-	// which further frames would only make worse.
+	// A hub is for a plan that was known to be tight. If one with a GO probability of maxBackupGo is late, or
+	// levels take over maxBackupSlowdown times their planned time, the cause is a fault or a full tower.
+	// Further frames would only make that worse.
+	maxBackupGo       = 0.995
 	maxBackupSlowdown = 1.2
 )
 
@@ -31,6 +37,9 @@ type backupState struct {
 	// firstLevel was released at firstAt.
 	firstLevel int
 	firstAt    time.Duration
+	// lastAt is the latest release, and squareSum the sum of the squared seconds between releases.
+	lastAt    time.Duration
+	squareSum float64
 	// link leads to the hub once it is started, and rate is the bytes per second of its frames.
 	link *transport.Link
 	rate float64
@@ -40,17 +49,23 @@ type backupState struct {
 func (x *exchange) reviewBackupHub(now clock.Now) {
 	p, route, backup, level := &x.pacer, x.offer.Route, &x.backup, int(x.released)
 	// A route with one relay has two hops already, and a guarantee must not rest on spare capacity.
-	if x.key.isDirect || x.selfIndex != 0 || len(route) == 1 || route[1].Members == 0 || p.IsGuaranteed || p.Topology != wire.TopologyArea {
+	if x.key.isDirect || x.selfIndex != 0 || len(route) == 1 || route[1].Members == 0 || p.IsGuaranteed || p.Topology != wire.TopologyArea ||
+		x.offer.Spec.PredictedGo >= maxBackupGo {
 		return
 	}
 	if backup.firstLevel == 0 {
-		backup.firstLevel, backup.firstAt = level, now.Mono
+		backup.firstLevel, backup.firstAt, backup.lastAt = level, now.Mono, now.Mono
 		return
 	}
+	elapsed, levelCount := (now.Mono - backup.lastAt).Seconds(), float64(level-backup.firstLevel)
+	backup.lastAt, backup.squareSum = now.Mono, backup.squareSum+elapsed*elapsed
+	mean := (now.Mono - backup.firstAt).Seconds() / levelCount
 	// A decision that waits for periods can go faster by itself.
-	levelTime := (now.Mono - backup.firstAt).Seconds() / float64(level-backup.firstLevel) * float64(p.LevelTime) / float64(p.getPeriod())
-	neededCount, possibleCount := float64(p.rounds-level), (p.settleAt-now.Mono).Seconds()/levelTime
-	if backup.link == nil && x.isCreatingLevels() && neededCount <= backupWindow*float64(p.rounds) &&
+	levelTime, neededCount := mean*float64(p.LevelTime)/float64(p.getPeriod()), float64(p.rounds-level)
+	// In fades the remaining levels may well take a standard deviation longer than their mean.
+	deviation := math.Sqrt(max(backup.squareSum/levelCount-mean*mean, 0) * max(neededCount, 0))
+	possibleCount := ((p.settleAt - now.Mono).Seconds() - deviation) / levelTime
+	if backup.link == nil && x.isCreatingLevels() && neededCount <= earlyBackupWindow*float64(p.rounds) &&
 		levelTime <= maxBackupSlowdown*p.LevelTime.Seconds() &&
 		possibleCount < min(neededCount, backupLevelRatio*neededCount+backupLeadLevels) {
 		x.startBackupHub(now, levelTime)
@@ -67,6 +82,9 @@ func (x *exchange) startBackupHub(now clock.Now, levelTime float64) {
 	spareRate := n.transport.GetSpareTowerRate()
 	for _, other := range n.backedUp {
 		spareRate -= other.backup.rate
+	}
+	if rounds := float64(x.pacer.rounds); rounds-float64(x.released) > backupWindow*rounds {
+		spareRate *= earlyBackupShare
 	}
 	link := x.chooseBackupHub()
 	if link == nil || rate > spareRate {
