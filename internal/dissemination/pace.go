@@ -76,7 +76,7 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect boo
 	switch {
 	case isDirect:
 		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.
-		demand.Interval, demand.Slack = 0, clock.Scale(p.Interval, max(p.scale, 1))+slack
+		demand.Interval, demand.Slack = 0, clock.Scale(p.Interval+slack, max(p.scale, 1))
 		if p.Topology == wire.TopologyArea {
 			demand.Assurance, demand.RepeatScale = backupAssurance, maxIntervalScale
 		}
