@@ -33,12 +33,18 @@ The ranges are for a lead of 1.5 and 3 levels; 2 is used.
 | Twice that | 96.6% |
 | Twice that, from the last 45% of the rounds | 92.1% |
 
-These limits were added after the first version had done harm, and the first table precedes them. With them seed 2 of the storm has 98.35%.
+These limits were added after the first version had done harm, and the first table precedes them.
 
 | Limit | Why |
 |---|---|
 | Three quarters of the spare rate, and none while offers take 15% of the relay's link (224c654) | In overload most decisions are just on time. Hubs cost 19% more bytes, and lowered GO among admitted from 99.99% to 99.7% |
-| None for levels over 1.2 times their planned time (7563b60) | Each decision through a slowed tower started one from another tower. In one fleet GO among unaffected was 98.15%, against 99.56% without hubs and 99.73% now |
+| None for levels over 1.2 times their planned time (7563b60) | Each decision through a slowed tower started one from another tower. In one fleet GO among unaffected was 98.15%, against 99.6% to 99.8% without hubs. One run with this limit gave 99.7%, which was chance: later ones gave 97.6% to 99.0% |
+| None while another relay of the route has a stretch of 3 (not kept) | 97.2% to 98.9% in that fleet |
+| Only for a plan that predicts less than 99.5% (kept) | 99.95% in that fleet. A comfortable plan is late only after a fault |
+
+Where 40% of the spare capacity suffices, a hub may start in the last 40% of the rounds, and the test for lateness allows a standard
+deviation of the remaining time. That took seed 3 of the fades from 99.4% to 99.6%. With everything, seed 3 of the storm at 14.5 s has 98.7%.
+On 2,000 stations, `fades` at 50 s has 99.35% with 60 s of load, and had 99.08% over its whole length before these two changes.
 
 ## Wrong guesses
 
