@@ -59,7 +59,7 @@ On 200 stations with a 4 s outage and a 16 s deadline:
 | Suspend failover for 1.2 s after any peer returns | GO 77.4% and 77.5% in 3 seeds; not kept |
 | Let the scheduler's capacity estimate recover five times as fast | Unaffected 99.4% to 99.9%, but 99.7% to 95.1% under a `tower_rate` fault; not kept |
 
-## Where it stands
+## After the first round
 
 Thirty random fleets of 400 stations with 2 to 6 random faults each had no violation. Unaffected was at least 99.4% in 22, and its mean
 was 95.4%, or 99.4% without the two worst. Those two, at 2% and 76%, reach only 43% and 76% with no fault at all, and 1% and 56% in
@@ -73,14 +73,100 @@ a234a0f. On three others a234a0f has 100% where this build has 93.5% (refusals),
 | `mixed-faults` | 18.1% | 25.9% | 88.1% | 81.8% (82.6% in a234a0f) |
 | `rolling-restart` | 46.9% | 47.8% | 100% | 100% |
 
+## Second round: where decisions are lost
+
+Each lost decision of the `faults` family was classified by the phase in which it stopped, and each bad seed was run again with no fault.
+"Small outage" below is the small fleet with 50 rounds in 30 s for 60 s, 0.5% of pairs cut, and its busiest tower dark from 30 to 60 s.
+
+Wrong guess: that the bad seeds were failures of failover. Most of their loss remains without a fault.
+
+| Seed | Unaffected | GO with no fault | Cause |
+|---|---|---|---|
+| 27 | 1.0% | 57.3% | Refusals: groups of 25 to 40 from the whole fleet. A refused decision is unaffected, and nearly every admitted one meets a fault |
+| 10031 | 16.6% | 30.6% | Scattered, and too slow: level 15 of 50 |
+| 11 | 75.3% | 77.1% | Scattered, and too slow: level 70 of 100 |
+| 21 | 89.9% | 91.9% | Relays took links with 3% loss in fades for lossless, and refused for a guarantee |
+| 45 | 91.5% | 98.2% | Cut pairs, with no spare time for the hop of forwarding |
+| 15 | 97.2% | 99.6% | An outage entered the loss estimate (74% for 13%), so requests were infeasible |
+
+### What the rules force
+
+`go_rate_ceiling` follows its definition: levels of one hop from the creation, which wait out a crash and then go on. A scratch copy added one
+rule after another to that ideal run, with each decision's real threshold and times. The family is 27 seeds from 1 to 30.
+
+| Ideal protocol | `crashes` | Small outage | Family |
+|---|---|---|---|
+| The ceiling | 96.4% | 96.5% | 97.9% |
+| A restarted member takes no part | 88.5% | 96.5% | 94.1% |
+| Every level is synced | 87.7% | 96.5% | 94.1% |
+| No level in the settle period | 87.6% | 95.6% | 94.0% |
+| Levels start at the plan's `commit_at` | 81.3% | 91.1% | 92.5% |
+| Levels take 2.3 hops of nominal delay, about the area route without loss | 76.9% | 86.0% | 91.6% |
+| The product in the same runs | 71.7% | 74.2% | 89.0% |
+
+So the rules alone keep every one of the three more than 5 points from its ceiling. The model still lets a member with a lost or old disk
+execute, which the product must not. The rest is the level time under load, and the seconds that a returning tower needs.
+
+### Changes, each measured by itself
+
+| Change | Effect |
+|---|---|
+| Probe the stations that an overdue level waits for (ed455ef) | A member that was cut from its relay before `commit_at` was never suspected, since nothing was in flight. Quiet fleet with 2% of pairs cut: 99.3% to 100% |
+| A YES is accepted until a fifth of the levels fit (71d78ae) | Small outage 62.8% to 68.8%; seed 20, 76.7% to 83.1% |
+| Late offers wait in one queue, newest first, whatever the peer's load (9ba320e) | Small outage 68.1% to 68.9%. Oldest first costs 0.7 points |
+| An isolated station tries one further link in 2 s (9ba320e) | 68.9% to 72.4%, and 68 to 58 kB. Reconciliation had each dark station in handshakes with most of the fleet: 800 kB/s, for a tower of 500 |
+| Control messages lose their overbooking at a congested relay (9ba320e) | 72.4% to 73.5% |
+| Fades count as over only after their mean spacing, and not after 600 frames | Seed 21, 89.9% to 98.9% |
+| In fades a relay's own loss counts no more than a neighbour's | 17 fleets with fades: 22 lost decisions to 17. One run each, so this may be chance |
+| A root for long routes (a786979) | Seed 27 with no fault 60.7% to 75.8%; spread 8 at 180 a second on 400 stations 67.0% to 77.0%, and to 84.6% when chosen more readily. With the new ledger 87.9% and 100% |
+| No copies of entries to a peer at stretch 4, and a stretch of up to 16 | Seed 20046, 47.0% to 66.9%. Its `tower_rate` fault alone: 30.5% to 55.9% with the first, 41.4% with the second, and 79.4% with both |
+
+Wrong guesses. The order and the share of late offers seemed to limit a returning tower; a share of 0.25, 0.6 or 1.5 gave 69.2%, 68.9% and 69.2%
+until a count of bytes by sender showed the handshakes. Under `tower_rate`, the first suspects were the frames sent for left-over values (29.9%
+without them) and a capacity estimate that falls too fast (27.0% when slowed). A trace of one link showed 130 repeated entries in every frame.
+
+### The fall in `crashes`
+
+The late start is the whole cause: with levels from the creation, GO is 74.6%, against 64.2% with it and 72.3% in a234a0f. A later `vote_by`
+gives 64.5%. A restart costs the decision before level K, and risks an execution split after it, so the two figures trade through the time of K alone.
+
+| Reserve | `crashes`: GO, exposure | `station-loss` |
+|---|---|---|
+| 1.5 s | 64.2%, 5.9 s | Exposure 11.1 s; 22 to 28 execution splits |
+| 4.5 s for every plan | 71.4% | Not run; it adds 3 s to the exposure |
+| 28 loss-free level times, less what faster levels make up | 72.1%, 8.9 s | 11.7 s; 25, 24 and 30 for seeds 41 to 43 |
+| The same with 31 | 73.4%, 9.6 s | 12.1 s; 30 for seed 43 |
+
+30 was chosen to meet both limits. It is longer than a usual failover, which takes about 3 s, and plans with few rounds pay for it with
+about 3 s more exposure. Plans with many rounds gain their slack by catching up, and barely change.
+
+### Designs that lost
+
+| Design | Commit | Result |
+|---|---|---|
+| An initiator delays a late offer by 15% of its age | 78ec7e0 | Small outage 72.4% to 72.3% |
+| Late offers start only while the relay's stretch is at most 1 | a597388 | 69.2% to 65.0%: the relay is congested for seconds |
+| Levels start at once unless a late start halves their time | fef92ea | `crashes` 74.6%, but up to twice the exposure with no failover that needs it |
+
+### False alarms
+
+Of 252 in the small outage, 234 have their deadline more than 12 s before the tower returns. No report can arrive in time, so the rule that
+silence is an alarm forces them. In the other 18 the tower returns at most 6 s before the alarm, and 13 of those have under 2 s. Shortening
+that would need a larger share for control messages, which was just shown to cost GO.
+
+## Where it stands
+
+@STAND@
+
+With 10 rounds in 4.6 s on the small fleet, 2% of pairs cut cost 0.2 points, and a dead relay 1.0 point of unaffected decisions.
+
 Open problems:
 
-- **Affected decisions are far below the ceiling.** The ceiling assumes levels of one hop from the start, and no `vote_by`. In `crashes`
-  most of the gap to a234a0f is members that restart below the threshold (144 against 92). The likely cause is that levels now start late
-  and are spread over the deadline; that was not measured alone.
-- **Scattered groups at saturation collapse under faults.** With groups of 25 to 40 from the whole fleet and relays that already refuse
-  over half of the load, GO among admitted decisions falls from 99.6% to 34%. A change of coverage, and each seen set in the settle period,
-  goes to every relay of the route, so both grow with its square. A root for long routes would remove that.
+- **Scattered groups with a tight deadline** set the family's mean, with or without faults. Their level has three hops and waits for frames on
+  about 40 links of a relay, and a root adds a fourth hop. A cut pair, which most long routes have, adds one too.
+- **A tower that loses 40% of its rate** slows every decision through it, and nothing refuses new ones in its place.
+- **One busy relay makes the whole fleet refuse**, if every route passes it, although its own members' offers are most of its load.
+- **A relay that restarts after a takeover** is not offered the decision again, so the death of its helper then stops that decision.
 - **A member behind a NAT** can be taken over only by a relay that it has recently sent to.
 - **A member that cannot hear its relay after its own result has arrived** gets the group's results by asking the members itself.
 
