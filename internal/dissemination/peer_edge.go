@@ -136,6 +136,8 @@ func (e *peerEdge) needsOffer(now clock.Now) bool {
 		return false // A member that it invited now could no longer vote YES.
 	case e.getAssigned() == 0:
 		return e.requested&x.missing != 0
+	case e.isSilent && x.served&e.getAssigned() != 0:
+		return true // It has restarted since the takeover, and nobody else would watch this relay.
 	}
 	for index := range x.peers {
 		if other := &x.peers[index]; other.isUsable() && other.received.Requested&e.getAssigned() != 0 {
