@@ -119,6 +119,7 @@ execute, which the product must not. The rest is the level time under load, and 
 | Fades count as over only after their mean spacing, and not after 600 frames | Seed 21, 89.9% to 98.9% |
 | In fades a relay's own loss counts no more than a neighbour's | 17 fleets with fades: 22 lost decisions to 17. One run each, so this may be chance |
 | A root for long routes (a786979) | Seed 27 with no fault 60.7% to 75.8%; spread 8 at 180 a second on 400 stations 67.0% to 77.0%, and to 84.6% when chosen more readily. With the new ledger 87.9% and 100% |
+| A relay that restarts after a takeover gets the offer again | Otherwise nobody watched its helper. Relays killed in turn, without and with fades: 99.4% and 99.1% of unaffected to 100% |
 | No copies of entries to a peer at stretch 4, and a stretch of up to 16 | Seed 20046, 47.0% to 66.9%. Its `tower_rate` fault alone: 30.5% to 55.9% with the first, 41.4% with the second, and 79.4% with both |
 
 Wrong guesses. The order and the share of late offers seemed to limit a returning tower; a share of 0.25, 0.6 or 1.5 gave 69.2%, 68.9% and 69.2%
@@ -166,7 +167,6 @@ Open problems:
   about 40 links of a relay, and a root adds a fourth hop. A cut pair, which most long routes have, adds one too.
 - **A tower that loses 40% of its rate** slows every decision through it, and nothing refuses new ones in its place.
 - **One busy relay makes the whole fleet refuse**, if every route passes it, although its own members' offers are most of its load.
-- **A relay that restarts after a takeover** is not offered the decision again, so the death of its helper then stops that decision.
 - **A member behind a NAT** can be taken over only by a relay that it has recently sent to.
 - **A member that cannot hear its relay after its own result has arrived** gets the group's results by asking the members itself.
 
