@@ -153,11 +153,22 @@ about 3 s more exposure. Plans with many rounds gain their slack by catching up,
 
 Of 252 in the small outage, 234 have their deadline more than 12 s before the tower returns. No report can arrive in time, so the rule that
 silence is an alarm forces them. In the other 18 the tower returns at most 6 s before the alarm, and 13 of those have under 2 s. Shortening
-that would need a larger share for control messages, which was just shown to cost GO.
+that would need a larger share for control messages, which was just shown to cost GO. In the full `tower-dark` the counts are 272 forced, 18 with under
+2 s and 8 others, of 298.
 
 ## Where it stands
 
-@STAND@
+| Scenario | Before this round | Now | Ceiling |
+|---|---|---|---|
+| `faults`, unaffected, seeds 30001 to 30048, not used for any design | Not run; 98.1% on other seeds | 99.21%; 43 fleets at 99.9% or more | |
+| The same, all decisions | | 87.5% | 97.7% |
+| `faults`, unaffected, seeds 20001 to 20048, before the last two changes | | 97.88% | |
+| `tower-dark`, seed 41 | 97.03% | 97.78% | 99.66% |
+| `crashes`, seeds 1, 2 and 3; a234a0f has 72.3%, 70.1% and 70.6% | 64.2% for seed 1 | 73.0%, 70.6%, 71.1% | 96.4% |
+| `mixed-faults`; a234a0f has 25.9% | 19.3% | 28.4% | 88.1% |
+| `station-loss`, execution splits of seeds 41, 42 and 43 | 23, 22, 28 | 26, 27, 30 | |
+
+The family misses its 99.5%. One or two fleets in 48 decide the mean, so it varies by more than a point between sets of seeds.
 
 With 10 rounds in 4.6 s on the small fleet, 2% of pairs cut cost 0.2 points, and a dead relay 1.0 point of unaffected decisions.
 
