@@ -8,6 +8,7 @@ package clockoffset
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,10 @@ const (
 	driftDivisor = 10_000
 	// cacheTime keeps sorting off the path of each level.
 	cacheTime = 200 * time.Millisecond
+	// A sample counts as delayed if its interval is over delayedWidthRatio times as wide as the last one.
+	// That one stays in use for maxHoldTime, which covers a pause or a queue, and lets a slower path take over.
+	delayedWidthRatio = 2
+	maxHoldTime       = sampleLifetime / 2
 	// quorumSize peers outvote a station's own clock.
 	quorumSize = 2
 )
@@ -54,6 +59,34 @@ type peerClock struct {
 	// own is the peer's clock. reference is the median that it reported if hasQuorum, else own.
 	own, reference epochRange
 	hasQuorum      bool
+	// holdUntil is nonzero if own and reference are from before a delayed sample.
+	holdUntil time.Duration
+}
+
+// holdIfDelayed keeps the intervals of last if c agrees with them and is only less precise. A wide
+// interval would hide an error of the station's own clock.
+func (c *peerClock) holdIfDelayed(last *peerClock) {
+	drift := (c.sampledAt - last.sampledAt) / driftDivisor
+	own, reference := last.own.widen(drift), last.reference.widen(drift)
+	holdUntil := cmp.Or(last.holdUntil, c.sampledAt+maxHoldTime)
+	if c.hasQuorum == last.hasQuorum && c.own.getDistance(own) == 0 && c.reference.getDistance(reference) == 0 &&
+		c.reference.getWidth() > delayedWidthRatio*reference.getWidth() && c.sampledAt < holdUntil {
+		c.own, c.reference, c.holdUntil = own, reference, holdUntil
+	}
+}
+
+// vote is a peer's reference as it is in use.
+type vote struct {
+	reference epochRange
+	hasQuorum bool
+}
+
+// getWeight returns the least number of clocks that the vote stands for.
+func (v vote) getWeight() int {
+	if v.hasQuorum {
+		return quorumSize
+	}
+	return 1
 }
 
 // Estimator holds the newest sample of each peer. The zero value is ready for use.
@@ -63,6 +96,7 @@ type Estimator struct {
 	// The fields below cache the samples in use, until validUntil.
 	validUntil       time.Duration
 	owns, references rangeSet
+	votes            []vote
 	isFresh          bool
 	hasQuorum        bool
 }
@@ -86,16 +120,16 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 		},
 	}
 	last := e.findPeer(peer)
-	switch {
-	case last == nil:
+	if last == nil {
 		e.peers, e.validUntil = append(e.peers, next), 0
-	case last.hasQuorum != next.hasQuorum || last.own.getDistance(next.own) != 0 || last.reference.getDistance(next.reference) != 0 ||
-		now.Mono-last.sampledAt > sampleLifetime/2:
-		*last, e.validUntil = next, 0
-	case !next.own.contains(last.own) || !next.reference.contains(last.reference):
-		// A sample that waited in a queue must not displace a recent one that says strictly more.
-		*last = next
+		return
 	}
+	next.holdIfDelayed(last)
+	if last.hasQuorum != next.hasQuorum || last.own.getDistance(next.own) != 0 || last.reference.getDistance(next.reference) != 0 ||
+		now.Mono-last.sampledAt > sampleLifetime/2 {
+		e.validUntil = 0
+	}
+	*last = next
 }
 
 // refreshCache uses every fresh sample, and as many old ones as a quorum needs. The monotonic clock
@@ -107,6 +141,7 @@ func (e *Estimator) refreshCache(now time.Duration) {
 	e.validUntil, e.isFresh, e.hasQuorum = now+cacheTime, false, false
 	e.owns.reset()
 	e.references.reset()
+	e.votes = e.votes[:0]
 	slices.SortStableFunc(e.peers, func(a, b peerClock) int { return cmp.Compare(b.sampledAt, a.sampledAt) })
 	for index := range e.peers {
 		c := &e.peers[index]
@@ -119,6 +154,7 @@ func (e *Estimator) refreshCache(now time.Duration) {
 		e.owns.add(c.own.widen(drift))
 		if age < sampleLifetime || !e.hasQuorum {
 			e.references.add(c.reference.widen(drift))
+			e.votes = append(e.votes, vote{c.reference.widen(drift), c.hasQuorum})
 		}
 		e.isFresh = e.isFresh || age < sampleLifetime
 		e.hasQuorum = e.hasQuorum || c.hasQuorum || index+1 >= quorumSize
@@ -136,6 +172,37 @@ func (e *Estimator) GetOffset(now clock.Now) Offset {
 	}
 	proven := e.references.getMajority().getProvenOffset(getEpoch(now))
 	return Offset{Proven: proven, HasSample: true, IsFresh: e.isFresh, HasQuorum: e.hasQuorum}
+}
+
+// IsDisputed reports whether some peers prove now.Wall wrong by more than limit, and are not outvoted.
+// Offset.Proven needs a majority against the clock, and the lack of one does not show that the clock is right.
+func (e *Estimator) IsDisputed(now clock.Now, limit time.Duration) bool {
+	e.refreshCache(now.Mono)
+	if e.references.count() == 0 {
+		return false
+	}
+	allowed := epochRange{getEpoch(now), getEpoch(now)}.widen(limit)
+	return e.references.lows[e.references.count()-1] > allowed.high && e.isDisputedBy(func(r epochRange) bool { return r.low > allowed.high }) ||
+		e.references.highs[0] < allowed.low && e.isDisputedBy(func(r epochRange) bool { return r.high < allowed.low })
+}
+
+// isDisputedBy weighs the votes that isAgainst selects, of which there is at least one, against those
+// that exclude their time. An interval that is wide enough for both times counts for neither.
+func (e *Estimator) isDisputedBy(isAgainst func(epochRange) bool) bool {
+	rival, margin, hasQuorum := epochRange{math.MaxInt64, math.MinInt64}, 0, false
+	for _, v := range e.votes {
+		if isAgainst(v.reference) {
+			rival = epochRange{min(rival.low, v.reference.low), max(rival.high, v.reference.high)}
+			margin, hasQuorum = margin-v.getWeight(), hasQuorum || v.hasQuorum
+		}
+	}
+	for _, v := range e.votes {
+		if v.reference.getDistance(rival) > 0 {
+			margin += v.getWeight()
+		}
+	}
+	// The station's own clock breaks a tie with single clocks. A quorum has already counted it.
+	return margin < 0 || margin == 0 && hasQuorum
 }
 
 // GetPeerOffset returns the proven part of now.Wall minus peer's clock, or zero with no sample.

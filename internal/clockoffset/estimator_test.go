@@ -116,3 +116,64 @@ func TestReferenceDistanceShowsAreaWithOtherTime(t *testing.T) {
 		}
 	}
 }
+
+func TestClockIsDisputedUnlessItsOpponentsAreOutvoted(t *testing.T) {
+	const limit = 400 * time.Millisecond
+	for _, gap := range []time.Duration{2 * time.Second, -2 * time.Second} {
+		type peer struct {
+			offset               time.Duration
+			hasQuorum, isDelayed bool
+		}
+		agreeing, opposing := peer{}, peer{offset: gap}
+		agreeingRelay, opposingRelay := peer{hasQuorum: true}, peer{offset: gap, hasQuorum: true}
+		delayedRelay := peer{offset: gap, hasQuorum: true, isDelayed: true}
+		for name, c := range map[string]struct {
+			peers      []peer
+			isDisputed bool
+		}{
+			"a clock against a quorum":       {[]peer{agreeing, opposingRelay}, true},
+			"two clocks against a quorum":    {[]peer{agreeing, agreeing, opposingRelay}, true},
+			"a quorum against a quorum":      {[]peer{agreeingRelay, opposingRelay}, true},
+			"delayed samples against one":    {[]peer{delayedRelay, delayedRelay, opposingRelay}, true},
+			"a clock against a clock":        {[]peer{agreeing, opposing}, false},
+			"a quorum against a clock":       {[]peer{agreeingRelay, opposing}, false},
+			"three clocks against a quorum":  {[]peer{agreeing, agreeing, agreeing, opposingRelay}, false},
+			"a slow path with no opposition": {[]peer{delayedRelay}, false},
+		} {
+			var e Estimator
+			for index, p := range c.peers {
+				sample, roundTrip := Sample{UnixMillis: readClock(0, p.offset).Wall.UnixMilli()}, time.Duration(0)
+				if p.hasQuorum {
+					sample.MinOffsetMillis, sample.MaxOffsetMillis = -1, 1
+				}
+				if p.isDelayed {
+					sample.UnixMillis, roundTrip = sample.UnixMillis-3000, 6*time.Second
+				}
+				e.AddSample(readClock(0, 0), fleet.StationID(index+1), sample, roundTrip)
+			}
+			if isDisputed := e.IsDisputed(readClock(0, 0), limit); isDisputed != c.isDisputed {
+				t.Errorf("%s, gap %v: disputed %t, expected %t", name, gap, isDisputed, c.isDisputed)
+			}
+		}
+	}
+}
+
+// A paused station reads its peer's answer late, which makes a slow clock look right.
+func TestDelayedSampleHidesNoStep(t *testing.T) {
+	const pauseTime, step = 3 * time.Second, -2 * time.Second
+	for _, idleTime := range []time.Duration{time.Second, 20 * time.Second, 10 * time.Minute} {
+		var e Estimator
+		addSample := func(madeAt, outbound, inbound time.Duration) (proven time.Duration) {
+			now := readClock(madeAt+inbound, step)
+			e.AddSample(now, 1, Sample{UnixMillis: readClock(madeAt, 0).Wall.UnixMilli()}, outbound+inbound)
+			return e.GetOffset(now).Proven
+		}
+		addSample(0, 60*time.Millisecond, 50*time.Millisecond)
+		if proven := addSample(idleTime, 40*time.Millisecond, pauseTime); proven > step*9/10 {
+			t.Errorf("idle for %v: offset %v after a delayed sample, expected about %v", idleTime, proven, step)
+		}
+		if proven := addSample(idleTime+maxHoldTime, 40*time.Millisecond, pauseTime); proven != 0 {
+			t.Errorf("idle for %v: offset %v on a path that stays slow, expected 0", idleTime, proven)
+		}
+	}
+}

@@ -24,9 +24,7 @@ func (r epochRange) getDistance(other epochRange) time.Duration {
 	return max(r.low-other.high, other.low-r.high, 0)
 }
 
-func (r epochRange) contains(other epochRange) bool {
-	return r.low <= other.low && other.high <= r.high
-}
+func (r epochRange) getWidth() time.Duration { return r.high - r.low }
 
 func (r epochRange) widen(slack time.Duration) epochRange {
 	return epochRange{r.low - slack, r.high + slack}

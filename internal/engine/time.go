@@ -11,31 +11,32 @@ import (
 type clockState uint8
 
 const (
-	// clockConfirmed means that some peer was sampled, and no error beyond the limit is proven.
+	// clockConfirmed means that some peer was sampled, and any that proves an error beyond the limit is outvoted.
 	clockConfirmed clockState = iota
 	clockUnsampled
-	// clockDisputed means one clock against another, either of which may be the wrong one.
+	// clockDisputed means that some peer proves an error, and neither side has a majority.
 	clockDisputed
 	clockWrong
 )
 
-func (e *Engine) classifyOffset(offset clockoffset.Offset) clockState {
-	switch {
+func (e *Engine) classifyClock(now clock.Now) (clockState, clockoffset.Offset) {
+	offset := e.clocks.GetOffset(now)
+	switch isBeyondLimit := offset.Proven.Abs() > e.settings.MaxClockError; {
 	case !offset.HasSample:
-		return clockUnsampled
-	case offset.Proven.Abs() <= e.settings.MaxClockError:
-		return clockConfirmed
-	case offset.HasQuorum:
-		return clockWrong
+		return clockUnsampled, offset
+	case isBeyondLimit && offset.HasQuorum:
+		return clockWrong, offset
+	case isBeyondLimit || e.clocks.IsDisputed(now, e.settings.MaxClockError):
+		return clockDisputed, offset
 	default:
-		return clockDisputed
+		return clockConfirmed, offset
 	}
 }
 
 // getClockError returns the offset that a quorum of peers proves, if it is beyond the limit, else zero.
 // Neither the network nor one wrong peer can make it nonzero for a correct clock.
 func (e *Engine) getClockError(now clock.Now) time.Duration {
-	if offset := e.clocks.GetOffset(now); e.classifyOffset(offset) == clockWrong {
+	if state, offset := e.classifyClock(now); state == clockWrong {
 		return offset.Proven
 	}
 	return 0
@@ -58,8 +59,7 @@ func (e *Engine) toMono(now clock.Now, wall time.Time) time.Duration {
 // step back to before it. No other step moves it, so that the time of a disk loss cannot pass
 // decisions of this process.
 func (e *Engine) checkStartTime(now clock.Now) {
-	offset := e.clocks.GetOffset(now)
-	state := e.classifyOffset(offset)
+	state, offset := e.classifyClock(now)
 	if state != clockConfirmed && state != clockWrong {
 		return
 	}
@@ -101,7 +101,9 @@ func (m *membership) retimeIfRestored(now clock.Now) {
 func (m *membership) checkClock(now clock.Now) clockState {
 	e := m.engine
 	byTimers := clock.Now{Mono: now.Mono, Wall: m.record.Spec.ID.CreatedAt().Add(now.Mono - m.createdAt)}
-	return max(e.classifyOffset(e.clocks.GetOffset(now)), e.classifyOffset(e.clocks.GetOffset(byTimers)))
+	clockResult, _ := e.classifyClock(now)
+	timerResult, _ := e.classifyClock(byTimers)
+	return max(clockResult, timerResult)
 }
 
 // isClockDoubtful reports whether a peer disputes the member's timers, or the clock has stepped since they were set.
