@@ -7,7 +7,7 @@ const (
 	// capacity. Copies closer together than this gain little, and carry fewer values each.
 	minStretch = 0.2
 	// maxStretch bounds the slowdown of an overbooked bottleneck, so that recovery from it is quick.
-	maxStretch = 8
+	maxStretch = 16
 	// stretchGain is the exponent by which one control period corrects the stretch. It is below 1
 	// because the peers react a round trip late.
 	stretchGain = 0.5
