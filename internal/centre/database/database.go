@@ -33,7 +33,7 @@ const (
 	// bloomBitsPerKey gives 1% false positives.
 	bloomBitsPerKey = 10
 	maxCompactions  = 4
-	// errorLogInterval is needed because pebble repeats a failed flush hundreds of times a second.
+	// errorLogInterval limits the log while a flush keeps failing.
 	errorLogInterval = 10 * time.Second
 )
 
@@ -99,8 +99,13 @@ func Open(options Options) (*Database, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
+	fs, logger := &backoffFS{FS: options.FS}, pebbleLogger{options.Logger, &rate.Sometimes{Interval: errorLogInterval}}
 	settings := &pebble.Options{
-		FS: options.FS, Logger: pebbleLogger{options.Logger, &rate.Sometimes{Interval: errorLogInterval}}, MemTableSize: memTableBytes, CacheSize: cacheBytes,
+		FS: fs, Logger: logger, MemTableSize: memTableBytes, CacheSize: cacheBytes,
+		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
+			fs.recordFailure()
+			logger.Errorf("%v", err)
+		}},
 		// Pinned, so that a library upgrade cannot change the disk format.
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactions },
