@@ -74,17 +74,20 @@ func listEvents(now time.Time, changes []database.Change) (events []decision.Eve
 			}
 		}
 		opened := change.After.GetOpenAlarms() &^ change.Before.GetOpenAlarms()
+		// These are announced even if the centre knows of their end already.
+		raised := change.After.Raised &^ change.Before.Raised
 		isUnanimous := after.Group == protocol.GroupAllGo || after.Group == protocol.GroupAllNoGo
 		addEvent(change.Before.Spec == nil && after.Status == decision.StatusPending, decision.EventProposed)
+		addEvent(opened.Has(database.AlarmUnsaved) || raised&feed.RaisedUnsaved != 0, decision.EventUnsaved)
 		addEvent(!before.Status.IsSaved() && after.Status.IsSaved(), decision.EventDecided)
 		addEvent(before.Group == protocol.GroupUncertain && isUnanimous, decision.EventReconciled)
 		addEvent(opened.Has(database.AlarmSplit), decision.EventSplit)
-		addEvent(opened.Has(database.AlarmUnsaved), decision.EventUnsaved)
 		for _, member := range after.MissedBy {
 			if !slices.Contains(before.MissedBy, member) {
 				events = append(events, decision.Event{Type: decision.EventMissed, View: after, Member: member})
 			}
 		}
+		addEvent(raised&feed.RaisedUnconfirmed != 0 && after.Confirmation == decision.ConfirmationCompleted, decision.EventUnconfirmed)
 		isSettled := after.Confirmation != decision.ConfirmationNone && after.Confirmation != decision.ConfirmationPending
 		addEvent(isSettled && after.Confirmation != before.Confirmation, decision.EventType(after.Confirmation))
 	}

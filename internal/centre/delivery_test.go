@@ -60,6 +60,8 @@ type deliveryTest struct {
 	// toCentre and toStation are in flight. Each step delivers some, in any order.
 	toCentre, toStation [][]byte
 	sentBytes           int
+	// eventCounts counts the centre's events.
+	eventCounts map[decision.EventType]int
 }
 
 // deliveryFS reports the test's freeBytes, of 1 GB.
@@ -74,6 +76,7 @@ func (f deliveryFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func newDeliveryTest(t *testing.T, seed uint64, loss float64) *deliveryTest {
 	d := &deliveryTest{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: clock.Now{Wall: testStart}, loss: loss, fs: vfs.NewCrashableMem()}
+	d.eventCounts = map[decision.EventType]int{}
 	d.restartStation()
 	d.startCentre()
 	t.Cleanup(d.stopCentre)
@@ -163,9 +166,12 @@ func (d *deliveryTest) runFor(duration time.Duration) {
 		for _, payload := range d.takeArrivals(&d.toCentre) {
 			message, err := feed.Decode(payload)
 			if require.NoError(d.t, err); d.db != nil {
-				acknowledgements, _, err := SaveReports(d.db, d.now.Wall, []ReceivedReport{{stationID, message.(*feed.Report)}})
+				acknowledgements, events, err := SaveReports(d.db, d.now.Wall, []ReceivedReport{{stationID, message.(*feed.Report)}})
 				require.NoError(d.t, err)
 				d.toStation = append(d.toStation, acknowledgements[0].Payload)
+				for _, event := range events {
+					d.eventCounts[event.Type]++
+				}
 			}
 		}
 	}
@@ -236,6 +242,43 @@ func TestLateResultOfOldDecisionSurvivesRestart(t *testing.T) {
 	d.runFor(time.Minute)
 	d.requireAllDelivered()
 	require.Equal(t, "open alarms", d.db.GetAlarmCounts()[database.AlarmUnconfirmed], 0)
+}
+
+func TestAlarmThatEndsBeforeItsDeliveryIsStillRaised(t *testing.T) {
+	for _, alarm := range []decision.EventType{decision.EventUnsaved, decision.EventUnconfirmed} {
+		for _, isCentreDown := range []bool{false, true} {
+			d := newDeliveryTest(t, 1, 0.2)
+			if d.runFor(5 * time.Second); isCentreDown {
+				d.stopCentre()
+			}
+			completed := d.newRecord(stationID, 0)
+			d.saveRecord(decision.Record{Spec: completed.Spec})
+			view := decision.View{Spec: completed.Spec, Status: decision.StatusUnsaved}
+			if alarm == decision.EventUnconfirmed {
+				view.Status, view.Confirmation, view.Unreported = decision.StatusGo, decision.ConfirmationUnconfirmed, []fleet.StationID{partnerID}
+			}
+			d.station.ObserveEvent(d.now, &decision.Event{Type: alarm, View: view})
+			if d.saveRecord(completed); isCentreDown {
+				d.runFor(time.Minute)
+				d.startCentre()
+			}
+			d.runFor(time.Minute)
+			d.requireAllDelivered()
+			require.Equal(t, string(alarm)+" events", d.eventCounts[alarm], 1)
+			require.Equal(t, "open alarms", d.db.GetAlarmCounts(), [database.AlarmTypeCount]int{})
+		}
+	}
+}
+
+func TestAlarmDoesNotWaitForTheStationsDisk(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0.2)
+	record := d.newRecord(stationID, 0)
+	record.Confirmation, record.Switched, record.Finished = decision.ConfirmationPending, 0b01, false
+	d.saveRecord(record)
+	record.Confirmation, record.Failed = decision.ConfirmationFailed, 0b10
+	d.station.ObserveEvent(d.now, &decision.Event{Type: decision.EventFailed, View: decision.NewView(&record, stationID)})
+	d.runFor(5 * time.Second)
+	require.Equal(t, "failed events", d.eventCounts[decision.EventFailed], 1)
 }
 
 func TestAlarmOvertakesBacklogThatExceedsTheOutbox(t *testing.T) {

@@ -95,7 +95,7 @@ func (s *Summary) mergeEntry(station fleet.StationID, entry *feed.Entry) {
 	}
 	s.Group = selectLater(groupOrder, s.Group, entry.Group)
 	s.Confirmation = selectLater(confirmationOrder, s.Confirmation, entry.Confirmation)
-	s.Threshold = max(s.Threshold, entry.Threshold)
+	s.Threshold, s.Raised = max(s.Threshold, entry.Threshold), s.Raised|entry.GetTransientAlarms()
 	s.Missed, s.Failed, s.Switched = s.Missed|entry.Missed, s.Failed|entry.Failed, s.Switched|entry.Switched
 	s.OpenedBy, s.CancelledBy = max(s.OpenedBy, entry.OpenedBy), max(s.CancelledBy, entry.CancelledBy)
 }

@@ -27,7 +27,19 @@ type Details struct {
 	// Switched is set only while results are missing or failed.
 	Switched                    protocol.MemberSet
 	Note, OpenedBy, CancelledBy string
+	// Raised keeps an alarm whose end has replaced it before its delivery.
+	Raised TransientAlarms
 }
+
+// TransientAlarms is a set of the alarms that leave no trace in a later record.
+type TransientAlarms uint8
+
+// The values are part of the disk format.
+const (
+	RaisedUnsaved TransientAlarms = 1 << iota
+	RaisedUnconfirmed
+	allTransientAlarms = RaisedUnsaved | RaisedUnconfirmed
+)
 
 // Entry is one member's account of one decision. It is immutable once built.
 type Entry struct {
@@ -92,8 +104,19 @@ func NewRecordEntry(record *decision.Record, self fleet.StationID) *Entry {
 
 // IsAlarm reports whether the entry goes before all others.
 func (e *Entry) IsAlarm() bool {
-	return e.Own.Status == decision.StatusUnsaved || e.Group == protocol.GroupSplit || e.Missed != 0 ||
-		e.Confirmation == decision.ConfirmationFailed || e.Confirmation == decision.ConfirmationUnconfirmed
+	return e.GetTransientAlarms() != 0 || e.Group == protocol.GroupSplit || e.Missed != 0 || e.Confirmation == decision.ConfirmationFailed
+}
+
+// GetTransientAlarms returns those that the entry shows as open or as past.
+func (e *Entry) GetTransientAlarms() TransientAlarms {
+	alarms := e.Raised
+	if e.Own.Status == decision.StatusUnsaved {
+		alarms |= RaisedUnsaved
+	}
+	if e.Confirmation == decision.ConfirmationUnconfirmed {
+		alarms |= RaisedUnconfirmed
+	}
+	return alarms
 }
 
 // copyWithSpec returns e with spec, which may be nil.

@@ -142,6 +142,7 @@ func CodeGroupState(c *codec.Coder, state *GroupState) {
 	c.Text(&state.Note, decision.MaxNoteBytes)
 	c.Text(&state.OpenedBy, decision.MaxCallerBytes)
 	c.Text(&state.CancelledBy, decision.MaxCallerBytes)
+	codec.Unsigned(c, &state.Raised, uint64(allTransientAlarms))
 }
 
 // CodeReason codes one reason.

@@ -40,13 +40,17 @@ type outbox struct {
 	scanFrom   decision.ID
 }
 
-// addEntry replaces the decision's previous entry, and keeps that entry's spec and priority.
+// addEntry replaces the decision's previous entry, and keeps that entry's spec, priority and transient alarms.
 func (o *outbox) addEntry(entry *Entry, requested priority) {
 	added := o.items[entry.ID]
 	switch {
 	case added != nil:
 		if entry.Spec == nil && added.entry.Spec != nil {
 			entry = entry.copyWithSpec(added.entry.Spec)
+		}
+		if ended := added.entry.GetTransientAlarms() &^ entry.GetTransientAlarms(); ended != 0 {
+			entry = new(*entry)
+			entry.Raised |= ended
 		}
 		requested = min(requested, added.priority)
 	case len(o.items) < maxQueuedEntries || requested == priorityUrgent && len(o.items) < 2*maxQueuedEntries:

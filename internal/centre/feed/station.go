@@ -179,9 +179,17 @@ func (s *Station) ObserveRecord(now clock.Now, record *decision.Record) {
 
 // ObserveEvent takes each event of the engine.
 func (s *Station) ObserveEvent(now clock.Now, event *decision.Event) {
-	// This is the one alarm that no saved record shows.
-	if event.Type == decision.EventUnsaved {
+	// A faulty disk withholds the record of an alarm, and the next saved one may be from after its end.
+	state, isUnfinished := s.unfinished[event.View.Spec.ID]
+	switch event.Type {
+	case decision.EventUnsaved:
 		s.observeEntry(now, newViewEntry(&event.View, s.config.Self), false)
+	case decision.EventUnconfirmed, decision.EventFailed, decision.EventMissed, decision.EventSplit:
+		if isUnfinished {
+			entry, saved := newViewEntry(&event.View, s.config.Self), state.entry
+			entry.Own.HasLevel, entry.Own.Level, entry.Threshold = saved.Own.HasLevel, saved.Own.Level, saved.Threshold
+			s.observeEntry(now, entry, false)
+		}
 	}
 }
 
