@@ -52,9 +52,9 @@ const (
 	minFrameInterval = 0.002
 	// framesPerRoundTrip is the most that a link sends.
 	framesPerRoundTrip = 48
-	// boundWait is the part of an interval that a bound allows for each wait for a frame. A wait is at most
-	// an interval, and half of one on average; a level takes the longest of several.
-	boundWait = 0.8
+	// minBoundWait is the least part of an interval that a bound allows for a wait for a frame: the mean
+	// wait, and the time that other decisions add to the frame.
+	minBoundWait = 0.8
 
 	// leaseRepeats is how often an offer is sent when all members of a cell send one at once.
 	leaseRepeats = 2.0
