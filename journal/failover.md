@@ -138,8 +138,17 @@ gives 64.5%. A restart costs the decision before level K, and risks an execution
 | 28 loss-free level times, less what faster levels make up | 72.1%, 8.9 s | 11.7 s; 25, 24 and 30 for seeds 41 to 43 |
 | The same with 31 | 73.4%, 9.6 s | 12.1 s; 30 for seed 43 |
 
-30 was chosen to meet both limits. It is longer than a usual failover, which takes about 3 s, and plans with few rounds pay for it with
-about 3 s more exposure. Plans with many rounds gain their slack by catching up, and barely change.
+30 level times met both limits (71d78ae), and was then removed. It was fitted to these two scenarios, it is twice a usual failover, and it buys
+GO with the split that damages equipment. On `crashes` seeds 1 to 3:
+
+| Reserve | GO | Execution splits | Exposure |
+|---|---|---|---|
+| a234a0f, levels from the creation | 72.3%, 70.1%, 70.6% | 47, 45, 50 | |
+| 30 level times | 73.3%, 70.4%, 71.0% | 49, 54, 55 | 9.0 to 9.4 s |
+| 15 level times, about the same as 1.5 s | 65.4%, 62.1%, 63.0% | 43, 43, 45 | 5.8 to 6.1 s |
+
+On 24 `faults` fleets the longer reserve gave 98.5% of unaffected against 98.3%. The decisions that `crashes` loses to the late start are those
+with a member that crashed, and NO-GO is the safe end for them.
 
 ### Designs that lost
 
@@ -156,7 +165,7 @@ silence is an alarm forces them. In the other 18 the tower returns at most 6 s b
 that would need a larger share for control messages, which was just shown to cost GO. In the full `tower-dark` the counts are 272 forced, 18 with under
 2 s and 8 others, of 298.
 
-## Where it stands
+## Where it stood with the long reserve
 
 | Scenario | Before this round | Now | Ceiling |
 |---|---|---|---|

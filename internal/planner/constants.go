@@ -14,6 +14,9 @@ const (
 	minCloseMargin = 0.1
 	// failoverTime covers noticing that a relay is gone, and the takeover of its members.
 	failoverTime = 1.5
+	// Without a guarantee, a YES is accepted while lateVoteShare of the levels still fit. The threshold may be
+	// among them, and a refused YES is a certain NO-GO.
+	lateVoteShare = 0.2
 	// suspicionFades is the number of mean fades that noticing takes in addition.
 	suspicionFades = 4
 	// settleFades is the number of mean fades that the settle period outlasts. Its last level then

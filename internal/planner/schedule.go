@@ -393,7 +393,7 @@ func (s *schedule) buildPlan() Plan {
 		}))
 	}
 	reserve += levelsTime - float64(s.rounds+1)*levelTime
-	commitAt := settleAt - reserve - float64(s.rounds+1)*levelTime - s.getStartTime(s.interval) - s.getSlowFailoverReserve(levelTime)
+	commitAt := settleAt - reserve - float64(s.rounds+1)*levelTime - s.getStartTime(s.interval)
 	if commitAt < s.getProposalTime(s.interval) {
 		commitAt = 0
 	}
