@@ -24,6 +24,25 @@ Readiness now needs a quorum against the clock. One clock against another only w
 With an even number of clocks, a relay used to report the interval between the two middle ones. Two against two then spanned both
 clusters, and each passed. It now reports one clock's interval, with its own clock breaking the tie.
 
+## No majority against is not a confirmation
+
+`mixed-faults` later had members execute 2 s late, in 1 of 300 seeds and once more with other timing. The first guess was a timer that
+escaped the check. Printing each claim's samples showed that the check ran, and passed on a tie:
+
+- A slow member had two peers: its relay, and a standby with the same error and no quorum yet.
+- A slow member had two correct relays. It had read one's sample after a pause, so that interval was 2.8 s wide and fitted both times.
+  It had displaced a precise one, because it missed containing it by 10 ms.
+
+| Option | Verdict |
+|---|---|
+| Claim only with a narrow sample | Not built. A slow link never has one |
+| Any peer that proves an error withholds claims | Not built. One wrong member would stop its relay's own decisions |
+| Count only peers with a quorum | Not built. Most of a relay's peers have none, so one wrong cell would outvote its own |
+| **A proven error must be outvoted by intervals that exclude its time; a quorum counts twice** | Kept. It only withholds claims, so readiness and timers still need a majority |
+| **A precise sample outlasts delayed ones that agree with it, for 15 s** | Kept. It covers a member with one peer |
+
+The same sweep found uncertain results 6.6 s before the deadline. The planner had left that long for the closing sync. It now leaves at most 3 s.
+
 ## Result
 
 Simulated: 80 stations at 15% loss, with overlapping steps of +5 s, −1 s and +1 h at random and busiest stations. 7,014 decisions over
