@@ -30,6 +30,8 @@ func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport)
 			station := t.GetStation(report.From)
 			acknowledgement := advanceStation(&station, now, report.Report)
 			acknowledgement.IsThrottling = db.IsShortOfSpace()
+			acknowledgement.AddEarlier(&station.LastAcknowledgement)
+			station.LastAcknowledgement = *acknowledgement
 			t.SetStation(report.From, station)
 			acknowledgements = append(acknowledgements, feed.Envelope{
 				Peer: report.From, Payload: feed.Encode(acknowledgement), IsUrgent: report.hasAlarm() || report.NeedsProbe, NeedsProbe: report.NeedsProbe,

@@ -281,6 +281,23 @@ func TestAlarmDoesNotWaitForTheStationsDisk(t *testing.T) {
 	require.Equal(t, "failed events", d.eventCounts[decision.EventFailed], 1)
 }
 
+// Repeating a report for each lost acknowledgement would cost 1/0.8 times more than for lost reports alone.
+func TestLostAcknowledgementSeldomRepeatsAFullReport(t *testing.T) {
+	countBytes := func(loss float64) float64 {
+		d := newDeliveryTest(t, 1, loss)
+		for range 6000 {
+			d.saveRecord(d.newRecord(partnerID, 0))
+			d.runFor(200 * time.Millisecond)
+		}
+		d.runFor(time.Minute)
+		d.requireAllDelivered()
+		return float64(d.sentBytes)
+	}
+	if ratio := countBytes(0.2) / countBytes(0); ratio > 1.45 {
+		t.Errorf("a loss of 20%% costs %.2f times the bytes, expected 1.25 to 1.45", ratio)
+	}
+}
+
 func TestAlarmOvertakesBacklogThatExceedsTheOutbox(t *testing.T) {
 	d := newDeliveryTest(t, 1, 0.2)
 	d.runFor(5 * time.Second)

@@ -52,6 +52,8 @@ type Station struct {
 	ResumeFrom  time.Time
 	LastContact time.Time
 	Health      feed.Health
+	// LastAcknowledgement is in memory only. Without it a station may repeat a report.
+	LastAcknowledgement feed.Acknowledgement
 }
 
 func (s *Station) codeFields(c *codec.Coder) {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -21,6 +22,25 @@ var (
 		VoteBy: time.Second, CommitAt: 2 * time.Second, Deadline: time.Minute, RetryOf: decision.ID{1}, PriorBound: 0.02,
 	}
 )
+
+func TestAcknowledgementCoversOnlyStoredReports(t *testing.T) {
+	const first = math.MaxUint32 - 3
+	var previous Acknowledgement
+	isStored := map[uint32]bool{}
+	for _, offset := range []uint32{0, 1, 3, 3, 4, 6, 5, 7, 50, 51} {
+		next := Acknowledgement{Sequence: first + offset, Receipt: previous.Receipt + 1}
+		next.AddEarlier(&previous)
+		isStored[next.Sequence] = true
+		for sequence := uint32(first - 40); sequence != 100; sequence++ {
+			if next.covers(sequence) && !isStored[sequence] {
+				t.Errorf("%+v covers %d, which is not stored", next, sequence)
+			}
+		}
+		if previous = next; offset == 4 {
+			require.Equal(t, "earlier reports", next.Earlier, 0b1101)
+		}
+	}
+}
 
 func listSampleMessages() []Message {
 	full := &Entry{

@@ -147,6 +147,8 @@ func (r *Report) codeFields(c *codec.Coder) {
 // Acknowledgement says that a report is on the centre's disk.
 type Acknowledgement struct {
 	Sequence uint32
+	// Earlier has bit N set if the report Sequence-1-N is on that disk too.
+	Earlier uint8
 	// Receipt counts the station's reports on the centre's disk, from 1.
 	Receipt uint64
 	// MustResume tells the station to report its decisions again, from the creation time ResumeFrom.
@@ -156,10 +158,26 @@ type Acknowledgement struct {
 	IsThrottling bool
 }
 
+// earlierMask keeps Acknowledgement.Earlier in one byte.
+const earlierMask = 1<<7 - 1
+
+// covers reports whether the report with that sequence is on the centre's disk.
+func (a *Acknowledgement) covers(sequence uint32) bool {
+	return (uint32(a.Earlier)<<1|1)>>(a.Sequence-sequence)&1 != 0
+}
+
+// AddEarlier sets Earlier from the previous acknowledgement for the same station, if there was one.
+func (a *Acknowledgement) AddEarlier(previous *Acknowledgement) {
+	if previous.Receipt != 0 && !previous.MustResume {
+		a.Earlier = uint8((uint32(previous.Earlier)<<1|1)<<(a.Sequence-previous.Sequence)>>1) & earlierMask
+	}
+}
+
 func (*Acknowledgement) getKind() byte { return kindAcknowledgement }
 
 func (a *Acknowledgement) codeFields(c *codec.Coder) {
 	codeUint32(c, &a.Sequence)
+	codec.Unsigned(c, &a.Earlier, earlierMask)
 	codec.Unsigned(c, &a.Receipt, math.MaxUint64)
 	if c.Flags(&a.MustResume, &a.IsThrottling); a.MustResume {
 		c.Time(&a.ResumeFrom)

@@ -15,6 +15,8 @@ type sentReport struct {
 	*Report
 	// timeoutAt is clock.Never once it has timed out. A late acknowledgement still counts.
 	timeoutAt time.Duration
+	// lostAt is the earliest time at which another report's acknowledgement shows that this one was lost.
+	lostAt time.Duration
 }
 
 // sender delivers a station's reports to one centre.
@@ -68,8 +70,18 @@ func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowle
 		return
 	}
 	report := s.sent[index]
-	s.sent = slices.Delete(s.sent, index, index+1)
-	s.removeEntries(report.Entries)
+	s.sent = slices.DeleteFunc(s.sent, func(other sentReport) bool {
+		isStored := acknowledgement.covers(other.Sequence)
+		if isStored {
+			s.removeEntries(other.Entries)
+		}
+		return isStored
+	})
+	for earlier := range s.sent {
+		if other := &s.sent[earlier]; other.timeoutAt != clock.Never && int32(report.Sequence-other.Sequence) > 0 {
+			other.timeoutAt = other.lostAt
+		}
+	}
 	s.timeoutCount, s.receipt, s.isThrottled = 0, max(s.receipt, acknowledgement.Receipt), acknowledgement.IsThrottling
 	if report.HasTexts {
 		s.deliveredHealth = report.Health
@@ -188,6 +200,7 @@ func (s *sender) sendReport(now clock.Now) {
 	if s.isUnreachable() || s.isThrottled {
 		lowest = priorityUrgent
 	}
+	isFull := s.countQueuedBytes(lowest) >= fullReportBytes
 	s.sequence++
 	report := &Report{
 		Sequence: s.sequence, Receipt: s.receipt, Health: station.health, NeedsProbe: s.timeoutCount >= probeTimeoutCount,
@@ -208,15 +221,21 @@ func (s *sender) sendReport(now clock.Now) {
 	}
 	station.output = append(station.output, Envelope{Peer: s.centre, Payload: c.Output, IsUrgent: isUrgent, NeedsProbe: report.NeedsProbe})
 
-	timeoutAt := now.Mono + s.urgentTimeout
+	lostAt := now.Mono + s.urgentTimeout
 	if !isUrgent {
-		timeoutAt += bulkExtraTimeout
+		lostAt += bulkExtraTimeout
+	}
+	timeoutAt := lostAt
+	// Half of the timeouts are lost acknowledgements. After a full report another follows soon, whose
+	// acknowledgement shows which of the two was lost, with no further message.
+	if !isUrgent && !s.isRetryDue && isFull {
+		timeoutAt = max(lostAt, now.Mono+partialInterval)
 	}
 	if len(s.sent) >= maxOutstandingReports {
 		index := slices.IndexFunc(s.sent, func(other sentReport) bool { return other.timeoutAt == clock.Never })
 		s.sent = slices.Delete(s.sent, index, index+1)
 	}
-	s.sent = append(s.sent, sentReport{report, timeoutAt})
+	s.sent = append(s.sent, sentReport{report, timeoutAt, lostAt})
 	if !isUrgent && !s.isRetryDue {
 		s.partialsPaidAt = min(max(s.partialsPaidAt, now.Mono)+partialInterval, now.Mono+partialBurst*partialInterval)
 	}
