@@ -121,9 +121,12 @@ func startStation(t *testing.T, config Config) *testStation {
 	return s
 }
 
+func isArchiveRead(operation errorfs.Op) bool {
+	return operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst")
+}
+
 func (s *testStation) injectDiskFault(operation errorfs.Op) error {
-	isArchiveRead := operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst")
-	for operation.Kind == errorfs.OpFileSyncData && s.isStalled.Load() || isArchiveRead && s.isReadStalled.Load() {
+	for operation.Kind == errorfs.OpFileSyncData && s.isStalled.Load() || isArchiveRead(operation) && s.isReadStalled.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	if operation.Kind == errorfs.OpFileWriteAt && s.isFull.Load() {
@@ -219,8 +222,8 @@ func requireExecution(t *testing.T, executed <-chan string, opened client.Decisi
 	case id := <-executed:
 		require.Equal(t, "executed decision", id, opened.ID)
 		require.Equal(t, "execution before execute_at", time.Now().Before(opened.ExecuteAt), false)
-	case <-time.After(testTimeout):
-		t.Fatalf("timeout waiting for the execution of %s", opened.ID)
+	case <-time.After(max(time.Until(opened.ExecuteAt), 0) + testTimeout):
+		t.Fatalf("timeout waiting for the execution of %s at %v", opened.ID, opened.ExecuteAt)
 	}
 }
 

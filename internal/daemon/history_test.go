@@ -8,9 +8,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -107,34 +111,55 @@ func TestFullDiskIsNamedAndHistoryStaysReadable(t *testing.T) {
 	station.isFull.Store(false)
 }
 
-// seedArchive stores more finished decisions than the log holds, and returns the oldest.
-func seedArchive(t *testing.T, config Config) decision.ID {
+// seedArchive stores finished decisions until a restarted store must read the oldest ones from its archive,
+// and returns those. How many it takes depends on the speed of the background archiving.
+func seedArchive(t *testing.T, config Config) (ids []string) {
 	t.Helper()
-	const batchCount, batchSize = 40, 100
-	stored, _, err := store.Open(store.Options{Directory: config.DataDirectory, Station: 1})
-	require.NoError(t, err)
-	start := time.Now().Add(-48 * time.Hour)
-	makeID := func(index int) decision.ID {
-		return decision.NewID(start.Add(time.Duration(index)*time.Second), 1, [decision.IDRandomBytes]byte{})
-	}
-	for batchIndex := range batchCount {
-		var batch decision.Batch
-		for index := range batchSize {
-			batch.Records = append(batch.Records, decision.Record{
-				Spec:    decision.Spec{ID: makeID(batchIndex*batchSize + index), Members: []fleet.StationID{1, 2}, Action: strings.Repeat(rand.Text(), 9), Rounds: 10},
-				Durable: protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo, Finished: true,
-			})
+	const batchCount, batchSize, oldCount = 40, 100, 250
+	var archiveReadCount atomic.Int64
+	fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isArchiveRead(operation) {
+			archiveReadCount.Add(1)
 		}
-		require.NoError(t, stored.Write(&batch))
+		return nil
+	}))
+	start, recordCount := time.Now().Add(-48*time.Hour), 0
+	makeID := func(index int) decision.ID {
+		return decision.NewID(start.Add(time.Duration(index)*time.Millisecond), 1, [decision.IDRandomBytes]byte{})
 	}
-	require.NoError(t, stored.Close())
-	return makeID(0)
+	require.WaitUntil(t, "the oldest decisions have left the log", func() bool {
+		stored, _, err := store.Open(store.Options{Directory: config.DataDirectory, Station: 1, FS: fs})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, stored.Close()) }()
+		archiveReadCount.Store(0)
+		_, isFound, err := stored.FindRecord(makeID(oldCount - 1))
+		require.NoError(t, err)
+		if isFound && archiveReadCount.Load() > 0 {
+			return true
+		}
+		for range batchCount {
+			var batch decision.Batch
+			for range batchSize {
+				batch.Records = append(batch.Records, decision.Record{
+					Spec:    decision.Spec{ID: makeID(recordCount), Members: []fleet.StationID{1, 2}, Action: strings.Repeat(rand.Text(), 9), Rounds: 10},
+					Durable: protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo, Finished: true,
+				})
+				recordCount++
+			}
+			require.NoError(t, stored.Write(&batch))
+		}
+		return false
+	})
+	for index := range oldCount {
+		ids = append(ids, makeID(index).String())
+	}
+	return ids
 }
 
 func TestStalledArchiveReadStopsOnlyTheRequestsThatNeedIt(t *testing.T) {
 	t.Parallel()
 	configs, _ := createFleet(t, 3)
-	oldID := seedArchive(t, configs[0]).String()
+	oldIDs := seedArchive(t, configs[0])
 	stations := startReadyStations(t, configs)
 	var executions []<-chan string
 	for _, station := range stations {
@@ -148,7 +173,13 @@ func TestStalledArchiveReadStopsOnlyTheRequestsThatNeedIt(t *testing.T) {
 	})
 
 	stations[0].isReadStalled.Store(true)
-	_, err = stations[0].Get(t.Context(), oldID, 0)
+	// The start may have left some of the archive's blocks in memory, and a get of those needs no read.
+	var oldID string
+	for _, oldID = range oldIDs {
+		if _, err = stations[0].Get(t.Context(), oldID, 0); err != nil {
+			break
+		}
+	}
 	require.Equal(t, "error of a get", client.GetErrorCode(err), client.CodeUnavailable)
 	_, err = stations[0].List(t.Context(), client.ListRequest{})
 	require.Equal(t, "error of a list", client.GetErrorCode(err), client.CodeUnavailable)
