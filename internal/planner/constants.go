@@ -12,6 +12,9 @@ const (
 
 	// minCloseMargin is the least time for saving a NO-GO before the deadline.
 	minCloseMargin = 0.1
+	// maxCloseMargin keeps an uncertain result close to the deadline. A longer sync is a stall, which a
+	// member whose first sync stalled reports as its usual time, and its answer is unsaved.
+	maxCloseMargin = 3.0
 	// failoverTime covers noticing that a relay is gone, and the takeover of its members.
 	failoverTime = 1.5
 	// Without a guarantee, a YES is accepted while lateVoteShare of the levels still fit. The threshold may be

@@ -257,3 +257,10 @@ func TestPenaltyLengthensPlansUntilItExpires(t *testing.T) {
 	}
 	require.Equal(t, "the deadline after the penalty's lifetime", getDeadline(penaltyLifetime), before)
 }
+
+func TestStalledSyncDoesNotCloseDecisionsEarly(t *testing.T) {
+	p, conditions := newTestPlanner(t, 0, getRadioLink), makeConditions(0, 0)
+	conditions.Classes[0].Sync = 6 * time.Second
+	spec := requirePlan(t, p, 0, makeRequest(p, 5, 5, 5*time.Minute), conditions).Spec
+	require.Equal(t, "close margin", spec.Deadline-spec.CloseAt, 3*time.Second)
+}

@@ -314,7 +314,7 @@ func (s *schedule) getSlowestSync() (seconds float64) {
 }
 
 func (s *schedule) getCloseAt() float64 {
-	return s.deadline - toDuration(max(minCloseMargin, s.getSlowestSync())).Seconds()
+	return s.deadline - toDuration(min(max(minCloseMargin, s.getSlowestSync()), maxCloseMargin)).Seconds()
 }
 
 // getSettleAt leaves the last level time to reach every member, also through ride_through and its failover.
