@@ -165,7 +165,7 @@ func (l *Ledger) GetTurnAt() time.Duration { return l.queue.getTurnAt() }
 func (l *Ledger) DelayTurns(now, delay time.Duration) {
 	l.updateQueue(now)
 	q := l.queue
-	q.started = q.started.plus(work{q.shares.link * delay.Seconds(), q.shares.tower * delay.Seconds()})
+	q.started = q.started.add(work{q.shares.link * delay.Seconds(), q.shares.tower * delay.Seconds()})
 	if fullness, _ := q.getFullness(now, q.shares, nil, q.shares); fullness < fullnessStart && !l.isYielding() {
 		l.queue = q
 	}

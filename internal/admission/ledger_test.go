@@ -49,8 +49,11 @@ func TestLedgerRefusesWhatDoesNotFitUntilACredit(t *testing.T) {
 	l := NewLedger(testCapacity)
 	first := reserve(l, 0, makeCost(0, share))
 	require.Equal(t, "the second decision fits", reserve(l, 0, makeCost(1, share)) != nil, true)
+	expected := l.GetUsage(0)
+	require.Near(t, "the frame share of both", expected.FrameShare, 2*share, 0.01)
 	require.Equal(t, "a third fits", reserve(l, 0, makeCost(2, share)) != nil, false)
-	require.Near(t, "the frame share after the refusal", l.GetUsage(0).FrameShare, 2*share, 0.01)
+	expected.IsQueueing = true
+	require.Equal(t, "the usage after a refusal", l.GetUsage(0), expected)
 	require.Equal(t, "a third fits on a link that is reserved anyway", reserve(l, 0, makeCost(1, share)) != nil, true)
 	l.Release(0, first)
 	require.Equal(t, "a third fits after the first's release", reserve(l, 0, makeCost(3, share)) != nil, true)
@@ -133,6 +136,7 @@ func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
 	for _, r := range held {
 		l.Release(now, r)
 	}
+	require.Equal(t, "the waiting decisions after every credit", len(l.queue.waiting), 0)
 	usage := l.GetUsage(now)
 	require.Near(t, "the shares after every credit", usage.FrameShare+usage.BypassBytes, 0, 1e-6)
 }
@@ -185,6 +189,21 @@ func TestAdmittedInvitationsLeaveInTimeAndOverloadRaisesThePressure(t *testing.T
 		maxPressure = max(maxPressure, l.GetUsage(now).Pressure)
 	}
 	require.Near(t, "the used share of the messages' rate", sentSeconds/now.Seconds(), 1, 0.04)
-	require.Near(t, "the pressure under overload", maxPressure, 1, 0.05)
+	require.Near(t, "the pressure when the queue is full", maxPressure, 1, 0.05)
 	require.Equal(t, "the pressure after it", l.GetUsage(now+10*time.Second).Pressure, 0)
+}
+
+func TestOverloadUnderLossKeepsThePressureUp(t *testing.T) {
+	const step = 20 * time.Millisecond
+	l, meanPressure := NewLedger(testCapacity), 0.0
+	for now := time.Duration(0); now < time.Minute; now += step {
+		for _, found := l.TakeTurn(now); found; {
+			_, found = l.TakeTurn(now)
+		}
+		cost := makeInvitations(0.06, now+time.Second)
+		cost.IsGuaranteed = false
+		reserve(l, now, cost)
+		meanPressure += l.GetUsage(now).Pressure * step.Seconds() / time.Minute.Seconds()
+	}
+	require.Near(t, "the mean pressure", meanPressure, 1, 0.2)
 }

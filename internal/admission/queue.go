@@ -13,7 +13,7 @@ type work struct{ link, tower float64 }
 
 func toWork(times Shares) work { return work{times.Link, times.Tower} }
 
-func (w work) plus(other work) work { return work{w.link + other.link, w.tower + other.tower} }
+func (w work) add(other work) work { return work{w.link + other.link, w.tower + other.tower} }
 
 // getTime returns the seconds that the work takes at the given shares of each bottleneck.
 func (w work) getTime(shares work) float64 { return max(w.link/shares.link, w.tower/shares.tower) }
@@ -58,7 +58,7 @@ func (q *turnQueue) getFullness(now time.Duration, shares work, added *Reservati
 	visit := func(waiting []*Reservation) {
 		for _, r := range waiting {
 			// Refusing cannot help a decision that was forced in and is already late.
-			if total = total.plus(r.deferred); r.cost.DueAt > now {
+			if total = total.add(r.deferred); r.cost.DueAt > now {
 				fullness = max(fullness, total.getTime(shares)/(r.cost.DueAt-now).Seconds())
 			}
 		}
@@ -68,13 +68,13 @@ func (q *turnQueue) getFullness(now time.Duration, shares work, added *Reservati
 		return fullness, total
 	}
 	index, ahead := q.findIndex(added.cost.DueAt), total
-	total = total.plus(added.offer)
+	total = total.add(added.offer)
 	visit(q.waiting[:index])
 	for _, r := range q.waiting[:index] {
-		ahead = ahead.plus(r.deferred)
+		ahead = ahead.add(r.deferred)
 	}
-	seconds := ahead.getTime(shares) + added.offer.plus(added.deferred).getTime(ownShares)
-	fullness, total = max(fullness, seconds/max(added.cost.DueAt-now, 1).Seconds()), total.plus(added.deferred)
+	seconds := ahead.getTime(shares) + added.offer.add(added.deferred).getTime(ownShares)
+	fullness, total = max(fullness, seconds/max(added.cost.DueAt-now, 1).Seconds()), total.add(added.deferred)
 	visit(q.waiting[index:])
 	return fullness, total
 }
@@ -86,7 +86,7 @@ func (q *turnQueue) add(r *Reservation) {
 	} else {
 		q.started = r.deferred
 	}
-	q.started, q.offers = q.started.plus(r.offer), q.offers.plus(r.offer)
+	q.started, q.offers = q.started.add(r.offer), q.offers.add(r.offer)
 }
 
 func (q *turnQueue) remove(r *Reservation) {
@@ -109,9 +109,9 @@ func (q *turnQueue) takeTurn(now time.Duration) *Reservation {
 	if turnAt > now {
 		return nil
 	}
-	// The work starts at the turn, so that a timer that fires late costs no capacity.
+	// The work starts at the turn, so that a timer that fires late costs no capacity, but a stall causes no burst.
 	r := q.waiting[0]
 	q.remove(r)
-	q.started, q.offers, q.updatedAt = r.deferred, work{}, turnAt
+	q.started, q.offers, q.updatedAt = r.deferred, work{}, max(turnAt, now-maxTurnLag)
 	return r
 }

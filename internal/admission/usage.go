@@ -41,7 +41,7 @@ func (l *Ledger) GetUsage(now time.Duration) Usage {
 	shares, messages := l.queue.shares, l.messages.get(now)
 	fullness, backlog := l.queue.getFullness(now, shares, nil, shares)
 	// A backlog counts as demand that must be met within backlogWindow.
-	use := messages.plus(work{backlog.link / backlogWindow.Seconds(), backlog.tower / backlogWindow.Seconds()}).getTime(shares)
+	use := messages.add(work{backlog.link / backlogWindow.Seconds(), backlog.tower / backlogWindow.Seconds()}).getTime(shares)
 	usage := Usage{
 		FrameShare: max(l.total.GetMax(), 0), MessageShare: max(messages.link, messages.tower), BypassBytes: max(l.bypassBytes, 0),
 		IsQueueing: use > queueingStart || now < l.busyUntil, Pressure: getRamp(use, pressureStart, pressureEnd),

@@ -326,7 +326,17 @@ func (c *cluster) advance(duration time.Duration) {
 // requireEverythingFreed runs past the end of every decision, and checks that no station holds any state.
 func (c *cluster) requireEverythingFreed() {
 	c.observe = nil
-	c.advance(testDeadline + confirmationTime + wire.MaxOfferTime + 2*placeholderLifetime)
+	c.advance(testDeadline + confirmationTime + 2*placeholderLifetime)
+	// Only a channel that still waits for its decision may last longer.
+	for _, s := range c.stations {
+		if s != nil {
+			require.Equal(c, fmt.Sprintf("active decisions and reservations of station %d", s.id), [...]int{s.node.CountActive(), s.reservationCount}, [2]int{})
+			for key, x := range s.node.exchanges {
+				require.Equal(c, "a remaining exchange is a hub without an offer", key.isDirect && x.phase == phaseUnknown, true)
+			}
+		}
+	}
+	c.advance(wire.MaxOfferTime)
 	for _, s := range c.stations {
 		if s == nil {
 			continue

@@ -186,15 +186,15 @@ func (c *candidate) isAffordable() bool {
 	return inviteRate*bytesPerMember <= affordableShare*cell.Capacity.TowerShare
 }
 
-// boundWait returns the part of an interval that a bound allows for each wait for a frame. A level takes
+// getWaitBound returns the part of an interval that a bound allows for each wait for a frame. A level takes
 // the longest of its n members' waits, which is n/(n+1) on average.
-func (c *candidate) boundWait() float64 {
+func (c *candidate) getWaitBound() float64 {
 	return max(minBoundWait, 1-1/float64(len(c.memberIDs)+1))
 }
 
 // boundLevelTime bounds a level's time without loss.
 func (c *candidate) boundLevelTime(interval float64) float64 {
-	return max(c.roundTrip+c.hop+c.burst+c.boundWait()*c.waitCount*interval, c.minLevelTime*periodRounding)
+	return max(c.roundTrip+c.hop+c.burst+c.getWaitBound()*c.waitCount*interval, c.minLevelTime*periodRounding)
 }
 
 // getSharing returns the number of other decisions in the frames of the candidate's links.

@@ -70,7 +70,7 @@ const (
 	// spare under loss for up to maxOfferTime.
 	burstOfferCount = 3.0
 	maxOfferTime    = 1.5
-	// A free deadline or free rounds allow it freeOfferLevels level times, since a refusal costs more.
+	// With a free deadline or free rounds they may wait freeOfferLevels level times, since a refusal costs more.
 	freeOfferLevels = 1.0
 	// A guaranteed plan gives queueSlackShare of its slack to that wait, and the rest to a longer interval.
 	queueSlackShare = 0.2

@@ -278,7 +278,7 @@ func (s *schedule) getOfferTime() float64 {
 	if !s.isGuaranteed {
 		return s.offerTime
 	}
-	lastHop := s.area.roundTrip/2 + s.area.burst + s.boundWait()*s.getAreaInterval(s.interval)
+	lastHop := s.area.roundTrip/2 + s.area.burst + s.getWaitBound()*s.getAreaInterval(s.interval)
 	return s.getProposalTime(s.interval) - s.leaseTime - lastHop + s.queueTime
 }
 
