@@ -41,7 +41,11 @@ escaped the check. Printing each claim's samples showed that the check ran, and 
 | **A proven error must be outvoted by intervals that exclude its time; a quorum counts twice** | Kept. It only withholds claims, so readiness and timers still need a majority |
 | **A precise sample outlasts delayed ones that agree with it, for 15 s** | Kept. It covers a member with one peer |
 
-The same sweep found uncertain results 6.6 s before the deadline. The planner had left that long for the closing sync. It now leaves at most 3 s.
+A further 400 seeds had one more: a member restarted with a fast clock, had no sample after twice `max_clock_error`, and executed 1.4 s
+early. It now waits for a sample until its window ends. The cost is that a member that restarts and is also cut off does not execute,
+even with a right clock. That raises an alarm, and switching at the wrong time raises none. A longer fixed wait would only have made the case rarer.
+
+The first sweep also found uncertain results 6.6 s before the deadline. The planner had left that long for the closing sync. It now leaves at most 3 s.
 
 ## Result
 

@@ -87,10 +87,12 @@ func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome) {
 func (m *membership) chooseExecution(now clock.Now) decision.Execution {
 	e := m.engine
 	// A restarted member times the window by its wall clock, so it gives its peers a moment to check that.
+	// With no sample at all it cannot know that the window is its group's, and waits for one until the end.
 	isClockUnchecked := m.isRestored && !e.isStartDated
-	isUnsafe := isClockUnchecked && m.isClockDoubtful(now) || m.isRestored && e.reconciler.IsSuspect(&m.record)
+	isUnsampled := isClockUnchecked && m.checkClock(now) == clockUnsampled
+	isUnsafe := isUnsampled || isClockUnchecked && m.isClockDoubtful(now) || m.isRestored && e.reconciler.IsSuspect(&m.record)
 	switch {
-	case now.Mono < m.getExecuteAt() || isClockUnchecked && now.Mono < e.joinAfterMono:
+	case now.Mono < m.getExecuteAt() || isClockUnchecked && now.Mono < e.joinAfterMono || isUnsampled && now.Mono <= m.getExecuteNotAfter():
 		return decision.ExecutionScheduled
 	case now.Mono <= m.getExecuteNotAfter() && !m.hasWarnedUnsaved && !isUnsafe:
 		return decision.ExecutionDue

@@ -160,7 +160,7 @@ func (m *membership) setTimerOrRetire(now clock.Now) {
 	case now.Mono < m.getExecuteAt():
 		wakeAt = m.getExecuteAt()
 	case m.record.Execution == decision.ExecutionScheduled:
-		wakeAt = m.engine.joinAfterMono
+		wakeAt = max(m.engine.joinAfterMono, now.Mono+claimRetryInterval)
 	case m.record.Execution == decision.ExecutionDue:
 		wakeAt = m.getExecuteNotAfter() + 1
 	case m.isGatheringResults(now):
