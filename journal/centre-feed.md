@@ -80,6 +80,7 @@ Pebble ends the process when a write to its log fails, and a centre that is down
 On a 400 MB tmpfs with 15 MB free, an opening, a cancellation and an alarm worked, and the withheld decisions were there 20 s
 after space was freed. With 0 bytes free the centre lived on its preallocated log through 240 openings. Started on that
 disk, it waited for space, and logged 600 failed flushes a second until that log was limited. It then had all 240.
+Pebble has no backoff, and its error callback holds the database's mutex, so the file system now delays the next table by a second.
 
 ## What failed
 
@@ -99,8 +100,28 @@ disk, it waited for space, and logged 600 failed flushes a second until that log
 - **A restarted station raised `fleet_mismatch`.** Its first report left before the first read of its health, because two timers
   were due at the same instant.
 
+## Alarms that ended before they arrived
+
+The audit showed 1 of 86 alarms missing at one of two centres, and 1 of 43 in a second run on real processes. Both were `unsaved` for 0.4 s.
+The outbox keeps one entry for each decision, so when the alarm's report was lost, its repeat held only the outcome. `unconfirmed` could go
+the same way, and every other alarm waited for the station's disk. Queueing every entry would leave the outbox unbounded in an outage.
+An entry now keeps a bit for each such alarm that it replaces, and alarms are taken from the events. Two centres then had 35 of 35 on real
+processes with a slow disk, and 259 of 259 simulated.
+
+One of the runs on several hosts had a `late_result` of 0.67 s, on a host whose syncs `strace` delayed by 450 ms. The checker accepts `unsaved`
+there, and had seen none in time. In three repeats all 214 `unsaved` events were at most 72 ms late, as late as `execute`, which needs no disk.
+The failing run's machine was overloaded, with an execution skew of 0.76 s, so the process had probably not been scheduled. Its history was not kept.
+
 ## Two centres
 
-Each centre gets its own reports, so two cost twice as much: 3.0 to 3.1% of the storm's bytes, against 1.1 to 1.7% for one.
-Reporting to one and replicating between them would halve that, and make each centre's record depend on the other. Fuller
-reports and a merged flag byte were estimated at 7% of the feed together. None of these was built.
+Each centre gets its own reports, so two cost twice as much as one, which was 3.0 to 3.2% of the storm's bytes. At 20% loss each report was
+sent 1.56 times, and 1.25 would do: the other repeats followed a lost acknowledgement.
+
+| Option | Verdict |
+|---|---|
+| Report to one centre, and replicate | Would halve it, and make each centre's record depend on the other. Not built |
+| Longer reports | A report already fills the packet size that every path carries |
+| A merged flag byte, or each acknowledgement twice | Estimated at 5% and 9% of the feed. Not built |
+| An acknowledgement covers the 7 reports before it, and a full report waits for the next one's | Chosen. 3.16% became 2.71% at 160 simulated stations, and 400 gave 2.71%. A lost full report is repeated after up to 10 s in place of 2 s |
+
+Deferring by a report's encoded length gave 1.46 sends in the unit test, since a queue that is full by its estimate encodes shorter. Deferring by the queue gives 1.25.
