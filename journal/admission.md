@@ -65,6 +65,7 @@ slow towers or links and a large surge, gave about one failure in 300 at first. 
 | An offer arrived seconds late, and was accepted with its whole allowance | The allowance counts from the decision's creation |
 | An overloaded relay was suspected, and the failover forced refused decisions on it | A relay that was last full gets six times the probes, and forced decisions queue last |
 | With every link busy, the longest of 40 waits for a frame is nearly a whole interval, and the bound allowed 0.8 | It allows n/(n+1). A whole interval for all cost 1 point of GO |
+| With round trips of 2.5 s the first measurement ended after two samples, which happened to agree: a deviation of 27 ms where it was 200 | A few samples cannot lower the assumption for an unmeasured link |
 | Wired hubs contacted members at once, and gave up after 20 s, while the invitation still waited | They get the offer at its turn, and their channel waits as long as an invitation can |
 
 ## Wrong guesses

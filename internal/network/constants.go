@@ -22,11 +22,12 @@ const (
 	memberProbeCount  = 20
 	peerProbeCount    = 6
 	measuredPeerCount = 4
-	// The first measurement ends after measurementTimeout and startWindowCount start windows, on slow or
-	// failed links. A member waits announceTimeout longer for its result.
-	measurementTimeout = 8 * time.Second
-	startWindowCount   = 4
-	announceTimeout    = 4 * time.Second
+	// The first measurement ends after measurementTimeout, startWindowCount start windows and
+	// measurementRoundTrips round trips, on slow or failed links. A member waits announceTimeout longer for its result.
+	measurementTimeout    = 8 * time.Second
+	startWindowCount      = 4
+	measurementRoundTrips = 8
+	announceTimeout       = 4 * time.Second
 	// enoughDelaySamples round trips end the first measurement on slow links.
 	enoughDelaySamples = 24
 

@@ -200,7 +200,8 @@ func (n *Network) getMeasurementTimeout() time.Duration {
 	if n.home == nil {
 		return measurementTimeout
 	}
-	return measurementTimeout + startWindowCount*getStartWindow(getCellRole(n.home))
+	roundTrip := 2 * n.home.Relay.Link.GetHopTime(n.home.Relay.Link, 0)
+	return measurementTimeout + startWindowCount*getStartWindow(getCellRole(n.home)) + measurementRoundTrips*roundTrip
 }
 
 // moments is a weighted sum of means and variances.

@@ -16,6 +16,8 @@ const (
 	// coldDeviationRatio of it, and an unmeasured disk to sync in coldSync.
 	coldMeanRatio, coldDeviationRatio = 1.5, 1
 	coldSync                          = 0.01
+	// Up to coldSampleCount samples cannot lower those assumptions, whose weight then falls with the square.
+	coldSampleCount = 2
 	// wakeupTime is what a busy host adds to each frame that it handles.
 	wakeupTime = 0.0005
 	// estimateDeviations is how many standard errors a bound adds to a measured mean or deviation.
@@ -39,11 +41,15 @@ type Crossing struct {
 func NewCrossing(link fleet.Link, class wire.ClassDelay) Crossing {
 	nominal := link.Delay.Seconds()
 	c := Crossing{Delay: nominal + link.GetSendTime(scheduler.FrameBytes).Seconds() + wakeupTime, Sync: class.Sync.Seconds()}
-	if class.SampleCount > 0 {
-		c.Delay, c.Deviation, c.Error = c.Delay+class.Mean.Seconds(), class.Deviation.Seconds(), 1/math.Sqrt(float64(class.SampleCount))
-	} else {
-		c.Delay, c.Deviation = c.Delay+coldMeanRatio*nominal, coldDeviationRatio*nominal
+	mean, deviation := coldMeanRatio*nominal, coldDeviationRatio*nominal
+	if count := float64(class.SampleCount); count > 0 {
+		// A few samples can lie close together by chance, and their own deviation then hides their error.
+		coldWeight := min(coldSampleCount*coldSampleCount/(count*count), 1)
+		blend := func(measured, cold float64) float64 { return measured + coldWeight*max(cold-measured, 0) }
+		mean, deviation, c.Error = blend(class.Mean.Seconds(), mean), blend(class.Deviation.Seconds(), deviation), 1/math.Sqrt(count)
+		c.Error *= 1 - coldWeight
 	}
+	c.Delay, c.Deviation = c.Delay+mean, deviation
 	if c.Sync == 0 {
 		c.Sync = coldSync
 	}

@@ -129,3 +129,13 @@ func TestSlackKeepsAFastMemberWithinTheSlowestRoundTrip(t *testing.T) {
 		t.Errorf("the slack is %g without loss and %g with it", lossFree, lossy)
 	}
 }
+
+func TestFewSamplesThatAgreeDoNotShortenTheBound(t *testing.T) {
+	link, tail := fleet.Link{Delay: 300 * time.Millisecond, Rate: 1_000_000}, NewTail(20, 20)
+	getBound := func(sampleCount int) float64 {
+		crossing := NewCrossing(link, wire.ClassDelay{Mean: 200 * time.Millisecond, Deviation: 20 * time.Millisecond, SampleCount: sampleCount})
+		return tail.BoundHop(crossing, crossing)
+	}
+	require.Near(t, "the bound after 2 samples", getBound(2), getBound(0), 1e-9)
+	require.Near(t, "the bound after 200 samples", getBound(200), 1.1, 0.05)
+}
