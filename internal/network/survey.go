@@ -86,9 +86,9 @@ func getStallTime(usual time.Duration) time.Duration { return 4*usual + time.Mil
 func (n *Network) measureLink(now clock.Now, l *transport.Link) {
 	switch {
 	case l.GetRole().IsInCell:
-		l.Measure(now, max(memberProbeCount, 2*enoughDelaySamples/len(n.cell.Members)))
+		l.Measure(now, max(memberProbeCount, 2*enoughDelaySamples/max(len(n.cell.Members)-1, 1)))
 	case slices.Contains(n.survey.measuredPeers, l.Peer()) && len(n.cell.Members) < enoughDelaySamples/peerProbeCount:
-		l.Measure(now, memberProbeCount)
+		l.Measure(now, max(memberProbeCount, 2*enoughDelaySamples/(len(n.cell.Members)-1+len(n.survey.measuredPeers))))
 	case slices.Contains(n.survey.measuredPeers, l.Peer()) || l.Peer().RelayOnly && n.isAreaRelay():
 		l.Measure(now, peerProbeCount)
 	}

@@ -77,7 +77,7 @@ const (
 	quietUtilization = 0.5
 	// delayMemory is the number of round trips that a link's delay statistics cover.
 	delayMemory = 64
-	// measurementDelaySamples is the number of probes of a measurement that are sent alone.
+	// measurementDelaySamples is the least number of probes of a measurement that are sent alone.
 	measurementDelaySamples = 5
 	// minQueueDelay is the least rise of a round trip that counts as a queue.
 	minQueueDelay = 25 * time.Millisecond

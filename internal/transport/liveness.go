@@ -28,8 +28,9 @@ type liveness struct {
 	// startAt delays its first handshake.
 	probeUntil, startAt time.Duration
 	probeCounter        uint64
-	// measurementCount is the number of frames left to send for the first estimates.
-	measurementCount int
+	// measurementCount is the number of frames left to send for the first estimates. They go alone until
+	// delaySampleTarget round trips are measured.
+	measurementCount, delaySampleTarget int
 }
 
 // IsReachable is false for a nil link, and while the peer is suspected: it has acknowledged nothing
@@ -69,10 +70,10 @@ func (l *Link) Announce(now clock.Now) {
 // DelayStart postpones the link's first handshake, so that stations that start together take turns.
 func (l *Link) DelayStart(until time.Duration) { l.startAt = until }
 
-// Measure sends frameCount probes: the first third alone, for the delay, and the others close
+// Measure sends frameCount probes: up to half alone, for the delay, and the others close
 // together, for the length of fades.
 func (l *Link) Measure(now clock.Now, frameCount int) {
-	l.measurementCount = frameCount
+	l.measurementCount, l.delaySampleTarget = frameCount, max(measurementDelaySamples, frameCount/2-measurementDelaySamples)
 	l.wakeBy(now.Mono, l.path.roundTrip)
 }
 
@@ -80,7 +81,7 @@ func (l *Link) Measure(now clock.Now, frameCount int) {
 func (l *Link) IsMeasuring() bool { return l.measurementCount > 0 && !l.isSuspected }
 
 func (l *Link) getMeasurementSpacing() time.Duration {
-	if l.path.delay.SampleCount < measurementDelaySamples {
+	if l.path.delay.SampleCount < l.delaySampleTarget {
 		return max(l.getProbeSpacing(), l.path.getReorderTime(), l.path.roundTrip/2)
 	}
 	return max(l.getProbeSpacing(), l.path.roundTrip/8)
