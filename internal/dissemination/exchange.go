@@ -44,6 +44,8 @@ type exchange struct {
 	// released is the level that the members have been told, and releaseAt when the next one is due.
 	released  protocol.Level
 	releaseAt time.Duration
+	// releasedAt is when released last changed.
+	releasedAt time.Duration
 	// reportAt is until when the report of a released level waits for those of other decisions.
 	reportAt time.Duration
 	// progressAt is when the phase or the level last changed.
@@ -221,6 +223,7 @@ func (x *exchange) takeValue(now clock.Now, value wire.Value, scope protocol.Mem
 // update derives every consequence of the exchange's state and the time.
 func (x *exchange) update(now clock.Now) {
 	if x.state.Level > x.released && (now.Mono >= x.releaseAt || x.isSettling) {
+		x.recordLevelTime(now)
 		x.released, x.progressAt = x.state.Level, now.Mono
 		x.pacer.setLevel(now.Mono, x.released)
 		x.reviewBackupHub(now)
@@ -245,6 +248,15 @@ func (x *exchange) update(now clock.Now) {
 		x.node.activeCount--
 	}
 	x.setTimer(now)
+}
+
+// recordLevelTime compares the level that ends now with its plan. Only a plan with no time to spare runs
+// as fast as it can, so only such a plan shows what the links allow.
+func (x *exchange) recordLevelTime(now clock.Now) {
+	if p := &x.pacer; x.released > 0 && p.Reserve == 0 && !p.IsGuaranteed && p.Topology == wire.TopologyArea && !x.key.isDirect {
+		x.node.host.RecordLevelTime(now, now.Mono-x.releasedAt, time.Duration(x.state.Level-x.released)*p.getPeriod())
+	}
+	x.releasedAt = now.Mono
 }
 
 // setTimer wakes the exchange at the next time that update depends on.

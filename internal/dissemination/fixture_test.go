@@ -101,6 +101,8 @@ func (s *station) SharesTime(_ clock.Now, peer fleet.StationID) bool { return pe
 func (*station) GetSyncTime(*transport.Link) time.Duration           { return 0 }
 func (s *station) Release(*wire.Offer, *admission.Reservation)       { s.reservationCount-- }
 
+func (s *station) RecordLevelTime(clock.Now, time.Duration, time.Duration) {}
+
 func (s *station) Reserve(_ clock.Now, _ *wire.Offer, _ int, isForced bool) Grant {
 	if s.isFull && !isForced {
 		return Grant{}

@@ -46,6 +46,8 @@ type Host interface {
 	Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) Grant
 	// GetSyncTime returns how long the peer of a link, which may be nil, usually needs to save a level.
 	GetSyncTime(l *transport.Link) time.Duration
+	// RecordLevelTime takes in that levels took elapsed, and that their plan allowed them planned.
+	RecordLevelTime(now clock.Now, elapsed, planned time.Duration)
 	Release(offer *wire.Offer, reservation *admission.Reservation)
 }
 

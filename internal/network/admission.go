@@ -24,7 +24,8 @@ type load struct {
 	offers     clock.Rate
 	peerOffers []peerRate
 	// periods counts the live decisions with each period.
-	periods map[time.Duration]int
+	periods  map[time.Duration]int
+	slowdown slowdown
 
 	ownPressure, areaPressure float64
 	pressureValidUntil        time.Duration
@@ -164,6 +165,7 @@ func (l *load) countOffer(now time.Duration, route wire.Route, relayIndex int) {
 // addLoad fills in the load of an advert.
 func (n *Network) addLoad(now time.Duration, advert *wire.Advert) {
 	usage := n.ledger.GetUsage(now)
+	advert.Slowdown = n.load.slowdown.getRatio(now)
 	advert.MessageShare, advert.IsQueueing = usage.MessageShare, usage.IsQueueing
 	if share := n.cell.Capacity.TowerShare; share > 0 {
 		advert.DirectShare = usage.BypassBytes / share

@@ -48,6 +48,11 @@ const (
 	minQuietLoss   = 0.008
 	minQuietLosses = 2.5
 	maxSinceLoss   = 600
+	// A relay's slowdown covers slowdownWindow, and counts a level as at most maxLevelSlowdown of its plan. It is
+	// drawn toward 1 as if slowdownPrior decisions ran as planned, so that a single one's bad luck changes little.
+	slowdownWindow   = 4 * time.Second
+	maxLevelSlowdown = 6
+	slowdownPrior    = 3
 	// syncMemory is the number of syncs that their mean covers.
 	syncMemory = 16
 	// startupSyncCount syncs come before a station is ready, while its host is busy with the start.

@@ -20,6 +20,10 @@ const (
 	// Without a guarantee, a YES is accepted while lateVoteShare of the levels still fit. The threshold may be
 	// among them, and a refused YES is a certain NO-GO.
 	lateVoteShare = 0.2
+	// A plan's margins absorb levels that are slower by slowdownTolerance. It allows for slowdownGain times the
+	// rest, since the load that causes it is usually still growing.
+	slowdownTolerance = 1.03
+	slowdownGain      = 1.5
 	// suspicionFades is the number of mean fades that noticing takes in addition.
 	suspicionFades = 4
 	// settleFades is the number of mean fades that the settle period outlasts. Its last level then

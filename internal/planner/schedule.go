@@ -226,7 +226,7 @@ func (s *schedule) isEnough(interval, target float64) bool {
 	if s.request.Deadline > 0 {
 		periodsTime = s.getLevelsTime(interval) * (1 - missedPeriodShare)
 	}
-	return periodsTime >= float64(s.rounds)*s.period &&
+	return periodsTime >= float64(s.rounds)*s.period*s.getSlowdown() &&
 		(!s.isGuaranteed || s.isBoundMet(interval)) && (!s.hasLoss || s.predictGo(interval) >= target)
 }
 
@@ -249,8 +249,17 @@ func (s *schedule) getLevelTime(interval float64) (seconds float64) {
 	return seconds
 }
 
+// getSlowdown returns the factor by which a free deadline corrects the model's level time for what the
+// relay has observed.
+func (s *schedule) getSlowdown() float64 {
+	if s.isGuaranteed || s.request.Deadline > 0 || s.topology != wire.TopologyArea {
+		return 1
+	}
+	return max(1+slowdownGain*(s.conditions.Slowdown-slowdownTolerance), 1)
+}
+
 func (s *schedule) predictGo(interval float64) float64 {
-	return s.getSampled(interval).PredictGo(s.rounds, s.getLevelsTime(interval), s.conditions.Fade > 0)
+	return s.getSampled(interval).PredictGo(s.rounds, s.getLevelsTime(interval)/s.getSlowdown(), s.conditions.Fade > 0)
 }
 
 // getLevelsTime returns the time from the last vote to the settle period. Without a guarantee, the
@@ -392,7 +401,7 @@ func (s *schedule) buildPlan() Plan {
 			return sampled.PredictGo(s.rounds+1, 1/reciprocal, s.conditions.Fade > 0) >= comfortableGo
 		}))
 	}
-	reserve += levelsTime - float64(s.rounds+1)*levelTime
+	reserve += levelsTime*s.getSlowdown() - float64(s.rounds+1)*levelTime
 	commitAt := settleAt - reserve - float64(s.rounds+1)*levelTime - s.getStartTime(s.interval)
 	if commitAt < s.getProposalTime(s.interval) {
 		commitAt = 0

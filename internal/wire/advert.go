@@ -10,7 +10,7 @@ import (
 const MaxClasses = 8
 
 // MaxAdvertBytes is the length of the longest advert.
-const MaxAdvertBytes = 11 + 4*MaxClasses
+const MaxAdvertBytes = 12 + 4*MaxClasses
 
 // ClassDelay is what has been measured of the stations of one link class.
 type ClassDelay struct {
@@ -44,8 +44,10 @@ type Advert struct {
 	PeerCount int
 	Sharing   float64
 	// Period is the most common Pace.Period among its decisions.
-	Period  time.Duration
-	Classes []ClassDelay
+	Period time.Duration
+	// Slowdown is the ratio of the time that its levels have lately taken to the time that their plans expected.
+	Slowdown float64
+	Classes  []ClassDelay
 }
 
 // sharingUnit scales Advert.Sharing into the range of a scalar.
@@ -58,7 +60,7 @@ func (a *Advert) Append(out []byte) []byte {
 		return out
 	}
 	out = append(out, byte(packFlags(a.IsMeasured, a.IsLossy, a.IsQueueing)), compressScalar(a.Loss), compressDuration(a.Fade), compressShare(a.MessageShare),
-		compressShare(a.DirectShare), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period))
+		compressShare(a.DirectShare), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressShare(a.Slowdown))
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, 255)))
 	}
@@ -78,6 +80,7 @@ func (a *Advert) Decode(encoded []byte) error {
 	a.IsMeasured, a.IsLossy, a.Loss, a.Fade = flags&1 != 0, flags&2 != 0, min(expandScalar(reader.ReadUint8()), 1), readDuration()
 	a.MessageShare, a.DirectShare = expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8())
 	a.PeerCount, a.Sharing, a.Period = int(reader.ReadUint8()), sharingUnit*expandScalar(reader.ReadUint8()), readDuration()
+	a.Slowdown = expandShare(reader.ReadUint8())
 	for reader.Len() > 0 && len(a.Classes) < MaxClasses {
 		a.Classes = append(a.Classes, ClassDelay{Mean: readDuration(), Deviation: readDuration(), Sync: readDuration(), SampleCount: int(reader.ReadUint8())})
 	}
