@@ -47,9 +47,6 @@ const (
 	pressureStart, pressureEnd = 0.85, 1.1
 	// It also rises as the queue of invitations goes from needing fullnessStart of its share to all of it.
 	fullnessStart = 0.85
-	// Under loss it rises only once the queue also needs from lossyFullnessStart to lossyFullnessEnd of its time.
-	lossyFullnessStart = 0.1
-	lossyFullnessEnd   = 0.7
 	// Plans allow for a queue once the messages use queueingStart of their capacity, or a decision
 	// queueingFullness of its time.
 	queueingStart    = 0.6

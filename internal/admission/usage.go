@@ -44,7 +44,7 @@ func (l *Ledger) GetUsage(now time.Duration) Usage {
 	use := messages.add(work{backlog.link / backlogWindow.Seconds(), backlog.tower / backlogWindow.Seconds()}).getTime(shares)
 	usage := Usage{
 		FrameShare: max(l.total.GetMax(), 0), MessageShare: max(messages.link, messages.tower), BypassBytes: max(l.bypassBytes, 0),
-		IsQueueing: use > queueingStart || now < l.busyUntil, Pressure: min(getRamp(use, pressureStart, pressureEnd), getRamp(fullness, lossyFullnessStart, lossyFullnessEnd)),
+		IsQueueing: use > queueingStart || now < l.busyUntil, Pressure: getRamp(use, pressureStart, pressureEnd),
 	}
 	if !l.isYielding() {
 		// Guaranteed invitations may queue for as long as their plans allow.

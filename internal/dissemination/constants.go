@@ -80,8 +80,6 @@ const (
 	// directLead is how long before the levels a hub makes contact.
 	directLead = 3 * time.Second
 
-	// maxOfferDelay is the most of an unguaranteed plan's OfferTime that its offer may spend on its way.
-	maxOfferDelay = 1500 * time.Millisecond
 	// callerInterval is the longest that an offer or its answer waits for a frame, while a caller needs it.
 	callerInterval = 80 * time.Millisecond
 )

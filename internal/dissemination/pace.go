@@ -98,11 +98,7 @@ func (p *pacer) getTurnTime() time.Duration { return max(minTurnTime, turnLevels
 
 // isLate reports whether an offer that starts only now has been held up by more than one failover.
 func (p *pacer) isLate(now time.Duration) bool {
-	offerTime := p.OfferTime
-	if !p.IsGuaranteed {
-		offerTime = min(offerTime, maxOfferDelay) // The rest is for a wait after the offer's arrival.
-	}
-	return now > p.createdAt+offerTime+lateOfferLevels*p.LevelTime
+	return now > p.createdAt+p.OfferTime+lateOfferLevels*p.LevelTime
 }
 
 // getStartDemand returns the demand of an offer, or of a value on the way to the first level.

@@ -78,8 +78,6 @@ const (
 	freeOfferLevels = 1.0
 	// A guaranteed plan gives queueSlackShare of its slack to that wait, and the rest to a longer interval.
 	queueSlackShare = 0.2
-	// Without a guarantee they may use lossyQueueShare of that time, since a full relay also slows the levels.
-	lossyQueueShare = 0.5
 	// While its relay is queueing, a free deadline allows a wait as long as itself, and at least
 	// minQueueTime. Free rounds give up queueShare of those above the least that the station allows.
 	minQueueTime = 10.0

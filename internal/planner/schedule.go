@@ -187,10 +187,9 @@ func (s *schedule) solveFixed() {
 	if s.topology == wire.TopologyArea {
 		s.period = s.choosePeriod((s.getLevelsTime(s.interval) - failoverTime) / float64(s.rounds+1))
 	}
-	// The invitations may use the time that the levels leave, which costs nothing unless they need it.
-	s.queueTime = max(s.getLevelsTime(s.interval)-float64(s.rounds+1)*s.getLevelTime(s.interval), 0)
-	if !s.isGuaranteed {
-		s.queueTime *= lossyQueueShare
+	if s.isGuaranteed {
+		// The invitations may use all the time that the levels leave, which costs nothing unless they need it.
+		s.queueTime = max(s.getLevelsTime(s.interval)-float64(s.rounds+1)*s.getLevelTime(s.interval), 0)
 	}
 }
 
@@ -286,7 +285,7 @@ func (s *schedule) getProposalTime(interval float64) float64 {
 // getOfferTime returns wire.Pace.OfferTime.
 func (s *schedule) getOfferTime() float64 {
 	if !s.isGuaranteed {
-		return s.offerTime + s.queueTime
+		return s.offerTime
 	}
 	lastHop := s.area.roundTrip/2 + s.area.burst + s.getWaitBound()*s.getAreaInterval(s.interval)
 	return s.getProposalTime(s.interval) - s.leaseTime - lastHop + s.queueTime
