@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
 
 const (
 	// maxShare of a bottleneck can be reserved. The rest carries keepalives and control messages.
@@ -10,6 +14,9 @@ const (
 	// Under loss, levels may reserve up to maxOverbooking, and give way to offers down to yieldingFrameShare.
 	maxOverbooking     = 1.4
 	yieldingFrameShare = 0.42
+	// A link then carries up to maxYieldingStreams decisions. Those beyond wire.MaxSlots send each level in full,
+	// but about half of a link's decisions hold no slot, because their levels have not started.
+	maxYieldingStreams = 2 * wire.MaxSlots
 	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers
 	// that are refused, which no reservation holds.
 	guaranteedMessageShare = 0.85

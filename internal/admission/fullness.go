@@ -53,7 +53,7 @@ func (l *Ledger) getFramesWith(now time.Duration, links []LinkCost, accounts []*
 		isTooLong := a.streamCount > 0 && l.capacity.getGrowthWait(&rates, a.streamCount) > maxGrowthWait
 		// The turns that the link has given out cannot move, so new frames must fit beside them.
 		isPromised := a.freeAt > now && shares.Member+a.messageShare > 1
-		if a.streamCount >= wire.MaxSlots || !mayYield && (isTooLong || isPromised) {
+		if a.streamCount >= maxYieldingStreams || !mayYield && (a.streamCount >= wire.MaxSlots || isTooLong || isPromised) {
 			return total, false
 		}
 	}

@@ -264,3 +264,14 @@ func TestStalledSyncDoesNotCloseDecisionsEarly(t *testing.T) {
 	spec := requirePlan(t, p, 0, makeRequest(p, 5, 5, 5*time.Minute), conditions).Spec
 	require.Equal(t, "close margin", spec.Deadline-spec.CloseAt, 3*time.Second)
 }
+
+func TestObservedSlowdownLengthensAFreeDeadlineAndStartsTheLevelsEarlier(t *testing.T) {
+	p, conditions := newTestPlanner(t, 0, getRadioLink), makeConditions(0.2, 0)
+	conditions.Sharing = 10 // A busy area uses the area route.
+	usual := requirePlan(t, p, 0, makeRequest(p, 20, 50, 0), conditions).Spec
+	conditions.Slowdown = 1.5
+	slow := requirePlan(t, p, 0, makeRequest(p, 20, 50, 0), conditions).Spec
+	if ratio := float64(slow.SettleAt-slow.CommitAt) / float64(usual.SettleAt-usual.CommitAt); ratio < 1.5 || ratio > 2 {
+		t.Errorf("the levels get %g times as long, expected 1.5 to 2", ratio)
+	}
+}
