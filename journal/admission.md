@@ -105,3 +105,15 @@ Under loss nothing is guaranteed, so levels may overbook and then give way to of
 
 0.34 was chosen from these shortened runs, and gave only 97.1% over the scenario's full length. [Offer bytes](offer-bytes.md) has the later
 work on overload.
+
+## Surges under loss
+
+The `surge` family's refusals come from a few fleets with scattered groups at 10 to 17 times their usual load.
+
+| Design | Result on the seven worst of 48 fleets |
+|---|---|
+| Invitations queue for half of a plan's slack, and the pressure waits for that queue (cc930a2) | 79% to 94% and 93% to 99% in two, little in the rest: half a point for the family. GO among the admitted fell to 93% in the heaviest. Dropped |
+| The same with a quarter | A third of a point, and 94%. Dropped |
+| A link may carry twice as many decisions as it has slots (kept) | 73% to 100% in one fleet, and no change in three others |
+
+What is left is the relays' capacity for offers: each relay of a scattered group's route receives one.

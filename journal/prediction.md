@@ -14,8 +14,8 @@ and sync time.
 | A fitted formula | Wrong outside the scenarios that it was fitted to |
 | Sampling the group's own links, with the measured delay, loss and fades | Kept: 99.4% GO where 99.5% was predicted. The mean error in surges fell from 4.3 to 0.65 points |
 
-The model runs the real rule, that a level waits for the slowest member, so pipelining and group size need no coefficient. It is not
-corrected by the level times that relays observe. That correction was expected to fix its worst scenarios, but both had other causes:
+The model runs the real rule, that a level waits for the slowest member, so pipelining and group size need no coefficient. A correction by
+observed level times was expected to fix its worst scenarios, but the first two had other causes:
 
 | Worst `planned` fleet | Cause | After the fix |
 |---|---|---|
@@ -23,6 +23,17 @@ corrected by the level times that relays observe. That correction was expected t
 | 96.2% | The model sent a copy at every interval, and the fastest of many hid 180 ms of jitter. A quiet link sends two | 99.7%; stretch of the family 3.07 to 3.09 or less |
 
 Also making lost values wait for a timeout in the model lengthened the periods of calm fleets by 9%, for no GO, and was dropped.
+
+The next 48 fleets then had a worst of 90.6%, under a heavy steady load: levels took up to 1.6 times their plan, and the model could not
+tell why. A relay now compares the levels of free plans with their planned time, and a free deadline allows for the ratio.
+
+| Correction | Mean GO | The three worst fleets | Stretch |
+|---|---|---|---|
+| None | 99.46% | 90.6%, 96.5%, 96.8% | 3.36 |
+| The ratio's excess over 1.05 | 99.64% | 96.1%, 98%, 98% | 3.40 |
+| 1.5 times its excess over 1.03 (kept) | 99.69% | 97.0%, 98.8%, 98.0% | 3.42 |
+
+A ratio below 1 is not used. One fleet showed 0.71 for ten seconds and then 1.19.
 
 A failure that looked like a wrong prediction was not one. In one run all 8 NO-GO decisions of 103 shared a member, whose link was healthy
 but nearly idle for its first seconds. A relay stopped repeating its first clock sample once it had round trips of its own, whether
