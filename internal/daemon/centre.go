@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -21,17 +22,16 @@ const (
 	centreRingSize = 1 << 15
 )
 
+var errStoppedWhileOpening = errors.New("stopped before the centre's history was open")
+
 // openCentre makes the node a control centre. Its engine then only carries messages.
-func (d *daemon) openCentre() (err error) {
+func (d *daemon) openCentre(ctx context.Context) (err error) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		// TuneRuntime leaves one processor, on which an export would delay every alarm.
 		runtime.SetDefaultGOMAXPROCS()
 	}
-	d.history, err = database.Open(database.Options{Directory: filepath.Join(d.config.DataDirectory, centreDirectoryName), FS: d.options.FS, Logger: d.logger})
-	if errors.Is(err, syscall.ENOSPC) {
-		return newFieldError("data_directory", "%w; free some space, and the stations send what the centre has missed", err)
-	} else if err != nil {
-		return newFieldError("data_directory", "%w; if it is corrupt, move it away, and the stations send their decisions again", err)
+	if d.history, err = d.openHistory(ctx); err != nil {
+		return err
 	}
 	if err := d.saveCentreNames(); err != nil {
 		return err
@@ -41,6 +41,32 @@ func (d *daemon) openCentre() (err error) {
 	})
 	d.driver.hub.SetRingSize(centreRingSize)
 	return d.driver.metrics.registry.Register(d.driver.centre)
+}
+
+// openHistory abandons database.Open if the node is told to stop, since on a full disk that call waits
+// for space and cannot be cancelled. Exiting during it equals a crash, which loses no acknowledged report.
+func (d *daemon) openHistory(ctx context.Context) (*database.Database, error) {
+	var history *database.Database
+	var err error
+	opened := make(chan struct{})
+	go func() {
+		defer close(opened)
+		history, err = database.Open(database.Options{Directory: filepath.Join(d.config.DataDirectory, centreDirectoryName), FS: d.options.FS, Logger: d.logger})
+	}()
+	switch {
+	case !d.waitUnlessStopped(ctx, opened):
+		go func() {
+			if <-opened; err == nil {
+				_ = history.Close() // Nothing was written to it.
+			}
+		}()
+		return nil, errStoppedWhileOpening
+	case errors.Is(err, syscall.ENOSPC):
+		return nil, newFieldError("data_directory", "%w; free some space, and the stations send what the centre has missed", err)
+	case err != nil:
+		return nil, newFieldError("data_directory", "%w; if it is corrupt, move it away, and the stations send their decisions again", err)
+	}
+	return history, nil
 }
 
 // saveCentreNames records the current fleet's names, if the node is a centre.

@@ -4,16 +4,24 @@ import (
 	"bytes"
 	"encoding/csv"
 	"errors"
+	"log/slog"
+	"net/netip"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/require"
@@ -209,4 +217,67 @@ func TestCentreKeepsTheNamesOfADecisionsTime(t *testing.T) {
 		return slices.Equal(centre.exportMembersColumn(t, "renamed"), []string{"s0 s1 s2", "s0 renamed"})
 	})
 	require.Equal(t, "export for the removed station", centre.exportMembersColumn(t, "s2"), []string{"s0 s1 s2"})
+}
+
+// startCentreOnFullDisk restarts a centre whose history cannot flush its log until isFull is cleared.
+func startCentreOnFullDisk(t *testing.T, config Config, options Options) (isFull *atomic.Bool, exited <-chan error) {
+	startStation(t, config).stop(t)
+	isFull, hasFailed, result := new(atomic.Bool), new(atomic.Bool), make(chan error, 1)
+	isFull.Store(true)
+	options.Logger = slog.New(slog.DiscardHandler)
+	options.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isTable := filepath.Base(filepath.Dir(operation.Path)) == centreDirectoryName && filepath.Ext(operation.Path) == ".sst"
+		if isTable && operation.Kind == errorfs.OpCreate && isFull.Load() {
+			hasFailed.Store(true)
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	go func() { result <- Run(t.Context(), config, options) }()
+	require.WaitUntil(t, "a flush has failed", hasFailed.Load)
+	return isFull, result
+}
+
+func createCentreFleet(t *testing.T) (Config, []fleet.Station) {
+	configs, declared := createFleet(t, 4)
+	declared[0].IsCentre = true
+	fleettest.Save(t, configs[0].FleetFile, declared)
+	return configs[0], declared
+}
+
+func TestCentreThatWaitsForDiskSpaceStopsOnSIGTERM(t *testing.T) {
+	t.Parallel()
+	config, _ := createCentreFleet(t)
+	signals := make(chan os.Signal, 1)
+	isFull, exited := startCentreOnFullDisk(t, config, Options{Signals: signals})
+	signals <- syscall.SIGTERM
+	require.WaitUntil(t, "the centre has exited", func() bool { return len(exited) > 0 })
+	require.ErrorIs(t, "error", <-exited, errStoppedWhileOpening)
+
+	isFull.Store(false)
+	require.WaitUntil(t, "the abandoned history is closed and opens again", func() bool {
+		history, err := database.Open(database.Options{Directory: filepath.Join(config.DataDirectory, centreDirectoryName)})
+		return err == nil && history.Close() == nil
+	})
+}
+
+func TestSIGHUPDuringTheStartIsApplied(t *testing.T) {
+	t.Parallel()
+	config, declared := createCentreFleet(t)
+	signals, listening := make(chan os.Signal), make(chan netip.AddrPort, 1)
+	isFull, exited := startCentreOnFullDisk(t, config, Options{Signals: signals, OnListening: func(_, apiAddress netip.AddrPort) { listening <- apiAddress }})
+	t.Cleanup(func() { require.NoError(t, <-exited) })
+	fleettest.Save(t, config.FleetFile, declared[:3])
+	signals <- syscall.SIGHUP
+	isFull.Store(false)
+	token, err := loadToken(&config)
+	require.NoError(t, err)
+	centre, err := client.New(client.Config{Address: (<-listening).String(), Token: token})
+	require.NoError(t, err)
+	defer centre.Close()
+	require.WaitUntil(t, "the centre lists the 2 remaining stations", func() bool {
+		listed, err := centre.ListStations(t.Context())
+		require.NoError(t, err)
+		return len(listed.Stations) == 2
+	})
 }

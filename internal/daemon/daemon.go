@@ -43,6 +43,8 @@ type daemon struct {
 	server  *httpServer
 	// history is nil at a station.
 	history *database.Database
+	// isReloadDue means that SIGHUP arrived during the start, after the fleet file was read.
+	isReloadDue bool
 }
 
 // Run serves until the station has drained or ctx is cancelled, which both return nil.
@@ -87,7 +89,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	}
 	d.driver.store.SetFleet(member.fleet)
 	if member.self.IsCentre {
-		if err := d.openCentre(); err != nil {
+		if err := d.openCentre(ctx); err != nil {
 			return err
 		}
 	}
@@ -142,14 +144,27 @@ func (d *daemon) openStore(ctx context.Context) (recovered decision.Recovered, e
 		if attempt == 0 {
 			d.logger.Error("the disk is full; waiting for space", "error", err)
 		}
-		select {
-		case <-time.After(storeRetryInterval):
-		case <-ctx.Done():
+		retry := make(chan struct{})
+		time.AfterFunc(storeRetryInterval, func() { close(retry) })
+		if !d.waitUnlessStopped(ctx, retry) {
 			return recovered, err
+		}
+	}
+}
+
+// waitUnlessStopped waits for done during the start, and returns false if ctx or a signal ends the node first.
+func (d *daemon) waitUnlessStopped(ctx context.Context, done <-chan struct{}) bool {
+	for {
+		select {
+		case <-done:
+			return true
+		case <-ctx.Done():
+			return false
 		case received := <-d.options.Signals:
 			if received != syscall.SIGHUP {
-				return recovered, err
+				return false
 			}
+			d.isReloadDue = true
 		}
 	}
 }

@@ -17,6 +17,9 @@ const (
 
 // superviseStation handles signals and logs changes of status, until the station must stop.
 func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) error {
+	if d.isReloadDue {
+		d.reloadFiles()
+	}
 	ticker := time.NewTicker(startupPollInterval)
 	defer ticker.Stop()
 	startupEnd := time.Now().Add(readinessPollInterval)
