@@ -270,6 +270,25 @@ func TestAlarmThatEndsBeforeItsDeliveryIsStillRaised(t *testing.T) {
 	}
 }
 
+func TestAlarmThatEndsDuringAnOutageSurvivesTheStationsRestart(t *testing.T) {
+	for _, alarm := range []decision.EventType{decision.EventUnsaved, decision.EventUnconfirmed} {
+		d := newDeliveryTest(t, 1, 0.2)
+		d.runFor(5 * time.Second)
+		d.stopCentre()
+		completed := d.newRecord(stationID, 0)
+		completed.WasUnsaved, completed.WasUnconfirmed = alarm == decision.EventUnsaved, alarm == decision.EventUnconfirmed
+		d.saveRecord(completed)
+		d.startCentre()
+		for range 2 {
+			d.restartStation()
+			d.runFor(time.Minute)
+			d.requireAllDelivered()
+			require.Equal(t, string(alarm)+" events", d.eventCounts[alarm], 1)
+			require.Equal(t, "open alarms", d.db.GetAlarmCounts(), [database.AlarmTypeCount]int{})
+		}
+	}
+}
+
 func TestAlarmDoesNotWaitForTheStationsDisk(t *testing.T) {
 	d := newDeliveryTest(t, 1, 0.2)
 	record := d.newRecord(stationID, 0)

@@ -65,6 +65,14 @@ func (r *Record) InferConfirmation(isOverdue bool) Confirmation {
 	}
 }
 
+// UpdateConfirmation stores the result of InferConfirmation, and returns whether it is new.
+func (r *Record) UpdateConfirmation(isOverdue bool) (changed bool) {
+	before := r.Confirmation
+	r.Confirmation = r.InferConfirmation(isOverdue)
+	r.WasUnconfirmed = r.WasUnconfirmed || r.Confirmation == ConfirmationUnconfirmed
+	return r.Confirmation != before
+}
+
 // SetResult records the report of the controller of the station self, and returns whether r changed.
 // The caller has checked that the outcome is GO and that the deadline has come.
 func (r *Record) SetResult(self fleet.StationID, result Result, reportedAt time.Time) (changed bool, err error) {

@@ -102,6 +102,8 @@ type Record struct {
 	SavedGo, SavedNoGo, Missed protocol.MemberSet
 	Confirmation               Confirmation
 	Reports                    []MemberReport
+	// WasUnsaved and WasUnconfirmed outlast their alarms, which a control centre may not have received yet.
+	WasUnsaved, WasUnconfirmed bool
 	// IdempotencyKey and RequestDigest are set at the initiator only.
 	IdempotencyKey string
 	RequestDigest  uint64

@@ -91,10 +91,10 @@ func (m *membership) advanceConfirmation(now clock.Now) {
 		// Only a member with GO accepts a result.
 		m.resolveGroup(now, protocol.GroupAllGo)
 	}
-	if next := record.InferConfirmation(now.Mono >= m.getOverdueAt()); next != record.Confirmation {
-		record.Confirmation, m.isRecordDirty = next, true
-		if next != decision.ConfirmationPending {
-			m.emitEvent(now, decision.EventType(next))
+	if record.UpdateConfirmation(now.Mono >= m.getOverdueAt()) {
+		m.isRecordDirty = true
+		if record.Confirmation != decision.ConfirmationPending {
+			m.emitEvent(now, decision.EventType(record.Confirmation))
 		}
 	}
 }

@@ -123,6 +123,25 @@ func TestStalledDiskDoesNotSilenceAlarm(t *testing.T) {
 	}
 }
 
+func TestAlarmsThatHaveEndedStayOnDisk(t *testing.T) {
+	f := startFleet(t, 4, nil)
+	late := f.open(0, f.buildRequest(0, 1))
+	f.advanceToCommit(late, 0)
+	f.hangController(1)
+	f.advanceToDeadline(late, overdueTime+time.Second)
+	require.NoError(t, f.reportResult(1, late, decision.ResultSwitched))
+	stalled := f.open(2, f.buildRequest(2, 3))
+	f.advanceToCommit(stalled, -time.Millisecond)
+	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: testDeadline}, 3)
+	f.advance(2 * testDeadline)
+
+	f.requireConfirmation(0, late, decision.ConfirmationCompleted)
+	record, _ := f.ReadRecord(0, late)
+	require.Equal(t, "WasUnsaved and WasUnconfirmed after a late result", []bool{record.WasUnsaved, record.WasUnconfirmed}, []bool{false, true})
+	record, _ = f.ReadRecord(3, stalled)
+	require.Equal(t, "WasUnsaved and WasUnconfirmed after a stall", []bool{record.WasUnsaved, record.WasUnconfirmed}, []bool{true, false})
+}
+
 // The write that follows execute reaches the disk in some of the runs, and no result settles the others.
 func TestCrashJustAfterExecuteIsNotMissed(t *testing.T) {
 	const victim = 2

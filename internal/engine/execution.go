@@ -94,7 +94,7 @@ func (m *membership) chooseExecution(now clock.Now) decision.Execution {
 	switch {
 	case now.Mono < m.getExecuteAt() || isClockUnchecked && now.Mono < e.joinAfterMono || isUnsampled && now.Mono <= m.getExecuteNotAfter():
 		return decision.ExecutionScheduled
-	case now.Mono <= m.getExecuteNotAfter() && !m.hasWarnedUnsaved && !isUnsafe:
+	case now.Mono <= m.getExecuteNotAfter() && !m.record.WasUnsaved && !isUnsafe:
 		return decision.ExecutionDue
 	case m.isRestored && (isUnsafe || e.joinAfterMono > m.getExecuteAt()):
 		// Executing needs no write, so the previous process may have done it.

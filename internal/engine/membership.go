@@ -53,7 +53,7 @@ type membership struct {
 	isWriting     bool
 	isSpecSaved   bool
 
-	hasProposed, hasDecided, hasWarnedUnsaved bool
+	hasProposed, hasDecided bool
 }
 
 func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored bool) *membership {
@@ -132,8 +132,8 @@ func (m *membership) advance(now clock.Now) {
 	if outcome, group := m.member.GetResult(); outcome != protocol.OutcomeNone {
 		m.resolveGroup(now, group)
 		m.advanceExecution(now, outcome)
-	} else if now.Mono >= m.unsavedAt && m.member.IsClosed() && !m.hasWarnedUnsaved {
-		m.hasWarnedUnsaved = true
+	} else if now.Mono >= m.unsavedAt && m.member.IsClosed() && !m.record.WasUnsaved {
+		m.record.WasUnsaved, m.isRecordDirty = true, true
 		m.emitEvent(now, decision.EventUnsaved)
 	}
 	if m.isRecordDirty || !m.member.IsSaved() && !m.isWriting {

@@ -61,7 +61,7 @@ func (m *membership) countAlarms(counts *decision.AlarmCounts) {
 	if m.record.Execution == decision.ExecutionMissed {
 		counts.Missed++
 	}
-	if m.hasWarnedUnsaved && !m.hasDecided {
+	if m.record.WasUnsaved && !m.hasDecided {
 		counts.Unsaved++
 	}
 }

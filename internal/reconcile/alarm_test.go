@@ -152,6 +152,9 @@ func TestFaultyDiskDoesNotSilenceUnconfirmed(t *testing.T) {
 	c.assertIdle()
 	s.assertEventCount(id, decision.EventUnconfirmed, 1)
 	s.assertEventCount(id, decision.EventCompleted, 1)
+	if record := s.disk.records[id]; !record.WasUnconfirmed {
+		t.Errorf("the saved record lacks WasUnconfirmed: %+v", record)
+	}
 }
 
 func TestRestartedMemberClearsTheAlarmWithoutRaisingOne(t *testing.T) {

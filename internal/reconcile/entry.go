@@ -19,7 +19,6 @@ type entry struct {
 	shown *decision.Record
 	// isDirty means that latest is in no batch yet; isQueued that the entry is in writeQueue.queued.
 	isDirty, isQueued, isWriting bool
-	isUnsavedAnnounced           bool
 
 	// self is this station, and others every other member.
 	self, others protocol.MemberSet
@@ -89,8 +88,9 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 	}
 	r.advanceRounds(now, e)
 	r.publishRecord(now, e)
-	if r.isUnsaved(now, e) && !e.isUnsavedAnnounced {
-		e.isUnsavedAnnounced = true
+	if r.isUnsaved(now, e) && !e.latest.WasUnsaved {
+		e.latest.WasUnsaved, e.isDirty = true, true
+		r.queueWrite(e)
 		r.host.Emit(decision.Event{Type: decision.EventUnsaved, View: r.describeEntry(now, e)})
 	}
 	recheckAt := clock.Never
@@ -178,6 +178,6 @@ func (r *Reconciler) settleExecution(now clock.Now, e *entry) {
 	isConfirmable := record.Spec.GathersResults() || record.Confirmation != decision.ConfirmationNone
 	if isConfirmable && record.Confirmation != decision.ConfirmationCompleted && record.Confirmation != decision.ConfirmationFailed {
 		record.Missed = record.GetMissed(r.config.Self)
-		record.Confirmation = record.InferConfirmation(now.Mono >= e.overdueAt)
+		record.UpdateConfirmation(now.Mono >= e.overdueAt)
 	}
 }

@@ -131,6 +131,9 @@ func TestOpenRecordOnCurrentDiskAbstains(t *testing.T) {
 			c.assertIdle()
 			s.assertAnswer(spec.ID, "abstained/all_no_go/")
 			s.assertEventCount(spec.ID, decision.EventDecided, 1)
+			if actual, expected := s.disk.records[spec.ID].WasUnsaved, test.syncError != nil; actual != expected {
+				t.Errorf("WasUnsaved = %t on disk, expected %t", actual, expected)
+			}
 		})
 	}
 }

@@ -58,7 +58,7 @@ func makeRecords(start, end int, isFinished bool) []decision.Record {
 	return records
 }
 
-// makeFullRecord sets every field.
+// makeFullRecord sets every field that the fixture of format 2 holds.
 func makeFullRecord(index int) decision.Record {
 	record := makeFullFormat1Record(index)
 	record.Spec.CommitAt, record.Spec.RetryOf, record.Spec.PriorBound = 6*time.Second, makeID(index-1), 0.020001

@@ -49,7 +49,7 @@ func (c fieldCodec) codeRecord(record *decision.Record) {
 	createdAt := record.Spec.ID.CreatedAt()
 	c.codeDurable(&record.Durable)
 	c.codeLevel(&record.Threshold)
-	c.Flags(&record.Finished)
+	c.Flags(&record.Finished, &record.WasUnsaved, &record.WasUnconfirmed)
 	codec.Enumeration(c.Coder, &record.Reason, reasons)
 	codec.Enumeration(c.Coder, &record.Group, groups)
 	codec.Enumeration(c.Coder, &record.Execution, executions)

@@ -26,11 +26,12 @@ func visitLeafFields(value reflect.Value, path string, visit func(field reflect.
 
 func TestEveryRecordFieldIsStored(t *testing.T) {
 	record := makeFullRecord(1)
+	record.WasUnsaved, record.WasUnconfirmed = true, true
 	visitLeafFields(reflect.ValueOf(record), "Record", func(field reflect.Value, path string) {
 		// Pacing hints mean nothing once the process has ended.
 		isPacingHint := path == "Record.Spec.LevelTime" || path == "Record.Spec.FrameInterval"
 		if field.IsZero() && !isPacingHint {
-			t.Errorf("%s is zero: set it in makeFullRecord, and store it in codeRecord", path)
+			t.Errorf("%s is zero: set it in this test, and store it in codeRecord", path)
 		}
 	})
 	for _, expected := range []decision.Record{record, makeRecord(2, false)} {

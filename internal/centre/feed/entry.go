@@ -27,11 +27,11 @@ type Details struct {
 	// Switched is set only while results are missing or failed.
 	Switched                    protocol.MemberSet
 	Note, OpenedBy, CancelledBy string
-	// Raised keeps an alarm whose end has replaced it before its delivery.
+	// Raised has the alarms that have ended, since that can happen before their delivery.
 	Raised TransientAlarms
 }
 
-// TransientAlarms is a set of the alarms that leave no trace in a later record.
+// TransientAlarms is a set of the alarms that can end by themselves.
 type TransientAlarms uint8
 
 // The values are part of the disk format.
@@ -99,6 +99,12 @@ func NewRecordEntry(record *decision.Record, self fleet.StationID) *Entry {
 	view = decision.NewView(record, self)
 	entry := newViewEntry(&view, self)
 	entry.Own.HasLevel, entry.Own.Level, entry.Threshold = true, record.Level, record.Threshold
+	if record.WasUnsaved {
+		entry.Raised |= RaisedUnsaved
+	}
+	if record.WasUnconfirmed && record.Confirmation != decision.ConfirmationUnconfirmed {
+		entry.Raised |= RaisedUnconfirmed
+	}
 	return entry
 }
 
