@@ -74,7 +74,7 @@ func (r *Record) UpdateConfirmation(isOverdue bool) (changed bool) {
 }
 
 // SetResult records the report of the controller of the station self, and returns whether r changed.
-// The caller has checked that the outcome is GO and that the deadline has come.
+// The caller has checked that the outcome is GO or unknown, and that the deadline has come.
 func (r *Record) SetResult(self fleet.StationID, result Result, reportedAt time.Time) (changed bool, err error) {
 	switch {
 	case r.Spec.Test:
@@ -85,13 +85,21 @@ func (r *Record) SetResult(self fleet.StationID, result Result, reportedAt time.
 		return false, NewError(CodeConflict, "result", "the controller has already reported %q, and a result is final", r.Result)
 	}
 	r.Result, r.ResultAt = result, reportedAt.Truncate(time.Millisecond).UTC()
-	index, _ := r.Spec.FindMember(self)
-	if result == ResultSwitched {
-		r.Switched |= protocol.OnlyMember(index)
-	} else {
-		r.Failed |= protocol.OnlyMember(index)
+	if r.Outcome == protocol.OutcomeGo {
+		r.CountOwnResult(self)
 	}
 	return true, nil
+}
+
+// CountOwnResult adds the station self to the set that Result names. It requires GO, which other members infer from both sets.
+func (r *Record) CountOwnResult(self fleet.StationID) {
+	index, _ := r.Spec.FindMember(self)
+	switch r.Result {
+	case ResultSwitched:
+		r.Switched |= protocol.OnlyMember(index)
+	case ResultFailed:
+		r.Failed |= protocol.OnlyMember(index)
+	}
 }
 
 // MinCommitAt is the least Spec.CommitAt of a new decision. Zero marks a decision of disk format 1.

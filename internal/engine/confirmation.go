@@ -88,7 +88,7 @@ func (m *membership) getOverdueAt() time.Duration {
 func (m *membership) advanceConfirmation(now clock.Now) {
 	record := &m.record
 	if record.GetUnreported() == 0 {
-		// Only a member with GO accepts a result.
+		// Only the result of a member with GO is counted.
 		m.resolveGroup(now, protocol.GroupAllGo)
 	}
 	if record.UpdateConfirmation(now.Mono >= m.getOverdueAt()) {

@@ -92,7 +92,8 @@ func (r *Reconciler) CountAlarms(now clock.Now) (counts decision.AlarmCounts) {
 }
 
 // ReportResult records the controller's result for a decision that is not live, and announces it to
-// the members. The caller answers its client once IsSaved(id).
+// the members. The caller answers its client once IsSaved(id). An unknown outcome may still turn out
+// GO, so its result is saved too, and announced only then.
 func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision.Result) error {
 	view, err := r.Get(now, id)
 	if err != nil {
@@ -104,9 +105,9 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 		return err
 	case e != nil && now.Mono < e.dueAt:
 		return decision.NewError(decision.CodeTooEarly, "result", "decision %s has not reached execute_at", id)
-	case view.Status == decision.StatusRecovering:
+	case view.Status == decision.StatusRecovering, view.Status == decision.StatusUnknown && r.isAwaitingRecord(id, e):
 		return decision.NewRetryError(decision.CodeUnavailable, "the station is recovering decision %s", id)
-	case view.Status != decision.StatusGo:
+	case view.Status != decision.StatusGo && (view.Status != decision.StatusUnknown || e == nil):
 		return decision.NewError(decision.CodeConflict, "result", "decision %s is %q at this station, and only %q has a result", id, view.Status, decision.StatusGo)
 	}
 	changed, err := e.latest.SetResult(r.config.Self, result, now.Wall)
@@ -119,6 +120,15 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 	e.isDirty, e.owesResult = true, true
 	e.reopenRecord(now)
 	return nil
+}
+
+// isAwaitingRecord reports whether the disk has no record of id, and may still get one. e may be nil.
+func (r *Reconciler) isAwaitingRecord(id decision.ID, e *entry) bool {
+	if e != nil {
+		return e.saved == nil
+	}
+	l := r.lookups[id]
+	return l != nil && !r.isExhausted(l)
 }
 
 // IsSaved reports whether the result, if the controller has reported one, is on disk.

@@ -198,6 +198,60 @@ func TestLostDiskRaisesFailedWhenOnlyAMemberWithoutGoAnswers(t *testing.T) {
 	s.assertConfirmation(spec.ID, decision.ConfirmationFailed, 2)
 }
 
+func TestResultIsKeptWhileTheOutcomeIsUnknown(t *testing.T) {
+	for name, test := range map[string]struct {
+		// witnessLevel is the level of the member that is unreachable at first.
+		witnessLevel protocol.Level
+		answer       string
+		confirmation decision.Confirmation
+		unreported   []fleet.StationID
+	}{
+		"GO is proven later": {k + 1, "go/all_go/unknown", decision.ConfirmationCompleted, nil},
+		"nothing is proven":  {k, "unknown/uncertain/", decision.ConfirmationUnconfirmed, []fleet.StationID{1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 3, 1)
+			spec, s, other, witness := c.newSpec(c.stations...), c.stations[0], c.stations[1], c.stations[2]
+			spec.CommitAt = decision.MinCommitAt
+			c.runFor(testDeadline)
+			s.isDark, witness.isDark = true, true
+			other.release(other.closeWithResult(newOpenRecord(spec, k), switched))
+			witness.release(witness.closeWithResult(newOpenRecord(spec, test.witnessLevel), switched))
+			s.startOnLostDisk()
+			s.assertAnswer(spec.ID, "recovering//")
+			c.runFor(2 * unknownTimeout)
+			s.assertAnswer(spec.ID, "unknown//")
+			if err := s.reportResult(spec.ID, switched); getErrorCode(err) != decision.CodeUnavailable {
+				t.Errorf("a result with no record to hold it: error = %v, expected unavailable", err)
+			}
+
+			s.isDark = false
+			c.runFor(time.Minute)
+			s.assertAnswer(spec.ID, "unknown/uncertain/")
+			if err := s.reportResult(spec.ID, switched); err != nil {
+				t.Fatalf("a result while the outcome is unknown: %v", err)
+			}
+			c.runFor(time.Minute)
+			s.start()
+			c.runFor(time.Minute)
+			s.assertAnswer(spec.ID, "unknown/uncertain/")
+			other.assertAnswer(spec.ID, "go/uncertain/executed")
+
+			witness.isDark = false
+			c.runFor(time.Hour)
+			s.assertAnswer(spec.ID, test.answer)
+			other.assertConfirmation(spec.ID, test.confirmation, test.unreported...)
+			witness.assertConfirmation(spec.ID, test.confirmation, test.unreported...)
+			if result := s.disk.records[spec.ID].Result; result != switched {
+				t.Errorf("the saved result is %q, expected %q", result, switched)
+			}
+			if sentBytes := c.countBytesSent(s.id, c.mono-30*time.Minute, c.mono); sentBytes != 0 {
+				t.Errorf("the station sent %d bytes after all members had answered", sentBytes)
+			}
+		})
+	}
+}
+
 func TestDecisionOfAnEarlierVersionNeedsNoResults(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
 	id := c.decide(k, k, k)

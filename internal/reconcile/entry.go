@@ -168,6 +168,7 @@ func (r *Reconciler) settleOutcome(now clock.Now, e *entry) {
 func (r *Reconciler) settleExecution(now clock.Now, e *entry) {
 	record := &e.latest
 	restoreExecution(record, e.self)
+	record.CountOwnResult(r.config.Self)
 	if record.Execution == decision.ExecutionNone {
 		// Executing needs no write, so an earlier process may have done it without a trace.
 		record.Execution = decision.ExecutionUnknown

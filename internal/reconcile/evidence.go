@@ -45,10 +45,11 @@ func getOutcome(record *decision.Record) protocol.Outcome {
 
 func buildOwnReport(record *decision.Record, self fleet.StationID) decision.MemberReport {
 	report := decision.MemberReport{
-		Station: self, Durable: record.Durable, Group: record.Group, Execution: record.Execution,
-		Result: record.Result, VotedAt: record.VotedAt, ResultAt: record.ResultAt,
+		Station: self, Durable: record.Durable, Group: record.Group, Execution: record.Execution, VotedAt: record.VotedAt,
 	}
-	report.Outcome = getOutcome(record)
+	if report.Outcome = getOutcome(record); report.Outcome == protocol.OutcomeGo {
+		report.Result, report.ResultAt = record.Result, record.ResultAt
+	}
 	return report
 }
 

@@ -56,7 +56,7 @@ func (e *entry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
 		return 0
 	case record.Group == protocol.GroupSplit && record.Outcome == protocol.OutcomeAbstained:
 		return e.others &^ e.acknowledged
-	case e.owesResult || record.Execution == decision.ExecutionMissed:
+	case e.owesResult && record.Outcome == protocol.OutcomeGo || record.Execution == decision.ExecutionMissed:
 		return e.others &^ (e.acknowledged | e.progress.informed)
 	default:
 		return 0
