@@ -96,6 +96,7 @@ func TestExitCodeInvitesARetryOnlyIfNoMemberSwitches(t *testing.T) {
 		{decision.View{Status: decision.StatusGo, Group: protocol.GroupUncertain}, 13, "another outcome"},
 		{decision.View{Status: decision.StatusGo, Group: protocol.GroupSplit}, 14, "the group split"},
 		{decision.View{Status: decision.StatusNoGo, Group: protocol.GroupSplit}, 14, "the group split"},
+		{decision.View{Status: decision.StatusGo, Group: protocol.GroupSplit, Confirmation: decision.ConfirmationCompleted}, 14, "the group split"},
 		{decision.View{Status: decision.StatusGo, Group: protocol.GroupAllGo, MissedBy: west}, 15, "missed by west"},
 		{decision.View{Status: decision.StatusGo, Confirmation: decision.ConfirmationFailed, FailedBy: west}, 15, "failed at west"},
 		{decision.View{Status: decision.StatusGo, Confirmation: decision.ConfirmationUnconfirmed, Unreported: west}, 16, "no result from west"},

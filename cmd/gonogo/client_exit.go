@@ -77,10 +77,10 @@ func (s *stationSession) printOutcome(decision client.Decision, needsConfirmatio
 func classifyDecision(d client.Decision, needsConfirmation bool) (code int, warning string) {
 	const advice = "; check the equipment before any further step"
 	switch {
-	case d.Confirmation == client.ConfirmationCompleted:
-		return 0, ""
 	case d.Group == client.GroupSplit:
 		return exitCodeSplit, "the group split" + advice
+	case d.Confirmation == client.ConfirmationCompleted:
+		return 0, ""
 	case !d.Outcome.IsSaved():
 		return exitCodeNoOutcome, ""
 	case d.Confirmation == client.ConfirmationFailed || len(d.MissedBy) > 0:
