@@ -120,6 +120,19 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 	page.SaveScreenshot()
 }
 
+func TestPageWarnsOfADecisionThatCannotBeCancelled(t *testing.T) {
+	s := startScriptedFleet(t)
+	s.setAnswerCall(func(_ *feed.Call, reply *feed.Reply) *feed.Reply {
+		reply.Plans.Chosen.CommitAt = decision.MinCommitAt
+		return reply
+	})
+	page := s.openPage(t, browsertest.Phone)
+	page.TypeText("#member", formatStationName(7)+", "+formatStationName(9)+"\r")
+	page.TypeText("#action", "open 7\r")
+	page.WaitForText("#confirmation", "Cannot be cancelled")
+	page.RequireNoOverflow()
+}
+
 func TestPageWarnsOfANearlyFullDisk(t *testing.T) {
 	s := startScriptedFleet(t)
 	page := s.openPage(t, browsertest.Desktop)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -128,7 +129,7 @@ func (e *Engine) sumPriorBounds(now clock.Now, previous decision.ID) (float64, e
 	hasEveryMemberFailed := len(view.FailedBy) > 0 && len(view.FailedBy) == len(view.Spec.Members)
 	if view.Group != protocol.GroupAllNoGo && !hasEveryMemberFailed && !view.Spec.Test {
 		return 0, decision.NewError(decision.CodeConflict, "retry_of", "decision %s may switch or have switched equipment: its status is %q and its group is %q",
-			previous, view.Status, view.Group)
+			previous, view.Status, cmp.Or(view.Group, protocol.GroupUncertain))
 	}
 	// The subtraction keeps a rounding error in the sum from adding a whole step.
 	return math.Ceil(view.Spec.TotalSplitBound()*decision.BoundSteps-1e-6) / decision.BoundSteps, nil

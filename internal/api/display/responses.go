@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
 // FormatDecision returns one field per line.
@@ -63,8 +64,12 @@ func FormatOpening(d client.Decision) string {
 		return Escape(fmt.Sprintf("nothing new: this idempotency key belongs to decision %s, created at %s with execution at %s",
 			d.ID, formatTime(d.CreatedAt), formatTime(d.ExecuteAt))) + "\n"
 	}
-	return Escape(fmt.Sprintf("opened %s; members have %v to vote and %v to cancel, and the deadline is in %v",
-		d.ID, d.VoteBy.Sub(d.CreatedAt), d.CommitAt.Sub(d.CreatedAt), d.ExecuteAt.Sub(d.CreatedAt))) + "\n"
+	cancelTime := "no time"
+	if commitAt := d.CommitAt.Sub(d.CreatedAt); commitAt > decision.MinCommitAt {
+		cancelTime = commitAt.String()
+	}
+	return Escape(fmt.Sprintf("opened %s; members have %v to vote and %s to cancel, and the deadline is in %v",
+		d.ID, d.VoteBy.Sub(d.CreatedAt), cancelTime, d.ExecuteAt.Sub(d.CreatedAt))) + "\n"
 }
 
 // FormatList returns one decision per row.

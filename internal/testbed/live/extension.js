@@ -106,7 +106,7 @@ function renderFaults() {
     describe("h2", null, "Testbed faults"),
     describe("p", { class: "hint" }, "Select a station to kill, isolate or cut it, or to darken its tower."),
     describe("form", { class: "fields", onsubmit: setLoss },
-      describe("label", null, "Loss, %", describe("input", { id: "loss", type: "number", min: 0, max: 100, value: 60, required: true })),
+      describe("label", null, "New loss, %", describe("input", { id: "loss", type: "number", min: 0, max: 100, value: 60, required: true })),
       describe("button", null, "Set loss"),
       describeProcessToggle(testbed.centre, "the centre")),
     describe("ul", { class: "entries" },

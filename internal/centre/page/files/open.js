@@ -76,7 +76,9 @@ async function reviewRequest() {
         ["Action", request.action],
         ["Stations", formatNames(request.members, Infinity)],
         [request.test ? "Ends in" : "Executes in", chosen.deadline],
-        ["Can be cancelled for", chosen.commit_at.replace(/\.\d+s$/, "s")],
+        chosen.commit_at.endsWith("ms")
+          ? ["Cannot be cancelled", "A longer time to execution or a higher risk would allow it"]
+          : ["Can be cancelled for", chosen.commit_at.replace(/\.\d+s$/, "s")],
         ["Split risk", `${formatRisk(chosen.split_bound)} (${chosen.rounds} rounds)`],
         ["Chance of GO", `${Math.min(Math.floor(chosen.predicted_go * 1000 + 1e-6) / 10, 99.9)}% if every controller votes YES`],
       ]),
