@@ -125,3 +125,10 @@ sent 1.56 times, and 1.25 would do: the other repeats followed a lost acknowledg
 | An acknowledgement covers the 7 reports before it, and a full report waits for the next one's | Chosen. 3.16% became 2.71% at 160 simulated stations, and 400 gave 2.71%. A lost full report is repeated after up to 10 s in place of 2 s |
 
 Deferring by a report's encoded length gave 1.46 sends in the unit test, since a queue that is full by its estimate encodes shorter. Deferring by the queue gives 1.25.
+
+## A restart between an alarm's end and its delivery
+
+The outbox's bit was in memory, so a station that restarted during a centre's outage sent only the completed record. Keeping the record
+unfinished until delivery would make a station's log depend on a centre. Two spare bits of the record now say that it was `unsaved` or
+`unconfirmed`. The second rides in the write that saves the alarm, and the first costs one more write after the stall. On real processes,
+with the centre down during the alarm and all three members killed after its end, the centre then raised and counted it once.

@@ -73,3 +73,13 @@ vote and the saved time of the loss prevents a guess.
 After both fixes, seeds 4, 39 and 41 to 200 had no violation (41 to 200: 153,794 decisions, 1,379 splits against a budget of 7,594).
 In the histories of seeds 4, 7 and 39, all 21 splits that the final answers show were announced at every member. Of 128 all-GO decisions with a
 member that did not execute, 113 alarmed every member. In the other 15 that member was down at the deadline and lost its disk, and reports its execution as `unknown`.
+
+## A result while the outcome is unknown
+
+A controller that had switched got 409 if its station had lost its disk and could not yet prove GO. Controllers take that as final.
+
+| Option | Verdict |
+|---|---|
+| Take `switched` as proof of GO | An operator can report by hand, so this would guess an outcome. Not built |
+| Answer 503 until the outcome is known | It may stay unknown for ever, and a controller that repeats its report would never go on. Used only while there is no record to hold the result |
+| Save the result, and add the station to the group's sets once GO is proven | Chosen. Other members infer GO from those sets, so the result stays out of every message to them until then |
