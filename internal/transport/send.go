@@ -20,7 +20,7 @@ func (l *Link) transmit(now clock.Now) {
 	if sendAt <= now.Mono+earlySend {
 		// A long silence may mean that the peer restarted and lost the session.
 		isStale := l.isSuspected || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
-		l.minGap = max(minSpacing, l.path.roundTrip/maxFramesPerRoundTrip)
+		l.minGap = l.getShortestGap()
 		if !isEstablished || isStale && now.Mono-l.initiatedAt > initiationInterval {
 			l.initiatedAt = now.Mono
 			l.sendDatagram(now.Mono, t.sessions.Initiate(now.Mono, l.peer.ID, t.arena))
@@ -39,6 +39,11 @@ func (l *Link) transmit(now clock.Now) {
 	t.scheduler.Schedule(&l.flow, max(sendAt, now.Mono+earlySend+1), min(spacing, maxProbeInterval))
 }
 
+// getShortestGap returns the least time between two frames, however short they are.
+func (l *Link) getShortestGap() time.Duration {
+	return max(minSpacing, l.path.roundTrip/maxFramesPerRoundTrip)
+}
+
 // updateSendAt returns when the link next has a reason to send, and the spacing that its values ask for.
 func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spacing time.Duration) {
 	sendAt, spacing = l.sweepItems(now)
@@ -51,7 +56,7 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 		slot := l.getSlot(messageSpacing)
 		if l.isLeftOver(m) {
 			// The last frame had no room for the message. Admission has paced it by its DueAt.
-			slot = l.getSlot(min(messageSpacing, 2*l.minGap))
+			slot = l.getSlot(min(messageSpacing, 2*l.getShortestGap()))
 		}
 		sendAt, spacing = min(sendAt, max(m.demand.DueAt, slot)), min(spacing, messageSpacing)
 	}

@@ -144,6 +144,18 @@ func TestBacklogOnASlowLinkUsesLongFragments(t *testing.T) {
 	}
 }
 
+func TestBacklogFillsASlowLinkWhateverItsInterval(t *testing.T) {
+	const rate, messageCount = 32_000, 4
+	p := newPair(t, 1, fleet.Link{Rate: rate, Delay: 100 * time.Millisecond}, conditions{})
+	p.openChannels(1)
+	for range messageCount {
+		p.ends[0].link.SendMessage(p.now, make([]byte, MaxMessageBytes), scheduler.Demand{Slack: time.Second}, 0)
+	}
+	// Headers and the first frame's wait take less than half as long as the messages.
+	timeout := clock.FromSeconds(1.5 * messageCount * MaxMessageBytes / scheduler.GetPacedRate(rate))
+	p.advanceUntil("the messages are acknowledged", timeout, func() bool { return p.ends[0].link.GetQueuedBytes() == 0 })
+}
+
 func TestMessageDoesNotInterruptOneThatStartedEarly(t *testing.T) {
 	p := newPair(t, 1, cellularLink, conditions{})
 	p.openChannels(1)
