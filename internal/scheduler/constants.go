@@ -45,6 +45,8 @@ const (
 	healthIncrease   = 0.01
 	minHealth        = 0.25
 	minQueueSamples  = 4
+	// From queueingUtilization of the nominal capacity on, queues are expected.
+	queueingUtilization = 0.9
 
 	// A copy of a message saves a round trip once in several times, and takes its bytes from the frames of
 	// every level. That is a loss once first copies take maxCopiedMessageShare of the link.

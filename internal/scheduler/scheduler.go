@@ -144,6 +144,12 @@ func (s *Scheduler) GetSpareTowerRate() float64 {
 // IsQueueOwn reports whether a longer round trip may be a queue that this station can shorten.
 func (s *Scheduler) IsQueueOwn() bool { return s.utilization > minHealth && s.health > minHealth }
 
+// isQueueExplained reports whether a queue says nothing of the capacity, because the traffic is near the
+// nominal rate. Under a guarantee the excess is other stations' offers, and sending less would only hold up the levels.
+func (s *Scheduler) isQueueExplained() bool {
+	return s.floor > 0 && s.utilization*s.health > queueingUtilization
+}
+
 // Schedule makes flow due at dueAt, or stops it for clock.Never. When several flows wait for the
 // budget, the one with the earliest dueAt+spacing goes first.
 func (s *Scheduler) Schedule(flow *Flow, dueAt, spacing time.Duration) {
@@ -246,7 +252,7 @@ func (s *Scheduler) control(now time.Duration) {
 	}
 	t, periodCount := s.traffic, float64(elapsed)/float64(s.period)
 	s.traffic, s.periodStart = traffic{}, now
-	if float64(t.queuedCount) > queuedShareLimit*float64(t.sampleCount) && t.sampleCount >= minQueueSamples && s.IsQueueOwn() {
+	if float64(t.queuedCount) > queuedShareLimit*float64(t.sampleCount) && t.sampleCount >= minQueueSamples && s.IsQueueOwn() && !s.isQueueExplained() {
 		s.health = max(min(s.health, s.health*s.utilization)*healthDecrease, minHealth)
 	} else {
 		s.health = min(s.health+healthIncrease*periodCount, 1)

@@ -147,6 +147,20 @@ func TestQueueingDelayLowersTheRateUntilItEnds(t *testing.T) {
 	require.Near(t, "the share after the queues", measureRate(false), 1, 0.05)
 }
 
+func TestQueueOfReceivedTrafficDoesNotSlowGuaranteedFrames(t *testing.T) {
+	const step = 10 * time.Millisecond
+	for floor, expectedHealth := range map[float64]float64{0: minHealth, 0.5: 1} {
+		s := New(Capacity{Link: 1_000_000})
+		s.SetFloor(floor)
+		for now := time.Duration(0); now < 10*time.Second; now += step {
+			s.RecordReceived(int(s.linkRate*step.Seconds()), false)
+			s.RecordRoundTrip(now > time.Second)
+			s.Run(clock.Now{Mono: now})
+		}
+		require.Near(t, fmt.Sprint("the health at a floor of ", floor), s.health, expectedHealth, 0.02)
+	}
+}
+
 func TestSpareTowerRateFallsWithTheLoadAndIsZeroInASurgeOfMessages(t *testing.T) {
 	const towerShare, frameRate = 200_000, 500
 	s := New(Capacity{Link: 1_000_000, TowerShare: towerShare, TowerRate: towerShare})
