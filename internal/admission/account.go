@@ -29,10 +29,12 @@ func (s rateSet) remove(rate, highest float64) float64 {
 // account is the reservations on one link. Its shared rates are maxima, and the others sums.
 type account struct {
 	LinkCost
+	// index numbers the accounts of a ledger from 0.
+	index                  int
 	frameRates, wiredRates rateSet
 	streamCount            int
 	shares                 Shares
-	// freeAt is when the link has carried the messages so far, at no more than messageShare of it.
+	// freeAt is when the link has carried the messages that have had their turn, at no more than messageShare of it.
 	freeAt       time.Duration
 	messageShare float64
 }

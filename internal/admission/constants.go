@@ -11,9 +11,12 @@ const (
 	maxShare = 0.95
 	// MaxFrameShare is the part of it that levels may take, so that offers always move.
 	MaxFrameShare = 0.85
-	// Under loss, levels may reserve up to maxOverbooking, and give way to offers down to yieldingFrameShare.
-	maxOverbooking     = 1.4
-	yieldingFrameShare = 0.42
+	// Under loss, levels may reserve up to maxOverbooking, and give way to offers down to maxYieldedShare. While they
+	// are faster than planned that falls to minYieldedShare, which the frames of the offers and votes need themselves.
+	maxOverbooking                   = 1.4
+	minYieldedShare, maxYieldedShare = 0.15, 0.42
+	// yieldGain is the exponent by which one sample of the stretch corrects that share.
+	yieldGain = 0.3
 	// A link then carries up to maxYieldingStreams decisions. Those beyond wire.MaxSlots send each level in full,
 	// but about half of a link's decisions hold no slot, because their levels have not started.
 	maxYieldingStreams = 2 * wire.MaxSlots

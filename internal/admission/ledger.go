@@ -2,6 +2,7 @@ package admission
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -22,10 +23,14 @@ type Ledger struct {
 	guaranteedCount, unguaranteedCount int
 	isLossy                            bool
 	queue                              turnQueue
+	// yieldedShare is the share that levels keep when they give way to messages.
+	yieldedShare float64
 	// busyUntil is until when a decision that barely fitted, or did not, makes the relay report that it is queueing.
 	busyUntil time.Duration
 	// offers is the offers' work per second, refused ones included, and messages all admitted work.
 	offers, messages workRate
+	// forecast is the memory of newLinkForecast.
+	forecast linkForecast
 }
 
 // Reservation is a Cost that the ledger has debited.
@@ -35,7 +40,7 @@ type Reservation struct {
 	offer, deferred work
 	isWaiting       bool
 	// turns is indexed like cost.Links.
-	turns []time.Duration
+	turns []linkTurn
 }
 
 // IsWaiting reports whether the invitations wait for TakeTurn. r may be nil.
@@ -45,7 +50,7 @@ func (r *Reservation) IsWaiting() bool { return r != nil && r.isWaiting }
 func (r *Reservation) GetMemberTurn(member fleet.StationID) time.Duration {
 	for index := 0; r != nil && index < len(r.turns); index++ {
 		if r.cost.Links[index].Peer.ID == member {
-			return r.turns[index]
+			return r.turns[index].at
 		}
 	}
 	return 0
@@ -53,7 +58,7 @@ func (r *Reservation) GetMemberTurn(member fleet.StationID) time.Duration {
 
 // NewLedger returns an empty ledger.
 func NewLedger(capacity Capacity) *Ledger {
-	l := &Ledger{capacity: capacity, accounts: map[fleet.StationID]*account{}, offers: newWorkRate(), messages: newWorkRate()}
+	l := &Ledger{capacity: capacity, yieldedShare: maxYieldedShare, accounts: map[fleet.StationID]*account{}, offers: newWorkRate(), messages: newWorkRate()}
 	l.updateQueue(0)
 	return l
 }
@@ -75,30 +80,37 @@ func (l *Ledger) SetLossy(now time.Duration, isLossy bool) {
 	l.updateQueue(now)
 }
 
+// RecordStretch takes in the scheduler's stretch, at regular intervals. Below 1 the levels get more frames than
+// their plans ask for, often because they have not started, so they can yield more to messages.
+func (l *Ledger) RecordStretch(now time.Duration, stretch float64) {
+	l.yieldedShare = min(max(l.yieldedShare*math.Pow(stretch, yieldGain), minYieldedShare), maxYieldedShare)
+	l.updateQueue(now)
+}
+
 // isYielding reports whether the levels may give way to messages, because no guarantee is at stake.
 func (l *Ledger) isYielding() bool {
 	return l.isLossy || l.guaranteedCount == 0 && l.unguaranteedCount > 0
 }
 
-func getMessageShare(frameShare float64, isYielding bool) float64 {
+func (l *Ledger) getMessageShare(frameShare float64, isYielding bool) float64 {
 	if isYielding {
-		return maxShare - min(frameShare, yieldingFrameShare)
+		return maxShare - min(frameShare, l.yieldedShare)
 	}
 	return GetMessageShare(frameShare)
 }
 
-func getMessageShares(frames Shares, isYielding bool) work {
-	return work{getMessageShare(frames.Link, isYielding), getMessageShare(frames.Tower, isYielding)}
+func (l *Ledger) getMessageShares(frames Shares, isYielding bool) work {
+	return work{l.getMessageShare(frames.Link, isYielding), l.getMessageShare(frames.Tower, isYielding)}
 }
 
 func (l *Ledger) updateQueue(now time.Duration) {
-	l.queue.setShares(now, getMessageShares(l.total, l.isYielding()))
+	l.queue.setShares(now, l.getMessageShares(l.total, l.isYielding()))
 }
 
 func (l *Ledger) ensureAccount(peer *fleet.Station) *account {
 	a := l.accounts[peer.ID]
 	if a == nil {
-		a = &account{LinkCost: LinkCost{Peer: peer}, frameRates: rateSet{}, wiredRates: rateSet{}}
+		a = &account{LinkCost: LinkCost{Peer: peer}, index: len(l.accounts), frameRates: rateSet{}, wiredRates: rateSet{}}
 		l.accounts[peer.ID] = a
 	}
 	return a
@@ -115,16 +127,10 @@ func (l *Ledger) setRates(a *account, rates LinkCost) {
 // Reserve debits the cost of decision id and returns the reservation, or nil if cost does not fit and
 // isForced is false.
 func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced bool) *Reservation {
-	accounts := make([]*account, len(cost.Links))
-	for index := range cost.Links {
-		accounts[index] = l.ensureAccount(cost.Links[index].Peer)
-	}
-	AddExtraFrames(cost.Links, func(index int) int { return accounts[index].streamCount })
-	offer, all := l.capacity.GetOfferTimes(cost.Links), l.capacity.GetMessageTimes(cost.Links)
-	r := &Reservation{id: id, cost: cost, offer: toWork(offer), deferred: work{all.Link - offer.Link, all.Tower - offer.Tower}}
+	r := l.newReservation(id, cost)
 	l.offers.add(now, r.offer)
 	mayYield := !cost.IsGuaranteed && (l.isLossy || l.guaranteedCount == 0)
-	fullness := l.getFullness(now, r, accounts, mayYield)
+	fullness := l.getFullness(now, r, mayYield)
 	if fullness > queueingFullness {
 		l.busyUntil = now + shareWindow
 	}
@@ -135,18 +141,40 @@ func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced 
 		// A forced decision must not make the guaranteed ones late.
 		r.cost.DueAt = max(cost.DueAt, l.queue.waiting[count-1].cost.DueAt)
 	}
-	l.messages.add(now, toWork(all))
+	l.messages.add(now, r.offer.add(r.deferred))
 	l.countDecision(&cost, 1)
-	r.turns = make([]time.Duration, len(cost.Links))
-	for index, a := range accounts {
-		link := &cost.Links[index]
-		l.setRates(a, a.debit(link))
-		r.turns[index], a.messageShare = max(a.freeAt, now), getMessageShare(a.shares.Member, mayYield)
-		a.freeAt = l.getFreeAt(now, a, cost.Links[index:index+1], a.messageShare)
+	for index, turn := range r.turns {
+		l.setRates(turn.account, turn.account.debit(&cost.Links[index]))
+		turn.account.enqueue(now, turn.offer, l.getMessageShare(turn.account.shares.Member, mayYield))
 	}
 	l.updateQueue(now)
-	l.queue.add(r)
+	if l.queue.add(r); !r.isWaiting {
+		l.startLinkTurns(now, r)
+	}
 	return r
+}
+
+// newReservation works out the messages of cost, and debits nothing.
+func (l *Ledger) newReservation(id decision.ID, cost Cost) *Reservation {
+	turns := make([]linkTurn, len(cost.Links))
+	for index := range turns {
+		turns[index].account = l.ensureAccount(cost.Links[index].Peer)
+	}
+	AddExtraFrames(cost.Links, func(index int) int { return turns[index].account.streamCount })
+	for index := range turns {
+		link, turn := cost.Links[index:index+1], &turns[index]
+		turn.offer = l.capacity.GetOfferTimes(link).Member
+		turn.deferred = l.capacity.GetMessageTimes(link).Member - turn.offer
+	}
+	offer, all := l.capacity.GetOfferTimes(cost.Links), l.capacity.GetMessageTimes(cost.Links)
+	return &Reservation{id: id, cost: cost, offer: toWork(offer), deferred: work{all.Link - offer.Link, all.Tower - offer.Tower}, turns: turns}
+}
+
+func (l *Ledger) startLinkTurns(now time.Duration, r *Reservation) {
+	for index := range r.turns {
+		turn := &r.turns[index]
+		turn.at = turn.account.enqueue(now, turn.deferred, l.getMessageShare(turn.account.shares.Member, l.isYielding()))
+	}
 }
 
 func (l *Ledger) countDecision(cost *Cost, change int) {
@@ -166,7 +194,7 @@ func (l *Ledger) DelayTurns(now, delay time.Duration) {
 	l.updateQueue(now)
 	q := l.queue
 	q.started = q.started.add(work{q.shares.link * delay.Seconds(), q.shares.tower * delay.Seconds()})
-	if fullness, _ := q.getFullness(now, q.shares, nil, q.shares); fullness < fullnessStart && !l.isYielding() {
+	if fullness, _ := q.getFullness(now, q.shares, l.newLinkForecast(now, false), nil, q.shares); fullness < fullnessStart && !l.isYielding() {
 		l.queue = q
 	}
 }
@@ -174,6 +202,7 @@ func (l *Ledger) DelayTurns(now, delay time.Duration) {
 // TakeTurn returns the next decision that may invite its members now.
 func (l *Ledger) TakeTurn(now time.Duration) (id decision.ID, found bool) {
 	if r := l.queue.takeTurn(now); r != nil {
+		l.startLinkTurns(now, r)
 		return r.id, true
 	}
 	return id, false

@@ -162,6 +162,37 @@ func TestUrgentDecisionOvertakesTheQueueUnlessThatMakesAnotherLate(t *testing.T)
 	require.Equal(t, "the next turn after a release", l.GetTurnAt(), clock.Never)
 }
 
+func TestWaitForASlowLinkFollowsTheWaitForTheRelay(t *testing.T) {
+	// makeSlowInvitation needs the link to its one member for 2 s.
+	makeSlowInvitation := func(dueAt time.Duration) Cost {
+		peer := makePeer(99)
+		peer.Link.Rate = relayRate / 100
+		bytes := 2 * GetMessageShare(0) * scheduler.GetPacedRate(peer.Link.Rate)
+		return Cost{DueAt: dueAt, IsGuaranteed: true, Links: []LinkCost{{Peer: peer, IsMember: true, Deferred: Bytes{Sent: bytes}}}}
+	}
+	l := NewLedger(testCapacity)
+	reserve(l, 0, makeInvitations(3, 4*time.Second))
+	require.Equal(t, "a decision with time for either wait alone fits", reserve(l, 0, makeSlowInvitation(4*time.Second)) != nil, false)
+	first, second := reserve(l, 0, makeSlowInvitation(8*time.Second)), reserve(l, 0, makeSlowInvitation(8*time.Second))
+	require.Equal(t, "two with time for both waits fit", first != nil && second != nil, true)
+	require.Equal(t, "a decision that delays their turns too much fits", reserve(l, 0, makeInvitations(1.5, 6*time.Second)) != nil, false)
+	l.TakeTurn(l.GetTurnAt())
+	l.TakeTurn(l.GetTurnAt())
+	require.Near(t, "the second one's turn on the link", second.GetMemberTurn(makePeer(99).ID).Seconds(), 5.2, 0.2)
+}
+
+func TestLevelsThatRunAheadYieldMoreToMessages(t *testing.T) {
+	l := NewLedger(testCapacity)
+	l.SetLossy(0, true)
+	reserve(l, 0, makeCost(0, 0.6))
+	for _, c := range []struct{ stretch, levelShare float64 }{{1, maxYieldedShare}, {0.5, minYieldedShare}, {2, maxYieldedShare}} {
+		for range 10 {
+			l.RecordStretch(0, c.stretch)
+		}
+		require.Near(t, "the messages' share", l.queue.shares.link, maxShare-c.levelShare, 1e-9)
+	}
+}
+
 func TestAdmittedInvitationsLeaveInTimeAndOverloadRaisesThePressure(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	l := NewLedger(testCapacity)

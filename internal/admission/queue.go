@@ -50,16 +50,17 @@ func (q *turnQueue) findIndex(dueAt time.Duration) int {
 	return sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].cost.DueAt > dueAt })
 }
 
-// getFullness returns the largest part of its remaining time that any decision would need at shares. Above 1
-// a decision would be late. It also returns all the work. added, unless nil, joins the queue, and its own
-// invitations leave at ownShares, since its levels come after them.
-func (q *turnQueue) getFullness(now time.Duration, shares work, added *Reservation, ownShares work) (fullness float64, total work) {
+// getFullness returns the largest part of its remaining time that any decision would need at shares, and on
+// links unless that is nil. Above 1 a decision would be late. It also returns all the work. added, unless nil,
+// joins the queue, and its own invitations leave at ownShares, since its levels come after them.
+func (q *turnQueue) getFullness(now time.Duration, shares work, links linkForecast, added *Reservation, ownShares work) (fullness float64, total work) {
 	total = q.started.drain(q.shares, now-q.updatedAt)
 	visit := func(waiting []*Reservation) {
 		for _, r := range waiting {
+			linksDoneIn := links.addTurn(r, total.getTime(shares))
 			// Refusing cannot help a decision that was forced in and is already late.
 			if total = total.add(r.deferred); r.cost.DueAt > now {
-				fullness = max(fullness, total.getTime(shares)/(r.cost.DueAt-now).Seconds())
+				fullness = max(fullness, max(total.getTime(shares), linksDoneIn)/(r.cost.DueAt-now).Seconds())
 			}
 		}
 	}
@@ -69,12 +70,14 @@ func (q *turnQueue) getFullness(now time.Duration, shares work, added *Reservati
 	}
 	index, ahead := q.findIndex(added.cost.DueAt), total
 	total = total.add(added.offer)
+	links.addOffer(added)
 	visit(q.waiting[:index])
 	for _, r := range q.waiting[:index] {
 		ahead = ahead.add(r.deferred)
 	}
-	seconds := ahead.getTime(shares) + added.offer.add(added.deferred).getTime(ownShares)
-	fullness, total = max(fullness, seconds/max(added.cost.DueAt-now, 1).Seconds()), total.add(added.deferred)
+	turnIn := ahead.getTime(shares)
+	doneIn := max(turnIn+added.offer.add(added.deferred).getTime(ownShares), links.addTurn(added, turnIn))
+	fullness, total = max(fullness, doneIn/max(added.cost.DueAt-now, 1).Seconds()), total.add(added.deferred)
 	visit(q.waiting[index:])
 	return fullness, total
 }

@@ -39,7 +39,7 @@ func getRamp(value, start, end float64) float64 { return min(max((value-start)/(
 // GetUsage returns the current load.
 func (l *Ledger) GetUsage(now time.Duration) Usage {
 	shares, messages := l.queue.shares, l.messages.get(now)
-	fullness, backlog := l.queue.getFullness(now, shares, nil, shares)
+	fullness, backlog := l.queue.getFullness(now, shares, nil, nil, shares)
 	// A backlog counts as demand that must be met within backlogWindow.
 	use := messages.add(work{backlog.link / backlogWindow.Seconds(), backlog.tower / backlogWindow.Seconds()}).getTime(shares)
 	usage := Usage{

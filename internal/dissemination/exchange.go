@@ -230,7 +230,9 @@ func (x *exchange) update(now clock.Now) {
 	}
 	if now.Mono >= max(x.partialAt, x.renewPartialAt) && (x.partial.voted != x.voted || x.partial.switched != x.switched) {
 		x.partialInterval = min(max(2*x.partialInterval, minPartialInterval), maxPartialInterval)
-		x.partial, x.renewPartialAt = x.knowledge, now.Mono+x.partialInterval
+		if x.renewPartialAt = now.Mono + x.partialInterval; !x.mayAwaitInvitations(now) {
+			x.partial = x.knowledge
+		}
 	}
 	x.isVotingOver = !x.key.isDirect && now.Mono > x.pacer.voteBy+silenceTurns*x.pacer.getTurnTime()
 	if x.needsReview = false; x.key.isDirect {
@@ -248,6 +250,12 @@ func (x *exchange) update(now clock.Now) {
 		x.node.activeCount--
 	}
 	x.setTimer(now)
+}
+
+// mayAwaitInvitations reports whether a queue of invitations explains the missing votes. Reports of them to
+// every member would then take the capacity that the queue needs.
+func (x *exchange) mayAwaitInvitations(now clock.Now) bool {
+	return x.phase == phaseVotes && now.Mono < x.pacer.createdAt+x.pacer.OfferTime+x.pacer.LevelTime && x.node.host.IsQueueing()
 }
 
 // recordLevelTime compares the level that ends now with its plan. Only a plan with no time to spare runs

@@ -83,13 +83,13 @@ type trialMember struct {
 
 // station is one process. It is the Host of both its transport and its node.
 type station struct {
-	id               fleet.StationID
-	transport        *transport.Transport
-	timers           clock.Timers
-	node             *Node
-	members          []*trialMember
-	isFull           bool
-	reservationCount int
+	id                 fleet.StationID
+	transport          *transport.Transport
+	timers             clock.Timers
+	node               *Node
+	members            []*trialMember
+	isFull, isQueueing bool
+	reservationCount   int
 	// skewedPeer, unless zero, is known to keep another time.
 	skewedPeer fleet.StationID
 }
@@ -102,6 +102,8 @@ func (*station) GetSyncTime(*transport.Link) time.Duration           { return 0 
 func (s *station) Release(*wire.Offer, *admission.Reservation)       { s.reservationCount-- }
 
 func (s *station) RecordLevelTime(clock.Now, time.Duration, time.Duration) {}
+
+func (s *station) IsQueueing() bool { return s.isQueueing }
 
 func (s *station) Reserve(_ clock.Now, _ *wire.Offer, _ int, isForced bool) Grant {
 	if s.isFull && !isForced {

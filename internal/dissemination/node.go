@@ -48,6 +48,8 @@ type Host interface {
 	GetSyncTime(l *transport.Link) time.Duration
 	// RecordLevelTime takes in that levels took elapsed, and that their plan allowed them planned.
 	RecordLevelTime(now clock.Now, elapsed, planned time.Duration)
+	// IsQueueing reports whether invitations wait for their turns at this relay or at one that it hears.
+	IsQueueing() bool
 	Release(offer *wire.Offer, reservation *admission.Reservation)
 }
 

@@ -83,12 +83,13 @@ func (n *Network) Originate(now clock.Now, offer *wire.Offer) {
 // getQuietCrossingTime returns the time for a full datagram to cross a station's link and tower. It
 // ignores faults and queues, so that neither lengthens a refusal.
 func (n *Network) getQuietCrossingTime(station *fleet.Station) time.Duration {
-	sendTime := station.Link.GetSendTime(answerDatagramBytes)
+	sendTime, jitter := station.Link.GetSendTime(answerDatagramBytes), n.survey.quietJitters[n.placement.GetClass(station)]
 	if rate := station.Tower.Rate; rate > 0 {
-		sendTime += fleet.Link{Rate: rate}.GetSendTime(answerDatagramBytes)
+		tower := fleet.Link{Rate: rate}
+		sendTime, jitter = sendTime+tower.GetSendTime(answerDatagramBytes), jitter-tower.GetSendTime(startQueueBytes)
 	}
+	jitter = min(max(jitter, 0), maxJitterRatio*station.Link.Delay)
 	// Few datagrams of an exchange are full and meet the worst jitter too, so the two do not add up.
-	jitter := min(n.survey.quietJitters[n.placement.GetClass(station)], maxJitterRatio*station.Link.Delay)
 	return station.Link.Delay + clock.FromSeconds(math.Hypot(sendTime.Seconds(), jitter.Seconds()))
 }
 
@@ -145,6 +146,23 @@ func (n *Network) refreshPressure(now time.Duration) {
 			}
 		}
 	}
+}
+
+// allowRoute reports whether the initiator's relay passes an offer on. The initiator has applied the pressure of an
+// average route. Without the rest of the pressure of this route's fullest relay, the offers that this relay must refuse
+// would still reach it from the whole fleet, and take the capacity that it has guaranteed.
+func (n *Network) allowRoute(now time.Duration, offer *wire.Offer, relayIndex int) bool {
+	if initiatorIndex, _ := offer.Spec.FindMember(offer.Spec.ID.Initiator()); offer.Route.FindAssignment(initiatorIndex) != relayIndex {
+		return true
+	}
+	var pressure float64
+	for index, assignment := range offer.Route {
+		if link := n.transport.FindLink(assignment.Relay); link != nil && index != relayIndex && assignment.Members != 0 {
+			pressure = max(pressure, getRecentPressure(link.GetLoad(now)))
+		}
+	}
+	applied := n.getPressure(now)
+	return pressure <= applied || n.config.Random.Float64()*(1-applied) >= pressure-applied
 }
 
 func (l *load) countOffer(now time.Duration, route wire.Route, relayIndex int) {
@@ -222,7 +240,7 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForce
 			}
 		}
 	}
-	if grant.SlowMembers != 0 {
+	if grant.SlowMembers != 0 || pace.IsGuaranteed && !isForced && !n.allowRoute(now.Mono, offer, relayIndex) {
 		return grant
 	}
 	dueAt := now.Mono + pace.OfferTime
@@ -250,6 +268,8 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForce
 	}
 	return grant
 }
+
+func (h *host) IsQueueing() bool { return h.survey.conditions.IsQueueing }
 
 // runTurns starts the invitations of each decision whose turn has come.
 func (n *Network) runTurns(now clock.Now) {

@@ -78,8 +78,10 @@ const (
 	answerDatagramBytes = 576
 	// Each of the 8 crossings is allowed answerDeviations of its jitter, which is 4 deviations of their sum.
 	answerDeviations = 1.4
-	// Jitter above maxJitterRatio of a link's delay is taken for a queue that was measured at the start.
-	maxJitterRatio = 3
+	// The first measurement meets the queue of the handshakes. That is taken to be startQueueBytes at the
+	// tower, and any jitter above maxJitterRatio of a link's delay.
+	startQueueBytes = 6 * handshakeBytes
+	maxJitterRatio  = 3
 	// quietJitterMemory is how long a higher jitter must last before it lengthens that wait.
 	quietJitterMemory = 30 * time.Minute
 	// pressureCacheTime keeps the loop over a relay's links off the path of each frame.

@@ -158,6 +158,7 @@ func (n *Network) runSurvey(now clock.Now) {
 	s.forMembers, s.forPeers = pooled.Append(s.forMembers[:0]), own.Append(s.forPeers[:0])
 	n.setConditions(now.Mono, pooled)
 	n.ledger.SetLossy(now.Mono, pooled.IsLossy)
+	n.ledger.RecordStretch(now.Mono, n.scheduler.GetStretch())
 	if pooled.IsMeasured {
 		n.timers.Set(&s.timer, now.Mono+surveyPeriod)
 	} else {

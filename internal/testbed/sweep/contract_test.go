@@ -31,6 +31,11 @@ func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
 			"stations: 100, towers: 8, tower_rate: 160kbit, queue: 530ms, links: [{class: a, share: 1, delay: 1ms, jitter: 2ms, rate: 9Mbit}]",
 			"group_size: {min: 40, max: 40}, rounds: 10", 25,
 		},
+		"invitations that leave the relay's queue together for a slow link": {
+			"stations: 40, towers: 8, tower_rate: 330kbit, queue: 160ms, links: [{class: a, share: 0.5, delay: 1ms, jitter: 0ms, rate: 33kbit}, " +
+				"{class: b, share: 0.5, delay: 250ms, jitter: 110ms, rate: 40Mbit}]",
+			"spread: 1, zipf: 0, rounds: 20, deadline: 60s", 40,
+		},
 		"the queue of a slow peer": {
 			"stations: 12, towers: 8, tower_rate: 50Mbit, queue: 230ms, links: [{class: a, share: 0.65, delay: 1ms, jitter: 2ms, rate: 14kbit}, " +
 				"{class: b, share: 0.35, delay: 3ms, jitter: 4ms, rate: 2Mbit}]",

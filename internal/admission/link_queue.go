@@ -1,0 +1,55 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+)
+
+// linkTurn is one decision's position in the queue of one link.
+type linkTurn struct {
+	account *account
+	// offer and deferred are the seconds for which the decision's messages fill the other end's link.
+	offer, deferred float64
+	// at is when the link has room for the deferred messages. It is set at the decision's turn.
+	at time.Duration
+}
+
+// enqueue gives seconds of messages the next time on the link of a, and returns when they may start.
+func (a *account) enqueue(now time.Duration, seconds, share float64) (startAt time.Duration) {
+	startAt, a.messageShare = max(a.freeAt, now), share
+	a.freeAt = startAt + clock.FromSeconds(seconds/a.messageShare)
+	return startAt
+}
+
+// linkForecast predicts the links' queues, by account index. An invitation enters its link's queue only
+// at its turn in the relay's, so the two waits add up, and a link that was idle until then gains nothing.
+type linkForecast []struct{ freeIn, share float64 }
+
+// newLinkForecast returns the links' queues as they are now. It is valid until the next call.
+func (l *Ledger) newLinkForecast(now time.Duration, isYielding bool) linkForecast {
+	l.forecast = append(l.forecast[:0], make(linkForecast, len(l.accounts))...)
+	for _, a := range l.accounts {
+		l.forecast[a.index].freeIn, l.forecast[a.index].share = max(a.freeAt-now, 0).Seconds(), l.getMessageShare(a.shares.Member, isYielding)
+	}
+	return l.forecast
+}
+
+// addOffer queues the messages of r that cannot wait for a turn.
+func (f linkForecast) addOffer(r *Reservation) {
+	for _, turn := range r.turns {
+		link := &f[turn.account.index]
+		link.freeIn += turn.offer / link.share
+	}
+}
+
+// addTurn queues the invitations of r in turnIn seconds, and returns in how many seconds the last has
+// left. A nil forecast returns zero.
+func (f linkForecast) addTurn(r *Reservation, turnIn float64) (doneIn float64) {
+	for index := 0; f != nil && index < len(r.turns); index++ {
+		link := &f[r.turns[index].account.index]
+		link.freeIn = max(link.freeIn, turnIn) + r.turns[index].deferred/link.share
+		doneIn = max(doneIn, link.freeIn)
+	}
+	return doneIn
+}

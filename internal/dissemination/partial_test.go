@@ -1,0 +1,28 @@
+package dissemination
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+func TestQueueingRelayReportsMissingVotesOnlyOnceTheInvitationsAreDue(t *testing.T) {
+	for _, isQueueing := range []bool{false, true} {
+		c := startCluster(t, 1)
+		c.stations[1].isQueueing = isQueueing
+		c.setIsolated(3, true)
+		p := parameters{initiator: 1, threshold: 2}
+		p.route, p.members = parseRoute("1:123")
+		trial := c.open(p)
+		c.advance(hopTime)
+		x := c.stations[1].node.exchanges[exchangeKey{id: trial.offer.Spec.ID}]
+		x.pacer.OfferTime = 4 * time.Second
+		isReported := func() bool { return x.members[1].channel.GetSent().Kind == wire.KindVotes }
+		c.advance(3 * time.Second)
+		require.Equal(t, "the votes are reported within OfferTime", isReported(), !isQueueing)
+		c.advance(maxPartialInterval + 2*time.Second)
+		require.Equal(t, "the votes are reported after it", isReported(), true)
+	}
+}
