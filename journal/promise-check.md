@@ -145,3 +145,23 @@ A like burst in the simulator broke nothing in 6 runs, so the cause of seed 9 is
 
 The checker's own errors: it expected an outcome at a member that never got the proposal, and called `unknown` wrong for a decision created
 within a second after a disk loss.
+
+## Third check: recovery backlogs
+
+A third model wrote its own driver and 47 checks, each of which must also fail on a corrupted copy of the run's record. A run has 40 real
+processes on four 1 Mbit/s towers and about 2,000 decisions: no loss, overload of one tower, cuts timed to the levels, about 60 station faults
+at 20% loss, 80 s of healed links, and SIGKILL of all. Six seeds on commit 9f09f71 gave no wrong outcome, execution or confirmation. Timed cuts split
+93 of 1,026 decisions at R = 10.
+
+1. **Recovery can take minutes on healed links.** After 80 s, 638 answers in four of the six runs were still `recovering`, `unknown` or `uncertain`, although
+   a member had the proof; 609 were in one run. The reconciler sends up to 8 kB/s, but the network here allows a station 1.8 kB/s and a relay 6 kB/s, and
+   drops the rest. A drop looks like a silent peer, so requests shrink to single probes and searches widen, which adds traffic. With counters added,
+   relays dropped about 40% of control messages for 180 s, and the backlog ended after about 240 s. Without the network's budgets, two runs had no such answer.
+2. **`missed` can skip a member that has `failed`.** A member that already knows the `failed` result counts as `informed`, so it is not told of the
+   missed execution. It still has an alarm that names the station.
+3. **A cancellation can succeed after `commit_at`** at a member that has claimed no level yet, as after a controller outage. The result is NO-GO for all.
+4. In one run that shared its cores with another, 56 proposals of the overload left up to 0.23 s less than `vote_time`. Three repeats
+   alone had at least 0.24 s to spare, so the cause is probably the CPU; that is not proven.
+
+The checker's own errors: it took a search whose result had expired for an unfinished one, and rejected a yes replaced because of a
+repeated key, and a late cancellation of a decision that a drain had already ended.
