@@ -68,6 +68,16 @@ slow towers or links and a large surge, gave about one failure in 300 at first. 
 | With round trips of 2.5 s the first measurement ended after two samples, which happened to agree: a deviation of 27 ms where it was 200 | A few samples cannot lower the assumption for an unmeasured link |
 | Wired hubs contacted members at once, and gave up after 20 s, while the invitation still waited | They get the offer at its turn, and their channel waits as long as an invitation can |
 
+Three more appeared in 2,500 fleets with new seeds, on 44fe6de:
+
+| Fleet | Cause | Fix, and its effect alone |
+|---|---|---|
+| Members at 33 kbit/s, 55 decisions lost | A backlog left at half the link's rate: a gap meant for short frames was doubled after a full one too | None lost |
+| The same | Each link's turns were given out at admission, though an invitation first waits for the relay's turn. Its two waits were each allowed the whole time | Links get their turns after the relay's, and admission predicts both. A refused decision now frees its links too: 60.26% to 60.36% on 300 fleets |
+| Scattered groups at 742 a second, 225 lost | Initiators weigh a relay's pressure by its share of routes, so a relay at pressure 1 still got offers for half of its link | The initiator's relay applies the rest: none lost, and GO from 14.2% to 26.4% |
+| The same | The offers' queue lowered the capacity estimate to a quarter, which slowed the levels and not the offers | Alone it made things worse, 359 lost, which disproved the guess that it was the cause. With the row above, 28.0% |
+| A tower of 211 kbit/s for 160 stations, one `busy` 7% too late | The handshakes' queue was measured as jitter | Six handshakes are subtracted. On 235 such fleets the longest wait fell from 1.15 to 0.90 of the limit, and GO from 32.5% to 32.1% |
+
 ## Wrong guesses
 
 - **Only levels matter.** Handshakes, probes and control messages outside the budget collapsed towers of 128 kbit/s with no decision
@@ -116,4 +126,18 @@ The `surge` family's refusals come from a few fleets with scattered groups at 10
 | The same with a quarter | A third of a point, and 94%. Dropped |
 | A link may carry twice as many decisions as it has slots (kept) | 73% to 100% in one fleet, and no change in three others |
 
-What is left is the relays' capacity for offers: each relay of a scattered group's route receives one.
+A trace of the fullest relays then showed a stretch of 0.3 to 0.8 while they refused: with a long deadline the levels have not started, yet
+messages were held to 53% of the link. On the eight worst of 96 other fleets, which had 68.3%:
+
+| Design | GO | Also |
+|---|---|---|
+| Levels keep from 0.42 down to 0.15 of the link, whatever brings the stretch to 1 (kept) | 73.0% | `overload` from 72.5% to 73.4%, with 99.7% of the admitted |
+| Down to 0.06, for a stretch of 1.3 | 74.3% | Slower than the plans ask for. Dropped |
+| Without that share, only the initiator's relay applies other relays' pressure, by route | 69.5% | A refusal would take a round trip. Dropped |
+| The kept share, and the queue of cc930a2 | 76.6% | `overload` falls to 95.2% of the admitted, and `busy` takes 683 ms at p99. Dropped |
+| That queue only while the levels are faster than planned, or only for plans with 20% to spare | 1 point above the kept design | Dropped |
+
+With a long queue, half of a relay's link went to reports of whose vote was missing, for decisions whose invitations were still waiting. A
+queueing relay now holds those back until the invitations are due. That gained 0.4 points here, and matters without loss, where queues are long.
+
+What is left is the relays' capacity for invitations and offers: each relay of a scattered group's route receives one.
