@@ -16,8 +16,8 @@ import (
 )
 
 // nodeNiceness is added to the runner's own, so that on a saturated machine the proxy and the
-// controllers, which all stations share, run before any one station.
-const nodeNiceness = 5
+// controllers, which all stations share, run before any one station. Tests clear it.
+var nodeNiceness = 5
 
 // process is one child process.
 type process struct {

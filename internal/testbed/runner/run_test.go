@@ -48,6 +48,8 @@ func TestMain(m *testing.M) {
 	case roleIdleChild:
 		time.Sleep(time.Minute)
 	default:
+		// The stations would otherwise also yield to other packages' tests, and plan for the delays that they measure.
+		nodeNiceness = 0
 		os.Exit(m.Run())
 	}
 	if err != nil {
@@ -82,6 +84,18 @@ func (l *lockedLog) String() string {
 	return l.text.String()
 }
 
+// createMemoryDirectory keeps the stations off a disk that other tests write to. Plans rest on measured
+// sync times, so a slow disk makes a station refuse any fixed deadline.
+func createMemoryDirectory(t *testing.T) string {
+	if !isMemoryFileSystem(memoryDirectory) {
+		return t.TempDir()
+	}
+	directory, err := os.MkdirTemp(memoryDirectory, "gonogo-test-*")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	return directory
+}
+
 func newTestOptions(t *testing.T, role string, overrides ...string) Options {
 	t.Helper()
 	parsed, err := scenario.Parse([]byte(`
@@ -97,7 +111,7 @@ load: {rate: 4, group_size: {min: 2, max: 4}, rounds: 10, deadline: `+testDeadli
 	}
 	log := new(lockedLog)
 	t.Cleanup(func() { t.Log(log) })
-	config := Config{World: parsed.Expand(), Directory: t.TempDir(), NodeCommand: []string{os.Args[0], role}, Log: log}
+	config := Config{World: parsed.Expand(), Directory: createMemoryDirectory(t), NodeCommand: []string{os.Args[0], role}, Log: log}
 	return Options{Config: config, Sink: history.Tee{}}
 }
 
@@ -168,6 +182,7 @@ func TestControllerFaultsOnRealProcessesRaiseAlarms(t *testing.T) {
 	options.Sink = collector.NewPart("run")
 	require.NoError(t, Run(t.Context(), options))
 	r := checkHistory(t, &collector)
+	require.Equal(t, "admitted decisions", r.Admitted, len(world.Decisions))
 	require.Equal(t, "execution splits, switch failures, completed and GO", []int{r.ExecutionSplits, r.SwitchFailures, r.Completed, r.GoCounts.All.Go}, []int{1, 1, 1, 2})
 	if r.SyncsPerStationSecond == 0 || r.RelayUsage.BytesSentPerSecond == 0 {
 		t.Errorf("%g syncs a second and a relay usage of %+v, expected some of each", r.SyncsPerStationSecond, r.RelayUsage)
