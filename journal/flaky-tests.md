@@ -22,3 +22,17 @@ and single values above 100 ms. Clamping to a multiple of the median was rejecte
 | Also the runner's times, and a planned deadline in the curl walk-through | 97 | 0 |
 
 A stall of more than about 1.5 s during the levels can still make a real-time test's decision NO-GO.
+
+## Refusals in the runner's tests
+
+In 360 further runs of ten packages, three to six at once on two cores, one failed: a station of the runner's tests refused its decision.
+The stations ran at niceness +5 on the shared disk, and planned for the syncs that they measured at their start.
+
+| Four race runs and four busy loops on two cores, 12 runs | Shortest deadline offered: median, worst | At least the tests' 14 s |
+|---|---|---|
+| Before | 6.0 s, 19.6 s | 4 of 48 |
+| Data in `/dev/shm`, and normal priority | 2.9 s, 8.0 s | 0 of 48 |
+
+In 2 of 84 such runs a call was still refused. The one whose message was read was `busy`, for a member 182 ms slower than planned. These refusals are
+right, and a caller repeats its request. The checker allows one decision for each request, so these tests repeat the run, at most twice.
+A NO-GO or a violation in an admitted run is never repeated.
