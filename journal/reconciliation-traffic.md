@@ -40,6 +40,41 @@ In `gonogo sim` with 200 stations on 4 towers for 30 s, one seed, with the link 
 The last row rose because results are now asked for: a quarter of that fleet goes dark, and 136 of 604 decisions are
 `unconfirmed` until it returns. That is 14% of all bytes.
 
+## One budget
+
+On 40 real processes, 609 answers were still unresolved 80 s after the links healed. The reconciler paced itself to 8 kB/s, and the network
+allowed a station 1.8 kB/s and a relay 6 kB/s and dropped the rest, although the relays were idle. A drop looks like a silent peer.
+
+`TestIdleRelaysCarryRecoveryBacklog` simulates that fleet without loss. Nine stations lose their disks, and with them 1,794 records.
+Times are in steps of 2 s, from one seed:
+
+| Change | All restored after |
+|---|---|
+| None | 48 s |
+| One budget: requests wait for the network's, and answers go first | 38 s |
+| One budget, and a lookup is not widened while it is queued for a peer that answers | 32 s |
+| One budget, and 40% more of a relay at a stretch of at most 0.25 | 10 s |
+| All three (chosen) | 12 s |
+
+The stretch already rises with a relay's utilization and its guaranteed reservations, and every full acknowledgement carries it, so the
+wire format is unchanged. The second change shows no gain on idle relays; it is for busy ones, where the third does not apply. Requests keep a third of
+the budget, because a station that everyone asks would otherwise never fetch what they ask about.
+
+The first version let a relay spend its spare capacity toward any next hop, so idle relays could all send to a returning tower. The next hop must
+now have reported spare capacity too. GO rates over seeds 1 to 4, with no violation; the differences are smaller than those between seeds:
+
+| Scenario | Before | Any next hop | Chosen |
+|---|---|---|---|
+| `crashes` | 62.8% | 62.9% | 62.8% |
+| 160 stations on 4 towers, the busiest dark for 30 s | 66.5% | 66.2% | 66.7% |
+
+Not built: a rate that each relay announces to its members. Their budgets are overbooked, so a relay still drops messages when most of its
+cell reconciles at once.
+
+`TestBacklogIsProbedThenPaced` expected silence 2 min after the returned station had finished. A member that this station never asks keeps its
+backoff of up to 45 s, and can lose several probes in a row: of 40 seeds, 5 failed before this change and 3 after it, among them the test's own. It
+now also waits for the other members, for at most 3 min from the return, and limits the returned station to 30 s instead of 5 min.
+
 ## Asking without end
 
 A controller that never reports would make every member poll for ever, and an old controller would do so for every decision.

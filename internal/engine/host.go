@@ -56,6 +56,12 @@ func (h *host) Send(peer fleet.StationID, message []byte) {
 	h.network.SendControl(h.now, peer, message, false)
 }
 
+func (h *host) GetRequestDelay() time.Duration { return h.network.GetPacingDelay(h.now) }
+
+func (h *host) SendRequests(peer fleet.StationID, message []byte, answerBytes int) {
+	h.network.SendPacedControl(h.now, peer, message, answerBytes)
+}
+
 func (h *host) Emit(event decision.Event) { h.events = append(h.events, event) }
 
 func (h *host) IsLive(id decision.ID) bool { return h.live[id] != nil }

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/placement"
@@ -18,50 +16,79 @@ import (
 // need no handshake for each peer, and reach a station that only its relay can reach. A hop that is
 // suspected is skipped.
 
-// controlBudget limits control messages, so that a wave of reconciliation cannot take the capacity of
-// live decisions. Its zero value allows nothing.
-type controlBudget struct{ limiter rate.Limiter }
-
-func toTime(now clock.Now) time.Time { return time.Unix(0, int64(now.Mono)) }
-
-func (b *controlBudget) setRate(now clock.Now, bytesPerSecond float64) {
-	b.limiter.SetLimitAt(toTime(now), rate.Limit(bytesPerSecond))
-	b.limiter.SetBurstAt(toTime(now), max(int(bytesPerSecond*controlBurst.Seconds()), 1))
-}
-
-// spend reports whether a message may be sent. Any positive balance allows one, so that a long message
-// is not starved on a slow link.
-func (b *controlBudget) spend(now clock.Now, wireBytes int) bool {
-	if b.limiter.TokensAt(toTime(now)) < 0 {
-		return false
-	}
-	for rest := wireBytes; rest > 0; rest -= b.limiter.Burst() {
-		b.limiter.ReserveN(toTime(now), min(rest, b.limiter.Burst()))
-	}
-	return true
-}
-
 // getControlOverbooking returns how many times the members' budgets exceed that of their relay. On a slow
 // relay, whose queue holds few frames, they do not. On a fast one they may, since few stations reconcile at once.
 func getControlOverbooking(cell *placement.Cell) float64 {
 	return min(max(getCellRate(cell)/controlOverbookingRate, 1), maxControlOverbooking)
 }
 
-// getControlCost returns what a message takes of the station's own budget. After an outage all stations
-// of a cell do reconcile at once, so the overbooking ends while their relay is short of capacity.
-func (n *Network) getControlCost(now clock.Now, messageBytes int) int {
-	wireBytes := messageBytes + scheduler.FrameBytes
-	if n.home == nil || !n.node.IsCongested(now, n.transport.EnsureLink(n.home.Relay.ID)) {
-		return wireBytes
+// getOwnBudget returns the station's budget, at the rate that its relay's load allows. After an outage all
+// stations of a cell do reconcile at once, so the overbooking ends while their relay is short of capacity.
+func (n *Network) getOwnBudget(now clock.Now) *ControlBudget {
+	linkRate := scheduler.GetUsableRate(n.config.Self.Link.Rate)
+	if n.home == nil {
+		n.ownControl.SetRate(now, linkRate/2, linkRate/2*controlBurst.Seconds())
+		return &n.ownControl
 	}
-	return int(float64(wireBytes) * getControlOverbooking(n.home))
+	overbooking := getControlOverbooking(n.home)
+	memberRate := overbooking * getCellRate(n.home) / float64(len(n.home.Members))
+	reservedRate, spareRate := min(controlShare*memberRate, linkRate/4), 0.0
+	switch {
+	case n.node.IsCongested(now, n.transport.EnsureLink(n.home.Relay.ID)):
+		reservedRate /= overbooking
+	case n.hasSpareCapacity(now, n.home.Relay):
+		spareRate = min(spareControlShare*memberRate, linkRate/4-reservedRate)
+	}
+	// spareRate does not add to the burst, which could outlast the spare capacity.
+	n.ownControl.SetRate(now, reservedRate+spareRate, reservedRate*controlBurst.Seconds())
+	return &n.ownControl
+}
+
+// hasSpareCapacity reads a station's stretch, which rises with its utilization and its guaranteed
+// reservations. It is false without a recent report, as for a tower that returns from an outage.
+func (n *Network) hasSpareCapacity(now clock.Now, station *fleet.Station) bool {
+	if station.ID == n.config.Self.ID {
+		return n.scheduler.GetStretch() <= maxSpareStretch
+	}
+	load, age := n.transport.EnsureLink(station.ID).GetLoad(now.Mono)
+	return load.Stretch > 0 && load.Stretch <= maxSpareStretch && age < loadLifetime
+}
+
+// allowForwarding charges a relay's budgets for another station's message. Beyond the reserved share,
+// the relay and the next hop must both have spare capacity.
+func (n *Network) allowForwarding(now clock.Now, envelope *wire.Envelope, messageBytes int) bool {
+	relayRate := scheduler.GetUsableRate(n.config.Self.Link.Rate)
+	if n.isAreaRelay() {
+		relayRate = getCellRate(n.cell)
+	}
+	reservedRate, spareRate := controlShare*relayRate, spareControlShare*relayRate
+	n.forwardedControl.SetRate(now, reservedRate, reservedRate*controlBurst.Seconds())
+	n.spareControl.SetRate(now, spareRate, spareRate*spareControlBurst.Seconds())
+	if n.forwardedControl.Spend(now, messageBytes) {
+		return true
+	}
+	source, destination := n.config.Fleet.FindByID(envelope.Source), n.config.Fleet.FindByID(envelope.Destination)
+	return source != nil && destination != nil && n.hasSpareCapacity(now, n.config.Self) &&
+		n.hasSpareCapacity(now, n.listHops(source, destination)[0]) && n.spareControl.Spend(now, messageBytes)
 }
 
 // SendControl sends a copy of message, which may be lost. An urgent one is not held to the budgets.
 func (n *Network) SendControl(now clock.Now, destination fleet.StationID, message []byte, isUrgent bool) {
-	if n.ownControl.spend(now, n.getControlCost(now, len(message))) || isUrgent {
+	if n.getOwnBudget(now).Spend(now, len(message)) || isUrgent {
 		n.routeEnvelope(now, &wire.Envelope{Source: n.config.Self.ID, Destination: destination, IsUrgent: isUrgent, Body: message})
 	}
+}
+
+// GetPacingDelay returns the time until SendPacedControl may be called.
+func (n *Network) GetPacingDelay(now clock.Now) time.Duration {
+	return n.getOwnBudget(now).GetPacingDelay(now)
+}
+
+// SendPacedControl is SendControl for a message that has waited for GetPacingDelay, so the station's own
+// budget does not drop it. That is charged extraBytes more.
+func (n *Network) SendPacedControl(now clock.Now, destination fleet.StationID, message []byte, extraBytes int) {
+	n.getOwnBudget(now).SpendPaced(now, len(message)+extraBytes)
+	n.routeEnvelope(now, &wire.Envelope{Source: n.config.Self.ID, Destination: destination, Body: message})
 }
 
 // SendControlThroughRelay sends an urgent message to or from a centre a second time, on another path. A
@@ -144,7 +171,7 @@ func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []by
 	case envelope.Destination == n.config.Self.ID:
 		n.inbox.Controls = append(n.inbox.Controls, Control{Source: envelope.Source, Message: envelope.Body})
 	case n.cell == nil:
-	case n.forwardedControl.spend(now, len(message)+scheduler.FrameBytes) || envelope.IsUrgent:
+	case n.allowForwarding(now, &envelope, len(message)) || envelope.IsUrgent:
 		// A relay passes a message on only toward its own cell or from it, so none can circle.
 		if destination := n.placement.FindAreaCell(envelope.Destination); envelope.Source == sender || destination == n.cell {
 			n.routeEnvelope(now, &envelope)

@@ -54,15 +54,15 @@ type Network struct {
 	home, cell *placement.Cell
 	timers     clock.Timers
 
-	scheduler                    *scheduler.Scheduler
-	transport                    *transport.Transport
-	node                         *dissemination.Node
-	planner                      *planner.Planner
-	ledger                       *admission.Ledger
-	lease                        admission.Lease
-	survey                       survey
-	load                         load
-	ownControl, forwardedControl controlBudget
+	scheduler                                  *scheduler.Scheduler
+	transport                                  *transport.Transport
+	node                                       *dissemination.Node
+	planner                                    *planner.Planner
+	ledger                                     *admission.Ledger
+	lease                                      admission.Lease
+	survey                                     survey
+	load                                       load
+	ownControl, forwardedControl, spareControl ControlBudget
 
 	// now is the time of the current call, for the transport's questions.
 	now          clock.Now

@@ -45,14 +45,11 @@ func (n *Network) applyPlacement(now clock.Now) {
 	}
 	n.scheduler.SetCapacity(capacity)
 	n.ledger.SetCapacity(now.Mono, admission.NewCapacity(self.ID, capacity))
-	n.ownControl.setRate(now, scheduler.GetUsableRate(self.Link.Rate)/2)
-	n.forwardedControl.setRate(now, controlShare*scheduler.GetUsableRate(self.Link.Rate))
 	if n.home == nil {
 		n.transport.SetProbeSpacing(wiredProbeSpacing)
 		return
 	}
 	n.lease.SetCapacity(admission.NewCapacity(n.home.Relay.ID, n.home.Capacity), len(n.home.Members), scheduler.GetUsableRate(self.Link.Rate))
-	n.ownControl.setRate(now, min(getControlOverbooking(n.home)*controlShare*getCellRate(n.home)/float64(len(n.home.Members)), scheduler.GetUsableRate(self.Link.Rate)/4))
 	role := getCellRole(n.home)
 	n.transport.SetProbeSpacing(role.ProbeSpacing)
 	startWindow := getStartWindow(role)
@@ -70,7 +67,6 @@ func (n *Network) applyPlacement(now clock.Now) {
 		keepOpen(n.home.Relay, role, 0)
 		return
 	}
-	n.forwardedControl.setRate(now, controlShare*getCellRate(n.cell))
 	memberRole := transport.Role{IsInCell: true, HasAdvert: true, ProbeSpacing: role.ProbeSpacing}
 	for _, member := range n.cell.Members {
 		if member.ID != self.ID {

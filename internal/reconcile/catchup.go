@@ -121,10 +121,7 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 }
 
 // answerListRequest reads only specs, so the page reveals nothing about a live decision's threshold.
-func (r *Reconciler) answerListRequest(now clock.Now, from fleet.StationID, request listing) error {
-	if r.answerBudget.getDelay(now) > 0 {
-		return nil
-	}
+func (r *Reconciler) answerListRequest(from fleet.StationID, request listing) error {
 	deadlineAfter := request.createdUntil.Add(-catchUpWindow)
 	scan := idScan{from: request.from, createdUntil: request.createdUntil, maxScanned: maxScannedRecords, maxIDs: maxListedIDs}
 	scan.isSelected = func(record *decision.Record) bool {
@@ -140,6 +137,6 @@ func (r *Reconciler) answerListRequest(now clock.Now, from fleet.StationID, requ
 	}
 	// A fleet that was running well before the loss makes a replaced disk likelier than a new station.
 	hasEarlierDisk := len(page.ids) > 0 || !firstLoss.Equal(request.createdUntil) || r.lostBefore.Before(deadlineAfter)
-	r.sendAnswer(now, from, encodeListPage(listing{from: request.from, idPage: page, hasEarlierDisk: hasEarlierDisk}))
+	r.host.Send(from, encodeListPage(listing{from: request.from, idPage: page, hasEarlierDisk: hasEarlierDisk}))
 	return nil
 }

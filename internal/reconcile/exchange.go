@@ -64,21 +64,13 @@ func (r *Reconciler) answerRequests(now clock.Now, from fleet.StationID, request
 		answer := r.answerRequest(now, from, &requests[i], e)
 		encoded := appendItem(nil, &answer)
 		if len(out) > 1 && len(out)+len(encoded) > batchBytes {
-			r.sendAnswer(now, from, out)
+			r.host.Send(from, out)
 			out = out[:1]
 		}
 		out = append(out, encoded...)
 	}
 	if len(out) > 1 {
-		r.sendAnswer(now, from, out)
-	}
-}
-
-// sendAnswer drops a message that exceeds the budget, which makes the requester back off.
-func (r *Reconciler) sendAnswer(now clock.Now, to fleet.StationID, encoded []byte) {
-	if r.answerBudget.getDelay(now) == 0 {
-		r.answerBudget.chargeMessage(now, len(encoded))
-		r.host.Send(to, encoded)
+		r.host.Send(from, out)
 	}
 }
 

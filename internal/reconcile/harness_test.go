@@ -13,7 +13,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/network"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 	testSyncDelay      = 5 * time.Millisecond
 	testReadDelay      = 3 * time.Millisecond
 	testConfirmTimeout = 10 * time.Second
+	// This is the budget of a station with a 256 kbit/s link and an idle relay.
+	testControlRate, testControlBurstBytes = 7100, 3600
 )
 
 var (
@@ -79,6 +83,7 @@ type testStation struct {
 	id            fleet.StationID
 	disk          *testDisk
 	reconciler    *Reconciler
+	budget        network.ControlBudget
 	live          map[decision.ID]bool
 	events        []decision.Event
 	writeCount    int
@@ -112,6 +117,7 @@ func newTestCluster(t *testing.T, stationCount int, seed uint64) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1))}
 	for i := range stationCount {
 		s := &testStation{cluster: c, id: fleet.StationID(i + 1), disk: newTestDisk(), live: map[decision.ID]bool{}}
+		s.budget.SetRate(c.getNow(), testControlRate, testControlBurstBytes)
 		s.wakeTimer.Fire = func(clock.Now) { s.advance() }
 		c.stations = append(c.stations, s)
 	}
@@ -337,6 +343,21 @@ func (s *testStation) applyBatch(batch *decision.Batch) {
 }
 
 func (s *testStation) Send(peer fleet.StationID, message []byte) {
+	if s.budget.Spend(s.cluster.getNow(), len(message)) {
+		s.transmitMessage(peer, message)
+	}
+}
+
+func (s *testStation) GetRequestDelay() time.Duration {
+	return s.budget.GetPacingDelay(s.cluster.getNow())
+}
+
+func (s *testStation) SendRequests(peer fleet.StationID, message []byte, answerBytes int) {
+	s.budget.SpendPaced(s.cluster.getNow(), len(message)+answerBytes)
+	s.transmitMessage(peer, message)
+}
+
+func (s *testStation) transmitMessage(peer fleet.StationID, message []byte) {
 	c := s.cluster
 	if len(message) > MaxMessageBytes {
 		c.t.Fatalf("station %d sent %d bytes, limit %d", s.id, len(message), MaxMessageBytes)
@@ -505,7 +526,7 @@ func (c *testCluster) assertIdle() {
 func (c *testCluster) countBytesSent(station fleet.StationID, from, until time.Duration) (total int) {
 	for _, sent := range c.sent {
 		if sent.from == station && sent.at >= from && sent.at < until {
-			total += len(sent.payload) + datagramOverheadBytes
+			total += len(sent.payload) + scheduler.FrameBytes
 		}
 	}
 	return total

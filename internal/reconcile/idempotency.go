@@ -157,7 +157,7 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, tag d
 	if first != nil {
 		answer.spec = &first.Spec
 	}
-	r.sendAnswer(now, from, encodeKeyMessage(messageKeyAnswer, answer))
+	r.host.Send(from, encodeKeyMessage(messageKeyAnswer, answer))
 	return nil
 }
 

@@ -117,11 +117,20 @@ func (r *Reconciler) addLookupSource(now clock.Now, id decision.ID, source fleet
 
 func (r *Reconciler) countResponsiveSources(l *lookup) (count int) {
 	for _, station := range l.sources {
-		if p := r.peers[station]; p == nil || p.unansweredCount <= probeAfterCount {
+		if p := r.peers[station]; p == nil || p.isResponsive() {
 			count++
 		}
 	}
 	return count
+}
+
+// isQueuedAtResponsiveSource reports whether l only waits behind other requests. A wider search would
+// lengthen that backlog.
+func (r *Reconciler) isQueuedAtResponsiveSource(l *lookup) bool {
+	return slices.ContainsFunc(l.sources, func(station fleet.StationID) bool {
+		p := r.peers[station]
+		return p != nil && p.isResponsive() && p.elements[l.id] != nil
+	})
 }
 
 func (r *Reconciler) removeLookup(l *lookup) {
@@ -169,6 +178,9 @@ func (r *Reconciler) extendSearch(now clock.Now, l *lookup) time.Duration {
 		return l.silentSince + widenDelay
 	}
 	if !l.isWidened {
+		if r.isQueuedAtResponsiveSource(l) {
+			return now.Mono + minRetryDelay
+		}
 		l.isWidened, l.widenedAt = true, now.Mono
 		if l.isConfirmed {
 			r.addSource(now, l, l.id.Initiator())

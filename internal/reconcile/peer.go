@@ -21,9 +21,11 @@ type peer struct {
 	silentSince     time.Duration
 }
 
+func (p *peer) isResponsive() bool { return p.unansweredCount <= probeAfterCount }
+
 // ResetBackoff retries a silent peer soon. The engine may call it for any authenticated datagram.
 func (r *Reconciler) ResetBackoff(now clock.Now, station fleet.StationID) {
-	if p := r.peers[station]; p != nil && p.unansweredCount > probeAfterCount {
+	if p := r.peers[station]; p != nil && !p.isResponsive() {
 		// The next message is still a probe, because the path may work in one direction only.
 		p.unansweredCount, p.silentSince = probeAfterCount, now.Mono
 		r.timers.Expedite(&p.timer, now.Mono+minRetryDelay/2+r.drawJitter(minRetryDelay))
@@ -59,7 +61,7 @@ func (r *Reconciler) continueRequests(now clock.Now, station fleet.StationID) {
 }
 
 func (r *Reconciler) sendRequests(now clock.Now, p *peer) {
-	if delay := r.requestBudget.getDelay(now); delay > 0 && p.requests.Len() > 0 {
+	if delay := r.host.GetRequestDelay(); delay > 0 && p.requests.Len() > 0 {
 		// The jitter grows with the number of competing peers, so that few of them wake without budget.
 		r.timers.Set(&p.timer, now.Mono+delay+r.drawJitter(batchingDelay+time.Duration(len(r.peers))*5*time.Millisecond))
 		return
@@ -91,8 +93,7 @@ func (r *Reconciler) sendRequests(now clock.Now, p *peer) {
 		delete(r.peers, p.station)
 		return
 	}
-	r.host.Send(p.station, out)
-	r.requestBudget.chargeMessage(now, cost)
+	r.host.SendRequests(p.station, out, cost-len(out))
 	if p.unansweredCount == 0 {
 		p.silentSince = now.Mono
 	}

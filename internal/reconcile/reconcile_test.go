@@ -440,6 +440,26 @@ func TestCatchUpPagesAndResumesAfterRestart(t *testing.T) {
 	}
 }
 
+// Only a few of these lookups are sent within widenDelay.
+func TestQueuedLookupsAreNotWidened(t *testing.T) {
+	c := newTestCluster(t, 10, 1)
+	s, initiator := c.stations[0], c.stations[1]
+	for range maxClientLookups {
+		initiator.release(closeRecord(newOpenRecord(c.newSpec(initiator, s), k+1)))
+	}
+	c.runFor(2 * testDeadline)
+	s.startOnLostDisk()
+	c.runFor(time.Minute)
+	if len(s.disk.records) != maxClientLookups {
+		t.Errorf("fetched %d records, expected %d", len(s.disk.records), maxClientLookups)
+	}
+	for _, sent := range c.sent {
+		if sent.payload[0] == byte(messageRequests) && sent.from == s.id && sent.to != initiator.id {
+			t.Fatalf("station %d was asked at %v, expected requests only to the initiator", sent.to, sent.at)
+		}
+	}
+}
+
 func TestBacklogIsProbedThenPaced(t *testing.T) {
 	const decisionCount, outage = 300, 30 * time.Second
 	c := newTestCluster(t, 41, 1)
@@ -471,6 +491,14 @@ func TestBacklogIsProbedThenPaced(t *testing.T) {
 	t.Logf("dark: %d B/s; after the return: peak %d B/s, resolved in %v", darkRate, peakRate, c.mono-returnedAt)
 	if radioBytesPerSecond := 32_000; darkRate > radioBytesPerSecond/20 || peakRate > radioBytesPerSecond/2 {
 		t.Errorf("sent %d B/s while dark and %d B/s at the peak on a %d B/s link", darkRate, peakRate, radioBytesPerSecond)
+	}
+	if c.mono > returnedAt+outage {
+		t.Errorf("the returned station resolved its backlog in %v, expected at most %v", c.mono-returnedAt, outage)
+	}
+	// A member that the returned station never asks keeps its backoff, and can lose several probes in a row.
+	isUnresolved := func(member *testStation) bool { return member.reconciler.CountUnresolved() > 0 }
+	for slices.ContainsFunc(c.stations, isUnresolved) && c.mono < returnedAt+maxRoundDelay-2*clientLookupTimeout {
+		c.runFor(time.Second)
 	}
 	c.assertIdle()
 }

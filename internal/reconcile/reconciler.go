@@ -24,7 +24,12 @@ const MaxMessageBytes = 900
 // Host is the engine, as the Reconciler sees it. Its methods must not call the Reconciler.
 type Host interface {
 	// Send copies message and sends it authenticated and encrypted. It may be lost, duplicated or reordered.
+	// It is dropped if the station's budget for control messages is used up.
 	Send(peer fleet.StationID, message []byte)
+	// GetRequestDelay returns the time until that budget allows the next SendRequests.
+	GetRequestDelay() time.Duration
+	// SendRequests is Send without the drop. The budget is also charged answerBytes, which paces long answers.
+	SendRequests(peer fleet.StationID, message []byte, answerBytes int)
 	Emit(event decision.Event)
 	// IsLive reports whether the engine holds the decision in memory.
 	IsLive(id decision.ID) bool
@@ -92,8 +97,7 @@ type Reconciler struct {
 	// heldMessages wait for a read.
 	heldMessages []message
 
-	peers                       map[fleet.StationID]*peer
-	requestBudget, answerBudget budget
+	peers map[fleet.StationID]*peer
 }
 
 // New starts a Reconciler. It does not call host.
@@ -102,7 +106,6 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 		config: config, host: host, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
 		entries: map[decision.ID]*entry{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.KeyTag]*inquiry{},
 		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{},
-		requestBudget: newBudget(requestBytesPerSecond), answerBudget: newBudget(answerBytesPerSecond),
 	}
 	r.config.Recovered.Unfinished = nil
 	r.catchUp.timer.Fire, r.overflow.timer.Fire = r.advanceCatchUp, r.scanOverflow
@@ -149,7 +152,7 @@ func (r *Reconciler) handleMessage(now clock.Now, m *message) {
 	case m.kind == messageAnswers:
 		r.receiveAnswers(now, m.from, m.items)
 	case m.kind == messageListRequest:
-		err = r.answerListRequest(now, m.from, m.list)
+		err = r.answerListRequest(m.from, m.list)
 	case m.kind == messageListPage:
 		r.receiveListPage(now, m.from, m.list)
 	case m.kind == messageKeyRequest:

@@ -49,12 +49,6 @@ const (
 	// to maxProbeDelay apart.
 	probeAfterCount = 2
 	maxProbeDelay   = 30 * time.Second
-	// The rates drain a backlog without a surge. Their sum is 25% of a 256 kbit/s link.
-	requestBytesPerSecond = 3200
-	answerBytesPerSecond  = 4800
-	budgetBurst           = 500 * time.Millisecond
-	// datagramOverheadBytes estimates the IP, UDP and session headers.
-	datagramOverheadBytes = 56
 	// specAnswerBytes is charged for a request that will be answered with a spec, which paces those answers.
 	specAnswerBytes = 100
 )
