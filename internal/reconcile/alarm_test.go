@@ -140,6 +140,27 @@ func TestMemberThatDidNotSwitchFailsTheConfirmation(t *testing.T) {
 	}
 }
 
+// A live decision takes only results from a request, so its first answer shows failed and not missed.
+func TestMissedReachesMemberThatHasTheFailedResult(t *testing.T) {
+	c := newTestCluster(t, 2, 1)
+	spec, switcher, misser := c.newSpec(c.stations...), c.stations[0], c.stations[1]
+	c.runFor(testDeadline)
+	live := switcher.closeWithResult(newOpenRecord(spec, k+1), switched)
+	live.Failed = getMember(&spec, misser.id)
+	live.UpdateConfirmation(false)
+	switcher.applyEngineWrite(live)
+	switcher.live[spec.ID] = true
+	record := misser.closeWithResult(newOpenRecord(spec, k+1), failed)
+	record.Execution = decision.ExecutionMissed
+	misser.release(record)
+	c.runFor(time.Second)
+	switcher.release(live)
+	c.runFor(alarmTime)
+	switcher.assertEventCount(spec.ID, decision.EventMissed, 1)
+	switcher.assertAlarms(decision.AlarmCounts{Failed: 1, Missed: 1})
+	c.assertIdle()
+}
+
 func TestFaultyDiskDoesNotSilenceUnconfirmed(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	s := c.stations[0]

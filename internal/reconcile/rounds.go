@@ -54,9 +54,10 @@ func (e *entry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
 	switch {
 	case e.isRetired || now.Mono >= e.askUntil:
 		return 0
-	case record.Group == protocol.GroupSplit && record.Outcome == protocol.OutcomeAbstained:
+	case record.Group == protocol.GroupSplit && record.Outcome == protocol.OutcomeAbstained, record.Execution == decision.ExecutionMissed:
+		// An informed member may have only this station's result, which shows neither of these.
 		return e.others &^ e.acknowledged
-	case e.owesResult && record.Outcome == protocol.OutcomeGo || record.Execution == decision.ExecutionMissed:
+	case e.owesResult && record.Outcome == protocol.OutcomeGo:
 		return e.others &^ (e.acknowledged | e.progress.informed)
 	default:
 		return 0
