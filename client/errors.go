@@ -18,7 +18,7 @@ const (
 	// CodeConflict means a second, different vote or result, an idempotency key reused for another
 	// request, or a retry of a decision that may have switched.
 	CodeConflict ErrorCode = "conflict"
-	// CodeTooLate means a vote after vote_by, or a cancellation after commit_at.
+	// CodeTooLate means a vote after vote_by, or a cancellation after the member has started the levels.
 	CodeTooLate ErrorCode = "too_late"
 	// CodeTooEarly means an inspection or a result before the deadline.
 	CodeTooEarly     ErrorCode = "too_early"

@@ -84,7 +84,7 @@ func (s *server) registerOperations(router huma.API) {
 	})
 	register(s, router, s.cancelDecision, huma.Operation{
 		OperationID: "cancel", Method: http.MethodPost, Path: "/v1/decisions/{id}/cancel",
-		Summary: "Cancel a decision before its commit_at", Description: "Answers once the cancellation is on disk. No member then executes.",
+		Summary: "Cancel a decision before its commit_at", Description: "Answers once the cancellation is on disk. No member then executes. After commit_at it succeeds only if this station has not started the levels.",
 	})
 	register(s, router, s.reportResult, huma.Operation{
 		OperationID: "result", Method: http.MethodPost, Path: "/v1/decisions/{id}/result",

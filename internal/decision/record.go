@@ -28,7 +28,7 @@ const (
 	ReasonDraining       Reason = "draining"
 	// ReasonOverloaded occurs only in records of earlier versions.
 	ReasonOverloaded Reason = "overloaded"
-	// ReasonCancelled means that a member, named in HeldUpBy, cancelled before commit_at.
+	// ReasonCancelled means that a member, named in HeldUpBy, cancelled before it claimed a level.
 	ReasonCancelled Reason = "cancelled"
 	// ReasonRefused means that the opening call failed after the proposal had left the initiator.
 	ReasonRefused Reason = "refused"

@@ -69,7 +69,7 @@ const (
 	// CodeConflict means a second, different vote or result, an idempotency key reused for another
 	// request, a result without GO, or a retry of an attempt that may have switched something.
 	CodeConflict ErrorCode = "conflict"
-	// CodeTooLate means a vote after vote_by or after the member closed, or a cancellation after commit_at.
+	// CodeTooLate means a vote after vote_by or after the member closed, or a cancellation after it claimed a level.
 	CodeTooLate ErrorCode = "too_late"
 	// CodeTooEarly means an inspection or a result before the deadline.
 	CodeTooEarly ErrorCode = "too_early"

@@ -56,9 +56,9 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, not
 	return nil
 }
 
-// Cancel replaces this member's vote by a NO, which is possible until it claims a level, at commit_at.
-// caller names the token. Unless IsSaved(id), an Answer follows. Cancelling a decision that some
-// member's NO has already ended is harmless.
+// Cancel replaces this member's vote by a NO, which is possible until it claims a level: at commit_at,
+// or later if it has not voted or withholds the claim. caller names the token. Unless IsSaved(id), an
+// Answer follows. Cancelling a decision that some member's NO has already ended is harmless.
 func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string) error {
 	if err := validateText("note", note, decision.MaxNoteBytes); err != nil {
 		return err

@@ -74,6 +74,21 @@ func TestCancellationReplacesYesUntilCommit(t *testing.T) {
 	f.requireExecuted(id, 0, 1, 2)
 }
 
+func TestCancellationSucceedsAfterCommitWhileNoLevelIsClaimed(t *testing.T) {
+	f := startFleet(t, 3, fixThreshold(1))
+	id := f.open(0, f.buildRequest(0, 1, 2))
+	f.advanceToCommit(id, -time.Millisecond)
+	f.setControllerConnected(2, false)
+	f.advanceToCommit(id, 200*time.Millisecond)
+	requireCode(t, "a cancellation after the claim", f.cancel(0, id, ""), decision.CodeTooLate)
+	require.NoError(t, f.cancel(2, id, ""))
+	f.setControllerConnected(2, true)
+	f.advanceToDeadline(id, decision.ExecuteWindow)
+	for member := range 3 {
+		f.requireNoGo(member, id, decision.ReasonCancelled, 2)
+	}
+}
+
 func TestPendingDecisionNamesMissingVotes(t *testing.T) {
 	f := startFleet(t, 80, nil)
 	members := []int{0, 20, 50, 79}
