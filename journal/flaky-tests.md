@@ -36,3 +36,6 @@ The stations ran at niceness +5 on the shared disk, and planned for the syncs th
 In 2 of 84 such runs a call was still refused. The one whose message was read was `busy`, for a member 182 ms slower than planned. These refusals are
 right, and a caller repeats its request. The checker allows one decision for each request, so these tests repeat the run, at most twice.
 A NO-GO or a violation in an admitted run is never repeated.
+
+The curl walk-through failed in 1 of 44 runs: it started its event streams in the background, and one connected after the vote, so it had no
+`proposed`. Delaying that stream by 1.5 s reproduced it. The walk-through now waits until both stations count a controller.
