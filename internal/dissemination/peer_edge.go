@@ -162,6 +162,8 @@ func (e *peerEdge) maintainChannel(now clock.Now) {
 	}
 	coverage := e.getCoverage(now)
 	isCoverageNew := coverage.Served != e.sent.Served || coverage.Forwarded != e.sent.Forwarded || !e.sent.Requested.Covers(coverage.Requested)
+	// Forwarding adds a hop to every level, so a request for it is withdrawn once the members are no longer missing.
+	isCoverageNew = isCoverageNew || !e.isRoot() && e.received.Forwarded&e.sent.Requested&^coverage.Requested != 0
 	switch {
 	case !needsOffer && !isCoverageNew && (hasChannel || !e.mustOpen) && e.sentSeals.Covers(e.getDueSeals()):
 	case !needsOffer && !e.isUsable(), !e.link.IsReachable():
