@@ -223,10 +223,12 @@ func (x *exchange) takeValue(now clock.Now, value wire.Value, scope protocol.Mem
 // update derives every consequence of the exchange's state and the time.
 func (x *exchange) update(now clock.Now) {
 	if x.state.Level > x.released && (now.Mono >= x.releaseAt || x.isSettling) {
-		x.recordLevelTime(now)
-		x.released, x.progressAt = x.state.Level, now.Mono
-		x.pacer.setLevel(now.Mono, x.released)
-		x.reviewBackupHub(now)
+		levelCount, elapsed, isFirst := x.state.Level-x.released, now.Mono-x.releasedAt, x.released == 0
+		x.released, x.releasedAt, x.progressAt = x.state.Level, now.Mono, now.Mono
+		if x.pacer.setLevel(now.Mono, x.released); !isFirst {
+			x.recordLevelTime(now, elapsed, levelCount)
+			x.reviewBackupHub(now, elapsed/time.Duration(levelCount))
+		}
 	}
 	if now.Mono >= max(x.partialAt, x.renewPartialAt) && (x.partial.voted != x.voted || x.partial.switched != x.switched) {
 		x.partialInterval = min(max(2*x.partialInterval, minPartialInterval), maxPartialInterval)
@@ -258,13 +260,12 @@ func (x *exchange) mayAwaitInvitations(now clock.Now) bool {
 	return x.phase == phaseVotes && now.Mono < x.pacer.createdAt+x.pacer.OfferTime+x.pacer.LevelTime && x.node.host.IsQueueing()
 }
 
-// recordLevelTime compares the level that ends now with its plan. Only a plan with no time to spare runs
+// recordLevelTime compares the levels that end now with their plan. Only a plan with no time to spare runs
 // as fast as it can, so only such a plan shows what the links allow.
-func (x *exchange) recordLevelTime(now clock.Now) {
-	if p := &x.pacer; x.released > 0 && p.Reserve == 0 && !p.IsGuaranteed && p.Topology == wire.TopologyArea && !x.key.isDirect {
-		x.node.host.RecordLevelTime(now, now.Mono-x.releasedAt, time.Duration(x.state.Level-x.released)*p.getPeriod())
+func (x *exchange) recordLevelTime(now clock.Now, elapsed time.Duration, levelCount protocol.Level) {
+	if p := &x.pacer; p.Reserve == 0 && !p.IsGuaranteed && p.Topology == wire.TopologyArea && !x.key.isDirect {
+		x.node.host.RecordLevelTime(now, elapsed, time.Duration(levelCount)*p.getPeriod())
 	}
-	x.releasedAt = now.Mono
 }
 
 // setTimer wakes the exchange at the next time that update depends on.
