@@ -257,6 +257,10 @@ func (x *exchange) attachPeer(now clock.Now, in incoming) (isAccepted bool) {
 	e.accepted.Close()
 	e.accepted, e.received, e.awaitsAnswer = x.node.watchChannel(c, e), wire.Coverage{Served: e.getAssigned()}, e.awaitsAnswer || in.offer != nil
 	if in.offer != nil {
+		// The peer could not deliver these seals itself, and their relay may have got the offer without them.
+		for index := range x.peers {
+			x.peers[index].heldSeals &^= in.offer.Sealed & x.peers[index].getAssigned()
+		}
 		e.heldSeals |= in.offer.Sealed
 	}
 	if coverage := in.coverage; coverage != nil {
