@@ -132,7 +132,7 @@ func (s *Scheduler) GetUtilization() float64 { return s.utilization }
 // bypasses it. In a surge of offers that is nothing: a queue at the tower would slow every decision.
 func (s *Scheduler) GetSpareTowerRate() float64 {
 	switch {
-	case s.messageShare >= surgeMessageShare:
+	case s.messageShare >= surgeMessageShare || s.health < 1:
 		return 0
 	case s.capacity.TowerShare == 0:
 		return math.Inf(1)

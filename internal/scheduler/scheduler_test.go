@@ -161,7 +161,7 @@ func TestQueueOfReceivedTrafficDoesNotSlowGuaranteedFrames(t *testing.T) {
 	}
 }
 
-func TestSpareTowerRateFallsWithTheLoadAndIsZeroInASurgeOfMessages(t *testing.T) {
+func TestSpareTowerRateFallsWithTheLoadAndIsZeroInASurgeOfMessagesOrAfterAQueue(t *testing.T) {
 	const towerShare, frameRate = 200_000, 500
 	s := New(Capacity{Link: 1_000_000, TowerShare: towerShare, TowerRate: towerShare})
 	var now time.Duration
@@ -175,6 +175,12 @@ func TestSpareTowerRateFallsWithTheLoadAndIsZeroInASurgeOfMessages(t *testing.T)
 	}
 	require.Near(t, "the spare rate", measureSpareRate(0), spareTowerShare*(towerShare-100*frameRate), 1000)
 	require.Equal(t, "the spare rate in a surge", measureSpareRate(50), 0)
+	measureSpareRate(0)
+	for range minQueueSamples {
+		s.RecordRoundTrip(true)
+	}
+	s.Run(clock.Now{Mono: now + minControlPeriod})
+	require.Equal(t, "the spare rate after a queue", s.GetSpareTowerRate(), 0)
 }
 
 func TestCopiesAreTheFewestThatGiveTheAssurance(t *testing.T) {
