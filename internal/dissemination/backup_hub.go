@@ -28,6 +28,8 @@ const (
 type backupState struct {
 	// sum and squareSum are over the seconds of levelCount levels.
 	levelCount, sum, squareSum float64
+	// earliestAt is the time before which no hub starts.
+	earliestAt time.Duration
 	// link leads to the hub once it is started, and rate is the bytes per second of its frames.
 	link *transport.Link
 	rate float64
@@ -40,8 +42,13 @@ func (x *exchange) reviewBackupHub(now clock.Now, elapsed time.Duration) {
 	if x.key.isDirect || x.selfIndex != 0 || len(route) == 1 || route[1].Members == 0 || p.IsGuaranteed || p.Topology != wire.TopologyArea {
 		return
 	}
-	// A stall is a fault, and says little about the remaining levels.
-	seconds := min(elapsed, clock.Scale(p.getPeriod(), stallLevels)).Seconds()
+	// A stall is a fault, and says little about the remaining levels. It leaves a backlog, to which a hub's
+	// handshakes would add. The first level may have followed one.
+	stallTime := clock.Scale(p.getPeriod(), stallLevels)
+	if backup.levelCount == 0 || elapsed > stallTime {
+		backup.earliestAt = now.Mono + recoveryTime
+	}
+	seconds := min(elapsed, stallTime).Seconds()
 	backup.levelCount, backup.sum, backup.squareSum = backup.levelCount+1, backup.sum+seconds, backup.squareSum+seconds*seconds
 	mean := backup.sum / backup.levelCount
 	// A decision that waits for periods can go faster by itself.
@@ -49,7 +56,7 @@ func (x *exchange) reviewBackupHub(now clock.Now, elapsed time.Duration) {
 	// In fades the remaining levels may well take a standard deviation longer than their mean.
 	deviation := math.Sqrt(max(backup.squareSum/backup.levelCount-mean*mean, 0) * max(neededCount, 0))
 	timeLeft, hubLevelTime := (p.settleAt-now.Mono).Seconds()-deviation, backupLevelRatio*min(p.LevelTime.Seconds(), levelTime)
-	if backup.link == nil && x.isCreatingLevels() && neededCount > 0 &&
+	if backup.link == nil && x.isCreatingLevels() && neededCount > 0 && now.Mono >= backup.earliestAt &&
 		timeLeft < min(neededCount*levelTime, neededCount*hubLevelTime+backupLeadLevels*levelTime) {
 		// Each level that the hub gains holds the threshold with a probability of 1/neededCount. A hub that
 		// gains less for its bytes must leave more of the spare capacity to others.
