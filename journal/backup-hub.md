@@ -46,6 +46,8 @@ Where 40% of the spare capacity suffices, a hub may start in the last 40% of the
 deviation of the remaining time. That took seed 3 of the fades from 99.4% to 99.6%. With everything, seed 3 of the storm at 14.5 s has 98.7%.
 On 2,000 stations, `fades` at 50 s has 99.35% with 60 s of load, and had 99.08% over its whole length before these two changes.
 
+Those windows and the last three limits were later replaced: see the third round in [failover.md](failover.md).
+
 ## Wrong guesses
 
 - **A hub costs three copies of each value.** In fades a value repeats until it is acknowledged, nine times with fades of 50 ms. The
