@@ -190,6 +190,54 @@ Open problems:
 - **A member behind a NAT** can be taken over only by a relay that it has recently sent to.
 - **A member that cannot hear its relay after its own result has arrived** gets the group's results by asking the members itself.
 
+## Third round: late decisions
+
+Of 230 `faults` fleets (seeds 30001 to 30100 and 60001 to 60130), four lost over 10% of their unaffected decisions. In each, the relays'
+own links were full while the towers had a third or more to spare, and the decisions mostly ended at 75% to 90% of their rounds. Figures are
+GO among unaffected, from one run each. On seed 30045, nearly equal designs differ by up to 4 points.
+
+| Change | Effect by itself |
+|---|---|
+| A request for forwarding is withdrawn once the link is back | A helper had kept forwarding after a cut or a false suspicion. Relays that ended a lost decision with a failover in place: 105 to 10 in seed 60006. No gain in GO: 97.88% to 97.82% on 8 bad fleets |
+| Any late decision gets a [backup hub](backup-hub.md), at any level | 30045, 74.2% to 88.3%; 30005, 89.5% to 95.3%; 60017, 95.3% to 97.7%; 60006, 98.9% to 100%. Seeds 60001 to 60096, 99.37% to 99.43%. But all decisions of 60039 fell from 67.3% to 61.6%, and of 60014 from 87.4% to 85.7% |
+| No spare capacity after a queue | All decisions of 60039, 61.6% to 68.8% |
+| No hub for 2 s after the second level or a stall | With the previous row, all decisions of 60014 return to 87.5%, and 60039 has 67.3%. Without the stall rule, 86.1% and 69.2% |
+| A helper passes on seals that it is handed, also to a relay that has the offer | That relay could have got the offer from another helper, without seals, and its members never voted. Seed 30074, with 4.6% of pairs cut: 99.67% to 100% |
+
+A hub's level takes about 130 ms in seed 30045, against about 250 ms on the area route. The old limits kept it from just those decisions whose
+area route was slower than planned. Its share of the spare capacity is now its gain in level time, times the rounds, over the remaining levels.
+That replaces five constants. A tower has room for one or two hubs, so one starts if half of it fits: 84.1% to 85.9% in seed 30045.
+
+| All changes together | Before | After |
+|---|---|---|
+| `faults`, seeds 80001 to 80096, not used for any design: unaffected | 99.73% | 99.82% |
+| The same: all decisions; the ceiling is 97.3% | 90.16% | 90.37% |
+| The same: execution splits; kB a decision | 437; 150 | 435; 150 |
+| The first 48 of those seeds, which have no fleet below 97%: unaffected | 99.90% | 99.88% |
+| 12 bad tuning fleets: unaffected; kB a decision | 92.0%; 309 | 94.3%; 336 |
+| Storm on 400 stations at 16 s; at 14.5 s, mean of 3 seeds; in fades at 50 s | 99.94%; 98.54%; 99.15% | 99.94%; 98.54%; 99.55% |
+
+These designs lost. Each was a switch of a few lines, and has no commit.
+
+| Design | Result |
+|---|---|
+| Twice the budget for hubs; no budget | 30045, 85.2% to 91.7%, but the storm at 14.5 s 98.1% to 97.3%. With no budget 60045 falls from 80.3% to 63.2% |
+| A lead of 3 levels and more copies for a hub | Storm at 14.5 s, 2 seeds: 98.2% against 98.6% |
+| The relay of a random member starts the hub | 30045, 85.2% and 85.9% |
+| No reaction to queueing delay | 30005, 89.5% to 92.3%; under `tower_rate`, 30011 99.2% to 88.8% and 60047 77.8% to 63.5% |
+| A helper keeps its members when their relay returns | 30056, 98.0% to 98.8%; 30045, 88.3% to 84.4%; 7 fleets, 97.5% to 97.3% |
+| A backlog of messages waits for a congested peer's interval | 4 fleets, 98.6% to 98.9%, measured together with the seals' fix. Too little to risk the offers of a surge |
+| More or fewer relays for a tower | Two for one: 60045, 80.3% to 86.8%. The same rule gives 60047 73.7% for 77.8%, and half as many relays 87.1%. The best number depends on the groups, which the fleet file does not state |
+
+Wrong guesses: that the forwarding left in place made those decisions late, and that false falls of the capacity estimate did.
+
+Still open:
+
+- **Full relays and towers.** Seed 60045 has 82%, and predicts 58%. Seed 60047 has 80%, and 94% without its `tower_rate` fault.
+- **A relay that resumes after a pause** gets the backlog of all its peers at once. In seed 30056 its stretch is 16 for over 4 s.
+- **A star or a wired route with a cut member** falls back to the area route, and gets no backup hub (seed 60026, 95%).
+- **A plan made before the first long fades** starts late and catches up at a rate that it cannot reach (seed 60041, 97.6%).
+
 ## Tests
 
 `testdata/*.txt` are transcripts of real nodes and transports, one for each rule. The random tests check every level that a member learns
