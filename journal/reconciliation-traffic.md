@@ -68,6 +68,8 @@ now have reported spare capacity too. GO rates over seeds 1 to 4, with no violat
 | `crashes` | 62.8% | 62.9% | 62.8% |
 | 160 stations on 4 towers, the busiest dark for 30 s | 66.5% | 66.2% | 66.7% |
 
+On the 40 real processes, one run of each seed, the answers unresolved after 80 s fell from 609, 20, 4 and 5 (seeds 2, 1, 6 and 9) to none.
+
 Not built: a rate that each relay announces to its members. Their budgets are overbooked, so a relay still drops messages when most of its
 cell reconciles at once.
 
