@@ -72,7 +72,10 @@ func (p *pacer) getCatchUpTime() time.Duration {
 
 // getLevelDemand returns the demand of a level, on a link whose interval is factor times the plan's.
 func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect bool) scheduler.Demand {
-	demand := scheduler.Demand{Interval: clock.Scale(p.Interval, factor*p.scale), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance, RepeatScale: float32(p.scale)}
+	demand := scheduler.Demand{
+		Interval: clock.Scale(p.Interval, factor*p.scale), Slack: slack, AckDelay: p.getPeriod(),
+		Assurance: p.assurance, RepeatScale: float32(p.scale), IsGuaranteed: p.IsGuaranteed,
+	}
 	switch {
 	case isDirect:
 		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.

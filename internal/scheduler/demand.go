@@ -23,6 +23,8 @@ type Demand struct {
 	Assurance float32
 	// RepeatScale, unless zero, multiplies the time between repeats in fades.
 	RepeatScale float32
+	// IsGuaranteed means that Interval never grows, whichever end of the link takes itself to be overloaded.
+	IsGuaranteed bool
 }
 
 // Loss is how a link loses frames.
@@ -64,6 +66,9 @@ func (r *Redundancy) NeedsCopy(demand *Demand, copyCount int, isSmall bool) bool
 
 // GetSpacing returns the time from a link's last frame to the next copy of a value.
 func (r *Redundancy) GetSpacing(demand *Demand, copyCount int, stretch float64) time.Duration {
+	if demand.IsGuaranteed {
+		stretch = min(stretch, 1)
+	}
 	spacing := clock.Scale(demand.Interval, stretch) + demand.Slack
 	switch {
 	case copyCount == 0:

@@ -198,6 +198,12 @@ func TestCopiesAreTheFewestThatGiveTheAssurance(t *testing.T) {
 	}
 }
 
+func TestGuaranteedIntervalShrinksButNeverGrows(t *testing.T) {
+	r, demand := NewRedundancy(Loss{}), Demand{Interval: time.Second, IsGuaranteed: true}
+	require.Equal(t, "the spacing at a stretch of 0.5", r.GetSpacing(&demand, 0, 0.5), time.Second/2)
+	require.Equal(t, "the spacing at a stretch of 2", r.GetSpacing(&demand, 0, 2), time.Second)
+}
+
 func TestOnlySmallValuesRepeatWithoutLimitInFades(t *testing.T) {
 	r, demand := NewRedundancy(Loss{Probability: 0.1, Fade: time.Second}), Demand{Assurance: 1}
 	require.Equal(t, "NeedsCopy of a value, a fragment and a value without assurance",
