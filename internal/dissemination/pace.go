@@ -84,7 +84,11 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect boo
 			demand.Assurance, demand.RepeatScale = backupAssurance, maxIntervalScale
 		}
 	case p.Topology != wire.TopologyArea:
-		demand.Interval = clock.Scale(max(p.ReservedInterval/2, p.Interval), factor)
+		interval := p.ReservedInterval
+		if !p.IsGuaranteed {
+			interval /= 2 // The scheduler slows these frames down if that overloads the relay.
+		}
+		demand.Interval = clock.Scale(max(interval, p.Interval), factor)
 		if p.level <= 1 {
 			// Only these levels take the area route, so their timeouts do not add up.
 			demand.Assurance = min(demand.Assurance, relaxedAssurance)
