@@ -132,7 +132,10 @@ func (p *Planner) chooseSchedule(now time.Duration, request Request, conditions 
 	for _, topology := range [...]wire.Topology{wire.TopologyWired, wire.TopologyStar, wire.TopologyFlood} {
 		isSatisfied := best.isFeasible && !isFree && best.predictedGo >= targetGo
 		isOptional := best.isFeasible && isFree && topology != wire.TopologyWired
-		if isSatisfied || isOptional && (conditions.Sharing >= quietSharing || conditions.IsQueueing) {
+		// A hub's short levels cross the link of any member that is an area relay, and wait there behind a surge
+		// of offers. A guarantee does not take that risk for a gain in time alone.
+		avoidsSurge := best.isFeasible && conditions.IsQueueing && (isOptional || best.isGuaranteed)
+		if isSatisfied || avoidsSurge || isOptional && conditions.Sharing >= quietSharing {
 			break
 		}
 		c := g.newDirectCandidate(topology, area.candidate)

@@ -36,6 +36,10 @@ func TestAdmittedDecisionsReachGoInASurge(t *testing.T) {
 				"{class: b, share: 0.5, delay: 250ms, jitter: 110ms, rate: 40Mbit}]",
 			"spread: 1, zipf: 0, rounds: 20, deadline: 60s", 40,
 		},
+		"wired levels on the link of an area relay": {
+			"stations: 64, towers: 4, tower_rate: 650kbit, wired_relays: 2, queue: 180ms, links: [{class: a, share: 1, delay: 1ms, jitter: 3ms, rate: 270kbit}]",
+			"group_size: {min: 40, max: 40}, zipf: 0.7, rounds: 50", 40,
+		},
 		"the queue of a slow peer": {
 			"stations: 12, towers: 8, tower_rate: 50Mbit, queue: 230ms, links: [{class: a, share: 0.65, delay: 1ms, jitter: 2ms, rate: 14kbit}, " +
 				"{class: b, share: 0.35, delay: 3ms, jitter: 4ms, rate: 2Mbit}]",
