@@ -78,6 +78,19 @@ Three more appeared in 2,500 fleets with new seeds, on 44fe6de:
 | The same | The offers' queue lowered the capacity estimate to a quarter, which slowed the levels and not the offers | Alone it made things worse, 359 lost, which disproved the guess that it was the cause. With the row above, 28.0% |
 | A tower of 211 kbit/s for 160 stations, one `busy` 7% too late | The handshakes' queue was measured as jitter | Six handshakes are subtracted. On 235 such fleets the longest wait fell from 1.15 to 0.90 of the limit, and GO from 32.5% to 32.1% |
 
+Fleets outside the families, with slow disks, long vote times and steady or repeated surges, then gave 2 failures in 2,400. Variations of the
+second, a wired fleet with relays of about 250 kbit/s, failed in 6 of 96.
+
+| Cause or guess | Change | Result |
+|---|---|---|
+| A slow member took its own downlink for overloaded, and its stretch lengthened the guaranteed intervals at both ends | A guaranteed value ignores a stretch above 1 (kept) | The first fleet passes |
+| Wired decisions sent on the area route at twice the reserved rate | They keep the reserved interval (kept) | Still 6 of 96 |
+| The ledger does not count the frames of offers where reserved frames are rare | Two frames for each offer, less those shared | 4 of 96, and 6 points less GO. Dropped |
+| The relay is overloaded by more than the ledger sees | Pressure from the measured utilization | 2 of 200 from 0.85, and 6 from 0.95, at half a point of `extreme`. A margin, not a cause. Dropped |
+| An area relay is also a member, so the hub's short levels wait in its queue of offers. Members then fall back to the area route, which fills it further | No optional wired route while a relay queues (kept) | 0 of 600, of which 400 have a fixed deadline; `extreme` gained 0.3 points with a broader form of the rule |
+
+The last row avoids the weakness where there is a choice. A deadline that needs the hub still rests on the plan's margins.
+
 ## Wrong guesses
 
 - **Only levels matter.** Handshakes, probes and control messages outside the budget collapsed towers of 128 kbit/s with no decision

@@ -12,6 +12,8 @@ Measured on real processes. docs/benchmarks.md has the results.
 - **After those faults 336 requests were refused as infeasible.** The guess is that a relay that starts on a busy
   machine measures long round trips, and its delay estimate kept them. The estimate now falls quickly. The
   second run, which was shorter, had 60, so the cause is not fully removed.
+- **500 machines of one core behave like 50 of eight.** `storm-16s` gave 99.56% against 99.73%, with 0.1% of datagrams over 10 ms late. On
+  commit b859750, four runs on 50 machines had given 98.7% to 99.5%. Release 0.1.0 gave 99.94% at 20 s on 1,000 machines.
 - **One shared virtual machine is unreliable for a large storm.** On 32 AMD EPYC cores, on an earlier commit,
   `storm-1000` gave 99.94% GO when the CPUs waited 15 s for the host, and 86.8, 80.8 and 7.1% when they waited
   369, 492 and 1,068 s. `storm-30s` with all 2,000 stations gave 100, 99.97 and 48.8% at waits of 134, 41 and 467 s.
