@@ -145,7 +145,7 @@ func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced 
 	l.countDecision(&cost, 1)
 	for index, turn := range r.turns {
 		l.setRates(turn.account, turn.account.debit(&cost.Links[index]))
-		turn.account.enqueue(now, turn.offer, l.getMessageShare(turn.account.shares.Member, mayYield))
+		l.enqueueOnLink(now, turn.account, turn.offer, mayYield)
 	}
 	l.updateQueue(now)
 	if l.queue.add(r); !r.isWaiting {
@@ -173,7 +173,7 @@ func (l *Ledger) newReservation(id decision.ID, cost Cost) *Reservation {
 func (l *Ledger) startLinkTurns(now time.Duration, r *Reservation) {
 	for index := range r.turns {
 		turn := &r.turns[index]
-		turn.at = turn.account.enqueue(now, turn.deferred, l.getMessageShare(turn.account.shares.Member, l.isYielding()))
+		turn.at = l.enqueueOnLink(now, turn.account, turn.deferred, l.isYielding())
 	}
 }
 
@@ -192,9 +192,12 @@ func (l *Ledger) GetTurnAt() time.Duration { return l.queue.getTurnAt() }
 // levels yield to messages anyway.
 func (l *Ledger) DelayTurns(now, delay time.Duration) {
 	l.updateQueue(now)
+	if l.isYielding() {
+		return
+	}
 	q := l.queue
 	q.started = q.started.add(work{q.shares.link * delay.Seconds(), q.shares.tower * delay.Seconds()})
-	if fullness, _ := q.getFullness(now, q.shares, l.newLinkForecast(now, false), nil, q.shares); fullness < fullnessStart && !l.isYielding() {
+	if fullness, _ := q.getFullness(now, q.shares, l.newLinkForecast(now, false), nil, q.shares); fullness < fullnessStart {
 		l.queue = q
 	}
 }
@@ -210,10 +213,8 @@ func (l *Ledger) TakeTurn(now time.Duration) (id decision.ID, found bool) {
 
 // Release credits a reservation, and its turn if that has not come. It must be called once for each.
 func (l *Ledger) Release(now time.Duration, r *Reservation) {
-	for index := range r.cost.Links {
-		link := &r.cost.Links[index]
-		a := l.accounts[link.Peer.ID]
-		l.setRates(a, a.credit(link))
+	for index, turn := range r.turns {
+		l.setRates(turn.account, turn.account.credit(&r.cost.Links[index]))
 	}
 	l.countDecision(&r.cost, -1)
 	l.queue.remove(r)

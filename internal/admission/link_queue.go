@@ -15,9 +15,9 @@ type linkTurn struct {
 	at time.Duration
 }
 
-// enqueue gives seconds of messages the next time on the link of a, and returns when they may start.
-func (a *account) enqueue(now time.Duration, seconds, share float64) (startAt time.Duration) {
-	startAt, a.messageShare = max(a.freeAt, now), share
+// enqueueOnLink gives seconds of messages the next time on the link of a, and returns when they may start.
+func (l *Ledger) enqueueOnLink(now time.Duration, a *account, seconds float64, isYielding bool) (startAt time.Duration) {
+	startAt, a.messageShare = max(a.freeAt, now), l.getMessageShare(a.shares.Member, isYielding)
 	a.freeAt = startAt + clock.FromSeconds(seconds/a.messageShare)
 	return startAt
 }

@@ -55,8 +55,7 @@ func getEntryRate(pace *wire.Pace) float64 {
 // ListLinkCosts is the cost function: it returns what offer needs on each link of the relay with the
 // given index in its route.
 func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
-	initiatorIndex, _ := offer.Spec.FindMember(terms.Initiator)
-	distributorIndex := offer.Route.FindAssignment(initiatorIndex)
+	distributorIndex := offer.FindRelayIndex(terms.Initiator)
 	pace, assigned := &offer.Pace, offer.Route[relayIndex].Members
 	links := make([]LinkCost, 0, assigned.Count()+len(offer.Route)-1)
 	repeats := 1 / (1 - min(terms.Loss.Probability, 0.5))

@@ -263,11 +263,16 @@ func TestAlarmThatEndsBeforeItsDeliveryIsStillRaised(t *testing.T) {
 				d.startCentre()
 			}
 			d.runFor(time.Minute)
-			d.requireAllDelivered()
-			require.Equal(t, string(alarm)+" events", d.eventCounts[alarm], 1)
-			require.Equal(t, "open alarms", d.db.GetAlarmCounts(), [database.AlarmTypeCount]int{})
+			requireEndedAlarmDelivered(t, d, alarm)
 		}
 	}
+}
+
+func requireEndedAlarmDelivered(t *testing.T, d *deliveryTest, alarm decision.EventType) {
+	t.Helper()
+	d.requireAllDelivered()
+	require.Equal(t, string(alarm)+" events", d.eventCounts[alarm], 1)
+	require.Equal(t, "open alarms", d.db.GetAlarmCounts(), [database.AlarmTypeCount]int{})
 }
 
 func TestAlarmThatEndsDuringAnOutageSurvivesTheStationsRestart(t *testing.T) {
@@ -282,9 +287,7 @@ func TestAlarmThatEndsDuringAnOutageSurvivesTheStationsRestart(t *testing.T) {
 		for range 2 {
 			d.restartStation()
 			d.runFor(time.Minute)
-			d.requireAllDelivered()
-			require.Equal(t, string(alarm)+" events", d.eventCounts[alarm], 1)
-			require.Equal(t, "open alarms", d.db.GetAlarmCounts(), [database.AlarmTypeCount]int{})
+			requireEndedAlarmDelivered(t, d, alarm)
 		}
 	}
 }

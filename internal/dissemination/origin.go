@@ -36,8 +36,7 @@ func (n *Node) Originate(now clock.Now, offer *wire.Offer, answerTime time.Durat
 	o.pacer.setLevel(now.Mono, 0)
 	o.timer.Fire = o.runTimer
 	n.timers.Set(&o.timer, o.pacer.createdAt+answerTime)
-	selfIndex, _ := offer.Spec.FindMember(n.self)
-	o.link = n.transport.EnsureLink(offer.Route[offer.Route.FindAssignment(selfIndex)].Relay)
+	o.link = n.transport.EnsureLink(offer.Route[offer.FindRelayIndex(n.self)].Relay)
 	o.sendOffer(now)
 }
 

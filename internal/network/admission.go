@@ -152,7 +152,7 @@ func (n *Network) refreshPressure(now time.Duration) {
 // average route. Without the rest of the pressure of this route's fullest relay, the offers that this relay must refuse
 // would still reach it from the whole fleet, and take the capacity that it has guaranteed.
 func (n *Network) allowRoute(now time.Duration, offer *wire.Offer, relayIndex int) bool {
-	if initiatorIndex, _ := offer.Spec.FindMember(offer.Spec.ID.Initiator()); offer.Route.FindAssignment(initiatorIndex) != relayIndex {
+	if offer.FindRelayIndex(offer.Spec.ID.Initiator()) != relayIndex {
 		return true
 	}
 	var pressure float64

@@ -144,6 +144,7 @@ func (n *Network) runSurvey(now clock.Now) {
 	own.IsMeasured = s.conditions.IsMeasured || n.hasMeasured(now.Mono, own.Classes)
 	n.addLoad(now.Mono, &own)
 	pooled := n.poolAdverts(now.Mono, own, report)
+	s.lowerAnnouncedLoss(&pooled)
 	if pooled.IsMeasured != s.conditions.IsMeasured || pooled.IsLossy != s.conditions.IsLossy || s.hasLossRisen(&pooled) {
 		s.version, s.announcedLoss = s.version+1, scheduler.Loss{Probability: pooled.Loss, Fade: pooled.Fade}
 		for _, l := range n.transport.ListLinks() {
@@ -166,12 +167,16 @@ func (n *Network) runSurvey(now clock.Now) {
 	}
 }
 
+// lowerAnnouncedLoss follows a fall, which keepalives pass on, so that the next rise counts from the lower value.
+func (s *survey) lowerAnnouncedLoss(pooled *wire.Advert) {
+	announced := &s.announcedLoss
+	announced.Probability, announced.Fade = min(announced.Probability, pooled.Loss*lossStep), min(announced.Fade, clock.Scale(pooled.Fade, lossStep))
+}
+
 // hasLossRisen reports whether members that plan with the last announced loss would be too optimistic.
 // An idle member would otherwise hear of it only with its next keepalive.
 func (s *survey) hasLossRisen(pooled *wire.Advert) bool {
 	announced := &s.announcedLoss
-	// After a fall, which keepalives pass on, the next rise counts from the lower value.
-	announced.Probability, announced.Fade = min(announced.Probability, pooled.Loss*lossStep), min(announced.Fade, clock.Scale(pooled.Fade, lossStep))
 	return pooled.IsLossy && (pooled.Loss > announced.Probability*lossStep+minQuietLoss || pooled.Fade > clock.Scale(announced.Fade, lossStep))
 }
 

@@ -26,6 +26,12 @@ type Offer struct {
 	Sealed protocol.MemberSet
 }
 
+// FindRelayIndex returns the index in Route of the relay to which member is assigned.
+func (o *Offer) FindRelayIndex(member fleet.StationID) int {
+	index, _ := o.Spec.FindMember(member)
+	return o.Route.FindAssignment(index)
+}
+
 // Invitation is a decision as a member needs it.
 type Invitation struct {
 	Pace Pace
