@@ -5,8 +5,33 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
+
+// Timing says when a group with GO switches. The API calls it execution.
+type Timing string
+
+// Timings. The empty value means TimingFixed.
+const (
+	// TimingFixed switches at the deadline.
+	TimingFixed Timing = "fixed"
+	// TimingEarliest switches as soon as possible, and at the latest at the deadline.
+	TimingEarliest Timing = "earliest"
+)
+
+// Priority orders requests in overload.
+type Priority string
+
+// Priorities. The empty value means PriorityNormal.
+const (
+	PriorityNormal Priority = "normal"
+	// PriorityUrgent is refused last and served first.
+	PriorityUrgent Priority = "urgent"
+)
+
+// DefaultMinGo applies to a request with no MinGo.
+const DefaultMinGo = 0.9
 
 // Request asks for a decision. The planner chooses whatever is zero of Rounds (or MaxRisk) and Deadline.
 type Request struct {
@@ -26,6 +51,12 @@ type Request struct {
 	// VoteTime is the least time from a controller's proposed event to vote_by. Zero means DefaultVoteTime.
 	VoteTime    time.Duration
 	RideThrough time.Duration
+	Timing      Timing
+	Priority    Priority
+	// CancelTime, unless nil, is the least time before commit_at.
+	CancelTime *time.Duration
+	// MinGo is the predicted GO probability below which the request is refused. Nil means DefaultMinGo.
+	MinGo *float64
 	// RetryOf is the previous attempt at the same action, or zero.
 	RetryOf ID
 	// OpenedBy names the caller's token.
@@ -42,6 +73,10 @@ type Plan struct {
 	// CommitAt is the time from now to the start of the levels.
 	CommitAt    time.Duration
 	PredictedGo float64
+	// ExpectedWait is the mean time from now to execution, and ExpectedExposure that from the threshold level to execution.
+	ExpectedWait, ExpectedExposure time.Duration
+	// Unreachable lists the members that are known to be unreachable. PredictedGo assumes that they return in time.
+	Unreachable []fleet.StationID
 	// ExpectedBytes is the predicted traffic of all stations, headers included.
 	ExpectedBytes int
 	// Topology names how levels travel.

@@ -44,6 +44,8 @@ type View struct {
 	MissedBy []fleet.StationID
 	// MissingVotes lists, while Status is pending, the members whose YES this station has not heard of.
 	MissingVotes []fleet.StationID
+	// Unreachable lists, while Status is pending, the members that their relays cannot reach.
+	Unreachable []fleet.StationID
 	// The next fields are those of Record.
 	Note, OpenedBy, CancelledBy string
 	VotedAt, ResultAt           time.Time

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -128,7 +129,7 @@ func TestReloadKeepsMeasurements(t *testing.T) {
 	}
 	for _, station := range members {
 		plan, peers := f.plan(station, request), f.getStatus(station).Peers
-		if plan == unmeasured {
+		if reflect.DeepEqual(plan, unmeasured) {
 			t.Fatalf("the plan %+v of station %d does not reflect the loss", plan, station)
 		}
 		f.reloadFleet(station)
