@@ -67,6 +67,7 @@ const (
 	ReasonNoController   Reason = "no_controller"
 	ReasonNoLocalVote    Reason = "no_local_vote"
 	ReasonVotesMissing   Reason = "votes_missing"
+	ReasonUnreachable    Reason = "unreachable"
 	ReasonBelowThreshold Reason = "below_threshold"
 	ReasonRestarted      Reason = "restarted"
 	ReasonClockOffset    Reason = "clock_offset"
@@ -134,7 +135,7 @@ type Decision struct {
 	CreatedAt time.Time `json:"created_at"`
 	Outcome   Outcome   `json:"outcome" enum:"pending,go,no_go,abstained,unsaved,recovering,unknown,expired"`
 
-	Reason       Reason       `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,no_local_vote,votes_missing,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
+	Reason       Reason       `json:"reason,omitempty" enum:"threshold_reached,vetoed,cancelled,refused,duplicate,cloned,no_local_vote,votes_missing,unreachable,below_threshold,no_controller,restarted,clock_offset,risk_above_ceiling,draining,overloaded,recovered_from_group,disk_lost" doc:"Why this station has its outcome."`
 	HeldUpBy     []string     `json:"held_up_by,omitempty" doc:"The member that vetoed or cancelled, or those that the last level was waiting for."`
 	Note         string       `json:"note,omitempty" doc:"The reason that the member in held_up_by gave."`
 	MissingVotes []string     `json:"missing_votes,omitempty" doc:"While pending: the members whose yes has not reached this station."`

@@ -51,7 +51,7 @@ func (n stationNames) convertView(view *decision.View) client.Decision {
 	result.Members, result.Action, result.Test = n.formatStations(spec.Members), spec.Action, spec.Test
 	result.Rounds, result.SplitBound, result.TotalSplitBound, result.PredictedGo = spec.Rounds, spec.SplitBound(), spec.TotalSplitBound(), spec.PredictedGo
 	result.VoteBy, result.CommitAt = getVoteBy(spec), createdAt.Add(spec.CommitAt)
-	result.ExecuteAt, result.ExecuteNotAfter = spec.ExecuteAt(), spec.ExecuteNotAfter()
+	result.ExecuteAt, result.ExecuteNotAfter = view.ExecuteAt(), view.ExecuteNotAfter()
 	if !spec.RetryOf.IsZero() {
 		result.RetryOf = spec.RetryOf.String()
 	}

@@ -20,6 +20,8 @@ const (
 	ReasonNoLocalVote Reason = "no_local_vote"
 	// ReasonVotesMissing means that not every YES arrived.
 	ReasonVotesMissing Reason = "votes_missing"
+	// ReasonUnreachable means that all voted YES, but the members in HeldUpBy were unreachable when the levels had to start.
+	ReasonUnreachable Reason = "unreachable"
 	// ReasonBelowThreshold means that all voted YES, but too few levels completed in time.
 	ReasonBelowThreshold Reason = "below_threshold"
 	ReasonRestarted      Reason = "restarted"
@@ -82,9 +84,12 @@ type Record struct {
 	// Threshold is K. It is secret until the deadline, and zero if this member never learned it.
 	Threshold protocol.Level
 	protocol.Durable
-	Reason    Reason
-	Group     protocol.Group
-	Execution Execution
+	// FirstCutoff is the start of the level schedule, which the initiator chooses once, with its claim of
+	// level 0. It is saved with level 1, and is zero before that and with a fixed execution time.
+	FirstCutoff time.Duration
+	Reason      Reason
+	Group       protocol.Group
+	Execution   Execution
 	// HeldUpBy is the member that vetoed, or the members that the last level was waiting for.
 	HeldUpBy protocol.MemberSet
 	// Note is the reason that the member in HeldUpBy gave for its NO or its cancellation.
@@ -110,6 +115,12 @@ type Record struct {
 	// Finished means that the station has no work left on the decision. Unfinished records are
 	// handed to the engine at start.
 	Finished bool
+}
+
+// GetLead returns how long before the spec's latest times the member closes and, with GO, executes. For a
+// member at its threshold that is as secret as the threshold.
+func (r *Record) GetLead() time.Duration {
+	return r.Spec.SettleAt - r.Spec.GetSchedule(r.FirstCutoff).GetCutoff(min(r.Level, r.Threshold)+1)
 }
 
 // LevelUpdate raises Record.Level of a stored, unfinished record.

@@ -39,11 +39,11 @@ type Spec struct {
 	VoteBy time.Duration
 	// CommitAt is when the levels start. Until then a member can cancel.
 	CommitAt time.Duration
-	// SettleAt is when the creation of levels stops.
-	SettleAt time.Duration
-	// CloseAt is when members fix their outcomes.
-	CloseAt  time.Duration
-	Deadline time.Duration
+	// SettleAt is the latest cutoff, CloseAt the latest time at which members fix their outcomes, and
+	// Deadline the latest execution. An earlier cutoff moves all three by the same amount.
+	SettleAt, CloseAt, Deadline time.Duration
+	// CutoffSpan is protocol.Schedule.Span. Zero means a fixed execution time.
+	CutoffSpan time.Duration
 	// PredictedGo is the planner's GO probability, in steps of 1/10,000.
 	PredictedGo float64
 	// RetryOf is the previous attempt at the same action, or zero.
@@ -58,6 +58,11 @@ func (s *Spec) TotalSplitBound() float64 { return min(s.PriorBound+s.SplitBound(
 
 // SplitBound returns the upper bound on the probability that the group splits.
 func (s *Spec) SplitBound() float64 { return 1 / float64(s.Rounds) }
+
+// GetSchedule returns the cutoffs, given Record.FirstCutoff.
+func (s *Spec) GetSchedule(firstCutoff time.Duration) protocol.Schedule {
+	return protocol.Schedule{First: firstCutoff, Span: s.CutoffSpan, Last: s.SettleAt, Rounds: s.Rounds}
+}
 
 // ExecuteAt returns the deadline as a wall-clock time.
 func (s *Spec) ExecuteAt() time.Time { return s.ID.CreatedAt().Add(s.Deadline) }

@@ -39,7 +39,7 @@ func (s *Spec) AppendBody(out []byte) []byte {
 		out = append(binary.AppendUvarint(out, header|flagRetry), s.RetryOf[:]...)
 		out = binary.AppendUvarint(out, uint64(math.Round(s.PriorBound*BoundSteps)))
 	}
-	for _, span := range [...]time.Duration{s.VoteBy, s.SettleAt - s.VoteBy, s.CloseAt - s.SettleAt, s.Deadline - s.CloseAt, s.CommitAt} {
+	for _, span := range [...]time.Duration{s.VoteBy, s.SettleAt - s.VoteBy, s.CloseAt - s.SettleAt, s.Deadline - s.CloseAt, s.CommitAt, s.CutoffSpan} {
 		out = binary.AppendUvarint(out, uint64(span.Milliseconds()))
 	}
 	out = binary.AppendUvarint(out, uint64(math.Round((1-s.PredictedGo)*ProbabilitySteps)))
@@ -67,7 +67,7 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 	spec.SettleAt = spec.VoteBy + readSpan()
 	spec.CloseAt = spec.SettleAt + readSpan()
 	spec.Deadline = spec.CloseAt + readSpan()
-	spec.CommitAt = readSpan()
+	spec.CommitAt, spec.CutoffSpan = readSpan(), readSpan()
 	spec.PredictedGo = float64(ProbabilitySteps-reader.ReadUvarint(ProbabilitySteps)) / ProbabilitySteps
 	spec.Members = make([]fleet.StationID, reader.ReadUvarint(protocol.MaxMembers))
 	var previous fleet.StationID

@@ -40,6 +40,8 @@ type View struct {
 	HeldUpBy  []fleet.StationID
 	Group     protocol.Group
 	Execution Execution
+	// Lead is how long before the spec's deadline the group executes. It is zero unless Status is StatusGo.
+	Lead time.Duration
 	// MissedBy lists the members that are known to have missed execution.
 	MissedBy []fleet.StationID
 	// MissingVotes lists, while Status is pending, the members whose YES this station has not heard of.
@@ -61,6 +63,12 @@ type View struct {
 	AcknowledgedBy string
 }
 
+// ExecuteAt returns the time of execution, or the latest possible one until that may be shown.
+func (v *View) ExecuteAt() time.Time { return v.Spec.ExecuteAt().Add(-v.Lead) }
+
+// ExecuteNotAfter returns the end of the execution window that starts at ExecuteAt.
+func (v *View) ExecuteNotAfter() time.Time { return v.ExecuteAt().Add(ExecuteWindow) }
+
 // NewView describes a saved record, as seen at the station self.
 func NewView(record *Record, self fleet.StationID) View {
 	view := View{
@@ -72,6 +80,9 @@ func NewView(record *Record, self fleet.StationID) View {
 	}
 	if record.Outcome == protocol.OutcomeNone {
 		view.Status = StatusUnknown
+	}
+	if record.Outcome == protocol.OutcomeGo {
+		view.Lead = record.GetLead()
 	}
 	if record.Confirmation == ConfirmationFailed || record.Confirmation == ConfirmationUnconfirmed {
 		view.FailedBy = record.Spec.ListMembers(record.GetNotSwitched())

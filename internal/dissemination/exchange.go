@@ -63,7 +63,8 @@ type exchange struct {
 	// isEnded means that nothing is left to gather, and the exchange only answers late channels.
 	isEnded bool
 	// published is the last value that the served members were told.
-	published wire.Value
+	published            wire.Value
+	publishedUnreachable protocol.MemberSet
 
 	// members is indexed like the spec's members, and peers like route.
 	members []memberEdge
@@ -161,11 +162,14 @@ func (x *exchange) mergeState(now clock.Now, other protocol.State) (isNew bool) 
 	return true
 }
 
+// getSettleAt returns the cutoff of the next level, from which the relay only delivers the current one.
+func (x *exchange) getSettleAt() time.Duration { return x.pacer.getCutoff(x.state.Level + 1) }
+
 func (x *exchange) mayRaise(now clock.Now) bool {
 	// A relay that was idle may have learned only since the offer that its clock is slow.
 	p := &x.pacer
-	p.settleAt = min(p.settleAt, x.node.host.ToMono(now, x.key.id.CreatedAt())+x.offer.Spec.SettleAt)
-	return now.Mono < p.settleAt && x.doesRouteShareTime(now)
+	clockError := max(p.createdAt-x.node.host.ToMono(now, x.key.id.CreatedAt()), 0)
+	return now.Mono+clockError < x.getSettleAt() && x.doesRouteShareTime(now)
 }
 
 // doesRouteShareTime checks the other relays' clocks before level 1. A standby checks them at every level,
@@ -194,6 +198,7 @@ func (x *exchange) scheduleRelease(now clock.Now) {
 // takeValue merges what a member or a relay says of scope, the members that it speaks for.
 func (x *exchange) takeValue(now clock.Now, value wire.Value, scope protocol.MemberSet) (isNew bool) {
 	before, beforePhase := x.knowledge, x.phase
+	x.pacer.learnFirstCutoff(value.FirstCutoff)
 	switch value.Kind {
 	case wire.KindLevel:
 		return x.mergeState(now, protocol.State{Level: value.Level, Seen: scope})
@@ -222,6 +227,8 @@ func (x *exchange) takeValue(now clock.Now, value wire.Value, scope protocol.Mem
 
 // update derives every consequence of the exchange's state and the time.
 func (x *exchange) update(now clock.Now) {
+	// A level that another relay has created in time ends the settle period again.
+	x.isSettling = now.Mono >= x.getSettleAt()
 	if x.state.Level > x.released && (now.Mono >= x.releaseAt || x.isSettling) {
 		levelCount, elapsed, isFirst := x.state.Level-x.released, now.Mono-x.releasedAt, x.released == 0
 		x.released, x.releasedAt, x.progressAt = x.state.Level, now.Mono, now.Mono
@@ -268,13 +275,18 @@ func (x *exchange) recordLevelTime(now clock.Now, elapsed time.Duration, levelCo
 	}
 }
 
+// getCloseAt returns when the relay's reservation ends if no further level comes.
+func (x *exchange) getCloseAt() time.Duration {
+	return min(x.getSettleAt()+x.offer.Spec.CloseAt-x.offer.Spec.SettleAt, x.pacer.settleAt)
+}
+
 // setTimer wakes the exchange at the next time that update depends on.
 func (x *exchange) setTimer(now clock.Now) {
 	p, wakeAt := &x.pacer, x.endAt
 	if x.needsReview {
 		wakeAt = min(wakeAt, now.Mono+reviewInterval)
 	}
-	for _, at := range [...]time.Duration{x.releaseAt, x.partialAt, x.renewPartialAt, x.getStallAt(), x.getProbeAt(), x.getConnectAt(), p.commitAt, p.settleAt} {
+	for _, at := range [...]time.Duration{x.releaseAt, x.partialAt, x.renewPartialAt, x.getStallAt(), x.getProbeAt(), x.getConnectAt(), p.commitAt, x.getSettleAt(), x.getCloseAt()} {
 		if at > now.Mono {
 			wakeAt = min(wakeAt, at)
 		}
@@ -306,8 +318,7 @@ func (x *exchange) runTimer(now clock.Now) {
 	case now.Mono >= x.endAt:
 		x.free(now)
 		return
-	case now.Mono >= x.pacer.settleAt:
-		x.isSettling = true
+	case now.Mono >= x.getCloseAt():
 		x.releaseReservation()
 	}
 	x.update(now)

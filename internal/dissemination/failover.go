@@ -24,8 +24,8 @@ import (
 type failover struct {
 	// served is the assigned members plus those taken over; reachable is the part of it that answers.
 	served, reachable protocol.MemberSet
-	// missing is as of the last reviewCoverage.
-	missing protocol.MemberSet
+	// missing is as of the last reviewCoverage, and unreachable is the part of it that no relay forwards.
+	missing, unreachable protocol.MemberSet
 	// needsReview means that something waits for a turn or for a link, neither of which causes an event.
 	needsReview bool
 	// root is nil unless the route has one; see root.go.
@@ -106,6 +106,7 @@ func (x *exchange) reviewCoverage(now clock.Now) {
 		}
 	}
 	x.missing &^= x.getCover()
+	x.unreachable = x.missing &^ forwarded
 }
 
 // handleOrphans requests and takes over orphans, which are assigned to owner, as their turns come.

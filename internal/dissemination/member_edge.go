@@ -118,6 +118,10 @@ func (x *exchange) getMemberValue(now clock.Now) wire.Value {
 		return wire.Value{Kind: wire.KindState, Level: x.state.Level, Members: x.state.Seen}
 	case x.released > 0:
 		return wire.Value{Kind: wire.KindLevel, Level: x.released}
+	case x.phase == phaseVotes && (x.unreachable != x.publishedUnreachable || x.unreachable != 0 && isOverdue):
+		return wire.Value{Kind: wire.KindVotes, Members: x.partial.voted, Failed: x.unreachable}
+	case x.unreachable != 0:
+		return x.published
 	case x.voted == x.all && (x.pacer.hasSpareTime() && now.Mono < x.pacer.commitAt || isOverdue) && x.phase == phaseVotes:
 		return wire.Value{Kind: wire.KindVoted}
 	case isOverdue && x.partial.voted != 0 && x.phase == phaseVotes:
@@ -128,11 +132,11 @@ func (x *exchange) getMemberValue(now clock.Now) wire.Value {
 }
 
 func (x *exchange) publishToMembers(now clock.Now) {
-	value, recipients := x.getMemberValue(now), x.served
+	value, recipients := x.getMemberValue(now).WithFirstCutoff(x.pacer.schedule.First), x.served
 	if value == x.published {
 		return
 	}
-	x.published = value
+	x.published, x.publishedUnreachable = value, x.unreachable
 	if value.Kind == wire.KindAllGo {
 		recipients &^= x.informed
 	}

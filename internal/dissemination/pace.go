@@ -1,6 +1,7 @@
 package dissemination
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -31,6 +32,7 @@ type pacer struct {
 	rounds, memberCount int
 	// These are on the monotonic clock.
 	createdAt, voteBy, commitAt, settleAt, executeAt time.Duration
+	schedule                                         protocol.Schedule
 	// nextReleaseAt is the earliest time of the next level of a star or a flood.
 	nextReleaseAt time.Duration
 	// scale and assurance are for level, the current one.
@@ -41,8 +43,17 @@ type pacer struct {
 
 func (p *pacer) setSpec(spec *decision.Spec, createdAt time.Duration) {
 	p.rounds, p.memberCount, p.createdAt = spec.Rounds, len(spec.Members), createdAt
-	p.voteBy = createdAt + spec.VoteBy
+	p.voteBy, p.schedule = createdAt+spec.VoteBy, spec.GetSchedule(0)
 	p.commitAt, p.settleAt, p.executeAt = createdAt+spec.CommitAt, createdAt+spec.SettleAt, createdAt+spec.Deadline
+}
+
+// learnFirstCutoff ignores zero, which stands for a first cutoff that the sender does not know.
+func (p *pacer) learnFirstCutoff(firstCutoff time.Duration) {
+	p.schedule.First = cmp.Or(p.schedule.First, firstCutoff)
+}
+
+func (p *pacer) getCutoff(level protocol.Level) time.Duration {
+	return p.createdAt + p.schedule.GetCutoff(level)
 }
 
 // setLevel takes in that level has started.

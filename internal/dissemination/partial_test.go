@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/require"
-	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
 func TestQueueingRelayReportsMissingVotesOnlyOnceTheInvitationsAreDue(t *testing.T) {
@@ -19,7 +18,7 @@ func TestQueueingRelayReportsMissingVotesOnlyOnceTheInvitationsAreDue(t *testing
 		c.advance(hopTime)
 		x := c.stations[1].node.exchanges[exchangeKey{id: trial.offer.Spec.ID}]
 		x.pacer.OfferTime = 4 * time.Second
-		isReported := func() bool { return x.members[1].channel.GetSent().Kind == wire.KindVotes }
+		isReported := func() bool { return x.members[1].channel.GetSent().Members != 0 }
 		c.advance(3 * time.Second)
 		require.Equal(t, "the votes are reported within OfferTime", isReported(), !isQueueing)
 		c.advance(maxPartialInterval + 2*time.Second)

@@ -24,7 +24,7 @@ func (x *exchange) publishToPeers(now clock.Now) {
 		if c == nil {
 			continue
 		}
-		value := x.getPeerValue(now, e)
+		value := x.getPeerValue(now, e).WithFirstCutoff(x.pacer.schedule.First)
 		if value.Kind == wire.KindNone && e.awaitsAnswer && c.GetSent().Kind == wire.KindNone {
 			value.Kind = wire.KindAccepted
 		}

@@ -41,12 +41,20 @@ func (m *membership) getCommitAt() time.Duration { return m.createdAt + m.record
 // claimIfAllowed claims the saved level from commit_at on, while the member could execute together
 // with its group. No condition depends on the threshold.
 func (m *membership) claimIfAllowed(now clock.Now) {
-	if !m.member.HasUnclaimedLevel() || now.Mono < m.getCommitAt() || m.isAwaitingReservation {
+	if !m.member.HasUnclaimedLevel() || now.Mono < m.getCommitAt() || m.isAwaitingReservation ||
+		now.Mono >= m.getCutoff(m.member.GetSaved().Level+1) {
+		return
+	}
+	if !m.mayStart() {
+		if now.Mono >= m.getGiveUpAt() {
+			m.giveUp()
+		}
 		return
 	}
 	var isLasting bool
 	switch m.withholdReason, isLasting = m.findWithholdReason(now); {
 	case m.withholdReason == decision.ReasonNone:
+		m.startSchedule(now)
 		m.member.ClaimSavedLevel()
 	case isLasting && m.member.CanCancel():
 		m.voteNoForStation(m.withholdReason)
@@ -75,13 +83,28 @@ func (m *membership) getNextClaimAttempt(now clock.Now) time.Duration {
 		return clock.Never
 	case now.Mono < m.getCommitAt():
 		return m.getCommitAt()
+	case !m.mayStart() && now.Mono < m.getGiveUpAt():
+		return m.getGiveUpAt()
 	default:
 		return now.Mono + claimRetryInterval
 	}
 }
 
-// learnVotes takes in members that have, or had, a YES on disk.
-func (m *membership) learnVotes(voted protocol.MemberSet) { m.voted |= voted }
+// learnVotes takes in members that have, or had, a YES on disk, and those that the route cannot reach now.
+func (m *membership) learnVotes(now clock.Now, voted, unreachable protocol.MemberSet) {
+	m.voted, m.unreachable = m.voted|voted, unreachable&^protocol.OnlyMember(m.selfIndex)
+	if m.start != nil {
+		m.advance(now)
+	}
+}
+
+// learnFirstCutoff takes in the start of the schedule. It must precede learnState for level 1, which then
+// closes the member if that is due by this schedule, and else saves both together.
+func (m *membership) learnFirstCutoff(firstCutoff time.Duration) {
+	if m.record.FirstCutoff == 0 && firstCutoff != 0 && !m.member.IsClosed() && !m.isRestored {
+		m.record.FirstCutoff, m.isRecordDirty = firstCutoff, true
+	}
+}
 
 // learnState takes in that state.Level exists. state.Seen may be empty; it only names the members
 // that hold the group up.
@@ -116,8 +139,13 @@ func (m *membership) learnVeto(now clock.Now, memberIndex int, veto decision.Vet
 	if !before.IsClosed() {
 		record := &m.record
 		record.Reason, record.HeldUpBy, record.Note = veto.GetReason(), protocol.OnlyMember(memberIndex), strings.ToValidUTF8(veto.Note, "")
-		if m.isRestored {
+		switch {
+		case m.isRestored:
 			record.Reason = decision.ReasonRestarted
+		case veto.IsTimeout() && before.GetLatest().Vote == protocol.VoteNone:
+			record.Reason, record.HeldUpBy = decision.ReasonNoLocalVote, protocol.OnlyMember(m.selfIndex)
+		case veto.IsTimeout():
+			record.HeldUpBy = veto.HeldUpBy & protocol.AllMembers(len(record.Spec.Members))
 		}
 	}
 	m.advance(now)

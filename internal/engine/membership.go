@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/reconcile"
 )
@@ -33,6 +34,10 @@ type membership struct {
 	// progress is the fullest state that the route has reported, and voted the members known to have voted YES.
 	progress protocol.State
 	voted    protocol.MemberSet
+	// unreachable is the members that the route cannot reach, as far as it has said before level 1.
+	unreachable protocol.MemberSet
+	// start is set at the initiator, until it claims level 0.
+	start *planner.Start
 	// withholdReason is why the member does not claim its saved level, if it does not.
 	withholdReason decision.Reason
 	// unsavedResult is the controller's report until it is on disk.
@@ -84,7 +89,14 @@ func (e *Engine) listLive() []*membership {
 	})
 }
 
-func (m *membership) getExecuteAt() time.Duration { return m.createdAt + m.record.Spec.Deadline }
+func (m *membership) getCutoff(level protocol.Level) time.Duration {
+	return m.createdAt + m.record.Spec.GetSchedule(m.record.FirstCutoff).GetCutoff(level)
+}
+
+// getExecuteAt returns T(min(level, K)): the time of execution with GO, and else when the decision is over.
+func (m *membership) getExecuteAt() time.Duration {
+	return m.getCutoff(min(m.member.GetLatest().Level, m.record.Threshold)+1) + m.record.Spec.Deadline - m.record.Spec.SettleAt
+}
 
 // getCloseAt returns when the member fixes its outcome. A restarted member waits for the deadline
 // itself, since closing shows whether it is below the threshold.
@@ -92,7 +104,7 @@ func (m *membership) getCloseAt() time.Duration {
 	if m.isRestored {
 		return m.getExecuteAt()
 	}
-	return m.createdAt + m.record.Spec.CloseAt
+	return m.getExecuteAt() - (m.record.Spec.Deadline - m.record.Spec.CloseAt)
 }
 
 // closeIfDue runs before any input, because a paused process may read datagrams before its timers fire.
@@ -270,6 +282,9 @@ func (m *membership) buildView(now clock.Now) decision.View {
 	}
 	if now.Mono < m.unsavedAt {
 		view.Status, view.MissingVotes = decision.StatusPending, m.record.Spec.ListMembers(m.getMissingVotes())
+		if m.member.GetLatest().Level == 0 {
+			view.Unreachable = m.record.Spec.ListMembers(m.unreachable)
+		}
 	}
 	return view
 }

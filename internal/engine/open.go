@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -44,7 +45,8 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	}
 	offer.Spec, offer.Sealed = d.record.Spec, protocol.AllMembers(len(offer.Seals))
 	e.network.Debit(offer)
-	e.startOwnDecision(now, d.record, request).route.unsentOffer = offer
+	m := e.startOwnDecision(now, d.record, request)
+	m.route.unsentOffer, m.start = offer, &plan.Start
 	return offer.Spec.ID, nil
 }
 
@@ -52,6 +54,22 @@ func (t *terms) buildPlanRequest(request *decision.Request) planner.Request {
 	return planner.Request{
 		Members: t.Members, Rounds: t.Rounds, MinRounds: t.MinRounds,
 		Deadline: t.Deadline, RideThrough: t.RideThrough, VoteTime: t.VoteTime, Action: request.Action,
+		CancelTime: t.getCancelTime(request), IsEarliest: request.Timing == decision.TimingEarliest, IsUrgent: request.Priority == decision.PriorityUrgent,
+		MinGo: *cmp.Or(request.MinGo, new(decision.DefaultMinGo)),
+	}
+}
+
+// defaultCommitLead is how long before a scheduled execution a request without a risk stops being cancellable.
+const defaultCommitLead = time.Minute
+
+func (t *terms) getCancelTime(request *decision.Request) time.Duration {
+	switch {
+	case request.CancelTime != nil:
+		return *request.CancelTime
+	case !request.ExecuteAt.IsZero() && t.Rounds == 0:
+		return max(t.Deadline-t.RideThrough-defaultCommitLead, 0)
+	default:
+		return 0
 	}
 }
 

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"math/bits"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -17,6 +19,8 @@ type routeState struct {
 	// unsentOffer waits for the initiator's first sync. Members rely on the initiator's disk to know
 	// every decision that exists, and so does its idempotency key.
 	unsentOffer *wire.Offer
+	// firstCutoff is the initiator's choice. It binds the initiator too only once level 1 has brought it back.
+	firstCutoff time.Duration
 }
 
 func (m *membership) openRoute(now clock.Now) {
@@ -50,7 +54,7 @@ func (m *membership) publishClaim(now clock.Now) {
 	case claim.Kind == protocol.ClaimVoted:
 		value.Kind = wire.KindVoted
 	case claim.Kind == protocol.ClaimLevel:
-		value = wire.Value{Kind: wire.KindLevel, Level: claim.Level}
+		value = wire.Value{Kind: wire.KindLevel, Level: claim.Level}.WithFirstCutoff(cmp.Or(m.record.FirstCutoff, m.route.firstCutoff))
 	case claim.Kind == protocol.ClaimAllGo:
 		value.Kind = wire.KindAllGo
 	case claim.Kind == protocol.ClaimVeto && route.GetClaim().Kind != wire.KindVeto:
@@ -66,10 +70,13 @@ func (m *membership) takeValue(now clock.Now, value wire.Value) {
 	all := protocol.AllMembers(len(m.record.Spec.Members))
 	switch value.Kind {
 	case wire.KindVoted:
-		m.learnVotes(all)
+		m.learnVotes(now, all, 0)
 	case wire.KindVotes:
-		m.learnVotes(value.Members & all)
+		m.learnVotes(now, value.Members&all, value.Failed&all)
 	case wire.KindLevel, wire.KindState:
+		if value.Level > 0 {
+			m.learnFirstCutoff(value.FirstCutoff)
+		}
 		m.learnState(now, protocol.State{Level: value.Level, Seen: value.Members & all})
 	case wire.KindAllGo:
 		m.learnAllGo(now)
@@ -110,6 +117,7 @@ func (e *Engine) handleNotice(now clock.Now, notice *dissemination.Notice) {
 		if m := e.live[notice.Offer.Spec.ID]; m != nil && notice.Value.Kind == wire.KindRefused {
 			m.refuseReservation(now, network.DescribeRefusal(notice.Value))
 		} else if m != nil {
+			m.unreachable = notice.Value.Failed & m.getMissingVotes()
 			m.confirmReservation(now)
 		}
 	}

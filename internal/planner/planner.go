@@ -19,11 +19,17 @@ type Request struct {
 	Rounds, MinRounds               int
 	Deadline, RideThrough, VoteTime time.Duration
 	Action                          string
+	// CancelTime is the least time before the levels start.
+	CancelTime time.Duration
+	// MinGo is the predicted GO probability below which the request is refused.
+	MinGo                float64
+	IsEarliest, IsUrgent bool
 }
 
 // Plan is the planner's answer. Its offer lacks the seals, and the parts of the spec that the request fixes.
 type Plan struct {
 	wire.Offer
+	Start         Start
 	ExpectedBytes int
 }
 

@@ -419,6 +419,12 @@ func (s *schedule) buildPlan() Plan {
 	if s.request.Rounds == 0 || s.request.Deadline == 0 {
 		pace.Reserve = 0
 	}
+	spec.CommitAt = min(max(spec.CommitAt, toDuration(s.request.CancelTime.Seconds())), spec.SettleAt)
+	plan.Start.GiveUpAt = max(spec.VoteBy, spec.CommitAt) + toDuration(2*levelTime)
+	if s.request.IsEarliest {
+		spec.CutoffSpan = min(toDuration(levelsTime), spec.SettleAt)
+		plan.Start.FirstCutoff = toDuration(max(spec.CommitAt.Seconds(), s.getProposalTime(s.interval)+s.queueTime+s.request.VoteTime.Seconds()) + s.getStartTime(s.interval) + levelTime + reserve)
+	}
 	pace.Quantize()
 	plan.ExpectedBytes = s.estimateBytes(&plan.Offer)
 	return plan

@@ -35,7 +35,7 @@ var (
 		decision.ReasonVotesMissing, decision.ReasonBelowThreshold, decision.ReasonRestarted, decision.ReasonClockOffset,
 		decision.ReasonRiskCeiling, decision.ReasonDraining, decision.ReasonOverloaded, decision.ReasonRecovered,
 		decision.ReasonDiskLost, decision.ReasonCancelled, decision.ReasonRefused, decision.ReasonNoController,
-		decision.ReasonCloned, decision.ReasonDuplicate,
+		decision.ReasonCloned, decision.ReasonDuplicate, decision.ReasonUnreachable,
 	}
 	results       = []decision.Result{decision.ResultNone, decision.ResultSwitched, decision.ResultFailed}
 	confirmations = []decision.Confirmation{

@@ -76,7 +76,7 @@ func (c *Channel) GetSent() wire.Value {
 	return c.out.value
 }
 
-// Set replaces the channel's value. A KindLevel value must have no field but its Level.
+// Set replaces the channel's value. A KindLevel value must have no field but Level and FirstCutoff.
 func (c *Channel) Set(now clock.Now, value wire.Value, demand scheduler.Demand) {
 	if !c.IsOpen() || c.isFinal || c.out.value == value {
 		return

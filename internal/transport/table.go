@@ -51,10 +51,15 @@ type outbound struct {
 	value        wire.Value
 }
 
+// raiseLevel returns the value that a change of parity means after value.
+func raiseLevel(value wire.Value) wire.Value {
+	return wire.Value{Kind: wire.KindLevel, Level: value.Level + 1}.WithFirstCutoff(value.FirstCutoff)
+}
+
 // setValue replaces c's value. isAcked says whether the peer has acknowledged the previous one.
 func (w *parityWriter) setValue(c *outbound, value wire.Value, isAcked bool) {
 	needsSlot := value.Kind == wire.KindLevel && value.Level >= c.highestLevel
-	c.isFlip = needsSlot && isAcked && c.slot != wire.NoSlot && value.Level == c.value.Level+1
+	c.isFlip = needsSlot && isAcked && c.slot != wire.NoSlot && value == raiseLevel(c.value)
 	if c.value = value; needsSlot {
 		c.highestLevel = value.Level
 	}
@@ -147,7 +152,7 @@ func (r *parityReader) applyParities(parities *wire.Parities, changed []*inbound
 		r.parities[index] ^= flips
 		for ; flips != 0; flips &= flips - 1 {
 			if c := r.slots[index*64+bits.TrailingZeros64(flips)].owner; c != nil {
-				c.value.Level++
+				c.value = raiseLevel(c.value)
 				changed = append(changed, c)
 			}
 		}

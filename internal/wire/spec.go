@@ -109,7 +109,7 @@ func writeSpec(w *bitWriter, spec *decision.Spec) {
 		writeID(w, spec.RetryOf, nil)
 		w.writeSized(uint64(math.Round(spec.PriorBound * decision.BoundSteps)))
 	}
-	for _, span := range [...]time.Duration{spec.Deadline, spec.Deadline - spec.CloseAt, spec.CloseAt - spec.SettleAt, spec.VoteBy, spec.CommitAt} {
+	for _, span := range [...]time.Duration{spec.Deadline, spec.Deadline - spec.CloseAt, spec.CloseAt - spec.SettleAt, spec.VoteBy, spec.CommitAt, spec.CutoffSpan} {
 		writeSpan(w, span)
 	}
 	w.writeGolomb(uint64(math.Round((1-spec.PredictedGo)*decision.ProbabilitySteps)), 2)
@@ -126,7 +126,7 @@ func readSpec(r *bitReader) *decision.Spec {
 	spec.Deadline = readSpan(r)
 	spec.CloseAt = spec.Deadline - readSpan(r)
 	spec.SettleAt = spec.CloseAt - readSpan(r)
-	spec.VoteBy, spec.CommitAt = readSpan(r), readSpan(r)
+	spec.VoteBy, spec.CommitAt, spec.CutoffSpan = readSpan(r), readSpan(r), readSpan(r)
 	spec.PredictedGo = float64(decision.ProbabilitySteps-r.readGolomb(2, decision.ProbabilitySteps)) / decision.ProbabilitySteps
 	spec.Action = readText(r, decision.MaxActionBytes)
 	r.require(spec.IsValid())

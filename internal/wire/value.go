@@ -2,6 +2,7 @@ package wire
 
 import (
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -26,11 +27,11 @@ const (
 	KindSwitched
 	// KindVoted says that its members have a YES on disk.
 	KindVoted
-	// KindAccepted confirms a reservation.
+	// KindAccepted confirms a reservation. To the initiator it also says that Failed are unreachable.
 	KindAccepted
 	// KindState is a protocol.State, with Members as the seen set.
 	KindState
-	// KindVotes says that Members have a YES on disk.
+	// KindVotes says that Members have a YES on disk, and to a member that Failed are unreachable.
 	KindVotes
 	// KindResults says that Members have switched and Failed have not.
 	KindResults
@@ -55,6 +56,21 @@ type Value struct {
 	Level           protocol.Level
 	Members, Failed protocol.MemberSet
 	Veto            *decision.Veto
+	// FirstCutoff is decision.Record.FirstCutoff, if the sender knows it. Set it with WithFirstCutoff.
+	FirstCutoff time.Duration
+}
+
+// hasFirstCutoff is false above level 1, since every member has then saved the first cutoff.
+func (v *Value) hasFirstCutoff() bool {
+	return v.Kind == KindLevel && v.Level <= 1 || v.Kind == KindState
+}
+
+// WithFirstCutoff returns v with firstCutoff, if its kind and level carry one.
+func (v Value) WithFirstCutoff(firstCutoff time.Duration) Value {
+	if v.hasFirstCutoff() {
+		v.FirstCutoff = firstCutoff
+	}
+	return v
 }
 
 const maxLevel = protocol.MaxRounds + 1
@@ -82,11 +98,11 @@ type Entry struct {
 
 // GetMaxBytes returns an upper bound on the size of the entry.
 func (e *Entry) GetMaxBytes() int {
-	const plainBytes, setBytes = 16, 10
+	const plainBytes, setBytes = 20, 10
 	switch value := &e.Value; {
 	case value.Veto != nil:
-		return plainBytes + setBytes + 4 + len(value.Veto.Note)
-	case value.Kind.hasMembers() || value.Kind == KindRefused:
+		return plainBytes + 2*setBytes + 4 + len(value.Veto.Note)
+	case value.Kind.hasMembers() || value.Kind == KindRefused || value.Kind == KindAccepted:
 		return plainBytes + 3*setBytes
 	default:
 		return plainBytes
@@ -173,11 +189,17 @@ func (v *Value) write(w *bitWriter) {
 	if v.Kind.hasLevel() {
 		w.writeGolomb(uint64(v.Level), 2)
 	}
+	if v.hasFirstCutoff() {
+		w.writeBool(v.FirstCutoff != 0)
+		if v.FirstCutoff != 0 {
+			writeSpan(w, v.FirstCutoff)
+		}
+	}
 	if v.Kind.hasMembers() {
 		w.writeSized(uint64(v.Members))
 	}
 	switch v.Kind {
-	case KindResults:
+	case KindResults, KindVotes, KindAccepted:
 		w.writeSized(uint64(v.Failed))
 	case KindRefused:
 		w.writeSized(uint64(v.Members))
@@ -185,6 +207,7 @@ func (v *Value) write(w *bitWriter) {
 		w.writeSized(uint64(v.Members))
 		w.writeGolomb(uint64(v.Veto.Kind), 1)
 		writeText(w, v.Veto.Note)
+		w.writeSized(uint64(v.Veto.HeldUpBy))
 	}
 }
 
@@ -193,17 +216,21 @@ func readValue(r *bitReader) Value {
 	if v.Kind.hasLevel() {
 		v.Level = protocol.Level(r.readGolomb(2, maxLevel))
 	}
+	if v.hasFirstCutoff() && r.readBool() {
+		v.FirstCutoff = readSpan(r)
+	}
 	if v.Kind.hasMembers() {
 		v.Members = protocol.MemberSet(r.readSized())
 	}
 	switch v.Kind {
-	case KindResults:
+	case KindResults, KindVotes, KindAccepted:
 		v.Failed = protocol.MemberSet(r.readSized())
 	case KindRefused:
 		v.Members = protocol.MemberSet(r.readSized())
 	case KindVeto:
 		v.Members = protocol.MemberSet(r.readSized())
 		v.Veto = &decision.Veto{Kind: decision.VetoKind(r.readGolomb(1, uint64(decision.VetoKindCount-1))), Note: readText(r, decision.MaxNoteBytes)}
+		v.Veto.HeldUpBy = protocol.MemberSet(r.readSized())
 	}
 	return v
 }

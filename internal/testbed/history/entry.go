@@ -150,7 +150,7 @@ func NewView(view *decision.View) View {
 	converted := View{Status: view.Status, Reason: view.Reason, Group: view.Group, Execution: view.Execution, Confirmation: view.Confirmation}
 	if spec := &view.Spec; spec.Rounds > 0 {
 		converted.Rounds, converted.SplitBound, converted.PredictedGo = spec.Rounds, spec.SplitBound(), spec.PredictedGo
-		converted.ExecuteAt, converted.ExecuteNotAfter = spec.ExecuteAt(), spec.ExecuteNotAfter()
+		converted.ExecuteAt, converted.ExecuteNotAfter = view.ExecuteAt(), view.ExecuteNotAfter()
 		converted.VoteBy, converted.CommitAt = spec.ID.CreatedAt().Add(spec.VoteBy), spec.ID.CreatedAt().Add(spec.CommitAt)
 	}
 	return converted

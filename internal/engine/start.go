@@ -1,0 +1,40 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+// Level 1 needs the initiator's claim of level 0, so the initiator decides when the levels start. Until
+// then the decision costs no risk, and the initiator's NO can still end it for the whole group.
+
+// mayStart reports whether the member may claim level 0. Only an initiator ever waits.
+func (m *membership) mayStart() bool {
+	return m.start == nil || m.unreachable == 0 && (!m.start.AwaitsVotes || m.getMissingVotes() == 0)
+}
+
+// getGiveUpAt returns when an initiator that may not start ends the decision.
+func (m *membership) getGiveUpAt() time.Duration { return m.createdAt + m.start.GiveUpAt }
+
+// giveUp cancels the decision in the name of the members that held it up.
+func (m *membership) giveUp() {
+	reason, heldUpBy := decision.ReasonVotesMissing, m.getMissingVotes()
+	switch {
+	case heldUpBy == 0:
+		reason, heldUpBy = decision.ReasonUnreachable, m.unreachable
+	case m.voted == 0:
+		heldUpBy = m.unreachable // The route has reported no vote, so no other member can be blamed.
+	}
+	m.voteNo(reason, "")
+	m.record.HeldUpBy = heldUpBy
+}
+
+// startSchedule chooses the first cutoff, once, just before the initiator's claim of level 0.
+func (m *membership) startSchedule(now clock.Now) {
+	if spec := &m.record.Spec; m.start != nil && spec.CutoffSpan > 0 {
+		m.route.firstCutoff = min(m.start.GetFirstCutoff(now.Mono-m.createdAt), spec.SettleAt)
+	}
+	m.start = nil
+}
