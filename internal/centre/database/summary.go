@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/centre/feed"
 	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
