@@ -11,7 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
-// format2Tag starts every archived record of format 2. One of format 1 starts with its level, which
+// format2Tag starts every archived record of format 2 or later. One of format 1 starts with its level, which
 // is far lower.
 var format2Tag = []byte{0xff, 0xff}
 

@@ -58,8 +58,15 @@ func makeRecords(start, end int, isFinished bool) []decision.Record {
 	return records
 }
 
-// makeFullRecord sets every field that the fixture of format 2 holds.
+// makeFullRecord sets every field of the current format.
 func makeFullRecord(index int) decision.Record {
+	record := makeFullFormat2Record(index)
+	record.Spec.CutoffSpan, record.FirstCutoff = 9*time.Second, 7001*time.Millisecond
+	return record
+}
+
+// makeFullFormat2Record sets every field that the fixture of format 2 holds.
+func makeFullFormat2Record(index int) decision.Record {
 	record := makeFullFormat1Record(index)
 	record.Spec.CommitAt, record.Spec.RetryOf, record.Spec.PriorBound = 6*time.Second, makeID(index-1), 0.020001
 	record.Note, record.OpenedBy, record.CancelledBy = "crew on site", "dispatcher", "engineer"

@@ -1,47 +1,98 @@
 package store
 
 import (
-	"archive/zip"
-	"bytes"
 	"errors"
-	"flag"
-	"os"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-var updateFixture = flag.Bool("update", false, "rewrite the fixture of the current format; never do so once that format is released")
-
-// A failure means that the layout has changed. Once the format is released, that needs a new FormatVersion.
-func TestFormat2Fixture(t *testing.T) {
-	const fixtureName = "format2.zip"
-	expected := append(makeRecords(0, 30, true), makeFullRecord(30), makeFullRecord(31), makeRecord(32, false))
-	if *updateFixture {
-		source := Options{Directory: t.TempDir(), Station: testStation}
-		store, _ := openManualStore(t, source)
-		setNames(t, store, map[fleet.StationID]string{testStation: "quartz", otherStation: "basalt"})
-		writeRecords(t, store, expected[:31]...)
-		require.NoError(t, store.maintainArchive(1))
-		setNames(t, store, map[fleet.StationID]string{testStation: "gneiss", otherStation: "basalt"})
-		writeRecords(t, store, expected[31:]...)
-		require.NoError(t, store.Write(&decision.Batch{Levels: []decision.LevelUpdate{{ID: makeID(32), Level: 300}}, LostBefore: testEpoch}))
-		var content bytes.Buffer
-		writer := zip.NewWriter(&content)
-		require.NoError(t, errors.Join(store.Close(), writer.AddFS(os.DirFS(source.Directory)), writer.Close()))
-		require.NoError(t, os.WriteFile("testdata/"+fixtureName, content.Bytes(), 0o644))
+// installFormat2 extracts the fixture of format 2 with the fingerprint of its new files, as if they had been written there.
+func installFormat2(t *testing.T, options *Options) {
+	t.Helper()
+	extractFixture(t, options, "format2.zip")
+	stored, err := readIdentity(options.FS, options.Directory, testStation)
+	require.NoError(t, err)
+	log, payloads, logErr := openLog(options.FS, options.getPath(logName), stored.LogSalt)
+	current, fingerprintErr := readFingerprint(options, identityName, segmentNames, includeChangeTime)
+	require.NoError(t, errors.Join(logErr, fingerprintErr))
+	copy(payloads[0], current[:])
+	require.NoError(t, log.writeCheckpoint(payloads[0]))
+	for _, payload := range payloads[1:] {
+		require.NoError(t, log.appendFrame(payload))
 	}
-	expected[32].Level = 300
+	require.NoError(t, log.close())
+}
 
-	options := makeOptions(vfs.NewMem())
-	extractFixture(t, &options, fixtureName)
+// requireFormat2Content opens a directory that came from format2.zip. The first 31 records are in its archive.
+func requireFormat2Content(t *testing.T, options Options, isLost bool) {
+	t.Helper()
+	expected := append(makeRecords(0, 30, true), makeFullFormat2Record(30), makeFullFormat2Record(31), makeRecord(32, false))
+	expected[32].Level = 300
 	store, recovered := openManualStore(t, options)
 	defer store.Close()
-	require.Equal(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], DiskLost: true, LostBefore: testEpoch})
+	require.Equal(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], DiskLost: isLost, LostBefore: testEpoch})
 	require.Equal(t, "records", listRecords(t, store, Span{}, -1), expected)
 	requireNames(t, store, map[int]string{30: "quartz basalt", 31: "gneiss basalt"})
+	stored, err := readIdentity(options.FS, options.Directory, testStation)
+	require.NoError(t, errors.Join(err, store.maintainArchive(1), store.maintainLog(true)))
+	require.Equal(t, "format", stored.Format, FormatVersion)
+}
+
+func TestFormat2OpensWhole(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		t.Run(fmt.Sprint("isCopy=", isCopy), func(t *testing.T) {
+			options := Options{Directory: t.TempDir(), Station: testStation, FS: vfs.Default}
+			if isCopy {
+				extractFixture(t, &options, "format2.zip")
+			} else {
+				installFormat2(t, &options)
+			}
+			requireFormat2Content(t, options, isCopy)
+			requireFormat2Content(t, options, isCopy)
+		})
+	}
+}
+
+// openUntilFault opens and closes a store whose file operations fail from number failAt on.
+func openUntilFault(options Options, failAt int64) (isComplete bool) {
+	var count atomic.Int64
+	options.FS = injectFault(options.FS, func(errorfs.Op) error {
+		if count.Add(1) > failAt {
+			return syscall.EIO
+		}
+		return nil
+	})
+	store, _, err := Open(options)
+	if err == nil {
+		_ = store.Close() // The fault may hit it.
+	}
+	return err == nil
+}
+
+// Only an in-memory file system can lose unsynced writes, and only a real one has fingerprints.
+func TestFormat2MigrationSurvivesCrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(3, 3))
+	for failAt, isComplete := int64(0), false; !isComplete; failAt++ {
+		memory := vfs.NewCrashableMem()
+		onDisk := Options{Directory: t.TempDir(), Station: testStation, FS: vfs.Default}
+		isComplete = true
+		for _, options := range []Options{makeOptions(memory), onDisk} {
+			installFormat2(t, &options)
+			isComplete = openUntilFault(options, failAt) && isComplete
+		}
+		requireFormat2Content(t, onDisk, false)
+		for _, percent := range []int{0, 50} {
+			requireFormat2Content(t, makeOptions(memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})), false)
+		}
+	}
 }

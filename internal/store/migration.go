@@ -75,3 +75,36 @@ func recoverFormat1State(options *Options, salt uint32) (*workingSet, error) {
 	working.sequence = max(log.sequence, archivedSequence)
 	return working, nil
 }
+
+// migrateFormat2 only replaces the identity file, so that an earlier build refuses the directory: a record
+// of format 2 is valid in format 3. A checkpoint first saves the new file's fingerprint.
+func (s *Store) migrateFormat2() error {
+	options, fs := &s.options, s.options.FS
+	stored, err := readIdentity(fs, options.Directory, options.Station)
+	if err != nil || stored.Format == FormatVersion {
+		return err
+	}
+	stored.Format = FormatVersion
+	syncDirectory := func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) }
+	if err := runSteps(
+		s.makeArchiveReadOnly,
+		s.detectDiskLoss,
+		func() error { return writeIdentity(options, migratedIdentityName, stored) },
+		syncDirectory,
+		func() (err error) {
+			s.working.fingerprint, err = readFingerprint(options, migratedIdentityName, segmentNames, omitChangeTime)
+			return err
+		},
+		func() error { return s.maintainLog(true) },
+		func() error { return fs.Rename(options.getPath(migratedIdentityName), options.getPath(identityName)) },
+		syncDirectory,
+		func() (err error) {
+			s.guard, err = newDirectoryGuard(options)
+			return err
+		},
+	); err != nil {
+		return fmt.Errorf("migrate from disk format 2: %w", err)
+	}
+	options.Logger.Info("migrated the data directory", "from_format", 2, "to_format", FormatVersion)
+	return nil
+}

@@ -46,6 +46,16 @@ var (
 
 // codeRecord is the record layout of the current format: everything but the ID.
 func (c fieldCodec) codeRecord(record *decision.Record) {
+	c.codeFormat2Fields(record)
+	if c.IsDecoding() && !c.HasInput() {
+		return // A record of format 2 ends here, and leaves the later fields zero.
+	}
+	c.codeDuration(&record.Spec.CutoffSpan)
+	c.codeDuration(&record.FirstCutoff)
+}
+
+// codeFormat2Fields is released and must not change.
+func (c fieldCodec) codeFormat2Fields(record *decision.Record) {
 	createdAt := record.Spec.ID.CreatedAt()
 	c.codeDurable(&record.Durable)
 	c.codeLevel(&record.Threshold)

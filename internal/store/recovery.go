@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/durable"
 )
 
 func (s *Store) recoverState() (decision.Recovered, error) {
-	if err := runSteps(s.recoverLog, s.recoverArchive, s.recoverNames, s.detectDiskLoss); err != nil {
+	if err := runSteps(s.recoverLog, s.migrateFormat2, s.recoverArchive, s.recoverNames, s.detectDiskLoss); err != nil {
 		return decision.Recovered{}, err
 	}
 	working := s.working
@@ -19,7 +20,7 @@ func (s *Store) recoverState() (decision.Recovered, error) {
 	return decision.Recovered{Unfinished: unfinished, DiskLost: working.isDiskLost, LostBefore: working.lostBefore, WasDrained: working.wasDrained}, err
 }
 
-// claimDirectory locks the directory and returns its identity, which has the current format.
+// claimDirectory locks the directory and returns its identity, whose format is at least 2.
 func (s *Store) claimDirectory() (identity, error) {
 	fs, directory := s.options.FS, s.options.Directory
 	if err := createDirectory(fs, directory); err != nil {
@@ -102,10 +103,12 @@ func (s *Store) detectDiskLoss() error {
 	if err := errors.Join(currentErr, migratedErr, archiveErr); err != nil {
 		return err
 	}
+	// This file exists only if migrateFormat2 was interrupted. After an error the fingerprint matches no other.
+	interrupted, _ := readFingerprint(&s.options, migratedIdentityName, segmentNames, omitChangeTime)
 	if s.log.isTailDamaged {
 		logDamagedTail(s.options.Logger, s.working.sequence)
 	}
-	isCopy := s.working.fingerprint != current && s.working.fingerprint != migrated
+	isCopy := !slices.Contains([]fingerprint{current, migrated, interrupted}, s.working.fingerprint)
 	isRolledBack := archivedSequence > s.working.sequence
 	s.working.fingerprint = current
 	s.working.isDiskLost = s.working.isDiskLost || isCopy || isRolledBack || s.log.isTailDamaged
