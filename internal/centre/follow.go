@@ -10,7 +10,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
-	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -29,9 +28,9 @@ const (
 
 // refresh is the last question to a member about a decision, and the parts of the answer that are not stored.
 type refresh struct {
-	askedAt      time.Time
-	missingVotes []fleet.StationID
-	isUnknown    bool
+	askedAt   time.Time
+	progress  feed.Progress
+	isUnknown bool
 }
 
 func newNotFoundError(id decision.ID) error {
@@ -72,7 +71,7 @@ func (c *Centre) refreshDecision(ctx context.Context, id decision.ID, summary *d
 	defer c.mutex.Unlock()
 	if last := c.refreshes[id]; last != nil {
 		if last.isUnknown = len(peers) == 0 || isRefusal && refusal.Code == decision.CodeNotFound; reply != nil {
-			last.missingVotes = reply.MissingVotes
+			last.progress = reply.Progress
 		}
 	}
 }
@@ -106,7 +105,7 @@ func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error)
 	case err != nil:
 		return decision.View{}, err
 	case summary != nil:
-		return addMissingVotes(summary.BuildView(c.config.ReadClock()), last.missingVotes), nil
+		return addProgress(summary.BuildView(c.config.ReadClock()), last.progress), nil
 	case last.isUnknown:
 		return decision.View{}, newNotFoundError(id)
 	default:
@@ -114,9 +113,9 @@ func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error)
 	}
 }
 
-func addMissingVotes(view decision.View, missingVotes []fleet.StationID) decision.View {
+func addProgress(view decision.View, progress feed.Progress) decision.View {
 	if view.Status == decision.StatusPending {
-		view.MissingVotes = missingVotes
+		view.MissingVotes, view.Unreachable = progress.MissingVotes, progress.Unreachable
 	}
 	return view
 }
@@ -138,7 +137,7 @@ func (c *Centre) describeReply(reply *feed.Reply) (decision.View, error) {
 		// A *decision.Error would tell the client that the call had no effect.
 		return view, errors.New("the request took effect, but its decision cannot be read: " + err.Error())
 	}
-	return addMissingVotes(view, reply.MissingVotes), nil
+	return addProgress(view, reply.Progress), nil
 }
 
 // Inspect returns what the members have reported, and asks the others to report now.

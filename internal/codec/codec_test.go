@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -36,6 +37,26 @@ func TestFirstRangeErrorIsKept(t *testing.T) {
 		reader := codec.NewReader(input)
 		if value, next := reader.ReadUvarint(10), reader.ReadUint8(); value != 0 || next != 0 || !errors.Is(reader.Err(), codec.ErrOutOfRange) {
 			t.Errorf("%s: read %d and %d with error %v, expected zeros and a range error", name, value, next, reader.Err())
+		}
+	}
+}
+
+func TestOnlyTheZeroTimeDecodesAsAbsent(t *testing.T) {
+	zero, epoch := time.Time{}, time.Unix(0, 0)
+	for original, expected := range map[time.Time]time.Time{
+		zero:                         zero,
+		zero.Add(time.Microsecond):   zero.Add(time.Millisecond),
+		epoch.Add(-time.Millisecond): epoch.Add(-time.Millisecond),
+		epoch:                        epoch,
+		epoch.Add(time.Microsecond):  epoch,
+		epoch.Add(time.Millisecond):  epoch.Add(time.Millisecond),
+	} {
+		var encoder codec.Coder
+		var decoded time.Time
+		encoder.Time(&original)
+		codec.NewDecoder(encoder.Output).Time(&decoded)
+		if !decoded.Equal(expected) {
+			t.Errorf("%v decodes to %v, expected %v", original, decoded, expected)
 		}
 	}
 }

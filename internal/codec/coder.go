@@ -97,15 +97,23 @@ func (c *Coder) Milliseconds(value *time.Duration, limit time.Duration) {
 	}
 }
 
-// Time codes value in whole milliseconds. The zero time takes one byte.
+// Time codes value in whole milliseconds. The zero time means absent and takes one byte, and no other
+// time decodes to it.
 func (c *Coder) Time(value *time.Time) {
 	var count int64
 	if !value.IsZero() {
-		count = value.UnixMilli()
+		count = max(value.UnixMilli(), time.Time{}.UnixMilli()+1)
+		if count <= 0 {
+			count-- // This frees the count 0, which would be the Unix epoch.
+		}
 	}
-	if Signed(c, &count); c.isDecoding && count != 0 {
-		*value = time.UnixMilli(count).UTC()
+	if Signed(c, &count); !c.isDecoding || count == 0 {
+		return
 	}
+	if count < 0 {
+		count++
+	}
+	*value = time.UnixMilli(count).UTC()
 }
 
 type integer interface {

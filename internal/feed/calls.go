@@ -187,7 +187,7 @@ func (s *Station) describeDecision(now clock.Now, id decision.ID) *Reply {
 	case view.Spec.Rounds == 0:
 		return &Reply{}
 	default:
-		return &Reply{Entry: newViewEntry(&view, s.config.Self), MissingVotes: view.MissingVotes}
+		return &Reply{Entry: newViewEntry(&view, s.config.Self), Progress: Progress{view.MissingVotes, view.Unreachable}}
 	}
 }
 

@@ -63,7 +63,7 @@ func listSampleMessages() []Message {
 			RetryOf: testID, OpenedBy: "a@c", Test: true, IdempotencyKey: "k",
 		}},
 		&Reply{
-			CallID: 2, Entry: full, MissingVotes: []fleet.StationID{2}, IsRepeat: true, Plans: &decision.PlanTable{Chosen: plan, Alternatives: []decision.Plan{plan}},
+			CallID: 2, Entry: full, Progress: Progress{MissingVotes: []fleet.StationID{2}}, IsRepeat: true, Plans: &decision.PlanTable{Chosen: plan, Alternatives: []decision.Plan{plan}},
 			Refusal: &decision.Error{Code: decision.CodeBusy, Field: "f", Message: "m", RetryAfter: time.Second, Nearest: &plan, Alternatives: []decision.Plan{plan}},
 		},
 	}

@@ -236,9 +236,13 @@ func (call *Call) codeFields(c *codec.Coder) {
 	if c.Time(&call.IssuedAt); call.Operation == OperationPing {
 		return
 	}
-	// The station checks the ranges, as it does for its own API.
-	request := &call.Request
 	codeStations(c, &call.Members)
+	codeRequest(c, &call.Request)
+}
+
+// codeRequest leaves the ranges to the station, which checks them as it does for its own API. A centre
+// stores digests of this encoding, so a request that lacks a newly added field must keep its bytes.
+func codeRequest(c *codec.Coder, request *decision.Request) {
 	c.Text(&request.Action, decision.MaxActionBytes)
 	codec.Enumeration(c, &request.Vote, votes)
 	codec.Signed(c, &request.Rounds)
@@ -248,11 +252,24 @@ func (call *Call) codeFields(c *codec.Coder) {
 	}
 	c.Time(&request.ExecuteAt)
 	isRetry := !request.RetryOf.IsZero()
-	if c.Flags(&request.Test, &isRetry); isRetry {
+	hasOptions := request.Note != "" || request.Timing != "" || request.Priority != "" || request.CancelTime != nil || request.MinGo != nil
+	if c.Flags(&request.Test, &isRetry, &hasOptions); isRetry {
 		c.Fixed(request.RetryOf[:])
 	}
 	c.Text(&request.OpenedBy, decision.MaxCallerBytes)
 	c.Text(&request.IdempotencyKey, decision.MaxIdempotencyKeyBytes)
+	if hasOptions {
+		c.Text(&request.Note, decision.MaxNoteBytes)
+		codec.Enumeration(c, &request.Timing, []decision.Timing{"", decision.TimingFixed, decision.TimingEarliest})
+		codec.Enumeration(c, &request.Priority, []decision.Priority{"", decision.PriorityNormal, decision.PriorityUrgent})
+		codec.Optional(c, &request.CancelTime, func(span *time.Duration) { codec.Signed(c, span) })
+		codec.Optional(c, &request.MinGo, c.Float)
+	}
+}
+
+// Progress is the part of a pending decision's view that is in no Entry.
+type Progress struct {
+	MissingVotes, Unreachable []fleet.StationID
 }
 
 // Reply answers a Call. If no field but CallID is set, the station cannot say whether the call took effect.
@@ -260,9 +277,9 @@ type Reply struct {
 	CallID uint64
 	// Refusal means that the call had no effect and never will.
 	Refusal *decision.Error
-	// Entry and MissingVotes answer get, open and cancel.
-	Entry        *Entry
-	MissingVotes []fleet.StationID
+	// Entry and Progress answer get, open and cancel.
+	Entry *Entry
+	Progress
 	// IsRepeat means that an earlier call with the same idempotency key opened the decision.
 	IsRepeat bool
 	Plans    *decision.PlanTable
@@ -275,9 +292,10 @@ func (*Reply) getKind() byte { return kindReply }
 func (r *Reply) codeFields(c *codec.Coder) {
 	codePlan := func(plan *decision.Plan) {
 		codec.Unsigned(c, &plan.Rounds, protocol.MaxRounds)
-		for _, span := range []*time.Duration{&plan.Deadline, &plan.VoteBy, &plan.CommitAt} {
+		for _, span := range []*time.Duration{&plan.Deadline, &plan.VoteBy, &plan.CommitAt, &plan.ExpectedWait, &plan.ExpectedExposure} {
 			c.Milliseconds(span, math.MaxInt64)
 		}
+		codeStations(c, &plan.Unreachable)
 		c.Float(&plan.PredictedGo)
 		codec.Signed(c, &plan.ExpectedBytes)
 		c.Text(&plan.Topology, maxNameBytes)
@@ -293,6 +311,7 @@ func (r *Reply) codeFields(c *codec.Coder) {
 	})
 	codec.Optional(c, &r.Entry, func(entry *Entry) { new(entryCoder).codeEntry(c, entry) })
 	codeStations(c, &r.MissingVotes)
+	codeStations(c, &r.Unreachable)
 	c.Flags(&r.IsRepeat, &r.IsAvailable)
 	codec.Optional(c, &r.Plans, func(table *decision.PlanTable) {
 		codePlan(&table.Chosen)
