@@ -2,33 +2,62 @@ package client
 
 import "time"
 
+// ExecutionMode says when a group with GO switches. In a request, the empty value means ExecutionFixed.
+type ExecutionMode string
+
+// Execution modes.
+const (
+	// ExecutionFixed switches at the ExecuteAt that the opening call returns.
+	ExecutionFixed ExecutionMode = "fixed"
+	// ExecutionEarliest switches as soon as possible, and at the latest at that time.
+	ExecutionEarliest ExecutionMode = "earliest"
+)
+
+// Priority orders requests in overload. The empty value means PriorityNormal.
+type Priority string
+
+// Priorities.
+const (
+	PriorityNormal Priority = "normal"
+	// PriorityUrgent is refused last and served first.
+	PriorityUrgent Priority = "urgent"
+)
+
 // PlanRequest states a group and its constraints. The planner chooses whatever is zero.
 type PlanRequest struct {
-	Members     []string  `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent."`
-	Rounds      int       `json:"rounds,omitempty" minimum:"1" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
-	MaxRisk     float64   `json:"max_risk,omitempty" exclusiveMinimum:"0" doc:"Highest acceptable split probability. Excludes rounds."`
-	Deadline    Duration  `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h. Excludes execute_at."`
-	ExecuteAt   time.Time `json:"execute_at,omitzero" doc:"Time of execution, at most 1h ahead. Excludes deadline."`
-	VoteTime    Duration  `json:"vote_time,omitempty" format:"duration" doc:"Least time that each controller gets to vote; 1s if absent."`
-	RideThrough Duration  `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
+	Members     []string      `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent."`
+	Rounds      int           `json:"rounds,omitempty" minimum:"1" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
+	MaxRisk     float64       `json:"max_risk,omitempty" exclusiveMinimum:"0" doc:"Highest acceptable split probability. Excludes rounds."`
+	Deadline    Duration      `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h. Excludes execute_at."`
+	ExecuteAt   time.Time     `json:"execute_at,omitzero" doc:"Time of execution, at most 1h ahead. Excludes deadline."`
+	VoteTime    Duration      `json:"vote_time,omitempty" format:"duration" doc:"Least time that each controller gets to vote; 1s if absent."`
+	RideThrough Duration      `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
+	Execution   ExecutionMode `json:"execution,omitempty" enum:"fixed,earliest" doc:"fixed, the default, switches at the returned execute_at; earliest as soon as possible, and at the latest then."`
+	CancelTime  *Duration     `json:"cancel_time,omitempty" format:"duration" doc:"Least time before commit_at. If absent: all but the last minute with execute_at and no risk, else 0s."`
+	Priority    Priority      `json:"priority,omitempty" enum:"normal,urgent" doc:"In overload, urgent requests are refused last and served first."`
+	MinGo       *float64      `json:"min_go,omitempty" doc:"0 to 1; 0.9 if absent. A request with a lower predicted_go is refused."`
 }
 
 // OpenRequest asks for a decision. The planner chooses whatever is zero of the risk (Rounds or MaxRisk)
 // and the time (Deadline or ExecuteAt).
 type OpenRequest struct {
-	Members        []string  `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent."`
-	Action         string    `json:"action" doc:"Text for the controllers, at most 256 bytes."`
-	Vote           Vote      `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote. If absent, it votes later like any member."`
-	Note           string    `json:"note,omitempty" doc:"With vote no: the reason, which every member sees. At most 120 bytes."`
-	Rounds         int       `json:"rounds,omitempty" minimum:"1" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
-	MaxRisk        float64   `json:"max_risk,omitempty" exclusiveMinimum:"0" doc:"Highest acceptable split probability. Excludes rounds."`
-	Deadline       Duration  `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h. Excludes execute_at."`
-	ExecuteAt      time.Time `json:"execute_at,omitzero" doc:"Time of execution, at most 1h ahead. Excludes deadline."`
-	VoteTime       Duration  `json:"vote_time,omitempty" format:"duration" doc:"Least time that each controller gets to vote; 1s if absent."`
-	RideThrough    Duration  `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
-	RetryOf        string    `json:"retry_of,omitempty" minLength:"1" doc:"ID of the previous attempt at this action. Refused while that one may have switched anything."`
-	Test           bool      `json:"test,omitempty" doc:"Run in full and never execute."`
-	IdempotencyKey string    `json:"idempotency_key,omitempty" minLength:"1" doc:"At most 128 bytes. A repeated request returns the first decision."`
+	Members        []string      `json:"members" doc:"Station names, 2 to 64 with this station, which is added if absent."`
+	Action         string        `json:"action" doc:"Text for the controllers, at most 256 bytes."`
+	Vote           Vote          `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote. If absent, it votes later like any member."`
+	Note           string        `json:"note,omitempty" doc:"With vote no: the reason, which every member sees. At most 120 bytes."`
+	Rounds         int           `json:"rounds,omitempty" minimum:"1" doc:"R, 1 to 10000. The split bound is 1/R. Excludes max_risk."`
+	MaxRisk        float64       `json:"max_risk,omitempty" exclusiveMinimum:"0" doc:"Highest acceptable split probability. Excludes rounds."`
+	Deadline       Duration      `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h. Excludes execute_at."`
+	ExecuteAt      time.Time     `json:"execute_at,omitzero" doc:"Time of execution, at most 1h ahead. Excludes deadline."`
+	VoteTime       Duration      `json:"vote_time,omitempty" format:"duration" doc:"Least time that each controller gets to vote; 1s if absent."`
+	RideThrough    Duration      `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
+	Execution      ExecutionMode `json:"execution,omitempty" enum:"fixed,earliest" doc:"fixed, the default, switches at the returned execute_at; earliest as soon as possible, and at the latest then."`
+	CancelTime     *Duration     `json:"cancel_time,omitempty" format:"duration" doc:"Least time before commit_at. If absent: all but the last minute with execute_at and no risk, else 0s."`
+	Priority       Priority      `json:"priority,omitempty" enum:"normal,urgent" doc:"In overload, urgent requests are refused last and served first."`
+	MinGo          *float64      `json:"min_go,omitempty" doc:"0 to 1; 0.9 if absent. A request with a lower predicted_go is refused."`
+	RetryOf        string        `json:"retry_of,omitempty" minLength:"1" doc:"ID of the previous attempt at this action. Refused while that one may have switched anything."`
+	Test           bool          `json:"test,omitempty" doc:"Run in full and never execute."`
+	IdempotencyKey string        `json:"idempotency_key,omitempty" minLength:"1" doc:"At most 128 bytes. A repeated request returns the first decision."`
 }
 
 // VoteRequest carries a controller's vote.

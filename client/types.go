@@ -139,6 +139,7 @@ type Decision struct {
 	HeldUpBy     []string     `json:"held_up_by,omitempty" doc:"The member that vetoed or cancelled, or those that the last level was waiting for."`
 	Note         string       `json:"note,omitempty" doc:"The reason that the member in held_up_by gave."`
 	MissingVotes []string     `json:"missing_votes,omitempty" doc:"While pending: the members whose yes has not reached this station."`
+	Unreachable  []string     `json:"unreachable,omitempty" doc:"While pending: the members that are known to be unreachable."`
 	Group        Group        `json:"group,omitempty" enum:"all_go,all_no_go,uncertain,split" doc:"What this station knows of all members' outcomes."`
 	Execution    Execution    `json:"execution,omitempty" enum:"scheduled,due,executed,missed,unknown" doc:"Whether this station's controller was handed execute."`
 	MissedBy     []string     `json:"missed_by,omitempty" doc:"Members known to have saved GO with no controller taking execute."`
@@ -153,18 +154,19 @@ type Decision struct {
 	OpenedBy    string    `json:"opened_by,omitempty" doc:"At the initiator: the name of the token that opened the decision."`
 	CancelledBy string    `json:"cancelled_by,omitempty" doc:"At the member that cancelled: the name of the token that did so."`
 
-	Members         []string  `json:"members,omitempty"`
-	Action          string    `json:"action,omitempty"`
-	Test            bool      `json:"test,omitempty"`
-	Rounds          int       `json:"rounds,omitempty"`
-	SplitBound      float64   `json:"split_bound,omitempty" doc:"Upper bound on the probability of a split: 1/rounds."`
-	RetryOf         string    `json:"retry_of,omitempty" doc:"ID of the previous attempt at this action."`
-	TotalSplitBound float64   `json:"total_split_bound,omitempty" doc:"The sum of split_bound over this attempt and all previous ones."`
-	PredictedGo     float64   `json:"predicted_go" doc:"The planner's GO probability if every member votes yes."`
-	VoteBy          time.Time `json:"vote_by,omitzero"`
-	CommitAt        time.Time `json:"commit_at,omitzero" doc:"When the levels start. Until then any member can cancel."`
-	ExecuteAt       time.Time `json:"execute_at,omitzero"`
-	ExecuteNotAfter time.Time `json:"execute_not_after,omitzero"`
+	Members         []string      `json:"members,omitempty"`
+	Action          string        `json:"action,omitempty"`
+	Test            bool          `json:"test,omitempty"`
+	Rounds          int           `json:"rounds,omitempty"`
+	SplitBound      float64       `json:"split_bound,omitempty" doc:"Upper bound on the probability of a split: 1/rounds."`
+	RetryOf         string        `json:"retry_of,omitempty" doc:"ID of the previous attempt at this action."`
+	TotalSplitBound float64       `json:"total_split_bound,omitempty" doc:"The sum of split_bound over this attempt and all previous ones."`
+	PredictedGo     float64       `json:"predicted_go" doc:"The planner's GO probability if every member votes yes."`
+	VoteBy          time.Time     `json:"vote_by,omitzero"`
+	CommitAt        time.Time     `json:"commit_at,omitzero" doc:"When the levels start. Until then any member can cancel."`
+	ExecutionMode   ExecutionMode `json:"execution_mode,omitempty" enum:"fixed,earliest" doc:"The execution field of the opening request."`
+	ExecuteAt       time.Time     `json:"execute_at,omitzero" doc:"With earliest execution: the latest possible time until the outcome is go, then the actual time."`
+	ExecuteNotAfter time.Time     `json:"execute_not_after,omitzero"`
 
 	Repeated bool `json:"repeated,omitempty" doc:"Only in the answer to an opening request: an earlier request with this idempotency key opened the decision."`
 
@@ -179,14 +181,17 @@ func (d Decision) IsAwaitingConfirmation() bool {
 
 // Plan is one trade-off between deadline and risk. Its durations count from the opening.
 type Plan struct {
-	Deadline      Duration `json:"deadline"`
-	VoteBy        Duration `json:"vote_by"`
-	CommitAt      Duration `json:"commit_at" doc:"When the levels start. Until then any member can cancel."`
-	Rounds        int      `json:"rounds"`
-	SplitBound    float64  `json:"split_bound"`
-	PredictedGo   float64  `json:"predicted_go"`
-	ExpectedBytes int      `json:"expected_bytes" doc:"Predicted traffic of all stations, with UDP and IP headers."`
-	Topology      string   `json:"topology" enum:"area,wired,star,flood" doc:"How levels travel."`
+	Deadline         Duration `json:"deadline"`
+	VoteBy           Duration `json:"vote_by"`
+	CommitAt         Duration `json:"commit_at" doc:"When the levels start. Until then any member can cancel."`
+	Rounds           int      `json:"rounds"`
+	SplitBound       float64  `json:"split_bound"`
+	PredictedGo      float64  `json:"predicted_go"`
+	ExpectedWait     Duration `json:"expected_wait" doc:"Mean time to execution."`
+	ExpectedExposure Duration `json:"expected_exposure" doc:"Mean time from the first saved GO to execution, in which the loss of a member causes an execution split."`
+	Unreachable      []string `json:"unreachable,omitempty" doc:"Members that are known to be unreachable. predicted_go assumes that they return in time."`
+	ExpectedBytes    int      `json:"expected_bytes" doc:"Predicted traffic of all stations, with UDP and IP headers."`
+	Topology         string   `json:"topology" enum:"area,wired,star,flood" doc:"How levels travel."`
 }
 
 // PlanTable is the plan that a request would get, and alternatives in order of deadline.

@@ -65,6 +65,7 @@ func TestFlagsThatWouldBeIgnoredAreRefused(t *testing.T) {
 		"--vote is given 2 times":    {"--vote", "no", "--vote", "yes"},
 		"--vote-time is 0s":          {"--vote-time", "0"},
 		"--deadline is 0s":           {"--deadline", "0s"},
+		"--min-go is NaN":            {"--min-go", "nan"},
 		"with a zone":                {"--execute-at", "2030-01-02T03:00:00"},
 		"not valid UTF-8":            {"--idempotency-key", "caf\xe9"},
 	} {
@@ -143,4 +144,43 @@ func TestWaitGivesAnUncertainGroupTimeToReconcile(t *testing.T) {
 	station.Store(uncertain)
 	time.AfterFunc(2*retryInterval, func() { station.Store(reconciled, decision.EventReconciled) })
 	requireCommand(t, exitCodeNoGo, "all_no_go", "get", reconciled.Spec.ID.String(), "--wait")
+}
+
+func TestProposeAndPlanPassTheirOptions(t *testing.T) {
+	station := startScriptedStation(t)
+	for flags, expected := range map[string][]any{
+		"": {decision.Timing(""), decision.Priority(""), (*time.Duration)(nil), (*float64)(nil)},
+		"--execution Earliest --priority URGENT --cancel-time 1m --min-go 0.99": {decision.TimingEarliest, decision.PriorityUrgent, new(time.Minute), new(0.99)},
+		"--execution fixed --priority normal --cancel-time 0 --min-go 0":        {decision.TimingFixed, decision.PriorityNormal, new(time.Duration), new(0.0)},
+	} {
+		for _, command := range []string{"propose a --no-wait", "plan"} {
+			requireCommand(t, 0, "", strings.Fields(command+" -m east "+flags)...)
+			station.Update(func(script *apitest.Script) {
+				request := script.Requests[len(script.Requests)-1]
+				require.Equal(t, command+" "+flags, []any{request.Timing, request.Priority, request.CancelTime, request.MinGo}, expected)
+			})
+		}
+	}
+}
+
+func TestEarliestExecutionShowsTheLatestTimeUntilGo(t *testing.T) {
+	station := startScriptedStation(t)
+	createdAt := time.Date(2030, 1, 2, 3, 0, 0, 0, time.UTC)
+	view := apitest.NewView(createdAt, 1, decision.StatusPending)
+	view.Spec.CutoffSpan, view.Unreachable = time.Second, []fleet.StationID{3}
+	station.Store(view)
+	id := view.Spec.ID.String()
+	requireCommand(t, exitCodeNoOutcome, "execution mode earliest execute at 2030-01-02T03:00:20.000Z or earlier", "get", id)
+	requireCommand(t, exitCodeNoOutcome, `"unreachable":["west"]`, "get", id, "--json")
+	view.Status, view.Group, view.Lead = decision.StatusGo, protocol.GroupAllGo, 5*time.Second
+	station.Store(view)
+	requireCommand(t, 0, "execute at 2030-01-02T03:00:15.000Z execute not after 2030-01-02T03:00:17.000Z", "get", id)
+}
+
+func TestPlanShowsWaitExposureAndUnreachableMembers(t *testing.T) {
+	startScriptedStation(t).Update(func(script *apitest.Script) {
+		script.Plans.Chosen = decision.Plan{Rounds: 10, ExpectedWait: 3 * time.Second, ExpectedExposure: time.Second, Unreachable: []fleet.StationID{2}}
+	})
+	requireCommand(t, 0, `"expected_wait":"3s","expected_exposure":"1s","unreachable":["east"]`, "plan", "-m", "east", "--json")
+	requireCommand(t, 0, "3s 1s 0 - yes unreachable, and assumed to return in time: east", "plan", "-m", "east")
 }

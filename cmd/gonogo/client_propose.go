@@ -13,6 +13,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/api/display"
+	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
 // addPlanFlags adds the flags that propose and plan share, and returns a function that reads them.
@@ -27,10 +28,17 @@ func addPlanFlags(command *cobra.Command) func() (client.PlanRequest, error) {
 	executeAt := flags.String("execute-at", "", "`time` of execution, such as 2027-01-08T07:00:00Z")
 	flags.DurationVar((*time.Duration)(&request.VoteTime), "vote-time", 0, "least time that each member gets to vote (default 1s)")
 	flags.DurationVar((*time.Duration)(&request.RideThrough), "ride-through", 0, "length of an outage that must not split the group")
+	flags.StringVar((*string)(&request.Execution), "execution", "", "`mode`: fixed switches at the deadline, earliest as soon as possible before it (default fixed)")
+	cancelTime := flags.Duration("cancel-time", 0, "least time in which members can cancel (default: all but the last minute with --execute-at and no risk, else 0s)")
+	flags.StringVar((*string)(&request.Priority), "priority", "", "`priority` in overload: normal or urgent (default normal)")
+	minGo := flags.Float64("min-go", decision.DefaultMinGo, "lowest acceptable predicted GO probability")
 	command.MarkFlagsOneRequired("members", "member")
 	command.MarkFlagsMutuallyExclusive("rounds", "max-risk")
 	command.MarkFlagsMutuallyExclusive("deadline", "execute-at")
 	return func() (_ client.PlanRequest, err error) {
+		if !(*minGo >= 0 && *minGo <= 1) { // JSON cannot carry NaN or an infinity to the station.
+			return request, newClientUsageError("--min-go is %v; it must be from 0 to 1", *minGo)
+		}
 		// The request omits zero values, which would silently select the default.
 		isPositive := map[string]bool{
 			"rounds": request.Rounds > 0, "max-risk": request.MaxRisk > 0, "deadline": request.Deadline > 0, "vote-time": request.VoteTime > 0,
@@ -40,6 +48,13 @@ func addPlanFlags(command *cobra.Command) func() (client.PlanRequest, error) {
 				return request, newClientUsageError("--%s is %s; it must be above 0", name, flags.Lookup(name).Value)
 			}
 		}
+		if flags.Changed("cancel-time") {
+			request.CancelTime = (*client.Duration)(cancelTime)
+		}
+		if flags.Changed("min-go") {
+			request.MinGo = minGo
+		}
+		request.Execution, request.Priority = toLower(request.Execution), toLower(request.Priority)
 		if *executeAt != "" {
 			if request.ExecuteAt, err = time.Parse(time.RFC3339, *executeAt); err != nil || request.ExecuteAt.IsZero() {
 				return request, newClientUsageError("--execute-at %q is not a future RFC 3339 time with a zone, such as 2027-01-08T07:00:00Z", *executeAt)
@@ -55,6 +70,8 @@ func addPlanFlags(command *cobra.Command) func() (client.PlanRequest, error) {
 		return request, nil
 	}
 }
+
+func toLower[T ~string](text T) T { return T(strings.ToLower(string(text))) }
 
 // splitNames reads list as CSV. Unlike pflag, it allows spaces around names, quotes inside them, and several lines.
 func splitNames(list string) (names []string, _ error) {
@@ -105,6 +122,7 @@ GO comes before the equipment switches. For a step that depends on this one, use
 		}
 		request.Action, request.Members, request.Rounds, request.MaxRisk = args[0], plan.Members, plan.Rounds, plan.MaxRisk
 		request.Deadline, request.ExecuteAt, request.VoteTime, request.RideThrough = plan.Deadline, plan.ExecuteAt, plan.VoteTime, plan.RideThrough
+		request.Execution, request.CancelTime, request.Priority, request.MinGo = plan.Execution, plan.CancelTime, plan.Priority, plan.MinGo
 		if request.Vote, err = chooseOwnVote(*votes, request.Test); err != nil {
 			return err
 		}

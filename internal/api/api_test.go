@@ -69,7 +69,7 @@ func TestOpenPassesEveryFieldAndVoteIsReported(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "decision", voted, client.Decision{
 		ID: opened.ID, Initiator: "north", CreatedAt: opened.CreatedAt, Outcome: client.OutcomePending, Vote: client.VoteNo, OpenedBy: "default",
-		Members: []string{"north", "east", "west"}, Action: "open 7", Rounds: 50, SplitBound: 0.02, TotalSplitBound: 0.02, PredictedGo: 0.995,
+		Members: []string{"north", "east", "west"}, Action: "open 7", Rounds: 50, SplitBound: 0.02, TotalSplitBound: 0.02, PredictedGo: 0.995, ExecutionMode: client.ExecutionFixed,
 		CommitAt: opened.CreatedAt.Add(12 * time.Second),
 		VoteBy:   opened.CreatedAt.Add(10 * time.Second), ExecuteAt: opened.CreatedAt.Add(20 * time.Second), ExecuteNotAfter: opened.CreatedAt.Add(22 * time.Second),
 	})
@@ -169,7 +169,7 @@ func TestErrorsMapToStatuses(t *testing.T) {
 		{&decision.Error{Code: decision.CodeConflict, Field: "vote", Message: "m"}, 409, "", `{"code":"conflict","message":"m","field":"vote"}`},
 		{
 			&decision.Error{Code: decision.CodeInfeasible, Message: "m", Nearest: &decision.Plan{Rounds: 4, Deadline: time.Second, PredictedGo: 1, Topology: "star"}}, 422, "",
-			`{"code":"infeasible","message":"m","nearest":{"deadline":"1s","vote_by":"0s","commit_at":"0s","rounds":4,"split_bound":0.25,"predicted_go":1,"expected_bytes":0,"topology":"star"}}`,
+			`{"code":"infeasible","message":"m","nearest":{"deadline":"1s","vote_by":"0s","commit_at":"0s","rounds":4,"split_bound":0.25,"predicted_go":1,"expected_wait":"0s","expected_exposure":"0s","expected_bytes":0,"topology":"star"}}`,
 		},
 		{errors.New("m"), 500, "", `{"code":"internal","message":"m"}`},
 	} {

@@ -18,6 +18,7 @@ func ConvertOpenRequest(request client.OpenRequest) decision.Request {
 		Members: request.Members, Action: request.Action, Vote: protocol.Vote(request.Vote), Note: request.Note,
 		Rounds: request.Rounds, MaxRisk: request.MaxRisk, Deadline: time.Duration(request.Deadline), ExecuteAt: request.ExecuteAt,
 		VoteTime: time.Duration(request.VoteTime), RideThrough: time.Duration(request.RideThrough),
+		Timing: decision.Timing(request.Execution), CancelTime: (*time.Duration)(request.CancelTime), Priority: decision.Priority(request.Priority), MinGo: request.MinGo,
 		RetryOf: retryOf, Test: request.Test, IdempotencyKey: request.IdempotencyKey,
 	}
 }
@@ -26,6 +27,7 @@ func convertPlanRequest(request client.PlanRequest) decision.Request {
 	return decision.Request{
 		Members: request.Members, Rounds: request.Rounds, MaxRisk: request.MaxRisk, Deadline: time.Duration(request.Deadline),
 		ExecuteAt: request.ExecuteAt, VoteTime: time.Duration(request.VoteTime), RideThrough: time.Duration(request.RideThrough),
+		Timing: decision.Timing(request.Execution), CancelTime: (*time.Duration)(request.CancelTime), Priority: decision.Priority(request.Priority), MinGo: request.MinGo,
 	}
 }
 
@@ -39,7 +41,7 @@ func (n stationNames) convertView(view *decision.View) client.Decision {
 	result := client.Decision{
 		ID: spec.ID.String(), Initiator: n.formatStation(spec.ID.Initiator()), CreatedAt: createdAt,
 		Outcome: client.Outcome(view.Status), Reason: client.Reason(view.Reason), HeldUpBy: n.formatStations(view.HeldUpBy), Note: view.Note,
-		MissingVotes: n.formatStations(view.MissingVotes), Group: client.Group(view.Group),
+		MissingVotes: n.formatStations(view.MissingVotes), Unreachable: n.formatStations(view.Unreachable), Group: client.Group(view.Group),
 		Execution: client.Execution(view.Execution), MissedBy: n.formatStations(view.MissedBy),
 		Confirmation: client.Confirmation(view.Confirmation), FailedBy: n.formatStations(view.FailedBy), Unreported: n.formatStations(view.Unreported),
 		Vote: client.Vote(view.Vote), VotedAt: view.VotedAt, Result: client.Result(view.Result), ResultAt: view.ResultAt,
@@ -51,7 +53,10 @@ func (n stationNames) convertView(view *decision.View) client.Decision {
 	result.Members, result.Action, result.Test = n.formatStations(spec.Members), spec.Action, spec.Test
 	result.Rounds, result.SplitBound, result.TotalSplitBound, result.PredictedGo = spec.Rounds, spec.SplitBound(), spec.TotalSplitBound(), spec.PredictedGo
 	result.VoteBy, result.CommitAt = getVoteBy(spec), createdAt.Add(spec.CommitAt)
-	result.ExecuteAt, result.ExecuteNotAfter = view.ExecuteAt(), view.ExecuteNotAfter()
+	result.ExecutionMode, result.ExecuteAt, result.ExecuteNotAfter = client.ExecutionFixed, view.ExecuteAt(), view.ExecuteNotAfter()
+	if spec.CutoffSpan > 0 {
+		result.ExecutionMode = client.ExecutionEarliest
+	}
 	if !spec.RetryOf.IsZero() {
 		result.RetryOf = spec.RetryOf.String()
 	}
@@ -66,17 +71,16 @@ func (n stationNames) convertEvent(event *decision.Event) client.Event {
 	return result
 }
 
-// ConvertError returns the client's form of refusal.
-func ConvertError(refusal *decision.Error) *client.Error {
+func (n stationNames) convertError(refusal *decision.Error) *client.Error {
 	result := &client.Error{
 		Code: client.ErrorCode(refusal.Code), Field: refusal.Field, Message: refusal.Message,
 		RetryAfter: client.Duration(refusal.RetryAfter),
 	}
 	for _, plan := range refusal.Alternatives {
-		result.Alternatives = append(result.Alternatives, convertPlan(plan))
+		result.Alternatives = append(result.Alternatives, n.convertPlan(plan))
 	}
 	if refusal.Nearest != nil {
-		result.Nearest = new(convertPlan(*refusal.Nearest))
+		result.Nearest = new(n.convertPlan(*refusal.Nearest))
 	}
 	return result
 }
@@ -105,17 +109,18 @@ func (n stationNames) convertInspection(inspection *decision.Inspection) client.
 	return result
 }
 
-func convertPlan(plan decision.Plan) client.Plan {
+func (n stationNames) convertPlan(plan decision.Plan) client.Plan {
 	return client.Plan{
 		Deadline: client.Duration(plan.Deadline), VoteBy: client.Duration(plan.VoteBy), CommitAt: client.Duration(plan.CommitAt), Rounds: plan.Rounds,
 		SplitBound: 1 / float64(max(plan.Rounds, 1)), PredictedGo: plan.PredictedGo, ExpectedBytes: plan.ExpectedBytes, Topology: plan.Topology,
+		ExpectedWait: client.Duration(plan.ExpectedWait), ExpectedExposure: client.Duration(plan.ExpectedExposure), Unreachable: n.formatStations(plan.Unreachable),
 	}
 }
 
-func convertPlanTable(table decision.PlanTable) client.PlanTable {
-	result := client.PlanTable{Chosen: convertPlan(table.Chosen), Alternatives: make([]client.Plan, len(table.Alternatives))}
+func (n stationNames) convertPlanTable(table decision.PlanTable) client.PlanTable {
+	result := client.PlanTable{Chosen: n.convertPlan(table.Chosen), Alternatives: make([]client.Plan, len(table.Alternatives))}
 	for i, plan := range table.Alternatives {
-		result.Alternatives[i] = convertPlan(plan)
+		result.Alternatives[i] = n.convertPlan(plan)
 	}
 	return result
 }

@@ -107,7 +107,7 @@ func (s *server) planDecision(ctx context.Context, input *planInput) (*response[
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
 	table, err := s.Backend.Plan(ctx, convertPlanRequest(input.Body))
-	return &response[client.PlanTable]{convertPlanTable(table)}, err
+	return &response[client.PlanTable]{s.getCurrentNames().convertPlanTable(table)}, err
 }
 
 func (s *server) getDecision(ctx context.Context, input *getInput) (*response[client.Decision], error) {

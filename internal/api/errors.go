@@ -71,7 +71,7 @@ func (e *errorResponse) write(writer http.ResponseWriter) {
 // describeError maps an error of a handler to its response.
 func (s *server) describeError(err error) *errorResponse {
 	if refusal, ok := errors.AsType[*decision.Error](err); ok {
-		return (*errorResponse)(ConvertError(refusal))
+		return (*errorResponse)(s.getCurrentNames().convertError(refusal))
 	}
 	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return &errorResponse{Code: client.CodeTimeout, Message: fmt.Sprintf("the station did not finish within %v; a write may still take effect", backendTimeout)}

@@ -26,8 +26,10 @@ type stationNames struct {
 	findPastName func(fleet.StationID) string
 }
 
+func (s *server) getCurrentNames() stationNames { return stationNames{fleet: s.Backend.GetFleet()} }
+
 func (s *server) getNames(id decision.ID) stationNames {
-	names := stationNames{fleet: s.Backend.GetFleet()}
+	names := s.getCurrentNames()
 	if s.NameHistory != nil {
 		names.findPastName = s.NameHistory.GetStationNames(id)
 	}

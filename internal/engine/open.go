@@ -34,7 +34,7 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	if err := e.network.CheckLease(now); err != nil {
 		return decision.ID{}, err
 	}
-	plan, err := e.network.Plan(now, d.terms.buildPlanRequest(request))
+	plan, err := e.findPlan(now, d.terms.buildPlanRequest(request))
 	if err != nil {
 		return decision.ID{}, err
 	}
@@ -104,7 +104,7 @@ func (e *Engine) Plan(now clock.Now, request decision.Request) (decision.PlanTab
 		return decision.PlanTable{}, err
 	}
 	planRequest := requested.buildPlanRequest(&request)
-	chosen, err := e.network.Plan(now, planRequest)
+	chosen, err := e.findPlan(now, planRequest)
 	if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeInfeasible {
 		refusal.Alternatives = e.listAlternatives(now, planRequest)
 	}

@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -43,7 +46,7 @@ func (e *Engine) validateTerms(request *decision.Request) (terms, error) {
 		Deadline: request.Deadline.Truncate(time.Millisecond), RideThrough: request.RideThrough.Truncate(time.Millisecond),
 		VoteTime: (cmp.Or(request.VoteTime, decision.DefaultVoteTime) + time.Millisecond - 1).Truncate(time.Millisecond),
 	}
-	switch {
+	switch err = cmp.Or(err, validateOptions(request)); {
 	case err != nil:
 		return result, err
 	case request.Rounds < 0 || request.Rounds > protocol.MaxRounds:
@@ -73,6 +76,21 @@ func (e *Engine) validateTerms(request *decision.Request) (terms, error) {
 	return result, nil
 }
 
+func validateOptions(request *decision.Request) error {
+	switch {
+	case request.Timing != "" && request.Timing != decision.TimingFixed && request.Timing != decision.TimingEarliest:
+		return newInvalidError("execution", "%.20q is neither %q nor %q", request.Timing, decision.TimingFixed, decision.TimingEarliest)
+	case request.Priority != "" && request.Priority != decision.PriorityNormal && request.Priority != decision.PriorityUrgent:
+		return newInvalidError("priority", "%.20q is neither %q nor %q", request.Priority, decision.PriorityNormal, decision.PriorityUrgent)
+	case request.CancelTime != nil && (*request.CancelTime < 0 || *request.CancelTime > decision.MaxDeadline):
+		return newInvalidError("cancel_time", "%v is outside the range 0s to %v", *request.CancelTime, decision.MaxDeadline)
+	case request.MinGo != nil && !(*request.MinGo >= 0 && *request.MinGo <= 1):
+		return newInvalidError("min_go", "%v is outside the range 0 to 1", *request.MinGo)
+	default:
+		return nil
+	}
+}
+
 // resolveExecuteAt turns executeAt, unless it is zero, into the deadline of a decision created at now.
 func (t *terms) resolveExecuteAt(now clock.Now, executeAt time.Time) error {
 	if executeAt.IsZero() {
@@ -83,6 +101,25 @@ func (t *terms) resolveExecuteAt(now clock.Now, executeAt time.Time) error {
 		return newInvalidError("execute_at", "%s is not within %v after the station's time, %s", formatTime(executeAt), decision.MaxDeadline, formatTime(now.Wall))
 	}
 	return nil
+}
+
+// findPlan refuses a request whose deadline leaves less than its vote_time or cancel_time.
+func (e *Engine) findPlan(now clock.Now, request planner.Request) (planner.Plan, error) {
+	plan, err := e.network.Plan(now, request)
+	var refusal *decision.Error
+	switch {
+	case err == nil && plan.Spec.VoteBy < request.VoteTime:
+		refusal = decision.NewError(decision.CodeInfeasible, "vote_time", "%v does not fit in a deadline of %v", request.VoteTime, plan.Spec.Deadline)
+	case err == nil && plan.Spec.CommitAt < request.CancelTime.Truncate(time.Millisecond):
+		refusal = decision.NewError(decision.CodeInfeasible, "cancel_time", "%v does not fit in a deadline of %v", request.CancelTime, plan.Spec.Deadline)
+	default:
+		return plan, err
+	}
+	request.Rounds, request.Deadline = plan.Spec.Rounds, 0
+	if nearest, err := e.network.Plan(now, request); err == nil {
+		refusal.Nearest = new(nearest.Summarize())
+	}
+	return planner.Plan{}, refusal
 }
 
 // resolveMembers returns the named stations and this one, in order of ID.
@@ -119,6 +156,8 @@ func validateProposal(request *decision.Request) error {
 	switch {
 	case request.Action == "":
 		return newInvalidError("action", "expected 1 to %d bytes of UTF-8, got 0 bytes", decision.MaxActionBytes)
+	case !strings.ContainsFunc(request.Action, isVisible):
+		return newInvalidError("action", "%.20q has only white space or invisible characters", request.Action)
 	case len(request.IdempotencyKey) > decision.MaxIdempotencyKeyBytes:
 		return newInvalidError("idempotency_key", "%d bytes exceed the limit of %d", len(request.IdempotencyKey), decision.MaxIdempotencyKeyBytes)
 	}
@@ -128,6 +167,8 @@ func validateProposal(request *decision.Request) error {
 		validateVote(request.Vote, request.Note),
 	)
 }
+
+func isVisible(r rune) bool { return !unicode.IsSpace(r) && !unicode.In(r, unicode.Cc, unicode.Cf) }
 
 // validateVote accepts protocol.VoteNone.
 func validateVote(vote protocol.Vote, note string) error {
@@ -162,6 +203,18 @@ func digestRequest(request *decision.Request, members []*fleet.Station) uint64 {
 	// A request without the optional fields keeps the digest that stored records have.
 	if request.VoteTime != 0 && request.VoteTime != decision.DefaultVoteTime || !request.ExecuteAt.IsZero() || !request.RetryOf.IsZero() {
 		encoded = fmt.Appendf(append(encoded, 0), "%d %d %s", cmp.Or(request.VoteTime, decision.DefaultVoteTime), request.ExecuteAt.UnixMilli(), request.RetryOf)
+	}
+	if request.Timing == decision.TimingEarliest {
+		encoded = fmt.Appendf(encoded, "\x00execution %s", request.Timing)
+	}
+	if request.CancelTime != nil {
+		encoded = fmt.Appendf(encoded, "\x00cancel_time %d", *request.CancelTime)
+	}
+	if request.Priority == decision.PriorityUrgent {
+		encoded = fmt.Appendf(encoded, "\x00priority %s", request.Priority)
+	}
+	if request.MinGo != nil && *request.MinGo != decision.DefaultMinGo {
+		encoded = fmt.Appendf(encoded, "\x00min_go %v", *request.MinGo)
 	}
 	digest := sha256.Sum256(encoded)
 	return binary.BigEndian.Uint64(digest[:])

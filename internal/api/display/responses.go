@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strconv"
 	"time"
@@ -26,6 +27,7 @@ func listFields(d client.Decision) table {
 	fields.addField("note", d.Note)
 	fields.addField("cancelled by", d.CancelledBy)
 	fields.addField("missing votes", formatNames(d.MissingVotes))
+	fields.addField("unreachable", formatNames(d.Unreachable))
 	fields.addField("group", string(d.Group))
 	fields.addField("execution", string(d.Execution))
 	fields.addField("missed by", formatNames(d.MissedBy))
@@ -53,23 +55,38 @@ func listFields(d client.Decision) table {
 	fields.addField("created at", formatTime(d.CreatedAt))
 	fields.addField("vote by", formatTime(d.VoteBy))
 	fields.addField("commit at", formatTime(d.CommitAt))
-	fields.addField("execute at", formatTime(d.ExecuteAt))
+	fields.addField("execution mode", string(d.ExecutionMode))
+	fields.addField("execute at", formatExecuteAt(d))
 	fields.addField("execute not after", formatTime(d.ExecuteNotAfter))
 	return fields
+}
+
+func formatExecuteAt(d client.Decision) string {
+	if d.ExecutionMode == client.ExecutionEarliest && d.Outcome != client.OutcomeGo {
+		return formatTime(d.ExecuteAt) + " or earlier"
+	}
+	return formatTime(d.ExecuteAt)
 }
 
 // FormatOpening returns one line about the answer to an opening request.
 func FormatOpening(d client.Decision) string {
 	if d.Repeated {
 		return Escape(fmt.Sprintf("nothing new: this idempotency key belongs to decision %s, created at %s with execution at %s",
-			d.ID, formatTime(d.CreatedAt), formatTime(d.ExecuteAt))) + "\n"
+			d.ID, formatTime(d.CreatedAt), formatExecuteAt(d))) + "\n"
 	}
 	cancelTime := "no time"
 	if commitAt := d.CommitAt.Sub(d.CreatedAt); commitAt > decision.MinCommitAt {
 		cancelTime = commitAt.String()
 	}
-	return Escape(fmt.Sprintf("opened %s; members have %v to vote and %s to cancel, and the deadline is in %v",
-		d.ID, d.VoteBy.Sub(d.CreatedAt), cancelTime, d.ExecuteAt.Sub(d.CreatedAt))) + "\n"
+	line := fmt.Sprintf("opened %s; members have %v to vote and %s to cancel, and the deadline is in %v",
+		d.ID, d.VoteBy.Sub(d.CreatedAt), cancelTime, d.ExecuteAt.Sub(d.CreatedAt))
+	if d.ExecutionMode == client.ExecutionEarliest {
+		line += "; the group may switch earlier"
+	}
+	if len(d.Unreachable) > 0 {
+		line += "; unreachable: " + formatNames(d.Unreachable)
+	}
+	return Escape(line) + "\n"
 }
 
 // FormatList returns one decision per row.
@@ -121,20 +138,24 @@ func formatAction(d client.Decision) string {
 // FormatPlans returns one plan per row, in order of deadline, with the chosen one marked.
 func FormatPlans(plans client.PlanTable) string {
 	all := slices.Clone(plans.Alternatives)
-	if plans.Chosen != (client.Plan{}) && !slices.Contains(all, plans.Chosen) {
+	isChosen := func(plan client.Plan) bool { return reflect.DeepEqual(plan, plans.Chosen) }
+	if plans.Chosen.Rounds > 0 && !slices.ContainsFunc(all, isChosen) {
 		all = append(all, plans.Chosen)
 	}
 	slices.SortStableFunc(all, func(a, b client.Plan) int { return cmp.Compare(a.Deadline, b.Deadline) })
-	rows := table{{"DEADLINE", "VOTE BY", "COMMIT AT", "ROUNDS", "BOUND", "PREDICTED GO", "EXPECTED BYTES", "TOPOLOGY", "CHOSEN"}}
+	rows := table{{"DEADLINE", "VOTE BY", "COMMIT AT", "ROUNDS", "BOUND", "PREDICTED GO", "MEAN WAIT", "EXPOSURE", "EXPECTED BYTES", "TOPOLOGY", "CHOSEN"}}
 	for _, plan := range all {
 		mark := ""
-		if plan == plans.Chosen {
+		if isChosen(plan) {
 			mark = "yes"
 		}
 		rows.addRow(formatDuration(plan.Deadline), formatDuration(plan.VoteBy), formatDuration(plan.CommitAt), strconv.Itoa(plan.Rounds), formatBound(plan.Rounds),
-			FormatPercent(plan.PredictedGo), strconv.Itoa(plan.ExpectedBytes), plan.Topology, mark)
+			FormatPercent(plan.PredictedGo), formatDuration(plan.ExpectedWait), formatDuration(plan.ExpectedExposure), strconv.Itoa(plan.ExpectedBytes), plan.Topology, mark)
 	}
-	return rows.format()
+	if len(all) == 0 || len(all[0].Unreachable) == 0 {
+		return rows.format()
+	}
+	return rows.format() + Escape("unreachable, and assumed to return in time: "+formatNames(all[0].Unreachable)) + "\n"
 }
 
 // FormatInspection returns the decision, its threshold and one member per row.
