@@ -9,7 +9,7 @@ const kilometresPerDegree = 111.195
 
 // Build makes a fleet from a station list as a spreadsheet exports it, and also returns the headings
 // that it did not recognize. previous may be nil. A station keeps its ID from previous if it keeps
-// its name or its public key; any other gets an ID that previous and its predecessors never used.
+// its public key, or else its name; any other gets an ID that previous and its predecessors never used.
 // If rows are defective, the error is an *InvalidError that lists all of them.
 func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, err error) {
 	t, err := readTable(list)
@@ -41,27 +41,28 @@ func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, 
 	return f, t.ignoredColumns, nil
 }
 
-// assignIDs returns the lowest ID that remains unused.
+// assignIDs returns the lowest ID that remains unused. A key takes precedence over a name: it stays with
+// the machine whose data directory holds the ID, whereas a name can pass to another station.
 func assignIDs(stations []Station, previous *Fleet) StationID {
 	unclaimedByKey := make(map[PublicKey]StationID, len(previous.stations))
 	for _, station := range previous.stations {
 		unclaimedByKey[station.PublicKey] = station.ID
 	}
+	// Each ID is claimed once, so that two rows with one name or key are not also reported for a duplicate ID.
+	claimID := func(key PublicKey) StationID {
+		id := unclaimedByKey[key]
+		delete(unclaimedByKey, key)
+		return id
+	}
 	for index := range stations {
-		// Two rows with one name are reported as such, and not also for a duplicate ID.
-		if match := previous.FindByName(stations[index].Name); match != nil && unclaimedByKey[match.PublicKey] != 0 {
-			stations[index].ID = match.ID
-			delete(unclaimedByKey, match.PublicKey)
-		}
+		stations[index].ID = claimID(stations[index].PublicKey)
 	}
 	nextID := previous.nextID
 	for index := range stations {
 		station := &stations[index]
-		if station.ID != 0 {
-			continue
+		if match := previous.FindByName(station.Name); station.ID == 0 && match != nil {
+			station.ID = claimID(match.PublicKey)
 		}
-		station.ID = unclaimedByKey[station.PublicKey]
-		delete(unclaimedByKey, station.PublicKey)
 		if station.ID == 0 {
 			station.ID = nextID
 			nextID++

@@ -142,7 +142,10 @@ func TestRebuildKeepsIDsAndNeverReusesOne(t *testing.T) {
 	for _, step := range []struct{ rows, expected string }{
 		{"b,[::1]:2,KEY2\na,[::1]:1,KEY9", "1=a 2=b "},
 		{"c,[::1]:3,KEY3\nrenamed,[::1]:2,KEY2\na,[::1]:1,KEY9", "1=a 2=renamed 4=c "},
-		{"d,[::1]:4,KEY9\na,[::1]:1,KEY1", "1=a 5=d "},
+		{"d,[::1]:4,KEY9\na,[::1]:1,KEY1", "1=d 5=a "},
+		{"a,[::1]:4,KEY9\nd,[::1]:1,KEY1", "1=a 5=d "},
+		{"d,[::1]:4,KEY9\ne,[::1]:1,KEY1\na,[::1]:2,KEY2", "1=d 5=e 6=a "},
+		{"a,[::1]:4,KEY9\ne,[::1]:1,KEY3", "1=a 5=e "},
 	} {
 		f = expectRoundTrip(t, mustBuild(t, "name,address,public_key\n"+step.rows, f))
 		actual := ""
