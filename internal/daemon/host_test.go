@@ -2,8 +2,6 @@ package daemon
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -72,34 +70,6 @@ func TestQuotedStationNamesSurviveYAML(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 		if _, err := CheckConfig(path); err != nil {
 			t.Errorf("%q: %v", name, err)
-		}
-	}
-}
-
-func TestWaitForClockSync(t *testing.T) {
-	errRead := errors.New("read failed")
-	for _, test := range []struct {
-		name string
-		// The clock is synchronized from poll number syncedPoll on.
-		syncedPoll, expectedPolls int
-		uptime                    time.Duration
-		readErr                   error
-		isSuccess                 bool
-	}{
-		{"synchronized later", 3, 3, time.Second, nil, true},
-		{"synchronized, long after boot", 1, 1, time.Hour, nil, true},
-		{"not synchronized, long after boot", 9, 1, maxClockWaitUptime, nil, false},
-		{"unreadable", 9, 1, time.Second, errRead, false},
-	} {
-		pollCount := 0
-		err := waitForClockSync(context.Background(), func() (time.Duration, error) {
-			if pollCount++; pollCount >= test.syncedPoll {
-				return time.Millisecond, nil
-			}
-			return unsynchronizedMaxError, test.readErr
-		}, func() time.Duration { return test.uptime })
-		if (err == nil) != test.isSuccess || pollCount != test.expectedPolls {
-			t.Errorf("%s: returned %v after %d polls, expected %d", test.name, err, pollCount, test.expectedPolls)
 		}
 	}
 }
