@@ -146,6 +146,7 @@ type Decision struct {
 	Confirmation Confirmation `json:"confirmation,omitempty" enum:"pending,completed,failed,unconfirmed" doc:"After GO: what this station knows of all members' results."`
 	FailedBy     []string     `json:"failed_by,omitempty" doc:"Members known not to have switched."`
 	Unreported   []string     `json:"unreported,omitempty" doc:"Once failed or unconfirmed: the members with no known result."`
+	Resolution   *Resolution  `json:"resolution,omitempty" doc:"Set once an operator has closed the incident at a control centre."`
 
 	Vote        Vote      `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote."`
 	VotedAt     time.Time `json:"voted_at,omitzero"`

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
@@ -19,9 +20,11 @@ var csvHeader = []string{
 	"commit_at", "retry_of", "total_split_bound", "opened_by", "cancelled_by", "note",
 	"voted_at", "result", "result_at", "confirmation", "failed_by", "unreported",
 	"members_voted_at", "members_result_at", "acknowledged_by",
+	"resolved_by", "resolved_at", "resolution_note", "manual_switched", "manual_failed",
 }
 
 func formatRow(d *client.Decision) []string {
+	resolution := cmp.Or(d.Resolution, &client.Resolution{})
 	return []string{
 		d.ID, formatTimeCell(d.CreatedAt), escapeFormula(d.Initiator), formatNamesCell(d.Members), escapeFormula(d.Action),
 		strconv.FormatBool(d.Test), string(d.Vote), string(d.Outcome), string(d.Reason), formatNamesCell(d.HeldUpBy), string(d.Group),
@@ -31,6 +34,8 @@ func formatRow(d *client.Decision) []string {
 		formatTimeCell(d.VotedAt), string(d.Result), formatTimeCell(d.ResultAt), string(d.Confirmation), formatNamesCell(d.FailedBy), formatNamesCell(d.Unreported),
 		formatMemberTimesCell(d.MemberStates, func(state *client.MemberState) time.Time { return state.VotedAt }),
 		formatMemberTimesCell(d.MemberStates, func(state *client.MemberState) time.Time { return state.ResultAt }), escapeFormula(d.AcknowledgedBy),
+		escapeFormula(resolution.ResolvedBy), formatTimeCell(resolution.ResolvedAt), escapeFormula(resolution.Note),
+		formatManualCell(resolution, client.ResultSwitched), formatManualCell(resolution, client.ResultFailed),
 	}
 }
 

@@ -89,5 +89,8 @@ func regenerateEvents(view *decision.View, since time.Time) []decision.Event {
 	if isAlarm || wasLive && view.Confirmation == decision.ConfirmationCompleted {
 		events = append(events, decision.Event{Type: decision.EventType(view.Confirmation), View: *view})
 	}
+	if view.Resolution != nil {
+		events = append(events, decision.Event{Type: decision.EventResolved, View: *view})
+	}
 	return events
 }

@@ -99,6 +99,8 @@ func logEvent(logger *slog.Logger, stations *fleet.Fleet, event *decision.Event)
 		level, message = slog.LevelWarn, "the group's outcome is uncertain"
 	case event.Type == decision.EventReconciled:
 		level, message = slog.LevelInfo, "the group turned out unanimous"
+	case event.Type == decision.EventResolved:
+		level, message = slog.LevelInfo, "an operator has resolved the decision"
 	}
 	if !logger.Enabled(context.Background(), level) {
 		return
@@ -116,6 +118,9 @@ func logEvent(logger *slog.Logger, stations *fleet.Fleet, event *decision.Event)
 	}
 	if event.Type == decision.EventUnconfirmed {
 		attributes = append(attributes, "unreported", joinStationNames(stations, view.Unreported))
+	}
+	if view.Resolution != nil {
+		attributes = append(attributes, "resolved_by", view.Resolution.By)
 	}
 	logger.Log(context.Background(), level, message, attributes...)
 }

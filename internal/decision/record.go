@@ -107,6 +107,8 @@ type Record struct {
 	SavedGo, SavedNoGo, Missed protocol.MemberSet
 	Confirmation               Confirmation
 	Reports                    []MemberReport
+	// Resolution is nil unless an operator has resolved the decision.
+	Resolution *Resolution
 	// WasUnsaved and WasUnconfirmed outlast their alarms, which a control centre may not have received yet.
 	WasUnsaved, WasUnconfirmed bool
 	// IdempotencyKey and RequestDigest are set at the initiator only.

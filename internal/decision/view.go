@@ -53,6 +53,7 @@ type View struct {
 	VotedAt, ResultAt           time.Time
 	Result                      Result
 	Confirmation                Confirmation
+	Resolution                  *Resolution
 	// FailedBy lists the members that are known not to have switched, and Unreported the others with
 	// no known result, once Confirmation is failed or unconfirmed.
 	FailedBy, Unreported []fleet.StationID
@@ -77,6 +78,7 @@ func NewView(record *Record, self fleet.StationID) View {
 		HeldUpBy: record.Spec.ListMembers(record.HeldUpBy),
 		Note:     record.Note, OpenedBy: record.OpenedBy, CancelledBy: record.CancelledBy,
 		VotedAt: record.VotedAt, ResultAt: record.ResultAt, Result: record.Result, Confirmation: record.Confirmation,
+		Resolution: record.Resolution,
 	}
 	if record.Outcome == protocol.OutcomeNone {
 		view.Status = StatusUnknown
@@ -141,6 +143,8 @@ const (
 	// EventUnconfirmed is the alarm that the results of the members in View.Unreported are overdue.
 	// EventCompleted or EventFailed may follow.
 	EventUnconfirmed = EventType(ConfirmationUnconfirmed)
+	// EventResolved says that an operator has closed the incident. See View.Resolution.
+	EventResolved EventType = "resolved"
 )
 
 // Event is a notification for the controller.

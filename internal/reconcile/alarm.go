@@ -21,6 +21,9 @@ const (
 )
 
 func getAlarms(record *decision.Record, self fleet.StationID) alarmSet {
+	if record.Resolution != nil && (record.GetNotSwitched()|record.GetMissed(self)&^record.Switched)&^record.Resolution.GetExplained() == 0 {
+		return 0
+	}
 	return encodeFlag(record.Confirmation == decision.ConfirmationUnconfirmed, alarmUnconfirmed) |
 		encodeFlag(record.Confirmation == decision.ConfirmationFailed, alarmFailed) |
 		encodeFlag(record.GetMissed(self)&^record.Switched != 0, alarmMissed) |
@@ -85,7 +88,7 @@ func (r *Reconciler) CountAlarms(now clock.Now) (counts decision.AlarmCounts) {
 		counts.Failed += encodeFlag(open&alarmFailed != 0, 1)
 		counts.Missed += encodeFlag(open&alarmMissed != 0, 1)
 		counts.Split += encodeFlag(open&alarmSplit != 0, 1)
-		counts.Uncertain += encodeFlag(e.latest.Group == protocol.GroupUncertain && !e.latest.Finished && now.Mono >= e.overdueAt+unknownTimeout, 1)
+		counts.Uncertain += encodeFlag(e.latest.Group == protocol.GroupUncertain && e.latest.Resolution == nil && !e.latest.Finished && now.Mono >= e.overdueAt+unknownTimeout, 1)
 		counts.Unsaved += encodeFlag(r.isUnsaved(now, e), 1)
 	}
 	return counts
@@ -131,8 +134,8 @@ func (r *Reconciler) isAwaitingRecord(id decision.ID, e *entry) bool {
 	return l != nil && !r.isExhausted(l)
 }
 
-// IsSaved reports whether the result, if the controller has reported one, is on disk.
+// IsSaved reports whether the result and the resolution, if there are any, are on disk.
 func (r *Reconciler) IsSaved(id decision.ID) bool {
 	e := r.entries[id]
-	return e == nil || e.saved == nil || e.saved.Result == e.latest.Result
+	return e == nil || e.saved == nil || e.saved.Result == e.latest.Result && e.saved.Resolution == e.latest.Resolution
 }

@@ -47,4 +47,7 @@ func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
 	if before.Confirmation != record.Confirmation && record.Confirmation != decision.ConfirmationPending {
 		emitEvent(decision.EventType(record.Confirmation), 0)
 	}
+	if before.Resolution == nil && record.Resolution != nil {
+		emitEvent(decision.EventResolved, 0)
+	}
 }

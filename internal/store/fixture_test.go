@@ -62,6 +62,7 @@ func makeRecords(start, end int, isFinished bool) []decision.Record {
 func makeFullRecord(index int) decision.Record {
 	record := makeFullFormat2Record(index)
 	record.Spec.CutoffSpan, record.FirstCutoff = 9*time.Second, 7001*time.Millisecond
+	record.Resolution = &decision.Resolution{By: "operator@north", At: testEpoch.Add(time.Hour), Note: "checked on site", Switched: 0b1, Failed: 0b10, KnownFailed: 0b100}
 	return record
 }
 

@@ -52,6 +52,7 @@ func (c fieldCodec) codeRecord(record *decision.Record) {
 	}
 	c.codeDuration(&record.Spec.CutoffSpan)
 	c.codeDuration(&record.FirstCutoff)
+	codec.Optional(c.Coder, &record.Resolution, func(resolution *decision.Resolution) { resolution.Code(c.Coder) })
 }
 
 // codeFormat2Fields is released and must not change.

@@ -90,3 +90,14 @@ func formatMemberStates(d *client.Decision) string {
 	}
 	return "\n" + rows.format()
 }
+
+func (t *table) addResolution(resolution *client.Resolution) {
+	if resolution == nil {
+		return
+	}
+	t.addField("resolved by", formatWithTime(resolution.ResolvedBy, resolution.ResolvedAt))
+	t.addField("resolution note", resolution.Note)
+	for _, manual := range resolution.ManualResults {
+		t.addField("manual result", fmt.Sprintf("%s at %s", manual.Result, manual.Station))
+	}
+}

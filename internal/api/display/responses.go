@@ -35,6 +35,7 @@ func listFields(d client.Decision) table {
 	fields.addField("failed at", formatNames(d.FailedBy))
 	fields.addField("no result from", formatNames(d.Unreported))
 	fields.addField("acknowledged by", d.AcknowledgedBy)
+	fields.addResolution(d.Resolution)
 	fields.addField("action", d.Action)
 	if d.Test {
 		fields.addField("test", "yes, never executes")
@@ -116,6 +117,8 @@ func FormatEvent(event client.Event, receivedAt time.Time) string {
 		detail = "at " + formatNames(d.FailedBy)
 	case client.EventUnconfirmed:
 		detail = "no result from " + formatNames(d.Unreported)
+	case client.EventResolved:
+		detail = fmt.Sprintf("by %s (%s)", d.Resolution.ResolvedBy, d.Resolution.Note)
 	default:
 		detail = fmt.Sprintf("%s %s, group %s", formatOutcome(d.Outcome), d.Reason, d.Group)
 		if len(d.HeldUpBy) > 0 {

@@ -1,0 +1,33 @@
+package reconcile
+
+import (
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+// Resolve records an operator's resolution of a decision that is not live. The caller answers once
+// IsSaved(id). decision.CodeNotFound means that the station has no record to add it to, and will get none.
+func (r *Reconciler) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
+	view, err := r.Get(now, id)
+	if err != nil {
+		return err
+	}
+	e, err := r.findEntry(now, id)
+	switch {
+	case err != nil:
+		return err
+	case view.Status == decision.StatusRecovering || r.isAwaitingRecord(id, e):
+		return decision.NewRetryError(decision.CodeUnavailable, "the station is recovering decision %s", id)
+	case e == nil:
+		return decision.NewError(decision.CodeNotFound, "id", "this station has no record of decision %s", id)
+	}
+	selected := decision.SelectResolution(e.latest.Resolution, resolution)
+	if selected == e.latest.Resolution {
+		return nil
+	}
+	if !r.retainEntry(now, e) {
+		return newBusyError("reconciled or inspected", maxEntries)
+	}
+	e.latest.Resolution, e.isDirty = selected, true
+	return nil
+}
