@@ -170,6 +170,7 @@ func (c *checker) checkRequest(r *request) {
 	}
 	summary := Decision{
 		Eligible: true, ExecuteSkew: NotMeasured, VetoLatency: NotMeasured, ReleaseLatency: NotMeasured, Exposure: NotMeasured, ConfirmLatency: NotMeasured,
+		Wait: NotMeasured,
 	}
 	if primary != nil {
 		summary = c.checkDecision(primary, r)
@@ -183,6 +184,7 @@ func (c *checker) checkRequest(r *request) {
 	}
 	summary.Submitted, summary.SubmittedAt, summary.Initiator, summary.Members = true, r.submittedAt, r.initiator, r.open.Members
 	summary.Admitted, summary.PredictedGo, summary.Ceiling = r.admitted != nil, r.predictedGo, r.ceiling
+	summary.Urgent = r.open.Priority == decision.PriorityUrgent
 	summary.Eligible = summary.Eligible && !r.open.Dissent && !r.hasVeto()
 	if !summary.Admitted {
 		summary.Error = cmp.Or(r.lastError, history.CodeTransport)

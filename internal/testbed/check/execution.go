@@ -6,21 +6,25 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
-// checkExecution tests what the group did at the deadline and what its members were told of it, and
+// checkExecution tests what the group did at execute_at and what its members were told of it, and
 // completes summary.
 func (g *groupCheck) checkExecution(summary *Decision) {
 	executedCount := g.countMembers((*memberCheck).hasExecuted)
 	summary.ExecutionSplit = executedCount > 0 && executedCount < len(g.members)
 	summary.SwitchFailure = g.findMember((*memberCheck).hasFailedToSwitch) != nil
-	summary.ExecuteSkew, summary.Exposure, summary.ConfirmLatency = NotMeasured, NotMeasured, NotMeasured
-	if first, last := g.findTimeRange(func(m *memberCheck) time.Duration { return m.executedAt }); executedCount > 1 {
-		summary.ExecuteSkew = last - first
+	summary.ExecuteSkew, summary.Exposure, summary.ConfirmLatency, summary.Wait = NotMeasured, NotMeasured, NotMeasured, NotMeasured
+	firstExecute, lastExecute := g.findTimeRange(func(m *memberCheck) time.Duration { return m.executedAt })
+	if executedCount > 1 {
+		summary.ExecuteSkew = lastExecute - firstExecute
 	}
-	if firstGo, _ := g.findTimeRange((*memberCheck).getGoTime); firstGo != never && g.state.plan.rounds > 0 {
-		summary.Exposure = max(g.deadline-firstGo, 0)
+	if summary.Go && executedCount > 0 {
+		summary.Wait = max(lastExecute-g.startedAt, 0)
+	}
+	if firstGo, _ := g.findTimeRange((*memberCheck).getGoTime); firstGo != never && g.plan.rounds > 0 {
+		summary.Exposure = max(g.executeAt-firstGo, 0)
 	}
 	if _, last := g.findTimeRange(func(m *memberCheck) time.Duration { return m.completedAt }); g.findMember((*memberCheck).lacksCompleted) == nil {
-		summary.ConfirmLatency = max(last-g.deadline, 0)
+		summary.ConfirmLatency = max(last-g.executeAt, 0)
 	}
 
 	// A member with a gap in its history may have switched unseen.
@@ -39,7 +43,7 @@ func (g *groupCheck) checkExecution(summary *Decision) {
 		return
 	}
 	if unwarned != nil {
-		unwarned.fail(RuleSilentExecutionSplit, "it switched and %s did not, and it had no alarm %v after the deadline", unswitched.getName(), history.AlarmTimeout)
+		unwarned.fail(RuleSilentExecutionSplit, "it switched and %s did not, and it had no alarm %v after execute_at", unswitched.getName(), history.AlarmTimeout)
 	}
 	if m := g.findMember((*memberCheck).lacksExecute); m != nil {
 		m.fail(RuleExecuteMissing, "it had GO and no fault, and was never told to execute")
@@ -101,7 +105,7 @@ func (m *memberCheck) lacksExecute() bool {
 
 // lacksAlarm reports whether the member switched, kept running, and had no alarm in time.
 func (m *memberCheck) lacksAlarm() bool {
-	due := m.getLatest(m.group.deadline + history.AlarmTimeout)
+	due := m.getLatest(m.group.executeAt + history.AlarmTimeout)
 	return m.hasExecuted() && !m.hasFailedToSwitch() && m.findNote(noteAlarm) > due &&
-		m.timeline.end >= m.group.deadline+history.AlarmTimeout && !m.timeline.hasCondition(down|drained|paused|unrecorded, m.executedAt, due)
+		m.timeline.end >= m.group.executeAt+history.AlarmTimeout && !m.timeline.hasCondition(down|drained|paused|unrecorded, m.executedAt, due)
 }

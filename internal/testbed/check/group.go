@@ -14,8 +14,14 @@ type groupCheck struct {
 	state *decisionState
 	// request is nil if the opening call is not in the history.
 	request *request
-	// startedAt is on the test machine's clock; deadline and notAfter are on the stations' clocks.
-	startedAt, deadline, notAfter time.Duration
+	// plan has the latest possible execution window, and lead is how much earlier the group executes.
+	plan plan
+	lead time.Duration
+	// startedAt is on the test machine's clock.
+	startedAt time.Duration
+	// executeAt and notAfter are the execution window, and deadline is the latest possible executeAt. They
+	// are on the stations' clocks.
+	executeAt, notAfter, deadline time.Duration
 	// createdAt is the earliest time at which the decision can have existed. It is after startedAt if
 	// the opening call waited for a paused initiator.
 	createdAt time.Duration
@@ -24,9 +30,10 @@ type groupCheck struct {
 
 func (c *checker) checkDecision(state *decisionState, r *request) Decision {
 	createdAt := state.id.CreatedAt().Sub(c.header.Start)
+	latest, lead := state.findPlan()
 	g := groupCheck{
-		checker: c, state: state, request: r, startedAt: createdAt, createdAt: createdAt,
-		deadline: createdAt + state.plan.executeAt, notAfter: createdAt + state.plan.executeNotAfter,
+		checker: c, state: state, request: r, plan: latest, lead: lead, startedAt: createdAt, createdAt: createdAt,
+		executeAt: createdAt + latest.executeAt - lead, notAfter: createdAt + latest.executeNotAfter - lead, deadline: createdAt + latest.executeAt,
 	}
 	g.checkOrigin()
 	g.members = make([]memberCheck, len(state.members))
@@ -36,6 +43,7 @@ func (c *checker) checkDecision(state *decisionState, r *request) Decision {
 	g.checkRefusal()
 	g.checkConsent()
 	g.checkCancellation()
+	g.checkStatements()
 	g.checkPlan()
 	for i := range g.members {
 		g.members[i].checkMember()
@@ -168,22 +176,6 @@ func (g *groupCheck) checkCancellation() {
 	}
 }
 
-// checkPlan compares the stated plan with the request.
-func (g *groupCheck) checkPlan() {
-	if g.request == nil || g.state.plan.rounds == 0 {
-		return
-	}
-	open, stated, initiator := &g.request.open, g.state.plan, int32(g.request.initiator)
-	switch {
-	case open.Rounds > 0 && stated.rounds != open.Rounds:
-		g.fail(RuleWrongBound, initiator, "the plan has %d rounds, and the request had %d", stated.rounds, open.Rounds)
-	case open.MaxRisk > 0 && open.MaxRisk*float64(stated.rounds) < 1-boundPrecision:
-		g.fail(RuleWrongBound, initiator, "the bound 1/%d is above the requested max_risk of %g", stated.rounds, open.MaxRisk)
-	case open.Deadline > 0 && stated.executeAt >= open.Deadline+time.Millisecond:
-		g.fail(RuleWrongBound, initiator, "the plan's deadline of %v is after the requested %v", stated.executeAt, open.Deadline)
-	}
-}
-
 // checkClaims tests what members said of the group against what the others saved.
 func (g *groupCheck) checkClaims(isSplit bool) {
 	withGo, withoutGo := g.findMember((*memberCheck).hasGo), g.findMember((*memberCheck).lacksGo)
@@ -207,7 +199,7 @@ func (g *groupCheck) summarize() Decision {
 	goCount, noGoCount := g.countMembers((*memberCheck).hasGo), g.countMembers((*memberCheck).lacksGo)
 	isTest := g.request != nil && g.request.open.Test
 	summary := Decision{
-		SubmittedAt: g.startedAt, Rounds: g.state.plan.rounds, Deadline: g.state.plan.executeAt,
+		SubmittedAt: g.startedAt, Rounds: g.plan.rounds, Deadline: g.plan.executeAt, Lead: g.lead,
 		Eligible: g.findMember((*memberCheck).hasChosenNo) == nil,
 		Affected: g.request == nil || g.isAffected(g.state.members, interval{g.startedAt, max(g.deadline, g.startedAt)}),
 		Go:       goCount == memberCount && (isTest || g.countMembers((*memberCheck).executedOnTime) == memberCount),
@@ -219,7 +211,7 @@ func (g *groupCheck) summarize() Decision {
 	summary.Undetermined = !summary.Split && (goCount+noGoCount < memberCount || g.request == nil) &&
 		g.findMember((*memberCheck).withheldConsent) == nil
 
-	if _, lastResult := g.findTimeRange(func(m *memberCheck) time.Duration { return m.resultAt }); lastResult < g.deadline && g.countMembers(func(m *memberCheck) bool { return m.firstGroup == groupAllGo }) == memberCount {
+	if _, lastResult := g.findTimeRange(func(m *memberCheck) time.Duration { return m.resultAt }); lastResult < g.executeAt && g.countMembers(func(m *memberCheck) bool { return m.firstGroup == groupAllGo }) == memberCount {
 		summary.ReleaseLatency = max(lastResult-g.startedAt, 0)
 	}
 	return summary

@@ -145,7 +145,7 @@ func (m *memberCheck) getLatest(stationTime time.Duration) time.Duration {
 }
 
 func (m *memberCheck) executedOnTime() bool {
-	return m.executedAt >= m.getEarliest(m.group.deadline) && m.executedAt <= m.getLatest(m.group.notAfter)
+	return m.executedAt >= m.getEarliest(m.group.executeAt) && m.executedAt <= m.getLatest(m.group.notAfter)
 }
 
 func (m *memberCheck) fail(rule Rule, format string, args ...any) {
@@ -162,7 +162,7 @@ func (m *memberCheck) checkMember() {
 	m.checkStability()
 	m.checkDisk()
 	m.checkExecuteCause()
-	if m.group.state.plan.rounds > 0 {
+	if m.group.plan.rounds > 0 {
 		m.checkResultTime()
 		m.checkAbstention()
 		m.checkDrain()
@@ -175,8 +175,6 @@ func (m *memberCheck) checkStatedBound() {
 		switch {
 		case n.kind == noteBoundWrong:
 			m.fail(RuleWrongBound, "the split_bound stated at %s is not 1/rounds", formatTime(n.at))
-		case n.kind == notePlanDiffers:
-			m.fail(RuleWrongBound, "the rounds or execution window stated at %s differ from another answer's", formatTime(n.at))
 		case n.kind == noteBoundMissing && !m.hadCondition(diskLost, n.at) && (m.knownAt != never || !m.hadCondition(down, n.at)):
 			m.fail(RuleWrongBound, "the answer at %s states no bound or no execution window", formatTime(n.at))
 		default:
@@ -189,10 +187,10 @@ func (m *memberCheck) checkStatedBound() {
 // checkResultTime is the first half of promise 3.
 func (m *memberCheck) checkResultTime() {
 	g := m.group
-	if m.firstGroup == groupUncertain && m.resultAt < m.getEarliest(g.deadline)-maxCloseLead && !m.hadCondition(diskLost, m.resultAt) {
-		m.fail(RuleEarlyResult, "it released an uncertain result at %s, and the deadline is %s", formatTime(m.resultAt), formatTime(g.deadline))
+	if m.firstGroup == groupUncertain && m.resultAt < m.getEarliestClose() && !m.hadCondition(diskLost, m.resultAt) {
+		m.fail(RuleEarlyResult, "it released an uncertain result at %s, and execute_at is %s", formatTime(m.resultAt), formatTime(g.executeAt))
 	}
-	deadline := m.getLatest(g.deadline)
+	deadline := m.getLatest(m.getResultDeadline())
 	if m.knownAt > deadline || m.resultAt <= deadline {
 		return
 	}
@@ -214,9 +212,9 @@ func (m *memberCheck) checkResultTime() {
 	switch {
 	case answeredAt <= due:
 	case answeredAt != never:
-		m.fail(RuleLateResult, "its result came at %s, %v after the deadline", formatTime(answeredAt), answeredAt-g.deadline)
+		m.fail(RuleLateResult, "its result came at %s, %v after the deadline", formatTime(answeredAt), answeredAt-m.getResultDeadline())
 	case m.timeline.end >= due-g.result.Tolerance:
-		m.fail(RuleLateResult, "it was running and had no result at the deadline, %s", formatTime(g.deadline))
+		m.fail(RuleLateResult, "it was running and had no result at the deadline, %s", formatTime(m.getResultDeadline()))
 	}
 }
 
@@ -227,7 +225,7 @@ func (m *memberCheck) checkResultAfterRestart(deadline time.Duration) {
 		isOpen := n.status == decision.StatusPending || n.status == decision.StatusRecovering && hasRecord
 		if n.kind == noteStatus && isOpen && n.at > deadline+recoveryTime &&
 			!m.timeline.hasCondition(down|drained|paused|diskFaulty|unrecorded, n.at-recoveryTime, n.at) {
-			m.fail(RuleLateResult, "it restarted, and its status was still %s at %s; the deadline was %s", n.status, formatTime(n.at), formatTime(m.group.deadline))
+			m.fail(RuleLateResult, "it restarted, and its status was still %s at %s; the deadline was %s", n.status, formatTime(n.at), formatTime(m.getResultDeadline()))
 			return
 		}
 	}
@@ -249,7 +247,7 @@ func (m *memberCheck) checkStability() {
 		// A query's answer can be overtaken by an event, which has its own connection.
 		isAfterResult := n.at > m.resultAt+m.group.result.Tolerance && !m.timeline.hasCondition(paused, m.resultAt, m.resultAt)
 		// Until the deadline, a restarted member does not reveal which side of the threshold it is on.
-		mayConceal := isRestarted && n.at <= m.timeline.postponeDeadline(m.getLatest(m.group.deadline)+recoveryTime, down|paused|diskFaulty)
+		mayConceal := isRestarted && n.at <= m.timeline.postponeDeadline(m.getLatest(m.getResultDeadline())+recoveryTime, down|paused|diskFaulty)
 		switch {
 		case n.status == decision.StatusUnsaved && isDiskLost && m.timeline.hasCondition(diskFaulty, n.at-recoveryTime, n.at):
 			// A recovered outcome is not reported until the new disk has it.
@@ -297,11 +295,15 @@ func (m *memberCheck) checkAbstention() {
 	if m.outcome != outcomeNoGo || m.hadCondition(diskLost, m.resultAt) {
 		return
 	}
-	// For any other reason, the member may have closed before the crash.
-	if reason := m.group.reasons[m.reason]; reason != decision.ReasonBelowThreshold && reason != decision.ReasonVotesMissing {
-		return
+	openUntil := min(m.resultAt, m.getEarliestClose())
+	switch m.group.reasons[m.reason] {
+	case decision.ReasonBelowThreshold:
+	case decision.ReasonVotesMissing:
+		// After vote_by the initiator ends the decision with this reason.
+		openUntil = min(m.resultAt, m.getEarliest(m.group.createdAt+m.group.state.voteBy))
+	default:
+		return // The member may have closed at any time before the crash.
 	}
-	openUntil := min(m.resultAt, m.getEarliest(m.group.deadline)-maxCloseLead)
 	for _, e := range m.timeline.episodes {
 		if e.condition&down != 0 && e.start > m.acceptedAt && e.start+2*e.slack < openUntil {
 			m.fail(RuleNotAbstained, "it crashed at %s, before it had decided, and reported no_go", formatTime(e.start))
@@ -363,8 +365,8 @@ func (m *memberCheck) checkExecuteTime() {
 			lastAt = n.at
 		}
 	}
-	if m.executedAt < m.getEarliest(g.deadline) {
-		m.fail(RuleExecuteEarly, "it was told to execute at %s, %v before execute_at", formatTime(m.executedAt), g.deadline-m.executedAt)
+	if m.executedAt < m.getEarliest(g.executeAt) {
+		m.fail(RuleExecuteEarly, "it was told to execute at %s, %v before execute_at", formatTime(m.executedAt), g.executeAt-m.executedAt)
 	}
 	if lastAt > m.getLatest(g.notAfter) {
 		m.fail(RuleExecuteLate, "it was told to execute at %s, %v after execute_not_after", formatTime(lastAt), lastAt-g.notAfter)

@@ -64,6 +64,7 @@ type Decision struct {
 	SubmittedAt time.Duration
 	Initiator   int
 	Members     []int
+	Urgent      bool
 	// Admitted means that an opening call succeeded. Otherwise Error is that of the last call.
 	Admitted bool
 	Error    decision.ErrorCode
@@ -74,16 +75,17 @@ type Decision struct {
 	Affected bool
 
 	// Rounds is 0 if the decision did not run.
-	Rounds      int
-	Deadline    time.Duration
-	PredictedGo float64
+	Rounds int
+	// Deadline is the latest possible execution, after the creation time. A group with GO executes Lead earlier.
+	Deadline, Lead time.Duration
+	PredictedGo    float64
 
 	// Go means that every member decided GO and, except in a test decision, was told to execute on time.
 	Go bool
 	// Split means that GO is saved at some members and not at others. Undetermined means that it may be.
 	Split, Undetermined bool
 	// ExecutionSplit means that some members were told to execute and others were not. It is silent if a
-	// member that switched and kept running had no alarm by history.AlarmTimeout after the deadline.
+	// member that switched and kept running had no alarm by history.AlarmTimeout after execute_at.
 	ExecutionSplit, SilentExecutionSplit bool
 	// SwitchFailure means that a controller reported failed. FalseAlarm means that all switched, and that
 	// a member had an alarm.
@@ -93,9 +95,9 @@ type Decision struct {
 
 	// ExecuteSkew is from the first to the last execute. VetoLatency is from the first NO to the last
 	// running member's result. ReleaseLatency is from submission to the last member's early GO.
-	// Exposure is from the first member's GO to the deadline, and ConfirmLatency from there until all know
-	// that all switched. Each is NotMeasured where it does not apply.
-	ExecuteSkew, VetoLatency, ReleaseLatency, Exposure, ConfirmLatency time.Duration
+	// Exposure is from the first member's GO to execute_at, and ConfirmLatency from there until all know
+	// that all switched. Wait is from submission to the last execute, with Go. Each is NotMeasured where it does not apply.
+	ExecuteSkew, VetoLatency, ReleaseLatency, Exposure, ConfirmLatency, Wait time.Duration
 }
 
 // NotMeasured marks a duration that does not apply to a decision.

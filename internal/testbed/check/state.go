@@ -146,7 +146,6 @@ const (
 	noteExecuteWithoutGo
 	noteBoundMissing
 	noteBoundWrong
-	notePlanDiffers
 )
 
 // note is an unusual observation by one controller.
@@ -157,17 +156,11 @@ type note struct {
 	kind    noteKind
 }
 
-// plan is the part of a view that must be the same in every answer. Its times are on the stations'
-// clocks, after the creation time.
-type plan struct {
-	rounds                     int
-	executeAt, executeNotAfter time.Duration
-}
-
 type decisionState struct {
 	id      decision.ID
 	request *request
-	plan    plan
+	// statements holds each distinct statement once.
+	statements []statement
 	// voteBy is after the creation time, and zero if no proposal stated it.
 	voteBy  time.Duration
 	members []member
@@ -268,29 +261,6 @@ func (d *decisionState) addAnswer(entry *history.Entry, reason reasonIndex) {
 	}
 	if entry.Event == decision.EventCompleted || entry.View.Confirmation == decision.ConfirmationCompleted {
 		m.completedAt = min(m.completedAt, entry.Time)
-	}
-}
-
-func (d *decisionState) addPlan(entry *history.Entry) {
-	view := &entry.View
-	if view.Rounds <= 0 || view.ExecuteAt.IsZero() || view.ExecuteNotAfter.IsZero() {
-		if view.Status.IsSaved() || entry.Kind == history.KindOpened {
-			d.addNote(entry, noteBoundMissing)
-		}
-		return
-	}
-	if math.Abs(view.SplitBound*float64(view.Rounds)-1) > boundPrecision {
-		d.addNote(entry, noteBoundWrong)
-	}
-	createdAt := d.id.CreatedAt()
-	stated := plan{view.Rounds, view.ExecuteAt.Sub(createdAt), view.ExecuteNotAfter.Sub(createdAt)}
-	if entry.Event == decision.EventProposed && !view.VoteBy.IsZero() {
-		d.voteBy = view.VoteBy.Sub(createdAt)
-	}
-	if d.plan.rounds == 0 {
-		d.plan = stated
-	} else if d.plan != stated {
-		d.addNote(entry, notePlanDiffers)
 	}
 }
 

@@ -87,7 +87,7 @@ func (k Kind) GetAnswerKind() Kind {
 	}
 }
 
-// AlarmTimeout is the time after the deadline by which a member that switched must have an alarm, if
+// AlarmTimeout is the time after execute_at by which a member that switched must have an alarm, if
 // another member did not switch.
 const AlarmTimeout = 15 * time.Second
 
@@ -135,7 +135,7 @@ type View struct {
 	Rounds       int
 	SplitBound   float64
 	// ExecuteAt and ExecuteNotAfter are as stated, so on the stations' clocks. They are zero if the
-	// station does not have the spec.
+	// station does not have the spec. With earliest execution they are the latest possible times, until Status is GO.
 	ExecuteAt       time.Time
 	ExecuteNotAfter time.Time
 	// VoteBy is stored for EventProposed only.
@@ -179,14 +179,18 @@ type MemberRecord struct {
 // Open is an opening call. Rounds, MaxRisk and Deadline are zero where the planner chooses.
 type Open struct {
 	// Members holds indexes into Header.Stations, and includes the initiator.
-	Members     []int         `json:"members"`
-	Vote        protocol.Vote `json:"vote,omitempty"`
-	Rounds      int           `json:"rounds,omitempty"`
-	MaxRisk     float64       `json:"max_risk,omitempty"`
-	Deadline    time.Duration `json:"deadline_ns,omitempty"`
-	RideThrough time.Duration `json:"ride_through_ns,omitempty"`
-	VoteTime    time.Duration `json:"vote_time_ns,omitempty"`
-	Test        bool          `json:"test,omitempty"`
+	Members     []int             `json:"members"`
+	Vote        protocol.Vote     `json:"vote,omitempty"`
+	Rounds      int               `json:"rounds,omitempty"`
+	MaxRisk     float64           `json:"max_risk,omitempty"`
+	Deadline    time.Duration     `json:"deadline_ns,omitempty"`
+	RideThrough time.Duration     `json:"ride_through_ns,omitempty"`
+	VoteTime    time.Duration     `json:"vote_time_ns,omitempty"`
+	Test        bool              `json:"test,omitempty"`
+	Timing      decision.Timing   `json:"execution,omitempty"`
+	Priority    decision.Priority `json:"priority,omitempty"`
+	CancelTime  *time.Duration    `json:"cancel_time_ns,omitempty"`
+	MinGo       float64           `json:"min_go,omitempty"`
 	// Dissent means that the scenario has a controller vote NO or stay silent, which takes the
 	// decision out of the GO rate.
 	Dissent bool `json:"dissent,omitempty"`

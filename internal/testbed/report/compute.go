@@ -128,6 +128,9 @@ func (r *Report) computeGoRates(result *check.Result) {
 		if !d.Affected {
 			counts.Unaffected.Add(d.Go)
 		}
+		if d.Urgent {
+			counts.Urgent.Add(d.Go)
+		}
 		if len(d.Members) >= LargeGroupSize {
 			counts.LargeGroups.Add(d.Go)
 		}
@@ -145,6 +148,7 @@ func (r *Report) computeGoRates(result *check.Result) {
 	}
 	r.GoRate, r.GoRateAdmitted, r.GoRateUnaffected = counts.All.getOptionalRate(), counts.Admitted.getOptionalRate(), counts.Unaffected.getOptionalRate()
 	r.GoRateLargeGroups, r.GoRateWorstTower = counts.LargeGroups.getOptionalRate(), counts.WorstTower.getOptionalRate()
+	r.GoRateUrgent = counts.Urgent.getOptionalRate()
 	if r.Mode == history.ModeSimulated && result.HasCeilings && counts.All.Eligible > 0 {
 		r.GoRateCeiling = new(ceilingSum / float64(counts.All.Eligible))
 	}
@@ -159,6 +163,8 @@ func (s *sample) addDuration(value, unit time.Duration) {
 	}
 }
 
+func (s sample) computeMean() float64 { return divide(floats.Sum(s), float64(len(s))) }
+
 // computeQuantile returns the smallest value that at least share of the sample does not exceed.
 func (s sample) computeQuantile(share float64) float64 {
 	if len(s) == 0 {
@@ -169,13 +175,14 @@ func (s sample) computeQuantile(share float64) float64 {
 }
 
 func (r *Report) computePercentiles(result *check.Result) {
-	var bounds, deadlines, skews, vetoes, releases, exposures, confirmations, busyTimes sample
+	var bounds, deadlines, waits, skews, vetoes, releases, exposures, confirmations, busyTimes sample
 	for i := range result.Decisions {
 		d := &result.Decisions[i]
 		if d.Rounds > 0 {
 			bounds = append(bounds, r.getBound(d))
 			deadlines.addDuration(d.Deadline, time.Second)
 		}
+		waits.addDuration(d.Wait, time.Second)
 		skews.addDuration(d.ExecuteSkew, time.Millisecond)
 		vetoes.addDuration(d.VetoLatency, time.Millisecond)
 		releases.addDuration(d.ReleaseLatency, time.Second)
@@ -189,7 +196,7 @@ func (r *Report) computePercentiles(result *check.Result) {
 	r.DeadlineP50S, r.DeadlineP99S = deadlines.computeQuantile(0.5), deadlines.computeQuantile(0.99)
 	r.ExecuteSkewP99Ms, r.BusyP99Ms = skews.computeQuantile(0.99), busyTimes.computeQuantile(0.99)
 	r.Completed, r.CompletedP99S = len(confirmations), confirmations.computeQuantile(0.99)
-	r.MeanExposureS = divide(floats.Sum(exposures), float64(len(exposures)))
+	r.WaitMeanS, r.WaitP99S, r.MeanExposureS = waits.computeMean(), waits.computeQuantile(0.99), exposures.computeMean()
 	r.VetoCount, r.VetoP50Ms, r.VetoP99Ms = len(vetoes), vetoes.computeQuantile(0.5), vetoes.computeQuantile(0.99)
 	r.EarlyGo, r.EarlyGoP50S, r.EarlyGoP99S = len(releases), releases.computeQuantile(0.5), releases.computeQuantile(0.99)
 }

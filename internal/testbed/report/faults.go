@@ -35,7 +35,7 @@ func (r *Report) addFaults(result *check.Result) {
 		clear(targetCounts)
 		countTarget := func(faults []int) {
 			for _, index := range faults {
-				if fault := &result.Faults[index]; fault.Start <= d.SubmittedAt+d.Deadline && fault.End >= d.SubmittedAt {
+				if fault := &result.Faults[index]; fault.Start <= d.SubmittedAt+d.Deadline-d.Lead && fault.End >= d.SubmittedAt {
 					targetCounts[index]++
 				}
 			}

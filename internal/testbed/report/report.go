@@ -49,6 +49,7 @@ type Report struct {
 	GoRateUnaffected  *float64 `json:"go_rate_unaffected"`
 	GoRateLargeGroups *float64 `json:"go_rate_large_groups"`
 	GoRateWorstTower  *float64 `json:"go_rate_worst_tower"`
+	GoRateUrgent      *float64 `json:"go_rate_urgent"`
 	// GoRateCeiling is nil unless the history is of a simulation with an all-YES decision.
 	GoRateCeiling *float64 `json:"go_rate_ceiling,omitempty"`
 	WorstTower    string   `json:"worst_tower"`
@@ -58,6 +59,7 @@ type Report struct {
 		Unaffected  Tally `json:"unaffected"`
 		LargeGroups Tally `json:"large_groups"`
 		WorstTower  Tally `json:"worst_tower"`
+		Urgent      Tally `json:"urgent"`
 	} `json:"go_counts"`
 
 	Splits                int     `json:"splits"`
@@ -81,6 +83,8 @@ type Report struct {
 	MedianSplitBound float64 `json:"median_split_bound"`
 	DeadlineP50S     float64 `json:"deadline_p50_s"`
 	DeadlineP99S     float64 `json:"deadline_p99_s"`
+	WaitMeanS        float64 `json:"wait_mean_s"`
+	WaitP99S         float64 `json:"wait_p99_s"`
 	MeanPredictedGo  float64 `json:"mean_predicted_go"`
 	ShortVoteWindows int     `json:"short_vote_windows"`
 

@@ -89,8 +89,14 @@ func (r *Report) listRows() []row {
 	add("GO rate", "%s (%s of %s all-YES decisions)", formatTally(counts.All), formatCount(counts.All.Go), formatCount(counts.All.Eligible))
 	add("", "admitted %s, unaffected %s, large groups %s, worst tower %s %s",
 		formatTally(counts.Admitted), formatTally(counts.Unaffected), formatTally(counts.LargeGroups), r.WorstTower, formatTally(counts.WorstTower))
+	if counts.Urgent.Eligible > 0 {
+		add("", "urgent %s (%s of %s)", formatTally(counts.Urgent), formatCount(counts.Urgent.Go), formatCount(counts.Urgent.Eligible))
+	}
 	if r.GoRateCeiling != nil {
-		add("", "ceiling %s for any protocol with the same bound", display.FormatPercent(*r.GoRateCeiling))
+		add("", "ceiling %s, a loose upper bound", display.FormatPercent(*r.GoRateCeiling))
+	}
+	if r.WaitMeanS > 0 {
+		add("Wait", "%.1f s mean, %.1f s p99, from submission to the last execute", r.WaitMeanS, r.WaitP99S)
 	}
 	if r.HasBound {
 		add("Splits", "saved: %s against a budget of %.1f; among affected decisions %s against %.1f",

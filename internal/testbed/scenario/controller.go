@@ -61,6 +61,7 @@ func (w *World) BuildRequest(d *Decision) decision.Request {
 	return decision.Request{
 		Members: w.GetStationNames(d.Members), Action: action, Vote: vote, IdempotencyKey: action,
 		Rounds: d.Rounds, MaxRisk: d.MaxRisk, Deadline: d.Deadline, RideThrough: d.RideThrough, VoteTime: d.VoteTime,
+		Timing: d.Timing, Priority: d.Priority, CancelTime: d.CancelTime, MinGo: d.MinGo,
 	}
 }
 

@@ -56,7 +56,8 @@ func (w *World) BuildOpenEntry(d *Decision) history.Entry {
 	return history.Entry{Kind: history.KindOpen, Station: d.Initiator, Request: d.GetRequestNumber(), Open: &history.Open{
 		Members: d.Members, Vote: vote, Dissent: !d.IsAllYes(),
 		Rounds: d.Rounds, MaxRisk: d.MaxRisk, Deadline: d.Deadline, RideThrough: d.RideThrough,
-		VoteTime: cmp.Or(d.VoteTime, decision.DefaultVoteTime),
+		VoteTime: cmp.Or(d.VoteTime, decision.DefaultVoteTime), Timing: d.Timing, Priority: d.Priority, CancelTime: d.CancelTime,
+		MinGo: *cmp.Or(d.MinGo, new(decision.DefaultMinGo)),
 	}}
 }
 

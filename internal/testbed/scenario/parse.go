@@ -253,6 +253,14 @@ func readTerms(m *mapping) Terms {
 		Deadline:    m.get("deadline").readDuration(0, time.Millisecond, decision.MaxDeadline),
 		RideThrough: m.get("ride_through").readDuration(0, 0, decision.MaxDeadline),
 		VoteTime:    m.get("vote_time").readDuration(decision.DefaultVoteTime, time.Millisecond, decision.MaxDeadline),
+		Timing:      readChoice(m.get("execution"), decision.TimingEarliest, decision.TimingEarliest, decision.TimingFixed),
+		Priority:    readChoice(m.get("priority"), decision.PriorityNormal, decision.PriorityNormal, decision.PriorityUrgent),
+	}
+	if cancelTime := m.get("cancel_time"); cancelTime.isSet() {
+		terms.CancelTime = new(cancelTime.readDuration(0, 0, decision.MaxDeadline))
+	}
+	if minGo := m.get("min_go"); minGo.isSet() {
+		terms.MinGo = new(minGo.readFraction(0))
 	}
 	if terms.Rounds != 0 && terms.MaxRisk != 0 {
 		maxRisk.fail("rounds is also set; give one of the two")

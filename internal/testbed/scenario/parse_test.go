@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/scenarios"
 )
@@ -45,6 +46,8 @@ load:
   vote_delay: 50ms
   rounds: 50
   deadline: 20s
+  execution: earliest
+  priority: normal
   vote_time: 1s
   ride_through: 0s
 `
@@ -72,30 +75,40 @@ func TestTermsDefaultOnlyWhenNoneIsGiven(t *testing.T) {
 		"load: {deadline: 2m}":     {Deadline: 2 * time.Minute},
 		"load: {rounds: 10}":       {Rounds: 10},
 	} {
-		expected.VoteTime = time.Second
+		expected.VoteTime, expected.Timing, expected.Priority = time.Second, decision.TimingEarliest, decision.PriorityNormal
 		if actual := mustParse(t, text).Loads[0].Terms; actual != expected {
 			t.Errorf("%s: terms %+v, expected %+v", text, actual, expected)
 		}
 	}
 }
 
+func TestTermsReachTheRequest(t *testing.T) {
+	world := mustParse(t, "duration: 1s\nload: {execution: Fixed, priority: urgent, min_go: 0, cancel_time: 3s}").Expand()
+	request := world.BuildRequest(&world.Decisions[0])
+	if request.Timing != decision.TimingFixed || request.Priority != decision.PriorityUrgent || *request.MinGo != 0 || *request.CancelTime != 3*time.Second {
+		t.Errorf("request is %+v, expected fixed, urgent, min_go 0 and cancel_time 3s", request)
+	}
+}
+
 func TestErrorsNameKeyAndLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"name: a\nfleet:\n  statons: 3":             `line 3: fleet.statons: unknown key "statons"`,
-		"\nfaults:\n  - {kind: pause, disk: empty}": `line 3: faults.0.disk: unknown key`,
-		"faults:\n  - {at: 1s}":                     "line 2: faults.0: kind is missing",
-		"faults: [{kind: flood}]":                   `faults.0.kind: "flood" is not one of`,
-		"faults: [{kind: delay, count: 6}]":         `"6" is not an integer from 0 to 5`,
-		"faults: [{kind: kill, every: 1ns}]":        "repeats the fault too often",
-		"network: {loss: 20}":                       `line 1: network.loss: "20" is not a number from 0 to 1`,
-		"network: {loss: NaN}":                      "is not a number",
-		"":                                          "the scenario is empty",
-		"# nothing\n":                               "the scenario is empty",
-		"\ufeff---\n":                               "the scenario is empty",
-		"null":                                      "the scenario is empty",
-		"load: {vote_time: 0s}":                     "load.vote_time",
-		"duration: 60":                              "is not a duration with a unit",
-		"fleet: {tower_rate: 4MB}":                  "is not a rate",
+		"name: a\nfleet:\n  statons: 3":                `line 3: fleet.statons: unknown key "statons"`,
+		"\nfaults:\n  - {kind: pause, disk: empty}":    `line 3: faults.0.disk: unknown key`,
+		"faults:\n  - {at: 1s}":                        "line 2: faults.0: kind is missing",
+		"faults: [{kind: flood}]":                      `faults.0.kind: "flood" is not one of`,
+		"faults: [{kind: delay, count: 6}]":            `"6" is not an integer from 0 to 5`,
+		"faults: [{kind: kill, every: 1ns}]":           "repeats the fault too often",
+		"network: {loss: 20}":                          `line 1: network.loss: "20" is not a number from 0 to 1`,
+		"network: {loss: NaN}":                         "is not a number",
+		"":                                             "the scenario is empty",
+		"# nothing\n":                                  "the scenario is empty",
+		"\ufeff---\n":                                  "the scenario is empty",
+		"null":                                         "the scenario is empty",
+		"load: {vote_time: 0s}":                        "load.vote_time",
+		"load: {execution: soon}":                      `load.execution: "soon" is not one of [earliest fixed]`,
+		"load: [{}, {min_go: 90}]":                     `load.1.min_go: "90" is not a number from 0 to 1`,
+		"duration: 60":                                 "is not a duration with a unit",
+		"fleet: {tower_rate: 4MB}":                     "is not a rate",
 		"fleet: {links: [{share: 0.7}, {share: 0.5}]}": "the shares sum to 1.2",
 		"fleet: 3":                                     "fleet: expected a mapping",
 		"load: {rounds: 5, max_risk: 0.1}":             "load.max_risk: rounds is also set",

@@ -5,6 +5,7 @@ package scenario
 import (
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
@@ -97,6 +98,12 @@ type Terms struct {
 	Deadline    time.Duration
 	RideThrough time.Duration
 	VoteTime    time.Duration
+	// Timing is the key execution. A file defaults to earliest, and the zero value means fixed, as in a request.
+	Timing   decision.Timing
+	Priority decision.Priority
+	// CancelTime and MinGo are nil for the product's defaults.
+	CancelTime *time.Duration
+	MinGo      *float64
 }
 
 // Load is one Poisson stream of decisions.

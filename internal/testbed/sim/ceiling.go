@@ -101,7 +101,7 @@ func (r *idealRun) computeCeiling() float64 {
 	}
 	for index := range r.members {
 		executeAt := r.members[index].skipFaults(r.deadline, scenario.FaultKill, scenario.FaultPause, scenario.FaultControllerOutage)
-		if executeAt > r.deadline+decision.ExecuteWindow {
+		if r.script.Timing != decision.TimingEarliest && executeAt > r.deadline+decision.ExecuteWindow {
 			return 0
 		}
 	}

@@ -35,7 +35,7 @@ func TestDarkTowerStartsFewHandshakes(t *testing.T) {
 func TestDecisionsOpenedInAnOutageRunAfterIt(t *testing.T) {
 	t.Parallel()
 	const minGoRate = 0.9
-	r := simulateText(t, `{seed: 1, duration: 10s, fleet: {stations: 120, towers: 3}, load: {rate: 12, rounds: 20, deadline: 16s},
+	r := simulateText(t, `{seed: 1, duration: 10s, fleet: {stations: 120, towers: 3}, load: {rate: 12, rounds: 20, deadline: 16s, execution: fixed},
 		faults: [{kind: tower_outage, at: 0s, for: 11s}]}`)
 	if *r.GoRate < minGoRate {
 		t.Errorf("the GO rate is %.3f, expected at least %g", *r.GoRate, minGoRate)

@@ -38,7 +38,7 @@ func TestGoRateCostAndPredictionStayWithinLimits(t *testing.T) {
 				wiredRelayCount = 1
 			}
 			sweep := Sweep{FirstSeed: 1, SeedCount: 2, Config: sim.Config{Workers: 1}, NewScenario: func(seed uint64) (*scenario.Scenario, error) {
-				return scenario.Parse(fmt.Appendf(nil, "{seed: %d, fleet: {stations: 120, towers: 3, wired_relays: %d}, %s}", seed, wiredRelayCount, c.keys))
+				return scenario.Parse(fmt.Appendf(nil, "{seed: %d, fleet: {stations: 120, towers: 3, wired_relays: %d}, %s}", seed, wiredRelayCount, c.keys), "load.execution=fixed")
 			}}
 			s, err := sweep.Run(t.Context())
 			require.NoError(t, err)

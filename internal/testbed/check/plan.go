@@ -1,0 +1,123 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+)
+
+// plan is the rounds and the execution window of a view. Its times are on the stations' clocks, after the
+// creation time.
+type plan struct {
+	rounds                     int
+	executeAt, executeNotAfter time.Duration
+}
+
+// statement is a plan, with the first answer that stated it.
+type statement struct {
+	plan
+	// isRecovered means that the outcome was recovered from other members, perhaps without its schedule.
+	isGo, isRecovered bool
+	station           int32
+	at                time.Duration
+}
+
+func (d *decisionState) addPlan(entry *history.Entry) {
+	view := &entry.View
+	if view.Rounds <= 0 || view.ExecuteAt.IsZero() || view.ExecuteNotAfter.IsZero() {
+		if view.Status.IsSaved() || entry.Kind == history.KindOpened {
+			d.addNote(entry, noteBoundMissing)
+		}
+		return
+	}
+	if math.Abs(view.SplitBound*float64(view.Rounds)-1) > boundPrecision {
+		d.addNote(entry, noteBoundWrong)
+	}
+	createdAt := d.id.CreatedAt()
+	if entry.Event == decision.EventProposed && !view.VoteBy.IsZero() {
+		d.voteBy = view.VoteBy.Sub(createdAt)
+	}
+	stated := statement{
+		plan: plan{view.Rounds, view.ExecuteAt.Sub(createdAt), view.ExecuteNotAfter.Sub(createdAt)},
+		isGo: view.Status == decision.StatusGo, isRecovered: view.Reason == decision.ReasonRecovered, station: int32(entry.Station), at: entry.Time,
+	}
+	if !slices.ContainsFunc(d.statements, func(s statement) bool {
+		return s.plan == stated.plan && s.isGo == stated.isGo && s.isRecovered == stated.isRecovered
+	}) {
+		d.statements = append(d.statements, stated)
+	}
+}
+
+// findPlan returns the plan with the latest possible execution window, and how long before it the
+// members with GO execute.
+func (d *decisionState) findPlan() (latest plan, lead time.Duration) {
+	if len(d.statements) == 0 {
+		return plan{}, 0
+	}
+	latest = slices.MaxFunc(d.statements, func(a, b statement) int { return cmp.Compare(a.executeAt, b.executeAt) }).plan
+	for _, stated := range d.statements {
+		if stated.isGo && d.mayExecuteEarly() {
+			lead = max(lead, latest.executeAt-stated.executeAt)
+		}
+	}
+	return latest, lead
+}
+
+// mayExecuteEarly reports whether the request is for earliest execution, or is not in the history.
+func (d *decisionState) mayExecuteEarly() bool {
+	return d.request == nil || len(d.request.open.Members) == 0 || d.request.open.Timing == decision.TimingEarliest
+}
+
+// checkStatements requires one execution window in all answers with GO, and the latest one in all others.
+func (g *groupCheck) checkStatements() {
+	actual := plan{g.plan.rounds, g.plan.executeAt - g.lead, g.plan.executeNotAfter - g.lead}
+	for _, stated := range g.state.statements {
+		isValid := stated.isGo && stated.plan == actual || (!stated.isGo || stated.isRecovered) && stated.plan == g.plan
+		if !isValid {
+			g.fail(RuleWrongBound, stated.station, "the rounds or execution window stated at %s differ from another answer's", formatTime(stated.at))
+		}
+	}
+}
+
+// checkPlan compares the stated plan with the request.
+func (g *groupCheck) checkPlan() {
+	if g.request == nil || g.plan.rounds == 0 {
+		return
+	}
+	open, stated, initiator := &g.request.open, g.plan, int32(g.request.initiator)
+	switch {
+	case open.Rounds > 0 && stated.rounds != open.Rounds:
+		g.fail(RuleWrongBound, initiator, "the plan has %d rounds, and the request had %d", stated.rounds, open.Rounds)
+	case open.MaxRisk > 0 && open.MaxRisk*float64(stated.rounds) < 1-boundPrecision:
+		g.fail(RuleWrongBound, initiator, "the bound 1/%d is above the requested max_risk of %g", stated.rounds, open.MaxRisk)
+	case open.Deadline > 0 && stated.executeAt >= open.Deadline+time.Millisecond:
+		g.fail(RuleWrongBound, initiator, "the plan's deadline of %v is after the requested %v", stated.executeAt, open.Deadline)
+	}
+}
+
+// getEarliestClose returns the earliest time at which the member can have closed without a NO.
+func (m *memberCheck) getEarliestClose() time.Duration {
+	g := m.group
+	closeAt := m.getEarliest(g.executeAt) - maxCloseLead
+	switch {
+	case m.hasGo() || !g.state.mayExecuteEarly():
+		return closeAt
+	case slices.ContainsFunc(g.state.statements, func(s statement) bool { return s.isGo && !s.isRecovered }):
+		// In a split it is one level, and so one cutoff, behind.
+		return closeAt - g.plan.executeAt/time.Duration(g.plan.rounds)
+	default:
+		return g.createdAt // Only a GO shows the schedule.
+	}
+}
+
+// getResultDeadline returns the time, on its own clock, by which the member must have a result.
+func (m *memberCheck) getResultDeadline() time.Duration {
+	if m.outcome == outcomeGo {
+		return m.group.executeAt
+	}
+	return m.group.deadline
+}
