@@ -133,7 +133,7 @@ func (m *membership) advance(now clock.Now) {
 		m.recordOutcome()
 		m.endReservationWait()
 		// A process that was paused past its close still gets the planned time for the sync.
-		m.unsavedAt = max(m.unsavedAt, now.Mono+m.record.Spec.Deadline-m.record.Spec.CloseAt-closeSlack)
+		m.unsavedAt = max(m.getExecuteAt(), now.Mono+m.record.Spec.Deadline-m.record.Spec.CloseAt-closeSlack)
 	}
 	m.publishClaim(now)
 	if !m.hasProposed && m.isSpecSaved {
