@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -27,9 +26,6 @@ type controller struct {
 }
 
 func newController(station *client.Client, directory string, logger *slog.Logger) (*controller, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
 	c := &controller{station: station, switchgear: switchgear{directory}, logger: logger, directory: directory}
 	return c, c.state.load(c.getStatePath())
 }
@@ -128,6 +124,11 @@ func (c *controller) finishOperation(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if !hasOperated && c.belongsToAnotherController(ctx, pending) {
+			logger.Warn("not switching or reporting: another controller may have handled the decision")
+			c.state.Operation = nil
+			return c.saveState()
+		}
 		pending.Result = client.ResultSwitched
 		if !hasOperated {
 			if err := c.operateSwitchgear(pending); err != nil {
@@ -147,15 +148,26 @@ func (c *controller) finishOperation(ctx context.Context) error {
 	return c.saveState()
 }
 
-func (c *controller) operateSwitchgear(pending *operation) error {
-	switch {
-	case time.Now().After(pending.ExpiresAt):
-		return errors.New("the execution window has closed")
-	case c.state.InterlockHolder != pending.DecisionID:
-		return errors.New("the decision does not hold the interlock")
-	default:
-		return c.switchgear.operate(pending.DecisionID, pending.Action)
+// belongsToAnotherController reports whether this controller never accepted the decision, or is too late
+// for one that has a result. A result is final, so its "failed" could hide that the equipment switched.
+func (c *controller) belongsToAnotherController(ctx context.Context, pending *operation) bool {
+	if c.state.InterlockHolder != pending.DecisionID {
+		return true
 	}
+	if time.Now().Before(pending.ExpiresAt) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	decision, err := c.station.Get(ctx, pending.DecisionID, 0)
+	return err == nil && decision.Result != ""
+}
+
+func (c *controller) operateSwitchgear(pending *operation) error {
+	if time.Now().After(pending.ExpiresAt) {
+		return errors.New("the execution window has closed")
+	}
+	return c.switchgear.operate(pending.DecisionID, pending.Action)
 }
 
 // reportResult repeats the report until the station has saved it or never will. Until then the group has an alarm.

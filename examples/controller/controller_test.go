@@ -189,6 +189,42 @@ func TestRestartDuringSwitching(t *testing.T) {
 	}
 }
 
+func TestStandbyTakesOverTheInterlock(t *testing.T) {
+	g := startGroup(t)
+	opened := g.openDecision("close tie", "")
+	g.waitForGoAtEast(opened)
+	startController(t, g.north, g.northDirectory)
+	startController(t, g.east, g.eastDirectory)
+	g.stopEast()
+	g.requireConfirmation(opened, client.ConfirmationCompleted)
+	status, err := g.north.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "controllers at north", status.Controllers, 1)
+	for _, directory := range []string{g.northDirectory, g.eastDirectory} {
+		require.Equal(t, "operations", readOperations(directory), opened.ID+" \"close tie\"\n")
+	}
+}
+
+func TestNoFailureIsReportedForAnotherControllersDecision(t *testing.T) {
+	station := apitest.Start(t)
+	view := apitest.NewView(time.Now(), 1, decision.StatusGo)
+	id := view.Spec.ID.String()
+	for result, standbyState := range map[decision.Result]state{
+		decision.ResultNone:     {Operation: &operation{DecisionID: id, ExpiresAt: time.Now().Add(time.Hour)}},
+		decision.ResultSwitched: {Operation: &operation{DecisionID: id}, InterlockHolder: id},
+	} {
+		view.Result = result
+		station.Store(view)
+		standby, err := newController(station.Client, t.TempDir(), slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		standby.state = standbyState
+		require.NoError(t, standby.finishOperation(t.Context()))
+		stored, err := station.Get(t.Context(), view.Spec.ID)
+		require.NoError(t, err)
+		require.Equal(t, "result and operations", []any{stored.Result, readOperations(standby.directory)}, []any{result, ""})
+	}
+}
+
 func TestCurlWalkThrough(t *testing.T) {
 	t.Parallel()
 	for _, program := range []string{"bash", "curl", "jq"} {

@@ -1,6 +1,7 @@
 // Command controller is a complete station controller for simulated switchgear. It votes on an
 // interlock, switches once on execute, reports the result, holds the interlock until the whole group
-// has switched or none will, and resumes after its own restart.
+// has switched or none will, and resumes after its own restart. A second process with the same
+// directory is a standby, which takes over when the first exits.
 package main
 
 import (
@@ -58,6 +59,11 @@ func run(ctx context.Context, address, tokenFile, caFile, directory string) erro
 		return err
 	}
 	defer station.Close()
+	lock, err := lockDirectory(ctx, directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	c, err := newController(station, directory, slog.Default())
 	if err != nil {
 		return err

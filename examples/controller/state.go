@@ -1,16 +1,37 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/pelham-grid/gonogo/client"
 )
+
+// lockRetryInterval is short enough for a standby to take over inside an execution window.
+const lockRetryInterval = 100 * time.Millisecond
+
+// lockDirectory waits until no other controller uses directory, which it creates if necessary.
+func lockDirectory(ctx context.Context, directory string) (*flock.Flock, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(directory, "controller.lock"))
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		slog.Info("on standby: another controller holds the lock", "path", lock.Path())
+		_, err = lock.TryLockContext(ctx, lockRetryInterval)
+	}
+	return lock, err
+}
 
 // state is everything that the controller needs after a restart.
 type state struct {
