@@ -9,7 +9,7 @@ const (
 	// NameBytes is the size of an opening that only names its decision.
 	NameBytes = 15
 	// fixedInvitationBytes is the header, the ID, the rounds, the times and a member's part of the pace.
-	fixedInvitationBytes = 31
+	fixedInvitationBytes = 30
 	// relayPaceBytes is the rest of the pace, the length of the route and the set of seals.
 	relayPaceBytes = 8
 	// retryBytes is Spec.RetryOf and Spec.PriorBound.
