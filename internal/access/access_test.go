@@ -2,9 +2,12 @@ package access
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -33,6 +36,29 @@ func TestFileKeepsTokensAndNoSecret(t *testing.T) {
 	require.Equal(t, "count of tokens", len(tokens), 0)
 }
 
+func TestEveryValidNameSurvivesTheFile(t *testing.T) {
+	fragments := strings.Split(`| |?|-|:|#|&|*|!|>|<<|'|"|\|%|[|]|{|}|,|~|=|x|n|é|😀|1|0x1|1e3|.inf|null|true|---|...|`+"`", "|")
+	fragments = append(fragments, "|")
+	path := filepath.Join(t.TempDir(), "tokens.yaml")
+	for _, pattern := range []string{"%s%s", "%s %s", "%sx%s", "x%s%sx"} {
+		tokenByName := map[string]Token{}
+		for _, first := range fragments {
+			for _, second := range fragments {
+				if token, _, err := GenerateToken(fmt.Sprintf(pattern, first, second), []Scope{ScopeObserve}); err == nil {
+					tokenByName[token.Name] = token
+				}
+			}
+		}
+		require.NoError(t, UpdateFile(path, func([]Token) ([]Token, error) { return slices.Collect(maps.Values(tokenByName)), nil }))
+		tokens, err := ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, "count of tokens", len(tokens), len(tokenByName))
+		for _, token := range tokens {
+			require.Equal(t, "token", token, tokenByName[token.Name])
+		}
+	}
+}
+
 func TestInvalidFileIsRefusedWithTheCause(t *testing.T) {
 	digest := computeDigest("a")
 	for text, expected := range map[string]string{
@@ -53,13 +79,13 @@ func TestInvalidFileIsRefusedWithTheCause(t *testing.T) {
 	}
 }
 
-func TestOnlyChangedNamedTokensAreRevoked(t *testing.T) {
+func TestOnlyChangedTokensAreRevoked(t *testing.T) {
 	kept, changed := Token{"kept", []Scope{ScopeControl}, computeDigest("k")}, Token{"changed", []Scope{ScopeControl}, computeDigest("c")}
 	guard := NewGuard(nil, NewDefaultToken("old"), kept, changed)
 	grants := []*Grant{guard.FindGrant("old"), guard.FindGrant("k"), guard.FindGrant("c")}
 	changed.Scopes = []Scope{ScopeObserve}
 	guard.SetTokens([]Token{NewDefaultToken("new"), kept, changed})
-	for index, expected := range []bool{false, false, true} {
+	for index, expected := range []bool{true, false, true} {
 		require.Equal(t, "revocation of "+grants[index].Name, grants[index].Revoked.Err() != nil, expected)
 	}
 	require.Equal(t, "grant of the old default token", guard.FindGrant("old"), nil)

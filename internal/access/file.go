@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/goccy/go-yaml"
@@ -15,6 +16,10 @@ import (
 
 // maxFileBytes allows about 8,000 tokens.
 const maxFileBytes = 1 << 20
+
+// QuoteStrings makes a YAML encoder quote every string. By default it omits the quotes of some that
+// do not read back, such as "? x" and "-.inf".
+var QuoteStrings = yaml.CustomMarshaler(func(text string) ([]byte, error) { return strconv.AppendQuote(nil, text), nil })
 
 // ReadFile returns the named tokens in path, or none if it is absent.
 func ReadFile(path string) ([]Token, error) {
@@ -88,7 +93,7 @@ func UpdateFile(path string, change func([]Token) ([]Token, error)) (err error) 
 	if tokens, err = change(tokens); err != nil {
 		return err
 	}
-	if err := errors.Join(validateTokens(tokens), yaml.NewEncoder(draft).Encode(tokens), draft.Chmod(0o644), draft.Sync()); err != nil {
+	if err := errors.Join(validateTokens(tokens), yaml.NewEncoder(draft, QuoteStrings).Encode(tokens), draft.Chmod(0o644), draft.Sync()); err != nil {
 		return err
 	}
 	directory, err := os.Open(filepath.Dir(path))

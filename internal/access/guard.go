@@ -47,8 +47,7 @@ func NewGuard(logger *slog.Logger, tokens ...Token) *Guard {
 	return g
 }
 
-// SetTokens replaces the tokens. The requests of a replaced default token go on, so that rotating it
-// does not disconnect a controller.
+// SetTokens replaces the tokens, and ends the requests of those that are removed or changed.
 func (g *Guard) SetTokens(tokens []Token) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -63,7 +62,7 @@ func (g *Guard) SetTokens(tokens []Token) {
 		g.grants[token.Digest] = grant
 	}
 	for digest, grant := range previous {
-		if g.grants[digest] != grant && grant.Name != DefaultName {
+		if g.grants[digest] != grant {
 			grant.revoke()
 		}
 	}

@@ -17,6 +17,8 @@ import (
 	"github.com/goccy/go-yaml/parser"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/pelham-grid/gonogo/internal/access"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 
 // WriteFile writes the configuration as YAML that LoadConfig reads.
 func (c *Config) WriteFile(path string) error {
-	content, err := yaml.Marshal(c)
+	content, err := yaml.MarshalWithOptions(c, access.QuoteStrings)
 	if err != nil {
 		return fmt.Errorf("encode configuration: %w", err)
 	}
