@@ -66,7 +66,7 @@ func buildScheduledCutWorld(rounds int, seed uint64) (*scenario.World, error) {
 		for i := range burstSize {
 			random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
 			members := append([]int{victims[i%victimCount]}, others[:groupSize-1]...)
-			world.AddDecision(start+time.Duration(i)*openInterval, others[0], members, scenario.Terms{Rounds: rounds, Deadline: deadline})
+			world.AddDecision(start+time.Duration(i)*openInterval, others[0], members, scenario.Terms{Rounds: rounds, Deadline: deadline, MinGo: new(0.25)})
 		}
 		world.Faults = append(world.Faults, scenario.Fault{
 			FaultSpec: scenario.FaultSpec{Kind: scenario.FaultPartition, At: start + deadline - cutLead, For: cutLead + time.Second, OneWay: true},

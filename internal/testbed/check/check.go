@@ -41,10 +41,8 @@ type checker struct {
 	result         *Result
 	earlyTolerance time.Duration
 	timelines      []timeline
-	partitions     []partition
-	// disturbances are the times at which the loss-free guarantee holds for no decision.
-	disturbances []interval
-	hasGaps      bool
+	faultScope
+	hasGaps bool
 }
 
 // Check judges the entries so far. It returns an error only if no part had a valid header, or if
@@ -175,12 +173,8 @@ func (c *checker) checkRequest(r *request) {
 	if primary != nil {
 		summary = c.checkDecision(primary, r)
 	} else {
-		unopened := &decisionState{}
-		for _, station := range r.open.Members {
-			unopened.getOrCreateMember(station)
-		}
 		// Only a fault at the time of the call can excuse a refusal.
-		summary.Affected = c.isAffected(unopened.members, r.getCallInterval())
+		c.setFaults(&summary, r.open.Members, r.getCallInterval())
 	}
 	summary.Submitted, summary.SubmittedAt, summary.Initiator, summary.Members = true, r.submittedAt, r.initiator, r.open.Members
 	summary.Admitted, summary.PredictedGo, summary.Ceiling = r.admitted != nil, r.predictedGo, r.ceiling
@@ -207,19 +201,16 @@ func (c *checker) checkBusyCalls(r *request) {
 		c.result.BusyLatencies = append(c.result.BusyLatencies, latency)
 		if latency > limit && !c.timelines[r.initiator].hasCondition(excuses, call.start, call.end) {
 			violation := newViolation(RuleSlowBusy, fmt.Sprintf("busy came after %v, above the limit of %v", latency, limit))
-			violation.Request, violation.Station = r.number, c.header.Stations[r.initiator].Name
+			violation.setRequest(r)
+			violation.Station = c.header.Stations[r.initiator].Name
 			c.addViolation(violation)
 		}
 	}
 }
 
-func (c *checker) isAffected(members []member, span interval) bool {
-	for i := range members {
-		if c.timelines[members[i].station].hasCondition(down|drained|paused|dark|diskFaulty|unrecorded, span.start, span.end) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(c.partitions, func(p partition) bool { return p.overlaps(span) && p.separates(members) })
+// setFaults notes the faults that touched a decision's members during span.
+func (c *checker) setFaults(summary *Decision, members []int, span interval) {
+	summary.Affected, summary.Faults = c.isAffected(members, span), c.listFaults(members, span)
 }
 
 func (c *checker) checkSplitRate(subject string, count *SplitCount) {

@@ -95,6 +95,10 @@ func addKill(start time.Duration, disk history.Disk) step {
 	}})
 }
 
+func addRestart(at time.Duration) step {
+	return addEntries(history.Entry{Kind: history.KindRestart, Station: target, Time: at})
+}
+
 func addSkew(offset time.Duration) step {
 	return addEntries(history.Entry{Kind: history.KindFault, Fault: &history.Fault{Kind: history.FaultClockSkew, End: end, Stations: []int{target}, Offset: offset}})
 }
@@ -129,6 +133,7 @@ func addVote(kind history.Kind, vote protocol.Vote, code decision.ErrorCode) ste
 
 func setLossless(f *fixture) { f.header.Loss = 0 }
 func setFormat1(f *fixture)  { f.header.IsFormat1, f.header.RefusalTimeout = true, 0 }
+func setFormat2(f *fixture)  { f.header.IsFormat2 = true }
 func setReal(f *fixture)     { f.header.Mode = history.ModeReal }
 
 var (
@@ -141,7 +146,7 @@ var (
 
 func checkSteps(t *testing.T, steps ...step) *check.Result {
 	t.Helper()
-	f := fixture{header: historytest.NewHeader(4)}
+	f := fixture{header: historytest.NewHeader(5)}
 	for _, apply := range steps {
 		apply(&f)
 	}
@@ -188,11 +193,11 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"NO by the station", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, editEntries(func(e *history.Entry) { e.Error = decision.CodeConflict }, "voted")}},
 		{"NO-GO after drops from a queue", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless,
 			addEntries(history.Entry{Kind: history.KindTraffic, Traffic: &history.Traffic{Datagrams: 9, Drops: map[string]uint64{"tower_up_queue": 5}}})}},
-		{"NO-GO long after the last fault", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, addFault(history.FaultLoss, -50*second, -40*second)}},
+		{"NO-GO long after the last fault", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, addLoss(0.5, -50*second, -40*second)}},
 		{"NO-GO with no loss during a drain", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, addFault(history.FaultDrain, second, 2*second)}},
 		{"abstained after a drain", 4, check.RuleUncleanDrain, []step{addAllNoGo, removeOutcome, addFault(history.FaultDrain, second, 2*second), addResult(deadline, decision.StatusAbstained)}},
 		{"no execute after a drain", 4, check.RuleUncleanDrain, []step{addAllGo, removeEntries("execute"), addFault(history.FaultDrain, second, 2*second)}},
-		{"NO-GO before the first fault", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, addFault(history.FaultLoss, 40*second, 50*second)}},
+		{"NO-GO before the first fault", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, addLoss(0.5, 40*second, 50*second)}},
 
 		{"result 1 ns late in simulation", 3, check.RuleLateResult, []step{addAllNoGo, moveEntry("decided", deadline+1)}},
 		{"result beyond the tolerance", 3, check.RuleLateResult, []step{addAllNoGo, setReal, moveEntry("decided", deadline+second)}},
@@ -251,8 +256,8 @@ func TestViolationsAreCaught(t *testing.T) {
 			result := checkSteps(t, test.steps...)
 			assertRules(t, result, test.rule)
 			for _, v := range result.Violations {
-				if v.Promise != test.promise || v.Station == "" || v.Decision != subject.GetID().String() && v.Rule != check.RuleSlowBusy {
-					t.Errorf("violation %v does not name promise %d, the decision and a station", v, test.promise)
+				if v.Promise != test.promise || v.Station == "" || v.Request > 0 && v.GroupSize != len(subject.Members) || v.Decision != subject.GetID().String() && v.Rule != check.RuleSlowBusy {
+					t.Errorf("violation %v does not name promise %d, the decision, its size and a station", v, test.promise)
 				}
 			}
 		})
@@ -269,7 +274,7 @@ func TestLegitimateHistoriesPass(t *testing.T) {
 		"silent controller with no loss":   {addAllNoGo, setLossless, removeEntries("vote", "voted")},
 		"draining member with no loss":     {addAllNoGo, setLossless, removeProposal, addFault(history.FaultDrain, 0, second)},
 		"refused YES in format 1":          {setFormat1, addAllNoGo, setLossless, refuseYes},
-		"NO-GO just after a fault":         {addAllNoGo, setLossless, addFault(history.FaultLoss, -50*second, -10*second)},
+		"NO-GO after a fault in format 2":  {setFormat2, addAllNoGo, setLossless, addFault(history.FaultLoss, -50*second, -10*second)},
 		"refused after members saw it":     {addAllNoGo, setLossless, failOpen(decision.CodeBusy)},
 		"busy after one exchange":          {addEntries(subject.NewRefused(decision.CodeBusy, second)...)},
 		"cut link with no loss":            {addAllNoGo, setLossless, addFault(history.FaultLinkCut, 0, 5*second)},
@@ -315,19 +320,23 @@ func TestDecisionFacts(t *testing.T) {
 		expected facts
 		steps    []step
 	}{
-		"all GO":                    {facts{isGo: true}, []step{addAllGo}},
-		"split":                     {facts{isSplit: true, isExecutionSplit: true}, []step{addSplit}},
-		"missed execution":          {facts{isExecutionSplit: true, isAffected: true}, []step{addAllGo, removeEntries("execute"), addKill(19*second, history.DiskKeep)}},
-		"lost disk without GO":      {facts{isSplit: true, isExecutionSplit: true, isAffected: true}, []step{addSplit, removeOutcome, loseDisk, addDiskRead(5*second, decision.StatusPending)}},
-		"lost disk with GO":         {facts{isExecutionSplit: true, isAffected: true}, []step{addSplit, removeOutcome, loseDisk, addDiskRead(5*second, decision.StatusGo)}},
-		"lost disk, unread":         {facts{isUndetermined: true, isExecutionSplit: true, isAffected: true}, []step{addSplit, removeOutcome, loseDisk, addResult(40*second, decision.StatusUnknown)}},
-		"unsaved":                   {facts{isSplit: true, isExecutionSplit: true, isAffected: true}, []step{addSplit, removeOutcome, addFault(history.FaultDiskStall, second, end), addUnsaved}},
-		"drain":                     {facts{isGo: true, isAffected: true}, []step{addAllGo, addFault(history.FaultDrain, second, 2*second)}},
-		"cut link":                  {facts{isGo: true}, []step{addAllGo, addFault(history.FaultLinkCut, 0, end)}},
-		"kill after the deadline":   {facts{isGo: true}, []step{addAllGo, addKill(30*second, history.DiskKeep)}},
-		"not ready after a restart": {facts{isGo: true, isAffected: true}, []step{addAllGo, addKill(-10*second, history.DiskKeep), addEntries(history.Entry{Kind: history.KindReady, Station: target, Time: 1})}},
-		"partition through a group": {facts{isGo: true, isAffected: true}, []step{addAllGo, addPartition(0, 3)}},
-		"partition around a group":  {facts{isGo: true}, []step{addAllGo, addPartition(0, 1, 2)}},
+		"all GO":                         {facts{isGo: true}, []step{addAllGo}},
+		"split":                          {facts{isSplit: true, isExecutionSplit: true}, []step{addSplit}},
+		"missed execution":               {facts{isExecutionSplit: true, isAffected: true}, []step{addAllGo, removeEntries("execute"), addKill(19*second, history.DiskKeep)}},
+		"lost disk without GO":           {facts{isSplit: true, isExecutionSplit: true, isAffected: true}, []step{addSplit, removeOutcome, loseDisk, addDiskRead(5*second, decision.StatusPending)}},
+		"lost disk with GO":              {facts{isExecutionSplit: true, isAffected: true}, []step{addSplit, removeOutcome, loseDisk, addDiskRead(5*second, decision.StatusGo)}},
+		"lost disk, unread":              {facts{isUndetermined: true, isExecutionSplit: true, isAffected: true}, []step{addSplit, removeOutcome, loseDisk, addResult(40*second, decision.StatusUnknown)}},
+		"unsaved":                        {facts{isSplit: true, isExecutionSplit: true, isAffected: true}, []step{addSplit, removeOutcome, addFault(history.FaultDiskStall, second, end), addUnsaved}},
+		"drain":                          {facts{isGo: true, isAffected: true}, []step{addAllGo, addFault(history.FaultDrain, second, 2*second)}},
+		"cut link":                       {facts{isGo: true}, []step{addAllGo, addFault(history.FaultLinkCut, 0, end)}},
+		"kill after the deadline":        {facts{isGo: true}, []step{addAllGo, addKill(30*second, history.DiskKeep)}},
+		"restarted 2 s ago":              {facts{isGo: true, isAffected: true}, []step{addAllGo, addKill(-4*second, history.DiskKeep)}},
+		"drained, and restarted 2 s ago": {facts{isGo: true, isAffected: true}, []step{addAllGo, addFault(history.FaultDrain, -20*second, -19*second), addRestart(-2 * second)}},
+		"drained, and restarted 3 s ago": {facts{isGo: true}, []step{addAllGo, addFault(history.FaultDrain, -20*second, -19*second), addRestart(-3 * second)}},
+		"wrong clock":                    {facts{isGo: true, isAffected: true}, []step{addAllGo, addSkew(time.Millisecond)}},
+		"not ready after a restart":      {facts{isGo: true}, []step{addAllGo, addKill(-10*second, history.DiskKeep), addEntries(history.Entry{Kind: history.KindReady, Station: target, Time: 1})}},
+		"partition through a group":      {facts{isGo: true, isAffected: true}, []step{addAllGo, addPartition(0, 3)}},
+		"partition around a group":       {facts{isGo: true}, []step{addAllGo, addPartition(0, 1, 2)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			result := checkSteps(t, test.steps...)

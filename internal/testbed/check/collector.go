@@ -25,11 +25,11 @@ type Collector struct {
 	decisions map[decision.ID]*decisionState
 	reasons   []decision.Reason
 	faults    []Fault
-	// readyTimes and diskReadTimes are by station.
-	readyTimes, diskReadTimes map[int][]time.Duration
-	counters                  counters
-	hasCeilings               bool
-	audit                     audit.Audit
+	// restartTimes, readyTimes and diskReadTimes are by station.
+	restartTimes, readyTimes, diskReadTimes map[int][]time.Duration
+	counters                                counters
+	hasCeilings                             bool
+	audit                                   audit.Audit
 }
 
 // NewPart returns the Sink for one part. name identifies it in messages.
@@ -101,6 +101,8 @@ func (p *part) Append(entry *history.Entry) {
 		c.getOrCreateDecision(entry).addNote(entry, noteDisk)
 	case history.KindDiskRead:
 		c.diskReadTimes[entry.Station] = append(c.diskReadTimes[entry.Station], entry.Time)
+	case history.KindRestart:
+		c.restartTimes[entry.Station] = append(c.restartTimes[entry.Station], entry.Time)
 	case history.KindReady:
 		c.readyTimes[entry.Station] = append(c.readyTimes[entry.Station], entry.Time)
 	case history.KindFault:
@@ -126,7 +128,7 @@ func (c *Collector) addHeader(p *part, entry *history.Entry) {
 		header.Stations = slices.Clone(header.Stations)
 		c.header = &header
 		c.requests, c.decisions = map[int]*request{}, map[decision.ID]*decisionState{}
-		c.readyTimes, c.diskReadTimes = map[int][]time.Duration{}, map[int][]time.Duration{}
+		c.restartTimes, c.readyTimes, c.diskReadTimes = map[int][]time.Duration{}, map[int][]time.Duration{}, map[int][]time.Duration{}
 	} else if field := findDifference(c.header, entry.Header); field != "" {
 		c.addDefect(RuleMismatchedPart, "%s is from another run than %s: its %s differs", p.name, c.parts[0].name, field)
 		p.isRejected = true
@@ -193,7 +195,7 @@ func (c *Collector) addOpened(entry *history.Entry) {
 		return
 	}
 	state := c.getOrCreateDecision(entry)
-	request.admitted, request.predictedGo = state, entry.View.PredictedGo
+	request.admitted, request.predictedGo, request.hasUnreachable = state, entry.View.PredictedGo, entry.View.UnreachableCount > 0
 	if !entry.View.CommitAt.IsZero() {
 		request.commitAt = entry.View.CommitAt.Sub(entry.Decision.CreatedAt())
 	}

@@ -1,40 +1,30 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
-// faultAftermath is how long after a fault's end stations may still be finding their paths and relays again.
-const faultAftermath = 30 * time.Second
-
-// addDisturbance notes the time for which a fault suspends promise 2. The history does not say which
-// stations relay a decision, so a fault anywhere in the fleet suspends it for every decision.
-func (c *checker) addDisturbance(fault *Fault, span interval) {
-	switch {
-	case fault.Kind == history.FaultDrain || fault.Kind == history.FaultSwitchFailure || fault.Kind == history.FaultControllerOutage:
-		return // These concern only the decisions of their own stations.
-	case c.header.IsFormat1:
-		span.end = never
-	case fault.Kind == history.FaultKill:
-		for _, station := range fault.Stations {
-			span.end = max(span.end, c.findReadyTime(station, fault))
-		}
-	}
-	c.disturbances = append(c.disturbances, interval{span.start, span.end + faultAftermath})
-}
+// format2Aftermath is how long after its end a fault suspends promise 2 in a history of format 2.
+const format2Aftermath = 30 * time.Second
 
 // checkLossFree is promise 2: if the opening call succeeds, nothing is lost or faulty, and no controller
 // withholds its YES, then every member decides GO. What the stations cause themselves is no excuse: not a
 // drop from a full queue, a missing or late proposal, a YES that is refused, or a NO for load.
 func (g *groupCheck) checkLossFree() {
-	if g.header.Loss > 0 || g.hasGaps || !g.isAdmitted() {
+	if !g.isAdmitted() {
 		return
 	}
 	failed := g.findMember((*memberCheck).lacksGo)
-	if failed == nil || slices.ContainsFunc(g.disturbances, interval{g.startedAt, g.notAfter}.overlaps) || g.hasControllerExcuse() {
+	if failed == nil {
+		return
+	}
+	// What happens after the first result without GO cannot have caused it.
+	failedAt, _ := g.findTimeRange((*memberCheck).getNoGoTime)
+	if lifetime := (interval{g.startedAt, min(failedAt, g.notAfter)}); g.isDisturbed(lifetime) || g.hasControllerExcuse(lifetime.end) {
 		return
 	}
 	cause := "every YES was accepted"
@@ -43,30 +33,66 @@ func (g *groupCheck) checkLossFree() {
 	} else if m != nil {
 		cause = "the YES of " + m.getName() + " was sent within vote_time and refused"
 	}
-	failed.fail(RuleNotGoWithoutLoss, "its status is %s with no loss or fault injected; %s", failed.status, cause)
+	failed.fail(RuleNotGoWithoutLoss, "its status is %s (%s) with no loss or fault at its members or relays; %s", failed.status, cmp.Or(failed.getReason(), "no reason"), cause)
 }
 
-func (g *groupCheck) hasControllerExcuse() bool {
+// isDisturbed reports whether injected loss or a fault touched the members or their relays during lifetime.
+func (g *groupCheck) isDisturbed(lifetime interval) bool {
+	if g.header.HasFaultScope() {
+		return slices.ContainsFunc(g.lossSpans, lifetime.overlaps) ||
+			g.hasFault(g.listRoute(), lifetime, func(f *Fault) bool { return f.Kind != history.FaultLoss && f.canStopLevels() })
+	}
+	// Earlier formats keep their verdicts: any fault suspends the promise in the whole fleet.
+	lifetime = interval{g.startedAt - format2Aftermath, g.notAfter}
+	if g.header.IsFormat1 {
+		lifetime.start = -never
+	}
+	isDisturbing := func(span faultSpan) bool {
+		return span.overlaps(lifetime) && g.result.Faults[span.index].canStopLevels()
+	}
+	hasDisturbing := func(spans []faultSpan) bool { return slices.ContainsFunc(spans, isDisturbing) }
+	return g.header.Loss > 0 || g.hasGaps || hasDisturbing(g.pathSpans) || slices.ContainsFunc(g.spansByStation, hasDisturbing)
+}
+
+// canStopLevels is false for the faults that leave a station's links, disk and clock working until it exits.
+func (f *Fault) canStopLevels() bool {
+	return f.Kind != history.FaultDrain && f.Kind != history.FaultSwitchFailure && f.Kind != history.FaultControllerOutage
+}
+
+func (g *groupCheck) hasControllerExcuse(until time.Duration) bool {
 	if g.header.IsFormat1 {
 		return g.findMember(func(m *memberCheck) bool { return m.acceptedAt == never }) != nil
 	}
-	return g.request.open.Dissent || g.findMember((*memberCheck).excusesNoGo) != nil
+	return g.request.open.Dissent || g.findMember(func(m *memberCheck) bool { return m.excusesNoGo(until) }) != nil
 }
 
-// excusesNoGo reports whether the member's controller or operator, and not its station, prevented GO.
-func (m *memberCheck) excusesNoGo() bool {
+// excusesNoGo reports whether the member's controller or operator, and not its station, prevented GO by the time until.
+func (m *memberCheck) excusesNoGo(until time.Duration) bool {
 	g := m.group
+	wasDrained := func(until time.Duration) bool {
+		return g.hasFault([]int{int(m.station)}, interval{g.startedAt, until}, func(f *Fault) bool { return f.Kind == history.FaultDrain })
+	}
 	switch {
-	case m.hasChosenNo() || m.hadCondition(paused, g.deadline):
+	case m.hasChosenNo() || m.hadCondition(paused|unrecorded, until):
 		return true
 	case m.acceptedAt != never:
 		// Until the levels start, a drain cancels.
-		return g.request.commitAt > 0 && m.hadCondition(drained, g.createdAt+g.request.commitAt)
-	case m.hadCondition(drained, g.deadline):
+		return g.request.commitAt > 0 && wasDrained(min(g.createdAt+g.request.commitAt, until))
+	case wasDrained(until):
 		return true
 	default:
-		return m.knownAt != never && m.yesSentAt+g.result.Tolerance > m.knownAt+g.request.open.VoteTime
+		// The YES had reached the station by the time of its answer.
+		arrivedAt := min(m.yesSentAt+g.result.Tolerance, max(m.findNote(noteYesFailed), m.yesSentAt))
+		return m.knownAt != never && arrivedAt > m.knownAt+g.request.open.VoteTime
 	}
+}
+
+// getNoGoTime returns when the controller was told of an outcome other than GO, or never.
+func (m *memberCheck) getNoGoTime() time.Duration {
+	if m.outcome == outcomeGo {
+		return never
+	}
+	return m.resultAt
 }
 
 // countShortVoteWindow finds the decisions that a controller which used all of vote_time would have failed.

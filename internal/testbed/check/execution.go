@@ -67,21 +67,27 @@ func (g *groupCheck) checkCompletion() {
 	}
 }
 
-// checkExecuteSkew requires the members to execute together, whatever their clocks say. Each clock may
-// be max_clock_error off. A member with a fault may be late by the whole window.
+// checkExecuteSkew requires the members' execution windows to open together, whatever their clocks say. Each
+// clock may be max_clock_error off. Inside its window a member may be late.
 func (g *groupCheck) checkExecuteSkew() {
 	if g.findMember(func(m *memberCheck) bool { return m.hasExecuted() && !m.executedOnTime() }) != nil {
 		return // That is a violation of its own.
 	}
 	first, _ := g.findTimeRange(func(m *memberCheck) time.Duration { return m.executedAt })
 	limit := 2*g.header.MaxClockError + g.result.Tolerance
-	late := g.findMember(func(m *memberCheck) bool {
-		return m.hasExecuted() && m.executedAt > first+limit &&
-			!m.timeline.hasCondition(down|drained|paused|diskFaulty|unrecorded, first-recoveryTime, m.executedAt)
-	})
-	if late != nil {
-		late.fail(RuleExecuteSkew, "it was told to execute %v after the first member, above the limit of %v", late.executedAt-first, limit)
+	if late := g.findMember(func(m *memberCheck) bool { return m.hasExecuted() && m.inferWindowStart() > first+limit }); late != nil {
+		late.fail(RuleExecuteSkew, "a wrong clock made it execute %v after the first member, above the limit of %v", late.executedAt-first, limit)
 	}
+}
+
+// inferWindowStart returns when the execution window of a member that executed opened, on the test machine's clock.
+func (m *memberCheck) inferWindowStart() time.Duration {
+	g := m.group
+	if m.hadCondition(down|drained|paused|diskFaulty|unrecorded, m.executedAt) {
+		// The fault, and not a slow clock, may have made it late.
+		return max(m.executedAt-(g.notAfter-g.executeAt), g.executeAt-m.highestOffset)
+	}
+	return min(m.executedAt, g.executeAt-m.lowestOffset)
 }
 
 func (m *memberCheck) hasFailedToSwitch() bool { return m.findNote(noteSwitchFailed) != never }

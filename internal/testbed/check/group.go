@@ -26,6 +26,8 @@ type groupCheck struct {
 	// the opening call waited for a paused initiator.
 	createdAt time.Duration
 	members   []memberCheck
+	// stations holds the members' station indexes.
+	stations []int
 }
 
 func (c *checker) checkDecision(state *decisionState, r *request) Decision {
@@ -38,7 +40,7 @@ func (c *checker) checkDecision(state *decisionState, r *request) Decision {
 	g.checkOrigin()
 	g.members = make([]memberCheck, len(state.members))
 	for i := range state.members {
-		g.members[i] = newMemberCheck(&g, &state.members[i])
+		g.members[i], g.stations = newMemberCheck(&g, &state.members[i]), append(g.stations, int(state.members[i].station))
 	}
 	g.checkRefusal()
 	g.checkConsent()
@@ -52,11 +54,12 @@ func (c *checker) checkDecision(state *decisionState, r *request) Decision {
 	g.checkClaims(summary.Split)
 	g.checkExecution(&summary)
 	g.checkLossFree()
+	g.checkPrediction(&summary)
 	g.countShortVoteWindow()
 	if r != nil && r.isRefused() && !summary.Split {
 		// Its plan was never used, and it counts as a decision that was refused at once.
 		summary.Rounds, summary.Deadline, summary.Undetermined, summary.VetoLatency = 0, 0, false, NotMeasured
-		summary.Affected = g.isAffected(state.members, r.getCallInterval())
+		g.setFaults(&summary, g.stations, r.getCallInterval())
 	}
 	g.countSplit(&c.result.Splits, &summary)
 	if summary.Affected {
@@ -69,12 +72,18 @@ func (g *groupCheck) fail(rule Rule, station int32, format string, args ...any) 
 	violation := newViolation(rule, fmt.Sprintf(format, args...))
 	violation.Decision, violation.Station = g.state.id.String(), g.header.Stations[station].Name
 	if g.request != nil {
-		violation.Request = g.request.number
+		violation.setRequest(g.request)
 	}
 	g.addViolation(violation)
 }
 
 func (g *groupCheck) isAdmitted() bool { return g.request != nil && g.request.admitted == g.state }
+
+// getPlannedSpan returns the time from submission to the deadline. Statistics select decisions by this span, since
+// one that ended at the real execution would depend on the threshold, and so bias GO rates and counts of splits.
+func (g *groupCheck) getPlannedSpan() interval {
+	return interval{g.startedAt, max(g.deadline, g.startedAt)}
+}
 
 // checkOrigin requires a request, and completes state.members from it.
 func (g *groupCheck) checkOrigin() {
@@ -199,14 +208,15 @@ func (g *groupCheck) summarize() Decision {
 	goCount, noGoCount := g.countMembers((*memberCheck).hasGo), g.countMembers((*memberCheck).lacksGo)
 	isTest := g.request != nil && g.request.open.Test
 	summary := Decision{
-		SubmittedAt: g.startedAt, Rounds: g.plan.rounds, Deadline: g.plan.executeAt, Lead: g.lead,
+		SubmittedAt: g.startedAt, Rounds: g.plan.rounds, Deadline: g.plan.executeAt,
 		Eligible: g.findMember((*memberCheck).hasChosenNo) == nil,
-		Affected: g.request == nil || g.isAffected(g.state.members, interval{g.startedAt, max(g.deadline, g.startedAt)}),
 		Go:       goCount == memberCount && (isTest || g.countMembers((*memberCheck).executedOnTime) == memberCount),
 		Split:    goCount > 0 && noGoCount > 0,
 
 		VetoLatency: g.measureVetoLatency(), ReleaseLatency: NotMeasured,
 	}
+	g.setFaults(&summary, g.stations, g.getPlannedSpan())
+	summary.Affected = summary.Affected || g.request == nil
 	// Without every YES, level 1 does not exist, so no member can hold a GO that nobody saw.
 	summary.Undetermined = !summary.Split && (goCount+noGoCount < memberCount || g.request == nil) &&
 		g.findMember((*memberCheck).withheldConsent) == nil

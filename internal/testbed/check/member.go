@@ -124,6 +124,13 @@ func (m *memberCheck) lacksGo() bool        { return !m.hasGo() && !m.isUndeterm
 func (m *memberCheck) hasExecuted() bool     { return m.executedAt != never }
 func (m *memberCheck) hasGoOrExecuted() bool { return m.hasGo() || m.hasExecuted() }
 
+func (m *memberCheck) getReason() decision.Reason {
+	if m.outcome == outcomeNone {
+		return decision.ReasonNone
+	}
+	return m.group.reasons[m.reason]
+}
+
 // withheldConsent reports whether the history proves that the controller voted NO or sent no YES.
 func (m *memberCheck) withheldConsent() bool {
 	return m.vetoedAt != never || !m.hasSentYes() && m.group.request != nil && !m.hadCondition(unrecorded, m.group.notAfter)
@@ -155,8 +162,8 @@ func (m *memberCheck) fail(rule Rule, format string, args ...any) {
 func (m *memberCheck) checkMember() {
 	result := m.group.result
 	result.Statuses[m.status]++
-	if m.outcome != outcomeNone && m.group.reasons[m.reason] != decision.ReasonNone {
-		result.Reasons[m.group.reasons[m.reason]]++
+	if reason := m.getReason(); reason != decision.ReasonNone {
+		result.Reasons[reason]++
 	}
 	m.checkStatedBound()
 	m.checkStability()
@@ -296,7 +303,7 @@ func (m *memberCheck) checkAbstention() {
 		return
 	}
 	openUntil := min(m.resultAt, m.getEarliestClose())
-	switch m.group.reasons[m.reason] {
+	switch m.getReason() {
 	case decision.ReasonBelowThreshold:
 	case decision.ReasonVotesMissing:
 		// After vote_by the initiator ends the decision with this reason.

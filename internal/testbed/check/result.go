@@ -26,6 +26,7 @@ type Result struct {
 	// Decisions is in order of request number.
 	Decisions              []Decision
 	Splits, AffectedSplits SplitCount
+	Prediction             PredictionCount
 	BusyLatencies          []time.Duration
 	HasCeilings            bool
 	// UnsubmittedCount counts the scenario's decisions that no history has, because their hosts were down.
@@ -70,15 +71,17 @@ type Decision struct {
 	Error    decision.ErrorCode
 	// Eligible means that no controller chose NO or stayed silent.
 	Eligible bool
-	// Affected means that a member was down, paused, dark, partitioned from another, or had a disk fault
-	// or a controller outage.
+	// Affected means that a member was down, paused, dark, partitioned from another, or had a disk fault,
+	// a wrong clock or a controller outage.
 	Affected bool
+	// Faults holds the indexes into Result.Faults of those that touched a member, or a path between two.
+	Faults []int
 
 	// Rounds is 0 if the decision did not run.
 	Rounds int
-	// Deadline is the latest possible execution, after the creation time. A group with GO executes Lead earlier.
-	Deadline, Lead time.Duration
-	PredictedGo    float64
+	// Deadline is the latest possible execution, after the creation time.
+	Deadline    time.Duration
+	PredictedGo float64
 
 	// Go means that every member decided GO and, except in a test decision, was told to execute on time.
 	Go bool

@@ -26,6 +26,8 @@ type request struct {
 	busyCalls               []interval
 	admitted                *decisionState
 	predictedGo, ceiling    float64
+	// hasUnreachable means that the answer to the opening call named an unreachable member.
+	hasUnreachable bool
 	// commitAt is after the creation time.
 	commitAt time.Duration
 	// decisions has more than one element only if a repeated call opened a second decision.
@@ -133,6 +135,7 @@ const (
 	noteStatus noteKind = iota
 	noteNotFound
 	noteDisk
+	noteYesFailed
 	noteNoSent
 	noteNoAccepted
 	noteCancelSent
@@ -201,6 +204,7 @@ func (d *decisionState) addVote(entry *history.Entry) {
 		m.yesCallCount++
 		m.yesSentAt = min(m.yesSentAt, entry.Time)
 	case entry.Vote == protocol.VoteYes:
+		d.addNote(entry, noteYesFailed)
 		if entry.Error == decision.CodeTooLate || entry.Error == decision.CodeNotFound {
 			m.yesCallCount--
 		}

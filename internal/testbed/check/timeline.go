@@ -86,27 +86,12 @@ func (t *timeline) postponeDeadline(due time.Duration, conditions condition) tim
 	return due
 }
 
-type partition struct {
-	interval
-	side []int
-}
-
-// separates reports whether members has stations on both sides.
-func (p *partition) separates(members []member) bool {
-	insideCount := 0
-	for i := range members {
-		if _, found := slices.BinarySearch(p.side, int(members[i].station)); found {
-			insideCount++
-		}
-	}
-	return insideCount > 0 && insideCount < len(members)
-}
-
 // mergeFaults sorts faults, and drops the copies that several hosts recorded at about the same time.
 func mergeFaults(faults []Fault) []Fault {
 	compareTargets := func(a, b Fault) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), slices.Compare(a.Stations, b.Stations), slices.Compare(a.Towers, b.Towers),
-			cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Mode, b.Mode), cmp.Compare(a.Offset, b.Offset))
+			cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Mode, b.Mode), cmp.Compare(a.Offset, b.Offset),
+			cmp.Compare(a.Loss, b.Loss), cmp.Compare(a.Delay, b.Delay), cmp.Compare(a.Rate, b.Rate), cmp.Compare(a.PairSeed, b.PairSeed))
 	}
 	slices.SortFunc(faults, func(a, b Fault) int {
 		return cmp.Or(compareTargets(a, b), cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
@@ -151,6 +136,7 @@ func (c *checker) convertHostFaults(hostFaults []resolvedHostFault, hosts []host
 
 func (c *checker) buildTimelines(hosts []hostRecord) {
 	c.timelines = make([]timeline, len(c.header.Stations))
+	c.faultScope = faultScope{spansByStation: make([][]faultSpan, len(c.header.Stations)), lossSpans: c.findLossSpans()}
 	stationsByTower := map[string][]int{}
 	for index, station := range c.header.Stations {
 		stationsByTower[station.Tower] = append(stationsByTower[station.Tower], index)
@@ -171,9 +157,11 @@ func (c *checker) buildTimelines(hosts []hostRecord) {
 				c.result.Faults[index].End = max(c.result.Faults[index].End, c.findReadyTime(station, &fault))
 			}
 		}
-		c.addDisturbance(&fault, span)
 		if fault.Kind == history.FaultPartition {
-			c.partitions = append(c.partitions, partition{span, slices.Sorted(slices.Values(fault.Stations))})
+			slices.Sort(fault.Stations)
+		}
+		if fault.Kind == history.FaultPartition || fault.Kind == history.FaultLinkCut || fault.Kind == history.FaultLoss {
+			c.pathSpans = append(c.pathSpans, faultSpan{span, index})
 			continue
 		}
 		stations := slices.Clone(fault.Stations)
@@ -183,6 +171,7 @@ func (c *checker) buildTimelines(hosts []hostRecord) {
 		slices.Sort(stations)
 		for _, station := range slices.Compact(stations) {
 			c.addEpisode(station, &fault, span)
+			c.addStationSpan(station, index, &fault, span)
 		}
 	}
 	for index := range c.timelines {
@@ -217,15 +206,21 @@ func (c *checker) addEpisode(station int, fault *Fault, span interval) {
 
 // findReadyTime returns when the station could take part again after a kill or a drain.
 func (c *checker) findReadyTime(station int, kill *Fault) time.Duration {
-	readyAt := never
-	for _, at := range c.readyTimes[station] {
-		if at > kill.Start {
-			readyAt = min(readyAt, at)
-		}
-	}
+	readyAt := findFirstAfter(c.readyTimes[station], kill.Start)
 	if readyAt == never {
 		// A station joins only decisions created more than twice max_clock_error after its start.
 		return kill.End + 2*c.header.MaxClockError
 	}
 	return readyAt
+}
+
+// findFirstAfter returns the earliest of times that is after start, or never.
+func findFirstAfter(times []time.Duration, start time.Duration) time.Duration {
+	first := never
+	for _, at := range times {
+		if at > start {
+			first = min(first, at)
+		}
+	}
+	return first
 }

@@ -46,6 +46,7 @@ const (
 
 	RuleSlowBusy   Rule = "slow_busy"
 	RuleRefusedRan Rule = "refused_ran"
+	RuleBelowMinGo Rule = "below_min_go"
 )
 
 var promiseByRule = map[Rule]int{
@@ -55,7 +56,7 @@ var promiseByRule = map[Rule]int{
 	RuleOutcomeFlipped: 4, RuleOutcomeLost: 4, RuleOutcomeNotSaved: 4, RuleNotAbstained: 4, RuleFalseGroupClaim: 4,
 	RuleExecuteEarly: 4, RuleExecuteLate: 4, RuleExecuteInvalid: 4, RuleExecuteRepeated: 4, RuleUncleanDrain: 4,
 	RuleExecuteMissing: 4, RuleExecuteSkew: 4, RuleSilentExecutionSplit: 4, RuleFalseCompletion: 4, RuleCentreDiffers: 4,
-	RuleSlowBusy: 5, RuleRefusedRan: 5,
+	RuleSlowBusy: 5, RuleRefusedRan: 5, RuleBelowMinGo: 5,
 }
 
 // Violation is one broken promise, or a defect that keeps the history from showing that none was.
@@ -66,7 +67,14 @@ type Violation struct {
 	Request  int    `json:"request,omitempty"`
 	Decision string `json:"decision,omitempty"`
 	Station  string `json:"station,omitempty"`
-	Message  string `json:"message"`
+	// SubmittedS and GroupSize describe the request, if GroupSize is not 0.
+	SubmittedS float64 `json:"submitted_s,omitempty"`
+	GroupSize  int     `json:"group_size,omitempty"`
+	Message    string  `json:"message"`
+}
+
+func (v *Violation) setRequest(r *request) {
+	v.Request, v.SubmittedS, v.GroupSize = r.number, r.submittedAt.Seconds(), len(r.open.Members)
 }
 
 func newViolation(rule Rule, message string) Violation {
@@ -82,7 +90,7 @@ func (v Violation) String() string {
 		subjects = append(subjects, "decision "+v.Decision)
 	}
 	if v.Request > 0 {
-		subjects = append(subjects, fmt.Sprintf("request %d", v.Request))
+		subjects = append(subjects, fmt.Sprintf("request %d at %.3fs for %d members", v.Request, v.SubmittedS, v.GroupSize))
 	}
 	if v.Station != "" {
 		subjects = append(subjects, "station "+v.Station)

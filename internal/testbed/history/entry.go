@@ -54,6 +54,8 @@ const (
 	KindDiskRead Kind = "disk_read"
 	// KindFault (Fault) is recorded when a fault is applied. Several hosts may record the same one.
 	KindFault Kind = "fault"
+	// KindRestart (Station) says that the process of a killed or drained station has started.
+	KindRestart Kind = "restart"
 	// KindReady (Station) says that a killed station has restarted, reports ready, and has its
 	// controller connected. Without it, the station counts as running from Fault.End.
 	KindReady Kind = "ready"
@@ -140,14 +142,16 @@ type View struct {
 	ExecuteNotAfter time.Time
 	// VoteBy is stored for EventProposed only.
 	VoteBy time.Time
-	// CommitAt and PredictedGo are stored for KindOpened only.
-	CommitAt    time.Time
-	PredictedGo float64
+	// CommitAt, PredictedGo and UnreachableCount are stored for KindOpened only.
+	CommitAt         time.Time
+	PredictedGo      float64
+	UnreachableCount int
 }
 
 // NewView converts an engine's view.
 func NewView(view *decision.View) View {
 	converted := View{Status: view.Status, Reason: view.Reason, Group: view.Group, Execution: view.Execution, Confirmation: view.Confirmation}
+	converted.UnreachableCount = len(view.Unreachable)
 	if spec := &view.Spec; spec.Rounds > 0 {
 		converted.Rounds, converted.SplitBound, converted.PredictedGo = spec.Rounds, spec.SplitBound(), spec.PredictedGo
 		converted.ExecuteAt, converted.ExecuteNotAfter = view.ExecuteAt(), view.ExecuteNotAfter()

@@ -2,6 +2,8 @@ package history
 
 import (
 	"time"
+
+	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
 // FaultKind is a fault's kind, as scenario files spell it.
@@ -71,4 +73,12 @@ type Fault struct {
 	Mode   OutageMode `json:"mode,omitempty"`
 	// Offset is what clock_skew adds to the targets' clocks.
 	Offset time.Duration `json:"offset_ns,omitempty"`
+	// The next fields are the parameters of network faults. Rate is in bits a second.
+	Loss   float64       `json:"loss,omitempty"`
+	Delay  time.Duration `json:"delay_ns,omitempty"`
+	Rate   fleet.BitRate `json:"rate,omitempty"`
+	Share  float64       `json:"share,omitempty"`
+	OneWay bool          `json:"one_way,omitempty"`
+	// PairSeed selects the pairs of a link cut. One with neither PairSeed nor Stations may cut any pair.
+	PairSeed uint64 `json:"pair_seed,omitempty"`
 }

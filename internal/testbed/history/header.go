@@ -30,6 +30,10 @@ func (p Protocol) HasBound() bool { return p != ProtocolTwoPhase }
 // GetProtocol returns Protocol, or ProtocolGonogo if the header names none.
 func (h *Header) GetProtocol() Protocol { return cmp.Or(h.Protocol, ProtocolGonogo) }
 
+// HasFaultScope reports whether the history shows which decisions a fault touched. Formats 1 and 2 lack
+// the relays, the restarts and the parameters of network faults.
+func (h *Header) HasFaultScope() bool { return !h.IsFormat1 && !h.IsFormat2 }
+
 // Header describes the run. The fields above Host are the same in every part of it.
 type Header struct {
 	Mode     Mode     `json:"mode"`
@@ -52,9 +56,13 @@ type Header struct {
 	// IsFormat1 is set by the reader for a history of format 1. Its stations refused calls at once, and
 	// knew neither vote_time nor confirmation, so the checker holds it to the rules of that format.
 	IsFormat1 bool `json:"-"`
+	// IsFormat2 is set likewise. See HasFaultScope.
+	IsFormat2 bool `json:"-"`
 	// Stations lists the whole fleet.
-	Stations  []Station `json:"stations"`
-	HostCount int       `json:"host_count"`
+	Stations []Station `json:"stations"`
+	// Relays holds, for each station, the indexes of the relays that the fleet file gives it.
+	Relays    [][]int `json:"relays,omitempty"`
+	HostCount int     `json:"host_count"`
 	// RequestCount and AllYesCount are set in a run on several hosts. They count the scenario's decisions,
 	// and those without Open.Dissent, since a host that is down records none of its own.
 	RequestCount int `json:"request_count,omitempty"`

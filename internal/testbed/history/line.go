@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the version of the file format that is written. Every earlier one can be read.
-const Version = 2
+const Version = 3
 
 // line is the JSON form of an Entry. The keys that occur millions of times are short.
 type line struct {
@@ -35,11 +35,12 @@ type line struct {
 	Rounds       int                   `json:"r,omitempty"`
 	SplitBound   float64               `json:"b,omitempty"`
 	// ExecuteAt, ExecuteNotAfter, VoteBy and CommitAt are milliseconds after the creation time in the decision's ID.
-	ExecuteAt       int64   `json:"at,omitempty"`
-	ExecuteNotAfter int64   `json:"until,omitempty"`
-	VoteBy          int64   `json:"vote_by,omitempty"`
-	CommitAt        int64   `json:"commit_at,omitempty"`
-	PredictedGo     float64 `json:"predicted_go,omitempty"`
+	ExecuteAt        int64   `json:"at,omitempty"`
+	ExecuteNotAfter  int64   `json:"until,omitempty"`
+	VoteBy           int64   `json:"vote_by,omitempty"`
+	CommitAt         int64   `json:"commit_at,omitempty"`
+	PredictedGo      float64 `json:"predicted_go,omitempty"`
+	UnreachableCount int     `json:"unreachable,omitempty"`
 
 	Members []MemberRecord `json:"members,omitempty"`
 
@@ -69,6 +70,7 @@ func newLine(entry *Entry) line {
 		encoded.Version = Version
 	case entry.Kind == KindOpened:
 		encoded.PredictedGo, encoded.CommitAt = view.PredictedGo, encodeTime(entry.Decision, view.CommitAt)
+		encoded.UnreachableCount = view.UnreachableCount
 	case entry.Event == decision.EventProposed:
 		encoded.VoteBy = encodeTime(entry.Decision, view.VoteBy)
 	case entry.Event == decision.EventExecute:
@@ -83,7 +85,7 @@ func (l *line) toEntry() (Entry, error) {
 		Vote: l.Vote, Result: l.Result, Ceiling: l.Ceiling, Error: l.Error, Event: l.Event, EventID: l.EventID, Members: l.Members,
 		View: View{
 			Status: l.Status, Reason: l.Reason, Group: l.Group, Execution: l.Execution, Confirmation: l.Confirmation,
-			Rounds: l.Rounds, SplitBound: l.SplitBound, PredictedGo: l.PredictedGo,
+			Rounds: l.Rounds, SplitBound: l.SplitBound, PredictedGo: l.PredictedGo, UnreachableCount: l.UnreachableCount,
 		},
 		Header: l.Header, Open: l.Open, Fault: l.Fault, Traffic: l.Traffic, Health: l.Health, Usage: l.Usage,
 	}

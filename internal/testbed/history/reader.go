@@ -99,7 +99,7 @@ func (p *parser) parseLine(text []byte) error {
 	}
 	switch {
 	case p.entry.Kind == KindHeader:
-		p.entry.Header.IsFormat1 = p.line.Version == 1
+		p.entry.Header.IsFormat1, p.entry.Header.IsFormat2 = p.line.Version == 1, p.line.Version == 2
 		p.sink, p.isOpen, p.stationCount, p.entryCount = p.newPart(), true, len(p.entry.Header.Stations), 0
 	case !p.isOpen:
 		return fmt.Errorf("%s entry follows the end entry", p.entry.Kind)

@@ -62,7 +62,7 @@ func (e *Entry) Validate(stationCount int) error {
 		return errors.Join(e.require("decision ID", e.hasDecision()), e.require("event type", e.Event != ""))
 	case KindCentreRecord:
 		return e.require("decision ID", e.hasDecision())
-	case KindDiskRead, KindCentreRead, KindReady, KindEnd:
+	case KindDiskRead, KindCentreRead, KindRestart, KindReady, KindEnd:
 		return nil
 	default:
 		return fmt.Errorf("unknown entry kind %q", e.Kind)
@@ -95,6 +95,8 @@ func (h *Header) validate() error {
 		return fmt.Errorf("header mode is %q, expected %q or %q", h.Mode, ModeSimulated, ModeReal)
 	case len(h.Stations) == 0:
 		return errors.New("header lists no stations")
+	case len(h.Relays) != 0 && len(h.Relays) != len(h.Stations):
+		return fmt.Errorf("header lists the relays of %d stations, expected %d", len(h.Relays), len(h.Stations))
 	case h.HostCount < 1 || h.HostCount > MaxHosts:
 		return fmt.Errorf("header host_count %d is outside 1..%d", h.HostCount, MaxHosts)
 	case h.Host < 0 || h.Host >= h.HostCount:
@@ -105,7 +107,7 @@ func (h *Header) validate() error {
 			return fmt.Errorf("host %d of station %q is outside 0..%d", station.Host, station.Name, h.HostCount-1)
 		}
 	}
-	return nil
+	return validateStations(len(h.Stations), slices.Concat(h.Relays...)...)
 }
 
 func (o *Open) validate(stationCount, initiator int) error {

@@ -9,6 +9,7 @@ import (
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat"
 
+	"github.com/pelham-grid/gonogo/internal/api/display"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -220,6 +221,11 @@ func (r *Report) computeCalibration(result *check.Result) {
 		}
 	}
 	r.MeanPredictedGo = divide(total, float64(r.GoCounts.Admitted.Eligible))
+	count := &result.Prediction
+	r.Prediction = Prediction{
+		Decisions: count.Decisions, Predicted: divide(count.PredictedGo, float64(count.Decisions)),
+		Observed: divide(float64(count.Go), float64(count.Decisions)), IsFarOff: count.IsFarOff(),
+	}
 	for row, tally := range tallies {
 		if tally.Eligible > 0 {
 			r.Calibration = append(r.Calibration, CalibrationRow{
@@ -287,6 +293,10 @@ func (r *Report) addWarnings(result *check.Result) {
 	}
 	if r.Machine != nil && r.Machine.MemoryFileSystem {
 		warn("Data directories were on a memory file system, so this run says nothing about durability or sync time.")
+	}
+	if p := r.Prediction; p.IsFarOff {
+		warn("predicted_go is far off: %s reached GO where %s was predicted, of %s with no new fault and no member named as unreachable.",
+			display.FormatPercent(p.Observed), display.FormatPercent(p.Predicted), formatPlural(p.Decisions, "admitted decision"))
 	}
 	if r.NeverSubmitted > 0 {
 		warn("%s decisions were never submitted, because their hosts were down. They count against the GO rate.", formatCount(r.NeverSubmitted))

@@ -79,14 +79,15 @@ type Report struct {
 	RepeatedExecutes      int     `json:"repeated_executes"`
 	ExecuteSkewP99Ms      float64 `json:"execute_skew_p99_ms"`
 
-	MaxSplitBound    float64 `json:"max_split_bound"`
-	MedianSplitBound float64 `json:"median_split_bound"`
-	DeadlineP50S     float64 `json:"deadline_p50_s"`
-	DeadlineP99S     float64 `json:"deadline_p99_s"`
-	WaitMeanS        float64 `json:"wait_mean_s"`
-	WaitP99S         float64 `json:"wait_p99_s"`
-	MeanPredictedGo  float64 `json:"mean_predicted_go"`
-	ShortVoteWindows int     `json:"short_vote_windows"`
+	MaxSplitBound    float64    `json:"max_split_bound"`
+	MedianSplitBound float64    `json:"median_split_bound"`
+	DeadlineP50S     float64    `json:"deadline_p50_s"`
+	DeadlineP99S     float64    `json:"deadline_p99_s"`
+	WaitMeanS        float64    `json:"wait_mean_s"`
+	WaitP99S         float64    `json:"wait_p99_s"`
+	MeanPredictedGo  float64    `json:"mean_predicted_go"`
+	Prediction       Prediction `json:"prediction"`
+	ShortVoteWindows int        `json:"short_vote_windows"`
 
 	BusyP99Ms   float64 `json:"busy_p99_ms"`
 	VetoCount   int     `json:"vetoes"`
@@ -182,6 +183,17 @@ type CalibrationRow struct {
 	Predicted float64 `json:"predicted"`
 	Observed  float64 `json:"observed"`
 }
+
+// Prediction compares prediction and outcome for the decisions of check.PredictionCount.
+type Prediction struct {
+	Decisions int     `json:"decisions"`
+	Predicted float64 `json:"predicted"`
+	Observed  float64 `json:"observed"`
+	IsFarOff  bool    `json:"far_off"`
+}
+
+// IsTooHigh reports whether far fewer decisions reached GO than predicted.
+func (p Prediction) IsTooHigh() bool { return p.IsFarOff && p.Observed < p.Predicted }
 
 // Tower is the GO rate of the decisions that a tower's stations opened.
 type Tower struct {

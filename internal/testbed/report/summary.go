@@ -72,12 +72,16 @@ func (r *Report) describeRun() string {
 }
 
 func (r *Report) describeVerdict() string {
-	if r.Violations == 0 && !r.HasBound {
+	switch {
+	case r.Violations > 0:
+		return fmt.Sprintf("FAIL: %s (%s).", formatPlural(r.Violations, "violation"), formatCounts(r.ViolationsByRule))
+	case !r.HasBound:
 		return "0 violations. This protocol states no bound, so its splits are not judged."
-	} else if r.Violations == 0 {
+	case r.Prediction.IsTooHigh():
+		return "0 violations, but promise 5 is not confirmed: admission rested on a predicted_go that was far too high."
+	default:
 		return "PASS: 0 violations of the five promises."
 	}
-	return fmt.Sprintf("FAIL: %s (%s).", formatPlural(r.Violations, "violation"), formatCounts(r.ViolationsByRule))
 }
 
 func (r *Report) listRows() []row {

@@ -51,7 +51,7 @@ func (c *controller) recordAnswer(entry *history.Entry, answer *client.Decision)
 		Group: protocol.Group(answer.Group), Execution: decision.Execution(answer.Execution),
 		Rounds: answer.Rounds, SplitBound: answer.SplitBound, PredictedGo: answer.PredictedGo,
 		ExecuteAt: answer.ExecuteAt, ExecuteNotAfter: answer.ExecuteNotAfter, VoteBy: answer.VoteBy, CommitAt: answer.CommitAt,
-		Confirmation: decision.Confirmation(answer.Confirmation),
+		Confirmation: decision.Confirmation(answer.Confirmation), UnreachableCount: len(answer.Unreachable),
 	}
 	if script := c.run.world.FindDecision(answer.Action); script != nil {
 		entry.Request = script.GetRequestNumber()

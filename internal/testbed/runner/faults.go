@@ -148,6 +148,7 @@ func (c *controller) restartAt(ctx context.Context, at time.Duration) error {
 	if err := c.Restart(); err != nil {
 		return err
 	}
+	c.record(&history.Entry{Kind: history.KindRestart})
 	c.followRestart(ctx)
 	return nil
 }

@@ -227,7 +227,7 @@ func (r *run) waitUntilReadyOrStart(ctx context.Context) {
 }
 
 func (r *run) writeHeader(hasOnlyDisks bool) {
-	header := r.world.BuildHeader(history.ModeReal, r.startAt.UTC(), engine.DefaultSettings().MaxClockError)
+	header := r.world.BuildHeader(r.fleet, history.ModeReal, r.startAt.UTC(), engine.DefaultSettings().MaxClockError)
 	header.HostCount, header.Host = r.placement.HostCount, r.hostIndex
 	header.MemoryFileSystem, header.HasOnlyDisks = isMemoryFileSystem(r.directory.path), hasOnlyDisks
 	if header.HostCount > 1 {

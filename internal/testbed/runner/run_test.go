@@ -117,28 +117,6 @@ load: {rate: 4, group_size: {min: 2, max: 4}, rounds: 10, deadline: `+testDeadli
 	return Options{Config: config, Sink: history.Tee{}}
 }
 
-// repeatWhileRefused starts run again, as a caller repeats its request, if a station refuses an opening
-// call for a slow host. The run must pass its history to refusalSink, which then cancels ctx.
-func repeatWhileRefused(t *testing.T, run func(ctx context.Context, refusalSink history.Sink) error) {
-	t.Helper()
-	const maxAttemptCount = 3
-	for range maxAttemptCount {
-		ctx, cancel := context.WithCancel(t.Context())
-		err := run(ctx, sinkFunc(func(entry *history.Entry) {
-			if entry.Kind == history.KindOpened && (entry.Error == decision.CodeBusy || entry.Error == decision.CodeInfeasible) {
-				t.Logf("station %d refused request %d as %s", entry.Station, entry.Request, entry.Error)
-				cancel()
-			}
-		}))
-		isRefused := ctx.Err() != nil
-		if cancel(); !isRefused {
-			require.NoError(t, err)
-			return
-		}
-	}
-	t.Fatalf("an opening call was refused in each of %d runs", maxAttemptCount)
-}
-
 func checkHistory(t *testing.T, collector *check.Collector) *report.Report {
 	t.Helper()
 	result, err := collector.Check(check.Options{Tolerance: testTolerance})
@@ -147,7 +125,7 @@ func checkHistory(t *testing.T, collector *check.Collector) *report.Report {
 	}
 	computed := report.New(result)
 	var summary strings.Builder
-	if err := computed.WriteSummary(&summary); err != nil || computed.Violations > 0 {
+	if err := computed.WriteSummary(&summary); err != nil || computed.Violations+computed.Busy+computed.Infeasible > 0 {
 		t.Errorf("%v\n%s", err, &summary)
 	}
 	return computed
@@ -168,18 +146,14 @@ func TestRunAppliesFaultsToRealProcessesAndKeepsThePromises(t *testing.T) {
 	addFault(scenario.FaultSpec{Kind: scenario.FaultKill, At: testDeadline + time.Second, For: time.Second, Disk: scenario.DiskStale}, 4)
 	addFault(scenario.FaultSpec{Kind: scenario.FaultPause, At: testDeadline + time.Second, For: time.Hour}, 5)
 
-	var collector *check.Collector
 	var mutex sync.Mutex
-	var counts map[string]int
-	repeatWhileRefused(t, func(ctx context.Context, refusalSink history.Sink) error {
-		collector, counts = new(check.Collector), map[string]int{}
-		options.Sink = history.Tee{collector.NewPart("run"), refusalSink, sinkFunc(func(entry *history.Entry) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			counts[fmt.Sprint(entry.Kind, " ", entry.Event, " ", entry.View.Status, " ", entry.Request)]++
-		})}
-		return Run(ctx, options)
-	})
+	collector, counts := new(check.Collector), map[string]int{}
+	options.Sink = history.Tee{collector.NewPart("run"), sinkFunc(func(entry *history.Entry) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		counts[fmt.Sprint(entry.Kind, " ", entry.Event, " ", entry.View.Status, " ", entry.Request)]++
+	})}
+	require.NoError(t, Run(t.Context(), options))
 	checkHistory(t, collector)
 	for key, expected := range map[string]int{"event execute go 1": 6, "event decided no_go 2": 3, "disk  go 1": 3, "disk_read   0": 3, "end   0": 1} {
 		if counts[key] != expected {
@@ -203,12 +177,9 @@ func TestControllerFaultsOnRealProcessesRaiseAlarms(t *testing.T) {
 		world.AddDecision(500*time.Millisecond, 2*index, []int{2 * index, 2*index + 1}, world.Scenario.Loads[0].Terms)
 		world.Faults = append(world.Faults, scenario.Fault{FaultSpec: spec, Stations: []int{2*index + 1}})
 	}
-	var collector *check.Collector
-	repeatWhileRefused(t, func(ctx context.Context, refusalSink history.Sink) error {
-		collector = new(check.Collector)
-		options.Sink = history.Tee{collector.NewPart("run"), refusalSink}
-		return Run(ctx, options)
-	})
+	collector := new(check.Collector)
+	options.Sink = collector.NewPart("run")
+	require.NoError(t, Run(t.Context(), options))
 	r := checkHistory(t, collector)
 	require.Equal(t, "admitted decisions", r.Admitted, len(world.Decisions))
 	require.Equal(t, "execution splits, switch failures, completed and GO", []int{r.ExecutionSplits, r.SwitchFailures, r.Completed, r.GoCounts.All.Go}, []int{1, 1, 1, 2})
@@ -228,20 +199,17 @@ func leaseHostAddresses(t *testing.T) []netip.AddrPort {
 
 func TestTwoHostsRunOneScenario(t *testing.T) {
 	t.Parallel()
-	var collector *check.Collector
-	repeatWhileRefused(t, func(ctx context.Context, refusalSink history.Sink) error {
-		addresses, startAt := leaseHostAddresses(t), time.Now().Add(hostStartDelay).UTC()
-		collector = new(check.Collector)
-		var hosts errgroup.Group
-		for index := range addresses {
-			options := newTestOptions(t, roleNode, "duration=1s")
-			options.World.Decisions = nil
-			options.World.AddDecision(500*time.Millisecond, 0, []int{0, 1, 2, 3, 4, 5}, options.World.Scenario.Loads[0].Terms)
-			options.Hosts, options.Sink = &Hosts{Addresses: addresses, Index: index, StartAt: startAt}, history.Tee{collector.NewPart(strconv.Itoa(index)), refusalSink}
-			hosts.Go(func() error { return Run(ctx, options) })
-		}
-		return hosts.Wait()
-	})
+	addresses, startAt := leaseHostAddresses(t), time.Now().Add(hostStartDelay).UTC()
+	collector := new(check.Collector)
+	var hosts errgroup.Group
+	for index := range addresses {
+		options := newTestOptions(t, roleNode, "duration=1s")
+		options.World.Decisions = nil
+		options.World.AddDecision(500*time.Millisecond, 0, []int{0, 1, 2, 3, 4, 5}, options.World.Scenario.Loads[0].Terms)
+		options.Hosts, options.Sink = &Hosts{Addresses: addresses, Index: index, StartAt: startAt}, collector.NewPart(strconv.Itoa(index))
+		hosts.Go(func() error { return Run(t.Context(), options) })
+	}
+	require.NoError(t, hosts.Wait())
 	if computed := checkHistory(t, collector); computed.Submitted != 1 || *computed.GoRate != 1 {
 		t.Errorf("submitted %d with a GO rate of %v, expected 1 and 1", computed.Submitted, *computed.GoRate)
 	}
@@ -249,42 +217,39 @@ func TestTwoHostsRunOneScenario(t *testing.T) {
 
 func TestDisksOfCrashedHostsReplaceWhatTheirHistoriesLost(t *testing.T) {
 	t.Parallel()
-	var collector *check.Collector
-	repeatWhileRefused(t, func(ctx context.Context, refusalSink history.Sink) error {
-		addresses, startAt := leaseHostAddresses(t), time.Now().Add(hostStartDelay).UTC()
-		ctx, crash := context.WithCancel(ctx)
-		defer crash()
-		collector = new(check.Collector)
-		var hosts errgroup.Group
-		for index := range addresses {
-			options := newTestOptions(t, roleNode, "duration=1s", "network.loss=0")
-			options.World.Decisions = nil
-			options.World.AddDecision(500*time.Millisecond, 0, []int{0, 1, 2, 3, 4, 5}, options.World.Scenario.Loads[0].Terms)
-			options.World.AddDecision(time.Hour, 0, []int{0, 1}, options.World.Scenario.Loads[0].Terms)
-			part := collector.NewPart("run")
-			// Both hosts crash once the first member has GO, and their histories keep only the headers.
-			options.Hosts, options.Sink = &Hosts{Addresses: addresses, Index: index, StartAt: startAt}, sinkFunc(func(entry *history.Entry) {
-				if refusalSink.Append(entry); entry.Kind == history.KindHeader {
-					part.Append(entry)
-				} else if entry.Event == decision.EventDecided && entry.View.Status == decision.StatusGo {
-					crash()
-				}
-			})
-			hosts.Go(func() error {
-				if err := Run(ctx, options); !errors.Is(err, ErrInterrupted) {
-					return errors.Join(errors.New("the run did not end with ErrInterrupted"), err)
-				}
-				options.OnlyReadDisks, options.Sink = true, collector.NewPart("disks")
-				otherRun := options
-				otherRun.Hosts = &Hosts{Addresses: addresses, Index: index, StartAt: startAt.Add(-time.Second)}
-				if err := Run(t.Context(), otherRun); err == nil || !strings.Contains(err.Error(), "holds no data of this run") {
-					t.Errorf("the error for another run is %v", err)
-				}
-				return Run(t.Context(), options)
-			})
-		}
-		return hosts.Wait()
-	})
+	addresses, startAt := leaseHostAddresses(t), time.Now().Add(hostStartDelay).UTC()
+	ctx, crash := context.WithCancel(t.Context())
+	defer crash()
+	collector := new(check.Collector)
+	var hosts errgroup.Group
+	for index := range addresses {
+		options := newTestOptions(t, roleNode, "duration=1s", "network.loss=0")
+		options.World.Decisions = nil
+		options.World.AddDecision(500*time.Millisecond, 0, []int{0, 1, 2, 3, 4, 5}, options.World.Scenario.Loads[0].Terms)
+		options.World.AddDecision(time.Hour, 0, []int{0, 1}, options.World.Scenario.Loads[0].Terms)
+		part := collector.NewPart("run")
+		// Both hosts crash once the first member has GO, and their histories keep only the headers.
+		options.Hosts, options.Sink = &Hosts{Addresses: addresses, Index: index, StartAt: startAt}, sinkFunc(func(entry *history.Entry) {
+			if entry.Kind == history.KindHeader {
+				part.Append(entry)
+			} else if entry.Event == decision.EventDecided && entry.View.Status == decision.StatusGo {
+				crash()
+			}
+		})
+		hosts.Go(func() error {
+			if err := Run(ctx, options); !errors.Is(err, ErrInterrupted) {
+				return errors.Join(errors.New("the run did not end with ErrInterrupted"), err)
+			}
+			options.OnlyReadDisks, options.Sink = true, collector.NewPart("disks")
+			otherRun := options
+			otherRun.Hosts = &Hosts{Addresses: addresses, Index: index, StartAt: startAt.Add(-time.Second)}
+			if err := Run(t.Context(), otherRun); err == nil || !strings.Contains(err.Error(), "holds no data of this run") {
+				t.Errorf("the error for another run is %v", err)
+			}
+			return Run(t.Context(), options)
+		})
+	}
+	require.NoError(t, hosts.Wait())
 	result, err := collector.Check(check.Options{HostFaults: []check.HostFault{{Kind: check.HostPowerLoss, Hosts: []int{0, 1}, At: "1s"}}})
 	require.NoError(t, err)
 	r := report.New(result)

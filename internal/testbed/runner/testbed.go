@@ -57,6 +57,7 @@ type Testbed struct {
 	faults    *faultTable
 	proxy     *proxy.Proxy
 	token     string
+	fleet     *fleet.Fleet
 	// stations holds this host's stations. stationsByIndex is nil at those of other hosts.
 	stations, stationsByIndex []*Station
 	// onCrash, if set, is called after a station has exited by itself, before it is restarted.
@@ -125,6 +126,7 @@ func (t *Testbed) writeSharedFiles() error {
 	if err != nil {
 		return err
 	}
+	t.fleet = declared
 	file, err := os.Create(t.directory.join(fleetFileName))
 	if err != nil {
 		return err

@@ -5,22 +5,30 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
-// BuildHeader returns the history header of a single-host run whose load starts at start.
-func (w *World) BuildHeader(mode history.Mode, start time.Time, maxClockError time.Duration) *history.Header {
+// BuildHeader returns the history header of a single-host run whose load starts at start. declared is from BuildFleet.
+func (w *World) BuildHeader(declared *fleet.Fleet, mode history.Mode, start time.Time, maxClockError time.Duration) *history.Header {
 	s := w.Scenario
 	header := &history.Header{
 		Mode: mode, Name: s.Name, Scenario: s.Text, Seed: s.Seed, Start: start, Duration: s.Duration,
 		Loss: s.Network.Loss, MaxClockError: maxClockError, RefusalTimeout: w.computeRefusalTimeout(), HostCount: 1,
-		Stations: make([]history.Station, len(w.Stations)),
+		Stations: make([]history.Station, len(w.Stations)), Relays: make([][]int, len(w.Stations)),
 	}
+	cells := placement.Get(declared)
 	for index := range w.Stations {
 		station := &w.Stations[index]
 		header.Stations[index] = history.Station{Name: station.Name, X: station.Location.X, Y: station.Location.Y, IsCentre: station.IsCentre}
 		if !station.IsWired() {
 			header.Stations[index].Tower = w.Towers[station.Tower].Name
+		}
+		for _, cell := range []*placement.Cell{cells.FindAreaCell(station.ID), cells.FindWiredCell(station.ID)} {
+			if cell != nil {
+				header.Relays[index] = append(header.Relays[index], ToIndex(cell.Relay.ID))
+			}
 		}
 	}
 	return header
@@ -63,7 +71,10 @@ func (w *World) BuildOpenEntry(d *Decision) history.Entry {
 
 // BuildFaultEntry returns the history entry of a fault that is applied on time.
 func (w *World) BuildFaultEntry(f *Fault) history.Entry {
-	fault := &history.Fault{Kind: f.Kind, End: f.GetEnd(), Stations: f.Stations, Disk: f.Disk, Mode: f.Mode, Offset: f.Offset}
+	fault := &history.Fault{
+		Kind: f.Kind, End: f.GetEnd(), Stations: f.Stations, Disk: f.Disk, Mode: f.Mode, Offset: f.Offset,
+		Loss: f.Loss, Delay: f.Delay, Rate: f.Rate, Share: f.Share, OneWay: f.OneWay, PairSeed: f.PairSeed,
+	}
 	for _, tower := range f.Towers {
 		fault.Towers = append(fault.Towers, w.Towers[tower].Name)
 	}

@@ -156,6 +156,7 @@ func (st *station) exitDrained() {
 }
 
 func (st *station) restart() {
+	st.record(history.Entry{Kind: history.KindRestart})
 	st.start()
 	st.controller.queryAll(st.now)
 	if !st.isAwaitingReady {

@@ -85,7 +85,7 @@ func TestKillRestartsWithChosenDisk(t *testing.T) {
 		if !first.config.Recovered.DiskLost || recovered.DiskLost != (disk != scenario.DiskKeep) || level != expectedLevel || !second.startedAt.Equal(Epoch.Add(3*time.Second)) {
 			t.Errorf("disk %s: restarted at %v with %+v, expected level %d", disk, second.startedAt, recovered, expectedLevel)
 		}
-		expectedKinds := []history.Kind{history.KindDisk, history.KindDiskRead, history.KindReady}
+		expectedKinds := []history.Kind{history.KindDisk, history.KindDiskRead, history.KindRestart, history.KindReady}
 		if disk == scenario.DiskKeep {
 			expectedKinds = expectedKinds[2:]
 		}

@@ -100,7 +100,7 @@ func (s *Simulation) Start(ctx context.Context) error {
 		waiting = slices.DeleteFunc(waiting, func(st *station) bool { return st.readStatus(s.now).Ready })
 	}
 	s.isStarted, s.loadStart, s.statistics.NotReadyCount = true, s.now, len(waiting)
-	header := s.world.BuildHeader(history.ModeSimulated, Epoch.Add(s.loadStart), s.config.Settings.MaxClockError)
+	header := s.world.BuildHeader(s.fleet, history.ModeSimulated, Epoch.Add(s.loadStart), s.config.Settings.MaxClockError)
 	header.Protocol, s.refusalTimeout, s.isRefused = s.config.Protocol, header.RefusalTimeout, make([]bool, len(s.world.Decisions))
 	s.config.Sink.Append(&history.Entry{Kind: history.KindHeader, Time: -s.loadStart, Header: header})
 	s.recordTraffic()
