@@ -81,11 +81,11 @@ type MemberReport struct {
 // Record is everything that a member stores about a decision.
 type Record struct {
 	Spec Spec
-	// Threshold is K. It is secret until the deadline, and zero if this member never learned it.
+	// Threshold is K. It is secret until a member closes, and zero if this member never learned it.
 	Threshold protocol.Level
 	protocol.Durable
 	// FirstCutoff is the start of the level schedule, which the initiator chooses once, with its claim of
-	// level 0. It is saved with level 1, and is zero before that and with a fixed execution time.
+	// level 0. It is saved with level 1 at the latest, and is zero while unknown and with a fixed execution time.
 	FirstCutoff time.Duration
 	Reason      Reason
 	Group       protocol.Group
@@ -117,12 +117,6 @@ type Record struct {
 	// Finished means that the station has no work left on the decision. Unfinished records are
 	// handed to the engine at start.
 	Finished bool
-}
-
-// GetLead returns how long before the spec's latest times the member closes and, with GO, executes. For a
-// member at its threshold that is as secret as the threshold.
-func (r *Record) GetLead() time.Duration {
-	return r.Spec.SettleAt - r.Spec.GetSchedule(r.FirstCutoff).GetCutoff(min(r.Level, r.Threshold)+1)
 }
 
 // LevelUpdate raises Record.Level of a stored, unfinished record.

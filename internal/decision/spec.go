@@ -59,12 +59,7 @@ func (s *Spec) TotalSplitBound() float64 { return min(s.PriorBound+s.SplitBound(
 // SplitBound returns the upper bound on the probability that the group splits.
 func (s *Spec) SplitBound() float64 { return 1 / float64(s.Rounds) }
 
-// GetSchedule returns the cutoffs, given Record.FirstCutoff.
-func (s *Spec) GetSchedule(firstCutoff time.Duration) protocol.Schedule {
-	return protocol.Schedule{First: firstCutoff, Span: s.CutoffSpan, Last: s.SettleAt, Rounds: s.Rounds}
-}
-
-// ExecuteAt returns the deadline as a wall-clock time.
+// ExecuteAt returns the deadline as a wall-clock time. With a CutoffSpan the group may execute earlier: see Record.ExecuteAt.
 func (s *Spec) ExecuteAt() time.Time { return s.ID.CreatedAt().Add(s.Deadline) }
 
 // ExecuteNotAfter returns the end of the execution window.

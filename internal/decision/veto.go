@@ -39,9 +39,26 @@ func (v Veto) GetReason() Reason {
 
 // GetVeto returns the veto of a record whose own vote is NO.
 func (r *Record) GetVeto() Veto {
-	veto := Veto{Kind: VetoKind(max(slices.Index(vetoReasons[:], r.Reason), 0)), Note: r.Note}
+	reason := r.Reason
+	if reason == ReasonNoLocalVote {
+		reason = ReasonVotesMissing
+	}
+	veto := Veto{Kind: VetoKind(max(slices.Index(vetoReasons[:], reason), 0)), Note: r.Note}
 	if veto.IsTimeout() {
 		veto.HeldUpBy = r.HeldUpBy
 	}
 	return veto
+}
+
+// GetShownVote returns Vote, apart from the NO with which an initiator ends a wait: that is no controller's
+// choice, so the vote that it replaced stays.
+func (r *Record) GetShownVote() protocol.Vote {
+	switch {
+	case r.Reason == ReasonNoLocalVote:
+		return protocol.VoteNone
+	case r.Vote == protocol.VoteNo && r.GetVeto().IsTimeout():
+		return protocol.VoteYes
+	default:
+		return r.Vote
+	}
 }

@@ -38,24 +38,32 @@ func (m *membership) getClaim() claim {
 
 func (m *membership) getCommitAt() time.Duration { return m.createdAt + m.record.Spec.CommitAt }
 
+func (m *membership) canClaim(now clock.Now) bool {
+	return !m.isAwaitingReservation && m.member.CanClaim(now.Mono-m.createdAt)
+}
+
+// isWaitingToStart reports whether the member is an initiator that waits for its controller or for other members.
+func (m *membership) isWaitingToStart() bool {
+	return m.start != nil && !m.isAwaitingReservation && m.member.CanCancel() && (m.member.GetLatest().Vote == protocol.VoteNone || !m.mayStart())
+}
+
 // claimIfAllowed claims the saved level from commit_at on, while the member could execute together
 // with its group. No condition depends on the threshold.
 func (m *membership) claimIfAllowed(now clock.Now) {
-	if !m.member.HasUnclaimedLevel() || now.Mono < m.getCommitAt() || m.isAwaitingReservation ||
-		now.Mono >= m.getCutoff(m.member.GetSaved().Level+1) {
-		return
-	}
-	if !m.mayStart() {
+	if m.isWaitingToStart() {
 		if now.Mono >= m.getGiveUpAt() {
 			m.giveUp()
 		}
 		return
 	}
+	if !m.canClaim(now) || now.Mono < m.getCommitAt() {
+		return
+	}
 	var isLasting bool
 	switch m.withholdReason, isLasting = m.findWithholdReason(now); {
 	case m.withholdReason == decision.ReasonNone:
+		m.member.ClaimSavedLevel(now.Mono - m.createdAt)
 		m.startSchedule(now)
-		m.member.ClaimSavedLevel()
 	case isLasting && m.member.CanCancel():
 		m.voteNoForStation(m.withholdReason)
 	}
@@ -79,12 +87,12 @@ func (m *membership) findWithholdReason(now clock.Now) (reason decision.Reason, 
 // getNextClaimAttempt returns when claimIfAllowed may next succeed without another input.
 func (m *membership) getNextClaimAttempt(now clock.Now) time.Duration {
 	switch {
-	case !m.member.HasUnclaimedLevel() || m.isAwaitingReservation:
+	case m.isWaitingToStart():
+		return m.getGiveUpAt()
+	case !m.canClaim(now):
 		return clock.Never
 	case now.Mono < m.getCommitAt():
 		return m.getCommitAt()
-	case !m.mayStart() && now.Mono < m.getGiveUpAt():
-		return m.getGiveUpAt()
 	default:
 		return now.Mono + claimRetryInterval
 	}
@@ -98,20 +106,19 @@ func (m *membership) learnVotes(now clock.Now, voted, unreachable protocol.Membe
 	}
 }
 
-// learnFirstCutoff takes in the start of the schedule. It must precede learnState for level 1, which then
-// closes the member if that is due by this schedule, and else saves both together.
+// learnFirstCutoff takes in the start of the schedule, or zero. It needs an advance after it.
 func (m *membership) learnFirstCutoff(firstCutoff time.Duration) {
-	if m.record.FirstCutoff == 0 && firstCutoff != 0 && !m.member.IsClosed() && !m.isRestored {
-		m.record.FirstCutoff, m.isRecordDirty = firstCutoff, true
-	}
+	m.member.LearnFirstCutoff(firstCutoff)
+	m.record.FirstCutoff = m.member.GetSchedule().First
 }
 
-// learnState takes in that state.Level exists. state.Seen may be empty; it only names the members
-// that hold the group up.
-func (m *membership) learnState(now clock.Now, state protocol.State) {
+// learnState takes in that state.Level exists, with the first cutoff if the sender gave it. state.Seen may
+// be empty; it only names the members that hold the group up.
+func (m *membership) learnState(now clock.Now, state protocol.State, firstCutoff time.Duration) {
 	m.closeIfDue(now)
 	before := m.member
-	if m.member.LearnLevel(state.Level) {
+	m.learnFirstCutoff(firstCutoff)
+	if m.member.LearnLevel(now.Mono-m.createdAt, state.Level) {
 		m.progress, m.voted = m.progress.Merge(state), m.voted|state.Seen
 	} else {
 		m.engine.counters.LevelsRefused++
@@ -123,7 +130,7 @@ func (m *membership) learnState(now clock.Now, state protocol.State) {
 
 // learnAllGo takes in that level K+1 exists.
 func (m *membership) learnAllGo(now clock.Now) {
-	m.learnState(now, protocol.State{Level: m.record.Threshold + 1})
+	m.learnState(now, protocol.State{Level: m.record.Threshold + 1}, 0)
 }
 
 // learnVeto takes in that the member with the given index has a NO on disk.

@@ -41,7 +41,8 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 
 func (m *membership) reportResult(now clock.Now, result decision.Result) error {
 	if now.Mono < m.getExecuteAt() {
-		return decision.NewError(decision.CodeTooEarly, "result", "execute_at is %s", formatTime(m.record.Spec.ExecuteAt()))
+		view := m.buildView(now)
+		return decision.NewError(decision.CodeTooEarly, "result", "execute_at is %s", formatTime(view.ExecuteAt()))
 	}
 	if outcome, _ := m.member.GetResult(); outcome != protocol.OutcomeGo {
 		return decision.NewError(decision.CodeConflict, "result", "the outcome is %q, and only %q is executed", m.buildView(now).Status, decision.StatusGo)

@@ -9,7 +9,7 @@ import (
 // These methods let a test stand in for the route of a live decision.
 
 func (e *Engine) LearnLevel(now clock.Now, id decision.ID, level protocol.Level) {
-	e.live[id].learnState(now, protocol.State{Level: level})
+	e.live[id].learnState(now, protocol.State{Level: level}, 0)
 }
 
 func (e *Engine) LearnAllGo(now clock.Now, id decision.ID) { e.live[id].learnAllGo(now) }

@@ -83,3 +83,7 @@ func (h *host) LearnLiveResults(id decision.ID, switched, failed protocol.Member
 func (h *host) RequestHandOver(id decision.ID) {
 	(*Engine)(h).deferAdvance(id, func(m *membership) { m.isHandOverRequested = true })
 }
+
+func (h *host) LearnLiveFirstCutoff(id decision.ID, firstCutoff time.Duration) {
+	(*Engine)(h).deferAdvance(id, func(m *membership) { m.learnFirstCutoff(firstCutoff) })
+}

@@ -71,7 +71,7 @@ func (e *Engine) canJoin(now clock.Now, spec *decision.Spec) bool {
 func (e *Engine) restore(now clock.Now, record decision.Record) {
 	isExecutionOpen := record.Outcome == protocol.OutcomeGo && record.Execution == decision.ExecutionNone && !record.Spec.Test
 	// A record that was copied from a peer may lack the threshold or the level.
-	member := protocol.RestoreMember(record.Threshold, record.Durable)
+	member := protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 	isComplete := record.Threshold > 0 && member.CheckInvariants() == nil
 	if !isComplete || e.reconciler.IsSuspect(&record) || record.Outcome != protocol.OutcomeNone && !isExecutionOpen {
 		e.reconciler.Track(now, record)

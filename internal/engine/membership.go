@@ -26,10 +26,10 @@ type membership struct {
 	selfIndex int
 	// createdAt is on the monotonic clock, so a later step of the wall clock moves no timer.
 	createdAt time.Duration
-	// unsavedAt is when a closed member with no outcome on disk says so.
-	unsavedAt time.Duration
-	timer     clock.Timer
-	route     routeState
+	// closedAt is when this process fixed the outcome.
+	closedAt time.Duration
+	timer    clock.Timer
+	route    routeState
 
 	// progress is the fullest state that the route has reported, and voted the members known to have voted YES.
 	progress protocol.State
@@ -64,17 +64,17 @@ type membership struct {
 func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored bool) *membership {
 	m := &membership{engine: e, record: record, createdAt: e.toMono(now, record.Spec.ID.CreatedAt()), isRestored: isRestored}
 	m.selfIndex, _ = record.Spec.FindMember(e.self.ID)
-	m.timer.Fire, m.unsavedAt = m.advance, m.getExecuteAt()
+	m.timer.Fire = m.advance
 	e.live[record.Spec.ID] = m
 	if record.IdempotencyKey != "" {
 		e.liveKeys[record.IdempotencyKey] = m
 	}
 	if isRestored {
-		m.member = protocol.RestoreMember(record.Threshold, record.Durable)
+		m.member = protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 		m.isSpecSaved, m.hasProposed = true, true
 		m.hasDecided = record.Outcome != protocol.OutcomeNone
 	} else {
-		m.member = protocol.NewMember(record.Threshold)
+		m.member = protocol.NewMember(record.Threshold, record.GetSchedule())
 		m.markRecordDirty()
 	}
 	m.openRoute(now)
@@ -89,28 +89,39 @@ func (e *Engine) listLive() []*membership {
 	})
 }
 
-func (m *membership) getCutoff(level protocol.Level) time.Duration {
-	return m.createdAt + m.record.Spec.GetSchedule(m.record.FirstCutoff).GetCutoff(level)
-}
-
-// getExecuteAt returns T(min(level, K)): the time of execution with GO, and else when the decision is over.
+// getExecuteAt returns the time of execution with GO, and else when the decision is over for this member.
 func (m *membership) getExecuteAt() time.Duration {
-	return m.getCutoff(min(m.member.GetLatest().Level, m.record.Threshold)+1) + m.record.Spec.Deadline - m.record.Spec.SettleAt
+	return m.createdAt + m.member.GetCloseTime() + m.getCloseMargin()
 }
 
-// getCloseAt returns when the member fixes its outcome. A restarted member waits for the deadline
-// itself, since closing shows whether it is below the threshold.
-func (m *membership) getCloseAt() time.Duration {
+// getCloseMargin returns the planned time for the sync of the outcome.
+func (m *membership) getCloseMargin() time.Duration {
+	return m.record.Spec.Deadline - m.record.Spec.CloseAt
+}
+
+// getCloseDelay makes a restarted member wait for getExecuteAt, since closing shows whether it is below the threshold.
+func (m *membership) getCloseDelay() time.Duration {
 	if m.isRestored {
-		return m.getExecuteAt()
+		return m.getCloseMargin()
 	}
-	return m.getExecuteAt() - (m.record.Spec.Deadline - m.record.Spec.CloseAt)
+	return 0
+}
+
+// getCloseAt returns when the member fixes its outcome.
+func (m *membership) getCloseAt() time.Duration {
+	return m.createdAt + m.member.GetCloseTime() + m.getCloseDelay()
+}
+
+// getUnsavedAt returns when a closed member with no outcome on disk says so. One that closed late, after a
+// pause or on learning the first cutoff, still gets the planned time for the sync.
+func (m *membership) getUnsavedAt() time.Duration {
+	return max(m.getExecuteAt(), m.closedAt+m.getCloseMargin()-closeSlack)
 }
 
 // closeIfDue runs before any input, because a paused process may read datagrams before its timers fire.
 func (m *membership) closeIfDue(now clock.Now) {
-	if now.Mono >= m.getCloseAt() && !m.isAwaitingRecovery() {
-		m.member.Close()
+	if !m.isAwaitingRecovery() {
+		m.member.CloseIfDue(now.Mono - m.createdAt - m.getCloseDelay())
 	}
 }
 
@@ -132,8 +143,7 @@ func (m *membership) advance(now clock.Now) {
 	if m.member.IsClosed() && m.record.Outcome == protocol.OutcomeNone {
 		m.recordOutcome()
 		m.endReservationWait()
-		// A process that was paused past its close still gets the planned time for the sync.
-		m.unsavedAt = max(m.getExecuteAt(), now.Mono+m.record.Spec.Deadline-m.record.Spec.CloseAt-closeSlack)
+		m.closedAt = now.Mono
 	}
 	m.publishClaim(now)
 	if !m.hasProposed && m.isSpecSaved {
@@ -144,7 +154,7 @@ func (m *membership) advance(now clock.Now) {
 	if outcome, group := m.member.GetResult(); outcome != protocol.OutcomeNone {
 		m.resolveGroup(now, group)
 		m.advanceExecution(now, outcome)
-	} else if now.Mono >= m.unsavedAt && m.member.IsClosed() && !m.record.WasUnsaved {
+	} else if now.Mono >= m.getUnsavedAt() && m.member.IsClosed() && !m.record.WasUnsaved {
 		m.record.WasUnsaved, m.isRecordDirty = true, true
 		m.emitEvent(now, decision.EventUnsaved)
 	}
@@ -180,8 +190,8 @@ func (m *membership) setTimerOrRetire(now clock.Now) {
 	case !m.isQueued && !m.isWriting:
 		m.retire(now)
 		return
-	case now.Mono < m.unsavedAt:
-		wakeAt = m.unsavedAt
+	case now.Mono < m.getUnsavedAt():
+		wakeAt = m.getUnsavedAt()
 	case now.Mono < m.getOverdueAt():
 		// A stalled disk must not delay the unconfirmed alarm.
 		wakeAt = m.getOverdueAt()
@@ -280,7 +290,7 @@ func (m *membership) buildView(now clock.Now) decision.View {
 	if view.Vote != protocol.VoteNone {
 		view.VotedAt = m.record.VotedAt
 	}
-	if now.Mono < m.unsavedAt {
+	if now.Mono < m.getUnsavedAt() {
 		view.Status, view.MissingVotes = decision.StatusPending, m.record.Spec.ListMembers(m.getMissingVotes())
 		if m.member.GetLatest().Level == 0 {
 			view.Unreachable = m.record.Spec.ListMembers(m.unreachable)

@@ -34,8 +34,9 @@ func (e *Engine) Describe(now clock.Now, record *decision.Record) (decision.View
 // Inspect returns the reports known so far and asks the members that have not reported. Poll it.
 func (e *Engine) Inspect(now clock.Now, id decision.ID) (decision.Inspection, error) {
 	if m := e.refreshLive(now, id); m != nil {
+		view := m.buildView(now)
 		return decision.Inspection{}, decision.NewError(decision.CodeTooEarly, "", "the decision can be inspected once its results are known, by %s",
-			formatTime(m.record.Spec.ExecuteNotAfter().Add(e.settings.ConfirmTimeout)))
+			formatTime(view.ExecuteNotAfter().Add(e.settings.ConfirmTimeout)))
 	}
 	return e.reconciler.Inspect(e.correctClock(now), id)
 }

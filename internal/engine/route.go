@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"cmp"
 	"math/bits"
-	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -19,8 +17,6 @@ type routeState struct {
 	// unsentOffer waits for the initiator's first sync. Members rely on the initiator's disk to know
 	// every decision that exists, and so does its idempotency key.
 	unsentOffer *wire.Offer
-	// firstCutoff is the initiator's choice. It binds the initiator too only once level 1 has brought it back.
-	firstCutoff time.Duration
 }
 
 func (m *membership) openRoute(now clock.Now) {
@@ -54,7 +50,7 @@ func (m *membership) publishClaim(now clock.Now) {
 	case claim.Kind == protocol.ClaimVoted:
 		value.Kind = wire.KindVoted
 	case claim.Kind == protocol.ClaimLevel:
-		value = wire.Value{Kind: wire.KindLevel, Level: claim.Level}.WithFirstCutoff(cmp.Or(m.record.FirstCutoff, m.route.firstCutoff))
+		value = wire.Value{Kind: wire.KindLevel, Level: claim.Level}.WithFirstCutoff(m.record.FirstCutoff)
 	case claim.Kind == protocol.ClaimAllGo:
 		value.Kind = wire.KindAllGo
 	case claim.Kind == protocol.ClaimVeto && route.GetClaim().Kind != wire.KindVeto:
@@ -74,10 +70,7 @@ func (m *membership) takeValue(now clock.Now, value wire.Value) {
 	case wire.KindVotes:
 		m.learnVotes(now, value.Members&all, value.Failed&all)
 	case wire.KindLevel, wire.KindState:
-		if value.Level > 0 {
-			m.learnFirstCutoff(value.FirstCutoff)
-		}
-		m.learnState(now, protocol.State{Level: value.Level, Seen: value.Members & all})
+		m.learnState(now, protocol.State{Level: value.Level, Seen: value.Members & all}, value.FirstCutoff)
 	case wire.KindAllGo:
 		m.learnAllGo(now)
 	case wire.KindVeto:

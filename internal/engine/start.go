@@ -5,6 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // Level 1 needs the initiator's claim of level 0, so the initiator decides when the levels start. Until
@@ -16,12 +17,16 @@ func (m *membership) mayStart() bool {
 }
 
 // getGiveUpAt returns when an initiator that may not start ends the decision.
-func (m *membership) getGiveUpAt() time.Duration { return m.createdAt + m.start.GiveUpAt }
+func (m *membership) getGiveUpAt() time.Duration {
+	return max(m.createdAt+m.start.GiveUpAt, m.getCommitAt())
+}
 
 // giveUp cancels the decision in the name of the members that held it up.
 func (m *membership) giveUp() {
 	reason, heldUpBy := decision.ReasonVotesMissing, m.getMissingVotes()
 	switch {
+	case m.member.GetLatest().Vote == protocol.VoteNone:
+		reason, heldUpBy = decision.ReasonNoLocalVote, protocol.OnlyMember(m.selfIndex)
 	case heldUpBy == 0:
 		reason, heldUpBy = decision.ReasonUnreachable, m.unreachable
 	case m.voted == 0:
@@ -31,10 +36,12 @@ func (m *membership) giveUp() {
 	m.record.HeldUpBy = heldUpBy
 }
 
-// startSchedule chooses the first cutoff, once, just before the initiator's claim of level 0.
+// startSchedule chooses the first cutoff, once, with the initiator's claim of level 0.
 func (m *membership) startSchedule(now clock.Now) {
 	if spec := &m.record.Spec; m.start != nil && spec.CutoffSpan > 0 {
-		m.route.firstCutoff = min(m.start.GetFirstCutoff(now.Mono-m.createdAt), spec.SettleAt)
+		// The wire and the disk hold whole milliseconds, and zero stands for no first cutoff.
+		firstCutoff := m.start.GetFirstCutoff(now.Mono - m.createdAt).Truncate(time.Millisecond)
+		m.learnFirstCutoff(max(min(firstCutoff, spec.SettleAt), time.Millisecond))
 	}
 	m.start = nil
 }

@@ -92,7 +92,7 @@ func (m *membership) retimeIfRestored(now clock.Now) {
 		return
 	}
 	if step := m.engine.toMono(now, m.record.Spec.ID.CreatedAt()) - m.createdAt; step.Abs() > m.engine.settings.MaxClockError {
-		m.createdAt, m.unsavedAt = m.createdAt+step, m.unsavedAt+step
+		m.createdAt += step
 	}
 	m.advance(now)
 }

@@ -91,7 +91,8 @@ func newClosedError(field string) error {
 // loadVote returns the station's latest vote, saved or not, and the decision if it is live.
 func (e *Engine) loadVote(now clock.Now, id decision.ID) (*membership, protocol.Vote, error) {
 	if m := e.refreshLive(now, id); m != nil {
-		return m, m.member.GetLatest().Vote, nil
+		latest := m.buildRecord()
+		return m, latest.GetShownVote(), nil
 	}
 	view, err := e.Get(now, id)
 	return nil, view.Vote, err

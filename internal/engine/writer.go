@@ -58,8 +58,9 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 	}
 	w.batch = decision.Batch{Records: w.batch.Records[:0], Levels: w.batch.Levels[:0], DrainMark: w.drainMark}
 	for _, m := range w.queue {
-		state := m.member.GetLatest()
-		isRecord := m.isRecordDirty || state.Vote != m.member.GetSaved().Vote
+		state, saved := m.member.GetLatest(), m.member.GetSaved()
+		// The first cutoff must be on disk with level 1.
+		isRecord := m.isRecordDirty || state.Vote != saved.Vote || saved.Level == 0 && m.record.FirstCutoff != 0
 		if isRecord {
 			w.batch.Records = append(w.batch.Records, m.buildRecord())
 		} else {

@@ -1,5 +1,5 @@
 // Package protocol is the level protocol of Varghese and Lynch, extended to members that crash.
-// It has no clock, network or disk. docs/proof.md proves the split bound for this code.
+// It reads no clock, network or disk. docs/proof.md proves the split bound for this code.
 package protocol
 
 import (
@@ -68,7 +68,7 @@ func (s State) Merge(other State) State {
 	return s
 }
 
-// Raise creates the next level if Seen covers all. Callers stop raising during the settle period.
+// Raise creates the next level if Seen covers all. The bound holds whenever that happens.
 func (s State) Raise(all MemberSet) State {
 	if s.Seen.Covers(all) {
 		return State{Level: s.Level + 1}

@@ -1,14 +1,19 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // Member is one member's state machine for one decision. It is a comparable value, so a model
 // checker can copy and hash it.
 //
 // The caller writes GetLatest's value to disk, and passes it to ConfirmSaved after the sync.
 // Everything that leaves the member, through GetClaim and GetResult, derives from saved state.
+// Each parameter now is the member's clock, as the time since the decision's creation.
 type Member struct {
 	threshold Level
+	schedule  Schedule
 	latest    Durable
 	saved     Durable
 	// maxLevel is the highest level that can exist: one above the last that this member has claimed,
@@ -21,12 +26,14 @@ type Member struct {
 }
 
 // NewMember starts a member that has not voted.
-func NewMember(threshold Level) Member { return Member{threshold: threshold} }
+func NewMember(threshold Level, schedule Schedule) Member {
+	return Member{threshold: threshold, schedule: schedule}
+}
 
 // RestoreMember resumes from disk after a restart. The member never votes, cancels, adopts or claims
 // a level again, so a restart equals a permanent link cut and reveals nothing about the threshold.
-func RestoreMember(threshold Level, saved Durable) Member {
-	member := Member{threshold: threshold, latest: saved, saved: saved, restarted: true}
+func RestoreMember(threshold Level, schedule Schedule, saved Durable) Member {
+	member := Member{threshold: threshold, schedule: schedule, latest: saved, saved: saved, restarted: true}
 	member.closed = saved.Outcome != OutcomeNone
 	if saved.Vote == VoteYes {
 		// Claims are not on disk, so the previous process may have claimed the saved level.
@@ -40,57 +47,69 @@ func RestoreMember(threshold Level, saved Durable) Member {
 
 // CastVote records the first vote and reports whether vote is the member's vote.
 func (m *Member) CastVote(vote Vote) bool {
-	if m.latest.Vote == VoteNone && !m.closed && !m.restarted {
+	if m.latest.Vote == VoteNone && m.isActive() {
 		m.latest.Vote = vote
 		if vote == VoteNo {
-			m.Close()
+			m.close()
 		}
 	}
 	return m.latest.Vote == vote
 }
 
 // CanCancel reports whether the member is open and certain to have claimed no level.
-func (m *Member) CanCancel() bool { return m.maxLevel == 0 && !m.closed && !m.restarted }
+func (m *Member) CanCancel() bool { return m.maxLevel == 0 && m.isActive() }
 
 // Cancel votes NO if CanCancel, even after a YES. Level 1 needs this member's claim, so it never exists.
 func (m *Member) Cancel() {
 	if m.CanCancel() {
 		m.latest.Vote = VoteNo
-		m.Close()
+		m.close()
 	}
 }
 
-// HasUnclaimedLevel reports whether ClaimSavedLevel would change the claim.
-func (m *Member) HasUnclaimedLevel() bool {
-	return m.maxLevel <= m.saved.Level && m.saved.Vote == VoteYes && !m.closed && !m.restarted
+// CanClaim reports whether the saved level is unclaimed, and now is before its cutoff. The caller reads
+// now after the sync.
+func (m *Member) CanClaim(now time.Duration) bool {
+	return m.maxLevel <= m.saved.Level && m.saved.Vote == VoteYes && m.isActive() && now < m.schedule.GetCutoff(m.saved.Level+1)
 }
 
-// ClaimSavedLevel lets GetClaim state the saved level. The caller may delay it for any reason that
-// does not depend on the threshold: the member then looks like one whose uplink is cut.
-func (m *Member) ClaimSavedLevel() {
-	if m.HasUnclaimedLevel() {
+func (m *Member) isActive() bool { return !m.closed && !m.restarted }
+
+// ClaimSavedLevel lets GetClaim state the saved level, if CanClaim. The caller may delay it for any reason
+// that does not depend on the threshold: the member then looks like one whose uplink is cut.
+func (m *Member) ClaimSavedLevel(now time.Duration) {
+	if m.CanClaim(now) {
 		m.maxLevel = m.saved.Level + 1
 	}
 }
 
-// LearnLevel takes in that level exists. Level K+1 ends the protocol. It refuses, and returns false
-// for, a level that cannot exist without a claim that this member has not made.
-func (m *Member) LearnLevel(level Level) bool {
-	if level > m.maxLevel {
+// LearnFirstCutoff takes in C(1), which the initiator chooses once, independently of the threshold.
+// It ignores zero, and every value after the first.
+func (m *Member) LearnFirstCutoff(firstCutoff time.Duration) {
+	if !m.schedule.isKnown() && !m.closed {
+		m.schedule.First = firstCutoff
+	}
+}
+
+// LearnLevel takes in that level exists. Level K+1 ends the protocol. It refuses, and returns false for,
+// a level that cannot exist without a claim that this member has not made, or whose cutoff is unknown.
+func (m *Member) LearnLevel(now time.Duration, level Level) bool {
+	if m.isActive() {
+		// A paused process may read datagrams before its timers fire.
+		m.CloseIfDue(now)
+	}
+	if level > m.maxLevel || level > 0 && m.isActive() && !m.schedule.isKnown() {
 		return false
 	}
-	if !m.closed && !m.restarted {
+	if m.isActive() {
 		m.latest.Level = max(m.latest.Level, level)
 	}
 	if level > m.threshold {
 		m.certain = GroupAllGo
-		m.Close()
+		m.close()
 	}
 	return true
 }
-
-// LearnAllGo is LearnLevel for level K+1, which proves that every member has level K on disk.
-func (m *Member) LearnAllGo() bool { return m.LearnLevel(m.threshold + 1) }
 
 // LearnVeto takes in that some member has a NO on disk, so level 1 can never exist. It returns false,
 // and changes nothing, if level 1 does exist.
@@ -99,12 +118,27 @@ func (m *Member) LearnVeto() bool {
 		return false
 	}
 	m.certain = GroupAllNoGo
-	m.Close()
+	m.close()
 	return true
 }
 
-// Close fixes the outcome. No level is adopted or claimed afterwards.
-func (m *Member) Close() {
+// GetSchedule returns the cutoffs. The caller saves Schedule.First in the same write as level 1.
+func (m *Member) GetSchedule() Schedule { return m.schedule }
+
+// GetCloseTime returns T(min(level, K)). An open member holds at most K, so the result does not show K.
+func (m *Member) GetCloseTime() time.Duration {
+	return m.schedule.GetCloseTime(m.latest.Level, m.threshold)
+}
+
+// CloseIfDue closes the member from GetCloseTime on.
+func (m *Member) CloseIfDue(now time.Duration) {
+	if now >= m.GetCloseTime() {
+		m.close()
+	}
+}
+
+// close fixes the outcome. No level is adopted or claimed afterwards.
+func (m *Member) close() {
 	if m.closed {
 		return
 	}
@@ -205,6 +239,8 @@ func (m *Member) CheckInvariants() error {
 		violation = "the saved, claimed and adopted levels are out of order"
 	case m.maxLevel > 0 && (saved.Vote != VoteYes || latest.Vote != VoteYes):
 		violation = "a level was claimed without a final YES"
+	case latest.Level > 0 && !m.schedule.isKnown():
+		violation = "a level was adopted without the first cutoff"
 	case saved.Outcome != OutcomeNone && saved.Outcome != latest.Outcome:
 		violation = "a saved outcome changed"
 	case latest.Outcome != OutcomeNone && (latest.Outcome == OutcomeGo) != (latest.Level >= m.threshold):

@@ -1,11 +1,13 @@
 package protocol_test
 
 import (
+	"time"
+
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // This file models one decision with one threshold: production Members and relay States, plus
-// their disks and the network. search_test.go explores it.
+// their disks, their clocks and the network. search_test.go explores it.
 
 const (
 	maxModelMembers = 4
@@ -13,24 +15,42 @@ const (
 	maxModelRounds  = 8
 	// Level R+1 is the highest that can exist.
 	modelLevelCount = maxModelRounds + 2
+	// Times are in ticks. Every clock reading is below tickCount.
+	firstCutoff = 1
+	tickCount   = 16
 )
 
-type modelSize struct{ members, rounds, relays int }
+type modelSize struct {
+	members, rounds int
+	// With no relays, a level exists as soon as the claims allow. Real relays can only create it later.
+	relays int
+	// spacing is the number of ticks between cutoffs. Zero gives a fixed execution time.
+	spacing time.Duration
+}
+
+// getSchedule returns the schedule without its first cutoff. Its last cutoff is later than any that applies.
+func (size modelSize) getSchedule(rules *variant) protocol.Schedule {
+	span := size.spacing * time.Duration(size.rounds)
+	return protocol.Schedule{Span: span, Last: firstCutoff + span + size.spacing, Rounds: size.rounds, Settle: rules.settle}
+}
 
 // station is one member with its disk, and the history that the invariants need.
 type station struct {
 	member    protocol.Member
 	threshold protocol.Level
+	// savedSchedule is the schedule that a restart finds on disk.
+	savedSchedule protocol.Schedule
 	// written is the last value handed to the store. It reaches disk at any later time, or never.
 	// A failed sync is a write that is replaced without having been confirmed.
 	written, disk protocol.Durable
 	// claimedLevels is the number of levels, from 0, that the member has ever advertised. The network
 	// may deliver each of them to any relay at any later time.
 	claimedLevels protocol.Level
-	// highestReceived is maintained only for variants that set tracksArrivals.
-	highestReceived protocol.Level
-	reported        protocol.Outcome
-	flipped         bool
+	// Only broken variants set the next three fields. The adversary sees disclosed.
+	highestReceived, disclosed protocol.Level
+	writeStartedAt             time.Duration
+	reported                   protocol.Outcome
+	flipped                    bool
 	// hasRefused means that the member took a delivered message for false.
 	hasRefused bool
 	restarted  bool
@@ -52,11 +72,18 @@ const (
 	opClose
 	opLearnAllGo
 	opLearnVeto
+	// opLearnFirstCutoff may come at any time, or never.
+	opLearnFirstCutoff
 	opAdopt
 	operationCount = opAdopt + modelLevelCount
 )
 
-func (s station) applyOperation(op operation, rules *variant) station {
+func (op operation) readsClock() bool {
+	return op == opClaim || op == opBeginWrite || op == opClose || op == opLearnAllGo || op >= opLearnFirstCutoff
+}
+
+func (s station) applyOperation(op operation, now time.Duration, rules *variant) station {
+	now = rules.prepareOperation(&s, op, now)
 	switch op {
 	case opVoteYes:
 		s.member.CastVote(protocol.VoteYes)
@@ -65,30 +92,32 @@ func (s station) applyOperation(op operation, rules *variant) station {
 	case opCancel:
 		rules.cancel(&s)
 	case opClaim:
-		s.member.ClaimSavedLevel()
+		s.member.ClaimSavedLevel(now)
 	case opBeginWrite:
 		if !s.member.IsSaved() && rules.mayWrite(&s) {
 			s.written = s.member.GetLatest()
 		}
 	case opPersistWrite:
-		s.disk = s.written
+		if s.disk = s.written; s.disk.Level > 0 {
+			s.savedSchedule = s.member.GetSchedule()
+		}
 	case opConfirmSync:
 		rules.confirmSync(&s)
 	case opRestart:
 		s.restarted, s.written = true, s.disk
 		rules.restore(&s)
 	case opClose:
-		s.member.Close()
+		s.member.CloseIfDue(now)
 	case opLearnAllGo:
-		s.hasRefused = !s.member.LearnAllGo() || s.hasRefused
+		s.hasRefused = !s.member.LearnLevel(now, s.threshold+1) || s.hasRefused
 	case opLearnVeto:
 		s.hasRefused = !s.member.LearnVeto() || s.hasRefused
+	case opLearnFirstCutoff:
+		s.member.LearnFirstCutoff(firstCutoff)
 	default:
-		level := protocol.Level(op - opAdopt)
-		s.hasRefused = !s.member.LearnLevel(level) || s.hasRefused
-		if rules.tracksArrivals {
-			s.highestReceived = max(s.highestReceived, level)
-		}
+		schedule := s.member.GetSchedule()
+		isComplete := schedule.First != 0 || schedule.Span == 0
+		s.hasRefused = !s.member.LearnLevel(now, protocol.Level(op-opAdopt)) && isComplete || s.hasRefused
 	}
 	if claim := rules.advertise(&s); claim.Kind == protocol.ClaimLevel {
 		s.claimedLevels = max(s.claimedLevels, claim.Level+1)
@@ -113,7 +142,9 @@ func (s *station) getDiskOutcome() protocol.Outcome {
 type observation struct {
 	latest, saved, written, disk protocol.Durable
 	claim                        protocol.Claim
-	claimedLevels                protocol.Level
+	claimedLevels, disclosed     protocol.Level
+	schedule                     protocol.Schedule
+	closeTime                    time.Duration
 	closed, canCancel            bool
 	outcome                      protocol.Outcome
 	group                        protocol.Group
@@ -136,9 +167,8 @@ type stationNode struct {
 	station
 	observation   observation
 	observationID uint16
-	mayCloseEarly bool
 	// successors holds the index of the next node plus one, or zero if not yet computed.
-	successors [operationCount]uint16
+	successors [operationCount][tickCount]uint16
 }
 
 // relayState is a protocol.State in two bytes.
@@ -158,8 +188,9 @@ type world struct {
 	relayedLevel        uint8
 	allGoSent, vetoSent bool
 	allNoGoReported     bool
-	// settling means that no relay creates another level. Members may close from then on.
-	settling bool
+	// tick is the true time. The adversary adds an error to each single reading of a member's clock.
+	// Relays have no clock: they may create a level at any time.
+	tick uint8
 }
 
 type actionKind uint8
@@ -169,13 +200,14 @@ const (
 	actionMergeAtRelay
 	actionRaiseAtRelay
 	actionRestartRelay
-	actionSettle
+	actionTick
 )
 
 type action struct {
 	kind    actionKind
 	target  int
 	op      operation
+	now     time.Duration
 	message protocol.State
 }
 
@@ -197,12 +229,11 @@ func (m *model) internStation(s station) uint16 {
 		seen := observation{
 			latest: s.member.GetLatest(), saved: s.member.GetSaved(), written: s.written, disk: s.disk,
 			claim: m.rules.advertise(&s), claimedLevels: s.claimedLevels, closed: s.member.IsClosed(), canCancel: s.member.CanCancel(),
+			schedule: s.member.GetSchedule(), closeTime: s.member.GetCloseTime(), disclosed: s.disclosed,
 		}
 		seen.outcome, seen.group = m.rules.getResult(&s)
 		observationID, _ := m.observations.internValue(seen)
-		m.nodes = append(m.nodes, &stationNode{
-			station: s, observation: seen, observationID: uint16(observationID), mayCloseEarly: m.rules.mayCloseEarly(&s),
-		})
+		m.nodes = append(m.nodes, &stationNode{station: s, observation: seen, observationID: uint16(observationID)})
 	}
 	if index >= 1<<16-1 {
 		panic("the model has more than 65534 station values")
@@ -212,29 +243,36 @@ func (m *model) internStation(s station) uint16 {
 
 func (m *model) newWorld(draw protocol.Level) world {
 	var w world
-	threshold := m.rules.getThreshold(draw)
+	threshold, schedule := m.rules.getThreshold(draw), m.size.getSchedule(m.rules)
 	for i := range m.size.members {
-		w.stations[i] = m.internStation(station{member: protocol.NewMember(threshold), threshold: threshold})
+		w.stations[i] = m.internStation(station{member: protocol.NewMember(threshold, schedule), threshold: threshold, savedSchedule: schedule})
 	}
 	return w
 }
 
+// getLastTick returns the time from which all later clock readings have the same effect.
+func (m *model) getLastTick() time.Duration {
+	return m.size.getSchedule(m.rules).Last + m.rules.settle
+}
+
 // listActions returns everything that can happen next. It reads only what the adversary observes.
 func (m *model) listActions(w *world) []action {
-	actions := append(make([]action, 0, 96), action{kind: actionSettle})
+	actions := make([]action, 0, 128)
+	lastTick := m.getLastTick()
+	if m.rules.getClockError(m.size.members-1) < lastTick {
+		actions = append(actions, action{kind: actionTick})
+	}
 	for i := range m.size.members {
-		node := m.nodes[w.stations[i]]
+		earliest := time.Duration(w.tick)
+		latest := min(earliest+m.rules.getClockError(i), lastTick)
 		for op := range opAdopt + operation(max(w.relayedLevel, m.rules.foreignLevel)) + 1 {
-			if op == opClose && !w.settling && !node.mayCloseEarly ||
-				op == opLearnAllGo && !w.allGoSent || op == opLearnVeto && !w.vetoSent {
+			if op == opLearnAllGo && !w.allGoSent || op == opLearnVeto && !w.vetoSent {
 				continue
 			}
-			actions = append(actions, action{kind: actionAtStation, target: i, op: op})
+			for now := earliest; now == earliest || now <= latest && op.readsClock(); now++ {
+				actions = append(actions, action{kind: actionAtStation, target: i, op: op, now: now})
+			}
 		}
-	}
-	if w.settling {
-		// Relays can only repeat levels that exist, and the loop above delivers all of those.
-		return actions
 	}
 	for relay := range m.size.relays {
 		actions = append(actions, action{kind: actionRaiseAtRelay, target: relay}, action{kind: actionRestartRelay, target: relay})
@@ -261,28 +299,45 @@ func (m *model) applyAction(w world, a *action) world {
 	switch a.kind {
 	case actionAtStation:
 		node := m.nodes[w.stations[a.target]]
-		if node.successors[a.op] == 0 {
-			node.successors[a.op] = m.internStation(node.applyOperation(a.op, m.rules)) + 1
+		successor := &node.successors[a.op][a.now]
+		if *successor == 0 {
+			*successor = m.internStation(node.applyOperation(a.op, a.now, m.rules)) + 1
 		}
-		w.stations[a.target] = node.successors[a.op] - 1
+		w.stations[a.target] = *successor - 1
 		seen := &m.nodes[w.stations[a.target]].observation
 		w.allGoSent = w.allGoSent || seen.claim.Kind == protocol.ClaimAllGo
 		w.vetoSent = w.vetoSent || seen.claim.Kind == protocol.ClaimVeto
 		w.allNoGoReported = w.allNoGoReported || seen.group == protocol.GroupAllNoGo
+		if m.size.relays == 0 {
+			m.raiseFromClaims(&w)
+		}
 	case actionMergeAtRelay:
 		w.setRelay(a.target, w.relays[a.target].unpackState().Merge(a.message))
 	case actionRaiseAtRelay:
-		// Only broken variants reach the level limit.
-		if state := w.relays[a.target].unpackState(); int(state.Level) <= m.size.rounds {
-			w.setRelay(a.target, m.rules.raise(state, protocol.AllMembers(m.size.members)))
-		}
+		w.setRelay(a.target, m.raiseState(w.relays[a.target].unpackState()))
 	case actionRestartRelay:
 		w.relays[a.target] = relayState{}
-	case actionSettle:
-		// Relay state has no further effect, so states that differ only in it are merged.
-		w.settling, w.relays, w.relayedSeen = true, [maxModelRelays]relayState{}, [modelLevelCount]uint8{}
+	case actionTick:
+		w.tick = min(w.tick+1, uint8(m.getLastTick()))
 	}
 	return w
+}
+
+func (m *model) raiseFromClaims(w *world) {
+	state := protocol.State{Level: protocol.Level(w.relayedLevel)}
+	for i := range m.size.members {
+		if m.nodes[w.stations[i]].claimedLevels > state.Level {
+			state.Seen |= protocol.OnlyMember(i)
+		}
+	}
+	w.relayedLevel = uint8(m.raiseState(state).Level)
+}
+
+func (m *model) raiseState(state protocol.State) protocol.State {
+	if int(state.Level) > m.size.rounds {
+		return state // Only broken variants get here with a full set.
+	}
+	return m.rules.raise(state, protocol.AllMembers(m.size.members))
 }
 
 func (w *world) setRelay(index int, state protocol.State) {
@@ -301,16 +356,17 @@ func (m *model) observeWorld(w world) world {
 
 // Invariants.
 const (
-	violationLevelGap     = "levels on disk differ by more than 1"
-	violationGoWithoutYes = "GO without a saved YES at every member"
-	violationUnclaimed    = "a level exists although a member has not claimed the one before"
-	violationRefusal      = "a member refused a delivered message"
-	violationAssertion    = "Member.CheckInvariants failed"
-	violationNotOnDisk    = "reported outcome is not on disk"
-	violationFlip         = "reported outcome changed"
-	violationNoOutcome    = "closed and synced member has no outcome"
-	violationFalseAllGo   = "all_go is false"
-	violationFalseAllNoGo = "all_no_go is false"
+	violationLevelGap      = "levels on disk differ by more than 1"
+	violationGoWithoutYes  = "GO without a saved YES at every member"
+	violationUnclaimed     = "a level exists although a member has not claimed the one before"
+	violationRefusal       = "a member refused a delivered message"
+	violationAssertion     = "Member.CheckInvariants failed"
+	violationNotOnDisk     = "reported outcome is not on disk"
+	violationFlip          = "reported outcome changed"
+	violationNoOutcome     = "closed and synced member has no outcome"
+	violationFalseAllGo    = "all_go is false"
+	violationFalseAllNoGo  = "all_no_go is false"
+	violationExecutionTime = "members with GO execute at different times"
 )
 
 // checkWorld adds the broken invariants to violations. It reports whether the group would be split
@@ -323,13 +379,15 @@ func (m *model) checkWorld(w *world, violations map[string]bool) (isSplit bool) 
 	}
 	var goCount, yesCount int
 	var allGoReported bool
+	var executionTime time.Duration
 	lowest, highest := protocol.Level(modelLevelCount), protocol.Level(0)
 	for _, index := range w.stations[:m.size.members] {
 		node := m.nodes[index]
 		seen := &node.observation
 		lowest, highest = min(lowest, node.disk.Level), max(highest, node.disk.Level)
 		if node.getDiskOutcome() == protocol.OutcomeGo {
-			goCount++
+			require(goCount == 0 || seen.closeTime == executionTime, violationExecutionTime)
+			goCount, executionTime = goCount+1, seen.closeTime
 		}
 		if node.disk.Vote == protocol.VoteYes {
 			yesCount++

@@ -10,7 +10,12 @@ type Schedule struct {
 	// The cutoffs rise evenly by Span in Rounds levels, and never beyond Last.
 	Span, Last time.Duration
 	Rounds     int
+	// Settle is the time from C(l+1) until a member at level l closes. No two clocks may differ by more.
+	Settle time.Duration
 }
+
+// isKnown is false while the cutoffs are only the latest permitted ones.
+func (s Schedule) isKnown() bool { return s.First != 0 || s.Span == 0 }
 
 // GetCutoff returns C(level) in whole milliseconds, for a level of at least 1.
 func (s Schedule) GetCutoff(level Level) time.Duration {
@@ -18,4 +23,9 @@ func (s Schedule) GetCutoff(level Level) time.Duration {
 		return s.Last
 	}
 	return min(s.First+(s.Span*time.Duration(level-1)/time.Duration(s.Rounds)).Truncate(time.Millisecond), s.Last)
+}
+
+// GetCloseTime returns T(min(level, threshold)), at which a member that holds level closes.
+func (s Schedule) GetCloseTime(level, threshold Level) time.Duration {
+	return s.GetCutoff(min(level, threshold)+1) + s.Settle
 }

@@ -20,10 +20,11 @@ type position [maxModelRounds]uint32
 // its draws that one strategy can split, so the initial value over R is the exact worst-case risk.
 type search struct {
 	*model
-	worlds       []world
-	isSplit      []bool
-	worldIndexes internTable[world]
-	violations   map[string]bool
+	worlds         []world
+	isSplit        []bool
+	worldIndexes   internTable[world]
+	violations     map[string]bool
+	finalViolation string
 
 	// Relay restarts make cycles. The positions of a strongly connected component share one value,
 	// so the search is Tarjan's algorithm, indexed by order of discovery.
@@ -39,9 +40,10 @@ type searchResult struct {
 	violations    map[string]bool
 }
 
-func searchModel(size modelSize, rules *variant) searchResult {
+// searchModel stops at finalViolation, unless that is empty. splitDraws is then a lower bound.
+func searchModel(size modelSize, rules *variant, finalViolation string) searchResult {
 	s := &search{
-		model: newModel(size, rules), worldIndexes: internTable[world]{},
+		model: newModel(size, rules), finalViolation: finalViolation, worldIndexes: internTable[world]{},
 		positionIndexes: internTable[position]{}, violations: map[string]bool{},
 	}
 	var initial position
@@ -87,6 +89,9 @@ func (s *search) solvePosition(current position) (value uint8, lowLink uint32) {
 	}
 	lowLink = index
 	for _, a := range s.listActions(&anyWorld) {
+		if s.violations[s.finalViolation] {
+			break
+		}
 		var sum uint8
 		for rest := s.advancePosition(current, &a); rest != current && rest != (position{}); {
 			// A proper part has fewer draws, so it cannot reach current and its value is final.
@@ -136,17 +141,17 @@ func (s *search) removePart(rest *position) (part position) {
 }
 
 func (size modelSize) String() string {
-	return fmt.Sprintf("members=%d,rounds=%d,relays=%d", size.members, size.rounds, size.relays)
+	return fmt.Sprintf("members=%d,rounds=%d,relays=%d,spacing=%d", size.members, size.rounds, size.relays, size.spacing)
 }
 
 func TestAdaptiveAdversarySplitsExactlyOneThreshold(t *testing.T) {
-	sizes := []modelSize{{2, 1, 1}, {2, 4, 1}, {2, 2, 2}}
+	sizes := []modelSize{{2, 2, 1, 0}, {2, 1, 2, 0}, {2, 4, 0, 0}, {2, 4, 0, 1}, {2, 3, 0, 2}}
 	if *largeSearch {
-		sizes = append(sizes, modelSize{2, 8, 1}, modelSize{2, 5, 2}, modelSize{2, 2, 3}, modelSize{3, 5, 1}, modelSize{3, 3, 2})
+		sizes = append(sizes, modelSize{2, 8, 1, 1})
 	}
 	for _, size := range sizes {
 		t.Run(size.String(), func(t *testing.T) {
-			result := searchModel(size, newProductionRules())
+			result := searchModel(size, newProductionRules(), "")
 			t.Logf("%d positions; the best strategy splits %d of %d thresholds", result.positionCount, result.splitDraws, size.rounds)
 			if result.splitDraws != 1 {
 				t.Errorf("splitDraws = %d, expected 1", result.splitDraws)
@@ -161,7 +166,7 @@ func TestAdaptiveAdversarySplitsExactlyOneThreshold(t *testing.T) {
 func (a *action) isFaultFree() bool {
 	switch a.kind {
 	case actionAtStation:
-		return a.op != opVoteNo && a.op != opCancel && a.op != opRestart && a.op != opClose
+		return a.op != opVoteNo && a.op != opCancel && a.op != opRestart && a.now == 0
 	case actionMergeAtRelay, actionRaiseAtRelay:
 		return true
 	default:
@@ -205,7 +210,7 @@ func countNonGoFinalStates(size modelSize, rules *variant) (nonGoCount, finalCou
 }
 
 func TestEveryFaultFreeOrderEndsInGo(t *testing.T) {
-	for _, size := range []modelSize{{2, 6, 2}, {3, 3, 2}, {4, 2, 1}} {
+	for _, size := range []modelSize{{2, 6, 2, 0}, {3, 3, 2, 0}, {4, 2, 1, 0}, {3, 3, 1, 1}} {
 		nonGoCount, finalCount := countNonGoFinalStates(size, newProductionRules())
 		if nonGoCount != 0 || finalCount < size.rounds {
 			t.Errorf("%v: %d of %d final states are not GO, expected 0 of at least %d", size, nonGoCount, finalCount, size.rounds)

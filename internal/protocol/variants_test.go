@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
@@ -12,27 +13,30 @@ type variant struct {
 	advertise                    func(*station) protocol.Claim
 	getResult                    func(*station) (protocol.Outcome, protocol.Group)
 	mayWrite                     func(*station) bool
-	mayCloseEarly                func(*station) bool
 	restore, cancel, confirmSync func(*station)
 	raise                        func(protocol.State, protocol.MemberSet) protocol.State
-	// tracksArrivals enables station.highestReceived.
-	tracksArrivals bool
+	// prepareOperation runs before each operation, and returns the clock reading that the member gets.
+	prepareOperation func(s *station, op operation, now time.Duration) time.Duration
+	// getClockError returns how far a member's clock may be ahead of the true time. It never rises with the index.
+	getClockError func(memberIndex int) time.Duration
+	settle        time.Duration
 	// foreignLevel is a level of another decision that members accept for this one.
 	foreignLevel uint8
 }
 
 func newProductionRules() *variant {
 	return &variant{
-		getThreshold: func(draw protocol.Level) protocol.Level { return draw },
-		advertise:    func(s *station) protocol.Claim { return s.member.GetClaim() },
-		getResult:    func(s *station) (protocol.Outcome, protocol.Group) { return s.member.GetResult() },
-		mayWrite:     func(*station) bool { return true },
-		// The vote timeout is the only timer that closes a member before the settle period.
-		mayCloseEarly: func(s *station) bool { return s.member.GetLatest().Vote != protocol.VoteYes },
-		restore:       func(s *station) { s.member = protocol.RestoreMember(s.threshold, s.disk) },
-		cancel:        func(s *station) { s.member.Cancel() },
-		confirmSync:   confirmIfOnDisk,
-		raise:         protocol.State.Raise,
+		getThreshold:     func(draw protocol.Level) protocol.Level { return draw },
+		advertise:        func(s *station) protocol.Claim { return s.member.GetClaim() },
+		getResult:        func(s *station) (protocol.Outcome, protocol.Group) { return s.member.GetResult() },
+		mayWrite:         func(*station) bool { return true },
+		prepareOperation: func(_ *station, _ operation, now time.Duration) time.Duration { return now },
+		getClockError:    func(int) time.Duration { return 1 },
+		settle:           1,
+		restore:          func(s *station) { s.member = protocol.RestoreMember(s.threshold, s.savedSchedule, s.disk) },
+		cancel:           func(s *station) { s.member.Cancel() },
+		confirmSync:      confirmIfOnDisk,
+		raise:            protocol.State.Raise,
 	}
 }
 
@@ -56,9 +60,19 @@ func replaceClaimedLevel(getLevel func(*station) protocol.Level) func(*station) 
 // forceCancel replaces the vote by a NO without asking the member whether that is safe.
 func forceCancel(s *station) {
 	if saved := s.member.GetSaved(); !s.member.IsClosed() && s.member.IsSaved() && saved.Level == 0 {
-		s.member = protocol.NewMember(s.threshold)
+		s.member = protocol.NewMember(s.threshold, s.savedSchedule)
 		s.member.ConfirmSaved(saved)
 		s.member.Cancel()
+	}
+}
+
+// closeEarly returns a prepareOperation rule that lets a member close whenever isDue.
+func closeEarly(isDue func(s *station, now time.Duration) bool) func(*station, operation, time.Duration) time.Duration {
+	return func(s *station, op operation, now time.Duration) time.Duration {
+		if op == opClose && isDue(s, now) {
+			return s.member.GetCloseTime()
+		}
+		return now
 	}
 }
 
@@ -71,15 +85,38 @@ func stopAtThreshold(rules *variant) {
 	}
 }
 
+// variantTest is a change to the rules, with the number of thresholds that it splits, an invariant that it breaks, or both.
+type variantTest struct {
+	name               string
+	breakRule          func(*variant)
+	expectedSplitDraws int
+	expectedViolation  string
+}
+
+func runVariantTests(t *testing.T, size modelSize, tests []variantTest) {
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			rules, finalViolation := newProductionRules(), test.expectedViolation
+			test.breakRule(rules)
+			if test.expectedSplitDraws != 0 {
+				finalViolation = ""
+			}
+			result := searchModel(size, rules, finalViolation)
+			t.Logf("%d positions; %d of %d thresholds split; violations: %v", result.positionCount, result.splitDraws, size.rounds, result.violations)
+			if test.expectedSplitDraws != 0 && result.splitDraws != test.expectedSplitDraws {
+				t.Errorf("splitDraws = %d, expected %d", result.splitDraws, test.expectedSplitDraws)
+			}
+			if test.expectedViolation != "" && !result.violations[test.expectedViolation] {
+				t.Errorf("violation %q was not found", test.expectedViolation)
+			}
+		})
+	}
+}
+
 func TestSearchRejectsBrokenVariants(t *testing.T) {
 	const rounds = 3
-	tests := []struct {
-		name      string
-		breakRule func(*variant)
-		// Zero values mean that the variant is expected to fail the other check.
-		expectedSplitDraws int
-		expectedViolation  string
-	}{
+	runVariantTests(t, modelSize{members: 2, rounds: rounds}, []variantTest{
 		{name: "fixed threshold", expectedSplitDraws: rounds, breakRule: func(rules *variant) {
 			rules.getThreshold = func(protocol.Level) protocol.Level { return 2 }
 		}},
@@ -107,7 +144,12 @@ func TestSearchRejectsBrokenVariants(t *testing.T) {
 			rules.foreignLevel = 1
 		}},
 		{name: "rule 3: acknowledge arrival", expectedViolation: violationLevelGap, breakRule: func(rules *variant) {
-			rules.tracksArrivals = true
+			rules.prepareOperation = func(s *station, op operation, now time.Duration) time.Duration {
+				if op >= opAdopt {
+					s.highestReceived = max(s.highestReceived, protocol.Level(op-opAdopt))
+				}
+				return now
+			}
 			rules.advertise = func(s *station) protocol.Claim {
 				if s.member.GetSaved().Vote == protocol.VoteYes && (s.restarted || s.member.IsClosed()) {
 					return protocol.Claim{Kind: protocol.ClaimLevel, Level: s.highestReceived}
@@ -139,19 +181,19 @@ func TestSearchRejectsBrokenVariants(t *testing.T) {
 			}
 		}},
 		{name: "rule 7: report at once after a restart", expectedSplitDraws: 2, breakRule: func(rules *variant) {
-			rules.mayCloseEarly = func(s *station) bool { return s.restarted || s.member.GetLatest().Vote != protocol.VoteYes }
+			rules.prepareOperation = closeEarly(func(s *station, _ time.Duration) bool { return s.restarted })
 		}},
 		{name: "rule 7: vote again with an empty disk", expectedViolation: violationFalseAllNoGo, breakRule: func(rules *variant) {
 			rules.restore = func(s *station) {
 				if s.disk.Level == 0 && s.disk.Outcome == protocol.OutcomeNone {
-					s.member, s.written, s.disk = protocol.NewMember(s.threshold), protocol.Durable{}, protocol.Durable{}
+					s.member, s.written, s.disk = protocol.NewMember(s.threshold, s.savedSchedule), protocol.Durable{}, protocol.Durable{}
 				} else {
-					s.member = protocol.RestoreMember(s.threshold, s.disk)
+					s.member = protocol.RestoreMember(s.threshold, s.savedSchedule, s.disk)
 				}
 			}
 		}},
 		{name: "rule 8: close while levels are created", expectedSplitDraws: 2, breakRule: func(rules *variant) {
-			rules.mayCloseEarly = func(*station) bool { return true }
+			rules.prepareOperation = closeEarly(func(*station, time.Duration) bool { return true })
 		}},
 		{name: "rule 9: cancel after a claim", expectedViolation: violationFalseAllNoGo, breakRule: func(rules *variant) {
 			rules.cancel = forceCancel
@@ -171,22 +213,7 @@ func TestSearchRejectsBrokenVariants(t *testing.T) {
 				return protocol.Claim{Kind: protocol.ClaimLevel}
 			}
 		}},
-	}
-	for _, test := range tests {
-		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
-			rules := newProductionRules()
-			test.breakRule(rules)
-			result := searchModel(modelSize{members: 2, rounds: rounds, relays: 1}, rules)
-			t.Logf("%d positions; %d of %d thresholds split; violations: %v", result.positionCount, result.splitDraws, rounds, result.violations)
-			if test.expectedSplitDraws != 0 && result.splitDraws != test.expectedSplitDraws {
-				t.Errorf("splitDraws = %d, expected %d", result.splitDraws, test.expectedSplitDraws)
-			}
-			if test.expectedViolation != "" && !result.violations[test.expectedViolation] {
-				t.Errorf("violation %q was not found", test.expectedViolation)
-			}
-		})
-	}
+	})
 }
 
 func TestFaultFreeSearchRejectsStoppingAtThreshold(t *testing.T) {

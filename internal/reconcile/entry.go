@@ -38,9 +38,11 @@ type entry struct {
 	dormant *list.Element
 
 	timer clock.Timer
-	// dueAt is the later of the deadline and the time of loading. Nothing is written before it, and
-	// nothing is sent before discloseAt.
-	dueAt, discloseAt time.Duration
+	// dueAt is the later of Record.EndAt and the time of loading. Nothing is written before it, and
+	// nothing is sent before discloseAt. deadlineAt is the latest execution, which shows no threshold.
+	dueAt, discloseAt, deadlineAt time.Duration
+	// hasOpenMember means that a member has answered that it has nothing to disclose yet.
+	hasOpenMember bool
 	// unsavedAt is when an outcome that is still not on disk is reported as unsaved, and overdueAt when
 	// missing results are reported as unconfirmed.
 	unsavedAt, overdueAt time.Duration
@@ -54,22 +56,61 @@ func (r *Reconciler) newEntry(now clock.Now, record decision.Record) *entry {
 	if record.Finished {
 		e.alarms = getAlarms(&record, r.config.Self)
 	}
+	r.setEntryTimes(now, e)
+	// The members stop asking after a late result, and back off while a station is down.
+	wasInterrupted := record.Confirmation == decision.ConfirmationPending && r.predatesStart(spec.ID)
+	e.owesResult = !record.Finished && record.Result != decision.ResultNone &&
+		(wasInterrupted || !record.ResultAt.Before(record.ExecuteAt().Add(r.getResultTime())))
+	e.timer.Fire = func(now clock.Now) { r.advanceEntry(now, e) }
+	return e
+}
+
+// getResultTime returns the time from execution to the unconfirmed alarm.
+func (r *Reconciler) getResultTime() time.Duration {
+	return decision.ExecuteWindow + r.config.ConfirmTimeout
+}
+
+func (r *Reconciler) setEntryTimes(now clock.Now, e *entry) {
+	record, spec := &e.latest, &e.latest.Spec
 	// The decision exists, so its deadline is at most Deadline away, even if the wall clock is years behind.
-	remaining := min(spec.ExecuteAt().Sub(now.Wall), spec.Deadline+2*r.config.MaxClockError)
-	resultTime := decision.ExecuteWindow + r.config.ConfirmTimeout
-	e.dueAt = now.Mono + max(remaining, 0)
-	e.discloseAt = now.Mono + max(remaining+r.config.MaxClockError, 0)
-	e.unsavedAt, e.overdueAt = e.dueAt+reportTimeout, now.Mono+max(remaining+resultTime, 0)
+	e.deadlineAt = now.Mono + min(spec.ExecuteAt().Sub(now.Wall), spec.Deadline+2*r.config.MaxClockError)
+	executeAt := e.deadlineAt - record.GetLead()
+	endAt := executeAt
+	// The level on an old disk may be lower than the claimed one, and then ends while the group is still climbing.
+	if !r.IsSuspect(record) {
+		endAt -= record.ExecuteAt().Sub(record.EndAt())
+	}
+	e.dueAt, e.discloseAt = max(endAt, now.Mono), max(endAt+r.config.MaxClockError, now.Mono)
+	e.unsavedAt, e.overdueAt = e.dueAt+reportTimeout, max(executeAt+r.getResultTime(), now.Mono)
 	if r.predatesStart(spec.ID) && !record.Finished {
 		e.overdueAt = max(e.overdueAt, now.Mono+unknownTimeout)
 	}
 	e.askAt, e.askUntil = clock.Never, e.dueAt+exchangeTimeout
-	// The members stop asking after a late result, and back off while a station is down.
-	wasInterrupted := record.Confirmation == decision.ConfirmationPending && r.predatesStart(spec.ID)
-	e.owesResult = !record.Finished && record.Result != decision.ResultNone &&
-		(wasInterrupted || !record.ResultAt.Before(spec.ExecuteAt().Add(resultTime)))
-	e.timer.Fire = func(now clock.Now) { r.advanceEntry(now, e) }
-	return e
+}
+
+// learnFirstCutoff moves the times of a record that never got level 1 from the latest ones to its group's.
+func (r *Reconciler) learnFirstCutoff(now clock.Now, e *entry, firstCutoff time.Duration) {
+	if record := &e.latest; firstCutoff == 0 || record.FirstCutoff != 0 || record.Group == protocol.GroupAllNoGo {
+		return
+	}
+	if r.host.IsLive(e.getID()) {
+		r.host.LearnLiveFirstCutoff(e.getID(), firstCutoff)
+		return
+	}
+	e.latest.FirstCutoff, e.isDirty = firstCutoff, true
+	if now.Mono < e.dueAt {
+		r.setEntryTimes(now, e)
+	}
+	r.retainEntry(now, e)
+}
+
+// getAbstainAt returns when a restarted member stops waiting for reports that could show its disk to be behind.
+// A member that is still open may be many levels ahead, so its answer extends the wait.
+func (e *entry) getAbstainAt() time.Duration {
+	if e.hasOpenMember && e.reported == 0 {
+		return max(e.dueAt, e.deadlineAt) + abstainDelay
+	}
+	return e.dueAt + abstainDelay
 }
 
 func (e *entry) getID() decision.ID { return e.latest.Spec.ID }
@@ -99,7 +140,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		recheckAt = now.Mono + minAlarmLifetime
 	}
 	r.timers.Set(&e.timer, findNextTime(now, e.askAt, e.askUntil, e.inspectUntil,
-		e.dueAt+abstainDelay, e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt))
+		e.getAbstainAt(), e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt))
 }
 
 // isUnsaved is false after a disk loss, because unsaved would deny an outcome that was once saved.
@@ -159,7 +200,7 @@ func (r *Reconciler) settleOutcome(now clock.Now, e *entry) {
 	case r.config.Recovered.WasDrained && record.Vote == protocol.VoteNone:
 		// The station did not crash: it had declined to vote.
 		record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonDraining
-	case group == protocol.GroupAllNoGo || e.reported.Covers(e.others) || now.Mono >= e.dueAt+abstainDelay:
+	case group == protocol.GroupAllNoGo || e.reported.Covers(e.others) || now.Mono >= e.getAbstainAt():
 		record.Outcome, record.Reason = protocol.OutcomeAbstained, decision.ReasonRestarted
 	}
 }
@@ -172,7 +213,7 @@ func (r *Reconciler) settleExecution(now clock.Now, e *entry) {
 	if record.Execution == decision.ExecutionNone {
 		// Executing needs no write, so an earlier process may have done it without a trace.
 		record.Execution = decision.ExecutionUnknown
-		if record.Spec.ExecuteAt().After(r.config.JoinAfter) {
+		if record.ExecuteAt().After(r.config.JoinAfter) {
 			record.Execution = decision.ExecutionMissed
 		}
 	}

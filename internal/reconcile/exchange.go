@@ -34,7 +34,7 @@ func (r *Reconciler) buildStateItem(now clock.Now, e *entry, receiver fleet.Stat
 	}
 	state := memberState{
 		report: buildOwnReport(saved, 0), echo: findReport(saved, receiver), tally: buildTally(saved, r.config.Self),
-		isLost: r.predatesLoss(id), hasTimes: request.needsTimes,
+		isLost: r.predatesLoss(id), hasTimes: request.needsTimes, firstCutoff: saved.FirstCutoff,
 	}
 	hasOutcome := state.report.Outcome != protocol.OutcomeNone
 	isUnknown := !hasOutcome && (saved.Finished || e.dormant != nil)
@@ -92,15 +92,19 @@ func (r *Reconciler) answerRequest(now clock.Now, from fleet.StationID, request 
 		}
 		return answer
 	}
-	// Up to the deadline the answer depends on the immutable spec alone, whether or not the decision is live.
+	// Until the member closes the answer depends on the immutable spec alone, whether or not the decision is live.
 	spec := &e.latest.Spec
 	if getMember(spec, from) == 0 {
 		answer.kind = itemNotMember
 		return answer
 	}
+	r.learnFirstCutoff(now, e, request.state.firstCutoff)
 	// A live decision's GO was on disk before execute was issued, so it can be reported.
 	if isLive && e.latest.Execution != decision.ExecutionExecuted || now.Mono < e.discloseAt {
 		answer.retryAfter = min(max(spec.ExecuteAt().Add(r.config.MaxClockError).Sub(now.Wall), 0), decision.MaxDeadline).Truncate(time.Millisecond)
+		if spec.CutoffSpan > 0 {
+			answer.retryAfter = min(answer.retryAfter, roundDelay) // The time of the end is secret, so the peer polls.
+		}
 		return answer
 	}
 	if request.kind == itemState && isLive {
@@ -140,6 +144,7 @@ func (r *Reconciler) receiveEntryAnswer(now clock.Now, e *entry, from fleet.Stat
 			r.timers.Expedite(&e.timer, e.askAt)
 		}
 	}
+	e.hasOpenMember = e.hasOpenMember || answer.kind == itemLater && member != 0
 	if answer.kind == itemState {
 		r.receiveState(now, e, from, &answer.state)
 	}
@@ -158,6 +163,7 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	if record.Threshold == 0 && state.threshold > 0 && int(state.threshold) <= record.Spec.Rounds {
 		record.Threshold, e.isDirty = state.threshold, true
 	}
+	r.learnFirstCutoff(now, e, state.firstCutoff)
 	// A wrong clock can date a lost decision after the start, but its record is then one just fetched.
 	if (r.predatesStart(id) || e.saved == nil) && !r.predatesLoss(id) && provesDiskBehind(record, r.config.Self, state) {
 		r.lostBefore = id.CreatedAt()

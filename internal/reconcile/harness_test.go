@@ -454,6 +454,8 @@ func (s *testStation) LearnLiveResults(id decision.ID, switched, failed protocol
 
 func (s *testStation) RequestHandOver(decision.ID) { s.handOverCount++ }
 
+func (s *testStation) LearnLiveFirstCutoff(decision.ID, time.Duration) {}
+
 func (s *testStation) HasStation(station fleet.StationID) bool {
 	return station >= 1 && int(station) <= len(s.cluster.stations) && !s.cluster.stations[station-1].isRemoved
 }

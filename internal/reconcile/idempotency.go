@@ -174,7 +174,7 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		if id := q.first.ID; r.predatesStart(id) && !r.predatesLoss(id) {
 			r.declareDiskLost(now)
 		}
-		r.addFetchedSpec(now, from, q.first, 0)
+		r.addFetchedSpec(now, from, &memberState{spec: q.first})
 		r.addListSource(now, from)
 	}
 	if q.first != nil || q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 {

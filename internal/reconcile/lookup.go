@@ -7,7 +7,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // lookup fetches the spec of a decision that this station has no record of. It ends as an entry.
@@ -207,7 +206,7 @@ func (r *Reconciler) receiveLookupAnswer(now clock.Now, l *lookup, from fleet.St
 	isFromInitiator := from == l.id.Initiator() && !l.isConfirmed
 	switch {
 	case answer.kind == itemState:
-		if spec := answer.state.spec; spec != nil && r.addFetchedSpec(now, from, spec, answer.state.threshold) && !l.isConfirmed {
+		if answer.state.spec != nil && r.addFetchedSpec(now, from, &answer.state) && !l.isConfirmed {
 			// The catch-up missed this decision, so its members may hold more that it missed.
 			r.addListSource(now, from)
 		}
@@ -232,8 +231,8 @@ func (r *Reconciler) receiveLookupAnswer(now clock.Now, l *lookup, from fleet.St
 
 // addFetchedSpec adds an entry that has no vote, level or outcome, and reports whether it did. A zero
 // threshold is fetched later.
-func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, spec *decision.Spec, threshold protocol.Level) bool {
-	id := spec.ID
+func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, state *memberState) bool {
+	spec, id := state.spec, state.spec.ID
 	if getMember(spec, r.config.Self) == 0 || getMember(spec, from) == 0 {
 		return false
 	}
@@ -248,7 +247,7 @@ func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, spec *d
 		}
 		return false
 	}
-	e := r.newEntry(now, decision.Record{Spec: *spec, Threshold: threshold})
+	e := r.newEntry(now, decision.Record{Spec: *spec, Threshold: state.threshold, FirstCutoff: state.firstCutoff})
 	if now.Mono < e.dueAt && !r.predatesStart(id) {
 		// By this station's clock the engine can still join it.
 		return false

@@ -81,6 +81,8 @@ type memberState struct {
 	echo      *decision.MemberReport
 	spec      *decision.Spec
 	threshold protocol.Level
+	// firstCutoff tells a member that never heard of level 1 when the decision ended.
+	firstCutoff time.Duration
 }
 
 // listing is a request for, or a page of, the IDs of recent decisions that include the requester.
@@ -108,6 +110,7 @@ const (
 	flagTimes
 	flagEcho
 	flagSpec
+	flagFirstCutoff
 )
 
 const (
@@ -139,7 +142,7 @@ func appendItem(out []byte, it *item) []byte {
 	out = append(out, it.id[:]...)
 	switch it.kind {
 	case itemLater:
-		return binary.AppendUvarint(out, uint64(it.retryAfter.Milliseconds()))
+		return appendDuration(out, it.retryAfter)
 	case itemState:
 		return appendState(out, &it.state)
 	default:
@@ -148,7 +151,7 @@ func appendItem(out []byte, it *item) []byte {
 }
 
 func appendState(out []byte, state *memberState) []byte {
-	out = append(out, encodeFlag(state.isFinal, flagFinal)|encodeFlag(state.isLost, flagLost)|
+	out = append(out, encodeFlag(state.isFinal, flagFinal)|encodeFlag(state.isLost, flagLost)|encodeFlag(state.firstCutoff != 0, flagFirstCutoff)|
 		encodeFlag(state.hasTimes, flagTimes)|encodeFlag(state.echo != nil, flagEcho)|encodeFlag(state.spec != nil, flagSpec))
 	out = appendReport(out, &state.report)
 	for _, set := range state.tally.listSets() {
@@ -163,7 +166,14 @@ func appendState(out []byte, state *memberState) []byte {
 	if state.spec != nil {
 		out = binary.AppendUvarint(state.spec.AppendBody(out), uint64(state.threshold))
 	}
+	if state.firstCutoff != 0 {
+		out = appendDuration(out, state.firstCutoff)
+	}
 	return out
+}
+
+func appendDuration(out []byte, duration time.Duration) []byte {
+	return binary.AppendUvarint(out, uint64(duration.Milliseconds()))
 }
 
 func appendTime(out []byte, at time.Time) []byte {
@@ -246,7 +256,7 @@ func readItem(reader *codec.Reader) item {
 	case itemState:
 		it.state = readState(reader, it.id)
 	case itemLater:
-		it.retryAfter = time.Duration(reader.ReadUvarint(uint64(decision.MaxDeadline.Milliseconds()))) * time.Millisecond
+		it.retryAfter = readDuration(reader)
 	case itemNotMember, itemNoRecord, itemForgotten:
 	default:
 		reader.Fail(codec.ErrOutOfRange)
@@ -273,7 +283,14 @@ func readState(reader *codec.Reader, id decision.ID) memberState {
 		state.spec = new(decision.ReadSpec(reader, id))
 		state.threshold = protocol.Level(reader.ReadUvarint(uint64(state.spec.Rounds)))
 	}
+	if flags&flagFirstCutoff != 0 {
+		state.firstCutoff = readDuration(reader)
+	}
 	return state
+}
+
+func readDuration(reader *codec.Reader) time.Duration {
+	return time.Duration(reader.ReadUvarint(uint64(decision.MaxDeadline.Milliseconds()))) * time.Millisecond
 }
 
 func readTime(reader *codec.Reader) time.Time {

@@ -37,6 +37,8 @@ type Host interface {
 	GetLiveRecord(id decision.ID) (record decision.Record, isSaved bool)
 	// LearnLiveResults passes on the saved results that a member knows of a live decision.
 	LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet)
+	// LearnLiveFirstCutoff passes on the first cutoff of a live decision, from a member that has closed.
+	LearnLiveFirstCutoff(id decision.ID, firstCutoff time.Duration)
 	// RequestHandOver asks for a Track of a live decision as soon as its execution is settled.
 	RequestHandOver(id decision.ID)
 	// HasStation reports whether the fleet includes station.

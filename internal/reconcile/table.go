@@ -22,7 +22,7 @@ func (r *Reconciler) Track(now clock.Now, record decision.Record) {
 		e := r.newEntry(now, record)
 		// The alarms that the engine raised stay counted without a gap.
 		r.raiseAlarms(now, e)
-		e.alarmUntil = min(e.alarmUntil, max(now.ToMono(record.Spec.ExecuteAt().Add(alarmLifetime)), now.Mono+minAlarmLifetime))
+		e.alarmUntil = min(e.alarmUntil, max(now.ToMono(record.ExecuteAt().Add(alarmLifetime)), now.Mono+minAlarmLifetime))
 		r.addEntry(now, e)
 	case !r.overflow.isPending || decision.CompareIDs(id, r.overflow.from) < 0:
 		r.overflow.isPending, r.overflow.from = true, id

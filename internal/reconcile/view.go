@@ -46,7 +46,7 @@ func (r *Reconciler) Inspect(now clock.Now, id decision.ID) (decision.Inspection
 		return decision.Inspection{View: view}, err
 	case now.Mono < e.discloseAt:
 		return decision.Inspection{}, decision.NewError(decision.CodeTooEarly, "",
-			"decision %s can be inspected in %v, at its deadline plus max_clock_error", id, (e.discloseAt - now.Mono).Round(time.Millisecond))
+			"decision %s can be inspected within %v, by its deadline plus max_clock_error", id, (e.deadlineAt + r.config.MaxClockError - now.Mono).Round(time.Millisecond))
 	}
 	if now.Mono >= e.inspectUntil {
 		e.inspected = 0
