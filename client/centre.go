@@ -11,7 +11,7 @@ import (
 // AlarmType is the type of an Alarm. Ignore types that you do not know.
 type AlarmType string
 
-// Alarms about a decision. Each stays open until its cause ends or an operator acknowledges it.
+// Alarms about a decision. Each stays open until its cause ends or an operator acknowledges or resolves it.
 const (
 	AlarmSplit       AlarmType = "split"
 	AlarmFailed      AlarmType = "failed"
@@ -34,11 +34,19 @@ const (
 // StationAlarmTypes lists the alarms about a station, most severe first.
 var StationAlarmTypes = []AlarmType{AlarmSilent, AlarmNotReady, AlarmNoController, AlarmFleetMismatch}
 
-// Alarm is an open alarm at a control centre.
+// Alarm is an open or past alarm at a control centre.
 type Alarm struct {
 	Type     AlarmType `json:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,silent,not_ready,no_controller,fleet_mismatch"`
 	Stations []string  `json:"stations" doc:"The stations to check."`
-	// Either Decision or Station is set.
+	Number   int       `json:"number,omitempty" doc:"Counts a decision's alarms at this centre, from 1. A cause that spreads to another member is a new alarm."`
+	Detail   string    `json:"detail,omitempty" doc:"For a station: what is known of the cause."`
+
+	RaisedAt       time.Time `json:"raised_at" doc:"When the centre learned of it."`
+	EndedAt        time.Time `json:"ended_at,omitzero" doc:"When its cause ended, another alarm replaced it, or its decision was resolved."`
+	AcknowledgedAt time.Time `json:"acknowledged_at,omitzero"`
+	AcknowledgedBy string    `json:"acknowledged_by,omitempty" doc:"A token's name."`
+
+	// Decision is nil in an alarm about a station. Station is set for those, but only by ListAlarms.
 	Decision *Decision     `json:"decision,omitempty"`
 	Station  *StationState `json:"station,omitempty"`
 }
@@ -47,6 +55,39 @@ type Alarm struct {
 type AlarmList struct {
 	Counts map[AlarmType]int `json:"counts" doc:"The number of open alarms of each type, listed or not."`
 	Alarms []Alarm           `json:"alarms" doc:"Most severe type first; within a type, the newest decision first."`
+}
+
+// AlarmSubject is what an alarm is about.
+type AlarmSubject string
+
+// Alarm subjects.
+const (
+	AboutDecision AlarmSubject = "decision"
+	AboutStation  AlarmSubject = "station"
+)
+
+// AlarmHistoryRequest asks for one page of open and past alarms. Zero fields match everything.
+type AlarmHistoryRequest struct {
+	// Since (inclusive) and Until (exclusive) bound Alarm.RaisedAt.
+	Since, Until time.Time
+	About        AlarmSubject
+	Type         AlarmType
+	// Member is a station's name. It selects the station's own alarms, and those of its decisions.
+	Member string
+	// Limit and PageToken are those of a ListRequest.
+	Limit     int
+	PageToken string
+}
+
+// AlarmPage is one page of open and past alarms, newest first.
+type AlarmPage struct {
+	Alarms        []Alarm `json:"alarms"`
+	NextPageToken string  `json:"next_page_token,omitempty" doc:"Absent on the last page. With filters, an earlier page can be short or empty."`
+}
+
+// AcknowledgeRequest names the alarms that an operator has seen.
+type AcknowledgeRequest struct {
+	Alarms []int `json:"alarms,omitempty" doc:"The numbers of the alarms to close. If absent: those that the decision raised first."`
 }
 
 // Location is a position in the fleet file's coordinates.
@@ -109,7 +150,25 @@ func (c *Client) ListAlarms(ctx context.Context, limit int) (AlarmList, error) {
 	return fetch[AlarmList](ctx, c, request)
 }
 
-// AcknowledgeAlarms closes the open alarms of a decision at this control centre.
-func (c *Client) AcknowledgeAlarms(ctx context.Context, id string) (Decision, error) {
-	return c.updateDecision(ctx, id, "/acknowledge", nil)
+// ListAlarmHistory returns one page of open and past alarms. Only a control centre answers it.
+func (c *Client) ListAlarmHistory(ctx context.Context, request AlarmHistoryRequest) (AlarmPage, error) {
+	query := Filter{Since: request.Since, Until: request.Until, Member: request.Member}.encodeQuery()
+	setUnlessEmpty(query, "about", string(request.About))
+	setUnlessEmpty(query, "type", string(request.Type))
+	setUnlessEmpty(query, "page_token", request.PageToken)
+	if request.Limit != 0 {
+		query.Set("limit", strconv.Itoa(request.Limit))
+	}
+	return fetch[AlarmPage](ctx, c, call{method: http.MethodGet, path: "/v1/alarms/history", query: query})
+}
+
+// ListDecisionAlarms returns all open and past alarms of a decision. Only a control centre answers it.
+func (c *Client) ListDecisionAlarms(ctx context.Context, id string) (AlarmPage, error) {
+	return fetch[AlarmPage](ctx, c, call{method: http.MethodGet, path: formatDecisionPath(id) + "/alarms"})
+}
+
+// AcknowledgeAlarms closes, at this control centre only, the decision's alarms with the given Alarm.Number.
+// With no numbers it closes those that the decision raised first. The error is CodeConflict if only others are open.
+func (c *Client) AcknowledgeAlarms(ctx context.Context, id string, numbers ...int) (Decision, error) {
+	return c.updateDecision(ctx, id, "/acknowledge", AcknowledgeRequest{Alarms: numbers})
 }

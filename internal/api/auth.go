@@ -18,8 +18,8 @@ var publicPaths = map[string]bool{"/healthz": true, "/readyz": true, "/openapi.j
 var scopeByOperation = map[string]access.Scope{
 	"list": access.ScopeObserve, "get": access.ScopeObserve, "inspect": access.ScopeObserve, "plan": access.ScopeObserve,
 	"export": access.ScopeObserve, "events": access.ScopeObserve, "status": access.ScopeObserve, "token": access.ScopeObserve,
-	"stations": access.ScopeObserve, "alarms": access.ScopeObserve,
-	"open": access.ScopeOperate, "cancel": access.ScopeOperate, "acknowledge": access.ScopeOperate,
+	"stations": access.ScopeObserve, "alarms": access.ScopeObserve, "alarm-history": access.ScopeObserve, "decision-alarms": access.ScopeObserve,
+	"open": access.ScopeOperate, "cancel": access.ScopeOperate, "acknowledge": access.ScopeOperate, "resolve": access.ScopeOperate,
 	"vote": access.ScopeControl, "result": access.ScopeControl,
 	"drain": access.ScopeAdminister,
 }

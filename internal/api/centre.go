@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -12,20 +11,11 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
-	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/centre/page"
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
 var errNotCentre = decision.NewError(decision.CodeNotFound, "", "this node is a station, and only a control centre has this operation")
-
-type alarmsInput struct {
-	Limit int `query:"limit" default:"100" minimum:"1" maximum:"2000" doc:"The most alarms of each type."`
-}
-
-type acknowledgeInput struct {
-	ID string `path:"id"`
-}
 
 // findCentre returns nil at a station.
 func (s *server) findCentre() *centre.Centre {
@@ -45,65 +35,39 @@ func (s *server) addPage(next http.Handler) http.Handler {
 }
 
 func (s *server) registerCentreOperations(router huma.API) {
-	register(s, router, s.listStations, huma.Operation{
+	registerAtCentre(s, router, s.listStations, huma.Operation{
 		OperationID: "stations", Method: http.MethodGet, Path: "/v1/stations", Summary: "At a centre: get the state of every station",
 	})
-	register(s, router, s.listAlarms, huma.Operation{
+	registerAtCentre(s, router, s.listAlarms, huma.Operation{
 		OperationID: "alarms", Method: http.MethodGet, Path: "/v1/alarms", Summary: "At a centre: list the fleet's open alarms",
 	})
-	register(s, router, s.acknowledgeAlarms, huma.Operation{
-		OperationID: "acknowledge", Method: http.MethodPost, Path: "/v1/decisions/{id}/acknowledge", Summary: "At a centre: close a decision's open alarms",
+	registerAtCentre(s, router, s.listAlarmHistory, huma.Operation{
+		OperationID: "alarm-history", Method: http.MethodGet, Path: "/v1/alarms/history", Summary: "At a centre: list open and past alarms, newest first",
 	})
+	registerAtCentre(s, router, s.listDecisionAlarms, huma.Operation{
+		OperationID: "decision-alarms", Method: http.MethodGet, Path: "/v1/decisions/{id}/alarms", Summary: "At a centre: list a decision's open and past alarms, newest first",
+	})
+	registerAtCentre(s, router, s.acknowledgeAlarms, huma.Operation{
+		OperationID: "acknowledge", Method: http.MethodPost, Path: "/v1/decisions/{id}/acknowledge", Summary: "At a centre: close a decision's alarms there, without telling its members",
+	})
+	registerAtCentre(s, router, s.resolveDecision, huma.Operation{
+		OperationID: "resolve", Method: http.MethodPost, Path: "/v1/decisions/{id}/resolve", Summary: "At a centre: close a decision's incident, and tell its members",
+		Description: "Answers once the resolution is on the centre's disk, and on those of the members that answer. The others get it later. It is final.",
+	})
+}
+
+// registerAtCentre is register for a handler that may rely on findCentre.
+func registerAtCentre[I, O any](s *server, router huma.API, handler func(context.Context, *I) (*O, error), operation huma.Operation) {
+	register(s, router, func(ctx context.Context, input *I) (*O, error) {
+		if s.findCentre() == nil {
+			return nil, errNotCentre
+		}
+		return handler(ctx, input)
+	}, operation)
 }
 
 func (s *server) listStations(context.Context, *struct{}) (*response[client.Fleet], error) {
-	if s.findCentre() == nil {
-		return nil, errNotCentre
-	}
 	return &response[client.Fleet]{s.findCentre().DescribeFleet()}, nil
-}
-
-func (s *server) listAlarms(_ context.Context, input *alarmsInput) (*response[client.AlarmList], error) {
-	if s.findCentre() == nil {
-		return nil, errNotCentre
-	}
-	alarms, counts, err := s.findCentre().ListDecisionAlarms(input.Limit)
-	if err != nil {
-		return nil, err
-	}
-	list := client.AlarmList{Counts: map[client.AlarmType]int{}, Alarms: []client.Alarm{}}
-	for alarm := range database.AlarmTypeCount {
-		list.Counts[client.AlarmType(alarm.String())] = counts[alarm]
-	}
-	for _, alarm := range alarms {
-		names := s.getNames(alarm.View.Spec.ID)
-		list.Alarms = append(list.Alarms, client.Alarm{
-			Type: client.AlarmType(alarm.Type.String()), Stations: names.formatStations(alarm.Stations), Decision: new(names.convertView(&alarm.View)),
-		})
-	}
-	stations := s.findCentre().DescribeFleet().Stations
-	for _, alarm := range client.StationAlarmTypes {
-		count := 0
-		for _, station := range stations {
-			if !slices.Contains(station.Alarms, alarm) {
-				continue
-			}
-			if count++; count <= input.Limit {
-				list.Alarms = append(list.Alarms, client.Alarm{Type: alarm, Stations: []string{station.Name}, Station: &station})
-			}
-		}
-		list.Counts[alarm] = count
-	}
-	return &response[client.AlarmList]{list}, nil
-}
-
-func (s *server) acknowledgeAlarms(ctx context.Context, input *acknowledgeInput) (*response[client.Decision], error) {
-	if s.findCentre() == nil {
-		return nil, errNotCentre
-	}
-	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
-		return s.findCentre().AcknowledgeAlarms(id, getCallerName(ctx))
-	})
 }
 
 // listViews is Backend.List, with a centre's indexes.

@@ -1,9 +1,64 @@
 package api
 
 import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
+
+type resolveInput struct {
+	ID   string `path:"id"`
+	Body client.ResolveRequest
+}
+
+func (s *server) resolveDecision(ctx context.Context, input *resolveInput) (*response[client.Decision], error) {
+	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+		view, err := s.findCentre().Get(ctx, id)
+		if err != nil {
+			return view, err
+		}
+		names := s.getNames(id)
+		resolution, err := names.parseResolution(&view.Spec, &input.Body)
+		if err != nil {
+			return view, err
+		}
+		resolved, err := s.findCentre().Resolve(ctx, id, resolution, input.Body.Alarms, getCallerName(ctx))
+		if unknown, isUnknown := errors.AsType[database.UnknownPositionsError](err); isUnknown {
+			err = decision.NewError(decision.CodeConflict, "manual_results",
+				"no result is known for %s; check the equipment there, and enter it as switched or failed", fleet.JoinNames(names.formatStations(unknown), ','))
+		}
+		return resolved, err
+	})
+}
+
+// parseResolution accepts the name that a member had at the time of the decision, or else has now.
+func (n stationNames) parseResolution(spec *decision.Spec, request *client.ResolveRequest) (decision.Resolution, error) {
+	resolution := decision.Resolution{Note: request.Note}
+	names := slices.Concat(n.formatStations(spec.Members), stationNames{fleet: n.fleet}.formatStations(spec.Members))
+	for _, manual := range request.ManualResults {
+		index := slices.Index(names, norm.NFC.String(manual.Station))
+		if index < 0 {
+			return resolution, decision.NewError(decision.CodeInvalid, "manual_results", "%.128q is not a member of decision %s", manual.Station, spec.ID)
+		}
+		switch member := protocol.OnlyMember(index % len(spec.Members)); {
+		case (resolution.Switched | resolution.Failed).Covers(member):
+			return resolution, decision.NewError(decision.CodeInvalid, "manual_results", "station %q is listed twice", manual.Station)
+		case manual.Result == client.ResultSwitched:
+			resolution.Switched |= member
+		default:
+			resolution.Failed |= member
+		}
+	}
+	return resolution, nil
+}
 
 func (n stationNames) convertResolution(view *decision.View) *client.Resolution {
 	resolution := view.Resolution
@@ -16,6 +71,11 @@ func (n stationNames) convertResolution(view *decision.View) *client.Resolution 
 			converted.ManualResults = append(converted.ManualResults, client.ManualResult{Station: n.formatStation(member), Result: client.ResultSwitched})
 		} else if resolution.Failed.Has(index) {
 			converted.ManualResults = append(converted.ManualResults, client.ManualResult{Station: n.formatStation(member), Result: client.ResultFailed})
+		}
+	}
+	for index, state := range view.Members {
+		if !state.HasResolution {
+			converted.Undelivered = append(converted.Undelivered, n.formatStation(view.Spec.Members[index]))
 		}
 	}
 	return converted

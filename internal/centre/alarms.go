@@ -5,54 +5,64 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/feed"
-	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-// maxRecentUncertain bounds the search for uncertain groups that are no alarm yet.
-const maxRecentUncertain = 1024
-
-// DecisionAlarm is an open alarm about a decision.
+// DecisionAlarm is an alarm about a decision. View has no Members.
 type DecisionAlarm struct {
-	Type     database.AlarmType
-	Stations []fleet.StationID
-	View     decision.View
+	database.Alarm
+	Number int
+	View   decision.View
 }
 
-// ListDecisionAlarms returns the newest limit alarms of each type, most severe type first, and the counts of all.
+// DescribeAlarm returns the alarm of summary that has the given number.
+func (c *Centre) DescribeAlarm(summary *database.Summary, number int) DecisionAlarm {
+	view := summary.BuildView(c.config.ReadClock())
+	view.Members = nil
+	return DecisionAlarm{Alarm: summary.Alarms[number-1], Number: number, View: view}
+}
+
+// ListDecisionAlarms returns the newest limit open alarms of each type, most severe type first, and the
+// counts of all. Each names the members that it concerns now.
 func (c *Centre) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts [database.AlarmTypeCount]int, err error) {
-	for alarm := range database.AlarmTypeCount {
-		summaries, err := c.db.ListAlarmed(alarm, database.Span{IsDescending: true, Limit: limit})
+	for alarmType := range database.AlarmTypeCount {
+		summaries, err := c.db.ListAlarmed(alarmType, database.Span{IsDescending: true, Limit: limit})
 		if err != nil {
 			return nil, counts, err
 		}
 		for _, summary := range summaries {
-			// The alarm may have closed since the index was read.
-			if summary.GetOpenAlarms().Has(alarm) && (alarm != database.AlarmUncertain || !c.isComparingOutcomes(summary)) {
-				view := summary.BuildView(c.config.ReadClock())
-				view.Members = nil
-				alarms = append(alarms, DecisionAlarm{Type: alarm, Stations: summary.ListAlarmStations()[alarm], View: view})
+			for index, alarm := range summary.Alarms {
+				if alarm.Type == alarmType && alarm.IsOpen() {
+					described := c.DescribeAlarm(summary, index+1)
+					described.Members = summary.FindAlarmCauses()[alarmType]
+					alarms = append(alarms, described)
+				}
 			}
 		}
 	}
-	counts, err = c.countAlarms()
-	return alarms, counts, err
+	return alarms, c.db.GetAlarmCounts(), nil
 }
 
-// isComparingOutcomes reports whether it is too early to take an uncertain group for an alarm. Most
-// such groups soon turn out unanimous, and the next report says so.
-func (c *Centre) isComparingOutcomes(summary *database.Summary) bool {
-	const reportTime = feed.HeartbeatInterval + 5*time.Second
-	return c.config.ReadClock().Before(summary.Spec.ExecuteNotAfter().Add(c.config.Settings.ConfirmTimeout + reportTime))
-}
-
-func (c *Centre) countAlarms() ([database.AlarmTypeCount]int, error) {
-	counts := c.db.GetAlarmCounts()
-	uncertain, err := c.db.ListAlarmed(database.AlarmUncertain, database.Span{IsDescending: true, Limit: maxRecentUncertain})
-	for _, summary := range uncertain {
-		if c.isComparingOutcomes(summary) {
-			counts[database.AlarmUncertain] = max(counts[database.AlarmUncertain]-1, 0)
+// ListAlarmsOf returns every alarm that a decision has had, newest first.
+func (c *Centre) ListAlarmsOf(id decision.ID) (entries []database.HistoryEntry, err error) {
+	summary, err := c.db.FindSummary(id)
+	if summary != nil {
+		for number := len(summary.Alarms); number > 0; number-- {
+			entries = append(entries, database.HistoryEntry{Summary: summary, Number: number})
 		}
 	}
-	return counts, err
+	return entries, err
+}
+
+// ScanAlarmHistory is database.Database.ScanHistory.
+func (c *Centre) ScanAlarmHistory(span database.HistorySpan, visit func(database.HistoryEntry) bool) (cursor []byte, err error) {
+	return c.db.ScanHistory(span, visit)
+}
+
+// AcknowledgeAlarms is database.Summary.Acknowledge. It has no effect at the other centre or the members.
+func (c *Centre) AcknowledgeAlarms(id decision.ID, numbers []int, caller string) (decision.View, error) {
+	err := c.editSummary(id, func(summary *database.Summary, now time.Time) error { return summary.Acknowledge(now, numbers, caller) })
+	if err != nil {
+		return decision.View{}, err
+	}
+	return c.readView(id)
 }

@@ -4,7 +4,6 @@ package centre
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -79,7 +78,7 @@ func New(config Config) *Centre {
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
 		replies: map[uint64]chan receivedReply{}, refreshes: map[decision.ID]*refresh{},
 	}
-	c.contacts.restore(c.db.ListStations())
+	c.contacts.restore(c.db.GetStationAlarms())
 	return c
 }
 
@@ -108,7 +107,12 @@ func (c *Centre) Run(ctx context.Context) {
 	defer maintenance.Wait()
 	maintenance.Go(func() { c.runMaintenance(ctx) })
 	maintenance.Go(func() { c.greetStations(ctx) })
-	maintenance.Go(func() { c.watchSpace(ctx) })
+	maintenance.Go(func() { c.watchOverdue(ctx) })
+	maintenance.Go(func() { c.deliverResolutions(ctx) })
+	maintenance.Go(func() { c.repeatTask(ctx, stationAlarmInterval, "save the stations' alarms", c.saveStationAlarms) })
+	maintenance.Go(func() {
+		c.repeatTask(ctx, spaceCheckInterval, "read the disk's free space", func(context.Context) error { return c.db.CheckSpace() })
+	})
 	isFailing := false
 	for reports := c.takeReports(ctx); reports != nil; reports = c.takeReports(ctx) {
 		acknowledgements, events, err := SaveReports(c.db, c.config.ReadClock(), reports)
@@ -140,12 +144,15 @@ func (c *Centre) greetStations(ctx context.Context) {
 	}
 }
 
-// watchSpace has its own goroutine, because the other maintenance waits for stations.
-func (c *Centre) watchSpace(ctx context.Context) {
-	for checks := rate.NewLimiter(rate.Every(spaceCheckInterval), 1); checks.Wait(ctx) == nil; {
-		if err := c.db.CheckSpace(); err != nil {
-			c.config.Logger.Error("cannot read the disk's free space", "error", err)
+// repeatTask runs task once in each interval until ctx ends. Of a series of failures it logs the first.
+func (c *Centre) repeatTask(ctx context.Context, interval time.Duration, name string, task func(context.Context) error) {
+	isFailing := false
+	for runs := rate.NewLimiter(rate.Every(interval), 1); runs.Wait(ctx) == nil; {
+		err := task(ctx)
+		if err != nil && !isFailing {
+			c.config.Logger.Error("cannot "+name, "error", err)
 		}
+		isFailing = err != nil
 	}
 }
 
@@ -175,26 +182,20 @@ func (c *Centre) updateDatabase(change func(*database.Transaction)) error {
 	return err
 }
 
+func (c *Centre) editSummary(id decision.ID, edit func(summary *database.Summary, now time.Time) error) error {
+	return c.updateDatabase(func(t *database.Transaction) { t.EditSummary(id, edit) })
+}
+
 func (c *Centre) runMaintenance(ctx context.Context) {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
 	var repairFrom decision.ID
 	var prunedAt time.Time
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	c.repeatTask(ctx, maintenanceInterval, "maintain the centre's database", func(ctx context.Context) (err error) {
 		c.forgetRefreshes()
-		var err error
 		if repairFrom, err = c.fetchLackingSpecs(ctx, repairFrom); err == nil && time.Since(prunedAt) > pruneInterval {
 			prunedAt, err = time.Now(), c.pruneHistory()
 		}
-		if err != nil {
-			c.config.Logger.Error("cannot maintain the centre's database", "error", err)
-		}
-	}
+		return err
+	})
 }
 
 // pruneHistory goes by the median station's position, which is never ahead of either clock. So a
@@ -224,10 +225,10 @@ func (c *Centre) GetStatus(ctx context.Context) (engine.Status, error) {
 	default:
 		status.Ready, status.NotReadyReason = true, ""
 	}
-	counts, countErr := c.countAlarms()
+	counts := c.db.GetAlarmCounts()
 	status.OpenAlarms = decision.AlarmCounts{
 		Split: counts[database.AlarmSplit], Failed: counts[database.AlarmFailed], Missed: counts[database.AlarmMissed],
 		Unconfirmed: counts[database.AlarmUnconfirmed], Unsaved: counts[database.AlarmUnsaved], Uncertain: counts[database.AlarmUncertain],
 	}
-	return status, errors.Join(err, countErr)
+	return status, err
 }

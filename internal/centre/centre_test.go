@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -138,10 +139,17 @@ func TestUncertainGroupIsAnAlarmOnlyOnceItLasts(t *testing.T) {
 	t.Parallel()
 	s := startScriptedFleet(t)
 	var record decision.Record
-	for _, age := range []time.Duration{0, time.Hour} {
+	for _, age := range []time.Duration{0, time.Minute} {
 		record = decision.Record{Spec: s.newRecord(time.Now().Add(-age)).Spec, Durable: protocol.Durable{Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupUncertain}
-		s.saveRecord(&record, record.Spec.Members[1])
+		record.Spec.Deadline = time.Hour // With earliest execution, members close long before it.
+		var reports []centre.ReceivedReport
+		for _, member := range slices.Delete(slices.Clone(record.Spec.Members), 1, 2) {
+			reports = append(reports, s.newReport(member, feed.NewRecordEntry(&record, member)))
+		}
+		_, _, err := centre.SaveReports(s.db, time.Now().Add(-age), reports)
+		require.NoError(t, err)
 	}
+	require.WaitUntil(t, "an alarm is open", func() bool { return s.db.GetAlarmCounts()[database.AlarmUncertain] > 0 })
 	list, err := s.client.ListAlarms(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, "alarms", []int{list.Counts[client.AlarmUncertain], len(list.Alarms)}, []int{1, 1})

@@ -54,9 +54,9 @@ func advanceStation(station *database.Station, now time.Time, report *feed.Repor
 	station.Health, station.LastContact = health, now.Truncate(time.Millisecond).UTC()
 	if report.Receipt == 0 || report.Receipt > station.Receipt {
 		station.Receipt = max(station.Receipt, 1)
-		return &feed.Acknowledgement{Sequence: report.Sequence, Receipt: station.Receipt, MustResume: true, ResumeFrom: station.ResumeFrom}
+		return &feed.Acknowledgement{Sequence: report.Sequence, Receipt: station.Receipt, MustResume: true, ResumeFrom: station.ResumeFrom, ReportedAt: station.ReportedAt}
 	}
-	station.Receipt++
+	station.Receipt, station.ReportedAt = station.Receipt+1, station.LastContact
 	// A station whose clock is far ahead must not skip the decisions up to that time.
 	if station.ResumeFrom = report.ResumeFrom; station.ResumeFrom.After(now) {
 		station.ResumeFrom = station.LastContact.Add(-feed.ResumeMargin)
@@ -89,9 +89,10 @@ func listEvents(now time.Time, changes []database.Change) (events []decision.Eve
 				events = append(events, decision.Event{Type: decision.EventMissed, View: after, Member: member})
 			}
 		}
-		addEvent(raised&feed.RaisedUnconfirmed != 0 && after.Confirmation == decision.ConfirmationCompleted, decision.EventUnconfirmed)
+		addEvent(raised&feed.RaisedUnconfirmed != 0 && !change.Before.IsOverdue && after.Confirmation == decision.ConfirmationCompleted, decision.EventUnconfirmed)
 		isSettled := after.Confirmation != decision.ConfirmationNone && after.Confirmation != decision.ConfirmationPending
 		addEvent(isSettled && after.Confirmation != before.Confirmation, decision.EventType(after.Confirmation))
+		addEvent(before.Resolution == nil && after.Resolution != nil, decision.EventResolved)
 	}
 	return events
 }

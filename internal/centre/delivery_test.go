@@ -424,3 +424,43 @@ func TestSpecIsSentAgainWhenItsDecisionEndsWhileTheCentreIsReplaced(t *testing.T
 	d.runFor(time.Minute)
 	d.requireAllDelivered()
 }
+
+func (d *deliveryTest) isStored(record *decision.Record) bool {
+	summary, err := d.db.FindSummary(record.Spec.ID)
+	require.NoError(d.t, err)
+	return summary != nil
+}
+
+func TestUndeliveredRecordsOvertakeTheReplayAfterARestart(t *testing.T) {
+	for _, downtime := range []time.Duration{0, 3 * time.Hour} {
+		d := newDeliveryTest(t, 1, 0.2)
+		d.runFor(time.Minute)
+		for age := time.Hour; age > 2*time.Minute; age -= 300 * time.Millisecond {
+			d.records = append(d.records, d.newRecord(partnerID, age))
+		}
+		newest, scheduled := d.newRecord(partnerID, 20*time.Second), d.newRecord(partnerID, 30*time.Minute)
+		scheduled.Spec.Deadline = 30 * time.Minute
+		d.saveRecord(newest)
+		d.saveRecord(scheduled)
+		d.now.Wall = d.now.Wall.Add(downtime)
+		d.restartStation()
+		d.runFor(15 * time.Second)
+		require.Equal(t, "arrival of the two records, and of the middle of the replay", []bool{d.isStored(&newest), d.isStored(&scheduled), d.isStored(&d.records[5000])}, []bool{true, true, false})
+	}
+}
+
+func TestNewRecordOvertakesTheBacklogOfAnOutage(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0.2)
+	d.runFor(5 * time.Second)
+	d.stopCentre()
+	for range 6000 {
+		d.saveRecord(d.newRecord(partnerID, 0))
+		d.runFor(step)
+	}
+	d.startCentre()
+	d.runFor(time.Minute)
+	newest := d.newRecord(partnerID, 0)
+	d.saveRecord(newest)
+	d.runFor(15 * time.Second)
+	require.Equal(t, "arrival of the new record, and of the middle of the backlog", []bool{d.isStored(&newest), d.isStored(&d.records[3000])}, []bool{true, false})
+}

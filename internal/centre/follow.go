@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -114,8 +115,14 @@ func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error)
 }
 
 func addProgress(view decision.View, progress feed.Progress) decision.View {
-	if view.Status == decision.StatusPending {
-		view.MissingVotes, view.Unreachable = progress.MissingVotes, progress.Unreachable
+	if view.Status != decision.StatusPending || !progress.IsLive {
+		return view
+	}
+	view.MissingVotes, view.Unreachable = progress.MissingVotes, progress.Unreachable
+	for index, member := range view.Spec.Members {
+		if state := &view.Members[index]; state.Vote == protocol.VoteNone && !slices.Contains(progress.MissingVotes, member) {
+			state.Vote = protocol.VoteYes
+		}
 	}
 	return view
 }
@@ -151,11 +158,12 @@ func (c *Centre) Inspect(ctx context.Context, id decision.ID) (decision.Inspecti
 		return decision.Inspection{View: view}, err
 	}
 	now := c.config.ReadClock()
-	if remaining := summary.Spec.ExecuteAt().Add(c.config.Settings.MaxClockError).Sub(now); remaining > 0 {
+	view := summary.BuildView(now)
+	if remaining := view.ExecuteAt().Add(c.config.Settings.MaxClockError).Sub(now); remaining > 0 {
 		return decision.Inspection{}, decision.NewError(decision.CodeTooEarly, "",
 			"decision %s can be inspected in %v, at its deadline plus max_clock_error", id, remaining.Round(time.Millisecond))
 	}
-	inspection := decision.Inspection{View: summary.BuildView(now), Threshold: summary.Threshold}
+	inspection := decision.Inspection{View: view, Threshold: summary.Threshold}
 	var calls []feed.Envelope
 	for index, state := range summary.States {
 		if !state.HasLevel || !state.Status.IsSaved() {

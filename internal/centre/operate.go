@@ -231,11 +231,3 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 	}
 	return c.describeReply(reply)
 }
-
-// AcknowledgeAlarms closes the decision's open alarms at this centre.
-func (c *Centre) AcknowledgeAlarms(id decision.ID, caller string) (decision.View, error) {
-	if err := c.updateDatabase(func(t *database.Transaction) { t.AcknowledgeAlarms(id, caller) }); err != nil {
-		return decision.View{}, err
-	}
-	return c.readView(id)
-}

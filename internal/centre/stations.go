@@ -1,6 +1,9 @@
 package centre
 
 import (
+	"cmp"
+	"context"
+	"iter"
 	"sync"
 	"time"
 
@@ -10,8 +13,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-// silenceTimeout lets a heartbeat be repeated 6 times.
-const silenceTimeout = 2 * feed.HeartbeatInterval
+const (
+	// silenceTimeout lets a heartbeat be repeated 6 times.
+	silenceTimeout = 2 * feed.HeartbeatInterval
+	// stationAlarmInterval is half the interval at which a station polls its health.
+	stationAlarmInterval = 500 * time.Millisecond
+)
 
 // contactLog times silence on the monotonic clock, and never counts the centre's own downtime.
 type contactLog struct {
@@ -21,17 +28,11 @@ type contactLog struct {
 	heardAt map[fleet.StationID]time.Time
 }
 
-func (l *contactLog) restore(stored map[fleet.StationID]database.Station) {
+func (l *contactLog) restore(open map[database.StationAlarmKey]database.StationAlarm) {
 	l.startedAt, l.heardAt = time.Now(), map[fleet.StationID]time.Time{}
-	var stoppedAt time.Time
-	for _, station := range stored {
-		if station.LastContact.After(stoppedAt) {
-			stoppedAt = station.LastContact
-		}
-	}
-	for id, station := range stored {
-		if stoppedAt.Sub(station.LastContact) > silenceTimeout {
-			l.heardAt[id] = time.Time{}
+	for alarm := range open {
+		if alarm.Type == client.AlarmSilent {
+			l.heardAt[alarm.Station] = time.Time{}
 		}
 	}
 }
@@ -59,8 +60,10 @@ func (l *contactLog) isSilent(station fleet.StationID) bool {
 }
 
 // DescribeFleet returns the state of every station and wired relay, in order of ID.
-func (c *Centre) DescribeFleet() client.Fleet {
-	stations, self, stored := c.GetFleet(), c.GetSelf(), c.db.ListStations()
+func (c *Centre) DescribeFleet() client.Fleet { return c.describeFleet(c.GetFleet()) }
+
+func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
+	self, stored := c.GetSelf(), c.db.ListStations()
 	result := client.Fleet{
 		Centre: self.Name, CanOperate: self.CanOperate, FleetRevision: stations.GetRevision().String(),
 		Time: c.config.ReadClock().Truncate(time.Millisecond).UTC(), Stations: []client.StationState{},
@@ -101,4 +104,55 @@ func listHealthAlarms(state *client.StationState, revision string) (alarms []cli
 		alarms = append(alarms, client.AlarmFleetMismatch)
 	}
 	return alarms
+}
+
+// findStationAlarms iterates over the alarms whose cause holds now.
+func (c *Centre) findStationAlarms() iter.Seq2[database.StationAlarmKey, client.Alarm] {
+	stations, saved := c.GetFleet(), c.db.GetStationAlarms()
+	described := c.describeFleet(stations)
+	return func(yield func(database.StationAlarmKey, client.Alarm) bool) {
+		for index := range described.Stations {
+			state := &described.Stations[index]
+			for _, alarmType := range state.Alarms {
+				key := database.StationAlarmKey{Station: stations.FindByName(state.Name).ID, Type: alarmType}
+				alarm := client.Alarm{Type: alarmType, Stations: []string{state.Name}, Station: state, RaisedAt: cmp.Or(saved[key].RaisedAt, described.Time)}
+				alarm.Detail = describeCause(alarmType, state)
+				if !yield(key, alarm) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func describeCause(alarm client.AlarmType, station *client.StationState) string {
+	switch {
+	case alarm == client.AlarmSilent && station.LastContact.IsZero():
+		return "it has never reported"
+	case alarm == client.AlarmSilent && station.Draining:
+		return "it was draining"
+	case alarm == client.AlarmNotReady:
+		return station.NotReadyReason
+	case alarm == client.AlarmFleetMismatch:
+		return "it has revision " + station.FleetRevision
+	default:
+		return ""
+	}
+}
+
+// ListStationAlarms returns the open alarms of each type, in order of the stations' IDs.
+func (c *Centre) ListStationAlarms() map[client.AlarmType][]client.Alarm {
+	byType := map[client.AlarmType][]client.Alarm{}
+	for _, alarm := range c.findStationAlarms() {
+		byType[alarm.Type] = append(byType[alarm.Type], alarm)
+	}
+	return byType
+}
+
+func (c *Centre) saveStationAlarms(context.Context) error {
+	details := map[database.StationAlarmKey]string{}
+	for key, alarm := range c.findStationAlarms() {
+		details[key] = alarm.Detail
+	}
+	return c.db.SetStationAlarms(c.config.ReadClock(), details)
 }

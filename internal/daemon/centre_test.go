@@ -172,7 +172,7 @@ func TestCentreRaisesAndClosesAlarms(t *testing.T) {
 	require.NoError(t, err)
 	waitForAlarms(client.AlarmFailed)
 	centre.waitForMetric(t, `gonogo_open_alarms{alarm="failed"} 1`)
-	acknowledged, err := centre.AcknowledgeAlarms(t.Context(), opened.ID)
+	acknowledged, err := centre.AcknowledgeAlarms(t.Context(), opened.ID, 2)
 	require.NoError(t, err)
 	require.Equal(t, "acknowledged_by", acknowledged.AcknowledgedBy, "default")
 	waitForAlarms()

@@ -18,4 +18,6 @@ type MemberState struct {
 	HasLevel          bool
 	Level             protocol.Level
 	VotedAt, ResultAt time.Time
+	// HasResolution means that the centre need not deliver the decision's Resolution to the member.
+	HasResolution bool
 }

@@ -35,6 +35,18 @@ func (h centreHost) LoadRecords(from decision.ID, limit int) ([]decision.Record,
 	return h.reconciler.LoadRecords(from, limit)
 }
 
+// Resolve leaves a live decision alone, which it stays only until its results are due.
+func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
+	if h.refreshLive(now, id) != nil {
+		return decision.NewRetryError(decision.CodeUnavailable, "the station is still gathering the results of decision %s", id)
+	}
+	err := h.reconciler.Resolve(h.correctClock(now), id, resolution)
+	if err == nil {
+		h.awaitSave(id)
+	}
+	return err
+}
+
 func (e *Engine) startCentreFeed(now clock.Now, config *Config) {
 	e.centre.version, e.centre.startedAt = config.Version, now.Mono
 	e.updateCentres(now)

@@ -128,6 +128,9 @@ func (s *Station) applyWrite(now clock.Now, centre *fleet.Station, call *Call) (
 	if call.Operation == OperationCancel {
 		return call.Decision, s.host.Cancel(now, call.Decision, call.Note, call.Caller)
 	}
+	if call.Operation == OperationResolve {
+		return call.Decision, s.host.Resolve(now, call.Decision, call.Resolution)
+	}
 	// The log says nothing of a call that it has forgotten, or that the previous process received.
 	age := now.Wall.Sub(call.IssuedAt)
 	if age.Abs() > CallLifetime || age+2*s.config.MaxClockError > now.Mono-s.config.StartedAt {
@@ -187,7 +190,7 @@ func (s *Station) describeDecision(now clock.Now, id decision.ID) *Reply {
 	case view.Spec.Rounds == 0:
 		return &Reply{}
 	default:
-		return &Reply{Entry: newViewEntry(&view, s.config.Self), Progress: Progress{view.MissingVotes, view.Unreachable}}
+		return &Reply{Entry: newViewEntry(&view, s.config.Self), Progress: Progress{view.MissingVotes, view.Unreachable, view.Status == decision.StatusPending}}
 	}
 }
 

@@ -7,6 +7,8 @@
 package feed
 
 import (
+	"time"
+
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
@@ -18,6 +20,9 @@ type GroupState struct {
 	Confirmation decision.Confirmation
 	// Threshold is zero until some member has a saved outcome.
 	Threshold protocol.Level
+	// Lead is decision.View.Lead, and so zero until some member has GO.
+	Lead       time.Duration
+	Resolution *decision.Resolution
 	Details
 }
 
@@ -67,7 +72,7 @@ func newViewEntry(view *decision.View, self fleet.StationID) *Entry {
 			Vote: view.Vote, Status: view.Status, Reason: view.Reason, Execution: view.Execution,
 			Result: view.Result, VotedAt: view.VotedAt, ResultAt: view.ResultAt,
 		},
-		GroupState: GroupState{Group: view.Group, Confirmation: view.Confirmation, Details: Details{
+		GroupState: GroupState{Group: view.Group, Confirmation: view.Confirmation, Lead: view.Lead, Resolution: view.Resolution, Details: Details{
 			HeldUpBy: toSet(view.HeldUpBy), Missed: toSet(view.MissedBy), Failed: toSet(view.FailedBy),
 			OpenedBy: view.OpenedBy, CancelledBy: view.CancelledBy,
 		}},

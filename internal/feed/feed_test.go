@@ -19,7 +19,7 @@ var (
 	testID   = decision.NewID(testTime, 1, [6]byte{1, 2, 3, 4, 5, 6})
 	testSpec = decision.Spec{
 		ID: testID, Members: []fleet.StationID{1, 2, 900}, Action: "open 7", Test: true, Rounds: 50, PredictedGo: 0.9951,
-		VoteBy: time.Second, CommitAt: 2 * time.Second, Deadline: time.Minute, RetryOf: decision.ID{1}, PriorBound: 0.02,
+		VoteBy: time.Second, CommitAt: 2 * time.Second, Deadline: time.Minute, RetryOf: decision.ID{1}, PriorBound: 0.02, CutoffSpan: 9 * time.Second,
 	}
 )
 
@@ -43,19 +43,21 @@ func TestAcknowledgementCoversOnlyStoredReports(t *testing.T) {
 }
 
 func listSampleMessages() []Message {
+	resolution := &decision.Resolution{By: "a@c", At: testTime, Note: "note", Switched: 1, Failed: 2, KnownFailed: 4}
 	full := &Entry{
 		ID: testID, Spec: &testSpec,
 		Own: decision.MemberState{
 			Vote: protocol.VoteYes, Status: decision.StatusGo, Reason: "a future reason", Execution: decision.ExecutionMissed, Result: decision.ResultFailed,
 			HasLevel: true, Level: 300, VotedAt: testTime.Add(-time.Second), ResultAt: testTime.Add(time.Hour),
 		},
-		GroupState: GroupState{protocol.GroupSplit, decision.ConfirmationFailed, 300, Details{1, 2, 1 << 63, 4, "note", "a@c", "b@c", RaisedUnconfirmed}},
+		GroupState: GroupState{protocol.GroupSplit, decision.ConfirmationFailed, 300, time.Second, resolution, Details{1, 2, 1 << 63, 4, "note", "a@c", "b@c", RaisedUnconfirmed}},
 	}
-	older := &Entry{ID: decision.NewID(testTime.Add(-time.Hour), fleet.MaxStationID, [6]byte{9}), Own: full.Own, GroupState: getUsualGroupState(&full.Own)}
+	older := &Entry{ID: decision.NewID(testTime.Add(-time.Hour), fleet.MaxStationID, [6]byte{9}), Own: full.Own, GroupState: getUsualGroupState(&full.Own, time.Minute)}
 	plan := decision.Plan{Rounds: 50, Deadline: time.Minute, VoteBy: time.Second, CommitAt: 2 * time.Second, PredictedGo: 0.99, ExpectedBytes: 9, Topology: "star"}
 	return []Message{
 		&Report{Sequence: 1 << 31, Receipt: 7, ResumeFrom: testTime, Health: Health{true, true, true, 5, "v1", "why"}, HasTexts: true, Entries: []*Entry{full, older, {ID: testID}}},
-		&Acknowledgement{Sequence: 3, Receipt: 4, MustResume: true, ResumeFrom: testTime},
+		&Acknowledgement{Sequence: 3, Receipt: 4, MustResume: true, ResumeFrom: testTime, ReportedAt: testTime.Add(time.Hour)},
+		&Call{ID: 3, Operation: OperationResolve, Decision: testID, Resolution: resolution},
 		&Call{ID: 1 << 63, Operation: OperationCancel, Decision: testID, Note: "note", Caller: "a@c"},
 		&Call{ID: 2, Operation: OperationPing, IssuedAt: testTime, NeedsProbe: true}, &Reply{CallID: 2, IsAvailable: true}, &Acknowledgement{Sequence: 1, IsThrottling: true},
 		&Call{ID: 1, Operation: OperationOpen, IssuedAt: testTime, Members: testSpec.Members, Request: decision.Request{
@@ -91,7 +93,8 @@ func FuzzDecode(f *testing.F) {
 
 func TestEntryOfOpenMemberRevealsNoLevelOrThreshold(t *testing.T) {
 	encodeAt := func(level, threshold protocol.Level) []byte {
-		record := decision.Record{Spec: testSpec, Threshold: threshold, Durable: protocol.Durable{Vote: protocol.VoteYes, Level: level}}
+		record := decision.Record{Spec: testSpec, Threshold: threshold, FirstCutoff: 3 * time.Second, Durable: protocol.Durable{Vote: protocol.VoteYes, Level: level}}
+		record.Spec.SettleAt = 50 * time.Second
 		return Encode(&Reply{Entry: NewRecordEntry(&record, 1)})
 	}
 	require.Equal(t, "entry at the threshold", encodeAt(7, 7), encodeAt(3, 50))

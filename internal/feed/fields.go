@@ -39,7 +39,10 @@ const (
 // CodeSpec codes what a centre shows of the spec of the decision id.
 func CodeSpec(c *codec.Coder, spec *decision.Spec, id decision.ID) {
 	isRetry := !spec.RetryOf.IsZero()
-	c.Flags(&spec.Test, &isRetry)
+	isEarliest := spec.CutoffSpan != 0
+	if c.Flags(&spec.Test, &isRetry, &isEarliest); isEarliest {
+		c.Milliseconds(&spec.CutoffSpan, decision.MaxDeadline)
+	}
 	codec.Unsigned(c, &spec.Rounds, protocol.MaxRounds)
 	for _, span := range []*time.Duration{&spec.VoteBy, &spec.CommitAt, &spec.Deadline} {
 		c.Milliseconds(span, decision.MaxDeadline)
@@ -92,7 +95,7 @@ func (m *MemberCoder) CodeState(c *codec.Coder, state *decision.MemberState, id 
 	hasNewValues, hasNewLevel := next != m.previous, state.Level != m.previous.Level
 	hasVotedAt, hasResultAt := !state.VotedAt.IsZero(), !state.ResultAt.IsZero()
 	if c.Flags(&hasNewValues, &hasNewLevel, &hasVotedAt, &hasResultAt); hasNewValues {
-		c.Flags(&next.HasLevel)
+		c.Flags(&next.HasLevel, &next.HasResolution)
 		codec.Enumeration(c, &next.Vote, votes)
 		codec.Enumeration(c, &next.Status, statuses)
 		codec.Enumeration(c, &next.Reason, reasons)
@@ -128,11 +131,17 @@ func codeOffset(c *codec.Coder, at time.Time, id decision.ID, offset *int64) tim
 
 // CodeGroupState codes state in full.
 func CodeGroupState(c *codec.Coder, state *GroupState) {
-	hasDetails := state.Details != Details{}
-	c.Flags(&hasDetails)
+	hasDetails, hasLead, isResolved := state.Details != Details{}, state.Lead != 0, state.Resolution != nil
+	c.Flags(&hasDetails, &hasLead, &isResolved)
 	codec.Enumeration(c, &state.Group, groups)
 	codec.Enumeration(c, &state.Confirmation, confirmations)
 	codec.Unsigned(c, &state.Threshold, protocol.MaxRounds)
+	if hasLead {
+		c.Milliseconds(&state.Lead, decision.MaxDeadline)
+	}
+	if isResolved {
+		codeResolution(c, &state.Resolution)
+	}
 	if !hasDetails {
 		return
 	}
@@ -143,6 +152,10 @@ func CodeGroupState(c *codec.Coder, state *GroupState) {
 	c.Text(&state.OpenedBy, decision.MaxCallerBytes)
 	c.Text(&state.CancelledBy, decision.MaxCallerBytes)
 	codec.Unsigned(c, &state.Raised, uint64(allTransientAlarms))
+}
+
+func codeResolution(c *codec.Coder, resolution **decision.Resolution) {
+	codec.Optional(c, resolution, func(present *decision.Resolution) { present.Code(c) })
 }
 
 // CodeReason codes one reason.
@@ -156,15 +169,16 @@ type entryCoder struct {
 }
 
 // getUsualGroupState returns the group state of a decision in which everything went as planned.
-func getUsualGroupState(own *decision.MemberState) GroupState {
-	return GroupState{Group: protocol.GroupAllGo, Confirmation: decision.ConfirmationCompleted, Threshold: max(own.Level, 1) - 1}
+func getUsualGroupState(own *decision.MemberState, lead time.Duration) GroupState {
+	return GroupState{Group: protocol.GroupAllGo, Confirmation: decision.ConfirmationCompleted, Threshold: max(own.Level, 1) - 1, Lead: lead}
 }
 
 func (e *entryCoder) codeEntry(c *codec.Coder, entry *Entry) {
 	// The fields are coded in a copy, because two centres' messages share an entry.
 	next := *entry
-	hasSpec, isUsual := next.Spec != nil, next.GroupState == getUsualGroupState(&next.Own)
-	c.Flags(&hasSpec, &isUsual)
+	hasSpec, isUsual := next.Spec != nil, next.GroupState == getUsualGroupState(&next.Own, next.Lead)
+	hasLead := next.Lead != 0
+	c.Flags(&hasSpec, &isUsual, &hasLead)
 
 	elapsed, initiator := next.ID.CreatedAt().UnixMilli()-e.createdAt, next.ID.Initiator()
 	random := [decision.IDRandomBytes]byte(next.ID[len(next.ID)-decision.IDRandomBytes:])
@@ -175,7 +189,10 @@ func (e *entryCoder) codeEntry(c *codec.Coder, entry *Entry) {
 	next.ID = decision.NewID(time.UnixMilli(e.createdAt), initiator, random)
 
 	if e.members.CodeState(c, &next.Own, next.ID); isUsual {
-		next.GroupState = getUsualGroupState(&next.Own)
+		if hasLead {
+			c.Milliseconds(&next.Lead, decision.MaxDeadline)
+		}
+		next.GroupState = getUsualGroupState(&next.Own, next.Lead)
 	} else {
 		CodeGroupState(c, &next.GroupState)
 	}

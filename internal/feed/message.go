@@ -154,6 +154,8 @@ type Acknowledgement struct {
 	// MustResume tells the station to report its decisions again, from the creation time ResumeFrom.
 	MustResume bool
 	ResumeFrom time.Time
+	// ReportedAt goes with MustResume: when the station last reported before it, or zero.
+	ReportedAt time.Time
 	// IsThrottling tells the station to keep all but its urgent entries, until an acknowledgement without it.
 	IsThrottling bool
 }
@@ -181,6 +183,7 @@ func (a *Acknowledgement) codeFields(c *codec.Coder) {
 	codec.Unsigned(c, &a.Receipt, math.MaxUint64)
 	if c.Flags(&a.MustResume, &a.IsThrottling); a.MustResume {
 		c.Time(&a.ResumeFrom)
+		c.Time(&a.ReportedAt)
 	}
 }
 
@@ -194,7 +197,7 @@ func (*Greeting) codeFields(*codec.Coder) {}
 // Operation is what a Call asks for.
 type Operation uint8
 
-// Operations. Open and cancel need a centre that the fleet file permits to operate.
+// Operations. Open, cancel and resolve need a centre that the fleet file permits to operate.
 const (
 	OperationGet Operation = iota
 	// OperationPing asks whether the station would take an open call now.
@@ -202,6 +205,7 @@ const (
 	OperationPlan
 	OperationOpen
 	OperationCancel
+	OperationResolve
 )
 
 // Call goes from a centre to a station. The centre repeats it, unchanged but for NeedsProbe, until it has the Reply.
@@ -211,8 +215,9 @@ type Call struct {
 	Operation Operation
 	// NeedsProbe asks the station to test the path of its reply.
 	NeedsProbe bool
-	// Decision is set for get and cancel.
-	Decision decision.ID
+	// Decision is set for get, cancel and resolve.
+	Decision   decision.ID
+	Resolution *decision.Resolution
 	// Note and Caller are set for cancel.
 	Note, Caller string
 	// IssuedAt is set for ping, plan and open, and Members and Request for the last two. Members replaces Request.Members.
@@ -225,12 +230,13 @@ func (*Call) getKind() byte { return kindCall }
 
 func (call *Call) codeFields(c *codec.Coder) {
 	codec.Unsigned(c, &call.ID, math.MaxUint64)
-	codec.Unsigned(c, &call.Operation, uint64(OperationCancel))
+	codec.Unsigned(c, &call.Operation, uint64(OperationResolve))
 	c.Flags(&call.NeedsProbe)
-	if call.Operation == OperationGet || call.Operation == OperationCancel {
+	if call.Operation == OperationGet || call.Operation == OperationCancel || call.Operation == OperationResolve {
 		c.Fixed(call.Decision[:])
 		c.Text(&call.Note, decision.MaxNoteBytes)
 		c.Text(&call.Caller, decision.MaxCallerBytes)
+		codeResolution(c, &call.Resolution)
 		return
 	}
 	if c.Time(&call.IssuedAt); call.Operation == OperationPing {
@@ -270,6 +276,8 @@ func codeRequest(c *codec.Coder, request *decision.Request) {
 // Progress is the part of a pending decision's view that is in no Entry.
 type Progress struct {
 	MissingVotes, Unreachable []fleet.StationID
+	// IsLive means that the decision is pending at the member, so every YES but MissingVotes is known.
+	IsLive bool
 }
 
 // Reply answers a Call. If no field but CallID is set, the station cannot say whether the call took effect.
@@ -312,7 +320,7 @@ func (r *Reply) codeFields(c *codec.Coder) {
 	codec.Optional(c, &r.Entry, func(entry *Entry) { new(entryCoder).codeEntry(c, entry) })
 	codeStations(c, &r.MissingVotes)
 	codeStations(c, &r.Unreachable)
-	c.Flags(&r.IsRepeat, &r.IsAvailable)
+	c.Flags(&r.IsRepeat, &r.IsAvailable, &r.IsLive)
 	codec.Optional(c, &r.Plans, func(table *decision.PlanTable) {
 		codePlan(&table.Chosen)
 		codec.Slice(c, &table.Alternatives, maxPlans, codePlan)

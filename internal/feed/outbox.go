@@ -15,7 +15,7 @@ const (
 	// priorityPrompt is for the initiator's entries, by which a centre follows a decision.
 	priorityPrompt
 	priorityBulk
-	// priorityBacklog is for entries that were read from the disk.
+	// priorityBacklog is for entries that were read from the disk, or have waited for an outage to end.
 	priorityBacklog
 	priorityCount
 )
@@ -26,6 +26,8 @@ type item struct {
 	priority priority
 	// isQueued is false while entry is in an outstanding report.
 	isQueued bool
+	// isScanned means that entry was read from the disk, and may be older than a later read.
+	isScanned bool
 }
 
 // outbox holds what one centre has not acknowledged.
@@ -35,9 +37,8 @@ type outbox struct {
 	queues [priorityCount][]*item
 	// queuedBytes estimates each queue's length in a report.
 	queuedBytes [priorityCount]int
-	// While isScanning, the stored records from scanFrom on have still to be added.
-	isScanning bool
-	scanFrom   decision.ID
+	// fullScan adds every record that the centre may lack. recentScan runs first, and only changes the order.
+	recentScan, fullScan scan
 }
 
 // addEntry replaces the decision's previous entry, and keeps that entry's spec, priority and transient alarms.
@@ -97,10 +98,13 @@ func (o *outbox) countQueuedBytes(lowest priority) (byteCount int) {
 }
 
 // requeueEntries takes back the entries of a lost report that are still the newest of their decisions.
+// They do not wait for the rest of the backlog.
 func (o *outbox) requeueEntries(entries []*Entry) {
 	for _, entry := range entries {
 		if lost := o.items[entry.ID]; lost != nil && lost.entry == entry {
-			o.addEntry(entry, lost.priority)
+			isScanned := lost.isScanned
+			o.addEntry(entry, min(lost.priority, priorityBulk))
+			lost.isScanned = isScanned
 		}
 	}
 }
@@ -115,16 +119,25 @@ func (o *outbox) removeEntries(entries []*Entry) {
 	}
 }
 
-func (o *outbox) requestScan(from decision.ID) {
-	if !o.isScanning || decision.CompareIDs(from, o.scanFrom) < 0 {
-		o.isScanning, o.scanFrom = true, from
+// demoteQueued moves every entry but the alarms to the front of the backlog, so that new entries overtake them.
+func (o *outbox) demoteQueued() {
+	var demoted []*item
+	for _, level := range []priority{priorityPrompt, priorityBulk} {
+		for _, queued := range o.queues[level] {
+			if queued.isQueued && queued.priority == level {
+				queued.priority, demoted = priorityBacklog, append(demoted, queued)
+			}
+		}
+		o.queuedBytes[priorityBacklog] += o.queuedBytes[level]
+		o.queues[level], o.queuedBytes[level] = nil, 0
 	}
+	o.queues[priorityBacklog] = append(demoted, o.queues[priorityBacklog]...)
 }
 
 // findOldest returns the earlier of limit and the creation time of the oldest undelivered decision.
 func (o *outbox) findOldest(limit time.Time) time.Time {
-	if o.isScanning {
-		limit = getEarlier(limit, o.scanFrom.CreatedAt())
+	if o.fullScan.isActive {
+		limit = getEarlier(limit, o.fullScan.from.CreatedAt())
 	}
 	for id := range o.items {
 		limit = getEarlier(limit, id.CreatedAt())

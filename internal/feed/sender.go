@@ -82,7 +82,11 @@ func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowle
 			other.timeoutAt = other.lostAt
 		}
 	}
-	s.timeoutCount, s.receipt, s.isThrottled = 0, max(s.receipt, acknowledgement.Receipt), acknowledgement.IsThrottling
+	s.endOutage()
+	if s.isThrottled {
+		s.demoteQueued()
+	}
+	s.receipt, s.isThrottled = max(s.receipt, acknowledgement.Receipt), acknowledgement.IsThrottling
 	if report.HasTexts {
 		s.deliveredHealth = report.Health
 	}
@@ -92,7 +96,7 @@ func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowle
 			s.requeueEntries(other.Entries)
 		}
 		s.sent, s.receipt, s.deliveredHealth = nil, acknowledgement.Receipt, Health{}
-		s.requestScan(decision.GetLowestID(acknowledgement.ResumeFrom))
+		s.resumeScans(now, acknowledgement)
 	}
 	s.wake(now)
 }
@@ -128,28 +132,12 @@ func (s *sender) expireReports(now clock.Now) {
 
 func (s *sender) isUnreachable() bool { return s.timeoutCount >= maxTimeoutCount }
 
-func (s *sender) canScan() bool { return s.isScanning && len(s.items) < maxQueuedEntries/2 }
-
-// scanArchive queues the next stored records. A record that has changed since the read is queued already.
-func (s *sender) scanArchive(now clock.Now) {
-	s.scanAt = now.Mono + scanInterval
-	records, err := s.station.host.LoadRecords(s.scanFrom, scanRecordCount+1)
-	if err != nil {
-		return
+// endOutage takes note of any sign that the centre is reachable.
+func (s *sender) endOutage() {
+	if s.isUnreachable() {
+		s.demoteQueued()
 	}
-	if s.isScanning = len(records) > scanRecordCount; s.isScanning {
-		s.scanFrom, records = records[scanRecordCount].Spec.ID, records[:scanRecordCount]
-	}
-	for index := range records {
-		entry, requested := s.station.describeStored(&records[index])
-		switch newer := s.items[records[index].Spec.ID]; {
-		case entry == nil:
-		case newer == nil:
-			s.addEntry(entry, requested)
-		case entry.Spec != nil && newer.entry.Spec == nil:
-			s.addEntry(newer.entry.copyWithSpec(entry.Spec), requested)
-		}
-	}
+	s.timeoutCount = 0
 }
 
 // hasUrgentNews ignores NotReadyReason, which may hold a changing number.

@@ -18,6 +18,7 @@ type Host interface {
 	Open(now clock.Now, request decision.Request) (decision.ID, error)
 	Plan(now clock.Now, request decision.Request) (decision.PlanTable, error)
 	Cancel(now clock.Now, id decision.ID, note, caller string) error
+	Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error
 	Get(now clock.Now, id decision.ID) (decision.View, error)
 	IsSaved(id decision.ID) bool
 	// LoadRecords returns the first limit stored records with IDs at or above from.
@@ -140,7 +141,8 @@ func (s *Station) Advance(now clock.Now) []Envelope {
 		case *Acknowledgement:
 			sender.receiveAcknowledgement(now, message)
 		case *Greeting:
-			sender.timeoutCount, sender.isRetryDue = 0, true
+			sender.endOutage()
+			sender.isRetryDue = true
 			sender.wake(now)
 		case *Call:
 			firstReply := len(s.output)
@@ -203,7 +205,7 @@ func (s *Station) observeEntry(now clock.Now, entry *Entry, isFinished bool) {
 		s.unfinished[entry.ID] = state
 	}
 	previous := state.entry
-	state.entry, state.hasAlarmed = entry, state.hasAlarmed || entry.IsAlarm()
+	state.entry, state.hasAlarmed = entry, state.hasAlarmed || entry.IsAlarm() || entry.Resolution != nil
 	isInitiator := entry.ID.Initiator() == s.config.Self
 	holdUntil := clock.Never
 	switch {
@@ -218,7 +220,7 @@ func (s *Station) observeEntry(now clock.Now, entry *Entry, isFinished bool) {
 	case isFinished:
 		s.offerEntry(now, entry.copyWithSpec(nil), priorityBulk)
 	case entry.Own.Status != decision.StatusPending:
-		holdUntil = now.Mono + min(max(entry.Spec.ExecuteAt().Sub(now.Wall), -holdTime), entry.Spec.Deadline) + holdTime
+		holdUntil = now.Mono + min(max(entry.Spec.ExecuteAt().Sub(now.Wall)-entry.Lead, -holdTime), entry.Spec.Deadline) + holdTime
 	}
 	if s.timers.Set(&state.holdTimer, holdUntil); isFinished {
 		delete(s.unfinished, entry.ID)

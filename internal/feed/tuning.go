@@ -17,8 +17,8 @@ const (
 	maxQueuedEntries = 4096
 	// maxOutstandingReports lets the busiest station report 300 decisions a second.
 	maxOutstandingReports = 32
-	// scanRecordCount bounds one read of the disk.
-	scanRecordCount = 128
+	// scanRecordCount bounds one read of the disk, and lets a scan pass an hour of a storm in 5 s.
+	scanRecordCount = 512
 	// maxRememberedCalls covers 300 calls a second for replyRetention.
 	maxRememberedCalls = 1 << 14
 	// maxUnreadMessages bounds the messages between two calls of Advance.
@@ -68,6 +68,8 @@ const (
 const (
 	// ResumeMargin covers the decisions that exist and have not reached the station yet.
 	ResumeMargin = decision.MaxDeadline + time.Minute
+	// recentMargin exceeds the time from a decision's end to the delivery of its entry.
+	recentMargin = time.Minute
 	// maxUnfinishedAge is twice the time for which members keep asking each other.
 	maxUnfinishedAge = 48 * time.Hour
 	// CallLifetime is the age at which a call no longer opens a decision.

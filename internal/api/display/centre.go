@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -35,14 +36,11 @@ func FormatAlarmList(list client.AlarmList) string {
 	if len(list.Alarms) == 0 {
 		return "no open alarms\n"
 	}
-	rows, omittedCounts := table{{"ALARM", "STATIONS", "DECISION", "TIME", "DETAIL"}}, maps.Clone(list.Counts)
+	rows, omittedCounts := table{{"ALARM", "STATIONS", "DECISION", "NUMBER", "RAISED", "DETAIL"}}, maps.Clone(list.Counts)
 	for _, alarm := range list.Alarms {
 		omittedCounts[alarm.Type]--
-		if d := alarm.Decision; d != nil {
-			rows.addRow(string(alarm.Type), formatNames(alarm.Stations), d.ID, formatTime(d.ExecuteAt), formatAction(*d))
-		} else if alarm.Station != nil {
-			rows.addRow(string(alarm.Type), formatNames(alarm.Stations), "", formatTime(alarm.Station.LastContact), describeStationAlarm(alarm.Type, alarm.Station))
-		}
+		id, number, detail := formatAlarmSubject(&alarm)
+		rows.addRow(string(alarm.Type), formatNames(alarm.Stations), id, number, formatTime(alarm.RaisedAt), detail)
 	}
 	text := rows.format()
 	for _, alarm := range slices.Sorted(maps.Keys(omittedCounts)) {
@@ -53,21 +51,42 @@ func FormatAlarmList(list client.AlarmList) string {
 	return text
 }
 
-func describeStationAlarm(alarm client.AlarmType, station *client.StationState) string {
-	switch {
-	case alarm == client.AlarmSilent && station.LastContact.IsZero():
-		return "it has never reported"
-	case alarm == client.AlarmSilent && station.Draining:
-		return "no report since then; it was draining"
-	case alarm == client.AlarmSilent:
-		return "no report since then"
-	case alarm == client.AlarmNotReady:
-		return station.NotReadyReason
-	case alarm == client.AlarmFleetMismatch:
-		return "it has revision " + station.FleetRevision
-	default:
-		return ""
+// formatAlarmSubject returns the cells for an alarm's decision, number and detail.
+func formatAlarmSubject(alarm *client.Alarm) (id, number, detail string) {
+	d := alarm.Decision
+	if d == nil {
+		return "", "", alarm.Detail
 	}
+	detail = formatAction(*d)
+	if d.Resolution != nil {
+		detail += fmt.Sprintf("; resolved by %s: %s", d.Resolution.ResolvedBy, d.Resolution.Note)
+	}
+	return d.ID, strconv.Itoa(alarm.Number), detail
+}
+
+// FormatAlarmHistory returns one alarm per row.
+func FormatAlarmHistory(alarms []client.Alarm) string {
+	rows := table{{"RAISED", "ENDED", "ALARM", "STATIONS", "DECISION", "NUMBER", "ACKNOWLEDGED", "DETAIL"}}
+	for _, alarm := range alarms {
+		id, number, detail := formatAlarmSubject(&alarm)
+		rows.addRow(formatTime(alarm.RaisedAt), formatTime(alarm.EndedAt), string(alarm.Type), formatNames(alarm.Stations), id, number,
+			formatWithTime(alarm.AcknowledgedBy, alarm.AcknowledgedAt), detail)
+	}
+	return rows.format()
+}
+
+// FormatRemainingAlarms returns one line about those of a decision's alarms that are open.
+func FormatRemainingAlarms(id string, alarms []client.Alarm) string {
+	var open []string
+	for _, alarm := range alarms {
+		if alarm.EndedAt.IsZero() && alarm.AcknowledgedAt.IsZero() {
+			open = append(open, fmt.Sprintf("%d (%s)", alarm.Number, alarm.Type))
+		}
+	}
+	if len(open) == 0 {
+		return Escape(id) + " has no open alarm now\n"
+	}
+	return Escape(id+" still has open alarms: "+strings.Join(open, ", ")) + "\n"
 }
 
 // formatMemberStates returns a blank line and one member per row, or nothing at a station. For a member
@@ -100,4 +119,5 @@ func (t *table) addResolution(resolution *client.Resolution) {
 	for _, manual := range resolution.ManualResults {
 		t.addField("manual result", fmt.Sprintf("%s at %s", manual.Result, manual.Station))
 	}
+	t.addField("not yet delivered to", formatNames(resolution.Undelivered))
 }

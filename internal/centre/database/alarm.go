@@ -1,10 +1,13 @@
 package database
 
 import (
+	"math"
+	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -34,40 +37,135 @@ const allAlarms AlarmSet = 1<<AlarmTypeCount - 1
 // Has reports whether alarm is in the set.
 func (s AlarmSet) Has(alarm AlarmType) bool { return s&(1<<alarm) != 0 }
 
-// ListAlarmStations returns, for each type of alarm whose cause holds, the members that it concerns.
-func (s *Summary) ListAlarmStations() (stations [AlarmTypeCount][]fleet.StationID) {
-	if s.Spec == nil {
-		return stations
-	}
-	view := s.BuildView(time.Time{})
-	listMembers := func(matches func(*decision.MemberState) bool) []fleet.StationID {
-		return s.Spec.ListMembers(s.selectMembers(matches))
-	}
-	switch view.Group {
-	case protocol.GroupSplit:
-		stations[AlarmSplit] = s.Stations
-	case protocol.GroupUncertain:
-		stations[AlarmUncertain] = listMembers(func(state *decision.MemberState) bool { return !state.Status.IsSaved() })
-	}
-	switch view.Confirmation {
-	case decision.ConfirmationFailed:
-		stations[AlarmFailed] = view.FailedBy
-	case decision.ConfirmationUnconfirmed:
-		stations[AlarmUnconfirmed] = view.Unreported
-	}
-	if view.Confirmation != decision.ConfirmationCompleted {
-		stations[AlarmMissed] = view.MissedBy
-	}
-	stations[AlarmUnsaved] = listMembers(func(state *decision.MemberState) bool { return state.Status == decision.StatusUnsaved })
-	return stations
+// maxAlarms holds because each alarm of a type, after the first, names a member that no earlier one did.
+const maxAlarms = int(AlarmTypeCount) * (protocol.MaxMembers + 1)
+
+// Alarm is one occurrence of an alarm about a decision. Its number is its index in Summary.Alarms plus 1.
+type Alarm struct {
+	Type AlarmType
+	// Members are those that it concerned when it was raised.
+	Members protocol.MemberSet
+	// EndedAt is when its cause ended, another alarm replaced it, or the decision was resolved.
+	RaisedAt, EndedAt, AcknowledgedAt time.Time
+	AcknowledgedBy                    string
 }
 
-// GetOpenAlarms returns the alarms whose cause holds and that no operator has acknowledged.
+// IsOpen reports whether the alarm still needs an operator.
+func (a *Alarm) IsOpen() bool { return a.EndedAt.IsZero() && a.AcknowledgedAt.IsZero() }
+
+func (a *Alarm) codeFields(c *codec.Coder) {
+	codec.Unsigned(c, &a.Type, uint64(AlarmTypeCount-1))
+	codec.Unsigned(c, &a.Members, math.MaxUint64)
+	for _, at := range []*time.Time{&a.RaisedAt, &a.EndedAt, &a.AcknowledgedAt} {
+		c.Time(at)
+	}
+	c.Text(&a.AcknowledgedBy, decision.MaxCallerBytes)
+}
+
+// GetOpenAlarms returns the types of the open alarms. At most one of each type is open.
 func (s *Summary) GetOpenAlarms() (open AlarmSet) {
-	for alarm, stations := range s.ListAlarmStations() {
-		if len(stations) > 0 {
-			open |= 1 << alarm
+	for _, alarm := range s.Alarms {
+		if alarm.IsOpen() {
+			open |= 1 << alarm.Type
 		}
 	}
-	return open &^ s.Acknowledged
+	return open
+}
+
+// FindAlarmCauses returns, for each type of alarm, the members for which its cause holds. It requires a spec.
+func (s *Summary) FindAlarmCauses() (causes [AlarmTypeCount]protocol.MemberSet) {
+	view, all := s.BuildView(time.Time{}), protocol.AllMembers(len(s.States))
+	switch view.Group {
+	case protocol.GroupSplit:
+		causes[AlarmSplit] = all
+	case protocol.GroupUncertain:
+		causes[AlarmUncertain] = all &^ s.selectMembers(hasSavedOutcome)
+	}
+	switch results := s.collectResults(); view.Confirmation {
+	case decision.ConfirmationFailed:
+		causes[AlarmFailed] = results.Failed
+	case decision.ConfirmationUnconfirmed:
+		causes[AlarmUnconfirmed] = results.GetUnreported()
+	}
+	if view.Confirmation != decision.ConfirmationCompleted {
+		causes[AlarmMissed] = s.Missed
+	}
+	causes[AlarmUnsaved] = s.selectMembers(func(state *decision.MemberState) bool { return state.Status == decision.StatusUnsaved })
+	if s.Resolution != nil {
+		_, notSwitched := s.findPositions()
+		for alarm := range causes {
+			causes[alarm] &= notSwitched &^ s.Resolution.GetExplained()
+		}
+	}
+	return causes
+}
+
+var transientAlarms = [AlarmTypeCount]feed.TransientAlarms{AlarmUnconfirmed: feed.RaisedUnconfirmed, AlarmUnsaved: feed.RaisedUnsaved}
+
+// updateAlarms raises a new alarm whenever a cause holds for a further member, so that no acknowledgement covers news.
+func (s *Summary) updateAlarms(now time.Time) {
+	if s.Spec == nil {
+		return
+	}
+	causes := s.FindAlarmCauses()
+	for alarmType := range AlarmTypeCount {
+		var latest *Alarm
+		added := causes[alarmType]
+		for index := range s.Alarms {
+			if alarm := &s.Alarms[index]; alarm.Type == alarmType {
+				latest, added = alarm, added&^alarm.Members
+			}
+		}
+		if alarmType == AlarmUncertain && !s.IsOverdue {
+			added = 0
+		}
+		if latest != nil && latest.EndedAt.IsZero() && (causes[alarmType] == 0 || added != 0) {
+			latest.EndedAt = now
+		}
+		if added != 0 {
+			s.Alarms = append(s.Alarms, Alarm{Type: alarmType, Members: causes[alarmType], RaisedAt: now})
+		} else if latest == nil && s.Raised&transientAlarms[alarmType] != 0 {
+			s.Alarms = append(s.Alarms, Alarm{Type: alarmType, RaisedAt: now, EndedAt: now})
+		}
+	}
+}
+
+// isShown reports whether an operator who names the alarms in numbers has seen the one at index. Whoever
+// names none has seen at least the decision's first alarms.
+func (s *Summary) isShown(index int, numbers []int) bool {
+	return slices.Contains(numbers, index+1) || len(numbers) == 0 && s.Alarms[index].RaisedAt.Equal(s.Alarms[0].RaisedAt)
+}
+
+// acknowledgeShown closes the open alarms that the operator has seen, and returns their count.
+func (s *Summary) acknowledgeShown(now time.Time, numbers []int, caller string) (closedCount int, err error) {
+	for _, number := range numbers {
+		if number < 1 || number > len(s.Alarms) {
+			return 0, decision.NewError(decision.CodeInvalid, "alarms", "decision %s has no alarm %d at this centre", s.ID, number)
+		}
+	}
+	for index := range s.Alarms {
+		if alarm := &s.Alarms[index]; alarm.IsOpen() && s.isShown(index, numbers) {
+			alarm.AcknowledgedAt, alarm.AcknowledgedBy, s.AcknowledgedBy = now, caller, caller
+			closedCount++
+		}
+	}
+	return closedCount, nil
+}
+
+func (s *Summary) checkNoneOpen() error {
+	for index, alarm := range s.Alarms {
+		if alarm.IsOpen() {
+			return decision.NewError(decision.CodeConflict, "alarms",
+				"alarm %d (%v) was raised at %s, and the request does not name it; review it, and give its number", index+1, alarm.Type, alarm.RaisedAt.Format(time.RFC3339))
+		}
+	}
+	return nil
+}
+
+// Acknowledge closes the alarms with the given numbers. It fails if only other alarms are open.
+func (s *Summary) Acknowledge(now time.Time, numbers []int, caller string) error {
+	if closedCount, err := s.acknowledgeShown(now, numbers, caller); closedCount > 0 || err != nil {
+		return err
+	}
+	return s.checkNoneOpen()
 }

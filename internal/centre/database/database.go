@@ -1,6 +1,6 @@
 // Package database is a control centre's disk: a summary of every decision of the fleet, indexes by
 // time, member and alarm, and each station's position in its reports. Everything in it but
-// acknowledgements, past names and idempotency keys is a copy of what stations hold, and they send again what it loses.
+// the alarm history, past names and idempotency keys is a copy of what stations hold, and they send again what it loses.
 package database
 
 import (
@@ -19,11 +19,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 const (
 	// memTableBytes also bounds the log that a start has to replay.
@@ -47,11 +48,11 @@ type Options struct {
 
 // Station is what a centre stores about one station.
 type Station struct {
-	// Receipt and ResumeFrom are those of feed.Acknowledgement.
-	Receipt     uint64
-	ResumeFrom  time.Time
-	LastContact time.Time
-	Health      feed.Health
+	// Receipt, ResumeFrom and ReportedAt are those of feed.Acknowledgement.
+	Receipt                uint64
+	ResumeFrom, ReportedAt time.Time
+	LastContact            time.Time
+	Health                 feed.Health
 	// LastAcknowledgement is in memory only. Without it a station may repeat a report.
 	LastAcknowledgement feed.Acknowledgement
 }
@@ -61,6 +62,9 @@ func (s *Station) codeFields(c *codec.Coder) {
 	c.Time(&s.ResumeFrom)
 	c.Time(&s.LastContact)
 	feed.CodeHealth(c, &s.Health, true)
+	if !c.IsDecoding() || c.HasInput() { // Format 1 ends here.
+		c.Time(&s.ReportedAt)
+	}
 }
 
 type header struct {
@@ -90,6 +94,10 @@ type Database struct {
 	header      header
 	stations    map[fleet.StationID]Station
 	alarmCounts [AlarmTypeCount]int
+	// timerStarts holds each Summary.GetTimerStart that is set.
+	timerStarts map[decision.ID]time.Time
+	// stationAlarms is replaced, never modified.
+	stationAlarms map[StationAlarmKey]StationAlarm
 }
 
 // Open opens the database, and creates it if it is absent. It reads the stations and the open alarms,
@@ -128,14 +136,16 @@ func Open(options Options) (*Database, error) {
 func (d *Database) loadState() error {
 	isFound, err := d.readValue([]byte{headerKey}, &d.header)
 	switch {
-	case d.header.version != formatVersion:
-		return fmt.Errorf("its format version is %d, expected %d", d.header.version, formatVersion)
+	case d.header.version < 1 || d.header.version > formatVersion:
+		err = fmt.Errorf("its format version is %d, expected 1 to %d", d.header.version, formatVersion)
 	case err != nil:
-		return err
 	case !isFound:
-		if err := d.db.Set([]byte{headerKey}, encodeValue(&d.header), pebble.Sync); err != nil {
-			return err
-		}
+		err = d.db.Set([]byte{headerKey}, encodeValue(&d.header), pebble.Sync)
+	case d.header.version == 1:
+		err = d.migrateFormat1()
+	}
+	if err != nil {
+		return err
 	}
 	err = d.scanPrefix([]byte{stationPrefix}, func(key, value []byte) error {
 		var station Station
@@ -143,7 +153,7 @@ func (d *Database) loadState() error {
 		d.stations[parseStationKey(key)] = station
 		return err
 	})
-	return errors.Join(err, d.countAlarms(), d.loadNames())
+	return errors.Join(err, d.countAlarms(), d.loadTimers(), d.loadStationAlarms(), d.loadNames())
 }
 
 func (d *Database) countAlarms() error {
@@ -180,7 +190,7 @@ func (d *Database) writeBatch(fill func(*pebble.Batch) error) error {
 	return d.useDisk(func() error {
 		batch := d.db.NewBatch()
 		defer batch.Close()
-		if err := fill(batch); err != nil {
+		if err := fill(batch); err != nil || batch.Empty() {
 			return err
 		}
 		return batch.Commit(pebble.Sync)

@@ -40,6 +40,7 @@ func TestMergeIgnoresOrderAndRepetition(t *testing.T) {
 		entry   feed.Entry
 	}
 	random, spec := rand.New(rand.NewPCG(1, 1)), newSpec(benchmarkStart, 0, 1, 2, 3)
+	resolutions := []*decision.Resolution{nil, nil, {By: "a", At: benchmarkStart}, {By: "b", At: benchmarkStart}, {By: "a", At: benchmarkStart.Add(time.Second)}}
 	for range 2000 {
 		reports := make([]report, 5)
 		for index := range reports {
@@ -49,7 +50,7 @@ func TestMergeIgnoresOrderAndRepetition(t *testing.T) {
 					Vote: choose(random, voteOrder), Status: choose(random, statusOrder), Reason: choose(random, append(reasonOrder[5:], decision.ReasonCancelled)),
 					Execution: choose(random, executionOrder), Result: choose(random, resultOrder), Level: protocol.Level(random.IntN(3)),
 				},
-				GroupState: feed.GroupState{Group: choose(random, groupOrder), Confirmation: choose(random, confirmationOrder), Details: feed.Details{
+				GroupState: feed.GroupState{Group: choose(random, groupOrder), Confirmation: choose(random, confirmationOrder), Resolution: choose(random, resolutions), Details: feed.Details{
 					HeldUpBy: protocol.MemberSet(random.IntN(8)), Failed: protocol.MemberSet(random.IntN(8)), OpenedBy: choose(random, []string{"", "a"}),
 				}},
 			}}
@@ -106,10 +107,15 @@ func TestAlarmsOpenAndClose(t *testing.T) {
 		require.Equal(t, "alarm counts", d.GetAlarmCounts(), counts)
 	}
 	unconfirmed := feed.GroupState{Group: protocol.GroupUncertain, Confirmation: decision.ConfirmationUnconfirmed}
+	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed, AlarmUnconfirmed)
+	_, err := d.Update(benchmarkStart, func(transaction *Transaction) { transaction.MarkOverdue(spec.ID, benchmarkStart.Add(time.Minute)) })
+	require.NoError(t, err)
 	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed, AlarmUnconfirmed, AlarmUncertain)
 	// No member knows of the split yet.
 	report(2, decision.StatusNoGo, "", feed.GroupState{Group: protocol.GroupUncertain}, AlarmUnconfirmed, AlarmSplit)
-	_, err := d.Update(benchmarkStart, func(transaction *Transaction) { transaction.AcknowledgeAlarms(spec.ID, "operator") })
+	_, err = d.Update(benchmarkStart, func(transaction *Transaction) {
+		transaction.EditSummary(spec.ID, func(summary *Summary, now time.Time) error { return summary.Acknowledge(now, nil, "operator") })
+	})
 	require.NoError(t, err)
 	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed)
 	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed, AlarmFailed)
@@ -129,7 +135,7 @@ func TestStoredSummaryKeepsItsFormat(t *testing.T) {
 	spec := newSpec(benchmarkStart, 0, 1, 300)
 	spec.RetryOf, spec.PriorBound, spec.PredictedGo, spec.VoteBy, spec.CommitAt = decision.ID{1}, 0.02, 0.995, time.Second, 2*time.Second
 	expected := Summary{
-		ID: spec.ID, Spec: spec, Stations: spec.Members, Reason: decision.ReasonCancelled, ChangedAt: benchmarkStart, Acknowledged: 3, AcknowledgedBy: "c",
+		ID: spec.ID, Spec: spec, Stations: spec.Members, Reason: decision.ReasonCancelled, ChangedAt: benchmarkStart, AcknowledgedBy: "c",
 		States: []decision.MemberState{{}, {
 			Vote: protocol.VoteYes, Status: decision.StatusGo, Reason: decision.ReasonRecovered, Execution: decision.ExecutionMissed, Result: decision.ResultFailed,
 			HasLevel: true, Level: 9, VotedAt: benchmarkStart.Add(time.Second), ResultAt: benchmarkStart.Add(time.Minute),
@@ -138,8 +144,16 @@ func TestStoredSummaryKeepsItsFormat(t *testing.T) {
 			HeldUpBy: 1, Missed: 2, Failed: 3, Switched: 4, Note: "n", OpenedBy: "a", CancelledBy: "b",
 		}},
 	}
-	require.Equal(t, "encoding", hex.EncodeToString(encodeValue(&expected)), stored)
-	actual, err := decodeSummary(makeSummaryKey(spec.ID), encodeValue(&expected))
+	expected.Alarms = []Alarm{
+		{Type: AlarmSplit, Members: 3, RaisedAt: benchmarkStart, AcknowledgedAt: benchmarkStart, AcknowledgedBy: "c"},
+		{Type: AlarmFailed, Members: 3, RaisedAt: benchmarkStart, AcknowledgedAt: benchmarkStart, AcknowledgedBy: "c"},
+		{Type: AlarmMissed, Members: 2, RaisedAt: benchmarkStart},
+	}
+	format1, err := hex.DecodeString(stored)
 	require.NoError(t, err)
-	require.Equal(t, "summary", *actual, expected)
+	for _, encoded := range [][]byte{format1, encodeValue(&expected)} {
+		actual, err := decodeSummary(makeSummaryKey(spec.ID), encoded)
+		require.NoError(t, err)
+		require.Equal(t, "summary", *actual, expected)
+	}
 }

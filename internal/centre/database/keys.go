@@ -27,8 +27,17 @@ const (
 	specLackingPrefix = 'n'
 	// pendingPrefix + ID is the index of the summaries with a spec and no outcome.
 	pendingPrefix = 'p'
+	// stationAlarmPrefix + station + type maps to an open StationAlarm.
+	stationAlarmPrefix = 'o'
+	// undeliveredPrefix + ID is the index of the summaries whose resolution some member lacks.
+	undeliveredPrefix = 'r'
 	// stationPrefix + station maps to a Station.
 	stationPrefix = 's'
+	// timerPrefix + ID is the index of the summaries with a timer.
+	timerPrefix = 't'
+	// historyPrefix + Unix milliseconds + number + ID is the index of all alarms about decisions, by onset.
+	// With the number 0, and station + type in place of the ID, it maps to a StationAlarm.
+	historyPrefix = 'y'
 )
 
 const dayMilliseconds = int64(24 * time.Hour / time.Millisecond)
@@ -46,6 +55,12 @@ func makeStationKey(station fleet.StationID) []byte {
 }
 
 func makeOpeningKey(key string) []byte { return append([]byte{openingPrefix}, key...) }
+
+func makeHistoryPrefix(raisedAt time.Time, number int) []byte {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64([]byte{historyPrefix}, uint64(max(raisedAt.UnixMilli(), 0))), uint16(number))
+}
+
+func parseHistoryNumber(key []byte) int { return int(binary.BigEndian.Uint16(key[9:])) }
 
 func makeDayPrefix(day int64) []byte {
 	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 13), memberPrefix), uint32(day))
@@ -78,10 +93,16 @@ func listIndexPrefixes(summary *Summary) (prefixes []string) {
 	case summary.Spec != nil && summary.GetStatus() == decision.StatusPending:
 		prefixes = append(prefixes, string(rune(pendingPrefix)))
 	}
-	open := summary.GetOpenAlarms()
-	for alarm := range AlarmTypeCount {
-		if open.Has(alarm) {
-			prefixes = append(prefixes, string(makeAlarmPrefix(alarm)))
+	if !summary.GetTimerStart().IsZero() {
+		prefixes = append(prefixes, string(rune(timerPrefix)))
+	}
+	if summary.ListUndelivered() != nil {
+		prefixes = append(prefixes, string(rune(undeliveredPrefix)))
+	}
+	for index, alarm := range summary.Alarms {
+		prefixes = append(prefixes, string(makeHistoryPrefix(alarm.RaisedAt, index+1)))
+		if alarm.IsOpen() {
+			prefixes = append(prefixes, string(makeAlarmPrefix(alarm.Type)))
 		}
 	}
 	return prefixes

@@ -15,7 +15,7 @@ import (
 // errStop ends a scan without an error.
 var errStop = errors.New("the scan has stopped")
 
-// Span is where a listing starts: at From, or below it if IsDescending. A zero From includes everything.
+// Span is where a listing starts: at From, or below it if IsDescending. A zero From or Limit sets no bound.
 type Span struct {
 	From         decision.ID
 	IsDescending bool

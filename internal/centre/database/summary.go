@@ -24,8 +24,11 @@ type Summary struct {
 	Reason decision.Reason
 	feed.GroupState
 	// ChangedAt is when the centre last stored a change.
-	ChangedAt      time.Time
-	Acknowledged   AlarmSet
+	ChangedAt time.Time
+	// IsOverdue means that the centre's own timer has expired, and that missing reports are an alarm.
+	IsOverdue bool
+	// Alarms is in order of onset. AcknowledgedBy is the last token that acknowledged one.
+	Alarms         []Alarm
 	AcknowledgedBy string
 }
 
@@ -89,13 +92,14 @@ func (s *Summary) mergeEntry(station fleet.StationID, entry *feed.Entry) {
 	}
 	mergeMemberState(&s.States[index], &entry.Own)
 	s.mergeCause(entry)
+	s.mergeResolution(index, entry.Resolution)
 
 	if s.Group == protocol.GroupAllGo && entry.Group == protocol.GroupAllNoGo || s.Group == protocol.GroupAllNoGo && entry.Group == protocol.GroupAllGo {
 		s.Group = protocol.GroupSplit
 	}
 	s.Group = selectLater(groupOrder, s.Group, entry.Group)
 	s.Confirmation = selectLater(confirmationOrder, s.Confirmation, entry.Confirmation)
-	s.Threshold, s.Raised = max(s.Threshold, entry.Threshold), s.Raised|entry.GetTransientAlarms()
+	s.Threshold, s.Lead, s.Raised = max(s.Threshold, entry.Threshold), max(s.Lead, entry.Lead), s.Raised|entry.GetTransientAlarms()
 	s.Missed, s.Failed, s.Switched = s.Missed|entry.Missed, s.Failed|entry.Failed, s.Switched|entry.Switched
 	s.OpenedBy, s.CancelledBy = max(s.OpenedBy, entry.OpenedBy), max(s.CancelledBy, entry.CancelledBy)
 }
@@ -175,13 +179,19 @@ func (s *Summary) BuildView(now time.Time) decision.View {
 	}
 	view.Spec, view.Members, view.Group = *s.Spec, s.States, s.inferGroup()
 	view.OpenedBy, view.CancelledBy, view.AcknowledgedBy, view.ChangedAt = s.OpenedBy, s.CancelledBy, s.AcknowledgedBy, s.ChangedAt
+	view.Lead, view.Resolution = s.Lead, s.Resolution
 	if view.Status == decision.StatusPending {
+		if s.IsOverdue && !s.Spec.Test {
+			// The members may have reached GO after they lost contact.
+			view.Confirmation, view.Unreported = decision.ConfirmationUnconfirmed, s.Spec.Members
+		}
 		if now.After(s.Spec.ExecuteAt()) {
 			view.Status = decision.StatusRecovering
 		}
 		return view
 	}
-	view.Reason, view.Note, view.HeldUpBy = s.Reason, s.Note, s.Spec.ListMembers(s.HeldUpBy)
+	reason, heldUpBy := s.explainOutcome()
+	view.Reason, view.Note, view.HeldUpBy = reason, s.Note, s.Spec.ListMembers(heldUpBy)
 	if view.Status == decision.StatusGo && !s.Spec.Test {
 		s.describeExecution(now, &view)
 	}
@@ -191,14 +201,33 @@ func (s *Summary) BuildView(now time.Time) decision.View {
 	return view
 }
 
-func (s *Summary) describeExecution(now time.Time, view *decision.View) {
-	results := decision.Record{
+// explainOutcome adds what only the members' reports together show: who restarted or was draining,
+// where the others saw no more than a member that did not answer.
+func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
+	isTimeout := slices.Contains([]decision.Reason{decision.ReasonBelowThreshold, decision.ReasonVotesMissing, decision.ReasonUnreachable}, s.Reason)
+	for _, reason := range []decision.Reason{decision.ReasonDraining, decision.ReasonRestarted} {
+		members := s.selectMembers(func(state *decision.MemberState) bool { return state.Reason == reason })
+		if s.Reason == reason && s.HeldUpBy == 0 || isTimeout && members != 0 && members.Covers(s.HeldUpBy) {
+			return reason, members
+		}
+	}
+	return s.Reason, s.HeldUpBy
+}
+
+// collectResults returns a record that holds the controllers' results.
+func (s *Summary) collectResults() decision.Record {
+	return decision.Record{
 		Spec: *s.Spec, Confirmation: s.Confirmation,
 		Switched: s.Switched | s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultSwitched }),
 		Failed:   s.Failed | s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultFailed }),
 	}
-	if view.Confirmation = s.Confirmation; s.Confirmation != decision.ConfirmationNone && s.Confirmation != decision.ConfirmationCompleted {
-		view.Confirmation = results.InferConfirmation(false)
+}
+
+func (s *Summary) describeExecution(now time.Time, view *decision.View) {
+	results := s.collectResults()
+	view.Confirmation = s.Confirmation
+	if (s.Confirmation != decision.ConfirmationNone || s.Spec.GathersResults()) && s.Confirmation != decision.ConfirmationCompleted {
+		view.Confirmation = results.InferConfirmation(s.IsOverdue)
 	}
 	if view.Confirmation == decision.ConfirmationFailed || view.Confirmation == decision.ConfirmationUnconfirmed {
 		view.FailedBy, view.Unreported = s.Spec.ListMembers(results.Failed), s.Spec.ListMembers(results.GetUnreported())
@@ -209,7 +238,7 @@ func (s *Summary) describeExecution(now time.Time, view *decision.View) {
 		view.Execution = decision.ExecutionMissed
 	case view.Confirmation == decision.ConfirmationCompleted || executed.Count() == len(s.States):
 		view.Execution = decision.ExecutionExecuted
-	case now.Before(s.Spec.ExecuteAt()):
+	case now.Before(view.ExecuteAt()):
 		view.Execution = decision.ExecutionScheduled
 	}
 }
@@ -231,7 +260,14 @@ func (s *Summary) codeFields(c *codec.Coder) {
 	}
 	feed.CodeReason(c, &s.Reason)
 	feed.CodeGroupState(c, &s.GroupState)
-	codec.Unsigned(c, &s.Acknowledged, uint64(allAlarms))
+	var format1Acknowledged AlarmSet
+	codec.Unsigned(c, &format1Acknowledged, uint64(allAlarms))
 	c.Text(&s.AcknowledgedBy, decision.MaxCallerBytes)
 	c.Time(&s.ChangedAt)
+	if c.IsDecoding() && !c.HasInput() {
+		s.restoreFormat1Alarms(format1Acknowledged)
+		return
+	}
+	c.Flags(&s.IsOverdue)
+	codec.Slice(c, &s.Alarms, maxAlarms, func(alarm *Alarm) { alarm.codeFields(c) })
 }

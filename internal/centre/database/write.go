@@ -20,12 +20,14 @@ type Change struct{ Before, After *Summary }
 
 func (c Change) isEmpty() bool {
 	a, b := c.Before, c.After
-	return a.Spec == b.Spec && slices.Equal(a.States, b.States) && a.Reason == b.Reason && a.GroupState == b.GroupState && a.Acknowledged == b.Acknowledged
+	return a.Spec == b.Spec && slices.Equal(a.States, b.States) && a.Reason == b.Reason && a.GroupState == b.GroupState &&
+		a.IsOverdue == b.IsOverdue && slices.Equal(a.Alarms, b.Alarms)
 }
 
 // Transaction collects changes that are saved together. Its first error fails the whole of it.
 type Transaction struct {
 	database *Database
+	now      time.Time
 	changes  []Change
 	indexes  map[decision.ID]int
 	stations map[fleet.StationID]Station
@@ -36,7 +38,7 @@ type Transaction struct {
 func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, error) {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
-	t := &Transaction{database: d, indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}}
+	t := &Transaction{database: d, now: truncateTime(now), indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}}
 	if change(t); t.err != nil {
 		return nil, t.err
 	}
@@ -44,7 +46,8 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	changes := slices.DeleteFunc(t.changes, Change.isEmpty)
 	err := d.writeBatch(func(batch *pebble.Batch) error {
 		for _, c := range changes {
-			c.After.ChangedAt = now.Truncate(time.Millisecond).UTC()
+			c.After.ChangedAt = truncateTime(now)
+			c.After.updateAlarms(c.After.ChangedAt)
 			_ = batch.Set(makeSummaryKey(c.After.ID), encodeValue(c.After), nil)
 			updateIndexes(batch, c, &alarmCounts)
 		}
@@ -60,8 +63,14 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	defer d.mutex.Unlock()
 	d.alarmCounts = alarmCounts
 	maps.Copy(d.stations, t.stations)
+	for _, c := range changes {
+		d.setTimer(c.After)
+	}
 	return changes, nil
 }
+
+// truncateTime returns t as it is stored.
+func truncateTime(t time.Time) time.Time { return t.Truncate(time.Millisecond).UTC() }
 
 func updateIndexes(batch *pebble.Batch, c Change, alarmCounts *[AlarmTypeCount]int) {
 	id := c.After.ID
@@ -88,8 +97,8 @@ func updateIndexes(batch *pebble.Batch, c Change, alarmCounts *[AlarmTypeCount]i
 	}
 }
 
-// editSummary returns the version of a summary that the transaction will save.
-func (t *Transaction) editSummary(id decision.ID) *Summary {
+// loadSummary returns the version of a summary that the transaction will save.
+func (t *Transaction) loadSummary(id decision.ID) *Summary {
 	if index, isLoaded := t.indexes[id]; isLoaded {
 		return t.changes[index].After
 	}
@@ -98,7 +107,7 @@ func (t *Transaction) editSummary(id decision.ID) *Summary {
 		t.err, before = errors.Join(t.err, err), &Summary{ID: id}
 	}
 	after := *before
-	after.Stations, after.States = slices.Clone(before.Stations), slices.Clone(before.States)
+	after.Stations, after.States, after.Alarms = slices.Clone(before.Stations), slices.Clone(before.States), slices.Clone(before.Alarms)
 	t.indexes[id], t.changes = len(t.changes), append(t.changes, Change{before, &after})
 	return &after
 }
@@ -106,14 +115,18 @@ func (t *Transaction) editSummary(id decision.ID) *Summary {
 // AddEntry merges what station reported. It ignores a decision that is past retention.
 func (t *Transaction) AddEntry(station fleet.StationID, entry *feed.Entry) {
 	if !entry.ID.CreatedAt().Before(t.database.header.prunedBefore) {
-		t.editSummary(entry.ID).mergeEntry(station, entry)
+		t.loadSummary(entry.ID).mergeEntry(station, entry)
 	}
 }
 
-// AcknowledgeAlarms closes the decision's open alarms. One of another type can still open later.
-func (t *Transaction) AcknowledgeAlarms(id decision.ID, caller string) {
-	if summary := t.editSummary(id); summary.GetOpenAlarms() != 0 {
-		summary.Acknowledged, summary.AcknowledgedBy = summary.Acknowledged|summary.GetOpenAlarms(), caller
+// EditSummary applies edit to a decision that some station has reported.
+func (t *Transaction) EditSummary(id decision.ID, edit func(summary *Summary, now time.Time) error) {
+	switch summary := t.loadSummary(id); {
+	case t.err != nil:
+	case len(summary.Stations) == 0:
+		t.err = decision.NewError(decision.CodeNotFound, "id", "no station has reported decision %s", id)
+	default:
+		t.err = edit(summary, t.now)
 	}
 }
 
@@ -166,7 +179,7 @@ func (d *Database) UpdateOpening(key string, change func(stored *Opening) *Openi
 	})
 }
 
-// DeleteBefore deletes the decisions that were created, and the idempotency keys that were used, on
+// DeleteBefore deletes the decisions that were created, the alarms that were raised and the idempotency keys that were used, on
 // the days (UTC) before that of limit.
 func (d *Database) DeleteBefore(limit time.Time) error {
 	day := limit.UnixMilli() / dayMilliseconds
@@ -181,7 +194,7 @@ func (d *Database) DeleteBefore(limit time.Time) error {
 	defer d.writeMutex.Unlock()
 	next := header{version: formatVersion, prunedBefore: first.CreatedAt()}
 	err := d.writeBatch(func(batch *pebble.Batch) error {
-		prefixes := [][]byte{{summaryPrefix}, {specLackingPrefix}, {pendingPrefix}}
+		prefixes := [][]byte{{summaryPrefix}, {specLackingPrefix}, {pendingPrefix}, {timerPrefix}, {undeliveredPrefix}}
 		for alarm := range AlarmTypeCount {
 			prefixes = append(prefixes, makeAlarmPrefix(alarm))
 		}
@@ -189,6 +202,7 @@ func (d *Database) DeleteBefore(limit time.Time) error {
 			_ = batch.DeleteRange(prefix, makeKey(prefix, first), nil)
 		}
 		_ = batch.DeleteRange([]byte{memberPrefix}, makeDayPrefix(day), nil)
+		_ = batch.DeleteRange([]byte{historyPrefix}, makeHistoryPrefix(first.CreatedAt(), 0), nil)
 		return batch.Set([]byte{headerKey}, encodeValue(&next), nil)
 	})
 	if err != nil {
@@ -197,7 +211,7 @@ func (d *Database) DeleteBefore(limit time.Time) error {
 	d.mutex.Lock()
 	d.header = next
 	d.mutex.Unlock()
-	return d.countAlarms()
+	return errors.Join(d.countAlarms(), d.loadTimers())
 }
 
 func (d *Database) deleteOpenings(batch *pebble.Batch, before time.Time) error {

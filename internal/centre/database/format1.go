@@ -1,0 +1,58 @@
+package database
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// maxMigratedDecisions is about a day's, and takes a few seconds to read. Older summaries get new index
+// entries only if they have an open alarm or no outcome.
+const maxMigratedDecisions = 1 << 20
+
+// restoreFormat1Alarms fills in the alarms of a summary that was stored without them. ChangedAt stands in for their times.
+func (s *Summary) restoreFormat1Alarms(acknowledged AlarmSet) {
+	if s.Spec == nil {
+		return
+	}
+	causes := s.FindAlarmCauses()
+	for alarmType := range AlarmTypeCount {
+		alarm := Alarm{Type: alarmType, Members: causes[alarmType], RaisedAt: s.ChangedAt}
+		if acknowledged.Has(alarmType) {
+			alarm.AcknowledgedAt, alarm.AcknowledgedBy = s.ChangedAt, s.AcknowledgedBy
+		}
+		if alarm.Members == 0 {
+			alarm.EndedAt = s.ChangedAt
+		}
+		if alarm.Members != 0 || acknowledged.Has(alarmType) || s.Raised&transientAlarms[alarmType] != 0 {
+			s.Alarms = append(s.Alarms, alarm)
+		}
+	}
+}
+
+// migrateFormat1 adds the new indexes in one atomic write. Summaries keep their encoding until they change.
+func (d *Database) migrateFormat1() error {
+	return d.writeBatch(func(batch *pebble.Batch) error {
+		addIndexes := func(summary *Summary, err error) error {
+			if err == nil && summary != nil {
+				for _, prefix := range listIndexPrefixes(summary) {
+					_ = batch.Set(makeKey([]byte(prefix), summary.ID), nil, nil)
+				}
+			}
+			return err
+		}
+		visitIndexed := func(key, _ []byte) error { return addIndexes(d.FindSummary(parseID(key))) }
+		visitedCount := 0
+		visitSummary := func(key, value []byte) error {
+			if visitedCount++; visitedCount > maxMigratedDecisions {
+				return errStop
+			}
+			return addIndexes(decodeSummary(key, value))
+		}
+		d.header.version = formatVersion
+		return errors.Join(
+			d.scanPrefix([]byte{alarmPrefix}, visitIndexed), d.scanPrefix([]byte{pendingPrefix}, visitIndexed),
+			d.scanRange([]byte{summaryPrefix}, findUpperBound([]byte{summaryPrefix}), true, visitSummary),
+			batch.Set([]byte{headerKey}, encodeValue(&d.header), nil))
+	})
+}

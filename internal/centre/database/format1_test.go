@@ -1,0 +1,53 @@
+package database
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// testdata/format1.txt holds the keys and values that version 0.2.0 wrote for five decisions and one station.
+func TestFormat1OpensWithItsAlarms(t *testing.T) {
+	dump, err := os.ReadFile("testdata/format1.txt")
+	require.NoError(t, err)
+	options := Options{Directory: "centre", FS: vfs.NewMem()}
+	d, err := Open(options)
+	require.NoError(t, err)
+	for line := range strings.FieldsSeq(string(dump)) {
+		keyText, valueText, _ := strings.Cut(line, "=")
+		key, keyErr := hex.DecodeString(keyText)
+		value, valueErr := hex.DecodeString(valueText)
+		require.NoError(t, errors.Join(keyErr, valueErr, d.db.Set(key, value, pebble.Sync)))
+	}
+	for range 2 {
+		require.NoError(t, d.Close())
+		d, err = Open(options)
+		require.NoError(t, err)
+		summaries, err := d.ListAll(Span{})
+		require.NoError(t, err)
+		require.Equal(t, "decision count", len(summaries), 5)
+		require.Equal(t, "open alarms", d.GetAlarmCounts(), [AlarmTypeCount]int{AlarmFailed: 1})
+		require.Equal(t, "timers", fmt.Sprint(d.ListTimersBefore(benchmarkStart.Add(time.Hour))), "["+summaries[4].ID.String()+"]")
+		require.Equal(t, "station", d.ListStations()[1],
+			Station{Receipt: 7, ResumeFrom: benchmarkStart, LastContact: benchmarkStart.Add(time.Hour), Health: feed.Health{IsReady: true, Version: "v1"}})
+		var history []string
+		_, err = d.ScanHistory(HistorySpan{}, func(entry HistoryEntry) bool {
+			alarm := entry.Summary.Alarms[entry.Number-1]
+			history = append(history, fmt.Sprintf("%s: %v %t %q", entry.Summary.Spec.Action, alarm.Type, alarm.IsOpen(), alarm.AcknowledgedBy))
+			return true
+		})
+		require.NoError(t, err)
+		require.Equal(t, "history", history, []string{`acknowledged: unconfirmed false "operator"`, `open: failed true ""`, `late: unconfirmed false ""`})
+	}
+	require.NoError(t, d.Close())
+}

@@ -1,0 +1,71 @@
+package database
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// comparisonTime is the further time that an uncertain group gets. Most soon turn out unanimous.
+const comparisonTime = feed.HeartbeatInterval + 5*time.Second
+
+// GetTimerStart returns the time from which the centre's confirm_timeout counts, or zero if no report is awaited.
+func (s *Summary) GetTimerStart() time.Time {
+	if s.Spec == nil || s.IsOverdue || s.Resolution != nil {
+		return time.Time{}
+	}
+	view := s.BuildView(time.Time{})
+	switch windowEnd := view.ExecuteNotAfter(); {
+	case view.Confirmation == decision.ConfirmationPending || view.Status == decision.StatusPending && !s.Spec.Test:
+		return windowEnd
+	case view.Group == protocol.GroupUncertain:
+		// Without a GO the time of execution is unknown, but a member closes as uncertain only just before it.
+		return slices.MinFunc([]time.Time{windowEnd, s.ChangedAt}, time.Time.Compare).Add(comparisonTime)
+	default:
+		return time.Time{}
+	}
+}
+
+// MarkOverdue ends the decision's timer with an alarm, if its Summary.GetTimerStart is still set and before limit.
+func (t *Transaction) MarkOverdue(id decision.ID, limit time.Time) {
+	summary := t.loadSummary(id)
+	if start := summary.GetTimerStart(); !start.IsZero() && start.Before(limit) {
+		summary.IsOverdue = true
+	}
+}
+
+// setTimer requires d.mutex.
+func (d *Database) setTimer(summary *Summary) {
+	if start := summary.GetTimerStart(); start.IsZero() {
+		delete(d.timerStarts, summary.ID)
+	} else {
+		d.timerStarts[summary.ID] = start
+	}
+}
+
+func (d *Database) loadTimers() error {
+	summaries, err := d.listIndexed([]byte{timerPrefix}, Span{})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.timerStarts = map[decision.ID]time.Time{}
+	for _, summary := range summaries {
+		d.setTimer(summary)
+	}
+	return err
+}
+
+// ListTimersBefore returns the decisions whose Summary.GetTimerStart is set and before limit, newest first.
+func (d *Database) ListTimersBefore(limit time.Time) (ids []decision.ID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for id, start := range d.timerStarts {
+		if start.Before(limit) {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, func(a, b decision.ID) int { return decision.CompareIDs(b, a) })
+	return ids
+}

@@ -1,0 +1,77 @@
+package centre
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+)
+
+const (
+	// timerInterval plus overdueCheckTime keep the alarm within 15 s of execution, with the default confirm_timeout.
+	timerInterval = 250 * time.Millisecond
+	// overdueCheckTime gives three members 15 attempts to say that a report is merely late.
+	overdueCheckTime = 2400 * time.Millisecond
+	// maxOverdueChecks at once keep up with a storm in which no report arrives.
+	maxOverdueChecks = 1024
+)
+
+// overdueWatcher raises the alarms that members cannot, because none of them has contact with the centre.
+type overdueWatcher struct {
+	*Centre
+	checks sync.WaitGroup
+	// checking has the decisions whose check has not been received from checked.
+	checking map[decision.ID]bool
+	checked  chan decision.ID
+}
+
+func (c *Centre) watchOverdue(ctx context.Context) {
+	// Stations report what happened while the centre was down once they have been greeted.
+	select {
+	case <-time.After(time.Second * time.Duration(len(c.GetFleet().Stations())) / greetingsPerSecond):
+	case <-ctx.Done():
+	}
+	w := overdueWatcher{Centre: c, checking: map[decision.ID]bool{}, checked: make(chan decision.ID, maxOverdueChecks)}
+	defer w.checks.Wait()
+	c.repeatTask(ctx, timerInterval, "raise overdue alarms", w.advance)
+}
+
+func (w *overdueWatcher) advance(ctx context.Context) error {
+	limit := w.config.ReadClock().Add(-w.config.Settings.ConfirmTimeout)
+	err := w.updateDatabase(func(t *database.Transaction) {
+		for range len(w.checked) {
+			id := <-w.checked
+			delete(w.checking, id)
+			t.MarkOverdue(id, limit)
+		}
+	})
+	for _, id := range w.db.ListTimersBefore(limit) {
+		if !w.checking[id] && len(w.checking) < maxOverdueChecks {
+			w.checking[id] = true
+			w.checks.Go(func() {
+				w.askMembers(ctx, id)
+				w.checked <- id
+			})
+		}
+	}
+	return err
+}
+
+// askMembers stores a member's current state. It goes on while the decision is live at that member,
+// since then the centre's clock is ahead.
+func (w *overdueWatcher) askMembers(ctx context.Context, id decision.ID) {
+	for isLive := true; isLive; {
+		summary, _ := w.db.FindSummary(id) // Without it only the initiator is asked.
+		attemptCtx, cancel := context.WithTimeout(ctx, overdueCheckTime)
+		reply, _ := w.sendCall(attemptCtx, overdueCheckTime, feed.Call{Operation: feed.OperationGet, Decision: id}, w.listPeers(id, summary), isNeverFinal)
+		isLive = reply != nil && reply.IsLive && ctx.Err() == nil
+		if reply == nil || reply.Entry == nil || reply.Entry.Confirmation != decision.ConfirmationCompleted {
+			// The member's own alarm is due now, and names fewer stations.
+			<-attemptCtx.Done()
+		}
+		cancel()
+	}
+}

@@ -1,0 +1,92 @@
+package centre
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+const (
+	deliveryInterval = time.Second
+	// deliveryTimeout allows 8 attempts.
+	deliveryTimeout = 2400 * time.Millisecond
+	// maxDeliveredDecisions are served in one deliveryInterval.
+	maxDeliveredDecisions = 64
+)
+
+// Resolve stores an operator's resolution, of which it takes the note and the manual results. It returns
+// once the members that answer have saved it, so that their controllers accept the next action.
+func (c *Centre) Resolve(ctx context.Context, id decision.ID, resolution decision.Resolution, numbers []int, caller string) (view decision.View, err error) {
+	if resolution.By, err = c.describeOperator(caller); err != nil {
+		return view, err
+	}
+	if strings.TrimSpace(resolution.Note) == "" || len(resolution.Note) > decision.MaxNoteBytes {
+		return view, decision.NewError(decision.CodeInvalid, "note", "it has %d bytes; say in at most %d what was checked or done", len(resolution.Note), decision.MaxNoteBytes)
+	}
+	var resolved *database.Summary
+	err = c.editSummary(id, func(summary *database.Summary, now time.Time) error {
+		resolved, resolution.At = summary, now
+		return summary.Resolve(resolution, numbers, caller)
+	})
+	if err != nil {
+		return view, err
+	}
+	if err := c.deliverResolution(ctx, resolved); err != nil {
+		return view, err
+	}
+	return c.readView(id)
+}
+
+// deliverResolutions serves the members that were down or cut off when a decision was resolved.
+func (c *Centre) deliverResolutions(ctx context.Context) {
+	var from decision.ID
+	c.repeatTask(ctx, deliveryInterval, "deliver resolutions", func(ctx context.Context) error {
+		if !c.GetSelf().CanOperate {
+			return nil
+		}
+		summaries, err := c.db.ListUndelivered(database.Span{From: from, IsDescending: true, Limit: maxDeliveredDecisions})
+		from = decision.ID{}
+		if len(summaries) == maxDeliveredDecisions {
+			from = summaries[len(summaries)-1].ID
+		}
+		var deliveries errgroup.Group
+		for _, summary := range summaries {
+			deliveries.Go(func() error { return c.deliverResolution(ctx, summary) })
+		}
+		return errors.Join(err, deliveries.Wait())
+	})
+}
+
+// deliverResolution makes one call to each member that lacks the resolution and is not silent. A reply
+// holds the saved resolution, which marks the member as served.
+func (c *Centre) deliverResolution(ctx context.Context, summary *database.Summary) error {
+	var calls errgroup.Group
+	for _, member := range summary.ListUndelivered() {
+		calls.Go(func() error {
+			hasRecord := c.GetFleet().FindByID(member) != nil
+			if hasRecord && !c.contacts.isSilent(member) {
+				call := feed.Call{Operation: feed.OperationResolve, Decision: summary.ID, Resolution: summary.Resolution}
+				_, err := c.sendCall(ctx, deliveryTimeout, call, []fleet.StationID{member}, isAlwaysFinal)
+				refusal, isRefusal := errors.AsType[*decision.Error](err)
+				hasRecord = !isRefusal || refusal.Code != decision.CodeNotFound
+			}
+			if hasRecord {
+				return nil
+			}
+			return c.editSummary(summary.ID, func(stored *database.Summary, _ time.Time) error {
+				stored.States[slices.Index(stored.Stations, member)].HasResolution = true
+				return nil
+			})
+		})
+	}
+	return calls.Wait()
+}

@@ -1,0 +1,76 @@
+package centre_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func makeResolveRequest(second, third client.Result) client.ResolveRequest {
+	return client.ResolveRequest{Note: "checked", ManualResults: []client.ManualResult{{Station: formatStationName(2), Result: second}, {Station: formatStationName(3), Result: third}}}
+}
+
+func TestResolutionNeedsEveryPositionAndIsFinal(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	record, completed := s.newIncident(decision.ConfirmationUnconfirmed), s.newIncident(decision.ConfirmationCompleted)
+	s.saveRecord(record, 2, 3)
+	s.saveRecord(completed)
+	id, valid := record.Spec.ID.String(), makeResolveRequest(client.ResultSwitched, client.ResultFailed)
+	for expected, change := range map[string]func(*client.ResolveRequest){
+		"no result is known for Station <3>": func(r *client.ResolveRequest) { r.ManualResults = r.ManualResults[:1] },
+		`"Station <4>" is not a member`:      func(r *client.ResolveRequest) { r.ManualResults[1].Station = formatStationName(4) },
+		"is listed twice":                    func(r *client.ResolveRequest) { r.ManualResults[1].Station = formatStationName(2) },
+		"switched, failed":                   func(r *client.ResolveRequest) { r.ManualResults[1].Result = "open" },
+		"note: it has 1 bytes":               func(r *client.ResolveRequest) { r.Note = " " },
+		"note: it has 121 bytes":             func(r *client.ResolveRequest) { r.Note = strings.Repeat("x", 121) },
+	} {
+		request := makeResolveRequest(client.ResultSwitched, client.ResultFailed)
+		change(&request)
+		_, err := s.client.Resolve(t.Context(), id, request)
+		require.ErrorContains(t, err, expected)
+	}
+	_, err := s.client.Resolve(t.Context(), completed.Spec.ID.String(), valid)
+	require.ErrorContains(t, err, "nothing to resolve")
+	s.waitForAlarms(t, "1 unconfirmed [Station <2> Station <3>]")
+
+	for range 2 {
+		resolved, err := s.client.Resolve(t.Context(), id, valid)
+		require.NoError(t, err)
+		require.Equal(t, "resolution", []any{resolved.Resolution.ResolvedBy, resolved.Resolution.ManualResults}, []any{"default@North", valid.ManualResults})
+		require.Equal(t, "controllers' results", []any{resolved.Confirmation, resolved.MemberStates[1].Result}, []any{client.ConfirmationUnconfirmed, client.Result("")})
+	}
+	s.waitForAlarms(t)
+	_, err = s.client.Resolve(t.Context(), id, makeResolveRequest(client.ResultFailed, client.ResultFailed))
+	require.ErrorContains(t, err, "a resolution is final")
+}
+
+func TestResolutionIsRefusedAfterAnAlarmThatWasNotShown(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	record, request := s.newIncident(decision.ConfirmationUnconfirmed), makeResolveRequest(client.ResultSwitched, client.ResultSwitched)
+	s.saveRecord(record, 2, 3)
+	record.Confirmation, record.Failed, request.Alarms = decision.ConfirmationFailed, 0b010, []int{1}
+	s.saveRecord(record, 2, 3)
+	_, err := s.client.Resolve(t.Context(), record.Spec.ID.String(), request)
+	require.ErrorContains(t, err, "alarm 2 (failed) was raised")
+	s.waitForAlarms(t, "2 failed [Station <2>]")
+}
+
+func TestReportThatContradictsAManualResultIsANewAlarm(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	record := s.newIncident(decision.ConfirmationUnconfirmed)
+	s.saveRecord(record, 2, 3)
+	_, err := s.client.Resolve(t.Context(), record.Spec.ID.String(), makeResolveRequest(client.ResultFailed, client.ResultSwitched))
+	require.NoError(t, err)
+	record.Confirmation, record.Failed = decision.ConfirmationFailed, 0b010
+	s.saveRecord(record, 2, 3)
+	s.waitForAlarms(t)
+	record.Failed = 0b110
+	s.saveRecord(record, 2, 3)
+	s.waitForAlarms(t, "2 failed [Station <3>]")
+}
