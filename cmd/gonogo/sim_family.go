@@ -151,12 +151,19 @@ func (f *sweepFlags) sweepFamily(command *cobra.Command, name string) error {
 func printSweepSummary(out io.Writer, s *sweep.Summary) {
 	fmt.Fprintf(out, `
 Means over %d scenarios:
-  GO rate      %.2f%%, against a ceiling of %.2f%%; unaffected %.2f%%
+  GO rate      %.2f%%, under a loose ceiling of %.2f%%; unaffected %.2f%%
   Admitted     %.2f%% GO, at worst %.2f%%; %d scenarios below 100%%; prediction error %.2f points
   Deadline     %.2f hops for each round
-  Network      %.0f kB per decision
-In total %d infeasible requests, %d silent execution splits and %d false alarms.
+  Wait         %.2f hops for each round; exposure %.1f s
+  Network      %.0f kB per decision; full queues dropped at most %.2f%% of datagrams
 `, s.Scenarios, 100*s.MeanGoRate, 100*s.MeanGoRateCeiling, 100*s.MeanGoRateUnaffected,
 		100*s.MeanGoRateAdmitted, 100*s.WorstGoRateAdmitted, s.ScenariosWithNoGo, 100*s.PredictionError,
-		s.Stretch, s.BytesPerDecision/1000, s.Infeasible, s.SilentExecutionSplits, s.FalseAlarms)
+		s.Stretch, s.WaitStretch, s.ExposureS, s.BytesPerDecision/1000, 100*s.WorstQueueLoss)
+	if s.Degraded.Eligible > 0 {
+		fmt.Fprintf(out, "  Degraded     %.2f%% GO of the %d decisions admitted on degraded links\n", 100*s.GoRateDegraded, s.Degraded.Eligible)
+	}
+	if s.Recovered.Eligible > 0 {
+		fmt.Fprintf(out, "  Recovered    %.2f%% GO after the faults, at worst %.2f%%\n", 100*s.MeanGoRateRecovered, 100*s.WorstGoRateRecovered)
+	}
+	fmt.Fprintf(out, "In total %d infeasible requests, %d silent execution splits and %d false alarms.\n", s.Infeasible, s.SilentExecutionSplits, s.FalseAlarms)
 }

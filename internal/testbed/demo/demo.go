@@ -125,7 +125,7 @@ func (n *Narrator) narrateExecutionSplits(entry *history.Entry) {
 	}
 }
 
-// describeExecution follows a decision from the deadline on. It returns "" if the event needs no comment.
+// describeExecution follows a decision from its execution on. It returns "" if the event needs no comment.
 func (n *Narrator) describeExecution(current *decisionSummary, entry *history.Entry) string {
 	if slices.Contains(current.receivers[entry.Event], entry.Station) {
 		return ""
@@ -136,8 +136,8 @@ func (n *Narrator) describeExecution(current *decisionSummary, entry *history.En
 	case entry.Event == decision.EventExecute && count == 1:
 		current.firstExecutedAt = entry.Time
 	case entry.Event == decision.EventExecute && count == memberCount:
-		return fmt.Sprintf("all %d controllers are told to EXECUTE, within %v of each other.",
-			count, (entry.Time - current.firstExecutedAt).Round(100*time.Microsecond))
+		return fmt.Sprintf("all %d controllers are told to EXECUTE, within %v of each other and %.1f s after opening.",
+			count, (entry.Time - current.firstExecutedAt).Round(100*time.Microsecond), (entry.Time - current.openedAt).Seconds())
 	case entry.Event == decision.EventCompleted && count == memberCount:
 		return fmt.Sprintf("COMPLETED: %.1f s after executing, every member knows that all %d controllers have switched.",
 			(entry.Time - current.firstExecutedAt).Seconds(), count)
@@ -155,7 +155,7 @@ func (n *Narrator) followDecision(current *decisionSummary, entry *history.Entry
 		text = fmt.Sprintf("%s refuses to open it: %s.", n.getName(entry.Station), entry.Error)
 	case entry.Kind == history.KindOpened:
 		current.openedAt = entry.Time
-		text = fmt.Sprintf("%s opens it for %d stations, to execute in %v, with %d rounds: split risk at most %.0f%%.",
+		text = fmt.Sprintf("%s opens it for %d stations, to execute within %v, with %d rounds: split risk at most %.0f%%.",
 			n.getName(entry.Station), len(script.Members), script.Deadline, entry.View.Rounds, 100*entry.View.SplitBound)
 		if script.NoVoter == script.Initiator {
 			text += " VETO: its own controller votes NO."

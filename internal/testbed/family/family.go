@@ -13,13 +13,15 @@ import (
 // Family is a distribution of scenarios.
 type Family struct {
 	Name, Summary string
+	// stream names the random stream. Families that share one draw the same values in the steps that they share.
+	stream string
 	// steps draw the parts of a scenario, in order. The first draws the fleet.
 	steps []func(*draft)
 }
 
 // List returns all families.
 func List() []Family {
-	define := func(name, summary string, steps ...func(*draft)) Family { return Family{name, summary, steps} }
+	define := func(name, summary string, steps ...func(*draft)) Family { return Family{name, summary, name, steps} }
 	const tight, ample = 1, 1.5
 	return []Family{
 		define("planned", "loss or fades; requests give only the rounds, so the product chooses the deadline",
@@ -38,6 +40,12 @@ func List() []Family {
 			drawFieldFleet, drawDuplicates, drawLoad, drawSlowVotes, drawSurge, drawRequest),
 		define("extreme", "as lossless, on 2 to 160 stations whose links, towers, groups and load are far from the usual",
 			drawExtremeFleet, drawExtremeLoad, drawSurge, drawRequest),
+		{"clean", "the tight scenario of the same seed, with at most 0.6% loss and no fades: it should never do worse", "tight",
+			[]func(*draft){drawRegionalFleet, drawLoss, drawLoad, fixDeadline(tight), drawCleanLinks}},
+		define("incident", "a light load on good links, with one or two faults that end by 50 s: how soon does the fleet recover?",
+			drawLongRunFleet, drawLoad, drawLightLoad, fixDeadline(ample), drawLowLoss, drawIncident),
+		define("degraded", "from 10 s to 50 s towers are slower than declared, or loss or delay rises, perhaps in a surge",
+			drawBloatedFleet, drawLoss, drawLoad, fixDeadline(ample), drawDegradation),
 	}
 }
 
@@ -63,7 +71,7 @@ type Options struct {
 
 // GenerateText returns a scenario file. It depends only on the family, seed and options.
 func (f Family) GenerateText(seed uint64, options Options) []byte {
-	d := &draft{random: rand.New(scenario.NewSource(seed, "family/"+f.Name, 0)), stationCount: options.StationCount}
+	d := &draft{random: rand.New(scenario.NewSource(seed, "family/"+f.stream, 0)), stationCount: options.StationCount}
 	// The fleet is drawn in any case, so that a seed gives the same later draws with any fleet of the user's.
 	f.steps[0](d)
 	if options.Fleet != nil {

@@ -19,9 +19,13 @@ func TestEverySeedGivesAValidScenarioOfItsFamily(t *testing.T) {
 			}
 			isOneOf := func(names string) bool { return strings.Contains(names, listed.Name) }
 			load := &generated.Loads[0]
-			require.Equal(t, generated.Name+" has no loss", generated.Network.Loss == 0, isOneOf("lossless field extreme"))
-			require.Equal(t, generated.Name+" has a surge", len(load.Steps) == 3, isOneOf("surge lossless field extreme"))
-			require.Equal(t, generated.Name+" has faults", len(generated.Faults) > 0, isOneOf("faults execution"))
+			if isOneOf("clean incident") {
+				require.Equal(t, generated.Name+" has at most 2% loss", generated.Network.Loss <= 0.02, true)
+			} else {
+				require.Equal(t, generated.Name+" has no loss", generated.Network.Loss == 0, isOneOf("lossless field extreme"))
+			}
+			require.Equal(t, generated.Name+" has a surge", len(load.Steps) == 3, isOneOf("surge lossless field extreme degraded"))
+			require.Equal(t, generated.Name+" has faults", len(generated.Faults) > 0, isOneOf("faults execution incident degraded"))
 			require.Equal(t, generated.Name+" votes within vote_time", load.VoteDelay <= load.VoteTime, true)
 			if generated.Network.Loss > 0 {
 				require.Equal(t, generated.Name+" has no deadline", load.Deadline == 0, isOneOf("planned"))
@@ -37,6 +41,22 @@ func TestTextDependsOnlyOnTheSeed(t *testing.T) {
 	require.Equal(t, "the second text of seed 1", string(found.GenerateText(1, Options{})), string(first))
 	_, body, _ := bytes.Cut(first, []byte("fleet:"))
 	require.Equal(t, "seed 2 repeats seed 1", bytes.HasSuffix(found.GenerateText(2, Options{}), body), false)
+}
+
+func TestCleanIsTightOnBetterLinks(t *testing.T) {
+	generate := func(name string, seed uint64) *scenario.Scenario {
+		found, err := Find(name)
+		require.NoError(t, err)
+		generated, err := found.Generate(seed, Options{})
+		require.NoError(t, err)
+		return generated
+	}
+	for seed := range uint64(20) {
+		clean, tight := generate("clean", seed), generate("tight", seed)
+		require.Equal(t, "fleet", clean.Fleet, tight.Fleet)
+		require.Equal(t, "load", clean.Loads, tight.Loads)
+		require.Equal(t, "less loss and no fades", clean.Network.Loss < tight.Network.Loss && clean.Network.Burst == 0, true)
+	}
 }
 
 func TestGivenFleetIsKept(t *testing.T) {

@@ -27,9 +27,13 @@ func drawFaults(kinds []scenario.FaultKind) func(*draft) {
 			kind := drawChoice(d, kinds...)
 			at := scaleDuration(d.duration+d.load.Deadline/2, d.drawFraction(0.05, 1))
 			length := d.drawDuration(500*time.Millisecond, 45*time.Second)
-			d.faults = append(d.faults, fmt.Sprintf("{kind: %s, at: %v, for: %v, %s}", kind, at, length, d.drawParameters(kind)))
+			d.addFault(kind, at, length, d.drawParameters(kind))
 		}
 	}
+}
+
+func (d *draft) addFault(kind scenario.FaultKind, at, length time.Duration, parameters string) {
+	d.faults = append(d.faults, fmt.Sprintf("{kind: %s, at: %v, for: %v, %s}", kind, at, length, parameters))
 }
 
 func (d *draft) drawParameters(kind scenario.FaultKind) string {

@@ -11,7 +11,9 @@ import (
 const (
 	// regionalStationCount has several towers and relays, and simulates in seconds.
 	regionalStationCount = 400
-	kbit, mbit           = fleet.Kbit, fleet.Mbit
+	// longRunStationCount keeps a scenario of several minutes as quick.
+	longRunStationCount = 200
+	kbit, mbit          = fleet.Kbit, fleet.Mbit
 )
 
 // technology is the range of one kind of link.
@@ -82,6 +84,17 @@ func drawFieldFleet(d *draft) {
 	}
 }
 
+func drawLongRunFleet(d *draft) {
+	d.stationCount = cmp.Or(d.stationCount, longRunStationCount)
+	drawRegionalFleet(d)
+}
+
+// drawBloatedFleet allows for bufferbloat.
+func drawBloatedFleet(d *draft) {
+	drawLongRunFleet(d)
+	d.fleet.Queue = d.drawDuration(100*time.Millisecond, 2500*time.Millisecond)
+}
+
 func drawExtremeFleet(d *draft) {
 	f := &d.fleet
 	f.Stations = cmp.Or(d.stationCount, span[int]{2, 161}.draw(d))
@@ -96,5 +109,12 @@ func drawLoss(d *draft) {
 		d.network.Burst = d.drawDuration(20*time.Millisecond, 500*time.Millisecond)
 	}
 }
+
+func drawLowLoss(d *draft) {
+	drawLoss(d)
+	d.network.Loss = drawChoice(d, 0, 0, 0.002, 0.006, 0.02)
+}
+
+func drawCleanLinks(d *draft) { d.network = scenario.Network{Loss: drawChoice(d, 0, 0.002, 0.006)} }
 
 func drawDuplicates(d *draft) { d.network.Duplicate = drawChoice(d, 0, 0.01, 0.1) }

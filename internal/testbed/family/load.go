@@ -37,6 +37,12 @@ func drawLoad(d *draft) {
 	d.load.Steps = []scenario.RateStep{{Rate: float64(d.fleet.Stations) * span[float64]{calmRate, stormRate}.draw(d)}}
 }
 
+// drawLightLoad lasts long enough to show a slow recovery.
+func drawLightLoad(d *draft) {
+	d.duration = 3 * time.Minute
+	d.load.Steps[0].Rate = float64(d.fleet.Stations) * span[float64]{0.005, 0.05}.draw(d)
+}
+
 func drawExtremeLoad(d *draft) {
 	d.duration = 12 * time.Second
 	maxSize := span[int]{protocol.MinMembers, protocol.MaxMembers + 1}.draw(d)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"gonum.org/v1/gonum/floats"
@@ -115,6 +116,7 @@ func (r *Report) computeGoRates(result *check.Result) {
 	counts, towers := &r.GoCounts, map[string]Tally{}
 	counts.All.Eligible = result.UnsubmittedAllYesCount
 	var ceilingSum float64
+	phases := findPhases(result)
 	r.stations = result.Header.Stations
 	for i := range result.Decisions {
 		d := &result.Decisions[i]
@@ -128,6 +130,12 @@ func (r *Report) computeGoRates(result *check.Result) {
 		}
 		if !d.Affected {
 			counts.Unaffected.Add(d.Go)
+		}
+		if d.Admitted && phases.isDegraded(d.SubmittedAt) {
+			counts.Degraded.Add(d.Go)
+		}
+		if d.SubmittedAt >= phases.recoveredAt {
+			counts.Recovered.Add(d.Go)
 		}
 		if d.Urgent {
 			counts.Urgent.Add(d.Go)
@@ -149,7 +157,7 @@ func (r *Report) computeGoRates(result *check.Result) {
 	}
 	r.GoRate, r.GoRateAdmitted, r.GoRateUnaffected = counts.All.getOptionalRate(), counts.Admitted.getOptionalRate(), counts.Unaffected.getOptionalRate()
 	r.GoRateLargeGroups, r.GoRateWorstTower = counts.LargeGroups.getOptionalRate(), counts.WorstTower.getOptionalRate()
-	r.GoRateUrgent = counts.Urgent.getOptionalRate()
+	r.GoRateUrgent, r.GoRateDegraded, r.GoRateRecovered = counts.Urgent.getOptionalRate(), counts.Degraded.getOptionalRate(), counts.Recovered.getOptionalRate()
 	if r.Mode == history.ModeSimulated && result.HasCeilings && counts.All.Eligible > 0 {
 		r.GoRateCeiling = new(ceilingSum / float64(counts.All.Eligible))
 	}
@@ -246,6 +254,13 @@ func (r *Report) countTraffic(result *check.Result) {
 		dropCount += traffic.Drops
 	}
 	maps.Copy(r.Drops, result.DropsByCause)
+	var queueDropCount uint64
+	for cause, count := range r.Drops {
+		if strings.HasSuffix(cause, "queue") {
+			queueDropCount += count
+		}
+	}
+	r.QueueLoss = divide(float64(queueDropCount), float64(r.Datagrams))
 	r.WireBytesPerDecision = divide(float64(r.WireBytes), float64(r.Admitted))
 	r.ObservedLoss = min(divide(float64(dropCount), float64(r.Datagrams)), 1)
 	if r.Mode == history.ModeReal {

@@ -50,6 +50,8 @@ type Report struct {
 	GoRateLargeGroups *float64 `json:"go_rate_large_groups"`
 	GoRateWorstTower  *float64 `json:"go_rate_worst_tower"`
 	GoRateUrgent      *float64 `json:"go_rate_urgent"`
+	GoRateDegraded    *float64 `json:"go_rate_degraded"`
+	GoRateRecovered   *float64 `json:"go_rate_recovered"`
 	// GoRateCeiling is nil unless the history is of a simulation with an all-YES decision.
 	GoRateCeiling *float64 `json:"go_rate_ceiling,omitempty"`
 	WorstTower    string   `json:"worst_tower"`
@@ -60,6 +62,8 @@ type Report struct {
 		LargeGroups Tally `json:"large_groups"`
 		WorstTower  Tally `json:"worst_tower"`
 		Urgent      Tally `json:"urgent"`
+		Degraded    Tally `json:"degraded"`
+		Recovered   Tally `json:"recovered"`
 	} `json:"go_counts"`
 
 	Splits                int     `json:"splits"`
@@ -100,6 +104,7 @@ type Report struct {
 	WireBytesPerDecision float64           `json:"wire_bytes_per_decision"`
 	InjectedLoss         float64           `json:"injected_loss"`
 	ObservedLoss         float64           `json:"observed_loss"`
+	QueueLoss            float64           `json:"queue_loss"`
 	Datagrams            uint64            `json:"datagrams"`
 	WireBytes            uint64            `json:"wire_bytes"`
 	Drops                map[string]uint64 `json:"drops"`

@@ -92,6 +92,7 @@ func TestKeysHaveTheirMeanings(t *testing.T) {
 		"deadline_p50_s": 20, "deadline_p99_s": 20, "busy_p99_ms": 4, "wire_bytes_per_decision": 1000, "observed_loss": 0.25,
 		"mean_predicted_go": 0.99, "veto_p99_ms": 500, "early_go": 5, "early_go_p50_s": 10,
 		"silent_execution_splits": 0, "false_alarms": 0, "completed": 4, "completed_p99_s": 1, "mean_exposure_s": 52.0 / 7,
+		"wait_mean_s": 20.006, "wait_p99_s": 20.03, "queue_loss": 0.1,
 	} {
 		if actual, ok := keys[key].(float64); !ok || math.Abs(actual-expected) > 1e-9 {
 			t.Errorf("%s is %v, expected %v", key, keys[key], expected)
@@ -102,6 +103,36 @@ func TestKeysHaveTheirMeanings(t *testing.T) {
 	}
 	if len(r.Calibration) != 1 || r.Calibration[0].From != 0.99 || r.Calibration[0].Observed != 5.0/8 {
 		t.Errorf("calibration is %+v, expected one row from 0.99 with 5/8 observed", r.Calibration)
+	}
+}
+
+func TestGoRatesByPhaseAndPriority(t *testing.T) {
+	entries := []history.Entry{{Kind: history.KindFault, Time: 10 * time.Second, Fault: &history.Fault{Kind: history.FaultLoss, End: 20 * time.Second, Loss: 0.6}}}
+	newDecision := func(second int) historytest.Decision {
+		return historytest.Decision{Request: second, At: time.Duration(second) * time.Second, Members: []int{0, 1}}
+	}
+	for second, goCount := range map[int]int{14: 0, 15: 2, 19: 0, 20: 0, 34: 0, 35: 2} {
+		run := newDecision(second).NewRun(goCount)
+		if goCount > 0 {
+			run[0].Open.Priority = decision.PriorityUrgent
+		}
+		entries = append(entries, run...)
+	}
+	for _, second := range []int{16, 36, 37} {
+		entries = append(entries, newDecision(second).NewRefused(decision.CodeBusy, 0)...)
+	}
+	r := computeReport(t, historytest.NewHeader(2), entries...)
+	require.Equal(t, "degraded, recovered and urgent GO rate", []float64{*r.GoRateDegraded, *r.GoRateRecovered, *r.GoRateUrgent}, []float64{0.5, 1.0 / 3, 1})
+}
+
+func TestWrongPredictionIsNoPass(t *testing.T) {
+	var entries []history.Entry
+	for request := range 10 {
+		entries = append(entries, historytest.Decision{Request: 1 + request, Members: []int{0, 1}}.NewRun(0)...)
+	}
+	_, summary, _ := renderAll(t, computeReport(t, historytest.NewHeader(2), entries...))
+	if !strings.Contains(summary, "WARNING: predicted_go is far off") || strings.Contains(summary, "PASS") {
+		t.Errorf("expected a warning about predicted_go, and no PASS:\n%s", summary)
 	}
 }
 

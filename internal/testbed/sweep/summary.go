@@ -21,17 +21,26 @@ type Summary struct {
 	MeanGoRateUnaffected float64 `json:"mean_go_rate_unaffected"`
 	MeanGoRateCeiling    float64 `json:"mean_go_rate_ceiling"`
 	WorstGoRateAdmitted  float64 `json:"worst_go_rate_admitted"`
+	// MeanGoRateRecovered and WorstGoRateRecovered cover the runs with requests after their faults.
+	MeanGoRateRecovered  float64 `json:"mean_go_rate_recovered"`
+	WorstGoRateRecovered float64 `json:"worst_go_rate_recovered"`
+	// GoRateDegraded is pooled, since a run may admit only a few decisions while it is degraded.
+	GoRateDegraded float64 `json:"go_rate_degraded"`
+	WorstQueueLoss float64 `json:"worst_queue_loss"`
 	// ScenariosWithNoGo counts the runs in which an admitted all-YES decision was not GO.
 	ScenariosWithNoGo int `json:"scenarios_with_no_go"`
 	// PredictionError is the mean distance between the predicted and the observed GO rate of admitted decisions.
 	PredictionError float64 `json:"prediction_error"`
 	// Stretch is the geometric mean of the median deadline for each round, in units of FleetSpec.ComputeHopTime.
 	Stretch float64 `json:"stretch"`
-	// BytesPerDecision is a geometric mean too.
+	// WaitStretch is the same for the mean wait.
+	WaitStretch float64 `json:"wait_stretch"`
+	// ExposureS and BytesPerDecision are geometric means too.
+	ExposureS        float64 `json:"exposure_s"`
 	BytesPerDecision float64 `json:"bytes_per_decision"`
 
 	samples struct {
-		all, admitted, unaffected, ceiling, predictionError, stretch, bytes []float64
+		all, admitted, unaffected, recovered, ceiling, predictionError, stretch, waitStretch, exposure, bytes []float64
 	}
 }
 
@@ -43,6 +52,8 @@ type Totals struct {
 	All                   report.Tally `json:"all"`
 	Admitted              report.Tally `json:"admitted"`
 	Unaffected            report.Tally `json:"unaffected"`
+	Degraded              report.Tally `json:"degraded"`
+	Recovered             report.Tally `json:"recovered"`
 	Splits                int          `json:"splits"`
 	SplitBudget           float64      `json:"split_budget"`
 	ExecutionSplits       int          `json:"execution_splits"`
@@ -62,6 +73,8 @@ func (t *Totals) Add(r *report.Report) {
 	addTally(&t.All, r.GoCounts.All)
 	addTally(&t.Admitted, r.GoCounts.Admitted)
 	addTally(&t.Unaffected, r.GoCounts.Unaffected)
+	addTally(&t.Degraded, r.GoCounts.Degraded)
+	addTally(&t.Recovered, r.GoCounts.Recovered)
 	t.Splits += r.Splits
 	t.SplitBudget += r.SplitBudget
 	t.ExecutionSplits += r.ExecutionSplits
@@ -80,6 +93,10 @@ func (s *Summary) add(parsed *scenario.Scenario, r *report.Report) {
 	if counts.Unaffected.Eligible > 0 {
 		samples.unaffected = append(samples.unaffected, *r.GoRateUnaffected)
 	}
+	if counts.Recovered.Eligible > 0 {
+		samples.recovered = append(samples.recovered, *r.GoRateRecovered)
+	}
+	s.WorstQueueLoss = max(s.WorstQueueLoss, r.QueueLoss)
 	if counts.Admitted.Eligible == 0 {
 		return
 	}
@@ -89,9 +106,18 @@ func (s *Summary) add(parsed *scenario.Scenario, r *report.Report) {
 	samples.admitted = append(samples.admitted, *r.GoRateAdmitted)
 	samples.predictionError = append(samples.predictionError, math.Abs(r.MeanPredictedGo-*r.GoRateAdmitted))
 	samples.bytes = append(samples.bytes, r.WireBytesPerDecision)
-	if r.HasBound {
-		samples.stretch = append(samples.stretch, r.DeadlineP50S*r.MedianSplitBound/parsed.Fleet.ComputeHopTime().Seconds())
+	stretchPerSecond := r.MedianSplitBound / parsed.Fleet.ComputeHopTime().Seconds()
+	samples.stretch = appendPositive(samples.stretch, r.DeadlineP50S*stretchPerSecond)
+	samples.waitStretch = appendPositive(samples.waitStretch, r.WaitMeanS*stretchPerSecond)
+	samples.exposure = appendPositive(samples.exposure, r.MeanExposureS)
+}
+
+// appendPositive leaves out the 0 that a report has for a figure of nothing.
+func appendPositive(values []float64, value float64) []float64 {
+	if value <= 0 {
+		return values
 	}
+	return append(values, value)
 }
 
 func (s *Summary) computeMeans() {
@@ -106,6 +132,11 @@ func (s *Summary) computeMeans() {
 	s.MeanGoRateUnaffected, s.MeanGoRateCeiling = reduce(stat.Mean, samples.unaffected), reduce(stat.Mean, samples.ceiling)
 	s.PredictionError = reduce(stat.Mean, samples.predictionError)
 	s.Stretch, s.BytesPerDecision = reduce(stat.GeometricMean, samples.stretch), reduce(stat.GeometricMean, samples.bytes)
+	s.WaitStretch, s.ExposureS = reduce(stat.GeometricMean, samples.waitStretch), reduce(stat.GeometricMean, samples.exposure)
+	s.GoRateDegraded = s.Degraded.Rate()
+	if len(samples.recovered) > 0 {
+		s.MeanGoRateRecovered, s.WorstGoRateRecovered = stat.Mean(samples.recovered, nil), slices.Min(samples.recovered)
+	}
 	if len(samples.admitted) > 0 {
 		s.WorstGoRateAdmitted = slices.Min(samples.admitted)
 	}
