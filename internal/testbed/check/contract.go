@@ -18,13 +18,14 @@ func (g *groupCheck) checkLossFree() {
 	if !g.isAdmitted() {
 		return
 	}
-	failed := g.findMember((*memberCheck).lacksGo)
-	if failed == nil {
-		return
-	}
 	// What happens after the first result without GO cannot have caused it.
 	failedAt, _ := g.findTimeRange((*memberCheck).getNoGoTime)
 	if lifetime := (interval{g.startedAt, min(failedAt, g.notAfter)}); g.isDisturbed(lifetime) || g.hasControllerExcuse(lifetime.end) {
+		return
+	}
+	g.result.LossFreeDecisions++
+	failed := g.findMember((*memberCheck).lacksGo)
+	if failed == nil {
 		return
 	}
 	cause := "every YES was accepted"

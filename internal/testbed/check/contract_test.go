@@ -62,6 +62,7 @@ func TestPromise2IsJudgedForEachDecision(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			result := checkSteps(t, append([]step{addAllNoGo, setLossless, setRelay}, test.steps...)...)
 			require.Equal(t, "a violation of promise 2", result.ViolationsByRule[check.RuleNotGoWithoutLoss] > 0, test.isBroken)
+			require.Equal(t, "promise 2 applied", result.LossFreeDecisions == 1, test.isBroken)
 		})
 	}
 }

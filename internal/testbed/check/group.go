@@ -215,8 +215,8 @@ func (g *groupCheck) summarize() Decision {
 
 		VetoLatency: g.measureVetoLatency(), ReleaseLatency: NotMeasured,
 	}
-	g.setFaults(&summary, g.stations, g.getPlannedSpan())
-	summary.Affected = summary.Affected || g.request == nil
+	summary.Affected = g.request == nil || g.isAffected(g.stations, g.getPlannedSpan())
+	summary.Faults = g.listFaults(g.stations, interval{g.startedAt, max(g.executeAt, g.startedAt)})
 	// Without every YES, level 1 does not exist, so no member can hold a GO that nobody saw.
 	summary.Undetermined = !summary.Split && (goCount+noGoCount < memberCount || g.request == nil) &&
 		g.findMember((*memberCheck).withheldConsent) == nil

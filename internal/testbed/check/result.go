@@ -35,6 +35,8 @@ type Result struct {
 	// Statuses and Reasons count members. A status may also be StatusNotReached or StatusUndetermined.
 	Statuses map[decision.Status]int
 	Reasons  map[decision.Reason]int
+	// LossFreeDecisions counts the decisions to which promise 2 applied.
+	LossFreeDecisions int
 	// RepeatedExecutes counts execute events that a controller got again under the same event ID.
 	RepeatedExecutes int
 	// ShortVoteWindows counts the admitted decisions in which a controller had less than vote_time

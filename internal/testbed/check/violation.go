@@ -59,6 +59,9 @@ var promiseByRule = map[Rule]int{
 	RuleSlowBusy: 5, RuleRefusedRan: 5, RuleBelowMinGo: 5,
 }
 
+// GetPromise returns the promise that the rule tests, or 0 if it tests the history itself.
+func (r Rule) GetPromise() int { return promiseByRule[r] }
+
 // Violation is one broken promise, or a defect that keeps the history from showing that none was.
 type Violation struct {
 	// Promise is 1 to 5, or 0 for a defect of the history.
@@ -78,7 +81,7 @@ func (v *Violation) setRequest(r *request) {
 }
 
 func newViolation(rule Rule, message string) Violation {
-	return Violation{Promise: promiseByRule[rule], Rule: rule, Message: message}
+	return Violation{Promise: rule.GetPromise(), Rule: rule, Message: message}
 }
 
 func (v Violation) String() string {

@@ -30,7 +30,7 @@ func New(result *check.Result) *Report {
 		SplitTail:         result.Splits.ComputeTail(result.Splits.Splits),
 		SplitTailAffected: result.AffectedSplits.ComputeTail(result.AffectedSplits.Splits),
 		RepeatedExecutes:  result.RepeatedExecutes, Outcomes: result.Statuses, Reasons: result.Reasons,
-		ShortVoteWindows: result.ShortVoteWindows, Centres: result.Centres,
+		ShortVoteWindows: result.ShortVoteWindows, Centres: result.Centres, LossFreeDecisions: result.LossFreeDecisions,
 
 		// Empty collections are written as such, not as null.
 		ViolationList: append([]check.Violation{}, result.Violations...), Warnings: []string{}, Drops: map[string]uint64{},

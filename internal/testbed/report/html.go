@@ -29,6 +29,7 @@ type page struct {
 	Run, Verdict    string
 	LargeGroupSize  int
 	ShownViolations []check.Violation
+	Promises        []promiseRow
 	Lanes           []faultLane
 	Charts          []chart
 	FaultRows       truncatedList[faultRow]
@@ -50,14 +51,14 @@ func (r *Report) WriteHTML(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	templates, err := template.New("report.tmpl").Funcs(figures.listFunctions()).ParseFS(pageFiles, "page/*.tmpl")
+	templates, err := template.New("report.tmpl").Funcs(figures.listFunctions()).Funcs(explanationFunctions).ParseFS(pageFiles, "page/*.tmpl")
 	if err != nil {
 		return err
 	}
 	axis := newTimeAxis(r)
 	return templates.Execute(out, page{
 		Report: r, Run: r.describeRun(), Verdict: r.describeVerdict(), ShownViolations: r.selectViolations(maxShownPerRule),
-		LargeGroupSize: LargeGroupSize, Lanes: axis.layOutLanes(), Charts: axis.layOutCharts(), Map: r.layOutMap(),
+		Promises: r.listPromiseRows(), LargeGroupSize: LargeGroupSize, Lanes: axis.layOutLanes(), Charts: axis.layOutCharts(), Map: r.layOutMap(),
 		FaultRows: truncateList(axis.listFaultRows(), maxShownFaults), TowerRows: truncateList(r.listTowerRows(), maxShownTowers),
 	})
 }
@@ -88,7 +89,7 @@ func (a *timeAxis) listFaultRows() []faultRow {
 	slices.SortStableFunc(rows, func(a, b faultRow) int {
 		return cmp.Or(
 			cmp.Compare(min(len(b.Targets.Shown), 1), min(len(a.Targets.Shown), 1)),
-			cmp.Compare(b.Splits+b.ExecutionSplits, a.Splits+a.ExecutionSplits),
+			cmp.Compare(b.Splits+b.ExecutionSplits+b.SwitchFailures, a.Splits+a.ExecutionSplits+a.SwitchFailures),
 			cmp.Compare(b.Eligible-b.Go, a.Eligible-a.Go))
 	})
 	return rows
@@ -104,6 +105,21 @@ func describeFaultParameters(fault *Fault) string {
 	}
 	if fault.OffsetS != 0 {
 		details = append(details, fmt.Sprintf("offset: %+g s", fault.OffsetS))
+	}
+	if fault.Loss != nil {
+		details = append(details, fmt.Sprintf("loss: %.4g%%", 100**fault.Loss))
+	}
+	if fault.DelayMs != 0 {
+		details = append(details, fmt.Sprintf("delay: %+g ms", fault.DelayMs))
+	}
+	if fault.Rate != 0 {
+		details = append(details, fmt.Sprintf("rate: %v/s", fault.Rate))
+	}
+	if fault.Share != 0 {
+		details = append(details, fmt.Sprintf("share: %.4g%%", 100*fault.Share))
+	}
+	if fault.OneWay {
+		details = append(details, "one way")
 	}
 	if fault.External {
 		details = append(details, "applied to whole machines")

@@ -5,13 +5,18 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/browsertest"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/history/historytest"
@@ -32,6 +37,7 @@ func newFullReport(t *testing.T) *report.Report {
 	r.MemberUsage = &report.Usage{Stations: 1950, BytesSentPerSecond: 1500, BytesReceivedPerSecond: 2500, SyncsPerSecond: 3.5}
 	r.RelayUsage = &report.Usage{Stations: 50, BytesSentPerSecond: 71_500, BytesReceivedPerSecond: 82_500, SyncsPerSecond: 9.5}
 	r.Machine = &report.Machine{KernelDrops: 12, LateDatagrams: 13, MaxCPU: 0.78, MaxNodeRSSBytes: 32e6, MaxNodePSSBytes: 9e6}
+	r.Centres = []audit.Result{{Centre: "c00", IsRead: true, DecisionCount: 2990, RecordCount: 60_000, MissingCount: 17, AlarmCount: 6, RaisedCount: 5, MaxAlarmDelayS: 1.5}, {Centre: "c01"}}
 	// One tower for each colour, at both ends of its range.
 	for index, goCount := range []int{990, 989, 950, 949, 800, 799, 780, 500, 499} {
 		tally := report.Tally{Go: goCount, Eligible: 1000}
@@ -114,6 +120,7 @@ func TestPageFiguresEqualJSON(t *testing.T) {
 	for selector, key := range map[string]string{
 		"#go-rate strong": "go_rate", "#saved-splits strong": "splits", "#execution-splits strong": "execution_splits",
 		"#execution-splits p data": "silent_execution_splits", "#bound strong": "median_split_bound",
+		"#wait strong": "wait_mean_s", "#wait p data:last-child": "mean_exposure_s",
 		"#towers p data": "go_rate_worst_tower", "#towers td:last-child": "go_rate_worst_tower",
 	} {
 		requireFigure(t, key, getText(page, selector), keys[key].(float64))
@@ -131,6 +138,37 @@ func TestPageFiguresEqualJSON(t *testing.T) {
 			t.Errorf("the faults lack %q:\n%s", expected, text)
 		}
 	}
+}
+
+func TestPageExplainsFaultsPromisesAndReasons(t *testing.T) {
+	// The initiator's equipment fails, and the members still claim completion, which breaks promise 4.
+	entries, confirmations := historytest.Decision{Request: 1, Members: []int{0, 1}}.NewRunInParts(2)
+	confirmations[0].Result = decision.ResultFailed
+	for _, fault := range []history.Fault{
+		{Kind: history.FaultSwitchFailure, Stations: []int{0}}, {Kind: history.FaultLoss}, {Kind: history.FaultLinkCut, Share: 0.07, OneWay: true},
+		{Kind: history.FaultDelay, Delay: 300 * time.Millisecond, Towers: []string{"t00"}}, {Kind: history.FaultTowerRate, Rate: 500_000, Towers: []string{"t00"}},
+	} {
+		fault.End = time.Minute
+		entries = append(entries, history.Entry{Kind: history.KindFault, Fault: &fault})
+	}
+	r := computeReport(t, historytest.NewHeader(2), append(entries, confirmations...)...)
+	r.Centres = []audit.Result{{Centre: "c00", IsRead: true, MissingCount: 17}}
+	field, _ := reflect.TypeFor[client.Decision]().FieldByName("Reason")
+	for reason := range strings.SplitSeq(field.Tag.Get("enum"), ",") {
+		r.Reasons[decision.Reason(reason)]++
+	}
+	page, _ := openReport(t, r, browsertest.Desktop)
+	text := getText(page, "body")
+	for _, expected := range []string{
+		"(loss: 0%)", "(share: 7%, one way)", "(delay: +300 ms)", "(rate: 500kbit/s)", "Switch failures: 1.",
+		"no member executes.\n0 violations", "get an alarm.\n2 violations", "Records missing\n17", "decides GO.\nnot tested",
+	} {
+		if !strings.Contains(text, expected) {
+			t.Errorf("the page lacks %q:\n%s", expected, text)
+		}
+	}
+	require.Equal(t, "the outcomes and reasons with no explanation", browsertest.Evaluate[string](page,
+		`[...document.querySelectorAll("#outcomes dd.note:empty")].map(e => e.parentNode.innerText).join()`), "")
 }
 
 func TestMapColoursAgreeWithLegendAndJSON(t *testing.T) {

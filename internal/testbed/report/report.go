@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -31,9 +32,10 @@ type Report struct {
 	Hosts     int     `json:"hosts"`
 	DurationS float64 `json:"duration_s"`
 
-	Violations       int                `json:"violations"`
-	ViolationsByRule map[check.Rule]int `json:"violations_by_rule"`
-	Warnings         []string           `json:"warnings"`
+	Violations        int                `json:"violations"`
+	ViolationsByRule  map[check.Rule]int `json:"violations_by_rule"`
+	Warnings          []string           `json:"warnings"`
+	LossFreeDecisions int                `json:"loss_free_decisions"`
 
 	Submitted  int `json:"submitted"`
 	Admitted   int `json:"admitted"`
@@ -207,7 +209,7 @@ type Tower struct {
 	GoRate float64 `json:"go_rate"`
 }
 
-// Fault is one applied fault. Tally, Splits and ExecutionSplits cover the decisions that ran while it
+// Fault is one applied fault. Tally and the counts after it cover the decisions that ran while it
 // lasted and had a member that it touched. A decision may count under several faults.
 type Fault struct {
 	Kind         history.FaultKind  `json:"kind"`
@@ -219,10 +221,17 @@ type Fault struct {
 	Disk         history.Disk       `json:"disk,omitempty"`
 	Mode         history.OutageMode `json:"mode,omitempty"`
 	OffsetS      float64            `json:"offset_s,omitempty"`
-	External     bool               `json:"external,omitempty"`
+	// The next fields are the parameters of network faults. Loss is nil for other kinds, and in a history of format 1 or 2.
+	Loss     *float64      `json:"loss,omitempty"`
+	DelayMs  float64       `json:"delay_ms,omitempty"`
+	Rate     fleet.BitRate `json:"rate_bit_s,omitempty"`
+	Share    float64       `json:"share,omitempty"`
+	OneWay   bool          `json:"one_way,omitempty"`
+	External bool          `json:"external,omitempty"`
 	Tally
 	Splits          int `json:"splits"`
 	ExecutionSplits int `json:"execution_splits"`
+	SwitchFailures  int `json:"switch_failures"`
 }
 
 // Second describes the decisions submitted, and the datagrams sent, in one second of the run.
