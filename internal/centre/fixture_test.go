@@ -172,7 +172,7 @@ func (s *scriptedFleet) serveCall(station fleet.StationID, call *feed.Call) *fee
 			}
 			s.openedByKey[request.IdempotencyKey] = spec
 		}
-		return &feed.Reply{IsRepeat: isRepeat, Entry: feed.NewRecordEntry(&decision.Record{Spec: *spec, OpenedBy: request.OpenedBy}, station)}
+		return &feed.Reply{IsRepeat: isRepeat, Progress: feed.Progress{IsLive: true}, Entry: feed.NewRecordEntry(&decision.Record{Spec: *spec, OpenedBy: request.OpenedBy}, station)}
 	case feed.OperationCancel:
 		return &feed.Reply{Entry: &feed.Entry{
 			ID: call.Decision, Own: decision.MemberState{Vote: protocol.VoteNo, Status: decision.StatusNoGo, Reason: decision.ReasonCancelled},

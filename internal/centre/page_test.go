@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/access"
@@ -109,10 +110,13 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 	page.WaitForText("#detail", "Pendingopen <b>7</b>")
 	require.Equal(t, "decisions opened", s.countOpened(), 1)
 
+	page.WaitUntil(`[...document.querySelectorAll("[data-member] td:nth-child(2)")].map(e => e.textContent).join() === "yes,yes"`)
+	require.Equal(t, "group of the next action", browsertest.Evaluate[string](page, `document.getElementById("group").textContent`), "")
+
 	page.Click("#cancel")
-	page.TypeText("#note", "crew on site")
-	page.Click("#confirm")
-	page.WaitForText("#cause", "Cancelled by default@North: “crew on site”")
+	page.WaitForText("#confirmation", "(in 299")
+	page.RunSteps(chromedp.KeyEvent("crew on site\r"))
+	page.WaitForText("#cause", "Cancelled at Station <7> by default@North: “crew on site”")
 	require.Equal(t, "focus", browsertest.Evaluate[string](page, `document.activeElement.id`), "detail")
 
 	s.server.Close()
@@ -156,4 +160,63 @@ func TestPageNeedsATokenAndHidesWhatItMayNotDo(t *testing.T) {
 	require.Equal(t, "absence of the form", browsertest.Evaluate[bool](page, `document.getElementById("open-section").hidden`), true)
 	s.guard.SetTokens(nil)
 	page.WaitUntil(`document.getElementById("main").hidden`)
+}
+
+func TestPageReviewsTheTypedRequest(t *testing.T) {
+	s := startScriptedFleet(t)
+	calls := make(chan *feed.Call, 16)
+	s.setAnswerCall(func(call *feed.Call, reply *feed.Reply) *feed.Reply {
+		plan := &reply.Plans.Chosen
+		plan.ExpectedWait, plan.ExpectedExposure, plan.Unreachable = 62500*time.Millisecond, 900*time.Millisecond, call.Members[2:]
+		calls <- call
+		return reply
+	})
+	page := s.openPage(t, browsertest.Desktop)
+	page.TypeText("#member", formatStationName(7)+", "+formatStationName(9))
+	page.TypeText("#action", "  \r")
+	page.WaitForText("#message", "Enter the action")
+	page.RunSteps(chromedp.KeyEvent(kb.Escape))
+	page.WaitUntil(`!document.getElementById("message").textContent`)
+
+	browsertest.Evaluate[string](page, `document.getElementById("cancel-time").value = 20; document.getElementById("priority").value = "urgent"`)
+	page.TypeText("#action", "open 7\r")
+	for _, text := range []string{"Expected wait62.5 s", "about 0.9 s", "99.7% if"} {
+		page.WaitForText("#confirmation", text)
+	}
+	request := (<-calls).Request
+	require.Equal(t, "request", []any{request.Timing, *request.CancelTime, request.Priority}, []any{decision.TimingEarliest, 20 * time.Second, decision.PriorityUrgent})
+	page.RunSteps(chromedp.KeyEvent(kb.Escape))
+	page.WaitUntil(`!document.getElementById("confirmation").open`)
+
+	page.TypeText("#member", formatStationName(11))
+	page.Click("#review")
+	page.WaitForText("#confirmation", "NO-GO unless this changes in time: Station <11> is unreachable")
+	page.SaveScreenshot()
+}
+
+func TestPageAcknowledgesWhatItShowedAndResolves(t *testing.T) {
+	s := startScriptedFleet(t)
+	record := s.newIncident(decision.ConfirmationUnconfirmed)
+	s.saveRecord(record, 2, 3)
+	page := s.openPage(t, browsertest.Phone)
+	page.WaitForText("[data-alarm=unconfirmed]", "have the equipment checked")
+	page.Click(".acknowledge")
+	record.Confirmation, record.Failed = decision.ConfirmationFailed, 0b010
+	s.saveRecord(record, 2, 3)
+	page.Click("#confirm")
+	page.WaitForText("#confirmation", "alarm 2 (failed) was raised")
+	page.Click("#back")
+
+	page.Click("[data-alarm=failed] .resolve")
+	page.TypeText("#note", "crew checked\r")
+	page.WaitUntil(`document.activeElement.dataset.position === "Station <3>"`)
+	page.RunSteps(chromedp.KeyEvent("S"))
+	page.RequireNoOverflow()
+	page.Click("#confirm")
+	page.WaitForText(`[data-member="Station <3>"]`, "no reportmanual: switched")
+	page.WaitForText("#summary", "0 open alarms")
+	page.WaitForText("[data-past-alarm=failed]", "resolved by default@North: “crew checked”")
+	page.WaitForText("[data-past-alarm=unconfirmed]", "· ended")
+	page.RequireNoOverflow()
+	page.SaveScreenshot()
 }

@@ -1,8 +1,8 @@
 // The testbed's part of the centre's page: faults, and the votes of the stations' controllers.
 import { getToken, sendRequest } from "./api.js";
-import { refreshDecisions } from "./detail.js";
 import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
 import { formatWords } from "./format.js";
+import { refreshDecisions } from "./selection.js";
 import { getNow, hooks, renderPage, startPolling, state } from "./state.js";
 
 const refreshIntervalMs = 1000;

@@ -40,6 +40,7 @@ func TestPageVotesAndAppliesFaults(t *testing.T) {
 	page.RunSteps(chromedp.MouseClickXY(corner[0], corner[1]))
 	page.Click("[data-station=s0002]")
 	page.WaitForText("#station", "s0002")
+	page.WaitUntil(`document.getElementById("station").getBoundingClientRect().bottom <= innerHeight && document.querySelector("#map [data-tower]")`)
 	require.Equal(t, "faults after two taps", len(server.listActiveFaults()), 0)
 
 	page.TypeText("#member", "s0000, s0001, s0002\r")
@@ -49,9 +50,15 @@ func TestPageVotesAndAppliesFaults(t *testing.T) {
 	page.Click("[data-action='process s0002']")
 	page.WaitUntil(`document.querySelector("#map .down")`)
 	require.Equal(t, "focus after a click", browsertest.Evaluate[string](page, `document.activeElement.textContent`), "Restart process")
+	page.WaitForText("#station", "Statekilled")
 	page.Click("[data-action='vote all']")
 	page.WaitForText("#message", "s0002 could not vote: it is down")
 	page.WaitUntil(`document.getElementById("cause").textContent === "Waiting for the vote of s0002"`)
+
+	page.TypeText("#member", "s0001, s0002")
+	page.TypeText("#action", "open 8\r")
+	page.WaitForText("#confirmation", "NO-GO unless this changes in time: s0002 is killed")
+	page.Click("#back")
 
 	page.Click("[data-action='station_outage s0002']")
 	page.Click("#cut")
@@ -63,6 +70,8 @@ func TestPageVotesAndAppliesFaults(t *testing.T) {
 
 	page.Click("[data-action='process c00']")
 	page.WaitForText("#connection", "The centre does not answer")
+	page.RunSteps(chromedp.Reload())
+	page.WaitForText("#connection", "The centre does not answer")
 	page.Click("[data-action='restart c00']")
-	page.WaitUntil(`document.getElementById("connection").hidden`)
+	page.WaitUntil(`document.getElementById("connection").hidden && document.querySelector("[data-station]")?.checkVisibility()`)
 }

@@ -1,9 +1,11 @@
 import { sendRequest } from "./api.js";
-import { showDecision } from "./detail.js";
-import { askConfirmation, describe, describeButton, getElement, render, showMessage } from "./dom.js";
-import { alarmTexts, formatNames, formatTime, getAlarmTone } from "./format.js";
+import { askConfirmation } from "./dialog.js";
+import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
+import { describeAdvice, describeAlarmBadge, describeFacts } from "./elements.js";
+import { formatNames, formatTime, getAlarmText } from "./format.js";
+import { describeResolveButton } from "./resolve.js";
+import { changeDecision, showDecision, showStation } from "./selection.js";
 import { hasScope, renderers, renderPage, state } from "./state.js";
-import { showStation } from "./station.js";
 
 // The list shows the first few alarms of each type, so that one type cannot hide another.
 const [shortListLength, longListLength] = [3, 200];
@@ -13,13 +15,16 @@ export const countAlarms = () => Object.values(state.alarms.counts).reduce((sum,
 
 export const fetchAlarms = () => sendRequest(`v1/alarms?limit=${longListLength}`);
 
-function acknowledgeAlarm(decision) {
+function acknowledgeAlarm({ type, stations, decision, number }) {
   askConfirmation({
-    title: "Close this decision’s alarms?",
-    body: describe("p", null, `Do this once the equipment of “${decision.action}” has been checked. The record keeps your token’s name.`),
+    title: "Acknowledge this alarm?",
+    describeBody: () => [
+      describeFacts([["Action", decision.action], ["Alarm", [describeAlarmBadge(type), formatNames(stations, Infinity)]]]),
+      describe("p", { class: "hint" }, "This closes the alarm at this centre only, under your token’s name. The controllers keep their interlocks until the decision is resolved."),
+    ],
     confirmLabel: "Acknowledge",
     async action() {
-      await sendRequest(`v1/decisions/${decision.id}/acknowledge`, {});
+      await changeDecision(decision.id, "acknowledge", { alarms: [number] });
       state.alarms = await fetchAlarms().catch(() => state.alarms);
       renderPage();
       showMessage(`Acknowledged “${decision.action}”.`);
@@ -28,23 +33,26 @@ function acknowledgeAlarm(decision) {
   });
 }
 
-function describeAlarm({ type, stations, decision, station }) {
-  const [label, meaning] = alarmTexts[type] ?? [type, ""];
-  const silence = type === "silent" && (station.last_contact ? ` since ${formatTime(station.last_contact)}` : " so far");
-  const detail = decision ? `${meaning}: “${decision.action}”, due at ${formatTime(decision.execute_at)}` : meaning + (silence || "") + (type === "not_ready" ? `: ${station.not_ready_reason}` : "");
-  return describe("li", { key: `${type} ${decision?.id ?? stations[0]}`, "data-alarm": type },
+function describeAlarm(alarm) {
+  const { type, stations, decision, station } = alarm;
+  const since = type === "silent" ? station.last_contact : alarm.raised_at;
+  const detail = decision ? `: “${decision.action}”, due at ${formatTime(decision.execute_at)}` : `${alarm.detail ? `: ${alarm.detail}` : ""}${since ? `, since ${formatTime(since)}` : ""}`;
+  return describe("li", { key: `${type} ${decision?.id ?? stations[0]} ${alarm.number}`, "data-alarm": type },
     describeButton([
-      describe("span", { class: `badge ${getAlarmTone(type)}` }, label),
+      describeAlarmBadge(type),
       describe("strong", null, formatNames(stations)),
-      describe("span", { class: "hint line" }, detail),
+      describe("span", { class: "hint line" }, getAlarmText(type).meaning + detail),
+      describeAdvice(type),
     ], () => (decision ? showDecision(decision) : showStation(station.name)), { class: "entry" }),
-    decision && hasScope("operate") && describeButton("Acknowledge", () => acknowledgeAlarm(decision), { class: "acknowledge" }));
+    decision && describe("span", { class: "buttons" },
+      describeResolveButton(decision),
+      hasScope("operate") && describeButton("Acknowledge", () => acknowledgeAlarm(alarm), { class: "acknowledge" })));
 }
 
 function renderAlarms() {
   const byType = Map.groupBy(state.alarms.alarms, (alarm) => alarm.type);
   const shown = [...byType.values()].flatMap((alarms) => alarms.slice(0, isExpanded ? longListLength : shortListLength));
-  const counts = [...byType.keys()].map((type) => `${state.alarms.counts[type].toLocaleString("en")} ${(alarmTexts[type]?.[0] ?? type).toLowerCase()}`);
+  const counts = [...byType.keys()].map((type) => `${state.alarms.counts[type].toLocaleString("en")} ${getAlarmText(type).label.toLowerCase()}`);
   const toggleLength = () => {
     isExpanded = !isExpanded;
     renderAlarms();

@@ -1,11 +1,14 @@
 import { countAlarms, fetchAlarms, installAlarms } from "./alarms.js";
 import { getToken, sendRequest, setToken } from "./api.js";
 import { installLists, refreshLists } from "./decisions.js";
-import { installDetail, refreshDecisions } from "./detail.js";
+import { installDetail } from "./detail.js";
+import { installEscapeKey } from "./dialog.js";
 import { getElement, handleSubmit } from "./dom.js";
 import { installExtension } from "./extension.js";
 import { formatCount, formatTime } from "./format.js";
+import { installHistory, refreshHistory } from "./history.js";
 import { installOpening } from "./open.js";
+import { refreshDecisions } from "./selection.js";
 import { renderers, renderPage, startPolling, state } from "./state.js";
 import { installStations } from "./station.js";
 
@@ -33,16 +36,18 @@ async function refreshFleet() {
   if (!getToken()) return;
   try {
     const [token, fleet, alarms, fault] = await Promise.all([
-      state.token ?? sendRequest("v1/token"), sendRequest("v1/stations"), fetchAlarms(), fetchCentreFault(), refreshLists(),
+      state.token ?? sendRequest("v1/token"), sendRequest("v1/stations"), fetchAlarms(), fetchCentreFault(), refreshLists(), refreshHistory(),
     ]);
     Object.assign(state, { token, fleet, alarms, clockOffsetMs: Date.parse(fleet.time) - Date.now() });
     state.stationsByName = new Map(fleet.stations.map((station) => [station.name, station]));
     showConnectionError(fault, false);
     showSignIn(false);
+    document.body.classList.remove("empty");
     renderPage();
   } catch (error) {
     if (error.code !== "unauthorized") {
       showConnectionError(error.message + (state.fleet ? ` What you see is from ${formatTime(state.fleet.time)}.` : ""));
+      if (!state.fleet) showSignIn(false);
       return;
     }
     setToken(null);
@@ -82,6 +87,6 @@ getElement("sign-out").onclick = () => {
   location.reload();
 };
 renderers.push(renderHeader);
-for (const install of [installAlarms, installStations, installDetail, installOpening, installLists, installExtension]) install();
+for (const install of [installEscapeKey, installAlarms, installHistory, installStations, installDetail, installOpening, installLists, installExtension]) install();
 startPolling(fleetIntervalMs, refreshFleet);
 startPolling(decisionIntervalMs, () => state.token && refreshDecisions());

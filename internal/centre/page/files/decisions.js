@@ -1,7 +1,8 @@
 import { sendRequest } from "./api.js";
-import { showDecision } from "./detail.js";
 import { describe, describeButton, getElement, handleSubmit, render, revealElement } from "./dom.js";
-import { formatCause, formatCount, formatTime, getResult } from "./format.js";
+import { describeBadges, describePager } from "./elements.js";
+import { formatCause, formatCount, formatTime } from "./format.js";
+import { showDecision } from "./selection.js";
 import { renderers, renderPage, state } from "./state.js";
 
 const pageLength = 15;
@@ -15,11 +16,6 @@ let filterQuery = "";
 let filterError = "";
 // generation discards the answers to requests that were made before the last change of filter or page.
 let generation = 0;
-
-export const describeBadges = (decision) => [
-  describe("span", { class: `badge result ${getResult(decision).tone}` }, getResult(decision).label),
-  decision.test && describe("span", { class: "badge test" }, "Test"),
-];
 
 export async function refreshLists(isForced) {
   if (getElement("pause").checked && !isForced) return;
@@ -73,20 +69,13 @@ function describeEntry(decision) {
 
 function describeList(name) {
   const [list, page] = [lists[name], state[name]];
-  const describePageButton = (label, change) => describeButton(label, () => {
-    change();
-    reloadLists();
-  }, { key: label });
   const isListedAbove = ({ id }) => state.followed.has(id) || (name === "history" && state.pending.decisions.some((other) => other.id === id));
   const decisions = page.decisions.filter((decision) => !isListedAbove(decision));
   if (name === "pending" && !decisions.length && !list.tokens.length) return null;
   return describe("div", { key: name, id: `${name}-list` },
     describe("h3", null, list.title),
     describe("ul", { class: "entries" }, decisions.map(describeEntry)),
-    describe("p", { class: "hint row" },
-      !decisions.length && (page.next_page_token ? "None among the decisions searched so far." : "None."),
-      list.tokens.length > 0 && describePageButton("Previous page", () => list.tokens.pop()),
-      page.next_page_token && describePageButton("Next page", () => list.tokens.at(-1) === page.next_page_token || list.tokens.push(page.next_page_token))));
+    describePager(list.tokens, page, !decisions.length, reloadLists));
 }
 
 function renderLists() {

@@ -57,41 +57,9 @@ export function revealElement(id) {
 const messageLifetimeMs = 8000;
 let messageTimer;
 
-// showMessage keeps an error until the next message, or a click on it.
+// showMessage keeps an error until the next message, a click on it, or Escape.
 export function showMessage(text, isError = false) {
   const message = Object.assign(getElement("message"), { textContent: text, className: isError ? "error" : "", onclick: () => showMessage("") });
   clearTimeout(messageTimer);
   if (!isError) messageTimer = setTimeout(() => { message.textContent = ""; }, messageLifetimeMs);
-}
-
-// askConfirmation runs action when the user confirms, never twice at a time, and shows its error in the dialog.
-export function askConfirmation({ title, body, confirmLabel, action }) {
-  const dialog = getElement("confirmation");
-  let isBusy = false;
-  const renderDialog = (errorText) => render(dialog,
-    describe("h2", { id: "confirmation-title" }, title),
-    describe("div", null, body),
-    describe("p", { class: "error", role: "alert" }, errorText),
-    describe("p", { class: "row" },
-      describeButton("Back", () => isBusy || dialog.close(), { id: "back", autofocus: true, "aria-disabled": String(isBusy) }),
-      describeButton(isBusy ? "Waiting…" : confirmLabel, confirm, { id: "confirm", class: "primary", "aria-disabled": String(isBusy) })));
-  async function confirm(event) {
-    // The second click of a double click may be one that opened this dialog.
-    if (isBusy || event.detail > 1) return;
-    isBusy = true;
-    renderDialog();
-    try {
-      const afterClose = await action();
-      dialog.close();
-      afterClose?.();
-    } catch (error) {
-      isBusy = false;
-      renderDialog(error.message);
-      if (!dialog.open) showMessage(error.message, true);
-    }
-  }
-  dialog.replaceChildren();
-  dialog.oncancel = (event) => isBusy && event.preventDefault();
-  renderDialog();
-  dialog.showModal();
 }

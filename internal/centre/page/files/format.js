@@ -14,6 +14,13 @@ export function formatTimeWithCountdown(text) {
   return formatTime(text) + (seconds > 0 ? ` (in ${seconds} s)` : "");
 }
 
+const secondsByUnit = { h: 3600, m: 60, s: 1, ms: 1e-3, µs: 1e-6, ns: 1e-9 };
+
+// parseSeconds reads a duration of the API, such as 1m2.5s.
+export const parseSeconds = (text) => [...text.matchAll(/([\d.]+)([^\d.]+)/g)].reduce((sum, [, count, unit]) => sum + count * secondsByUnit[unit], 0);
+
+export const formatDuration = (text) => `${+parseSeconds(text).toFixed(1)} s`;
+
 export const formatCount = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 
 export const formatWords = (value) => value.replaceAll("_", " ");
@@ -45,10 +52,12 @@ const causeByReason = {
   vetoed: "NO vote at",
   no_local_vote: "No vote at",
   votes_missing: "No vote arrived from",
-  below_threshold: "Too slow, waiting for",
+  below_threshold: "No answer in time from",
+  unreachable: "No contact with",
+  restarted: "Restart during the decision at",
   no_controller: "No controller at",
   clock_offset: "Wrong clock at",
-  draining: "Shutting down at",
+  draining: "Shutdown in progress at",
 };
 
 // formatCause says why a decision did not end well, or returns the empty string.
@@ -57,9 +66,12 @@ export function formatCause(decision) {
   if (decision.failed_by) return `Did not switch at ${formatNames(decision.failed_by)}`;
   if (decision.unreported) return `No result from ${formatNames(decision.unreported)}`;
   if (decision.missed_by) return `No controller took the command at ${formatNames(decision.missed_by)}`;
+  if (decision.unreachable) return `Waiting for contact with ${formatNames(decision.unreachable)}`;
   if (decision.missing_votes) return `Waiting for the vote of ${formatNames(decision.missing_votes)}`;
   if (decision.outcome !== "no_go") return "";
-  if (decision.reason === "cancelled") return `Cancelled${decision.cancelled_by ? ` by ${decision.cancelled_by}` : ""}${note}`;
+  if (decision.reason === "cancelled") {
+    return `Cancelled${decision.held_up_by ? ` at ${formatNames(decision.held_up_by)}` : ""}${decision.cancelled_by ? ` by ${decision.cancelled_by}` : ""}${note}`;
+  }
   const reason = formatWords(decision.reason ?? "");
   return (decision.held_up_by ? `${causeByReason[decision.reason] ?? `${reason} at`} ${formatNames(decision.held_up_by)}` : `Reason: ${reason}`) + note;
 }
@@ -69,17 +81,35 @@ export function listBlockers(decision) {
   return decision.outcome === "no_go" && !["cancelled", "refused"].includes(decision.reason) ? decision.held_up_by ?? [] : [];
 }
 
+// getPosition returns what stations have reported of a member's equipment: switched, failed, missed, not switched, or the empty string.
+export function getPosition(decision, { station, result, outcome }) {
+  if (result) return result;
+  if (decision.confirmation === "completed") return "switched";
+  if (decision.missed_by?.includes(station)) return "missed";
+  if (decision.test || decision.group === "all_no_go" || ["no_go", "abstained"].includes(outcome)) return "not switched";
+  if (decision.failed_by?.includes(station)) return "failed";
+  return ["failed", "unconfirmed"].includes(decision.confirmation) && !decision.unreported?.includes(station) ? "switched" : "";
+}
+
+const createAlarmText = (label, meaning, advice) => ({ label, meaning, advice });
+
 export const alarmTexts = {
-  split: ["Split", "Some members have GO and others do not"],
-  failed: ["Failed", "The equipment did not switch"],
-  missed: ["Missed", "No controller took the command"],
-  unconfirmed: ["Unconfirmed", "No report of switching"],
-  unsaved: ["Unsaved", "The outcome is not on disk"],
-  uncertain: ["Uncertain", "The members have not yet compared outcomes"],
-  silent: ["Silent", "No contact"],
-  not_ready: ["Not ready", "It refuses decisions"],
-  no_controller: ["No controller", "Its decisions end in NO-GO"],
-  fleet_mismatch: ["Fleet file", "Its fleet file differs from the centre’s"],
+  split: createAlarmText("Split", "Some members have GO and others do not",
+    "Stop the order. Check the equipment at every member, resolve, then complete or reverse the action."),
+  failed: createAlarmText("Failed", "The equipment did not switch",
+    "Stop the order. Check this equipment and its controller’s log, resolve, then complete or reverse the action."),
+  missed: createAlarmText("Missed", "No controller took the command",
+    "Stop the order. Restart this controller, check its equipment, resolve, then complete or reverse the action."),
+  unconfirmed: createAlarmText("Unconfirmed", "No report of switching",
+    "Stop the order. Restore the station, controller or link. Failing that, have the equipment checked, and resolve with its position."),
+  unsaved: createAlarmText("Unsaved", "The outcome is not on disk", "Stop the order: this station did not switch, and others may have. Repair its disk."),
+  uncertain: createAlarmText("Uncertain", "The members have not yet compared outcomes", "Restore the link. Until then treat this equipment as in doubt."),
+  silent: createAlarmText("Silent", "No contact", "If its whole tower is silent, check the tower. Otherwise check the station’s power, process and link."),
+  not_ready: createAlarmText("Not ready", "It refuses decisions", "Remove that cause, and the station resumes by itself. After a start, wait a few seconds."),
+  no_controller: createAlarmText("No controller", "Its decisions end in NO-GO", "Start the station’s controller, and check its token."),
+  fleet_mismatch: createAlarmText("Fleet file", "Its fleet file differs from the centre’s", "Copy the current fleet file to whichever is behind, and reload it."),
 };
+
+export const getAlarmText = (type) => alarmTexts[type] ?? createAlarmText(type, "", "");
 
 export const getAlarmTone = (type) => (["uncertain", "not_ready", "no_controller", "fleet_mismatch"].includes(type) ? "warning" : "bad");

@@ -1,6 +1,7 @@
 import { describe, getElement, render } from "./dom.js";
 import { getAlarmTone, listBlockers } from "./format.js";
 import { hooks, renderers, state } from "./state.js";
+import { describeTowers } from "./towers.js";
 
 // Lengths are in CSS pixels.
 const margin = 24;
@@ -101,6 +102,7 @@ function renderMap() {
     .map(({ name, x, y }) => describe("circle", { key: `${className} ${name}`, class: className, cx: x, cy: y, r: radius + extra }));
   map.classList.toggle("zoomed", viewport.zoom > 1);
   render(map,
+    describe("g", null, describeTowers(state.fleet.stations, project)),
     describe("g", null, faults.cuts.filter((pair) => pair.every((name) => layout.points.has(name))).map((pair) => pair.map(project))
       .map(([a, b]) => describe("line", { class: "cut", x1: a.x, y1: a.y, x2: b.x, y2: b.y }))),
     describe("g", null, visibleDots.toReversed().map(({ name, x, y }) => describe("circle", {
@@ -114,7 +116,7 @@ function renderMap() {
 
 function renderLegend() {
   const entries = [["good", "Healthy"], ["bad", "Alarm"], ["warning", "Warning"], ["blocker", `Caused ${state.selectedDecision ? "this" : "a listed"} NO-GO`],
-    ["unknown", "No report yet"], ["member", state.selectedDecision ? "Member" : "In the group"], ...hooks.legend];
+    ["unknown", "No report yet"], ["member", state.selectedDecision ? "Member" : "In the group"], ["tower", "Tower"], ...hooks.legend];
   render(getElement("legend"), entries.map(([className, text]) => describe("li", null, describe("span", { class: `swatch ${className}` }), text)));
 }
 

@@ -12,6 +12,8 @@ export const state = {
   followed: new Map(),
   selectedStation: null,
   selectedDecision: null,
+  // selectedAlarms holds the open and past alarms of selectedDecision.
+  selectedAlarms: [],
   group: new Set(),
 };
 
@@ -32,6 +34,21 @@ export function renderPage() {
 }
 
 export const getNow = () => Date.now() + state.clockOffsetMs;
+
+// findStation accepts another letter case if that is unambiguous.
+export function findStation(text) {
+  const name = text.trim().normalize();
+  const matches = state.fleet.stations.filter((station) => station.name.toLowerCase() === name.toLowerCase());
+  return state.stationsByName.get(name) ?? (matches.length === 1 ? matches[0] : undefined);
+}
+
+// findOutage says why a station's last report no longer holds, or returns the empty string.
+export function findOutage(station) {
+  const { down, isolated } = hooks.getMapFaults();
+  if (down.has(station.name)) return "killed";
+  if (isolated.has(station.name)) return "isolated";
+  return station.last_contact && !station.alarms?.includes("silent") ? "" : "silent";
+}
 
 export const hasScope = (scope) => state.token.scopes.includes(scope);
 

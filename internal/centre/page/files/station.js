@@ -1,25 +1,10 @@
 import { filterByStation } from "./decisions.js";
 import { describe, describeButton, getElement, handleSubmit, render, revealElement, showMessage } from "./dom.js";
-import { alarmTexts, formatTime, getAlarmTone } from "./format.js";
-import { installMap, zoomToStations } from "./map.js";
-import { canOperate, hooks, renderers, renderPage, state } from "./state.js";
-
-// findStation accepts another letter case if that is unambiguous.
-export function findStation(text) {
-  const name = text.trim().normalize();
-  const matches = state.fleet.stations.filter((station) => station.name.toLowerCase() === name.toLowerCase());
-  return state.stationsByName.get(name) ?? (matches.length === 1 ? matches[0] : undefined);
-}
-
-export function showStation(name) {
-  state.selectedStation = name;
-  zoomToStations([name]);
-  renderPage();
-  revealElement("station");
-}
-
-export const describeFacts = (facts) => describe("dl", null, facts.map(([name, value]) =>
-  value && [describe("dt", { key: name }, name), describe("dd", { key: name }, value)]));
+import { describeAlarmBadge, describeFacts } from "./elements.js";
+import { formatTime } from "./format.js";
+import { installMap } from "./map.js";
+import { selectStation, showStation } from "./selection.js";
+import { canOperate, findOutage, findStation, hooks, renderers, renderPage, state } from "./state.js";
 
 function toggleMember(name) {
   if (!state.group.delete(name)) state.group.add(name);
@@ -29,14 +14,14 @@ function toggleMember(name) {
 function renderStation() {
   const station = state.stationsByName.get(state.selectedStation);
   if (!station) return render(getElement("station"), describe("p", { class: "hint" }, "Tap a station for its details. Zoom in for more names."));
-  const isCurrent = station.last_contact && !station.alarms?.includes("silent");
+  const outage = findOutage(station);
   render(getElement("station"), describe("article", null,
-    describe("h3", null, station.name, (station.alarms ?? []).map((type) => describe("span", { class: `badge ${getAlarmTone(type)}` }, alarmTexts[type]?.[0] ?? type))),
+    describe("h3", null, station.name, (station.alarms ?? []).map(describeAlarmBadge)),
     describeFacts([
       ["Tower", station.tower],
       ["Last contact", station.last_contact ? formatTime(station.last_contact) : "never"],
-      ["State", isCurrent && (station.ready ? "ready" : `not ready: ${station.not_ready_reason}`)],
-      ["Controller", isCurrent && (station.relay_only ? "none; it is a wired relay" : station.controller ? "connected" : "not connected")],
+      ["State", outage || (station.ready ? "ready" : `not ready: ${station.not_ready_reason}`)],
+      ["Controller", !outage && (station.relay_only ? "none; it is a wired relay" : station.controller ? "connected" : "not connected")],
       ["Version", station.version],
       ["Fleet file revision", station.fleet_revision],
     ]),
@@ -47,10 +32,7 @@ function renderStation() {
 }
 
 export function installStations() {
-  installMap((name) => {
-    state.selectedStation = name;
-    renderPage();
-  });
+  installMap(selectStation);
   let listedRevision;
   renderers.push(renderStation, () => {
     if (listedRevision === state.fleet.fleet_revision) return;
