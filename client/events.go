@@ -10,7 +10,7 @@ const (
 	// RoleObserver, the default, receives every event except execute.
 	RoleObserver Role = "observer"
 	// RoleController also receives execute. A station lets its group reach GO only while such a
-	// listener is connected, so only the program that switches may use this role.
+	// listener is connected and keeps calling Stream.Next, so only the program that switches may use this role.
 	RoleController Role = "controller"
 )
 

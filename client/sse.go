@@ -12,7 +12,7 @@ const maxMessageBytes = 1 << 20
 
 // sseMessage is one Server-Sent Events message. A keepalive has no data.
 type sseMessage struct {
-	cursor string
+	cursor, eventType string
 	// elapsed is the station's monotonic time from the start of the stream to this message, or zero.
 	elapsed time.Duration
 	// data is valid until the next read.
@@ -47,6 +47,8 @@ func (r *sseReader) readMessage() (sseMessage, error) {
 		switch string(name) {
 		case "id":
 			message.cursor = string(value)
+		case "event":
+			message.eventType = string(value)
 		case "elapsed":
 			var err error
 			if message.elapsed, err = time.ParseDuration(string(value)); err != nil {

@@ -52,7 +52,7 @@ type Status struct {
 	LiveDecisions       int          `json:"live_decisions"`
 	RelayedDecisions    int          `json:"relayed_decisions"`
 	UnresolvedDecisions int          `json:"unresolved_decisions" doc:"Decisions still being reconciled or recovered."`
-	Controllers         int          `json:"controllers" doc:"Connected event listeners with the controller role."`
+	Controllers         int          `json:"controllers" doc:"Connected event listeners with the controller role, except those that have stopped answering heartbeats."`
 	Observers           int          `json:"observers" doc:"Connected event listeners with the observer role."`
 	OpenAlarms          AlarmCounts  `json:"open_alarms"`
 	ClonedStations      []string     `json:"cloned_stations,omitempty" doc:"Stations, possibly this one, whose key two running processes hold."`

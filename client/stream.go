@@ -59,12 +59,13 @@ type Stream struct {
 }
 
 type streamConnection struct {
-	body      io.Closer
-	reader    *sseReader
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
-	idleTimer *time.Timer
-	clock     streamClock
+	body       io.Closer
+	reader     *sseReader
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	idleTimer  *time.Timer
+	clock      streamClock
+	heartbeats heartbeatQueue
 }
 
 // NewStream returns a stream that lasts until ctx ends or Close is called. It connects on first use.
@@ -91,7 +92,7 @@ func (s *Stream) Connect() error {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
 	requestedAt := time.Now()
-	body, err := s.client.send(ctx, call{method: http.MethodGet, path: "/v1/events", query: query})
+	body, err := s.client.send(ctx, call{method: http.MethodGet, path: "/v1/events", query: query, header: http.Header{heartbeatHeader: {"true"}}})
 	idleTimer.Stop()
 	if err != nil {
 		cancel(nil)
@@ -99,14 +100,15 @@ func (s *Stream) Connect() error {
 	}
 	connectedAt := time.Now()
 	s.connection = &streamConnection{
-		body: body, reader: newSSEReader(body), ctx: ctx, cancel: cancel, idleTimer: idleTimer,
+		body: body, reader: newSSEReader(body), ctx: ctx, cancel: cancel, idleTimer: idleTimer, heartbeats: s.client.startHeartbeatSender(ctx),
 		clock: streamClock{requestedAt: requestedAt, connectedAt: connectedAt, startedAt: connectedAt},
 	}
 	return nil
 }
 
 // Next blocks until the next event. It fails only if the stream's context ends or if reconnecting
-// cannot help, as with a wrong token. Call it again promptly: an execute is valid for 2 s.
+// cannot help, as with a wrong token. Call it again promptly: an execute is valid for 2 s, and a
+// controller's heartbeats are answered only while Next reads them.
 func (s *Stream) Next() (Event, error) {
 	for s.ctx.Err() == nil {
 		event, err := s.readEvent()
@@ -166,11 +168,9 @@ func (s *Stream) readEvent() (Event, error) {
 			}
 			return Event{}, &TransportError{err}
 		}
-		var event Event
-		if len(message.data) > 0 {
-			if err := json.Unmarshal(message.data, &event); err != nil {
-				return Event{}, &TransportError{fmt.Errorf("decode event: %w", err)}
-			}
+		event, err := s.connection.decodeMessage(message)
+		if err != nil {
+			return Event{}, &TransportError{fmt.Errorf("decode event: %w", err)}
 		}
 		sentAt := s.connection.clock.recordMessage(message.elapsed, time.Now())
 		if event.ValidFor > 0 {
@@ -184,6 +184,20 @@ func (s *Stream) readEvent() (Event, error) {
 			return event, nil
 		}
 	}
+}
+
+// decodeMessage returns the zero Event for a keepalive, and for a heartbeat, whose answer it queues.
+func (c *streamConnection) decodeMessage(message sseMessage) (event Event, err error) {
+	switch {
+	case message.eventType == HeartbeatEvent:
+		var heartbeat Heartbeat
+		if err = json.Unmarshal(message.data, &heartbeat); err == nil {
+			c.heartbeats.replace(heartbeat)
+		}
+	case len(message.data) > 0:
+		err = json.Unmarshal(message.data, &event)
+	}
+	return event, err
 }
 
 // acceptEvent reports whether the caller gets event, and turns a stale execute into execute_expired.

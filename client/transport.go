@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -26,6 +27,7 @@ const (
 type call struct {
 	method, path string
 	query        url.Values
+	header       http.Header
 	body         any
 	wait         time.Duration
 }
@@ -77,6 +79,7 @@ func (c *Client) send(ctx context.Context, request call) (io.ReadCloser, error) 
 	if err != nil {
 		return nil, &Error{Code: CodeInvalid, Message: err.Error()}
 	}
+	maps.Copy(httpRequest.Header, request.header)
 	if payload != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}

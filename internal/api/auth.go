@@ -20,7 +20,7 @@ var scopeByOperation = map[string]access.Scope{
 	"export": access.ScopeObserve, "events": access.ScopeObserve, "status": access.ScopeObserve, "token": access.ScopeObserve,
 	"stations": access.ScopeObserve, "alarms": access.ScopeObserve, "alarm-history": access.ScopeObserve, "decision-alarms": access.ScopeObserve,
 	"open": access.ScopeOperate, "cancel": access.ScopeOperate, "acknowledge": access.ScopeOperate, "resolve": access.ScopeOperate,
-	"vote": access.ScopeControl, "result": access.ScopeControl,
+	"vote": access.ScopeControl, "result": access.ScopeControl, "heartbeat": access.ScopeControl,
 	"drain": access.ScopeAdminister,
 }
 

@@ -33,12 +33,16 @@ type Backend interface {
 	// Inspect calls Engine.Inspect once; the API polls.
 	Inspect(ctx context.Context, id decision.ID) (decision.Inspection, error)
 	Plan(ctx context.Context, request decision.Request) (decision.PlanTable, error)
-	// ConfirmExecute calls Engine.ConfirmExecute, and must not do so once ctx has ended. It returns what
-	// is left of the execution window, or zero if the event must not be handed over.
-	ConfirmExecute(ctx context.Context, id decision.ID) (validFor time.Duration, err error)
 	GetStatus(ctx context.Context) (engine.Status, error)
 	// Drain starts draining and returns at once.
 	Drain(ctx context.Context) error
 	// GetFleet returns the current fleet without blocking.
 	GetFleet() *fleet.Fleet
+}
+
+// Executor is the part of a Backend that a station has and a control centre lacks.
+type Executor interface {
+	// HandOverExecute calls write if the execution window is open, with the end of the window on the
+	// monotonic clock, and returns its error. The decision counts as executed only if write succeeds.
+	HandOverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error
 }

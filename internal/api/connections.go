@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 )
 
 type connectionKey struct{}
@@ -80,6 +81,16 @@ func (c *trackedConnection) getSocket() net.Conn {
 func findConnection(ctx context.Context) *trackedConnection {
 	connection, _ := ctx.Value(connectionKey{}).(*trackedConnection)
 	return connection
+}
+
+// findRawSocket returns the socket of the request's connection, or nil.
+func findRawSocket(ctx context.Context) (raw syscall.RawConn) {
+	if connection := findConnection(ctx); connection != nil {
+		if socket, ok := connection.getSocket().(syscall.Conn); ok {
+			raw, _ = socket.SyscallConn() // It fails only for a connection without a descriptor.
+		}
+	}
+	return raw
 }
 
 // trackConnectionUse keeps a connection from being closed as idle while next serves an authorized request on it.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,12 +25,17 @@ const (
 	streamWriteTimeout = 5 * time.Second
 )
 
-var errListenerBehind = errors.New("the listener fell behind the event ring")
+var (
+	errListenerBehind = errors.New("the listener fell behind the event ring")
+	errListenerClosed = errors.New("the controller closed the connection before execute")
+	errWindowClosed   = errors.New("the execution window closed before execute was written")
+)
 
 type eventsInput struct {
 	Role        client.Role `query:"role" enum:"observer,controller" default:"observer" doc:"Only a controller receives execute. A station lets its group reach GO only while one is connected."`
 	Cursor      string      `query:"cursor" doc:"The last id line received. Without one, the stream starts with the events that need action now."`
 	LastEventID string      `header:"Last-Event-ID" doc:"Overrides cursor."`
+	Heartbeat   bool        `header:"Gonogo-Heartbeat" doc:"For a controller: the stream has a heartbeat event every second, and counts as connected only while the controller answers them."`
 }
 
 // eventStream serves one listener.
@@ -43,15 +49,17 @@ type eventStream struct {
 	catchUp    cursor
 	backlogIDs map[string]bool
 	entries    []*entry
-	// startedAt is the origin of the elapsed lines, from which a client learns the age of an execute.
-	startedAt time.Time
+	// executor is nil at a control centre.
+	executor   Executor
+	wasOverdue bool
 }
 
 func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.StreamResponse, error) {
+	executor, isStation := s.Backend.(Executor)
 	if input.Role == client.RoleController {
 		if err := s.requireScope(ctx, access.ScopeControl, "the controller role"); err != nil {
 			return nil, err
-		} else if s.findCentre() != nil {
+		} else if !isStation {
 			return nil, decision.NewError(decision.CodeInvalid, "role", "a control centre never sends execute; connect the controller to its station")
 		}
 	}
@@ -60,19 +68,19 @@ func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.St
 		return nil, err
 	}
 	return newStreamResponse(func(writer http.ResponseWriter, request *http.Request) {
-		startedAt := time.Now()
 		ctx, disconnect := context.WithCancel(request.Context())
 		defer disconnect()
-		subscribed, err := s.Hub.subscribe(input.Role, from, disconnect)
+		subscribed, err := s.Hub.subscribe(&listener{
+			id: rand.Text(), role: input.Role, wake: make(chan struct{}, 1), disconnect: disconnect, startedAt: time.Now(),
+			socket: findRawSocket(ctx), hasHeartbeat: input.Heartbeat && input.Role == client.RoleController,
+		}, from)
 		if err != nil {
 			s.describeError(err).write(writer)
 			return
 		}
-		defer s.Hub.reportControllerChange(input.Role)
 		defer s.Hub.unsubscribe(subscribed.listener)
-		s.Hub.reportControllerChange(input.Role)
-		if connection := findConnection(ctx); connection != nil {
-			if err := setUserTimeout(connection.getSocket(), streamWriteTimeout); err != nil {
+		if subscribed.socket != nil {
+			if err := setUserTimeout(subscribed.socket, streamWriteTimeout); err != nil {
 				s.Logger.Warn("cannot set TCP_USER_TIMEOUT on an event stream", "error", err)
 			}
 		}
@@ -80,7 +88,7 @@ func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.St
 		writer.Header().Set("Cache-Control", "no-store, no-transform")
 		writer.Header().Set("X-Accel-Buffering", "no") // By default nginx holds a response back until its buffer is full.
 		writer.Header().Set("Connection", "close")     // The socket option must not outlive the stream.
-		stream := &eventStream{server: s, subscription: subscribed, writer: writer, startedAt: startedAt}
+		stream := &eventStream{server: s, subscription: subscribed, writer: writer, executor: executor}
 		if err := stream.run(ctx, from); err != nil && ctx.Err() == nil && !s.Hub.isClosed() {
 			s.Logger.Warn("event listener disconnected", "role", input.Role, "address", request.RemoteAddr, "error", err)
 		}
@@ -102,6 +110,10 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 	}
 	keepalive := time.NewTicker(client.KeepaliveInterval)
 	defer keepalive.Stop()
+	var heartbeats <-chan time.Time
+	if e.hasHeartbeat {
+		heartbeats = time.Tick(client.HeartbeatInterval)
+	}
 	for checkpointDue, closed := true, false; ; {
 		now := e.Hub.now()
 		if err := e.writePublished(ctx); err != nil {
@@ -111,7 +123,7 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 			e.position.time = now // An idle listener's cursor stays recent, which keeps a later replay short.
 			e.writeCheckpoint()
 		}
-		if err := e.flush(streamWriteTimeout); err != nil || closed {
+		if err := e.flush(); err != nil || closed {
 			return err
 		}
 		checkpointDue = false
@@ -127,6 +139,10 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 			}
 		case <-keepalive.C:
 			checkpointDue = true
+		case <-heartbeats:
+			if err := e.writeHeartbeat(ctx); err != nil {
+				return err
+			}
 		case <-e.Hub.closed:
 			closed = true
 		case <-ctx.Done():
@@ -185,43 +201,54 @@ func (e *eventStream) writeEvent(ctx context.Context, event decision.Event) erro
 	if event.Type == decision.EventExecute {
 		return e.sendExecute(ctx, event)
 	}
-	if err := e.encodeEvent(event, 0); err != nil || e.buffer.Len() < flushThresholdBytes {
+	if err := e.encodeEvent(event, time.Time{}); err != nil || e.buffer.Len() < flushThresholdBytes {
 		return err
 	}
-	return e.flush(streamWriteTimeout)
+	return e.flush()
 }
 
-// sendExecute is the only path by which an execute reaches a listener. Earlier events are flushed before
-// the engine confirms, so that a blocked listener is not recorded as having executed.
+// sendExecute is the only path by which an execute reaches a listener. Earlier events are flushed first,
+// so that the result of the last write is that of the execute alone.
 func (e *eventStream) sendExecute(ctx context.Context, event decision.Event) error {
 	if e.role != client.RoleController {
 		return nil
 	}
-	if err := e.flush(streamWriteTimeout); err != nil {
+	if err := e.flush(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	requestedAt := time.Now()
-	validFor, err := e.Backend.ConfirmExecute(ctx, event.View.Spec.ID)
-	if err != nil || validFor <= 0 {
-		return err
-	}
-	// A pause since the confirmation shortens the window. The event is sent anyway, for the controller to report.
-	if err := e.encodeEvent(event, max(validFor-time.Since(requestedAt), 1)); err != nil {
-		return err
-	}
-	return e.flush(decision.ExecuteWindow)
+	return e.executor.HandOverExecute(ctx, event.View.Spec.ID, func(expiresAt time.Time) error {
+		if !e.isOpen() {
+			return errListenerClosed // The kernel would accept the write.
+		}
+		if err := e.encodeEvent(event, expiresAt); err != nil {
+			return err
+		}
+		return e.flushBy(expiresAt)
+	})
 }
 
-func (e *eventStream) encodeEvent(event decision.Event, validFor time.Duration) error {
+// encodeEvent derives valid_for and elapsed from one reading of the clock, so that no pause can move their
+// sum past expiresAt. Only an execute uses expiresAt.
+func (e *eventStream) encodeEvent(event decision.Event, expiresAt time.Time) error {
 	converted := e.getNames(event.View.Spec.ID).convertEvent(&event)
-	converted.ValidFor = client.Duration(validFor)
-	e.writePosition()
+	now := time.Now()
+	if event.Type == decision.EventExecute {
+		if !now.Before(expiresAt) {
+			return errWindowClosed
+		}
+		converted.ValidFor = client.Duration(expiresAt.Sub(now))
+	}
+	return e.encodeMessage(now, string(event.Type), converted)
+}
+
+func (e *eventStream) encodeMessage(now time.Time, eventType string, data any) error {
+	e.writePosition(now)
 	e.buffer.WriteString("event: ")
-	e.buffer.WriteString(string(event.Type))
+	e.buffer.WriteString(eventType)
 	e.buffer.WriteString("\ndata: ")
-	if err := json.NewEncoder(&e.buffer).Encode(converted); err != nil {
+	if err := json.NewEncoder(&e.buffer).Encode(data); err != nil {
 		return err
 	}
 	return e.buffer.WriteByte('\n')
@@ -229,26 +256,28 @@ func (e *eventStream) encodeEvent(event decision.Event, validFor time.Duration) 
 
 func (e *eventStream) writeCheckpoint() {
 	e.buffer.WriteString(": keepalive\n")
-	e.writePosition()
+	e.writePosition(time.Now())
 	e.buffer.WriteByte('\n')
 }
 
-func (e *eventStream) writePosition() {
+func (e *eventStream) writePosition(now time.Time) {
 	current := e.position
 	if !e.catchUp.time.IsZero() {
 		current = e.catchUp
 	}
-	fmt.Fprintf(&e.buffer, "elapsed: %.3fs\nid: ", time.Since(e.startedAt).Seconds())
+	fmt.Fprintf(&e.buffer, "elapsed: %.3fs\nid: ", now.Sub(e.startedAt).Truncate(time.Millisecond).Seconds())
 	e.buffer.Write(current.appendText(e.buffer.AvailableBuffer()))
 	e.buffer.WriteByte('\n')
 }
 
-func (e *eventStream) flush(timeout time.Duration) error {
+func (e *eventStream) flush() error { return e.flushBy(time.Now().Add(streamWriteTimeout)) }
+
+func (e *eventStream) flushBy(deadline time.Time) error {
 	if e.buffer.Len() == 0 {
 		return nil
 	}
 	controller := http.NewResponseController(e.writer)
-	if err := controller.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+	if err := controller.SetWriteDeadline(deadline); err != nil {
 		return err
 	}
 	if _, err := e.buffer.WriteTo(e.writer); err != nil {

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -27,9 +29,6 @@ type Hub struct {
 	// epoch distinguishes this process's cursors from those of earlier ones. It is never zero.
 	epoch  uint64
 	closed chan struct{}
-	// OnControllerChange, if set before the first request, is called with no lock held after a controller
-	// connects or disconnects. Calls can overlap, so it reads the state with CountListeners.
-	OnControllerChange func()
 
 	mutex sync.Mutex
 	// ring holds the entry with sequence s at index (s-1) % ringSize.
@@ -58,9 +57,17 @@ func (e *entry) isActionable() bool {
 }
 
 type listener struct {
+	id         string
 	role       client.Role
 	wake       chan struct{}
 	disconnect func()
+	// startedAt is the origin of the elapsed times, from which a client learns the age of an execute.
+	startedAt time.Time
+	// socket is nil if the connection has none.
+	socket       syscall.RawConn
+	hasHeartbeat bool
+	// lastAnswered is the elapsed time of the newest heartbeat that the controller has answered.
+	lastAnswered atomic.Int64
 }
 
 // NewHub returns an empty hub. now is the station's wall clock, and must be safe for concurrent use.
@@ -85,7 +92,7 @@ func (h *Hub) Publish(events []decision.Event) {
 	defer h.mutex.Unlock()
 	for _, event := range events {
 		view := &event.View
-		for _, stations := range []*[]fleet.StationID{&view.Spec.Members, &view.HeldUpBy, &view.MissedBy, &view.MissingVotes, &view.FailedBy, &view.Unreported} {
+		for _, stations := range []*[]fleet.StationID{&view.Spec.Members, &view.HeldUpBy, &view.MissedBy, &view.MissingVotes, &view.Unreachable, &view.FailedBy, &view.Unreported} {
 			*stations = slices.Clone(*stations)
 		}
 		h.lastSequence++
@@ -108,14 +115,7 @@ func (h *Hub) Close() {
 	}
 }
 
-// CountListeners returns the number of connected event streams with role.
-func (h *Hub) CountListeners(role client.Role) int {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.countListenersLocked(role)
-}
-
-func (h *Hub) countListenersLocked(role client.Role) int {
+func (h *Hub) countSubscriptionsLocked(role client.Role) int {
 	count := 0
 	for _, listener := range h.listeners {
 		if listener.role == role {
@@ -166,13 +166,13 @@ type subscription struct {
 
 // subscribe registers a listener. Each role has its own limit, so observers cannot lock a controller out.
 // Nor can abandoned controller streams: at the limit, the oldest one is disconnected.
-func (h *Hub) subscribe(role client.Role, from cursor, disconnect func()) (subscription, error) {
+func (h *Hub) subscribe(added *listener, from cursor) (subscription, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.isClosed() {
 		return subscription{}, ErrStopping
 	}
-	if h.countListenersLocked(role) == maxListeners {
+	if role := added.role; h.countSubscriptionsLocked(role) == maxListeners {
 		if role != client.RoleController {
 			return subscription{}, decision.NewRetryError(decision.CodeBusy, "the limit of %d event listeners with role %s is reached", maxListeners, role)
 		}
@@ -180,8 +180,8 @@ func (h *Hub) subscribe(role client.Role, from cursor, disconnect func()) (subsc
 		h.listeners[oldest].disconnect()
 		h.listeners = slices.Delete(h.listeners, oldest, oldest+1)
 	}
-	result := subscription{listener: &listener{role: role, wake: make(chan struct{}, 1), disconnect: disconnect}, position: from}
-	h.listeners = append(h.listeners, result.listener)
+	result := subscription{listener: added, position: from}
+	h.listeners = append(h.listeners, added)
 	if result.resumed = from.epoch == h.epoch && h.holdsSuccessorsLocked(from.sequence); !result.resumed {
 		result.position = cursor{epoch: h.epoch, sequence: h.lastSequence, time: h.now()}
 		result.backlog = h.collectBacklogLocked(from.time)
@@ -206,12 +206,6 @@ func (h *Hub) unsubscribe(removed *listener) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.listeners = slices.DeleteFunc(h.listeners, func(l *listener) bool { return l == removed })
-}
-
-func (h *Hub) reportControllerChange(role client.Role) {
-	if role == client.RoleController && h.OnControllerChange != nil {
-		h.OnControllerChange()
-	}
 }
 
 // appendEntries appends the entries after sequence. ok is false if the ring has overwritten any of them.

@@ -112,6 +112,10 @@ func (s *server) registerOperations(router huma.API) {
 			Content:     map[string]*huma.MediaType{"text/event-stream": {Schema: schemas.Schema(reflect.TypeFor[client.Event](), true, "")}},
 		}},
 	})
+	register(s, router, s.answerHeartbeat, huma.Operation{
+		OperationID: "heartbeat", Method: http.MethodPost, Path: "/v1/heartbeat",
+		Summary: "Prove that a controller is running", Description: "The body is the data of a heartbeat event, unchanged.",
+	})
 	register(s, router, s.getStatus, huma.Operation{
 		OperationID: "status", Method: http.MethodGet, Path: "/v1/status", Summary: "Get the state of the station and its links",
 	})

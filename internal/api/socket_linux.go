@@ -2,9 +2,9 @@ package api
 
 import (
 	"errors"
-	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,20 +18,25 @@ func getConnectionLimit() int {
 	return int(min(descriptors.Cur/2, maxConnections))
 }
 
-// setUserTimeout makes the kernel close connection once sent data stays unacknowledged for timeout.
+// setUserTimeout makes the kernel close socket once sent data stays unacknowledged for timeout.
 // Without it, writes to a peer that has lost power succeed for about 15 minutes.
-func setUserTimeout(connection net.Conn, timeout time.Duration) error {
-	socket, ok := connection.(syscall.Conn)
-	if !ok {
-		return errors.New("the listener's connections do not expose their sockets")
-	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return err
-	}
+func setUserTimeout(socket syscall.RawConn, timeout time.Duration) error {
 	var optionErr error
-	err = raw.Control(func(descriptor uintptr) {
+	err := socket.Control(func(descriptor uintptr) {
 		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
 	return errors.Join(err, optionErr)
+}
+
+// isClosedByPeer reports whether the kernel has received the end of the connection, read or not.
+func isClosedByPeer(socket syscall.RawConn) bool {
+	polled := unix.PollFd{Events: unix.POLLRDHUP}
+	err := socket.Control(func(descriptor uintptr) {
+		polled.Fd = int32(descriptor)
+		// A zero timeout cannot block, so the call need not enter the runtime's scheduler as unix.Poll does.
+		for errno := unix.EINTR; errno == unix.EINTR; {
+			_, _, errno = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polled)), 1, uintptr(unsafe.Pointer(&unix.Timespec{})), 0, 0, 0)
+		}
+	})
+	return err != nil || polled.Revents != 0
 }

@@ -3,11 +3,14 @@
 package api
 
 import (
-	"net"
+	"syscall"
 	"time"
 )
 
 // setUserTimeout does nothing: TCP_USER_TIMEOUT is specific to Linux.
-func setUserTimeout(net.Conn, time.Duration) error { return nil }
+func setUserTimeout(syscall.RawConn, time.Duration) error { return nil }
+
+// isClosedByPeer leaves the detection to the connection's reader: POLLRDHUP is specific to Linux.
+func isClosedByPeer(syscall.RawConn) bool { return false }
 
 func getConnectionLimit() int { return maxConnections }

@@ -8,6 +8,21 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
+// runVotingController votes YES on every proposal, takes every execute, and never reports a result.
+func (s *testStation) runVotingController(t *testing.T) {
+	t.Helper()
+	stream := s.NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
+	require.NoError(t, stream.Connect())
+	go func() {
+		defer stream.Close()
+		for event, err := stream.Next(); err == nil; event, err = stream.Next() {
+			if event.Type == client.EventProposed {
+				_, _ = s.Vote(t.Context(), event.Decision.ID, client.VoteYes) // A failure shows in the outcome.
+			}
+		}
+	}()
+}
+
 func TestAlarmMetricLastsUntilALateResultArrives(t *testing.T) {
 	t.Parallel()
 	configs, _ := createFleet(t, 2)
@@ -16,14 +31,8 @@ func TestAlarmMetricLastsUntilALateResultArrives(t *testing.T) {
 	}
 	stations := startReadyStations(t, configs)
 	stations[0].runController(t)
-	hung := stations[1].NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
-	defer hung.Close()
-	require.NoError(t, hung.Connect())
+	stations[1].runVotingController(t)
 	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
-	require.NoError(t, err)
-	_, err = hung.Next()
-	require.NoError(t, err)
-	_, err = stations[1].Vote(t.Context(), opened.ID, client.VoteYes)
 	require.NoError(t, err)
 
 	overdue, err := stations[0].WaitForConfirmation(t.Context(), opened.ID)

@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/api"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -19,7 +18,10 @@ import (
 // maxScans is the number of listings that read the disk at once.
 const maxScans = 8
 
-var _ api.Backend = (*driver)(nil)
+var (
+	_ api.Backend  = (*driver)(nil)
+	_ api.Executor = (*driver)(nil)
+)
 
 // queryEngine is callEngine for a request, which is dropped if ctx ends while it waits for the mutex
 // or for a read. It repeats query while that returns decision.ErrPending.
@@ -103,21 +105,22 @@ func (d *driver) Plan(ctx context.Context, request decision.Request) (decision.P
 	return queryEngine(ctx, d, func(now clock.Now) (decision.PlanTable, error) { return d.engine.Plan(now, request) })
 }
 
-func (d *driver) ConfirmExecute(ctx context.Context, id decision.ID) (validFor time.Duration, err error) {
-	return queryEngine(ctx, d, func(now clock.Now) (time.Duration, error) {
-		if !d.engine.ConfirmExecute(now, id) {
-			return 0, nil
-		}
-		return max(d.engine.GetExecuteWindowLeft(now, id), 1), nil
+func (d *driver) HandOverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {
+	var windowEnd time.Duration
+	isOpen, err := queryEngine(ctx, d, func(now clock.Now) (bool, error) {
+		windowEnd = now.Mono + d.engine.BeginHandover(now, id)
+		return windowEnd > now.Mono, nil
 	})
-}
-
-// updateControllerState counts under the engine's mutex, so that overlapping calls end in the current state.
-func (d *driver) updateControllerState() {
-	_ = d.callEngine(func(now clock.Now) error { // It fails only after stop.
-		d.engine.SetControllerConnected(now, d.hub.CountListeners(client.RoleController) > 0)
+	if !isOpen {
+		return err
+	}
+	// In this order, a pause between the two readings shortens the window.
+	readAt := time.Now()
+	err = write(readAt.Add(windowEnd - d.readClock().Mono))
+	return errors.Join(err, d.callEngine(func(now clock.Now) error {
+		d.engine.FinishHandover(now, id, err == nil)
 		return nil
-	})
+	}))
 }
 
 // getDiskFault returns why the store cannot write, or nil.

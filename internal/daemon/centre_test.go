@@ -148,15 +148,8 @@ func TestCentreRaisesAndClosesAlarms(t *testing.T) {
 	centre.waitForMetric(t, `gonogo_centre_station_alarm{alarm="no_controller",station="s2"} 1`)
 	members[0].runController(t)
 	members[1].runController(t)
-	// The third controller votes and never reports.
-	stream := members[2].NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
-	defer stream.Close()
-	require.NoError(t, stream.Connect())
+	members[2].runVotingController(t)
 	opened := centre.openAtCentre(t, apitest.ExtendDeadline(t, members[0].Client, makeCentreRequest(8*time.Second)))
-	_, err := stream.Next()
-	require.NoError(t, err)
-	_, err = members[2].Vote(t.Context(), opened.ID, client.VoteYes)
-	require.NoError(t, err)
 
 	waitForAlarms := func(expected ...client.AlarmType) {
 		t.Helper()
@@ -168,7 +161,7 @@ func TestCentreRaisesAndClosesAlarms(t *testing.T) {
 		})
 	}
 	waitForAlarms(client.AlarmUnconfirmed)
-	_, err = members[2].ReportResult(t.Context(), opened.ID, client.ResultFailed)
+	_, err := members[2].ReportResult(t.Context(), opened.ID, client.ResultFailed)
 	require.NoError(t, err)
 	waitForAlarms(client.AlarmFailed)
 	centre.waitForMetric(t, `gonogo_open_alarms{alarm="failed"} 1`)

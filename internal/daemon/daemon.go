@@ -67,7 +67,6 @@ func Run(ctx context.Context, config Config, options Options) error {
 		batches: make(chan *decision.Batch, 1), drained: make(chan struct{}),
 		reads: make(chan *engine.Read, 1), retry: make(chan struct{}), answers: map[decision.ID]*pendingAnswer{},
 	}
-	d.driver.hub.OnControllerChange = d.driver.updateControllerState
 	if err := d.openComponents(ctx, logs); err != nil {
 		return errors.Join(err, d.closeSockets(), d.closeStore())
 	}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/api"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -56,6 +57,8 @@ func (d *driver) callEngine(input func(now clock.Now) error) error {
 		return api.ErrStopping
 	}
 	now := d.readClock()
+	// Counting after the clock is read means that a controller that left before now never counts.
+	d.engine.SetControllerConnected(now, d.hub.CountListeners(client.RoleController) > 0)
 	err := input(now)
 
 	output := d.engine.Advance(now)

@@ -20,12 +20,20 @@ func TestLateRefusalReachesTheOpeningCall(t *testing.T) {
 }
 
 func TestMemberWhoseControllerLeftHoldsTheGroupBack(t *testing.T) {
+	requireNoGoAfterControllerFault(t, (*client.Stream).Close)
+}
+
+func TestMemberWhoseControllerStoppedReadingHoldsTheGroupBack(t *testing.T) {
+	requireNoGoAfterControllerFault(t, func(stream *client.Stream) { t.Cleanup(stream.Close) })
+}
+
+func requireNoGoAfterControllerFault(t *testing.T, injectFault func(*client.Stream)) {
 	t.Parallel()
 	stations := startReadyFleet(t, 2)
 	stations[0].runController(t)
 	stream := stations[1].NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
 	require.NoError(t, stream.Connect())
-	stream.Close()
+	injectFault(stream)
 	stations[1].waitForMetric(t, "gonogo_controllers 0")
 	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
 	require.NoError(t, err)

@@ -34,12 +34,24 @@ func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
 	return m.record.Execution == decision.ExecutionExecuted && now.Mono <= m.getExecuteNotAfter()
 }
 
-// GetExecuteWindowLeft returns the monotonic time until the execution window closes, or zero.
-func (e *Engine) GetExecuteWindowLeft(now clock.Now, id decision.ID) time.Duration {
-	if m := e.refreshExecuting(now, id); m != nil {
-		return max(m.getExecuteNotAfter()-now.Mono, 0)
+// BeginHandover and FinishHandover replace ConfirmExecute where writing the event can fail. BeginHandover
+// returns the monotonic time until the window closes. Unless that is zero, FinishHandover must follow the write.
+func (e *Engine) BeginHandover(now clock.Now, id decision.ID) time.Duration {
+	m := e.refreshExecuting(now, id)
+	if m == nil || now.Mono >= m.getExecuteNotAfter() || m.record.Execution != decision.ExecutionDue && m.record.Execution != decision.ExecutionExecuted {
+		return 0
 	}
-	return 0
+	m.handoverCount++
+	return m.getExecuteNotAfter() - now.Mono
+}
+
+// FinishHandover takes the result of the write. If the window closes before it, the execution is unknown.
+func (e *Engine) FinishHandover(now clock.Now, id decision.ID, isWritten bool) {
+	if isWritten {
+		e.ConfirmExecute(now, id)
+	} else if m := e.live[id]; m != nil {
+		m.handoverCount--
+	}
 }
 
 func (m *membership) getExecuteNotAfter() time.Duration {
@@ -98,6 +110,8 @@ func (m *membership) chooseExecution(now clock.Now) decision.Execution {
 		return decision.ExecutionDue
 	case m.isRestored && (isUnsafe || e.joinAfterMono > m.getExecuteAt()):
 		// Executing needs no write, so the previous process may have done it.
+		return decision.ExecutionUnknown
+	case m.handoverCount > 0:
 		return decision.ExecutionUnknown
 	default:
 		return decision.ExecutionMissed

@@ -59,6 +59,8 @@ type membership struct {
 	isSpecSaved   bool
 
 	hasProposed, hasDecided bool
+	// handoverCount is the number of writes of execute that have begun and not failed.
+	handoverCount int
 }
 
 func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored bool) *membership {

@@ -41,7 +41,9 @@ type Script struct {
 	Status   engine.Status
 	Plans    decision.PlanTable
 	Reports  []decision.MemberReport
-	// Requests and Confirmed record the calls of Open and Plan, and the successful ones of ConfirmExecute.
+	// WindowEnd, unless zero, is the end of every execution window.
+	WindowEnd time.Time
+	// Requests and Confirmed record the calls of Open and Plan, and the successful ones of HandOverExecute.
 	Requests  []decision.Request
 	Confirmed []decision.ID
 }
@@ -239,14 +241,18 @@ func (s *Station) Plan(_ context.Context, request decision.Request) (decision.Pl
 	return script.Plans, script.Err
 }
 
-// ConfirmExecute implements api.Backend. The window is open while the stored execution is due.
-func (s *Station) ConfirmExecute(ctx context.Context, id decision.ID) (time.Duration, error) {
+// HandOverExecute implements api.Executor. The window is open while the stored execution is due.
+func (s *Station) HandOverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {
 	view, err := s.Get(ctx, id)
 	if err != nil || view.Execution != decision.ExecutionDue {
-		return 0, err
+		return err
 	}
-	s.Update(func(script *Script) { script.Confirmed = append(script.Confirmed, id) })
-	return decision.ExecuteWindow, nil
+	s.Update(func(script *Script) {
+		if err = write(cmp.Or(script.WindowEnd, time.Now().Add(decision.ExecuteWindow))); err == nil {
+			script.Confirmed = append(script.Confirmed, id)
+		}
+	})
+	return err
 }
 
 // GetStatus implements api.Backend.
