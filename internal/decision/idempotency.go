@@ -1,19 +1,41 @@
 package decision
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"math"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
+
+// An action is a request with its repeats and retries, and each of its decisions is an attempt. A member
+// recognizes the attempts of one action by their tags: repeats share the tag of their idempotency key,
+// and a retry also has the tag of the action's first attempt.
 
 // keyFlag marks an ID whose last IDRandomBytes are a digest of its idempotency key. Every member then
 // knows the key well enough to recognize a repeat, at no cost in bytes.
 const keyFlag = 0x80
 
-// KeyTag is the part of an ID after the creation time. All decisions that one station opens with one
-// idempotency key share it.
-type KeyTag [3 + IDRandomBytes]byte
+// Tag is a station ID and the last IDRandomBytes of a decision ID. The station is the initiator, or zero
+// for a key that was used at a control centre.
+type Tag [3 + IDRandomBytes]byte
+
+func (t Tag) String() string { return idEncoding.EncodeToString(t[:]) }
+
+// KeyScope says where the same idempotency key means the same action. The values are part of the disk formats.
+type KeyScope uint8
+
+// Key scopes.
+const (
+	KeyScopeInitiator KeyScope = iota
+	// KeyScopeCentres means every control centre, whichever member it asks to open.
+	KeyScopeCentres
+	// KeyScopeBoth marks a decision of disk format 2 that a centre may have requested.
+	KeyScopeBoth
+)
 
 // DeriveIDSuffix returns the last bytes of the ID of a decision opened with key. They come from
 // random if key is empty.
@@ -27,20 +49,79 @@ func DeriveIDSuffix(key string, random [IDRandomBytes]byte) [IDRandomBytes]byte 
 	return [IDRandomBytes]byte(digest[:])
 }
 
-// NewKeyTag returns the tag of the decisions that initiator opens with key, which must not be empty.
-func NewKeyTag(initiator fleet.StationID, key string) KeyTag {
-	return NewID(time.Time{}, initiator, DeriveIDSuffix(key, [IDRandomBytes]byte{})).GetKeyTag()
-}
-
-// ToID returns the lowest ID with the tag.
-func (t KeyTag) ToID() (id ID) {
-	copy(id[len(id)-len(t):], t[:])
-	return id
-}
-
 // HasKey reports whether the decision was opened with an idempotency key. For the random ID of an
 // earlier version the result is arbitrary.
 func (id ID) HasKey() bool { return id[len(id)-IDRandomBytes]&keyFlag != 0 }
 
-// GetKeyTag returns the initiator and the digest of the key, if HasKey.
-func (id ID) GetKeyTag() KeyTag { return KeyTag(id[len(id)-len(KeyTag{}):]) }
+func (id ID) buildTag(station fleet.StationID) Tag {
+	id = NewID(time.Time{}, station, [IDRandomBytes]byte(id[len(id)-IDRandomBytes:]))
+	return Tag(id[len(id)-len(Tag{}):])
+}
+
+// GetOwnTag returns the tag that the decision shares with its repeats.
+func (s *Spec) GetOwnTag() Tag { return s.ListOwnTags()[0] }
+
+// ListOwnTags is GetOwnTag, with a second tag for KeyScopeBoth.
+func (s *Spec) ListOwnTags() []Tag {
+	switch s.KeyScope {
+	case KeyScopeInitiator:
+		return []Tag{s.ID.buildTag(s.ID.Initiator())}
+	case KeyScopeCentres:
+		return []Tag{s.ID.buildTag(0)}
+	default:
+		return []Tag{s.ID.buildTag(s.ID.Initiator()), s.ID.buildTag(0)}
+	}
+}
+
+// GetActionTag returns the own tag of the action's first attempt. A retry of disk format 2 has that of
+// the previous attempt instead.
+func (s *Spec) GetActionTag() Tag {
+	if s.RetryOf.IsZero() {
+		return s.GetOwnTag()
+	}
+	return cmp.Or(s.InheritedTag, s.RetryOf.buildTag(s.RetryOf.Initiator()))
+}
+
+// ListTags returns the tags under which a member must find the decision. A first attempt without a key
+// has none: it has no repeats, and a retry proves that it switched nothing.
+func (s *Spec) ListTags() []Tag {
+	switch {
+	case !s.RetryOf.IsZero():
+		return append(s.ListOwnTags(), s.GetActionTag())
+	case s.ID.HasKey():
+		return s.ListOwnTags()
+	default:
+		return nil
+	}
+}
+
+// SetRetryOf makes s the attempt that follows previous.
+func (s *Spec) SetRetryOf(previous *Spec) {
+	s.RetryOf, s.InheritedTag = previous.ID, Tag{}
+	if tag := previous.GetActionTag(); tag != s.GetActionTag() {
+		s.InheritedTag = tag
+	}
+	// The subtraction keeps a rounding error in the sum from adding a whole step.
+	s.PriorBound = math.Ceil(previous.TotalSplitBound()*BoundSteps-1e-6) / BoundSteps
+}
+
+// HasTagFields reports whether CodeTagFields has more than zeros to code.
+func (s *Spec) HasTagFields() bool { return s.KeyScope != KeyScopeInitiator || s.InheritedTag != Tag{} }
+
+// CodeTagFields codes KeyScope and InheritedTag, as stations and centres store them.
+func (s *Spec) CodeTagFields(c *codec.Coder) {
+	hasScope, hasTag := s.KeyScope != KeyScopeInitiator, s.InheritedTag != Tag{}
+	c.Flags(&hasScope, &hasTag)
+	if hasScope {
+		codec.Unsigned(c, &s.KeyScope, uint64(KeyScopeBoth))
+	}
+	if hasTag {
+		c.Fixed(s.InheritedTag[:])
+	}
+}
+
+// MaySwitch reports whether the decision has switched equipment or still may, for all that v proves.
+func (v *View) MaySwitch() bool {
+	hasEveryMemberFailed := len(v.FailedBy) > 0 && len(v.FailedBy) == len(v.Spec.Members)
+	return v.Group != protocol.GroupAllNoGo && !hasEveryMemberFailed && !v.Spec.Test
+}

@@ -38,8 +38,8 @@ const (
 	ReasonNoController Reason = "no_controller"
 	// ReasonCloned means that a second live process holds the key of the member in HeldUpBy.
 	ReasonCloned Reason = "cloned"
-	// ReasonDuplicate means that the member in HeldUpBy holds another decision with the same idempotency
-	// key, which may have executed. Note is its ID.
+	// ReasonDuplicate means that the member in HeldUpBy holds another attempt of the same action, which
+	// has switched or still may. Note is its ID.
 	ReasonDuplicate Reason = "duplicate"
 	// ReasonRecovered means that the outcome was proven by other members after a disk loss.
 	ReasonRecovered Reason = "recovered_from_group"
@@ -111,7 +111,7 @@ type Record struct {
 	Resolution *Resolution
 	// WasUnsaved and WasUnconfirmed outlast their alarms, which a control centre may not have received yet.
 	WasUnsaved, WasUnconfirmed bool
-	// IdempotencyKey and RequestDigest are set at the initiator only.
+	// IdempotencyKey and RequestDigest are set at the initiator only, and the key only for KeyScopeInitiator.
 	IdempotencyKey string
 	RequestDigest  uint64
 	// Finished means that the station has no work left on the decision. Unfinished records are
@@ -166,8 +166,8 @@ type Recovered struct {
 type Archive interface {
 	FindRecord(id ID) (record Record, found bool, err error)
 	FindIdempotencyKey(key string) (id ID, found bool, err error)
-	// ListSameKey returns the stored IDs that have the KeyTag of id, in increasing order.
-	ListSameKey(id ID) ([]ID, error)
+	// ListTagged returns the IDs of the records with tag among their Spec.ListTags, in increasing order.
+	ListTagged(tag Tag) ([]ID, error)
 	// ScanRecords visits records with IDs at or above from, in order, until visit returns false.
 	ScanRecords(from ID, visit func(Record) bool) error
 }

@@ -63,6 +63,9 @@ type Request struct {
 	OpenedBy       string
 	Test           bool
 	IdempotencyKey string
+	KeyScope       KeyScope
+	// IsLookup asks only for the decision that IdempotencyKey has already opened.
+	IsLookup bool
 }
 
 // Plan is one trade-off between deadline and risk.

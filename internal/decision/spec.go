@@ -48,6 +48,9 @@ type Spec struct {
 	PredictedGo float64
 	// RetryOf is the previous attempt at the same action, or zero.
 	RetryOf ID
+	// InheritedTag is the action tag of a retry, or zero if the ID in RetryOf implies it.
+	InheritedTag Tag
+	KeyScope     KeyScope
 	// PriorBound is the sum of the split bounds of the previous attempts, rounded up to a multiple of
 	// 1/BoundSteps and at most 1.
 	PriorBound float64

@@ -20,7 +20,8 @@ const BoundSteps = 1_000_000
 // Flags below the rounds.
 const (
 	flagTest = 1 << iota
-	flagRetry
+	// flagLinks precedes the fields that link a decision to other attempts.
+	flagLinks
 	flagBits = iota
 )
 
@@ -33,11 +34,12 @@ func (s *Spec) AppendBody(out []byte) []byte {
 	if s.Test {
 		header |= flagTest
 	}
-	if s.RetryOf.IsZero() {
+	if s.RetryOf.IsZero() && !s.HasTagFields() {
 		out = binary.AppendUvarint(out, header)
 	} else {
-		out = append(binary.AppendUvarint(out, header|flagRetry), s.RetryOf[:]...)
+		out = append(binary.AppendUvarint(out, header|flagLinks), s.RetryOf[:]...)
 		out = binary.AppendUvarint(out, uint64(math.Round(s.PriorBound*BoundSteps)))
+		out = append(append(out, s.InheritedTag[:]...), byte(s.KeyScope))
 	}
 	for _, span := range [...]time.Duration{s.VoteBy, s.SettleAt - s.VoteBy, s.CloseAt - s.SettleAt, s.Deadline - s.CloseAt, s.CommitAt, s.CutoffSpan} {
 		out = binary.AppendUvarint(out, uint64(span.Milliseconds()))
@@ -57,11 +59,13 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 	readSpan := func() time.Duration {
 		return time.Duration(reader.ReadUvarint(uint64(MaxDeadline.Milliseconds()))) * time.Millisecond
 	}
-	header := reader.ReadUvarint(protocol.MaxRounds<<flagBits | flagTest | flagRetry)
+	header := reader.ReadUvarint(protocol.MaxRounds<<flagBits | flagTest | flagLinks)
 	spec := Spec{ID: id, Rounds: int(header >> flagBits), Test: header&flagTest != 0}
-	if header&flagRetry != 0 {
+	if header&flagLinks != 0 {
 		spec.RetryOf = ID(reader.ReadFixed(len(ID{})))
 		spec.PriorBound = float64(reader.ReadUvarint(BoundSteps)) / BoundSteps
+		spec.InheritedTag = Tag(reader.ReadFixed(len(Tag{})))
+		spec.KeyScope = KeyScope(reader.ReadUvarint(uint64(KeyScopeBoth)))
 	}
 	spec.VoteBy = readSpan()
 	spec.SettleAt = spec.VoteBy + readSpan()
@@ -76,7 +80,7 @@ func ReadSpec(reader *codec.Reader, id ID) Spec {
 		spec.Members[i] = previous
 	}
 	spec.Action = string(reader.ReadBytes(MaxActionBytes))
-	if !spec.IsValid() || (header&flagRetry != 0) == spec.RetryOf.IsZero() {
+	if !spec.IsValid() || header&flagLinks != 0 && spec.RetryOf.IsZero() && !spec.HasTagFields() {
 		reader.Fail(errInvalidSpec)
 	}
 	return spec

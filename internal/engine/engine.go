@@ -49,8 +49,8 @@ type Engine struct {
 	// clockProbeAt is the earliest time of the next request for clock samples.
 	clockProbeAt time.Duration
 
-	live     map[decision.ID]*membership
-	liveKeys map[string]*membership
+	live      map[decision.ID]*membership
+	liveByTag tagIndex
 	// executed holds the retired decisions whose execution window is open, for further listeners.
 	executed map[decision.ID]*membership
 	// unannounced waits for the station to catch up before its controller is asked to vote.
@@ -96,7 +96,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	e := &Engine{
 		settings: config.Settings, self: self, fleet: config.Fleet,
 		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
-		live: make(map[decision.ID]*membership), liveKeys: make(map[string]*membership), executed: make(map[decision.ID]*membership),
+		live: make(map[decision.ID]*membership), liveByTag: tagIndex{}, executed: make(map[decision.ID]*membership),
 		joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -32,15 +31,14 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request) (d draft
 	if err != nil {
 		return d, err
 	}
-	d.record = decision.Record{
-		Spec:     decision.Spec{Action: request.Action, Test: request.Test, RetryOf: request.RetryOf},
-		OpenedBy: request.OpenedBy, IdempotencyKey: request.IdempotencyKey,
-	}
+	d.record = e.buildDraftRecord(now, request, d.terms.Members)
 	if request.IdempotencyKey != "" {
-		d.record.RequestDigest = digestRequest(request, d.terms.Members)
-		if d.repeatOf, err = e.findRepeat(now, &d); !d.repeatOf.IsZero() || err != nil {
+		if d.repeatOf, err = e.findRepeat(now, &d.record); !d.repeatOf.IsZero() || err != nil {
 			return d, err
 		}
+	}
+	if request.IsLookup {
+		return d, decision.NewError(decision.CodeNotFound, "idempotency_key", "the station knows no decision with this key")
 	}
 	if reason := e.findNotReadyReason(now); reason != "" {
 		return d, decision.NewRetryError(decision.CodeUnavailable, "the station is not ready: %s", reason)
@@ -48,7 +46,10 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request) (d draft
 	if err := d.terms.resolveExecuteAt(now, request.ExecuteAt); err != nil {
 		return d, err
 	}
-	if d.record.Spec.PriorBound, err = e.sumPriorBounds(now, request.RetryOf); err != nil {
+	if err := e.inheritAction(now, &d.record.Spec); err != nil {
+		return d, err
+	}
+	if err := e.checkOtherAttempts(now, &d.record.Spec); err != nil {
 		return d, err
 	}
 	if len(e.live) >= maxLiveDecisions/2 {
@@ -57,27 +58,43 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request) (d draft
 	return d, nil
 }
 
-// applyPlan completes the draft's spec with the members, rounds and times of planned.
+// buildDraftRecord returns what request fixes. Without a key, the ID still lacks its random bytes.
+func (e *Engine) buildDraftRecord(now clock.Now, request *decision.Request, members []*fleet.Station) decision.Record {
+	record := decision.Record{OpenedBy: request.OpenedBy, Spec: decision.Spec{
+		ID:     decision.NewID(now.Wall, e.self.ID, decision.DeriveIDSuffix(request.IdempotencyKey, [decision.IDRandomBytes]byte{})),
+		Action: request.Action, Test: request.Test, RetryOf: request.RetryOf, KeyScope: request.KeyScope,
+	}}
+	for _, member := range members {
+		record.Spec.Members = append(record.Spec.Members, member.ID)
+	}
+	if request.IdempotencyKey != "" {
+		record.RequestDigest = digestRequest(request, members)
+	}
+	if request.KeyScope == decision.KeyScopeInitiator {
+		record.IdempotencyKey = request.IdempotencyKey
+	}
+	return record
+}
+
+// applyPlan completes the draft's spec with the rounds and times of planned.
 func (d *draft) applyPlan(planned decision.Spec) {
 	fixed := &d.record.Spec
-	planned.Action, planned.Test, planned.RetryOf, planned.PriorBound = fixed.Action, fixed.Test, fixed.RetryOf, fixed.PriorBound
+	planned.ID, planned.Action, planned.Test, planned.KeyScope = fixed.ID, fixed.Action, fixed.Test, fixed.KeyScope
+	planned.RetryOf, planned.InheritedTag, planned.PriorBound = fixed.RetryOf, fixed.InheritedTag, fixed.PriorBound
 	d.record.Spec = planned
 }
 
-// findRepeat returns the decision that the draft's idempotency key already opened, or zero.
-func (e *Engine) findRepeat(now clock.Now, d *draft) (decision.ID, error) {
-	members := make([]fleet.StationID, len(d.terms.Members))
-	for index, member := range d.terms.Members {
-		members[index] = member.ID
-	}
-	first, err := e.findKeyHolder(now, d.record.IdempotencyKey, members)
-	if err != nil || first == nil {
+// findRepeat returns the decision that the idempotency key of requested has already opened, or zero.
+func (e *Engine) findRepeat(now clock.Now, requested *decision.Record) (decision.ID, error) {
+	first, err := e.reconciler.FindRepeat(e.correctClock(now), requested)
+	if first == nil {
 		return decision.ID{}, err
 	}
-	isSame := first.RequestDigest == d.record.RequestDigest
-	if spec := &first.Spec; first.IdempotencyKey == "" {
-		// The request was lost with the disk, and the members hold only the spec.
-		isSame = spec.Action == d.record.Spec.Action && spec.Test == d.record.Spec.Test && slices.Equal(spec.Members, members)
+	isSame := first.RequestDigest == requested.RequestDigest
+	if first.RequestDigest == 0 {
+		// Another member took the request, or it was lost with the disk. Only the spec remains to compare.
+		a, b := &first.Spec, &requested.Spec
+		isSame = a.Action == b.Action && a.Test == b.Test && a.RetryOf == b.RetryOf && slices.Equal(a.Members, b.Members)
 	}
 	if !isSame {
 		return decision.ID{}, decision.NewError(decision.CodeConflict, "idempotency_key", "the key opened decision %v with a different request", first.Spec.ID)
@@ -85,54 +102,54 @@ func (e *Engine) findRepeat(now clock.Now, d *draft) (decision.ID, error) {
 	return first.Spec.ID, nil
 }
 
-// findKeyHolder returns the record that was opened with key, or nil if there is none or it was refused.
-func (e *Engine) findKeyHolder(now clock.Now, key string, members []fleet.StationID) (*decision.Record, error) {
-	if m := e.liveKeys[key]; m != nil && m.record.Reason != decision.ReasonDuplicate {
-		return &m.record, nil
-	}
-	first, err := e.reconciler.FindRepeat(e.correctClock(now), key, members)
-	if first == nil {
-		return nil, err
-	}
-	// The refusal may not be on disk yet.
-	if m := e.live[first.Spec.ID]; m != nil && m.record.Reason == decision.ReasonRefused {
-		return nil, nil
-	}
-	return first, nil
-}
-
-// drawID returns the ID of a new decision, which holds a digest of its idempotency key if it has one.
-func (e *Engine) drawID(now clock.Now, key string) (decision.ID, error) {
+// completeID returns the ID of a new decision, given that of its draft.
+func (e *Engine) completeID(id decision.ID) (decision.ID, error) {
 	var random [decision.IDRandomBytes]byte
 	if _, err := io.ReadFull(e.random, random[:]); err != nil {
 		return decision.ID{}, fmt.Errorf("draw decision ID: %w", err)
 	}
-	id := decision.NewID(now.Wall, e.self.ID, decision.DeriveIDSuffix(key, random))
-	if id.HasKey() && (e.live[id] != nil || e.reconciler.MayHaveRecord(id)) {
+	switch {
+	case !id.HasKey():
+		return decision.NewID(id.CreatedAt(), e.self.ID, decision.DeriveIDSuffix("", random)), nil
+	case e.live[id] != nil || e.reconciler.MayHaveRecord(id):
 		return decision.ID{}, decision.NewRetryError(decision.CodeUnavailable, "an earlier request with this idempotency key may have used the ID %s", id)
+	default:
+		return id, nil
 	}
-	return id, nil
 }
 
-// sumPriorBounds returns the summed bound of the attempts up to previous, which may be zero. It refuses
-// unless previous has provably switched nothing; each attempt before it passed the same test.
-func (e *Engine) sumPriorBounds(now clock.Now, previous decision.ID) (float64, error) {
-	if previous.IsZero() {
-		return 0, nil
+// inheritAction gives a retry its action tag and the summed bound of the earlier attempts. It refuses
+// unless spec.RetryOf has provably switched nothing, and the members rely on that.
+func (e *Engine) inheritAction(now clock.Now, spec *decision.Spec) error {
+	if spec.RetryOf.IsZero() {
+		return nil
 	}
-	view, err := e.Get(now, previous)
-	if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeNotFound {
-		return 0, newInvalidError("retry_of", "this station is not a known member of decision %s", previous)
-	} else if err != nil {
-		return 0, err
+	view, err := e.Get(now, spec.RetryOf)
+	switch refusal, isRefusal := errors.AsType[*decision.Error](err); {
+	case isRefusal && refusal.Code == decision.CodeNotFound:
+		return newInvalidError("retry_of", "this station is not a known member of decision %s", spec.RetryOf)
+	case err != nil:
+		return err
+	case view.MaySwitch():
+		return decision.NewError(decision.CodeConflict, "retry_of", "decision %s may switch or have switched equipment: its status is %q and its group is %q",
+			spec.RetryOf, view.Status, cmp.Or(view.Group, protocol.GroupUncertain))
 	}
-	hasEveryMemberFailed := len(view.FailedBy) > 0 && len(view.FailedBy) == len(view.Spec.Members)
-	if view.Group != protocol.GroupAllNoGo && !hasEveryMemberFailed && !view.Spec.Test {
-		return 0, decision.NewError(decision.CodeConflict, "retry_of", "decision %s may switch or have switched equipment: its status is %q and its group is %q",
-			previous, view.Status, cmp.Or(view.Group, protocol.GroupUncertain))
+	spec.SetRetryOf(&view.Spec)
+	return nil
+}
+
+// checkOtherAttempts refuses a draft whose action has an attempt that may switch. For the initiator's own
+// YES it takes the place of voteYesUnlessDuplicate.
+func (e *Engine) checkOtherAttempts(now clock.Now, spec *decision.Spec) error {
+	conflicts, err := e.reconciler.ListConflicts(e.correctClock(now), spec)
+	if len(conflicts) == 0 {
+		return err
 	}
-	// The subtraction keeps a rounding error in the sum from adding a whole step.
-	return math.Ceil(view.Spec.TotalSplitBound()*decision.BoundSteps-1e-6) / decision.BoundSteps, nil
+	field := "retry_of"
+	if spec.RetryOf.IsZero() {
+		field = "idempotency_key"
+	}
+	return decision.NewError(decision.CodeConflict, field, "decision %s is an attempt of the same action, and may switch or have switched equipment", conflicts[0].Spec.ID)
 }
 
 // startOwnDecision makes a planned decision live. It claims nothing, and IsSaved stays false, until
@@ -170,7 +187,6 @@ func (m *membership) refuseReservation(now clock.Now, refusal *decision.Error) {
 		return
 	}
 	m.isAwaitingReservation = false
-	delete(e.liveKeys, m.record.IdempotencyKey)
 	m.record.IdempotencyKey, m.record.RequestDigest = "", 0
 	m.voteNo(decision.ReasonRefused, "")
 	m.advance(now)

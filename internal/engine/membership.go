@@ -42,6 +42,7 @@ type membership struct {
 	withholdReason decision.Reason
 	// unsavedResult is the controller's report until it is on disk.
 	unsavedResult timedResult
+	deferredYes   *deferredYes
 
 	// askResultsAt is the earliest time of the next direct request for results.
 	askResultsAt time.Duration
@@ -68,9 +69,7 @@ func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored
 	m.selfIndex, _ = record.Spec.FindMember(e.self.ID)
 	m.timer.Fire = m.advance
 	e.live[record.Spec.ID] = m
-	if record.IdempotencyKey != "" {
-		e.liveKeys[record.IdempotencyKey] = m
-	}
+	e.liveByTag.addMembership(m)
 	if isRestored {
 		m.member = protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 		m.isSpecSaved, m.hasProposed = true, true
@@ -254,7 +253,7 @@ func (m *membership) retire(now clock.Now) {
 	e, id := m.engine, m.record.Spec.ID
 	m.closeRoute(now)
 	delete(e.live, id)
-	delete(e.liveKeys, m.record.IdempotencyKey)
+	e.liveByTag.removeMembership(m)
 	if record := m.buildRecord(); !record.Finished {
 		e.reconciler.Track(e.correctClock(now), record)
 	}

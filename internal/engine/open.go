@@ -77,7 +77,7 @@ func (t *terms) getCancelTime(request *decision.Request) time.Duration {
 func (e *Engine) drawSecrets(now clock.Now, record *decision.Record) ([]wire.Seal, error) {
 	spec := &record.Spec
 	var err error
-	if spec.ID, err = e.drawID(now, record.IdempotencyKey); err != nil {
+	if spec.ID, err = e.completeID(spec.ID); err != nil {
 		return nil, err
 	}
 	if record.Threshold, err = protocol.DrawThreshold(e.thresholdRandom, spec.Rounds); err != nil {

@@ -20,7 +20,7 @@ var stationVetoNotes = map[decision.Reason]string{
 func formatTime(at time.Time) string { return at.UTC().Format(time.RFC3339Nano) }
 
 // CastVote records the controller's vote, and for a NO its reason. Unless IsSaved(id), an Answer
-// follows. Repeating a vote is harmless.
+// follows. Repeating a vote is harmless. A YES that waits for another attempt's outcome is not recorded yet.
 func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error {
 	if vote == protocol.VoteNone {
 		return newInvalidError("vote", "expected %q or %q", protocol.VoteYes, protocol.VoteNo)
@@ -41,19 +41,28 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, not
 		return decision.NewError(decision.CodeConflict, "vote", "the station has already voted %q, and a vote is final", current)
 	case m == nil || m.isRestored || m.member.IsClosed():
 		return newClosedError("vote")
-	case vote == protocol.VoteYes && now.Mono > m.createdAt+m.record.Spec.VoteBy:
+	case vote == protocol.VoteYes && now.Mono > m.getVoteBy():
 		return decision.NewError(decision.CodeTooLate, "vote", "vote_by was %s", formatTime(id.CreatedAt().Add(m.record.Spec.VoteBy)))
-	case vote == protocol.VoteYes && (!e.reconciler.IsCaughtUp() || e.getClockError(now) != 0):
+	case vote == protocol.VoteYes && !e.canVoteYes(now):
 		return decision.NewRetryError(decision.CodeUnavailable, "the station cannot vote YES: %s", e.findNotReadyReason(now))
 	case vote == protocol.VoteYes:
 		if err := m.voteYesUnlessDuplicate(now); err != nil {
 			return err
+		}
+		if m.record.Reason == decision.ReasonDuplicate {
+			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: decision %s is an attempt of the same action, and may switch or have switched", protocol.VoteNo, m.record.Note)
 		}
 	default:
 		m.castVote(now, vote, note)
 	}
 	e.awaitSave(id)
 	return nil
+}
+
+func (m *membership) getVoteBy() time.Duration { return m.createdAt + m.record.Spec.VoteBy }
+
+func (e *Engine) canVoteYes(now clock.Now) bool {
+	return e.reconciler.IsCaughtUp() && e.getClockError(now) == 0
 }
 
 // Cancel replaces this member's vote by a NO, which is possible until it claims a level: at commit_at,
@@ -107,31 +116,6 @@ func (m *membership) castVote(now clock.Now, vote protocol.Vote, note string) {
 		m.member.CastVote(vote)
 	}
 	m.advance(now)
-}
-
-// voteYesUnlessDuplicate keeps an action from executing twice after its initiator has lost its disk.
-func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
-	e, id := m.engine, m.record.Spec.ID
-	duplicates, err := e.reconciler.ListDuplicates(e.correctClock(now), id)
-	if err != nil {
-		return err
-	}
-	for _, other := range duplicates {
-		earlier := e.live[other]
-		switch {
-		case earlier != nil && earlier.record.Group == protocol.GroupAllNoGo:
-		case earlier != nil && earlier.member.CanCancel() && other.CreatedAt().Before(id.CreatedAt()):
-			// The initiator has given that attempt up, and its refusal may still be on the way.
-			earlier.voteNo(decision.ReasonDuplicate, id.String())
-			earlier.advance(now)
-		default:
-			m.voteNo(decision.ReasonDuplicate, other.String())
-			m.advance(now)
-			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: decision %s has the same idempotency key, and may execute or have executed", protocol.VoteNo, other)
-		}
-	}
-	m.castVote(now, protocol.VoteYes, "")
-	return nil
 }
 
 // voteNo votes NO, in place of a YES if there is one. It requires CanCancel, and an advance after it.

@@ -145,6 +145,7 @@ func (s *Station) applyWrite(now clock.Now, centre *fleet.Station, call *Call) (
 
 func (s *Station) resolveRequest(call *Call) (decision.Request, error) {
 	request := call.Request
+	request.KeyScope = decision.KeyScopeCentres
 	for _, id := range call.Members {
 		member := s.fleet.FindByID(id)
 		if member == nil {
@@ -158,7 +159,7 @@ func (s *Station) resolveRequest(call *Call) (decision.Request, error) {
 // ObserveAnswer takes each engine.Answer.
 func (s *Station) ObserveAnswer(id decision.ID, err error) {
 	for index, key := range s.calls.waiting[id] {
-		s.calls.answered = append(s.calls.answered, answeredCall{key, id, err, index > 0})
+		s.calls.answered = append(s.calls.answered, answeredCall{key, id, err, index > 0 || id.Initiator() != s.config.Self})
 	}
 	delete(s.calls.waiting, id)
 }

@@ -20,6 +20,7 @@ var (
 	testSpec = decision.Spec{
 		ID: testID, Members: []fleet.StationID{1, 2, 900}, Action: "open 7", Test: true, Rounds: 50, PredictedGo: 0.9951,
 		VoteBy: time.Second, CommitAt: 2 * time.Second, Deadline: time.Minute, RetryOf: decision.ID{1}, PriorBound: 0.02, CutoffSpan: 9 * time.Second,
+		InheritedTag: decision.Tag{2}, KeyScope: decision.KeyScopeCentres,
 	}
 )
 

@@ -39,8 +39,8 @@ const (
 // CodeSpec codes what a centre shows of the spec of the decision id.
 func CodeSpec(c *codec.Coder, spec *decision.Spec, id decision.ID) {
 	isRetry := !spec.RetryOf.IsZero()
-	isEarliest := spec.CutoffSpan != 0
-	if c.Flags(&spec.Test, &isRetry, &isEarliest); isEarliest {
+	isEarliest, hasTagFields := spec.CutoffSpan != 0, spec.HasTagFields()
+	if c.Flags(&spec.Test, &isRetry, &isEarliest, &hasTagFields); isEarliest {
 		c.Milliseconds(&spec.CutoffSpan, decision.MaxDeadline)
 	}
 	codec.Unsigned(c, &spec.Rounds, protocol.MaxRounds)
@@ -51,6 +51,9 @@ func CodeSpec(c *codec.Coder, spec *decision.Spec, id decision.ID) {
 	if isRetry {
 		c.Fixed(spec.RetryOf[:])
 		codeFraction(c, &spec.PriorBound, boundSteps)
+	}
+	if hasTagFields {
+		spec.CodeTagFields(c)
 	}
 	codeStations(c, &spec.Members)
 	c.Text(&spec.Action, decision.MaxActionBytes)

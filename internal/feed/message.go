@@ -259,7 +259,7 @@ func codeRequest(c *codec.Coder, request *decision.Request) {
 	c.Time(&request.ExecuteAt)
 	isRetry := !request.RetryOf.IsZero()
 	hasOptions := request.Note != "" || request.Timing != "" || request.Priority != "" || request.CancelTime != nil || request.MinGo != nil
-	if c.Flags(&request.Test, &isRetry, &hasOptions); isRetry {
+	if c.Flags(&request.Test, &isRetry, &hasOptions, &request.IsLookup); isRetry {
 		c.Fixed(request.RetryOf[:])
 	}
 	c.Text(&request.OpenedBy, decision.MaxCallerBytes)

@@ -58,8 +58,10 @@ func (d *testDisk) FindIdempotencyKey(key string) (decision.ID, bool, error) {
 	return decision.ID{}, false, nil
 }
 
-func (d *testDisk) ListSameKey(id decision.ID) ([]decision.ID, error) {
-	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(d.records), decision.CompareIDs), func(other decision.ID) bool { return other.GetKeyTag() != id.GetKeyTag() }), nil
+func (d *testDisk) ListTagged(tag decision.Tag) ([]decision.ID, error) {
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(d.records), decision.CompareIDs), func(id decision.ID) bool {
+		return !slices.Contains(new(d.records[id].Spec).ListTags(), tag)
+	}), nil
 }
 
 func (d *testDisk) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
@@ -438,6 +440,8 @@ func (s *testStation) isOnDisk(event *decision.Event) bool {
 		return true
 	}
 }
+
+func (*testStation) ListLiveTagged(decision.Tag) []*decision.Record { return nil }
 
 func (s *testStation) IsLive(id decision.ID) bool { return s.live[id] }
 

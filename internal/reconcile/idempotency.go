@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -11,14 +12,13 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-// An initiator can lose its idempotency keys with its disk, and need not know it. A decision that
-// executes is on every member's disk, under an ID that holds a digest of the key. So each member refuses
-// a second decision with that key, which is the guarantee. An initiator that suspects a loss also asks
-// the members first, so that the repeated call returns the first decision instead of a NO-GO.
+// This file finds the decision that a repeated request has already opened. The members' votes keep a repeat
+// from switching twice in any case, but the caller then gets a NO-GO. So an initiator that may have lost
+// keys with its disk asks the members first.
 
 // inquiry asks the members of a request whether one holds a decision with its key.
 type inquiry struct {
-	tag decision.KeyTag
+	tag decision.Tag
 	// unasked is in random order, and asked holds the members that have not answered.
 	unasked, asked []fleet.StationID
 	denialCount    int
@@ -29,91 +29,66 @@ type inquiry struct {
 	timer  clock.Timer
 }
 
-// isAttempt is false for a decision that did not take its key: its opening call failed, or it repeated another.
-func isAttempt(record *decision.Record) bool {
-	return record.Reason != decision.ReasonRefused && record.Reason != decision.ReasonDuplicate
-}
-
-// listAttempts returns the unexpired records that hold tag's key, oldest first.
-func (r *Reconciler) listAttempts(now clock.Now, tag decision.KeyTag) ([]*decision.Record, error) {
-	records, err := loadResult(r, query{kind: queryKeyTag, tag: tag}, func(archive decision.Archive) (records []*decision.Record, err error) {
-		ids, err := archive.ListSameKey(tag.ToID())
-		for i := 0; i < len(ids) && err == nil; i++ {
-			var record *decision.Record
-			if record, err = fetchRecord(archive, ids[i]); record != nil {
-				records = append(records, record)
-			}
-		}
-		return records, err
-	})
-	return slices.DeleteFunc(slices.Clone(records), func(record *decision.Record) bool {
-		return !isAttempt(record) || r.isExpired(now, record.Spec.ID)
-	}), err
-}
-
-// findAttempt returns the first record with tag's key that may have executed, else the last one, else nil.
-func (r *Reconciler) findAttempt(now clock.Now, tag decision.KeyTag) (attempt *decision.Record, err error) {
-	attempts, err := r.listAttempts(now, tag)
-	for _, attempt = range attempts {
-		if attempt.Group != protocol.GroupAllNoGo {
-			break
+// selectAttempt returns, of the attempts opened with the key of tag, the first that may have GO, else the last, else nil.
+func selectAttempt(attempts []*decision.Record, tag decision.Tag) (selected *decision.Record) {
+	for _, attempt := range attempts {
+		if slices.Contains(attempt.Spec.ListOwnTags(), tag) && (selected == nil || selected.Group == protocol.GroupAllNoGo) {
+			selected = attempt
 		}
 	}
-	return attempt, err
+	return selected
 }
 
-// ListDuplicates returns the other decisions with the initiator and idempotency key of id that have
-// executed or still may. While there is one, the station must not vote YES in id.
-func (r *Reconciler) ListDuplicates(now clock.Now, id decision.ID) (duplicates []decision.ID, err error) {
-	if !id.HasKey() {
+// loadKeyOwner returns the attempt that this station stored with key, unless that is live. It finds what
+// listAttempts does not: a record of disk format 1, and one that has expired and is not yet deleted.
+func (r *Reconciler) loadKeyOwner(key string) (*decision.Record, error) {
+	if key == "" {
 		return nil, nil
 	}
-	attempts, err := r.listAttempts(now, id.GetKeyTag())
-	for _, attempt := range attempts {
-		if attempt.Spec.ID != id && attempt.Group != protocol.GroupAllNoGo {
-			duplicates = append(duplicates, attempt.Spec.ID)
-		}
-	}
-	return duplicates, err
-}
-
-// FindRepeat returns the decision that this station opened with key, or nil. members are those of the
-// repeated request. A record that was lost with the disk has no IdempotencyKey, and may have only its Spec.
-func (r *Reconciler) FindRepeat(now clock.Now, key string, members []fleet.StationID) (*decision.Record, error) {
-	own, err := loadResult(r, query{kind: queryKey, text: key}, func(archive decision.Archive) (*decision.Record, error) {
+	owner, err := loadResult(r, query{kind: queryKey, text: key}, func(archive decision.Archive) (*decision.Record, error) {
 		id, found, err := archive.FindIdempotencyKey(key)
 		if err != nil || !found {
 			return nil, err
 		}
 		return fetchRecord(archive, id)
 	})
-	if err != nil || own != nil && isAttempt(own) {
-		return own, err
+	if owner == nil || isRefused(owner) || r.host.IsLive(owner.Spec.ID) {
+		return nil, err
 	}
-	if own != nil && own.Reason == decision.ReasonRefused {
-		own = nil
-	}
-	tag := decision.NewKeyTag(r.config.Self, key)
-	if recovered, err := r.findAttempt(now, tag); err != nil || recovered != nil {
-		return recovered, err
-	}
-	if own == nil && (!r.hasEarlierDisk || now.Wall.Sub(r.lostBefore) > inquiryPeriod) {
+	return owner, nil
+}
+
+// FindRepeat returns the decision that the key of draft has opened, or nil. draft needs its members and an
+// ID with the key's digest. A result that came from another member may have only its Spec.
+func (r *Reconciler) FindRepeat(now clock.Now, draft *decision.Record) (*decision.Record, error) {
+	tag := draft.Spec.GetOwnTag()
+	attempts, listErr := r.listAttempts(now, tag)
+	owner, ownerErr := r.loadKeyOwner(draft.IdempotencyKey)
+	known := cmp.Or(selectAttempt(attempts, tag), owner)
+	switch err := cmp.Or(listErr, ownerErr); {
+	case known != nil && known.Group != protocol.GroupAllNoGo:
+		return known, nil
+	case err != nil:
+		return nil, err
+	case known != nil && known.Reason != decision.ReasonDuplicate:
+		return known, nil
+	case known == nil && (!r.hasEarlierDisk || now.Wall.Sub(r.lostBefore) > inquiryPeriod):
 		return nil, nil
 	}
 	switch q := r.inquiries[tag]; {
 	case q == nil && len(r.inquiries) >= maxInquiries:
 		return nil, newBusyError("checked for a repeated idempotency key", maxInquiries)
 	case q == nil:
-		r.startInquiry(now, tag, members)
+		r.startInquiry(now, tag, draft.Spec.Members)
 	case q.first != nil:
 		return &decision.Record{Spec: *q.first}, nil
 	case q.isDone:
-		return own, nil
+		return known, nil
 	}
 	return nil, decision.ErrPending
 }
 
-func (r *Reconciler) startInquiry(now clock.Now, tag decision.KeyTag, members []fleet.StationID) {
+func (r *Reconciler) startInquiry(now clock.Now, tag decision.Tag, members []fleet.StationID) {
 	q := &inquiry{tag: tag, doneAt: now.Mono + inquiryTimeout}
 	q.unasked = slices.DeleteFunc(slices.Clone(members), func(station fleet.StationID) bool { return station == r.config.Self })
 	r.config.Random.Shuffle(len(q.unasked), func(i, j int) { q.unasked[i], q.unasked[j] = q.unasked[j], q.unasked[i] })
@@ -144,17 +119,17 @@ func (r *Reconciler) finishInquiry(now clock.Now, q *inquiry) {
 	r.timers.Set(&q.timer, now.Mono+readTimeout+resultLifetime)
 }
 
-// answerKeyRequest discloses only a spec, and only to its initiator.
-func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, tag decision.KeyTag) error {
-	if tag.ToID().Initiator() != from {
-		return nil
-	}
-	first, err := r.findAttempt(now, tag)
+// answerKeyRequest discloses only a spec, and only to one of its members.
+func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, tag decision.Tag) error {
+	attempts, err := r.listStoredAttempts(now, tag)
 	if err != nil {
 		return err
 	}
+	attempts = slices.DeleteFunc(attempts, func(attempt *decision.Record) bool {
+		return attempt.Reason == decision.ReasonDuplicate || getMember(&attempt.Spec, from) == 0
+	})
 	answer := keyMessage{tag: tag}
-	if first != nil {
+	if first := selectAttempt(attempts, tag); first != nil {
 		answer.spec = &first.Spec
 	}
 	r.host.Send(from, encodeKeyMessage(messageKeyAnswer, answer))
@@ -171,7 +146,7 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		q.denialCount++
 	} else {
 		// The initiator saves a decision before it proposes it, so the disk has lost that write.
-		if id := q.first.ID; r.predatesStart(id) && !r.predatesLoss(id) {
+		if id := q.first.ID; id.Initiator() == r.config.Self && r.predatesStart(id) && !r.predatesLoss(id) {
 			r.declareDiskLost(now)
 		}
 		r.addFetchedSpec(now, from, &memberState{spec: q.first})

@@ -35,7 +35,9 @@ func (c *testCluster) newKeyedID(initiator *testStation) decision.ID {
 func (s *testStation) assertRepeat(key string, members []fleet.StationID, expected decision.ID) {
 	s.cluster.t.Helper()
 	var actual decision.ID
-	first, err := repeatCall(s, func(now clock.Now) (*decision.Record, error) { return s.reconciler.FindRepeat(now, key, members) })
+	id := decision.NewID(s.cluster.getNow().Wall, s.id, decision.DeriveIDSuffix(key, [decision.IDRandomBytes]byte{}))
+	draft := decision.Record{Spec: decision.Spec{ID: id, Members: members}, IdempotencyKey: key}
+	first, err := repeatCall(s, func(now clock.Now) (*decision.Record, error) { return s.reconciler.FindRepeat(now, &draft) })
 	if first != nil {
 		actual = first.Spec.ID
 	}
@@ -46,9 +48,15 @@ func (s *testStation) assertRepeat(key string, members []fleet.StationID, expect
 
 func (s *testStation) assertDuplicates(id decision.ID, expected ...decision.ID) {
 	s.cluster.t.Helper()
-	actual, err := repeatCall(s, func(now clock.Now) ([]decision.ID, error) { return s.reconciler.ListDuplicates(now, id) })
+	conflicts, err := repeatCall(s, func(now clock.Now) ([]*decision.Record, error) {
+		return s.reconciler.ListConflicts(now, &decision.Spec{ID: id})
+	})
+	var actual []decision.ID
+	for _, conflict := range conflicts {
+		actual = append(actual, conflict.Spec.ID)
+	}
 	if err != nil || !slices.Equal(actual, expected) {
-		s.cluster.t.Errorf("station %d: ListDuplicates(%s) = %v, %v; expected %v", s.id, id, actual, err, expected)
+		s.cluster.t.Errorf("station %d: ListConflicts(%s) = %v, %v; expected %v", s.id, id, actual, err, expected)
 	}
 }
 

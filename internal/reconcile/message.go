@@ -36,7 +36,7 @@ type message struct {
 
 // keyMessage asks for the decision that holds an idempotency key, or answers with its spec or with none.
 type keyMessage struct {
-	tag  decision.KeyTag
+	tag  decision.Tag
 	spec *decision.Spec
 }
 
@@ -205,11 +205,11 @@ func encodeListPage(list listing) []byte {
 }
 
 func encodeKeyMessage(kind messageKind, key keyMessage) []byte {
+	out := append([]byte{byte(kind)}, key.tag[:]...)
 	if key.spec != nil {
-		return key.spec.AppendBody(append([]byte{byte(kind)}, key.spec.ID[:]...))
+		out = key.spec.AppendBody(append(out, key.spec.ID[:]...))
 	}
-	id := key.tag.ToID()
-	return append([]byte{byte(kind)}, id[:]...)
+	return out
 }
 
 func decodeMessage(encoded []byte) (message, error) {
@@ -233,10 +233,9 @@ func decodeMessage(encoded []byte) (message, error) {
 			decoded.list.ids = append(decoded.list.ids, readID(&reader))
 		}
 	case messageKeyRequest, messageKeyAnswer:
-		id := readID(&reader)
-		decoded.key.tag = id.GetKeyTag()
+		decoded.key.tag = decision.Tag(reader.ReadFixed(len(decision.Tag{})))
 		if decoded.kind == messageKeyAnswer && reader.Len() > 0 {
-			decoded.key.spec = new(decision.ReadSpec(&reader, id))
+			decoded.key.spec = new(decision.ReadSpec(&reader, readID(&reader)))
 		}
 	default:
 		reader.Fail(codec.ErrOutOfRange)

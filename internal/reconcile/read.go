@@ -23,7 +23,7 @@ type queryKind uint8
 const (
 	queryRecord queryKind = iota
 	queryKey
-	queryKeyTag
+	queryTag
 	queryListPage
 	queryUnfinished
 	queryRecent
@@ -35,7 +35,7 @@ const (
 type query struct {
 	kind queryKind
 	id   decision.ID
-	tag  decision.KeyTag
+	tag  decision.Tag
 	// text is the idempotency key, or the other parameters of a scan.
 	text string
 }
@@ -213,7 +213,9 @@ func (q *readQueue) invalidateResults(batch *decision.Batch) {
 	for i := range batch.Records {
 		record := &batch.Records[i]
 		delete(q.jobs, query{kind: queryRecord, id: record.Spec.ID})
-		delete(q.jobs, query{kind: queryKeyTag, tag: record.Spec.ID.GetKeyTag()})
+		for _, tag := range record.Spec.ListTags() {
+			delete(q.jobs, query{kind: queryTag, tag: tag})
+		}
 		delete(q.jobs, query{kind: queryKey, text: record.IdempotencyKey})
 	}
 	for _, update := range batch.Levels {

@@ -33,6 +33,8 @@ type Host interface {
 	Emit(event decision.Event)
 	// IsLive reports whether the engine holds the decision in memory.
 	IsLive(id decision.ID) bool
+	// ListLiveTagged returns the latest state of the live decisions that have tag, saved or not.
+	ListLiveTagged(tag decision.Tag) []*decision.Record
 	// GetLiveRecord returns the record of a live decision past its deadline, unless it has an unsaved change.
 	GetLiveRecord(id decision.ID) (record decision.Record, isSaved bool)
 	// LearnLiveResults passes on the saved results that a member knows of a live decision.
@@ -92,7 +94,7 @@ type Reconciler struct {
 	confirmedLookupCount int
 	// stations holds Host.ListStations, from the first search of the fleet.
 	stations  []fleet.StationID
-	inquiries map[decision.KeyTag]*inquiry
+	inquiries map[decision.Tag]*inquiry
 
 	writes writeQueue
 	reads  readQueue
@@ -106,7 +108,7 @@ type Reconciler struct {
 func New(now clock.Now, config Config, host Host) *Reconciler {
 	r := &Reconciler{
 		config: config, host: host, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
-		entries: map[decision.ID]*entry{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.KeyTag]*inquiry{},
+		entries: map[decision.ID]*entry{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.Tag]*inquiry{},
 		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{},
 	}
 	r.config.Recovered.Unfinished = nil

@@ -20,8 +20,8 @@ import (
 const (
 	// idempotencyPrefix + key maps to an ID.
 	idempotencyPrefix = 'k'
-	// keyTagPrefix + decision.KeyTag + ID has no value. It exists for each ID that has a key.
-	keyTagPrefix = 't'
+	// tagPrefix + decision.Tag + ID has no value. It exists for each of a record's Spec.ListTags.
+	tagPrefix = 't'
 	// recordPrefix + ID maps to an archiveValue.
 	recordPrefix = 'r'
 	// sequenceKey maps to the log sequence number at which records were last archived.
@@ -32,12 +32,15 @@ func makeRecordKey(id decision.ID) []byte { return append([]byte{recordPrefix}, 
 
 func makeIdempotencyKey(key string) []byte { return append([]byte{idempotencyPrefix}, key...) }
 
-func makeKeyTagPrefix(id decision.ID) []byte {
-	tag := id.GetKeyTag()
-	return append([]byte{keyTagPrefix}, tag[:]...)
-}
+func makeTagPrefix(tag decision.Tag) []byte { return append([]byte{tagPrefix}, tag[:]...) }
 
-func makeKeyTagKey(id decision.ID) []byte { return append(makeKeyTagPrefix(id), id[:]...) }
+func makeTagKey(tag decision.Tag, id decision.ID) []byte { return append(makeTagPrefix(tag), id[:]...) }
+
+func indexTags(batch *pebble.Batch, id decision.ID, tags []decision.Tag) {
+	for _, tag := range tags {
+		_ = batch.Set(makeTagKey(tag, id), nil, nil)
+	}
+}
 
 // archive is one open pebble database of finished records. Pebble's own log is off: a record stays
 // in the store's log until it is flushed here. After a write failure the archive must be reopened.
@@ -178,14 +181,15 @@ func (a *archive) findIdempotencyKey(key string) (decision.ID, bool, error) {
 	return id, err == nil, err
 }
 
-func (a *archive) listSameKey(id decision.ID) ([]decision.ID, error) {
-	prefix := makeKeyTagPrefix(id)
-	iterator, err := a.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: []byte{keyTagPrefix + 1}})
+func (a *archive) listTagged(tag decision.Tag) ([]decision.ID, error) {
+	prefix := makeTagPrefix(tag)
+	iterator, err := a.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: []byte{tagPrefix + 1}})
 	if err != nil {
 		return nil, err
 	}
 	var ids []decision.ID
 	for iterator.First(); iterator.Valid() && bytes.HasPrefix(iterator.Key(), prefix) && err == nil; iterator.Next() {
+		var id decision.ID
 		id, err = decodeID(iterator.Key()[len(prefix):])
 		ids = append(ids, id)
 	}
@@ -251,9 +255,7 @@ func (a *archive) saveEntries(entries []*entry, sequence uint64, uptime time.Dur
 		if entry.idempotencyKey != "" {
 			_ = batch.Set(makeIdempotencyKey(entry.idempotencyKey), entry.id[:], nil)
 		}
-		if entry.id.HasKey() {
-			_ = batch.Set(makeKeyTagKey(entry.id), nil, nil)
-		}
+		indexTags(batch, entry.id, entry.tags)
 	}
 	_ = batch.Set([]byte(sequenceKey), binary.AppendUvarint(nil, sequence), nil)
 	return a.commitBatch(batch)

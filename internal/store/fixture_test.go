@@ -61,6 +61,7 @@ func makeRecords(start, end int, isFinished bool) []decision.Record {
 // makeFullRecord sets every field of the current format.
 func makeFullRecord(index int) decision.Record {
 	record := makeFullFormat2Record(index)
+	record.Spec.KeyScope, record.Spec.InheritedTag = decision.KeyScopeCentres, decision.Tag{8: 7}
 	record.Spec.CutoffSpan, record.FirstCutoff = 9*time.Second, 7001*time.Millisecond
 	record.Resolution = &decision.Resolution{By: "operator@north", At: testEpoch.Add(time.Hour), Note: "checked on site", Switched: 0b1, Failed: 0b10, KnownFailed: 0b100}
 	return record

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -37,10 +38,23 @@ func requireFormat2Content(t *testing.T, options Options, isLost bool) {
 	t.Helper()
 	expected := append(makeRecords(0, 30, true), makeFullFormat2Record(30), makeFullFormat2Record(31), makeRecord(32, false))
 	expected[32].Level = 300
+	for index := range expected {
+		// Each initiator has the lowest ID of its group.
+		if spec := &expected[index].Spec; spec.ID.HasKey() {
+			spec.KeyScope = decision.KeyScopeBoth
+		}
+	}
 	store, recovered := openManualStore(t, options)
 	defer store.Close()
 	require.Equal(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], DiskLost: isLost, LostBefore: testEpoch})
 	require.Equal(t, "records", listRecords(t, store, Span{}, -1), expected)
+	for _, record := range expected {
+		for _, tag := range record.Spec.ListTags() {
+			ids, err := store.ListTagged(tag)
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprintf("presence of %s under the tag %s", record.Spec.ID, tag), slices.Contains(ids, record.Spec.ID), true)
+		}
+	}
 	requireNames(t, store, map[int]string{30: "quartz basalt", 31: "gneiss basalt"})
 	stored, err := readIdentity(options.FS, options.Directory, testStation)
 	require.NoError(t, errors.Join(err, store.maintainArchive(1), store.maintainLog(true)))

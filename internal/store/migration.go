@@ -76,8 +76,8 @@ func recoverFormat1State(options *Options, salt uint32) (*workingSet, error) {
 	return working, nil
 }
 
-// migrateFormat2 only replaces the identity file, so that an earlier build refuses the directory: a record
-// of format 2 is valid in format 3. A checkpoint first saves the new file's fingerprint.
+// migrateFormat2 completes the index of tags, and replaces the identity file so that an earlier build refuses the
+// directory. A record of format 2 is valid in format 3. A checkpoint first saves the new file's fingerprint.
 func (s *Store) migrateFormat2() error {
 	options, fs := &s.options, s.options.FS
 	stored, err := readIdentity(fs, options.Directory, options.Station)
@@ -87,6 +87,8 @@ func (s *Store) migrateFormat2() error {
 	stored.Format = FormatVersion
 	syncDirectory := func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) }
 	if err := runSteps(
+		func() error { return s.connectArchive(openWritableArchive) },
+		func() error { return s.archive.indexFormat2Tags() },
 		s.makeArchiveReadOnly,
 		s.detectDiskLoss,
 		func() error { return writeIdentity(options, migratedIdentityName, stored) },

@@ -100,22 +100,18 @@ func (s *Store) FindIdempotencyKey(key string) (id decision.ID, found bool, err 
 	}, func(a *archive) (decision.ID, bool, error) { return a.findIdempotencyKey(key) })
 }
 
-// ListSameKey returns the stored IDs with the initiator and the idempotency key of id, in increasing
-// order. id need not be stored.
-func (s *Store) ListSameKey(id decision.ID) ([]decision.ID, error) {
-	if !id.HasKey() {
-		return nil, nil
-	}
+// ListTagged returns the IDs of the records with tag among their Spec.ListTags, in increasing order.
+func (s *Store) ListTagged(tag decision.Tag) ([]decision.ID, error) {
 	var ids []decision.ID
 	s.mutex.Lock()
-	for candidate := range s.working.entries {
-		if candidate.GetKeyTag() == id.GetKeyTag() {
-			ids = append(ids, candidate)
+	for id, entry := range s.working.entries {
+		if slices.Contains(entry.tags, tag) {
+			ids = append(ids, id)
 		}
 	}
 	s.mutex.Unlock()
 	if err := s.readArchive(func(a *archive) error {
-		archived, err := a.listSameKey(id)
+		archived, err := a.listTagged(tag)
 		ids = append(ids, archived...)
 		return err
 	}); err != nil {

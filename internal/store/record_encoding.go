@@ -48,8 +48,11 @@ var (
 func (c fieldCodec) codeRecord(record *decision.Record) {
 	c.codeFormat2Fields(record)
 	if c.IsDecoding() && !c.HasInput() {
-		return // A record of format 2 ends here, and leaves the later fields zero.
+		// A record of format 2 ends here, and leaves the other later fields zero.
+		record.Spec.KeyScope = inferFormat2KeyScope(&record.Spec)
+		return
 	}
+	record.Spec.CodeTagFields(c.Coder)
 	c.codeDuration(&record.Spec.CutoffSpan)
 	c.codeDuration(&record.FirstCutoff)
 	codec.Optional(c.Coder, &record.Resolution, func(resolution *decision.Resolution) { resolution.Code(c.Coder) })

@@ -44,8 +44,8 @@ func (a *archive) deleteRecords(ctx context.Context, span Span, archivedBefore t
 				_ = batch.Delete(makeIdempotencyKey(record.IdempotencyKey), nil)
 			}
 		}
-		if value.id.HasKey() {
-			_ = batch.Delete(makeKeyTagKey(value.id), nil)
+		for _, tag := range record.Spec.ListTags() {
+			_ = batch.Delete(makeTagKey(tag, value.id), nil)
 		}
 		key := makeRecordKey(value.id)
 		_ = batch.Delete(key, nil)

@@ -114,7 +114,7 @@ func TestMigratedRecordsAreRetainedFromTheMigration(t *testing.T) {
 	require.Equal(t, "pruned count after the retention period", pruneRecords(t, store), 32)
 }
 
-func TestListSameKeyFindsRecordsUntilTheyArePruned(t *testing.T) {
+func TestListTaggedFindsRecordsUntilTheyArePruned(t *testing.T) {
 	now := testEpoch.Add(testRetention + 2*time.Second)
 	store, _ := openManualStore(t, makeRetentionOptions(vfs.NewMem(), &now))
 	defer store.Close()
@@ -130,7 +130,7 @@ func TestListSameKeyFindsRecordsUntilTheyArePruned(t *testing.T) {
 	writeKeyed(3, "order 7")
 	requireIDs := func(id decision.ID, expected ...decision.ID) {
 		t.Helper()
-		ids, err := store.ListSameKey(id)
+		ids, err := store.ListTagged((&decision.Spec{ID: id}).GetOwnTag())
 		require.NoError(t, err)
 		require.Equal(t, "IDs with the same key", ids, expected)
 	}

@@ -58,6 +58,10 @@ func (g generator) drawOffer() *Offer {
 	}
 	if g.drawBool() {
 		spec.RetryOf, spec.PriorBound = decision.NewID(time.UnixMilli(g.Int64N(1<<42)), 7, [decision.IDRandomBytes]byte{5: 9}), 0.02
+		spec.InheritedTag[8] = byte(g.IntN(2))
+	}
+	if g.drawBool() {
+		spec.KeyScope = decision.KeyScopeCentres
 	}
 	o.Pace.Quantize()
 	if o.Pace.Topology == TopologyFlood {

@@ -1,6 +1,10 @@
 package wire
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
 
 // These sizes are computed from the members, action and route alone, so they are the same before and
 // after a plan has its times. They exceed the encoding by a few bytes, unless its times are unusually long.
@@ -26,6 +30,9 @@ func (o *Offer) GetInvitationBytes() int {
 	size := fixedInvitationBytes + len(w.finish()) + sealBytes
 	if !o.Spec.RetryOf.IsZero() {
 		size += retryBytes
+	}
+	if o.Spec.InheritedTag != (decision.Tag{}) {
+		size += len(o.Spec.InheritedTag)
 	}
 	return size
 }

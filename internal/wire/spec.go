@@ -105,10 +105,7 @@ func writeSpec(w *bitWriter, spec *decision.Spec) {
 	writeID(w, spec.ID, spec.Members)
 	w.writeGolomb(uint64(spec.Rounds), 6)
 	w.writeBool(spec.Test)
-	if w.writeBool(!spec.RetryOf.IsZero()); !spec.RetryOf.IsZero() {
-		writeID(w, spec.RetryOf, nil)
-		w.writeSized(uint64(math.Round(spec.PriorBound * decision.BoundSteps)))
-	}
+	writeLinks(w, spec)
 	for _, span := range [...]time.Duration{spec.Deadline, spec.Deadline - spec.CloseAt, spec.CloseAt - spec.SettleAt, spec.VoteBy, spec.CommitAt, spec.CutoffSpan} {
 		writeSpan(w, span)
 	}
@@ -119,10 +116,7 @@ func writeSpec(w *bitWriter, spec *decision.Spec) {
 func readSpec(r *bitReader) *decision.Spec {
 	spec := &decision.Spec{Members: readMembers(r)}
 	spec.ID, spec.Rounds, spec.Test = readID(r, spec.Members), int(r.readGolomb(6, protocol.MaxRounds)), r.readBool()
-	if r.readBool() {
-		spec.RetryOf, spec.PriorBound = readID(r, nil), float64(r.readSized())/decision.BoundSteps
-		r.require(!spec.RetryOf.IsZero() && spec.PriorBound <= 1)
-	}
+	readLinks(r, spec)
 	spec.Deadline = readSpan(r)
 	spec.CloseAt = spec.Deadline - readSpan(r)
 	spec.SettleAt = spec.CloseAt - readSpan(r)

@@ -19,9 +19,15 @@ type disk struct {
 	// ids is in increasing order.
 	ids        []decision.ID
 	idByKey    map[string]decision.ID
+	tagged     []taggedID
 	isLost     bool
 	lostBefore time.Time
 	wasDrained bool
+}
+
+type taggedID struct {
+	tag decision.Tag
+	id  decision.ID
 }
 
 type storedRecord struct {
@@ -37,6 +43,7 @@ func newDisk() *disk {
 func (d *disk) makeCopy() *disk {
 	backup := newDisk()
 	backup.ids, backup.idByKey, backup.lostBefore = slices.Clone(d.ids), maps.Clone(d.idByKey), d.lostBefore
+	backup.tagged = slices.Clone(d.tagged)
 	for id, record := range d.records {
 		backup.records[id] = storedRecord{slices.Clone(record.EncodedRecord), record.isFinished}
 	}
@@ -56,6 +63,9 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 		stored, found := d.records[id]
 		if !found {
 			d.ids = slices.Insert(d.ids, d.findIndex(id), id)
+			for _, tag := range record.Spec.ListTags() {
+				d.tagged = append(d.tagged, taggedID{tag, id})
+			}
 		}
 		stored.Encode(record)
 		d.records[id] = storedRecord{stored.EncodedRecord, record.Finished}
@@ -108,14 +118,15 @@ func (d *disk) FindIdempotencyKey(key string) (decision.ID, bool, error) {
 	return id, found, nil
 }
 
-// ListSameKey implements decision.Archive.
-func (d *disk) ListSameKey(id decision.ID) (ids []decision.ID, err error) {
-	for _, other := range d.ids {
-		if other.GetKeyTag() == id.GetKeyTag() {
-			ids = append(ids, other)
+// ListTagged implements decision.Archive.
+func (d *disk) ListTagged(tag decision.Tag) (ids []decision.ID, err error) {
+	for _, entry := range d.tagged {
+		if entry.tag == tag {
+			ids = append(ids, entry.id)
 		}
 	}
-	return ids, nil
+	slices.SortFunc(ids, decision.CompareIDs)
+	return slices.Compact(ids), nil
 }
 
 // ScanRecords implements decision.Archive.

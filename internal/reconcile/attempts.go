@@ -1,0 +1,82 @@
+package reconcile
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// isRefused is true for a decision that is no attempt: its opening call failed, which left its key free.
+func isRefused(record *decision.Record) bool { return record.Reason == decision.ReasonRefused }
+
+// listStoredAttempts returns the unexpired attempts with tag that are on disk, oldest first.
+func (r *Reconciler) listStoredAttempts(now clock.Now, tag decision.Tag) ([]*decision.Record, error) {
+	records, err := loadResult(r, query{kind: queryTag, tag: tag}, func(archive decision.Archive) (records []*decision.Record, err error) {
+		ids, err := archive.ListTagged(tag)
+		for i := 0; i < len(ids) && err == nil; i++ {
+			var record *decision.Record
+			if record, err = fetchRecord(archive, ids[i]); record != nil {
+				records = append(records, record)
+			}
+		}
+		return records, err
+	})
+	return slices.DeleteFunc(slices.Clone(records), func(record *decision.Record) bool {
+		return isRefused(record) || r.isExpired(now, record.Spec.ID)
+	}), err
+}
+
+// listAttempts is listStoredAttempts with the latest state of live decisions. It returns those even with an error.
+func (r *Reconciler) listAttempts(now clock.Now, tag decision.Tag) ([]*decision.Record, error) {
+	attempts, err := r.listStoredAttempts(now, tag)
+	attempts = slices.DeleteFunc(attempts, func(record *decision.Record) bool { return r.host.IsLive(record.Spec.ID) })
+	attempts = slices.DeleteFunc(append(attempts, r.host.ListLiveTagged(tag)...), isRefused)
+	slices.SortFunc(attempts, func(a, b *decision.Record) int { return decision.CompareIDs(a.Spec.ID, b.Spec.ID) })
+	return attempts, err
+}
+
+// listLinkedAttempts returns the attempts that share a tag with spec, directly or through other attempts.
+// An indirect link arises from a chain of retries of disk format 2, or from one key with two values of retry_of.
+func (r *Reconciler) listLinkedAttempts(now clock.Now, spec *decision.Spec) (linked []*decision.Record, err error) {
+	isListed, isVisited := map[decision.ID]bool{spec.ID: true}, map[decision.Tag]bool{}
+	for tags := spec.ListTags(); len(tags) > 0; tags = tags[1:] {
+		if isVisited[tags[0]] {
+			continue
+		}
+		isVisited[tags[0]] = true
+		// Going on after decision.ErrPending puts the other reads into the same batch.
+		attempts, listErr := r.listAttempts(now, tags[0])
+		err = cmp.Or(err, listErr)
+		for _, attempt := range attempts {
+			if !isListed[attempt.Spec.ID] {
+				isListed[attempt.Spec.ID] = true
+				linked, tags = append(linked, attempt), append(tags, attempt.Spec.ListTags()...)
+			}
+		}
+	}
+	return linked, err
+}
+
+// ListConflicts returns the other attempts of spec's action that have switched or still may.
+func (r *Reconciler) ListConflicts(now clock.Now, spec *decision.Spec) ([]*decision.Record, error) {
+	if spec.Test {
+		return nil, nil
+	}
+	attempts, err := r.listLinkedAttempts(now, spec)
+	if err != nil {
+		return nil, err
+	}
+	// An initiator opens a retry only with the proof that the previous attempt switched nothing.
+	isRetried := map[decision.ID]bool{spec.RetryOf: true}
+	for _, attempt := range attempts {
+		isRetried[attempt.Spec.RetryOf] = true
+	}
+	return slices.DeleteFunc(attempts, func(attempt *decision.Record) bool {
+		id, view := attempt.Spec.ID, decision.NewView(attempt, r.config.Self)
+		mayHaveYes := attempt.Vote == protocol.VoteYes || r.host.IsLive(id) || r.predatesLoss(id)
+		return !mayHaveYes || isRetried[id] || !view.MaySwitch()
+	}), nil
+}

@@ -1,0 +1,255 @@
+package reconcile_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/reconcile"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+var centreRequest = decision.Request{IdempotencyKey: "key", KeyScope: decision.KeyScopeCentres}
+
+// tryAttempt opens request, which needs only the fields that identify its action.
+func (p *process) tryAttempt(request decision.Request, members ...*process) (decision.ID, error) {
+	request.Action, request.Rounds, request.Deadline = "close Q1", 10, p.network.deadline
+	for _, member := range members {
+		request.Members = append(request.Members, member.station.Name)
+	}
+	return finishCall(p, func(now clock.Now) (decision.ID, error) { return p.Open(now, request) })
+}
+
+func (p *process) openAttempt(request decision.Request, members ...*process) decision.ID {
+	p.network.t.Helper()
+	id, err := p.tryAttempt(request, members...)
+	require.NoError(p.network.t, err)
+	return id
+}
+
+// runAttempt is openAttempt, and returns once the decision is over.
+func (p *process) runAttempt(request decision.Request, members ...*process) decision.ID {
+	p.network.t.Helper()
+	id := p.openAttempt(request, members...)
+	p.network.runFor(p.network.deadline + settleTime)
+	return id
+}
+
+func (p *process) runVetoedAttempt(request decision.Request, members ...*process) decision.ID {
+	p.network.t.Helper()
+	request.Vote = protocol.VoteNo
+	return p.runAttempt(request, members...)
+}
+
+func (p *process) requireDuplicate(id, other decision.ID) {
+	p.network.t.Helper()
+	view := p.getView(id)
+	require.Equal(p.network.t, "status, reason and note", []any{view.Status, view.Reason, view.Note}, []any{decision.StatusNoGo, decision.ReasonDuplicate, other.String()})
+}
+
+// editStoredSpecs changes the disks of idle stations.
+func (n *network) editStoredSpecs(edit func(*decision.Spec)) {
+	for _, p := range n.processes {
+		require.NoError(n.t, p.disk.ScanRecords(decision.ID{}, func(record decision.Record) bool {
+			edit(&record.Spec)
+			p.disk.WriteBatch(&decision.Batch{Records: []decision.Record{record}})
+			return true
+		}))
+	}
+}
+
+func TestSecondRetryOfAnAttemptNeverSwitches(t *testing.T) {
+	for name, first := range map[string]decision.Request{"no key": {}, "station key": {IdempotencyKey: "key"}, "centre key": centreRequest} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 3)
+			a, b, shared := n.processes[0], n.processes[1], n.processes[2]
+			retry := decision.Request{RetryOf: a.runVetoedAttempt(first, b, shared)}
+			// The shared member is left out of the attempt between the first and the one that switches.
+			between := a.runVetoedAttempt(retry, b)
+			switched := a.runAttempt(decision.Request{RetryOf: between}, shared)
+			_, err := shared.tryAttempt(retry, b)
+			require.ErrorContains(t, err, "retry_of: decision "+switched.String()+" is an attempt of the same action")
+			duplicate := b.runAttempt(retry, shared)
+			b.requireDuplicate(duplicate, switched)
+			b.requireDuplicate(b.runAttempt(decision.Request{RetryOf: duplicate}, shared), switched)
+			n.assertEventCounts(decision.EventExecute, 1, a, shared)
+		})
+	}
+}
+
+func TestExactlyOneOfSimultaneousAttemptsSwitches(t *testing.T) {
+	for gap := time.Duration(0); gap < 8*linkDelay; gap += 3 * time.Millisecond {
+		for _, isRetry := range []bool{false, true} {
+			n, request := startNetwork(t, 4), centreRequest
+			if isRetry {
+				request = decision.Request{Vote: protocol.VoteYes, RetryOf: n.processes[0].runVetoedAttempt(decision.Request{}, n.processes...)}
+			}
+			for _, p := range n.processes[1:] {
+				if _, err := p.tryAttempt(request, n.processes...); err != nil {
+					assertCode(t, err, decision.CodeConflict)
+				}
+				n.runFor(gap)
+			}
+			n.runFor(decisionDeadline + settleTime)
+			n.assertEventCounts(decision.EventExecute, 1, n.processes...)
+		}
+	}
+}
+
+func TestRetryOfADuplicateAfterDiskLossNeverSwitches(t *testing.T) {
+	n := startNetwork(t, 24)
+	initiator, members := n.processes[1], n.processes[21:24]
+	keyed := decision.Request{IdempotencyKey: "key"}
+	first := initiator.runAttempt(keyed, members...)
+	initiator = initiator.restartOn(reconcile.NewEmptyDisk())
+	n.runFor(4 * time.Second)
+	initiator.isDark = true
+	initiator.schedule(1200*time.Millisecond, func(clock.Now) { initiator.isDark = false })
+	repeat := initiator.openAttempt(keyed, members...)
+	n.runFor(3 * time.Second)
+	initiator.requireDuplicate(repeat, first)
+	for _, p := range []*process{initiator, members[0]} {
+		_, err := p.tryAttempt(decision.Request{RetryOf: repeat, IdempotencyKey: "new key"}, members...)
+		require.ErrorContains(t, err, "decision "+first.String()+" is an attempt of the same action")
+	}
+}
+
+func TestCentreKeyHoldsAtEveryMember(t *testing.T) {
+	for name, storedScope := range map[string]decision.KeyScope{"current format": decision.KeyScopeCentres, "format 2": decision.KeyScopeBoth} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 4)
+			added, initiator, member, shared := n.processes[0], n.processes[1], n.processes[2], n.processes[3]
+			first := initiator.runAttempt(centreRequest, member, shared)
+			n.editStoredSpecs(func(spec *decision.Spec) { spec.KeyScope = storedScope })
+			initiator.isStopped = true
+			require.Equal(t, "repeat at another member", member.openAttempt(centreRequest, initiator, shared), first)
+			_, err := member.tryAttempt(centreRequest, shared)
+			require.ErrorContains(t, err, "the key opened decision "+first.String())
+			added.requireDuplicate(added.runAttempt(centreRequest, shared), first)
+			n.assertEventCounts(decision.EventExecute, 1, member, shared)
+		})
+	}
+}
+
+func TestKeysOfDifferentStationsAndOfCentresAreDistinct(t *testing.T) {
+	n, keyed := startNetwork(t, 3), decision.Request{IdempotencyKey: centreRequest.IdempotencyKey}
+	runAttempts := func() []decision.ID {
+		a, b := n.processes[0], n.processes[1]
+		return []decision.ID{a.runAttempt(keyed, n.processes...), b.runAttempt(keyed, n.processes...), a.runAttempt(centreRequest, n.processes...)}
+	}
+	first := runAttempts()
+	require.Equal(t, "repeats", runAttempts(), first)
+	n.assertEventCounts(decision.EventExecute, 3, n.processes...)
+}
+
+func TestRetriesOfFormat2AreLinkedInBothDirections(t *testing.T) {
+	n := startNetwork(t, 3)
+	p := n.processes[0]
+	runChain := func(id decision.ID) decision.ID {
+		for range 3 {
+			id = p.runVetoedAttempt(decision.Request{RetryOf: id}, n.processes...)
+		}
+		return id
+	}
+	root := runChain(decision.ID{})
+	otherBranch := runChain(root)
+	switched := p.runAttempt(decision.Request{RetryOf: runChain(root)}, n.processes...)
+	n.editStoredSpecs(func(spec *decision.Spec) { spec.InheritedTag = decision.Tag{} })
+	_, err := p.tryAttempt(decision.Request{RetryOf: otherBranch}, n.processes...)
+	require.ErrorContains(t, err, switched.String())
+}
+
+func TestKeyOfARetryBelongsToItsAction(t *testing.T) {
+	n := startNetwork(t, 3)
+	a, b, shared := n.processes[0], n.processes[1], n.processes[2]
+	retry := centreRequest
+	retry.RetryOf = a.runVetoedAttempt(decision.Request{}, shared)
+	a.runVetoedAttempt(retry, shared)
+	switched := b.runAttempt(centreRequest, shared)
+	a.requireDuplicate(a.runAttempt(decision.Request{RetryOf: retry.RetryOf}, shared), switched)
+}
+
+func TestYesWaitsForTheProofOfAnUncertainAttempt(t *testing.T) {
+	for _, isProofReachable := range []bool{true, false} {
+		n := startNetwork(t, 4)
+		witness, shared, initiator := n.processes[1], n.processes[2], n.processes[3]
+		first := witness.runVetoedAttempt(centreRequest, shared)
+		// The member has voted YES, has never heard of the NO, and has stopped asking.
+		record, _, _ := shared.disk.FindRecord(first)
+		record.Vote, record.Group, record.Reports = protocol.VoteYes, protocol.GroupUncertain, nil
+		shared.disk.WriteBatch(&decision.Batch{Records: []decision.Record{record}})
+		witness.isDark, n.deadline = true, time.Minute
+		request := centreRequest
+		request.VoteTime = 20 * time.Second
+		second := initiator.openAttempt(request, shared)
+		n.runFor(3 * time.Second)
+		view := shared.getView(second)
+		require.Equal(t, "status and vote without the proof", []any{view.Status, view.Vote}, []any{decision.StatusPending, protocol.VoteNone})
+		witness.isDark = !isProofReachable
+		n.runFor(n.deadline + settleTime)
+		if isProofReachable {
+			n.assertEventCounts(decision.EventExecute, 1, initiator, shared)
+		} else {
+			initiator.requireDuplicate(second, first)
+		}
+	}
+}
+
+// Every attempt repeats one centre key or retries an earlier attempt, and includes one member whose disk stays intact.
+func TestRandomAttemptsAndFaultsSwitchAtMostOnce(t *testing.T) {
+	const seedCount = 60
+	switchedCount := 0
+	for seed := range uint64(seedCount) {
+		n, random := startNetwork(t, 5), rand.New(rand.NewPCG(seed, 18))
+		running, ids := append([]*process(nil), n.processes...), []decision.ID{{}}
+		for step := range 25 {
+			index := random.IntN(len(running))
+			switch p := running[index]; random.IntN(8) {
+			case 0:
+				running[index] = p.restartOn(p.disk)
+			case 1:
+				if index > 0 {
+					running[index] = p.restartOn(reconcile.NewEmptyDisk())
+				}
+			case 2:
+				p.isDark = true
+				p.schedule(time.Duration(random.IntN(12))*time.Second, func(clock.Now) { p.isDark = false })
+			default:
+				request := centreRequest
+				if previous := ids[random.IntN(len(ids))]; !previous.IsZero() {
+					request = decision.Request{RetryOf: previous, IdempotencyKey: []string{"", fmt.Sprint(step)}[random.IntN(2)]}
+				}
+				request.Vote = []protocol.Vote{protocol.VoteNone, protocol.VoteYes, protocol.VoteNo}[random.IntN(3)]
+				if id, err := p.tryAttempt(request, running[0], running[1+random.IntN(len(running)-1)]); err == nil {
+					ids = append(ids, id)
+				}
+			}
+			n.runFor([]time.Duration{0, linkDelay, time.Second, decisionDeadline / 2}[random.IntN(4)])
+		}
+		n.runFor(decisionDeadline + settleTime)
+		// With the faults over, one of these retries switches unless an earlier attempt may have.
+		for _, id := range ids[1:] {
+			_, _ = running[0].tryAttempt(decision.Request{RetryOf: id}, running...)
+		}
+		n.runFor(decisionDeadline + settleTime)
+		hasGo := map[decision.ID]bool{}
+		for _, p := range n.processes {
+			for _, event := range p.events {
+				if event.View.Status == decision.StatusGo {
+					hasGo[event.View.Spec.ID] = true
+				}
+			}
+		}
+		if len(hasGo) > 1 {
+			t.Errorf("seed %d: %d attempts have GO, expected at most 1", seed, len(hasGo))
+		}
+		switchedCount += len(hasGo)
+	}
+	if switchedCount < seedCount*9/10 {
+		t.Errorf("the action switched with %d of %d seeds, expected at least 90%%", switchedCount, seedCount)
+	}
+}

@@ -1,0 +1,45 @@
+package wire
+
+import (
+	"math"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+// writeLinks codes what links a decision to the other attempts of its action. A first attempt takes one
+// bit, or two if a centre requested it. No new decision has decision.KeyScopeBoth.
+func writeLinks(w *bitWriter, spec *decision.Spec) {
+	isRetry, isFromCentre, hasTag := !spec.RetryOf.IsZero(), spec.KeyScope == decision.KeyScopeCentres, spec.InheritedTag != decision.Tag{}
+	w.writeBool(isRetry || isFromCentre)
+	if isRetry || isFromCentre {
+		w.writeBool(isRetry)
+	}
+	if !isRetry {
+		return
+	}
+	w.writeBool(isFromCentre)
+	writeID(w, spec.RetryOf, nil)
+	w.writeSized(uint64(math.Round(spec.PriorBound * decision.BoundSteps)))
+	w.writeBool(hasTag)
+	if hasTag {
+		w.writeBytes(spec.InheritedTag[:])
+	}
+}
+
+func readLinks(r *bitReader, spec *decision.Spec) {
+	if !r.readBool() {
+		return
+	}
+	isRetry := r.readBool()
+	if !isRetry || r.readBool() {
+		spec.KeyScope = decision.KeyScopeCentres
+	}
+	if !isRetry {
+		return
+	}
+	spec.RetryOf, spec.PriorBound = readID(r, nil), float64(r.readSized())/decision.BoundSteps
+	r.require(!spec.RetryOf.IsZero() && spec.PriorBound <= 1)
+	if r.readBool() {
+		r.readBytes(spec.InheritedTag[:])
+	}
+}
