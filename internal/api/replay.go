@@ -69,7 +69,7 @@ func (e *eventStream) writeReplayed(ctx context.Context, views []decision.View, 
 // It never returns proposed or execute, which only the running engine can raise.
 func regenerateEvents(view *decision.View, since time.Time) []decision.Event {
 	var events []decision.Event
-	wasLive := !view.Spec.ExecuteNotAfter().Before(since.Add(-clockMargin))
+	wasLive := !view.ExecuteNotAfter().Before(since.Add(-clockMargin))
 	// A centre may hear of a decision long after its end.
 	wasLive = wasLive || view.ChangedAt.After(since.Add(-clockMargin))
 	decidedAfterRestart := view.Status == decision.StatusAbstained || view.Reason == decision.ReasonRecovered

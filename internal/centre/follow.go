@@ -89,7 +89,7 @@ func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error)
 	if summary != nil {
 		now := c.config.ReadClock()
 		view := summary.BuildView(now)
-		isAwaitingResults := view.Confirmation == decision.ConfirmationPending && now.After(view.Spec.ExecuteAt())
+		isAwaitingResults := view.Confirmation == decision.ConfirmationPending && now.After(view.ExecuteAt())
 		if view.Status.IsSaved() && !isAwaitingResults {
 			return view, nil
 		}
@@ -159,9 +159,10 @@ func (c *Centre) Inspect(ctx context.Context, id decision.ID) (decision.Inspecti
 	}
 	now := c.config.ReadClock()
 	view := summary.BuildView(now)
-	if remaining := view.ExecuteAt().Add(c.config.Settings.MaxClockError).Sub(now); remaining > 0 {
+	hasEndedEarly := summary.Spec.CutoffSpan != 0 && summary.Group == protocol.GroupAllNoGo
+	if remaining := summary.ExecuteAt().Add(c.config.Settings.MaxClockError).Sub(now); remaining > 0 && !hasEndedEarly {
 		return decision.Inspection{}, decision.NewError(decision.CodeTooEarly, "",
-			"decision %s can be inspected in %v, at its deadline plus max_clock_error", id, remaining.Round(time.Millisecond))
+			"decision %s can be inspected within %v, by its deadline plus max_clock_error", id, remaining.Round(time.Millisecond))
 	}
 	inspection := decision.Inspection{View: view, Threshold: summary.Threshold}
 	var calls []feed.Envelope

@@ -20,7 +20,7 @@ type GroupState struct {
 	Confirmation decision.Confirmation
 	// Threshold is zero until some member has a saved outcome.
 	Threshold protocol.Level
-	// Lead is decision.View.Lead, and so zero until some member has GO.
+	// Lead is decision.Record.GetLead, from a closed member that knows it and cannot exclude a GO. Otherwise it is zero.
 	Lead       time.Duration
 	Resolution *decision.Resolution
 	Details
@@ -104,6 +104,9 @@ func NewRecordEntry(record *decision.Record, self fleet.StationID) *Entry {
 	view = decision.NewView(record, self)
 	entry := newViewEntry(&view, self)
 	entry.Own.HasLevel, entry.Own.Level, entry.Threshold = true, record.Level, record.Threshold
+	if record.Threshold != 0 && record.Group != protocol.GroupAllNoGo {
+		entry.Lead = record.GetLead()
+	}
 	if record.WasUnsaved {
 		entry.Raised |= RaisedUnsaved
 	}
@@ -139,7 +142,7 @@ func (e *Entry) copyWithSpec(spec *decision.Spec) *Entry {
 
 // estimateBytes returns the approximate encoded length.
 func (e *Entry) estimateBytes() int {
-	const plainBytes, specBytes = 16, 30
+	const plainBytes, specBytes = 18, 32
 	if e.Spec == nil {
 		return plainBytes
 	}

@@ -164,7 +164,7 @@ func codeResolution(c *codec.Coder, resolution **decision.Resolution) {
 // CodeReason codes one reason.
 func CodeReason(c *codec.Coder, reason *decision.Reason) { codec.Enumeration(c, reason, reasons) }
 
-// entryCoder codes a series of entries. One of a decision that went as planned takes about 16 bytes.
+// entryCoder codes a series of entries. One of a decision that went as planned takes about 18 bytes.
 type entryCoder struct {
 	members MemberCoder
 	// createdAt is that of the previous entry, in Unix milliseconds.

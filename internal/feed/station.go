@@ -190,6 +190,7 @@ func (s *Station) ObserveEvent(now clock.Now, event *decision.Event) {
 		if isUnfinished {
 			entry, saved := newViewEntry(&event.View, s.config.Self), state.entry
 			entry.Own.HasLevel, entry.Own.Level, entry.Threshold = saved.Own.HasLevel, saved.Own.Level, saved.Threshold
+			entry.Lead = max(entry.Lead, saved.Lead)
 			s.observeEntry(now, entry, false)
 		}
 	}

@@ -18,11 +18,11 @@ func (s *Summary) GetTimerStart() time.Time {
 		return time.Time{}
 	}
 	view := s.BuildView(time.Time{})
-	switch windowEnd := view.ExecuteNotAfter(); {
+	switch windowEnd := s.ExecuteAt().Add(decision.ExecuteWindow); {
 	case view.Confirmation == decision.ConfirmationPending || view.Status == decision.StatusPending && !s.Spec.Test:
 		return windowEnd
 	case view.Group == protocol.GroupUncertain:
-		// Without a GO the time of execution is unknown, but a member closes as uncertain only just before it.
+		// A member closes as uncertain only just before the time of execution, which it may not know.
 		return slices.MinFunc([]time.Time{windowEnd, s.ChangedAt}, time.Time.Compare).Add(comparisonTime)
 	default:
 		return time.Time{}

@@ -150,6 +150,9 @@ func (s *Summary) GetStatus() decision.Status {
 	}
 }
 
+// ExecuteAt returns when the members with GO execute, or the latest such time until one has reported it. It requires Spec.
+func (s *Summary) ExecuteAt() time.Time { return s.Spec.ExecuteAt().Add(-s.Lead) }
+
 func hasGo(state *decision.MemberState) bool { return state.Status == decision.StatusGo }
 
 func hasSavedOutcome(state *decision.MemberState) bool { return state.Status.IsSaved() }
@@ -179,7 +182,10 @@ func (s *Summary) BuildView(now time.Time) decision.View {
 	}
 	view.Spec, view.Members, view.Group = *s.Spec, s.States, s.inferGroup()
 	view.OpenedBy, view.CancelledBy, view.AcknowledgedBy, view.ChangedAt = s.OpenedBy, s.CancelledBy, s.AcknowledgedBy, s.ChangedAt
-	view.Lead, view.Resolution = s.Lead, s.Resolution
+	view.Resolution = s.Resolution
+	if view.Status == decision.StatusGo {
+		view.Lead = s.Lead
+	}
 	if view.Status == decision.StatusPending {
 		if s.IsOverdue && !s.Spec.Test {
 			// The members may have reached GO after they lost contact.

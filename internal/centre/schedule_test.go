@@ -1,0 +1,51 @@
+package centre_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// newEarliestRecord returns a decision of five minutes ago that executed after 12 s of its hour.
+func (s *scriptedFleet) newEarliestRecord() decision.Record {
+	record := s.newRecord(time.Now().Add(-5 * time.Minute))
+	spec := &record.Spec
+	spec.SettleAt, spec.CloseAt, spec.Deadline = time.Hour-2*time.Second, time.Hour-time.Second, time.Hour
+	spec.CutoffSpan, record.FirstCutoff = 50*time.Second, 3*time.Second
+	return record
+}
+
+func TestCentreShowsEarlyExecutionFromAnyMember(t *testing.T) {
+	s := startScriptedFleet(t)
+	record := s.newEarliestRecord()
+	id, members := record.Spec.ID, record.Spec.Members
+	requireExecuteAt := func(expected time.Duration) {
+		t.Helper()
+		shown, err := s.client.Get(t.Context(), id.String(), 0)
+		require.NoError(t, err)
+		require.Equal(t, "execution mode", shown.ExecutionMode, client.ExecutionEarliest)
+		require.Equal(t, "execute_at", shown.ExecuteAt.Sub(id.CreatedAt()), expected)
+	}
+	s.saveRecord(&decision.Record{Spec: record.Spec, Threshold: record.Threshold, FirstCutoff: record.FirstCutoff}, members[1:]...)
+	requireExecuteAt(time.Hour)
+	s.saveRecord(&record, id.Initiator())
+	requireExecuteAt(12 * time.Second)
+	inspection, err := s.centre.Inspect(t.Context(), id)
+	require.NoError(t, err)
+	require.Equal(t, "threshold", inspection.Threshold, record.Threshold)
+}
+
+func TestCentreTimesUncertainAlarmFromEarlyClose(t *testing.T) {
+	s := startScriptedFleet(t)
+	completed := s.newEarliestRecord()
+	s.saveRecord(&decision.Record{
+		Spec: completed.Spec, Threshold: completed.Threshold, FirstCutoff: completed.FirstCutoff, Group: protocol.GroupUncertain,
+		Durable: protocol.Durable{Vote: protocol.VoteYes, Level: completed.Threshold - 1, Outcome: protocol.OutcomeNoGo},
+	}, completed.Spec.Members[1])
+	require.WaitUntil(t, "the uncertain alarm is open", func() bool { return s.db.GetAlarmCounts()[database.AlarmUncertain] == 1 })
+}
