@@ -16,8 +16,8 @@ const (
 	// Level R+1 is the highest that can exist.
 	modelLevelCount = maxModelRounds + 2
 	// Times are in ticks. Every clock reading is below tickCount.
-	firstCutoff = 1
-	tickCount   = 16
+	firstCutoffTick = 1
+	tickCount       = 16
 )
 
 type modelSize struct {
@@ -25,14 +25,19 @@ type modelSize struct {
 	// With no relays, a level exists as soon as the claims allow. Real relays can only create it later.
 	relays int
 	// spacing is the number of ticks between cutoffs. Zero gives a fixed execution time.
-	spacing time.Duration
+	spacing int
 }
 
 // getSchedule returns the schedule without its first cutoff. Its last cutoff is later than any that applies.
 func (size modelSize) getSchedule(rules *variant) protocol.Schedule {
-	span := size.spacing * time.Duration(size.rounds)
-	return protocol.Schedule{Span: span, Last: firstCutoff + span + size.spacing, Rounds: size.rounds, Settle: rules.settle}
+	return protocol.Schedule{
+		Span: toDuration(size.spacing * size.rounds), Last: toDuration(size.getLastCutoffTick()), Rounds: size.rounds, Settle: toDuration(rules.settleTicks),
+	}
 }
+
+func (size modelSize) getLastCutoffTick() int { return firstCutoffTick + size.spacing*(size.rounds+1) }
+
+func toDuration(ticks int) time.Duration { return time.Duration(ticks) * time.Second }
 
 // station is one member with its disk, and the history that the invariants need.
 type station struct {
@@ -48,7 +53,7 @@ type station struct {
 	claimedLevels protocol.Level
 	// Only broken variants set the next three fields. The adversary sees disclosed.
 	highestReceived, disclosed protocol.Level
-	writeStartedAt             time.Duration
+	wasWriteInTime             bool
 	reported                   protocol.Outcome
 	flipped                    bool
 	// hasRefused means that the member took a delivered message for false.
@@ -113,7 +118,7 @@ func (s station) applyOperation(op operation, now time.Duration, rules *variant)
 	case opLearnVeto:
 		s.hasRefused = !s.member.LearnVeto() || s.hasRefused
 	case opLearnFirstCutoff:
-		s.member.LearnFirstCutoff(firstCutoff)
+		s.member.LearnFirstCutoff(toDuration(firstCutoffTick))
 	default:
 		schedule := s.member.GetSchedule()
 		isComplete := schedule.First != 0 || schedule.Span == 0
@@ -204,10 +209,11 @@ const (
 )
 
 type action struct {
-	kind    actionKind
-	target  int
-	op      operation
-	now     time.Duration
+	kind   actionKind
+	target int
+	op     operation
+	// reading is that of the member's clock, in ticks.
+	reading int
 	message protocol.State
 }
 
@@ -251,8 +257,8 @@ func (m *model) newWorld(draw protocol.Level) world {
 }
 
 // getLastTick returns the time from which all later clock readings have the same effect.
-func (m *model) getLastTick() time.Duration {
-	return m.size.getSchedule(m.rules).Last + m.rules.settle
+func (m *model) getLastTick() int {
+	return m.size.getLastCutoffTick() + m.rules.settleTicks
 }
 
 // listActions returns everything that can happen next. It reads only what the adversary observes.
@@ -263,14 +269,14 @@ func (m *model) listActions(w *world) []action {
 		actions = append(actions, action{kind: actionTick})
 	}
 	for i := range m.size.members {
-		earliest := time.Duration(w.tick)
+		earliest := int(w.tick)
 		latest := min(earliest+m.rules.getClockError(i), lastTick)
 		for op := range opAdopt + operation(max(w.relayedLevel, m.rules.foreignLevel)) + 1 {
 			if op == opLearnAllGo && !w.allGoSent || op == opLearnVeto && !w.vetoSent {
 				continue
 			}
-			for now := earliest; now == earliest || now <= latest && op.readsClock(); now++ {
-				actions = append(actions, action{kind: actionAtStation, target: i, op: op, now: now})
+			for reading := earliest; reading == earliest || reading <= latest && op.readsClock(); reading++ {
+				actions = append(actions, action{kind: actionAtStation, target: i, op: op, reading: reading})
 			}
 		}
 	}
@@ -299,9 +305,9 @@ func (m *model) applyAction(w world, a *action) world {
 	switch a.kind {
 	case actionAtStation:
 		node := m.nodes[w.stations[a.target]]
-		successor := &node.successors[a.op][a.now]
+		successor := &node.successors[a.op][a.reading]
 		if *successor == 0 {
-			*successor = m.internStation(node.applyOperation(a.op, a.now, m.rules)) + 1
+			*successor = m.internStation(node.applyOperation(a.op, toDuration(a.reading), m.rules)) + 1
 		}
 		w.stations[a.target] = *successor - 1
 		seen := &m.nodes[w.stations[a.target]].observation

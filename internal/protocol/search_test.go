@@ -20,11 +20,11 @@ type position [maxModelRounds]uint32
 // its draws that one strategy can split, so the initial value over R is the exact worst-case risk.
 type search struct {
 	*model
-	worlds         []world
-	isSplit        []bool
-	worldIndexes   internTable[world]
-	violations     map[string]bool
-	finalViolation string
+	searchLimit
+	worlds       []world
+	isSplit      []bool
+	worldIndexes internTable[world]
+	violations   map[string]bool
 
 	// Relay restarts make cycles. The positions of a strongly connected component share one value,
 	// so the search is Tarjan's algorithm, indexed by order of discovery.
@@ -40,10 +40,17 @@ type searchResult struct {
 	violations    map[string]bool
 }
 
-// searchModel stops at finalViolation, unless that is empty. splitDraws is then a lower bound.
-func searchModel(size modelSize, rules *variant, finalViolation string) searchResult {
+// searchLimit ends the search of a broken variant early. With the zero value every state is visited.
+type searchLimit struct {
+	// finalViolation, once found, ends the search. splitDraws is then only a lower bound.
+	finalViolation string
+	// skipsSolved skips the other actions of a position whose draws can all be split.
+	skipsSolved bool
+}
+
+func searchModel(size modelSize, rules *variant, limit searchLimit) searchResult {
 	s := &search{
-		model: newModel(size, rules), finalViolation: finalViolation, worldIndexes: internTable[world]{},
+		model: newModel(size, rules), searchLimit: limit, worldIndexes: internTable[world]{},
 		positionIndexes: internTable[position]{}, violations: map[string]bool{},
 	}
 	var initial position
@@ -79,9 +86,10 @@ func (s *search) solvePosition(current position) (value uint8, lowLink uint32) {
 	s.values, s.isOnStack, s.stack = append(s.values, 0), append(s.isOnStack, true), append(s.stack, index)
 
 	var anyWorld world
+	var drawCount uint8
 	for _, id := range current {
 		if id != 0 {
-			anyWorld = s.worlds[id-1]
+			anyWorld, drawCount = s.worlds[id-1], drawCount+1
 			if s.isSplit[id-1] {
 				value++
 			}
@@ -89,7 +97,7 @@ func (s *search) solvePosition(current position) (value uint8, lowLink uint32) {
 	}
 	lowLink = index
 	for _, a := range s.listActions(&anyWorld) {
-		if s.violations[s.finalViolation] {
+		if s.violations[s.finalViolation] || s.skipsSolved && value == drawCount {
 			break
 		}
 		var sum uint8
@@ -147,11 +155,11 @@ func (size modelSize) String() string {
 func TestAdaptiveAdversarySplitsExactlyOneThreshold(t *testing.T) {
 	sizes := []modelSize{{2, 2, 1, 0}, {2, 1, 2, 0}, {2, 4, 0, 0}, {2, 4, 0, 1}, {2, 3, 0, 2}}
 	if *largeSearch {
-		sizes = append(sizes, modelSize{2, 8, 1, 1})
+		sizes = append(sizes, modelSize{2, 8, 0, 1}, modelSize{2, 3, 1, 1}, modelSize{2, 2, 2, 1}, modelSize{3, 2, 0, 0}, modelSize{3, 3, 0, 1})
 	}
 	for _, size := range sizes {
 		t.Run(size.String(), func(t *testing.T) {
-			result := searchModel(size, newProductionRules(), "")
+			result := searchModel(size, newProductionRules(), searchLimit{})
 			t.Logf("%d positions; the best strategy splits %d of %d thresholds", result.positionCount, result.splitDraws, size.rounds)
 			if result.splitDraws != 1 {
 				t.Errorf("splitDraws = %d, expected 1", result.splitDraws)
@@ -166,7 +174,7 @@ func TestAdaptiveAdversarySplitsExactlyOneThreshold(t *testing.T) {
 func (a *action) isFaultFree() bool {
 	switch a.kind {
 	case actionAtStation:
-		return a.op != opVoteNo && a.op != opCancel && a.op != opRestart && a.now == 0
+		return a.op != opVoteNo && a.op != opCancel && a.op != opRestart && a.reading == 0
 	case actionMergeAtRelay, actionRaiseAtRelay:
 		return true
 	default:

@@ -18,8 +18,8 @@ type variant struct {
 	// prepareOperation runs before each operation, and returns the clock reading that the member gets.
 	prepareOperation func(s *station, op operation, now time.Duration) time.Duration
 	// getClockError returns how far a member's clock may be ahead of the true time. It never rises with the index.
-	getClockError func(memberIndex int) time.Duration
-	settle        time.Duration
+	getClockError func(memberIndex int) int
+	settleTicks   int
 	// foreignLevel is a level of another decision that members accept for this one.
 	foreignLevel uint8
 }
@@ -31,8 +31,8 @@ func newProductionRules() *variant {
 		getResult:        func(s *station) (protocol.Outcome, protocol.Group) { return s.member.GetResult() },
 		mayWrite:         func(*station) bool { return true },
 		prepareOperation: func(_ *station, _ operation, now time.Duration) time.Duration { return now },
-		getClockError:    func(int) time.Duration { return 1 },
-		settle:           1,
+		getClockError:    func(int) int { return 1 },
+		settleTicks:      1,
 		restore:          func(s *station) { s.member = protocol.RestoreMember(s.threshold, s.savedSchedule, s.disk) },
 		cancel:           func(s *station) { s.member.Cancel() },
 		confirmSync:      confirmIfOnDisk,
@@ -97,12 +97,12 @@ func runVariantTests(t *testing.T, size modelSize, tests []variantTest) {
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			rules, finalViolation := newProductionRules(), test.expectedViolation
+			rules, limit := newProductionRules(), searchLimit{skipsSolved: test.expectedViolation == ""}
 			test.breakRule(rules)
-			if test.expectedSplitDraws != 0 {
-				finalViolation = ""
+			if test.expectedSplitDraws == 0 {
+				limit.finalViolation = test.expectedViolation
 			}
-			result := searchModel(size, rules, finalViolation)
+			result := searchModel(size, rules, limit)
 			t.Logf("%d positions; %d of %d thresholds split; violations: %v", result.positionCount, result.splitDraws, size.rounds, result.violations)
 			if test.expectedSplitDraws != 0 && result.splitDraws != test.expectedSplitDraws {
 				t.Errorf("splitDraws = %d, expected %d", result.splitDraws, test.expectedSplitDraws)
