@@ -1,7 +1,8 @@
 // Package client talks to the HTTP API of a gonogo station. It depends only on the standard library.
 //
 // A refusal is an *Error, and a failure to get an answer is a *TransportError. Calls retry transport
-// errors three times within about 0.7 s, and never retry a refusal.
+// errors three times within about 0.7 s, and never retry a refusal. They give up on a station that has
+// not answered for 15 s, which a call that waits finds out within 20 s.
 package client
 
 import (
@@ -165,6 +166,8 @@ func (c *Client) List(ctx context.Context, request ListRequest) (Page, error) {
 func (c *Client) Export(ctx context.Context, filter Filter, format ExportFormat, output io.Writer) error {
 	query := filter.encodeQuery()
 	setUnlessEmpty(query, "format", string(format))
+	ctx, stopWatching := c.watchStation(ctx)
+	defer stopWatching()
 	body, err := c.send(ctx, call{method: http.MethodGet, path: "/v1/export", query: query})
 	if err != nil {
 		return err

@@ -51,6 +51,10 @@ func (c *Client) doJSON(ctx context.Context, request call, response any) (uncert
 func (c *Client) attemptJSON(ctx context.Context, request call, response any) error {
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout+request.wait)
 	defer cancel()
+	if request.wait > 0 {
+		ctx, cancel = c.watchStation(ctx)
+		defer cancel()
+	}
 	body, err := c.send(ctx, request)
 	if err != nil {
 		return err
@@ -110,8 +114,14 @@ func readJSON(body io.Reader, value any) error {
 	return json.Unmarshal(data, value)
 }
 
+// isRetryable is false if the station has let a request time out, since each repeat would wait as long.
 func isRetryable(err error) bool {
-	return errors.As(err, new(*TransportError)) && !isCertificateError(err)
+	return errors.As(err, new(*TransportError)) && !isCertificateError(err) && !isResponseTimeout(err)
+}
+
+func isDialError(err error) bool {
+	var opError *net.OpError
+	return errors.As(err, &opError) && opError.Op == "dial"
 }
 
 func isCertificateError(err error) bool {
@@ -119,9 +129,7 @@ func isCertificateError(err error) bool {
 }
 
 func mayHaveTakenEffect(err error) bool {
-	var opError *net.OpError
-	isDialError := errors.As(err, &opError) && opError.Op == "dial"
-	return !isRefusal(err) && !isDialError && !isCertificateError(err)
+	return !isRefusal(err) && !isDialError(err) && !isCertificateError(err)
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

@@ -29,6 +29,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A deadline passed with the outcome not on disk, so this station did not execute.
+      - alert: GonogoConflictingResult
+        expr: increase(gonogo_conflicting_results_total[1d]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A controller's result contradicts the saved result or outcome. The station's log names the decision.
       - alert: GonogoUncertain
         expr: last_over_time(gonogo_open_alarms{alarm="uncertain"}[1d]) > 0
         labels: {severity: warning}
@@ -95,6 +100,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The last reload refused a file. Run "gonogo node check".
+      - alert: GonogoCertificateExpiry
+        expr: gonogo_api_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The API certificate expires within 14 days. No controller can connect after that.
       - alert: GonogoPeerMismatch
         expr: increase(gonogo_specs_rejected_total[15m]) > 0 or increase(gonogo_datagrams_unknown_version_total[15m]) > 0
         for: 15m

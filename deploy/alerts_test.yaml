@@ -74,6 +74,21 @@ tests:
           - {labels: '{alertname="GonogoSlowSync"}', value: 1}
       - {eval_time: 210m, expr: ALERTS, exp_samples: []}
 
+  - name: one conflicting result is reported for a day
+    interval: 1m
+    input_series: [{series: gonogo_conflicting_results_total, values: 0 1x600}]
+    promql_expr_test:
+      - {eval_time: 600m, expr: *firing, exp_samples: [{labels: '{alertname="GonogoConflictingResult"}', value: 1}]}
+
+  - name: a certificate is reported 14 days before it expires
+    interval: 1m
+    input_series:
+      - {series: 'gonogo_api_certificate_expiry_timestamp_seconds{instance="tls"}', values: 1210200x20}
+      - {series: 'gonogo_api_certificate_expiry_timestamp_seconds{instance="plain"}', values: Inf _x9 Inf}
+    promql_expr_test:
+      - {eval_time: 10m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 11m, expr: *firing, exp_samples: [{labels: '{alertname="GonogoCertificateExpiry"}', value: 1}]}
+
   - name: one refused level is reported for a day
     interval: 1m
     input_series: [{series: gonogo_levels_refused_total, values: 0 1x600}]

@@ -3,8 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -30,7 +28,11 @@ var errNeverStarted = errors.New("the station is not running")
 
 // stationFlags say which station a client command talks to. A flag overrides its environment variable,
 // and the station's configuration file supplies whatever neither gives.
-type stationFlags struct{ configFile, address, tokenFile, caFile string }
+type stationFlags struct {
+	configFile, address, tokenFile, caFile string
+	// pinnedFiles hold the certificates of the node that configFile describes.
+	pinnedFiles []string
+}
 
 // stationSession is what a client command runs with.
 type stationSession struct {
@@ -125,17 +127,9 @@ func (f stationFlags) resolve() (client.Config, error) {
 		}
 		config.Token = string(token)
 	}
-	if f.caFile != "" {
-		certificates, err := os.ReadFile(f.caFile)
-		if err != nil {
-			return config, fmt.Errorf("read certificates: %w", err)
-		}
-		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !config.TLS.RootCAs.AppendCertsFromPEM(certificates) {
-			return config, fmt.Errorf("%s holds no PEM certificate", f.caFile)
-		}
-	}
-	return config, nil
+	var err error
+	config.TLS, err = f.newTLSConfig()
+	return config, err
 }
 
 func (f *stationFlags) fillFromConfigFile() error {
@@ -144,6 +138,7 @@ func (f *stationFlags) fillFromConfigFile() error {
 		return fmt.Errorf("%w (name the station with --config, or with --api and --token-file)", err)
 	}
 	f.tokenFile, f.caFile = cmp.Or(f.tokenFile, node.GetTokenFile()), cmp.Or(f.caFile, node.API.TLSCertificateFile)
+	f.pinnedFiles = []string{node.API.TLSCertificateFile, node.GetServedCertificateFile()}
 	if f.address != "" {
 		return nil
 	}

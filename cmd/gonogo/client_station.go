@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,8 +97,8 @@ executed. The command returns when the process has stopped serving its API.`,
 			ctx, cancel = context.WithTimeout(ctx, *timeout)
 			defer cancel()
 		}
-		if !waitForStationExit(ctx, station.Client, status.StartedAt) {
-			return fmt.Errorf("%s is still draining: %w", name, ctx.Err())
+		if err := waitForStationExit(ctx, station.Client, status.StartedAt); err != nil {
+			return fmt.Errorf("%s is still draining: %w", name, err)
 		}
 		if !station.useJSON {
 			fmt.Fprintln(station.stdout, name, "has stopped")
@@ -106,17 +107,20 @@ executed. The command returns when the process has stopped serving its API.`,
 	})
 }
 
-// waitForStationExit reports whether the process that started at startedAt ended before ctx did. A refused
+// waitForStationExit waits until the process that started at startedAt has ended. A refused
 // connection or a newer process proves that; a timeout does not.
-func waitForStationExit(ctx context.Context, station *client.Client, startedAt time.Time) bool {
+func waitForStationExit(ctx context.Context, station *client.Client, startedAt time.Time) error {
 	for {
 		status, err := station.GetStatus(ctx)
 		if errors.Is(err, syscall.ECONNREFUSED) || (err == nil && !status.StartedAt.Equal(startedAt)) {
-			return true
+			return nil
+		}
+		if client.IsTimeout(err) {
+			return cmp.Or(ctx.Err(), err)
 		}
 		select {
 		case <-ctx.Done():
-			return false
+			return ctx.Err()
 		case <-time.After(200 * time.Millisecond):
 		}
 	}

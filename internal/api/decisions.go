@@ -89,8 +89,26 @@ func (s *server) cancelDecision(ctx context.Context, input *cancelInput) (*respo
 
 func (s *server) reportResult(ctx context.Context, input *resultInput) (*response[client.Decision], error) {
 	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
-		return s.Backend.ReportResult(ctx, id, decision.Result(input.Body.Result))
+		result := decision.Result(input.Body.Result)
+		view, err := s.Backend.ReportResult(ctx, id, result)
+		if hasCode(err, decision.CodeConflict) {
+			s.recordConflictingResult(ctx, id, result)
+		}
+		return view, err
 	})
+}
+
+// recordConflictingResult raises an alarm if a refused result puts the position of the equipment in doubt.
+func (s *server) recordConflictingResult(ctx context.Context, id decision.ID, refused decision.Result) {
+	view, err := s.Backend.Get(ctx, id)
+	if err == nil && refused != decision.ResultSwitched && view.Result != decision.ResultSwitched {
+		return
+	}
+	s.Logger.Error("a reported result contradicts the saved decision; check the equipment", "decision", id.String(), "action", view.Spec.Action,
+		"status", view.Status, "saved_result", view.Result, "refused_result", refused, "token", getCallerName(ctx), "address", getCaller(ctx).request.RemoteAddr)
+	if s.OnConflictingResult != nil {
+		s.OnConflictingResult()
+	}
 }
 
 func (s *server) updateDecision(ctx context.Context, idText string, update func(context.Context, decision.ID) (decision.View, error)) (*response[client.Decision], error) {

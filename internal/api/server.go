@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/access"
+	"github.com/pelham-grid/gonogo/internal/engine"
 )
 
 // Limits that bound the server's memory.
@@ -39,7 +41,11 @@ type Config struct {
 	NameHistory NameHistory
 	// GetDiskFault, if set, returns why the station cannot write, or nil.
 	GetDiskFault func() error
-	Logger       *slog.Logger
+	// GetStatus, if set, replaces Backend.GetStatus.
+	GetStatus func(context.Context) (engine.Status, error)
+	// OnConflictingResult, if set, is called for each result that contradicts the saved result or outcome.
+	OnConflictingResult func()
+	Logger              *slog.Logger
 }
 
 type server struct {
@@ -55,6 +61,9 @@ func NewServer(config Config) (*http.Server, error) {
 	}
 	if config.Logger == nil {
 		config.Logger = slog.Default()
+	}
+	if config.GetStatus == nil {
+		config.GetStatus = config.Backend.GetStatus
 	}
 	s := &server{Config: config, waiters: semaphore.NewWeighted(maxWaiters), exports: semaphore.NewWeighted(maxExports)}
 	connections := &connectionTable{limit: getConnectionLimit(), byConnection: map[net.Conn]*trackedConnection{}}

@@ -15,7 +15,7 @@ type probeResult struct {
 func (s *server) readEngineStatus(ctx context.Context) (engine.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	return s.Backend.GetStatus(ctx)
+	return s.GetStatus(ctx)
 }
 
 func (s *server) getStatus(ctx context.Context, _ *struct{}) (*response[client.Status], error) {

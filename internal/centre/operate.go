@@ -43,11 +43,6 @@ func (c *Centre) ReportResult(context.Context, decision.ID, decision.Result) (de
 	return decision.View{}, errNotMember
 }
 
-// ConfirmExecute always fails.
-func (c *Centre) ConfirmExecute(context.Context, decision.ID) (time.Duration, error) {
-	return 0, errNotMember
-}
-
 // GetSelf returns the centre's row of the fleet file.
 func (c *Centre) GetSelf() *fleet.Station { return c.GetFleet().FindByID(c.config.Self) }
 

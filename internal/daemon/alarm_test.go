@@ -47,3 +47,19 @@ func TestAlarmMetricLastsUntilALateResultArrives(t *testing.T) {
 	stations[0].waitForMetric(t, `gonogo_open_alarms\{alarm="failed"\} 1`)
 	stations[0].waitForMetric(t, `gonogo_failed_total 1`)
 }
+
+func TestContradictoryResultIsCounted(t *testing.T) {
+	t.Parallel()
+	stations := startReadyFleet(t, 2)
+	executed := stations[0].runController(t)
+	stations[1].runController(t)
+	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
+	require.NoError(t, err)
+	requireExecution(t, executed, opened)
+	_, err = stations[0].ReportResult(t.Context(), opened.ID, client.ResultSwitched)
+	require.NoError(t, err)
+	stations[0].waitForMetric(t, "gonogo_conflicting_results_total 0")
+	_, err = stations[0].ReportResult(t.Context(), opened.ID, client.ResultFailed)
+	require.Equal(t, "error code", client.GetErrorCode(err), client.CodeConflict)
+	stations[0].waitForMetric(t, "gonogo_conflicting_results_total 1")
+}

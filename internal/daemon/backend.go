@@ -147,6 +147,15 @@ func (d *driver) GetStatus(ctx context.Context) (engine.Status, error) {
 	return status, err
 }
 
+// getNodeStatus adds the state of the API certificate to the readiness of the station or centre.
+func (d *driver) getNodeStatus(ctx context.Context) (engine.Status, error) {
+	status, err := d.getBackend().GetStatus(ctx)
+	if fault := d.certificate.getFault(); fault != nil {
+		status.Ready, status.NotReadyReason = false, fault.Error()
+	}
+	return status, err
+}
+
 func (d *driver) Drain(context.Context) error {
 	return d.callEngine(func(now clock.Now) error {
 		if !d.isDraining {

@@ -36,8 +36,8 @@ func CheckConfig(path string) (summary string, err error) {
 	tokenErr := checkToken(config, directoryErr == nil)
 	_, namedTokensErr := loadNamedTokens(config)
 	certificate, certificateErr := loadCertificate(config)
-	if certificate != nil && time.Now().After(certificate.Leaf.NotAfter) {
-		certificateErr = newFieldError("api.tls_certificate_file", "the certificate expired at %s", certificate.Leaf.NotAfter.Format(time.RFC3339))
+	if err := checkValidityPeriod(certificate, time.Now()); err != nil {
+		certificateErr = &fieldError{field: "api.tls_certificate_file", cause: err}
 	}
 	if err := errors.Join(memberErr, directoryErr, tokenErr, namedTokensErr, certificateErr); err != nil {
 		return "", file.locateErrors(err)

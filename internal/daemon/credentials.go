@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -108,16 +107,4 @@ func createTokenIfAbsent(path string) error {
 		return err
 	}
 	return nil
-}
-
-// loadCertificate returns nil if the API does not use TLS.
-func loadCertificate(config *Config) (*tls.Certificate, error) {
-	if config.API.TLSCertificateFile == "" {
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(config.API.TLSCertificateFile, config.API.TLSKeyFile)
-	if err != nil {
-		return nil, &fieldError{field: "api.tls_certificate_file", cause: err}
-	}
-	return &certificate, nil
 }

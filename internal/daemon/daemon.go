@@ -66,6 +66,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 		readClock: options.Clock, hub: api.NewHub(d.readWallClock), metrics: newMetrics(), scans: semaphore.NewWeighted(maxScans), logger: d.logger,
 		batches: make(chan *decision.Batch, 1), drained: make(chan struct{}),
 		reads: make(chan *engine.Read, 1), retry: make(chan struct{}), answers: map[decision.ID]*pendingAnswer{},
+		certificate: &apiCertificate{config: &d.config, now: d.readWallClock, logger: d.logger},
 	}
 	if err := d.openComponents(ctx, logs); err != nil {
 		return errors.Join(err, d.closeSockets(), d.closeStore())
@@ -101,8 +102,8 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	}
 	guard := access.NewGuard(d.logger)
 	registerRefusalMetrics(d.driver.metrics.registry, guard)
-	d.server, err = listenHTTP(&d.config, api.Config{
-		Guard:   guard,
+	d.server, err = listenHTTP(&d.config, d.driver.certificate, api.Config{
+		Guard: guard, GetStatus: d.driver.getNodeStatus, OnConflictingResult: d.driver.metrics.resultConflicts.Inc,
 		Backend: d.driver.getBackend(), Hub: d.driver.hub, Station: member.self.Name, Version: getVersion(),
 		Metrics: d.driver.metrics.newHandler(d.driver, d.self, logs), NameHistory: d.getNameHistory(), GetDiskFault: d.driver.getDiskFault, Logger: d.logger,
 	})

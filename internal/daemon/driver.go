@@ -23,15 +23,16 @@ import (
 // goroutine has an input takes the mutex, calls the engine and sends the result, so a datagram
 // causes no hand-off. Only syncs and reads run outside the mutex.
 type driver struct {
-	readClock func() clock.Now
-	store     *store.Store
-	socket    *udpSocket
-	timer     *wakeTimer
-	hub       *api.Hub
-	metrics   *metrics
-	logger    *slog.Logger
-	fleet     atomic.Pointer[fleet.Fleet]
-	scans     *semaphore.Weighted
+	readClock   func() clock.Now
+	store       *store.Store
+	socket      *udpSocket
+	timer       *wakeTimer
+	hub         *api.Hub
+	certificate *apiCertificate
+	metrics     *metrics
+	logger      *slog.Logger
+	fleet       atomic.Pointer[fleet.Fleet]
+	scans       *semaphore.Weighted
 	// centre is nil at a station.
 	centre *centre.Centre
 	// batches has room for the engine's one outstanding batch.

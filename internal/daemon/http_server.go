@@ -20,21 +20,20 @@ import (
 // httpServer is the API server with credentials that can be reloaded.
 type httpServer struct {
 	*http.Server
-	config      *Config
-	guard       *access.Guard
-	listener    net.Listener
-	certificate atomic.Pointer[tls.Certificate]
+	config   *Config
+	guard    *access.Guard
+	listener net.Listener
 	// defaultTokens and namedTokens are the last valid content of api.token_file and api.tokens_file.
 	defaultTokens, namedTokens []access.Token
 }
 
 // listenHTTP fills apiConfig.Guard with the tokens.
-func listenHTTP(config *Config, apiConfig api.Config) (_ *httpServer, err error) {
+func listenHTTP(config *Config, certificate *apiCertificate, apiConfig api.Config) (_ *httpServer, err error) {
 	if err := createTokenIfAbsent(config.GetTokenFile()); err != nil {
 		return nil, &fieldError{field: "api.token_file", cause: err}
 	}
 	s := &httpServer{config: config, guard: apiConfig.Guard}
-	if err := errors.Join(s.reloadTokens(), s.reloadCertificate()); err != nil {
+	if err := errors.Join(s.reloadTokens(), certificate.reload()); err != nil {
 		return nil, err
 	}
 	if s.Server, err = api.NewServer(apiConfig); err != nil {
@@ -46,9 +45,9 @@ func listenHTTP(config *Config, apiConfig api.Config) (_ *httpServer, err error)
 	if s.listener, err = net.Listen("tcp", config.API.ListenAddress); err != nil {
 		return nil, &fieldError{field: "api.listen_address", cause: err}
 	}
-	if s.certificate.Load() != nil {
+	if certificate.served.Load() != nil {
 		s.listener = tls.NewListener(s.listener, &tls.Config{
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.Load(), nil },
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.served.Load(), nil },
 		})
 	}
 	return s, nil
@@ -70,14 +69,6 @@ func (s *httpServer) reloadTokens() error {
 	}
 	s.guard.SetTokens(slices.Concat(s.namedTokens, s.defaultTokens))
 	return errors.Join(defaultErr, namedErr)
-}
-
-func (s *httpServer) reloadCertificate() error {
-	certificate, err := loadCertificate(s.config)
-	if err == nil {
-		s.certificate.Store(certificate)
-	}
-	return err
 }
 
 // addPprof serves profiles without a token, which go tool pprof cannot send. Config.validate

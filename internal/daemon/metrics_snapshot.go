@@ -31,7 +31,7 @@ func (snapshotCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	d := c.driver
-	status, err := d.getBackend().GetStatus(context.Background())
+	status, err := d.getNodeStatus(context.Background())
 	if err != nil {
 		return // The station is stopping.
 	}
@@ -70,6 +70,7 @@ func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	sendGauge("peers", float64(len(status.Peers)), "Peers with a measured path.")
 	sendGauge("unreachable_peers", unreachableCount, "Peers that do not answer.")
 	sendGauge("controllers", float64(d.hub.CountListeners(client.RoleController)), "Connected controller event streams, except those that do not answer heartbeats.")
+	sendGauge("api_certificate_expiry_timestamp_seconds", d.certificate.getExpirySeconds(), "Unix time at which the API certificate expires; +Inf without TLS.")
 	sendGauge("disk_faulty", convertBool(d.store.GetFailure() != nil), "1 from a failed disk write until the store works again.")
 	sendGauge("sync_in_progress_seconds", d.metrics.getSyncAge().Seconds(), "Age of the sync in progress.")
 	sendGauge("udp_receive_buffer_bytes", float64(d.socket.receiveBufferBytes), "Receive buffer that the kernel granted.")

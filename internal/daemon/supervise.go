@@ -44,7 +44,7 @@ func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) er
 				_ = d.driver.Drain(ctx) // It fails only after driver.stop.
 			}
 		case <-ticker.C:
-			status, err := d.driver.getBackend().GetStatus(ctx)
+			status, err := d.driver.getNodeStatus(ctx)
 			if isFirstPoll && !status.Ready && time.Now().Before(startupEnd) {
 				continue
 			}
@@ -67,7 +67,7 @@ func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) er
 
 // reloadFiles replaces the fleet and key together, and the token and certificate each by itself.
 func (d *daemon) reloadFiles() {
-	err := errors.Join(d.reloadMembership(), d.server.reloadTokens(), d.server.reloadCertificate())
+	err := errors.Join(d.reloadMembership(), d.server.reloadTokens(), d.driver.certificate.reload())
 	d.driver.metrics.isReloadOK.Set(convertBool(err == nil))
 	if err != nil {
 		d.logger.Error("reload refused a file; its previous content stays in use", "error", err)
