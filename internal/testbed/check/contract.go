@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
@@ -70,16 +71,14 @@ func (g *groupCheck) hasControllerExcuse(until time.Duration) bool {
 // excusesNoGo reports whether the member's controller or operator, and not its station, prevented GO by the time until.
 func (m *memberCheck) excusesNoGo(until time.Duration) bool {
 	g := m.group
-	wasDrained := func(until time.Duration) bool {
-		return g.hasFault([]int{int(m.station)}, interval{g.startedAt, until}, func(f *Fault) bool { return f.Kind == history.FaultDrain })
-	}
+	wasDrained := g.hasFault([]int{int(m.station)}, interval{g.startedAt, until}, func(f *Fault) bool { return f.Kind == history.FaultDrain })
 	switch {
 	case m.hasChosenNo() || m.hadCondition(paused|unrecorded, until):
 		return true
 	case m.acceptedAt != never:
-		// Until the levels start, a drain cancels.
-		return g.request.commitAt > 0 && wasDrained(min(g.createdAt+g.request.commitAt, until))
-	case wasDrained(until):
+		// Until the member's first claim, which may be after commit_at, a drain cancels.
+		return wasDrained && m.getReason() == decision.ReasonCancelled
+	case wasDrained:
 		return true
 	default:
 		// The YES had reached the station by the time of its answer.

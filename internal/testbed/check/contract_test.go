@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -31,6 +32,7 @@ func TestPromise2IsJudgedForEachDecision(t *testing.T) {
 		return addFaultFrom(0, fault)
 	}
 	setLossy := func(f *fixture) { f.header.Loss = 0.2 }
+	setCancelled := editEntries(func(e *history.Entry) { e.View.Reason = decision.ReasonCancelled }, "decided")
 	shortenVoteTime := editOpen(func(o *history.Open) { o.VoteTime = 100 * time.Millisecond })
 	for name, test := range map[string]struct {
 		isBroken bool
@@ -56,6 +58,8 @@ func TestPromise2IsJudgedForEachDecision(t *testing.T) {
 		"loss returns":                 {false, []step{setLossy, addLoss(0, -second, 5*second)}},
 		"later loss replaces none":     {false, []step{addLoss(0, -2*second, end), addLoss(0.1, -second, end)}},
 		"none replaces earlier loss":   {true, []step{addLoss(0.1, -2*second, end), addLoss(0, -second, end)}},
+		"drain cancels":                {false, []step{addFault(history.FaultDrain, second, 2*second), setCancelled}},
+		"cancelled for no cause":       {true, []step{setCancelled}},
 		"timely YES refused":           {true, []step{setReal, shortenVoteTime, refuseYes}},
 		"YES delayed past vote_time":   {false, []step{setReal, shortenVoteTime, refuseYes, moveEntry("voted", 210*time.Millisecond)}},
 	} {

@@ -96,6 +96,8 @@ func (g *groupCheck) checkPlan() {
 		g.fail(RuleWrongBound, initiator, "the bound 1/%d is above the requested max_risk of %g", stated.rounds, open.MaxRisk)
 	case open.Deadline > 0 && stated.executeAt >= open.Deadline+time.Millisecond:
 		g.fail(RuleWrongBound, initiator, "the plan's deadline of %v is after the requested %v", stated.executeAt, open.Deadline)
+	case open.CancelTime != nil && g.isAdmitted() && g.request.commitAt+time.Millisecond <= *open.CancelTime:
+		g.fail(RuleWrongBound, initiator, "commit_at comes after %v, and the requested cancel_time is %v", g.request.commitAt, *open.CancelTime)
 	}
 }
 

@@ -76,3 +76,9 @@ func TestWaitAndExposureEndAtTheRealExecution(t *testing.T) {
 		t.Errorf("decision is %+v, expected GO with a wait of 12s, an exposure of 2s and a deadline of %v", d, deadline)
 	}
 }
+
+func TestCommitAtMustFollowCancelTime(t *testing.T) {
+	setCommitAt := func(f *fixture) { f.entries[1].View.CommitAt = subject.GetID().CreatedAt().Add(3 * second) }
+	assertRules(t, checkSteps(t, addAllGo, setCommitAt, editOpen(func(o *history.Open) { o.CancelTime = new(3 * second) })))
+	assertRules(t, checkSteps(t, addAllGo, setCommitAt, editOpen(func(o *history.Open) { o.CancelTime = new(4 * second) })), check.RuleWrongBound)
+}
