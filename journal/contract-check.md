@@ -31,8 +31,7 @@ The project's own test of a loss-free surge had passed for the same reason, and 
 - **A vote window shorter than `vote_time`** is not a violation while the votes still fit, because the contract is about
   outcomes. It is a failure waiting for a slower controller, though: 11,420 of the 12,784 decisions above had one. So it is
   a report key, and the `field` family has controllers that use all of their time.
-- **Earlier faults** used to excuse everything after them. Now they do for 30 s. Restricting the excuse to faults on the
-  decision's own route was not built, because the history would have to trust the stations' account of the route.
+- **Earlier faults** first excused everything after them, then everything for 30 s, and now nothing: see [fault-scope.md](fault-scope.md).
 - **A late refusal** cannot be held to "no member saw it", nor to zero latency. It is held to "no member has GO", and to
   one exchange with the route. A fixed limit of 1 s would be impossible on links where one hop takes longer.
 - **A controller outage** is treated as a pause of the member: events and calls wait in both. That needed no new state in the checker.
