@@ -12,8 +12,9 @@ const (
 	failureMargin     = 0.01
 )
 
-// PredictionCount compares predicted_go with the outcomes of the admitted, eligible decisions that met its
-// assumptions: no member was named as unreachable, and no fault began at a member or relay before the deadline.
+// PredictionCount compares predicted_go with the outcomes of the admitted decisions that met its assumptions: no
+// controller or operator withheld a YES, no member was named as unreachable, and no fault began
+// at a member or relay before the deadline.
 type PredictionCount struct {
 	Decisions, Go int
 	// PredictedGo is the sum of the predictions.
@@ -38,7 +39,7 @@ func (g *groupCheck) checkPrediction(summary *Decision) {
 		g.fail(RuleBelowMinGo, int32(r.initiator), "it was admitted with a predicted_go of %g, below its min_go of %g", r.predictedGo, r.open.MinGo)
 	}
 	isNew := func(f *Fault) bool { return f.Start >= g.startedAt && f.Kind != history.FaultSwitchFailure }
-	if !summary.Eligible || r.open.Dissent || r.hasUnreachable || g.hasFault(g.listRoute(), g.getPlannedSpan(), isNew) {
+	if g.hasControllerExcuse(g.deadline) || r.hasUnreachable || g.hasFault(g.listRoute(), g.getPlannedSpan(), isNew) {
 		return
 	}
 	count.Decisions++

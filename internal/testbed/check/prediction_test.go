@@ -18,12 +18,14 @@ func TestPredictionCountsDecisionsThatMetItsAssumptions(t *testing.T) {
 		expected int
 		step     step
 	}{
-		"earlier fault":      {1, addLoss(0.6, -second, end)},
-		"fault elsewhere":    {1, addFaultAt(outsider, history.FaultKill, second)},
-		"new loss":           {0, addLoss(0.6, second, end)},
-		"new relay fault":    {0, addFaultAt(relay, history.FaultKill, second)},
-		"unreachable member": {0, func(f *fixture) { f.entries[1].View.UnreachableCount = 1 }},
-		"NO vote":            {0, setNoVote},
+		"earlier fault":              {1, addLoss(0.6, -second, end)},
+		"fault elsewhere":            {1, addFaultAt(outsider, history.FaultKill, second)},
+		"new loss":                   {0, addLoss(0.6, second, end)},
+		"new relay fault":            {0, addFaultAt(relay, history.FaultKill, second)},
+		"unreachable member":         {0, func(f *fixture) { f.entries[1].View.UnreachableCount = 1 }},
+		"draining member":            {0, func(f *fixture) { removeProposal(f); addFault(history.FaultDrain, -second, end)(f) }},
+		"member down, and not named": {1, addFaultAt(target, history.FaultStationOutage, -9*second)},
+		"NO vote":                    {0, setNoVote},
 	} {
 		require.Equal(t, name, checkSteps(t, addAllNoGo, setRelay, test.step).Prediction.Decisions, test.expected)
 	}
