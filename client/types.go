@@ -160,6 +160,7 @@ type Decision struct {
 	Test            bool          `json:"test,omitempty"`
 	Rounds          int           `json:"rounds,omitempty"`
 	SplitBound      float64       `json:"split_bound,omitempty" doc:"Upper bound on the probability of a split: 1/rounds."`
+	ActionID        string        `json:"action_id,omitempty" doc:"The same in every attempt of one action: the first request, its repeats and its retries."`
 	RetryOf         string        `json:"retry_of,omitempty" doc:"ID of the previous attempt at this action."`
 	TotalSplitBound float64       `json:"total_split_bound,omitempty" doc:"The sum of split_bound over this attempt and all previous ones."`
 	PredictedGo     float64       `json:"predicted_go" doc:"The planner's GO probability if every member votes yes."`

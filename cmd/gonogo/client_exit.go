@@ -88,7 +88,7 @@ func classifyDecision(d client.Decision, needsConfirmation bool) (code int, warn
 	case d.Confirmation == client.ConfirmationUnconfirmed || needsConfirmation && d.Outcome == client.OutcomeGo && !d.Test:
 		return exitCodeUnconfirmed, "not every member has reported that it switched" + advice
 	case d.Reason == client.ReasonDuplicate:
-		return exitCodeUncertain, "an earlier decision has this idempotency key and may have switched; the note gives its ID"
+		return exitCodeUncertain, "another attempt of this action may switch or have switched; the note gives its ID"
 	case d.Outcome == client.OutcomeGo && d.Group == client.GroupAllGo:
 		return 0, ""
 	case d.Group != client.GroupAllNoGo:

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -110,11 +109,13 @@ GO comes before the equipment switches. For a step that depends on this one, use
 	votes := flags.StringArray("vote", nil, "this station's `vote`: yes, no, or later to leave it to its controller (default later; yes with --test)")
 	flags.StringVar(&request.Note, "note", "", "the reason for --vote no, which every member sees")
 	flags.BoolVar(&request.Test, "test", false, "run in full and never execute")
-	flags.StringVar(&request.RetryOf, "retry-of", "", "`ID` of the previous attempt; refused while that one may have switched anything")
+	flags.StringVar(&request.RetryOf, "retry-of", "", "`ID` of the previous attempt; refused while any attempt of the action may have switched anything")
 	flags.StringVar(&request.IdempotencyKey, "idempotency-key", "", "a repeated request with this `key` returns the first decision")
+	maxAttempts := flags.Int("attempts", 1, "most attempts: a NO-GO of the whole group is retried unless it was cancelled, and the risks add")
 	noWait := flags.Bool("no-wait", false, "exit with 0 once the decision is opened")
 	needsConfirmation := addConfirmationFlag(command)
 	command.MarkFlagsMutuallyExclusive("no-wait", "wait-for-confirmation")
+	command.MarkFlagsMutuallyExclusive("no-wait", "attempts")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
 		plan, err := readPlanRequest()
 		if err != nil {
@@ -126,25 +127,29 @@ GO comes before the equipment switches. For a step that depends on this one, use
 		if request.Vote, err = chooseOwnVote(*votes, request.Test); err != nil {
 			return err
 		}
-		opened, err := station.Open(ctx, request)
+		if *maxAttempts < 1 {
+			return newClientUsageError("--attempts is %d; it must be at least 1", *maxAttempts)
+		}
+		if *noWait {
+			return station.openWithoutWaiting(ctx, request)
+		}
+		decided, err := station.runAttempts(ctx, request, *maxAttempts, *needsConfirmation)
 		if err != nil {
 			return err
 		}
-		if opened.Repeated || !*noWait {
-			fmt.Fprint(station.stderr, display.FormatOpening(opened))
-		}
-		if *noWait {
-			return station.print(opened, display.FormatDecision(opened))
-		}
-		decided, err := station.waitForDecision(ctx, opened.ID, *needsConfirmation)
-		if err != nil {
-			// Not the error's own exit code: busy or unavailable would suggest that nothing was opened.
-			message := fmt.Sprintf("decision %s is open and goes on, but its outcome was not read: %v", opened.ID, cmp.Or(context.Cause(ctx), err))
-			return &clientExitError{code: exitCodeNoOutcome, message: display.Escape(message)}
-		}
-		decided.Repeated = opened.Repeated
 		return station.printOutcome(decided, *needsConfirmation)
 	})
+}
+
+func (s *stationSession) openWithoutWaiting(ctx context.Context, request client.OpenRequest) error {
+	opened, err := s.Open(ctx, request)
+	if err != nil {
+		return err
+	}
+	if opened.Repeated {
+		fmt.Fprint(s.stderr, display.FormatOpening(opened))
+	}
+	return s.print(opened, display.FormatDecision(opened))
 }
 
 // chooseOwnVote returns the empty vote to leave it to the controller, which alone knows the interlocks.

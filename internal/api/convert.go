@@ -58,6 +58,7 @@ func (n stationNames) convertView(view *decision.View) client.Decision {
 	if spec.CutoffSpan > 0 {
 		result.ExecutionMode = client.ExecutionEarliest
 	}
+	result.ActionID = spec.GetActionTag().String()
 	if !spec.RetryOf.IsZero() {
 		result.RetryOf = spec.RetryOf.String()
 	}

@@ -60,6 +60,29 @@ func TestCSVExportSaysWhoActedAndWhen(t *testing.T) {
 	}
 }
 
+func TestCSVExportLinksTheAttemptsOfOneAction(t *testing.T) {
+	station := apitest.Start(t)
+	var previous decision.View
+	for index := range 4 {
+		view := apitest.NewView(time.Unix(int64(index), 0), uint16(index), decision.StatusNoGo)
+		if index > 1 {
+			view.Spec.SetRetryOf(&previous.Spec)
+		}
+		station.Store(view)
+		previous = view
+	}
+	var exported bytes.Buffer
+	require.NoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &exported))
+	rows, err := csv.NewReader(&exported).ReadAll()
+	require.NoError(t, err)
+	var isFirstAction, isSecondAction []bool
+	column := slices.Index(rows[0], "action_id")
+	for _, row := range rows[1:] {
+		isFirstAction, isSecondAction = append(isFirstAction, row[column] == rows[1][column]), append(isSecondAction, row[column] == rows[2][column])
+	}
+	require.Equal(t, "rows of the two actions", [][]bool{isFirstAction, isSecondAction}, [][]bool{{true, false, false, false}, {false, true, true, true}})
+}
+
 func TestFailedExportNamesTheCause(t *testing.T) {
 	station := apitest.Start(t)
 	for i := range 1000 {

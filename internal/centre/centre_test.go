@@ -43,7 +43,7 @@ func TestLostReplyLeavesTheKeyBoundAndRefusalFreesIt(t *testing.T) {
 	require.Equal(t, "repetition", []any{opened.Repeated, opened.Initiator, s.countOpened()}, []any{true, formatStationName(1), 1})
 }
 
-func TestSilentInitiatorIsARefusalUnlessItWasAskedBefore(t *testing.T) {
+func TestSilentGroupIsARefusalUnlessItWasAskedBefore(t *testing.T) {
 	t.Parallel()
 	s := startScriptedFleet(t)
 	request := decision.Request{Members: []string{formatStationName(2), formatStationName(1)}, Action: "a", IdempotencyKey: "k"}
@@ -51,8 +51,8 @@ func TestSilentInitiatorIsARefusalUnlessItWasAskedBefore(t *testing.T) {
 		_, _, err := s.centre.Open(t.Context(), request)
 		return err
 	}
-	s.setDownStations(1)
-	require.ErrorContains(t, openRequest(), `member "Station <1>" did not answer within 3.5s, and GO needs every member; this request opened nothing`)
+	s.setDownStations(1, 2)
+	require.ErrorContains(t, openRequest(), `no member answered within 3.5s; unreachable: "Station <1>" "Station <2>"`)
 	require.Equal(t, "decisions opened", s.countOpened(), 0)
 
 	// The refusal has freed the key for another request, whose reply is lost.
@@ -60,7 +60,7 @@ func TestSilentInitiatorIsARefusalUnlessItWasAskedBefore(t *testing.T) {
 	s.setDownStations()
 	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return &feed.Reply{} })
 	require.ErrorContains(t, openRequest(), "the decision may be open")
-	s.setDownStations(1)
+	s.setDownStations(1, 2)
 	require.ErrorContains(t, openRequest(), "the decision may be open")
 	s.setDownStations()
 	s.setAnswerCall(nil)

@@ -23,7 +23,8 @@ const keyFlag = 0x80
 // for a key that was used at a control centre.
 type Tag [3 + IDRandomBytes]byte
 
-func (t Tag) String() string { return idEncoding.EncodeToString(t[:]) }
+// String starts with a letter, so that a spreadsheet never reads it as a number.
+func (t Tag) String() string { return "a" + idEncoding.EncodeToString(t[:]) }
 
 // KeyScope says where the same idempotency key means the same action. The values are part of the disk formats.
 type KeyScope uint8

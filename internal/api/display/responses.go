@@ -84,6 +84,9 @@ func FormatOpening(d client.Decision) string {
 	if d.ExecutionMode == client.ExecutionEarliest {
 		line += "; the group may switch earlier"
 	}
+	if d.RetryOf != "" {
+		line += fmt.Sprintf("; the split bounds of all attempts sum to %.6g", d.TotalSplitBound)
+	}
 	if len(d.Unreachable) > 0 {
 		line += "; unreachable: " + formatNames(d.Unreachable)
 	}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestEachAttemptNamesThePreviousOne(t *testing.T) {
+	station := startScriptedStation(t)
+	runPropose := func(status decision.Status, expectedCode int, expectedText, attempts string) (requests []decision.Request) {
+		station.Update(func(script *apitest.Script) { script.OpenedStatus, script.Requests = status, nil })
+		requireCommand(t, expectedCode, expectedText, "propose", "a", "-m", "east", "--idempotency-key", "order-1", "--attempts", attempts)
+		station.Update(func(script *apitest.Script) { requests = script.Requests })
+		return requests
+	}
+	requests := runPropose(decision.StatusNoGo, exitCodeNoGo, "the split bounds of all attempts sum to", "3")
+	require.Equal(t, "request count and first key", []any{len(requests), requests[0].IdempotencyKey}, []any{3, "order-1"})
+	for index, retry := range requests[1:] {
+		previous, err := station.Get(t.Context(), retry.RetryOf)
+		require.NoError(t, err)
+		require.Equal(t, "retry_of of the previous attempt", previous.Spec.RetryOf, requests[index].RetryOf)
+		require.Equal(t, "key", retry.IdempotencyKey, "retry-of-"+retry.RetryOf.String())
+	}
+	require.Equal(t, "request count with GO", len(runPropose(decision.StatusGo, 0, "GO", "3")), 1)
+	require.Equal(t, "request count with 0 attempts", len(runPropose(decision.StatusGo, exitCodeUsage, "--attempts is 0", "0")), 0)
+}
+
+func TestOnlyAProvenNoGoThatNobodyCancelledIsRetried(t *testing.T) {
+	for _, test := range []struct {
+		group    client.Group
+		reason   client.Reason
+		expected bool
+	}{
+		{client.GroupAllNoGo, client.ReasonBelowThreshold, true},
+		{client.GroupAllNoGo, client.ReasonVetoed, true},
+		{client.GroupAllNoGo, client.ReasonCancelled, false},
+		{client.GroupAllNoGo, client.ReasonDuplicate, false},
+		{client.GroupUncertain, client.ReasonBelowThreshold, false},
+		{client.GroupSplit, client.ReasonBelowThreshold, false},
+	} {
+		decided := client.Decision{Outcome: client.OutcomeNoGo, Group: test.group, Reason: test.reason}
+		require.Equal(t, "isRetryable for "+string(test.group)+" and "+string(test.reason), isRetryable(decided), test.expected)
+	}
+}

@@ -1,0 +1,191 @@
+package centre
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// buildCall checks what the encoding of a call needs, and leaves the rest to the initiator.
+func buildCall(stations *fleet.Fleet, operation feed.Operation, request decision.Request) (feed.Call, error) {
+	call := feed.Call{Operation: operation, Request: request}
+	if count := len(request.Members); count < protocol.MinMembers || count > protocol.MaxMembers {
+		return call, decision.NewError(decision.CodeInvalid, "members", "the group has %d members, expected %d to %d; a centre adds none", count, protocol.MinMembers, protocol.MaxMembers)
+	}
+	for _, name := range request.Members {
+		switch station := stations.FindByName(name); {
+		case station == nil:
+			return call, decision.NewError(decision.CodeInvalid, "members", "station %.128q is not in the fleet", name)
+		case !station.CanBeMember():
+			return call, decision.NewError(decision.CodeInvalid, "members", "%q is a wired relay or a centre, and cannot be a member", name)
+		case slices.Contains(call.Members, station.ID):
+			return call, decision.NewError(decision.CodeInvalid, "members", "station %q is listed twice", name)
+		default:
+			call.Members = append(call.Members, station.ID)
+		}
+	}
+	slices.Sort(call.Members)
+	return call, cmp.Or(checkLength("action", request.Action, decision.MaxActionBytes), checkLength("note", request.Note, decision.MaxNoteBytes),
+		checkLength("idempotency_key", request.IdempotencyKey, decision.MaxIdempotencyKeyBytes))
+}
+
+func checkLength(field, text string, limit int) error {
+	if len(text) > limit {
+		return decision.NewError(decision.CodeInvalid, field, "%d bytes exceed the limit of %d", len(text), limit)
+	}
+	return nil
+}
+
+// attributeRefusal names the station in a refusal, whose message says only "the station".
+func attributeRefusal(err error, station *fleet.Station) error {
+	if refusal, isRefusal := errors.AsType[*decision.Error](err); isRefusal {
+		refusal.Message += " (answered by " + station.Name + ")"
+	}
+	return err
+}
+
+// Plan asks the member that would open the decision.
+func (c *Centre) Plan(ctx context.Context, request decision.Request) (decision.PlanTable, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stations := c.GetFleet()
+	call, err := buildCall(stations, feed.OperationPlan, request)
+	if err != nil {
+		return decision.PlanTable{}, err
+	}
+	pings := c.startPingRound(ctx, stations, &call)
+	initiator, err := pings.waitForInitiator()
+	if err != nil {
+		return decision.PlanTable{}, err
+	}
+	reply, err := c.sendCall(ctx, planTimeout, call, []fleet.StationID{initiator.ID}, isAlwaysFinal)
+	switch {
+	case errors.Is(err, errNoAnswer) || err == nil && reply.Plans == nil:
+		return decision.PlanTable{}, decision.NewError(decision.CodeUnavailable, "", "member %q was asked for a plan, and did not answer within %v", initiator.Name, planTimeout)
+	case err != nil:
+		return decision.PlanTable{}, attributeRefusal(err, initiator)
+	}
+	table := *reply.Plans
+	table.Chosen.Unreachable = pings.addUnreachable(table.Chosen.Unreachable)
+	for index := range table.Alternatives {
+		table.Alternatives[index].Unreachable = table.Chosen.Unreachable
+	}
+	return table, nil
+}
+
+// Open asks a member to open the decision. That member's controller votes like the others.
+func (c *Centre) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
+	if request.Vote != protocol.VoteNone && !request.Test {
+		return view, false, decision.NewError(decision.CodeInvalid, "vote", "a centre has no vote and no note; every member's controller votes")
+	}
+	operator, err := c.describeOperator(request.OpenedBy)
+	if err != nil {
+		return view, false, err
+	}
+	request.OpenedBy, request.IdempotencyKey = "", cmp.Or(request.IdempotencyKey, rand.Text())
+	stations := c.GetFleet()
+	call, err := buildCall(stations, feed.OperationOpen, request)
+	if err != nil {
+		return view, false, err
+	}
+	opening, isFirstUse, err := c.claimKey(&call)
+	if err != nil {
+		return view, false, err
+	}
+	call.Request.OpenedBy, call.Request.IsLookup = operator, !opening.ID.IsZero()
+	if call.Request.IsLookup {
+		// Only a NO-GO allows another decision with this key to have switched, which a member would know.
+		if view, err = c.Get(ctx, opening.ID); err != nil || view.Group != protocol.GroupAllNoGo {
+			return view, true, err
+		}
+	}
+	reply, err := c.sendOpenCall(ctx, stations, call, isFirstUse)
+	if err != nil && call.Request.IsLookup {
+		return view, true, nil
+	}
+	if refusal, isRefusal := errors.AsType[*decision.Error](err); isRefusal && refusal.Code != codeTimeout && isFirstUse {
+		c.releaseKey(request.IdempotencyKey)
+	}
+	if err != nil {
+		return view, false, err
+	}
+	opening.ID = reply.Entry.ID
+	if err := c.db.UpdateOpening(request.IdempotencyKey, func(*database.Opening) *database.Opening { return &opening }); err != nil {
+		return view, false, err
+	}
+	view, err = c.describeReply(reply)
+	return view, reply.IsRepeat, err
+}
+
+// sendOpenCall returns a refusal only if no call of this centre can have opened the decision.
+func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call feed.Call, isFirstUse bool) (*feed.Reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pings := c.startPingRound(ctx, stations, &call)
+	initiator, err := pings.waitForInitiator()
+	if err == nil {
+		var reply *feed.Reply
+		reply, err = c.sendCall(ctx, writeTimeout, call, []fleet.StationID{initiator.ID}, isAlwaysFinal)
+		switch {
+		case errors.Is(err, errNoAnswer) || err == nil && reply.Entry == nil:
+			return nil, newIndeterminateError(fmt.Sprintf("member %q was asked to open the decision, and has not answered", initiator.Name))
+		case err == nil && reply.Entry.Own.Status == decision.StatusPending:
+			reply.Unreachable = pings.addUnreachable(reply.Unreachable)
+			return reply, nil
+		case err == nil:
+			return reply, nil
+		}
+		err = attributeRefusal(err, initiator)
+	}
+	refusal, _ := errors.AsType[*decision.Error](err)
+	if refusal != nil && refusal.Code != decision.CodeConflict && !isFirstUse && len(pings.addUnreachable(nil)) > 0 {
+		return nil, newIndeterminateError(fmt.Sprintf("%v; a silent member may have taken an earlier request with this key", err))
+	}
+	return nil, err
+}
+
+func newIndeterminateError(cause string) error {
+	return decision.NewError(codeTimeout, "", "%s; the decision may be open, so repeat the request only with the same idempotency key", cause)
+}
+
+// claimKey binds the idempotency key to the request before any member sees it. No member could notice
+// that the key returns with a disjoint group.
+func (c *Centre) claimKey(call *feed.Call) (opening database.Opening, isFirstUse bool, err error) {
+	hash := sha256.Sum256(feed.Encode(call))
+	digest := binary.BigEndian.Uint64(hash[:])
+	err = c.db.UpdateOpening(call.Request.IdempotencyKey, func(stored *database.Opening) *database.Opening {
+		if isFirstUse = stored == nil; isFirstUse {
+			stored = &database.Opening{Digest: digest, UsedAt: c.config.ReadClock()}
+		}
+		opening = *stored
+		return stored
+	})
+	if err == nil && opening.Digest != digest {
+		err = decision.NewError(decision.CodeConflict, "idempotency_key", "the key has been used for a different request")
+	}
+	return opening, isFirstUse, err
+}
+
+// releaseKey frees the key of a refused request, unless a concurrent request has opened with it.
+func (c *Centre) releaseKey(key string) {
+	err := c.db.UpdateOpening(key, func(stored *database.Opening) *database.Opening {
+		if stored != nil && stored.ID.IsZero() {
+			return nil
+		}
+		return stored
+	})
+	if err != nil {
+		c.config.Logger.Error("cannot free the idempotency key of a refused request", "error", err)
+	}
+}

@@ -1,0 +1,78 @@
+package centre_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func buildKeyedRequest(members ...fleet.StationID) decision.Request {
+	request := decision.Request{Action: "a", IdempotencyKey: "k"}
+	for _, member := range members {
+		request.Members = append(request.Members, formatStationName(member))
+	}
+	return request
+}
+
+func TestAnotherMemberPlansAndOpensAndEverySilentOneIsNamed(t *testing.T) {
+	t.Parallel()
+	s, request, silent := startScriptedFleet(t), buildKeyedRequest(7, 6, 5, 4, 3, 2, 1), []fleet.StationID{1, 2, 3, 4, 5, 7}
+	s.setDownStations(silent...)
+	plans, err := s.centre.Plan(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, "unreachable members of the plan", plans.Chosen.Unreachable, silent)
+	view, _, err := s.centre.Open(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, "initiator and unreachable members", []any{view.Spec.ID.Initiator(), view.Unreachable}, []any{fleet.StationID(6), silent})
+}
+
+func TestRetryGoesToAMemberOfThePreviousAttempt(t *testing.T) {
+	t.Parallel()
+	s, retry := startScriptedFleet(t), buildKeyedRequest(1, 3)
+	previous, _, err := s.centre.Open(t.Context(), buildKeyedRequest(2, 3))
+	require.NoError(t, err)
+	retry.RetryOf, retry.IdempotencyKey = previous.Spec.ID, ""
+	view, _, err := s.centre.Open(t.Context(), retry)
+	require.NoError(t, err)
+	require.Equal(t, "initiator", view.Spec.ID.Initiator(), 3)
+}
+
+func TestRefusalByAnotherMemberDoesNotDenyAnUnansweredCall(t *testing.T) {
+	t.Parallel()
+	s, request := startScriptedFleet(t), buildKeyedRequest(1, 2)
+	for _, refusal := range []*decision.Error{nil, decision.NewError(decision.CodeBusy, "", "the links are full")} {
+		s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return &feed.Reply{Refusal: refusal} })
+		_, _, err := s.centre.Open(t.Context(), request)
+		require.ErrorContains(t, err, "the decision may be open")
+		s.setDownStations(1)
+	}
+}
+
+func TestKeyOfANoGoIsLookedUpAtAMemberAndOpensNothing(t *testing.T) {
+	t.Parallel()
+	s, request := startScriptedFleet(t), buildKeyedRequest(1, 2)
+	duplicate, _, err := s.centre.Open(t.Context(), request)
+	require.NoError(t, err)
+	s.saveRecord(&decision.Record{Spec: duplicate.Spec, Durable: protocol.Durable{Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo, Reason: decision.ReasonDuplicate})
+	first := decision.Record{Spec: duplicate.Spec, Durable: protocol.Durable{Outcome: protocol.OutcomeGo}, Group: protocol.GroupAllGo}
+	first.Spec.ID = decision.NewID(time.Now().Add(-2*time.Hour), 1, [decision.IDRandomBytes]byte{})
+	requireRepeat := func(reply *feed.Reply, expected decision.ID) {
+		t.Helper()
+		s.setAnswerCall(func(call *feed.Call, _ *feed.Reply) *feed.Reply {
+			if call.Operation == feed.OperationOpen && !call.Request.IsLookup {
+				t.Error("IsLookup is false, so a member without a record would open another decision")
+			}
+			return reply
+		})
+		view, isRepeat, err := s.centre.Open(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, "ID and isRepeat", []any{view.Spec.ID, isRepeat}, []any{expected, true})
+	}
+	requireRepeat(&feed.Reply{Refusal: decision.NewError(decision.CodeNotFound, "", "unknown")}, duplicate.Spec.ID)
+	requireRepeat(&feed.Reply{IsRepeat: true, Entry: feed.NewRecordEntry(&first, 1)}, first.Spec.ID)
+}

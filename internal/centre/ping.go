@@ -1,0 +1,120 @@
+package centre
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// Times from the start of a pingRound.
+const (
+	// preferenceTimeout is how long only the preferred member can become the initiator.
+	preferenceTimeout = repeatsPerPeer * repeatInterval
+	// unreachableTimeout allows 7 attempts before a silent member is named as unreachable.
+	unreachableTimeout = 7 * repeatInterval
+	// pingTimeout allows 12 attempts, and leaves feed.CallLifetime of the 10 s that the API gives a call.
+	pingTimeout = 3500 * time.Millisecond
+)
+
+// pingRound pings every member of a request, to choose its initiator and to find the unreachable ones.
+// A member that is down is then never asked to open, which would leave the operator in doubt.
+type pingRound struct {
+	stations  *fleet.Fleet
+	startedAt time.Time
+	// members is in order of preference.
+	members []fleet.StationID
+	results chan pingResult
+	// answers holds, for each member that has answered, its refusal or nil.
+	answers map[fleet.StationID]error
+}
+
+type pingResult struct {
+	member  fleet.StationID
+	refusal error
+}
+
+// startPingRound pings until each member has answered or ctx ends.
+func (c *Centre) startPingRound(ctx context.Context, stations *fleet.Fleet, call *feed.Call) *pingRound {
+	round := &pingRound{
+		stations: stations, startedAt: time.Now(), members: c.rankInitiators(call),
+		results: make(chan pingResult, len(call.Members)), answers: map[fleet.StationID]error{},
+	}
+	for _, member := range round.members {
+		go func() {
+			_, err := c.sendCall(ctx, pingTimeout, feed.Call{Operation: feed.OperationPing}, []fleet.StationID{member}, isAlwaysFinal)
+			if !errors.Is(err, errNoAnswer) {
+				round.results <- pingResult{member, err}
+			}
+		}()
+	}
+	return round
+}
+
+// rankInitiators orders the members by ID, so that simultaneous repeats at two centres meet at one member.
+// For a retry, those that know the previous attempt come first.
+func (c *Centre) rankInitiators(call *feed.Call) []fleet.StationID {
+	previous := call.Request.RetryOf
+	if previous.IsZero() {
+		return call.Members
+	}
+	summary, _ := c.db.FindSummary(previous) // Without it, only the previous initiator comes first.
+	ranked := slices.DeleteFunc(c.listPeers(previous, summary), func(peer fleet.StationID) bool { return !slices.Contains(call.Members, peer) })
+	for _, member := range call.Members {
+		if !slices.Contains(ranked, member) {
+			ranked = append(ranked, member)
+		}
+	}
+	return ranked
+}
+
+// collectAnswers returns once isEnough, every member has answered, or timeout has passed since the start.
+func (r *pingRound) collectAnswers(timeout time.Duration, isEnough func() bool) {
+	expiry := time.After(time.Until(r.startedAt.Add(timeout)))
+	for isExpired := false; len(r.results) > 0 || !isExpired && !isEnough() && len(r.answers) < len(r.members); {
+		select {
+		case result := <-r.results:
+			r.answers[result.member] = result.refusal
+		case <-expiry:
+			isExpired = true
+		}
+	}
+}
+
+func (r *pingRound) hasAnswered(member fleet.StationID) bool {
+	_, hasAnswered := r.answers[member]
+	return hasAnswered
+}
+
+func (r *pingRound) isAvailable(member fleet.StationID) bool {
+	return r.hasAnswered(member) && r.answers[member] == nil
+}
+
+// waitForInitiator returns the first member that can take the call.
+func (r *pingRound) waitForInitiator() (*fleet.Station, error) {
+	r.collectAnswers(preferenceTimeout, func() bool { return r.hasAnswered(r.members[0]) })
+	r.collectAnswers(pingTimeout, func() bool { return slices.ContainsFunc(r.members, r.isAvailable) })
+	if index := slices.IndexFunc(r.members, r.isAvailable); index >= 0 {
+		return r.stations.FindByID(r.members[index]), nil
+	}
+	var names []string
+	for _, member := range r.members {
+		if r.hasAnswered(member) {
+			return nil, attributeRefusal(r.answers[member], r.stations.FindByID(member))
+		}
+		names = append(names, r.stations.FindByID(member).Name)
+	}
+	return nil, decision.NewError(decision.CodeUnavailable, "", "no member answered within %v; unreachable: %s", pingTimeout, fleet.JoinNames(names, ' '))
+}
+
+// addUnreachable returns the members in reported and those that have not answered in time, in order of ID.
+func (r *pingRound) addUnreachable(reported []fleet.StationID) []fleet.StationID {
+	isAccounted := func(member fleet.StationID) bool { return r.hasAnswered(member) || slices.Contains(reported, member) }
+	listSilent := func() []fleet.StationID { return slices.DeleteFunc(slices.Clone(r.members), isAccounted) }
+	r.collectAnswers(unreachableTimeout, func() bool { return len(listSilent()) == 0 })
+	return slices.Sorted(slices.Values(append(listSilent(), reported...)))
+}
