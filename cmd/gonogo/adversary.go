@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/adversary"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -28,6 +29,7 @@ const defaultTrialsPerRound = 50
 type adversaryFlags struct {
 	protocol        protocolFlag
 	rounds          []int
+	timing          decision.Timing
 	trials, workers int
 	seed            uint64
 	isReal, isJSON  bool
@@ -62,6 +64,7 @@ With no NAME it runs all of these, or with --real the last two:
 	}
 	flags.protocol.addFlags(command)
 	command.Flags().IntSliceVar(&flags.rounds, "rounds", []int{10}, "the values of `R` to measure, separated by commas")
+	command.Flags().StringVar((*string)(&flags.timing), "execution", string(decision.TimingEarliest), "request `MODE`: earliest or fixed")
 	command.Flags().IntVar(&flags.trials, "trials", 0, fmt.Sprintf("submit at least `N` decisions for each row (default: %d times R)", defaultTrialsPerRound))
 	command.Flags().IntVar(&flags.workers, "workers", 0, "simulate `N` fleets at once (default: one for each core)")
 	command.Flags().Uint64Var(&flags.seed, "seed", 1, "seed of the fleets and, in the simulator, of the thresholds")
@@ -75,6 +78,12 @@ With no NAME it runs all of these, or with --real the last two:
 func (f *adversaryFlags) buildExperiments(names []string, log io.Writer) ([]adversary.Experiment, error) {
 	if f.trials < 0 || f.workers < 0 {
 		return nil, fmt.Errorf("--trials %d and --workers %d must not be negative", f.trials, f.workers)
+	}
+	if f.timing != decision.TimingEarliest && f.timing != decision.TimingFixed {
+		return nil, fmt.Errorf("--execution %q is neither %s nor %s", f.timing, decision.TimingEarliest, decision.TimingFixed)
+	}
+	if f.protocol.newEngine != nil {
+		f.timing = decision.TimingFixed // The other protocols have no level schedule.
 	}
 	selected := slices.DeleteFunc(adversary.List(), func(a adversary.Adversary) bool { return len(names) > 0 || f.isReal && a.IsAdaptive() })
 	for _, name := range names {
@@ -92,7 +101,7 @@ func (f *adversaryFlags) buildExperiments(names []string, log io.Writer) ([]adve
 		}
 		for _, a := range selected {
 			experiment := adversary.Experiment{
-				Adversary: a, Rounds: rounds, Trials: cmp.Or(f.trials, defaultTrialsPerRound*rounds), Seed: f.seed,
+				Adversary: a, Rounds: rounds, Timing: f.timing, Trials: cmp.Or(f.trials, defaultTrialsPerRound*rounds), Seed: f.seed,
 				Workers: cmp.Or(f.workers, runtime.GOMAXPROCS(0)), NewEngine: f.protocol.newEngine, Protocol: history.Protocol(f.protocol.name),
 			}
 			if f.isReal {
@@ -114,7 +123,7 @@ func (f *adversaryFlags) runExperiments(ctx context.Context, experiments []adver
 		mode = history.ModeReal
 	}
 	if !f.isJSON {
-		fmt.Fprintf(out, "protocol %s, %s\n"+rowFormat, f.protocol.name, mode, "ADVERSARY", "R", "TRIALS", "GO", "SPLITS", "RATE", "BOUND", "95% INTERVAL", "VERDICT")
+		fmt.Fprintf(out, "protocol %s, %s, %s execution\n"+rowFormat, f.protocol.name, mode, f.timing, "ADVERSARY", "R", "TRIALS", "GO", "SPLITS", "RATE", "BOUND", "95% INTERVAL", "VERDICT")
 	}
 	var failedCount int
 	for _, experiment := range experiments {
@@ -127,10 +136,11 @@ func (f *adversaryFlags) runExperiments(ctx context.Context, experiments []adver
 		}
 		if f.isJSON {
 			err = json.NewEncoder(out).Encode(struct {
-				Protocol string       `json:"protocol"`
-				Mode     history.Mode `json:"mode"`
+				Protocol  string          `json:"protocol"`
+				Mode      history.Mode    `json:"mode"`
+				Execution decision.Timing `json:"execution"`
 				*adversary.Result
-			}{f.protocol.name, mode, result})
+			}{f.protocol.name, mode, f.timing, result})
 		} else {
 			_, err = fmt.Fprintf(out, rowFormat, result.Adversary, result.Rounds, result.Trials, result.Go, result.Splits,
 				fmt.Sprintf("%.2f%%", 100*result.SplitRate), fmt.Sprintf("%.2f%%", 100/float64(result.Rounds)),

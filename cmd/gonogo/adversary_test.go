@@ -15,6 +15,8 @@ func TestAdversaryCommand(t *testing.T) {
 		{"adversary cut-after-vote --trials 10", "within the bound", 0},
 		{"adversary cut-after-vote --trials 20 --protocol two-phase", "ABOVE THE BOUND", exitCodeFailure},
 		{"adversary cut-midway --trials 5 --protocol two-phase --json", `"trials":5,"refused":0,"go":5,"splits":0`, 0},
+		{"adversary hold-at-cutoff --trials 2 --execution fixed --json", `"execution":"fixed"`, 0},
+		{"adversary --execution soon", `--execution "soon" is neither earliest nor fixed`, exitCodeFailure},
 		{"adversary flood", `adversary "flood" is not one of cut-after-vote`, exitCodeFailure},
 		{"adversary --rounds 9", "--rounds 9 is outside 10..5000", exitCodeFailure},
 		{"adversary --protocol paxos", "expected gonogo, two-phase or textbook", exitCodeUsage},

@@ -15,7 +15,7 @@ type Adversary struct {
 	Name    string
 	Summary string
 	// buildWorld returns a world whose faults are the part of the strategy that is fixed in advance.
-	buildWorld func(rounds int, seed uint64) (*scenario.World, error)
+	buildWorld func(terms scenario.Terms, seed uint64) (*scenario.World, error)
 	// newHooks, if set, returns the part that reacts to the run.
 	newHooks func(*attack) sim.Hooks
 }
@@ -30,6 +30,8 @@ func List() []Adversary {
 		{"cut-midway", "drops everything sent to the last voter a quarter of the way from its final YES to the deadline", buildGroupWorld, cutMidway},
 		{"watch-silence", "delays one member, and cuts it off while the others are silent", buildGroupWorld, watchSilence},
 		{"watch-sizes", "cuts one member off once it has answered and its datagrams get smaller", buildGroupWorld, watchSizes},
+		{"watch-executions", "keeps each level from the last voter until the others would have executed at it", buildGroupWorld, watchExecutions},
+		{"hold-at-cutoff", "keeps each level from the last voter until its cutoff, and for good once any view changes", buildGroupWorld, holdAtCutoff},
 		{"crash-after-vote", "kills the last voter once it has sent its final YES, until after the deadline", buildGroupWorld, crashAfterVote},
 		{"crash-in-sync", "kills the last voter during its first write after the vote, for one second", buildGroupWorld, crashInSync},
 		{"disk-failure", "fails the last voter's writes after its YES, and kills and isolates it at the deadline", buildGroupWorld, failDisk},

@@ -1,10 +1,12 @@
 package adversary_test
 
 import (
+	"cmp"
 	"math"
 	"reflect"
 	"testing"
 
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/adversary"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/twophase"
@@ -12,13 +14,15 @@ import (
 
 const experimentRounds = 10
 
-func runExperiment(t *testing.T, name string, trials, workers int, newEngine engineFactory) *adversary.Result {
+var timings = []decision.Timing{decision.TimingFixed, decision.TimingEarliest}
+
+func runExperiment(t *testing.T, name string, timing decision.Timing, trials, workers int, newEngine engineFactory) *adversary.Result {
 	t.Helper()
 	found, err := adversary.Find(name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	experiment := adversary.Experiment{Adversary: found, Rounds: experimentRounds, Trials: trials, Seed: 1, Workers: workers, NewEngine: newEngine}
+	experiment := adversary.Experiment{Adversary: found, Rounds: experimentRounds, Timing: timing, Trials: trials, Seed: 1, Workers: workers, NewEngine: newEngine}
 	result, err := experiment.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -28,22 +32,28 @@ func runExperiment(t *testing.T, name string, trials, workers int, newEngine eng
 }
 
 func TestEngineStaysWithinBound(t *testing.T) {
-	for _, a := range adversary.List() {
-		t.Run(a.Name, func(t *testing.T) {
-			t.Parallel()
-			result := runExperiment(t, a.Name, 60, 1, nil)
-			if result.ExceedsBound || result.FirstViolation != "" {
-				t.Errorf("split rate %.3f against a bound of 0.1; violation: %s", result.SplitRate, result.FirstViolation)
-			}
-		})
+	for _, timing := range timings {
+		for _, a := range adversary.List() {
+			t.Run(a.Name+"/"+string(timing), func(t *testing.T) {
+				t.Parallel()
+				result := runExperiment(t, a.Name, timing, 60, 1, nil)
+				if result.ExceedsBound || result.FirstViolation != "" {
+					t.Errorf("split rate %.3f against a bound of 0.1; violation: %s", result.SplitRate, result.FirstViolation)
+				}
+			})
+		}
 	}
 }
 
 // An adversary that never splits anything would pass the test above.
-func TestBestAdversaryApproachesBound(t *testing.T) {
+func TestBestAdversariesApproachBound(t *testing.T) {
 	t.Parallel()
-	if result := runExperiment(t, "cut-after-vote", 300, 2, nil); result.SplitRate < 0.5/experimentRounds {
-		t.Errorf("split rate = %.3f, expected about 0.1", result.SplitRate)
+	for name, timing := range map[string]decision.Timing{
+		"cut-after-vote": decision.TimingFixed, "watch-executions": decision.TimingEarliest, "scheduled-cut": decision.TimingEarliest,
+	} {
+		if result := runExperiment(t, name, timing, 300, 2, nil); result.SplitRate < 0.5/experimentRounds {
+			t.Errorf("%s: split rate = %.3f, expected about 0.1", name, result.SplitRate)
+		}
 	}
 }
 
@@ -51,12 +61,14 @@ func TestAdversariesBreakOtherEngines(t *testing.T) {
 	tests := []struct {
 		name, adversary string
 		newEngine       engineFactory
+		timing          decision.Timing
 		// expectedRule is empty where the split rate is expected to exceed the bound.
 		expectedRule check.Rule
 	}{
 		{name: "fixed threshold", adversary: "cut-after-vote", newEngine: newFixedThresholdEngine},
 		{name: "stop at the threshold", adversary: "watch-silence", newEngine: newStoppingEngine},
 		{name: "advertise before the sync", adversary: "disk-failure", newEngine: newEarlySyncEngine, expectedRule: check.RuleOutcomeFlipped},
+		{name: "show the time of execution at the threshold", adversary: "hold-at-cutoff", newEngine: newEarlyTimeEngine, timing: decision.TimingEarliest},
 		{name: "two-phase commit, cut", adversary: "cut-after-vote", newEngine: twophase.NewEngine},
 		{name: "two-phase commit, traffic", adversary: "watch-sizes", newEngine: twophase.NewEngine},
 		{name: "two-phase commit, crash", adversary: "crash-after-vote", newEngine: twophase.NewEngine},
@@ -64,7 +76,7 @@ func TestAdversariesBreakOtherEngines(t *testing.T) {
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			result := runExperiment(t, test.adversary, 80, 1, test.newEngine)
+			result := runExperiment(t, test.adversary, cmp.Or(test.timing, decision.TimingFixed), 80, 1, test.newEngine)
 			if test.expectedRule == "" && !result.ExceedsBound {
 				t.Errorf("split rate %.3f was not found to exceed the bound", result.SplitRate)
 			}
@@ -77,7 +89,8 @@ func TestAdversariesBreakOtherEngines(t *testing.T) {
 
 func TestResultIsIndependentOfWorkers(t *testing.T) {
 	t.Parallel()
-	if serial, parallel := runExperiment(t, "watch-silence", 20, 1, nil), runExperiment(t, "watch-silence", 20, 4, nil); !reflect.DeepEqual(serial, parallel) {
+	serial := runExperiment(t, "watch-silence", decision.TimingEarliest, 20, 1, nil)
+	if parallel := runExperiment(t, "watch-silence", decision.TimingEarliest, 20, 4, nil); !reflect.DeepEqual(serial, parallel) {
 		t.Errorf("1 worker gave %+v, and 4 gave %+v", serial, parallel)
 	}
 }
@@ -85,7 +98,7 @@ func TestResultIsIndependentOfWorkers(t *testing.T) {
 // The ends of a Clopper-Pearson interval are the rates at which the observed count has a tail of 2.5%.
 func TestIntervalMatchesBinomialTails(t *testing.T) {
 	t.Parallel()
-	result := runExperiment(t, "tower", 1, 1, twophase.NewEngine)
+	result := runExperiment(t, "tower", decision.TimingFixed, 1, 1, twophase.NewEngine)
 	sumBinomial := func(rate float64, from, to int) (sum float64) {
 		n := float64(result.Trials)
 		for k := float64(from); k <= float64(to); k++ {

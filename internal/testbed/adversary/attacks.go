@@ -20,13 +20,15 @@ type attack struct {
 	victim    int
 	voteCount int
 	isCut     bool
-	// commitTime is when the levels start, which the adversary reads from the plan.
-	commitTime time.Duration
+	// spec is the plan, which is public.
+	spec decision.Spec
 }
 
-func (a *attack) readPlan(_ time.Duration, _ int, event *decision.Event) {
-	spec := &event.View.Spec
-	a.commitTime = spec.ID.CreatedAt().Add(spec.CommitAt).Sub(sim.Epoch)
+func (a *attack) readPlan(_ time.Duration, _ int, event *decision.Event) { a.spec = event.View.Spec }
+
+// toTime converts one of the spec's offsets to simulation time.
+func (a *attack) toTime(offset time.Duration) time.Duration {
+	return a.spec.ID.CreatedAt().Add(offset).Sub(sim.Epoch)
 }
 
 func (a *attack) getDeadlineTime() time.Duration { return a.simulation.GetLoadStart() + a.deadline }
@@ -41,7 +43,7 @@ func (a *attack) selectLastVoter(onSelected func()) func(time.Duration, *history
 		}
 		if a.voteCount++; a.voteCount == groupSize-1 {
 			a.victim = entry.Station
-			if commitTime := a.commitTime - time.Microsecond; commitTime > now {
+			if commitTime := a.toTime(a.spec.CommitAt) - time.Microsecond; commitTime > now {
 				a.simulation.Schedule(commitTime, onSelected)
 			} else {
 				onSelected()
@@ -145,7 +147,7 @@ func watchSilence(a *attack) sim.Hooks {
 			return sim.Verdict{}
 		},
 		OnDeliver: func(now time.Duration, datagram sim.Datagram) sim.Verdict {
-			a.isCut = now >= a.commitTime
+			a.isCut = now >= a.toTime(a.spec.CommitAt)
 			for station, sentAt := range lastSendTimes {
 				a.isCut = a.isCut && (station == a.victim || station == datagram.From || now-sentAt > silenceTime)
 			}

@@ -105,3 +105,22 @@ func (e *eagerRestartEngine) Get(now clock.Now, id decision.ID) (decision.View, 
 	}
 	return view, err
 }
+
+// earlyTimeEngine shows the time of execution in a pending view as soon as the threshold is on disk.
+type earlyTimeEngine struct {
+	*engine.Engine
+	archive decision.Archive
+}
+
+func newEarlyTimeEngine(_ int, now clock.Now, config engine.Config) (sim.Engine, error) {
+	inner, err := engine.New(now, config)
+	return &earlyTimeEngine{Engine: inner, archive: config.Archive}, err
+}
+
+func (e *earlyTimeEngine) Get(now clock.Now, id decision.ID) (decision.View, error) {
+	view, err := e.Engine.Get(now, id)
+	if record, _, _ := e.archive.FindRecord(id); hasSavedThreshold(&record) {
+		view.Lead = record.GetLead()
+	}
+	return view, err
+}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -18,6 +19,7 @@ import (
 type Experiment struct {
 	Adversary Adversary
 	Rounds    int
+	Timing    decision.Timing
 	// Trials is the least number of decisions to submit. Whole worlds are run.
 	Trials int
 	Seed   uint64
@@ -36,10 +38,11 @@ func (e *Experiment) Run(ctx context.Context) (*Result, error) {
 		return nil, fmt.Errorf("adversary %q reacts to single datagrams and writes, so it runs only in the simulator", e.Adversary.Name)
 	}
 	tally := tally{result: Result{Adversary: e.Adversary.Name, Rounds: e.Rounds, Violations: map[check.Rule]int{}}}
+	terms := scenario.Terms{Rounds: e.Rounds, Deadline: getDeadline(e.Rounds), Timing: e.Timing}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(max(e.Workers, 1))
 	for index, submitted := uint64(0), 0; submitted < e.Trials && groupContext.Err() == nil; index++ {
-		world, err := e.Adversary.buildWorld(e.Rounds, e.getWorldSeed(index))
+		world, err := e.Adversary.buildWorld(terms, e.getWorldSeed(index))
 		if err != nil {
 			group.Go(func() error { return err })
 			break

@@ -1,6 +1,7 @@
 package adversary_test
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
@@ -53,9 +54,10 @@ type run struct {
 	// onSaved, if set, is called for each synced write of the target.
 	onSaved func(station int, record *decision.Record)
 
-	// spec is set once the initiator has saved it.
-	spec   decision.Spec
-	events []observedEvent
+	// spec and firstCutoff are set once a member writes them.
+	spec        decision.Spec
+	firstCutoff time.Duration
+	events      []observedEvent
 }
 
 func newRun(t *testing.T, world *scenario.World, target *scenario.Decision, threshold protocol.Level, newEngine engineFactory) *run {
@@ -116,6 +118,7 @@ func (r *run) findLevel(batch *decision.Batch) (level protocol.Level, isWritten 
 			if r.spec.Rounds == 0 {
 				r.spec = record.Spec
 			}
+			r.firstCutoff = max(r.firstCutoff, record.FirstCutoff)
 			return record.Level, true
 		}
 	}
@@ -130,6 +133,11 @@ func (r *run) findLevel(batch *decision.Batch) (level protocol.Level, isWritten 
 // toTime converts one of the spec's offsets to simulation time.
 func (r *run) toTime(offset time.Duration) time.Duration {
 	return r.spec.ID.CreatedAt().Sub(sim.Epoch) + offset
+}
+
+// getCloseTime returns when a member closes that holds level, and not more than the threshold.
+func (r *run) getCloseTime(level protocol.Level) time.Duration {
+	return r.toTime(r.spec.GetSchedule(r.firstCutoff).GetCloseTime(level, level))
 }
 
 func (r *run) readTarget(station int) decision.Record {
@@ -191,12 +199,14 @@ func (r *run) callEngine(station int, call func(now clock.Now, e sim.Engine)) {
 
 func (r *run) getView(station int) (view decision.View) {
 	r.t.Helper()
-	r.callEngine(station, func(now clock.Now, e sim.Engine) {
-		var err error
-		if view, err = e.Get(now, r.spec.ID); err != nil {
-			r.t.Fatalf("get the target at station %d: %v", station, err)
-		}
+	var err error
+	r.waitUntil("the station has read its disk", func() bool {
+		r.callEngine(station, func(now clock.Now, e sim.Engine) { view, err = e.Get(now, r.spec.ID) })
+		return !errors.Is(err, decision.ErrPending)
 	})
+	if err != nil {
+		r.t.Fatalf("get the target at station %d: %v", station, err)
+	}
 	return view
 }
 

@@ -1,6 +1,7 @@
 package adversary_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -15,7 +18,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
-// Rule 2: runs that differ only in one decision's threshold K are indistinguishable until level K+1
+// Rules 2 and 14: runs that differ only in one decision's threshold K are indistinguishable until level K+1
 // exists or the first member closes. Each run is compared with a reference run, in which K = R.
 
 const (
@@ -27,20 +30,16 @@ const (
 type layout struct {
 	wiredRelayCount, memberCount int
 	deadline                     time.Duration
+	timing                       decision.Timing
 }
 
 // startRun returns a run just before the target opens. A background load shares its links and batches.
 func (l layout) startRun(t *testing.T, threshold protocol.Level, newEngine engineFactory) (*run, decision.Request) {
-	// The simulator runs a control centre on the production engine only.
-	centreCount := 0
-	if newEngine == nil {
-		centreCount = 1
-	}
 	world := parseWorld(t, fmt.Sprintf(`
 duration: 8s
-fleet: {stations: 14, towers: 2, centres: %d, wired_relays: %d}
+fleet: {stations: 14, towers: 2, centres: 1, wired_relays: %d}
 network: {loss: 0.2, duplicate: 0.02}
-load: {rate: 2, group_size: {min: 3, max: 6}, no_vote: 0.2, rounds: 10, deadline: 8s}`, centreCount, l.wiredRelayCount))
+load: {rate: 2, group_size: {min: 3, max: 6}, no_vote: 0.2, rounds: 10, deadline: 8s}`, l.wiredRelayCount))
 	// Every threshold that station 0 draws is the chosen one, so it opens nothing else.
 	world.Decisions = slices.DeleteFunc(world.Decisions, func(other scenario.Decision) bool { return other.Initiator == 0 })
 	for index := range world.Decisions {
@@ -50,7 +49,7 @@ load: {rate: 2, group_size: {min: 3, max: 6}, no_vote: 0.2, rounds: 10, deadline
 	for i := range members {
 		members[i] = i
 	}
-	target := world.AddDecision(2*time.Second, 0, members, scenario.Terms{Rounds: traceRounds, Deadline: l.deadline})
+	target := world.AddDecision(2*time.Second, 0, members, scenario.Terms{Rounds: traceRounds, Deadline: l.deadline, Timing: l.timing})
 	r := newRun(t, world, target, threshold, newEngine)
 	r.advanceTo(0)
 	r.advanceTo(r.GetLoadStart() + target.At - time.Millisecond)
@@ -58,13 +57,13 @@ load: {rate: 2, group_size: {min: 3, max: 6}, no_vote: 0.2, rounds: 10, deadline
 }
 
 // findLayouts asks the planner for a layout of each topology, so that retuning it loses no coverage.
-func findLayouts(t *testing.T) map[string]layout {
+func findLayouts(t *testing.T, timing decision.Timing) map[string]layout {
 	layouts := map[string]layout{}
 	topologies := []wire.Topology{wire.TopologyArea, wire.TopologyWired, wire.TopologyStar, wire.TopologyFlood}
-	candidates := []layout{{0, 10, 20 * time.Second}, {1, 5, 0}, {1, 14, 0}}
+	candidates := []layout{{0, 10, 20 * time.Second, timing}, {1, 5, 0, timing}, {1, 14, 0, timing}}
 	for deadline := 8 * time.Second; deadline >= 3*time.Second; deadline -= 500 * time.Millisecond {
 		for _, memberCount := range []int{5, 6, 10} {
-			candidates = append(candidates, layout{0, memberCount, deadline})
+			candidates = append(candidates, layout{0, memberCount, deadline, timing})
 		}
 	}
 	for _, l := range candidates {
@@ -129,7 +128,7 @@ func restartBesideCutMember(disk scenario.Disk) func(*run, []int, []int) {
 	return func(r *run, plainMembers, _ []int) {
 		r.dropInbound(plainMembers[0], r.Now()+longFault)
 		r.ApplyFault(scenario.Fault{Stations: []int{r.target.Initiator}, FaultSpec: scenario.FaultSpec{
-			Kind: scenario.FaultKill, At: (2*r.Now() + r.toTime(r.spec.CloseAt)) / 3, For: 100 * time.Millisecond, Disk: disk,
+			Kind: scenario.FaultKill, At: (2*r.Now() + r.getCloseTime(faultLevel-1)) / 3, For: 100 * time.Millisecond, Disk: disk,
 		}})
 	}
 }
@@ -171,11 +170,39 @@ type trace struct {
 	// allSavedAt[L] is when the last member saved level L, and highestLevel is the highest saved anywhere.
 	allSavedAt   map[protocol.Level]time.Duration
 	highestLevel protocol.Level
-	closeAt      time.Duration
+	// closeAt is when the first member closes unless it hears of level K+1. It rises with the levels.
+	closeAt time.Duration
+	// reportCount is the number of entries about the target that have reached the centre.
+	reportCount int
 }
 
-// fullEngine is the rest of the production engine's read-only API.
+// tracedEngine adds the timers and the centre's input to a trace.
+type tracedEngine struct {
+	fullEngine
+	observeOutput func(*engine.Output)
+}
+
+func (e tracedEngine) Advance(now clock.Now) engine.Output {
+	output := e.fullEngine.Advance(now)
+	e.observeOutput(&output)
+	return output
+}
+
+func (tr *trace) addOutput(r *run, station int, output *engine.Output) {
+	tr.addLine(r.Now(), "timer at %d: %v", station, output.WakeAt)
+	for _, received := range output.CentreMessages {
+		tr.addLine(r.Now(), "feed from %d: %x", received.Peer, received.Payload)
+		message, _ := feed.Decode(received.Payload)
+		if report, isReport := message.(*feed.Report); isReport && slices.ContainsFunc(report.Entries, func(entry *feed.Entry) bool { return entry.ID == r.spec.ID }) {
+			tr.reportCount++
+		}
+	}
+}
+
+// fullEngine is the production engine, or a wrapper of it.
 type fullEngine interface {
+	sim.Engine
+	SendCentreMessages(clock.Now, []feed.Envelope)
 	Plan(clock.Now, decision.Request) (decision.PlanTable, error)
 	Inspect(clock.Now, decision.ID) (decision.Inspection, error)
 	Describe(clock.Now, *decision.Record) (decision.View, error)
@@ -219,7 +246,7 @@ func (tr *trace) pollStations(r *run, request decision.Request) {
 				listed, err := e.(fullEngine).Describe(now, &record)
 				tr.addLine(r.Now(), "list at %d: %v %v", station, listed, err)
 			}
-			// Before the deadline these calls are refused, and the refusal must not show the threshold.
+			// Until a member closes these calls are refused, and the refusal must not show the threshold.
 			if record, _ := r.ReadRecord(station, r.spec.ID); record.Level > 0 && r.Now() < tr.closeAt {
 				retry := request
 				retry.RetryOf, retry.IdempotencyKey = r.spec.ID, ""
@@ -236,8 +263,16 @@ func (tr *trace) pollStations(r *run, request decision.Request) {
 
 // recordTrace runs until the time end, or if that is zero until just after the members close.
 func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Level, newEngine engineFactory, end time.Duration) *trace {
-	r, request := l.startRun(t, threshold, newEngine)
+	var r *run
 	tr := &trace{allSavedAt: map[protocol.Level]time.Duration{}}
+	r, request := l.startRun(t, threshold, func(station int, now clock.Now, config engine.Config) (sim.Engine, error) {
+		inner, err := newEngine(station, now, config)
+		return tracedEngine{inner.(fullEngine), func(output *engine.Output) {
+			if r != nil {
+				tr.addOutput(r, station, output)
+			}
+		}}, err
+	})
 	tr.attachHooks(r)
 	plainMembers := r.listMembers(false)
 	var relays []int
@@ -248,9 +283,12 @@ func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Leve
 			}
 		})
 	}
-	r.onSaved = func(int, *decision.Record) {
-		lowest, highest := r.getLevelRange()
-		tr.highestLevel = highest
+	// A member's level counts even after its disk is replaced.
+	levels := make([]protocol.Level, l.memberCount)
+	r.onSaved = func(station int, record *decision.Record) {
+		levels[station] = max(levels[station], record.Level)
+		lowest := slices.Min(levels)
+		tr.highestLevel, tr.closeAt = slices.Max(levels), r.getCloseTime(min(lowest, threshold))
 		if _, isKnown := tr.allSavedAt[lowest]; !isKnown {
 			if tr.allSavedAt[lowest] = r.Now(); lowest == faultLevel-1 {
 				d.apply(r, plainMembers, relays)
@@ -258,11 +296,7 @@ func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Leve
 		}
 	}
 	r.waitUntil("the initiator has saved the target", func() bool { return r.spec.Rounds > 0 })
-	tr.closeAt = r.toTime(r.spec.CloseAt)
-	if end == 0 {
-		end = tr.closeAt + pollInterval
-	}
-	for r.Now() < end {
+	for r.Now() < cmp.Or(end, tr.closeAt+pollInterval) {
 		tr.pollStations(r, request)
 		r.advanceTo(r.Now() + pollInterval)
 	}
@@ -296,6 +330,9 @@ func findLeak(t *testing.T, l layout, d *disturbance, newEngine engineFactory) (
 	if reference.highestLevel < faultLevel-1 {
 		t.Fatalf("the reference run ended at level %d, before the disturbance", reference.highestLevel)
 	}
+	if reference.reportCount == 0 {
+		t.Fatal("the centre got no entry about the target")
+	}
 	top := min(reference.highestLevel, traceRounds-2)
 	for _, threshold := range slices.Compact([]protocol.Level{1, top - 1, top, top + 1}) {
 		secrecyEnd := reference.getSecrecyEnd(threshold)
@@ -312,24 +349,34 @@ func findLeak(t *testing.T, l layout, d *disturbance, newEngine engineFactory) (
 	return ""
 }
 
-func TestRule2ThresholdDoesNotShow(t *testing.T) {
-	for topology, l := range findLayouts(t) {
-		for _, d := range disturbances {
-			t.Run(topology+"/"+d.name, func(t *testing.T) {
-				t.Parallel()
-				if leak := findLeak(t, l, &d, nil); leak != "" {
-					t.Error(leak)
-				}
-			})
+func newProductionEngine(_ int, now clock.Now, config engine.Config) (sim.Engine, error) {
+	config.Archive = nil // Reads then take time, as in the daemon.
+	return engine.New(now, config)
+}
+
+func TestRules2And14ThresholdDoesNotShow(t *testing.T) {
+	for _, timing := range timings {
+		for topology, l := range findLayouts(t, timing) {
+			for _, d := range disturbances {
+				t.Run(fmt.Sprint(timing, "/", topology, "/", d.name), func(t *testing.T) {
+					t.Parallel()
+					if leak := findLeak(t, l, &d, newProductionEngine); leak != "" {
+						t.Error(leak)
+					}
+				})
+			}
 		}
 	}
 }
 
 func TestTraceComparisonFindsLeaks(t *testing.T) {
-	for name, newEngine := range map[string]engineFactory{"stop at the threshold": newStoppingEngine, "report at once after a restart": newEagerRestartEngine} {
+	for name, newEngine := range map[string]engineFactory{
+		"stop at the threshold": newStoppingEngine, "report at once after a restart": newEagerRestartEngine,
+		"show the time of execution at the threshold": newEarlyTimeEngine,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if findLeak(t, layout{0, 5, 20 * time.Second}, &disturbances[1], newEngine) == "" {
+			if findLeak(t, layout{0, 5, 20 * time.Second, decision.TimingEarliest}, &disturbances[1], newEngine) == "" {
 				t.Error("no difference was found")
 			}
 		})

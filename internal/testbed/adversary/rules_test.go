@@ -200,17 +200,22 @@ func TestRule5ExecutionTimeIsIndependentOfThreshold(t *testing.T) {
 	}
 }
 
+// stallWrite stalls the victim's write of level until getEnd.
+func (r *run) stallWrite(victim int, level protocol.Level, getEnd func() time.Duration) {
+	var isStalled bool
+	r.hooks.OnBatch = func(now time.Duration, station int, batch *decision.Batch) {
+		if written, _ := r.findLevel(batch); station == victim && written == level && !isStalled {
+			isStalled = true
+			r.applyFault(scenario.FaultDiskStall, getEnd()-now, victim)
+		}
+	}
+	r.waitUntil("the victim writes the level", func() bool { return isStalled })
+}
+
 // stopBelowThreshold returns a run in which the victim is handed level K and its disk stalls.
 func stopBelowThreshold(t *testing.T) (r *run, victim int) {
 	r, victim = startRuleRun(t, ruleTerms, faultLevel)
-	var isStalled bool
-	r.hooks.OnBatch = func(_ time.Duration, station int, batch *decision.Batch) {
-		if level, _ := r.findLevel(batch); station == victim && level == faultLevel && !isStalled {
-			isStalled = true
-			r.applyFault(scenario.FaultDiskStall, longFault, victim)
-		}
-	}
-	r.waitUntil("the victim writes level K", func() bool { return isStalled })
+	r.stallWrite(victim, faultLevel, func() time.Duration { return r.Now() + longFault })
 	return r, victim
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -30,28 +31,35 @@ func getDeadline(rounds int) time.Duration {
 
 // buildGroupWorld returns one decision among a whole small fleet, with station 0 as its initiator.
 // The network loses nothing, since random loss only blurs the adversary's timing.
-func buildGroupWorld(rounds int, seed uint64) (*scenario.World, error) {
+func buildGroupWorld(terms scenario.Terms, seed uint64) (*scenario.World, error) {
 	world, err := expandWorld(seed, "duration: 1s\nfleet: {stations: %d, towers: 1}\nnetwork: {loss: 0}\nload: {rate: 0}", groupSize)
 	if err != nil {
 		return nil, err
 	}
-	world.AddDecision(0, 0, world.Towers[0].Stations, scenario.Terms{Rounds: rounds, Deadline: getDeadline(rounds)})
+	world.AddDecision(0, 0, world.Towers[0].Stations, terms)
 	// This cuts no pair. It tells the checker, which cannot see hooks, that the run is not free of faults.
-	world.Faults = []scenario.Fault{{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultLinkCut, For: getDeadline(rounds)}}}
+	world.Faults = []scenario.Fault{{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultLinkCut, For: terms.Deadline}}}
 	return world, nil
 }
 
-// buildScheduledCutWorld returns bursts of decisions that have one victim each. From cutLead
-// before a burst's deadline, about halfway through its levels, a one-way partition stops the victims from receiving.
-func buildScheduledCutWorld(rounds int, seed uint64) (*scenario.World, error) {
+// buildScheduledCutWorld returns bursts of decisions that have one victim each. From a fixed time during
+// a burst's levels, a one-way partition stops the victims from receiving.
+func buildScheduledCutWorld(terms scenario.Terms, seed uint64) (*scenario.World, error) {
 	const (
 		stationCount, victimCount = 60, 10
 		burstCount, burstSize     = 5, 100
 		openInterval              = 3 * time.Millisecond
-		recoveryTime              = 5 * time.Second
+		// cancelTime makes the levels of an earliest execution start at a known time, after the votes.
+		cancelTime   = 2 * time.Second
+		recoveryTime = 5 * time.Second
 	)
-	deadline := getDeadline(rounds)
-	cutLead := 4*time.Second + time.Duration(rounds)*100*time.Millisecond
+	deadline := terms.Deadline
+	cutAt := deadline - 4*time.Second - time.Duration(terms.Rounds)*100*time.Millisecond
+	terms.MinGo = new(0.25)
+	if terms.Timing == decision.TimingEarliest {
+		terms.CancelTime = new(cancelTime)
+		cutAt = cancelTime + burstSize*openInterval + 100*time.Millisecond
+	}
 	period := deadline + recoveryTime
 	world, err := expandWorld(seed, "duration: %v\nfleet: {stations: %d, towers: 2}\nnetwork: {loss: 0}\nload: {rate: 0}",
 		(burstCount-1)*period+time.Second, stationCount)
@@ -66,10 +74,10 @@ func buildScheduledCutWorld(rounds int, seed uint64) (*scenario.World, error) {
 		for i := range burstSize {
 			random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
 			members := append([]int{victims[i%victimCount]}, others[:groupSize-1]...)
-			world.AddDecision(start+time.Duration(i)*openInterval, others[0], members, scenario.Terms{Rounds: rounds, Deadline: deadline, MinGo: new(0.25)})
+			world.AddDecision(start+time.Duration(i)*openInterval, others[0], members, terms)
 		}
 		world.Faults = append(world.Faults, scenario.Fault{
-			FaultSpec: scenario.FaultSpec{Kind: scenario.FaultPartition, At: start + deadline - cutLead, For: cutLead + time.Second, OneWay: true},
+			FaultSpec: scenario.FaultSpec{Kind: scenario.FaultPartition, At: start + cutAt, For: deadline - cutAt + time.Second, OneWay: true},
 			Stations:  slices.Sorted(slices.Values(others)),
 		})
 	}
@@ -78,16 +86,16 @@ func buildScheduledCutWorld(rounds int, seed uint64) (*scenario.World, error) {
 
 // buildTowerWorld returns a fleet at 20% loss whose busiest tower goes dark as the load ends. It keeps
 // only the decisions with members on both sides, since the outage cannot split the others.
-func buildTowerWorld(rounds int, seed uint64) (*scenario.World, error) {
+func buildTowerWorld(terms scenario.Terms, seed uint64) (*scenario.World, error) {
 	const decisionCount = 400
-	deadline := getDeadline(rounds)
+	deadline := terms.Deadline
 	// The outage finds decisions at every age, whenever their protocol is at risk.
 	duration := deadline
 	world, err := expandWorld(seed, `duration: %v
 fleet: {stations: 160, towers: 4}
-load: {rate: %f, group_size: {min: 5, max: 15}, spread: 0, rounds: %d, deadline: %v}
+load: {rate: %f, group_size: {min: 5, max: 15}, spread: 0, rounds: %d, deadline: %v, execution: %s}
 faults: [{kind: tower_outage, at: %[1]v, for: %[4]v, count: 1, select: busiest}]`,
-		duration, decisionCount/duration.Seconds(), rounds, deadline)
+		duration, decisionCount/duration.Seconds(), terms.Rounds, deadline, terms.Timing)
 	if err != nil {
 		return nil, err
 	}

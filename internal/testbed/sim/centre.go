@@ -9,7 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/api"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
-	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -21,6 +21,11 @@ type centreState struct {
 	db *database.Database
 	// audit is shared by all centres.
 	audit *audit.Audit
+}
+
+// centreEngine is an Engine that can be a control centre.
+type centreEngine interface {
+	SendCentreMessages(now clock.Now, messages []feed.Envelope)
 }
 
 func (s *Simulation) addCentres() {
@@ -71,7 +76,7 @@ func (st *station) saveReports(messages []feed.Envelope) bool {
 		}
 	}
 	// Only the product's engine passes reports on.
-	st.engine.(*engine.Engine).SendCentreMessages(st.readClock(), acknowledgements)
+	st.engine.(centreEngine).SendCentreMessages(st.readClock(), acknowledgements)
 	return true
 }
 
