@@ -40,7 +40,7 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	}
 	d.applyPlan(plan.Spec)
 	offer := &plan.Offer
-	if offer.Seals, err = e.drawSecrets(now, &d.record); err != nil {
+	if offer.Seals, err = e.drawSecrets(&d.record); err != nil {
 		return decision.ID{}, err
 	}
 	offer.Spec, offer.Sealed = d.record.Spec, protocol.AllMembers(len(offer.Seals))
@@ -74,7 +74,7 @@ func (t *terms) getCancelTime(request *decision.Request) time.Duration {
 }
 
 // drawSecrets gives record its ID and threshold, and returns the threshold sealed for each member.
-func (e *Engine) drawSecrets(now clock.Now, record *decision.Record) ([]wire.Seal, error) {
+func (e *Engine) drawSecrets(record *decision.Record) ([]wire.Seal, error) {
 	spec := &record.Spec
 	var err error
 	if spec.ID, err = e.completeID(spec.ID); err != nil {
