@@ -20,7 +20,6 @@ type controller struct {
 	*Station
 	run *run
 
-	outage             outage
 	switchFailureCount atomic.Int32
 
 	// historyMutex keeps the station's entries in order of time.

@@ -164,17 +164,22 @@ func TestRunAppliesFaultsToRealProcessesAndKeepsThePromises(t *testing.T) {
 
 func TestControllerFaultsOnRealProcessesRaiseAlarms(t *testing.T) {
 	t.Parallel()
-	options := newTestOptions(t, roleNode, "network.loss=0", "fleet.stations=8")
+	options := newTestOptions(t, roleNode, "network.loss=0", "fleet.stations=10")
 	world := options.World
 	world.Decisions = nil
+	// The levels start after the second hang is detected, and end before the first is.
+	terms := world.Scenario.Loads[0].Terms
+	terms.Timing, terms.CancelTime = decision.TimingFixed, new(5*time.Second)
+	terms.Deadline += *terms.CancelTime
 	// Each pair has one decision, and its second station has the fault.
 	for index, spec := range []scenario.FaultSpec{
-		{Kind: scenario.FaultControllerOutage, Mode: history.OutageHang, At: testDeadline - 4*time.Second, For: 9 * time.Second},
-		{Kind: scenario.FaultControllerOutage, Mode: history.OutageDisconnect, For: testDeadline + 5*time.Second},
+		{Kind: scenario.FaultControllerOutage, Mode: history.OutageHang, At: terms.Deadline - 2*time.Second, For: 7 * time.Second},
+		{Kind: scenario.FaultControllerOutage, Mode: history.OutageDisconnect, For: terms.Deadline + 5*time.Second},
+		{Kind: scenario.FaultControllerOutage, Mode: history.OutageHang, At: 2 * time.Second, For: terms.Deadline + 3*time.Second},
 		{Kind: scenario.FaultSwitchFailure, For: time.Hour},
 		{Kind: scenario.FaultClockSkew, Offset: 100 * time.Millisecond, For: time.Hour},
 	} {
-		world.AddDecision(500*time.Millisecond, 2*index, []int{2 * index, 2*index + 1}, world.Scenario.Loads[0].Terms)
+		world.AddDecision(500*time.Millisecond, 2*index, []int{2 * index, 2*index + 1}, terms)
 		world.Faults = append(world.Faults, scenario.Fault{FaultSpec: spec, Stations: []int{2*index + 1}})
 	}
 	collector := new(check.Collector)

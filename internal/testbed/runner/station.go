@@ -48,6 +48,7 @@ type Station struct {
 	Client     *client.Client
 
 	testbed    *Testbed
+	outage     *outage
 	faults     *faultSlot
 	crashCount atomic.Int64
 	watchers   sync.WaitGroup
@@ -66,11 +67,11 @@ func newStation(t *Testbed, index int, apiAddress netip.AddrPort) (*Station, err
 	// The real disk stands for the default sync time.
 	t.faults.slots[index].addedSyncTime.Store(int64(t.config.World.Stations[index].Link.SyncTime - scenario.DefaultSyncTime))
 	// The default of 8 idle connections would exhaust file descriptors with 2,000 stations.
-	transport := &http.Transport{MaxIdleConnsPerHost: 3, DisableCompression: true}
+	transport := outageTransport{&http.Transport{MaxIdleConnsPerHost: 3, DisableCompression: true}, new(outage)}
 	apiClient, err := client.New(client.Config{Address: apiAddress.String(), Token: t.token, HTTPClient: &http.Client{Transport: transport}})
 	return &Station{
 		Index: index, Name: t.config.World.Stations[index].Name, APIAddress: apiAddress, Client: apiClient,
-		testbed: t, faults: &t.faults.slots[index],
+		testbed: t, outage: transport.outage, faults: &t.faults.slots[index],
 	}, err
 }
 

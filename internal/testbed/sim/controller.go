@@ -24,8 +24,10 @@ type controller struct {
 	// unconfirmed holds the indexes into known of the executed decisions with no confirmation event.
 	unconfirmed []int
 
-	// isConnected is what the station's engine was last told.
-	isConnected bool
+	// hasStream means that the event stream is open. isConnected is what the station's engine was last told.
+	hasStream, isConnected bool
+	// overdueAt is when the station misses the heartbeats of a controller that hangs.
+	overdueAt time.Duration
 	// unreadEvents and deferredCalls wait for the end of a controller outage.
 	unreadEvents  []notification
 	deferredCalls []event
@@ -102,12 +104,15 @@ func (c *controller) observeSpec(spec *decision.Spec) int {
 
 func (c *controller) isOut() bool { return c.station.hangCount+c.station.disconnectCount > 0 }
 
-// updateConnection tells a running engine of a change. A controller that hangs keeps a connection,
-// and cannot make one.
+// updateConnection tells a running engine of a change. A controller that hangs keeps a stream,
+// and cannot open one.
 func (c *controller) updateConnection() {
 	st := c.station
-	isConnected := !c.isOut() || c.isConnected && st.disconnectCount == 0
-	if isConnected != c.isConnected && st.isRunning() {
+	if !st.isRunning() {
+		return
+	}
+	c.hasStream = !c.isOut() || c.hasStream && st.disconnectCount == 0
+	if isConnected := c.hasStream && (st.hangCount == 0 || st.now < c.overdueAt); isConnected != c.isConnected {
 		c.isConnected = isConnected
 		st.engine.SetControllerConnected(st.readClock(), isConnected)
 	}
@@ -141,7 +146,7 @@ func (c *controller) handleEvent(e *decision.Event) (hasCalled bool) {
 		n.entry.EventID = e.FormatID()
 	}
 	if c.isOut() {
-		n.isWritten = isExecute && c.isConnected && st.engine.ConfirmExecute(st.readClock(), spec.ID)
+		n.isWritten = isExecute && c.hasStream && st.engine.ConfirmExecute(st.readClock(), spec.ID)
 		c.unreadEvents = append(c.unreadEvents, n)
 	} else {
 		c.readEvent(&n)

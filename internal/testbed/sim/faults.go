@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -71,6 +72,10 @@ func (st *station) startFault(faultIndex int) {
 	}
 	switch fault.Kind {
 	case scenario.FaultControllerOutage:
+		if fault.Mode == history.OutageHang && st.hangCount == 1 {
+			st.controller.overdueAt = st.now + client.HeartbeatTimeout
+			st.schedule(st.controller.overdueAt, event{kind: eventHeartbeatTimeout})
+		}
 		st.controller.updateConnection()
 	case scenario.FaultKill:
 		st.stop()

@@ -144,7 +144,7 @@ func TestControllerFaults(t *testing.T) {
 	}{
 		"hang across the window":       {scenario.FaultSpec{Mode: history.OutageHang, At: deadline - 1, For: 5 * time.Second}, counts{executionSplits: 1}},
 		"hang into the window":         {scenario.FaultSpec{Mode: history.OutageHang, At: deadline - 1, For: time.Second}, counts{completed: 1, goCount: 1}},
-		"hang after the vote":          {scenario.FaultSpec{Mode: history.OutageHang, At: 400 * time.Millisecond, For: time.Hour}, counts{executionSplits: 1}},
+		"hang after the vote":          {scenario.FaultSpec{Mode: history.OutageHang, At: 400 * time.Millisecond, For: time.Hour}, counts{}},
 		"disconnect after the vote":    {scenario.FaultSpec{Mode: history.OutageDisconnect, At: 400 * time.Millisecond, For: time.Hour}, counts{}},
 		"disconnect across the window": {scenario.FaultSpec{Mode: history.OutageDisconnect, At: deadline - 1, For: time.Hour}, counts{executionSplits: 1}},
 		"disconnect into the window":   {scenario.FaultSpec{Mode: history.OutageDisconnect, At: deadline - 1, For: time.Second}, counts{completed: 1, goCount: 1}},
@@ -152,7 +152,7 @@ func TestControllerFaults(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			world := expandScenario(t, "{duration: 0s, fleet: {stations: 4, towers: 1, links: [{delay: 10ms}]}, network: {loss: 0}}")
-			world.AddDecision(0, 0, []int{0, 1, 2}, scenario.Terms{Rounds: 20, Deadline: deadline})
+			world.AddDecision(0, 0, []int{0, 1, 2}, scenario.Terms{Rounds: 20, Deadline: deadline, CancelTime: new(4 * time.Second)})
 			test.fault.Kind = cmp.Or(test.fault.Kind, scenario.FaultControllerOutage)
 			world.Faults = []scenario.Fault{{FaultSpec: test.fault, Stations: []int{2}}}
 			result := checkRun(t, Config{World: world})

@@ -34,6 +34,7 @@ const (
 	eventFaultStart
 	eventFaultEnd
 	eventLiftFaults
+	eventHeartbeatTimeout
 	eventSubmit
 	// These three have an index into controller.known.
 	eventVote
@@ -172,6 +173,8 @@ func (st *station) handleEvent(e event) bool {
 		st.startFault(e.index)
 	case eventFaultEnd:
 		st.endFault(e.index)
+	case eventHeartbeatTimeout:
+		st.controller.updateConnection()
 	case eventLiftFaults:
 		st.liftFaults()
 	case eventSubmit:
@@ -210,7 +213,7 @@ func (st *station) start() {
 		st.fail(fmt.Errorf("start engine: %w", err))
 		return
 	}
-	st.controller.isConnected = false
+	st.controller.hasStream, st.controller.isConnected = false, false
 	st.controller.updateConnection()
 }
 
