@@ -132,3 +132,19 @@ The outbox's bit was in memory, so a station that restarted during a centre's ou
 unfinished until delivery would make a station's log depend on a centre. Two spare bits of the record now say that it was `unsaved` or
 `unconfirmed`. The second rides in the write that saves the alarm, and the first costs one more write after the stall. On real processes,
 with the centre down during the alarm and all three members killed after its end, the centre then raised and counted it once.
+
+## New records behind old ones
+
+A restarted station reports its last hour again, oldest first, at 400 bytes a second. The few records that the centre really lacked came
+last. After an outage of the centre, new records also queued behind the 4,096 that had waited.
+
+Scanning newest first was the obvious fix, and was not built. IDs sort by creation, so a decision that was scheduled long ahead still comes
+last, and the stored position could not advance during a replay of many hours. A first pass now selects, at the speed of the disk, the
+decisions that ended since a minute before the last report. Entries that waited for an outage move to the backlog.
+
+That alone failed its test: a lost report's entries went to the end of the backlog. They now go before it.
+
+| Time until the record is stored; virtual time, 20% loss, three seeds | Before | After |
+|---|---|---|
+| Saved just before a restart, behind 11,600 others | 546 to 558 s | 5 to 6 s |
+| Saved a minute after the centre's return, behind 6,000 others | 114 to 124 s | 1 to 2 s |
