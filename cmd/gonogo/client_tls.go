@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 )
 
 // newTLSConfig returns nil for the system's roots.
@@ -25,9 +26,12 @@ func (f *stationFlags) newTLSConfig() (*tls.Config, error) {
 	if !roots.AppendCertsFromPEM(certificates) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", f.caFile)
 	}
-	address, err := url.Parse(f.address)
-	if err != nil || len(f.pinnedFiles) == 0 {
+	if len(f.pinnedFiles) == 0 || !strings.Contains(f.address, "://") {
 		return &tls.Config{RootCAs: roots}, nil
+	}
+	address, err := url.Parse(f.address)
+	if err != nil {
+		return nil, fmt.Errorf("API address: %w", err)
 	}
 	// The node's own certificate identifies it whatever its names and dates. Any other gets the default
 	// verification, which InsecureSkipVerify leaves to this function.
