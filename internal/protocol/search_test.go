@@ -8,7 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-var largeSearch = flag.Bool("large", false, "also search the model sizes that take about 10 minutes")
+var largeSearch = flag.Bool("large", false, "also search the model sizes that take about 5 minutes and 7 GB")
 
 // position is the adversary's knowledge: for each draw 1..R, the index plus one of the world that
 // the draw has led to, or zero if the adversary's observations exclude the draw.

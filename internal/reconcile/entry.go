@@ -118,7 +118,11 @@ func (e *entry) getID() decision.ID { return e.latest.Spec.ID }
 // advanceEntry draws all conclusions that e allows, then queues its write and its requests.
 func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 	if now.Mono < e.dueAt {
-		r.timers.Set(&e.timer, e.dueAt)
+		wakeAt := e.dueAt
+		if e.latest.FirstCutoff != 0 && r.IsSuspect(&e.latest) {
+			wakeAt = now.Mono + minRetryDelay // dueAt is T(K), which no timer may show.
+		}
+		r.timers.Set(&e.timer, wakeAt)
 		return
 	}
 	r.settleRecord(now, e)

@@ -32,7 +32,7 @@ func encodeMessage(m message) []byte {
 func buildSampleMessages(id decision.ID) []message {
 	spec := decision.Spec{
 		ID: id, Rounds: protocol.MaxRounds, Action: strings.Repeat("a", decision.MaxActionBytes),
-		VoteBy: time.Minute, SettleAt: 2 * time.Minute, CloseAt: 3 * time.Minute, Deadline: decision.MaxDeadline,
+		VoteBy: time.Minute, SettleAt: 2 * time.Minute, CloseAt: 3 * time.Minute, Deadline: decision.MaxDeadline, CutoffSpan: time.Hour,
 	}
 	spec.Members = []fleet.StationID{1, 2}
 	for len(spec.Members) < protocol.MaxMembers {
@@ -42,7 +42,7 @@ func buildSampleMessages(id decision.ID) []message {
 		Durable: protocol.Durable{Vote: protocol.VoteYes, Level: protocol.MaxRounds + 1, Outcome: protocol.OutcomeGo},
 		Group:   protocol.GroupSplit, Execution: decision.ExecutionMissed, Result: decision.ResultFailed,
 	}
-	fullest := memberState{report: report, isFinal: true, hasTimes: true, echo: &report, spec: &spec, threshold: protocol.MaxRounds}
+	fullest := memberState{report: report, isFinal: true, hasTimes: true, echo: &report, spec: &spec, threshold: protocol.MaxRounds, firstCutoff: time.Hour}
 	fullest.report.VotedAt, fullest.report.ResultAt = testEpoch, testEpoch.Add(time.Minute)
 	for index, set := range fullest.tally.listSets() {
 		*set = ^protocol.OnlyMember(index)

@@ -197,16 +197,25 @@ func (r *run) callEngine(station int, call func(now clock.Now, e sim.Engine)) {
 	r.advanceTo(r.Now() + time.Microsecond)
 }
 
-func (r *run) getView(station int) (view decision.View) {
+// readEngine repeats read until the station has read its disk, and requires that it succeeds.
+func (r *run) readEngine(station int, read func(now clock.Now, e sim.Engine) error) {
 	r.t.Helper()
 	var err error
 	r.waitUntil("the station has read its disk", func() bool {
-		r.callEngine(station, func(now clock.Now, e sim.Engine) { view, err = e.Get(now, r.spec.ID) })
+		r.callEngine(station, func(now clock.Now, e sim.Engine) { err = read(now, e) })
 		return !errors.Is(err, decision.ErrPending)
 	})
 	if err != nil {
-		r.t.Fatalf("get the target at station %d: %v", station, err)
+		r.t.Fatalf("read the target at station %d: %v", station, err)
 	}
+}
+
+func (r *run) getView(station int) (view decision.View) {
+	r.t.Helper()
+	r.readEngine(station, func(now clock.Now, e sim.Engine) (err error) {
+		view, err = e.Get(now, r.spec.ID)
+		return err
+	})
 	return view
 }
 

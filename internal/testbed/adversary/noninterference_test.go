@@ -98,6 +98,11 @@ var disturbances = []disturbance{
 	{"restart", restartBesideCutMember(scenario.DiskKeep)},
 	{"restart with an empty disk", restartBesideCutMember(scenario.DiskEmpty)},
 	{"restart with a stale disk", restartBesideCutMember(scenario.DiskStale)},
+	{"restart with a disk that is several levels old", func(r *run, plainMembers, _ []int) {
+		r.ApplyFault(scenario.Fault{Stations: plainMembers[:1], FaultSpec: scenario.FaultSpec{
+			Kind: scenario.FaultKill, At: r.Now() + 1200*time.Millisecond, For: 100 * time.Millisecond, Disk: scenario.DiskStale,
+		}})
+	}},
 	{"relay failure", func(r *run, _, relays []int) {
 		// A relay that is a member is only cut off, so that the decision can continue afterwards.
 		for _, relay := range relays {
