@@ -6,8 +6,9 @@ import { formatDuration, formatNames, formatRisk, parseSeconds } from "./format.
 import { showDecision } from "./selection.js";
 import { canOperate, findOutage, findStation, renderers, renderPage, state } from "./state.js";
 
-// keysByRequest holds the idempotency key of each request that may have opened a decision unnoticed.
-const keysByRequest = new Map();
+// keysByAction holds the idempotency key of each action that may have opened a decision unnoticed. A
+// request with another group or time gets the same key, or the action could switch twice.
+const keysByAction = new Map();
 let isPlanning = false;
 
 // addMembers moves the typed names into the group, and returns whether all of them are known.
@@ -50,18 +51,19 @@ function readPlanRequest() {
 }
 
 async function openDecision(request) {
-  const encoded = JSON.stringify(request);
-  const isRepetition = keysByRequest.has(encoded);
-  if (!isRepetition) keysByRequest.set(encoded, crypto.getRandomValues(new Uint32Array(4)).join("-"));
+  const encoded = JSON.stringify([request.action, request.test]);
+  const isRepetition = keysByAction.has(encoded);
+  if (!isRepetition) keysByAction.set(encoded, crypto.getRandomValues(new Uint32Array(4)).join("-"));
   let opened;
   try {
-    opened = await sendRequest("v1/decisions", { ...request, idempotency_key: keysByRequest.get(encoded) });
+    opened = await sendRequest("v1/decisions", { ...request, idempotency_key: keysByAction.get(encoded) });
   } catch (error) {
     if (!error.isRefusal) error.message += " The decision may be open. Confirming again is safe: it cannot open a second one.";
-    else if (!isRepetition) keysByRequest.delete(encoded);
+    else if (!isRepetition) keysByAction.delete(encoded);
+    else if (error.code === "conflict") error.message = "An earlier request for this action may have opened a decision. Repeat that request unchanged to find out.";
     throw error;
   }
-  keysByRequest.delete(encoded);
+  keysByAction.delete(encoded);
   state.followed.set(opened.id, opened);
   state.group.clear();
   getElement("action").value = "";
