@@ -91,7 +91,7 @@ func TestExitCodeInvitesARetryOnlyIfNoMemberSwitches(t *testing.T) {
 	}{
 		{decision.View{Status: decision.StatusPending, MissingVotes: west}, 5, "missing votes west"},
 		{decision.View{Status: decision.StatusNoGo, Group: protocol.GroupAllNoGo, Note: "lockout"}, 3, "note lockout"},
-		{decision.View{Status: decision.StatusNoGo, Group: protocol.GroupAllNoGo, Reason: "duplicate"}, 13, "may have switched"},
+		{decision.View{Status: decision.StatusNoGo, Group: protocol.GroupAllNoGo, Reason: "duplicate"}, 13, "may switch or have switched"},
 		{decision.View{Status: decision.StatusNoGo, Group: protocol.GroupUncertain}, 13, "another outcome"},
 		{decision.View{Status: decision.StatusAbstained}, 13, "another outcome"},
 		{decision.View{Status: decision.StatusGo, Group: protocol.GroupUncertain}, 13, "another outcome"},
