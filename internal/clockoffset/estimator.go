@@ -39,12 +39,17 @@ type Sample struct {
 	// MinOffsetMillis and MaxOffsetMillis enclose the sender's clock minus its reference, the median
 	// of the clocks that it knows. Both are zero if it has too few peers.
 	MinOffsetMillis, MaxOffsetMillis int64
+	// StepMillis is the sum of the steps of the sender's wall clock since its first sample, so that
+	// UnixMillis-StepMillis follows its monotonic clock.
+	StepMillis int64
 }
 
 // Offset is the result of comparing a clock with the peers' clocks.
 type Offset struct {
 	// Proven is the least amount by which the clock is ahead, negative if it is behind.
 	Proven time.Duration
+	// MaxLead is the most by which the clock can be ahead. A delayed sample raises it.
+	MaxLead time.Duration
 	// HasSample means that some peer's clock is known, and IsFresh that one was sampled recently.
 	HasSample, IsFresh bool
 	// HasQuorum means that the samples stand for at least two clocks. Without it, it is one clock
@@ -61,6 +66,9 @@ type peerClock struct {
 	hasQuorum      bool
 	// holdUntil is nonzero if own and reference are from before a delayed sample.
 	holdUntil time.Duration
+	// maxMonoLead bounds the peer's monotonic clock minus the own one and Estimator.pausedTime.
+	maxMonoLead    time.Duration
+	hasMaxMonoLead bool
 }
 
 // holdIfDelayed keeps the intervals of last if c agrees with them and is only less precise. A wide
@@ -91,7 +99,10 @@ func (v vote) getWeight() int {
 
 // Estimator holds the newest sample of each peer. The zero value is ready for use.
 type Estimator struct {
-	peers []peerClock
+	peers       []peerClock
+	sampleCount uint64
+	// firstEpoch is the origin of Sample.StepMillis.
+	firstEpoch, pausedTime time.Duration
 
 	// The fields below cache the samples in use, until validUntil.
 	validUntil       time.Duration
@@ -120,6 +131,8 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 		},
 	}
 	last := e.findPeer(peer)
+	e.sampleCount++
+	e.compareMonotonicClocks(last, &next, time.Duration(sample.StepMillis)*time.Millisecond)
 	if last == nil {
 		e.peers, e.validUntil = append(e.peers, next), 0
 		return
@@ -132,6 +145,13 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 	*last = next
 }
 
+// CountSamples returns the number of samples taken so far.
+func (e *Estimator) CountSamples() uint64 { return e.sampleCount }
+
+func (e *Estimator) sortNewestFirst() {
+	slices.SortStableFunc(e.peers, func(a, b peerClock) int { return cmp.Compare(b.sampledAt, a.sampledAt) })
+}
+
 // refreshCache uses every fresh sample, and as many old ones as a quorum needs. The monotonic clock
 // carries an old sample forward, so a step of the wall clock shows at once, even on an idle station.
 func (e *Estimator) refreshCache(now time.Duration) {
@@ -142,7 +162,7 @@ func (e *Estimator) refreshCache(now time.Duration) {
 	e.owns.reset()
 	e.references.reset()
 	e.votes = e.votes[:0]
-	slices.SortStableFunc(e.peers, func(a, b peerClock) int { return cmp.Compare(b.sampledAt, a.sampledAt) })
+	e.sortNewestFirst()
 	for index := range e.peers {
 		c := &e.peers[index]
 		age := now - c.sampledAt
@@ -170,8 +190,8 @@ func (e *Estimator) GetOffset(now clock.Now) Offset {
 	if e.references.count() == 0 {
 		return Offset{}
 	}
-	proven := e.references.getMajority().getProvenOffset(getEpoch(now))
-	return Offset{Proven: proven, HasSample: true, IsFresh: e.isFresh, HasQuorum: e.hasQuorum}
+	majority, epoch := e.references.getMajority(), getEpoch(now)
+	return Offset{Proven: majority.getProvenOffset(epoch), MaxLead: epoch - majority.low, HasSample: true, IsFresh: e.isFresh, HasQuorum: e.hasQuorum}
 }
 
 // IsDisputed reports whether some peers prove now.Wall wrong by more than limit, and are not outvoted.
@@ -234,9 +254,10 @@ func (e *Estimator) getReference(now clock.Now) (reference epochRange, hasQuorum
 
 // MakeSample returns the sample to send at now.
 func (e *Estimator) MakeSample(now clock.Now) Sample {
-	sample := Sample{UnixMillis: now.Wall.UnixMilli()}
+	epoch := getEpoch(now)
+	e.firstEpoch = cmp.Or(e.firstEpoch, epoch)
+	sample := Sample{UnixMillis: now.Wall.UnixMilli(), StepMillis: (epoch - e.firstEpoch).Milliseconds()}
 	if reference, hasQuorum := e.getReference(now); hasQuorum {
-		epoch := getEpoch(now)
 		sample.MinOffsetMillis, sample.MaxOffsetMillis = (epoch-reference.high).Milliseconds()-1, (epoch-reference.low).Milliseconds()+1
 	}
 	return sample

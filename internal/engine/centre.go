@@ -3,7 +3,6 @@ package engine
 import (
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -14,9 +13,8 @@ import (
 // centreState connects the engine to the feed. A node that is itself a centre only passes messages on.
 type centreState struct {
 	// station is nil at a centre, and while the fleet has none.
-	station   *feed.Station
-	version   string
-	startedAt time.Duration
+	station *feed.Station
+	version string
 	// received is the next Output.CentreMessages.
 	received []feed.Envelope
 }
@@ -48,7 +46,7 @@ func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.
 }
 
 func (e *Engine) startCentreFeed(now clock.Now, config *Config) {
-	e.centre.version, e.centre.startedAt = config.Version, now.Mono
+	e.centre.version = config.Version
 	e.updateCentres(now)
 	e.reportRecords(now, config.Recovered.Unfinished)
 }
@@ -62,7 +60,7 @@ func (e *Engine) updateCentres(now clock.Now) {
 		c.station.SetFleet(now, e.fleet)
 	default:
 		c.station = feed.NewStation(now, feed.Config{
-			Self: e.self.ID, MaxClockError: e.settings.MaxClockError, StartedAt: c.startedAt,
+			Self: e.self.ID, MaxClockError: e.settings.MaxClockError, StartedAt: e.startedAt,
 			// A source of its own keeps the feed from changing any other random draw.
 			Random: rand.New(rand.NewPCG(uint64(e.self.ID), uint64(now.Wall.UnixNano()))),
 		}, centreHost{e}, e.fleet)

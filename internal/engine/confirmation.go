@@ -40,6 +40,9 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 }
 
 func (m *membership) reportResult(now clock.Now, result decision.Result) error {
+	if now.Mono < m.getExecuteAt() && m.isUndated {
+		return decision.NewRetryError(decision.CodeUnavailable, "no peer has confirmed the station's clock since its restart")
+	}
 	if now.Mono < m.getExecuteAt() {
 		view := m.buildView(now)
 		return decision.NewError(decision.CodeTooEarly, "result", "execute_at is %s", formatTime(view.ExecuteAt()))

@@ -48,6 +48,9 @@ type Engine struct {
 	clocks     clockoffset.Estimator
 	// clockProbeAt is the earliest time of the next request for clock samples.
 	clockProbeAt time.Duration
+	// usedSampleCount clock samples have been applied to the timers.
+	usedSampleCount uint64
+	quorumTimer     clock.Timer
 
 	live      map[decision.ID]*membership
 	liveByTag tagIndex
@@ -61,12 +64,15 @@ type Engine struct {
 	// voted in an earlier one and lost the record.
 	joinAfter     time.Time
 	joinAfterMono time.Duration
+	startedAt     time.Duration
 	// isStartProvisional means that no quorum of peers has checked the clock since the start.
 	isStartProvisional bool
 	// isStartDated is the opposite, except that in a fleet too small for a quorum one peer must agree.
-	isStartDated          bool
-	drain                 drainState
-	isControllerConnected bool
+	isStartDated bool
+	// areEarlierDecisionsDated means that the timers of all decisions from before the start are final.
+	areEarlierDecisionsDated bool
+	drain                    drainState
+	isControllerConnected    bool
 	// awaited lists the decisions that owe a caller an Answer.
 	awaited []decision.ID
 	centre  centreState
@@ -97,7 +103,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		settings: config.Settings, self: self, fleet: config.Fleet,
 		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
 		live: make(map[decision.ID]*membership), liveByTag: tagIndex{}, executed: make(map[decision.ID]*membership),
-		joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
+		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
 	}
 	e.network = network.New(now, network.Config{
@@ -114,6 +120,8 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	for _, record := range config.Recovered.Unfinished {
 		e.restore(now, record)
 	}
+	e.quorumTimer.Fire = e.retimeDecisions
+	e.timers.Set(&e.quorumTimer, e.joinAfterMono)
 	e.startCentreFeed(now, &config)
 	e.startSyncProbe(now)
 	return e, nil
@@ -133,6 +141,9 @@ func (e *Engine) probeClocks(now clock.Now) {
 func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 	e.now = now
 	e.network.Receive(now, from, payload)
+	if e.clocks.CountSamples() != e.usedSampleCount {
+		e.retimeDecisions(now)
+	}
 	e.pollNetwork(now)
 }
 

@@ -55,7 +55,7 @@ func (e *Engine) FinishHandover(now clock.Now, id decision.ID, isWritten bool) {
 }
 
 func (m *membership) getExecuteNotAfter() time.Duration {
-	return m.getExecuteAt() + decision.ExecuteWindow
+	return m.getExecuteAt() + decision.ExecuteWindow - m.margin
 }
 
 func (m *membership) markExecuted() {
@@ -78,12 +78,15 @@ func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome) {
 		m.emitEvent(now, decision.EventDecided)
 	}
 	switch record.Execution {
+	case decision.ExecutionScheduled:
+		m.schedulePauseCheck(now)
 	case previous:
 	case decision.ExecutionDue:
 		if saved := m.member.GetSaved(); saved.Vote != protocol.VoteYes || saved.Level < record.Threshold {
 			panic(fmt.Sprintf("decision %s: execute without a YES and the threshold on disk", record.Spec.ID))
 		}
 		m.emitEvent(now, decision.EventExecute)
+		m.watchExecution(now.Mono)
 	case decision.ExecutionMissed:
 		m.isRecordDirty = true
 		m.emitEvent(now, decision.EventMissed)
@@ -98,17 +101,14 @@ func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome) {
 // chooseExecution returns the state of a GO that no controller has been handed by this process.
 func (m *membership) chooseExecution(now clock.Now) decision.Execution {
 	e := m.engine
-	// A restarted member times the window by its wall clock, so it gives its peers a moment to check that.
-	// With no sample at all it cannot know that the window is its group's, and waits for one until the end.
-	isClockUnchecked := m.isRestored && !e.isStartDated
-	isUnsampled := isClockUnchecked && m.checkClock(now) == clockUnsampled
-	isUnsafe := isUnsampled || isClockUnchecked && m.isClockDoubtful(now) || m.isRestored && e.reconciler.IsSuspect(&m.record)
+	// An undated member cannot know that the window is its group's, and waits for a peer until the latest possible end.
+	isUnsafe := m.isUndated || m.isRestored && e.reconciler.IsSuspect(&m.record)
 	switch {
-	case now.Mono < m.getExecuteAt() || isClockUnchecked && now.Mono < e.joinAfterMono || isUnsampled && now.Mono <= m.getExecuteNotAfter():
+	case now.Mono < m.getExecuteAt() || m.isUndated && now.Mono <= m.getExecuteNotAfter():
 		return decision.ExecutionScheduled
 	case now.Mono <= m.getExecuteNotAfter() && !m.record.WasUnsaved && !isUnsafe:
 		return decision.ExecutionDue
-	case m.isRestored && (isUnsafe || e.joinAfterMono > m.getExecuteAt()):
+	case m.isRestored && (isUnsafe || e.joinAfterMono > m.getExecuteAt()-m.margin):
 		// Executing needs no write, so the previous process may have done it.
 		return decision.ExecutionUnknown
 	case m.handoverCount > 0:

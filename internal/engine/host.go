@@ -64,6 +64,10 @@ func (h *host) SendRequests(peer fleet.StationID, message []byte, answerBytes in
 
 func (h *host) Emit(event decision.Event) { h.events = append(h.events, event) }
 
+func (h *host) DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration {
+	return (*Engine)(h).dateEarlierDecision(now, spec).createdAt
+}
+
 func (h *host) IsLive(id decision.ID) bool { return h.live[id] != nil }
 
 func (h *host) HasStation(station fleet.StationID) bool { return h.fleet.FindByID(station) != nil }

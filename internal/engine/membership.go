@@ -24,8 +24,9 @@ type membership struct {
 	// record is what the next batch writes, apart from the member's durable state and unsavedResult.
 	record    decision.Record
 	selfIndex int
-	// createdAt is on the monotonic clock, so a later step of the wall clock moves no timer.
-	createdAt time.Duration
+	timing
+	// pauseTimer outlasts the membership if no peer answers.
+	pauseTimer clock.Timer
 	// closedAt is when this process fixed the outcome.
 	closedAt time.Duration
 	timer    clock.Timer
@@ -65,7 +66,10 @@ type membership struct {
 }
 
 func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored bool) *membership {
-	m := &membership{engine: e, record: record, createdAt: e.toMono(now, record.Spec.ID.CreatedAt()), isRestored: isRestored}
+	m := &membership{engine: e, record: record, timing: e.dateDecision(now, &record.Spec), isRestored: isRestored}
+	if isRestored {
+		m.timing = e.dateEarlierDecision(now, &record.Spec)
+	}
 	m.selfIndex, _ = record.Spec.FindMember(e.self.ID)
 	m.timer.Fire = m.advance
 	e.live[record.Spec.ID] = m
@@ -182,9 +186,7 @@ func (m *membership) setTimerOrRetire(now clock.Now) {
 		wakeAt = min(m.getCloseAt(), m.getNextClaimAttempt(now))
 	case now.Mono < m.getExecuteAt():
 		wakeAt = m.getExecuteAt()
-	case m.record.Execution == decision.ExecutionScheduled:
-		wakeAt = max(m.engine.joinAfterMono, now.Mono+claimRetryInterval)
-	case m.record.Execution == decision.ExecutionDue:
+	case m.record.Execution == decision.ExecutionScheduled, m.record.Execution == decision.ExecutionDue:
 		wakeAt = m.getExecuteNotAfter() + 1
 	case m.isGatheringResults(now):
 		wakeAt = min(m.getOverdueAt(), m.askForResults(now))

@@ -75,39 +75,18 @@ func (e *Engine) checkStartTime(now clock.Now) {
 	} else if !isFirstCheck {
 		return
 	}
-	wasDated := e.isStartDated
 	e.isStartDated, e.isStartProvisional = true, false
 	e.reconciler.ConfirmStart(corrected, e.joinAfter)
-	if !wasDated {
-		for _, m := range e.listLive() {
-			m.retimeIfRestored(now)
-		}
-	}
 }
 
-// retimeIfRestored corrects timers that were set at the start by a wrong clock. The timers of any other
-// member were checked before its first claim and never move: members would move them at different times.
-func (m *membership) retimeIfRestored(now clock.Now) {
-	if !m.isRestored {
-		return
-	}
-	if step := m.engine.toMono(now, m.record.Spec.ID.CreatedAt()) - m.createdAt; step.Abs() > m.engine.settings.MaxClockError {
-		m.createdAt += step
-	}
-	m.advance(now)
+// readTimerClock returns now with the wall time that the member's timers imply.
+func (m *membership) readTimerClock(now clock.Now) clock.Now {
+	return clock.Now{Mono: now.Mono, Wall: m.record.Spec.ID.CreatedAt().Add(now.Mono - m.createdAt)}
 }
 
 // checkClock returns the worse state of the station's clock and of the clock that set the member's timers.
 func (m *membership) checkClock(now clock.Now) clockState {
-	e := m.engine
-	byTimers := clock.Now{Mono: now.Mono, Wall: m.record.Spec.ID.CreatedAt().Add(now.Mono - m.createdAt)}
-	clockResult, _ := e.classifyClock(now)
-	timerResult, _ := e.classifyClock(byTimers)
+	clockResult, _ := m.engine.classifyClock(now)
+	timerResult, _ := m.engine.classifyClock(m.readTimerClock(now))
 	return max(clockResult, timerResult)
-}
-
-// isClockDoubtful reports whether a peer disputes the member's timers, or the clock has stepped since they were set.
-func (m *membership) isClockDoubtful(now clock.Now) bool {
-	step := now.ToMono(m.record.Spec.ID.CreatedAt()) - m.createdAt
-	return m.checkClock(now) >= clockDisputed || step.Abs() > m.engine.settings.MaxClockError
 }

@@ -1,6 +1,8 @@
 package network
 
 import (
+	"time"
+
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
@@ -11,4 +13,16 @@ func (n *Network) ProbePeer(now clock.Now, peer fleet.StationID) {
 	if n.config.Fleet.FindByID(peer) != nil {
 		n.transport.EnsureLink(peer).Probe(now)
 	}
+}
+
+// RefreshClockSamples reports whether the clock samples would show any pause of this station before since.
+// If not, it asks for new ones.
+func (n *Network) RefreshClockSamples(now clock.Now, since time.Duration) (areFresh bool) {
+	stale := n.config.Clocks.ListStalePeers(func(peer fleet.StationID) bool {
+		return n.config.Fleet.FindByID(peer) == nil || n.transport.EnsureLink(peer).HasAckedSince(since)
+	})
+	for _, peer := range stale {
+		n.transport.EnsureLink(peer).Announce(now)
+	}
+	return len(stale) == 0
 }

@@ -125,6 +125,17 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 	return nil
 }
 
+// MarkMissed records that an execution has turned out to be after its window. It returns false if it must be repeated.
+func (r *Reconciler) MarkMissed(now clock.Now, id decision.ID) bool {
+	e, err := r.findEntry(now, id)
+	if e == nil {
+		return err == nil
+	}
+	e.latest.Execution, e.isDirty = decision.ExecutionMissed, true
+	e.reopenRecord(now)
+	return r.retainEntry(now, e)
+}
+
 // isAwaitingRecord reports whether the disk has no record of id, and may still get one. e may be nil.
 func (r *Reconciler) isAwaitingRecord(id decision.ID, e *entry) bool {
 	if e != nil {

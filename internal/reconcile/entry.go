@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -72,8 +73,12 @@ func (r *Reconciler) getResultTime() time.Duration {
 
 func (r *Reconciler) setEntryTimes(now clock.Now, e *entry) {
 	record, spec := &e.latest, &e.latest.Spec
-	// The decision exists, so its deadline is at most Deadline away, even if the wall clock is years behind.
-	e.deadlineAt = now.Mono + min(spec.ExecuteAt().Sub(now.Wall), spec.Deadline+2*r.config.MaxClockError)
+	createdAt := now.ToMono(spec.ID.CreatedAt())
+	if r.isOpenSinceBeforeStart(record) {
+		createdAt = r.host.DateEarlierDecision(now, spec)
+	}
+	// The decision exists, so it is not in the future, even if the wall clock is years behind.
+	e.deadlineAt = min(createdAt, now.Mono+2*r.config.MaxClockError) + spec.Deadline
 	executeAt := e.deadlineAt - record.GetLead()
 	endAt := executeAt
 	// The level on an old disk may be lower than the claimed one, and then ends while the group is still climbing.
@@ -82,8 +87,8 @@ func (r *Reconciler) setEntryTimes(now clock.Now, e *entry) {
 	}
 	e.dueAt, e.discloseAt = max(endAt, now.Mono), max(endAt+r.config.MaxClockError, now.Mono)
 	e.unsavedAt, e.overdueAt = e.dueAt+reportTimeout, max(executeAt+r.getResultTime(), now.Mono)
-	if r.predatesStart(spec.ID) && !record.Finished {
-		e.overdueAt = max(e.overdueAt, now.Mono+unknownTimeout)
+	if !record.Finished {
+		e.overdueAt = max(e.overdueAt, r.startedAt+abstainDelay)
 	}
 	e.askAt, e.askUntil = clock.Never, e.dueAt+exchangeTimeout
 }
@@ -111,6 +116,27 @@ func (e *entry) getAbstainAt() time.Duration {
 		return max(e.dueAt, e.deadlineAt) + abstainDelay
 	}
 	return e.dueAt + abstainDelay
+}
+
+// isOpenSinceBeforeStart reports whether the group may still be making levels, for all that record shows.
+func (r *Reconciler) isOpenSinceBeforeStart(record *decision.Record) bool {
+	return record.Outcome == protocol.OutcomeNone && !record.Finished && r.predatesStart(record.Spec.ID)
+}
+
+// RetimeOpenRecords applies a change in the results of Host.DateEarlierDecision.
+func (r *Reconciler) RetimeOpenRecords(now clock.Now) {
+	var waiting []*entry
+	for _, e := range r.entries {
+		if now.Mono < e.dueAt {
+			waiting = append(waiting, e)
+		}
+	}
+	// Sorting keeps the order of the timers deterministic.
+	slices.SortFunc(waiting, func(a, b *entry) int { return decision.CompareIDs(a.getID(), b.getID()) })
+	for _, e := range waiting {
+		r.setEntryTimes(now, e)
+		r.timers.Set(&e.timer, now.Mono)
+	}
 }
 
 func (e *entry) getID() decision.ID { return e.latest.Spec.ID }

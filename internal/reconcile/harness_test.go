@@ -443,6 +443,10 @@ func (s *testStation) isOnDisk(event *decision.Event) bool {
 
 func (*testStation) ListLiveTagged(decision.Tag) []*decision.Record { return nil }
 
+func (s *testStation) DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration {
+	return now.ToMono(spec.ID.CreatedAt())
+}
+
 func (s *testStation) IsLive(id decision.ID) bool { return s.live[id] }
 
 func (s *testStation) GetLiveRecord(id decision.ID) (decision.Record, bool) {

@@ -31,6 +31,9 @@ type Host interface {
 	// SendRequests is Send without the drop. The budget is also charged answerBytes, which paces long answers.
 	SendRequests(peer fleet.StationID, message []byte, answerBytes int)
 	Emit(event decision.Event)
+	// DateEarlierDecision returns the monotonic creation time of a decision from before the start. Until peers
+	// have confirmed the clock, that is the latest possible one.
+	DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration
 	// IsLive reports whether the engine holds the decision in memory.
 	IsLive(id decision.ID) bool
 	// ListLiveTagged returns the latest state of the live decisions that have tag, saved or not.
@@ -70,9 +73,10 @@ type Config struct {
 
 // Reconciler is the recovery and reconciliation state of one station.
 type Reconciler struct {
-	config Config
-	host   Host
-	timers clock.Timers
+	config    Config
+	host      Host
+	timers    clock.Timers
+	startedAt time.Duration
 
 	// lostBefore is the creation time up to which this disk may lack writes. Zero means no loss.
 	lostBefore time.Time
@@ -107,7 +111,7 @@ type Reconciler struct {
 // New starts a Reconciler. It does not call host.
 func New(now clock.Now, config Config, host Host) *Reconciler {
 	r := &Reconciler{
-		config: config, host: host, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
+		config: config, host: host, startedAt: now.Mono, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
 		entries: map[decision.ID]*entry{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.Tag]*inquiry{},
 		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{},
 	}

@@ -4,12 +4,12 @@ import "time"
 
 // Times to an answer.
 const (
-	// abstainDelay leaves 500 ms of reportTimeout for the sync.
+	// abstainDelay is how long a restarted station asks before it abstains, or reports overdue results as
+	// unconfirmed. It leaves 500 ms of reportTimeout for the sync.
 	abstainDelay = 1500 * time.Millisecond
 	// reportTimeout is the time by which an open record on a current disk is ABSTAINED or unsaved.
 	reportTimeout = 2 * time.Second
-	// unknownTimeout is how long a restarted station asks before it reports a lost outcome as unknown,
-	// or overdue results as unconfirmed.
+	// unknownTimeout is how long a restarted station asks before it reports a lost outcome as unknown.
 	unknownTimeout = 5 * time.Second
 	// alarmSyncTimeout is how long an alarm waits for its write, far above a healthy sync.
 	alarmSyncTimeout = 500 * time.Millisecond

@@ -39,6 +39,9 @@ const (
 	// advertPeriod and clockPeriod are the times between adverts and clock samples on a busy link.
 	advertPeriod = 2 * time.Second
 	clockPeriod  = 4 * time.Second
+	// A peer that was silent for clockSilence gets a clock sample at once, since its clocks may have stopped.
+	// A shorter pause leaves its execution inside the window.
+	clockSilence = 1500 * time.Millisecond
 
 	// suspicionAssurance is -ln of the probability that loss alone makes a peer suspected. A wrong
 	// suspicion costs only traffic.

@@ -81,8 +81,10 @@ type exchange struct {
 	fateCounter       uint64
 	hasFate, wasLost  bool
 	advertAt, clockAt time.Duration
-	// isClockAcked means that the peer has received a clock sample since it started.
+	// isClockAcked means that the peer has received a clock sample since it started or was last silent.
 	isClockAcked bool
+	// ackedSentAt is the send time of the newest acknowledged frame.
+	ackedSentAt time.Duration
 	// Every frame carries a new version of the advert until the counter advertEnd-1 is acknowledged.
 	advertVersion uint32
 	advertEnd     uint64
@@ -107,6 +109,7 @@ func (l *Link) setPeer(peer *fleet.Station) {
 func (l *Link) startExchange() {
 	next := l.transport.sessions.GetNextCounter(l.peer.ID)
 	l.exchange = exchange{channels: map[channelKey]*Channel{}, ackAt: clock.Never, ackedEnd: next, fateCounter: next}
+	l.transport.clocks.ResetPeer(l.peer.ID)
 }
 
 // reset closes every channel, because the peer has lost its side of them.

@@ -51,6 +51,9 @@ func (l *Link) GetSilence(now time.Duration) time.Duration {
 	return now - l.heardAt
 }
 
+// HasAckedSince reports whether the peer has acknowledged a frame that was sent at or after since.
+func (l *Link) HasAckedSince(since time.Duration) bool { return l.ackedSentAt >= since }
+
 // HasSession reports whether a frame can be sent without a handshake.
 func (l *Link) HasSession() bool { return l.isLoopback() || l.arrived != 0 }
 

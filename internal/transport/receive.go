@@ -21,6 +21,9 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	} else {
 		l.arrived |= 1 << (l.largest - counter)
 	}
+	if now.Mono-l.heardAt > clockSilence {
+		l.isClockAcked, l.clockAt = false, now.Mono
+	}
 	if l.heardAt = now.Mono; isFirst {
 		// The handshake has shown that the peer is alive.
 		l.confirmAlive(now.Mono, l.lastNeedsAck)
@@ -139,6 +142,7 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	if isRemembered {
 		lostBefore = l.getSentFrame(largest).sentAt - l.path.getReorderTime()
 		l.isClockAcked = l.isClockAcked || l.getSentFrame(largest).hasClock
+		l.ackedSentAt = l.getSentFrame(largest).sentAt
 	}
 	if isNew && now.Mono-l.silentSince > outageTime+l.path.roundTrip {
 		// The frames of an outage have no fate, whichever acknowledgement is the first to arrive.

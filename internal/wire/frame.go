@@ -77,7 +77,7 @@ const (
 // Size bounds for filling a frame.
 const (
 	// MaxHeaderBytes covers the flags, the acknowledgement, the clock sample and the counts.
-	MaxHeaderBytes = 1 + (binary.MaxVarintLen64 + 4 + 4 + 2) + 3*binary.MaxVarintLen64 + 12
+	MaxHeaderBytes = 1 + (binary.MaxVarintLen64 + 4 + 4 + 2) + 4*binary.MaxVarintLen64 + 12
 	// MaxFragmentOverhead covers a fragment's sequence number, flags and length.
 	MaxFragmentOverhead = binary.MaxVarintLen64 + 2
 	// MaxAckDelay is the largest Ack.Delay.
@@ -105,7 +105,7 @@ func (f *Frame) Append(out []byte) []byte {
 		out = append(out, byte(ack.Largest), byte(ack.Earlier))
 	}
 	if f.HasClock {
-		for _, value := range [...]int64{f.Clock.UnixMillis, f.Clock.MinOffsetMillis, f.Clock.MaxOffsetMillis} {
+		for _, value := range [...]int64{f.Clock.UnixMillis, f.Clock.MinOffsetMillis, f.Clock.MaxOffsetMillis, f.Clock.StepMillis} {
 			out = binary.AppendVarint(out, value)
 		}
 	}
@@ -152,7 +152,9 @@ func (f *Frame) Decode(plaintext []byte) error {
 		ack.Largest, ack.Earlier = uint64(reader.ReadUint8()), uint32(reader.ReadUint8())
 	}
 	if f.HasClock {
-		f.Clock = clockoffset.Sample{UnixMillis: reader.ReadVarint(), MinOffsetMillis: reader.ReadVarint(), MaxOffsetMillis: reader.ReadVarint()}
+		f.Clock = clockoffset.Sample{
+			UnixMillis: reader.ReadVarint(), MinOffsetMillis: reader.ReadVarint(), MaxOffsetMillis: reader.ReadVarint(), StepMillis: reader.ReadVarint(),
+		}
 	}
 	if flags&flagAdvert != 0 {
 		f.Advert = reader.ReadBytes(MaxAdvertBytes)

@@ -57,6 +57,15 @@ func (s *Simulation) Kill(station int, downtime time.Duration, disk scenario.Dis
 	s.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultKill, For: downtime, Disk: disk}, Stations: []int{station}})
 }
 
+// PauseMachine pauses a station for duration and stops both of its clocks meanwhile, as a hypervisor can.
+func (s *Simulation) PauseMachine(station int, duration time.Duration) {
+	s.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultPause, For: duration}, Stations: []int{station}})
+	s.Schedule(s.now+duration/2, func() {
+		st := s.stations[station]
+		st.startedAt, st.clockOffset = st.startedAt+duration, st.clockOffset-duration
+	})
+}
+
 // ReadRecord returns what is durable on a station's disk.
 func (s *Simulation) ReadRecord(station int, id decision.ID) (record decision.Record, found bool) {
 	record, found, err := s.stations[station].disk.FindRecord(id)

@@ -1,0 +1,70 @@
+package clockoffset
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// While a virtual machine is paused, its monotonic clock may stop too. By wall clocks alone that looks
+// like a step of all the peers' clocks, so the monotonic clocks are compared as well.
+
+// compareMonotonicClocks adds to e.pausedTime what a peer's monotonic clock has provably gained since
+// its last sample, which may be nil.
+func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Duration) {
+	minLead, maxLead := next.own.low-step, next.own.high-step
+	limit := maxLead - e.pausedTime
+	if last != nil && last.hasMaxMonoLead {
+		limit = last.maxMonoLead + (next.sampledAt-last.sampledAt)/driftDivisor
+	}
+	e.pausedTime = max(e.pausedTime, minLead-limit)
+	next.maxMonoLead, next.hasMaxMonoLead = min(limit, maxLead-e.pausedTime), true
+}
+
+// ResetPeer says that peer may have restarted, which gives its monotonic clock a new origin.
+func (e *Estimator) ResetPeer(peer fleet.StationID) {
+	if c := e.findPeer(peer); c != nil {
+		c.hasMaxMonoLead = false
+	}
+}
+
+// GetPausedTime returns the sum of the times that any peer's monotonic clock has gained on the own one.
+// One peer with a fast clock can raise it, so act only on GetLag.
+func (e *Estimator) GetPausedTime() time.Duration { return e.pausedTime }
+
+// GetLag returns how far now.Wall has provably fallen behind through pauses since GetPausedTime returned
+// pausedBefore. A step of any wall clock does not raise it.
+func (e *Estimator) GetLag(now clock.Now, pausedBefore time.Duration) time.Duration {
+	lag := e.pausedTime - pausedBefore
+	for _, c := range e.getNewestQuorum() {
+		lag = min(lag, c.reference.low-getEpoch(now))
+	}
+	return max(lag, 0)
+}
+
+// ListStalePeers returns the peers that GetLag needs a new sample from: none if a quorum of peers isFresh.
+func (e *Estimator) ListStalePeers(isFresh func(fleet.StationID) bool) (stale []fleet.StationID) {
+	newestCount, freshWeight := len(e.getNewestQuorum()), 0
+	for index := range e.peers {
+		if c := &e.peers[index]; isFresh(c.peer) {
+			freshWeight += vote{hasQuorum: c.hasQuorum}.getWeight()
+		} else if index < newestCount {
+			stale = append(stale, c.peer)
+		}
+		if freshWeight >= quorumSize {
+			return nil
+		}
+	}
+	return stale
+}
+
+// getNewestQuorum returns the fewest of the newest samples that are a quorum, or else the only current one. A
+// pause does not age the samples from before it, so they would outvote the first ones after it.
+func (e *Estimator) getNewestQuorum() []peerClock {
+	e.sortNewestFirst()
+	if len(e.peers) < quorumSize || e.peers[0].hasQuorum || e.peers[0].sampledAt-e.peers[quorumSize-1].sampledAt > sampleLifetime {
+		return e.peers[:min(len(e.peers), 1)]
+	}
+	return e.peers[:quorumSize]
+}

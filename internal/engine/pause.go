@@ -1,0 +1,64 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// A pause of a virtual machine can stop the monotonic clock, and so delay every timer. Only a peer can tell.
+
+const (
+	// pauseCheckTime is how long before and after an execution a station that has had no exchange with a peer
+	// for that long starts one. It spans a round trip and a retry on a radio link.
+	pauseCheckTime = time.Second
+	// maxPauseCheckInterval limits the backoff of the check after an execution while no peer answers.
+	maxPauseCheckInterval = 30 * time.Second
+)
+
+// removeLag moves the member's timers forward by the pauses that peers have proven.
+func (m *membership) removeLag(now clock.Now) {
+	if lag := m.engine.clocks.GetLag(m.readTimerClock(now), m.pausedTime); lag > m.engine.settings.MaxClockError {
+		m.createdAt, m.pausedTime = m.createdAt-lag, m.pausedTime+lag
+	}
+}
+
+// schedulePauseCheck asks for clock samples just before the execution. That time depends on the
+// threshold, so the group's GO must be certain.
+func (m *membership) schedulePauseCheck(now clock.Now) {
+	if checkAt := m.getExecuteAt() - pauseCheckTime; m.record.Group == protocol.GroupAllGo && now.Mono < checkAt {
+		m.pauseTimer.Fire = func(now clock.Now) { m.engine.network.RefreshClockSamples(now, now.Mono-pauseCheckTime) }
+		m.engine.timers.Set(&m.pauseTimer, checkAt)
+	}
+}
+
+// watchExecution raises the alarm if the first clock samples after the execution show that it missed its window.
+func (m *membership) watchExecution(executedAt time.Duration) {
+	e := m.engine
+	m.pauseTimer.Fire = func(now clock.Now) {
+		m.removeLag(now)
+		if executedAt > m.getExecuteNotAfter() {
+			m.reportLateExecution(now)
+		} else if !e.network.RefreshClockSamples(now, executedAt) {
+			e.timers.Set(&m.pauseTimer, now.Mono+min(now.Mono-executedAt, maxPauseCheckInterval))
+		}
+	}
+	e.timers.Set(&m.pauseTimer, executedAt+pauseCheckTime)
+}
+
+// reportLateExecution leaves the alarm to the reconciler, which tells the other members.
+func (m *membership) reportLateExecution(now clock.Now) {
+	e, id := m.engine, m.record.Spec.ID
+	if e.live[id] == m {
+		m.isHandOverRequested = true
+		m.advance(now)
+	}
+	if m.record.Execution != decision.ExecutionExecuted {
+		return
+	}
+	if e.live[id] == m || !e.reconciler.MarkMissed(e.correctClock(now), id) {
+		e.timers.Set(&m.pauseTimer, now.Mono+writeRetryDelay)
+	}
+}
