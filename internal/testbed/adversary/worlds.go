@@ -58,7 +58,7 @@ func buildScheduledCutWorld(terms scenario.Terms, seed uint64) (*scenario.World,
 	terms.MinGo = new(0.25)
 	if terms.Timing == decision.TimingEarliest {
 		terms.CancelTime = new(cancelTime)
-		cutAt = cancelTime + burstSize*openInterval + 100*time.Millisecond
+		cutAt = cancelTime + burstSize*openInterval - 100*time.Millisecond
 	}
 	period := deadline + recoveryTime
 	world, err := expandWorld(seed, "duration: %v\nfleet: {stations: %d, towers: 2}\nnetwork: {loss: 0}\nload: {rate: 0}",
