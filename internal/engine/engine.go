@@ -131,6 +131,8 @@ func New(now clock.Now, config Config) (*Engine, error) {
 func (e *Engine) probeClocks(now clock.Now) {
 	offset := e.clocks.GetOffset(now)
 	isDoubtful := offset.Proven.Abs() > e.settings.MaxClockError || now.Mono > e.joinAfterMono && now.Wall.Before(e.joinAfter)
+	// The relay may be down, and decisions from before the start wait for a sample.
+	isDoubtful = isDoubtful || !offset.HasSample && now.Mono >= e.joinAfterMono && len(e.live) > 0
 	if isDoubtful && !offset.IsFresh && now.Mono >= e.clockProbeAt {
 		e.clockProbeAt = now.Mono + clockProbeInterval
 		e.network.ProbeNeighbors(now, minQuorumFleetSize)

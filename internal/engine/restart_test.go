@@ -92,6 +92,18 @@ func TestRestartWithFastClockExecutesOnceLinkReturns(t *testing.T) {
 	f.requireTogetherOrNoGo(id, members...)
 }
 
+func TestRestartWithoutRelayTakesTimeFromNeighbors(t *testing.T) {
+	f := startFleet(t, 8, fixThreshold(1))
+	relays, others := f.splitByRole()
+	members := others[:3]
+	id := f.open(members[0], f.buildRequest(members...))
+	f.advanceToDeadline(id, -time.Second)
+	f.Kill(relays[0], time.Hour, scenario.DiskKeep)
+	f.Kill(members[1], 100*time.Millisecond, scenario.DiskKeep)
+	f.advanceToDeadline(id, 5*time.Second)
+	f.requireExecuted(id, members...)
+}
+
 func TestRestartDelaysUnconfirmedByAtMostTwoSeconds(t *testing.T) {
 	overdueAt := decision.ExecuteWindow + engine.DefaultSettings().ConfirmTimeout
 	for _, restartAt := range []time.Duration{overdueAt - 2*time.Second, overdueAt, overdueAt + time.Minute} {

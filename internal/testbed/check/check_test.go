@@ -208,6 +208,9 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"unsaved with a working disk", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addUnsaved}},
 		{"silence under a disk fault", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addFault(history.FaultDiskStall, second, end)}},
 		{"recovering forever with a current disk", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addKill(second, history.DiskKeep), addResult(40*second, decision.StatusRecovering)}},
+		{"recovering for over the full duration while dark", 3, check.RuleLateResult, []step{
+			addAllNoGo, removeOutcome, addKill(second, history.DiskKeep), addFault(history.FaultStationOutage, 0, end), addResult(40*second, decision.StatusRecovering),
+		}},
 		{"uncertain result released early", 3, check.RuleEarlyResult, []step{addSplit, moveEntry("decided", 5*second)}},
 		{"bound that is not 1/rounds", 3, check.RuleWrongBound, []step{addAllGo, editEntries(func(e *history.Entry) { e.View.SplitBound /= 2 }, "decided")}},
 		{"result with no bound", 3, check.RuleWrongBound, []step{addAllGo, editEntries(func(e *history.Entry) { e.View.Rounds = 0 }, "decided")}},

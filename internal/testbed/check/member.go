@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
 // memberCheck applies the rules that concern one member of one decision.
@@ -230,12 +231,26 @@ func (m *memberCheck) checkResultAfterRestart(deadline time.Duration) {
 	for _, n := range m.notes {
 		hasRecord := m.acceptedAt != never && !m.hadCondition(diskLost, n.at)
 		isOpen := n.status == decision.StatusPending || n.status == decision.StatusRecovering && hasRecord
-		if n.kind == noteStatus && isOpen && n.at > deadline+recoveryTime &&
+		if n.kind == noteStatus && isOpen && n.at > deadline+recoveryTime && !m.mayAwaitClock(n.at) &&
 			!m.timeline.hasCondition(down|drained|paused|diskFaulty|unrecorded, n.at-recoveryTime, n.at) {
 			m.fail(RuleLateResult, "it restarted, and its status was still %s at %s; the deadline was %s", n.status, formatTime(n.at), formatTime(m.getResultDeadline()))
 			return
 		}
 	}
+}
+
+// mayAwaitClock reports whether the member restarted less than the decision's duration before at, and has been
+// dark or partitioned since. With no peer to confirm its clock, it must wait that long.
+func (m *memberCheck) mayAwaitClock(at time.Duration) bool {
+	g := m.group
+	isCutOff := func(span interval) bool {
+		return m.timeline.hasCondition(dark, span.start, span.end) ||
+			g.hasFault(g.listRoute(), span, func(f *Fault) bool { return f.Kind == history.FaultPartition })
+	}
+	return isCutOff(interval{at - recoveryTime, at}) && slices.ContainsFunc(g.result.Faults, func(kill Fault) bool {
+		return kill.Kind == history.FaultKill && slices.Contains(kill.Stations, int(m.station)) &&
+			kill.End <= at && at <= kill.End+g.notAfter-g.startedAt+recoveryTime && isCutOff(interval{kill.End, kill.End + recoveryTime})
+	})
 }
 
 // checkStability requires every later answer to repeat the saved outcome.
