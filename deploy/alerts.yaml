@@ -18,7 +18,7 @@ groups:
         expr: last_over_time(gonogo_open_alarms{alarm="missed"}[1d]) > 0
         labels: {severity: critical}
         annotations:
-          summary: A member saved GO, and no controller took its execute.
+          summary: A member saved GO, and no controller took its execute in time.
       - alert: GonogoSplit
         expr: last_over_time(gonogo_open_alarms{alarm="split"}[1d]) > 0
         labels: {severity: critical}

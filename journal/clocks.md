@@ -52,3 +52,60 @@ The first sweep also found uncertain results 6.6 s before the deadline. The plan
 Simulated: 80 stations at 15% loss, with overlapping steps of +5 s, −1 s and +1 h at random and busiest stations. 7,014 decisions over
 20 seeds had no execution split and no violation. In seed 1, all 167 decisions without a stepped member were GO; of the other 166, 35
 executed together and 131 were NO-GO.
+
+## A restart with a fast clock
+
+A restored member set its timers from an unchecked wall clock, and corrected them at the first quorum. With a clock an hour ahead it had
+closed by then. It showed GO or not, and `inspect` returned K, while the group was still making levels. One strategy split 2 of 50 thresholds.
+
+| Option | Verdict |
+|---|---|
+| Hold back only `execute` until a sample arrives | The old code. Closing, the hand-over to the reconciler and `inspect` each leaked separately |
+| Save the boot ID and the monotonic time with each record | Not built. It covers a restart of the process, and wrong clocks come with a restart of the machine |
+| **Take the start as the creation time until a peer confirms the clock** | Kept. Every timer derives from that one value, in the engine and the reconciler. The strategy splits at most 1 of 50 |
+| Count only a narrow sample as a confirmation | Built, and replaced. One slow round trip would cost a correct clock its execution |
+| **Delay the timers by the part of the sample's uncertainty that exceeds the settle period** | Kept. The window's end does not move, so the delay cannot cause a late execution |
+
+The cost is that a member that restarts while cut off reports `abstained` up to one duration later. The checker took that for a late result
+in 56 of 60 runs of the `disk-failure` adversary, and now allows it for a member that is dark or partitioned.
+
+## A paused virtual machine
+
+A member whose clocks all stood still for 10 s switched 10 s late, although it had measured the offset. The first idea was to move the timers
+whenever a quorum proves them slow. But once a time daemon has stepped the guest's wall clock, the station sees exactly what it would if the
+whole fleet had stepped forward, and then the timers must stay. Wall clocks cannot tell the two apart.
+
+| Option | Verdict |
+|---|---|
+| Withhold `execute` when the timers are disputed | Not built. A fleet-wide step would split every scheduled execution |
+| **Send the sum of the wall clock's steps with each sample, and compare monotonic clocks** | Kept. It is one byte unless the clock has stepped |
+| Trust one peer's monotonic clock | Not built. chrony slews that clock too, so one bad time server would move a relay's timers. The newest quorum's wall clocks must show the lag as well |
+| **Send a sample at once to a peer that was silent for 1.5 s** | Kept. An acknowledgement without a sample then proves that there was no long pause, so busy links need no probe |
+| **Probe an idle link 1 s before and after an execution** | Kept. Otherwise the blind time is a keepalive period, 8 to 25 s |
+
+Simulated bytes per decision, `small.yaml` for 10 minutes, seeds 1 to 4:
+
+| Variant | Bytes |
+|---|---|
+| Before | 35,673, 31,412, 34,691, 35,757 |
+| Without the sample after silence | 35,805, 31,366, 34,595, 35,893 |
+| Without the probes | 35,636, 31,458, 34,750, 36,000 |
+| With both | 35,637, 31,459, 34,751, 36,001 |
+
+The scenario's own 15 s had suggested up to 14% more, which the longer runs did not bear out.
+
+A late execution reuses `missed`, which every controller and alert rule already treats as an alarm. That alarm used to end once the member
+reported `switched`, so the record has a flag that keeps it open.
+
+## What the time daemons tell the kernel
+
+`wait-for-clock` accepted any `maxerror` below 16 s. From the sources:
+
+| Daemon | Before it has synchronized | After |
+|---|---|---|
+| NTPsec to 1.2.4 (`start_kern_loop` in `ntp_loopfilter.c`) | `STA_PLL`, and both errors 16 µs: seconds in a field of microseconds. Commit fe098d00d fixes it | An offset, its jitter and its root distance |
+| chrony (`sys_timex.c`, `sys_generic.c`) | Both errors 16 s | Both include the offset still to slew. `STA_UNSYNC` stays set without `rtcsync` |
+| timesyncd (`manager_adjust_clock`) | Nothing | Both errors 0. `STA_UNSYNC` stays set if the RTC keeps local time |
+
+So neither `STA_UNSYNC` nor `maxerror` works for all three. The command now also recognizes NTPsec's starting state, and waits while over 400 ms
+is left to slew. The states are tested as values; no daemon was run.

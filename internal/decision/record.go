@@ -111,6 +111,8 @@ type Record struct {
 	Resolution *Resolution
 	// WasUnsaved and WasUnconfirmed outlast their alarms, which a control centre may not have received yet.
 	WasUnsaved, WasUnconfirmed bool
+	// WasLate goes with ExecutionMissed if execute was handed over, and a pause of the clocks came to light afterwards.
+	WasLate bool
 	// IdempotencyKey and RequestDigest are set at the initiator only, and the key only for KeyScopeInitiator.
 	IdempotencyKey string
 	RequestDigest  uint64

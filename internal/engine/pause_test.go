@@ -48,6 +48,7 @@ func runMachinePauses(t *testing.T, lead, outage time.Duration, check func(f *te
 func (f *testFleet) requireMissedAlarm(id decision.ID, members []int, missedBy int) {
 	f.t.Helper()
 	require.Equal(f.t, "execution", f.getView(missedBy, id).Execution, decision.ExecutionMissed)
+	require.Equal(f.t, "open missed alarms", f.getStatus(missedBy).OpenAlarms.Missed, 1)
 	for _, member := range members {
 		require.Equal(f.t, fmt.Sprint("missed events at station ", member), f.countEvents(member, id, decision.EventMissed), 1)
 	}

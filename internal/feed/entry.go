@@ -43,7 +43,9 @@ type TransientAlarms uint8
 const (
 	RaisedUnsaved TransientAlarms = 1 << iota
 	RaisedUnconfirmed
-	allTransientAlarms = RaisedUnsaved | RaisedUnconfirmed
+	// RaisedLate keeps the missed alarm, which otherwise ends once all members have switched.
+	RaisedLate
+	allTransientAlarms = RaisedUnsaved | RaisedUnconfirmed | RaisedLate
 )
 
 // Entry is one member's account of one decision. It is immutable once built.
@@ -106,6 +108,9 @@ func NewRecordEntry(record *decision.Record, self fleet.StationID) *Entry {
 	entry.Own.HasLevel, entry.Own.Level, entry.Threshold = true, record.Level, record.Threshold
 	if record.Threshold != 0 && record.Group != protocol.GroupAllNoGo {
 		entry.Lead = record.GetLead()
+	}
+	if record.WasLate {
+		entry.Raised |= RaisedLate
 	}
 	if record.WasUnsaved {
 		entry.Raised |= RaisedUnsaved

@@ -26,7 +26,7 @@ func getAlarms(record *decision.Record, self fleet.StationID) alarmSet {
 	}
 	return encodeFlag(record.Confirmation == decision.ConfirmationUnconfirmed, alarmUnconfirmed) |
 		encodeFlag(record.Confirmation == decision.ConfirmationFailed, alarmFailed) |
-		encodeFlag(record.GetMissed(self)&^record.Switched != 0, alarmMissed) |
+		encodeFlag(record.GetMissed(self)&^record.Switched != 0 || record.WasLate, alarmMissed) |
 		encodeFlag(record.Group == protocol.GroupSplit, alarmSplit)
 }
 
@@ -131,7 +131,7 @@ func (r *Reconciler) MarkMissed(now clock.Now, id decision.ID) bool {
 	if e == nil {
 		return err == nil
 	}
-	e.latest.Execution, e.isDirty = decision.ExecutionMissed, true
+	e.latest.Execution, e.latest.WasLate, e.isDirty = decision.ExecutionMissed, true, true
 	e.reopenRecord(now)
 	return r.retainEntry(now, e)
 }

@@ -87,7 +87,7 @@ func (s *Summary) FindAlarmCauses() (causes [AlarmTypeCount]protocol.MemberSet) 
 	case decision.ConfirmationUnconfirmed:
 		causes[AlarmUnconfirmed] = results.GetUnreported()
 	}
-	if view.Confirmation != decision.ConfirmationCompleted {
+	if view.Confirmation != decision.ConfirmationCompleted || s.Raised&feed.RaisedLate != 0 {
 		causes[AlarmMissed] = s.Missed
 	}
 	causes[AlarmUnsaved] = s.selectMembers(func(state *decision.MemberState) bool { return state.Status == decision.StatusUnsaved })

@@ -65,7 +65,7 @@ export function formatCause(decision) {
   const note = decision.note ? `: “${decision.note}”` : "";
   if (decision.failed_by) return `Did not switch at ${formatNames(decision.failed_by)}`;
   if (decision.unreported) return `No result from ${formatNames(decision.unreported)}`;
-  if (decision.missed_by) return `No controller took the command at ${formatNames(decision.missed_by)}`;
+  if (decision.missed_by) return `No controller took the command in time at ${formatNames(decision.missed_by)}`;
   if (decision.unreachable) return `Waiting for contact with ${formatNames(decision.unreachable)}`;
   if (decision.missing_votes) return `Waiting for the vote of ${formatNames(decision.missing_votes)}`;
   if (decision.outcome !== "no_go") return "";
@@ -98,7 +98,7 @@ export const alarmTexts = {
     "Stop the order. Check the equipment at every member, resolve, then complete or reverse the action."),
   failed: createAlarmText("Failed", "The equipment did not switch",
     "Stop the order. Check this equipment and its controller’s log, resolve, then complete or reverse the action."),
-  missed: createAlarmText("Missed", "No controller took the command",
+  missed: createAlarmText("Missed", "No controller took the command in time",
     "Stop the order. Restart this controller, check its equipment, resolve, then complete or reverse the action."),
   unconfirmed: createAlarmText("Unconfirmed", "No report of switching",
     "Stop the order. Restore the station, controller or link. Failing that, have the equipment checked, and resolve with its position."),

@@ -1,0 +1,23 @@
+package database
+
+import (
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestLateExecutionAlarmsThoughAllHaveSwitched(t *testing.T) {
+	d := openInMemory(t)
+	record := decision.Record{
+		Spec: *newSpec(benchmarkStart, 0, 1, 2), Durable: protocol.Durable{Outcome: protocol.OutcomeGo}, Group: protocol.GroupAllGo,
+		Execution: decision.ExecutionExecuted, Result: decision.ResultSwitched, Confirmation: decision.ConfirmationCompleted,
+	}
+	addEntry(t, d, 1, feed.NewRecordEntry(&record, 1))
+	require.Equal(t, "alarm counts", d.GetAlarmCounts(), [AlarmTypeCount]int{})
+	record.Execution, record.WasLate = decision.ExecutionMissed, true
+	addEntry(t, d, 1, feed.NewRecordEntry(&record, 1))
+	require.Equal(t, "alarm counts", d.GetAlarmCounts(), [AlarmTypeCount]int{AlarmMissed: 1})
+}
