@@ -51,7 +51,7 @@ func TestBestAdversariesApproachBound(t *testing.T) {
 	for name, timing := range map[string]decision.Timing{
 		"cut-after-vote": decision.TimingFixed, "watch-executions": decision.TimingEarliest, "scheduled-cut": decision.TimingEarliest,
 	} {
-		if result := runExperiment(t, name, timing, 300, 2, nil); result.SplitRate < 0.5/experimentRounds {
+		if result := runExperiment(t, name, timing, 600, 2, nil); result.SplitRate < 0.5/experimentRounds {
 			t.Errorf("%s: split rate = %.3f, expected about 0.1", name, result.SplitRate)
 		}
 	}

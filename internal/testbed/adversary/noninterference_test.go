@@ -375,13 +375,17 @@ func TestRules2And14ThresholdDoesNotShow(t *testing.T) {
 }
 
 func TestTraceComparisonFindsLeaks(t *testing.T) {
-	for name, newEngine := range map[string]engineFactory{
-		"stop at the threshold": newStoppingEngine, "report at once after a restart": newEagerRestartEngine,
-		"show the time of execution at the threshold": newEarlyTimeEngine,
+	for name, test := range map[string]struct {
+		newEngine engineFactory
+		timing    decision.Timing
+	}{
+		"stop at the threshold":                       {newStoppingEngine, decision.TimingFixed},
+		"report at once after a restart":              {newEagerRestartEngine, decision.TimingFixed},
+		"show the time of execution at the threshold": {newEarlyTimeEngine, decision.TimingEarliest},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if findLeak(t, layout{0, 5, 20 * time.Second, decision.TimingEarliest}, &disturbances[1], newEngine) == "" {
+			if findLeak(t, layout{0, 5, 20 * time.Second, test.timing}, &disturbances[1], test.newEngine) == "" {
 				t.Error("no difference was found")
 			}
 		})

@@ -42,45 +42,36 @@ func buildGroupWorld(terms scenario.Terms, seed uint64) (*scenario.World, error)
 	return world, nil
 }
 
-// buildScheduledCutWorld returns bursts of decisions that have one victim each. From a fixed time during
-// a burst's levels, a one-way partition stops the victims from receiving.
+// buildScheduledCutWorld returns a burst of decisions that have one victim each. From a fixed time during
+// their levels, a one-way partition stops the victims from receiving.
 func buildScheduledCutWorld(terms scenario.Terms, seed uint64) (*scenario.World, error) {
 	const (
-		stationCount, victimCount = 60, 10
-		burstCount, burstSize     = 5, 100
-		openInterval              = 3 * time.Millisecond
-		// cancelTime makes the levels of an earliest execution start at a known time, after the votes.
-		cancelTime   = 2 * time.Second
-		recoveryTime = 5 * time.Second
+		stationCount, victimCount, decisionCount = 60, 10, 100
+		openInterval                             = 3 * time.Millisecond
+		// startAt is when the levels of every earliest execution start, well after the votes.
+		startAt = 2 * time.Second
 	)
-	deadline := terms.Deadline
-	cutAt := deadline - 4*time.Second - time.Duration(terms.Rounds)*100*time.Millisecond
-	terms.MinGo = new(0.25)
-	if terms.Timing == decision.TimingEarliest {
-		terms.CancelTime = new(cancelTime)
-		cutAt = cancelTime + burstSize*openInterval - 100*time.Millisecond
-	}
-	period := deadline + recoveryTime
-	world, err := expandWorld(seed, "duration: %v\nfleet: {stations: %d, towers: 2}\nnetwork: {loss: 0}\nload: {rate: 0}",
-		(burstCount-1)*period+time.Second, stationCount)
+	world, err := expandWorld(seed, "duration: 1s\nfleet: {stations: %d, towers: 2}\nnetwork: {loss: 0}\nload: {rate: 0}", stationCount)
 	if err != nil {
 		return nil, err
 	}
 	random := rand.New(scenario.NewSource(seed, "adversary", 0))
 	stations := random.Perm(stationCount)
 	victims, others := stations[:victimCount], stations[victimCount:]
-	for burst := range burstCount {
-		start := time.Duration(burst) * period
-		for i := range burstSize {
-			random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
-			members := append([]int{victims[i%victimCount]}, others[:groupSize-1]...)
-			world.AddDecision(start+time.Duration(i)*openInterval, others[0], members, terms)
+	cutAt := terms.Deadline - 4*time.Second - time.Duration(terms.Rounds)*100*time.Millisecond
+	terms.MinGo = new(0.25)
+	for i := range decisionCount {
+		openAt := time.Duration(i) * openInterval
+		if terms.Timing == decision.TimingEarliest {
+			terms.CancelTime, cutAt = new(startAt-openAt), startAt+200*time.Millisecond
 		}
-		world.Faults = append(world.Faults, scenario.Fault{
-			FaultSpec: scenario.FaultSpec{Kind: scenario.FaultPartition, At: start + cutAt, For: deadline - cutAt + time.Second, OneWay: true},
-			Stations:  slices.Sorted(slices.Values(others)),
-		})
+		random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+		world.AddDecision(openAt, others[0], append([]int{victims[i%victimCount]}, others[:groupSize-1]...), terms)
 	}
+	world.Faults = []scenario.Fault{{
+		FaultSpec: scenario.FaultSpec{Kind: scenario.FaultPartition, At: cutAt, For: terms.Deadline - cutAt + time.Second, OneWay: true},
+		Stations:  slices.Sorted(slices.Values(others)),
+	}}
 	return world, nil
 }
 
