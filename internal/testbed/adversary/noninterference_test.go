@@ -26,30 +26,39 @@ const (
 	pollInterval = 250 * time.Millisecond
 )
 
-// layout is a fleet, and the size and deadline of the target decision.
+// layout is a fleet with a background load, and the target decision in it.
 type layout struct {
-	wiredRelayCount, memberCount int
-	deadline                     time.Duration
-	timing                       decision.Timing
+	buildWorld func(*testing.T) *scenario.World
+	// members starts with station 0, the initiator.
+	members  []int
+	deadline time.Duration
+	timing   decision.Timing
 }
 
-// startRun returns a run just before the target opens. A background load shares its links and batches.
-func (l layout) startRun(t *testing.T, threshold protocol.Level, newEngine engineFactory) (*run, decision.Request) {
-	world := parseWorld(t, fmt.Sprintf(`
+// newLayout returns a small fleet whose background load shares the target's links and batches.
+func newLayout(wiredRelayCount, memberCount int, deadline time.Duration, timing decision.Timing) layout {
+	members := make([]int, memberCount)
+	for i := range members {
+		members[i] = i
+	}
+	return layout{members: members, deadline: deadline, timing: timing, buildWorld: func(t *testing.T) *scenario.World {
+		return parseWorld(t, fmt.Sprintf(`
 duration: 8s
 fleet: {stations: 14, towers: 2, centres: 1, wired_relays: %d}
 network: {loss: 0.2, duplicate: 0.02}
-load: {rate: 2, group_size: {min: 3, max: 6}, no_vote: 0.2, rounds: 10, deadline: 8s}`, l.wiredRelayCount))
+load: {rate: 2, group_size: {min: 3, max: 6}, no_vote: 0.2, rounds: 10, deadline: 8s}`, wiredRelayCount))
+	}}
+}
+
+// startRun returns a run just before the target opens.
+func (l layout) startRun(t *testing.T, threshold protocol.Level, newEngine engineFactory) (*run, decision.Request) {
+	world := l.buildWorld(t)
 	// Every threshold that station 0 draws is the chosen one, so it opens nothing else.
 	world.Decisions = slices.DeleteFunc(world.Decisions, func(other scenario.Decision) bool { return other.Initiator == 0 })
 	for index := range world.Decisions {
 		world.Decisions[index].Index = index
 	}
-	members := make([]int, l.memberCount)
-	for i := range members {
-		members[i] = i
-	}
-	target := world.AddDecision(2*time.Second, 0, members, scenario.Terms{Rounds: traceRounds, Deadline: l.deadline, Timing: l.timing})
+	target := world.AddDecision(2*time.Second, 0, l.members, scenario.Terms{Rounds: traceRounds, Deadline: l.deadline, Timing: l.timing})
 	r := newRun(t, world, target, threshold, newEngine)
 	r.advanceTo(0)
 	r.advanceTo(r.GetLoadStart() + target.At - time.Millisecond)
@@ -60,10 +69,10 @@ load: {rate: 2, group_size: {min: 3, max: 6}, no_vote: 0.2, rounds: 10, deadline
 func findLayouts(t *testing.T, timing decision.Timing) map[string]layout {
 	layouts := map[string]layout{}
 	topologies := []wire.Topology{wire.TopologyArea, wire.TopologyWired, wire.TopologyStar, wire.TopologyFlood}
-	candidates := []layout{{0, 10, 20 * time.Second, timing}, {1, 5, 0, timing}, {1, 14, 0, timing}}
+	candidates := []layout{newLayout(0, 10, 20*time.Second, timing), newLayout(1, 5, 0, timing), newLayout(1, 14, 0, timing)}
 	for deadline := 8 * time.Second; deadline >= 3*time.Second; deadline -= 500 * time.Millisecond {
 		for _, memberCount := range []int{5, 6, 10} {
-			candidates = append(candidates, layout{0, memberCount, deadline, timing})
+			candidates = append(candidates, newLayout(0, memberCount, deadline, timing))
 		}
 	}
 	for _, l := range candidates {
@@ -179,6 +188,9 @@ type trace struct {
 	closeAt time.Duration
 	// reportCount is the number of entries about the target that have reached the centre.
 	reportCount int
+	// datagramCounts is indexed by sender and receiver.
+	datagramCounts map[[2]int]int
+	relays         []int
 }
 
 // tracedEngine adds the timers and the centre's input to a trace.
@@ -221,6 +233,7 @@ func (tr *trace) attachHooks(r *run) {
 	r.hooks.OnSend = func(now time.Duration, datagram sim.Datagram) sim.Verdict {
 		tr.addLine(now, "datagram %d to %d, %d bytes", datagram.From, datagram.To, len(datagram.Payload))
 		tr.lines[len(tr.lines)-1].payload = string(datagram.Payload)
+		tr.datagramCounts[[2]int{datagram.From, datagram.To}]++
 		return sim.Verdict{}
 	}
 	r.hooks.OnBatch = func(now time.Duration, station int, batch *decision.Batch) {
@@ -269,7 +282,7 @@ func (tr *trace) pollStations(r *run, request decision.Request) {
 // recordTrace runs until the time end, or if that is zero until just after the members close.
 func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Level, newEngine engineFactory, end time.Duration) *trace {
 	var r *run
-	tr := &trace{allSavedAt: map[protocol.Level]time.Duration{}}
+	tr := &trace{allSavedAt: map[protocol.Level]time.Duration{}, datagramCounts: map[[2]int]int{}}
 	r, request := l.startRun(t, threshold, func(station int, now clock.Now, config engine.Config) (sim.Engine, error) {
 		inner, err := newEngine(station, now, config)
 		return tracedEngine{inner.(fullEngine), func(output *engine.Output) {
@@ -280,23 +293,23 @@ func recordTrace(t *testing.T, l layout, d *disturbance, threshold protocol.Leve
 	})
 	tr.attachHooks(r)
 	plainMembers := r.listMembers(false)
-	var relays []int
 	for station := range r.GetFleet().Stations() {
 		r.callEngine(station, func(now clock.Now, e sim.Engine) {
 			if status := e.GetStatus(now); status.IsRelay {
-				relays = append(relays, station)
+				tr.relays = append(tr.relays, station)
 			}
 		})
 	}
 	// A member's level counts even after its disk is replaced.
-	levels := make([]protocol.Level, l.memberCount)
+	levels := make([]protocol.Level, len(l.members))
 	r.onSaved = func(station int, record *decision.Record) {
-		levels[station] = max(levels[station], record.Level)
+		index := slices.Index(l.members, station)
+		levels[index] = max(levels[index], record.Level)
 		lowest := slices.Min(levels)
 		tr.highestLevel, tr.closeAt = slices.Max(levels), r.getCloseTime(min(lowest, threshold))
 		if _, isKnown := tr.allSavedAt[lowest]; !isKnown {
 			if tr.allSavedAt[lowest] = r.Now(); lowest == faultLevel-1 {
-				d.apply(r, plainMembers, relays)
+				d.apply(r, plainMembers, tr.relays)
 			}
 		}
 	}
@@ -385,7 +398,7 @@ func TestTraceComparisonFindsLeaks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if findLeak(t, layout{0, 5, 20 * time.Second, test.timing}, &disturbances[1], test.newEngine) == "" {
+			if findLeak(t, newLayout(0, 5, 20*time.Second, test.timing), &disturbances[1], test.newEngine) == "" {
 				t.Error("no difference was found")
 			}
 		})
