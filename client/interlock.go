@@ -1,0 +1,227 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// maxInterlockWait limits how long a proposal waits for the decision that holds its equipment.
+	maxInterlockWait = 10 * time.Second
+	// voteMargin is the time before vote_by that is kept for the check, the save and the vote.
+	voteMargin   = 100 * time.Millisecond
+	maxNoteBytes = 120
+)
+
+// TruncateNote shortens text to the longest note that a station accepts.
+func TruncateNote(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxNoteBytes)], "")
+}
+
+// Precedes reports whether d has priority over other when both need the same equipment. The lower ID, and so the
+// earlier creation, wins. Every station sees the same order.
+func (d Decision) Precedes(other Decision) bool { return d.ID < other.ID }
+
+// IsSettled reports whether d needs its equipment no longer: all members have switched, none will, or an
+// operator has resolved it.
+func (d Decision) IsSettled() bool {
+	return d.Confirmation == ConfirmationCompleted || d.Group == GroupAllNoGo || d.Resolution != nil || d.Test
+}
+
+// Interlocks reserves equipment for one decision at a time, and votes so that one of two crossing proposals
+// succeeds. It is safe for concurrent use.
+type Interlocks struct {
+	client *Client
+	save   func(holders map[string]string) error
+
+	mutex sync.Mutex
+	// holders is replaced and never changed, so save may retain it.
+	holders map[string]string
+	// changed is closed and replaced when there is news of a holder.
+	changed chan struct{}
+}
+
+// NewInterlocks starts from holders, which maps names of equipment to decision IDs. save must make its argument
+// durable for the next start, and must not call the Interlocks.
+func (c *Client) NewInterlocks(holders map[string]string, save func(holders map[string]string) error) *Interlocks {
+	return &Interlocks{client: c, save: save, holders: maps.Clone(holders), changed: make(chan struct{})}
+}
+
+// Vote answers a proposal. It reserves equipment, calls check, and votes YES if both succeed. Otherwise it votes NO,
+// or cancels a YES from the opening request, and returns the note that it gave. A test reserves nothing.
+//
+// If proposal precedes the decision that holds the equipment, Vote cancels that one or, if it is too late, waits for
+// another member's veto. It also waits for the confirmation of a holder that has executed. So call it from a goroutine
+// of its own, and keep passing events to Update. check may be called more than once.
+func (l *Interlocks) Vote(ctx context.Context, proposal Decision, equipment []string, check func(context.Context) error) (refusal string, err error) {
+	if proposal.Test {
+		equipment = nil
+	}
+	cause := l.acquire(ctx, proposal, equipment, check)
+	if cause == nil {
+		cause = check(ctx)
+	}
+	if cause != nil {
+		refusal = TruncateNote(cause.Error())
+	}
+	var current Decision
+	switch {
+	case cause == nil:
+		current, err = l.client.Vote(ctx, proposal.ID, VoteYes)
+	case proposal.Vote == VoteYes:
+		current, err = l.client.Cancel(ctx, proposal.ID, refusal)
+	default:
+		current, err = l.client.VoteWithNote(ctx, proposal.ID, VoteNo, refusal)
+	}
+	if err != nil {
+		// A YES may still have been saved, so the equipment stays reserved.
+		return refusal, err
+	}
+	return refusal, l.Update(current)
+}
+
+// Update takes the decision of each event, and releases its equipment if it IsSettled.
+func (l *Interlocks) Update(decision Decision) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !slices.Contains(l.listHolders(), decision.ID) {
+		return nil
+	}
+	return l.editHolders(func(holders map[string]string) {
+		maps.DeleteFunc(holders, func(_, id string) bool { return id == decision.ID && decision.IsSettled() })
+	})
+}
+
+// Release frees the equipment of a decision that is not settled. Call it only once a person has checked that equipment.
+func (l *Interlocks) Release(id string) error {
+	return l.Update(Decision{ID: id, Resolution: &Resolution{}})
+}
+
+// ListHolders returns the IDs of the decisions that hold equipment, in order.
+func (l *Interlocks) ListHolders() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.listHolders()
+}
+
+// GetHolder returns the ID of the decision that holds the named equipment, or the empty string.
+func (l *Interlocks) GetHolder(name string) string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.holders[name]
+}
+
+func (l *Interlocks) listHolders() []string {
+	return slices.Compact(slices.Sorted(maps.Values(l.holders)))
+}
+
+// editHolders changes nothing if the save fails. It requires the mutex.
+func (l *Interlocks) editHolders(edit func(holders map[string]string)) error {
+	edited := map[string]string{}
+	maps.Copy(edited, l.holders)
+	edit(edited)
+	if !maps.Equal(edited, l.holders) {
+		if err := l.save(edited); err != nil {
+			return fmt.Errorf("save the interlocks: %w", err)
+		}
+	}
+	close(l.changed)
+	l.holders, l.changed = edited, make(chan struct{})
+	return nil
+}
+
+// conflictError says that equipment is held for another decision.
+type conflictError struct {
+	equipment, holderID string
+	changed             <-chan struct{}
+}
+
+func (e *conflictError) Error() string {
+	return "decision " + e.holderID + " holds the interlock of " + e.equipment
+}
+
+// tryAcquire takes all of equipment or none of it.
+func (l *Interlocks) tryAcquire(id string, equipment []string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, name := range equipment {
+		if holderID := l.holders[name]; holderID != "" && holderID != id {
+			return &conflictError{equipment: name, holderID: holderID, changed: l.changed}
+		}
+	}
+	return l.editHolders(func(holders map[string]string) {
+		for _, name := range equipment {
+			holders[name] = id
+		}
+	})
+}
+
+// acquire cannot deadlock across stations: of two undecided actions, only the one that precedes ever waits.
+func (l *Interlocks) acquire(ctx context.Context, proposal Decision, equipment []string, check func(context.Context) error) error {
+	timeout := time.After(min(time.Until(proposal.VoteBy)-voteMargin, maxInterlockWait))
+	for {
+		var conflict *conflictError
+		if err := l.tryAcquire(proposal.ID, equipment); !errors.As(err, &conflict) {
+			return err
+		}
+		holder, err := l.challengeHolder(ctx, proposal, conflict.holderID, check)
+		switch {
+		case err != nil:
+			return err
+		case holder.IsSettled():
+			if err := l.Update(holder); err != nil {
+				return err
+			}
+			continue
+		case !shouldWait(proposal, holder):
+			return conflict
+		}
+		select {
+		case <-conflict.changed:
+		case <-timeout:
+			return conflict
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// challengeHolder cancels the holder if proposal precedes it and could take its place, and returns its current state.
+func (l *Interlocks) challengeHolder(ctx context.Context, proposal Decision, holderID string, check func(context.Context) error) (Decision, error) {
+	holder, err := l.client.Get(ctx, holderID, 0)
+	if err != nil || holder.Outcome != OutcomePending || !proposal.Precedes(holder) {
+		return holder, err
+	}
+	if current, err := l.client.Get(ctx, proposal.ID, 0); err != nil || current.Outcome != OutcomePending {
+		return holder, err
+	}
+	if err := check(ctx); err != nil {
+		return holder, err
+	}
+	cancelled, err := l.client.Cancel(ctx, holderID, "it crossed the earlier decision "+proposal.ID)
+	if GetErrorCode(err) == CodeTooLate {
+		return holder, nil
+	}
+	return cancelled, err
+}
+
+// shouldWait reports whether holder may be about to release the equipment to proposal.
+func shouldWait(proposal, holder Decision) bool {
+	switch {
+	case proposal.Vote == VoteYes:
+		// The opening request has voted, so the time to cancel is running out.
+		return false
+	case holder.Outcome == OutcomePending:
+		// A retry can overtake the end of the attempt before it.
+		return proposal.Precedes(holder) || proposal.RetryOf == holder.ID
+	default:
+		// The next step of an order can overtake the confirmation or the resolution of this one.
+		return holder.Execution != ExecutionScheduled
+	}
+}
