@@ -1,0 +1,153 @@
+// Package config reads the YAML file that maps a station's actions to its equipment.
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/unicode/norm"
+)
+
+// Defaults.
+const (
+	DefaultAPI            = "127.0.0.1:7480"
+	defaultOperateTimeout = 5 * time.Second
+	defaultRequestTimeout = 500 * time.Millisecond
+	defaultUnit           = 1
+)
+
+const maxFileBytes = 4 << 20
+
+// Config is the whole file.
+type Config struct {
+	API       string `yaml:"api"`
+	TokenFile string `yaml:"token_file"`
+	CAFile    string `yaml:"ca_file"`
+	Directory string `yaml:"directory"`
+	// Equipment and Actions are nil if there is no file. The keys of Actions have passed NormalizeAction.
+	Equipment map[string]Equipment `yaml:"equipment"`
+	Actions   map[string]Action    `yaml:"actions"`
+}
+
+// Action is this station's part of a decision. Both fields map names of equipment to positions.
+type Action struct {
+	Set     map[string]string `yaml:"set"`
+	Require map[string]string `yaml:"require"`
+}
+
+// Equipment is one switching device. Exactly one of Simulated and Modbus is set.
+type Equipment struct {
+	OperateTimeout time.Duration `yaml:"operate_timeout"`
+	Simulated      *Simulated    `yaml:"simulated"`
+	Modbus         *Modbus       `yaml:"modbus"`
+}
+
+// Simulated is a device that exists only as files. It starts in the first of Positions.
+type Simulated struct {
+	Positions []string `yaml:"positions"`
+}
+
+// Modbus is a device behind a Modbus TCP server.
+type Modbus struct {
+	Address        string              `yaml:"address"`
+	Unit           *Number             `yaml:"unit"`
+	RequestTimeout time.Duration       `yaml:"request_timeout"`
+	Ready          []Condition         `yaml:"ready"`
+	Positions      map[string]Position `yaml:"positions"`
+}
+
+// Position says how to recognize a position and, unless Command is nil, how to reach it.
+type Position struct {
+	Command *Command    `yaml:"command"`
+	Status  []Condition `yaml:"status"`
+}
+
+// Condition holds if the bits of Mask at the point equal its Value.
+type Condition struct {
+	Point `yaml:",inline"`
+	Mask  *Number `yaml:"mask"`
+}
+
+// Command writes Value to the point and, if Pulse is positive, 0 after that time.
+type Command struct {
+	Point `yaml:",inline"`
+	Pulse time.Duration `yaml:"pulse"`
+}
+
+// NormalizeAction makes texts equal that differ only in letter case, white space or the encoding of accents.
+func NormalizeAction(action string) string {
+	return norm.NFC.String(strings.ToLower(strings.Join(strings.Fields(action), " ")))
+}
+
+// Load reads and validates a file. The paths in it are relative to its directory.
+func Load(path string) (*Config, error) {
+	content, err := readFile(path)
+	if err != nil {
+		return nil, err
+	}
+	c, err := parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, field := range []*string{&c.TokenFile, &c.CAFile, &c.Directory} {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	return c, nil
+}
+
+func readFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if len(content) > maxFileBytes {
+		return nil, fmt.Errorf("%s: larger than the limit of %d bytes", path, maxFileBytes)
+	}
+	return content, err
+}
+
+func parse(content []byte) (*Config, error) {
+	c, decoder := &Config{}, yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(c); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	var rest any
+	if err := decoder.Decode(&rest); rest != nil || err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.New(`expected one YAML document, and found text after "---"`)
+	}
+	c.applyDefaults()
+	if err := c.validate(); err != nil {
+		return nil, err
+	}
+	actions := make(map[string]Action, len(c.Actions))
+	for text, action := range c.Actions {
+		actions[NormalizeAction(text)] = action
+	}
+	c.Actions = actions
+	return c, nil
+}
+
+func (c *Config) applyDefaults() {
+	c.API = cmp.Or(c.API, DefaultAPI)
+	for name, equipment := range c.Equipment {
+		equipment.OperateTimeout = cmp.Or(equipment.OperateTimeout, defaultOperateTimeout)
+		if modbus := equipment.Modbus; modbus != nil {
+			modbus.RequestTimeout = cmp.Or(modbus.RequestTimeout, defaultRequestTimeout)
+			modbus.Unit = cmp.Or(modbus.Unit, new(Number(defaultUnit)))
+		}
+		c.Equipment[name] = equipment
+	}
+}

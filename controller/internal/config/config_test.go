@@ -1,0 +1,99 @@
+package config
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+)
+
+const shippedPath = "../../../deploy/controller.yaml"
+
+func readShipped(t testing.TB) string {
+	content, err := os.ReadFile(shippedPath)
+	require.NoError(t, err)
+	return string(content)
+}
+
+func TestLoadAppliesDefaultsAndResolvesPaths(t *testing.T) {
+	c, err := Load(shippedPath)
+	require.NoError(t, err)
+	require.Equal(t, []string{"../../../deploy/controller.token", "", "/var/lib/gonogo-controller"}, []string{c.TokenFile, c.CAFile, c.Directory})
+	require.Equal(t, 5*time.Second, c.Equipment["Q1"].OperateTimeout)
+	require.Equal(t, Location{TableHoldingRegister, 0}, c.Equipment["Q8"].Modbus.Positions["open"].Command.GetLocation())
+}
+
+func TestFilesAsEditorsSaveThemAreEqual(t *testing.T) {
+	text := readShipped(t)
+	expected, err := parse([]byte(text))
+	require.NoError(t, err)
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	require.NoError(t, err)
+	for name, variant := range map[string]string{
+		"BOM and CRLF":   "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"),
+		"UTF-16":         utf16,
+		"document marks": "---\n" + text + "---\n",
+		"letter case":    strings.Replace(text, "close tie 14:", "Close  TIE 14:", 1),
+		"empty lines":    strings.TrimSpace(strings.ReplaceAll(text, "\n", "  \n\n")),
+	} {
+		actual, err := parse([]byte(variant))
+		require.NoError(t, err, name)
+		require.Equal(t, expected, actual, name)
+	}
+}
+
+func TestNumbersAndNamesAreReadAsWritten(t *testing.T) {
+	c, err := parse([]byte(strings.NewReplacer("coil: 1,", "coil: 0017,", "Q1", "052", "closed", "on").Replace(readShipped(t))))
+	require.NoError(t, err)
+	require.Equal(t, Location{TableCoil, 17}, c.Equipment["052"].Modbus.Positions["on"].Command.GetLocation())
+}
+
+func TestErrorsNameTheCause(t *testing.T) {
+	text := readShipped(t)
+	for _, test := range []struct{ old, replacement, expected string }{
+		{text, "", "token_file: is required"},
+		{"actions:", "---\nactions:", "one YAML document"},
+		{"require:", "requires:", "field requires not found"},
+		{"  open tie 14:", "  close tie 14:", `"close tie 14" already defined`},
+		{"  open tie 14:", "  Close tie 14:", "only in letter case"},
+		{"set: {Q1: open}", "", "actions.open tie 14: needs set or require"},
+		{"set: {Q1: open}", "set: {Q2: open}", `no equipment is named "Q2"`},
+		{"require: {Q8: open}", "require: {Q8: }", `Q8 has the positions ["closed" "open"], and not ""`},
+		{"command: {coil: 0, value: 1, pulse: 200ms}", "", `position "open" of Q1 has no command`},
+		{"operate_timeout: 8s", "simulated: {}", "equipment.Q8: needs either simulated or modbus"},
+		{"8s", "-8s", "operate_timeout: -8s is outside"},
+		{"8s", "8", "cannot unmarshal !!int `8` into time.Duration"},
+		{":5020", "", "address: expected host:port"},
+		{"unit: 1", "unit: 256", "unit: 256 is above 255"},
+		{"coil: 0", "coil: 400001", `expected a number from 0 to 65535, got "400001"`},
+		{"coil: 0", "discrete_input: 0", "discrete_input 0 is read-only"},
+		{"coil: 0", "coil: 0, holding_register: 0", "needs exactly one of"},
+		{"coil: 0, value: 1", "coil: 0", "coil 0 needs a value"},
+		{"coil: 0, value: 1", "coil: 0, value: 2", "coil 0 is 0 or 1, and not 2"},
+		{"coil: 0, value: 1", "coil: 0, value: 0", "a pulse ends by writing 0"},
+		{"coil: 1,", "coil: 0,", `"closed" and "open" have the same command`},
+		{"mask: 0x3", "mask: 0x2", "lacks bits of value 0x1"},
+		{"mask: 0x3, value: 2", "mask: 0x4, value: 4", `"closed" and "open" can hold together`},
+	} {
+		_, err := parse([]byte(strings.Replace(text, test.old, test.replacement, 1)))
+		require.ErrorContains(t, err, test.expected)
+	}
+}
+
+func FuzzAcceptedActionsNameDefinedPositions(f *testing.F) {
+	f.Add([]byte(readShipped(f)))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		c, err := parse(content)
+		if err != nil {
+			return
+		}
+		for _, action := range c.Actions {
+			for name, position := range action.Set {
+				require.Contains(t, c.Equipment[name].listPositions(), position)
+			}
+		}
+	})
+}

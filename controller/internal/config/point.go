@@ -1,0 +1,87 @@
+package config
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Number is a Modbus address or value.
+type Number uint16
+
+// UnmarshalYAML reads leading zeros as decimal, as manuals mean them. YAML would read 0017 as 15.
+func (n *Number) UnmarshalYAML(node *yaml.Node) error {
+	base := 10
+	if strings.ContainsAny(node.Value, "xXbB") {
+		base = 0
+	}
+	value, err := strconv.ParseUint(node.Value, base, 16)
+	if err != nil {
+		return fmt.Errorf("line %d: expected a number from 0 to %d, got %q", node.Line, math.MaxUint16, node.Value)
+	}
+	*n = Number(value)
+	return nil
+}
+
+// Table is one of the four address spaces of Modbus.
+type Table string
+
+// Tables.
+const (
+	TableCoil            Table = "coil"
+	TableDiscreteInput   Table = "discrete_input"
+	TableHoldingRegister Table = "holding_register"
+	TableInputRegister   Table = "input_register"
+)
+
+// IsBit reports whether the table holds single bits.
+func (t Table) IsBit() bool { return t == TableCoil || t == TableDiscreteInput }
+
+// Location is a zero-based address in a table.
+type Location struct {
+	Table   Table
+	Address uint16
+}
+
+func (l Location) String() string { return fmt.Sprintf("%s %d", l.Table, l.Address) }
+
+// Point is a value at a location. In a valid one, Value and exactly one other field are set.
+type Point struct {
+	Coil            *Number `yaml:"coil"`
+	DiscreteInput   *Number `yaml:"discrete_input"`
+	HoldingRegister *Number `yaml:"holding_register"`
+	InputRegister   *Number `yaml:"input_register"`
+	Value           *Number `yaml:"value"`
+}
+
+func (p Point) listLocations() (locations []Location) {
+	for table, address := range map[Table]*Number{
+		TableCoil: p.Coil, TableDiscreteInput: p.DiscreteInput, TableHoldingRegister: p.HoldingRegister, TableInputRegister: p.InputRegister,
+	} {
+		if address != nil {
+			locations = append(locations, Location{table, uint16(*address)})
+		}
+	}
+	return locations
+}
+
+// GetLocation requires a valid point.
+func (p Point) GetLocation() Location { return p.listLocations()[0] }
+
+// IsMetBy reports whether the condition holds for the value at its location.
+func (c Condition) IsMetBy(value uint16) bool { return Number(value)&c.getMask() == *c.Value }
+
+func (c Condition) getMask() Number {
+	if c.Mask == nil {
+		return math.MaxUint16
+	}
+	return *c.Mask
+}
+
+// excludes reports whether c and other cannot hold together.
+func (c Condition) excludes(other Condition) bool {
+	return c.GetLocation() == other.GetLocation() && (*c.Value^*other.Value)&c.getMask()&other.getMask() != 0
+}

@@ -1,0 +1,152 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	maxOperateTimeout = 10 * time.Minute
+	// maxRequestTimeout is the execution window.
+	maxRequestTimeout = 2 * time.Second
+)
+
+// problemList collects the defects of a file, each with the path of its key.
+type problemList []error
+
+// require adds a problem unless isValid, which it returns.
+func (p *problemList) require(isValid bool, key, format string, arguments ...any) bool {
+	if !isValid {
+		*p = append(*p, fmt.Errorf("%s: %s", key, fmt.Sprintf(format, arguments...)))
+	}
+	return isValid
+}
+
+func listKeys[V any](values map[string]V) []string { return slices.Sorted(maps.Keys(values)) }
+
+func (c *Config) validate() error {
+	var problems problemList
+	problems.require(c.TokenFile != "", "token_file", "is required")
+	problems.require(c.Directory != "", "directory", "is required")
+	problems.require(len(c.Actions) > 0, "actions", "needs at least one action")
+	for _, name := range listKeys(c.Equipment) {
+		c.Equipment[name].validate(&problems, name)
+	}
+	spellings := map[string]string{}
+	for _, text := range listKeys(c.Actions) {
+		key, normalized := "actions."+text, NormalizeAction(text)
+		problems.require(spellings[normalized] == "", key, "differs from %q only in letter case or spacing", spellings[normalized])
+		spellings[normalized] = text
+		c.validateAction(&problems, key, c.Actions[text])
+	}
+	return errors.Join(problems...)
+}
+
+func (c *Config) validateAction(problems *problemList, key string, action Action) {
+	problems.require(len(action.Set)+len(action.Require) > 0, key, "needs set or require")
+	requirePosition := func(key, name, position string) bool {
+		equipment, isDefined := c.Equipment[name]
+		positions := equipment.listPositions()
+		return problems.require(isDefined, key, "no equipment is named %q", name) &&
+			problems.require(slices.Contains(positions, position), key, "%s has the positions %q, and not %q", name, positions, position)
+	}
+	for _, name := range listKeys(action.Require) {
+		requirePosition(key+".require", name, action.Require[name])
+	}
+	for _, name := range listKeys(action.Set) {
+		position, modbus := action.Set[name], c.Equipment[name].Modbus
+		if requirePosition(key+".set", name, position) && modbus != nil {
+			problems.require(modbus.Positions[position].Command != nil, key+".set", "position %q of %s has no command", position, name)
+		}
+	}
+}
+
+func (e Equipment) listPositions() []string {
+	switch {
+	case e.Modbus != nil:
+		return listKeys(e.Modbus.Positions)
+	case e.Simulated != nil:
+		return e.Simulated.Positions
+	default:
+		return nil
+	}
+}
+
+func (e Equipment) validate(problems *problemList, name string) {
+	key := "equipment." + name
+	problems.require(e.OperateTimeout > 0 && e.OperateTimeout <= maxOperateTimeout, key+".operate_timeout", "%v is outside 0s to %v", e.OperateTimeout, maxOperateTimeout)
+	if !problems.require((e.Simulated == nil) != (e.Modbus == nil), key, "needs either simulated or modbus") {
+		return
+	}
+	problems.require(len(e.listPositions()) >= 2, key, "needs at least two positions")
+	for _, position := range e.listPositions() {
+		problems.require(position != "" && !strings.Contains(position, "\n"), key, "position %q is not one line of text", position)
+	}
+	if e.Modbus != nil {
+		e.Modbus.validate(problems, key+".modbus", e.OperateTimeout)
+	} else {
+		problems.require(!strings.Contains(name, "/"), key, `the name of simulated equipment is a file name, and cannot contain "/"`)
+	}
+}
+
+func (m *Modbus) validate(problems *problemList, key string, operateTimeout time.Duration) {
+	problemCount := len(*problems)
+	host, portText, _ := net.SplitHostPort(m.Address)
+	port, err := strconv.ParseUint(portText, 10, 16)
+	problems.require(host != "" && err == nil && port != 0, key+".address", "expected host:port, usually with port 502, got %q", m.Address)
+	problems.require(*m.Unit <= math.MaxUint8, key+".unit", "%d is above %d", *m.Unit, math.MaxUint8)
+	problems.require(m.RequestTimeout > 0 && m.RequestTimeout <= maxRequestTimeout, key+".request_timeout", "%v is outside 0s to %v", m.RequestTimeout, maxRequestTimeout)
+	validateConditions(problems, key+".ready", m.Ready)
+	names := listKeys(m.Positions)
+	for _, name := range names {
+		position, key := m.Positions[name], key+".positions."+name
+		problems.require(len(position.Status) > 0, key+".status", "is required")
+		validateConditions(problems, key+".status", position.Status)
+		if position.Command != nil {
+			position.Command.validate(problems, key+".command", operateTimeout)
+		}
+	}
+	if len(*problems) > problemCount {
+		return
+	}
+	for index, name := range names {
+		for _, other := range names[:index] {
+			a, b := m.Positions[other], m.Positions[name]
+			isDistinct := slices.ContainsFunc(a.Status, func(c Condition) bool { return slices.ContainsFunc(b.Status, c.excludes) })
+			problems.require(isDistinct, key+".positions", "the status of %q and %q can hold together; give one point a different value in each", other, name)
+			// A device that is in position gets its command too, which would toggle it.
+			isToggle := a.Command != nil && b.Command != nil && a.Command.GetLocation() == b.Command.GetLocation() && *a.Command.Value == *b.Command.Value
+			problems.require(!isToggle, key+".positions", "%q and %q have the same command", other, name)
+		}
+	}
+}
+
+func validateConditions(problems *problemList, key string, conditions []Condition) {
+	for _, c := range conditions {
+		if c.validate(problems, key) {
+			problems.require(c.getMask() != 0 && *c.Value&^c.getMask() == 0, key, "mask %#x is zero or lacks bits of value %#x", c.getMask(), *c.Value)
+			problems.require(c.Mask == nil || !c.GetLocation().Table.IsBit(), key, "mask applies only to registers")
+		}
+	}
+}
+
+func (c *Command) validate(problems *problemList, key string, operateTimeout time.Duration) {
+	if c.Point.validate(problems, key) {
+		problems.require(c.Coil != nil || c.HoldingRegister != nil, key, "%v is read-only; use coil or holding_register", c.GetLocation())
+		problems.require(c.Pulse >= 0 && c.Pulse <= operateTimeout, key, "pulse %v is outside 0s to the operate_timeout of %v", c.Pulse, operateTimeout)
+		problems.require(c.Pulse == 0 || *c.Value != 0, key, "a pulse ends by writing 0, so its value cannot be 0")
+	}
+}
+
+func (p Point) validate(problems *problemList, key string) bool {
+	return problems.require(len(p.listLocations()) == 1, key, "needs exactly one of coil, discrete_input, holding_register and input_register") &&
+		problems.require(p.Value != nil, key, "%v needs a value", p.GetLocation()) &&
+		problems.require(*p.Value <= 1 || !p.GetLocation().Table.IsBit(), key, "%v is 0 or 1, and not %d", p.GetLocation(), *p.Value)
+}

@@ -1,0 +1,52 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+)
+
+// Check prints the state of the station, of each device and of each action, and operates nothing. It fails if the
+// station or a device is unusable.
+func Check(ctx context.Context, station *client.Client, settings *config.Config, output io.Writer) error {
+	failureCount := 0
+	printResult := func(subject, state string, err error) {
+		if err != nil {
+			failureCount++
+			state = "ERROR: " + err.Error()
+		}
+		fmt.Fprintf(output, "%s: %s\n", subject, state)
+	}
+	token, err := station.DescribeToken(ctx)
+	if err == nil && !slices.Contains(token.Scopes, client.ScopeControl) {
+		err = fmt.Errorf("token %q lacks the scope %q", token.Name, client.ScopeControl)
+	}
+	printResult("station "+settings.API, "accepts the token", err)
+	s := newSwitchgear(settings)
+	for _, name := range s.listNames() {
+		position, err := s.devices[name].ReadPosition(ctx)
+		if err == nil && position == "" {
+			err = errors.New("the status matches no position")
+		} else if err == nil {
+			err = s.devices[name].CheckReady(ctx)
+		}
+		printResult("equipment "+name, position, err)
+	}
+	for _, text := range slices.Sorted(maps.Keys(s.actions)) {
+		if readyNames, err := s.checkAction(ctx, s.actions[text]); err != nil {
+			fmt.Fprintf(output, "action %q: would be refused: %v\n", text, err)
+		} else {
+			fmt.Fprintf(output, "action %q: would command %q\n", text, readyNames)
+		}
+	}
+	if failureCount > 0 {
+		return fmt.Errorf("%d of %d checks failed", failureCount, len(s.devices)+1)
+	}
+	return nil
+}

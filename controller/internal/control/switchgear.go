@@ -1,0 +1,89 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+// trialDevice is the one simulated device of a controller with no configuration file.
+const trialDevice = "operations"
+
+// switchgear is all of a station's equipment, with the actions on it.
+type switchgear struct {
+	devices map[string]equipment.Device
+	// actions is nil if every action goes to trialDevice.
+	actions     map[string]config.Action
+	lockoutPath string
+}
+
+func newSwitchgear(c *config.Config) *switchgear {
+	s := &switchgear{devices: equipment.NewDevices(c), actions: c.Actions, lockoutPath: filepath.Join(c.Directory, "lockout")}
+	if c.Actions == nil {
+		s.devices[trialDevice] = equipment.Device{Driver: equipment.NewSimulated(c.Directory, trialDevice, "unused")}
+	}
+	return s
+}
+
+func (s *switchgear) listNames() []string { return slices.Sorted(maps.Keys(s.devices)) }
+
+func (s *switchgear) findAction(decisionID, text string) (config.Action, error) {
+	if s.actions == nil {
+		return config.Action{Set: map[string]string{trialDevice: fmt.Sprintf("%s %q", decisionID, text)}}, nil
+	}
+	action, found := s.actions[config.NormalizeAction(text)]
+	if !found {
+		return action, fmt.Errorf("the controller has no action %q", text)
+	}
+	return action, nil
+}
+
+// listEquipment returns the names of the devices that action sets or requires.
+func listEquipment(action config.Action) []string {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(action.Set)), maps.Keys(action.Require))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// checkAction returns the devices to command, or why action is unsafe. One that is already in position need not be
+// ready. If it is, it gets the command all the same, which replaces an output that a failed action has left latched.
+func (s *switchgear) checkAction(ctx context.Context, action config.Action) (readyNames []string, err error) {
+	if _, err := os.Lstat(s.lockoutPath); !errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.New("the switchgear is locked out")
+	}
+	for _, name := range listEquipment(action) {
+		position, err := s.devices[name].ReadPosition(ctx)
+		required, target := action.Require[name], action.Set[name]
+		switch {
+		case err != nil:
+		case position == "" || required != "" && position != required:
+			err = &positionError{position, required}
+		case target != "":
+			if readyErr := s.devices[name].CheckReady(ctx); readyErr == nil {
+				readyNames = append(readyNames, name)
+			} else if position != target {
+				err = readyErr
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return readyNames, nil
+}
+
+// positionError says that a device was read, and is not where it should be.
+type positionError struct{ actual, expected string }
+
+func (e *positionError) Error() string {
+	return fmt.Sprintf("the position is %s, expected %s", cmp.Or(e.actual, "undefined"), cmp.Or(e.expected, "a configured one"))
+}

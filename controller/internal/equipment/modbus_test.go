@@ -1,0 +1,67 @@
+package equipment
+
+import (
+	"context"
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+)
+
+// requestBytes is the length of a request for one value, with its header.
+const requestBytes = 12
+
+// startListener returns a driver whose server does only what the test does.
+func startListener(t *testing.T) (Driver, *net.TCPListener) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	point := config.Point{Coil: new(config.Number(7)), Value: new(config.Number(1))}
+	return modbusDriver{&config.Modbus{
+		Unit: new(config.Number(3)), RequestTimeout: time.Second,
+		Positions: map[string]config.Position{"closed": {Command: &config.Command{Point: point}, Status: []config.Condition{{Point: point}}}},
+	}, newModbusConnection(listener.Addr().String())}, listener
+}
+
+func TestUnansweredCommandIsSentOnceAndAborted(t *testing.T) {
+	driver, listener := startListener(t)
+	require.ErrorContains(t, driver.SendCommand(t.Context(), "closed"), "write 1 to coil 7")
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	defer connection.Close()
+	received, err := io.ReadAll(connection)
+	require.ErrorIs(t, err, syscall.ECONNRESET)
+	require.Equal(t, []byte{3, 5, 0, 7, 0xFF, 0}, received[6:])
+}
+
+func TestNoCommandIsSentAfterItsDeadline(t *testing.T) {
+	driver, listener := startListener(t)
+	expired, cancel := context.WithDeadline(t.Context(), time.Now())
+	defer cancel()
+	require.ErrorIs(t, driver.SendCommand(expired, "closed"), context.DeadlineExceeded)
+	require.NoError(t, listener.SetDeadline(time.Now().Add(50*time.Millisecond)))
+	_, err := listener.Accept()
+	require.Error(t, err)
+}
+
+func TestReadSurvivesAClosedConnection(t *testing.T) {
+	driver, listener := startListener(t)
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			request := make([]byte, requestBytes)
+			_, _ = io.ReadFull(connection, request)
+			_, _ = connection.Write(append(request[:4], 0, 4, 3, 1, 1, 1))
+			connection.Close()
+		}
+	}()
+	for range 3 {
+		position, err := driver.ReadPosition(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "closed", position)
+	}
+}
