@@ -1,65 +1,80 @@
 package admission
 
 import (
-	"maps"
+	"cmp"
+	"math"
 	"slices"
 	"time"
 )
 
-// rateSet counts the decisions that need each rate of frames that they all share.
-type rateSet map[float64]int
+// stream is the levels of one or more decisions on one link. Each level causes a frame, unless that would
+// exceed maxRate frames a second.
+type stream struct{ maxRate, levelRate float64 }
 
-func (s rateSet) add(rate float64) {
-	if rate > 0 {
-		s[rate]++
+// streamSet is in order of falling maxRate.
+type streamSet []stream
+
+// add returns the set with s added, or with a negative s.levelRate taken out again.
+func (set streamSet) add(s stream) streamSet {
+	if s.maxRate == 0 {
+		return set
 	}
+	// Rounding up to rateSteps an octave keeps the set short.
+	fraction, exponent := math.Frexp(s.maxRate)
+	s.maxRate = math.Ldexp(math.Ceil(fraction*2*rateSteps)/(2*rateSteps), exponent)
+	index, isFound := slices.BinarySearchFunc(set, s, func(a, b stream) int { return cmp.Compare(b.maxRate, a.maxRate) })
+	if !isFound {
+		return slices.Insert(set, index, s)
+	}
+	set[index].levelRate += s.levelRate
+	if set[index].levelRate < minRate {
+		return slices.Delete(set, index, index+1)
+	}
+	return set
 }
 
-// remove returns the highest rate that is left, given the highest so far.
-func (s rateSet) remove(rate, highest float64) float64 {
-	if s[rate]--; s[rate] > 0 {
-		return highest
+// boundFrameRate returns the most frames per second that the streams cause together. Any stream's maxRate
+// covers all slower ones, and the faster ones add at most their levels.
+func (set streamSet) boundFrameRate() float64 {
+	if len(set) == 0 {
+		return 0
 	}
-	if delete(s, rate); rate < highest {
-		return highest
+	bound, levelRate := math.Inf(1), 0.0
+	for _, s := range set {
+		bound, levelRate = min(bound, levelRate+s.maxRate), levelRate+s.levelRate
 	}
-	return slices.Max(slices.AppendSeq([]float64{0}, maps.Keys(s)))
+	// After each interval the link stays idle until the next level, if none has come meanwhile.
+	return min(bound, 1/(1/set[0].maxRate+math.Exp(-levelRate/set[0].maxRate)/levelRate))
 }
 
-// account is the reservations on one link. Its shared rates are maxima, and the others sums.
+// account is the reservations on one link. Its FrameRate and WiredRate follow from its streams, and its
+// other rates are sums.
 type account struct {
 	LinkCost
 	// index numbers the accounts of a ledger from 0.
-	index                  int
-	frameRates, wiredRates rateSet
-	streamCount            int
-	shares                 Shares
+	index                 int
+	streams, wiredStreams streamSet
+	streamCount           int
+	shares                Shares
 	// freeAt is when the link has carried the messages that have had their turn, at no more than messageShare of it.
 	freeAt       time.Duration
 	messageShare float64
 }
 
-// getDebited returns the link's rates with cost added.
-func (a *account) getDebited(cost *LinkCost) LinkCost {
-	return LinkCost{
-		Peer: cost.Peer, IsMember: cost.IsMember, FrameRate: max(a.FrameRate, cost.FrameRate), WiredRate: max(a.WiredRate, cost.WiredRate),
-		DirectRate: a.DirectRate + cost.DirectRate, DirectMeanRate: a.DirectMeanRate + cost.DirectMeanRate, EntryRate: a.EntryRate + cost.EntryRate,
-	}
+// apply debits cost for a sign of 1, and credits it for -1.
+func (a *account) apply(cost *LinkCost, sign float64) {
+	a.IsMember, a.streamCount = cost.IsMember, a.streamCount+int(sign)
+	a.streams = a.streams.add(stream{cost.FrameRate, sign * cost.LevelRate})
+	a.wiredStreams = a.wiredStreams.add(stream{cost.WiredRate, sign * cost.WiredLevelRate})
+	a.FrameRate, a.WiredRate = a.streams.boundFrameRate(), a.wiredStreams.boundFrameRate()
+	a.DirectRate += sign * cost.DirectRate
+	a.DirectMeanRate += sign * cost.DirectMeanRate
+	a.EntryRate += sign * cost.EntryRate
 }
 
-// credit undoes debit.
-func (a *account) credit(cost *LinkCost) LinkCost {
-	a.streamCount--
-	return LinkCost{
-		Peer: a.Peer, IsMember: a.IsMember, FrameRate: a.frameRates.remove(cost.FrameRate, a.FrameRate), WiredRate: a.wiredRates.remove(cost.WiredRate, a.WiredRate),
-		DirectRate: a.DirectRate - cost.DirectRate, DirectMeanRate: a.DirectMeanRate - cost.DirectMeanRate, EntryRate: a.EntryRate - cost.EntryRate,
-	}
-}
-
-// debit counts a decision, and returns the link's rates with its cost.
-func (a *account) debit(cost *LinkCost) LinkCost {
-	a.streamCount++
-	a.frameRates.add(cost.FrameRate)
-	a.wiredRates.add(cost.WiredRate)
-	return a.getDebited(cost)
+// copyFrom makes a equal to other, and reuses its memory.
+func (a *account) copyFrom(other *account) {
+	streams, wiredStreams := append(a.streams[:0], other.streams...), append(a.wiredStreams[:0], other.wiredStreams...)
+	*a = *other
+	a.streams, a.wiredStreams = streams, wiredStreams
 }

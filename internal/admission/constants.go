@@ -11,21 +11,13 @@ const (
 	maxShare = 0.95
 	// MaxFrameShare is the part of it that levels may take, so that offers always move.
 	MaxFrameShare = 0.85
-	// Under loss, levels may reserve up to maxOverbooking, and give way to offers down to maxYieldedShare. While they
-	// are faster than planned that falls to minYieldedShare, which the frames of the offers and votes need themselves.
-	maxOverbooking                   = 1.4
-	minYieldedShare, maxYieldedShare = 0.15, 0.42
-	// yieldGain is the exponent by which one sample of the stretch corrects that share.
-	yieldGain = 0.3
-	// A link then carries up to maxYieldingStreams decisions. Those beyond wire.MaxSlots send each level in full,
-	// but about half of a link's decisions hold no slot, because their levels have not started.
-	maxYieldingStreams = 2 * wire.MaxSlots
+	// maxStreams is the most decisions on a link. Those beyond wire.MaxSlots send each level in full.
+	maxStreams = 2 * wire.MaxSlots
 	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers
 	// that are refused, which no reservation holds.
 	guaranteedMessageShare = 0.85
-	// areaHeadroom is about the ratio of a decision's frames on the area route to those that a star or a
-	// flood reserves there for its votes and results.
-	areaHeadroom = 3.0
+	// rateSteps is the resolution of reserved frame rates, which costs 2% on average.
+	rateSteps = 16
 	// minRate is above the rounding error of a sum of rates whose terms have all been credited.
 	minRate = 1e-6
 	// SafeFrameShare is how much of a bottleneck guaranteed levels may fill when they run ahead.
@@ -61,6 +53,20 @@ const (
 	// queueingFullness of its time.
 	queueingStart    = 0.6
 	queueingFullness = 0.4
+
+	// An opening call waits minAnswerTime for the route, or on slow links for answerHopCount hops of a full
+	// datagram: to the initiator's relay, to the others, back, and half a hop for the waits.
+	minAnswerTime       = 900 * time.Millisecond
+	answerHopCount      = 4.5
+	answerDatagramBytes = 576
+	// Each of the 8 crossings is allowed answerDeviations of its jitter, which is 4 deviations of their sum.
+	answerDeviations = 1.4
+	// The first measurement meets the queue of the handshakes. That is taken to be startQueueBytes at the
+	// tower, and any jitter above maxJitterRatio of a link's delay.
+	startQueueBytes = 1500
+	maxJitterRatio  = 3
+	// busyShareCacheTime keeps the loop over the queue off the path of each frame.
+	busyShareCacheTime = 50 * time.Millisecond
 
 	// leaseTime of a relay's capacity may be in unconfirmed offers from one initiator. Refused offers
 	// keep counting against it, and are forgiven at a rate of leaseShare of the capacity for the whole cell.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
@@ -24,8 +25,12 @@ type LinkCost struct {
 	IsMember bool
 	// FrameRate is in frames per second, which all decisions on the link share.
 	FrameRate float64
-	// WiredRate is the same for the member's link to its wired relay.
-	WiredRate float64
+	// LevelRate is the levels per second that cross the link. Without loss each causes at most one frame.
+	LevelRate float64
+	// Slack is the part of the interval, in seconds, that Ledger.Relax does not scale.
+	Slack float64
+	// WiredRate and WiredLevelRate are the same for the member's link to its wired relay.
+	WiredRate, WiredLevelRate float64
 	// DirectRate is the frames per second that the member needs for this decision alone while a level
 	// passes, and DirectMeanRate their mean.
 	DirectRate, DirectMeanRate float64
@@ -43,9 +48,8 @@ type Cost struct {
 	Links []LinkCost
 	// DueAt is when the last invitation must have left, on the monotonic clock.
 	DueAt time.Duration
-	// IsGuaranteed means that the reserved intervals must hold. Otherwise the levels may yield to
-	// offers, and to traffic that bypasses the relay.
-	IsGuaranteed bool
+	// MayDelayOthers means that the decision fits even if it makes other invitations late.
+	MayDelayOthers bool
 }
 
 // Shares is the reserved part of each kind of bottleneck. Member is that of the fullest link at the other end.
@@ -64,12 +68,12 @@ type Capacity struct {
 	// link is for what many stations send to the relay, and uplink for what it paces itself.
 	link, uplink float64
 	// tower is zero if there is no tower.
-	tower float64
+	tower, cell float64
 }
 
 // NewCapacity returns the capacity of relay.
 func NewCapacity(relay fleet.StationID, capacity scheduler.Capacity) Capacity {
-	return Capacity{relay: relay, link: scheduler.GetUsableRate(capacity.Link), uplink: scheduler.GetPacedRate(capacity.Link), tower: capacity.TowerShare}
+	return Capacity{relay: relay, link: scheduler.GetUsableRate(capacity.Link), uplink: scheduler.GetPacedRate(capacity.Link), tower: capacity.TowerShare, cell: capacity.GetCellRate()}
 }
 
 // getPeerRate returns the bytes per second that the other end of link can take.
@@ -179,5 +183,5 @@ func (c Capacity) getTimes(links []LinkCost, getBytes func(*LinkCost) Bytes) (ti
 
 // GetMessageShare returns the share that messages can count on beside frameShare.
 func GetMessageShare(frameShare float64) float64 {
-	return guaranteedMessageShare * (maxShare - min(frameShare, MaxFrameShare))
+	return knob.F("gms", guaranteedMessageShare) * (maxShare - min(frameShare, MaxFrameShare))
 }

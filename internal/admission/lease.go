@@ -23,21 +23,13 @@ type Lease struct {
 
 // SetCapacity sizes the lease for a relay with memberCount members, and an own link of bytesPerSecond.
 func (l *Lease) SetCapacity(relay Capacity, memberCount int, bytesPerSecond float64) {
-	rate := relay.GetCellRate()
+	rate := relay.cell
 	l.limit, l.forgiveRate = min(rate*min(leaseOverbooking/float64(memberCount), 1), bytesPerSecond)*leaseTime.Seconds(), rate*leaseShare/float64(memberCount)
 }
 
 // GetLeaseTime returns the seconds for which one offer from each member would fill the relay.
 func (c Capacity) GetLeaseTime(memberCount int, offerBytes float64) float64 {
-	return float64(memberCount-1) * (offerBytes + offerOverheadBytes) / c.GetCellRate()
-}
-
-// GetCellRate returns the bytes per second that can pass between the relay and its members.
-func (c Capacity) GetCellRate() float64 {
-	if c.tower > 0 {
-		return min(c.link, c.tower/2)
-	}
-	return c.link
+	return float64(memberCount-1) * (offerBytes + offerOverheadBytes) / c.cell
 }
 
 // Allow reports whether a request may go on to the route, given the pressure that the relay reports.
@@ -46,7 +38,7 @@ func (l *Lease) Allow(now time.Duration, pressure float64) bool {
 	if l.unconfirmedBytes+max(l.forgivenAt-now, 0).Seconds()*l.forgiveRate > l.limit {
 		return false
 	}
-	// A station opens few decisions, so the credit starts at a value of its own; see SetCredit.
+	// A station opens few decisions, so the credit starts at a random value.
 	l.credit += 1 - min(pressure, 1)
 	if l.credit < 1 {
 		return false
@@ -54,9 +46,6 @@ func (l *Lease) Allow(now time.Duration, pressure float64) bool {
 	l.credit--
 	return true
 }
-
-// SetCredit sets the phase, from 0 to 1, of the requests that pass under pressure.
-func (l *Lease) SetCredit(credit float64) { l.credit = credit }
 
 // Debit counts an offer that is on its way.
 func (l *Lease) Debit(offerBytes int) { l.unconfirmedBytes += float64(offerBytes + offerOverheadBytes) }

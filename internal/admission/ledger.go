@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
@@ -19,18 +21,18 @@ type Ledger struct {
 	// total has no Member share.
 	total Shares
 	// bypassBytes is the bytes per second that cross the tower and not the relay.
-	bypassBytes                        float64
-	guaranteedCount, unguaranteedCount int
-	isLossy                            bool
-	queue                              turnQueue
-	// yieldedShare is the share that levels keep when they give way to messages.
-	yieldedShare float64
+	bypassBytes float64
+	queue       turnQueue
+	// capacityShare is the part of capacity that the scheduler has found to exist.
+	capacityShare, frameRatio float64
 	// busyUntil is until when a decision that barely fitted, or did not, makes the relay report that it is queueing.
 	busyUntil time.Duration
 	// offers is the offers' work per second, refused ones included, and messages all admitted work.
 	offers, messages workRate
 	// forecast is the memory of newLinkForecast.
 	forecast linkForecast
+	// trial is the memory of getFramesWith.
+	trial account
 }
 
 // Reservation is a Cost that the ledger has debited.
@@ -58,7 +60,7 @@ func (r *Reservation) GetMemberTurn(member fleet.StationID) time.Duration {
 
 // NewLedger returns an empty ledger.
 func NewLedger(capacity Capacity) *Ledger {
-	l := &Ledger{capacity: capacity, yieldedShare: maxYieldedShare, accounts: map[fleet.StationID]*account{}, offers: newWorkRate(), messages: newWorkRate()}
+	l := &Ledger{capacity: capacity, capacityShare: 1, frameRatio: 1, accounts: map[fleet.StationID]*account{}, offers: newWorkRate(), messages: newWorkRate()}
 	l.updateQueue(0)
 	return l
 }
@@ -68,60 +70,64 @@ func (l *Ledger) SetCapacity(now time.Duration, capacity Capacity) {
 	l.capacity = capacity
 	// Sorting keeps the rounding of the sums deterministic.
 	for _, peer := range slices.Sorted(maps.Keys(l.accounts)) {
-		a := l.accounts[peer]
-		l.setRates(a, a.LinkCost)
+		l.updateShares(l.accounts[peer])
 	}
 	l.updateQueue(now)
 }
 
-// SetLossy takes in whether the relay's own links lose frames, which ends every guarantee.
-func (l *Ledger) SetLossy(now time.Duration, isLossy bool) {
-	l.isLossy = isLossy
+// SetMeasurements takes in that only capacityShare of the capacity exists, and the scheduler's stretch. What
+// messages leave carries the frames at that stretch, which limits what they can need at the reserved intervals.
+func (l *Ledger) SetMeasurements(now time.Duration, capacityShare, stretch float64) {
+	usage := l.GetUsage(now)
+	l.capacityShare, l.frameRatio = capacityShare, min((1-usage.MessageShare)*stretch*knob.F("mf", 1)/max(usage.FrameShare, minRate), 1)
 	l.updateQueue(now)
 }
 
-// RecordStretch takes in the scheduler's stretch, at regular intervals. Below 1 the levels get more frames than
-// their plans ask for, often because they have not started, so they can yield more to messages.
-func (l *Ledger) RecordStretch(now time.Duration, stretch float64) {
-	l.yieldedShare = min(max(l.yieldedShare*math.Pow(stretch, yieldGain), minYieldedShare), maxYieldedShare)
-	l.updateQueue(now)
+// getMessageShares returns the shares at which the queue drains beside frames. Where capacity is missing
+// the reserved frames no longer fit, and the prediction says how many more decisions are worth admitting.
+func (l *Ledger) getMessageShares(frames Shares) work {
+	limit := l.capacityShare * GetMessageShare(0) * knob.F("cm", 1)
+	return work{min(GetMessageShare(frames.Link*l.frameRatio), limit), min(GetMessageShare(frames.Tower*l.frameRatio), limit)}
 }
 
-// isYielding reports whether the levels may give way to messages, because no guarantee is at stake.
-func (l *Ledger) isYielding() bool {
-	return l.isLossy || l.guaranteedCount == 0 && l.unguaranteedCount > 0
-}
-
-func (l *Ledger) getMessageShare(frameShare float64, isYielding bool) float64 {
-	if isYielding {
-		return maxShare - min(frameShare, l.yieldedShare)
-	}
-	return GetMessageShare(frameShare)
-}
-
-func (l *Ledger) getMessageShares(frames Shares, isYielding bool) work {
-	return work{l.getMessageShare(frames.Link, isYielding), l.getMessageShare(frames.Tower, isYielding)}
-}
-
-func (l *Ledger) updateQueue(now time.Duration) {
-	l.queue.setShares(now, l.getMessageShares(l.total, l.isYielding()))
-}
+func (l *Ledger) updateQueue(now time.Duration) { l.queue.setShares(now, l.getMessageShares(l.total)) }
 
 func (l *Ledger) ensureAccount(peer *fleet.Station) *account {
 	a := l.accounts[peer.ID]
 	if a == nil {
-		a = &account{LinkCost: LinkCost{Peer: peer}, index: len(l.accounts), frameRates: rateSet{}, wiredRates: rateSet{}}
+		a = &account{LinkCost: LinkCost{Peer: peer}, index: len(l.accounts)}
 		l.accounts[peer.ID] = a
 	}
 	return a
 }
 
-func (l *Ledger) setRates(a *account, rates LinkCost) {
-	shares := l.capacity.getFrameShares(&rates, a.streamCount)
+func (l *Ledger) updateShares(a *account) {
+	shares := l.capacity.getFrameShares(&a.LinkCost, a.streamCount)
 	l.total.Link += shares.Link - a.shares.Link
 	l.total.Tower += shares.Tower - a.shares.Tower
-	l.bypassBytes += (rates.WiredRate + rates.DirectMeanRate - a.WiredRate - a.DirectMeanRate) * scheduler.FrameBytes
-	a.LinkCost, a.shares = rates, shares
+	a.shares = shares
+}
+
+// applyFrames debits the frames of r for a sign of 1, and credits them for -1.
+func (l *Ledger) applyFrames(r *Reservation, sign float64) {
+	for index, turn := range r.turns {
+		a := turn.account
+		bypassRate := a.WiredRate + a.DirectMeanRate
+		a.apply(&r.cost.Links[index], sign)
+		l.updateShares(a)
+		l.bypassBytes += (a.WiredRate + a.DirectMeanRate - bypassRate) * scheduler.FrameBytes
+	}
+}
+
+// Relax multiplies the frame intervals of r by factor, which is at least 1.
+func (l *Ledger) Relax(now time.Duration, r *Reservation, factor float64) {
+	l.applyFrames(r, -1)
+	for index := range r.cost.Links {
+		link := &r.cost.Links[index]
+		link.FrameRate = 1 / (factor*(1/link.FrameRate-link.Slack) + link.Slack)
+	}
+	l.applyFrames(r, 1)
+	l.updateQueue(now)
 }
 
 // Reserve debits the cost of decision id and returns the reservation, or nil if cost does not fit and
@@ -129,23 +135,24 @@ func (l *Ledger) setRates(a *account, rates LinkCost) {
 func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced bool) *Reservation {
 	r := l.newReservation(id, cost)
 	l.offers.add(now, r.offer)
-	mayYield := !cost.IsGuaranteed && (l.isLossy || l.guaranteedCount == 0)
-	fullness := l.getFullness(now, r, mayYield)
+	fullness := l.getFullness(now, r)
 	if fullness > queueingFullness {
 		l.busyUntil = now + shareWindow
 	}
 	if fullness > 1 && !isForced {
+		if knob.B("why") {
+			fmt.Println("WHY ledger", math.IsInf(fullness, 1), cost.DueAt < now, cost.MayDelayOthers)
+		}
 		return nil
 	}
-	if count := len(l.queue.waiting); fullness > 1 && !mayYield && count > 0 {
-		// A forced decision must not make the guaranteed ones late.
+	if count := len(l.queue.waiting); fullness > 1 && count > 0 {
+		// A forced decision must not make the admitted ones late.
 		r.cost.DueAt = max(cost.DueAt, l.queue.waiting[count-1].cost.DueAt)
 	}
 	l.messages.add(now, r.offer.add(r.deferred))
-	l.countDecision(&cost, 1)
-	for index, turn := range r.turns {
-		l.setRates(turn.account, turn.account.debit(&cost.Links[index]))
-		l.enqueueOnLink(now, turn.account, turn.offer, mayYield)
+	l.applyFrames(r, 1)
+	for _, turn := range r.turns {
+		l.enqueueOnLink(now, turn.account, turn.offer)
 	}
 	l.updateQueue(now)
 	if l.queue.add(r); !r.isWaiting {
@@ -173,34 +180,12 @@ func (l *Ledger) newReservation(id decision.ID, cost Cost) *Reservation {
 func (l *Ledger) startLinkTurns(now time.Duration, r *Reservation) {
 	for index := range r.turns {
 		turn := &r.turns[index]
-		turn.at = l.enqueueOnLink(now, turn.account, turn.deferred, l.isYielding())
-	}
-}
-
-func (l *Ledger) countDecision(cost *Cost, change int) {
-	if cost.IsGuaranteed {
-		l.guaranteedCount += change
-	} else {
-		l.unguaranteedCount += change
+		turn.at = l.enqueueOnLink(now, turn.account, turn.deferred)
 	}
 }
 
 // GetTurnAt returns when TakeTurn next has a decision, or clock.Never.
 func (l *Ledger) GetTurnAt() time.Duration { return l.queue.getTurnAt() }
-
-// DelayTurns leaves the messages' share unused for delay, unless a decision could then be late or the
-// levels yield to messages anyway.
-func (l *Ledger) DelayTurns(now, delay time.Duration) {
-	l.updateQueue(now)
-	if l.isYielding() {
-		return
-	}
-	q := l.queue
-	q.started = q.started.add(work{q.shares.link * delay.Seconds(), q.shares.tower * delay.Seconds()})
-	if fullness, _ := q.getFullness(now, q.shares, l.newLinkForecast(now, false), nil, q.shares); fullness < fullnessStart {
-		l.queue = q
-	}
-}
 
 // TakeTurn returns the next decision that may invite its members now.
 func (l *Ledger) TakeTurn(now time.Duration) (id decision.ID, found bool) {
@@ -213,10 +198,7 @@ func (l *Ledger) TakeTurn(now time.Duration) (id decision.ID, found bool) {
 
 // Release credits a reservation, and its turn if that has not come. It must be called once for each.
 func (l *Ledger) Release(now time.Duration, r *Reservation) {
-	for index, turn := range r.turns {
-		l.setRates(turn.account, turn.account.credit(&r.cost.Links[index]))
-	}
-	l.countDecision(&r.cost, -1)
+	l.applyFrames(r, -1)
 	l.queue.remove(r)
 	l.updateQueue(now)
 }

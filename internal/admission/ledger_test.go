@@ -217,11 +217,11 @@ func TestAdmittedInvitationsLeaveInTimeAndOverloadRaisesThePressure(t *testing.T
 		if r := l.Reserve(now, id, costs[id], false); r != nil && !r.IsWaiting() {
 			send(now, costs[id])
 		}
-		maxPressure = max(maxPressure, l.GetUsage(now).Pressure)
+		maxPressure = max(maxPressure, l.GetUsage(now).BusyShare)
 	}
 	require.Near(t, "the used share of the messages' rate", sentSeconds/now.Seconds(), 1, 0.04)
 	require.Near(t, "the pressure when the queue is full", maxPressure, 1, 0.05)
-	require.Equal(t, "the pressure after it", l.GetUsage(now+10*time.Second).Pressure, 0)
+	require.Equal(t, "the pressure after it", l.GetUsage(now+10*time.Second).BusyShare, 0)
 }
 
 func TestOverloadUnderLossKeepsThePressureUp(t *testing.T) {
@@ -234,7 +234,7 @@ func TestOverloadUnderLossKeepsThePressureUp(t *testing.T) {
 		cost := makeInvitations(0.06, now+time.Second)
 		cost.IsGuaranteed = false
 		reserve(l, now, cost)
-		meanPressure += l.GetUsage(now).Pressure * step.Seconds() / time.Minute.Seconds()
+		meanPressure += l.GetUsage(now).BusyShare * step.Seconds() / time.Minute.Seconds()
 	}
 	require.Near(t, "the mean pressure", meanPressure, 1, 0.2)
 }

@@ -16,8 +16,8 @@ type linkTurn struct {
 }
 
 // enqueueOnLink gives seconds of messages the next time on the link of a, and returns when they may start.
-func (l *Ledger) enqueueOnLink(now time.Duration, a *account, seconds float64, isYielding bool) (startAt time.Duration) {
-	startAt, a.messageShare = max(a.freeAt, now), l.getMessageShare(a.shares.Member, isYielding)
+func (l *Ledger) enqueueOnLink(now time.Duration, a *account, seconds float64) (startAt time.Duration) {
+	startAt, a.messageShare = max(a.freeAt, now), GetMessageShare(a.shares.Member)
 	a.freeAt = startAt + clock.FromSeconds(seconds/a.messageShare)
 	return startAt
 }
@@ -27,10 +27,10 @@ func (l *Ledger) enqueueOnLink(now time.Duration, a *account, seconds float64, i
 type linkForecast []struct{ freeIn, share float64 }
 
 // newLinkForecast returns the links' queues as they are now. It is valid until the next call.
-func (l *Ledger) newLinkForecast(now time.Duration, isYielding bool) linkForecast {
+func (l *Ledger) newLinkForecast(now time.Duration) linkForecast {
 	l.forecast = append(l.forecast[:0], make(linkForecast, len(l.accounts))...)
 	for _, a := range l.accounts {
-		l.forecast[a.index].freeIn, l.forecast[a.index].share = max(a.freeAt-now, 0).Seconds(), l.getMessageShare(a.shares.Member, isYielding)
+		l.forecast[a.index].freeIn, l.forecast[a.index].share = max(a.freeAt-now, 0).Seconds(), GetMessageShare(a.shares.Member)
 	}
 	return l.forecast
 }

@@ -2,8 +2,11 @@ package admission
 
 import (
 	"math"
+	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -44,12 +47,12 @@ func GetDirectCopies(loss scheduler.Loss) float64 {
 
 // getEntryRate returns LinkCost.EntryRate between two relays. A report is a bit only if the one before it is
 // acknowledged, and members that answer sooner than another relay make reports follow each other faster.
-func getEntryRate(pace *wire.Pace) float64 {
+func getEntryRate(pace *wire.Pace, memberRoundTrip, peerHop time.Duration) float64 {
 	if pace.Topology != wire.TopologyArea || pace.LevelTime == 0 {
 		return 0
 	}
-	peerTime := max(pace.FixedTime-pace.RoundTrip, 0).Seconds() + pace.ReservedInterval.Seconds()*pace.RelayFactor
-	return max(1-(pace.RoundTrip.Seconds()/peerTime), 0) * entryBytes / pace.LevelTime.Seconds()
+	peerTime := max(pace.FixedTime-pace.RoundTrip, peerHop) + clock.Scale(pace.AreaInterval, pace.RelayFactor)
+	return max(1-float64(memberRoundTrip)/float64(peerTime), 0) * entryBytes / pace.LevelTime.Seconds()
 }
 
 // ListLinkCosts is the cost function: it returns what offer needs on each link of the relay with the
@@ -59,14 +62,19 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 	pace, assigned := &offer.Pace, offer.Route[relayIndex].Members
 	links := make([]LinkCost, 0, assigned.Count()+len(offer.Route)-1)
 	repeats := 1 / (1 - min(terms.Loss.Probability, 0.5))
-	reserved, invitationBytes := pace.ReservedInterval.Seconds(), float64(offer.GetInvitationBytes())
+	reserved, invitationBytes := pace.AreaInterval.Seconds(), float64(offer.GetInvitationBytes())
+	relay := terms.Fleet.FindByID(offer.Route[relayIndex].Relay)
+	var memberRoundTrip time.Duration
 	for index := range assigned.Indexes() {
 		member := terms.Fleet.FindByID(offer.Spec.Members[index])
 		if member == nil {
 			continue
 		}
 		slack := terms.GetSlack(member)
-		link := LinkCost{Peer: member, IsMember: true, FrameRate: 1 / (reserved + slack), Deferred: Bytes{repeats * (invitationBytes + valueBytes), repeats * valueBytes}}
+		if member != relay {
+			memberRoundTrip = max(memberRoundTrip, 2*relay.Link.GetHopTime(member.Link, scheduler.FrameBytes)+pace.AreaInterval/2)
+		}
+		link := LinkCost{Peer: member, IsMember: true, FrameRate: 1 / (reserved + slack), Slack: slack, Deferred: Bytes{repeats * (invitationBytes + valueBytes), repeats * valueBytes}}
 		if member.ID == terms.Initiator {
 			link.Offer, link.Deferred.Sent = Bytes{repeats * wire.NameBytes, repeats * GetOfferBytes(offer, len(offer.Spec.Members))}, repeats*valueBytes
 		}
@@ -85,9 +93,7 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 		}
 		if edgeCount > 0 {
 			link.DirectMeanRate = edgeCount * min(GetDirectCopies(terms.Loss)/max(pace.Period, pace.Interval).Seconds(), 1/pace.Interval.Seconds())
-			if pace.IsGuaranteed {
-				link.DirectRate = edgeCount / pace.Interval.Seconds()
-			}
+			link.DirectRate = max(edgeCount/max(pace.Interval.Seconds(), pace.Period.Seconds()/knob.F("dh", 2)), link.DirectMeanRate*knob.F("dm", 0.5))
 		}
 		links = append(links, link)
 	}
@@ -97,7 +103,7 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 		if index == relayIndex || assignment.Members == 0 || peer == nil || isBetweenLeaves {
 			continue
 		}
-		link := LinkCost{Peer: peer, FrameRate: 1 / (reserved * pace.RelayFactor), EntryRate: getEntryRate(pace), Deferred: Bytes{repeats * valueBytes, repeats * valueBytes}}
+		link := LinkCost{Peer: peer, FrameRate: 1 / (reserved * pace.RelayFactor), EntryRate: getEntryRate(pace, memberRoundTrip, relay.Link.GetHopTime(peer.Link, scheduler.FrameBytes)), Deferred: Bytes{repeats * valueBytes, repeats * valueBytes}}
 		switch {
 		case relayIndex == distributorIndex:
 			link.Offer.Sent = repeats * GetOfferBytes(offer, assignment.Members.Count())
@@ -110,10 +116,14 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 		}
 		links = append(links, link)
 	}
-	if relay := terms.Fleet.FindByID(offer.Route[relayIndex].Relay); relay != nil {
-		for index := range links {
-			links[index].RoundTrip = max(pace.RoundTrip, 3*(relay.Link.Delay+links[index].Peer.Link.Delay)).Seconds()
-		}
+	levelRate := 1 / max(pace.FixedTime, pace.Interval).Seconds()
+	areaLevelRate := levelRate
+	if pace.Topology != wire.TopologyArea {
+		areaLevelRate *= min(extraFrameCount/float64(max(offer.Spec.Rounds, 1)), 1)
+	}
+	for index := range links {
+		links[index].LevelRate, links[index].WiredLevelRate = areaLevelRate, levelRate
+		links[index].RoundTrip = max(pace.RoundTrip, 3*(relay.Link.Delay+links[index].Peer.Link.Delay)).Seconds()
 	}
 	return links
 }

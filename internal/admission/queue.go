@@ -26,7 +26,7 @@ func (w work) drain(shares work, elapsed time.Duration) work {
 // turnQueue gives decisions their turns to invite their members, earliest deadline first. Offers cannot
 // wait, so their work delays every turn.
 type turnQueue struct {
-	// waiting is in order of DueAt.
+	// waiting is in order of DueAt, after those that may delay others.
 	waiting []*Reservation
 	// started is the work that must be done before the next turn, as of updatedAt. It drains at shares.
 	started, shares work
@@ -46,8 +46,15 @@ func (q *turnQueue) getOfferWait(now time.Duration) float64 {
 	return q.offers.drain(q.shares, now-q.updatedAt).getTime(q.shares)
 }
 
-func (q *turnQueue) findIndex(dueAt time.Duration) int {
-	return sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].cost.DueAt > dueAt })
+// findIndex returns the position of a new reservation.
+func (q *turnQueue) findIndex(cost *Cost) int {
+	return sort.Search(len(q.waiting), func(index int) bool {
+		other := &q.waiting[index].cost
+		if other.MayDelayOthers != cost.MayDelayOthers {
+			return cost.MayDelayOthers
+		}
+		return other.DueAt > cost.DueAt
+	})
 }
 
 // getFullness returns the largest part of its remaining time that any decision would need at shares, and on
@@ -59,7 +66,8 @@ func (q *turnQueue) getFullness(now time.Duration, shares work, links linkForeca
 		for _, r := range waiting {
 			linksDoneIn := links.addTurn(r, total.getTime(shares))
 			// Refusing cannot help a decision that was forced in and is already late.
-			if total = total.add(r.deferred); r.cost.DueAt > now {
+			total = total.add(r.deferred)
+			if r.cost.DueAt > now && (added == nil || !added.cost.MayDelayOthers || r.cost.MayDelayOthers) {
 				fullness = max(fullness, max(total.getTime(shares), linksDoneIn)/(r.cost.DueAt-now).Seconds())
 			}
 		}
@@ -68,7 +76,7 @@ func (q *turnQueue) getFullness(now time.Duration, shares work, links linkForeca
 		visit(q.waiting)
 		return fullness, total
 	}
-	index, ahead := q.findIndex(added.cost.DueAt), total
+	index, ahead := q.findIndex(&added.cost), total
 	total = total.add(added.offer)
 	links.addOffer(added)
 	visit(q.waiting[:index])
@@ -85,7 +93,7 @@ func (q *turnQueue) getFullness(now time.Duration, shares work, links linkForeca
 // add gives r its turn at once if nothing is ahead of it. setShares must have been called for now.
 func (q *turnQueue) add(r *Reservation) {
 	if r.isWaiting = len(q.waiting) > 0 || q.started != (work{}); r.isWaiting {
-		q.waiting = slices.Insert(q.waiting, q.findIndex(r.cost.DueAt), r)
+		q.waiting = slices.Insert(q.waiting, q.findIndex(&r.cost), r)
 	} else {
 		q.started = r.deferred
 	}

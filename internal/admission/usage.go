@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/knob"
 )
 
 // workRate is the mean work per second.
@@ -26,8 +27,8 @@ type Usage struct {
 	FrameShare, MessageShare float64
 	// IsQueueing means that messages come about as fast as they can leave, or faster.
 	IsQueueing bool
-	// Pressure is the share of new decisions that initiators should refuse.
-	Pressure float64
+	// BusyShare is the share of new decisions that initiators should refuse.
+	BusyShare float64
 	// SafeStretch is the factor by which the links may shorten their reserved intervals beside the offers.
 	SafeStretch float64
 	// BypassBytes is the bytes per second that cross the tower and not the relay.
@@ -44,13 +45,12 @@ func (l *Ledger) GetUsage(now time.Duration) Usage {
 	use := messages.add(work{backlog.link / backlogWindow.Seconds(), backlog.tower / backlogWindow.Seconds()}).getTime(shares)
 	usage := Usage{
 		FrameShare: max(l.total.GetMax(), 0), MessageShare: max(messages.link, messages.tower), BypassBytes: max(l.bypassBytes, 0),
-		IsQueueing: use > queueingStart || now < l.busyUntil, Pressure: getRamp(use, pressureStart, pressureEnd),
+		IsQueueing: use > queueingStart || now < l.busyUntil,
+		// Invitations may queue for as long as their plans allow.
+		BusyShare: max(getRamp(l.offers.get(now).getTime(shares), pressureStart, pressureEnd), getRamp(fullness, knob.F("fa", 0.1), knob.F("fe", 0.7))),
 	}
-	if !l.isYielding() {
-		// Guaranteed invitations may queue for as long as their plans allow.
-		usage.Pressure = max(getRamp(l.offers.get(now).getTime(shares), pressureStart, pressureEnd), getRamp(fullness, fullnessStart, 1))
-		usage.SafeStretch = min(usage.FrameShare/SafeFrameShare+use, 1)
-	}
+	usage.MessageShare = min(usage.MessageShare, max(shares.link, shares.tower))
+	usage.SafeStretch = min(usage.FrameShare/SafeFrameShare+use, 1)
 	return usage
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -39,7 +40,7 @@ type backupState struct {
 func (x *exchange) reviewBackupHub(now clock.Now, elapsed time.Duration) {
 	p, route, backup, level := &x.pacer, x.offer.Route, &x.backup, int(x.released)
 	// A route with one relay has two hops already, and a guarantee must not rest on spare capacity.
-	if x.key.isDirect || x.selfIndex != 0 || len(route) == 1 || route[1].Members == 0 || p.IsGuaranteed || p.Topology != wire.TopologyArea {
+	if x.key.isDirect || x.selfIndex != 0 || len(route) == 1 || route[1].Members == 0 || !p.IsLossy || !knob.B("backup") || p.Topology != wire.TopologyArea {
 		return
 	}
 	// A stall is a fault, and says little about the remaining levels. It leaves a backlog, to which a hub's

@@ -24,9 +24,6 @@ const (
 	confirmationTime = 15 * time.Second
 	firstResultTime  = 5 * time.Second
 
-	// A decision that is behind schedule shortens its frame interval to minIntervalScale of the plan's,
-	// and one that is ahead lengthens it to maxIntervalScale.
-	minIntervalScale, maxIntervalScale = 0.5, 1.5
 	// A value gets copies until timeouts are expected to cost only the decision's spare time, or
 	// minSpareShare of its time. A level is taken to need fixedTimeMargin times its fixed time.
 	minSpareShare   = 0.06
@@ -39,6 +36,10 @@ const (
 	// relaxedAssurance is for values that no level waits for, and relaxedInterval their least interval.
 	relaxedAssurance = 3
 	relaxedInterval  = 100 * time.Millisecond
+
+	// A relay reports the mean of timedLevelCount levels, each counted as at most maxTimedLevelRatio of its plan.
+	timedLevelCount    = 4
+	maxTimedLevelRatio = 6
 
 	// partialReportDelay is how long a relay waits for all votes or results before it reports some.
 	partialReportDelay = time.Second

@@ -1,11 +1,13 @@
 package dissemination
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -46,6 +48,9 @@ type exchange struct {
 	releaseAt time.Duration
 	// releasedAt is when released last changed.
 	releasedAt time.Duration
+	// timedTotal is the time of the last timedCount levels.
+	timedTotal time.Duration
+	timedCount int
 	// reportAt is until when the report of a released level waits for those of other decisions.
 	reportAt time.Duration
 	// progressAt is when the phase or the level last changed.
@@ -132,6 +137,12 @@ func (x *exchange) setPhase(now clock.Now, next phase) {
 	}
 }
 
+func (x *exchange) relaxReservation(now clock.Now) {
+	if factor := x.pacer.relaxInterval(now.Mono, x.released); factor > 1 && x.reservation != nil {
+		x.node.host.Relax(x.reservation, factor)
+	}
+}
+
 func (x *exchange) releaseReservation() {
 	if x.reservation != nil {
 		x.node.host.Release(x.offer, x.reservation)
@@ -157,6 +168,7 @@ func (x *exchange) mergeState(now clock.Now, other protocol.State) (isNew bool) 
 	}
 	if x.state.Level != previousLevel {
 		x.progressAt = now.Mono
+		x.recordLevelTime(now)
 		x.scheduleRelease(now)
 	}
 	return true
@@ -232,8 +244,13 @@ func (x *exchange) update(now clock.Now) {
 	if x.state.Level > x.released && (now.Mono >= x.releaseAt || x.isSettling) {
 		levelCount, elapsed, isFirst := x.state.Level-x.released, now.Mono-x.releasedAt, x.released == 0
 		x.released, x.releasedAt, x.progressAt = x.state.Level, now.Mono, now.Mono
-		if x.pacer.setLevel(now.Mono, x.released); !isFirst {
-			x.recordLevelTime(now, elapsed, levelCount)
+		x.pacer.setLevel(now.Mono, x.released)
+		if knob.B("chosen") && x.selfIndex == 0 {
+			fmt.Println("LV", x.key.id, x.released, (now.Mono - x.pacer.createdAt).Milliseconds(), (x.pacer.getCutoff(x.released) - now.Mono).Milliseconds())
+		}
+		if isFirst {
+			x.relaxReservation(now)
+		} else {
 			x.reviewBackupHub(now, elapsed/time.Duration(levelCount))
 		}
 	}
@@ -253,6 +270,7 @@ func (x *exchange) update(now clock.Now) {
 		x.answerInitiator(now)
 	}
 	x.publishToMembers(now)
+	x.publishVotesToInitiator(now)
 	x.publishToPeers(now)
 	if !x.isEnded && x.isComplete(now) {
 		x.isEnded, x.endAt = true, min(x.endAt, now.Mono+lingerTime)
@@ -267,11 +285,17 @@ func (x *exchange) mayAwaitInvitations(now clock.Now) bool {
 	return x.phase == phaseVotes && now.Mono < x.pacer.createdAt+x.pacer.OfferTime+x.pacer.LevelTime && x.node.host.IsQueueing()
 }
 
-// recordLevelTime compares the levels that end now with their plan. Only a plan with no time to spare runs
-// as fast as it can, so only such a plan shows what the links allow.
-func (x *exchange) recordLevelTime(now clock.Now, elapsed time.Duration, levelCount protocol.Level) {
-	if p := &x.pacer; p.Reserve == 0 && !p.IsGuaranteed && p.Topology == wire.TopologyArea && !x.key.isDirect {
-		x.node.host.RecordLevelTime(now, elapsed, time.Duration(levelCount)*p.getPeriod())
+// recordLevelTime follows the creation of a level. Only one that waited for no period shows what the links allow.
+func (x *exchange) recordLevelTime(now clock.Now) {
+	if x.pacer.Topology != wire.TopologyArea || x.key.isDirect || x.pacer.Period > 0 || x.released == 0 || x.state.Level != x.released+1 {
+		return
+	}
+	// A longer stall is a fault, and says little about the next decision.
+	x.timedTotal += min(now.Mono-x.releasedAt, maxTimedLevelRatio*x.pacer.LevelTime)
+	x.timedCount++
+	if x.timedCount == timedLevelCount {
+		x.node.host.RecordLevelTime(now, x.offer, x.timedTotal/timedLevelCount)
+		x.timedTotal, x.timedCount = 0, 0
 	}
 }
 

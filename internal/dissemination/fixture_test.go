@@ -185,7 +185,7 @@ func (c *cluster) open(p parameters) *trial {
 			VoteBy: testDeadline / 2, CommitAt: p.commitAt, SettleAt: testDeadline - 2*time.Second, CloseAt: testDeadline, Deadline: testDeadline,
 		},
 		Pace: wire.Pace{
-			Topology: p.topology, HasRoot: p.hasRoot, LevelTime: 8 * hopTime, FixedTime: 3 * hopTime, Interval: hopTime, ReservedInterval: hopTime,
+			Topology: p.topology, HasRoot: p.hasRoot, LevelTime: 8 * hopTime, FixedTime: 3 * hopTime, Interval: hopTime, AreaInterval: hopTime,
 			RelayFactor: 1, RoundTrip: 2 * hopTime, OfferTime: 500 * time.Millisecond, Period: p.period,
 		},
 		Route: p.route, Hubs: p.hubs, Seals: make([]wire.Seal, len(p.members)), Sealed: protocol.AllMembers(len(p.members)),

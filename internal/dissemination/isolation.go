@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/transport"
 )
 
@@ -20,6 +21,9 @@ type isolation struct {
 // An isolated station does so only once in detourInterval, which finds out if it is wrong. Otherwise each
 // station of a dark tower would be in a handshake with most of the fleet, and fill the tower on its return.
 func (n *Node) AllowDetour(now clock.Now) bool {
+	if knob.B("nodetour") {
+		return true
+	}
 	i := &n.isolation
 	if i.isRecovering(now) || i.isIsolated && now.Mono < i.detourAt {
 		return false

@@ -137,7 +137,7 @@ func (m *Member) publish(now clock.Now) {
 	// Level 1 always comes from the area relays, which check the clocks and the reservation.
 	isHubLevel := claim.Kind == wire.KindLevel && claim.Level > 0
 	isDirectLevel := p.Topology != wire.TopologyArea && isHubLevel
-	if claim.Kind == wire.KindLevel || p.scale == 0 {
+	if claim.Kind == wire.KindLevel || p.assurance == 0 {
 		p.setLevel(now.Mono, claim.Level)
 	}
 	for _, a := range m.attachments {
@@ -147,6 +147,7 @@ func (m *Member) publish(now clock.Now) {
 			continue
 		case claim.Kind == wire.KindLevel:
 			demand = p.getLevelDemand(1, a.slack, a.isDirect)
+			demand.IsReply = claim.Level > 0
 		case claim.Kind == wire.KindVeto || claim.Kind == wire.KindVoted && !p.hasSpareTime():
 			demand = p.getStartDemand(1, a.slack)
 		}

@@ -131,6 +131,17 @@ func (x *exchange) getMemberValue(now clock.Now) wire.Value {
 	}
 }
 
+// publishVotesToInitiator tells an initiator that has not claimed level 0 that all have voted, since it may wait for that.
+func (x *exchange) publishVotesToInitiator(now clock.Now) {
+	if x.phase != phaseVotes || x.voted != x.all || x.unreachable != 0 || x.isSettling || x.offer.Spec.CutoffSpan == 0 {
+		return
+	}
+	if index, _ := x.offer.Spec.FindMember(x.key.id.Initiator()); !x.state.Seen.Has(index) {
+		e := &x.members[index]
+		e.channel.Set(now, wire.Value{Kind: wire.KindVoted}, x.pacer.getLevelDemand(1, e.slack, false))
+	}
+}
+
 func (x *exchange) publishToMembers(now clock.Now) {
 	value, recipients := x.getMemberValue(now).WithFirstCutoff(x.pacer.schedule.First), x.served
 	if value == x.published {

@@ -18,22 +18,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
-
-// Grant is a relay's answer to an offer.
-type Grant struct {
-	IsAccepted bool
-	// Reservation is nil at a relay that keeps no ledger.
-	Reservation *admission.Reservation
-	// Slacks is indexed like the spec's members, and set for those assigned to the relay.
-	Slacks []time.Duration
-	// Excess, unless zero, is how much slower than planned the slowest of SlowMembers is.
-	Excess      time.Duration
-	SlowMembers protocol.MemberSet
-}
 
 // Host is the station that a Node runs on. Its methods must not call the Node.
 type Host interface {
@@ -43,13 +30,15 @@ type Host interface {
 	SharesTime(now clock.Now, peer fleet.StationID) bool
 	// Reserve debits the relay's part of an offer. With isForced it must accept. If the reservation is
 	// waiting, a call of StartInvitations follows.
-	Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) Grant
+	Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) admission.Grant
 	// GetSyncTime returns how long the peer of a link, which may be nil, usually needs to save a level.
 	GetSyncTime(l *transport.Link) time.Duration
-	// RecordLevelTime takes in that levels took elapsed, and that their plan allowed them planned.
-	RecordLevelTime(now clock.Now, elapsed, planned time.Duration)
+	// RecordLevelTime takes the mean time of the last levels of an offer that ran as fast as they could.
+	RecordLevelTime(now clock.Now, offer *wire.Offer, observed time.Duration)
 	// IsQueueing reports whether invitations wait for their turns at this relay or at one that it hears.
 	IsQueueing() bool
+	// Relax multiplies the frame intervals of a reservation by factor.
+	Relax(reservation *admission.Reservation, factor float64)
 	Release(offer *wire.Offer, reservation *admission.Reservation)
 }
 

@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -109,26 +111,23 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	if route.FindRelay(sender) < 0 || !x.setOffer(now, offer, route) {
 		return refusal, false
 	}
-	grant := Grant{IsAccepted: true}
+	var grant admission.Grant
 	// An offer that a fault has held up runs on spare capacity, so that it causes no refusal of a new one.
 	isLate := opening.IsConfirmed && x.pacer.isLate(now.Mono)
 	if x.getAssigned() != 0 && !x.isSettling && !isLate {
 		grant = x.node.host.Reserve(now, offer, x.selfIndex, opening.IsConfirmed)
-	}
-	if !grant.IsAccepted {
-		if grant.Excess > 0 {
-			refusal.Level, refusal.Members = protocol.Level(min(grant.Excess.Milliseconds()+1, protocol.MaxRounds)), grant.SlowMembers
+		if grant.Reservation == nil {
+			return refusal, false
 		}
-		return refusal, false
 	}
 	x.reservation, x.isConfirmed = grant.Reservation, opening.IsConfirmed
-	if x.isQueued = x.reservation.IsWaiting(); isLate && x.getAssigned()&offer.Sealed != 0 && now.Mono < x.pacer.voteBy {
+	if x.isQueued = x.reservation.IsWaiting(); isLate && !knob.B("nolate") && x.getAssigned()&offer.Sealed != 0 && now.Mono < x.pacer.voteBy {
 		// A later offer is for a relay that has restarted, and its members have voted.
 		x.node.deferStart(now, x)
 	}
 	x.setPhase(now, phaseVotes)
 	reportDueAt := x.partialAt
-	if offer.Pace.IsGuaranteed {
+	if !offer.Pace.IsLossy {
 		// A failover forces the offer on a relay, which must not happen while that may still refuse it.
 		reportDueAt = max(reportDueAt, x.pacer.commitAt)
 	}
@@ -212,14 +211,14 @@ func (x *exchange) answerInitiator(now clock.Now) {
 	if !x.initiator.IsOpen() || x.initiator.GetSent().Kind != wire.KindNone {
 		return
 	}
-	answer := wire.Value{Kind: wire.KindAccepted}
+	answer := wire.Value{Kind: wire.KindAccepted, Failed: x.unreachable}
 	for index := range x.peers {
 		switch e := &x.peers[index]; {
 		case index == x.selfIndex || x.route[index].Members == 0 || x.phase == phaseVetoed:
 		case e.refusal.Kind != wire.KindNone && !x.isConfirmed:
 			x.initiator.Set(now, e.refusal, x.getAnswerDemand())
 			return
-		case !e.isHeard && (e.isUsable() || x.pacer.IsGuaranteed && !x.isConfirmed && e.link.IsReachable()):
+		case !e.isHeard && (e.isUsable() || !x.pacer.IsLossy && !x.isConfirmed && e.link.IsReachable()):
 			answer = wire.Value{}
 		}
 	}
@@ -266,7 +265,7 @@ func (x *exchange) connectHub(now clock.Now) {
 // setHubSlacks gives fewer frames to the members that answer sooner than the hub's slowest. A guarantee
 // rests on bounds, of which a mean round trip says nothing.
 func (x *exchange) setHubSlacks() {
-	if x.pacer.IsGuaranteed {
+	if !x.pacer.IsLossy {
 		return
 	}
 	var slowest time.Duration

@@ -1,11 +1,13 @@
 package dissemination
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -72,7 +74,10 @@ func (o *origin) runTimer(now clock.Now) {
 		o.reviewLoss(now)
 	case o.isAnswered:
 		o.close()
-	case o.offer.Pace.IsGuaranteed:
+	case !o.offer.Pace.IsLossy:
+		if knob.B("why") {
+			fmt.Println("WHY timeout")
+		}
 		o.answer(wire.Value{Kind: wire.KindRefused})
 		o.close()
 	default:

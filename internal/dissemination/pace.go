@@ -7,6 +7,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -16,6 +17,10 @@ const (
 	// catchUpShare of the time by which a period exceeds a level is counted on for catching up. The rest
 	// covers an error in the planned level time.
 	catchUpShare = 0.7
+	// periodIntervalRatio shortens the spacing of copies, so that a level with a lost frame still makes its period.
+	periodIntervalRatio = 0.5
+	// reportLead of a timeout before the next period, a relay sends the reports that have waited for each other.
+	reportLead = 0.6
 	// hubSlackShare of the time by which a member answers sooner than its hub's slowest is added to its
 	// frame interval. A level waits for about three frames of the unluckiest member.
 	hubSlackShare = 1.0 / 3
@@ -35,9 +40,8 @@ type pacer struct {
 	schedule                                         protocol.Schedule
 	// nextReleaseAt is the earliest time of the next level of a star or a flood.
 	nextReleaseAt time.Duration
-	// scale and assurance are for level, the current one.
+	// assurance is for level, the current one.
 	level     protocol.Level
-	scale     float64
 	assurance float32
 }
 
@@ -59,14 +63,13 @@ func (p *pacer) getCutoff(level protocol.Level) time.Duration {
 // setLevel takes in that level has started.
 func (p *pacer) setLevel(now time.Duration, level protocol.Level) {
 	p.level = level
-	available := (p.settleAt - max(now, p.commitAt)).Seconds() / float64(max(p.rounds+1-int(level), 1))
-	planned, fixed := p.LevelTime.Seconds(), min(p.FixedTime, p.LevelTime-time.Millisecond).Seconds()
-	p.scale = min(max((available-fixed)/(planned-fixed), minIntervalScale), maxIntervalScale)
-	if p.IsGuaranteed {
-		p.scale = 1 // The ledger holds exactly this interval.
+	available := (p.getCutoff(protocol.Level(p.rounds+1)) - max(now, p.commitAt)).Seconds() / float64(max(p.rounds+1-int(level), 1))
+	if p.schedule.Span > 0 {
+		available = min(available, p.schedule.Span.Seconds()/float64(p.rounds))
 	}
+	planned, fixed := p.LevelTime.Seconds(), min(p.FixedTime, p.LevelTime-time.Millisecond).Seconds()
 	spareShare := min(max(min(available, max(planned, p.Period.Seconds()))/(fixedTimeMargin*fixed)-1, minSpareShare), 1)
-	p.assurance = float32(math.Log(float64(edgesPerMember*max(p.memberCount, 1)) / spareShare))
+	p.assurance = float32(knob.F("as", 0) + math.Log(float64(edgesPerMember*max(p.memberCount, 1))/spareShare))
 }
 
 // getPeriod returns the expected time from one level to the next.
@@ -75,37 +78,41 @@ func (p *pacer) getPeriod() time.Duration { return max(p.LevelTime, p.Period) }
 // getCatchUpTime returns the time per level that a decision counts on once it leaves its periods. Most
 // decisions reach their threshold before they have to, so catching up late is much cheaper than at once.
 func (p *pacer) getCatchUpTime() time.Duration {
-	if p.IsGuaranteed {
-		return p.getPeriod() // A guarantee gives up none of its margin.
-	}
 	return p.getPeriod() - clock.Scale(p.getPeriod()-p.LevelTime, catchUpShare)
 }
 
 // getLevelDemand returns the demand of a level, on a link whose interval is factor times the plan's.
 func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect bool) scheduler.Demand {
-	demand := scheduler.Demand{
-		Interval: clock.Scale(p.Interval, factor*p.scale), Slack: slack, AckDelay: p.getPeriod(),
-		Assurance: p.assurance, RepeatScale: float32(p.scale), IsGuaranteed: p.IsGuaranteed,
-	}
+	demand := scheduler.Demand{Interval: clock.Scale(cmp.Or(p.AreaInterval, p.Interval), factor), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance}
 	switch {
 	case isDirect:
 		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.
-		demand.Interval, demand.Slack = 0, clock.Scale(p.Interval+slack, max(p.scale, 1))
+		demand.Interval, demand.Slack = 0, p.Interval+slack
 		if p.Topology == wire.TopologyArea {
-			demand.Assurance, demand.RepeatScale = backupAssurance, maxIntervalScale
+			demand.Assurance = backupAssurance
 		}
-	case p.Topology != wire.TopologyArea:
-		interval := p.ReservedInterval
-		if !p.IsGuaranteed {
-			interval /= 2 // The scheduler slows these frames down if that overloads the relay.
-		}
-		demand.Interval = clock.Scale(max(interval, p.Interval), factor)
-		if p.level <= 1 {
-			// Only these levels take the area route, so their timeouts do not add up.
-			demand.Assurance = min(demand.Assurance, relaxedAssurance)
-		}
+	case p.Topology == wire.TopologyArea && p.Period > 0 && p.IsLossy:
+		// Within a period a relay sends to its members and to other relays at different times.
+		demand.Interval, demand.Slack = clock.Scale(demand.Interval, periodIntervalRatio), clock.Scale(slack, periodIntervalRatio)
+	case p.Topology != wire.TopologyArea && p.level <= 1:
+		// Only these levels take the area route, so their timeouts do not add up.
+		demand.Assurance = min(demand.Assurance, relaxedAssurance)
 	}
 	return demand
+}
+
+// relaxInterval spreads the time that is left over at level across the remaining ones, and returns the
+// factor by which that lets the interval grow. A plan allows for slow votes, which few decisions have.
+func (p *pacer) relaxInterval(now time.Duration, level protocol.Level) (factor float64) {
+	if p.Topology != wire.TopologyArea || p.AreaInterval >= p.Interval {
+		return 1
+	}
+	levelCount := time.Duration(max(p.rounds-int(level), 1))
+	// The cutoffs are concave, so the next and the last one decide.
+	available := min(p.getCutoff(level+1)-now-p.Reserve, (p.getCutoff(protocol.Level(p.rounds))-now-p.Reserve)/levelCount)
+	factor = min(max(1+float64(available-p.LevelTime)/float64(max(p.WaitTime, 1)), 1), float64(p.Interval)/float64(p.AreaInterval))
+	p.AreaInterval, p.LevelTime = clock.Scale(p.AreaInterval, factor), p.LevelTime+clock.Scale(p.WaitTime, factor-1)
+	return factor
 }
 
 // hasSpareTime reports whether the levels start late enough for a message to wait for a timeout.
@@ -131,7 +138,7 @@ func (p *pacer) getStartDemand(factor float64, slack time.Duration) scheduler.De
 
 // limitForCaller shortens the wait of a value without which a guaranteed decision is refused.
 func (p *pacer) limitForCaller(demand scheduler.Demand) scheduler.Demand {
-	if p.IsGuaranteed {
+	if !p.IsLossy {
 		demand.Interval = min(demand.Interval, callerInterval)
 	}
 	return demand
@@ -145,12 +152,22 @@ func (p *pacer) getRelaxedDemand(now time.Duration) scheduler.Demand {
 	}
 }
 
+// getDueAt returns the latest release of level that leaves Reserve before every later cutoff. The cutoffs
+// are concave, so the next and the last one decide.
+func (p *pacer) getDueAt(level protocol.Level) time.Duration {
+	last := protocol.Level(p.rounds + 1)
+	return min(p.getCutoff(level+1)-p.getPeriod(), p.getCutoff(last)-time.Duration(last-level)*p.getCatchUpTime()) - p.Reserve
+}
+
 // takeReleaseTime returns when a relay passes on a level that it has created now: at the next multiple
 // of the period, so that it shares frames and syncs with other decisions, unless it is behind schedule.
 // origin is the monotonic time of the Unix epoch.
 func (p *pacer) takeReleaseTime(now, origin time.Duration, level protocol.Level) (releaseAt time.Duration, isShared bool) {
 	switch {
 	case p.Period == 0:
+		if lead := knob.F("pace", 0); lead > 0 && p.schedule.First > 0 {
+			return max(now, p.getDueAt(level)-clock.Scale(p.Reserve, lead-1)), false
+		}
 		return now, false
 	case p.Topology != wire.TopologyArea:
 		// After a stall the decision may catch up by a few levels only.
@@ -158,7 +175,7 @@ func (p *pacer) takeReleaseTime(now, origin time.Duration, level protocol.Level)
 		return max(now, p.nextReleaseAt-p.Period), false
 	}
 	releaseAt = now + p.Period - 1 - (now-origin+p.Period-1)%p.Period
-	if releaseAt > p.settleAt-p.Reserve-time.Duration(p.rounds+1-int(level))*p.getCatchUpTime() {
+	if releaseAt > p.getDueAt(level) {
 		return now, false
 	}
 	return releaseAt, true

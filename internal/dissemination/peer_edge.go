@@ -185,7 +185,7 @@ func (e *peerEdge) mayOffer(now clock.Now) bool {
 		e.link.Probe(now)
 		return isResponsive(now, e.link)
 	}
-	if !x.pacer.isLate(now.Mono) || x.pacer.IsGuaranteed && !x.isConfirmed {
+	if !x.pacer.isLate(now.Mono) || !x.pacer.IsLossy && !x.isConfirmed {
 		return true
 	}
 	// The offers that an outage has held up leave room on the link for new ones.

@@ -119,7 +119,7 @@ func (x *exchange) getPeerDemand(now clock.Now, e *peerEdge, value wire.Value) s
 		// The reports of one period share a frame, which must arrive before the next period. One that is
 		// forwarded has two hops to go.
 		if value.Kind == wire.KindLevel && value.Level == x.released && x.reportAt > 0 && !x.isForwarding() {
-			demand.DueAt = x.reportAt - e.link.GetTimeout()/2
+			demand.DueAt = x.reportAt - clock.Scale(e.link.GetTimeout(), reportLead)
 		}
 		return demand
 	case value.Kind == wire.KindVeto || x.phase == phaseVotes && (!p.hasSpareTime() || e.awaitsAnswer && e.getChannel().GetSent().Kind == wire.KindNone):

@@ -34,7 +34,7 @@ func (e *Engine) drainNetwork(now clock.Now) time.Duration {
 
 func (e *Engine) addNetworkStatus(now clock.Now, status *Status) {
 	lower := e.network.GetStatus(now)
-	status.IsRelay, status.BusyShare, status.RelayedDecisions = lower.IsRelay, lower.Pressure, lower.RelayedDecisions
+	status.IsRelay, status.BusyShare, status.RelayedDecisions = lower.IsRelay, lower.BusyShare, lower.RelayedDecisions
 	status.Peers, status.Counters.TrafficCounters = lower.Peers, lower.Counters
 }
 

@@ -3,11 +3,13 @@ package engine
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -31,7 +33,7 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	if err != nil || !d.repeatOf.IsZero() {
 		return d.repeatOf, err
 	}
-	if err := e.network.CheckLease(now); err != nil {
+	if err := e.network.CheckLoad(now, request.Priority == decision.PriorityUrgent); err != nil {
 		return decision.ID{}, err
 	}
 	plan, err := e.findPlan(now, d.terms.buildPlanRequest(request))
@@ -45,6 +47,9 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	}
 	offer.Spec, offer.Sealed = d.record.Spec, protocol.AllMembers(len(offer.Seals))
 	e.network.Debit(offer)
+	if knob.B("chosen") {
+		fmt.Println("ID", offer.Spec.ID, d.record.Threshold)
+	}
 	m := e.startOwnDecision(now, d.record, request)
 	m.route.unsentOffer, m.start = offer, &plan.Start
 	return offer.Spec.ID, nil

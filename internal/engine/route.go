@@ -6,7 +6,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/dissemination"
-	"github.com/pelham-grid/gonogo/internal/network"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -26,7 +25,7 @@ func (m *membership) openRoute(now clock.Now) {
 func (m *membership) handleSpecSaved(now clock.Now) {
 	if offer := m.route.unsentOffer; offer != nil {
 		m.route.unsentOffer = nil
-		m.engine.network.Originate(now, offer)
+		m.engine.network.Originate(now, offer, m.start.AnswerBy)
 	}
 }
 
@@ -108,7 +107,7 @@ func (e *Engine) handleNotice(now clock.Now, notice *dissemination.Notice) {
 		}
 	case dissemination.NoticeAnswer:
 		if m := e.live[notice.Offer.Spec.ID]; m != nil && notice.Value.Kind == wire.KindRefused {
-			m.refuseReservation(now, network.DescribeRefusal(notice.Value))
+			m.refuseReservation(now, decision.NewRetryError(decision.CodeBusy, "a relay of the group has no capacity for another decision now"))
 		} else if m != nil {
 			m.unreachable = notice.Value.Failed & m.getMissingVotes()
 			m.confirmReservation(now)

@@ -19,7 +19,7 @@ import (
 // getControlOverbooking returns how many times the members' budgets exceed that of their relay. On a slow
 // relay, whose queue holds few frames, they do not. On a fast one they may, since few stations reconcile at once.
 func getControlOverbooking(cell *placement.Cell) float64 {
-	return min(max(getCellRate(cell)/controlOverbookingRate, 1), maxControlOverbooking)
+	return min(max(cell.Capacity.GetCellRate()/controlOverbookingRate, 1), maxControlOverbooking)
 }
 
 // getOwnBudget returns the station's budget, at the rate that its relay's load allows. After an outage all
@@ -31,7 +31,7 @@ func (n *Network) getOwnBudget(now clock.Now) *ControlBudget {
 		return &n.ownControl
 	}
 	overbooking := getControlOverbooking(n.home)
-	memberRate := overbooking * getCellRate(n.home) / float64(len(n.home.Members))
+	memberRate := overbooking * n.home.Capacity.GetCellRate() / float64(len(n.home.Members))
 	reservedRate, spareRate := min(controlShare*memberRate, linkRate/4), 0.0
 	switch {
 	case n.node.IsCongested(now, n.transport.EnsureLink(n.home.Relay.ID)):
@@ -59,7 +59,7 @@ func (n *Network) hasSpareCapacity(now clock.Now, station *fleet.Station) bool {
 func (n *Network) allowForwarding(now clock.Now, envelope *wire.Envelope, messageBytes int) bool {
 	relayRate := scheduler.GetUsableRate(n.config.Self.Link.Rate)
 	if n.isAreaRelay() {
-		relayRate = getCellRate(n.cell)
+		relayRate = n.cell.Capacity.GetCellRate()
 	}
 	reservedRate, spareRate := controlShare*relayRate, spareControlShare*relayRate
 	n.forwardedControl.SetRate(now, reservedRate, reservedRate*controlBurst.Seconds())

@@ -18,6 +18,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/session"
+	"github.com/pelham-grid/gonogo/internal/survey"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -54,14 +55,14 @@ type Network struct {
 	home, cell *placement.Cell
 	timers     clock.Timers
 
-	scheduler                                  *scheduler.Scheduler
-	transport                                  *transport.Transport
-	node                                       *dissemination.Node
-	planner                                    *planner.Planner
-	ledger                                     *admission.Ledger
-	lease                                      admission.Lease
-	survey                                     survey
-	load                                       load
+	scheduler *scheduler.Scheduler
+	transport *transport.Transport
+	node      *dissemination.Node
+	planner   *planner.Planner
+	gate      *admission.Gate
+	survey    *survey.Survey
+	// turnTimer fires when the next decision in the gate's queue may invite its members.
+	turnTimer                                  clock.Timer
 	ownControl, forwardedControl, spareControl ControlBudget
 
 	// now is the time of the current call, for the transport's questions.
@@ -79,10 +80,11 @@ func New(now clock.Now, config Config) *Network {
 	})
 	n.node = dissemination.NewNode(config.Self.ID, n.transport, &n.timers, (*host)(n))
 	n.planner = planner.New(config.Self, config.Fleet, config.MaxClockError)
-	n.ledger = admission.NewLedger(admission.Capacity{})
-	n.load.turnTimer.Fire = n.runTurns
-	n.lease.SetCredit(config.Random.Float64())
-	n.startSurvey(now)
+	n.survey = survey.New(now, survey.Config{
+		Transport: n.transport, Scheduler: n.scheduler, Timers: &n.timers, Random: config.Random,
+		AddLoad: func(now time.Duration, advert *wire.Advert) { n.gate.AddLoad(now, advert) },
+	})
+	n.gate, n.turnTimer.Fire = admission.NewGate(n.survey.GetConditions(), n.scheduler, config.Random.Float64()), n.runTurns
 	n.applyPlacement(now)
 	return n
 }
@@ -95,6 +97,20 @@ func (n *Network) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, r
 	n.planner.SetFleet(self, f)
 	n.applyPlacement(now)
 }
+
+func (n *Network) applyPlacement(now clock.Now) {
+	self, p := n.config.Self, placement.Get(n.config.Fleet)
+	n.placement, n.home, n.cell = p, p.FindAreaCell(self.ID), p.FindServedCell(self.ID)
+	n.scheduler.SetCapacity(p.GetCapacity(self))
+	n.gate.SetFleet(now.Mono, self, n.config.Fleet, p.GetCapacity(self))
+	n.survey.SetFleet(now, self, p)
+}
+
+// IsMeasured reports whether plans can rest on measurements, or waiting for them has timed out.
+func (n *Network) IsMeasured(now time.Duration) bool { return n.survey.IsMeasured(now) }
+
+// RecordSync takes in how long a sync of the station's disk took.
+func (n *Network) RecordSync(elapsed time.Duration) { n.survey.RecordSync(n.now.Mono, elapsed) }
 
 // Receive takes one datagram. Call Poll until it is empty before the next.
 func (n *Network) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
@@ -120,9 +136,12 @@ func (n *Network) Poll(now clock.Now) *Inbox {
 		case transport.EventMessage:
 			isValid = n.receiveEnvelope(now, event.Link, event.Message)
 		case transport.EventAdvert:
-			isValid = n.receiveAdvert(now, event.Link, event.Message)
+			isValid = n.survey.ReceiveAdvert(now, event.Link, event.Message)
 		case transport.EventConnected:
-			n.measureLink(now, event.Link)
+			n.survey.MeasureLink(now, event.Link)
+		case transport.EventReachability:
+			n.survey.HandleReachability(now)
+			isValid = n.node.HandleEvent(now, event)
 		default:
 			isValid = n.node.HandleEvent(now, event)
 		}
@@ -136,7 +155,7 @@ func (n *Network) Poll(now clock.Now) *Inbox {
 	n.inbox.Notices = n.node.TakeNotices(n.inbox.Notices[:0])
 	for index := range n.inbox.Notices {
 		if notice := &n.inbox.Notices[index]; notice.Kind == dissemination.NoticeAnswer {
-			n.settleLease(now, notice)
+			n.gate.Settle(now.Mono, notice.Offer, notice.Value.Kind == wire.KindRefused)
 		}
 	}
 	return &n.inbox
@@ -172,15 +191,15 @@ func (n *Network) ListNeighbors(count int) []fleet.StationID {
 // ProbeNeighbors asks count neighbours for their clocks.
 func (n *Network) ProbeNeighbors(now clock.Now, count int) {
 	for _, neighbor := range n.ListNeighbors(count) {
-		n.transport.EnsureLink(neighbor).Measure(now, peerProbeCount)
+		n.transport.EnsureLink(neighbor).Measure(now, clockProbeCount)
 	}
 }
 
 // Status is a snapshot for operators.
 type Status struct {
 	IsRelay bool
-	// Pressure is the share of new decisions that the station refuses as busy.
-	Pressure         float64
+	// BusyShare is the share of new decisions that the station refuses as busy.
+	BusyShare        float64
 	RelayedDecisions int
 	Counters         transport.Counters
 	Peers            []transport.PeerStatus
@@ -189,7 +208,7 @@ type Status struct {
 // GetStatus returns a snapshot.
 func (n *Network) GetStatus(now clock.Now) Status {
 	status := Status{
-		IsRelay: n.cell != nil, Pressure: n.getPressure(now.Mono), RelayedDecisions: n.node.CountActive(),
+		IsRelay: n.cell != nil, BusyShare: n.getBusyShare(now.Mono), RelayedDecisions: n.node.CountActive(),
 		Counters: n.transport.GetCounters(), Peers: n.transport.ListPeers(now),
 	}
 	status.Counters.DatagramsInvalid += n.invalidCount
@@ -206,22 +225,15 @@ func (h *host) SharesTime(now clock.Now, peer fleet.StationID) bool {
 }
 
 func (h *host) GetAdvert(l *transport.Link) (advert []byte, version uint32) {
-	if l.GetRole().IsInCell {
-		return h.survey.forMembers, h.survey.version
-	}
-	return h.survey.forPeers, h.survey.version
+	return h.survey.GetAdvert(l)
 }
 
-func (h *host) GetLoad(l *transport.Link) wire.Load {
-	n := (*Network)(h)
-	load := wire.Load{Stretch: n.scheduler.GetStretch()}
-	if n.isAreaRelay() {
-		n.refreshPressure(n.now.Mono)
-		if load.Pressure = n.load.ownPressure; l.GetRole().IsInCell {
-			load.Pressure = n.load.areaPressure
-		}
-	}
-	return load
+func (h *host) RecordRoundTrip(now clock.Now, l *transport.Link, sample transport.RoundTrip) (hasQueued bool) {
+	return h.survey.RecordRoundTrip(now, l, sample)
+}
+
+func (h *host) GetLoad() wire.Load {
+	return wire.Load{Stretch: h.scheduler.GetStretch(), BusyShare: h.gate.GetBusyShare(h.now.Mono)}
 }
 
 func (n *Network) isAreaRelay() bool { return n.cell != nil && n.cell == n.home }

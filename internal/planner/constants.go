@@ -5,10 +5,10 @@ import "time"
 const (
 	// targetGo is the predicted GO probability of a plan whose rounds or deadline the planner chooses.
 	targetGo = 0.995
-	// comfortableGo is the probability up to which spare time buys speed rather than a lower cost.
-	comfortableGo = 0.9995
-	// minGo is the lowest predicted GO probability at which a request is not refused.
-	minGo = 0.25
+	// spareTimeGo is the probability up to which spare time buys speed rather than a lower cost.
+	spareTimeGo = 0.9995
+	// cutoffTargetGo is the probability with which the levels keep to their cutoffs without any slack for stalls.
+	cutoffTargetGo = 0.99
 
 	// minCloseMargin is the least time for saving a NO-GO before the deadline.
 	minCloseMargin = 0.1
@@ -17,31 +17,29 @@ const (
 	maxCloseMargin = 3.0
 	// failoverTime covers noticing that a relay is gone, and the takeover of its members.
 	failoverTime = 1.5
-	// Without a guarantee, a YES is accepted while lateVoteShare of the levels still fit. The threshold may be
+	// A level schedule with time to spare gets spareSlack more, which lets it outlast outages of about 2 s.
+	spareSlack = 1.0
+	// A YES is accepted while lateVoteShare of the levels still fit. The threshold may be
 	// among them, and a refused YES is a certain NO-GO.
 	lateVoteShare = 0.2
-	// A plan's margins absorb levels that are slower by slowdownTolerance. It allows for slowdownGain times the
-	// rest, since the load that causes it is usually still growing.
-	slowdownTolerance = 1.03
-	slowdownGain      = 1.5
-	// suspicionFades is the number of mean fades that noticing takes in addition.
-	suspicionFades = 4
-	// settleFades is the number of mean fades that the settle period outlasts. Its last level then
-	// misses a member less than once in a hundred times.
-	settleFades = 5
+	// An initiator waits giveUpExchanges exchanges after vote_by for the last YES.
+	giveUpExchanges = 2
+	// settleMissProbability is that with which a fade outlasts the settle period.
+	settleMissProbability = 0.01
 
-	// A plan with a free deadline or free rounds reserves freeFrameShare of what messages leave of a
+	// A plan with a free deadline or free rounds reserves fastFrameShare of what messages leave of a
 	// relay, if every link of the relay were as demanding. With time to spare it takes only spareFrameShare.
-	freeFrameShare  = 0.3
+	fastFrameShare  = 0.4
 	spareFrameShare = 0.2
-	// Under loss nothing is guaranteed, and a plan reserves at most lossyFrameShare.
-	lossyFrameShare = 0.25
-	// With time to spare it then asks the scheduler for lossySpareFrameShare, and with none for as
-	// little as urgentIntervalRatio of the expected interval.
-	lossySpareFrameShare = 0.35
-	urgentIntervalRatio  = 0.4
+	// Messages leave the levels at least minFrameShare of a relay.
+	minFrameShare = 0.25
+	// A decision that expects certainLossCount lost frames loses none less than once in a million times.
+	certainLossCount = 14
+	// minLossyRate is the bytes per second of a cell below which a few frames fill a queue, so that a loss may
+	// be the stations' own doing.
+	minLossyRate = 20_000
 	// fallbackFrameShare is for a decision whose levels take another route.
-	fallbackFrameShare = 0.1
+	fallbackFrameShare = 0.4
 	// Without loss an interval is at least idleRoundTripShare of the round trip, divided by the share that it
 	// reserves. A shorter one gains little time, and leaves its frames no room for other decisions' bits.
 	idleRoundTripShare = 0.02
@@ -50,21 +48,16 @@ const (
 	// stormMessageShare is the share of messages that a prediction assumes at least, since a storm
 	// may begin while the decision runs.
 	stormMessageShare = 0.15
-	// peerGrowth is how many more relays a busy relay exchanges with than one route has.
 	// A relay among local groups has about minPeerCount.
-	peerGrowth   = 2
 	minPeerCount = 12
-	// memberWaits and relayWaits are the frames that a level waits for on a member's link and between
-	// relays, under typical loss. The best ratio of the two intervals follows from them.
-	memberWaits, relayWaits = 3.2, 1.7
-	maxRelayFactor          = 6
+	// memberWaitRatio is how much more a level gains from frames to members than from as many between relays. It
+	// waits for about two of the former, and half of the members have slack and so cost little.
+	memberWaitRatio = 4
+	maxRelayFactor  = 6
 	// minFrameInterval is the shortest interval that timers keep.
 	minFrameInterval = 0.002
 	// framesPerRoundTrip is the most that a link sends.
 	framesPerRoundTrip = 48
-	// minBoundWait is the least part of an interval that a bound allows for a wait for a frame: the mean
-	// wait, and the time that other decisions add to the frame.
-	minBoundWait = 0.8
 
 	// leaseRepeats is how often an offer is sent when all members of a cell send one at once.
 	leaseRepeats = 2.0
@@ -74,8 +67,6 @@ const (
 	// spare under loss for up to maxOfferTime.
 	burstOfferCount = 3.0
 	maxOfferTime    = 1.5
-	// With a free deadline or free rounds they may wait freeOfferLevels level times, since a refusal costs more.
-	freeOfferLevels = 1.0
 	// A guaranteed plan gives queueSlackShare of its slack to that wait, and the rest to a longer interval.
 	queueSlackShare = 0.2
 	// While its relay is queueing, a free deadline allows a wait as long as itself, and at least
@@ -91,7 +82,7 @@ const (
 	handshakeBytes = 180
 
 	// directShare of a tower may carry levels that bypass the relays.
-	directShare = 0.4
+	directShare = 0.6
 	// wiredShare of a tower may carry levels to wired relays, which then take the place of area relays.
 	wiredShare = 0.5
 	// affordableShare of a tower must suffice if every decision bypassed the relays. invitationBytes is
@@ -102,7 +93,7 @@ const (
 	// down: twice the least queue that it is assumed to have.
 	maxDirectBurst = 0.1
 	// directLinkShare of a member's link may go to one such decision.
-	directLinkShare = 0.5
+	directLinkShare = 0.7
 	// A topology with links of its own is worth them if it gains directGain in time or risk, or
 	// directGoGain in the probability of GO.
 	directGain, directGoGain = 1.15, 0.005

@@ -2,9 +2,9 @@ package planner
 
 import (
 	"slices"
-	"time"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/protocol"
@@ -15,23 +15,29 @@ import (
 type group struct {
 	planner    *Planner
 	request    Request
-	conditions *wire.Advert
-	now        time.Duration
+	conditions *prediction.Conditions
+	initiator  fleet.StationID
 	memberIDs  []fleet.StationID
 	// route is the area route, which carries the offers under every topology.
 	route wire.Route
 	tail  prediction.Tail
+	// capacityShare is the least share of its nominal capacity that a member's cell has, and slowestSync bounds their writes.
+	capacityShare, slowestSync float64
+	isLossMeasurable           bool
 }
 
-func (p *Planner) newGroup(now time.Duration, request Request, conditions *wire.Advert) *group {
+func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *group {
 	g := &group{
-		planner: p, request: request, conditions: conditions, now: now, memberIDs: make([]fleet.StationID, len(request.Members)),
+		planner: p, request: request, conditions: conditions, initiator: p.self.ID, capacityShare: 1, memberIDs: make([]fleet.StationID, len(request.Members)),
 	}
+	g.isLossMeasurable = p.placement.FindAreaCell(p.self.ID).Capacity.GetCellRate() >= minLossyRate
 	g.tail = prediction.NewTail(len(request.Members), g.getRounds())
 	for index, member := range request.Members {
 		g.memberIDs[index] = member.ID
+		g.capacityShare = max(min(g.capacityShare, 1-conditions.GetAnomaly(member.ID).LostCapacity), 1e-3)
+		g.slowestSync = max(g.slowestSync, g.tail.BoundSync(conditions.GetCrossing(member)))
 	}
-	g.route = g.buildRoute(func(member *fleet.Station) *fleet.Station { return p.placement.FindAreaCell(member.ID).Relay })
+	g.route = g.buildRoute(conditions.ChooseRelay)
 	if len(g.route) == 1 {
 		if standby := g.findStandby(); standby != nil {
 			g.route = append(g.route, wire.Assignment{Relay: standby.ID})
@@ -62,17 +68,19 @@ func (g *group) buildRoute(getRelay func(member *fleet.Station) *fleet.Station) 
 // or else the member with the best link.
 func (g *group) findStandby() *fleet.Station {
 	p := g.planner
-	if nearest := p.placement.ListNearestRelays(p.fleet.FindByID(g.route[0].Relay), 1); len(nearest) > 0 {
+	if nearest := p.placement.ListNearestRelays(p.placement.FindAreaCell(g.route[0].Relay).Relay, 1); len(nearest) > 0 {
 		return nearest[0]
 	}
 	return g.chooseHub()
 }
 
-// chooseHub returns the member with the best link that is not an area relay, or nil. The initiator
-// wins a tie, which spreads the hubs over the fleet.
+// chooseHub returns the member with the best link that is not an area relay, or nil. Ties go to
+// each member in rotation, which spreads the hubs over the fleet.
 func (g *group) chooseHub() *fleet.Station {
-	candidates := slices.DeleteFunc(append([]*fleet.Station{g.planner.self}, g.request.Members...), func(member *fleet.Station) bool {
-		return g.planner.placement.FindServedCell(member.ID) != nil
+	members := g.request.Members
+	first := (max(slices.Index(g.memberIDs, g.initiator), 0) + g.planner.planCount*int(knob.F("rot", 1))) % len(members)
+	candidates := slices.DeleteFunc(slices.Concat(members[first:], members[:first]), func(member *fleet.Station) bool {
+		return g.planner.placement.FindServedCell(member.ID) != nil || g.route.FindRelay(member.ID) == 0 || g.conditions.GetAnomaly(member.ID).IsUnreachable
 	})
 	if len(candidates) == 0 {
 		return nil
@@ -80,22 +88,12 @@ func (g *group) chooseHub() *fleet.Station {
 	return placement.ChooseRelay(candidates)
 }
 
-func (g *group) getCrossing(station *fleet.Station) prediction.Crossing {
-	var class wire.ClassDelay
-	if index := g.planner.placement.GetClass(station); index < len(g.conditions.Classes) {
-		class = g.conditions.Classes[index]
-	}
-	crossing := prediction.NewCrossing(station.Link, class)
-	crossing.Delay += g.planner.getPenalty(g.now, station.ID).Seconds() / 2
-	return crossing
-}
-
 // boundRoundTrip bounds the time from a frame of hub to the saved answer of member.
 func (g *group) boundRoundTrip(hub, member *fleet.Station) float64 {
 	if hub.ID == member.ID {
-		return g.tail.BoundSync(g.getCrossing(member))
+		return g.tail.BoundSync(g.conditions.GetCrossing(member))
 	}
-	return g.tail.BoundRoundTrip(g.getCrossing(hub), g.getCrossing(member))
+	return g.tail.BoundRoundTrip(g.conditions.GetCrossing(hub), g.conditions.GetCrossing(member))
 }
 
 // boundPaths returns bounds on the slowest member's round trip, and on the slowest hop between relays.
@@ -111,7 +109,7 @@ func (g *group) boundPaths(route wire.Route) (roundTrip, hop float64) {
 			roundTrip = max(roundTrip, g.boundRoundTrip(relay, g.request.Members[index]))
 		}
 		relayCount++
-		crossing, none := g.getCrossing(relay), prediction.Crossing{}
+		crossing, none := g.conditions.GetCrossing(relay), prediction.Crossing{}
 		for index := range slowest {
 			if g.tail.BoundHop(crossing, none) > g.tail.BoundHop(slowest[index], none) {
 				slowest[index], crossing = crossing, slowest[index]

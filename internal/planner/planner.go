@@ -3,11 +3,14 @@
 package planner
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/placement"
+	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -29,8 +32,11 @@ type Request struct {
 // Plan is the planner's answer. Its offer lacks the seals, and the parts of the spec that the request fixes.
 type Plan struct {
 	wire.Offer
-	Start         Start
-	ExpectedBytes int
+	Start Start
+	// The next fields are those of decision.Plan.
+	ExpectedBytes                  int
+	ExpectedWait, ExpectedExposure time.Duration
+	Unreachable                    []fleet.StationID
 }
 
 // Summarize returns what a caller sees of the plan.
@@ -39,10 +45,9 @@ func (p *Plan) Summarize() decision.Plan {
 	return decision.Plan{
 		Rounds: spec.Rounds, Deadline: spec.Deadline, VoteBy: spec.VoteBy, CommitAt: spec.CommitAt,
 		PredictedGo: spec.PredictedGo, ExpectedBytes: p.ExpectedBytes, Topology: p.Pace.Topology.String(),
+		ExpectedWait: p.ExpectedWait, ExpectedExposure: p.ExpectedExposure, Unreachable: p.Unreachable,
 	}
 }
-
-type penalty struct{ extra, expiresAt time.Duration }
 
 // Planner plans the decisions that one station opens.
 type Planner struct {
@@ -50,13 +55,12 @@ type Planner struct {
 	fleet         *fleet.Fleet
 	placement     *placement.Placement
 	maxClockError time.Duration
-	// penalties holds, for a member, how much slower than its class a relay has found it to be.
-	penalties map[fleet.StationID]penalty
+	planCount     int
 }
 
 // New returns the planner of self.
 func New(self *fleet.Station, f *fleet.Fleet, maxClockError time.Duration) *Planner {
-	p := &Planner{maxClockError: maxClockError, penalties: map[fleet.StationID]penalty{}}
+	p := &Planner{maxClockError: maxClockError}
 	p.SetFleet(self, f)
 	return p
 }
@@ -66,23 +70,12 @@ func (p *Planner) SetFleet(self *fleet.Station, f *fleet.Fleet) {
 	p.self, p.fleet, p.placement = self, f, placement.Get(f)
 }
 
-// AddPenalty takes in that a relay has refused a plan, because member needs extra more for a level.
-func (p *Planner) AddPenalty(now time.Duration, member fleet.StationID, extra time.Duration) {
-	p.penalties[member] = penalty{extra: p.getPenalty(now, member) + extra, expiresAt: now + penaltyLifetime}
-}
-
-func (p *Planner) getPenalty(now time.Duration, member fleet.StationID) time.Duration {
-	if found := p.penalties[member]; now < found.expiresAt {
-		return found.extra
-	}
-	return 0
-}
-
-// Plan returns the best plan for request under conditions, which are the advert of the station's
-// relay. If there is none it returns CodeBusy where an idle fleet would have one, and else
+// Plan returns the best plan for request under conditions.
+// If there is none it returns CodeBusy where an idle fleet would have one, and else
 // CodeInfeasible with the nearest possible plan.
-func (p *Planner) Plan(now time.Duration, request Request, conditions *wire.Advert) (Plan, error) {
-	best := p.chooseSchedule(now, request, conditions)
+func (p *Planner) Plan(request Request, conditions *prediction.Conditions) (Plan, error) {
+	p.planCount++
+	best := p.chooseSchedule(request, conditions)
 	if best.isFeasible {
 		return best.buildPlan(), nil
 	}
@@ -92,22 +85,32 @@ func (p *Planner) Plan(now time.Duration, request Request, conditions *wire.Adve
 	shortest := best
 	if request.Deadline > 0 {
 		// The two searches try different intervals, and a deadline that one has named must work.
-		if shortest = p.chooseSchedule(now, free, conditions); shortest.isFeasible && toDuration(shortest.deadline) <= request.Deadline {
+		if shortest = p.chooseSchedule(free, conditions); shortest.isFeasible && toDuration(shortest.deadline) <= request.Deadline {
 			shortest.deadline = request.Deadline.Seconds()
 			return shortest.buildPlan(), nil
 		}
 	}
-	if conditions.MessageShare > stormMessageShare || conditions.DirectShare > 0 {
+	if conditions.MessageShare > stormMessageShare || conditions.DirectShare > 0 || len(conditions.Anomalies) > 0 || conditions.Slowdown > 1 {
 		idle := *conditions
-		idle.MessageShare, idle.DirectShare, idle.PeerCount = 0, 0, 0
-		if p.chooseSchedule(now, request, &idle).isFeasible {
+		idle.MessageShare, idle.DirectShare, idle.PeerCount, idle.Sharing, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 1, nil
+		if p.chooseSchedule(request, &idle).isFeasible {
+			if knob.B("why") {
+				fmt.Println("WHY planbusy", best.fitsWithoutLoss())
+			}
 			return Plan{}, decision.NewRetryError(decision.CodeBusy, "the area has no capacity for %d rounds in %v now", best.rounds, toDuration(best.deadline))
 		}
 	}
 	err := decision.NewError(decision.CodeInfeasible, "deadline", "%d rounds cannot finish in %v for this group", best.rounds, toDuration(best.deadline))
-	if best = shortest; !best.isFeasible {
+	if best.fitsWithoutLoss() {
+		err.Message = fmt.Sprintf("%d rounds in %v have a predicted GO probability of %.3f for this group, below min_go of %g", best.rounds, toDuration(best.deadline), best.predictedGo, request.MinGo)
+	}
+	if knob.B("why") {
+		fmt.Println("WHY infeasible", best.fitsWithoutLoss())
+	}
+	best = shortest
+	if !best.isFeasible {
 		request.Rounds, request.Deadline = 0, decision.MaxDeadline
-		best = p.chooseSchedule(now, request, conditions)
+		best = p.chooseSchedule(request, conditions)
 	}
 	if best.isFeasible {
 		nearest := best.buildPlan()
@@ -118,8 +121,8 @@ func (p *Planner) Plan(now time.Duration, request Request, conditions *wire.Adve
 
 // chooseSchedule prefers the area route, whose frames all decisions share, unless another is worth
 // its own links.
-func (p *Planner) chooseSchedule(now time.Duration, request Request, conditions *wire.Advert) schedule {
-	g := p.newGroup(now, request, conditions)
+func (p *Planner) chooseSchedule(request Request, conditions *prediction.Conditions) schedule {
+	g := p.newGroup(request, conditions)
 	areaCandidate, isFree := g.newAreaCandidate(false), request.Rounds == 0 || request.Deadline == 0
 	if !isFree {
 		if rooted, isBetter := areaCandidate.solveWithRoot(); isBetter {
@@ -129,7 +132,7 @@ func (p *Planner) chooseSchedule(now time.Duration, request Request, conditions 
 	area := areaCandidate.solve()
 	best := area
 	if !area.isFeasible || area.predictedGo < targetGo && !isFree {
-		if c := g.newAreaCandidate(true); c != nil {
+		if c := g.newAreaCandidate(true); c != nil && !knob.B("nourgent") {
 			if urgent := c.solve(); urgent.isFeasible && urgent.isBetterThan(&best) {
 				best = urgent
 			}
@@ -140,12 +143,12 @@ func (p *Planner) chooseSchedule(now time.Duration, request Request, conditions 
 		isOptional := best.isFeasible && isFree && topology != wire.TopologyWired
 		// A hub's short levels cross the link of any member that is an area relay, and wait there behind a surge
 		// of offers. A guarantee does not take that risk for a gain in time alone.
-		avoidsSurge := best.isFeasible && conditions.IsQueueing && (isOptional || best.isGuaranteed)
-		if isSatisfied || avoidsSurge || isOptional && conditions.Sharing >= quietSharing {
+		avoidsSurge := best.isFeasible && conditions.IsQueueing && isFree
+		if isSatisfied || g.capacityShare < 1 && topology != wire.TopologyWired || avoidsSurge || isOptional && conditions.Sharing >= quietSharing {
 			break
 		}
 		c := g.newDirectCandidate(topology, area.candidate)
-		if c == nil || !c.isAffordable() || isOptional && (c.edgeCount > directCostRatio*area.edgeCount || c.edgeCount*request.Deadline.Seconds() > maxDirectEdgeSeconds) {
+		if c == nil || !c.fitsTowerAtCurrentLoad() || isOptional && (c.edgeCount > directCostRatio*area.edgeCount || c.edgeCount*request.Deadline.Seconds() > knob.F("des", maxDirectEdgeSeconds)) {
 			continue
 		}
 		if other := c.solve(); other.isFeasible && other.isBetterThan(&best) {
@@ -164,6 +167,6 @@ func (s *schedule) isBetterThan(other *schedule) bool {
 	case s.request.Rounds == 0:
 		return float64(s.rounds) > directGain*float64(other.rounds)
 	default:
-		return s.predictedGo > other.predictedGo+directGoGain
+		return s.predictedGo > other.predictedGo+knob.F("dg", 0.02)
 	}
 }

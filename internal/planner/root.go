@@ -1,5 +1,7 @@
 package planner
 
+import "github.com/pelham-grid/gonogo/internal/knob"
+
 const (
 	// minRootRelays is the shortest route on which a root halves the channels between relays.
 	minRootRelays = 4
@@ -11,13 +13,13 @@ const (
 // solveWithRoot returns the schedule of the area candidate c with a root, and whether to prefer it. A root
 // trades a hop of each level for the relays' capacity, so it needs spare time and relays that are short of it.
 func (c *candidate) solveWithRoot() (s schedule, isBetter bool) {
-	if !c.conditions.IsLossy || len(c.hubs) < minRootRelays || c.conditions.MessageShare < minRootMessageShare {
+	if c.conditions.Loss < knob.F("rootloss", 0.001) || len(c.hubs) < minRootRelays || c.conditions.MessageShare < knob.F("root", minRootMessageShare) {
 		return s, false
 	}
 	rooted := *c
 	rooted.area, rooted.hasRoot, rooted.hop = &rooted, true, 2*c.hop
-	rooted.waitCount, rooted.edgeCount = c.waitCount+c.relayFactor, float64(2*len(c.memberIDs)+2*(len(c.hubs)-1))
+	rooted.edgeCount = float64(2*len(c.memberIDs) + 2*(len(c.hubs)-1))
 	s = rooted.solve()
 	// The hop must fit at a storm's load. Judged at the present one, a rising load would select the route that adds to it.
-	return s, s.isFeasible && s.hasLoss && s.predictGo(s.getSharedInterval(1-stormMessageShare)) >= comfortableGo
+	return s, s.isFeasible && s.predictGoByDeadline(s.expected.ScaleIntervals(s.getSharedInterval(1-stormMessageShare)/s.expectedInterval)) >= spareTimeGo
 }

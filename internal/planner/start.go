@@ -6,6 +6,8 @@ import "time"
 type Start struct {
 	// AwaitsVotes means that the initiator claims level 0 only once all have voted.
 	AwaitsVotes bool
+	// AnswerBy is when the wait for the route's answer ends at the latest.
+	AnswerBy time.Duration
 	// GiveUpAt is when a YES that was given at vote_by would have arrived.
 	GiveUpAt time.Duration
 	// The first cutoff is Slack after the initiator's claim, and at least FirstCutoff.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
@@ -16,8 +17,10 @@ const (
 	minSampleLevels, maxSampleLevels = 12, 300
 	// timeoutHops is about the transport's timeout, in hops of the link.
 	timeoutHops = 3
-	// typicalAssurance is that of a level of a dozen members with little time to spare.
-	typicalAssurance = 6
+	// minBoundWait is the least part of an interval that a bound allows for a wait for a frame. It covers the
+	// frames of other links that go first, and the bytes that other decisions add.
+	minBoundWait         = 0.3
+	measurementErrorGain = 3
 	// maxSampleCopies ends a hop under total loss.
 	maxSampleCopies = 32
 )
@@ -49,21 +52,6 @@ type Group struct {
 	Root    int
 }
 
-// LevelTime is the distribution of the time per level.
-type LevelTime struct {
-	Mean, Deviation float64
-	// Waiting is the part of Mean that grows in proportion to the frame intervals.
-	Waiting float64
-	// Error is the standard error of Mean.
-	Error float64
-}
-
-// Scale returns the level time with every frame interval multiplied by factor.
-func (l LevelTime) Scale(factor float64) LevelTime {
-	mean := l.Mean + (factor-1)*l.Waiting
-	return LevelTime{Mean: mean, Deviation: l.Deviation * mean / l.Mean, Waiting: factor * l.Waiting, Error: l.Error}
-}
-
 // instant is a time, and how much of the chain of events that led to it was waiting for frames.
 type instant struct{ at, waiting float64 }
 
@@ -92,6 +80,8 @@ type sampler struct {
 	// A value causes ownCopyCount frames, and so does each of sharing other decisions in a round trip.
 	ownCopyCount int
 	sharing      float64
+	// minWait is the least part of an interval that a value waits for its first frame.
+	minWait float64
 }
 
 func (s *sampler) drawUniform() float64 { return float64(s.random.Uint64()>>11) / (1 << 53) }
@@ -122,11 +112,13 @@ func (s *sampler) getFadeLeft(link *sampledLink, at float64) float64 {
 }
 
 // drawHop returns when a value that is ready at from reaches to. It follows the scheduler's rules.
-func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack float64) instant {
+func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack float64, isReply bool) instant {
 	demand := scheduler.Demand{Interval: clock.FromSeconds(interval + slack)}
 	sent, share := ready, interval/(interval+slack)
 	wait := func(seconds float64) { sent.at, sent.waiting = sent.at+seconds, sent.waiting+share*seconds }
-	wait(s.drawUniform() * (interval + slack))
+	if !isReply {
+		wait(s.minWait*interval + s.drawUniform()*((1-s.minWait)*interval+slack))
+	}
 	if s.fade > 0 {
 		overdueAt := sent.at + timeoutHops*(from.Delay+to.Delay)
 		for range maxSampleCopies {
@@ -148,6 +140,9 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 				first = instant{at, sent.waiting}
 			}
 		}
+		if s.minWait > 0 {
+			break // A bound counts on no second copy.
+		}
 		wait(interval + slack)
 		if copyCount >= s.ownCopyCount && !math.IsInf(first.at, 1) {
 			// From here on only the frames of other decisions could overtake the copy that is on its way.
@@ -159,7 +154,7 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 
 // drawReport returns when a report that is ready at the hub sender reaches the hub receiver.
 func (g *Group) drawReport(s *sampler, links []sampledLink, ready instant, sender, receiver int) instant {
-	return s.drawHop(ready, &links[sender], &links[receiver], max(g.Hubs[sender].PeerInterval, g.Hubs[receiver].PeerInterval), 0)
+	return s.drawHop(ready, &links[sender], &links[receiver], max(g.Hubs[sender].PeerInterval, g.Hubs[receiver].PeerInterval), 0, false)
 }
 
 // exchangeDirectly sets when each hub creates the next level, from when each has collected the last.
@@ -201,8 +196,33 @@ func (g *Group) exchangeThroughRoot(s *sampler, links []sampledLink, collected, 
 
 // Sample runs the group's levels with random delays and losses. The same input gives the same result.
 func (g *Group) Sample(loss scheduler.Loss) LevelTime {
-	s := sampler{random: *rand.NewPCG(1, uint64(len(g.Members))), redundancy: scheduler.NewRedundancy(loss)}
-	for s.sharing = g.Sharing; s.redundancy.NeedsCopy(&scheduler.Demand{Assurance: typicalAssurance}, s.ownCopyCount, false); {
+	levelTime := g.sample(loss, 0)
+	relativeError := math.Hypot(knob.F("merr", modelError), knob.F("ferr", fadeModelError)*math.Sqrt(loss.Fade.Seconds())*min(levelTime.Deviation/levelTime.Mean*4, 1))
+	levelTime.Error = math.Hypot(levelTime.Error, relativeError*levelTime.Mean)
+	return levelTime
+}
+
+// SampleLossFree is Sample for a bound: nothing is lost, and the relays are as full as they may be.
+func (g *Group) SampleLossFree() LevelTime {
+	return g.sample(scheduler.Loss{}, knob.F("minwait", minBoundWait))
+}
+
+// getMeasurementError returns the standard error that the measurements of the links leave in a level's time.
+func (g *Group) getMeasurementError() float64 {
+	var hubError, memberError float64
+	for _, hub := range g.Hubs {
+		hubError = max(hubError, hub.Deviation*hub.Error)
+	}
+	for _, member := range g.Members {
+		memberError = max(memberError, member.Deviation*member.Error)
+	}
+	// A level has up to a round trip and a half, whose mean and whose deviation are both uncertain.
+	return measurementErrorGain * math.Hypot(hubError, memberError)
+}
+
+func (g *Group) sample(loss scheduler.Loss, minWait float64) LevelTime {
+	s := sampler{random: *rand.NewPCG(1, uint64(len(g.Members))), redundancy: scheduler.NewRedundancy(loss), minWait: minWait}
+	for s.sharing = g.Sharing; s.redundancy.NeedsCopy(&scheduler.Demand{Assurance: scheduler.TypicalAssurance}, s.ownCopyCount, false); {
 		s.ownCopyCount++
 	}
 	budget := hopBudget
@@ -234,11 +254,11 @@ func (g *Group) Sample(loss scheduler.Loss) LevelTime {
 			hub, at := &links[member.Hub], created[member.Hub]
 			interval, link := g.Hubs[member.Hub].Interval, &links[hubCount+index]
 			if !member.IsHub {
-				at = s.drawHop(at, hub, link, interval, member.Slack)
+				at = s.drawHop(at, hub, link, interval, member.Slack, false)
 			}
 			at.at += member.Sync * (1 + 2*s.drawUniform()*syncVariation)
 			if !member.IsHub {
-				at = s.drawHop(at, link, hub, interval, member.Slack)
+				at = s.drawHop(at, link, hub, interval, member.Slack, true)
 			}
 			collected[member.Hub] = getLater(collected[member.Hub], at)
 		}
@@ -268,28 +288,5 @@ func (g *Group) Sample(loss scheduler.Loss) LevelTime {
 	count := float64(levelCount)
 	mean := (previous.at - start.at) / count
 	deviation := math.Sqrt(max(sumOfSquares/count-mean*mean, 0))
-	return LevelTime{Mean: mean, Deviation: deviation, Waiting: min(max((previous.waiting-start.waiting)/count, 0), mean), Error: deviation / math.Sqrt(count)}
-}
-
-// modelError is the relative error of a sample's mean that comes from its inputs and simplifications.
-// Fades are harder to measure, so in them it is fadeModelError.
-const modelError, fadeModelError = 0.03, 0.07
-
-// PredictGo returns the probability of reaching a uniform threshold in 1..rounds within seconds.
-// The number of levels reached is taken as normal.
-func (l LevelTime) PredictGo(rounds int, seconds float64, hasFades bool) float64 {
-	mean := seconds / l.Mean
-	if mean <= 0 {
-		return 0
-	}
-	relativeError := math.Hypot(modelError, l.Error/l.Mean)
-	if hasFades {
-		relativeError = math.Hypot(fadeModelError, l.Error/l.Mean)
-	}
-	deviation := math.Hypot(l.Deviation/l.Mean*math.Sqrt(mean), relativeError*mean)
-	getShortfall := func(target float64) float64 {
-		z := (target - mean) / deviation
-		return deviation * (math.Exp(-z*z/2)/math.Sqrt(2*math.Pi) + z*math.Erfc(-z/math.Sqrt2)/2)
-	}
-	return min(max(1-(getShortfall(float64(rounds))-getShortfall(0))/float64(rounds), 0), 1)
+	return LevelTime{Mean: mean, Deviation: deviation, Waiting: min(max((previous.waiting-start.waiting)/count, 0), mean), Error: math.Hypot(deviation/math.Sqrt(count), g.getMeasurementError())}
 }

@@ -3,19 +3,12 @@ package scheduler
 import "time"
 
 const (
-	// minStretch is how much faster than reserved a link may send while its bottleneck has spare
+	// MinStretch is how much faster than reserved a link may send while its bottleneck has spare
 	// capacity. Copies closer together than this gain little, and carry fewer values each.
-	minStretch = 0.2
-	// maxStretch bounds the slowdown of an overbooked bottleneck, so that recovery from it is quick.
-	maxStretch = 16
+	MinStretch = 0.2
 	// stretchGain is the exponent by which one control period corrects the stretch. It is below 1
 	// because the peers react a round trip late.
 	stretchGain = 0.5
-	// backlogOverload is the utilization that a saturated uplink counts as. Its meter cannot read
-	// more than the link's rate, however large the demand is.
-	backlogOverload = 1.15
-	// backlogFlowCount flows that wait for the budget show that the uplink is saturated.
-	backlogFlowCount = 4
 	// A control period lasts minControlPeriod, or controlPeriodFrames frames on a slow link.
 	minControlPeriod    = 100 * time.Millisecond
 	controlPeriodFrames = 60
@@ -37,16 +30,21 @@ const (
 	// towerBurst is the time on the tower that one relay may fill at once.
 	towerBurst = 15 * time.Millisecond
 
-	// The capacity estimate falls by healthDecrease in each control period in which more than
-	// queuedShareLimit of the round trips met a queue, and else recovers by healthIncrease. Most round
-	// trips meet a queue only if it is at the station's own link or tower.
-	queuedShareLimit = 0.6
-	healthDecrease   = 0.92
-	healthIncrease   = 0.01
-	minHealth        = 0.25
-	minQueueSamples  = 4
-	// From queueingUtilization of the nominal capacity on, queues are expected.
-	queueingUtilization = 0.9
+	// minDelaySamples round trips make one measurement of the queue.
+	minDelaySamples = 8
+	// A decrease of the capacity estimate would empty the queue in drainTime, and is by minDecreaseFactor at most.
+	drainTime         = time.Second
+	minDecreaseFactor = 0.5
+	// capacityRecoveryTime after the last queue, the estimate is the nominal capacity again.
+	capacityRecoveryTime = 8 * time.Second
+	// A delay that baselineRoundTrips decreases have not removed is no queue.
+	baselineRoundTrips = 5
+	// A station with fewer than minQueuedFrames in a queue gains nothing by sending less.
+	minQueuedFrames = 8
+	// From saturatedShare of the nominal capacity on, queues are expected.
+	saturatedShare = 0.9
+	// minRelayedShare of a relay's tower share is its own, whatever bypasses it.
+	minRelayedShare = 0.25
 
 	// A copy of a message saves a round trip once in several times, and takes its bytes from the frames of
 	// every level. That is a loss once first copies take maxCopiedMessageShare of the link.
@@ -58,6 +56,8 @@ const (
 	// meanWindow smooths that share and the tower's load over several control periods.
 	meanWindow = time.Second
 
+	// TypicalAssurance is the Demand.Assurance of a level of a dozen members with little time to spare.
+	TypicalAssurance = 6
 	// barrierWidth is the typical number of values that a level waits for. A copy matters as much as
 	// the first until fewer than one of that many values still needs it.
 	barrierWidth = 24

@@ -1,11 +1,11 @@
 package scheduler
 
 import (
-	"cmp"
 	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/knob"
 )
 
 // Demand says how urgently one value must reach the peer.
@@ -21,10 +21,9 @@ type Demand struct {
 	AckDelay time.Duration
 	// Assurance is -ln of the accepted probability that every copy is lost, which costs a timeout.
 	Assurance float32
-	// RepeatScale, unless zero, multiplies the time between repeats in fades.
-	RepeatScale float32
-	// IsGuaranteed means that Interval never grows, whichever end of the link takes itself to be overloaded.
-	IsGuaranteed bool
+	// IsReply means that a frame of the peer has caused the value. The peer's interval then limits the first
+	// copies already, so they wait for none of their own.
+	IsReply bool
 }
 
 // Loss is how a link loses frames.
@@ -66,15 +65,14 @@ func (r *Redundancy) NeedsCopy(demand *Demand, copyCount int, isSmall bool) bool
 
 // GetSpacing returns the time from a link's last frame to the next copy of a value.
 func (r *Redundancy) GetSpacing(demand *Demand, copyCount int, stretch float64) time.Duration {
-	if demand.IsGuaranteed {
-		stretch = min(stretch, 1)
-	}
 	spacing := clock.Scale(demand.Interval, stretch) + demand.Slack
 	switch {
+	case copyCount == 0 && demand.IsReply:
+		return clock.Scale(spacing, knob.F("reply", 0.25))
 	case copyCount == 0:
 		return spacing
 	case r.Fade > 0:
-		return max(spacing, clock.Scale(r.Fade, fadeRepeatFactor*float64(cmp.Or(demand.RepeatScale, 1))), minFadeRepeat)
+		return max(spacing, clock.Scale(r.Fade, knob.F("frf", fadeRepeatFactor)), minFadeRepeat)
 	default:
 		return clock.Scale(spacing, float64(r.slowdown[min(copyCount, maxCopyCount-1)]))
 	}
@@ -86,7 +84,7 @@ func (r *Redundancy) GetOverdueSpacing(demand *Demand, copyCount int, stretch fl
 	if r.Fade == 0 {
 		return r.GetSpacing(demand, copyCount, stretch)
 	}
-	return max(clock.Scale(r.GetSpacing(demand, 0, stretch), overdueRepeatFactor), minFadeRepeat)
+	return max(clock.Scale(clock.Scale(demand.Interval, stretch)+demand.Slack, overdueRepeatFactor), minFadeRepeat)
 }
 
 // CountCopies returns about how many frames a small value takes on a link of its own.

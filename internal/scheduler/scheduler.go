@@ -13,6 +13,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/knob"
 )
 
 // FrameBytes is the size on the wire of a typical frame without messages, IP and UDP headers included.
@@ -39,6 +40,14 @@ type Capacity struct {
 	TowerShare, TowerRate float64
 }
 
+// GetCellRate returns the bytes per second that can pass between a relay and its members.
+func (c Capacity) GetCellRate() float64 {
+	if c.TowerShare > 0 {
+		return min(GetUsableRate(c.Link), c.TowerShare/2)
+	}
+	return GetUsableRate(c.Link)
+}
+
 // Flow is one link's position in the schedule.
 type Flow struct {
 	// Send is called when it is the link's turn.
@@ -56,8 +65,6 @@ type traffic struct {
 	cellSent, cellReceived float64
 	// message is the part of sent that is first copies of messages.
 	message float64
-	// sampleCount round trips were measured, and queuedCount of them met a queue.
-	sampleCount, queuedCount int
 }
 
 // Scheduler is the byte budget of one station.
@@ -74,19 +81,20 @@ type Scheduler struct {
 	linkBusyUntil, towerBusyUntil time.Duration
 
 	stretch, floor float64
-	// health is the share of the nominal capacity that queueing delay shows to exist.
-	health              float64
-	utilization         float64
-	towerRate           float64
-	messageShare        float64
-	deliveryShare       float64
+	estimator      capacityEstimator
+	utilization    float64
+	towerRate      float64
+	messageShare   float64
+	deliveryShare  float64
+	// copyCount is about the number of frames that a value takes under the current loss.
+	copyCount           float64
 	period, periodStart time.Duration
 	traffic             traffic
 }
 
 // New returns an idle scheduler.
 func New(capacity Capacity) *Scheduler {
-	s := &Scheduler{stretch: minStretch, health: 1, deliveryShare: 1}
+	s := &Scheduler{stretch: MinStretch, estimator: capacityEstimator{share: 1}, deliveryShare: 1, copyCount: 1}
 	s.SetCapacity(capacity)
 	return s
 }
@@ -107,6 +115,7 @@ func (s *Scheduler) SetTowerReserve(bytesPerSecond float64) { s.towerReserve = b
 // SetLoss takes in the loss between two stations, half of which comes after the bottleneck.
 func (s *Scheduler) SetLoss(probability float64) {
 	s.deliveryShare = math.Sqrt(1 - min(probability, 0.5))
+	s.copyCount = max(TypicalAssurance/-math.Log(min(probability, 0.5)), 1)
 }
 
 func getSendTime(bytes, bytesPerSecond float64) time.Duration {
@@ -114,15 +123,14 @@ func getSendTime(bytes, bytesPerSecond float64) time.Duration {
 }
 
 func (s *Scheduler) getTowerShare() float64 {
-	return max(s.capacity.TowerShare-s.towerReserve, s.capacity.TowerShare*minHealth) * s.health
+	return max(s.capacity.TowerShare-s.towerReserve, s.capacity.TowerShare*minRelayedShare) * s.estimator.share
 }
 
 // GetStretch returns the factor by which the station's links multiply their reserved intervals.
 func (s *Scheduler) GetStretch() float64 { return max(s.stretch, s.floor) }
 
 // SetFloor sets the stretch at which all reserved links fit their bottleneck even if they send at once.
-// Feedback alone lets a queue overflow first, which a guaranteed decision cannot afford. Unless it is zero,
-// no interval becomes longer than reserved: an overload is then the offers' doing, and they must give way.
+// Feedback alone would let a queue overflow first.
 func (s *Scheduler) SetFloor(stretch float64) { s.floor = stretch }
 
 // GetUtilization returns the recently used share of the capacity.
@@ -132,22 +140,13 @@ func (s *Scheduler) GetUtilization() float64 { return s.utilization }
 // bypasses it. In a surge of offers that is nothing: a queue at the tower would slow every decision.
 func (s *Scheduler) GetSpareTowerRate() float64 {
 	switch {
-	case s.messageShare >= surgeMessageShare || s.health < 1:
+	case s.messageShare >= surgeMessageShare || s.estimator.share < 1:
 		return 0
 	case s.capacity.TowerShare == 0:
 		return math.Inf(1)
 	default:
 		return spareTowerShare * (s.getTowerShare() - s.towerRate)
 	}
-}
-
-// IsQueueOwn reports whether a longer round trip may be a queue that this station can shorten.
-func (s *Scheduler) IsQueueOwn() bool { return s.utilization > minHealth && s.health > minHealth }
-
-// isQueueExplained reports whether a queue says nothing of the capacity, because the traffic is near the
-// nominal rate. Under a guarantee the excess is other stations' offers, and sending less would only hold up the levels.
-func (s *Scheduler) isQueueExplained() bool {
-	return s.floor > 0 && s.utilization*s.health > queueingUtilization
 }
 
 // Schedule makes flow due at dueAt, or stops it for clock.Never. When several flows wait for the
@@ -210,7 +209,7 @@ func (s *Scheduler) RecordSent(now time.Duration, wireBytes int, isInCell bool) 
 	bytes := float64(wireBytes)
 	s.traffic.sent += bytes
 	// Frames wait here, where a newer value replaces an older one, and not in the modem's queue.
-	s.linkBusyUntil = max(s.linkBusyUntil, now) + getSendTime(bytes, s.capacity.Link.BytesPerSecond()*maxPacingShare)
+	s.linkBusyUntil = max(s.linkBusyUntil, now) + getSendTime(bytes, s.capacity.Link.BytesPerSecond()*maxPacingShare*s.estimator.share)
 	if isInCell {
 		s.traffic.cellSent += bytes
 		bytes += FrameBytes // The member's answer.
@@ -235,44 +234,36 @@ func (s *Scheduler) RecordReceived(wireBytes int, isInCell bool) {
 	}
 }
 
-// RecordRoundTrip takes in whether a round trip met a queue.
-func (s *Scheduler) RecordRoundTrip(hasQueued bool) {
-	s.traffic.sampleCount++
-	if hasQueued {
-		s.traffic.queuedCount++
-	}
-}
-
 // control moves the stretch toward the value at which the fullest bottleneck is just full. Loss
 // alone slows nothing: on these links it is mostly random, and slowing down would only miss deadlines.
 func (s *Scheduler) control(now time.Duration) {
 	elapsed := now - s.periodStart
-	if elapsed < s.period {
+	period := clock.Scale(s.period, math.Pow(max(s.estimator.share, 0.1), -knob.F("per", 0)))
+	if elapsed < period {
 		return
 	}
-	t, periodCount := s.traffic, float64(elapsed)/float64(s.period)
+	t, periodCount := s.traffic, float64(elapsed)/float64(period)
 	s.traffic, s.periodStart = traffic{}, now
-	if float64(t.queuedCount) > queuedShareLimit*float64(t.sampleCount) && t.sampleCount >= minQueueSamples && s.IsQueueOwn() && !s.isQueueExplained() {
-		s.health = max(min(s.health, s.health*s.utilization)*healthDecrease, minHealth)
-	} else {
-		s.health = min(s.health+healthIncrease*periodCount, 1)
-	}
 	seconds := elapsed.Seconds()
 	s.messageShare += (t.message/(s.linkRate*seconds) - s.messageShare) * min(seconds/meanWindow.Seconds(), 1)
-	utilization := max(t.sent/GetPacedRate(s.capacity.Link), t.received/s.deliveryShare/s.linkRate) / (s.health * seconds)
+	utilization := max(t.sent/GetPacedRate(s.capacity.Link), t.received/s.deliveryShare/s.linkRate) / (s.estimator.share * seconds)
 	if s.capacity.TowerShare > 0 {
 		up, down := t.sent*s.deliveryShare+t.cellReceived/s.deliveryShare, t.received/s.deliveryShare+t.cellSent*s.deliveryShare
 		s.towerRate += (max(up, down)/seconds - s.towerRate) * min(seconds/meanWindow.Seconds(), 1)
 		utilization = max(utilization, max(up, down)/(s.getTowerShare()*seconds))
 	}
 	s.utilization += (utilization - s.utilization) * min(periodCount/2, 1)
-	if utilization > maxUsableShare && len(s.ready) > backlogFlowCount {
-		utilization = max(utilization, backlogOverload)
+	previousShare := s.estimator.share
+	if !knob.B("nocap") {
+		s.estimator.update(now, s.utilization*previousShare, max(t.sent, t.received)/seconds)
 	}
+	change := previousShare / s.estimator.share
+	s.utilization *= change
+	// A full link's meter cannot read more than its rate, so only the queue shows by how much the demand exceeds that.
+	utilization *= 1 + knob.F("qg", 3)*s.estimator.getQueue().Seconds()/drainTime.Seconds()
 	// A burst of one period is no reason to speed up by much.
-	factor := math.Pow(max(utilization, minUsableShare), stretchGain*periodCount)
-	s.stretch = min(max(s.stretch*factor, minStretch, s.floor), maxStretch)
-	if s.floor > 0 {
-		s.stretch = min(s.stretch, 1)
-	}
+	factor := math.Pow(max(utilization, minUsableShare), knob.F("sg", stretchGain)*s.estimator.share*periodCount)
+	// While the capacity exists no interval is longer than reserved: an overload is then the offers' doing.
+	limit := s.copyCount / (s.estimator.share * s.estimator.share)
+	s.stretch = min(max(s.stretch*factor*change, MinStretch, s.floor), limit)
 }

@@ -68,24 +68,21 @@ const (
 	minLossSamples = 16
 	// rareLoss is the loss below which a timeout is taken for a queue.
 	rareLoss = 0.05
-	// lossMemory is the number of frames that the loss estimate covers, and lossHalfLife their age limit.
-	lossMemory   = 8192
-	lossHalfLife = time.Minute
+	// lossMemory is the number of frames that a link's own loss covers.
+	lossMemory = 1024
+	// The station's estimate has a half-life of halfLifeFades mean fades, within these limits.
+	minLossHalfLife, maxLossHalfLife = time.Second, 8 * time.Second
+	halfLifeFades                    = 20
+	// It is zero once it holds fewer than minLostCount losses.
+	minLostCount = 0.5
+	// lossEndAssurance is -ln of the probability that loss which goes on is taken to have ended.
+	lossEndAssurance = 12
 	// minFadeEvidence is the gain in log-likelihood at which fades are preferred to independent loss.
 	minFadeEvidence = 5
-	// MinLossyRate is the bytes per second below which a few frames fill a queue, so that a loss says
-	// nothing about the link.
-	MinLossyRate = 20_000
-	// quietUtilization is the utilization below which a loss cannot be blamed on the station's queues.
+	// quietUtilization is the utilization below which a round trip is free of the station's own queues.
 	quietUtilization = 0.5
-	// delayMemory is the number of round trips that a link's delay statistics cover.
-	delayMemory = 64
 	// measurementDelaySamples is the least number of probes of a measurement that are sent alone.
 	measurementDelaySamples = 5
-	// minQueueDelay is the least rise of a round trip that counts as a queue.
-	minQueueDelay = 25 * time.Millisecond
-	// baselineTime is the time constant with which a lasting delay becomes the new baseline.
-	baselineTime = 2 * time.Second
 	// sentFrameCount frames are remembered for round trips and fates.
 	sentFrameCount = 128
 )

@@ -21,6 +21,8 @@ type Role struct {
 	IsInCell bool
 	// HasAdvert means that the two ends exchange adverts.
 	HasAdvert bool
+	// MeasuresLoss means that the link's frames count in the station's estimate of loss.
+	MeasuresLoss bool
 	// Keepalive, unless zero, is the longest time for which the link stays idle.
 	Keepalive time.Duration
 	// ProbeSpacing is the least time between the frames of probes and handshakes.
@@ -85,9 +87,10 @@ type exchange struct {
 	isClockAcked bool
 	// ackedSentAt is the send time of the newest acknowledged frame.
 	ackedSentAt time.Duration
-	// Every frame carries a new version of the advert until the counter advertEnd-1 is acknowledged.
-	advertVersion uint32
-	advertEnd     uint64
+	// A new version of the advert is repeated after each timeout and in each probe, until it is acknowledged.
+	advertVersion   uint32
+	advertCarriers  carrierSet
+	isAdvertPending bool
 }
 
 func newLink(t *Transport, peer *fleet.Station) *Link {

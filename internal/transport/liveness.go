@@ -84,7 +84,7 @@ func (l *Link) Measure(now clock.Now, frameCount int) {
 func (l *Link) IsMeasuring() bool { return l.measurementCount > 0 && !l.isSuspected }
 
 func (l *Link) getMeasurementSpacing() time.Duration {
-	if l.path.delay.SampleCount < l.delaySampleTarget {
+	if l.path.undisturbedCount < l.delaySampleTarget {
 		return max(l.getProbeSpacing(), l.path.getReorderTime(), l.path.roundTrip/2)
 	}
 	return max(l.getProbeSpacing(), l.path.roundTrip/8)

@@ -17,13 +17,14 @@ const spacingBucketCount = 11
 // sent, so repeating more during a fade does not bias them.
 type lossEstimator struct {
 	// cells is indexed by spacing, and by whether the previous frame was lost.
-	cells [spacingBucketCount][2]fateCell
-	count float64
-	// quiet counts the frames that were sent while the station's bottlenecks were far from full.
-	quiet     fateCell
+	cells     [spacingBucketCount][2]fateCell
+	count     float64
 	decayedAt time.Duration
-	// sinceLoss is the number of frames that have arrived since one was lost.
-	sinceLoss int
+	// last is the estimate as of lostAt, when a loss was last counted. arrivedCount frames have arrived since.
+	last         scheduler.Loss
+	lostAt       time.Duration
+	arrivedCount int
+	hasNewLoss   bool
 }
 
 type fateCell struct{ count, lostCount, spacingSum float64 }
@@ -39,32 +40,29 @@ func (c *fateCell) scale(factor float64) {
 	c.count, c.lostCount, c.spacingSum = c.count*factor, c.lostCount*factor, c.spacingSum*factor
 }
 
-func (e *lossEstimator) addFate(spacing time.Duration, wasLost, isLost, isQuiet bool) {
+func (e *lossEstimator) addFate(spacing time.Duration, wasLost, isLost bool) {
 	cells := &e.cells[min(bits.Len64(uint64(spacing.Milliseconds()/2)), spacingBucketCount-1)]
 	if wasLost {
 		cells[1].add(spacing, isLost)
 	} else {
 		cells[0].add(spacing, isLost)
 	}
-	if e.count++; isQuiet {
-		e.quiet.add(spacing, isLost)
-	}
-	if e.sinceLoss++; isLost {
-		e.sinceLoss = 0
+	e.count++
+	e.arrivedCount++
+	if isLost {
+		e.arrivedCount, e.hasNewLoss = 0, true
 	}
 }
 
 func (e *lossEstimator) decay(now time.Duration) {
 	// Old frames give way to new ones, but an idle station keeps enough for an estimate.
 	const minKeptCount = 256
-	aging := math.Exp2(-float64(now-e.decayedAt) / float64(lossHalfLife))
-	getFactor := func(count float64) float64 { return min(max(min(aging, lossMemory/count), minKeptCount/count), 1) }
-	factor := getFactor(max(e.count, 1))
+	aging := math.Exp2(-float64(now-e.decayedAt) / float64(min(max(minLossHalfLife, halfLifeFades*e.last.Fade), maxLossHalfLife)))
+	factor := min(max(aging, minKeptCount/max(e.count, 1)), 1)
 	for bucket := range e.cells {
 		e.cells[bucket][0].scale(factor)
 		e.cells[bucket][1].scale(factor)
 	}
-	e.quiet.scale(getFactor(max(e.quiet.count, 1)))
 	e.count, e.decayedAt = e.count*factor, now
 }
 
@@ -100,8 +98,11 @@ func (e *lossEstimator) estimate() scheduler.Loss {
 		return scheduler.Loss{Probability: coldLoss}
 	}
 	independentLoss, independentLikelihood := e.fitLoss(0)
+	if independentLoss*e.count < minLostCount {
+		return scheduler.Loss{}
+	}
 	best, bestLikelihood := scheduler.Loss{Probability: independentLoss}, independentLikelihood+minFadeEvidence
-	const shortestFade, fadeStep = 0.008, 1.2
+	const shortestFade, fadeStep = 0.016, 1.2
 	for correlationTime := shortestFade; independentLoss > 0 && correlationTime < outageTime.Seconds()/2; correlationTime *= fadeStep {
 		if loss, likelihood := e.fitLoss(correlationTime); likelihood > bestLikelihood && loss < 1 {
 			fade := correlationTime / math.Sqrt(1-loss)
@@ -111,21 +112,44 @@ func (e *lossEstimator) estimate() scheduler.Loss {
 	return best
 }
 
+// hasLossEnded reports whether the last estimate cannot explain the frames that have arrived since. Fades come
+// in time and not in frames, on each of linkCount links.
+func (e *lossEstimator) hasLossEnded(now time.Duration, linkCount int) bool {
+	expectedCount := float64(e.arrivedCount) * e.last.Probability
+	if e.last.Fade > 0 {
+		expectedCount = min(expectedCount, float64(linkCount)*e.last.Probability/2*float64(now-e.lostAt)/float64(e.last.Fade))
+	}
+	return expectedCount > lossEndAssurance
+}
+
+func (t *Transport) countMeasuredLinks() (count int) {
+	for _, l := range t.links {
+		if l.role.MeasuresLoss {
+			count++
+		}
+	}
+	return count
+}
+
 // LossReport is what a station has measured of the loss on all its links.
 type LossReport struct {
 	scheduler.Loss
 	SampleCount float64
-	// QuietLostCount of QuietCount frames were lost although the station's queues were short.
-	QuietCount, QuietLostCount float64
-	// SinceLoss is the number of frames that have arrived since one was lost.
-	SinceLoss int
 }
 
 // MeasureLoss fits the frames' fates so far. It takes some microseconds.
 func (t *Transport) MeasureLoss(now time.Duration) LossReport {
 	e := &t.loss
 	e.decay(now)
-	return LossReport{Loss: e.estimate(), SampleCount: e.count, QuietCount: e.quiet.count, QuietLostCount: e.quiet.lostCount, SinceLoss: e.sinceLoss}
+	loss := e.estimate()
+	switch {
+	case e.hasNewLoss:
+		e.last, e.lostAt, e.hasNewLoss = loss, now, false
+	case e.hasLossEnded(now, t.countMeasuredLinks()):
+		*e = lossEstimator{count: float64(e.arrivedCount), decayedAt: now}
+		e.cells[0][0].count, loss = e.count, scheduler.Loss{}
+	}
+	return LossReport{Loss: loss, SampleCount: e.count}
 }
 
 // SetLoss sets the loss for which the links send copies.
@@ -135,8 +159,9 @@ func (t *Transport) SetLoss(loss scheduler.Loss) {
 }
 
 // recordFates takes the frames of a full acknowledgement whose fate is certain: those sent before
-// lostBefore, or acknowledged. Bit i of arrived is set if frame largest-i arrived.
-func (l *Link) recordFates(largest, arrived uint64, next uint64, lostBefore time.Duration) {
+// lostBefore, or acknowledged. Bit i of arrived is set if frame largest-i arrived. If the acknowledgement
+// hasQueued, a loss may be an overflow, which more copies would only make worse.
+func (l *Link) recordFates(largest, arrived uint64, next uint64, lostBefore time.Duration, hasQueued bool) {
 	// Frames below the bitmap are known only if it shows that a loss burst reaches back to them.
 	oldest := max(l.fateCounter, next-min(next, sentFrameCount-1))
 	if largest-min(oldest, largest) > 32 && arrived>>25 != 0 {
@@ -151,10 +176,11 @@ func (l *Link) recordFates(largest, arrived uint64, next uint64, lostBefore time
 		// A link may have started to send only near the end of an outage of the whole station.
 		isInOutage := frame.sentAt < l.transport.outageEndAt
 		if l.hasFate && !isInOutage {
-			isQuiet := frame.isQuiet && scheduler.GetUsableRate(l.peer.Link.Rate) >= MinLossyRate
-			l.transport.loss.addFate(frame.sentAt-l.getSentFrame(l.fateCounter-1).sentAt, l.wasLost, isLost, isQuiet)
+			if l.role.MeasuresLoss && !hasQueued {
+				l.transport.loss.addFate(frame.sentAt-l.getSentFrame(l.fateCounter-1).sentAt, l.wasLost, isLost)
+			}
 			l.fates.add(0, isLost)
-			if l.fates.count > lossMemory/8 {
+			if l.fates.count > lossMemory {
 				l.fates.scale(0.5)
 			}
 		}

@@ -26,6 +26,7 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	}
 	if l.heardAt = now.Mono; isFirst {
 		// The handshake has shown that the peer is alive.
+		l.startAt = 0
 		l.confirmAlive(now.Mono, l.lastNeedsAck)
 		l.wakeBy(now.Mono, l.spacing)
 		t.emit(Event{Kind: EventConnected, Link: l})
@@ -151,11 +152,12 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	if frame.IsFullAck {
 		ackWidth, l.load, l.loadAt = wire.FullAckWidth, frame.Ack.Load, now.Mono
 		if isRemembered && frame.Ack.Delay < wire.MaxAckDelay {
-			l.sampleRoundTrip(now, frame, largest, next, wireBytes)
-			// A needless repeat costs one frame, but a false loss would end the guarantee of admission.
-			l.recordFates(largest, arrived, next, lostBefore-l.path.getReorderTime())
+			hasQueued := l.sampleRoundTrip(now, frame, largest, next, wireBytes)
+			// A needless repeat costs one frame, but a false loss would mislead every plan.
+			l.recordFates(largest, arrived, next, lostBefore-l.path.getReorderTime(), hasQueued)
 		}
 	}
+	l.isAdvertPending = l.isAdvertPending && !l.advertCarriers.hasArrived(largest, arrived)
 	wasWindowOpen := len(l.outbox.queue) == 0 || l.isWindowOpen()
 	l.ackItems(now.Mono, largest, arrived, ackWidth, lostBefore)
 	if !wasWindowOpen {
@@ -166,7 +168,7 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	}
 }
 
-func (l *Link) sampleRoundTrip(now clock.Now, frame *wire.Frame, largest, next uint64, ackBytes int) {
+func (l *Link) sampleRoundTrip(now clock.Now, frame *wire.Frame, largest, next uint64, ackBytes int) (hasQueued bool) {
 	t, sent := l.transport, l.getSentFrame(largest)
 	roundTrip := max(now.Mono-sent.sentAt-frame.Ack.Delay, 0)
 	// No decision may depend on a centre, so its clock has no vote.
@@ -176,10 +178,10 @@ func (l *Link) sampleRoundTrip(now clock.Now, frame *wire.Frame, largest, next u
 	nominal := t.self.Link.GetHopTime(l.peer.Link, int(sent.wireBytes)) + t.self.Link.GetHopTime(l.peer.Link, ackBytes)
 	gap := l.path.roundTrip / 3
 	isAlone := (largest == 0 || sent.sentAt-l.getSentFrame(largest-1).sentAt >= gap) && (largest == next-1 || l.getSentFrame(largest+1).sentAt-sent.sentAt >= gap)
-	hasQueued := l.path.addSample(now.Mono, roundTrip, nominal, t.scheduler.IsQueueOwn())
-	t.scheduler.RecordRoundTrip(hasQueued)
-	// A paused peer's answer says nothing of the path.
-	if isAlone && sent.isQuiet && largest >= l.ackedEnd && roundTrip < l.path.roundTrip+2*l.path.getReorderTime() {
-		l.path.delay.addSample((roundTrip - nominal).Seconds())
+	l.path.addSample(roundTrip, nominal)
+	sample := RoundTrip{Elapsed: roundTrip, Nominal: nominal, IsUndisturbed: isAlone && sent.isQuiet && largest >= l.ackedEnd}
+	if sample.IsUndisturbed {
+		l.path.undisturbedCount++
 	}
+	return t.host.RecordRoundTrip(now, l, sample)
 }

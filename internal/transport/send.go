@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"fmt"
 	"net/netip"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -71,7 +73,7 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 		}
 		return probeAt, spacing
 	case !isEstablished:
-		return max(min(sendAt, probeAt), l.startAt), spacing
+		return min(sendAt, max(probeAt, l.startAt)), spacing
 	case l.isSuspected:
 		return min(probeAt, l.ackAt), spacing
 	case now > l.overdueAt:
@@ -128,6 +130,17 @@ func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
 	l.isAckOverdue = false
 	t.plaintext = frame.Append(t.plaintext[:0])
 	wireBytes := l.sendDatagram(now.Mono, t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext))
+	if knob.B("frames") && counter%16 == 5 {
+		fb, cb := 0, 0
+		for _, f := range frame.Fragments {
+			if f.IsOpening {
+				fb += len(f.Body)
+			} else {
+				cb += len(f.Body)
+			}
+		}
+		fmt.Println("FRAME", l.role.IsInCell, len(t.links) > 12, wireBytes, fb, cb, len(frame.Advert), len(frame.Entries), frame.Parities.Count, map[bool]int{true: 1}[frame.AckNow], map[bool]int{true: 1}[frame.IsFullAck], map[bool]int{true: 1}[ackDelay == clock.Never])
+	}
 	*l.getSentFrame(counter) = sentFrame{sentAt: now.Mono, wireBytes: uint16(wireBytes), hasClock: frame.HasClock, isQuiet: t.scheduler.GetUtilization() < quietUtilization}
 }
 
@@ -136,10 +149,11 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 	if l.role.HasAdvert {
 		advert, version := t.host.GetAdvert(l)
 		if version != l.advertVersion {
-			l.advertVersion, l.advertEnd = version, counter+1
+			l.advertVersion, l.advertCarriers, l.isAdvertPending, l.advertAt = version, carrierSet{}, true, 0
 		}
-		if now.Mono >= l.advertAt || l.ackedEnd < l.advertEnd {
+		if l.isAdvertPending && (frame.AckNow || now.Mono >= l.advertAt-advertPeriod+l.path.getTimeout()) || now.Mono >= l.advertAt {
 			frame.Advert, l.advertAt = advert, now.Mono+advertPeriod
+			l.advertCarriers.add(counter)
 		}
 	}
 	if frame.HasAck = l.arrived != 0; !frame.HasAck {
@@ -151,7 +165,7 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 	frame.HasClock = now.Mono >= l.clockAt && delay < wire.MaxAckDelay
 	frame.IsFullAck = l.needsFullAck || frame.HasClock || l.unackedCount > wire.ShortAckWidth || l.shortAckCount >= fullAckPeriod-1
 	if l.shortAckCount++; frame.IsFullAck {
-		l.shortAckCount, frame.Ack.Load = 0, t.host.GetLoad(l)
+		l.shortAckCount, frame.Ack.Load = 0, t.host.GetLoad()
 	}
 	if frame.HasClock {
 		frame.Clock = t.clocks.MakeSample(now)

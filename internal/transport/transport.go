@@ -21,11 +21,13 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
-// Host supplies what a frame tells the peer about this station. Its methods must change nothing.
+// Host supplies what a frame tells the peer about this station.
 type Host interface {
 	// GetAdvert returns an encoded wire.Advert. A new version is sent in the link's next frame.
 	GetAdvert(l *Link) (advert []byte, version uint32)
-	GetLoad(l *Link) wire.Load
+	GetLoad() wire.Load
+	// RecordRoundTrip takes a sample of l, and reports whether it met a queue.
+	RecordRoundTrip(now clock.Now, l *Link, sample RoundTrip) (hasQueued bool)
 }
 
 // EventKind is the type of an Event.

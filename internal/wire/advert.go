@@ -1,42 +1,61 @@
 package wire
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-// MaxClasses is the number of link classes that are measured separately.
-const MaxClasses = 8
+// Limits of an advert.
+const (
+	// MaxClasses is the number of link classes that are measured separately.
+	MaxClasses     = 8
+	MaxSampleCount = 255
+	// MaxAnomalies keeps an advert within a quarter of a frame.
+	MaxAnomalies   = 12
+	MaxAdvertBytes = 12 + 4*MaxClasses + 8*MaxAnomalies
+)
 
-// MaxAdvertBytes is the length of the longest advert.
-const MaxAdvertBytes = 12 + 4*MaxClasses
-
-// ClassDelay is what has been measured of the stations of one link class.
+// ClassDelay is what has been measured of the stations of one link class, outliers excluded.
 type ClassDelay struct {
 	// Mean and Deviation describe what one crossing of such a link adds to its nominal delay.
 	Mean, Deviation time.Duration
 	// Sync is the mean time of a disk sync.
 	Sync time.Duration
-	// SampleCount is the number of round trips behind Mean, up to 255. Zero means no measurement.
+	// SampleCount is the number of round trips behind Mean, up to MaxSampleCount. Zero means no measurement.
 	SampleCount int
 }
 
-// Advert is what a station has measured. A member tells its relay only Sync. A relay tells other
-// relays about its own cell, and its members about all the cells that it knows.
+// Anomaly says how one station, or one cell, differs from its class and from the fleet file now.
+type Anomaly struct {
+	Station fleet.StationID
+	// IsCellWide means that Station is a relay, and that the anomaly applies to every station of its cell.
+	// IsReplaced means that it is a relay whose cell works without it, so new routes take the deputy.
+	IsCellWide, IsReplaced, IsUnreachable bool
+	// Delay is added to each crossing of the link, and Sync to each sync.
+	Delay, Sync time.Duration
+	// LostCapacity is the share of a cell's nominal capacity that is missing.
+	LostCapacity float64
+}
+
+// Advert is what a station has measured. A member tells its relay only Sync and IsRefusing. A relay
+// tells other relays about its own cell, and its members about all the cells that it knows.
 type Advert struct {
 	// Sync is the mean time of the sender's disk sync.
 	Sync time.Duration
+	// IsRefusing means that the relay's measurements have just made the member refuse a request.
+	IsRefusing bool
 	// IsMeasured means that the relay's first measurements are complete.
 	IsMeasured bool
-	// IsLossy means that links have lately lost frames, and not because of the stations' own queues.
-	IsLossy bool
-	// IsQueueing means that invitations wait for their turn, so a plan should allow for that if it can.
+	// IsQueueing means that invitations wait in a queue, so a plan should allow for that if it can.
 	IsQueueing bool
-	Loss       float64
+	// Loss leaves out outages and full queues.
+	Loss float64
 	// Fade is the mean length of a loss burst, or zero for independent loss.
 	Fade time.Duration
-	// MessageShare of the relay's capacity goes to offers, and DirectShare of its tower share to
+	// MessageShare of the relay's nominal capacity goes to offers, and DirectShare of its tower share to
 	// levels that bypass it.
 	MessageShare, DirectShare float64
 	// PeerCount is the number of relays that it exchanges with now, and Sharing the mean number of
@@ -45,9 +64,12 @@ type Advert struct {
 	Sharing   float64
 	// Period is the most common Pace.Period among its decisions.
 	Period time.Duration
-	// Slowdown is the ratio of the time that its levels have lately taken to the time that their plans expected.
-	Slowdown float64
-	Classes  []ClassDelay
+	// Stretch is the mean of its Load.Stretch.
+	Stretch float64
+	// Slowdown is the ratio of the time that its levels have lately taken to the time that the model gives them.
+	Slowdown  float64
+	Classes   []ClassDelay
+	Anomalies []Anomaly
 }
 
 // sharingUnit scales Advert.Sharing into the range of a scalar.
@@ -55,36 +77,46 @@ const sharingUnit = 16
 
 // Append encodes the advert.
 func (a *Advert) Append(out []byte) []byte {
-	out = append(out, compressDuration(a.Sync))
+	out = append(out, compressDuration(a.Sync), byte(len(a.Classes)<<3)|byte(packFlags(a.IsMeasured, a.IsRefusing, a.IsQueueing)))
 	if len(a.Classes) == 0 {
 		return out
 	}
-	out = append(out, byte(packFlags(a.IsMeasured, a.IsLossy, a.IsQueueing)), compressScalar(a.Loss), compressDuration(a.Fade), compressShare(a.MessageShare),
-		compressShare(a.DirectShare), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressShare(a.Slowdown))
+	out = append(out, compressScalar(a.Loss), compressDuration(a.Fade), compressShare(a.MessageShare),
+		compressShare(a.DirectShare), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.Stretch), compressScalar(a.Slowdown))
 	for _, class := range a.Classes {
-		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, 255)))
+		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
+	}
+	for _, anomaly := range a.Anomalies[:min(len(a.Anomalies), MaxAnomalies)] {
+		out = binary.AppendUvarint(out, uint64(anomaly.Station)<<3|packFlags(anomaly.IsCellWide, anomaly.IsReplaced, anomaly.IsUnreachable))
+		out = append(out, compressDuration(anomaly.Delay), compressDuration(anomaly.Sync), compressShare(anomaly.LostCapacity))
 	}
 	return out
 }
 
-// Decode replaces the advert, reusing its slice.
+// Decode replaces the advert.
 func (a *Advert) Decode(encoded []byte) error {
 	reader := codec.NewReader(encoded)
 	readDuration := func() time.Duration { return expandDuration(reader.ReadUint8()) }
-	*a = Advert{Sync: readDuration(), Classes: a.Classes[:0]}
-	if reader.Len() == 0 {
-		return reader.Err()
+	*a = Advert{Sync: readDuration()}
+	header := reader.ReadUvarint(MaxClasses<<3 | 7)
+	a.IsMeasured, a.IsRefusing, a.IsQueueing = header&1 != 0, header&2 != 0, header&4 != 0
+	if classCount := header >> 3; classCount > 0 {
+		a.Loss, a.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()
+		a.MessageShare, a.DirectShare = expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8())
+		a.PeerCount, a.Sharing, a.Period = int(reader.ReadUint8()), sharingUnit*expandScalar(reader.ReadUint8()), readDuration()
+		a.Stretch, a.Slowdown, a.Classes = expandScalar(reader.ReadUint8()), expandScalar(reader.ReadUint8()), make([]ClassDelay, classCount)
 	}
-	flags := reader.ReadUvarint(7)
-	a.IsQueueing = flags&4 != 0
-	a.IsMeasured, a.IsLossy, a.Loss, a.Fade = flags&1 != 0, flags&2 != 0, min(expandScalar(reader.ReadUint8()), 1), readDuration()
-	a.MessageShare, a.DirectShare = expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8())
-	a.PeerCount, a.Sharing, a.Period = int(reader.ReadUint8()), sharingUnit*expandScalar(reader.ReadUint8()), readDuration()
-	a.Slowdown = expandShare(reader.ReadUint8())
-	for reader.Len() > 0 && len(a.Classes) < MaxClasses {
-		a.Classes = append(a.Classes, ClassDelay{Mean: readDuration(), Deviation: readDuration(), Sync: readDuration(), SampleCount: int(reader.ReadUint8())})
+	for index := range a.Classes {
+		a.Classes[index] = ClassDelay{Mean: readDuration(), Deviation: readDuration(), Sync: readDuration(), SampleCount: int(reader.ReadUint8())}
 	}
-	if reader.Len() > 0 || len(a.Classes) == 0 {
+	for reader.Len() > 0 && len(a.Classes) > 0 && len(a.Anomalies) < MaxAnomalies {
+		key := reader.ReadUvarint(uint64(fleet.MaxStationID)<<3 | 7)
+		a.Anomalies = append(a.Anomalies, Anomaly{
+			Station: fleet.StationID(key >> 3), IsCellWide: key&1 != 0, IsReplaced: key&2 != 0, IsUnreachable: key&4 != 0,
+			Delay: readDuration(), Sync: readDuration(), LostCapacity: min(expandShare(reader.ReadUint8()), 1),
+		})
+	}
+	if reader.Len() > 0 {
 		reader.Fail(codec.ErrOutOfRange)
 	}
 	return reader.Err()

@@ -45,7 +45,7 @@ func (g generator) drawOffer() *Offer {
 		},
 		Pace: Pace{
 			Topology: Topology(g.IntN(int(TopologyFlood) + 1)), IsGuaranteed: g.drawBool(), LevelTime: drawTime(), FixedTime: drawTime(), Interval: drawTime(), Period: drawTime(),
-			ReservedInterval: drawTime(), RelayFactor: 4 * g.Float64(), RoundTrip: drawTime(), OfferTime: drawTime(), Reserve: drawTime(),
+			AreaInterval: drawTime(), RelayFactor: 4 * g.Float64(), RoundTrip: drawTime(), OfferTime: drawTime(), Reserve: drawTime(),
 		},
 		Route: g.drawRoute(len(members)), Seals: make([]Seal, len(members)), Sealed: g.drawSet() & protocol.AllMembers(len(members)),
 	}

@@ -28,9 +28,8 @@ func (t Topology) String() string { return [...]string{"area", "wired", "star", 
 // Pace is the part of a plan that affects speed only.
 type Pace struct {
 	Topology Topology
-	// IsGuaranteed means that the decision must reach GO unless something is lost, so a relay that
-	// cannot reserve everything refuses it.
-	IsGuaranteed bool
+	// IsLossy means that the links lose frames, so a late offer or a missing answer is no sign of overload.
+	IsLossy bool
 	// A level is planned to take LevelTime when the slowest members get a frame every Interval, and
 	// FixedTime at any frame rate.
 	LevelTime, FixedTime, Interval time.Duration
@@ -41,11 +40,14 @@ type Pace struct {
 	// The fields below reach relays only.
 
 	// HasRoot means that the area relays exchange their reports through the initiator's relay.
-	HasRoot bool
-	// ReservedInterval is the interval that the relays reserve for the slowest members, and RelayFactor
-	// multiplies it between relays.
-	ReservedInterval time.Duration
-	RelayFactor      float64
+	HasRoot  bool
+	IsUrgent bool
+	// AreaInterval is the interval that the area relays reserve for the slowest members, and RelayFactor
+	// multiplies it between relays. On the area route they lengthen it toward Interval if level 1 comes early.
+	AreaInterval time.Duration
+	RelayFactor  float64
+	// WaitTime is the part of a loss-free level that grows in proportion to AreaInterval.
+	WaitTime time.Duration
 	// RoundTrip is what the plan allows a member from a relay's frame to its answer, sync included.
 	RoundTrip time.Duration
 	// OfferTime is by when a relay must have sent its invitations. It counts from the decision's creation if
@@ -60,6 +62,9 @@ const MaxOfferTime = 2 * time.Minute
 
 // paceUnit scales the durations of a Pace into the range of a scalar: from 2 ms to 2 minutes.
 const paceUnit = 4
+
+// levelTimeUnit is the step to which Pace.LevelTime is rounded up. It is multiplied by the rounds, so a scalar is too coarse.
+const levelTimeUnit = 250 * time.Microsecond
 
 // Quantize rounds the pace as its encoding does, so that all stations use the same values.
 func (p *Pace) Quantize() {
@@ -77,14 +82,16 @@ func (p *Pace) write(w *bitWriter, isForRelay bool) {
 	compress := func(value time.Duration) byte { return compressDuration(value / paceUnit) }
 	compressPositive := func(value time.Duration) byte { return max(compress(value), 1) }
 	w.writeBits(uint64(p.Topology), 2)
-	w.writeBool(p.IsGuaranteed)
-	w.writeBytes([]byte{compressPositive(p.LevelTime), compress(p.FixedTime), compressPositive(p.Interval)})
+	w.writeBool(p.IsLossy)
+	w.writeSized(uint64(max(p.LevelTime-1, 0) / levelTimeUnit))
+	w.writeBytes([]byte{compress(p.FixedTime), compressPositive(p.Interval)})
 	if isForRelay || p.Topology != TopologyArea {
 		w.writeBytes([]byte{compress(p.Period)})
 	}
 	if isForRelay {
 		w.writeBool(p.HasRoot)
-		w.writeBytes([]byte{compressPositive(p.ReservedInterval), max(compressScalar(p.RelayFactor), scalarCodeOfOne), compress(p.RoundTrip), compress(p.Reserve)})
+		w.writeBool(p.IsUrgent)
+		w.writeBytes([]byte{compressPositive(p.AreaInterval), max(compressScalar(p.RelayFactor), scalarCodeOfOne), compress(p.RoundTrip), compress(p.Reserve), compressPositive(p.WaitTime)})
 		writeSpan(w, min(p.OfferTime, decision.MaxDeadline).Truncate(time.Millisecond))
 	}
 }
@@ -92,14 +99,16 @@ func (p *Pace) write(w *bitWriter, isForRelay bool) {
 func readPace(r *bitReader, isForRelay bool) Pace {
 	read := func() time.Duration { return paceUnit * expandDuration(r.readByte()) }
 	readPositive := func() time.Duration { return paceUnit * expandDuration(max(r.readByte(), 1)) }
-	p := Pace{Topology: Topology(r.readBits(2)), IsGuaranteed: r.readBool(), LevelTime: readPositive(), FixedTime: read(), Interval: readPositive()}
+	p := Pace{Topology: Topology(r.readBits(2)), IsLossy: r.readBool()}
+	p.LevelTime = levelTimeUnit * time.Duration(1+min(r.readSized(), uint64(decision.MaxDeadline/levelTimeUnit)))
+	p.FixedTime, p.Interval = read(), readPositive()
 	if isForRelay || p.Topology != TopologyArea {
 		p.Period = read()
 	}
 	if isForRelay {
-		p.HasRoot = r.readBool()
-		p.ReservedInterval, p.RelayFactor = readPositive(), expandScalar(max(r.readByte(), scalarCodeOfOne))
-		p.RoundTrip, p.Reserve, p.OfferTime = read(), read(), readSpan(r)
+		p.HasRoot, p.IsUrgent = r.readBool(), r.readBool()
+		p.AreaInterval, p.RelayFactor = readPositive(), expandScalar(max(r.readByte(), scalarCodeOfOne))
+		p.RoundTrip, p.Reserve, p.WaitTime, p.OfferTime = read(), read(), readPositive(), readSpan(r)
 	}
 	return p
 }

@@ -37,8 +37,7 @@ const (
 	KindResults
 	// KindVeto says that the member in Members has a NO on disk, as Veto explains.
 	KindVeto
-	// KindRefused denies a reservation. Level, unless zero, is the number of milliseconds by which
-	// Members are slower than the plan assumes.
+	// KindRefused denies a reservation.
 	KindRefused
 	// KindReleased tells a member that the sending relay no longer serves it.
 	KindReleased
@@ -46,7 +45,7 @@ const (
 	kindLimit
 )
 
-func (k Kind) hasLevel() bool { return k == KindLevel || k == KindState || k == KindRefused }
+func (k Kind) hasLevel() bool { return k == KindLevel || k == KindState }
 
 func (k Kind) hasMembers() bool { return k >= KindState && k <= KindResults }
 
@@ -102,7 +101,7 @@ func (e *Entry) GetMaxBytes() int {
 	switch value := &e.Value; {
 	case value.Veto != nil:
 		return plainBytes + 2*setBytes + 4 + len(value.Veto.Note)
-	case value.Kind.hasMembers() || value.Kind == KindRefused || value.Kind == KindAccepted:
+	case value.Kind.hasMembers() || value.Kind == KindAccepted:
 		return plainBytes + 3*setBytes
 	default:
 		return plainBytes
@@ -201,8 +200,6 @@ func (v *Value) write(w *bitWriter) {
 	switch v.Kind {
 	case KindResults, KindVotes, KindAccepted:
 		w.writeSized(uint64(v.Failed))
-	case KindRefused:
-		w.writeSized(uint64(v.Members))
 	case KindVeto:
 		w.writeSized(uint64(v.Members))
 		w.writeGolomb(uint64(v.Veto.Kind), 1)
@@ -225,8 +222,6 @@ func readValue(r *bitReader) Value {
 	switch v.Kind {
 	case KindResults, KindVotes, KindAccepted:
 		v.Failed = protocol.MemberSet(r.readSized())
-	case KindRefused:
-		v.Members = protocol.MemberSet(r.readSized())
 	case KindVeto:
 		v.Members = protocol.MemberSet(r.readSized())
 		v.Veto = &decision.Veto{Kind: decision.VetoKind(r.readGolomb(1, uint64(decision.VetoKindCount-1))), Note: readText(r, decision.MaxNoteBytes)}

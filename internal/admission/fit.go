@@ -1,0 +1,55 @@
+package admission
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/knob"
+)
+
+// This file decides whether a decision fits.
+
+// getFullness returns the largest part of its time that any decision would wait for its invitations if r
+// were added. Above 1, r does not fit.
+func (l *Ledger) getFullness(now time.Duration, r *Reservation) (fullness float64) {
+	forecast := l.newLinkForecast(now)
+	frames, fits := l.getFramesWith(now, r, forecast)
+	// Offers cannot wait for a turn. A backlog of them would hold up the levels, and outlast the opening calls.
+	if !fits || l.queue.getOfferWait(now) > max(maxOfferWait, minOfferBacklogBytes/l.capacity.cell) {
+		return math.Inf(1)
+	}
+	// A decision's levels follow its invitations, so its own frames take no room from them.
+	fullness, _ = l.queue.getFullness(now, l.getMessageShares(frames), forecast, r, l.getMessageShares(l.total))
+	return fullness
+}
+
+// getFramesWith returns the shares of all frames with those of r, and whether every bottleneck allows them.
+// It lowers the shares in forecast of the links that other decisions' messages have yet to cross.
+func (l *Ledger) getFramesWith(now time.Duration, r *Reservation, forecast linkForecast) (total Shares, fits bool) {
+	total = l.total
+	for index, turn := range r.turns {
+		a, link := turn.account, r.cost.Links[index]
+		l.trial.copyFrom(a)
+		l.trial.apply(&link, 1)
+		shares := l.capacity.getFrameShares(&l.trial.LinkCost, a.streamCount+1)
+		total.add(Shares{shares.Link - a.shares.Link, shares.Tower - a.shares.Tower, shares.Member})
+		isTooLong := a.streamCount > 0 && l.capacity.getGrowthWait(&l.trial.LinkCost, a.streamCount) > maxGrowthWait
+		// The turns that the link has given out cannot move, so new frames, which start after a round trip, must fit beside them.
+		isPromised := a.freeAt > now+clock.FromSeconds(link.RoundTrip) && shares.Member+a.messageShare > 1
+		if a.streamCount >= maxStreams || isTooLong || isPromised {
+			if knob.B("why") {
+				fmt.Println("WHY link", isTooLong, isPromised)
+			}
+			return total, false
+		}
+		if a.streamCount > 0 {
+			forecast[a.index].share = GetMessageShare(shares.Member)
+		}
+	}
+	if knob.B("why") && total.GetMax() > MaxFrameShare {
+		fmt.Println("WHY frames", total.Link > MaxFrameShare, total.Tower > MaxFrameShare, total.Member > MaxFrameShare)
+	}
+	return total, total.GetMax() <= MaxFrameShare
+}

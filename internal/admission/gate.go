@@ -1,0 +1,205 @@
+package admission
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/knob"
+	"github.com/pelham-grid/gonogo/internal/placement"
+	"github.com/pelham-grid/gonogo/internal/prediction"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// Grant is a relay's answer to an offer.
+type Grant struct {
+	// Reservation is nil for a refusal.
+	Reservation *Reservation
+	// Slacks is indexed like the spec's members, and set for those assigned to the relay.
+	Slacks []time.Duration
+}
+
+// Gate is one station's admission policy: as an initiator, before it sends an offer, and as a relay.
+type Gate struct {
+	self       *fleet.Station
+	fleet      *fleet.Fleet
+	conditions *prediction.Conditions
+	scheduler  *scheduler.Scheduler
+	ledger     *Ledger
+	lease      Lease
+	// periods counts the live decisions with each period.
+	periods map[time.Duration]int
+	// losslessCount counts the live decisions that may lose no frame, and so have no time for an overflow.
+	losslessCount int
+	// busyShare is valid until busyShareUntil.
+	busyShare      float64
+	busyShareUntil time.Duration
+}
+
+// NewGate returns a gate that needs a call of SetFleet. conditions must stay current, and phase is random from 0 to 1.
+func NewGate(conditions *prediction.Conditions, s *scheduler.Scheduler, phase float64) *Gate {
+	return &Gate{conditions: conditions, scheduler: s, ledger: NewLedger(Capacity{}), lease: Lease{credit: phase}, periods: map[time.Duration]int{}}
+}
+
+// SetFleet replaces the fleet, and the station's capacity in it. Reservations stay.
+func (g *Gate) SetFleet(now time.Duration, self *fleet.Station, f *fleet.Fleet, capacity scheduler.Capacity) {
+	g.self, g.fleet = self, f
+	g.ledger.SetCapacity(now, NewCapacity(self.ID, capacity))
+	if home := placement.Get(f).FindAreaCell(self.ID); home != nil {
+		g.lease.SetCapacity(NewCapacity(home.Relay.ID, home.Capacity), len(home.Members), scheduler.GetUsableRate(self.Link.Rate))
+	}
+}
+
+// CheckLoad returns CodeBusy for an overload that the initiator already knows of. busyShare is its relay's.
+func (g *Gate) CheckLoad(now time.Duration, busyShare float64, isUrgent bool) error {
+	if isUrgent {
+		busyShare = 0
+	}
+	if !g.lease.Allow(now, busyShare) {
+		if knob.B("why") {
+			fmt.Println("WHY lease", busyShare > 0)
+		}
+		return decision.NewRetryError(decision.CodeBusy, "the area's relays have no capacity for another decision now")
+	}
+	return nil
+}
+
+// Debit counts an offer against the initiator's lease, from its opening call until Settle.
+func (g *Gate) Debit(offer *wire.Offer) { g.lease.Debit(offer.GetOfferBytes(len(offer.Spec.Members))) }
+
+// Settle takes in that an offer has been answered, or will not be sent.
+func (g *Gate) Settle(now time.Duration, offer *wire.Offer, isRefused bool) {
+	g.lease.Settle(now, offer.GetOfferBytes(len(offer.Spec.Members)), isRefused)
+}
+
+// GetAnswerTimeout returns how long an opening call waits for the route, after syncTime for its own write.
+func (g *Gate) GetAnswerTimeout(offer *wire.Offer, syncTime time.Duration) time.Duration {
+	var crossingTime time.Duration
+	for _, id := range offer.Spec.Members {
+		if member := g.fleet.FindByID(id); member != nil {
+			crossingTime = max(crossingTime, g.getQuietCrossingTime(member))
+		}
+	}
+	return max(minAnswerTime, clock.Scale(crossingTime, 2*answerHopCount)+syncTime)
+}
+
+// getQuietCrossingTime returns the time for a full datagram to cross a station's link and tower. It
+// ignores faults and queues, so that neither lengthens a refusal.
+func (g *Gate) getQuietCrossingTime(station *fleet.Station) time.Duration {
+	sendTime, jitter := station.Link.GetSendTime(answerDatagramBytes), time.Duration(0)
+	if class := g.conditions.Placement.GetClass(station); class < len(g.conditions.Classes) {
+		jitter = g.conditions.Classes[class].Mean + clock.Scale(g.conditions.Classes[class].Deviation, answerDeviations)
+	}
+	if rate := station.Tower.Rate; rate > 0 {
+		tower := fleet.Link{Rate: rate}
+		sendTime, jitter = sendTime+tower.GetSendTime(answerDatagramBytes), jitter-tower.GetSendTime(startQueueBytes)
+	}
+	jitter = min(max(jitter, 0), maxJitterRatio*station.Link.Delay)
+	// Few datagrams of an exchange are full and meet the worst jitter too, so the two do not add up.
+	return station.Link.Delay + clock.FromSeconds(math.Hypot(sendTime.Seconds(), jitter.Seconds()))
+}
+
+// Reserve debits the relay's part of an offer that was created at createdAt. With isForced it must accept.
+func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayIndex int, isForced bool) Grant {
+	spec, pace := &offer.Spec, &offer.Pace
+	grant := Grant{Slacks: make([]time.Duration, len(spec.Members))}
+	tail, own := prediction.NewTail(len(spec.Members), spec.Rounds), g.conditions.GetCrossing(g.self)
+	// While the cell is congested, a delay is a queue that is draining, and no member is slow by itself.
+	checksMembers := !isForced && g.conditions.GetAnomaly(g.self.ID) == wire.Anomaly{}
+	for index := range offer.Route[relayIndex].Members.Indexes() {
+		member := g.fleet.FindByID(spec.Members[index])
+		if member == nil || member.ID == g.self.ID {
+			continue
+		}
+		crossing := g.conditions.GetCrossing(member)
+		if checksMembers && clock.FromSeconds(2*(own.Delay+crossing.Delay)+crossing.Sync) > pace.RoundTrip+pace.AreaInterval && !knob.B("nocheck") {
+			if knob.B("why") {
+				fmt.Println("WHY slowmember")
+			}
+			return grant // The initiator has yet to hear how slow this member is.
+		}
+		grant.Slacks[index] = clock.FromSeconds(prediction.GetSlack(pace.RoundTrip.Seconds(), tail.BoundRoundTrip(own, crossing), len(spec.Members), g.conditions.Loss))
+	}
+	if pace.IsLossy {
+		createdAt = now + clock.Scale(pace.RoundTrip, knob.F("lo", 2))
+	}
+	grant.Reservation = g.ledger.Reserve(now, spec.ID, Cost{
+		DueAt: createdAt + pace.OfferTime, MayDelayOthers: pace.IsUrgent && pace.IsLossy,
+		Links: ListLinkCosts(offer, relayIndex, Terms{
+			Fleet: g.fleet, Initiator: spec.ID.Initiator(), Loss: g.conditions.GetLoss(),
+			GetSlack: func(member *fleet.Station) float64 {
+				index, _ := spec.FindMember(member.ID)
+				return grant.Slacks[index].Seconds()
+			},
+		}),
+	}, isForced)
+	if grant.Reservation != nil && !pace.IsLossy {
+		g.losslessCount++
+		g.scheduler.SetFloor(g.ledger.GetUsage(now).SafeStretch)
+	}
+	if grant.Reservation != nil && pace.Period > 0 && pace.Topology == wire.TopologyArea {
+		g.periods[pace.Period]++
+	}
+	return grant
+}
+
+// Relax is Ledger.Relax.
+func (g *Gate) Relax(now time.Duration, reservation *Reservation, factor float64) {
+	g.ledger.Relax(now, reservation, factor)
+}
+
+// Release credits the reservation of an offer.
+func (g *Gate) Release(now time.Duration, offer *wire.Offer, reservation *Reservation) {
+	g.ledger.Release(now, reservation)
+	if !offer.Pace.IsLossy {
+		g.losslessCount--
+	}
+	switch period := offer.Pace.Period; {
+	case offer.Pace.Topology != wire.TopologyArea:
+	case g.periods[period] > 1:
+		g.periods[period]--
+	default:
+		delete(g.periods, period)
+	}
+}
+
+// GetTurnAt returns when TakeTurn next has a decision, or clock.Never.
+func (g *Gate) GetTurnAt() time.Duration { return g.ledger.GetTurnAt() }
+
+// TakeTurn returns the next decision that may invite its members now.
+func (g *Gate) TakeTurn(now time.Duration) (id decision.ID, found bool) {
+	return g.ledger.TakeTurn(now)
+}
+
+// GetBusyShare returns the share of requests that the relay's members should refuse.
+func (g *Gate) GetBusyShare(now time.Duration) float64 {
+	if now >= g.busyShareUntil {
+		g.busyShare, g.busyShareUntil = g.ledger.GetUsage(now).BusyShare, now+busyShareCacheTime
+	}
+	return g.busyShare
+}
+
+// AddLoad fills in the load of a relay's advert, at regular intervals.
+func (g *Gate) AddLoad(now time.Duration, advert *wire.Advert) {
+	g.ledger.SetMeasurements(now, g.scheduler.GetCapacityShare(), max(advert.Stretch, g.scheduler.GetStretch()))
+	usage, cell := g.ledger.GetUsage(now), g.conditions.Placement.FindServedCell(g.self.ID)
+	advert.MessageShare, advert.IsQueueing = usage.MessageShare, usage.IsQueueing
+	if share := cell.Capacity.TowerShare; share > 0 {
+		advert.DirectShare = usage.BypassBytes / share
+	}
+	if knob.F("trace", 0) > 0 && (now/(250*time.Millisecond))%8 == 0 {
+		fmt.Printf("F=%.2f busy=%.2f floor=%.2f ", usage.FrameShare, usage.BusyShare, usage.SafeStretch)
+	}
+	g.scheduler.SetTowerReserve(usage.BypassBytes)
+	g.scheduler.SetFloor(usage.SafeStretch * float64(min(g.losslessCount, 1)))
+	advert.PeerCount, advert.Sharing = g.ledger.CountLinks(len(cell.Members))
+	for period, count := range g.periods {
+		if best := g.periods[advert.Period]; count > best || count == best && period > advert.Period {
+			advert.Period = period
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/knob"
+	"github.com/pelham-grid/gonogo/internal/prediction"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// This file divides a schedule's time: proposal, votes, levels, settle period and the last write.
+
+// toDuration rounds seconds up to the whole milliseconds of a spec.
+func toDuration(seconds float64) time.Duration {
+	return time.Duration(math.Ceil(min(seconds, 1e6)*1000-1e-6)) * time.Millisecond
+}
+
+// getAreaInterval returns the interval that the decision reserves on the area route.
+func (s *schedule) getAreaInterval() float64 {
+	if s.topology != wire.TopologyArea {
+		return s.area.fallbackInterval
+	}
+	return s.interval
+}
+
+// boundAreaExchange bounds one exchange through the area route, such as that of the offer.
+func (s *schedule) boundAreaExchange() float64 {
+	return s.area.getLossFree(s.getAreaInterval()).BoundMean()
+}
+
+// boundProposalTime bounds the time from the opening call to the last proposed event.
+func (s *schedule) boundProposalTime() float64 {
+	return s.boundAreaExchange() + s.slowestSync + offerStageCount*s.offerSendTime + max(s.offerTime, s.leastOfferTime) + s.leaseTime
+}
+
+// getOfferTime returns wire.Pace.OfferTime.
+func (s *schedule) getOfferTime() float64 {
+	lastHop := min(s.area.roundTrip/2+s.area.burst+s.getAreaInterval(), s.boundAreaExchange()/2)
+	return s.boundProposalTime() - s.leaseTime - lastHop
+}
+
+// getFirstLevelExtra returns what the first level, which takes the area route, and first contact add to direct levels.
+func (s *schedule) getFirstLevelExtra() float64 {
+	if s.topology == wire.TopologyArea {
+		return 0
+	}
+	// Contact is made while the members vote, and the first level takes the place of a direct one.
+	return max(s.boundAreaExchange(), s.contactTime-s.request.VoteTime.Seconds()) - s.getPromised().Mean
+}
+
+// getStartAt returns when the levels start, if the last vote is cast at votedAt and an exchange takes exchangeTime.
+func (s *schedule) getStartAt(votedAt, exchangeTime float64) float64 {
+	if s.awaitsVotes {
+		return max(votedAt, s.request.CancelTime.Seconds()) + exchangeTime
+	}
+	return max(votedAt, s.request.CancelTime.Seconds())
+}
+
+// getLastHop returns the least time from a relay to its slowest member.
+func (s *schedule) getLastHop() float64 { return s.area.lastHop }
+
+// boundStartAt returns by when the levels start if nothing is lost, and every controller takes all of vote_time.
+func (s *schedule) boundStartAt() float64 {
+	return s.getStartAt(s.boundProposalTime()+s.request.VoteTime.Seconds(), s.boundAreaExchange()) + s.getFirstLevelExtra() - s.getLastHop()
+}
+
+// predictStartAt returns when the levels are expected to start. A plan that may choose its length allows for
+// all of vote_time, and any other expects the last vote halfway through it.
+func (s *schedule) predictStartAt() float64 {
+	exchangeTime, voteTime := s.area.getExpected(s.getAreaInterval()).Mean, s.request.VoteTime.Seconds()
+	if s.request.Deadline > 0 && s.request.Rounds > 0 {
+		voteTime /= 2
+	}
+	startAt := s.getStartAt(exchangeTime+offerStageCount*s.offerSendTime+voteTime, exchangeTime)
+	if s.topology != wire.TopologyArea {
+		startAt += max(exchangeTime-s.getExpected(s.interval).Mean, s.contactTime-voteTime, 0)
+	}
+	return startAt - s.getLastHop()
+}
+
+func (s *schedule) getCloseAt() float64 {
+	return s.deadline - toDuration(min(max(minCloseMargin, s.slowestSync), maxCloseMargin)).Seconds()
+}
+
+// getSettleAt leaves the last level time to reach every member, also through ride_through and its failover.
+func (s *schedule) getSettleAt() float64 {
+	settle := max(2*s.planner.maxClockError.Seconds(), s.getPromised().BoundSum(1), s.getExpected(s.interval).Mean+s.getFadeWait(settleMissProbability))
+	if rideThrough := s.request.RideThrough.Seconds(); rideThrough > 0 {
+		settle = rideThrough + max(settle, 2*failoverTime)
+	}
+	return s.getCloseAt() - toDuration(settle).Seconds()
+}
+
+// getBoundSpareTime returns the time that is left over if nothing is lost. Below zero promise 2 does not hold.
+func (s *schedule) getBoundSpareTime() float64 {
+	return s.getSettleAt() - s.boundStartAt() - s.getPromised().BoundSum(float64(s.rounds))
+}
+
+// isLossCertain reports whether the measured loss is all but sure to hit a frame of a decision that runs all its rounds.
+func (s *schedule) isLossCertain() bool {
+	return s.conditions.Loss*s.edgeCount*cmp.Or(float64(s.request.Rounds), s.request.Deadline.Seconds()/(2*s.lossFree.Mean)) > certainLossCount && s.isLossMeasurable
+}
+
+// getPromised returns the level time on which promise 2 rests. If loss is certain, that promise applies only
+// once the loss ends, so the plan need not also allow for relays that fill up.
+func (s *schedule) getPromised() prediction.LevelTime {
+	if s.isLossCertain() {
+		return s.getLossFree(s.getGivenInterval(s.interval))
+	}
+	return s.getLossFree(s.interval)
+}
+
+// fitsWithoutLoss reports whether the plan keeps promise 2. If loss is certain, the mean loss-free run must fit.
+func (s *schedule) fitsWithoutLoss() bool {
+	if s.getBoundSpareTime() >= 0 {
+		return true
+	}
+	return s.isLossCertain() && s.predictStartAt()+min(s.getPromised().Mean-s.burst, s.getExpected(s.interval).Mean)*float64(s.rounds) <= s.getSettleAt()
+}
+
+// predictGoByDeadline returns the probability of GO with levels of levelTime, if only the last cutoff counts.
+func (s *schedule) predictGoByDeadline(levelTime prediction.LevelTime) float64 {
+	return levelTime.PredictGo(s.rounds, prediction.Cutoffs{Slack: math.Inf(1), Last: s.getSettleAt() - s.predictStartAt()})
+}
+
+// getLevelsTime returns the time in which the levels all but surely end, even at the reserved interval.
+func (s *schedule) getLevelsTime() float64 {
+	rounds := float64(s.rounds)
+	return max(s.getPromised().BoundSum(rounds), s.getReserved(s.interval).BoundSum(rounds), (rounds+1)*s.period)
+}
+
+// getStallTime returns the stall that a plan outlasts if it has the time: one failover, and ride_through.
+func (s *schedule) getStallTime() float64 {
+	return failoverTime + s.getFadeWait(knob.F("fw", 0.02)) + s.request.RideThrough.Seconds()
+}
+
+// getFadeWait returns the time after which some member is still in a fade with the given probability.
+func (s *schedule) getFadeWait(probability float64) float64 {
+	fadedCount := float64(len(s.memberIDs)) * s.conditions.Loss / 2
+	return s.conditions.Fade.Seconds() * math.Log(max(min(fadedCount, 1)/probability, 1))
+}

@@ -1,0 +1,69 @@
+package prediction
+
+import (
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/placement"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// Conditions is what one station knows of the fleet's links now.
+type Conditions struct {
+	wire.Advert
+	Placement *placement.Placement
+}
+
+// GetLoss returns the loss between two stations.
+func (c *Conditions) GetLoss() scheduler.Loss {
+	return scheduler.Loss{Probability: c.Loss, Fade: c.Fade}
+}
+
+// GetUsualCrossing returns the link and disk of a station that is like the others of its class.
+func (c *Conditions) GetUsualCrossing(station *fleet.Station) Crossing {
+	var class wire.ClassDelay
+	if index := c.Placement.GetClass(station); index < len(c.Classes) {
+		class = c.Classes[index]
+	}
+	return NewCrossing(station.Link, class)
+}
+
+// GetCrossing returns the link and disk of a station as they are now.
+func (c *Conditions) GetCrossing(station *fleet.Station) Crossing {
+	crossing, anomaly := c.GetUsualCrossing(station), c.GetAnomaly(station.ID)
+	crossing.Delay, crossing.Sync = crossing.Delay+anomaly.Delay.Seconds(), crossing.Sync+anomaly.Sync.Seconds()
+	return crossing
+}
+
+// GetUncongestedCrossing is GetCrossing without the delay of a cell that lacks capacity. A bound holds for
+// the nominal capacity only, so what that queue costs is left to the predicted probability of GO.
+func (c *Conditions) GetUncongestedCrossing(station *fleet.Station) Crossing {
+	crossing := c.GetCrossing(station)
+	if anomaly := c.GetAnomaly(station.ID); anomaly.LostCapacity > 0 {
+		crossing.Delay -= anomaly.Delay.Seconds()
+	}
+	return crossing
+}
+
+// GetAnomaly combines the anomalies of a station and of its cell.
+func (c *Conditions) GetAnomaly(station fleet.StationID) (sum wire.Anomaly) {
+	if len(c.Anomalies) == 0 {
+		return sum
+	}
+	cell := c.Placement.FindAreaCell(station)
+	for _, anomaly := range c.Anomalies {
+		if anomaly.Station == station || anomaly.IsCellWide && cell != nil && anomaly.Station == cell.Relay.ID {
+			sum.Delay, sum.Sync, sum.LostCapacity = sum.Delay+anomaly.Delay, sum.Sync+anomaly.Sync, max(sum.LostCapacity, anomaly.LostCapacity)
+			sum.IsReplaced, sum.IsUnreachable = sum.IsReplaced || anomaly.IsReplaced, sum.IsUnreachable || anomaly.IsUnreachable
+		}
+	}
+	return sum
+}
+
+// ChooseRelay returns the station that relays new decisions for a member.
+func (c *Conditions) ChooseRelay(member *fleet.Station) *fleet.Station {
+	cell := c.Placement.FindAreaCell(member.ID)
+	if cell.Deputy != nil && c.GetAnomaly(cell.Relay.ID).IsReplaced {
+		return cell.Deputy
+	}
+	return cell.Relay
+}

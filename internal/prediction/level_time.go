@@ -1,0 +1,97 @@
+package prediction
+
+import "math"
+
+const (
+	// modelError is the relative error of a sample's mean that comes from its inputs and simplifications.
+	// An estimate holds the fewer fades the longer they are, and with fades of a second adds fadeModelError.
+	modelError, fadeModelError = 0.03, 0.25
+	// errorDeviations is how many standard errors a bound adds to a mean level time.
+	errorDeviations = 3
+)
+
+// LevelTime is the distribution of the time per level.
+type LevelTime struct {
+	Mean, Deviation float64
+	// Waiting is the part of Mean that grows in proportion to the frame intervals.
+	Waiting float64
+	// Error is the standard error of Mean.
+	Error float64
+}
+
+// ScaleIntervals returns the level time with every frame interval multiplied by factor.
+func (l LevelTime) ScaleIntervals(factor float64) LevelTime {
+	scaled := l.Scale(1 + (factor-1)*l.Waiting/l.Mean)
+	scaled.Waiting = factor * l.Waiting
+	return scaled
+}
+
+// Scale returns the level time multiplied by factor.
+func (l LevelTime) Scale(factor float64) LevelTime {
+	return LevelTime{Mean: factor * l.Mean, Deviation: factor * l.Deviation, Waiting: factor * l.Waiting, Error: factor * l.Error}
+}
+
+// BoundMean returns an upper bound on the true mean.
+func (l LevelTime) BoundMean() float64 { return l.Mean + errorDeviations*l.Error }
+
+// BoundSum returns an upper bound on the time of levelCount consecutive levels. It is concave in levelCount.
+func (l LevelTime) BoundSum(levelCount float64) float64 {
+	return levelCount*l.BoundMean() + runDeviations*l.Deviation*math.Sqrt(levelCount)
+}
+
+// Cutoffs is a level schedule in seconds from the start of the levels: level j must exist by
+// Slack + j*Step, and by Last.
+type Cutoffs struct{ Slack, Step, Last float64 }
+
+// GetBoundSlack returns the least Cutoffs.Slack with which step stays above BoundSum for rounds levels.
+func (l LevelTime) GetBoundSlack(rounds int, step float64) float64 {
+	levelCount := float64(rounds)
+	if gain := step - l.BoundMean(); gain > 0 {
+		root := runDeviations * l.Deviation / (2 * gain)
+		levelCount = min(max(root*root, 1), levelCount)
+	}
+	return l.BoundSum(levelCount) - levelCount*step
+}
+
+// GetTangent returns the cutoffs that stay deviationCount standard deviations above the time of every
+// level. They touch that curve at the mean threshold, so no other such line gives a shorter mean wait.
+func (l LevelTime) GetTangent(rounds int, deviationCount float64) Cutoffs {
+	middle, variance := float64(rounds+1)/2, l.Deviation*l.Deviation
+	deviation := math.Sqrt(variance*middle + l.Error*l.Error*middle*middle)
+	slope := (variance/2 + l.Error*l.Error*middle) / deviation
+	return Cutoffs{Slack: deviationCount * (deviation - slope*middle), Step: l.Mean + deviationCount*slope, Last: math.Inf(1)}
+}
+
+// getNormalTail returns the probability that a standard normal value exceeds z.
+func getNormalTail(z float64) float64 { return math.Erfc(z/math.Sqrt2) / 2 }
+
+// PredictGo returns the probability that every level up to a uniform threshold in 1..rounds meets its cutoff.
+// The level times add up like a Brownian motion whose drift is itself normal.
+func (l LevelTime) PredictGo(rounds int, cutoffs Cutoffs) float64 {
+	const maxPointCount = 25
+	pointCount, variance := min(rounds, maxPointCount), max(l.Deviation*l.Deviation, 1e-12)
+	var missed float64
+	for point := range pointCount {
+		threshold := (float64(point)+0.5)*float64(rounds)/float64(pointCount) + 0.5
+		mean, deviation := threshold*l.Mean, math.Sqrt(variance*threshold+l.Error*l.Error*threshold*threshold)
+		gap := cutoffs.Slack + threshold*cutoffs.Step - mean
+		miss := getNormalTail(min(gap, cutoffs.Last-mean) / deviation)
+		if !math.IsInf(gap, 1) {
+			// A path that ends x below the line has crossed it with probability exp(-rate*x), whatever its drift.
+			rate := 2 * cutoffs.Slack / (variance * threshold)
+			miss += integrateCrossings(gap/deviation, rate*deviation)
+		}
+		missed += min(miss, 1)
+	}
+	return 1 - missed/float64(pointCount)
+}
+
+// integrateCrossings returns the integral of exp(-rate*x) over the positive values of a normal x with unit variance.
+func integrateCrossings(mean, rate float64) float64 {
+	// Beyond this the exponential overflows, and the tail equals its asymptote.
+	const maxExactDistance = 20
+	if distance := rate - mean; distance > maxExactDistance {
+		return math.Exp(-mean*mean/2) / (distance * math.Sqrt(2*math.Pi))
+	}
+	return math.Exp(rate*(rate/2-mean)) * getNormalTail(rate-mean)
+}

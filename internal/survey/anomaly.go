@@ -1,0 +1,150 @@
+package survey
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/knob"
+	"github.com/pelham-grid/gonogo/internal/placement"
+	"github.com/pelham-grid/gonogo/internal/transport"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// listOwnAnomalies returns how the relay's cell and its members differ from what is usual.
+func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
+	s.lostCapacity += (1 - s.config.Scheduler.GetCapacityShare() - s.lostCapacity) * knob.F("cs", capacityGain)
+	excesses := make([]float64, 0, len(s.cell.Members))
+	for _, member := range s.cell.Members {
+		if member.ID != s.self.ID {
+			excesses = append(excesses, s.getExcess(member))
+		}
+	}
+	var cellExcess float64
+	if len(excesses) > 0 {
+		cellExcess = findMedian(excesses)
+	}
+	// A round trip has four crossings, two at each end.
+	cell := wire.Anomaly{Station: s.self.ID, IsCellWide: true, Delay: clock.FromSeconds(cellExcess / 4), LostCapacity: s.lostCapacity}
+	if cell.Delay > 0 || cell.LostCapacity > loadStep {
+		anomalies = append(anomalies, cell)
+	}
+	for _, member := range s.cell.Members {
+		anomaly := wire.Anomaly{IsUnreachable: !s.config.Transport.EnsureLink(member.ID).IsReachable()}
+		if excess := s.getExcess(member); excess > 2*cellExcess {
+			anomaly.Delay = clock.FromSeconds((excess - cellExcess) / 2)
+		}
+		if sync, usual := s.getSync(member), clock.FromSeconds(s.conditions.GetUsualCrossing(member).Sync); sync > usual+minSlowSync {
+			anomaly.Sync = sync - usual
+		}
+		if anomaly != (wire.Anomaly{}) {
+			anomaly.Station = member.ID
+			anomalies = append(anomalies, anomaly)
+		}
+	}
+	return anomalies
+}
+
+// isUsed reports whether the peer of l is a relay that this one's next decisions are likely to pass.
+func (s *Survey) isUsed(now time.Duration, l *transport.Link) bool {
+	return now < s.ensurePeer(l.Peer().ID).usedUntil || slices.Contains(s.measuredPeers, l.Peer())
+}
+
+// appendPeerAnomalies adds those of other cells to the relay's own, as far as an advert has room.
+func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly) []wire.Anomaly {
+	// With most of its members lost or slow, the relay cannot tell another's fault from its own.
+	isImpaired := 2*len(anomalies) > len(s.cell.Members) || len(anomalies) > 0 && anomalies[0].IsCellWide && anomalies[0].Delay > 0
+	var unused []wire.Anomaly
+	for _, l := range s.config.Transport.ListLinks() {
+		cell := s.conditions.Placement.FindAreaCell(l.Peer().ID)
+		if cell == nil || cell.Relay.ID != l.Peer().ID {
+			continue
+		}
+		var reported []wire.Anomaly
+		if p := s.ensurePeer(l.Peer().ID); now.Mono-p.heardAt < advertLifetime {
+			reported = p.advert.Anomalies
+		}
+		if role := l.GetRole(); !role.HasAdvert {
+			role.HasAdvert = true // The relay is too far away for a keepalive.
+			l.SetRole(now, role)
+		}
+		if isImpaired || !s.isUsed(now.Mono, l) {
+			s.watchWitness(now, cell, false)
+			unused = append(unused, reported...)
+			continue
+		}
+		reported, _ = s.reviewRelay(now, cell, reported)
+		anomalies = append(anomalies, reported...)
+	}
+	// The anomaly of a relay concerns the most plans.
+	slices.SortStableFunc(anomalies, func(a, b wire.Anomaly) int { return cmp.Compare(getRank(a), getRank(b)) })
+	anomalies = append(anomalies, unused...)
+	return anomalies[:min(len(anomalies), wire.MaxAnomalies)]
+}
+
+func getRank(anomaly wire.Anomaly) int {
+	if anomaly.IsCellWide || anomaly.IsReplaced {
+		return 0
+	}
+	return 1
+}
+
+// reviewRelay adds the state of a cell's relay to reported, which it does not modify. A relay that is lost
+// or slow is replaced once this station's path to another station of the cell shows neither fault. While
+// isWatching, the result may change without an event.
+func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wire.Anomaly) (anomalies []wire.Anomaly, isWatching bool) {
+	isOfCell := func(a wire.Anomaly) bool { return a.IsCellWide && a.Station == cell.Relay.ID }
+	relay, anomaly := s.config.Transport.EnsureLink(cell.Relay.ID), wire.Anomaly{Station: cell.Relay.ID}
+	if index := slices.IndexFunc(reported, isOfCell); index >= 0 {
+		anomaly = reported[index]
+	}
+	anomaly.IsUnreachable = !relay.IsReachable()
+	// A relay that doubles the time of a level is worth replacing.
+	isFaulty := anomaly.IsUnreachable || anomaly.Delay.Seconds() > s.conditions.GetUsualCrossing(cell.Relay).Delay+s.getTolerance(cell.Relay).Seconds()
+	witness := s.watchWitness(now, cell, isFaulty)
+	switch {
+	case !isFaulty:
+		return reported, false
+	case !witness.IsReachable():
+		anomaly.IsCellWide = true
+	case witness.HasSession() && witness.GetSilence(now.Mono) < 2*witness.GetRole().Keepalive && !witness.IsMeasuring() && s.ensurePeer(witness.Peer().ID).delay.outlierCount == 0:
+		// After an outage of the tower the relay may only be the next to answer.
+		relay.Probe(now)
+		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || s.ensurePeer(cell.Relay.ID).delay.isSlow()) && !knob.B("nodeputy") {
+			anomaly = wire.Anomaly{Station: cell.Relay.ID, IsReplaced: true, IsUnreachable: anomaly.IsUnreachable, Delay: 2 * anomaly.Delay}
+		}
+	}
+	// What a faulty relay has measured of its members is its own fault.
+	others := slices.DeleteFunc(slices.Clone(reported), func(a wire.Anomaly) bool {
+		return isOfCell(a) || (anomaly.IsReplaced || anomaly.IsUnreachable) && s.conditions.Placement.FindAreaCell(a.Station) == cell
+	})
+	return append(others, anomaly), true
+}
+
+// watchWitness keeps a link open, if isNeeded, to the station that shows whether a cell works without its
+// relay. That is the deputy, which can then reach this station behind a NAT. It returns the link, or nil.
+func (s *Survey) watchWitness(now clock.Now, cell *placement.Cell, isNeeded bool) *transport.Link {
+	witness := cell.Deputy
+	if witness != nil && witness.ID == s.self.ID {
+		witness = nil
+		if index := slices.IndexFunc(cell.Members, func(m *fleet.Station) bool { return m != cell.Relay && m != cell.Deputy }); index >= 0 {
+			witness = cell.Members[index]
+		}
+	}
+	if witness == nil || !isNeeded && s.config.Transport.FindLink(witness.ID) == nil {
+		return nil
+	}
+	l := s.config.Transport.EnsureLink(witness.ID)
+	switch isOpen := l.GetRole().Keepalive > 0; {
+	case isNeeded && !isOpen:
+		role := getCellRole(cell)
+		role.HasAdvert = false
+		s.keepOpen(now, witness, role, 0)
+		l.Measure(now, peerProbeCount)
+	case !isNeeded && isOpen:
+		l.SetRole(now, transport.Role{})
+	}
+	return l
+}

@@ -1,0 +1,85 @@
+package survey
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/transport"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// publication is the advert for one kind of peer. Busy links repeat it every few seconds, and idle ones
+// with each keepalive.
+type publication struct {
+	encoded []byte
+	// version changes when the next frame of each link must carry the advert. announced is the advert
+	// for which idle links last sent a frame, at announcedAt.
+	version       uint32
+	announced     wire.Advert
+	announcedAt   time.Duration
+	announcedLoad float64
+}
+
+// GetAdvert implements transport.Host.
+func (s *Survey) GetAdvert(l *transport.Link) (advert []byte, version uint32) {
+	if p := s.findPublication(l); p != nil {
+		return p.encoded, p.version
+	}
+	return nil, 0
+}
+
+func (s *Survey) findPublication(l *transport.Link) *publication {
+	switch role := l.GetRole(); {
+	case role.IsInCell:
+		return &s.forMembers
+	case role.HasAdvert:
+		return &s.forPeers
+	default:
+		return nil
+	}
+}
+
+func (s *Survey) publishMemberAdvert(now time.Duration) {
+	advert := wire.Advert{Sync: s.sync.mean, IsRefusing: now < s.nextRefusalAt}
+	s.forPeers.encoded = advert.Append(s.forPeers.encoded[:0])
+}
+
+// publish replaces a relay's advert, and tells the idle peers that would otherwise plan with a wrong one.
+func (s *Survey) publish(now clock.Now, p *publication, advert *wire.Advert) {
+	p.encoded = advert.Append(p.encoded[:0])
+	if load := advert.MessageShare + advert.DirectShare; differs(load, p.announcedLoad, loadStep) || advert.IsQueueing != p.announced.IsQueueing {
+		p.version, p.announcedLoad, p.announced.IsQueueing = p.version+1, load, advert.IsQueueing
+	}
+	isTooSoon := p.announced.IsMeasured && now.Mono < p.announcedAt+2*getProbeInterval(s.cell)
+	if !advert.IsMeasured || isTooSoon || !hasChanged(advert, &p.announced) {
+		return
+	}
+	p.version, p.announced, p.announcedAt = p.version+1, *advert, now.Mono
+	for _, l := range s.config.Transport.ListLinks() {
+		if s.findPublication(l) == p && l.HasSession() && l.IsReachable() && (p == &s.forMembers || s.isUsed(now.Mono, l)) {
+			l.Announce(now)
+		}
+	}
+}
+
+// differs reports whether two estimates are further apart than announceRatio and step allow.
+func differs[T float64 | time.Duration](a, b, step T) bool {
+	return float64(max(a, b)) > announceRatio*float64(min(a, b))+float64(step)
+}
+
+func hasChanged(a, b *wire.Advert) bool {
+	return a.IsMeasured != b.IsMeasured || differs(a.Loss, b.Loss, lossStep) || differs(a.Fade, b.Fade, minQueueDelay) ||
+		!slices.EqualFunc(a.Classes, b.Classes, func(a, b wire.ClassDelay) bool {
+			// A plan's margin falls with the root of the number of samples.
+			getPrecision := func(class wire.ClassDelay) float64 {
+				return math.Sqrt(float64(min(class.SampleCount, wire.MaxSampleCount)))
+			}
+			return !differs(getPrecision(a), getPrecision(b), 1) && !differs(a.Sync, b.Sync, minSlowSync)
+		}) ||
+		!slices.EqualFunc(a.Anomalies, b.Anomalies, func(a, b wire.Anomaly) bool {
+			return a.Station == b.Station && a.IsReplaced == b.IsReplaced && a.IsUnreachable == b.IsUnreachable &&
+				!differs(a.Delay+a.Sync, b.Delay+b.Sync, minQueueDelay/2) && !differs(1-a.LostCapacity, 1-b.LostCapacity, loadStep)
+		})
+}

@@ -1,0 +1,192 @@
+// Package survey measures the links, and tells the stations that plan with them.
+//
+// A relay measures its own cell. What is usual for a class of link is pooled with other relays, without
+// outliers. Whatever differs from that is an anomaly of one station or cell, which affects only the plans
+// that use it, and ends with the first sample that does not show it.
+package survey
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/knob"
+	"github.com/pelham-grid/gonogo/internal/placement"
+	"github.com/pelham-grid/gonogo/internal/prediction"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+	"github.com/pelham-grid/gonogo/internal/transport"
+	"github.com/pelham-grid/gonogo/internal/wire"
+)
+
+// Config is everything that a Survey starts from.
+type Config struct {
+	Transport *transport.Transport
+	Scheduler *scheduler.Scheduler
+	Timers    *clock.Timers
+	Random    *rand.Rand
+	// AddLoad fills in the load of a relay's advert.
+	AddLoad func(now time.Duration, advert *wire.Advert)
+}
+
+// Survey is what one station knows of its links' and its neighbours' conditions.
+type Survey struct {
+	config Config
+	self   *fleet.Station
+	// home is the station's area cell, and cell the one that it serves. Either may be nil.
+	home, cell *placement.Cell
+	conditions prediction.Conditions
+	peers      map[fleet.StationID]*peer
+	// measuredPeers are the relays that the first measurement includes.
+	measuredPeers []*fleet.Station
+
+	forMembers, forPeers publication
+	sync                 syncEstimator
+	slowdown             slowdown
+	lostCapacity         float64
+
+	startedAt time.Duration
+	// probeUntil is until when a relay probes its members at its fastest. A member reports no refusal before nextRefusalAt.
+	probeUntil, nextRefusalAt time.Duration
+	timer                     clock.Timer
+}
+
+// peer is what the station knows of another.
+type peer struct {
+	advert  wire.Advert
+	heardAt time.Duration
+	// usedUntil is until when the peer counts as a relay that this one's decisions pass.
+	usedUntil time.Duration
+	delay     linkDelay
+}
+
+// New returns a survey that starts with the first call of SetFleet.
+func New(now clock.Now, config Config) *Survey {
+	s := &Survey{config: config, peers: map[fleet.StationID]*peer{}, startedAt: now.Mono}
+	s.timer.Fire = s.update
+	return s
+}
+
+// GetConditions returns what plans rest on. The result stays current, and must not be modified.
+func (s *Survey) GetConditions() *prediction.Conditions { return &s.conditions }
+
+func (s *Survey) isAreaRelay() bool { return s.cell != nil && s.cell == s.home }
+
+func (s *Survey) ensurePeer(id fleet.StationID) *peer {
+	p := s.peers[id]
+	if p == nil {
+		p = &peer{}
+		s.peers[id] = p
+	}
+	return p
+}
+
+// RecordRoute takes in that the station relays a decision with route.
+func (s *Survey) RecordRoute(now time.Duration, route wire.Route) {
+	for _, assignment := range route {
+		if cell := s.conditions.Placement.FindAreaCell(assignment.Relay); cell != nil {
+			s.ensurePeer(cell.Relay.ID).usedUntil = now + advertLifetime
+		}
+	}
+}
+
+// RecordRefusal has the measurements renewed, because they have ruled out a plan. Refusals leave the links
+// idle, so nothing else would show soon that they have recovered.
+func (s *Survey) RecordRefusal(now clock.Now) {
+	switch {
+	case s.isAreaRelay():
+		s.probeUntil = now.Mono + probingTime
+	case s.home != nil && now.Mono >= s.nextRefusalAt:
+		s.nextRefusalAt = now.Mono + refusalInterval
+		s.forPeers.version++
+		s.publishMemberAdvert(now.Mono)
+		s.config.Transport.EnsureLink(s.home.Relay.ID).Announce(now)
+	}
+}
+
+// HandleReachability takes in that the peer of some link has been lost or has returned.
+func (s *Survey) HandleReachability(now clock.Now) {
+	if s.cell == nil {
+		s.config.Timers.Set(&s.timer, now.Mono)
+	}
+}
+
+// ReceiveAdvert reports whether the advert was valid.
+func (s *Survey) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte) (isValid bool) {
+	var advert wire.Advert
+	if advert.Decode(encoded) != nil {
+		return false
+	}
+	if advert.IsRefusing {
+		s.probeUntil = now.Mono + probingTime
+	}
+	// A relay that has restarted knows less than it last said.
+	if p := s.ensurePeer(l.Peer().ID); advert.IsMeasured || !p.advert.IsMeasured || len(advert.Classes) == 0 {
+		p.advert, p.heardAt = advert, now.Mono
+	}
+	if s.cell == nil {
+		s.update(now)
+	}
+	return true
+}
+
+// update renews the conditions: a relay's at regular intervals, and a member's on news of its relay.
+func (s *Survey) update(now clock.Now) {
+	switch {
+	case s.cell != nil:
+		s.updateRelay(now)
+	case s.home != nil:
+		s.updateMember(now)
+	}
+}
+
+func (s *Survey) updateMember(now clock.Now) {
+	s.publishMemberAdvert(now.Mono)
+	advert := s.ensurePeer(s.home.Relay.ID).advert
+	switch {
+	case !advert.IsMeasured && s.conditions.IsMeasured:
+		// A new fleet file has changed the relay.
+		advert = s.conditions.Advert
+		advert.Anomalies = nil
+	case len(advert.Classes) == 0:
+		advert.Loss = s.config.Transport.MeasureLoss(now.Mono).Probability
+	}
+	anomalies, isWatching := s.reviewRelay(now, s.home, advert.Anomalies)
+	advert.Anomalies = anomalies
+	s.setConditions(advert)
+	if isWatching {
+		s.config.Timers.Set(&s.timer, now.Mono+surveyPeriod)
+	}
+}
+
+func (s *Survey) updateRelay(now clock.Now) {
+	loss := s.config.Transport.MeasureLoss(now.Mono)
+	own := wire.Advert{Sync: s.sync.mean, Loss: loss.Probability, Fade: loss.Fade, Classes: s.measureClasses(), Slowdown: s.slowdown.getRatio(now.Mono)}
+	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)
+	own.Stretch = s.conditions.Stretch + capacityGain*(s.config.Scheduler.GetStretch()-s.conditions.Stretch)
+	s.config.AddLoad(now.Mono, &own)
+	pooled := s.poolAdverts(now.Mono, &own, loss.SampleCount)
+	if s.isAreaRelay() && s.conditions.IsMeasured {
+		own.Anomalies = s.listOwnAnomalies()
+		pooled.Anomalies = s.appendPeerAnomalies(now, slices.Clone(own.Anomalies))
+		s.updateMemberRoles(now)
+	}
+	s.setConditions(pooled)
+	s.publish(now, &s.forMembers, &pooled)
+	s.publish(now, &s.forPeers, &own)
+	if knob.F("trace", 0) > 0 && (now.Mono/surveyPeriod)%8 == 0 {
+		fmt.Printf("T %.1f %d st=%.2f u=%.2f c=%.2f m=%.2f d=%.2f loss=%.3f/%v slow=%.2f peers=%d sh=%.0f q=%v %v %v\n", now.Mono.Seconds(), s.self.ID, s.config.Scheduler.GetStretch(), s.config.Scheduler.GetUtilization(), s.config.Scheduler.GetCapacityShare(), pooled.MessageShare, pooled.DirectShare, pooled.Loss, pooled.Fade.Milliseconds(), pooled.Slowdown, pooled.PeerCount, pooled.Sharing, pooled.IsQueueing, pooled.Classes[:int(knob.F("trace", 0))-1], pooled.Anomalies[:min(3, len(pooled.Anomalies))])
+	}
+	if pooled.IsMeasured {
+		s.config.Timers.Set(&s.timer, now.Mono+surveyPeriod)
+	} else {
+		s.config.Timers.Set(&s.timer, now.Mono+firstSurveyPeriod)
+	}
+}
+
+func (s *Survey) setConditions(advert wire.Advert) {
+	s.conditions.Advert = advert
+	s.config.Transport.SetLoss(s.conditions.GetLoss())
+}
