@@ -44,15 +44,18 @@ const (
 	shareWindow = 2 * time.Second
 	// backlogWindow turns waiting messages into demand, which reacts to a surge before the average does.
 	backlogWindow = 1500 * time.Millisecond
-	// The pressure rises from 0 to 1 as the messages' use of their capacity goes from pressureStart to
-	// pressureEnd. Initiators then refuse that share of requests, before a relay has to.
-	pressureStart, pressureEnd = 0.85, 1.1
-	// It also rises as the queue of invitations goes from needing fullnessStart of its share to all of it.
-	fullnessStart = 0.85
+	// The busy share rises from 0 to 1 as the messages' use of their capacity goes from busyLoadStart to
+	// busyLoadEnd. Initiators then refuse that share of requests, before a relay has to.
+	busyLoadStart, busyLoadEnd = 0.85, 1.1
+	// It also rises as waiting invitations go from needing busyWaitStart of their time to busyWaitEnd. A wide
+	// ramp settles, where a narrow one oscillates and leaves the refusals to the relays.
+	busyWaitStart, busyWaitEnd = 0.1, 0.7
+	// repeatRoundTrips is about the time until a lost message is repeated.
+	repeatRoundTrips = 2
 	// Plans allow for a queue once the messages use queueingStart of their capacity, or a decision
-	// queueingFullness of its time.
-	queueingStart    = 0.6
-	queueingFullness = 0.4
+	// queueingWaitRatio of its time.
+	queueingStart     = 0.6
+	queueingWaitRatio = 0.4
 
 	// An opening call waits minAnswerTime for the route, or on slow links for answerHopCount hops of a full
 	// datagram: to the initiator's relay, to the others, back, and half a hop for the waits.
@@ -69,7 +72,7 @@ const (
 	busyShareCacheTime = 50 * time.Millisecond
 
 	// leaseTime of a relay's capacity may be in unconfirmed offers from one initiator. Refused offers
-	// keep counting against it, and are forgiven at a rate of leaseShare of the capacity for the whole cell.
+	// keep counting against it, and are refunded at a rate of leaseShare of the capacity for the whole cell.
 	leaseTime  = 250 * time.Millisecond
 	leaseShare = 0.1
 	// The leases of a cell add up to leaseOverbooking times that, since few stations open in bursts at once.

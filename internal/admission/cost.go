@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
@@ -183,5 +182,5 @@ func (c Capacity) getTimes(links []LinkCost, getBytes func(*LinkCost) Bytes) (ti
 
 // GetMessageShare returns the share that messages can count on beside frameShare.
 func GetMessageShare(frameShare float64) float64 {
-	return knob.F("gms", guaranteedMessageShare) * (maxShare - min(frameShare, MaxFrameShare))
+	return guaranteedMessageShare * (maxShare - min(frameShare, MaxFrameShare))
 }

@@ -11,9 +11,9 @@ import (
 
 // This file decides whether a decision fits.
 
-// getFullness returns the largest part of its time that any decision would wait for its invitations if r
+// getWaitRatio returns the largest part of its time that any decision would wait for its invitations if r
 // were added. Above 1, r does not fit.
-func (l *Ledger) getFullness(now time.Duration, r *Reservation) (fullness float64) {
+func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio float64) {
 	forecast := l.newLinkForecast(now)
 	frames, fits := l.getFramesWith(now, r, forecast)
 	// Offers cannot wait for a turn. A backlog of them would hold up the levels, and outlast the opening calls.
@@ -21,8 +21,8 @@ func (l *Ledger) getFullness(now time.Duration, r *Reservation) (fullness float6
 		return math.Inf(1)
 	}
 	// A decision's levels follow its invitations, so its own frames take no room from them.
-	fullness, _ = l.queue.getFullness(now, l.getMessageShares(frames), forecast, r, l.getMessageShares(l.total))
-	return fullness
+	waitRatio, _ = l.queue.getWaitRatio(now, l.getMessageShares(frames), forecast, r, l.getMessageShares(l.total))
+	return waitRatio
 }
 
 // getFramesWith returns the shares of all frames with those of r, and whether every bottleneck allows them.

@@ -125,7 +125,8 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 		grant.Slacks[index] = clock.FromSeconds(prediction.GetSlack(pace.RoundTrip.Seconds(), tail.BoundRoundTrip(own, crossing), len(spec.Members), g.conditions.Loss))
 	}
 	if pace.IsLossy {
-		createdAt = now + clock.Scale(pace.RoundTrip, knob.F("lo", 2))
+		// An invitation may as well wait in the queue for the time that a lost one waits for its repeat.
+		createdAt = now + repeatRoundTrips*pace.RoundTrip
 	}
 	grant.Reservation = g.ledger.Reserve(now, spec.ID, Cost{
 		DueAt: createdAt + pace.OfferTime, MayDelayOthers: pace.IsUrgent && pace.IsLossy,
@@ -139,7 +140,7 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 	}, isForced)
 	if grant.Reservation != nil && !pace.IsLossy {
 		g.losslessCount++
-		g.scheduler.SetFloor(g.ledger.GetUsage(now).SafeStretch)
+		g.scheduler.SetFloor(g.ledger.GetUsage(now).SafeIntervalScale)
 	}
 	if grant.Reservation != nil && pace.Period > 0 && pace.Topology == wire.TopologyArea {
 		g.periods[pace.Period]++
@@ -185,17 +186,17 @@ func (g *Gate) GetBusyShare(now time.Duration) float64 {
 
 // AddLoad fills in the load of a relay's advert, at regular intervals.
 func (g *Gate) AddLoad(now time.Duration, advert *wire.Advert) {
-	g.ledger.SetMeasurements(now, g.scheduler.GetCapacityShare(), max(advert.Stretch, g.scheduler.GetStretch()))
+	g.ledger.SetMeasurements(now, g.scheduler.GetCapacityShare(), max(advert.IntervalScale, g.scheduler.GetIntervalScale()))
 	usage, cell := g.ledger.GetUsage(now), g.conditions.Placement.FindServedCell(g.self.ID)
 	advert.MessageShare, advert.IsQueueing = usage.MessageShare, usage.IsQueueing
 	if share := cell.Capacity.TowerShare; share > 0 {
 		advert.DirectShare = usage.BypassBytes / share
 	}
 	if knob.F("trace", 0) > 0 && (now/(250*time.Millisecond))%8 == 0 {
-		fmt.Printf("F=%.2f busy=%.2f floor=%.2f ", usage.FrameShare, usage.BusyShare, usage.SafeStretch)
+		fmt.Printf("F=%.2f busy=%.2f floor=%.2f ", usage.FrameShare, usage.BusyShare, usage.SafeIntervalScale)
 	}
 	g.scheduler.SetTowerReserve(usage.BypassBytes)
-	g.scheduler.SetFloor(usage.SafeStretch * float64(min(g.losslessCount, 1)))
+	g.scheduler.SetFloor(usage.SafeIntervalScale * float64(min(g.losslessCount, 1)))
 	advert.PeerCount, advert.Sharing = g.ledger.CountLinks(len(cell.Members))
 	for period, count := range g.periods {
 		if best := g.periods[advert.Period]; count > best || count == best && period > advert.Period {

@@ -12,19 +12,19 @@ const offerOverheadBytes = 2 * scheduler.FrameBytes
 // Lease is an initiator's right to send offers that its relay has not yet reserved. It bounds what
 // refused offers cost the admitted decisions, and lets a known overload be refused at once.
 type Lease struct {
-	// limit is in bytes, and forgiveRate in bytes per second.
-	limit, forgiveRate float64
-	unconfirmedBytes   float64
-	// forgivenAt is when the refused offers stop counting.
-	forgivenAt time.Duration
-	// credit accumulates the share of requests that the pressure lets through.
+	// limit is in bytes, and refundRate in bytes per second.
+	limit, refundRate float64
+	unconfirmedBytes  float64
+	// refundedAt is when the refused offers stop counting.
+	refundedAt time.Duration
+	// credit accumulates the share of requests that the busy share lets through.
 	credit float64
 }
 
 // SetCapacity sizes the lease for a relay with memberCount members, and an own link of bytesPerSecond.
 func (l *Lease) SetCapacity(relay Capacity, memberCount int, bytesPerSecond float64) {
 	rate := relay.cell
-	l.limit, l.forgiveRate = min(rate*min(leaseOverbooking/float64(memberCount), 1), bytesPerSecond)*leaseTime.Seconds(), rate*leaseShare/float64(memberCount)
+	l.limit, l.refundRate = min(rate*min(leaseOverbooking/float64(memberCount), 1), bytesPerSecond)*leaseTime.Seconds(), rate*leaseShare/float64(memberCount)
 }
 
 // GetLeaseTime returns the seconds for which one offer from each member would fill the relay.
@@ -32,14 +32,14 @@ func (c Capacity) GetLeaseTime(memberCount int, offerBytes float64) float64 {
 	return float64(memberCount-1) * (offerBytes + offerOverheadBytes) / c.cell
 }
 
-// Allow reports whether a request may go on to the route, given the pressure that the relay reports.
+// Allow reports whether a request may go on to the route, given the busy share that the relay reports.
 // It does not look at the request, so large groups are refused no more often than small ones.
-func (l *Lease) Allow(now time.Duration, pressure float64) bool {
-	if l.unconfirmedBytes+max(l.forgivenAt-now, 0).Seconds()*l.forgiveRate > l.limit {
+func (l *Lease) Allow(now time.Duration, busyShare float64) bool {
+	if l.unconfirmedBytes+max(l.refundedAt-now, 0).Seconds()*l.refundRate > l.limit {
 		return false
 	}
 	// A station opens few decisions, so the credit starts at a random value.
-	l.credit += 1 - min(pressure, 1)
+	l.credit += 1 - min(busyShare, 1)
 	if l.credit < 1 {
 		return false
 	}
@@ -55,6 +55,6 @@ func (l *Lease) Settle(now time.Duration, offerBytes int, isRefused bool) {
 	offerBytes += offerOverheadBytes
 	l.unconfirmedBytes -= float64(offerBytes)
 	if isRefused {
-		l.forgivenAt = max(l.forgivenAt, now) + time.Duration(float64(offerBytes)/l.forgiveRate*float64(time.Second))
+		l.refundedAt = max(l.refundedAt, now) + time.Duration(float64(offerBytes)/l.refundRate*float64(time.Second))
 	}
 }

@@ -42,14 +42,14 @@ func TestRefusedOffersOfACellTakeOnlyTheLeaseShare(t *testing.T) {
 }
 
 func TestPressureRefusesItsShareOfRequests(t *testing.T) {
-	for _, pressure := range []float64{0, 0.25, 0.9, 1, 2} {
+	for _, busyShare := range []float64{0, 0.25, 0.9, 1, 2} {
 		l, allowedCount := newTestLease(), 0.0
 		l.SetCredit(0.5)
 		for range 1000 {
-			if l.Allow(0, pressure) {
+			if l.Allow(0, busyShare) {
 				allowedCount++
 			}
 		}
-		require.Near(t, "the number of allowed requests", allowedCount, 1000*max(1-pressure, 0), 1)
+		require.Near(t, "the number of allowed requests", allowedCount, 1000*max(1-busyShare, 0), 1)
 	}
 }

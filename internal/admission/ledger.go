@@ -75,18 +75,18 @@ func (l *Ledger) SetCapacity(now time.Duration, capacity Capacity) {
 	l.updateQueue(now)
 }
 
-// SetMeasurements takes in that only capacityShare of the capacity exists, and the scheduler's stretch. What
-// messages leave carries the frames at that stretch, which limits what they can need at the reserved intervals.
-func (l *Ledger) SetMeasurements(now time.Duration, capacityShare, stretch float64) {
+// SetMeasurements takes in that only capacityShare of the capacity exists, and the scheduler's interval scale. What
+// messages leave carries the frames at that interval scale, which limits what they can need at the reserved intervals.
+func (l *Ledger) SetMeasurements(now time.Duration, capacityShare, intervalScale float64) {
 	usage := l.GetUsage(now)
-	l.capacityShare, l.frameRatio = capacityShare, min((1-usage.MessageShare)*stretch*knob.F("mf", 1)/max(usage.FrameShare, minRate), 1)
+	l.capacityShare, l.frameRatio = capacityShare, min((1-usage.MessageShare)*intervalScale/max(usage.FrameShare, minRate), 1)
 	l.updateQueue(now)
 }
 
 // getMessageShares returns the shares at which the queue drains beside frames. Where capacity is missing
 // the reserved frames no longer fit, and the prediction says how many more decisions are worth admitting.
 func (l *Ledger) getMessageShares(frames Shares) work {
-	limit := l.capacityShare * GetMessageShare(0) * knob.F("cm", 1)
+	limit := l.capacityShare * GetMessageShare(0)
 	return work{min(GetMessageShare(frames.Link*l.frameRatio), limit), min(GetMessageShare(frames.Tower*l.frameRatio), limit)}
 }
 
@@ -135,17 +135,17 @@ func (l *Ledger) Relax(now time.Duration, r *Reservation, factor float64) {
 func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced bool) *Reservation {
 	r := l.newReservation(id, cost)
 	l.offers.add(now, r.offer)
-	fullness := l.getFullness(now, r)
-	if fullness > queueingFullness {
+	waitRatio := l.getWaitRatio(now, r)
+	if waitRatio > queueingWaitRatio {
 		l.busyUntil = now + shareWindow
 	}
-	if fullness > 1 && !isForced {
+	if waitRatio > 1 && !isForced {
 		if knob.B("why") {
-			fmt.Println("WHY ledger", math.IsInf(fullness, 1), cost.DueAt < now, cost.MayDelayOthers)
+			fmt.Println("WHY ledger", math.IsInf(waitRatio, 1), cost.DueAt < now, cost.MayDelayOthers)
 		}
 		return nil
 	}
-	if count := len(l.queue.waiting); fullness > 1 && count > 0 {
+	if count := len(l.queue.waiting); waitRatio > 1 && count > 0 {
 		// A forced decision must not make the admitted ones late.
 		r.cost.DueAt = max(cost.DueAt, l.queue.waiting[count-1].cost.DueAt)
 	}

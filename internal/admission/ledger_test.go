@@ -185,9 +185,9 @@ func TestLevelsThatRunAheadYieldMoreToMessages(t *testing.T) {
 	l := NewLedger(testCapacity)
 	l.SetLossy(0, true)
 	reserve(l, 0, makeCost(0, 0.6))
-	for _, c := range []struct{ stretch, levelShare float64 }{{1, maxYieldedShare}, {0.5, minYieldedShare}, {2, maxYieldedShare}} {
+	for _, c := range []struct{ intervalScale, levelShare float64 }{{1, maxYieldedShare}, {0.5, minYieldedShare}, {2, maxYieldedShare}} {
 		for range 10 {
-			l.RecordStretch(0, c.stretch)
+			l.RecordIntervalScale(0, c.intervalScale)
 		}
 		require.Near(t, "the messages' share", l.queue.shares.link, maxShare-c.levelShare, 1e-9)
 	}
@@ -220,8 +220,8 @@ func TestAdmittedInvitationsLeaveInTimeAndOverloadRaisesThePressure(t *testing.T
 		maxPressure = max(maxPressure, l.GetUsage(now).BusyShare)
 	}
 	require.Near(t, "the used share of the messages' rate", sentSeconds/now.Seconds(), 1, 0.04)
-	require.Near(t, "the pressure when the queue is full", maxPressure, 1, 0.05)
-	require.Equal(t, "the pressure after it", l.GetUsage(now+10*time.Second).BusyShare, 0)
+	require.Near(t, "the busy share when the queue is full", maxPressure, 1, 0.05)
+	require.Equal(t, "the busy share after it", l.GetUsage(now+10*time.Second).BusyShare, 0)
 }
 
 func TestOverloadUnderLossKeepsThePressureUp(t *testing.T) {
@@ -236,5 +236,5 @@ func TestOverloadUnderLossKeepsThePressureUp(t *testing.T) {
 		reserve(l, now, cost)
 		meanPressure += l.GetUsage(now).BusyShare * step.Seconds() / time.Minute.Seconds()
 	}
-	require.Near(t, "the mean pressure", meanPressure, 1, 0.2)
+	require.Near(t, "the mean busy share", meanPressure, 1, 0.2)
 }

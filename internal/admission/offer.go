@@ -6,7 +6,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -18,6 +17,8 @@ const (
 	entryBytes = 4
 	// directChannelBytes is the opening of a channel that bypasses the relay, and its last value, with their frames.
 	directChannelBytes = 30 + 2*scheduler.FrameBytes
+	// directHeadroom times its first copies are reserved for a star or a flood, which keeps the queue at a hub short.
+	directHeadroom = 2
 	// FadeCopies is how often a value on a link of its own repeats in one round trip, in fades.
 	FadeCopies = 5
 )
@@ -93,7 +94,7 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 		}
 		if edgeCount > 0 {
 			link.DirectMeanRate = edgeCount * min(GetDirectCopies(terms.Loss)/max(pace.Period, pace.Interval).Seconds(), 1/pace.Interval.Seconds())
-			link.DirectRate = max(edgeCount/max(pace.Interval.Seconds(), pace.Period.Seconds()/knob.F("dh", 2)), link.DirectMeanRate*knob.F("dm", 0.5))
+			link.DirectRate = max(edgeCount/max(pace.Interval.Seconds(), pace.Period.Seconds()/directHeadroom), link.DirectMeanRate/directHeadroom)
 		}
 		links = append(links, link)
 	}

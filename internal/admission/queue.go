@@ -57,10 +57,10 @@ func (q *turnQueue) findIndex(cost *Cost) int {
 	})
 }
 
-// getFullness returns the largest part of its remaining time that any decision would need at shares, and on
+// getWaitRatio returns the largest part of its remaining time that any decision would need at shares, and on
 // links unless that is nil. Above 1 a decision would be late. It also returns all the work. added, unless nil,
 // joins the queue, and its own invitations leave at ownShares, since its levels come after them.
-func (q *turnQueue) getFullness(now time.Duration, shares work, links linkForecast, added *Reservation, ownShares work) (fullness float64, total work) {
+func (q *turnQueue) getWaitRatio(now time.Duration, shares work, links linkForecast, added *Reservation, ownShares work) (waitRatio float64, total work) {
 	total = q.started.drain(q.shares, now-q.updatedAt)
 	visit := func(waiting []*Reservation) {
 		for _, r := range waiting {
@@ -68,13 +68,13 @@ func (q *turnQueue) getFullness(now time.Duration, shares work, links linkForeca
 			// Refusing cannot help a decision that was forced in and is already late.
 			total = total.add(r.deferred)
 			if r.cost.DueAt > now && (added == nil || !added.cost.MayDelayOthers || r.cost.MayDelayOthers) {
-				fullness = max(fullness, max(total.getTime(shares), linksDoneIn)/(r.cost.DueAt-now).Seconds())
+				waitRatio = max(waitRatio, max(total.getTime(shares), linksDoneIn)/(r.cost.DueAt-now).Seconds())
 			}
 		}
 	}
 	if added == nil {
 		visit(q.waiting)
-		return fullness, total
+		return waitRatio, total
 	}
 	index, ahead := q.findIndex(&added.cost), total
 	total = total.add(added.offer)
@@ -85,9 +85,9 @@ func (q *turnQueue) getFullness(now time.Duration, shares work, links linkForeca
 	}
 	turnIn := ahead.getTime(shares)
 	doneIn := max(turnIn+added.offer.add(added.deferred).getTime(ownShares), links.addTurn(added, turnIn))
-	fullness, total = max(fullness, doneIn/max(added.cost.DueAt-now, 1).Seconds()), total.add(added.deferred)
+	waitRatio, total = max(waitRatio, doneIn/max(added.cost.DueAt-now, 1).Seconds()), total.add(added.deferred)
 	visit(q.waiting[index:])
-	return fullness, total
+	return waitRatio, total
 }
 
 // add gives r its turn at once if nothing is ahead of it. setShares must have been called for now.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/knob"
 )
 
 // workRate is the mean work per second.
@@ -29,8 +28,8 @@ type Usage struct {
 	IsQueueing bool
 	// BusyShare is the share of new decisions that initiators should refuse.
 	BusyShare float64
-	// SafeStretch is the factor by which the links may shorten their reserved intervals beside the offers.
-	SafeStretch float64
+	// SafeIntervalScale is the factor by which the links may shorten their reserved intervals beside the offers.
+	SafeIntervalScale float64
 	// BypassBytes is the bytes per second that cross the tower and not the relay.
 	BypassBytes float64
 }
@@ -40,17 +39,17 @@ func getRamp(value, start, end float64) float64 { return min(max((value-start)/(
 // GetUsage returns the current load.
 func (l *Ledger) GetUsage(now time.Duration) Usage {
 	shares, messages := l.queue.shares, l.messages.get(now)
-	fullness, backlog := l.queue.getFullness(now, shares, nil, nil, shares)
+	waitRatio, backlog := l.queue.getWaitRatio(now, shares, nil, nil, shares)
 	// A backlog counts as demand that must be met within backlogWindow.
 	use := messages.add(work{backlog.link / backlogWindow.Seconds(), backlog.tower / backlogWindow.Seconds()}).getTime(shares)
 	usage := Usage{
 		FrameShare: max(l.total.GetMax(), 0), MessageShare: max(messages.link, messages.tower), BypassBytes: max(l.bypassBytes, 0),
 		IsQueueing: use > queueingStart || now < l.busyUntil,
 		// Invitations may queue for as long as their plans allow.
-		BusyShare: max(getRamp(l.offers.get(now).getTime(shares), pressureStart, pressureEnd), getRamp(fullness, knob.F("fa", 0.1), knob.F("fe", 0.7))),
+		BusyShare: max(getRamp(l.offers.get(now).getTime(shares), busyLoadStart, busyLoadEnd), getRamp(waitRatio, busyWaitStart, busyWaitEnd)),
 	}
 	usage.MessageShare = min(usage.MessageShare, max(shares.link, shares.tower))
-	usage.SafeStretch = min(usage.FrameShare/SafeFrameShare+use, 1)
+	usage.SafeIntervalScale = min(usage.FrameShare/SafeFrameShare+use, 1)
 	return usage
 }
 

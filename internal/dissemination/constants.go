@@ -58,8 +58,8 @@ const (
 	// links return within recoveryTime of the first, which is three of their probes.
 	isolationLinkCount = 3
 	recoveryTime       = 2 * time.Second
-	// detourInterval is half of a probe's lifetime, so an isolated station tests two further links at once.
-	detourInterval = 2 * time.Second
+	// alternatePeerInterval is half of a probe's lifetime, so an isolated station tests two further links at once.
+	alternatePeerInterval = 2 * time.Second
 	// An offer is late after lateOfferLevels level times. It then waits until its link has fewer than
 	// lateOfferBacklog bytes of messages, and its invitations get lateAssurance.
 	lateOfferLevels  = 6

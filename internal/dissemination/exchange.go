@@ -79,7 +79,6 @@ type exchange struct {
 	// initiator is the channel that awaits the route's answer, at the distributor.
 	initiator *transport.Channel
 	failover
-	backup backupState
 
 	endAt time.Duration
 	timer clock.Timer
@@ -242,7 +241,7 @@ func (x *exchange) update(now clock.Now) {
 	// A level that another relay has created in time ends the settle period again.
 	x.isSettling = now.Mono >= x.getSettleAt()
 	if x.state.Level > x.released && (now.Mono >= x.releaseAt || x.isSettling) {
-		levelCount, elapsed, isFirst := x.state.Level-x.released, now.Mono-x.releasedAt, x.released == 0
+		isFirst := x.released == 0
 		x.released, x.releasedAt, x.progressAt = x.state.Level, now.Mono, now.Mono
 		x.pacer.setLevel(now.Mono, x.released)
 		if knob.B("chosen") && x.selfIndex == 0 {
@@ -250,8 +249,6 @@ func (x *exchange) update(now clock.Now) {
 		}
 		if isFirst {
 			x.relaxReservation(now)
-		} else {
-			x.reviewBackupHub(now, elapsed/time.Duration(levelCount))
 		}
 	}
 	if now.Mono >= max(x.partialAt, x.renewPartialAt) && (x.partial.voted != x.voted || x.partial.switched != x.switched) {

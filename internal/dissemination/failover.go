@@ -253,7 +253,7 @@ func (n *Node) probeAny(now clock.Now, stations []fleet.StationID, lost *transpo
 			return true
 		}
 		if l != lost && probeCount < areaProbeCount {
-			if probeCount++; n.AllowDetour(now) {
+			if probeCount++; n.AllowAlternatePeer(now) {
 				l.Probe(now)
 			}
 		}
@@ -265,7 +265,7 @@ func (n *Node) probeAny(now clock.Now, stations []fleet.StationID, lost *transpo
 // of this station has just ended, so that it cannot have said so yet.
 func (n *Node) IsCongested(now clock.Now, l *transport.Link) bool {
 	load, age := l.GetLoad(now.Mono)
-	return load.Stretch > 1 && age < recoveryTime || n.isolation.isRecovering(now)
+	return load.IntervalScale > 1 && age < recoveryTime || n.isolation.isRecovering(now)
 }
 
 // isResponsive reports whether the peer of l has been heard so recently that the path works now.

@@ -13,22 +13,22 @@ import (
 type isolation struct {
 	isIsolated  bool
 	recoveredAt time.Duration
-	// detourAt is the earliest time at which an isolated station tries another link.
-	detourAt time.Duration
+	// alternateAt is the earliest time at which an isolated station tries another link.
+	alternateAt time.Duration
 }
 
-// AllowDetour reports whether the station may contact a further peer in place of one that is suspected.
-// An isolated station does so only once in detourInterval, which finds out if it is wrong. Otherwise each
+// AllowAlternatePeer reports whether the station may contact a further peer in place of one that is suspected.
+// An isolated station does so only once in alternatePeerInterval, which finds out if it is wrong. Otherwise each
 // station of a dark tower would be in a handshake with most of the fleet, and fill the tower on its return.
-func (n *Node) AllowDetour(now clock.Now) bool {
+func (n *Node) AllowAlternatePeer(now clock.Now) bool {
 	if knob.B("nodetour") {
 		return true
 	}
 	i := &n.isolation
-	if i.isRecovering(now) || i.isIsolated && now.Mono < i.detourAt {
+	if i.isRecovering(now) || i.isIsolated && now.Mono < i.alternateAt {
 		return false
 	}
-	i.detourAt = now.Mono + detourInterval
+	i.alternateAt = now.Mono + alternatePeerInterval
 	return true
 }
 

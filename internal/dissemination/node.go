@@ -86,8 +86,6 @@ type Node struct {
 	isolation   isolation
 	lateQueue   lateQueue
 	notices     []Notice
-	// backedUp holds the exchanges that have lately started a backup hub.
-	backedUp []*exchange
 }
 
 // endpoint is the owner of a channel.

@@ -121,7 +121,8 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 		}
 	}
 	x.reservation, x.isConfirmed = grant.Reservation, opening.IsConfirmed
-	if x.isQueued = x.reservation.IsWaiting(); isLate && !knob.B("nolate") && x.getAssigned()&offer.Sealed != 0 && now.Mono < x.pacer.voteBy {
+	x.isQueued = x.reservation.IsWaiting()
+	if isLate && !knob.B("nolate") && x.getAssigned()&offer.Sealed != 0 && now.Mono < x.pacer.voteBy {
 		// A later offer is for a relay that has restarted, and its members have voted.
 		x.node.deferStart(now, x)
 	}

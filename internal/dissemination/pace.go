@@ -7,7 +7,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -26,8 +25,6 @@ const (
 	hubSlackShare = 1.0 / 3
 	// relaxedLinger lets the values that no level waits for share frames, also where capacity is spare.
 	relaxedLinger = 150 * time.Millisecond
-	// backupAssurance is for the levels of a backup hub. The area route delivers those whose copies are all lost.
-	backupAssurance = 4
 )
 
 // pacer turns a decision's plan and progress into demands on the scheduler. It reads only times and
@@ -69,7 +66,7 @@ func (p *pacer) setLevel(now time.Duration, level protocol.Level) {
 	}
 	planned, fixed := p.LevelTime.Seconds(), min(p.FixedTime, p.LevelTime-time.Millisecond).Seconds()
 	spareShare := min(max(min(available, max(planned, p.Period.Seconds()))/(fixedTimeMargin*fixed)-1, minSpareShare), 1)
-	p.assurance = float32(knob.F("as", 0) + math.Log(float64(edgesPerMember*max(p.memberCount, 1))/spareShare))
+	p.assurance = float32(0 + math.Log(float64(edgesPerMember*max(p.memberCount, 1))/spareShare))
 }
 
 // getPeriod returns the expected time from one level to the next.
@@ -88,9 +85,6 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect boo
 	case isDirect:
 		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.
 		demand.Interval, demand.Slack = 0, p.Interval+slack
-		if p.Topology == wire.TopologyArea {
-			demand.Assurance = backupAssurance
-		}
 	case p.Topology == wire.TopologyArea && p.Period > 0 && p.IsLossy:
 		// Within a period a relay sends to its members and to other relays at different times.
 		demand.Interval, demand.Slack = clock.Scale(demand.Interval, periodIntervalRatio), clock.Scale(slack, periodIntervalRatio)
@@ -165,9 +159,6 @@ func (p *pacer) getDueAt(level protocol.Level) time.Duration {
 func (p *pacer) takeReleaseTime(now, origin time.Duration, level protocol.Level) (releaseAt time.Duration, isShared bool) {
 	switch {
 	case p.Period == 0:
-		if lead := knob.F("pace", 0); lead > 0 && p.schedule.First > 0 {
-			return max(now, p.getDueAt(level)-clock.Scale(p.Reserve, lead-1)), false
-		}
 		return now, false
 	case p.Topology != wire.TopologyArea:
 		// After a stall the decision may catch up by a few levels only.

@@ -36,7 +36,7 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	if err := e.network.CheckLoad(now, request.Priority == decision.PriorityUrgent); err != nil {
 		return decision.ID{}, err
 	}
-	plan, err := e.findPlan(now, d.terms.buildPlanRequest(request))
+	plan, err := e.network.Plan(now, d.terms.buildPlanRequest(request))
 	if err != nil {
 		return decision.ID{}, err
 	}
@@ -109,7 +109,7 @@ func (e *Engine) Plan(now clock.Now, request decision.Request) (decision.PlanTab
 		return decision.PlanTable{}, err
 	}
 	planRequest := requested.buildPlanRequest(&request)
-	chosen, err := e.findPlan(now, planRequest)
+	chosen, err := e.network.Plan(now, planRequest)
 	if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeInfeasible {
 		refusal.Alternatives = e.listAlternatives(now, planRequest)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -101,25 +100,6 @@ func (t *terms) resolveExecuteAt(now clock.Now, executeAt time.Time) error {
 		return newInvalidError("execute_at", "%s is not within %v after the station's time, %s", formatTime(executeAt), decision.MaxDeadline, formatTime(now.Wall))
 	}
 	return nil
-}
-
-// findPlan refuses a request whose deadline leaves less than its vote_time or cancel_time.
-func (e *Engine) findPlan(now clock.Now, request planner.Request) (planner.Plan, error) {
-	plan, err := e.network.Plan(now, request)
-	var refusal *decision.Error
-	switch {
-	case err == nil && plan.Spec.VoteBy < request.VoteTime:
-		refusal = decision.NewError(decision.CodeInfeasible, "vote_time", "%v does not fit in a deadline of %v", request.VoteTime, plan.Spec.Deadline)
-	case err == nil && plan.Spec.CommitAt < request.CancelTime.Truncate(time.Millisecond):
-		refusal = decision.NewError(decision.CodeInfeasible, "cancel_time", "%v does not fit in a deadline of %v", request.CancelTime, plan.Spec.Deadline)
-	default:
-		return plan, err
-	}
-	request.Rounds, request.Deadline = plan.Spec.Rounds, 0
-	if nearest, err := e.network.Plan(now, request); err == nil {
-		refusal.Nearest = new(nearest.Summarize())
-	}
-	return planner.Plan{}, refusal
 }
 
 // resolveMembers returns the named stations and this one, in order of ID.

@@ -11,11 +11,11 @@ const (
 	// controlShare of a relay carries other stations' control messages, in bursts of up to controlBurst.
 	controlShare = 0.1
 	controlBurst = 2 * time.Second
-	// They get spareControlShare more while the relay's stretch is at most maxSpareStretch. Its levels then
+	// They get spareControlShare more while the relay's interval scale is at most maxSpareIntervalScale. Its levels then
 	// have four times their reserved rate, and guaranteed decisions hold at most a quarter of it.
-	spareControlShare = 0.4
-	spareControlBurst = 250 * time.Millisecond
-	maxSpareStretch   = 0.25
+	spareControlShare     = 0.4
+	spareControlBurst     = 250 * time.Millisecond
+	maxSpareIntervalScale = 0.25
 	// minPacedControlShare of a station's budget goes to its requests even while its answers exceed the rest.
 	minPacedControlShare = 1.0 / 3
 	// The members' budgets add up to the relay's for each controlOverbookingRate bytes per second that it

@@ -44,14 +44,14 @@ func (n *Network) getOwnBudget(now clock.Now) *ControlBudget {
 	return &n.ownControl
 }
 
-// hasSpareCapacity reads a station's stretch, which rises with its utilization and its guaranteed
+// hasSpareCapacity reads a station's interval scale, which rises with its utilization and its guaranteed
 // reservations. It is false without a recent report, as for a tower that returns from an outage.
 func (n *Network) hasSpareCapacity(now clock.Now, station *fleet.Station) bool {
 	if station.ID == n.config.Self.ID {
-		return n.scheduler.GetStretch() <= maxSpareStretch
+		return n.scheduler.GetIntervalScale() <= maxSpareIntervalScale
 	}
 	load, age := n.transport.EnsureLink(station.ID).GetLoad(now.Mono)
-	return load.Stretch > 0 && load.Stretch <= maxSpareStretch && age < loadLifetime
+	return load.IntervalScale > 0 && load.IntervalScale <= maxSpareIntervalScale && age < loadLifetime
 }
 
 // allowForwarding charges a relay's budgets for another station's message. Beyond the reserved share,
@@ -145,7 +145,7 @@ func (n *Network) sendEnvelope(now clock.Now, envelope *wire.Envelope, hops []*f
 		demand.Interval = max(controlInterval, l.GetRole().ProbeSpacing)
 		switch {
 		case !l.IsReachable() && index < len(hops)-1:
-			if l.Probe(now); index == 0 && !envelope.IsUrgent && !n.node.AllowDetour(now) {
+			if l.Probe(now); index == 0 && !envelope.IsUrgent && !n.node.AllowAlternatePeer(now) {
 				return
 			}
 		case l.GetQueuedBytes() > maxControlBacklog:

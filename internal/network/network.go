@@ -233,7 +233,7 @@ func (h *host) RecordRoundTrip(now clock.Now, l *transport.Link, sample transpor
 }
 
 func (h *host) GetLoad() wire.Load {
-	return wire.Load{Stretch: h.scheduler.GetStretch(), BusyShare: h.gate.GetBusyShare(h.now.Mono)}
+	return wire.Load{IntervalScale: h.scheduler.GetIntervalScale(), BusyShare: h.gate.GetBusyShare(h.now.Mono)}
 }
 
 func (n *Network) isAreaRelay() bool { return n.cell != nil && n.cell == n.home }

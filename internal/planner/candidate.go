@@ -7,7 +7,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -88,7 +87,7 @@ func (g *group) newAreaCandidate(isUrgent bool) *candidate {
 	peerCount := min(max(g.conditions.PeerCount, hubCount+hubCount/2, minPeerCount), p.placement.CountAreaRelays()-1)
 	// Each kind of link gets frames in proportion to the root of what they gain over what they cost.
 	// The factor is the same for neighbouring groups, since a link costs the highest rate of any.
-	c.relayFactor = min(max(math.Sqrt(knob.F("rw", memberWaitRatio)*float64(peerCount)/float64(len(ownCell.Members))), 1), maxRelayFactor)
+	c.relayFactor = min(max(math.Sqrt(memberWaitRatio*float64(peerCount)/float64(len(ownCell.Members))), 1), maxRelayFactor)
 	c.minInterval = max(c.roundTrip, 2*c.hop) / framesPerRoundTrip
 	members := make([]*fleet.Station, 0, len(g.memberIDs))
 	for _, assignment := range c.hubs {
@@ -105,7 +104,7 @@ func (g *group) newAreaCandidate(isUrgent bool) *candidate {
 		own := c.newCellModel(relay, members, hubCount-1)
 		c.cells, c.minInterval = append(c.cells, c.newCellModel(relay, cell.Members, peerCount)), max(c.minInterval, own.getInterval(ownFrameShare))
 	}
-	c.fallbackInterval = c.getInterval(knob.F("fb", fallbackFrameShare))
+	c.fallbackInterval = c.getInterval(fallbackFrameShare)
 	return c
 }
 
@@ -140,7 +139,7 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 				edgeCount = float64(len(members) - 1)
 			}
 			cellEdgeCount += edgeCount
-			c.minInterval = max(c.minInterval, edgeCount*scheduler.FrameBytes/scheduler.GetUsableRate(members[index].Link.Rate)/knob.F("dls", directLinkShare))
+			c.minInterval = max(c.minInterval, edgeCount*scheduler.FrameBytes/scheduler.GetUsableRate(members[index].Link.Rate)/directLinkShare)
 		}
 		if share := cell.Capacity.TowerShare; share > 0 && topology == wire.TopologyWired {
 			// Every member of the cell may be in some decision, and all share the frames of one link each.
@@ -152,7 +151,7 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 				return nil
 			}
 			bytesPerLevel := cellEdgeCount * scheduler.FrameBytes * admission.GetDirectCopies(c.conditions.GetLoss())
-			c.minLevelTime = max(c.minLevelTime, bytesPerLevel/(share*max(knob.F("ds", directShare)-g.conditions.DirectShare, 1e-6)/2))
+			c.minLevelTime = max(c.minLevelTime, bytesPerLevel/(share*max(directShare-g.conditions.DirectShare, 1e-6)/2))
 		}
 	}
 	c.minInterval = max(c.minInterval, minFrameInterval, max(c.roundTrip, 2*c.hop)/framesPerRoundTrip)

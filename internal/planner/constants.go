@@ -19,13 +19,18 @@ const (
 	failoverTime = 1.5
 	// A level schedule with time to spare gets spareSlack more, which lets it outlast outages of about 2 s.
 	spareSlack = 1.0
+	// The share of a level's time that is waits for frames, or anomalies, changes with the load and the weather. If that is
+	// all of it, the cutoffs allow for a mean that is off by volatileError, and levels that vary by volatileDeviation.
+	volatileError, volatileDeviation = 0.5, 3
+	// Levels wait for a period only while periodReserveShare of the slack is left.
+	periodReserveShare = 0.25
 	// A YES is accepted while lateVoteShare of the levels still fit. The threshold may be
 	// among them, and a refused YES is a certain NO-GO.
 	lateVoteShare = 0.2
 	// An initiator waits giveUpExchanges exchanges after vote_by for the last YES.
 	giveUpExchanges = 2
-	// settleMissProbability is that with which a fade outlasts the settle period.
-	settleMissProbability = 0.01
+	// fadeMissProbability is that with which a fade outlasts the settle period, or the slack for a stall.
+	fadeMissProbability = 0.01
 
 	// A plan with a free deadline or free rounds reserves fastFrameShare of what messages leave of a
 	// relay, if every link of the relay were as demanding. With time to spare it takes only spareFrameShare.
@@ -43,6 +48,11 @@ const (
 	// Without loss an interval is at least idleRoundTripShare of the round trip, divided by the share that it
 	// reserves. A shorter one gains little time, and leaves its frames no room for other decisions' bits.
 	idleRoundTripShare = 0.02
+	// Relays lengthen a shorter interval by at most maxRelaxation if the votes come early. Over that range the
+	// waits grow at most waitConvexity times faster than at its start.
+	maxRelaxation, waitConvexity = 2, 1.2
+	// A prediction allows the interval scale to grow by intervalScaleMargin.
+	intervalScaleMargin = 1.25
 	// ownFrameShare is the most that a single decision may reserve.
 	ownFrameShare = 0.7
 	// stormMessageShare is the share of messages that a prediction assumes at least, since a storm
@@ -96,7 +106,7 @@ const (
 	directLinkShare = 0.7
 	// A topology with links of its own is worth them if it gains directGain in time or risk, or
 	// directGoGain in the probability of GO.
-	directGain, directGoGain = 1.15, 0.005
+	directGain, directGoGain = 1.15, 0.02
 	// An area is quiet if a link carries fewer than quietSharing decisions. There such a topology may
 	// cost up to directCostRatio of the area route.
 	quietSharing    = 0.5

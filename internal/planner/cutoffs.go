@@ -14,28 +14,39 @@ import (
 // stall. Without loss they need only lossFreeSlack.
 func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack float64) {
 	const maxDeviations = 10
-	expected, lossFree := s.getExpected(s.interval), s.getPromised()
-	if s.request.IsUrgent {
-		expected = s.getReserved(s.interval) // A later surge must not end it.
-	}
-	// Waits for frames and anomalies change with the load and the weather, and the links' usual delays do not.
-	volatileShare := max(1-s.getUsualLevelTime()/expected.Mean, 0)
-	if s.conditions.Fade > 0 {
-		volatileShare = max(expected.Waiting/expected.Mean, 1-s.getUsualLevelTime()/(lossFree.Mean-lossFree.Waiting))
-	}
-	expected.Error = math.Hypot(expected.Error, knob.F("vol", 0.5)*volatileShare*volatileShare*expected.Mean)
-	expected.Deviation = math.Hypot(expected.Deviation, knob.F("vd", 3)*volatileShare*volatileShare*expected.Mean)
-	cutoffs = expected.GetTangent(s.rounds, findSmallest(1, maxDeviations, func(deviationCount float64) bool {
-		return expected.PredictGo(s.rounds, expected.GetTangent(s.rounds, deviationCount)) >= 1-knob.F("miss", 1-cutoffTargetGo)
+	future, promised, rounds := s.forecastLevelTime(), s.getPromised(), float64(s.rounds)
+	cutoffs = future.GetTangent(s.rounds, findSmallest(1, maxDeviations, func(deviationCount float64) bool {
+		return future.PredictGo(s.rounds, future.GetTangent(s.rounds, deviationCount)) >= max(cutoffTargetGo, s.request.MinGo)
 	}))
 	stallTime := s.getStallTime() + knob.F("stall", 0)
-	stallTime += min(max(s.getBoundSpareTime()-2*stallTime, 0), spareSlack)
-	cutoffs.Slack = max(cutoffs.Slack, stallTime) + knob.F("sum", 0)*min(cutoffs.Slack, stallTime)
-	rounds := float64(s.rounds)
-	cutoffs.Step = max(cutoffs.Step, s.period*(1+knob.F("mp", 0)), min((lossFree.BoundSum(rounds)-knob.F("use", 0.5)*cutoffs.Slack)/rounds, lossFree.BoundMean()))
-	lossFreeSlack = lossFree.GetBoundSlack(s.rounds, cutoffs.Step) + s.leaseTime
+	cutoffs.Slack = max(cutoffs.Slack, stallTime+min(max(s.getBoundSpareTime()-2*stallTime, 0), spareSlack))
+	// A loss-free run has no stall, so its bound may use up half of the slack.
+	cutoffs.Step = max(cutoffs.Step, s.period, min((promised.BoundSum(rounds)-cutoffs.Slack/2)/rounds, promised.BoundMean()))
+	lossFreeSlack = promised.GetBoundSlack(s.rounds, cutoffs.Step) + s.leaseTime
 	cutoffs.Slack = max(cutoffs.Slack, lossFreeSlack)
+	// A plan that barely reaches min_go by its deadline can afford no earlier cutoff.
+	cutoffs.Last = s.getSettleAt() - s.predictStartAt()
+	for cutoffs.Slack < cutoffs.Last && decision.RoundProbability(s.predictGo(cutoffs)) < s.request.MinGo {
+		cutoffs.Slack *= 2
+	}
 	return cutoffs, lossFreeSlack
+}
+
+// forecastLevelTime returns the expected level time, with the uncertainty of conditions that change while the decision runs.
+func (s *schedule) forecastLevelTime() prediction.LevelTime {
+	future := s.getExpected(s.interval)
+	if s.request.IsUrgent {
+		future = s.getReserved(s.interval) // A later surge must not end it.
+	}
+	var anomalyDelay time.Duration
+	for _, member := range s.memberIDs {
+		anomalyDelay = max(anomalyDelay, s.conditions.GetAnomaly(member).Delay)
+	}
+	// A member's round trip has four crossings.
+	volatileShare := min((future.Waiting+4*anomalyDelay.Seconds())/future.Mean, 1)
+	volatileTime := knob.F("vol", 1) * volatileShare * volatileShare * future.Mean
+	future.Error, future.Deviation = math.Hypot(future.Error, volatileError*volatileTime), math.Hypot(future.Deviation, volatileDeviation*volatileTime)
+	return future
 }
 
 // setEarliestTimes completes a plan with earliest execution. It returns when the levels are expected to
@@ -50,7 +61,7 @@ func (s *schedule) setEarliestTimes(plan *Plan) (startAt float64, cutoffs predic
 		// Level 1 could not follow a later vote in time.
 		spec.VoteBy = min(spec.VoteBy, max(start.FirstCutoff, spec.CommitAt+start.Slack))
 	}
-	s.setReserve(plan, knob.F("res", 0.25)*cutoffs.Slack)
+	s.setReserve(plan, periodReserveShare*cutoffs.Slack)
 	return s.predictStartAt(), cutoffs
 }
 
@@ -71,17 +82,8 @@ func (s *schedule) setFixedTimes(plan *Plan) (startAt float64, cutoffs predictio
 
 // setReserve sets wire.Pace.Reserve. It covers the spread of loss-free levels, and reserve if levels wait for periods.
 func (s *schedule) setReserve(plan *Plan, reserve float64) {
-	if s.period == 0 && !knob.B("pace") {
+	if s.period == 0 {
 		reserve = 0
 	}
 	plan.Pace.Reserve = toDuration(max(reserve, s.getPromised().GetBoundSlack(s.rounds, s.getLevelTime())))
-}
-
-// getUsualLevelTime returns the time of a level with no loss, no waits for frames and no anomaly.
-func (s *schedule) getUsualLevelTime() float64 {
-	var extra time.Duration
-	for _, member := range s.memberIDs {
-		extra = max(extra, s.conditions.GetAnomaly(member).Delay)
-	}
-	return max(s.lossFree.Mean-s.lossFree.Waiting-4*extra.Seconds(), 0)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/protocol"
@@ -78,7 +77,7 @@ func (g *group) findStandby() *fleet.Station {
 // each member in rotation, which spreads the hubs over the fleet.
 func (g *group) chooseHub() *fleet.Station {
 	members := g.request.Members
-	first := (max(slices.Index(g.memberIDs, g.initiator), 0) + g.planner.planCount*int(knob.F("rot", 1))) % len(members)
+	first := (max(slices.Index(g.memberIDs, g.initiator), 0) + g.planner.planCount) % len(members)
 	candidates := slices.DeleteFunc(slices.Concat(members[first:], members[:first]), func(member *fleet.Station) bool {
 		return g.planner.placement.FindServedCell(member.ID) != nil || g.route.FindRelay(member.ID) == 0 || g.conditions.GetAnomaly(member.ID).IsUnreachable
 	})

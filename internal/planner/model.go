@@ -7,7 +7,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -18,14 +17,14 @@ import (
 // getInterval returns the interval at which the decision takes share of what messages leave.
 func (c *candidate) getInterval(share float64) float64 {
 	if c.topology != wire.TopologyArea {
-		return c.minInterval * max(knob.F("fast", fastFrameShare)/share, 1)
+		return c.minInterval * max(fastFrameShare/share, 1)
 	}
 	interval := c.getSharedInterval(share * max(1-c.conditions.MessageShare-c.conditions.DirectShare, minFrameShare))
-	return max(interval, c.minInterval, c.roundTrip*knob.F("idle", idleRoundTripShare)/share)
+	return max(interval, c.minInterval, c.roundTrip*idleRoundTripShare/share)
 }
 
 // getFastInterval returns the interval that a decision reserves if it has a use for speed, and no need for more.
-func (c *candidate) getFastInterval() float64 { return c.getInterval(knob.F("fast", fastFrameShare)) }
+func (c *candidate) getFastInterval() float64 { return c.getInterval(fastFrameShare) }
 
 // getAvailableInterval returns the interval that the area relay with the given index can give its links.
 func (c *candidate) getAvailableInterval(hubIndex int) float64 {
@@ -37,8 +36,8 @@ func (c *candidate) getAvailableInterval(hubIndex int) float64 {
 	if capacityShare < 1 {
 		return interval
 	}
-	// That is with every link busy. The area's stretch shows how far it is from that.
-	return min(interval, knob.F("sm", 1.25)*max(c.conditions.Stretch, scheduler.MinStretch)*c.getFastInterval())
+	// That is with every link busy. The area's interval scale shows how far it is from that.
+	return min(interval, intervalScaleMargin*max(c.conditions.IntervalScale, scheduler.MinIntervalScale)*c.getFastInterval())
 }
 
 // buildModel returns the stations that the levels pass, each hub with the interval that getInterval gives it.
@@ -84,7 +83,7 @@ func (c *candidate) sampleLevelTimes() {
 	c.sampleExpected()
 	c.sampleLossFree(c.getFastInterval())
 	if c.topology == wire.TopologyArea {
-		c.expected = c.expected.Scale(max(cmp.Or(c.conditions.Slowdown, 1), knob.F("minslow", 0)))
+		c.expected = c.expected.Scale(cmp.Or(c.conditions.Slowdown, 1))
 	}
 }
 
@@ -100,7 +99,7 @@ func (c *candidate) getGivenInterval(interval float64) float64 {
 	if c.topology != wire.TopologyArea {
 		return interval
 	}
-	return min(max(c.expectedInterval, scheduler.MinStretch*interval), interval/c.capacityShare/c.capacityShare)
+	return min(max(c.expectedInterval, scheduler.MinIntervalScale*interval), interval/c.capacityShare/c.capacityShare)
 }
 
 // getExpected returns the level time of a decision that reserves interval, and gets its part of the spare capacity.

@@ -28,11 +28,11 @@ func (s *schedule) buildOffer() wire.Offer {
 	if s.topology != wire.TopologyArea {
 		offer.Hubs = s.hubs
 	} else {
-		offer.Pace.Interval = clock.FromSeconds(max(s.interval, min(s.getFastInterval(), knob.F("relax", 2)*s.interval)))
-		offer.Pace.WaitTime = clock.FromSeconds(knob.F("conv", 1.2) * s.getPromised().Waiting)
+		offer.Pace.Interval = clock.FromSeconds(max(s.interval, min(s.getFastInterval(), knob.F("relax", maxRelaxation)*s.interval)))
+		offer.Pace.WaitTime = clock.FromSeconds(waitConvexity * s.getPromised().Waiting)
 	}
 	if s.topology == wire.TopologyStar || s.topology == wire.TopologyFlood {
-		offer.Pace.Period = clock.FromSeconds(max(s.minLevelTime, directPeriodRatio*min(expected.Mean, s.getPromised().Mean*knob.F("dp", 100))))
+		offer.Pace.Period = clock.FromSeconds(max(s.minLevelTime, directPeriodRatio*expected.Mean))
 	}
 	return offer
 }

@@ -101,7 +101,12 @@ func (p *Planner) Plan(request Request, conditions *prediction.Conditions) (Plan
 		}
 	}
 	err := decision.NewError(decision.CodeInfeasible, "deadline", "%d rounds cannot finish in %v for this group", best.rounds, toDuration(best.deadline))
-	if best.fitsWithoutLoss() {
+	switch {
+	case request.VoteTime.Seconds() >= best.deadline:
+		err = decision.NewError(decision.CodeInfeasible, "vote_time", "%v does not fit in a deadline of %v", request.VoteTime, toDuration(best.deadline))
+	case request.CancelTime.Seconds() >= best.deadline:
+		err = decision.NewError(decision.CodeInfeasible, "cancel_time", "%v does not fit in a deadline of %v", request.CancelTime, toDuration(best.deadline))
+	case best.fitsWithoutLoss():
 		err.Message = fmt.Sprintf("%d rounds in %v have a predicted GO probability of %.3f for this group, below min_go of %g", best.rounds, toDuration(best.deadline), best.predictedGo, request.MinGo)
 	}
 	if knob.B("why") {
@@ -148,7 +153,7 @@ func (p *Planner) chooseSchedule(request Request, conditions *prediction.Conditi
 			break
 		}
 		c := g.newDirectCandidate(topology, area.candidate)
-		if c == nil || !c.fitsTowerAtCurrentLoad() || isOptional && (c.edgeCount > directCostRatio*area.edgeCount || c.edgeCount*request.Deadline.Seconds() > knob.F("des", maxDirectEdgeSeconds)) {
+		if c == nil || !c.fitsTowerAtCurrentLoad() || isOptional && (c.edgeCount > directCostRatio*area.edgeCount || c.edgeCount*request.Deadline.Seconds() > maxDirectEdgeSeconds) {
 			continue
 		}
 		if other := c.solve(); other.isFeasible && other.isBetterThan(&best) {
@@ -167,6 +172,6 @@ func (s *schedule) isBetterThan(other *schedule) bool {
 	case s.request.Rounds == 0:
 		return float64(s.rounds) > directGain*float64(other.rounds)
 	default:
-		return s.predictedGo > other.predictedGo+knob.F("dg", 0.02)
+		return s.predictedGo > other.predictedGo+directGoGain
 	}
 }

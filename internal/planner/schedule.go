@@ -79,7 +79,7 @@ func (c *candidate) solveSampled() schedule {
 	if knob.B("plans") {
 		fmt.Printf("PLAN %v n=%d hubs=%d root=%v feas=%v go=%.4f dl=%.1f I=%.4f exp=%.4f min=%.4f rf=%.1f spare=%.2f start=%.2f ot=%.2f lease=%.2f burst=%.3f mlt=%.3f lf=%.3f lossy=%.3f P=%.3f aw=%v\n", s.topology, len(s.memberIDs), len(s.hubs), s.hasRoot, s.isFeasible, s.predictedGo, s.deadline, s.interval, s.expectedInterval, s.minInterval, s.relayFactor, s.getBoundSpareTime(), s.boundStartAt(), s.offerTime, s.leaseTime, s.burst, s.minLevelTime, s.getPromised(), s.getExpected(s.interval), s.period, s.awaitsVotes)
 	}
-	s.isFeasible = s.isFeasible && s.predictedGo >= request.MinGo
+	s.isFeasible = s.isFeasible && decision.RoundProbability(s.predictedGo) >= request.MinGo
 	return s
 }
 
@@ -104,7 +104,7 @@ func (s *schedule) solveFree() {
 	levelTime := s.getLevelTime()
 	s.offerTime = max(burstOfferCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*levelTime), maxOfferTime), levelTime)
 	// Slack that votes would use up is better spent on one exchange.
-	s.awaitsVotes = s.request.IsEarliest && (s.request.VoteTime.Seconds()+s.offerTime > s.getStallTime()+levelTime || knob.B("await"))
+	s.awaitsVotes = s.request.IsEarliest && (s.request.VoteTime.Seconds()+s.offerTime > s.getStallTime()+levelTime)
 	queued := *s
 	s.solveLength()
 	if !s.isFeasible || !s.conditions.IsQueueing {
@@ -141,7 +141,7 @@ func (s *schedule) solveLength() {
 
 // isCalm reports whether bytes are worth more than the time that periods cost.
 func (s *schedule) isCalm() bool {
-	return s.conditions.Loss <= knob.F("calm", maxSlottedLoss) && s.conditions.Fade == 0
+	return s.conditions.Loss <= maxSlottedLoss && s.conditions.Fade == 0
 }
 
 // meetsTarget reports whether the rounds fit the deadline as a plan that may choose one of them requires.
@@ -152,7 +152,7 @@ func (s *schedule) meetsTarget() bool {
 		periodsTime *= 1 - missedPeriodShare
 	}
 	return periodsTime >= float64(s.rounds)*s.period && s.getBoundSpareTime() >= 0 &&
-		s.predictGoByDeadline(s.getExpected(s.interval)) >= min(max(targetGo, s.request.MinGo), 1-1e-9)
+		s.predictGoByDeadline(s.getExpected(s.interval)) >= min(max(targetGo, s.request.MinGo+1.0/decision.ProbabilitySteps), 1)
 }
 
 // solveFixed finds the longest interval, and so the lowest cost, that meets both rounds and deadline.
@@ -167,7 +167,7 @@ func (s *schedule) solveFixed() {
 		shortest = fast
 	}
 	s.interval, s.offerTime = shortest, s.leastOfferTime
-	s.offerTime += knob.F("qs", queueSlackShare) * max(s.getBoundSpareTime(), 0)
+	s.offerTime += queueSlackShare * max(s.getBoundSpareTime(), 0)
 	longest := max(s.getInterval(spareFrameShare), fast)
 	if s.request.IsEarliest && (!s.conditions.IsQueueing || s.request.IsUrgent) {
 		longest = fast
@@ -203,7 +203,7 @@ func (s *schedule) choosePeriod(limit float64) float64 {
 	if s.request.Deadline > 0 {
 		margin = periodMargin // A second period in an area costs more than a few missed ones.
 	}
-	shortest, preferred := margin*max(slotted.Mean+slotted.Deviation, s.getReferenceLevelTime()), s.getLevelTime()
+	shortest, preferred := margin*(slotted.Mean+slotted.Deviation), s.getLevelTime()
 	if common := s.conditions.Period.Seconds(); common >= max(shortest/margin, min(preferred, limit)/minPeriodRatio) && common <= min(limit, maxPeriodRatio*preferred) {
 		return common
 	}
@@ -214,8 +214,6 @@ func (s *schedule) choosePeriod(limit float64) float64 {
 	}
 	return 0
 }
-
-func (s *schedule) getReferenceLevelTime() float64 { return knob.F("ref", 0) * (s.roundTrip + s.hop) }
 
 // getLevelTime returns wire.Pace.LevelTime: the mean time per level that neither loss nor full relays exceed.
 func (s *schedule) getLevelTime() float64 {

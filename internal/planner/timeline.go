@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -58,12 +57,9 @@ func (s *schedule) getStartAt(votedAt, exchangeTime float64) float64 {
 	return max(votedAt, s.request.CancelTime.Seconds())
 }
 
-// getLastHop returns the least time from a relay to its slowest member.
-func (s *schedule) getLastHop() float64 { return s.area.lastHop }
-
 // boundStartAt returns by when the levels start if nothing is lost, and every controller takes all of vote_time.
 func (s *schedule) boundStartAt() float64 {
-	return s.getStartAt(s.boundProposalTime()+s.request.VoteTime.Seconds(), s.boundAreaExchange()) + s.getFirstLevelExtra() - s.getLastHop()
+	return s.getStartAt(s.boundProposalTime()+s.request.VoteTime.Seconds(), s.boundAreaExchange()) + s.getFirstLevelExtra() - s.area.lastHop
 }
 
 // predictStartAt returns when the levels are expected to start. A plan that may choose its length allows for
@@ -77,7 +73,7 @@ func (s *schedule) predictStartAt() float64 {
 	if s.topology != wire.TopologyArea {
 		startAt += max(exchangeTime-s.getExpected(s.interval).Mean, s.contactTime-voteTime, 0)
 	}
-	return startAt - s.getLastHop()
+	return startAt - s.area.lastHop
 }
 
 func (s *schedule) getCloseAt() float64 {
@@ -86,7 +82,7 @@ func (s *schedule) getCloseAt() float64 {
 
 // getSettleAt leaves the last level time to reach every member, also through ride_through and its failover.
 func (s *schedule) getSettleAt() float64 {
-	settle := max(2*s.planner.maxClockError.Seconds(), s.getPromised().BoundSum(1), s.getExpected(s.interval).Mean+s.getFadeWait(settleMissProbability))
+	settle := max(2*s.planner.maxClockError.Seconds(), s.getPromised().BoundSum(1), s.getExpected(s.interval).Mean+s.getFadeWait())
 	if rideThrough := s.request.RideThrough.Seconds(); rideThrough > 0 {
 		settle = rideThrough + max(settle, 2*failoverTime)
 	}
@@ -133,11 +129,11 @@ func (s *schedule) getLevelsTime() float64 {
 
 // getStallTime returns the stall that a plan outlasts if it has the time: one failover, and ride_through.
 func (s *schedule) getStallTime() float64 {
-	return failoverTime + s.getFadeWait(knob.F("fw", 0.02)) + s.request.RideThrough.Seconds()
+	return failoverTime + s.getFadeWait() + s.request.RideThrough.Seconds()
 }
 
-// getFadeWait returns the time after which some member is still in a fade with the given probability.
-func (s *schedule) getFadeWait(probability float64) float64 {
+// getFadeWait returns the time after which some member is still in a fade with fadeMissProbability.
+func (s *schedule) getFadeWait() float64 {
 	fadedCount := float64(len(s.memberIDs)) * s.conditions.Loss / 2
-	return s.conditions.Fade.Seconds() * math.Log(max(min(fadedCount, 1)/probability, 1))
+	return s.conditions.Fade.Seconds() * math.Log(max(min(fadedCount, 1)/fadeMissProbability, 1))
 }

@@ -76,7 +76,7 @@ func (l LevelTime) PredictGo(rounds int, cutoffs Cutoffs) float64 {
 		mean, deviation := threshold*l.Mean, math.Sqrt(variance*threshold+l.Error*l.Error*threshold*threshold)
 		gap := cutoffs.Slack + threshold*cutoffs.Step - mean
 		miss := getNormalTail(min(gap, cutoffs.Last-mean) / deviation)
-		if !math.IsInf(gap, 1) {
+		if cutoffs.Slack < cutoffs.Last {
 			// A path that ends x below the line has crossed it with probability exp(-rate*x), whatever its drift.
 			rate := 2 * cutoffs.Slack / (variance * threshold)
 			miss += integrateCrossings(gap/deviation, rate*deviation)

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
@@ -19,7 +18,8 @@ const (
 	timeoutHops = 3
 	// minBoundWait is the least part of an interval that a bound allows for a wait for a frame. It covers the
 	// frames of other links that go first, and the bytes that other decisions add.
-	minBoundWait         = 0.3
+	minBoundWait = 0.3
+	// measurementErrorGain is the error of a level time over that of the mean of one crossing.
 	measurementErrorGain = 3
 	// maxSampleCopies ends a hop under total loss.
 	maxSampleCopies = 32
@@ -197,14 +197,14 @@ func (g *Group) exchangeThroughRoot(s *sampler, links []sampledLink, collected, 
 // Sample runs the group's levels with random delays and losses. The same input gives the same result.
 func (g *Group) Sample(loss scheduler.Loss) LevelTime {
 	levelTime := g.sample(loss, 0)
-	relativeError := math.Hypot(knob.F("merr", modelError), knob.F("ferr", fadeModelError)*math.Sqrt(loss.Fade.Seconds())*min(levelTime.Deviation/levelTime.Mean*4, 1))
+	relativeError := math.Hypot(modelError, fadeModelError*math.Sqrt(loss.Fade.Seconds())*min(levelTime.Deviation/levelTime.Mean*4, 1))
 	levelTime.Error = math.Hypot(levelTime.Error, relativeError*levelTime.Mean)
 	return levelTime
 }
 
 // SampleLossFree is Sample for a bound: nothing is lost, and the relays are as full as they may be.
 func (g *Group) SampleLossFree() LevelTime {
-	return g.sample(scheduler.Loss{}, knob.F("minwait", minBoundWait))
+	return g.sample(scheduler.Loss{}, minBoundWait)
 }
 
 // getMeasurementError returns the standard error that the measurements of the links leave in a level's time.

@@ -1,12 +1,8 @@
 package scheduler
 
 import (
-	"math"
 	"slices"
 	"time"
-
-	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/knob"
 )
 
 // capacityEstimator finds the share of the nominal capacity that exists, from queueing delay alone: loss on
@@ -51,8 +47,8 @@ func (e *capacityEstimator) update(now time.Duration, usedShare, bytesPerSecond 
 		e.delays = e.delays[:0]
 	}
 	if e.share < 1 {
-		recovery := float64(now-e.decreasedAt) / float64(capacityRecoveryTime) / knob.F("rec", 1)
-		e.share = min(e.decreasedShare+math.Pow(recovery, knob.F("pow", 3)), 1)
+		recovery := float64(now-e.decreasedAt) / float64(capacityRecoveryTime)
+		e.share = min(e.decreasedShare+recovery*recovery*recovery, 1)
 	}
 }
 
@@ -75,7 +71,7 @@ func (e *capacityEstimator) takeDelay(now, delay time.Duration, usedShare, bytes
 		e.baseline = delay
 	case queue.Seconds()*bytesPerSecond > minQueuedFrames*FrameBytes:
 		// By Little's law that product is the station's own bytes in the queue.
-		factor := max(float64(drainTime)/float64(drainTime+clock.Scale(queue, knob.F("cut", 1))), minDecreaseFactor)
+		factor := max(float64(drainTime)/float64(drainTime+queue), minDecreaseFactor)
 		e.share = min(e.share, usedShare) * factor
 		e.decreasedShare, e.decreasedAt, e.holdUntil = e.share, now, now+e.roundTrip+2*minControlPeriod
 	}

@@ -3,12 +3,16 @@ package scheduler
 import "time"
 
 const (
-	// MinStretch is how much faster than reserved a link may send while its bottleneck has spare
+	// MinIntervalScale is how much faster than reserved a link may send while its bottleneck has spare
 	// capacity. Copies closer together than this gain little, and carry fewer values each.
-	MinStretch = 0.2
-	// stretchGain is the exponent by which one control period corrects the stretch. It is below 1
+	MinIntervalScale = 0.2
+	// intervalScaleGain is the exponent by which one control period corrects the interval scale. It is below 1
 	// because the peers react a round trip late.
-	stretchGain = 0.5
+	intervalScaleGain = 0.5
+	// A queue of drainTime counts as a utilization that is higher by queueGain times.
+	queueGain = 3
+	// replySpacingRatio of its interval passes between two replies, so that they still share frames when syncs end one by one.
+	replySpacingRatio = 0.25
 	// A control period lasts minControlPeriod, or controlPeriodFrames frames on a slow link.
 	minControlPeriod    = 100 * time.Millisecond
 	controlPeriodFrames = 60
@@ -49,11 +53,7 @@ const (
 	// A copy of a message saves a round trip once in several times, and takes its bytes from the frames of
 	// every level. That is a loss once first copies take maxCopiedMessageShare of the link.
 	maxCopiedMessageShare = 0.08
-	// From surgeMessageShare on, offers are what makes the levels late.
-	surgeMessageShare = 0.15
-	// spareTowerShare of a tower's unused rate counts as spare. The rest absorbs bursts that no scheduler sees.
-	spareTowerShare = 0.75
-	// meanWindow smooths that share and the tower's load over several control periods.
+	// meanWindow smooths that share over several control periods.
 	meanWindow = time.Second
 
 	// TypicalAssurance is the Demand.Assurance of a level of a dozen members with little time to spare.

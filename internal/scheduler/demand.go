@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/knob"
 )
 
 // Demand says how urgently one value must reach the peer.
@@ -64,15 +63,15 @@ func (r *Redundancy) NeedsCopy(demand *Demand, copyCount int, isSmall bool) bool
 }
 
 // GetSpacing returns the time from a link's last frame to the next copy of a value.
-func (r *Redundancy) GetSpacing(demand *Demand, copyCount int, stretch float64) time.Duration {
-	spacing := clock.Scale(demand.Interval, stretch) + demand.Slack
+func (r *Redundancy) GetSpacing(demand *Demand, copyCount int, intervalScale float64) time.Duration {
+	spacing := clock.Scale(demand.Interval, intervalScale) + demand.Slack
 	switch {
 	case copyCount == 0 && demand.IsReply:
-		return clock.Scale(spacing, knob.F("reply", 0.25))
+		return clock.Scale(spacing, replySpacingRatio)
 	case copyCount == 0:
 		return spacing
 	case r.Fade > 0:
-		return max(spacing, clock.Scale(r.Fade, knob.F("frf", fadeRepeatFactor)), minFadeRepeat)
+		return max(spacing, clock.Scale(r.Fade, fadeRepeatFactor), minFadeRepeat)
 	default:
 		return clock.Scale(spacing, float64(r.slowdown[min(copyCount, maxCopyCount-1)]))
 	}
@@ -80,18 +79,9 @@ func (r *Redundancy) GetSpacing(demand *Demand, copyCount int, stretch float64) 
 
 // GetOverdueSpacing is GetSpacing on a link whose acknowledgement is overdue. In fades that shows a long
 // fade, whose end a level is likely to wait for, so these repeats are worth more than any other frame.
-func (r *Redundancy) GetOverdueSpacing(demand *Demand, copyCount int, stretch float64) time.Duration {
+func (r *Redundancy) GetOverdueSpacing(demand *Demand, copyCount int, intervalScale float64) time.Duration {
 	if r.Fade == 0 {
-		return r.GetSpacing(demand, copyCount, stretch)
+		return r.GetSpacing(demand, copyCount, intervalScale)
 	}
-	return max(clock.Scale(clock.Scale(demand.Interval, stretch)+demand.Slack, overdueRepeatFactor), minFadeRepeat)
-}
-
-// CountCopies returns about how many frames a small value takes on a link of its own.
-func (r *Redundancy) CountCopies(demand *Demand, roundTrip time.Duration) float64 {
-	if r.Fade > 0 {
-		const firstCopyAndAck = 2
-		return firstCopyAndAck + float64(roundTrip)/float64(r.GetSpacing(demand, 1, 1))
-	}
-	return min(max(math.Ceil(float64(demand.Assurance/r.copyAssurance)), 1), maxCopyCount)
+	return max(clock.Scale(clock.Scale(demand.Interval, intervalScale)+demand.Slack, overdueRepeatFactor), minFadeRepeat)
 }

@@ -2,7 +2,7 @@
 // owner of a send rate, and knows nothing of what the values mean.
 //
 // Admission reserves a frame interval for each value, such that all links fit their bottleneck. The
-// scheduler multiplies every interval by one stretch, which it lowers until the bottleneck is full.
+// scheduler multiplies every interval by one interval scale, which it lowers until the bottleneck is full.
 // Spare capacity thus goes to the most urgent values first.
 package scheduler
 
@@ -80,12 +80,11 @@ type Scheduler struct {
 	// linkBusyUntil and towerBusyUntil are when everything sent so far conforms to those rates.
 	linkBusyUntil, towerBusyUntil time.Duration
 
-	stretch, floor float64
-	estimator      capacityEstimator
-	utilization    float64
-	towerRate      float64
-	messageShare   float64
-	deliveryShare  float64
+	intervalScale, floor float64
+	estimator            capacityEstimator
+	utilization          float64
+	messageShare         float64
+	deliveryShare        float64
 	// copyCount is about the number of frames that a value takes under the current loss.
 	copyCount           float64
 	period, periodStart time.Duration
@@ -94,7 +93,7 @@ type Scheduler struct {
 
 // New returns an idle scheduler.
 func New(capacity Capacity) *Scheduler {
-	s := &Scheduler{stretch: MinStretch, estimator: capacityEstimator{share: 1}, deliveryShare: 1, copyCount: 1}
+	s := &Scheduler{intervalScale: MinIntervalScale, estimator: capacityEstimator{share: 1}, deliveryShare: 1, copyCount: 1}
 	s.SetCapacity(capacity)
 	return s
 }
@@ -126,28 +125,15 @@ func (s *Scheduler) getTowerShare() float64 {
 	return max(s.capacity.TowerShare-s.towerReserve, s.capacity.TowerShare*minRelayedShare) * s.estimator.share
 }
 
-// GetStretch returns the factor by which the station's links multiply their reserved intervals.
-func (s *Scheduler) GetStretch() float64 { return max(s.stretch, s.floor) }
+// GetIntervalScale returns the factor by which the station's links multiply their reserved intervals.
+func (s *Scheduler) GetIntervalScale() float64 { return max(s.intervalScale, s.floor) }
 
-// SetFloor sets the stretch at which all reserved links fit their bottleneck even if they send at once.
+// SetFloor sets the interval scale at which all reserved links fit their bottleneck even if they send at once.
 // Feedback alone would let a queue overflow first.
-func (s *Scheduler) SetFloor(stretch float64) { s.floor = stretch }
+func (s *Scheduler) SetFloor(intervalScale float64) { s.floor = intervalScale }
 
 // GetUtilization returns the recently used share of the capacity.
 func (s *Scheduler) GetUtilization() float64 { return s.utilization }
-
-// GetSpareTowerRate returns the bytes per second of its tower share that a relay can give to traffic that
-// bypasses it. In a surge of offers that is nothing: a queue at the tower would slow every decision.
-func (s *Scheduler) GetSpareTowerRate() float64 {
-	switch {
-	case s.messageShare >= surgeMessageShare || s.estimator.share < 1:
-		return 0
-	case s.capacity.TowerShare == 0:
-		return math.Inf(1)
-	default:
-		return spareTowerShare * (s.getTowerShare() - s.towerRate)
-	}
-}
 
 // Schedule makes flow due at dueAt, or stops it for clock.Never. When several flows wait for the
 // budget, the one with the earliest dueAt+spacing goes first.
@@ -234,22 +220,20 @@ func (s *Scheduler) RecordReceived(wireBytes int, isInCell bool) {
 	}
 }
 
-// control moves the stretch toward the value at which the fullest bottleneck is just full. Loss
+// control moves the interval scale toward the value at which the fullest bottleneck is just full. Loss
 // alone slows nothing: on these links it is mostly random, and slowing down would only miss deadlines.
 func (s *Scheduler) control(now time.Duration) {
 	elapsed := now - s.periodStart
-	period := clock.Scale(s.period, math.Pow(max(s.estimator.share, 0.1), -knob.F("per", 0)))
-	if elapsed < period {
+	if elapsed < s.period {
 		return
 	}
-	t, periodCount := s.traffic, float64(elapsed)/float64(period)
+	t, periodCount := s.traffic, float64(elapsed)/float64(s.period)
 	s.traffic, s.periodStart = traffic{}, now
 	seconds := elapsed.Seconds()
 	s.messageShare += (t.message/(s.linkRate*seconds) - s.messageShare) * min(seconds/meanWindow.Seconds(), 1)
 	utilization := max(t.sent/GetPacedRate(s.capacity.Link), t.received/s.deliveryShare/s.linkRate) / (s.estimator.share * seconds)
 	if s.capacity.TowerShare > 0 {
 		up, down := t.sent*s.deliveryShare+t.cellReceived/s.deliveryShare, t.received/s.deliveryShare+t.cellSent*s.deliveryShare
-		s.towerRate += (max(up, down)/seconds - s.towerRate) * min(seconds/meanWindow.Seconds(), 1)
 		utilization = max(utilization, max(up, down)/(s.getTowerShare()*seconds))
 	}
 	s.utilization += (utilization - s.utilization) * min(periodCount/2, 1)
@@ -260,10 +244,11 @@ func (s *Scheduler) control(now time.Duration) {
 	change := previousShare / s.estimator.share
 	s.utilization *= change
 	// A full link's meter cannot read more than its rate, so only the queue shows by how much the demand exceeds that.
-	utilization *= 1 + knob.F("qg", 3)*s.estimator.getQueue().Seconds()/drainTime.Seconds()
+	utilization *= 1 + queueGain*s.estimator.getQueue().Seconds()/drainTime.Seconds()
 	// A burst of one period is no reason to speed up by much.
-	factor := math.Pow(max(utilization, minUsableShare), knob.F("sg", stretchGain)*s.estimator.share*periodCount)
-	// While the capacity exists no interval is longer than reserved: an overload is then the offers' doing.
+	// With less capacity frames are rarer, and the peers react that much later.
+	factor := math.Pow(max(utilization, minUsableShare), intervalScaleGain*s.estimator.share*periodCount)
+	// Only copies and missing capacity make an interval longer than reserved. Any other overload is the offers' doing.
 	limit := s.copyCount / (s.estimator.share * s.estimator.share)
-	s.stretch = min(max(s.stretch*factor*change, MinStretch, s.floor), limit)
+	s.intervalScale = min(max(s.intervalScale*factor*change, MinIntervalScale, s.floor), limit)
 }

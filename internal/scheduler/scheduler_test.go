@@ -17,7 +17,7 @@ func runUntil(s *Scheduler, start, end time.Duration) {
 	}
 }
 
-// addFlows starts count flows that each send a frame every interval, times the stretch. It returns their frame counts.
+// addFlows starts count flows that each send a frame every interval, times the interval scale. It returns their frame counts.
 func addFlows(s *Scheduler, count int, interval time.Duration, isInCell bool) []int {
 	frameCounts := make([]int, count)
 	for index := range count {
@@ -27,7 +27,7 @@ func addFlows(s *Scheduler, count int, interval time.Duration, isInCell bool) []
 			if s.RecordSent(now.Mono, FrameBytes, isInCell); isInCell {
 				s.RecordReceived(FrameBytes, true)
 			}
-			spacing := clock.Scale(interval, s.GetStretch())
+			spacing := clock.Scale(interval, s.GetIntervalScale())
 			s.Schedule(flow, now.Mono+spacing, spacing)
 		}
 		s.Schedule(flow, interval*time.Duration(index)/time.Duration(count), interval)
@@ -105,23 +105,23 @@ func TestWaitingFlowsGoInOrderOfDueTimePlusSpacing(t *testing.T) {
 	require.Equal(t, "the order", order, []int{3, 2, 1, 0})
 }
 
-func TestStretchSettlesWhereTheBottleneckIsFull(t *testing.T) {
+func TestIntervalScaleSettlesWhereTheBottleneckIsFull(t *testing.T) {
 	const flowCount, rate = 40, 1_000_000
 	for _, reservedShare := range []float64{0.01, 0.5, 1, 3} {
 		s := New(Capacity{Link: rate})
 		addFlows(s, flowCount, getSendTime(flowCount*FrameBytes, reservedShare*GetUsableRate(rate)), false)
 		runUntil(s, 0, 20*time.Second)
-		expected := max(reservedShare, minStretch)
-		require.Near(t, "the stretch", s.GetStretch(), expected, 0.15*expected)
+		expected := max(reservedShare, minIntervalScale)
+		require.Near(t, "the interval scale", s.GetIntervalScale(), expected, 0.15*expected)
 		s.Run(clock.Now{Mono: time.Minute})
-		require.Equal(t, "the stretch after an idle time", s.GetStretch(), minStretch)
+		require.Equal(t, "the interval scale after an idle time", s.GetIntervalScale(), minIntervalScale)
 	}
 }
 
-func TestFloorLimitsTheStretchAtOnce(t *testing.T) {
+func TestFloorLimitsTheIntervalScaleAtOnce(t *testing.T) {
 	s := New(Capacity{Link: 1_000_000})
 	s.SetFloor(0.8)
-	require.Equal(t, "the stretch", s.GetStretch(), 0.8)
+	require.Equal(t, "the interval scale", s.GetIntervalScale(), 0.8)
 }
 
 func TestQueueingDelayLowersTheRateUntilItEnds(t *testing.T) {
@@ -200,8 +200,8 @@ func TestCopiesAreTheFewestThatGiveTheAssurance(t *testing.T) {
 
 func TestGuaranteedIntervalShrinksButNeverGrows(t *testing.T) {
 	r, demand := NewRedundancy(Loss{}), Demand{Interval: time.Second, IsGuaranteed: true}
-	require.Equal(t, "the spacing at a stretch of 0.5", r.GetSpacing(&demand, 0, 0.5), time.Second/2)
-	require.Equal(t, "the spacing at a stretch of 2", r.GetSpacing(&demand, 0, 2), time.Second)
+	require.Equal(t, "the spacing at a interval scale of 0.5", r.GetSpacing(&demand, 0, 0.5), time.Second/2)
+	require.Equal(t, "the spacing at a interval scale of 2", r.GetSpacing(&demand, 0, 2), time.Second)
 }
 
 func TestOnlySmallValuesRepeatWithoutLimitInFades(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 // listOwnAnomalies returns how the relay's cell and its members differ from what is usual.
 func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
-	s.lostCapacity += (1 - s.config.Scheduler.GetCapacityShare() - s.lostCapacity) * knob.F("cs", capacityGain)
+	s.lostCapacity += (1 - s.config.Scheduler.GetCapacityShare() - s.lostCapacity) * capacityGain
 	excesses := make([]float64, 0, len(s.cell.Members))
 	for _, member := range s.cell.Members {
 		if member.ID != s.self.ID {

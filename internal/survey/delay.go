@@ -56,7 +56,7 @@ type linkDelay struct {
 
 // isSlow reports whether the outliers have outlasted a queue that the schedulers would have drained.
 func (d *linkDelay) isSlow() bool {
-	return d.outlierCount > 0 && d.lastOutlierAt-d.firstOutlierAt >= clock.Scale(minSlowTime, knob.F("mst", 1))
+	return d.outlierCount > 0 && d.lastOutlierAt-d.firstOutlierAt >= minSlowTime
 }
 
 // addOutlier follows a fall of the excess at once, since a draining queue is soon gone.
@@ -82,7 +82,7 @@ func (s *Survey) getClassMoments(peer *fleet.Station) moments {
 // getTolerance returns how much longer than usual a round trip to peer may be without a standing queue.
 func (s *Survey) getTolerance(peer *fleet.Station) time.Duration {
 	slowest := fleet.Link{Rate: min(s.self.Link.Rate, peer.Link.Rate, cmp.Or(s.self.Tower.Rate, peer.Link.Rate))}
-	return clock.Scale(minQueueDelay, knob.F("tol", 1)) + slowest.GetSendTime(queueFrameCount*scheduler.FrameBytes)
+	return minQueueDelay + slowest.GetSendTime(queueFrameCount*scheduler.FrameBytes)
 }
 
 // RecordRoundTrip implements transport.Host.

@@ -8,7 +8,6 @@ import (
 	"gonum.org/v1/gonum/stat"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -51,9 +50,6 @@ func (s *Survey) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCoun
 	// In fades all of a relay's frames share the few fades of its own link, so their number says little.
 	if ratio := lossSampleCount / ownLossSamples; own.Fade == 0 {
 		pooled.Loss += (own.Loss - pooled.Loss) * ratio * ratio / (1 + ratio*ratio)
-	}
-	if knob.B("poolslow") {
-		pooled.Slowdown = getTrimmedMean(adverts, func(a *wire.Advert) float64 { return a.Slowdown })
 	}
 	return pooled
 }

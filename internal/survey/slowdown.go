@@ -32,6 +32,5 @@ func (d *slowdown) getRatio(now time.Duration) float64 {
 	if d.predicted.Window == 0 || knob.B("noslow") {
 		return 1
 	}
-	prior := knob.F("prior", slowdownPrior)
-	return (d.observed.Get(now) + prior) / (d.predicted.Get(now) + prior)
+	return (d.observed.Get(now) + slowdownPrior) / (d.predicted.Get(now) + slowdownPrior)
 }

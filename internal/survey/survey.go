@@ -165,7 +165,7 @@ func (s *Survey) updateRelay(now clock.Now) {
 	loss := s.config.Transport.MeasureLoss(now.Mono)
 	own := wire.Advert{Sync: s.sync.mean, Loss: loss.Probability, Fade: loss.Fade, Classes: s.measureClasses(), Slowdown: s.slowdown.getRatio(now.Mono)}
 	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)
-	own.Stretch = s.conditions.Stretch + capacityGain*(s.config.Scheduler.GetStretch()-s.conditions.Stretch)
+	own.IntervalScale = s.conditions.IntervalScale + capacityGain*(s.config.Scheduler.GetIntervalScale()-s.conditions.IntervalScale)
 	s.config.AddLoad(now.Mono, &own)
 	pooled := s.poolAdverts(now.Mono, &own, loss.SampleCount)
 	if s.isAreaRelay() && s.conditions.IsMeasured {
@@ -177,7 +177,7 @@ func (s *Survey) updateRelay(now clock.Now) {
 	s.publish(now, &s.forMembers, &pooled)
 	s.publish(now, &s.forPeers, &own)
 	if knob.F("trace", 0) > 0 && (now.Mono/surveyPeriod)%8 == 0 {
-		fmt.Printf("T %.1f %d st=%.2f u=%.2f c=%.2f m=%.2f d=%.2f loss=%.3f/%v slow=%.2f peers=%d sh=%.0f q=%v %v %v\n", now.Mono.Seconds(), s.self.ID, s.config.Scheduler.GetStretch(), s.config.Scheduler.GetUtilization(), s.config.Scheduler.GetCapacityShare(), pooled.MessageShare, pooled.DirectShare, pooled.Loss, pooled.Fade.Milliseconds(), pooled.Slowdown, pooled.PeerCount, pooled.Sharing, pooled.IsQueueing, pooled.Classes[:int(knob.F("trace", 0))-1], pooled.Anomalies[:min(3, len(pooled.Anomalies))])
+		fmt.Printf("T %.1f %d st=%.2f u=%.2f c=%.2f m=%.2f d=%.2f loss=%.3f/%v slow=%.2f peers=%d sh=%.0f q=%v %v %v\n", now.Mono.Seconds(), s.self.ID, s.config.Scheduler.GetIntervalScale(), s.config.Scheduler.GetUtilization(), s.config.Scheduler.GetCapacityShare(), pooled.MessageShare, pooled.DirectShare, pooled.Loss, pooled.Fade.Milliseconds(), pooled.Slowdown, pooled.PeerCount, pooled.Sharing, pooled.IsQueueing, pooled.Classes[:int(knob.F("trace", 0))-1], pooled.Anomalies[:min(3, len(pooled.Anomalies))])
 	}
 	if pooled.IsMeasured {
 		s.config.Timers.Set(&s.timer, now.Mono+surveyPeriod)

@@ -14,7 +14,7 @@ func TestCongestedPeerGetsNoCopiesOfEntries(t *testing.T) {
 	c.item.restart(scheduler.Demand{Assurance: 3})
 	c.item.copyCount = 1
 	require.Equal(t, "a copy to an idle peer", c.item.needsCopy(&redundancy), true)
-	c.link.load.Stretch = congestedStretch
+	c.link.load.IntervalScale = congestedIntervalScale
 	require.Equal(t, "a copy to a congested peer", c.item.needsCopy(&redundancy), false)
 	c.out.isFlip = true
 	require.Equal(t, "a copy of a level's bit to a congested peer", c.item.needsCopy(&redundancy), true)

@@ -24,8 +24,8 @@ const (
 	// maxInboundChannels bounds the channels that one peer may open.
 	maxInboundChannels = 1 << 17
 
-	// A peer that reports congestedStretch is far over its capacity. It gets an entry again only once that is lost or overdue.
-	congestedStretch = 4
+	// A peer that reports congestedIntervalScale is far over its capacity. It gets an entry again only once that is lost or overdue.
+	congestedIntervalScale = 4
 	// minSpacing is the shortest time between two frames of a link.
 	minSpacing = 2 * time.Millisecond
 	// maxFramesPerRoundTrip keeps the frames in flight, and their reordering, within reach of an acknowledgement.

@@ -37,7 +37,7 @@ func (it *item) isSendable() bool {
 
 func (it *item) needsCopy(redundancy *scheduler.Redundancy) bool {
 	// Behind a long queue a link has hundreds of unacknowledged entries, and their copies would fill every frame.
-	if it.copyCount > 0 && it.channel != nil && !it.isFlip() && it.channel.link.load.Stretch >= congestedStretch {
+	if it.copyCount > 0 && it.channel != nil && !it.isFlip() && it.channel.link.load.IntervalScale >= congestedIntervalScale {
 		return false
 	}
 	return redundancy.NeedsCopy(&it.demand, it.copyCount, it.channel != nil)
@@ -53,14 +53,14 @@ func (l *Link) addItem(now time.Duration, it *item) {
 
 // expedite makes the link due for the first copy of a value.
 func (l *Link) expedite(now time.Duration, demand *scheduler.Demand) {
-	spacing := l.transport.redundancy.GetSpacing(demand, 0, l.getStretch(now))
+	spacing := l.transport.redundancy.GetSpacing(demand, 0, l.getIntervalScale(now))
 	l.wakeBy(max(now, demand.DueAt, l.getSlot(spacing+demand.Linger)), spacing)
 }
 
 // sweepItems drops the items that are done, and returns when the link must next send for the others
 // and at what spacing.
 func (l *Link) sweepItems(now time.Duration) (dueAt, spacing time.Duration) {
-	redundancy, stretch, timeout := &l.transport.redundancy, l.getStretch(now), l.path.getTimeout()
+	redundancy, intervalScale, timeout := &l.transport.redundancy, l.getIntervalScale(now), l.path.getTimeout()
 	dueAt, spacing = clock.Never, clock.Never
 	kept := l.items[:0]
 	for _, it := range l.items {
@@ -86,9 +86,9 @@ func (l *Link) sweepItems(now time.Duration) (dueAt, spacing time.Duration) {
 			}
 			it.copyCount, l.isAckOverdue = 0, true
 		}
-		itemSpacing := redundancy.GetSpacing(&it.demand, it.copyCount, stretch)
+		itemSpacing := redundancy.GetSpacing(&it.demand, it.copyCount, intervalScale)
 		if now >= l.overdueAt {
-			itemSpacing = redundancy.GetOverdueSpacing(&it.demand, it.copyCount, stretch)
+			itemSpacing = redundancy.GetOverdueSpacing(&it.demand, it.copyCount, intervalScale)
 		}
 		dueAt, spacing = min(dueAt, max(it.demand.DueAt, l.getSlot(itemSpacing+it.demand.Linger))), min(spacing, itemSpacing)
 	}

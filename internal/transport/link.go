@@ -12,8 +12,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
-// longAgo is before every monotonic time, by a margin that sums cannot overflow.
-const longAgo = -24 * time.Hour
+// distantPast is before every monotonic time, by a margin that sums cannot overflow.
+const distantPast = -24 * time.Hour
 
 // Role is what the layer above knows of a link.
 type Role struct {
@@ -95,9 +95,9 @@ type exchange struct {
 
 func newLink(t *Transport, peer *fleet.Station) *Link {
 	l := &Link{
-		transport: t, address: peer.Address, lastSentAt: longAgo, loadAt: longAgo, spacing: minSpacing,
+		transport: t, address: peer.Address, lastSentAt: distantPast, loadAt: distantPast, spacing: minSpacing,
 		path:     newPath(2 * t.self.Link.GetHopTime(peer.Link, scheduler.FrameBytes)),
-		liveness: liveness{silentSince: clock.Never, overdueAt: clock.Never, initiatedAt: longAgo, heardAt: longAgo, returnedAt: longAgo},
+		liveness: liveness{silentSince: clock.Never, overdueAt: clock.Never, initiatedAt: distantPast, heardAt: distantPast, returnedAt: distantPast},
 	}
 	l.flow.Send = l.transmit
 	l.setPeer(peer)
@@ -168,13 +168,13 @@ func (l *Link) GetRoundTrip() time.Duration {
 	return l.path.roundTrip
 }
 
-// getStretch follows the fuller of the link's two ends.
-func (l *Link) getStretch(now time.Duration) float64 {
-	stretch := l.transport.scheduler.GetStretch()
+// getIntervalScale follows the fuller of the link's two ends.
+func (l *Link) getIntervalScale(now time.Duration) float64 {
+	intervalScale := l.transport.scheduler.GetIntervalScale()
 	if now-l.loadAt < advertPeriod+2*l.path.roundTrip+fullAckPeriod*l.spacing {
-		stretch = max(stretch, l.load.Stretch)
+		intervalScale = max(intervalScale, l.load.IntervalScale)
 	}
-	return stretch
+	return intervalScale
 }
 
 func (l *Link) getSlowerRate() fleet.BitRate {

@@ -112,7 +112,7 @@ func (l *Link) getProbeCount() int {
 	loss := min(max(l.transport.redundancy.Probability, coldLoss), 0.5)
 	// The queue of a relay that was last full drops probes too. Where loss is rare, suspecting it would
 	// let decisions skip its admission and break its guarantees.
-	if l.transport.redundancy.Probability < rareLoss && l.load.Stretch >= 1 {
+	if l.transport.redundancy.Probability < rareLoss && l.load.IntervalScale >= 1 {
 		loss = 0.5
 	}
 	return int(suspicionAssurance / -math.Log(loss*(2-loss)))

@@ -139,7 +139,7 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	}
 	arrived, ackWidth := uint64(frame.Ack.Earlier)<<1|1, wire.ShortAckWidth
 	isRemembered, isNew := next-largest < sentFrameCount, largest >= l.ackedEnd
-	lostBefore := longAgo
+	lostBefore := distantPast
 	if isRemembered {
 		lostBefore = l.getSentFrame(largest).sentAt - l.path.getReorderTime()
 		l.isClockAcked = l.isClockAcked || l.getSentFrame(largest).hasClock

@@ -54,7 +54,7 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 		sendAt = min(sendAt, l.getSlot(2*l.minGap))
 	}
 	if m := l.outbox.peekMessage(now); m != nil && l.isWindowOpen() {
-		messageSpacing := l.transport.redundancy.GetSpacing(&m.demand, 0, l.getStretch(now))
+		messageSpacing := l.transport.redundancy.GetSpacing(&m.demand, 0, l.getIntervalScale(now))
 		slot := l.getSlot(messageSpacing)
 		if l.isLeftOver(m) {
 			// The last frame had no room for the message. Admission has paced it by its DueAt.

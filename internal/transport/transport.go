@@ -203,7 +203,7 @@ func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte)
 	case session.KindResponse:
 		// The peer cannot use the session before it gets a frame.
 		l.confirmAlive(now.Mono, l.lastNeedsAck)
-		l.lastSentAt = longAgo
+		l.lastSentAt = distantPast
 		l.Announce(now)
 	default:
 		l.receiveFrame(now, from, received.Counter, &t.received, wireBytes)
@@ -258,14 +258,6 @@ func (t *Transport) SetFleet(self *fleet.Station, f *fleet.Fleet, rekeyed []flee
 		l.setPeer(station)
 		return false
 	})
-}
-
-// GetSpareTowerRate is scheduler.Scheduler.GetSpareTowerRate.
-func (t *Transport) GetSpareTowerRate() float64 { return t.scheduler.GetSpareTowerRate() }
-
-// CountCopies is scheduler.Redundancy.CountCopies at the current loss.
-func (t *Transport) CountCopies(demand *scheduler.Demand, roundTrip time.Duration) float64 {
-	return t.redundancy.CountCopies(demand, roundTrip)
 }
 
 // GetCounters returns the traffic totals.

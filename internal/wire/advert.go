@@ -64,8 +64,8 @@ type Advert struct {
 	Sharing   float64
 	// Period is the most common Pace.Period among its decisions.
 	Period time.Duration
-	// Stretch is the mean of its Load.Stretch.
-	Stretch float64
+	// IntervalScale is the mean of its Load.IntervalScale.
+	IntervalScale float64
 	// Slowdown is the ratio of the time that its levels have lately taken to the time that the model gives them.
 	Slowdown  float64
 	Classes   []ClassDelay
@@ -82,7 +82,7 @@ func (a *Advert) Append(out []byte) []byte {
 		return out
 	}
 	out = append(out, compressScalar(a.Loss), compressDuration(a.Fade), compressShare(a.MessageShare),
-		compressShare(a.DirectShare), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.Stretch), compressScalar(a.Slowdown))
+		compressShare(a.DirectShare), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.IntervalScale), compressScalar(a.Slowdown))
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
 	}
@@ -104,7 +104,7 @@ func (a *Advert) Decode(encoded []byte) error {
 		a.Loss, a.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()
 		a.MessageShare, a.DirectShare = expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8())
 		a.PeerCount, a.Sharing, a.Period = int(reader.ReadUint8()), sharingUnit*expandScalar(reader.ReadUint8()), readDuration()
-		a.Stretch, a.Slowdown, a.Classes = expandScalar(reader.ReadUint8()), expandScalar(reader.ReadUint8()), make([]ClassDelay, classCount)
+		a.IntervalScale, a.Slowdown, a.Classes = expandScalar(reader.ReadUint8()), expandScalar(reader.ReadUint8()), make([]ClassDelay, classCount)
 	}
 	for index := range a.Classes {
 		a.Classes[index] = ClassDelay{Mean: readDuration(), Deviation: readDuration(), Sync: readDuration(), SampleCount: int(reader.ReadUint8())}

@@ -24,8 +24,8 @@ type Ack struct {
 
 // Load is the part of a relay's state that changes too quickly for its Advert.
 type Load struct {
-	// Stretch multiplies the frame intervals of the sender's links.
-	Stretch float64
+	// IntervalScale multiplies the frame intervals of the sender's links.
+	IntervalScale float64
 	// BusyShare is the share of new decisions through the sender that should be refused. To a member,
 	// it also covers the relays that the sender exchanges with.
 	BusyShare float64
@@ -100,7 +100,7 @@ func (f *Frame) Append(out []byte) []byte {
 	switch ack := &f.Ack; {
 	case f.HasAck && f.IsFullAck:
 		out = binary.LittleEndian.AppendUint32(binary.AppendUvarint(out, ack.Largest), ack.Earlier)
-		out = append(appendMillis(out, ack.Delay), compressScalar(ack.Load.Stretch), compressShare(ack.Load.BusyShare))
+		out = append(appendMillis(out, ack.Delay), compressScalar(ack.Load.IntervalScale), compressShare(ack.Load.BusyShare))
 	case f.HasAck:
 		out = append(out, byte(ack.Largest), byte(ack.Earlier))
 	}
@@ -147,7 +147,7 @@ func (f *Frame) Decode(plaintext []byte) error {
 	case f.HasAck && f.IsFullAck:
 		ack.Largest, ack.Earlier = reader.ReadUvarint(math.MaxInt64), binary.LittleEndian.Uint32(reader.ReadFixed(4))
 		ack.Delay = readMillis(&reader, MaxAckDelay)
-		ack.Load = Load{Stretch: expandScalar(reader.ReadUint8()), BusyShare: expandShare(reader.ReadUint8())}
+		ack.Load = Load{IntervalScale: expandScalar(reader.ReadUint8()), BusyShare: expandShare(reader.ReadUint8())}
 	case f.HasAck:
 		ack.Largest, ack.Earlier = uint64(reader.ReadUint8()), uint32(reader.ReadUint8())
 	}

@@ -64,7 +64,7 @@ func (g generator) drawFrame() *Frame {
 	if f.IsFullAck = f.HasAck && g.drawBool(); f.IsFullAck {
 		f.Ack = Ack{
 			Largest: g.drawNumber(math.MaxInt64), Earlier: g.Uint32(), Delay: g.drawMillis(MaxAckDelay),
-			Load: Load{Stretch: expandScalar(byte(g.Uint32())), BusyShare: expandShare(byte(g.Uint32()))},
+			Load: Load{IntervalScale: expandScalar(byte(g.Uint32())), BusyShare: expandShare(byte(g.Uint32()))},
 		}
 	} else if f.HasAck {
 		f.Ack = Ack{Largest: g.Uint64N(256), Earlier: g.Uint32N(256)}

@@ -19,7 +19,7 @@ type Offer struct {
 	Spec  decision.Spec
 	Pace  Pace
 	Route Route
-	// Hubs is the route of the levels. With TopologyArea it is nil, except in the offer to a backup hub.
+	// Hubs is the route of the levels. With TopologyArea it is nil.
 	Hubs Route
 	// Seals is indexed like the members, and is valid for those in Sealed.
 	Seals  []Seal
@@ -166,9 +166,6 @@ func (o *Offer) write(w *bitWriter) {
 	memberCount := len(o.Spec.Members)
 	o.Pace.write(w, true)
 	o.Route.write(w, memberCount)
-	if o.Pace.Topology == TopologyArea {
-		w.writeBool(o.Hubs != nil)
-	}
 	if o.Hubs != nil && o.Pace.Topology != TopologyFlood {
 		o.Hubs.write(w, memberCount)
 	}
@@ -184,7 +181,7 @@ func readOffer(r *bitReader, spec *decision.Spec) *Offer {
 	o := &Offer{Spec: *spec, Pace: readPace(r, true), Route: readRoute(r, memberCount), Seals: make([]Seal, memberCount)}
 	if o.Pace.Topology == TopologyFlood {
 		o.Hubs = NewFloodRoute(spec.Members)
-	} else if o.Pace.Topology != TopologyArea || r.readBool() {
+	} else if o.Pace.Topology != TopologyArea {
 		o.Hubs = readRoute(r, memberCount)
 	}
 	o.Sealed = o.Route.readSubset(r, memberCount)
