@@ -1,12 +1,10 @@
 package admission
 
 import (
-	"fmt"
 	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/knob"
 )
 
 // This file decides whether a decision fits.
@@ -39,17 +37,11 @@ func (l *Ledger) getFramesWith(now time.Duration, r *Reservation, forecast linkF
 		// The turns that the link has given out cannot move, so new frames, which start after a round trip, must fit beside them.
 		isPromised := a.freeAt > now+clock.FromSeconds(link.RoundTrip) && shares.Member+a.messageShare > 1
 		if a.streamCount >= maxStreams || isTooLong || isPromised {
-			if knob.B("why") {
-				fmt.Println("WHY link", isTooLong, isPromised)
-			}
 			return total, false
 		}
 		if a.streamCount > 0 {
 			forecast[a.index].share = GetMessageShare(shares.Member)
 		}
-	}
-	if knob.B("why") && total.GetMax() > MaxFrameShare {
-		fmt.Println("WHY frames", total.Link > MaxFrameShare, total.Tower > MaxFrameShare, total.Member > MaxFrameShare)
 	}
 	return total, total.GetMax() <= MaxFrameShare
 }

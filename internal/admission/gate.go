@@ -1,14 +1,12 @@
 package admission
 
 import (
-	"fmt"
 	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
@@ -60,9 +58,6 @@ func (g *Gate) CheckLoad(now time.Duration, busyShare float64, isUrgent bool) er
 		busyShare = 0
 	}
 	if !g.lease.Allow(now, busyShare) {
-		if knob.B("why") {
-			fmt.Println("WHY lease", busyShare > 0)
-		}
 		return decision.NewRetryError(decision.CodeBusy, "the area's relays have no capacity for another decision now")
 	}
 	return nil
@@ -116,10 +111,7 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 			continue
 		}
 		crossing := g.conditions.GetCrossing(member)
-		if checksMembers && clock.FromSeconds(2*(own.Delay+crossing.Delay)+crossing.Sync) > pace.RoundTrip+pace.AreaInterval && !knob.B("nocheck") {
-			if knob.B("why") {
-				fmt.Println("WHY slowmember")
-			}
+		if checksMembers && clock.FromSeconds(2*(own.Delay+crossing.Delay)+crossing.Sync) > pace.RoundTrip+pace.AreaInterval {
 			return grant // The initiator has yet to hear how slow this member is.
 		}
 		grant.Slacks[index] = clock.FromSeconds(prediction.GetSlack(pace.RoundTrip.Seconds(), tail.BoundRoundTrip(own, crossing), len(spec.Members), g.conditions.Loss))
@@ -191,9 +183,6 @@ func (g *Gate) AddLoad(now time.Duration, advert *wire.Advert) {
 	advert.MessageShare, advert.IsQueueing = usage.MessageShare, usage.IsQueueing
 	if share := cell.Capacity.TowerShare; share > 0 {
 		advert.DirectShare = usage.BypassBytes / share
-	}
-	if knob.F("trace", 0) > 0 && (now/(250*time.Millisecond))%8 == 0 {
-		fmt.Printf("F=%.2f busy=%.2f floor=%.2f ", usage.FrameShare, usage.BusyShare, usage.SafeIntervalScale)
 	}
 	g.scheduler.SetTowerReserve(usage.BypassBytes)
 	g.scheduler.SetFloor(usage.SafeIntervalScale * float64(min(g.losslessCount, 1)))

@@ -1,15 +1,12 @@
 package admission
 
 import (
-	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
@@ -140,9 +137,6 @@ func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced 
 		l.busyUntil = now + shareWindow
 	}
 	if waitRatio > 1 && !isForced {
-		if knob.B("why") {
-			fmt.Println("WHY ledger", math.IsInf(waitRatio, 1), cost.DueAt < now, cost.MayDelayOthers)
-		}
 		return nil
 	}
 	if count := len(l.queue.waiting); waitRatio > 1 && count > 0 {

@@ -1,13 +1,11 @@
 package dissemination
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -244,9 +242,6 @@ func (x *exchange) update(now clock.Now) {
 		isFirst := x.released == 0
 		x.released, x.releasedAt, x.progressAt = x.state.Level, now.Mono, now.Mono
 		x.pacer.setLevel(now.Mono, x.released)
-		if knob.B("chosen") && x.selfIndex == 0 {
-			fmt.Println("LV", x.key.id, x.released, (now.Mono - x.pacer.createdAt).Milliseconds(), (x.pacer.getCutoff(x.released) - now.Mono).Milliseconds())
-		}
 		if isFirst {
 			x.relaxReservation(now)
 		}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/transport"
 )
 
@@ -21,9 +20,6 @@ type isolation struct {
 // An isolated station does so only once in alternatePeerInterval, which finds out if it is wrong. Otherwise each
 // station of a dark tower would be in a handshake with most of the fleet, and fill the tower on its return.
 func (n *Node) AllowAlternatePeer(now clock.Now) bool {
-	if knob.B("nodetour") {
-		return true
-	}
 	i := &n.isolation
 	if i.isRecovering(now) || i.isIsolated && now.Mono < i.alternateAt {
 		return false

@@ -8,7 +8,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -122,7 +121,7 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	}
 	x.reservation, x.isConfirmed = grant.Reservation, opening.IsConfirmed
 	x.isQueued = x.reservation.IsWaiting()
-	if isLate && !knob.B("nolate") && x.getAssigned()&offer.Sealed != 0 && now.Mono < x.pacer.voteBy {
+	if isLate && x.getAssigned()&offer.Sealed != 0 && now.Mono < x.pacer.voteBy {
 		// A later offer is for a relay that has restarted, and its members have voted.
 		x.node.deferStart(now, x)
 	}

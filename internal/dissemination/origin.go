@@ -1,13 +1,11 @@
 package dissemination
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -75,9 +73,6 @@ func (o *origin) runTimer(now clock.Now) {
 	case o.isAnswered:
 		o.close()
 	case !o.offer.Pace.IsLossy:
-		if knob.B("why") {
-			fmt.Println("WHY timeout")
-		}
 		o.answer(wire.Value{Kind: wire.KindRefused})
 		o.close()
 	default:

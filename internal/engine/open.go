@@ -3,13 +3,11 @@ package engine
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -47,9 +45,6 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	}
 	offer.Spec, offer.Sealed = d.record.Spec, protocol.AllMembers(len(offer.Seals))
 	e.network.Debit(offer)
-	if knob.B("chosen") {
-		fmt.Println("ID", offer.Spec.ID, d.record.Threshold)
-	}
 	m := e.startOwnDecision(now, d.record, request)
 	m.route.unsentOffer, m.start = offer, &plan.Start
 	return offer.Spec.ID, nil

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 )
 
@@ -18,7 +17,7 @@ func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack flo
 	cutoffs = future.GetTangent(s.rounds, findSmallest(1, maxDeviations, func(deviationCount float64) bool {
 		return future.PredictGo(s.rounds, future.GetTangent(s.rounds, deviationCount)) >= max(cutoffTargetGo, s.request.MinGo)
 	}))
-	stallTime := s.getStallTime() + knob.F("stall", 0)
+	stallTime := s.getStallTime()
 	cutoffs.Slack = max(cutoffs.Slack, stallTime+min(max(s.getBoundSpareTime()-2*stallTime, 0), spareSlack))
 	// A loss-free run has no stall, so its bound may use up half of the slack.
 	cutoffs.Step = max(cutoffs.Step, s.period, min((promised.BoundSum(rounds)-cutoffs.Slack/2)/rounds, promised.BoundMean()))
@@ -44,7 +43,7 @@ func (s *schedule) forecastLevelTime() prediction.LevelTime {
 	}
 	// A member's round trip has four crossings.
 	volatileShare := min((future.Waiting+4*anomalyDelay.Seconds())/future.Mean, 1)
-	volatileTime := knob.F("vol", 1) * volatileShare * volatileShare * future.Mean
+	volatileTime := volatileShare * volatileShare * future.Mean
 	future.Error, future.Deviation = math.Hypot(future.Error, volatileError*volatileTime), math.Hypot(future.Deviation, volatileDeviation*volatileTime)
 	return future
 }

@@ -1,14 +1,12 @@
 package planner
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -28,7 +26,7 @@ func (s *schedule) buildOffer() wire.Offer {
 	if s.topology != wire.TopologyArea {
 		offer.Hubs = s.hubs
 	} else {
-		offer.Pace.Interval = clock.FromSeconds(max(s.interval, min(s.getFastInterval(), knob.F("relax", maxRelaxation)*s.interval)))
+		offer.Pace.Interval = clock.FromSeconds(max(s.interval, min(s.getFastInterval(), maxRelaxation*s.interval)))
 		offer.Pace.WaitTime = clock.FromSeconds(waitConvexity * s.getPromised().Waiting)
 	}
 	if s.topology == wire.TopologyStar || s.topology == wire.TopologyFlood {
@@ -79,9 +77,6 @@ func (s *schedule) buildPlan() Plan {
 		}
 	}
 	plan.Pace.Quantize()
-	if knob.B("chosen") {
-		fmt.Printf("CHOSEN self=%d n=%d hubs=%d R=%d settle=%v span=%v %+v %+v lf=%.4f exp=%.4f\n", s.planner.self.ID, len(s.memberIDs), len(s.hubs), s.rounds, spec.SettleAt, spec.CutoffSpan, plan.Start, plan.Pace, s.getPromised(), expected)
-	}
 	plan.ExpectedBytes = s.estimateBytes(&plan.Offer)
 	return plan
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -94,9 +93,6 @@ func (p *Planner) Plan(request Request, conditions *prediction.Conditions) (Plan
 		idle := *conditions
 		idle.MessageShare, idle.DirectShare, idle.PeerCount, idle.Sharing, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 1, nil
 		if p.chooseSchedule(request, &idle).isFeasible {
-			if knob.B("why") {
-				fmt.Println("WHY planbusy", best.fitsWithoutLoss())
-			}
 			return Plan{}, decision.NewRetryError(decision.CodeBusy, "the area has no capacity for %d rounds in %v now", best.rounds, toDuration(best.deadline))
 		}
 	}
@@ -108,9 +104,6 @@ func (p *Planner) Plan(request Request, conditions *prediction.Conditions) (Plan
 		err = decision.NewError(decision.CodeInfeasible, "cancel_time", "%v does not fit in a deadline of %v", request.CancelTime, toDuration(best.deadline))
 	case best.fitsWithoutLoss():
 		err.Message = fmt.Sprintf("%d rounds in %v have a predicted GO probability of %.3f for this group, below min_go of %g", best.rounds, toDuration(best.deadline), best.predictedGo, request.MinGo)
-	}
-	if knob.B("why") {
-		fmt.Println("WHY infeasible", best.fitsWithoutLoss())
 	}
 	best = shortest
 	if !best.isFeasible {
@@ -137,7 +130,7 @@ func (p *Planner) chooseSchedule(request Request, conditions *prediction.Conditi
 	area := areaCandidate.solve()
 	best := area
 	if !area.isFeasible || area.predictedGo < targetGo && !isFree {
-		if c := g.newAreaCandidate(true); c != nil && !knob.B("nourgent") {
+		if c := g.newAreaCandidate(true); c != nil {
 			if urgent := c.solve(); urgent.isFeasible && urgent.isBetterThan(&best) {
 				best = urgent
 			}

@@ -1,7 +1,5 @@
 package planner
 
-import "github.com/pelham-grid/gonogo/internal/knob"
-
 const (
 	// minRootRelays is the shortest route on which a root halves the channels between relays.
 	minRootRelays = 4
@@ -13,7 +11,7 @@ const (
 // solveWithRoot returns the schedule of the area candidate c with a root, and whether to prefer it. A root
 // trades a hop of each level for the relays' capacity, so it needs spare time and relays that are short of it.
 func (c *candidate) solveWithRoot() (s schedule, isBetter bool) {
-	if c.conditions.Loss == 0 || len(c.hubs) < minRootRelays || c.conditions.MessageShare < knob.F("root", minRootMessageShare) {
+	if c.conditions.Loss == 0 || len(c.hubs) < minRootRelays || c.conditions.MessageShare < minRootMessageShare {
 		return s, false
 	}
 	rooted := *c

@@ -2,13 +2,11 @@ package planner
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
@@ -76,9 +74,6 @@ func (c *candidate) solveSampled() schedule {
 		s.solveFixed()
 	}
 	s.predictedGo = s.predictGo(prediction.Cutoffs{Slack: math.Inf(1), Last: s.getSettleAt() - s.predictStartAt()})
-	if knob.B("plans") {
-		fmt.Printf("PLAN %v n=%d hubs=%d root=%v feas=%v go=%.4f dl=%.1f I=%.4f exp=%.4f min=%.4f rf=%.1f spare=%.2f start=%.2f ot=%.2f lease=%.2f burst=%.3f mlt=%.3f lf=%.3f lossy=%.3f P=%.3f aw=%v\n", s.topology, len(s.memberIDs), len(s.hubs), s.hasRoot, s.isFeasible, s.predictedGo, s.deadline, s.interval, s.expectedInterval, s.minInterval, s.relayFactor, s.getBoundSpareTime(), s.boundStartAt(), s.offerTime, s.leaseTime, s.burst, s.minLevelTime, s.getPromised(), s.getExpected(s.interval), s.period, s.awaitsVotes)
-	}
 	s.isFeasible = s.isFeasible && decision.RoundProbability(s.predictedGo) >= request.MinGo
 	return s
 }
@@ -196,7 +191,7 @@ func (s *schedule) solveFixed() {
 // choosePeriod returns a period of at most limit in which a level completes, or zero. It takes the
 // one that the area uses, if that fits.
 func (s *schedule) choosePeriod(limit float64) float64 {
-	if s.topology != wire.TopologyArea || knob.B("noperiod") {
+	if s.topology != wire.TopologyArea {
 		return 0
 	}
 	slotted, margin := s.expected.ScaleIntervals(slotIntervalRatio), 1.0

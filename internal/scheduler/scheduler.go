@@ -13,7 +13,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 )
 
 // FrameBytes is the size on the wire of a typical frame without messages, IP and UDP headers included.
@@ -238,9 +237,7 @@ func (s *Scheduler) control(now time.Duration) {
 	}
 	s.utilization += (utilization - s.utilization) * min(periodCount/2, 1)
 	previousShare := s.estimator.share
-	if !knob.B("nocap") {
-		s.estimator.update(now, s.utilization*previousShare, max(t.sent, t.received)/seconds)
-	}
+	s.estimator.update(now, s.utilization*previousShare, max(t.sent, t.received)/seconds)
 	change := previousShare / s.estimator.share
 	s.utilization *= change
 	// A full link's meter cannot read more than its rate, so only the queue shows by how much the demand exceeds that.

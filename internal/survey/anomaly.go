@@ -7,7 +7,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -112,7 +111,7 @@ func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wir
 	case witness.HasSession() && witness.GetSilence(now.Mono) < 2*witness.GetRole().Keepalive && !witness.IsMeasuring() && s.ensurePeer(witness.Peer().ID).delay.outlierCount == 0:
 		// After an outage of the tower the relay may only be the next to answer.
 		relay.Probe(now)
-		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || s.ensurePeer(cell.Relay.ID).delay.isSlow()) && !knob.B("nodeputy") {
+		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || s.ensurePeer(cell.Relay.ID).delay.isSlow()) {
 			anomaly = wire.Anomaly{Station: cell.Relay.ID, IsReplaced: true, IsUnreachable: anomaly.IsUnreachable, Delay: 2 * anomaly.Delay}
 		}
 	}

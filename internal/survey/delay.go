@@ -8,7 +8,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -92,7 +91,7 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 	excess, limit := seconds-class.mean, tolerance.Seconds()+outlierDeviations*deviation
 	if class.weight < minFirstSamples {
 		excess = 0
-	} else if l.GetRole().IsInCell || !s.isAreaRelay() && !knob.B("nomember") {
+	} else if l.GetRole().IsInCell || !s.isAreaRelay() {
 		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-deviation/2), tolerance)
 	}
 	if excess > limit {

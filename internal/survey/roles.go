@@ -5,7 +5,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/transport"
 )
@@ -37,7 +36,7 @@ func getPassiveKeepalive(role transport.Role) time.Duration { return role.Keepal
 func (s *Survey) getMemberRole(now time.Duration) transport.Role {
 	role := getCellRole(s.cell)
 	role.IsInCell, role.MeasuresLoss, role.Keepalive = true, true, getPassiveKeepalive(role)
-	if now < s.probeUntil && !knob.B("noprobe") {
+	if now < s.probeUntil {
 		role.Keepalive = min(role.Keepalive, getProbeInterval(s.cell)+getProbeInterval(s.cell)/8)
 	}
 	return role

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/knob"
 )
 
 // slowdown compares the levels that a relay sees with what the model gives them under the same conditions.
@@ -29,7 +28,7 @@ func (s *Survey) RecordLevelTime(now, observed time.Duration, predict func() tim
 
 // getRatio returns wire.Advert.Slowdown.
 func (d *slowdown) getRatio(now time.Duration) float64 {
-	if d.predicted.Window == 0 || knob.B("noslow") {
+	if d.predicted.Window == 0 {
 		return 1
 	}
 	return (d.observed.Get(now) + slowdownPrior) / (d.predicted.Get(now) + slowdownPrior)

@@ -6,14 +6,12 @@
 package survey
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
@@ -176,9 +174,6 @@ func (s *Survey) updateRelay(now clock.Now) {
 	s.setConditions(pooled)
 	s.publish(now, &s.forMembers, &pooled)
 	s.publish(now, &s.forPeers, &own)
-	if knob.F("trace", 0) > 0 && (now.Mono/surveyPeriod)%8 == 0 {
-		fmt.Printf("T %.1f %d st=%.2f u=%.2f c=%.2f m=%.2f d=%.2f loss=%.3f/%v slow=%.2f peers=%d sh=%.0f q=%v %v %v\n", now.Mono.Seconds(), s.self.ID, s.config.Scheduler.GetIntervalScale(), s.config.Scheduler.GetUtilization(), s.config.Scheduler.GetCapacityShare(), pooled.MessageShare, pooled.DirectShare, pooled.Loss, pooled.Fade.Milliseconds(), pooled.Slowdown, pooled.PeerCount, pooled.Sharing, pooled.IsQueueing, pooled.Classes[:int(knob.F("trace", 0))-1], pooled.Anomalies[:min(3, len(pooled.Anomalies))])
-	}
 	if pooled.IsMeasured {
 		s.config.Timers.Set(&s.timer, now.Mono+surveyPeriod)
 	} else {

@@ -1,12 +1,10 @@
 package transport
 
 import (
-	"fmt"
 	"net/netip"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/knob"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -130,17 +128,6 @@ func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
 	l.isAckOverdue = false
 	t.plaintext = frame.Append(t.plaintext[:0])
 	wireBytes := l.sendDatagram(now.Mono, t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext))
-	if knob.B("frames") && counter%16 == 5 {
-		fb, cb := 0, 0
-		for _, f := range frame.Fragments {
-			if f.IsOpening {
-				fb += len(f.Body)
-			} else {
-				cb += len(f.Body)
-			}
-		}
-		fmt.Println("FRAME", l.role.IsInCell, len(t.links) > 12, wireBytes, fb, cb, len(frame.Advert), len(frame.Entries), frame.Parities.Count, map[bool]int{true: 1}[frame.AckNow], map[bool]int{true: 1}[frame.IsFullAck], map[bool]int{true: 1}[ackDelay == clock.Never])
-	}
 	*l.getSentFrame(counter) = sentFrame{sentAt: now.Mono, wireBytes: uint16(wireBytes), hasClock: frame.HasClock, isQuiet: t.scheduler.GetUtilization() < quietUtilization}
 }
 
