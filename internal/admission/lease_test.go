@@ -41,10 +41,10 @@ func TestRefusedOffersOfACellTakeOnlyTheLeaseShare(t *testing.T) {
 	require.Near(t, "the share of the relay", sentBytes*testMemberCount/duration.Seconds()/testCapacity.link, leaseShare, leaseShare/10)
 }
 
-func TestPressureRefusesItsShareOfRequests(t *testing.T) {
+func TestBusyShareRefusesItsShareOfRequests(t *testing.T) {
 	for _, busyShare := range []float64{0, 0.25, 0.9, 1, 2} {
 		l, allowedCount := newTestLease(), 0.0
-		l.SetCredit(0.5)
+		l.credit = 0.5
 		for range 1000 {
 			if l.Allow(0, busyShare) {
 				allowedCount++

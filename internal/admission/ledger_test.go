@@ -15,24 +15,26 @@ import (
 
 const relayID, relayRate = 1000, 1_000_000
 
+// maxRounding is the largest relative amount by which a reserved frame rate is rounded up.
+const maxRounding = 1.0 / rateSteps
+
 var testCapacity = NewCapacity(relayID, scheduler.Capacity{Link: relayRate})
 
 func makePeer(id int) *fleet.Station {
 	return &fleet.Station{ID: fleet.StationID(id + 1), Link: fleet.Link{Rate: relayRate}}
 }
 
-// makeCost returns a guaranteed decision whose frames take linkShare of the relay's link, on the link to one member.
+// makeCost returns a decision whose frames take linkShare of the relay's link, on the link to one member.
 func makeCost(peer int, linkShare float64) Cost {
-	return Cost{
-		Links: []LinkCost{{Peer: makePeer(peer), IsMember: true, FrameRate: linkShare * testCapacity.link / scheduler.FrameBytes}},
-		DueAt: time.Hour, IsGuaranteed: true,
-	}
+	const saturatingLevelRate = 1e6
+	link := LinkCost{Peer: makePeer(peer), IsMember: true, FrameRate: linkShare * testCapacity.link / scheduler.FrameBytes, LevelRate: saturatingLevelRate}
+	return Cost{Links: []LinkCost{link}, DueAt: time.Hour}
 }
 
-// makeInvitations returns a guaranteed decision whose invitations to 20 members fill the relay's messages' share for seconds.
+// makeInvitations returns a decision whose invitations to 20 members fill the relay's messages' share for seconds.
 func makeInvitations(seconds float64, dueAt time.Duration) Cost {
 	const memberCount = 20
-	cost := Cost{DueAt: dueAt, IsGuaranteed: true}
+	cost := Cost{DueAt: dueAt}
 	for peer := range memberCount {
 		bytes := seconds * GetMessageShare(0) * testCapacity.uplink / memberCount
 		cost.Links = append(cost.Links, LinkCost{Peer: makePeer(peer), IsMember: true, Deferred: Bytes{Sent: bytes}})
@@ -50,7 +52,7 @@ func TestLedgerRefusesWhatDoesNotFitUntilACredit(t *testing.T) {
 	first := reserve(l, 0, makeCost(0, share))
 	require.Equal(t, "the second decision fits", reserve(l, 0, makeCost(1, share)) != nil, true)
 	expected := l.GetUsage(0)
-	require.Near(t, "the frame share of both", expected.FrameShare, 2*share, 0.01)
+	require.Near(t, "the frame share of both", expected.FrameShare, 2*share*(1+maxRounding/2), share*maxRounding+0.005)
 	require.Equal(t, "a third fits", reserve(l, 0, makeCost(2, share)) != nil, false)
 	expected.IsQueueing = true
 	require.Equal(t, "the usage after a refusal", l.GetUsage(0), expected)
@@ -58,7 +60,7 @@ func TestLedgerRefusesWhatDoesNotFitUntilACredit(t *testing.T) {
 	l.Release(0, first)
 	require.Equal(t, "a third fits after the first's release", reserve(l, 0, makeCost(3, share)) != nil, true)
 	require.Equal(t, "a forced decision is debited", l.Reserve(0, decision.ID{}, makeCost(4, 1), true) != nil, true)
-	require.Near(t, "the frame share with it", l.GetUsage(0).FrameShare, 1+2*share, 0.02)
+	require.Near(t, "the frame share with it", l.GetUsage(0).FrameShare, (1+2*share)*(1+maxRounding/2), (1+2*share)*maxRounding/2+0.01)
 }
 
 func TestEachBottleneckLimitsAlone(t *testing.T) {
@@ -82,19 +84,6 @@ func TestEachBottleneckLimitsAlone(t *testing.T) {
 	}
 	require.Equal(t, "half the link fits without a tower", reserve(NewLedger(testCapacity), 0, makeCost(0, 0.5)) != nil, true)
 	require.Equal(t, "the invitations fit on fast links", reserve(NewLedger(testCapacity), 0, makeInvitations(0.1, time.Second)) != nil, true)
-}
-
-func TestUnguaranteedDecisionsOverbookOnlyWhereNoGuaranteeHolds(t *testing.T) {
-	unguaranteed := func() Cost {
-		cost := makeCost(1, 0.5)
-		cost.IsGuaranteed = false
-		return cost
-	}
-	l := NewLedger(testCapacity)
-	reserve(l, 0, makeCost(0, 0.5))
-	require.Equal(t, "it fits beside a guaranteed decision", reserve(l, 0, unguaranteed()) != nil, false)
-	l.SetLossy(0, true)
-	require.Equal(t, "it fits once the relay's links lose frames", reserve(l, 0, unguaranteed()) != nil, true)
 }
 
 func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
@@ -126,7 +115,7 @@ func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
 		for _, rate := range rates {
 			total += rate * scheduler.FrameBytes / testCapacity.link
 		}
-		if share := l.GetUsage(now).FrameShare; share < total-1e-9 || share > min(1.02*total, MaxFrameShare)+1e-9 {
+		if share := l.GetUsage(now).FrameShare; share < total-1e-9 || share > min((1.02+maxRounding)*total, MaxFrameShare)+1e-9 {
 			t.Fatalf("the frame share is %g, expected about %g and at most %g", share, total, MaxFrameShare)
 		}
 	}
@@ -144,8 +133,9 @@ func TestRandomDebitsStayWithinCapacityAndCreditsUndoThem(t *testing.T) {
 func TestNewCapacityAppliesToExistingReservations(t *testing.T) {
 	l := NewLedger(testCapacity)
 	r := reserve(l, 0, makeCost(0, 0.2))
+	shareBefore := l.GetUsage(0).FrameShare
 	l.SetCapacity(0, Capacity{relay: relayID, link: testCapacity.link / 2, uplink: testCapacity.uplink / 2})
-	require.Near(t, "the frame share", l.GetUsage(0).FrameShare, 0.4, 0.01)
+	require.Near(t, "the frame share", l.GetUsage(0).FrameShare, 2*shareBefore, 1e-9)
 	l.Release(0, r)
 	require.Near(t, "the frame share after the credit", l.GetUsage(0).FrameShare, 0, 1e-9)
 }
@@ -168,7 +158,7 @@ func TestWaitForASlowLinkFollowsTheWaitForTheRelay(t *testing.T) {
 		peer := makePeer(99)
 		peer.Link.Rate = relayRate / 100
 		bytes := 2 * GetMessageShare(0) * scheduler.GetPacedRate(peer.Link.Rate)
-		return Cost{DueAt: dueAt, IsGuaranteed: true, Links: []LinkCost{{Peer: peer, IsMember: true, Deferred: Bytes{Sent: bytes}}}}
+		return Cost{DueAt: dueAt, Links: []LinkCost{{Peer: peer, IsMember: true, Deferred: Bytes{Sent: bytes}}}}
 	}
 	l := NewLedger(testCapacity)
 	reserve(l, 0, makeInvitations(3, 4*time.Second))
@@ -183,21 +173,21 @@ func TestWaitForASlowLinkFollowsTheWaitForTheRelay(t *testing.T) {
 
 func TestLevelsThatRunAheadYieldMoreToMessages(t *testing.T) {
 	l := NewLedger(testCapacity)
-	l.SetLossy(0, true)
 	reserve(l, 0, makeCost(0, 0.6))
-	for _, c := range []struct{ intervalScale, levelShare float64 }{{1, maxYieldedShare}, {0.5, minYieldedShare}, {2, maxYieldedShare}} {
-		for range 10 {
-			l.RecordIntervalScale(0, c.intervalScale)
-		}
-		require.Near(t, "the messages' share", l.queue.shares.link, maxShare-c.levelShare, 1e-9)
+	reservedShare := l.GetUsage(0).FrameShare
+	for intervalScale, levelShare := range map[float64]float64{0.25: 0.25, 1: reservedShare, 2: reservedShare} {
+		l.SetMeasurements(time.Minute, 1, intervalScale)
+		require.Near(t, "the messages' share", l.queue.shares.link, GetMessageShare(levelShare), 1e-9)
 	}
+	l.SetMeasurements(time.Minute, 0.1, 1)
+	require.Near(t, "the messages' share at a capacity share of 0.1", l.queue.shares.link, 0.1*GetMessageShare(0), 1e-9)
 }
 
-func TestAdmittedInvitationsLeaveInTimeAndOverloadRaisesThePressure(t *testing.T) {
+func TestAdmittedInvitationsLeaveInTimeAndOverloadRaisesTheBusyShare(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	l := NewLedger(testCapacity)
 	var now, busyUntil time.Duration
-	var sentSeconds, maxPressure float64
+	var sentSeconds, maxBusyShare float64
 	costs := map[decision.ID]Cost{}
 	send := func(at time.Duration, cost Cost) {
 		seconds := testCapacity.GetMessageTimes(cost.Links).Link / GetMessageShare(0)
@@ -217,24 +207,22 @@ func TestAdmittedInvitationsLeaveInTimeAndOverloadRaisesThePressure(t *testing.T
 		if r := l.Reserve(now, id, costs[id], false); r != nil && !r.IsWaiting() {
 			send(now, costs[id])
 		}
-		maxPressure = max(maxPressure, l.GetUsage(now).BusyShare)
+		maxBusyShare = max(maxBusyShare, l.GetUsage(now).BusyShare)
 	}
 	require.Near(t, "the used share of the messages' rate", sentSeconds/now.Seconds(), 1, 0.04)
-	require.Near(t, "the busy share when the queue is full", maxPressure, 1, 0.05)
+	require.Near(t, "the busy share when the queue is full", maxBusyShare, 1, 0.05)
 	require.Equal(t, "the busy share after it", l.GetUsage(now+10*time.Second).BusyShare, 0)
 }
 
-func TestOverloadUnderLossKeepsThePressureUp(t *testing.T) {
+func TestSustainedOverloadKeepsTheBusyShareUp(t *testing.T) {
 	const step = 20 * time.Millisecond
-	l, meanPressure := NewLedger(testCapacity), 0.0
+	l, meanBusyShare := NewLedger(testCapacity), 0.0
 	for now := time.Duration(0); now < time.Minute; now += step {
 		for _, found := l.TakeTurn(now); found; {
 			_, found = l.TakeTurn(now)
 		}
-		cost := makeInvitations(0.06, now+time.Second)
-		cost.IsGuaranteed = false
-		reserve(l, now, cost)
-		meanPressure += l.GetUsage(now).BusyShare * step.Seconds() / time.Minute.Seconds()
+		reserve(l, now, makeInvitations(0.06, now+time.Second))
+		meanBusyShare += l.GetUsage(now).BusyShare * step.Seconds() / time.Minute.Seconds()
 	}
-	require.Near(t, "the mean busy share", meanPressure, 1, 0.2)
+	require.Near(t, "the mean busy share", meanBusyShare, 1, 0.2)
 }

@@ -95,22 +95,25 @@ type station struct {
 }
 
 func (*station) GetAdvert(*transport.Link) ([]byte, uint32)          { return nil, 0 }
-func (*station) GetLoad(*transport.Link) wire.Load                   { return wire.Load{} }
+func (*station) GetLoad() wire.Load                                  { return wire.Load{} }
 func (*station) ToMono(_ clock.Now, wall time.Time) time.Duration    { return wall.Sub(testEpoch) }
 func (s *station) SharesTime(_ clock.Now, peer fleet.StationID) bool { return peer != s.skewedPeer }
 func (*station) GetSyncTime(*transport.Link) time.Duration           { return 0 }
 func (s *station) Release(*wire.Offer, *admission.Reservation)       { s.reservationCount-- }
 
-func (s *station) RecordLevelTime(clock.Now, time.Duration, time.Duration) {}
+func (*station) RecordLevelTime(clock.Now, *wire.Offer, time.Duration) {}
+func (*station) Relax(*admission.Reservation, float64)                 {}
+
+func (*station) RecordRoundTrip(clock.Now, *transport.Link, transport.RoundTrip) bool { return false }
 
 func (s *station) IsQueueing() bool { return s.isQueueing }
 
-func (s *station) Reserve(_ clock.Now, _ *wire.Offer, _ int, isForced bool) Grant {
+func (s *station) Reserve(_ clock.Now, _ *wire.Offer, _ int, isForced bool) admission.Grant {
 	if s.isFull && !isForced {
-		return Grant{}
+		return admission.Grant{}
 	}
 	s.reservationCount++
-	return Grant{IsAccepted: true, Reservation: &admission.Reservation{}}
+	return admission.Grant{Reservation: &admission.Reservation{}}
 }
 
 func makeKey(id fleet.StationID) fleet.PrivateKey { return fleet.PrivateKey{1: byte(id)} }

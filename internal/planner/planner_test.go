@@ -12,6 +12,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
@@ -49,21 +50,21 @@ func getRadioLink(int) fleet.Link { return radioLink }
 
 // makeRequest names size stations with consecutive IDs, from the planner's own on.
 func makeRequest(p *Planner, size, rounds int, deadline time.Duration) Request {
-	request := Request{Rounds: rounds, MinRounds: 1, Deadline: deadline, VoteTime: decision.DefaultVoteTime, Action: "close 52-1"}
+	request := Request{Rounds: rounds, MinRounds: 1, MinGo: decision.DefaultMinGo, Deadline: deadline, VoteTime: decision.DefaultVoteTime, Action: "close 52-1"}
 	for index := range fleet.StationID(size) {
 		request.Members = append(request.Members, p.fleet.FindByID(p.self.ID+index))
 	}
 	return request
 }
 
-func makeConditions(loss float64, fade time.Duration) *wire.Advert {
+func makeConditions(p *Planner, loss float64, fade time.Duration) *prediction.Conditions {
 	class := wire.ClassDelay{Mean: 5 * time.Millisecond, Deviation: 3 * time.Millisecond, Sync: 4 * time.Millisecond, SampleCount: 100}
-	return &wire.Advert{IsMeasured: true, IsLossy: loss > 0, Loss: loss, Fade: fade, Classes: []wire.ClassDelay{class, class, class}}
+	return &prediction.Conditions{Placement: p.placement, Advert: wire.Advert{IsMeasured: true, Loss: loss, Fade: fade, Classes: []wire.ClassDelay{class, class, class}}}
 }
 
-func requirePlan(t *testing.T, p *Planner, now time.Duration, request Request, conditions *wire.Advert) Plan {
+func requirePlan(t *testing.T, p *Planner, request Request, conditions *prediction.Conditions) Plan {
 	t.Helper()
-	plan, err := p.Plan(now, request, conditions)
+	plan, err := p.Plan(request, conditions)
 	require.NoError(t, err)
 	return plan
 }
@@ -79,7 +80,7 @@ func requireRefusal(t *testing.T, err error, code decision.ErrorCode) *decision.
 
 func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
-func drawCase(random *rand.Rand, p *Planner) (Request, *wire.Advert) {
+func drawCase(random *rand.Rand, p *Planner) (Request, *prediction.Conditions) {
 	request := makeRequest(p, choose(random, 2, 3, 8, 20, protocol.MaxMembers), choose(random, 2, 20, 200, protocol.MaxRounds),
 		choose(random, time.Second, 5*time.Second, 30*time.Second, 5*time.Minute, decision.MaxDeadline))
 	switch request.MinRounds = 2; random.IntN(3) {
@@ -89,18 +90,19 @@ func drawCase(random *rand.Rand, p *Planner) (Request, *wire.Advert) {
 		request.Deadline = 0
 	}
 	request.RideThrough, request.VoteTime = choose(random, 0, 0, 10*time.Second), choose(random, 100*time.Millisecond, time.Second, 20*time.Second)
-	conditions := makeConditions(choose(random, 0, 0, 0.01, 0.3), 0)
-	if conditions.IsLossy {
+	conditions := makeConditions(p, choose(random, 0, 0, 0.01, 0.3), 0)
+	if conditions.Loss > 0 {
 		conditions.Fade = choose(random, 0, 300*time.Millisecond)
 	}
 	if random.IntN(4) == 0 {
 		conditions.MessageShare, conditions.Sharing, conditions.PeerCount = random.Float64(), 100*random.Float64(), 10
 	}
+	request.IsEarliest, request.IsUrgent, request.MinGo = choose(random, false, true), choose(random, false, false, true), choose(random, 0.25, decision.DefaultMinGo, 0.999)
 	return request, conditions
 }
 
 // checkPlan returns the first property that plan lacks.
-func checkPlan(p *Planner, request Request, conditions *wire.Advert, plan Plan) error {
+func checkPlan(p *Planner, request Request, conditions *prediction.Conditions, plan Plan) error {
 	spec := &plan.Spec
 	spec.ID, plan.Seals = decision.NewID(time.UnixMilli(1), p.self.ID, [decision.IDRandomBytes]byte{}), make([]wire.Seal, len(spec.Members))
 	decoded, err := wire.DecodeOpening((&wire.Opening{Role: wire.RoleInitiator, ID: spec.ID, Offer: &plan.Offer}).Encode())
@@ -115,23 +117,23 @@ func checkPlan(p *Planner, request Request, conditions *wire.Advert, plan Plan) 
 		return errors.New("the rounds or the deadline differ from the request")
 	case spec.CloseAt-spec.SettleAt < 2*testClockError+request.RideThrough || spec.CloseAt >= spec.Deadline:
 		return errors.New("the settle period or the time for saving is too short")
-	case plan.Pace.IsGuaranteed == conditions.IsLossy || conditions.Loss == 0 && spec.PredictedGo != 1:
-		return errors.New("the plan must be guaranteed exactly if the links lose nothing")
-	case spec.PredictedGo < minGo-1e-4 || plan.ExpectedBytes <= 0:
+	case conditions.Loss == 0 && (plan.Pace.IsLossy || spec.PredictedGo != 1):
+		return errors.New("the plan assumes loss on links that lose nothing")
+	case spec.PredictedGo < request.MinGo || plan.ExpectedBytes <= 0:
 		return errors.New("a prediction is out of range")
-	case plan.Pace.IsGuaranteed && spec.VoteBy < request.VoteTime:
+	case !plan.Pace.IsLossy && spec.VoteBy < request.VoteTime:
 		return errors.New("vote_by precedes the end of vote_time")
-	case plan.Pace.IsGuaranteed && spec.SettleAt-max(spec.VoteBy, spec.CommitAt) < time.Duration(spec.Rounds)*request.Members[0].Link.Delay:
+	case !plan.Pace.IsLossy && spec.SettleAt-max(request.VoteTime, spec.CommitAt) < time.Duration(spec.Rounds)*request.Members[0].Link.Delay:
 		return errors.New("the levels have less time than their delays")
 	}
 	return nil
 }
 
 // checkIdleLedgers returns an error if an idle relay would refuse the plan.
-func checkIdleLedgers(p *Planner, request Request, conditions *wire.Advert, plan Plan) (err error) {
-	s := p.chooseSchedule(0, request, conditions)
+func checkIdleLedgers(p *Planner, request Request, conditions *prediction.Conditions, plan Plan) (err error) {
+	s := p.chooseSchedule(request, conditions)
 	s.visitCosts(&plan.Offer, func(capacity scheduler.Capacity, relay *fleet.Station, links []admission.LinkCost) {
-		cost := admission.Cost{Links: links, DueAt: plan.Pace.OfferTime, IsGuaranteed: plan.Pace.IsGuaranteed}
+		cost := admission.Cost{Links: links, DueAt: plan.Pace.OfferTime}
 		if admission.NewLedger(admission.NewCapacity(relay.ID, capacity)).Reserve(0, plan.Spec.ID, cost, false) == nil {
 			err = fmt.Errorf("the idle relay %d refuses it", relay.ID)
 		}
@@ -150,18 +152,18 @@ func TestRandomRequestsGetValidPlansOrANearestOneThatWorks(t *testing.T) {
 		p := newTestPlanner(t, choose(random, 0, 0, 2), func(int) fleet.Link { return choose(random, links...) })
 		for range 10 {
 			request, conditions := drawCase(random, p)
-			plan, err := p.Plan(0, request, conditions)
+			plan, err := p.Plan(request, conditions)
 			if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Nearest == nil {
 				continue
 			} else if ok {
 				request.Rounds, request.Deadline = refusal.Nearest.Rounds, refusal.Nearest.Deadline
-				plan, err = p.Plan(0, request, conditions)
+				plan, err = p.Plan(request, conditions)
 				nearestCount++
 			}
 			if err == nil {
 				err = checkPlan(p, request, conditions, plan)
 			}
-			if err == nil && plan.Pace.IsGuaranteed {
+			if err == nil && !plan.Pace.IsLossy {
 				err = checkIdleLedgers(p, request, conditions, plan)
 			}
 			if size := len(request.Members); err != nil {
@@ -186,7 +188,7 @@ func TestFreeDeadlineMeetsTheTargetAndGrowsWithTheDemands(t *testing.T) {
 	}{{10, 0.1, 0, 0}, {50, 0.1, 0, 0}, {50, 0.4, 0, 0}, {50, 0.4, time.Second, 0}, {50, 0.4, time.Second, time.Minute}} {
 		request := makeRequest(p, 30, c.rounds, 0)
 		request.RideThrough = c.rideThrough
-		spec := requirePlan(t, p, 0, request, makeConditions(c.loss, c.fade)).Spec
+		spec := requirePlan(t, p, request, makeConditions(p, c.loss, c.fade)).Spec
 		if spec.Deadline <= previous || spec.PredictedGo < targetGo-1e-4 {
 			t.Fatalf("%+v: the deadline is %v after %v, with a predicted GO of %g", c, spec.Deadline, previous, spec.PredictedGo)
 		}
@@ -197,30 +199,31 @@ func TestFreeDeadlineMeetsTheTargetAndGrowsWithTheDemands(t *testing.T) {
 func TestFreeRoundsAndFreeDeadlineAgree(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
 	for _, loss := range []float64{0, 0.2} {
-		deadline := requirePlan(t, p, 0, makeRequest(p, 30, 100, 0), makeConditions(loss, 0)).Spec.Deadline
-		require.Near(t, "the rounds for that deadline", float64(requirePlan(t, p, 0, makeRequest(p, 30, 0, deadline), makeConditions(loss, 0)).Spec.Rounds), 100, 25)
+		deadline := requirePlan(t, p, makeRequest(p, 30, 100, 0), makeConditions(p, loss, 0)).Spec.Deadline
+		require.Near(t, "the rounds for that deadline", float64(requirePlan(t, p, makeRequest(p, 30, 0, deadline), makeConditions(p, loss, 0)).Spec.Rounds), 100, 25)
 	}
 }
 
 func TestSpareTimeDelaysTheLevels(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
-	if spec := requirePlan(t, p, 0, makeRequest(p, 10, 20, 10*time.Minute), makeConditions(0.1, 0)).Spec; spec.CommitAt < 9*time.Minute {
+	if spec := requirePlan(t, p, makeRequest(p, 10, 20, 10*time.Minute), makeConditions(p, 0.1, 0)).Spec; spec.CommitAt < 9*time.Minute {
 		t.Errorf("20 rounds in 10 minutes start at %v", spec.CommitAt)
 	}
 }
 
 func TestRefusalIsBusyOnlyIfAnIdleFleetHasAPlan(t *testing.T) {
-	p, idle := newTestPlanner(t, 0, getRadioLink), makeConditions(0, 0)
-	_, err := p.Plan(0, makeRequest(p, 5, 100, 2*time.Second), idle)
+	p := newTestPlanner(t, 0, getRadioLink)
+	idle := makeConditions(p, 0, 0)
+	_, err := p.Plan(makeRequest(p, 5, 100, 2*time.Second), idle)
 	nearest := requireRefusal(t, err, decision.CodeInfeasible).Nearest
 	require.Equal(t, "the rounds of the nearest plan", nearest.Rounds, 100)
-	loaded := makeConditions(0, 0)
+	loaded := makeConditions(p, 0, 0)
 	loaded.MessageShare, loaded.DirectShare, loaded.Sharing = 0.7, 1, 50
-	_, err = p.Plan(0, makeRequest(p, 5, 100, nearest.Deadline), loaded)
+	_, err = p.Plan(makeRequest(p, 5, 100, nearest.Deadline), loaded)
 	if requireRefusal(t, err, decision.CodeBusy).RetryAfter <= 0 {
 		t.Error("the busy refusal has no RetryAfter")
 	}
-	_, err = p.Plan(0, makeRequest(p, 5, 100, 2*time.Second), loaded)
+	_, err = p.Plan(makeRequest(p, 5, 100, 2*time.Second), loaded)
 	_ = requireRefusal(t, err, decision.CodeInfeasible)
 }
 
@@ -229,7 +232,7 @@ func TestMeteredMembersCarryNoLevelsOfOthers(t *testing.T) {
 		p := newTestPlanner(t, 0, func(index int) fleet.Link {
 			return fleet.Link{Rate: radioLink.Rate, Delay: radioLink.Delay, Metered: isMetered && index >= 3}
 		})
-		topology := requirePlan(t, p, 0, makeRequest(p, 5, 100, 0), makeConditions(0, 0)).Pace.Topology
+		topology := requirePlan(t, p, makeRequest(p, 5, 100, 0), makeConditions(p, 0, 0)).Pace.Topology
 		require.Equal(t, fmt.Sprint("whether the route is the area's, if isMetered is ", isMetered), topology == wire.TopologyArea, isMetered)
 	}
 }
@@ -238,40 +241,43 @@ func TestRouteWithOneRelayNamesAStandby(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
 	request := makeRequest(p, 1, 20, 0)
 	request.Members = append(request.Members, p.fleet.FindByID(p.self.ID+3))
-	route := requirePlan(t, p, 0, request, makeConditions(0, 0)).Route
+	route := requirePlan(t, p, request, makeConditions(p, 0, 0)).Route
 	if len(route) != 2 || route[0].Members != protocol.AllMembers(2) || route[1].Members != 0 || route[0].Relay == route[1].Relay {
 		t.Errorf("the route is %+v", route)
 	}
 }
 
-func TestPenaltyLengthensPlansUntilItExpires(t *testing.T) {
-	const rounds, extra = 50, 200 * time.Millisecond
+func TestSlowStationLengthensOnlyThePlansOfItsGroups(t *testing.T) {
+	const size, rounds, extra = 30, 50, 200 * time.Millisecond
 	p := newTestPlanner(t, 0, getRadioLink)
-	getDeadline := func(now time.Duration) time.Duration {
-		return requirePlan(t, p, now, makeRequest(p, 30, rounds, 0), makeConditions(0, 0)).Spec.Deadline
+	getDeadline := func(anomalies ...wire.Anomaly) time.Duration {
+		conditions := makeConditions(p, 0, 0)
+		conditions.Anomalies, p.planCount = anomalies, 0 // The choice of a hub rotates with planCount.
+		return requirePlan(t, p, makeRequest(p, size, rounds, 0), conditions).Spec.Deadline
 	}
-	before := getDeadline(0)
-	p.AddPenalty(0, p.self.ID+1, extra)
-	if after := getDeadline(time.Second); after < before+rounds*extra/2 {
-		t.Errorf("the deadline is %v with the penalty, and %v without", after, before)
+	usual := getDeadline()
+	if slow := getDeadline(wire.Anomaly{Station: p.self.ID + 1, Delay: extra}); slow < usual+rounds*extra {
+		t.Errorf("the deadline is %v with a slow member, and %v without", slow, usual)
 	}
-	require.Equal(t, "the deadline after the penalty's lifetime", getDeadline(penaltyLifetime), before)
+	require.Equal(t, "the deadline with a slow non-member", getDeadline(wire.Anomaly{Station: p.self.ID + size, Delay: extra}), usual)
 }
 
 func TestStalledSyncDoesNotCloseDecisionsEarly(t *testing.T) {
-	p, conditions := newTestPlanner(t, 0, getRadioLink), makeConditions(0, 0)
+	p := newTestPlanner(t, 0, getRadioLink)
+	conditions := makeConditions(p, 0, 0)
 	conditions.Classes[0].Sync = 6 * time.Second
-	spec := requirePlan(t, p, 0, makeRequest(p, 5, 5, 5*time.Minute), conditions).Spec
+	spec := requirePlan(t, p, makeRequest(p, 5, 5, 5*time.Minute), conditions).Spec
 	require.Equal(t, "close margin", spec.Deadline-spec.CloseAt, 3*time.Second)
 }
 
 func TestObservedSlowdownLengthensAFreeDeadlineAndStartsTheLevelsEarlier(t *testing.T) {
-	p, conditions := newTestPlanner(t, 0, getRadioLink), makeConditions(0.2, 0)
+	p := newTestPlanner(t, 0, getRadioLink)
+	conditions := makeConditions(p, 0.2, 0)
 	conditions.Sharing = 10 // A busy area uses the area route.
-	usual := requirePlan(t, p, 0, makeRequest(p, 20, 50, 0), conditions).Spec
+	usual := requirePlan(t, p, makeRequest(p, 20, 50, 0), conditions).Spec
 	conditions.Slowdown = 1.5
-	slow := requirePlan(t, p, 0, makeRequest(p, 20, 50, 0), conditions).Spec
-	if ratio := float64(slow.SettleAt-slow.CommitAt) / float64(usual.SettleAt-usual.CommitAt); ratio < 1.5 || ratio > 2 {
+	slow := requirePlan(t, p, makeRequest(p, 20, 50, 0), conditions).Spec
+	if ratio := float64(slow.SettleAt-max(slow.CommitAt, decision.DefaultVoteTime)) / float64(usual.SettleAt-max(usual.CommitAt, decision.DefaultVoteTime)); ratio < 1.5 || ratio > 2 {
 		t.Errorf("the levels get %g times as long, expected 1.5 to 2", ratio)
 	}
 }

@@ -21,9 +21,9 @@ func TestRootNeedsLongRouteLoadLossAndSpareTime(t *testing.T) {
 		"no loss":       {60, 2 * time.Minute, 0, 0.4, false},
 		"no spare time": {60, 25 * time.Second, 0.1, 0.4, false},
 	} {
-		conditions := makeConditions(c.loss, 0)
+		conditions := makeConditions(p, c.loss, 0)
 		conditions.MessageShare = c.messageShare
-		plan := requirePlan(t, p, 0, makeRequest(p, c.size, 50, c.deadline), conditions)
+		plan := requirePlan(t, p, makeRequest(p, c.size, 50, c.deadline), conditions)
 		require.Equal(t, "HasRoot with "+name, plan.Pace.HasRoot, c.expected)
 	}
 }

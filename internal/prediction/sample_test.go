@@ -38,8 +38,8 @@ func TestOneMemberWaitsHalfAnIntervalAndOneMoreForEachLostFrame(t *testing.T) {
 	const interval = 0.05
 	for _, loss := range []float64{0, 0.2, 0.5} {
 		sample := makeGroup(1, 1, Crossing{Delay: testDelay}, interval).Sample(scheduler.Loss{Probability: loss})
-		// Each of two hops has a uniform wait, and a geometric number of lost frames.
-		waiting, deviation := 2*interval*(0.5+loss/(1-loss)), interval*math.Sqrt(2*(1.0/12+loss/(1-loss)/(1-loss)))
+		// Each of two hops has a geometric number of lost frames. Only the hub's has a uniform wait too, since the other is a reply.
+		waiting, deviation := interval*(0.5+2*loss/(1-loss)), interval*math.Sqrt(1.0/12+2*loss/(1-loss)/(1-loss))
 		require.Near(t, "the mean", sample.Mean, 4*testDelay+waiting, 4*sample.Error)
 		require.Near(t, "the waiting", sample.Waiting, waiting, 4*sample.Error)
 		require.Near(t, "the deviation", sample.Deviation, deviation, 0.25*deviation)
@@ -48,11 +48,8 @@ func TestOneMemberWaitsHalfAnIntervalAndOneMoreForEachLostFrame(t *testing.T) {
 
 func TestLevelWaitsForTheSlowestMember(t *testing.T) {
 	const interval, memberCount = 0.05, 20
-	// A member's two uniform waits have a triangular distribution. The mean of the maximum is the integral of 1 - F^n.
-	expected := 0.0
-	for x := 0.0005; x < 2; x += 0.001 {
-		expected += 0.001 * interval * (1 - math.Pow(x*x/2-max(x-1, 0)*max(x-1, 0), memberCount))
-	}
+	// The maximum of n uniform waits has a mean of n/(n+1).
+	const expected = interval * memberCount / (memberCount + 1)
 	sample := makeGroup(1, memberCount, Crossing{Delay: testDelay}, interval).Sample(scheduler.Loss{})
 	require.Near(t, "the mean", sample.Mean, 4*testDelay+expected, 4*sample.Error)
 }
@@ -74,11 +71,11 @@ func TestLossAndFadesOnlySlowLevels(t *testing.T) {
 	}
 }
 
-func TestScaleAgreesWithASampleAtTheScaledInterval(t *testing.T) {
+func TestScaleIntervalsAgreesWithASampleAtTheScaledInterval(t *testing.T) {
 	crossing, loss := Crossing{Delay: testDelay, Deviation: 0.005}, scheduler.Loss{Probability: 0.2}
 	for _, factor := range []float64{0.5, 2} {
 		expected := makeGroup(2, 10, crossing, 0.04*factor).Sample(loss).Mean
-		require.Near(t, "the scaled mean", makeGroup(2, 10, crossing, 0.04).Sample(loss).Scale(factor).Mean, expected, 0.1*expected)
+		require.Near(t, "the scaled mean", makeGroup(2, 10, crossing, 0.04).Sample(loss).ScaleIntervals(factor).Mean, expected, 0.1*expected)
 	}
 }
 
@@ -105,19 +102,19 @@ func TestBoundIsAboveTheSampleWithoutLoss(t *testing.T) {
 }
 
 func TestPredictedGoIsTheShareOfThresholdsThatIsReached(t *testing.T) {
-	const rounds = 100
+	predictGo := func(level LevelTime, seconds float64) float64 {
+		return level.PredictGo(100, Cutoffs{Slack: math.Inf(1), Last: seconds})
+	}
 	level := LevelTime{Mean: 0.2, Deviation: 0.05}
-	for _, hasFades := range []bool{false, true} {
-		for seconds, expected := range map[float64]float64{-1: 0, 0: 0, 5: 0.25, 10: 0.5, 40: 1} {
-			require.Near(t, "the GO probability", level.PredictGo(rounds, seconds, hasFades), expected, 0.01)
-		}
-		for seconds := 1.0; seconds < 40; seconds++ {
-			if earlier, later := level.PredictGo(rounds, seconds, hasFades), level.PredictGo(rounds, seconds+1, hasFades); later < earlier-1e-9 {
-				t.Fatalf("the GO probability falls from %g to %g after %g s", earlier, later, seconds)
-			}
+	for seconds, expected := range map[float64]float64{-1: 0, 0: 0, 5: 0.25, 10: 0.5, 40: 1} {
+		require.Near(t, "the GO probability", predictGo(level, seconds), expected, 0.01)
+	}
+	for seconds := 1.0; seconds < 40; seconds++ {
+		if earlier, later := predictGo(level, seconds), predictGo(level, seconds+1); later < earlier-1e-9 {
+			t.Fatalf("the GO probability falls from %g to %g after %g s", earlier, later, seconds)
 		}
 	}
-	if uncertain := (LevelTime{Mean: 0.2, Deviation: 0.2, Error: 0.02}); uncertain.PredictGo(rounds, 21, false) >= level.PredictGo(rounds, 21, false) {
+	if predictGo(LevelTime{Mean: 0.2, Deviation: 0.2, Error: 0.02}, 21) >= predictGo(level, 21) {
 		t.Error("more variation did not lower the GO probability")
 	}
 }

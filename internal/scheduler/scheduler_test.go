@@ -109,12 +109,13 @@ func TestIntervalScaleSettlesWhereTheBottleneckIsFull(t *testing.T) {
 	const flowCount, rate = 40, 1_000_000
 	for _, reservedShare := range []float64{0.01, 0.5, 1, 3} {
 		s := New(Capacity{Link: rate})
+		s.SetLoss(0.2)
 		addFlows(s, flowCount, getSendTime(flowCount*FrameBytes, reservedShare*GetUsableRate(rate)), false)
 		runUntil(s, 0, 20*time.Second)
-		expected := max(reservedShare, minIntervalScale)
+		expected := max(reservedShare, MinIntervalScale)
 		require.Near(t, "the interval scale", s.GetIntervalScale(), expected, 0.15*expected)
 		s.Run(clock.Now{Mono: time.Minute})
-		require.Equal(t, "the interval scale after an idle time", s.GetIntervalScale(), minIntervalScale)
+		require.Equal(t, "the interval scale after an idle time", s.GetIntervalScale(), MinIntervalScale)
 	}
 }
 
@@ -124,63 +125,19 @@ func TestFloorLimitsTheIntervalScaleAtOnce(t *testing.T) {
 	require.Equal(t, "the interval scale", s.GetIntervalScale(), 0.8)
 }
 
-func TestQueueingDelayLowersTheRateUntilItEnds(t *testing.T) {
-	s := New(Capacity{Link: 1_000_000})
-	frameCounts := addFlows(s, 40, 20*time.Millisecond, false)
-	var now time.Duration
-	measureRate := func(hasQueued bool) float64 {
-		var before float64
-		for step := range 2000 {
-			if step == 1900 {
-				before = sumBytes(frameCounts)
-			}
-			s.RecordRoundTrip(hasQueued)
-			runUntil(s, now, now+10*time.Millisecond)
-			now += 10 * time.Millisecond
-		}
-		return (sumBytes(frameCounts) - before) / GetUsableRate(1_000_000)
-	}
-	require.Near(t, "the share without queues", measureRate(false), 1, 0.05)
-	if share := measureRate(true); share > 0.6 || share < minHealth/2 {
-		t.Errorf("the share with queues is %g", share)
-	}
-	require.Near(t, "the share after the queues", measureRate(false), 1, 0.05)
-}
-
-func TestQueueOfReceivedTrafficDoesNotSlowGuaranteedFrames(t *testing.T) {
-	const step = 10 * time.Millisecond
-	for floor, expectedHealth := range map[float64]float64{0: minHealth, 0.5: 1} {
+func TestQueueLowersTheCapacityShareOnlyBelowTheNominalRate(t *testing.T) {
+	const step, queue = 10 * time.Millisecond, 200 * time.Millisecond
+	for usedShare, expectsDecrease := range map[float64]bool{0.5: true, 1: false} {
 		s := New(Capacity{Link: 1_000_000})
-		s.SetFloor(floor)
-		for now := time.Duration(0); now < 10*time.Second; now += step {
-			s.RecordReceived(int(s.linkRate*step.Seconds()), false)
-			s.RecordRoundTrip(now > time.Second)
+		for now := time.Duration(0); now < 3*time.Second; now += step {
+			s.RecordReceived(int(usedShare*s.linkRate*step.Seconds()), false)
+			if now > time.Second {
+				s.RecordDelay(2*queue, queue, queue/8)
+			}
 			s.Run(clock.Now{Mono: now})
 		}
-		require.Near(t, fmt.Sprint("the health at a floor of ", floor), s.health, expectedHealth, 0.02)
+		require.Equal(t, fmt.Sprint("whether the capacity share fell at a used share of ", usedShare), s.GetCapacityShare() < 1, expectsDecrease)
 	}
-}
-
-func TestSpareTowerRateFallsWithTheLoadAndIsZeroInASurgeOfMessagesOrAfterAQueue(t *testing.T) {
-	const towerShare, frameRate = 200_000, 500
-	s := New(Capacity{Link: 1_000_000, TowerShare: towerShare, TowerRate: towerShare})
-	var now time.Duration
-	measureSpareRate := func(messageBytes int) float64 {
-		for end := now + 10*meanWindow; now < end; now += time.Second / frameRate {
-			s.RecordMessage(messageBytes)
-			s.RecordSent(now, 100, false)
-			s.Run(clock.Now{Mono: now})
-		}
-		return s.GetSpareTowerRate()
-	}
-	require.Near(t, "the spare rate", measureSpareRate(0), spareTowerShare*(towerShare-100*frameRate), 1000)
-	require.Equal(t, "the spare rate in a surge", measureSpareRate(50), 0)
-	measureSpareRate(0)
-	for range minQueueSamples {
-		s.RecordRoundTrip(true)
-	}
-	s.Run(clock.Now{Mono: now + minControlPeriod})
-	require.Equal(t, "the spare rate after a queue", s.GetSpareTowerRate(), 0)
 }
 
 func TestCopiesAreTheFewestThatGiveTheAssurance(t *testing.T) {
@@ -198,10 +155,12 @@ func TestCopiesAreTheFewestThatGiveTheAssurance(t *testing.T) {
 	}
 }
 
-func TestGuaranteedIntervalShrinksButNeverGrows(t *testing.T) {
-	r, demand := NewRedundancy(Loss{}), Demand{Interval: time.Second, IsGuaranteed: true}
-	require.Equal(t, "the spacing at a interval scale of 0.5", r.GetSpacing(&demand, 0, 0.5), time.Second/2)
-	require.Equal(t, "the spacing at a interval scale of 2", r.GetSpacing(&demand, 0, 2), time.Second)
+func TestOverloadWithoutLossNeverLengthensAReservedInterval(t *testing.T) {
+	const flowCount, rate = 40, 1_000_000
+	s := New(Capacity{Link: rate})
+	addFlows(s, flowCount, getSendTime(flowCount*FrameBytes, 3*GetUsableRate(rate)), false)
+	runUntil(s, 0, 20*time.Second)
+	require.Equal(t, "the interval scale", s.GetIntervalScale(), 1)
 }
 
 func TestOnlySmallValuesRepeatWithoutLimitInFades(t *testing.T) {

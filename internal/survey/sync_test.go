@@ -19,10 +19,10 @@ func TestSyncEstimateIgnoresStallsAtTheStartAndFollowsASlowDisk(t *testing.T) {
 		{[]time.Duration{900, 100, 100, 100}, 100, 0},
 		{[]time.Duration{60, 140, 60, 140, 60}, 100, 0.1},
 	} {
-		var n Network
+		var estimator syncEstimator
 		for _, elapsed := range test.milliseconds {
-			n.RecordSync(elapsed * time.Millisecond)
+			estimator.addSample(elapsed * time.Millisecond)
 		}
-		require.Near(t, fmt.Sprintf("the estimate in milliseconds after %d", test.milliseconds), n.survey.sync.Seconds()*1000, test.expected, test.tolerance)
+		require.Near(t, fmt.Sprintf("the estimate in milliseconds after %d", test.milliseconds), estimator.mean.Seconds()*1000, test.expected, test.tolerance)
 	}
 }

@@ -62,11 +62,20 @@ type endpoint struct {
 	loss    lossProcess
 	advert  []byte
 	version uint32
+	// excessDelays holds the seconds by which each undisturbed round trip exceeded its nominal time.
+	excessDelays []float64
 }
 
 func (e *endpoint) GetAdvert(*Link) ([]byte, uint32) { return e.advert, e.version }
 
-func (e *endpoint) GetLoad(*Link) wire.Load { return wire.Load{} }
+func (e *endpoint) GetLoad() wire.Load { return wire.Load{} }
+
+func (e *endpoint) RecordRoundTrip(_ clock.Now, _ *Link, sample RoundTrip) (hasQueued bool) {
+	if sample.IsUndisturbed {
+		e.excessDelays = append(e.excessDelays, (sample.Elapsed - sample.Nominal).Seconds())
+	}
+	return false
+}
 
 func (e *endpoint) countFrames() uint64 { return e.sessions.GetNextCounter(e.link.peer.ID) }
 
@@ -124,6 +133,7 @@ func (p *pair) start(side int) {
 	e.SetLoss(p.loss)
 	e.SetProbeSpacing(20 * time.Millisecond)
 	e.link = e.EnsureLink(p.fleet.Stations()[1-side].ID)
+	e.link.SetRole(p.now, Role{MeasuresLoss: true})
 	p.ends[side] = e
 }
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"gonum.org/v1/gonum/stat"
+
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
@@ -103,8 +105,8 @@ func TestRoundTripEstimateFollowsThePath(t *testing.T) {
 	l.SetRole(p.now, Role{Keepalive: time.Second})
 	p.advance(5 * time.Minute)
 	// Each direction adds a uniform delay.
-	delay := l.GetDelay()
-	require.Near(t, "the mean excess", delay.Mean, jitter.Seconds(), 0.006)
-	require.Near(t, "its variance", delay.Variance, jitter.Seconds()*jitter.Seconds()/6, 0.0001)
+	mean, variance := stat.MeanVariance(p.ends[0].excessDelays, nil)
+	require.Near(t, "the mean excess", mean, jitter.Seconds(), 0.006)
+	require.Near(t, "its variance", variance, jitter.Seconds()*jitter.Seconds()/6, 0.0001)
 	require.Near(t, "the round trip", p.ends[0].ListPeers(p.now)[0].RoundTrip.Seconds(), (4*cellularLink.Delay + jitter).Seconds(), 0.015)
 }

@@ -18,19 +18,20 @@ func requireLoss(t *testing.T, actual, expected scheduler.Loss) {
 }
 
 func TestEstimatorIsNotBiasedByRepeatsInFades(t *testing.T) {
+	const fateCount = 16_384
 	for _, loss := range testLosses {
 		t.Run(fmt.Sprint(loss), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 1))
 			var estimator lossEstimator
 			var process lossProcess
 			require.Equal(t, "the cold estimate", estimator.estimate(), scheduler.Loss{Probability: coldLoss})
-			for now := time.Duration(0); estimator.count < 2*lossMemory; {
+			for now := time.Duration(0); estimator.count < fateCount; {
 				wasLost, spacing := process.isFading, 100*time.Millisecond
 				if wasLost {
 					spacing /= 5
 				}
 				now += spacing
-				estimator.addFate(spacing, wasLost, process.isLost(random, loss, now), true)
+				estimator.addFate(spacing, wasLost, process.isLost(random, loss, now))
 			}
 			requireLoss(t, estimator.estimate(), loss)
 		})
@@ -89,7 +90,7 @@ func TestEstimateForgetsOldLoss(t *testing.T) {
 	for _, probability := range []float64{0.3, 0, 0.1} {
 		p.loss.Probability = probability
 		var report LossReport
-		for range 5 * lossHalfLife / time.Second {
+		for range 5 * maxLossHalfLife / time.Second {
 			p.exchangeLevels(opened, accepted, 50*time.Millisecond, time.Second)
 			report = p.ends[0].MeasureLoss(p.now.Mono)
 		}

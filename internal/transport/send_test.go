@@ -120,7 +120,7 @@ func TestRepeatedEntriesStarveNeitherMessagesNorNewValues(t *testing.T) {
 	isDelivered := false
 	p.handleEvent = func(_ int, event Event) { isDelivered = isDelivered || event.Kind == EventMessage }
 	p.ends[1].isCut = true
-	value, slow := wire.Value{Kind: wire.KindRefused, Members: 1 << 63}, scheduler.Demand{Interval: 10 * time.Second, Assurance: 4}
+	value, slow := wire.Value{Kind: wire.KindVotes, Members: 1 << 63}, scheduler.Demand{Interval: 10 * time.Second, Assurance: 4}
 	p.advance(slow.Interval)
 	for _, c := range opened {
 		c.Set(p.now, value, slow)

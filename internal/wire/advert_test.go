@@ -6,14 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 func makeLargestAdvert() Advert {
 	class := ClassDelay{Mean: time.Second / 8, Deviation: time.Second / 16, Sync: time.Second / 32, SampleCount: 255}
+	anomaly := Anomaly{Station: fleet.MaxStationID, IsCellWide: true, IsUnreachable: true, Delay: time.Second / 2, Sync: time.Second / 4, LostCapacity: 0.5}
+	anomalies := slices.Repeat([]Anomaly{anomaly}, MaxAnomalies)
+	anomalies[0], anomalies[1].IsCellWide = Anomaly{Station: fleet.MaxStationID, IsReplaced: true}, false
 	return Advert{
-		Sync: time.Second / 64, IsMeasured: true, IsLossy: true, Loss: 0.25, Fade: time.Second / 2, MessageShare: 0.5, DirectShare: 0.125,
-		PeerCount: 30, Sharing: 64, Period: time.Second / 4, Classes: slices.Repeat([]ClassDelay{class}, MaxClasses),
+		Sync: time.Second / 64, IsMeasured: true, IsRefusing: true, IsQueueing: true, Loss: 0.25, Fade: time.Second / 2, MessageShare: 0.5, DirectShare: 0.125,
+		PeerCount: 30, Sharing: 64, Period: time.Second / 4, IntervalScale: 0.25, Slowdown: 2, Classes: slices.Repeat([]ClassDelay{class}, MaxClasses), Anomalies: anomalies,
 	}
 }
 
@@ -28,12 +32,12 @@ func requireAdvertRoundTrip(t *testing.T, advert Advert) {
 	}
 }
 
-func TestAdvertRoundTripsAndRejectsAPartialOrExtraClass(t *testing.T) {
+func TestAdvertRoundTripsAndRejectsAPartialOrExtraEntry(t *testing.T) {
 	advert := makeLargestAdvert()
 	requireAdvertRoundTrip(t, advert)
 	requireAdvertRoundTrip(t, Advert{Sync: time.Second / 64})
 	encoded := advert.Append(nil)
-	for _, invalid := range [][]byte{nil, encoded[:5], encoded[:len(encoded)-1], append(encoded, 0, 0, 0, 0)} {
+	for _, invalid := range [][]byte{nil, encoded[:5], encoded[:20], encoded[:len(encoded)-1], append(encoded, 0, 0, 0, 0)} {
 		if advert.Decode(invalid) == nil {
 			t.Errorf("%x was accepted", invalid)
 		}
@@ -42,6 +46,8 @@ func TestAdvertRoundTripsAndRejectsAPartialOrExtraClass(t *testing.T) {
 
 func FuzzAdvertDecode(f *testing.F) {
 	advert := makeLargestAdvert()
+	f.Add(advert.Append(nil))
+	advert.Classes, advert.Anomalies = advert.Classes[:1], []Anomaly{{Station: 3, IsReplaced: true}}
 	f.Add(advert.Append(nil))
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, encoded []byte) {

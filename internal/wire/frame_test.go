@@ -48,7 +48,7 @@ func (g generator) drawEntry() Entry {
 	switch v.Kind {
 	case KindLevel:
 		e.Slot, e.Parity = int(g.drawNumber(MaxSlots))+NoSlot, g.drawBool()
-	case KindState, KindVotes, KindRefused:
+	case KindState, KindVotes:
 		v.Members = g.drawSet()
 	case KindResults:
 		v.Members, v.Failed = g.drawSet(), g.drawSet()

@@ -44,8 +44,9 @@ func (g generator) drawOffer() *Offer {
 			SettleAt: deadline, CloseAt: deadline, Deadline: deadline, PredictedGo: 1,
 		},
 		Pace: Pace{
-			Topology: Topology(g.IntN(int(TopologyFlood) + 1)), IsGuaranteed: g.drawBool(), LevelTime: drawTime(), FixedTime: drawTime(), Interval: drawTime(), Period: drawTime(),
-			AreaInterval: drawTime(), RelayFactor: 4 * g.Float64(), RoundTrip: drawTime(), OfferTime: drawTime(), Reserve: drawTime(),
+			Topology: Topology(g.IntN(int(TopologyFlood) + 1)), IsLossy: g.drawBool(), LevelTime: drawTime(), FixedTime: drawTime(), Interval: drawTime(), Period: drawTime(),
+			AreaInterval: drawTime(), RelayFactor: 4 * g.Float64(), RoundTrip: drawTime(), OfferTime: drawTime(), Reserve: drawTime(), WaitTime: drawTime(),
+			HasRoot: g.drawBool(), IsUrgent: g.drawBool(),
 		},
 		Route: g.drawRoute(len(members)), Seals: make([]Seal, len(members)), Sealed: g.drawSet() & protocol.AllMembers(len(members)),
 	}
@@ -66,7 +67,7 @@ func (g generator) drawOffer() *Offer {
 	o.Pace.Quantize()
 	if o.Pace.Topology == TopologyFlood {
 		o.Hubs = NewFloodRoute(members)
-	} else if o.Pace.Topology != TopologyArea || g.drawBool() {
+	} else if o.Pace.Topology != TopologyArea {
 		o.Hubs = g.drawRoute(len(members))
 	}
 	for index := range o.Sealed.Indexes() {
@@ -85,7 +86,7 @@ func (g generator) drawOpening() Opening {
 	switch pace := offer.Pace; {
 	case o.Role == RoleRelay:
 		i := &o.Invitation
-		i.Pace = Pace{Topology: pace.Topology, IsGuaranteed: pace.IsGuaranteed, LevelTime: pace.LevelTime, FixedTime: pace.FixedTime, Interval: pace.Interval}
+		i.Pace = Pace{Topology: pace.Topology, IsLossy: pace.IsLossy, LevelTime: pace.LevelTime, FixedTime: pace.FixedTime, Interval: pace.Interval}
 		if i.Slack = expandDuration(byte(g.Uint32())); pace.Topology != TopologyArea {
 			i.Pace.Period = pace.Period
 		}

@@ -15,7 +15,9 @@ const (
 	// fixedInvitationBytes is the header, the ID, the rounds, the times and a member's part of the pace.
 	fixedInvitationBytes = 30
 	// relayPaceBytes is the rest of the pace, the length of the route and the set of seals.
-	relayPaceBytes = 8
+	relayPaceBytes = 9
+	// hubBytes is Invitation.Hub.
+	hubBytes = 2
 	// retryBytes is Spec.RetryOf and Spec.PriorBound.
 	retryBytes = 17
 	sealBytes  = len(Seal{})
@@ -28,6 +30,9 @@ func (o *Offer) GetInvitationBytes() int {
 	writeMembers(&w, o.Spec.Members)
 	writeText(&w, o.Spec.Action)
 	size := fixedInvitationBytes + len(w.finish()) + sealBytes
+	if o.Pace.Topology == TopologyStar {
+		size += hubBytes
+	}
 	if !o.Spec.RetryOf.IsZero() {
 		size += retryBytes
 	}
