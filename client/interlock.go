@@ -14,6 +14,10 @@ import (
 const (
 	// maxInterlockWait limits how long a proposal waits for the decision that holds its equipment.
 	maxInterlockWait = 10 * time.Second
+	// A pending holder may have ended at another member, so a proposal first waits for that news: up to maxGraceTime,
+	// which spans a few retries on a radio link, and a part of the time to vote that leaves enough for a veto.
+	maxGraceTime = 500 * time.Millisecond
+	graceDivisor = 4
 	// voteMargin is the time before vote_by that is kept for the check, the save and the vote.
 	voteMargin   = 100 * time.Millisecond
 	maxNoteBytes = 120
@@ -162,49 +166,67 @@ func (l *Interlocks) tryAcquire(id string, equipment []string) error {
 	})
 }
 
-// acquire cannot deadlock across stations: of two undecided actions, only the one that precedes ever waits.
+// acquire cannot deadlock across stations: after the grace time, only the earlier of two undecided actions waits.
 func (l *Interlocks) acquire(ctx context.Context, proposal Decision, equipment []string, check func(context.Context) error) error {
-	timeout := time.After(min(time.Until(proposal.VoteBy)-voteMargin, maxInterlockWait))
+	startedAt := time.Now()
+	timeoutAt := startedAt.Add(min(time.Until(proposal.VoteBy)-voteMargin, maxInterlockWait))
 	for {
 		var conflict *conflictError
 		if err := l.tryAcquire(proposal.ID, equipment); !errors.As(err, &conflict) {
 			return err
 		}
-		holder, err := l.challengeHolder(ctx, proposal, conflict.holderID, check)
+		holder, err := l.client.Get(ctx, conflict.holderID, 0)
+		graceEnd := startedAt.Add(getGraceTime(proposal, holder, startedAt))
+		isInGrace := time.Now().Before(graceEnd)
+		if err == nil && !isInGrace && holder.Outcome == OutcomePending && proposal.Precedes(holder) {
+			holder, err = l.cancelHolder(ctx, proposal, holder, check)
+		}
 		switch {
 		case err != nil:
-			return err
 		case holder.IsSettled():
-			if err := l.Update(holder); err != nil {
-				return err
-			}
-			continue
-		case !shouldWait(proposal, holder):
-			return conflict
+			err = l.Update(holder)
+		case isInGrace:
+			err = conflict.waitForChange(ctx, graceEnd)
+		case shouldWait(proposal, holder) && time.Now().Before(timeoutAt):
+			err = conflict.waitForChange(ctx, timeoutAt)
+		default:
+			err = conflict
 		}
-		select {
-		case <-conflict.changed:
-		case <-timeout:
-			return conflict
-		case <-ctx.Done():
-			return ctx.Err()
+		if err != nil {
+			return err
 		}
 	}
 }
 
-// challengeHolder cancels the holder if proposal precedes it and could take its place, and returns its current state.
-func (l *Interlocks) challengeHolder(ctx context.Context, proposal Decision, holderID string, check func(context.Context) error) (Decision, error) {
-	holder, err := l.client.Get(ctx, holderID, 0)
-	if err != nil || holder.Outcome != OutcomePending || !proposal.Precedes(holder) {
-		return holder, err
+func (e *conflictError) waitForChange(ctx context.Context, until time.Time) error {
+	select {
+	case <-e.changed:
+	case <-time.After(time.Until(until)):
+	case <-ctx.Done():
 	}
+	return ctx.Err()
+}
+
+func getGraceTime(proposal, holder Decision, startedAt time.Time) time.Duration {
+	if holder.Outcome != OutcomePending || proposal.Vote == VoteYes {
+		return 0
+	}
+	voteTime := proposal.VoteBy.Sub(startedAt)
+	if holder.VoteBy.After(startedAt) {
+		voteTime = min(voteTime, holder.VoteBy.Sub(startedAt))
+	}
+	return min(voteTime/graceDivisor, maxGraceTime)
+}
+
+// cancelHolder cancels holder if that is still possible and proposal could take its place, and returns its state.
+func (l *Interlocks) cancelHolder(ctx context.Context, proposal, holder Decision, check func(context.Context) error) (Decision, error) {
 	if current, err := l.client.Get(ctx, proposal.ID, 0); err != nil || current.Outcome != OutcomePending {
 		return holder, err
 	}
 	if err := check(ctx); err != nil {
 		return holder, err
 	}
-	cancelled, err := l.client.Cancel(ctx, holderID, "it crossed the earlier decision "+proposal.ID)
+	cancelled, err := l.client.Cancel(ctx, holder.ID, "it crossed the earlier decision "+proposal.ID)
 	if GetErrorCode(err) == CodeTooLate {
 		return holder, nil
 	}

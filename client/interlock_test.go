@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,12 +15,15 @@ import (
 
 // votingStation is an http.RoundTripper that answers the calls of Interlocks.
 type votingStation struct {
+	mutex       sync.Mutex
 	decisions   map[string]Decision
 	isCommitted bool
 	writes      []string
 }
 
 func (s *votingStation) RoundTrip(request *http.Request) (*http.Response, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	id, operation, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/v1/decisions/"), "/")
 	decision, response := s.decisions[id], httptest.NewRecorder()
 	if operation == "cancel" && s.isCommitted {
@@ -49,16 +53,17 @@ func TestVoteOnHeldEquipment(t *testing.T) {
 		return Decision{Outcome: OutcomeGo, Execution: ExecutionExecuted, Confirmation: confirmation}
 	}
 	for name, test := range map[string]struct {
-		// The holder changes to next after one second, if that has an outcome.
+		// The holder changes to next after expectedWait, if that has an outcome.
 		proposal, holder, next Decision
 		isCommitted            bool
 		checkErr, saveErr      error
 		expectedWrites         string
 		expectedWait           time.Duration
 	}{
-		"earlier cancels":          {proposal: Decision{ID: "a"}, holder: pending, expectedWrites: "cancel b,yes a"},
-		"later is refused":         {proposal: Decision{ID: "c"}, holder: pending, expectedWrites: "no c"},
-		"unsafe cancels nothing":   {proposal: Decision{ID: "a"}, holder: pending, checkErr: errors.New(strings.Repeat("€", 99)), expectedWrites: "no a"},
+		"earlier cancels":          {proposal: Decision{ID: "a"}, holder: pending, expectedWrites: "cancel b,yes a", expectedWait: maxGraceTime},
+		"later is refused":         {proposal: Decision{ID: "c"}, holder: pending, expectedWrites: "no c", expectedWait: maxGraceTime},
+		"later overtakes a veto":   {proposal: Decision{ID: "c"}, holder: pending, next: vetoed, expectedWrites: "yes c", expectedWait: maxGraceTime / 2},
+		"unsafe cancels nothing":   {proposal: Decision{ID: "a"}, holder: pending, checkErr: errors.New(strings.Repeat("€", 99)), expectedWrites: "no a", expectedWait: maxGraceTime},
 		"earlier waits for a veto": {proposal: Decision{ID: "a"}, holder: pending, isCommitted: true, next: vetoed, expectedWrites: "yes a", expectedWait: time.Second},
 		"earlier yields to GO":     {proposal: Decision{ID: "a"}, holder: pending, isCommitted: true, next: scheduled, expectedWrites: "no a", expectedWait: time.Second},
 		"retry waits":              {proposal: Decision{ID: "c", RetryOf: "b"}, holder: pending, next: vetoed, expectedWrites: "yes c", expectedWait: time.Second},
@@ -78,10 +83,11 @@ func TestVoteOnHeldEquipment(t *testing.T) {
 				c := &Client{baseURL: "http://127.0.0.1", httpClient: &http.Client{Transport: station}}
 				interlocks := c.NewInterlocks(map[string]string{"Q2": "b"}, func(map[string]string) error { return test.saveErr })
 				go func() {
-					synctest.Wait()
 					if test.next.Outcome != "" {
-						time.Sleep(time.Second)
+						time.Sleep(test.expectedWait)
+						station.mutex.Lock()
 						station.decisions["b"] = test.next
+						station.mutex.Unlock()
 						_ = interlocks.Update(test.next)
 					}
 				}()
