@@ -1,0 +1,48 @@
+# The controller
+
+## Crossing proposals
+
+The example controller refused whichever proposal it got second. Two proposals that start together reach the members in different orders, so
+both were vetoed. The first idea was that a member cancels the later decision and votes for the earlier one. That gained almost nothing: a default
+request starts its levels at once, so a member that has voted can no longer cancel. The later decision still ends, by the veto of a member
+that holds the earlier one, and the earlier one only has to wait for that. This is the wait-die rule of databases, with wounding where it is possible.
+
+Real processes at 20% loss, 50 stations in groups of 5. Each group opens its next pair as soon as both initiators have an answer. The figures are the
+pairs in which one decision switched; both never did.
+
+| Rule | Default | Earliest |
+|---|---|---|
+| Refuse the second | 9 of 50 | 4 of 50 |
+| The earlier one cancels the later one | 10 of 50 | 10 of 50 |
+| It also waits if that is too late | 99, 100, 89 of 100 | 98, 90, 98 of 100 |
+| **Both first wait 0.5 s** | 99, 100, 100 of 100 | 100, 100, 100 of 100 |
+
+The third row passed its first complete run, and only the repeats showed its two faults:
+
+- Relays invite members before admission has answered. An earlier proposal that was about to be refused as `busy` defeated the later one.
+- The next pair then overtook those vetoes, was refused for a dead holder, and left dead holders of its own.
+
+The short wait lets that news arrive, and delays only proposals that meet a conflict. Its one loss was a winner that ended `below_threshold`.
+
+An order by a hash of the ID would be fair within a millisecond, but would let a new proposal cancel one that was scheduled long before. A lock inside
+the stations was not built either, since they do not know which actions share equipment.
+
+## The Modbus library
+
+A command that times out stays in the kernel's send queue, even after `close`, and would switch the breaker whenever the LAN returns. Only an
+abortive close prevents that.
+
+| Library | Verdict |
+|---|---|
+| simonvetter/modbus 1.6.4 (MIT) | Gives no access to the socket, and its connection timeout is fixed at 5 s, beyond the execution window |
+| **grid-x/modbus 1.5.1 (BSD)** | Takes a dialer, and never repeats a write |
+
+## Commands and results
+
+| Question | Choice |
+|---|---|
+| After a crash, repeat a command whose window is open? | No, though the example did. A breaker that reads open may have closed onto a fault and tripped |
+| Skip a device that is already in position? | The first draft did. The reversal of a stuck breaker then left its latched close command set. A ready device now always gets its command, so toggling commands are refused |
+| Reset a latched command after a failure? | No. If only the status contact is broken, that would switch the breaker back unasked |
+| Report `failed` for a device that cannot be read? | No. A result is final, and `unconfirmed` says what is known |
+| One interlock for the station? | One for each device, or a decision that is scheduled an hour ahead would block every other bay |
