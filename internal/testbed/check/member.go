@@ -243,13 +243,15 @@ func (m *memberCheck) checkResultAfterRestart(deadline time.Duration) {
 // dark or partitioned since. With no peer to confirm its clock, it must wait that long.
 func (m *memberCheck) mayAwaitClock(at time.Duration) bool {
 	g := m.group
+	// A member without GO may never have learned that the others executed before the deadline.
+	duration := m.getResultDeadline() + g.notAfter - g.executeAt - g.startedAt
 	isCutOff := func(span interval) bool {
 		return m.timeline.hasCondition(dark, span.start, span.end) ||
 			g.hasFault(g.listRoute(), span, func(f *Fault) bool { return f.Kind == history.FaultPartition })
 	}
 	return isCutOff(interval{at - recoveryTime, at}) && slices.ContainsFunc(g.result.Faults, func(kill Fault) bool {
 		return kill.Kind == history.FaultKill && slices.Contains(kill.Stations, int(m.station)) &&
-			kill.End <= at && at <= kill.End+g.notAfter-g.startedAt+recoveryTime && isCutOff(interval{kill.End, kill.End + recoveryTime})
+			kill.End <= at && at <= kill.End+duration+recoveryTime && isCutOff(interval{kill.End, kill.End + recoveryTime})
 	})
 }
 
