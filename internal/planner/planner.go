@@ -73,7 +73,15 @@ func (p *Planner) SetFleet(self *fleet.Station, f *fleet.Fleet) {
 // If there is none it returns CodeBusy where an idle fleet would have one, and else
 // CodeInfeasible with the nearest possible plan.
 func (p *Planner) Plan(request Request, conditions *prediction.Conditions) (Plan, error) {
-	p.planCount++
+	plan, err := p.findPlan(request, conditions)
+	// A refusal does not rotate the hubs, so that its nearest plan holds for the next request.
+	if err == nil {
+		p.planCount++
+	}
+	return plan, err
+}
+
+func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (Plan, error) {
 	best := p.chooseSchedule(request, conditions)
 	if best.isFeasible {
 		return best.buildPlan(), nil
@@ -107,14 +115,28 @@ func (p *Planner) Plan(request Request, conditions *prediction.Conditions) (Plan
 	}
 	best = shortest
 	if !best.isFeasible {
-		request.Rounds, request.Deadline = 0, decision.MaxDeadline
-		best = p.chooseSchedule(request, conditions)
+		best = p.chooseLongestSchedule(request, conditions)
 	}
 	if best.isFeasible {
 		nearest := best.buildPlan()
 		err.Nearest = new(nearest.Summarize())
 	}
 	return Plan{}, err
+}
+
+// chooseLongestSchedule returns the schedule with the most rounds that a request for decision.MaxDeadline may name.
+func (p *Planner) chooseLongestSchedule(request Request, conditions *prediction.Conditions) schedule {
+	request.Rounds, request.Deadline = 0, decision.MaxDeadline
+	longest := p.chooseSchedule(request, conditions)
+	if !longest.isFeasible {
+		return longest
+	}
+	// The model depends on Request.Rounds, so the same rounds may not fit once a request names them.
+	request.Rounds = int(findLargest(float64(request.MinRounds), float64(longest.rounds), func(rounds float64) bool {
+		request.Rounds = int(rounds)
+		return p.chooseSchedule(request, conditions).isFeasible
+	}))
+	return p.chooseSchedule(request, conditions)
 }
 
 // chooseSchedule prefers the area route, whose frames all decisions share, unless another is worth

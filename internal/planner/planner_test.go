@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,6 +81,15 @@ func requireRefusal(t *testing.T, err error, code decision.ErrorCode) *decision.
 
 func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
+// drawPlanner returns the planner of a random fleet, and its two kinds of link.
+func drawPlanner(t *testing.T, random *rand.Rand) (*Planner, []fleet.Link) {
+	drawLink := func() fleet.Link {
+		return fleet.Link{Rate: choose[fleet.BitRate](random, 9600, 64_000, 256_000, 2_000_000), Delay: choose[time.Duration](random, 2, 40, 300) * time.Millisecond}
+	}
+	links := []fleet.Link{drawLink(), drawLink()}
+	return newTestPlanner(t, choose(random, 0, 0, 2), func(int) fleet.Link { return choose(random, links...) }), links
+}
+
 func drawCase(random *rand.Rand, p *Planner) (Request, *prediction.Conditions) {
 	request := makeRequest(p, choose(random, 2, 3, 8, 20, protocol.MaxMembers), choose(random, 2, 20, 200, protocol.MaxRounds),
 		choose(random, time.Second, 5*time.Second, 30*time.Second, 5*time.Minute, decision.MaxDeadline))
@@ -145,11 +155,7 @@ func TestRandomRequestsGetValidPlansOrANearestOneThatWorks(t *testing.T) {
 	topologies, nearestCount := map[wire.Topology]bool{}, 0
 	for seed := range *seedCount {
 		random := rand.New(rand.NewPCG(seed, 0))
-		drawLink := func() fleet.Link {
-			return fleet.Link{Rate: choose[fleet.BitRate](random, 9600, 64_000, 256_000, 2_000_000), Delay: choose[time.Duration](random, 2, 40, 300) * time.Millisecond}
-		}
-		links := []fleet.Link{drawLink(), drawLink()}
-		p := newTestPlanner(t, choose(random, 0, 0, 2), func(int) fleet.Link { return choose(random, links...) })
+		p, links := drawPlanner(t, random)
 		for range 10 {
 			request, conditions := drawCase(random, p)
 			plan, err := p.Plan(request, conditions)
@@ -279,5 +285,56 @@ func TestObservedSlowdownLengthensAFreeDeadlineAndStartsTheLevelsEarlier(t *test
 	slow := requirePlan(t, p, makeRequest(p, 20, 50, 0), conditions).Spec
 	if ratio := float64(slow.SettleAt-max(slow.CommitAt, decision.DefaultVoteTime)) / float64(usual.SettleAt-max(usual.CommitAt, decision.DefaultVoteTime)); ratio < 1.5 || ratio > 2 {
 		t.Errorf("the levels get %g times as long, expected 1.5 to 2", ratio)
+	}
+}
+
+func TestRefusalDoesNotChangeTheNextPlan(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	request, conditions := makeRequest(p, 30, 100, 0), makeConditions(p, 0, 0)
+	expected := requirePlan(t, p, request, conditions).Hubs
+	require.Equal(t, "whether the next plan has the same hubs", slices.Equal(requirePlan(t, p, request, conditions).Hubs, expected), false)
+	p = newTestPlanner(t, 0, getRadioLink)
+	_, err := p.Plan(makeRequest(p, 30, 100, time.Second), conditions)
+	_ = requireRefusal(t, err, decision.CodeInfeasible)
+	require.Equal(t, "the hubs after a refusal", requirePlan(t, p, request, conditions).Hubs, expected)
+}
+
+func TestNearestPlanAtTheLongestDeadlineIsAccepted(t *testing.T) {
+	p := newTestPlanner(t, 0, func(index int) fleet.Link {
+		return fleet.Link{Rate: 2_000_000, Delay: time.Duration(40+260*(index%2)) * time.Millisecond}
+	})
+	for _, loss := range []float64{0.01, 0.3} {
+		for _, size := range []int{3, 8, 20, protocol.MaxMembers} {
+			request, conditions := makeRequest(p, size, protocol.MaxRounds, 0), makeConditions(p, loss, 300*time.Millisecond)
+			request.MinGo = 0.999
+			_, err := p.Plan(request, conditions)
+			nearest := requireRefusal(t, err, decision.CodeInfeasible).Nearest
+			request.Rounds, request.Deadline = nearest.Rounds, nearest.Deadline
+			requirePlan(t, p, request, conditions)
+		}
+	}
+}
+
+func TestLessLossNeverTurnsAStormPlanIntoARefusal(t *testing.T) {
+	p := newTestPlanner(t, 0, func(index int) fleet.Link {
+		if index%10 < 7 {
+			return fleet.Link{Rate: 1_000_000, Delay: 20 * time.Millisecond}
+		}
+		return fleet.Link{Rate: 256_000, Delay: 45 * time.Millisecond}
+	})
+	for _, size := range []int{5, 20, 40} {
+		for _, deadline := range []time.Duration{16 * time.Second, 20 * time.Second, 30 * time.Second} {
+			for _, isEarliest := range []bool{false, true} {
+				for _, loss := range []float64{0.2, 0.1, 0.05, 0.02, 0.005, 0.001, 0} {
+					request, conditions := makeRequest(p, size, 50, deadline), makeConditions(p, loss, 0)
+					request.IsEarliest = isEarliest
+					conditions.Classes[1].Mean, conditions.Classes[1].Deviation = 10*time.Millisecond, 6*time.Millisecond
+					conditions.MessageShare, conditions.Sharing, conditions.IntervalScale = 0.25, 30, 1
+					if _, err := p.Plan(request, conditions); err != nil {
+						t.Errorf("%d members at a loss of %g, with IsEarliest %t: %v", size, loss, isEarliest, err)
+					}
+				}
+			}
+		}
 	}
 }
