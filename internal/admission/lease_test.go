@@ -53,3 +53,11 @@ func TestBusyShareRefusesItsShareOfRequests(t *testing.T) {
 		require.Near(t, "the number of allowed requests", allowedCount, 1000*max(1-busyShare, 0), 1)
 	}
 }
+
+func TestUrgentRequestIgnoresTheBusyShareButNotTheLease(t *testing.T) {
+	g := Gate{lease: *newTestLease()}
+	require.ErrorContains(t, g.CheckLoad(0, 1, false), "no capacity")
+	require.NoError(t, g.CheckLoad(0, 1, true))
+	g.lease.Debit(int(g.lease.limit))
+	require.ErrorContains(t, g.CheckLoad(0, 0, true), "no capacity")
+}

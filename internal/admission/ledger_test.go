@@ -140,14 +140,14 @@ func TestNewCapacityAppliesToExistingReservations(t *testing.T) {
 	require.Near(t, "the frame share after the credit", l.GetUsage(0).FrameShare, 0, 1e-9)
 }
 
-func TestUrgentDecisionOvertakesTheQueueUnlessThatMakesAnotherLate(t *testing.T) {
+func TestEarlierDueTimeOvertakesTheQueueUnlessThatMakesAnotherLate(t *testing.T) {
 	l := NewLedger(testCapacity)
 	require.Equal(t, "the first decision waits", reserve(l, 0, makeInvitations(1, 2*time.Second)).IsWaiting(), false)
-	relaxed, urgent := reserve(l, 0, makeInvitations(5, 8*time.Second)), reserve(l, 0, makeInvitations(1, 3*time.Second))
-	require.Equal(t, "both others wait", relaxed.IsWaiting() && urgent.IsWaiting(), true)
+	relaxed, early := reserve(l, 0, makeInvitations(5, 8*time.Second)), reserve(l, 0, makeInvitations(1, 3*time.Second))
+	require.Equal(t, "both others wait", relaxed.IsWaiting() && early.IsWaiting(), true)
 	require.Equal(t, "a decision that would make the relaxed one late fits", reserve(l, 0, makeInvitations(1.5, 5*time.Second)) != nil, false)
 	l.TakeTurn(l.GetTurnAt())
-	require.Equal(t, "who waits after the next turn", [2]bool{relaxed.IsWaiting(), urgent.IsWaiting()}, [2]bool{true, false})
+	require.Equal(t, "who waits after the next turn", [2]bool{relaxed.IsWaiting(), early.IsWaiting()}, [2]bool{true, false})
 	l.Release(time.Second, relaxed)
 	require.Equal(t, "the next turn after a release", l.GetTurnAt(), clock.Never)
 }
@@ -225,4 +225,38 @@ func TestSustainedOverloadKeepsTheBusyShareUp(t *testing.T) {
 		meanBusyShare += l.GetUsage(now).BusyShare * step.Seconds() / time.Minute.Seconds()
 	}
 	require.Near(t, "the mean busy share", meanBusyShare, 1, 0.2)
+}
+
+func TestRelaxFreesCapacityAndDoesNotScaleSlack(t *testing.T) {
+	const share = 0.6
+	for slackShare, expected := range map[float64]float64{0: share / 3, 0.5: share / 2} {
+		l, cost := NewLedger(testCapacity), makeCost(0, share)
+		cost.Links[0].Slack = slackShare / cost.Links[0].FrameRate
+		first := reserve(l, 0, cost)
+		require.Equal(t, "a second decision fits before Relax", reserve(l, 0, makeCost(1, 0.4)) != nil, false)
+		l.Relax(0, first, 3)
+		require.Near(t, "the relaxed frame share", l.GetUsage(0).FrameShare, expected, expected*maxRounding)
+		second := reserve(l, 0, makeCost(1, 0.4))
+		require.Equal(t, "a second decision fits after Relax", second != nil, true)
+		l.Release(0, first)
+		l.Release(0, second)
+		require.Near(t, "the frame share after both credits", l.GetUsage(0).FrameShare, 0, 1e-9)
+	}
+}
+
+func TestUrgentDecisionGoesFirstAndDelaysOnlyNormalOnes(t *testing.T) {
+	makeUrgent := func(dueAt time.Duration) Cost {
+		cost := makeInvitations(2, dueAt)
+		cost.MayDelayOthers = true
+		return cost
+	}
+	l := NewLedger(testCapacity)
+	reserve(l, 0, makeInvitations(1, 2*time.Second))
+	normal := reserve(l, 0, makeInvitations(2, 3500*time.Millisecond))
+	require.Equal(t, "a normal decision fits", reserve(l, 0, makeInvitations(2, 4*time.Second)) != nil, false)
+	urgent := reserve(l, 0, makeUrgent(4*time.Second))
+	require.Equal(t, "the same decision fits if it is urgent", urgent != nil, true)
+	require.Equal(t, "an urgent decision that would make the first one late fits", reserve(l, 0, makeUrgent(3900*time.Millisecond)) != nil, false)
+	l.TakeTurn(l.GetTurnAt())
+	require.Equal(t, "whether the normal and the urgent decision still wait", [2]bool{normal.IsWaiting(), urgent.IsWaiting()}, [2]bool{true, false})
 }

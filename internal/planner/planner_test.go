@@ -153,7 +153,12 @@ func checkIdleLedgers(p *Planner, request Request, conditions *prediction.Condit
 
 func TestRandomRequestsGetValidPlansOrANearestOneThatWorks(t *testing.T) {
 	topologies, nearestCount := map[wire.Topology]bool{}, 0
+	// With these seeds the nearest plan has decision.MaxDeadline, or depends on the choice of a hub.
+	seeds := []uint64{172, 414, 417, 487, 521}
 	for seed := range *seedCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 0))
 		p, links := drawPlanner(t, random)
 		for range 10 {
@@ -299,22 +304,6 @@ func TestRefusalDoesNotChangeTheNextPlan(t *testing.T) {
 	require.Equal(t, "the hubs after a refusal", requirePlan(t, p, request, conditions).Hubs, expected)
 }
 
-func TestNearestPlanAtTheLongestDeadlineIsAccepted(t *testing.T) {
-	p := newTestPlanner(t, 0, func(index int) fleet.Link {
-		return fleet.Link{Rate: 2_000_000, Delay: time.Duration(40+260*(index%2)) * time.Millisecond}
-	})
-	for _, loss := range []float64{0.01, 0.3} {
-		for _, size := range []int{3, 8, 20, protocol.MaxMembers} {
-			request, conditions := makeRequest(p, size, protocol.MaxRounds, 0), makeConditions(p, loss, 300*time.Millisecond)
-			request.MinGo = 0.999
-			_, err := p.Plan(request, conditions)
-			nearest := requireRefusal(t, err, decision.CodeInfeasible).Nearest
-			request.Rounds, request.Deadline = nearest.Rounds, nearest.Deadline
-			requirePlan(t, p, request, conditions)
-		}
-	}
-}
-
 func TestLessLossNeverTurnsAStormPlanIntoARefusal(t *testing.T) {
 	p := newTestPlanner(t, 0, func(index int) fleet.Link {
 		if index%10 < 7 {
@@ -323,7 +312,7 @@ func TestLessLossNeverTurnsAStormPlanIntoARefusal(t *testing.T) {
 		return fleet.Link{Rate: 256_000, Delay: 45 * time.Millisecond}
 	})
 	for _, size := range []int{5, 20, 40} {
-		for _, deadline := range []time.Duration{16 * time.Second, 20 * time.Second, 30 * time.Second} {
+		for _, deadline := range []time.Duration{15 * time.Second, 16 * time.Second, 30 * time.Second} {
 			for _, isEarliest := range []bool{false, true} {
 				for _, loss := range []float64{0.2, 0.1, 0.05, 0.02, 0.005, 0.001, 0} {
 					request, conditions := makeRequest(p, size, 50, deadline), makeConditions(p, loss, 0)

@@ -64,6 +64,7 @@ type endpoint struct {
 	version uint32
 	// excessDelays holds the seconds by which each undisturbed round trip exceeded its nominal time.
 	excessDelays []float64
+	hasQueued    bool
 }
 
 func (e *endpoint) GetAdvert(*Link) ([]byte, uint32) { return e.advert, e.version }
@@ -74,7 +75,7 @@ func (e *endpoint) RecordRoundTrip(_ clock.Now, _ *Link, sample RoundTrip) (hasQ
 	if sample.IsUndisturbed {
 		e.excessDelays = append(e.excessDelays, (sample.Elapsed - sample.Nominal).Seconds())
 	}
-	return false
+	return e.hasQueued
 }
 
 func (e *endpoint) countFrames() uint64 { return e.sessions.GetNextCounter(e.link.peer.ID) }

@@ -97,3 +97,33 @@ func TestEstimateForgetsOldLoss(t *testing.T) {
 		require.Near(t, "the loss", report.Probability, probability, 0.03)
 	}
 }
+
+func TestLossIsZeroSoonAfterItEndsAndNeverWhileItLasts(t *testing.T) {
+	const period = 250 * time.Millisecond
+	for loss, timeout := range map[scheduler.Loss]time.Duration{{Probability: 0.2}: 8 * time.Second, {Probability: 0.2, Fade: 150 * time.Millisecond}: 40 * time.Second} {
+		p := newPair(t, 1, cellularLink, conditions{loss: loss})
+		opened, accepted := p.openChannel()
+		// getLeastLoss returns the least estimate during duration.
+		getLeastLoss := func(duration time.Duration) float64 {
+			least := 1.0
+			for range duration / period {
+				p.exchangeLevels(opened, accepted, 50*time.Millisecond, period)
+				least = min(least, p.ends[0].MeasureLoss(p.now.Mono).Probability)
+			}
+			return least
+		}
+		getLeastLoss(10 * time.Second)
+		require.Equal(t, fmt.Sprint("whether the estimate was zero during ", loss), getLeastLoss(5*time.Minute) == 0, false)
+		p.loss = scheduler.Loss{}
+		require.Equal(t, fmt.Sprint("the estimate ", timeout, " after ", loss), getLeastLoss(timeout), 0)
+	}
+}
+
+func TestLossInAFullQueueIsNotCounted(t *testing.T) {
+	p := newPair(t, 1, cellularLink, conditions{})
+	opened, accepted := p.openChannel()
+	p.exchangeLevels(opened, accepted, 50*time.Millisecond, 10*time.Second)
+	p.loss.Probability, p.ends[0].hasQueued = 0.3, true
+	p.exchangeLevels(opened, accepted, 50*time.Millisecond, 10*time.Second)
+	require.Equal(t, "the loss", p.ends[0].MeasureLoss(p.now.Mono).Loss, scheduler.Loss{})
+}
