@@ -53,12 +53,19 @@ A prototype had seven times the false alarms of the fixed time, for no known rea
 
 | The scenario's 20 s disk stall starts at | Fixed time, 2568f34 | Earliest execution |
 |---|---|---|
-| 10 s, as shipped | 6 | 21 |
-| 22 s | 22 | 10 |
+| 10 s, as shipped | 6 | 30 |
+| 22 s | 22 | 14 |
 
-All 21 have one cause: the stalled member switches, and cannot save its result within 12 s. With a fixed deadline of 15 s, nothing executes
+An earlier planner gave 21 and 10, and its histories show one cause for all 21: the stalled member switches, and cannot save its result within 12 s. With a fixed deadline of 15 s, nothing executes
 in the first 5 s of the shipped stall. So the rise came from the scenario's timing. Passing on unsaved results would remove these alarms,
 but a result that peers hold and the own disk lacks is how a rollback is detected.
+
+## Adversaries that misled
+
+- `hold-at-cutoff` split 235 of 2,000 at R = 10, whose interval lies above the bound. With 20,000 trials it split 10.03% (9.61 to 10.45).
+- `disk-failure` showed 100% at R = 50. Its isolated victim was still waiting out the decision's duration when the run ended, and a missing
+  answer counts as a split. In a run that is long enough it splits 1.3%.
+- `scheduled-cut` reached only half the bound while its decisions started their levels at different times. With a common start it reaches 8%.
 
 ## What is not claimed
 

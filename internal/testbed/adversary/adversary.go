@@ -34,7 +34,7 @@ func List() []Adversary {
 		{"hold-at-cutoff", "keeps each level from the last voter until its cutoff, and for good once any view changes", buildGroupWorld, holdAtCutoff},
 		{"crash-after-vote", "kills the last voter once it has sent its final YES, until after the deadline", buildGroupWorld, crashAfterVote},
 		{"crash-in-sync", "kills the last voter during its first write after the vote, for one second", buildGroupWorld, crashInSync},
-		{"disk-failure", "fails the last voter's writes after its YES, and kills and isolates it at the deadline", buildGroupWorld, failDisk},
+		{"disk-failure", "fails the last voter's writes after its YES, and kills and isolates it at the deadline", buildLongGroupWorld, failDisk},
 		{"scheduled-cut", "drops everything sent to one member of each of 100 decisions at a fixed time", buildScheduledCutWorld, nil},
 		{"tower", "takes a tower down under hundreds of live decisions, until their deadlines", buildTowerWorld, nil},
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/adversary"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/twophase"
@@ -114,4 +115,15 @@ func TestIntervalMatchesBinomialTails(t *testing.T) {
 			t.Errorf("interval %v to %v for %d of %d has a tail of %v, expected 0.025", result.Lower, result.Upper, result.Splits, result.Trials, tail)
 		}
 	}
+}
+
+// The victim's wait grows with the deadline, and at this one it outlasts the final queries of a short run.
+func TestDiskFailureWaitsForIsolatedVictim(t *testing.T) {
+	t.Parallel()
+	found, err := adversary.Find("disk-failure")
+	require.NoError(t, err)
+	experiment := adversary.Experiment{Adversary: found, Rounds: 50, Timing: decision.TimingEarliest, Trials: 10, Seed: 1}
+	result, err := experiment.Run(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "ExceedsBound and FirstViolation", []any{result.ExceedsBound, result.FirstViolation}, []any{false, ""})
 }

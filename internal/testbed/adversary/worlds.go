@@ -42,6 +42,16 @@ func buildGroupWorld(terms scenario.Terms, seed uint64) (*scenario.World, error)
 	return world, nil
 }
 
+// buildLongGroupWorld lasts until a member that restarts in isolation at the deadline has waited the
+// decision's full duration again. Without its answer, every decision would count as a possible split.
+func buildLongGroupWorld(terms scenario.Terms, seed uint64) (*scenario.World, error) {
+	world, err := buildGroupWorld(terms, seed)
+	if err == nil {
+		world.Scenario.Duration = 2 * terms.Deadline
+	}
+	return world, err
+}
+
 // buildScheduledCutWorld returns a burst of decisions that have one victim each. From a fixed time during
 // their levels, a one-way partition stops the victims from receiving.
 func buildScheduledCutWorld(terms scenario.Terms, seed uint64) (*scenario.World, error) {
