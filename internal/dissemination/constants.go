@@ -45,13 +45,13 @@ const (
 	partialReportDelay = time.Second
 	// The time between two such reports doubles from minPartialInterval to maxPartialInterval.
 	minPartialInterval, maxPartialInterval = 500 * time.Millisecond, 4 * time.Second
-	// Up to maxHelperCount helpers try in turns of turnLevels level times: about a handshake, an
+	// Up to maxHelperCount helpers make successive attempts of attemptLevels level times: about a handshake, an
 	// invitation and a report. Several at once are safe, but cost traffic.
-	maxHelperCount = 3
-	turnLevels     = 2
-	minTurnTime    = 400 * time.Millisecond
-	// silenceTurns turns after its first report was due, a relay counts as lost although its link works.
-	silenceTurns = 2
+	maxHelperCount    = 3
+	attemptLevels     = 2
+	minAttemptTimeout = 400 * time.Millisecond
+	// silenceAttempts attempt timeouts after its first report was due, a relay counts as lost although its link works.
+	silenceAttempts = 2
 	// reviewInterval is the time between looks at a failover that waits, and between two coverages on a link.
 	reviewInterval = 200 * time.Millisecond
 	// A station that hears nobody and suspects isolationLinkCount peers has lost its own link. Nearly all

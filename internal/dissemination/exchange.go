@@ -37,7 +37,7 @@ type exchange struct {
 	all         protocol.MemberSet
 	pacer       pacer
 	reservation *admission.Reservation
-	// isQueued means that the invitations wait for the reservation's turn.
+	// isQueued means that the invitations wait for the reservation's dispatch.
 	isQueued bool
 
 	knowledge
@@ -125,7 +125,7 @@ func (x *exchange) setPhase(now clock.Now, next phase) {
 		// By then nearly every member has seen level K+1 for itself.
 		x.partialAt = now.Mono + x.pacer.getPeriod()
 	}
-	// The members of a vetoed decision are still told of it in their turn, unless it was never admitted.
+	// The members of a vetoed decision are still told of it at its dispatch, unless it was never admitted.
 	if next >= phaseAllGo && (!x.isQueued || next != phaseVetoed || x.veto.Veto.GetReason() == decision.ReasonRefused) {
 		x.releaseReservation()
 	}
@@ -155,7 +155,8 @@ func (x *exchange) mergeState(now clock.Now, other protocol.State) (isNew bool) 
 		return false
 	}
 	previousLevel := x.state.Level
-	if x.state, x.voted = merged, x.voted|merged.Seen; merged.Level > 0 {
+	x.state, x.voted = merged, x.voted|merged.Seen
+	if merged.Level > 0 {
 		x.voted = x.all
 		x.setPhase(now, phaseLevels)
 	}
@@ -199,7 +200,8 @@ func (x *exchange) scheduleRelease(now clock.Now) {
 	if x.state.Seen != 0 && !x.key.isDirect {
 		releaseAt, isShared = now.Mono, false
 	}
-	if x.releaseAt, x.reportAt = releaseAt, 0; isShared {
+	x.releaseAt, x.reportAt = releaseAt, 0
+	if isShared {
 		x.reportAt = releaseAt + p.Period
 	}
 }
@@ -248,12 +250,14 @@ func (x *exchange) update(now clock.Now) {
 	}
 	if now.Mono >= max(x.partialAt, x.renewPartialAt) && (x.partial.voted != x.voted || x.partial.switched != x.switched) {
 		x.partialInterval = min(max(2*x.partialInterval, minPartialInterval), maxPartialInterval)
-		if x.renewPartialAt = now.Mono + x.partialInterval; !x.mayAwaitInvitations(now) {
+		x.renewPartialAt = now.Mono + x.partialInterval
+		if !x.mayAwaitInvitations(now) {
 			x.partial = x.knowledge
 		}
 	}
-	x.isVotingOver = !x.key.isDirect && now.Mono > x.pacer.voteBy+silenceTurns*x.pacer.getTurnTime()
-	if x.needsReview = false; x.key.isDirect {
+	x.isVotingOver = !x.key.isDirect && now.Mono > x.pacer.voteBy+silenceAttempts*x.pacer.getAttemptTimeout()
+	x.needsReview = false
+	if x.key.isDirect {
 		x.connectHub(now)
 	} else {
 		x.reviewRoot(now)

@@ -15,9 +15,9 @@ import (
 // cover a dead relay, a cut between two relays and a cut between a member and its relay, and need no
 // agreement on who takes over:
 //
-//   - A relay requests its missing members from a helper, and from one more after each turn.
+//   - A relay requests its missing members from a helper, and from one more after each attempt timeout.
 //   - A helper that hears the relay of a requested member forwards that relay's reports.
-//   - A missing member that nobody forwards is an orphan. The helpers invite it, one in each turn.
+//   - A missing member that nobody forwards is an orphan. The helpers invite it, one in each attempt.
 //   - A helper releases a member once its own relay, or an earlier helper, serves it.
 
 // failover is the part of an exchange that says whom the relay serves.
@@ -26,7 +26,7 @@ type failover struct {
 	served, reachable protocol.MemberSet
 	// missing is as of the last reviewCoverage, and unreachable is the part of it that no relay forwards.
 	missing, unreachable protocol.MemberSet
-	// needsReview means that something waits for a turn or for a link, neither of which causes an event.
+	// needsReview means that something waits for an attempt timeout or for a link, neither of which causes an event.
 	needsReview bool
 	// root is nil unless the route has one; see root.go.
 	root *peerEdge
@@ -70,7 +70,8 @@ func (x *exchange) getAwaited() protocol.MemberSet {
 
 // reviewCoverage applies the failover rules. publishToPeers then sends the resulting requests.
 func (x *exchange) reviewCoverage(now clock.Now) {
-	if x.missing = 0; x.isDeferred && x.voted.Covers(x.getAssigned()) {
+	x.missing = 0
+	if x.isDeferred && x.voted.Covers(x.getAssigned()) {
 		// A helper has invited the members, and gives them back now.
 		x.endDeferral(now)
 	}
@@ -78,7 +79,7 @@ func (x *exchange) reviewCoverage(now clock.Now) {
 		return
 	}
 	if x.node.isolation.isRecovering(now) || x.isDeferred {
-		x.restartTurns(now)
+		x.restartAttempts(now)
 		return
 	}
 	x.checkSilence(now)
@@ -109,27 +110,28 @@ func (x *exchange) reviewCoverage(now clock.Now) {
 	x.unreachable = x.missing &^ forwarded
 }
 
-// handleOrphans requests and takes over orphans, which are assigned to owner, as their turns come.
+// handleOrphans requests and takes over orphans, which are assigned to owner, as the attempts time out.
 func (x *exchange) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.MemberSet, hasLostPeer bool) {
-	if x.needsReview = true; owner.orphanedAt == clock.Never {
+	x.needsReview = true
+	if owner.orphanedAt == clock.Never {
 		owner.orphanedAt, owner.areaHeardAt = now.Mono, clock.Never
 	}
-	turn := int((now.Mono - owner.orphanedAt) / x.pacer.getTurnTime())
+	attempt := int((now.Mono - owner.orphanedAt) / x.pacer.getAttemptTimeout())
 	// If no member of a lost relay answers anyone, its area is dark, and further helpers would not help.
 	isAreaAlive := owner.isSelf() || owner.isUsable() || x.getAwaited()&owner.getAssigned() != orphans
 	helpers := x.listHelpers(owner, isAreaAlive || x.getAssigned() == 0)
 	switch {
 	case x.isRoot() && owner.isUsable():
-		requestMembers(helpers, turn, orphans)
+		requestMembers(helpers, attempt, orphans)
 	case !owner.isSelf() && !hasLostPeer:
 		// With every relay in reach, the helpers see for themselves whom the owner has given up.
 	case isAreaAlive:
-		requestMembers(helpers, turn+1, orphans)
+		requestMembers(helpers, attempt+1, orphans)
 	default:
 		requestMembers(helpers, 1, orphans)
 	}
 	switch {
-	case !isOwnTurn(helpers, owner, orphans, turn):
+	case !isOwnAttemptDue(helpers, owner, orphans, attempt):
 	case owner.isUsable() || x.confirmArea(now, owner):
 		x.takeOver(now, orphans)
 	default:
@@ -137,12 +139,12 @@ func (x *exchange) handleOrphans(now clock.Now, owner *peerEdge, orphans protoco
 	}
 }
 
-// restartTurns forgets how long the relay has waited for others, since it could not have heard them.
-func (x *exchange) restartTurns(now clock.Now) {
+// restartAttempts forgets how long the relay has waited for others, since it could not have heard them.
+func (x *exchange) restartAttempts(now clock.Now) {
 	x.needsReview = true
 	for index := range x.peers {
 		e := &x.peers[index]
-		e.orphanedAt, e.requested, e.silentAt = clock.Never, 0, max(e.silentAt, now.Mono+silenceTurns*x.pacer.getTurnTime())
+		e.orphanedAt, e.requested, e.silentAt = clock.Never, 0, max(e.silentAt, now.Mono+silenceAttempts*x.pacer.getAttemptTimeout())
 	}
 }
 
@@ -154,7 +156,7 @@ func (x *exchange) checkSilence(now clock.Now) {
 			e.silentAt = clock.Never
 		case !e.link.IsReachable() || x.node.IsCongested(now, e.link):
 			// The offer is waiting behind others, and a takeover would only add to them.
-			e.silentAt = max(e.silentAt, now.Mono+recoveryTime+silenceTurns*x.pacer.getTurnTime())
+			e.silentAt = max(e.silentAt, now.Mono+recoveryTime+silenceAttempts*x.pacer.getAttemptTimeout())
 		case now.Mono >= e.silentAt:
 			e.isSilent = true
 		}
@@ -202,14 +204,14 @@ func requestMembers(helpers []*peerEdge, helperCount int, members protocol.Membe
 	}
 }
 
-// isOwnTurn reports whether this relay invites the orphans now. Forwarding needs no new links, so a
+// isOwnAttemptDue reports whether this relay invites the orphans now. Forwarding needs no new links, so a
 // relay that has lost their owner first lets another helper answer, unless that one has lost it too.
-func isOwnTurn(helpers []*peerEdge, owner *peerEdge, orphans protocol.MemberSet, turn int) bool {
+func isOwnAttemptDue(helpers []*peerEdge, owner *peerEdge, orphans protocol.MemberSet, attempt int) bool {
 	rank := slices.IndexFunc(helpers, (*peerEdge).isSelf)
 	if rank == 0 && !owner.isUsable() && len(helpers) > 1 && helpers[1].getAssigned() != 0 && helpers[1].received.Requested&orphans == 0 {
-		return turn > 0
+		return attempt > 0
 	}
-	return rank >= 0 && turn >= rank
+	return rank >= 0 && attempt >= rank
 }
 
 // takeOver invites the orphans that are not known to be out of reach.
@@ -235,13 +237,13 @@ func (x *exchange) confirmArea(now clock.Now, owner *peerEdge) bool {
 		}
 		owner.areaHeardAt = now.Mono
 	}
-	return hasWaitedForReturn(now, owner.orphanedAt, owner.areaHeardAt, x.pacer.getTurnTime())
+	return hasWaitedForReturn(now, owner.orphanedAt, owner.areaHeardAt, x.pacer.getAttemptTimeout())
 }
 
 // hasWaitedForReturn reports whether a relay that was lost at lostAt is given up, now that stations around it
 // have answered at heardAt. If they were slow to, an outage may be ending, and it gets as long again to return.
-func hasWaitedForReturn(now clock.Now, lostAt, heardAt, turnTime time.Duration) bool {
-	return now.Mono-heardAt >= min(heardAt-lostAt-turnTime, recoveryTime)
+func hasWaitedForReturn(now clock.Now, lostAt, heardAt, attemptTimeout time.Duration) bool {
+	return now.Mono-heardAt >= min(heardAt-lostAt-attemptTimeout, recoveryTime)
 }
 
 // probeAny reports whether any of stations answers, and otherwise probes the first few but lost.
@@ -253,7 +255,8 @@ func (n *Node) probeAny(now clock.Now, stations []fleet.StationID, lost *transpo
 			return true
 		}
 		if l != lost && probeCount < areaProbeCount {
-			if probeCount++; n.AllowAlternatePeer(now) {
+			probeCount++
+			if n.AllowAlternatePeer(now) {
 				l.Probe(now)
 			}
 		}

@@ -257,7 +257,8 @@ func (c *cluster) publishClaim(s *station, m *trialMember) {
 		m.handle.Close(c.now)
 		m.handle = nil
 	case m.votesNo || isInitiator && t.answer == wire.KindRefused:
-		if m.isVetoed = true; m.handle.GetClaim().Kind != wire.KindVeto {
+		m.isVetoed = true
+		if m.handle.GetClaim().Kind != wire.KindVeto {
 			m.handle.SetClaim(c.now, wire.Value{Kind: wire.KindVeto, Members: protocol.OnlyMember(m.index), Veto: &decision.Veto{}})
 		}
 	case m.isVetoed || m.level > c.levelLimit:

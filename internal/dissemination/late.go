@@ -20,7 +20,7 @@ type lateQueue struct {
 	timer     clock.Timer
 }
 
-// deferStart keeps the invitations and offers of x back until its turn.
+// deferStart keeps the invitations and offers of x back until it leaves the queue.
 func (n *Node) deferStart(now clock.Now, x *exchange) {
 	q := &n.lateQueue
 	for len(q.exchanges) > 0 && !q.exchanges[0].isLive() {

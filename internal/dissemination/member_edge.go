@@ -77,7 +77,8 @@ func (x *exchange) reinviteMembers(now clock.Now) {
 
 func (e *memberEdge) updateReachable() {
 	x, member := e.exchange, protocol.OnlyMember(e.index)
-	if x.reachable &^= member; e.link.IsReachable() {
+	x.reachable &^= member
+	if e.link.IsReachable() {
 		x.reachable |= member & x.served
 	}
 }

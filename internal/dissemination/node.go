@@ -35,7 +35,7 @@ type Host interface {
 	GetSyncTime(l *transport.Link) time.Duration
 	// RecordLevelTime takes the mean time of the last levels of an offer that ran as fast as they could.
 	RecordLevelTime(now clock.Now, offer *wire.Offer, observed time.Duration)
-	// IsQueueing reports whether invitations wait for their turns at this relay or at one that it hears.
+	// IsQueueing reports whether invitations wait for dispatch at this relay or at one that it hears.
 	IsQueueing() bool
 	// Relax multiplies the frame intervals of a reservation by factor.
 	Relax(reservation *admission.Reservation, factor float64)
@@ -169,7 +169,7 @@ func (n *Node) watchChannel(c *transport.Channel, owner endpoint) *transport.Cha
 }
 
 func (n *Node) acceptChannel(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
-	// A hub may make contact as soon as it has the offer, while this station's invitation waits for its turn.
+	// A hub may make contact as soon as it has the offer, while this station's invitation waits for dispatch.
 	hubEndAt := now.Mono + wire.MaxOfferTime + placeholderLifetime
 	if opening.Role == wire.RoleRelay {
 		m := n.ensureMember(now, opening.ID)

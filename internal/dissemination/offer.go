@@ -138,14 +138,14 @@ func (x *exchange) startRelay(now clock.Now, sender fleet.StationID, opening *wi
 	// Of two relays the earlier one opens their channel, unless one of them has brought the offer. A
 	// relay that joins after the opening call may have missed those channels.
 	for index := range x.offer.Route {
-		x.peers[index].silentAt = reportDueAt + silenceTurns*x.pacer.getTurnTime()
+		x.peers[index].silentAt = reportDueAt + silenceAttempts*x.pacer.getAttemptTimeout()
 		x.peers[index].mustOpen = route[index].Members != 0 && (index > x.selfIndex || opening.IsConfirmed || x.getAssigned() == 0)
 	}
 	x.serveMembers(now, x.getAssigned())
 	return refusal, true
 }
 
-// StartInvitations takes in that the turn of a decision's reservation has come.
+// StartInvitations takes in that a decision's reservation has been dispatched.
 func (n *Node) StartInvitations(now clock.Now, id decision.ID) {
 	x := n.exchanges[exchangeKey{id: id}]
 	x.isQueued, x.partialAt = false, max(x.partialAt, now.Mono+x.pacer.LevelTime)
@@ -154,7 +154,8 @@ func (n *Node) StartInvitations(now clock.Now, id decision.ID) {
 			e.invite(now)
 		}
 	}
-	if x.offerToWiredHubs(now); x.phase == phaseVetoed {
+	x.offerToWiredHubs(now)
+	if x.phase == phaseVetoed {
 		x.releaseReservation()
 	}
 	x.update(now)
@@ -188,7 +189,7 @@ func (x *exchange) distribute(now clock.Now, isConfirmed bool) {
 	}
 }
 
-// offerToWiredHubs waits for the invitations' turn, since the hubs at once contact every member.
+// offerToWiredHubs waits for the invitations' dispatch, since the hubs at once contact every member.
 func (x *exchange) offerToWiredHubs(now clock.Now) {
 	if !x.isDistributor || x.isQueued || x.phase == phaseVetoed || x.offer.Pace.Topology != wire.TopologyWired {
 		return
@@ -251,7 +252,8 @@ func (x *exchange) connectHub(now clock.Now) {
 		return
 	}
 	for index := range x.peers {
-		if e := &x.peers[index]; index > x.selfIndex {
+		e := &x.peers[index]
+		if index > x.selfIndex {
 			e.mustOpen = true
 		} else if !e.isHeard {
 			// Behind a NAT the other hub's frames arrive only after one has gone out to it.

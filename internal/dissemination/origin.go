@@ -103,7 +103,8 @@ func (o *origin) receiveValue(now clock.Now, c *transport.Channel) {
 		o.close()
 	default:
 		o.answer(value)
-		if o.isDelivered = true; o.lostAt == clock.Never {
+		o.isDelivered = true
+		if o.lostAt == clock.Never {
 			o.node.timers.Set(&o.timer, o.getEndAt())
 		}
 	}
@@ -117,7 +118,8 @@ func (o *origin) handleReachability(now clock.Now) {
 	}
 	// Something has failed, so nothing is guaranteed.
 	o.answer(wire.Value{Kind: wire.KindAccepted})
-	if o.lostAt, o.routeHeardAt = now.Mono, clock.Never; !o.isDelivered {
+	o.lostAt, o.routeHeardAt = now.Mono, clock.Never
+	if !o.isDelivered {
 		o.channel.Close()
 	}
 	o.reviewLoss(now)
@@ -134,10 +136,11 @@ func (o *origin) reviewLoss(now clock.Now) {
 		o.close()
 	case o.link.IsReachable():
 		o.lostAt = clock.Never
-		if o.node.timers.Set(&o.timer, o.getEndAt()); !o.channel.IsOpen() {
+		o.node.timers.Set(&o.timer, o.getEndAt())
+		if !o.channel.IsOpen() {
 			o.sendOffer(now)
 		}
-	case o.routeHeardAt != clock.Never && hasWaitedForReturn(now, o.lostAt, o.routeHeardAt, o.pacer.getTurnTime()):
+	case o.routeHeardAt != clock.Never && hasWaitedForReturn(now, o.lostAt, o.routeHeardAt, o.pacer.getAttemptTimeout()):
 		o.takeOver(now)
 	default:
 		o.link.Probe(now)

@@ -112,8 +112,10 @@ func (p *pacer) relaxInterval(now time.Duration, level protocol.Level) (factor f
 // hasSpareTime reports whether the levels start late enough for a message to wait for a timeout.
 func (p *pacer) hasSpareTime() bool { return p.commitAt-p.createdAt > 4*p.LevelTime }
 
-// getTurnTime returns how long a helper gets before the next one tries.
-func (p *pacer) getTurnTime() time.Duration { return max(minTurnTime, turnLevels*p.LevelTime) }
+// getAttemptTimeout returns how long a helper gets before the next one tries.
+func (p *pacer) getAttemptTimeout() time.Duration {
+	return max(minAttemptTimeout, attemptLevels*p.LevelTime)
+}
 
 // isLate reports whether an offer that starts only now has been held up by more than one failover.
 func (p *pacer) isLate(now time.Duration) bool {

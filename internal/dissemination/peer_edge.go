@@ -229,7 +229,8 @@ func (e *peerEdge) open(now clock.Now, coverage wire.Coverage, isOffer bool) {
 		}
 	}
 	// The previous opening may never arrive, so its seals are sent again.
-	if e.sentSeals = e.getDueSeals(); isOffer || e.sentSeals != 0 {
+	e.sentSeals = e.getDueSeals()
+	if isOffer || e.sentSeals != 0 {
 		offer := *x.offer
 		offer.Sealed, opening.Offer = e.sentSeals, &offer
 	}

@@ -61,7 +61,8 @@ func TestOneFaultAtAnyTimeCostsNoDecision(t *testing.T) {
 		var trials []*trial
 		for second := range 26 {
 			trials = append(trials, c.openRandom())
-			if c.advance(time.Second); second != 19 {
+			c.advance(time.Second)
+			if second != 19 {
 				continue
 			}
 			switch relay := c.drawStation(3); c.random.IntN(4) {

@@ -37,7 +37,7 @@ func (x *exchange) reviewRoot(now clock.Now) {
 		e.isBehindRoot = isRootUsable && !e.isRoot() && !e.isSelf() && x.root.received.Requested&e.getAssigned() == 0
 		if wasBehindRoot && !e.isBehindRoot {
 			// The peer may still hear the root, and then opens no channel by itself.
-			e.mustOpen, e.isSilent, e.silentAt = e.getAssigned() != 0, false, now.Mono+silenceTurns*x.pacer.getTurnTime()
+			e.mustOpen, e.isSilent, e.silentAt = e.getAssigned() != 0, false, now.Mono+silenceAttempts*x.pacer.getAttemptTimeout()
 		}
 	}
 }

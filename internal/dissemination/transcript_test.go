@@ -153,7 +153,8 @@ func (s *script) execute(command string, arguments []string) (output []string) {
 		s.trial = s.open(s.parseParameters(arguments))
 	case "run", "skip":
 		s.messages = nil
-		if s.advance(s.parseDuration(arguments[0])); command == "run" {
+		s.advance(s.parseDuration(arguments[0]))
+		if command == "run" {
 			return s.formatMessages(strings.Join(arguments[1:], " "))
 		}
 	case "status":

@@ -49,7 +49,7 @@ func (c Capacity) GetCellRate() float64 {
 
 // Flow is one link's position in the schedule.
 type Flow struct {
-	// Send is called when it is the link's turn.
+	// Send is called at the link's transmit opportunity.
 	Send    func(now clock.Now)
 	timer   clock.Timer
 	dueAt   time.Duration

@@ -24,7 +24,8 @@ func addFlows(s *Scheduler, count int, interval time.Duration, isInCell bool) []
 		flow := &Flow{}
 		flow.Send = func(now clock.Now) {
 			frameCounts[index]++
-			if s.RecordSent(now.Mono, FrameBytes, isInCell); isInCell {
+			s.RecordSent(now.Mono, FrameBytes, isInCell)
+			if isInCell {
 				s.RecordReceived(FrameBytes, true)
 			}
 			spacing := clock.Scale(interval, s.GetIntervalScale())
@@ -91,7 +92,8 @@ func TestWaitingFlowsGoInOrderOfDueTimePlusSpacing(t *testing.T) {
 	flows := make([]Flow, 5)
 	for index, milliseconds := range [][2]time.Duration{{10, 500}, {300, 10}, {20, 100}, {5, 900}, {1, 1}} {
 		flows[index].Send = func(now clock.Now) {
-			if order = append(order, index); now.Mono < time.Second-linkBurst {
+			order = append(order, index)
+			if now.Mono < time.Second-linkBurst {
 				t.Errorf("flow %d was sent at %v, before the link was free", index, now.Mono)
 			}
 		}

@@ -29,7 +29,8 @@ func (l *Link) fillItems(now time.Duration, frame *wire.Frame, counter uint64, s
 	f := filler{Link: l, frame: frame, now: now, counter: counter, ackDelay: clock.Never}
 	wasFull := l.hasLeftOverItem
 	l.hasLeftOverItem = false
-	if f.addParities(); l.isSuspected {
+	f.addParities()
+	if l.isSuspected {
 		return f.ackDelay
 	}
 	f.space = newFrameSpace(frame, l.transport.plaintext)

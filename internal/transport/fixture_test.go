@@ -45,7 +45,8 @@ func (p *lossProcess) isLost(random *rand.Rand, loss scheduler.Loss, now time.Du
 	probability := loss.Probability
 	if loss.Fade > 0 {
 		correlation := math.Exp(-float64(now-p.sampledAt) / (float64(loss.Fade) * (1 - loss.Probability)))
-		if probability *= 1 - correlation; p.isFading {
+		probability *= 1 - correlation
+		if p.isFading {
 			probability += correlation
 		}
 	}
@@ -154,7 +155,8 @@ func (p *pair) transmit(side int) (wakeAt time.Duration) {
 	e := p.ends[side]
 	datagrams, wakeAt := e.Transmit(p.now)
 	for _, datagram := range datagrams {
-		if p.longestPayload = max(p.longestPayload, len(datagram.Payload)); p.longestPayload > maxPayloadBytes {
+		p.longestPayload = max(p.longestPayload, len(datagram.Payload))
+		if p.longestPayload > maxPayloadBytes {
 			p.Fatalf("a datagram has %d bytes, expected at most %d", p.longestPayload, maxPayloadBytes)
 		}
 		if e.loss.isLost(p.random, p.loss, p.now.Mono) || e.isCut {
@@ -165,7 +167,8 @@ func (p *pair) transmit(side int) (wakeAt time.Duration) {
 			at += p.drawDuration(p.replayDelay)
 		}
 		next := delivery{1 - side, slices.Clone(datagram.Payload)}
-		if p.inFlight.Push(at, next); p.random.Float64() < p.replayShare {
+		p.inFlight.Push(at, next)
+		if p.random.Float64() < p.replayShare {
 			p.inFlight.Push(at+p.drawDuration(p.replayDelay), next)
 		}
 	}

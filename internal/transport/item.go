@@ -67,7 +67,8 @@ func (l *Link) sweepItems(now time.Duration) (dueAt, spacing time.Duration) {
 		if it.expiresAt != 0 && it.expiresAt <= now {
 			it.channel.Close()
 		}
-		if it.isListed = it.isPending; !it.isPending {
+		it.isListed = it.isPending
+		if !it.isPending {
 			continue
 		}
 		kept = append(kept, it)

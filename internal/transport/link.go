@@ -130,7 +130,8 @@ func (l *Link) reset() {
 	for _, c := range channels {
 		owner := c.Owner
 		c.Close()
-		if c.Owner = owner; owner != nil {
+		c.Owner = owner
+		if owner != nil {
 			l.transport.emit(Event{Kind: EventReset, Link: l, Channel: c})
 		}
 	}
@@ -147,7 +148,8 @@ func (l *Link) GetRole() Role { return l.role }
 
 // SetRole replaces the link's role.
 func (l *Link) SetRole(now clock.Now, role Role) {
-	if l.role = role; role.Keepalive > 0 && !l.isLoopback() {
+	l.role = role
+	if role.Keepalive > 0 && !l.isLoopback() {
 		l.wakeBy(now.Mono, role.Keepalive)
 	}
 }
@@ -186,7 +188,7 @@ func (l *Link) getSlot(spacing time.Duration) time.Duration {
 	return l.lastSentAt + max(spacing, l.minGap)
 }
 
-// wakeBy moves the link's turn earlier. An early turn is harmless: transmit recomputes the time.
+// wakeBy moves the link's transmit opportunity earlier. An early one is harmless: transmit recomputes the time.
 func (l *Link) wakeBy(at, spacing time.Duration) {
 	if !l.isRemoved {
 		l.transport.scheduler.Expedite(&l.flow, at, spacing)

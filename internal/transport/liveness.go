@@ -70,7 +70,7 @@ func (l *Link) Announce(now clock.Now) {
 	l.wakeBy(now.Mono, l.path.roundTrip)
 }
 
-// DelayStart postpones the link's first handshake, so that stations that start together take turns.
+// DelayStart postpones the link's first handshake, so that stations that start together are staggered.
 func (l *Link) DelayStart(until time.Duration) { l.startAt = until }
 
 // Measure sends frameCount probes: up to half alone, for the delay, and the others close

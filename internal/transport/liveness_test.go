@@ -35,7 +35,8 @@ func TestLossAloneRarelyCausesSuspicion(t *testing.T) {
 			}
 		}
 		// 6,000 values wait for an acknowledgement, and each may fail with the probability e^-suspicionAssurance.
-		if p.exchangeLevels(opened, accepted, 200*time.Millisecond, 10*time.Minute); suspicionCount > 5 || loss.Probability == 0 && suspicionCount > 0 {
+		p.exchangeLevels(opened, accepted, 200*time.Millisecond, 10*time.Minute)
+		if suspicionCount > 5 || loss.Probability == 0 && suspicionCount > 0 {
 			t.Errorf("%+v: %d suspicions", loss, suspicionCount)
 		}
 	}
@@ -54,7 +55,8 @@ func TestCutInEitherDirectionIsSuspectedAndHeals(t *testing.T) {
 				opened.Set(p.now, makeLevel(5000), testDemand)
 				p.advanceUntil("the peer is suspected", 2*time.Second+suspicionAssurance*loss.Fade, func() bool { return !l.IsReachable() })
 				before := p.ends[0].countFrames()
-				if p.advance(time.Minute); p.ends[0].countFrames()-before > 200 || l.IsReachable() {
+				p.advance(time.Minute)
+				if p.ends[0].countFrames()-before > 200 || l.IsReachable() {
 					t.Fatalf("%d frames in a minute of outage, and IsReachable is %t", p.ends[0].countFrames()-before, l.IsReachable())
 				}
 				p.ends[cutSide].isCut = false

@@ -82,7 +82,8 @@ func (e *lossEstimator) fitLoss(correlationTime float64) (loss, likelihood float
 	loss = min(max(lostCount/weight, 0), 1)
 	for bucket := range e.cells {
 		for previous, cell := range &e.cells[bucket] {
-			if correlation := correlations[bucket][previous]; cell.count > 0 {
+			correlation := correlations[bucket][previous]
+			if cell.count > 0 {
 				// The limits keep one stray fate from ruling a fit out.
 				probability := min(max(loss+(float64(previous)-loss)*correlation, 1e-3), 1-1e-2)
 				likelihood += cell.lostCount*math.Log(probability) + (cell.count-cell.lostCount)*math.Log1p(-probability)

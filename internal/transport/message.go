@@ -118,7 +118,8 @@ func (l *Link) cutFragment(m *message, maxBytes int) *item {
 		l.channels[newChannelKey(c.handle, false)] = c
 	}
 	it := &item{fragment: fragment, isListed: true}
-	if it.restart(m.demand); !l.transport.scheduler.RecordMessage(len(fragment.Body)) {
+	it.restart(m.demand)
+	if !l.transport.scheduler.RecordMessage(len(fragment.Body)) {
 		it.demand.Assurance = 0
 	}
 	l.items = append(l.items, it)

@@ -84,7 +84,8 @@ func (w *workload) checkEvent(side int, event Event) {
 		if m.isDelivered || (event.Kind == EventOpened) != (m.channel != nil) {
 			w.Fatalf("message %d was delivered twice, or as the wrong kind", index)
 		}
-		if m.isDelivered = true; m.channel != nil {
+		m.isDelivered = true
+		if m.channel != nil {
 			m.channel.ends[side], event.Channel.Owner = event.Channel, m.channel
 		}
 	case EventValue:
@@ -138,7 +139,8 @@ func (w *workload) drawValue(level *protocol.Level) wire.Value {
 
 func (w *workload) setValue(c *trackedChannel, side int, value wire.Value) {
 	c.history[side], c.isWithdrawn[side] = append(c.history[side], value), c.isWithdrawn[side] && value == c.ends[side].GetSent()
-	if c.ends[side].Set(w.now, value, w.drawDemand()); c.ends[side].out.isFlip {
+	c.ends[side].Set(w.now, value, w.drawDemand())
+	if c.ends[side].out.isFlip {
 		w.flipCount++
 	}
 }

@@ -16,7 +16,8 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	t.silentSince = clock.Never
 	isFirst := l.arrived == 0
 	isNewest := isFirst || counter > l.largest
-	if l.unackedCount++; isNewest {
+	l.unackedCount++
+	if isNewest {
 		l.arrived, l.largest, l.largestAt, l.address = l.arrived<<(counter-l.largest)|1, counter, now.Mono, from
 	} else {
 		l.arrived |= 1 << (l.largest - counter)
@@ -24,7 +25,8 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	if now.Mono-l.heardAt > clockSilence {
 		l.isClockAcked, l.clockAt = false, now.Mono
 	}
-	if l.heardAt = now.Mono; isFirst {
+	l.heardAt = now.Mono
+	if isFirst {
 		// The handshake has shown that the peer is alive.
 		l.startAt = 0
 		l.confirmAlive(now.Mono, l.lastNeedsAck)
@@ -163,7 +165,8 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	if !wasWindowOpen {
 		l.expedite(now.Mono, &l.outbox.queue[0].demand)
 	}
-	if l.ackedEnd = largest + 1; isNew {
+	l.ackedEnd = largest + 1
+	if isNew {
 		l.confirmAlive(now.Mono, largest)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
-// transmit is the link's turn: it sends what is due and sets the next time.
+// transmit uses the link's transmit opportunity: it sends what is due and sets the next time.
 func (l *Link) transmit(now clock.Now) {
 	if l.isRemoved {
 		return
@@ -143,7 +143,8 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 			l.advertCarriers.add(counter)
 		}
 	}
-	if frame.HasAck = l.arrived != 0; !frame.HasAck {
+	frame.HasAck = l.arrived != 0
+	if !frame.HasAck {
 		l.ackAt = clock.Never
 		return
 	}
@@ -151,7 +152,8 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 	frame.Ack = wire.Ack{Largest: l.largest, Earlier: uint32(l.arrived >> 1), Delay: delay}
 	frame.HasClock = now.Mono >= l.clockAt && delay < wire.MaxAckDelay
 	frame.IsFullAck = l.needsFullAck || frame.HasClock || l.unackedCount > wire.ShortAckWidth || l.shortAckCount >= fullAckPeriod-1
-	if l.shortAckCount++; frame.IsFullAck {
+	l.shortAckCount++
+	if frame.IsFullAck {
 		l.shortAckCount, frame.Ack.Load = 0, t.host.GetLoad()
 	}
 	if frame.HasClock {

@@ -168,7 +168,8 @@ func TestMessageDoesNotInterruptOneThatStartedEarly(t *testing.T) {
 	l, messages := p.ends[0].link, [][]byte{bytes.Repeat([]byte{1}, 2000), {2}}
 	l.SendMessage(p.now, messages[0], scheduler.Demand{DueAt: p.now.Mono + earlySend}, 0)
 	l.Announce(p.now)
-	if p.advance(0); l.outbox.queue[0].sentBytes == 0 {
+	p.advance(0)
+	if l.outbox.queue[0].sentBytes == 0 {
 		t.Fatal("the first message did not start before its DueAt")
 	}
 	l.SendMessage(p.now, messages[1], scheduler.Demand{}, 0)

@@ -60,7 +60,8 @@ func raiseLevel(value wire.Value) wire.Value {
 func (w *parityWriter) setValue(c *outbound, value wire.Value, isAcked bool) {
 	needsSlot := value.Kind == wire.KindLevel && value.Level >= c.highestLevel
 	c.isFlip = needsSlot && isAcked && c.slot != wire.NoSlot && value == raiseLevel(c.value)
-	if c.value = value; needsSlot {
+	c.value = value
+	if needsSlot {
 		c.highestLevel = value.Level
 	}
 	switch {
@@ -124,7 +125,8 @@ func (r *parityReader) applyEntry(c *inbound, entry *wire.Entry, counter uint64)
 			isNew = c.value != entry.Value && (entry.Value.Kind != wire.KindVeto || c.value.Kind != wire.KindVeto)
 			c.value, c.entry = entry.Value, *entry
 		}
-		if c.entryEnd = counter + 1; isRepeat && r.isBound(c) {
+		c.entryEnd = counter + 1
+		if isRepeat && r.isBound(c) {
 			r.slots[entry.Slot].entryEnd = c.entryEnd
 			return false
 		}
@@ -135,7 +137,8 @@ func (r *parityReader) applyEntry(c *inbound, entry *wire.Entry, counter uint64)
 		}
 		if counter >= r.slots[slot].entryEnd {
 			r.slots[slot] = slotBinding{owner: c, entryEnd: counter + 1}
-			if r.parities[slot/64] &^= 1 << (slot % 64); entry.Parity {
+			r.parities[slot/64] &^= 1 << (slot % 64)
+			if entry.Parity {
 				r.parities[slot/64] |= 1 << (slot % 64)
 			}
 		}

@@ -232,7 +232,8 @@ func (m *model) applyStep(s *modelState, next step) error {
 		s.writer.setValue(&c.out, modelValue(next.second).expand(), !c.isPending || m.removedRule == ruleFlipAfterAck)
 		c.history[c.setCount], c.isPending, s.hasFlipped = modelValue(next.second), true, s.hasFlipped || c.out.isFlip
 		c.setCount++
-		if s.setCount++; m.removedRule != ruleAckOwnFrames || c.setCount == 1 {
+		s.setCount++
+		if m.removedRule != ruleAckOwnFrames || c.setCount == 1 {
 			c.carriers = carrierSet{}
 		}
 	case "close sender":
@@ -339,7 +340,8 @@ func acknowledgeFrames(s *modelState) error {
 	for index := range s.channels {
 		c := &s.channels[index]
 		if c.isPending && c.carriers.hasArrived(s.largest, s.arrived) {
-			if c.isPending, c.carriers = false, (carrierSet{}); !c.isReceiverClosed && c.in.value != c.out.value {
+			c.isPending, c.carriers = false, (carrierSet{})
+			if !c.isReceiverClosed && c.in.value != c.out.value {
 				return fmt.Errorf("channel %d: level %d is acknowledged, but the receiver has %d", index, c.out.value.Level, c.in.value.Level)
 			}
 		}

@@ -171,7 +171,8 @@ func (f *Frame) Decode(plaintext []byte) error {
 	if reader.Len() > 0 {
 		bits := bitReader{rest: reader.ReadFixed(reader.Len())}
 		f.Entries = readEntries(&bits, f.Entries)
-		if f.Parities.read(&bits); bits.hasFailed || !bits.isExhausted() {
+		f.Parities.read(&bits)
+		if bits.hasFailed || !bits.isExhausted() {
 			reader.Fail(codec.ErrOutOfRange)
 		}
 	}

@@ -42,7 +42,8 @@ func (g generator) drawBytes(maxLength uint64) []byte {
 func (g generator) drawEntry() Entry {
 	e := Entry{Handle: Handle(g.drawNumber(math.MaxUint64)), IsReply: g.drawBool(), Slot: NoSlot}
 	v := &e.Value
-	if v.Kind = KindLevel + Kind(g.IntN(int(kindLimit-KindLevel))); v.Kind.hasLevel() {
+	v.Kind = KindLevel + Kind(g.IntN(int(kindLimit-KindLevel)))
+	if v.Kind.hasLevel() {
 		v.Level = protocol.Level(g.drawNumber(maxLevel))
 	}
 	switch v.Kind {
@@ -61,7 +62,8 @@ func (g generator) drawEntry() Entry {
 
 func (g generator) drawFrame() *Frame {
 	f := &Frame{AckSoon: g.drawBool(), AckNow: g.drawBool(), HasAck: g.drawBool(), HasClock: g.drawBool()}
-	if f.IsFullAck = f.HasAck && g.drawBool(); f.IsFullAck {
+	f.IsFullAck = f.HasAck && g.drawBool()
+	if f.IsFullAck {
 		f.Ack = Ack{
 			Largest: g.drawNumber(math.MaxInt64), Earlier: g.Uint32(), Delay: g.drawMillis(MaxAckDelay),
 			Load: Load{IntervalScale: expandScalar(byte(g.Uint32())), BusyShare: expandShare(byte(g.Uint32()))},
@@ -83,7 +85,8 @@ func (g generator) drawFrame() *Frame {
 	for range g.IntN(4) {
 		f.Entries = append(f.Entries, g.drawEntry())
 	}
-	if p := &f.Parities; g.drawBool() {
+	p := &f.Parities
+	if g.drawBool() {
 		p.First = int(g.drawNumber(MaxSlots - 1))
 		p.Count = 1 + int(g.drawNumber(uint64(MaxSlots-1-p.First)))
 		for slot := p.First; slot < p.First+p.Count; slot++ {

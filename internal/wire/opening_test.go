@@ -87,7 +87,8 @@ func (g generator) drawOpening() Opening {
 	case o.Role == RoleRelay:
 		i := &o.Invitation
 		i.Pace = Pace{Topology: pace.Topology, IsLossy: pace.IsLossy, LevelTime: pace.LevelTime, FixedTime: pace.FixedTime, Interval: pace.Interval}
-		if i.Slack = expandDuration(byte(g.Uint32())); pace.Topology != TopologyArea {
+		i.Slack = expandDuration(byte(g.Uint32()))
+		if pace.Topology != TopologyArea {
 			i.Pace.Period = pace.Period
 		}
 		if pace.Topology == TopologyStar {

@@ -65,9 +65,13 @@ func readRoute(r *bitReader, memberCount int) Route {
 // writeSubset codes a set that is usually empty, every member, or the members of one relay.
 func (r Route) writeSubset(w *bitWriter, set protocol.MemberSet, memberCount int) {
 	index := slices.IndexFunc(r, func(a Assignment) bool { return a.Members == set })
-	if w.writeBool(index >= 0); index >= 0 {
+	w.writeBool(index >= 0)
+	if index >= 0 {
 		w.writeIndex(index, len(r))
-	} else if w.writeBool(set == protocol.AllMembers(memberCount)); set != protocol.AllMembers(memberCount) {
+		return
+	}
+	w.writeBool(set == protocol.AllMembers(memberCount))
+	if set != protocol.AllMembers(memberCount) {
 		w.writeSized(uint64(set))
 	}
 }

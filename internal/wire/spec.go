@@ -21,7 +21,8 @@ func writeID(w *bitWriter, id decision.ID, members []fleet.StationID) {
 	createdAt := uint64(id.CreatedAt().UnixMilli())
 	w.writeGolomb(createdAt>>lowTimeBits, 1)
 	w.writeBits(createdAt, lowTimeBits)
-	if index, _ := (&decision.Spec{Members: members}).FindMember(id.Initiator()); members != nil {
+	if members != nil {
+		index, _ := (&decision.Spec{Members: members}).FindMember(id.Initiator())
 		w.writeIndex(index, len(members))
 	} else {
 		writeStation(w, id.Initiator())
@@ -86,7 +87,8 @@ func readMembers(r *bitReader) []fleet.StationID {
 const roundSpan = 100 * time.Millisecond
 
 func writeSpan(w *bitWriter, span time.Duration) {
-	if w.writeBool(span%roundSpan == 0); span%roundSpan == 0 {
+	w.writeBool(span%roundSpan == 0)
+	if span%roundSpan == 0 {
 		w.writeGolomb(uint64(span/roundSpan), 3)
 	} else {
 		w.writeGolomb(uint64(span.Milliseconds()), 12)

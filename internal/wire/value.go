@@ -128,7 +128,8 @@ func (p *Parities) write(w *bitWriter) {
 }
 
 func (p *Parities) read(r *bitReader) {
-	if p.Count = 0; r.isExhausted() {
+	p.Count = 0
+	if r.isExhausted() {
 		return
 	}
 	p.First = int(r.readGolomb(2, MaxSlots-1))
