@@ -248,7 +248,7 @@ func (x *exchange) update(now clock.Now) {
 			x.relaxReservation(now)
 		}
 	}
-	if now.Mono >= max(x.partialAt, x.renewPartialAt) && (x.partial.voted != x.voted || x.partial.switched != x.switched) {
+	if !x.key.isDirect && now.Mono >= max(x.partialAt, x.renewPartialAt) && (x.partial.voted != x.voted || x.partial.switched != x.switched) {
 		x.partialInterval = min(max(2*x.partialInterval, minPartialInterval), maxPartialInterval)
 		x.renewPartialAt = now.Mono + x.partialInterval
 		if !x.mayAwaitInvitations(now) {
