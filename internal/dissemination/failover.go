@@ -20,14 +20,10 @@ import (
 //   - A missing member that nobody forwards is an orphan. The helpers invite it, one in each attempt.
 //   - A helper releases a member once its own relay, or an earlier helper, serves it.
 
-// failover is the part of an exchange that says whom the relay serves.
+// failover is the part of a relay that says whom it takes over.
 type failover struct {
-	// served is the assigned members plus those taken over; reachable is the part of it that answers.
-	served, reachable protocol.MemberSet
 	// missing is as of the last reviewCoverage, and unreachable is the part of it that no relay forwards.
 	missing, unreachable protocol.MemberSet
-	// needsReview means that something waits for an attempt timeout or for a link, neither of which causes an event.
-	needsReview bool
 	// root is nil unless the route has one; see root.go.
 	root *peerEdge
 	// isDeferred means that the offer waits in the lateQueue, so the relay has invited nobody.
@@ -37,91 +33,86 @@ type failover struct {
 }
 
 // getCover returns the members that the other relays may rely on this one for.
-func (x *exchange) getCover() protocol.MemberSet {
-	if x.node.isDraining {
+func (r *relay) getCover() protocol.MemberSet {
+	if r.node.isDraining {
 		return 0
 	}
-	return x.reachable
+	return r.reachable
 }
 
 // getSelfMember returns the set of this station as a member, which may be empty.
-func (x *exchange) getSelfMember() protocol.MemberSet {
-	if index, isMember := x.offer.Spec.FindMember(x.node.self); isMember {
+func (r *relay) getSelfMember() protocol.MemberSet {
+	if index, isMember := r.offer.Spec.FindMember(r.node.self); isMember {
 		return protocol.OnlyMember(index)
 	}
 	return 0
 }
 
 // getAwaited returns the members that the decision still needs a path to.
-func (x *exchange) getAwaited() protocol.MemberSet {
+func (r *relay) getAwaited() protocol.MemberSet {
 	switch {
-	case x.phase == phaseResults:
-		return x.all &^ x.switched &^ x.failed
-	case x.phase >= phaseAllGo || x.areLevelsDirect():
+	case r.phase == phaseResults:
+		return r.all &^ r.switched &^ r.failed
+	case r.areLevelsDirect() || r.state.Level == 0 && r.isVotingOver && r.voted != r.all:
 		return 0
-	case x.state.Level == 0 && (x.isSettling || x.isVotingOver && x.voted != x.all):
-		return 0
-	case x.isSettling:
-		return x.all &^ x.state.Seen
-	default:
-		return x.all
 	}
+	return r.getLevelAwaited()
 }
 
 // reviewCoverage applies the failover rules. publishToPeers then sends the resulting requests.
-func (x *exchange) reviewCoverage(now clock.Now) {
-	x.missing = 0
-	if x.isDeferred && x.voted.Covers(x.getAssigned()) {
+func (r *relay) reviewCoverage(now clock.Now) {
+	r.missing = 0
+	if r.isDeferred && r.voted.Covers(r.getAssigned()) {
 		// A helper has invited the members, and gives them back now.
-		x.endDeferral(now)
+		r.endDeferral(now)
 	}
-	if x.getAwaited() == 0 || x.isRefusing() {
+	if r.getAwaited() == 0 || r.isRefusing() {
 		return
 	}
-	if x.node.isolation.isRecovering(now) || x.isDeferred {
-		x.restartAttempts(now)
+	if r.node.isolation.isRecovering(now) || r.isDeferred {
+		r.restartAttempts(now)
 		return
 	}
-	x.checkSilence(now)
-	x.releaseDuplicates(now)
+	r.checkSilence(now)
+	r.releaseDuplicates(now)
 	var covered, forwarded protocol.MemberSet
 	hasLostPeer := false
-	for index := range x.peers {
-		if e := &x.peers[index]; e.isBehindRoot {
+	for index := range r.peers {
+		if e := &r.peers[index]; e.isBehindRoot {
 			covered |= e.getAssigned()
 		} else if e.isUsable() {
 			covered, forwarded = covered|e.received.Served, forwarded|e.received.Forwarded
 		} else if !e.isSelf() && e.isServing() {
-			hasLostPeer, x.needsReview = true, true
+			hasLostPeer, r.needsReview = true, true
 			// Without a channel nothing else would notice its return.
 			e.link.Probe(now)
 		}
 	}
-	x.missing = x.getAwaited() &^ covered &^ x.getCover()
-	for index := range x.peers {
-		owner := &x.peers[index]
-		if orphans := x.missing & owner.getAssigned() &^ forwarded; orphans != 0 {
-			x.handleOrphans(now, owner, orphans, hasLostPeer)
+	r.missing = r.getAwaited() &^ covered &^ r.getCover()
+	for index := range r.peers {
+		owner := &r.peers[index]
+		if orphans := r.missing & owner.getAssigned() &^ forwarded; orphans != 0 {
+			r.handleOrphans(now, owner, orphans, hasLostPeer)
 		} else {
 			owner.orphanedAt = clock.Never
 		}
 	}
-	x.missing &^= x.getCover()
-	x.unreachable = x.missing &^ forwarded
+	r.missing &^= r.getCover()
+	r.unreachable = r.missing &^ forwarded
 }
 
 // handleOrphans requests and takes over orphans, which are assigned to owner, as the attempts time out.
-func (x *exchange) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.MemberSet, hasLostPeer bool) {
-	x.needsReview = true
+func (r *relay) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.MemberSet, hasLostPeer bool) {
+	r.needsReview = true
 	if owner.orphanedAt == clock.Never {
 		owner.orphanedAt, owner.areaHeardAt = now.Mono, clock.Never
 	}
-	attempt := int((now.Mono - owner.orphanedAt) / x.pacer.getAttemptTimeout())
+	attempt := int((now.Mono - owner.orphanedAt) / r.pacer.getAttemptTimeout())
 	// If no member of a lost relay answers anyone, its area is dark, and further helpers would not help.
-	isAreaAlive := owner.isSelf() || owner.isUsable() || x.getAwaited()&owner.getAssigned() != orphans
-	helpers := x.listHelpers(owner, isAreaAlive || x.getAssigned() == 0)
+	isAreaAlive := owner.isSelf() || owner.isUsable() || r.getAwaited()&owner.getAssigned() != orphans
+	helpers := r.listHelpers(owner, isAreaAlive || r.getAssigned() == 0)
 	switch {
-	case x.isRoot() && owner.isUsable():
+	case r.isRoot() && owner.isUsable():
 		requestMembers(helpers, attempt, orphans)
 	case !owner.isSelf() && !hasLostPeer:
 		// With every relay in reach, the helpers see for themselves whom the owner has given up.
@@ -132,31 +123,31 @@ func (x *exchange) handleOrphans(now clock.Now, owner *peerEdge, orphans protoco
 	}
 	switch {
 	case !isOwnAttemptDue(helpers, owner, orphans, attempt):
-	case owner.isUsable() || x.confirmArea(now, owner):
-		x.takeOver(now, orphans)
+	case owner.isUsable() || r.confirmArea(now, owner):
+		r.takeOver(now, orphans)
 	default:
-		x.takeOver(now, orphans&x.getSelfMember())
+		r.takeOver(now, orphans&r.getSelfMember())
 	}
 }
 
 // restartAttempts forgets how long the relay has waited for others, since it could not have heard them.
-func (x *exchange) restartAttempts(now clock.Now) {
-	x.needsReview = true
-	for index := range x.peers {
-		e := &x.peers[index]
-		e.orphanedAt, e.requested, e.silentAt = clock.Never, 0, max(e.silentAt, now.Mono+silenceAttempts*x.pacer.getAttemptTimeout())
+func (r *relay) restartAttempts(now clock.Now) {
+	r.needsReview = true
+	for index := range r.peers {
+		e := &r.peers[index]
+		e.orphanedAt, e.requested, e.silentAt = clock.Never, 0, max(e.silentAt, now.Mono+silenceAttempts*r.pacer.getAttemptTimeout())
 	}
 }
 
 // checkSilence stops relying on the relays that have not shown that they have the offer.
-func (x *exchange) checkSilence(now clock.Now) {
-	for index := range x.peers {
-		switch e := &x.peers[index]; {
+func (r *relay) checkSilence(now clock.Now) {
+	for index := range r.peers {
+		switch e := &r.peers[index]; {
 		case e.isHeard || e.isSelf() || e.isBehindRoot || e.getAssigned() == 0:
 			e.silentAt = clock.Never
-		case !e.link.IsReachable() || x.node.IsCongested(now, e.link):
+		case !e.link.IsReachable() || r.node.IsCongested(now, e.link):
 			// The offer is waiting behind others, and a takeover would only add to them.
-			e.silentAt = max(e.silentAt, now.Mono+recoveryTime+silenceAttempts*x.pacer.getAttemptTimeout())
+			e.silentAt = max(e.silentAt, now.Mono+recoveryTime+silenceAttempts*r.pacer.getAttemptTimeout())
 		case now.Mono >= e.silentAt:
 			e.isSilent = true
 		}
@@ -165,12 +156,12 @@ func (x *exchange) checkSilence(now clock.Now) {
 
 // compareHelpers orders the helpers for the members of owner: the root, relays by their IDs, starting
 // after owner's, and then the standbys. Most decisions thus choose the same one, and share its links.
-func compareHelpers(owner, a, b *peerEdge) int {
+func (r *relay) compareHelpers(owner, a, b *peerEdge) int {
 	getPosition := func(e *peerEdge) uint64 {
 		switch {
 		case e.getAssigned() == 0:
 			return 1<<33 + uint64(e.index)
-		case e.isRoot() && e != owner:
+		case e == r.root && e != owner:
 			return 1
 		default:
 			return 2 * uint64(uint32(e.getRelay())-uint32(owner.getRelay()))
@@ -180,17 +171,17 @@ func compareHelpers(owner, a, b *peerEdge) int {
 }
 
 // listHelpers returns the first relays, this one included, that could serve or forward the members of owner.
-func (x *exchange) listHelpers(owner *peerEdge, includesStandbys bool) (helpers []*peerEdge) {
-	for index := range x.peers {
-		switch e := &x.peers[index]; {
+func (r *relay) listHelpers(owner *peerEdge, includesStandbys bool) (helpers []*peerEdge) {
+	for index := range r.peers {
+		switch e := &r.peers[index]; {
 		case e == owner:
-		case e.isSelf() && !x.node.isDraining,
+		case e.isSelf() && !r.node.isDraining,
 			e.isUsable() && e.received.Served != 0,
 			e.isUsable() && e.getAssigned() == 0 && includesStandbys:
 			helpers = append(helpers, e)
 		}
 	}
-	slices.SortFunc(helpers, func(a, b *peerEdge) int { return compareHelpers(owner, a, b) })
+	slices.SortFunc(helpers, func(a, b *peerEdge) int { return r.compareHelpers(owner, a, b) })
 	return helpers[:min(len(helpers), maxHelperCount)]
 }
 
@@ -215,29 +206,29 @@ func isOwnAttemptDue(helpers []*peerEdge, owner *peerEdge, orphans protocol.Memb
 }
 
 // takeOver invites the orphans that are not known to be out of reach.
-func (x *exchange) takeOver(now clock.Now, orphans protocol.MemberSet) {
+func (r *relay) takeOver(now clock.Now, orphans protocol.MemberSet) {
 	for index := range orphans.Indexes() {
-		if l := x.ensureMemberLink(index); !l.IsSteady(now.Mono) {
+		if l := r.ensureMemberLink(index); !l.IsSteady(now.Mono) {
 			orphans &^= protocol.OnlyMember(index)
 			l.Probe(now)
 		}
 	}
-	x.serveMembers(now, orphans)
+	r.serveMembers(now, orphans)
 }
 
 // confirmArea reports whether the members of a lost relay answer without it. In a dark tower,
 // invitations would cost a handshake with each member, and all arrive at once on its return.
-func (x *exchange) confirmArea(now clock.Now, owner *peerEdge) bool {
-	if x.reachable&owner.getAssigned()&^x.getSelfMember() != 0 || owner.isSilent && owner.link.IsReachable() {
+func (r *relay) confirmArea(now clock.Now, owner *peerEdge) bool {
+	if r.reachable&owner.getAssigned()&^r.getSelfMember() != 0 || owner.isSilent && owner.link.IsReachable() {
 		return true
 	}
 	if owner.areaHeardAt == clock.Never {
-		if !x.node.probeAny(now, x.offer.Spec.ListMembers(owner.getAssigned()&^x.getSelfMember()), owner.link) {
+		if !r.node.probeAny(now, r.offer.Spec.ListMembers(owner.getAssigned()&^r.getSelfMember()), owner.link) {
 			return false
 		}
 		owner.areaHeardAt = now.Mono
 	}
-	return hasWaitedForReturn(now, owner.orphanedAt, owner.areaHeardAt, x.pacer.getAttemptTimeout())
+	return hasWaitedForReturn(now, owner.orphanedAt, owner.areaHeardAt, r.pacer.getAttemptTimeout())
 }
 
 // hasWaitedForReturn reports whether a relay that was lost at lostAt is given up, now that stations around it
@@ -278,16 +269,16 @@ func isResponsive(now clock.Now, l *transport.Link) bool {
 
 // releaseDuplicates stops serving the members taken over that this relay waits for in vain, or that their
 // own relay or an earlier helper serves.
-func (x *exchange) releaseDuplicates(now clock.Now) {
-	takenOver := x.served &^ x.getAssigned()
-	released := takenOver &^ x.reachable & x.getAwaited()
+func (r *relay) releaseDuplicates(now clock.Now) {
+	takenOver := r.served &^ r.getAssigned()
+	released := takenOver &^ r.reachable & r.getAwaited()
 	for index := range takenOver.Indexes() {
-		owner := &x.peers[x.route.FindAssignment(index)]
-		for peerIndex := range x.peers {
-			if e := &x.peers[peerIndex]; e.isHeard && e.isUsable() && e.received.Served.Has(index) && compareHelpers(owner, e, &x.peers[x.selfIndex]) < 0 {
+		owner := &r.peers[r.route.FindAssignment(index)]
+		for peerIndex := range r.peers {
+			if e := &r.peers[peerIndex]; e.isHeard && e.isUsable() && e.received.Served.Has(index) && r.compareHelpers(owner, e, &r.peers[r.selfIndex]) < 0 {
 				released |= protocol.OnlyMember(index)
 			}
 		}
 	}
-	x.releaseMembers(now, released)
+	r.releaseMembers(now, released)
 }

@@ -339,8 +339,9 @@ func (c *cluster) requireEverythingFreed() {
 	for _, s := range c.stations {
 		if s != nil {
 			require.Equal(c, fmt.Sprintf("active decisions and reservations of station %d", s.id), [...]int{s.node.CountActive(), s.reservationCount}, [2]int{})
-			for key, x := range s.node.exchanges {
-				require.Equal(c, "a remaining exchange is a hub without an offer", key.isDirect && x.phase == phaseUnknown, true)
+			require.Equal(c, "the number of remaining relays", len(s.node.relays), 0)
+			for _, h := range s.node.hubs {
+				require.Equal(c, "the phase of a remaining hub", h.phase, phaseUnknown)
 			}
 		}
 	}
@@ -351,7 +352,7 @@ func (c *cluster) requireEverythingFreed() {
 		}
 		n := s.node
 		require.Equal(c, fmt.Sprintf("exchanges, members, active decisions, reservations and timers of station %d", s.id),
-			[...]int{len(n.exchanges), len(n.members), n.CountActive(), s.reservationCount, s.timers.Len()}, [5]int{})
+			[...]int{len(n.relays) + len(n.hubs), len(n.members), n.CountActive(), s.reservationCount, s.timers.Len()}, [5]int{})
 		for _, channels := range n.endpoints {
 			if slices.ContainsFunc(channels, func(channel *transport.Channel) bool { return channel.Owner != nil && channel.IsOpen() }) {
 				c.Fatalf("station %d still owns a channel", s.id)

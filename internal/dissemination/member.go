@@ -113,8 +113,8 @@ func (m *Member) startHub(now clock.Now) {
 	default:
 		return
 	}
-	if x := m.node.ensureExchange(now, exchangeKey{m.id, true}); x != nil && x.phase == phaseUnknown {
-		x.startHub(now, offer)
+	if h := m.node.ensureHub(now, m.id); h != nil {
+		h.takeOffer(now, m.node.self, &wire.Opening{Offer: offer}, nil)
 	}
 }
 

@@ -28,7 +28,7 @@ func (x *exchange) serveMembers(now clock.Now, members protocol.MemberSet) {
 		e := &x.members[index]
 		// A member that is not in this relay's fleet file has no link; another relay may know it.
 		e.exchange, e.index, e.link = x, index, x.ensureMemberLink(index)
-		e.invite(now)
+		x.role.invite(now, e)
 		e.updateReachable()
 	}
 }
@@ -37,20 +37,14 @@ func (x *exchange) ensureMemberLink(index int) *transport.Link {
 	return x.node.transport.EnsureLink(x.offer.Spec.Members[index])
 }
 
-func (e *memberEdge) invite(now clock.Now) {
-	x := e.exchange
-	member := x.offer.Spec.Members[e.index]
-	// The initiator's channel carries its NO after a refusal, which saves the other invitations.
-	isInitiator := member == x.key.id.Initiator()
-	if x.isDeferred || x.isQueued && !isInitiator {
-		return
-	}
-	opening := wire.Opening{Role: wire.RoleRelay, IsDirect: x.key.isDirect, ID: x.key.id, Invitation: wire.Invitation{Pace: x.offer.Pace, Slack: e.slack}}
+// sendInvitation replaces the channel of e. The invitation causes no frame before dueAt.
+func (x *exchange) sendInvitation(now clock.Now, e *memberEdge, dueAt time.Duration) {
+	opening := wire.Opening{Role: wire.RoleRelay, IsDirect: x.isDirect, ID: x.id, Invitation: wire.Invitation{Pace: x.offer.Pace, Slack: e.slack}}
 	if x.offer.Pace.Topology == wire.TopologyStar {
 		opening.Invitation.Hub = x.offer.Hubs[0].Relay
 	}
 	e.isSealed = x.offer.Sealed.Has(e.index)
-	if isKnown := x.voted.Has(e.index) || isInitiator; e.isSealed && !isKnown {
+	if isKnown := x.voted.Has(e.index) || x.offer.Spec.Members[e.index] == x.id.Initiator(); e.isSealed && !isKnown {
 		opening.Invitation.Spec, opening.Invitation.Seal = &x.offer.Spec, x.offer.Seals[e.index]
 	}
 	demand := x.pacer.getStartDemand(1, e.slack)
@@ -58,21 +52,10 @@ func (e *memberEdge) invite(now clock.Now) {
 		// A failover invites the members of many decisions at once, and copies would only hold up the rest.
 		demand.Assurance = min(demand.Assurance, lateAssurance)
 	}
-	if !isInitiator {
-		demand.DueAt = x.reservation.GetMemberTurn(member)
-	}
+	demand.DueAt = dueAt
 	x.published = wire.Value{}
 	e.channel.Close()
 	e.channel = x.node.watchChannel(e.link.Open(now, opening.Encode(), demand), e)
-}
-
-// reinviteMembers follows the arrival of further seals.
-func (x *exchange) reinviteMembers(now clock.Now) {
-	for index := range (x.served & x.offer.Sealed &^ x.voted).Indexes() {
-		if e := &x.members[index]; !e.isSealed {
-			e.invite(now)
-		}
-	}
 }
 
 func (e *memberEdge) updateReachable() {
@@ -98,57 +81,24 @@ func (x *exchange) releaseMembers(now clock.Now, members protocol.MemberSet) {
 	}
 }
 
-// getMemberValue returns what the members are told now.
-func (x *exchange) getMemberValue(now clock.Now) wire.Value {
-	isOverdue := now.Mono >= x.partialAt
+// getLevelValue returns what the members are told of the levels, or the last value if there is no level yet.
+func (x *exchange) getLevelValue(includesSeen bool) wire.Value {
 	switch {
-	case x.phase == phaseVetoed:
-		return x.veto
-	case x.phase == phaseResults && x.switched == x.all:
-		return wire.Value{Kind: wire.KindSwitched}
-	case x.phase == phaseResults && x.switched|x.failed == x.all:
-		return wire.Value{Kind: wire.KindResults, Members: x.switched, Failed: x.failed}
-	case x.phase == phaseResults && (isOverdue || x.failed != 0):
-		return wire.Value{Kind: wire.KindResults, Members: x.partial.switched, Failed: x.failed}
-	case x.phase == phaseAllGo && (isOverdue || x.isSettling || x.key.isDirect):
-		return wire.Value{Kind: wire.KindAllGo}
-	case x.phase == phaseResults:
-		return x.published
-	case x.isSettling && x.phase < phaseAllGo && !x.areLevelsDirect():
+	case includesSeen:
 		// From the seen set, a member that ends NO-GO names the members that held the group up.
 		return wire.Value{Kind: wire.KindState, Level: x.state.Level, Members: x.state.Seen}
 	case x.released > 0:
 		return wire.Value{Kind: wire.KindLevel, Level: x.released}
-	case x.phase == phaseVotes && (x.unreachable != x.publishedUnreachable || x.unreachable != 0 && isOverdue):
-		return wire.Value{Kind: wire.KindVotes, Members: x.partial.voted, Failed: x.unreachable}
-	case x.unreachable != 0:
-		return x.published
-	case x.voted == x.all && (x.pacer.hasSpareTime() && now.Mono < x.pacer.commitAt || isOverdue) && x.phase == phaseVotes:
-		return wire.Value{Kind: wire.KindVoted}
-	case isOverdue && x.partial.voted != 0 && x.phase == phaseVotes:
-		return wire.Value{Kind: wire.KindVotes, Members: x.partial.voted}
-	default:
-		return x.published
 	}
+	return x.published
 }
 
-// publishVotesToInitiator tells an initiator that has not claimed level 0 that all have voted, since it may wait for that.
-func (x *exchange) publishVotesToInitiator(now clock.Now) {
-	if x.phase != phaseVotes || x.voted != x.all || x.unreachable != 0 || x.isSettling || x.offer.Spec.CutoffSpan == 0 {
-		return
-	}
-	if index, _ := x.offer.Spec.FindMember(x.key.id.Initiator()); !x.state.Seen.Has(index) {
-		e := &x.members[index]
-		e.channel.Set(now, wire.Value{Kind: wire.KindVoted}, x.pacer.getLevelDemand(1, e.slack, false))
-	}
-}
-
-func (x *exchange) publishToMembers(now clock.Now) {
-	value, recipients := x.getMemberValue(now).WithFirstCutoff(x.pacer.schedule.First), x.served
+func (x *exchange) publishToMembers(now clock.Now, value wire.Value) (isNew bool) {
+	value, recipients := value.WithFirstCutoff(x.pacer.schedule.First), x.served
 	if value == x.published {
-		return
+		return false
 	}
-	x.published, x.publishedUnreachable = value, x.unreachable
+	x.published = value
 	if value.Kind == wire.KindAllGo {
 		recipients &^= x.informed
 	}
@@ -158,7 +108,7 @@ func (x *exchange) publishToMembers(now clock.Now) {
 		switch {
 		case value.Kind == wire.KindLevel || value.Kind == wire.KindState && value.Level != e.channel.GetSent().Level || value.Kind == wire.KindAllGo && x.isSettling:
 			// The member's claim is the acknowledgement.
-			demand = x.pacer.getLevelDemand(1, e.slack, x.key.isDirect)
+			demand = x.pacer.getLevelDemand(1, e.slack, x.isDirect)
 			demand.AckDelay = x.pacer.Interval + e.slack + x.node.host.GetSyncTime(e.link)
 		case value.Kind == wire.KindVeto && e.link.IsReachable():
 			demand = x.pacer.getStartDemand(1, e.slack)
@@ -167,6 +117,7 @@ func (x *exchange) publishToMembers(now clock.Now) {
 		}
 		e.channel.Set(now, value, demand)
 	}
+	return true
 }
 
 func (e *memberEdge) receiveValue(now clock.Now, c *transport.Channel) {
@@ -179,8 +130,8 @@ func (e *memberEdge) receiveValue(now clock.Now, c *transport.Channel) {
 	}
 	// A member speaks for itself alone.
 	value.Members, value.Failed = value.Members&member, value.Failed&member
-	if x.takeValue(now, value, member) && (value.Kind != wire.KindLevel || x.needsUpdate()) {
-		x.update(now)
+	if x.role.takeValue(now, value, member) && (value.Kind != wire.KindLevel || x.needsUpdate()) {
+		x.role.update(now)
 	}
 }
 
@@ -190,16 +141,13 @@ func (x *exchange) needsUpdate() bool {
 }
 
 func (e *memberEdge) handleReset(now clock.Now, c *transport.Channel) {
-	if x := e.exchange; c == e.channel && x.isLive() {
+	if x := e.exchange; c == e.channel && !x.isFreed {
 		x.serveMembers(now, protocol.OnlyMember(e.index))
-		x.update(now)
+		x.role.update(now)
 	}
 }
 
 func (e *memberEdge) handleReachability(now clock.Now) {
 	e.updateReachable()
-	e.exchange.update(now)
+	e.exchange.role.update(now)
 }
-
-// isLive is false once the exchange has been freed.
-func (x *exchange) isLive() bool { return x.node.exchanges[x.key] == x }

@@ -65,20 +65,16 @@ type Notice struct {
 	Offer      *wire.Offer
 }
 
-type exchangeKey struct {
-	id       decision.ID
-	isDirect bool
-}
-
-// Node is one station's part in all decisions: as a member, a relay and an initiator.
+// Node is one station's part in all decisions: as a member, a relay, a hub and an initiator.
 type Node struct {
 	self      fleet.StationID
 	transport *transport.Transport
 	timers    *clock.Timers
 	host      Host
 
-	members   map[decision.ID]*Member
-	exchanges map[exchangeKey]*exchange
+	members map[decision.ID]*Member
+	relays  map[decision.ID]*relay
+	hubs    map[decision.ID]*hub
 	// endpoints holds what must react when a link's peer is lost or returns, in order of creation.
 	endpoints   map[*transport.Link][]*transport.Channel
 	activeCount int
@@ -99,8 +95,8 @@ type endpoint interface {
 // NewNode returns a node with no decisions.
 func NewNode(self fleet.StationID, t *transport.Transport, timers *clock.Timers, host Host) *Node {
 	return &Node{
-		self: self, transport: t, timers: timers, host: host,
-		members: map[decision.ID]*Member{}, exchanges: map[exchangeKey]*exchange{}, endpoints: map[*transport.Link][]*transport.Channel{},
+		self: self, transport: t, timers: timers, host: host, endpoints: map[*transport.Link][]*transport.Channel{},
+		members: map[decision.ID]*Member{}, relays: map[decision.ID]*relay{}, hubs: map[decision.ID]*hub{},
 	}
 }
 
@@ -178,12 +174,19 @@ func (n *Node) acceptChannel(now clock.Now, c *transport.Channel, opening *wire.
 		}
 		return m != nil && m.attach(now, c, opening)
 	}
-	x := n.ensureExchange(now, exchangeKey{opening.ID, opening.IsDirect})
-	if x != nil && x.phase == phaseUnknown && opening.IsDirect {
-		x.endAt = hubEndAt
-		n.timers.Set(&x.timer, x.endAt)
+	if opening.IsDirect {
+		h := n.ensureHub(now, opening.ID)
+		if h != nil && h.phase == phaseUnknown {
+			h.endAt = hubEndAt
+			n.timers.Set(&h.timer, h.endAt)
+		}
+		return h != nil && h.acceptPeer(now, c, opening)
 	}
-	return x != nil && x.acceptChannel(now, c, opening)
+	r := n.ensureRelay(now, opening.ID)
+	if opening.Role == wire.RoleInitiator {
+		return r != nil && r.acceptInitiator(now, c, opening)
+	}
+	return r != nil && r.acceptPeer(now, c, opening)
 }
 
 // CountActive returns the number of decisions that the station relays and that have not ended.
@@ -192,10 +195,9 @@ func (n *Node) CountActive() int { return n.activeCount }
 // Drain tells the other relays to take this one's members over. It goes on serving them until it exits.
 func (n *Node) Drain(now clock.Now) {
 	n.isDraining = true
-	keys := slices.SortedFunc(maps.Keys(n.exchanges), func(a, b exchangeKey) int { return decision.CompareIDs(a.id, b.id) })
-	for _, key := range keys {
-		if x := n.exchanges[key]; !key.isDirect && x.phase != phaseUnknown {
-			x.update(now)
+	for _, id := range slices.SortedFunc(maps.Keys(n.relays), decision.CompareIDs) {
+		if r := n.relays[id]; r.phase != phaseUnknown {
+			r.update(now)
 		}
 	}
 }

@@ -94,11 +94,8 @@ func (o *origin) receiveValue(now clock.Now, c *transport.Channel) {
 		o.takeOver(now)
 	case value.Kind == wire.KindRefused && o.isAnswered:
 		o.sendOffer(now)
-	case value.Kind == wire.KindRefused:
-		o.answer(value)
-		o.close()
-	case o.offer.Route[len(o.offer.Route)-1].Members != 0 && len(o.offer.Route) > 1:
-		// The other relays have the offer, and watch the distributor.
+	case value.Kind == wire.KindRefused, o.offer.Route[len(o.offer.Route)-1].Members != 0 && len(o.offer.Route) > 1:
+		// Unless it is refused, the other relays have the offer, and watch the distributor.
 		o.answer(value)
 		o.close()
 	default:
@@ -163,12 +160,12 @@ func (o *origin) probeRoute(now clock.Now) (isAlive bool) {
 // takeOver distributes the offer from this station.
 func (o *origin) takeOver(now clock.Now) {
 	o.close()
-	if x := o.node.ensureExchange(now, exchangeKey{id: o.offer.Spec.ID}); x != nil {
-		x.takeOffer(now, o.node.self, &wire.Opening{Role: wire.RoleInitiator, IsConfirmed: true, Offer: o.offer}, nil)
-		if x.phase == phaseVotes && now.Mono > o.pacer.voteBy {
+	if r := o.node.ensureRelay(now, o.offer.Spec.ID); r != nil {
+		r.takeOffer(now, o.node.self, &wire.Opening{Role: wire.RoleInitiator, IsConfirmed: true, Offer: o.offer}, nil)
+		if r.phase == phaseVotes && now.Mono > o.pacer.voteBy {
 			// Only this station's own claim can show that the decision got past the votes.
-			x.serveMembers(now, x.getSelfMember()&^x.served)
-			x.update(now)
+			r.serveMembers(now, r.getSelfMember()&^r.served)
+			r.update(now)
 		}
 	}
 }

@@ -11,25 +11,25 @@ import (
 
 // getProbeAt returns when the relay next probes the stations that the level waits for, or clock.Never.
 // The delay doubles, since a member with a stalled disk answers every probe.
-func (x *exchange) getProbeAt() time.Duration {
-	if x.key.isDirect || x.phase > phaseLevels || x.voted != x.all || x.isSettling || x.areLevelsDirect() {
+func (r *relay) getProbeAt() time.Duration {
+	if r.phase > phaseLevels || r.voted != r.all || r.isSettling || r.areLevelsDirect() {
 		return clock.Never
 	}
-	startedAt := max(x.progressAt, x.pacer.commitAt, x.releaseAt)
-	return startedAt + max(clock.Scale(x.pacer.getPeriod(), overdueLevels), 2*(x.probedAt-startedAt))
+	startedAt := max(r.progressAt, r.pacer.commitAt, r.releaseAt)
+	return startedAt + max(clock.Scale(r.pacer.getPeriod(), overdueLevels), 2*(r.probedAt-startedAt))
 }
 
 // probeOverdue tests the links to the members and relays that have not reported the current level in time.
-func (x *exchange) probeOverdue(now clock.Now) {
-	if now.Mono < x.getProbeAt() {
+func (r *relay) probeOverdue(now clock.Now) {
+	if now.Mono < r.getProbeAt() {
 		return
 	}
-	x.probedAt = now.Mono
-	for index := range (x.reachable &^ x.state.Seen).Indexes() {
-		x.members[index].link.Probe(now)
+	r.probedAt = now.Mono
+	for index := range (r.reachable &^ r.state.Seen).Indexes() {
+		r.members[index].link.Probe(now)
 	}
-	for index := range x.peers {
-		if e := &x.peers[index]; e.isUsable() && !e.isBehindRoot && !x.state.Seen.Covers(getScope(e.received)) {
+	for index := range r.peers {
+		if e := &r.peers[index]; e.isUsable() && !e.isBehindRoot && !r.state.Seen.Covers(getScope(e.received)) {
 			e.link.Probe(now)
 		}
 	}

@@ -66,7 +66,7 @@ func (p *pacer) setLevel(now time.Duration, level protocol.Level) {
 	}
 	planned, fixed := p.LevelTime.Seconds(), min(p.FixedTime, p.LevelTime-time.Millisecond).Seconds()
 	spareShare := min(max(min(available, max(planned, p.Period.Seconds()))/(fixedTimeMargin*fixed)-1, minSpareShare), 1)
-	p.assurance = float32(0 + math.Log(float64(edgesPerMember*max(p.memberCount, 1))/spareShare))
+	p.assurance = float32(math.Log(float64(edgesPerMember*max(p.memberCount, 1)) / spareShare))
 }
 
 // getPeriod returns the expected time from one level to the next.

@@ -16,9 +16,9 @@ func TestQueueingRelayReportsMissingVotesOnlyOnceTheInvitationsAreDue(t *testing
 		p.route, p.members = parseRoute("1:123")
 		trial := c.open(p)
 		c.advance(hopTime)
-		x := c.stations[1].node.exchanges[exchangeKey{id: trial.offer.Spec.ID}]
-		x.pacer.OfferTime = 4 * time.Second
-		isReported := func() bool { return x.members[1].channel.GetSent().Members != 0 }
+		r := c.stations[1].node.relays[trial.offer.Spec.ID]
+		r.pacer.OfferTime = 4 * time.Second
+		isReported := func() bool { return r.members[1].channel.GetSent().Members != 0 }
 		c.advance(3 * time.Second)
 		require.Equal(t, "the votes are reported within OfferTime", isReported(), !isQueueing)
 		c.advance(maxPartialInterval + 2*time.Second)

@@ -38,7 +38,7 @@ type peerEdge struct {
 	isBehindRoot bool
 	// awaitsAnswer means that the peer has brought an offer.
 	awaitsAnswer bool
-	refusal      wire.Value
+	isRefused    bool
 	// offerState is about this relay's offer to the peer.
 	offerState offerState
 	// heldSeals are those that the peer is taken to have from others, and sentSeals those in opened.
@@ -68,7 +68,7 @@ func (e *peerEdge) isServing() bool { return e.getAssigned()|e.received.Served !
 
 // isUsable reports whether the peer is another relay whose coverage can be relied on.
 func (e *peerEdge) isUsable() bool {
-	return !e.isSelf() && !e.isSilent && e.refusal.Kind == wire.KindNone && e.link.IsReachable()
+	return !e.isSelf() && !e.isSilent && !e.isRefused && e.link.IsReachable()
 }
 
 // getChannel returns the channel that carries this relay's reports, or nil.
@@ -81,158 +81,12 @@ func (e *peerEdge) getChannel() *transport.Channel {
 
 func getScope(coverage wire.Coverage) protocol.MemberSet { return coverage.Served | coverage.Forwarded }
 
-func (x *exchange) getAnswerDemand() scheduler.Demand {
-	if x.pacer.LevelTime == 0 {
-		return scheduler.Demand{Interval: relaxedInterval, Assurance: relaxedAssurance}
-	}
-	return x.pacer.limitForCaller(x.pacer.getLevelDemand(1, 0, false))
-}
-
-func (x *exchange) getRelayFactor() float64 {
-	if x.key.isDirect {
-		return 1
-	}
-	return x.pacer.RelayFactor
-}
-
-// getCoverage returns what this relay should now declare to the peer.
-func (e *peerEdge) getCoverage(now clock.Now) wire.Coverage {
+// open replaces the channel that this side has opened. It completes opening.
+func (e *peerEdge) open(now clock.Now, opening wire.Opening, coverage wire.Coverage, demand scheduler.Demand) {
 	x := e.exchange
-	if x.key.isDirect || x.getAwaited() == 0 || x.node.isolation.isRecovering(now) {
-		return e.sent
-	}
-	if x.isRoot() && e.getAssigned() != 0 {
-		return e.getRootCoverage()
-	}
-	coverage := wire.Coverage{Served: x.getCover(), Requested: e.requested & x.missing}
-	requested := e.received.Requested &^ e.received.Served &^ coverage.Served
-	for index := 0; requested != 0 && index < len(x.peers); index++ {
-		// Passing on what is itself forwarded would let two relays each rely on the other.
-		source := &x.peers[index]
-		switch members := requested & source.received.Served; {
-		case members == 0 || !source.isUsable():
-		case e.sent.Forwarded&members != 0 || isResponsive(now, source.link):
-			coverage.Forwarded |= members
-		default:
-			// The peer may only be the first to notice that source is dead.
-			source.link.Probe(now)
-			x.needsReview = true
-		}
-	}
-	return coverage
-}
-
-// needsOffer reports whether it falls to this relay to pass the offer to the peer.
-func (e *peerEdge) needsOffer(now clock.Now) bool {
-	x := e.exchange
-	switch {
-	case x.key.isDirect || x.getAwaited() == 0 || x.isDeferred:
-		return false
-	case e.refusal.Kind != wire.KindNone:
-		return x.isConfirmed && e.offerState == offerRefusable
-	case e.isHeard || e.offerState != offerUnsent:
-		return false
-	case now.Mono > x.pacer.voteBy && e.getAssigned()&^x.voted != 0:
-		return false // A member that it invited now could no longer vote YES.
-	case e.getAssigned() == 0:
-		return e.requested&x.missing != 0
-	case e.isSilent && x.served&e.getAssigned() != 0:
-		return true // It has restarted since the takeover, and nobody else would watch this relay.
-	}
-	for index := range x.peers {
-		if other := &x.peers[index]; other.isUsable() && other.received.Requested&e.getAssigned() != 0 {
-			return true
-		}
-	}
-	return x.isDistributor
-}
-
-// getDueSeals returns the seals that the peer needs from this relay: those of the members that it serves
-// or is asked for, until they have voted. A relay normally holds its own members' seals alone.
-func (e *peerEdge) getDueSeals() protocol.MemberSet {
-	x := e.exchange
-	return (e.received.Served | e.requested&x.missing) & x.offer.Sealed & x.getAwaited() &^ x.voted &^ e.heldSeals
-}
-
-// maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
-func (e *peerEdge) maintainChannel(now clock.Now) {
-	x, needsOffer, hasChannel := e.exchange, e.needsOffer(now), e.getChannel() != nil
-	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || x.getAwaited() == 0 || x.isDeferred || e.isBehindRoot) {
-		return
-	}
-	coverage := e.getCoverage(now)
-	isCoverageNew := coverage.Served != e.sent.Served || coverage.Forwarded != e.sent.Forwarded || !e.sent.Requested.Covers(coverage.Requested)
-	// Forwarding adds a hop to every level, so a request for it is withdrawn once the members are no longer missing.
-	isCoverageNew = isCoverageNew || !e.isRoot() && e.received.Forwarded&e.sent.Requested&^coverage.Requested != 0
-	switch {
-	case !needsOffer && !isCoverageNew && (hasChannel || !e.mustOpen) && e.sentSeals.Covers(e.getDueSeals()):
-	case !needsOffer && !e.isUsable(), !e.link.IsReachable():
-		// A message that waited for a lost relay would be obsolete on its return.
-		x.needsReview = true
-		e.link.Probe(now)
-	case needsOffer && e.mayOffer(now), !needsOffer && e.mayDeclare(now):
-		e.open(now, coverage, needsOffer)
-	default:
-		x.needsReview = true
-	}
-}
-
-// mayOffer reports whether an offer goes out now.
-func (e *peerEdge) mayOffer(now clock.Now) bool {
-	x := e.exchange
-	if e.getAssigned() == 0 {
-		// A relay that is losing its own link must not engage standbys.
-		e.link.Probe(now)
-		return isResponsive(now, e.link)
-	}
-	if !x.pacer.isLate(now.Mono) || !x.pacer.IsLossy && !x.isConfirmed {
-		return true
-	}
-	// The offers that an outage has held up leave room on the link for new ones.
-	return e.link.GetQueuedBytes() < lateOfferBacklog
-}
-
-// mayDeclare reports whether a new coverage goes out now. A relay whose own link fails or returns sees
-// its members do so one by one, which must not make the others take them over.
-func (e *peerEdge) mayDeclare(now clock.Now) bool {
-	switch {
-	case e.getChannel() == nil:
-		return true
-	case e.offerState != offerUnsent && !e.isHeard:
-		return false // Its answer comes on the channel of the offer.
-	case now.Mono < e.reopenAt || !e.link.IsSteady(now.Mono):
-		return false
-	}
-	e.link.Probe(now)
-	return isResponsive(now, e.link)
-}
-
-// open replaces the channel that this relay has opened.
-func (e *peerEdge) open(now clock.Now, coverage wire.Coverage, isOffer bool) {
-	x := e.exchange
-	// Only the distributor can pass a refusal on.
-	opening := wire.Opening{Role: wire.RolePeer, IsDirect: x.key.isDirect, IsConfirmed: x.isConfirmed || !x.isDistributor, ID: x.key.id}
+	opening.Role, opening.IsDirect, opening.ID = wire.RolePeer, x.isDirect, x.id
 	if coverage != (wire.Coverage{Served: x.getAssigned()}) {
 		opening.Coverage = &coverage
-	}
-	demand := x.pacer.getStartDemand(x.getRelayFactor(), 0)
-	if isOffer {
-		e.heldSeals, e.refusal, e.offerState = 0, wire.Value{}, offerRefusable
-		if opening.IsConfirmed {
-			e.offerState = offerConfirmed
-		} else {
-			demand = x.pacer.limitForCaller(demand)
-			demand.Assurance = max(demand.Assurance, relaxedAssurance) // The caller waits for the answer.
-		}
-		if opening.IsConfirmed && x.pacer.isLate(now.Mono) {
-			demand.Assurance = min(demand.Assurance, lateAssurance)
-		}
-	}
-	// The previous opening may never arrive, so its seals are sent again.
-	e.sentSeals = e.getDueSeals()
-	if isOffer || e.sentSeals != 0 {
-		offer := *x.offer
-		offer.Sealed, opening.Offer = e.sentSeals, &offer
 	}
 	e.opened.Close()
 	e.opened = x.node.watchChannel(e.link.Open(now, opening.Encode(), demand), e)
@@ -276,7 +130,7 @@ func (e *peerEdge) markHeard() {
 	if !e.isHeard {
 		e.heldSeals |= e.sentSeals & e.getAssigned()
 	}
-	e.isHeard, e.isSilent, e.refusal = true, false, wire.Value{}
+	e.isHeard, e.isSilent, e.isRefused = true, false, false
 }
 
 func (e *peerEdge) takeValue(now clock.Now, c *transport.Channel) (isNew bool) {
@@ -285,18 +139,18 @@ func (e *peerEdge) takeValue(now clock.Now, c *transport.Channel) (isNew bool) {
 	case value.Kind == wire.KindNone:
 		return false
 	case value.Kind == wire.KindRefused:
-		e.refusal, e.isHeard = value, false
+		e.isRefused, e.isHeard = true, false
 		return true
 	case c == e.accepted:
 		scope = getScope(e.received)
 	}
 	e.markHeard()
-	return e.exchange.takeValue(now, value, scope) || !wasUsable
+	return e.exchange.role.takeValue(now, value, scope) || !wasUsable
 }
 
 func (e *peerEdge) receiveValue(now clock.Now, c *transport.Channel) {
 	if e.takeValue(now, c) {
-		e.exchange.update(now)
+		e.exchange.role.update(now)
 	}
 }
 
@@ -304,12 +158,12 @@ func (e *peerEdge) receiveValue(now clock.Now, c *transport.Channel) {
 // decision again.
 func (e *peerEdge) handleReset(now clock.Now, c *transport.Channel) {
 	x := e.exchange
-	if c != e.opened && c != e.accepted || !x.isLive() {
+	if c != e.opened && c != e.accepted || x.isFreed {
 		return
 	}
 	*e = x.newPeerEdge(e.index)
 	e.isSilent = true
-	x.update(now)
+	x.role.update(now)
 }
 
 func (e *peerEdge) handleReachability(now clock.Now) {
@@ -318,7 +172,7 @@ func (e *peerEdge) handleReachability(now clock.Now) {
 	for index := 0; e.link.IsReachable() && e.orphanedAt != clock.Never && index < len(x.peers); index++ {
 		x.peers[index].received.Requested &^= e.getAssigned()
 	}
-	x.update(now)
+	x.role.update(now)
 }
 
 func (x *exchange) newPeerEdge(index int) peerEdge {
@@ -327,4 +181,138 @@ func (x *exchange) newPeerEdge(index int) peerEdge {
 		exchange: x, index: index, link: x.node.transport.EnsureLink(assignment.Relay), heldSeals: assignment.Members, orphanedAt: clock.Never,
 		sent: wire.Coverage{Served: x.getAssigned()}, received: wire.Coverage{Served: assignment.Members},
 	}
+}
+
+// getCoverage returns what this relay should now declare to the peer.
+func (r *relay) getCoverage(now clock.Now, e *peerEdge) wire.Coverage {
+	if r.getAwaited() == 0 || r.node.isolation.isRecovering(now) {
+		return e.sent
+	}
+	if r.isRoot() && e.getAssigned() != 0 {
+		return r.getRootCoverage(e)
+	}
+	coverage := wire.Coverage{Served: r.getCover(), Requested: e.requested & r.missing}
+	requested := e.received.Requested &^ e.received.Served &^ coverage.Served
+	for index := 0; requested != 0 && index < len(r.peers); index++ {
+		// Passing on what is itself forwarded would let two relays each rely on the other.
+		source := &r.peers[index]
+		switch members := requested & source.received.Served; {
+		case members == 0 || !source.isUsable():
+		case e.sent.Forwarded&members != 0 || isResponsive(now, source.link):
+			coverage.Forwarded |= members
+		default:
+			// The peer may only be the first to notice that source is dead.
+			source.link.Probe(now)
+			r.needsReview = true
+		}
+	}
+	return coverage
+}
+
+// needsOffer reports whether it falls to this relay to pass the offer to the peer.
+func (r *relay) needsOffer(now clock.Now, e *peerEdge) bool {
+	switch {
+	case r.getAwaited() == 0 || r.isDeferred:
+		return false
+	case e.isRefused:
+		return r.isConfirmed && e.offerState == offerRefusable
+	case e.isHeard || e.offerState != offerUnsent:
+		return false
+	case now.Mono > r.pacer.voteBy && e.getAssigned()&^r.voted != 0:
+		return false // A member that it invited now could no longer vote YES.
+	case e.getAssigned() == 0:
+		return e.requested&r.missing != 0
+	case e.isSilent && r.served&e.getAssigned() != 0:
+		return true // It has restarted since the takeover, and nobody else would watch this relay.
+	}
+	for index := range r.peers {
+		if other := &r.peers[index]; other.isUsable() && other.received.Requested&e.getAssigned() != 0 {
+			return true
+		}
+	}
+	return r.isDistributor
+}
+
+// getDueSeals returns the seals that the peer needs from this relay: those of the members that it serves
+// or is asked for, until they have voted. A relay normally holds its own members' seals alone.
+func (r *relay) getDueSeals(e *peerEdge) protocol.MemberSet {
+	return (e.received.Served | e.requested&r.missing) & r.offer.Sealed & r.getAwaited() &^ r.voted &^ e.heldSeals
+}
+
+// maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
+func (r *relay) maintainChannel(now clock.Now, e *peerEdge) {
+	needsOffer, hasChannel := r.needsOffer(now, e), e.getChannel() != nil
+	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || r.getAwaited() == 0 || r.isDeferred || e.isBehindRoot) {
+		return
+	}
+	coverage := r.getCoverage(now, e)
+	isCoverageNew := coverage.Served != e.sent.Served || coverage.Forwarded != e.sent.Forwarded || !e.sent.Requested.Covers(coverage.Requested)
+	// Forwarding adds a hop to every level, so a request for it is withdrawn once the members are no longer missing.
+	isCoverageNew = isCoverageNew || e != r.root && e.received.Forwarded&e.sent.Requested&^coverage.Requested != 0
+	switch {
+	case !needsOffer && !isCoverageNew && (hasChannel || !e.mustOpen) && e.sentSeals.Covers(r.getDueSeals(e)):
+	case !needsOffer && !e.isUsable(), !e.link.IsReachable():
+		// A message that waited for a lost relay would be obsolete on its return.
+		r.needsReview = true
+		e.link.Probe(now)
+	case needsOffer && r.mayOffer(now, e), !needsOffer && e.mayDeclare(now):
+		r.sendCoverage(now, e, coverage, needsOffer)
+	default:
+		r.needsReview = true
+	}
+}
+
+// mayOffer reports whether an offer goes out now.
+func (r *relay) mayOffer(now clock.Now, e *peerEdge) bool {
+	if e.getAssigned() == 0 {
+		// A relay that is losing its own link must not engage standbys.
+		e.link.Probe(now)
+		return isResponsive(now, e.link)
+	}
+	if !r.pacer.isLate(now.Mono) || !r.pacer.IsLossy && !r.isConfirmed {
+		return true
+	}
+	// The offers that an outage has held up leave room on the link for new ones.
+	return e.link.GetQueuedBytes() < lateOfferBacklog
+}
+
+// mayDeclare reports whether a new coverage goes out now. A relay whose own link fails or returns sees
+// its members do so one by one, which must not make the others take them over.
+func (e *peerEdge) mayDeclare(now clock.Now) bool {
+	switch {
+	case e.getChannel() == nil:
+		return true
+	case e.offerState != offerUnsent && !e.isHeard:
+		return false // Its answer comes on the channel of the offer.
+	case now.Mono < e.reopenAt || !e.link.IsSteady(now.Mono):
+		return false
+	}
+	e.link.Probe(now)
+	return isResponsive(now, e.link)
+}
+
+// sendCoverage replaces the channel that this relay has opened.
+func (r *relay) sendCoverage(now clock.Now, e *peerEdge, coverage wire.Coverage, isOffer bool) {
+	// Only the distributor can pass a refusal on.
+	opening := wire.Opening{IsConfirmed: r.isConfirmed || !r.isDistributor}
+	demand := r.pacer.getStartDemand(r.pacer.RelayFactor, 0)
+	if isOffer {
+		e.heldSeals, e.isRefused, e.offerState = 0, false, offerRefusable
+		if opening.IsConfirmed {
+			e.offerState = offerConfirmed
+		} else {
+			demand = r.pacer.limitForCaller(demand)
+			demand.Assurance = max(demand.Assurance, relaxedAssurance) // The caller waits for the answer.
+		}
+		if opening.IsConfirmed && r.pacer.isLate(now.Mono) {
+			demand.Assurance = min(demand.Assurance, lateAssurance)
+		}
+	}
+	// The previous opening may never arrive, so its seals are sent again.
+	e.sentSeals = r.getDueSeals(e)
+	if isOffer || e.sentSeals != 0 {
+		offer := *r.offer
+		offer.Sealed, opening.Offer = e.sentSeals, &offer
+	}
+	e.open(now, opening, coverage, demand)
 }

@@ -13,42 +13,39 @@ import (
 // the root requests that one's members, and all of them only while it cannot hear the root.
 
 // findRoot returns the edge to the root, which may be this relay, or nil if the route has none.
-func (x *exchange) findRoot() *peerEdge {
-	if !x.offer.Pace.HasRoot || x.key.isDirect {
+func (r *relay) findRoot() *peerEdge {
+	if !r.offer.Pace.HasRoot {
 		return nil
 	}
-	initiatorIndex, _ := x.offer.Spec.FindMember(x.key.id.Initiator())
-	return &x.peers[x.route.FindAssignment(initiatorIndex)]
+	initiatorIndex, _ := r.offer.Spec.FindMember(r.id.Initiator())
+	return &r.peers[r.route.FindAssignment(initiatorIndex)]
 }
 
-func (e *peerEdge) isRoot() bool { return e == e.exchange.root }
-
-func (x *exchange) isRoot() bool { return x.root != nil && x.root.isSelf() }
+func (r *relay) isRoot() bool { return r.root != nil && r.root.isSelf() }
 
 // reviewRoot works out which peers this relay leaves to the root.
-func (x *exchange) reviewRoot(now clock.Now) {
-	if x.root == nil || x.root.isSelf() {
+func (r *relay) reviewRoot(now clock.Now) {
+	if r.root == nil || r.root.isSelf() {
 		return
 	}
-	isRootUsable := x.root.isHeard && x.root.isUsable()
-	for index := range x.peers {
-		e := &x.peers[index]
+	isRootUsable := r.root.isHeard && r.root.isUsable()
+	for index := range r.peers {
+		e := &r.peers[index]
 		wasBehindRoot := e.isBehindRoot
-		e.isBehindRoot = isRootUsable && !e.isRoot() && !e.isSelf() && x.root.received.Requested&e.getAssigned() == 0
+		e.isBehindRoot = isRootUsable && e != r.root && !e.isSelf() && r.root.received.Requested&e.getAssigned() == 0
 		if wasBehindRoot && !e.isBehindRoot {
 			// The peer may still hear the root, and then opens no channel by itself.
-			e.mustOpen, e.isSilent, e.silentAt = e.getAssigned() != 0, false, now.Mono+silenceAttempts*x.pacer.getAttemptTimeout()
+			e.mustOpen, e.isSilent, e.silentAt = e.getAssigned() != 0, false, now.Mono+silenceAttempts*r.pacer.getAttemptTimeout()
 		}
 	}
 }
 
 // getRootCoverage returns what the root declares to a leaf: every member but those that the leaf serves or
 // is asked for. Who serves them does not matter to a leaf that is asked for none, so that causes no message.
-func (e *peerEdge) getRootCoverage() wire.Coverage {
-	x := e.exchange
-	served, requested := x.getCover(), e.requested&x.missing
+func (r *relay) getRootCoverage(e *peerEdge) wire.Coverage {
+	served, requested := r.getCover(), e.requested&r.missing
 	leafMembers := e.received.Served & e.getAssigned()
-	coverage := wire.Coverage{Served: served, Forwarded: x.all &^ served &^ leafMembers &^ requested, Requested: requested}
+	coverage := wire.Coverage{Served: served, Forwarded: r.all &^ served &^ leafMembers &^ requested, Requested: requested}
 	if requested|e.sent.Requested == 0 && getScope(coverage) == getScope(e.sent) {
 		return e.sent
 	}

@@ -248,7 +248,7 @@ func (s *script) formatOpening(opening *wire.Opening) string {
 
 // getRoles returns the roles of the sender and the receiver of a value on a channel.
 func (s *script) getRoles(channel *transport.Channel) string {
-	chooseRole := func(x *exchange) string { return map[bool]string{false: "r", true: "h"}[x.key.isDirect] }
+	chooseRole := func(x *exchange) string { return map[bool]string{false: "r", true: "h"}[x.isDirect] }
 	switch owner := channel.Owner.(type) {
 	case *memberEdge:
 		return "m" + chooseRole(owner.exchange)
