@@ -55,3 +55,15 @@ call took 0.95 s, and the decision executed after the member resumed.
 
 I first meant to forget the centre's stored decision for a key when it was a NO-GO. A member that never received that decision would then
 open a cancelled order again. The centre sends a lookup instead, which opens nothing.
+
+## What counts as a proof
+
+Directed trials on real processes switched an action twice in three ways, each in 2 of 2 runs:
+
+| Trial | Wrong assumption | Change |
+|---|---|---|
+| One member misses `execute`. The other executes late after a machine pause, and its equipment is slow | `missed` proves that a member has not switched | Only a `failed` result or an outcome other than GO does |
+| Both miss it. A crew switches one and reports that, and the other opens a retry | The same. The result also never left its station, because the group had acknowledged `missed` | A new result needs a new acknowledgement |
+| All clocks step 1,024 weeks forward, and a centre's key is repeated | A record that looks expired may be ignored | Any record on disk counts |
+
+Letting only the member that switched veto the retry would keep more retries possible, but a retry can leave that member out.

@@ -57,6 +57,8 @@ type View struct {
 	// FailedBy lists the members that are known not to have switched, and Unreported the others with
 	// no known result, once Confirmation is failed or unconfirmed.
 	FailedBy, Unreported []fleet.StationID
+	// hasEveryMemberFailed rests only on final facts. FailedBy does not: a member that missed execution may still report ResultSwitched.
+	hasEveryMemberFailed bool
 	// The next fields are set at a control centre only. Members is in the order of Spec.Members, and
 	// ChangedAt is when the centre last learned something.
 	Members        []MemberState
@@ -89,6 +91,7 @@ func NewView(record *Record, self fleet.StationID) View {
 	if record.Confirmation == ConfirmationFailed || record.Confirmation == ConfirmationUnconfirmed {
 		view.FailedBy = record.Spec.ListMembers(record.GetNotSwitched())
 		view.Unreported = record.Spec.ListMembers(record.GetUnreported() &^ record.GetNotSwitched())
+		view.hasEveryMemberFailed = (record.Failed | record.SavedNoGo&^record.Switched).Covers(protocol.AllMembers(len(record.Spec.Members)))
 	}
 	view.MissedBy = record.Spec.ListMembers(record.GetMissed(self))
 	return view

@@ -50,7 +50,7 @@ type deferredYes struct {
 // votes NO instead, or defers the YES. After an error nothing has changed.
 func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 	e, id := m.engine, m.record.Spec.ID
-	conflicts, err := e.reconciler.ListConflicts(e.correctClock(now), &m.record.Spec)
+	conflicts, err := e.reconciler.ListConflicts(&m.record.Spec)
 	if err != nil {
 		return err
 	}

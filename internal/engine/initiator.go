@@ -141,7 +141,7 @@ func (e *Engine) inheritAction(now clock.Now, spec *decision.Spec) error {
 // checkOtherAttempts refuses a draft whose action has an attempt that may switch. For the initiator's own
 // YES it takes the place of voteYesUnlessDuplicate.
 func (e *Engine) checkOtherAttempts(now clock.Now, spec *decision.Spec) error {
-	conflicts, err := e.reconciler.ListConflicts(e.correctClock(now), spec)
+	conflicts, err := e.reconciler.ListConflicts(spec)
 	if len(conflicts) == 0 {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -90,4 +91,40 @@ func TestRetryAfterFailureNeedsEveryMemberToHaveFailed(t *testing.T) {
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultSwitchFailure, For: time.Hour}, 1)
 	request.RetryOf = f.decide(0, 1)
 	f.open(0, request)
+}
+
+// A member that has missed execute may still report switched: it executed late, or a crew switched it.
+func TestRetryOfMissedAttemptWaitsForEveryResult(t *testing.T) {
+	for _, lastResult := range []decision.Result{decision.ResultSwitched, decision.ResultFailed} {
+		f := startFleet(t, 4, nil)
+		request := f.buildRequest(0, 1)
+		request.RetryOf = f.open(0, request)
+		f.advanceToDeadline(request.RetryOf, -10*time.Millisecond)
+		for member := range 2 {
+			f.applyFault(scenario.FaultSpec{Kind: scenario.FaultControllerOutage, Mode: history.OutageDisconnect, For: 5 * time.Second}, member)
+		}
+		f.advance(10 * time.Second)
+		for member, result := range []decision.Result{decision.ResultFailed, lastResult} {
+			_, err := f.tryOpen(0, request)
+			requireCode(t, "a retry with a result missing", err, decision.CodeConflict)
+			require.NoError(t, f.reportResult(member, request.RetryOf, result))
+			f.advance(2 * time.Second)
+		}
+		require.Equal(t, "both are in FailedBy", len(f.getView(0, request.RetryOf).FailedBy) == 2, lastResult == decision.ResultFailed)
+		_, err := f.tryOpen(0, request)
+		require.Equal(t, "the retry is opened after "+string(lastResult), err == nil, lastResult == decision.ResultFailed)
+	}
+}
+
+func TestStepOfAllClocksPastRetentionRepeatsNoAction(t *testing.T) {
+	f := startFleet(t, 3, nil)
+	request := f.buildRequest(0, 1, 2)
+	request.IdempotencyKey, request.KeyScope = "key", decision.KeyScopeCentres
+	id := f.open(0, request)
+	f.advanceToDeadline(id, 5*time.Second)
+	for station := range 3 {
+		f.stepClock(station, 365*24*time.Hour)
+	}
+	f.advance(time.Minute)
+	require.Equal(t, "repeated decision", f.open(1, request), id)
 }

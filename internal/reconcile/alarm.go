@@ -120,18 +120,19 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 	if !r.retainEntry(now, e) {
 		return newBusyError("reconciled or inspected", maxEntries)
 	}
-	e.isDirty, e.owesResult = true, true
+	e.isDirty, e.owesResult, e.acknowledged = true, true, 0
 	e.reopenRecord(now)
 	return nil
 }
 
-// MarkMissed records that an execution has turned out to be after its window. It returns false if it must be repeated.
+// MarkMissed records that an execution has turned out to be outside its window. It returns false if it must be repeated.
 func (r *Reconciler) MarkMissed(now clock.Now, id decision.ID) bool {
 	e, err := r.findEntry(now, id)
 	if e == nil {
 		return err == nil
 	}
-	e.latest.Execution, e.latest.WasLate, e.isDirty = decision.ExecutionMissed, true, true
+	e.latest.Execution, e.latest.WasLate = decision.ExecutionMissed, true
+	e.isDirty, e.acknowledged = true, 0
 	e.reopenRecord(now)
 	return r.retainEntry(now, e)
 }

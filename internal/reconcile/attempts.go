@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
@@ -12,8 +11,9 @@ import (
 // isRefused is true for a decision that is no attempt: its opening call failed, which left its key free.
 func isRefused(record *decision.Record) bool { return record.Reason == decision.ReasonRefused }
 
-// listStoredAttempts returns the unexpired attempts with tag that are on disk, oldest first.
-func (r *Reconciler) listStoredAttempts(now clock.Now, tag decision.Tag) ([]*decision.Record, error) {
+// listStoredAttempts returns the attempts with tag that are on disk, oldest first. It includes expired ones,
+// since a step of the fleet's time source can make any record look expired.
+func (r *Reconciler) listStoredAttempts(tag decision.Tag) ([]*decision.Record, error) {
 	records, err := loadResult(r, query{kind: queryTag, tag: tag}, func(archive decision.Archive) (records []*decision.Record, err error) {
 		ids, err := archive.ListTagged(tag)
 		for i := 0; i < len(ids) && err == nil; i++ {
@@ -24,14 +24,12 @@ func (r *Reconciler) listStoredAttempts(now clock.Now, tag decision.Tag) ([]*dec
 		}
 		return records, err
 	})
-	return slices.DeleteFunc(slices.Clone(records), func(record *decision.Record) bool {
-		return isRefused(record) || r.isExpired(now, record.Spec.ID)
-	}), err
+	return slices.DeleteFunc(slices.Clone(records), isRefused), err
 }
 
 // listAttempts is listStoredAttempts with the latest state of live decisions. It returns those even with an error.
-func (r *Reconciler) listAttempts(now clock.Now, tag decision.Tag) ([]*decision.Record, error) {
-	attempts, err := r.listStoredAttempts(now, tag)
+func (r *Reconciler) listAttempts(tag decision.Tag) ([]*decision.Record, error) {
+	attempts, err := r.listStoredAttempts(tag)
 	attempts = slices.DeleteFunc(attempts, func(record *decision.Record) bool { return r.host.IsLive(record.Spec.ID) })
 	attempts = slices.DeleteFunc(append(attempts, r.host.ListLiveTagged(tag)...), isRefused)
 	slices.SortFunc(attempts, func(a, b *decision.Record) int { return decision.CompareIDs(a.Spec.ID, b.Spec.ID) })
@@ -40,7 +38,7 @@ func (r *Reconciler) listAttempts(now clock.Now, tag decision.Tag) ([]*decision.
 
 // listLinkedAttempts returns the attempts that share a tag with spec, directly or through other attempts.
 // An indirect link arises from a chain of retries of disk format 2, or from one key with two values of retry_of.
-func (r *Reconciler) listLinkedAttempts(now clock.Now, spec *decision.Spec) (linked []*decision.Record, err error) {
+func (r *Reconciler) listLinkedAttempts(spec *decision.Spec) (linked []*decision.Record, err error) {
 	isListed, isVisited := map[decision.ID]bool{spec.ID: true}, map[decision.Tag]bool{}
 	for tags := spec.ListTags(); len(tags) > 0; tags = tags[1:] {
 		if isVisited[tags[0]] {
@@ -48,7 +46,7 @@ func (r *Reconciler) listLinkedAttempts(now clock.Now, spec *decision.Spec) (lin
 		}
 		isVisited[tags[0]] = true
 		// Going on after decision.ErrPending puts the other reads into the same batch.
-		attempts, listErr := r.listAttempts(now, tags[0])
+		attempts, listErr := r.listAttempts(tags[0])
 		err = cmp.Or(err, listErr)
 		for _, attempt := range attempts {
 			if !isListed[attempt.Spec.ID] {
@@ -61,11 +59,11 @@ func (r *Reconciler) listLinkedAttempts(now clock.Now, spec *decision.Spec) (lin
 }
 
 // ListConflicts returns the other attempts of spec's action that have switched or still may.
-func (r *Reconciler) ListConflicts(now clock.Now, spec *decision.Spec) ([]*decision.Record, error) {
+func (r *Reconciler) ListConflicts(spec *decision.Spec) ([]*decision.Record, error) {
 	if spec.Test {
 		return nil, nil
 	}
-	attempts, err := r.listLinkedAttempts(now, spec)
+	attempts, err := r.listLinkedAttempts(spec)
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ func selectAttempt(attempts []*decision.Record, tag decision.Tag) (selected *dec
 }
 
 // loadKeyOwner returns the attempt that this station stored with key, unless that is live. It finds what
-// listAttempts does not: a record of disk format 1, and one that has expired and is not yet deleted.
+// listAttempts does not: a record of disk format 1.
 func (r *Reconciler) loadKeyOwner(key string) (*decision.Record, error) {
 	if key == "" {
 		return nil, nil
@@ -62,7 +62,7 @@ func (r *Reconciler) loadKeyOwner(key string) (*decision.Record, error) {
 // ID with the key's digest. A result that came from another member may have only its Spec.
 func (r *Reconciler) FindRepeat(now clock.Now, draft *decision.Record) (*decision.Record, error) {
 	tag := draft.Spec.GetOwnTag()
-	attempts, listErr := r.listAttempts(now, tag)
+	attempts, listErr := r.listAttempts(tag)
 	owner, ownerErr := r.loadKeyOwner(draft.IdempotencyKey)
 	known := cmp.Or(selectAttempt(attempts, tag), owner)
 	switch err := cmp.Or(listErr, ownerErr); {
@@ -120,8 +120,8 @@ func (r *Reconciler) finishInquiry(now clock.Now, q *inquiry) {
 }
 
 // answerKeyRequest discloses only a spec, and only to one of its members.
-func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, tag decision.Tag) error {
-	attempts, err := r.listStoredAttempts(now, tag)
+func (r *Reconciler) answerKeyRequest(from fleet.StationID, tag decision.Tag) error {
+	attempts, err := r.listStoredAttempts(tag)
 	if err != nil {
 		return err
 	}

@@ -48,8 +48,8 @@ func (s *testStation) assertRepeat(key string, members []fleet.StationID, expect
 
 func (s *testStation) assertDuplicates(id decision.ID, expected ...decision.ID) {
 	s.cluster.t.Helper()
-	conflicts, err := repeatCall(s, func(now clock.Now) ([]*decision.Record, error) {
-		return s.reconciler.ListConflicts(now, &decision.Spec{ID: id})
+	conflicts, err := repeatCall(s, func(clock.Now) ([]*decision.Record, error) {
+		return s.reconciler.ListConflicts(&decision.Spec{ID: id})
 	})
 	var actual []decision.ID
 	for _, conflict := range conflicts {

@@ -67,13 +67,14 @@ func (e *entry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
 // isAcknowledgedBy reports whether state shows the news of getUnnotifiedMembers.
 func (e *entry) isAcknowledgedBy(state *memberState) bool {
 	t := &state.tally
+	hasResult := (t.switched|t.failed)&e.self != 0
 	switch {
 	case e.latest.Outcome == protocol.OutcomeAbstained:
 		return state.report.Group == protocol.GroupSplit
 	case e.latest.Execution == decision.ExecutionMissed:
-		return t.missed&e.self != 0
+		return t.missed&e.self != 0 && (hasResult || e.latest.Result == decision.ResultNone)
 	default:
-		return (t.switched|t.failed)&e.self != 0
+		return hasResult
 	}
 }
 
