@@ -69,6 +69,8 @@ type peerClock struct {
 	// maxMonoLead bounds the peer's monotonic clock minus the own one and Estimator.pausedTime.
 	maxMonoLead    time.Duration
 	hasMaxMonoLead bool
+	// comparedSince is the time of the first sample behind maxMonoLead.
+	comparedSince time.Duration
 }
 
 // holdIfDelayed keeps the intervals of last if c agrees with them and is only less precise. A wide

@@ -1,6 +1,7 @@
 package clockoffset
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -15,7 +16,9 @@ import (
 func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Duration) {
 	minLead, maxLead := next.own.low-step, next.own.high-step
 	limit := maxLead - e.pausedTime
+	next.comparedSince = next.sampledAt
 	if last != nil && last.hasMaxMonoLead {
+		next.comparedSince = last.comparedSince
 		limit = last.maxMonoLead + (next.sampledAt-last.sampledAt)/driftDivisor
 	}
 	e.pausedTime = max(e.pausedTime, minLead-limit)
@@ -41,6 +44,12 @@ func (e *Estimator) GetLag(now clock.Now, pausedBefore time.Duration) time.Durat
 		lag = min(lag, c.reference.low-getEpoch(now))
 	}
 	return max(lag, 0)
+}
+
+// CanProvePauseSince reports whether the monotonic clock of a peer that isFresh has been compared since start.
+// GetLag misses a pause if every peer has restarted, or was first sampled, after it began.
+func (e *Estimator) CanProvePauseSince(start time.Duration, isFresh func(fleet.StationID) bool) bool {
+	return slices.ContainsFunc(e.peers, func(c peerClock) bool { return c.hasMaxMonoLead && c.comparedSince <= start && isFresh(c.peer) })
 }
 
 // ListStalePeers returns the peers that GetLag needs a new sample from: none if a quorum of peers isFresh.

@@ -31,7 +31,11 @@ func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
 		return false
 	}
 	m.markExecuted()
-	return m.record.Execution == decision.ExecutionExecuted && now.Mono <= m.getExecuteNotAfter()
+	if m.record.Execution != decision.ExecutionExecuted || now.Mono > m.getExecuteNotAfter() {
+		return false
+	}
+	m.watchExecution(now.Mono)
+	return true
 }
 
 // BeginHandover and FinishHandover replace ConfirmExecute where writing the event can fail. BeginHandover
@@ -42,6 +46,7 @@ func (e *Engine) BeginHandover(now clock.Now, id decision.ID) time.Duration {
 		return 0
 	}
 	m.handoverCount++
+	m.watchExecution(now.Mono)
 	return m.getExecuteNotAfter() - now.Mono
 }
 
@@ -86,7 +91,6 @@ func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome) {
 			panic(fmt.Sprintf("decision %s: execute without a YES and the threshold on disk", record.Spec.ID))
 		}
 		m.emitEvent(now, decision.EventExecute)
-		m.watchExecution(now.Mono)
 	case decision.ExecutionMissed:
 		m.isRecordDirty = true
 		m.emitEvent(now, decision.EventMissed)

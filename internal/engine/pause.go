@@ -16,6 +16,8 @@ const (
 	pauseCheckTime = time.Second
 	// maxPauseCheckInterval limits the backoff of the check after an execution while no peer answers.
 	maxPauseCheckInterval = 30 * time.Second
+	// wallCheckTime is how long a member checks its execution against wall clocks. It spans two requests for the neighbours' clocks.
+	wallCheckTime = 2 * clockProbeInterval
 )
 
 // removeLag moves the member's timers forward by the pauses that peers have proven.
@@ -29,23 +31,38 @@ func (m *membership) removeLag(now clock.Now) {
 // threshold, so the group's GO must be certain.
 func (m *membership) schedulePauseCheck(now clock.Now) {
 	if checkAt := m.getExecuteAt() - pauseCheckTime; m.record.Group == protocol.GroupAllGo && now.Mono < checkAt {
-		m.pauseTimer.Fire = func(now clock.Now) { m.engine.network.RefreshClockSamples(now, now.Mono-pauseCheckTime) }
+		m.pauseTimer.Fire = func(now clock.Now) {
+			m.engine.network.RefreshClockSamples(now, checkAt-pauseCheckTime)
+			// A recent exchange may still precede a pause. A busy link has another one soon, and needs no probe.
+			m.pauseTimer.Fire = func(now clock.Now) { m.engine.network.RefreshClockSamples(now, checkAt) }
+			m.engine.timers.Set(&m.pauseTimer, checkAt+pauseCheckTime/4)
+		}
 		m.engine.timers.Set(&m.pauseTimer, checkAt)
 	}
 }
 
-// watchExecution raises the alarm if the first clock samples after the execution show that it missed its window.
+// watchExecution raises the alarm if the clock samples after a handover of execute show that it was outside the window.
 func (m *membership) watchExecution(executedAt time.Duration) {
 	e := m.engine
 	m.pauseTimer.Fire = func(now clock.Now) {
 		m.removeLag(now)
-		if executedAt > m.getExecuteNotAfter() {
+		// After a restart of the station or its peers only wall clocks remain, and the first ones may share its error.
+		needsWallClocks := !e.network.CanProvePause(m.createdAt-m.margin, executedAt)
+		isAwaitingQuorum := needsWallClocks && (!e.isStartDated || now.Mono-executedAt < wallCheckTime)
+		if executedAt > m.getExecuteNotAfter() || needsWallClocks && m.wasMisdated(now, executedAt) {
 			m.reportLateExecution(now)
-		} else if !e.network.RefreshClockSamples(now, executedAt) {
+		} else if !e.network.RefreshClockSamples(now, executedAt) || isAwaitingQuorum {
 			e.timers.Set(&m.pauseTimer, now.Mono+min(now.Mono-executedAt, maxPauseCheckInterval))
 		}
 	}
 	e.timers.Set(&m.pauseTimer, executedAt+pauseCheckTime)
+}
+
+// wasMisdated reports whether executedAt is outside the window by the time that the peers confirm now.
+func (m *membership) wasMisdated(now clock.Now, executedAt time.Duration) bool {
+	dated, tolerance := m.engine.dateEarlierDecision(now, &m.record.Spec), 2*m.engine.settings.MaxClockError
+	delay := executedAt - m.getExecuteAt() + m.createdAt - (dated.createdAt - dated.margin)
+	return !dated.isProvisional && (delay < -tolerance || delay > decision.ExecuteWindow+tolerance)
 }
 
 // reportLateExecution leaves the alarm to the reconciler, which tells the other members.
@@ -55,7 +72,7 @@ func (m *membership) reportLateExecution(now clock.Now) {
 		m.isHandOverRequested = true
 		m.advance(now)
 	}
-	if m.record.Execution != decision.ExecutionExecuted {
+	if m.record.Execution == decision.ExecutionMissed {
 		return
 	}
 	if e.live[id] == m || !e.reconciler.MarkMissed(e.correctClock(now), id) {

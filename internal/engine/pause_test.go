@@ -2,12 +2,17 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
 const machinePause = 10 * time.Second
@@ -79,4 +84,76 @@ func TestMachinePausedAfterExecutionRaisesNoAlarm(t *testing.T) {
 	runMachinePauses(t, -3*time.Second, 0, func(f *testFleet, id decision.ID, members []int, _ int) {
 		f.requireExecuted(id, members...)
 	})
+}
+
+// The controller connects late in the window by the station's clock, and reports before the write has returned.
+func TestMachinePausedInsideWindowRaisesAlarmAfterLateHandover(t *testing.T) {
+	for _, isReported := range []bool{true, false} {
+		f, members := startFleet(t, 3, nil), listIndexes(3)
+		id := f.open(0, f.buildRequest(members...))
+		f.advanceToDeadline(id, -10*time.Millisecond)
+		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultControllerOutage, Mode: history.OutageDisconnect, For: time.Hour}, 1)
+		f.open(0, f.buildRequest(members...)) // Its traffic keeps the clock samples fresh until the pause.
+		f.advanceToDeadline(id, 1200*time.Millisecond)
+		f.PauseMachine(1, machinePause)
+		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: machinePause + 200*time.Millisecond}, 1)
+		f.advance(machinePause + 100*time.Millisecond)
+		f.callEngine(1, func(now clock.Now, e *engine.Engine) {
+			require.Equal(t, "the window is open", e.BeginHandover(now, id) > 0, true)
+			if isReported {
+				require.NoError(t, e.ReportResult(now, id, decision.ResultSwitched))
+			}
+		})
+		f.advance(time.Minute)
+		f.requireMissedAlarm(id, members, 1)
+	}
+}
+
+// Two members restart with the same clock error and at first reach only each other.
+func TestExecutionOnWronglyConfirmedClockRaisesAlarm(t *testing.T) {
+	for _, offset := range []time.Duration{-6 * time.Second, 0, 3 * time.Second} {
+		t.Run(offset.String(), func(t *testing.T) {
+			f := startFleet(t, 7, fixThreshold(1))
+			_, others := f.splitByRole()
+			members, restarted := others[:3], others[1:3]
+			request := f.buildRequest(members...)
+			request.Deadline, request.RideThrough = 50*time.Second, 35*time.Second
+			id := f.open(members[0], request)
+			f.advanceToDeadline(id, -15*time.Second)
+			f.dropDatagrams(func(datagram sim.Datagram) bool {
+				return slices.Contains(restarted, datagram.From) != slices.Contains(restarted, datagram.To)
+			})
+			for _, station := range restarted {
+				f.stepClock(station, offset)
+			}
+			f.restartStations(time.Second, restarted...)
+			f.advanceToDeadline(id, 8*time.Second)
+			f.hooks.OnSend = nil
+			f.advance(3 * time.Minute)
+			for _, station := range restarted {
+				require.Equal(t, "execute events", f.countEvents(station, id, decision.EventExecute), 1)
+				require.Equal(t, "a missed alarm is open", f.getStatus(station).OpenAlarms.Missed == 1, offset != 0)
+			}
+			require.Equal(t, "the third member has the alarm", f.countEvents(members[0], id, decision.EventMissed) > 0, offset != 0)
+		})
+	}
+}
+
+func TestMachinePausedWhileItsPeersRestartRaisesAlarm(t *testing.T) {
+	for _, isWallCorrected := range []bool{false, true} {
+		f := startFleet(t, 5, fixThreshold(1))
+		_, others := f.splitByRole()
+		members, paused := others[:2], others[1]
+		id := f.open(members[0], f.buildRequest(members...))
+		f.advanceToDeadline(id, -20*time.Millisecond)
+		f.PauseMachine(paused, machinePause)
+		f.advance(3 * time.Second)
+		f.restartStations(time.Second, slices.Delete(listIndexes(5), paused, paused+1)...)
+		f.advanceToDeadline(id, machinePause)
+		if isWallCorrected {
+			f.stepClock(paused, machinePause)
+		}
+		f.advance(2 * time.Minute)
+		f.requireMissedAlarm(id, members, paused)
+	}
 }

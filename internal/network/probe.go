@@ -26,3 +26,10 @@ func (n *Network) RefreshClockSamples(now clock.Now, since time.Duration) (areFr
 	}
 	return len(stale) == 0
 }
+
+// CanProvePause reports whether the clock samples would show a pause between start and end.
+func (n *Network) CanProvePause(start, end time.Duration) bool {
+	return n.config.Clocks.CanProvePauseSince(start, func(peer fleet.StationID) bool {
+		return n.config.Fleet.FindByID(peer) != nil && n.transport.EnsureLink(peer).HasAckedSince(end)
+	})
+}
