@@ -211,7 +211,8 @@ func TestMemberRefusesAKeyThatMayHaveExecuted(t *testing.T) {
 			s.assertDuplicates(first.Spec.ID)
 			s.assertDuplicates(c.newKeyedID(c.stations[2]))
 			c.runFor(testRetention)
-			s.assertDuplicates(c.newKeyedID(initiator))
+			// A step of the clocks looks the same, so only the deletion of the record frees its key.
+			s.assertDuplicates(c.newKeyedID(initiator), expected...)
 		})
 	}
 }
