@@ -97,6 +97,15 @@ The scenario's own 15 s had suggested up to 14% more, which the longer runs did 
 A late execution reuses `missed`, which every controller and alert rule already treats as an alarm. That alarm used to end once the member
 reported `switched`, so the record has a flag that keeps it open.
 
+Trials on real processes then found more late executions:
+
+| Case | Wrong assumption | Change |
+|---|---|---|
+| The relay restarts during the pause, and no alarm follows: 3 executions in 26 random runs | Some peer's monotonic clock is known from before the pause | Without such a peer, check the execution against the quorum's wall clocks for a minute |
+| Two members restart with the same clock error, and reach only each other | One peer confirms a clock | The same check. Waiting for a quorum would split every restart in a partition, though most have right clocks |
+| The pause is inside the window, and the controller connects after it | `execute` is handed over when it becomes due | Check each handover |
+| A sample that waited in the socket shows 1.7 s of a 10 s pause, which opens the window (simulated) | The first sample shows the whole pause | Withhold `execute` until the next round trip |
+
 ## What the time daemons tell the kernel
 
 `wait-for-clock` accepted any `maxerror` below 16 s. From the sources:

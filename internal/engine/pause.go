@@ -23,8 +23,14 @@ const (
 // removeLag moves the member's timers forward by the pauses that peers have proven.
 func (m *membership) removeLag(now clock.Now) {
 	if lag := m.engine.clocks.GetLag(m.readTimerClock(now), m.pausedTime); lag > m.engine.settings.MaxClockError {
-		m.createdAt, m.pausedTime = m.createdAt-lag, m.pausedTime+lag
+		m.createdAt, m.pausedTime, m.lagFoundAt = m.createdAt-lag, m.pausedTime+lag, now.Mono
+		m.engine.network.RefreshClockSamples(now, now.Mono)
 	}
+}
+
+// mayHaveMoreLag is true from a pause until the next round trip: a sample that waited in the socket shows only part of the pause.
+func (m *membership) mayHaveMoreLag(now clock.Now) bool {
+	return m.lagFoundAt != 0 && !m.engine.network.RefreshClockSamples(now, m.lagFoundAt)
 }
 
 // schedulePauseCheck asks for clock samples just before the execution. That time depends on the

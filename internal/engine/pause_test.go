@@ -67,10 +67,13 @@ func TestMachineResumedBeforeDeadlineExecutesTogether(t *testing.T) {
 }
 
 func TestMachineResumedAfterWindowNeverExecutes(t *testing.T) {
-	runMachinePauses(t, 1500*time.Millisecond, 0, func(f *testFleet, id decision.ID, members []int, paused int) {
-		require.Equal(f.t, "execute events", f.countEvents(paused, id, decision.EventExecute), 0)
-		f.requireMissedAlarm(id, members, paused)
-	})
+	// The leads span a keepalive period, so that each kind of sample waits in the socket.
+	for lead := 1500 * time.Millisecond; lead < machinePause-decision.ExecuteWindow; lead += time.Second {
+		runMachinePauses(t, lead, 0, func(f *testFleet, id decision.ID, members []int, paused int) {
+			require.Equal(f.t, "execute events", f.countEvents(paused, id, decision.EventExecute), 0)
+			f.requireMissedAlarm(id, members, paused)
+		})
+	}
 }
 
 func TestMachineResumedWithoutPeersRaisesAlarmAfterLateExecution(t *testing.T) {
