@@ -222,17 +222,20 @@ func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
 
 // collectResults returns a record that holds the controllers' results.
 func (s *Summary) collectResults() decision.Record {
+	// s.Failed includes members that missed execution, and those may have reported ResultSwitched since.
+	switched := s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultSwitched })
 	return decision.Record{
 		Spec: *s.Spec, Confirmation: s.Confirmation,
-		Switched: s.Switched | s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultSwitched }),
-		Failed:   s.Failed | s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultFailed }),
+		Switched: s.Switched | switched,
+		Failed:   s.Failed&^switched | s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultFailed }),
 	}
 }
 
 func (s *Summary) describeExecution(now time.Time, view *decision.View) {
 	results := s.collectResults()
 	view.Confirmation = s.Confirmation
-	if (s.Confirmation != decision.ConfirmationNone || s.Spec.GathersResults()) && s.Confirmation != decision.ConfirmationCompleted {
+	isFinal := s.Confirmation == decision.ConfirmationCompleted || s.Confirmation == decision.ConfirmationFailed
+	if (s.Confirmation != decision.ConfirmationNone || s.Spec.GathersResults()) && !isFinal {
 		view.Confirmation = results.InferConfirmation(s.IsOverdue)
 	}
 	if view.Confirmation == decision.ConfirmationFailed || view.Confirmation == decision.ConfirmationUnconfirmed {
