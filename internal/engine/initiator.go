@@ -49,7 +49,7 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request) (d draft
 	if err := e.inheritAction(now, &d.record.Spec); err != nil {
 		return d, err
 	}
-	if err := e.checkOtherAttempts(now, &d.record.Spec); err != nil {
+	if err := e.checkOtherAttempts(&d.record.Spec); err != nil {
 		return d, err
 	}
 	if len(e.live) >= maxLiveDecisions/2 {
@@ -140,7 +140,7 @@ func (e *Engine) inheritAction(now clock.Now, spec *decision.Spec) error {
 
 // checkOtherAttempts refuses a draft whose action has an attempt that may switch. For the initiator's own
 // YES it takes the place of voteYesUnlessDuplicate.
-func (e *Engine) checkOtherAttempts(now clock.Now, spec *decision.Spec) error {
+func (e *Engine) checkOtherAttempts(spec *decision.Spec) error {
 	conflicts, err := e.reconciler.ListConflicts(spec)
 	if len(conflicts) == 0 {
 		return err
