@@ -106,6 +106,18 @@ Trials on real processes then found more late executions:
 | The pause is inside the window, and the controller connects after it | `execute` is handed over when it becomes due | Check each handover |
 | A sample that waited in the socket shows 1.7 s of a 10 s pause, which opens the window (simulated) | The first sample shows the whole pause | Withhold `execute` until the next round trip |
 
+## Tests that passed by their timing
+
+New keepalives and plans broke the tests of a paused machine and of a stepped area. Each had tried a few fixed times. Random times, members,
+loss and background decisions then failed in 260 and 78 of 1,000 simulated seeds, and in none with the changes above and below. A trace showed the
+second defect, and reading the code the others. The changes were not measured separately.
+
+| Defect | Change |
+|---|---|
+| The acknowledgement of a queued sample stopped the repeats of the current one | Only a sample that was sent after the silence counts |
+| Relays compared clocks only with the route's other relays. A member that is another area's relay outvotes its single foreign peer | A relay takes no level 0 from a member whose clock provably differs from its reference |
+| On a busy link, the sample was up to 4 s older than a step | A station sends a sample as soon as its clock or its reference moves |
+
 ## What the time daemons tell the kernel
 
 `wait-for-clock` accepted any `maxerror` below 16 s. From the sources:

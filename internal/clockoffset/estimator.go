@@ -29,6 +29,8 @@ const (
 	// That one stays in use for maxHoldTime, which covers a pause or a queue, and lets a slower path take over.
 	delayedWidthRatio = 2
 	maxHoldTime       = sampleLifetime / 2
+	// minChange is the least movement of the own clock or reference that makes earlier samples obsolete.
+	minChange = 50 * time.Millisecond
 	// quorumSize peers outvote a station's own clock.
 	quorumSize = 2
 )
@@ -105,6 +107,9 @@ type Estimator struct {
 	sampleCount uint64
 	// firstEpoch is the origin of Sample.StepMillis.
 	firstEpoch, pausedTime time.Duration
+	// changedEpoch and changedReference are the own clock and reference as of changedAt.
+	changedAt, changedEpoch time.Duration
+	changedReference        epochRange
 
 	// The fields below cache the samples in use, until validUntil.
 	validUntil       time.Duration
@@ -235,14 +240,27 @@ func (e *Estimator) GetPeerOffset(now clock.Now, peer fleet.StationID) time.Dura
 	return 0
 }
 
-// GetReferenceDistance returns how far this station's reference provably is from peer's, or zero
-// unless both have a quorum. It shows two areas that each agree on a different time.
-func (e *Estimator) GetReferenceDistance(now clock.Now, peer fleet.StationID) time.Duration {
+// GetDistances returns how far peer's clock and peer's reference provably are from this station's reference,
+// or zeros without a quorum and a fresh sample. They show two areas that each agree on a different time.
+func (e *Estimator) GetDistances(now clock.Now, peer fleet.StationID) (toClock, toReference time.Duration) {
 	reference, hasQuorum := e.getReference(now)
-	if c := e.findPeer(peer); hasQuorum && c != nil && c.hasQuorum && now.Mono-c.sampledAt < sampleLifetime {
-		return reference.getDistance(c.reference)
+	if c := e.findPeer(peer); hasQuorum && c != nil && now.Mono-c.sampledAt < sampleLifetime {
+		return reference.getDistance(c.own), reference.getDistance(c.reference)
 	}
-	return 0
+	return 0, 0
+}
+
+// GetChangeTime returns when the own clock or reference was last seen to move. Samples made before it are obsolete.
+func (e *Estimator) GetChangeTime(now clock.Now) time.Duration {
+	epoch := getEpoch(now)
+	reference, _ := e.getReference(now)
+	if (epoch-e.changedEpoch).Abs() > minChange || reference.getDistance(e.changedReference) > minChange {
+		e.changedAt, e.changedEpoch, e.changedReference = now.Mono, epoch, reference
+	} else if reference.getWidth() < e.changedReference.getWidth() {
+		// A wide interval would hide the next movement.
+		e.changedReference = reference
+	}
+	return e.changedAt
 }
 
 // getReference uses the peers' own clocks only, so that no estimate feeds back into itself.

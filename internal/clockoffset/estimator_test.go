@@ -111,7 +111,7 @@ func TestReferenceDistanceShowsAreaWithOtherTime(t *testing.T) {
 		// The other relay's own clock is wrong in both cases, and does not count.
 		e := samplePeers(0, 0)
 		e.AddSample(readClock(0, 0), otherRelay, samplePeers(areaOffset, areaOffset).MakeSample(readClock(0, gap)), 0)
-		if distance := e.GetReferenceDistance(readClock(0, 0), otherRelay); (distance - expected).Abs() > tolerance {
+		if _, distance := e.GetDistances(readClock(0, 0), otherRelay); (distance - expected).Abs() > tolerance {
 			t.Errorf("area offset %v: distance %v, expected %v", areaOffset, distance, expected)
 		}
 	}

@@ -98,6 +98,7 @@ func (*station) GetAdvert(*transport.Link) ([]byte, uint32)          { return ni
 func (*station) GetLoad() wire.Load                                  { return wire.Load{} }
 func (*station) ToMono(_ clock.Now, wall time.Time) time.Duration    { return wall.Sub(testEpoch) }
 func (s *station) SharesTime(_ clock.Now, peer fleet.StationID) bool { return peer != s.skewedPeer }
+func (*station) IsClockSkewed(clock.Now, fleet.StationID) bool       { return false }
 func (*station) GetSyncTime(*transport.Link) time.Duration           { return 0 }
 func (s *station) Release(*wire.Offer, *admission.Reservation)       { s.reservationCount-- }
 

@@ -128,6 +128,10 @@ func (e *memberEdge) receiveValue(now clock.Now, c *transport.Channel) {
 			c.Withdraw()
 		}
 	}
+	// A member of another area checks its clock against that area, whose relay need not be on the route.
+	if value.Kind == wire.KindLevel && value.Level == 0 && x.node.host.IsClockSkewed(now, x.offer.Spec.Members[e.index]) {
+		value = wire.Value{Kind: wire.KindVoted}
+	}
 	// A member speaks for itself alone.
 	value.Members, value.Failed = value.Members&member, value.Failed&member
 	if x.role.takeValue(now, value, member) && (value.Kind != wire.KindLevel || x.needsUpdate()) {

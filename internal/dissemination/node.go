@@ -28,6 +28,8 @@ type Host interface {
 	ToMono(now clock.Now, wall time.Time) time.Duration
 	// SharesTime is false if peer's area provably keeps another time than this one.
 	SharesTime(now clock.Now, peer fleet.StationID) bool
+	// IsClockSkewed reports whether peer's own clock provably differs from this area's time.
+	IsClockSkewed(now clock.Now, peer fleet.StationID) bool
 	// Reserve debits the relay's part of an offer. With isForced it must accept. If the reservation is
 	// waiting, a call of StartInvitations follows.
 	Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) admission.Grant

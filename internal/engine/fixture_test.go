@@ -66,7 +66,13 @@ func startFleet(t *testing.T, stationCount int, configure func(station int, conf
 // startFleetFrom is startFleet for the keys of a scenario's fleet.
 func startFleetFrom(t *testing.T, fleetKeys string, configure func(station int, config *engine.Config)) *testFleet {
 	t.Helper()
-	parsed, err := scenario.Parse(fmt.Appendf(nil, "duration: 1h\nfleet: {%s}\nnetwork: {loss: 0}\nload: {rate: 0}", fleetKeys))
+	return startScenario(t, fmt.Sprintf("fleet: {%s}\nnetwork: {loss: 0}", fleetKeys), configure)
+}
+
+// startScenario is startFleet for a scenario that lacks only the duration and the load.
+func startScenario(t *testing.T, text string, configure func(station int, config *engine.Config)) *testFleet {
+	t.Helper()
+	parsed, err := scenario.Parse([]byte("duration: 1h\nload: {rate: 0}\n" + text))
 	require.NoError(t, err)
 	f := &testFleet{
 		t: t, world: parsed.Expand(), votes: map[int]protocol.Vote{}, events: map[int][]decision.Event{},
@@ -191,6 +197,19 @@ func (f *testFleet) decide(members ...int) decision.ID {
 	id := f.open(members[0], f.buildRequest(members...))
 	f.advanceToDeadline(id, decision.ExecuteWindow)
 	return id
+}
+
+// scheduleTraffic keeps the links of members busy for duration, with decisions that do not execute.
+func (f *testFleet) scheduleTraffic(duration, interval time.Duration, members ...int) {
+	request := f.buildRequest(members...)
+	request.Test = true
+	for at := f.Now(); interval > 0 && at < f.Now()+duration; at += interval {
+		f.Call(at, members[0], func(now clock.Now, e sim.Engine) {
+			if e != nil {
+				_, _ = e.Open(now, request) // A station under a fault may refuse.
+			}
+		})
+	}
 }
 
 // waitForAnswer returns the error of the answer that ends an opening call.

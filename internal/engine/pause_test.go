@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -74,6 +75,39 @@ func TestMachineResumedAfterWindowNeverExecutes(t *testing.T) {
 			f.requireMissedAlarm(id, members, paused)
 		})
 	}
+}
+
+// Datagrams that queue during the pause hold clock samples that show only a part of it.
+func TestRandomMachinePauseNeverExecutesOutsideWindow(t *testing.T) {
+	runSeeds(t, []string{"stations: 2, towers: 1", "stations: 8, towers: 1", "stations: 16, towers: 2"}, func(f *testFleet, random *rand.Rand) {
+		f.advance(drawDuration(random, 5*time.Second, 15*time.Second))
+		members := random.Perm(len(f.world.Stations))
+		members = members[:min(len(members), 2+random.IntN(5))]
+		paused := drawChoice(random, members...)
+		request := f.buildRequest(members...)
+		request.RideThrough = drawDuration(random, 20*time.Second, 35*time.Second).Truncate(time.Millisecond)
+		request.Deadline = request.RideThrough + 15*time.Second
+		id := f.open(members[0], request)
+		executeAt := f.Now() + request.Deadline
+		lead, pause := drawDuration(random, 1050*time.Millisecond, 3*time.Second), drawDuration(random, time.Second, 12*time.Second)
+		f.scheduleTraffic(request.Deadline-drawChoice(random, 0, lead, lead+time.Second), drawChoice(random, 0, 700*time.Millisecond, 9*time.Second), members...)
+		f.advanceToDeadline(id, -lead)
+		f.PauseMachine(paused, pause)
+		if f.advance(pause); random.IntN(2) == 0 {
+			f.stepClock(paused, pause)
+		}
+		f.advance(40 * time.Second)
+		for _, at := range f.executeTimes[id] {
+			if delay := at - executeAt; delay < -maxClockError || delay > decision.ExecuteWindow+maxClockError {
+				f.t.Fatalf("execution was %v late after a pause of %v from %v before it", delay, pause, lead)
+			}
+		}
+		if pause < lead {
+			f.requireExecuted(id, members...)
+		} else if f.countEvents(paused, id, decision.EventExecute) == 0 {
+			f.requireMissedAlarm(id, members, paused)
+		}
+	})
 }
 
 func TestMachineResumedWithoutPeersRaisesAlarmAfterLateExecution(t *testing.T) {

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -284,4 +285,37 @@ func TestAreasWithDifferentTimesNeverExecuteApart(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Relays are members too, and on a busy link the last periodic sample can be from before the step.
+func TestRandomAreaStepNeverExecutesApart(t *testing.T) {
+	runSeeds(t, []string{"stations: 16, towers: 2", "stations: 24, towers: 3"}, func(f *testFleet, random *rand.Rand) {
+		f.advance(drawDuration(random, 10*time.Second, 50*time.Second))
+		skewed, correct := f.world.Towers[0].Stations, f.world.Towers[1].Stations
+		f.scheduleTraffic(20*time.Second, drawChoice(random, 0, 700*time.Millisecond), slices.Concat(correct[:2], skewed)...)
+		f.advance(drawDuration(random, time.Second, 5*time.Second))
+		offset := drawChoice[time.Duration](random, 1, -1) * drawDuration(random, 1500*time.Millisecond, 4*time.Second)
+		f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultClockSkew, For: time.Hour, Offset: offset}, Stations: skewed})
+		groups := map[decision.ID][]int{}
+		for range 16 {
+			f.advance(drawDuration(random, time.Millisecond, 1500*time.Millisecond))
+			var members []int
+			for _, area := range drawChoice(random, [][]int{skewed, correct}, [][]int{correct, skewed}) {
+				for _, index := range random.Perm(len(area))[:1+random.IntN(2)] {
+					members = append(members, area[index])
+				}
+			}
+			request := f.buildRequest(members...)
+			request.Deadline = drawChoice(random, 0, 20*time.Second)
+			if id, err := f.tryOpen(members[0], request); err == nil {
+				groups[id] = members
+			}
+		}
+		if f.advance(time.Minute); len(groups) == 0 {
+			f.t.Fatal("no decision was opened")
+		}
+		for id, members := range groups {
+			f.requireTogetherOrNoGo(id, members...)
+		}
+	})
 }

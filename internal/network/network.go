@@ -221,7 +221,13 @@ type host Network
 func (h *host) ToMono(now clock.Now, wall time.Time) time.Duration { return h.config.ToMono(now, wall) }
 
 func (h *host) SharesTime(now clock.Now, peer fleet.StationID) bool {
-	return h.config.Clocks.GetReferenceDistance(now, peer) <= 2*h.config.MaxClockError
+	_, distance := h.config.Clocks.GetDistances(now, peer)
+	return distance <= 2*h.config.MaxClockError
+}
+
+func (h *host) IsClockSkewed(now clock.Now, peer fleet.StationID) bool {
+	distance, _ := h.config.Clocks.GetDistances(now, peer)
+	return distance > 2*h.config.MaxClockError
 }
 
 func (h *host) GetAdvert(l *transport.Link) (advert []byte, version uint32) {

@@ -83,10 +83,10 @@ type exchange struct {
 	fateCounter       uint64
 	hasFate, wasLost  bool
 	advertAt, clockAt time.Duration
-	// isClockAcked means that the peer has received a clock sample since it started or was last silent.
-	isClockAcked bool
-	// ackedSentAt is the send time of the newest acknowledged frame.
-	ackedSentAt time.Duration
+	// clockNeededSince is when the peer was first heard, or heard again after clockSilence.
+	clockNeededSince time.Duration
+	// These are the send times of the newest acknowledged frame, and of the newest one with a clock sample.
+	ackedSentAt, ackedClockSentAt time.Duration
 	// A new version of the advert is repeated after each timeout and in each probe, until it is acknowledged.
 	advertVersion   uint32
 	advertCarriers  carrierSet

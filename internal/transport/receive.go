@@ -22,8 +22,8 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	} else {
 		l.arrived |= 1 << (l.largest - counter)
 	}
-	if now.Mono-l.heardAt > clockSilence {
-		l.isClockAcked, l.clockAt = false, now.Mono
+	if isFirst || now.Mono-l.heardAt > clockSilence {
+		l.clockNeededSince = now.Mono
 	}
 	l.heardAt = now.Mono
 	if isFirst {
@@ -143,9 +143,11 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 	isRemembered, isNew := next-largest < sentFrameCount, largest >= l.ackedEnd
 	lostBefore := distantPast
 	if isRemembered {
-		lostBefore = l.getSentFrame(largest).sentAt - l.path.getReorderTime()
-		l.isClockAcked = l.isClockAcked || l.getSentFrame(largest).hasClock
-		l.ackedSentAt = l.getSentFrame(largest).sentAt
+		sent := l.getSentFrame(largest)
+		lostBefore, l.ackedSentAt = sent.sentAt-l.path.getReorderTime(), sent.sentAt
+		if sent.hasClock {
+			l.ackedClockSentAt = sent.sentAt
+		}
 	}
 	if isNew && now.Mono-l.silentSince > outageTime+l.path.roundTrip {
 		// The frames of an outage have no fate, whichever acknowledgement is the first to arrive.

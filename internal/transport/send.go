@@ -150,18 +150,16 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 	}
 	delay := min(now.Mono-l.largestAt, wire.MaxAckDelay)
 	frame.Ack = wire.Ack{Largest: l.largest, Earlier: uint32(l.arrived >> 1), Delay: delay}
-	frame.HasClock = now.Mono >= l.clockAt && delay < wire.MaxAckDelay
+	// Claims and executions depend on a current sample, so one is repeated until it is acknowledged.
+	isClockObsolete := l.ackedClockSentAt < max(l.clockNeededSince, t.clocks.GetChangeTime(now))
+	frame.HasClock = (isClockObsolete || now.Mono >= l.clockAt) && delay < wire.MaxAckDelay
 	frame.IsFullAck = l.needsFullAck || frame.HasClock || l.unackedCount > wire.ShortAckWidth || l.shortAckCount >= fullAckPeriod-1
 	l.shortAckCount++
 	if frame.IsFullAck {
 		l.shortAckCount, frame.Ack.Load = 0, t.host.GetLoad()
 	}
 	if frame.HasClock {
-		frame.Clock = t.clocks.MakeSample(now)
-		// The first sample is repeated until it is acknowledged, since a member claims no level without one.
-		if l.isClockAcked {
-			l.clockAt = now.Mono + clockPeriod
-		}
+		frame.Clock, l.clockAt = t.clocks.MakeSample(now), now.Mono+clockPeriod
 	}
 	l.ackAt, l.unackedCount, l.needsFullAck = clock.Never, 0, false
 }
