@@ -153,7 +153,7 @@ func (size modelSize) String() string {
 }
 
 func TestAdaptiveAdversarySplitsExactlyOneThreshold(t *testing.T) {
-	sizes := []modelSize{{2, 2, 1, 0}, {2, 1, 2, 0}, {2, 4, 0, 0}, {2, 4, 0, 1}, {2, 3, 0, 2}}
+	sizes := []modelSize{{2, 4, 1, 0}, {2, 2, 2, 0}, {2, 4, 0, 0}, {2, 4, 0, 1}, {2, 3, 0, 2}}
 	if *largeSearch {
 		sizes = append(sizes, modelSize{2, 8, 0, 1}, modelSize{2, 3, 1, 1}, modelSize{2, 2, 2, 1}, modelSize{3, 2, 0, 0}, modelSize{3, 3, 0, 1})
 	}

@@ -49,11 +49,19 @@ func TestEngineStaysWithinBound(t *testing.T) {
 // An adversary that never splits anything would pass the test above.
 func TestBestAdversariesApproachBound(t *testing.T) {
 	t.Parallel()
-	for name, timing := range map[string]decision.Timing{
-		"cut-after-vote": decision.TimingFixed, "watch-executions": decision.TimingEarliest, "scheduled-cut": decision.TimingEarliest,
+	// At a true rate of 8%, half of the bound is about four standard deviations away.
+	const trialCount = 1200
+	for timing, names := range map[decision.Timing][]string{
+		decision.TimingFixed: {"cut-after-vote", "scheduled-cut"}, decision.TimingEarliest: {"watch-executions", "scheduled-cut"},
 	} {
-		if result := runExperiment(t, name, timing, 600, 2, nil); result.SplitRate < 0.5/experimentRounds {
-			t.Errorf("%s: split rate = %.3f, expected about 0.1", name, result.SplitRate)
+		for _, name := range names {
+			t.Run(name+"/"+string(timing), func(t *testing.T) {
+				t.Parallel()
+				result := runExperiment(t, name, timing, trialCount, 2, nil)
+				if result.SplitRate < 0.5/experimentRounds || result.ExceedsBound || result.Refused > 0 || result.FirstViolation != "" {
+					t.Errorf("result is %+v, expected a split rate of about 0.1, and no refusal or violation", *result)
+				}
+			})
 		}
 	}
 }

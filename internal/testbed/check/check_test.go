@@ -95,6 +95,11 @@ func addKill(start time.Duration, disk history.Disk) step {
 	}})
 }
 
+// addLastingPartition separates side from the other stations for the whole run.
+func addLastingPartition(side ...int) step {
+	return addLasting(history.Fault{Kind: history.FaultPartition, Stations: side})
+}
+
 func addRestart(at time.Duration) step {
 	return addEntries(history.Entry{Kind: history.KindRestart, Station: target, Time: at})
 }
@@ -211,6 +216,9 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"recovering for over the full duration while dark", 3, check.RuleLateResult, []step{
 			addAllNoGo, removeOutcome, addKill(second, history.DiskKeep), addFault(history.FaultStationOutage, 0, end), addResult(40*second, decision.StatusRecovering),
 		}},
+		{"recovering while only another member is partitioned", 3, check.RuleLateResult, []step{
+			setRelay, addAllNoGo, removeOutcome, addKill(15*second, history.DiskKeep), addLastingPartition(1), addResult(30*second, decision.StatusRecovering),
+		}},
 		{"uncertain result released early", 3, check.RuleEarlyResult, []step{addSplit, moveEntry("decided", 5*second)}},
 		{"bound that is not 1/rounds", 3, check.RuleWrongBound, []step{addAllGo, editEntries(func(e *history.Entry) { e.View.SplitBound /= 2 }, "decided")}},
 		{"result with no bound", 3, check.RuleWrongBound, []step{addAllGo, editEntries(func(e *history.Entry) { e.View.Rounds = 0 }, "decided")}},
@@ -276,25 +284,28 @@ func TestLegitimateHistoriesPass(t *testing.T) {
 		"YES after vote_time with no loss": {addAllNoGo, setLossless, refuseYes, moveEntry("vote", 1100*time.Millisecond+1)},
 		"silent controller with no loss":   {addAllNoGo, setLossless, removeEntries("vote", "voted")},
 		"draining member with no loss":     {addAllNoGo, setLossless, removeProposal, addFault(history.FaultDrain, 0, second)},
-		"refused YES in format 1":          {setFormat1, addAllNoGo, setLossless, refuseYes},
-		"NO-GO after a fault in format 2":  {setFormat2, addAllNoGo, setLossless, addFault(history.FaultLoss, -50*second, -10*second)},
-		"refused after members saw it":     {addAllNoGo, setLossless, failOpen(decision.CodeBusy)},
-		"busy after one exchange":          {addEntries(subject.NewRefused(decision.CodeBusy, second)...)},
-		"cut link with no loss":            {addAllNoGo, setLossless, addFault(history.FaultLinkCut, 0, 5*second)},
-		"YES whose answer was lost":        {addAllGo, editEntries(func(e *history.Entry) { e.Error = history.CodeTransport }, "voted")},
-		"YES repeated too late":            {addAllGo, editEntries(func(e *history.Entry) { e.Error = history.CodeTransport }, "voted"), addVote(history.KindVote, protocol.VoteYes, ""), addVote(history.KindVoted, protocol.VoteYes, decision.CodeTooLate)},
-		"NO that lost to a YES":            {addAllGo, addVote(history.KindVote, protocol.VoteNo, ""), addVote(history.KindVoted, protocol.VoteNo, decision.CodeConflict)},
-		"member never reached":             {addAllNoGo, removeEntries("proposed", "vote", "voted", "decided"), addNotFound(40 * second)},
-		"member told after the deadline":   {addAllNoGo, removeEntries("proposed", "vote", "voted"), addResult(29*second, decision.StatusRecovering), moveEntry("decided", 30*second)},
-		"opening call failed in transit":   {addAllGo, failOpen(history.CodeTransport)},
-		"busy after a failure in transit":  {addAllGo, failOpen(history.CodeTransport), addEntries(subject.NewRefused(decision.CodeBusy, 0)...)},
-		"prompt busy":                      {setReal, addEntries(subject.NewRefused(decision.CodeBusy, 5*time.Millisecond)...)},
-		"result within the tolerance":      {addAllNoGo, setReal, moveEntry("decided", deadline+100*time.Millisecond)},
-		"paused at the deadline":           {addAllNoGo, addFault(history.FaultPause, 15*second, 25*second), moveEntry("decided", 26*second)},
-		"paused to the end":                {addAllNoGo, addFault(history.FaultPause, 15*second, 2*end), removeOutcome},
-		"unsaved under a disk fault":       {addAllNoGo, removeOutcome, addFault(history.FaultDiskFull, second, 30*second), addUnsaved, addResult(31*second, decision.StatusNoGo)},
-		"abstained after a crash":          {addSplit, removeOutcome, addKill(19*second, history.DiskKeep), addResult(22*second, decision.StatusRecovering), addResult(24*second, decision.StatusAbstained)},
-		"recovering just after a drain":    {addAllNoGo, removeOutcome, addKill(second, history.DiskKeep), addFault(history.FaultDrain, 10*second, 40*second), addResult(40*second, decision.StatusRecovering)},
+		"recovering while partitioned": {
+			setRelay, addAllNoGo, removeOutcome, addKill(15*second, history.DiskKeep), addLastingPartition(target), addResult(30*second, decision.StatusRecovering),
+		},
+		"refused YES in format 1":         {setFormat1, addAllNoGo, setLossless, refuseYes},
+		"NO-GO after a fault in format 2": {setFormat2, addAllNoGo, setLossless, addFault(history.FaultLoss, -50*second, -10*second)},
+		"refused after members saw it":    {addAllNoGo, setLossless, failOpen(decision.CodeBusy)},
+		"busy after one exchange":         {addEntries(subject.NewRefused(decision.CodeBusy, second)...)},
+		"cut link with no loss":           {addAllNoGo, setLossless, addFault(history.FaultLinkCut, 0, 5*second)},
+		"YES whose answer was lost":       {addAllGo, editEntries(func(e *history.Entry) { e.Error = history.CodeTransport }, "voted")},
+		"YES repeated too late":           {addAllGo, editEntries(func(e *history.Entry) { e.Error = history.CodeTransport }, "voted"), addVote(history.KindVote, protocol.VoteYes, ""), addVote(history.KindVoted, protocol.VoteYes, decision.CodeTooLate)},
+		"NO that lost to a YES":           {addAllGo, addVote(history.KindVote, protocol.VoteNo, ""), addVote(history.KindVoted, protocol.VoteNo, decision.CodeConflict)},
+		"member never reached":            {addAllNoGo, removeEntries("proposed", "vote", "voted", "decided"), addNotFound(40 * second)},
+		"member told after the deadline":  {addAllNoGo, removeEntries("proposed", "vote", "voted"), addResult(29*second, decision.StatusRecovering), moveEntry("decided", 30*second)},
+		"opening call failed in transit":  {addAllGo, failOpen(history.CodeTransport)},
+		"busy after a failure in transit": {addAllGo, failOpen(history.CodeTransport), addEntries(subject.NewRefused(decision.CodeBusy, 0)...)},
+		"prompt busy":                     {setReal, addEntries(subject.NewRefused(decision.CodeBusy, 5*time.Millisecond)...)},
+		"result within the tolerance":     {addAllNoGo, setReal, moveEntry("decided", deadline+100*time.Millisecond)},
+		"paused at the deadline":          {addAllNoGo, addFault(history.FaultPause, 15*second, 25*second), moveEntry("decided", 26*second)},
+		"paused to the end":               {addAllNoGo, addFault(history.FaultPause, 15*second, 2*end), removeOutcome},
+		"unsaved under a disk fault":      {addAllNoGo, removeOutcome, addFault(history.FaultDiskFull, second, 30*second), addUnsaved, addResult(31*second, decision.StatusNoGo)},
+		"abstained after a crash":         {addSplit, removeOutcome, addKill(19*second, history.DiskKeep), addResult(22*second, decision.StatusRecovering), addResult(24*second, decision.StatusAbstained)},
+		"recovering just after a drain":   {addAllNoGo, removeOutcome, addKill(second, history.DiskKeep), addFault(history.FaultDrain, 10*second, 40*second), addResult(40*second, decision.StatusRecovering)},
 		"proposal read after a restart": {addAllNoGo, removeEntries("vote", "voted", "decided"), addFault(history.FaultControllerOutage, 0, 10*second), addKill(second, history.DiskKeep),
 			moveEntry("proposed", 10*second), addResult(deadline+second, decision.StatusAbstained)},
 		"NO-GO saved just before a crash":         {addAllNoGo, removeOutcome, addKill(19*second, history.DiskKeep), addResult(24*second, decision.StatusNoGo)},

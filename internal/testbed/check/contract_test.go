@@ -26,11 +26,12 @@ func addLoss(loss float64, start, end time.Duration) step {
 	return addFaultFrom(start, history.Fault{Kind: history.FaultLoss, End: end, Loss: loss})
 }
 
+func addLasting(fault history.Fault) step {
+	fault.End = end
+	return addFaultFrom(0, fault)
+}
+
 func TestPromise2IsJudgedForEachDecision(t *testing.T) {
-	addLasting := func(fault history.Fault) step {
-		fault.End = end
-		return addFaultFrom(0, fault)
-	}
 	setLossy := func(f *fixture) { f.header.Loss = 0.2 }
 	setCancelled := editEntries(func(e *history.Entry) { e.View.Reason = decision.ReasonCancelled }, "decided")
 	shortenVoteTime := editOpen(func(o *history.Open) { o.VoteTime = 100 * time.Millisecond })

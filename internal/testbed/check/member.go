@@ -245,14 +245,22 @@ func (m *memberCheck) mayAwaitClock(at time.Duration) bool {
 	g := m.group
 	// A member without GO may never have learned that the others executed before the deadline.
 	duration := m.getResultDeadline() + g.notAfter - g.executeAt - g.startedAt
-	isCutOff := func(span interval) bool {
-		return m.timeline.hasCondition(dark, span.start, span.end) ||
-			g.hasFault(g.listRoute(), span, func(f *Fault) bool { return f.Kind == history.FaultPartition })
-	}
-	return isCutOff(interval{at - recoveryTime, at}) && slices.ContainsFunc(g.result.Faults, func(kill Fault) bool {
+	return m.isCutOff(interval{at - recoveryTime, at}) && slices.ContainsFunc(g.result.Faults, func(kill Fault) bool {
 		return kill.Kind == history.FaultKill && slices.Contains(kill.Stations, int(m.station)) &&
-			kill.End <= at && at <= kill.End+duration+recoveryTime && isCutOff(interval{kill.End, kill.End + recoveryTime})
+			kill.End <= at && at <= kill.End+duration+recoveryTime && m.isCutOff(interval{kill.End, kill.End + recoveryTime})
 	})
+}
+
+// isCutOff reports whether the member was dark during span, or partitioned from one of its own relays. A relay
+// has its clock confirmed by others, so any partition of the route counts for it.
+func (m *memberCheck) isCutOff(span interval) bool {
+	g, station := m.group, int(m.station)
+	stations := g.listRoute()
+	if len(g.header.Relays) > 0 && !slices.Contains(g.header.Relays[station], station) {
+		stations = append([]int{station}, g.header.Relays[station]...)
+	}
+	return m.timeline.hasCondition(dark, span.start, span.end) ||
+		g.hasFault(stations, span, func(f *Fault) bool { return f.Kind == history.FaultPartition })
 }
 
 // checkStability requires every later answer to repeat the saved outcome.

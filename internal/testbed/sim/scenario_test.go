@@ -135,6 +135,13 @@ func TestSyncTimeSlowsTheDisk(t *testing.T) {
 	}
 }
 
+func TestCancellationStopsEarliestExecutionOnlyWithinCancelTime(t *testing.T) {
+	r, _ := runProductionEngines(t, 0, "network.loss=0", "load={rate: 5, group_size: {max: 8}, cancel: 1, execution: earliest, cancel_time: 6s, rounds: 20, deadline: 12s}")
+	if tooLate := r.GoCounts.All; r.Admitted != r.Submitted || tooLate.Eligible == 0 || tooLate.Eligible == r.Submitted || tooLate.Go != tooLate.Eligible {
+		t.Errorf("of %d decisions, %d were admitted, and %+v were cancelled too late; expected some and not all, each of them GO", r.Submitted, r.Admitted, tooLate)
+	}
+}
+
 func TestControllerFaults(t *testing.T) {
 	const deadline = 10 * time.Second
 	type counts struct{ executionSplits, switchFailures, completed, goCount int }
@@ -145,6 +152,7 @@ func TestControllerFaults(t *testing.T) {
 		"hang across the window":       {scenario.FaultSpec{Mode: history.OutageHang, At: deadline - 1, For: 5 * time.Second}, counts{executionSplits: 1}},
 		"hang into the window":         {scenario.FaultSpec{Mode: history.OutageHang, At: deadline - 1, For: time.Second}, counts{completed: 1, goCount: 1}},
 		"hang after the vote":          {scenario.FaultSpec{Mode: history.OutageHang, At: 400 * time.Millisecond, For: time.Hour}, counts{}},
+		"lasting hang, detected late":  {scenario.FaultSpec{Mode: history.OutageHang, At: deadline - 3*time.Second, For: time.Hour}, counts{executionSplits: 1}},
 		"disconnect after the vote":    {scenario.FaultSpec{Mode: history.OutageDisconnect, At: 400 * time.Millisecond, For: time.Hour}, counts{}},
 		"disconnect across the window": {scenario.FaultSpec{Mode: history.OutageDisconnect, At: deadline - 1, For: time.Hour}, counts{executionSplits: 1}},
 		"disconnect into the window":   {scenario.FaultSpec{Mode: history.OutageDisconnect, At: deadline - 1, For: time.Second}, counts{completed: 1, goCount: 1}},

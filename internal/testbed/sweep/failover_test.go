@@ -16,6 +16,8 @@ func simulateText(t *testing.T, text string) *report.Report {
 	r, err := Simulate(t.Context(), parsed, sim.Config{Workers: 1})
 	require.NoError(t, err)
 	require.Equal(t, "the number of violations", r.Violations, 0)
+	// The checker allows the whole execution window, but simulated timers are exact.
+	require.Near(t, "execute_skew_p99_ms", r.ExecuteSkewP99Ms, 0, 1)
 	return r
 }
 
@@ -35,9 +37,11 @@ func TestDarkTowerStartsFewHandshakes(t *testing.T) {
 func TestDecisionsOpenedInAnOutageRunAfterIt(t *testing.T) {
 	t.Parallel()
 	const minGoRate = 0.9
-	r := simulateText(t, `{seed: 1, duration: 10s, fleet: {stations: 120, towers: 3}, load: {rate: 12, rounds: 20, deadline: 16s, execution: fixed},
+	for _, timing := range []string{"fixed", "earliest"} {
+		r := simulateText(t, `{seed: 1, duration: 10s, fleet: {stations: 120, towers: 3}, load: {rate: 12, rounds: 20, deadline: 16s, execution: `+timing+`},
 		faults: [{kind: tower_outage, at: 0s, for: 11s}]}`)
-	if *r.GoRate < minGoRate {
-		t.Errorf("the GO rate is %.3f, expected at least %g", *r.GoRate, minGoRate)
+		if *r.GoRate < minGoRate {
+			t.Errorf("the GO rate with %s execution is %.3f, expected at least %g", timing, *r.GoRate, minGoRate)
+		}
 	}
 }

@@ -20,33 +20,39 @@ func TestGoRateCostAndPredictionStayWithinLimits(t *testing.T) {
 	for name, c := range map[string]struct {
 		keys string
 		limits
+		// maxEarliestBytes replaces maxBytesPerDecision with earliest execution.
+		maxEarliestBytes float64
 	}{
-		"storm":         {"duration: 8s, load: {rate: 36, rounds: 50, deadline: 16s}", limits{0.99, 0.02, 84_000, 2.8}},
-		"free deadline": {"duration: 8s, load: {rate: 12, rounds: 30}", limits{0.985, 0.015, 148_000, 3.4}},
-		"fades":         {"duration: 8s, network: {loss: 0.2, burst: 300ms}, load: {rate: 12, rounds: 15}", limits{0.985, 0.015, 66_000, 13.5}},
-		"calm":          {"duration: 20s, network: {loss: 0.01}, load: {rate: 3, rounds: 50, deadline: 30s}", limits{1, 0.005, 96_000, 5.3}},
-		"short fades":   {"duration: 8s, network: {loss: 0.1, burst: 100ms}, load: {rate: 6, rounds: 30, deadline: 20s}", limits{0.985, 0.015, 115_000, 5.8}},
-		"overload":      {"duration: 5s, load: {rate: 180, rounds: 15, deadline: 10s}", limits{0.7, 0.01, 17_500, 5.8}},
-		"calm start":    {"duration: 8s, network: {loss: 0.02}, load: {rate: 1, group_size: {min: 25, max: 40}, deadline: 60s}", limits{1, 0.005, 740_000, 3}},
-		"wired":         {"duration: 6s, load: {rate: 18, rounds: 50, deadline: 10s}", limits{0.99, 0.015, 96_000, 1.75}},
-		"lossless":      {"duration: 8s, network: {loss: 0}, load: {rate: 8, rounds: 30}", limits{1, 0, 35_000, 4.2}},
+		"storm":         {"duration: 8s, load: {rate: 36, rounds: 50, deadline: 16s}", limits{0.99, 0.02, 84_000, 2.8}, 86_000},
+		"free deadline": {"duration: 8s, load: {rate: 12, rounds: 30}", limits{0.985, 0.015, 148_000, 3.4}, 137_000},
+		"fades":         {"duration: 8s, network: {loss: 0.2, burst: 300ms}, load: {rate: 12, rounds: 15}", limits{0.985, 0.015, 66_000, 13.5}, 75_000},
+		"calm":          {"duration: 20s, network: {loss: 0.01}, load: {rate: 3, rounds: 50, deadline: 30s}", limits{1, 0.005, 96_000, 5.3}, 84_000},
+		"short fades":   {"duration: 8s, network: {loss: 0.1, burst: 100ms}, load: {rate: 6, rounds: 30, deadline: 20s}", limits{0.985, 0.015, 115_000, 5.8}, 143_000},
+		"overload":      {"duration: 5s, load: {rate: 180, rounds: 15, deadline: 10s}", limits{0.7, 0.01, 17_500, 5.8}, 21_000},
+		"calm start":    {"duration: 8s, network: {loss: 0.02}, load: {rate: 1, group_size: {min: 25, max: 40}, deadline: 60s}", limits{1, 0.005, 740_000, 3}, 838_000},
+		"wired":         {"duration: 6s, load: {rate: 18, rounds: 50, deadline: 10s}", limits{0.99, 0.015, 96_000, 1.75}, 115_000},
+		"lossless":      {"duration: 8s, network: {loss: 0}, load: {rate: 8, rounds: 30}", limits{1, 0, 35_000, 4.2}, 39_000},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			wiredRelayCount := 0
-			if name == "wired" {
-				wiredRelayCount = 1
-			}
-			sweep := Sweep{FirstSeed: 1, SeedCount: 2, Config: sim.Config{Workers: 1}, NewScenario: func(seed uint64) (*scenario.Scenario, error) {
-				return scenario.Parse(fmt.Appendf(nil, "{seed: %d, fleet: {stations: 120, towers: 3, wired_relays: %d}, %s}", seed, wiredRelayCount, c.keys), "load.execution=fixed")
-			}}
-			s, err := sweep.Run(t.Context())
-			require.NoError(t, err)
-			require.Equal(t, "the number of violations", s.Violations, 0)
-			actual := limits{s.MeanGoRate, s.PredictionError, s.BytesPerDecision, s.Stretch}
-			if actual.minGoRate < c.minGoRate || actual.maxPredictionError > c.maxPredictionError || actual.maxBytesPerDecision > c.maxBytesPerDecision || actual.maxStretch > c.maxStretch {
-				t.Errorf("the GO rate, prediction error, bytes per decision and stretch of %d decisions are %v, expected within %+v", s.Submitted, actual, c.limits)
-			}
-		})
+		for timing, maxBytes := range map[string]float64{"fixed": c.maxBytesPerDecision, "earliest": c.maxEarliestBytes} {
+			t.Run(name+"/"+timing, func(t *testing.T) {
+				t.Parallel()
+				c := c
+				c.maxBytesPerDecision = maxBytes
+				wiredRelayCount := 0
+				if name == "wired" {
+					wiredRelayCount = 1
+				}
+				sweep := Sweep{FirstSeed: 1, SeedCount: 2, Config: sim.Config{Workers: 1}, NewScenario: func(seed uint64) (*scenario.Scenario, error) {
+					return scenario.Parse(fmt.Appendf(nil, "{seed: %d, fleet: {stations: 120, towers: 3, wired_relays: %d}, %s}", seed, wiredRelayCount, c.keys), "load.execution="+timing)
+				}}
+				s, err := sweep.Run(t.Context())
+				require.NoError(t, err)
+				require.Equal(t, "the number of violations", s.Violations, 0)
+				actual := limits{s.MeanGoRate, s.PredictionError, s.BytesPerDecision, s.Stretch}
+				if actual.minGoRate < c.minGoRate || actual.maxPredictionError > c.maxPredictionError || actual.maxBytesPerDecision > c.maxBytesPerDecision || actual.maxStretch > c.maxStretch {
+					t.Errorf("the GO rate, prediction error, bytes per decision and stretch of %d decisions are %v, expected within %+v", s.Submitted, actual, c.limits)
+				}
+			})
+		}
 	}
 }
