@@ -1,7 +1,7 @@
 // Package client talks to the HTTP API of a gonogo station. It depends only on the standard library.
 //
 // A refusal is an *Error, and a failure to get an answer is a *TransportError. Calls retry transport
-// errors three times within about 0.7 s, and never retry a refusal. They give up on a station that has
+// errors three times within about 0.7 s, and never retry a refusal. They time out on a station that has
 // not answered for 15 s, which a call that waits finds out within 20 s.
 package client
 

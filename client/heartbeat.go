@@ -45,7 +45,7 @@ func (c *Client) startHeartbeatSender(ctx context.Context) heartbeatQueue {
 			select {
 			case heartbeat := <-queue:
 				callCtx, cancel := context.WithTimeout(ctx, HeartbeatTimeout)
-				// The next heartbeat makes up for a failure.
+				// The next heartbeat replaces one that fails.
 				_ = c.attemptJSON(callCtx, call{method: http.MethodPost, path: "/v1/heartbeat", body: heartbeat}, &struct{}{})
 				cancel()
 			case <-ctx.Done():

@@ -14,7 +14,7 @@ import (
 const (
 	// maxInterlockWait limits how long a proposal waits for the decision that holds its equipment.
 	maxInterlockWait = 10 * time.Second
-	// A pending holder may have ended at another member, so a proposal first waits for that news: up to maxGraceTime,
+	// A pending holder may have ended at another member, so a proposal first waits for that event: up to maxGraceTime,
 	// which spans a few retries on a radio link, and a part of the time to vote that leaves enough for a veto.
 	maxGraceTime = 500 * time.Millisecond
 	graceDivisor = 4
@@ -47,7 +47,7 @@ type Interlocks struct {
 	mutex sync.Mutex
 	// holders is replaced and never changed, so save may retain it.
 	holders map[string]string
-	// changed is closed and replaced when there is news of a holder.
+	// changed is closed and replaced when a holder changes state.
 	changed chan struct{}
 }
 
@@ -92,19 +92,22 @@ func (l *Interlocks) Vote(ctx context.Context, proposal Decision, equipment []st
 
 // Update takes the decision of each event, and releases its equipment if it IsSettled.
 func (l *Interlocks) Update(decision Decision) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !slices.Contains(l.listHolders(), decision.ID) {
-		return nil
-	}
-	return l.editHolders(func(holders map[string]string) {
-		maps.DeleteFunc(holders, func(_, id string) bool { return id == decision.ID && decision.IsSettled() })
-	})
+	return l.updateHolder(decision.ID, decision.IsSettled())
 }
 
 // Release frees the equipment of a decision that is not settled. Call it only once a person has checked that equipment.
-func (l *Interlocks) Release(id string) error {
-	return l.Update(Decision{ID: id, Resolution: &Resolution{}})
+func (l *Interlocks) Release(id string) error { return l.updateHolder(id, true) }
+
+// updateHolder wakes the proposals that wait for the decision id, whether or not it releases its equipment.
+func (l *Interlocks) updateHolder(id string, shouldRelease bool) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !slices.Contains(l.listHolders(), id) {
+		return nil
+	}
+	return l.editHolders(func(holders map[string]string) {
+		maps.DeleteFunc(holders, func(_, holderID string) bool { return shouldRelease && holderID == id })
+	})
 }
 
 // ListHolders returns the IDs of the decisions that hold equipment, in order.
@@ -218,7 +221,7 @@ func getGraceTime(proposal, holder Decision, startedAt time.Time) time.Duration 
 	return min(voteTime/graceDivisor, maxGraceTime)
 }
 
-// cancelHolder cancels holder if that is still possible and proposal could take its place, and returns its state.
+// cancelHolder cancels holder if that is still possible and proposal could replace it, and returns its state.
 func (l *Interlocks) cancelHolder(ctx context.Context, proposal, holder Decision, check func(context.Context) error) (Decision, error) {
 	if current, err := l.client.Get(ctx, proposal.ID, 0); err != nil || current.Outcome != OutcomePending {
 		return holder, err

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-func TestCallsGiveUpOnAFrozenStation(t *testing.T) {
+func TestCallsTimeOutOnAFrozenStation(t *testing.T) {
 	for name, call := range map[string]func(context.Context, *Client) error{
 		"GetStatus":           func(ctx context.Context, c *Client) error { _, err := c.GetStatus(ctx); return err },
 		"WaitForOutcome":      func(ctx context.Context, c *Client) error { _, err := c.WaitForOutcome(ctx, "d"); return err },

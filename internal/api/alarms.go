@@ -78,7 +78,7 @@ func (s *server) listDecisionAlarms(_ context.Context, input *decisionAlarmsInpu
 	if err != nil {
 		return nil, err
 	}
-	entries, err := s.findCentre().ListAlarmsOf(id)
+	entries, err := s.findCentre().ListDecisionAlarmHistory(id)
 	page := client.AlarmPage{Alarms: []client.Alarm{}}
 	for _, entry := range entries {
 		page.Alarms = append(page.Alarms, s.convertHistoryEntry(entry))

@@ -42,8 +42,8 @@ func (c *Centre) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts [
 	return alarms, c.db.GetAlarmCounts(), nil
 }
 
-// ListAlarmsOf returns every alarm that a decision has had, newest first.
-func (c *Centre) ListAlarmsOf(id decision.ID) (entries []database.HistoryEntry, err error) {
+// ListDecisionAlarmHistory returns every alarm that a decision has had, newest first.
+func (c *Centre) ListDecisionAlarmHistory(id decision.ID) (entries []database.HistoryEntry, err error) {
 	summary, err := c.db.FindSummary(id)
 	if summary != nil {
 		for number := len(summary.Alarms); number > 0; number-- {

@@ -140,10 +140,10 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 		switch {
 		case errors.Is(err, errNoAnswer) || err == nil && reply.Entry == nil:
 			return nil, newIndeterminateError(fmt.Sprintf("member %q was asked to open the decision, and has not answered", initiator.Name))
-		case err == nil && reply.Entry.Own.Status == decision.StatusPending:
-			reply.Unreachable = pings.addUnreachable(reply.Unreachable)
-			return reply, nil
 		case err == nil:
+			if reply.Entry.Own.Status == decision.StatusPending {
+				reply.Unreachable = pings.addUnreachable(reply.Unreachable)
+			}
 			return reply, nil
 		}
 		err = attributeRefusal(err, initiator)

@@ -60,7 +60,7 @@ func (w *overdueWatcher) advance(ctx context.Context) error {
 	return err
 }
 
-// askMembers stores a member's current state. It goes on while the decision is live at that member,
+// askMembers stores a member's current state. It repeats while the decision is live at that member,
 // since then the centre's clock is ahead.
 func (w *overdueWatcher) askMembers(ctx context.Context, id decision.ID) {
 	for isLive := true; isLive; {

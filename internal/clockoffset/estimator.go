@@ -216,15 +216,15 @@ func (e *Estimator) IsDisputed(now clock.Now, limit time.Duration) bool {
 // isDisputedBy weighs the votes that isAgainst selects, of which there is at least one, against those
 // that exclude their time. An interval that is wide enough for both times counts for neither.
 func (e *Estimator) isDisputedBy(isAgainst func(epochRange) bool) bool {
-	rival, margin, hasQuorum := epochRange{math.MaxInt64, math.MinInt64}, 0, false
+	opposed, margin, hasQuorum := epochRange{math.MaxInt64, math.MinInt64}, 0, false
 	for _, v := range e.votes {
 		if isAgainst(v.reference) {
-			rival = epochRange{min(rival.low, v.reference.low), max(rival.high, v.reference.high)}
+			opposed = epochRange{min(opposed.low, v.reference.low), max(opposed.high, v.reference.high)}
 			margin, hasQuorum = margin-v.getWeight(), hasQuorum || v.hasQuorum
 		}
 	}
 	for _, v := range e.votes {
-		if v.reference.getDistance(rival) > 0 {
+		if v.reference.getDistance(opposed) > 0 {
 			margin += v.getWeight()
 		}
 	}

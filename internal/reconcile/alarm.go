@@ -109,7 +109,7 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 	case e != nil && now.Mono < e.dueAt:
 		return decision.NewError(decision.CodeTooEarly, "result", "decision %s has not reached execute_at", id)
 	case view.Status == decision.StatusRecovering, view.Status == decision.StatusUnknown && r.isAwaitingRecord(id, e):
-		return decision.NewRetryError(decision.CodeUnavailable, "the station is recovering decision %s", id)
+		return newRecoveringError(id)
 	case view.Status != decision.StatusGo && (view.Status != decision.StatusUnknown || e == nil):
 		return decision.NewError(decision.CodeConflict, "result", "decision %s is %q at this station, and only %q has a result", id, view.Status, decision.StatusGo)
 	}
@@ -123,6 +123,10 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 	e.isDirty, e.owesResult, e.acknowledged = true, true, 0
 	e.reopenRecord(now)
 	return nil
+}
+
+func newRecoveringError(id decision.ID) error {
+	return decision.NewRetryError(decision.CodeUnavailable, "the station is recovering decision %s", id)
 }
 
 // MarkMissed records that an execution has turned out to be outside its window. It returns false if it must be repeated.

@@ -45,7 +45,7 @@ func (r *Reconciler) listLinkedAttempts(spec *decision.Spec) (linked []*decision
 			continue
 		}
 		isVisited[tags[0]] = true
-		// Going on after decision.ErrPending puts the other reads into the same batch.
+		// Continuing after decision.ErrPending puts the other reads into the same batch.
 		attempts, listErr := r.listAttempts(tags[0])
 		err = cmp.Or(err, listErr)
 		for _, attempt := range attempts {

@@ -81,7 +81,7 @@ func (r *Reconciler) setEntryTimes(now clock.Now, e *entry) {
 	e.deadlineAt = min(createdAt, now.Mono+2*r.config.MaxClockError) + spec.Deadline
 	executeAt := e.deadlineAt - record.GetLead()
 	endAt := executeAt
-	// The level on an old disk may be lower than the claimed one, and then ends while the group is still climbing.
+	// The level on an old disk may be lower than the claimed one, and then ends while the group still creates levels.
 	if !r.IsSuspect(record) {
 		endAt -= record.ExecuteAt().Sub(record.EndAt())
 	}
@@ -118,7 +118,7 @@ func (e *entry) getAbstainAt() time.Duration {
 	return e.dueAt + abstainDelay
 }
 
-// isOpenSinceBeforeStart reports whether the group may still be making levels, for all that record shows.
+// isOpenSinceBeforeStart reports whether the group may still be creating levels, according to record.
 func (r *Reconciler) isOpenSinceBeforeStart(record *decision.Record) bool {
 	return record.Outcome == protocol.OutcomeNone && !record.Finished && r.predatesStart(record.Spec.ID)
 }

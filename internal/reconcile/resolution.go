@@ -17,7 +17,7 @@ func (r *Reconciler) Resolve(now clock.Now, id decision.ID, resolution *decision
 	case err != nil:
 		return err
 	case view.Status == decision.StatusRecovering || r.isAwaitingRecord(id, e):
-		return decision.NewRetryError(decision.CodeUnavailable, "the station is recovering decision %s", id)
+		return newRecoveringError(id)
 	case e == nil:
 		return decision.NewError(decision.CodeNotFound, "id", "this station has no record of decision %s", id)
 	}
