@@ -105,6 +105,7 @@ Trials on real processes then found more late executions:
 | Two members restart with the same clock error, and reach only each other | One peer confirms a clock | The same check. Waiting for a quorum would split every restart in a partition, though most have right clocks |
 | The pause is inside the window, and the controller connects after it | `execute` is handed over when it becomes due | Check each handover |
 | A sample that waited in the socket shows 1.7 s of a 10 s pause, which opens the window (simulated) | The first sample shows the whole pause | Withhold `execute` until the next round trip |
+| A member joins a decision after its pause, and switches 2.5 s late with no alarm: 5 executions in 14 random runs | Samples from before a pause stay true | Widen them by the pause |
 
 ## Tests that passed by their timing
 

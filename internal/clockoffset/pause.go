@@ -21,8 +21,20 @@ func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Dura
 		next.comparedSince = last.comparedSince
 		limit = last.maxMonoLead + (next.sampledAt-last.sampledAt)/driftDivisor
 	}
-	e.pausedTime = max(e.pausedTime, minLead-limit)
+	if gain := minLead - limit - e.pausedTime; gain > 0 {
+		e.addPause(gain)
+	}
 	next.maxMonoLead, next.hasMaxMonoLead = min(limit, maxLead-e.pausedTime), true
+}
+
+// addPause widens the earlier samples, which would otherwise confirm a clock that the pause has left behind. It does
+// not shift them, because the peer that shows the pause may have a fast clock.
+func (e *Estimator) addPause(duration time.Duration) {
+	e.pausedTime, e.validUntil = e.pausedTime+duration, 0
+	for index := range e.peers {
+		e.peers[index].own.high += duration
+		e.peers[index].reference.high += duration
+	}
 }
 
 // ResetPeer says that peer may have restarted, which gives its monotonic clock a new origin.

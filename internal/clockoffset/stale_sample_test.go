@@ -1,0 +1,24 @@
+package clockoffset
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestSamplesFromBeforePauseDoNotConfirmClock(t *testing.T) {
+	const pause, roundTrip = 5 * time.Second, 10 * time.Millisecond
+	var e Estimator
+	now := clock.Now{Mono: time.Second, Wall: time.Unix(1_800_000_000, 0)}
+	for peer := range fleet.StationID(7) {
+		e.AddSample(now, peer+1, Sample{UnixMillis: now.Wall.UnixMilli()}, roundTrip)
+	}
+	require.Equal(t, "disputed before the pause", e.IsDisputed(now, time.Second), false)
+	e.AddSample(now, 1, Sample{UnixMillis: now.Wall.Add(pause).UnixMilli()}, roundTrip)
+	require.Equal(t, "disputed after the pause", e.IsDisputed(now, time.Second), true)
+	require.Equal(t, "offset that one peer proves", e.GetOffset(now).Proven, 0)
+	require.Near(t, "MinOffsetMillis", float64(e.MakeSample(now).MinOffsetMillis), -float64(pause.Milliseconds()), 50)
+}
