@@ -53,7 +53,7 @@ func (m *membership) watchExecution(executedAt time.Duration) {
 	m.pauseTimer.Fire = func(now clock.Now) {
 		m.removeLag(now)
 		// After a restart of the station or its peers only wall clocks remain, and the first ones may share its error.
-		needsWallClocks := !e.network.CanProvePause(m.createdAt-m.margin, executedAt)
+		needsWallClocks := m.isRestored || !e.network.CanProvePause(m.createdAt, executedAt)
 		isAwaitingQuorum := needsWallClocks && (!e.isStartDated || now.Mono-executedAt < wallCheckTime)
 		if executedAt > m.getExecuteNotAfter() || needsWallClocks && m.wasMisdated(now, executedAt) {
 			m.reportLateExecution(now)

@@ -148,7 +148,7 @@ func TestMachinePausedInsideWindowRaisesAlarmAfterLateHandover(t *testing.T) {
 
 // Two members restart with the same clock error and at first reach only each other.
 func TestExecutionOnWronglyConfirmedClockRaisesAlarm(t *testing.T) {
-	for _, offset := range []time.Duration{-6 * time.Second, 0, 3 * time.Second} {
+	for _, offset := range []time.Duration{-45 * time.Second, -6 * time.Second, 0, 3 * time.Second} {
 		t.Run(offset.String(), func(t *testing.T) {
 			f := startFleet(t, 7, fixThreshold(1))
 			_, others := f.splitByRole()
@@ -164,7 +164,7 @@ func TestExecutionOnWronglyConfirmedClockRaisesAlarm(t *testing.T) {
 				f.stepClock(station, offset)
 			}
 			f.restartStations(time.Second, restarted...)
-			f.advanceToDeadline(id, 8*time.Second)
+			f.advanceToDeadline(id, 8*time.Second-offset)
 			f.hooks.OnSend = nil
 			f.advance(3 * time.Minute)
 			for _, station := range restarted {
