@@ -59,9 +59,8 @@ const (
 
 	// An opening call waits minAnswerTime for the route, or on slow links for answerHopCount hops of a full
 	// datagram: to the initiator's relay, to the others, back, and half a hop for the waits.
-	minAnswerTime       = 900 * time.Millisecond
-	answerHopCount      = 4.5
-	answerDatagramBytes = 576
+	minAnswerTime  = 900 * time.Millisecond
+	answerHopCount = 4.5
 	// Each of the 8 crossings is allowed answerDeviations of its jitter, which is 4 deviations of their sum.
 	answerDeviations = 1.4
 	// The first measurement meets the queue of the handshakes. That is taken to be startQueueBytes at the

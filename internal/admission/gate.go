@@ -85,13 +85,13 @@ func (g *Gate) GetAnswerTimeout(offer *wire.Offer, syncTime time.Duration) time.
 // getQuietCrossingTime returns the time for a full datagram to cross a station's link and tower. It
 // ignores faults and queues, so that neither lengthens a refusal.
 func (g *Gate) getQuietCrossingTime(station *fleet.Station) time.Duration {
-	sendTime, jitter := station.Link.GetSendTime(answerDatagramBytes), time.Duration(0)
+	sendTime, jitter := station.Link.GetSendTime(scheduler.MaxPacketBytes), time.Duration(0)
 	if class := g.conditions.Placement.GetClass(station); class < len(g.conditions.Classes) {
 		jitter = g.conditions.Classes[class].Mean + clock.Scale(g.conditions.Classes[class].Deviation, answerDeviations)
 	}
 	if rate := station.Tower.Rate; rate > 0 {
 		tower := fleet.Link{Rate: rate}
-		sendTime, jitter = sendTime+tower.GetSendTime(answerDatagramBytes), jitter-tower.GetSendTime(startQueueBytes)
+		sendTime, jitter = sendTime+tower.GetSendTime(scheduler.MaxPacketBytes), jitter-tower.GetSendTime(startQueueBytes)
 	}
 	jitter = min(max(jitter, 0), maxJitterRatio*station.Link.Delay)
 	// Few datagrams of an exchange are full and meet the worst jitter too, so the two do not add up.
@@ -178,7 +178,11 @@ func (g *Gate) GetBusyShare(now time.Duration) float64 {
 
 // AddLoad fills in the load of a relay's advert, at regular intervals.
 func (g *Gate) AddLoad(now time.Duration, advert *wire.Advert) {
-	g.ledger.SetMeasurements(now, g.scheduler.GetCapacityShare(), max(advert.IntervalScale, g.scheduler.GetIntervalScale()))
+	intervalScale := max(advert.IntervalScale, g.scheduler.GetIntervalScale())
+	if g.losslessCount > 0 {
+		intervalScale = math.Inf(1) // A promise rests on the reserved frames, and not on those sent so far.
+	}
+	g.ledger.SetMeasurements(now, g.scheduler.GetCapacityShare(), intervalScale)
 	usage, cell := g.ledger.GetUsage(now), g.conditions.Placement.FindServedCell(g.self.ID)
 	advert.MessageShare, advert.IsQueueing = usage.MessageShare, usage.IsQueueing
 	if share := cell.Capacity.TowerShare; share > 0 {

@@ -161,7 +161,10 @@ func (l *Ledger) newReservation(id decision.ID, cost Cost) *Reservation {
 	for index := range turns {
 		turns[index].account = l.ensureAccount(cost.Links[index].Peer)
 	}
-	AddExtraFrames(cost.Links, func(index int) int { return turns[index].account.streamCount })
+	AddExtraFrames(cost.Links, func(index int) int {
+		a := turns[index].account
+		return min(a.streamCount, int(a.FrameRate*cost.Links[index].RoundTrip))
+	})
 	for index := range turns {
 		link, turn := cost.Links[index:index+1], &turns[index]
 		turn.offer = l.capacity.GetOfferTimes(link).Member

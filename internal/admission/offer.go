@@ -16,7 +16,9 @@ const (
 	// entryBytes is a level that is sent in full.
 	entryBytes = 4
 	// directChannelBytes is the opening of a channel that bypasses the relay, and its last value, with their frames.
+	// The stations of a star or a flood also need a session.
 	directChannelBytes = 30 + 2*scheduler.FrameBytes
+	HandshakeBytes     = 180
 	// directHeadroom times its first copies are reserved for a star or a flood, which keeps the queue at a hub short.
 	directHeadroom = 2
 	// FadeCopies is how often a value on a link of its own repeats in one round trip, in fades.
@@ -89,7 +91,7 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 			edgeCount = 1
 		}
 		if pace.Topology != wire.TopologyArea {
-			bytes := max(edgeCount, 1) * directChannelBytes
+			bytes := max(edgeCount, 1)*directChannelBytes + edgeCount*HandshakeBytes
 			link.Deferred = Bytes{link.Deferred.Sent + bytes, link.Deferred.Received + bytes}
 		}
 		if edgeCount > 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -26,6 +27,8 @@ type candidate struct {
 
 	// roundTrip and hop bound the slowest member's and the slowest relay's. burst is what a level may wait on a full link.
 	roundTrip, hop, burst float64
+	// pathTime is the mean time of one level that all relays start at once. With unequal relays, consecutive levels overlap and take less.
+	pathTime float64
 	// lastHop is the nominal time from an area relay to the slowest member. The first level does not include it.
 	lastHop     float64
 	relayFactor float64
@@ -154,6 +157,14 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 			c.minLevelTime = max(c.minLevelTime, bytesPerLevel/(share*max(directShare-g.conditions.DirectShare, 1e-6)/2))
 		}
 	}
+	// A member that is an area relay also carries offers, so a level may wait for a full datagram each way.
+	var offerWait time.Duration
+	for _, assignment := range area.hubs {
+		if slices.Contains(g.memberIDs, assignment.Relay) {
+			offerWait = max(offerWait, p.fleet.FindByID(assignment.Relay).Link.GetSendTime(2*scheduler.MaxPacketBytes))
+		}
+	}
+	c.burst += offerWait.Seconds()
 	c.minInterval = max(c.minInterval, minFrameInterval, max(c.roundTrip, 2*c.hop)/framesPerRoundTrip)
 	if g.conditions.Fade > 0 && topology != wire.TopologyWired {
 		// In fades a value repeats until it is acknowledged, which must stay within its reserved copies.
@@ -164,7 +175,7 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 		cell := p.placement.FindWiredCell(p.self.ID)
 		c.minInterval = max(c.minInterval, float64(len(cell.Members))*scheduler.FrameBytes/scheduler.GetUsableRate(cell.Relay.Link.Rate)/directLinkShare)
 	} else {
-		c.contactTime = handshakeTrips*max(c.roundTrip, 2*c.hop) + (c.minInterval+c.burst)*handshakeBytes/scheduler.FrameBytes
+		c.contactTime = handshakeTrips*max(c.roundTrip, 2*c.hop) + (c.minInterval+c.burst)*admission.HandshakeBytes/scheduler.FrameBytes
 	}
 	return c
 }

@@ -87,12 +87,11 @@ const (
 	offerTimeShare = 0.015
 	// offerStageCount is the number of stations at which an offer waits: the initiator and two relays.
 	offerStageCount = 3
-	// handshakeTrips is the round trips that a first contact adds, and handshakeBytes its size each way.
+	// handshakeTrips is the round trips that a first contact adds.
 	handshakeTrips = 1.5
-	handshakeBytes = 180
 
 	// directShare of a tower may carry levels that bypass the relays.
-	directShare = 0.6
+	directShare = 0.4
 	// wiredShare of a tower may carry levels to wired relays, which then take the place of area relays.
 	wiredShare = 0.5
 	// affordableShare of a tower must suffice if every decision bypassed the relays. invitationBytes is

@@ -76,7 +76,8 @@ func (c *candidate) sampleExpected() {
 }
 
 func (c *candidate) sampleLossFree(interval float64) {
-	c.lossFree, c.sampledInterval = c.buildModel(c.conditions.GetUncongestedCrossing, func(int) float64 { return interval }).SampleLossFree(), interval
+	model := c.buildModel(c.conditions.GetUncongestedCrossing, func(int) float64 { return interval })
+	c.lossFree, c.pathTime, c.sampledInterval = model.SampleLossFree(), model.GetPathTime(), interval
 }
 
 func (c *candidate) sampleLevelTimes() {

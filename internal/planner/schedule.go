@@ -198,7 +198,7 @@ func (s *schedule) choosePeriod(limit float64) float64 {
 	if s.request.Deadline > 0 {
 		margin = periodMargin // A second period in an area costs more than a few missed ones.
 	}
-	shortest, preferred := margin*(slotted.Mean+slotted.Deviation), s.getLevelTime()
+	shortest, preferred := margin*(max(slotted.Mean, s.pathTime+slotted.Waiting)+slotted.Deviation), s.getLevelTime()
 	if common := s.conditions.Period.Seconds(); common >= max(shortest/margin, min(preferred, limit)/minPeriodRatio) && common <= min(limit, maxPeriodRatio*preferred) {
 		return common
 	}

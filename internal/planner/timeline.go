@@ -26,7 +26,8 @@ func (s *schedule) getAreaInterval() float64 {
 
 // boundAreaExchange bounds one exchange through the area route, such as that of the offer.
 func (s *schedule) boundAreaExchange() float64 {
-	return s.area.getLossFree(s.getAreaInterval()).BoundMean()
+	levelTime := s.area.getLossFree(s.getAreaInterval())
+	return max(levelTime.BoundMean(), s.area.pathTime+levelTime.Waiting+levelTime.Deviation)
 }
 
 // boundProposalTime bounds the time from the opening call to the last proposed event.
@@ -40,13 +41,13 @@ func (s *schedule) getOfferTime() float64 {
 	return s.boundProposalTime() - s.leaseTime - lastHop
 }
 
-// getFirstLevelExtra returns what the first level, which takes the area route, and first contact add to direct levels.
+// getFirstLevelExtra returns by how much the first level exceeds a later one. It overlaps no other, and takes the area route.
 func (s *schedule) getFirstLevelExtra() float64 {
 	if s.topology == wire.TopologyArea {
-		return 0
+		return s.boundAreaExchange() - s.getLossFree(s.interval).BoundMean()
 	}
 	// Contact is made while the members vote, and the first level takes the place of a direct one.
-	return max(s.boundAreaExchange(), s.contactTime-s.request.VoteTime.Seconds()) - s.getPromised().Mean
+	return max(s.boundAreaExchange(), s.contactTime-s.request.VoteTime.Seconds()) - s.getPromised().Mean + max(s.pathTime-s.lossFree.Mean, 0)
 }
 
 // getStartAt returns when the levels start, if the last vote is cast at votedAt and an exchange takes exchangeTime.

@@ -207,6 +207,24 @@ func (g *Group) SampleLossFree() LevelTime {
 	return g.sample(scheduler.Loss{}, minBoundWait)
 }
 
+// GetPathTime returns the mean delays and sync on the longest path of one level, without waits for frames.
+func (g *Group) GetPathTime() float64 {
+	var longest float64
+	for _, member := range g.Members {
+		path, hub := member.Sync, g.Hubs[member.Hub].Delay
+		if !member.IsHub {
+			path += 2 * (hub + member.Delay)
+		}
+		longest = max(longest, path)
+		for index, other := range g.Hubs {
+			if index != member.Hub {
+				longest = max(longest, path+hub+other.Delay)
+			}
+		}
+	}
+	return longest
+}
+
 // getMeasurementError returns the standard error that the measurements of the links leave in a level's time.
 func (g *Group) getMeasurementError() float64 {
 	var hubError, memberError float64

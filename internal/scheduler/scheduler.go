@@ -18,6 +18,9 @@ import (
 // FrameBytes is the size on the wire of a typical frame without messages, IP and UDP headers included.
 const FrameBytes = 55
 
+// MaxPacketBytes is the size that every IPv4 path must carry, so that no path's MTU is exceeded.
+const MaxPacketBytes = 576
+
 // GetUsableRate returns the bytes per second that may be sent at a nominal rate. A slow link has
 // room for few frames in its queue, so less of it is usable.
 func GetUsableRate(rate fleet.BitRate) float64 {

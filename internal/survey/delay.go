@@ -88,8 +88,11 @@ func (s *Survey) getTolerance(peer *fleet.Station) time.Duration {
 func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transport.RoundTrip) (hasQueued bool) {
 	delay, class, tolerance := &s.ensurePeer(l.Peer().ID).delay, s.getClassMoments(l.Peer()), s.getTolerance(l.Peer())
 	seconds, deviation := (sample.Elapsed - sample.Nominal).Seconds(), math.Sqrt(class.variance)
-	excess, limit := seconds-class.mean, tolerance.Seconds()+outlierDeviations*deviation
 	if class.weight < minFirstSamples {
+		deviation = max(deviation, sample.Nominal.Seconds()) // A few samples can lie close together by chance.
+	}
+	excess, limit := seconds-class.mean, tolerance.Seconds()+outlierDeviations*deviation
+	if !s.conditions.IsMeasured {
 		excess = 0
 	} else if l.GetRole().IsInCell || !s.isAreaRelay() {
 		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-deviation/2), tolerance)
@@ -99,7 +102,7 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 		s.reactToOutlier(now, l, delay.outlierCount)
 		return true
 	}
-	if class.weight >= minFirstSamples && delay.usual.mean > seconds+limit {
+	if s.conditions.IsMeasured && delay.usual.mean > seconds+limit {
 		delay.usual = moments{} // The link was slow before its class was known.
 	}
 	if sample.IsUndisturbed {

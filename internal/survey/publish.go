@@ -74,7 +74,7 @@ func hasChanged(a, b *wire.Advert) bool {
 		!slices.EqualFunc(a.Classes, b.Classes, func(a, b wire.ClassDelay) bool {
 			// A plan's margin falls with the root of the number of samples.
 			getPrecision := func(class wire.ClassDelay) float64 {
-				return math.Sqrt(float64(min(class.SampleCount, wire.MaxSampleCount)))
+				return math.Sqrt(float64(min(class.SampleCount, delayMemory)))
 			}
 			return !differs(getPrecision(a), getPrecision(b), 1) && !differs(a.Sync, b.Sync, minSlowSync)
 		}) ||

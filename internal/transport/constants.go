@@ -1,12 +1,15 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/scheduler"
+)
 
 const (
 	// HeaderBytes is the IP and UDP header, which counts against link rates.
-	HeaderBytes = 28
-	// maxPacketBytes is the size that every IPv4 path must carry, so that no path's MTU is exceeded.
-	maxPacketBytes = 576
+	HeaderBytes    = 28
+	maxPacketBytes = scheduler.MaxPacketBytes
 	// MaxMessageBytes is the length of the longest reliable message.
 	MaxMessageBytes = 4096
 	// MaxDatagramMessageBytes is the length of the longest message that is sent once.

@@ -45,7 +45,7 @@ func (e *lateRefusingEngine) Advance(now clock.Now) engine.Output {
 
 func TestLateRefusalIsAViolationOnlyIfTheDecisionRuns(t *testing.T) {
 	for isHonest, expected := range map[bool]map[check.Rule]int{true: {}, false: {check.RuleRefusedRan: 1}} {
-		world := expandScenario(t, "{duration: 0s, fleet: {stations: 3, towers: 1}, network: {loss: 0}}")
+		world := expandScenario(t, "{duration: 0s, fleet: {stations: 3, towers: 1}, network: {loss: 0}, load: {execution: fixed}}")
 		world.AddDecision(0, 0, []int{0, 1, 2}, world.Scenario.Loads[0].Terms).Deadline = time.Minute
 		result := checkRun(t, Config{World: world, NewEngine: func(_ int, now clock.Now, config engine.Config) (Engine, error) {
 			inner, err := engine.New(now, config)

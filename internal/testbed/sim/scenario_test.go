@@ -110,8 +110,8 @@ func TestLosslessSurgeRefusesSomeAndCompletesTheRest(t *testing.T) {
 
 func TestUsageCoversOnlyTheLoad(t *testing.T) {
 	// The levels of these decisions start long after the load has ended.
-	short, _ := runProductionEngines(t, 0, "duration=3s", "load.deadline=2m", "load.rounds=10")
-	long, _ := runProductionEngines(t, 0, "duration=3s", "load.deadline=2m", "load.rounds=100")
+	short, _ := runProductionEngines(t, 0, "duration=3s", "load.deadline=2m", "load.execution=fixed", "load.rounds=10")
+	long, _ := runProductionEngines(t, 0, "duration=3s", "load.deadline=2m", "load.execution=fixed", "load.rounds=100")
 	if short.SyncsPerStationSecond == 0 {
 		t.Error("no sync was counted")
 	}
@@ -172,7 +172,7 @@ func TestControllerFaults(t *testing.T) {
 }
 
 func TestCancellationStopsOnlyDecisionsBeforeTheirLevels(t *testing.T) {
-	r, _ := runProductionEngines(t, 0, "network.loss=0", "load={rate: 5, group_size: {max: 8}, cancel: 1, rounds: 20, deadline: 12s}")
+	r, _ := runProductionEngines(t, 0, "network.loss=0", "load={rate: 5, group_size: {max: 8}, cancel: 1, execution: fixed, rounds: 20, deadline: 12s}")
 	if tooLate := r.GoCounts.All; tooLate.Eligible == 0 || tooLate.Eligible == r.Submitted || tooLate.Go != tooLate.Eligible {
 		t.Errorf("of %d decisions, %d were cancelled too late and %d were GO; expected some and not all, each of them GO", r.Submitted, tooLate.Eligible, tooLate.Go)
 	}
