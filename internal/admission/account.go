@@ -44,6 +44,7 @@ func (set streamSet) boundFrameRate() float64 {
 		bound, levelRate = min(bound, levelRate+s.maxRate), levelRate+s.levelRate
 	}
 	// After each interval the link stays idle until the next level, if none has come meanwhile.
+	levelRate *= framesPerLevel
 	return min(bound, 1/(1/set[0].maxRate+math.Exp(-levelRate/set[0].maxRate)/levelRate))
 }
 

@@ -16,6 +16,8 @@ const (
 	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers
 	// that are refused, which no reservation holds.
 	guaranteedMessageShare = 0.85
+	// framesPerLevel covers the acknowledgements and messages of a link that is often idle.
+	framesPerLevel = 2
 	// rateSteps is the resolution of reserved frame rates, which costs 2% on average.
 	rateSteps = 16
 	// minRate is above the rounding error of a sum of rates whose terms have all been credited.
@@ -50,6 +52,8 @@ const (
 	// It also rises as waiting invitations go from needing busyWaitStart of their time to busyWaitEnd. A wide
 	// ramp settles, where a narrow one oscillates and leaves the refusals to the relays.
 	busyWaitStart, busyWaitEnd = 0.1, 0.7
+	// That time is the last waitHorizon or the last fifth of their allowance, whichever is longer.
+	waitHorizon = 2 * time.Second
 	// repeatRoundTrips is about the time until a lost message is repeated.
 	repeatRoundTrips = 2
 	// Plans allow for a queue once the messages use queueingStart of their capacity, or a decision

@@ -24,7 +24,7 @@ type LinkCost struct {
 	IsMember bool
 	// FrameRate is in frames per second, which all decisions on the link share.
 	FrameRate float64
-	// LevelRate is the levels per second that cross the link. Without loss each causes at most one frame.
+	// LevelRate is the levels per second that cross the link.
 	LevelRate float64
 	// Slack is the part of the interval, in seconds, that Ledger.Relax does not scale.
 	Slack float64

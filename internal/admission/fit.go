@@ -15,7 +15,7 @@ func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio floa
 	forecast := l.newLinkForecast(now)
 	frames, fits := l.getFramesWith(now, r, forecast)
 	// Offers cannot wait for a turn. A backlog of them would hold up the levels, and outlast the opening calls.
-	if !fits || l.queue.getOfferWait(now) > max(maxOfferWait, minOfferBacklogBytes/l.capacity.cell) {
+	if !fits || l.queue.getOfferWait(now) > l.capacity.GetMaxOfferWait() {
 		return math.Inf(1)
 	}
 	// A decision's levels follow its invitations, so its own frames take no room from them.
@@ -45,3 +45,6 @@ func (l *Ledger) getFramesWith(now time.Duration, r *Reservation, forecast linkF
 	}
 	return total, total.GetMax() <= MaxFrameShare
 }
+
+// GetMaxOfferWait returns the seconds of offers that may wait at the relay before it refuses further ones.
+func (c Capacity) GetMaxOfferWait() float64 { return max(maxOfferWait, minOfferBacklogBytes/c.cell) }

@@ -23,12 +23,13 @@ type Grant struct {
 
 // Gate is one station's admission policy: as an initiator, before it sends an offer, and as a relay.
 type Gate struct {
-	self       *fleet.Station
-	fleet      *fleet.Fleet
-	conditions *prediction.Conditions
-	scheduler  *scheduler.Scheduler
-	ledger     *Ledger
-	lease      Lease
+	self         *fleet.Station
+	fleet        *fleet.Fleet
+	conditions   *prediction.Conditions
+	scheduler    *scheduler.Scheduler
+	ledger       *Ledger
+	lease        Lease
+	routeShedder shedder
 	// periods counts the live decisions with each period.
 	periods map[time.Duration]int
 	// losslessCount counts the live decisions that may lose no frame, and so have no time for an overflow.
@@ -40,7 +41,7 @@ type Gate struct {
 
 // NewGate returns a gate that needs a call of SetFleet. conditions must stay current, and phase is random from 0 to 1.
 func NewGate(conditions *prediction.Conditions, s *scheduler.Scheduler, phase float64) *Gate {
-	return &Gate{conditions: conditions, scheduler: s, ledger: NewLedger(Capacity{}), lease: Lease{credit: phase}, periods: map[time.Duration]int{}}
+	return &Gate{conditions: conditions, scheduler: s, ledger: NewLedger(Capacity{}), lease: Lease{shedder: shedder{phase}}, routeShedder: shedder{phase}, periods: map[time.Duration]int{}}
 }
 
 // SetFleet replaces the fleet, and the station's capacity in it. Reservations stay.
@@ -96,6 +97,22 @@ func (g *Gate) getQuietCrossingTime(station *fleet.Station) time.Duration {
 	jitter = min(max(jitter, 0), maxJitterRatio*station.Link.Delay)
 	// Few datagrams of an exchange are full and meet the worst jitter too, so the two do not add up.
 	return station.Link.Delay + clock.FromSeconds(math.Hypot(sendTime.Seconds(), jitter.Seconds()))
+}
+
+// AllowRoute reports whether the initiator's relay passes an offer on. The initiator has applied this relay's
+// busy share only. Offers that a fuller relay must refuse would still take the capacity that it has promised.
+func (g *Gate) AllowRoute(now time.Duration, offer *wire.Offer, relayIndex int, getBusyShare func(time.Duration, fleet.StationID) float64) bool {
+	if offer.Pace.IsUrgent && offer.Pace.IsLossy || offer.FindRelayIndex(offer.Spec.ID.Initiator()) != relayIndex {
+		return true
+	}
+	var highest float64
+	for _, assignment := range offer.Route {
+		if assignment.Members != 0 {
+			highest = max(highest, getBusyShare(now, assignment.Relay))
+		}
+	}
+	own := g.GetBusyShare(now)
+	return highest <= own || g.routeShedder.allowRequest((highest-own)/(1-own))
 }
 
 // Reserve debits the relay's part of an offer that was created at createdAt. With isForced it must accept.

@@ -17,8 +17,7 @@ type Lease struct {
 	unconfirmedBytes  float64
 	// refundedAt is when the refused offers stop counting.
 	refundedAt time.Duration
-	// credit accumulates the share of requests that the busy share lets through.
-	credit float64
+	shedder
 }
 
 // SetCapacity sizes the lease for a relay with memberCount members, and an own link of bytesPerSecond.
@@ -38,13 +37,7 @@ func (l *Lease) Allow(now time.Duration, busyShare float64) bool {
 	if l.unconfirmedBytes+max(l.refundedAt-now, 0).Seconds()*l.refundRate > l.limit {
 		return false
 	}
-	// A station opens few decisions, so the credit starts at a random value.
-	l.credit += 1 - min(busyShare, 1)
-	if l.credit < 1 {
-		return false
-	}
-	l.credit--
-	return true
+	return l.allowRequest(busyShare)
 }
 
 // Debit counts an offer that is on its way.
@@ -57,4 +50,17 @@ func (l *Lease) Settle(now time.Duration, offerBytes int, isRefused bool) {
 	if isRefused {
 		l.refundedAt = max(l.refundedAt, now) + time.Duration(float64(offerBytes)/l.refundRate*float64(time.Second))
 	}
+}
+
+// shedder refuses an evenly spaced share of requests. credit accumulates the share that passes. A station sees
+// few requests, so it starts at a random value.
+type shedder struct{ credit float64 }
+
+func (t *shedder) allowRequest(busyShare float64) bool {
+	t.credit += 1 - min(busyShare, 1)
+	if t.credit < 1 {
+		return false
+	}
+	t.credit--
+	return true
 }

@@ -57,6 +57,12 @@ func (q *turnQueue) findIndex(cost *Cost) int {
 	})
 }
 
+// toWaitRatio returns the part of timeLeft that a wait of seconds takes. Of a long time only the end counts,
+// so that a burst may fill the rest before anything is refused.
+func toWaitRatio(seconds float64, timeLeft time.Duration) float64 {
+	return 1 + (seconds-timeLeft.Seconds())/max(min(timeLeft, max(waitHorizon, timeLeft/5)), 1).Seconds()
+}
+
 // getWaitRatio returns the largest part of its remaining time that any decision would need at shares, and on
 // links unless that is nil. Above 1 a decision would be late. It also returns all the work. added, unless nil,
 // joins the queue, and its own invitations leave at ownShares, since its levels come after them.
@@ -68,7 +74,7 @@ func (q *turnQueue) getWaitRatio(now time.Duration, shares work, links linkForec
 			// Refusing cannot help a decision that was forced in and is already late.
 			total = total.add(r.deferred)
 			if r.cost.DueAt > now && (added == nil || !added.cost.MayDelayOthers || r.cost.MayDelayOthers) {
-				waitRatio = max(waitRatio, max(total.getTime(shares), linksDoneIn)/(r.cost.DueAt-now).Seconds())
+				waitRatio = max(waitRatio, toWaitRatio(max(total.getTime(shares), linksDoneIn), r.cost.DueAt-now))
 			}
 		}
 	}
@@ -85,7 +91,7 @@ func (q *turnQueue) getWaitRatio(now time.Duration, shares work, links linkForec
 	}
 	turnIn := ahead.getTime(shares)
 	doneIn := max(turnIn+added.offer.add(added.deferred).getTime(ownShares), links.addTurn(added, turnIn))
-	waitRatio, total = max(waitRatio, doneIn/max(added.cost.DueAt-now, 1).Seconds()), total.add(added.deferred)
+	waitRatio, total = max(waitRatio, toWaitRatio(doneIn, added.cost.DueAt-now)), total.add(added.deferred)
 	visit(q.waiting[index:])
 	return waitRatio, total
 }

@@ -45,8 +45,8 @@ func (l *Ledger) GetUsage(now time.Duration) Usage {
 	usage := Usage{
 		FrameShare: max(l.total.GetMax(), 0), MessageShare: max(messages.link, messages.tower), BypassBytes: max(l.bypassBytes, 0),
 		IsQueueing: use > queueingStart || now < l.busyUntil,
-		// Invitations may queue for as long as their plans allow.
-		BusyShare: max(getRamp(l.offers.get(now).getTime(shares), busyLoadStart, busyLoadEnd), getRamp(waitRatio, busyWaitStart, busyWaitEnd)),
+		// Invitations may queue for as long as their plans allow, and a short queue is no overload.
+		BusyShare: max(getRamp(l.offers.get(now).getTime(shares), busyLoadStart, busyLoadEnd), min(getRamp(waitRatio, busyWaitStart, busyWaitEnd), getRamp(use, busyLoadStart, busyLoadEnd))),
 	}
 	usage.MessageShare = min(usage.MessageShare, max(shares.link, shares.tower))
 	usage.SafeIntervalScale = min(usage.FrameShare/SafeFrameShare+use, 1)

@@ -284,6 +284,7 @@ func TestOpenWaitsForTheDiskWhileTheStationAnswers(t *testing.T) {
 			station, executed := stations[0], stations[0].runController(t)
 			stations[1].runController(t)
 			request := station.makeOpenRequest(t, "s1")
+			request.Deadline += client.Duration(4 * time.Second) // The offer must still be in time after the fault.
 			// An idle station writes too, and refuses Open if such a write has met the fault.
 			fault := test.getFault(station)
 			station.armedFault.Store(fault)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/planner"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -40,17 +41,23 @@ func (n *Network) getBusyShare(now time.Duration) float64 {
 	if n.home == nil {
 		return 0
 	}
-	relay := n.survey.GetConditions().ChooseRelay(n.config.Self)
-	if relay.ID == n.config.Self.ID {
+	return n.getRelayBusyShare(now, n.survey.GetConditions().ChooseRelay(n.config.Self).ID)
+}
+
+func (n *Network) getRelayBusyShare(now time.Duration, relay fleet.StationID) float64 {
+	if relay == n.config.Self.ID {
 		return n.gate.GetBusyShare(now)
 	}
 	// A relay repeats its load on every link that carries a decision, so an old one means an idle link.
-	load, age := n.transport.EnsureLink(relay.ID).GetLoad(now)
+	load, age := n.transport.EnsureLink(relay).GetLoad(now)
 	return load.BusyShare * min(max(2-2*float64(age)/float64(loadLifetime), 0), 1)
 }
 
 func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) admission.Grant {
 	h.survey.RecordRoute(now.Mono, offer.Route)
+	if !isForced && !h.gate.AllowRoute(now.Mono, offer, relayIndex, (*Network)(h).getRelayBusyShare) {
+		return admission.Grant{}
+	}
 	grant := h.gate.Reserve(now.Mono, h.ToMono(now, offer.Spec.ID.CreatedAt()), offer, relayIndex, isForced)
 	h.timers.Set(&h.turnTimer, h.gate.GetTurnAt())
 	return grant

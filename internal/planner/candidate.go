@@ -101,8 +101,10 @@ func (g *group) newAreaCandidate(isUrgent bool) *candidate {
 			if member := g.request.Members[index]; member != relay {
 				c.lastHop = max(c.lastHop, relay.Link.GetHopTime(member.Link, scheduler.FrameBytes).Seconds())
 			}
-			// A level may find an offer on the member's link.
-			c.burst = max(c.burst, g.request.Members[index].Link.GetSendTime(2*scheduler.FrameBytes).Seconds())
+			// A level may find a frame on the member's link, and invitations for as much of the time as the relay can send them.
+			link := g.request.Members[index].Link
+			invitationShare := min(admission.GetMessageShare(fastFrameShare)*cell.Capacity.GetCellRate()/float64(assignment.Members.Count()+hubCount)/link.Rate.BytesPerSecond(), 1)
+			c.burst = max(c.burst, link.GetSendTime(scheduler.FrameBytes+int(invitationShare*scheduler.MaxPacketBytes/2)).Seconds())
 		}
 		own := c.newCellModel(relay, members, hubCount-1)
 		c.cells, c.minInterval = append(c.cells, c.newCellModel(relay, cell.Members, peerCount)), max(c.minInterval, own.getInterval(ownFrameShare))

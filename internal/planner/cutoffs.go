@@ -22,7 +22,7 @@ func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack flo
 	// A loss-free run has no stall, so its bound may use up half of the slack.
 	cutoffs.Step = max(cutoffs.Step, s.period, min((promised.BoundSum(rounds)-cutoffs.Slack/2)/rounds, promised.BoundMean()))
 	lossFreeSlack = promised.GetBoundSlack(s.rounds, cutoffs.Step) + s.leaseTime
-	cutoffs.Slack = max(cutoffs.Slack, lossFreeSlack)
+	cutoffs.Slack = max(cutoffs.Slack, lossFreeSlack+s.backlogTime)
 	// A plan that barely reaches min_go by its deadline can afford no earlier cutoff.
 	cutoffs.Last = s.getSettleAt() - s.predictStartAt()
 	for cutoffs.Slack < cutoffs.Last && decision.RoundProbability(s.predictGo(cutoffs)) < s.request.MinGo {

@@ -27,13 +27,13 @@ type group struct {
 
 func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *group {
 	g := &group{
-		planner: p, request: request, conditions: conditions, initiator: p.self.ID, capacityShare: 1, memberIDs: make([]fleet.StationID, len(request.Members)),
+		planner: p, request: request, conditions: conditions, initiator: p.self.ID, capacityShare: 1, isLossMeasurable: true, memberIDs: make([]fleet.StationID, len(request.Members)),
 	}
-	g.isLossMeasurable = p.placement.FindAreaCell(p.self.ID).Capacity.GetCellRate() >= minLossyRate
 	g.tail = prediction.NewTail(len(request.Members), g.getRounds())
 	for index, member := range request.Members {
 		g.memberIDs[index] = member.ID
 		g.capacityShare = max(min(g.capacityShare, 1-conditions.GetAnomaly(member.ID).LostCapacity), 1e-3)
+		g.isLossMeasurable = g.isLossMeasurable && p.placement.FindAreaCell(member.ID).Capacity.GetCellRate() >= minLossyRate
 		g.slowestSync = max(g.slowestSync, g.tail.BoundSync(conditions.GetCrossing(member)))
 	}
 	g.route = g.buildRoute(conditions.ChooseRelay)
