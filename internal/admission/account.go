@@ -35,7 +35,7 @@ func (set streamSet) add(s stream) streamSet {
 
 // boundFrameRate returns the most frames per second that the streams cause together. Any stream's maxRate
 // covers all slower ones, and the faster ones add at most their levels.
-func (set streamSet) boundFrameRate() float64 {
+func (set streamSet) boundFrameRate(framesPerLevel float64) float64 {
 	if len(set) == 0 {
 		return 0
 	}
@@ -67,7 +67,7 @@ func (a *account) apply(cost *LinkCost, sign float64) {
 	a.IsMember, a.streamCount = cost.IsMember, a.streamCount+int(sign)
 	a.streams = a.streams.add(stream{cost.FrameRate, sign * cost.LevelRate})
 	a.wiredStreams = a.wiredStreams.add(stream{cost.WiredRate, sign * cost.WiredLevelRate})
-	a.FrameRate, a.WiredRate = a.streams.boundFrameRate(), a.wiredStreams.boundFrameRate()
+	a.FrameRate, a.WiredRate = a.streams.boundFrameRate(idleFramesPerLevel), a.wiredStreams.boundFrameRate(idleFramesPerLevel)
 	a.DirectRate += sign * cost.DirectRate
 	a.DirectMeanRate += sign * cost.DirectMeanRate
 	a.EntryRate += sign * cost.EntryRate

@@ -38,7 +38,7 @@ func TestFrameRateBoundIsCloseAboveASimulatedLink(t *testing.T) {
 		for _, s := range c.streams {
 			set = set.add(s)
 		}
-		if bound, simulated := set.boundFrameRate(), simulateFrameRate(random, c.streams); !(bound > simulated*(1-samplingError) && bound < simulated*c.maxRatio) {
+		if bound, simulated := set.boundFrameRate(1), simulateFrameRate(random, c.streams); !(bound > simulated*(1-samplingError) && bound < simulated*c.maxRatio) {
 			t.Errorf("%s: the bound is %g frames per second, and the simulated rate %g", name, bound, simulated)
 		}
 		for _, s := range c.streams {

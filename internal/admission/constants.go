@@ -16,8 +16,8 @@ const (
 	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers
 	// that are refused, which no reservation holds.
 	guaranteedMessageShare = 0.85
-	// framesPerLevel covers the acknowledgements and messages of a link that is often idle.
-	framesPerLevel = 2
+	// idleFramesPerLevel covers the acknowledgements and messages of a link that is often idle.
+	idleFramesPerLevel = 2
 	// rateSteps is the resolution of reserved frame rates, which costs 2% on average.
 	rateSteps = 16
 	// minRate is above the rounding error of a sum of rates whose terms have all been credited.

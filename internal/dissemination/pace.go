@@ -80,7 +80,7 @@ func (p *pacer) getCatchUpTime() time.Duration {
 
 // getLevelDemand returns the demand of a level, on a link whose interval is factor times the plan's.
 func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect bool) scheduler.Demand {
-	demand := scheduler.Demand{Interval: clock.Scale(cmp.Or(p.AreaInterval, p.Interval), factor), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance}
+	demand := scheduler.Demand{Interval: clock.Scale(cmp.Or(p.AreaInterval, p.Interval), factor), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance, HasSpareTime: p.hasSpareTime()}
 	switch {
 	case isDirect:
 		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.

@@ -19,7 +19,7 @@ func (f *testFleet) restartStations(downtime time.Duration, stations ...int) {
 	f.advance(downtime + 2*time.Second)
 }
 
-// runOverload opens more decisions among all stations than the links can carry, and calls afterBurst after
+// runOverload opens more decisions than the first tower can carry, and calls afterBurst after
 // each station's turn has come. It returns the requests that the route admitted and refused.
 func (f *testFleet) runOverload(afterBurst func()) (admitted, refused map[decision.ID]decision.Request) {
 	f.t.Helper()
@@ -27,7 +27,14 @@ func (f *testFleet) runOverload(afterBurst func()) (admitted, refused map[decisi
 	admitted, refused = map[decision.ID]decision.Request{}, map[decision.ID]decision.Request{}
 	for burst := range 40 {
 		for _, initiator := range members {
-			request := f.buildRequest(members...)
+			request := f.buildRequest(f.world.Towers[0].Stations...)
+			// Another tower's relay has capacity left, so it invites its members to the decisions that the first refuses.
+			if !slices.Contains(f.world.Towers[0].Stations, initiator) {
+				if burst%10 != 9 {
+					continue
+				}
+				request = f.buildRequest(members...)
+			}
 			request.Action, request.IdempotencyKey = strings.Repeat("x", decision.MaxActionBytes), fmt.Sprint("key ", burst)
 			request.Priority = decision.PriorityUrgent // The initiator refuses any other before the route has to.
 			if id, err := f.tryOpen(initiator, request); err == nil {
@@ -70,8 +77,12 @@ func TestDecisionRefusedByRouteNeverRunsAndFreesItsKey(t *testing.T) {
 	require.NoError(t, f.waitForAnswer(repeat))
 	admitted[repeat] = refused[first]
 	f.advance(testDeadline + decision.ExecuteWindow)
-	for id := range admitted {
-		f.requireExecuted(id, members...)
+	for id, request := range admitted {
+		group := members
+		if len(request.Members) < stationCount {
+			group = f.world.Towers[0].Stations
+		}
+		f.requireExecuted(id, group...)
 	}
 	var proposedCount int
 	for id := range refused {

@@ -21,7 +21,7 @@ const (
 	spareSlack = 1.0
 	// The share of a level's time that is waits for frames, or anomalies, changes with the load and the weather. If that is
 	// all of it, the cutoffs allow for a mean that is off by volatileError, and levels that vary by volatileDeviation.
-	volatileError, volatileDeviation = 0.5, 3
+	volatileError, volatileDeviation = 0.7, 3
 	// Levels wait for a period only while periodReserveShare of the slack is left.
 	periodReserveShare = 0.25
 	// A YES is accepted while lateVoteShare of the levels still fit. The threshold may be
@@ -62,7 +62,7 @@ const (
 	minPeerCount = 12
 	// memberWaitRatio is how much more a level gains from frames to members than from as many between relays. It
 	// waits for about two of the former, and half of the members have slack and so cost little.
-	memberWaitRatio = 4
+	memberWaitRatio = 3
 	maxRelayFactor  = 6
 	// minFrameInterval is the shortest interval that timers keep.
 	minFrameInterval = 0.002

@@ -42,7 +42,8 @@ func (s *schedule) forecastLevelTime() prediction.LevelTime {
 		anomalyDelay = max(anomalyDelay, s.conditions.GetAnomaly(member).Delay)
 	}
 	// A member's round trip has four crossings.
-	volatileShare := min((future.Waiting+4*anomalyDelay.Seconds())/future.Mean, 1)
+	steadyTime := max(future.Mean-future.Waiting-4*anomalyDelay.Seconds(), 0) / max(s.conditions.Slowdown, 1)
+	volatileShare := 1 - steadyTime/future.Mean
 	volatileTime := volatileShare * volatileShare * future.Mean
 	future.Error, future.Deviation = math.Hypot(future.Error, volatileError*volatileTime), math.Hypot(future.Deviation, volatileDeviation*volatileTime)
 	return future
@@ -84,5 +85,8 @@ func (s *schedule) setReserve(plan *Plan, reserve float64) {
 	if s.period == 0 {
 		reserve = 0
 	}
-	plan.Pace.Reserve = toDuration(max(reserve, s.getPromised().GetBoundSlack(s.rounds, s.getLevelTime())))
+	if !s.isLossCertain() {
+		reserve = max(reserve, s.getPromised().GetBoundSlack(s.rounds, s.getLevelTime()))
+	}
+	plan.Pace.Reserve = toDuration(reserve)
 }

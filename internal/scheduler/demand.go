@@ -23,6 +23,8 @@ type Demand struct {
 	// IsReply means that a frame of the peer has caused the value. The peer's interval then limits the first
 	// copies already, so they wait for none of their own.
 	IsReply bool
+	// HasSpareTime spaces the repeats in fades further apart.
+	HasSpareTime bool
 }
 
 // Loss is how a link loses frames.
@@ -70,6 +72,8 @@ func (r *Redundancy) GetSpacing(demand *Demand, copyCount int, intervalScale flo
 		return clock.Scale(spacing, replySpacingRatio)
 	case copyCount == 0:
 		return spacing
+	case r.Fade > 0 && demand.HasSpareTime:
+		return max(spacing, r.Fade, minFadeRepeat)
 	case r.Fade > 0:
 		return max(spacing, clock.Scale(r.Fade, fadeRepeatFactor), minFadeRepeat)
 	default:

@@ -40,7 +40,7 @@ const (
 	// ackWaitDivisor of a round trip is how long an acknowledgement waits for a frame to travel in.
 	ackWaitDivisor = 4
 	// advertPeriod and clockPeriod are the times between adverts and clock samples on a busy link.
-	advertPeriod = 2 * time.Second
+	advertPeriod = 3 * time.Second
 	clockPeriod  = 4 * time.Second
 	// A peer that was silent for clockSilence gets a clock sample at once, since its clocks may have stopped.
 	// A shorter pause leaves its execution inside the window.
