@@ -52,12 +52,13 @@ const (
 	// It also rises as waiting invitations go from needing busyWaitStart of their time to busyWaitEnd. A wide
 	// ramp settles, where a narrow one oscillates and leaves the refusals to the relays.
 	busyWaitStart, busyWaitEnd = 0.1, 0.7
-	// That time is the last waitHorizon or the last fifth of their allowance, whichever is longer.
-	waitHorizon = 2 * time.Second
+	// That time is the last waitHorizon or the last tenth of their allowance, whichever is longer.
+	waitHorizon = 1500 * time.Millisecond
 	// repeatRoundTrips is about the time until a lost message is repeated.
 	repeatRoundTrips = 2
 	// Plans allow for a queue once the messages use queueingStart of their capacity, or a decision
 	// queueingWaitRatio of its time.
+	queueingEnd       = 0.4
 	queueingStart     = 0.6
 	queueingWaitRatio = 0.4
 

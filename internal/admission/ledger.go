@@ -76,6 +76,10 @@ func (l *Ledger) SetCapacity(now time.Duration, capacity Capacity) {
 // messages leave carries the frames at that interval scale, which limits what they can need at the reserved intervals.
 func (l *Ledger) SetMeasurements(now time.Duration, capacityShare, intervalScale float64) {
 	usage := l.GetUsage(now)
+	// Plans that allow for a queue hide it, so the relay reports one until its load has fallen too.
+	if usage.IsQueueing && usage.messageLoad > queueingEnd {
+		l.busyUntil = now + shareWindow
+	}
 	l.capacityShare, l.frameRatio = capacityShare, min((1-usage.MessageShare)*intervalScale/max(usage.FrameShare, minRate), 1)
 	l.updateQueue(now)
 }

@@ -60,7 +60,7 @@ func (q *turnQueue) findIndex(cost *Cost) int {
 // toWaitRatio returns the part of timeLeft that a wait of seconds takes. Of a long time only the end counts,
 // so that a burst may fill the rest before anything is refused.
 func toWaitRatio(seconds float64, timeLeft time.Duration) float64 {
-	return 1 + (seconds-timeLeft.Seconds())/max(min(timeLeft, max(waitHorizon, timeLeft/5)), 1).Seconds()
+	return 1 + (seconds-timeLeft.Seconds())/max(min(timeLeft, max(waitHorizon, timeLeft/10)), 1).Seconds()
 }
 
 // getWaitRatio returns the largest part of its remaining time that any decision would need at shares, and on

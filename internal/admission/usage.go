@@ -32,6 +32,8 @@ type Usage struct {
 	SafeIntervalScale float64
 	// BypassBytes is the bytes per second that cross the tower and not the relay.
 	BypassBytes float64
+	// messageLoad is the part of their share that the messages need.
+	messageLoad float64
 }
 
 func getRamp(value, start, end float64) float64 { return min(max((value-start)/(end-start), 0), 1) }
@@ -44,7 +46,7 @@ func (l *Ledger) GetUsage(now time.Duration) Usage {
 	use := messages.add(work{backlog.link / backlogWindow.Seconds(), backlog.tower / backlogWindow.Seconds()}).getTime(shares)
 	usage := Usage{
 		FrameShare: max(l.total.GetMax(), 0), MessageShare: max(messages.link, messages.tower), BypassBytes: max(l.bypassBytes, 0),
-		IsQueueing: use > queueingStart || now < l.busyUntil,
+		IsQueueing: use > queueingStart || now < l.busyUntil, messageLoad: use,
 		// Invitations may queue for as long as their plans allow, and a short queue is no overload.
 		BusyShare: max(getRamp(l.offers.get(now).getTime(shares), busyLoadStart, busyLoadEnd), min(getRamp(waitRatio, busyWaitStart, busyWaitEnd), getRamp(use, busyLoadStart, busyLoadEnd))),
 	}

@@ -147,8 +147,7 @@ func (m *Member) publish(now clock.Now) {
 			continue
 		case claim.Kind == wire.KindLevel:
 			demand = p.getLevelDemand(1, a.slack, a.isDirect)
-			// With time to spare a claim may as well wait, and share its copies with other claims.
-			demand.IsReply = claim.Level > 0 && (!p.IsLossy || !p.hasSpareTime())
+			demand.IsReply = claim.Level > 0
 		case claim.Kind == wire.KindVeto || claim.Kind == wire.KindVoted && !p.hasSpareTime():
 			demand = p.getStartDemand(1, a.slack)
 		}

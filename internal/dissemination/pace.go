@@ -18,6 +18,8 @@ const (
 	catchUpShare = 0.7
 	// periodIntervalRatio shortens the spacing of copies, so that a level with a lost frame still makes its period.
 	periodIntervalRatio = 0.5
+	// With a fixed execution time, a decision that is ahead by aheadRatio gains nothing from speed, and saves bytes.
+	aheadRatio = 1.15
 	// reportLead of a timeout before the next period, a relay sends the reports that have waited for each other.
 	reportLead = 0.6
 	// hubSlackShare of the time by which a member answers sooner than its hub's slowest is added to its
@@ -40,6 +42,8 @@ type pacer struct {
 	// assurance is for level, the current one.
 	level     protocol.Level
 	assurance float32
+	// isAhead means that the remaining levels have aheadRatio times their planned time.
+	isAhead bool
 }
 
 func (p *pacer) setSpec(spec *decision.Spec, createdAt time.Duration) {
@@ -65,6 +69,7 @@ func (p *pacer) setLevel(now time.Duration, level protocol.Level) {
 		available = min(available, p.schedule.Span.Seconds()/float64(p.rounds))
 	}
 	planned, fixed := p.LevelTime.Seconds(), min(p.FixedTime, p.LevelTime-time.Millisecond).Seconds()
+	p.isAhead = p.IsLossy && p.schedule.Span == 0 && available > aheadRatio*planned
 	spareShare := min(max(min(available, max(planned, p.Period.Seconds()))/(fixedTimeMargin*fixed)-1, minSpareShare), 1)
 	p.assurance = float32(math.Log(float64(edgesPerMember*max(p.memberCount, 1)) / spareShare))
 }
@@ -80,7 +85,7 @@ func (p *pacer) getCatchUpTime() time.Duration {
 
 // getLevelDemand returns the demand of a level, on a link whose interval is factor times the plan's.
 func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect bool) scheduler.Demand {
-	demand := scheduler.Demand{Interval: clock.Scale(cmp.Or(p.AreaInterval, p.Interval), factor), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance, HasSpareTime: p.hasSpareTime()}
+	demand := scheduler.Demand{Interval: clock.Scale(cmp.Or(p.AreaInterval, p.Interval), factor), Slack: slack, AckDelay: p.getPeriod(), Assurance: p.assurance, HasSpareTime: p.isAhead}
 	switch {
 	case isDirect:
 		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.

@@ -196,11 +196,14 @@ func (s *schedule) choosePeriod(limit float64) float64 {
 	if s.topology != wire.TopologyArea {
 		return 0
 	}
-	slotted, margin := s.expected.ScaleIntervals(slotIntervalRatio), 1.0
+	slotted, margin := s.expected.ScaleIntervals(slotIntervalRatio*max(s.getSharedInterval(1-stormMessageShare)/s.expectedInterval, 1)), 1.0
 	if s.request.Deadline > 0 {
 		margin = periodMargin // A second period in an area costs more than a few missed ones.
 	}
 	shortest, preferred := margin*(max(slotted.Mean, s.pathTime+slotted.Waiting)+slotted.Deviation), s.getLevelTime()
+	if !s.request.IsEarliest && !math.IsInf(limit, 1) {
+		preferred = max(preferred, s.getReserved(s.interval).Mean) // Speed gains nothing, and a longer period is shared more widely.
+	}
 	if common := s.conditions.Period.Seconds(); common >= max(shortest/margin, min(preferred, limit)/minPeriodRatio) && common <= min(limit, maxPeriodRatio*preferred) {
 		return common
 	}

@@ -44,7 +44,7 @@ const (
 	queueingLifetime = 4 * time.Second
 	// An estimate is announced once it has changed by announceRatio, and by more than its step.
 	announceRatio = 1.15
-	lossStep      = 0.01
+	lossStep      = 0.02
 	loadStep      = 0.06
 	// capacityGain is the weight of the newest capacity estimate, whose sawtooth a plan should not follow.
 	capacityGain = 0.25

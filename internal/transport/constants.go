@@ -76,6 +76,9 @@ const (
 	// The station's estimate has a half-life of halfLifeFades mean fades, within these limits.
 	minLossHalfLife, maxLossHalfLife = time.Second, 8 * time.Second
 	halfLifeFades                    = 20
+	// However old, it keeps the frames of keptLossCount losses, within these limits.
+	keptLossCount                = 24
+	minKeptFrames, maxKeptFrames = 256, 1024
 	// It is zero once it holds fewer than minLostCount losses.
 	minLostCount = 0.5
 	// lossEndAssurance is -ln of the probability that loss which goes on is taken to have ended.

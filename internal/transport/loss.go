@@ -56,7 +56,7 @@ func (e *lossEstimator) addFate(spacing time.Duration, wasLost, isLost bool) {
 
 func (e *lossEstimator) decay(now time.Duration) {
 	// Old frames give way to new ones, but an idle station keeps enough for an estimate.
-	const minKeptCount = 256
+	minKeptCount := min(max(keptLossCount/e.last.Probability, minKeptFrames), maxKeptFrames)
 	aging := math.Exp2(-float64(now-e.decayedAt) / float64(min(max(minLossHalfLife, halfLifeFades*e.last.Fade), maxLossHalfLife)))
 	factor := min(max(aging, minKeptCount/max(e.count, 1)), 1)
 	for bucket := range e.cells {
