@@ -57,7 +57,7 @@ type account struct {
 	streams, wiredStreams streamSet
 	streamCount           int
 	shares                Shares
-	// freeAt is when the link has carried the messages that have had their turn, at no more than messageShare of it.
+	// freeAt is when the link has carried the dispatched messages, at no more than messageShare of it.
 	freeAt       time.Duration
 	messageShare float64
 }

@@ -40,8 +40,8 @@ const (
 	// call waits. On a slow relay that wait is longer, and allows for minOfferBacklogBytes.
 	maxOfferWait         = 0.45
 	minOfferBacklogBytes = 2500.0
-	// maxTurnLag is how much of the lateness of its timer the queue makes up for.
-	maxTurnLag = 50 * time.Millisecond
+	// maxDispatchLag is how much of the lateness of its timer the queue makes up for.
+	maxDispatchLag = 50 * time.Millisecond
 	// shareWindow is the time over which the messages' share is averaged.
 	shareWindow = 2 * time.Second
 	// backlogWindow turns waiting messages into demand, which reacts to a surge before the average does.

@@ -2,7 +2,7 @@
 // of its members' links. Every decision of a member passes that member's relay, so the relay alone
 // knows whether another one fits.
 //
-// A decision reserves a frame interval on each of its links until its levels end, and a turn
+// A decision reserves a frame interval on each of its links until its levels end, and a position
 // in a queue of bytes for its invitations. Decisions share frames, so a link costs the frame rate of its
 // most demanding decision, and a bit for each.
 package admission
@@ -36,7 +36,7 @@ type LinkCost struct {
 	// EntryRate is the bytes per second of the levels that cannot travel as a bit.
 	EntryRate float64
 	// Offer crosses the link while the opening call waits. Deferred is the invitation and the values that
-	// are not a level, which wait for the decision's turn.
+	// are not a level, which wait for the decision's dispatch.
 	Offer, Deferred Bytes
 	// RoundTrip, unless zero, limits how fast the link carries them.
 	RoundTrip float64
@@ -101,8 +101,11 @@ func (c Capacity) getFrameShares(link *LinkCost, streamCount int) (s Shares) {
 	bypass, meanBypass := wired+link.DirectRate*scheduler.FrameBytes, wired+link.DirectMeanRate*scheduler.FrameBytes
 	if link.Peer.ID == c.relay {
 		shared, s.Link = 0, bypass/c.link
-	} else if s.Link = shared / c.link; link.Peer.Link.Rate > 0 {
-		s.Member = shared/c.getPeerRate(link) + bypass/scheduler.GetUsableRate(link.Peer.Link.Rate)
+	} else {
+		s.Link = shared / c.link
+		if link.Peer.Link.Rate > 0 {
+			s.Member = shared/c.getPeerRate(link) + bypass/scheduler.GetUsableRate(link.Peer.Link.Rate)
+		}
 	}
 	if link.IsMember {
 		shared *= 2 // The relay's frames and the member's both cross the tower, up and down.
@@ -174,7 +177,8 @@ func (c Capacity) getTimes(links []LinkCost, getBytes func(*LinkCost) Bytes) (ti
 		larger := max(bytes.Sent, bytes.Received)
 		times.Member = max(times.Member, larger/c.getPeerRate(link), larger*link.RoundTrip/bytesPerRoundTrip)
 	}
-	if times.Link = max(all.Sent/c.uplink, all.Received/c.link); c.tower > 0 {
+	times.Link = max(all.Sent/c.uplink, all.Received/c.link)
+	if c.tower > 0 {
 		times.Tower = max(all.Sent+inCell.Received, all.Received+inCell.Sent) / c.tower
 	}
 	return times

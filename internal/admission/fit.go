@@ -14,7 +14,7 @@ import (
 func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio float64) {
 	forecast := l.newLinkForecast(now)
 	frames, fits := l.getFramesWith(now, r, forecast)
-	// Offers cannot wait for a turn. A backlog of them would hold up the levels, and outlast the opening calls.
+	// Offers cannot wait for dispatch. A backlog of them would hold up the levels, and outlast the opening calls.
 	if !fits || l.queue.getOfferWait(now) > l.capacity.GetMaxOfferWait() {
 		return math.Inf(1)
 	}
@@ -27,14 +27,14 @@ func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio floa
 // It lowers the shares in forecast of the links that other decisions' messages have yet to cross.
 func (l *Ledger) getFramesWith(now time.Duration, r *Reservation, forecast linkForecast) (total Shares, fits bool) {
 	total = l.total
-	for index, turn := range r.turns {
-		a, link := turn.account, r.cost.Links[index]
+	for index, entry := range r.entries {
+		a, link := entry.account, r.cost.Links[index]
 		l.trial.copyFrom(a)
 		l.trial.apply(&link, 1)
 		shares := l.capacity.getFrameShares(&l.trial.LinkCost, a.streamCount+1)
 		total.add(Shares{shares.Link - a.shares.Link, shares.Tower - a.shares.Tower, shares.Member})
 		isTooLong := a.streamCount > 0 && l.capacity.getGrowthWait(&l.trial.LinkCost, a.streamCount) > maxGrowthWait
-		// The turns that the link has given out cannot move, so new frames, which start after a round trip, must fit beside them.
+		// The send times that the link has assigned cannot move, so new frames, which start after a round trip, must fit beside them.
 		isPromised := a.freeAt > now+clock.FromSeconds(link.RoundTrip) && shares.Member+a.messageShare > 1
 		if a.streamCount >= maxStreams || isTooLong || isPromised {
 			return total, false

@@ -178,12 +178,12 @@ func (g *Gate) Release(now time.Duration, offer *wire.Offer, reservation *Reserv
 	}
 }
 
-// GetTurnAt returns when TakeTurn next has a decision, or clock.Never.
-func (g *Gate) GetTurnAt() time.Duration { return g.ledger.GetTurnAt() }
+// GetDispatchAt returns when DispatchNext next has a decision, or clock.Never.
+func (g *Gate) GetDispatchAt() time.Duration { return g.ledger.GetDispatchAt() }
 
-// TakeTurn returns the next decision that may invite its members now.
-func (g *Gate) TakeTurn(now time.Duration) (id decision.ID, found bool) {
-	return g.ledger.TakeTurn(now)
+// DispatchNext returns the next decision that may invite its members now.
+func (g *Gate) DispatchNext(now time.Duration) (id decision.ID, found bool) {
+	return g.ledger.DispatchNext(now)
 }
 
 // GetBusyShare returns the share of requests that the relay's members should refuse.

@@ -19,7 +19,7 @@ type Ledger struct {
 	total Shares
 	// bypassBytes is the bytes per second that cross the tower and not the relay.
 	bypassBytes float64
-	queue       turnQueue
+	queue       dispatchQueue
 	// capacityShare is the part of capacity that the scheduler has found to exist.
 	capacityShare, frameRatio float64
 	// busyUntil is until when a decision that barely fitted, or did not, makes the relay report that it is queueing.
@@ -38,18 +38,18 @@ type Reservation struct {
 	cost            Cost
 	offer, deferred work
 	isWaiting       bool
-	// turns is indexed like cost.Links.
-	turns []linkTurn
+	// entries is indexed like cost.Links.
+	entries []linkEntry
 }
 
-// IsWaiting reports whether the invitations wait for TakeTurn. r may be nil.
+// IsWaiting reports whether the invitations wait for DispatchNext. r may be nil.
 func (r *Reservation) IsWaiting() bool { return r != nil && r.isWaiting }
 
-// GetMemberTurn returns the time before which the link to member has no room for its invitation. r may be nil.
-func (r *Reservation) GetMemberTurn(member fleet.StationID) time.Duration {
-	for index := 0; r != nil && index < len(r.turns); index++ {
+// GetInvitationAt returns the time before which the link to member has no room for its invitation. r may be nil.
+func (r *Reservation) GetInvitationAt(member fleet.StationID) time.Duration {
+	for index := 0; r != nil && index < len(r.entries); index++ {
 		if r.cost.Links[index].Peer.ID == member {
-			return r.turns[index].at
+			return r.entries[index].at
 		}
 	}
 	return 0
@@ -111,8 +111,8 @@ func (l *Ledger) updateShares(a *account) {
 
 // applyFrames debits the frames of r for a sign of 1, and credits them for -1.
 func (l *Ledger) applyFrames(r *Reservation, sign float64) {
-	for index, turn := range r.turns {
-		a := turn.account
+	for index, entry := range r.entries {
+		a := entry.account
 		bypassRate := a.WiredRate + a.DirectMeanRate
 		a.apply(&r.cost.Links[index], sign)
 		l.updateShares(a)
@@ -149,55 +149,56 @@ func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced 
 	}
 	l.messages.add(now, r.offer.add(r.deferred))
 	l.applyFrames(r, 1)
-	for _, turn := range r.turns {
-		l.enqueueOnLink(now, turn.account, turn.offer)
+	for _, entry := range r.entries {
+		l.enqueueOnLink(now, entry.account, entry.offer)
 	}
 	l.updateQueue(now)
-	if l.queue.add(r); !r.isWaiting {
-		l.startLinkTurns(now, r)
+	l.queue.add(r)
+	if !r.isWaiting {
+		l.dispatchToLinks(now, r)
 	}
 	return r
 }
 
 // newReservation works out the messages of cost, and debits nothing.
 func (l *Ledger) newReservation(id decision.ID, cost Cost) *Reservation {
-	turns := make([]linkTurn, len(cost.Links))
-	for index := range turns {
-		turns[index].account = l.ensureAccount(cost.Links[index].Peer)
+	entries := make([]linkEntry, len(cost.Links))
+	for index := range entries {
+		entries[index].account = l.ensureAccount(cost.Links[index].Peer)
 	}
 	AddExtraFrames(cost.Links, func(index int) int {
-		a := turns[index].account
+		a := entries[index].account
 		return min(a.streamCount, int(a.FrameRate*cost.Links[index].RoundTrip))
 	})
-	for index := range turns {
-		link, turn := cost.Links[index:index+1], &turns[index]
-		turn.offer = l.capacity.GetOfferTimes(link).Member
-		turn.deferred = l.capacity.GetMessageTimes(link).Member - turn.offer
+	for index := range entries {
+		link, entry := cost.Links[index:index+1], &entries[index]
+		entry.offer = l.capacity.GetOfferTimes(link).Member
+		entry.deferred = l.capacity.GetMessageTimes(link).Member - entry.offer
 	}
 	offer, all := l.capacity.GetOfferTimes(cost.Links), l.capacity.GetMessageTimes(cost.Links)
-	return &Reservation{id: id, cost: cost, offer: toWork(offer), deferred: work{all.Link - offer.Link, all.Tower - offer.Tower}, turns: turns}
+	return &Reservation{id: id, cost: cost, offer: toWork(offer), deferred: work{all.Link - offer.Link, all.Tower - offer.Tower}, entries: entries}
 }
 
-func (l *Ledger) startLinkTurns(now time.Duration, r *Reservation) {
-	for index := range r.turns {
-		turn := &r.turns[index]
-		turn.at = l.enqueueOnLink(now, turn.account, turn.deferred)
+func (l *Ledger) dispatchToLinks(now time.Duration, r *Reservation) {
+	for index := range r.entries {
+		entry := &r.entries[index]
+		entry.at = l.enqueueOnLink(now, entry.account, entry.deferred)
 	}
 }
 
-// GetTurnAt returns when TakeTurn next has a decision, or clock.Never.
-func (l *Ledger) GetTurnAt() time.Duration { return l.queue.getTurnAt() }
+// GetDispatchAt returns when DispatchNext next has a decision, or clock.Never.
+func (l *Ledger) GetDispatchAt() time.Duration { return l.queue.getDispatchAt() }
 
-// TakeTurn returns the next decision that may invite its members now.
-func (l *Ledger) TakeTurn(now time.Duration) (id decision.ID, found bool) {
-	if r := l.queue.takeTurn(now); r != nil {
-		l.startLinkTurns(now, r)
+// DispatchNext returns the next decision that may invite its members now.
+func (l *Ledger) DispatchNext(now time.Duration) (id decision.ID, found bool) {
+	if r := l.queue.dispatchNext(now); r != nil {
+		l.dispatchToLinks(now, r)
 		return r.id, true
 	}
 	return id, false
 }
 
-// Release credits a reservation, and its turn if that has not come. It must be called once for each.
+// Release credits a reservation, and removes it from the dispatch queue. It must be called once for each.
 func (l *Ledger) Release(now time.Duration, r *Reservation) {
 	l.applyFrames(r, -1)
 	l.queue.remove(r)

@@ -146,10 +146,10 @@ func TestEarlierDueTimeOvertakesTheQueueUnlessThatMakesAnotherLate(t *testing.T)
 	relaxed, early := reserve(l, 0, makeInvitations(5, 8*time.Second)), reserve(l, 0, makeInvitations(1, 3*time.Second))
 	require.Equal(t, "both others wait", relaxed.IsWaiting() && early.IsWaiting(), true)
 	require.Equal(t, "a decision that would make the relaxed one late fits", reserve(l, 0, makeInvitations(1.5, 5*time.Second)) != nil, false)
-	l.TakeTurn(l.GetTurnAt())
-	require.Equal(t, "who waits after the next turn", [2]bool{relaxed.IsWaiting(), early.IsWaiting()}, [2]bool{true, false})
+	l.DispatchNext(l.GetDispatchAt())
+	require.Equal(t, "who waits after the next dispatch", [2]bool{relaxed.IsWaiting(), early.IsWaiting()}, [2]bool{true, false})
 	l.Release(time.Second, relaxed)
-	require.Equal(t, "the next turn after a release", l.GetTurnAt(), clock.Never)
+	require.Equal(t, "the next dispatch after a release", l.GetDispatchAt(), clock.Never)
 }
 
 func TestWaitForASlowLinkFollowsTheWaitForTheRelay(t *testing.T) {
@@ -165,10 +165,10 @@ func TestWaitForASlowLinkFollowsTheWaitForTheRelay(t *testing.T) {
 	require.Equal(t, "a decision with time for either wait alone fits", reserve(l, 0, makeSlowInvitation(4*time.Second)) != nil, false)
 	first, second := reserve(l, 0, makeSlowInvitation(8*time.Second)), reserve(l, 0, makeSlowInvitation(8*time.Second))
 	require.Equal(t, "two with time for both waits fit", first != nil && second != nil, true)
-	require.Equal(t, "a decision that delays their turns too much fits", reserve(l, 0, makeInvitations(1.5, 6*time.Second)) != nil, false)
-	l.TakeTurn(l.GetTurnAt())
-	l.TakeTurn(l.GetTurnAt())
-	require.Near(t, "the second one's turn on the link", second.GetMemberTurn(makePeer(99).ID).Seconds(), 5.2, 0.2)
+	require.Equal(t, "a decision that delays their dispatch too much fits", reserve(l, 0, makeInvitations(1.5, 6*time.Second)) != nil, false)
+	l.DispatchNext(l.GetDispatchAt())
+	l.DispatchNext(l.GetDispatchAt())
+	require.Near(t, "the second one's send time on the link", second.GetInvitationAt(makePeer(99).ID).Seconds(), 5.2, 0.2)
 }
 
 func TestLevelsThatRunAheadYieldMoreToMessages(t *testing.T) {
@@ -198,9 +198,9 @@ func TestAdmittedInvitationsLeaveInTimeAndOverloadRaisesTheBusyShare(t *testing.
 	}
 	for now < time.Minute {
 		now += time.Duration(1+random.IntN(40)) * time.Millisecond
-		for turnAt := l.GetTurnAt(); turnAt <= now; turnAt = l.GetTurnAt() {
-			id, _ := l.TakeTurn(turnAt)
-			send(turnAt, costs[id])
+		for dispatchAt := l.GetDispatchAt(); dispatchAt <= now; dispatchAt = l.GetDispatchAt() {
+			id, _ := l.DispatchNext(dispatchAt)
+			send(dispatchAt, costs[id])
 		}
 		id := decision.NewID(time.UnixMilli(now.Milliseconds()), 1, [decision.IDRandomBytes]byte{})
 		costs[id] = makeInvitations(0.02+0.08*random.Float64(), now+time.Duration(200+random.IntN(3000))*time.Millisecond)
@@ -218,8 +218,8 @@ func TestSustainedOverloadKeepsTheBusyShareUp(t *testing.T) {
 	const step = 20 * time.Millisecond
 	l, meanBusyShare := NewLedger(testCapacity), 0.0
 	for now := time.Duration(0); now < time.Minute; now += step {
-		for _, found := l.TakeTurn(now); found; {
-			_, found = l.TakeTurn(now)
+		for _, found := l.DispatchNext(now); found; {
+			_, found = l.DispatchNext(now)
 		}
 		reserve(l, now, makeInvitations(0.06, now+time.Second))
 		meanBusyShare += l.GetUsage(now).BusyShare * step.Seconds() / time.Minute.Seconds()
@@ -257,6 +257,6 @@ func TestUrgentDecisionGoesFirstAndDelaysOnlyNormalOnes(t *testing.T) {
 	urgent := reserve(l, 0, makeUrgent(4*time.Second))
 	require.Equal(t, "the same decision fits if it is urgent", urgent != nil, true)
 	require.Equal(t, "an urgent decision that would make the first one late fits", reserve(l, 0, makeUrgent(3900*time.Millisecond)) != nil, false)
-	l.TakeTurn(l.GetTurnAt())
+	l.DispatchNext(l.GetDispatchAt())
 	require.Equal(t, "whether the normal and the urgent decision still wait", [2]bool{normal.IsWaiting(), urgent.IsWaiting()}, [2]bool{true, false})
 }

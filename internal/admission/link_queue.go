@@ -6,12 +6,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 )
 
-// linkTurn is one decision's position in the queue of one link.
-type linkTurn struct {
+// linkEntry is one decision's position in the queue of one link.
+type linkEntry struct {
 	account *account
 	// offer and deferred are the seconds for which the decision's messages fill the other end's link.
 	offer, deferred float64
-	// at is when the link has room for the deferred messages. It is set at the decision's turn.
+	// at is when the link has room for the deferred messages. It is set at the decision's dispatch.
 	at time.Duration
 }
 
@@ -23,7 +23,7 @@ func (l *Ledger) enqueueOnLink(now time.Duration, a *account, seconds float64) (
 }
 
 // linkForecast predicts the links' queues, by account index. An invitation enters its link's queue only
-// at its turn in the relay's, so the two waits add up, and a link that was idle until then gains nothing.
+// at its dispatch from the relay's, so the two waits add up, and a link that was idle until then gains nothing.
 type linkForecast []struct{ freeIn, share float64 }
 
 // newLinkForecast returns the links' queues as they are now. It is valid until the next call.
@@ -35,20 +35,20 @@ func (l *Ledger) newLinkForecast(now time.Duration) linkForecast {
 	return l.forecast
 }
 
-// addOffer queues the messages of r that cannot wait for a turn.
+// addOffer queues the messages of r that cannot wait for dispatch.
 func (f linkForecast) addOffer(r *Reservation) {
-	for _, turn := range r.turns {
-		link := &f[turn.account.index]
-		link.freeIn += turn.offer / link.share
+	for _, entry := range r.entries {
+		link := &f[entry.account.index]
+		link.freeIn += entry.offer / link.share
 	}
 }
 
-// addTurn queues the invitations of r in turnIn seconds, and returns in how many seconds the last has
+// addInvitations queues the invitations of r in dispatchIn seconds, and returns in how many seconds the last has
 // left. A nil forecast returns zero.
-func (f linkForecast) addTurn(r *Reservation, turnIn float64) (doneIn float64) {
-	for index := 0; f != nil && index < len(r.turns); index++ {
-		link := &f[r.turns[index].account.index]
-		link.freeIn = max(link.freeIn, turnIn) + r.turns[index].deferred/link.share
+func (f linkForecast) addInvitations(r *Reservation, dispatchIn float64) (doneIn float64) {
+	for index := 0; f != nil && index < len(r.entries); index++ {
+		link := &f[r.entries[index].account.index]
+		link.freeIn = max(link.freeIn, dispatchIn) + r.entries[index].deferred/link.share
 		doneIn = max(doneIn, link.freeIn)
 	}
 	return doneIn

@@ -23,12 +23,12 @@ func (w work) drain(shares work, elapsed time.Duration) work {
 	return work{max(w.link-shares.link*elapsed.Seconds(), 0), max(w.tower-shares.tower*elapsed.Seconds(), 0)}
 }
 
-// turnQueue gives decisions their turns to invite their members, earliest deadline first. Offers cannot
-// wait, so their work delays every turn.
-type turnQueue struct {
+// dispatchQueue dispatches the invitations of decisions, earliest deadline first. Offers cannot
+// wait, so their work delays every dispatch.
+type dispatchQueue struct {
 	// waiting is in order of DueAt, after those that may delay others.
 	waiting []*Reservation
-	// started is the work that must be done before the next turn, as of updatedAt. It drains at shares.
+	// started is the work that must be done before the next dispatch, as of updatedAt. It drains at shares.
 	started, shares work
 	// offers is the part of it that callers wait for, which goes first.
 	offers    work
@@ -36,18 +36,18 @@ type turnQueue struct {
 }
 
 // setShares changes the shares at which the queue drains from now on.
-func (q *turnQueue) setShares(now time.Duration, shares work) {
+func (q *dispatchQueue) setShares(now time.Duration, shares work) {
 	elapsed := now - q.updatedAt
 	q.started, q.offers, q.updatedAt, q.shares = q.started.drain(q.shares, elapsed), q.offers.drain(q.shares, elapsed), now, shares
 }
 
 // getOfferWait returns the seconds until the offers so far have left.
-func (q *turnQueue) getOfferWait(now time.Duration) float64 {
+func (q *dispatchQueue) getOfferWait(now time.Duration) float64 {
 	return q.offers.drain(q.shares, now-q.updatedAt).getTime(q.shares)
 }
 
 // findIndex returns the position of a new reservation.
-func (q *turnQueue) findIndex(cost *Cost) int {
+func (q *dispatchQueue) findIndex(cost *Cost) int {
 	return sort.Search(len(q.waiting), func(index int) bool {
 		other := &q.waiting[index].cost
 		if other.MayDelayOthers != cost.MayDelayOthers {
@@ -66,11 +66,11 @@ func toWaitRatio(seconds float64, timeLeft time.Duration) float64 {
 // getWaitRatio returns the largest part of its remaining time that any decision would need at shares, and on
 // links unless that is nil. Above 1 a decision would be late. It also returns all the work. added, unless nil,
 // joins the queue, and its own invitations leave at ownShares, since its levels come after them.
-func (q *turnQueue) getWaitRatio(now time.Duration, shares work, links linkForecast, added *Reservation, ownShares work) (waitRatio float64, total work) {
+func (q *dispatchQueue) getWaitRatio(now time.Duration, shares work, links linkForecast, added *Reservation, ownShares work) (waitRatio float64, total work) {
 	total = q.started.drain(q.shares, now-q.updatedAt)
 	visit := func(waiting []*Reservation) {
 		for _, r := range waiting {
-			linksDoneIn := links.addTurn(r, total.getTime(shares))
+			linksDoneIn := links.addInvitations(r, total.getTime(shares))
 			// Refusing cannot help a decision that was forced in and is already late.
 			total = total.add(r.deferred)
 			if r.cost.DueAt > now && (added == nil || !added.cost.MayDelayOthers || r.cost.MayDelayOthers) {
@@ -89,16 +89,17 @@ func (q *turnQueue) getWaitRatio(now time.Duration, shares work, links linkForec
 	for _, r := range q.waiting[:index] {
 		ahead = ahead.add(r.deferred)
 	}
-	turnIn := ahead.getTime(shares)
-	doneIn := max(turnIn+added.offer.add(added.deferred).getTime(ownShares), links.addTurn(added, turnIn))
+	dispatchIn := ahead.getTime(shares)
+	doneIn := max(dispatchIn+added.offer.add(added.deferred).getTime(ownShares), links.addInvitations(added, dispatchIn))
 	waitRatio, total = max(waitRatio, toWaitRatio(doneIn, added.cost.DueAt-now)), total.add(added.deferred)
 	visit(q.waiting[index:])
 	return waitRatio, total
 }
 
-// add gives r its turn at once if nothing is ahead of it. setShares must have been called for now.
-func (q *turnQueue) add(r *Reservation) {
-	if r.isWaiting = len(q.waiting) > 0 || q.started != (work{}); r.isWaiting {
+// add dispatches r at once if nothing is ahead of it. setShares must have been called for now.
+func (q *dispatchQueue) add(r *Reservation) {
+	r.isWaiting = len(q.waiting) > 0 || q.started != (work{})
+	if r.isWaiting {
 		q.waiting = slices.Insert(q.waiting, q.findIndex(&r.cost), r)
 	} else {
 		q.started = r.deferred
@@ -106,29 +107,29 @@ func (q *turnQueue) add(r *Reservation) {
 	q.started, q.offers = q.started.add(r.offer), q.offers.add(r.offer)
 }
 
-func (q *turnQueue) remove(r *Reservation) {
+func (q *dispatchQueue) remove(r *Reservation) {
 	if r.isWaiting {
 		index := slices.Index(q.waiting, r)
 		q.waiting, r.isWaiting = slices.Delete(q.waiting, index, index+1), false
 	}
 }
 
-func (q *turnQueue) getTurnAt() time.Duration {
+func (q *dispatchQueue) getDispatchAt() time.Duration {
 	if len(q.waiting) == 0 {
 		return clock.Never
 	}
 	return q.updatedAt + clock.FromSeconds(q.started.getTime(q.shares))
 }
 
-// takeTurn returns the next decision if its turn has come, or else nil.
-func (q *turnQueue) takeTurn(now time.Duration) *Reservation {
-	turnAt := q.getTurnAt()
-	if turnAt > now {
+// dispatchNext returns the next decision if its dispatch is due, or else nil.
+func (q *dispatchQueue) dispatchNext(now time.Duration) *Reservation {
+	dispatchAt := q.getDispatchAt()
+	if dispatchAt > now {
 		return nil
 	}
-	// The work starts at the turn, so that a timer that fires late costs no capacity, but a stall causes no burst.
+	// The work starts at the dispatch time, so that a timer that fires late costs no capacity, but a stall causes no burst.
 	r := q.waiting[0]
 	q.remove(r)
-	q.started, q.offers, q.updatedAt = r.deferred, work{}, max(turnAt, now-maxTurnLag)
+	q.started, q.offers, q.updatedAt = r.deferred, work{}, max(dispatchAt, now-maxDispatchLag)
 	return r
 }

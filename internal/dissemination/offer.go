@@ -162,7 +162,7 @@ func (r *relay) invite(now clock.Now, e *memberEdge) {
 		// The initiator's channel carries its NO after a refusal, which saves the other invitations.
 		r.sendInvitation(now, e, 0)
 	case !r.isQueued:
-		r.sendInvitation(now, e, r.reservation.GetMemberTurn(member))
+		r.sendInvitation(now, e, r.reservation.GetInvitationAt(member))
 	}
 }
 

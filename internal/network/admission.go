@@ -59,26 +59,26 @@ func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForce
 		return admission.Grant{}
 	}
 	grant := h.gate.Reserve(now.Mono, h.ToMono(now, offer.Spec.ID.CreatedAt()), offer, relayIndex, isForced)
-	h.timers.Set(&h.turnTimer, h.gate.GetTurnAt())
+	h.timers.Set(&h.dispatchTimer, h.gate.GetDispatchAt())
 	return grant
 }
 
 func (h *host) Relax(reservation *admission.Reservation, factor float64) {
 	h.gate.Relax(h.now.Mono, reservation, factor)
-	h.timers.Set(&h.turnTimer, h.gate.GetTurnAt())
+	h.timers.Set(&h.dispatchTimer, h.gate.GetDispatchAt())
 }
 
 func (h *host) Release(offer *wire.Offer, reservation *admission.Reservation) {
 	h.gate.Release(h.now.Mono, offer, reservation)
-	h.timers.Set(&h.turnTimer, h.gate.GetTurnAt())
+	h.timers.Set(&h.dispatchTimer, h.gate.GetDispatchAt())
 }
 
-// runTurns starts the invitations of each decision whose turn has come.
-func (n *Network) runTurns(now clock.Now) {
-	for id, found := n.gate.TakeTurn(now.Mono); found; id, found = n.gate.TakeTurn(now.Mono) {
+// dispatchInvitations starts the invitations of each decision whose dispatch is due.
+func (n *Network) dispatchInvitations(now clock.Now) {
+	for id, found := n.gate.DispatchNext(now.Mono); found; id, found = n.gate.DispatchNext(now.Mono) {
 		n.node.StartInvitations(now, id)
 	}
-	n.timers.Set(&n.turnTimer, n.gate.GetTurnAt())
+	n.timers.Set(&n.dispatchTimer, n.gate.GetDispatchAt())
 }
 
 func (h *host) IsQueueing() bool { return h.survey.GetConditions().IsQueueing }

@@ -145,7 +145,8 @@ func (n *Network) sendEnvelope(now clock.Now, envelope *wire.Envelope, hops []*f
 		demand.Interval = max(controlInterval, l.GetRole().ProbeSpacing)
 		switch {
 		case !l.IsReachable() && index < len(hops)-1:
-			if l.Probe(now); index == 0 && !envelope.IsUrgent && !n.node.AllowAlternatePeer(now) {
+			l.Probe(now)
+			if index == 0 && !envelope.IsUrgent && !n.node.AllowAlternatePeer(now) {
 				return
 			}
 		case l.GetQueuedBytes() > maxControlBacklog:

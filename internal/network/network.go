@@ -61,8 +61,8 @@ type Network struct {
 	planner   *planner.Planner
 	gate      *admission.Gate
 	survey    *survey.Survey
-	// turnTimer fires when the next decision in the gate's queue may invite its members.
-	turnTimer                                  clock.Timer
+	// dispatchTimer fires when the next decision in the gate's queue may invite its members.
+	dispatchTimer                              clock.Timer
 	ownControl, forwardedControl, spareControl ControlBudget
 
 	// now is the time of the current call, for the transport's questions.
@@ -84,7 +84,7 @@ func New(now clock.Now, config Config) *Network {
 		Transport: n.transport, Scheduler: n.scheduler, Timers: &n.timers, Random: config.Random,
 		AddLoad: func(now time.Duration, advert *wire.Advert) { n.gate.AddLoad(now, advert) },
 	})
-	n.gate, n.turnTimer.Fire = admission.NewGate(n.survey.GetConditions(), n.scheduler, config.Random.Float64()), n.runTurns
+	n.gate, n.dispatchTimer.Fire = admission.NewGate(n.survey.GetConditions(), n.scheduler, config.Random.Float64()), n.dispatchInvitations
 	n.applyPlacement(now)
 	return n
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A cell has about this many stations, unless its tower has fewer. Smaller cells mean more links
-	// between relays; in larger ones a relay's turn to each member takes too long.
+	// between relays; in larger ones a frame to each member takes too long.
 	minCellSize = 14
 	maxCellSize = 48
 	// typicalLinkCount is the number of links of a busy relay.

@@ -1,7 +1,5 @@
 package planner
 
-import "time"
-
 const (
 	// targetGo is the predicted GO probability of a plan whose rounds or deadline the planner chooses.
 	targetGo = 0.995
@@ -139,7 +137,4 @@ const (
 	// maxSlottedLoss is the loss up to which a free deadline or free rounds are rounded to a period.
 	// Above it time is scarcer than bytes.
 	maxSlottedLoss = 0.05
-
-	// penaltyLifetime is how long a relay's report of slow members lengthens the plans through it.
-	penaltyLifetime = 10 * time.Minute
 )
