@@ -110,7 +110,7 @@ Trials on real processes then found more late executions:
 ## Tests that passed by their timing
 
 New keepalives and plans broke the tests of a paused machine and of a stepped area. Each had tried a few fixed times. Random times, members,
-loss and background decisions then failed in 260 and 78 of 1,000 simulated seeds, and in none with the changes above and below. A trace showed the
+loss and background decisions then failed in 260 and 78 of 1,000 simulated seeds, and in 4 and 2 of 2,000 with the changes above and below. A trace showed the
 second defect, and reading the code the others. The changes were not measured separately.
 
 | Defect | Change |
@@ -118,6 +118,12 @@ second defect, and reading the code the others. The changes were not measured se
 | The acknowledgement of a queued sample stopped the repeats of the current one | Only a sample that was sent after the silence counts |
 | Relays compared clocks only with the route's other relays. A member that is another area's relay outvotes its single foreign peer | A relay takes no level 0 from a member whose clock provably differs from its reference |
 | On a busy link, the sample was up to 4 s older than a step | A station sends a sample as soon as its clock or its reference moves |
+
+In one of those four, a peer that was new since the pause completed the round trip. A lag by wall clocks now withholds the execution too.
+That took late executions from 3 to 0 of 2,000, and needless misses from 1 to 8. Two defects are open, and `go test ./internal/engine -run 'TestRandom(Machine|Area)' -clock-seeds 2000` looks for them:
+
+- In those 8 seeds, a member ends with `missed` although it resumed before the execution. The cause is not known.
+- Twice, two areas executed 2.5 s apart. The probable cause is that a relay's reference moved to the other area's time after its members had claimed level 0.
 
 ## What the time daemons tell the kernel
 

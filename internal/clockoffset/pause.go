@@ -51,11 +51,16 @@ func (e *Estimator) GetPausedTime() time.Duration { return e.pausedTime }
 // GetLag returns how far now.Wall has provably fallen behind through pauses since GetPausedTime returned
 // pausedBefore. A step of any wall clock does not raise it.
 func (e *Estimator) GetLag(now clock.Now, pausedBefore time.Duration) time.Duration {
-	lag := e.pausedTime - pausedBefore
-	for _, c := range e.getNewestQuorum() {
-		lag = min(lag, c.reference.low-getEpoch(now))
+	return max(min(e.pausedTime-pausedBefore, e.GetWallLag(now)), 0)
+}
+
+// GetWallLag returns how far the newest samples prove now.Wall to be behind, whether by a pause or a step.
+func (e *Estimator) GetWallLag(now clock.Now) time.Duration {
+	quorum := e.getNewestQuorum()
+	if len(quorum) == 0 {
+		return 0
 	}
-	return max(lag, 0)
+	return max(min(quorum[0].reference.low, quorum[len(quorum)-1].reference.low)-getEpoch(now), 0)
 }
 
 // CanProvePauseSince reports whether the monotonic clock of a peer that isFresh has been compared since start.

@@ -30,7 +30,9 @@ func (m *membership) removeLag(now clock.Now) {
 
 // mayHaveMoreLag is true from a pause until the next round trip: a sample that waited in the socket shows only part of the pause.
 func (m *membership) mayHaveMoreLag(now clock.Now) bool {
-	return m.lagFoundAt != 0 && !m.engine.network.RefreshClockSamples(now, m.lagFoundAt)
+	e := m.engine
+	// A peer that was first sampled after the pause shows the rest of it only by its wall clock.
+	return m.lagFoundAt != 0 && (!e.network.RefreshClockSamples(now, m.lagFoundAt) || e.clocks.GetWallLag(m.readTimerClock(now)) > e.settings.MaxClockError)
 }
 
 // schedulePauseCheck asks for clock samples just before the execution. That time depends on the
