@@ -55,3 +55,5 @@ Those windows and the last three limits were later replaced: see the third round
 - **The last relay's report is the critical one, so it should go first** (628328f). A level was 0.3% shorter in fades and no shorter in the storm.
 - **Late decisions should get much shorter intervals than early ones.** A range of 0.25 to 4 in place of 0.5 to 1.5 left the level time at
   278 ms. A link runs at the rate of its most demanding decision, and nearly every link has a late one.
+
+The hub was later deleted: see [one-planner.md](one-planner.md).
