@@ -179,6 +179,12 @@ func (s *scriptedFleet) serveCall(station fleet.StationID, call *feed.Call) *fee
 			GroupState: feed.GroupState{Group: protocol.GroupAllNoGo, Details: feed.Details{HeldUpBy: 1, Note: call.Note, CancelledBy: call.Caller}},
 		}}
 	default:
+		// A member knows the decisions that it has opened, so a refresh keeps their progress.
+		for _, spec := range s.openedByKey {
+			if spec.ID == call.Decision {
+				return &feed.Reply{Progress: feed.Progress{IsLive: true}, Entry: feed.NewRecordEntry(&decision.Record{Spec: *spec}, station)}
+			}
+		}
 		return &feed.Reply{Refusal: decision.NewError(decision.CodeNotFound, "id", "unknown")}
 	}
 }
