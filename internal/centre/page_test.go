@@ -229,3 +229,20 @@ func TestPageAcknowledgesWhatItShowedAndResolves(t *testing.T) {
 	page.RequireNoOverflow()
 	page.SaveScreenshot()
 }
+
+func TestPageResolvesAnAcknowledgedIncident(t *testing.T) {
+	s := startScriptedFleet(t)
+	s.saveRecord(s.newIncident(decision.ConfirmationUnconfirmed), 2, 3)
+	page := s.openPage(t, browsertest.Desktop)
+	page.Click(".acknowledge")
+	page.Click("#confirm")
+	page.WaitForText("#summary", "0 open alarms")
+
+	page.Click("[data-past-alarm=unconfirmed] .entry")
+	page.Click("#detail .resolve")
+	page.WaitForText("#confirmation", "Resolve this incident?")
+	browsertest.Evaluate[[]string](page, `[...document.querySelectorAll("[data-position]")].map(e => e.value = "switched")`)
+	page.TypeText("#note", "crew checked\r")
+	page.WaitForText("#detail", "by default@North: “crew checked”")
+	page.WaitUntil(`!document.querySelector("#detail .resolve")`)
+}
