@@ -73,12 +73,6 @@ function describeAlarms() {
       describeAlarmBadge(alarm.type), formatNames(alarm.stations), describeAlarmTimes(alarm), !alarm.ended_at && describeAdvice(alarm.type))))));
 }
 
-// needsResolution also holds after an acknowledgement, which ends an alarm but releases no interlock.
-function needsResolution(decision, alarms) {
-  const isSettled = decision.confirmation === "completed" || decision.group === "all_no_go" || decision.test;
-  return alarms.some((alarm) => !alarm.ended_at || (decision.acknowledged_by && !isSettled));
-}
-
 function renderDetail() {
   const decision = state.selectedDecision;
   if (!decision) return render(getElement("detail"));
@@ -102,7 +96,7 @@ function renderDetail() {
     ]),
     describe("p", { class: "row" },
       formatCancelLimit(decision) && canOperate() && describeButton("Cancel decision…", () => cancelDecision(decision), { key: "cancel", id: "cancel" }),
-      needsResolution(decision, state.selectedAlarms) && describeResolveButton(decision),
+      state.selectedAlarms.some((alarm) => !alarm.ended_at) && describeResolveButton(decision),
       hooks.describeDecisionActions(decision),
       describeButton("Close", closeDetail, { key: "close", id: "close-detail" })),
     decision.member_states && describe("table", null,
