@@ -120,10 +120,36 @@ second defect, and reading the code the others. The changes were not measured se
 | On a busy link, the sample was up to 4 s older than a step | A station sends a sample as soon as its clock or its reference moves |
 
 In one of those four, a peer that was new since the pause completed the round trip. A lag by wall clocks now withholds the execution too.
-That took late executions from 3 to 0 of 2,000, and needless misses from 1 to 8. Two defects are open, and `go test ./internal/engine -run 'TestRandom(Machine|Area)' -clock-seeds 2000` looks for them:
+That took late executions from 3 to 0 of 2,000, and needless misses from 1 to 8.
 
-- In those 8 seeds, a member ends with `missed` although it resumed before the execution. The cause is not known.
-- Twice, two areas executed 2.5 s apart. The probable cause is that a relay's reference moved to the other area's time after its members had claimed level 0.
+## The remainder of a pause
+
+`go test ./internal/engine -run 'TestRandom(Machine|Area)' -clock-seeds 2000` later gave 6 needless misses and 1 execution that was 2.49 s late.
+Traces showed one cause. Queued samples prove a pause in increments, and the timers moved only when the increments summed to more than
+`max_clock_error`, so up to 400 ms stayed in them. In seed 1945, 382 ms stayed. Wall clocks showed 461 ms, which withheld `execute` until the window ended.
+
+Now `max_clock_error` only decides whether there was a pause. After that, every proven increment moves the timers.
+
+## Open: a relay's reference moves between two claims
+
+The trace of seed 316 of the area test confirms the guess. A member whose area is 2.59 s fast claims level 0 at 45.8 s, and its relay
+accepts the claim. By 47.6 s the relay has sampled 8 stations of the other area, and its median has moved to their time. The other member claims
+at 48.4 s. The relays' references now agree, so level 1 is created from claims that were checked against different times. The fast member claims
+no further level, so this needs K = 1, which the test sets. No alarm follows.
+
+| Option | Verdict |
+|---|---|
+| Compare the relays' own clocks too | Not built. One wrong relay would stop every decision that spans its area |
+| A member with wrong timers adopts no level | Not built. It turns the late execution into a split |
+| Keep a peer's previous reference for a sample's lifetime | Not built. Two claims can be further apart, and a fleet-wide step would stop decisions for that long |
+
+The check belongs to the relay's exchange, which knows when it accepted each claim.
+
+## Open: a restart after a late execution
+
+The check after an execution is a timer in memory. The record does not say whether that check has completed, and the restart
+removes the monotonic samples. A saved flag would keep the alarm, but would also raise it after every crash between an execution
+and the next exchange. It was not built.
 
 ## What the time daemons tell the kernel
 

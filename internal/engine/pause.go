@@ -22,9 +22,14 @@ const (
 
 // removeLag moves the member's timers forward by the pauses that peers have proven.
 func (m *membership) removeLag(now clock.Now) {
-	if lag := m.engine.clocks.GetLag(m.readTimerClock(now), m.pausedTime); lag > m.engine.settings.MaxClockError {
-		m.createdAt, m.pausedTime, m.lagFoundAt = m.createdAt-lag, m.pausedTime+lag, now.Mono
+	lag := m.engine.clocks.GetLag(m.readTimerClock(now), m.pausedTime)
+	if lag > m.engine.settings.MaxClockError {
+		m.lagFoundAt = now.Mono
 		m.engine.network.RefreshClockSamples(now, now.Mono)
+	}
+	// Queued samples prove a pause in increments, and the last ones can sum to less than MaxClockError.
+	if m.lagFoundAt != 0 {
+		m.createdAt, m.pausedTime = m.createdAt-lag, m.pausedTime+lag
 	}
 }
 

@@ -79,6 +79,8 @@ func TestMachineResumedAfterWindowNeverExecutes(t *testing.T) {
 
 // Datagrams that queue during the pause hold clock samples that show only a part of it.
 func TestRandomMachinePauseNeverExecutesOutsideWindow(t *testing.T) {
+	// In these seeds, the last samples add less than maxClockError to the proven pause.
+	regressionSeeds := []int{250, 486, 923, 962, 988, 1945, 1992}
 	runSeeds(t, []string{"stations: 2, towers: 1", "stations: 8, towers: 1", "stations: 16, towers: 2"}, func(f *testFleet, random *rand.Rand) {
 		f.advance(drawDuration(random, 5*time.Second, 15*time.Second))
 		members := random.Perm(len(f.world.Stations))
@@ -107,7 +109,7 @@ func TestRandomMachinePauseNeverExecutesOutsideWindow(t *testing.T) {
 		} else if f.countEvents(paused, id, decision.EventExecute) == 0 {
 			f.requireMissedAlarm(id, members, paused)
 		}
-	})
+	}, regressionSeeds...)
 }
 
 func TestMachineResumedWithoutPeersRaisesAlarmAfterLateExecution(t *testing.T) {

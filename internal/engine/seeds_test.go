@@ -4,15 +4,24 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
 
-var clockSeedCount = flag.Int("clock-seeds", 100, "number of seeds for each random test of clock faults")
+var (
+	clockSeedCount = flag.Int("clock-seeds", 100, "number of seeds for each random test of clock faults")
+	firstClockSeed = flag.Int("first-clock-seed", 0, "first seed of each random test of clock faults")
+)
 
-// runSeeds calls run for each seed, with a fleet whose loss depends on it, and a threshold of 1.
-func runSeeds(t *testing.T, fleetKeys []string, run func(f *testFleet, random *rand.Rand)) {
-	for seed := range *clockSeedCount {
+// runSeeds calls run for each seed of the flags and of regressionSeeds, with a fleet whose loss depends on it, and a threshold of 1.
+func runSeeds(t *testing.T, fleetKeys []string, run func(f *testFleet, random *rand.Rand), regressionSeeds ...int) {
+	seeds := slices.Clone(regressionSeeds)
+	for index := range *clockSeedCount {
+		seeds = append(seeds, *firstClockSeed+index)
+	}
+	slices.Sort(seeds)
+	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 0))
