@@ -27,6 +27,20 @@ The short wait lets that news arrive, and delays only proposals that meet a conf
 An order by a hash of the ID would be fair within a millisecond, but would let a new proposal cancel one that was scheduled long before. A lock inside
 the stations was not built either, since they do not know which actions share equipment.
 
+### A later measurement fails on admission
+
+At c1515c7 the same test missed its limit of 98. One run of each, on real processes on 4 cores:
+
+| Workload | Default | Earliest |
+|---|---|---|
+| Unchanged | 92 of 100 | 89 of 100 |
+| 20 s idle before the first pair | 97 of 100 | 90 of 100 |
+| Each `busy` request repeated after 1 s | 100 of 100 | 100 of 100 |
+
+Of the unchanged run's 19 lost pairs, 16 had both proposals refused as `busy`, 2 had one refused and one vetoed, and 1 had both vetoed. The first guess was
+that links were not yet measured, which the second row rules out. There, all refusals came within 0.7 s of the first 20 proposals. A refused group opens its next
+pair at once, so that burst costs it several pairs. Which limit of admission refuses them is not known. The last two rows are diagnostics, and the test is unchanged.
+
 ## The Modbus library
 
 A command that times out stays in the kernel's send queue, even after `close`, and would switch the breaker whenever the LAN returns. Only an
