@@ -130,7 +130,7 @@ Traces showed one cause. Queued samples prove a pause in increments, and the tim
 
 Now `max_clock_error` only decides whether there was a pause. After that, every proven increment moves the timers.
 
-## Open: a relay's reference moves between two claims
+## A relay's reference moves between two claims
 
 The trace of seed 316 of the area test confirms the guess. A member whose area is 2.59 s fast claims level 0 at 45.8 s, and its relay
 accepts the claim. By 47.6 s the relay has sampled 8 stations of the other area, and its median has moved to their time. The other member claims
@@ -143,7 +143,11 @@ no further level, so this needs K = 1, which the test sets. No alarm follows.
 | A member with wrong timers adopts no level | Not built. It turns the late execution into a split |
 | Keep a peer's previous reference for a sample's lifetime | Not built. Two claims can be further apart, and a fleet-wide step would stop decisions for that long |
 
-The check belongs to the relay's exchange, which knows when it accepted each claim.
+The relay's exchange now checks the earlier claims again with each new one, and creates no level 1 once it has seen a conflict. Seeds 0 to 1,599 and
+2,000 to 3,999 pass. A brief conflict can therefore cost a GO. The first version also ran the check at wired hubs, whose route is shorter than
+the offer's, and crashed 4 of 22 `tight` fleets.
+
+Seeds 2,034 and 3,903 of the pause test still give a needless `missed`, for an unknown reason.
 
 ## Open: a restart after a late execution
 

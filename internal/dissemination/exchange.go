@@ -62,6 +62,8 @@ type exchange struct {
 	// progressAt is when the phase or the level last changed.
 	progressAt time.Duration
 	isSettling bool
+	// hasClockConflict means that clocks differed at some claim of level 0. A later agreement does not validate that claim.
+	hasClockConflict bool
 	// isEnded means that nothing is left to gather, and the exchange only answers late channels.
 	isEnded, isFreed bool
 	// needsReview means that something waits for an attempt timeout or for a link, neither of which causes an event.
@@ -116,6 +118,7 @@ func (x *exchange) mergeLevel(now clock.Now, value wire.Value, scope protocol.Me
 		x.voted = x.all
 		x.advancePhase(now, phaseLevels)
 	}
+	x.hasClockConflict = merged.Level == 0 && (x.hasClockConflict || !x.doClaimsShareTime(now))
 	if merged.Seen == x.all && x.mayRaise(now) {
 		x.state = merged.Raise(x.all)
 		x.advancePhase(now, phaseLevels)
@@ -145,13 +148,23 @@ func (x *exchange) mayRaise(now clock.Now) bool {
 	// A relay that was idle may have learned only since the offer that its clock is slow.
 	p := &x.pacer
 	clockError := max(p.createdAt-x.node.host.ToMono(now, x.id.CreatedAt()), 0)
-	return now.Mono+clockError < x.getSettleAt() && x.doesRouteShareTime(now)
+	return now.Mono+clockError < x.getSettleAt() && !x.hasClockConflict && x.doesRouteShareTime(now)
+}
+
+// doClaimsShareTime checks the earlier claims again, because the reference may have moved since.
+func (x *exchange) doClaimsShareTime(now clock.Now) bool {
+	for index := range (x.state.Seen & x.served).Indexes() {
+		if x.node.host.IsClockSkewed(now, x.offer.Spec.Members[index]) {
+			return false
+		}
+	}
+	return x.doesRouteShareTime(now)
 }
 
 // doesRouteShareTime checks the other relays' clocks before level 1. A standby checks them at every level,
 // since no other relay has checked its own.
 func (x *exchange) doesRouteShareTime(now clock.Now) bool {
-	for index := 0; (x.state.Level == 0 || x.getAssigned() == 0) && index < len(x.offer.Route); index++ {
+	for index := 0; (x.state.Level == 0 || x.getAssigned() == 0) && index < min(len(x.offer.Route), len(x.route)); index++ {
 		if index != x.selfIndex && x.route[index].Members != 0 && !x.node.host.SharesTime(now, x.route[index].Relay) {
 			return false
 		}

@@ -317,5 +317,5 @@ func TestRandomAreaStepNeverExecutesApart(t *testing.T) {
 		for id, members := range groups {
 			f.requireTogetherOrNoGo(id, members...)
 		}
-	})
+	}, 316, 1532)
 }
