@@ -123,13 +123,15 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 	tail, own := prediction.NewTail(len(spec.Members), spec.Rounds), g.conditions.GetCrossing(g.self)
 	// While the cell is congested, a delay is a queue that is draining, and no member is slow by itself.
 	checksMembers := !isForced && g.conditions.GetAnomaly(g.self.ID) == wire.Anomaly{}
+	// A loss-free run has no stall, so a slower member may use half of the reserve for one.
+	maxRoundTrip := pace.RoundTrip + pace.AreaInterval + pace.Reserve/time.Duration(2*spec.Rounds)
 	for index := range offer.Route[relayIndex].Members.Indexes() {
 		member := g.fleet.FindByID(spec.Members[index])
 		if member == nil || member.ID == g.self.ID {
 			continue
 		}
 		crossing := g.conditions.GetCrossing(member)
-		if checksMembers && clock.FromSeconds(2*(own.Delay+crossing.Delay)+crossing.Sync) > pace.RoundTrip+pace.AreaInterval {
+		if checksMembers && clock.FromSeconds(2*(own.Delay+crossing.Delay)+crossing.Sync) > maxRoundTrip {
 			return grant // The initiator has yet to hear how slow this member is.
 		}
 		grant.Slacks[index] = clock.FromSeconds(prediction.GetSlack(pace.RoundTrip.Seconds(), tail.BoundRoundTrip(own, crossing), len(spec.Members), g.conditions.Loss))
