@@ -168,7 +168,8 @@ func (p *Planner) chooseSchedule(request Request, conditions *prediction.Conditi
 			break
 		}
 		c := g.newDirectCandidate(topology, area.candidate)
-		if c == nil || !c.fitsTowerAtCurrentLoad() || isOptional && (c.edgeCount > directCostRatio*area.edgeCount || c.edgeCount*request.Deadline.Seconds() > maxDirectEdgeSeconds) {
+		// In place of a refusal, it is enough that the relays' ledgers have room for this one decision.
+		if c == nil || best.isFeasible && !c.fitsTowerAtCurrentLoad() || isOptional && (c.edgeCount > directCostRatio*area.edgeCount || c.edgeCount*request.Deadline.Seconds() > maxDirectEdgeSeconds) {
 			continue
 		}
 		if other := c.solve(); other.isFeasible && other.isBetterThan(&best) {
