@@ -34,7 +34,38 @@ time went from 15% to 51%, to 62% with half the tolerance, and to 75% with a gen
 
 The late queue and the root have no ablation yet.
 
+## Where the refusals come from
+
+I logged every plan of one storm on real processes (50 machines, 8,983 requests, 91.44% GO). The planner made all 579 refusals and the relays none. Of
+those, 507 were below `min_go`, with a median prediction of 87%: groups of about 32 with a level time of 324 ms, against 280 ms for admitted ones. The
+deadline has room for 287 ms a level. Slow disks and hosts made the difference, so only faster levels can remove these refusals. A simulated fleet in
+which a tenth of the stations have 25 ms syncs and more jitter shows the same, at 83% to 91%.
+
+At light load most refusals of `tight` had a feasible star, which was ruled out because the tower could not carry one for every decision. That test now
+applies only if another plan exists.
+
+| GO rate | Before | After |
+|---|---|---|
+| `tight`, 22 fleets, fixed time | 86.9% | 88.5% |
+| `clean`, 22 | 86.8% | 88.1% |
+| `lossless`, 22 | 91.5% | 91.7% |
+| `extreme`, 300 | 61.5% | 61.8% |
+| `degraded`, 12; of those admitted while degraded | 66.5%; 93.4% | 66.5%; 92.6% |
+
+Seeds 15 and 21 cost 9 points of `tight` and of `clean`. By the model their R levels do not fit even in a star without loss, so promise 2 requires the
+refusal. Release 0.2.0 admitted them in `tight`, and had 67% and 52%.
+
+## A relay that refused for a millisecond
+
+An idle relay sometimes answered `busy` after the initiator's disk had been full. I blamed the offer's due time, wrongly. The relay found a member
+slower than the plan's round trip, although the plan had seconds in reserve. A member may now use half of that reserve. Of 12 concurrent runs of the
+daemon's test all failed before, and none after.
+
+The close margin used the bound for a mean over R syncs, but covers a single write. With 25 ms syncs one result came 2 ms after the deadline.
+It now uses the bound for one sync.
+
 ## Open
 
-- `long-fades` has 56% GO where 99.8% is predicted. Release 0.2.0 had 67%.
+- `long-fades` has 56% GO where 99.8% is predicted. Release 0.2.0 had 67%. The estimator leaves out silences above 2.5 s as outages, and so reports under 1% loss in
+  fades of 1 s where there is 5% in fades of 5 s.
 - The send rates of the late queue and the token buckets do not follow the capacity estimate's rules.

@@ -22,7 +22,9 @@ type group struct {
 	tail  prediction.Tail
 	// capacityShare is the least share of its nominal capacity that a member's cell has, and slowestSync bounds their writes.
 	capacityShare, slowestSync float64
-	isLossMeasurable           bool
+	// lastSync bounds one write, whose variation no other round averages out.
+	lastSync         float64
+	isLossMeasurable bool
 }
 
 func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *group {
@@ -30,11 +32,13 @@ func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *
 		planner: p, request: request, conditions: conditions, initiator: p.self.ID, capacityShare: 1, isLossMeasurable: true, memberIDs: make([]fleet.StationID, len(request.Members)),
 	}
 	g.tail = prediction.NewTail(len(request.Members), g.getRounds())
+	singleTail := prediction.NewTail(len(request.Members), 1)
 	for index, member := range request.Members {
 		g.memberIDs[index] = member.ID
 		g.capacityShare = max(min(g.capacityShare, 1-conditions.GetAnomaly(member.ID).LostCapacity), 1e-3)
 		g.isLossMeasurable = g.isLossMeasurable && p.placement.FindAreaCell(member.ID).Capacity.GetCellRate() >= minLossyRate
-		g.slowestSync = max(g.slowestSync, g.tail.BoundSync(conditions.GetCrossing(member)))
+		crossing := conditions.GetCrossing(member)
+		g.slowestSync, g.lastSync = max(g.slowestSync, g.tail.BoundSync(crossing)), max(g.lastSync, singleTail.BoundSync(crossing))
 	}
 	g.route = g.buildRoute(conditions.ChooseRelay)
 	if len(g.route) == 1 {

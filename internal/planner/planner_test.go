@@ -281,6 +281,17 @@ func TestStalledSyncDoesNotCloseDecisionsEarly(t *testing.T) {
 	require.Equal(t, "close margin", spec.Deadline-spec.CloseAt, 3*time.Second)
 }
 
+func TestCloseMarginDoesNotShrinkWithTheRounds(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	conditions := makeConditions(p, 0, 0)
+	conditions.Anomalies = []wire.Anomaly{{Station: p.self.ID, Sync: 50 * time.Millisecond}}
+	getMargin := func(rounds int) time.Duration {
+		spec := requirePlan(t, p, makeRequest(p, 10, rounds, 5*time.Minute), conditions).Spec
+		return spec.Deadline - spec.CloseAt
+	}
+	require.Equal(t, "close margin with 200 rounds", getMargin(200), getMargin(2))
+}
+
 func TestObservedSlowdownLengthensAFreeDeadlineAndStartsTheLevelsEarlier(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
 	conditions := makeConditions(p, 0.2, 0)

@@ -78,7 +78,7 @@ func (s *schedule) predictStartAt() float64 {
 }
 
 func (s *schedule) getCloseAt() float64 {
-	return s.deadline - toDuration(min(max(minCloseMargin, s.slowestSync), maxCloseMargin)).Seconds()
+	return s.deadline - toDuration(min(max(minCloseMargin, s.lastSync), maxCloseMargin)).Seconds()
 }
 
 // getSettleAt leaves the last level time to reach every member, also through ride_through and its failover.
