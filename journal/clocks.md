@@ -149,11 +149,18 @@ the offer's, and crashed 4 of 22 `tight` fleets.
 
 Seeds 2,034 and 3,903 of the pause test still give a needless `missed`, for an unknown reason.
 
-## Open: a restart after a late execution
+## A restart after a late execution
 
-The check after an execution is a timer in memory. The record does not say whether that check has completed, and the restart
-removes the monotonic samples. A saved flag would keep the alarm, but would also raise it after every crash between an execution
-and the next exchange. It was not built.
+The check after an execution was a timer in memory, and a restart removes the monotonic samples. A member that executed late while cut off
+and then restarted raised no alarm. Afterwards nothing distinguishes it from one that was on time, so the choice is which doubt raises an alarm.
+
+| Option | Verdict |
+|---|---|
+| Mark every execution until its check has passed | Not built. It costs a write per decision, and every crash in the second after an execution would be an alarm |
+| Save the boot ID and the monotonic time | Not built. It does not cover a reboot |
+| Compare the wall clock with the peers' after the restart | Not built. A reboot or a time daemon has corrected it by then |
+| **Mark an execution only while no peer answers, and raise `missed` if a restart finds the mark** | Kept. The mark shares the write of `executed`. A false alarm needs both an outage at the execution and a restart before the next contact |
+| **Run the check as soon as a sample arrives** | Kept. Its backoff had delayed the alarm, and would have delayed the mark's removal, by up to 30 s |
 
 ## What the time daemons tell the kernel
 

@@ -111,8 +111,11 @@ type Record struct {
 	Resolution *Resolution
 	// WasUnsaved and WasUnconfirmed outlast their alarms, which a control centre may not have received yet.
 	WasUnsaved, WasUnconfirmed bool
-	// WasLate goes with ExecutionMissed if execute was handed over, and a pause of the clocks came to light afterwards.
+	// WasLate goes with ExecutionMissed if execute was handed over, and may have been outside the window.
 	WasLate bool
+	// IsTimeUnverified means that execute was handed over while no peer answered, and that none has since.
+	// Only the process that set it has the clock samples that can rule out a pause.
+	IsTimeUnverified bool
 	// IdempotencyKey and RequestDigest are set at the initiator only, and the key only for KeyScopeInitiator.
 	IdempotencyKey string
 	RequestDigest  uint64

@@ -56,6 +56,8 @@ type Engine struct {
 	liveByTag tagIndex
 	// executed holds the retired decisions whose execution window is open, for further listeners.
 	executed map[decision.ID]*membership
+	// watched holds the decisions whose time of execution is still being checked.
+	watched []*membership
 	// unannounced waits for the station to catch up before its controller is asked to vote.
 	unannounced []*membership
 	writer      writer
@@ -145,6 +147,7 @@ func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 	e.network.Receive(now, from, payload)
 	if e.clocks.CountSamples() != e.usedSampleCount {
 		e.retimeDecisions(now)
+		e.expediteExecutionChecks(now)
 	}
 	e.pollNetwork(now)
 }

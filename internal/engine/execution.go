@@ -34,7 +34,7 @@ func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
 	if m.record.Execution != decision.ExecutionExecuted || now.Mono > m.getExecuteNotAfter() {
 		return false
 	}
-	m.watchExecution(now.Mono)
+	m.watchExecution(now)
 	return true
 }
 
@@ -46,7 +46,7 @@ func (e *Engine) BeginHandover(now clock.Now, id decision.ID) time.Duration {
 		return 0
 	}
 	m.handoverCount++
-	m.watchExecution(now.Mono)
+	m.watchExecution(now)
 	return m.getExecuteNotAfter() - now.Mono
 }
 

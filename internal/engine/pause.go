@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -55,20 +56,73 @@ func (m *membership) schedulePauseCheck(now clock.Now) {
 }
 
 // watchExecution raises the alarm if the clock samples after a handover of execute show that it was outside the window.
-func (m *membership) watchExecution(executedAt time.Duration) {
-	e := m.engine
+func (m *membership) watchExecution(now clock.Now) {
+	e, executedAt := m.engine, now.Mono
+	if !slices.Contains(e.watched, m) {
+		e.watched = append(e.watched, m)
+	}
 	m.pauseTimer.Fire = func(now clock.Now) {
-		m.removeLag(now)
-		// After a restart of the station or its peers only wall clocks remain, and the first ones may share its error.
-		needsWallClocks := m.isRestored || !e.network.CanProvePause(m.createdAt, executedAt)
-		isAwaitingQuorum := needsWallClocks && (!e.isStartDated || now.Mono-executedAt < wallCheckTime)
-		if executedAt > m.getExecuteNotAfter() || needsWallClocks && m.wasMisdated(now, executedAt) {
-			m.reportLateExecution(now)
-		} else if !e.network.RefreshClockSamples(now, executedAt) || isAwaitingQuorum {
-			e.timers.Set(&m.pauseTimer, now.Mono+min(now.Mono-executedAt, maxPauseCheckInterval))
+		if nextCheckAt := m.checkExecution(now, executedAt); nextCheckAt != clock.Never {
+			e.timers.Set(&m.pauseTimer, nextCheckAt)
+		} else {
+			e.watched = slices.DeleteFunc(e.watched, func(other *membership) bool { return other == m })
 		}
 	}
 	e.timers.Set(&m.pauseTimer, executedAt+pauseCheckTime)
+	if !e.hasPeerAnsweredSince(now, m.getExecuteAt()-pauseCheckTime) {
+		m.setTimeUnverified(now, true)
+	}
+}
+
+// checkExecution returns the time of the next check, or clock.Never.
+func (m *membership) checkExecution(now clock.Now, executedAt time.Duration) time.Duration {
+	e, elapsed := m.engine, now.Mono-executedAt
+	m.removeLag(now)
+	// After a restart of the station or its peers only wall clocks remain, and the first ones may share its error.
+	needsWallClocks := m.isRestored || !e.network.CanProvePause(m.createdAt, executedAt)
+	if executedAt > m.getExecuteNotAfter() || needsWallClocks && m.wasMisdated(now, executedAt) {
+		if m.reportLateExecution(now) {
+			return clock.Never
+		}
+		return now.Mono + writeRetryDelay
+	}
+	// Before its result or the probe of the first check, an idle station has sent nothing that a peer could answer.
+	isAnswerOverdue := elapsed >= 2*pauseCheckTime || elapsed >= pauseCheckTime && m.record.Result != decision.ResultNone
+	if !m.setTimeUnverified(now, !e.hasPeerAnsweredSince(now, executedAt) && (m.record.IsTimeUnverified || isAnswerOverdue)) {
+		return now.Mono + writeRetryDelay
+	}
+	isAwaitingQuorum := needsWallClocks && (!e.isStartDated || elapsed < wallCheckTime)
+	if !e.network.RefreshClockSamples(now, executedAt) || isAwaitingQuorum || m.record.IsTimeUnverified {
+		return now.Mono + min(max(elapsed, pauseCheckTime), maxPauseCheckInterval)
+	}
+	return clock.Never
+}
+
+func (e *Engine) hasPeerAnsweredSince(now clock.Now, since time.Duration) bool {
+	return e.network.CanProvePause(now.Mono, since)
+}
+
+// expediteExecutionChecks applies a new clock sample at once, because a restart would discard it.
+func (e *Engine) expediteExecutionChecks(now clock.Now) {
+	for _, m := range e.watched {
+		if m.record.IsTimeUnverified || m.lagFoundAt != 0 || e.clocks.GetPausedTime()-m.pausedTime > e.settings.MaxClockError {
+			e.timers.Expedite(&m.pauseTimer, now.Mono)
+		}
+	}
+}
+
+// setTimeUnverified saves Record.IsTimeUnverified. It returns false if it must be repeated.
+func (m *membership) setTimeUnverified(now clock.Now, isUnverified bool) bool {
+	e, id := m.engine, m.record.Spec.ID
+	switch {
+	case m.record.IsTimeUnverified == isUnverified:
+	case e.live[id] == m:
+		m.markRecordDirty()
+	case !e.reconciler.SetTimeUnverified(e.correctClock(now), id, isUnverified):
+		return false
+	}
+	m.record.IsTimeUnverified = isUnverified
+	return true
 }
 
 // wasMisdated reports whether executedAt is outside the window by the time that the peers confirm now.
@@ -78,17 +132,15 @@ func (m *membership) wasMisdated(now clock.Now, executedAt time.Duration) bool {
 	return !dated.isProvisional && (delay < -tolerance || delay > decision.ExecuteWindow+tolerance)
 }
 
-// reportLateExecution leaves the alarm to the reconciler, which tells the other members.
-func (m *membership) reportLateExecution(now clock.Now) {
+// reportLateExecution leaves the alarm to the reconciler, which tells the other members. It returns false if it must be repeated.
+func (m *membership) reportLateExecution(now clock.Now) bool {
 	e, id := m.engine, m.record.Spec.ID
 	if e.live[id] == m {
 		m.isHandOverRequested = true
 		m.advance(now)
 	}
 	if m.record.Execution == decision.ExecutionMissed {
-		return
+		return m.setTimeUnverified(now, false)
 	}
-	if e.live[id] == m || !e.reconciler.MarkMissed(e.correctClock(now), id) {
-		e.timers.Set(&m.pauseTimer, now.Mono+writeRetryDelay)
-	}
+	return e.live[id] != m && e.reconciler.MarkMissed(e.correctClock(now), id)
 }

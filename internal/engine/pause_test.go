@@ -196,3 +196,65 @@ func TestMachinePausedWhileItsPeersRestartRaisesAlarm(t *testing.T) {
 		f.requireMissedAlarm(id, members, paused)
 	}
 }
+
+func TestRestartBeforePeerContactKeepsAlarmOfLateExecution(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		// lead is the time from the pause to the deadline, and killDelay from the late execution to the kill.
+		lead, killDelay time.Duration
+		isCutOff        bool
+	}{
+		{"probe before execution unanswered", 3 * time.Second, 50 * time.Millisecond, true},
+		{"record no longer live", 3 * time.Second, time.Minute, true},
+		{"paused in the last second", 20 * time.Millisecond, 1100 * time.Millisecond, true},
+		{"peer answers before the kill", time.Millisecond, 600 * time.Millisecond, false},
+	} {
+		for _, isWallCorrected := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s,corrected=%t", test.name, isWallCorrected), func(t *testing.T) {
+				f := startFleet(t, 8, fixThreshold(1))
+				_, others := f.splitByRole()
+				members, paused := others[:3], others[1]
+				request := f.buildRequest(members...)
+				request.Deadline, request.RideThrough = 30*time.Second, 15*time.Second
+				id := f.open(members[0], request)
+				f.advanceToDeadline(id, -test.lead)
+				f.PauseMachine(paused, machinePause)
+				outage := machinePause
+				if test.isCutOff {
+					outage += test.lead + test.killDelay + 3*time.Second
+				}
+				f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: outage}, paused)
+				f.advanceToDeadline(id, machinePause+test.killDelay)
+				require.Equal(t, "execute events", f.countEvents(paused, id, decision.EventExecute), 1)
+				f.Kill(paused, time.Second, scenario.DiskKeep)
+				if isWallCorrected {
+					f.stepClock(paused, machinePause)
+				}
+				f.advance(time.Minute)
+				f.requireMissedAlarm(id, members, paused)
+			})
+		}
+	}
+}
+
+func TestRestartAfterPeerContactRaisesNoAlarm(t *testing.T) {
+	for _, outage := range []time.Duration{0, 8 * time.Second, 40 * time.Second} {
+		f := startFleet(t, 8, fixThreshold(1))
+		_, others := f.splitByRole()
+		members, restarted := others[:3], others[1]
+		request := f.buildRequest(members...)
+		request.Deadline, request.RideThrough = 30*time.Second, 15*time.Second
+		id := f.open(members[0], request)
+		f.advanceToDeadline(id, -3*time.Second)
+		killAt := 50 * time.Millisecond
+		if outage > 0 {
+			f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: outage}, restarted)
+			killAt = outage + 10*time.Second
+		}
+		f.advanceToDeadline(id, killAt)
+		f.Kill(restarted, 5*time.Second, scenario.DiskKeep)
+		f.advance(time.Minute)
+		f.requireExecuted(id, members...)
+		require.Equal(t, "open alarms", f.getStatus(restarted).OpenAlarms, decision.AlarmCounts{})
+	}
+}

@@ -135,9 +135,23 @@ func (r *Reconciler) MarkMissed(now clock.Now, id decision.ID) bool {
 	if e == nil {
 		return err == nil
 	}
-	e.latest.Execution, e.latest.WasLate = decision.ExecutionMissed, true
+	e.markLate(now)
+	return r.retainEntry(now, e)
+}
+
+func (e *entry) markLate(now clock.Now) {
+	e.latest.Execution, e.latest.WasLate, e.latest.IsTimeUnverified = decision.ExecutionMissed, true, false
 	e.isDirty, e.acknowledged = true, 0
 	e.reopenRecord(now)
+}
+
+// SetTimeUnverified sets Record.IsTimeUnverified. It returns false if it must be repeated.
+func (r *Reconciler) SetTimeUnverified(now clock.Now, id decision.ID, isUnverified bool) bool {
+	e, err := r.findEntry(now, id)
+	if e == nil {
+		return err == nil
+	}
+	e.latest.IsTimeUnverified, e.isDirty = isUnverified, true
 	return r.retainEntry(now, e)
 }
 

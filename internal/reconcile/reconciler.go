@@ -57,7 +57,7 @@ type Config struct {
 	Self fleet.StationID
 	// Archive, unless nil, is in memory and is read at once. Otherwise reads go through TakeRead.
 	Archive decision.Archive
-	// Recovered supplies DiskLost, LostBefore and WasDrained. Unfinished records arrive through Track.
+	// Recovered is the state of the disk. Its unfinished records must also be passed to Track.
 	Recovered decision.Recovered
 	// JoinAfter is the start time plus 2*MaxClockError. The engine joins only decisions created later.
 	JoinAfter                time.Time
@@ -89,6 +89,8 @@ type Reconciler struct {
 	peerLosses map[fleet.StationID]time.Time
 
 	entries map[decision.ID]*entry
+	// unverifiable has the decisions that an earlier process left with Record.IsTimeUnverified.
+	unverifiable map[decision.ID]bool
 	// dormant holds the entries that only keep an alarm open, oldest first.
 	dormant  list.List
 	overflow overflowScan
@@ -113,7 +115,12 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 	r := &Reconciler{
 		config: config, host: host, startedAt: now.Mono, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
 		entries: map[decision.ID]*entry{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.Tag]*inquiry{},
-		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{},
+		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{}, unverifiable: map[decision.ID]bool{},
+	}
+	for index := range config.Recovered.Unfinished {
+		if record := &config.Recovered.Unfinished[index]; record.IsTimeUnverified {
+			r.unverifiable[record.Spec.ID] = true
+		}
 	}
 	r.config.Recovered.Unfinished = nil
 	r.catchUp.timer.Fire, r.overflow.timer.Fire = r.advanceCatchUp, r.scanOverflow
