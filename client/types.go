@@ -148,6 +148,8 @@ type Decision struct {
 	Unreported   []string     `json:"unreported,omitempty" doc:"Once failed or unconfirmed: the members with no known result."`
 	Resolution   *Resolution  `json:"resolution,omitempty" doc:"Set once an operator has closed the incident at a control centre."`
 
+	ConflictingResultBy []string `json:"conflicting_result_by,omitempty" doc:"The members that refused a result which contradicts their saved result or outcome. A station lists only itself."`
+
 	Vote        Vote      `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote."`
 	VotedAt     time.Time `json:"voted_at,omitzero"`
 	Result      Result    `json:"result,omitempty" enum:"switched,failed" doc:"The report of this station's controller."`

@@ -147,7 +147,15 @@ The relay's exchange now checks the earlier claims again with each new one, and 
 2,000 to 3,999 pass. A brief conflict can therefore cost a GO. The first version also ran the check at wired hubs, whose route is shorter than
 the offer's, and crashed 4 of 22 `tight` fleets.
 
-Seeds 2,034 and 3,903 of the pause test still give a needless `missed`, for an unknown reason.
+## Needless misses that remain
+
+Seeds 2,034 and 3,903 of the pause test give `missed` although the machine resumed before the deadline. I guessed at another remainder in the
+timers. The traces show an idle link and a pause of 2.9 s: the probe 1 s before the station's own deadline is answered 1.85 s after the group's, and the
+round trip that confirms the pause does not fit the 2 s window. Without that round trip a sample that waited in the socket causes a late execution.
+An earlier probe would cost every execution a frame, and only move the boundary. Neither was built.
+
+A step of the fleet's time during a restart still gives a false `missed`. The samples equal those of stations that restart with a shared error
+and are then corrected, which is a real late execution.
 
 ## A restart after a late execution
 

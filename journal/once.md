@@ -67,3 +67,6 @@ Directed trials on real processes switched an action twice in three ways, each i
 | All clocks step 1,024 weeks forward, and a centre's key is repeated | A record that looks expired may be ignored | Any record on disk counts |
 
 Letting only the member that switched veto the retry would keep more retries possible, but a retry can leave that member out.
+
+A refused `switched`, from a second controller after `failed`, left only a log line, so a retry could follow it. The record now keeps the
+conflict, and that member votes NO. Changing `confirmation` instead would have broken its finality, on which controllers release interlocks.

@@ -46,7 +46,7 @@ func (n stationNames) convertView(view *decision.View) client.Decision {
 		Confirmation: client.Confirmation(view.Confirmation), FailedBy: n.formatStations(view.FailedBy), Unreported: n.formatStations(view.Unreported),
 		Vote: client.Vote(view.Vote), VotedAt: view.VotedAt, Result: client.Result(view.Result), ResultAt: view.ResultAt,
 		OpenedBy: view.OpenedBy, CancelledBy: view.CancelledBy, AcknowledgedBy: view.AcknowledgedBy, MemberStates: n.convertMemberStates(view),
-		Resolution: n.convertResolution(view),
+		Resolution: n.convertResolution(view), ConflictingResultBy: n.formatStations(view.ConflictingResultBy),
 	}
 	if spec.Rounds == 0 {
 		return result

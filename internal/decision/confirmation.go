@@ -91,6 +91,14 @@ func (r *Record) SetResult(self fleet.StationID, result Result, reportedAt time.
 	return true, nil
 }
 
+// MarkConflictingResult takes a refused report, and returns whether r changed. A report of ResultFailed
+// contradicts only ResultSwitched.
+func (r *Record) MarkConflictingResult(refused Result) (changed bool) {
+	changed = !r.HasConflictingResult && !r.Spec.Test && (refused == ResultSwitched) != (r.Result == ResultSwitched)
+	r.HasConflictingResult = r.HasConflictingResult || changed
+	return changed
+}
+
 // CountOwnResult adds the station self to the set that Result names. It requires GO, which other members infer from both sets.
 func (r *Record) CountOwnResult(self fleet.StationID) {
 	index, _ := r.Spec.FindMember(self)

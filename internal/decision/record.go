@@ -116,6 +116,8 @@ type Record struct {
 	// IsTimeUnverified means that execute was handed over while no peer answered, and that none has since.
 	// Only the process that set it has the clock samples that can rule out a pause.
 	IsTimeUnverified bool
+	// HasConflictingResult means that a controller's report was refused, and contradicts Result or Outcome.
+	HasConflictingResult bool
 	// IdempotencyKey and RequestDigest are set at the initiator only, and the key only for KeyScopeInitiator.
 	IdempotencyKey string
 	RequestDigest  uint64

@@ -57,6 +57,8 @@ type View struct {
 	// FailedBy lists the members that are known not to have switched, and Unreported the others with
 	// no known result, once Confirmation is failed or unconfirmed.
 	FailedBy, Unreported []fleet.StationID
+	// ConflictingResultBy lists the members with Record.HasConflictingResult. A station knows only of itself.
+	ConflictingResultBy []fleet.StationID
 	// hasEveryMemberFailed rests only on final facts. FailedBy does not: a member that missed execution may still report ResultSwitched.
 	hasEveryMemberFailed bool
 	// The next fields are set at a control centre only. Members is in the order of Spec.Members, and
@@ -94,6 +96,9 @@ func NewView(record *Record, self fleet.StationID) View {
 		view.hasEveryMemberFailed = (record.Failed | record.SavedNoGo&^record.Switched).Covers(protocol.AllMembers(len(record.Spec.Members)))
 	}
 	view.MissedBy = record.Spec.ListMembers(record.GetMissed(self))
+	if record.HasConflictingResult {
+		view.ConflictingResultBy = []fleet.StationID{self}
+	}
 	return view
 }
 

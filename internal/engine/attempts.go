@@ -61,7 +61,7 @@ func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 	for _, other := range conflicts {
 		// Of two open attempts every member prefers the later, so that they do not wait for each other.
 		isPreferred := other.Outcome == protocol.OutcomeNone && decision.CompareIDs(other.Spec.ID, id) > 0
-		if isPreferred || other.Outcome == protocol.OutcomeGo || other.Group == protocol.GroupSplit {
+		if isPreferred || other.Outcome == protocol.OutcomeGo || other.Group == protocol.GroupSplit || other.HasConflictingResult {
 			m.voteNoAsDuplicate(now, other.Spec.ID)
 			return nil
 		}

@@ -48,10 +48,14 @@ func (m *membership) reportResult(now clock.Now, result decision.Result) error {
 		return decision.NewError(decision.CodeTooEarly, "result", "execute_at is %s", formatTime(view.ExecuteAt()))
 	}
 	if outcome, _ := m.member.GetResult(); outcome != protocol.OutcomeGo {
+		m.markConflictingResult(result)
 		return decision.NewError(decision.CodeConflict, "result", "the outcome is %q, and only %q is executed", m.buildView(now).Status, decision.StatusGo)
 	}
 	latest := m.buildRecord()
 	isNew, err := latest.SetResult(m.engine.self.ID, result, now.Wall)
+	if err != nil {
+		m.markConflictingResult(result)
+	}
 	if isNew {
 		m.unsavedResult, m.isRecordDirty = timedResult{result, now.Wall}, true
 		if m.record.Execution == decision.ExecutionScheduled || m.record.Execution == decision.ExecutionDue {
@@ -61,6 +65,14 @@ func (m *membership) reportResult(now clock.Now, result decision.Result) error {
 		m.advance(now)
 	}
 	return err
+}
+
+// markConflictingResult saves that refused contradicts the record or an unsaved result, if it does.
+func (m *membership) markConflictingResult(refused decision.Result) {
+	if latest := m.buildRecord(); latest.MarkConflictingResult(refused) {
+		m.record.HasConflictingResult = true
+		m.markRecordDirty()
+	}
 }
 
 // applyResult adds a report that reportResult has accepted to record.

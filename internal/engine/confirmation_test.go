@@ -185,3 +185,32 @@ func TestRestartedMemberReportsItsResultOnTheRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestConflictingResultIsSavedAndStopsRetries(t *testing.T) {
+	// The decision is live at the first delay, and finished at the second.
+	for _, delay := range []time.Duration{0, time.Minute} {
+		f, members := startFleet(t, 3, nil), listIndexes(3)
+		id := f.open(0, f.buildRequest(members...))
+		f.advanceToDeadline(id, -10*time.Millisecond)
+		for _, member := range members {
+			f.applyFault(scenario.FaultSpec{Kind: scenario.FaultControllerOutage, Mode: history.OutageHang, For: 3 * time.Second}, member)
+		}
+		f.advanceToDeadline(id, 100*time.Millisecond)
+		for _, member := range members {
+			require.NoError(t, f.reportResult(member, id, decision.ResultFailed))
+		}
+		f.advance(delay)
+		requireCode(t, "second result", f.reportResult(1, id, decision.ResultSwitched), decision.CodeConflict)
+		f.advance(5 * time.Second)
+		f.Kill(1, time.Second, scenario.DiskKeep)
+		f.advance(30 * time.Second)
+		require.Equal(t, "ConflictingResultBy", toIndexes(f.getView(1, id).ConflictingResultBy), []int{1})
+		request := f.buildRequest(members...)
+		request.RetryOf = id
+		_, err := f.tryOpen(1, request)
+		requireCode(t, "retry at that member", err, decision.CodeConflict)
+		retry := f.open(0, request)
+		f.advanceToDeadline(retry, time.Second)
+		f.requireNoGo(1, retry, decision.ReasonDuplicate, 1)
+	}
+}

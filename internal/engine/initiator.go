@@ -130,6 +130,8 @@ func (e *Engine) inheritAction(now clock.Now, spec *decision.Spec) error {
 		return newInvalidError("retry_of", "this station is not a known member of decision %s", spec.RetryOf)
 	case err != nil:
 		return err
+	case len(view.ConflictingResultBy) > 0:
+		return decision.NewError(decision.CodeConflict, "retry_of", "decision %s may have switched equipment: a controller reported a conflicting result", spec.RetryOf)
 	case view.MaySwitch():
 		return decision.NewError(decision.CodeConflict, "retry_of", "decision %s may switch or have switched equipment: its status is %q and its group is %q",
 			spec.RetryOf, view.Status, cmp.Or(view.Group, protocol.GroupUncertain))

@@ -32,6 +32,8 @@ type Details struct {
 	// Switched is set only while results are missing or failed.
 	Switched                    protocol.MemberSet
 	Note, OpenedBy, CancelledBy string
+	// Conflicting is decision.View.ConflictingResultBy.
+	Conflicting protocol.MemberSet
 	// Raised has the alarms that have ended, since that can happen before their delivery.
 	Raised TransientAlarms
 }
@@ -76,7 +78,7 @@ func newViewEntry(view *decision.View, self fleet.StationID) *Entry {
 		},
 		GroupState: GroupState{Group: view.Group, Confirmation: view.Confirmation, Lead: view.Lead, Resolution: view.Resolution, Details: Details{
 			HeldUpBy: toSet(view.HeldUpBy), Missed: toSet(view.MissedBy), Failed: toSet(view.FailedBy),
-			OpenedBy: view.OpenedBy, CancelledBy: view.CancelledBy,
+			OpenedBy: view.OpenedBy, CancelledBy: view.CancelledBy, Conflicting: toSet(view.ConflictingResultBy),
 		}},
 	}
 	// Every member holds the note. Two copies reach the centre even if one station is lost.
@@ -123,7 +125,7 @@ func NewRecordEntry(record *decision.Record, self fleet.StationID) *Entry {
 
 // IsAlarm reports whether the entry goes before all others.
 func (e *Entry) IsAlarm() bool {
-	return e.GetTransientAlarms() != 0 || e.Group == protocol.GroupSplit || e.Missed != 0 || e.Confirmation == decision.ConfirmationFailed
+	return e.GetTransientAlarms() != 0 || e.Group == protocol.GroupSplit || e.Missed|e.Conflicting != 0 || e.Confirmation == decision.ConfirmationFailed
 }
 
 // GetTransientAlarms returns those that the entry shows as open or as past.

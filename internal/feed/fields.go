@@ -134,8 +134,8 @@ func codeOffset(c *codec.Coder, at time.Time, id decision.ID, offset *int64) tim
 
 // CodeGroupState codes state in full.
 func CodeGroupState(c *codec.Coder, state *GroupState) {
-	hasDetails, hasLead, isResolved := state.Details != Details{}, state.Lead != 0, state.Resolution != nil
-	c.Flags(&hasDetails, &hasLead, &isResolved)
+	hasDetails, hasLead, isResolved, hasConflicting := state.Details != Details{}, state.Lead != 0, state.Resolution != nil, state.Conflicting != 0
+	c.Flags(&hasDetails, &hasLead, &isResolved, &hasConflicting)
 	codec.Enumeration(c, &state.Group, groups)
 	codec.Enumeration(c, &state.Confirmation, confirmations)
 	codec.Unsigned(c, &state.Threshold, protocol.MaxRounds)
@@ -155,6 +155,9 @@ func CodeGroupState(c *codec.Coder, state *GroupState) {
 	c.Text(&state.OpenedBy, decision.MaxCallerBytes)
 	c.Text(&state.CancelledBy, decision.MaxCallerBytes)
 	codec.Unsigned(c, &state.Raised, uint64(allTransientAlarms))
+	if hasConflicting {
+		codec.Unsigned(c, &state.Conflicting, math.MaxUint64)
+	}
 }
 
 func codeResolution(c *codec.Coder, resolution **decision.Resolution) {

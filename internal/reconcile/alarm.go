@@ -111,10 +111,12 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 	case view.Status == decision.StatusRecovering, view.Status == decision.StatusUnknown && r.isAwaitingRecord(id, e):
 		return newRecoveringError(id)
 	case view.Status != decision.StatusGo && (view.Status != decision.StatusUnknown || e == nil):
+		r.markConflictingResult(now, e, result)
 		return decision.NewError(decision.CodeConflict, "result", "decision %s is %q at this station, and only %q has a result", id, view.Status, decision.StatusGo)
 	}
 	changed, err := e.latest.SetResult(r.config.Self, result, now.Wall)
 	if !changed {
+		r.markConflictingResult(now, e, result)
 		return err
 	}
 	if !r.retainEntry(now, e) {
@@ -123,6 +125,14 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 	e.isDirty, e.owesResult, e.acknowledged = true, true, 0
 	e.reopenRecord(now)
 	return nil
+}
+
+// markConflictingResult saves that refused contradicts the record, if it does. e may be nil.
+func (r *Reconciler) markConflictingResult(now clock.Now, e *entry, refused decision.Result) {
+	if e != nil && e.latest.MarkConflictingResult(refused) {
+		e.isDirty = true
+		r.retainEntry(now, e)
+	}
 }
 
 func newRecoveringError(id decision.ID) error {

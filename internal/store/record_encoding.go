@@ -63,7 +63,7 @@ func (c fieldCodec) codeFormat2Fields(record *decision.Record) {
 	createdAt := record.Spec.ID.CreatedAt()
 	c.codeDurable(&record.Durable)
 	c.codeLevel(&record.Threshold)
-	c.Flags(&record.Finished, &record.WasUnsaved, &record.WasUnconfirmed, &record.WasLate, &record.IsTimeUnverified)
+	c.Flags(&record.Finished, &record.WasUnsaved, &record.WasUnconfirmed, &record.WasLate, &record.IsTimeUnverified, &record.HasConflictingResult)
 	codec.Enumeration(c.Coder, &record.Reason, reasons)
 	codec.Enumeration(c.Coder, &record.Group, groups)
 	codec.Enumeration(c.Coder, &record.Execution, executions)

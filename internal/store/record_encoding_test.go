@@ -26,7 +26,7 @@ func visitLeafFields(value reflect.Value, path string, visit func(field reflect.
 
 func TestEveryRecordFieldIsStored(t *testing.T) {
 	record := makeFullRecord(1)
-	record.WasUnsaved, record.WasUnconfirmed, record.WasLate, record.IsTimeUnverified = true, true, true, true
+	record.WasUnsaved, record.WasUnconfirmed, record.WasLate, record.IsTimeUnverified, record.HasConflictingResult = true, true, true, true, true
 	visitLeafFields(reflect.ValueOf(record), "Record", func(field reflect.Value, path string) {
 		// Pacing hints mean nothing once the process has ended.
 		isPacingHint := path == "Record.Spec.LevelTime" || path == "Record.Spec.FrameInterval"

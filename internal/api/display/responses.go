@@ -34,6 +34,7 @@ func listFields(d client.Decision) table {
 	fields.addField("confirmation", string(d.Confirmation))
 	fields.addField("failed at", formatNames(d.FailedBy))
 	fields.addField("no result from", formatNames(d.Unreported))
+	fields.addField("conflicting result", formatNames(d.ConflictingResultBy))
 	fields.addField("acknowledged by", d.AcknowledgedBy)
 	fields.addResolution(d.Resolution)
 	fields.addField("action", d.Action)

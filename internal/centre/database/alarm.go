@@ -22,11 +22,12 @@ const (
 	AlarmUnconfirmed
 	AlarmUnsaved
 	AlarmUncertain
+	AlarmConflictingResult
 	AlarmTypeCount
 )
 
 func (t AlarmType) String() string {
-	return [AlarmTypeCount]string{"split", "failed", "missed", "unconfirmed", "unsaved", "uncertain"}[t]
+	return [AlarmTypeCount]string{"split", "failed", "missed", "unconfirmed", "unsaved", "uncertain", "conflicting_result"}[t]
 }
 
 // AlarmSet has one bit for each AlarmType.
@@ -97,6 +98,8 @@ func (s *Summary) FindAlarmCauses() (causes [AlarmTypeCount]protocol.MemberSet) 
 			causes[alarm] &= notSwitched &^ s.Resolution.GetExplained()
 		}
 	}
+	// Resolve acknowledges this alarm, and explains no later conflict.
+	causes[AlarmConflictingResult] = s.Conflicting
 	return causes
 }
 

@@ -38,3 +38,16 @@ func TestMissedMemberThatReportsSwitchedLeavesFailedBy(t *testing.T) {
 	view := summary.BuildView(benchmarkStart)
 	require.Equal(t, "confirmation and length of FailedBy", []any{view.Confirmation, len(view.FailedBy)}, []any{decision.ConfirmationFailed, 0})
 }
+
+func TestConflictingResultAlarmsThoughAllHaveSwitched(t *testing.T) {
+	d := openInMemory(t)
+	record := decision.Record{
+		Spec: *newSpec(benchmarkStart, 0, 1, 2), Durable: protocol.Durable{Outcome: protocol.OutcomeGo}, Group: protocol.GroupAllGo,
+		Execution: decision.ExecutionExecuted, Result: decision.ResultSwitched, Confirmation: decision.ConfirmationCompleted, HasConflictingResult: true,
+	}
+	addEntry(t, d, 2, feed.NewRecordEntry(&record, 2))
+	require.Equal(t, "alarm counts", d.GetAlarmCounts(), [AlarmTypeCount]int{AlarmConflictingResult: 1})
+	summary, err := d.FindSummary(record.Spec.ID)
+	require.NoError(t, err)
+	require.Equal(t, "ConflictingResultBy", summary.BuildView(benchmarkStart).ConflictingResultBy, record.Spec.Members[1:])
+}

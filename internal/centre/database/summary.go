@@ -100,7 +100,7 @@ func (s *Summary) mergeEntry(station fleet.StationID, entry *feed.Entry) {
 	s.Group = selectLater(groupOrder, s.Group, entry.Group)
 	s.Confirmation = selectLater(confirmationOrder, s.Confirmation, entry.Confirmation)
 	s.Threshold, s.Lead, s.Raised = max(s.Threshold, entry.Threshold), max(s.Lead, entry.Lead), s.Raised|entry.GetTransientAlarms()
-	s.Missed, s.Failed, s.Switched = s.Missed|entry.Missed, s.Failed|entry.Failed, s.Switched|entry.Switched
+	s.Missed, s.Failed, s.Switched, s.Conflicting = s.Missed|entry.Missed, s.Failed|entry.Failed, s.Switched|entry.Switched, s.Conflicting|entry.Conflicting
 	s.OpenedBy, s.CancelledBy = max(s.OpenedBy, entry.OpenedBy), max(s.CancelledBy, entry.CancelledBy)
 }
 
@@ -182,7 +182,7 @@ func (s *Summary) BuildView(now time.Time) decision.View {
 	}
 	view.Spec, view.Members, view.Group = *s.Spec, s.States, s.inferGroup()
 	view.OpenedBy, view.CancelledBy, view.AcknowledgedBy, view.ChangedAt = s.OpenedBy, s.CancelledBy, s.AcknowledgedBy, s.ChangedAt
-	view.Resolution = s.Resolution
+	view.Resolution, view.ConflictingResultBy = s.Resolution, s.Spec.ListMembers(s.Conflicting)
 	if view.Status == decision.StatusGo {
 		view.Lead = s.Lead
 	}

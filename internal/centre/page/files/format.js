@@ -104,6 +104,8 @@ export const alarmTexts = {
     "Stop the order. Restore the station, controller or link. Failing that, have the equipment checked, and resolve with its position."),
   unsaved: createAlarmText("Unsaved", "The outcome is not on disk", "Stop the order: this station did not switch, and others may have. Repair its disk."),
   uncertain: createAlarmText("Uncertain", "The members have not yet compared outcomes", "Restore the link. Until then treat this equipment as in doubt."),
+  conflicting_result: createAlarmText("Conflicting result", "A controller contradicted the saved result",
+    "Stop the order. Check this equipment, and look for a second controller."),
   silent: createAlarmText("Silent", "No contact", "If its whole tower is silent, check the tower. Otherwise check the station’s power, process and link."),
   not_ready: createAlarmText("Not ready", "It refuses decisions", "Remove that cause, and the station resumes by itself. After a start, wait a few seconds."),
   no_controller: createAlarmText("No controller", "Its decisions end in NO-GO", "Start the station’s controller, and check its token."),
