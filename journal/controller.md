@@ -39,7 +39,21 @@ At c1515c7 the same test missed its limit of 98. One run of each, on real proces
 
 Of the unchanged run's 19 lost pairs, 16 had both proposals refused as `busy`, 2 had one refused and one vetoed, and 1 had both vetoed. The first guess was
 that links were not yet measured, which the second row rules out. There, all refusals came within 0.7 s of the first 20 proposals. A refused group opens its next
-pair at once, so that burst costs it several pairs. Which limit of admission refuses them is not known. The last two rows are diagnostics, and the test is unchanged.
+pair at once, so that burst costs it several pairs. The last two rows are diagnostics, and the test is unchanged.
+
+The cause was the planner, at 95e6738 too. In a quiet area a request with a free deadline takes a flood because it is faster, and all initiators of a burst
+see the same quiet area. Each flood of 5 reserves 4% to 21% of a relay's share of the tower (at 50 rounds), so the ledger is full after a few,
+while the towers are 17% to 31% used. Nothing falls back to the area route, which has room for all. The simulator shows it with 50 stations on 2 towers, 20% loss, and
+about 20 requests for 100 rounds and 5 members within 22 ms.
+
+| Planner | Simulated: busy of 120, seeds 1 to 6 | Simulated: mean wait, seed 1 | Real: busy | Real: default | Real: earliest |
+|---|---|---|---|---|---|
+| 95e6738 | 91 | 15.2 s | 41 of 400 | 94 of 100 | 90 of 100 |
+| No star or flood for a gain in time alone | 0 | 26.0 s | 0 of 2,200 | 100 of 100 | 99 of 100; 298, 300, 300 of 300 |
+
+The 3 pairs that were then lost were mutual vetoes. In the two that were traced, the later decision's veto reached four members within a second, and the fifth only
+after the earlier one's `vote_by`, 1.8 to 1.9 s after its creation. That member cannot vote yes while the later decision might still switch. A shorter grace time would
+leave it up to 0.45 s more, but would bring back the faults that the grace time removed, so it is unchanged.
 
 ## The Modbus library
 

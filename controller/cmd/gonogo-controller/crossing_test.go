@@ -31,20 +31,20 @@ actions:
 func (g group) runCrossingPair(request client.OpenRequest, random *rand.Rand) ([]string, error) {
 	t, initiators := g[0].t, random.Perm(len(g))
 	var proposals errgroup.Group
-	var completed [2]string
+	var completed, descriptions [2]string
 	for index, action := range []string{"left", "right"} {
 		initiator, request := g[initiators[index]], request
 		request.Members, request.Action = g.listNames(), action
 		proposals.Go(func() error {
 			opened, err := initiator.Open(t.Context(), request)
 			if client.GetErrorCode(err) == client.CodeBusy {
-				t.Logf("refused at %s: %v", initiator.name, err)
+				descriptions[index] = fmt.Sprintf("refused at %s: %v", initiator.name, err)
 				return nil
 			} else if err != nil {
 				return err
 			}
 			final, err := initiator.WaitForConfirmation(t.Context(), opened.ID)
-			t.Logf("%s at %s: %s %s %s", final.ID, initiator.name, final.Reason, final.Confirmation, final.Note)
+			descriptions[index] = fmt.Sprintf("%s at %s: %s %s %s", final.ID, initiator.name, final.Reason, final.Confirmation, final.Note)
 			if final.Confirmation == client.ConfirmationCompleted {
 				completed[index] = action
 			}
@@ -52,7 +52,9 @@ func (g group) runCrossingPair(request client.OpenRequest, random *rand.Rand) ([
 		})
 	}
 	err := proposals.Wait()
-	return strings.Fields(completed[0] + " " + completed[1]), err
+	actions := strings.Fields(completed[0] + " " + completed[1])
+	t.Logf("%d switched: %s | %s", len(actions), descriptions[0], descriptions[1])
+	return actions, err
 }
 
 // countSwitchedPairs fails if both decisions of a pair switch, or if any equipment moves without its group.
