@@ -88,6 +88,16 @@ func TestInvalidRequestsNameTheirField(t *testing.T) {
 	require.Equal(t, "decisions opened", s.countOpened(), 0)
 }
 
+func TestGoShowsTheVoteOfAMemberThatHasNotReported(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	record := s.newRecord(time.Now().Add(-time.Minute))
+	s.saveRecord(&record, record.Spec.Members[1])
+	actual, err := s.client.Get(t.Context(), record.Spec.ID.String(), 0)
+	require.NoError(t, err)
+	require.Equal(t, "state", actual.MemberStates[1], client.MemberState{Station: formatStationName(record.Spec.Members[1]), Vote: client.VoteYes})
+}
+
 func TestSpecOfLostInitiatorComesFromAnotherMember(t *testing.T) {
 	t.Parallel()
 	s := startScriptedFleet(t)

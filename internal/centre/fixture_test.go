@@ -50,6 +50,8 @@ type scriptedFleet struct {
 	// openedByKey is the members' memory of idempotency keys.
 	openedByKey  map[string]*decision.Spec
 	downStations []fleet.StationID
+	// queuedReports has the report that a station sends when it gets feed.OperationGet.
+	queuedReports map[fleet.StationID]centre.ReceivedReport
 	// answerCall may replace the reply to any call but ping, or return nil to lose it.
 	answerCall func(call *feed.Call, reply *feed.Reply) *feed.Reply
 }
@@ -128,6 +130,12 @@ func (s *scriptedFleet) setDownStations(stations ...fleet.StationID) {
 	s.downStations = stations
 }
 
+func (s *scriptedFleet) setQueuedReports(reports map[fleet.StationID]centre.ReceivedReport) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queuedReports = reports
+}
+
 func (s *scriptedFleet) countOpened() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -143,6 +151,9 @@ func (s *scriptedFleet) SendMessages(messages []feed.Envelope) {
 		call, isCall := message.(*feed.Call)
 		if !isCall {
 			continue
+		}
+		if queued, isQueued := s.queuedReports[sent.Peer]; isQueued && call.Operation == feed.OperationGet {
+			s.centre.Receive(feed.Envelope{Peer: sent.Peer, Payload: feed.Encode(queued.Report)})
 		}
 		reply := s.serveCall(sent.Peer, call)
 		if slices.Contains(s.downStations, sent.Peer) {

@@ -77,6 +77,23 @@ func (c *Centre) refreshDecision(ctx context.Context, id decision.ID, summary *d
 	}
 }
 
+// requestReports asks the members whose state isMissing to send their queued entries now. It does not wait for them.
+func (c *Centre) requestReports(summary *database.Summary, isMissing func(decision.MemberState) bool) {
+	var calls []feed.Envelope
+	for index, state := range summary.States {
+		if isMissing(state) {
+			calls = append(calls, feed.Envelope{Peer: summary.Stations[index], Payload: feed.Encode(&feed.Call{Operation: feed.OperationGet, Decision: summary.ID}), IsUrgent: true})
+		}
+	}
+	if len(calls) > 0 && c.beginRefresh(summary.ID) {
+		c.SendMessages(calls)
+	}
+}
+
+func lacksOutcome(state decision.MemberState) bool { return !state.Status.IsSaved() }
+
+func lacksLevel(state decision.MemberState) bool { return !state.HasLevel || lacksOutcome(state) }
+
 // Get returns a decision. While that is in progress it asks a member first.
 func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error) {
 	if id.CreatedAt().Before(c.db.GetPrunedBefore()) {
@@ -90,6 +107,10 @@ func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error)
 		now := c.config.ReadClock()
 		view := summary.BuildView(now)
 		isAwaitingResults := view.Confirmation == decision.ConfirmationPending && now.After(view.ExecuteAt())
+		if view.Status == decision.StatusNoGo {
+			// GO implies every vote. After a NO-GO only a member's own entry has it.
+			c.requestReports(summary, lacksOutcome)
+		}
 		if view.Status.IsSaved() && !isAwaitingResults {
 			return view, nil
 		}
@@ -165,10 +186,8 @@ func (c *Centre) Inspect(ctx context.Context, id decision.ID) (decision.Inspecti
 			"decision %s can be inspected within %v, by its deadline plus max_clock_error", id, remaining.Round(time.Millisecond))
 	}
 	inspection := decision.Inspection{View: view, Threshold: summary.Threshold}
-	var calls []feed.Envelope
 	for index, state := range summary.States {
-		if !state.HasLevel || !state.Status.IsSaved() {
-			calls = append(calls, feed.Envelope{Peer: summary.Stations[index], Payload: feed.Encode(&feed.Call{Operation: feed.OperationGet, Decision: id}), IsUrgent: true})
+		if lacksLevel(state) {
 			continue
 		}
 		inspection.Reports = append(inspection.Reports, decision.MemberReport{
@@ -177,9 +196,7 @@ func (c *Centre) Inspect(ctx context.Context, id decision.ID) (decision.Inspecti
 			Durable: protocol.Durable{Vote: state.Vote, Level: state.Level, Outcome: protocol.Outcome(state.Status)},
 		})
 	}
-	if len(calls) > 0 && c.beginRefresh(id) {
-		c.SendMessages(calls)
-	}
+	c.requestReports(summary, lacksLevel)
 	return inspection, nil
 }
 

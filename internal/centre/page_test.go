@@ -133,6 +133,43 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 	page.SaveScreenshot()
 }
 
+func TestPageFetchesTheVotesOfANoGo(t *testing.T) {
+	s := startScriptedFleet(t)
+	record := decision.Record{
+		Spec:    decision.Spec{ID: decision.NewID(time.Now(), 1, [6]byte{}), Members: []fleet.StationID{1, 2, 3, 4}, Action: "open 7", Rounds: 50, Deadline: time.Hour},
+		Durable: protocol.Durable{Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo, Reason: decision.ReasonVetoed, HeldUpBy: 0b0001, Finished: true,
+	}
+	newReport := func(member fleet.StationID, vote protocol.Vote) centre.ReceivedReport {
+		own := record
+		own.Vote = vote
+		return s.newReport(member, feed.NewRecordEntry(&own, member))
+	}
+	s.saveReports(newReport(1, protocol.VoteNo))
+	// Stations 2 and 3 send their queued entries only when asked, and station 4 is down.
+	queued := map[fleet.StationID]centre.ReceivedReport{2: newReport(2, protocol.VoteYes), 3: newReport(3, protocol.VoteNone)}
+	s.setQueuedReports(queued)
+	page := s.openPage(t, browsertest.Phone)
+	page.Click("#history-list .entry")
+	page.WaitUntil(`[...document.querySelectorAll("[data-member] td:nth-child(2)")].map(e => e.textContent).join() === "no,yes,did not vote,not reported"`)
+	page.RequireNoOverflow()
+}
+
+func TestPageShowsMissingVotesBesideUnreachableMembers(t *testing.T) {
+	s := startScriptedFleet(t)
+	s.setAnswerCall(func(_ *feed.Call, reply *feed.Reply) *feed.Reply {
+		if reply.IsLive {
+			reply.MissingVotes, reply.Unreachable = []fleet.StationID{7, 9}, []fleet.StationID{9}
+		}
+		return reply
+	})
+	page := s.openPage(t, browsertest.Phone)
+	page.TypeText("#member", formatStationName(7)+", "+formatStationName(9))
+	page.TypeText("#action", "open 7\r")
+	page.Click("#confirm")
+	page.WaitForText("#cause", "Waiting for the vote of Station <7>, Station <9>")
+	page.WaitForText("#detail", "No contact withStation <9>")
+}
+
 func TestPageWarnsOfADecisionThatCannotBeCancelled(t *testing.T) {
 	s := startScriptedFleet(t)
 	s.setAnswerCall(func(_ *feed.Call, reply *feed.Reply) *feed.Reply {

@@ -172,6 +172,15 @@ func (s *Summary) inferGroup() protocol.Group {
 	}
 }
 
+// inferYesVotes returns states with the votes that any member's GO proves. It does not modify states.
+func inferYesVotes(states []decision.MemberState) []decision.MemberState {
+	states = slices.Clone(states)
+	for index := range states {
+		states[index].Vote = cmp.Or(states[index].Vote, protocol.VoteYes)
+	}
+	return states
+}
+
 // BuildView describes the decision as a whole. Without a spec it holds only the ID and the status.
 func (s *Summary) BuildView(now time.Time) decision.View {
 	view := decision.View{Spec: decision.Spec{ID: s.ID}, Status: s.GetStatus()}
@@ -184,7 +193,7 @@ func (s *Summary) BuildView(now time.Time) decision.View {
 	view.OpenedBy, view.CancelledBy, view.AcknowledgedBy, view.ChangedAt = s.OpenedBy, s.CancelledBy, s.AcknowledgedBy, s.ChangedAt
 	view.Resolution, view.ConflictingResultBy = s.Resolution, s.Spec.ListMembers(s.Conflicting)
 	if view.Status == decision.StatusGo {
-		view.Lead = s.Lead
+		view.Lead, view.Members = s.Lead, inferYesVotes(s.States)
 	}
 	if view.Status == decision.StatusPending {
 		if s.IsOverdue && !s.Spec.Test {

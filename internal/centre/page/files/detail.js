@@ -40,14 +40,18 @@ function cancelDecision(decision) {
   });
 }
 
+function formatVote(decision, member) {
+  if (member.vote) return member.vote;
+  if (decision.missing_votes?.includes(member.station)) return "missing";
+  return member.outcome === "no_go" ? "did not vote" : "not reported";
+}
+
 function describeMember(decision, member) {
   const isPastDeadline = Date.parse(decision.execute_at) <= getNow();
   const isOverdue = decision.unreported?.includes(member.station);
   const position = getPosition(decision, member);
   const manual = decision.resolution?.manual_results?.find(({ station }) => station === member.station);
-  // A member reports when it has finished. Until then the others' knowledge stands in.
-  const missingVote = decision.missing_votes?.includes(member.station);
-  const vote = member.vote ?? (decision.outcome === "go" ? "yes" : missingVote ? "missing" : "–");
+  const vote = formatVote(decision, member);
   const ownOutcome = { go: "GO", no_go: "NO-GO", abstained: "abstained", unsaved: "unsaved", unknown: "unknown" }[member.outcome];
   const outcome = ownOutcome ?? { all_go: "GO", all_no_go: "NO-GO" }[decision.group] ?? (isPastDeadline ? "no report" : "pending");
   const describeCell = (text, isBad, ...hints) => describe("td", { class: isBad ? "error" : undefined }, text, hints.map((hint) => hint && describe("span", { class: "hint line" }, hint)));
@@ -83,6 +87,7 @@ function renderDetail() {
     describe("p", { id: "cause" }, formatCause(decision)),
     describeFacts([
       ["Opened", `${formatTime(decision.created_at)}${decision.opened_by ? ` by ${decision.opened_by}` : ""}, at ${decision.initiator}`],
+      ["No contact with", decision.unreachable && describe("span", { class: "error" }, formatNames(decision.unreachable, Infinity))],
       ["Vote by", isOpen && formatTimeWithCountdown(decision.vote_by)],
       ["Cancel by", formatCancelLimit(decision)],
       describeExecutionTime(decision),

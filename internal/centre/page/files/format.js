@@ -66,8 +66,8 @@ export function formatCause(decision) {
   if (decision.failed_by) return `Did not switch at ${formatNames(decision.failed_by)}`;
   if (decision.unreported) return `No result from ${formatNames(decision.unreported)}`;
   if (decision.missed_by) return `No controller took the command in time at ${formatNames(decision.missed_by)}`;
-  if (decision.unreachable) return `Waiting for contact with ${formatNames(decision.unreachable)}`;
   if (decision.missing_votes) return `Waiting for the vote of ${formatNames(decision.missing_votes)}`;
+  if (decision.unreachable) return `Waiting for contact with ${formatNames(decision.unreachable)}`;
   if (decision.outcome !== "no_go") return "";
   if (decision.reason === "cancelled") {
     return `Cancelled${decision.held_up_by ? ` at ${formatNames(decision.held_up_by)}` : ""}${decision.cancelled_by ? ` by ${decision.cancelled_by}` : ""}${note}`;
