@@ -170,6 +170,18 @@ and then restarted raised no alarm. Afterwards nothing distinguishes it from one
 | **Mark an execution only while no peer answers, and raise `missed` if a restart finds the mark** | Kept. The mark shares the write of `executed`. A false alarm needs both an outage at the execution and a restart before the next contact |
 | **Run the check as soon as a sample arrives** | Kept. Its backoff had delayed the alarm, and would have delayed the mark's removal, by up to 30 s |
 
+Real processes, 3 stations, a pause of 10 s, and one run of each:
+
+| Pause begins before the deadline | Links after it | Kill after `execute` | Alarm before | Now |
+|---|---|---|---|---|
+| 3 s | Cut | 0.1 s, 5 s | No | Yes |
+| 0.3 s | Cut | 1.2 s | No | Yes |
+| 0.3 s | Cut | 0.2 s | No | No: the station cannot yet know that it is cut off |
+| 0.05 s | Working | 0.2 s | No | Yes. The first version waited 250 ms for an outstanding write, and lost it |
+| None | Cut for 3 s before it | 0.1 s | No | Yes, falsely |
+
+The `execution` family, seeds 101 to 124 (simulated, 11,985 decisions), had 68 false alarms before and 67 after.
+
 ## What the time daemons tell the kernel
 
 `wait-for-clock` accepted any `maxerror` below 16 s. From the sources:

@@ -142,5 +142,10 @@ func (m *membership) reportLateExecution(now clock.Now) bool {
 	if m.record.Execution == decision.ExecutionMissed {
 		return m.setTimeUnverified(now, false)
 	}
-	return e.live[id] != m && e.reconciler.MarkMissed(e.correctClock(now), id)
+	if e.live[id] == m {
+		// The handover to the reconciler waits for the outstanding write, and a restart must not lose the alarm meanwhile.
+		m.setTimeUnverified(now, true)
+		return false
+	}
+	return e.reconciler.MarkMissed(e.correctClock(now), id)
 }

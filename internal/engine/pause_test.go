@@ -258,3 +258,21 @@ func TestRestartAfterPeerContactRaisesNoAlarm(t *testing.T) {
 		require.Equal(t, "open alarms", f.getStatus(restarted).OpenAlarms, decision.AlarmCounts{})
 	}
 }
+
+// The clock sample arrives while a write is outstanding, so the reconciler cannot take the decision over before the kill.
+func TestRestartJustAfterProofOfLateExecutionKeepsAlarm(t *testing.T) {
+	f := startFleet(t, 8, fixThreshold(1))
+	_, others := f.splitByRole()
+	members, paused := others[:3], others[1]
+	id := f.open(members[0], f.buildRequest(members...))
+	f.advanceToDeadline(id, -time.Millisecond)
+	f.PauseMachine(paused, machinePause)
+	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: machinePause}, paused)
+	f.advance(machinePause)
+	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: 1400 * time.Millisecond}, paused)
+	f.advance(1420 * time.Millisecond)
+	require.Equal(t, "execute events", f.countEvents(paused, id, decision.EventExecute), 1)
+	f.Kill(paused, time.Second, scenario.DiskKeep)
+	f.advance(time.Minute)
+	f.requireMissedAlarm(id, members, paused)
+}
