@@ -49,6 +49,8 @@ type Cost struct {
 	DueAt time.Duration
 	// MayDelayOthers means that the decision fits even if it makes other invitations late.
 	MayDelayOthers bool
+	// IsLossy means that the decision is all but sure to lose a frame, so that no guarantee rests on its reservation.
+	IsLossy bool
 }
 
 // Shares is the reserved part of each kind of bottleneck. Member is that of the fullest link at the other end.
@@ -186,5 +188,7 @@ func (c Capacity) getTimes(links []LinkCost, getBytes func(*LinkCost) Bytes) (ti
 
 // GetMessageShare returns the share that messages can count on beside frameShare.
 func GetMessageShare(frameShare float64) float64 {
-	return guaranteedMessageShare * (maxShare - min(frameShare, MaxFrameShare))
+	return guaranteedMessageShare * getFreeShare(frameShare)
 }
+
+func getFreeShare(frameShare float64) float64 { return maxShare - min(frameShare, MaxFrameShare) }

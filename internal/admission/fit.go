@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -14,16 +15,21 @@ import (
 func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio float64) {
 	forecast := l.newLinkForecast(now)
 	frames, fits := l.getFramesWith(now, r, forecast)
+	isGuaranteed := l.guaranteedCount > 0 || !r.cost.IsLossy
+	// The scheduler fits the relay's own frames to the capacity, so only a guarantee, or frames that bypass it, need the limit.
+	if isGuaranteed || slices.ContainsFunc(r.cost.Links, func(link LinkCost) bool { return link.DirectRate+link.WiredRate > 0 }) {
+		fits = fits && frames.GetMax() <= MaxFrameShare
+	}
 	// Offers cannot wait for dispatch. A backlog of them would hold up the levels, and outlast the opening calls.
 	if !fits || l.queue.getOfferWait(now) > l.capacity.GetMaxOfferWait() {
 		return math.Inf(1)
 	}
 	// A decision's levels follow its invitations, so its own frames take no room from them.
-	waitRatio, _ = l.queue.getWaitRatio(now, l.getMessageShares(frames), forecast, r, l.getMessageShares(l.total))
+	waitRatio, _ = l.queue.getWaitRatio(now, l.getMessageShares(frames, isGuaranteed), forecast, r, l.getMessageShares(l.total, isGuaranteed))
 	return waitRatio
 }
 
-// getFramesWith returns the shares of all frames with those of r, and whether every bottleneck allows them.
+// getFramesWith returns the shares of all frames with those of r, and whether every link allows them.
 // It lowers the shares in forecast of the links that other decisions' messages have yet to cross.
 func (l *Ledger) getFramesWith(now time.Duration, r *Reservation, forecast linkForecast) (total Shares, fits bool) {
 	total = l.total
@@ -43,7 +49,7 @@ func (l *Ledger) getFramesWith(now time.Duration, r *Reservation, forecast linkF
 			forecast[a.index].share = GetMessageShare(shares.Member)
 		}
 	}
-	return total, total.GetMax() <= MaxFrameShare
+	return total, true
 }
 
 // GetMaxOfferWait returns the seconds of offers that may wait at the relay before it refuses further ones.

@@ -32,8 +32,6 @@ type Gate struct {
 	routeShedder shedder
 	// periods counts the live decisions with each period.
 	periods map[time.Duration]int
-	// losslessCount counts the live decisions that may lose no frame, and so have no time for an overflow.
-	losslessCount int
 	// busyShare is valid until busyShareUntil.
 	busyShare      float64
 	busyShareUntil time.Duration
@@ -101,9 +99,8 @@ func (g *Gate) getQuietCrossingTime(station *fleet.Station) time.Duration {
 
 // AllowRoute reports whether the initiator's relay passes an offer on. The initiator has applied this relay's
 // busy share only. Offers that a fuller relay must refuse would still take the capacity that it has promised.
-// Under loss it has promised none, and its own refusal is the more exact one.
 func (g *Gate) AllowRoute(now time.Duration, offer *wire.Offer, relayIndex int, getBusyShare func(time.Duration, fleet.StationID) float64) bool {
-	if offer.Pace.IsLossy || offer.FindRelayIndex(offer.Spec.ID.Initiator()) != relayIndex {
+	if offer.FindRelayIndex(offer.Spec.ID.Initiator()) != relayIndex {
 		return true
 	}
 	var highest float64
@@ -141,7 +138,7 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 		createdAt = now + repeatRoundTrips*pace.RoundTrip
 	}
 	grant.Reservation = g.ledger.Reserve(now, spec.ID, Cost{
-		DueAt: createdAt + pace.OfferTime, MayDelayOthers: pace.IsUrgent && pace.IsLossy,
+		DueAt: createdAt + pace.OfferTime, MayDelayOthers: pace.IsUrgent && pace.IsLossy, IsLossy: pace.IsLossy,
 		Links: ListLinkCosts(offer, relayIndex, Terms{
 			Fleet: g.fleet, Initiator: spec.ID.Initiator(), Loss: g.conditions.GetLoss(),
 			GetSlack: func(member *fleet.Station) float64 {
@@ -151,7 +148,6 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 		}),
 	}, isForced)
 	if grant.Reservation != nil && !pace.IsLossy {
-		g.losslessCount++
 		g.scheduler.SetFloor(g.ledger.GetUsage(now).SafeIntervalScale)
 	}
 	if grant.Reservation != nil && pace.Period > 0 && pace.Topology == wire.TopologyArea {
@@ -168,9 +164,6 @@ func (g *Gate) Relax(now time.Duration, reservation *Reservation, factor float64
 // Release credits the reservation of an offer.
 func (g *Gate) Release(now time.Duration, offer *wire.Offer, reservation *Reservation) {
 	g.ledger.Release(now, reservation)
-	if !offer.Pace.IsLossy {
-		g.losslessCount--
-	}
 	switch period := offer.Pace.Period; {
 	case offer.Pace.Topology != wire.TopologyArea:
 	case g.periods[period] > 1:
@@ -198,18 +191,14 @@ func (g *Gate) GetBusyShare(now time.Duration) float64 {
 
 // AddLoad fills in the load of a relay's advert, at regular intervals.
 func (g *Gate) AddLoad(now time.Duration, advert *wire.Advert) {
-	intervalScale := max(advert.IntervalScale, g.scheduler.GetIntervalScale())
-	if g.losslessCount > 0 {
-		intervalScale = math.Inf(1) // A promise rests on the reserved frames, and not on those sent so far.
-	}
-	g.ledger.SetMeasurements(now, g.scheduler.GetCapacityShare(), intervalScale)
+	g.ledger.SetMeasurements(now, g.scheduler.GetCapacityShare(), max(advert.IntervalScale, g.scheduler.GetIntervalScale()))
 	usage, cell := g.ledger.GetUsage(now), g.conditions.Placement.FindServedCell(g.self.ID)
 	advert.MessageShare, advert.IsQueueing = usage.MessageShare, usage.IsQueueing
 	if share := cell.Capacity.TowerShare; share > 0 {
 		advert.DirectShare = usage.BypassBytes / share
 	}
 	g.scheduler.SetTowerReserve(usage.BypassBytes)
-	g.scheduler.SetFloor(usage.SafeIntervalScale * float64(min(g.losslessCount, 1)))
+	g.scheduler.SetFloor(usage.SafeIntervalScale)
 	advert.PeerCount, advert.Sharing = g.ledger.CountLinks(len(cell.Members))
 	for period, count := range g.periods {
 		if best := g.periods[advert.Period]; count > best || count == best && period > advert.Period {

@@ -22,6 +22,8 @@ type Ledger struct {
 	queue       dispatchQueue
 	// capacityShare is the part of capacity that the scheduler has found to exist.
 	capacityShare, frameRatio float64
+	// guaranteedCount counts the reservations without Cost.IsLossy.
+	guaranteedCount int
 	// busyUntil is until when a decision that barely fitted, or did not, makes the relay report that it is queueing.
 	busyUntil time.Duration
 	// offers is the offers' work per second, refused ones included, and messages all admitted work.
@@ -86,12 +88,19 @@ func (l *Ledger) SetMeasurements(now time.Duration, capacityShare, intervalScale
 
 // getMessageShares returns the shares at which the queue drains beside frames. Where capacity is missing
 // the reserved frames no longer fit, and the prediction says how many more decisions are worth admitting.
-func (l *Ledger) getMessageShares(frames Shares) work {
+func (l *Ledger) getMessageShares(frames Shares, isGuaranteed bool) work {
+	link, tower := GetMessageShare(frames.Link), GetMessageShare(frames.Tower)
+	if !isGuaranteed {
+		// Only a guarantee rests on the reserved frames and needs a margin. Otherwise the frames sent so far count.
+		link, tower = getFreeShare(frames.Link*l.frameRatio), getFreeShare(frames.Tower*l.frameRatio)
+	}
 	limit := l.capacityShare * GetMessageShare(0)
-	return work{min(GetMessageShare(frames.Link*l.frameRatio), limit), min(GetMessageShare(frames.Tower*l.frameRatio), limit)}
+	return work{min(link, limit), min(tower, limit)}
 }
 
-func (l *Ledger) updateQueue(now time.Duration) { l.queue.setShares(now, l.getMessageShares(l.total)) }
+func (l *Ledger) updateQueue(now time.Duration) {
+	l.queue.setShares(now, l.getMessageShares(l.total, l.guaranteedCount > 0))
+}
 
 func (l *Ledger) ensureAccount(peer *fleet.Station) *account {
 	a := l.accounts[peer.ID]
@@ -111,6 +120,9 @@ func (l *Ledger) updateShares(a *account) {
 
 // applyFrames debits the frames of r for a sign of 1, and credits them for -1.
 func (l *Ledger) applyFrames(r *Reservation, sign float64) {
+	if !r.cost.IsLossy {
+		l.guaranteedCount += int(sign)
+	}
 	for index, entry := range r.entries {
 		a := entry.account
 		bypassRate := a.WiredRate + a.DirectMeanRate

@@ -63,6 +63,23 @@ func TestLedgerRefusesWhatDoesNotFitUntilACredit(t *testing.T) {
 	require.Near(t, "the frame share with it", l.GetUsage(0).FrameShare, (1+2*share)*(1+maxRounding/2), (1+2*share)*maxRounding/2+0.01)
 }
 
+func TestFrameLimitAppliesOnlyToGuaranteesAndDirectLinks(t *testing.T) {
+	makeLossyCost := func(peer int, linkShare float64) Cost {
+		cost := makeCost(peer, linkShare)
+		cost.IsLossy = true
+		return cost
+	}
+	l, direct := NewLedger(testCapacity), makeLossyCost(3, 0)
+	direct.Links[0].DirectRate = 1
+	reserve(l, 0, makeLossyCost(0, 0.5))
+	guaranteed := reserve(l, 0, makeCost(1, 0))
+	require.Equal(t, "a lossy decision fits above the limit beside a guarantee", reserve(l, 0, makeLossyCost(2, 0.5)) != nil, false)
+	l.Release(0, guaranteed)
+	require.Equal(t, "it fits without the guarantee", reserve(l, 0, makeLossyCost(2, 0.5)) != nil, true)
+	require.Equal(t, "a direct link fits then", reserve(l, 0, direct) != nil, false)
+	require.Equal(t, "a guaranteed decision fits then", reserve(l, 0, makeCost(1, 0)) != nil, false)
+}
+
 func TestEachBottleneckLimitsAlone(t *testing.T) {
 	slowMember, direct, slowInvitation := makeCost(0, 0.1), makeCost(0, 0), makeInvitations(0.1, time.Second)
 	slowMember.Links[0].Peer.Link.Rate = relayRate / 10
@@ -173,12 +190,17 @@ func TestWaitForASlowLinkFollowsTheWaitForTheRelay(t *testing.T) {
 
 func TestLevelsThatRunAheadYieldMoreToMessages(t *testing.T) {
 	l := NewLedger(testCapacity)
-	reserve(l, 0, makeCost(0, 0.6))
+	cost := makeCost(0, 0.6)
+	cost.IsLossy = true
+	reserve(l, 0, cost)
 	reservedShare := l.GetUsage(0).FrameShare
 	for intervalScale, levelShare := range map[float64]float64{0.25: 0.25, 1: reservedShare, 2: reservedShare} {
 		l.SetMeasurements(time.Minute, 1, intervalScale)
-		require.Near(t, "the messages' share", l.queue.shares.link, GetMessageShare(levelShare), 1e-9)
+		require.Near(t, "the messages' share", l.queue.shares.link, maxShare-levelShare, 1e-9)
 	}
+	reserve(l, time.Minute, makeCost(1, 0))
+	l.SetMeasurements(time.Minute, 1, 0.25)
+	require.Near(t, "the messages' share beside a guaranteed decision", l.queue.shares.link, GetMessageShare(reservedShare), 1e-9)
 	l.SetMeasurements(time.Minute, 0.1, 1)
 	require.Near(t, "the messages' share at a capacity share of 0.1", l.queue.shares.link, 0.1*GetMessageShare(0), 1e-9)
 }

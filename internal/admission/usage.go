@@ -28,7 +28,8 @@ type Usage struct {
 	IsQueueing bool
 	// BusyShare is the share of new decisions that initiators should refuse.
 	BusyShare float64
-	// SafeIntervalScale is the factor by which the links may shorten their reserved intervals beside the offers.
+	// SafeIntervalScale is the factor by which the links may shorten their reserved intervals beside the offers. It is
+	// zero without a guaranteed decision, since only those have no time for an overflow.
 	SafeIntervalScale float64
 	// BypassBytes is the bytes per second that cross the tower and not the relay.
 	BypassBytes float64
@@ -51,7 +52,9 @@ func (l *Ledger) GetUsage(now time.Duration) Usage {
 		BusyShare: max(getRamp(l.offers.get(now).getTime(shares), busyLoadStart, busyLoadEnd), min(getRamp(waitRatio, busyWaitStart, busyWaitEnd), getRamp(use, busyLoadStart, busyLoadEnd))),
 	}
 	usage.MessageShare = min(usage.MessageShare, max(shares.link, shares.tower))
-	usage.SafeIntervalScale = min(usage.FrameShare/SafeFrameShare+use, 1)
+	if l.guaranteedCount > 0 {
+		usage.SafeIntervalScale = min(usage.FrameShare/SafeFrameShare+use, 1)
+	}
 	return usage
 }
 

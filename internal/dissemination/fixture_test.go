@@ -95,7 +95,7 @@ type station struct {
 }
 
 func (*station) GetAdvert(*transport.Link) ([]byte, uint32)          { return nil, 0 }
-func (*station) GetLoad() wire.Load                                  { return wire.Load{} }
+func (*station) GetBusyShare() float64                               { return 0 }
 func (*station) ToMono(_ clock.Now, wall time.Time) time.Duration    { return wall.Sub(testEpoch) }
 func (s *station) SharesTime(_ clock.Now, peer fleet.StationID) bool { return peer != s.skewedPeer }
 func (*station) IsClockSkewed(clock.Now, fleet.StationID) bool       { return false }

@@ -48,9 +48,15 @@ func (n *Network) getRelayBusyShare(now time.Duration, relay fleet.StationID) fl
 	if relay == n.config.Self.ID {
 		return n.gate.GetBusyShare(now)
 	}
-	// A relay repeats its load on every link that carries a decision, so an old one means an idle link.
-	load, age := n.transport.EnsureLink(relay).GetLoad(now)
-	return load.BusyShare * min(max(2-2*float64(age)/float64(loadLifetime), 0), 1)
+	// A relay repeats its load on every link that carries a decision, as often as its interval scale allows. An
+	// older one means an idle link, which a refusal keeps idle, so it is requested again.
+	l := n.transport.EnsureLink(relay)
+	load, age := l.GetLoad(now)
+	if load.BusyShare > 0 && age > loadLifetime/4 && l.IsReachable() {
+		l.Announce(n.now)
+	}
+	lifetime := float64(loadLifetime) * max(load.IntervalScale/2, 1)
+	return load.BusyShare * min(max(2-2*float64(age)/lifetime, 0), 1)
 }
 
 func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) admission.Grant {

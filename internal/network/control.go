@@ -22,6 +22,11 @@ func getControlOverbooking(cell *placement.Cell) float64 {
 	return min(max(cell.Capacity.GetCellRate()/controlOverbookingRate, 1), maxControlOverbooking)
 }
 
+// getCellRate returns the bytes per second that the station's cell has been measured to carry.
+func (n *Network) getCellRate() float64 {
+	return n.home.Capacity.GetCellRate() * n.survey.GetConditions().GetCapacityShare(n.config.Self.ID)
+}
+
 // getOwnBudget returns the station's budget, at the rate that its relay's load allows. After an outage all
 // stations of a cell do reconcile at once, so the overbooking ends while their relay is short of capacity.
 func (n *Network) getOwnBudget(now clock.Now) *ControlBudget {
@@ -31,7 +36,7 @@ func (n *Network) getOwnBudget(now clock.Now) *ControlBudget {
 		return &n.ownControl
 	}
 	overbooking := getControlOverbooking(n.home)
-	memberRate := overbooking * n.home.Capacity.GetCellRate() / float64(len(n.home.Members))
+	memberRate := overbooking * n.getCellRate() / float64(len(n.home.Members))
 	reservedRate, spareRate := min(controlShare*memberRate, linkRate/4), 0.0
 	switch {
 	case n.node.IsCongested(now, n.transport.EnsureLink(n.home.Relay.ID)):
@@ -59,7 +64,7 @@ func (n *Network) hasSpareCapacity(now clock.Now, station *fleet.Station) bool {
 func (n *Network) allowForwarding(now clock.Now, envelope *wire.Envelope, messageBytes int) bool {
 	relayRate := scheduler.GetUsableRate(n.config.Self.Link.Rate)
 	if n.isAreaRelay() {
-		relayRate = n.cell.Capacity.GetCellRate()
+		relayRate = n.getCellRate()
 	}
 	reservedRate, spareRate := controlShare*relayRate, spareControlShare*relayRate
 	n.forwardedControl.SetRate(now, reservedRate, reservedRate*controlBurst.Seconds())

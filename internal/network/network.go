@@ -238,8 +238,6 @@ func (h *host) RecordRoundTrip(now clock.Now, l *transport.Link, sample transpor
 	return h.survey.RecordRoundTrip(now, l, sample)
 }
 
-func (h *host) GetLoad() wire.Load {
-	return wire.Load{IntervalScale: h.scheduler.GetIntervalScale(), BusyShare: h.gate.GetBusyShare(h.now.Mono)}
-}
+func (h *host) GetBusyShare() float64 { return h.gate.GetBusyShare(h.now.Mono) }
 
 func (n *Network) isAreaRelay() bool { return n.cell != nil && n.cell == n.home }

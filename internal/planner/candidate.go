@@ -148,7 +148,7 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 		}
 		if share := cell.Capacity.TowerShare; share > 0 && topology == wire.TopologyWired {
 			// Every member of the cell may be in some decision, and all share the frames of one link each.
-			c.minInterval = max(c.minInterval, float64(len(cell.Members))*scheduler.FrameBytes/(wiredShare*share))
+			c.minInterval = max(c.minInterval, float64(len(cell.Members))*scheduler.FrameBytes/(wiredShare*share*g.capacityShare))
 		} else if share > 0 {
 			c.burst = max(c.burst, 2*cellEdgeCount*scheduler.FrameBytes/cell.Capacity.TowerRate)
 			// No scheduler paces these links on the tower, so a guarantee needs a level's frames to fit its queue.

@@ -59,6 +59,11 @@ func (c *Conditions) GetAnomaly(station fleet.StationID) (sum wire.Anomaly) {
 	return sum
 }
 
+// GetCapacityShare returns the share of its nominal capacity that the cell of a station has. It is above zero.
+func (c *Conditions) GetCapacityShare(station fleet.StationID) float64 {
+	return max(1-c.GetAnomaly(station).LostCapacity, 1e-3)
+}
+
 // ChooseRelay returns the station that relays new decisions for a member.
 func (c *Conditions) ChooseRelay(member *fleet.Station) *fleet.Station {
 	cell := c.Placement.FindAreaCell(member.ID)

@@ -5,10 +5,13 @@ import (
 	"time"
 )
 
-// capacityEstimator finds the share of the nominal capacity that exists, from queueing delay alone: loss on
+// capacityEstimator finds the share of the nominal capacity that exists, from queueing delay: loss on
 // these links is mostly random. It decreases multiplicatively, at most once in a round trip, and increases
 // by an amount that depends on time alone. Stations that share a bottleneck therefore converge to equal
 // shares, as with AIMD and CUBIC.
+//
+// A longer path looks like a queue at first. But a queue responds to a lower rate: it drains, or drops fewer
+// frames. Decreases without such a response are undone, and the delay becomes the baseline.
 type capacityEstimator struct {
 	share float64
 	// decreasedShare is the share as of decreasedAt, the last time that a queue was seen.
@@ -20,8 +23,19 @@ type capacityEstimator struct {
 	delays               []time.Duration
 	tolerance, roundTrip time.Duration
 	previousDelay        time.Duration
-	// baseline is the delay that sending less has not removed, and queuedSince when the delay rose above it.
-	baseline, queuedSince time.Duration
+	baseline             time.Duration
+	// Of frameCount frames sent from fatesSince on, arrivedCount have arrived. Without an overflow usualArrivalRatio do.
+	fatesSince                                  time.Duration
+	frameCount, arrivedCount, usualArrivalRatio float64
+	// undoShare is the share before the current queue, or zero without one. response is the state when the queue last changed.
+	undoShare float64
+	response  queueState
+}
+
+// queueState is what a station observed while it was allowed share of its nominal capacity.
+type queueState struct {
+	delay               time.Duration
+	arrivalRatio, share float64
 }
 
 // RecordDelay takes a round trip through the station's bottleneck, and by how much it exceeded the usual one.
@@ -29,6 +43,18 @@ type capacityEstimator struct {
 func (s *Scheduler) RecordDelay(roundTrip, excess, tolerance time.Duration) {
 	e := &s.estimator
 	e.delays, e.tolerance, e.roundTrip = append(e.delays, excess), tolerance, roundTrip
+}
+
+// RecordFate takes in whether a frame that was sent at sentAt has passed the station's bottleneck.
+func (s *Scheduler) RecordFate(sentAt time.Duration, isLost bool) {
+	e := &s.estimator
+	if sentAt < e.fatesSince {
+		return
+	}
+	e.frameCount++
+	if !isLost {
+		e.arrivedCount++
+	}
 }
 
 // GetCapacityShare returns the share of the nominal capacity that the station takes to exist.
@@ -40,10 +66,10 @@ func (e *capacityEstimator) getQueue() time.Duration {
 
 // update takes in that the station uses usedShare of its nominal capacity, which is bytesPerSecond.
 func (e *capacityEstimator) update(now time.Duration, usedShare, bytesPerSecond float64) {
-	if len(e.delays) >= minDelaySamples {
+	if count := len(e.delays); count >= minDelaySamples {
 		// A queue at the bottleneck delays every link, and a slow peer only its own.
 		slices.Sort(e.delays)
-		e.takeDelay(now, e.delays[len(e.delays)/4], usedShare, bytesPerSecond)
+		e.takeDelay(now, e.delays[count/4], e.delays[count-1-count/4]-e.delays[count/4], usedShare, bytesPerSecond)
 		e.delays = e.delays[:0]
 	}
 	if e.share < 1 {
@@ -52,27 +78,43 @@ func (e *capacityEstimator) update(now time.Duration, usedShare, bytesPerSecond 
 	}
 }
 
-func (e *capacityEstimator) takeDelay(now, delay time.Duration, usedShare, bytesPerSecond float64) {
+// takeDelay takes the lower quartile of some round trips' excess, and their interquartile range.
+func (e *capacityEstimator) takeDelay(now, delay, spread time.Duration, usedShare, bytesPerSecond float64) {
 	previousDelay := e.previousDelay
-	isDraining := delay < previousDelay-e.tolerance
-	e.previousDelay, e.baseline = delay, min(e.baseline, max(delay+e.tolerance/4, 0))
+	e.previousDelay, e.baseline = delay, min(e.baseline, max(delay+spread+e.tolerance/4, 0))
 	queue := delay - e.baseline
 	switch {
 	case queue <= e.tolerance/2 || e.share == 1 && queue <= e.tolerance:
-		e.queuedSince = now
+		e.undoShare, e.frameCount, e.arrivedCount = 0, 0, 0
 	case usedShare > saturatedShare:
 		// The nominal rate explains the queue, so the capacity is not in doubt.
-		e.queuedSince = now
 	case e.share == 1 && previousDelay-e.baseline <= e.tolerance:
 		// One measurement may be a burst, or a pause of the process.
-	case now < e.holdUntil || isDraining:
+	case now < e.holdUntil || delay < previousDelay-e.tolerance:
 		e.decreasedShare, e.decreasedAt = e.share, now
-	case now-e.queuedSince > baselineRoundTrips*(e.roundTrip+drainTime/2):
-		e.baseline = delay
 	case queue.Seconds()*bytesPerSecond > minQueuedFrames*FrameBytes:
 		// By Little's law that product is the station's own bytes in the queue.
-		factor := max(float64(drainTime)/float64(drainTime+queue), minDecreaseFactor)
-		e.share = min(e.share, usedShare) * factor
-		e.decreasedShare, e.decreasedAt, e.holdUntil = e.share, now, now+e.roundTrip+2*minControlPeriod
+		e.reactToQueue(now, queueState{delay, e.arrivedCount / max(e.frameCount, 1), min(e.share, usedShare)}, spread, usedShare)
 	}
+}
+
+func (e *capacityEstimator) reactToQueue(now time.Duration, state queueState, spread time.Duration, usedShare float64) {
+	hasResponded := (state.delay-e.response.delay).Abs() > max(e.tolerance, spread) || state.arrivalRatio > overflowRatio*e.response.arrivalRatio
+	testFactor := responseTestFactor
+	if overflowRatio*state.arrivalRatio < e.usualArrivalRatio {
+		testFactor = overflowTestFactor
+	}
+	switch {
+	case e.undoShare == 0:
+		e.undoShare, e.response = e.share, state
+	case hasResponded:
+		e.response = state
+	case state.share <= testFactor*e.response.share:
+		e.baseline, e.share, e.decreasedShare, e.undoShare = state.delay+spread, e.undoShare, e.undoShare, 0
+		return
+	}
+	// The decrease starts from the traffic and not from the limit, which traffic that ignores it would drive to zero.
+	e.share = min(e.share, usedShare*max(float64(drainTime)/float64(drainTime+state.delay-e.baseline), minDecreaseFactor))
+	e.decreasedShare, e.decreasedAt, e.holdUntil = e.share, now, now+e.roundTrip+2*minControlPeriod
+	e.fatesSince, e.frameCount, e.arrivedCount = now, 0, 0
 }

@@ -20,13 +20,16 @@ const (
 type delaySample struct {
 	sender *Scheduler
 	excess time.Duration
+	isLost bool
 }
 
-// bottleneck is an unbounded FIFO queue that greedy senders share. Each takes it to have nominalRate.
+// bottleneck is a FIFO queue that greedy senders share. Each takes it to have nominalRate.
 type bottleneck struct {
 	// capacityShare of nominalRate exists, and addedDelay does not depend on the load.
 	capacityShare float64
 	addedDelay    time.Duration
+	// queueLimit is zero for an unbounded queue.
+	queueLimit time.Duration
 
 	senders        []*Scheduler
 	samples        clock.Queue[delaySample]
@@ -39,6 +42,7 @@ type bottleneck struct {
 func (b *bottleneck) addSender() {
 	const flowCount = 40
 	s, index := New(Capacity{Link: nominalRate}), len(b.senders)
+	s.SetLoss(0)
 	b.senders, b.sentBytes = append(b.senders, s), append(b.sentBytes, 0)
 	// At MinIntervalScale the flows use 80% of the nominal capacity.
 	interval := getSendTime(flowCount*FrameBytes, 0.8*MinIntervalScale*GetUsableRate(nominalRate))
@@ -47,9 +51,12 @@ func (b *bottleneck) addSender() {
 		flow.Send = func(now clock.Now) {
 			s.RecordSent(now.Mono, FrameBytes, false)
 			b.sentBytes[index] += FrameBytes
-			b.busyUntil = max(b.busyUntil, now.Mono) + getSendTime(FrameBytes, b.capacityShare*nominalRate.BytesPerSecond())
+			isLost := b.queueLimit > 0 && b.busyUntil-now.Mono > b.queueLimit
+			if !isLost {
+				b.busyUntil = max(b.busyUntil, now.Mono) + getSendTime(FrameBytes, b.capacityShare*nominalRate.BytesPerSecond())
+			}
 			b.maxQueue = max(b.maxQueue, b.busyUntil-now.Mono)
-			b.samples.Push(b.busyUntil+b.addedDelay+usualRoundTrip, delaySample{s, b.busyUntil - now.Mono + b.addedDelay})
+			b.samples.Push(b.busyUntil+b.addedDelay+usualRoundTrip, delaySample{s, b.busyUntil - now.Mono + b.addedDelay, isLost})
 			spacing := clock.Scale(interval, s.GetIntervalScale())
 			s.Schedule(flow, now.Mono+spacing, spacing)
 		}
@@ -64,7 +71,10 @@ func (b *bottleneck) run(duration time.Duration) (shares []float64) {
 	for end := b.now + duration; b.now < end; b.now += time.Millisecond {
 		for b.samples.GetNextTime() <= b.now {
 			_, sample := b.samples.Pop()
-			sample.sender.RecordDelay(usualRoundTrip+sample.excess, sample.excess, delayTolerance)
+			sample.sender.RecordFate(b.now-usualRoundTrip-sample.excess, sample.isLost)
+			if !sample.isLost {
+				sample.sender.RecordDelay(usualRoundTrip+sample.excess, sample.excess, delayTolerance)
+			}
 		}
 		for _, s := range b.senders {
 			s.Run(clock.Now{Mono: b.now})
@@ -100,6 +110,14 @@ func TestSendRateConvergesToASlowBottleneckAndRecovers(t *testing.T) {
 	}
 }
 
+func TestFullQueueIsNotTakenForAFixedDelay(t *testing.T) {
+	b := &bottleneck{capacityShare: 0.1, queueLimit: 400 * time.Millisecond}
+	b.addSender()
+	b.run(10 * time.Second)
+	require.Near(t, "the used share of the bottleneck", b.run(time.Minute)[0], 0.92, 0.08)
+	b.requireShortQueue(t)
+}
+
 func TestLateSenderGetsAFairShareOfTheBottleneck(t *testing.T) {
 	for _, capacityShare := range []float64{0.5, 0.25} {
 		b := &bottleneck{capacityShare: capacityShare}
@@ -120,7 +138,7 @@ func TestFixedDelayBecomesTheBaselineUntilItEnds(t *testing.T) {
 	b.run(5 * time.Second)
 	usualShare := b.run(5 * time.Second)[0]
 	b.addedDelay = 300 * time.Millisecond
-	b.run(20 * time.Second)
+	b.run(5 * time.Second)
 	require.Near(t, "the used share with a fixed delay", b.run(5 * time.Second)[0], usualShare, 0.01)
 	b.addedDelay = 0
 	b.run(time.Second)

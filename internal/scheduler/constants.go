@@ -6,6 +6,8 @@ const (
 	// MinIntervalScale is how much faster than reserved a link may send while its bottleneck has spare
 	// capacity. Copies closer together than this gain little, and carry fewer values each.
 	MinIntervalScale = 0.2
+	// CongestedIntervalScale shows a station that is far over its capacity.
+	CongestedIntervalScale = 4
 	// intervalScaleGain is the exponent by which one control period corrects the interval scale. It is below 1
 	// because the peers react a round trip late.
 	intervalScaleGain = 0.5
@@ -40,9 +42,11 @@ const (
 	drainTime         = time.Second
 	minDecreaseFactor = 0.5
 	// capacityRecoveryTime after the last queue, the estimate is the nominal capacity again.
-	capacityRecoveryTime = 8 * time.Second
-	// A delay that baselineRoundTrips decreases have not removed is no queue.
-	baselineRoundTrips = 5
+	capacityRecoveryTime = 10 * time.Second
+	// A delay that stays the same while the rate falls to responseTestFactor is no queue. A full queue stays the same
+	// too, so if frames arrive overflowRatio times less often than usual, the rate must fall to overflowTestFactor.
+	responseTestFactor, overflowTestFactor = 0.55, 0.15
+	overflowRatio                          = 1.15
 	// A station with fewer than minQueuedFrames in a queue gains nothing by sending less.
 	minQueuedFrames = 8
 	// From saturatedShare of the nominal capacity on, queues are expected.
@@ -70,4 +74,6 @@ const (
 	fadeRepeatFactor    = 0.6
 	overdueRepeatFactor = 0.5
 	minFadeRepeat       = 20 * time.Millisecond
+	// maxRepeatsPerFade keeps the frames of a long fade few enough for the transport to remember, and so to count as lost.
+	maxRepeatsPerFade = 16
 )

@@ -27,6 +27,11 @@ type Demand struct {
 	HasSpareTime bool
 }
 
+// getInterval leaves Slack as it is, unless a bottleneck is congested.
+func (d *Demand) getInterval(intervalScale float64) time.Duration {
+	return clock.Scale(d.Interval, intervalScale) + clock.Scale(d.Slack, max(intervalScale/CongestedIntervalScale, 1))
+}
+
 // Loss is how a link loses frames.
 type Loss struct {
 	Probability float64
@@ -66,7 +71,7 @@ func (r *Redundancy) NeedsCopy(demand *Demand, copyCount int, isSmall bool) bool
 
 // GetSpacing returns the time from a link's last frame to the next copy of a value.
 func (r *Redundancy) GetSpacing(demand *Demand, copyCount int, intervalScale float64) time.Duration {
-	spacing := clock.Scale(demand.Interval, intervalScale) + demand.Slack
+	spacing := demand.getInterval(intervalScale)
 	switch {
 	case copyCount == 0 && demand.IsReply:
 		return clock.Scale(spacing, replySpacingRatio)
@@ -87,5 +92,5 @@ func (r *Redundancy) GetOverdueSpacing(demand *Demand, copyCount int, intervalSc
 	if r.Fade == 0 {
 		return r.GetSpacing(demand, copyCount, intervalScale)
 	}
-	return max(clock.Scale(clock.Scale(demand.Interval, intervalScale)+demand.Slack, overdueRepeatFactor), minFadeRepeat)
+	return max(clock.Scale(demand.getInterval(intervalScale), overdueRepeatFactor), minFadeRepeat, r.Fade/maxRepeatsPerFade)
 }

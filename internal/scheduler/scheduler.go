@@ -116,6 +116,7 @@ func (s *Scheduler) SetTowerReserve(bytesPerSecond float64) { s.towerReserve = b
 // SetLoss takes in the loss between two stations, half of which comes after the bottleneck.
 func (s *Scheduler) SetLoss(probability float64) {
 	s.deliveryShare = math.Sqrt(1 - min(probability, 0.5))
+	s.estimator.usualArrivalRatio = 1 - probability
 	s.copyCount = max(TypicalAssurance/-math.Log(min(probability, 0.5)), 1)
 }
 
@@ -124,7 +125,7 @@ func getSendTime(bytes, bytesPerSecond float64) time.Duration {
 }
 
 func (s *Scheduler) getTowerShare() float64 {
-	return max(s.capacity.TowerShare-s.towerReserve, s.capacity.TowerShare*minRelayedShare) * s.estimator.share
+	return max(s.capacity.TowerShare-s.towerReserve, s.capacity.TowerShare*minRelayedShare)
 }
 
 // GetIntervalScale returns the factor by which the station's links multiply their reserved intervals.
@@ -196,14 +197,16 @@ func (s *Scheduler) Run(now clock.Now) (wakeAt time.Duration) {
 func (s *Scheduler) RecordSent(now time.Duration, wireBytes int, isInCell bool) {
 	bytes := float64(wireBytes)
 	s.traffic.sent += bytes
+	// A station that sent far less than it receives would seem to have failed, and the failovers would add traffic.
+	share := min(s.estimator.share*max(s.utilization*minDecreaseFactor, 1), 1)
 	// Frames wait here, where a newer value replaces an older one, and not in the modem's queue.
-	s.linkBusyUntil = max(s.linkBusyUntil, now) + getSendTime(bytes, s.capacity.Link.BytesPerSecond()*maxPacingShare*s.estimator.share)
+	s.linkBusyUntil = max(s.linkBusyUntil, now) + getSendTime(bytes, s.capacity.Link.BytesPerSecond()*maxPacingShare*share)
 	if isInCell {
 		s.traffic.cellSent += bytes
 		bytes += FrameBytes // The member's answer.
 	}
 	if s.capacity.TowerShare > 0 {
-		s.towerBusyUntil = max(s.towerBusyUntil, now) + getSendTime(bytes*s.deliveryShare, s.getTowerShare())
+		s.towerBusyUntil = max(s.towerBusyUntil, now) + getSendTime(bytes*s.deliveryShare, s.getTowerShare()*share)
 	}
 }
 
@@ -236,7 +239,7 @@ func (s *Scheduler) control(now time.Duration) {
 	utilization := max(t.sent/GetPacedRate(s.capacity.Link), t.received/s.deliveryShare/s.linkRate) / (s.estimator.share * seconds)
 	if s.capacity.TowerShare > 0 {
 		up, down := t.sent*s.deliveryShare+t.cellReceived/s.deliveryShare, t.received/s.deliveryShare+t.cellSent*s.deliveryShare
-		utilization = max(utilization, max(up, down)/(s.getTowerShare()*seconds))
+		utilization = max(utilization, max(up, down)/(s.getTowerShare()*s.estimator.share*seconds))
 	}
 	s.utilization += (utilization - s.utilization) * min(periodCount/2, 1)
 	previousShare := s.estimator.share
@@ -249,6 +252,6 @@ func (s *Scheduler) control(now time.Duration) {
 	// With less capacity frames are rarer, and the peers react that much later.
 	factor := math.Pow(max(utilization, minUsableShare), intervalScaleGain*s.estimator.share*periodCount)
 	// Only copies and missing capacity make an interval longer than reserved. Any other overload is the offers' doing.
-	limit := s.copyCount / (s.estimator.share * s.estimator.share)
+	limit := s.copyCount / s.estimator.share
 	s.intervalScale = min(max(s.intervalScale*factor*change, MinIntervalScale, s.floor), limit)
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
+// isCongested reports whether the relay's cell lacks capacity. Its delays are then queues, and say nothing of any link.
+func (s *Survey) isCongested() bool { return s.lostCapacity > loadStep }
+
 // listOwnAnomalies returns how the relay's cell and its members differ from what is usual.
 func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
 	s.lostCapacity += (1 - s.config.Scheduler.GetCapacityShare() - s.lostCapacity) * capacityGain
@@ -27,12 +30,12 @@ func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
 	}
 	// A round trip has four crossings, two at each end.
 	cell := wire.Anomaly{Station: s.self.ID, IsCellWide: true, Delay: clock.FromSeconds(cellExcess / 4), LostCapacity: s.lostCapacity}
-	if cell.Delay > 0 || cell.LostCapacity > loadStep {
+	if cell.Delay > 0 || s.isCongested() {
 		anomalies = append(anomalies, cell)
 	}
 	for _, member := range s.cell.Members {
 		anomaly := wire.Anomaly{IsUnreachable: !s.config.Transport.EnsureLink(member.ID).IsReachable()}
-		if excess := s.getExcess(member); excess > 2*cellExcess {
+		if excess := s.getExcess(member); excess > 2*cellExcess && !s.isCongested() {
 			anomaly.Delay = clock.FromSeconds((excess - cellExcess) / 2)
 		}
 		if sync, usual := s.getSync(member), clock.FromSeconds(s.conditions.GetUsualCrossing(member).Sync); sync > usual+minSlowSync {

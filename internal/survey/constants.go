@@ -48,6 +48,10 @@ const (
 	loadStep      = 0.06
 	// capacityGain is the weight of the newest capacity estimate, whose sawtooth a plan should not follow.
 	capacityGain = 0.25
+	// Fades above minLongFade look like outages. They count as recurring if longFadeRelayCount relays see them, which is
+	// more than share the outage of one tower.
+	minLongFade        = 600 * time.Millisecond
+	longFadeRelayCount = 4
 	// ownLossSamples frames make a relay's own estimate of loss better than its neighbours'.
 	ownLossSamples = 1000
 

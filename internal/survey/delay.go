@@ -94,7 +94,8 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 	excess, limit := seconds-class.mean, tolerance.Seconds()+outlierDeviations*deviation
 	if !s.conditions.IsMeasured {
 		excess = 0
-	} else if l.GetRole().IsInCell || !s.isAreaRelay() {
+	} else if l.GetRole().IsInCell || !s.isAreaRelay() && s.home != nil {
+		// The queues that a wired relay sees are at its members' towers.
 		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-deviation/2), tolerance)
 	}
 	if excess > limit {
@@ -105,7 +106,7 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 	if s.conditions.IsMeasured && delay.usual.mean > seconds+limit {
 		delay.usual = moments{} // The link was slow before its class was known.
 	}
-	if sample.IsUndisturbed {
+	if sample.IsUndisturbed && !s.isCongested() {
 		if delay.outlierCount == 1 {
 			delay.usual.addSample(class.mean + outlierDeviations*deviation)
 		}

@@ -38,7 +38,7 @@ type station struct {
 	isCut      bool
 }
 
-func (*station) GetLoad() wire.Load { return wire.Load{} }
+func (*station) GetBusyShare() float64 { return 0 }
 
 type datagram struct {
 	sender, receiver *station

@@ -44,8 +44,19 @@ func (s *Survey) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCoun
 	pooled.Loss = getTrimmedMean(adverts, func(a *wire.Advert) float64 { return a.Loss })
 	pooled.Fade = 0
 	// A relay with few frames may not have noticed the fades.
-	if faded := slices.DeleteFunc(slices.Clone(adverts), func(a *wire.Advert) bool { return a.Fade == 0 }); 3*len(faded) > len(adverts) {
+	faded := slices.DeleteFunc(slices.Clone(adverts), func(a *wire.Advert) bool { return a.Fade == 0 })
+	if 3*len(faded) > len(adverts) {
 		pooled.Fade = clock.FromSeconds(getTrimmedMean(faded, func(a *wire.Advert) float64 { return a.Fade.Seconds() }))
+	}
+	s.config.Transport.SetLongFade(0)
+	if pooled.Fade > minLongFade && len(faded) >= longFadeRelayCount {
+		// Long fades first show in their shorter instances, and each rise of the estimate admits longer ones.
+		s.config.Transport.SetLongFade(pooled.Fade)
+		// Most relays have yet to see a fade of their own link, which is half of the loss.
+		pooled.Loss = 0
+		for _, advert := range adverts {
+			pooled.Loss += advert.Loss / float64(len(adverts))
+		}
 	}
 	// In fades all of a relay's frames share the few fades of its own link, so their number says little.
 	if ratio := lossSampleCount / ownLossSamples; own.Fade == 0 {

@@ -69,6 +69,7 @@ func (s *Survey) SetFleet(now clock.Now, self *fleet.Station, p *placement.Place
 	for _, l := range t.ListLinks() {
 		l.SetRole(now, transport.Role{})
 	}
+	t.SetHomeRelay(nil)
 	if s.home == nil {
 		t.SetProbeSpacing(wiredProbeSpacing)
 		for index := 0; s.cell != nil && index < len(s.cell.Members); index++ {
@@ -85,6 +86,7 @@ func (s *Survey) SetFleet(now clock.Now, self *fleet.Station, p *placement.Place
 		s.openRelayLinks(now, role)
 	} else {
 		s.keepOpen(now, s.home.Relay, role, 0)
+		t.SetHomeRelay(t.FindLink(s.home.Relay.ID))
 	}
 }
 

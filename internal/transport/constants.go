@@ -27,8 +27,6 @@ const (
 	// maxInboundChannels bounds the channels that one peer may open.
 	maxInboundChannels = 1 << 17
 
-	// A peer that reports congestedIntervalScale is far over its capacity. It gets an entry again only once that is lost or overdue.
-	congestedIntervalScale = 4
 	// minSpacing is the shortest time between two frames of a link.
 	minSpacing = 2 * time.Millisecond
 	// maxFramesPerRoundTrip keeps the frames in flight, and their reordering, within reach of an acknowledgement.
@@ -63,8 +61,11 @@ const (
 	// initiationInterval is the time between handshakes with a silent peer that may have restarted.
 	initiationInterval = time.Second
 
-	// outageTime separates fades, which shape the estimates, from outages, which must not.
-	outageTime = 2500 * time.Millisecond
+	// outageTime separates fades, which shape the estimates, from outages, which must not. Where long fades recur,
+	// an outage starts at outageFades times their mean, which counts up to maxLongFade.
+	outageTime  = 2500 * time.Millisecond
+	outageFades = 8
+	maxLongFade = 10 * time.Second
 	// coldLoss is assumed until minLossSamples frames have a known fate. Assuming a bad link costs a
 	// few copies; assuming a good one costs deadlines.
 	coldLoss       = 0.1
@@ -73,7 +74,7 @@ const (
 	rareLoss = 0.05
 	// lossMemory is the number of frames that a link's own loss covers.
 	lossMemory = 1024
-	// The station's estimate has a half-life of halfLifeFades mean fades, within these limits.
+	// The station's estimate has a half-life of halfLifeFades mean fades, within these limits unless long fades recur.
 	minLossHalfLife, maxLossHalfLife = time.Second, 8 * time.Second
 	halfLifeFades                    = 20
 	// However old, it keeps the frames of keptLossCount losses, within these limits.

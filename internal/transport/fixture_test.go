@@ -15,7 +15,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/session"
-	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
 const maxPayloadBytes = 548
@@ -70,7 +69,7 @@ type endpoint struct {
 
 func (e *endpoint) GetAdvert(*Link) ([]byte, uint32) { return e.advert, e.version }
 
-func (e *endpoint) GetLoad() wire.Load { return wire.Load{} }
+func (e *endpoint) GetBusyShare() float64 { return 0 }
 
 func (e *endpoint) RecordRoundTrip(_ clock.Now, _ *Link, sample RoundTrip) (hasQueued bool) {
 	if sample.IsUndisturbed {

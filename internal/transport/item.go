@@ -37,7 +37,7 @@ func (it *item) isSendable() bool {
 
 func (it *item) needsCopy(redundancy *scheduler.Redundancy) bool {
 	// Behind a long queue a link has hundreds of unacknowledged entries, and their copies would fill every frame.
-	if it.copyCount > 0 && it.channel != nil && !it.isFlip() && it.channel.link.load.IntervalScale >= congestedIntervalScale {
+	if it.copyCount > 0 && it.channel != nil && !it.isFlip() && it.channel.link.load.IntervalScale >= scheduler.CongestedIntervalScale {
 		return false
 	}
 	return redundancy.NeedsCopy(&it.demand, it.copyCount, it.channel != nil)

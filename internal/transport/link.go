@@ -172,12 +172,29 @@ func (l *Link) GetRoundTrip() time.Duration {
 
 // getIntervalScale follows the fuller of the link's two ends.
 func (l *Link) getIntervalScale(now time.Duration) float64 {
+	return max(l.getOwnIntervalScale(now), l.getPeerIntervalScale(now))
+}
+
+// getOwnIntervalScale is that of this end. A link that bypasses the station's relay still crosses its tower,
+// which only the relay measures.
+func (l *Link) getOwnIntervalScale(now time.Duration) float64 {
 	intervalScale := l.transport.scheduler.GetIntervalScale()
-	if now-l.loadAt < advertPeriod+2*l.path.roundTrip+fullAckPeriod*l.spacing {
-		intervalScale = max(intervalScale, l.load.IntervalScale)
+	if relay := l.transport.homeRelay; relay != nil && relay != l {
+		return max(intervalScale, relay.getPeerIntervalScale(now))
 	}
 	return intervalScale
 }
+
+// getPeerIntervalScale returns zero if the peer's last report is outdated.
+func (l *Link) getPeerIntervalScale(now time.Duration) float64 {
+	if now-l.loadAt >= advertPeriod+2*l.path.roundTrip+fullAckPeriod*min(l.spacing, maxProbeInterval) {
+		return 0
+	}
+	return l.load.IntervalScale
+}
+
+// SetHomeRelay names the link to the relay of the station's own cell, or nil.
+func (t *Transport) SetHomeRelay(l *Link) { t.homeRelay = l }
 
 func (l *Link) getSlowerRate() fleet.BitRate {
 	return min(l.peer.Link.Rate, l.transport.self.Link.Rate)

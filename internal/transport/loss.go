@@ -25,6 +25,7 @@ type lossEstimator struct {
 	lostAt       time.Duration
 	arrivedCount int
 	hasNewLoss   bool
+	longFade     time.Duration
 }
 
 type fateCell struct{ count, lostCount, spacingSum float64 }
@@ -57,7 +58,7 @@ func (e *lossEstimator) addFate(spacing time.Duration, wasLost, isLost bool) {
 func (e *lossEstimator) decay(now time.Duration) {
 	// Old frames give way to new ones, but an idle station keeps enough for an estimate.
 	minKeptCount := min(max(keptLossCount/e.last.Probability, minKeptFrames), maxKeptFrames)
-	aging := math.Exp2(-float64(now-e.decayedAt) / float64(min(max(minLossHalfLife, halfLifeFades*e.last.Fade), maxLossHalfLife)))
+	aging := math.Exp2(-float64(now-e.decayedAt) / float64(min(max(minLossHalfLife, halfLifeFades*e.last.Fade), max(maxLossHalfLife, halfLifeFades*e.longFade))))
 	factor := min(max(aging, minKeptCount/max(e.count, 1)), 1)
 	for bucket := range e.cells {
 		e.cells[bucket][0].scale(factor)
@@ -104,7 +105,7 @@ func (e *lossEstimator) estimate() scheduler.Loss {
 	}
 	best, bestLikelihood := scheduler.Loss{Probability: independentLoss}, independentLikelihood+minFadeEvidence
 	const shortestFade, fadeStep = 0.016, 1.2
-	for correlationTime := shortestFade; independentLoss > 0 && correlationTime < outageTime.Seconds()/2; correlationTime *= fadeStep {
+	for correlationTime := shortestFade; independentLoss > 0 && correlationTime < e.getOutageTime().Seconds()/2; correlationTime *= fadeStep {
 		if loss, likelihood := e.fitLoss(correlationTime); likelihood > bestLikelihood && loss < 1 {
 			fade := correlationTime / math.Sqrt(1-loss)
 			best, bestLikelihood = scheduler.Loss{Probability: loss, Fade: clock.FromSeconds(fade)}, likelihood
@@ -147,11 +148,16 @@ func (t *Transport) MeasureLoss(now time.Duration) LossReport {
 	case e.hasNewLoss:
 		e.last, e.lostAt, e.hasNewLoss = loss, now, false
 	case e.hasLossEnded(now, t.countMeasuredLinks()):
-		*e = lossEstimator{count: float64(e.arrivedCount), decayedAt: now}
+		*e = lossEstimator{count: float64(e.arrivedCount), decayedAt: now, longFade: e.longFade}
 		e.cells[0][0].count, loss = e.count, scheduler.Loss{}
 	}
 	return LossReport{Loss: loss, SampleCount: e.count}
 }
+
+// SetLongFade takes the mean length of fades that are known to recur although they may outlast outageTime, or zero.
+func (t *Transport) SetLongFade(fade time.Duration) { t.loss.longFade = min(fade, maxLongFade) }
+
+func (e *lossEstimator) getOutageTime() time.Duration { return max(outageTime, outageFades*e.longFade) }
 
 // SetLoss sets the loss for which the links send copies.
 func (t *Transport) SetLoss(loss scheduler.Loss) {
@@ -179,6 +185,9 @@ func (l *Link) recordFates(largest, arrived uint64, next uint64, lostBefore time
 		if l.hasFate && !isInOutage {
 			if l.role.MeasuresLoss && !hasQueued {
 				l.transport.loss.addFate(frame.sentAt-l.getSentFrame(l.fateCounter-1).sentAt, l.wasLost, isLost)
+			}
+			if l.role.IsInCell {
+				l.transport.scheduler.RecordFate(frame.sentAt, isLost)
 			}
 			l.fates.add(0, isLost)
 			if l.fates.count > lossMemory {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (l *Link) getShortestGap() time.Duration {
 // updateSendAt returns when the link next has a reason to send, and the spacing that its values ask for.
 func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spacing time.Duration) {
 	sendAt, spacing = l.sweepItems(now)
-	if l.hasLeftOverItem && spacing != clock.Never {
+	if l.hasLeftOverItem && spacing != clock.Never && l.getIntervalScale(now) < scheduler.CongestedIntervalScale {
 		// A first copy must go anyway, and a full frame has the least overhead.
 		sendAt = min(sendAt, l.getSlot(2*l.minGap))
 	}
@@ -156,7 +157,7 @@ func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
 	frame.IsFullAck = l.needsFullAck || frame.HasClock || l.unackedCount > wire.ShortAckWidth || l.shortAckCount >= fullAckPeriod-1
 	l.shortAckCount++
 	if frame.IsFullAck {
-		l.shortAckCount, frame.Ack.Load = 0, t.host.GetLoad()
+		l.shortAckCount, frame.Ack.Load = 0, wire.Load{IntervalScale: l.getOwnIntervalScale(now.Mono), BusyShare: t.host.GetBusyShare()}
 	}
 	if frame.HasClock {
 		frame.Clock, l.clockAt = t.clocks.MakeSample(now), now.Mono+clockPeriod

@@ -25,7 +25,7 @@ import (
 type Host interface {
 	// GetAdvert returns an encoded wire.Advert. A new version is sent in the link's next frame.
 	GetAdvert(l *Link) (advert []byte, version uint32)
-	GetLoad() wire.Load
+	GetBusyShare() float64
 	// RecordRoundTrip takes a sample of l, and reports whether it met a queue.
 	RecordRoundTrip(now clock.Now, l *Link, sample RoundTrip) (hasQueued bool)
 }
@@ -100,6 +100,8 @@ type Transport struct {
 	links    []*Link
 	byPeer   map[fleet.StationID]*Link
 	loopback *Link
+	// homeRelay is the link to the relay of the station's cell, or nil.
+	homeRelay *Link
 
 	// silentSince is since when the station has waited for an acknowledgement and received nothing on any
 	// link. outageEndAt is when such a silence of more than outageTime last ended.
