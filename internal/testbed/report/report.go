@@ -53,7 +53,7 @@ type Report struct {
 	GoRateWorstTower  *float64 `json:"go_rate_worst_tower"`
 	GoRateUrgent      *float64 `json:"go_rate_urgent"`
 	GoRateDegraded    *float64 `json:"go_rate_degraded"`
-	GoRateRecovered   *float64 `json:"go_rate_recovered"`
+	GoRateRecovered   *float64 `json:"go_rate_recovered,omitempty"`
 	// GoRateCeiling is nil unless the history is of a simulation with an all-YES decision.
 	GoRateCeiling *float64 `json:"go_rate_ceiling,omitempty"`
 	WorstTower    string   `json:"worst_tower"`
