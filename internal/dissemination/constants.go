@@ -78,8 +78,6 @@ const (
 	stallLevels = 2.5
 	// directBurstLevels is how many levels a star or a flood may run ahead of its reserved rate.
 	directBurstLevels = 3
-	// backupContactLevels before a backup hub may start, a member that expects it makes contact.
-	backupContactLevels = 4
 	// directLead is how long before the levels a hub makes contact.
 	directLead = 3 * time.Second
 

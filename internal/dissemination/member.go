@@ -28,7 +28,6 @@ type Member struct {
 	claim       wire.Value
 	// isStalled means that the hub has been too slow once, so levels go to the area relays too.
 	isStalled bool
-	backup    backupState
 	timer     clock.Timer
 }
 
@@ -67,7 +66,7 @@ func (n *Node) AddMember(now clock.Now, spec *decision.Spec, createdAt time.Dura
 			a.receiveValue(now, a.channel)
 		}
 	}
-	m.startHub(now, m.pacer.Pace)
+	m.startHub(now)
 	return m
 }
 
@@ -90,7 +89,7 @@ func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Openi
 	c.Owner, m.attachments = a, append(m.attachments, a)
 	if m.pacer.LevelTime == 0 {
 		m.pacer.Pace, m.hub = invitation.Pace, invitation.Hub
-		m.startHub(now, m.pacer.Pace)
+		m.startHub(now)
 	}
 	if m.Owner != nil {
 		m.publish(now)
@@ -101,11 +100,11 @@ func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Openi
 }
 
 // startHub makes the station a hub, once it has both joined and learned the topology.
-func (m *Member) startHub(now clock.Now, pace wire.Pace) {
-	if m.Owner == nil || pace.LevelTime == 0 {
+func (m *Member) startHub(now clock.Now) {
+	if m.Owner == nil || m.pacer.LevelTime == 0 {
 		return
 	}
-	offer := &wire.Offer{Spec: *m.spec, Pace: pace}
+	offer := &wire.Offer{Spec: *m.spec, Pace: m.pacer.Pace}
 	switch {
 	case offer.Pace.Topology == wire.TopologyFlood:
 		offer.Hubs = wire.NewFloodRoute(m.spec.Members)
@@ -116,20 +115,14 @@ func (m *Member) startHub(now clock.Now, pace wire.Pace) {
 	}
 	if h := m.node.ensureHub(now, m.id); h != nil {
 		h.takeOffer(now, m.node.self, &wire.Opening{Offer: offer}, nil)
-		h.pacer.learnFirstCutoff(m.pacer.schedule.First)
 	}
 }
 
 // SetClaim tells every relay what the member has saved.
 func (m *Member) SetClaim(now clock.Now, claim wire.Value) {
-	if claim == m.claim {
-		return
-	}
-	m.claim = claim
-	m.pacer.learnFirstCutoff(claim.FirstCutoff)
-	m.publish(now)
-	if claim.Kind == wire.KindLevel && claim.Level > 0 && m.pacer.HasBackup() {
-		m.reviewBackup(now, claim.Level)
+	if claim != m.claim {
+		m.claim = claim
+		m.publish(now)
 	}
 }
 

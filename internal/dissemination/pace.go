@@ -89,7 +89,7 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect boo
 	switch {
 	case isDirect:
 		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.
-		demand.Interval, demand.Slack = 0, cmp.Or(p.Backup.Interval, p.Interval)+slack
+		demand.Interval, demand.Slack = 0, p.Interval+slack
 	case p.Topology == wire.TopologyArea && p.Period > 0 && p.IsLossy:
 		// Within a period a relay sends to its members and to other relays at different times.
 		demand.Interval, demand.Slack = clock.Scale(demand.Interval, periodIntervalRatio), clock.Scale(slack, periodIntervalRatio)

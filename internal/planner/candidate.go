@@ -22,7 +22,6 @@ type candidate struct {
 	area *candidate
 	// hasRoot means that the area relays report through the initiator's.
 	hasRoot bool
-	backup  backup
 	// edgeCount is the number of directed links that a level crosses.
 	edgeCount float64
 

@@ -151,9 +151,6 @@ func (p *Planner) chooseSchedule(request Request, conditions *prediction.Conditi
 	}
 	area := areaCandidate.solve()
 	best := area
-	if !isFree {
-		best = area.solveWithBackup()
-	}
 	if !area.isFeasible || area.predictedGo < targetGo && !isFree {
 		if c := g.newAreaCandidate(true); c != nil {
 			if urgent := c.solve(); urgent.isFeasible && urgent.isBetterThan(&best) {

@@ -225,5 +225,5 @@ func (s *schedule) predictGo(cutoffs prediction.Cutoffs) float64 {
 	if s.conditions.Loss == 0 && s.capacityShare == 1 {
 		return 1
 	}
-	return s.predictGoWith(s.getExpected(s.interval), cutoffs)
+	return s.getExpected(s.interval).PredictGo(s.rounds, cutoffs)
 }

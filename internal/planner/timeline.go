@@ -114,22 +114,12 @@ func (s *schedule) fitsWithoutLoss() bool {
 	if s.getBoundSpareTime() >= 0 {
 		return true
 	}
-	levelTime := min(s.getPromised().Mean-s.burst, s.getExpected(s.interval).Mean)
-	levelsTime := levelTime * float64(s.rounds)
-	if star := s.backup.star; star != nil {
-		levelsTime -= s.backup.getHubLevelCount() * max(levelTime-min(star.lossFree.Mean, s.backup.levelTime), 0)
-	}
-	return s.isLossCertain() && s.predictStartAt()+levelsTime <= s.getSettleAt()
+	return s.isLossCertain() && s.predictStartAt()+min(s.getPromised().Mean-s.burst, s.getExpected(s.interval).Mean)*float64(s.rounds) <= s.getSettleAt()
 }
 
 // predictGoByDeadline returns the probability of GO with levels of levelTime, if only the last cutoff counts.
 func (s *schedule) predictGoByDeadline(levelTime prediction.LevelTime) float64 {
-	return s.predictGoWith(levelTime, prediction.Cutoffs{Slack: math.Inf(1), Last: s.getSettleAt() - s.predictStartAt()})
-}
-
-// predictGoWith returns the probability of GO with levels of levelTime until the backup hub takes over.
-func (s *schedule) predictGoWith(levelTime prediction.LevelTime, cutoffs prediction.Cutoffs) float64 {
-	return levelTime.PredictGoWithHub(s.rounds, cutoffs, s.backup.getHubLevelCount(), s.backup.levelTime)
+	return levelTime.PredictGo(s.rounds, prediction.Cutoffs{Slack: math.Inf(1), Last: s.getSettleAt() - s.predictStartAt()})
 }
 
 // getLevelsTime returns the time in which the levels all but surely end, even at the reserved interval.

@@ -68,11 +68,6 @@ func getNormalTail(z float64) float64 { return math.Erfc(z/math.Sqrt2) / 2 }
 // PredictGo returns the probability that every level up to a uniform threshold in 1..rounds meets its cutoff.
 // The level times add up like a Brownian motion whose drift is itself normal.
 func (l LevelTime) PredictGo(rounds int, cutoffs Cutoffs) float64 {
-	return l.PredictGoWithHub(rounds, cutoffs, 0, 0)
-}
-
-// PredictGoWithHub is PredictGo if the last hubLevelCount levels take hubLevelTime where Cutoffs.Last needs that.
-func (l LevelTime) PredictGoWithHub(rounds int, cutoffs Cutoffs, hubLevelCount, hubLevelTime float64) float64 {
 	const maxPointCount = 25
 	pointCount, variance := min(rounds, maxPointCount), max(l.Deviation*l.Deviation, 1e-12)
 	var missed float64
@@ -80,8 +75,7 @@ func (l LevelTime) PredictGoWithHub(rounds int, cutoffs Cutoffs, hubLevelCount, 
 		threshold := (float64(point)+0.5)*float64(rounds)/float64(pointCount) + 0.5
 		mean, deviation := threshold*l.Mean, math.Sqrt(variance*threshold+l.Error*l.Error*threshold*threshold)
 		gap := cutoffs.Slack + threshold*cutoffs.Step - mean
-		hubGain := max(threshold-float64(rounds)+hubLevelCount, 0) * max(l.Mean-hubLevelTime, 0)
-		miss := getNormalTail(min(gap, cutoffs.Last-mean+hubGain) / deviation)
+		miss := getNormalTail(min(gap, cutoffs.Last-mean) / deviation)
 		if cutoffs.Slack < cutoffs.Last {
 			// A path that ends x below the line has crossed it with probability exp(-rate*x), whatever its drift.
 			rate := 2 * cutoffs.Slack / (variance * threshold)

@@ -16,8 +16,8 @@ const (
 	fixedInvitationBytes = 30
 	// relayPaceBytes is the rest of the pace, the length of the route and the set of seals.
 	relayPaceBytes = 9
-	// hubBytes is Invitation.Hub, and backupBytes is Pace.Backup.
-	hubBytes, backupBytes = 2, 4
+	// hubBytes is Invitation.Hub.
+	hubBytes = 2
 	// retryBytes is Spec.RetryOf and Spec.PriorBound.
 	retryBytes = 17
 	sealBytes  = len(Seal{})
@@ -30,11 +30,8 @@ func (o *Offer) GetInvitationBytes() int {
 	writeMembers(&w, o.Spec.Members)
 	writeText(&w, o.Spec.Action)
 	size := fixedInvitationBytes + len(w.finish()) + sealBytes
-	if o.Pace.HasStar() {
+	if o.Pace.Topology == TopologyStar {
 		size += hubBytes
-	}
-	if o.Pace.HasBackup() {
-		size += backupBytes
 	}
 	if !o.Spec.RetryOf.IsZero() {
 		size += retryBytes
