@@ -56,4 +56,4 @@ Those windows and the last three limits were later replaced: see the third round
 - **Late decisions should get much shorter intervals than early ones.** A range of 0.25 to 4 in place of 0.5 to 1.5 left the level time at
   278 ms. A link runs at the rate of its most demanding decision, and nearly every link has a late one.
 
-The hub was later deleted: see [one-planner.md](one-planner.md).
+This hub was later deleted ([one-planner.md](one-planner.md)). [late-decisions.md](late-decisions.md) has its successor, which the planner names.

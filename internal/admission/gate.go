@@ -195,7 +195,7 @@ func (g *Gate) AddLoad(now time.Duration, advert *wire.Advert) {
 	usage, cell := g.ledger.GetUsage(now), g.conditions.Placement.FindServedCell(g.self.ID)
 	advert.MessageShare, advert.IsQueueing = usage.MessageShare, usage.IsQueueing
 	if share := cell.Capacity.TowerShare; share > 0 {
-		advert.DirectShare = usage.BypassBytes / share
+		advert.DirectShare, advert.RelayedShare = usage.BypassBytes/share, g.scheduler.GetTowerRate()/share
 	}
 	g.scheduler.SetTowerReserve(usage.BypassBytes)
 	g.scheduler.SetFloor(usage.SafeIntervalScale)

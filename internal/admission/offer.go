@@ -58,6 +58,18 @@ func getEntryRate(pace *wire.Pace, memberRoundTrip, peerHop time.Duration) float
 	return max(1-float64(memberRoundTrip)/float64(peerTime), 0) * entryBytes / pace.LevelTime.Seconds()
 }
 
+// getBackupRate returns the frames per second that a backup hub costs member, as a mean over the thresholds and the
+// decision's time.
+func getBackupRate(offer *wire.Offer, member fleet.StationID, loss scheduler.Loss) float64 {
+	backup := &offer.Pace.Backup
+	share := 1 - float64(backup.FirstLevel)/float64(offer.Spec.Rounds)
+	rate := share * share * min(GetDirectCopies(loss)/backup.LevelTime.Seconds(), 1/backup.Interval.Seconds())
+	if member == offer.Hubs[0].Relay {
+		return rate * float64(len(offer.Spec.Members)-1)
+	}
+	return rate
+}
+
 // ListLinkCosts is the cost function: it returns what offer needs on each link of the relay with the
 // given index in its route.
 func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
@@ -97,6 +109,10 @@ func ListLinkCosts(offer *wire.Offer, relayIndex int, terms Terms) []LinkCost {
 		if edgeCount > 0 {
 			link.DirectMeanRate = edgeCount * min(GetDirectCopies(terms.Loss)/max(pace.Period, pace.Interval).Seconds(), 1/pace.Interval.Seconds())
 			link.DirectRate = max(edgeCount/max(pace.Interval.Seconds(), pace.Period.Seconds()/directHeadroom), link.DirectMeanRate/directHeadroom)
+		}
+		if pace.HasBackup() {
+			link.DirectMeanRate = getBackupRate(offer, member.ID, terms.Loss)
+			link.DirectRate = link.DirectMeanRate
 		}
 		links = append(links, link)
 	}

@@ -28,7 +28,9 @@ type Member struct {
 	claim       wire.Value
 	// isStalled means that the hub has been too slow once, so levels go to the area relays too.
 	isStalled bool
-	timer     clock.Timer
+	// hasStartedBackup means that the member has contacted the backup hub, or become it.
+	hasStartedBackup bool
+	timer            clock.Timer
 }
 
 // attachment is a member's channel with one relay or hub.
@@ -66,7 +68,7 @@ func (n *Node) AddMember(now clock.Now, spec *decision.Spec, createdAt time.Dura
 			a.receiveValue(now, a.channel)
 		}
 	}
-	m.startHub(now)
+	m.startHub(now, m.pacer.Pace)
 	return m
 }
 
@@ -89,7 +91,7 @@ func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Openi
 	c.Owner, m.attachments = a, append(m.attachments, a)
 	if m.pacer.LevelTime == 0 {
 		m.pacer.Pace, m.hub = invitation.Pace, invitation.Hub
-		m.startHub(now)
+		m.startHub(now, m.pacer.Pace)
 	}
 	if m.Owner != nil {
 		m.publish(now)
@@ -100,11 +102,11 @@ func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Openi
 }
 
 // startHub makes the station a hub, once it has both joined and learned the topology.
-func (m *Member) startHub(now clock.Now) {
-	if m.Owner == nil || m.pacer.LevelTime == 0 {
+func (m *Member) startHub(now clock.Now, pace wire.Pace) {
+	if m.Owner == nil || pace.LevelTime == 0 {
 		return
 	}
-	offer := &wire.Offer{Spec: *m.spec, Pace: m.pacer.Pace}
+	offer := &wire.Offer{Spec: *m.spec, Pace: pace}
 	switch {
 	case offer.Pace.Topology == wire.TopologyFlood:
 		offer.Hubs = wire.NewFloodRoute(m.spec.Members)
@@ -115,6 +117,7 @@ func (m *Member) startHub(now clock.Now) {
 	}
 	if h := m.node.ensureHub(now, m.id); h != nil {
 		h.takeOffer(now, m.node.self, &wire.Opening{Offer: offer}, nil)
+		h.pacer.learnFirstCutoff(m.pacer.schedule.First)
 	}
 }
 
@@ -122,6 +125,7 @@ func (m *Member) startHub(now clock.Now) {
 func (m *Member) SetClaim(now clock.Now, claim wire.Value) {
 	if claim != m.claim {
 		m.claim = claim
+		m.pacer.learnFirstCutoff(claim.FirstCutoff)
 		m.publish(now)
 	}
 }
@@ -152,6 +156,9 @@ func (m *Member) publish(now clock.Now) {
 			demand = p.getStartDemand(1, a.slack)
 		}
 		a.channel.Set(now, claim, demand)
+	}
+	if isHubLevel && p.HasBackup() {
+		m.reviewBackup(now)
 	}
 	stallAt := clock.Never
 	if isDirectLevel && !m.isStalled {

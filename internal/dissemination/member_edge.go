@@ -40,7 +40,7 @@ func (x *exchange) ensureMemberLink(index int) *transport.Link {
 // sendInvitation replaces the channel of e. The invitation causes no frame before dueAt.
 func (x *exchange) sendInvitation(now clock.Now, e *memberEdge, dueAt time.Duration) {
 	opening := wire.Opening{Role: wire.RoleRelay, IsDirect: x.isDirect, ID: x.id, Invitation: wire.Invitation{Pace: x.offer.Pace, Slack: e.slack}}
-	if x.offer.Pace.Topology == wire.TopologyStar {
+	if x.offer.Pace.HasStar() {
 		opening.Invitation.Hub = x.offer.Hubs[0].Relay
 	}
 	e.isSealed = x.offer.Sealed.Has(e.index)

@@ -44,6 +44,8 @@ type pacer struct {
 	assurance float32
 	// isAhead means that the remaining levels have aheadRatio times their planned time.
 	isAhead bool
+	// isBehind means that the last levels meet their cutoff only with shorter intervals.
+	isBehind bool
 }
 
 func (p *pacer) setSpec(spec *decision.Spec, createdAt time.Duration) {
@@ -70,8 +72,17 @@ func (p *pacer) setLevel(now time.Duration, level protocol.Level) {
 	}
 	planned, fixed := p.LevelTime.Seconds(), min(p.FixedTime, p.LevelTime-time.Millisecond).Seconds()
 	p.isAhead = p.IsLossy && p.schedule.Span == 0 && available > aheadRatio*planned
+	p.isBehind = p.IsLossy && float64(level) >= (1-wire.CatchUpRoundShare)*float64(p.rounds) &&
+		p.needsLevelTime(now, clock.FromSeconds(fixed+wire.CatchUpIntervalRatio*(planned-fixed)), 1)
 	spareShare := min(max(min(available, max(planned, p.Period.Seconds()))/(fixedTimeMargin*fixed)-1, minSpareShare), 1)
 	p.assurance = float32(math.Log(float64(edgesPerMember*max(p.memberCount, 1)) / spareShare))
+}
+
+// needsLevelTime reports whether the last level meets its cutoff only if levels take levelTime, from at
+// most leadLevels levels on. It depends on the current level and the time, never on the threshold.
+func (p *pacer) needsLevelTime(now, levelTime time.Duration, leadLevels float64) bool {
+	remainingCount := time.Duration(p.rounds - int(p.level))
+	return remainingCount > 0 && p.getCutoff(protocol.Level(p.rounds))-now < remainingCount*levelTime+clock.Scale(p.LevelTime, leadLevels)
 }
 
 // getPeriod returns the expected time from one level to the next.
@@ -89,7 +100,9 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect boo
 	switch {
 	case isDirect:
 		// No scheduler on this link sees the tower, so its reserved interval is also its shortest.
-		demand.Interval, demand.Slack = 0, p.Interval+slack
+		demand.Interval, demand.Slack = 0, cmp.Or(p.Backup.Interval, p.Interval)+slack
+	case p.isBehind:
+		demand.Interval, demand.Slack = clock.Scale(demand.Interval, wire.CatchUpIntervalRatio), clock.Scale(slack, wire.CatchUpIntervalRatio)
 	case p.Topology == wire.TopologyArea && p.Period > 0 && p.IsLossy:
 		// Within a period a relay sends to its members and to other relays at different times.
 		demand.Interval, demand.Slack = clock.Scale(demand.Interval, periodIntervalRatio), clock.Scale(slack, periodIntervalRatio)

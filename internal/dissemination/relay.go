@@ -197,6 +197,9 @@ func (r *relay) recordLevelTime(now clock.Now) {
 	if r.pacer.Topology != wire.TopologyArea || r.pacer.Period > 0 || r.released == 0 || r.state.Level != r.released+1 {
 		return
 	}
+	if r.pacer.HasBackup() && r.released >= r.pacer.Backup.FirstLevel {
+		return
+	}
 	// A longer stall is a fault, and says little about the next decision.
 	r.timedTotal += min(now.Mono-r.releasedAt, maxTimedLevelRatio*r.pacer.LevelTime)
 	r.timedCount++

@@ -22,6 +22,7 @@ type candidate struct {
 	area *candidate
 	// hasRoot means that the area relays report through the initiator's.
 	hasRoot bool
+	backup  backup
 	// edgeCount is the number of directed links that a level crosses.
 	edgeCount float64
 
@@ -156,7 +157,8 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 				return nil
 			}
 			bytesPerLevel := cellEdgeCount * scheduler.FrameBytes * admission.GetDirectCopies(c.conditions.GetLoss())
-			c.minLevelTime = max(c.minLevelTime, bytesPerLevel/(share*max(directShare-g.conditions.DirectShare, 1e-6)/2))
+			room := max(maxTowerShare-g.conditions.RelayedShare-g.conditions.DirectShare, 1e-6)
+			c.minLevelTime = max(c.minLevelTime, bytesPerLevel/(share*room/directRoomDivisor))
 		}
 	}
 	// A member that is an area relay also carries offers, so a level may wait for a full datagram each way.
@@ -180,6 +182,12 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 		c.contactTime = handshakeTrips*max(c.roundTrip, 2*c.hop) + (c.minInterval+c.burst)*admission.HandshakeBytes/scheduler.FrameBytes
 	}
 	return c
+}
+
+// isCheap reports whether a star or a flood may serve a request that the area route could serve too. The tower must
+// have room for one from every member of the cell, since initiators that open together all see an idle area.
+func (c *candidate) isCheap() bool {
+	return c.countCellMembers()*c.minLevelTime/directRoomDivisor <= c.roundTrip+c.hop && c.conditions.Sharing < quietSharing && c.edgeCount*c.request.Deadline.Seconds() <= maxDirectEdgeSeconds
 }
 
 // fitsTowerAtCurrentLoad reports whether the tower could carry a star or a flood for every decision that the

@@ -88,8 +88,12 @@ const (
 	// handshakeTrips is the round trips that a first contact adds.
 	handshakeTrips = 1.5
 
-	// directShare of a tower may carry levels that bypass the relays.
-	directShare = 0.4
+	// Levels that bypass the relays may fill a tower to maxTowerShare, with the relays' own traffic. One decision
+	// takes the room that is left over directRoomDivisor.
+	maxTowerShare     = 0.9
+	directRoomDivisor = 2
+	// A plan with a backup hub exceeds min_go by backupGoMargin. More would take the room that saves others from a refusal.
+	backupGoMargin = 0.01
 	// wiredShare of a tower may carry levels to wired relays, which then take the place of area relays.
 	wiredShare = 0.5
 	// affordableShare of a tower must suffice if every decision bypassed the relays. invitationBytes is
@@ -104,10 +108,8 @@ const (
 	// A topology with links of its own is worth them if it gains directGain in time or risk, or
 	// directGoGain in the probability of GO.
 	directGain, directGoGain = 1.15, 0.02
-	// An area is quiet if a link carries fewer than quietSharing decisions. There such a topology may
-	// cost up to directCostRatio of the area route.
-	quietSharing    = 0.5
-	directCostRatio = 4
+	// It is optional only while a link carries fewer than quietSharing decisions, and so shares few frames.
+	quietSharing = 0.5
 	// With a given deadline it holds its links for that long, while the area may not stay quiet. Their number
 	// times the deadline is at most maxDirectEdgeSeconds: a flood of 5 for 2 minutes, or a star of 40 for 30 s.
 	maxDirectEdgeSeconds = 2400

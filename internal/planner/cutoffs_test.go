@@ -81,7 +81,8 @@ func TestExpectedWaitAndExposureAreMeansOverTheThresholds(t *testing.T) {
 }
 
 func TestRequestIsRefusedExactlyBelowMinGo(t *testing.T) {
-	p := newTestPlanner(t, 0, getRadioLink)
+	// A metered link is no hub, so min_go changes nothing else in the plan.
+	p := newTestPlanner(t, 0, func(int) fleet.Link { return fleet.Link{Rate: radioLink.Rate, Delay: radioLink.Delay, Metered: true} })
 	conditions := makeConditions(p, 0.4, 0)
 	for _, isEarliest := range []bool{false, true} {
 		request := makeRequest(p, 60, 100, 0)

@@ -22,8 +22,8 @@ type group struct {
 	tail  prediction.Tail
 	// capacityShare is the least share of its nominal capacity that a member's cell has, and slowestSync bounds their writes.
 	capacityShare, slowestSync float64
-	// lastSync bounds one write, whose variation no other round averages out.
-	lastSync         float64
+	// singleSync bounds one write, whose variation no other round averages out.
+	singleSync       float64
 	isLossMeasurable bool
 }
 
@@ -38,7 +38,7 @@ func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *
 		g.capacityShare = max(min(g.capacityShare, 1-conditions.GetAnomaly(member.ID).LostCapacity), 1e-3)
 		g.isLossMeasurable = g.isLossMeasurable && p.placement.FindAreaCell(member.ID).Capacity.GetCellRate() >= minLossyRate
 		crossing := conditions.GetCrossing(member)
-		g.slowestSync, g.lastSync = max(g.slowestSync, g.tail.BoundSync(crossing)), max(g.lastSync, singleTail.BoundSync(crossing))
+		g.slowestSync, g.singleSync = max(g.slowestSync, g.tail.BoundSync(crossing)), max(g.singleSync, singleTail.BoundSync(crossing))
 	}
 	g.route = g.buildRoute(conditions.ChooseRelay)
 	if len(g.route) == 1 {
@@ -51,6 +51,11 @@ func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *
 
 // getRounds returns the least number of rounds that the plan can have.
 func (g *group) getRounds() int { return max(g.request.Rounds, g.request.MinRounds) }
+
+// countCellMembers returns the number of stations in the initiator's cell.
+func (g *group) countCellMembers() float64 {
+	return float64(len(g.planner.placement.FindAreaCell(g.initiator).Members))
+}
 
 // buildRoute orders the relays by their number of members, so that the most central one takes over
 // first. It includes relays that are down: the others serve their members, and give them back on their return.

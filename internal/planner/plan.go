@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -28,6 +29,12 @@ func (s *schedule) buildOffer() wire.Offer {
 	} else {
 		offer.Pace.Interval = clock.FromSeconds(max(s.interval, min(s.getFastInterval(), maxRelaxation*s.interval)))
 		offer.Pace.WaitTime = clock.FromSeconds(waitConvexity * s.getPromised().Waiting)
+	}
+	if star := s.backup.star; star != nil {
+		offer.Hubs = star.hubs
+		offer.Pace.Backup = wire.Backup{
+			FirstLevel: protocol.Level(s.rounds - int(s.backup.levelCount)), LevelTime: clock.FromSeconds(s.backup.levelTime), Interval: clock.FromSeconds(star.minInterval),
+		}
 	}
 	if s.topology == wire.TopologyStar || s.topology == wire.TopologyFlood {
 		offer.Pace.Period = clock.FromSeconds(max(s.minLevelTime, directPeriodRatio*expected.Mean))

@@ -97,9 +97,9 @@ func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (
 			return shortest.buildPlan(), nil
 		}
 	}
-	if conditions.MessageShare > stormMessageShare || conditions.DirectShare > 0 || len(conditions.Anomalies) > 0 || conditions.Slowdown > 1 {
+	if conditions.MessageShare > stormMessageShare || conditions.DirectShare > 0 || conditions.Sharing > 0 || len(conditions.Anomalies) > 0 || conditions.Slowdown > 1 {
 		idle := *conditions
-		idle.MessageShare, idle.DirectShare, idle.PeerCount, idle.Sharing, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 1, nil
+		idle.MessageShare, idle.DirectShare, idle.RelayedShare, idle.PeerCount, idle.Sharing, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 0, 1, nil
 		if p.chooseSchedule(request, &idle).isFeasible {
 			return Plan{}, decision.NewRetryError(decision.CodeBusy, "the area has no capacity for %d rounds in %v now", best.rounds, toDuration(best.deadline))
 		}
@@ -153,30 +153,43 @@ func (p *Planner) chooseSchedule(request Request, conditions *prediction.Conditi
 	best := area
 	if !area.isFeasible || area.predictedGo < targetGo && !isFree {
 		if c := g.newAreaCandidate(true); c != nil {
-			if urgent := c.solve(); urgent.isFeasible && urgent.isBetterThan(&best) {
-				best = urgent
-			}
+			best = c.solve().chooseOver(best)
 		}
 	}
-	for _, topology := range [...]wire.Topology{wire.TopologyWired, wire.TopologyStar, wire.TopologyFlood} {
-		isSatisfied := best.isFeasible && !isFree && best.predictedGo >= targetGo
-		isOptional := best.isFeasible && isFree && topology != wire.TopologyWired
-		// A hub's short levels cross the link of any member that is an area relay, and wait there behind a surge
-		// of offers. A guarantee does not take that risk for a gain in time alone.
-		avoidsSurge := best.isFeasible && conditions.IsQueueing && isFree
-		if isSatisfied || g.capacityShare < 1 && topology != wire.TopologyWired || avoidsSurge || isOptional && conditions.Sharing >= quietSharing {
+	// A hub's short levels cross the link of any member that is an area relay, and wait there behind a surge
+	// of offers. A guarantee does not take that risk for a gain in time alone.
+	isSatisfied := func() bool {
+		return best.isFeasible && (isFree && conditions.IsQueueing || !isFree && best.predictedGo >= targetGo)
+	}
+	if !isSatisfied() {
+		if c := g.newDirectCandidate(wire.TopologyWired, area.candidate); c != nil {
+			best = c.solve().chooseOver(best)
+		}
+	}
+	if g.capacityShare < 1 {
+		return best
+	}
+	if !isFree && (!best.isFeasible || best.predictedGo < decision.DefaultMinGo) {
+		best = area.solveWithBackup().chooseOver(best)
+	}
+	for _, topology := range [...]wire.Topology{wire.TopologyStar, wire.TopologyFlood} {
+		if isSatisfied() {
 			break
 		}
-		c := g.newDirectCandidate(topology, area.candidate)
 		// In place of a refusal, it is enough that the relays' ledgers have room for this one decision.
-		if c == nil || best.isFeasible && !c.fitsTowerAtCurrentLoad() || isOptional && (c.edgeCount > directCostRatio*area.edgeCount || c.edgeCount*request.Deadline.Seconds() > maxDirectEdgeSeconds) {
-			continue
-		}
-		if other := c.solve(); other.isFeasible && other.isBetterThan(&best) {
-			best = other
+		if c := g.newDirectCandidate(topology, area.candidate); c != nil && (!best.isFeasible || c.fitsTowerAtCurrentLoad() && (!isFree || c.isCheap())) {
+			best = c.solve().chooseOver(best)
 		}
 	}
 	return best
+}
+
+// chooseOver returns s if it is feasible and gains enough over other, and else other.
+func (s schedule) chooseOver(other schedule) schedule {
+	if s.isFeasible && s.isBetterThan(&other) {
+		return s
+	}
+	return other
 }
 
 func (s *schedule) isBetterThan(other *schedule) bool {

@@ -305,11 +305,11 @@ func TestObservedSlowdownLengthensAFreeDeadlineAndStartsTheLevelsEarlier(t *test
 }
 
 func TestRefusalDoesNotChangeTheNextPlan(t *testing.T) {
-	p := newTestPlanner(t, 0, getRadioLink)
-	request, conditions := makeRequest(p, 30, 100, 0), makeConditions(p, 0, 0)
+	p := newTestPlanner(t, 0, getCellularLink)
+	request, conditions := makeRequest(p, 30, 100, 22*time.Second), makeConditions(p, 0, 0)
 	expected := requirePlan(t, p, request, conditions).Hubs
 	require.Equal(t, "whether the next plan has the same hubs", slices.Equal(requirePlan(t, p, request, conditions).Hubs, expected), false)
-	p = newTestPlanner(t, 0, getRadioLink)
+	p = newTestPlanner(t, 0, getCellularLink)
 	_, err := p.Plan(makeRequest(p, 30, 100, time.Second), conditions)
 	_ = requireRefusal(t, err, decision.CodeInfeasible)
 	require.Equal(t, "the hubs after a refusal", requirePlan(t, p, request, conditions).Hubs, expected)

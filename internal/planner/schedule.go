@@ -74,7 +74,7 @@ func (c *candidate) solveSampled() schedule {
 	if !s.isFeasible {
 		s.solveFixed()
 	}
-	s.predictedGo = s.predictGo(prediction.Cutoffs{Slack: math.Inf(1), Last: s.getSettleAt() - s.predictStartAt()})
+	s.predictedGo = s.predictGo(s.getLastCutoff())
 	s.isFeasible = s.isFeasible && decision.RoundProbability(s.predictedGo) >= request.MinGo
 	return s
 }
@@ -99,7 +99,11 @@ func (s *schedule) measureOffers() {
 // is queueing it leaves time for that, since a refusal costs more.
 func (s *schedule) solveFree() {
 	levelTime := s.getLevelTime()
-	s.offerTime = max(burstOfferCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*levelTime), maxOfferTime), levelTime)
+	offerCount := burstOfferCount
+	if s.topology == wire.TopologyStar || s.topology == wire.TopologyFlood {
+		offerCount = max(offerCount, s.countCellMembers()) // The burst that isCheap allows.
+	}
+	s.offerTime = max(offerCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*levelTime), maxOfferTime), levelTime)
 	// Slack that votes would use up is better spent on one exchange.
 	s.awaitsVotes = s.request.IsEarliest && (s.request.VoteTime.Seconds()+s.offerTime > s.getStallTime()+levelTime)
 	queued := *s
@@ -225,5 +229,24 @@ func (s *schedule) predictGo(cutoffs prediction.Cutoffs) float64 {
 	if s.conditions.Loss == 0 && s.capacityShare == 1 {
 		return 1
 	}
-	return s.getExpected(s.interval).PredictGo(s.rounds, cutoffs)
+	expected := s.getExpected(s.interval)
+	cutoffs.GetGain = func(threshold float64) float64 { return s.getCatchUpGain(threshold, expected, s.backup.levelTime) }
+	return expected.PredictGo(s.rounds, cutoffs)
+}
+
+// getCatchUpGain returns the time that the levels up to threshold gain in a late decision: from shorter
+// intervals, and from a backup hub whose levels take hubLevelTime.
+func (s *schedule) getCatchUpGain(threshold float64, levelTime prediction.LevelTime, hubLevelTime float64) float64 {
+	if s.topology != wire.TopologyArea || !s.isLossCertain() || s.capacityShare < 1 {
+		return 0
+	}
+	rounds, levelGain := float64(s.rounds), (1-wire.CatchUpIntervalRatio)*levelTime.Waiting
+	// The hub's first level goes to its invitations.
+	hubLevelCount := max(threshold-rounds+s.backup.levelCount-1, 0)
+	return max(threshold-(1-wire.CatchUpRoundShare)*rounds-hubLevelCount, 0)*levelGain + hubLevelCount*max(levelTime.Mean-hubLevelTime, levelGain)
+}
+
+// getLastCutoff returns the cutoffs of a schedule in which only the last one counts.
+func (s *schedule) getLastCutoff() prediction.Cutoffs {
+	return prediction.Cutoffs{Slack: math.Inf(1), Last: s.getSettleAt() - s.predictStartAt()}
 }

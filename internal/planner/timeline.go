@@ -78,7 +78,7 @@ func (s *schedule) predictStartAt() float64 {
 }
 
 func (s *schedule) getCloseAt() float64 {
-	return s.deadline - toDuration(min(max(minCloseMargin, s.lastSync), maxCloseMargin)).Seconds()
+	return s.deadline - toDuration(min(max(minCloseMargin, s.singleSync), maxCloseMargin)).Seconds()
 }
 
 // getSettleAt leaves the last level time to reach every member, also through ride_through and its failover.
@@ -114,12 +114,17 @@ func (s *schedule) fitsWithoutLoss() bool {
 	if s.getBoundSpareTime() >= 0 {
 		return true
 	}
-	return s.isLossCertain() && s.predictStartAt()+min(s.getPromised().Mean-s.burst, s.getExpected(s.interval).Mean)*float64(s.rounds) <= s.getSettleAt()
+	levelTime, hubLevelTime, rounds := s.getPromised(), s.backup.levelTime, float64(s.rounds)
+	levelTime.Mean = min(levelTime.Mean-s.burst, s.getExpected(s.interval).Mean)
+	if star := s.backup.star; star != nil {
+		hubLevelTime = min(hubLevelTime, star.lossFree.Mean)
+	}
+	return s.isLossCertain() && s.predictStartAt()+levelTime.Mean*rounds-s.getCatchUpGain(rounds, levelTime, hubLevelTime) <= s.getSettleAt()
 }
 
 // predictGoByDeadline returns the probability of GO with levels of levelTime, if only the last cutoff counts.
 func (s *schedule) predictGoByDeadline(levelTime prediction.LevelTime) float64 {
-	return levelTime.PredictGo(s.rounds, prediction.Cutoffs{Slack: math.Inf(1), Last: s.getSettleAt() - s.predictStartAt()})
+	return levelTime.PredictGo(s.rounds, s.getLastCutoff())
 }
 
 // getLevelsTime returns the time in which the levels all but surely end, even at the reserved interval.
@@ -130,7 +135,11 @@ func (s *schedule) getLevelsTime() float64 {
 
 // getStallTime returns the stall that a plan outlasts if it has the time: one failover, and ride_through.
 func (s *schedule) getStallTime() float64 {
-	return failoverTime + s.getFadeWait() + s.request.RideThrough.Seconds()
+	if s.request.RideThrough > 0 {
+		// As in the settle period: the links must return, and then carry every stalled decision at once.
+		return 2*failoverTime + s.getFadeWait() + s.request.RideThrough.Seconds()
+	}
+	return failoverTime + s.getFadeWait()
 }
 
 // getFadeWait returns the time after which some member is still in a fade with fadeMissProbability.

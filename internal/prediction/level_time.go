@@ -41,7 +41,11 @@ func (l LevelTime) BoundSum(levelCount float64) float64 {
 
 // Cutoffs is a level schedule in seconds from the start of the levels: level j must exist by
 // Slack + j*Step, and by Last.
-type Cutoffs struct{ Slack, Step, Last float64 }
+type Cutoffs struct {
+	Slack, Step, Last float64
+	// GetGain, unless nil, returns the time that the levels up to a threshold gain if Last requires it.
+	GetGain func(threshold float64) float64
+}
 
 // GetBoundSlack returns the least Cutoffs.Slack with which step stays above BoundSum for rounds levels.
 func (l LevelTime) GetBoundSlack(rounds int, step float64) float64 {
@@ -75,7 +79,11 @@ func (l LevelTime) PredictGo(rounds int, cutoffs Cutoffs) float64 {
 		threshold := (float64(point)+0.5)*float64(rounds)/float64(pointCount) + 0.5
 		mean, deviation := threshold*l.Mean, math.Sqrt(variance*threshold+l.Error*l.Error*threshold*threshold)
 		gap := cutoffs.Slack + threshold*cutoffs.Step - mean
-		miss := getNormalTail(min(gap, cutoffs.Last-mean) / deviation)
+		var gain float64
+		if cutoffs.GetGain != nil {
+			gain = cutoffs.GetGain(threshold)
+		}
+		miss := getNormalTail(min(gap, cutoffs.Last-mean+gain) / deviation)
 		if cutoffs.Slack < cutoffs.Last {
 			// A path that ends x below the line has crossed it with probability exp(-rate*x), whatever its drift.
 			rate := 2 * cutoffs.Slack / (variance * threshold)

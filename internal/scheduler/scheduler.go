@@ -87,6 +87,7 @@ type Scheduler struct {
 	utilization          float64
 	messageShare         float64
 	deliveryShare        float64
+	towerRate            float64
 	// copyCount is about the number of frames that a value takes under the current loss.
 	copyCount           float64
 	period, periodStart time.Duration
@@ -137,6 +138,9 @@ func (s *Scheduler) SetFloor(intervalScale float64) { s.floor = intervalScale }
 
 // GetUtilization returns the recently used share of the capacity.
 func (s *Scheduler) GetUtilization() float64 { return s.utilization }
+
+// GetTowerRate returns the bytes per second of a relay's recent traffic on its tower, in the fuller direction.
+func (s *Scheduler) GetTowerRate() float64 { return s.towerRate }
 
 // Schedule makes flow due at dueAt, or stops it for clock.Never. When several flows wait for the
 // budget, the one with the earliest dueAt+spacing goes first.
@@ -240,6 +244,7 @@ func (s *Scheduler) control(now time.Duration) {
 	if s.capacity.TowerShare > 0 {
 		up, down := t.sent*s.deliveryShare+t.cellReceived/s.deliveryShare, t.received/s.deliveryShare+t.cellSent*s.deliveryShare
 		utilization = max(utilization, max(up, down)/(s.getTowerShare()*s.estimator.share*seconds))
+		s.towerRate += (max(up, down)/seconds - s.towerRate) * min(seconds/meanWindow.Seconds(), 1)
 	}
 	s.utilization += (utilization - s.utilization) * min(periodCount/2, 1)
 	previousShare := s.estimator.share

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/codec"
@@ -40,6 +41,9 @@ type Anomaly struct {
 	LostCapacity float64
 }
 
+// slowdownSteps is the resolution of Advert.Slowdown. It multiplies the time of all rounds, so a scalar is too coarse.
+const slowdownSteps = 64
+
 // Advert is what a station has measured. A member tells its relay only Sync and IsRefusing. A relay
 // tells other relays about its own cell, and its members about all the cells that it knows.
 type Advert struct {
@@ -58,6 +62,8 @@ type Advert struct {
 	// MessageShare of the relay's nominal capacity goes to offers, and DirectShare of its tower share to
 	// levels that bypass it.
 	MessageShare, DirectShare float64
+	// RelayedShare of its tower share carries the relay's own traffic.
+	RelayedShare float64
 	// PeerCount is the number of relays that it exchanges with now, and Sharing the mean number of
 	// decisions on a link to a member.
 	PeerCount int
@@ -82,7 +88,7 @@ func (a *Advert) Append(out []byte) []byte {
 		return out
 	}
 	out = append(out, compressScalar(a.Loss), compressDuration(a.Fade), compressShare(a.MessageShare),
-		compressShare(a.DirectShare), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.IntervalScale), compressScalar(a.Slowdown))
+		compressShare(a.DirectShare), compressShare(a.RelayedShare), byte(min(a.PeerCount, 255)), compressScalar(a.Sharing/sharingUnit), compressDuration(a.Period), compressScalar(a.IntervalScale), byte(min(math.Round(a.Slowdown*slowdownSteps), math.MaxUint8)))
 	for _, class := range a.Classes {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
 	}
@@ -102,9 +108,9 @@ func (a *Advert) Decode(encoded []byte) error {
 	a.IsMeasured, a.IsRefusing, a.IsQueueing = header&1 != 0, header&2 != 0, header&4 != 0
 	if classCount := header >> 3; classCount > 0 {
 		a.Loss, a.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()
-		a.MessageShare, a.DirectShare = expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8())
+		a.MessageShare, a.DirectShare, a.RelayedShare = expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8())
 		a.PeerCount, a.Sharing, a.Period = int(reader.ReadUint8()), sharingUnit*expandScalar(reader.ReadUint8()), readDuration()
-		a.IntervalScale, a.Slowdown, a.Classes = expandScalar(reader.ReadUint8()), expandScalar(reader.ReadUint8()), make([]ClassDelay, classCount)
+		a.IntervalScale, a.Slowdown, a.Classes = expandScalar(reader.ReadUint8()), float64(reader.ReadUint8())/slowdownSteps, make([]ClassDelay, classCount)
 	}
 	for index := range a.Classes {
 		a.Classes[index] = ClassDelay{Mean: readDuration(), Deviation: readDuration(), Sync: readDuration(), SampleCount: int(reader.ReadUint8())}

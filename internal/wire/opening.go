@@ -19,7 +19,7 @@ type Offer struct {
 	Spec  decision.Spec
 	Pace  Pace
 	Route Route
-	// Hubs is the route of the levels. With TopologyArea it is nil.
+	// Hubs is the route of the levels. With TopologyArea it is nil, or the star of the backup hub.
 	Hubs Route
 	// Seals is indexed like the members, and is valid for those in Sealed.
 	Seals  []Seal
@@ -37,7 +37,7 @@ type Invitation struct {
 	Pace Pace
 	// Slack is added to the member's frame interval, since it is faster than the slowest member.
 	Slack time.Duration
-	// Hub is the hub of a star.
+	// Hub is the hub of a star, or the backup hub.
 	Hub fleet.StationID
 	// Spec is nil, and Seal unset, if the member is expected to know the decision.
 	Spec *decision.Spec
@@ -141,7 +141,7 @@ func DecodeOpening(message []byte) (Opening, error) {
 func (i *Invitation) write(w *bitWriter) {
 	i.Pace.write(w, false)
 	w.writeBytes([]byte{compressDuration(i.Slack)})
-	if i.Pace.Topology == TopologyStar {
+	if i.Pace.HasStar() {
 		writeStation(w, i.Hub)
 	}
 	if i.Spec != nil {
@@ -152,7 +152,7 @@ func (i *Invitation) write(w *bitWriter) {
 
 func readInvitation(r *bitReader, spec *decision.Spec) Invitation {
 	i := Invitation{Pace: readPace(r, false), Slack: expandDuration(r.readByte()), Spec: spec}
-	if i.Pace.Topology == TopologyStar {
+	if i.Pace.HasStar() {
 		i.Hub = readStation(r)
 	}
 	if spec != nil {
@@ -181,7 +181,7 @@ func readOffer(r *bitReader, spec *decision.Spec) *Offer {
 	o := &Offer{Spec: *spec, Pace: readPace(r, true), Route: readRoute(r, memberCount), Seals: make([]Seal, memberCount)}
 	if o.Pace.Topology == TopologyFlood {
 		o.Hubs = NewFloodRoute(spec.Members)
-	} else if o.Pace.Topology != TopologyArea {
+	} else if o.Pace.Topology != TopologyArea || o.Pace.HasBackup() {
 		o.Hubs = readRoute(r, memberCount)
 	}
 	o.Sealed = o.Route.readSubset(r, memberCount)

@@ -64,10 +64,13 @@ func (g generator) drawOffer() *Offer {
 	if g.drawBool() {
 		spec.KeyScope = decision.KeyScopeCentres
 	}
+	if o.Pace.Topology == TopologyArea && g.drawBool() {
+		o.Pace.Backup = Backup{FirstLevel: protocol.Level(1 + g.IntN(spec.Rounds)), LevelTime: drawTime(), Interval: drawTime()}
+	}
 	o.Pace.Quantize()
 	if o.Pace.Topology == TopologyFlood {
 		o.Hubs = NewFloodRoute(members)
-	} else if o.Pace.Topology != TopologyArea {
+	} else if o.Pace.Topology != TopologyArea || o.Pace.HasBackup() {
 		o.Hubs = g.drawRoute(len(members))
 	}
 	for index := range o.Sealed.Indexes() {
@@ -86,12 +89,12 @@ func (g generator) drawOpening() Opening {
 	switch pace := offer.Pace; {
 	case o.Role == RoleRelay:
 		i := &o.Invitation
-		i.Pace = Pace{Topology: pace.Topology, IsLossy: pace.IsLossy, LevelTime: pace.LevelTime, FixedTime: pace.FixedTime, Interval: pace.Interval}
+		i.Pace = Pace{Topology: pace.Topology, IsLossy: pace.IsLossy, LevelTime: pace.LevelTime, FixedTime: pace.FixedTime, Interval: pace.Interval, Backup: pace.Backup}
 		i.Slack = expandDuration(byte(g.Uint32()))
 		if pace.Topology != TopologyArea {
 			i.Pace.Period = pace.Period
 		}
-		if pace.Topology == TopologyStar {
+		if pace.HasStar() {
 			i.Hub = offer.Hubs[0].Relay
 		}
 		if g.drawBool() {
@@ -179,7 +182,7 @@ func TestOpeningRejectsInvalidRolesAndRoutes(t *testing.T) {
 		offer := newGenerator().drawOffer()
 		offer.Spec.Members, offer.Route = offer.Spec.Members[:2], Route{{Relay: 1, Members: 3}, {Relay: 2}, {Relay: 3}}
 		offer.Spec.ID = decision.NewID(time.UnixMilli(1), offer.Spec.Members[0], [decision.IDRandomBytes]byte{})
-		offer.Pace.Topology, offer.Hubs, offer.Seals, offer.Sealed = TopologyArea, nil, make([]Seal, 2), 0
+		offer.Pace.Topology, offer.Pace.Backup, offer.Hubs, offer.Seals, offer.Sealed = TopologyArea, Backup{}, nil, make([]Seal, 2), 0
 		opening := Opening{Role: RoleInitiator, ID: offer.Spec.ID, Offer: offer}
 		requireOpeningRoundTrip(t, opening)
 		corrupt(&opening)
@@ -203,7 +206,7 @@ func TestLargestOfferFitsOneMessage(t *testing.T) {
 	spec.Action, spec.Rounds, spec.RetryOf, spec.PriorBound, spec.PredictedGo = strings.Repeat("a", decision.MaxActionBytes), protocol.MaxRounds, spec.ID, 1, 0
 	const span = decision.MaxDeadline / 4
 	spec.VoteBy, spec.CommitAt, spec.SettleAt, spec.CloseAt, spec.Deadline = span, 2*span, 2*span, 3*span, 4*span
-	offer.Pace.Topology, offer.Hubs, offer.Seals, offer.Sealed = TopologyWired, offer.Route, make([]Seal, protocol.MaxMembers), math.MaxUint64
+	offer.Pace.Topology, offer.Pace.Backup, offer.Hubs, offer.Seals, offer.Sealed = TopologyWired, Backup{}, offer.Route, make([]Seal, protocol.MaxMembers), math.MaxUint64
 	coverage := &Coverage{Served: math.MaxUint64, Forwarded: math.MaxUint64, Requested: math.MaxUint64}
 	if size := len(requireOpeningRoundTrip(t, Opening{Role: RolePeer, ID: spec.ID, Offer: offer, Coverage: coverage})); size > maxOfferBytes {
 		t.Errorf("the largest offer has %d bytes, expected at most %d", size, maxOfferBytes)

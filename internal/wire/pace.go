@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // Topology says how a decision's levels travel. Everything else always travels through the area relays.
@@ -36,6 +37,8 @@ type Pace struct {
 	// Period, unless zero, is the spacing of the times at which area relays release levels together.
 	// For a star or a flood it is the least mean time per level, which bounds their traffic.
 	Period time.Duration
+	// Backup is zero unless the area route has a backup hub.
+	Backup Backup
 
 	// The fields below reach relays only.
 
@@ -56,6 +59,26 @@ type Pace struct {
 	// Reserve is how long before the settle period the last level is due.
 	Reserve time.Duration
 }
+
+// A lossy decision that would miss its last cutoff may multiply its intervals by CatchUpIntervalRatio, in the
+// last CatchUpRoundShare of its rounds.
+const CatchUpIntervalRatio, CatchUpRoundShare = 0.5, 0.5
+
+// Backup is the pace of a star that takes over the last levels of the area route if they are late.
+type Backup struct {
+	// FirstLevel is the level before which it does not start.
+	FirstLevel          protocol.Level
+	LevelTime, Interval time.Duration
+}
+
+// BackupLeadLevels is how many levels ahead of its need a backup hub starts, since it has to invite the members.
+const BackupLeadLevels = 2
+
+// HasBackup reports whether the area route has a backup hub.
+func (p *Pace) HasBackup() bool { return p.Backup.FirstLevel > 0 }
+
+// HasStar reports whether one member is the hub of all others, for all levels or as a backup.
+func (p *Pace) HasStar() bool { return p.Topology == TopologyStar || p.HasBackup() }
 
 // MaxOfferTime limits Pace.OfferTime, and so how long a hub's channel may precede a member's invitation.
 const MaxOfferTime = 2 * time.Minute
@@ -88,6 +111,13 @@ func (p *Pace) write(w *bitWriter, isForRelay bool) {
 	if isForRelay || p.Topology != TopologyArea {
 		w.writeBytes([]byte{compress(p.Period)})
 	}
+	if p.Topology == TopologyArea {
+		w.writeBool(p.HasBackup())
+	}
+	if p.HasBackup() {
+		w.writeSized(uint64(p.Backup.FirstLevel - 1))
+		w.writeBytes([]byte{compressPositive(p.Backup.LevelTime), compressPositive(p.Backup.Interval)})
+	}
 	if isForRelay {
 		w.writeBool(p.HasRoot)
 		w.writeBool(p.IsUrgent)
@@ -104,6 +134,9 @@ func readPace(r *bitReader, isForRelay bool) Pace {
 	p.FixedTime, p.Interval = read(), readPositive()
 	if isForRelay || p.Topology != TopologyArea {
 		p.Period = read()
+	}
+	if p.Topology == TopologyArea && r.readBool() {
+		p.Backup = Backup{FirstLevel: protocol.Level(1 + min(r.readSized(), protocol.MaxRounds)), LevelTime: readPositive(), Interval: readPositive()}
 	}
 	if isForRelay {
 		p.HasRoot, p.IsUrgent = r.readBool(), r.readBool()

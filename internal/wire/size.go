@@ -16,8 +16,8 @@ const (
 	fixedInvitationBytes = 30
 	// relayPaceBytes is the rest of the pace, the length of the route and the set of seals.
 	relayPaceBytes = 9
-	// hubBytes is Invitation.Hub.
-	hubBytes = 2
+	// hubBytes is Invitation.Hub, and backupBytes is Pace.Backup.
+	hubBytes, backupBytes = 2, 4
 	// retryBytes is Spec.RetryOf and Spec.PriorBound.
 	retryBytes = 17
 	sealBytes  = len(Seal{})
@@ -25,13 +25,21 @@ const (
 
 // GetInvitationBytes returns about how long the invitation to one member of the offer is.
 func (o *Offer) GetInvitationBytes() int {
+	if o.Pace.HasStar() {
+		return o.getCommonBytes() + hubBytes
+	}
+	return o.getCommonBytes()
+}
+
+// getCommonBytes returns the part that an invitation and an offer have in common, with one seal.
+func (o *Offer) getCommonBytes() int {
 	var buffer [128]byte
 	w := bitWriter{out: buffer[:0]}
 	writeMembers(&w, o.Spec.Members)
 	writeText(&w, o.Spec.Action)
 	size := fixedInvitationBytes + len(w.finish()) + sealBytes
-	if o.Pace.Topology == TopologyStar {
-		size += hubBytes
+	if o.Pace.HasBackup() {
+		size += backupBytes
 	}
 	if !o.Spec.RetryOf.IsZero() {
 		size += retryBytes
@@ -44,7 +52,7 @@ func (o *Offer) GetInvitationBytes() int {
 
 // GetOfferBytes returns about how long the offer to a relay is, with sealCount seals.
 func (o *Offer) GetOfferBytes(sealCount int) int {
-	size := o.GetInvitationBytes() + relayPaceBytes + o.Route.getBytes(len(o.Spec.Members)) + (sealCount-1)*sealBytes
+	size := o.getCommonBytes() + relayPaceBytes + o.Route.getBytes(len(o.Spec.Members)) + (sealCount-1)*sealBytes
 	if o.Hubs != nil && o.Pace.Topology != TopologyFlood {
 		size += o.Hubs.getBytes(len(o.Spec.Members))
 	}

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/report"
+)
+
+// Each floor is above the GO rate without the mechanism that names it. journal/late-decisions.md has both figures.
+func TestGoRateFloors(t *testing.T) {
+	for name, test := range map[string]struct {
+		scenario  string
+		minGoRate float64
+	}{
+		"shorter intervals for late decisions": {`{duration: 15s, fleet: {stations: 160, towers: 4, tower_rate: 3Mbit},
+			load: {rate: 24, rounds: 50, deadline: 14500ms}}`, 0.97},
+		"backup hub": {`{duration: 40s, fleet: {stations: 120, towers: 3, links: [{class: cellular, share: 1, delay: 30ms, jitter: 10ms, rate: 1Mbit}]},
+			load: {rate: 10, group_size: {min: 25, max: 30}, rounds: 50, deadline: 13500ms}}`, 0.33},
+		"room for a burst of stars": {`{duration: 2s, fleet: {stations: 50, towers: 2},
+			load: {rate: [{at: 1s, rate: 1000}, {at: 1022ms, rate: 0}], group_size: {min: 5, max: 5}, spread: 0, rounds: 100}}`, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := report.New(checkRun(t, Config{World: expandScenario(t, test.scenario)}))
+			if *r.GoRate < test.minGoRate || len(r.ViolationList) > 0 {
+				t.Errorf("the GO rate is %g with the violations %v, expected at least %g and none", *r.GoRate, r.ViolationList, test.minGoRate)
+			}
+		})
+	}
+}
