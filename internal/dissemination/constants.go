@@ -65,10 +65,6 @@ const (
 	lateOfferLevels  = 6
 	lateOfferBacklog = 1200
 	lateAssurance    = 1
-	// The invitations and offers of late decisions, of about lateMessageBytes with their repeats, take
-	// lateShare of a relay's link.
-	lateMessageBytes = 120
-	lateShare        = 0.35
 	// areaProbeCount members of a lost relay are probed, to tell its death from that of its tower.
 	areaProbeCount = 2
 	// overdueLevels level times without a new level make a relay probe the stations that it waits for.

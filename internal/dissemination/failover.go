@@ -26,8 +26,6 @@ type failover struct {
 	missing, unreachable protocol.MemberSet
 	// root is nil unless the route has one; see root.go.
 	root *peerEdge
-	// isDeferred means that the offer waits in the lateQueue, so the relay has invited nobody.
-	isDeferred bool
 	// probedAt is when the relay last probed the stations that a level was waiting for.
 	probedAt time.Duration
 }
@@ -62,14 +60,10 @@ func (r *relay) getAwaited() protocol.MemberSet {
 // reviewCoverage applies the failover rules. publishToPeers then sends the resulting requests.
 func (r *relay) reviewCoverage(now clock.Now) {
 	r.missing = 0
-	if r.isDeferred && r.voted.Covers(r.getAssigned()) {
-		// A helper has invited the members, and gives them back now.
-		r.endDeferral(now)
-	}
 	if r.getAwaited() == 0 || r.isRefusing() {
 		return
 	}
-	if r.node.isolation.isRecovering(now) || r.isDeferred {
+	if r.node.isolation.isRecovering(now) {
 		r.restartAttempts(now)
 		return
 	}

@@ -82,7 +82,6 @@ type Node struct {
 	activeCount int
 	isDraining  bool
 	isolation   isolation
-	lateQueue   lateQueue
 	notices     []Notice
 }
 

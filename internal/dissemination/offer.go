@@ -131,10 +131,6 @@ func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Openi
 	}
 	r.reservation, r.isConfirmed = grant.Reservation, opening.IsConfirmed
 	r.isQueued = r.reservation.IsWaiting()
-	if isLate && r.getAssigned()&offer.Sealed != 0 && now.Mono < r.pacer.voteBy {
-		// A later offer is for a relay that has restarted, and its members have voted.
-		r.node.deferStart(now, r)
-	}
 	r.setPhase(now, phaseVotes)
 	reportDueAt := r.partialAt
 	if !offer.Pace.IsLossy {
@@ -157,7 +153,6 @@ func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Openi
 
 func (r *relay) invite(now clock.Now, e *memberEdge) {
 	switch member := r.offer.Spec.Members[e.index]; {
-	case r.isDeferred:
 	case member == r.id.Initiator():
 		// The initiator's channel carries its NO after a refusal, which saves the other invitations.
 		r.sendInvitation(now, e, 0)

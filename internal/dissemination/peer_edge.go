@@ -212,7 +212,7 @@ func (r *relay) getCoverage(now clock.Now, e *peerEdge) wire.Coverage {
 // needsOffer reports whether it falls to this relay to pass the offer to the peer.
 func (r *relay) needsOffer(now clock.Now, e *peerEdge) bool {
 	switch {
-	case r.getAwaited() == 0 || r.isDeferred:
+	case r.getAwaited() == 0:
 		return false
 	case e.isRefused:
 		return r.isConfirmed && e.offerState == offerRefusable
@@ -242,7 +242,7 @@ func (r *relay) getDueSeals(e *peerEdge) protocol.MemberSet {
 // maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
 func (r *relay) maintainChannel(now clock.Now, e *peerEdge) {
 	needsOffer, hasChannel := r.needsOffer(now, e), e.getChannel() != nil
-	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || r.getAwaited() == 0 || r.isDeferred || e.isBehindRoot) {
+	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || r.getAwaited() == 0 || e.isBehindRoot) {
 		return
 	}
 	coverage := r.getCoverage(now, e)
