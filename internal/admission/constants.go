@@ -11,6 +11,9 @@ const (
 	maxShare = 0.95
 	// MaxFrameShare is the part of it that levels may take, so that offers always move.
 	MaxFrameShare = 0.85
+	// Without a guarantee the levels keep at most maxLossyFrameShare from messages. Fewer decisions would barely speed
+	// them up, since they share frames, and the prediction refuses once they are too slow.
+	maxLossyFrameShare = 0.45
 	// maxStreams is the most decisions on a link. Those beyond wire.MaxSlots send each level in full.
 	maxStreams = 2 * wire.MaxSlots
 	// guaranteedMessageShare of what the levels leave is promised to offers. The rest covers the offers

@@ -188,7 +188,5 @@ func (c Capacity) getTimes(links []LinkCost, getBytes func(*LinkCost) Bytes) (ti
 
 // GetMessageShare returns the share that messages can count on beside frameShare.
 func GetMessageShare(frameShare float64) float64 {
-	return guaranteedMessageShare * getFreeShare(frameShare)
+	return guaranteedMessageShare * (maxShare - min(frameShare, MaxFrameShare))
 }
-
-func getFreeShare(frameShare float64) float64 { return maxShare - min(frameShare, MaxFrameShare) }

@@ -26,7 +26,7 @@ type Ledger struct {
 	guaranteedCount int
 	// busyUntil is until when a decision that barely fitted, or did not, makes the relay report that it is queueing.
 	busyUntil time.Duration
-	// offers is the offers' work per second, refused ones included, and messages all admitted work.
+	// offers is the offers' work per second, refused ones included, and messages the admitted work that has left the queue.
 	offers, messages workRate
 	// forecast is the memory of newLinkForecast.
 	forecast linkForecast
@@ -91,8 +91,9 @@ func (l *Ledger) SetMeasurements(now time.Duration, capacityShare, intervalScale
 func (l *Ledger) getMessageShares(frames Shares, isGuaranteed bool) work {
 	link, tower := GetMessageShare(frames.Link), GetMessageShare(frames.Tower)
 	if !isGuaranteed {
-		// Only a guarantee rests on the reserved frames and needs a margin. Otherwise the frames sent so far count.
-		link, tower = getFreeShare(frames.Link*l.frameRatio), getFreeShare(frames.Tower*l.frameRatio)
+		// Only a guarantee rests on the reserved frames and needs a margin. Otherwise messages grow until the
+		// interval scale is 1.
+		link, tower = 1-min(frames.Link*l.frameRatio, maxLossyFrameShare), 1-min(frames.Tower*l.frameRatio, maxLossyFrameShare)
 	}
 	limit := l.capacityShare * GetMessageShare(0)
 	return work{min(link, limit), min(tower, limit)}
@@ -159,7 +160,7 @@ func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced 
 		// A forced decision must not make the admitted ones late.
 		r.cost.DueAt = max(cost.DueAt, l.queue.waiting[count-1].cost.DueAt)
 	}
-	l.messages.add(now, r.offer.add(r.deferred))
+	l.messages.add(now, r.offer)
 	l.applyFrames(r, 1)
 	for _, entry := range r.entries {
 		l.enqueueOnLink(now, entry.account, entry.offer)
@@ -192,6 +193,7 @@ func (l *Ledger) newReservation(id decision.ID, cost Cost) *Reservation {
 }
 
 func (l *Ledger) dispatchToLinks(now time.Duration, r *Reservation) {
+	l.messages.add(now, r.deferred)
 	for index := range r.entries {
 		entry := &r.entries[index]
 		entry.at = l.enqueueOnLink(now, entry.account, entry.deferred)

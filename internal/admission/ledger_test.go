@@ -194,9 +194,9 @@ func TestLevelsThatRunAheadYieldMoreToMessages(t *testing.T) {
 	cost.IsLossy = true
 	reserve(l, 0, cost)
 	reservedShare := l.GetUsage(0).FrameShare
-	for intervalScale, levelShare := range map[float64]float64{0.25: 0.25, 1: reservedShare, 2: reservedShare} {
+	for intervalScale, levelShare := range map[float64]float64{0.25: 0.25, 0.4: 0.4, 2: maxLossyFrameShare} {
 		l.SetMeasurements(time.Minute, 1, intervalScale)
-		require.Near(t, "the messages' share", l.queue.shares.link, maxShare-levelShare, 1e-9)
+		require.Near(t, "the messages' share", l.queue.shares.link, 1-levelShare, 1e-9)
 	}
 	reserve(l, time.Minute, makeCost(1, 0))
 	l.SetMeasurements(time.Minute, 1, 0.25)
