@@ -65,15 +65,14 @@ func (o *origin) answer(value wire.Value) {
 }
 
 // runTimer ends the wait for an answer. Under loss silence is no sign of overload, so the decision
-// goes ahead; a guarantee needs every relay's word. So does a star or a flood in a surge, which shares no frames.
+// goes ahead; a guarantee needs every relay's word.
 func (o *origin) runTimer(now clock.Now) {
-	hasOwnLinks := o.offer.Pace.Topology == wire.TopologyStar || o.offer.Pace.Topology == wire.TopologyFlood
 	switch {
 	case o.lostAt != clock.Never:
 		o.reviewLoss(now)
 	case o.isAnswered:
 		o.close()
-	case !o.offer.Pace.IsLossy, hasOwnLinks && o.node.host.IsQueueing():
+	case !o.offer.Pace.IsLossy:
 		o.answer(wire.Value{Kind: wire.KindRefused})
 		o.close()
 	default:

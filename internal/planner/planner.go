@@ -166,7 +166,8 @@ func (p *Planner) chooseSchedule(request Request, conditions *prediction.Conditi
 			best = c.solve().chooseOver(best)
 		}
 	}
-	if g.capacityShare < 1 {
+	// Under loss the relays' shared frames take all that a surge leaves, so links of its own would slow every other decision.
+	if g.capacityShare < 1 || conditions.IsQueueing && area.isLossCertain() {
 		return best
 	}
 	if !isFree && (!best.isFeasible || best.predictedGo < decision.DefaultMinGo) {
