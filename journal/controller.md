@@ -27,7 +27,7 @@ The short wait lets that news arrive, and delays only proposals that meet a conf
 An order by a hash of the ID would be fair within a millisecond, but would let a new proposal cancel one that was scheduled long before. A lock inside
 the stations was not built either, since they do not know which actions share equipment.
 
-### A later measurement fails on admission
+### A burst of floods filled the ledgers
 
 At c1515c7 the same test missed its limit of 98. One run of each, on real processes on 4 cores:
 
@@ -50,8 +50,9 @@ about 20 requests for 100 rounds and 5 members within 22 ms.
 |---|---|---|---|---|---|
 | 95e6738 | 91 | 15.2 s | 41 of 400 | 94 of 100 | 90 of 100 |
 | No star or flood for a gain in time alone | 0 | 26.0 s | 0 of 2,200 | 100 of 100 | 99 of 100; 298, 300, 300 of 300 |
+| **An optional star or flood needs room for a burst of them** (7e33053) | 0 | Not measured | 1 of 1,200 | 100, 100, 100 of 100 | 100, 100, 100 of 100 |
 
-The 3 pairs that were then lost were mutual vetoes. In the two that were traced, the later decision's veto reached four members within a second, and the fifth only
+The 3 pairs that the second row lost were mutual vetoes. In the two that were traced, the later decision's veto reached four members within a second, and the fifth only
 after the earlier one's `vote_by`, 1.8 to 1.9 s after its creation. That member cannot vote yes while the later decision might still switch. A shorter grace time would
 leave it up to 0.45 s more, but would bring back the faults that the grace time removed, so it is unchanged.
 
