@@ -30,7 +30,7 @@ const (
 const clientExitCodeHelp = `Exit codes: 0 success or GO, 1 other failure, 2 invalid usage or request, 3 NO-GO,
 4 abstained, 5 no saved outcome, 6 busy, 7 infeasible, 8 station not ready or unreachable,
 9 not found, 10 conflict, too late or too early, 11 wrong token, 12 may have been opened,
-13 group uncertain, 14 split, 15 a member did not switch, 16 unconfirmed.
+13 group uncertain, 14 split, 15 failed, missed or conflicting result, 16 unconfirmed.
 After 3 and 4 no member switches. After 5 and 12 to 16 some may: do not retry blindly.`
 
 var exitCodeByErrorCode = map[client.ErrorCode]int{
@@ -79,6 +79,10 @@ func classifyDecision(d client.Decision, needsConfirmation bool) (code int, warn
 	switch {
 	case d.Group == client.GroupSplit:
 		return exitCodeSplit, "the group split" + advice
+	case len(d.ConflictingResultBy) > 0:
+		return exitCodeNotSwitched, "a controller reported a conflicting result" + advice
+	case d.Confirmation == client.ConfirmationCompleted && len(d.MissedBy) > 0:
+		return exitCodeNotSwitched, "a member may have switched outside the execution window" + advice
 	case d.Confirmation == client.ConfirmationCompleted:
 		return 0, ""
 	case !d.Outcome.IsSaved():
