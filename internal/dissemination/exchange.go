@@ -164,8 +164,11 @@ func (x *exchange) doClaimsShareTime(now clock.Now) bool {
 // doesRouteShareTime checks the other relays' clocks before level 1. A standby checks them at every level,
 // since no other relay has checked its own.
 func (x *exchange) doesRouteShareTime(now clock.Now) bool {
-	for index := 0; (x.state.Level == 0 || x.getAssigned() == 0) && index < min(len(x.offer.Route), len(x.route)); index++ {
-		if index != x.selfIndex && x.route[index].Members != 0 && !x.node.host.SharesTime(now, x.route[index].Relay) {
+	if x.state.Level > 0 && x.getAssigned() != 0 {
+		return true
+	}
+	for index, assignment := range x.route {
+		if index != x.selfIndex && assignment.Members != 0 && !x.node.host.SharesTime(now, assignment.Relay) {
 			return false
 		}
 	}
