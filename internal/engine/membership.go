@@ -186,7 +186,7 @@ func (m *membership) setTimerOrRetire(now clock.Now) {
 		wakeAt = min(m.getCloseAt(), m.getNextClaimAttempt(now))
 	case now.Mono < m.getExecuteAt():
 		wakeAt = m.getExecuteAt()
-	case m.record.Execution == decision.ExecutionScheduled && m.lagFoundAt != 0:
+	case m.record.Execution == decision.ExecutionScheduled && m.hasLag:
 		wakeAt = now.Mono + claimRetryInterval
 	case m.record.Execution == decision.ExecutionScheduled, m.record.Execution == decision.ExecutionDue:
 		wakeAt = m.getExecuteNotAfter() + 1

@@ -25,11 +25,11 @@ const (
 func (m *membership) removeLag(now clock.Now) {
 	lag := m.engine.clocks.GetLag(m.readTimerClock(now), m.pausedTime)
 	if lag > m.engine.settings.MaxClockError {
-		m.lagFoundAt = now.Mono
+		m.lagFoundAt, m.hasLag = now.Mono, true
 		m.engine.network.RefreshClockSamples(now, now.Mono)
 	}
 	// Queued samples prove a pause in increments, and the last ones can sum to less than MaxClockError.
-	if m.lagFoundAt != 0 {
+	if m.hasLag {
 		m.createdAt, m.pausedTime = m.createdAt-lag, m.pausedTime+lag
 	}
 }
@@ -38,7 +38,7 @@ func (m *membership) removeLag(now clock.Now) {
 func (m *membership) mayHaveMoreLag(now clock.Now) bool {
 	e := m.engine
 	// A peer that was first sampled after the pause shows the rest of it only by its wall clock.
-	return m.lagFoundAt != 0 && (!e.network.RefreshClockSamples(now, m.lagFoundAt) || e.clocks.GetWallLag(m.readTimerClock(now)) > e.settings.MaxClockError)
+	return m.hasLag && (!e.network.RefreshClockSamples(now, m.lagFoundAt) || e.clocks.GetWallLag(m.readTimerClock(now)) > e.settings.MaxClockError)
 }
 
 // schedulePauseCheck asks for clock samples just before the execution. That time depends on the
@@ -105,7 +105,7 @@ func (e *Engine) hasPeerAnsweredSince(now clock.Now, since time.Duration) bool {
 // expediteExecutionChecks applies a new clock sample at once, because a restart would discard it.
 func (e *Engine) expediteExecutionChecks(now clock.Now) {
 	for _, m := range e.watched {
-		if m.record.IsTimeUnverified || m.lagFoundAt != 0 || e.clocks.GetPausedTime()-m.pausedTime > e.settings.MaxClockError {
+		if m.record.IsTimeUnverified || m.hasLag || e.clocks.GetPausedTime()-m.pausedTime > e.settings.MaxClockError {
 			e.timers.Expedite(&m.pauseTimer, now.Mono)
 		}
 	}

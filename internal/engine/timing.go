@@ -13,8 +13,9 @@ type timing struct {
 	createdAt time.Duration
 	// pausedTime is the part of the station's paused time that createdAt allows for.
 	pausedTime time.Duration
-	// lagFoundAt is when a pause last moved createdAt, or zero.
+	// lagFoundAt is when a pause last moved createdAt, if hasLag.
 	lagFoundAt time.Duration
+	hasLag     bool
 
 	// The other fields are set only for a decision from before the start.
 
