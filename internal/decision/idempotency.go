@@ -123,5 +123,5 @@ func (s *Spec) CodeTagFields(c *codec.Coder) {
 
 // MaySwitch reports whether the decision has switched equipment or still may, for all that v proves.
 func (v *View) MaySwitch() bool {
-	return v.Group != protocol.GroupAllNoGo && !v.hasEveryMemberFailed && !v.Spec.Test
+	return (v.Group != protocol.GroupAllNoGo && !v.hasEveryMemberFailed || v.Resolution.HasSwitched()) && !v.Spec.Test
 }

@@ -35,6 +35,9 @@ func (r *Resolution) Code(c *codec.Coder) {
 // GetExplained returns the members whose failure to switch the operator knew of. That of any other member is a new alarm.
 func (r *Resolution) GetExplained() protocol.MemberSet { return r.Failed | r.KnownFailed }
 
+// HasSwitched reports whether the operator entered some member as switched. r may be nil.
+func (r *Resolution) HasSwitched() bool { return r != nil && r.Switched != 0 }
+
 // SelectResolution returns the earlier one, so that all nodes agree if two centres resolve a decision
 // at once. Either may be nil. If they are equal it returns held.
 func SelectResolution(held, received *Resolution) *Resolution {

@@ -61,7 +61,7 @@ func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 	for _, other := range conflicts {
 		// Of two open attempts every member prefers the later, so that they do not wait for each other.
 		isPreferred := other.Outcome == protocol.OutcomeNone && decision.CompareIDs(other.Spec.ID, id) > 0
-		if isPreferred || other.Outcome == protocol.OutcomeGo || other.Group == protocol.GroupSplit || other.HasConflictingResult {
+		if isPreferred || other.Outcome == protocol.OutcomeGo || other.Group == protocol.GroupSplit || other.VoidsRetries() {
 			m.voteNoAsDuplicate(now, other.Spec.ID)
 			return nil
 		}
@@ -85,6 +85,17 @@ func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 		m.deferYes(now, awaited)
 	}
 	return nil
+}
+
+// cancelOtherAttempts votes NO, where that is still possible, in the other live attempts of an action that has switched equipment.
+func (e *Engine) cancelOtherAttempts(now clock.Now, switched *decision.Spec) {
+	for _, tag := range append(switched.ListOwnTags(), switched.GetActionTag()) {
+		for _, m := range slices.Clone(e.liveByTag[tag]) {
+			if !switched.Test && !m.record.Spec.Test && m.record.Spec.ID != switched.ID && m.member.CanCancel() {
+				m.voteNoAsDuplicate(now, switched.ID)
+			}
+		}
+	}
 }
 
 func (m *membership) voteNoAsDuplicate(now clock.Now, other decision.ID) {

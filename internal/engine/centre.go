@@ -41,6 +41,9 @@ func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.
 	err := h.reconciler.Resolve(h.correctClock(now), id, resolution)
 	if err == nil {
 		h.awaitSave(id)
+		if view, getErr := h.Get(now, id); getErr == nil && resolution.HasSwitched() {
+			h.cancelOtherAttempts(now, &view.Spec)
+		}
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -35,6 +36,10 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 	}
 	if err == nil {
 		e.awaitSave(id)
+	} else if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeConflict && result == decision.ResultSwitched {
+		if view, getErr := e.Get(now, id); getErr == nil {
+			e.cancelOtherAttempts(now, &view.Spec)
+		}
 	}
 	return err
 }

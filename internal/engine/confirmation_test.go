@@ -214,3 +214,48 @@ func TestConflictingResultIsSavedAndStopsRetries(t *testing.T) {
 		f.requireNoGo(1, retry, decision.ReasonDuplicate, 1)
 	}
 }
+
+// failEverywhere returns a decision in which every member has reported failed, with key if that is not empty.
+func (f *testFleet) failEverywhere(key string, members ...int) decision.ID {
+	request := f.buildRequest(members...)
+	request.IdempotencyKey = key
+	id := f.open(members[0], request)
+	f.advanceToDeadline(id, -10*time.Millisecond)
+	for _, member := range members {
+		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultControllerOutage, Mode: history.OutageHang, For: 3 * time.Second}, member)
+	}
+	f.advanceToDeadline(id, 100*time.Millisecond)
+	for _, member := range members {
+		require.NoError(f.t, f.reportResult(member, id, decision.ResultFailed))
+	}
+	f.advance(5 * time.Second)
+	return id
+}
+
+func TestEvidenceOfSwitchingStopsOpenAndLaterRetries(t *testing.T) {
+	for _, isManual := range []bool{false, true} {
+		for _, key := range []string{"", "first"} {
+			f, members := startFleet(t, 3, nil), listIndexes(3)
+			id := f.failEverywhere(key, members...)
+			request := f.buildRequest(members...)
+			request.RetryOf, request.Deadline = id, 30*time.Second
+			retry := f.open(0, request)
+			f.advance(2 * time.Second)
+			require.Equal(t, "vote in the retry", f.getView(1, retry).Vote, protocol.VoteYes)
+			if isManual {
+				f.callEngine(1, func(now clock.Now, e *engine.Engine) {
+					require.NoError(t, e.ResolveAsCentre(now, id, &decision.Resolution{By: "operator", At: now.Wall, Switched: protocol.OnlyMember(2)}))
+				})
+			} else {
+				requireCode(t, "second result", f.reportResult(1, id, decision.ResultSwitched), decision.CodeConflict)
+			}
+			f.advanceToDeadline(retry, time.Second)
+			f.requireNoGo(1, retry, decision.ReasonDuplicate, 1)
+			_, err := f.tryOpen(1, request)
+			requireCode(t, "retry at that member", err, decision.CodeConflict)
+			retry = f.open(0, request)
+			f.advanceToDeadline(retry, time.Second)
+			f.requireNoGo(1, retry, decision.ReasonDuplicate, 1)
+		}
+	}
+}

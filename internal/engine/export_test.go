@@ -28,3 +28,8 @@ func (e *Engine) SyncBatch(now clock.Now) {
 		e.CompleteSync(now, nil)
 	}
 }
+
+// ResolveAsCentre applies a resolution as if a control centre had sent it.
+func (e *Engine) ResolveAsCentre(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
+	return centreHost{e}.Resolve(now, id, resolution)
+}

@@ -73,20 +73,20 @@ func (r *Reconciler) ListConflicts(spec *decision.Spec) ([]*decision.Record, err
 	for _, attempt := range attempts {
 		isRetried[attempt.Spec.RetryOf] = true
 	}
-	// A first attempt without a key has no tag, and a conflicting result voids its proof.
+	// A first attempt without a key has no tag, and its proof may have become void.
 	for _, id := range slices.SortedFunc(maps.Keys(isRetried), decision.CompareIDs) {
 		if id.IsZero() || id.HasKey() {
 			continue
 		}
 		if record, err := r.loadRecord(id); err != nil {
 			return nil, err
-		} else if record != nil && record.HasConflictingResult {
+		} else if record != nil && record.VoidsRetries() {
 			attempts = append(attempts, record)
 		}
 	}
 	return slices.DeleteFunc(attempts, func(attempt *decision.Record) bool {
 		id, view := attempt.Spec.ID, decision.NewView(attempt, r.config.Self)
 		mayHaveYes := attempt.Vote == protocol.VoteYes || r.host.IsLive(id) || r.predatesLoss(id)
-		return !attempt.HasConflictingResult && (!mayHaveYes || isRetried[id] || !view.MaySwitch())
+		return !attempt.VoidsRetries() && (!mayHaveYes || isRetried[id] || !view.MaySwitch())
 	}), nil
 }
