@@ -94,6 +94,7 @@ func (l *Ledger) getMessageShares(frames Shares, isGuaranteed bool) work {
 		// Only a guarantee rests on the reserved frames and needs a margin. Otherwise messages grow until the
 		// interval scale is 1.
 		link, tower = 1-min(frames.Link*l.frameRatio, maxLossyFrameShare), 1-min(frames.Tower*l.frameRatio, maxLossyFrameShare)
+		link, tower = link*l.capacityShare, tower*l.capacityShare
 	}
 	limit := l.capacityShare * GetMessageShare(0)
 	return work{min(link, limit), min(tower, limit)}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -17,6 +18,8 @@ type capacityEstimator struct {
 	// decreasedShare is the share as of decreasedAt, the last time that a queue was seen.
 	decreasedShare float64
 	decreasedAt    time.Duration
+	// queuedShare is the share before the last decrease.
+	queuedShare float64
 	// holdUntil is when the last decrease can first show in a round trip.
 	holdUntil time.Duration
 	// delays holds the samples since the last update, and tolerance and roundTrip are those of the newest.
@@ -73,8 +76,10 @@ func (e *capacityEstimator) update(now time.Duration, usedShare, bytesPerSecond 
 		e.delays = e.delays[:0]
 	}
 	if e.share < 1 {
-		recovery := float64(now-e.decreasedAt) / float64(capacityRecoveryTime)
-		e.share = min(e.decreasedShare+recovery*recovery*recovery, 1)
+		// The share returns quickly to where the queue was seen, stays near it, and then grows ever faster.
+		plateau := max(e.queuedShare, e.decreasedShare)
+		recovery := float64(now-e.decreasedAt)/float64(capacityRecoveryTime) - math.Cbrt(plateau-e.decreasedShare)
+		e.share = min(plateau+recovery*recovery*recovery, 1)
 	}
 }
 
@@ -115,6 +120,6 @@ func (e *capacityEstimator) reactToQueue(now time.Duration, state queueState, sp
 	}
 	// The decrease starts from the traffic and not from the limit, which traffic that ignores it would drive to zero.
 	e.share = min(e.share, usedShare*max(float64(drainTime)/float64(drainTime+state.delay-e.baseline), minDecreaseFactor))
-	e.decreasedShare, e.decreasedAt, e.holdUntil = e.share, now, now+e.roundTrip+2*minControlPeriod
+	e.queuedShare, e.decreasedShare, e.decreasedAt, e.holdUntil = state.share, e.share, now, now+e.roundTrip+2*minControlPeriod
 	e.fatesSince, e.frameCount, e.arrivedCount = now, 0, 0
 }

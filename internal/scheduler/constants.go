@@ -12,7 +12,7 @@ const (
 	// because the peers react a round trip late.
 	intervalScaleGain = 0.5
 	// A queue of drainTime counts as a utilization that is higher by queueGain times.
-	queueGain = 3
+	queueGain = 6
 	// replySpacingRatio of its interval passes between two replies, so that they still share frames when syncs end one by one.
 	replySpacingRatio = 0.25
 	// A control period lasts minControlPeriod, or controlPeriodFrames frames on a slow link.
@@ -41,8 +41,8 @@ const (
 	// A decrease of the capacity estimate would empty the queue in drainTime, and is by minDecreaseFactor at most.
 	drainTime         = time.Second
 	minDecreaseFactor = 0.5
-	// capacityRecoveryTime after the last queue, the estimate is the nominal capacity again.
-	capacityRecoveryTime = 10 * time.Second
+	// In capacityRecoveryTime the estimate grows by the nominal capacity, from the share at which it last saw a queue.
+	capacityRecoveryTime = 8 * time.Second
 	// A delay that stays the same while the rate falls to responseTestFactor is no queue. A full queue stays the same
 	// too, so if frames arrive overflowRatio times less often than usual, the rate must fall to overflowTestFactor.
 	responseTestFactor, overflowTestFactor = 0.55, 0.15
