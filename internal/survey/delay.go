@@ -94,8 +94,8 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 	excess, limit := seconds-class.mean, tolerance.Seconds()+outlierDeviations*deviation
 	if !s.conditions.IsMeasured {
 		excess = 0
-	} else if l.GetRole().IsInCell || !s.isAreaRelay() && s.home != nil {
-		// The queues that a wired relay sees are at its members' towers.
+	} else if l.GetRole().IsInCell {
+		// Only an area relay has enough samples of one bottleneck to notice its recovery at once. The others follow it.
 		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-deviation/2), tolerance)
 	}
 	if excess > limit {
