@@ -12,12 +12,8 @@ import (
 )
 
 // Plan returns the best plan for request, without reserving anything.
-func (n *Network) Plan(now clock.Now, request planner.Request) (planner.Plan, error) {
-	plan, err := n.planner.Plan(request, n.survey.GetConditions())
-	if err != nil && request.Deadline > 0 {
-		n.survey.RecordRefusal(now)
-	}
-	return plan, err
+func (n *Network) Plan(request planner.Request) (planner.Plan, error) {
+	return n.planner.Plan(request, n.survey.GetConditions())
 }
 
 // CheckLoad returns CodeBusy for an overload that the station already knows of.

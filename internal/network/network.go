@@ -110,7 +110,7 @@ func (n *Network) applyPlacement(now clock.Now) {
 func (n *Network) IsMeasured(now time.Duration) bool { return n.survey.IsMeasured(now) }
 
 // RecordSync takes in how long a sync of the station's disk took.
-func (n *Network) RecordSync(elapsed time.Duration) { n.survey.RecordSync(n.now.Mono, elapsed) }
+func (n *Network) RecordSync(elapsed time.Duration) { n.survey.RecordSync(elapsed) }
 
 // Receive takes one datagram. Call Poll until it is empty before the next.
 func (n *Network) Receive(now clock.Now, from netip.AddrPort, payload []byte) {

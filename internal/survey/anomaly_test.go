@@ -68,7 +68,7 @@ func TestSlowDiskIsAnAnomalyOfItsStationAndNotOfItsClass(t *testing.T) {
 	c := startCluster(t)
 	slow := c.cells[0][2]
 	for range 10 * syncMemory {
-		slow.RecordSync(c.now.Mono, usualSync+faultDelay)
+		slow.RecordSync(usualSync + faultDelay)
 	}
 	c.advance(detectionTime)
 	c.requireUsualClass()

@@ -9,11 +9,10 @@ const (
 	maxKeepaliveInterval = 25 * time.Second
 	keepaliveShare       = 0.03
 	keepaliveBytes       = 100
-	// For probingTime after a refusal or a new slow link, a relay uses all of keepaliveShare, with at least
-	// minProbeInterval between two probes of a link. A member reports one refusal in refusalInterval.
+	// For probingTime after a new slow link, a relay uses all of keepaliveShare, with at least
+	// minProbeInterval between two probes of a link.
 	probingTime      = 30 * time.Second
 	minProbeInterval = 250 * time.Millisecond
-	refusalInterval  = probingTime / 2
 	// maxWarmPeers other relays keep a session with a relay while it is idle.
 	maxWarmPeers = 128
 	// startShare of a relay carries the first handshakes and measurements, and handshakeBytes is one

@@ -82,7 +82,7 @@ func newCluster(t testing.TB) *cluster {
 		})
 		s.Survey = New(c.now, config)
 		s.SetFleet(c.now, self, p)
-		s.RecordSync(0, usualSync)
+		s.RecordSync(usualSync)
 		c.stations = append(c.stations, s)
 	}
 	for index := range c.cells {

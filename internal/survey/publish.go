@@ -41,8 +41,8 @@ func (s *Survey) findPublication(l *transport.Link) *publication {
 	}
 }
 
-func (s *Survey) publishMemberAdvert(now time.Duration) {
-	advert := wire.Advert{Sync: s.sync.mean, IsRefusing: now < s.nextRefusalAt}
+func (s *Survey) publishMemberAdvert() {
+	advert := wire.Advert{Sync: s.sync.mean}
 	s.forPeers.encoded = advert.Append(s.forPeers.encoded[:0])
 }
 

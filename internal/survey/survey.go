@@ -46,9 +46,9 @@ type Survey struct {
 	lostCapacity         float64
 
 	startedAt time.Duration
-	// probeUntil is until when a relay probes its members at its fastest. A member reports no refusal before nextRefusalAt.
-	probeUntil, nextRefusalAt time.Duration
-	timer                     clock.Timer
+	// probeUntil is until when a relay probes its members at its fastest.
+	probeUntil time.Duration
+	timer      clock.Timer
 }
 
 // peer is what the station knows of another.
@@ -90,20 +90,6 @@ func (s *Survey) RecordRoute(now time.Duration, route wire.Route) {
 	}
 }
 
-// RecordRefusal has the measurements renewed, because they have ruled out a plan. Refusals leave the links
-// idle, so nothing else would show soon that they have recovered.
-func (s *Survey) RecordRefusal(now clock.Now) {
-	switch {
-	case s.isAreaRelay():
-		s.probeUntil = now.Mono + probingTime
-	case s.home != nil && now.Mono >= s.nextRefusalAt:
-		s.nextRefusalAt = now.Mono + refusalInterval
-		s.forPeers.version++
-		s.publishMemberAdvert(now.Mono)
-		s.config.Transport.EnsureLink(s.home.Relay.ID).Announce(now)
-	}
-}
-
 // HandleReachability takes in that the peer of some link has been lost or has returned.
 func (s *Survey) HandleReachability(now clock.Now) {
 	if s.cell == nil {
@@ -116,9 +102,6 @@ func (s *Survey) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte)
 	var advert wire.Advert
 	if advert.Decode(encoded) != nil {
 		return false
-	}
-	if advert.IsRefusing {
-		s.probeUntil = now.Mono + probingTime
 	}
 	// A relay that has restarted knows less than it last said.
 	if p := s.ensurePeer(l.Peer().ID); advert.IsMeasured || !p.advert.IsMeasured || len(advert.Classes) == 0 {
@@ -141,7 +124,7 @@ func (s *Survey) update(now clock.Now) {
 }
 
 func (s *Survey) updateMember(now clock.Now) {
-	s.publishMemberAdvert(now.Mono)
+	s.publishMemberAdvert()
 	advert := s.ensurePeer(s.home.Relay.ID).advert
 	switch {
 	case !advert.IsMeasured && s.conditions.IsMeasured:

@@ -32,11 +32,11 @@ func (e *syncEstimator) addSample(elapsed time.Duration) {
 }
 
 // RecordSync takes in how long a sync of the station's disk took.
-func (s *Survey) RecordSync(now, elapsed time.Duration) {
+func (s *Survey) RecordSync(elapsed time.Duration) {
 	previous := s.sync.mean
 	s.sync.addSample(elapsed)
 	if s.cell == nil {
-		s.publishMemberAdvert(now)
+		s.publishMemberAdvert()
 		if s.sync.mean > 2*previous+time.Millisecond {
 			s.forPeers.version++
 		}

@@ -16,7 +16,7 @@ func makeLargestAdvert() Advert {
 	anomalies := slices.Repeat([]Anomaly{anomaly}, MaxAnomalies)
 	anomalies[0], anomalies[1].IsCellWide = Anomaly{Station: fleet.MaxStationID, IsReplaced: true}, false
 	return Advert{
-		Sync: time.Second / 64, IsMeasured: true, IsRefusing: true, IsQueueing: true, Loss: 0.25, Fade: time.Second / 2, MessageShare: 0.5, DirectShare: 0.125, RelayedShare: 0.25,
+		Sync: time.Second / 64, IsMeasured: true, IsQueueing: true, Loss: 0.25, Fade: time.Second / 2, MessageShare: 0.5, DirectShare: 0.125, RelayedShare: 0.25,
 		PeerCount: 30, Sharing: 64, Period: time.Second / 4, IntervalScale: 0.25, Slowdown: 2, Classes: slices.Repeat([]ClassDelay{class}, MaxClasses), Anomalies: anomalies,
 	}
 }
