@@ -16,8 +16,6 @@ const (
 	spareControlShare     = 0.4
 	spareControlBurst     = 250 * time.Millisecond
 	maxSpareIntervalScale = 0.25
-	// minPacedControlShare of a station's budget goes to its requests even while its answers exceed the rest.
-	minPacedControlShare = 1.0 / 3
 	// The members' budgets add up to the relay's for each controlOverbookingRate bytes per second that it
 	// has, up to maxControlOverbooking times.
 	controlOverbookingRate = 20_000

@@ -29,7 +29,7 @@ func (n *Network) getCellRate() float64 {
 
 // getOwnBudget returns the station's budget, at the rate that its relay's load allows. After an outage all
 // stations of a cell do reconcile at once, so the overbooking ends while their relay is short of capacity.
-func (n *Network) getOwnBudget(now clock.Now) *ControlBudget {
+func (n *Network) getOwnBudget(now clock.Now) *scheduler.ControlBudget {
 	linkRate := scheduler.GetUsableRate(n.config.Self.Link.Rate)
 	if n.home == nil {
 		n.ownControl.SetRate(now, linkRate/2, linkRate/2*controlBurst.Seconds())

@@ -63,7 +63,7 @@ type Network struct {
 	survey    *survey.Survey
 	// dispatchTimer fires when the next decision in the gate's queue may invite its members.
 	dispatchTimer                              clock.Timer
-	ownControl, forwardedControl, spareControl ControlBudget
+	ownControl, forwardedControl, spareControl scheduler.ControlBudget
 
 	// now is the time of the current call, for the transport's questions.
 	now          clock.Now

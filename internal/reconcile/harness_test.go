@@ -13,7 +13,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/network"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
@@ -85,7 +84,7 @@ type testStation struct {
 	id            fleet.StationID
 	disk          *testDisk
 	reconciler    *Reconciler
-	budget        network.ControlBudget
+	budget        scheduler.ControlBudget
 	live          map[decision.ID]bool
 	events        []decision.Event
 	writeCount    int

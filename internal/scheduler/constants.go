@@ -54,6 +54,9 @@ const (
 	// minRelayedShare of a relay's tower share is its own, whatever bypasses it.
 	minRelayedShare = 0.25
 
+	// minPacedControlShare of a ControlBudget goes to requests even while answers exceed the rest.
+	minPacedControlShare = 1.0 / 3
+
 	// A copy of a message saves a round trip once in several times, and takes its bytes from the frames of
 	// every level. That is a loss once first copies take maxCopiedMessageShare of the link.
 	maxCopiedMessageShare = 0.08

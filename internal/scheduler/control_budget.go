@@ -1,4 +1,4 @@
-package network
+package scheduler
 
 import (
 	"time"
@@ -6,7 +6,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
 // ControlBudget limits control messages, so that a wave of reconciliation cannot take the capacity of
@@ -50,7 +49,7 @@ func (b *ControlBudget) SpendPaced(now clock.Now, messageBytes int) {
 }
 
 func (b *ControlBudget) chargeMessage(now clock.Now, messageBytes int) (wireBytes int) {
-	wireBytes = messageBytes + scheduler.FrameBytes
+	wireBytes = messageBytes + FrameBytes
 	for rest := wireBytes; rest > 0; rest -= b.limiter.Burst() {
 		b.limiter.ReserveN(toTime(now), min(rest, b.limiter.Burst()))
 	}

@@ -1,11 +1,10 @@
-package network
+package scheduler
 
 import (
 	"testing"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
 func TestRequestsAndAnswersShareOneBudget(t *testing.T) {
@@ -22,11 +21,11 @@ func TestRequestsAndAnswersShareOneBudget(t *testing.T) {
 			var requestRate, answerRate float64
 			budget.SetRate(clock.Now{}, bytesPerSecond, burstBytes)
 			for now := (clock.Now{}); now.Mono < duration; now.Mono += time.Millisecond {
-				if now.Mono%test.answerInterval == 0 && budget.Spend(now, wireBytes-scheduler.FrameBytes) {
+				if now.Mono%test.answerInterval == 0 && budget.Spend(now, wireBytes-FrameBytes) {
 					answerRate += wireBytes / duration.Seconds()
 				}
 				if budget.GetPacingDelay(now) == 0 {
-					budget.SpendPaced(now, wireBytes-scheduler.FrameBytes)
+					budget.SpendPaced(now, wireBytes-FrameBytes)
 					requestRate += wireBytes / duration.Seconds()
 				}
 			}
