@@ -32,7 +32,7 @@ time went from 15% to 51%, to 62% with half the tolerance, and to 75% with a gen
 | The scheduler's floor for reserved intervals | Breaches of promise 2. Restored |
 | The wide ramp of the busy share | `overload` fell to 51%, together with a longer queue. Restored |
 
-The late queue and the root have no ablation yet.
+The root has no ablation yet. [degraded-links.md](degraded-links.md) has later ones.
 
 ## Where the refusals come from
 
@@ -63,9 +63,3 @@ daemon's test all failed before, and none after.
 
 The close margin used the bound for a mean over R syncs, but covers a single write. With 25 ms syncs one result came 2 ms after the deadline.
 It now uses the bound for one sync.
-
-## Open
-
-- `long-fades` has 56% GO where 99.8% is predicted. Release 0.2.0 had 67%. The estimator leaves out silences above 2.5 s as outages, and so reports under 1% loss in
-  fades of 1 s where there is 5% in fades of 5 s.
-- The send rates of the late queue and the token buckets do not follow the capacity estimate's rules.

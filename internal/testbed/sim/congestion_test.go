@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/testbed/report"
+)
+
+// Without the mechanisms in journal/degraded-links.md the past delay breaks promise 2, the surge has a GO rate of
+// 0.66 and the long fades 0.59.
+func TestGoRateOnDegradedLinks(t *testing.T) {
+	for name, test := range map[string]struct {
+		scenario  string
+		minGoRate float64
+	}{
+		"past delay": {`{seed: 11001, duration: 300s, fleet: {stations: 120, towers: 3}, network: {loss: 0}, load: {rate: 0.84, rounds: 50, deadline: 20s},
+		  faults: [{kind: delay, at: 60s, for: 15s, count: 1, delay: 500ms}]}`, 0.9},
+		"surge":      {`{duration: 10s, fleet: {stations: 80, towers: 2}, load: {rate: 150, rounds: 20, deadline: 15s}}`, 0.69},
+		"long fades": {`{duration: 100s, fleet: {stations: 120, towers: 4}, network: {loss: 0.05, burst: 5s}, load: {rate: 2, rounds: 20}}`, 0.65},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := report.New(checkRun(t, Config{World: expandScenario(t, test.scenario), Workers: 1}))
+			if *r.GoRate < test.minGoRate || r.Violations > 0 {
+				t.Errorf("the GO rate is %.3f with %d violations, expected at least %g with none", *r.GoRate, r.Violations, test.minGoRate)
+			}
+		})
+	}
+}
