@@ -46,6 +46,13 @@ func TestOneMemberWaitsHalfAnIntervalAndOneMoreForEachLostFrame(t *testing.T) {
 	}
 }
 
+func TestLossFreeLevelTakesAtLeastTheLongestFrameSpacing(t *testing.T) {
+	const interval, slack = 0.08, 0.11
+	g := makeGroup(1, 2, Crossing{Delay: 0.001}, interval)
+	g.Members[0].Slack = slack
+	require.Near(t, "the mean", g.SampleLossFree().Mean, interval+slack, 1e-9)
+}
+
 func TestLevelWaitsForTheSlowestMember(t *testing.T) {
 	const interval, memberCount = 0.05, 20
 	// The maximum of n uniform waits has a mean of n/(n+1).
