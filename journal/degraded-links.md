@@ -53,11 +53,24 @@ GO a second is of `overload` on 600 stations, scaled to 2,000. The release has 1
 | Levels keep at most 0.45 | 2,021 | 1,865 | 11013 to 52%, 11017 from 47% to 52% |
 | No star or flood while a relay is queueing | | 1,910 | 11013 to 61% |
 
+A fresh seed, 11519, then had 13% GO among the admitted and 9% after the recovery. Wired plans were forced on full relays after the timeout, and
+the members' links gave invitations only what the overbooked frames left.
+
+| Change | 11519: admitted while degraded; recovered | GO in 11002 |
+|---|---|---|
+| Members' links give way to invitations too (kept) | 28%; 99.8% | 53% |
+| And no timeout admits a plan that bypasses the relays while one is queueing | 91%; 100% | 20% |
+| The same, but within 10 s of a refusal (kept) | 94%; 100% | 47% |
+
+Busy shares along the route first shed urgent requests too, which left 85% of them in `urgent`. They are now exempt under loss.
+
 | Dropped | Result |
 |---|---|
 | While a relay is queueing, refuse when the route does not answer in time | 98% of the admitted, but 11013 22% against 38%: in fades the silence is loss |
 | A later or a wider ramp of the busy share | 1,672; 1,818 |
 | Messages grow until the interval scale is 1.2 | 2,014, and 96.9% of the admitted |
+
+At full size `overload` then delivers 1,984 GO a second.
 
 ## Long fades
 

@@ -14,8 +14,8 @@ import (
 // were added. Above 1, r does not fit.
 func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio float64) {
 	forecast := l.newLinkForecast(now)
-	frames, fits := l.getFramesWith(now, r, forecast)
 	isGuaranteed := l.guaranteedCount > 0 || !r.cost.IsLossy
+	frames, fits := l.getFramesWith(now, r, forecast, isGuaranteed)
 	// The scheduler fits the relay's own frames to the capacity, so only a guarantee, or frames that bypass it, need the limit.
 	if isGuaranteed || slices.ContainsFunc(r.cost.Links, func(link LinkCost) bool { return link.DirectRate+link.WiredRate > 0 }) {
 		fits = fits && frames.GetMax() <= MaxFrameShare
@@ -31,7 +31,7 @@ func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio floa
 
 // getFramesWith returns the shares of all frames with those of r, and whether every link allows them.
 // It lowers the shares in forecast of the links that other decisions' messages have yet to cross.
-func (l *Ledger) getFramesWith(now time.Duration, r *Reservation, forecast linkForecast) (total Shares, fits bool) {
+func (l *Ledger) getFramesWith(now time.Duration, r *Reservation, forecast linkForecast, isGuaranteed bool) (total Shares, fits bool) {
 	total = l.total
 	for index, entry := range r.entries {
 		a, link := entry.account, r.cost.Links[index]
@@ -41,12 +41,12 @@ func (l *Ledger) getFramesWith(now time.Duration, r *Reservation, forecast linkF
 		total.add(Shares{shares.Link - a.shares.Link, shares.Tower - a.shares.Tower, shares.Member})
 		isTooLong := a.streamCount > 0 && l.capacity.getGrowthWait(&l.trial.LinkCost, a.streamCount) > maxGrowthWait
 		// The send times that the link has assigned cannot move, so new frames, which start after a round trip, must fit beside them.
-		isPromised := a.freeAt > now+clock.FromSeconds(link.RoundTrip) && shares.Member+a.messageShare > 1
+		isPromised := isGuaranteed && a.freeAt > now+clock.FromSeconds(link.RoundTrip) && shares.Member+a.messageShare > 1
 		if a.streamCount >= maxStreams || isTooLong || isPromised {
 			return total, false
 		}
 		if a.streamCount > 0 {
-			forecast[a.index].share = GetMessageShare(shares.Member)
+			forecast[a.index].share = getLinkMessageShare(shares.Member, isGuaranteed)
 		}
 	}
 	return total, true

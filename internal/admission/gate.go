@@ -99,8 +99,9 @@ func (g *Gate) getQuietCrossingTime(station *fleet.Station) time.Duration {
 
 // AllowRoute reports whether the initiator's relay passes an offer on. The initiator has applied this relay's
 // busy share only. Offers that a fuller relay must refuse would still take the capacity that it has promised.
+// Under loss it has promised none, so an urgent request passes.
 func (g *Gate) AllowRoute(now time.Duration, offer *wire.Offer, relayIndex int, getBusyShare func(time.Duration, fleet.StationID) float64) bool {
-	if offer.FindRelayIndex(offer.Spec.ID.Initiator()) != relayIndex {
+	if offer.Pace.IsUrgent && offer.Pace.IsLossy || offer.FindRelayIndex(offer.Spec.ID.Initiator()) != relayIndex {
 		return true
 	}
 	var highest float64

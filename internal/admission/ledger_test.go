@@ -80,6 +80,13 @@ func TestFrameLimitAppliesOnlyToGuaranteesAndDirectLinks(t *testing.T) {
 	require.Equal(t, "a guaranteed decision fits then", reserve(l, 0, makeCost(1, 0)) != nil, false)
 }
 
+func TestOverbookedFramesDoNotHoldUpInvitationsUnderLoss(t *testing.T) {
+	l, cost := NewLedger(testCapacity), makeCost(0, 1)
+	cost.IsLossy, cost.Links[0].Deferred.Sent = true, testCapacity.uplink/10
+	reserve(l, 0, cost)
+	require.Near(t, "the link's time for the invitation", l.accounts[makePeer(0).ID].freeAt.Seconds(), 0.1/GetMessageShare(maxLossyFrameShare), 0.01)
+}
+
 func TestEachBottleneckLimitsAlone(t *testing.T) {
 	slowMember, direct, slowInvitation := makeCost(0, 0.1), makeCost(0, 0), makeInvitations(0.1, time.Second)
 	slowMember.Links[0].Peer.Link.Rate = relayRate / 10

@@ -15,9 +15,17 @@ type linkEntry struct {
 	at time.Duration
 }
 
+// getLinkMessageShare is GetMessageShare for the other end of a link. Without a guarantee its frames give way.
+func getLinkMessageShare(frameShare float64, isGuaranteed bool) float64 {
+	if !isGuaranteed {
+		frameShare = min(frameShare, maxLossyFrameShare)
+	}
+	return GetMessageShare(frameShare)
+}
+
 // enqueueOnLink gives seconds of messages the next time on the link of a, and returns when they may start.
 func (l *Ledger) enqueueOnLink(now time.Duration, a *account, seconds float64) (startAt time.Duration) {
-	startAt, a.messageShare = max(a.freeAt, now), GetMessageShare(a.shares.Member)
+	startAt, a.messageShare = max(a.freeAt, now), getLinkMessageShare(a.shares.Member, l.guaranteedCount > 0)
 	a.freeAt = startAt + clock.FromSeconds(seconds/a.messageShare)
 	return startAt
 }
@@ -30,7 +38,7 @@ type linkForecast []struct{ freeIn, share float64 }
 func (l *Ledger) newLinkForecast(now time.Duration) linkForecast {
 	l.forecast = append(l.forecast[:0], make(linkForecast, len(l.accounts))...)
 	for _, a := range l.accounts {
-		l.forecast[a.index].freeIn, l.forecast[a.index].share = max(a.freeAt-now, 0).Seconds(), GetMessageShare(a.shares.Member)
+		l.forecast[a.index].freeIn, l.forecast[a.index].share = max(a.freeAt-now, 0).Seconds(), getLinkMessageShare(a.shares.Member, l.guaranteedCount > 0)
 	}
 	return l.forecast
 }

@@ -60,6 +60,8 @@ const (
 	recoveryTime       = 2 * time.Second
 	// alternatePeerInterval is half of a probe's lifetime, so an isolated station tests two further links at once.
 	alternatePeerInterval = 2 * time.Second
+	// For refusalLifetime after a refusal, a route that does not answer in time is probably full too.
+	refusalLifetime = 10 * time.Second
 	// An offer is late after lateOfferLevels level times. It then waits until its link has fewer than
 	// lateOfferBacklog bytes of messages, and its invitations get lateAssurance.
 	lateOfferLevels  = 6

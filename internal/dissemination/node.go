@@ -69,6 +69,9 @@ type Notice struct {
 
 // Node is one station's part in all decisions: as a member, a relay, a hub and an initiator.
 type Node struct {
+	// expectsRefusalUntil is refusalLifetime after a relay last refused an offer of this station.
+	expectsRefusalUntil time.Duration
+
 	self      fleet.StationID
 	transport *transport.Transport
 	timers    *clock.Timers

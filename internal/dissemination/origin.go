@@ -65,14 +65,14 @@ func (o *origin) answer(value wire.Value) {
 }
 
 // runTimer ends the wait for an answer. Under loss silence is no sign of overload, so the decision
-// goes ahead; a guarantee needs every relay's word.
+// goes ahead; a guarantee needs every relay's word. So do levels that bypass the relays, after a recent refusal.
 func (o *origin) runTimer(now clock.Now) {
 	switch {
 	case o.lostAt != clock.Never:
 		o.reviewLoss(now)
 	case o.isAnswered:
 		o.close()
-	case !o.offer.Pace.IsLossy:
+	case !o.offer.Pace.IsLossy, o.offer.Pace.Topology != wire.TopologyArea && now.Mono < o.node.expectsRefusalUntil:
 		o.answer(wire.Value{Kind: wire.KindRefused})
 		o.close()
 	default:
@@ -89,7 +89,11 @@ func (o *origin) close() {
 }
 
 func (o *origin) receiveValue(now clock.Now, c *transport.Channel) {
-	switch value := c.GetReceived(); {
+	value := c.GetReceived()
+	if value.Kind == wire.KindRefused {
+		o.node.expectsRefusalUntil = now.Mono + refusalLifetime
+	}
+	switch {
 	case value.Kind == wire.KindRefused && o.isForced:
 		o.takeOver(now)
 	case value.Kind == wire.KindRefused && o.isAnswered:

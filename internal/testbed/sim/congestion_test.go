@@ -27,3 +27,12 @@ func TestGoRateOnDegradedLinks(t *testing.T) {
 		})
 	}
 }
+
+func TestFullRelayOfTheRouteShedsNoUrgentRequest(t *testing.T) {
+	t.Parallel()
+	r := report.New(checkRun(t, Config{World: expandScenario(t, `{duration: 6s, fleet: {stations: 80, towers: 2},
+	  load: [{rate: 200, rounds: 10, deadline: 10s}, {rate: 10, rounds: 10, deadline: 10s, priority: urgent}]}`)}))
+	if r.Busy == 0 || *r.GoRateUrgent < 0.95 {
+		t.Errorf("%d requests were busy and the urgent GO rate is %.3f, expected some and at least 0.95", r.Busy, *r.GoRateUrgent)
+	}
+}
