@@ -44,6 +44,8 @@ type Sample struct {
 	// StepMillis is the sum of the steps of the sender's wall clock since its first sample, so that
 	// UnixMillis-StepMillis follows its monotonic clock.
 	StepMillis int64
+	// PausedMillis is the sender's GetPausedTime.
+	PausedMillis int64
 }
 
 // Offset is the result of comparing a clock with the peers' clocks.
@@ -73,6 +75,8 @@ type peerClock struct {
 	hasMaxMonoLead bool
 	// comparedSince is the time of the first sample behind maxMonoLead.
 	comparedSince time.Duration
+	// pausedTime is Sample.PausedMillis.
+	pausedTime time.Duration
 }
 
 // holdIfDelayed keeps the intervals of last if c agrees with them and is only less precise. A wide
@@ -105,11 +109,14 @@ func (v vote) getWeight() int {
 type Estimator struct {
 	peers       []peerClock
 	sampleCount uint64
+	// expired keeps the samples that have left peers, since a pause during an outage shows only against them.
+	expired map[fleet.StationID]*peerClock
 	// firstEpoch is the origin of Sample.StepMillis.
 	firstEpoch, pausedTime time.Duration
-	// changedEpoch and changedReference are the own clock and reference as of changedAt.
-	changedAt, changedEpoch time.Duration
-	changedReference        epochRange
+	reportedPausedTime     time.Duration
+	// changedEpoch, changedPausedTime and changedReference are the own clock, paused time and reference as of changedAt.
+	changedAt, changedEpoch, changedPausedTime time.Duration
+	changedReference                           epochRange
 
 	// The fields below cache the samples in use, until validUntil.
 	validUntil       time.Duration
@@ -139,7 +146,10 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 	}
 	last := e.findPeer(peer)
 	e.sampleCount++
-	e.compareMonotonicClocks(last, &next, time.Duration(sample.StepMillis)*time.Millisecond)
+	baseline := cmp.Or(last, e.expired[peer])
+	delete(e.expired, peer)
+	e.compareMonotonicClocks(baseline, &next, time.Duration(sample.StepMillis)*time.Millisecond)
+	e.takeReportedPause(baseline, &next, time.Duration(sample.PausedMillis)*time.Millisecond)
 	if last == nil {
 		e.peers, e.validUntil = append(e.peers, next), 0
 		return
@@ -174,7 +184,7 @@ func (e *Estimator) refreshCache(now time.Duration) {
 		c := &e.peers[index]
 		age := now - c.sampledAt
 		if age >= sampleLifetime && index >= quorumSize {
-			e.peers = e.peers[:index]
+			e.expirePeers(index)
 			break
 		}
 		drift := (age + cacheTime) / driftDivisor
@@ -188,6 +198,16 @@ func (e *Estimator) refreshCache(now time.Duration) {
 	}
 	e.owns.sort()
 	e.references.sort()
+}
+
+func (e *Estimator) expirePeers(firstIndex int) {
+	if e.expired == nil {
+		e.expired = map[fleet.StationID]*peerClock{}
+	}
+	for _, c := range e.peers[firstIndex:] {
+		e.expired[c.peer] = &c
+	}
+	e.peers = e.peers[:firstIndex]
 }
 
 // GetOffset compares now.Wall with the peers' clocks. Each peer stands for the reference that it
@@ -254,8 +274,8 @@ func (e *Estimator) GetDistances(now clock.Now, peer fleet.StationID) (toClock, 
 func (e *Estimator) GetChangeTime(now clock.Now) time.Duration {
 	epoch := getEpoch(now)
 	reference, _ := e.getReference(now)
-	if (epoch-e.changedEpoch).Abs() > minChange || reference.getDistance(e.changedReference) > minChange {
-		e.changedAt, e.changedEpoch, e.changedReference = now.Mono, epoch, reference
+	if (epoch-e.changedEpoch).Abs() > minChange || reference.getDistance(e.changedReference) > minChange || e.pausedTime-e.changedPausedTime > minChange {
+		e.changedAt, e.changedEpoch, e.changedPausedTime, e.changedReference = now.Mono, epoch, e.pausedTime, reference
 	} else if reference.getWidth() < e.changedReference.getWidth() {
 		// A wide interval would hide the next movement.
 		e.changedReference = reference
@@ -276,7 +296,7 @@ func (e *Estimator) getReference(now clock.Now) (reference epochRange, hasQuorum
 func (e *Estimator) MakeSample(now clock.Now) Sample {
 	epoch := getEpoch(now)
 	e.firstEpoch = cmp.Or(e.firstEpoch, epoch)
-	sample := Sample{UnixMillis: now.Wall.UnixMilli(), StepMillis: (epoch - e.firstEpoch).Milliseconds()}
+	sample := Sample{UnixMillis: now.Wall.UnixMilli(), StepMillis: (epoch - e.firstEpoch).Milliseconds(), PausedMillis: e.pausedTime.Milliseconds()}
 	if reference, hasQuorum := e.getReference(now); hasQuorum {
 		sample.MinOffsetMillis, sample.MaxOffsetMillis = (epoch-reference.high).Milliseconds()-1, (epoch-reference.low).Milliseconds()+1
 	}

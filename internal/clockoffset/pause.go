@@ -37,8 +37,20 @@ func (e *Estimator) addPause(duration time.Duration) {
 	}
 }
 
+// takeReportedPause keeps a peer's report apart from e.pausedTime, which would otherwise feed back into itself. last may be nil.
+func (e *Estimator) takeReportedPause(last, next *peerClock, pausedTime time.Duration) {
+	next.pausedTime = pausedTime
+	if last != nil && last.hasMaxMonoLead {
+		e.reportedPausedTime += max(pausedTime-last.pausedTime, 0)
+	}
+}
+
+// GetReportedPausedTime returns the sum of the increases of the peers' GetPausedTime. The station may have shared those pauses.
+func (e *Estimator) GetReportedPausedTime() time.Duration { return e.reportedPausedTime }
+
 // ResetPeer says that peer may have restarted, which gives its monotonic clock a new origin.
 func (e *Estimator) ResetPeer(peer fleet.StationID) {
+	delete(e.expired, peer)
 	if c := e.findPeer(peer); c != nil {
 		c.hasMaxMonoLead = false
 	}

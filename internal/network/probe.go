@@ -33,3 +33,15 @@ func (n *Network) CanProvePause(start, end time.Duration) bool {
 		return n.config.Fleet.FindByID(peer) != nil && n.transport.EnsureLink(peer).HasAckedSince(end)
 	})
 }
+
+// AnnouncePause sends an area relay's clock sample to its members, and reports whether the station relays at all.
+func (n *Network) AnnouncePause(now clock.Now) (isRelay bool) {
+	if n.isAreaRelay() {
+		for _, member := range n.cell.Members {
+			if member.ID != n.config.Self.ID {
+				n.transport.EnsureLink(member.ID).Measure(now, clockProbeCount)
+			}
+		}
+	}
+	return n.cell != nil || n.node.CountActive() > 0
+}

@@ -105,7 +105,7 @@ func (f *Frame) Append(out []byte) []byte {
 		out = append(out, byte(ack.Largest), byte(ack.Earlier))
 	}
 	if f.HasClock {
-		for _, value := range [...]int64{f.Clock.UnixMillis, f.Clock.MinOffsetMillis, f.Clock.MaxOffsetMillis, f.Clock.StepMillis} {
+		for _, value := range [...]int64{f.Clock.UnixMillis, f.Clock.MinOffsetMillis, f.Clock.MaxOffsetMillis, f.Clock.StepMillis, f.Clock.PausedMillis} {
 			out = binary.AppendVarint(out, value)
 		}
 	}
@@ -154,6 +154,7 @@ func (f *Frame) Decode(plaintext []byte) error {
 	if f.HasClock {
 		f.Clock = clockoffset.Sample{
 			UnixMillis: reader.ReadVarint(), MinOffsetMillis: reader.ReadVarint(), MaxOffsetMillis: reader.ReadVarint(), StepMillis: reader.ReadVarint(),
+			PausedMillis: reader.ReadVarint(),
 		}
 	}
 	if flags&flagAdvert != 0 {

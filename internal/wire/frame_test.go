@@ -72,7 +72,7 @@ func (g generator) drawFrame() *Frame {
 		f.Ack = Ack{Largest: g.Uint64N(256), Earlier: g.Uint32N(256)}
 	}
 	if f.HasClock {
-		f.Clock = clockoffset.Sample{UnixMillis: g.Int64(), MinOffsetMillis: -g.Int64(), MaxOffsetMillis: int64(g.drawNumber(math.MaxInt64)), StepMillis: g.Int64()}
+		f.Clock = clockoffset.Sample{UnixMillis: g.Int64(), MinOffsetMillis: -g.Int64(), MaxOffsetMillis: int64(g.drawNumber(math.MaxInt64)), StepMillis: g.Int64(), PausedMillis: g.Int64()}
 	}
 	if advert := g.drawBytes(MaxAdvertBytes); len(advert) > 0 {
 		f.Advert = advert
