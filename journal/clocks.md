@@ -182,6 +182,34 @@ Real processes, 3 stations, a pause of 10 s, and one run of each:
 
 The `execution` family, seeds 101 to 124 (simulated, 11,985 decisions), had 68 false alarms before and 67 after.
 
+## A fault that the relay shares
+
+On real processes, a member that was paused together with its relay switched 5 s late with no alarm, in 10 of 10 runs. A dead relay, or a tower
+that restarted with one wrong clock, also gave executions at the wrong time. A member's time had been checked only against its own relay.
+
+| Option | Verdict |
+|---|---|
+| Every member samples a member of another tower | Not built. It adds a handshake and two probes per member and decision |
+| Add a relay's pauses to the monotonic clock that it reports | Not built. Two stations then take each other's correction for a new pause, without end |
+| Take an early result of another member as proof | Not built. It gives no amount, and depends on the controllers |
+| **Report pauses in a field of their own, as a reason for doubt. In doubt, ask members for the decision's age** | Kept. The age needs no earlier sample and no wall clock, so one mechanism covers all three faults |
+
+Three wrong guesses showed in the first trials:
+
+- Wall clocks still had the last word after an execution, and raised a false `missed` in 6 of 100 simulated pauses and about 15 of 100 restarts.
+- Asking on the direct path at once gave a correct station samples of the wrong tower, which made it unready in a fleet of six.
+- A relay forgot another after 30 s of outage, and with it the evidence of a pause.
+
+Simulated, seeds 1 to 3, before and after:
+
+| Scenario | GO rate | Bytes per decision |
+|---|---|---|
+| `small` | 1 and 1 | Within 0.6% |
+| `fixed-time` | 0.99985 and 0.99977 | Up to 0.2% more |
+| `mixed-faults` | 0.341 and 0.334 | 2% to 5% more |
+
+In `mixed-faults` the 99th percentile of the execution skew rose from 0.6-1.2 s to 1.0-1.2 s. The likely cause, not traced, is the wait for an answer after a restart.
+
 ## What the time daemons tell the kernel
 
 `wait-for-clock` accepted any `maxerror` below 16 s. From the sources:

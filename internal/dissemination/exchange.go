@@ -11,6 +11,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
+// maxPeerSilence lets a relay find a pause that exceeds the execution window before its members' timers expire.
+const maxPeerSilence = 1500 * time.Millisecond
+
 // phase is what an exchange is gathering. It only moves forward.
 type phase uint8
 
@@ -209,7 +212,27 @@ func (x *exchange) finishUpdate(now clock.Now, isComplete bool, roleTimes ...tim
 	for index := range x.peers {
 		wakeAt = min(wakeAt, findNextTime(now, x.peers[index].silentAt))
 	}
-	x.node.timers.Set(&x.timer, wakeAt)
+	x.node.timers.Set(&x.timer, min(wakeAt, x.refreshPeerClocks(now)))
+}
+
+// refreshPeerClocks probes the other relays that have been silent, and returns when to call it again. A relay that
+// was paused together with its members learns that only from them.
+func (x *exchange) refreshPeerClocks(now clock.Now) time.Duration {
+	if x.isDirect || x.isEnded || x.phase < phaseLevels || x.phase == phaseVetoed || x.offer.Spec.Test {
+		return clock.Never
+	}
+	refreshAt := clock.Never
+	for index := range x.peers {
+		if e := &x.peers[index]; e.getChannel() != nil && e.isUsable() {
+			silence := e.link.GetSilence(now.Mono)
+			if silence >= maxPeerSilence {
+				e.link.Probe(now)
+				silence = 0
+			}
+			refreshAt = min(refreshAt, now.Mono+maxPeerSilence-silence)
+		}
+	}
+	return refreshAt
 }
 
 // findNextTime returns the earliest of times that is after now, or clock.Never.

@@ -130,6 +130,7 @@ func (m *membership) isGatheringResults(now clock.Now) bool {
 // askForResults keeps a failed route from causing a false alarm, and returns when to call it again.
 func (m *membership) askForResults(now clock.Now) time.Duration {
 	if m.askResultsAt = max(m.askResultsAt, m.getExecuteAt()+routeResultTime); now.Mono >= m.askResultsAt {
+		m.checkAgeIfIsolated(now)
 		m.askResultsAt = now.Mono + askResultsInterval
 		m.engine.reconciler.AskLiveResults(m.engine.correctClock(now), m.record.Spec.ID)
 	}

@@ -58,6 +58,10 @@ type Engine struct {
 	executed map[decision.ID]*membership
 	// watched holds the decisions whose time of execution is still being checked.
 	watched []*membership
+	// retired holds the executed decisions whose ageCheck runs, or may still start.
+	retired map[decision.ID]*membership
+	// handledPauses is the own and the peers' paused time when handlePauses last acted on each.
+	handledPauses struct{ own, reported time.Duration }
 	// unannounced waits for the station to catch up before its controller is asked to vote.
 	unannounced []*membership
 	writer      writer
@@ -105,6 +109,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		settings: config.Settings, self: self, fleet: config.Fleet,
 		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
 		live: make(map[decision.ID]*membership), liveByTag: tagIndex{}, executed: make(map[decision.ID]*membership),
+		retired:   make(map[decision.ID]*membership),
 		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
 	}
@@ -146,6 +151,7 @@ func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 	e.now = now
 	e.network.Receive(now, from, payload)
 	if e.clocks.CountSamples() != e.usedSampleCount {
+		e.handlePauses(now)
 		e.retimeDecisions(now)
 		e.expediteExecutionChecks(now)
 	}

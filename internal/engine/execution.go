@@ -108,7 +108,7 @@ func (m *membership) chooseExecution(now clock.Now) decision.Execution {
 	// An undated member cannot know that the window is its group's, and waits for a peer until the latest possible end.
 	isUnsafe := m.isUndated || m.isRestored && e.reconciler.IsSuspect(&m.record)
 	switch {
-	case now.Mono < m.getExecuteAt() || now.Mono <= m.getExecuteNotAfter() && (m.isUndated || m.mayHaveMoreLag(now)):
+	case now.Mono < m.getExecuteAt() || now.Mono <= m.getExecuteNotAfter() && (m.isUndated || m.mayHaveMoreLag(now) || m.isAwaitingAge(now)):
 		return decision.ExecutionScheduled
 	case now.Mono <= m.getExecuteNotAfter() && !m.record.WasUnsaved && !isUnsafe:
 		return decision.ExecutionDue

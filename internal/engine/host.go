@@ -42,6 +42,8 @@ func (e *Engine) handleControl(now clock.Now, control network.Control) {
 	switch {
 	case control.Message == nil:
 		e.reconciler.ResetBackoff(now, control.Source)
+	case control.Message[0] == ageMessageKind:
+		e.receiveAgeMessage(now, control.Source, control.Message)
 	case feed.IsMessage(control.Message):
 		e.receiveCentreMessage(control.Source, control.Message)
 	default:

@@ -27,6 +27,7 @@ type membership struct {
 	timing
 	// pauseTimer outlasts the membership if no peer answers.
 	pauseTimer clock.Timer
+	ageCheck   ageCheck
 	// closedAt is when this process fixed the outcome.
 	closedAt time.Duration
 	timer    clock.Timer
@@ -63,6 +64,9 @@ type membership struct {
 	hasProposed, hasDecided bool
 	// handoverCount is the number of writes of execute that have begun and not failed.
 	handoverCount int
+	// executedAt is the time of the last of them, if hasHandedOver. wasEarly means that a member has shown it to precede the window.
+	executedAt              time.Duration
+	hasHandedOver, wasEarly bool
 }
 
 func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored bool) *membership {
@@ -186,7 +190,7 @@ func (m *membership) setTimerOrRetire(now clock.Now) {
 		wakeAt = min(m.getCloseAt(), m.getNextClaimAttempt(now))
 	case now.Mono < m.getExecuteAt():
 		wakeAt = m.getExecuteAt()
-	case m.record.Execution == decision.ExecutionScheduled && m.hasLag:
+	case m.record.Execution == decision.ExecutionScheduled && (m.hasLag || m.isAwaitingAge(now)):
 		wakeAt = now.Mono + claimRetryInterval
 	case m.record.Execution == decision.ExecutionScheduled, m.record.Execution == decision.ExecutionDue:
 		wakeAt = m.getExecuteNotAfter() + 1
@@ -261,6 +265,7 @@ func (m *membership) retire(now clock.Now) {
 	if record := m.buildRecord(); !record.Finished {
 		e.reconciler.Track(e.correctClock(now), record)
 	}
+	m.retainForAgeCheck(now)
 	forgetAt := clock.Never
 	if m.record.Execution == decision.ExecutionExecuted && now.Mono < m.getExecuteNotAfter() {
 		e.executed[id], forgetAt = m, m.getExecuteNotAfter()

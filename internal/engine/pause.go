@@ -48,7 +48,15 @@ func (m *membership) schedulePauseCheck(now clock.Now) {
 		m.pauseTimer.Fire = func(now clock.Now) {
 			m.engine.network.RefreshClockSamples(now, checkAt-pauseCheckTime)
 			// A recent exchange may still precede a pause. A busy link has another one soon, and needs no probe.
-			m.pauseTimer.Fire = func(now clock.Now) { m.engine.network.RefreshClockSamples(now, checkAt) }
+			m.pauseTimer.Fire = func(now clock.Now) {
+				m.engine.network.RefreshClockSamples(now, checkAt)
+				m.pauseTimer.Fire = func(now clock.Now) {
+					if !m.engine.network.CanProvePause(m.createdAt, checkAt-pauseCheckTime) {
+						m.startAgeCheck(now, 0)
+					}
+				}
+				m.engine.timers.Set(&m.pauseTimer, checkAt+pauseCheckTime/2)
+			}
 			m.engine.timers.Set(&m.pauseTimer, checkAt+pauseCheckTime/4)
 		}
 		m.engine.timers.Set(&m.pauseTimer, checkAt)
@@ -57,21 +65,26 @@ func (m *membership) schedulePauseCheck(now clock.Now) {
 
 // watchExecution raises the alarm if the clock samples after a handover of execute show that it was outside the window.
 func (m *membership) watchExecution(now clock.Now) {
-	e, executedAt := m.engine, now.Mono
+	m.executedAt, m.hasHandedOver, m.ageCheck.hasConfirmedExecution = now.Mono, true, false
+	m.armExecutionCheck(now.Mono + pauseCheckTime)
+	if !m.engine.hasPeerAnsweredSince(now, m.getExecuteAt()-pauseCheckTime) {
+		m.setTimeUnverified(now, true)
+	}
+}
+
+func (m *membership) armExecutionCheck(checkAt time.Duration) {
+	e := m.engine
 	if !slices.Contains(e.watched, m) {
 		e.watched = append(e.watched, m)
 	}
 	m.pauseTimer.Fire = func(now clock.Now) {
-		if nextCheckAt := m.checkExecution(now, executedAt); nextCheckAt != clock.Never {
+		if nextCheckAt := m.checkExecution(now, m.executedAt); nextCheckAt != clock.Never {
 			e.timers.Set(&m.pauseTimer, nextCheckAt)
 		} else {
 			e.watched = slices.DeleteFunc(e.watched, func(other *membership) bool { return other == m })
 		}
 	}
-	e.timers.Set(&m.pauseTimer, executedAt+pauseCheckTime)
-	if !e.hasPeerAnsweredSince(now, m.getExecuteAt()-pauseCheckTime) {
-		m.setTimeUnverified(now, true)
-	}
+	e.timers.Set(&m.pauseTimer, checkAt)
 }
 
 // checkExecution returns the time of the next check, or clock.Never.
@@ -79,8 +92,18 @@ func (m *membership) checkExecution(now clock.Now, executedAt time.Duration) tim
 	e, elapsed := m.engine, now.Mono-executedAt
 	m.removeLag(now)
 	// After a restart of the station or its peers only wall clocks remain, and the first ones may share its error.
-	needsWallClocks := m.isRestored || !e.network.CanProvePause(m.createdAt, executedAt)
-	if executedAt > m.getExecuteNotAfter() || needsWallClocks && m.wasMisdated(now, executedAt) {
+	needsWallClocks := !m.ageCheck.hasConfirmedExecution && (m.isRestored || !e.network.CanProvePause(m.createdAt, executedAt))
+	isLate, isMisdated := executedAt > m.getExecuteNotAfter(), needsWallClocks && m.wasMisdated(now, executedAt)
+	if check := &m.ageCheck; needsWallClocks && !isLate && !m.wasEarly && check.hasAge {
+		// The whole tower's wall clocks may be wrong, so the members that have answered before can overrule them.
+		if check.startedAt <= executedAt {
+			m.startAgeCheck(now, 0)
+		}
+		if isMisdated && check.pending != 0 && now.Mono < check.startedAt+ageAnswerTimeout {
+			return now.Mono + minAgeRequestInterval
+		}
+	}
+	if isLate || m.wasEarly || isMisdated {
 		if m.reportLateExecution(now) {
 			return clock.Never
 		}

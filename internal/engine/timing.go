@@ -65,6 +65,10 @@ func (m *membership) updateTiming(now clock.Now) {
 	before, execution := m.timing, m.record.Execution
 	if m.isProvisional && (execution == decision.ExecutionNone || execution == decision.ExecutionScheduled) {
 		m.timing = m.engine.dateEarlierDecision(now, &m.record.Spec)
+		// The peers that confirm the clock may have restarted with the same error.
+		if !m.isUndated && (before.isUndated || (m.createdAt-before.createdAt).Abs() > m.engine.settings.MaxClockError) {
+			m.startAgeCheck(now, decision.ExecuteWindow)
+		}
 	} else {
 		m.removeLag(now)
 	}
