@@ -97,6 +97,16 @@ normal, and a stall of 5 s is exponential. The longer memory costs `past-fades` 
 | Busy share from the offers' rate | No change in `overload`; not tried without loss, which it is for | Kept |
 | `Slowdown` | 1.4 points more on slow towers; the truth of the prediction was not compared | Kept |
 
+## Result
+
+| `degraded`, seeds not tuned on | GO | Admitted while degraded | Recovered | Worst queue loss |
+|---|---|---|---|---|
+| 11600 to 11639, earliest | 69.3% | 93.4% | 99.8% | 1.6% |
+| 11600 to 11623, fixed | 77.1% | 98.6% | 99.9% | 1.6% |
+
+These seeds are easier: on 11000 to 11039 the first half of the changes moved the GO rate only from 52.6% to 54.0%. Seed 11005, with wired relays
+and a surge on a slow tower, still has 4.5% queue loss and 93% after the recovery.
+
 ## Wrong guess
 
 Most refusals in `degraded` are not needless. An added delay of 400 ms makes a level take 2 s, and no plan fits while it lasts. The release
