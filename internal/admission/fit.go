@@ -10,15 +10,21 @@ import (
 
 // This file decides whether a decision fits.
 
+// maxBypassShare of a tower share may bypass the relay before it refuses more.
+const maxBypassShare = 0.6
+
 // getWaitRatio returns the largest part of its time that any decision would wait for its invitations if r
 // were added. Above 1, r does not fit.
 func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio float64) {
 	forecast := l.newLinkForecast(now)
 	isGuaranteed := l.guaranteedCount > 0 || !r.cost.IsLossy
 	frames, fits := l.getFramesWith(now, r, forecast, isGuaranteed)
-	// The scheduler fits the relay's own frames to the capacity, so only a guarantee, or frames that bypass it, need the limit.
-	if isGuaranteed || slices.ContainsFunc(r.cost.Links, func(link LinkCost) bool { return link.DirectRate+link.WiredRate > 0 }) {
+	switch {
+	case isGuaranteed:
 		fits = fits && frames.GetMax() <= MaxFrameShare
+	case slices.ContainsFunc(r.cost.Links, func(link LinkCost) bool { return link.DirectRate+link.WiredRate > 0 }):
+		// The scheduler fits the relay's own frames to the capacity, so only frames that bypass it need a limit.
+		fits = fits && frames.Member <= MaxFrameShare && (l.capacity.tower == 0 || l.bypassBytes <= maxBypassShare*l.capacity.tower)
 	}
 	// Offers cannot wait for dispatch. A backlog of them would hold up the levels, and outlast the opening calls.
 	if !fits || l.queue.getOfferWait(now) > l.capacity.GetMaxOfferWait() {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -161,14 +160,6 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 			c.minLevelTime = max(c.minLevelTime, bytesPerLevel/(share*room/directRoomDivisor))
 		}
 	}
-	// A member that is an area relay also carries offers, so a level may wait for a full datagram each way.
-	var offerWait time.Duration
-	for _, assignment := range area.hubs {
-		if slices.Contains(g.memberIDs, assignment.Relay) {
-			offerWait = max(offerWait, p.fleet.FindByID(assignment.Relay).Link.GetSendTime(2*scheduler.MaxPacketBytes))
-		}
-	}
-	c.burst += offerWait.Seconds()
 	c.minInterval = max(c.minInterval, minFrameInterval, max(c.roundTrip, 2*c.hop)/framesPerRoundTrip)
 	if g.conditions.Fade > 0 && topology != wire.TopologyWired {
 		// In fades a value repeats until it is acknowledged, which must stay within its reserved copies.

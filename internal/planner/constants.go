@@ -76,7 +76,8 @@ const (
 	burstOfferCount = 3.0
 	maxOfferTime    = 1.5
 	// A guaranteed plan gives queueSlackShare of its slack to that wait, and the rest to a longer interval.
-	queueSlackShare = 0.2
+	// Off the area route invitations come with handshakes, and a longer interval saves the relays nothing.
+	queueSlackShare, directQueueSlackShare = 0.2, 0.6
 	// While its relay is queueing, a free deadline allows a wait as long as itself, and at least
 	// minQueueTime. Free rounds give up queueShare of those above the least that the station allows.
 	minQueueTime = 10.0

@@ -75,8 +75,18 @@ func (c *candidate) sampleExpected() {
 	}).Sample(c.conditions.GetLoss())
 }
 
+// getBoundCrossing returns the crossing of station for a bound. A member that is an area relay also carries offers,
+// so the levels of another topology may wait for a full datagram on its link.
+func (c *candidate) getBoundCrossing(station *fleet.Station) prediction.Crossing {
+	crossing := c.conditions.GetUncongestedCrossing(station)
+	if c.topology != wire.TopologyArea && c.area.hubs.FindRelay(station.ID) >= 0 {
+		crossing.Delay += station.Link.GetSendTime(scheduler.MaxPacketBytes).Seconds()
+	}
+	return crossing
+}
+
 func (c *candidate) sampleLossFree(interval float64) {
-	model := c.buildModel(c.conditions.GetUncongestedCrossing, func(int) float64 { return interval })
+	model := c.buildModel(c.getBoundCrossing, func(int) float64 { return interval })
 	c.lossFree, c.pathTime, c.sampledInterval = model.SampleLossFree(), model.GetPathTime(), interval
 }
 

@@ -168,7 +168,11 @@ func (s *schedule) solveFixed() {
 		shortest = fast
 	}
 	s.interval, s.offerTime = shortest, s.leastOfferTime
-	s.offerTime += queueSlackShare * max(s.getBoundSpareTime(), 0)
+	slackShare := queueSlackShare
+	if s.topology != wire.TopologyArea {
+		slackShare = directQueueSlackShare
+	}
+	s.offerTime += slackShare * max(s.getBoundSpareTime(), 0)
 	longest := max(s.getInterval(spareFrameShare), fast)
 	if s.request.IsEarliest && (!s.conditions.IsQueueing || s.request.IsUrgent) {
 		longest = fast
