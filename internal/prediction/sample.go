@@ -62,6 +62,15 @@ func getLater(a, b instant) instant {
 	return a
 }
 
+type hopKind uint8
+
+const (
+	hopToMember hopKind = iota
+	// hopToHub is a reply, which waits for no interval of its own.
+	hopToHub
+	hopToPeer
+)
+
 type span struct{ start, end float64 }
 
 // sampledLink is one station's link, with the fades that have been drawn so far.
@@ -70,6 +79,8 @@ type sampledLink struct {
 	fades []span
 	// drawnUntil is the end of the last fade.
 	drawnUntil float64
+	// nextLevelAt is the earliest time at which a member's hub may send it another level.
+	nextLevelAt float64
 }
 
 type sampler struct {
@@ -112,12 +123,17 @@ func (s *sampler) getFadeLeft(link *sampledLink, at float64) float64 {
 }
 
 // drawHop returns when a value that is ready at from reaches to. It follows the scheduler's rules.
-func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack float64, isReply bool) instant {
+func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack float64, kind hopKind) instant {
 	demand := scheduler.Demand{Interval: clock.FromSeconds(interval + slack)}
 	sent, share := ready, interval/(interval+slack)
 	wait := func(seconds float64) { sent.at, sent.waiting = sent.at+seconds, sent.waiting+share*seconds }
-	if !isReply {
+	if kind != hopToHub {
 		wait(s.minWait*interval + s.drawUniform()*((1-s.minWait)*interval+slack))
+	}
+	if kind == hopToMember {
+		// However fast the member answers, each level needs a frame of its own.
+		wait(max(to.nextLevelAt-sent.at, 0))
+		to.nextLevelAt = sent.at + interval + slack
 	}
 	if s.fade > 0 {
 		overdueAt := sent.at + timeoutHops*(from.Delay+to.Delay)
@@ -154,7 +170,7 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 
 // drawReport returns when a report that is ready at the hub sender reaches the hub receiver.
 func (g *Group) drawReport(s *sampler, links []sampledLink, ready instant, sender, receiver int) instant {
-	return s.drawHop(ready, &links[sender], &links[receiver], max(g.Hubs[sender].PeerInterval, g.Hubs[receiver].PeerInterval), 0, false)
+	return s.drawHop(ready, &links[sender], &links[receiver], max(g.Hubs[sender].PeerInterval, g.Hubs[receiver].PeerInterval), 0, hopToPeer)
 }
 
 // exchangeDirectly sets when each hub creates the next level, from when each has collected the last.
@@ -279,11 +295,11 @@ func (g *Group) sample(loss scheduler.Loss, minWait float64) LevelTime {
 			hub, at := &links[member.Hub], created[member.Hub]
 			interval, link := g.Hubs[member.Hub].Interval, &links[hubCount+index]
 			if !member.IsHub {
-				at = s.drawHop(at, hub, link, interval, member.Slack, false)
+				at = s.drawHop(at, hub, link, interval, member.Slack, hopToMember)
 			}
 			at.at += member.Sync * (1 + 2*s.drawUniform()*syncVariation)
 			if !member.IsHub {
-				at = s.drawHop(at, link, hub, interval, member.Slack, true)
+				at = s.drawHop(at, link, hub, interval, member.Slack, hopToHub)
 			}
 			collected[member.Hub] = getLater(collected[member.Hub], at)
 		}
