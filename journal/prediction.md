@@ -51,3 +51,27 @@ The first guess was that a worst case would be cheap because levels are short. I
 with its square root.
 
 The kept bound is the reason that a seventh of the requests of extreme fleets are `infeasible`.
+
+## Breaches that thousands of extreme fleets found
+
+About one fleet in 600 had an admitted loss-free decision that was not GO. Each had another cause.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 11197 | Two fast members had a frame spacing of 157 ms, and the model gave a level 142 ms | A level takes at least one spacing |
+| 13004 | Levels locked to the frames of a busy link, and periods had used up the slack | Cutoffs allow a whole interval for each wait. This adds 5% to the wait in `lossless`, and 0.6 s to its exposure |
+| 13749 | The initiator's relay had the decision queued, so the wired hubs got no offer while the levels began | They get it once all have voted |
+| 14270 | Stars filled the towers, after I had raised their limit to 90% | A guarantee keeps the limit of 40% |
+| 16583 | The model had no queue at a tower of 239 kbit/s | The mean queue at 70% use. At 85% the loss-free storm fell from 99.6% to 99.1% |
+| 16934 | Overflows during the handshakes looked like 0.4% loss, so the plan was not guaranteed | Below 1% a free plan is guaranteed. For all plans that cost the storm at 0.5% loss 1.7 points |
+| 17693 | A relay and a hub together overflowed the queue of an 11 kbit/s link | Such a link gets no guaranteed star or flood |
+
+Step 4 of the contract is still a model with margins, and a larger sweep may find further causes.
+
+## Tried for more GO without loss
+
+| Change | Result on the worst fleets |
+|---|---|
+| The wait behind a relay's offers only on that member's path, and more of a star's slack for its invitations (kept) | `lossless` 43% to 48% |
+| A flood in place of a refusal only on a quiet tower | `clean` 52% to 47% |
+| Reserve 25% of a relay in place of 40% | `lossless` 42% to 46%, with a 10% longer wait. One `planned` fleet fell from 91% to 65% of the admitted |

@@ -19,11 +19,9 @@ func (l *Ledger) getWaitRatio(now time.Duration, r *Reservation) (waitRatio floa
 	forecast := l.newLinkForecast(now)
 	isGuaranteed := l.guaranteedCount > 0 || !r.cost.IsLossy
 	frames, fits := l.getFramesWith(now, r, forecast, isGuaranteed)
-	switch {
-	case isGuaranteed:
-		fits = fits && frames.GetMax() <= MaxFrameShare
-	case slices.ContainsFunc(r.cost.Links, func(link LinkCost) bool { return link.DirectRate+link.WiredRate > 0 }):
-		// The scheduler fits the relay's own frames to the capacity, so only frames that bypass it need a limit.
+	// The scheduler fits the relay's own frames to the capacity, so only a guarantee needs a limit on them.
+	fits = fits && (!isGuaranteed || frames.GetMax() <= MaxFrameShare)
+	if slices.ContainsFunc(r.cost.Links, func(link LinkCost) bool { return link.DirectRate+link.WiredRate > 0 }) {
 		fits = fits && frames.Member <= MaxFrameShare && (l.capacity.tower == 0 || l.bypassBytes <= maxBypassShare*l.capacity.tower)
 	}
 	// Offers cannot wait for dispatch. A backlog of them would hold up the levels, and outlast the opening calls.

@@ -76,8 +76,11 @@ func TestFrameLimitAppliesOnlyToGuaranteesAndDirectLinks(t *testing.T) {
 	require.Equal(t, "a lossy decision fits above the limit beside a guarantee", reserve(l, 0, makeLossyCost(2, 0.5)) != nil, false)
 	l.Release(0, guaranteed)
 	require.Equal(t, "it fits without the guarantee", reserve(l, 0, makeLossyCost(2, 0.5)) != nil, true)
-	require.Equal(t, "a direct link fits then", reserve(l, 0, direct) != nil, false)
 	require.Equal(t, "a guaranteed decision fits then", reserve(l, 0, makeCost(1, 0)) != nil, false)
+	require.Equal(t, "a direct link fits then", reserve(l, 0, direct) != nil, true)
+	direct = makeLossyCost(4, 0)
+	direct.Links[0].DirectRate = direct.Links[0].Peer.Link.Rate.BytesPerSecond() / scheduler.FrameBytes
+	require.Equal(t, "a direct link fits that fills its member's link", reserve(l, 0, direct) != nil, false)
 }
 
 func TestOverbookedFramesDoNotHoldUpInvitationsUnderLoss(t *testing.T) {

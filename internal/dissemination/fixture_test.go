@@ -114,7 +114,18 @@ func (s *station) Reserve(_ clock.Now, _ *wire.Offer, _ int, isForced bool) admi
 		return admission.Grant{}
 	}
 	s.reservationCount++
+	if s.isQueueing {
+		return admission.Grant{Reservation: makeWaitingReservation()}
+	}
 	return admission.Grant{Reservation: &admission.Reservation{}}
+}
+
+// makeWaitingReservation returns a reservation that is queued behind another, and is never dispatched.
+func makeWaitingReservation() *admission.Reservation {
+	ledger := admission.NewLedger(admission.NewCapacity(1, scheduler.Capacity{Link: 1000}))
+	cost := admission.Cost{Links: []admission.LinkCost{{Peer: &fleet.Station{ID: 2, Link: fleet.Link{Rate: 1000}}, Deferred: admission.Bytes{Sent: 100}}}}
+	ledger.Reserve(0, decision.ID{}, cost, true)
+	return ledger.Reserve(0, decision.ID{}, cost, true)
 }
 
 func makeKey(id fleet.StationID) fleet.PrivateKey { return fleet.PrivateKey{1: byte(id)} }

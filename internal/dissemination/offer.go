@@ -106,7 +106,7 @@ func (r *relay) takeOffer(now clock.Now, sender fleet.StationID, opening *wire.O
 		r.reinviteMembers(now)
 	}
 	if opening.Role == wire.RoleInitiator {
-		r.distribute(now, opening.IsConfirmed)
+		r.isDistributor, r.isConfirmed = true, r.isConfirmed || opening.IsConfirmed
 	}
 	r.update(now)
 }
@@ -179,7 +179,6 @@ func (n *Node) StartInvitations(now clock.Now, id decision.ID) {
 			r.invite(now, e)
 		}
 	}
-	r.offerToWiredHubs(now)
 	if r.phase == phaseVetoed {
 		r.releaseReservation()
 	}
@@ -195,20 +194,13 @@ func (r *relay) refuse(now clock.Now, c *transport.Channel) {
 	r.awaitOffer(now)
 }
 
-// distribute makes this relay the one that passes the offer on.
-func (r *relay) distribute(now clock.Now, isConfirmed bool) {
-	wasDistributor := r.isDistributor
-	r.isDistributor, r.isConfirmed = true, r.isConfirmed || isConfirmed
-	if !wasDistributor {
-		r.offerToWiredHubs(now)
-	}
-}
-
-// offerToWiredHubs waits for the invitations' dispatch, since the hubs at once contact every member.
+// offerToWiredHubs waits for the invitations' dispatch, since the hubs at once contact every member. A relay
+// whose only member is the initiator may see all votes before that, and the levels then need the hubs.
 func (r *relay) offerToWiredHubs(now clock.Now) {
-	if !r.isDistributor || r.isQueued || r.phase == phaseVetoed || r.offer.Pace.Topology != wire.TopologyWired {
+	if r.offer.Pace.Topology != wire.TopologyWired || !r.isDistributor || r.hasOfferedToHubs || r.isQueued && r.voted != r.all || r.phase == phaseVetoed {
 		return
 	}
+	r.hasOfferedToHubs = true
 	direct := *r.offer
 	direct.Sealed = 0
 	opening := (&wire.Opening{Role: wire.RolePeer, IsDirect: true, ID: r.id, Offer: &direct}).Encode()

@@ -21,6 +21,7 @@ type relay struct {
 	isQueued bool
 	// isDistributor means that the offer came from the initiator, and isConfirmed that its opening call has succeeded.
 	isDistributor, isConfirmed bool
+	hasOfferedToHubs           bool
 	// initiator is the channel that awaits the route's answer, at the distributor.
 	initiator *transport.Channel
 	// isVotingOver means that every YES has had time to arrive.
@@ -132,6 +133,7 @@ func (r *relay) update(now clock.Now) {
 		}
 	}
 	r.isVotingOver = now.Mono > r.pacer.voteBy+silenceAttempts*r.pacer.getAttemptTimeout()
+	r.offerToWiredHubs(now)
 	r.reviewRoot(now)
 	r.probeOverdue(now)
 	r.reviewCoverage(now)

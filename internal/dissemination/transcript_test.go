@@ -189,6 +189,8 @@ func (s *script) applyToStation(command string, id fleet.StationID) {
 		s.stations[id].node.Drain(s.now)
 	case "fill":
 		s.stations[id].isFull = true
+	case "queue":
+		s.stations[id].isQueueing = true
 	case "veto":
 		index, _ := s.trial.offer.Spec.FindMember(id)
 		s.trial.members[index].votesNo = true

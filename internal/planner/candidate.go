@@ -135,6 +135,11 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 			c.edgeCount -= 2
 		}
 	}
+	room := maxTowerShare - g.conditions.RelayedShare
+	if !area.isLossCertain() {
+		room = min(room, guaranteedDirectShare)
+	}
+	room = max(room-g.conditions.DirectShare, 1e-6)
 	for _, assignment := range area.hubs {
 		cell := p.placement.FindAreaCell(assignment.Relay)
 		var cellEdgeCount float64
@@ -142,6 +147,10 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 			edgeCount := 1.0
 			if topology != wire.TopologyWired && c.hubs.FindRelay(members[index].ID) >= 0 {
 				edgeCount = float64(len(members) - 1)
+			}
+			// The relay and a hub do not pace their frames together, so a guarantee needs the member's link to queue one of each.
+			if !area.isLossCertain() && members[index].Link.GetSendTime(2*scheduler.FrameBytes).Seconds() > maxDirectBurst/2 {
+				return nil
 			}
 			cellEdgeCount += edgeCount
 			c.minInterval = max(c.minInterval, edgeCount*scheduler.FrameBytes/scheduler.GetUsableRate(members[index].Link.Rate)/directLinkShare)
@@ -156,7 +165,6 @@ func (g *group) newDirectCandidate(topology wire.Topology, area *candidate) *can
 				return nil
 			}
 			bytesPerLevel := cellEdgeCount * scheduler.FrameBytes * admission.GetDirectCopies(c.conditions.GetLoss())
-			room := max(maxTowerShare-g.conditions.RelayedShare-g.conditions.DirectShare, 1e-6)
 			c.minLevelTime = max(c.minLevelTime, bytesPerLevel/(share*room/directRoomDivisor))
 		}
 	}

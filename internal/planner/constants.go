@@ -1,5 +1,7 @@
 package planner
 
+import "github.com/pelham-grid/gonogo/internal/admission"
+
 const (
 	// targetGo is the predicted GO probability of a plan whose rounds or deadline the planner chooses.
 	targetGo = 0.995
@@ -38,6 +40,9 @@ const (
 	minFrameShare = 0.25
 	// A decision that expects certainLossCount lost frames loses none less than once in a million times.
 	certainLossCount = 14
+	// A measured loss below minCertainLoss may be an overflow that the stations caused themselves, and that has ended.
+	// A plan relies on it only where the alternative may be a refusal.
+	minCertainLoss = 0.01
 	// minLossyRate is the bytes per second of a cell below which a few frames fill a queue, so that a loss may
 	// be the stations' own doing.
 	minLossyRate = 20_000
@@ -67,6 +72,8 @@ const (
 	// framesPerRoundTrip is the most that a link sends.
 	framesPerRoundTrip = 48
 
+	// towerQueueFrames is the mean queue of a tower whose frames arrive at random and fill admission.SafeFrameShare of it.
+	towerQueueFrames = admission.SafeFrameShare / (2 * (1 - admission.SafeFrameShare))
 	// leaseRepeats is how often an offer is sent when all members of a cell send one at once.
 	leaseRepeats = 2.0
 	// idleMargin covers the differences between the initiator's view of a relay and the relay's own.
@@ -93,6 +100,8 @@ const (
 	// takes the room that is left over directRoomDivisor.
 	maxTowerShare     = 0.9
 	directRoomDivisor = 2
+	// A guarantee leaves them guaranteedDirectShare at most: they come in bursts that no scheduler paces.
+	guaranteedDirectShare = 0.4
 	// A plan with a backup hub exceeds min_go by backupGoMargin. More would take the room that saves others from a refusal.
 	backupGoMargin = 0.01
 	// wiredShare of a tower may carry levels to wired relays, which then take the place of area relays.

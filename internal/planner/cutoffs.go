@@ -14,6 +14,10 @@ import (
 func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack float64) {
 	const maxDeviations = 10
 	future, promised, rounds := s.forecastLevelTime(), s.getPromised(), float64(s.rounds)
+	if !s.isLossCertain() {
+		// On a busy link levels can lock to the frames, and then wait a whole interval. Here that costs no refusal.
+		promised = promised.ScaleIntervals(1 / prediction.MeanBoundWait)
+	}
 	cutoffs = future.GetTangent(s.rounds, findSmallest(1, maxDeviations, func(deviationCount float64) bool {
 		return future.PredictGo(s.rounds, future.GetTangent(s.rounds, deviationCount)) >= max(cutoffTargetGo, s.request.MinGo)
 	}))

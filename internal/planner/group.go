@@ -29,8 +29,9 @@ type group struct {
 
 func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *group {
 	g := &group{
-		planner: p, request: request, conditions: conditions, initiator: p.self.ID, capacityShare: 1, isLossMeasurable: true, memberIDs: make([]fleet.StationID, len(request.Members)),
+		planner: p, request: request, conditions: conditions, initiator: p.self.ID, capacityShare: 1, memberIDs: make([]fleet.StationID, len(request.Members)),
 	}
+	g.isLossMeasurable = conditions.Loss >= minCertainLoss || request.Rounds > 0 && request.Deadline > 0
 	g.tail = prediction.NewTail(len(request.Members), g.getRounds())
 	singleTail := prediction.NewTail(len(request.Members), 1)
 	for index, member := range request.Members {

@@ -75,10 +75,13 @@ func (c *candidate) sampleExpected() {
 	}).Sample(c.conditions.GetLoss())
 }
 
-// getBoundCrossing returns the crossing of station for a bound. A member that is an area relay also carries offers,
-// so the levels of another topology may wait for a full datagram on its link.
+// getBoundCrossing returns the crossing of station for a bound, in which its tower is as full as it may be. A member
+// that is an area relay also carries offers, so the levels of another topology may wait for a full datagram on its link.
 func (c *candidate) getBoundCrossing(station *fleet.Station) prediction.Crossing {
 	crossing := c.conditions.GetUncongestedCrossing(station)
+	if rate := station.Tower.Rate; rate > 0 {
+		crossing.Delay += towerQueueFrames * scheduler.FrameBytes / rate.BytesPerSecond()
+	}
 	if c.topology != wire.TopologyArea && c.area.hubs.FindRelay(station.ID) >= 0 {
 		crossing.Delay += station.Link.GetSendTime(scheduler.MaxPacketBytes).Seconds()
 	}

@@ -96,8 +96,8 @@ func (s *schedule) getBoundSpareTime() float64 {
 }
 
 // isLossCertain reports whether the measured loss is all but sure to hit a frame of a decision that runs all its rounds.
-func (s *schedule) isLossCertain() bool {
-	return s.conditions.Loss*s.edgeCount*cmp.Or(float64(s.request.Rounds), s.request.Deadline.Seconds()/(2*s.lossFree.Mean)) > certainLossCount && s.isLossMeasurable
+func (c *candidate) isLossCertain() bool {
+	return c.conditions.Loss*c.edgeCount*cmp.Or(float64(c.request.Rounds), c.request.Deadline.Seconds()/(2*c.lossFree.Mean)) > certainLossCount && c.isLossMeasurable
 }
 
 // getPromised returns the level time on which promise 2 rests. If loss is certain, that promise applies only

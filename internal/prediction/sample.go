@@ -14,11 +14,15 @@ const (
 	hopBudget                        = 3000
 	fadeBudgetFactor                 = 6
 	minSampleLevels, maxSampleLevels = 12, 300
+	// A bound adds the sample's error to every level, so it gets boundBudgetFactor times the budget.
+	boundBudgetFactor = 4
 	// timeoutHops is about the transport's timeout, in hops of the link.
 	timeoutHops = 3
 	// minBoundWait is the least part of an interval that a bound allows for a wait for a frame. It covers the
 	// frames of other links that go first, and the bytes that other decisions add.
 	minBoundWait = 0.3
+	// MeanBoundWait is the mean of that wait.
+	MeanBoundWait = (minBoundWait + 1) / 2
 	// measurementErrorGain is the error of a level time over that of the mean of one crossing.
 	measurementErrorGain = 3
 	// maxSampleCopies ends a hop under total loss.
@@ -267,6 +271,9 @@ func (g *Group) sample(loss scheduler.Loss, minWait float64) LevelTime {
 		s.ownCopyCount++
 	}
 	budget := hopBudget
+	if minWait > 0 {
+		budget *= boundBudgetFactor
+	}
 	if linkLoss := 1 - math.Sqrt(1-min(loss.Probability, 0.9)); loss.Fade > 0 && linkLoss > 0 {
 		s.fade, budget = loss.Fade.Seconds(), budget*fadeBudgetFactor
 		s.gap = s.fade * (1 - linkLoss) / linkLoss
