@@ -83,13 +83,13 @@ type trialMember struct {
 
 // station is one process. It is the Host of both its transport and its node.
 type station struct {
-	id                 fleet.StationID
-	transport          *transport.Transport
-	timers             clock.Timers
-	node               *Node
-	members            []*trialMember
-	isFull, isQueueing bool
-	reservationCount   int
+	id                                   fleet.StationID
+	transport                            *transport.Transport
+	timers                               clock.Timers
+	node                                 *Node
+	members                              []*trialMember
+	isFull, isQueueing, holdsInvitations bool
+	reservationCount                     int
 	// skewedPeer, unless zero, is known to keep another time.
 	skewedPeer fleet.StationID
 }
@@ -114,7 +114,7 @@ func (s *station) Reserve(_ clock.Now, _ *wire.Offer, _ int, isForced bool) admi
 		return admission.Grant{}
 	}
 	s.reservationCount++
-	if s.isQueueing {
+	if s.holdsInvitations {
 		return admission.Grant{Reservation: makeWaitingReservation()}
 	}
 	return admission.Grant{Reservation: &admission.Reservation{}}

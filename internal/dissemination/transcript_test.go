@@ -190,7 +190,7 @@ func (s *script) applyToStation(command string, id fleet.StationID) {
 	case "fill":
 		s.stations[id].isFull = true
 	case "queue":
-		s.stations[id].isQueueing = true
+		s.stations[id].holdsInvitations = true
 	case "veto":
 		index, _ := s.trial.offer.Spec.FindMember(id)
 		s.trial.members[index].votesNo = true

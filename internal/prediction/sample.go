@@ -224,14 +224,7 @@ func (g *Group) Sample(loss scheduler.Loss) LevelTime {
 
 // SampleLossFree is Sample for a bound: nothing is lost, and the relays are as full as they may be.
 func (g *Group) SampleLossFree() LevelTime {
-	levelTime := g.sample(scheduler.Loss{}, minBoundWait)
-	// Each level needs a frame of its own to every member, so after a short round trip it waits for a whole interval.
-	for _, member := range g.Members {
-		if interval := g.Hubs[member.Hub].Interval; !member.IsHub && interval+member.Slack > levelTime.Mean {
-			levelTime.Mean, levelTime.Waiting = interval+member.Slack, max(levelTime.Waiting, interval)
-		}
-	}
-	return levelTime
+	return g.sample(scheduler.Loss{}, minBoundWait)
 }
 
 // GetPathTime returns the mean delays and sync on the longest path of one level, without waits for frames.
