@@ -71,7 +71,7 @@ const (
 	flagClock
 	flagAdvert
 	flagFragments
-	flagLimit
+	flagPaused
 )
 
 // Size bounds for filling a frame.
@@ -96,6 +96,7 @@ func packFlags(flags ...bool) (packed uint64) {
 
 // Append encodes the frame.
 func (f *Frame) Append(out []byte) []byte {
+	flagsIndex := len(out)
 	out = append(out, byte(packFlags(f.AckSoon, f.AckNow, f.HasAck, f.IsFullAck, f.HasClock, len(f.Advert) > 0, len(f.Fragments) > 0)))
 	switch ack := &f.Ack; {
 	case f.HasAck && f.IsFullAck:
@@ -105,8 +106,12 @@ func (f *Frame) Append(out []byte) []byte {
 		out = append(out, byte(ack.Largest), byte(ack.Earlier))
 	}
 	if f.HasClock {
-		for _, value := range [...]int64{f.Clock.UnixMillis, f.Clock.MinOffsetMillis, f.Clock.MaxOffsetMillis, f.Clock.StepMillis, f.Clock.PausedMillis} {
+		for _, value := range [...]int64{f.Clock.UnixMillis, f.Clock.MinOffsetMillis, f.Clock.MaxOffsetMillis, f.Clock.StepMillis} {
 			out = binary.AppendVarint(out, value)
+		}
+		if f.Clock.PausedMillis != 0 {
+			out[flagsIndex] |= flagPaused
+			out = binary.AppendVarint(out, f.Clock.PausedMillis)
 		}
 	}
 	if len(f.Advert) > 0 {
@@ -139,7 +144,10 @@ func (f *Frame) Reset() {
 // Decode replaces the frame, reusing its slices. Advert and the fragments' bodies alias plaintext.
 func (f *Frame) Decode(plaintext []byte) error {
 	reader := codec.NewReader(plaintext)
-	flags := reader.ReadUvarint(flagLimit - 1)
+	flags := reader.ReadUint8()
+	if flags&(flagPaused|flagClock) == flagPaused {
+		reader.Fail(codec.ErrOutOfRange)
+	}
 	f.Reset()
 	f.AckSoon, f.AckNow, f.HasAck = flags&flagAckSoon != 0, flags&flagAckNow != 0, flags&flagAck != 0
 	f.IsFullAck, f.HasClock = flags&flagFullAck != 0, flags&flagClock != 0
@@ -154,7 +162,9 @@ func (f *Frame) Decode(plaintext []byte) error {
 	if f.HasClock {
 		f.Clock = clockoffset.Sample{
 			UnixMillis: reader.ReadVarint(), MinOffsetMillis: reader.ReadVarint(), MaxOffsetMillis: reader.ReadVarint(), StepMillis: reader.ReadVarint(),
-			PausedMillis: reader.ReadVarint(),
+		}
+		if flags&flagPaused != 0 {
+			f.Clock.PausedMillis = reader.ReadVarint()
 		}
 	}
 	if flags&flagAdvert != 0 {
