@@ -194,10 +194,11 @@ that restarted with one wrong clock, also gave executions at the wrong time. A m
 | Take an early result of another member as proof | Not built. It gives no amount, and depends on the controllers |
 | **Report pauses in a field of their own, as a reason for doubt. In doubt, ask members for the decision's age** | Kept. The age needs no earlier sample and no wall clock, so one mechanism covers all three faults |
 
-Three wrong guesses showed in the first trials:
+Four wrong guesses showed in the first trials:
 
 - Wall clocks still had the last word after an execution, and raised a false `missed` in 6 of 100 simulated pauses and about 15 of 100 restarts.
 - Asking on the direct path at once gave a correct station samples of the wrong tower, which made it unready in a fleet of six.
+- Unlimited direct requests raised the datagrams of a dark tower from 15,168 to 57,167. A member without peers now sends one, before the execution: 15,749.
 - A relay forgot another after 30 s of outage, and with it the evidence of a pause.
 
 Simulated, seeds 1 to 3, before and after:

@@ -71,6 +71,8 @@ type ageCheck struct {
 	holdUntil time.Duration
 	// hasAge means that some member has given an age, and isMoved that one has replaced createdAt.
 	hasAge, isMoved bool
+	// hasAskedDirectly stops further rounds until some peer answers.
+	hasAskedDirectly bool
 	// hasConfirmedExecution means that a remote member has agreed with the timers since the last handover of execute.
 	hasConfirmedExecution bool
 }
@@ -100,7 +102,7 @@ func (m *membership) mayExecuteHere() bool {
 func (m *membership) startAgeCheck(now clock.Now, holdTime time.Duration) {
 	if check := &m.ageCheck; m.mayExecuteHere() {
 		check.pending, check.startedAt, check.holdUntil = m.getOtherMembers(), now.Mono, max(check.holdUntil, now.Mono+holdTime)
-		check.roundCount, check.timer.Fire = 0, m.requestAges
+		check.roundCount, check.hasAskedDirectly, check.timer.Fire = 0, false, m.requestAges
 		m.engine.timers.Set(&check.timer, now.Mono)
 		if id := m.record.Spec.ID; m.engine.live[id] != m {
 			m.engine.retired[id] = m
@@ -116,18 +118,29 @@ func (m *membership) requestAges(now clock.Now) {
 		delete(e.retired, spec.ID)
 		return
 	}
+	e.timers.Set(&check.timer, now.Mono+min(max(elapsed/2, minAgeRequestInterval), maxPauseCheckInterval))
+	if m.hasHandedOver && !e.hasPeerAnsweredSince(now, m.executedAt) {
+		return // checkExecution probes until the station has a peer again.
+	}
 	// The relay has had time to acknowledge an earlier round, or the probe before the execution.
 	isRelayOverdue := elapsed >= pauseCheckTime || m.record.Group == protocol.GroupAllGo && now.Mono >= m.getExecuteAt()-pauseCheckTime/2
 	isRelaySilent := isRelayOverdue && !e.hasPeerAnsweredSince(now, check.startedAt-3*pauseCheckTime/2)
-	request := ageMessage{id: spec.ID, sentAt: now.Mono, isDirect: isRelaySilent && check.roundCount%2 == 0}
+	if isRelaySilent && check.hasAskedDirectly {
+		return
+	}
+	check.hasAskedDirectly = isRelaySilent
+	request := ageMessage{id: spec.ID, sentAt: now.Mono, isDirect: isRelaySilent && !m.hasHandedOver}
 	for _, members := range []protocol.MemberSet{check.pending & remote, check.pending &^ remote} {
 		peers := spec.ListMembers(members)
 		for index := range min(len(peers), agePeerCount) {
 			e.sendAgeMessage(now, peers[(m.selfIndex+check.roundCount/2*agePeerCount+index)%len(peers)], request)
+			// A direct request may need a handshake, and the station's own link may be the one that is down.
+			if request.isDirect {
+				return
+			}
 		}
 	}
 	check.roundCount++
-	e.timers.Set(&check.timer, now.Mono+min(max(elapsed/2, minAgeRequestInterval), maxPauseCheckInterval))
 }
 
 // isAwaitingAge reports whether execute must wait. Timers that have moved need a confirmation, since the answer may have been delayed.

@@ -86,7 +86,8 @@ func (n *Network) SendControl(now clock.Now, destination fleet.StationID, messag
 
 // SendDirectControl is SendControl without the relays, for a station whose own relay does not answer.
 func (n *Network) SendDirectControl(now clock.Now, destinationID fleet.StationID, message []byte) {
-	if destination := n.config.Fleet.FindByID(destinationID); destination != nil && n.getOwnBudget(now).Spend(now, len(message)) {
+	if destination := n.config.Fleet.FindByID(destinationID); destination != nil &&
+		(n.transport.EnsureLink(destinationID).HasSession() || n.node.AllowAlternatePeer(now)) && n.getOwnBudget(now).Spend(now, len(message)) {
 		n.sendEnvelope(now, &wire.Envelope{Source: n.config.Self.ID, Destination: destinationID, Body: message}, []*fleet.Station{destination}, false)
 	}
 }
