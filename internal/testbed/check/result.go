@@ -95,7 +95,7 @@ type Decision struct {
 	// SwitchFailure means that a controller reported failed. FalseAlarm means that all switched, and that
 	// a member had an alarm.
 	SwitchFailure, FalseAlarm bool
-	// Ceiling is the GO probability of an ideal protocol, if Result.HasCeilings.
+	// Ceiling is the GO probability of the level protocol on idealized links, if Result.HasCeilings.
 	Ceiling float64
 
 	// ExecuteSkew is from the first to the last execute. VetoLatency is from the first NO to the last

@@ -1,5 +1,5 @@
 // Package family generates random scenarios. A family fixes the kind of question, such as whether the
-// fleet keeps its promises in a surge, and a seed draws everything else. docs/scenarios.md lists them.
+// fleet keeps its promises in a surge, and a seed draws everything else. "gonogo scenario --help" lists them.
 package family
 
 import (

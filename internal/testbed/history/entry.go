@@ -115,7 +115,7 @@ type Entry struct {
 	// EventID is required for EventExecute, and is not stored for other events.
 	EventID string
 	View    View
-	// Ceiling is the GO probability of an ideal protocol in this run.
+	// Ceiling is the GO probability of the level protocol on idealized links in this run.
 	Ceiling float64
 	Members []MemberRecord
 

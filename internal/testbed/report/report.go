@@ -18,7 +18,7 @@ const Version = 1
 // LargeGroupSize is the smallest group that counts in GoRateLargeGroups.
 const LargeGroupSize = 30
 
-// Report is the JSON report. docs/reports.md defines each key. A GO rate of no decision is nil, and any
+// Report is the JSON report. docs/reports.md and the HTML report define its keys. A GO rate of no decision is nil, and any
 // other rate or percentile of nothing is 0.
 type Report struct {
 	Version  int              `json:"version"`

@@ -13,7 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
-// recordCeilings records each decision's GO probability under an ideal protocol: every member sends its
+// recordCeilings records each decision's GO probability on idealized links: every member sends its
 // level straight to every other, in the two links' nominal delays, and waits only for this run's fades,
 // outages, partitions, crashes and pauses. ids is indexed like World.Decisions.
 func (s *Simulation) recordCeilings(ids []decision.ID) {
