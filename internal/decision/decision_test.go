@@ -89,3 +89,16 @@ func TestViewNamesMembers(t *testing.T) {
 		t.Errorf("status %s, held up by %v, missed by %v; expected unknown, [7], [1 7]", view.Status, view.HeldUpBy, view.MissedBy)
 	}
 }
+
+func TestGoWithoutThresholdShowsLatestExecutionTime(t *testing.T) {
+	record := decision.Record{FirstCutoff: time.Second, Spec: decision.Spec{
+		Members: []fleet.StationID{1, 2}, Rounds: 10, CutoffSpan: 10 * time.Second, SettleAt: 12 * time.Second, CloseAt: 13 * time.Second, Deadline: 14 * time.Second,
+	}}
+	record.Outcome = protocol.OutcomeGo
+	for threshold, expected := range map[protocol.Level]time.Duration{0: 0, 7: 4 * time.Second} {
+		record.Threshold = threshold
+		if lead := decision.NewView(&record, 1).Lead; lead != expected {
+			t.Errorf("Lead is %v with threshold %d, expected %v", lead, threshold, expected)
+		}
+	}
+}

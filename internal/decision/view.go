@@ -87,7 +87,8 @@ func NewView(record *Record, self fleet.StationID) View {
 	if record.Outcome == protocol.OutcomeNone {
 		view.Status = StatusUnknown
 	}
-	if record.Outcome == protocol.OutcomeGo {
+	// A GO can be recovered from the group before its threshold.
+	if record.Outcome == protocol.OutcomeGo && record.Threshold != 0 {
 		view.Lead = record.GetLead()
 	}
 	if record.Confirmation == ConfirmationFailed || record.Confirmation == ConfirmationUnconfirmed {
