@@ -71,6 +71,8 @@ type ageCheck struct {
 	holdUntil time.Duration
 	// hasAge means that some member has given an age, and isMoved that one has replaced createdAt.
 	hasAge, isMoved bool
+	// latestCreatedAt is the latest creation time by the timers of the member that is furthest ahead, if hasAge.
+	latestCreatedAt time.Duration
 	// hasAskedDirectly stops further rounds until some peer answers.
 	hasAskedDirectly bool
 	// hasConfirmedExecution means that a remote member has agreed with the timers since the last handover of execute.
@@ -181,16 +183,19 @@ func (m *membership) takeAge(now clock.Now, sender fleet.StationID, answer *ageM
 	}
 	// By the sender's timers, the decision was created between earliest and latest.
 	earliest, latest, tolerance := answer.sentAt-answer.age, now.Mono-answer.age, 2*e.settings.MaxClockError
-	isEarly := answer.hasAge && m.isRestored && !check.hasAge && m.createdAt-m.margin < earliest-tolerance
+	if answer.hasAge && (!check.hasAge || latest < check.latestCreatedAt) {
+		check.hasAge, check.latestCreatedAt = true, latest
+	}
+	isEarly := answer.hasAge && m.isRestored && m.createdAt-m.margin < min(earliest, check.latestCreatedAt)-tolerance
 	isLate := answer.hasAge && m.createdAt-m.margin > latest+tolerance
-	check.hasAge = check.hasAge || answer.hasAge
 	switch {
 	case isEarly && m.hasHandedOver:
 		m.wasEarly, check.pending = true, 0
 	case isEarly || isLate:
-		m.createdAt, m.pausedTime, m.margin, m.isProvisional, check.isMoved = latest, e.clocks.GetPausedTime(), 0, false, true
+		m.createdAt, m.pausedTime, m.margin, m.isProvisional, check.isMoved = check.latestCreatedAt, e.clocks.GetPausedTime(), 0, false, true
 		m.startAgeCheck(now, 0)
-	case answer.sentAt < check.startedAt || check.isMoved && latest-earliest > pauseCheckTime:
+	case answer.sentAt < check.startedAt || (check.isMoved || m.isRestored) && latest-earliest > pauseCheckTime:
+		// The answer is too old or too imprecise to confirm the timers.
 	default:
 		if answer.hasAge && check.isMoved {
 			m.createdAt = min(m.createdAt, latest)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
@@ -86,9 +87,7 @@ func TestRandomTowerPauseAcrossWindowRaisesAlarm(t *testing.T) {
 		trial := f.openAcrossTowers(random, true)
 		lead := drawDuration(random, time.Millisecond, 5*time.Second)
 		f.advanceToDeadline(trial.id, -lead)
-		f.dropDatagrams(func(datagram sim.Datagram) bool {
-			return slices.Contains(trial.tower, datagram.From) != slices.Contains(trial.tower, datagram.To)
-		})
+		f.cutTower(trial.tower)
 		f.pauseMachines(random, 10*time.Second, trial.tower...)
 		f.advance(drawChoice(random, 0, lead) + drawDuration(random, 0, drawChoice(random, 1, 30*time.Second)))
 		f.hooks.OnSend = nil
@@ -102,9 +101,7 @@ func TestRandomTowerPauseDuringOutageIsNeverSilent(t *testing.T) {
 	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
 		trial := f.openAcrossTowers(random, true)
 		f.advanceToDeadline(trial.id, -33*time.Second)
-		f.dropDatagrams(func(datagram sim.Datagram) bool {
-			return slices.Contains(trial.tower, datagram.From) != slices.Contains(trial.tower, datagram.To)
-		})
+		f.cutTower(trial.tower)
 		f.pauseMachines(random, 5*time.Second, trial.tower...)
 		f.advanceToDeadline(trial.id, drawDuration(random, 3*time.Second, 20*time.Second))
 		f.hooks.OnSend = nil
@@ -146,4 +143,44 @@ func TestMachinePausedWithDeadRelayNeverExecutesLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// cutTower drops the datagrams between tower and the other stations.
+func (f *testFleet) cutTower(tower []int) {
+	f.dropDatagrams(func(datagram sim.Datagram) bool {
+		return slices.Contains(tower, datagram.From) != slices.Contains(tower, datagram.To)
+	})
+}
+
+// The outage ends while the decision is live, so clock samples can correct the timers before any age arrives.
+func TestRandomTowerPauseProvenAfterExecutionRaisesAlarm(t *testing.T) {
+	runSeeds(t, []string{"stations: 9, towers: 3", "stations: 9, towers: 3, centres: 2"}, func(f *testFleet, random *rand.Rand) {
+		trial := f.openAcrossTowers(random, true)
+		f.advanceToDeadline(trial.id, -3*time.Second)
+		f.cutTower(trial.tower)
+		f.pauseMachines(random, 5*time.Second, trial.tower...)
+		f.advanceToDeadline(trial.id, drawDuration(random, 6*time.Second, 10*time.Second))
+		f.hooks.OnSend = nil
+		f.advance(3 * time.Minute)
+		for _, member := range trial.local {
+			require.Equal(f.t, "execution", f.getView(member, trial.id).Execution, decision.ExecutionMissed)
+		}
+	})
+}
+
+// Age requests wait at the relay during the outage, so the first answers are too imprecise to show the error.
+func TestRandomTowerRestartDuringOutageNeverExecutesEarly(t *testing.T) {
+	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
+		trial := f.openAcrossTowers(random, true)
+		f.advanceToDeadline(trial.id, -25*time.Second)
+		f.cutTower(trial.tower)
+		for _, station := range trial.tower {
+			f.stepClock(station, 2*time.Second)
+		}
+		f.restartStations(time.Second, trial.tower...)
+		f.advance(drawDuration(random, time.Second, 5*time.Second))
+		f.hooks.OnSend = nil
+		f.advanceToDeadline(trial.id, 40*time.Second)
+		f.requireInsideWindow(trial)
+	})
 }

@@ -73,6 +73,9 @@ func (m *membership) updateTiming(now clock.Now) {
 		m.removeLag(now)
 	}
 	if m.timing != before {
+		if m.hasHandedOver {
+			m.armExecutionCheck(now.Mono)
+		}
 		m.advance(now)
 	}
 }
