@@ -63,3 +63,39 @@ func TestContradictoryResultIsCounted(t *testing.T) {
 	require.Equal(t, "error code", client.GetErrorCode(err), client.CodeConflict)
 	stations[0].waitForMetric(t, "gonogo_conflicting_results_total 1")
 }
+
+func TestContradictoryResultIsSavedBeforeItsRefusal(t *testing.T) {
+	t.Parallel()
+	for name, isLive := range map[string]bool{"live": true, "finished": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stations := startReadyFleet(t, 2)
+			station, executed := stations[0], stations[0].runController(t)
+			// The decision stays live while the result of s1 is missing.
+			if isLive {
+				stations[1].runVotingController(t)
+			} else {
+				stations[1].runController(t)
+			}
+			opened, err := station.Open(t.Context(), station.makeOpenRequest(t, "s1"))
+			require.NoError(t, err)
+			requireExecution(t, executed, opened)
+			_, err = station.ReportResult(t.Context(), opened.ID, client.ResultSwitched)
+			require.NoError(t, err)
+			if !isLive {
+				station.waitForMetric(t, "gonogo_live_decisions 0")
+			}
+			station.isStalled.Store(true)
+			result := make(chan error, 1)
+			go func() {
+				_, err := station.ReportResult(t.Context(), opened.ID, client.ResultFailed)
+				result <- err
+			}()
+			station.waitForMetric(t, `gonogo_sync_in_progress_seconds (0\.)?[1-9][\d.]*`)
+			answerCount := len(result)
+			station.isStalled.Store(false)
+			require.Equal(t, "answers before the sync", answerCount, 0)
+			require.Equal(t, "error code", client.GetErrorCode(<-result), client.CodeConflict)
+		})
+	}
+}

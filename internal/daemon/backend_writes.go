@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,6 +107,16 @@ func (d *driver) Cancel(ctx context.Context, id decision.ID, note, caller string
 	return d.updateDecision(ctx, id, func(now clock.Now) error { return d.engine.Cancel(now, id, note, caller) })
 }
 
+// ReportResult waits for the disk before it refuses a conflicting result, because no controller repeats a refused one.
 func (d *driver) ReportResult(ctx context.Context, id decision.ID, result decision.Result) (decision.View, error) {
-	return d.updateDecision(ctx, id, func(now clock.Now) error { return d.engine.ReportResult(now, id, result) })
+	var conflict error
+	view, err := d.updateDecision(ctx, id, func(now clock.Now) error {
+		err := d.engine.ReportResult(now, id, result)
+		if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeConflict {
+			conflict = err
+			return nil
+		}
+		return err
+	})
+	return view, cmp.Or(conflict, err)
 }

@@ -23,8 +23,8 @@ type timedResult struct {
 	reportedAt time.Time
 }
 
-// ReportResult records what the equipment did after execute. Unless IsSaved(id), an Answer follows.
-// Repeating a result is harmless.
+// ReportResult records what the equipment did after execute. Unless IsSaved(id), an Answer follows, also
+// after decision.CodeConflict. Repeating a result is harmless.
 func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Result) (err error) {
 	if result != decision.ResultSwitched && result != decision.ResultFailed {
 		return newInvalidError("result", "%.20q is neither %q nor %q", result, decision.ResultSwitched, decision.ResultFailed)
@@ -34,9 +34,12 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 	} else {
 		err = e.reconciler.ReportResult(e.correctClock(now), id, result)
 	}
-	if err == nil {
+	refusal, isRefused := errors.AsType[*decision.Error](err)
+	isConflict := isRefused && refusal.Code == decision.CodeConflict
+	if err == nil || isConflict {
 		e.awaitSave(id)
-	} else if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeConflict && result == decision.ResultSwitched {
+	}
+	if isConflict && result == decision.ResultSwitched {
 		if view, getErr := e.Get(now, id); getErr == nil {
 			e.cancelOtherAttempts(now, &view.Spec)
 		}
@@ -75,7 +78,7 @@ func (m *membership) reportResult(now clock.Now, result decision.Result) error {
 // markConflictingResult saves that refused contradicts the record or an unsaved result, if it does.
 func (m *membership) markConflictingResult(refused decision.Result) {
 	if latest := m.buildRecord(); latest.MarkConflictingResult(refused) {
-		m.record.HasConflictingResult = true
+		m.record.HasConflictingResult, m.hasUnsavedConflict = true, true
 		m.markRecordDirty()
 	}
 }

@@ -44,7 +44,9 @@ type membership struct {
 	withholdReason decision.Reason
 	// unsavedResult is the controller's report until it is on disk.
 	unsavedResult timedResult
-	deferredYes   *deferredYes
+	// hasUnsavedConflict means that record.HasConflictingResult is not yet on disk.
+	hasUnsavedConflict bool
+	deferredYes        *deferredYes
 
 	// askResultsAt is the earliest time of the next direct request for results.
 	askResultsAt time.Duration

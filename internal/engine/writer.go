@@ -34,10 +34,11 @@ type writer struct {
 
 // write is one membership's part of the outstanding batch.
 type write struct {
-	membership *membership
-	state      protocol.Durable
-	isRecord   bool
-	result     timedResult
+	membership  *membership
+	state       protocol.Durable
+	isRecord    bool
+	result      timedResult
+	hasConflict bool
 }
 
 func (w *writer) enqueue(m *membership) {
@@ -66,7 +67,7 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 		} else {
 			w.batch.Levels = append(w.batch.Levels, decision.LevelUpdate{ID: m.record.Spec.ID, Level: state.Level})
 		}
-		w.writing = append(w.writing, write{membership: m, state: state, isRecord: isRecord, result: m.unsavedResult})
+		w.writing = append(w.writing, write{membership: m, state: state, isRecord: isRecord, result: m.unsavedResult, hasConflict: m.hasUnsavedConflict})
 		m.isQueued, m.isRecordDirty, m.isWriting = false, false, true
 	}
 	clear(w.queue)
@@ -116,6 +117,7 @@ func (m *membership) confirmWrite(now clock.Now, write write) {
 		m.applyResult(&m.record, write.result)
 		m.unsavedResult = timedResult{}
 	}
+	m.hasUnsavedConflict = m.hasUnsavedConflict && !write.hasConflict
 	if !m.isSpecSaved {
 		m.isSpecSaved = true
 		m.handleSpecSaved(now)
@@ -139,11 +141,12 @@ func (e *Engine) answerSaved() {
 	})
 }
 
-// IsSaved reports whether the decision is admitted, and its spec, vote and result are on disk.
+// IsSaved reports whether the decision is admitted, and its spec, vote, result and conflicting result are on disk.
 func (e *Engine) IsSaved(id decision.ID) bool {
 	m := e.live[id]
 	if m == nil {
 		return e.reconciler.IsSaved(id)
 	}
-	return m.isSpecSaved && !m.isAwaitingReservation && m.member.GetLatest().Vote == m.member.GetSaved().Vote && m.unsavedResult.result == decision.ResultNone
+	return m.isSpecSaved && !m.isAwaitingReservation && m.member.GetLatest().Vote == m.member.GetSaved().Vote &&
+		m.unsavedResult.result == decision.ResultNone && !m.hasUnsavedConflict
 }

@@ -174,8 +174,9 @@ func (r *Reconciler) isAwaitingRecord(id decision.ID, e *entry) bool {
 	return l != nil && !r.isExhausted(l)
 }
 
-// IsSaved reports whether the result and the resolution, if there are any, are on disk.
+// IsSaved reports whether the result, the conflicting result and the resolution, if there are any, are on disk.
 func (r *Reconciler) IsSaved(id decision.ID) bool {
 	e := r.entries[id]
-	return e == nil || e.saved == nil || e.saved.Result == e.latest.Result && e.saved.Resolution == e.latest.Resolution
+	return e == nil || e.saved == nil || e.saved.Result == e.latest.Result && e.saved.Resolution == e.latest.Resolution &&
+		e.saved.HasConflictingResult == e.latest.HasConflictingResult
 }
