@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"net/url"
-	"strconv"
 	"time"
 )
 
@@ -145,11 +144,9 @@ func (c *Client) ListStations(ctx context.Context) (Fleet, error) {
 
 // ListAlarms returns up to limit open alarms of each type, or 100 if limit is zero. Only a control centre answers it.
 func (c *Client) ListAlarms(ctx context.Context, limit int) (AlarmList, error) {
-	request := call{method: http.MethodGet, path: "/v1/alarms"}
-	if limit != 0 {
-		request.query = url.Values{"limit": {strconv.Itoa(limit)}}
-	}
-	return fetch[AlarmList](ctx, c, request)
+	query := url.Values{}
+	setPageQuery(query, limit, "")
+	return fetch[AlarmList](ctx, c, call{method: http.MethodGet, path: "/v1/alarms", query: query})
 }
 
 // ListAlarmHistory returns one page of open and past alarms. Only a control centre answers it.
@@ -157,10 +154,7 @@ func (c *Client) ListAlarmHistory(ctx context.Context, request AlarmHistoryReque
 	query := Filter{Since: request.Since, Until: request.Until, Member: request.Member}.encodeQuery()
 	setUnlessEmpty(query, "about", string(request.About))
 	setUnlessEmpty(query, "type", string(request.Type))
-	setUnlessEmpty(query, "page_token", request.PageToken)
-	if request.Limit != 0 {
-		query.Set("limit", strconv.Itoa(request.Limit))
-	}
+	setPageQuery(query, request.Limit, request.PageToken)
 	return fetch[AlarmPage](ctx, c, call{method: http.MethodGet, path: "/v1/alarms/history", query: query})
 }
 

@@ -152,14 +152,18 @@ func (c *Client) WaitForConfirmation(ctx context.Context, id string) (Decision, 
 // List returns one page of stored decisions, oldest first.
 func (c *Client) List(ctx context.Context, request ListRequest) (Page, error) {
 	query := request.encodeQuery()
-	if request.Limit != 0 {
-		query.Set("limit", strconv.Itoa(request.Limit))
-	}
+	setPageQuery(query, request.Limit, request.PageToken)
 	if request.NewestFirst {
 		query.Set("order", "newest")
 	}
-	setUnlessEmpty(query, "page_token", request.PageToken)
 	return fetch[Page](ctx, c, call{method: http.MethodGet, path: "/v1/decisions", query: query})
+}
+
+func setPageQuery(query url.Values, limit int, pageToken string) {
+	if limit != 0 {
+		query.Set("limit", strconv.Itoa(limit))
+	}
+	setUnlessEmpty(query, "page_token", pageToken)
 }
 
 // Export streams the matching decisions to output, oldest first. A truncated export is an error.

@@ -55,8 +55,7 @@ func newAlarmHistoryCommand() *cobra.Command {
 	command := &cobra.Command{Use: "history", Short: "List open and past alarms with onset, end and acknowledgement, newest first", Args: cobra.NoArgs}
 	var request client.AlarmHistoryRequest
 	flags := command.Flags()
-	since := flags.String("since", "", "earliest onset `time`: an age (90m, 7d), a UTC date (2027-01-08) or RFC 3339")
-	until := flags.String("until", "", "exclusive end `time`, in the same forms")
+	readTimeRange := addTimeRangeFlags(command, "onset", "")
 	flags.StringVar((*string)(&request.About), "about", "", "only alarms about a decision, or a station")
 	flags.StringVar((*string)(&request.Type), "type", "", "only this type, such as failed or silent")
 	flags.StringVar(&request.Member, "member", "", "only the alarms of this `station`, and of its decisions")
@@ -65,10 +64,7 @@ func newAlarmHistoryCommand() *cobra.Command {
 		if *limit < 1 || *limit > maxLimit {
 			return newClientUsageError("--limit %d is outside 1 to %d", *limit, maxLimit)
 		}
-		if request.Since, err = parseTimeFlag("since", *since); err != nil {
-			return err
-		}
-		if request.Until, err = parseTimeFlag("until", *until); err != nil {
+		if request.Since, request.Until, err = readTimeRange(); err != nil {
 			return err
 		}
 		request.About, request.Type = toLower(request.About), toLower(request.Type)

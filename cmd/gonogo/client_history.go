@@ -17,8 +17,7 @@ import (
 func addFilterFlags(command *cobra.Command, defaultSince string) func() (client.Filter, error) {
 	var filter client.Filter
 	flags := command.Flags()
-	since := flags.String("since", defaultSince, "earliest creation `time`: an age (90m, 7d), a UTC date (2027-01-08) or RFC 3339")
-	until := flags.String("until", "", "exclusive end `time`, in the same forms")
+	readTimeRange := addTimeRangeFlags(command, "creation", defaultSince)
 	outcome := flags.String("outcome", "", "only this outcome: pending, go, no_go, abstained, unsaved, recovering or unknown")
 	flags.StringVar((*string)(&filter.Group), "group", "", "only this group state: all_go, all_no_go, uncertain or split")
 	flags.StringVar((*string)(&filter.Execution), "execution", "", "only this execution state: scheduled, due, executed, missed or unknown")
@@ -26,10 +25,20 @@ func addFilterFlags(command *cobra.Command, defaultSince string) func() (client.
 	flags.StringVar(&filter.Member, "member", "", "only decisions that include this `station`, by its present name or that of the time")
 	return func() (_ client.Filter, err error) {
 		filter.Outcome = client.Outcome(strings.ReplaceAll(strings.ToLower(*outcome), "-", "_")) // Accepts NO-GO as printed.
-		if filter.Since, err = parseTimeFlag("since", *since); err == nil {
-			filter.Until, err = parseTimeFlag("until", *until)
-		}
+		filter.Since, filter.Until, err = readTimeRange()
 		return filter, err
+	}
+}
+
+// addTimeRangeFlags adds --since and --until, which bound the time of eventName, and returns a function that reads them.
+func addTimeRangeFlags(command *cobra.Command, eventName, defaultSince string) func() (since, until time.Time, err error) {
+	sinceText := command.Flags().String("since", defaultSince, "earliest "+eventName+" `time`: an age (90m, 7d), a UTC date (2027-01-08) or RFC 3339")
+	untilText := command.Flags().String("until", "", "exclusive end `time`, in the same forms")
+	return func() (since, until time.Time, err error) {
+		if since, err = parseTimeFlag("since", *sinceText); err == nil {
+			until, err = parseTimeFlag("until", *untilText)
+		}
+		return since, until, err
 	}
 }
 

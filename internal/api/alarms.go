@@ -90,10 +90,7 @@ func (input *alarmHistoryInput) parseSpan() (span database.HistorySpan, err erro
 	if span.Cursor, err = hex.DecodeString(input.PageToken); err != nil {
 		return span, decision.NewError(decision.CodeInvalid, "page_token", "%.64q is not a next_page_token of the alarm history", input.PageToken)
 	}
-	if span.Since, err = parseTime("since", input.Since); err != nil {
-		return span, err
-	}
-	span.Until, err = parseTime("until", input.Until)
+	span.Since, span.Until, err = parseTimeRange(input.Since, input.Until)
 	return span, err
 }
 

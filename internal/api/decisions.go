@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -91,7 +90,7 @@ func (s *server) reportResult(ctx context.Context, input *resultInput) (*respons
 	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
 		result := decision.Result(input.Body.Result)
 		view, err := s.Backend.ReportResult(ctx, id, result)
-		if hasCode(err, decision.CodeConflict) {
+		if decision.GetErrorCode(err) == decision.CodeConflict {
 			s.recordConflictingResult(ctx, id, result)
 		}
 		return view, err
@@ -132,7 +131,7 @@ func (s *server) getDecision(ctx context.Context, input *getInput) (*response[cl
 	var view decision.View
 	err := s.pollDecision(ctx, &input.WaitInput, outcomePollInterval, func(ctx context.Context, id decision.ID) (done bool, err error) {
 		if view, err = s.Backend.Get(ctx, id); err != nil {
-			return !hasCode(err, decision.CodeNotFound), err // The proposal may still be on its way.
+			return decision.GetErrorCode(err) != decision.CodeNotFound, err // The proposal may still be on its way.
 		}
 		isAwaitingResults := input.WaitFor == "confirmation" && view.Confirmation == decision.ConfirmationPending
 		return !client.Outcome(view.Status).IsInProgress() && !isAwaitingResults, nil
@@ -217,9 +216,4 @@ func parseWait(text string) (time.Duration, error) {
 		return 0, decision.NewError(decision.CodeInvalid, "wait", "%.64q is not a duration from 0s to %v", text, client.MaxWait)
 	}
 	return wait, nil
-}
-
-func hasCode(err error, code decision.ErrorCode) bool {
-	refusal, ok := errors.AsType[*decision.Error](err)
-	return ok && refusal.Code == code
 }

@@ -172,7 +172,7 @@ func (e *eventStream) writeBacklogEvent(ctx context.Context, event decision.Even
 		getCtx, cancel := context.WithTimeout(ctx, backendTimeout)
 		defer cancel()
 		view, err := e.Backend.Get(getCtx, event.View.Spec.ID)
-		if hasCode(err, decision.CodeNotFound) {
+		if decision.GetErrorCode(err) == decision.CodeNotFound {
 			return nil
 		}
 		if err != nil || view.Status != decision.StatusPending || view.Vote != protocol.VoteNone || e.Hub.now().After(getVoteBy(&view.Spec)) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"time"
@@ -49,16 +50,9 @@ type filter struct {
 }
 
 func (s *server) parseFilter(input FilterInput) (filter, error) {
-	since, err := parseTime("since", input.Since)
+	since, until, err := parseTimeRange(input.Since, input.Until)
 	if err != nil {
 		return filter{}, err
-	}
-	until, err := parseTime("until", input.Until)
-	if err != nil {
-		return filter{}, err
-	}
-	if input.Until != "" && until.IsZero() {
-		until = time.Unix(0, 0) // As early as any ID, where the zero time would mean no bound.
 	}
 	result := filter{
 		confirmation: decision.Confirmation(input.Confirmation),
@@ -181,6 +175,16 @@ func incrementID(id decision.ID) decision.ID {
 		}
 	}
 	return id
+}
+
+// parseTimeRange returns the zero time for an absent bound.
+func parseTimeRange(sinceText, untilText string) (since, until time.Time, err error) {
+	since, sinceErr := parseTime("since", sinceText)
+	until, untilErr := parseTime("until", untilText)
+	if untilText != "" && until.IsZero() {
+		until = time.Unix(0, 0) // As early as any ID, where the zero time would mean no bound.
+	}
+	return since, until, cmp.Or(sinceErr, untilErr)
 }
 
 func parseTime(field, text string) (time.Time, error) {

@@ -97,7 +97,10 @@ func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.
 	return nil, failure
 }
 
-func isAlwaysFinal(*decision.Error) bool { return true }
+// callStation is sendCall for a call that only station can serve.
+func (c *Centre) callStation(ctx context.Context, timeout time.Duration, call feed.Call, station fleet.StationID) (*feed.Reply, error) {
+	return c.sendCall(ctx, timeout, call, []fleet.StationID{station}, isNeverFinal)
+}
 
 func isNeverFinal(*decision.Error) bool { return false }
 

@@ -23,8 +23,7 @@ const (
 	// maxQueuedReports of each priority take under a second to store. Stations repeat the ones dropped.
 	maxQueuedReports = 1024
 	// maxReportsPerSync bounds the time for which an alarm waits behind other reports.
-	maxReportsPerSync   = 128
-	maintenanceInterval = 2 * time.Second
+	maxReportsPerSync = 128
 	// greetingsPerSecond spreads the handshakes of 2,000 stations over 4 s.
 	greetingsPerSecond = 500
 	greetingInterval   = 2 * time.Second
@@ -105,7 +104,9 @@ func (c *Centre) Receive(received feed.Envelope) {
 func (c *Centre) Run(ctx context.Context) {
 	var maintenance sync.WaitGroup
 	defer maintenance.Wait()
-	maintenance.Go(func() { c.runMaintenance(ctx) })
+	maintenance.Go(func() { c.fetchLackingSpecs(ctx) })
+	maintenance.Go(func() { c.repeatTask(ctx, refreshTimeout, "expire refreshes", c.expireRefreshes) })
+	maintenance.Go(func() { c.repeatTask(ctx, pruneInterval, "delete the history that is past retention", c.pruneHistory) })
 	maintenance.Go(func() { c.greetStations(ctx) })
 	maintenance.Go(func() { c.watchOverdue(ctx) })
 	maintenance.Go(func() { c.deliverResolutions(ctx) })
@@ -186,21 +187,9 @@ func (c *Centre) editSummary(id decision.ID, edit func(summary *database.Summary
 	return c.updateDatabase(func(t *database.Transaction) { t.EditSummary(id, edit) })
 }
 
-func (c *Centre) runMaintenance(ctx context.Context) {
-	var repairFrom decision.ID
-	var prunedAt time.Time
-	c.repeatTask(ctx, maintenanceInterval, "maintain the centre's database", func(ctx context.Context) (err error) {
-		c.forgetRefreshes()
-		if repairFrom, err = c.fetchLackingSpecs(ctx, repairFrom); err == nil && time.Since(prunedAt) > pruneInterval {
-			prunedAt, err = time.Now(), c.pruneHistory()
-		}
-		return err
-	})
-}
-
 // pruneHistory goes by the median station's position, which is never ahead of either clock. So a
 // wrong clock, here or at some stations, erases nothing.
-func (c *Centre) pruneHistory() error {
+func (c *Centre) pruneHistory(context.Context) error {
 	stations := c.GetFleet()
 	var positions []time.Time
 	for id, station := range c.db.ListStations() {

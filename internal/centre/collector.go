@@ -51,7 +51,7 @@ func advanceStation(station *database.Station, now time.Time, report *feed.Repor
 	if !report.HasTexts {
 		health.Version, health.NotReadyReason = station.Health.Version, station.Health.NotReadyReason
 	}
-	station.Health, station.LastContact = health, now.Truncate(time.Millisecond).UTC()
+	station.Health, station.LastContact = health, decision.TruncateTime(now)
 	if report.Receipt == 0 || report.Receipt > station.Receipt {
 		station.Receipt = max(station.Receipt, 1)
 		return &feed.Acknowledgement{Sequence: report.Sequence, Receipt: station.Receipt, MustResume: true, ResumeFrom: station.ResumeFrom, ReportedAt: station.ReportedAt}

@@ -23,8 +23,9 @@ const (
 	maxRefreshes = 4096
 	// specTimeout is how long the initiator's report may take before another member is asked for the spec.
 	specTimeout = feed.HeartbeatInterval + 5*time.Second
-	// maxSpecFetches are made in each maintenanceInterval.
-	maxSpecFetches = 64
+	// maxSpecFetches are made in each specFetchInterval.
+	maxSpecFetches    = 64
+	specFetchInterval = 2 * time.Second
 )
 
 // refresh is the last question to a member about a decision, and the parts of the answer that are not stored.
@@ -54,10 +55,11 @@ func (c *Centre) beginRefresh(id decision.ID) bool {
 	return true
 }
 
-func (c *Centre) forgetRefreshes() {
+func (c *Centre) expireRefreshes(context.Context) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.refreshes, func(_ decision.ID, last *refresh) bool { return time.Since(last.askedAt) > 2*refreshTimeout })
+	return nil
 }
 
 // refreshDecision asks a member, which is faster than its next report.
@@ -67,11 +69,10 @@ func (c *Centre) refreshDecision(ctx context.Context, id decision.ID, summary *d
 	}
 	peers := c.listPeers(id, summary)
 	reply, err := c.sendCall(ctx, refreshTimeout, feed.Call{Operation: feed.OperationGet, Decision: id}, peers, isNeverFinal)
-	refusal, isRefusal := errors.AsType[*decision.Error](err)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if last := c.refreshes[id]; last != nil {
-		if last.isUnknown = len(peers) == 0 || isRefusal && refusal.Code == decision.CodeNotFound; reply != nil {
+		if last.isUnknown = len(peers) == 0 || decision.GetErrorCode(err) == decision.CodeNotFound; reply != nil {
 			last.progress = reply.Progress
 		}
 	}
@@ -200,18 +201,19 @@ func (c *Centre) Inspect(ctx context.Context, id decision.ID) (decision.Inspecti
 	return inspection, nil
 }
 
-// fetchLackingSpecs asks members for the specs that initiators have not reported, as when one has lost
-// its disk. It takes the decisions below from, newest first, and returns where to continue.
-func (c *Centre) fetchLackingSpecs(ctx context.Context, from decision.ID) (next decision.ID, err error) {
-	summaries, err := c.db.ListSpecLacking(database.Span{From: from, IsDescending: true, Limit: maxSpecFetches})
-	var fetches sync.WaitGroup
-	for _, summary := range summaries {
-		if c.config.ReadClock().Sub(summary.ChangedAt).Abs() > specTimeout {
-			fetches.Go(func() { c.refreshDecision(ctx, summary.ID, summary) })
+// fetchLackingSpecs asks members for the specs that initiators have not reported, as when one has lost its disk.
+func (c *Centre) fetchLackingSpecs(ctx context.Context) {
+	span := database.Span{IsDescending: true, Limit: maxSpecFetches}
+	c.repeatTask(ctx, specFetchInterval, "list the decisions with no spec", func(ctx context.Context) error {
+		summaries, err := c.db.ListSpecLacking(span)
+		span.AdvanceCyclically(summaries)
+		var fetches sync.WaitGroup
+		for _, summary := range summaries {
+			if c.config.ReadClock().Sub(summary.ChangedAt).Abs() > specTimeout {
+				fetches.Go(func() { c.refreshDecision(ctx, summary.ID, summary) })
+			}
 		}
-	}
-	if fetches.Wait(); len(summaries) == maxSpecFetches {
-		next = summaries[len(summaries)-1].ID
-	}
-	return next, err
+		fetches.Wait()
+		return err
+	})
 }

@@ -69,7 +69,7 @@ func (c *Centre) Plan(ctx context.Context, request decision.Request) (decision.P
 	if err != nil {
 		return decision.PlanTable{}, err
 	}
-	reply, err := c.sendCall(ctx, planTimeout, call, []fleet.StationID{initiator.ID}, isAlwaysFinal)
+	reply, err := c.callStation(ctx, planTimeout, call, initiator.ID)
 	switch {
 	case errors.Is(err, errNoAnswer) || err == nil && reply.Plans == nil:
 		return decision.PlanTable{}, decision.NewError(decision.CodeUnavailable, "", "member %q was asked for a plan, and did not answer within %v", initiator.Name, planTimeout)
@@ -114,7 +114,7 @@ func (c *Centre) Open(ctx context.Context, request decision.Request) (view decis
 	if err != nil && call.Request.IsLookup {
 		return view, true, nil
 	}
-	if refusal, isRefusal := errors.AsType[*decision.Error](err); isRefusal && refusal.Code != codeTimeout && isFirstUse {
+	if code := decision.GetErrorCode(err); code != "" && code != codeTimeout && isFirstUse {
 		c.releaseKey(request.IdempotencyKey)
 	}
 	if err != nil {
@@ -136,7 +136,7 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 	initiator, err := pings.waitForInitiator()
 	if err == nil {
 		var reply *feed.Reply
-		reply, err = c.sendCall(ctx, writeTimeout, call, []fleet.StationID{initiator.ID}, isAlwaysFinal)
+		reply, err = c.callStation(ctx, writeTimeout, call, initiator.ID)
 		switch {
 		case errors.Is(err, errNoAnswer) || err == nil && reply.Entry == nil:
 			return nil, newIndeterminateError(fmt.Sprintf("member %q was asked to open the decision, and has not answered", initiator.Name))
@@ -148,8 +148,7 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 		}
 		err = attributeRefusal(err, initiator)
 	}
-	refusal, _ := errors.AsType[*decision.Error](err)
-	if refusal != nil && refusal.Code != decision.CodeConflict && !isFirstUse && len(pings.addUnreachable(nil)) > 0 {
+	if code := decision.GetErrorCode(err); code != "" && code != decision.CodeConflict && !isFirstUse && len(pings.addUnreachable(nil)) > 0 {
 		return nil, newIndeterminateError(fmt.Sprintf("%v; a silent member may have taken an earlier request with this key", err))
 	}
 	return nil, err

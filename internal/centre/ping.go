@@ -46,7 +46,7 @@ func (c *Centre) startPingRound(ctx context.Context, stations *fleet.Fleet, call
 	}
 	for _, member := range round.members {
 		go func() {
-			_, err := c.sendCall(ctx, pingTimeout, feed.Call{Operation: feed.OperationPing}, []fleet.StationID{member}, isAlwaysFinal)
+			_, err := c.callStation(ctx, pingTimeout, feed.Call{Operation: feed.OperationPing}, member)
 			if !errors.Is(err, errNoAnswer) {
 				round.results <- pingResult{member, err}
 			}

@@ -48,16 +48,13 @@ func (c *Centre) Resolve(ctx context.Context, id decision.ID, resolution decisio
 
 // deliverResolutions serves the members that were down or cut off when a decision was resolved.
 func (c *Centre) deliverResolutions(ctx context.Context) {
-	var from decision.ID
+	span := database.Span{IsDescending: true, Limit: maxDeliveredDecisions}
 	c.repeatTask(ctx, deliveryInterval, "deliver resolutions", func(ctx context.Context) error {
 		if !c.GetSelf().CanOperate {
 			return nil
 		}
-		summaries, err := c.db.ListUndelivered(database.Span{From: from, IsDescending: true, Limit: maxDeliveredDecisions})
-		from = decision.ID{}
-		if len(summaries) == maxDeliveredDecisions {
-			from = summaries[len(summaries)-1].ID
-		}
+		summaries, err := c.db.ListUndelivered(span)
+		span.AdvanceCyclically(summaries)
 		var deliveries errgroup.Group
 		for _, summary := range summaries {
 			deliveries.Go(func() error { return c.deliverResolution(ctx, summary) })
@@ -66,20 +63,12 @@ func (c *Centre) deliverResolutions(ctx context.Context) {
 	})
 }
 
-// deliverResolution makes one call to each member that lacks the resolution and is not silent. A reply
-// holds the saved resolution, which marks the member as served.
+// deliverResolution makes one attempt for each member that lacks the resolution. One that has no record to add it to counts as served.
 func (c *Centre) deliverResolution(ctx context.Context, summary *database.Summary) error {
 	var calls errgroup.Group
 	for _, member := range summary.ListUndelivered() {
 		calls.Go(func() error {
-			hasRecord := c.GetFleet().FindByID(member) != nil
-			if hasRecord && !c.contacts.isSilent(member) {
-				call := feed.Call{Operation: feed.OperationResolve, Decision: summary.ID, Resolution: summary.Resolution}
-				_, err := c.sendCall(ctx, deliveryTimeout, call, []fleet.StationID{member}, isAlwaysFinal)
-				refusal, isRefusal := errors.AsType[*decision.Error](err)
-				hasRecord = !isRefusal || refusal.Code != decision.CodeNotFound
-			}
-			if hasRecord {
+			if !c.sendResolution(ctx, summary, member) {
 				return nil
 			}
 			return c.editSummary(summary.ID, func(stored *database.Summary, _ time.Time) error {
@@ -89,4 +78,16 @@ func (c *Centre) deliverResolution(ctx context.Context, summary *database.Summar
 		})
 	}
 	return calls.Wait()
+}
+
+// sendResolution calls member unless it is silent. A reply holds the saved resolution, which marks member as served.
+func (c *Centre) sendResolution(ctx context.Context, summary *database.Summary, member fleet.StationID) (lacksRecord bool) {
+	if c.GetFleet().FindByID(member) == nil {
+		return true
+	}
+	if c.contacts.isSilent(member) {
+		return false
+	}
+	_, err := c.callStation(ctx, deliveryTimeout, feed.Call{Operation: feed.OperationResolve, Decision: summary.ID, Resolution: summary.Resolution}, member)
+	return decision.GetErrorCode(err) == decision.CodeNotFound
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
@@ -66,7 +67,7 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 	self, stored := c.GetSelf(), c.db.ListStations()
 	result := client.Fleet{
 		Centre: self.Name, CanOperate: self.CanOperate, FleetRevision: stations.GetRevision().String(),
-		Time: c.config.ReadClock().Truncate(time.Millisecond).UTC(), Stations: []client.StationState{},
+		Time: decision.TruncateTime(c.config.ReadClock()), Stations: []client.StationState{},
 	}
 	for index := range stations.Stations() {
 		station := &stations.Stations()[index]

@@ -84,7 +84,7 @@ func (r *Record) SetResult(self fleet.StationID, result Result, reportedAt time.
 	case r.Result != ResultNone:
 		return false, NewError(CodeConflict, "result", "the controller has already reported %q, and a result is final", r.Result)
 	}
-	r.Result, r.ResultAt = result, reportedAt.Truncate(time.Millisecond).UTC()
+	r.Result, r.ResultAt = result, TruncateTime(reportedAt)
 	if r.Outcome == protocol.OutcomeGo {
 		r.CountOwnResult(self)
 	}

@@ -178,3 +178,6 @@ type Archive interface {
 	// ScanRecords visits records with IDs at or above from, in order, until visit returns false.
 	ScanRecords(from ID, visit func(Record) bool) error
 }
+
+// TruncateTime returns t as it is stored.
+func TruncateTime(t time.Time) time.Time { return t.Truncate(time.Millisecond).UTC() }

@@ -143,6 +143,14 @@ func NewRetryError(code ErrorCode, format string, args ...any) *Error {
 	return err
 }
 
+// GetErrorCode returns the empty code unless err wraps an *Error.
+func GetErrorCode(err error) ErrorCode {
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal {
+		return refusal.Code
+	}
+	return ""
+}
+
 func (e *Error) Error() string {
 	if e.Field == "" {
 		return e.Message

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
@@ -63,7 +64,7 @@ func (d *Database) GetStationAlarms() map[StationAlarmKey]StationAlarm {
 func (d *Database) SetStationAlarms(now time.Time, details map[StationAlarmKey]string) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
-	now = truncateTime(now)
+	now = decision.TruncateTime(now)
 	open := maps.Clone(d.stationAlarms)
 	for key, detail := range details {
 		if _, isOpen := open[key]; !isOpen {

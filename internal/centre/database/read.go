@@ -26,6 +26,14 @@ func (s *Span) containsID(id decision.ID) bool {
 	return s.From.IsZero() || decision.CompareIDs(id, s.From) < 0 == s.IsDescending
 }
 
+// AdvanceCyclically moves a descending span past listed, which it has returned. After the last page it starts again.
+func (s *Span) AdvanceCyclically(listed []*Summary) {
+	s.From = decision.ID{}
+	if len(listed) == s.Limit {
+		s.From = listed[len(listed)-1].ID
+	}
+}
+
 // getBounds returns the range of the keys that consist of prefix and an ID in the span.
 func (s *Span) getBounds(prefix []byte) (lower, upper []byte) {
 	if s.IsDescending && !s.From.IsZero() {

@@ -38,7 +38,7 @@ type Transaction struct {
 func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, error) {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
-	t := &Transaction{database: d, now: truncateTime(now), indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}}
+	t := &Transaction{database: d, now: decision.TruncateTime(now), indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}}
 	if change(t); t.err != nil {
 		return nil, t.err
 	}
@@ -46,8 +46,8 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	changes := slices.DeleteFunc(t.changes, Change.isEmpty)
 	err := d.writeBatch(func(batch *pebble.Batch) error {
 		for _, c := range changes {
-			c.After.ChangedAt = truncateTime(now)
-			c.After.updateAlarms(c.After.ChangedAt)
+			c.After.ChangedAt = t.now
+			c.After.updateAlarms(t.now)
 			_ = batch.Set(makeSummaryKey(c.After.ID), encodeValue(c.After), nil)
 			updateIndexes(batch, c, &alarmCounts)
 		}
@@ -68,9 +68,6 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	}
 	return changes, nil
 }
-
-// truncateTime returns t as it is stored.
-func truncateTime(t time.Time) time.Time { return t.Truncate(time.Millisecond).UTC() }
 
 func updateIndexes(batch *pebble.Batch, c Change, alarmCounts *[AlarmTypeCount]int) {
 	id := c.After.ID

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -37,10 +38,7 @@ func getErrorCode(err error) decision.ErrorCode {
 	if err == nil {
 		return ""
 	}
-	if refusal, ok := errors.AsType[*decision.Error](err); ok {
-		return refusal.Code
-	}
-	return history.CodeTransport
+	return cmp.Or(decision.GetErrorCode(err), history.CodeTransport)
 }
 
 func (c *controller) submit() {

@@ -134,10 +134,7 @@ func (s *Summary) computeMeans() {
 	s.Stretch, s.BytesPerDecision = reduce(stat.GeometricMean, samples.stretch), reduce(stat.GeometricMean, samples.bytes)
 	s.WaitStretch, s.ExposureS = reduce(stat.GeometricMean, samples.waitStretch), reduce(stat.GeometricMean, samples.exposure)
 	s.GoRateDegraded = s.Degraded.Rate()
-	if len(samples.recovered) > 0 {
-		s.MeanGoRateRecovered, s.WorstGoRateRecovered = stat.Mean(samples.recovered, nil), slices.Min(samples.recovered)
-	}
-	if len(samples.admitted) > 0 {
-		s.WorstGoRateAdmitted = slices.Min(samples.admitted)
-	}
+	s.MeanGoRateRecovered = reduce(stat.Mean, samples.recovered)
+	findMinimum := func(values, _ []float64) float64 { return slices.Min(values) }
+	s.WorstGoRateAdmitted, s.WorstGoRateRecovered = reduce(findMinimum, samples.admitted), reduce(findMinimum, samples.recovered)
 }
