@@ -28,8 +28,8 @@ type Heartbeat struct {
 // heartbeatQueue holds the newest heartbeat that has been read and not answered.
 type heartbeatQueue chan Heartbeat
 
-// replace never blocks. Only one goroutine may call it.
-func (q heartbeatQueue) replace(heartbeat Heartbeat) {
+// replacePending never blocks. Only one goroutine may call it.
+func (q heartbeatQueue) replacePending(heartbeat Heartbeat) {
 	select {
 	case <-q:
 	default:

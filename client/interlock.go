@@ -67,7 +67,7 @@ func (l *Interlocks) Vote(ctx context.Context, proposal Decision, equipment []st
 	if proposal.Test {
 		equipment = nil
 	}
-	cause := l.acquire(ctx, proposal, equipment, check)
+	cause := l.acquireEquipment(ctx, proposal, equipment, check)
 	if cause == nil {
 		cause = check(ctx)
 	}
@@ -169,8 +169,8 @@ func (l *Interlocks) tryAcquire(id string, equipment []string) error {
 	})
 }
 
-// acquire cannot deadlock across stations: after the grace time, only the earlier of two undecided actions waits.
-func (l *Interlocks) acquire(ctx context.Context, proposal Decision, equipment []string, check func(context.Context) error) error {
+// acquireEquipment cannot deadlock across stations: after the grace time, only the earlier of two undecided actions waits.
+func (l *Interlocks) acquireEquipment(ctx context.Context, proposal Decision, equipment []string, check func(context.Context) error) error {
 	startedAt := time.Now()
 	timeoutAt := startedAt.Add(min(time.Until(proposal.VoteBy)-voteMargin, maxInterlockWait))
 	for {

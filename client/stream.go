@@ -192,7 +192,7 @@ func (c *streamConnection) decodeMessage(message sseMessage) (event Event, err e
 	case message.eventType == HeartbeatEvent:
 		var heartbeat Heartbeat
 		if err = json.Unmarshal(message.data, &heartbeat); err == nil {
-			c.heartbeats.replace(heartbeat)
+			c.heartbeats.replacePending(heartbeat)
 		}
 	case len(message.data) > 0:
 		err = json.Unmarshal(message.data, &event)

@@ -1,11 +1,8 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"net/http"
-	"strings"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -89,13 +86,4 @@ func (n stationNames) convertMemberStates(view *decision.View) (states []client.
 		})
 	}
 	return states
-}
-
-// formatMemberTimesCell returns one time for each member, in the order of the members cell, or the word none.
-func formatMemberTimesCell(states []client.MemberState, getTime func(*client.MemberState) time.Time) string {
-	times := make([]string, len(states))
-	for index := range states {
-		times[index] = cmp.Or(formatTimeCell(getTime(&states[index])), "none")
-	}
-	return strings.Join(times, " ")
 }

@@ -43,6 +43,26 @@ func formatRow(d *client.Decision) []string {
 
 func formatNamesCell(names []string) string { return escapeFormula(fleet.JoinNames(names, ' ')) }
 
+// formatManualCell returns the members for which an operator entered result.
+func formatManualCell(resolution *client.Resolution, result client.Result) string {
+	var names []string
+	for _, manual := range resolution.ManualResults {
+		if manual.Result == result {
+			names = append(names, manual.Station)
+		}
+	}
+	return formatNamesCell(names)
+}
+
+// formatMemberTimesCell returns one time for each member, in the order of the members cell, or the word none.
+func formatMemberTimesCell(states []client.MemberState, getTime func(*client.MemberState) time.Time) string {
+	times := make([]string, len(states))
+	for index := range states {
+		times[index] = cmp.Or(formatTimeCell(getTime(&states[index])), "none")
+	}
+	return strings.Join(times, " ")
+}
+
 func formatFloatCell(value float64) string { return strconv.FormatFloat(value, 'g', -1, 64) }
 
 func formatTimeCell(t time.Time) string {

@@ -80,14 +80,3 @@ func (n stationNames) convertResolution(view *decision.View) *client.Resolution 
 	}
 	return converted
 }
-
-// formatManualCell returns the members for which an operator entered result.
-func formatManualCell(resolution *client.Resolution, result client.Result) string {
-	var names []string
-	for _, manual := range resolution.ManualResults {
-		if manual.Result == result {
-			names = append(names, manual.Station)
-		}
-	}
-	return formatNamesCell(names)
-}

@@ -77,7 +77,7 @@ func New(config Config) *Centre {
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
 		replies: map[uint64]chan receivedReply{}, refreshes: map[decision.ID]*refresh{},
 	}
-	c.contacts.restore(c.db.GetStationAlarms())
+	c.contacts.restoreSilence(c.db.GetStationAlarms())
 	return c
 }
 

@@ -36,10 +36,10 @@ func (c *Centre) watchOverdue(ctx context.Context) {
 	}
 	w := overdueWatcher{Centre: c, checking: map[decision.ID]bool{}, checked: make(chan decision.ID, maxOverdueChecks)}
 	defer w.checks.Wait()
-	c.repeatTask(ctx, timerInterval, "raise overdue alarms", w.advance)
+	c.repeatTask(ctx, timerInterval, "raise overdue alarms", w.checkTimers)
 }
 
-func (w *overdueWatcher) advance(ctx context.Context) error {
+func (w *overdueWatcher) checkTimers(ctx context.Context) error {
 	limit := w.config.ReadClock().Add(-w.config.Settings.ConfirmTimeout)
 	err := w.updateDatabase(func(t *database.Transaction) {
 		for range len(w.checked) {

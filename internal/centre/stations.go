@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"sync"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -20,45 +19,6 @@ const (
 	// stationAlarmInterval is half the interval at which a station polls its health.
 	stationAlarmInterval = 500 * time.Millisecond
 )
-
-// contactLog times silence on the monotonic clock, and never counts the centre's own downtime.
-type contactLog struct {
-	mutex     sync.Mutex
-	startedAt time.Time
-	// heardAt holds the zero time for a station that was already silent when the centre stopped.
-	heardAt map[fleet.StationID]time.Time
-}
-
-func (l *contactLog) restore(open map[database.StationAlarmKey]database.StationAlarm) {
-	l.startedAt, l.heardAt = time.Now(), map[fleet.StationID]time.Time{}
-	for alarm := range open {
-		if alarm.Type == client.AlarmSilent {
-			l.heardAt[alarm.Station] = time.Time{}
-		}
-	}
-}
-
-func (l *contactLog) recordContact(station fleet.StationID) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.heardAt[station] = time.Now()
-}
-
-func (l *contactLog) isHeardSinceStart(station fleet.StationID) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return !l.heardAt[station].IsZero()
-}
-
-func (l *contactLog) isSilent(station fleet.StationID) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	heardAt, isKnown := l.heardAt[station]
-	if !isKnown {
-		heardAt = l.startedAt
-	}
-	return time.Since(heardAt) > silenceTimeout
-}
 
 // DescribeFleet returns the state of every station and wired relay, in order of ID.
 func (c *Centre) DescribeFleet() client.Fleet { return c.describeFleet(c.GetFleet()) }

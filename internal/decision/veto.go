@@ -20,7 +20,7 @@ type Veto struct {
 	Kind VetoKind
 	// Note is at most MaxNoteBytes of UTF-8.
 	Note string
-	// HeldUpBy is the members that the initiator waited for in vain, if IsTimeout.
+	// HeldUpBy is the members for which the initiator's wait timed out, if IsTimeout.
 	HeldUpBy protocol.MemberSet
 }
 

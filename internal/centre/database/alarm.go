@@ -105,7 +105,7 @@ func (s *Summary) FindAlarmCauses() (causes [AlarmTypeCount]protocol.MemberSet) 
 
 var transientAlarms = [AlarmTypeCount]feed.TransientAlarms{AlarmUnconfirmed: feed.RaisedUnconfirmed, AlarmUnsaved: feed.RaisedUnsaved}
 
-// updateAlarms raises a new alarm whenever a cause holds for a further member, so that no acknowledgement covers news.
+// updateAlarms raises a new alarm whenever a cause holds for a further member, so that an earlier acknowledgement does not cover it.
 func (s *Summary) updateAlarms(now time.Time) {
 	if s.Spec == nil {
 		return

@@ -9,8 +9,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
-// format2Aftermath is how long after its end a fault suspends promise 2 in a history of format 2.
-const format2Aftermath = 30 * time.Second
+// format2RecoveryTime is how long after its end a fault suspends promise 2 in a history of format 2.
+const format2RecoveryTime = 30 * time.Second
 
 // checkLossFree is promise 2: if the opening call succeeds, nothing is lost or faulty, and no controller
 // withholds its YES, then every member decides GO. What the stations cause themselves is no excuse: not a
@@ -45,7 +45,7 @@ func (g *groupCheck) isDisturbed(lifetime interval) bool {
 			g.hasFault(g.listRoute(), lifetime, func(f *Fault) bool { return f.Kind != history.FaultLoss && f.canStopLevels() })
 	}
 	// Earlier formats keep their verdicts: any fault suspends the promise in the whole fleet.
-	lifetime = interval{g.startedAt - format2Aftermath, g.notAfter}
+	lifetime = interval{g.startedAt - format2RecoveryTime, g.notAfter}
 	if g.header.IsFormat1 {
 		lifetime.start = -never
 	}

@@ -45,7 +45,7 @@ func List() []Family {
 		define("incident", "a light load on good links, with one or two faults that end by 50 s: how soon does the fleet recover?",
 			drawLongRunFleet, drawLoad, drawLightLoad, fixDeadline(ample), drawLowLoss, drawIncident),
 		define("degraded", "from 10 s to 50 s towers are slower than declared, or loss or delay rises, perhaps in a surge",
-			drawBloatedFleet, drawLoss, drawLoad, fixDeadline(ample), drawDegradation),
+			drawLongQueueFleet, drawLoss, drawLoad, fixDeadline(ample), drawDegradation),
 	}
 }
 

@@ -89,8 +89,8 @@ func drawLongRunFleet(d *draft) {
 	drawRegionalFleet(d)
 }
 
-// drawBloatedFleet allows for bufferbloat.
-func drawBloatedFleet(d *draft) {
+// drawLongQueueFleet allows for bufferbloat.
+func drawLongQueueFleet(d *draft) {
 	drawLongRunFleet(d)
 	d.fleet.Queue = d.drawDuration(100*time.Millisecond, 2500*time.Millisecond)
 }

@@ -1,0 +1,108 @@
+package database
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// Each of these lists is in the order in which a value can give way to another.
+var (
+	voteOrder   = []protocol.Vote{protocol.VoteNone, protocol.VoteYes, protocol.VoteNo}
+	statusOrder = []decision.Status{
+		"", decision.StatusPending, decision.StatusUnsaved, decision.StatusUnknown, decision.StatusAbstained, decision.StatusNoGo, decision.StatusGo,
+	}
+	executionOrder    = []decision.Execution{decision.ExecutionNone, decision.ExecutionUnknown, decision.ExecutionMissed, decision.ExecutionExecuted}
+	resultOrder       = []decision.Result{decision.ResultNone, decision.ResultSwitched, decision.ResultFailed}
+	groupOrder        = []protocol.Group{protocol.GroupNone, protocol.GroupUncertain, protocol.GroupAllNoGo, protocol.GroupAllGo, protocol.GroupSplit}
+	confirmationOrder = []decision.Confirmation{
+		decision.ConfirmationNone, decision.ConfirmationPending, decision.ConfirmationUnconfirmed, decision.ConfirmationCompleted, decision.ConfirmationFailed,
+	}
+	// A reason that is not listed names a member's own cause, and outranks these.
+	reasonOrder = []decision.Reason{
+		decision.ReasonNone, decision.ReasonDiskLost, decision.ReasonRecovered, decision.ReasonThresholdReached, decision.ReasonRestarted,
+		decision.ReasonBelowThreshold, decision.ReasonVotesMissing, decision.ReasonNoLocalVote, decision.ReasonVetoed,
+	}
+)
+
+// compareInOrder ranks a value that order lacks above those that it has.
+func compareInOrder[T ~string](order []T, a, b T) int {
+	// The conversion turns -1 into the highest index.
+	return cmp.Or(cmp.Compare(uint(slices.Index(order, a)), uint(slices.Index(order, b))), cmp.Compare(a, b))
+}
+
+func selectLater[T ~string](order []T, a, b T) T {
+	if compareInOrder(order, a, b) < 0 {
+		return b
+	}
+	return a
+}
+
+func selectLatestTime(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return b
+	}
+	return a
+}
+
+// mergeEntry adds what station reported. The result does not depend on the order or the repetition
+// of entries, and a station that has lost its disk cannot take back what it reported before.
+func (s *Summary) mergeEntry(station fleet.StationID, entry *feed.Entry) {
+	if s.Spec == nil && entry.Spec != nil {
+		states := make([]decision.MemberState, len(entry.Spec.Members))
+		for index, reporter := range s.Stations {
+			if memberIndex, isMember := entry.Spec.FindMember(reporter); isMember {
+				states[memberIndex] = s.States[index]
+			}
+		}
+		s.Spec, s.Stations, s.States = entry.Spec, entry.Spec.Members, states
+	}
+	index, isListed := slices.BinarySearch(s.Stations, station)
+	if !isListed {
+		if s.Spec != nil || len(s.Stations) == protocol.MaxMembers {
+			return
+		}
+		s.Stations, s.States = slices.Insert(s.Stations, index, station), slices.Insert(s.States, index, decision.MemberState{})
+	}
+	mergeMemberState(&s.States[index], &entry.Own)
+	s.mergeCause(entry)
+	s.mergeResolution(index, entry.Resolution)
+
+	if s.Group == protocol.GroupAllGo && entry.Group == protocol.GroupAllNoGo || s.Group == protocol.GroupAllNoGo && entry.Group == protocol.GroupAllGo {
+		s.Group = protocol.GroupSplit
+	}
+	s.Group = selectLater(groupOrder, s.Group, entry.Group)
+	s.Confirmation = selectLater(confirmationOrder, s.Confirmation, entry.Confirmation)
+	s.Threshold, s.Lead, s.Raised = max(s.Threshold, entry.Threshold), max(s.Lead, entry.Lead), s.Raised|entry.GetTransientAlarms()
+	s.Missed, s.Failed, s.Switched, s.Conflicting = s.Missed|entry.Missed, s.Failed|entry.Failed, s.Switched|entry.Switched, s.Conflicting|entry.Conflicting
+	s.OpenedBy, s.CancelledBy = max(s.OpenedBy, entry.OpenedBy), max(s.CancelledBy, entry.CancelledBy)
+}
+
+func mergeMemberState(state, reported *decision.MemberState) {
+	if cmp.Or(compareInOrder(statusOrder, state.Status, reported.Status), compareInOrder(reasonOrder, state.Reason, reported.Reason)) < 0 {
+		state.Status, state.Reason = reported.Status, reported.Reason
+	}
+	state.Vote = selectLater(voteOrder, state.Vote, reported.Vote)
+	state.Execution = selectLater(executionOrder, state.Execution, reported.Execution)
+	state.Result = selectLater(resultOrder, state.Result, reported.Result)
+	state.HasLevel, state.Level = state.HasLevel || reported.HasLevel, max(state.Level, reported.Level)
+	state.VotedAt, state.ResultAt = selectLatestTime(state.VotedAt, reported.VotedAt), selectLatestTime(state.ResultAt, reported.ResultAt)
+}
+
+func (s *Summary) mergeCause(entry *feed.Entry) {
+	switch order := compareInOrder(reasonOrder, s.Reason, entry.Own.Reason); {
+	case order < 0:
+		s.Reason, s.HeldUpBy, s.Note = entry.Own.Reason, entry.HeldUpBy, entry.Note
+	case order > 0:
+	case s.Reason != decision.ReasonVotesMissing && s.Reason != decision.ReasonBelowThreshold:
+		s.HeldUpBy, s.Note = s.HeldUpBy|entry.HeldUpBy, max(s.Note, entry.Note)
+	case s.HeldUpBy == 0 || entry.HeldUpBy != 0 && cmp.Or(entry.HeldUpBy.Count()-s.HeldUpBy.Count(), cmp.Compare(entry.HeldUpBy, s.HeldUpBy)) < 0:
+		// A member also lists those that it had merely not heard of yet, so the shortest list is the best.
+		s.HeldUpBy = entry.HeldUpBy
+	}
+}

@@ -1,0 +1,114 @@
+package database
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// inferGroup adds what the members' outcomes prove together, which the centre may know before any member does.
+func (s *Summary) inferGroup() protocol.Group {
+	withGo, saved, all := s.selectMembers(hasGo), s.selectMembers(hasSavedOutcome), protocol.AllMembers(len(s.States))
+	switch {
+	case s.Group == protocol.GroupSplit || withGo != 0 && withGo != saved:
+		return protocol.GroupSplit
+	case withGo == all:
+		return protocol.GroupAllGo
+	case saved == all:
+		return protocol.GroupAllNoGo
+	default:
+		return s.Group
+	}
+}
+
+// inferYesVotes returns states with the votes that any member's GO proves. It does not modify states.
+func inferYesVotes(states []decision.MemberState) []decision.MemberState {
+	states = slices.Clone(states)
+	for index := range states {
+		states[index].Vote = cmp.Or(states[index].Vote, protocol.VoteYes)
+	}
+	return states
+}
+
+// BuildView describes the decision as a whole. Without a spec it holds only the ID and the status.
+func (s *Summary) BuildView(now time.Time) decision.View {
+	view := decision.View{Spec: decision.Spec{ID: s.ID}, Status: s.GetStatus()}
+	if s.Spec == nil {
+		// One member's outcome is no statement about a group whose size is unknown.
+		view.Status = decision.StatusRecovering
+		return view
+	}
+	view.Spec, view.Members, view.Group = *s.Spec, s.States, s.inferGroup()
+	view.OpenedBy, view.CancelledBy, view.AcknowledgedBy, view.ChangedAt = s.OpenedBy, s.CancelledBy, s.AcknowledgedBy, s.ChangedAt
+	view.Resolution, view.ConflictingResultBy = s.Resolution, s.Spec.ListMembers(s.Conflicting)
+	if view.Status == decision.StatusGo {
+		view.Lead, view.Members = s.Lead, inferYesVotes(s.States)
+	}
+	if view.Status == decision.StatusPending {
+		if s.IsOverdue && !s.Spec.Test {
+			// The members may have reached GO after they lost contact.
+			view.Confirmation, view.Unreported = decision.ConfirmationUnconfirmed, s.Spec.Members
+		}
+		if now.After(s.Spec.ExecuteAt()) {
+			view.Status = decision.StatusRecovering
+		}
+		return view
+	}
+	reason, heldUpBy := s.explainOutcome()
+	view.Reason, view.Note, view.HeldUpBy = reason, s.Note, s.Spec.ListMembers(heldUpBy)
+	if view.Status == decision.StatusGo && !s.Spec.Test {
+		s.describeExecution(now, &view)
+	}
+	if view.Status == decision.StatusGo && view.Group == protocol.GroupAllGo {
+		view.Reason, view.HeldUpBy = decision.ReasonThresholdReached, nil
+	}
+	return view
+}
+
+// explainOutcome adds what only the members' reports together show: who restarted or was draining,
+// where the others saw no more than a member that did not answer.
+func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
+	isTimeout := slices.Contains([]decision.Reason{decision.ReasonBelowThreshold, decision.ReasonVotesMissing, decision.ReasonUnreachable}, s.Reason)
+	for _, reason := range []decision.Reason{decision.ReasonDraining, decision.ReasonRestarted} {
+		members := s.selectMembers(func(state *decision.MemberState) bool { return state.Reason == reason })
+		if s.Reason == reason && s.HeldUpBy == 0 || isTimeout && members != 0 && members.Covers(s.HeldUpBy) {
+			return reason, members
+		}
+	}
+	return s.Reason, s.HeldUpBy
+}
+
+// collectResults returns a record that holds the controllers' results.
+func (s *Summary) collectResults() decision.Record {
+	// s.Failed includes members that missed execution, and those may have reported ResultSwitched since.
+	switched := s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultSwitched })
+	return decision.Record{
+		Spec: *s.Spec, Confirmation: s.Confirmation,
+		Switched: s.Switched | switched,
+		Failed:   s.Failed&^switched | s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultFailed }),
+	}
+}
+
+func (s *Summary) describeExecution(now time.Time, view *decision.View) {
+	results := s.collectResults()
+	view.Confirmation = s.Confirmation
+	isFinal := s.Confirmation == decision.ConfirmationCompleted || s.Confirmation == decision.ConfirmationFailed
+	if (s.Confirmation != decision.ConfirmationNone || s.Spec.GathersResults()) && !isFinal {
+		view.Confirmation = results.InferConfirmation(s.IsOverdue)
+	}
+	if view.Confirmation == decision.ConfirmationFailed || view.Confirmation == decision.ConfirmationUnconfirmed {
+		view.FailedBy, view.Unreported = s.Spec.ListMembers(results.Failed), s.Spec.ListMembers(results.GetUnreported())
+	}
+	executed := s.selectMembers(func(state *decision.MemberState) bool { return state.Execution == decision.ExecutionExecuted })
+	switch view.MissedBy = s.Spec.ListMembers(s.Missed); {
+	case s.Missed != 0:
+		view.Execution = decision.ExecutionMissed
+	case view.Confirmation == decision.ConfirmationCompleted || executed.Count() == len(s.States):
+		view.Execution = decision.ExecutionExecuted
+	case now.Before(view.ExecuteAt()):
+		view.Execution = decision.ExecutionScheduled
+	}
+}
