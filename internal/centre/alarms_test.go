@@ -1,7 +1,9 @@
 package centre_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -158,6 +160,17 @@ func TestHistoryHasOnsetEndAndAcknowledgement(t *testing.T) {
 	} {
 		require.Equal(t, fmt.Sprintf("history for %+v", request), listHistory(request), expected)
 	}
+
+	// The client omits a zero Until.
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, s.server.URL+"/v1/alarms/history?until=0001-01-01T00:00:00Z", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+testToken)
+	response, err := s.server.Client().Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var page client.AlarmPage
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&page))
+	require.Equal(t, "status and alarm count before the zero time", []int{response.StatusCode, len(page.Alarms)}, []int{http.StatusOK, 0})
 }
 
 func TestNoGoNamesTheMemberThatRestartedOrDrained(t *testing.T) {
