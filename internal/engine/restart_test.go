@@ -118,3 +118,42 @@ func TestRestartDelaysUnconfirmedByAtMostTwoSeconds(t *testing.T) {
 		f.requireConfirmation(others[1], id, decision.ConfirmationUnconfirmed, others[2])
 	}
 }
+
+func TestRestartWithSlowClockDoesNotDelayUnconfirmed(t *testing.T) {
+	f := startFleet(t, 8, fixThreshold(1))
+	_, others := f.splitByRole()
+	id := f.open(others[0], f.buildRequest(others[:3]...))
+	f.advanceToCommit(id, 0)
+	f.hangController(others[2])
+	f.advanceToDeadline(id, 7*time.Second)
+	f.Kill(others[1], 100*time.Millisecond, scenario.DiskKeep)
+	f.stepClock(others[1], -5*time.Second)
+	f.advanceToDeadline(id, overdueTime+maxClockError)
+	require.Equal(t, "unconfirmed events", f.countEvents(others[1], id, decision.EventUnconfirmed), 1)
+}
+
+// A repeated key recovers the spec without the threshold, and a member's request then proves GO.
+func TestDiskLossAndRepeatRecoverExecutionTime(t *testing.T) {
+	f := startFleetFrom(t, multiTowerFleets[0], fixThreshold(1))
+	initiator, member := f.world.Towers[0].Stations[0], f.world.Towers[1].Stations[0]
+	// The neighbours' record of this decision shows that the initiator has had a disk.
+	f.advanceToDeadline(f.open(initiator, f.buildRequest(f.world.Towers[0].Stations...)), 5*time.Second)
+	request := f.buildRequest(initiator, member)
+	request.Timing, request.Deadline, request.Rounds, request.IdempotencyKey = decision.TimingEarliest, restartDeadline, 80, "order-7"
+	id := f.open(initiator, request)
+	for f.getView(initiator, id).Status == decision.StatusPending {
+		f.advance(50 * time.Millisecond)
+	}
+	view := f.getView(initiator, id)
+	downtime := view.ExecuteAt().Sub(sim.Epoch) + time.Second - f.Now()
+	f.Kill(initiator, downtime, scenario.DiskEmpty)
+	f.advance(downtime)
+	for range 20 {
+		f.advance(200 * time.Millisecond)
+		// The station refuses the repeat until it has caught up.
+		f.callEngine(initiator, func(now clock.Now, e *engine.Engine) { _, _ = e.Open(now, request) })
+	}
+	f.advance(time.Minute)
+	require.Equal(t, "status", f.getView(initiator, id).Status, decision.StatusGo)
+	require.Equal(t, "Lead", f.getView(initiator, id).Lead, f.getView(member, id).Lead)
+}

@@ -86,11 +86,15 @@ func (r *Reconciler) setEntryTimes(now clock.Now, e *entry) {
 		endAt -= record.ExecuteAt().Sub(record.EndAt())
 	}
 	e.dueAt, e.discloseAt = max(endAt, now.Mono), max(endAt+r.config.MaxClockError, now.Mono)
-	e.unsavedAt, e.overdueAt = e.dueAt+reportTimeout, max(executeAt+r.getResultTime(), now.Mono)
-	if !record.Finished {
+	e.unsavedAt, e.askAt, e.askUntil = e.dueAt+reportTimeout, clock.Never, e.dueAt+exchangeTimeout
+	r.setOverdueTime(now, e, executeAt)
+}
+
+func (r *Reconciler) setOverdueTime(now clock.Now, e *entry, executeAt time.Duration) {
+	e.overdueAt = max(executeAt+r.getResultTime(), now.Mono)
+	if !e.latest.Finished {
 		e.overdueAt = max(e.overdueAt, r.startedAt+abstainDelay)
 	}
-	e.askAt, e.askUntil = clock.Never, e.dueAt+exchangeTimeout
 }
 
 // learnFirstCutoff moves the times of a record that never got level 1 from the latest ones to its group's.
@@ -127,14 +131,18 @@ func (r *Reconciler) isOpenSinceBeforeStart(record *decision.Record) bool {
 func (r *Reconciler) RetimeOpenRecords(now clock.Now) {
 	var waiting []*entry
 	for _, e := range r.entries {
-		if now.Mono < e.dueAt {
+		if now.Mono < e.dueAt || now.Mono < e.overdueAt && e.latest.Outcome == protocol.OutcomeGo && r.predatesStart(e.getID()) {
 			waiting = append(waiting, e)
 		}
 	}
 	// Sorting keeps the order of the timers deterministic.
 	slices.SortFunc(waiting, func(a, b *entry) int { return decision.CompareIDs(a.getID(), b.getID()) })
 	for _, e := range waiting {
-		r.setEntryTimes(now, e)
+		if now.Mono < e.dueAt {
+			r.setEntryTimes(now, e)
+		} else {
+			r.setOverdueTime(now, e, min(now.ToMono(e.latest.ExecuteAt()), now.Mono))
+		}
 		r.timers.Set(&e.timer, now.Mono)
 	}
 }

@@ -41,6 +41,10 @@ func (r *Reconciler) getMissingMembers(now clock.Now, e *entry) (missing protoco
 		// In a split this reaches the members that have no record of the decision.
 		missing = e.others &^ (t.savedGo | t.savedNoGo | e.progress.unknown)
 	}
+	if isActive && record.Outcome == protocol.OutcomeGo && record.Threshold == 0 && record.Spec.CutoffSpan > 0 {
+		// The time of execution depends on the threshold, which a member's request does not carry.
+		missing |= e.others &^ e.lost
+	}
 	if isActive && record.Confirmation != decision.ConfirmationNone || r.getOpenAlarms(now, e)&alarmUnconfirmed != 0 {
 		missing |= e.others &^ (t.getAccounted() | e.progress.silent | e.progress.unknown)
 	}
