@@ -41,7 +41,7 @@ func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *
 		crossing := conditions.GetCrossing(member)
 		g.slowestSync, g.singleSync = max(g.slowestSync, g.tail.BoundSync(crossing)), max(g.singleSync, singleTail.BoundSync(crossing))
 	}
-	g.route = g.buildRoute(g.chooseRelay)
+	g.route = g.buildRoute(conditions.ChooseRelay)
 	if len(g.route) == 1 {
 		if standby := g.findStandby(); standby != nil {
 			g.route = append(g.route, wire.Assignment{Relay: standby.ID})
@@ -71,21 +71,6 @@ func (g *group) buildRoute(getRelay func(member *fleet.Station) *fleet.Station) 
 	}
 	slices.SortStableFunc(route, func(a, b wire.Assignment) int { return b.Members.Count() - a.Members.Count() })
 	return route
-}
-
-// chooseRelay returns the relay of member. A level crosses a tower five times through the tower's own relay and
-// twice through another, so the nearest relay serves a cell whose delay outweighs its links.
-func (g *group) chooseRelay(member *fleet.Station) *fleet.Station {
-	relay := g.conditions.ChooseRelay(member)
-	if g.conditions.GetAnomaly(relay.ID).Delay.Seconds() <= 2*g.conditions.GetUsualCrossing(relay).Delay {
-		return relay
-	}
-	for _, other := range g.planner.placement.ListNearestRelays(g.planner.placement.FindAreaCell(member.ID).Relay, 8) {
-		if other.Tower != relay.Tower && g.conditions.GetAnomaly(other.ID) == (wire.Anomaly{}) {
-			return other
-		}
-	}
-	return relay
 }
 
 // findStandby returns the station that takes over from a route's only relay: the nearest other relay,
