@@ -166,6 +166,7 @@ func (e *Engine) Advance(now clock.Now) Output {
 	e.advanceCentreFeed(now)
 	for e.timers.FireNext(now, now.Mono) {
 	}
+	e.network.SetDiskFault(e.writer.isFaulty(now))
 	e.network.RunTimers(now)
 	e.reconciler.Advance(e.correctClock(now))
 	e.announceWaiting(now)

@@ -38,6 +38,8 @@ type membership struct {
 	voted    protocol.MemberSet
 	// unreachable is the members that the route cannot reach, as far as it has said before level 1.
 	unreachable protocol.MemberSet
+	// plannedUnreachable is those that the initiator's plan named. The route still reaches one whose disk is faulty.
+	plannedUnreachable protocol.MemberSet
 	// start is set at the initiator, until it claims level 0.
 	start *planner.Start
 	// withholdReason is why the member does not claim its saved level, if it does not.
@@ -305,7 +307,7 @@ func (m *membership) buildView(now clock.Now) decision.View {
 	if now.Mono < m.getUnsavedAt() {
 		view.Status, view.MissingVotes = decision.StatusPending, m.record.Spec.ListMembers(m.getMissingVotes())
 		if m.member.GetLatest().Level == 0 {
-			view.Unreachable = m.record.Spec.ListMembers(m.unreachable)
+			view.Unreachable = m.record.Spec.ListMembers(m.unreachable | m.plannedUnreachable&m.getMissingVotes())
 		}
 	}
 	return view

@@ -46,7 +46,7 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	offer.Spec, offer.Sealed = d.record.Spec, protocol.AllMembers(len(offer.Seals))
 	e.network.Debit(offer)
 	m := e.startOwnDecision(now, d.record, request)
-	m.route.unsentOffer, m.start = offer, &plan.Start
+	m.route.unsentOffer, m.start, m.plannedUnreachable = offer, &plan.Start, plan.Unreachable
 	return offer.Spec.ID, nil
 }
 

@@ -109,6 +109,9 @@ func (n *Network) applyPlacement(now clock.Now) {
 // IsMeasured reports whether plans can rest on measurements, or waiting for them has timed out.
 func (n *Network) IsMeasured(now time.Duration) bool { return n.survey.IsMeasured(now) }
 
+// SetDiskFault takes in whether the station's disk is stalled or failing.
+func (n *Network) SetDiskFault(isFaulty bool) { n.survey.SetDiskFault(isFaulty) }
+
 // RecordSync takes in how long a sync of the station's disk took.
 func (n *Network) RecordSync(elapsed time.Duration) { n.survey.RecordSync(elapsed) }
 

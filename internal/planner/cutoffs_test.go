@@ -122,5 +122,5 @@ func TestPlanNamesTheUnreachableMembers(t *testing.T) {
 	p := newTestPlanner(t, 0, getRadioLink)
 	conditions := makeConditions(p, 0, 0)
 	conditions.Anomalies = []wire.Anomaly{{Station: p.self.ID + 2, IsUnreachable: true}, {Station: p.self.ID + 20, IsUnreachable: true}}
-	require.Equal(t, "Unreachable", requirePlan(t, p, makeEarliestRequest(p, 5, 20, 0), conditions).Unreachable, []fleet.StationID{p.self.ID + 2})
+	require.Equal(t, "Unreachable", new(requirePlan(t, p, makeEarliestRequest(p, 5, 20, 0), conditions)).Summarize().Unreachable, []fleet.StationID{p.self.ID + 2})
 }

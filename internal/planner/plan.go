@@ -78,9 +78,9 @@ func (s *schedule) buildPlan() Plan {
 	wait := startAt + meanCutoff + s.deadline - settleAt
 	plan.ExpectedWait = toDuration(wait)
 	plan.ExpectedExposure = toDuration(max(wait-startAt-(rounds+1)/2*max(expected.Mean, s.period), s.deadline-settleAt))
-	for _, member := range s.memberIDs {
+	for index, member := range s.memberIDs {
 		if member != s.planner.self.ID && s.conditions.GetAnomaly(member).IsUnreachable {
-			plan.Unreachable = append(plan.Unreachable, member)
+			plan.Unreachable |= protocol.OnlyMember(index)
 		}
 	}
 	plan.Pace.Quantize()

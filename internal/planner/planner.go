@@ -10,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/prediction"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -35,7 +36,7 @@ type Plan struct {
 	// The next fields are those of decision.Plan.
 	ExpectedBytes                  int
 	ExpectedWait, ExpectedExposure time.Duration
-	Unreachable                    []fleet.StationID
+	Unreachable                    protocol.MemberSet
 }
 
 // Summarize returns what a caller sees of the plan.
@@ -44,7 +45,7 @@ func (p *Plan) Summarize() decision.Plan {
 	return decision.Plan{
 		Rounds: spec.Rounds, Deadline: spec.Deadline, VoteBy: spec.VoteBy, CommitAt: spec.CommitAt,
 		PredictedGo: spec.PredictedGo, ExpectedBytes: p.ExpectedBytes, Topology: p.Pace.Topology.String(),
-		ExpectedWait: p.ExpectedWait, ExpectedExposure: p.ExpectedExposure, Unreachable: p.Unreachable,
+		ExpectedWait: p.ExpectedWait, ExpectedExposure: p.ExpectedExposure, Unreachable: spec.ListMembers(p.Unreachable),
 	}
 }
 

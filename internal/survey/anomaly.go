@@ -34,7 +34,7 @@ func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
 		anomalies = append(anomalies, cell)
 	}
 	for _, member := range s.cell.Members {
-		anomaly := wire.Anomaly{IsUnreachable: !s.config.Transport.EnsureLink(member.ID).IsReachable()}
+		anomaly := wire.Anomaly{IsUnreachable: !s.config.Transport.EnsureLink(member.ID).IsReachable() || s.hasDiskFault(member)}
 		if excess := s.getExcess(member); excess > 2*cellExcess && !s.isCongested() {
 			anomaly.Delay = clock.FromSeconds((excess - cellExcess) / 2)
 		}

@@ -42,7 +42,7 @@ func (s *Survey) findPublication(l *transport.Link) *publication {
 }
 
 func (s *Survey) publishMemberAdvert() {
-	advert := wire.Advert{Sync: s.sync.mean}
+	advert := wire.Advert{Sync: s.sync.mean, HasDiskFault: s.sync.isFaulty}
 	s.forPeers.encoded = advert.Append(s.forPeers.encoded[:0])
 }
 

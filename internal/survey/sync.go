@@ -10,8 +10,9 @@ import (
 
 // syncEstimator is the mean time of the station's disk syncs, without stalls.
 type syncEstimator struct {
-	mean  time.Duration
-	count int
+	mean     time.Duration
+	count    int
+	isFaulty bool
 }
 
 // getStallTime returns the time above which a sync counts as a stall, on a disk with the given usual time.
@@ -41,6 +42,26 @@ func (s *Survey) RecordSync(elapsed time.Duration) {
 			s.forPeers.version++
 		}
 	}
+}
+
+// SetDiskFault takes in whether the station's disk is stalled or failing.
+func (s *Survey) SetDiskFault(isFaulty bool) {
+	if s.sync.isFaulty == isFaulty {
+		return
+	}
+	s.sync.isFaulty = isFaulty
+	if s.cell == nil {
+		s.publishMemberAdvert()
+		s.forPeers.version++
+	}
+}
+
+// hasDiskFault reports whether a member of the relay's cell can save nothing now.
+func (s *Survey) hasDiskFault(member *fleet.Station) bool {
+	if member.ID == s.self.ID {
+		return s.sync.isFaulty
+	}
+	return s.ensurePeer(member.ID).advert.HasDiskFault
 }
 
 // getSync returns the mean sync time of a member of the relay's cell, or zero if that is unknown.

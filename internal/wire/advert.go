@@ -44,11 +44,13 @@ type Anomaly struct {
 // slowdownSteps is the resolution of Advert.Slowdown. It multiplies the time of all rounds, so a scalar is too coarse.
 const slowdownSteps = 64
 
-// Advert is what a station has measured. A member tells its relay only Sync. A relay
+// Advert is what a station has measured. A member tells its relay only of its disk. A relay
 // tells other relays about its own cell, and its members about all the cells that it knows.
 type Advert struct {
 	// Sync is the mean time of the sender's disk sync.
 	Sync time.Duration
+	// HasDiskFault means that a member's disk is stalled or failing, so that it can save no vote.
+	HasDiskFault bool
 	// IsMeasured means that the relay's first measurements are complete.
 	IsMeasured bool
 	// IsQueueing means that invitations wait in a queue, so a plan should allow for that if it can.
@@ -81,7 +83,7 @@ const sharingUnit = 16
 
 // Append encodes the advert.
 func (a *Advert) Append(out []byte) []byte {
-	out = append(out, compressDuration(a.Sync), byte(len(a.Classes)<<2)|byte(packFlags(a.IsMeasured, a.IsQueueing)))
+	out = append(out, compressDuration(a.Sync), byte(len(a.Classes)<<3)|byte(packFlags(a.IsMeasured, a.IsQueueing, a.HasDiskFault)))
 	if len(a.Classes) == 0 {
 		return out
 	}
@@ -102,9 +104,9 @@ func (a *Advert) Decode(encoded []byte) error {
 	reader := codec.NewReader(encoded)
 	readDuration := func() time.Duration { return expandDuration(reader.ReadUint8()) }
 	*a = Advert{Sync: readDuration()}
-	header := reader.ReadUvarint(MaxClasses<<2 | 3)
-	a.IsMeasured, a.IsQueueing = header&1 != 0, header&2 != 0
-	if classCount := header >> 2; classCount > 0 {
+	header := reader.ReadUvarint(MaxClasses<<3 | 7)
+	a.IsMeasured, a.IsQueueing, a.HasDiskFault = header&1 != 0, header&2 != 0, header&4 != 0
+	if classCount := header >> 3; classCount > 0 {
 		a.Loss, a.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()
 		a.MessageShare, a.DirectShare, a.RelayedShare = expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8()), expandShare(reader.ReadUint8())
 		a.PeerCount, a.Sharing, a.Period = int(reader.ReadUint8()), sharingUnit*expandScalar(reader.ReadUint8()), readDuration()

@@ -28,3 +28,17 @@ func TestGoRateFloors(t *testing.T) {
 		})
 	}
 }
+
+func TestDecisionsNameAMemberWhoseDiskIsFaulty(t *testing.T) {
+	for _, fault := range []string{"kind: disk_stall, select: random", "kind: disk_full, select: busiest"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			result := checkRun(t, Config{World: expandScenario(t, `{duration: 40s, fleet: {stations: 20, towers: 1}, faults: [{`+fault+`, count: 1, at: 1s, for: 60s}],
+				load: {rate: 5, group_size: {min: 8, max: 12}, spread: 0, rounds: 20, deadline: 15s}}`)})
+			// Only the decisions of the first seconds may fail without having named it.
+			if count := result.Prediction; count.Decisions < 50 || count.Decisions-count.Go > 20 {
+				t.Errorf("%d of the %d decisions that named no member reached GO, expected all but 20 of at least 50", count.Go, count.Decisions)
+			}
+		})
+	}
+}
