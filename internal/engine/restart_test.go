@@ -134,7 +134,8 @@ func TestRestartWithSlowClockDoesNotDelayUnconfirmed(t *testing.T) {
 
 // A repeated key recovers the spec without the threshold, and a member's request then proves GO.
 func TestDiskLossAndRepeatRecoverExecutionTime(t *testing.T) {
-	f := startFleetFrom(t, multiTowerFleets[0], fixThreshold(1))
+	// The member is too far away for the catch-up to ask it.
+	f := startFleetFrom(t, "stations: 32, towers: 2", fixThreshold(1))
 	initiator, member := f.world.Towers[0].Stations[0], f.world.Towers[1].Stations[0]
 	// The neighbours' record of this decision shows that the initiator has had a disk.
 	f.advanceToDeadline(f.open(initiator, f.buildRequest(f.world.Towers[0].Stations...)), 5*time.Second)
