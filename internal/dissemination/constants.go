@@ -37,8 +37,7 @@ const (
 	relaxedAssurance = 3
 	relaxedInterval  = 100 * time.Millisecond
 
-	// A relay reports the mean of timedLevelCount levels, each counted as at most maxTimedLevelRatio of its plan.
-	timedLevelCount    = 4
+	// A relay reports the time of a level as at most maxTimedLevelRatio of its plan.
 	maxTimedLevelRatio = 6
 
 	// partialReportDelay is how long a relay waits for all votes or results before it reports some.

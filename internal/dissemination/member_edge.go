@@ -114,6 +114,8 @@ func (x *exchange) publishToMembers(now clock.Now, value wire.Value) (isNew bool
 			demand = x.pacer.getStartDemand(1, e.slack)
 		default:
 			demand = x.pacer.getRelaxedDemand(now.Mono)
+			// A member outside the seen set may still lack the level.
+			demand.IsDiagnostic = value.Kind == wire.KindVotes && value.Failed == 0 || value.Kind == wire.KindState && (value.Level == 0 || value.Members.Has(index))
 		}
 		e.channel.Set(now, value, demand)
 	}

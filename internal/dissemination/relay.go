@@ -33,9 +33,6 @@ type relay struct {
 	partial                         knowledge
 	renewPartialAt, partialInterval time.Duration
 	publishedUnreachable            protocol.MemberSet
-	// timedTotal is the time of the last timedCount levels.
-	timedTotal time.Duration
-	timedCount int
 }
 
 func (n *Node) ensureRelay(now clock.Now, id decision.ID) *relay {
@@ -203,12 +200,7 @@ func (r *relay) recordLevelTime(now clock.Now) {
 		return
 	}
 	// A longer stall is a fault, and says little about the next decision.
-	r.timedTotal += min(now.Mono-r.releasedAt, maxTimedLevelRatio*r.pacer.LevelTime)
-	r.timedCount++
-	if r.timedCount == timedLevelCount {
-		r.node.host.RecordLevelTime(now, r.offer, r.timedTotal/timedLevelCount)
-		r.timedTotal, r.timedCount = 0, 0
-	}
+	r.node.host.RecordLevelTime(now, r.offer, min(now.Mono-r.releasedAt, maxTimedLevelRatio*r.pacer.LevelTime), r.pacer.isBehind)
 }
 
 // getCloseAt returns when the relay's reservation ends if no further level comes.

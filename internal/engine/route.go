@@ -106,7 +106,7 @@ func (e *Engine) handleNotice(now clock.Now, notice *dissemination.Notice) {
 			m.takeValue(now, notice.Value)
 		}
 	case dissemination.NoticeAnswer:
-		if m := e.live[notice.Offer.Spec.ID]; m != nil && notice.Value.Kind == wire.KindRefused {
+		if m := e.live[notice.Offer.Spec.ID]; m != nil && (notice.Value.Kind == wire.KindRefused || m.start != nil && !e.network.MeetsMinGo(m.start)) {
 			m.refuseReservation(now, decision.NewRetryError(decision.CodeBusy, "a relay of the group has no capacity for another decision now"))
 		} else if m != nil {
 			m.unreachable = notice.Value.Failed & m.getMissingVotes()

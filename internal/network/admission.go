@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/planner"
+	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -14,6 +15,11 @@ import (
 // Plan returns the best plan for request, without reserving anything.
 func (n *Network) Plan(request planner.Request) (planner.Plan, error) {
 	return n.planner.Plan(request, n.survey.GetConditions())
+}
+
+// MeetsMinGo reports whether the plan of start still reaches its min_go under the current conditions.
+func (n *Network) MeetsMinGo(start *planner.Start) bool {
+	return start.MeetsMinGo(n.survey.GetConditions())
 }
 
 // CheckLoad returns CodeBusy for an overload that the station already knows of.
@@ -87,6 +93,13 @@ func (h *host) IsQueueing() bool { return h.survey.GetConditions().IsQueueing }
 
 func (h *host) GetSyncTime(l *transport.Link) time.Duration { return h.survey.GetSyncTime(l) }
 
-func (h *host) RecordLevelTime(now clock.Now, offer *wire.Offer, observed time.Duration) {
-	h.survey.RecordLevelTime(now.Mono, observed, func() time.Duration { return h.planner.PredictLevelTime(offer, h.survey.GetConditions()) })
+func (h *host) RecordLevelTime(now clock.Now, offer *wire.Offer, observed time.Duration, isCatchingUp bool) {
+	h.survey.RecordLevelTime(now.Mono, observed, func() prediction.LevelTime {
+		levelTime := h.planner.PredictLevelTime(offer, h.survey.GetConditions())
+		// Plans count on the gain from shorter intervals, which a relay with many late decisions cannot give.
+		if isCatchingUp && levelTime.Mean > 0 {
+			return levelTime.ScaleIntervals(wire.CatchUpIntervalRatio)
+		}
+		return levelTime
+	})
 }

@@ -9,6 +9,8 @@ const (
 	spareTimeGo = 0.9995
 	// cutoffTargetGo is the probability with which the levels keep to their cutoffs without any slack for stalls.
 	cutoffTargetGo = 0.99
+	// A lossy plan is predicted again if the slowdown rises by minSlowdownRise during its opening call. A smaller rise may be noise.
+	minSlowdownRise = 1.15
 
 	// minCloseMargin is the least time for saving a NO-GO before the deadline.
 	minCloseMargin = 0.1

@@ -61,6 +61,7 @@ func (s *schedule) setEarliestTimes(plan *Plan) (startAt float64, cutoffs predic
 	spec.CutoffSpan = min(toDuration(float64(s.rounds)*cutoffs.Step), decision.MaxDeadline)
 	start.AwaitsVotes, start.Slack = s.awaitsVotes, toDuration(s.getFirstLevelExtra()+cutoffs.Slack+cutoffs.Step)
 	if !s.awaitsVotes {
+		start.Slack += toDuration(max(s.predictRepeatTime()-s.request.VoteTime.Seconds()/2, 0))
 		start.FirstCutoff = toDuration(s.boundStartAt() + lossFreeSlack + cutoffs.Step)
 		// Level 1 could not follow a later vote in time.
 		spec.VoteBy = min(spec.VoteBy, max(start.FirstCutoff, spec.CommitAt+start.Slack))

@@ -2,10 +2,8 @@ package planner
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/pelham-grid/gonogo/internal/admission"
-	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
@@ -96,7 +94,8 @@ func (c *candidate) sampleLossFree(interval float64) {
 func (c *candidate) sampleLevelTimes() {
 	c.sampleExpected()
 	c.sampleLossFree(c.getFastInterval())
-	if c.topology == wire.TopologyArea {
+	// A relay truncates the time of a stalled level, so in long fades a slowdown below 1 is a bias.
+	if c.topology == wire.TopologyArea && (c.expected.Stall == 0 || c.conditions.Slowdown > 1) {
 		c.expected = c.expected.Scale(cmp.Or(c.conditions.Slowdown, 1))
 	}
 }
@@ -134,14 +133,14 @@ func (c *candidate) getReserved(interval float64) prediction.LevelTime {
 	return c.getExpected(interval)
 }
 
-// PredictLevelTime returns the mean level time that the model gives a live decision of the area route, without
+// PredictLevelTime returns the level time that the model gives a live decision of the area route, without
 // the correction of conditions.Slowdown. It returns zero if the offer is of another fleet file.
-func (p *Planner) PredictLevelTime(offer *wire.Offer, conditions *prediction.Conditions) time.Duration {
+func (p *Planner) PredictLevelTime(offer *wire.Offer, conditions *prediction.Conditions) prediction.LevelTime {
 	request := Request{Rounds: offer.Spec.Rounds, Members: make([]*fleet.Station, len(offer.Spec.Members))}
 	for index, id := range offer.Spec.Members {
 		request.Members[index] = p.fleet.FindByID(id)
 		if p.placement.FindAreaCell(id) == nil || p.placement.FindAreaCell(offer.Route[offer.Route.FindAssignment(index)].Relay) == nil {
-			return 0
+			return prediction.LevelTime{}
 		}
 	}
 	g := p.newGroup(request, conditions)
@@ -149,5 +148,5 @@ func (p *Planner) PredictLevelTime(offer *wire.Offer, conditions *prediction.Con
 	c := g.newAreaCandidate(false)
 	c.hasRoot, c.roundTrip = offer.Pace.HasRoot, offer.Pace.RoundTrip.Seconds()
 	c.sampleExpected()
-	return clock.FromSeconds(c.getExpected(offer.Pace.Interval.Seconds()).Mean)
+	return c.getExpected(offer.Pace.Interval.Seconds())
 }

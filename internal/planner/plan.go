@@ -71,6 +71,9 @@ func (s *schedule) buildPlan() Plan {
 	expected := s.getExpected(s.interval)
 	cutoffs.Last = settleAt - startAt
 	spec.PredictedGo = decision.RoundProbability(s.predictGo(cutoffs))
+	if plan.Pace.IsLossy && s.topology == wire.TopologyArea {
+		plan.Start.forecast = forecast{expected, cutoffs, s.rounds, s.conditions.Slowdown, s.request.MinGo}
+	}
 	var meanCutoff float64
 	for threshold := 1.0; threshold <= rounds; threshold++ {
 		meanCutoff += min(cutoffs.Slack+(threshold+1)*cutoffs.Step, cutoffs.Last) / rounds

@@ -1,6 +1,10 @@
 package planner
 
-import "time"
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/prediction"
+)
 
 // Start tells the initiator how to start the levels. Its times count from the decision's creation.
 type Start struct {
@@ -12,6 +16,21 @@ type Start struct {
 	GiveUpAt time.Duration
 	// The first cutoff is Slack after the initiator's claim, and at least FirstCutoff.
 	FirstCutoff, Slack time.Duration
+	forecast           forecast
+}
+
+// forecast holds the inputs of a lossy plan's predicted GO probability. It is zero for any other plan.
+type forecast struct {
+	levelTime       prediction.LevelTime
+	cutoffs         prediction.Cutoffs
+	rounds          int
+	slowdown, minGo float64
+}
+
+// MeetsMinGo reports whether the plan still reaches its request's MinGo under conditions.
+func (s *Start) MeetsMinGo(conditions *prediction.Conditions) bool {
+	f := &s.forecast
+	return f.slowdown == 0 || conditions.Slowdown < minSlowdownRise*f.slowdown || f.levelTime.Scale(conditions.Slowdown/f.slowdown).PredictGo(f.rounds, f.cutoffs) >= f.minGo
 }
 
 // GetFirstCutoff returns the first cutoff of a schedule whose initiator claims level 0 at claimedAt.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/prediction"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -70,11 +71,21 @@ func (s *schedule) predictStartAt() float64 {
 	if s.request.Deadline > 0 && s.request.Rounds > 0 {
 		voteTime /= 2
 	}
-	startAt := s.getStartAt(exchangeTime+offerStageCount*s.offerSendTime+voteTime, exchangeTime)
+	startAt := s.getStartAt(exchangeTime+offerStageCount*s.offerSendTime+max(voteTime, s.predictRepeatTime()), exchangeTime)
 	if s.topology != wire.TopologyArea {
 		startAt += max(exchangeTime-s.getExpected(s.interval).Mean, s.contactTime-voteTime, 0)
 	}
 	return startAt - s.area.lastHop
+}
+
+// predictRepeatTime returns the mean time for which the last invitation waits for retransmissions. It is seldom that of the
+// slowest controller, so the two times do not add up. An invitation that gets copies needs no retransmission.
+func (s *schedule) predictRepeatTime() float64 {
+	loss := min(s.conditions.Loss, 0.9)
+	if s.conditions.Fade > 0 || s.conditions.MessageShare*(1-loss) < scheduler.MaxCopiedMessageShare {
+		return 0
+	}
+	return s.area.roundTrip * math.Log(float64(len(s.memberIDs))) / -math.Log(loss)
 }
 
 func (s *schedule) getCloseAt() float64 {

@@ -17,6 +17,8 @@ type LevelTime struct {
 	Waiting float64
 	// Error is the standard error of Mean.
 	Error float64
+	// Stall is the mean of the exponential stalls that make up Deviation, or zero if the sum of the levels is normal.
+	Stall float64
 }
 
 // ScaleIntervals returns the level time with every frame interval multiplied by factor.
@@ -28,7 +30,7 @@ func (l LevelTime) ScaleIntervals(factor float64) LevelTime {
 
 // Scale returns the level time multiplied by factor.
 func (l LevelTime) Scale(factor float64) LevelTime {
-	return LevelTime{Mean: factor * l.Mean, Deviation: factor * l.Deviation, Waiting: factor * l.Waiting, Error: factor * l.Error}
+	return LevelTime{Mean: factor * l.Mean, Deviation: factor * l.Deviation, Waiting: factor * l.Waiting, Error: factor * l.Error, Stall: l.Stall}
 }
 
 // BoundMean returns an upper bound on the true mean.
@@ -63,30 +65,44 @@ func (l LevelTime) GetTangent(rounds int, deviationCount float64) Cutoffs {
 	middle, variance := float64(rounds+1)/2, l.Deviation*l.Deviation
 	deviation := math.Sqrt(variance*middle + l.Error*l.Error*middle*middle)
 	slope := (variance/2 + l.Error*l.Error*middle) / deviation
-	return Cutoffs{Slack: deviationCount * (deviation - slope*middle), Step: l.Mean + deviationCount*slope, Last: math.Inf(1)}
+	return Cutoffs{Slack: deviationCount * (deviation - slope*middle + l.Stall*deviationCount/2), Step: l.Mean + deviationCount*slope, Last: math.Inf(1)}
 }
 
 // getNormalTail returns the probability that a standard normal value exceeds z.
 func getNormalTail(z float64) float64 { return math.Erfc(z/math.Sqrt2) / 2 }
 
+// getTailVariance returns the variance of a normal distribution that exceeds its mean by margin as often as the time of
+// levelCount levels does. With a Poisson number of exponential stalls, the square root of their sum is nearly normal.
+func (l LevelTime) getTailVariance(levelCount, margin float64) float64 {
+	variance := max(l.Deviation*l.Deviation, 1e-12) * levelCount
+	if l.Stall == 0 || margin <= 0 {
+		return variance
+	}
+	deviation := (math.Sqrt(variance) + math.Sqrt(variance+2*l.Stall*margin)) / 2
+	return deviation * deviation
+}
+
 // PredictGo returns the probability that every level up to a uniform threshold in 1..rounds meets its cutoff.
 // The level times add up like a Brownian motion whose drift is itself normal.
 func (l LevelTime) PredictGo(rounds int, cutoffs Cutoffs) float64 {
 	const maxPointCount = 25
-	pointCount, variance := min(rounds, maxPointCount), max(l.Deviation*l.Deviation, 1e-12)
+	pointCount := min(rounds, maxPointCount)
 	var missed float64
 	for point := range pointCount {
 		threshold := (float64(point)+0.5)*float64(rounds)/float64(pointCount) + 0.5
-		mean, deviation := threshold*l.Mean, math.Sqrt(variance*threshold+l.Error*l.Error*threshold*threshold)
+		mean := threshold * l.Mean
 		gap := cutoffs.Slack + threshold*cutoffs.Step - mean
 		var gain float64
 		if cutoffs.GetGain != nil {
 			gain = cutoffs.GetGain(threshold)
 		}
-		miss := getNormalTail(min(gap, cutoffs.Last-mean+gain) / deviation)
+		margin := min(gap, cutoffs.Last-mean+gain)
+		variance := l.getTailVariance(threshold, margin)
+		deviation := math.Sqrt(variance + l.Error*l.Error*threshold*threshold)
+		miss := getNormalTail(margin / deviation)
 		if cutoffs.Slack < cutoffs.Last {
 			// A path that ends x below the line has crossed it with probability exp(-rate*x), whatever its drift.
-			rate := 2 * cutoffs.Slack / (variance * threshold)
+			rate := 2 * cutoffs.Slack / variance
 			miss += integrateCrossings(gap/deviation, rate*deviation)
 		}
 		missed += min(miss, 1)

@@ -11,13 +11,26 @@ import (
 
 const runCount = 20_000
 
-// simulateGo returns the mean share of the thresholds in 1..rounds that runs of normal level times reach within cutoffs.
+// drawLevelNoise returns a value with mean zero and level.Deviation: a normal one, or the sum of a Poisson number of stalls.
+func drawLevelNoise(random *rand.Rand, level LevelTime) float64 {
+	if level.Stall == 0 {
+		return level.Deviation * random.NormFloat64()
+	}
+	stallRate := level.Deviation * level.Deviation / (2 * level.Stall * level.Stall)
+	noise := -stallRate * level.Stall
+	for arrival := random.ExpFloat64(); arrival < stallRate; arrival += random.ExpFloat64() {
+		noise += level.Stall * random.ExpFloat64()
+	}
+	return noise
+}
+
+// simulateGo returns the mean share of the thresholds in 1..rounds that runs of level times reach within cutoffs.
 func simulateGo(level LevelTime, rounds int, cutoffs Cutoffs) float64 {
 	random, reachedCount := rand.New(rand.NewPCG(1, 1)), 0
 	for range runCount {
 		mean, elapsed := level.Mean+level.Error*random.NormFloat64(), 0.0
 		for index := 1; index <= rounds; index++ {
-			elapsed += mean + level.Deviation*random.NormFloat64()
+			elapsed += mean + drawLevelNoise(random, level)
 			if elapsed > min(cutoffs.Slack+float64(index)*cutoffs.Step, cutoffs.Last) {
 				break
 			}
@@ -45,6 +58,17 @@ func TestPredictGoAgreesWithMonteCarlo(t *testing.T) {
 		predicted, simulated := 1-c.level.PredictGo(rounds, c.cutoffs), 1-simulateGo(c.level, rounds, c.cutoffs)
 		if ratio := predicted / simulated; !(ratio > 0.95 && ratio < 1.35) {
 			t.Errorf("%s: the probability of a miss is predicted as %g and simulated as %g", name, predicted, simulated)
+		}
+	}
+}
+
+func TestPredictGoCoversExponentialStalls(t *testing.T) {
+	const rounds = 50
+	level := LevelTime{Mean: 0.4, Deviation: 1.3, Stall: 5}
+	for _, cutoffs := range []Cutoffs{{Slack: math.Inf(1), Last: 45}, {Slack: 15, Step: 1, Last: math.Inf(1)}, {Slack: 25, Step: 0.6, Last: 60}} {
+		predicted, simulated := 1-level.PredictGo(rounds, cutoffs), 1-simulateGo(level, rounds, cutoffs)
+		if ratio := predicted / simulated; !(ratio > 1 && ratio < 3) {
+			t.Errorf("cutoffs %+v: the probability of a miss is predicted as %g and simulated as %g", cutoffs, predicted, simulated)
 		}
 	}
 }

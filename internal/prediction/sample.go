@@ -14,6 +14,8 @@ const (
 	hopBudget                        = 3000
 	fadeBudgetFactor                 = 6
 	minSampleLevels, maxSampleLevels = 12, 300
+	// A sampled fade lasts at most maxSampledFadeLevels levels on average.
+	maxSampledFadeLevels = 4
 	// A bound adds the sample's error to every level, so it gets boundBudgetFactor times the budget.
 	boundBudgetFactor = 4
 	// timeoutHops is about the transport's timeout, in hops of the link.
@@ -216,7 +218,15 @@ func (g *Group) exchangeThroughRoot(s *sampler, links []sampledLink, collected, 
 
 // Sample runs the group's levels with random delays and losses. The same input gives the same result.
 func (g *Group) Sample(loss scheduler.Loss) LevelTime {
-	levelTime := g.sample(loss, 0)
+	// Long fades are too rare for a sample. Shorter ones at the same loss give the same mean, and a variance in proportion.
+	sampled := loss
+	sampled.Fade = min(loss.Fade, clock.FromSeconds(maxSampledFadeLevels*g.GetPathTime()))
+	levelTime := g.sample(sampled, 0)
+	if sampled.Fade < loss.Fade {
+		levelTime.Deviation *= math.Sqrt(float64(loss.Fade) / float64(sampled.Fade))
+	}
+	// Fades that are shorter than a level overlap, and average out within it.
+	levelTime.Stall = max(loss.Fade.Seconds()-levelTime.Mean, 0)
 	relativeError := math.Hypot(modelError, fadeModelError*math.Sqrt(loss.Fade.Seconds())*min(levelTime.Deviation/levelTime.Mean*4, 1))
 	levelTime.Error = math.Hypot(levelTime.Error, relativeError*levelTime.Mean)
 	return levelTime

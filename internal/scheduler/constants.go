@@ -58,9 +58,14 @@ const (
 	minPacedControlShare = 1.0 / 3
 
 	// A copy of a message saves a round trip once in several times, and takes its bytes from the frames of
-	// every level. That is a loss once first copies take maxCopiedMessageShare of the link.
-	maxCopiedMessageShare = 0.08
-	// meanWindow smooths that share over several control periods.
+	// every level. That is a loss once first copies take MaxCopiedMessageShare of the link.
+	MaxCopiedMessageShare = 0.08
+	// Diagnostic values get maxDiagnosticShare of a station whose utilization is above saturatedShare. Late decisions
+	// cause them, so without a limit they would make further decisions late.
+	maxDiagnosticShare = 0.05
+	// diagnosticBytes is the typical size of such a value in a frame.
+	diagnosticBytes = 10
+	// meanWindow smooths the messages' share over several control periods.
 	meanWindow = time.Second
 
 	// TypicalAssurance is the Demand.Assurance of a level of a dozen members with little time to spare.

@@ -25,6 +25,8 @@ type Demand struct {
 	IsReply bool
 	// HasSpareTime spaces the repeats in fades further apart.
 	HasSpareTime bool
+	// IsDiagnostic means that no outcome depends on the value. Each copy needs Scheduler.AllowDiagnostic.
+	IsDiagnostic bool
 }
 
 // getInterval leaves Slack as it is, unless a bottleneck is congested.

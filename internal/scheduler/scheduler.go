@@ -65,8 +65,8 @@ type traffic struct {
 	sent, received float64
 	// These are the parts whose other end is a member of the relay's cell, which cross the tower twice.
 	cellSent, cellReceived float64
-	// message is the part of sent that is first copies of messages.
-	message float64
+	// message is the part of sent that is first copies of messages, and diagnostic that of diagnostic values.
+	message, diagnostic float64
 }
 
 // Scheduler is the byte budget of one station.
@@ -218,7 +218,16 @@ func (s *Scheduler) RecordSent(now time.Duration, wireBytes int, isInCell bool) 
 // copies before it is known to be lost.
 func (s *Scheduler) RecordMessage(bytes int) (mayCopy bool) {
 	s.traffic.message += float64(bytes)
-	return s.messageShare < maxCopiedMessageShare
+	return s.messageShare < MaxCopiedMessageShare
+}
+
+// AllowDiagnostic reports whether a frame may carry a diagnostic value now, and if so counts it.
+func (s *Scheduler) AllowDiagnostic() bool {
+	if s.utilization > saturatedShare && s.traffic.diagnostic > maxDiagnosticShare*s.capacity.GetCellRate()*s.estimator.share*s.period.Seconds() {
+		return false
+	}
+	s.traffic.diagnostic += diagnosticBytes
+	return true
 }
 
 // RecordReceived counts a datagram of wireBytes, like RecordSent.

@@ -173,3 +173,18 @@ func TestOnlySmallValuesRepeatWithoutLimitInFades(t *testing.T) {
 		t.Errorf("the spacing of repeats is %v", spacing)
 	}
 }
+
+func TestDiagnosticsAreLimitedOnlyOnASaturatedLink(t *testing.T) {
+	const offeredCount = 1000
+	countAllowed := func(s *Scheduler) (count int) {
+		for count < offeredCount && s.AllowDiagnostic() {
+			count++
+		}
+		return count
+	}
+	s := New(Capacity{Link: 1_000_000})
+	require.Equal(t, "the diagnostic values of an idle link", countAllowed(s), offeredCount)
+	addFlows(s, 40, 40*time.Millisecond, false)
+	runUntil(s, 0, 5*time.Second)
+	require.Near(t, "the diagnostic values of a saturated link in one control period", float64(countAllowed(s)), 60, 2)
+}

@@ -45,6 +45,8 @@ const (
 	announceRatio = 1.15
 	lossStep      = 0.02
 	loadStep      = 0.06
+	// Busy links carry a new slowdown once it has changed by slowdownStep of itself.
+	slowdownStep = 0.08
 	// capacityGain is the weight of the newest capacity estimate, whose sawtooth a plan should not follow.
 	capacityGain = 0.25
 	// Fades above minLongFade look like outages. They count as recurring if longFadeRelayCount relays see them, which is
@@ -75,6 +77,8 @@ const (
 	// agreed with the model, so that one decision's bad luck changes little.
 	slowdownWindow = 5 * time.Second
 	slowdownPrior  = 1
+	// A change that exceeds the variation of single levels shows within recentSlowdownWindow.
+	recentSlowdownWindow = 500 * time.Millisecond
 	// slowdownInterval is the time between two samples, each of which runs the model.
 	slowdownInterval = 100 * time.Millisecond
 )

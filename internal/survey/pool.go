@@ -48,15 +48,16 @@ func (s *Survey) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCoun
 	if 3*len(faded) > len(adverts) {
 		pooled.Fade = clock.FromSeconds(getTrimmedMean(faded, func(a *wire.Advert) float64 { return a.Fade.Seconds() }))
 	}
-	s.config.Transport.SetLongFade(0)
-	if pooled.Fade > minLongFade && len(faded) >= longFadeRelayCount {
-		// Long fades first show in their shorter instances, and each rise of the estimate admits longer ones.
-		s.config.Transport.SetLongFade(pooled.Fade)
-		// Most relays have yet to see a fade of their own link, which is half of the loss.
-		pooled.Loss = 0
+	// Long fades first show in their shorter instances.
+	hasLongFades := pooled.Fade > minLongFade && len(faded) >= longFadeRelayCount
+	s.config.Transport.SetLongFades(hasLongFades)
+	if hasLongFades {
+		// Each relay has seen few of them, so a trimmed mean would exclude most of the loss.
+		var lossSum, weightedFadeSum float64
 		for _, advert := range adverts {
-			pooled.Loss += advert.Loss / float64(len(adverts))
+			lossSum, weightedFadeSum = lossSum+advert.Loss, weightedFadeSum+advert.Loss*advert.Fade.Seconds()
 		}
+		pooled.Loss, pooled.Fade = lossSum/float64(len(adverts)), max(pooled.Fade, clock.FromSeconds(weightedFadeSum/max(lossSum, 1e-9)))
 	}
 	// In fades all of a relay's frames share the few fades of its own link, so their number says little.
 	if ratio := lossSampleCount / ownLossSamples; own.Fade == 0 {

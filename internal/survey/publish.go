@@ -14,12 +14,11 @@ import (
 // with each keepalive.
 type publication struct {
 	encoded []byte
-	// version changes when the next frame of each link must carry the advert. announced is the advert
+	// version changes when the next frame of each link must carry the advert, and versioned is the advert at that time. announced is the advert
 	// for which idle links last sent a frame, at announcedAt.
-	version       uint32
-	announced     wire.Advert
-	announcedAt   time.Duration
-	announcedLoad float64
+	version              uint32
+	versioned, announced wire.Advert
+	announcedAt          time.Duration
 }
 
 // GetAdvert implements transport.Host.
@@ -49,8 +48,8 @@ func (s *Survey) publishMemberAdvert() {
 // publish replaces a relay's advert, and tells the idle peers that would otherwise plan with a wrong one.
 func (s *Survey) publish(now clock.Now, p *publication, advert *wire.Advert) {
 	p.encoded = advert.Append(p.encoded[:0])
-	if load := advert.MessageShare + advert.DirectShare; differs(load, p.announcedLoad, loadStep) || advert.IsQueueing != p.announced.IsQueueing {
-		p.version, p.announcedLoad, p.announced.IsQueueing = p.version+1, load, advert.IsQueueing
+	if hasLoadChanged(advert, &p.versioned) {
+		p.version, p.versioned = p.version+1, *advert
 	}
 	isTooSoon := p.announced.IsMeasured && now.Mono < p.announcedAt+2*getProbeInterval(s.cell)
 	if !advert.IsMeasured || isTooSoon || !hasChanged(advert, &p.announced) {
@@ -67,6 +66,12 @@ func (s *Survey) publish(now clock.Now, p *publication, advert *wire.Advert) {
 // differs reports whether two estimates are further apart than announceRatio and step allow.
 func differs[T float64 | time.Duration](a, b, step T) bool {
 	return float64(max(a, b)) > announceRatio*float64(min(a, b))+float64(step)
+}
+
+// hasLoadChanged reports whether two adverts differ in an estimate that a surge changes within a second.
+func hasLoadChanged(a, b *wire.Advert) bool {
+	return differs(a.MessageShare+a.DirectShare, b.MessageShare+b.DirectShare, loadStep) || a.IsQueueing != b.IsQueueing ||
+		differs(a.Loss, b.Loss, lossStep) || math.Abs(a.Slowdown-b.Slowdown) > slowdownStep*b.Slowdown
 }
 
 func hasChanged(a, b *wire.Advert) bool {

@@ -1,35 +1,60 @@
 package survey
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/prediction"
 )
 
 // slowdown compares the levels that a relay sees with what the model gives them under the same conditions.
 // It closes the loop around whatever the model and the other measurements leave out.
 type slowdown struct {
-	observed, predicted clock.Rate
-	nextSampleAt        time.Duration
+	// steady is precise but lags. recentLow and recentHigh bound it: they are the means of the newest samples,
+	// less and plus the model's deviation of one level, so only a change of the conditions moves them past it.
+	steady, recentLow, recentHigh ratioMean
+	// random selects the sampled levels. The first level after each slowdownInterval would be a biased sample, since one
+	// frame completes many levels.
+	random    rand.PCG
+	levelRate clock.Rate
 }
 
-// RecordLevelTime takes the mean of a decision's last levels. predict runs the model, and is seldom called.
-func (s *Survey) RecordLevelTime(now, observed time.Duration, predict func() time.Duration) {
+// RecordLevelTime takes the time of one level. predict runs the model, and is called about once in slowdownInterval.
+func (s *Survey) RecordLevelTime(now, observed time.Duration, predict func() prediction.LevelTime) {
 	d := &s.slowdown
-	if now < d.nextSampleAt {
+	d.levelRate.Window = recentSlowdownWindow
+	d.levelRate.Add(now, 1)
+	if rand.New(&d.random).Float64()*d.levelRate.Get(now)*slowdownInterval.Seconds() > 1 {
 		return
 	}
-	d.nextSampleAt, d.observed.Window, d.predicted.Window = now+slowdownInterval, slowdownWindow, slowdownWindow
-	if predicted := predict(); predicted > 0 {
-		d.observed.Add(now, float64(observed)/float64(predicted))
-		d.predicted.Add(now, 1)
+	if predicted := predict(); predicted.Mean > 0 {
+		ratio, deviation := observed.Seconds()/predicted.Mean, predicted.Deviation/predicted.Mean
+		d.steady.addSample(now, slowdownWindow, ratio)
+		d.recentLow.addSample(now, recentSlowdownWindow, ratio-deviation)
+		d.recentHigh.addSample(now, recentSlowdownWindow, ratio+deviation)
 	}
 }
 
 // getRatio returns wire.Advert.Slowdown.
 func (d *slowdown) getRatio(now time.Duration) float64 {
-	if d.predicted.Window == 0 {
-		return 1
+	steady := d.steady.getMean(now, 1)
+	return min(max(steady, d.recentLow.getMean(now, steady)), d.recentHigh.getMean(now, steady))
+}
+
+// ratioMean is an exponentially weighted mean.
+type ratioMean struct{ sum, count clock.Rate }
+
+func (m *ratioMean) addSample(now, window time.Duration, ratio float64) {
+	m.sum.Window, m.count.Window = window, window
+	m.sum.Add(now, ratio)
+	m.count.Add(now, 1)
+}
+
+// getMean includes slowdownPrior samples a second that have the value prior.
+func (m *ratioMean) getMean(now time.Duration, prior float64) float64 {
+	if m.count.Window == 0 {
+		return prior
 	}
-	return (d.observed.Get(now) + slowdownPrior) / (d.predicted.Get(now) + slowdownPrior)
+	return (m.sum.Get(now) + slowdownPrior*prior) / (m.count.Get(now) + slowdownPrior)
 }

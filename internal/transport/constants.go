@@ -62,10 +62,10 @@ const (
 	initiationInterval = time.Second
 
 	// outageTime separates fades, which shape the estimates, from outages, which must not. Where long fades recur,
-	// an outage starts at outageFades times their mean, which counts up to maxLongFade.
-	outageTime  = 2500 * time.Millisecond
-	outageFades = 8
-	maxLongFade = 10 * time.Second
+	// silences up to maxFadeTime count too. They are rare, so their estimate has longFadeHalfLife.
+	outageTime       = 2500 * time.Millisecond
+	maxFadeTime      = 30 * time.Second
+	longFadeHalfLife = time.Minute
 	// coldLoss is assumed until minLossSamples frames have a known fate. Assuming a bad link costs a
 	// few copies; assuming a good one costs deadlines.
 	coldLoss       = 0.1
@@ -74,7 +74,7 @@ const (
 	rareLoss = 0.05
 	// lossMemory is the number of frames that a link's own loss covers.
 	lossMemory = 1024
-	// The station's estimate has a half-life of halfLifeFades mean fades, within these limits unless long fades recur.
+	// The station's estimate has a half-life of halfLifeFades mean fades, within these limits.
 	minLossHalfLife, maxLossHalfLife = time.Second, 8 * time.Second
 	halfLifeFades                    = 20
 	// However old, it keeps the frames of keptLossCount losses, within these limits.

@@ -94,6 +94,9 @@ func (f *filler) addParities() {
 func (f *filler) addEntries(isFirstCopyOnly bool) {
 	for _, it := range f.items {
 		if c := it.channel; c != nil && !it.isFlip() && f.needsCopy(it) && (it.copyCount == 0 || !isFirstCopyOnly) {
+			if it.demand.IsDiagnostic && !f.transport.scheduler.AllowDiagnostic() {
+				continue
+			}
 			if entry := f.writer.buildEntry(&c.out, c.handle, c.isReply); f.takeSpace(it, entry.GetMaxBytes()) {
 				f.frame.Entries = append(f.frame.Entries, entry)
 			}

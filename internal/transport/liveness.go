@@ -13,6 +13,8 @@ type liveness struct {
 	// silentSince is the send time of the first frame since the last acknowledgement that needs one,
 	// and overdueAt is when that is late.
 	silentSince, overdueAt time.Duration
+	// longSilence is the current silence as of the last call of measureLongFades, if it counts as a fade.
+	longSilence silenceSum
 	// lastNeedsAck is the counter of the last such frame, and lastAckDelay its allowance.
 	lastNeedsAck uint64
 	lastAckDelay time.Duration

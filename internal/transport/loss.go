@@ -25,7 +25,7 @@ type lossEstimator struct {
 	lostAt       time.Duration
 	arrivedCount int
 	hasNewLoss   bool
-	longFade     time.Duration
+	longFades    longFadeEstimator
 }
 
 type fateCell struct{ count, lostCount, spacingSum float64 }
@@ -58,7 +58,7 @@ func (e *lossEstimator) addFate(spacing time.Duration, wasLost, isLost bool) {
 func (e *lossEstimator) decay(now time.Duration) {
 	// Old frames give way to new ones, but an idle station keeps enough for an estimate.
 	minKeptCount := min(max(keptLossCount/e.last.Probability, minKeptFrames), maxKeptFrames)
-	aging := math.Exp2(-float64(now-e.decayedAt) / float64(min(max(minLossHalfLife, halfLifeFades*e.last.Fade), max(maxLossHalfLife, halfLifeFades*e.longFade))))
+	aging := math.Exp2(-float64(now-e.decayedAt) / float64(min(max(minLossHalfLife, halfLifeFades*e.last.Fade), maxLossHalfLife)))
 	factor := min(max(aging, minKeptCount/max(e.count, 1)), 1)
 	for bucket := range e.cells {
 		e.cells[bucket][0].scale(factor)
@@ -105,7 +105,7 @@ func (e *lossEstimator) estimate() scheduler.Loss {
 	}
 	best, bestLikelihood := scheduler.Loss{Probability: independentLoss}, independentLikelihood+minFadeEvidence
 	const shortestFade, fadeStep = 0.016, 1.2
-	for correlationTime := shortestFade; independentLoss > 0 && correlationTime < e.getOutageTime().Seconds()/2; correlationTime *= fadeStep {
+	for correlationTime := shortestFade; independentLoss > 0 && correlationTime < outageTime.Seconds()/2; correlationTime *= fadeStep {
 		if loss, likelihood := e.fitLoss(correlationTime); likelihood > bestLikelihood && loss < 1 {
 			fade := correlationTime / math.Sqrt(1-loss)
 			best, bestLikelihood = scheduler.Loss{Probability: loss, Fade: clock.FromSeconds(fade)}, likelihood
@@ -143,21 +143,19 @@ type LossReport struct {
 func (t *Transport) MeasureLoss(now time.Duration) LossReport {
 	e := &t.loss
 	e.decay(now)
-	loss := e.estimate()
+	loss, longFades := e.estimate(), t.measureLongFades(now)
+	if t.hasLongFades {
+		loss = combineLosses(loss, longFades)
+	}
 	switch {
 	case e.hasNewLoss:
 		e.last, e.lostAt, e.hasNewLoss = loss, now, false
 	case e.hasLossEnded(now, t.countMeasuredLinks()):
-		*e = lossEstimator{count: float64(e.arrivedCount), decayedAt: now, longFade: e.longFade}
+		*e = lossEstimator{count: float64(e.arrivedCount), decayedAt: now}
 		e.cells[0][0].count, loss = e.count, scheduler.Loss{}
 	}
 	return LossReport{Loss: loss, SampleCount: e.count}
 }
-
-// SetLongFade takes the mean length of fades that are known to recur although they may outlast outageTime, or zero.
-func (t *Transport) SetLongFade(fade time.Duration) { t.loss.longFade = min(fade, maxLongFade) }
-
-func (e *lossEstimator) getOutageTime() time.Duration { return max(outageTime, outageFades*e.longFade) }
 
 // SetLoss sets the loss for which the links send copies.
 func (t *Transport) SetLoss(loss scheduler.Loss) {

@@ -50,15 +50,6 @@ func TestLinkMeasuresLossAndFades(t *testing.T) {
 	}
 }
 
-func TestRecurringLongFadesAreLoss(t *testing.T) {
-	loss := scheduler.Loss{Probability: 0.3, Fade: 4 * time.Second}
-	p := newPair(t, 1, cellularLink, conditions{loss: loss})
-	p.ends[0].SetLongFade(loss.Fade)
-	opened, accepted := p.openChannel()
-	p.exchangeLevels(opened, accepted, 50*time.Millisecond, 30*time.Minute)
-	requireLoss(t, p.ends[0].MeasureLoss(p.now.Mono).Loss, loss)
-}
-
 func TestOutageIsNotLoss(t *testing.T) {
 	for _, delay := range []time.Duration{25 * time.Millisecond, 200 * time.Millisecond} {
 		for _, isCut := range [][2]bool{{true, false}, {false, true}, {true, true}} {

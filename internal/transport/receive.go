@@ -10,7 +10,7 @@ import (
 
 func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, frame *wire.Frame, wireBytes int) {
 	t := l.transport
-	if now.Mono-t.silentSince > t.loss.getOutageTime()+l.path.roundTrip {
+	if now.Mono-t.silentSince > outageTime+l.path.roundTrip {
 		t.outageEndAt = now.Mono
 	}
 	t.silentSince = clock.Never
@@ -149,7 +149,7 @@ func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
 			l.ackedClockSentAt = sent.sentAt
 		}
 	}
-	if isNew && now.Mono-l.silentSince > l.transport.loss.getOutageTime()+l.path.roundTrip {
+	if isNew && now.Mono-l.silentSince > outageTime+l.path.roundTrip {
 		// The frames of an outage have no fate, whichever acknowledgement is the first to arrive.
 		l.fateCounter, l.hasFate = largest, false
 	}

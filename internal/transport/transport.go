@@ -108,6 +108,7 @@ type Transport struct {
 	silentSince, outageEndAt time.Duration
 
 	loss         lossEstimator
+	hasLongFades bool
 	redundancy   scheduler.Redundancy
 	probeSpacing time.Duration
 	counters     Counters
