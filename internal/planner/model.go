@@ -17,7 +17,12 @@ func (c *candidate) getInterval(share float64) float64 {
 	if c.topology != wire.TopologyArea {
 		return c.minInterval * max(fastFrameShare/share, 1)
 	}
-	interval := c.getSharedInterval(share * max(1-c.conditions.MessageShare-c.conditions.DirectShare, minFrameShare))
+	messageShare := c.conditions.MessageShare
+	// Under loss messages grow until the reserved intervals fill the relay, so an urgent plan must not lengthen its own for them.
+	if c.request.IsUrgent && c.conditions.Loss >= minCertainLoss {
+		messageShare = min(messageShare, stormMessageShare)
+	}
+	interval := c.getSharedInterval(share * max(1-messageShare-c.conditions.DirectShare, minFrameShare))
 	return max(interval, c.minInterval, c.roundTrip*idleRoundTripShare/share)
 }
 
@@ -136,7 +141,7 @@ func (c *candidate) getReserved(interval float64) prediction.LevelTime {
 // PredictLevelTime returns the level time that the model gives a live decision of the area route, without
 // the correction of conditions.Slowdown. It returns zero if the offer is of another fleet file.
 func (p *Planner) PredictLevelTime(offer *wire.Offer, conditions *prediction.Conditions) prediction.LevelTime {
-	request := Request{Rounds: offer.Spec.Rounds, Members: make([]*fleet.Station, len(offer.Spec.Members))}
+	request := Request{Rounds: offer.Spec.Rounds, IsUrgent: offer.Pace.IsUrgent, Members: make([]*fleet.Station, len(offer.Spec.Members))}
 	for index, id := range offer.Spec.Members {
 		request.Members[index] = p.fleet.FindByID(id)
 		if p.placement.FindAreaCell(id) == nil || p.placement.FindAreaCell(offer.Route[offer.Route.FindAssignment(index)].Relay) == nil {
