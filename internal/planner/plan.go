@@ -71,7 +71,8 @@ func (s *schedule) buildPlan() Plan {
 	expected := s.getExpected(s.interval)
 	cutoffs.Last = settleAt - startAt
 	spec.PredictedGo = decision.RoundProbability(s.predictGo(cutoffs))
-	if plan.Pace.IsLossy && s.topology == wire.TopologyArea {
+	// One fade of a relay stalls all its levels, so the slowdown then rises without a change of the conditions.
+	if plan.Pace.IsLossy && s.topology == wire.TopologyArea && s.conditions.Fade == 0 {
 		plan.Start.forecast = forecast{expected, cutoffs, s.rounds, s.conditions.Slowdown, s.request.MinGo}
 	}
 	var meanCutoff float64

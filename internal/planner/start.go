@@ -19,7 +19,7 @@ type Start struct {
 	forecast           forecast
 }
 
-// forecast holds the inputs of a lossy plan's predicted GO probability. It is zero for any other plan.
+// forecast holds the inputs of a plan's predicted GO probability. It is zero for a plan that is not predicted again.
 type forecast struct {
 	levelTime       prediction.LevelTime
 	cutoffs         prediction.Cutoffs

@@ -31,8 +31,11 @@ func (s *Survey) RecordLevelTime(now, observed time.Duration, predict func() pre
 	if predicted := predict(); predicted.Mean > 0 {
 		ratio, deviation := observed.Seconds()/predicted.Mean, predicted.Deviation/predicted.Mean
 		d.steady.addSample(now, slowdownWindow, ratio)
-		d.recentLow.addSample(now, recentSlowdownWindow, ratio-deviation)
-		d.recentHigh.addSample(now, recentSlowdownWindow, ratio+deviation)
+		// In fades the newest samples share one stall, so their mean varies as much as a single level.
+		if s.conditions.Fade == 0 {
+			d.recentLow.addSample(now, recentSlowdownWindow, ratio-deviation)
+			d.recentHigh.addSample(now, recentSlowdownWindow, ratio+deviation)
+		}
 	}
 }
 
