@@ -37,7 +37,8 @@ const (
 	relaxedAssurance = 3
 	relaxedInterval  = 100 * time.Millisecond
 
-	// A relay reports the time of a level as at most maxTimedLevelRatio of its plan.
+	// A relay reports the time of a level as at most maxTimedLevelRatio of its plan, with its moving average over timedLevelCount levels.
+	timedLevelCount    = 4
 	maxTimedLevelRatio = 6
 
 	// partialReportDelay is how long a relay waits for all votes or results before it reports some.

@@ -102,8 +102,8 @@ func (*station) IsClockSkewed(clock.Now, fleet.StationID) bool       { return fa
 func (*station) GetSyncTime(*transport.Link) time.Duration           { return 0 }
 func (s *station) Release(*wire.Offer, *admission.Reservation)       { s.reservationCount-- }
 
-func (*station) RecordLevelTime(clock.Now, *wire.Offer, time.Duration, bool) {}
-func (*station) Relax(*admission.Reservation, float64)                       {}
+func (*station) RecordLevelTime(clock.Now, *wire.Offer, time.Duration, time.Duration, bool) {}
+func (*station) Relax(*admission.Reservation, float64)                                      {}
 
 func (*station) RecordRoundTrip(clock.Now, *transport.Link, transport.RoundTrip) bool { return false }
 

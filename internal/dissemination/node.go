@@ -35,8 +35,9 @@ type Host interface {
 	Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) admission.Grant
 	// GetSyncTime returns how long the peer of a link, which may be nil, usually needs to save a level.
 	GetSyncTime(l *transport.Link) time.Duration
-	// RecordLevelTime takes the time of a level that waited for no period. With isCatchingUp it had shorter intervals.
-	RecordLevelTime(now clock.Now, offer *wire.Offer, observed time.Duration, isCatchingUp bool)
+	// RecordLevelTime takes the time of a level that waited for no period, and the mean of the last such levels. With
+	// isCatchingUp the level had shorter intervals.
+	RecordLevelTime(now clock.Now, offer *wire.Offer, last, mean time.Duration, isCatchingUp bool)
 	// IsQueueing reports whether invitations wait for dispatch at this relay or at one that it hears.
 	IsQueueing() bool
 	// Relax multiplies the frame intervals of a reservation by factor.

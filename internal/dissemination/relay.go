@@ -33,6 +33,9 @@ type relay struct {
 	partial                         knowledge
 	renewPartialAt, partialInterval time.Duration
 	publishedUnreachable            protocol.MemberSet
+	// meanLevelTime is a moving average over timedCount levels.
+	meanLevelTime time.Duration
+	timedCount    int
 }
 
 func (n *Node) ensureRelay(now clock.Now, id decision.ID) *relay {
@@ -200,7 +203,10 @@ func (r *relay) recordLevelTime(now clock.Now) {
 		return
 	}
 	// A longer stall is a fault, and says little about the next decision.
-	r.node.host.RecordLevelTime(now, r.offer, min(now.Mono-r.releasedAt, maxTimedLevelRatio*r.pacer.LevelTime), r.pacer.isBehind)
+	levelTime := min(now.Mono-r.releasedAt, maxTimedLevelRatio*r.pacer.LevelTime)
+	r.timedCount = min(r.timedCount+1, timedLevelCount)
+	r.meanLevelTime += (levelTime - r.meanLevelTime) / time.Duration(r.timedCount)
+	r.node.host.RecordLevelTime(now, r.offer, levelTime, r.meanLevelTime, r.pacer.isBehind)
 }
 
 // getCloseAt returns when the relay's reservation ends if no further level comes.

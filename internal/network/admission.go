@@ -93,8 +93,8 @@ func (h *host) IsQueueing() bool { return h.survey.GetConditions().IsQueueing }
 
 func (h *host) GetSyncTime(l *transport.Link) time.Duration { return h.survey.GetSyncTime(l) }
 
-func (h *host) RecordLevelTime(now clock.Now, offer *wire.Offer, observed time.Duration, isCatchingUp bool) {
-	h.survey.RecordLevelTime(now.Mono, observed, func() prediction.LevelTime {
+func (h *host) RecordLevelTime(now clock.Now, offer *wire.Offer, last, mean time.Duration, isCatchingUp bool) {
+	h.survey.RecordLevelTime(now.Mono, last, mean, func() prediction.LevelTime {
 		levelTime := h.planner.PredictLevelTime(offer, h.survey.GetConditions())
 		// Plans count on the gain from shorter intervals, which a relay with many late decisions cannot give.
 		if isCatchingUp && levelTime.Mean > 0 {

@@ -225,8 +225,8 @@ func (g *Group) Sample(loss scheduler.Loss) LevelTime {
 	if sampled.Fade < loss.Fade {
 		levelTime.Deviation *= math.Sqrt(float64(loss.Fade) / float64(sampled.Fade))
 	}
-	// Fades that are shorter than a level overlap, and average out within it.
-	levelTime.Stall = max(loss.Fade.Seconds()-levelTime.Mean, 0)
+	// A run meets so many fades of the sampled length that their sum is normal.
+	levelTime.Stall = (loss.Fade - sampled.Fade).Seconds()
 	relativeError := math.Hypot(modelError, fadeModelError*math.Sqrt(loss.Fade.Seconds())*min(levelTime.Deviation/levelTime.Mean*4, 1))
 	levelTime.Error = math.Hypot(levelTime.Error, relativeError*levelTime.Mean)
 	return levelTime

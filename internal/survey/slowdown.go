@@ -20,8 +20,9 @@ type slowdown struct {
 	levelRate clock.Rate
 }
 
-// RecordLevelTime takes the time of one level. predict runs the model, and is called about once in slowdownInterval.
-func (s *Survey) RecordLevelTime(now, observed time.Duration, predict func() prediction.LevelTime) {
+// RecordLevelTime takes the time of one level, and the mean of its decision's last levels.
+// predict runs the model, and is called about once in slowdownInterval.
+func (s *Survey) RecordLevelTime(now, last, mean time.Duration, predict func() prediction.LevelTime) {
 	d := &s.slowdown
 	d.levelRate.Window = recentSlowdownWindow
 	d.levelRate.Add(now, 1)
@@ -29,8 +30,8 @@ func (s *Survey) RecordLevelTime(now, observed time.Duration, predict func() pre
 		return
 	}
 	if predicted := predict(); predicted.Mean > 0 {
-		ratio, deviation := observed.Seconds()/predicted.Mean, predicted.Deviation/predicted.Mean
-		d.steady.addSample(now, slowdownWindow, ratio)
+		ratio, deviation := last.Seconds()/predicted.Mean, predicted.Deviation/predicted.Mean
+		d.steady.addSample(now, slowdownWindow, mean.Seconds()/predicted.Mean)
 		// In fades the newest samples share one stall, so their mean varies as much as a single level.
 		if s.conditions.Fade == 0 {
 			d.recentLow.addSample(now, recentSlowdownWindow, ratio-deviation)

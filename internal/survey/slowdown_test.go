@@ -14,11 +14,11 @@ func TestSlowdownFollowsManySlowLevelsAndForgetsThem(t *testing.T) {
 	predict := func() prediction.LevelTime {
 		return prediction.LevelTime{Mean: predicted.Seconds(), Deviation: predicted.Seconds()}
 	}
-	s.RecordLevelTime(0, 2*predicted, predict)
+	s.RecordLevelTime(0, 2*predicted, 2*predicted, predict)
 	require.Near(t, "the ratio after one slow sample", s.slowdown.getRatio(0), 1, 0.2)
 	var now time.Duration
 	for ; now < 20*time.Second; now += 2 * predicted / decisionCount {
-		s.RecordLevelTime(now, 2*predicted, predict)
+		s.RecordLevelTime(now, 2*predicted, 2*predicted, predict)
 	}
 	require.Near(t, "the ratio while every level takes twice its prediction", s.slowdown.getRatio(now), 2, 0.1)
 	require.Near(t, "the ratio a minute later", s.slowdown.getRatio(now+time.Minute), 1, 0.01)
@@ -28,7 +28,7 @@ func TestSlowdownFollowsManySlowLevelsAndForgetsThem(t *testing.T) {
 func recordLevels(s *Survey, start, end time.Duration, batch ...time.Duration) {
 	for now := start; now < end; now += 50 * time.Millisecond {
 		for _, observed := range batch {
-			s.RecordLevelTime(now, observed, func() prediction.LevelTime { return prediction.LevelTime{Mean: 0.2, Deviation: 0.02} })
+			s.RecordLevelTime(now, observed, observed, func() prediction.LevelTime { return prediction.LevelTime{Mean: 0.2, Deviation: 0.02} })
 		}
 	}
 }
