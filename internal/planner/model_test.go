@@ -1,0 +1,21 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestSurgeLengthensNoUrgentInterval(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	for _, isUrgent := range []bool{false, true} {
+		request, conditions := makeRequest(p, 20, 50, time.Minute), makeConditions(p, 0.2, 0)
+		request.IsUrgent, conditions.MessageShare = isUrgent, stormMessageShare
+		c := p.newGroup(request, conditions).newAreaCandidate(false)
+		stormInterval := c.getFastInterval()
+		conditions.MessageShare = 0.6
+		require.Equal(t, fmt.Sprint("whether the interval grows with IsUrgent ", isUrgent), c.getFastInterval() > stormInterval, !isUrgent)
+	}
+}

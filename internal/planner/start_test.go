@@ -1,0 +1,19 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestPlanMissesMinGoAfterASteepRiseOfTheSlowdown(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	request, conditions := makeRequest(p, 20, 50, 5*time.Minute), makeConditions(p, 0.2, 0)
+	request.IsEarliest, conditions.Slowdown = true, 1
+	plan := requirePlan(t, p, request, conditions)
+	conditions.Slowdown = 1.05 * minSlowdownRise
+	require.Equal(t, "MeetsMinGo after a rise that the slack covers", plan.Start.MeetsMinGo(conditions), true)
+	conditions.Slowdown = 3
+	require.Equal(t, "MeetsMinGo after a rise by a factor of 3", plan.Start.MeetsMinGo(conditions), false)
+}
