@@ -103,6 +103,7 @@ func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wir
 		anomaly = reported[index]
 	}
 	anomaly.IsUnreachable = !relay.IsReachable()
+	lostCapacity := anomaly.LostCapacity
 	// A relay that doubles the time of a level is worth replacing.
 	isFaulty := anomaly.IsUnreachable || anomaly.Delay.Seconds() > s.conditions.GetUsualCrossing(cell.Relay).Delay+s.getTolerance(cell.Relay).Seconds()
 	witness := s.watchWitness(now, cell, isFaulty)
@@ -122,6 +123,10 @@ func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wir
 	others := slices.DeleteFunc(slices.Clone(reported), func(a wire.Anomaly) bool {
 		return isOfCell(a) || (anomaly.IsReplaced || anomaly.IsUnreachable) && s.conditions.Placement.FindAreaCell(a.Station) == cell
 	})
+	if anomaly.IsReplaced && !anomaly.IsUnreachable && lostCapacity > loadStep {
+		// The stations of the cell follow the interval scale of their relay for as long as they hear it, also toward the deputy.
+		others = append(others, wire.Anomaly{Station: cell.Relay.ID, IsCellWide: true, LostCapacity: lostCapacity})
+	}
 	return append(others, anomaly), true
 }
 

@@ -25,3 +25,13 @@ func TestAdmittedGoRateFloors(t *testing.T) {
 		})
 	}
 }
+
+// With this seed a relay counts as replaced just after the fault, while its capacity estimate still slows its cell.
+func TestReplacedRelayKeepsItsLostCapacity(t *testing.T) {
+	t.Parallel()
+	r := report.New(checkRun(t, Config{World: expandScenario(t, `{duration: 100s, fleet: {stations: 120, towers: 3}, network: {loss: 0},
+		load: {rate: 0.84, rounds: 50, deadline: 20s}, faults: [{kind: delay, at: 60s, for: 15s, count: 1, delay: 500ms}]}`)}))
+	if len(r.ViolationList) > 0 {
+		t.Errorf("the violations are %v, expected none", r.ViolationList)
+	}
+}
