@@ -26,8 +26,8 @@ type Ledger struct {
 	guaranteedCount int
 	// busyUntil is until when a decision that barely fitted, or did not, makes the relay report that it is queueing.
 	busyUntil time.Duration
-	// offers is the offers' work per second, refused ones included, and messages the admitted work that has left the queue.
-	offers, messages workRate
+	// messages is the admitted work that has left the queue.
+	messages workRate
 	// forecast is the memory of newLinkForecast.
 	forecast linkForecast
 	// trial is the memory of getFramesWith.
@@ -59,7 +59,7 @@ func (r *Reservation) GetInvitationAt(member fleet.StationID) time.Duration {
 
 // NewLedger returns an empty ledger.
 func NewLedger(capacity Capacity) *Ledger {
-	l := &Ledger{capacity: capacity, capacityShare: 1, frameRatio: 1, accounts: map[fleet.StationID]*account{}, offers: newWorkRate(), messages: newWorkRate()}
+	l := &Ledger{capacity: capacity, capacityShare: 1, frameRatio: 1, accounts: map[fleet.StationID]*account{}, messages: newWorkRate()}
 	l.updateQueue(0)
 	return l
 }
@@ -149,7 +149,6 @@ func (l *Ledger) Relax(now time.Duration, r *Reservation, factor float64) {
 // isForced is false.
 func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced bool) *Reservation {
 	r := l.newReservation(id, cost)
-	l.offers.add(now, r.offer)
 	waitRatio := l.getWaitRatio(now, r)
 	if waitRatio > queueingWaitRatio {
 		l.busyUntil = now + shareWindow

@@ -49,7 +49,7 @@ func (l *Ledger) GetUsage(now time.Duration) Usage {
 		FrameShare: max(l.total.GetMax(), 0), MessageShare: max(messages.link, messages.tower), BypassBytes: max(l.bypassBytes, 0),
 		IsQueueing: use > queueingStart || now < l.busyUntil, messageLoad: use,
 		// Invitations may queue for as long as their plans allow, and a short queue is no overload.
-		BusyShare: max(getRamp(l.offers.get(now).getTime(shares), busyLoadStart, busyLoadEnd), min(getRamp(waitRatio, busyWaitStart, busyWaitEnd), getRamp(use, busyLoadStart, busyLoadEnd))),
+		BusyShare: min(getRamp(waitRatio, busyWaitStart, busyWaitEnd), getRamp(use, busyLoadStart, busyLoadEnd)),
 	}
 	usage.MessageShare = min(usage.MessageShare, max(shares.link, shares.tower))
 	if l.guaranteedCount > 0 {

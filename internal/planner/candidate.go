@@ -72,19 +72,15 @@ func (g *group) getReferenceRoundTrip(route wire.Route) (roundTrip float64) {
 	return roundTrip
 }
 
-// newAreaCandidate paces the group as if it had the slowest link of its cells, unless isUrgent. A link
+// newAreaCandidate paces the group as if it had the slowest link of its cells. A link
 // runs at the rate of its most demanding decision, so a group of fast members would otherwise take
 // frames from every other decision.
-func (g *group) newAreaCandidate(isUrgent bool) *candidate {
+func (g *group) newAreaCandidate() *candidate {
 	p := g.planner
 	c := &candidate{group: g, topology: wire.TopologyArea, relayFactor: 1}
 	c.area, c.hubs = c, slices.DeleteFunc(slices.Clone(g.route), func(a wire.Assignment) bool { return a.Members == 0 })
 	c.roundTrip, c.hop = g.boundPaths(c.hubs)
-	if reference := g.getReferenceRoundTrip(c.hubs); !isUrgent {
-		c.roundTrip = max(c.roundTrip, reference)
-	} else if reference < c.roundTrip*directGain {
-		return nil
-	}
+	c.roundTrip = max(c.roundTrip, g.getReferenceRoundTrip(c.hubs))
 	hubCount, ownCell := len(c.hubs), p.placement.FindAreaCell(p.self.ID)
 	c.edgeCount = float64(2*len(g.memberIDs) + hubCount*(hubCount-1))
 	peerCount := min(max(g.conditions.PeerCount, hubCount+hubCount/2, minPeerCount), p.placement.CountAreaRelays()-1)

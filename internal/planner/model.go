@@ -150,7 +150,7 @@ func (p *Planner) PredictLevelTime(offer *wire.Offer, conditions *prediction.Con
 	}
 	g := p.newGroup(request, conditions)
 	g.route, g.initiator = offer.Route, offer.Spec.ID.Initiator()
-	c := g.newAreaCandidate(false)
+	c := g.newAreaCandidate()
 	c.hasRoot, c.roundTrip = offer.Pace.HasRoot, offer.Pace.RoundTrip.Seconds()
 	c.sampleExpected()
 	return c.getExpected(offer.Pace.Interval.Seconds())

@@ -144,7 +144,7 @@ func (p *Planner) chooseLongestSchedule(request Request, conditions *prediction.
 // its own links.
 func (p *Planner) chooseSchedule(request Request, conditions *prediction.Conditions) schedule {
 	g := p.newGroup(request, conditions)
-	areaCandidate, isFree := g.newAreaCandidate(false), request.Rounds == 0 || request.Deadline == 0
+	areaCandidate, isFree := g.newAreaCandidate(), request.Rounds == 0 || request.Deadline == 0
 	if !isFree {
 		if rooted, isBetter := areaCandidate.solveWithRoot(); isBetter {
 			return rooted
@@ -152,11 +152,6 @@ func (p *Planner) chooseSchedule(request Request, conditions *prediction.Conditi
 	}
 	area := areaCandidate.solve()
 	best := area
-	if !area.isFeasible || area.predictedGo < targetGo && !isFree {
-		if c := g.newAreaCandidate(true); c != nil {
-			best = c.solve().chooseOver(best)
-		}
-	}
 	// A hub's short levels cross the link of any member that is an area relay, and wait there behind a surge
 	// of offers. A guarantee does not take that risk for a gain in time alone.
 	isSatisfied := func() bool {
