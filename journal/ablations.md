@@ -277,3 +277,26 @@ Measured again on `0f25012`, after further changes to the floor and to admission
 
 None wins everywhere. The first two point at the planner's choice of topology: too ready to leave area relays under load, and too
 reluctant to flood small groups without load. Storm at 16 s fell from 94.0% to 91.3% between the two commits, as `infeasible` answers rose from 44 to 216.
+
+## The single planner's mechanisms
+
+Simulated on commit 97a0476, one mechanism at a time. The 104 fleets are of `tight`, `clean`, `planned`, `surge`, `lossless` and `extreme` from seed 41001, beside
+scaled copies of the storm and of `everyday`. No variant broke a promise. Differences are points of GO rate.
+
+| Switched off | Effect | Decision |
+|---|---|---|
+| A second area candidate, paced for the group's own links | None in any fleet | Deleted |
+| The busy share from the offers' rate | +0.1 in `lossless` and `extreme` | Deleted |
+| A lower assurance for the first levels of a star | None in the storm. Together with the next row: -0.6 in `surge`, +0.3 in `tight` | Deleted |
+| Half the interval within a period | 3% more bytes in `everyday` | Kept |
+| Longer intervals after early votes | -8.9 in the storm without loss | Kept, with a floor |
+| Floods | -4.3 in `clean`, and -52 in one fleet | Kept |
+| A shorter interval while a caller waits | -0.8 in `extreme`, and -18 in one fleet | Kept |
+| The area's common period | 13% more bytes in `lossless`, 4% in `everyday` | Kept |
+| Rarer frames between relays | -9.9 in `fleet-wide`, -0.2 in the storm | Kept |
+| The measured number of peer relays | -4.9 in `fleet-wide`, -0.6 in `lossless` | Kept |
+| A star only if the tower has room for one from every decision | -0.2 in `tight` | Kept |
+| No partial votes while invitations queue | -0.2 in `overload`, with the row above and the first three | Kept |
+| The root, in one fleet of `surge` with long routes | -18 | Kept, with a floor |
+
+I expected to delete the two rows about peer relays too. The random fleets have 400 stations and so few relays, and only the full-size `fleet-wide` showed their use.

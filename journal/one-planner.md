@@ -32,7 +32,7 @@ time went from 15% to 51%, to 62% with half the tolerance, and to 75% with a gen
 | The scheduler's floor for reserved intervals | Breaches of promise 2. Restored |
 | The wide ramp of the busy share | `overload` fell to 51%, together with a longer queue. Restored |
 
-The root has no ablation yet. [degraded-links.md](degraded-links.md) has later ones.
+[degraded-links.md](degraded-links.md) and [ablations.md](ablations.md) have later ones.
 
 ## Where the refusals come from
 
