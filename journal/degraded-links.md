@@ -82,7 +82,7 @@ At full size `overload` then delivers 1,984 GO a second.
 | At most 16 repeats in a fade (kept). A link remembers 128 frames, so it lost the start of a fade, and the fit returned no loss | 76% |
 
 The estimate takes about 25 s to converge, and later decisions have about 88%. The prediction is still wrong: it takes the sum of the levels for
-normal, and a stall of 5 s is exponential. The longer memory costs `past-fades` 7 points.
+normal, and a stall of 5 s is exponential. The longer memory costs `past-fades` 7 points. [prediction-feedback.md](prediction-feedback.md) has the design that replaced it.
 
 ## Mechanisms switched off
 
