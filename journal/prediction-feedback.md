@@ -74,7 +74,8 @@ anomaly, although its cell still followed its interval scale.
 | Before | 1 | 77.9% |
 | A member does not follow a relay that it counts as replaced | 1 | 77.9% |
 | A replaced relay's cell keeps its lost capacity (kept) | 0 | 77.9% |
-| And a period without fates is no overflow (kept) | 0 | 78.2% |
+| And the first known fates are no response to a decrease (kept) | 0 | 78.2% |
+| And a period without fates is no overflow (dropped: `tower-collapse` at `min_go` 0.25 fell from 69.1% to 65.6%) | 0 | 78.2% |
 | And a decrease starts from at least half of the estimate (dropped: not tested on slow towers) | 0 | 78.5% |
 
 ## Cost elsewhere

@@ -104,7 +104,9 @@ func (e *capacityEstimator) takeDelay(now, delay, spread time.Duration, usedShar
 }
 
 func (e *capacityEstimator) reactToQueue(now time.Duration, state queueState, spread time.Duration, usedShare float64) {
-	hasResponded := (state.delay-e.response.delay).Abs() > max(e.tolerance, spread) || state.arrivalRatio > overflowRatio*e.response.arrivalRatio
+	// An arrivalRatio of zero usually means that no fate was known, so a rise from it is no response.
+	hasResponded := (state.delay-e.response.delay).Abs() > max(e.tolerance, spread) ||
+		e.response.arrivalRatio > 0 && state.arrivalRatio > overflowRatio*e.response.arrivalRatio
 	testFactor := responseTestFactor
 	if overflowRatio*state.arrivalRatio < e.usualArrivalRatio {
 		testFactor = overflowTestFactor
