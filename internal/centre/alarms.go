@@ -16,9 +16,7 @@ type DecisionAlarm struct {
 
 // DescribeAlarm returns the alarm of summary that has the given number.
 func (c *Centre) DescribeAlarm(summary *database.Summary, number int) DecisionAlarm {
-	view := summary.BuildView(c.config.ReadClock())
-	view.Members = nil
-	return DecisionAlarm{Alarm: summary.Alarms[number-1], Number: number, View: view}
+	return DecisionAlarm{Alarm: summary.Alarms[number-1], Number: number, View: summary.BuildGroupView(c.config.ReadClock())}
 }
 
 // ListDecisionAlarms returns the newest limit open alarms of each type, most severe type first, and the

@@ -67,9 +67,8 @@ func advanceStation(station *database.Station, now time.Time, report *feed.Repor
 // listEvents returns the events that a member would emit for the same changes, except execute.
 func listEvents(now time.Time, changes []database.Change) (events []decision.Event) {
 	for _, change := range changes {
-		before, after := change.Before.BuildView(now), change.After.BuildView(now)
 		// The members' states change with no event, so an event would hold an arbitrary part of them.
-		after.Members = nil
+		before, after := change.Before.BuildGroupView(now), change.After.BuildGroupView(now)
 		addEvent := func(isDue bool, eventType decision.EventType) {
 			if isDue {
 				events = append(events, decision.Event{Type: eventType, View: after})

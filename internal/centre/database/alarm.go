@@ -75,7 +75,7 @@ func (s *Summary) GetOpenAlarms() (open AlarmSet) {
 
 // FindAlarmCauses returns, for each type of alarm, the members for which its cause holds. It requires a spec.
 func (s *Summary) FindAlarmCauses() (causes [AlarmTypeCount]protocol.MemberSet) {
-	view, all := s.BuildView(time.Time{}), protocol.AllMembers(len(s.States))
+	view, all := s.BuildGroupView(time.Time{}), protocol.AllMembers(len(s.States))
 	switch view.Group {
 	case protocol.GroupSplit:
 		causes[AlarmSplit] = all

@@ -17,7 +17,7 @@ func (s *Summary) GetTimerStart() time.Time {
 	if s.Spec == nil || s.IsOverdue || s.Resolution != nil {
 		return time.Time{}
 	}
-	view := s.BuildView(time.Time{})
+	view := s.BuildGroupView(time.Time{})
 	switch windowEnd := s.ExecuteAt().Add(decision.ExecuteWindow); {
 	case view.Confirmation == decision.ConfirmationPending || view.Status == decision.StatusPending && !s.Spec.Test:
 		return windowEnd

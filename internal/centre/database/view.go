@@ -33,19 +33,30 @@ func inferYesVotes(states []decision.MemberState) []decision.MemberState {
 	return states
 }
 
-// BuildView describes the decision as a whole. Without a spec it holds only the ID and the status.
+// BuildView is BuildGroupView with the members' states.
 func (s *Summary) BuildView(now time.Time) decision.View {
+	view := s.BuildGroupView(now)
+	if view.Status == decision.StatusGo {
+		view.Members = inferYesVotes(s.States)
+	} else if s.Spec != nil {
+		view.Members = s.States
+	}
+	return view
+}
+
+// BuildGroupView describes the decision as a whole. Without a spec it holds only the ID and the status.
+func (s *Summary) BuildGroupView(now time.Time) decision.View {
 	view := decision.View{Spec: decision.Spec{ID: s.ID}, Status: s.GetStatus()}
 	if s.Spec == nil {
 		// One member's outcome is no statement about a group whose size is unknown.
 		view.Status = decision.StatusRecovering
 		return view
 	}
-	view.Spec, view.Members, view.Group = *s.Spec, s.States, s.inferGroup()
+	view.Spec, view.Group = *s.Spec, s.inferGroup()
 	view.OpenedBy, view.CancelledBy, view.AcknowledgedBy, view.ChangedAt = s.OpenedBy, s.CancelledBy, s.AcknowledgedBy, s.ChangedAt
 	view.Resolution, view.ConflictingResultBy = s.Resolution, s.Spec.ListMembers(s.Conflicting)
 	if view.Status == decision.StatusGo {
-		view.Lead, view.Members = s.Lead, inferYesVotes(s.States)
+		view.Lead = s.Lead
 	}
 	if view.Status == decision.StatusPending {
 		if s.IsOverdue && !s.Spec.Test {
