@@ -68,7 +68,7 @@ func BenchmarkStorm(b *testing.B) {
 func BenchmarkPage(b *testing.B) {
 	s, startedAt := startScriptedFleet(b), time.Now()
 	failed := s.newRecord(startedAt)
-	failed.Confirmation, failed.Failed = decision.ConfirmationFailed, 0b1
+	failed.Confirmation, failed.Result = decision.ConfirmationFailed, decision.ResultFailed
 	var storedCount atomic.Int64
 	var reporting sync.WaitGroup
 	b.Cleanup(reporting.Wait)
@@ -93,7 +93,9 @@ func BenchmarkPage(b *testing.B) {
 		worstSeconds[unit] = max(worstSeconds[unit], time.Since(stepStartedAt).Seconds())
 	}
 	for index := 0; b.Loop(); index++ {
-		member := failed.Spec.Members[index%len(failed.Spec.Members)]
+		memberIndex := index % len(failed.Spec.Members)
+		member := failed.Spec.Members[memberIndex]
+		failed.Failed = protocol.OnlyMember(memberIndex)
 		// At this age it is on the first page of its station, and not on that of the fleet.
 		failed.Spec.ID, failed.Spec.Action = decision.NewID(time.Now().Add(-21*time.Second), member, [6]byte{}), fmt.Sprintf("failure %d.", index)
 		measureStep("worst-alarm-s", func() {
