@@ -31,3 +31,37 @@ with an empty log takes 20 to 40 ms.
 Exporting that day took 1.7 s with a cold cache and 1.2 s with a warm one. Most of it was formatting 600,000 times and names
 on one core. Blocks of 64 decisions are now formatted in parallel while the next are read: 1.1 to 1.3 s and 0.6 to 0.9 s on 4
 busy cores. `BenchmarkExport` went from 0.95 s on 2 cores to 0.57 s on 4, so those two runs do not isolate the change.
+
+## After the alarm history and the timers
+
+Generated data on 2 cores of a busy AMD EPYC virtual machine. Release 0.2.0 and the new code ran alternately.
+
+| Benchmark | 0.2.0 | New |
+|---|---|---|
+| `Storm`, decisions a second | 1,616, 1,497, 1,517 | 1,115, 1,107, 1,111 |
+| `Storm`, once timers, alarms and events use a view without the members' states | 1,767, 1,390, 1,598 | 1,494, 1,374, 1,562 |
+| `Export` as CSV, warm cache | 0.75, 0.61, 0.62 s | 0.75, 0.85, 0.89 s |
+
+Each stored entry built six views, and each copied all the members' states to fill in the votes that GO proves. The slower export was not profiled.
+
+With 10 million decisions one takes 307 bytes. With a cold cache, the worst of 15 starts took 0.02 s, and the worst search for a station's day
+0.70 s. Of the 5 just after the bulk load, the worst took 2.2 s and 1.2 s. `BenchmarkPage`, worst of 30: an alarm in 1.5 s, a decision in 0.2 s,
+a station's list in 0.1 s, and no task over 0.12 s. That benchmark had stopped working, because its failed member reported `switched`.
+
+## Memory
+
+Real processes for 62 minutes: 24 stations, 50 decisions a second of 3 to 10 members, 10% loss, 62 switch failures and 13 kills. The centre
+stored 185,975 decisions and 1,414 alarms, with none missing. One client followed the events, and another fetched lists like the page's, and
+the metrics, every second. RSS was sampled every 30 s. The live heap is the least that `GODEBUG=gctrace=1` showed. The build used cgo.
+
+| Minutes | 5 to 10 | 15 to 20 | 25 to 30 | 35 to 40 | 45 to 50 | 55 to 60 |
+|---|---|---|---|---|---|---|
+| RSS, MiB | 108 to 115 | 112 to 119 | 117 to 125 | 124 to 140 | 140 to 146 | 128 to 145 |
+| Live heap, MiB | 29 | 29 | 30 | 31 | 31 | 30 |
+
+The heap stops growing after 4 minutes, when the ring of 32,768 events is full. RSS is level from about minute 40, but that is not its limit:
+the hour's 38 MB on disk cannot fill the block cache of 128 MiB.
+
+A second run therefore put the same load on a centre with 10 million decisions, and exported 73 days of single stations in 7.5 minutes.
+It used the static build, as released. There the cache is on the Go heap, so the garbage collector's headroom doubles it. From the third
+minute on, the heap after a collection was 237 to 268 MiB and RSS 528 to 589 MiB, with a peak of 609 MiB.

@@ -148,3 +148,16 @@ That alone failed its test: a lost report's entries went to the end of the backl
 |---|---|---|
 | Saved just before a restart, behind 11,600 others | 546 to 558 s | 5 to 6 s |
 | Saved a minute after the centre's return, behind 6,000 others | 114 to 124 s | 1 to 2 s |
+
+## The cost at full size
+
+The limit is 2% of the storm's bytes for each centre. Simulated, `gonogo sim storm-16s --seed 301 --set fleet.centres=N`, one run each:
+
+| Centres | MB | Added for each centre | GO rate | Missing records |
+|---|---|---|---|---|
+| 0 | 1,305.2 | | 99.82% | |
+| 1 | 1,330.2 | 1.92% | 99.85% | 0 of 405,272 |
+| 2 | 1,349.8 | 1.71% | 99.81% | 0 at either |
+
+These overstate the feed: a run with a centre lasts 25 s longer, until the last reports arrive, and keepalives go on meanwhile. Extending the
+run with no centre by 6.4 s added 1.9 MB. At that rate the 25 s are 7.3 MB, which leaves 1.4% for each centre in both runs.
