@@ -205,3 +205,33 @@ Limits that remain:
 Two rules were relaxed after they failed in seed 3. `busy` may take 1 s longer at a station that has lost its disk, which first asks the members for the
 key; it took 1.9 s. A recovered GO may show the deadline as `execute_at` until the final reading. One rule was tightened: a lost disk excuses a second
 switch only if it falls between the attempts.
+
+## Fifth check: rollbacks and false proofs
+
+A fifth model, which wrote none of the fixes, reviewed them and ran the fourth harness on commit 73ab8ef. It added directed trials on real
+processes with two centres. A rollback in place overwrites the log inside its inodes, so the station cannot tell it from a crash. Power loss is not exercised.
+
+| Trial | Switched twice | Cause | Proposed change |
+|---|---|---|---|
+| Members rolled back in place, restored or emptied, and centres restored or emptied. Then repeats and retries at every member and both centres | 0 of 72 | | |
+| A member restarts on its own disk, cut off and 10 s slow, and retries | 9 of 32 | The clock dated its open record after the start, so it saved `all_no_go`, as for a proposal that never arrived | Only a record that was just fetched allows that |
+| The initiator loses its disk while its tower or the fleet is 25 s slow, repeats the key and retries | 10 of 10; 0 of 3 if it alone is slow | The same conclusion, from a spec that came without the member's state | Fetch the state too |
+| A conflicting `switched` while writes fail, a kill, and a retry | 6 of 6 | After its 10 s timeout the call still answered 409 | Answer `timeout` |
+| One member switches while cut off and is rolled back. The other reports `failed` | 2 of 12, both in place | `abstained` counted as not switched, although level K+1 disproved it | Level K+1 overrules it. Without that level it remains a limit |
+
+In the second and third rows the member that had switched voted yes, because a retry overruled its own GO. It should vote no.
+With these changes the directed trials passed twice, and the fourth harness passed on seed 102.
+A restart or rollback followed by stopped clocks gave no execution outside the window in 639.
+
+Without the changes, seeds 101 and 103 of the fourth harness (8,798 decisions) both failed:
+
+- One false `all_no_go`, which led to the second row.
+- One panic of a centre's HTTP handler. The spec arrived between the two reads of an inspection.
+- Three executions were 1.0 s early with no alarm, after a tower restarted 1 s fast during an outage. An age request that waited out the outage
+  still confirms the clock if its round trip is at most 1 s. Simulated at 1.3 s, 8 of 60 seeds had no alarm, and none with a limit of 0.25 s.
+  A slower link could then confirm nothing, so the limit is documented instead.
+- Three executions were up to 1.5 s early, each with `missed`, after a tower restarted 3 s fast on working links. `execute` does not wait for an
+  age if the clock is already 1 s into the window.
+
+Both relaxed rules stand. The extra second before `busy` is bounded, and lets a repeat return its first decision; the rule now allows it only
+for a request with a key. A recovered GO never executes, so its provisional `execute_at` moves no switch, and the final reading must still agree.
