@@ -211,7 +211,7 @@ switch only if it falls between the attempts.
 A fifth model, which wrote none of the fixes, reviewed them and ran the fourth harness on commit 73ab8ef. It added directed trials on real
 processes with two centres. A rollback in place overwrites the log inside its inodes, so the station cannot tell it from a crash. Power loss is not exercised.
 
-| Trial | Switched twice | Cause | Proposed change |
+| Trial | Switched twice | Cause | Change |
 |---|---|---|---|
 | Members rolled back in place, restored or emptied, and centres restored or emptied. Then repeats and retries at every member and both centres | 0 of 72 | | |
 | A member restarts on its own disk, cut off and 10 s slow, and retries | 9 of 32 | The clock dated its open record after the start, so it saved `all_no_go`, as for a proposal that never arrived | Only a record that was just fetched allows that |
@@ -219,7 +219,7 @@ processes with two centres. A rollback in place overwrites the log inside its in
 | A conflicting `switched` while writes fail, a kill, and a retry | 6 of 6 | After its 10 s timeout the call still answered 409 | Answer `timeout` |
 | One member switches while cut off and is rolled back. The other reports `failed` | 2 of 12, both in place | `abstained` counted as not switched, although level K+1 disproved it | Level K+1 overrules it. Without that level it remains a limit |
 
-In the second and third rows the member that had switched voted yes, because a retry overruled its own GO. It should vote no.
+In the second and third rows the member that had switched voted yes, because a retry overruled its own GO. It now votes no.
 With these changes the directed trials passed twice, and the fourth harness passed on seed 102.
 A restart or rollback followed by stopped clocks gave no execution outside the window in 639.
 

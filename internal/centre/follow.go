@@ -100,7 +100,7 @@ func (c *Centre) Inspect(ctx context.Context, id decision.ID) (decision.Inspecti
 		return decision.Inspection{}, err
 	} else if summary == nil || summary.Spec == nil {
 		view, err := c.Get(ctx, id)
-		view.Spec = decision.Spec{ID: id}
+		view.Spec, view.Members = decision.Spec{ID: id}, nil
 		return decision.Inspection{View: view}, err
 	}
 	now := c.config.ReadClock()

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -97,5 +98,25 @@ func TestContradictoryResultIsSavedBeforeItsRefusal(t *testing.T) {
 			require.Equal(t, "answers before the sync", answerCount, 0)
 			require.Equal(t, "error code", client.GetErrorCode(<-result), client.CodeConflict)
 		})
+	}
+}
+
+func TestContradictoryResultIsNotRefusedWhileUnsaved(t *testing.T) {
+	t.Parallel()
+	stations := startReadyFleet(t, 2)
+	station, executed := stations[0], stations[0].runController(t)
+	stations[1].runController(t)
+	opened, err := station.Open(t.Context(), station.makeOpenRequest(t, "s1"))
+	require.NoError(t, err)
+	requireExecution(t, executed, opened)
+	_, err = station.ReportResult(t.Context(), opened.ID, client.ResultSwitched)
+	require.NoError(t, err)
+	station.isStalled.Store(true)
+	defer station.isStalled.Store(false)
+	// The API ends a call after 10 s.
+	ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+	defer cancel()
+	if _, err = station.ReportResult(ctx, opened.ID, client.ResultFailed); err == nil || client.GetErrorCode(err) == client.CodeConflict {
+		t.Errorf("ReportResult returned %v while the sync was stalled, expected a timeout", err)
 	}
 }

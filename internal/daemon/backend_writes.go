@@ -118,5 +118,5 @@ func (d *driver) ReportResult(ctx context.Context, id decision.ID, result decisi
 		}
 		return err
 	})
-	return view, cmp.Or(conflict, err)
+	return view, cmp.Or(err, conflict)
 }

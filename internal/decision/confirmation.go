@@ -99,8 +99,10 @@ func (r *Record) MarkConflictingResult(refused Result) (changed bool) {
 	return changed
 }
 
-// VoidsRetries reports whether a controller or an operator has contradicted any proof that the decision switched nothing.
-func (r *Record) VoidsRetries() bool { return r.HasConflictingResult || r.Resolution.HasSwitched() }
+// VoidsRetries reports whether this station's own GO, a controller or an operator contradicts any proof that the decision switched nothing.
+func (r *Record) VoidsRetries() bool {
+	return r.Outcome == protocol.OutcomeGo && r.Result != ResultFailed && !r.Spec.Test || r.HasConflictingResult || r.Resolution.HasSwitched()
+}
 
 // CountOwnResult adds the station self to the set that Result names. It requires GO, which other members infer from both sets.
 func (r *Record) CountOwnResult(self fleet.StationID) {

@@ -102,3 +102,17 @@ func TestGoWithoutThresholdShowsLatestExecutionTime(t *testing.T) {
 		}
 	}
 }
+
+// Level K+1 proves that every member had GO, so an abstention comes from a disk that was rolled back.
+func TestAbstentionProvesNothingAboveTheThreshold(t *testing.T) {
+	record := decision.Record{
+		Spec: decision.Spec{Members: []fleet.StationID{1, 2}}, Threshold: 3, Group: protocol.GroupSplit,
+		Confirmation: decision.ConfirmationFailed, Failed: protocol.OnlyMember(0), SavedNoGo: protocol.OnlyMember(1),
+	}
+	for level, expected := range map[protocol.Level]bool{3: false, 4: true} {
+		record.Durable = protocol.Durable{Vote: protocol.VoteYes, Level: level, Outcome: protocol.OutcomeGo}
+		if view := decision.NewView(&record, 1); view.MaySwitch() != expected {
+			t.Errorf("MaySwitch is %t at level %d, expected %t", !expected, level, expected)
+		}
+	}
+}

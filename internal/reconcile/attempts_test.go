@@ -253,3 +253,34 @@ func TestRandomAttemptsAndFaultsSwitchAtMostOnce(t *testing.T) {
 		t.Errorf("the action switched with %d of %d seeds, expected at least 90%%", switchedCount, seedCount)
 	}
 }
+
+func TestMemberThatSwitchedRefusesARetryWithAFalseProof(t *testing.T) {
+	for name, request := range map[string]decision.Request{"no key": {}, "centre key": centreRequest} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 3)
+			initiator, member := n.processes[1], n.processes[2]
+			first := initiator.runAttempt(request, member)
+			record := decision.Record{Spec: initiator.getView(first).Spec, Group: protocol.GroupAllNoGo, Finished: true}
+			record.Outcome = protocol.OutcomeNoGo
+			initiator.disk.WriteBatch(&decision.Batch{Records: []decision.Record{record}})
+			n.runFor(time.Minute)
+			initiator.requireDuplicate(initiator.runAttempt(decision.Request{RetryOf: first}, member), first)
+		})
+	}
+}
+
+func TestRepeatAfterDiskLossWithSlowClocksRecoversGo(t *testing.T) {
+	n, keyed := startNetwork(t, 4), decision.Request{IdempotencyKey: "key"}
+	initiator, member := n.processes[1], n.processes[2]
+	// The neighbours' record of this decision shows that the initiator has had a disk.
+	initiator.runAttempt(decision.Request{}, n.processes...)
+	n.runFor(time.Minute)
+	first := initiator.runAttempt(keyed, member)
+	n.wallOffset = -decisionDeadline - settleTime - 10*time.Second
+	initiator = initiator.restartOn(reconcile.NewEmptyDisk())
+	for range 60 {
+		n.runFor(time.Second)
+		_, _ = initiator.tryAttempt(keyed, member) // The station refuses the repeat until it has caught up.
+	}
+	require.Equal(t, "status", initiator.getView(first).Status, decision.StatusGo)
+}

@@ -50,6 +50,8 @@ type network struct {
 	processes []*process
 	// deadline is that of every request.
 	deadline time.Duration
+	// wallOffset is added to every station's wall clock.
+	wallOffset time.Duration
 }
 
 func makeKey(id fleet.StationID) fleet.PrivateKey { return fleet.PrivateKey{1: byte(id), 2: 7} }
@@ -81,7 +83,7 @@ func makeAddress(port int) netip.AddrPort {
 }
 
 func (n *network) getNow() clock.Now {
-	return clock.Now{Mono: n.mono, Wall: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(n.mono)}
+	return clock.Now{Mono: n.mono, Wall: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(n.mono + n.wallOffset)}
 }
 
 func (n *network) runFor(duration time.Duration) {

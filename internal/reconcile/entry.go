@@ -232,8 +232,9 @@ func (r *Reconciler) settleOutcome(now clock.Now, e *entry) {
 		case group == protocol.GroupAllNoGo || t.savedNoGo&e.self != 0:
 			record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonRecovered
 		}
-	case !r.predatesStart(e.getID()):
+	case e.saved == nil && !r.predatesStart(e.getID()):
 		// The station was running and the proposal never arrived. Saving that rules out a late join.
+		// An open record on disk is from an earlier process, even if a slow clock dates it after the start.
 		record.Outcome, record.Reason, record.Group = protocol.OutcomeNoGo, decision.ReasonNoLocalVote, protocol.GroupAllNoGo
 	case r.config.Recovered.WasDrained && record.Vote == protocol.VoteNone:
 		// The station did not crash: it had declined to vote.

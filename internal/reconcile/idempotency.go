@@ -146,10 +146,16 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		q.denialCount++
 	} else {
 		// The initiator saves a decision before it proposes it, so the disk has lost that write.
-		if id := q.first.ID; id.Initiator() == r.config.Self && r.predatesStart(id) && !r.predatesLoss(id) {
+		id := q.first.ID
+		if id.Initiator() == r.config.Self && r.predatesStart(id) && !r.predatesLoss(id) {
 			r.declareDiskLost(now)
 		}
-		r.addFetchedSpec(now, from, &memberState{spec: q.first})
+		if r.predatesStart(id) {
+			r.addFetchedSpec(now, from, &memberState{spec: q.first})
+		} else {
+			// Only the member's state distinguishes a missed proposal from a lost record that a slow clock dates after the start.
+			r.addLookupSource(now, id, from)
+		}
 		r.addListSource(now, from)
 	}
 	if q.first != nil || q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 {
