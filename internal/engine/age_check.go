@@ -148,7 +148,7 @@ func (m *membership) requestAges(now clock.Now) {
 // isAwaitingAge reports whether execute must wait. Timers that have moved need a confirmation, since the answer may have been delayed.
 func (m *membership) isAwaitingAge(now clock.Now) bool {
 	check := &m.ageCheck
-	return check.pending != 0 && (check.isMoved || now.Mono < min(check.holdUntil, m.getExecuteAt()+pauseCheckTime))
+	return check.pending != 0 && (check.isMoved || now.Mono < min(check.holdUntil, max(m.getExecuteAt(), check.startedAt)+pauseCheckTime))
 }
 
 func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encoded []byte) {
@@ -196,6 +196,8 @@ func (m *membership) takeAge(now clock.Now, sender fleet.StationID, answer *ageM
 		m.startAgeCheck(now, 0)
 	case answer.sentAt < check.startedAt || (check.isMoved || m.isRestored) && latest-earliest > pauseCheckTime:
 		// The answer is too old or too imprecise to confirm the timers.
+	case answer.hasAge && m.isRestored && m.createdAt-m.margin < check.latestCreatedAt-tolerance:
+		// Only a faster round trip can tell an early timer from a slow answer.
 	default:
 		if answer.hasAge && check.isMoved {
 			m.createdAt = min(m.createdAt, latest)

@@ -174,12 +174,27 @@ func TestRandomTowerRestartDuringOutageNeverExecutesEarly(t *testing.T) {
 		trial := f.openAcrossTowers(random, true)
 		f.advanceToDeadline(trial.id, -25*time.Second)
 		f.cutTower(trial.tower)
+		offset := []time.Duration{1300 * time.Millisecond, 2 * time.Second}[random.IntN(2)]
 		for _, station := range trial.tower {
-			f.stepClock(station, 2*time.Second)
+			f.stepClock(station, offset)
 		}
 		f.restartStations(time.Second, trial.tower...)
 		f.advance(drawDuration(random, time.Second, 5*time.Second))
 		f.hooks.OnSend = nil
+		f.advanceToDeadline(trial.id, 40*time.Second)
+		f.requireInsideWindow(trial)
+	})
+}
+
+// By the tower's clocks the window is half over at the restart, and the other towers answer at once.
+func TestRandomTowerRestartIntoItsApparentWindowNeverExecutesEarly(t *testing.T) {
+	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
+		trial := f.openAcrossTowers(random, true)
+		f.advanceToDeadline(trial.id, -drawDuration(random, 2500*time.Millisecond, 4*time.Second))
+		for _, station := range trial.tower {
+			f.stepClock(station, 3*time.Second)
+		}
+		f.restartStations(time.Second, trial.tower...)
 		f.advanceToDeadline(trial.id, 40*time.Second)
 		f.requireInsideWindow(trial)
 	})

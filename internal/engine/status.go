@@ -25,6 +25,8 @@ func (e *Engine) findNotReadyReason(now clock.Now) string {
 		return "it is draining"
 	case now.Mono <= e.joinAfterMono+time.Millisecond:
 		return "it has just started"
+	case !e.reconciler.HasRecentIDs():
+		return "it is reading its recent decisions from its disk"
 	case !e.network.IsMeasured(now.Mono):
 		return "its links are being measured"
 	case !now.Wall.After(e.joinAfter.Add(time.Millisecond)):

@@ -36,6 +36,9 @@ func (r *Reconciler) MayHaveRecord(id decision.ID) bool {
 	return found || !r.recent.coversID(id) || r.IsTracked(id)
 }
 
+// HasRecentIDs reports whether the first scan has ended. Until then MayHaveRecord is true of every ID.
+func (r *Reconciler) HasRecentIDs() bool { return r.recent.isLoaded }
+
 // addID also forgets the IDs that are too old to join.
 func (x *recentIndex) addID(now clock.Now, id decision.ID) {
 	index, found := x.findID(id)
@@ -64,7 +67,8 @@ func (r *Reconciler) refreshRecent(now clock.Now) {
 	}
 	scan := idScan{from: x.loadFrom, maxScanned: maxRecentIDs / 2, maxIDs: maxRecentIDs / 2}
 	page, err := loadResult(r, query{kind: queryRecent, id: scan.from}, scan.fetchPage)
-	if errors.Is(err, decision.ErrPending) {
+	// The scan outlasts a stall, so that the station can join as soon as that ends.
+	if errors.Is(err, decision.ErrPending) || err != nil && r.reads.isStalled {
 		return
 	}
 	x.loadFrom, x.loadAt = decision.ID{}, now.Mono+resultLifetime

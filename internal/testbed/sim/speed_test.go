@@ -45,3 +45,13 @@ func TestDecisionsNameAMemberWhoseDiskIsFaulty(t *testing.T) {
 		})
 	}
 }
+
+func TestStationThatRestartsOnAStalledDiskIsReadyOnlyOnceItCanJoin(t *testing.T) {
+	t.Parallel()
+	r := report.New(checkRun(t, Config{World: expandScenario(t, `{duration: 22s, fleet: {stations: 10, towers: 1}, network: {loss: 0},
+		faults: [{kind: kill, count: 1, select: busiest, at: 2s, for: 2s}, {kind: disk_stall, count: 1, select: busiest, at: 3s, for: 14s}],
+		load: {rate: 10, group_size: {min: 8, max: 10}, rounds: 20, deadline: 15s}}`)}))
+	if len(r.ViolationList) > 0 {
+		t.Errorf("the violations are %v, expected none", r.ViolationList)
+	}
+}
