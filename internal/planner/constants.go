@@ -21,7 +21,7 @@ const (
 	failoverTime = 1.5
 	// A level schedule with time to spare gets spareSlack more, which lets it outlast outages of about 2 s.
 	spareSlack = 1.0
-	// The share of a level's time that is waits for frames, or anomalies, changes with the load and the weather. If that is
+	// The share of a level's time that is waits for frames, fades or anomalies changes with the load and the weather. If that is
 	// all of it, the cutoffs allow for a mean that is off by volatileError, and levels that vary by volatileDeviation.
 	volatileError, volatileDeviation = 0.7, 6
 	// Levels wait for a period only while periodReserveShare of the slack is left.

@@ -47,7 +47,8 @@ func (s *schedule) forecastLevelTime() prediction.LevelTime {
 	}
 	// A member's round trip has four crossings.
 	steadyTime := max(future.Mean-future.Waiting-4*anomalyDelay.Seconds(), 0) / max(s.conditions.Slowdown, 1)
-	volatileShare := 1 - steadyTime/future.Mean
+	// What fades add to a loss-free level changes too.
+	volatileShare := 1 - min(steadyTime, s.lossFree.Mean)/future.Mean
 	volatileTime := volatileShare * volatileShare * future.Mean
 	future.Error, future.Deviation = math.Hypot(future.Error, volatileError*volatileTime), math.Hypot(future.Deviation, volatileDeviation*volatileTime)
 	return future

@@ -86,8 +86,9 @@ func TestRequestIsRefusedExactlyBelowMinGo(t *testing.T) {
 	conditions := makeConditions(p, 0.4, 0)
 	for _, isEarliest := range []bool{false, true} {
 		request := makeRequest(p, 60, 100, 0)
-		request.IsEarliest, request.MinGo = isEarliest, 0.25
+		// The deadline for a fixed time has no margin for cutoffs.
 		request.Deadline = (requirePlan(t, p, request, conditions).Spec.Deadline * 3 / 4).Truncate(time.Second)
+		request.IsEarliest, request.MinGo = isEarliest, 0.25
 		predictedGo := requirePlan(t, p, request, conditions).Spec.PredictedGo
 		require.Near(t, "the predicted GO in three quarters of the time", predictedGo, 0.77, 0.1)
 		request.MinGo = predictedGo

@@ -152,8 +152,12 @@ func (s *schedule) meetsTarget() bool {
 	if s.request.Deadline > 0 {
 		periodsTime *= 1 - missedPeriodShare
 	}
+	levelTime := s.getExpected(s.interval)
+	if s.request.IsEarliest && s.request.Deadline == 0 {
+		levelTime = s.forecastLevelTime() // A shorter deadline would take the margin of the last cutoffs.
+	}
 	return periodsTime >= float64(s.rounds)*s.period && s.getBoundSpareTime() >= 0 &&
-		s.predictGoByDeadline(s.getExpected(s.interval)) >= min(max(targetGo, s.request.MinGo+1.0/decision.ProbabilitySteps), 1)
+		s.predictGoByDeadline(levelTime) >= min(max(targetGo, s.request.MinGo+1.0/decision.ProbabilitySteps), 1)
 }
 
 // solveFixed finds the longest interval, and so the lowest cost, that meets both rounds and deadline.
