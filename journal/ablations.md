@@ -287,7 +287,7 @@ scaled copies of the storm and of `everyday`. No variant broke a promise. Differ
 |---|---|---|
 | A second area candidate, paced for the group's own links | None in any fleet | Deleted |
 | The busy share from the offers' rate | +0.1 in `lossless` and `extreme` | Deleted |
-| A lower assurance for the first levels of a star | None in the storm. Together with the next row: -0.6 in `surge`, +0.3 in `tight` | Deleted |
+| A lower assurance for the first levels of a star | With the next row, -0.6 in `surge` and +0.3 in `tight`. I deleted it, and a wired fleet then exceeded its limit of bytes | Restored |
 | Half the interval within a period | 3% more bytes in `everyday` | Kept |
 | Longer intervals after early votes | -8.9 in the storm without loss | Kept, with a floor |
 | Floods | -4.3 in `clean`, and -52 in one fleet | Kept |

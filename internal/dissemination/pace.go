@@ -106,6 +106,9 @@ func (p *pacer) getLevelDemand(factor float64, slack time.Duration, isDirect boo
 	case p.Topology == wire.TopologyArea && p.Period > 0 && p.IsLossy:
 		// Within a period a relay sends to its members and to other relays at different times.
 		demand.Interval, demand.Slack = clock.Scale(demand.Interval, periodIntervalRatio), clock.Scale(slack, periodIntervalRatio)
+	case p.Topology != wire.TopologyArea && p.level <= 1:
+		// Only these levels take the area route, so their timeouts do not add up.
+		demand.Assurance = min(demand.Assurance, relaxedAssurance)
 	}
 	return demand
 }
