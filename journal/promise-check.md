@@ -229,9 +229,34 @@ Without the changes, seeds 101 and 103 of the fourth harness (8,798 decisions) b
 - One panic of a centre's HTTP handler. The spec arrived between the two reads of an inspection.
 - Three executions were 1.0 s early with no alarm, after a tower restarted 1 s fast during an outage. An age request that waited out the outage
   still confirms the clock if its round trip is at most 1 s. Simulated at 1.3 s, 8 of 60 seeds had no alarm, and none with a limit of 0.25 s.
-  A slower link could then confirm nothing, so the limit is documented instead.
+  A slower link could then confirm nothing, so that limit was not adopted.
 - Three executions were up to 1.5 s early, each with `missed`, after a tower restarted 3 s fast on working links. `execute` does not wait for an
   age if the clock is already 1 s into the window.
 
+Commit 353c014 has since fixed both kinds of early execution.
+
 Both relaxed rules stand. The extra second before `busy` is bounded, and lets a repeat return its first decision; the rule now allows it only
 for a request with a key. A recovered GO never executes, so its provisional `execute_at` moves no switch, and the final reading must still agree.
+
+## Sixth check: chains of retries and second restarts
+
+A sixth model, which wrote none of the fixes, ran the fifth harness on commit 3e99c0d. Seeds 601 and 602 passed, with 9,243 decisions and no rule
+relaxed. In each, one action switched twice within a documented limit: every shared member had lost its disk. New directed trials, on real
+processes with two centres, found four faults:
+
+| Trial | Result | Cause | Proposed change |
+|---|---|---|---|
+| A member has a conflicting `switched`, misses the first retry, and is in the second | It switched again in 4 of 4 if the first attempt had no key; 0 of 8 with one | Such an attempt has no tag, so only its direct retry finds it | Index its tag: 0 of 12 |
+| A retry leaves out the member with a conflicting `switched` | The others switched in 4 of 4 | No other member learns of the conflict, and a centre does not check it | The centre refuses: 0 of 2. At a station it remains a limit: 2 of 2 |
+| A tower restarts cut off and 2 to 3 s fast or slow, executes, and restarts again before the outage ends | 94 executions outside the window, none with `missed` | The tower's own relay counts as a peer that verified the time, and the age check is only in memory | Save the time as unverified until a member gives an age: 94 of 94 raise `missed` |
+| At K = 1 one member switches alone. It loses its disk while the fleet is 25 s slow, and the action is retried | It switched again in 9 of 9; 0 of 19 if at most its tower is slow | It dates the decision after its start, level 0 proves no lost write, and it saves `all_no_go` | State the limit |
+
+A tower that restarted once, 1 to 3 s fast or slow, had no execution outside the window in 288 on working links, a third of them at 20% loss. With an outage of
+up to 2 s at the restart it had 6 in 94, each with `missed`.
+
+The trials also looked for needless refusals:
+
+- **The longer wait for an age costs executions.** After 3 s of downtime with correct clocks, a tower skipped 14 of 96 executions, against 12 before commit 353c014.
+  Cut off, it skipped 24 against 13, each with `unconfirmed`. A member whose clock is confirmed in the last second of its window now waits past the end.
+- **No legitimate retry was vetoed** after a member's restart or restore. But 9 of 24 got `conflict`, because their initiator had lost the record and only then began to
+  fetch it. In a second run, which repeated such a request after 3 s, all 24 switched.
