@@ -76,3 +76,18 @@ func TestKeyOfANoGoIsLookedUpAtAMemberAndOpensNothing(t *testing.T) {
 	requireRepeat(&feed.Reply{Refusal: decision.NewError(decision.CodeNotFound, "", "unknown")}, duplicate.Spec.ID)
 	requireRepeat(&feed.Reply{IsRepeat: true, Entry: feed.NewRecordEntry(&first, 1)}, first.Spec.ID)
 }
+
+func TestRetryWithoutTheMemberOfAConflictingResultIsRefused(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	record := s.newRecord(time.Now().Add(-time.Minute))
+	members := record.Spec.Members
+	record.Result, record.Confirmation, record.Failed = decision.ResultFailed, decision.ConfirmationFailed, protocol.AllMembers(len(members))
+	s.saveRecord(&record)
+	record.HasConflictingResult = true
+	s.saveRecord(&record, members[1:]...)
+	retry := buildKeyedRequest(members[1:]...)
+	retry.RetryOf = record.Spec.ID
+	_, _, err := s.centre.Open(t.Context(), retry)
+	require.ErrorContains(t, err, "a controller reported a conflicting result")
+}

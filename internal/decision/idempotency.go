@@ -83,17 +83,12 @@ func (s *Spec) GetActionTag() Tag {
 	return cmp.Or(s.InheritedTag, s.RetryOf.buildTag(s.RetryOf.Initiator()))
 }
 
-// ListTags returns the tags under which a member must find the decision. A first attempt without a key
-// has none: it has no repeats, and a retry proves that it switched nothing.
+// ListTags returns the tags under which a member must find the decision.
 func (s *Spec) ListTags() []Tag {
-	switch {
-	case !s.RetryOf.IsZero():
-		return append(s.ListOwnTags(), s.GetActionTag())
-	case s.ID.HasKey():
+	if s.RetryOf.IsZero() {
 		return s.ListOwnTags()
-	default:
-		return nil
 	}
+	return append(s.ListOwnTags(), s.GetActionTag())
 }
 
 // SetRetryOf makes s the attempt that follows previous.

@@ -151,6 +151,11 @@ func (m *membership) isAwaitingAge(now clock.Now) bool {
 	return check.pending != 0 && (check.isMoved || now.Mono < min(check.holdUntil, max(m.getExecuteAt(), check.startedAt)+pauseCheckTime))
 }
 
+// lacksAge reports whether a restarted member still relies on wall clocks alone, which its whole tower may have wrong.
+func (m *membership) lacksAge() bool {
+	return m.isRestored && m.ageCheck.pending != 0 && !m.ageCheck.hasAge
+}
+
 func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encoded []byte) {
 	var message ageMessage
 	c := codec.NewDecoder(encoded[1:])

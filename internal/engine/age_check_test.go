@@ -199,3 +199,27 @@ func TestRandomTowerRestartIntoItsApparentWindowNeverExecutesEarly(t *testing.T)
 		f.requireInsideWindow(trial)
 	})
 }
+
+// The second restart discards the age check before any other tower has answered.
+func TestRandomTowerThatRestartsAfterAnUnconfirmedExecutionRaisesAlarm(t *testing.T) {
+	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
+		trial := f.openAcrossTowers(random, true)
+		restartTower := func(offset time.Duration) {
+			for _, station := range trial.tower {
+				f.stepClock(station, offset)
+			}
+			f.restartStations(time.Second, trial.tower...)
+		}
+		f.advanceToDeadline(trial.id, -15*time.Second)
+		f.cutTower(trial.tower)
+		offset := drawChoice(random, 5*time.Second, -5*time.Second)
+		restartTower(offset)
+		f.advanceToDeadline(trial.id, 10*time.Second)
+		restartTower(-offset)
+		f.hooks.OnSend = nil
+		f.advance(3 * time.Minute)
+		if slices.ContainsFunc(f.executeTimes[trial.id], func(at time.Duration) bool { return (at - trial.executeAt).Abs() > decision.ExecuteWindow }) {
+			f.requireAlarmAtAllMembers(trial)
+		}
+	})
+}

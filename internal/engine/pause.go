@@ -67,7 +67,7 @@ func (m *membership) schedulePauseCheck(now clock.Now) {
 func (m *membership) watchExecution(now clock.Now) {
 	m.executedAt, m.hasHandedOver, m.ageCheck.hasConfirmedExecution = now.Mono, true, false
 	m.armExecutionCheck(now.Mono + pauseCheckTime)
-	if !m.engine.hasPeerAnsweredSince(now, m.getExecuteAt()-pauseCheckTime) {
+	if m.lacksAge() || !m.engine.hasPeerAnsweredSince(now, m.getExecuteAt()-pauseCheckTime) {
 		m.setTimeUnverified(now, true)
 	}
 }
@@ -111,7 +111,7 @@ func (m *membership) checkExecution(now clock.Now, executedAt time.Duration) tim
 	}
 	// Before its result or the probe of the first check, an idle station has sent nothing that a peer could answer.
 	isAnswerOverdue := elapsed >= 2*pauseCheckTime || elapsed >= pauseCheckTime && m.record.Result != decision.ResultNone
-	if !m.setTimeUnverified(now, !e.hasPeerAnsweredSince(now, executedAt) && (m.record.IsTimeUnverified || isAnswerOverdue)) {
+	if !m.setTimeUnverified(now, m.lacksAge() || !e.hasPeerAnsweredSince(now, executedAt) && (m.record.IsTimeUnverified || isAnswerOverdue)) {
 		return now.Mono + writeRetryDelay
 	}
 	isAwaitingQuorum := needsWallClocks && (!e.isStartDated || elapsed < wallCheckTime)

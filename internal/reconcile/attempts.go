@@ -61,7 +61,8 @@ func (r *Reconciler) listLinkedAttempts(spec *decision.Spec) (linked []*decision
 
 // ListConflicts returns the other attempts of spec's action that have switched or still may.
 func (r *Reconciler) ListConflicts(spec *decision.Spec) ([]*decision.Record, error) {
-	if spec.Test {
+	// A first attempt without a key has no earlier attempts, so it needs no read.
+	if spec.Test || spec.RetryOf.IsZero() && !spec.ID.HasKey() {
 		return nil, nil
 	}
 	attempts, err := r.listLinkedAttempts(spec)
@@ -73,7 +74,7 @@ func (r *Reconciler) ListConflicts(spec *decision.Spec) ([]*decision.Record, err
 	for _, attempt := range attempts {
 		isRetried[attempt.Spec.RetryOf] = true
 	}
-	// A first attempt without a key has no tag, and its proof may have become void.
+	// Earlier versions indexed no tag for a first attempt without a key, and its proof may have become void.
 	for _, id := range slices.SortedFunc(maps.Keys(isRetried), decision.CompareIDs) {
 		if id.IsZero() || id.HasKey() {
 			continue

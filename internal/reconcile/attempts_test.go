@@ -284,3 +284,19 @@ func TestRepeatAfterDiskLossWithSlowClocksRecoversGo(t *testing.T) {
 	}
 	require.Equal(t, "status", initiator.getView(first).Status, decision.StatusGo)
 }
+
+func TestConflictingResultStopsARetryOfAnUnknownRetry(t *testing.T) {
+	for name, request := range map[string]decision.Request{"no key": {}, "centre key": centreRequest} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 3)
+			other, initiator, member := n.processes[0], n.processes[1], n.processes[2]
+			first := initiator.runVetoedAttempt(request, member)
+			_, err := finishCall(member, func(now clock.Now) (bool, error) {
+				return false, member.ReportResult(now, first, decision.ResultSwitched)
+			})
+			assertCode(t, err, decision.CodeConflict)
+			second := initiator.runVetoedAttempt(decision.Request{RetryOf: first}, other)
+			initiator.requireDuplicate(initiator.runAttempt(decision.Request{RetryOf: second}, member), first)
+		})
+	}
+}
