@@ -65,6 +65,7 @@ About one fleet in 600 had an admitted loss-free decision that was not GO. Each 
 | 16583 | The model had no queue at a tower of 239 kbit/s | The mean queue at 70% use. At 85% the loss-free storm fell from 99.6% to 99.1% |
 | 16934 | Overflows during the handshakes looked like 0.4% loss, so the plan was not guaranteed | Below 1% a free plan is guaranteed. For all plans that cost the storm at 0.5% loss 1.7 points |
 | 17693 | A relay and a hub together overflowed the queue of an 11 kbit/s link | Such a link gets no guaranteed star or flood |
+| 60202, 61301 | Missed periods used three quarters of the slack, and a further one or a surge of offers then exceeded the rest | Periods leave all the slack that the bound and a backlog of offers need |
 
 Step 4 of the contract is still a model with margins, and a larger sweep may find further causes.
 

@@ -67,7 +67,11 @@ func (s *schedule) setEarliestTimes(plan *Plan) (startAt float64, cutoffs predic
 		// Level 1 could not follow a later vote in time.
 		spec.VoteBy = min(spec.VoteBy, max(start.FirstCutoff, spec.CommitAt+start.Slack))
 	}
-	s.setReserve(plan, periodReserveShare*cutoffs.Slack)
+	reserve := periodReserveShare * cutoffs.Slack
+	if !s.isLossCertain() {
+		reserve = max(reserve, lossFreeSlack+s.backlogTime) // Periods must not use up what the guarantee needs in a surge.
+	}
+	s.setReserve(plan, reserve)
 	return s.predictStartAt(), cutoffs
 }
 

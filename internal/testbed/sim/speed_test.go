@@ -55,3 +55,15 @@ func TestStationThatRestartsOnAStalledDiskIsReadyOnlyOnceItCanJoin(t *testing.T)
 		t.Errorf("the violations are %v, expected none", r.ViolationList)
 	}
 }
+
+// The period is about one level, so levels often take two, and a surge of offers follows.
+func TestPeriodsLeaveAGuaranteedPlanItsSlack(t *testing.T) {
+	t.Parallel()
+	r := report.New(checkRun(t, Config{World: expandScenario(t, `{seed: 61301, duration: 12s, network: {loss: 0},
+		fleet: {stations: 5, towers: 5, tower_rate: 5980kbit, queue: 936ms, links: [{class: first, share: 1, delay: 27ms, jitter: 7ms, rate: 350kbit}]},
+		load: {group_size: {min: 5, max: 5}, zipf: 0.7, no_vote: 0.03, vote_delay: 66ms, rounds: 200, deadline: 38.7s,
+		rate: [{at: 0s, rate: 19.2}, {at: 3s, rate: 363}, {at: 6.6s, rate: 19.2}]}}`)}))
+	if len(r.ViolationList) > 0 {
+		t.Errorf("the violations are %v, expected none", r.ViolationList)
+	}
+}
