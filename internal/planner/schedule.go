@@ -152,11 +152,12 @@ func (s *schedule) meetsTarget() bool {
 	if s.request.Deadline > 0 {
 		periodsTime *= 1 - missedPeriodShare
 	}
-	levelTime := s.getExpected(s.interval)
+	levelTime, spareTime := s.getExpected(s.interval), s.getBoundSpareTime()
 	if s.request.IsEarliest && s.request.Deadline == 0 {
-		levelTime = s.forecastLevelTime() // A shorter deadline would take the margin of the last cutoffs.
+		// A shorter deadline would take the margins of the last cutoffs.
+		levelTime, spareTime = s.forecastLevelTime(), spareTime-s.backlogTime
 	}
-	return periodsTime >= float64(s.rounds)*s.period && s.getBoundSpareTime() >= 0 &&
+	return periodsTime >= float64(s.rounds)*s.period && spareTime >= 0 &&
 		s.predictGoByDeadline(levelTime) >= min(max(targetGo, s.request.MinGo+1.0/decision.ProbabilitySteps), 1)
 }
 
