@@ -17,3 +17,18 @@ Measured on real processes. docs/benchmarks.md has the results.
 - **One shared virtual machine is unreliable for a large storm.** On 32 AMD EPYC cores, on an earlier commit,
   `storm-1000` gave 99.94% GO when the CPUs waited 15 s for the host, and 86.8, 80.8 and 7.1% when they waited
   369, 492 and 1,068 s. `storm-30s` with all 2,000 stations gave 100, 99.97 and 48.8% at waits of 134, 41 and 467 s.
+
+## Why 50 machines give 85% or 99%
+
+The same build (67d784a) had 85.08% GO in `storm-16s` on one set of 50 virtual machines, and 99.36% on the next. I suspected the stations' CPU use.
+
+| Machine | Cores used by its 40 stations | Steal time | A vote call, at the median |
+|---|---|---|---|
+| Among the best | 0.7 | None | 0.8 ms |
+| The worst | 1.8 | 46% | 12 ms |
+
+The hypervisor withheld the time. Each machine makes about 65,000 context switches a second. Confining the run to 4 of the 8 cores, for fewer wakeups of
+idle ones, gave 96.32% against 99.36%. The 16 s storm has 16 ms to spare in a level, so a few such machines cause refusals for every group that touches them.
+
+In the run with machine faults, one machine started 7 s after the load. Its tower then had 2% GO for the whole run. Whether that came from its steal
+time or from measurements taken during the start is not known.
