@@ -260,3 +260,5 @@ The trials also looked for needless refusals:
   Cut off, it skipped 24 against 13, each with `unconfirmed`. A member whose clock is confirmed in the last second of its window now waits past the end.
 - **No legitimate retry was vetoed** after a member's restart or restore. But 9 of 24 got `conflict`, because their initiator had lost the record and only then began to
   fetch it. In a second run, which repeated such a request after 3 s, all 24 switched.
+
+Those changes were then applied, and have had no independent check. The tag of every decision raises the archive from 52 to 57 bytes a record.
