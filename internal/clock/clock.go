@@ -21,3 +21,14 @@ type Now struct {
 func (n Now) ToMono(wall time.Time) time.Duration {
 	return n.Mono + wall.Sub(n.Wall)
 }
+
+// FindNextTime returns the earliest of times that is after Mono, or Never.
+func (n Now) FindNextTime(times ...time.Duration) time.Duration {
+	next := Never
+	for _, at := range times {
+		if at > n.Mono {
+			next = min(next, at)
+		}
+	}
+	return next
+}

@@ -112,7 +112,7 @@ func (d *driver) ReportResult(ctx context.Context, id decision.ID, result decisi
 	var conflict error
 	view, err := d.updateDecision(ctx, id, func(now clock.Now) error {
 		err := d.engine.ReportResult(now, id, result)
-		if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Code == decision.CodeConflict {
+		if decision.GetErrorCode(err) == decision.CodeConflict {
 			conflict = err
 			return nil
 		}

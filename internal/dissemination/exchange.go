@@ -205,12 +205,12 @@ func (x *exchange) finishUpdate(now clock.Now, isComplete bool, roleTimes ...tim
 		x.isEnded, x.endAt = true, min(x.endAt, now.Mono+lingerTime)
 		x.node.activeCount--
 	}
-	wakeAt := min(x.endAt, findNextTime(now, roleTimes...), findNextTime(now, x.releaseAt, x.pacer.commitAt, x.getSettleAt()))
+	wakeAt := min(x.endAt, now.FindNextTime(roleTimes...), now.FindNextTime(x.releaseAt, x.pacer.commitAt, x.getSettleAt()))
 	if x.needsReview {
 		wakeAt, x.needsReview = min(wakeAt, now.Mono+reviewInterval), false
 	}
 	for index := range x.peers {
-		wakeAt = min(wakeAt, findNextTime(now, x.peers[index].silentAt))
+		wakeAt = min(wakeAt, now.FindNextTime(x.peers[index].silentAt))
 	}
 	x.node.timers.Set(&x.timer, min(wakeAt, x.refreshPeerClocks(now)))
 }
@@ -233,17 +233,6 @@ func (x *exchange) refreshPeerClocks(now clock.Now) time.Duration {
 		}
 	}
 	return refreshAt
-}
-
-// findNextTime returns the earliest of times that is after now, or clock.Never.
-func findNextTime(now clock.Now, times ...time.Duration) time.Duration {
-	next := clock.Never
-	for _, at := range times {
-		if at > now.Mono {
-			next = min(next, at)
-		}
-	}
-	return next
 }
 
 // free ends the exchange. Values that are on their way are still delivered.

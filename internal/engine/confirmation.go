@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -34,8 +33,7 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 	} else {
 		err = e.reconciler.ReportResult(e.correctClock(now), id, result)
 	}
-	refusal, isRefused := errors.AsType[*decision.Error](err)
-	isConflict := isRefused && refusal.Code == decision.CodeConflict
+	isConflict := decision.GetErrorCode(err) == decision.CodeConflict
 	if err == nil || isConflict {
 		e.awaitSave(id)
 	}

@@ -177,7 +177,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		// The record may expire, or the missing member may leave the fleet.
 		recheckAt = now.Mono + minAlarmLifetime
 	}
-	r.timers.Set(&e.timer, findNextTime(now, e.askAt, e.askUntil, e.inspectUntil,
+	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.askUntil, e.inspectUntil,
 		e.getAbstainAt(), e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt))
 }
 

@@ -166,7 +166,7 @@ func (r *Reconciler) advanceLookup(now clock.Now, l *lookup) {
 		}
 		l.askAt = now.Mono + r.drawRetryDelay(now.Mono-l.askedSince, maxRoundDelay)
 	}
-	r.timers.Set(&l.timer, findNextTime(now, l.askAt, l.expireAt, searchAt))
+	r.timers.Set(&l.timer, now.FindNextTime(l.askAt, l.expireAt, searchAt))
 }
 
 // extendSearch keeps maxNeighbors stations under way, and returns when to call it again. Silent
