@@ -60,6 +60,12 @@ func makeRecords(start, end int, isFinished bool) []decision.Record {
 
 // makeFullRecord sets every field of the current format.
 func makeFullRecord(index int) decision.Record {
+	record := makeFullFormat3Record(index)
+	return record
+}
+
+// makeFullFormat3Record sets every field that the fixture of format 3 holds.
+func makeFullFormat3Record(index int) decision.Record {
 	record := makeFullFormat2Record(index)
 	record.Spec.KeyScope, record.Spec.InheritedTag = decision.KeyScopeCentres, decision.Tag{8: 7}
 	record.Spec.CutoffSpan, record.FirstCutoff = 9*time.Second, 7001*time.Millisecond

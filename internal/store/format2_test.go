@@ -16,10 +16,15 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-// installFormat2 extracts the fixture of format 2 with the fingerprint of its new files, as if they had been written there.
 func installFormat2(t *testing.T, options *Options) {
 	t.Helper()
-	extractFixture(t, options, "format2.zip")
+	installFixture(t, options, "format2.zip")
+}
+
+// installFixture extracts a fixture of format 2 or later with the fingerprint of its new files, as if they had been written there.
+func installFixture(t *testing.T, options *Options, name string) {
+	t.Helper()
+	extractFixture(t, options, name)
 	stored, err := readIdentity(options.FS, options.Directory, testStation)
 	require.NoError(t, err)
 	log, payloads, logErr := openLog(options.FS, options.getPath(logName), stored.LogSalt)
@@ -92,21 +97,26 @@ func openUntilFault(options Options, failAt int64) (isComplete bool) {
 	return err == nil
 }
 
-// Only an in-memory file system can lose unsynced writes, and only a real one has fingerprints.
 func TestFormat2MigrationSurvivesCrashAtEveryOperation(t *testing.T) {
 	t.Parallel()
+	crashMigrationAtEveryOperation(t, "format2.zip", requireFormat2Content)
+}
+
+// Only an in-memory file system can lose unsynced writes, and only a real one has fingerprints.
+func crashMigrationAtEveryOperation(t *testing.T, fixtureName string, requireContent func(t *testing.T, options Options, isLost bool)) {
+	t.Helper()
 	random := rand.New(rand.NewPCG(3, 3))
 	for failAt, isComplete := int64(0), false; !isComplete; failAt++ {
 		memory := vfs.NewCrashableMem()
 		onDisk := Options{Directory: t.TempDir(), Station: testStation, FS: vfs.Default}
 		isComplete = true
 		for _, options := range []Options{makeOptions(memory), onDisk} {
-			installFormat2(t, &options)
+			installFixture(t, &options, fixtureName)
 			isComplete = openUntilFault(options, failAt) && isComplete
 		}
-		requireFormat2Content(t, onDisk, false)
+		requireContent(t, onDisk, false)
 		for _, percent := range []int{0, 50} {
-			requireFormat2Content(t, makeOptions(memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})), false)
+			requireContent(t, makeOptions(memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})), false)
 		}
 	}
 }

@@ -76,19 +76,26 @@ func recoverFormat1State(options *Options, salt uint32) (*workingSet, error) {
 	return working, nil
 }
 
-// migrateFormat2 completes the index of tags, and replaces the identity file so that an earlier build refuses the
-// directory. A record of format 2 is valid in format 3. A checkpoint first saves the new file's fingerprint.
-func (s *Store) migrateFormat2() error {
+// migrateInPlace upgrades formats 2 and 3, whose records and log frames are valid in the current format. It completes
+// the index of tags, and replaces the identity file so that an earlier build refuses the directory. A checkpoint first
+// saves the new file's fingerprint.
+func (s *Store) migrateInPlace() error {
 	options, fs := &s.options, s.options.FS
 	stored, err := readIdentity(fs, options.Directory, options.Station)
 	if err != nil || stored.Format == FormatVersion {
 		return err
 	}
+	previousFormat := stored.Format
 	stored.Format = FormatVersion
 	syncDirectory := func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) }
 	if err := runSteps(
 		func() error { return s.connectArchive(openWritableArchive) },
-		func() error { return s.archive.indexFormat2Tags() },
+		func() error {
+			if previousFormat > 2 {
+				return nil
+			}
+			return s.archive.indexFormat2Tags()
+		},
 		s.makeArchiveReadOnly,
 		s.detectDiskLoss,
 		func() error { return writeIdentity(options, migratedIdentityName, stored) },
@@ -105,8 +112,8 @@ func (s *Store) migrateFormat2() error {
 			return err
 		},
 	); err != nil {
-		return fmt.Errorf("migrate from disk format 2: %w", err)
+		return fmt.Errorf("migrate from disk format %d: %w", previousFormat, err)
 	}
-	options.Logger.Info("migrated the data directory", "from_format", 2, "to_format", FormatVersion)
+	options.Logger.Info("migrated the data directory", "from_format", previousFormat, "to_format", FormatVersion)
 	return nil
 }

@@ -52,6 +52,19 @@ func (c fieldCodec) codeRecord(record *decision.Record) {
 		record.Spec.KeyScope = inferFormat2KeyScope(&record.Spec)
 		return
 	}
+	c.codeFormat3Fields(record)
+	if c.IsDecoding() && !c.HasInput() {
+		return // A record of format 3 ends here.
+	}
+	c.codeFormat4Fields(record)
+}
+
+// codeFormat4Fields codes the fields that are zero in a record of an earlier format.
+func (c fieldCodec) codeFormat4Fields(_ *decision.Record) {
+}
+
+// codeFormat3Fields is released and must not change.
+func (c fieldCodec) codeFormat3Fields(record *decision.Record) {
 	record.Spec.CodeTagFields(c.Coder)
 	c.codeDuration(&record.Spec.CutoffSpan)
 	c.codeDuration(&record.FirstCutoff)

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *Store) recoverState() (decision.Recovered, error) {
-	if err := runSteps(s.recoverLog, s.migrateFormat2, s.recoverArchive, s.recoverNames, s.detectDiskLoss); err != nil {
+	if err := runSteps(s.recoverLog, s.migrateInPlace, s.recoverArchive, s.recoverNames, s.detectDiskLoss); err != nil {
 		return decision.Recovered{}, err
 	}
 	working := s.working
@@ -103,7 +103,7 @@ func (s *Store) detectDiskLoss() error {
 	if err := errors.Join(currentErr, migratedErr, archiveErr); err != nil {
 		return err
 	}
-	// This file exists only if migrateFormat2 was interrupted. After an error the fingerprint matches no other.
+	// This file exists only if migrateInPlace was interrupted. After an error the fingerprint matches no other.
 	interrupted, _ := readFingerprint(&s.options, migratedIdentityName, segmentNames, omitChangeTime)
 	if s.log.isTailDamaged {
 		logDamagedTail(s.options.Logger, s.working.sequence)

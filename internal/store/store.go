@@ -24,7 +24,7 @@ import (
 )
 
 // FormatVersion is the version of the data directory that this build writes. Open migrates earlier ones.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // maxUnarchivedRecords bounds the working set while the archive cannot be written.
 const maxUnarchivedRecords = 16_384

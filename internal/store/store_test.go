@@ -74,7 +74,7 @@ func TestOpenRefusesDirectory(t *testing.T) {
 		message  string
 	}{
 		"other station":    {func(o *Options) error { o.Station++; return nil }, ErrWrongStation, "ID 3, and this station has ID 4"},
-		"later format":     {replaceIdentity(`{"format":4,"station_id":"a"}`), ErrUnknownFormat, "version 4: this build reads versions 1 to 3"},
+		"later format":     {replaceIdentity(`{"format":5,"station_id":"a"}`), ErrUnknownFormat, "version 5: this build reads versions 1 to 4"},
 		"empty identity":   {replaceIdentity(""), ErrCorrupt, identityName},
 		"missing identity": {removeFile(identityName), ErrCorrupt, identityName},
 		"missing segment":  {removeFile("log/0.wal"), ErrCorrupt, "0.wal"},
