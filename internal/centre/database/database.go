@@ -153,7 +153,7 @@ func (d *Database) loadState() error {
 		d.stations[parseStationKey(key)] = station
 		return err
 	})
-	return errors.Join(err, d.countAlarms(), d.loadTimers(), d.loadStationAlarms(), d.loadNames())
+	return errors.Join(err, d.backfillTagIndex(), d.countAlarms(), d.loadTimers(), d.loadStationAlarms(), d.loadNames())
 }
 
 func (d *Database) countAlarms() error {

@@ -16,6 +16,10 @@ const (
 	summaryPrefix = 'd'
 	// namePrefix + station + Unix milliseconds maps to the name that the station had from then on.
 	namePrefix = 'f'
+	// tagPrefix + day + tag + ID is the index by tag. With the day first, retention deletes one range.
+	tagPrefix = 'g'
+	// tagIndexKey maps to the header from when the index by tag was built.
+	tagIndexKey = 'G'
 	// headerKey maps to the header.
 	headerKey = 'h'
 	// openingPrefix + idempotency key maps to an Opening.

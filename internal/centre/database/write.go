@@ -77,6 +77,9 @@ func updateIndexes(batch *pebble.Batch, c Change, alarmCounts *[AlarmTypeCount]i
 			_ = batch.Set(makeMemberKey(createdAt/dayMilliseconds, station, createdAt%dayMilliseconds), nil, nil)
 		}
 	}
+	if c.Before.Spec == nil && c.After.Spec != nil {
+		addTagKeys(batch, c.After.Spec)
+	}
 	before, after := listIndexPrefixes(c.Before), listIndexPrefixes(c.After)
 	for _, prefix := range slices.Concat(before, after) {
 		countChange := 1
@@ -199,6 +202,7 @@ func (d *Database) DeleteBefore(limit time.Time) error {
 			_ = batch.DeleteRange(prefix, makeKey(prefix, first), nil)
 		}
 		_ = batch.DeleteRange([]byte{memberPrefix}, makeDayPrefix(day), nil)
+		_ = batch.DeleteRange([]byte{tagPrefix}, makeTagDayPrefix(day), nil)
 		_ = batch.DeleteRange([]byte{historyPrefix}, makeHistoryPrefix(first.CreatedAt(), 0), nil)
 		return batch.Set([]byte{headerKey}, encodeValue(&next), nil)
 	})

@@ -1,0 +1,76 @@
+package database
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+// maxBackfilledDecisions is about a day's, and takes a few seconds to read. Older summaries from before the tag
+// index enter it only if they have an open alarm. The others are still found by their ID in retry_of.
+const maxBackfilledDecisions = 1 << 20
+
+func makeTagDayPrefix(day int64) []byte {
+	return binary.BigEndian.AppendUint32([]byte{tagPrefix}, uint32(day))
+}
+
+func addTagKeys(batch *pebble.Batch, spec *decision.Spec) {
+	for _, tag := range spec.ListTags() {
+		prefix := append(makeTagDayPrefix(spec.ID.CreatedAt().UnixMilli()/dayMilliseconds), tag[:]...)
+		_ = batch.Set(makeKey(prefix, spec.ID), nil, nil)
+	}
+}
+
+// ListTagged returns the decisions with tag among their Spec.ListTags, oldest first. It seeks twice for each day of history.
+func (d *Database) ListTagged(tag decision.Tag) (summaries []*Summary, err error) {
+	err = d.useIterator(func(iterator *pebble.Iterator) error {
+		iterator.SetBounds([]byte{tagPrefix}, findUpperBound([]byte{tagPrefix}))
+		for isValid := iterator.First(); isValid; {
+			day := int64(binary.BigEndian.Uint32(iterator.Key()[1:]))
+			prefix := append(makeTagDayPrefix(day), tag[:]...)
+			for isValid = iterator.SeekGE(prefix); isValid && bytes.HasPrefix(iterator.Key(), prefix); isValid = iterator.Next() {
+				summary, err := d.FindSummary(parseID(iterator.Key()))
+				if err != nil {
+					return err
+				}
+				if summary != nil && summary.Spec != nil {
+					summaries = append(summaries, summary)
+				}
+			}
+			// A seek clears the iterator's error.
+			isValid = iterator.Error() == nil && iterator.SeekGE(makeTagDayPrefix(day+1))
+		}
+		return iterator.Error()
+	})
+	return summaries, err
+}
+
+// backfillTagIndex runs once for each database, in one atomic write.
+func (d *Database) backfillTagIndex() error {
+	if isBuilt, err := d.readValue([]byte{tagIndexKey}, &header{}); isBuilt || err != nil {
+		return err
+	}
+	return d.writeBatch(func(batch *pebble.Batch) error {
+		addSummary := func(summary *Summary, err error) error {
+			if err == nil && summary != nil && summary.Spec != nil {
+				addTagKeys(batch, summary.Spec)
+			}
+			return err
+		}
+		visitedCount := 0
+		visitSummary := func(key, value []byte) error {
+			if visitedCount++; visitedCount > maxBackfilledDecisions {
+				return errStop
+			}
+			return addSummary(decodeSummary(key, value))
+		}
+		return errors.Join(
+			d.scanPrefix([]byte{alarmPrefix}, func(key, _ []byte) error { return addSummary(d.FindSummary(parseID(key))) }),
+			d.scanRange([]byte{summaryPrefix}, findUpperBound([]byte{summaryPrefix}), true, visitSummary),
+			batch.Set([]byte{tagIndexKey}, encodeValue(&d.header), nil))
+	})
+}

@@ -1,0 +1,38 @@
+package database
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestListTaggedSpansDaysBackfillAndRetention(t *testing.T) {
+	d, first := openInMemory(t), newSpec(benchmarkStart, 1, 1, 2)
+	retry := newSpec(benchmarkStart.AddDate(0, 0, 3), 2, 2, 3)
+	retry.SetRetryOf(first)
+	for _, spec := range []*decision.Spec{first, newSpec(benchmarkStart.AddDate(0, 0, 1), 3, 1, 2), retry} {
+		addEntry(t, d, 2, &feed.Entry{ID: spec.ID})
+		addEntry(t, d, 2, &feed.Entry{ID: spec.ID, Spec: spec})
+	}
+	listIDs := func() (ids []decision.ID) {
+		summaries, err := d.ListTagged(first.GetOwnTag())
+		require.NoError(t, err)
+		for _, summary := range summaries {
+			ids = append(ids, summary.ID)
+		}
+		return ids
+	}
+	require.Equal(t, "attempts", listIDs(), []decision.ID{first.ID, retry.ID})
+	for _, prefix := range []byte{tagPrefix, tagIndexKey} {
+		require.NoError(t, d.db.DeleteRange([]byte{prefix}, []byte{prefix + 1}, pebble.Sync))
+	}
+	require.Equal(t, "attempts without the index", len(listIDs()), 0)
+	require.NoError(t, d.loadState())
+	require.Equal(t, "attempts after the backfill", listIDs(), []decision.ID{first.ID, retry.ID})
+	require.NoError(t, d.DeleteBefore(benchmarkStart.AddDate(0, 0, 2)))
+	require.Equal(t, "attempts after retention", listIDs(), []decision.ID{retry.ID})
+}
