@@ -118,6 +118,13 @@ type Record struct {
 	IsTimeUnverified bool
 	// HasConflictingResult means that a controller's report was refused, and contradicts Result or Outcome.
 	HasConflictingResult bool
+	// Conflicting is the members that reconciliation has shown to have HasConflictingResult on disk.
+	Conflicting protocol.MemberSet
+	// Abstained is the members without GO whose outcome rests only on what a restart found on their disk, which a
+	// rollback can have lowered. FarBelowThreshold is those of them that found no YES, or a level below K-1.
+	Abstained, FarBelowThreshold protocol.MemberSet
+	// Retries lists attempts of this action that leave this station out, and whose members have asked it to save them.
+	Retries []Attempt
 	// IdempotencyKey and RequestDigest are set at the initiator only, and the key only for KeyScopeInitiator.
 	IdempotencyKey string
 	RequestDigest  uint64

@@ -60,7 +60,19 @@ func (c fieldCodec) codeRecord(record *decision.Record) {
 }
 
 // codeFormat4Fields codes the fields that are zero in a record of an earlier format.
-func (c fieldCodec) codeFormat4Fields(_ *decision.Record) {
+func (c fieldCodec) codeFormat4Fields(record *decision.Record) {
+	c.codeRetryFields(record)
+}
+
+// codeRetryFields takes one byte in the usual record.
+func (c fieldCodec) codeRetryFields(record *decision.Record) {
+	isPresent := record.Conflicting|record.Abstained|record.FarBelowThreshold != 0 || len(record.Retries) > 0
+	if c.Flags(&isPresent); isPresent {
+		c.codeMemberSet(&record.Conflicting)
+		c.codeMemberSet(&record.Abstained)
+		c.codeMemberSet(&record.FarBelowThreshold)
+		codec.Slice(c.Coder, &record.Retries, decision.MaxRegisteredRetries, func(retry *decision.Attempt) { retry.Code(c.Coder) })
+	}
 }
 
 // codeFormat3Fields is released and must not change.
