@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"math"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -9,15 +11,46 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 )
 
-// ReadSystemClock reads the real clocks. Mono is CLOCK_BOOTTIME: Go's own monotonic clock stops
-// during a suspend, after which a station would execute long after the window.
-func ReadSystemClock() clock.Now { return readClockPair(time.Now, readBootTime) }
+var systemOscillator = newOscillatorClock(func() time.Duration { return readKernelClock(unix.CLOCK_MONOTONIC_RAW) }, readBootTime,
+	func() time.Duration { return time.Duration(readMonotonicNanoseconds()) })
 
-func readBootTime() time.Duration {
-	var sinceBoot unix.Timespec
+// ReadSystemClock reads the real clocks. All processes of one boot read the same Mono.
+func ReadSystemClock() clock.Now { return readClockPair(time.Now, systemOscillator.readTime) }
+
+// oscillatorClock is CLOCK_MONOTONIC_RAW plus the time in suspend. A time daemon slews every other clock, by up to a
+// tenth. Without the time in suspend, a station would execute long after the window.
+type oscillatorClock struct {
+	readRaw, readBoot, readMonotonic func() time.Duration
+
+	mutex         sync.Mutex
+	suspendedTime time.Duration
+}
+
+func newOscillatorClock(readRaw, readBoot, readMonotonic func() time.Duration) *oscillatorClock {
+	return &oscillatorClock{readRaw: readRaw, readBoot: readBoot, readMonotonic: readMonotonic, suspendedTime: math.MinInt64}
+}
+
+func (c *oscillatorClock) readTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// In this order the time between the two readings only lowers the difference, so its maximum is the best estimate.
+	sinceBoot := c.readBoot()
+	c.suspendedTime = max(c.suspendedTime, sinceBoot-c.readMonotonic())
+	return c.readRaw() + c.suspendedTime
+}
+
+// readMonotonicNanoseconds reads CLOCK_MONOTONIC without a system call. The time package hides its origin.
+//
+//go:linkname readMonotonicNanoseconds runtime.nanotime
+func readMonotonicNanoseconds() int64
+
+func readBootTime() time.Duration { return readKernelClock(unix.CLOCK_BOOTTIME) }
+
+func readKernelClock(clockID uintptr) time.Duration {
+	var value unix.Timespec
 	// unix.ClockGettime would wake the runtime's monitor thread. The call cannot fail or block.
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&sinceBoot)), 0)
-	return time.Duration(sinceBoot.Nano())
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clockID, uintptr(unsafe.Pointer(&value)), 0)
+	return time.Duration(value.Nano())
 }
 
 // readClockPair reads both clocks at the same moment. A preemption between the two would shift every

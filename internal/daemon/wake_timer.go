@@ -16,6 +16,19 @@ import (
 // timerResolution is the step to which expiry times are rounded up, so that close ones share a wakeup.
 const timerResolution = time.Millisecond
 
+// maxExactDelay is the longest delay that the timer waits for in one step. A slew can prolong it by a tenth.
+const maxExactDelay = 100 * time.Millisecond
+
+// getTimerDelay returns the delay to set for an expiry in remaining. The kernel has no timer on an unslewed clock, so a
+// long wait ends early by more than the fastest slew, and the caller sets the rest.
+func getTimerDelay(remaining time.Duration) time.Duration {
+	if remaining > maxExactDelay {
+		remaining -= remaining / 8
+	}
+	// The bound keeps the seconds within 32 bits.
+	return min(max(remaining, 1), day)
+}
+
 // wakeTimer is a timerfd. Unlike a Go timer it counts a suspend, and does not wake the runtime's
 // monitor thread at each expiry.
 type wakeTimer struct {
@@ -44,8 +57,7 @@ func (t *wakeTimer) setExpiry(now, at time.Duration) {
 		if at > now {
 			at = (at + timerResolution - 1).Truncate(timerResolution)
 		}
-		// The bound keeps the seconds within 32 bits.
-		setting.Value = unix.NsecToTimespec(int64(min(max(at-now, 1), day)))
+		setting.Value = unix.NsecToTimespec(int64(getTimerDelay(at - now)))
 	}
 	if at != t.expiresAt {
 		t.expiresAt = at
