@@ -17,6 +17,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 )
@@ -40,6 +41,8 @@ type Client struct {
 	baseURL    string
 	token      string
 	httpClient *http.Client
+	// hasInterlocks marks the client's streams and votes with interlockHeader.
+	hasInterlocks atomic.Bool
 }
 
 // New validates config. It does not connect.

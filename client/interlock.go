@@ -21,6 +21,8 @@ const (
 	// voteMargin is the time before vote_by that is kept for the check, the save and the vote.
 	voteMargin   = 100 * time.Millisecond
 	maxNoteBytes = 120
+
+	interlockHeader = "Gonogo-Interlock"
 )
 
 // TruncateNote shortens text to the longest note that a station accepts.
@@ -53,12 +55,16 @@ type Interlocks struct {
 
 // NewInterlocks starts from holders, which maps names of equipment to decision IDs. save must make its argument
 // durable for the next start, and must not call the Interlocks.
+//
+// From then on, while a controller stream of c is connected, the station acts on a YES only once c has cast it too.
 func (c *Client) NewInterlocks(holders map[string]string, save func(holders map[string]string) error) *Interlocks {
+	c.hasInterlocks.Store(true)
 	return &Interlocks{client: c, save: save, holders: maps.Clone(holders), changed: make(chan struct{})}
 }
 
 // Vote answers a proposal. It reserves equipment, calls check, and votes YES if both succeed. Otherwise it votes NO,
-// or cancels a YES from the opening request, and returns the note that it gave. A test reserves nothing.
+// or cancels a YES from the opening request or an operator, and returns the note that it gave. Call it for every
+// proposal, also one that has a vote. A test reserves nothing.
 //
 // If proposal precedes the decision that holds the equipment, Vote cancels that one or, if it is too late, waits for
 // another member's veto. It also waits for the confirmation of a holder that has executed. So call it from a goroutine
@@ -82,6 +88,10 @@ func (l *Interlocks) Vote(ctx context.Context, proposal Decision, equipment []st
 		current, err = l.client.Cancel(ctx, proposal.ID, refusal)
 	default:
 		current, err = l.client.VoteWithNote(ctx, proposal.ID, VoteNo, refusal)
+		if GetErrorCode(err) == CodeConflict {
+			// Another client has voted YES since the proposal.
+			current, err = l.client.Cancel(ctx, proposal.ID, refusal)
+		}
 	}
 	if err != nil {
 		// A YES may still have been saved, so the equipment stays reserved.
@@ -171,15 +181,23 @@ func (l *Interlocks) tryAcquire(id string, equipment []string) error {
 
 // acquireEquipment cannot deadlock across stations: after the grace time, only the earlier of two undecided actions waits.
 func (l *Interlocks) acquireEquipment(ctx context.Context, proposal Decision, equipment []string, check func(context.Context) error) error {
+	var conflict *conflictError
+	if err := l.tryAcquire(proposal.ID, equipment); !errors.As(err, &conflict) {
+		return err
+	}
+	// vote_by is on the station's wall clock, and this machine's may differ.
 	startedAt := time.Now()
-	timeoutAt := startedAt.Add(min(time.Until(proposal.VoteBy)-voteMargin, maxInterlockWait))
+	stationClock, err := l.client.ReadClock(ctx)
+	if err != nil {
+		return err
+	}
+	timeoutAt := startedAt.Add(min(proposal.VoteBy.Sub(stationClock.Time)-voteMargin, maxInterlockWait))
 	for {
-		var conflict *conflictError
 		if err := l.tryAcquire(proposal.ID, equipment); !errors.As(err, &conflict) {
 			return err
 		}
 		holder, err := l.client.Get(ctx, conflict.holderID, 0)
-		graceEnd := startedAt.Add(getGraceTime(proposal, holder, startedAt))
+		graceEnd := startedAt.Add(getGraceTime(proposal, holder, stationClock.Time))
 		isInGrace := time.Now().Before(graceEnd)
 		if err == nil && !isInGrace && holder.Outcome == OutcomePending && proposal.Precedes(holder) {
 			holder, err = l.cancelHolder(ctx, proposal, holder, check)
@@ -240,7 +258,7 @@ func (l *Interlocks) cancelHolder(ctx context.Context, proposal, holder Decision
 func shouldWait(proposal, holder Decision) bool {
 	switch {
 	case proposal.Vote == VoteYes:
-		// The opening request has voted, so the time to cancel is running out.
+		// The opening request has voted, so the group expects no further delay from this station.
 		return false
 	case holder.Outcome == OutcomePending:
 		// A retry can overtake the end of the attempt before it.

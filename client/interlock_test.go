@@ -13,6 +13,9 @@ import (
 	"time"
 )
 
+// stationClockOffset is the difference between the wall clocks of the station and of the controller.
+const stationClockOffset = -time.Hour
+
 // votingStation is an http.RoundTripper that answers the calls of Interlocks.
 type votingStation struct {
 	mutex       sync.Mutex
@@ -26,6 +29,10 @@ func (s *votingStation) RoundTrip(request *http.Request) (*http.Response, error)
 	defer s.mutex.Unlock()
 	id, operation, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/v1/decisions/"), "/")
 	decision, response := s.decisions[id], httptest.NewRecorder()
+	if request.URL.Path == "/v1/clock" {
+		err := json.NewEncoder(response).Encode(ClockReading{Time: time.Now().Add(stationClockOffset)})
+		return response.Result(), err
+	}
 	if operation == "cancel" && s.isCommitted {
 		response.WriteHeader(http.StatusConflict)
 		err := json.NewEncoder(response).Encode(Error{Code: CodeTooLate})
@@ -78,7 +85,7 @@ func TestVoteOnHeldEquipment(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				proposal, start := test.proposal, time.Now()
-				proposal.Outcome, proposal.VoteBy, test.holder.ID, test.next.ID = OutcomePending, start.Add(time.Minute), "b", "b"
+				proposal.Outcome, proposal.VoteBy, test.holder.ID, test.next.ID = OutcomePending, start.Add(stationClockOffset+time.Minute), "b", "b"
 				station := &votingStation{decisions: map[string]Decision{"b": test.holder, proposal.ID: proposal}, isCommitted: test.isCommitted}
 				c := &Client{baseURL: "http://127.0.0.1", httpClient: &http.Client{Transport: station}}
 				interlocks := c.NewInterlocks(map[string]string{"Q2": "b"}, func(map[string]string) error { return test.saveErr })

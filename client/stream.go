@@ -22,7 +22,10 @@ const (
 	maxReconnectDelay = 250 * time.Millisecond
 )
 
-var errIdle = fmt.Errorf("no event or keepalive for %v", idleTimeout)
+var (
+	errIdle          = fmt.Errorf("no event or keepalive for %v", idleTimeout)
+	errLivenessCheck = errors.New("the liveness check failed")
+)
 
 // StreamState lets a new Stream continue where an earlier one stopped. Store it as JSON.
 type StreamState struct {
@@ -39,6 +42,9 @@ type StreamOptions struct {
 	State StreamState
 	// OnDisconnect, if set, is called from Next each time that a connection or an attempt fails.
 	OnDisconnect func(error)
+	// CheckLiveness, if set, is called from Next before each heartbeat is answered. While it blocks, the
+	// controller counts as hung. Next returns its error.
+	CheckLiveness func(context.Context) error
 	// Now replaces time.Now as the wall clock, which judges only an execute that has no ValidFor.
 	Now func() time.Time
 }
@@ -56,6 +62,7 @@ type Stream struct {
 	cursor     string
 	recent     recentIDs
 	executes   executeLog
+	probe      clockProbe
 }
 
 type streamConnection struct {
@@ -98,10 +105,9 @@ func (s *Stream) Connect() error {
 		cancel(nil)
 		return err
 	}
-	connectedAt := time.Now()
 	s.connection = &streamConnection{
 		body: body, reader: newSSEReader(body), ctx: ctx, cancel: cancel, idleTimer: idleTimer, heartbeats: s.client.startHeartbeatSender(ctx),
-		clock: streamClock{requestedAt: requestedAt, connectedAt: connectedAt, startedAt: connectedAt},
+		clock: newStreamClock(requestedAt, time.Now()),
 	}
 	return nil
 }
@@ -122,7 +128,7 @@ func (s *Stream) Next() (Event, error) {
 		if s.ctx.Err() != nil {
 			break
 		}
-		if isPermanent(err) {
+		if isPermanent(err) || errors.Is(err, errLivenessCheck) {
 			return Event{}, err
 		}
 		if s.options.OnDisconnect != nil {
@@ -168,11 +174,16 @@ func (s *Stream) readEvent() (Event, error) {
 			}
 			return Event{}, &TransportError{err}
 		}
+		sentAt := s.connection.clock.recordMessage(message.elapsed, time.Now())
+		if message.eventType == HeartbeatEvent && s.options.CheckLiveness != nil {
+			if err := s.options.CheckLiveness(s.ctx); err != nil {
+				return Event{}, fmt.Errorf("%w: %w", errLivenessCheck, err)
+			}
+		}
 		event, err := s.connection.decodeMessage(message)
 		if err != nil {
 			return Event{}, &TransportError{fmt.Errorf("decode event: %w", err)}
 		}
-		sentAt := s.connection.clock.recordMessage(message.elapsed, time.Now())
 		if event.ValidFor > 0 {
 			event.ExpiresAt = sentAt.Add(time.Duration(event.ValidFor))
 		}
@@ -212,7 +223,12 @@ func (s *Stream) acceptEvent(event *Event) bool {
 	if !s.executes.add(event.ID, event.ExpiresAt, now) {
 		return false
 	}
-	if now.After(event.ExpiresAt) {
+	if event.SentAt != nil {
+		if confirmedEnd := s.confirmWindow(event); confirmedEnd.Before(event.ExpiresAt) {
+			event.ExpiresAt = confirmedEnd
+		}
+	}
+	if time.Now().After(event.ExpiresAt) {
 		event.Type, event.ID = EventExecuteExpired, event.Decision.ID+"."+string(EventExecuteExpired)
 	}
 	return true

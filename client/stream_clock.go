@@ -1,30 +1,56 @@
 package client
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// driftDivisor allows the two monotonic clocks to differ in rate by 1/1,000: twice NTP's limit of slewing.
-const driftDivisor = 1000
+const (
+	// driftDivisor allows the two monotonic clocks to differ in rate by 1/1,000: twice NTP's limit of slewing.
+	driftDivisor = 1000
+	// streamClockMemory is the station time for which a message is evidence. It covers the last 2 s before an
+	// execution, in which a station cannot detect its own pause. The station itself corrects for an earlier one.
+	streamClockMemory = 2 * time.Second
+	// streamClockResolution bounds the number of samples.
+	streamClockResolution = 100 * time.Millisecond
+)
 
 // streamClock maps the station's time since the start of a stream to this process's monotonic clock.
 // It shows how long an execute has waited in buffers, without reading either wall clock.
 type streamClock struct {
 	// The stream started between requestedAt and connectedAt.
 	requestedAt, connectedAt time.Time
-	// startedAt is the latest start that the messages so far allow, as of the station's time lastElapsed.
-	startedAt   time.Time
-	lastElapsed time.Duration
+	// samples holds those of the last streamClockMemory and one more, oldest first.
+	samples []streamSample
+}
+
+// streamSample says that, as of the station's time elapsed, the stream seemed to have started by latestStart.
+type streamSample struct {
+	elapsed     time.Duration
+	latestStart time.Time
+}
+
+func newStreamClock(requestedAt, connectedAt time.Time) streamClock {
+	return streamClock{requestedAt, connectedAt, []streamSample{{0, connectedAt}}}
 }
 
 // recordMessage takes a message that the station sent at elapsed, and returns the local time of sending.
 func (c *streamClock) recordMessage(elapsed time.Duration, receivedAt time.Time) (sentAt time.Time) {
-	c.startedAt = c.startedAt.Add((elapsed - c.lastElapsed) / driftDivisor)
-	c.lastElapsed = elapsed
-	if latestStart := receivedAt.Add(-elapsed); latestStart.Before(c.startedAt) {
-		c.startedAt = latestStart
+	for len(c.samples) > 1 && c.samples[1].elapsed <= elapsed-streamClockMemory {
+		c.samples = slices.Delete(c.samples, 0, 1)
+	}
+	startedAt := receivedAt.Add(-elapsed)
+	if elapsed >= c.samples[len(c.samples)-1].elapsed+streamClockResolution {
+		c.samples = append(c.samples, streamSample{elapsed, startedAt})
 	}
 	// This process may have been paused while it connected, so connectedAt says nothing of such a message.
 	if earliest := c.requestedAt.Add(elapsed); earliest.Before(c.connectedAt) {
 		return earliest
 	}
-	return c.startedAt.Add(elapsed)
+	for _, sample := range c.samples {
+		if latestStart := sample.latestStart.Add((elapsed - sample.elapsed) / driftDivisor); latestStart.Before(startedAt) {
+			startedAt = latestStart
+		}
+	}
+	return startedAt.Add(elapsed)
 }

@@ -87,6 +87,9 @@ func (c *Client) send(ctx context.Context, request call) (io.ReadCloser, error) 
 	if payload != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}
+	if c.hasInterlocks.Load() {
+		httpRequest.Header.Set(interlockHeader, "true")
+	}
 	if c.token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.token)
 	}

@@ -22,7 +22,9 @@ func newEventsCommand() *cobra.Command {
 
 By default this is an observer: it never receives execute and has no effect on the station.
 With --controller it does receive execute, and the station lets its groups reach GO. Use that
-only if whatever reads the output switches the equipment and then runs "gonogo result".`,
+only if whatever reads the output switches the equipment and then runs "gonogo result".
+A pipe then also gets a heartbeat line every second, and the station holds its groups back
+while those stay unread. So connect the switching program directly, with no filter between.`,
 		Args: cobra.NoArgs,
 	}
 	isController := command.Flags().Bool("controller", false, "receive execute events, as the station's controller")
@@ -36,7 +38,7 @@ only if whatever reads the output switches the equipment and then runs "gonogo r
 			}
 		}}
 		if *isController {
-			options.Role = client.RoleController
+			options.Role, options.CheckLiveness = client.RoleController, station.waitForOutputReader
 		}
 		stream := station.NewStream(ctx, options)
 		defer stream.Close()

@@ -27,7 +27,7 @@ const (
 	ScopeObserve Scope = "observe"
 	// ScopeOperate opens and cancels decisions, and acknowledges alarms.
 	ScopeOperate Scope = "operate"
-	// ScopeControl votes, receives execute and reports results.
+	// ScopeControl votes, cancels at a station, receives execute and reports results.
 	ScopeControl Scope = "control"
 	// ScopeAdminister drains the node.
 	ScopeAdminister Scope = "administer"

@@ -11,15 +11,17 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
+const cancelOperation = "cancel"
+
 var publicPaths = map[string]bool{"/healthz": true, "/readyz": true, "/openapi.json": true}
 
 // scopeByOperation has every operation that is not public. An own vote in open, and the controller
 // role in events, need access.ScopeControl as well.
 var scopeByOperation = map[string]access.Scope{
 	"list": access.ScopeObserve, "get": access.ScopeObserve, "inspect": access.ScopeObserve, "plan": access.ScopeObserve,
-	"export": access.ScopeObserve, "events": access.ScopeObserve, "status": access.ScopeObserve, "token": access.ScopeObserve,
+	"export": access.ScopeObserve, "events": access.ScopeObserve, "status": access.ScopeObserve, "token": access.ScopeObserve, "clock": access.ScopeObserve,
 	"stations": access.ScopeObserve, "alarms": access.ScopeObserve, "alarm-history": access.ScopeObserve, "decision-alarms": access.ScopeObserve,
-	"open": access.ScopeOperate, "cancel": access.ScopeOperate, "acknowledge": access.ScopeOperate, "resolve": access.ScopeOperate,
+	"open": access.ScopeOperate, cancelOperation: access.ScopeOperate, "acknowledge": access.ScopeOperate, "resolve": access.ScopeOperate,
 	"vote": access.ScopeControl, "result": access.ScopeControl, "heartbeat": access.ScopeControl,
 	"drain": access.ScopeAdminister,
 }
@@ -70,6 +72,12 @@ func (s *server) requireScope(ctx context.Context, scope access.Scope, purpose s
 	}
 	s.Guard.RecordRefusal(ctx, from.grant, append(from.describeRequest(), "missing_scope", scope)...)
 	return decision.NewError(decision.ErrorCode(client.CodeForbidden), "", "%s needs the scope %s, and token %q has only %v", purpose, scope, from.grant.Name, from.grant.Scopes)
+}
+
+// isControllerCancellation lets a station's controller withdraw its YES from an action that has become unsafe.
+func (s *server) isControllerCancellation(ctx context.Context, operationID string) bool {
+	_, isStation := s.Backend.(Executor)
+	return isStation && operationID == cancelOperation && getCaller(ctx).grant.HasScope(access.ScopeControl)
 }
 
 func (s *server) describeToken(ctx context.Context, _ *struct{}) (*response[client.Token], error) {

@@ -38,7 +38,7 @@ func TestEachScopePermitsOnlyItsOperations(t *testing.T) {
 			{http.MethodPost, "/v1/decisions", `{"members":["east"],"action":"a"}`, everyone[1:2]},
 			{http.MethodPost, "/v1/decisions", `{"members":["east"],"action":"a","vote":"yes","test":true}`, everyone[1:2]},
 			{http.MethodPost, "/v1/decisions", `{"members":["east"],"action":"a","vote":"yes"}`, nil},
-			{http.MethodPost, path + "/cancel", `{}`, everyone[1:2]},
+			{http.MethodPost, path + "/cancel", `{}`, everyone[1:3]},
 			{http.MethodPost, path + "/vote", `{"vote":"yes"}`, everyone[2:3]},
 			{http.MethodPost, path + "/result", `{"result":"switched"}`, everyone[2:3]},
 			{http.MethodPost, "/v1/drain", "", everyone[3:]},
@@ -66,10 +66,14 @@ func TestControllerStreamNeedsItsScopeAndEndsOnRevocation(t *testing.T) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+station.Address+path, nil)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", grantScope(t, station, access.ScopeControl))
+	request.Header.Set("Gonogo-Heartbeat", "true")
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, "status", response.StatusCode, http.StatusOK)
 	station.Guard.SetTokens(nil)
-	require.WaitUntil(t, "the stream has ended", func() bool { return station.Hub.CountListeners("controller") == 0 })
+	require.WaitUntil(t, "the stream has ended", func() bool {
+		_, err := response.Body.Read(make([]byte, 4096))
+		return err != nil && station.Hub.CountListeners("controller") == 0
+	})
 }

@@ -42,6 +42,8 @@ type Backend interface {
 
 // Executor is the part of a Backend that a station has and a control centre lacks.
 type Executor interface {
+	// ApproveVote calls Engine.ApproveVote.
+	ApproveVote(ctx context.Context, id decision.ID) error
 	// HandOverExecute calls write if the execution window is open, with the end of the window on the
 	// monotonic clock, and returns its error. The decision counts as executed only if write succeeds.
 	HandOverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error

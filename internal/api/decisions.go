@@ -22,6 +22,7 @@ type openInput struct{ Body client.OpenRequest }
 type planInput struct{ Body client.PlanRequest }
 
 type voteInput struct {
+	InterlockInput
 	ID   string `path:"id"`
 	Body client.VoteRequest
 }
@@ -75,6 +76,11 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 
 func (s *server) castVote(ctx context.Context, input *voteInput) (*response[client.Decision], error) {
 	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+		if executor, isStation := s.Backend.(Executor); isStation && input.HasInterlock && input.Body.Vote == client.VoteYes {
+			if err := executor.ApproveVote(ctx, id); err != nil {
+				return decision.View{}, err
+			}
+		}
 		return s.Backend.Vote(ctx, id, protocol.Vote(input.Body.Vote), input.Body.Note)
 	})
 }

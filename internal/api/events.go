@@ -31,11 +31,17 @@ var (
 	errWindowClosed   = errors.New("the execution window closed before execute was written")
 )
 
+// InterlockInput is exported because huma ignores the fields of an unexported embedded struct.
+type InterlockInput struct {
+	HasInterlock bool `header:"Gonogo-Interlock" doc:"While a controller with this header is connected, the station acts only on a yes that was also cast with it."`
+}
+
 type eventsInput struct {
+	InterlockInput
 	Role        client.Role `query:"role" enum:"observer,controller" default:"observer" doc:"Only a controller receives execute. A station lets its group reach GO only while one is connected."`
 	Cursor      string      `query:"cursor" doc:"The last id line received. Without one, the stream starts with the events that need action now."`
 	LastEventID string      `header:"Last-Event-ID" doc:"Overrides cursor."`
-	Heartbeat   bool        `header:"Gonogo-Heartbeat" doc:"For a controller: the stream has a heartbeat event every second, and counts as connected only while the controller answers them."`
+	Heartbeat   bool        `header:"Gonogo-Heartbeat" doc:"Required of a controller: the stream has a heartbeat event every second, and counts as connected only while the controller answers them."`
 }
 
 // eventStream serves one listener.
@@ -61,6 +67,9 @@ func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.St
 			return nil, err
 		} else if !isStation {
 			return nil, decision.NewError(decision.CodeInvalid, "role", "a control centre never sends execute; connect the controller to its station")
+		} else if !input.Heartbeat {
+			return nil, decision.NewError(decision.CodeInvalid, "Gonogo-Heartbeat",
+				`a controller must send the header "Gonogo-Heartbeat: true", and POST the data of each heartbeat event to /v1/heartbeat`)
 		}
 	}
 	from, err := parseCursor(cmp.Or(input.LastEventID, input.Cursor))
@@ -70,10 +79,12 @@ func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.St
 	return newStreamResponse(func(writer http.ResponseWriter, request *http.Request) {
 		ctx, disconnect := context.WithCancel(request.Context())
 		defer disconnect()
-		subscribed, err := s.Hub.subscribe(&listener{
+		added := &listener{
 			id: rand.Text(), role: input.Role, wake: make(chan struct{}, 1), disconnect: disconnect, startedAt: time.Now(),
-			socket: findRawSocket(ctx), hasHeartbeat: input.Heartbeat && input.Role == client.RoleController,
-		}, from)
+			socket: findRawSocket(ctx),
+		}
+		added.hasInterlock.Store(input.HasInterlock && input.Role == client.RoleController)
+		subscribed, err := s.Hub.subscribe(added, from)
 		if err != nil {
 			s.describeError(err).write(writer)
 			return
@@ -111,7 +122,7 @@ func (e *eventStream) run(ctx context.Context, from cursor) error {
 	keepalive := time.NewTicker(client.KeepaliveInterval)
 	defer keepalive.Stop()
 	var heartbeats <-chan time.Time
-	if e.hasHeartbeat {
+	if e.role == client.RoleController {
 		heartbeats = time.Tick(client.HeartbeatInterval)
 	}
 	for checkpointDue, closed := true, false; ; {
@@ -167,6 +178,7 @@ func (e *eventStream) writeBacklog(ctx context.Context) error {
 func (e *eventStream) endCatchUp() { e.catchUp, e.backlogIDs = cursor{}, nil }
 
 // writeBacklogEvent is writeEvent, except that it drops a proposal that is closed to this station's vote.
+// A controller with an interlock also gets those with a YES, which it may not have approved.
 func (e *eventStream) writeBacklogEvent(ctx context.Context, event decision.Event) error {
 	if event.Type == decision.EventProposed {
 		getCtx, cancel := context.WithTimeout(ctx, backendTimeout)
@@ -175,7 +187,9 @@ func (e *eventStream) writeBacklogEvent(ctx context.Context, event decision.Even
 		if decision.GetErrorCode(err) == decision.CodeNotFound {
 			return nil
 		}
-		if err != nil || view.Status != decision.StatusPending || view.Vote != protocol.VoteNone || e.Hub.now().After(getVoteBy(&view.Spec)) {
+		needsVote := view.Vote == protocol.VoteNone && !e.Hub.now().After(getVoteBy(&view.Spec))
+		needsApproval := view.Vote == protocol.VoteYes && e.hasInterlock.Load()
+		if err != nil || view.Status != decision.StatusPending || !needsVote && !needsApproval {
 			return err
 		}
 	}
@@ -229,7 +243,7 @@ func (e *eventStream) sendExecute(ctx context.Context, event decision.Event) err
 	})
 }
 
-// encodeEvent derives valid_for and elapsed from one reading of the clock, so that no pause can move their
+// encodeEvent derives valid_for, sent_at and elapsed from one reading of the clock, so that no pause can move their
 // sum past expiresAt. Only an execute uses expiresAt.
 func (e *eventStream) encodeEvent(event decision.Event, expiresAt time.Time) error {
 	converted := e.getNames(event.View.Spec.ID).convertEvent(&event)
@@ -238,7 +252,7 @@ func (e *eventStream) encodeEvent(event decision.Event, expiresAt time.Time) err
 		if !now.Before(expiresAt) {
 			return errWindowClosed
 		}
-		converted.ValidFor = client.Duration(expiresAt.Sub(now))
+		converted.ValidFor, converted.SentAt = client.Duration(expiresAt.Sub(now)), new(e.Hub.readClock(now))
 	}
 	return e.encodeMessage(now, string(event.Type), converted)
 }

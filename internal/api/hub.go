@@ -26,6 +26,8 @@ type Hub struct {
 	now func() time.Time
 	// startedAt identifies the process to clients. A server can be replaced, as on a token reload.
 	startedAt time.Time
+	// uptimeOrigin is the same moment on the monotonic clock.
+	uptimeOrigin time.Time
 	// epoch distinguishes this process's cursors from those of earlier ones. It is never zero.
 	epoch  uint64
 	closed chan struct{}
@@ -64,8 +66,9 @@ type listener struct {
 	// startedAt is the origin of the elapsed times, from which a client learns the age of an execute.
 	startedAt time.Time
 	// socket is nil if the connection has none.
-	socket       syscall.RawConn
-	hasHeartbeat bool
+	socket syscall.RawConn
+	// hasInterlock means that the controller must approve every YES.
+	hasInterlock atomic.Bool
 	// lastAnswered is the elapsed time of the newest heartbeat that the controller has answered.
 	lastAnswered atomic.Int64
 }
@@ -73,7 +76,7 @@ type listener struct {
 // NewHub returns an empty hub. now is the station's wall clock, and must be safe for concurrent use.
 func NewHub(now func() time.Time) *Hub {
 	return &Hub{
-		now: now, startedAt: now().UTC(), epoch: rand.Uint64() | 1, closed: make(chan struct{}), ringSize: defaultRingSize,
+		now: now, startedAt: now().UTC(), uptimeOrigin: time.Now(), epoch: rand.Uint64() | 1, closed: make(chan struct{}), ringSize: defaultRingSize,
 		actionable: map[decision.ID]*entry{}, waiters: map[decision.ID][]chan struct{}{},
 	}
 }

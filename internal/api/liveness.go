@@ -25,16 +25,28 @@ func (h *Hub) CountListeners(role client.Role) (count int) {
 	return count
 }
 
+// GetControllerState reports whether any controller counts as connected, and whether any has an interlock. It does not block.
+func (h *Hub) GetControllerState() (isConnected, hasInterlock bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, l := range h.listeners {
+		if l.role == client.RoleController && l.isOpen() {
+			isConnected, hasInterlock = isConnected || !l.isOverdue(), hasInterlock || l.hasInterlock.Load()
+		}
+	}
+	return isConnected, hasInterlock
+}
+
 // isOpen asks the kernel, because after a pause of this process the engine can run before the
 // goroutine that reads the end of the connection.
 func (l *listener) isOpen() bool { return l.socket == nil || !isClosedByPeer(l.socket) }
 
 func (l *listener) isOverdue() bool {
-	return l.hasHeartbeat && time.Since(l.startedAt) > time.Duration(l.lastAnswered.Load())+client.HeartbeatTimeout
+	return l.role == client.RoleController && time.Since(l.startedAt) > time.Duration(l.lastAnswered.Load())+client.HeartbeatTimeout
 }
 
 // recordHeartbeat counts from when the heartbeat was sent, since the answer may have waited in a buffer.
-func (h *Hub) recordHeartbeat(heartbeat client.Heartbeat) error {
+func (h *Hub) recordHeartbeat(heartbeat client.Heartbeat, hasInterlock bool) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	index := slices.IndexFunc(h.listeners, func(l *listener) bool { return l.id == heartbeat.Stream })
@@ -45,14 +57,18 @@ func (h *Hub) recordHeartbeat(heartbeat client.Heartbeat) error {
 	if age := client.Duration(time.Since(l.startedAt)); heartbeat.Elapsed < 0 || heartbeat.Elapsed > age {
 		return decision.NewError(decision.CodeInvalid, "elapsed", "%v is outside the range 0s to the stream's age of %v", heartbeat.Elapsed, age)
 	}
+	l.hasInterlock.CompareAndSwap(false, hasInterlock)
 	l.lastAnswered.Store(max(l.lastAnswered.Load(), int64(heartbeat.Elapsed)))
 	return nil
 }
 
-type heartbeatInput struct{ Body client.Heartbeat }
+type heartbeatInput struct {
+	InterlockInput
+	Body client.Heartbeat
+}
 
 func (s *server) answerHeartbeat(_ context.Context, input *heartbeatInput) (*response[probeResult], error) {
-	return &response[probeResult]{probeResult{Status: "ok"}}, s.Hub.recordHeartbeat(input.Body)
+	return &response[probeResult]{probeResult{Status: "ok"}}, s.Hub.recordHeartbeat(input.Body, input.HasInterlock)
 }
 
 // writeHeartbeat also logs when the controller stops or resumes answering.

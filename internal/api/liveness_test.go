@@ -23,13 +23,13 @@ type plainController struct {
 	lines *bufio.Scanner
 }
 
-func connectPlainController(t *testing.T, station *apitest.Station, headerLines string) plainController {
+func connectPlainController(t *testing.T, station *apitest.Station) plainController {
 	t.Helper()
 	connection, err := net.Dial("tcp", station.Address)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
-	fmt.Fprintf(connection, "GET /v1/events?role=controller HTTP/1.0\r\nAuthorization: Bearer %s\r\n%s\r\n", apitest.Token, headerLines)
+	fmt.Fprintf(connection, "GET /v1/events?role=controller HTTP/1.0\r\nAuthorization: Bearer %s\r\nGonogo-Heartbeat: true\r\n\r\n", apitest.Token)
 	controller := plainController{connection, bufio.NewScanner(connection)}
 	controller.readField(t, "id")
 	return controller
@@ -55,25 +55,39 @@ func waitForControllerCount(t *testing.T, station *apitest.Station, expected int
 func TestControllerCountsOnlyWhileItReadsEvents(t *testing.T) {
 	t.Parallel()
 	station := apitest.Start(t)
-	connectPlainController(t, station, "")
+	connectPlainController(t, station)
 	stream := connectStream(t, station, client.StreamOptions{Role: client.RoleController})
-	waitForControllerCount(t, station, 1)
+	waitForControllerCount(t, station, 0)
 	received := make(chan client.Event)
 	go func() {
 		event, _ := stream.Next() // A failure shows in the event's ID.
 		received <- event
 	}()
-	waitForControllerCount(t, station, 2)
+	waitForControllerCount(t, station, 1)
 	view := newDueView(1)
 	station.Store(view, decision.EventExecute)
 	require.Equal(t, "first event after the heartbeats", (<-received).ID, formatEventID(view, "execute"))
+}
+
+func TestControllerWithoutHeartbeatsIsRefused(t *testing.T) {
+	station := apitest.Start(t)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+station.Address+"/v1/events?role=controller", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+apitest.Token)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, "status", response.StatusCode, http.StatusBadRequest)
+	var refusal client.Error
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&refusal))
+	require.ErrorContains(t, &refusal, "Gonogo-Heartbeat: true")
 }
 
 func TestOnlyARecentHeartbeatCounts(t *testing.T) {
 	t.Parallel()
 	station := apitest.Start(t)
 	var stale client.Heartbeat
-	require.NoError(t, json.Unmarshal([]byte(connectPlainController(t, station, "Gonogo-Heartbeat: true\r\n").readField(t, "data")), &stale))
+	require.NoError(t, json.Unmarshal([]byte(connectPlainController(t, station).readField(t, "data")), &stale))
 	time.Sleep(client.HeartbeatTimeout)
 	for heartbeat, expected := range map[client.Heartbeat]int{
 		stale: http.StatusOK, {Stream: "other"}: http.StatusNotFound, {Stream: stale.Stream, Elapsed: client.Duration(time.Hour)}: http.StatusBadRequest,
@@ -87,21 +101,23 @@ func TestOnlyARecentHeartbeatCounts(t *testing.T) {
 
 func TestClosedConnectionIsNoticedBeforeItsHandlerReturns(t *testing.T) {
 	station := apitest.Start(t)
-	controller, view := connectPlainController(t, station, ""), newDueView(1)
+	startedAt := time.Now()
+	controller, view := connectPlainController(t, station), newDueView(1)
 	station.Store(view)
 	station.Update(func(*apitest.Script) { // The lock blocks the handler in HandOverExecute, as a pause would.
 		station.Hub.Publish([]decision.Event{{Type: decision.EventDecided, View: view}, {Type: decision.EventExecute, View: view}})
 		controller.readField(t, "data")
 		controller.Close()
 		waitForControllerCount(t, station, 0)
+		require.Equal(t, "noticed before the heartbeat timeout", time.Since(startedAt) < client.HeartbeatTimeout, true)
 	})
-	connectPlainController(t, station, "").readField(t, "data")
+	connectPlainController(t, station).readField(t, "data")
 	requireConfirmed(t, station, view.Spec.ID)
 }
 
 func TestExecuteIsWrittenOnlyInsideItsWindow(t *testing.T) {
 	station := apitest.Start(t)
-	controller, inside := connectPlainController(t, station, ""), newDueView(1)
+	controller, inside := connectPlainController(t, station), newDueView(1)
 	station.Update(func(script *apitest.Script) { script.WindowEnd = time.Now().Add(time.Hour) })
 	var windowEnds []time.Duration
 	for range 20 {

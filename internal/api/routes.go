@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/access"
 )
 
 // configureHuma sets the options that huma offers only as package variables.
@@ -83,7 +84,7 @@ func (s *server) registerOperations(router huma.API) {
 		Summary: "Cast this station's vote", Description: "Answers once the vote is on disk. The first vote is final.",
 	})
 	register(s, router, s.cancelDecision, huma.Operation{
-		OperationID: "cancel", Method: http.MethodPost, Path: "/v1/decisions/{id}/cancel",
+		OperationID: cancelOperation, Method: http.MethodPost, Path: "/v1/decisions/{id}/cancel",
 		Summary: "Cancel a decision before its commit_at", Description: "Answers once the cancellation is on disk. No member then executes. After commit_at it succeeds only if this station has not started the levels.",
 	})
 	register(s, router, s.reportResult, huma.Operation{
@@ -116,6 +117,9 @@ func (s *server) registerOperations(router huma.API) {
 		OperationID: "heartbeat", Method: http.MethodPost, Path: "/v1/heartbeat",
 		Summary: "Prove that a controller is running", Description: "The body is the data of a heartbeat event, unchanged.",
 	})
+	register(s, router, s.getClock, huma.Operation{
+		OperationID: "clock", Method: http.MethodGet, Path: "/v1/clock", Summary: "Read the station's clocks, to check the age of an execute",
+	})
 	register(s, router, s.getStatus, huma.Operation{
 		OperationID: "status", Method: http.MethodGet, Path: "/v1/status", Summary: "Get the state of the station and its links",
 	})
@@ -143,8 +147,11 @@ func register[I, O any](s *server, router huma.API, handler func(context.Context
 	} else if !isPublic {
 		operation.Security = []map[string][]string{{"token": {string(scope)}}}
 	}
+	if operation.OperationID == cancelOperation {
+		operation.Security = append(operation.Security, map[string][]string{"token": {string(access.ScopeControl)}})
+	}
 	huma.Register(router, operation, func(ctx context.Context, input *I) (*O, error) {
-		if !isPublic {
+		if !isPublic && !s.isControllerCancellation(ctx, operation.OperationID) {
 			if err := s.requireScope(ctx, scope, operation.OperationID); err != nil {
 				return nil, s.describeError(err)
 			}

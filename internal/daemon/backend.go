@@ -123,6 +123,13 @@ func (d *driver) HandOverExecute(ctx context.Context, id decision.ID, write func
 	}))
 }
 
+func (d *driver) ApproveVote(_ context.Context, id decision.ID) error {
+	return d.callEngine(func(now clock.Now) error {
+		d.engine.ApproveVote(now, id)
+		return nil
+	})
+}
+
 // getDiskFault returns why the store cannot write, or nil.
 func (d *driver) getDiskFault() error {
 	if failure := d.store.GetFailure(); failure != nil {

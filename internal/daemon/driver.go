@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/api"
 	"github.com/pelham-grid/gonogo/internal/centre"
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -59,7 +58,9 @@ func (d *driver) callEngine(input func(now clock.Now) error) error {
 	}
 	now := d.readClock()
 	// Counting after the clock is read means that a controller that left before now never counts.
-	d.engine.SetControllerConnected(now, d.hub.CountListeners(client.RoleController) > 0)
+	isControllerConnected, hasInterlock := d.hub.GetControllerState()
+	d.engine.SetControllerConnected(now, isControllerConnected)
+	d.engine.SetApprovalRequired(hasInterlock)
 	err := input(now)
 
 	output := d.engine.Advance(now)

@@ -77,7 +77,7 @@ func (m *membership) findWithholdReason(now clock.Now) (reason decision.Reason, 
 		return decision.ReasonCloned, true
 	case state != clockConfirmed:
 		return decision.ReasonClockOffset, state == clockWrong
-	case !m.engine.isControllerConnected && !m.record.Spec.Test:
+	case !m.hasController() && !m.record.Spec.Test:
 		return decision.ReasonNoController, false
 	default:
 		return decision.ReasonNone, false

@@ -78,6 +78,7 @@ type Engine struct {
 	// areEarlierDecisionsDated means that the timers of all decisions from before the start are final.
 	areEarlierDecisionsDated bool
 	drain                    drainState
+	isApprovalRequired       bool
 	isControllerConnected    bool
 	// awaited lists the decisions that owe a caller an Answer.
 	awaited []decision.ID

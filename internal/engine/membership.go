@@ -54,6 +54,8 @@ type membership struct {
 	askResultsAt time.Duration
 
 	isRestored bool
+	// isApproved means that a controller with an interlock has voted YES.
+	isApproved bool
 	// isAwaitingReservation withholds the initiator's YES, and its caller's Answer.
 	isAwaitingReservation bool
 	// isResultDelivered means that the route has shown that it holds this member's result.

@@ -241,6 +241,9 @@ func (s *Station) Plan(_ context.Context, request decision.Request) (decision.Pl
 	return script.Plans, script.Err
 }
 
+// ApproveVote implements api.Executor. The scripted station runs no levels, so there is nothing to release.
+func (*Station) ApproveVote(context.Context, decision.ID) error { return nil }
+
 // HandOverExecute implements api.Executor. The window is open while the stored execution is due.
 func (s *Station) HandOverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {
 	view, err := s.Get(ctx, id)

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"io"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func createSocketPair() (reader, writer *os.File, err error) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	return os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer"), nil
+}
+
+func TestEventsCommandCountsAsControllerOnlyWhileItsOutputIsRead(t *testing.T) {
+	for name, createChannel := range map[string]func() (*os.File, *os.File, error){"pipe": os.Pipe, "socket": createSocketPair} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			station := apitest.Start(t)
+			reader, writer, err := createChannel()
+			require.NoError(t, err)
+			defer reader.Close()
+			defer writer.Close()
+			process := newMainProcess(t, "events", "--controller", "--json", "--api", station.Address)
+			process.Env, process.Stdout = append(process.Env, "GONOGO_TOKEN="+apitest.Token), writer
+			require.NoError(t, process.Start())
+			t.Cleanup(func() { _ = process.Wait() }) // The end of the test kills it.
+			waitForCount := func(description string, expected int) {
+				require.WaitUntil(t, description, func() bool { return station.Hub.CountListeners(client.RoleController) == expected })
+			}
+			waitForCount("the command has connected", 1)
+			waitForCount("the unread output stops the heartbeats", 0)
+			go func() { _, _ = io.Copy(io.Discard, reader) }()
+			waitForCount("the heartbeats resume", 1)
+		})
+	}
+}
