@@ -96,6 +96,8 @@ type Record struct {
 	Note string
 	// OpenedBy is set at the initiator only, and CancelledBy at the member that cancelled. Both are token names.
 	OpenedBy, CancelledBy string
+	// CancelledAt is when this station last took a cancellation of the decision, open or ended, in whole milliseconds, or zero.
+	CancelledAt time.Time
 	// VotedAt and ResultAt are when this station's controller voted and reported, in whole milliseconds, or zero.
 	VotedAt, ResultAt time.Time
 	// Result is the report of this station's controller.

@@ -61,6 +61,7 @@ func makeRecords(start, end int, isFinished bool) []decision.Record {
 // makeFullRecord sets every field of the current format.
 func makeFullRecord(index int) decision.Record {
 	record := makeFullFormat3Record(index)
+	record.CancelledAt = testEpoch.Add(time.Minute)
 	record.Conflicting, record.Abstained, record.FarBelowThreshold = 0b10, 0b11000, 0b10000
 	record.Retries = []decision.Attempt{decision.NewAttempt(&record.Spec)}
 	record.Retries[0].Rounds = 50

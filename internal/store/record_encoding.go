@@ -62,6 +62,7 @@ func (c fieldCodec) codeRecord(record *decision.Record) {
 // codeFormat4Fields codes the fields that are zero in a record of an earlier format.
 func (c fieldCodec) codeFormat4Fields(record *decision.Record) {
 	c.codeRetryFields(record)
+	c.codeOptionalTime(&record.CancelledAt, record.Spec.ID.CreatedAt())
 }
 
 // codeRetryFields takes one byte in the usual record.
