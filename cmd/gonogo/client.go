@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -39,6 +40,8 @@ type stationSession struct {
 	*client.Client
 	stdout, stderr io.Writer
 	useJSON        bool
+	// isAdmissionRequest means that the command opens or plans a decision. For any other, busy says nothing about switching.
+	isAdmissionRequest bool
 }
 
 // newClientCommand completes command with the connection flags, --json and the exit codes.
@@ -55,6 +58,8 @@ func newClientCommand(command *cobra.Command, run func(ctx context.Context, stat
 	flags.BoolVar(&useJSON, "json", false, "print JSON, one value per line")
 	command.Long = cmp.Or(command.Long, command.Short+".") + "\n\n" + clientExitCodeHelp
 	command.RunE = func(cmd *cobra.Command, args []string) error {
+		// The runtime would exit with 2, which means that nothing switched, after a panic, SIGQUIT or SIGABRT.
+		debug.SetTraceback("crash")
 		station := &stationSession{stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), useJSON: useJSON}
 		if err := checkFlagsNotEmpty(cmd.Flags()); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/api/display"
+	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
 // minAttemptDelay, and a random time of up to as much again, separates two attempts. Two conflicting
@@ -35,8 +36,9 @@ func (s *stationSession) runAttempts(ctx context.Context, request client.OpenReq
 			return decided, nil
 		case <-time.After(minAttemptDelay + rand.N(minAttemptDelay)):
 		}
-		// With this key, a command that is repeated with firstKey follows the same attempts.
-		request.RetryOf, request.IdempotencyKey = decided.ID, "retry-of-"+decided.ID
+		// With this key, a command that is repeated with firstKey follows the same attempts, and a member
+		// that has taken a cancellation meanwhile votes NO.
+		request.RetryOf, request.IdempotencyKey = decided.ID, decision.FormatAutomaticRetryKey(decided.ID)
 	}
 }
 

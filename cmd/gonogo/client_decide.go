@@ -94,7 +94,7 @@ func newGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return station.printOutcome(decision, *needsConfirmation)
+		return station.printOutcome(ctx, decision, *needsConfirmation)
 	})
 }
 

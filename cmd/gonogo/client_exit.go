@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/api/display"
@@ -61,15 +62,34 @@ func newClientUsageError(format string, args ...any) error {
 	return &clientExitError{code: exitCodeUsage, message: fmt.Sprintf(format, args...)}
 }
 
-// printOutcome prints decision and returns its state as an exit code.
-func (s *stationSession) printOutcome(decision client.Decision, needsConfirmation bool) error {
+// printOutcome prints decision and returns the state of its action as an exit code.
+func (s *stationSession) printOutcome(ctx context.Context, decision client.Decision, needsConfirmation bool) error {
 	if err := s.print(decision, display.FormatDecision(decision)); err != nil {
 		return err
 	}
-	if code, warning := classifyDecision(decision, needsConfirmation); code != 0 {
+	code, warning := classifyDecision(decision, needsConfirmation)
+	if (code == exitCodeNoGo || code == exitCodeAbstained) && !decision.Test {
+		if warning = s.checkOtherAttempts(ctx, decision.ID); warning != "" {
+			code = exitCodeUncertain
+		}
+	}
+	if code != 0 {
 		return &clientExitError{code: code, message: warning}
 	}
 	return nil
+}
+
+// checkOtherAttempts returns a warning unless the whole action of the NO-GO id is proven to switch nothing.
+func (s *stationSession) checkOtherAttempts(ctx context.Context, id string) (warning string) {
+	// An interruption between two attempts needs the proof too. A second signal ends the process.
+	switch state, err := s.GetActionState(context.WithoutCancel(ctx), id); {
+	case err != nil:
+		return "another attempt of this action may switch or have switched; get the decision again: " + display.FormatError(err)
+	case state.MaySwitch:
+		return display.Escape(fmt.Sprintf("attempt %s of this action may switch or have switched equipment; follow that decision", state.Attempt))
+	default:
+		return ""
+	}
 }
 
 // classifyDecision returns exitCodeNoGo or exitCodeAbstained, on which a script may retry, only if
@@ -91,6 +111,8 @@ func classifyDecision(d client.Decision, needsConfirmation bool) (code int, warn
 		return exitCodeNotSwitched, "a member did not switch" + advice
 	case d.Confirmation == client.ConfirmationUnconfirmed || needsConfirmation && d.Outcome == client.OutcomeGo && !d.Test:
 		return exitCodeUnconfirmed, "not every member has reported that it switched" + advice
+	case d.Outcome != client.OutcomeGo && isResolvedAsSwitched(d):
+		return exitCodeNotSwitched, "an operator has entered a member as switched" + advice
 	case d.Reason == client.ReasonDuplicate:
 		return exitCodeUncertain, "another attempt of this action may switch or have switched; the note gives its ID"
 	case d.Outcome == client.OutcomeGo && d.Group == client.GroupAllGo:
@@ -102,6 +124,12 @@ func classifyDecision(d client.Decision, needsConfirmation bool) (code int, warn
 	default:
 		return exitCodeNoGo, ""
 	}
+}
+
+func isResolvedAsSwitched(d client.Decision) bool {
+	return d.Resolution != nil && slices.ContainsFunc(d.Resolution.ManualResults, func(entered client.ManualResult) bool {
+		return entered.Result == client.ResultSwitched
+	})
 }
 
 // describeFailure gives err its exit code. With --json it also prints the body of a refusal.
@@ -119,6 +147,9 @@ func (s *stationSession) describeFailure(ctx context.Context, err error) error {
 	} else if refusal, ok := errors.AsType[*client.Error](err); ok {
 		if code, found := exitCodeByErrorCode[refusal.Code]; found {
 			failure.code = code
+		}
+		if failure.code == exitCodeBusy && !s.isAdmissionRequest {
+			failure.code = exitCodeUnavailable
 		}
 		return errors.Join(failure, s.print(refusal, ""))
 	}

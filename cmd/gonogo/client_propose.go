@@ -117,6 +117,7 @@ GO comes before the equipment switches. For a step that depends on this one, use
 	command.MarkFlagsMutuallyExclusive("no-wait", "wait-for-confirmation")
 	command.MarkFlagsMutuallyExclusive("no-wait", "attempts")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
+		station.isAdmissionRequest = true
 		plan, err := readPlanRequest()
 		if err != nil {
 			return err
@@ -137,7 +138,7 @@ GO comes before the equipment switches. For a step that depends on this one, use
 		if err != nil {
 			return err
 		}
-		return station.printOutcome(decided, *needsConfirmation)
+		return station.printOutcome(ctx, decided, *needsConfirmation)
 	})
 }
 
@@ -174,6 +175,7 @@ func newPlanCommand() *cobra.Command {
 	}
 	readPlanRequest := addPlanFlags(command)
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
+		station.isAdmissionRequest = true
 		request, err := readPlanRequest()
 		if err != nil {
 			return err

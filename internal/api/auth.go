@@ -18,7 +18,7 @@ var publicPaths = map[string]bool{"/healthz": true, "/readyz": true, "/openapi.j
 // scopeByOperation has every operation that is not public. An own vote in open, and the controller
 // role in events, need access.ScopeControl as well.
 var scopeByOperation = map[string]access.Scope{
-	"list": access.ScopeObserve, "get": access.ScopeObserve, "inspect": access.ScopeObserve, "plan": access.ScopeObserve,
+	"list": access.ScopeObserve, "get": access.ScopeObserve, "action": access.ScopeObserve, "inspect": access.ScopeObserve, "plan": access.ScopeObserve,
 	"export": access.ScopeObserve, "events": access.ScopeObserve, "status": access.ScopeObserve, "token": access.ScopeObserve, "clock": access.ScopeObserve,
 	"stations": access.ScopeObserve, "alarms": access.ScopeObserve, "alarm-history": access.ScopeObserve, "decision-alarms": access.ScopeObserve,
 	"open": access.ScopeOperate, cancelOperation: access.ScopeOperate, "acknowledge": access.ScopeOperate, "resolve": access.ScopeOperate,

@@ -16,7 +16,7 @@ import (
 )
 
 // Backend is the station behind the API. Its methods are called concurrently and return when ctx ends.
-// A *decision.Error means that the request had no effect, unless a centre gives it the code timeout.
+// A *decision.Error means that the request had no effect, unless its code is decision.CodeTimeout.
 // Any other error, including ctx.Err(), tells the client that a write may still take effect.
 type Backend interface {
 	// Open, Vote, Cancel and ReportResult return the decision once the change is on disk. isRepeat means
@@ -26,6 +26,8 @@ type Backend interface {
 	Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error)
 	ReportResult(ctx context.Context, id decision.ID, result decision.Result) (decision.View, error)
 	Get(ctx context.Context, id decision.ID) (decision.View, error)
+	// FindSwitchingAttempt returns an attempt of the decision's action, possibly id itself, that has switched equipment or still may, or zero.
+	FindSwitchingAttempt(ctx context.Context, id decision.ID) (decision.ID, error)
 	// List returns Engine.Describe of the first limit stored records with IDs at or above from, in
 	// order. If isDescending, it takes the IDs below from, or all if from is zero, highest first. It
 	// returns fewer only at the end of the store. limit is at most 256.

@@ -79,13 +79,17 @@ func (s *server) registerOperations(router huma.API) {
 	register(s, router, s.getDecision, huma.Operation{
 		OperationID: "get", Method: http.MethodGet, Path: "/v1/decisions/{id}", Summary: "Get a decision, or wait for its outcome or confirmation",
 	})
+	register(s, router, s.getActionState, huma.Operation{
+		OperationID: "action", Method: http.MethodGet, Path: "/v1/decisions/{id}/action",
+		Summary: "Find whether any attempt of the decision's action has switched or still may", Description: "Asks the members, and answers timeout if those that may know are silent.",
+	})
 	register(s, router, s.castVote, huma.Operation{
 		OperationID: "vote", Method: http.MethodPost, Path: "/v1/decisions/{id}/vote",
 		Summary: "Cast this station's vote", Description: "Answers once the vote is on disk. The first vote is final.",
 	})
 	register(s, router, s.cancelDecision, huma.Operation{
 		OperationID: cancelOperation, Method: http.MethodPost, Path: "/v1/decisions/{id}/cancel",
-		Summary: "Cancel a decision before its commit_at", Description: "Answers once the cancellation is on disk. No member then executes. After commit_at it succeeds only if this station has not started the levels.",
+		Summary: "Cancel a decision before its commit_at", Description: "Answers once the cancellation is on disk. No member then executes the decision, a repeat or an automatic retry. After commit_at it succeeds only if this station has not started the levels.",
 	})
 	register(s, router, s.reportResult, huma.Operation{
 		OperationID: "result", Method: http.MethodPost, Path: "/v1/decisions/{id}/result",

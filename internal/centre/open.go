@@ -95,24 +95,34 @@ func (c *Centre) Open(ctx context.Context, request decision.Request) (view decis
 	}
 	request.OpenedBy, request.IdempotencyKey = "", cmp.Or(request.IdempotencyKey, rand.Text())
 	stations := c.GetFleet()
-	call, err := buildCall(stations, feed.OperationOpen, request)
-	if err != nil {
+	// The key comes first, because a change of the fleet can invalidate a request that has opened a decision.
+	call, invalid := buildCall(stations, feed.OperationOpen, request)
+	owner, isUnanswered, err := c.findKeyOwner(ctx, &request, call.Members)
+	if owner != nil {
+		err = checkSameRequest(stations, &owner.Spec, &request)
+	}
+	switch {
+	case err != nil:
 		return view, false, err
+	case invalid != nil && owner != nil:
+		return *owner, true, nil
+	case invalid != nil && isUnanswered:
+		return view, false, newIndeterminateError(fmt.Sprintf("%v; a member may have taken an earlier request with this key", invalid))
+	case invalid != nil:
+		return view, false, invalid
 	}
 	opening, isFirstUse, err := c.claimKey(&call)
 	if err != nil {
 		return view, false, err
 	}
-	call.Request.OpenedBy, call.Request.IsLookup = operator, !opening.ID.IsZero()
-	if call.Request.IsLookup {
-		// Only a NO-GO allows another decision with this key to have switched, which a member would know.
-		if view, err = c.Get(ctx, opening.ID); err != nil || view.Group != protocol.GroupAllNoGo {
-			return view, true, err
-		}
+	// Only a NO-GO allows another decision with this key to have switched, which a member would know.
+	if owner != nil && owner.Spec.ID == opening.ID && owner.Group != protocol.GroupAllNoGo {
+		return *owner, true, nil
 	}
+	call.Request.OpenedBy, call.Request.IsLookup = operator, owner != nil
 	reply, err := c.sendOpenCall(ctx, stations, call, isFirstUse)
-	if err != nil && call.Request.IsLookup {
-		return view, true, nil
+	if err != nil && owner != nil && !isKeyConflict(err) {
+		return *owner, true, nil
 	}
 	if code := decision.GetErrorCode(err); code != "" && code != codeTimeout && isFirstUse {
 		c.releaseKey(request.IdempotencyKey)
@@ -156,10 +166,18 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 		}
 		err = attributeRefusal(err, initiator)
 	}
+	if code := decision.GetErrorCode(err); code != decision.CodeConflict && !pings.attempt.IsZero() {
+		return nil, newIndeterminateError(fmt.Sprintf("%v; that member holds decision %s with this key", err, pings.attempt))
+	}
 	if code := decision.GetErrorCode(err); code != "" && code != decision.CodeConflict && !isFirstUse && len(pings.addUnreachable(nil)) > 0 {
 		return nil, newIndeterminateError(fmt.Sprintf("%v; a silent member may have taken an earlier request with this key", err))
 	}
 	return nil, err
+}
+
+func isKeyConflict(err error) bool {
+	refusal, isRefusal := errors.AsType[*decision.Error](err)
+	return isRefusal && refusal.Code == decision.CodeConflict && refusal.Field == "idempotency_key"
 }
 
 func newIndeterminateError(cause string) error {

@@ -31,24 +31,44 @@ type pingRound struct {
 	results chan pingResult
 	// answers holds, for each member that has answered, its refusal or nil.
 	answers map[fleet.StationID]error
+	// attempt, unless zero, is the Reply.Attempt of holder. One that maySwitch takes precedence.
+	attempt   decision.ID
+	holder    fleet.StationID
+	maySwitch bool
 }
 
 type pingResult struct {
 	member  fleet.StationID
+	reply   *feed.Reply
 	refusal error
 }
 
-// startPingRound pings until each member has answered or ctx ends.
+// startPingRound pings the members of a plan or open call, and asks them for the decision of its key.
 func (c *Centre) startPingRound(ctx context.Context, stations *fleet.Fleet, call *feed.Call) *pingRound {
-	round := &pingRound{
-		stations: stations, startedAt: time.Now(), members: c.rankInitiators(call),
-		results: make(chan pingResult, len(call.Members)), answers: map[fleet.StationID]error{},
+	var ping feed.Call
+	if call.Request.IdempotencyKey != "" {
+		ping.KeyTags = listKeyTags(&call.Request, call.Members)
 	}
+	round := c.startPings(ctx, stations, c.rankInitiators(call), ping)
+	if ping.KeyTags != nil {
+		// The preferred member may have been down when the key opened its decision.
+		round.collectAnswers(preferenceTimeout, func() bool { return round.maySwitch && round.holder == round.attempt.Initiator() })
+	}
+	return round
+}
+
+// startPings sends ping until each member has answered or ctx ends.
+func (c *Centre) startPings(ctx context.Context, stations *fleet.Fleet, members []fleet.StationID, ping feed.Call) *pingRound {
+	round := &pingRound{
+		stations: stations, startedAt: time.Now(), members: members,
+		results: make(chan pingResult, len(members)), answers: map[fleet.StationID]error{},
+	}
+	ping.Operation = feed.OperationPing
 	for _, member := range round.members {
 		go func() {
-			_, err := c.callStation(ctx, pingTimeout, feed.Call{Operation: feed.OperationPing}, member)
+			reply, err := c.callStation(ctx, pingTimeout, ping, member)
 			if !errors.Is(err, errNoAnswer) {
-				round.results <- pingResult{member, err}
+				round.results <- pingResult{member, reply, err}
 			}
 		}()
 	}
@@ -78,10 +98,23 @@ func (r *pingRound) collectAnswers(timeout time.Duration, isEnough func() bool) 
 	for isExpired := false; len(r.results) > 0 || !isExpired && !isEnough() && len(r.answers) < len(r.members); {
 		select {
 		case result := <-r.results:
-			r.answers[result.member] = result.refusal
+			r.addResult(result)
 		case <-expiry:
 			isExpired = true
 		}
+	}
+}
+
+func (r *pingRound) addResult(result pingResult) {
+	r.answers[result.member] = result.refusal
+	reply := result.reply
+	if reply == nil || reply.Attempt.IsZero() {
+		return
+	}
+	// Only the initiator can compare the whole request.
+	isInitiator := reply.Attempt == r.attempt && result.member == r.attempt.Initiator()
+	if r.attempt.IsZero() || reply.MaySwitch && !r.maySwitch || isInitiator {
+		r.attempt, r.holder, r.maySwitch = reply.Attempt, result.member, reply.MaySwitch
 	}
 }
 
@@ -94,8 +127,11 @@ func (r *pingRound) isAvailable(member fleet.StationID) bool {
 	return r.hasAnswered(member) && r.answers[member] == nil
 }
 
-// waitForInitiator returns the first member that can take the call.
+// waitForInitiator returns the holder of the key's decision, or else the first member that can take the call.
 func (r *pingRound) waitForInitiator() (*fleet.Station, error) {
+	if !r.attempt.IsZero() {
+		return r.stations.FindByID(r.holder), nil
+	}
 	r.collectAnswers(preferenceTimeout, func() bool { return r.hasAnswered(r.members[0]) })
 	r.collectAnswers(pingTimeout, func() bool { return slices.ContainsFunc(r.members, r.isAvailable) })
 	if index := slices.IndexFunc(r.members, r.isAvailable); index >= 0 {

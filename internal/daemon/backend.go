@@ -48,6 +48,10 @@ func (d *driver) Get(ctx context.Context, id decision.ID) (decision.View, error)
 	return queryEngine(ctx, d, func(now clock.Now) (decision.View, error) { return d.engine.Get(now, id) })
 }
 
+func (d *driver) FindSwitchingAttempt(ctx context.Context, id decision.ID) (decision.ID, error) {
+	return queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) { return d.engine.FindSwitchingAttempt(now, id) })
+}
+
 // scanRecords returns when ctx ends, even if the disk does not. maxScans bounds the reads left behind.
 func (d *driver) scanRecords(ctx context.Context, span store.Span, limit int) ([]decision.Record, error) {
 	errStalled := errors.New("a read is stalled")

@@ -25,6 +25,8 @@ const (
 	CodeTooLate ErrorCode = "too_late"
 	// CodeTooEarly means an inspection or a result before the deadline.
 	CodeTooEarly ErrorCode = "too_early"
+	// CodeTimeout is the one code that is no refusal: the request, or an earlier one with its key, may have taken effect.
+	CodeTimeout ErrorCode = "timeout"
 )
 
 // ErrPending means that a call changed nothing, and must be repeated once the disk or other members
@@ -43,6 +45,8 @@ type Error struct {
 	Nearest *Plan
 	// Alternatives is PlanTable.Alternatives, for CodeInfeasible from a plan request.
 	Alternatives []Plan
+	// Attempt is set for CodeTooLate if it is another attempt of the action that cannot be cancelled.
+	Attempt ID
 }
 
 // NewError formats an Error. field may be empty.

@@ -20,7 +20,7 @@ import (
 const keyFlag = 0x80
 
 // Tag is a station ID and the last IDRandomBytes of a decision ID. The station is the initiator, or zero
-// for a key that was used at a control centre.
+// for a key that was used at a control centre. A request tag is instead a digest: see buildRequestTag.
 type Tag [3 + IDRandomBytes]byte
 
 // String starts with a letter, so that a spreadsheet never reads it as a number.
@@ -59,19 +59,25 @@ func (id ID) buildTag(station fleet.StationID) Tag {
 	return Tag(id[len(id)-len(Tag{}):])
 }
 
-// GetOwnTag returns the tag that the decision shares with its repeats.
-func (s *Spec) GetOwnTag() Tag { return s.ListOwnTags()[0] }
-
-// ListOwnTags is GetOwnTag, with a second tag for KeyScopeBoth.
-func (s *Spec) ListOwnTags() []Tag {
-	switch s.KeyScope {
-	case KeyScopeInitiator:
-		return []Tag{s.ID.buildTag(s.ID.Initiator())}
-	case KeyScopeCentres:
-		return []Tag{s.ID.buildTag(0)}
-	default:
-		return []Tag{s.ID.buildTag(s.ID.Initiator()), s.ID.buildTag(0)}
+// GetOwnTag returns the tag that the decision shares with its repeats in the same KeyScope.
+func (s *Spec) GetOwnTag() Tag {
+	if s.KeyScope == KeyScopeCentres {
+		return s.ID.buildTag(0)
 	}
+	return s.ID.buildTag(s.ID.Initiator())
+}
+
+// ListOwnTags is GetOwnTag, with a second tag for KeyScopeBoth, and the tag that a decision with a key
+// shares with its repeats at any node.
+func (s *Spec) ListOwnTags() []Tag {
+	tags := []Tag{s.GetOwnTag()}
+	if s.KeyScope == KeyScopeBoth {
+		tags = append(tags, s.ID.buildTag(0))
+	}
+	if s.ID.HasKey() {
+		tags = append(tags, s.buildRequestTag(tags[0]))
+	}
+	return tags
 }
 
 // GetActionTag returns the own tag of the action's first attempt. A retry of disk format 2 has that of
@@ -85,10 +91,15 @@ func (s *Spec) GetActionTag() Tag {
 
 // ListTags returns the tags under which a member must find the decision.
 func (s *Spec) ListTags() []Tag {
-	if s.RetryOf.IsZero() {
-		return s.ListOwnTags()
+	switch tags, actionTag := s.ListOwnTags(), s.GetActionTag(); {
+	case s.RetryOf.IsZero():
+		return tags
+	case actionTag.hasKey():
+		// The last tag links the retries of two first attempts that one key opened at different nodes.
+		return append(tags, actionTag, s.buildRequestTag(actionTag))
+	default:
+		return append(tags, actionTag)
 	}
-	return append(s.ListOwnTags(), s.GetActionTag())
 }
 
 // SetRetryOf makes s the attempt that follows previous.

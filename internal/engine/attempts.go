@@ -50,6 +50,9 @@ type deferredYes struct {
 // votes NO instead, or defers the YES. After an error nothing has changed.
 func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 	e, id := m.engine, m.record.Spec.ID
+	if isBlocked, err := m.voteNoIfBlocked(now); isBlocked || err != nil {
+		return err
+	}
 	conflicts, err := e.reconciler.ListConflicts(&m.record.Spec)
 	if err != nil {
 		return err

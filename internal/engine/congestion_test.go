@@ -35,7 +35,7 @@ func (f *testFleet) runOverload(afterBurst func()) (admitted, refused map[decisi
 				}
 				request = f.buildRequest(members...)
 			}
-			request.Action, request.IdempotencyKey = strings.Repeat("x", decision.MaxActionBytes), fmt.Sprint("key ", burst)
+			request.Action, request.IdempotencyKey = strings.Repeat("x", decision.MaxActionBytes), fmt.Sprint("key ", burst, initiator)
 			request.Priority = decision.PriorityUrgent // The initiator refuses any other before the route has to.
 			if id, err := f.tryOpen(initiator, request); err == nil {
 				admitted[id] = request

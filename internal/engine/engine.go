@@ -54,6 +54,7 @@ type Engine struct {
 
 	live      map[decision.ID]*membership
 	liveByTag tagIndex
+	refusals  refusalLog
 	// executed holds the retired decisions whose execution window is open, for further listeners.
 	executed map[decision.ID]*membership
 	// watched holds the decisions whose time of execution is still being checked.

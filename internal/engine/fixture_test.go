@@ -178,8 +178,13 @@ func (f *testFleet) buildRequest(members ...int) decision.Request {
 
 func (f *testFleet) tryOpen(initiator int, request decision.Request) (id decision.ID, err error) {
 	f.t.Helper()
-	f.callEngine(initiator, func(now clock.Now, e *engine.Engine) { id, err = e.Open(now, request) })
-	return id, err
+	for {
+		f.callEngine(initiator, func(now clock.Now, e *engine.Engine) { id, err = e.Open(now, request) })
+		if !errors.Is(err, decision.ErrPending) {
+			return id, err
+		}
+		f.advance(time.Millisecond)
+	}
 }
 
 // open returns once the initiator has saved the decision.

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -20,31 +22,27 @@ type draft struct {
 	terms terms
 	// record has the fields that the request fixes. Planning adds the rest of the spec.
 	record decision.Record
-	// repeatOf, unless zero, is the decision that the request has already opened, and all that is set.
-	repeatOf decision.ID
+	// cancelled, unless nil, is the attempt whose cancellation covers the draft.
+	cancelled *decision.Record
 }
 
-func (e *Engine) prepareDraft(now clock.Now, request *decision.Request) (d draft, err error) {
+// prepareDraft takes the buildDraftRecord of a request whose key has no decision.
+func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requested decision.Record) (d draft, err error) {
+	if request.IsLookup {
+		return d, decision.NewError(decision.CodeNotFound, "idempotency_key", "the station knows no decision with this key")
+	}
+	d.record = requested
 	if d.terms, err = e.validateTerms(request); err == nil {
 		err = validateProposal(request)
 	}
 	if err != nil {
-		return d, err
-	}
-	d.record = e.buildDraftRecord(now, request, d.terms.Members)
-	if request.IdempotencyKey != "" {
-		if d.repeatOf, err = e.findRepeat(now, &d.record); !d.repeatOf.IsZero() || err != nil {
-			return d, err
-		}
-	}
-	if request.IsLookup {
-		return d, decision.NewError(decision.CodeNotFound, "idempotency_key", "the station knows no decision with this key")
+		return d, e.preferConflict(now, requested.Spec, err)
 	}
 	if reason := e.findNotReadyReason(now); reason != "" {
 		return d, decision.NewRetryError(decision.CodeUnavailable, "the station is not ready: %s", reason)
 	}
 	if err := d.terms.resolveExecuteAt(now, request.ExecuteAt); err != nil {
-		return d, err
+		return d, e.preferConflict(now, requested.Spec, err)
 	}
 	if err := e.inheritAction(now, &d.record.Spec); err != nil {
 		return d, err
@@ -52,10 +50,27 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request) (d draft
 	if err := e.checkOtherAttempts(&d.record.Spec); err != nil {
 		return d, err
 	}
+	if blocking, isCancellation, err := e.reconciler.FindBlockingAttempt(e.correctClock(now), &d.record.Spec); err != nil {
+		return d, err
+	} else if isCancellation {
+		d.cancelled = blocking
+	}
 	if len(e.live) >= maxLiveDecisions/2 {
 		return d, decision.NewRetryError(decision.CodeBusy, "the station has %d live decisions, its limit", len(e.live))
 	}
 	return d, nil
+}
+
+// preferConflict returns invalid, which says that nothing has switched, unless spec is the retry of an action that may have.
+func (e *Engine) preferConflict(now clock.Now, spec decision.Spec, invalid error) error {
+	if spec.RetryOf.IsZero() {
+		return invalid
+	}
+	err := e.inheritAction(now, &spec)
+	if err == nil {
+		err = e.checkOtherAttempts(&spec)
+	}
+	return cmp.Or(err, invalid)
 }
 
 // buildDraftRecord returns what request fixes. Without a key, the ID still lacks its random bytes.
@@ -68,7 +83,7 @@ func (e *Engine) buildDraftRecord(now clock.Now, request *decision.Request, memb
 		record.Spec.Members = append(record.Spec.Members, member.ID)
 	}
 	if request.IdempotencyKey != "" {
-		record.RequestDigest = digestRequest(request, members)
+		record.RequestDigest = addKeyToDigest(digestRequest(request, members), request.IdempotencyKey)
 	}
 	if request.KeyScope == decision.KeyScopeInitiator {
 		record.IdempotencyKey = request.IdempotencyKey
@@ -84,22 +99,44 @@ func (d *draft) applyPlan(planned decision.Spec) {
 	d.record.Spec = planned
 }
 
-// findRepeat returns the decision that the idempotency key of requested has already opened, or zero.
-func (e *Engine) findRepeat(now clock.Now, requested *decision.Record) (decision.ID, error) {
-	first, err := e.reconciler.FindRepeat(e.correctClock(now), requested)
+// findRepeat returns the decision that search finds for the idempotency key of request, or zero.
+func (e *Engine) findRepeat(now clock.Now, request *decision.Request, requested *decision.Record, search func(clock.Now, *decision.Record) (*decision.Record, error)) (decision.ID, error) {
+	if request.IdempotencyKey == "" {
+		return decision.ID{}, nil
+	}
+	first, err := search(e.correctClock(now), requested)
 	if first == nil {
 		return decision.ID{}, err
 	}
-	isSame := first.RequestDigest == requested.RequestDigest
-	if first.RequestDigest == 0 {
-		// Another member took the request, or it was lost with the disk. Only the spec remains to compare.
-		a, b := &first.Spec, &requested.Spec
-		isSame = a.Action == b.Action && a.Test == b.Test && a.RetryOf == b.RetryOf && slices.Equal(a.Members, b.Members)
-	}
-	if !isSame {
+	if !e.isSameRequest(first, request) {
 		return decision.ID{}, decision.NewError(decision.CodeConflict, "idempotency_key", "the key opened decision %v with a different request", first.Spec.ID)
 	}
 	return first.Spec.ID, nil
+}
+
+func (e *Engine) isSameRequest(first *decision.Record, request *decision.Request) bool {
+	spec := &first.Spec
+	hasSameGroup := spec.MayHaveMembers(e.fleet, request.Members) || spec.MayHaveMembers(e.fleet, append(slices.Clip(request.Members), e.self.Name))
+	if !hasSameGroup || !spec.IsOpenedBy(request) {
+		return false
+	}
+	// Only the spec remains to compare if another node took the request, or the digest was lost with the disk.
+	if first.RequestDigest == 0 || spec.KeyScope != request.KeyScope && spec.KeyScope != decision.KeyScopeBoth {
+		return true
+	}
+	var members []*fleet.Station
+	for _, id := range spec.Members {
+		members = append(members, &fleet.Station{ID: id})
+	}
+	// A record from before disk format 4 has the digest without the key.
+	digest := digestRequest(request, members)
+	return first.RequestDigest == digest || first.RequestDigest == addKeyToDigest(digest, request.IdempotencyKey)
+}
+
+// addKeyToDigest distinguishes two keys that give the same ID suffix. The result is stored, so its definition is part of the disk format.
+func addKeyToDigest(requestDigest uint64, key string) uint64 {
+	keyDigest := sha256.Sum256([]byte(key))
+	return requestDigest ^ binary.BigEndian.Uint64(keyDigest[decision.IDRandomBytes:])
 }
 
 // completeID returns the ID of a new decision, given that of its draft.
@@ -156,9 +193,13 @@ func (e *Engine) checkOtherAttempts(spec *decision.Spec) error {
 
 // startOwnDecision makes a planned decision live. It claims nothing, and IsSaved stays false, until
 // confirmReservation, refuseReservation, or its end by a NO or a timeout.
-func (e *Engine) startOwnDecision(now clock.Now, record decision.Record, request *decision.Request) *membership {
-	m := e.addMembership(now, record, false)
+func (e *Engine) startOwnDecision(now clock.Now, d *draft, request *decision.Request) *membership {
+	m := e.addMembership(now, d.record, false)
 	m.isAwaitingReservation = true
+	if d.cancelled != nil {
+		m.voteNoAsCancelled(now, d.cancelled)
+		return m
+	}
 	if request.Vote != protocol.VoteNone {
 		m.castVote(now, request.Vote, request.Note)
 	}
@@ -188,6 +229,12 @@ func (m *membership) refuseReservation(now clock.Now, refusal *decision.Error) {
 	if !m.isAwaitingReservation || !m.member.CanCancel() {
 		return
 	}
+	if repeats := m.listLiveRepeats(); len(repeats) > 0 {
+		// A refusal would deny the decision of the key that has arrived since.
+		m.voteNoAsDuplicate(now, repeats[0].record.Spec.ID)
+		return
+	}
+	e.refusals.addRefusal(now, &m.record.Spec)
 	m.isAwaitingReservation = false
 	m.record.IdempotencyKey, m.record.RequestDigest = "", 0
 	m.voteNo(decision.ReasonRefused, "")

@@ -42,7 +42,10 @@ func (e *Engine) join(now clock.Now, invitation *wire.Invitation) {
 		return
 	}
 	m := e.addMembership(now, decision.Record{Spec: *spec, Threshold: protocol.Level(threshold)}, false)
-	if reason := e.findVetoReason(now, spec); reason != decision.ReasonNone && m.member.CanCancel() {
+	if e.refusals.mayHaveRefused(spec, m.createdAt) && m.member.CanCancel() {
+		m.voteNo(decision.ReasonRefused, "the station has refused a later request with this idempotency key")
+		m.advance(now)
+	} else if reason := e.findVetoReason(now, spec); reason != decision.ReasonNone && m.member.CanCancel() {
 		m.voteNoForStation(reason)
 		m.advance(now)
 	}

@@ -46,6 +46,8 @@ type membership struct {
 	withholdReason decision.Reason
 	// unsavedResult is the controller's report until it is on disk.
 	unsavedResult timedResult
+	// savedCancelledAt is the record.CancelledAt that is on disk.
+	savedCancelledAt time.Time
 	// hasUnsavedConflict means that record.HasConflictingResult is not yet on disk.
 	hasUnsavedConflict bool
 	deferredYes        *deferredYes
@@ -81,7 +83,7 @@ func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored
 		m.timing = e.dateEarlierDecision(now, &record.Spec)
 	}
 	m.selfIndex, _ = record.Spec.FindMember(e.self.ID)
-	m.timer.Fire = m.advance
+	m.timer.Fire, m.savedCancelledAt = m.advance, record.CancelledAt
 	e.live[record.Spec.ID] = m
 	e.liveByTag.addMembership(m)
 	if isRestored {
@@ -157,6 +159,7 @@ func (m *membership) advance(now clock.Now) {
 	}
 	if m.member.IsClosed() && m.record.Outcome == protocol.OutcomeNone {
 		m.recordOutcome()
+		m.settleRepeats(now)
 		m.endReservationWait()
 		m.closedAt = now.Mono
 	}

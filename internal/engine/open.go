@@ -26,10 +26,31 @@ func (e *Engine) Open(now clock.Now, request decision.Request) (decision.ID, err
 	return id, nil
 }
 
+// openDecision looks the key up before it tests the request, which may have become invalid since it opened a decision.
 func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decision.ID, error) {
-	d, err := e.prepareDraft(now, request)
-	if err != nil || !d.repeatOf.IsZero() {
-		return d.repeatOf, err
+	members, _ := e.resolveMembers(request.Members) // prepareDraft returns the error.
+	requested := e.buildDraftRecord(now, request, members)
+	if id, err := e.findRepeat(now, request, &requested, e.reconciler.FindRepeat); !id.IsZero() || err != nil {
+		return id, err
+	}
+	id, err := e.openNewDecision(now, request, requested)
+	code := decision.GetErrorCode(err)
+	// Time or a new configuration gives these refusals to a request that was once admitted.
+	if code == decision.CodeInvalid || code == decision.CodeInfeasible && !request.ExecuteAt.IsZero() {
+		if id, err := e.findRepeat(now, request, &requested, e.reconciler.FindLostRepeat); !id.IsZero() || err != nil {
+			return id, err
+		}
+	}
+	if code == decision.CodeInvalid || code == decision.CodeInfeasible || code == decision.CodeBusy {
+		e.refusals.addRefusal(now, &requested.Spec)
+	}
+	return id, err
+}
+
+func (e *Engine) openNewDecision(now clock.Now, request *decision.Request, requested decision.Record) (decision.ID, error) {
+	d, err := e.prepareDraft(now, request, requested)
+	if err != nil {
+		return decision.ID{}, err
 	}
 	if err := e.network.CheckLoad(now, request.Priority == decision.PriorityUrgent); err != nil {
 		return decision.ID{}, err
@@ -45,7 +66,7 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	}
 	offer.Spec, offer.Sealed = d.record.Spec, protocol.AllMembers(len(offer.Seals))
 	e.network.Debit(offer)
-	m := e.startOwnDecision(now, d.record, request)
+	m := e.startOwnDecision(now, &d, request)
 	m.route.unsentOffer, m.start, m.plannedUnreachable = offer, &plan.Start, plan.Unreachable
 	return offer.Spec.ID, nil
 }

@@ -52,6 +52,9 @@ func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, not
 		if m.record.Reason == decision.ReasonDuplicate {
 			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: decision %s is an attempt of the same action, and may switch or have switched", protocol.VoteNo, m.record.Note)
 		}
+		if m.record.Reason == decision.ReasonCancelled {
+			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: the action has been cancelled", protocol.VoteNo)
+		}
 	default:
 		m.castVote(now, vote, note)
 	}
@@ -63,34 +66,6 @@ func (m *membership) getVoteBy() time.Duration { return m.createdAt + m.record.S
 
 func (e *Engine) canVoteYes(now clock.Now) bool {
 	return e.reconciler.IsCaughtUp() && e.getClockError(now) == 0
-}
-
-// Cancel replaces this member's vote by a NO, which is possible until it claims a level: at commit_at,
-// or later if it has not voted or withholds the claim. caller names the token. Unless IsSaved(id), an
-// Answer follows. Cancelling a decision that some member's NO has already ended is harmless.
-func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string) error {
-	if err := validateText("note", note, decision.MaxNoteBytes); err != nil {
-		return err
-	}
-	if err := validateText("cancelled_by", caller, decision.MaxCallerBytes); err != nil {
-		return err
-	}
-	view, err := e.Get(now, id)
-	switch m := e.live[id]; {
-	case err != nil:
-		return err
-	case m != nil && m.member.CanCancel():
-		m.record.CancelledBy, m.record.VotedAt = caller, now.Wall.Truncate(time.Millisecond).UTC()
-		m.voteNo(decision.ReasonCancelled, note)
-		m.advance(now)
-	case view.Group == protocol.GroupAllNoGo || m != nil && m.member.IsClosed() && m.member.InferGroup() == protocol.GroupAllNoGo:
-	case m == nil || m.isRestored || m.member.IsClosed():
-		return newClosedError("")
-	default:
-		return decision.NewError(decision.CodeTooLate, "", "commit_at was %s, and the levels have started", formatTime(id.CreatedAt().Add(m.record.Spec.CommitAt)))
-	}
-	e.awaitSave(id)
-	return nil
 }
 
 func newClosedError(field string) error {

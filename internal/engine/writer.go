@@ -38,6 +38,7 @@ type write struct {
 	state       protocol.Durable
 	isRecord    bool
 	result      timedResult
+	cancelledAt time.Time
 	hasConflict bool
 }
 
@@ -67,7 +68,7 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 		} else {
 			w.batch.Levels = append(w.batch.Levels, decision.LevelUpdate{ID: m.record.Spec.ID, Level: state.Level})
 		}
-		w.writing = append(w.writing, write{membership: m, state: state, isRecord: isRecord, result: m.unsavedResult, hasConflict: m.hasUnsavedConflict})
+		w.writing = append(w.writing, write{membership: m, state: state, isRecord: isRecord, result: m.unsavedResult, cancelledAt: m.record.CancelledAt, hasConflict: m.hasUnsavedConflict})
 		m.isQueued, m.isRecordDirty, m.isWriting = false, false, true
 	}
 	clear(w.queue)
@@ -113,6 +114,7 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 
 func (m *membership) confirmWrite(now clock.Now, write write) {
 	m.member.ConfirmSaved(write.state)
+	m.savedCancelledAt = write.cancelledAt
 	if write.result.result != decision.ResultNone {
 		m.applyResult(&m.record, write.result)
 		m.unsavedResult = timedResult{}
@@ -141,12 +143,12 @@ func (e *Engine) answerSaved() {
 	})
 }
 
-// IsSaved reports whether the decision is admitted, and its spec, vote, result and conflicting result are on disk.
+// IsSaved reports whether the decision is admitted, and its spec, vote, cancellation, result and conflicting result are on disk.
 func (e *Engine) IsSaved(id decision.ID) bool {
 	m := e.live[id]
 	if m == nil {
-		return e.reconciler.IsSaved(id)
+		return e.reconciler.IsSaved(id) && e.reconciler.IsCancellationSaved(id)
 	}
 	return m.isSpecSaved && !m.isAwaitingReservation && m.member.GetLatest().Vote == m.member.GetSaved().Vote &&
-		m.unsavedResult.result == decision.ResultNone && !m.hasUnsavedConflict
+		m.savedCancelledAt.Equal(m.record.CancelledAt) && m.unsavedResult.result == decision.ResultNone && !m.hasUnsavedConflict
 }

@@ -66,7 +66,7 @@ func (s *Station) serveCall(now clock.Now, from *sender, call *Call) (isServed b
 		if now.Mono-s.config.StartedAt < 4*s.config.MaxClockError {
 			return true
 		}
-		reply = answerPing(now, call)
+		reply = s.answerPing(now, call)
 	case OperationPlan:
 		reply = s.planDecision(now, call)
 	default:
@@ -78,11 +78,22 @@ func (s *Station) serveCall(now clock.Now, from *sender, call *Call) (isServed b
 	return reply != nil
 }
 
-func answerPing(now clock.Now, call *Call) *Reply {
+func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 	if age := now.Wall.Sub(call.IssuedAt); age.Abs() > CallLifetime {
 		return describeError(decision.NewError(decision.CodeUnavailable, "", "the clocks of the station and the centre differ by about %v", age.Abs().Round(time.Second)))
 	}
-	return &Reply{IsAvailable: true}
+	reply := &Reply{IsAvailable: true}
+	var err error
+	if call.EndedSpec != nil {
+		reply.Attempt, err = s.host.FindLocalSwitchingAttempt(call.EndedSpec)
+		reply.MaySwitch = !reply.Attempt.IsZero()
+	} else if len(call.KeyTags) > 0 {
+		reply.Attempt, reply.MaySwitch, err = s.host.FindKeyOwner(call.KeyTags)
+	}
+	if err != nil {
+		return describeError(err)
+	}
+	return reply
 }
 
 func (s *Station) planDecision(now clock.Now, call *Call) *Reply {
@@ -136,24 +147,27 @@ func (s *Station) applyWrite(now clock.Now, centre *fleet.Station, call *Call) (
 	if age.Abs() > CallLifetime || age+2*s.config.MaxClockError > now.Mono-s.config.StartedAt {
 		return decision.ID{}, errCallExpired
 	}
-	request, err := s.resolveRequest(call)
-	if err != nil {
-		return decision.ID{}, err
+	// The host looks the key up, and makes a refusal hold, even if the fleet lacks a member.
+	request, resolveErr := s.resolveRequest(call)
+	id, err := s.host.Open(now, request)
+	if resolveErr != nil && decision.GetErrorCode(err) == decision.CodeInvalid {
+		err = resolveErr
 	}
-	return s.host.Open(now, request)
+	return id, err
 }
 
-func (s *Station) resolveRequest(call *Call) (decision.Request, error) {
-	request := call.Request
-	request.KeyScope = decision.KeyScopeCentres
-	for _, id := range call.Members {
-		member := s.fleet.FindByID(id)
-		if member == nil {
-			return request, decision.NewError(decision.CodeInvalid, "members", "the member's fleet file (revision %v) has no station with ID %d", s.fleet.GetRevision(), id)
+// resolveRequest returns the whole request even with an error. An unknown member has the empty name.
+func (s *Station) resolveRequest(call *Call) (request decision.Request, err error) {
+	request = call.Request
+	request.KeyScope, request.Members = decision.KeyScopeCentres, make([]string, len(call.Members))
+	for index, id := range call.Members {
+		if member := s.fleet.FindByID(id); member != nil {
+			request.Members[index] = member.Name
+		} else {
+			err = decision.NewError(decision.CodeInvalid, "members", "the member's fleet file (revision %v) has no station with ID %d", s.fleet.GetRevision(), id)
 		}
-		request.Members = append(request.Members, member.Name)
 	}
-	return request, nil
+	return request, err
 }
 
 // ObserveAnswer takes each engine.Answer.

@@ -28,6 +28,7 @@ const (
 	maxErrorBytes   = 400
 	maxNameBytes    = 32
 	maxPlans        = 16
+	maxKeyTags      = 2
 )
 
 // IsMessage reports whether a control message belongs to this package.
@@ -224,6 +225,10 @@ type Call struct {
 	IssuedAt time.Time
 	Members  []fleet.StationID
 	Request  decision.Request
+	// A ping may ask for Reply.Attempt: with KeyTags for the decision of a key, or with EndedSpec for an
+	// attempt of that decision's action that may switch.
+	KeyTags   []decision.Tag
+	EndedSpec *decision.Spec
 }
 
 func (*Call) getKind() byte { return kindCall }
@@ -240,6 +245,11 @@ func (call *Call) codeFields(c *codec.Coder) {
 		return
 	}
 	if c.Time(&call.IssuedAt); call.Operation == OperationPing {
+		codec.Slice(c, &call.KeyTags, maxKeyTags, func(tag *decision.Tag) { c.Fixed(tag[:]) })
+		codec.Optional(c, &call.EndedSpec, func(spec *decision.Spec) {
+			c.Fixed(spec.ID[:])
+			CodeSpec(c, spec, spec.ID)
+		})
 		return
 	}
 	codeStations(c, &call.Members)
@@ -293,6 +303,9 @@ type Reply struct {
 	Plans    *decision.PlanTable
 	// IsAvailable answers ping.
 	IsAvailable bool
+	// Attempt is the decision that a ping asked for, or zero. MaySwitch is false if that is NO-GO for the whole group.
+	Attempt   decision.ID
+	MaySwitch bool
 }
 
 func (*Reply) getKind() byte { return kindReply }
@@ -316,13 +329,22 @@ func (r *Reply) codeFields(c *codec.Coder) {
 		codec.Signed(c, &refusal.RetryAfter)
 		codec.Optional(c, &refusal.Nearest, codePlan)
 		codec.Slice(c, &refusal.Alternatives, maxPlans, codePlan)
+		codeOptionalID(c, &refusal.Attempt)
 	})
 	codec.Optional(c, &r.Entry, func(entry *Entry) { new(entryCoder).codeEntry(c, entry) })
 	codeStations(c, &r.MissingVotes)
 	codeStations(c, &r.Unreachable)
-	c.Flags(&r.IsRepeat, &r.IsAvailable, &r.IsLive)
+	c.Flags(&r.IsRepeat, &r.IsAvailable, &r.IsLive, &r.MaySwitch)
+	codeOptionalID(c, &r.Attempt)
 	codec.Optional(c, &r.Plans, func(table *decision.PlanTable) {
 		codePlan(&table.Chosen)
 		codec.Slice(c, &table.Alternatives, maxPlans, codePlan)
 	})
+}
+
+func codeOptionalID(c *codec.Coder, id *decision.ID) {
+	isPresent := !id.IsZero()
+	if c.Flags(&isPresent); isPresent {
+		c.Fixed(id[:])
+	}
 }

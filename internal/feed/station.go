@@ -21,6 +21,11 @@ type Host interface {
 	Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error
 	Get(now clock.Now, id decision.ID) (decision.View, error)
 	IsSaved(id decision.ID) bool
+	// FindKeyOwner returns the decision, other than a duplicate, that the station holds for the key with the given
+	// Spec.ListOwnTags, or zero. maySwitch is false if that is NO-GO for the whole group.
+	FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error)
+	// FindLocalSwitchingAttempt returns an attempt of the action of spec, a NO-GO, that has switched or still may, or zero.
+	FindLocalSwitchingAttempt(spec *decision.Spec) (decision.ID, error)
 	// LoadRecords returns the first limit stored records with IDs at or above from.
 	LoadRecords(from decision.ID, limit int) ([]decision.Record, error)
 	// GetHealth may leave Revision zero.

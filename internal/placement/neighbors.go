@@ -9,9 +9,14 @@ import (
 
 // ListNeighbors returns up to count other members that are likely to share decisions with station.
 func (p *Placement) ListNeighbors(station *fleet.Station, count int) []fleet.StationID {
+	return ListNearestMembers(p.fleet, station, count)
+}
+
+// ListNearestMembers is ListNeighbors for a caller with no Placement.
+func ListNearestMembers(stations *fleet.Fleet, station *fleet.Station, count int) []fleet.StationID {
 	var nearest []*fleet.Station
-	for index := range p.fleet.Stations() {
-		if other := &p.fleet.Stations()[index]; other.CanBeMember() {
+	for index := range stations.Stations() {
+		if other := &stations.Stations()[index]; other.CanBeMember() {
 			nearest = insertNearest(nearest, station, other, count)
 		}
 	}

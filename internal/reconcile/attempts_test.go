@@ -109,9 +109,16 @@ func TestRetryOfADuplicateAfterDiskLossNeverSwitches(t *testing.T) {
 	n.runFor(4 * time.Second)
 	initiator.isDark = true
 	initiator.schedule(1200*time.Millisecond, func(clock.Now) { initiator.isDark = false })
+	_, err := initiator.tryAttempt(keyed, members...)
+	assertCode(t, err, decision.CodeTimeout)
+	// A day after the loss, the initiator opens without asking.
+	n.wallOffset = 25 * time.Hour
+	n.runFor(time.Minute)
 	repeat := initiator.openAttempt(keyed, members...)
 	n.runFor(3 * time.Second)
 	initiator.requireDuplicate(repeat, first)
+	require.Equal(t, "next repeat", initiator.openAttempt(keyed, members...), first)
+	n.runFor(3 * time.Second)
 	for _, p := range []*process{initiator, members[0]} {
 		_, err := p.tryAttempt(decision.Request{RetryOf: repeat, IdempotencyKey: "new key"}, members...)
 		require.ErrorContains(t, err, "decision "+first.String()+" is an attempt of the same action")
@@ -135,15 +142,15 @@ func TestCentreKeyHoldsAtEveryMember(t *testing.T) {
 	}
 }
 
-func TestKeysOfDifferentStationsAndOfCentresAreDistinct(t *testing.T) {
+func TestEqualKeysOfDifferentRequestsAtDifferentNodesAreDistinct(t *testing.T) {
 	n, keyed := startNetwork(t, 3), decision.Request{IdempotencyKey: centreRequest.IdempotencyKey}
 	runAttempts := func() []decision.ID {
-		a, b := n.processes[0], n.processes[1]
-		return []decision.ID{a.runAttempt(keyed, n.processes...), b.runAttempt(keyed, n.processes...), a.runAttempt(centreRequest, n.processes...)}
+		a, b, shared := n.processes[0], n.processes[1], n.processes[2]
+		return []decision.ID{a.runAttempt(keyed, shared), b.runAttempt(keyed, shared), a.runAttempt(centreRequest, b, shared)}
 	}
 	first := runAttempts()
 	require.Equal(t, "repeats", runAttempts(), first)
-	n.assertEventCounts(decision.EventExecute, 3, n.processes...)
+	n.assertEventCounts(decision.EventExecute, 3, n.processes[2])
 }
 
 func TestRetriesOfFormat2AreLinkedInBothDirections(t *testing.T) {
@@ -168,8 +175,8 @@ func TestKeyOfARetryBelongsToItsAction(t *testing.T) {
 	a, b, shared := n.processes[0], n.processes[1], n.processes[2]
 	retry := centreRequest
 	retry.RetryOf = a.runVetoedAttempt(decision.Request{}, shared)
-	a.runVetoedAttempt(retry, shared)
 	switched := b.runAttempt(centreRequest, shared)
+	a.runVetoedAttempt(retry, shared)
 	a.requireDuplicate(a.runAttempt(decision.Request{RetryOf: retry.RetryOf}, shared), switched)
 }
 
@@ -177,13 +184,13 @@ func TestYesWaitsForTheProofOfAnUncertainAttempt(t *testing.T) {
 	for _, isProofReachable := range []bool{true, false} {
 		n := startNetwork(t, 4)
 		witness, shared, initiator := n.processes[1], n.processes[2], n.processes[3]
-		first := witness.runVetoedAttempt(centreRequest, shared)
+		request := decision.Request{RetryOf: witness.runVetoedAttempt(decision.Request{}, shared, initiator)}
+		first := witness.runVetoedAttempt(request, shared)
 		// The member has voted YES, has never heard of the NO, and has stopped asking.
 		record, _, _ := shared.disk.FindRecord(first)
 		record.Vote, record.Group, record.Reports = protocol.VoteYes, protocol.GroupUncertain, nil
 		shared.disk.WriteBatch(&decision.Batch{Records: []decision.Record{record}})
 		witness.isDark, n.deadline = true, time.Minute
-		request := centreRequest
 		request.VoteTime = 20 * time.Second
 		second := initiator.openAttempt(request, shared)
 		n.runFor(3 * time.Second)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -16,27 +15,39 @@ import (
 // from switching twice in any case, but the caller then gets a NO-GO. So an initiator that may have lost
 // keys with its disk asks the members first.
 
-// inquiry asks the members of a request whether one holds a decision with its key.
-type inquiry struct {
-	tag decision.Tag
-	// unasked is in random order, and asked holds the members that have not answered.
-	unasked, asked []fleet.StationID
-	denialCount    int
-	// first is the decision that a member holds, or nil.
-	first  *decision.Spec
-	isDone bool
-	doneAt time.Duration
-	timer  clock.Timer
-}
-
-// selectAttempt returns, of the attempts opened with the key of tag, the first that may have GO, else the last, else nil.
-func selectAttempt(attempts []*decision.Record, tag decision.Tag) (selected *decision.Record) {
-	for _, attempt := range attempts {
-		if slices.Contains(attempt.Spec.ListOwnTags(), tag) && (selected == nil || selected.Group == protocol.GroupAllNoGo) {
-			selected = attempt
+// listKeyOwners returns those results of list that have one of tags as an own tag, even with an error.
+func listKeyOwners(tags []decision.Tag, list func(decision.Tag) ([]*decision.Record, error)) (owners []*decision.Record, err error) {
+	for _, tag := range tags {
+		attempts, listErr := list(tag)
+		err = cmp.Or(err, listErr)
+		for _, attempt := range attempts {
+			if slices.Contains(attempt.Spec.ListOwnTags(), tag) {
+				owners = append(owners, attempt)
+			}
 		}
 	}
-	return selected
+	return owners, err
+}
+
+// selectAttempt returns, of the decisions of one key, the first that may have GO, else the first that is no
+// duplicate, else the first, else nil.
+func selectAttempt(owners []*decision.Record) *decision.Record {
+	if len(owners) == 0 {
+		return nil
+	}
+	getRank := func(owner *decision.Record) int {
+		return encodeFlag(owner.Group == protocol.GroupAllNoGo, 1) + encodeFlag(owner.Reason == decision.ReasonDuplicate, 1)
+	}
+	return slices.MinFunc(owners, func(a, b *decision.Record) int {
+		return cmp.Or(getRank(a)-getRank(b), decision.CompareIDs(a.Spec.ID, b.Spec.ID))
+	})
+}
+
+// FindKeyOwner returns the decision that this station holds for the key with the given Spec.ListOwnTags, or nil.
+// With an error it considers live decisions only.
+func (r *Reconciler) FindKeyOwner(tags []decision.Tag) (*decision.Record, error) {
+	owners, err := listKeyOwners(tags, r.listAttempts)
+	return selectAttempt(owners), err
 }
 
 // loadKeyOwner returns the attempt that this station stored with key, unless that is live. It finds what
@@ -61,10 +72,9 @@ func (r *Reconciler) loadKeyOwner(key string) (*decision.Record, error) {
 // FindRepeat returns the decision that the key of draft has opened, or nil. draft needs its members and an
 // ID with the key's digest. A result that came from another member may have only its Spec.
 func (r *Reconciler) FindRepeat(now clock.Now, draft *decision.Record) (*decision.Record, error) {
-	tag := draft.Spec.GetOwnTag()
-	attempts, listErr := r.listAttempts(tag)
+	tagged, listErr := r.FindKeyOwner(draft.Spec.ListOwnTags())
 	owner, ownerErr := r.loadKeyOwner(draft.IdempotencyKey)
-	known := cmp.Or(selectAttempt(attempts, tag), owner)
+	known := cmp.Or(tagged, owner)
 	switch err := cmp.Or(listErr, ownerErr); {
 	case known != nil && known.Group != protocol.GroupAllNoGo:
 		return known, nil
@@ -75,92 +85,37 @@ func (r *Reconciler) FindRepeat(now clock.Now, draft *decision.Record) (*decisio
 	case known == nil && (!r.hasEarlierDisk || now.Wall.Sub(r.lostBefore) > inquiryPeriod):
 		return nil, nil
 	}
-	switch q := r.inquiries[tag]; {
-	case q == nil && len(r.inquiries) >= maxInquiries:
-		return nil, newBusyError("checked for a repeated idempotency key", maxInquiries)
-	case q == nil:
-		r.startInquiry(now, tag, draft.Spec.Members)
-	case q.first != nil:
-		return &decision.Record{Spec: *q.first}, nil
-	case q.isDone:
+	first, err := r.askForRepeat(now, &draft.Spec)
+	if first == nil && known != nil && !errors.Is(err, decision.ErrPending) {
 		return known, nil
 	}
-	return nil, decision.ErrPending
+	return first, err
 }
 
-func (r *Reconciler) startInquiry(now clock.Now, tag decision.Tag, members []fleet.StationID) {
-	q := &inquiry{tag: tag, doneAt: now.Mono + inquiryTimeout}
-	q.unasked = slices.DeleteFunc(slices.Clone(members), func(station fleet.StationID) bool { return station == r.config.Self })
-	r.config.Random.Shuffle(len(q.unasked), func(i, j int) { q.unasked[i], q.unasked[j] = q.unasked[j], q.unasked[i] })
-	q.timer.Fire = func(now clock.Now) { r.advanceInquiry(now, q) }
-	r.inquiries[tag] = q
-	r.timers.Set(&q.timer, now.Mono)
+// FindLostRepeat follows a FindRepeat that found nothing. It also asks the members if the disk's start, which may
+// have been an unnoticed loss, is anywhere within retention.
+func (r *Reconciler) FindLostRepeat(now clock.Now, draft *decision.Record) (*decision.Record, error) {
+	if !r.isDiskRecent(now) {
+		return nil, nil
+	}
+	return r.askForRepeat(now, &draft.Spec)
 }
 
-func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
-	switch {
-	case q.isDone:
-		delete(r.inquiries, q.tag)
-	case now.Mono >= q.doneAt:
-		r.finishInquiry(now, q)
-	default:
-		count := min(targetCount, len(q.unasked))
-		q.asked, q.unasked = append(q.asked, q.unasked[:count]...), q.unasked[count:]
-		for _, station := range q.asked {
-			r.host.Send(station, encodeKeyMessage(messageKeyRequest, keyMessage{tag: q.tag}))
-		}
-		r.timers.Set(&q.timer, min(now.Mono+minRetryDelay, q.doneAt))
+func (r *Reconciler) askForRepeat(now clock.Now, draft *decision.Spec) (*decision.Record, error) {
+	// The question has no creation time, so that the repeated call finds its inquiry.
+	suffix := [decision.IDRandomBytes]byte(draft.ID[idBytes-decision.IDRandomBytes:])
+	question := decision.Spec{
+		ID:      decision.NewID(time.Time{}, r.config.Self, suffix),
+		Members: draft.Members, Action: draft.Action, Test: draft.Test, KeyScope: draft.KeyScope, Rounds: 1,
 	}
-}
-
-func (r *Reconciler) finishInquiry(now clock.Now, q *inquiry) {
-	q.isDone, r.reads.isRetryDue = true, true
-	// The repeated call may have to wait for a read first.
-	r.timers.Set(&q.timer, now.Mono+readTimeout+resultLifetime)
-}
-
-// answerKeyRequest discloses only a spec, and only to one of its members.
-func (r *Reconciler) answerKeyRequest(from fleet.StationID, tag decision.Tag) error {
-	attempts, err := r.listStoredAttempts(tag)
-	if err != nil {
-		return err
+	if !question.IsValid() || len(question.Action) > decision.MaxActionBytes {
+		return nil, nil
 	}
-	attempts = slices.DeleteFunc(attempts, func(attempt *decision.Record) bool {
-		return attempt.Reason == decision.ReasonDuplicate || getMember(&attempt.Spec, from) == 0
-	})
-	answer := keyMessage{tag: tag}
-	if first := selectAttempt(attempts, tag); first != nil {
-		answer.spec = &first.Spec
+	answer, err := r.askMembers(now, &question, false)
+	if answer.spec == nil {
+		return nil, err
 	}
-	r.host.Send(from, encodeKeyMessage(messageKeyAnswer, answer))
-	return nil
-}
-
-func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answer keyMessage) {
-	q := r.inquiries[answer.tag]
-	if q == nil || q.first != nil || !slices.Contains(q.asked, from) {
-		return
-	}
-	q.asked = slices.DeleteFunc(q.asked, func(station fleet.StationID) bool { return station == from })
-	if q.first = answer.spec; q.first == nil {
-		q.denialCount++
-	} else {
-		// The initiator saves a decision before it proposes it, so the disk has lost that write.
-		id := q.first.ID
-		if id.Initiator() == r.config.Self && r.predatesStart(id) && !r.predatesLoss(id) {
-			r.declareDiskLost(now)
-		}
-		if r.predatesStart(id) {
-			r.addFetchedSpec(now, from, &memberState{spec: q.first})
-		} else {
-			// Only the member's state distinguishes a missed proposal from a lost record that a slow clock dates after the start.
-			r.addLookupSource(now, id, from)
-		}
-		r.addListSource(now, from)
-	}
-	if q.first != nil || q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 {
-		r.finishInquiry(now, q)
-	}
+	return &decision.Record{Spec: *answer.spec}, nil
 }
 
 // checkFirstRecord looks, once, for a record from before the loss. A station's first disk has none.

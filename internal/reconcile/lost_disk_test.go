@@ -32,12 +32,16 @@ func (c *testCluster) newKeyedID(initiator *testStation) decision.ID {
 	return decision.NewID(c.getNow().Wall, initiator.id, decision.DeriveIDSuffix(testKey, [decision.IDRandomBytes]byte{}))
 }
 
+func (s *testStation) findRepeat(key string, members []fleet.StationID) (*decision.Record, error) {
+	id := decision.NewID(s.cluster.getNow().Wall, s.id, decision.DeriveIDSuffix(key, [decision.IDRandomBytes]byte{}))
+	draft := decision.Record{Spec: decision.Spec{ID: id, Members: members}, IdempotencyKey: key}
+	return repeatCall(s, func(now clock.Now) (*decision.Record, error) { return s.reconciler.FindRepeat(now, &draft) })
+}
+
 func (s *testStation) assertRepeat(key string, members []fleet.StationID, expected decision.ID) {
 	s.cluster.t.Helper()
 	var actual decision.ID
-	id := decision.NewID(s.cluster.getNow().Wall, s.id, decision.DeriveIDSuffix(key, [decision.IDRandomBytes]byte{}))
-	draft := decision.Record{Spec: decision.Spec{ID: id, Members: members}, IdempotencyKey: key}
-	first, err := repeatCall(s, func(now clock.Now) (*decision.Record, error) { return s.reconciler.FindRepeat(now, &draft) })
+	first, err := s.findRepeat(key, members)
 	if first != nil {
 		actual = first.Spec.ID
 	}
@@ -162,7 +166,10 @@ func TestRepeatedKeyReturnsTheLostDecision(t *testing.T) {
 			s.start()
 			s.assertRepeat(testKey, spec.Members, spec.ID)
 			startedAt := c.mono
-			if s.assertRepeat("a third key", spec.Members, decision.ID{}); c.mono-startedAt > inquiryTimeout+100*time.Millisecond {
+			if _, err := s.findRepeat("a third key", spec.Members); decision.GetErrorCode(err) != decision.CodeTimeout {
+				t.Errorf("with silent members FindRepeat returned %v, expected the code timeout", err)
+			}
+			if c.mono-startedAt > inquiryTimeout+100*time.Millisecond {
 				t.Errorf("silent members held the call for %v", c.mono-startedAt)
 			}
 		})

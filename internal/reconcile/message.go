@@ -34,11 +34,25 @@ type message struct {
 	from fleet.StationID
 }
 
-// keyMessage asks for the decision that holds an idempotency key, or answers with its spec or with none.
+// keyMessage is the request or the answer of an inquiry.
 type keyMessage struct {
-	tag  decision.Tag
+	tag decision.Tag
+	// id is the subject of a request, and in an answer the decision found, or zero. spec is nil or has that ID.
+	id   decision.ID
 	spec *decision.Spec
+	// isForAction is that of the inquiry, in a request.
+	isForAction bool
+	// isComplete, in an answer, means that the member has searched a disk with no known loss.
+	isComplete bool
 }
+
+// The byte after the tag of a keyMessage holds these flags.
+const (
+	flagKeyForAction byte = 1 << iota
+	flagKeyComplete
+	flagKeyID
+	flagKeySpec
+)
 
 // itemKind says what the sender holds of a decision.
 type itemKind uint8
@@ -206,8 +220,13 @@ func encodeListPage(list listing) []byte {
 
 func encodeKeyMessage(kind messageKind, key keyMessage) []byte {
 	out := append([]byte{byte(kind)}, key.tag[:]...)
+	out = append(out, encodeFlag(key.isForAction, flagKeyForAction)|encodeFlag(key.isComplete, flagKeyComplete)|
+		encodeFlag(!key.id.IsZero(), flagKeyID)|encodeFlag(key.spec != nil, flagKeySpec))
+	if !key.id.IsZero() {
+		out = append(out, key.id[:]...)
+	}
 	if key.spec != nil {
-		out = key.spec.AppendBody(append(out, key.spec.ID[:]...))
+		out = key.spec.AppendBody(out)
 	}
 	return out
 }
@@ -233,10 +252,7 @@ func decodeMessage(encoded []byte) (message, error) {
 			decoded.list.ids = append(decoded.list.ids, readID(&reader))
 		}
 	case messageKeyRequest, messageKeyAnswer:
-		decoded.key.tag = decision.Tag(reader.ReadFixed(len(decision.Tag{})))
-		if decoded.kind == messageKeyAnswer && reader.Len() > 0 {
-			decoded.key.spec = new(decision.ReadSpec(&reader, readID(&reader)))
-		}
+		decoded.key = readKeyMessage(&reader)
 	default:
 		reader.Fail(codec.ErrOutOfRange)
 	}
@@ -244,6 +260,19 @@ func decodeMessage(encoded []byte) (message, error) {
 		reader.Fail(codec.ErrOutOfRange)
 	}
 	return decoded, reader.Err()
+}
+
+func readKeyMessage(reader *codec.Reader) keyMessage {
+	key := keyMessage{tag: decision.Tag(reader.ReadFixed(len(decision.Tag{})))}
+	flags := reader.ReadUint8()
+	key.isForAction, key.isComplete = flags&flagKeyForAction != 0, flags&flagKeyComplete != 0
+	if flags&flagKeyID != 0 {
+		key.id = readID(reader)
+	}
+	if flags&flagKeySpec != 0 {
+		key.spec = new(decision.ReadSpec(reader, key.id))
+	}
+	return key
 }
 
 func readID(reader *codec.Reader) decision.ID { return decision.ID(reader.ReadFixed(idBytes)) }

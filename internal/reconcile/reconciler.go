@@ -171,7 +171,7 @@ func (r *Reconciler) handleMessage(now clock.Now, m *message) {
 	case m.kind == messageListPage:
 		r.receiveListPage(now, m.from, m.list)
 	case m.kind == messageKeyRequest:
-		err = r.answerKeyRequest(m.from, m.key.tag)
+		err = r.answerKeyRequest(now, m.from, m.key)
 	case m.kind == messageKeyAnswer:
 		r.receiveKeyAnswer(now, m.from, m.key)
 	}

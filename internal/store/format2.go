@@ -17,7 +17,8 @@ func inferFormat2KeyScope(spec *decision.Spec) decision.KeyScope {
 	return decision.KeyScopeInitiator
 }
 
-// indexFormat2Tags adds the tags that format 2 did not index: all but that of the initiator's key.
+// indexFormat2Tags adds the tags that earlier formats did not index. Format 2 has only that of the initiator's
+// key, and format 3 lacks the request tags.
 func (a *archive) indexFormat2Tags() error {
 	batch := a.db.NewBatch()
 	err := a.scanValues(Span{}, func(value *archiveValue) (bool, error) {

@@ -90,12 +90,7 @@ func (s *Store) migrateInPlace() error {
 	syncDirectory := func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) }
 	if err := runSteps(
 		func() error { return s.connectArchive(openWritableArchive) },
-		func() error {
-			if previousFormat > 2 {
-				return nil
-			}
-			return s.archive.indexFormat2Tags()
-		},
+		func() error { return s.archive.indexFormat2Tags() },
 		s.makeArchiveReadOnly,
 		s.detectDiskLoss,
 		func() error { return writeIdentity(options, migratedIdentityName, stored) },

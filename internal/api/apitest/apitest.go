@@ -227,6 +227,18 @@ func (s *Station) List(_ context.Context, from decision.ID, limit int, isDescend
 	return slices.Clone(s.views[index:min(index+limit, len(s.views))]), nil
 }
 
+// FindSwitchingAttempt implements api.Backend. It considers only the stored retries of id.
+func (s *Station) FindSwitchingAttempt(_ context.Context, id decision.ID) (decision.ID, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range s.views {
+		if view := &s.views[index]; view.Spec.RetryOf == id && view.MaySwitch() {
+			return view.Spec.ID, nil
+		}
+	}
+	return decision.ID{}, nil
+}
+
 // Inspect implements api.Backend, with a threshold of 7.
 func (s *Station) Inspect(ctx context.Context, id decision.ID) (decision.Inspection, error) {
 	view, err := s.Get(ctx, id)

@@ -1,0 +1,17 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// ActionState covers all attempts of an action: its first decision, and those of its repeats and retries.
+type ActionState struct {
+	MaySwitch bool   `json:"may_switch" doc:"Whether an attempt of the action has switched equipment or still may."`
+	Attempt   string `json:"attempt,omitempty" doc:"With may_switch: the ID of such an attempt, which can be the decision itself."`
+}
+
+// GetActionState returns the state of the action of the decision id. A NO-GO says only that this one attempt switches nothing.
+func (c *Client) GetActionState(ctx context.Context, id string) (ActionState, error) {
+	return fetch[ActionState](ctx, c, call{method: http.MethodGet, path: formatDecisionPath(id) + "/action"})
+}

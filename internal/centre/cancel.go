@@ -1,0 +1,237 @@
+package centre
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/placement"
+)
+
+// searchedStationsPerSecond covers 2,000 stations within writeTimeout.
+const searchedStationsPerSecond = 400
+
+// cancelRound asks every member of a decision to cancel it. One that confirms stops each attempt that includes it.
+type cancelRound struct {
+	centre *Centre
+	call   feed.Call
+	// spec is nil until the centre knows it.
+	spec    *decision.Spec
+	results chan cancelResult
+	// answers holds, for each member that has been asked, nil if it confirmed, else its last error.
+	answers map[fleet.StationID]error
+	// confirmation is the first reply that confirms the cancellation.
+	confirmation *feed.Reply
+}
+
+type cancelResult struct {
+	member fleet.StationID
+	reply  *feed.Reply
+	err    error
+}
+
+// Cancel cancels the action of a decision at every member that answers.
+func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error) {
+	operator, err := c.describeOperator(caller)
+	if err = errors.Join(err, checkLength("note", note, decision.MaxNoteBytes)); err != nil {
+		return decision.View{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	call := feed.Call{Operation: feed.OperationCancel, Decision: id, Note: note, Caller: operator}
+	confirmation, other, err := c.runCancelRound(ctx, call)
+	if err != nil {
+		return decision.View{}, err
+	}
+	// A retry may have left out the members that confirmed.
+	for isCancelled := map[decision.ID]bool{id: true}; !other.IsZero() && !isCancelled[other]; {
+		call.Decision, isCancelled[other] = other, true
+		if _, other, err = c.runCancelRound(ctx, call); err != nil {
+			code := decision.CodeTimeout
+			if decision.GetErrorCode(err) == decision.CodeTooLate {
+				code = decision.CodeTooLate
+			}
+			return decision.View{}, decision.NewError(code, "", "decision %s is an attempt of the same action, and may switch or have switched equipment: %v", call.Decision, err)
+		}
+	}
+	return c.describeReply(confirmation)
+}
+
+// runCancelRound returns a member's confirmation, and another attempt of the action that may still switch, or zero.
+func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (confirmation *feed.Reply, other decision.ID, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &cancelRound{centre: c, call: call, results: make(chan cancelResult), answers: map[fleet.StationID]error{}}
+	// Without a summary the round searches the fleet, so a faulty disk stops no cancellation.
+	if summary, _ := c.db.FindSummary(call.Decision); summary != nil {
+		r.spec = summary.Spec
+	}
+	if r.collectAnswers(ctx); r.confirmation == nil {
+		return nil, other, r.explainFailure()
+	}
+	if refusal := r.findOtherAttemptRefusal(); refusal != nil {
+		return r.confirmation, refusal.Attempt, nil
+	}
+	if r.spec != nil {
+		other, _ = c.findReportedSwitchingAttempt(r.spec) // The members' answers suffice if the disk is faulty.
+	}
+	return r.confirmation, other, nil
+}
+
+// collectAnswers gives the initiator one repeatInterval, so that the cancellation is usually the NO of one member.
+func (r *cancelRound) collectAnswers(ctx context.Context) {
+	r.askMembers(ctx, r.call.Decision.Initiator())
+	widening, searching, expiry := time.After(repeatInterval), time.After(preferenceTimeout), time.After(unreachableTimeout)
+	searchCtx, stopSearch := context.WithCancel(ctx)
+	defer stopSearch()
+	specs := make(chan *decision.Spec, 1)
+	for isWidened, isExpired := false, false; ; {
+		select {
+		case result := <-r.results:
+			if r.answers[result.member], isWidened = result.err, true; result.err == nil {
+				r.confirmation, r.spec = cmp.Or(r.confirmation, result.reply), cmp.Or(r.spec, result.reply.Entry.Spec)
+			}
+		case r.spec = <-specs:
+		case <-widening:
+			isWidened = true
+		case <-searching:
+			if r.spec == nil {
+				go r.centre.searchSpec(searchCtx, r.call.Decision, specs)
+			}
+		case <-expiry:
+			isExpired = true
+		case <-ctx.Done():
+			return
+		}
+		if isWidened && r.spec != nil {
+			stopSearch()
+			r.askMembers(ctx, r.spec.Members...)
+		}
+		if r.isSettled(isExpired) {
+			return
+		}
+	}
+}
+
+// isSettled reports whether the round can end. isExpired means that the silent members count as unreachable.
+func (r *cancelRound) isSettled(isExpired bool) bool {
+	hasSilentMember := slices.Contains(slices.Collect(maps.Values(r.answers)), errNoAnswer)
+	switch {
+	case r.confirmation != nil:
+		return isExpired || !hasSilentMember
+	case r.spec == nil:
+		// The initiator saves a decision before it proposes it. After any other answer, another member may still cancel.
+		err := r.answers[r.call.Decision.Initiator()]
+		return err == nil || decision.GetErrorCode(err) == decision.CodeNotFound
+	case r.centre.config.ReadClock().After(r.spec.ID.CreatedAt().Add(r.spec.CommitAt)):
+		return !hasSilentMember || isExpired && r.countRefusals(decision.CodeTooLate) > 0
+	default:
+		// A member that has restarted cannot cancel, but one that the proposal has not reached soon can.
+		return !hasSilentMember && (isExpired || r.countRefusals(decision.CodeNotFound) == 0)
+	}
+}
+
+func (r *cancelRound) countRefusals(code decision.ErrorCode) (count int) {
+	for _, err := range r.answers {
+		if decision.GetErrorCode(err) == code {
+			count++
+		}
+	}
+	return count
+}
+
+// findRefusal returns the refusal of the member with the lowest ID that isSelected accepts, or nil.
+func (r *cancelRound) findRefusal(isSelected func(*decision.Error) bool) *decision.Error {
+	for _, member := range slices.Sorted(maps.Keys(r.answers)) {
+		if refusal, isRefusal := errors.AsType[*decision.Error](r.answers[member]); isRefusal && isSelected(refusal) {
+			return refusal
+		}
+	}
+	return nil
+}
+
+func (r *cancelRound) findOtherAttemptRefusal() *decision.Error {
+	return r.findRefusal(func(refusal *decision.Error) bool { return !refusal.Attempt.IsZero() })
+}
+
+func (r *cancelRound) explainFailure() error {
+	if len(r.answers) == 0 {
+		return newNotFoundError(r.call.Decision)
+	}
+	refusal := cmp.Or(
+		r.findOtherAttemptRefusal(),
+		r.findRefusal(func(refusal *decision.Error) bool { return refusal.Code == decision.CodeTooLate }),
+		r.findRefusal(func(*decision.Error) bool { return true }),
+	)
+	if refusal == nil || !r.isSettled(true) {
+		return decision.NewError(decision.CodeTimeout, "", "no member confirmed the cancellation within %v; it may have taken effect", writeTimeout)
+	}
+	return refusal
+}
+
+// askMembers starts to ask those of members that have not been asked.
+func (r *cancelRound) askMembers(ctx context.Context, members ...fleet.StationID) {
+	for _, member := range listFleetMembers(r.centre.GetFleet(), members) {
+		if _, isAsked := r.answers[member]; !isAsked {
+			r.answers[member] = errNoAnswer
+			go r.repeatCall(ctx, member)
+		}
+	}
+}
+
+// repeatCall reports each answer of member until one is final. A member repeats its answer to a copy of a call, so each try is a new call.
+func (r *cancelRound) repeatCall(ctx context.Context, member fleet.StationID) {
+	for calls := rate.NewLimiter(rate.Every(repeatInterval), 1); calls.Wait(ctx) == nil; {
+		reply, err := r.centre.callStation(ctx, writeTimeout, r.call, member)
+		result := cancelResult{member: member, reply: reply}
+		if reply == nil || reply.Entry == nil {
+			result.err = cmp.Or(err, errNoAnswer)
+		}
+		select {
+		case r.results <- result:
+		case <-ctx.Done():
+		}
+		if result.err == nil || decision.GetErrorCode(result.err) == decision.CodeTooLate {
+			return
+		}
+	}
+}
+
+// searchSpec asks the whole fleet, from the initiator outwards, for a decision that no station has reported, and sends its spec to found.
+func (c *Centre) searchSpec(ctx context.Context, id decision.ID, found chan<- *decision.Spec) {
+	stations, calls := c.GetFleet(), rate.NewLimiter(searchedStationsPerSecond, 1)
+	initiator := stations.FindByID(id.Initiator())
+	if initiator == nil {
+		return
+	}
+	for _, station := range placement.ListNearestMembers(stations, initiator, len(stations.Stations())) {
+		if calls.Wait(ctx) != nil {
+			return
+		}
+		go func() {
+			// Most stations are no members, and refuse.
+			reply, _ := c.callStation(ctx, pingTimeout, feed.Call{Operation: feed.OperationGet, Decision: id}, station)
+			if reply != nil && reply.Entry != nil && reply.Entry.Spec != nil {
+				select {
+				case found <- reply.Entry.Spec:
+				default:
+				}
+			}
+		}()
+	}
+}
+
+// listFleetMembers returns those of members that stations still allows to be members.
+func listFleetMembers(stations *fleet.Fleet, members []fleet.StationID) []fleet.StationID {
+	return slices.DeleteFunc(slices.Clone(members), func(member fleet.StationID) bool {
+		return stations.FindByID(member) == nil || !stations.FindByID(member).CanBeMember()
+	})
+}

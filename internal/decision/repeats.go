@@ -1,0 +1,77 @@
+package decision
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// buildRequestTag returns the tag of the key in keyTag together with the action text and the group of s.
+// It is the same at every node.
+func (s *Spec) buildRequestTag(keyTag Tag) Tag {
+	encoded := append(make([]byte, 0, 2*MaxActionBytes), keyTag[len(keyTag)-IDRandomBytes:]...)
+	encoded = strconv.AppendBool(codec.AppendBytes(encoded, []byte(s.Action)), s.Test)
+	for _, member := range s.Members {
+		encoded = binary.AppendUvarint(encoded, uint64(member))
+	}
+	digest := sha256.Sum256(encoded)
+	return Tag(digest[:])
+}
+
+func (t Tag) hasKey() bool { return t[len(t)-IDRandomBytes]&keyFlag != 0 }
+
+// SharesKey reports whether s and other were opened with one idempotency key: at one station, at the
+// centres, or at any nodes with the same action text and group.
+func (s *Spec) SharesKey(other *Spec) bool {
+	if s.ID.buildTag(0) != other.ID.buildTag(0) {
+		return false
+	}
+	otherTags := other.ListOwnTags()
+	return slices.ContainsFunc(s.ListOwnTags(), func(tag Tag) bool { return slices.Contains(otherTags, tag) })
+}
+
+// MayHaveMembers reports whether names can be the group of s. A name that stations lacks matches any one
+// member, since that member may have been renamed or removed.
+func (s *Spec) MayHaveMembers(stations *fleet.Fleet, names []string) bool {
+	unmatched := slices.Clone(s.Members)
+	for _, name := range names {
+		if station := stations.FindByName(name); station != nil {
+			index := slices.Index(unmatched, station.ID)
+			if index < 0 {
+				return false
+			}
+			unmatched = slices.Delete(unmatched, index, index+1)
+		}
+	}
+	return len(names) == len(s.Members)
+}
+
+// FormatAutomaticRetryKey returns the idempotency key that marks a retry of previousID as automatic.
+func FormatAutomaticRetryKey(previousID string) string { return "retry-of-" + previousID }
+
+// IsAutomaticRetry reports whether the decision has the key of FormatAutomaticRetryKey.
+func (s *Spec) IsAutomaticRetry() bool {
+	suffix := [IDRandomBytes]byte(s.ID[len(s.ID)-IDRandomBytes:])
+	return !s.RetryOf.IsZero() && suffix == DeriveIDSuffix(FormatAutomaticRetryKey(s.RetryOf.String()), suffix)
+}
+
+// IsCancelled reports whether this station has taken a cancellation of the decision, or has learned of one.
+func (r *Record) IsCancelled() bool { return r.Reason == ReasonCancelled || !r.CancelledAt.IsZero() }
+
+// MarkCancelled records a cancellation by the token caller. CancelledBy names only the first.
+func (r *Record) MarkCancelled(at time.Time, caller string) {
+	if !r.IsCancelled() {
+		r.CancelledBy = caller
+	}
+	r.CancelledAt = TruncateTime(at)
+}
+
+// IsOpenedBy reports whether s has the fields, other than the members, that request fixes.
+func (s *Spec) IsOpenedBy(request *Request) bool {
+	return s.Action == request.Action && s.Test == request.Test && s.RetryOf == request.RetryOf
+}

@@ -1,0 +1,111 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// A key can open a second decision while the holder of the first is silent. A member therefore makes what it
+// says about a key true by its own vote, and needs no answer from the others:
+//
+//   - It reports NO-GO, other than as a duplicate, only if no other decision of the key has its YES. voteNoIfBlocked
+//     withholds that YES from then on.
+//   - After it has refused a request, it votes NO in each decision of the key that was created earlier.
+
+// maxLoggedRefusals bounds the memory of a refusalLog. A request has two entries.
+const maxLoggedRefusals = 1 << 15
+
+type loggedRefusal struct {
+	tag decision.Tag
+	at  time.Duration
+}
+
+// refusalLog holds the keys of refused requests. It needs no disk, because a station joins no decision from before its start.
+type refusalLog struct {
+	lastRefusalAt map[decision.Tag]time.Duration
+	// entries is oldest first.
+	entries []loggedRefusal
+}
+
+func (l *refusalLog) addRefusal(now clock.Now, spec *decision.Spec) {
+	if !spec.ID.HasKey() {
+		return
+	}
+	if l.lastRefusalAt == nil {
+		l.lastRefusalAt = map[decision.Tag]time.Duration{}
+	}
+	for _, tag := range spec.ListOwnTags() {
+		l.lastRefusalAt[tag], l.entries = now.Mono, append(l.entries, loggedRefusal{tag, now.Mono})
+	}
+	for ; len(l.entries) > maxLoggedRefusals; l.entries = l.entries[1:] {
+		if oldest := l.entries[0]; l.lastRefusalAt[oldest.tag] == oldest.at {
+			delete(l.lastRefusalAt, oldest.tag)
+		}
+	}
+}
+
+// mayHaveRefused reports whether a request with the key of spec may have been refused after the monotonic time createdAt.
+func (l *refusalLog) mayHaveRefused(spec *decision.Spec, createdAt time.Duration) bool {
+	if len(l.entries) == 0 || !spec.ID.HasKey() {
+		return false
+	}
+	createdAt += time.Millisecond // An ID's time is rounded down.
+	isForgotten := len(l.entries) == maxLoggedRefusals && createdAt <= l.entries[0].at
+	return isForgotten || slices.ContainsFunc(spec.ListOwnTags(), func(tag decision.Tag) bool {
+		refusedAt, isRefused := l.lastRefusalAt[tag]
+		return isRefused && createdAt <= refusedAt
+	})
+}
+
+// listLiveRepeats returns the other live decisions of m's key that may still switch.
+func (m *membership) listLiveRepeats() []*membership {
+	spec := &m.record.Spec
+	return slices.DeleteFunc(m.engine.listLiveAttempts(spec), func(other *membership) bool {
+		return other == m || other.isAllNoGo() || !other.record.Spec.SharesKey(spec)
+	})
+}
+
+// settleRepeats runs when the member closes. Another decision of the key that already has this member's YES
+// ends with a cancellation, if it still can, and otherwise makes this one its duplicate.
+func (m *membership) settleRepeats(now clock.Now) {
+	if !m.isAllNoGo() {
+		return
+	}
+	for _, other := range m.listLiveRepeats() {
+		if record := &m.record; record.IsCancelled() && other.member.CanCancel() {
+			other.voteNoAsCancelled(now, record)
+		} else if other.member.GetLatest().Vote == protocol.VoteYes {
+			record.Reason, record.Note, record.HeldUpBy = decision.ReasonDuplicate, other.record.Spec.ID.String(), protocol.OnlyMember(m.selfIndex)
+		}
+	}
+}
+
+// FindSwitchingAttempt returns an attempt of the decision's action, possibly id itself, that has switched equipment
+// or still may, or zero. It also asks the other members.
+func (e *Engine) FindSwitchingAttempt(now clock.Now, id decision.ID) (decision.ID, error) {
+	view, err := e.Get(now, id)
+	if err != nil || view.MaySwitch() {
+		return id, err
+	}
+	return e.reconciler.FindSwitchingAttempt(e.correctClock(now), &view.Spec)
+}
+
+func (h centreHost) FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error) {
+	owner, err := h.reconciler.FindKeyOwner(tags)
+	if owner == nil || err != nil || owner.Reason == decision.ReasonDuplicate {
+		return decision.ID{}, false, err
+	}
+	return owner.Spec.ID, owner.Group != protocol.GroupAllNoGo, nil
+}
+
+func (h centreHost) FindLocalSwitchingAttempt(spec *decision.Spec) (decision.ID, error) {
+	attempts, err := h.reconciler.ListSwitchingAttempts(spec)
+	if len(attempts) == 0 {
+		return decision.ID{}, err
+	}
+	return attempts[0].Spec.ID, nil
+}

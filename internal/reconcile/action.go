@@ -1,0 +1,100 @@
+package reconcile
+
+import (
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// This file applies a NO-GO or a cancellation of one decision to its whole action.
+
+// FindBlockingAttempt returns the attempt that rules out a YES in spec although it may have switched nothing, or nil.
+// That is one with a cancellation that covers spec, or else the closed decision of spec's key.
+func (r *Reconciler) FindBlockingAttempt(now clock.Now, spec *decision.Spec) (blocking *decision.Record, isCancellation bool, err error) {
+	if spec.Test || spec.RetryOf.IsZero() && !spec.ID.HasKey() {
+		return nil, false, nil
+	}
+	attempts, err := r.listLinkedAttempts(spec)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, attempt := range attempts {
+		switch {
+		case attempt.Spec.Test:
+		case attempt.IsCancelled() && coversAttempt(now, attempt, spec, attempts):
+			return attempt, true, nil
+		case blocking == nil && attempt.Outcome != protocol.OutcomeNone && attempt.Reason != decision.ReasonDuplicate && attempt.Spec.SharesKey(spec):
+			blocking = attempt
+		}
+	}
+	return blocking, false, nil
+}
+
+// coversAttempt reports whether the cancellation of cancelled applies to spec. It applies to everything but a
+// retry that a caller has requested afterwards, and the automatic retries that attempts links to such a retry.
+func coversAttempt(now clock.Now, cancelled *decision.Record, spec *decision.Spec, attempts []*decision.Record) bool {
+	requested := spec
+	// The bound ends a cycle, which wrong clocks could produce.
+	for range attempts {
+		index := slices.IndexFunc(attempts, func(attempt *decision.Record) bool { return attempt.Spec.ID == requested.RetryOf })
+		if index < 0 || !requested.IsAutomaticRetry() {
+			break
+		}
+		if requested = &attempts[index].Spec; attempts[index] == cancelled {
+			return true
+		}
+	}
+	if requested.RetryOf.IsZero() || requested.IsAutomaticRetry() || requested.SharesKey(&cancelled.Spec) {
+		return true
+	}
+	// A CancelledAt in the future is from a wrong clock, and must not block a caller's retries until then.
+	return requested.ID.CreatedAt().Before(cancelled.CancelledAt) && (requested != spec || !cancelled.CancelledAt.After(now.Wall))
+}
+
+// ListSwitchingAttempts returns the attempts of spec's action that have switched or still may, as far as this
+// station knows. It takes spec itself for a NO-GO, and lists it only with evidence of the opposite.
+func (r *Reconciler) ListSwitchingAttempts(spec *decision.Spec) ([]*decision.Record, error) {
+	retry := decision.Spec{Members: spec.Members, Action: spec.Action, Test: spec.Test}
+	retry.SetRetryOf(spec)
+	return r.ListConflicts(&retry)
+}
+
+// FindSwitchingAttempt returns one of the ListSwitchingAttempts of this station or of another member of spec,
+// or zero. A retry can leave this station out, so its own records are not enough.
+func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (decision.ID, error) {
+	attempts, err := r.ListSwitchingAttempts(spec)
+	if len(attempts) > 0 {
+		return attempts[0].Spec.ID, nil
+	}
+	if err != nil || spec.Test {
+		return decision.ID{}, err
+	}
+	answer, err := r.askMembers(now, spec, true)
+	return answer.id, err
+}
+
+// SaveCancellation records the cancellation of a decision that has ended and is not live. The caller answers once IsSaved(id).
+func (r *Reconciler) SaveCancellation(now clock.Now, id decision.ID, caller string) error {
+	e, err := r.findEntry(now, id)
+	switch {
+	case err != nil:
+		return err
+	case e == nil || e.saved == nil:
+		return newRecoveringError(id)
+	case !r.retainEntry(now, e):
+		return newBusyError("reconciled or inspected", maxEntries)
+	}
+	e.latest.MarkCancelled(now.Wall, caller)
+	// The whole group has NO-GO, so a write before dueAt reveals no threshold.
+	e.isDirty = true
+	r.queueWrite(e)
+	return nil
+}
+
+// IsCancellationSaved reports whether the last SaveCancellation of id, if there is one, is on disk.
+func (r *Reconciler) IsCancellationSaved(id decision.ID) bool {
+	e := r.entries[id]
+	return e == nil || e.saved == nil || e.saved.CancelledAt.Equal(e.latest.CancelledAt)
+}
