@@ -13,6 +13,7 @@ type Resolution struct {
 	Note          string         `json:"note"`
 	ManualResults []ManualResult `json:"manual_results,omitempty"`
 	Undelivered   []string       `json:"undelivered,omitempty" doc:"At a control centre, except in events and alarms: the members that have still to get the resolution."`
+	Others        []Resolution   `json:"others,omitempty" doc:"Resolutions that a centre accepted before it knew of this one. One that enters a member as switched is shown first, and otherwise the earliest."`
 }
 
 // ManualResult is the position of a member's equipment as an operator entered it. No controller reported it.

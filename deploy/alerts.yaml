@@ -114,6 +114,11 @@ groups:
   # Scraping one control centre gives the rules above the decision alarms of the whole fleet. These cover its stations.
   - name: gonogo-centre
     rules:
+      - alert: GonogoConflictingPosition
+        expr: gonogo_centre_decisions_with_alarm{alarm=~"conflicting_result|conflicting_resolution"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Results or resolutions disagree on the position of a member's equipment. "gonogo alarms" names it.
       - alert: GonogoStationSilent
         expr: gonogo_centre_station_alarm{alarm="silent"} == 1
         labels: {severity: critical}

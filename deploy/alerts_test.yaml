@@ -103,6 +103,7 @@ tests:
       - {series: 'gonogo_centre_station_alarm{alarm="no_controller", station="c"}', values: 1x30 stale}
       - {series: 'gonogo_centre_station_alarm{alarm="no_controller", station="restarting"}', values: _x30 1 stale}
       - {series: 'gonogo_centre_stations_with_alarm{alarm="fleet_mismatch"}', values: 3x30 0x5}
+      - {series: 'gonogo_centre_decisions_with_alarm{alarm="conflicting_resolution"}', values: 1x30 0x5}
     promql_expr_test:
       - eval_time: 30m
         expr: count by (alertname, station) (ALERTS{alertstate="firing"})
@@ -111,4 +112,5 @@ tests:
           - {labels: '{alertname="GonogoStationNotReady", station="b"}', value: 1}
           - {labels: '{alertname="GonogoStationNoController", station="c"}', value: 1}
           - {labels: '{alertname="GonogoFleetMismatch"}', value: 1}
+          - {labels: '{alertname="GonogoConflictingPosition"}', value: 1}
       - {eval_time: 32m, expr: ALERTS, exp_samples: []}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -43,12 +44,14 @@ func formatRow(d *client.Decision) []string {
 
 func formatNamesCell(names []string) string { return escapeFormula(fleet.JoinNames(names, ' ')) }
 
-// formatManualCell returns the members for which an operator entered result.
+// formatManualCell returns the members for which any resolution enters result.
 func formatManualCell(resolution *client.Resolution, result client.Result) string {
 	var names []string
-	for _, manual := range resolution.ManualResults {
-		if manual.Result == result {
-			names = append(names, manual.Station)
+	for _, single := range append([]client.Resolution{*resolution}, resolution.Others...) {
+		for _, manual := range single.ManualResults {
+			if manual.Result == result && !slices.Contains(names, manual.Station) {
+				names = append(names, manual.Station)
+			}
 		}
 	}
 	return formatNamesCell(names)

@@ -61,21 +61,28 @@ func (n stationNames) parseResolution(spec *decision.Spec, request *client.Resol
 }
 
 func (n stationNames) convertResolution(view *decision.View) *client.Resolution {
-	resolution := view.Resolution
-	if resolution == nil {
+	if view.Resolution == nil {
 		return nil
 	}
-	converted := &client.Resolution{ResolvedBy: resolution.By, ResolvedAt: resolution.At, Note: resolution.Note}
-	for index, member := range view.Spec.Members {
-		if resolution.Switched.Has(index) {
-			converted.ManualResults = append(converted.ManualResults, client.ManualResult{Station: n.formatStation(member), Result: client.ResultSwitched})
-		} else if resolution.Failed.Has(index) {
-			converted.ManualResults = append(converted.ManualResults, client.ManualResult{Station: n.formatStation(member), Result: client.ResultFailed})
-		}
+	converted := n.convertSingleResolution(&view.Spec, view.Resolution)
+	for _, other := range view.Resolution.Next.ListAll() {
+		converted.Others = append(converted.Others, n.convertSingleResolution(&view.Spec, &other))
 	}
 	for index, state := range view.Members {
 		if !state.HasResolution {
 			converted.Undelivered = append(converted.Undelivered, n.formatStation(view.Spec.Members[index]))
+		}
+	}
+	return &converted
+}
+
+func (n stationNames) convertSingleResolution(spec *decision.Spec, resolution *decision.Resolution) client.Resolution {
+	converted := client.Resolution{ResolvedBy: resolution.By, ResolvedAt: resolution.At, Note: resolution.Note}
+	for index, member := range spec.Members {
+		if resolution.Switched.Has(index) {
+			converted.ManualResults = append(converted.ManualResults, client.ManualResult{Station: n.formatStation(member), Result: client.ResultSwitched})
+		} else if resolution.Failed.Has(index) {
+			converted.ManualResults = append(converted.ManualResults, client.ManualResult{Station: n.formatStation(member), Result: client.ResultFailed})
 		}
 	}
 	return converted

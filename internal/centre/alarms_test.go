@@ -111,6 +111,8 @@ func TestAcknowledgementClosesOnlyTheAlarmThatWasShown(t *testing.T) {
 	time.Sleep(time.Millisecond) // Onsets are in whole milliseconds.
 	record.Confirmation, record.Failed = decision.ConfirmationFailed, 0b010
 	s.saveRecord(record, 2, 3)
+	s.waitForAlarms(t, "2 failed [Station <2>]", "1 unconfirmed [Station <3>]")
+	acknowledge("")
 	acknowledge(client.CodeConflict)
 	acknowledge(client.CodeConflict, 1)
 	acknowledge(client.CodeInvalid, 2, 3)
@@ -149,7 +151,7 @@ func TestHistoryHasOnsetEndAndAcknowledgement(t *testing.T) {
 	s.saveRecord(record, 2, 3)
 	_, err := s.client.AcknowledgeAlarms(t.Context(), record.Spec.ID.String())
 	require.NoError(t, err)
-	record.Confirmation, record.Failed = decision.ConfirmationFailed, 0b010
+	record.Confirmation, record.Failed, record.Switched = decision.ConfirmationFailed, 0b010, 0b101
 	s.saveRecord(record, 2, 3)
 
 	all := []string{"failed [Station <2>] ended=false by=", "unconfirmed [Station <2> Station <3>] ended=true by=default", "no_controller [Station <9>] ended=true by="}

@@ -90,7 +90,8 @@ func listEvents(now time.Time, changes []database.Change) (events []decision.Eve
 		}
 		addEvent(raised&feed.RaisedUnconfirmed != 0 && !change.Before.IsOverdue && after.Confirmation == decision.ConfirmationCompleted, decision.EventUnconfirmed)
 		isSettled := after.Confirmation != decision.ConfirmationNone && after.Confirmation != decision.ConfirmationPending
-		addEvent(isSettled && after.Confirmation != before.Confirmation, decision.EventType(after.Confirmation))
+		hasFailedAgain := before.Resolution != nil && opened.Has(database.AlarmFailed)
+		addEvent(isSettled && after.Confirmation != before.Confirmation || hasFailedAgain, decision.EventType(after.Confirmation))
 		addEvent(before.Resolution == nil && after.Resolution != nil, decision.EventResolved)
 	}
 	return events

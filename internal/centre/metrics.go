@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 )
 
 func newDescription(name, help string, labels ...string) *prometheus.Desc {
@@ -17,6 +18,7 @@ var (
 	lastContactMetric    = newDescription("station_last_contact_timestamp_seconds", "When the station last reported, or 0.", "station")
 	stationAlarmMetric   = newDescription("station_alarm", "1 while the alarm is open, and absent otherwise.", "station", "alarm")
 	stationAlarmsMetric  = newDescription("stations_with_alarm", "Stations that have the alarm.", "alarm")
+	decisionAlarmsMetric = newDescription("decisions_with_alarm", "Decisions that have the alarm open.", "alarm")
 	controllerMetric     = newDescription("station_controller_connected", "1 if the station last reported a controller.", "station")
 	reportsMetric        = newDescription("reports_total", "Reports stored.")
 	droppedReportsMetric = newDescription("reports_dropped_total", "Reports that were not stored in time. Stations repeat them.")
@@ -53,6 +55,9 @@ func (c *Centre) Collect(out chan<- prometheus.Metric) {
 			}
 		}
 		sendGauge(stationAlarmsMetric, count, string(alarm))
+	}
+	for alarm, count := range c.db.GetAlarmCounts() {
+		sendGauge(decisionAlarmsMetric, float64(count), database.AlarmType(alarm).String())
 	}
 	sendGauge(diskMetric, float64(c.db.GetDiskBytes()))
 	out <- prometheus.MustNewConstMetric(reportsMetric, prometheus.CounterValue, float64(c.reportCount.Load()))

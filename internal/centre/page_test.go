@@ -249,6 +249,8 @@ func TestPageAcknowledgesWhatItShowedAndResolves(t *testing.T) {
 	page.Click(".acknowledge")
 	record.Confirmation, record.Failed = decision.ConfirmationFailed, 0b010
 	s.saveRecord(record, 2, 3)
+	_, err := s.client.AcknowledgeAlarms(t.Context(), record.Spec.ID.String(), 1)
+	require.NoError(t, err)
 	page.Click("#confirm")
 	page.WaitForText("#confirmation", "alarm 2 (failed) was raised")
 	page.Click("#back")

@@ -57,7 +57,7 @@ func TestResolutionIsRefusedAfterAnAlarmThatWasNotShown(t *testing.T) {
 	s.saveRecord(record, 2, 3)
 	_, err := s.client.Resolve(t.Context(), record.Spec.ID.String(), request)
 	require.ErrorContains(t, err, "alarm 2 (failed) was raised")
-	s.waitForAlarms(t, "2 failed [Station <2>]")
+	s.waitForAlarms(t, "2 failed [Station <2>]", "1 unconfirmed [Station <3>]")
 }
 
 func TestReportThatContradictsAManualResultIsANewAlarm(t *testing.T) {

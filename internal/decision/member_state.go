@@ -20,4 +20,8 @@ type MemberState struct {
 	VotedAt, ResultAt time.Time
 	// HasResolution means that the centre need not deliver the decision's Resolution to the member.
 	HasResolution bool
+	// WasLate is Record.WasLate.
+	WasLate bool
+	// HasBothResults means that the member has also reported the opposite of Result, which is the earlier one.
+	HasBothResults bool
 }

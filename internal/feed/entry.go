@@ -45,7 +45,7 @@ type TransientAlarms uint8
 const (
 	RaisedUnsaved TransientAlarms = 1 << iota
 	RaisedUnconfirmed
-	// RaisedLate keeps the missed alarm, which otherwise ends once all members have switched.
+	// RaisedLate means that some member has decision.MemberState.WasLate.
 	RaisedLate
 	allTransientAlarms = RaisedUnsaved | RaisedUnconfirmed | RaisedLate
 )
@@ -101,7 +101,7 @@ func newViewEntry(view *decision.View, self fleet.StationID) *Entry {
 // NewRecordEntry returns the entry of the station self for a saved record. Until the record has an
 // outcome, which means that the member has closed, the entry is independent of level and threshold.
 func NewRecordEntry(record *decision.Record, self fleet.StationID) *Entry {
-	view := decision.View{Spec: record.Spec, Status: decision.StatusPending, Vote: record.Vote, VotedAt: record.VotedAt, OpenedBy: record.OpenedBy}
+	view := decision.View{Spec: record.Spec, Status: decision.StatusPending, Vote: record.Vote, VotedAt: record.VotedAt, OpenedBy: record.OpenedBy, Resolution: record.Resolution}
 	if record.Outcome == protocol.OutcomeNone && !record.Finished {
 		return newViewEntry(&view, self)
 	}
@@ -112,7 +112,7 @@ func NewRecordEntry(record *decision.Record, self fleet.StationID) *Entry {
 		entry.Lead = record.GetLead()
 	}
 	if record.WasLate {
-		entry.Raised |= RaisedLate
+		entry.Own.WasLate, entry.Raised = true, entry.Raised|RaisedLate
 	}
 	if record.WasUnsaved {
 		entry.Raised |= RaisedUnsaved

@@ -98,7 +98,7 @@ func (m *MemberCoder) CodeState(c *codec.Coder, state *decision.MemberState, id 
 	hasNewValues, hasNewLevel := next != m.previous, state.Level != m.previous.Level
 	hasVotedAt, hasResultAt := !state.VotedAt.IsZero(), !state.ResultAt.IsZero()
 	if c.Flags(&hasNewValues, &hasNewLevel, &hasVotedAt, &hasResultAt); hasNewValues {
-		c.Flags(&next.HasLevel, &next.HasResolution)
+		c.Flags(&next.HasLevel, &next.HasResolution, &next.WasLate, &next.HasBothResults)
 		codec.Enumeration(c, &next.Vote, votes)
 		codec.Enumeration(c, &next.Status, statuses)
 		codec.Enumeration(c, &next.Reason, reasons)

@@ -21,12 +21,14 @@ const (
 )
 
 func getAlarms(record *decision.Record, self fleet.StationID) alarmSet {
-	if record.Resolution != nil && (record.GetNotSwitched()|record.GetMissed(self)&^record.Switched)&^record.Resolution.GetExplained() == 0 {
-		return 0
+	if record.Resolution != nil {
+		if found := record.Resolution.FindContradictions(record.GetPositions(self)); found.Failed == 0 {
+			return encodeFlag(found.Missed != 0, alarmMissed)
+		}
 	}
 	return encodeFlag(record.Confirmation == decision.ConfirmationUnconfirmed, alarmUnconfirmed) |
 		encodeFlag(record.Confirmation == decision.ConfirmationFailed, alarmFailed) |
-		encodeFlag(record.GetMissed(self)&^record.Switched != 0 || record.WasLate, alarmMissed) |
+		encodeFlag(record.GetMissed(self) != 0 || record.WasLate, alarmMissed) |
 		encodeFlag(record.Group == protocol.GroupSplit, alarmSplit)
 }
 

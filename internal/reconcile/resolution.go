@@ -21,13 +21,13 @@ func (r *Reconciler) Resolve(now clock.Now, id decision.ID, resolution *decision
 	case e == nil:
 		return decision.NewError(decision.CodeNotFound, "id", "this station has no record of decision %s", id)
 	}
-	selected := decision.SelectResolution(e.latest.Resolution, resolution)
-	if selected == e.latest.Resolution {
+	merged := decision.MergeResolutions(e.latest.Resolution, resolution)
+	if merged == e.latest.Resolution {
 		return nil
 	}
 	if !r.retainEntry(now, e) {
 		return newBusyError("reconciled or inspected", maxEntries)
 	}
-	e.latest.Resolution, e.isDirty = selected, true
+	e.latest.Resolution, e.isDirty = merged, true
 	return nil
 }

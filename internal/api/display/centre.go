@@ -119,5 +119,8 @@ func (t *table) addResolution(resolution *client.Resolution) {
 	for _, manual := range resolution.ManualResults {
 		t.addField("manual result", fmt.Sprintf("%s at %s", manual.Result, manual.Station))
 	}
+	for index := range resolution.Others {
+		t.addResolution(&resolution.Others[index])
+	}
 	t.addField("not yet delivered to", formatNames(resolution.Undelivered))
 }

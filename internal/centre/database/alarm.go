@@ -23,11 +23,12 @@ const (
 	AlarmUnsaved
 	AlarmUncertain
 	AlarmConflictingResult
+	AlarmConflictingResolution
 	AlarmTypeCount
 )
 
 func (t AlarmType) String() string {
-	return [AlarmTypeCount]string{"split", "failed", "missed", "unconfirmed", "unsaved", "uncertain", "conflicting_result"}[t]
+	return [AlarmTypeCount]string{"split", "failed", "missed", "unconfirmed", "unsaved", "uncertain", "conflicting_result", "conflicting_resolution"}[t]
 }
 
 // AlarmSet has one bit for each AlarmType.
@@ -38,8 +39,8 @@ const allAlarms AlarmSet = 1<<AlarmTypeCount - 1
 // Has reports whether alarm is in the set.
 func (s AlarmSet) Has(alarm AlarmType) bool { return s&(1<<alarm) != 0 }
 
-// maxAlarms holds because each alarm of a type, after the first, names a member that no earlier one did.
-const maxAlarms = int(AlarmTypeCount) * (protocol.MaxMembers + 1)
+// maxAlarms is the limit of a key of the history. The facts about a member only accumulate, so each raises a few alarms at most.
+const maxAlarms = math.MaxUint16
 
 // Alarm is one occurrence of an alarm about a decision. Its number is its index in Summary.Alarms plus 1.
 type Alarm struct {
@@ -82,42 +83,50 @@ func (s *Summary) FindAlarmCauses() (causes [AlarmTypeCount]protocol.MemberSet) 
 	case protocol.GroupUncertain:
 		causes[AlarmUncertain] = all &^ s.selectMembers(hasSavedOutcome)
 	}
-	switch results := s.collectResults(); view.Confirmation {
-	case decision.ConfirmationFailed:
-		causes[AlarmFailed] = results.Failed
-	case decision.ConfirmationUnconfirmed:
-		causes[AlarmUnconfirmed] = results.GetUnreported()
+	positions := s.findPositions()
+	if view.Confirmation == decision.ConfirmationFailed {
+		causes[AlarmFailed] = positions.NotSwitched
 	}
-	if view.Confirmation != decision.ConfirmationCompleted || s.Raised&feed.RaisedLate != 0 {
-		causes[AlarmMissed] = s.Missed
+	if view.Unreported != nil && s.areResultsOverdue() {
+		causes[AlarmUnconfirmed] = s.findUnreported(positions)
 	}
+	causes[AlarmMissed], causes[AlarmConflictingResult] = positions.Missed, positions.Conflicting
 	causes[AlarmUnsaved] = s.selectMembers(func(state *decision.MemberState) bool { return state.Status == decision.StatusUnsaved })
 	if s.Resolution != nil {
-		_, notSwitched := s.findPositions()
+		found := s.Resolution.FindContradictions(positions)
 		for alarm := range causes {
-			causes[alarm] &= notSwitched &^ s.Resolution.GetExplained()
+			causes[alarm] &= found.Failed
 		}
+		causes[AlarmMissed], causes[AlarmConflictingResult] = found.Missed, found.Conflicting
+		// Without GO there is no failed alarm for a member that was entered as switched.
+		causes[AlarmConflictingResolution] = found.Disputed | found.Failed&^causes[AlarmFailed]
 	}
-	// Resolve acknowledges this alarm, and explains no later conflict.
-	causes[AlarmConflictingResult] = s.Conflicting
 	return causes
 }
 
 var transientAlarms = [AlarmTypeCount]feed.TransientAlarms{AlarmUnconfirmed: feed.RaisedUnconfirmed, AlarmUnsaved: feed.RaisedUnsaved}
 
-// updateAlarms raises a new alarm whenever a cause holds for a further member, so that an earlier acknowledgement does not cover it.
-func (s *Summary) updateAlarms(now time.Time) {
+// updateAlarms raises a new alarm whenever a cause reaches a further member or returns, so that an earlier
+// acknowledgement does not cover it. before is the stored version of s.
+func (s *Summary) updateAlarms(now time.Time, before *Summary) {
 	if s.Spec == nil {
 		return
+	}
+	var previousCauses [AlarmTypeCount]protocol.MemberSet
+	if len(before.Alarms) > 0 {
+		previousCauses = before.FindAlarmCauses()
 	}
 	causes := s.FindAlarmCauses()
 	for alarmType := range AlarmTypeCount {
 		var latest *Alarm
-		added := causes[alarmType]
 		for index := range s.Alarms {
 			if alarm := &s.Alarms[index]; alarm.Type == alarmType {
-				latest, added = alarm, added&^alarm.Members
+				latest = alarm
 			}
+		}
+		added := causes[alarmType]
+		if latest != nil && latest.EndedAt.IsZero() {
+			added &^= latest.Members & previousCauses[alarmType]
 		}
 		if alarmType == AlarmUncertain && !s.IsOverdue {
 			added = 0

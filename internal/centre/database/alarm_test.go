@@ -36,7 +36,7 @@ func TestMissedMemberThatReportsSwitchedLeavesFailedBy(t *testing.T) {
 	summary, err := d.FindSummary(record.Spec.ID)
 	require.NoError(t, err)
 	view := summary.BuildView(benchmarkStart)
-	require.Equal(t, "confirmation and length of FailedBy", []any{view.Confirmation, len(view.FailedBy)}, []any{decision.ConfirmationFailed, 0})
+	require.Equal(t, "confirmation and length of FailedBy", []any{view.Confirmation, len(view.FailedBy)}, []any{decision.ConfirmationCompleted, 0})
 }
 
 func TestConflictingResultAlarmsThoughAllHaveSwitched(t *testing.T) {

@@ -60,6 +60,9 @@ func TestMergeIgnoresOrderAndRepetition(t *testing.T) {
 			for _, r := range reports {
 				summary.mergeEntry(r.station, &r.entry)
 			}
+			for index := range summary.States {
+				summary.States[index].HasResolution = false // It follows the member's last entry.
+			}
 			return summary
 		}
 		expected := mergeAll()
@@ -112,7 +115,7 @@ func TestAlarmsOpenAndClose(t *testing.T) {
 	require.NoError(t, err)
 	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed, AlarmUnconfirmed, AlarmUncertain)
 	// No member knows of the split yet.
-	report(2, decision.StatusNoGo, "", feed.GroupState{Group: protocol.GroupUncertain}, AlarmUnconfirmed, AlarmSplit)
+	report(2, decision.StatusNoGo, "", feed.GroupState{Group: protocol.GroupUncertain}, AlarmUnconfirmed, AlarmSplit, AlarmFailed)
 	_, err = d.Update(benchmarkStart, func(transaction *Transaction) {
 		transaction.EditSummary(spec.ID, func(summary *Summary, now time.Time) error { return summary.Acknowledge(now, nil, "operator") })
 	})

@@ -21,12 +21,12 @@ var (
 	resultOrder       = []decision.Result{decision.ResultNone, decision.ResultSwitched, decision.ResultFailed}
 	groupOrder        = []protocol.Group{protocol.GroupNone, protocol.GroupUncertain, protocol.GroupAllNoGo, protocol.GroupAllGo, protocol.GroupSplit}
 	confirmationOrder = []decision.Confirmation{
-		decision.ConfirmationNone, decision.ConfirmationPending, decision.ConfirmationUnconfirmed, decision.ConfirmationCompleted, decision.ConfirmationFailed,
+		decision.ConfirmationNone, decision.ConfirmationPending, decision.ConfirmationUnconfirmed, decision.ConfirmationFailed, decision.ConfirmationCompleted,
 	}
 	// A reason that is not listed names a member's own cause, and outranks these.
 	reasonOrder = []decision.Reason{
 		decision.ReasonNone, decision.ReasonDiskLost, decision.ReasonRecovered, decision.ReasonThresholdReached, decision.ReasonRestarted,
-		decision.ReasonBelowThreshold, decision.ReasonVotesMissing, decision.ReasonNoLocalVote, decision.ReasonVetoed,
+		decision.ReasonBelowThreshold, decision.ReasonVotesMissing, decision.ReasonUnreachable, decision.ReasonNoLocalVote, decision.ReasonVetoed,
 	}
 )
 
@@ -34,6 +34,12 @@ var (
 func compareInOrder[T ~string](order []T, a, b T) int {
 	// The conversion turns -1 into the highest index.
 	return cmp.Or(cmp.Compare(uint(slices.Index(order, a)), uint(slices.Index(order, b))), cmp.Compare(a, b))
+}
+
+// compareReasons ranks a cancellation above every other reason, since an operator was told that it took effect.
+func compareReasons(a, b decision.Reason) int {
+	highest := []decision.Reason{decision.ReasonCancelled}
+	return cmp.Or(cmp.Compare(slices.Index(highest, a), slices.Index(highest, b)), compareInOrder(reasonOrder, a, b))
 }
 
 func selectLater[T ~string](order []T, a, b T) T {
@@ -50,8 +56,8 @@ func selectLatestTime(a, b time.Time) time.Time {
 	return a
 }
 
-// mergeEntry adds what station reported. The result does not depend on the order or the repetition
-// of entries, and a station that has lost its disk cannot take back what it reported before.
+// mergeEntry adds what station reported. Except for HasResolution, the result does not depend on the order or the
+// repetition of entries, and a station that has lost its disk cannot take back what it reported before.
 func (s *Summary) mergeEntry(station fleet.StationID, entry *feed.Entry) {
 	if s.Spec == nil && entry.Spec != nil {
 		states := make([]decision.MemberState, len(entry.Spec.Members))
@@ -84,18 +90,30 @@ func (s *Summary) mergeEntry(station fleet.StationID, entry *feed.Entry) {
 }
 
 func mergeMemberState(state, reported *decision.MemberState) {
-	if cmp.Or(compareInOrder(statusOrder, state.Status, reported.Status), compareInOrder(reasonOrder, state.Reason, reported.Reason)) < 0 {
+	if cmp.Or(compareInOrder(statusOrder, state.Status, reported.Status), compareReasons(state.Reason, reported.Reason)) < 0 {
 		state.Status, state.Reason = reported.Status, reported.Reason
 	}
 	state.Vote = selectLater(voteOrder, state.Vote, reported.Vote)
 	state.Execution = selectLater(executionOrder, state.Execution, reported.Execution)
-	state.Result = selectLater(resultOrder, state.Result, reported.Result)
 	state.HasLevel, state.Level = state.HasLevel || reported.HasLevel, max(state.Level, reported.Level)
-	state.VotedAt, state.ResultAt = selectLatestTime(state.VotedAt, reported.VotedAt), selectLatestTime(state.ResultAt, reported.ResultAt)
+	state.VotedAt, state.WasLate = selectLatestTime(state.VotedAt, reported.VotedAt), state.WasLate || reported.WasLate
+	if reported.Result == decision.ResultNone {
+		return
+	}
+	state.HasBothResults = state.HasBothResults || state.Result != decision.ResultNone && state.Result != reported.Result
+	if state.Result == decision.ResultNone || compareResults(reported, state) < 0 {
+		state.Result, state.ResultAt = reported.Result, reported.ResultAt
+	}
+}
+
+// compareResults orders a member's results by time. One that it has recovered from the group has none, and comes last.
+func compareResults(a, b *decision.MemberState) int {
+	// The conversion turns the zero time into the highest value.
+	return cmp.Or(cmp.Compare(uint64(a.ResultAt.UnixMilli()), uint64(b.ResultAt.UnixMilli())), compareInOrder(resultOrder, b.Result, a.Result))
 }
 
 func (s *Summary) mergeCause(entry *feed.Entry) {
-	switch order := compareInOrder(reasonOrder, s.Reason, entry.Own.Reason); {
+	switch order := compareReasons(s.Reason, entry.Own.Reason); {
 	case order < 0:
 		s.Reason, s.HeldUpBy, s.Note = entry.Own.Reason, entry.HeldUpBy, entry.Note
 	case order > 0:

@@ -19,7 +19,7 @@ func (s *Summary) GetTimerStart() time.Time {
 	}
 	view := s.BuildGroupView(time.Time{})
 	switch windowEnd := s.ExecuteAt().Add(decision.ExecuteWindow); {
-	case view.Confirmation == decision.ConfirmationPending || view.Status == decision.StatusPending && !s.Spec.Test:
+	case view.Confirmation == decision.ConfirmationPending || view.Unreported != nil && !s.areResultsOverdue() || view.Status == decision.StatusPending && !s.Spec.Test:
 		return windowEnd
 	case view.Group == protocol.GroupUncertain:
 		// A member closes as uncertain only just before the time of execution, which it may not know.

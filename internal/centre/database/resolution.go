@@ -3,7 +3,6 @@ package database
 import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // UnknownPositionsError lists the members for which a resolution needs a manual result.
@@ -11,54 +10,43 @@ type UnknownPositionsError []fleet.StationID
 
 func (UnknownPositionsError) Error() string { return "some members have no known result" }
 
-// findPositions returns the members that the stations' reports show to have switched, and not to have.
-func (s *Summary) findPositions() (switched, notSwitched protocol.MemberSet) {
-	results, all := s.collectResults(), protocol.AllMembers(len(s.States))
-	results.Missed, results.SavedNoGo = s.Missed, s.selectMembers(hasSavedOutcome)&^s.selectMembers(hasGo)
-	if s.Confirmation == decision.ConfirmationCompleted {
-		results.Switched = all
-	}
-	if s.Spec.Test || s.inferGroup() == protocol.GroupAllNoGo {
-		return 0, all
-	}
-	return results.Switched, results.GetNotSwitched()
-}
-
-// Resolve stores resolution, with its KnownFailed, and acknowledges the open alarms, all of which numbers
+// Resolve stores resolution, with the positions that are known, and acknowledges the open alarms, all of which numbers
 // must cover. Repeating a resolution is harmless.
 func (s *Summary) Resolve(resolution decision.Resolution, numbers []int, caller string) error {
-	if held := s.Resolution; held != nil {
-		resolution.At, resolution.KnownFailed = held.At, held.KnownFailed
-		if resolution != *held {
-			return decision.NewError(decision.CodeConflict, "", "%q has already resolved decision %s, and a resolution is final", held.By, s.ID)
+	for _, held := range s.Resolution.ListAll() {
+		if held.By == resolution.By && held.Note == resolution.Note && held.Switched == resolution.Switched && held.Failed == resolution.Failed {
+			return nil
 		}
-		return nil
+	}
+	if s.Resolution != nil {
+		return decision.NewError(decision.CodeConflict, "", "%q has already resolved decision %s, and a resolution is final", s.Resolution.By, s.ID)
 	}
 	if len(s.Alarms) == 0 {
 		return decision.NewError(decision.CodeConflict, "", "decision %s has had no alarm, so there is nothing to resolve", s.ID)
 	}
-	switched, notSwitched := s.findPositions()
-	if unknown := s.Spec.ListMembers(^(switched | notSwitched | resolution.Switched | resolution.Failed)); unknown != nil {
+	known := s.findPositions()
+	if unknown := s.Spec.ListMembers(^(known.Switched | known.NotSwitched | resolution.Switched | resolution.Failed)); unknown != nil {
 		return UnknownPositionsError(unknown)
 	}
 	if _, err := s.acknowledgeShown(resolution.At, numbers, caller); err != nil {
 		return err
 	}
-	resolution.KnownFailed, s.Resolution = notSwitched, &resolution
+	resolution.KnownSwitched, resolution.KnownFailed, resolution.KnownReportedFailed = known.Switched, known.NotSwitched, known.ReportedFailed
+	resolution.KnownMissed, resolution.KnownConflicting = known.Missed, known.Conflicting
+	s.Resolution = &resolution
 	return s.checkNoneOpen()
 }
 
-// mergeResolution takes the one that the member at index has on disk, which may be nil.
+// mergeResolution takes those that the member at index has on disk, which may be nil.
 func (s *Summary) mergeResolution(index int, reported *decision.Resolution) {
-	if selected := decision.SelectResolution(s.Resolution, reported); selected != s.Resolution {
-		s.Resolution = selected
+	if merged := decision.MergeResolutions(s.Resolution, reported); merged != s.Resolution {
+		s.Resolution = merged
 		for other := range s.States {
 			s.States[other].HasResolution = false
 		}
 	}
-	if reported != nil && decision.SelectResolution(reported, s.Resolution) == reported {
-		s.States[index].HasResolution = true
-	}
+	// A member that reports fewer may have lost its disk. If the entry was merely delayed, that costs one more call.
+	s.States[index].HasResolution = reported != nil && decision.MergeResolutions(reported, s.Resolution) == reported
 }
 
 // ListUndelivered returns the members that have still to get the resolution.

@@ -52,9 +52,10 @@ func (s *Summary) BuildGroupView(now time.Time) decision.View {
 		view.Status = decision.StatusRecovering
 		return view
 	}
+	positions := s.findPositions()
 	view.Spec, view.Group = *s.Spec, s.inferGroup()
 	view.OpenedBy, view.CancelledBy, view.AcknowledgedBy, view.ChangedAt = s.OpenedBy, s.CancelledBy, s.AcknowledgedBy, s.ChangedAt
-	view.Resolution, view.ConflictingResultBy = s.Resolution, s.Spec.ListMembers(s.Conflicting)
+	view.Resolution, view.ConflictingResultBy = s.Resolution, s.Spec.ListMembers(positions.Conflicting)
 	if view.Status == decision.StatusGo {
 		view.Lead = s.Lead
 	}
@@ -71,7 +72,7 @@ func (s *Summary) BuildGroupView(now time.Time) decision.View {
 	reason, heldUpBy := s.explainOutcome()
 	view.Reason, view.Note, view.HeldUpBy = reason, s.Note, s.Spec.ListMembers(heldUpBy)
 	if view.Status == decision.StatusGo && !s.Spec.Test {
-		s.describeExecution(now, &view)
+		s.describeExecution(now, positions, &view)
 	}
 	if view.Status == decision.StatusGo && view.Group == protocol.GroupAllGo {
 		view.Reason, view.HeldUpBy = decision.ReasonThresholdReached, nil
@@ -92,26 +93,10 @@ func (s *Summary) explainOutcome() (decision.Reason, protocol.MemberSet) {
 	return s.Reason, s.HeldUpBy
 }
 
-// collectResults returns a record that holds the controllers' results.
-func (s *Summary) collectResults() decision.Record {
-	// s.Failed includes members that missed execution, and those may have reported ResultSwitched since.
-	switched := s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultSwitched })
-	return decision.Record{
-		Spec: *s.Spec, Confirmation: s.Confirmation,
-		Switched: s.Switched | switched,
-		Failed:   s.Failed&^switched | s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultFailed }),
-	}
-}
-
-func (s *Summary) describeExecution(now time.Time, view *decision.View) {
-	results := s.collectResults()
-	view.Confirmation = s.Confirmation
-	isFinal := s.Confirmation == decision.ConfirmationCompleted || s.Confirmation == decision.ConfirmationFailed
-	if (s.Confirmation != decision.ConfirmationNone || s.Spec.GathersResults()) && !isFinal {
-		view.Confirmation = results.InferConfirmation(s.IsOverdue)
-	}
+func (s *Summary) describeExecution(now time.Time, positions decision.Positions, view *decision.View) {
+	view.Confirmation = s.inferConfirmation(positions)
 	if view.Confirmation == decision.ConfirmationFailed || view.Confirmation == decision.ConfirmationUnconfirmed {
-		view.FailedBy, view.Unreported = s.Spec.ListMembers(results.Failed), s.Spec.ListMembers(results.GetUnreported())
+		view.FailedBy, view.Unreported = s.Spec.ListMembers(positions.NotSwitched), s.Spec.ListMembers(s.findUnreported(positions))
 	}
 	executed := s.selectMembers(func(state *decision.MemberState) bool { return state.Execution == decision.ExecutionExecuted })
 	switch view.MissedBy = s.Spec.ListMembers(s.Missed); {

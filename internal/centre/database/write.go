@@ -47,7 +47,7 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	err := d.writeBatch(func(batch *pebble.Batch) error {
 		for _, c := range changes {
 			c.After.ChangedAt = t.now
-			c.After.updateAlarms(t.now)
+			c.After.updateAlarms(t.now, c.Before)
 			_ = batch.Set(makeSummaryKey(c.After.ID), encodeValue(c.After), nil)
 			updateIndexes(batch, c, &alarmCounts)
 		}

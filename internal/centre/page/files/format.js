@@ -106,6 +106,8 @@ export const alarmTexts = {
   uncertain: createAlarmText("Uncertain", "The members have not yet compared outcomes", "Restore the link. Until then treat this equipment as in doubt."),
   conflicting_result: createAlarmText("Conflicting result", "A controller contradicted the saved result",
     "Stop the order. Check this equipment, and look for a second controller."),
+  conflicting_resolution: createAlarmText("Conflicting resolution", "Another resolution or a later report contradicts the resolution",
+    "Stop the order. Check this equipment again, then acknowledge."),
   silent: createAlarmText("Silent", "No contact", "If its whole tower is silent, check the tower. Otherwise check the station’s power, process and link."),
   not_ready: createAlarmText("Not ready", "It refuses decisions", "Remove that cause, and the station resumes by itself. After a start, wait a few seconds."),
   no_controller: createAlarmText("No controller", "Its decisions end in NO-GO", "Start the station’s controller, and check its token."),
