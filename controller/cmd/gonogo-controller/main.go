@@ -8,6 +8,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -46,31 +47,55 @@ func main() {
 		flag.Usage()
 		os.Exit(2)
 	}
+	// Otherwise a closed reader of the log ends the process, possibly during a pulse.
+	signal.Ignore(syscall.SIGPIPE)
+	logOutput := startLogQueue(os.Stderr)
+	log.SetOutput(logOutput)
+	exitCode := 0
 	if err := run(*configPath, &trial, *isCheck); err != nil && !errors.Is(err, context.Canceled) {
-		fmt.Fprintln(os.Stderr, "gonogo-controller:", err)
-		os.Exit(1)
+		fmt.Fprintln(logOutput, "gonogo-controller:", err)
+		exitCode = 1
 	}
+	logOutput.flushLines()
+	os.Exit(exitCode)
 }
 
-// run uses settings only if configPath is empty.
-func run(configPath string, settings *config.Config, isCheck bool) (err error) {
-	if configPath != "" {
-		settings, err = config.Load(configPath)
-		if err != nil {
-			return err
-		}
-	}
-	station, err := newStationClient(settings)
+// run uses trial only if configPath is empty.
+func run(configPath string, trial *config.Config, isCheck bool) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	settings, station, err := loadFiles(configPath, trial)
 	if err != nil {
 		return err
 	}
-	defer station.Close()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
 	if isCheck {
 		return control.Check(ctx, station, settings, os.Stdout)
 	}
+	lockedDirectory := settings.Directory
+	lock, err := control.LockDirectory(ctx, lockedDirectory, slog.Default())
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	// The files may have been edited while this process was a standby.
+	if settings, station, err = loadFiles(configPath, trial); err != nil {
+		return err
+	}
+	if settings.Directory != lockedDirectory {
+		return fmt.Errorf("directory changed from %s to %s during the standby; start the controller again", lockedDirectory, settings.Directory)
+	}
 	return control.Run(ctx, station, settings, slog.Default())
+}
+
+// loadFiles reads the configuration, the token and the certificates. It connects to nothing.
+func loadFiles(configPath string, settings *config.Config) (_ *config.Config, station *client.Client, err error) {
+	if configPath != "" {
+		if settings, err = config.Load(configPath); err != nil {
+			return nil, nil, err
+		}
+	}
+	station, err = newStationClient(settings)
+	return settings, station, err
 }
 
 func newStationClient(settings *config.Config) (*client.Client, error) {

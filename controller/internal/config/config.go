@@ -129,7 +129,10 @@ func parse(content []byte) (*Config, error) {
 		return nil, errors.New(`expected one YAML document, and found text after "---"`)
 	}
 	c.applyDefaults()
-	if err := c.validate(); err != nil {
+	var document yaml.Node
+	problems := problemList{c.validate(), yaml.Unmarshal(content, &document)}
+	validateValuesPresent(&problems, "", &document)
+	if err := errors.Join(problems...); err != nil {
 		return nil, err
 	}
 	actions := make(map[string]Action, len(c.Actions))

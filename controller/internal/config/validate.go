@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"go.yaml.in/yaml/v3"
 )
 
 const (
@@ -39,6 +41,9 @@ func (c *Config) validate() error {
 	for _, name := range listKeys(c.Equipment) {
 		c.Equipment[name].validate(&problems, name)
 	}
+	if len(problems) == 0 {
+		c.validateOutputs(&problems)
+	}
 	spellings := map[string]string{}
 	for _, text := range listKeys(c.Actions) {
 		key, normalized := "actions."+text, NormalizeAction(text)
@@ -47,6 +52,18 @@ func (c *Config) validate() error {
 		c.validateAction(&problems, key, c.Actions[text])
 	}
 	return errors.Join(problems...)
+}
+
+// validateValuesPresent refuses a key of equipment or actions that has no value, which would be read as if it were absent.
+func validateValuesPresent(problems *problemList, key string, node *yaml.Node) {
+	for index, child := range node.Content {
+		if node.Kind != yaml.MappingNode {
+			validateValuesPresent(problems, key, child)
+		} else if index%2 == 1 {
+			validateValuesPresent(problems, strings.TrimPrefix(key+"."+node.Content[index-1].Value, "."), child)
+		}
+	}
+	problems.require(node.ShortTag() != "!!null" || !strings.Contains(key, "."), key, "line %d has no value; give one or remove the key", node.Line)
 }
 
 func (c *Config) validateAction(problems *problemList, key string, action Action) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 // Check prints the state of the station, of each device and of each action, and operates nothing. It fails if the
@@ -30,16 +31,20 @@ func Check(ctx context.Context, station *client.Client, settings *config.Config,
 	printResult("station "+settings.API, "accepts the token", err)
 	s := newSwitchgear(settings)
 	for _, name := range s.listNames() {
-		position, err := s.devices[name].ReadPosition(ctx)
-		if err == nil && position == "" {
+		state, err := s.devices[name].ReadState(ctx, equipment.Priority{}, true)
+		if err == nil && state.Position == "" {
 			err = errors.New("the status matches no position")
 		} else if err == nil {
-			err = s.devices[name].CheckReady(ctx)
+			err = state.NotReady
 		}
-		printResult("equipment "+name, position, err)
+		printResult("equipment "+name, state.Position, err)
 	}
 	for _, text := range slices.Sorted(maps.Keys(s.actions)) {
-		if readyNames, err := s.checkAction(ctx, s.actions[text]); err != nil {
+		readyNames, err := s.checkAction(ctx, equipment.Priority{}, s.actions[text])
+		if err == nil {
+			err = new(operationSchedule).admitOperation(s.planOperation(client.Decision{}, s.actions[text]), commandBudget, func() []string { return nil })
+		}
+		if err != nil {
 			fmt.Fprintf(output, "action %q: would be refused: %v\n", text, err)
 		} else {
 			fmt.Fprintf(output, "action %q: would command %q\n", text, readyNames)

@@ -3,19 +3,23 @@ package control
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
-// controller handles events in one loop, which waits only for its own disk, since it also answers the station's
-// heartbeats. Everything that involves the equipment is a task.
+// controller handles events in one loop, which waits for no disk or device, since it also answers the station's
+// heartbeats. Everything else is a task.
 type controller struct {
 	station     *client.Client
 	switchgear  *switchgear
@@ -27,33 +31,52 @@ type controller struct {
 	tasks *errgroup.Group
 	// unansweredCount is the number of proposals that have no vote yet.
 	unansweredCount atomic.Int64
+	// recheckedIDs holds the decisions for which cancelIfUnsafe is running.
+	recheckedIDs sync.Map
+	schedule     operationSchedule
+	// roundTripTimes are those of the station's API.
+	roundTripTimes latency.Window
 }
 
-// Run controls the equipment until ctx ends or an error makes it unsafe to continue. While another process uses the
-// same directory, it waits as a standby.
-func Run(ctx context.Context, station *client.Client, settings *config.Config, logger *slog.Logger) error {
-	lock, err := lockDirectory(ctx, settings.Directory, logger)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
+// Run controls the equipment until ctx ends or an error makes it unsafe to continue. It requires the DirectoryLock.
+func Run(ctx context.Context, station *client.Client, settings *config.Config, logger *slog.Logger) (err error) {
 	c := &controller{station: station, switchgear: newSwitchgear(settings), releasePath: filepath.Join(settings.Directory, "release"), logger: logger}
 	c.file, err = loadState(settings.Directory, c.switchgear.listNames())
 	if err != nil {
 		return err
 	}
+	if c.file.isNew {
+		if err := c.rebuildState(ctx); err != nil {
+			return err
+		}
+	}
 	saved := c.file.state
+	// Interlocks saves one change at a time. The write is left to checkExecutable, which precedes every YES and shares it.
 	c.interlocks = station.NewInterlocks(saved.Interlocks, func(holders map[string]string) error {
-		return c.file.update(func(s *state) { s.Interlocks = holders })
+		c.file.update(func(s *state) { s.Interlocks = holders })
+		return nil
 	})
 	c.tasks, ctx = errgroup.WithContext(ctx)
 	for _, interrupted := range maps.Clone(saved.Operations) {
-		c.tasks.Go(func() error { return c.finishOperation(ctx, interrupted, noWindow) })
+		c.tasks.Go(func() error { return c.finishOperation(ctx, interrupted, client.Event{}) })
 	}
 	c.tasks.Go(func() error { return c.superviseHolders(ctx) })
 	c.tasks.Go(func() error { return c.handleEvents(ctx, saved.Stream) })
 	logger.Info("started", "equipment", c.switchgear.listNames(), "interlocks", saved.Interlocks)
-	return c.tasks.Wait()
+	err = c.tasks.Wait()
+	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), superviseInterval)
+	defer cancel()
+	c.saveState(saveCtx)
+	return err
+}
+
+// saveState only logs a failure. The controller must stay up to cancel, to end its pulses and to report.
+func (c *controller) saveState(ctx context.Context) (isSaved bool) {
+	err := c.file.save(ctx)
+	if err != nil && !errors.Is(err, context.Canceled) {
+		c.logger.Error("ALARM", "type", "state not saved", "path", c.file.path, "error", err)
+	}
+	return err == nil
 }
 
 func (c *controller) handleEvents(ctx context.Context, saved client.StreamState) error {
@@ -85,7 +108,8 @@ func (c *controller) handleEvent(ctx context.Context, event client.Event, stream
 	}
 	switch event.Type {
 	case client.EventExecute, client.EventExecuteExpired:
-		return c.startOperation(ctx, decision, event.ExpiresAt, recordEvent)
+		c.startOperation(ctx, event, recordEvent)
+		return nil
 	case client.EventProposed:
 		c.unansweredCount.Add(1)
 		c.tasks.Go(func() error {
@@ -101,7 +125,8 @@ func (c *controller) handleEvent(ctx context.Context, event client.Event, stream
 	if err := c.interlocks.Update(decision); err != nil {
 		return err
 	}
-	return c.file.update(recordEvent)
+	c.file.update(recordEvent)
+	return nil
 }
 
 func (c *controller) castVote(ctx context.Context, proposal client.Decision, logger *slog.Logger) {
@@ -114,8 +139,10 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 		if actionErr != nil && !proposal.Test {
 			return actionErr
 		}
-		_, err := c.switchgear.checkAction(ctx, action)
-		return err
+		if err := c.checkExecutable(ctx, action, time.Now()); err != nil {
+			return err
+		}
+		return c.checkCapacity(proposal, action)
 	})
 	if err != nil {
 		logger.Warn("vote failed", "refusal", refusal, "error", err)

@@ -72,7 +72,7 @@ func TestInterruptedOperationIsReadBackAndNeverRepeated(t *testing.T) {
 			f := newFixture(t, fmt.Sprintf(`{"stream":{"cursor":"c"},"interlock_holder":"d",
 				"operation":{"decision_id":"d","action":"close","expires_at":"2100-01-01T00:00:00Z","result":%q}}`, test.savedResult), test.log, test.stationResult)
 			require.Equal(t, []string{"c", "d"}, []string{f.file.state.Stream.Cursor, f.interlocks.GetHolder(trialDevice)})
-			require.NoError(t, f.finishOperation(t.Context(), f.file.state.Operations["d"], noWindow))
+			require.NoError(t, f.finishOperation(t.Context(), f.file.state.Operations["d"], client.Event{}))
 			f.requireEnd(t, test.log, test.expected)
 		})
 	}
@@ -91,7 +91,7 @@ func TestExecuteNeedsTheInterlockAndTheWindow(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, fmt.Sprintf(`{"interlocks":{"operations":%q}}`, test.holder), "", "")
-			require.NoError(t, f.startOperation(t.Context(), client.Decision{ID: "d", Action: "close"}, time.Now().Add(test.windowLeft), func(*state) {}))
+			f.startOperation(t.Context(), client.Event{Type: client.EventExecute, Decision: client.Decision{ID: "d", Action: "close"}, ExpiresAt: time.Now().Add(test.windowLeft)}, func(*state) {})
 			f.requireEnd(t, test.expectedLog, test.expectedResult)
 		})
 	}

@@ -6,33 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/gofrs/flock"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
-
-// lockRetryInterval is short enough for a standby to take over inside an execution window.
-const lockRetryInterval = 100 * time.Millisecond
-
-// lockDirectory waits until no other controller uses directory, which it creates if necessary.
-func lockDirectory(ctx context.Context, directory string, logger *slog.Logger) (*flock.Flock, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	lock := flock.New(filepath.Join(directory, "controller.lock"))
-	isLocked, err := lock.TryLock()
-	if err == nil && !isLocked {
-		logger.Info("on standby: another controller holds the lock", "path", lock.Path())
-		_, err = lock.TryLockContext(ctx, lockRetryInterval)
-	}
-	return lock, err
-}
 
 // state is everything that the controller needs after a restart.
 type state struct {
@@ -46,15 +30,29 @@ type state struct {
 type operation struct {
 	DecisionID string `json:"decision_id"`
 	Action     string `json:"action"`
+	// IsReadOnly means that the operation had no window, so no command can have been sent.
+	IsReadOnly bool `json:"is_read_only,omitempty"`
+	// IsLate means that this machine was paused, and acted after the window.
+	IsLate bool `json:"is_late,omitempty"`
+	// IsSuperseded means that a later decision has commanded its equipment, so no reading shows its result.
+	IsSuperseded bool `json:"is_superseded,omitempty"`
 	// Result is empty until the equipment has been read back.
 	Result client.Result `json:"result,omitempty"`
 }
 
-// stateFile is safe for concurrent use.
+// stateFile is safe for concurrent use. Only save waits for the disk, and concurrent calls share a write.
 type stateFile struct {
-	path  string
+	path      string
+	directory fs.FileInfo
+	// isNew means that the file did not exist at the start.
+	isNew bool
+
 	mutex sync.Mutex
 	state state
+	// version counts the edits, and savedVersion those that are on disk.
+	version, savedVersion atomic.Uint64
+	writes                singleflight.Group
+	writeTimes            latency.Window
 }
 
 // loadState also reads the file of the former example controller, whose one interlock covers all of equipmentNames.
@@ -65,6 +63,10 @@ func loadState(directory string, equipmentNames []string) (*stateFile, error) {
 		Operation       *operation `json:"operation"`
 	}
 	stored.Interlocks, stored.Operations = map[string]string{}, map[string]operation{}
+	directoryInfo, err := os.Stat(directory)
+	if err != nil {
+		return nil, err
+	}
 	path := filepath.Join(directory, "state.json")
 	content, err := os.ReadFile(path)
 	if err == nil {
@@ -81,32 +83,93 @@ func loadState(directory string, equipmentNames []string) (*stateFile, error) {
 	if stored.Operation != nil {
 		stored.Operations[stored.Operation.DecisionID] = *stored.Operation
 	}
-	return &stateFile{path: path, state: stored.state}, nil
+	return &stateFile{path: path, directory: directoryInfo, isNew: err != nil, state: stored.state}, nil
+}
+
+func (f *stateFile) findOperation(decisionID string) (operation, bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	current, found := f.state.Operations[decisionID]
+	return current, found
 }
 
 func (f *stateFile) hasOperation(decisionID string) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	_, found := f.state.Operations[decisionID]
+	_, found := f.findOperation(decisionID)
 	return found
 }
 
-// update applies edit, and replaces the file atomically and durably.
-func (f *stateFile) update(edit func(*state)) error {
+// update applies edit in memory. The next save writes it.
+func (f *stateFile) update(edit func(*state)) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	edit(&f.state)
-	file, err := os.OpenFile(f.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	f.version.Add(1)
+}
+
+func (f *stateFile) updateOperation(decisionID string, edit func(*operation)) {
+	f.update(func(s *state) {
+		edited := s.Operations[decisionID]
+		edit(&edited)
+		s.Operations[decisionID] = edited
+	})
+}
+
+// save returns nil once every earlier edit is on disk.
+func (f *stateFile) save(ctx context.Context) error {
+	for version := f.version.Load(); f.savedVersion.Load() < version; {
+		var err error
+		select {
+		case result := <-f.writes.DoChan("", func() (any, error) { return nil, f.writeSnapshot() }):
+			err = result.Err
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if err != nil {
+			// A note is short, so the cause must not follow a long path.
+			if pathError, found := errors.AsType[*fs.PathError](err); found {
+				err = pathError.Err
+			}
+			return fmt.Errorf("the controller cannot save state.json: %w", err)
+		}
+	}
+	return nil
+}
+
+func (f *stateFile) checkDirectory() error {
+	return checkSameDirectory(filepath.Dir(f.path), f.directory)
+}
+
+func (f *stateFile) writeSnapshot() error {
+	startedAt := time.Now()
+	f.mutex.Lock()
+	version := f.version.Load()
+	content, err := json.Marshal(&f.state)
+	f.mutex.Unlock()
+	if err := errors.Join(err, f.checkDirectory()); err != nil {
+		return err
+	}
+	if err := replaceFile(f.path, content); err != nil {
+		return err
+	}
+	f.savedVersion.Store(version)
+	f.writeTimes.AddSample(time.Since(startedAt))
+	return nil
+}
+
+// replaceFile is atomic and durable.
+func replaceFile(path string, content []byte) error {
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(&f.state), file.Sync(), file.Close()); err != nil {
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), f.path); err != nil {
+	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(f.path))
+	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}

@@ -3,61 +3,131 @@ package control
 import (
 	"context"
 	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
 )
 
-const superviseInterval = time.Second
+const (
+	superviseInterval = time.Second
+	// superviseTimeout keeps one slow answer of the station from holding up the checks of other decisions.
+	superviseTimeout = 2 * time.Second
+	// On a saturated connection a check yields to others for 1/checkDeferralDivisor of its time to commit_at, up to maxCheckDeferral.
+	checkDeferralDivisor = 4
+	maxCheckDeferral     = 10 * time.Second
+)
 
 // superviseHolders polls the decisions that hold equipment, for what no event says or a lost one did.
 func (c *controller) superviseHolders(ctx context.Context) error {
+	// releaseRequestedAt is zero unless an operator, who has checked the equipment after an alarm, has created the file.
+	var releaseRequestedAt time.Time
 	for {
-		// An operator who has checked the equipment after an alarm creates this file.
-		isReleaseRequested := os.Remove(c.releasePath) == nil
-		for _, id := range c.interlocks.ListHolders() {
-			if err := c.reviewHolder(ctx, id, isReleaseRequested); err != nil {
-				return err
-			}
+		startedAt := time.Now()
+		if err := c.file.checkDirectory(); err != nil {
+			return err
 		}
-		if err := sleep(ctx, superviseInterval); err != nil {
+		if _, err := os.Lstat(c.releasePath); err != nil {
+			releaseRequestedAt = time.Time{}
+		} else if releaseRequestedAt.IsZero() {
+			releaseRequestedAt = startedAt
+		}
+		isComplete := c.reviewHolders(ctx, releaseRequestedAt)
+		saveCtx, cancel := context.WithTimeout(ctx, superviseInterval)
+		isSaved := c.saveState(saveCtx)
+		cancel()
+		if isComplete && isSaved && !releaseRequestedAt.IsZero() && os.Remove(c.releasePath) == nil {
+			releaseRequestedAt = time.Time{}
+		}
+		if err := sleep(ctx, superviseInterval-time.Since(startedAt)); err != nil {
 			return err
 		}
 	}
 }
 
-func (c *controller) reviewHolder(ctx context.Context, id string, isReleaseRequested bool) error {
-	wasOperating := c.file.hasOperation(id)
-	holder, err := c.station.Get(ctx, id, 0)
-	switch {
-	case isReleaseRequested && (err == nil && !holder.IsAwaitingConfirmation() || client.GetErrorCode(err) == client.CodeNotFound):
-		c.logger.Info("released by an operator", "decision", id)
-		return c.interlocks.Release(id)
-	case err != nil:
-		c.logger.Warn("cannot read a decision that holds equipment", "decision", id, "error", err)
-		return nil
-	case holder.IsSettled():
-		return c.interlocks.Update(holder)
-	case holder.Outcome == client.OutcomePending && time.Now().Before(holder.CommitAt):
-		c.cancelIfUnsafe(ctx, holder)
-	case holder.Outcome == client.OutcomeGo && holder.Result == "" && !wasOperating && hasWindowClosed(holder):
-		return c.startOperation(ctx, holder, noWindow, func(*state) {})
+// reviewHolders reports whether the station has given the state of every holder.
+func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.Time) (isComplete bool) {
+	callCtx, cancel := context.WithTimeout(ctx, superviseTimeout)
+	defer cancel()
+	// A decision's times are on the station's wall clock, and this machine's may differ.
+	requestedAt := time.Now()
+	stationClock, err := c.station.ReadClock(callCtx)
+	if err != nil {
+		c.logger.Warn("cannot read the station's clock", "error", err)
+		return false
 	}
-	return nil
+	c.roundTripTimes.AddSample(time.Since(requestedAt))
+	var releasedBefore time.Time
+	if !releaseRequestedAt.IsZero() {
+		releasedBefore = stationClock.Time.Add(releaseRequestedAt.Sub(requestedAt))
+	}
+	var reviews sync.WaitGroup
+	var hasUnknownHolder atomic.Bool
+	for _, id := range c.interlocks.ListHolders() {
+		reviews.Go(func() {
+			wasOperating := c.file.hasOperation(id)
+			holder, err := c.station.Get(callCtx, id, 0)
+			switch {
+			case err == nil && holder.Outcome != client.OutcomeRecovering:
+				c.reviewHolder(ctx, holder, stationClock.Time, wasOperating)
+			case client.GetErrorCode(err) != client.CodeNotFound || releasedBefore.IsZero():
+				c.logger.Warn("cannot read a decision that holds equipment", "decision", id, "outcome", holder.Outcome, "error", err)
+				hasUnknownHolder.Store(true)
+				return
+			}
+			// The operator cannot have checked what executed after the request.
+			if !releasedBefore.IsZero() && !holder.IsAwaitingConfirmation() && (holder.Outcome != client.OutcomeGo || holder.ExecuteAt.Before(releasedBefore)) {
+				c.logger.Info("released by an operator", "decision", id, "error", c.interlocks.Release(id))
+			} else if holder.IsAwaitingConfirmation() && holder.ExecuteNotAfter.Before(releasedBefore) && holder.Outcome != client.OutcomeGo {
+				hasUnknownHolder.Store(true) // A restarted station has yet to close it.
+			}
+		})
+	}
+	reviews.Wait()
+	return !hasUnknownHolder.Load()
+}
+
+func (c *controller) reviewHolder(ctx context.Context, holder client.Decision, stationTime time.Time, wasOperating bool) {
+	switch {
+	case holder.IsSettled():
+		c.tasks.Go(func() error { return c.interlocks.Update(holder) })
+	case holder.Outcome == client.OutcomePending && holder.Vote == client.VoteYes || holder.Execution == client.ExecutionScheduled:
+		if _, isRunning := c.recheckedIDs.LoadOrStore(holder.ID, true); !isRunning {
+			c.tasks.Go(func() error {
+				defer c.recheckedIDs.Delete(holder.ID)
+				c.cancelIfUnsafe(ctx, holder, holder.CommitAt.Sub(stationTime))
+				return nil
+			})
+		}
+	case holder.Outcome == client.OutcomeGo && holder.Result == "" && !wasOperating && hasWindowClosed(holder, stationTime):
+		c.startOperation(ctx, client.Event{Decision: holder}, func(*state) {})
+	}
 }
 
 // hasWindowClosed does not rely on the wall clock alone, which may have stepped.
-func hasWindowClosed(decision client.Decision) bool {
+func hasWindowClosed(decision client.Decision, stationTime time.Time) bool {
 	return decision.Execution == client.ExecutionMissed || decision.Execution == client.ExecutionUnknown ||
-		decision.Confirmation != client.ConfirmationPending && time.Now().After(decision.ExecuteNotAfter)
+		decision.Confirmation != client.ConfirmationPending && stationTime.After(decision.ExecuteNotAfter)
 }
 
-func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision) {
+// cancelIfUnsafe also keeps the response times and the schedule current for a holder that can no longer be cancelled.
+func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision, timeToCommit time.Duration) {
 	action, cause := c.switchgear.findAction(holder.ID, holder.Action)
 	if cause == nil {
-		_, cause = c.switchgear.checkAction(ctx, action)
+		cause = c.checkInterlock(holder.ID, action)
 	}
-	if cause != nil {
+	if cause == nil {
+		cause = c.checkExecutable(ctx, action, time.Now().Add(min(timeToCommit.Abs()/checkDeferralDivisor, maxCheckDeferral)))
+	}
+	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
+		c.schedule.commitOperation(c.switchgear.planOperation(holder, action))
+	} else if cause == nil {
+		cause = c.checkCapacity(holder, action)
+	}
+	// The levels may start after commit_at, so only the station knows when it is too late.
+	if cause != nil && ctx.Err() == nil && holder.Outcome == client.OutcomePending && slices.Contains(c.interlocks.ListHolders(), holder.ID) {
 		_, err := c.station.Cancel(ctx, holder.ID, client.TruncateNote(cause.Error()))
 		c.logger.Warn("cancelling", "decision", holder.ID, "cause", cause, "error", err)
 	}

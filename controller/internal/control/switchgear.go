@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
@@ -24,6 +25,8 @@ type switchgear struct {
 	// actions is nil if every action goes to trialDevice.
 	actions     map[string]config.Action
 	lockoutPath string
+	// pulsingNames holds the devices whose last pulse has not been ended.
+	pulsingNames sync.Map
 }
 
 func newSwitchgear(c *config.Config) *switchgear {
@@ -54,25 +57,56 @@ func listEquipment(action config.Action) []string {
 	return slices.Compact(names)
 }
 
-// checkAction returns the devices to command, or why action is unsafe. One that is already in position need not be
-// ready. If it is, it gets the command all the same, which replaces an output that a failed action has left latched.
-func (s *switchgear) checkAction(ctx context.Context, action config.Action) (readyNames []string, err error) {
+// isCommandedBy reports whether later may move a device of earlier.
+func (s *switchgear) isCommandedBy(earlier, later operation) bool {
+	// An unknown action has no equipment.
+	earlierAction, _ := s.findAction(earlier.DecisionID, earlier.Action)
+	laterAction, _ := s.findAction(later.DecisionID, later.Action)
+	return !later.IsReadOnly && slices.ContainsFunc(listEquipment(earlierAction), func(name string) bool { return laterAction.Set[name] != "" })
+}
+
+func (s *switchgear) checkLockout() error {
 	if _, err := os.Lstat(s.lockoutPath); !errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.New("the switchgear is locked out")
+		return errors.New("the switchgear is locked out")
 	}
+	return nil
+}
+
+func (s *switchgear) checkPulsesEnded(action config.Action) error {
 	for _, name := range listEquipment(action) {
-		position, err := s.devices[name].ReadPosition(ctx)
+		if _, isPulsing := s.pulsingNames.Load(name); isPulsing {
+			return fmt.Errorf("%s: the pulse of an earlier command has not ended", name)
+		}
+	}
+	return nil
+}
+
+// checkAction returns the devices to command, or why action is unsafe. One that is already in position need not be
+// ready. If it is, it gets the command all the same, which replaces an output that an earlier action has left latched.
+func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priority, action config.Action) (readyNames []string, err error) {
+	if err := s.checkLockout(); err != nil {
+		return nil, err
+	}
+	names := listEquipment(action)
+	states, readErrors := make([]equipment.State, len(names)), make([]error, len(names))
+	var reads sync.WaitGroup
+	for index, name := range names {
+		reads.Go(func() {
+			states[index], readErrors[index] = s.devices[name].ReadState(ctx, priority, action.Set[name] != "")
+		})
+	}
+	reads.Wait()
+	for index, name := range names {
+		state, err := states[index], readErrors[index]
 		required, target := action.Require[name], action.Set[name]
 		switch {
 		case err != nil:
-		case position == "" || required != "" && position != required:
-			err = &positionError{position, required}
-		case target != "":
-			if readyErr := s.devices[name].CheckReady(ctx); readyErr == nil {
-				readyNames = append(readyNames, name)
-			} else if position != target {
-				err = readyErr
-			}
+		case state.Position == "" || required != "" && state.Position != required:
+			err = &positionError{state.Position, required}
+		case target != "" && state.NotReady == nil:
+			readyNames = append(readyNames, name)
+		case state.Position != target:
+			err = state.NotReady
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)

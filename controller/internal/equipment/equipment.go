@@ -3,22 +3,55 @@ package equipment
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 )
 
+// CommandRepeatInterval is the time to wait after ErrNotExecuted.
+const CommandRepeatInterval = 50 * time.Millisecond
+
+// Errors of a write that provably had no effect.
+var (
+	// ErrNotExecuted permits a repeat.
+	ErrNotExecuted = errors.New("not executed")
+	// ErrUnsupported means that a repeat would fail too.
+	ErrUnsupported = errors.New("not supported by the device")
+)
+
+// State is one reading of a device.
+type State struct {
+	// Position is empty if the device is in none of its positions.
+	Position string
+	// NotReady is why the device must not be operated, or nil.
+	NotReady error
+}
+
+// Load is the time for which one operation of a device occupies its connection.
+type Load struct {
+	// Address identifies the connection.
+	Address string
+	// ResponseTime is that of one request.
+	ResponseTime time.Duration
+	// ReadTime is that of the check, and WriteTime that of the command and the end of its pulse.
+	ReadTime, WriteTime time.Duration
+}
+
 // Driver operates one device. It is safe for concurrent use.
 type Driver interface {
-	// CheckReady returns why the device must not be operated, or nil.
-	CheckReady(ctx context.Context) error
-	// ReadPosition returns the empty string if the device is in none of its positions.
-	ReadPosition(ctx context.Context) (string, error)
-	// SendCommand sends the command for position at most once, and not after the deadline of ctx. After an error
-	// the device may still have received it.
-	SendCommand(ctx context.Context, position string) error
-	// EndCommand waits for the length of the command's pulse, if it has one, and resets its output. It may be repeated.
-	EndCommand(ctx context.Context, position string) error
+	// ReadState sets State.NotReady only if includesReady.
+	ReadState(ctx context.Context, priority Priority, includesReady bool) (State, error)
+	// SendCommand sends the command for position at most once, right after checkPermitted has returned nil, and not after
+	// the deadline of ctx. After an error other than ErrNotExecuted and ErrUnsupported the device may have executed it.
+	SendCommand(ctx context.Context, position string, checkPermitted func() error) error
+	// GetPulse returns the time from the command for position until EndCommand is due, or zero if it has no pulse.
+	GetPulse(position string) time.Duration
+	// EndCommand resets the output of the command for the position commanded, without moving the device from the
+	// position actual. A pulse needs no actual. It may be repeated.
+	EndCommand(ctx context.Context, priority Priority, commanded, actual string) error
+	// EstimateLoad uses recent response times. target is empty if the device is only checked.
+	EstimateLoad(target string) Load
 }
 
 // Device is a driver with its settings.
@@ -30,7 +63,7 @@ type Device struct {
 
 // NewDevices returns the equipment of c by name. It connects to nothing.
 func NewDevices(c *config.Config) map[string]Device {
-	devices, connections := map[string]Device{}, map[string]*modbusConnection{}
+	devices, connections, drivers := map[string]Device{}, map[string]*modbusConnection{}, map[string]*modbusDriver{}
 	for name, settings := range c.Equipment {
 		device := Device{OperateTimeout: settings.OperateTimeout}
 		if modbus := settings.Modbus; modbus != nil {
@@ -38,11 +71,19 @@ func NewDevices(c *config.Config) map[string]Device {
 			if connections[modbus.Address] == nil {
 				connections[modbus.Address] = newModbusConnection(modbus.Address)
 			}
-			device.Driver = modbusDriver{modbus, connections[modbus.Address]}
+			drivers[name] = &modbusDriver{settings: modbus, connection: connections[modbus.Address], outputs: map[string]*modbusOutput{}}
+			device.Driver = drivers[name]
 		} else {
 			device.Driver = NewSimulated(c.Directory, name, settings.Simulated.Positions[0])
 		}
 		devices[name] = device
+	}
+	for _, commands := range c.GroupCommandsByOutput() {
+		output := &modbusOutput{}
+		for _, command := range commands {
+			output.isShared = output.isShared || command.Equipment != commands[0].Equipment
+			drivers[command.Equipment].outputs[command.Position] = output
+		}
 	}
 	return devices
 }

@@ -2,12 +2,9 @@ package equipment
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"maps"
-	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/grid-x/modbus"
@@ -18,106 +15,152 @@ import (
 // coilOn is how function 5 encodes the value 1.
 const coilOn = 0xFF00
 
-var readFunctions = map[config.Table]func(c modbus.Client, ctx context.Context, address, quantity uint16) ([]byte, error){
-	config.TableCoil:            modbus.Client.ReadCoils,
-	config.TableDiscreteInput:   modbus.Client.ReadDiscreteInputs,
-	config.TableHoldingRegister: modbus.Client.ReadHoldingRegisters,
-	config.TableInputRegister:   modbus.Client.ReadInputRegisters,
-}
-
 type modbusDriver struct {
 	settings   *config.Modbus
 	connection *modbusConnection
+	// outputs has the output of each position with a command.
+	outputs map[string]*modbusOutput
+	// refusesRanges means that the device reads only one point in a request.
+	refusesRanges atomic.Bool
 }
 
-// readings holds the values that one check has read, so that each location is read once.
-type readings map[config.Location]uint16
-
-func (d modbusDriver) CheckReady(ctx context.Context) error {
-	values := readings{}
-	unmet, err := d.findUnmetCondition(ctx, d.settings.Ready, values)
-	if unmet != nil {
-		return fmt.Errorf("not ready: %v is %d", unmet.GetLocation(), values[unmet.GetLocation()])
-	}
-	return err
+// modbusOutput is a point that commands write.
+type modbusOutput struct {
+	// isShared means that the commands of several devices write it.
+	isShared bool
+	// pulsingDriver has a pulse in progress, which another device's command would overwrite.
+	pulsingDriver atomic.Pointer[modbusDriver]
 }
 
-func (d modbusDriver) ReadPosition(ctx context.Context) (string, error) {
-	values := readings{}
-	for _, name := range slices.Sorted(maps.Keys(d.settings.Positions)) {
-		unmet, err := d.findUnmetCondition(ctx, d.settings.Positions[name].Status, values)
-		if err != nil {
-			return "", err
-		}
-		if unmet == nil {
-			return name, nil
-		}
+func (d *modbusDriver) listConditions(includesReady bool) (conditions []config.Condition) {
+	if includesReady {
+		conditions = slices.Clone(d.settings.Ready)
 	}
-	return "", nil
+	for _, position := range d.settings.Positions {
+		conditions = append(conditions, position.Status...)
+	}
+	return conditions
 }
 
-func (d modbusDriver) SendCommand(ctx context.Context, position string) error {
-	command := d.settings.Positions[position].Command
-	return d.writeValue(ctx, command.GetLocation(), uint16(*command.Value))
-}
-
-func (d modbusDriver) EndCommand(ctx context.Context, position string) error {
-	command := d.settings.Positions[position].Command
-	if command.Pulse == 0 {
-		return nil
-	}
-	// A shutdown must neither shorten the pulse nor leave the output set.
-	time.Sleep(command.Pulse)
-	return d.writeValue(context.WithoutCancel(ctx), command.GetLocation(), 0)
-}
-
-func (d modbusDriver) findUnmetCondition(ctx context.Context, conditions []config.Condition, values readings) (*config.Condition, error) {
-	for _, condition := range conditions {
-		location := condition.GetLocation()
-		if _, isRead := values[location]; !isRead {
-			value, err := d.readValue(ctx, location)
-			if err != nil {
-				return nil, fmt.Errorf("read %v: %w", location, err)
-			}
-			values[location] = value
-		}
-		if !condition.IsMetBy(values[location]) {
-			return &condition, nil
-		}
-	}
-	return nil, nil
-}
-
-func (d modbusDriver) readValue(ctx context.Context, location config.Location) (uint16, error) {
-	read := func(ctx context.Context, c modbus.Client) ([]byte, error) {
-		return readFunctions[location.Table](c, ctx, location.Address, 1)
-	}
-	data, err := d.connection.sendRequest(ctx, d.settings, read)
-	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, context.DeadlineExceeded) {
-		// The server may have closed an idle connection.
-		data, err = d.connection.sendRequest(ctx, d.settings, read)
-	}
-	switch {
-	case err != nil:
-		return 0, err
-	case location.Table.IsBit() && len(data) == 1:
-		return uint16(data[0] & 1), nil
-	case !location.Table.IsBit() && len(data) == 2:
-		return binary.BigEndian.Uint16(data), nil
-	default:
-		return 0, fmt.Errorf("the response has %d bytes for one value", len(data))
-	}
-}
-
-func (d modbusDriver) writeValue(ctx context.Context, location config.Location, value uint16) error {
-	_, err := d.connection.sendRequest(ctx, d.settings, func(ctx context.Context, c modbus.Client) ([]byte, error) {
-		if location.Table == config.TableCoil {
-			return c.WriteSingleCoil(ctx, location.Address, value*coilOn)
-		}
-		return c.WriteSingleRegister(ctx, location.Address, value)
-	})
+func (d *modbusDriver) ReadState(ctx context.Context, priority Priority, includesReady bool) (state State, err error) {
+	values, err := d.readConditions(ctx, priority, d.listConditions(includesReady))
 	if err != nil {
-		return fmt.Errorf("write %d to %v: %w", value, location, err)
+		return state, err
+	}
+	// The statuses of a valid configuration exclude each other.
+	for name, position := range d.settings.Positions {
+		if values.findUnmetCondition(position.Status) == nil {
+			state.Position = name
+		}
+	}
+	if unmet := values.findUnmetCondition(d.settings.Ready); includesReady && unmet != nil {
+		state.NotReady = fmt.Errorf("not ready: %v is %d", unmet.GetLocation(), values[unmet.GetLocation()])
+	}
+	return state, nil
+}
+
+func (d *modbusDriver) SendCommand(ctx context.Context, position string, checkPermitted func() error) error {
+	command, output := d.settings.Positions[position].Command, d.outputs[position]
+	if !output.pulsingDriver.CompareAndSwap(nil, d) {
+		return fmt.Errorf("%w: a pulse is in progress at %v", ErrNotExecuted, command.GetLocation())
+	}
+	deadline, _ := ctx.Deadline()
+	request, isSent := d.newWrite(Priority{urgencyCommand, deadline}, command.GetLocation(), *command.Value), false
+	request.checkPermitted = func() error {
+		err := checkPermitted()
+		isSent = err == nil
+		return err
+	}
+	_, err := d.connection.sendRequest(ctx, request)
+	var notExecuted error
+	if code := getExceptionCode(err); !isSent || code == modbus.ExceptionCodeServerDeviceBusy || code == modbus.ExceptionCodeGatewayPathUnavailable {
+		notExecuted = ErrNotExecuted
+	} else if isIllegalRequest(err) {
+		notExecuted = ErrUnsupported
+	}
+	if notExecuted != nil || command.Pulse == 0 {
+		output.pulsingDriver.Store(nil)
+	}
+	if notExecuted != nil {
+		err = fmt.Errorf("%w: %w", notExecuted, err)
+	}
+	if err != nil {
+		return fmt.Errorf("write %d to %v: %w", *command.Value, command.GetLocation(), err)
 	}
 	return nil
+}
+
+func (d *modbusDriver) GetPulse(position string) time.Duration {
+	return d.settings.Positions[position].Command.Pulse
+}
+
+func (d *modbusDriver) EndCommand(ctx context.Context, priority Priority, commanded, actual string) error {
+	command := d.settings.Positions[commanded].Command
+	location := command.GetLocation()
+	value, found := d.findIdleValue(location, actual)
+	if !found {
+		return fmt.Errorf("%w: every value of %v is a command, and the device is in none of their positions", ErrUnsupported, location)
+	}
+	_, err := d.connection.sendRepeatable(ctx, d.newWrite(priority, location, value))
+	// A device that refuses the write may have refused the command too, or have reset it.
+	if values := (readings{}); getExceptionCode(err) != 0 && d.readRange(ctx, priority, addressRange{location, 1}, values) == nil && values[location] == uint16(value) {
+		err = nil
+	}
+	switch {
+	case err == nil:
+		d.outputs[commanded].pulsingDriver.CompareAndSwap(d, nil)
+		return nil
+	case isIllegalRequest(err):
+		err = fmt.Errorf("%w: %w", ErrUnsupported, err)
+	}
+	return fmt.Errorf("write %d to %v: %w", value, location, err)
+}
+
+// findIdleValue returns a value of location that leaves the device in the position actual.
+func (d *modbusDriver) findIdleValue(location config.Location, actual string) (value config.Number, found bool) {
+	isZeroCommand := false
+	for name, position := range d.settings.Positions {
+		if command := position.Command; command != nil && command.GetLocation() == location {
+			isZeroCommand = isZeroCommand || *command.Value == 0
+			if name == actual {
+				value, found = *command.Value, true
+			}
+		}
+	}
+	if !isZeroCommand {
+		return 0, true
+	}
+	return value, found
+}
+
+func (d *modbusDriver) EstimateLoad(target string) Load {
+	responseTime, _ := d.connection.units[*d.settings.Unit].responseTimes.GetStatistics()
+	load := Load{Address: d.settings.Address, ResponseTime: responseTime}
+	load.ReadTime = responseTime * time.Duration(len(d.listRanges(d.listConditions(target != ""))))
+	if target == "" {
+		return load
+	}
+	load.WriteTime = responseTime
+	if pulse := d.GetPulse(target); pulse > 0 {
+		load.WriteTime += responseTime
+		if d.outputs[target].isShared {
+			load.WriteTime += pulse + CommandRepeatInterval + load.ReadTime
+		}
+	}
+	return load
+}
+
+func (d *modbusDriver) newWrite(priority Priority, location config.Location, value config.Number) modbusRequest {
+	return modbusRequest{device: d.settings, priority: priority, send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
+		if location.Table == config.TableCoil {
+			return c.WriteSingleCoil(ctx, location.Address, uint16(value)*coilOn)
+		}
+		return c.WriteSingleRegister(ctx, location.Address, uint16(value))
+	}}
+}
+
+// isIllegalRequest reports whether the server has refused a request before executing it, and always will.
+func isIllegalRequest(err error) bool {
+	code := getExceptionCode(err)
+	return code == modbus.ExceptionCodeIllegalFunction || code == modbus.ExceptionCodeIllegalDataAddress || code == modbus.ExceptionCodeIllegalDataValue
 }

@@ -3,63 +3,206 @@ package equipment
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/grid-x/modbus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
-// idleTimeout closes a connection before a firewall or a restarted server can silently forget it.
-const idleTimeout = 5 * time.Second
+const (
+	// idleTimeout closes a connection before a firewall or a restarted server can silently forget it.
+	idleTimeout = 5 * time.Second
+	// A unit counts as silent once a response takes twice its longest recent time plus silenceMargin.
+	silenceMargin = 50 * time.Millisecond
+	// preemptionPollInterval is how long an urgent request may wait for a request to a silent unit.
+	preemptionPollInterval = 5 * time.Millisecond
+	// repeatInterval follows a repeatable request that the server has refused as busy.
+	repeatInterval = 20 * time.Millisecond
+	// maxConnectionErrors is how many connections one repeatable request may find closed.
+	maxConnectionErrors = 3
+)
+
+var errPreempted = errors.New("a more urgent request needed the connection")
+
+// unitState is what a connection has observed of one unit.
+type unitState struct {
+	responseTimes latency.Window
+	isSilent      atomic.Bool
+}
+
+// modbusRequest is one request to one device.
+type modbusRequest struct {
+	device   *config.Modbus
+	priority Priority
+	send     func(context.Context, modbus.Client) ([]byte, error)
+	// checkPermitted is set for a command, and is called last before it is written.
+	checkPermitted func() error
+}
 
 // modbusConnection sends one request at a time to one server, and connects on demand.
 type modbusConnection struct {
-	lock    *semaphore.Weighted
+	queue requestQueue
+	units [math.MaxUint8 + 1]unitState
+
+	// The active request of queue owns the remaining fields.
 	handler *modbus.TCPClientHandler
+	// socket is the handler's connection, or nil.
+	socket *net.TCPConn
+	// isReusable means that the server has lately answered more than one request on a connection.
+	isReusable bool
 }
 
 func newModbusConnection(address string) *modbusConnection {
-	handler := modbus.NewTCPClientHandler(address, modbus.WithDialer(dialWithoutLinger))
-	handler.IdleTimeout = idleTimeout
-	return &modbusConnection{lock: semaphore.NewWeighted(1), handler: handler}
+	c := &modbusConnection{}
+	c.handler = modbus.NewTCPClientHandler(address, modbus.WithDialer(c.dialWithoutLinger))
+	c.handler.IdleTimeout = idleTimeout
+	return c
 }
 
 // dialWithoutLinger makes Close discard unsent data. Otherwise the kernel would go on retransmitting a command
 // that has timed out, and switch the device whenever the network returns.
-func dialWithoutLinger(ctx context.Context, network, address string) (net.Conn, error) {
+func (c *modbusConnection) dialWithoutLinger(ctx context.Context, network, address string) (net.Conn, error) {
 	connection, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	if err := connection.(*net.TCPConn).SetLinger(0); err != nil {
+	c.socket = connection.(*net.TCPConn)
+	if err := c.socket.SetLinger(0); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
 	return connection, nil
 }
 
+// getExceptionCode returns the code with which the server has refused a request, or 0.
+func getExceptionCode(err error) byte {
+	if exception, found := errors.AsType[*modbus.Error](err); found {
+		return exception.ExceptionCode
+	}
+	return 0
+}
+
+// sendRepeatable sends a request that may be executed more than once, until the device answers it or it times out.
+func (c *modbusConnection) sendRepeatable(ctx context.Context, request modbusRequest) ([]byte, error) {
+	var busyTime time.Duration
+	for errorCount := 0; ; {
+		response, err := c.sendRequest(ctx, request)
+		switch code := getExceptionCode(err); {
+		case err == nil || ctx.Err() != nil:
+			return response, err
+		case errors.Is(err, errPreempted):
+		case code == modbus.ExceptionCodeServerDeviceBusy && busyTime < request.device.RequestTimeout:
+			busyTime += repeatInterval
+			time.Sleep(repeatInterval)
+		case code != 0 || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
+			return nil, err
+		default:
+			if errorCount++; errorCount == maxConnectionErrors {
+				return nil, err
+			}
+		}
+	}
+}
+
 // sendRequest ends by the device's request timeout or the deadline of ctx. Nothing is sent after it has returned.
-func (c *modbusConnection) sendRequest(ctx context.Context, device *config.Modbus, request func(context.Context, modbus.Client) ([]byte, error)) ([]byte, error) {
-	if err := c.lock.Acquire(ctx, 1); err != nil {
+func (c *modbusConnection) sendRequest(ctx context.Context, request modbusRequest) ([]byte, error) {
+	unit, isCommand := &c.units[*request.device.Unit], request.checkPermitted != nil
+	queued := &queuedRequest{Priority: request.priority, unit: unit}
+	if err := c.queue.acquireTurn(ctx, queued); err != nil {
 		return nil, err
 	}
-	defer c.lock.Release(1)
-	ctx, cancel := context.WithTimeout(ctx, device.RequestTimeout)
+	defer c.queue.releaseTurn(queued)
+	ctx, cancel := context.WithTimeout(ctx, request.device.RequestTimeout)
 	defer cancel()
+	if !isCommand {
+		ctx, cancel = c.allowPreemption(ctx, queued)
+		defer cancel()
+	}
+	// A command cannot be repeated if it crosses the server's closing of the connection.
+	if c.socket != nil && (!c.isSocketOpen() || isCommand && !c.isReusable) {
+		c.closeSocket()
+	}
+	isReused := c.socket != nil
+	response, err := c.exchangeMessages(ctx, request, unit)
+	isAnswered := err == nil || getExceptionCode(err) != 0
+	if isReused && (isAnswered || ctx.Err() == nil) {
+		c.isReusable = isAnswered
+	}
+	if !isAnswered {
+		c.closeSocket()
+		if ctx.Err() != nil {
+			err = fmt.Errorf("no response: %w", context.Cause(ctx))
+		}
+	}
+	return response, err
+}
+
+func (c *modbusConnection) exchangeMessages(ctx context.Context, request modbusRequest, unit *unitState) ([]byte, error) {
 	if err := c.handler.Connect(ctx); err != nil {
 		return nil, err
 	}
 	// The library applies ctx only to connecting.
+	socket := c.socket
+	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
+	defer func() {
+		if !stopClosing() {
+			c.closeSocket()
+		}
+	}()
+	if request.checkPermitted != nil {
+		if err := request.checkPermitted(); err != nil {
+			return nil, err
+		}
+	}
 	deadline, _ := ctx.Deadline()
-	c.handler.SlaveID, c.handler.Timeout = byte(*device.Unit), time.Until(deadline)
+	sentAt := time.Now()
+	c.handler.SlaveID, c.handler.Timeout = byte(*request.device.Unit), deadline.Sub(sentAt)
 	if c.handler.Timeout <= 0 {
 		return nil, context.DeadlineExceeded
 	}
-	response, err := request(ctx, modbus.NewClient(c.handler))
-	if err != nil {
-		return nil, errors.Join(err, c.handler.Close())
+	response, err := request.send(ctx, modbus.NewClient(c.handler))
+	if err == nil {
+		unit.responseTimes.AddSample(time.Since(sentAt))
+		unit.isSilent.Store(false)
 	}
-	return response, nil
+	return response, err
+}
+
+// allowPreemption returns a context that ends once the request's unit is silent and a more urgent request waits.
+func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedRequest) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	_, longestResponse := request.unit.responseTimes.GetStatistics()
+	timer := time.AfterFunc(2*longestResponse+silenceMargin, func() {
+		request.unit.isSilent.Store(true)
+		for ctx.Err() == nil && !c.queue.hasMoreUrgentRequest(request) {
+			time.Sleep(preemptionPollInterval)
+		}
+		cancel(errPreempted)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// isSocketOpen asks the kernel whether the server has closed the idle connection.
+func (c *modbusConnection) isSocketOpen() (isOpen bool) {
+	raw, err := c.socket.SyscallConn()
+	return err == nil && raw.Control(func(descriptor uintptr) {
+		_, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		isOpen = errors.Is(err, syscall.EAGAIN)
+		c.isReusable = c.isReusable && isOpen
+	}) == nil && isOpen
+}
+
+func (c *modbusConnection) closeSocket() {
+	_ = c.handler.Close() // The socket may be closed already.
+	c.socket = nil
 }

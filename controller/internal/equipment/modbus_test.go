@@ -22,15 +22,17 @@ func startListener(t *testing.T) (Driver, *net.TCPListener) {
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	point := config.Point{Coil: new(config.Number(7)), Value: new(config.Number(1))}
-	return modbusDriver{&config.Modbus{
-		Unit: new(config.Number(3)), RequestTimeout: time.Second,
+	return NewDevices(&config.Config{Equipment: map[string]config.Equipment{"Q1": {Modbus: &config.Modbus{
+		Address: listener.Addr().String(), Unit: new(config.Number(3)), RequestTimeout: time.Second,
 		Positions: map[string]config.Position{"closed": {Command: &config.Command{Point: point}, Status: []config.Condition{{Point: point}}}},
-	}, newModbusConnection(listener.Addr().String())}, listener
+	}}}})["Q1"], listener
 }
+
+func permitCommand() error { return nil }
 
 func TestUnansweredCommandIsSentOnceAndAborted(t *testing.T) {
 	driver, listener := startListener(t)
-	require.ErrorContains(t, driver.SendCommand(t.Context(), "closed"), "write 1 to coil 7")
+	require.ErrorContains(t, driver.SendCommand(t.Context(), "closed", permitCommand), "write 1 to coil 7")
 	connection, err := listener.Accept()
 	require.NoError(t, err)
 	defer connection.Close()
@@ -43,7 +45,7 @@ func TestNoCommandIsSentAfterItsDeadline(t *testing.T) {
 	driver, listener := startListener(t)
 	expired, cancel := context.WithDeadline(t.Context(), time.Now())
 	defer cancel()
-	require.ErrorIs(t, driver.SendCommand(expired, "closed"), context.DeadlineExceeded)
+	require.ErrorIs(t, driver.SendCommand(expired, "closed", permitCommand), context.DeadlineExceeded)
 	require.NoError(t, listener.SetDeadline(time.Now().Add(50*time.Millisecond)))
 	_, err := listener.Accept()
 	require.Error(t, err)
@@ -60,8 +62,8 @@ func TestReadSurvivesAClosedConnection(t *testing.T) {
 		}
 	}()
 	for range 3 {
-		position, err := driver.ReadPosition(t.Context())
+		state, err := driver.ReadState(t.Context(), Priority{}, false)
 		require.NoError(t, err)
-		require.Equal(t, "closed", position)
+		require.Equal(t, "closed", state.Position)
 	}
 }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 // simulatedDriver appends each new position to a log, whose last line is the current one.
@@ -18,18 +20,19 @@ func NewSimulated(directory, name, initialPosition string) Driver {
 	return simulatedDriver{filepath.Join(directory, name+".log"), filepath.Join(directory, name+".stuck"), initialPosition}
 }
 
-func (simulatedDriver) CheckReady(context.Context) error { return nil }
-
-func (d simulatedDriver) ReadPosition(context.Context) (string, error) {
+func (d simulatedDriver) ReadState(context.Context, Priority, bool) (State, error) {
 	content, err := os.ReadFile(d.logPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
+		return State{}, err
 	}
 	lines := strings.TrimRight(string(content), "\r\n")
-	return cmp.Or(lines[strings.LastIndexByte(lines, '\n')+1:], d.initialPosition), nil
+	return State{Position: cmp.Or(lines[strings.LastIndexByte(lines, '\n')+1:], d.initialPosition)}, nil
 }
 
-func (d simulatedDriver) SendCommand(_ context.Context, position string) error {
+func (d simulatedDriver) SendCommand(ctx context.Context, position string, checkPermitted func() error) error {
+	if err := cmp.Or(checkPermitted(), ctx.Err()); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotExecuted, err)
+	}
 	if _, err := os.Stat(d.stuckPath); err == nil {
 		return nil
 	}
@@ -41,4 +44,8 @@ func (d simulatedDriver) SendCommand(_ context.Context, position string) error {
 	return errors.Join(err, file.Close())
 }
 
-func (simulatedDriver) EndCommand(context.Context, string) error { return nil }
+func (simulatedDriver) GetPulse(string) time.Duration { return 0 }
+
+func (simulatedDriver) EndCommand(context.Context, Priority, string, string) error { return nil }
+
+func (simulatedDriver) EstimateLoad(string) Load { return Load{} }

@@ -1,0 +1,119 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+)
+
+// commandBudget is the planned time from execute_at to the last command. The stream ends the 2 s window after 1.8 s,
+// and the rest is a margin for jitter.
+const commandBudget = 1600 * time.Millisecond
+
+// connectionLoad is what one operation needs of one connection.
+type connectionLoad struct {
+	// busyTime is that of all its requests. At least tailTime of it follows the sending of its last command.
+	busyTime, tailTime time.Duration
+	// responseTime is that of the slowest request.
+	responseTime time.Duration
+}
+
+// plannedOperation is an operation that starts between two times of the station's wall clock.
+type plannedOperation struct {
+	decisionID                 string
+	earliestStart, latestStart time.Time
+	// loads is by the address of the connection.
+	loads map[string]connectionLoad
+}
+
+func (s *switchgear) planOperation(decision client.Decision, action config.Action) plannedOperation {
+	planned := plannedOperation{decision.ID, decision.ExecuteAt, decision.ExecuteAt, map[string]connectionLoad{}}
+	if decision.ExecutionMode == client.ExecutionEarliest && decision.Outcome != client.OutcomeGo {
+		planned.earliestStart = decision.CommitAt
+	}
+	readTimes, checkTime := map[string]time.Duration{}, time.Duration(0)
+	for _, name := range listEquipment(action) {
+		device := s.devices[name].EstimateLoad(action.Set[name])
+		load := planned.loads[device.Address]
+		load.busyTime, load.responseTime = load.busyTime+device.WriteTime, max(load.responseTime, device.ResponseTime)
+		if load.tailTime == 0 || device.WriteTime > 0 && device.WriteTime < load.tailTime {
+			load.tailTime = device.WriteTime
+		}
+		planned.loads[device.Address] = load
+		readTimes[device.Address] += device.ReadTime
+		checkTime = max(checkTime, readTimes[device.Address])
+	}
+	delete(planned.loads, "") // Simulated devices have no connection.
+	// A command waits for the reads on every connection.
+	for address, load := range planned.loads {
+		load.busyTime += checkTime
+		planned.loads[address] = load
+	}
+	return planned
+}
+
+// operationSchedule holds the operations to which the controller has agreed. It is safe for concurrent use.
+type operationSchedule struct {
+	mutex      sync.Mutex
+	operations map[string]plannedOperation
+}
+
+// admitOperation adds or replaces planned, unless it or an operation that can coincide with it would send a command later than
+// budget after its start. listHolders returns the decisions whose operations are still needed.
+func (s *operationSchedule) admitOperation(planned plannedOperation, budget time.Duration, listHolders func() []string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	holders := listHolders()
+	maps.DeleteFunc(s.operations, func(id string, _ plannedOperation) bool {
+		return id == planned.decisionID || !slices.Contains(holders, id)
+	})
+	operations := append(slices.Collect(maps.Values(s.operations)), planned)
+	slices.SortFunc(operations, func(a, b plannedOperation) int { return a.earliestStart.Compare(b.earliestStart) })
+	for _, address := range slices.Sorted(maps.Keys(planned.loads)) {
+		if delay := findLongestDelay(operations, planned.decisionID, address); delay > budget {
+			return fmt.Errorf("the requests to %s that can coincide need %v, and the window leaves %v", address, delay.Round(time.Millisecond), budget.Round(time.Millisecond))
+		}
+	}
+	s.storeOperation(planned)
+	return nil
+}
+
+// commitOperation adds or replaces an operation that can no longer be refused.
+func (s *operationSchedule) commitOperation(planned plannedOperation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.storeOperation(planned)
+}
+
+func (s *operationSchedule) storeOperation(planned plannedOperation) {
+	if s.operations == nil {
+		s.operations = map[string]plannedOperation{}
+	}
+	s.operations[planned.decisionID] = planned
+}
+
+// findLongestDelay returns the longest time to a command in any busy period of the connection that includes the operation of
+// decisionID: the most work that can start within a period, less its length. operations is in order of earliestStart.
+func findLongestDelay(operations []plannedOperation, decisionID, address string) (longest time.Duration) {
+	for _, first := range operations {
+		var busyTime, blockingTime time.Duration
+		tailTime, isIncluded := commandBudget, false
+		for _, next := range operations {
+			load, usesConnection := next.loads[address]
+			if !usesConnection || next.latestStart.Before(first.latestStart) {
+				continue
+			}
+			// One background request may be in progress when the period starts.
+			busyTime, blockingTime, tailTime = busyTime+load.busyTime, max(blockingTime, load.responseTime), min(tailTime, load.tailTime)
+			if isIncluded = isIncluded || next.decisionID == decisionID; isIncluded {
+				longest = max(longest, blockingTime+busyTime-tailTime-max(next.earliestStart.Sub(first.latestStart), 0))
+			}
+		}
+	}
+	return longest
+}

@@ -1,0 +1,167 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+// urgentPulseEndTime is how long the end of a pulse is tried ahead of other requests, and despite a shutdown.
+const urgentPulseEndTime = 2 * time.Second
+
+// deviceOperation is the progress of one device in one operation.
+type deviceOperation struct {
+	equipment.Device
+	name string
+	// target is the position that the action sets or requires.
+	target string
+	// timeoutAt is when a position other than target is a failure.
+	timeoutAt time.Time
+	// isOutputSet means that a command may have been executed, and has not been ended.
+	isOutputSet bool
+	logger      *slog.Logger
+}
+
+// operateEquipment sends the commands if that is still safe, and returns nil if every device then reads back in position.
+func (c *controller) operateEquipment(ctx context.Context, pending operation, execute client.Event, logger *slog.Logger) error {
+	action, err := c.switchgear.findAction(pending.DecisionID, pending.Action)
+	if err != nil {
+		return errors.Join(errNoResult, err)
+	}
+	// The group is switching, so a shutdown does not hold the commands back.
+	window, cancel := context.WithDeadline(context.WithoutCancel(ctx), execute.ExpiresAt)
+	defer cancel()
+	readyNames, checkErr := c.checkOperation(window, pending.DecisionID, action, execute.ExpiresAt)
+	if checkErr != nil {
+		logger.Warn("sending no command", "error", checkErr)
+	}
+	var devices []*deviceOperation
+	var commands, pulses sync.WaitGroup
+	for _, name := range listEquipment(action) {
+		target, isSet := action.Set[name]
+		if !isSet {
+			target = action.Require[name]
+		}
+		device := &deviceOperation{Device: c.switchgear.devices[name], name: name, target: target, logger: logger.With("equipment", name, "position", target)}
+		// The previous process may have sent the commands of an operation that a restart has interrupted.
+		device.isOutputSet = isSet && !pending.IsReadOnly && execute.Type != client.EventExecute
+		devices = append(devices, device)
+		commands.Add(1)
+		pulses.Go(func() {
+			if slices.Contains(readyNames, name) {
+				c.sendCommand(window, device, action)
+			}
+			device.timeoutAt = time.Now().Add(device.OperateTimeout)
+			commands.Done()
+			c.endPulse(ctx, device)
+		})
+	}
+	commands.Wait()
+	var timeCheck sync.WaitGroup
+	if actedAt := time.Now(); checkErr == nil {
+		timeCheck.Go(func() { c.checkExecutionTime(ctx, execute, actedAt, logger) })
+	}
+	defer timeCheck.Wait()
+	pulses.Wait()
+	// The other members have switched against this position, whatever it is later.
+	if _, isViolated := errors.AsType[*positionError](checkErr); isViolated && len(action.Set) == 0 {
+		return checkErr
+	}
+	return c.readBack(ctx, pending.DecisionID, devices)
+}
+
+// checkOperation saves the operation's record, which prevents a second command after a crash, and then reads the equipment.
+func (c *controller) checkOperation(window context.Context, decisionID string, action config.Action, expiresAt time.Time) (readyNames []string, err error) {
+	if !time.Now().Before(expiresAt) {
+		return nil, errors.New("the execution window has closed, or a restart interrupted the operation")
+	}
+	if err := c.checkInterlock(decisionID, action); err != nil {
+		return nil, err
+	}
+	// The other members are switching, so one failed write or lost response must not end the attempt.
+	for err = c.file.save(window); err != nil; err = c.file.save(window) {
+		if sleep(window, readBackInterval) != nil {
+			return nil, err
+		}
+	}
+	for {
+		readyNames, err = c.switchgear.checkAction(window, equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: expiresAt}, action)
+		_, isViolated := errors.AsType[*positionError](err)
+		if err == nil || isViolated && len(action.Set) == 0 || sleep(window, readBackInterval) != nil {
+			return readyNames, err
+		}
+		// The schedule has time for one check of each operation, so a repeat follows the others.
+		expiresAt = expiresAt.Add(commandBudget)
+	}
+}
+
+// sendCommand repeats a command only if it provably was not executed, and after a new check.
+func (c *controller) sendCommand(window context.Context, device *deviceOperation, action config.Action) {
+	// The action's other devices may be moving by then.
+	ownPart := config.Action{Set: map[string]string{device.name: device.target}, Require: maps.Clone(action.Require)}
+	maps.DeleteFunc(ownPart.Require, func(name, _ string) bool { return name != device.name && action.Set[name] != "" })
+	err := device.SendCommand(window, device.target, c.switchgear.checkLockout)
+	for errors.Is(err, equipment.ErrNotExecuted) && sleep(window, equipment.CommandRepeatInterval) == nil {
+		priority := equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: time.Now().Add(2 * commandBudget)}
+		if readyNames, checkErr := c.switchgear.checkAction(window, priority, ownPart); checkErr == nil && len(readyNames) > 0 {
+			err = device.SendCommand(window, device.target, c.switchgear.checkLockout)
+		}
+	}
+	if device.isOutputSet = !errors.Is(err, equipment.ErrNotExecuted) && !errors.Is(err, equipment.ErrUnsupported); device.isOutputSet {
+		device.logger.Info("command sent", "error", err)
+	} else {
+		device.logger.Warn("no command executed", "error", err)
+	}
+}
+
+// endPulse leaves isOutputSet if the device does not confirm the end. readBack then goes on trying.
+func (c *controller) endPulse(ctx context.Context, device *deviceOperation) {
+	if !device.isPulsing() {
+		return
+	}
+	c.switchgear.pulsingNames.Store(device.name, true)
+	// A shutdown must neither shorten the pulse nor leave the output set.
+	time.Sleep(device.GetPulse(device.target))
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), urgentPulseEndTime)
+	defer cancel()
+	for {
+		err := c.endCommand(ctx, device, equipment.UrgencyPulseEnd, "")
+		if err == nil {
+			return
+		}
+		if sleep(ctx, readBackInterval) != nil {
+			device.logger.Error("ALARM", "type", "the command's pulse was not ended", "error", err)
+			return
+		}
+	}
+}
+
+func (c *controller) endCommand(ctx context.Context, device *deviceOperation, urgency equipment.Urgency, position string) error {
+	err := device.EndCommand(ctx, equipment.Priority{Urgency: urgency, DueAt: time.Now()}, device.target, position)
+	if err == nil {
+		device.isOutputSet = false
+		c.switchgear.pulsingNames.Delete(device.name)
+	}
+	return err
+}
+
+// checkExecutionTime asks the station, until it answers, whether a pause of this machine has made the operation late.
+func (c *controller) checkExecutionTime(ctx context.Context, execute client.Event, actedAt time.Time, logger *slog.Logger) {
+	isLate, err := c.station.WasLate(ctx, execute, actedAt)
+	for err != nil && sleep(ctx, retryInterval) == nil {
+		isLate, err = c.station.WasLate(ctx, execute, actedAt)
+	}
+	if isLate {
+		logger.Error("ALARM", "type", "the controller may have switched after the execution window")
+		c.file.updateOperation(execute.Decision.ID, func(o *operation) { o.IsLate = true })
+		c.saveState(ctx)
+	}
+}

@@ -1,0 +1,95 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+// errNoResult means that no reading can show what an operation did.
+var errNoResult = errors.New("the result cannot be determined")
+
+// deviceReading is one device's part of one round of readBack.
+type deviceReading struct {
+	// mismatch is set if the device is not at its target, and isOverdue if it should be by now.
+	mismatch  error
+	isOverdue bool
+	// isUnknown means that the device could not be read, or that its command could not be ended.
+	isUnknown bool
+}
+
+// readBack returns nil once one round of reads, after the end of every pulse, shows all devices at their targets. It returns
+// *positionError for those that are elsewhere after their OperateTimeout. While a device cannot be read, or its command cannot be
+// ended, it keeps trying: the group's unconfirmed alarm is then true, and either result might not be.
+func (c *controller) readBack(ctx context.Context, decisionID string, devices []*deviceOperation) error {
+	isSuperseded := func() bool {
+		current, _ := c.file.findOperation(decisionID)
+		return current.IsSuperseded
+	}
+	for {
+		readings := make([]deviceReading, len(devices))
+		var reads sync.WaitGroup
+		for index, device := range devices {
+			reads.Go(func() { readings[index] = c.readDevice(ctx, device, isSuperseded) })
+		}
+		reads.Wait()
+		var failure error
+		isFinal, hasPulse, interval := true, false, readBackInterval
+		for index, reading := range readings {
+			failure = errors.Join(failure, reading.mismatch)
+			isFinal = isFinal && !reading.isUnknown && (reading.mismatch == nil || reading.isOverdue)
+			hasPulse = hasPulse || devices[index].isPulsing()
+			if reading.isUnknown {
+				interval = retryInterval
+			}
+		}
+		switch {
+		case !hasPulse && isSuperseded():
+			return fmt.Errorf("%w: a later decision has operated the equipment", errNoResult)
+		case isFinal:
+			return failure
+		}
+		if err := sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+}
+
+func (d *deviceOperation) isPulsing() bool { return d.isOutputSet && d.GetPulse(d.target) > 0 }
+
+// readDevice first ends a pulse that is still in progress. It also ends the command of an overdue device, which would
+// otherwise move whenever it comes free.
+func (c *controller) readDevice(ctx context.Context, device *deviceOperation, isSuperseded func() bool) deviceReading {
+	if device.isPulsing() {
+		if err := c.endCommand(ctx, device, equipment.UrgencyBackground, ""); err != nil {
+			device.logger.Warn("cannot end the pulse", "error", err)
+			return deviceReading{isUnknown: true}
+		}
+	}
+	now := time.Now()
+	state, err := device.ReadState(ctx, equipment.Priority{DueAt: now}, false)
+	if err != nil {
+		device.logger.Warn("cannot read the position", "error", err)
+		return deviceReading{isUnknown: true}
+	}
+	if state.Position == device.target {
+		return deviceReading{}
+	}
+	reading := deviceReading{mismatch: fmt.Errorf("%s: %w", device.name, &positionError{state.Position, device.target}), isOverdue: !now.Before(device.timeoutAt)}
+	if reading.isOverdue && device.isOutputSet && !isSuperseded() {
+		// The device may have moved meanwhile, so only the next round's reading is final.
+		reading.isOverdue = false
+		if err := c.endCommand(ctx, device, equipment.UrgencyBackground, state.Position); errors.Is(err, equipment.ErrUnsupported) {
+			device.logger.Error("ALARM", "type", "the command stays set, and the device may still move", "error", err)
+			device.isOutputSet = false
+		} else if err != nil {
+			device.logger.Warn("cannot end the command", "error", err)
+			reading.isUnknown = true
+		}
+	}
+	return reading
+}

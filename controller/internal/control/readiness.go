@@ -1,0 +1,54 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+// checkExecutable rehearses what precedes a command: a write of the state file, and the reads of the equipment.
+// The write also makes the decision's interlock durable. dueAt orders the reads.
+func (c *controller) checkExecutable(ctx context.Context, action config.Action, dueAt time.Time) error {
+	var checks errgroup.Group
+	checks.Go(func() error {
+		ctx, cancel := context.WithTimeout(ctx, commandBudget)
+		defer cancel()
+		c.file.update(func(*state) {})
+		return c.file.save(ctx)
+	})
+	checks.Go(func() error {
+		if err := c.switchgear.checkPulsesEnded(action); err != nil {
+			return err
+		}
+		_, err := c.switchgear.checkAction(ctx, equipment.Priority{DueAt: dueAt}, action)
+		return err
+	})
+	return checks.Wait()
+}
+
+// checkCapacity reserves time in the execution window for decision, by the response times that checkExecutable has measured.
+func (c *controller) checkCapacity(decision client.Decision, action config.Action) error {
+	writeTime, _ := c.file.writeTimes.GetStatistics()
+	roundTripTime, _ := c.roundTripTimes.GetStatistics()
+	// The operation's record may wait for a write in progress. The event and its confirmation cross the API link three times.
+	budget := commandBudget - 2*writeTime - 3*roundTripTime/2
+	if budget < 0 {
+		return fmt.Errorf("the window is too short for state.json at %v a write and the API at %v a request", writeTime.Round(time.Millisecond), roundTripTime.Round(time.Millisecond))
+	}
+	return c.schedule.admitOperation(c.switchgear.planOperation(decision, action), budget, c.interlocks.ListHolders)
+}
+
+func (c *controller) checkInterlock(decisionID string, action config.Action) error {
+	for _, name := range listEquipment(action) {
+		if c.interlocks.GetHolder(name) != decisionID {
+			return fmt.Errorf("%s was added to the action after the vote", name)
+		}
+	}
+	return nil
+}

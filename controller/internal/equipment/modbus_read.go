@@ -1,0 +1,102 @@
+package equipment
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/grid-x/modbus"
+
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+)
+
+// maxRangeLength is the protocol's limit for one read of registers.
+const maxRangeLength = 125
+
+var readFunctions = map[config.Table]func(c modbus.Client, ctx context.Context, address, quantity uint16) ([]byte, error){
+	config.TableCoil:            modbus.Client.ReadCoils,
+	config.TableDiscreteInput:   modbus.Client.ReadDiscreteInputs,
+	config.TableHoldingRegister: modbus.Client.ReadHoldingRegisters,
+	config.TableInputRegister:   modbus.Client.ReadInputRegisters,
+}
+
+// readings holds the values that one check has read.
+type readings map[config.Location]uint16
+
+// addressRange is consecutive locations, which one request reads.
+type addressRange struct {
+	config.Location
+	length uint16
+}
+
+// listRanges returns the fewest ranges that cover conditions and no other location.
+func (d *modbusDriver) listRanges(conditions []config.Condition) (ranges []addressRange) {
+	var locations []config.Location
+	for _, condition := range conditions {
+		locations = append(locations, condition.GetLocation())
+	}
+	slices.SortFunc(locations, func(a, b config.Location) int {
+		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Address, b.Address))
+	})
+	for _, location := range slices.Compact(locations) {
+		if index := len(ranges) - 1; index >= 0 && !d.refusesRanges.Load() {
+			if last := &ranges[index]; last.Table == location.Table && last.Address+last.length == location.Address && last.length < maxRangeLength {
+				last.length++
+				continue
+			}
+		}
+		ranges = append(ranges, addressRange{location, 1})
+	}
+	return ranges
+}
+
+func (d *modbusDriver) readConditions(ctx context.Context, priority Priority, conditions []config.Condition) (readings, error) {
+	values := readings{}
+	for _, span := range d.listRanges(conditions) {
+		err := d.readRange(ctx, priority, span, values)
+		if span.length > 1 && isIllegalRequest(err) {
+			d.refusesRanges.Store(true)
+			return d.readConditions(ctx, priority, conditions)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read %v: %w", span.Location, err)
+		}
+	}
+	return values, nil
+}
+
+func (d *modbusDriver) readRange(ctx context.Context, priority Priority, span addressRange, values readings) error {
+	data, err := d.connection.sendRepeatable(ctx, modbusRequest{device: d.settings, priority: priority, send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
+		return readFunctions[span.Table](c, ctx, span.Address, span.length)
+	}})
+	if err != nil {
+		return err
+	}
+	expectedBytes := 2 * span.length
+	if span.Table.IsBit() {
+		expectedBytes = (span.length + 7) / 8
+	}
+	if len(data) != int(expectedBytes) {
+		return fmt.Errorf("the response has %d bytes for %d values", len(data), span.length)
+	}
+	for offset := range span.length {
+		location := config.Location{Table: span.Table, Address: span.Address + offset}
+		if span.Table.IsBit() {
+			values[location] = uint16(data[offset/8] >> (offset % 8) & 1)
+		} else {
+			values[location] = binary.BigEndian.Uint16(data[2*offset:])
+		}
+	}
+	return nil
+}
+
+func (r readings) findUnmetCondition(conditions []config.Condition) *config.Condition {
+	for _, condition := range conditions {
+		if !condition.IsMetBy(r[condition.GetLocation()]) {
+			return &condition
+		}
+	}
+	return nil
+}

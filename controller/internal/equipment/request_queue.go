@@ -1,0 +1,106 @@
+package equipment
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Urgency is the class of a request. A shared connection serves the highest first.
+type Urgency int
+
+// Urgencies.
+const (
+	// UrgencyBackground is for every request outside an execution window.
+	UrgencyBackground Urgency = iota
+	// urgencySilentUnit replaces the higher ones for a unit that has stopped answering.
+	urgencySilentUnit
+	// UrgencyCheck is for the reads that precede a command.
+	UrgencyCheck
+	urgencyCommand
+	// UrgencyPulseEnd is for the write that ends a pulse on time.
+	UrgencyPulseEnd
+)
+
+// Priority orders the requests on a shared connection: by Urgency, then by DueAt.
+type Priority struct {
+	Urgency Urgency
+	DueAt   time.Time
+}
+
+// backgroundDelay keeps the connection free after an urgent request, for the command that follows a check.
+const backgroundDelay = 10 * time.Millisecond
+
+// queuedRequest is one request's entry in a requestQueue.
+type queuedRequest struct {
+	Priority
+	unit    *unitState
+	granted chan struct{}
+}
+
+func (r *queuedRequest) getUrgency() Urgency {
+	if r.unit.isSilent.Load() {
+		return min(r.Urgency, urgencySilentUnit)
+	}
+	return r.Urgency
+}
+
+// requestQueue grants a connection to one request at a time. Each goroutine waits with at most one request.
+type requestQueue struct {
+	mutex           sync.Mutex
+	active          *queuedRequest
+	waiting         []*queuedRequest
+	backgroundAfter time.Time
+}
+
+// acquireTurn blocks until request is active. After it succeeds, releaseTurn must follow.
+func (q *requestQueue) acquireTurn(ctx context.Context, request *queuedRequest) error {
+	request.granted = make(chan struct{})
+	q.updateQueue(func() { q.waiting = append(q.waiting, request) })
+	select {
+	case <-request.granted:
+		return nil
+	case <-ctx.Done():
+		q.releaseTurn(request)
+		return ctx.Err()
+	}
+}
+
+func (q *requestQueue) releaseTurn(request *queuedRequest) {
+	q.updateQueue(func() {
+		q.waiting = slices.DeleteFunc(q.waiting, func(other *queuedRequest) bool { return other == request })
+		if q.active != request {
+			return
+		}
+		q.active = nil
+		if request.Urgency > UrgencyBackground {
+			q.backgroundAfter = time.Now().Add(backgroundDelay)
+			time.AfterFunc(backgroundDelay, func() { q.updateQueue(func() {}) })
+		}
+	})
+}
+
+// updateQueue applies edit, and grants a free connection to the first request.
+func (q *requestQueue) updateQueue(edit func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	edit()
+	if q.active != nil || len(q.waiting) == 0 {
+		return
+	}
+	next := slices.MinFunc(q.waiting, func(a, b *queuedRequest) int {
+		return cmp.Or(cmp.Compare(b.getUrgency(), a.getUrgency()), a.DueAt.Compare(b.DueAt))
+	})
+	if next.Urgency > UrgencyBackground || !time.Now().Before(q.backgroundAfter) {
+		q.active, q.waiting = next, slices.DeleteFunc(q.waiting, func(other *queuedRequest) bool { return other == next })
+		close(next.granted)
+	}
+}
+
+func (q *requestQueue) hasMoreUrgentRequest(request *queuedRequest) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.waiting, func(other *queuedRequest) bool { return other.getUrgency() > request.getUrgency() })
+}

@@ -1,0 +1,35 @@
+// Package latency summarizes the recent durations of a repeated request.
+package latency
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// sampleCount lets the median follow a change within three samples, and ignore two outliers.
+const sampleCount = 5
+
+// Window holds the latest samples. The zero value is empty. It is safe for concurrent use.
+type Window struct {
+	mutex   sync.Mutex
+	samples []time.Duration
+}
+
+// AddSample replaces the oldest sample of a full window.
+func (w *Window) AddSample(sample time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.samples = append(w.samples[max(len(w.samples)+1-sampleCount, 0):], sample)
+}
+
+// GetStatistics returns zeros for an empty window.
+func (w *Window) GetStatistics() (median, maximum time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	sorted := slices.Sorted(slices.Values(w.samples))
+	if len(sorted) == 0 {
+		return 0, 0
+	}
+	return sorted[(len(sorted)-1)/2], sorted[len(sorted)-1]
+}
