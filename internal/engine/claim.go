@@ -42,11 +42,6 @@ func (m *membership) canClaim(now clock.Now) bool {
 	return !m.isAwaitingReservation && m.member.CanClaim(now.Mono-m.createdAt)
 }
 
-// isWaitingToStart reports whether the member is an initiator that waits for its controller or for other members.
-func (m *membership) isWaitingToStart() bool {
-	return m.start != nil && !m.isAwaitingReservation && m.member.CanCancel() && (m.member.GetLatest().Vote == protocol.VoteNone || !m.mayStart())
-}
-
 // claimIfAllowed claims the saved level from commit_at on, while the member could execute together
 // with its group. No condition depends on the threshold.
 func (m *membership) claimIfAllowed(now clock.Now) {
@@ -101,7 +96,7 @@ func (m *membership) getNextClaimAttempt(now clock.Now) time.Duration {
 // learnVotes takes in members that have, or had, a YES on disk, and those that the route cannot reach now.
 func (m *membership) learnVotes(now clock.Now, voted, unreachable protocol.MemberSet) {
 	m.voted, m.unreachable = m.voted|voted, unreachable&^protocol.OnlyMember(m.selfIndex)
-	if m.start != nil {
+	if m.member.CanCancel() {
 		m.advance(now)
 	}
 }

@@ -16,6 +16,11 @@ func (m *membership) mayStart() bool {
 	return m.start == nil || m.unreachable == 0 && (!m.start.AwaitsVotes || m.getMissingVotes() == 0)
 }
 
+// isWaitingToStart reports whether the member is an initiator that waits for its controller or for other members.
+func (m *membership) isWaitingToStart() bool {
+	return m.start != nil && !m.isAwaitingReservation && m.member.CanCancel() && (m.member.GetLatest().Vote == protocol.VoteNone || !m.mayStart())
+}
+
 // getGiveUpAt returns when an initiator that may not start ends the decision.
 func (m *membership) getGiveUpAt() time.Duration {
 	return max(m.createdAt+m.start.GiveUpAt, m.getCommitAt())
