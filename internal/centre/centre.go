@@ -17,6 +17,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/retry"
 )
 
 const (
@@ -60,6 +61,7 @@ type Centre struct {
 	db                 *database.Database
 	alarmReports       chan ReceivedReport
 	otherReports       chan ReceivedReport
+	retryQueries       chan feed.Envelope
 	contacts           contactLog
 	reportCount        atomic.Uint64
 	droppedReportCount atomic.Uint64
@@ -75,7 +77,8 @@ func New(config Config) *Centre {
 	c := &Centre{
 		Node: config.Node, config: config, db: config.Database,
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
-		replies: map[uint64]chan receivedReply{}, refreshes: map[decision.ID]*refresh{},
+		retryQueries: make(chan feed.Envelope, maxQueuedRetryQueries),
+		replies:      map[uint64]chan receivedReply{}, refreshes: map[decision.ID]*refresh{},
 	}
 	c.contacts.restoreSilence(c.db.GetStationAlarms())
 	return c
@@ -83,6 +86,9 @@ func New(config Config) *Centre {
 
 // Receive takes a message from an authenticated peer. It never blocks, and drops a malformed message.
 func (c *Centre) Receive(received feed.Envelope) {
+	if retry.IsMessage(received.Payload) {
+		c.queueRetryQuery(received)
+	}
 	switch message, _ := feed.Decode(received.Payload); message := message.(type) {
 	case *feed.Reply:
 		c.deliverReply(receivedReply{received.Peer, message})
@@ -109,6 +115,7 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.repeatTask(ctx, pruneInterval, "delete the history that is past retention", c.pruneHistory) })
 	maintenance.Go(func() { c.greetStations(ctx) })
 	maintenance.Go(func() { c.watchOverdue(ctx) })
+	maintenance.Go(func() { c.answerRetryQueries(ctx) })
 	maintenance.Go(func() { c.deliverResolutions(ctx) })
 	maintenance.Go(func() { c.repeatTask(ctx, stationAlarmInterval, "save the stations' alarms", c.saveStationAlarms) })
 	maintenance.Go(func() {

@@ -140,12 +140,9 @@ func (c *Centre) Open(ctx context.Context, request decision.Request) (view decis
 
 // sendOpenCall returns a refusal only if no call of this centre can have opened the decision.
 func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call feed.Call, isFirstUse bool) (*feed.Reply, error) {
-	// Of the members, only the one with a conflicting result knows of it, and the retry may leave that one out.
-	if previous := call.Request.RetryOf; isFirstUse && !previous.IsZero() {
-		if summary, err := c.db.FindSummary(previous); err != nil {
-			return nil, decision.NewRetryError(decision.CodeUnavailable, "cannot read decision %s: %v", previous, err)
-		} else if summary != nil && summary.Conflicting != 0 {
-			return nil, decision.NewError(decision.CodeConflict, "retry_of", "decision %s may have switched equipment: a controller reported a conflicting result", previous)
+	if !call.Request.IsLookup {
+		if err := c.findSwitchEvidence(call.Request.RetryOf); err != nil {
+			return nil, err
 		}
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -94,13 +94,9 @@ func NewView(record *Record, self fleet.StationID) View {
 	if record.Confirmation == ConfirmationFailed || record.Confirmation == ConfirmationUnconfirmed {
 		view.FailedBy = record.Spec.ListMembers(record.GetNotSwitched())
 		view.Unreported = record.Spec.ListMembers(record.GetUnreported() &^ record.GetNotSwitched())
-		failed := record.Failed
-		// Level K+1 proves that every member had GO, so any other outcome comes from a disk that was rolled back.
-		if record.Level <= record.Threshold {
-			failed |= record.SavedNoGo &^ (record.Switched | record.SavedGo)
-		}
-		view.hasEveryMemberFailed = failed.Covers(protocol.AllMembers(len(record.Spec.Members)))
 	}
+	selfIndex, _ := record.Spec.FindMember(self)
+	view.hasEveryMemberFailed = record.hasEveryMemberFailed(selfIndex)
 	view.MissedBy = record.Spec.ListMembers(record.GetMissed(self))
 	if record.HasConflictingResult {
 		view.ConflictingResultBy = []fleet.StationID{self}

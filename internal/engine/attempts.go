@@ -90,17 +90,6 @@ func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 	return nil
 }
 
-// cancelOtherAttempts votes NO, where that is still possible, in the other live attempts of an action that has switched equipment.
-func (e *Engine) cancelOtherAttempts(now clock.Now, switched *decision.Spec) {
-	for _, tag := range append(switched.ListOwnTags(), switched.GetActionTag()) {
-		for _, m := range slices.Clone(e.liveByTag[tag]) {
-			if !switched.Test && !m.record.Spec.Test && m.record.Spec.ID != switched.ID && m.member.CanCancel() {
-				m.voteNoAsDuplicate(now, switched.ID)
-			}
-		}
-	}
-}
-
 func (m *membership) voteNoAsDuplicate(now clock.Now, other decision.ID) {
 	m.voteNo(decision.ReasonDuplicate, other.String())
 	m.advance(now)

@@ -35,15 +35,17 @@ func (h centreHost) LoadRecords(from decision.ID, limit int) ([]decision.Record,
 
 // Resolve leaves a live decision alone, which it stays only until its results are due.
 func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
+	if resolution.HasSwitched() {
+		if err := h.applySwitchedResolution(now, id); err != nil {
+			return err
+		}
+	}
 	if h.refreshLive(now, id) != nil {
 		return decision.NewRetryError(decision.CodeUnavailable, "the station is still gathering the results of decision %s", id)
 	}
 	err := h.reconciler.Resolve(h.correctClock(now), id, resolution)
 	if err == nil {
 		h.awaitSave(id)
-		if view, getErr := h.Get(now, id); getErr == nil && resolution.HasSwitched() {
-			h.cancelOtherAttempts(now, &view.Spec)
-		}
 	}
 	return err
 }

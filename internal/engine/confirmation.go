@@ -37,9 +37,9 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 	if err == nil || isConflict {
 		e.awaitSave(id)
 	}
-	if isConflict && result == decision.ResultSwitched {
+	if (err == nil || isConflict) && result == decision.ResultSwitched {
 		if view, getErr := e.Get(now, id); getErr == nil {
-			e.cancelOtherAttempts(now, &view.Spec)
+			e.stopOtherAttempts(now, &view.Spec)
 		}
 	}
 	return err

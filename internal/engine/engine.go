@@ -20,6 +20,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/network"
 	"github.com/pelham-grid/gonogo/internal/reconcile"
+	"github.com/pelham-grid/gonogo/internal/retry"
 	"github.com/pelham-grid/gonogo/internal/session"
 )
 
@@ -44,6 +45,7 @@ type Engine struct {
 	sessions   *session.Manager
 	network    *network.Network
 	reconciler *reconcile.Reconciler
+	retries    *retry.Checker
 	timers     clock.Timers
 	clocks     clockoffset.Estimator
 	// clockProbeAt is the earliest time of the next request for clock samples.
@@ -123,6 +125,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		MaxClockError: config.MaxClockError, Retention: config.Retention, ConfirmTimeout: config.ConfirmTimeout, Random: jitter,
 		Neighbors: e.network.ListNeighbors(neighborCount), IsStartProvisional: e.isStartProvisional,
 	}, (*host)(e))
+	e.retries = retry.NewChecker(now, self.ID, retryHost{e})
 	if config.Recovered.WasDrained {
 		e.writer.drainMark = decision.DrainCleared
 	}
@@ -173,10 +176,13 @@ func (e *Engine) Advance(now clock.Now) Output {
 	e.reconciler.Advance(e.correctClock(now))
 	e.announceWaiting(now)
 	e.pollNetwork(now)
+	e.retries.Advance(now)
 	output := Output{Batch: e.takeBatch(now)}
+	e.observeEvidence(now, output.Batch)
 	output.Datagrams, output.WakeAt = e.network.Transmit(now)
 	output.Read, output.RetryCalls = e.reconciler.TakeRead(now), e.reconciler.TakeRetrySignal()
-	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.timers.GetNext())
+	output.RetryCalls = e.retries.TakeRetrySignal() || output.RetryCalls
+	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.retries.GetWakeTime(), e.timers.GetNext())
 	output.Events, e.events = e.events, e.events[:0]
 	output.Answers, e.answers = e.answers, e.answers[:0]
 	e.completeCentreOutput(now, &output)

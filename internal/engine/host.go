@@ -9,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/network"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/retry"
 	"github.com/pelham-grid/gonogo/internal/transport"
 )
 
@@ -44,7 +45,9 @@ func (e *Engine) handleControl(now clock.Now, control network.Control) {
 		e.reconciler.ResetBackoff(now, control.Source)
 	case control.Message[0] == ageMessageKind:
 		e.receiveAgeMessage(now, control.Source, control.Message)
-	case feed.IsMessage(control.Message):
+	case retry.IsMessage(control.Message) && !e.self.IsCentre:
+		e.retries.Receive(now, control.Source, control.Message)
+	case feed.IsMessage(control.Message), retry.IsMessage(control.Message):
 		e.receiveCentreMessage(control.Source, control.Message)
 	default:
 		e.reconciler.Receive(e.correctClock(now), control.Source, control.Message)

@@ -55,6 +55,9 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 	} else if isCancellation {
 		d.cancelled = blocking
 	}
+	if err := e.checkRetry(now, &d.record.Spec); err != nil {
+		return d, err
+	}
 	if len(e.live) >= maxLiveDecisions/2 {
 		return d, decision.NewRetryError(decision.CodeBusy, "the station has %d live decisions, its limit", len(e.live))
 	}

@@ -32,6 +32,7 @@ type membership struct {
 	closedAt time.Duration
 	timer    clock.Timer
 	route    routeState
+	retry    retryState
 
 	// progress is the fullest state that the route has reported, and voted the members known to have voted YES.
 	progress protocol.State
@@ -152,7 +153,9 @@ func (m *membership) isAwaitingRecovery() bool {
 func (m *membership) advance(now clock.Now) {
 	e := m.engine
 	m.closeIfDue(now)
-	m.claimIfAllowed(now)
+	if m.advanceRetryCheck(now); !m.isRetryWithheld() {
+		m.claimIfAllowed(now)
+	}
 	// A crash is inside the split bound, and running on with a broken state is not.
 	if err := m.member.CheckInvariants(); err != nil {
 		panic(fmt.Sprintf("decision %s: %v", m.record.Spec.ID, err))
@@ -269,6 +272,7 @@ func (m *membership) getMissingVotes() protocol.MemberSet {
 func (m *membership) retire(now clock.Now) {
 	e, id := m.engine, m.record.Spec.ID
 	m.closeRoute(now)
+	m.closeRetryCheck()
 	delete(e.live, id)
 	e.liveByTag.removeMembership(m)
 	if record := m.buildRecord(); !record.Finished {

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -113,13 +114,12 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 	case view.Status == decision.StatusRecovering, view.Status == decision.StatusUnknown && r.isAwaitingRecord(id, e):
 		return newRecoveringError(id)
 	case view.Status != decision.StatusGo && (view.Status != decision.StatusUnknown || e == nil):
-		r.markConflictingResult(now, e, result)
-		return decision.NewError(decision.CodeConflict, "result", "decision %s is %q at this station, and only %q has a result", id, view.Status, decision.StatusGo)
+		return cmp.Or[error](r.markConflictingResult(now, e, result),
+			decision.NewError(decision.CodeConflict, "result", "decision %s is %q at this station, and only %q has a result", id, view.Status, decision.StatusGo))
 	}
 	changed, err := e.latest.SetResult(r.config.Self, result, now.Wall)
 	if !changed {
-		r.markConflictingResult(now, e, result)
-		return err
+		return cmp.Or(r.markConflictingResult(now, e, result), err)
 	}
 	if !r.retainEntry(now, e) {
 		return newBusyError("reconciled or inspected", maxEntries)
@@ -130,11 +130,15 @@ func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision
 }
 
 // markConflictingResult saves that refused contradicts the record, if it does. e may be nil.
-func (r *Reconciler) markConflictingResult(now clock.Now, e *entry, refused decision.Result) {
-	if e != nil && e.latest.MarkConflictingResult(refused) {
-		e.isDirty = true
-		r.retainEntry(now, e)
+func (r *Reconciler) markConflictingResult(now clock.Now, e *entry, refused decision.Result) error {
+	switch {
+	case e == nil || !e.latest.MarkConflictingResult(refused):
+	case !r.retainEvidence(now, e):
+		return newBusyError("reconciled or inspected", maxEvidenceEntries)
+	default:
+		e.setConflictingResult(now)
 	}
+	return nil
 }
 
 func newRecoveringError(id decision.ID) error {

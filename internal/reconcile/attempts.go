@@ -28,10 +28,13 @@ func (r *Reconciler) listStoredAttempts(tag decision.Tag) ([]*decision.Record, e
 	return slices.DeleteFunc(slices.Clone(records), isRefused), err
 }
 
-// listAttempts is listStoredAttempts with the latest state of live decisions. It returns those even with an error.
+// listAttempts is listStoredAttempts with the latest state of each, saved or not. It returns live decisions even with an error.
 func (r *Reconciler) listAttempts(tag decision.Tag) ([]*decision.Record, error) {
 	attempts, err := r.listStoredAttempts(tag)
 	attempts = slices.DeleteFunc(attempts, func(record *decision.Record) bool { return r.host.IsLive(record.Spec.ID) })
+	for index, stored := range attempts {
+		attempts[index] = r.getLatest(stored)
+	}
 	attempts = slices.DeleteFunc(append(attempts, r.host.ListLiveTagged(tag)...), isRefused)
 	slices.SortFunc(attempts, func(a, b *decision.Record) int { return decision.CompareIDs(a.Spec.ID, b.Spec.ID) })
 	return attempts, err
@@ -81,8 +84,8 @@ func (r *Reconciler) ListConflicts(spec *decision.Spec) ([]*decision.Record, err
 		}
 		if record, err := r.loadRecord(id); err != nil {
 			return nil, err
-		} else if record != nil && record.VoidsRetries() {
-			attempts = append(attempts, record)
+		} else if record != nil && r.getLatest(record).VoidsRetries() {
+			attempts = append(attempts, r.getLatest(record))
 		}
 	}
 	return slices.DeleteFunc(attempts, func(attempt *decision.Record) bool {

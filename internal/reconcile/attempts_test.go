@@ -73,9 +73,9 @@ func TestSecondRetryOfAnAttemptNeverSwitches(t *testing.T) {
 			switched := a.runAttempt(decision.Request{RetryOf: between}, shared)
 			_, err := shared.tryAttempt(retry, b)
 			require.ErrorContains(t, err, "retry_of: decision "+switched.String()+" is an attempt of the same action")
-			duplicate := b.runAttempt(retry, shared)
-			b.requireDuplicate(duplicate, switched)
-			b.requireDuplicate(b.runAttempt(decision.Request{RetryOf: duplicate}, shared), switched)
+			// This station has no record of the attempt that switched.
+			b.requireRefusedRetry(retry.RetryOf, switched, shared)
+			b.requireRefusedRetry(between, switched, shared)
 			n.assertEventCounts(decision.EventExecute, 1, a, shared)
 		})
 	}
@@ -298,12 +298,16 @@ func TestConflictingResultStopsARetryOfAnUnknownRetry(t *testing.T) {
 			n := startNetwork(t, 3)
 			other, initiator, member := n.processes[0], n.processes[1], n.processes[2]
 			first := initiator.runVetoedAttempt(request, member)
+			second := initiator.runVetoedAttempt(decision.Request{RetryOf: first}, other)
+			member.isDark = true
 			_, err := finishCall(member, func(now clock.Now) (bool, error) {
 				return false, member.ReportResult(now, first, decision.ResultSwitched)
 			})
 			assertCode(t, err, decision.CodeConflict)
-			second := initiator.runVetoedAttempt(decision.Request{RetryOf: first}, other)
-			initiator.requireDuplicate(initiator.runAttempt(decision.Request{RetryOf: second}, member), first)
+			third := initiator.openAttempt(decision.Request{RetryOf: second}, member)
+			member.isDark = false
+			n.runFor(decisionDeadline)
+			initiator.requireDuplicate(third, first)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package reconcile_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -37,6 +38,10 @@ type process struct {
 	isReadStalled     bool
 	wakeTimer         clock.Timer
 	events            []decision.Event
+	// result, if set, replaces decision.ResultSwitched.
+	result decision.Result
+	// Datagrams pass only between processes of the same partition.
+	partition int
 	// pendingCalls have returned decision.ErrPending.
 	pendingCalls []func()
 }
@@ -183,7 +188,7 @@ func (p *process) advance() {
 func (p *process) sendDatagram(to netip.AddrPort, payload []byte) {
 	for _, receiver := range slices.Backward(p.network.processes) {
 		if receiver.address == to && !receiver.isStopped {
-			if !p.isDark && !receiver.isDark {
+			if !p.isDark && !receiver.isDark && p.partition == receiver.partition {
 				receiver.schedule(linkDelay, func(now clock.Now) { receiver.Receive(now, p.address, payload) })
 			}
 			return
@@ -199,7 +204,7 @@ func (p *process) handleEvent(event decision.Event) {
 	case decision.EventExecute:
 		p.startCall(func(now clock.Now) error {
 			p.ConfirmExecute(now, id)
-			return p.ReportResult(now, id, decision.ResultSwitched)
+			return p.ReportResult(now, id, cmp.Or(p.result, decision.ResultSwitched))
 		})
 	default:
 	}

@@ -14,7 +14,7 @@ import (
 // IsResolved reports whether a station has no work left on record: its outcome and execution are
 // settled, the group is unanimous, and no result is missing and no alarm open.
 func IsResolved(record *decision.Record) bool {
-	return record.Outcome != protocol.OutcomeNone && isUnanimous(record.Group) &&
+	return record.Outcome != protocol.OutcomeNone && isUnanimous(record.Group) && !record.HasConflictingResult &&
 		(record.Confirmation == decision.ConfirmationNone || record.Confirmation == decision.ConfirmationCompleted) &&
 		record.Execution != decision.ExecutionMissed && !record.IsTimeUnverified && !lacksExecution(&record.Spec, record.Outcome, record.Execution)
 }

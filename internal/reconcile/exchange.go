@@ -176,6 +176,7 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	report := state.report
 	report.Station = from
 	e.reported |= member
+	e.warned |= encodeFlag(state.tally.conflicting != 0, member)
 	e.lost |= encodeFlag(state.isLost, member)
 	e.final |= encodeFlag(state.isFinal, member)
 	e.acknowledged |= encodeFlag(e.isAcknowledgedBy(state), member)

@@ -25,8 +25,8 @@ func (r *Reconciler) Resolve(now clock.Now, id decision.ID, resolution *decision
 	if merged == e.latest.Resolution {
 		return nil
 	}
-	if !r.retainEntry(now, e) {
-		return newBusyError("reconciled or inspected", maxEntries)
+	if !r.retainEvidence(now, e) {
+		return newBusyError("reconciled or inspected", maxEvidenceEntries)
 	}
 	e.latest.Resolution, e.isDirty = merged, true
 	return nil

@@ -22,6 +22,8 @@ type rounds struct {
 	owesResult bool
 	// acknowledged members have saved what this station has to announce.
 	acknowledged protocol.MemberSet
+	// warned members have saved that some member has a conflicting result.
+	warned protocol.MemberSet
 	// inspected members have answered the inspection that lasts until inspectUntil.
 	inspected    protocol.MemberSet
 	inspectUntil time.Duration
@@ -45,7 +47,10 @@ func (r *Reconciler) getMissingMembers(now clock.Now, e *entry) (missing protoco
 		// The time of execution depends on the threshold, which a member's request does not carry.
 		missing |= e.others &^ e.lost
 	}
-	if isActive && record.Confirmation != decision.ConfirmationNone || r.getOpenAlarms(now, e)&alarmUnconfirmed != 0 {
+	// A member without GO needs the results of a split too, as the proof for a retry.
+	needsResults := record.Confirmation != decision.ConfirmationNone ||
+		record.Group == protocol.GroupSplit && record.Outcome != protocol.OutcomeNone && !record.Spec.Test && record.Spec.GathersResults()
+	if isActive && needsResults || r.getOpenAlarms(now, e)&alarmUnconfirmed != 0 {
 		missing |= e.others &^ (t.getAccounted() | e.progress.silent | e.progress.unknown)
 	}
 	return missing
@@ -66,6 +71,11 @@ func (e *entry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
 	default:
 		return 0
 	}
+}
+
+// getUnwarnedMembers returns the members that could vote in a retry without knowing of this station's conflicting result.
+func (e *entry) getUnwarnedMembers(now clock.Now) protocol.MemberSet {
+	return encodeFlag(e.latest.HasConflictingResult && !e.isRetired && now.Mono < e.askUntil, e.others&^e.warned)
 }
 
 // isAcknowledgedBy reports whether state shows the news of getUnnotifiedMembers.
@@ -91,7 +101,7 @@ func (e *entry) getUninspectedMembers(now clock.Now) protocol.MemberSet {
 
 // getAwaitedMembers returns the members that keep the record from being finished.
 func (r *Reconciler) getAwaitedMembers(now clock.Now, e *entry) protocol.MemberSet {
-	return r.getMissingMembers(now, e) | e.getUnnotifiedMembers(now)
+	return r.getMissingMembers(now, e) | e.getUnnotifiedMembers(now) | e.getUnwarnedMembers(now)
 }
 
 // restartRounds makes the next round due after delay at the latest, and ends the backoff.
@@ -104,7 +114,7 @@ func (e *entry) restartRounds(now clock.Now, delay time.Duration) {
 
 // advanceRounds cancels the requests that have become needless, and starts a round if one is due.
 func (r *Reconciler) advanceRounds(now clock.Now, e *entry) {
-	missing, direct := r.getMissingMembers(now, e), e.getUnnotifiedMembers(now)|e.getUninspectedMembers(now)
+	missing, direct := r.getMissingMembers(now, e), e.getUnnotifiedMembers(now)|e.getUnwarnedMembers(now)|e.getUninspectedMembers(now)
 	if missing == 0 {
 		e.targets &= direct
 	}

@@ -1,0 +1,87 @@
+package centre
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/retry"
+)
+
+// maxQueuedRetryQueries take well under a second to answer. Stations repeat the ones dropped.
+const maxQueuedRetryQueries = 256
+
+// listAttemptStates returns what the centre knows of the selected action.
+func (c *Centre) listAttemptStates(selector retry.Selector) (states []retry.State, err error) {
+	summaries, err := decision.CollectAttempts(selector.Tags, selector.IDs, decision.AttemptSource[database.Summary]{
+		ListTagged: c.db.ListTagged, Find: c.db.FindSummary,
+		ListLinks: func(summary *database.Summary) []decision.Attempt {
+			if summary.Spec == nil {
+				return []decision.Attempt{{ID: summary.ID}}
+			}
+			return []decision.Attempt{decision.NewAttempt(summary.Spec)}
+		},
+	})
+	for _, summary := range summaries {
+		if summary.Spec != nil {
+			view := summary.BuildGroupView(c.config.ReadClock())
+			state := retry.NewViewState(&view)
+			// A resolution states the position of every member.
+			state.HasSwitched, state.IsVoid = summary.HasSwitched(), state.IsVoid || state.IsResolved
+			states = append(states, state)
+		}
+	}
+	return states, err
+}
+
+// findSwitchEvidence returns decision.CodeConflict if any attempt of the action of previous, which may be zero, has
+// switched equipment. The members may not know: a resolution can be undelivered, and a disk can be lost.
+func (c *Centre) findSwitchEvidence(previous decision.ID) error {
+	states, err := c.listAttemptStates(retry.Selector{IDs: []decision.ID{previous}})
+	for _, state := range states {
+		if state.HasSwitched {
+			return decision.NewError(decision.CodeConflict, "retry_of",
+				"decision %s may have switched equipment: a controller reported a conflicting result or a switch, or an operator resolved it as switched", state.ID)
+		}
+	}
+	if err != nil {
+		return decision.NewRetryError(decision.CodeUnavailable, "cannot read the attempts of decision %s: %v", previous, err)
+	}
+	return nil
+}
+
+func (c *Centre) queueRetryQuery(received feed.Envelope) {
+	select {
+	case c.retryQueries <- received:
+	default:
+	}
+}
+
+// answerRetryQueries serves the members that check a retry, wherever it was requested, until ctx ends.
+func (c *Centre) answerRetryQueries(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case received := <-c.retryQueries:
+			c.SendMessages(c.buildRetryAnswer(received))
+		}
+	}
+}
+
+func (c *Centre) buildRetryAnswer(received feed.Envelope) (messages []feed.Envelope) {
+	query := retry.DecodeQuery(received.Payload)
+	if query == nil {
+		return nil
+	}
+	states, err := c.listAttemptStates(query.Selector)
+	if err != nil {
+		return nil
+	}
+	for _, payload := range query.EncodeAnswer(rand.Uint64(), states) {
+		messages = append(messages, feed.Envelope{Peer: received.Peer, Payload: payload, IsUrgent: true})
+	}
+	return messages
+}

@@ -1,0 +1,70 @@
+package centre_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// saveFailedAttempt has every member report that it failed.
+func (s *scriptedFleet) saveFailedAttempt() decision.Record {
+	record := s.newRecord(time.Now().Add(-time.Hour))
+	record.Result, record.Confirmation, record.Failed = decision.ResultFailed, decision.ConfirmationFailed, protocol.AllMembers(len(record.Spec.Members))
+	s.saveRecord(&record)
+	return record
+}
+
+func TestEvidenceAtTheCentreStopsARetryOfAnyAttempt(t *testing.T) {
+	t.Parallel()
+	for name, addEvidence := range map[string]func(s *scriptedFleet, first decision.Record) decision.ID{
+		"conflicting result": func(s *scriptedFleet, first decision.Record) decision.ID {
+			first.HasConflictingResult = true
+			s.saveRecord(&first, first.Spec.Members[1:]...)
+			return first.Spec.ID
+		},
+		"undelivered resolution": func(s *scriptedFleet, first decision.Record) decision.ID {
+			s.setDownStations(first.Spec.Members...)
+			_, err := s.centre.Resolve(s.t.Context(), first.Spec.ID, decision.Resolution{Note: "found closed", Switched: 1}, []int{1}, "operator")
+			require.NoError(s.t, err)
+			s.setDownStations()
+			return first.Spec.ID
+		},
+		"completed retry": func(s *scriptedFleet, first decision.Record) decision.ID {
+			completed := s.newRecord(time.Now().Add(-time.Minute))
+			completed.Spec.SetRetryOf(&first.Spec)
+			s.saveRecord(&completed)
+			return completed.Spec.ID
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startScriptedFleet(t)
+			first := s.saveFailedAttempt()
+			vetoed := decision.Record{Spec: s.newRecord(time.Now().Add(-10 * time.Minute)).Spec, Durable: protocol.Durable{Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo}
+			vetoed.Spec.SetRetryOf(&first.Spec)
+			s.saveRecord(&vetoed)
+			retry := buildKeyedRequest(vetoed.Spec.Members...)
+			retry.RetryOf = vetoed.Spec.ID
+			// The first use of the key ends without an answer, and opens nothing.
+			s.setAnswerCall(func(call *feed.Call, reply *feed.Reply) *feed.Reply {
+				if clear(s.openedByKey); call.Operation == feed.OperationOpen {
+					return &feed.Reply{}
+				}
+				return reply
+			})
+			_, _, err := s.centre.Open(t.Context(), retry)
+			require.ErrorContains(t, err, "the decision may be open")
+			s.setAnswerCall(nil)
+			switched := addEvidence(s, first)
+			for _, retry.IdempotencyKey = range []string{retry.IdempotencyKey, "new key"} {
+				_, _, err = s.centre.Open(t.Context(), retry)
+				require.ErrorContains(t, err, "decision "+switched.String()+" may have switched")
+			}
+			require.Equal(t, "opened decisions", s.countOpened(), 0)
+		})
+	}
+}

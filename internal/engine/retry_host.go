@@ -1,0 +1,71 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/retry"
+)
+
+// retryHost is the Engine as retry.Host.
+type retryHost struct{ *Engine }
+
+func (h retryHost) Send(peer fleet.StationID, message []byte, isUrgent bool) {
+	h.network.SendControl(h.now, peer, message, isUrgent)
+}
+
+func (h retryHost) PredatesLoss(id decision.ID) bool { return h.reconciler.PredatesLoss(id) }
+
+func (h retryHost) ListCentres() (centres []fleet.StationID) {
+	for _, centre := range h.fleet.ListCentres() {
+		if centre.CanOperate {
+			centres = append(centres, centre.ID)
+		}
+	}
+	return centres
+}
+
+func (h retryHost) ListStates(selector retry.Selector) (states []retry.State, err error) {
+	records, err := h.reconciler.ListActionRecords(selector.Tags, selector.IDs)
+	for _, record := range records {
+		states = append(states, retry.NewRecordState(record, h.self.ID))
+		for _, attempt := range record.Retries {
+			states = append(states, retry.State{Attempt: attempt})
+		}
+	}
+	return states, err
+}
+
+func (h retryHost) SaveRetry(source fleet.StationID, selector retry.Selector, attempt *decision.Attempt) (isSaved bool, err error) {
+	now := h.correctClock(h.now)
+	records, err := h.reconciler.ListActionRecords(selector.Tags, selector.IDs)
+	if err != nil {
+		return false, err
+	}
+	if len(records) == 0 {
+		for _, id := range selector.IDs {
+			if h.reconciler.FetchRecord(now, id, source) {
+				err = decision.ErrPending
+			}
+		}
+		return false, err
+	}
+	index := slices.IndexFunc(records, func(record *decision.Record) bool {
+		return record.HasRetry(attempt.ID) || len(record.Retries) < decision.MaxRegisteredRetries
+	})
+	if index < 0 {
+		return false, nil
+	}
+	switch m := h.live[records[index].Spec.ID]; {
+	case m == nil:
+		err = h.reconciler.SaveRetry(now, records[index].Spec.ID, attempt)
+	case !m.record.HasRetry(attempt.ID):
+		m.record.AddRetry(attempt)
+		m.markRecordDirty()
+		err = decision.ErrPending
+	case m.isRecordDirty || m.isWriting:
+		err = decision.ErrPending
+	}
+	return err == nil, err
+}
