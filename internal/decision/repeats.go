@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -63,10 +64,13 @@ func (s *Spec) IsAutomaticRetry() bool {
 // IsCancelled reports whether this station has taken a cancellation of the decision, or has learned of one.
 func (r *Record) IsCancelled() bool { return r.Reason == ReasonCancelled || !r.CancelledAt.IsZero() }
 
-// MarkCancelled records a cancellation by the token caller. CancelledBy names only the first.
-func (r *Record) MarkCancelled(at time.Time, caller string) {
-	if !r.IsCancelled() {
-		r.CancelledBy = caller
+// MarkCancelled records a cancellation by the token caller. CancelledBy names only the first, and the note of a veto stays.
+func (r *Record) MarkCancelled(at time.Time, note, caller string) {
+	if r.Reason != ReasonCancelled {
+		r.CancelledBy = cmp.Or(r.CancelledBy, caller)
+	}
+	if r.Reason != ReasonVetoed {
+		r.Note = cmp.Or(r.Note, note)
 	}
 	r.CancelledAt = TruncateTime(at)
 }

@@ -51,6 +51,9 @@ type Spec struct {
 	// InheritedTag is the action tag of a retry, or zero if the ID in RetryOf implies it.
 	InheritedTag Tag
 	KeyScope     KeyScope
+	// FollowsRefusal means that the initiator has refused an earlier decision of the same key, which left the key free.
+	// Only the vote needs it, so it is not stored.
+	FollowsRefusal bool
 	// PriorBound is the sum of the split bounds of the previous attempts, rounded up to a multiple of
 	// 1/BoundSteps and at most 1.
 	PriorBound float64

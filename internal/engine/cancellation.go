@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -12,6 +13,13 @@ import (
 // GO needs every member's YES and its claim of level 0. So one member alone can make a cancellation hold for
 // the whole action: it ends the attempts that are open, and voteNoIfBlocked ends those that arrive later.
 
+// cancellation is the request of a caller.
+type cancellation struct {
+	note, caller string
+	// isFromCentre means that every member gets the request, so this one neither asks nor tells the others.
+	isFromCentre bool
+}
+
 // Cancel cancels the action of a decision. It replaces this member's vote by a NO, which is possible until it
 // claims a level: at commit_at, or later if it has not voted or withholds the claim. The cancellation of a
 // decision that is already NO-GO for the whole group is saved too. caller names the token. Unless
@@ -19,10 +27,18 @@ import (
 //
 // Unlike other calls, Cancel votes before it returns decision.ErrPending, because a read must not delay it past commit_at.
 func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string) error {
-	if err := validateText("note", note, decision.MaxNoteBytes); err != nil {
+	return e.cancelAction(now, id, cancellation{note: note, caller: caller})
+}
+
+func (h centreHost) Cancel(now clock.Now, id decision.ID, note, caller string) error {
+	return h.cancelAction(now, id, cancellation{note: note, caller: caller, isFromCentre: true})
+}
+
+func (e *Engine) cancelAction(now clock.Now, id decision.ID, request cancellation) error {
+	if err := validateText("note", request.note, decision.MaxNoteBytes); err != nil {
 		return err
 	}
-	if err := validateText("cancelled_by", caller, decision.MaxCallerBytes); err != nil {
+	if err := validateText("cancelled_by", request.caller, decision.MaxCallerBytes); err != nil {
 		return err
 	}
 	view, err := e.Get(now, id)
@@ -39,14 +55,23 @@ func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string) erro
 	default:
 		return decision.NewError(decision.CodeTooLate, "", "commit_at was %s, and the levels have started", formatTime(id.CreatedAt().Add(m.record.Spec.CommitAt)))
 	}
-	e.cancelAttempts(now, e.listLiveAttempts(&view.Spec), note, caller)
+	e.cancelAttempts(now, e.listLiveAttempts(&view.Spec), request)
 	if !isOnlyAttempt {
-		err = e.completeCancellation(now, &view.Spec, note, caller)
+		err = e.completeCancellation(now, &view.Spec, request)
 	}
 	if err == nil {
 		e.awaitSave(id)
 	}
 	return err
+}
+
+// maxReadWait is the usual limit of the time between a Cancel that returned decision.ErrPending and its repetition.
+const maxReadWait = 250 * time.Millisecond
+
+// hasJustCancelled reports whether the present call of Cancel has ended the decision, so that no retry can have followed.
+func (e *Engine) hasJustCancelled(now clock.Now, id decision.ID) bool {
+	m := e.live[id]
+	return m != nil && m.record.Vote == protocol.VoteNo && m.record.Reason == decision.ReasonCancelled && now.Mono-m.closedAt < maxReadWait
 }
 
 func (m *membership) isAllNoGo() bool {
@@ -62,13 +87,14 @@ func (e *Engine) listLiveAttempts(spec *decision.Spec) (attempts []*membership) 
 }
 
 // cancelAttempts votes NO in each of attempts that allows it. An element may be nil.
-func (e *Engine) cancelAttempts(now clock.Now, attempts []*membership, note, caller string) {
+func (e *Engine) cancelAttempts(now clock.Now, attempts []*membership, request cancellation) {
 	var cancelled []*membership
 	for _, m := range attempts {
 		if m != nil && m.member.CanCancel() {
-			m.markCancelled(now, caller)
+			m.record.MarkCancelled(e.correctClock(now).Wall, request.note, request.caller)
 			m.record.VotedAt = decision.TruncateTime(now.Wall)
-			m.voteNo(decision.ReasonCancelled, note)
+			m.voteNo(decision.ReasonCancelled, request.note)
+			m.startVetoNotice(now)
 			cancelled = append(cancelled, m)
 		}
 	}
@@ -78,34 +104,63 @@ func (e *Engine) cancelAttempts(now clock.Now, attempts []*membership, note, cal
 	}
 }
 
-func (m *membership) markCancelled(now clock.Now, caller string) {
-	m.record.MarkCancelled(m.engine.correctClock(now).Wall, caller)
-	m.markRecordDirty()
-}
-
 // completeCancellation saves the cancellation of spec, which is NO-GO, and tests the other attempts of its action.
-func (e *Engine) completeCancellation(now clock.Now, spec *decision.Spec, note, caller string) error {
-	attempts, err := e.reconciler.ListSwitchingAttempts(spec)
+func (e *Engine) completeCancellation(now clock.Now, spec *decision.Spec, request cancellation) error {
+	// The first write stops an automatic retry during the wait. A write at each repetition would discard the awaited read.
+	if err := e.saveCancellation(now, spec, request, false); err != nil {
+		return err
+	}
+	other, err := e.cancelLinkedAttempts(now, spec, request)
+	if other.IsZero() && err == nil && !request.isFromCentre && !e.hasJustCancelled(now, spec.ID) {
+		other, err = e.reconciler.FindRetryWithoutSelf(e.correctClock(now), spec)
+	}
 	if decision.GetErrorCode(err) != "" {
 		return decision.NewError(decision.CodeTimeout, "", "decision %s is NO-GO, but another attempt of its action may switch: %v", spec.ID, err)
-	} else if err != nil {
+	} else if err == nil {
+		err = e.saveCancellation(now, spec, request, true)
+	}
+	if other.IsZero() {
 		return err
 	}
-	if m := e.live[spec.ID]; m != nil {
-		m.markCancelled(now, caller)
-	} else if err := e.reconciler.SaveCancellation(e.correctClock(now), spec.ID, caller); err != nil {
-		return err
+	refusal := decision.NewError(decision.CodeTooLate, "", "decision %s is an attempt of the same action that this station cannot cancel; it may switch or have switched equipment", other)
+	refusal.Attempt = other
+	return refusal
+}
+
+// saveCancellation marks a decision that is NO-GO as cancelled. It replaces an earlier Record.CancelledAt only if isRenewal.
+func (e *Engine) saveCancellation(now clock.Now, spec *decision.Spec, request cancellation, isRenewal bool) error {
+	markRecord := func(record *decision.Record) (isChanged bool) {
+		if isChanged = isRenewal || record.CancelledAt.IsZero(); isChanged {
+			record.MarkCancelled(e.correctClock(now).Wall, request.note, request.caller)
+		}
+		// The member whose NO gave this reason sends the notice.
+		if isChanged && !request.isFromCentre && record.Reason != decision.ReasonCancelled {
+			e.startNotice(now, spec, vetoNotice{veto: decision.Veto{Note: request.note}, cancelledAt: record.CancelledAt})
+		}
+		return isChanged
 	}
+	m := e.live[spec.ID]
+	if m == nil {
+		return e.reconciler.SaveCancellation(e.correctClock(now), spec.ID, markRecord)
+	}
+	if markRecord(&m.record) {
+		m.markRecordDirty()
+	}
+	return nil
+}
+
+// cancelLinkedAttempts returns another attempt of spec's action that this station holds and cannot end, or zero.
+func (e *Engine) cancelLinkedAttempts(now clock.Now, spec *decision.Spec, request cancellation) (other decision.ID, err error) {
+	attempts, err := e.reconciler.ListSwitchingAttempts(spec)
 	for _, attempt := range attempts {
 		m := e.live[attempt.Spec.ID]
-		e.cancelAttempts(now, []*membership{m}, note, caller)
+		e.cancelAttempts(now, []*membership{m}, request)
 		hasNoYes := m != nil && m.member.GetLatest().Vote != protocol.VoteYes
 		if attempt.Spec.ID != spec.ID && (!hasNoYes || attempt.VoidsRetries()) {
-			refusal := decision.NewError(decision.CodeTooLate, "", "decision %s is an attempt of the same action that this station cannot cancel; it may switch or have switched equipment", attempt.Spec.ID)
-			refusal.Attempt, err = attempt.Spec.ID, refusal
+			other = attempt.Spec.ID
 		}
 	}
-	return err
+	return other, err
 }
 
 // voteNoIfBlocked votes NO in place of the controller's YES if the action is cancelled or the key already has a closed decision.

@@ -57,6 +57,8 @@ type Engine struct {
 	live      map[decision.ID]*membership
 	liveByTag tagIndex
 	refusals  refusalLog
+	// notices is oldest first.
+	notices []*noticeDelivery
 	// executed holds the retired decisions whose execution window is open, for further listeners.
 	executed map[decision.ID]*membership
 	// watched holds the decisions whose time of execution is still being checked.

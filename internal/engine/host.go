@@ -47,6 +47,8 @@ func (e *Engine) handleControl(now clock.Now, control network.Control) {
 		e.receiveAgeMessage(now, control.Source, control.Message)
 	case retry.IsMessage(control.Message) && !e.self.IsCentre:
 		e.retries.Receive(now, control.Source, control.Message)
+	case control.Message[0] == noticeMessageKind:
+		e.receiveNotice(now, control.Source, control.Message)
 	case feed.IsMessage(control.Message), retry.IsMessage(control.Message):
 		e.receiveCentreMessage(control.Source, control.Message)
 	default:

@@ -58,6 +58,9 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 	if err := e.checkRetry(now, &d.record.Spec); err != nil {
 		return d, err
 	}
+	if d.record.Spec.FollowsRefusal, err = e.reconciler.HasRefusedKey(&d.record.Spec); err != nil {
+		return d, err
+	}
 	if len(e.live) >= maxLiveDecisions/2 {
 		return d, decision.NewRetryError(decision.CodeBusy, "the station has %d live decisions, its limit", len(e.live))
 	}
@@ -99,6 +102,7 @@ func (d *draft) applyPlan(planned decision.Spec) {
 	fixed := &d.record.Spec
 	planned.ID, planned.Action, planned.Test, planned.KeyScope = fixed.ID, fixed.Action, fixed.Test, fixed.KeyScope
 	planned.RetryOf, planned.InheritedTag, planned.PriorBound = fixed.RetryOf, fixed.InheritedTag, fixed.PriorBound
+	planned.FollowsRefusal = fixed.FollowsRefusal
 	d.record.Spec = planned
 }
 

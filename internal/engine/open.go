@@ -42,7 +42,7 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 		}
 	}
 	if code == decision.CodeInvalid || code == decision.CodeInfeasible || code == decision.CodeBusy {
-		e.refusals.addRefusal(now, &requested.Spec)
+		e.logRefusal(now, requested.Spec)
 	}
 	return id, err
 }

@@ -14,9 +14,9 @@ import (
 //
 //   - It reports NO-GO, other than as a duplicate, only if no other decision of the key has its YES. voteNoIfBlocked
 //     withholds that YES from then on.
-//   - After it has refused a request, it votes NO in each decision of the key that was created earlier.
+//   - After it has refused a request, it votes NO in each attempt of that action that was created earlier.
 
-// maxLoggedRefusals bounds the memory of a refusalLog. A request has two entries.
+// maxLoggedRefusals bounds the memory of a refusalLog. A request has two entries, and a retry up to four.
 const maxLoggedRefusals = 1 << 15
 
 type loggedRefusal struct {
@@ -31,14 +31,19 @@ type refusalLog struct {
 	entries []loggedRefusal
 }
 
-func (l *refusalLog) addRefusal(now clock.Now, spec *decision.Spec) {
-	if !spec.ID.HasKey() {
-		return
+// listRefusalTags omits the own tag of a decision without a key, which no other request can have.
+func listRefusalTags(spec *decision.Spec) []decision.Tag {
+	if spec.ID.HasKey() {
+		return spec.ListTags()
 	}
+	return spec.ListTags()[1:]
+}
+
+func (l *refusalLog) addRefusal(now clock.Now, spec *decision.Spec) {
 	if l.lastRefusalAt == nil {
 		l.lastRefusalAt = map[decision.Tag]time.Duration{}
 	}
-	for _, tag := range spec.ListOwnTags() {
+	for _, tag := range listRefusalTags(spec) {
 		l.lastRefusalAt[tag], l.entries = now.Mono, append(l.entries, loggedRefusal{tag, now.Mono})
 	}
 	for ; len(l.entries) > maxLoggedRefusals; l.entries = l.entries[1:] {
@@ -50,15 +55,25 @@ func (l *refusalLog) addRefusal(now clock.Now, spec *decision.Spec) {
 
 // mayHaveRefused reports whether a request with the key of spec may have been refused after the monotonic time createdAt.
 func (l *refusalLog) mayHaveRefused(spec *decision.Spec, createdAt time.Duration) bool {
-	if len(l.entries) == 0 || !spec.ID.HasKey() {
+	if len(l.entries) == 0 {
 		return false
 	}
 	createdAt += time.Millisecond // An ID's time is rounded down.
 	isForgotten := len(l.entries) == maxLoggedRefusals && createdAt <= l.entries[0].at
-	return isForgotten || slices.ContainsFunc(spec.ListOwnTags(), func(tag decision.Tag) bool {
+	return isForgotten || slices.ContainsFunc(listRefusalTags(spec), func(tag decision.Tag) bool {
 		refusedAt, isRefused := l.lastRefusalAt[tag]
 		return isRefused && createdAt <= refusedAt
 	})
+}
+
+// logRefusal takes the spec of buildDraftRecord.
+func (e *Engine) logRefusal(now clock.Now, spec decision.Spec) {
+	if !spec.RetryOf.IsZero() {
+		if previous, err := e.Get(now, spec.RetryOf); err == nil && previous.Spec.Rounds > 0 {
+			spec.SetRetryOf(&previous.Spec)
+		}
+	}
+	e.refusals.addRefusal(now, &spec)
 }
 
 // listLiveRepeats returns the other live decisions of m's key that may still switch.

@@ -87,6 +87,7 @@ func (m *membership) castVote(now clock.Now, vote protocol.Vote, note string) {
 	m.record.VotedAt = now.Wall.Truncate(time.Millisecond).UTC()
 	if vote == protocol.VoteNo {
 		m.voteNo(decision.ReasonVetoed, note)
+		m.startVetoNotice(now)
 	} else {
 		m.member.CastVote(vote)
 	}

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -16,8 +17,13 @@ import (
 
 func (f *testFleet) cancel(station int, id decision.ID, note string) (err error) {
 	f.t.Helper()
-	f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.Cancel(now, id, note, "dispatcher") })
-	return err
+	for {
+		f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.Cancel(now, id, note, "dispatcher") })
+		if !errors.Is(err, decision.ErrPending) {
+			return err
+		}
+		f.advance(time.Millisecond)
+	}
 }
 
 func TestEveryMemberSeesNoteOfNo(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -25,6 +26,8 @@ func (r *Reconciler) FindBlockingAttempt(now clock.Now, spec *decision.Spec) (bl
 		case attempt.Spec.Test:
 		case attempt.IsCancelled() && coversAttempt(now, attempt, spec, attempts):
 			return attempt, true, nil
+		case spec.FollowsRefusal && attempt.Spec.ID.Initiator() == spec.ID.Initiator():
+			// This member closed the decision before it learned of the refusal.
 		case blocking == nil && attempt.Outcome != protocol.OutcomeNone && attempt.Reason != decision.ReasonDuplicate && attempt.Spec.SharesKey(spec):
 			blocking = attempt
 		}
@@ -75,8 +78,21 @@ func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (d
 	return answer.id, err
 }
 
-// SaveCancellation records the cancellation of a decision that has ended and is not live. The caller answers once IsSaved(id).
-func (r *Reconciler) SaveCancellation(now clock.Now, id decision.ID, caller string) error {
+// FindRetryWithoutSelf returns an attempt of spec's action that leaves this station out, and that has switched or
+// still may according to a member of spec that answers, or zero.
+func (r *Reconciler) FindRetryWithoutSelf(now clock.Now, spec *decision.Spec) (decision.ID, error) {
+	if spec.Test {
+		return decision.ID{}, nil
+	}
+	answer, err := r.askMembers(now, spec, true)
+	if !answer.excludesReceiver {
+		return decision.ID{}, err
+	}
+	return answer.id, nil
+}
+
+// SaveCancellation applies mark to a decision that has ended and is not live. The caller answers once IsSaved(id).
+func (r *Reconciler) SaveCancellation(now clock.Now, id decision.ID, mark func(*decision.Record) (isChanged bool)) error {
 	e, err := r.findEntry(now, id)
 	switch {
 	case err != nil:
@@ -85,12 +101,35 @@ func (r *Reconciler) SaveCancellation(now clock.Now, id decision.ID, caller stri
 		return newRecoveringError(id)
 	case !r.retainEntry(now, e):
 		return newBusyError("reconciled or inspected", maxEntries)
+	case mark(&e.latest):
+		// The whole group has NO-GO, so a write before dueAt reveals no threshold.
+		e.isDirty = true
+		r.queueWrite(e)
 	}
-	e.latest.MarkCancelled(now.Wall, caller)
-	// The whole group has NO-GO, so a write before dueAt reveals no threshold.
-	e.isDirty = true
-	r.queueWrite(e)
 	return nil
+}
+
+// AmendNoGo applies what the member from says of a decision that is not live, once the whole group has NO-GO.
+// amend reports whether it changed the record. AmendNoGo must be repeated until it returns true.
+func (r *Reconciler) AmendNoGo(now clock.Now, from fleet.StationID, id decision.ID, amend func(*decision.Record) bool) (isDone bool, err error) {
+	e, err := r.findEntry(now, id)
+	switch {
+	case err != nil:
+		return false, err
+	case e == nil:
+		r.addLookupSource(now, id, from)
+		return false, nil
+	case getMember(&e.latest.Spec, from) == 0:
+		return true, nil
+	case e.saved == nil || e.latest.Group != protocol.GroupAllNoGo:
+		return e.saved != nil && isGroupKnown(e.latest.Group), nil
+	case !amend(&e.latest):
+		return !e.isDirty && !e.isWriting, nil
+	case r.retainEntry(now, e):
+		e.isDirty = true
+		r.queueWrite(e)
+	}
+	return false, nil
 }
 
 // IsCancellationSaved reports whether the last SaveCancellation of id, if there is one, is on disk.

@@ -9,13 +9,21 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-// isRefused is true for a decision that is no attempt: its opening call failed, which left its key free.
-func isRefused(record *decision.Record) bool { return record.Reason == decision.ReasonRefused }
+// isRefused is true for a decision that is no attempt: its opening call failed, which left its key free. A cancellation takes the key.
+func isRefused(record *decision.Record) bool {
+	return record.Reason == decision.ReasonRefused && !record.IsCancelled()
+}
 
 // listStoredAttempts returns the attempts with tag that are on disk, oldest first. It includes expired ones,
 // since a step of the fleet's time source can make any record look expired.
 func (r *Reconciler) listStoredAttempts(tag decision.Tag) ([]*decision.Record, error) {
-	records, err := loadResult(r, query{kind: queryTag, tag: tag}, func(archive decision.Archive) (records []*decision.Record, err error) {
+	records, err := r.loadTagged(tag)
+	return slices.DeleteFunc(slices.Clone(records), isRefused), err
+}
+
+// loadTagged returns the stored records with tag, which the caller must not modify.
+func (r *Reconciler) loadTagged(tag decision.Tag) ([]*decision.Record, error) {
+	return loadResult(r, query{kind: queryTag, tag: tag}, func(archive decision.Archive) (records []*decision.Record, err error) {
 		ids, err := archive.ListTagged(tag)
 		for i := 0; i < len(ids) && err == nil; i++ {
 			var record *decision.Record
@@ -25,7 +33,6 @@ func (r *Reconciler) listStoredAttempts(tag decision.Tag) ([]*decision.Record, e
 		}
 		return records, err
 	})
-	return slices.DeleteFunc(slices.Clone(records), isRefused), err
 }
 
 // listAttempts is listStoredAttempts with the latest state of each, saved or not. It returns live decisions even with an error.

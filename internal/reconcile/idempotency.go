@@ -50,6 +50,17 @@ func (r *Reconciler) FindKeyOwner(tags []decision.Tag) (*decision.Record, error)
 	return selectAttempt(owners), err
 }
 
+// HasRefusedKey reports whether this station has opened a decision with the key of draft that ended as refused.
+func (r *Reconciler) HasRefusedKey(draft *decision.Spec) (bool, error) {
+	if !draft.ID.HasKey() {
+		return false, nil
+	}
+	stored, err := r.loadTagged(draft.GetOwnTag())
+	return slices.ContainsFunc(slices.Concat(stored, r.host.ListLiveTagged(draft.GetOwnTag())), func(record *decision.Record) bool {
+		return isRefused(record) && record.Spec.ID.Initiator() == r.config.Self && record.Spec.SharesKey(draft)
+	}), err
+}
+
 // loadKeyOwner returns the attempt that this station stored with key, unless that is live. It finds what
 // listAttempts does not: a record of disk format 1.
 func (r *Reconciler) loadKeyOwner(key string) (*decision.Record, error) {

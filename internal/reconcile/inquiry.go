@@ -118,7 +118,7 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 	if spec != nil && getMember(spec, from) != 0 {
 		answer.isComplete = !r.mayLackAttempts(now)
 		if request.isForAction {
-			err = r.addSwitchingAttempt(&answer, spec)
+			err = r.addSwitchingAttempt(&answer, spec, from)
 		} else {
 			err = r.addKeyOwner(&answer, spec, from)
 		}
@@ -129,10 +129,12 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 	return err
 }
 
-func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec) error {
+func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec, receiver fleet.StationID) error {
 	attempts, err := r.ListSwitchingAttempts(spec)
-	if len(attempts) > 0 {
-		answer.id = attempts[0].Spec.ID
+	for _, attempt := range attempts {
+		if !answer.excludesReceiver {
+			answer.id, answer.excludesReceiver = attempt.Spec.ID, getMember(&attempt.Spec, receiver) == 0
+		}
 	}
 	return err
 }

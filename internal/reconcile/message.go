@@ -44,6 +44,8 @@ type keyMessage struct {
 	isForAction bool
 	// isComplete, in an answer, means that the member has searched a disk with no known loss.
 	isComplete bool
+	// excludesReceiver, in an answer, means that the receiver is no member of the decision id.
+	excludesReceiver bool
 }
 
 // The byte after the tag of a keyMessage holds these flags.
@@ -52,6 +54,7 @@ const (
 	flagKeyComplete
 	flagKeyID
 	flagKeySpec
+	flagKeyExcludesReceiver
 )
 
 // itemKind says what the sender holds of a decision.
@@ -221,7 +224,7 @@ func encodeListPage(list listing) []byte {
 func encodeKeyMessage(kind messageKind, key keyMessage) []byte {
 	out := append([]byte{byte(kind)}, key.tag[:]...)
 	out = append(out, encodeFlag(key.isForAction, flagKeyForAction)|encodeFlag(key.isComplete, flagKeyComplete)|
-		encodeFlag(!key.id.IsZero(), flagKeyID)|encodeFlag(key.spec != nil, flagKeySpec))
+		encodeFlag(!key.id.IsZero(), flagKeyID)|encodeFlag(key.spec != nil, flagKeySpec)|encodeFlag(key.excludesReceiver, flagKeyExcludesReceiver))
 	if !key.id.IsZero() {
 		out = append(out, key.id[:]...)
 	}
@@ -265,7 +268,7 @@ func decodeMessage(encoded []byte) (message, error) {
 func readKeyMessage(reader *codec.Reader) keyMessage {
 	key := keyMessage{tag: decision.Tag(reader.ReadFixed(len(decision.Tag{})))}
 	flags := reader.ReadUint8()
-	key.isForAction, key.isComplete = flags&flagKeyForAction != 0, flags&flagKeyComplete != 0
+	key.isForAction, key.isComplete, key.excludesReceiver = flags&flagKeyForAction != 0, flags&flagKeyComplete != 0, flags&flagKeyExcludesReceiver != 0
 	if flags&flagKeyID != 0 {
 		key.id = readID(reader)
 	}

@@ -30,7 +30,8 @@ func TestEveryRecordFieldIsStored(t *testing.T) {
 	visitLeafFields(reflect.ValueOf(record), "Record", func(field reflect.Value, path string) {
 		// Pacing hints mean nothing once the process has ended.
 		isPacingHint := path == "Record.Spec.LevelTime" || path == "Record.Spec.FrameInterval"
-		if field.IsZero() && !isPacingHint {
+		// A restarted member does not vote.
+		if field.IsZero() && !isPacingHint && path != "Record.Spec.FollowsRefusal" {
 			t.Errorf("%s is zero: set it in this test, and store it in codeRecord", path)
 		}
 	})

@@ -10,14 +10,20 @@ import (
 // bit, or two if a centre requested it. No new decision has decision.KeyScopeBoth.
 func writeLinks(w *bitWriter, spec *decision.Spec) {
 	isRetry, isFromCentre, hasTag := !spec.RetryOf.IsZero(), spec.KeyScope == decision.KeyScopeCentres, spec.InheritedTag != decision.Tag{}
-	w.writeBool(isRetry || isFromCentre)
-	if isRetry || isFromCentre {
+	isLong := isRetry || spec.FollowsRefusal
+	if w.writeBool(isLong || isFromCentre); isLong || isFromCentre {
+		w.writeBool(isLong)
+	}
+	if !isLong {
+		return
+	}
+	w.writeBool(isFromCentre)
+	if w.writeBool(spec.FollowsRefusal); spec.FollowsRefusal {
 		w.writeBool(isRetry)
 	}
 	if !isRetry {
 		return
 	}
-	w.writeBool(isFromCentre)
 	writeID(w, spec.RetryOf, nil)
 	w.writeSized(uint64(math.Round(spec.PriorBound * decision.BoundSteps)))
 	w.writeBool(hasTag)
@@ -30,11 +36,11 @@ func readLinks(r *bitReader, spec *decision.Spec) {
 	if !r.readBool() {
 		return
 	}
-	isRetry := r.readBool()
-	if !isRetry || r.readBool() {
+	isLong := r.readBool()
+	if !isLong || r.readBool() {
 		spec.KeyScope = decision.KeyScopeCentres
 	}
-	if !isRetry {
+	if spec.FollowsRefusal = isLong && r.readBool(); !isLong || spec.FollowsRefusal && !r.readBool() {
 		return
 	}
 	spec.RetryOf, spec.PriorBound = readID(r, nil), float64(r.readSized())/decision.BoundSteps

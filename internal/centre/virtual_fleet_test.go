@@ -1,0 +1,230 @@
+package centre_test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+const virtualLinkDelay, virtualDiskDelay = 10 * time.Millisecond, time.Millisecond
+
+// virtualFleet runs real engines and two real centres on the virtual clock of testing/synctest. Only the test's
+// goroutine runs the engines; the others pass them work through postInput.
+type virtualFleet struct {
+	t         *testing.T
+	fleet     *fleet.Fleet
+	random    *rand.ChaCha8
+	startedAt time.Time
+	timers    clock.Timers
+	// nodes has the stations, and then the engines of the centres.
+	nodes, stations []*virtualNode
+	centres         []*centre.Centre
+	// executed has each decision for which some station got execute.
+	executed map[decision.ID]execution
+
+	mutex  sync.Mutex
+	posted []postedInput
+	wakeUp chan struct{}
+}
+
+type execution struct {
+	spec decision.Spec
+	at   time.Time
+}
+
+type postedInput struct {
+	// order makes the sequence of simultaneous inputs independent of the scheduling of goroutines.
+	order int
+	run   func()
+}
+
+// operatorAPI is the part of api.Backend that an operator's commands use.
+type operatorAPI interface {
+	Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error)
+	Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error)
+	Get(ctx context.Context, id decision.ID) (decision.View, error)
+	FindSwitchingAttempt(ctx context.Context, id decision.ID) (decision.ID, error)
+}
+
+// runVirtualFleet calls test once the stations are ready.
+func runVirtualFleet(t *testing.T, stationCount int, test func(f *virtualFleet)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &virtualFleet{t: t, random: rand.NewChaCha8([32]byte{}), startedAt: time.Now(), executed: map[decision.ID]execution{}, wakeUp: make(chan struct{}, 1)}
+		rows := make([]fleet.Station, stationCount+2)
+		for index := range rows {
+			id := fleet.StationID(index + 1)
+			rows[index] = fleet.Station{
+				ID: id, Name: fmt.Sprint("s", id), PublicKey: makeVirtualKey(id).DerivePublicKey(), Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(id)),
+				Link: fleet.Link{Rate: fleet.Mbit, Delay: virtualLinkDelay / 2}, IsCentre: index >= stationCount, CanOperate: index >= stationCount,
+			}
+		}
+		var err error
+		f.fleet, err = fleet.New(rows)
+		require.NoError(t, err)
+		for _, row := range rows {
+			node := &virtualNode{fleet: f, row: row, disk: newVirtualDisk()}
+			f.nodes = append(f.nodes, node)
+			if node.startProcess(); row.IsCentre {
+				f.startCentre(node)
+			}
+		}
+		f.stations = f.nodes[:stationCount]
+		f.runFor(5 * time.Second)
+		test(f)
+	})
+}
+
+func makeVirtualKey(id fleet.StationID) fleet.PrivateKey { return fleet.PrivateKey{1: byte(id), 2: 7} }
+
+func (f *virtualFleet) startCentre(node *virtualNode) {
+	db, err := database.Open(database.Options{Directory: "centre", FS: &sizedFS{FS: vfs.NewMem()}})
+	require.NoError(f.t, err)
+	started := centre.New(centre.Config{
+		Self: node.row.ID, Node: centreNode{node}, Database: db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: slog.New(slog.DiscardHandler),
+	})
+	f.centres, node.receiveFeed = append(f.centres, started), started.Receive
+	var running sync.WaitGroup
+	running.Go(func() { started.Run(f.t.Context()) })
+	f.t.Cleanup(func() {
+		running.Wait()
+		synctest.Wait()
+		require.NoError(f.t, db.Close())
+	})
+}
+
+func (f *virtualFleet) getNow() clock.Now {
+	return clock.Now{Mono: time.Since(f.startedAt), Wall: time.Now().UTC()}
+}
+
+func (f *virtualFleet) postInput(order int, run func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.posted = append(f.posted, postedInput{order, run})
+	select {
+	case f.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
+func (f *virtualFleet) takeInputs() (inputs []postedInput) {
+	synctest.Wait()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	inputs, f.posted = f.posted, nil
+	slices.SortStableFunc(inputs, func(a, b postedInput) int { return cmp.Compare(a.order, b.order) })
+	return inputs
+}
+
+func (f *virtualFleet) runFor(duration time.Duration) {
+	for end := f.getNow().Mono + duration; f.getNow().Mono < end; {
+		for _, input := range f.takeInputs() {
+			input.run()
+		}
+		select {
+		case <-time.After(min(f.timers.FireDue(f.getNow()), end) - f.getNow().Mono):
+		case <-f.wakeUp:
+		}
+	}
+}
+
+// runCall runs the fleet until call, which may use an operatorAPI, has returned.
+func (f *virtualFleet) runCall(call func(ctx context.Context)) {
+	done := make(chan struct{}, 1)
+	go func() {
+		call(f.t.Context())
+		done <- struct{}{}
+	}()
+	for len(done) == 0 {
+		f.runFor(virtualLinkDelay)
+		synctest.Wait()
+	}
+}
+
+func (f *virtualFleet) tryOpen(node operatorAPI, request decision.Request) (view decision.View, err error) {
+	f.runCall(func(ctx context.Context) { view, _, err = node.Open(ctx, request) })
+	return view, err
+}
+
+func (f *virtualFleet) openDecision(node operatorAPI, request decision.Request) decision.ID {
+	f.t.Helper()
+	view, err := f.tryOpen(node, request)
+	require.NoError(f.t, err)
+	return view.Spec.ID
+}
+
+const cancellationNote = "crew still on the line"
+
+func (f *virtualFleet) tryCancel(node operatorAPI, id decision.ID) (err error) {
+	f.runCall(func(ctx context.Context) { _, err = node.Cancel(ctx, id, cancellationNote, "operator") })
+	return err
+}
+
+func (f *virtualFleet) getView(node operatorAPI, id decision.ID) (view decision.View) {
+	f.t.Helper()
+	var err error
+	f.runCall(func(ctx context.Context) { view, err = node.Get(ctx, id) })
+	require.NoError(f.t, err)
+	return view
+}
+
+func (f *virtualFleet) findSwitchingAttempt(node operatorAPI, id decision.ID) (attempt decision.ID, err error) {
+	f.runCall(func(ctx context.Context) { attempt, err = node.FindSwitchingAttempt(ctx, id) })
+	return attempt, err
+}
+
+// centreNode is the engine of a centre as its centre.Node.
+type centreNode struct{ *virtualNode }
+
+func (n centreNode) GetFleet() *fleet.Fleet {
+	n.fleet.mutex.Lock()
+	defer n.fleet.mutex.Unlock()
+	return n.fleet.fleet
+}
+
+func (centreNode) GetStatus(context.Context) (engine.Status, error) { return engine.Status{}, nil }
+
+func (centreNode) Drain(context.Context) error { return errors.ErrUnsupported }
+
+func (centreNode) PublishEvents([]decision.Event) {}
+
+func (n centreNode) SendMessages(messages []feed.Envelope) {
+	for _, message := range messages {
+		n.fleet.postInput(int(n.row.ID)<<8|int(message.Peer), func() {
+			n.scheduleInput(0, func(now clock.Now) { n.engine.SendCentreMessages(now, []feed.Envelope{message}) })
+		})
+	}
+}
+
+// orderDuration is the time from the opening of buildOrder's request until its results are known.
+const orderDuration = 30 * time.Second
+
+// buildOrder returns a request whose votes and cancellation can outlast a centre's timeout and a repeat.
+func buildOrder(members ...*virtualNode) decision.Request {
+	request := decision.Request{
+		Action: "close tie 14", IdempotencyKey: "order-7", Rounds: 10, Deadline: 24 * time.Second, VoteTime: 18 * time.Second, CancelTime: new(18 * time.Second),
+	}
+	for _, member := range members {
+		request.Members = append(request.Members, member.row.Name)
+	}
+	return request
+}

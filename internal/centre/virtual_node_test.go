@@ -1,0 +1,243 @@
+package centre_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// virtualNode is an engine of a virtualFleet, with a disk and a controller. For a station it is an operatorAPI.
+type virtualNode struct {
+	fleet *virtualFleet
+	row   fleet.Station
+	disk  *virtualDisk
+	// engine is nil while the process is stopped.
+	engine      *engine.Engine
+	receiveFeed func(feed.Envelope)
+	wakeTimer   clock.Timer
+	// cutUntil is the end of a link outage. One of length cutAfterOpening starts when the station next opens a decision.
+	cutUntil, cutAfterOpening time.Duration
+	// vote is the answer of the controller to each proposal.
+	vote         protocol.Vote
+	pendingCalls []func(clock.Now)
+	awaitedSaves map[decision.ID][]func(error)
+}
+
+func (n *virtualNode) startProcess() {
+	f := n.fleet
+	var err error
+	n.engine, err = engine.New(f.getNow(), engine.Config{
+		Settings: engine.DefaultSettings(), Self: n.row.ID, Key: makeVirtualKey(n.row.ID), Fleet: f.fleet,
+		Random: f.random, ThresholdRandom: f.random, Recovered: n.disk.recoverState(),
+	})
+	require.NoError(f.t, err)
+	n.vote, n.pendingCalls, n.awaitedSaves = protocol.VoteYes, nil, map[decision.ID][]func(error){}
+	n.wakeTimer.Fire = func(clock.Now) { n.scheduleInput(0, func(clock.Now) {}) }
+	n.scheduleInput(0, func(now clock.Now) { n.engine.SetControllerConnected(now, true) })
+}
+
+func (n *virtualNode) stopProcess() { n.engine = nil }
+
+func (n *virtualNode) cutLink(duration time.Duration) { n.cutUntil = n.fleet.getNow().Mono + duration }
+
+func (n *virtualNode) isCutOff() bool { return n.fleet.getNow().Mono < n.cutUntil }
+
+// scheduleInput runs input and then Advance, unless the present process has stopped by then.
+func (n *virtualNode) scheduleInput(delay time.Duration, input func(clock.Now)) {
+	process := n.engine
+	n.fleet.timers.Set(&clock.Timer{Fire: func(now clock.Now) {
+		if process != nil && process == n.engine {
+			input(now)
+			n.handleOutput(process.Advance(now))
+		}
+	}}, n.fleet.getNow().Mono+delay)
+}
+
+func (n *virtualNode) handleOutput(output engine.Output) {
+	n.fleet.timers.Set(&n.wakeTimer, output.WakeAt)
+	for _, datagram := range output.Datagrams {
+		if receiver, payload := n.fleet.nodes[datagram.Address.Port()-1], slices.Clone(datagram.Payload); !n.isCutOff() && !receiver.isCutOff() {
+			receiver.scheduleInput(virtualLinkDelay, func(now clock.Now) { receiver.engine.Receive(now, n.row.Address, payload) })
+		}
+	}
+	for _, message := range output.CentreMessages {
+		n.receiveFeed(message)
+	}
+	for index := range output.Events {
+		n.handleEvent(&output.Events[index])
+	}
+	for _, answer := range output.Answers {
+		for _, finish := range n.awaitedSaves[answer.ID] {
+			finish(answer.Err)
+		}
+		delete(n.awaitedSaves, answer.ID)
+	}
+	if batch := output.Batch; batch != nil {
+		n.scheduleInput(virtualDiskDelay, func(now clock.Now) {
+			n.writeBatch(batch)
+			n.engine.CompleteSync(now, nil)
+		})
+	}
+	if output.Read != nil {
+		output.Read.Run(n.disk)
+		n.scheduleInput(virtualDiskDelay, n.engine.CompleteRead)
+	}
+	if output.RetryCalls {
+		for _, call := range n.pendingCalls {
+			n.scheduleInput(0, call)
+		}
+		n.pendingCalls = nil
+	}
+}
+
+func (n *virtualNode) writeBatch(batch *decision.Batch) {
+	for _, record := range batch.Records {
+		id := record.Spec.ID
+		if _, isStored := n.disk.records[id]; !isStored && id.Initiator() == n.row.ID && n.cutAfterOpening > 0 {
+			n.cutLink(n.cutAfterOpening)
+			n.cutAfterOpening = 0
+		}
+		n.disk.records[id] = record
+	}
+	for _, update := range batch.Levels {
+		record := n.disk.records[update.ID]
+		record.Level = update.Level
+		n.disk.records[update.ID] = record
+	}
+	if !batch.LostBefore.IsZero() {
+		n.disk.lostBefore = batch.LostBefore
+	}
+}
+
+func (n *virtualNode) handleEvent(event *decision.Event) {
+	id := event.View.Spec.ID
+	if event.Type == decision.EventProposed {
+		n.startCall(func(now clock.Now) error { return n.engine.CastVote(now, id, n.vote, "") })
+	}
+	if event.Type == decision.EventExecute {
+		n.fleet.executed[id] = execution{event.View.Spec, time.Now()}
+		n.startCall(func(now clock.Now) error {
+			n.engine.ConfirmExecute(now, id)
+			return n.engine.ReportResult(now, id, decision.ResultSwitched)
+		})
+	}
+}
+
+// startCall repeats call while it returns decision.ErrPending.
+func (n *virtualNode) startCall(call func(clock.Now) error) {
+	n.scheduleInput(0, func(now clock.Now) {
+		if errors.Is(call(now), decision.ErrPending) {
+			n.pendingCalls = append(n.pendingCalls, func(clock.Now) { n.startCall(call) })
+		}
+	})
+}
+
+// callEngine returns the result of call as the daemon would: with isWrite, once the change to that decision is on disk.
+func (n *virtualNode) callEngine(isWrite bool, call func(clock.Now) (decision.ID, error)) (decision.ID, error) {
+	var id decision.ID
+	result := make(chan error, 1)
+	n.fleet.postInput(int(n.row.ID), func() {
+		n.startCall(func(now clock.Now) (err error) {
+			switch id, err = call(now); {
+			case errors.Is(err, decision.ErrPending):
+			case err == nil && isWrite && !n.engine.IsSaved(id):
+				n.awaitedSaves[id] = append(n.awaitedSaves[id], func(err error) { result <- err })
+			default:
+				result <- err
+			}
+			return err
+		})
+	})
+	select {
+	case err := <-result:
+		return id, err
+	case <-time.After(10 * time.Second):
+		return decision.ID{}, context.DeadlineExceeded
+	}
+}
+
+func (n *virtualNode) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
+	id, err := n.callEngine(true, func(now clock.Now) (decision.ID, error) { return n.engine.Open(now, request) })
+	if err == nil {
+		view, err = n.Get(ctx, id)
+	}
+	return view, false, err
+}
+
+func (n *virtualNode) Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error) {
+	if _, err := n.callEngine(true, func(now clock.Now) (decision.ID, error) { return id, n.engine.Cancel(now, id, note, caller) }); err != nil {
+		return decision.View{}, err
+	}
+	return n.Get(ctx, id)
+}
+
+func (n *virtualNode) Get(_ context.Context, id decision.ID) (decision.View, error) {
+	var view decision.View
+	if _, err := n.callEngine(false, func(now clock.Now) (_ decision.ID, err error) {
+		view, err = n.engine.Get(now, id)
+		return id, err
+	}); err != nil {
+		return decision.View{}, err
+	}
+	return view, nil
+}
+
+func (n *virtualNode) FindSwitchingAttempt(_ context.Context, id decision.ID) (decision.ID, error) {
+	return n.callEngine(false, func(now clock.Now) (decision.ID, error) { return n.engine.FindSwitchingAttempt(now, id) })
+}
+
+// virtualDisk is a decision.Archive of synced writes.
+type virtualDisk struct {
+	records    map[decision.ID]decision.Record
+	lostBefore time.Time
+}
+
+func newVirtualDisk() *virtualDisk { return &virtualDisk{records: map[decision.ID]decision.Record{}} }
+
+func (d *virtualDisk) selectIDs(isSelected func(decision.Record) bool) []decision.ID {
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(d.records), decision.CompareIDs), func(id decision.ID) bool { return !isSelected(d.records[id]) })
+}
+
+func (d *virtualDisk) recoverState() decision.Recovered {
+	recovered := decision.Recovered{DiskLost: d.lostBefore.IsZero(), LostBefore: d.lostBefore}
+	for _, id := range d.selectIDs(func(record decision.Record) bool { return !record.Finished }) {
+		recovered.Unfinished = append(recovered.Unfinished, d.records[id])
+	}
+	return recovered
+}
+
+func (d *virtualDisk) FindRecord(id decision.ID) (decision.Record, bool, error) {
+	record, isFound := d.records[id]
+	return record, isFound, nil
+}
+
+func (d *virtualDisk) FindIdempotencyKey(key string) (decision.ID, bool, error) {
+	ids := d.selectIDs(func(record decision.Record) bool { return record.IdempotencyKey == key })
+	if len(ids) == 0 {
+		return decision.ID{}, false, nil
+	}
+	return ids[len(ids)-1], true, nil
+}
+
+func (d *virtualDisk) ListTagged(tag decision.Tag) ([]decision.ID, error) {
+	return d.selectIDs(func(record decision.Record) bool { return slices.Contains(record.Spec.ListTags(), tag) }), nil
+}
+
+func (d *virtualDisk) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
+	for _, id := range d.selectIDs(func(record decision.Record) bool { return decision.CompareIDs(record.Spec.ID, from) >= 0 }) {
+		if !visit(d.records[id]) {
+			break
+		}
+	}
+	return nil
+}
