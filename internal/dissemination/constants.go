@@ -74,6 +74,10 @@ const (
 	// stallLevels level times without a new level make a member use its area relay beside its hub, and a
 	// relay that depends on forwarding send its whole state.
 	stallLevels = 2.5
+	// A member that waits for that long probes its relay, at most once in minWatchInterval. It starts watchLead before
+	// commit_at, which leaves the time to resume a decision that all its relays have lost.
+	minWatchInterval = 500 * time.Millisecond
+	watchLead        = time.Second
 	// directBurstLevels is how many levels a star or a flood may run ahead of its reserved rate.
 	directBurstLevels = 3
 	// directLead is how long before the levels a hub makes contact.

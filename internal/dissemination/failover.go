@@ -51,6 +51,8 @@ func (r *relay) getAwaited() protocol.MemberSet {
 	switch {
 	case r.phase == phaseResults:
 		return r.all &^ r.switched &^ r.failed
+	case r.phase == phaseVotes && r.isResumed && (r.isSettling || r.isVotingOver):
+		return r.all &^ r.state.Seen
 	case r.areLevelsDirect() || r.state.Level == 0 && r.isVotingOver && r.voted != r.all:
 		return 0
 	}

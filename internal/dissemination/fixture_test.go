@@ -107,6 +107,8 @@ func (*station) Relax(*admission.Reservation, float64)                          
 
 func (*station) RecordRoundTrip(clock.Now, *transport.Link, transport.RoundTrip) bool { return false }
 
+func (*station) ListHelpers(*decision.Spec) []fleet.StationID { return nil }
+
 func (s *station) IsQueueing() bool { return s.isQueueing }
 
 func (s *station) Reserve(_ clock.Now, _ *wire.Offer, _ int, isForced bool) admission.Grant {

@@ -31,6 +31,9 @@ type Member struct {
 	// hasStartedBackup means that the member has contacted the backup hub, or become it.
 	hasStartedBackup bool
 	timer            clock.Timer
+	// origin is set at the initiator.
+	origin *origin
+	watch  relayWatch
 }
 
 // attachment is a member's channel with one relay or hub.
@@ -127,6 +130,7 @@ func (m *Member) SetClaim(now clock.Now, claim wire.Value) {
 		m.claim = claim
 		m.pacer.learnFirstCutoff(claim.FirstCutoff)
 		m.publish(now)
+		m.restartWatch(now)
 	}
 }
 
@@ -185,7 +189,11 @@ func (m *Member) Close(now clock.Now) {
 	for _, a := range m.attachments {
 		finishChannel(a.channel, now.Mono+finishTimeout)
 	}
+	if m.origin != nil && m.origin.isDelivered {
+		m.origin.close()
+	}
 	m.Owner, m.attachments = nil, nil
+	m.node.timers.Set(&m.watch.timer, clock.Never)
 	m.node.timers.Set(&m.timer, clock.Never)
 	if m.node.members[m.id] == m {
 		delete(m.node.members, m.id)

@@ -26,7 +26,6 @@ func (x *exchange) serveMembers(now clock.Now, members protocol.MemberSet) {
 	x.served |= members
 	for index := range members.Indexes() {
 		e := &x.members[index]
-		// A member that is not in this relay's fleet file has no link; another relay may know it.
 		e.exchange, e.index, e.link = x, index, x.ensureMemberLink(index)
 		x.role.invite(now, e)
 		e.updateReachable()

@@ -40,6 +40,8 @@ type Host interface {
 	RecordLevelTime(now clock.Now, offer *wire.Offer, last, mean time.Duration, isCatchingUp bool)
 	// IsQueueing reports whether invitations wait for dispatch at this relay or at one that it hears.
 	IsQueueing() bool
+	// ListHelpers returns the stations that are likely to take this member of spec over from its relay, in order.
+	ListHelpers(spec *decision.Spec) []fleet.StationID
 	// Relax multiplies the frame intervals of a reservation by factor.
 	Relax(reservation *admission.Reservation, factor float64)
 	Release(offer *wire.Offer, reservation *admission.Reservation)

@@ -105,6 +105,7 @@ func (r *relay) takeOffer(now clock.Now, sender fleet.StationID, opening *wire.O
 		r.offer.Sealed |= offer.Sealed
 		r.reinviteMembers(now)
 	}
+	r.isResumed = r.isResumed || opening.IsResumed
 	if opening.Role == wire.RoleInitiator {
 		r.isDistributor, r.isConfirmed = true, r.isConfirmed || opening.IsConfirmed
 	}

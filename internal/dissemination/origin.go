@@ -11,7 +11,8 @@ import (
 )
 
 // origin is the initiator of one decision. It hands the offer to its own relay, the distributor, and
-// waits for the route's answer. It becomes a relay itself only if the distributor fails.
+// waits for the route's answer. Relays keep nothing on disk, so it keeps the offer for as long as it is a member,
+// and repeats it after each restart of the distributor. It becomes a relay itself only if no other replaces a lost one.
 type origin struct {
 	node    *Node
 	offer   *wire.Offer
@@ -22,8 +23,8 @@ type origin struct {
 	isAnswered, isDelivered bool
 	// isForced means that the offer on channel was marked as confirmed.
 	isForced bool
-	// lostAt is when the distributor was found to be unreachable, and routeHeardAt when another relay
-	// first answered after that. Both are clock.Never until then.
+	// lostAt is when the distributor was found to be unreachable or the helpers' attempts end, and routeHeardAt
+	// when another station first answered after that. Both are clock.Never until then.
 	lostAt, routeHeardAt time.Duration
 	timer                clock.Timer
 }
@@ -36,18 +37,28 @@ func (n *Node) Originate(now clock.Now, offer *wire.Offer, answerTime time.Durat
 	o.pacer.setLevel(now.Mono, 0)
 	o.timer.Fire = o.runTimer
 	n.timers.Set(&o.timer, o.pacer.createdAt+answerTime)
-	o.link = n.transport.EnsureLink(offer.Route[offer.FindRelayIndex(n.self)].Relay)
+	n.members[offer.Spec.ID].origin = o
 	o.sendOffer(now)
+}
+
+func (o *origin) refreshLink() {
+	o.link = o.node.transport.EnsureLink(o.offer.Route[o.offer.FindRelayIndex(o.node.self)].Relay)
+}
+
+// hasOtherRelays reports whether other relays have had the offer, and so watch the distributor.
+func (o *origin) hasOtherRelays() bool {
+	return o.isDelivered && len(o.offer.Route) > 1 && o.offer.Route[len(o.offer.Route)-1].Members != 0
 }
 
 func (o *origin) sendOffer(now clock.Now) {
 	o.channel.Close()
+	o.refreshLink()
 	if !o.link.IsReachable() {
 		o.handleReachability(now)
 		return
 	}
 	o.isForced = o.isAnswered
-	opening := wire.Opening{Role: wire.RoleInitiator, IsConfirmed: o.isForced, ID: o.offer.Spec.ID, Offer: o.offer}
+	opening := wire.Opening{Role: wire.RoleInitiator, IsConfirmed: o.isForced, IsResumed: o.isDelivered, ID: o.offer.Spec.ID, Offer: o.offer}
 	demand := o.pacer.limitForCaller(o.pacer.getStartDemand(1, 0))
 	// The caller waits for this message, whatever the deadline.
 	demand.Assurance = max(demand.Assurance, relaxedAssurance)
@@ -98,8 +109,7 @@ func (o *origin) receiveValue(now clock.Now, c *transport.Channel) {
 		o.takeOver(now)
 	case value.Kind == wire.KindRefused && o.isAnswered:
 		o.sendOffer(now)
-	case value.Kind == wire.KindRefused, o.offer.Route[len(o.offer.Route)-1].Members != 0 && len(o.offer.Route) > 1:
-		// Unless it is refused, the other relays have the offer, and watch the distributor.
+	case value.Kind == wire.KindRefused:
 		o.answer(value)
 		o.close()
 	default:
@@ -122,6 +132,8 @@ func (o *origin) handleReachability(now clock.Now) {
 	o.lostAt, o.routeHeardAt = now.Mono, clock.Never
 	if !o.isDelivered {
 		o.channel.Close()
+	} else if o.hasOtherRelays() {
+		o.deferTakeover(now)
 	}
 	o.reviewLoss(now)
 }
@@ -129,7 +141,11 @@ func (o *origin) handleReachability(now clock.Now) {
 // reviewLoss waits for the distributor's return, or for proof that this station is not the one cut off.
 // Otherwise each initiator of a dark tower would become a relay, and all would flood it on its return.
 func (o *origin) reviewLoss(now clock.Now) {
-	if o.routeHeardAt == clock.Never && o.probeRoute(now) {
+	// The other relays go first. A takeover by every initiator of a cell would multiply the cost of a failover.
+	if m := o.node.members[o.offer.Spec.ID]; o.hasOtherRelays() && (m == nil || !m.awaitsRelay(now) || m.hasReachableRelay()) {
+		o.deferTakeover(now)
+	}
+	if o.routeHeardAt == clock.Never && now.Mono >= o.lostAt && o.probeRoute(now) {
 		o.routeHeardAt = now.Mono
 	}
 	switch {
@@ -149,7 +165,12 @@ func (o *origin) reviewLoss(now clock.Now) {
 	}
 }
 
-// probeRoute reports whether another relay answers, or with none to ask whether another member does.
+// deferTakeover leaves each helper its attempt.
+func (o *origin) deferTakeover(now clock.Now) {
+	o.lostAt, o.routeHeardAt = now.Mono+(maxHelperCount+1)*o.pacer.getAttemptTimeout(), clock.Never
+}
+
+// probeRoute reports whether another relay or member answers.
 func (o *origin) probeRoute(now clock.Now) (isAlive bool) {
 	var stations []fleet.StationID
 	for _, assignment := range o.offer.Route {
@@ -158,14 +179,18 @@ func (o *origin) probeRoute(now clock.Now) (isAlive bool) {
 	stations = slices.DeleteFunc(append(stations, o.offer.Spec.Members...), func(id fleet.StationID) bool {
 		return id == o.node.self || o.node.transport.FindLink(id) == o.link
 	})
-	return len(stations) == 0 || o.node.probeAny(now, stations[:min(len(stations), areaProbeCount)], nil)
+	if len(stations) > areaProbeCount {
+		// The last is a member, which answers even if every relay is down.
+		stations = slices.Delete(stations, areaProbeCount-1, len(stations)-1)
+	}
+	return len(stations) == 0 || o.node.probeAny(now, stations, nil)
 }
 
 // takeOver distributes the offer from this station.
 func (o *origin) takeOver(now clock.Now) {
 	o.close()
 	if r := o.node.ensureRelay(now, o.offer.Spec.ID); r != nil {
-		r.takeOffer(now, o.node.self, &wire.Opening{Role: wire.RoleInitiator, IsConfirmed: true, Offer: o.offer}, nil)
+		r.takeOffer(now, o.node.self, &wire.Opening{Role: wire.RoleInitiator, IsConfirmed: true, IsResumed: o.isDelivered, Offer: o.offer}, nil)
 		if r.phase == phaseVotes && now.Mono > o.pacer.voteBy {
 			// Only this station's own claim can show that the decision got past the votes.
 			r.serveMembers(now, r.getSelfMember()&^r.served)

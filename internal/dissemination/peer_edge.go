@@ -20,8 +20,7 @@ import (
 type peerEdge struct {
 	exchange *exchange
 	index    int
-	// link is nil for a relay that is not in the fleet file.
-	link *transport.Link
+	link     *transport.Link
 	// opened and accepted are the newest channels that each side has opened. Either may be nil.
 	opened, accepted *transport.Channel
 	// sent is the coverage of opened and received that of accepted. Without a channel it is the assigned members.
@@ -218,7 +217,7 @@ func (r *relay) needsOffer(now clock.Now, e *peerEdge) bool {
 		return r.isConfirmed && e.offerState == offerRefusable
 	case e.isHeard || e.offerState != offerUnsent:
 		return false
-	case now.Mono > r.pacer.voteBy && e.getAssigned()&^r.voted != 0:
+	case now.Mono > r.pacer.voteBy && e.getAssigned()&^r.voted != 0 && !r.isResumed:
 		return false // A member that it invited now could no longer vote YES.
 	case e.getAssigned() == 0:
 		return e.requested&r.missing != 0
@@ -294,7 +293,7 @@ func (e *peerEdge) mayDeclare(now clock.Now) bool {
 // sendCoverage replaces the channel that this relay has opened.
 func (r *relay) sendCoverage(now clock.Now, e *peerEdge, coverage wire.Coverage, isOffer bool) {
 	// Only the distributor can pass a refusal on.
-	opening := wire.Opening{IsConfirmed: r.isConfirmed || !r.isDistributor}
+	opening := wire.Opening{IsConfirmed: r.isConfirmed || !r.isDistributor, IsResumed: r.isResumed}
 	demand := r.pacer.getStartDemand(r.pacer.RelayFactor, 0)
 	if isOffer {
 		e.heldSeals, e.isRefused, e.offerState = 0, false, offerRefusable

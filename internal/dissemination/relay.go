@@ -22,6 +22,8 @@ type relay struct {
 	// isDistributor means that the offer came from the initiator, and isConfirmed that its opening call has succeeded.
 	isDistributor, isConfirmed bool
 	hasOfferedToHubs           bool
+	// isResumed is wire.Opening.IsResumed of any of its offers.
+	isResumed bool
 	// initiator is the channel that awaits the route's answer, at the distributor.
 	initiator *transport.Channel
 	// isVotingOver means that every YES has had time to arrive.

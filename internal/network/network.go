@@ -96,6 +96,7 @@ func (n *Network) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, r
 	n.transport.SetFleet(self, f, rekeyed)
 	n.planner.SetFleet(self, f)
 	n.applyPlacement(now)
+	n.node.RefreshLinks(now)
 }
 
 func (n *Network) applyPlacement(now clock.Now) {

@@ -141,6 +141,9 @@ func (c *candidate) getReserved(interval float64) prediction.LevelTime {
 // PredictLevelTime returns the level time that the model gives a live decision of the area route, without
 // the correction of conditions.Slowdown. It returns zero if the offer is of another fleet file.
 func (p *Planner) PredictLevelTime(offer *wire.Offer, conditions *prediction.Conditions) prediction.LevelTime {
+	if p.placement.FindAreaCell(p.self.ID) == nil {
+		return prediction.LevelTime{}
+	}
 	request := Request{Rounds: offer.Spec.Rounds, IsUrgent: offer.Pace.IsUrgent, Members: make([]*fleet.Station, len(offer.Spec.Members))}
 	for index, id := range offer.Spec.Members {
 		request.Members[index] = p.fleet.FindByID(id)

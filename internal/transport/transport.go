@@ -100,6 +100,8 @@ type Transport struct {
 	links    []*Link
 	byPeer   map[fleet.StationID]*Link
 	loopback *Link
+	// absent stands for the link to every station that is not in the fleet.
+	absent *Link
 	// homeRelay is the link to the relay of the station's cell, or nil.
 	homeRelay *Link
 
@@ -130,19 +132,22 @@ func New(config Config) *Transport {
 		random: config.Random, host: config.Host, byPeer: map[fleet.StationID]*Link{}, silentSince: clock.Never,
 	}
 	t.loopback = newLink(t, t.self)
+	t.absent = newLink(t, &fleet.Station{Link: t.self.Link})
+	t.absent.isRemoved, t.absent.isSuspected = true, true
 	t.SetLoss(t.loss.estimate())
 	return t
 }
 
-// EnsureLink returns the link to peer, which it creates if necessary, or nil if peer is not in the
-// fleet. The link to the station itself delivers channels in memory.
+// EnsureLink returns the link to peer, which it creates if necessary. The link to the station itself delivers
+// channels in memory. That to a station that is not in the fleet sends nothing and is never reachable, also
+// after SetFleet has added the station.
 func (t *Transport) EnsureLink(peer fleet.StationID) *Link {
 	if l := t.FindLink(peer); l != nil {
 		return l
 	}
 	station := t.fleet.FindByID(peer)
 	if station == nil {
-		return nil
+		return t.absent
 	}
 	l := newLink(t, station)
 	t.byPeer[peer], t.links = l, append(t.links, l)

@@ -71,7 +71,9 @@ type Opening struct {
 	IsDirect bool
 	// IsConfirmed means that the opening call has succeeded, so the receiver must not refuse the offer.
 	IsConfirmed bool
-	ID          decision.ID
+	// IsResumed means that the route has had the offer before, so the members may hold levels that no relay knows of.
+	IsResumed bool
+	ID        decision.ID
 	// Invitation is set for RoleRelay.
 	Invitation Invitation
 	// Offer is nil if the receiving relay is expected to know the decision. Only the seals in its
@@ -92,6 +94,9 @@ func (o *Opening) Encode() []byte {
 	w := bitWriter{out: make([]byte, 0, 128)}
 	w.writeBits(uint64(o.Role), 2)
 	w.writeBits(packFlags(o.IsDirect, o.IsConfirmed, spec != nil, o.Coverage != nil), 4)
+	if o.Role != RoleRelay {
+		w.writeBool(o.IsResumed)
+	}
 	if spec != nil {
 		writeSpec(&w, spec)
 	} else {
@@ -115,6 +120,7 @@ func DecodeOpening(message []byte) (Opening, error) {
 	r := bitReader{rest: message}
 	o := Opening{Role: Role(r.readBits(2)), IsDirect: r.readBool(), IsConfirmed: r.readBool()}
 	hasSpec, hasCoverage := r.readBool(), r.readBool()
+	o.IsResumed = o.Role != RoleRelay && r.readBool()
 	var spec *decision.Spec
 	if hasSpec {
 		spec = readSpec(&r)

@@ -82,6 +82,7 @@ func (g generator) drawOffer() *Offer {
 func (g generator) drawOpening() Opening {
 	offer := g.drawOffer()
 	o := Opening{Role: Role(g.IntN(int(RoleInitiator) + 1)), IsConfirmed: g.drawBool(), ID: offer.Spec.ID}
+	o.IsResumed = o.Role != RoleRelay && g.drawBool()
 	o.IsDirect = o.Role != RoleInitiator && offer.Hubs != nil && g.drawBool()
 	if o.Role == RolePeer && g.drawBool() {
 		o.Coverage = &Coverage{Served: g.drawSet(), Forwarded: g.drawSet(), Requested: g.drawSet()}
