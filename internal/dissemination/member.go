@@ -156,7 +156,9 @@ func (m *Member) publish(now clock.Now) {
 		case claim.Kind == wire.KindLevel:
 			demand = p.getLevelDemand(1, a.slack, a.isDirect)
 			demand.IsReply = claim.Level > 0
-		case claim.Kind == wire.KindVeto || claim.Kind == wire.KindVoted && !p.hasSpareTime():
+		case claim.Kind == wire.KindVoted:
+			demand = p.getVoteDemand(now.Mono, 1, a.slack)
+		case claim.Kind == wire.KindVeto:
 			demand = p.getStartDemand(1, a.slack)
 		}
 		a.channel.Set(now, claim, demand)

@@ -109,6 +109,8 @@ func (x *exchange) publishToMembers(now clock.Now, value wire.Value) (isNew bool
 			// The member's claim is the acknowledgement.
 			demand = x.pacer.getLevelDemand(1, e.slack, x.isDirect)
 			demand.AckDelay = x.pacer.Interval + e.slack + x.node.host.GetSyncTime(e.link)
+		case value.Kind == wire.KindVoted:
+			demand = x.pacer.getVoteDemand(now.Mono, 1, e.slack)
 		case value.Kind == wire.KindVeto && e.link.IsReachable():
 			demand = x.pacer.getStartDemand(1, e.slack)
 		default:

@@ -130,6 +130,15 @@ func (p *pacer) relaxInterval(now time.Duration, level protocol.Level) (factor f
 // hasSpareTime reports whether the levels start late enough for a message to wait for a timeout.
 func (p *pacer) hasSpareTime() bool { return p.commitAt-p.createdAt > 4*p.LevelTime }
 
+// getVoteDemand returns the demand of a value that says that its scope has voted. The levels wait for it, unless
+// commit_at is far off.
+func (p *pacer) getVoteDemand(now time.Duration, factor float64, slack time.Duration) scheduler.Demand {
+	if p.commitAt-now > 4*p.LevelTime+2*partialReportDelay {
+		return p.getRelaxedDemand(now)
+	}
+	return p.getLevelDemand(factor, slack, false)
+}
+
 // getAttemptTimeout returns how long a helper gets before the next one tries.
 func (p *pacer) getAttemptTimeout() time.Duration {
 	return max(minAttemptTimeout, attemptLevels*p.LevelTime)

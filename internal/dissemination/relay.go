@@ -143,7 +143,6 @@ func (r *relay) update(now clock.Now) {
 	if r.publishToMembers(now, r.getMemberValue(now)) {
 		r.publishedUnreachable = r.unreachable
 	}
-	r.publishVotesToInitiator(now)
 	r.publishToPeers(now)
 	r.finishUpdate(now, r.isComplete(now), r.partialAt, r.renewPartialAt, r.getStallAt(), r.getProbeAt(), r.getCloseAt())
 }
@@ -172,27 +171,18 @@ func (r *relay) getMemberValue(now clock.Now) wire.Value {
 		return r.published
 	case includesSeen || r.released > 0:
 		return r.getLevelValue(includesSeen)
+	case r.phase == phaseVotes && r.voted == r.all && r.unreachable == 0:
+		return wire.Value{Kind: wire.KindVoted}
+	case r.phase == phaseVotes && r.voted == r.all:
+		return wire.Value{Kind: wire.KindVotes, Members: r.all, Failed: r.unreachable}
 	case r.phase == phaseVotes && (r.unreachable != r.publishedUnreachable || r.unreachable != 0 && isOverdue):
 		return wire.Value{Kind: wire.KindVotes, Members: r.partial.voted, Failed: r.unreachable}
 	case r.unreachable != 0:
 		return r.published
-	case r.voted == r.all && (r.pacer.hasSpareTime() && now.Mono < r.pacer.commitAt || isOverdue) && r.phase == phaseVotes:
-		return wire.Value{Kind: wire.KindVoted}
 	case isOverdue && r.partial.voted != 0 && r.phase == phaseVotes:
 		return wire.Value{Kind: wire.KindVotes, Members: r.partial.voted}
 	default:
 		return r.published
-	}
-}
-
-// publishVotesToInitiator tells an initiator that has not claimed level 0 that all have voted, since it may wait for that.
-func (r *relay) publishVotesToInitiator(now clock.Now) {
-	if r.phase != phaseVotes || r.voted != r.all || r.unreachable != 0 || r.isSettling || r.offer.Spec.CutoffSpan == 0 {
-		return
-	}
-	if index, _ := r.offer.Spec.FindMember(r.id.Initiator()); !r.state.Seen.Has(index) {
-		e := &r.members[index]
-		e.channel.Set(now, wire.Value{Kind: wire.KindVoted}, r.pacer.getLevelDemand(1, e.slack, false))
 	}
 }
 

@@ -65,6 +65,10 @@ func (r *relay) publishToPeers(now clock.Now) {
 		switch value := r.getPeerValue(now, e); {
 		case value.Kind == wire.KindNone && owesAnswer:
 			r.publishToPeer(now, e, wire.Value{Kind: wire.KindAccepted}, r.getAnswerDemand())
+		case value.Kind == wire.KindVoted && owesAnswer:
+			r.publishToPeer(now, e, value, r.getAnswerDemand())
+		case value.Kind == wire.KindVoted:
+			r.publishToPeer(now, e, value, r.pacer.getVoteDemand(now.Mono, r.pacer.RelayFactor, 0))
 		case value.Kind == wire.KindVeto || r.phase == phaseVotes && (owesAnswer || !r.pacer.hasSpareTime()):
 			r.publishToPeer(now, e, value, r.pacer.getStartDemand(r.pacer.RelayFactor, 0))
 		default:
@@ -113,7 +117,10 @@ func (r *relay) getStallAt() time.Duration {
 
 func (r *relay) getVoteReport(now clock.Now, scope protocol.MemberSet) wire.Value {
 	switch isOverdue := now.Mono >= r.partialAt; {
-	case r.voted.Covers(scope) && (isOverdue || r.pacer.hasSpareTime()):
+	case now.Mono >= r.getStallAt() && r.voted.Covers(r.reachable):
+		// As in needsFullState, the whole set crosses any number of cuts.
+		return wire.Value{Kind: wire.KindVotes, Members: r.voted}
+	case r.voted.Covers(scope):
 		return wire.Value{Kind: wire.KindVoted}
 	case isOverdue:
 		return wire.Value{Kind: wire.KindVotes, Members: r.partial.voted & scope}

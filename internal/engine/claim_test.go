@@ -18,7 +18,10 @@ func TestImpossibleLevelIsRefusedAndCounted(t *testing.T) {
 	f.votes[2] = protocol.VoteNone
 	id := f.open(0, f.buildRequest(0, 1, 2))
 	f.advanceToCommit(id, -time.Millisecond)
-	f.callEngine(1, func(now clock.Now, e *engine.Engine) { e.LearnLevel(now, id, 1) })
+	f.callEngine(1, func(now clock.Now, e *engine.Engine) {
+		e.LearnAllVotes(now, id)
+		e.LearnLevel(now, id, 1)
+	})
 	f.advanceToCommit(id, time.Millisecond)
 	f.callEngine(1, func(now clock.Now, e *engine.Engine) {
 		e.LearnLevel(now, id, 2)
@@ -46,6 +49,7 @@ func TestLevelPathDoesNotAllocate(t *testing.T) {
 	id := f.open(0, request)
 	f.advanceToCommit(id, time.Millisecond)
 	f.callEngine(1, func(now clock.Now, e *engine.Engine) {
+		e.LearnAllVotes(now, id)
 		var level protocol.Level
 		count := testing.AllocsPerRun(rounds/2, func() {
 			level++

@@ -12,6 +12,10 @@ func (e *Engine) LearnLevel(now clock.Now, id decision.ID, level protocol.Level)
 	e.live[id].learnState(now, protocol.State{Level: level}, 0)
 }
 
+func (e *Engine) LearnAllVotes(now clock.Now, id decision.ID) {
+	e.live[id].learnVotes(now, protocol.AllMembers(len(e.live[id].record.Spec.Members)), 0)
+}
+
 func (e *Engine) LearnAllGo(now clock.Now, id decision.ID) { e.live[id].learnAllGo(now) }
 
 func (e *Engine) LearnVeto(now clock.Now, id decision.ID) {

@@ -11,18 +11,24 @@ import (
 // Level 1 needs the initiator's claim of level 0, so the initiator decides when the levels start. Until
 // then the decision costs no risk, and the initiator's NO can still end it for the whole group.
 
-// mayStart reports whether the member may claim level 0. Only an initiator ever waits.
+// mayStart reports whether the member may claim level 0. A claim outlives a member that is lost, and
+// ends its right to cancel, so every member waits for all votes. The initiator also waits for unreachable members.
 func (m *membership) mayStart() bool {
-	return m.start == nil || m.unreachable == 0 && (!m.start.AwaitsVotes || m.getMissingVotes() == 0)
+	return m.getMissingVotes() == 0 && (m.start == nil || m.unreachable == 0)
 }
 
-// isWaitingToStart reports whether the member is an initiator that waits for its controller or for other members.
+// isWaitingToStart reports whether the member waits for other members, or is an initiator that waits for its controller.
 func (m *membership) isWaitingToStart() bool {
-	return m.start != nil && !m.isAwaitingReservation && m.member.CanCancel() && (m.member.GetLatest().Vote == protocol.VoteNone || !m.mayStart())
+	hasVoted := m.member.GetLatest().Vote != protocol.VoteNone
+	return !m.isAwaitingReservation && m.member.CanCancel() && (hasVoted && !m.mayStart() || !hasVoted && m.start != nil)
 }
 
-// getGiveUpAt returns when an initiator that may not start ends the decision.
+// getGiveUpAt returns when a member that may not start ends the decision. The others leave that to the initiator
+// for as long as level 1 can be created.
 func (m *membership) getGiveUpAt() time.Duration {
+	if m.start == nil {
+		return m.createdAt + m.record.Spec.SettleAt
+	}
 	return max(m.createdAt+m.start.GiveUpAt, m.getCommitAt())
 }
 

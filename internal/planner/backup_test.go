@@ -20,7 +20,7 @@ func TestBackupHubTakesThePlaceOfARefusalWhileTheTowerHasRoom(t *testing.T) {
 	conditions.MessageShare = 0.1 // The tower cannot carry a star for every decision.
 	require.Equal(t, "the backup with time to spare", requirePlan(t, p, makeRequest(p, 30, 50, 20*time.Second), conditions).Pace.Backup, wire.Backup{})
 
-	request := makeRequest(p, 30, 50, 12*time.Second)
+	request := makeRequest(p, 30, 50, 12800*time.Millisecond)
 	plan := requirePlan(t, p, request, conditions)
 	if firstLevel := plan.Pace.Backup.FirstLevel; plan.Pace.Topology != wire.TopologyArea || firstLevel < 10 {
 		t.Errorf("the topology is %v with a hub from level %d, expected the area route for at least 10 levels", plan.Pace.Topology, firstLevel)

@@ -24,12 +24,11 @@ const (
 	// The share of a level's time that is waits for frames, fades or anomalies changes with the load and the weather. If that is
 	// all of it, the cutoffs allow for a mean that is off by volatileError, and levels that vary by volatileDeviation.
 	volatileError, volatileDeviation = 0.7, 6
+	// With a fixed execution time, the time for the levels grows in steps of earlierStartRatio until the plan reaches min_go.
+	earlierStartRatio = 1.1
 	// Levels wait for a period only while periodReserveShare of the slack is left.
 	periodReserveShare = 0.25
-	// A YES is accepted while lateVoteShare of the levels still fit. The threshold may be
-	// among them, and a refused YES is a certain NO-GO.
-	lateVoteShare = 0.2
-	// An initiator waits giveUpExchanges exchanges after vote_by for the last YES.
+	// An initiator waits giveUpExchanges exchanges and one stall after vote_by for the last YES.
 	giveUpExchanges = 2
 	// fadeMissProbability is that with which a fade outlasts the settle period, or the slack for a stall.
 	fadeMissProbability = 0.01

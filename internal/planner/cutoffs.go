@@ -60,13 +60,7 @@ func (s *schedule) setEarliestTimes(plan *Plan) (startAt float64, cutoffs predic
 	spec, start := &plan.Spec, &plan.Start
 	cutoffs, lossFreeSlack := s.solveCutoffs()
 	spec.CutoffSpan = min(toDuration(float64(s.rounds)*cutoffs.Step), decision.MaxDeadline)
-	start.AwaitsVotes, start.Slack = s.awaitsVotes, toDuration(s.getFirstLevelExtra()+cutoffs.Slack+cutoffs.Step)
-	if !s.awaitsVotes {
-		start.Slack += toDuration(max(s.predictRepeatTime()-s.request.VoteTime.Seconds()/2, 0))
-		start.FirstCutoff = toDuration(s.boundStartAt() + lossFreeSlack + cutoffs.Step)
-		// Level 1 could not follow a later vote in time.
-		spec.VoteBy = min(spec.VoteBy, max(start.FirstCutoff, spec.CommitAt+start.Slack))
-	}
+	start.Slack = toDuration(s.getFirstLevelExtra() + cutoffs.Slack + cutoffs.Step)
 	reserve := periodReserveShare * cutoffs.Slack
 	if !s.isLossCertain() {
 		reserve = max(reserve, lossFreeSlack+s.backlogTime) // Periods must not use up what the guarantee needs in a surge.
@@ -79,6 +73,10 @@ func (s *schedule) setEarliestTimes(plan *Plan) (startAt float64, cutoffs predic
 // spread of their total time allow, which shortens the exposure.
 func (s *schedule) setFixedTimes(plan *Plan) (startAt float64, cutoffs prediction.Cutoffs) {
 	neededTime := s.getLevelsTime() + s.getStallTime() + s.leaseTime
+	// The late start must not take the prediction below min_go.
+	for neededTime < s.getSettleAt() && decision.RoundProbability(s.predictGo(prediction.Cutoffs{Slack: math.Inf(1), Last: neededTime - time.Millisecond.Seconds()})) < s.request.MinGo {
+		neededTime *= earlierStartRatio
+	}
 	if commitAt := s.getSettleAt() - neededTime - s.getFirstLevelExtra(); commitAt > s.boundAreaExchange() {
 		plan.Spec.CommitAt = max(plan.Spec.CommitAt, toDuration(commitAt))
 	}

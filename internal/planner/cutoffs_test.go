@@ -22,16 +22,12 @@ func makeEarliestRequest(p *Planner, size, rounds int, deadline time.Duration) R
 
 // getCutoffs returns the earliest cutoffs that the initiator can choose for levels that start at startAt.
 func getCutoffs(s *schedule, plan *Plan, startAt float64) protocol.Schedule {
-	claimedAt := plan.Spec.CommitAt
-	if plan.Start.AwaitsVotes {
-		claimedAt = clock.FromSeconds(startAt - s.getFirstLevelExtra())
-	}
+	claimedAt := clock.FromSeconds(startAt - s.getFirstLevelExtra())
 	return plan.Spec.GetSchedule(plan.Start.GetFirstCutoff(claimedAt))
 }
 
 func TestCutoffsIncreaseAndCoverTheLossFreeBoundOfEveryLevel(t *testing.T) {
 	const rounding = 0.002
-	coveredStarts := map[bool]bool{}
 	for seed := range *seedCount {
 		random := rand.New(rand.NewPCG(seed, 1))
 		p, _ := drawPlanner(t, random)
@@ -43,7 +39,6 @@ func TestCutoffsIncreaseAndCoverTheLossFreeBoundOfEveryLevel(t *testing.T) {
 				continue
 			}
 			plan := s.buildPlan()
-			coveredStarts[plan.Start.AwaitsVotes] = true
 			startAt, promised := s.boundStartAt(), s.getPromised()
 			cutoffs, previous := getCutoffs(&s, &plan, startAt), time.Duration(0)
 			for level := 1; level <= s.rounds; level++ {
@@ -55,7 +50,6 @@ func TestCutoffsIncreaseAndCoverTheLossFreeBoundOfEveryLevel(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, "the covered values of AwaitsVotes", coveredStarts, map[bool]bool{false: true, true: true})
 }
 
 func TestExpectedWaitAndExposureAreMeansOverTheThresholds(t *testing.T) {

@@ -58,15 +58,15 @@ func (s *schedule) buildPlan() Plan {
 	spec, settleAt, rounds := &plan.Spec, s.getSettleAt(), float64(s.rounds)
 	spec.Deadline, spec.CloseAt, spec.SettleAt = toDuration(s.deadline), toDuration(s.getCloseAt()), toDuration(settleAt)
 	spec.CommitAt = max(toDuration(s.request.CancelTime.Seconds()), decision.MinCommitAt)
-	spec.VoteBy = min(toDuration(max(settleAt-lateVoteShare*rounds*s.getLevelTime(), s.boundStartAt())), spec.SettleAt)
+	spec.VoteBy = min(toDuration(s.getVoteBy()), spec.SettleAt)
 	setTimes := s.setFixedTimes
 	if s.request.IsEarliest {
 		setTimes = s.setEarliestTimes
 	}
 	startAt, cutoffs := setTimes(&plan)
-	// The initiator claims no level before the answer, and the levels may need the time from then on.
-	plan.Start.AnswerBy = toDuration(s.boundStartAt() - s.getFirstLevelExtra() + max(s.getBoundSpareTime(), 0))
-	plan.Start.GiveUpAt = min(max(spec.VoteBy, spec.CommitAt)+toDuration(giveUpExchanges*max(s.boundAreaExchange(), s.getLevelTime()))+s.request.RideThrough, spec.SettleAt-time.Millisecond)
+	// The initiator shows its YES only after the answer.
+	plan.Start.AnswerBy = spec.VoteBy
+	plan.Start.GiveUpAt = min(max(spec.VoteBy, spec.CommitAt)+toDuration(giveUpExchanges*max(s.boundAreaExchange(), s.getLevelTime())+s.getStallTime()), spec.SettleAt-time.Millisecond)
 
 	expected := s.getExpected(s.interval)
 	cutoffs.Last = settleAt - startAt

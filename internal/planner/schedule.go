@@ -19,8 +19,7 @@ type schedule struct {
 	*candidate
 	rounds                     int
 	deadline, interval, period float64
-	// awaitsVotes means that the levels start when all have voted, which takes one more exchange.
-	awaitsVotes, isFeasible bool
+	isFeasible                 bool
 	// predictedGo counts the last cutoff only.
 	predictedGo float64
 	// offerSendTime is the time for which the offers fill the slowest station on their way. leastOfferTime is
@@ -104,8 +103,6 @@ func (s *schedule) solveFree() {
 		offerCount = max(offerCount, s.countCellMembers()) // The burst that isCheap allows.
 	}
 	s.offerTime = max(offerCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*levelTime), maxOfferTime), levelTime)
-	// Slack that votes would use up is better spent on one exchange.
-	s.awaitsVotes = s.request.IsEarliest && (s.request.VoteTime.Seconds()+s.offerTime > s.getStallTime()+levelTime)
 	queued := *s
 	s.solveLength()
 	if !s.isFeasible || !s.conditions.IsQueueing {
@@ -115,7 +112,7 @@ func (s *schedule) solveFree() {
 	if s.request.Deadline > 0 {
 		queueTime = float64(s.rounds-s.request.MinRounds) * max(levelTime, s.period) * queueShare
 	}
-	queued.offerTime, queued.awaitsVotes = s.offerTime+min(queueTime, wire.MaxOfferTime.Seconds()), s.request.IsEarliest
+	queued.offerTime = s.offerTime + min(queueTime, wire.MaxOfferTime.Seconds())
 	queued.solveLength()
 	if queued.isFeasible {
 		*s = queued
@@ -165,8 +162,6 @@ func (s *schedule) meetsTarget() bool {
 func (s *schedule) solveFixed() {
 	fast := s.getFastInterval()
 	s.period, s.interval, s.offerTime = 0, fast, burstOfferCount*s.leastOfferTime
-	s.awaitsVotes = s.request.IsEarliest
-	s.awaitsVotes = s.awaitsVotes && s.getBoundSpareTime() >= 0 && s.predictGoByDeadline(s.getExpected(fast)) >= spareTimeGo
 	// Slack buys a longer interval, which leaves the relay more capacity, and a longer queue, which absorbs a burst.
 	shortest := s.minInterval
 	if s.isLossCertain() {
@@ -198,7 +193,7 @@ func (s *schedule) solveFixed() {
 	// The invitations may use all the time that the levels leave, which costs nothing unless they need it.
 	// Those of an urgent request keep their early due time, and so go first. Under loss a long queue looks
 	// like a fault, and the failovers cost more than it gains.
-	if (!s.request.IsEarliest || s.awaitsVotes) && !s.request.IsUrgent && !s.isLossCertain() {
+	if !s.request.IsUrgent && !s.isLossCertain() {
 		s.offerTime += getSpareTime()
 	}
 }

@@ -52,11 +52,22 @@ func (s *schedule) getFirstLevelExtra() float64 {
 }
 
 // getStartAt returns when the levels start, if the last vote is cast at votedAt and an exchange takes exchangeTime.
+// Each member first learns that all have voted.
 func (s *schedule) getStartAt(votedAt, exchangeTime float64) float64 {
-	if s.awaitsVotes {
-		return max(votedAt, s.request.CancelTime.Seconds()) + exchangeTime
-	}
-	return max(votedAt, s.request.CancelTime.Seconds())
+	return max(votedAt+exchangeTime, s.request.CancelTime.Seconds())
+}
+
+// getVoteBy returns the latest time of a YES after which all levels fit if nothing is lost. It is never before the
+// last controller's vote_time ends. The offers of a surge may delay the levels that follow it.
+func (s *schedule) getVoteBy() float64 {
+	latestStartAt := s.getSettleAt() - s.getPromised().BoundSum(float64(s.rounds)) - s.getFirstLevelExtra() + s.area.lastHop
+	return max(latestStartAt-s.boundAreaExchange()-s.leaseTime, s.getEarliestVoteBy())
+}
+
+// getEarliestVoteBy returns when the last controller's vote_time ends. Only a guarantee allows for a surge of offers
+// at the cost of a refusal.
+func (s *schedule) getEarliestVoteBy() float64 {
+	return s.boundProposalTime() + s.request.VoteTime.Seconds() - min(max(-s.getBoundSpareTime(), 0), s.leaseTime)
 }
 
 // boundStartAt returns by when the levels start if nothing is lost, and every controller takes all of vote_time.
@@ -64,14 +75,16 @@ func (s *schedule) boundStartAt() float64 {
 	return s.getStartAt(s.boundProposalTime()+s.request.VoteTime.Seconds(), s.boundAreaExchange()) + s.getFirstLevelExtra() - s.area.lastHop
 }
 
-// predictStartAt returns when the levels are expected to start. A plan that may choose its length allows for
-// all of vote_time, and any other expects the last vote halfway through it.
+// predictStartAt returns when the levels are expected to start. It allows for all of vote_time.
 func (s *schedule) predictStartAt() float64 {
+	proposalTime := s.area.getExpected(s.getAreaInterval()).Mean + offerStageCount*s.offerSendTime
+	return s.predictStartAfter(proposalTime + max(s.request.VoteTime.Seconds(), s.predictRepeatTime()))
+}
+
+// predictStartAfter returns when the levels are expected to start if the last vote is cast at votedAt.
+func (s *schedule) predictStartAfter(votedAt float64) float64 {
 	exchangeTime, voteTime := s.area.getExpected(s.getAreaInterval()).Mean, s.request.VoteTime.Seconds()
-	if s.request.Deadline > 0 && s.request.Rounds > 0 {
-		voteTime /= 2
-	}
-	startAt := s.getStartAt(exchangeTime+offerStageCount*s.offerSendTime+max(voteTime, s.predictRepeatTime()), exchangeTime)
+	startAt := s.getStartAt(votedAt, exchangeTime)
 	if s.topology != wire.TopologyArea {
 		startAt += max(exchangeTime-s.getExpected(s.interval).Mean, s.contactTime-voteTime, 0)
 	}
@@ -120,7 +133,7 @@ func (s *schedule) getPromised() prediction.LevelTime {
 	return s.getLossFree(s.interval)
 }
 
-// fitsWithoutLoss reports whether the plan keeps promise 2. If loss is certain, the mean loss-free run must fit.
+// fitsWithoutLoss reports whether the plan keeps promise 2. If loss is certain, the mean loss-free run must fit after vote_by.
 func (s *schedule) fitsWithoutLoss() bool {
 	if s.getBoundSpareTime() >= 0 {
 		return true
@@ -130,7 +143,7 @@ func (s *schedule) fitsWithoutLoss() bool {
 	if star := s.backup.star; star != nil {
 		hubLevelTime = min(hubLevelTime, star.lossFree.Mean)
 	}
-	return s.isLossCertain() && s.predictStartAt()+levelTime.Mean*rounds-s.getCatchUpGain(rounds, levelTime, hubLevelTime) <= s.getSettleAt()
+	return s.isLossCertain() && s.predictStartAfter(s.getEarliestVoteBy())+levelTime.Mean*rounds-s.getCatchUpGain(rounds, levelTime, hubLevelTime) <= s.getSettleAt()
 }
 
 // predictGoByDeadline returns the probability of GO with levels of levelTime, if only the last cutoff counts.

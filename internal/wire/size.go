@@ -14,8 +14,8 @@ const (
 	NameBytes = 15
 	// fixedInvitationBytes is the header, the ID, the rounds, the times and a member's part of the pace.
 	fixedInvitationBytes = 30
-	// relayPaceBytes is the rest of the pace, the length of the route and the set of seals.
-	relayPaceBytes = 9
+	// relayPaceBytes is the rest of the pace, Opening.IsResumed, the length of the route and the set of seals.
+	relayPaceBytes = 10
 	// hubBytes is Invitation.Hub, and backupBytes is Pace.Backup.
 	hubBytes, backupBytes = 2, 4
 	// retryBytes is Spec.RetryOf and Spec.PriorBound.

@@ -3,6 +3,7 @@ package adversary
 import (
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -34,7 +35,7 @@ func (a *attack) toTime(offset time.Duration) time.Duration {
 func (a *attack) getDeadlineTime() time.Duration { return a.simulation.GetLoadStart() + a.deadline }
 
 // selectLastVoter returns a hook that makes the last voter the victim, and calls onSelected just
-// before its YES becomes final: at once, or at commit_at if that is later.
+// before its YES becomes final: when it knows of all votes, or at commit_at if that is later.
 // A relay has the spec before its members, so it is seldom the last; cutting it would leave no gap.
 func (a *attack) selectLastVoter(onSelected func()) func(time.Duration, *history.Entry) {
 	return func(now time.Duration, entry *history.Entry) {
@@ -43,13 +44,24 @@ func (a *attack) selectLastVoter(onSelected func()) func(time.Duration, *history
 		}
 		if a.voteCount++; a.voteCount == groupSize-1 {
 			a.victim = entry.Station
-			if commitTime := a.toTime(a.spec.CommitAt) - time.Microsecond; commitTime > now {
-				a.simulation.Schedule(commitTime, onSelected)
+			if a.spec.CommitAt == 0 {
+				onSelected() // In a comparison protocol a YES is final at once.
 			} else {
-				onSelected()
+				a.waitForVotes(max(a.toTime(a.spec.CommitAt)-time.Microsecond, now), onSelected)
 			}
 		}
 	}
+}
+
+// waitForVotes polls the victim from the time at on, and calls onVoted once it knows of the other members' votes.
+func (a *attack) waitForVotes(at time.Duration, onVoted func()) {
+	a.simulation.Call(at, a.victim, func(now clock.Now, e sim.Engine) {
+		if view, _ := e.Get(now, a.spec.ID); len(view.MissingVotes) > 0 {
+			a.waitForVotes(at+time.Millisecond, onVoted)
+		} else {
+			onVoted()
+		}
+	})
 }
 
 func (a *attack) dropIfCut(_ time.Duration, datagram sim.Datagram) sim.Verdict {

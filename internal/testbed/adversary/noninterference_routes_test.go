@@ -84,7 +84,7 @@ func (tr *trace) hasHub(members []int) bool {
 // findBackupLayout lengthens the deadline until a plan of the area route starts a backup hub. The load
 // rules out a star for all levels.
 func findBackupLayout(t *testing.T, timing decision.Timing) layout {
-	for deadline := 5 * time.Second; deadline <= 7*time.Second; deadline += 100 * time.Millisecond {
+	for deadline := 5 * time.Second; deadline <= 8*time.Second; deadline += 100 * time.Millisecond {
 		l, isArea := newWideLayout(t, "2Mbit", 40, deadline, timing), false
 		r, request := l.startRun(t, traceRounds, nil)
 		r.callEngine(r.target.Initiator, func(now clock.Now, e sim.Engine) {

@@ -13,12 +13,12 @@ func TestGoRateFloors(t *testing.T) {
 		minGoRate float64
 	}{
 		"shorter intervals for late decisions": {`{duration: 15s, fleet: {stations: 160, towers: 4, tower_rate: 3Mbit},
-			load: {rate: 24, rounds: 50, deadline: 14500ms}}`, 0.97},
+			load: {rate: 24, rounds: 50, deadline: 15300ms}}`, 0.97},
 		"backup hub": {`{duration: 40s, fleet: {stations: 120, towers: 3, links: [{class: cellular, share: 1, delay: 30ms, jitter: 10ms, rate: 1Mbit}]},
-			load: {rate: 10, group_size: {min: 25, max: 30}, rounds: 50, deadline: 13500ms}}`, 0.33},
+			load: {rate: 10, group_size: {min: 25, max: 30}, rounds: 50, deadline: 14300ms}}`, 0.33},
 		"root for long routes": {`{duration: 10s, fleet: {stations: 200, towers: 20, links: [{class: cellular, share: 1, delay: 20ms, jitter: 10ms, rate: 400kbit}]},
-			load: {rate: 45, group_size: {min: 15, max: 25}, spread: 0, rounds: 20, deadline: 12s}}`, 0.99},
-		"longer intervals after early votes": {`{duration: 15s, fleet: {stations: 400, towers: 10}, network: {loss: 0}, load: {rate: 80, rounds: 50, deadline: 16s}}`, 0.97},
+			load: {rate: 45, group_size: {min: 15, max: 25}, spread: 0, rounds: 20, deadline: 12500ms}}`, 0.99},
+		"longer intervals after early votes": {`{duration: 15s, fleet: {stations: 400, towers: 10}, network: {loss: 0}, load: {rate: 80, rounds: 50, deadline: 16300ms}}`, 0.97},
 		"room for a burst of stars": {`{duration: 2s, fleet: {stations: 50, towers: 2},
 			load: {rate: [{at: 1s, rate: 1000}, {at: 1022ms, rate: 0}], group_size: {min: 5, max: 5}, spread: 0, rounds: 100}}`, 1},
 	} {

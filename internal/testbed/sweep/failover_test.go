@@ -33,12 +33,12 @@ func TestDarkTowerStartsFewHandshakes(t *testing.T) {
 	}
 }
 
-// Decisions that are opened during an outage have 5 to 15 of their 16 s left when it ends.
+// Decisions that are opened during an outage have 7 to 17 of their 18 s left when it ends. Their levels need about 6 s after vote_by.
 func TestDecisionsOpenedInAnOutageRunAfterIt(t *testing.T) {
 	t.Parallel()
 	const minGoRate = 0.9
 	for _, timing := range []string{"fixed", "earliest"} {
-		r := simulateText(t, `{seed: 1, duration: 10s, fleet: {stations: 120, towers: 3}, load: {rate: 12, rounds: 20, deadline: 16s, execution: `+timing+`},
+		r := simulateText(t, `{seed: 1, duration: 10s, fleet: {stations: 120, towers: 3}, load: {rate: 12, rounds: 20, deadline: 18s, execution: `+timing+`},
 		faults: [{kind: tower_outage, at: 0s, for: 11s}]}`)
 		if *r.GoRate < minGoRate {
 			t.Errorf("the GO rate with %s execution is %.3f, expected at least %g", timing, *r.GoRate, minGoRate)
