@@ -27,10 +27,10 @@ const MaxWait = time.Minute
 
 // Config says how to reach a station.
 type Config struct {
-	// Address is a URL such as https://host:7480, or host:port for plain HTTP.
+	// Address is a URL such as https://host:7480, or host:port, which is plain HTTP unless TLS is set.
 	Address string
 	Token   string
-	// TLS configures https addresses; nil means the system's roots. It is ignored if HTTPClient is set.
+	// TLS configures https addresses; nil means the system's roots. HTTPClient, if set, needs its own.
 	TLS *tls.Config
 	// HTTPClient replaces the default client. Its Timeout must be zero, or it ends event streams.
 	HTTPClient *http.Client
@@ -48,12 +48,17 @@ type Client struct {
 // New validates config. It does not connect.
 func New(config Config) (*Client, error) {
 	address := config.Address
-	if !strings.Contains(address, "://") {
+	if !strings.Contains(address, "://") && config.TLS != nil {
+		address = "https://" + address
+	} else if !strings.Contains(address, "://") {
 		address = "http://" + address
 	}
 	parsed, err := url.Parse(address)
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, fmt.Errorf("API address %q is not host:port or an http or https URL", config.Address)
+	}
+	if parsed.Scheme == "http" && config.TLS != nil {
+		return nil, fmt.Errorf("API address %q is not encrypted, but certificates to trust are configured; use https, or remove them", config.Address)
 	}
 	httpClient := config.HTTPClient
 	if httpClient == nil {
@@ -66,6 +71,10 @@ func New(config Config) (*Client, error) {
 			MaxIdleConnsPerHost:   8,
 			IdleConnTimeout:       time.Minute,
 		}}
+	}
+	if httpClient.CheckRedirect == nil {
+		copied := *httpClient
+		copied.CheckRedirect, httpClient = checkRedirect, &copied
 	}
 	return &Client{baseURL: strings.TrimRight(address, "/"), token: strings.TrimSpace(config.Token), httpClient: httpClient}, nil
 }
@@ -175,12 +184,16 @@ func (c *Client) Export(ctx context.Context, filter Filter, format ExportFormat,
 	setUnlessEmpty(query, "format", string(format))
 	ctx, stopWatching := c.watchStation(ctx)
 	defer stopWatching()
-	body, err := c.send(ctx, call{method: http.MethodGet, path: "/v1/export", query: query})
+	response, err := c.send(ctx, call{method: http.MethodGet, path: "/v1/export", query: query, header: http.Header{ExportEndHeader: {rand.Text()}}})
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	return copyExport(output, body)
+	defer response.Body.Close()
+	endLine := response.Header.Get(ExportEndHeader)
+	if endLine != "" {
+		endLine += "\n"
+	}
+	return copyExport(output, response.Body, endLine)
 }
 
 // Plan shows the trade-off between deadline and risk without opening a decision.

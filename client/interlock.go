@@ -64,12 +64,16 @@ func (c *Client) NewInterlocks(holders map[string]string, save func(holders map[
 
 // Vote answers a proposal. It reserves equipment, calls check, and votes YES if both succeed. Otherwise it votes NO,
 // or cancels a YES from the opening request or an operator, and returns the note that it gave. Call it for every
-// proposal, also one that has a vote. A test reserves nothing.
+// proposal, also one that has a vote. A test reserves nothing, and a decision that has closed gets no vote.
 //
 // If proposal precedes the decision that holds the equipment, Vote cancels that one or, if it is too late, waits for
 // another member's veto. It also waits for the confirmation of a holder that has executed. So call it from a goroutine
 // of its own, and keep passing events to Update. check may be called more than once.
 func (l *Interlocks) Vote(ctx context.Context, proposal Decision, equipment []string, check func(context.Context) error) (refusal string, err error) {
+	// A resumed stream repeats old proposals, whose equipment may have been released since.
+	if current, err := l.client.Get(ctx, proposal.ID, 0); err == nil && !current.Outcome.IsInProgress() {
+		return "", l.Update(current)
+	}
 	if proposal.Test {
 		equipment = nil
 	}

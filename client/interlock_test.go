@@ -52,6 +52,16 @@ func (s *votingStation) RoundTrip(request *http.Request) (*http.Response, error)
 	return response.Result(), err
 }
 
+func TestRepeatedProposalOfAClosedDecisionReservesNothing(t *testing.T) {
+	station := &votingStation{decisions: map[string]Decision{"a": {ID: "a", Outcome: OutcomeGo, Vote: VoteYes, Confirmation: ConfirmationFailed}}}
+	c := &Client{baseURL: "http://127.0.0.1", httpClient: &http.Client{Transport: station}}
+	interlocks := c.NewInterlocks(nil, func(map[string]string) error { return nil })
+	_, err := interlocks.Vote(t.Context(), Decision{ID: "a", Outcome: OutcomePending}, []string{"Q1"}, func(context.Context) error { return nil })
+	if holders := interlocks.ListHolders(); err != nil || len(holders) > 0 {
+		t.Errorf("Vote returned %v and left the holders %q, expected none", err, holders)
+	}
+}
+
 // Decision "b" holds the equipment, so "a" precedes it and "c" does not.
 func TestVoteOnHeldEquipment(t *testing.T) {
 	pending, vetoed := Decision{Outcome: OutcomePending}, Decision{Outcome: OutcomeNoGo, Group: GroupAllNoGo}

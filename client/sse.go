@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"time"
@@ -15,6 +16,8 @@ type sseMessage struct {
 	cursor, eventType string
 	// elapsed is the station's monotonic time from the start of the stream to this message, or zero.
 	elapsed time.Duration
+	// start is set in a stream's first message.
+	start *ClockReading
 	// data is valid until the next read.
 	data []byte
 }
@@ -52,6 +55,10 @@ func (r *sseReader) readMessage() (sseMessage, error) {
 		case "elapsed":
 			var err error
 			if message.elapsed, err = time.ParseDuration(string(value)); err != nil {
+				return sseMessage{}, err
+			}
+		case "start":
+			if err := json.Unmarshal(value, &message.start); err != nil {
 				return sseMessage{}, err
 			}
 		case "data":

@@ -22,6 +22,8 @@ type clockStation struct {
 	getLocalSecond func(elapsed time.Duration) time.Duration
 	// hiddenTime passes at the station, after the execute, while the test's clock is stopped.
 	hiddenTime time.Duration
+	// connectDelay precedes the stream's response.
+	connectDelay time.Duration
 	// process answers /v1/clock, which fails if it is empty.
 	process string
 }
@@ -35,6 +37,7 @@ func (s *clockStation) RoundTrip(request *http.Request) (*http.Response, error) 
 		err := json.NewEncoder(response).Encode(ClockReading{Process: s.process, Uptime: Duration(executeElapsed + s.hiddenTime), Time: time.Unix(0, 0).Add(s.hiddenTime)})
 		return response.Result(), err
 	}
+	time.Sleep(s.connectDelay)
 	data, err := json.Marshal(Event{
 		ID: "d.execute", Type: EventExecute, ValidFor: Duration(2 * time.Second), SentAt: &ClockReading{Process: "first", Uptime: Duration(executeElapsed)},
 		Decision: Decision{ID: "d", ExecuteNotAfter: time.Unix(2, 0)},
@@ -79,6 +82,7 @@ func TestExecuteIsJudgedByTheStationsClock(t *testing.T) {
 		expected EventType
 	}{
 		"no fault":                           {clockStation{process: "first"}, EventExecute},
+		"station slow to accept":             {clockStation{process: "first", connectDelay: time.Minute}, EventExecute},
 		"station paused long before":         {clockStation{process: "first", getLocalSecond: pauseStationBefore(20 * time.Second)}, EventExecute},
 		"station paused in the last second":  {clockStation{process: "first", getLocalSecond: pauseStationBefore(executeElapsed)}, EventExecuteExpired},
 		"station paused a second earlier":    {clockStation{process: "first", getLocalSecond: pauseStationBefore(executeElapsed - time.Second)}, EventExecuteExpired},

@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	errIdle          = fmt.Errorf("no event or keepalive for %v", idleTimeout)
+	errIdle          = errors.New("no event, keepalive or heartbeat arrived in time")
 	errLivenessCheck = errors.New("the liveness check failed")
 )
 
@@ -63,6 +63,8 @@ type Stream struct {
 	recent     recentIDs
 	executes   executeLog
 	probe      clockProbe
+	// previousClock is that of the last connection that had a message.
+	previousClock streamClock
 }
 
 type streamConnection struct {
@@ -87,6 +89,14 @@ func (c *Client) NewStream(ctx context.Context, options StreamOptions) *Stream {
 	return stream
 }
 
+// getIdleTimeout is short for a controller, which must be back for an execute soon after its link is.
+func (s *Stream) getIdleTimeout() time.Duration {
+	if s.options.Role == RoleController {
+		return HeartbeatTimeout
+	}
+	return idleTimeout
+}
+
 // Connect makes one attempt to connect, unless the stream is connected. After it succeeds, Next returns
 // every later event. Calling it is optional.
 func (s *Stream) Connect() error {
@@ -97,16 +107,17 @@ func (s *Stream) Connect() error {
 	setUnlessEmpty(query, "role", string(s.options.Role))
 	setUnlessEmpty(query, "cursor", s.cursor)
 	ctx, cancel := context.WithCancelCause(s.ctx)
-	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
+	idleTimer := time.AfterFunc(s.getIdleTimeout(), func() { cancel(errIdle) })
 	requestedAt := time.Now()
-	body, err := s.client.send(ctx, call{method: http.MethodGet, path: "/v1/events", query: query, header: http.Header{heartbeatHeader: {"true"}}})
+	//nolint:bodyclose // disconnect closes it.
+	response, err := s.client.send(ctx, call{method: http.MethodGet, path: "/v1/events", query: query, header: http.Header{heartbeatHeader: {"true"}}})
 	idleTimer.Stop()
 	if err != nil {
 		cancel(nil)
 		return err
 	}
 	s.connection = &streamConnection{
-		body: body, reader: newSSEReader(body), ctx: ctx, cancel: cancel, idleTimer: idleTimer, heartbeats: s.client.startHeartbeatSender(ctx),
+		body: response.Body, reader: newSSEReader(response.Body), ctx: ctx, cancel: cancel, idleTimer: idleTimer, heartbeats: s.client.startHeartbeatSender(ctx),
 		clock: newStreamClock(requestedAt, time.Now()),
 	}
 	return nil
@@ -154,6 +165,9 @@ func (s *Stream) Close() {
 
 func (s *Stream) disconnect() {
 	if s.connection != nil {
+		if s.connection.clock.start.Process != "" {
+			s.previousClock = s.connection.clock
+		}
 		s.connection.cancel(nil)
 		s.connection.body.Close()
 		s.connection = nil
@@ -165,16 +179,20 @@ func (s *Stream) readEvent() (Event, error) {
 		return Event{}, err
 	}
 	for {
-		s.connection.idleTimer.Reset(idleTimeout)
+		s.connection.idleTimer.Reset(s.getIdleTimeout())
 		message, err := s.connection.reader.readMessage()
 		s.connection.idleTimer.Stop()
 		if err != nil {
 			if errors.Is(context.Cause(s.connection.ctx), errIdle) {
 				err = errIdle
+				s.client.Close() // The station may have dropped the idle connections too.
 			}
 			return Event{}, &TransportError{err}
 		}
-		sentAt := s.connection.clock.recordMessage(message.elapsed, time.Now())
+		receivedAt := time.Now()
+		if message.start != nil {
+			s.connection.clock.inheritSamples(s.previousClock, *message.start)
+		}
 		if message.eventType == HeartbeatEvent && s.options.CheckLiveness != nil {
 			if err := s.options.CheckLiveness(s.ctx); err != nil {
 				return Event{}, fmt.Errorf("%w: %w", errLivenessCheck, err)
@@ -184,6 +202,7 @@ func (s *Stream) readEvent() (Event, error) {
 		if err != nil {
 			return Event{}, &TransportError{fmt.Errorf("decode event: %w", err)}
 		}
+		sentAt := s.connection.clock.recordMessage(message.elapsed, receivedAt, event.SentAt != nil)
 		if event.ValidFor > 0 {
 			event.ExpiresAt = sentAt.Add(time.Duration(event.ValidFor))
 		}

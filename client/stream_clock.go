@@ -20,6 +20,8 @@ const (
 type streamClock struct {
 	// The stream started between requestedAt and connectedAt.
 	requestedAt, connectedAt time.Time
+	// start is the station's clock at the start of the stream.
+	start ClockReading
 	// samples holds those of the last streamClockMemory and one more, oldest first.
 	samples []streamSample
 }
@@ -31,11 +33,26 @@ type streamSample struct {
 }
 
 func newStreamClock(requestedAt, connectedAt time.Time) streamClock {
-	return streamClock{requestedAt, connectedAt, []streamSample{{0, connectedAt}}}
+	return streamClock{requestedAt: requestedAt, connectedAt: connectedAt, samples: []streamSample{{0, connectedAt}}}
+}
+
+// inheritSamples keeps the recent samples of the previous connection to the same process. A pause of the station
+// can end a connection, and only those samples show the pause.
+func (c *streamClock) inheritSamples(previous streamClock, start ClockReading) {
+	c.start = start
+	var inherited []streamSample
+	shift := time.Duration(start.Uptime - previous.start.Uptime)
+	for _, sample := range previous.samples {
+		if start.Process == previous.start.Process && sample.elapsed > shift-streamClockMemory-HeartbeatInterval {
+			inherited = append(inherited, streamSample{sample.elapsed - shift, sample.latestStart.Add(shift)})
+		}
+	}
+	c.samples = append(inherited, c.samples...)
 }
 
 // recordMessage takes a message that the station sent at elapsed, and returns the local time of sending.
-func (c *streamClock) recordMessage(elapsed time.Duration, receivedAt time.Time) (sentAt time.Time) {
+// isConfirmable means that a reading of the station's clock will check the message's age too.
+func (c *streamClock) recordMessage(elapsed time.Duration, receivedAt time.Time, isConfirmable bool) (sentAt time.Time) {
 	for len(c.samples) > 1 && c.samples[1].elapsed <= elapsed-streamClockMemory {
 		c.samples = slices.Delete(c.samples, 0, 1)
 	}
@@ -44,7 +61,7 @@ func (c *streamClock) recordMessage(elapsed time.Duration, receivedAt time.Time)
 		c.samples = append(c.samples, streamSample{elapsed, startedAt})
 	}
 	// This process may have been paused while it connected, so connectedAt says nothing of such a message.
-	if earliest := c.requestedAt.Add(elapsed); earliest.Before(c.connectedAt) {
+	if earliest := c.requestedAt.Add(elapsed); !isConfirmable && earliest.Before(c.connectedAt) {
 		return earliest
 	}
 	for _, sample := range c.samples {

@@ -21,6 +21,7 @@ const (
 	maxResponseBytes = 16 << 20
 	firstRetryDelay  = 50 * time.Millisecond
 	maxAttempts      = 4
+	maxRedirects     = 10
 )
 
 // call is one API request. Every operation is idempotent, so any call can be retried.
@@ -35,13 +36,13 @@ type call struct {
 // doJSON performs request, retrying transport errors, and decodes the response. uncertain reports
 // whether a failed attempt may have taken effect.
 func (c *Client) doJSON(ctx context.Context, request call, response any) (uncertain bool, err error) {
-	delay := firstRetryDelay
+	delay, startedAt := firstRetryDelay, time.Now()
 	for attempt := 1; ; attempt++ {
 		if err = c.attemptJSON(ctx, request, response); err == nil {
 			return false, nil
 		}
 		uncertain = uncertain || mayHaveTakenEffect(err)
-		if !isRetryable(err) || attempt == maxAttempts || sleep(ctx, delay) != nil {
+		if !isRetryable(err) || attempt == maxAttempts || IsTimeout(err) && time.Since(startedAt) >= responseTimeout || sleep(ctx, delay) != nil {
 			return uncertain, err
 		}
 		delay *= 3
@@ -55,19 +56,19 @@ func (c *Client) attemptJSON(ctx context.Context, request call, response any) er
 		ctx, cancel = c.watchStation(ctx)
 		defer cancel()
 	}
-	body, err := c.send(ctx, request)
+	httpResponse, err := c.send(ctx, request)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	if err := readJSON(body, response); err != nil {
+	defer httpResponse.Body.Close()
+	if err := readJSON(httpResponse.Body, response); err != nil {
 		return &TransportError{err}
 	}
 	return nil
 }
 
-// send returns the body of a successful response.
-func (c *Client) send(ctx context.Context, request call) (io.ReadCloser, error) {
+// send returns a successful response.
+func (c *Client) send(ctx context.Context, request call) (*http.Response, error) {
 	var payload []byte
 	if request.body != nil {
 		var err error
@@ -98,14 +99,28 @@ func (c *Client) send(ctx context.Context, request call) (io.ReadCloser, error) 
 		return nil, &TransportError{err}
 	}
 	if response.StatusCode/100 == 2 {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
+	if location := response.Header.Get("Location"); location != "" {
+		return nil, &TransportError{fmt.Errorf("%s answered %q, and following that to %.200q would change the method or drop TLS", c.baseURL, response.Status, location)}
+	}
 	var apiError Error
 	if readJSON(response.Body, &apiError) != nil || apiError.Code == "" {
 		return nil, &TransportError{fmt.Errorf("%s answered %q without a gonogo error body", c.baseURL, response.Status)}
 	}
 	return nil, &apiError
+}
+
+// checkRedirect refuses to turn a write into a GET, whose success would be taken for that of the write, or to leave TLS.
+func checkRedirect(next *http.Request, previous []*http.Request) error {
+	if last := previous[len(previous)-1]; next.Method != last.Method || last.URL.Scheme == "https" && next.URL.Scheme != "https" {
+		return http.ErrUseLastResponse
+	}
+	if len(previous) >= maxRedirects {
+		return fmt.Errorf("stopped after %d redirects", maxRedirects)
+	}
+	return nil
 }
 
 // readJSON reads body to its end, which lets the connection be reused.

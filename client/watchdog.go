@@ -15,10 +15,12 @@ const healthCheckInterval = 5 * time.Second
 // A frozen station's connections stay open, so its silence would otherwise look like a long wait.
 func (c *Client) watchStation(ctx context.Context) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(healthCheckInterval+responseTimeout, func() { cancel(context.DeadlineExceeded) })
 	go func() {
+		defer timer.Stop()
 		for sleep(ctx, healthCheckInterval) == nil {
-			if isResponseTimeout(c.attemptJSON(ctx, call{method: http.MethodGet, path: "/healthz"}, &struct{}{})) {
-				cancel(context.DeadlineExceeded)
+			if !IsTimeout(c.attemptJSON(ctx, call{method: http.MethodGet, path: "/healthz"}, &struct{}{})) {
+				timer.Reset(healthCheckInterval + responseTimeout)
 			}
 		}
 	}()

@@ -6,12 +6,38 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
 func TestCallsTimeOutOnAFrozenStation(t *testing.T) {
+	requireCallsTimeOut(t, func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		return near, nil
+	}, func() {})
+}
+
+// A frozen machine completes no handshake, so every connection but the call's own times out.
+func TestCallsTimeOutOnAFrozenMachine(t *testing.T) {
+	var isFrozen atomic.Bool
+	requireCallsTimeOut(t, func(context.Context, string, string) (net.Conn, error) {
+		if isFrozen.Swap(true) {
+			time.Sleep(5 * time.Second)
+			return nil, &net.OpError{Op: "dial", Err: context.DeadlineExceeded}
+		}
+		near, far := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		return near, nil
+	}, func() {
+		time.Sleep(time.Minute) // The last attempt to connect must end inside the bubble.
+		isFrozen.Store(false)
+	})
+}
+
+func requireCallsTimeOut(t *testing.T, dial func(context.Context, string, string) (net.Conn, error), resetStation func()) {
 	for name, call := range map[string]func(context.Context, *Client) error{
 		"GetStatus":           func(ctx context.Context, c *Client) error { _, err := c.GetStatus(ctx); return err },
 		"WaitForOutcome":      func(ctx context.Context, c *Client) error { _, err := c.WaitForOutcome(ctx, "d"); return err },
@@ -19,11 +45,8 @@ func TestCallsTimeOutOnAFrozenStation(t *testing.T) {
 		"Export":              func(ctx context.Context, c *Client) error { return c.Export(ctx, Filter{}, FormatCSV, io.Discard) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
-				near, far := net.Pipe()
-				go func() { _, _ = io.Copy(io.Discard, far) }()
-				return near, nil
-			}}
+			defer resetStation()
+			transport := &http.Transport{DialContext: dial}
 			c, _ := New(Config{Address: "127.0.0.1:1", HTTPClient: &http.Client{Transport: transport}})
 			startedAt := time.Now()
 			if err := call(t.Context(), c); !IsTimeout(err) || time.Since(startedAt) > healthCheckInterval+responseTimeout {

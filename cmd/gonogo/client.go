@@ -112,12 +112,13 @@ func (f stationFlags) resolve() (client.Config, error) {
 			f.configFile = getDefaultConfigFile()
 		}
 	}
-	f.caFile = cmp.Or(f.caFile, os.Getenv("GONOGO_CA_FILE"))
 	isTokenFileFromConfig := f.tokenFile == ""
 	if f.configFile != "" {
 		if err := f.fillFromConfigFile(); err != nil {
 			return config, err
 		}
+	} else {
+		f.caFile = cmp.Or(f.caFile, os.Getenv("GONOGO_CA_FILE"))
 	}
 	config.Address = f.address
 	if config.Token == "" {
@@ -142,7 +143,11 @@ func (f *stationFlags) fillFromConfigFile() error {
 	if err != nil {
 		return fmt.Errorf("%w (name the station with --config, or with --api and --token-file)", err)
 	}
-	f.tokenFile, f.caFile = cmp.Or(f.tokenFile, node.GetTokenFile()), cmp.Or(f.caFile, node.API.TLSCertificateFile)
+	f.tokenFile = cmp.Or(f.tokenFile, node.GetTokenFile())
+	// The variable does not ask for TLS at a local node that serves plain HTTP on loopback.
+	if f.address != "" || node.API.TLSCertificateFile != "" {
+		f.caFile = cmp.Or(f.caFile, os.Getenv("GONOGO_CA_FILE"), node.API.TLSCertificateFile)
+	}
 	f.pinnedFiles = []string{node.API.TLSCertificateFile, node.GetServedCertificateFile()}
 	if f.address != "" {
 		return nil

@@ -26,10 +26,10 @@ func (f *stationFlags) newTLSConfig() (*tls.Config, error) {
 	if !roots.AppendCertsFromPEM(certificates) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", f.caFile)
 	}
-	if len(f.pinnedFiles) == 0 || !strings.Contains(f.address, "://") {
+	if len(f.pinnedFiles) == 0 {
 		return &tls.Config{RootCAs: roots}, nil
 	}
-	address, err := url.Parse(f.address)
+	address, err := url.Parse("https://" + strings.TrimPrefix(strings.ToLower(f.address), "https://"))
 	if err != nil {
 		return nil, fmt.Errorf("API address: %w", err)
 	}

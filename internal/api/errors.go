@@ -86,6 +86,8 @@ func describeHumaError(status int, message string, causes ...error) huma.StatusE
 	switch {
 	case status >= http.StatusInternalServerError:
 		response.Code = client.CodeInternal
+	case status == http.StatusRequestTimeout:
+		response.Code, response.RetryAfter = client.CodeUnavailable, client.Duration(time.Second)
 	case status == http.StatusUnsupportedMediaType:
 		response.Field, response.Message = "Content-Type", "must be application/json"
 	case len(causes) > 0:

@@ -56,8 +56,9 @@ type eventStream struct {
 	backlogIDs map[string]bool
 	entries    []*entry
 	// executor is nil at a control centre.
-	executor   Executor
-	wasOverdue bool
+	executor     Executor
+	wasOverdue   bool
+	hasSentStart bool
 }
 
 func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.StreamResponse, error) {
@@ -278,6 +279,11 @@ func (e *eventStream) writePosition(now time.Time) {
 	current := e.position
 	if !e.catchUp.time.IsZero() {
 		current = e.catchUp
+	}
+	if !e.hasSentStart {
+		e.hasSentStart = true
+		start := e.Hub.readClock(e.startedAt)
+		fmt.Fprintf(&e.buffer, "start: {\"process\":%q,\"uptime\":%q}\n", start.Process, start.Uptime)
 	}
 	fmt.Fprintf(&e.buffer, "elapsed: %.3fs\nid: ", now.Sub(e.startedAt).Truncate(time.Millisecond).Seconds())
 	e.buffer.Write(current.appendText(e.buffer.AvailableBuffer()))

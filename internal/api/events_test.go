@@ -198,7 +198,7 @@ func TestIdleStreamSendsKeepalivesAndCloseFlushes(t *testing.T) {
 		}
 	}
 	require.NoError(t, lines.Err())
-	require.Equal(t, "fields", fields, []string{":", "elapsed:", "id:", "", ":", "elapsed:", "id:", "", "elapsed:", "id:", "event:", "data:", ""})
+	require.Equal(t, "fields", fields, []string{":", "start:", "elapsed:", "id:", "", ":", "elapsed:", "id:", "", "elapsed:", "id:", "event:", "data:", ""})
 }
 
 func TestHeadRequestIsNoController(t *testing.T) {

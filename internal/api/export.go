@@ -29,7 +29,8 @@ const (
 
 type exportInput struct {
 	FilterInput
-	Format client.ExportFormat `query:"format" enum:"csv,jsonl" default:"jsonl"`
+	Format  client.ExportFormat `query:"format" enum:"csv,jsonl" default:"jsonl"`
+	EndLine string              `header:"Gonogo-Export-End" maxLength:"128" doc:"A whole export ends with this text on a line of its own."`
 }
 
 func (s *server) exportDecisions(_ context.Context, input *exportInput) (*huma.StreamResponse, error) {
@@ -43,9 +44,14 @@ func (s *server) exportDecisions(_ context.Context, input *exportInput) (*huma.S
 			return
 		}
 		defer s.exports.Release(1)
+		if input.EndLine != "" {
+			writer.Header().Set(client.ExportEndHeader, input.EndLine)
+		}
 		body := &exportWriter{ResponseWriter: writer}
 		output := bufio.NewWriterSize(body, exportBufferBytes)
 		switch err := s.writeExport(request.Context(), writer.Header(), output, selected, input.Format); {
+		case err == nil && input.EndLine != "":
+			fmt.Fprintln(body, input.EndLine)
 		case err == nil:
 		case !body.hasWritten:
 			s.describeError(err).write(writer)

@@ -3,8 +3,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"flag"
 	"fmt"
@@ -105,13 +103,8 @@ func newStationClient(settings *config.Config) (*client.Client, error) {
 	}
 	options := client.Config{Address: settings.API, Token: string(token)}
 	if settings.CAFile != "" {
-		certificates, err := os.ReadFile(settings.CAFile)
-		if err != nil {
-			return nil, fmt.Errorf("read the certificate authority: %w", err)
-		}
-		options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !options.TLS.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("%s holds no PEM certificate", settings.CAFile)
+		if options.TLS, err = newTLSConfig(settings.API, settings.CAFile); err != nil {
+			return nil, err
 		}
 	}
 	return client.New(options)

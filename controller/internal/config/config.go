@@ -39,8 +39,8 @@ type Config struct {
 
 // Action is this station's part of a decision. Both fields map names of equipment to positions.
 type Action struct {
-	Set     map[string]string `yaml:"set"`
-	Require map[string]string `yaml:"require"`
+	Set     map[string]string `yaml:"set" json:"set,omitempty"`
+	Require map[string]string `yaml:"require" json:"require,omitempty"`
 }
 
 // Equipment is one switching device. Exactly one of Simulated and Modbus is set.
@@ -128,9 +128,18 @@ func parse(content []byte) (*Config, error) {
 	if err := decoder.Decode(&rest); rest != nil || err != nil && !errors.Is(err, io.EOF) {
 		return nil, errors.New(`expected one YAML document, and found text after "---"`)
 	}
-	c.applyDefaults()
+	// Only a Decoder refuses unknown keys, and only a Node can be corrected, so the text is decoded twice.
 	var document yaml.Node
-	problems := problemList{c.validate(), yaml.Unmarshal(content, &document)}
+	if err := yaml.Unmarshal(content, &document); err != nil {
+		return nil, err
+	}
+	tagKeysAsStrings(&document)
+	c = &Config{}
+	if err := document.Decode(c); err != nil {
+		return nil, err
+	}
+	c.applyDefaults()
+	problems := problemList{c.validate()}
 	validateValuesPresent(&problems, "", &document)
 	if err := errors.Join(problems...); err != nil {
 		return nil, err
@@ -141,6 +150,17 @@ func parse(content []byte) (*Config, error) {
 	}
 	c.Actions = actions
 	return c, nil
+}
+
+// tagKeysAsStrings makes a key such as 52 override the same key of a merged mapping. The library compares the
+// integer 52 with the string "52", and would keep the merged value.
+func tagKeysAsStrings(node *yaml.Node) {
+	for index, child := range node.Content {
+		if node.Kind == yaml.MappingNode && index%2 == 0 && child.Kind == yaml.ScalarNode && child.ShortTag() != "!!merge" {
+			child.Tag = "!!str"
+		}
+		tagKeysAsStrings(child)
+	}
 }
 
 func (c *Config) applyDefaults() {

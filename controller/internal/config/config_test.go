@@ -51,6 +51,12 @@ func TestNumbersAndNamesAreReadAsWritten(t *testing.T) {
 	require.Equal(t, Location{TableCoil, 17}, c.Equipment["052"].Modbus.Positions["on"].Command.GetLocation())
 }
 
+func TestOwnKeyOverridesAMergedOne(t *testing.T) {
+	c, err := parse([]byte(strings.NewReplacer("set: {Q1: closed}", "set: &close {52: closed}", "set: {Q1: open}", "set: {<<: *close, 52: open}", "Q1", "52").Replace(readShipped(t))))
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"52": "open"}, c.Actions["open tie 14"].Set)
+}
+
 func TestErrorsNameTheCause(t *testing.T) {
 	text := readShipped(t)
 	for _, test := range []struct{ old, replacement, expected string }{

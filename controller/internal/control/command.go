@@ -32,7 +32,7 @@ type deviceOperation struct {
 
 // operateEquipment sends the commands if that is still safe, and returns nil if every device then reads back in position.
 func (c *controller) operateEquipment(ctx context.Context, pending operation, execute client.Event, logger *slog.Logger) error {
-	action, err := c.switchgear.findAction(pending.DecisionID, pending.Action)
+	action, err := c.switchgear.findTargets(pending)
 	if err != nil {
 		return errors.Join(errNoResult, err)
 	}

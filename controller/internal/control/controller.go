@@ -147,6 +147,6 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 	if err != nil {
 		logger.Warn("vote failed", "refusal", refusal, "error", err)
 	} else {
-		logger.Info("voted", "yes", refusal == "", "refusal", refusal)
+		logger.Info("voted, unless the decision had closed", "yes", refusal == "", "refusal", refusal)
 	}
 }

@@ -28,6 +28,7 @@ func (c *controller) startOperation(ctx context.Context, event client.Event, rec
 		return
 	}
 	started, isRunning := operation{DecisionID: decision.ID, Action: decision.Action, IsReadOnly: event.Type != client.EventExecute}, false
+	started.Targets, _ = c.switchgear.findAction(decision.ID, decision.Action) // findTargets returns the error.
 	c.file.update(func(s *state) {
 		recordEvent(s)
 		if _, isRunning = s.Operations[decision.ID]; isRunning {

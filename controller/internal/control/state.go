@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
@@ -30,6 +31,8 @@ type state struct {
 type operation struct {
 	DecisionID string `json:"decision_id"`
 	Action     string `json:"action"`
+	// Targets is what the action meant at the start, since a restart may bring another configuration.
+	Targets config.Action `json:"targets,omitzero"`
 	// IsReadOnly means that the operation had no window, so no command can have been sent.
 	IsReadOnly bool `json:"is_read_only,omitempty"`
 	// IsLate means that this machine was paused, and acted after the window.

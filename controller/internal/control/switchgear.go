@@ -50,6 +50,21 @@ func (s *switchgear) findAction(decisionID, text string) (config.Action, error) 
 	return action, nil
 }
 
+// findTargets returns the action of pending, unless the configuration no longer has its equipment.
+func (s *switchgear) findTargets(pending operation) (config.Action, error) {
+	names := listEquipment(pending.Targets)
+	if len(names) == 0 {
+		return s.findAction(pending.DecisionID, pending.Action)
+	}
+	for _, name := range names {
+		target, isSet := pending.Targets.Set[name]
+		if device, found := s.devices[name]; !found || isSet && !device.HasCommand(target) {
+			return config.Action{}, fmt.Errorf("the configuration no longer has the device %s, or its command", name)
+		}
+	}
+	return pending.Targets, nil
+}
+
 // listEquipment returns the names of the devices that action sets or requires.
 func listEquipment(action config.Action) []string {
 	names := slices.AppendSeq(slices.Collect(maps.Keys(action.Set)), maps.Keys(action.Require))
@@ -60,8 +75,8 @@ func listEquipment(action config.Action) []string {
 // isCommandedBy reports whether later may move a device of earlier.
 func (s *switchgear) isCommandedBy(earlier, later operation) bool {
 	// An unknown action has no equipment.
-	earlierAction, _ := s.findAction(earlier.DecisionID, earlier.Action)
-	laterAction, _ := s.findAction(later.DecisionID, later.Action)
+	earlierAction, _ := s.findTargets(earlier)
+	laterAction, _ := s.findTargets(later)
 	return !later.IsReadOnly && slices.ContainsFunc(listEquipment(earlierAction), func(name string) bool { return laterAction.Set[name] != "" })
 }
 

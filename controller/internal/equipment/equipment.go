@@ -42,6 +42,8 @@ type Load struct {
 type Driver interface {
 	// ReadState sets State.NotReady only if includesReady.
 	ReadState(ctx context.Context, priority Priority, includesReady bool) (State, error)
+	// HasCommand reports whether position is valid for the methods below.
+	HasCommand(position string) bool
 	// SendCommand sends the command for position at most once, right after checkPermitted has returned nil, and not after
 	// the deadline of ctx. After an error other than ErrNotExecuted and ErrUnsupported the device may have executed it.
 	SendCommand(ctx context.Context, position string, checkPermitted func() error) error

@@ -1,6 +1,7 @@
 package equipment
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,6 +16,9 @@ import (
 // coilOn is how function 5 encodes the value 1.
 const coilOn = 0xFF00
 
+// sharedOutputHoldTime lets the equipment's scan see a command with no pulse before another device's overwrites it.
+const sharedOutputHoldTime = 250 * time.Millisecond
+
 type modbusDriver struct {
 	settings   *config.Modbus
 	connection *modbusConnection
@@ -28,8 +32,8 @@ type modbusDriver struct {
 type modbusOutput struct {
 	// isShared means that the commands of several devices write it.
 	isShared bool
-	// pulsingDriver has a pulse in progress, which another device's command would overwrite.
-	pulsingDriver atomic.Pointer[modbusDriver]
+	// owner has a command in progress, which another device's command would overwrite.
+	owner atomic.Pointer[modbusDriver]
 }
 
 func (d *modbusDriver) listConditions(includesReady bool) (conditions []config.Condition) {
@@ -61,8 +65,8 @@ func (d *modbusDriver) ReadState(ctx context.Context, priority Priority, include
 
 func (d *modbusDriver) SendCommand(ctx context.Context, position string, checkPermitted func() error) error {
 	command, output := d.settings.Positions[position].Command, d.outputs[position]
-	if !output.pulsingDriver.CompareAndSwap(nil, d) {
-		return fmt.Errorf("%w: a pulse is in progress at %v", ErrNotExecuted, command.GetLocation())
+	if !output.owner.CompareAndSwap(nil, d) {
+		return fmt.Errorf("%w: another command is in progress at %v", ErrNotExecuted, command.GetLocation())
 	}
 	deadline, _ := ctx.Deadline()
 	request, isSent := d.newWrite(Priority{urgencyCommand, deadline}, command.GetLocation(), *command.Value), false
@@ -78,8 +82,10 @@ func (d *modbusDriver) SendCommand(ctx context.Context, position string, checkPe
 	} else if isIllegalRequest(err) {
 		notExecuted = ErrUnsupported
 	}
-	if notExecuted != nil || command.Pulse == 0 {
-		output.pulsingDriver.Store(nil)
+	if notExecuted != nil || command.Pulse == 0 && !output.isShared {
+		output.owner.Store(nil)
+	} else if command.Pulse == 0 {
+		time.AfterFunc(sharedOutputHoldTime, func() { output.owner.CompareAndSwap(d, nil) })
 	}
 	if notExecuted != nil {
 		err = fmt.Errorf("%w: %w", notExecuted, err)
@@ -88,6 +94,10 @@ func (d *modbusDriver) SendCommand(ctx context.Context, position string, checkPe
 		return fmt.Errorf("write %d to %v: %w", *command.Value, command.GetLocation(), err)
 	}
 	return nil
+}
+
+func (d *modbusDriver) HasCommand(position string) bool {
+	return d.settings.Positions[position].Command != nil
 }
 
 func (d *modbusDriver) GetPulse(position string) time.Duration {
@@ -101,6 +111,9 @@ func (d *modbusDriver) EndCommand(ctx context.Context, priority Priority, comman
 	if !found {
 		return fmt.Errorf("%w: every value of %v is a command, and the device is in none of their positions", ErrUnsupported, location)
 	}
+	if owner := d.outputs[commanded].owner.Load(); owner != nil && owner != d {
+		return fmt.Errorf("%w: another command is in progress at %v", ErrNotExecuted, location)
+	}
 	_, err := d.connection.sendRepeatable(ctx, d.newWrite(priority, location, value))
 	// A device that refuses the write may have refused the command too, or have reset it.
 	if values := (readings{}); getExceptionCode(err) != 0 && d.readRange(ctx, priority, addressRange{location, 1}, values) == nil && values[location] == uint16(value) {
@@ -108,7 +121,7 @@ func (d *modbusDriver) EndCommand(ctx context.Context, priority Priority, comman
 	}
 	switch {
 	case err == nil:
-		d.outputs[commanded].pulsingDriver.CompareAndSwap(d, nil)
+		d.outputs[commanded].owner.CompareAndSwap(d, nil)
 		return nil
 	case isIllegalRequest(err):
 		err = fmt.Errorf("%w: %w", ErrUnsupported, err)
@@ -141,11 +154,12 @@ func (d *modbusDriver) EstimateLoad(target string) Load {
 		return load
 	}
 	load.WriteTime = responseTime
-	if pulse := d.GetPulse(target); pulse > 0 {
+	pulse := d.GetPulse(target)
+	if pulse > 0 {
 		load.WriteTime += responseTime
-		if d.outputs[target].isShared {
-			load.WriteTime += pulse + CommandRepeatInterval + load.ReadTime
-		}
+	}
+	if d.outputs[target].isShared {
+		load.WriteTime += cmp.Or(pulse, sharedOutputHoldTime) + CommandRepeatInterval + load.ReadTime
 	}
 	return load
 }

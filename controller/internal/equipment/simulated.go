@@ -44,6 +44,8 @@ func (d simulatedDriver) SendCommand(ctx context.Context, position string, check
 	return errors.Join(err, file.Close())
 }
 
+func (simulatedDriver) HasCommand(string) bool { return true }
+
 func (simulatedDriver) GetPulse(string) time.Duration { return 0 }
 
 func (simulatedDriver) EndCommand(context.Context, Priority, string, string) error { return nil }
