@@ -61,3 +61,27 @@ func TestExecuteExpiresByMonotonicTimeOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestStationPauseShowsAcrossAReconnection(t *testing.T) {
+	const pause, lastElapsed = time.Minute, 10 * time.Second
+	for name, test := range map[string]struct {
+		// start is the station's clock at the second connection.
+		start        ClockReading
+		expectsPause bool
+	}{
+		"just before": {ClockReading{Process: "first", Uptime: Duration(lastElapsed)}, true},
+		"long before": {ClockReading{Process: "first", Uptime: Duration(2 * lastElapsed)}, false},
+		"restart":     {ClockReading{Process: "second", Uptime: Duration(lastElapsed)}, false},
+	} {
+		startedAt := time.Now()
+		first := newStreamClock(startedAt, startedAt)
+		first.inheritSamples(streamClock{}, ClockReading{Process: "first"})
+		first.recordMessage(lastElapsed, startedAt.Add(lastElapsed), false)
+		reconnectedAt := startedAt.Add(time.Duration(test.start.Uptime) + pause)
+		second := newStreamClock(reconnectedAt, reconnectedAt)
+		second.inheritSamples(first, test.start)
+		if age := reconnectedAt.Sub(second.recordMessage(0, reconnectedAt, true)); (age > pause/2) != test.expectsPause {
+			t.Errorf("%s: the age of a message is %v, expected a pause to show: %t", name, age, test.expectsPause)
+		}
+	}
+}

@@ -156,6 +156,10 @@ func (s *station) writeConfig(text string) {
 
 func (s *station) startController() {
 	s.controller = startProcess(s.t, os.Args[0], s.arguments...)
+	s.waitForController()
+}
+
+func (s *station) waitForController() {
 	waitUntil(s.t, s.name+" has a controller", func() bool {
 		status, err := s.GetStatus(s.t.Context())
 		return err == nil && status.Controllers > 0

@@ -1,0 +1,49 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+func TestVoteIsNoOnceTheGatewayHasNoTimeLeftInTheWindow(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	// One bay needs 3 requests up to its command, and each further one 4.
+	s.server.updateState(func(state *serverState) { state.responseTime = 250 * time.Millisecond })
+	s.acceptAction("close 1")
+	refused := s.proposeAction("close 2")
+	require.Equal(t, client.VoteNo, refused.Vote)
+	require.Contains(t, refused.Note, "can coincide")
+}
+
+func TestScheduleCountsOnlyOperationsThatCanCoincide(t *testing.T) {
+	const operationCount = 10
+	load := connectionLoad{busyTime: 240 * time.Millisecond, tailTime: 120 * time.Millisecond, responseTime: 60 * time.Millisecond}
+	for name, test := range map[string]struct {
+		// An operation may start up to uncertainty before its time.
+		spacing, uncertainty        time.Duration
+		addressCount, expectedCount int
+	}{
+		"one time":             {0, 0, 1, 6},
+		"two gateways":         {0, 0, 2, 10},
+		"spaced":               {250 * time.Millisecond, 0, 1, 10},
+		"spaced, latest first": {-250 * time.Millisecond, 0, 1, 10},
+		"too closely spaced":   {20 * time.Millisecond, 0, 1, 7},
+		"earliest execution":   {time.Second, time.Minute, 1, 6},
+	} {
+		var schedule operationSchedule
+		var holders []string
+		for index := range operationCount {
+			start := scriptedTime.Add(time.Duration(index) * test.spacing)
+			planned := plannedOperation{fmt.Sprint(index), start.Add(-test.uncertainty), start, map[string]connectionLoad{fmt.Sprint(index % test.addressCount): load}}
+			if schedule.admitOperation(planned, commandBudget, func() []string { return holders }) == nil {
+				holders = append(holders, planned.decisionID)
+			}
+		}
+		require.Len(t, holders, test.expectedCount, name)
+	}
+}

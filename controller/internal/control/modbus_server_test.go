@@ -1,0 +1,132 @@
+package control
+
+import (
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/grid-x/modbus"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	// A unit's coil and discrete input with this address command and show the position.
+	addressOpen, addressClosed = 0, 1
+	unitCount                  = 20
+)
+
+// serverUnit is a breaker that moves at once.
+type serverUnit struct {
+	position          uint16
+	coils             [2]bool
+	commandCount      int
+	writeCount        int
+	isStuck, isSilent bool
+}
+
+type serverRequest struct {
+	unit, function byte
+	address, value uint16
+}
+
+func (r serverRequest) isCommand() bool {
+	return r.function == modbus.FuncCodeWriteSingleCoil && r.value != 0
+}
+
+func (r serverRequest) isReset() bool {
+	return r.function == modbus.FuncCodeWriteSingleCoil && r.value == 0
+}
+
+// serverState is the equipment and the behaviour of a modbusServer.
+type serverState struct {
+	units               [unitCount + 1]serverUnit
+	responseTime        time.Duration
+	closesAfterResponse bool
+	// interceptRequest may change the state. It returns an exception code, or 0 to serve the request.
+	interceptRequest func(*serverState, serverRequest) byte
+}
+
+// modbusServer serves one request at a time, as a serial gateway does.
+type modbusServer struct {
+	address string
+	mutex   sync.Mutex
+	state   serverState
+}
+
+func startModbusServer(t *testing.T) *modbusServer {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	server := &modbusServer{address: listener.Addr().String()}
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go server.serveConnection(connection)
+		}
+	}()
+	return server
+}
+
+func (s *modbusServer) updateState(edit func(*serverState)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	edit(&s.state)
+}
+
+func (s *modbusServer) setInterceptor(intercept func(*serverState, serverRequest) byte) {
+	s.updateState(func(state *serverState) { state.interceptRequest = intercept })
+}
+
+func (s *modbusServer) getUnit(index int) (unit serverUnit) {
+	s.updateState(func(state *serverState) { unit = state.units[index] })
+	return unit
+}
+
+func (s *modbusServer) serveConnection(connection net.Conn) {
+	defer connection.Close()
+	for frame, shouldClose := make([]byte, 12), false; !shouldClose; {
+		if _, err := io.ReadFull(connection, frame); err != nil {
+			return
+		}
+		request := serverRequest{frame[6], frame[7], binary.BigEndian.Uint16(frame[8:]), binary.BigEndian.Uint16(frame[10:])}
+		var response []byte
+		s.updateState(func(state *serverState) {
+			response, shouldClose = state.serveRequest(request), state.closesAfterResponse
+		})
+		if response != nil {
+			_, _ = connection.Write(append([]byte{frame[0], frame[1], 0, 0, 0, byte(len(response) + 1), request.unit}, response...))
+		}
+	}
+	time.Sleep(20 * time.Millisecond) // A client cannot see the closing before its next request.
+}
+
+func (s *serverState) serveRequest(request serverRequest) []byte {
+	unit := &s.units[request.unit]
+	if s.interceptRequest != nil {
+		if code := s.interceptRequest(s, request); code != 0 {
+			return []byte{request.function | 0x80, code}
+		}
+	}
+	if unit.isSilent {
+		return nil
+	}
+	time.Sleep(s.responseTime)
+	switch request.function {
+	case modbus.FuncCodeReadDiscreteInputs:
+		return []byte{request.function, 1, byte(1<<unit.position) >> request.address}
+	case modbus.FuncCodeReadCoils:
+		if unit.coils[request.address] {
+			return []byte{request.function, 1, 1}
+		}
+		return []byte{request.function, 1, 0}
+	}
+	unit.writeCount++
+	if unit.coils[request.address] = request.isCommand(); request.isCommand() {
+		if unit.commandCount++; !unit.isStuck {
+			unit.position = request.address
+		}
+	}
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16([]byte{request.function}, request.address), request.value)
+}

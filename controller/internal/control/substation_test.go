@@ -1,0 +1,168 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+)
+
+// waitTimeout is also the length of a window, so that a busy host fails no test.
+const waitTimeout = 30 * time.Second
+
+// scriptedTime is the station's wall clock, far from the controller's.
+var scriptedTime = time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// substation is a controller between a scripted station and a modbusServer. The action "close N" sets QN and requires Q(N+10).
+type substation struct {
+	*controller
+	t         *testing.T
+	ctx       context.Context
+	server    *modbusServer
+	directory string
+	// uptime is the station's. An execute is sent at zero.
+	uptime        atomic.Int64
+	isStationDown atomic.Bool
+
+	mutex     sync.Mutex
+	decisions map[string]client.Decision
+}
+
+func writeSubstationConfig(t *testing.T, directory, address, pulse string) *config.Config {
+	text := "token_file: token\ndirectory: .\nequipment:\n"
+	for unit := 1; unit <= unitCount; unit++ {
+		text += fmt.Sprintf(`  Q%[1]d: {operate_timeout: 300ms, modbus: {address: %[2]q, unit: %[1]d, request_timeout: 2s, positions: {
+      open: {command: {coil: 0, value: 1, pulse: %[3]s}, status: [{discrete_input: 0, value: 1}, {discrete_input: 1, value: 0}]},
+      closed: {command: {coil: 1, value: 1, pulse: %[3]s}, status: [{discrete_input: 0, value: 0}, {discrete_input: 1, value: 1}]}}}}
+`, unit, address, pulse)
+	}
+	text += "actions:\n  close both: {set: {Q1: closed, Q2: closed}}\n  only require: {require: {Q1: open}}\n"
+	for bay := 1; bay <= unitCount/2; bay++ {
+		text += fmt.Sprintf("  close %d: {set: {Q%[1]d: closed}, require: {Q%d: open}}\n", bay, bay+unitCount/2)
+	}
+	path := filepath.Join(directory, "controller.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	settings, err := config.Load(path)
+	require.NoError(t, err)
+	return settings
+}
+
+func startSubstation(t *testing.T, pulse string) *substation {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	s := &substation{t: t, ctx: ctx, server: startModbusServer(t), directory: t.TempDir(), decisions: map[string]client.Decision{}}
+	api := httptest.NewServer(s)
+	t.Cleanup(api.Close)
+	station, err := client.New(client.Config{Address: api.URL})
+	require.NoError(t, err)
+	file, err := loadState(s.directory, nil)
+	require.NoError(t, err)
+	s.controller = &controller{
+		station: station, switchgear: newSwitchgear(writeSubstationConfig(t, s.directory, s.server.address, pulse)), file: file, tasks: &errgroup.Group{},
+		interlocks: station.NewInterlocks(nil, func(map[string]string) error { return nil }), releasePath: filepath.Join(s.directory, "release"),
+		logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	t.Cleanup(func() {
+		cancel()
+		_ = s.tasks.Wait() // A task may end with the cancellation.
+	})
+	return s
+}
+
+func (s *substation) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	id, operationName, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/decisions/"), "/")
+	var response any
+	switch {
+	case s.isStationDown.Load():
+		w.WriteHeader(http.StatusServiceUnavailable)
+		response = client.Error{Code: client.CodeUnavailable}
+	case r.URL.Path == "/v1/clock":
+		response = client.ClockReading{Uptime: client.Duration(s.uptime.Load()), Time: scriptedTime}
+	case r.URL.Path == "/v1/decisions":
+		response = client.Page{Decisions: slices.SortedFunc(maps.Values(s.decisions), func(a, b client.Decision) int { return strings.Compare(b.ID, a.ID) })}
+	default:
+		decision := s.decisions[id]
+		_ = json.NewDecoder(r.Body).Decode(&decision) // The fields of a request's body have the names of the decision's.
+		if operationName == "cancel" || decision.Vote == client.VoteNo {
+			decision.Outcome, decision.Group = client.OutcomeNoGo, client.GroupAllNoGo
+		}
+		s.decisions[id], response = decision, decision
+	}
+	_ = json.NewEncoder(w).Encode(response)
+}
+
+// updateDecision uses the action as the decision's ID.
+func (s *substation) updateDecision(action string, edit func(*client.Decision)) client.Decision {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	decision := s.decisions[action]
+	edit(&decision)
+	decision.ID, decision.Action = action, action
+	s.decisions[action] = decision
+	return decision
+}
+
+func (s *substation) getDecision(action string) client.Decision {
+	return s.updateDecision(action, func(*client.Decision) {})
+}
+
+// proposeAction returns the decision with the controller's vote.
+func (s *substation) proposeAction(action string) client.Decision {
+	s.castVote(s.ctx, s.updateDecision(action, func(d *client.Decision) {
+		d.Outcome, d.CommitAt, d.ExecuteAt = client.OutcomePending, scriptedTime.Add(time.Minute), scriptedTime.Add(2*time.Minute)
+	}), s.logger)
+	return s.getDecision(action)
+}
+
+func (s *substation) acceptAction(action string) {
+	s.t.Helper()
+	voted := s.proposeAction(action)
+	require.Equal(s.t, client.VoteYes, voted.Vote, voted.Note)
+}
+
+func (s *substation) executeAction(action string, window time.Duration) {
+	decision := s.updateDecision(action, func(d *client.Decision) { d.Outcome, d.ExecuteAt = client.OutcomeGo, scriptedTime.Add(-time.Hour) })
+	s.startOperation(s.ctx, client.Event{
+		Type: client.EventExecute, Decision: decision, ExpiresAt: time.Now().Add(window), ValidFor: client.Duration(window), SentAt: &client.ClockReading{},
+	}, func(*state) {})
+}
+
+func (s *substation) waitUntil(description string, isMet func() bool) {
+	s.t.Helper()
+	require.Eventually(s.t, isMet, waitTimeout, 5*time.Millisecond, description)
+}
+
+func (s *substation) requireResult(action string, expected client.Result) {
+	s.t.Helper()
+	s.waitUntil("the result is reported", func() bool { return s.getDecision(action).Result != "" })
+	require.Equal(s.t, expected, s.getDecision(action).Result)
+}
+
+func (s *substation) requireCancellation(action, expectedNote string) {
+	s.t.Helper()
+	s.waitUntil("the decision is cancelled", func() bool { return s.getDecision(action).Outcome == client.OutcomeNoGo })
+	require.Contains(s.t, s.getDecision(action).Note, expectedNote)
+}
+
+func (s *substation) startSupervision() {
+	s.tasks.Go(func() error { return s.superviseHolders(s.ctx) })
+}

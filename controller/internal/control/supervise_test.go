@@ -1,0 +1,131 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+// blockedDriver answers no read.
+type blockedDriver struct{ equipment.Driver }
+
+func (blockedDriver) ReadState(ctx context.Context, _ equipment.Priority, _ bool) (equipment.State, error) {
+	<-ctx.Done()
+	return equipment.State{}, ctx.Err()
+}
+
+// The controller's wall clock is years past commit_at.
+func TestUnsafeActionIsCancelledWhileAnotherCheckIsBlocked(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.acceptAction("close 2")
+	s.switchgear.devices["Q1"] = equipment.Device{Driver: blockedDriver{s.switchgear.devices["Q1"]}}
+	s.server.updateState(func(state *serverState) { state.units[12].position = addressClosed })
+	s.startSupervision()
+	s.requireCancellation("close 2", "Q12: the position is closed")
+}
+
+func TestUnwritableStateFileCancelsAndRefuses(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	require.NoError(t, os.Symlink("/dev/full", s.file.path+".tmp"))
+	s.startSupervision()
+	s.requireCancellation("close 1", "no space left")
+	require.Equal(t, client.VoteNo, s.proposeAction("close 2").Vote)
+}
+
+func TestNoCommandPrecedesItsRecord(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	require.NoError(t, os.Symlink("/dev/full", s.file.path+".tmp"))
+	s.executeAction("close 1", 500*time.Millisecond)
+	s.requireResult("close 1", client.ResultFailed)
+	require.Zero(t, s.server.getUnit(1).writeCount)
+}
+
+func TestOneWriteSavesAllEarlierEdits(t *testing.T) {
+	const editCount = 20
+	directory := t.TempDir()
+	file, err := loadState(directory, nil)
+	require.NoError(t, err)
+	for index := range editCount {
+		file.updateOperation(fmt.Sprint(index), func(*operation) {})
+	}
+	require.NoFileExists(t, file.path)
+	require.NoError(t, file.save(t.Context()))
+	require.NoError(t, os.Symlink("/dev/full", file.path+".tmp"))
+	var saves sync.WaitGroup
+	var extraWriteCount atomic.Int64
+	for range editCount {
+		saves.Go(func() {
+			if file.save(t.Context()) != nil {
+				extraWriteCount.Add(1)
+			}
+		})
+	}
+	saves.Wait()
+	require.Zero(t, extraWriteCount.Load())
+	loaded, err := loadState(directory, nil)
+	require.NoError(t, err)
+	require.Len(t, loaded.state.Operations, editCount)
+}
+
+func TestLostStateIsRebuiltFromTheStation(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	for action, decision := range map[string]client.Decision{
+		"close 1":    {Outcome: client.OutcomeGo, Execution: client.ExecutionExecuted, Confirmation: client.ConfirmationFailed},
+		"close 3":    {Outcome: client.OutcomePending},
+		"close 4":    {Outcome: client.OutcomeGo, Execution: client.ExecutionScheduled, Confirmation: client.ConfirmationPending},
+		"close 5":    {Outcome: client.OutcomeGo, Execution: client.ExecutionExecuted, Confirmation: client.ConfirmationPending},
+		"close 6":    {Outcome: client.OutcomeNoGo, Group: client.GroupAllNoGo},
+		"close both": {Outcome: client.OutcomeGo, Execution: client.ExecutionExecuted, Confirmation: client.ConfirmationCompleted},
+	} {
+		decision.Vote = client.VoteYes
+		s.updateDecision(action, func(d *client.Decision) { *d = decision })
+	}
+	require.True(t, s.file.isNew)
+	require.NoError(t, s.rebuildState(s.ctx))
+	require.Equal(t, map[string]string{"Q3": "close 3", "Q13": "close 3", "Q4": "close 4", "Q14": "close 4", "Q5": "close 5", "Q15": "close 5"}, s.file.state.Interlocks)
+	require.Len(t, s.file.state.Stream.HandledExecutes, 1)
+	require.Contains(t, s.file.state.Stream.HandledExecutes, "close 5.execute")
+}
+
+func TestReleaseWaitsForTheStation(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.updateDecision("close 1", func(d *client.Decision) { d.Outcome, d.Group = client.OutcomeNoGo, client.GroupSplit })
+	s.isStationDown.Store(true)
+	require.NoError(t, os.WriteFile(s.releasePath, nil, 0o600))
+	s.startSupervision()
+	time.Sleep(superviseInterval)
+	require.FileExists(t, s.releasePath)
+	s.isStationDown.Store(false)
+	s.waitUntil("the file is deleted", func() bool {
+		_, err := os.Stat(s.releasePath)
+		return err != nil
+	})
+	require.Empty(t, s.interlocks.ListHolders())
+}
+
+func TestDeletedLockFileAdmitsNoSecondController(t *testing.T) {
+	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+	lock, err := LockDirectory(t.Context(), directory, logger)
+	require.NoError(t, err)
+	defer lock.Close()
+	require.NoError(t, os.Remove(filepath.Join(directory, "controller.lock")))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*lockRetryInterval)
+	defer cancel()
+	_, err = LockDirectory(ctx, directory, logger)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
