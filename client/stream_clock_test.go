@@ -85,3 +85,24 @@ func TestStationPauseShowsAcrossAReconnection(t *testing.T) {
 		}
 	}
 }
+
+func TestSilentControllerStreamReconnectsAfterTheHeartbeatTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := New(Config{Address: "127.0.0.1:1", HTTPClient: &http.Client{Transport: idleStreamTransport{}}})
+		ctx, cancel := context.WithCancel(t.Context())
+		stream, startedAt := c.NewStream(ctx, StreamOptions{Role: RoleController, OnDisconnect: func(error) { cancel() }}), time.Now()
+		defer stream.Close()
+		if _, err := stream.Next(); err == nil || time.Since(startedAt) != HeartbeatTimeout {
+			t.Errorf("the connection ended after %v with %v, expected %v", time.Since(startedAt), err, HeartbeatTimeout)
+		}
+	})
+}
+
+// idleStreamTransport answers with a body that has no data until the request ends.
+type idleStreamTransport struct{}
+
+func (idleStreamTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	body, writer := io.Pipe()
+	context.AfterFunc(request.Context(), func() { writer.Close() })
+	return cannedTransport{body: body}.RoundTrip(request)
+}

@@ -118,6 +118,25 @@ func TestReleaseWaitsForTheStation(t *testing.T) {
 	require.Empty(t, s.interlocks.ListHolders())
 }
 
+func TestReleaseDoesNotPreventTheReadBack(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.updateDecision("close 1", func(d *client.Decision) {
+		d.Outcome, d.Execution, d.Confirmation, d.ExecuteAt = client.OutcomeGo, client.ExecutionMissed, client.ConfirmationFailed, scriptedTime.Add(-time.Hour)
+	})
+	require.NoError(t, os.WriteFile(s.releasePath, nil, 0o600))
+	s.startSupervision()
+	s.requireResult("close 1", client.ResultFailed)
+}
+
+func TestDeviceAddedAfterTheVoteCancels(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.switchgear.actions["close 1"].Require["Q2"] = "open"
+	s.startSupervision()
+	s.requireCancellation("close 1", "Q2 was added")
+}
+
 func TestDeletedLockFileAdmitsNoSecondController(t *testing.T) {
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	lock, err := LockDirectory(t.Context(), directory, logger)

@@ -1,0 +1,13 @@
+# `release` was lost, undone, or suppressed the result
+
+**Found by.** An independent model's test of f96d07f.
+
+**Symptom.** The file was deleted with no effect while the station was down. A second test found that it prevented a pending read-back, and that a restart took the interlock again.
+
+**Cause.** The file was deleted first, the release preceded the read-back, and a replayed `proposed` reserved equipment for a closed decision.
+
+**Fix.** The file is deleted once every holder has been read and the release saved. It frees nothing that executed after it was seen. The read-back starts first. `Interlocks.Vote` ignores a closed decision.
+
+**Cost.** One more request before each vote.
+
+**Test.** `TestReleaseWaitsForTheStation`, `TestReleaseDoesNotPreventTheReadBack`, `TestRepeatedProposalOfAClosedDecisionReservesNothing`.
