@@ -1,11 +1,15 @@
 package centre_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -125,4 +129,37 @@ func TestEveryMemberLearnsOfACancellationAfterAnOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMemberCancelsBeforeItsProposalArrives(t *testing.T) {
+	runVirtualFleet(t, 9, func(f *virtualFleet) {
+		canceller, ids := f.stations[8], []decision.ID(nil)
+		// The relay queues the invitations of a burst.
+		for index := range 200 {
+			order := buildOrder(f.stations...)
+			order.Action, order.IdempotencyKey, order.Deadline = strings.Repeat("x", decision.MaxActionBytes), "", 2*time.Minute
+			f.stations[index%8].startCall(func(now clock.Now) error {
+				id, err := f.stations[index%8].engine.Open(now, order)
+				if err == nil {
+					ids = append(ids, id)
+				}
+				return err
+			})
+		}
+		f.runFor(time.Second)
+		ids = slices.DeleteFunc(ids, func(id decision.ID) bool {
+			_, isInvited := canceller.disk.records[id]
+			return isInvited || f.stations[id.Initiator()-1].disk.records[id].Reason == decision.ReasonRefused
+		})
+		if len(ids) == 0 {
+			f.t.Fatal("no invitation is still queued")
+		}
+		id := ids[len(ids)-1]
+		require.NoError(f.t, f.tryCancel(canceller, id))
+		require.Equal(f.t, "saved vote", canceller.disk.records[id].Vote, protocol.VoteNo)
+		f.runFor(2 * time.Second)
+		view := f.getView(f.stations[id.Initiator()-1], id)
+		require.Equal(f.t, "reason and note at the initiator", []any{view.Reason, view.Note}, []any{decision.ReasonCancelled, cancellationNote})
+		f.requireCode(f.tryCancel(canceller, decision.NewID(time.Now(), 1, [decision.IDRandomBytes]byte{})), decision.CodeNotFound)
+	})
 }

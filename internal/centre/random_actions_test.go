@@ -71,8 +71,8 @@ func TestRandomOperatorsAndFaults(t *testing.T) {
 		})
 	}
 	t.Logf("%d of %d actions switched; assurances: %v", switchedCount, seedCount, assuranceCounts)
-	if seedCount >= 100 && (switchedCount < seedCount/4 || len(assuranceCounts) < 4) {
-		t.Error("expected a quarter of the actions to switch, and assurances of all 4 kinds")
+	if seedCount >= 100 && (switchedCount < seedCount/8 || len(assuranceCounts) < 4) {
+		t.Error("expected an eighth of the actions to switch, and assurances of all 4 kinds")
 	}
 }
 
@@ -191,7 +191,7 @@ func (r *actionRun) startProposal(request decision.Request) {
 	if r.opensOnlyAtCentres {
 		node = drawItem(r, r.centres...)
 	}
-	canceller := drawItem(r, nil, nil, nil, nil, r.drawNode(request.Members))
+	canceller := drawItem(r, nil, nil, r.drawNode(request.Members))
 	r.operators.Go(func() {
 		for range maxAttempts {
 			id, isRetryable := r.runAttempt(r.t.Context(), node, canceller, request)

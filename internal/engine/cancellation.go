@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -44,6 +45,8 @@ func (e *Engine) cancelAction(now clock.Now, id decision.ID, request cancellatio
 	view, err := e.Get(now, id)
 	isOnlyAttempt := false
 	switch m := e.live[id]; {
+	case decision.GetErrorCode(err) == decision.CodeNotFound && !request.isFromCentre:
+		return e.cancelUninvited(now, id, request, err)
 	case err != nil:
 		return err
 	case m != nil && m.member.CanCancel():
@@ -63,6 +66,27 @@ func (e *Engine) cancelAction(now clock.Now, id decision.ID, request cancellatio
 		e.awaitSave(id)
 	}
 	return err
+}
+
+// cancelUninvited votes NO in a decision whose proposal is still under way. It returns notFound if there is none.
+func (e *Engine) cancelUninvited(now clock.Now, id decision.ID, request cancellation, notFound error) error {
+	spec, err := e.reconciler.FetchSpec(e.correctClock(now), id)
+	if spec == nil || !e.canJoin(now, spec) {
+		return cmp.Or(err, notFound)
+	}
+	other, err := e.cancelLinkedAttempts(now, spec, request)
+	if err != nil {
+		return err
+	}
+	record := decision.Record{Spec: *spec, VotedAt: decision.TruncateTime(now.Wall)}
+	record.MarkCancelled(e.correctClock(now).Wall, request.note, request.caller)
+	record.Reason = decision.ReasonCancelled
+	if err := e.reconciler.AddVetoedRecord(e.correctClock(now), record); err != nil {
+		return err
+	}
+	e.startNotice(now, spec, vetoNotice{isNo: true, veto: record.GetVeto(), cancelledAt: record.CancelledAt})
+	e.awaitSave(id)
+	return checkNoOtherAttempt(other)
 }
 
 // maxReadWait is the usual limit of the time between a Cancel that returned decision.ErrPending and its repetition.
@@ -119,8 +143,13 @@ func (e *Engine) completeCancellation(now clock.Now, spec *decision.Spec, reques
 	} else if err == nil {
 		err = e.saveCancellation(now, spec, request, true)
 	}
+	return cmp.Or(checkNoOtherAttempt(other), err)
+}
+
+// checkNoOtherAttempt refuses a cancellation unless other is zero.
+func checkNoOtherAttempt(other decision.ID) error {
 	if other.IsZero() {
-		return err
+		return nil
 	}
 	refusal := decision.NewError(decision.CodeTooLate, "", "decision %s is an attempt of the same action that this station cannot cancel; it may switch or have switched equipment", other)
 	refusal.Attempt = other

@@ -74,7 +74,7 @@ func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (d
 	if err != nil || spec.Test {
 		return decision.ID{}, err
 	}
-	answer, err := r.askMembers(now, spec, true)
+	answer, err := r.askMembers(now, spec, inquiryAction)
 	return answer.id, err
 }
 
@@ -84,7 +84,7 @@ func (r *Reconciler) FindRetryWithoutSelf(now clock.Now, spec *decision.Spec) (d
 	if spec.Test {
 		return decision.ID{}, nil
 	}
-	answer, err := r.askMembers(now, spec, true)
+	answer, err := r.askMembers(now, spec, inquiryAction)
 	if !answer.excludesReceiver {
 		return decision.ID{}, err
 	}
@@ -106,6 +106,28 @@ func (r *Reconciler) SaveCancellation(now clock.Now, id decision.ID, mark func(*
 		e.isDirty = true
 		r.queueWrite(e)
 	}
+	return nil
+}
+
+// FetchSpec asks the initiator and the nearest stations for a decision whose proposal has not arrived. It returns
+// nil if there is no such decision with this station as a member.
+func (r *Reconciler) FetchSpec(now clock.Now, id decision.ID) (*decision.Spec, error) {
+	neighbors := r.getNeighbors()
+	stations := append([]fleet.StationID{id.Initiator()}, neighbors[:min(len(neighbors), targetCount)]...)
+	slices.Sort(stations)
+	answer, err := r.askMembers(now, &decision.Spec{ID: id, Members: slices.Compact(stations)}, inquiryID)
+	return answer.spec, err
+}
+
+// AddVetoedRecord saves the NO of a station that has no record of the decision, and will not join it. The caller answers once IsSaved(id).
+func (r *Reconciler) AddVetoedRecord(now clock.Now, record decision.Record) error {
+	record.Durable = protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}
+	record.Group, record.HeldUpBy, record.Finished = protocol.GroupAllNoGo, getMember(&record.Spec, r.config.Self), true
+	e := r.newEntry(now, record)
+	if e.saved, e.shown, e.isDirty = nil, nil, true; !r.retainEntry(now, e) {
+		return newBusyError("reconciled or inspected", maxEntries)
+	}
+	r.queueWrite(e)
 	return nil
 }
 
@@ -135,5 +157,5 @@ func (r *Reconciler) AmendNoGo(now clock.Now, from fleet.StationID, id decision.
 // IsCancellationSaved reports whether the last SaveCancellation of id, if there is one, is on disk.
 func (r *Reconciler) IsCancellationSaved(id decision.ID) bool {
 	e := r.entries[id]
-	return e == nil || e.saved == nil || e.saved.CancelledAt.Equal(e.latest.CancelledAt)
+	return e == nil || e.latest.CancelledAt.IsZero() || e.saved != nil && e.saved.CancelledAt.Equal(e.latest.CancelledAt)
 }

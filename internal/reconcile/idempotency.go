@@ -122,7 +122,7 @@ func (r *Reconciler) askForRepeat(now clock.Now, draft *decision.Spec) (*decisio
 	if !question.IsValid() || len(question.Action) > decision.MaxActionBytes {
 		return nil, nil
 	}
-	answer, err := r.askMembers(now, &question, false)
+	answer, err := r.askMembers(now, &question, inquiryKey)
 	if answer.spec == nil {
 		return nil, err
 	}

@@ -10,13 +10,24 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-// inquiry asks the members of spec for the decision of its key or, if isForAction, for an attempt of its
-// action that may switch.
+// inquiryKind says which decision an inquiry looks for.
+type inquiryKind uint8
+
+const (
+	// inquiryKey looks for the decision of a key.
+	inquiryKey inquiryKind = iota
+	// inquiryAction looks for an attempt of an action that may switch.
+	inquiryAction
+	// inquiryID looks for the spec of an ID. The members of the question are only a guess.
+	inquiryID
+)
+
+// inquiry asks the members of spec about it.
 type inquiry struct {
 	// tag identifies the question in its messages.
-	tag         decision.Tag
-	spec        *decision.Spec
-	isForAction bool
+	tag  decision.Tag
+	spec *decision.Spec
+	kind inquiryKind
 	// unasked is in random order, and asked holds the members that have not answered.
 	unasked, asked []fleet.StationID
 	// denialCount counts only the denials with keyMessage.isComplete.
@@ -40,7 +51,7 @@ func (r *Reconciler) isDiskRecent(now clock.Now) bool {
 // askMembers returns the answer that names a decision, or else the zero keyMessage. GO needs every member's
 // YES, so one complete disk, this station's or another's, proves that the group has no other GO. Without
 // that proof the error is decision.CodeTimeout.
-func (r *Reconciler) askMembers(now clock.Now, spec *decision.Spec, isForAction bool) (keyMessage, error) {
+func (r *Reconciler) askMembers(now clock.Now, spec *decision.Spec, kind inquiryKind) (keyMessage, error) {
 	digest := sha256.Sum256(spec.AppendBody(slices.Clone(spec.ID[:])))
 	tag := decision.Tag(digest[:])
 	q := r.inquiries[tag]
@@ -48,17 +59,20 @@ func (r *Reconciler) askMembers(now clock.Now, spec *decision.Spec, isForAction 
 	case q == nil && len(r.inquiries) >= maxInquiries:
 		return keyMessage{}, decision.NewRetryError(decision.CodeUnavailable, "the limit of %d actions being looked up at their members at once is reached", maxInquiries)
 	case q == nil:
-		r.startInquiry(now, &inquiry{tag: tag, spec: new(*spec), isForAction: isForAction})
+		r.startInquiry(now, &inquiry{tag: tag, spec: new(*spec), kind: kind})
 		return keyMessage{}, decision.ErrPending
 	case !q.isDone:
 		return keyMessage{}, decision.ErrPending
 	}
 	isUnproven := q.found.id.IsZero() && q.denialCount == 0 && len(q.asked)+len(q.unasked) > 0 && r.mayLackAttempts(now)
-	if isForAction || isUnproven {
+	if kind != inquiryKey || isUnproven {
 		// Only the calls that are waiting now may share a result that the next inquiry can change.
 		r.timers.Expedite(&q.timer, now.Mono+batchingDelay)
 	}
-	if isUnproven {
+	if kind == inquiryID && q.found.id.IsZero() && slices.Contains(q.asked, spec.ID.Initiator()) {
+		return keyMessage{}, decision.NewRetryError(decision.CodeUnavailable, "the proposal of decision %s has not arrived, and its initiator did not answer within %v", spec.ID, inquiryTimeout)
+	}
+	if isUnproven && kind != inquiryID {
 		return keyMessage{}, decision.NewError(decision.CodeTimeout, "",
 			"the station has lost its disk, and the members that may hold an earlier decision of this action did not answer within %v; that decision may have switched", inquiryTimeout)
 	}
@@ -83,13 +97,13 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 		r.finishInquiry(now, q)
 	default:
 		count := min(targetCount, len(q.unasked))
-		if q.isForAction || len(q.asked) > 0 && q.denialCount == 0 {
+		if q.kind != inquiryKey || len(q.asked) > 0 && q.denialCount == 0 {
 			count = len(q.unasked)
 		}
 		q.asked, q.unasked = append(q.asked, q.unasked[:count]...), q.unasked[count:]
 		for index, station := range q.asked {
-			request := keyMessage{tag: q.tag, isForAction: q.isForAction, id: q.spec.ID, spec: q.spec}
-			if q.isForAction && index >= targetCount {
+			request := keyMessage{tag: q.tag, isForAction: q.kind == inquiryAction, id: q.spec.ID, spec: q.spec}
+			if q.kind == inquiryID || q.kind == inquiryAction && index >= targetCount {
 				// A spec for each member of a large group would exceed the budget for control messages.
 				request.spec = nil
 			}
@@ -117,9 +131,12 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 	answer := keyMessage{tag: request.tag}
 	if spec != nil && getMember(spec, from) != 0 {
 		answer.isComplete = !r.mayLackAttempts(now)
-		if request.isForAction {
+		switch {
+		case request.isForAction:
 			err = r.addSwitchingAttempt(&answer, spec, from)
-		} else {
+		case request.spec == nil:
+			answer.id, answer.spec = spec.ID, spec
+		default:
 			err = r.addKeyOwner(&answer, spec, from)
 		}
 	}
@@ -162,10 +179,10 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 	} else if answer.isComplete {
 		q.denialCount++
 	}
-	if answer.spec != nil {
+	if answer.spec != nil && q.kind == inquiryKey {
 		r.recoverKeyOwner(now, from, answer.spec)
 	}
-	if !answer.id.IsZero() || !q.isForAction && q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 {
+	if !answer.id.IsZero() || q.kind == inquiryKey && q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 {
 		r.finishInquiry(now, q)
 	}
 }

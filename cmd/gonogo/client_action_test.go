@@ -1,0 +1,63 @@
+package main
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestNoGoOfAnActionThatSwitchedInARetryIsUncertain(t *testing.T) {
+	station := startScriptedStation(t)
+	for serial, status := range []decision.Status{decision.StatusNoGo, decision.StatusAbstained} {
+		first, retry := apitest.NewView(time.Now(), uint16(serial), status), apitest.NewView(time.Now(), uint16(10+serial), decision.StatusGo)
+		retry.Spec.RetryOf = first.Spec.ID
+		station.Store(first)
+		requireCommand(t, exitCodeNoGo+serial, "", "get", first.Spec.ID.String())
+		station.Store(retry)
+		requireCommand(t, exitCodeUncertain, "attempt "+retry.Spec.ID.String(), "get", first.Spec.ID.String())
+	}
+}
+
+func TestNoGoThatWasResolvedAsSwitchedIsAnAlarm(t *testing.T) {
+	view := apitest.NewView(time.Now(), 1, decision.StatusNoGo)
+	view.Resolution = &decision.Resolution{By: "operator@north", At: time.Now(), Note: "checked on site", Switched: 1}
+	startScriptedStation(t).Store(view)
+	requireCommand(t, exitCodeNotSwitched, "entered a member as switched", "get", view.Spec.ID.String())
+}
+
+func TestBusyAnswerAboutAnExistingDecisionIsUnavailable(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusTooManyRequests)
+		_, _ = io.WriteString(writer, `{"code":"busy","message":"too many waiting requests"}`)
+	}))
+	defer server.Close()
+	t.Setenv("GONOGO_TOKEN", apitest.Token)
+	for _, command := range []string{"get", "cancel", "inspect"} {
+		requireCommand(t, exitCodeUnavailable, "too many waiting requests", command, decision.ID{1}.String(), "--api", server.URL)
+	}
+}
+
+func TestFatalSignalGivesNoExitCode(t *testing.T) {
+	startScriptedStation(t).Update(func(script *apitest.Script) { script.OpenedStatus = decision.StatusPending })
+	for _, signal := range []syscall.Signal{syscall.SIGQUIT, syscall.SIGABRT} {
+		process := newMainProcess(t, "propose", "close tie", "--members", "east")
+		process.Dir = t.TempDir() // It may get a core file.
+		stderr, err := process.StderrPipe()
+		require.NoError(t, err)
+		require.NoError(t, process.Start())
+		_, err = bufio.NewReader(stderr).ReadString('\n')
+		require.NoError(t, err)
+		require.NoError(t, process.Process.Signal(signal))
+		_, err = io.Copy(io.Discard, stderr)
+		require.NoError(t, err)
+		require.ErrorContains(t, process.Wait(), "signal: aborted")
+	}
+}
