@@ -94,9 +94,10 @@ func (m *membership) advanceRetryCheck(now clock.Now) {
 	}
 }
 
-// isRetryWithheld reports whether the other attempts keep the member from claiming a level.
+// isRetryWithheld reports whether the other attempts keep the member from claiming a level. A member that waits
+// for votes claims none anyway, and claimIfAllowed must be able to end that wait.
 func (m *membership) isRetryWithheld() bool {
-	return !m.retry.stoppedBy.IsZero() || m.retry.check != nil && !m.retry.check.IsCleared()
+	return (!m.retry.stoppedBy.IsZero() || m.retry.check != nil && !m.retry.check.IsCleared()) && !m.isWaitingToStart()
 }
 
 func (m *membership) closeRetryCheck() {

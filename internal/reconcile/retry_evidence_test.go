@@ -247,3 +247,18 @@ func TestRandomRetriesWithChangedGroupsSwitchAtMostOnce(t *testing.T) {
 		t.Errorf("the action switched with %d of %d seeds, expected at least half", switchedCount, seedCount)
 	}
 }
+
+// A pause of the process makes the timeouts for the votes and for the check due at once.
+func TestUnclearedRetryWithMissingVotesEnds(t *testing.T) {
+	n, members := startMembers(t, 5)
+	first := members[0].runVetoedAttempt(decision.Request{}, members...)
+	n.deadline = time.Minute
+	retry := members[0].openAttempt(decision.Request{RetryOf: first}, members[1])
+	for _, p := range members[1:] {
+		p.isDark = true
+	}
+	n.runFor(time.Second)
+	n.mono += members[0].getView(retry).Spec.SettleAt - time.Second
+	n.runFor(n.deadline)
+	require.Equal(t, "group", members[0].getView(retry).Group, protocol.GroupAllNoGo)
+}
