@@ -18,6 +18,8 @@ const (
 	AlarmUnconfirmed AlarmType = "unconfirmed"
 	AlarmUnsaved     AlarmType = "unsaved"
 	AlarmUncertain   AlarmType = "uncertain"
+	// AlarmTimeUnverified names the members in Decision.TimeUnverifiedBy.
+	AlarmTimeUnverified AlarmType = "time_unverified"
 	// AlarmConflictingResult names the members in Decision.ConflictingResultBy.
 	AlarmConflictingResult AlarmType = "conflicting_result"
 	// AlarmConflictingResolution names the members whose position in a resolution contradicts another resolution or a later report.
@@ -39,7 +41,7 @@ var StationAlarmTypes = []AlarmType{AlarmSilent, AlarmNotReady, AlarmNoControlle
 
 // Alarm is an open or past alarm at a control centre.
 type Alarm struct {
-	Type     AlarmType `json:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,silent,not_ready,no_controller,fleet_mismatch"`
+	Type     AlarmType `json:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch"`
 	Stations []string  `json:"stations" doc:"The stations to check."`
 	Number   int       `json:"number,omitempty" doc:"Counts a decision's alarms at this centre, from 1. A cause that spreads to another member is a new alarm."`
 	Detail   string    `json:"detail,omitempty" doc:"For a station: what is known of the cause."`

@@ -29,6 +29,8 @@ const (
 	EventExecute EventType = "execute"
 	// EventMissed is the alarm that Event.Member saved GO and did not execute.
 	EventMissed EventType = "missed"
+	// EventTimeUnverified is the alarm that Event.Member has executed, and cannot show that it did so inside the window.
+	EventTimeUnverified EventType = "time_unverified"
 	// EventSplit is the alarm that the group's saved outcomes differ.
 	EventSplit EventType = "split"
 	// EventReconciled says that an uncertain group turned out unanimous.
@@ -52,8 +54,8 @@ const (
 type Event struct {
 	// ID is the same in every delivery of the event, also after a restart of the station.
 	ID       string        `json:"id"`
-	Type     EventType     `json:"type" enum:"proposed,decided,unsaved,execute,missed,split,reconciled,completed,failed,unconfirmed,resolved"`
-	Member   string        `json:"member,omitempty" doc:"For missed: the member that did not execute."`
+	Type     EventType     `json:"type" enum:"proposed,decided,unsaved,execute,missed,time_unverified,split,reconciled,completed,failed,unconfirmed,resolved"`
+	Member   string        `json:"member,omitempty" doc:"For missed and time_unverified: the member that the alarm is about."`
 	ValidFor Duration      `json:"valid_for,omitempty" doc:"For execute: what was left of the execution window when the station sent the event."`
 	SentAt   *ClockReading `json:"sent_at,omitempty" doc:"For execute: the station's clock when it sent the event. Compare it with /v1/clock before switching."`
 	Decision Decision      `json:"decision"`

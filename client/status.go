@@ -33,6 +33,8 @@ type AlarmCounts struct {
 	Split       int `json:"split"`
 	Unsaved     int `json:"unsaved"`
 	Uncertain   int `json:"uncertain" doc:"Groups that have not compared their outcomes long after the deadline."`
+
+	TimeUnverified int `json:"time_unverified"`
 }
 
 // Status is a snapshot of a station.

@@ -148,6 +148,7 @@ type Decision struct {
 	Unreported   []string     `json:"unreported,omitempty" doc:"Once failed or unconfirmed: the members with no known result."`
 	Resolution   *Resolution  `json:"resolution,omitempty" doc:"Set once an operator has closed the incident at a control centre."`
 
+	TimeUnverifiedBy    []string `json:"time_unverified_by,omitempty" doc:"Members that have executed, and cannot show that they did so inside the window."`
 	ConflictingResultBy []string `json:"conflicting_result_by,omitempty" doc:"The members that refused a result which contradicts their saved result or outcome. A station lists only itself."`
 
 	Vote        Vote      `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote."`

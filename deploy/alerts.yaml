@@ -19,6 +19,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A member saved GO, and no controller took its execute in time.
+      - alert: GonogoTimeUnverified
+        expr: last_over_time(gonogo_open_alarms{alarm="time_unverified"}[1d]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A member has executed, and cannot show that it did so inside the window.
       - alert: GonogoSplit
         expr: last_over_time(gonogo_open_alarms{alarm="split"}[1d]) > 0
         labels: {severity: critical}

@@ -8,6 +8,7 @@ tests:
       - {series: 'gonogo_open_alarms{alarm="failed"}', values: 0 1x180 stale _x30 0x10}
       - {series: 'gonogo_open_alarms{alarm="unconfirmed"}', values: 0 1x180 stale _x30 0x10}
       - {series: 'gonogo_open_alarms{alarm="missed"}', values: 0 1x180 stale _x30 0x10}
+      - {series: 'gonogo_open_alarms{alarm="time_unverified"}', values: 0 1x180 stale _x30 0x10}
       - {series: 'gonogo_open_alarms{alarm="split"}', values: 0 1x180 stale _x30 0x10}
       - {series: 'gonogo_open_alarms{alarm="unsaved"}', values: 0 1x180 stale _x30 0x10}
     promql_expr_test:
@@ -18,6 +19,7 @@ tests:
           - {labels: '{alertname="GonogoSwitchingFailed"}', value: 1}
           - {labels: '{alertname="GonogoUnconfirmed"}', value: 1}
           - {labels: '{alertname="GonogoMissedExecution"}', value: 1}
+          - {labels: '{alertname="GonogoTimeUnverified"}', value: 1}
           - {labels: '{alertname="GonogoSplit"}', value: 1}
           - {labels: '{alertname="GonogoOutcomeUnsaved"}', value: 1}
       - {eval_time: 180m, expr: *firing, exp_samples: *decisionAlarms}

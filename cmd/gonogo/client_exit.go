@@ -101,7 +101,7 @@ func classifyDecision(d client.Decision, needsConfirmation bool) (code int, warn
 		return exitCodeSplit, "the group split" + advice
 	case len(d.ConflictingResultBy) > 0:
 		return exitCodeNotSwitched, "a controller reported a conflicting result" + advice
-	case d.Confirmation == client.ConfirmationCompleted && len(d.MissedBy) > 0:
+	case d.Confirmation == client.ConfirmationCompleted && len(d.MissedBy)+len(d.TimeUnverifiedBy) > 0:
 		return exitCodeNotSwitched, "a member may have switched outside the execution window" + advice
 	case d.Confirmation == client.ConfirmationCompleted:
 		return 0, ""

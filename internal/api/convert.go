@@ -42,7 +42,7 @@ func (n stationNames) convertView(view *decision.View) client.Decision {
 		ID: spec.ID.String(), Initiator: n.formatStation(spec.ID.Initiator()), CreatedAt: createdAt,
 		Outcome: client.Outcome(view.Status), Reason: client.Reason(view.Reason), HeldUpBy: n.formatStations(view.HeldUpBy), Note: view.Note,
 		MissingVotes: n.formatStations(view.MissingVotes), Unreachable: n.formatStations(view.Unreachable), Group: client.Group(view.Group),
-		Execution: client.Execution(view.Execution), MissedBy: n.formatStations(view.MissedBy),
+		Execution: client.Execution(view.Execution), MissedBy: n.formatStations(view.MissedBy), TimeUnverifiedBy: n.formatStations(view.TimeUnverifiedBy),
 		Confirmation: client.Confirmation(view.Confirmation), FailedBy: n.formatStations(view.FailedBy), Unreported: n.formatStations(view.Unreported),
 		Vote: client.Vote(view.Vote), VotedAt: view.VotedAt, Result: client.Result(view.Result), ResultAt: view.ResultAt,
 		OpenedBy: view.OpenedBy, CancelledBy: view.CancelledBy, AcknowledgedBy: view.AcknowledgedBy, MemberStates: n.convertMemberStates(view),
@@ -137,6 +137,7 @@ func convertStatus(stations *fleet.Fleet, status engine.Status) client.Status {
 		FleetRevision: stations.GetRevision().String(), ClonedStations: names.formatStations(status.ClonedStations),
 		OpenAlarms: client.AlarmCounts{
 			Failed: alarms.Failed, Unconfirmed: alarms.Unconfirmed, Missed: alarms.Missed, Split: alarms.Split, Unsaved: alarms.Unsaved, Uncertain: alarms.Uncertain,
+			TimeUnverified: alarms.TimeUnverified,
 		},
 		Counters: client.Counters{
 			Opened: counters.Opened, Busy: counters.Busy, Infeasible: counters.Infeasible,

@@ -95,7 +95,7 @@ func (h *Hub) Publish(events []decision.Event) {
 	defer h.mutex.Unlock()
 	for _, event := range events {
 		view := &event.View
-		for _, stations := range []*[]fleet.StationID{&view.Spec.Members, &view.HeldUpBy, &view.MissedBy, &view.MissingVotes, &view.Unreachable, &view.FailedBy, &view.Unreported} {
+		for _, stations := range []*[]fleet.StationID{&view.Spec.Members, &view.HeldUpBy, &view.MissedBy, &view.TimeUnverifiedBy, &view.MissingVotes, &view.Unreachable, &view.FailedBy, &view.Unreported} {
 			*stations = slices.Clone(*stations)
 		}
 		h.lastSequence++

@@ -82,6 +82,9 @@ func regenerateEvents(view *decision.View, since time.Time) []decision.Event {
 	if view.Group == protocol.GroupSplit {
 		events = append(events, decision.Event{Type: decision.EventSplit, View: *view})
 	}
+	for _, member := range view.TimeUnverifiedBy {
+		events = append(events, decision.Event{Type: decision.EventTimeUnverified, View: *view, Member: member})
+	}
 	for _, member := range view.MissedBy {
 		events = append(events, decision.Event{Type: decision.EventMissed, View: *view, Member: member})
 	}

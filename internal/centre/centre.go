@@ -223,7 +223,7 @@ func (c *Centre) GetStatus(ctx context.Context) (engine.Status, error) {
 	}
 	counts := c.db.GetAlarmCounts()
 	status.OpenAlarms = decision.AlarmCounts{
-		Split: counts[database.AlarmSplit], Failed: counts[database.AlarmFailed], Missed: counts[database.AlarmMissed],
+		Split: counts[database.AlarmSplit], Failed: counts[database.AlarmFailed], Missed: counts[database.AlarmMissed], TimeUnverified: counts[database.AlarmTimeUnverified],
 		Unconfirmed: counts[database.AlarmUnconfirmed], Unsaved: counts[database.AlarmUnsaved], Uncertain: counts[database.AlarmUncertain],
 	}
 	return status, err

@@ -83,6 +83,11 @@ func listEvents(now time.Time, changes []database.Change) (events []decision.Eve
 		addEvent(!before.Status.IsSaved() && after.Status.IsSaved(), decision.EventDecided)
 		addEvent(before.Group == protocol.GroupUncertain && isUnanimous, decision.EventReconciled)
 		addEvent(opened.Has(database.AlarmSplit), decision.EventSplit)
+		for _, member := range after.TimeUnverifiedBy {
+			if !slices.Contains(before.TimeUnverifiedBy, member) {
+				events = append(events, decision.Event{Type: decision.EventTimeUnverified, View: after, Member: member})
+			}
+		}
 		for _, member := range after.MissedBy {
 			if !slices.Contains(before.MissedBy, member) {
 				events = append(events, decision.Event{Type: decision.EventMissed, View: after, Member: member})

@@ -89,6 +89,8 @@ func logEvent(logger *slog.Logger, stations *fleet.Fleet, event *decision.Event)
 		level, message = slog.LevelError, "the group split"
 	case event.Type == decision.EventMissed:
 		level, message = slog.LevelError, "a member missed execution"
+	case event.Type == decision.EventTimeUnverified:
+		level, message = slog.LevelError, "a member cannot verify that it executed inside the window"
 	case event.Type == decision.EventUnsaved:
 		level, message = slog.LevelError, "the outcome is not on disk at the deadline"
 	case event.Type == decision.EventFailed:

@@ -51,7 +51,7 @@ func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+"station_info", "1, with the station's identity as labels.", nil, info), prometheus.GaugeValue, 1)
 	alarms := status.OpenAlarms
 	for alarm, count := range map[string]int{
-		"failed": alarms.Failed, "unconfirmed": alarms.Unconfirmed, "missed": alarms.Missed,
+		"failed": alarms.Failed, "unconfirmed": alarms.Unconfirmed, "missed": alarms.Missed, "time_unverified": alarms.TimeUnverified,
 		"split": alarms.Split, "unsaved": alarms.Unsaved, "uncertain": alarms.Uncertain,
 	} {
 		out <- prometheus.MustNewConstMetric(openAlarmsDescription, prometheus.GaugeValue, float64(count), alarm)

@@ -36,7 +36,7 @@ const (
 
 // AlarmCounts holds the numbers of decisions whose alarm is open at a station.
 type AlarmCounts struct {
-	Unconfirmed, Failed, Missed, Split, Unsaved int
+	Unconfirmed, Failed, Missed, Split, Unsaved, TimeUnverified int
 	// Uncertain counts the groups that are still uncertain several seconds after their results were due.
 	Uncertain int
 }

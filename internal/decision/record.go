@@ -78,6 +78,16 @@ type MemberReport struct {
 	VotedAt, ResultAt time.Time
 }
 
+// ClockID identifies the origin of a monotonic clock, and so one boot of one machine. Zero matches no clock.
+type ClockID uint64
+
+// SavedTimers ties a decision to a monotonic clock, so that a later process of the same boot has the same timers.
+type SavedTimers struct {
+	ClockID ClockID
+	// ExecutedAt is the last handover of execute, or zero.
+	CreatedAt, ExecutedAt time.Duration
+}
+
 // Record is everything that a member stores about a decision.
 type Record struct {
 	Spec Spec
@@ -115,9 +125,13 @@ type Record struct {
 	WasUnsaved, WasUnconfirmed bool
 	// WasLate goes with ExecutionMissed if execute was handed over, and may have been outside the window.
 	WasLate bool
-	// IsTimeUnverified means that execute was handed over while no peer answered, and that none has since.
-	// Only the process that set it has the clock samples that can rule out a pause.
+	// IsTimeUnverified means that execute may have been handed over, and that nothing has ruled out a pause of the machine before it.
+	// A GO with no Execution implies it, so the handover waits for no write.
 	IsTimeUnverified bool
+	// TimeUnverifiedBy is the members that are known to have no means left to verify the time of their execution.
+	TimeUnverifiedBy protocol.MemberSet
+	// Timers is zero in a finished record.
+	Timers SavedTimers
 	// HasConflictingResult means that a controller's report was refused, and contradicts Result or Outcome.
 	HasConflictingResult bool
 	// Conflicting is the members that reconciliation has shown to have HasConflictingResult on disk.

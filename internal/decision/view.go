@@ -44,6 +44,8 @@ type View struct {
 	Lead time.Duration
 	// MissedBy lists the members that are known to have missed execution.
 	MissedBy []fleet.StationID
+	// TimeUnverifiedBy is that of Record.
+	TimeUnverifiedBy []fleet.StationID
 	// MissingVotes lists, while Status is pending, the members whose YES this station has not heard of.
 	MissingVotes []fleet.StationID
 	// Unreachable lists, while Status is pending, the members that their relays cannot reach.
@@ -98,6 +100,7 @@ func NewView(record *Record, self fleet.StationID) View {
 	selfIndex, _ := record.Spec.FindMember(self)
 	view.hasEveryMemberFailed = record.hasEveryMemberFailed(selfIndex)
 	view.MissedBy = record.Spec.ListMembers(record.GetMissed(self))
+	view.TimeUnverifiedBy = record.Spec.ListMembers(record.TimeUnverifiedBy)
 	if record.HasConflictingResult {
 		view.ConflictingResultBy = []fleet.StationID{self}
 	}
@@ -142,6 +145,8 @@ const (
 	EventExecute EventType = "execute"
 	// EventMissed is the alarm that Event.Member saved GO and did not execute.
 	EventMissed EventType = "missed"
+	// EventTimeUnverified is the alarm that Event.Member has executed, and cannot show that it did so inside the window.
+	EventTimeUnverified EventType = "time_unverified"
 	// EventSplit is the alarm that the group's saved outcomes differ.
 	EventSplit EventType = "split"
 	// EventReconciled says that an uncertain group turned out unanimous.
@@ -161,7 +166,7 @@ const (
 type Event struct {
 	Type EventType
 	View View
-	// Member is set for EventMissed only.
+	// Member is set for EventMissed and EventTimeUnverified only.
 	Member fleet.StationID
 }
 

@@ -34,6 +34,8 @@ type Details struct {
 	Note, OpenedBy, CancelledBy string
 	// Conflicting is decision.View.ConflictingResultBy.
 	Conflicting protocol.MemberSet
+	// TimeUnverified is decision.View.TimeUnverifiedBy.
+	TimeUnverified protocol.MemberSet
 	// Raised has the alarms that have ended, since that can happen before their delivery.
 	Raised TransientAlarms
 }
@@ -77,7 +79,7 @@ func newViewEntry(view *decision.View, self fleet.StationID) *Entry {
 			Result: view.Result, VotedAt: view.VotedAt, ResultAt: view.ResultAt,
 		},
 		GroupState: GroupState{Group: view.Group, Confirmation: view.Confirmation, Lead: view.Lead, Resolution: view.Resolution, Details: Details{
-			HeldUpBy: toSet(view.HeldUpBy), Missed: toSet(view.MissedBy), Failed: toSet(view.FailedBy),
+			HeldUpBy: toSet(view.HeldUpBy), Missed: toSet(view.MissedBy), Failed: toSet(view.FailedBy), TimeUnverified: toSet(view.TimeUnverifiedBy),
 			OpenedBy: view.OpenedBy, CancelledBy: view.CancelledBy, Conflicting: toSet(view.ConflictingResultBy),
 		}},
 	}
@@ -125,7 +127,7 @@ func NewRecordEntry(record *decision.Record, self fleet.StationID) *Entry {
 
 // IsAlarm reports whether the entry goes before all others.
 func (e *Entry) IsAlarm() bool {
-	return e.GetTransientAlarms() != 0 || e.Group == protocol.GroupSplit || e.Missed|e.Conflicting != 0 || e.Confirmation == decision.ConfirmationFailed
+	return e.GetTransientAlarms() != 0 || e.Group == protocol.GroupSplit || e.Missed|e.TimeUnverified|e.Conflicting != 0 || e.Confirmation == decision.ConfirmationFailed
 }
 
 // GetTransientAlarms returns those that the entry shows as open or as past.

@@ -51,7 +51,7 @@ func listSampleMessages() []Message {
 			Vote: protocol.VoteYes, Status: decision.StatusGo, Reason: "a future reason", Execution: decision.ExecutionMissed, Result: decision.ResultFailed,
 			HasLevel: true, Level: 300, VotedAt: testTime.Add(-time.Second), ResultAt: testTime.Add(time.Hour),
 		},
-		GroupState: GroupState{protocol.GroupSplit, decision.ConfirmationFailed, 300, time.Second, resolution, Details{1, 2, 1 << 63, 4, "note", "a@c", "b@c", 1 << 2, RaisedUnconfirmed}},
+		GroupState: GroupState{protocol.GroupSplit, decision.ConfirmationFailed, 300, time.Second, resolution, Details{1, 2, 1 << 63, 4, "note", "a@c", "b@c", 1 << 2, 1 << 3, RaisedUnconfirmed}},
 	}
 	older := &Entry{ID: decision.NewID(testTime.Add(-time.Hour), fleet.MaxStationID, [6]byte{9}), Own: full.Own, GroupState: getUsualGroupState(&full.Own, time.Minute)}
 	plan := decision.Plan{Rounds: 50, Deadline: time.Minute, VoteBy: time.Second, CommitAt: 2 * time.Second, PredictedGo: 0.99, ExpectedBytes: 9, Topology: "star"}

@@ -135,7 +135,8 @@ func codeOffset(c *codec.Coder, at time.Time, id decision.ID, offset *int64) tim
 // CodeGroupState codes state in full.
 func CodeGroupState(c *codec.Coder, state *GroupState) {
 	hasDetails, hasLead, isResolved, hasConflicting := state.Details != Details{}, state.Lead != 0, state.Resolution != nil, state.Conflicting != 0
-	c.Flags(&hasDetails, &hasLead, &isResolved, &hasConflicting)
+	hasTimeUnverified := state.TimeUnverified != 0
+	c.Flags(&hasDetails, &hasLead, &isResolved, &hasConflicting, &hasTimeUnverified)
 	codec.Enumeration(c, &state.Group, groups)
 	codec.Enumeration(c, &state.Confirmation, confirmations)
 	codec.Unsigned(c, &state.Threshold, protocol.MaxRounds)
@@ -157,6 +158,9 @@ func CodeGroupState(c *codec.Coder, state *GroupState) {
 	codec.Unsigned(c, &state.Raised, uint64(allTransientAlarms))
 	if hasConflicting {
 		codec.Unsigned(c, &state.Conflicting, math.MaxUint64)
+	}
+	if hasTimeUnverified {
+		codec.Unsigned(c, &state.TimeUnverified, math.MaxUint64)
 	}
 }
 

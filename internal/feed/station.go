@@ -191,7 +191,7 @@ func (s *Station) ObserveEvent(now clock.Now, event *decision.Event) {
 	switch event.Type {
 	case decision.EventUnsaved:
 		s.observeEntry(now, newViewEntry(&event.View, s.config.Self), false)
-	case decision.EventUnconfirmed, decision.EventFailed, decision.EventMissed, decision.EventSplit:
+	case decision.EventUnconfirmed, decision.EventFailed, decision.EventMissed, decision.EventTimeUnverified, decision.EventSplit:
 		if isUnfinished {
 			entry, saved := newViewEntry(&event.View, s.config.Self), state.entry
 			entry.Own.HasLevel, entry.Own.Level, entry.Threshold = saved.Own.HasLevel, saved.Own.Level, saved.Threshold

@@ -31,6 +31,7 @@ func listFields(d client.Decision) table {
 	fields.addField("group", string(d.Group))
 	fields.addField("execution", string(d.Execution))
 	fields.addField("missed by", formatNames(d.MissedBy))
+	fields.addField("time unverified", formatNames(d.TimeUnverifiedBy))
 	fields.addField("confirmation", string(d.Confirmation))
 	fields.addField("failed at", formatNames(d.FailedBy))
 	fields.addField("no result from", formatNames(d.Unreported))
@@ -113,7 +114,7 @@ func FormatEvent(event client.Event, receivedAt time.Time) string {
 		detail = fmt.Sprintf("by %s, vote by %s", d.Initiator, formatTime(d.VoteBy))
 	case client.EventExecute, client.EventExecuteExpired:
 		detail = "not after " + formatTime(d.ExecuteNotAfter)
-	case client.EventMissed:
+	case client.EventMissed, client.EventTimeUnverified:
 		detail = "by " + event.Member
 	case client.EventCompleted:
 		detail = fmt.Sprintf("all %d members switched", len(d.Members))
@@ -222,8 +223,8 @@ func formatAlarms(alarms client.AlarmCounts) string {
 	if alarms == (client.AlarmCounts{}) {
 		return "none"
 	}
-	return fmt.Sprintf("%d failed, %d unconfirmed, %d missed, %d split, %d unsaved, %d uncertain",
-		alarms.Failed, alarms.Unconfirmed, alarms.Missed, alarms.Split, alarms.Unsaved, alarms.Uncertain)
+	return fmt.Sprintf("%d failed, %d unconfirmed, %d missed, %d split, %d unsaved, %d uncertain, %d time unverified",
+		alarms.Failed, alarms.Unconfirmed, alarms.Missed, alarms.Split, alarms.Unsaved, alarms.Uncertain, alarms.TimeUnverified)
 }
 
 // FormatError returns err's message, with what the caller can do about a refusal.

@@ -24,15 +24,16 @@ const (
 	AlarmUncertain
 	AlarmConflictingResult
 	AlarmConflictingResolution
+	AlarmTimeUnverified
 	AlarmTypeCount
 )
 
 func (t AlarmType) String() string {
-	return [AlarmTypeCount]string{"split", "failed", "missed", "unconfirmed", "unsaved", "uncertain", "conflicting_result", "conflicting_resolution"}[t]
+	return [AlarmTypeCount]string{"split", "failed", "missed", "unconfirmed", "unsaved", "uncertain", "conflicting_result", "conflicting_resolution", "time_unverified"}[t]
 }
 
 // AlarmSet has one bit for each AlarmType.
-type AlarmSet uint8
+type AlarmSet uint16
 
 const allAlarms AlarmSet = 1<<AlarmTypeCount - 1
 
@@ -91,6 +92,7 @@ func (s *Summary) FindAlarmCauses() (causes [AlarmTypeCount]protocol.MemberSet) 
 		causes[AlarmUnconfirmed] = s.findUnreported(positions)
 	}
 	causes[AlarmMissed], causes[AlarmConflictingResult] = positions.Missed, positions.Conflicting
+	causes[AlarmTimeUnverified] = s.TimeUnverified
 	causes[AlarmUnsaved] = s.selectMembers(func(state *decision.MemberState) bool { return state.Status == decision.StatusUnsaved })
 	if s.Resolution != nil {
 		found := s.Resolution.FindContradictions(positions)

@@ -86,6 +86,7 @@ func (s *Summary) mergeEntry(station fleet.StationID, entry *feed.Entry) {
 	s.Confirmation = selectLater(confirmationOrder, s.Confirmation, entry.Confirmation)
 	s.Threshold, s.Lead, s.Raised = max(s.Threshold, entry.Threshold), max(s.Lead, entry.Lead), s.Raised|entry.GetTransientAlarms()
 	s.Missed, s.Failed, s.Switched, s.Conflicting = s.Missed|entry.Missed, s.Failed|entry.Failed, s.Switched|entry.Switched, s.Conflicting|entry.Conflicting
+	s.TimeUnverified |= entry.TimeUnverified
 	s.OpenedBy, s.CancelledBy = max(s.OpenedBy, entry.OpenedBy), max(s.CancelledBy, entry.CancelledBy)
 }
 

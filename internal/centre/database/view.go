@@ -99,6 +99,7 @@ func (s *Summary) describeExecution(now time.Time, positions decision.Positions,
 		view.FailedBy, view.Unreported = s.Spec.ListMembers(positions.NotSwitched), s.Spec.ListMembers(s.findUnreported(positions))
 	}
 	executed := s.selectMembers(func(state *decision.MemberState) bool { return state.Execution == decision.ExecutionExecuted })
+	view.TimeUnverifiedBy = s.Spec.ListMembers(s.TimeUnverified)
 	switch view.MissedBy = s.Spec.ListMembers(s.Missed); {
 	case s.Missed != 0:
 		view.Execution = decision.ExecutionMissed

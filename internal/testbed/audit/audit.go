@@ -40,7 +40,7 @@ type alarmKey struct {
 
 // IsAlarm reports whether the audit times events of this type.
 func IsAlarm(event decision.EventType) bool {
-	return slices.Contains([]decision.EventType{decision.EventSplit, decision.EventMissed, decision.EventFailed, decision.EventUnconfirmed, decision.EventUnsaved}, event)
+	return slices.Contains([]decision.EventType{decision.EventSplit, decision.EventMissed, decision.EventTimeUnverified, decision.EventFailed, decision.EventUnconfirmed, decision.EventUnsaved}, event)
 }
 
 // alarmTimes holds the first time of each alarm.

@@ -36,6 +36,7 @@ export function getResult(decision) {
   const createResult = (label, tone) => ({ label, tone });
   if (decision.group === "split") return createResult("Split", "bad");
   if (decision.confirmation === "failed") return createResult("Failed", "bad");
+  if (decision.time_unverified_by) return createResult("Time unverified", "bad");
   if (decision.confirmation === "completed") return createResult("Switched", "good");
   if (decision.confirmation === "unconfirmed") return createResult("Unconfirmed", "bad");
   if (decision.execution === "missed") return createResult("Missed", "bad");
@@ -66,6 +67,7 @@ export function formatCause(decision) {
   if (decision.failed_by) return `Did not switch at ${formatNames(decision.failed_by)}`;
   if (decision.unreported) return `No result from ${formatNames(decision.unreported)}`;
   if (decision.missed_by) return `No controller took the command in time at ${formatNames(decision.missed_by)}`;
+  if (decision.time_unverified_by) return `The time of switching is unverified at ${formatNames(decision.time_unverified_by)}`;
   if (decision.missing_votes) return `Waiting for the vote of ${formatNames(decision.missing_votes)}`;
   if (decision.unreachable) return `Waiting for contact with ${formatNames(decision.unreachable)}`;
   if (decision.outcome !== "no_go") return "";
@@ -100,6 +102,8 @@ export const alarmTexts = {
     "Stop the order. Check this equipment and its controller’s log, resolve, then complete or reverse the action."),
   missed: createAlarmText("Missed", "No controller took the command in time",
     "Stop the order. Restart this controller, check its equipment, resolve, then complete or reverse the action."),
+  time_unverified: createAlarmText("Time unverified", "It may have switched later than the others",
+    "Stop the order. Check when this equipment switched, and for damage if it was late. Then resolve."),
   unconfirmed: createAlarmText("Unconfirmed", "No report of switching",
     "Stop the order. Restore the station, controller or link. Failing that, have the equipment checked, and resolve with its position."),
   unsaved: createAlarmText("Unsaved", "The outcome is not on disk", "Stop the order: this station did not switch, and others may have. Repair its disk."),
