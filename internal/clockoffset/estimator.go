@@ -44,7 +44,7 @@ type Sample struct {
 	// StepMillis is the sum of the steps of the sender's wall clock since its first sample, so that
 	// UnixMillis-StepMillis follows its monotonic clock.
 	StepMillis int64
-	// PausedMillis is the sender's GetPausedTime.
+	// PausedMillis is the sender's GetPossiblePausedTime.
 	PausedMillis int64
 }
 
@@ -112,8 +112,8 @@ type Estimator struct {
 	// expired keeps the samples that have left peers, since a pause during an outage shows only against them.
 	expired map[fleet.StationID]*peerClock
 	// firstEpoch is the origin of Sample.StepMillis.
-	firstEpoch, pausedTime time.Duration
-	reportedPausedTime     time.Duration
+	firstEpoch, pausedTime            time.Duration
+	reportedPausedTime, suspectedTime time.Duration
 	// changedEpoch, changedPausedTime and changedReference are the own clock, paused time and reference as of changedAt.
 	changedAt, changedEpoch, changedPausedTime time.Duration
 	changedReference                           epochRange
@@ -296,7 +296,7 @@ func (e *Estimator) getReference(now clock.Now) (reference epochRange, hasQuorum
 func (e *Estimator) MakeSample(now clock.Now) Sample {
 	epoch := getEpoch(now)
 	e.firstEpoch = cmp.Or(e.firstEpoch, epoch)
-	sample := Sample{UnixMillis: now.Wall.UnixMilli(), StepMillis: (epoch - e.firstEpoch).Milliseconds(), PausedMillis: e.pausedTime.Milliseconds()}
+	sample := Sample{UnixMillis: now.Wall.UnixMilli(), StepMillis: (epoch - e.firstEpoch).Milliseconds(), PausedMillis: e.GetPossiblePausedTime().Milliseconds()}
 	if reference, hasQuorum := e.getReference(now); hasQuorum {
 		sample.MinOffsetMillis, sample.MaxOffsetMillis = (epoch-reference.high).Milliseconds()-1, (epoch-reference.low).Milliseconds()+1
 	}

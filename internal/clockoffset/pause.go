@@ -1,6 +1,7 @@
 package clockoffset
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Dura
 	if last != nil && last.hasMaxMonoLead {
 		next.comparedSince = last.comparedSince
 		limit = last.maxMonoLead + (next.sampledAt-last.sampledAt)/driftDivisor
+	} else if last != nil {
+		e.suspectedTime += max(next.own.low-last.own.high-(next.sampledAt-last.sampledAt)/driftDivisor, 0)
 	}
 	if gain := minLead - limit - e.pausedTime; gain > 0 {
 		e.addPause(gain)
@@ -45,13 +48,12 @@ func (e *Estimator) takeReportedPause(last, next *peerClock, pausedTime time.Dur
 	}
 }
 
-// GetReportedPausedTime returns the sum of the increases of the peers' GetPausedTime. The station may have shared those pauses.
+// GetReportedPausedTime returns the sum of the increases of the peers' GetPossiblePausedTime. The station may have shared those pauses.
 func (e *Estimator) GetReportedPausedTime() time.Duration { return e.reportedPausedTime }
 
 // ResetPeer says that peer may have restarted, which gives its monotonic clock a new origin.
 func (e *Estimator) ResetPeer(peer fleet.StationID) {
-	delete(e.expired, peer)
-	if c := e.findPeer(peer); c != nil {
+	if c := cmp.Or(e.findPeer(peer), e.expired[peer]); c != nil {
 		c.hasMaxMonoLead = false
 	}
 }
@@ -59,6 +61,10 @@ func (e *Estimator) ResetPeer(peer fleet.StationID) {
 // GetPausedTime returns the sum of the times that any peer's monotonic clock has gained on the own one.
 // One peer with a fast clock can raise it, so act only on GetLag.
 func (e *Estimator) GetPausedTime() time.Duration { return e.pausedTime }
+
+// GetPossiblePausedTime adds to GetPausedTime what peers' wall clocks have gained across their restarts. That is either a
+// pause of this station or a step of theirs.
+func (e *Estimator) GetPossiblePausedTime() time.Duration { return e.pausedTime + e.suspectedTime }
 
 // GetLag returns how far now.Wall has provably fallen behind through pauses since GetPausedTime returned
 // pausedBefore. A step of any wall clock does not raise it.

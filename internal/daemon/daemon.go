@@ -112,7 +112,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	}
 	d.driver.engine, err = engine.New(d.options.Clock(), engine.Config{
 		Settings: d.config.getSettings(), Self: d.self, Key: member.key, Fleet: member.fleet,
-		Random: rand.Reader, ThresholdRandom: rand.Reader, Recovered: recovered, Version: getVersion(),
+		Random: rand.Reader, ThresholdRandom: rand.Reader, Recovered: recovered, ClockID: readClockID(d.logger), Version: getVersion(),
 	})
 	if err != nil {
 		return err

@@ -118,7 +118,7 @@ func TestRandomTowerRestartWithWrongClocksExecutesOnTimeOrNever(t *testing.T) {
 		for _, station := range trial.tower {
 			f.stepClock(station, offset)
 		}
-		f.restartStations(time.Second, trial.tower...)
+		f.rebootMachines(time.Second, trial.tower...)
 		f.advanceToDeadline(trial.id, 40*time.Second)
 		f.requireInsideWindow(trial)
 		// A member with samples of both towers may have its clock confirmed only after the window.
@@ -178,7 +178,7 @@ func TestRandomTowerRestartDuringOutageNeverExecutesEarly(t *testing.T) {
 		for _, station := range trial.tower {
 			f.stepClock(station, offset)
 		}
-		f.restartStations(time.Second, trial.tower...)
+		f.rebootMachines(time.Second, trial.tower...)
 		f.advance(drawDuration(random, time.Second, 5*time.Second))
 		f.hooks.OnSend = nil
 		f.advanceToDeadline(trial.id, 40*time.Second)
@@ -194,7 +194,7 @@ func TestRandomTowerRestartIntoItsApparentWindowNeverExecutesEarly(t *testing.T)
 		for _, station := range trial.tower {
 			f.stepClock(station, 3*time.Second)
 		}
-		f.restartStations(time.Second, trial.tower...)
+		f.rebootMachines(time.Second, trial.tower...)
 		f.advanceToDeadline(trial.id, 40*time.Second)
 		f.requireInsideWindow(trial)
 	})
@@ -208,7 +208,7 @@ func TestRandomTowerThatRestartsAfterAnUnconfirmedExecutionRaisesAlarm(t *testin
 			for _, station := range trial.tower {
 				f.stepClock(station, offset)
 			}
-			f.restartStations(time.Second, trial.tower...)
+			f.rebootMachines(time.Second, trial.tower...)
 		}
 		f.advanceToDeadline(trial.id, -15*time.Second)
 		f.cutTower(trial.tower)

@@ -46,7 +46,7 @@ func (e *Engine) ReportResult(now clock.Now, id decision.ID, result decision.Res
 }
 
 func (m *membership) reportResult(now clock.Now, result decision.Result) error {
-	if now.Mono < m.getExecuteAt() && m.isUndated {
+	if now.Mono < m.getExecuteAt() && m.isUnconfirmed {
 		return decision.NewRetryError(decision.CodeUnavailable, "no peer has confirmed the station's clock since its restart")
 	}
 	if now.Mono < m.getExecuteAt() {
@@ -67,6 +67,7 @@ func (m *membership) reportResult(now clock.Now, result decision.Result) error {
 		if m.record.Execution == decision.ExecutionScheduled || m.record.Execution == decision.ExecutionDue {
 			// The controller had its execute from the previous process.
 			m.record.Execution = decision.ExecutionExecuted
+			m.watchUnrecordedExecution(now)
 		}
 		m.advance(now)
 	}
@@ -93,6 +94,7 @@ func (m *membership) mergeResults(switched, failed protocol.MemberSet) {
 	record := &m.record
 	others := protocol.AllMembers(len(record.Spec.Members)) &^ protocol.OnlyMember(m.selfIndex)
 	unreported := record.GetUnreported() & others
+	m.noteResults((switched | failed) & unreported)
 	record.Failed |= failed & unreported
 	record.Switched |= switched &^ failed & unreported
 	// Other partial sets wait for the next write, since a restart can ask for them again.
@@ -131,7 +133,6 @@ func (m *membership) isGatheringResults(now clock.Now) bool {
 // askForResults keeps a failed route from causing a false alarm, and returns when to call it again.
 func (m *membership) askForResults(now clock.Now) time.Duration {
 	if m.askResultsAt = max(m.askResultsAt, m.getExecuteAt()+routeResultTime); now.Mono >= m.askResultsAt {
-		m.checkAgeIfIsolated(now)
 		m.askResultsAt = now.Mono + askResultsInterval
 		m.engine.reconciler.AskLiveResults(m.engine.correctClock(now), m.record.Spec.ID)
 	}

@@ -49,7 +49,7 @@ func (e *Engine) Drain(now clock.Now) {
 func (e *Engine) IsDrained() bool {
 	// A faulty disk must not keep an idle station from stopping. Its exit then counts as a crash.
 	isMarkDue := e.writer.drainMark != decision.DrainUnchanged && !e.writer.isFaulty(e.now)
-	if !e.drain.isActive || e.drain.isLingering || isMarkDue || len(e.executed) > 0 {
+	if !e.drain.isActive || e.drain.isLingering || isMarkDue || len(e.executed) > 0 || e.isVerifyingExecution() {
 		return false
 	}
 	for id, m := range e.live {

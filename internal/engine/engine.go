@@ -8,6 +8,8 @@
 package engine
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -53,6 +55,12 @@ type Engine struct {
 	// usedSampleCount clock samples have been applied to the timers.
 	usedSampleCount uint64
 	quorumTimer     clock.Timer
+	clockID         decision.ClockID
+	wallSteps       wallStepDetector
+	pastCreations   pastCreations
+	witnesses       witnessCache
+	// verdictWriteTimeoutAt is how long a drain waits for the write that ends the last check of an execution's time.
+	verdictWriteTimeoutAt time.Duration
 
 	live      map[decision.ID]*membership
 	liveByTag tagIndex
@@ -118,6 +126,8 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		retired:   make(map[decision.ID]*membership),
 		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
+		clockID:            cmp.Or(config.ClockID, decision.ClockID(binary.LittleEndian.Uint64(seed[:])|1)),
+		wallSteps:          wallStepDetector{steadySince: now.Mono, reference: now},
 	}
 	e.network = network.New(now, network.Config{
 		Self: self, Fleet: config.Fleet, Sessions: sessions, Clocks: &e.clocks, Random: jitter, MaxClockError: config.MaxClockError, ToMono: e.toMono,
@@ -125,7 +135,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	e.reconciler = reconcile.New(now, reconcile.Config{
 		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
 		MaxClockError: config.MaxClockError, Retention: config.Retention, ConfirmTimeout: config.ConfirmTimeout, Random: jitter,
-		Neighbors: e.network.ListNeighbors(neighborCount), IsStartProvisional: e.isStartProvisional,
+		Neighbors: e.network.ListNeighbors(neighborCount), IsStartProvisional: e.isStartProvisional, ClockID: e.clockID,
 	}, (*host)(e))
 	e.retries = retry.NewChecker(now, self.ID, retryHost{e})
 	if config.Recovered.WasDrained {
@@ -168,6 +178,7 @@ func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 // Advance runs timers and returns the pending work.
 func (e *Engine) Advance(now clock.Now) Output {
 	e.now = now
+	e.wallSteps.observeClock(now)
 	e.checkStartTime(now)
 	e.probeClocks(now)
 	e.advanceCentreFeed(now)

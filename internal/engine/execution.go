@@ -96,6 +96,7 @@ func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome) {
 		m.emitEvent(now, decision.EventMissed)
 	case decision.ExecutionUnknown:
 		m.isRecordDirty = true
+		m.watchUnrecordedExecution(now)
 	}
 	if record.Confirmation != decision.ConfirmationNone && now.Mono >= m.getExecuteAt() {
 		m.advanceConfirmation(now)
@@ -105,14 +106,17 @@ func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome) {
 // chooseExecution returns the state of a GO that no controller has been handed by this process.
 func (m *membership) chooseExecution(now clock.Now) decision.Execution {
 	e := m.engine
-	// An undated member cannot know that the window is its group's, and waits for a peer until the latest possible end.
-	isUnsafe := m.isUndated || m.isRestored && e.reconciler.IsSuspect(&m.record)
+	startedAt := e.startedAt
+	if m.isRebooted {
+		startedAt = e.joinAfterMono // The timers of the earlier boot may have been ahead of these.
+	}
+	isUnsafe := m.isUnconfirmed || m.isRestored && e.reconciler.IsSuspect(&m.record)
 	switch {
-	case now.Mono < m.getExecuteAt() || now.Mono <= m.getExecuteNotAfter() && (m.isUndated || m.mayHaveMoreLag(now) || m.isAwaitingAge(now)):
+	case now.Mono < m.getExecuteAt() || m.isAwaitingOutsideTime(now) || now.Mono <= m.getExecuteNotAfter() && (m.mayHaveMoreLag(now) || m.isAwaitingAge(now)):
 		return decision.ExecutionScheduled
 	case now.Mono <= m.getExecuteNotAfter() && !m.record.WasUnsaved && !isUnsafe:
 		return decision.ExecutionDue
-	case m.isRestored && (isUnsafe || e.joinAfterMono > m.getExecuteAt()-m.margin):
+	case m.isRestored && (isUnsafe || startedAt > m.getExecuteAt()-m.margin):
 		// Executing needs no write, so the previous process may have done it.
 		return decision.ExecutionUnknown
 	case m.handoverCount > 0:

@@ -72,6 +72,9 @@ func (h *host) SendRequests(peer fleet.StationID, message []byte, answerBytes in
 func (h *host) Emit(event decision.Event) { h.events = append(h.events, event) }
 
 func (h *host) DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration {
+	if createdAt, found := (*Engine)(h).findPastCreationTime(now, spec.ID); found {
+		return createdAt
+	}
 	return (*Engine)(h).dateEarlierDecision(now, spec).createdAt
 }
 

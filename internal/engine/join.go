@@ -77,6 +77,7 @@ func (e *Engine) restore(now clock.Now, record decision.Record) {
 	member := protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 	isComplete := record.Threshold > 0 && member.CheckInvariants() == nil
 	if !isComplete || e.reconciler.IsSuspect(&record) || record.Outcome != protocol.OutcomeNone && !isExecutionOpen {
+		e.restorePastTimers(now, &record)
 		e.reconciler.Track(now, record)
 		return
 	}

@@ -28,6 +28,7 @@ type membership struct {
 	// pauseTimer outlasts the membership if no peer answers.
 	pauseTimer clock.Timer
 	ageCheck   ageCheck
+	drift      driftCorrection
 	// closedAt is when this process fixed the outcome.
 	closedAt time.Duration
 	timer    clock.Timer
@@ -73,16 +74,14 @@ type membership struct {
 	hasProposed, hasDecided bool
 	// handoverCount is the number of writes of execute that have begun and not failed.
 	handoverCount int
-	// executedAt is the time of the last of them, if hasHandedOver. wasEarly means that a member has shown it to precede the window.
-	executedAt              time.Duration
-	hasHandedOver, wasEarly bool
+	// executedAt is the time of the last of them, if hasHandedOver. remoteResultAt is when a remote member's result first followed it.
+	executedAt, remoteResultAt time.Duration
+	// isIsolated means that no peer had answered since executedAt, at the last check.
+	hasHandedOver, isIsolated bool
 }
 
 func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored bool) *membership {
-	m := &membership{engine: e, record: record, timing: e.dateDecision(now, &record.Spec), isRestored: isRestored}
-	if isRestored {
-		m.timing = e.dateEarlierDecision(now, &record.Spec)
-	}
+	m := &membership{engine: e, record: record, isRestored: isRestored}
 	m.selfIndex, _ = record.Spec.FindMember(e.self.ID)
 	m.timer.Fire, m.savedCancelledAt = m.advance, record.CancelledAt
 	e.live[record.Spec.ID] = m
@@ -95,6 +94,7 @@ func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored
 		m.member = protocol.NewMember(record.Threshold, record.GetSchedule())
 		m.markRecordDirty()
 	}
+	m.startTimers(now)
 	m.openRoute(now)
 	m.advance(now)
 	return m
@@ -202,9 +202,9 @@ func (m *membership) setTimerOrRetire(now clock.Now) {
 		wakeAt = min(m.getCloseAt(), m.getNextClaimAttempt(now))
 	case now.Mono < m.getExecuteAt():
 		wakeAt = m.getExecuteAt()
-	case m.record.Execution == decision.ExecutionScheduled && (m.hasLag || m.isAwaitingAge(now)):
+	case m.record.Execution == decision.ExecutionScheduled:
 		wakeAt = now.Mono + claimRetryInterval
-	case m.record.Execution == decision.ExecutionScheduled, m.record.Execution == decision.ExecutionDue:
+	case m.record.Execution == decision.ExecutionDue:
 		wakeAt = m.getExecuteNotAfter() + 1
 	case m.isGatheringResults(now):
 		wakeAt = min(m.getOverdueAt(), m.askForResults(now))
@@ -301,6 +301,9 @@ func (m *membership) buildRecord() decision.Record {
 	}
 	m.applyResult(&record, m.unsavedResult)
 	record.Finished = record.Outcome != protocol.OutcomeNone && reconcile.IsResolved(&record)
+	if record.Finished {
+		record.Timers = decision.SavedTimers{}
+	}
 	return record
 }
 

@@ -149,7 +149,7 @@ func TestMachinePausedInsideWindowRaisesAlarmAfterLateHandover(t *testing.T) {
 }
 
 // Two members restart with the same clock error and at first reach only each other.
-func TestExecutionOnWronglyConfirmedClockRaisesAlarm(t *testing.T) {
+func TestMembersThatRebootedTogetherCannotConfirmEachOther(t *testing.T) {
 	for _, offset := range []time.Duration{-45 * time.Second, -6 * time.Second, 0, 3 * time.Second} {
 		t.Run(offset.String(), func(t *testing.T) {
 			f := startFleet(t, 7, fixThreshold(1))
@@ -165,15 +165,17 @@ func TestExecutionOnWronglyConfirmedClockRaisesAlarm(t *testing.T) {
 			for _, station := range restarted {
 				f.stepClock(station, offset)
 			}
-			f.restartStations(time.Second, restarted...)
+			f.rebootMachines(time.Second, restarted...)
 			f.advanceToDeadline(id, 8*time.Second-offset)
 			f.hooks.OnSend = nil
 			f.advance(3 * time.Minute)
 			for _, station := range restarted {
-				require.Equal(t, "execute events", f.countEvents(station, id, decision.EventExecute), 1)
-				require.Equal(t, "a missed alarm is open", f.getStatus(station).OpenAlarms.Missed == 1, offset != 0)
+				require.Equal(t, "execute events", f.countEvents(station, id, decision.EventExecute), 0)
 			}
-			require.Equal(t, "the third member has the alarm", f.countEvents(members[0], id, decision.EventMissed) > 0, offset != 0)
+			for _, station := range members {
+				alarms := f.getStatus(station).OpenAlarms
+				require.Equal(t, "open unconfirmed and failed alarms", alarms.Unconfirmed+alarms.Failed, 1)
+			}
 		})
 	}
 }

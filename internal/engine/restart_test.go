@@ -47,7 +47,7 @@ func TestRestartWithFastClockRevealsNothingBeforeCutoff(t *testing.T) {
 				t.Run(fmt.Sprintf("uplink=%s,threshold=%d,offset=%v", name, threshold, offset), func(t *testing.T) {
 					f, id, members := runToRestartLevel(t, threshold)
 					restarted := members[1]
-					f.Kill(restarted, 100*time.Millisecond, scenario.DiskKeep)
+					f.RebootMachine(restarted, 100*time.Millisecond)
 					f.stepClock(restarted, offset)
 					f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
 						if datagram.From == restarted {
@@ -73,7 +73,7 @@ func TestRestartWithFastClockRevealsNothingBeforeCutoff(t *testing.T) {
 func TestRestartWithoutPeersWaitsFullDuration(t *testing.T) {
 	f, id, members := runToRestartLevel(t, restartLevel+1)
 	restarted := members[1]
-	f.Kill(restarted, time.Minute, scenario.DiskKeep)
+	f.RebootMachine(restarted, time.Minute)
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: time.Hour}, restarted)
 	f.advance(time.Minute + restartDeadline - time.Millisecond)
 	require.Equal(t, "status before the full duration", f.getView(restarted, id).Status, decision.StatusPending)
@@ -84,7 +84,7 @@ func TestRestartWithoutPeersWaitsFullDuration(t *testing.T) {
 func TestRestartWithFastClockExecutesOnceLinkReturns(t *testing.T) {
 	f, id, members := runToRestartLevel(t, restartLevel-1)
 	f.hooks.OnSend = nil
-	f.Kill(members[1], 100*time.Millisecond, scenario.DiskKeep)
+	f.RebootMachine(members[1], 100*time.Millisecond)
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: 4 * time.Second}, members[1])
 	f.stepClock(members[1], time.Hour)
 	f.advanceToDeadline(id, 5*time.Second)
@@ -99,7 +99,7 @@ func TestRestartWithoutRelayTakesTimeFromNeighbors(t *testing.T) {
 	id := f.open(members[0], f.buildRequest(members...))
 	f.advanceToDeadline(id, -time.Second)
 	f.Kill(relays[0], time.Hour, scenario.DiskKeep)
-	f.Kill(members[1], 100*time.Millisecond, scenario.DiskKeep)
+	f.RebootMachine(members[1], 100*time.Millisecond)
 	f.advanceToDeadline(id, 5*time.Second)
 	f.requireExecuted(id, members...)
 }
@@ -126,7 +126,7 @@ func TestRestartWithSlowClockDoesNotDelayUnconfirmed(t *testing.T) {
 	f.advanceToCommit(id, 0)
 	f.hangController(others[2])
 	f.advanceToDeadline(id, 7*time.Second)
-	f.Kill(others[1], 100*time.Millisecond, scenario.DiskKeep)
+	f.RebootMachine(others[1], 100*time.Millisecond)
 	f.stepClock(others[1], -5*time.Second)
 	f.advanceToDeadline(id, overdueTime+maxClockError)
 	require.Equal(t, "unconfirmed events", f.countEvents(others[1], id, decision.EventUnconfirmed), 1)

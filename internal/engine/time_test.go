@@ -164,7 +164,7 @@ func TestOneWrongClockLeavesOthersReady(t *testing.T) {
 			f := startFleet(t, stationCount, nil)
 			f.advance(time.Minute)
 			f.stepClock(skewed, time.Hour)
-			f.restartStations(time.Second, skewed)
+			f.rebootMachines(time.Second, skewed)
 			correct := (skewed + 1) % stationCount
 			f.open(correct, f.buildRequest(correct, skewed))
 			for range 200 {
@@ -231,7 +231,7 @@ func TestRestartWithWrongClockExecutesTogether(t *testing.T) {
 		id := f.open(members[0], f.buildRequest(members...))
 		f.advanceToDeadline(id, -2*time.Second)
 		f.stepClock(members[1], offset)
-		f.Kill(members[1], 100*time.Millisecond, scenario.DiskKeep)
+		f.RebootMachine(members[1], 100*time.Millisecond)
 		f.advanceToDeadline(id, 5*time.Second)
 		f.requireExecuted(id, members...)
 		f.requireTogetherOrNoGo(id, members...)
@@ -247,7 +247,7 @@ func TestRestartWithUnsampledClockNeverExecutesEarly(t *testing.T) {
 	f.advanceToDeadline(id, -2500*time.Millisecond)
 	f.stepClock(members[1], 2*time.Second)
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: 1200 * time.Millisecond}, members[1])
-	f.Kill(members[1], 100*time.Millisecond, scenario.DiskKeep)
+	f.RebootMachine(members[1], 100*time.Millisecond)
 	f.advanceToDeadline(id, 5*time.Second)
 	f.requireExecuted(id, members...)
 	f.requireTogetherOrNoGo(id, members...)

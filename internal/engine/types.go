@@ -44,6 +44,8 @@ type Config struct {
 	// Archive, unless nil, is in memory and is read at once. A real disk is read through Output.Read.
 	Archive   decision.Archive
 	Recovered decision.Recovered
+	// ClockID identifies the monotonic clock. With zero, each start counts as a reboot.
+	ClockID decision.ClockID
 	// Version is reported to control centres.
 	Version string
 }

@@ -19,6 +19,7 @@ const (
 	alarmFailed
 	alarmMissed
 	alarmSplit
+	alarmTimeUnverified
 )
 
 func getAlarms(record *decision.Record, self fleet.StationID) alarmSet {
@@ -30,6 +31,7 @@ func getAlarms(record *decision.Record, self fleet.StationID) alarmSet {
 	return encodeFlag(record.Confirmation == decision.ConfirmationUnconfirmed, alarmUnconfirmed) |
 		encodeFlag(record.Confirmation == decision.ConfirmationFailed, alarmFailed) |
 		encodeFlag(record.GetMissed(self) != 0 || record.WasLate, alarmMissed) |
+		encodeFlag(record.TimeUnverifiedBy != 0, alarmTimeUnverified) |
 		encodeFlag(record.Group == protocol.GroupSplit, alarmSplit)
 }
 
@@ -90,6 +92,7 @@ func (r *Reconciler) CountAlarms(now clock.Now) (counts decision.AlarmCounts) {
 		counts.Unconfirmed += encodeFlag(open&alarmUnconfirmed != 0, 1)
 		counts.Failed += encodeFlag(open&alarmFailed != 0, 1)
 		counts.Missed += encodeFlag(open&alarmMissed != 0, 1)
+		counts.TimeUnverified += encodeFlag(open&alarmTimeUnverified != 0, 1)
 		counts.Split += encodeFlag(open&alarmSplit != 0, 1)
 		counts.Uncertain += encodeFlag(e.latest.Group == protocol.GroupUncertain && e.latest.Resolution == nil && !e.latest.Finished && now.Mono >= e.overdueAt+unknownTimeout, 1)
 		counts.Unsaved += encodeFlag(r.isUnsaved(now, e), 1)
@@ -161,13 +164,13 @@ func (e *entry) markLate(now clock.Now) {
 	e.reopenRecord(now)
 }
 
-// SetTimeUnverified sets Record.IsTimeUnverified. It returns false if it must be repeated.
-func (r *Reconciler) SetTimeUnverified(now clock.Now, id decision.ID, isUnverified bool) bool {
+// SetTimeUnverified sets Record.IsTimeUnverified, and the timers with which to verify it, if any. It returns false if it must be repeated.
+func (r *Reconciler) SetTimeUnverified(now clock.Now, id decision.ID, isUnverified bool, timers decision.SavedTimers) bool {
 	e, err := r.findEntry(now, id)
 	if e == nil {
 		return err == nil
 	}
-	e.latest.IsTimeUnverified, e.isDirty = isUnverified, true
+	e.latest.IsTimeUnverified, e.latest.Timers, e.isDirty = isUnverified, timers, true
 	return r.retainEntry(now, e)
 }
 

@@ -205,10 +205,13 @@ func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
 		r.settleExecution(now, e)
 	}
 	r.raiseAlarms(now, e)
-	isIdle := r.getAwaitedMembers(now, e) == 0 && record.Confirmation != decision.ConfirmationPending && !record.IsTimeUnverified &&
+	isIdle := r.getAwaitedMembers(now, e) == 0 && record.Confirmation != decision.ConfirmationPending && !r.isVerifyingTime(record) &&
 		(record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()))
 	record.Finished = isIdle && r.getOpenAlarms(now, e) == 0
 	r.setDormant(now, e, isIdle && !record.Finished)
+	if record.Finished {
+		record.Timers = decision.SavedTimers{}
+	}
 	if record.Finished && record.Outcome == protocol.OutcomeNone {
 		record.Reason = decision.ReasonDiskLost
 	}
@@ -249,9 +252,7 @@ func (r *Reconciler) settleExecution(now clock.Now, e *entry) {
 	record := &e.latest
 	restoreExecution(record, e.self)
 	record.CountOwnResult(r.config.Self)
-	if record.IsTimeUnverified && r.unverifiable[e.getID()] {
-		e.markLate(now)
-	}
+	r.raiseTimeUnverified(now, e)
 	if record.Execution == decision.ExecutionNone {
 		// Executing needs no write, so an earlier process may have done it without a trace.
 		record.Execution = decision.ExecutionUnknown

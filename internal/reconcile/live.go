@@ -48,7 +48,7 @@ func (r *Reconciler) buildLiveRequest(now clock.Now, member fleet.StationID, id 
 func (r *Reconciler) passToEngine(id decision.ID, state *memberState) {
 	t := &state.tally
 	r.host.LearnLiveResults(id, t.switched, t.failed)
-	if t.missed|t.savedNoGo|t.conflicting != 0 || state.report.Group == protocol.GroupSplit {
+	if t.missed|t.timeUnverified|t.savedNoGo|t.conflicting != 0 || state.report.Group == protocol.GroupSplit {
 		r.host.RequestHandOver(id)
 	}
 }

@@ -20,6 +20,7 @@ func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
 		early, latest := *record, &e.latest
 		early.Group, early.Confirmation, early.SavedNoGo, early.Missed = latest.Group, latest.Confirmation, latest.SavedNoGo, latest.Missed
 		early.Switched, early.Failed = early.Switched|latest.Switched&e.others, early.Failed|latest.Failed&e.others
+		early.TimeUnverifiedBy = latest.TimeUnverifiedBy
 		record = &early
 	}
 	if e.shown = record; record == before {
@@ -43,6 +44,9 @@ func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
 	}
 	for _, member := range record.Spec.ListMembers(record.GetMissed(self) &^ before.GetMissed(self)) {
 		emitEvent(decision.EventMissed, member)
+	}
+	for _, member := range record.Spec.ListMembers(record.TimeUnverifiedBy &^ before.TimeUnverifiedBy) {
+		emitEvent(decision.EventTimeUnverified, member)
 	}
 	if before.Confirmation != record.Confirmation && record.Confirmation != decision.ConfirmationPending {
 		emitEvent(decision.EventType(record.Confirmation), 0)

@@ -66,6 +66,8 @@ type Config struct {
 	ConfirmTimeout time.Duration
 	// IsStartProvisional means that JoinAfter comes from an unchecked clock, and ConfirmStart will follow.
 	IsStartProvisional bool
+	// ClockID is that of the timers with which the engine can verify the time of an execution.
+	ClockID decision.ClockID
 	// Neighbors lists the stations most likely to share decisions with Self, nearest first.
 	Neighbors []fleet.StationID
 	Random    *rand.Rand
@@ -89,8 +91,6 @@ type Reconciler struct {
 	peerLosses map[fleet.StationID]time.Time
 
 	entries map[decision.ID]*entry
-	// unverifiable has the decisions that an earlier process left with Record.IsTimeUnverified.
-	unverifiable map[decision.ID]bool
 	// dormant holds the entries that only keep an alarm open, oldest first.
 	dormant  list.List
 	overflow overflowScan
@@ -115,12 +115,7 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 	r := &Reconciler{
 		config: config, host: host, startedAt: now.Mono, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
 		entries: map[decision.ID]*entry{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.Tag]*inquiry{},
-		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{}, unverifiable: map[decision.ID]bool{},
-	}
-	for index := range config.Recovered.Unfinished {
-		if record := &config.Recovered.Unfinished[index]; record.IsTimeUnverified {
-			r.unverifiable[record.Spec.ID] = true
-		}
+		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{},
 	}
 	r.config.Recovered.Unfinished = nil
 	r.catchUp.timer.Fire, r.overflow.timer.Fire = r.advanceCatchUp, r.scanOverflow

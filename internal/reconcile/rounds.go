@@ -63,8 +63,9 @@ func (e *entry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
 	switch {
 	case e.isRetired || now.Mono >= e.askUntil:
 		return 0
-	case record.Group == protocol.GroupSplit && record.Outcome == protocol.OutcomeAbstained, record.Execution == decision.ExecutionMissed:
-		// An informed member may have only this station's result, which shows neither of these.
+	case record.Group == protocol.GroupSplit && record.Outcome == protocol.OutcomeAbstained, record.Execution == decision.ExecutionMissed,
+		record.TimeUnverifiedBy&e.self != 0:
+		// An informed member may have only this station's result, which shows none of these.
 		return e.others &^ e.acknowledged
 	case e.owesResult && record.Outcome == protocol.OutcomeGo:
 		return e.others &^ (e.acknowledged | e.progress.informed)
@@ -85,8 +86,12 @@ func (e *entry) isAcknowledgedBy(state *memberState) bool {
 	switch {
 	case e.latest.Outcome == protocol.OutcomeAbstained:
 		return state.report.Group == protocol.GroupSplit
+	case e.latest.TimeUnverifiedBy&^t.timeUnverified&e.self != 0:
+		return false
 	case e.latest.Execution == decision.ExecutionMissed:
 		return t.missed&e.self != 0 && (hasResult || e.latest.Result == decision.ResultNone)
+	case e.latest.Result == decision.ResultNone:
+		return t.timeUnverified&e.self != 0
 	default:
 		return hasResult
 	}

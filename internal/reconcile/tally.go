@@ -10,7 +10,7 @@ import (
 // can pass them on, and no member has to hear from each of the others.
 type tally struct {
 	// These sets are those of decision.Record.
-	savedGo, savedNoGo, missed, switched, failed, conflicting protocol.MemberSet
+	savedGo, savedNoGo, missed, switched, failed, conflicting, timeUnverified protocol.MemberSet
 	progress
 }
 
@@ -30,7 +30,7 @@ func (p *progress) mergeProgress(other progress) {
 
 // listSets returns the sets in the order of the wire format.
 func (t *tally) listSets() []*protocol.MemberSet {
-	return []*protocol.MemberSet{&t.savedGo, &t.savedNoGo, &t.missed, &t.switched, &t.failed, &t.unknown, &t.silent, &t.informed, &t.conflicting}
+	return []*protocol.MemberSet{&t.savedGo, &t.savedNoGo, &t.missed, &t.switched, &t.failed, &t.unknown, &t.silent, &t.informed, &t.timeUnverified, &t.conflicting}
 }
 
 func getMember(spec *decision.Spec, station fleet.StationID) protocol.MemberSet {
@@ -44,6 +44,7 @@ func getMember(spec *decision.Spec, station fleet.StationID) protocol.MemberSet 
 func buildTally(record *decision.Record, self fleet.StationID) tally {
 	t := tally{savedGo: record.SavedGo, savedNoGo: record.SavedNoGo, missed: record.GetMissed(self), switched: record.Switched, failed: record.Failed}
 	t.conflicting = record.Conflicting | encodeFlag(record.HasConflictingResult, getMember(&record.Spec, self))
+	t.timeUnverified = record.TimeUnverifiedBy
 	t.savedGo |= t.missed | t.switched | t.failed
 	addOutcome := func(station fleet.StationID, outcome protocol.Outcome) {
 		if outcome == protocol.OutcomeGo {
@@ -78,6 +79,7 @@ func mergeTally(record *decision.Record, t *tally) (changed bool) {
 		addMembers(&record.SavedNoGo, t.savedNoGo)
 	}
 	addMembers(&record.Missed, t.missed)
+	addMembers(&record.TimeUnverifiedBy, t.timeUnverified)
 	addMembers(&record.Switched, t.switched)
 	addMembers(&record.Failed, t.failed)
 	addMembers(&record.Conflicting, t.conflicting)

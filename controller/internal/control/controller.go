@@ -117,7 +117,7 @@ func (c *controller) handleEvent(ctx context.Context, event client.Event, stream
 			c.castVote(ctx, decision, logger)
 			return nil
 		})
-	case client.EventFailed, client.EventUnconfirmed, client.EventMissed, client.EventSplit, client.EventUnsaved:
+	case client.EventFailed, client.EventUnconfirmed, client.EventMissed, client.EventTimeUnverified, client.EventSplit, client.EventUnsaved:
 		logger.Error("ALARM", "type", event.Type, "missed_by", decision.MissedBy, "failed_by", decision.FailedBy, "unreported", decision.Unreported)
 	default:
 		logger.Info(string(event.Type), "outcome", decision.Outcome, "reason", decision.Reason, "note", decision.Note, "group", decision.Group)

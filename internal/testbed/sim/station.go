@@ -56,8 +56,11 @@ type station struct {
 	wakeAt time.Duration
 	now    time.Duration
 	// engine is nil while the station is down.
-	engine    Engine
+	engine Engine
+	// startedAt is the origin of the monotonic clock. The next start moves it unless isBooted.
 	startedAt time.Duration
+	clockID   decision.ClockID
+	isBooted  bool
 	sim       *Simulation
 	shard     *shard
 	index     int
@@ -202,7 +205,10 @@ func (st *station) start() {
 	if s.config.NewThresholdRandom != nil {
 		config.ThresholdRandom = s.config.NewThresholdRandom(st.index)
 	}
-	st.startedAt = st.now
+	if !st.isBooted {
+		st.startedAt, st.clockID, st.isBooted = st.now, st.clockID+1, true
+	}
+	config.ClockID = st.clockID
 	if s.config.NewEngine != nil {
 		config.Archive = st.disk
 		st.engine, err = s.config.NewEngine(st.index, st.readClock(), config)
@@ -312,7 +318,7 @@ func (st *station) applyOutput(output *engine.Output) error {
 	}
 	mono := st.now - st.startedAt
 	switch {
-	case output.WakeAt >= clock.Never-st.startedAt:
+	case output.WakeAt >= clock.Never-max(st.startedAt, 0):
 		st.wakeAt, st.immediateWakeCount = clock.Never, 0
 	case output.WakeAt > mono:
 		st.wakeAt, st.immediateWakeCount = st.startedAt+output.WakeAt, 0

@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+// ageMessageKind is the first byte of an ageMessage. It lies between the kinds of reconcile and feed.
+const ageMessageKind = 0x0f
+
+// ageMessage is a request for a decision's age, or the answer that echoes it.
+type ageMessage struct {
+	// isDirect means that the message bypasses the relays, and isUrgent that it bypasses the budgets for control messages.
+	isAnswer, isDirect, isUrgent bool
+	// isByTimers means that age is by the timers that a member set at the proposal. Otherwise it is by the sender's wall
+	// clock, and isSteady means that peers confirm that clock, and that it has run without a step since before the decision.
+	isByTimers, isSteady bool
+	id                   decision.ID
+	// sentAt is the requester's monotonic time.
+	sentAt, age time.Duration
+	// clockTag is a part of the requester's decision.ClockID. It keeps sentAt of an earlier boot from being read by this one.
+	clockTag uint16
+}
+
+func (a *ageMessage) code(c *codec.Coder) {
+	c.Flags(&a.isAnswer, &a.isDirect, &a.isUrgent, &a.isByTimers, &a.isSteady)
+	c.Fixed(a.id[:])
+	codec.Signed(c, &a.sentAt)
+	codec.Unsigned(c, &a.clockTag, math.MaxUint16)
+	if a.isAnswer {
+		c.Milliseconds(&a.age, math.MaxInt64/4)
+	}
+}
+
+func (e *Engine) sendAgeMessage(now clock.Now, peer fleet.StationID, message ageMessage) {
+	c := &codec.Coder{Output: []byte{ageMessageKind}}
+	message.code(c)
+	if message.isDirect {
+		e.network.SendDirectControl(now, peer, c.Output)
+	} else {
+		e.network.SendControl(now, peer, c.Output, message.isUrgent)
+	}
+}
+
+func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encoded []byte) {
+	var message ageMessage
+	c := codec.NewDecoder(encoded[1:])
+	if message.code(c); c.Finish() != nil {
+		return
+	}
+	m := cmp.Or(e.live[message.id], e.retired[message.id])
+	if message.isAnswer {
+		if m != nil && message.clockTag == uint16(e.clockID) && message.sentAt <= now.Mono {
+			m.takeAge(now, sender, &message)
+		}
+		return
+	}
+	createdAt, isByTimers := e.findPastCreationTime(now, message.id)
+	if m != nil {
+		createdAt, isByTimers = m.createdAt, !m.isRebooted
+	}
+	if !isByTimers {
+		createdAt = now.ToMono(message.id.CreatedAt())
+		message.isSteady = m == nil && e.hasKeptTimeSince(now, createdAt, sender)
+	}
+	message.isAnswer, message.isByTimers, message.age = true, isByTimers, max(now.Mono-createdAt, 0).Truncate(time.Millisecond)
+	e.sendAgeMessage(now, sender, message)
+}
