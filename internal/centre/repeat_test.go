@@ -200,6 +200,18 @@ func TestEveryNodeFindsTheRetryThatSwitched(t *testing.T) {
 	})
 }
 
+func TestLeftOutMemberHasNoProofWhileTheGroupOfTheRetryIsSilent(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		leftOut := f.stations[2]
+		first := f.runVetoedDecision(leftOut, buildOrder(f.stations...))
+		f.openDecision(f.stations[1], buildExplicitRetry(first, f.stations[:2]...))
+		f.requireExecutionCount(1)
+		leftOut.cutLink(time.Hour)
+		_, err := f.findSwitchingAttempt(leftOut, first)
+		f.requireCode(err, "timeout")
+	})
+}
+
 func TestCentreHasNoProofAboutAnActionWhileEveryMemberIsSilent(t *testing.T) {
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		vetoed := f.runVetoedDecision(f.centres[0], buildOrder(f.stations...))

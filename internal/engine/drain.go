@@ -31,11 +31,7 @@ func (e *Engine) Drain(now clock.Now) {
 		if m.closeIfDue(now); !m.member.CanCancel() {
 			continue
 		}
-		reason := decision.ReasonDraining
-		if m.member.GetLatest().Vote == protocol.VoteYes {
-			reason = decision.ReasonCancelled
-		}
-		m.voteNo(reason, stationVetoNotes[decision.ReasonDraining])
+		m.voteNoForStation(decision.ReasonDraining)
 		m.advance(now)
 		lingerTime = max(lingerTime, vetoDeliveryTime)
 	}
@@ -55,7 +51,7 @@ func (e *Engine) IsDrained() bool {
 	for id, m := range e.live {
 		// A busy station keeps refusing new decisions, so those must not delay its exit. The drain
 		// mark makes them NO-GO even if their NO is never saved.
-		if m.record.Reason == decision.ReasonDraining && id.Initiator() != e.self.ID {
+		if m.record.Reason == decision.ReasonDraining && id.Initiator() != e.self.ID && m.record.VotedAt.IsZero() {
 			continue
 		}
 		// Nothing is left to execute or to announce, so waiting for a faulty disk gains nothing.

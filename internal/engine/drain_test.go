@@ -35,7 +35,7 @@ func TestDrainExecutesWhatItHasClaimedAndRefusesTheRest(t *testing.T) {
 		f.requireNoGo(1, id, decision.ReasonDraining, 1)
 		f.requireNoGo(2, id, decision.ReasonVetoed, 1)
 	}
-	f.requireNoGo(2, uncommitted, decision.ReasonCancelled, 1)
+	f.requireNoGo(2, uncommitted, decision.ReasonVetoed, 1)
 	f.advance(2 * testDeadline)
 	f.requireExecuted(voted, 0, 1, 2)
 	if status := f.getStatus(1); !status.Ready {

@@ -175,7 +175,7 @@ func TestDrainCancelsAndExitsLongBeforeDeadline(t *testing.T) {
 	if status := f.getStatus(1); !status.Ready {
 		t.Errorf("10s after the drain the station is not ready: %s", status.NotReadyReason)
 	}
-	for member := range 3 {
-		f.requireNoGo(member, id, decision.ReasonCancelled, 1)
+	for member, reason := range []decision.Reason{decision.ReasonVetoed, decision.ReasonDraining, decision.ReasonVetoed} {
+		f.requireNoGo(member, id, reason, 1)
 	}
 }

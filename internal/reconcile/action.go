@@ -74,8 +74,25 @@ func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (d
 	if err != nil || spec.Test {
 		return decision.ID{}, err
 	}
-	answer, err := r.askMembers(now, spec, inquiryAction)
+	answer, err := r.askForSwitchingAttempt(now, spec)
 	return answer.id, err
+}
+
+// askForSwitchingAttempt also covers the retries that this station knows only from Record.Retries.
+func (r *Reconciler) askForSwitchingAttempt(now clock.Now, spec *decision.Spec) (keyMessage, error) {
+	records, err := r.ListActionRecords(spec.ListTags(), nil)
+	if err != nil {
+		return keyMessage{}, err
+	}
+	var retries []decision.Attempt
+	// A retry is opened only with the proof that the previous attempt switched nothing.
+	isSettled := map[decision.ID]bool{}
+	for _, record := range records {
+		isSettled[record.Spec.ID], isSettled[record.Spec.RetryOf], retries = true, true, append(retries, record.Retries...)
+	}
+	return r.askMembers(now, spec, inquiryAction, slices.DeleteFunc(retries, func(retry decision.Attempt) bool {
+		return isSettled[retry.ID] || !slices.ContainsFunc(retry.Members, r.host.HasStation)
+	})...)
 }
 
 // FindRetryWithoutSelf returns an attempt of spec's action that leaves this station out, and that has switched or
@@ -84,7 +101,7 @@ func (r *Reconciler) FindRetryWithoutSelf(now clock.Now, spec *decision.Spec) (d
 	if spec.Test {
 		return decision.ID{}, nil
 	}
-	answer, err := r.askMembers(now, spec, inquiryAction)
+	answer, err := r.askForSwitchingAttempt(now, spec)
 	if !answer.excludesReceiver {
 		return decision.ID{}, err
 	}

@@ -28,6 +28,8 @@ type inquiry struct {
 	tag  decision.Tag
 	spec *decision.Spec
 	kind inquiryKind
+	// retries holds those of askMembers for which no member has answered.
+	retries []decision.Attempt
 	// unasked is in random order, and asked holds the members that have not answered.
 	unasked, asked []fleet.StationID
 	// denialCount counts only the denials with keyMessage.isComplete.
@@ -50,8 +52,8 @@ func (r *Reconciler) isDiskRecent(now clock.Now) bool {
 
 // askMembers returns the answer that names a decision, or else the zero keyMessage. GO needs every member's
 // YES, so one complete disk, this station's or another's, proves that the group has no other GO. Without
-// that proof the error is decision.CodeTimeout.
-func (r *Reconciler) askMembers(now clock.Now, spec *decision.Spec, kind inquiryKind) (keyMessage, error) {
+// that proof the error is decision.CodeTimeout. Each of retries leaves this station out, and needs an answer from its own group.
+func (r *Reconciler) askMembers(now clock.Now, spec *decision.Spec, kind inquiryKind, retries ...decision.Attempt) (keyMessage, error) {
 	digest := sha256.Sum256(spec.AppendBody(slices.Clone(spec.ID[:])))
 	tag := decision.Tag(digest[:])
 	q := r.inquiries[tag]
@@ -59,7 +61,7 @@ func (r *Reconciler) askMembers(now clock.Now, spec *decision.Spec, kind inquiry
 	case q == nil && len(r.inquiries) >= maxInquiries:
 		return keyMessage{}, decision.NewRetryError(decision.CodeUnavailable, "the limit of %d actions being looked up at their members at once is reached", maxInquiries)
 	case q == nil:
-		r.startInquiry(now, &inquiry{tag: tag, spec: new(*spec), kind: kind})
+		r.startInquiry(now, &inquiry{tag: tag, spec: new(*spec), kind: kind, retries: retries})
 		return keyMessage{}, decision.ErrPending
 	case !q.isDone:
 		return keyMessage{}, decision.ErrPending
@@ -76,11 +78,19 @@ func (r *Reconciler) askMembers(now clock.Now, spec *decision.Spec, kind inquiry
 		return keyMessage{}, decision.NewError(decision.CodeTimeout, "",
 			"the station has lost its disk, and the members that may hold an earlier decision of this action did not answer within %v; that decision may have switched", inquiryTimeout)
 	}
+	if q.found.id.IsZero() && len(q.retries) > 0 {
+		return keyMessage{}, decision.NewError(decision.CodeTimeout, "", "no member of the retry %s answered within %v; it may have switched", q.retries[0].ID, inquiryTimeout)
+	}
 	return q.found, nil
 }
 
 func (r *Reconciler) startInquiry(now clock.Now, q *inquiry) {
-	q.unasked = slices.DeleteFunc(slices.Clone(q.spec.Members), func(station fleet.StationID) bool {
+	stations := slices.Clone(q.spec.Members)
+	for _, retry := range q.retries {
+		stations = append(stations, retry.Members...)
+	}
+	slices.Sort(stations)
+	q.unasked = slices.DeleteFunc(slices.Compact(stations), func(station fleet.StationID) bool {
 		return station == r.config.Self || !r.host.HasStation(station)
 	})
 	r.config.Random.Shuffle(len(q.unasked), func(i, j int) { q.unasked[i], q.unasked[j] = q.unasked[j], q.unasked[i] })
@@ -103,7 +113,7 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 		q.asked, q.unasked = append(q.asked, q.unasked[:count]...), q.unasked[count:]
 		for index, station := range q.asked {
 			request := keyMessage{tag: q.tag, isForAction: q.kind == inquiryAction, id: q.spec.ID, spec: q.spec}
-			if q.kind == inquiryID || q.kind == inquiryAction && index >= targetCount {
+			if q.kind == inquiryID || q.kind == inquiryAction && index >= targetCount && getMember(q.spec, station) != 0 {
 				// A spec for each member of a large group would exceed the budget for control messages.
 				request.spec = nil
 			}
@@ -174,6 +184,7 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		return
 	}
 	q.asked = slices.DeleteFunc(q.asked, func(station fleet.StationID) bool { return station == from })
+	q.retries = slices.DeleteFunc(q.retries, func(retry decision.Attempt) bool { return slices.Contains(retry.Members, from) })
 	if !answer.id.IsZero() {
 		q.found = answer
 	} else if answer.isComplete {

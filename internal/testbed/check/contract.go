@@ -76,8 +76,8 @@ func (m *memberCheck) excusesNoGo(until time.Duration) bool {
 	case m.hasChosenNo() || m.hadCondition(paused|unrecorded, until):
 		return true
 	case m.acceptedAt != never:
-		// Until the member's first claim, which may be after commit_at, a drain cancels.
-		return wasDrained && m.getReason() == decision.ReasonCancelled
+		// Until the member's first claim, which may be after commit_at, a drain withdraws its YES. Earlier histories show that as a cancellation.
+		return wasDrained && (m.getReason() == decision.ReasonDraining || m.getReason() == decision.ReasonCancelled)
 	case wasDrained:
 		return true
 	default:

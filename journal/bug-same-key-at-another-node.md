@@ -1,0 +1,14 @@
+# One request with one key switched again at another member, and at a centre
+
+Found by an independent model's test of f96d07f. No fault was needed. A later test found that two keys with equal 47-bit digests counted as one.
+
+**Cause.** A key's tag included its station, and only tags were compared.
+
+**Fix.** Each decision with a key has a further tag, a digest of the key, action text and group. It follows from the spec, so it costs no bytes on the wire,
+and the migration indexes it for stored records. The initiator's digest of the request now includes the key, so a colliding key is a conflict.
+On real processes, two switched orders and a cancelled one of f96d07f were returned, and not reopened, at three stations and two centres after the upgrade.
+
+**Cost.** One more index entry and read for each decision, and a scan of the archive at the upgrade. These are unmeasured.
+
+**Tests.** `TestSameKeyActionAndGroupAreOneActionAtEveryNode`, `TestKeysWithEqualIDSuffixesAreNoRepeat`. Two older tests sent one key, text and group from
+several stations as distinct actions. They now vary the key or the group.
