@@ -111,45 +111,49 @@ func TestFullDiskIsNamedAndHistoryStaysReadable(t *testing.T) {
 	station.isFull.Store(false)
 }
 
-// seedArchive stores finished decisions until a restarted store must read the oldest ones from its archive,
-// and returns those. How many it takes depends on the speed of the background archiving.
+// seedArchive stores finished decisions so that a restarted store must read the oldest ones from its archive,
+// and returns those.
 func seedArchive(t *testing.T, config Config) (ids []string) {
 	t.Helper()
-	const batchCount, batchSize, oldCount = 40, 100, 250
-	var archiveReadCount atomic.Int64
+	// Each batch starts the archiver. Together they overflow the log, whose next checkpoint omits what is archived.
+	const batchCount, batchSize, oldCount = 12, 500, 250
+	var archiveReadCount, tableCount atomic.Int64
 	fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isArchiveRead(operation) {
 			archiveReadCount.Add(1)
+		} else if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
+			tableCount.Add(1)
 		}
 		return nil
 	}))
-	start, recordCount := time.Now().Add(-48*time.Hour), 0
+	start := time.Now().Add(-48 * time.Hour)
 	makeID := func(index int) decision.ID {
 		return decision.NewID(start.Add(time.Duration(index)*time.Millisecond), 1, [decision.IDRandomBytes]byte{})
 	}
-	require.WaitUntil(t, "the oldest decisions have left the log", func() bool {
+	openStore := func() *store.Store {
 		stored, _, err := store.Open(store.Options{Directory: config.DataDirectory, Station: 1, FS: fs})
 		require.NoError(t, err)
-		defer func() { require.NoError(t, stored.Close()) }()
-		archiveReadCount.Store(0)
-		_, isFound, err := stored.FindRecord(makeID(oldCount - 1))
-		require.NoError(t, err)
-		if isFound && archiveReadCount.Load() > 0 {
-			return true
+		return stored
+	}
+	stored := openStore()
+	for batchIndex := range batchCount {
+		var batch decision.Batch
+		for index := range batchSize {
+			batch.Records = append(batch.Records, decision.Record{
+				Spec:    decision.Spec{ID: makeID(batchIndex*batchSize + index), Members: []fleet.StationID{1, 2}, Action: strings.Repeat(rand.Text(), 9), Rounds: 10},
+				Durable: protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo, Finished: true,
+			})
 		}
-		for range batchCount {
-			var batch decision.Batch
-			for range batchSize {
-				batch.Records = append(batch.Records, decision.Record{
-					Spec:    decision.Spec{ID: makeID(recordCount), Members: []fleet.StationID{1, 2}, Action: strings.Repeat(rand.Text(), 9), Rounds: 10},
-					Durable: protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo, Finished: true,
-				})
-				recordCount++
-			}
-			require.NoError(t, stored.Write(&batch))
-		}
-		return false
-	})
+		previousTableCount := tableCount.Load()
+		require.NoError(t, stored.Write(&batch))
+		require.WaitUntil(t, "the archiver writes a table", func() bool { return tableCount.Load() > previousTableCount })
+	}
+	require.NoError(t, stored.Close())
+	stored = openStore()
+	archiveReadCount.Store(0)
+	_, isFound, err := stored.FindRecord(makeID(oldCount - 1))
+	require.NoError(t, errors.Join(err, stored.Close()))
+	require.Equal(t, "the oldest decisions are read from the archive", isFound && archiveReadCount.Load() > 0, true)
 	for index := range oldCount {
 		ids = append(ids, makeID(index).String())
 	}
