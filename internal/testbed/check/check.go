@@ -43,6 +43,8 @@ type checker struct {
 	timelines      []timeline
 	faultScope
 	hasGaps bool
+	// relays is sorted, and filled on first use.
+	relays []int
 }
 
 // Check judges the entries so far. It returns an error only if no part had a valid header, or if
@@ -112,6 +114,17 @@ func (c *checker) checkAll(hostFaults []resolvedHostFault) {
 	c.checkSplitRate("decisions", &c.result.Splits)
 	c.checkSplitRate("affected decisions", &c.result.AffectedSplits)
 	c.checkCentres()
+	c.checkCrashes()
+}
+
+func (c *checker) checkCrashes() {
+	for _, fault := range mergeFaults(slices.DeleteFunc(slices.Clone(c.faults), func(f Fault) bool { return !f.IsCrash })) {
+		for _, station := range fault.Stations {
+			violation := newViolation(RuleStationCrashed, "its process exited by itself at "+formatTime(fault.Start))
+			violation.Station = c.header.Stations[station].Name
+			c.addViolation(violation)
+		}
+	}
 }
 
 // restoreLostCall counts a call with no answer if the request's decision was created during a gap in its
@@ -162,6 +175,7 @@ func (c *checker) addViolation(violation Violation) {
 
 func (c *checker) checkRequest(r *request) {
 	c.checkBusyCalls(r)
+	c.checkAction(r)
 	primary := r.admitted
 	if primary == nil && len(r.decisions) > 0 {
 		primary = r.decisions[0]

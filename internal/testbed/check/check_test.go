@@ -186,6 +186,13 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"GO after a NO", 1, check.RuleGoWithoutConsent, []step{addAllGo, setNoVote}},
 		{"GO with no vote", 1, check.RuleGoWithoutConsent, []step{addAllGo, removeEntries("vote", "voted")}},
 		{"GO after a refused YES", 1, check.RuleGoWithoutConsent, []step{addAllGo, editEntries(func(e *history.Entry) { e.Error = decision.CodeTooLate }, "voted")}},
+		{"GO after a YES refused as unavailable", 1, check.RuleGoWithoutConsent, []step{addAllGo, editEntries(func(e *history.Entry) { e.Error = decision.CodeUnavailable }, "voted")}},
+		{"GO after a cancelled repeat", 1, check.RuleGoAfterCancel, []step{addAllNoGo, addCancel(""), convertToRepeat, addCompleted}},
+		{"NO-GO that a cancellation follows", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, setLossless, addCancel(""), moveEntry("cancel", deadline), moveEntry("cancelled", deadline)}},
+		{"NO-GO with loss that dropped nothing", 2, check.RuleNotGoWithoutLoss, []step{addAllNoGo, addLostDatagrams(0)}},
+		{"NO-GO with loss at a non-member", 2, check.RuleNotGoWithoutLoss, []step{setSharedRelay, addAllNoGo, addLostDatagrams(1, history.Path{relay, outsider})}},
+		{"second switch", 4, check.RuleActionRepeated, []step{addCompleted, convertToRepeat, addCompleted}},
+		{"missed although all switched", 4, check.RuleFalseAlarm, []step{addCompleted, addAlarm(decision.EventMissed, 1, 40*second)}},
 		{"GO after the initiator's NO", 1, check.RuleGoWithoutConsent, []step{addAllGo, editOpen(func(o *history.Open) { o.Vote = protocol.VoteNo })}},
 		{"GO after an accepted NO and a YES", 1, check.RuleGoWithoutConsent, []step{addAllGo, addVote(history.KindVoted, protocol.VoteNo, "")}},
 		{"decision that nobody opened", 1, check.RuleUnrequested, []step{addResult(deadline, decision.StatusGo)}},
@@ -241,7 +248,8 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"pending after GO", 4, check.RuleOutcomeLost, []step{addAllGo, addResult(15*second, decision.StatusPending)}},
 		{"not found after GO", 4, check.RuleOutcomeLost, []step{addAllGo, addKill(30*second, history.DiskKeep), addNotFound(40 * second)}},
 		{"GO reported before it was on disk", 4, check.RuleOutcomeNotSaved, []step{addAllGo, addKill(30*second, history.DiskEmpty), addDiskRead(30*second, decision.StatusPending)}},
-		{"NO-GO after a crash", 4, check.RuleNotAbstained, []step{addAllNoGo, addKill(5*second, history.DiskKeep)}},
+		{"NO-GO after a crash", 4, check.RuleNotAbstained, []step{addAllNoGo, addKill(second/2, history.DiskKeep)}},
+		{"NO-GO after a crash in a split", 4, check.RuleNotAbstained, []step{addSplit, addKill(5*second, history.DiskKeep)}},
 		{"all_go in a split", 4, check.RuleFalseGroupClaim, []step{addSplit, setGroup(protocol.GroupAllGo)}},
 		{"all_no_go in a split", 4, check.RuleFalseGroupClaim, []step{addSplit, setGroup(protocol.GroupAllNoGo)}},
 		{"silent split", 4, check.RuleFalseGroupClaim, []step{addSplit, setGroup("")}},
@@ -263,6 +271,9 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"infeasible decision ran", 5, check.RuleRefusedRan, []step{addRun(1), failOpen(decision.CodeInfeasible)}},
 		{"refused decision seen in format 1", 5, check.RuleRefusedRan, []step{setFormat1, addAllNoGo, failOpen(decision.CodeInfeasible)}},
 	} {
+		t.Run(test.name+", earliest execution", func(t *testing.T) {
+			assertRules(t, checkSteps(t, append(test.steps, convertToEarliest)...), test.rule)
+		})
 		t.Run(test.name, func(t *testing.T) {
 			result := checkSteps(t, test.steps...)
 			assertRules(t, result, test.rule)

@@ -25,6 +25,7 @@ type Collector struct {
 	decisions map[decision.ID]*decisionState
 	reasons   []decision.Reason
 	faults    []Fault
+	losses    []lossRecord
 	// restartTimes, readyTimes and diskReadTimes are by station.
 	restartTimes, readyTimes, diskReadTimes map[int][]time.Duration
 	counters                                counters
@@ -55,10 +56,12 @@ type part struct {
 	host         int
 	stationCount int
 	// start is the time of the header, and last that of the latest entry.
-	start, last  time.Duration
-	isEnded      bool
-	isRejected   bool
-	hasOnlyDisks bool
+	start, last   time.Duration
+	isEnded       bool
+	isRejected    bool
+	hasOnlyDisks  bool
+	hasTraffic    bool
+	lastTrafficAt time.Duration
 }
 
 // Append implements history.Sink.
@@ -112,6 +115,7 @@ func (p *part) Append(entry *history.Entry) {
 		c.faults = append(c.faults, fault)
 	case history.KindTraffic:
 		c.counters.addTraffic(entry.Time, entry.Traffic)
+		p.addLoss(entry)
 	case history.KindHealth:
 		c.counters.addHealth(entry.Health)
 	case history.KindUsage:

@@ -41,7 +41,7 @@ func (g *groupCheck) checkLossFree() {
 // isDisturbed reports whether injected loss or a fault touched the members or their relays during lifetime.
 func (g *groupCheck) isDisturbed(lifetime interval) bool {
 	if g.header.HasFaultScope() {
-		return slices.ContainsFunc(g.lossSpans, lifetime.overlaps) ||
+		return g.mayHaveMetLoss(lifetime) ||
 			g.hasFault(g.listRoute(), lifetime, func(f *Fault) bool { return f.Kind != history.FaultLoss && f.canStopLevels() })
 	}
 	// Earlier formats keep their verdicts: any fault suspends the promise in the whole fleet.
@@ -73,7 +73,7 @@ func (m *memberCheck) excusesNoGo(until time.Duration) bool {
 	g := m.group
 	wasDrained := g.hasFault([]int{int(m.station)}, interval{g.startedAt, until}, func(f *Fault) bool { return f.Kind == history.FaultDrain })
 	switch {
-	case m.hasChosenNo() || m.hadCondition(paused|unrecorded, until):
+	case m.hasChosenNo() && min(m.vetoedAt, m.findNote(noteNoSent), m.findNote(noteCancelSent)) < until || m.hadCondition(paused|unrecorded, until):
 		return true
 	case m.acceptedAt != never:
 		// Until the member's first claim, which may be after commit_at, a drain withdraws its YES. Earlier histories show that as a cancellation.

@@ -50,6 +50,19 @@ func (g *groupCheck) checkExecution(summary *Decision) {
 	}
 	g.checkCompletion()
 	g.checkExecuteSkew()
+	g.checkFailureClaims()
+}
+
+// checkFailureClaims requires a cause for failed and missed. Unlike them, unconfirmed states only a doubt.
+func (g *groupCheck) checkFailureClaims() {
+	cause := g.findMember(func(m *memberCheck) bool {
+		// A wrong clock widens executedOnTime, and not the real window.
+		isInWindow := m.executedAt >= g.executeAt-g.earlyTolerance && m.executedAt <= g.notAfter
+		return !isInWindow || m.switchedAt == never || m.hasFailedToSwitch()
+	})
+	if claimant := g.findMember(func(m *memberCheck) bool { return m.findNote(noteFailureClaim) != never }); claimant != nil && cause == nil && g.request != nil {
+		claimant.fail(RuleFalseAlarm, "it raised failed or missed at %s, and every member switched inside the window", formatTime(claimant.findNote(noteFailureClaim)))
+	}
 }
 
 // checkCompletion requires every member's report of switched before any claim that all switched.

@@ -85,6 +85,9 @@ func TestExecutionRules(t *testing.T) {
 		"NO-GO without another's controller":  {[]check.Rule{check.RuleNotGoWithoutLoss}, []step{addAllNoGo, setLossless, addFaultAt(3, history.FaultControllerOutage, 0)}},
 	} {
 		t.Run(name, func(t *testing.T) { assertRules(t, checkSteps(t, test.steps...), test.expected...) })
+		t.Run(name+", earliest execution", func(t *testing.T) {
+			assertRules(t, checkSteps(t, append(test.steps, convertToEarliest)...), test.expected...)
+		})
 	}
 }
 

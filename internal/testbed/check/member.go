@@ -112,9 +112,16 @@ func (m *memberCheck) findNote(kind noteKind) time.Duration {
 	return never
 }
 
-// hasChosenNo reports whether the controller voted NO, or made a cancelling call that was not refused.
+// hasChosenNo reports whether the controller voted NO, or made a cancelling call that may have ended the decision.
+// One that follows a NO-GO succeeds too, and has not caused it.
 func (m *memberCheck) hasChosenNo() bool {
-	return m.vetoedAt != never || m.findNote(noteCancelAccepted) != never || m.findNote(noteCancelSent) != never && m.findNote(noteCancelRefused) == never
+	acceptedAt := m.findNote(noteCancelAccepted)
+	sentAt := min(m.findNote(noteCancelSent), acceptedAt)
+	if m.vetoedAt != never || sentAt == never {
+		return m.vetoedAt != never
+	}
+	failedAt, _ := m.group.findTimeRange((*memberCheck).getNoGoTime)
+	return sentAt < failedAt && (acceptedAt != never || m.findNote(noteCancelRefused) == never)
 }
 
 func (m *memberCheck) getName() string      { return m.group.header.Stations[m.station].Name }

@@ -112,7 +112,8 @@ func (m *memberCheck) getEarliestClose() time.Duration {
 		// In a split it is one level, and so one cutoff, behind.
 		return closeAt - g.plan.executeAt/time.Duration(g.plan.rounds)
 	default:
-		return g.createdAt // Only a GO shows the schedule.
+		// Only a GO shows the schedule, but no member closes within one settle period.
+		return g.createdAt + 2*g.header.MaxClockError - m.highestOffset
 	}
 }
 

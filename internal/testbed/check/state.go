@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -144,6 +145,8 @@ const (
 	noteSwitchFailed
 	// noteAlarm is an event that says that a member did not, or may not, switch.
 	noteAlarm
+	// noteFailureClaim is such an event that leaves no doubt.
+	noteFailureClaim
 	noteExecuteRepeated
 	noteExecuteNewID
 	noteExecuteWithoutGo
@@ -205,7 +208,7 @@ func (d *decisionState) addVote(entry *history.Entry) {
 		m.yesSentAt = min(m.yesSentAt, entry.Time)
 	case entry.Vote == protocol.VoteYes:
 		d.addNote(entry, noteYesFailed)
-		if entry.Error == decision.CodeTooLate || entry.Error == decision.CodeNotFound {
+		if !mayHaveTakenEffect(entry.Error) {
 			m.yesCallCount--
 		}
 	case isAccepted:
@@ -215,6 +218,11 @@ func (d *decisionState) addVote(entry *history.Entry) {
 	}
 }
 
+// mayHaveTakenEffect is false for the errors that promise no effect.
+func mayHaveTakenEffect(code decision.ErrorCode) bool {
+	return code == history.CodeTransport || code == decision.ErrorCode(client.CodeTimeout) || code == decision.ErrorCode(client.CodeInternal)
+}
+
 func (d *decisionState) addCancel(entry *history.Entry) {
 	d.getOrCreateMember(entry.Station)
 	switch {
@@ -222,7 +230,7 @@ func (d *decisionState) addCancel(entry *history.Entry) {
 		d.addNote(entry, noteCancelSent)
 	case entry.Error == "":
 		d.addNote(entry, noteCancelAccepted)
-	case entry.Error != history.CodeTransport:
+	case !mayHaveTakenEffect(entry.Error):
 		d.addNote(entry, noteCancelRefused)
 	}
 }
@@ -261,6 +269,9 @@ func (d *decisionState) addAnswer(entry *history.Entry, reason reasonIndex) {
 		d.addExecute(m, entry)
 	case decision.EventUnconfirmed, decision.EventFailed, decision.EventMissed, decision.EventSplit:
 		d.addNote(entry, noteAlarm)
+		if entry.Event == decision.EventFailed || entry.Event == decision.EventMissed {
+			d.addNote(entry, noteFailureClaim)
+		}
 	default:
 	}
 	if entry.Event == decision.EventCompleted || entry.View.Confirmation == decision.ConfirmationCompleted {

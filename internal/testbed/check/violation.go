@@ -15,6 +15,7 @@ const (
 	RuleDuplicatePart  Rule = "duplicate_part"
 	RuleMismatchedPart Rule = "mismatched_part"
 	RuleTruncatedPart  Rule = "truncated_part"
+	RuleStationCrashed Rule = "station_crashed"
 
 	RuleGoWithoutConsent Rule = "go_without_consent"
 	RuleGoAfterCancel    Rule = "go_after_cancel"
@@ -43,6 +44,8 @@ const (
 	RuleExecuteSkew          Rule = "execute_skew"
 	RuleSilentExecutionSplit Rule = "silent_execution_split"
 	RuleFalseCompletion      Rule = "false_completion"
+	RuleFalseAlarm           Rule = "false_alarm"
+	RuleActionRepeated       Rule = "action_repeated"
 
 	RuleSlowBusy   Rule = "slow_busy"
 	RuleRefusedRan Rule = "refused_ran"
@@ -56,6 +59,7 @@ var promiseByRule = map[Rule]int{
 	RuleOutcomeFlipped: 4, RuleOutcomeLost: 4, RuleOutcomeNotSaved: 4, RuleNotAbstained: 4, RuleFalseGroupClaim: 4,
 	RuleExecuteEarly: 4, RuleExecuteLate: 4, RuleExecuteInvalid: 4, RuleExecuteRepeated: 4, RuleUncleanDrain: 4,
 	RuleExecuteMissing: 4, RuleExecuteSkew: 4, RuleSilentExecutionSplit: 4, RuleFalseCompletion: 4, RuleCentreDiffers: 4,
+	RuleFalseAlarm: 4, RuleActionRepeated: 4,
 	RuleSlowBusy: 5, RuleRefusedRan: 5, RuleBelowMinGo: 5,
 }
 

@@ -208,7 +208,15 @@ type Traffic struct {
 	Bytes     uint64 `json:"bytes"`
 	// Drops counts the datagrams that the model dropped, by cause.
 	Drops map[string]uint64 `json:"drops,omitempty"`
+	// LostPaths has the paths on which injected loss dropped datagrams. It is empty if that dropped over MaxLostPaths.
+	LostPaths []Path `json:"lost_paths,omitempty"`
 }
+
+// Path holds the indexes of a sender and a receiver.
+type Path [2]int
+
+// MaxLostPaths bounds a Traffic entry. With more loss, nearly every decision meets some.
+const MaxLostPaths = 256
 
 // Usage is what one station consumed during the load.
 type Usage struct {

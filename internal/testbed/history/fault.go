@@ -71,6 +71,8 @@ type Fault struct {
 	Towers []string   `json:"towers,omitempty"`
 	Disk   Disk       `json:"disk,omitempty"`
 	Mode   OutageMode `json:"mode,omitempty"`
+	// IsCrash marks a kill that the scenario did not ask for: the process exited by itself.
+	IsCrash bool `json:"crash,omitempty"`
 	// Offset is what clock_skew adds to the targets' clocks.
 	Offset time.Duration `json:"offset_ns,omitempty"`
 	// The next fields are the parameters of network faults. Rate is in bits a second.

@@ -53,7 +53,9 @@ func (e *Entry) Validate(stationCount int) error {
 	case KindFault:
 		return e.Fault.validate(stationCount)
 	case KindTraffic:
-		return e.require("traffic", e.Traffic != nil)
+		return e.require("traffic between stations of the fleet", e.Traffic != nil && !slices.ContainsFunc(e.Traffic.LostPaths, func(path Path) bool {
+			return min(path[0], path[1]) < 0 || max(path[0], path[1]) >= stationCount
+		}))
 	case KindHealth:
 		return e.require("health", e.Health != nil)
 	case KindUsage:

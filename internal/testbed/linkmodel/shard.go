@@ -3,6 +3,7 @@ package linkmodel
 import (
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
@@ -27,6 +28,7 @@ type Shard struct {
 	// Each stage caches its own conditions, because the simulator runs the stages at different times.
 	atSend, atUplink, atDownlink conditions
 	counters                     Counters
+	lostPaths                    LostPaths
 }
 
 // Send carries a datagram over its sender's link, and returns when CrossUp is due. Call it on the
@@ -37,14 +39,14 @@ func (s *Shard) Send(now time.Duration, d Datagram) (time.Duration, Drop) {
 	l := &s.network.links[d.From]
 	l.up.byteCount += uint64(d.PayloadBytes + HeaderBytes)
 	if d.PayloadBytes > MaxPayloadBytes {
-		return 0, s.countDrop(DropOversize)
+		return 0, s.countDrop(d, DropOversize)
 	}
 	if l.natExpiries != nil {
 		l.natExpiries[d.To] = now + l.natTimeout
 	}
 	sentAt, drop := s.crossLink(s.atSend.refresh(s, now), now, d.From, &l.up, d.PayloadBytes, DropSenderQueue)
 	if drop != NotDropped {
-		return 0, s.countDrop(drop)
+		return 0, s.countDrop(d, drop)
 	}
 	return sentAt + l.drawDelay(&l.up), NotDropped
 }
@@ -58,7 +60,7 @@ func (s *Shard) CrossUp(now time.Duration, d Datagram) (time.Duration, Drop) {
 		drop = c.findCut(d.From, d.To)
 	}
 	if drop != NotDropped {
-		return 0, s.countDrop(drop)
+		return 0, s.countDrop(d, drop)
 	}
 	return sentAt + c.towerDelay, NotDropped
 }
@@ -77,7 +79,7 @@ func (s *Shard) CrossDown(now time.Duration, d Datagram) (Delivery, Drop) {
 		drop = DropNAT
 	}
 	if drop != NotDropped {
-		return Delivery{}, s.countDrop(drop)
+		return Delivery{}, s.countDrop(d, drop)
 	}
 	s.counters.Delivered++
 	l.down.byteCount += uint64(d.PayloadBytes + HeaderBytes)
@@ -118,7 +120,10 @@ func (s *Shard) crossTower(c *conditions, now time.Duration, limiter *rateLimite
 	return sentAt, NotDropped
 }
 
-func (s *Shard) countDrop(cause Drop) Drop {
+func (s *Shard) countDrop(d Datagram, cause Drop) Drop {
+	if cause == DropLoss || cause == DropFade {
+		s.lostPaths.AddPaths(history.Path{d.From, d.To})
+	}
 	s.counters.Drops[cause]++
 	return cause
 }

@@ -67,6 +67,18 @@ func (p *Proxy) ReadCounters() (total Counters, err error) {
 	return total, err
 }
 
+// TakeLostPaths returns history.Traffic.LostPaths for the time since the previous call.
+func (p *Proxy) TakeLostPaths() []history.Path {
+	var paths linkmodel.LostPaths
+	for index, shard := range p.network.Shards() {
+		w := p.workers[index%len(p.workers)]
+		w.mutex.Lock()
+		paths.AddPaths(shard.TakeLostPaths()...)
+		w.mutex.Unlock()
+	}
+	return paths.ListIfComplete()
+}
+
 // TakeStationBytes returns what a station has sent and received since the previous call. Both are zero
 // unless this host models the station's link.
 func (p *Proxy) TakeStationBytes(station int) (sent, received uint64) {

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -47,12 +46,9 @@ func openMesh(p *Proxy, config Config) (*mesh, error) {
 		m.peers[index].address = address
 	}
 	local := net.UDPAddrFromAddrPort(config.HostAddresses[config.HostIndex])
-	if slices.ContainsFunc(config.HostAddresses, func(address netip.AddrPort) bool { return !address.Addr().IsLoopback() }) {
-		local.IP = nil
-	}
 	var err error
 	if m.socket, err = net.ListenUDP("udp", local); err != nil {
-		return nil, fmt.Errorf("open the port for traffic between hosts: %w", err)
+		return nil, fmt.Errorf("open the port for traffic between hosts, whose listed address must be that of a local interface: %w", err)
 	}
 	_ = m.socket.SetReadBuffer(receiveBufferBytes) // An overflow shows in Counters.BundlesLost.
 	for _, w := range p.workers {
@@ -105,12 +101,12 @@ func (m *mesh) receiveBundles() {
 	buffer := make([]byte, maxBundleBytes)
 	var packets []*packet
 	for {
-		byteCount, _, err := m.socket.ReadFromUDPAddrPort(buffer)
+		byteCount, source, err := m.socket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		var ok bool
-		if packets, ok = m.decodeBundle(buffer[:byteCount], packets[:0]); !ok {
+		if packets, ok = m.decodeBundle(source, buffer[:byteCount], packets[:0]); !ok {
 			m.foreignCount.Add(1)
 		}
 		for index, received := range packets {
@@ -120,10 +116,10 @@ func (m *mesh) receiveBundles() {
 }
 
 // decodeBundle appends the bundle's packets, with times on the local clock, up to the first invalid one.
-func (m *mesh) decodeBundle(in []byte, packets []*packet) (_ []*packet, ok bool) {
+func (m *mesh) decodeBundle(source netip.AddrPort, in []byte, packets []*packet) (_ []*packet, ok bool) {
 	p := m.proxy
 	header, in, ok := readBundleHeader(in)
-	if !ok || header.runID != m.runID || header.host >= len(m.peers) {
+	if !ok || header.runID != m.runID || header.host >= len(m.peers) || source != m.peers[header.host].address {
 		return packets, false
 	}
 	now := p.readClock()

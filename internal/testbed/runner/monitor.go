@@ -113,6 +113,7 @@ func (m *monitor) recordSample(processCount int) (*history.Traffic, *history.Hea
 	}
 	traffic := &history.Traffic{
 		Datagrams: change.Datagrams - previous.Model.Datagrams, Bytes: change.Bytes - previous.Model.Bytes, Drops: change.GetDropsByName(),
+		LostPaths: m.run.proxy.TakeLostPaths(),
 	}
 	health := &history.Health{
 		// The count of lost bundles falls when a reordered one arrives.

@@ -194,7 +194,11 @@ func (r *run) start(ctx context.Context, options *Options) error {
 	}
 	r.writeHeader(false)
 	r.writeEarlierState(earlier)
-	onCrash := func(s *Station) { r.controllers[s.Index].recordDowntime(r.getElapsed() + crashRestartDelay) }
+	onCrash := func(s *Station, isExcused bool) {
+		r.controllers[s.Index].record(&history.Entry{Kind: history.KindFault, Fault: &history.Fault{
+			Kind: history.FaultKill, End: r.getElapsed() + crashRestartDelay, Stations: []int{s.Index}, IsCrash: !isExcused,
+		}})
+	}
 	r.onCrash.Store(&onCrash)
 	if r.joinedAt > 0 {
 		r.logf("%6.1fs  joining a run that has already started (earlier data kept: %t)", r.joinedAt.Seconds(), r.directory.isReused)

@@ -121,16 +121,18 @@ func (s *Station) startLocked() error {
 	return nil
 }
 
-// watchProcess reports and restarts a process that fails by itself. Status 0 follows a drain.
+// watchProcess reports and restarts a process that fails by itself. Status 0 follows a drain, which
+// an operator may ask for unless a scenario is running.
 func (s *Station) watchProcess(watched *process) {
 	t := s.testbed
 	<-watched.exited
 	state := watched.command.ProcessState
-	if watched.isExitExpected.Load() || state.Success() {
+	if watched.isExitExpected.Load() || state.Success() && (watched.isDraining.Load() || t.onCrash.Load() == nil) {
 		return
 	}
 	// A station may refuse to start on a full disk. A panic has status 2, and is never excused.
-	if s.faults.diskFullCount.Load() > 0 && state.ExitCode() == 1 {
+	isExcused := s.faults.diskFullCount.Load() > 0 && state.ExitCode() == 1
+	if isExcused {
 		t.logf("station %s exited on a full disk (%v)", s.Name, state)
 	} else {
 		s.crashCount.Add(1)
@@ -141,7 +143,7 @@ func (s *Station) watchProcess(watched *process) {
 		t.logf("%s", message)
 	}
 	if onCrash := t.onCrash.Load(); onCrash != nil {
-		(*onCrash)(s)
+		(*onCrash)(s, isExcused)
 	}
 	if s.crashCount.Load() <= maxCrashRestarts {
 		time.AfterFunc(crashRestartDelay, func() {

@@ -61,7 +61,7 @@ type Testbed struct {
 	// stations holds this host's stations. stationsByIndex is nil at those of other hosts.
 	stations, stationsByIndex []*Station
 	// onCrash, if set, is called after a station has exited by itself, before it is restarted.
-	onCrash    atomic.Pointer[func(*Station)]
+	onCrash    atomic.Pointer[func(station *Station, isExcused bool)]
 	crashCount atomic.Int64
 	cleanups   []func()
 }

@@ -58,6 +58,11 @@ func (s *Simulation) recordTraffic() {
 	}
 	s.lastTrafficAt = s.now
 	traffic := &history.Traffic{Datagrams: total.Datagrams, Bytes: total.Bytes, Drops: total.GetDropsByName()}
+	var lostPaths linkmodel.LostPaths
+	for _, sh := range s.shards {
+		lostPaths.AddPaths(sh.model.TakeLostPaths()...)
+	}
+	traffic.LostPaths = lostPaths.ListIfComplete()
 	if hookDropCount > 0 {
 		traffic.Drops[hookDropName] = hookDropCount
 	}

@@ -1,0 +1,45 @@
+package runner
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/daemon"
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/check"
+	"github.com/pelham-grid/gonogo/internal/testbed/history"
+)
+
+func drainStation(t *testing.T, configPath string) error {
+	config, err := daemon.LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	token, err := os.ReadFile(config.GetTokenFile())
+	if err != nil {
+		return err
+	}
+	station, err := client.New(client.Config{Address: config.API.ListenAddress, Token: string(token)})
+	if err == nil {
+		_, err = station.Drain(t.Context())
+	}
+	return err
+}
+
+func TestUnrequestedExitFailsTheRunAndItsHistory(t *testing.T) {
+	t.Parallel()
+	options, collector := newTestOptions(t, roleNode), new(check.Collector)
+	options.Sink = history.Tee{collector.NewPart("run"), sinkFunc(func(entry *history.Entry) {
+		if entry.Kind == history.KindOpen && entry.Request == 1 {
+			if err := drainStation(t, filepath.Join(options.Directory, stationsName, "s0003", configName)); err != nil {
+				t.Log("the station may have exited before it answered:", err)
+			}
+		}
+	})}
+	require.ErrorContains(t, Run(t.Context(), options), "exited unexpectedly")
+	result, err := collector.Check(check.Options{Tolerance: testTolerance})
+	require.NoError(t, err)
+	require.Equal(t, "count of crashes", result.ViolationsByRule[check.RuleStationCrashed], 1)
+}
