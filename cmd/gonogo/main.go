@@ -44,6 +44,8 @@ at most 1/R for R rounds, whatever the network drops.
 
 // executeRoot runs root, prints its error, if any, on one line, and returns the exit code.
 func executeRoot(ctx context.Context, root *cobra.Command) int {
+	root.InitDefaultCompletionCmd()
+	refuseUnknownSubcommands(root)
 	// Cobra's errors have no type, so a usage error is one that precedes the command's RunE.
 	started := false
 	observeStart(root, &started)
@@ -63,6 +65,19 @@ func executeRoot(ctx context.Context, root *cobra.Command) int {
 		fmt.Fprintln(root.ErrOrStderr(), "gonogo:", message)
 	}
 	return code
+}
+
+// refuseUnknownSubcommands completes each command that only groups others. Without a RunE, cobra
+// would ignore its arguments, print its help and exit with 0.
+func refuseUnknownSubcommands(command *cobra.Command) {
+	if !command.Runnable() {
+		// Setting Args instead would turn off the root's suggestions.
+		command.PreRunE = cobra.NoArgs
+		command.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	}
+	for _, child := range command.Commands() {
+		refuseUnknownSubcommands(child)
+	}
 }
 
 // observeStart makes command and its descendants set *started when their RunE is called.

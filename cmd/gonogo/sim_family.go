@@ -27,8 +27,6 @@ func newScenarioCommand() *cobra.Command {
 	}
 	command := &cobra.Command{
 		Use: "scenario", Short: "Generate random scenarios, and simulate many at once", Long: description,
-		// Cobra validates Args only if there is a RunE.
-		Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newGenerateCommand(), newSweepCommand())
 	return command
