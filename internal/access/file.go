@@ -74,6 +74,14 @@ func validateTokens(tokens []Token) error {
 // UpdateFile replaces the tokens in path by the result of change, atomically. The file holds no secret,
 // and is readable by every user.
 func UpdateFile(path string, change func([]Token) ([]Token, error)) (err error) {
+	// Replacing a symbolic link would leave the token in the file that other nodes share.
+	if _, linkErr := os.Readlink(path); linkErr == nil {
+		target, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			return fmt.Errorf("follow the symbolic link %s: %w", path, err)
+		}
+		path = target
+	}
 	// Creating the draft excludes a concurrent update, which could otherwise undo a revocation.
 	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if errors.Is(err, fs.ErrExist) {

@@ -28,9 +28,18 @@ type apiCertificate struct {
 	served atomic.Pointer[tls.Certificate]
 }
 
-// reload never replaces a valid certificate by one outside its validity period. It accepts such a
-// certificate at the start, because the node must still relay and finish its decisions.
+// reload may wait for the data directory's disk.
 func (c *apiCertificate) reload() error {
+	err := c.replaceServed()
+	if err == nil {
+		c.saveCopy()
+	}
+	return err
+}
+
+// replaceServed never replaces a valid certificate by one outside its validity period. It accepts such a
+// certificate at the start, because the node must still relay and finish its decisions.
+func (c *apiCertificate) replaceServed() error {
 	loaded, err := loadCertificate(c.config)
 	if loaded == nil {
 		return err
@@ -38,12 +47,20 @@ func (c *apiCertificate) reload() error {
 	if err := checkValidityPeriod(loaded, c.now()); err != nil && c.served.Load() != nil && c.getFault() == nil {
 		return &fieldError{field: "api.tls_certificate_file", cause: err}
 	}
-	leaf := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: loaded.Leaf.Raw})
+	c.served.Store(loaded)
+	return nil
+}
+
+// saveCopy writes the file of GetServedCertificateFile.
+func (c *apiCertificate) saveCopy() {
+	served := c.served.Load()
+	if served == nil {
+		return
+	}
+	leaf := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: served.Leaf.Raw})
 	if err := durable.ReplaceFile(c.config.GetServedCertificateFile(), leaf, 0o644); err != nil {
 		c.logger.Warn("cannot save a copy of the API certificate; after the next renewal, local commands fail until the reload", "error", err)
 	}
-	c.served.Store(loaded)
-	return nil
 }
 
 // getFault returns why no verifying client can connect, or nil.

@@ -88,6 +88,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 		return err
 	}
 	d.driver.store.SetFleet(member.fleet)
+	d.driver.store.SaveNames()
 	if member.self.IsCentre {
 		if err := d.openCentre(ctx); err != nil {
 			return err
@@ -185,7 +186,9 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 		d.options.OnListening(d.driver.socket.getLocalAddress(), d.server.getLocalAddress())
 	}
 
-	err := d.superviseStation(ctx, failures)
+	reloadContext, stopReloader := context.WithCancel(ctx)
+	err := d.superviseStation(ctx, d.startReloader(reloadContext, &workers), failures)
+	stopReloader()
 	timeout := shutdownTimeout
 	if errors.Is(err, ErrInterrupted) {
 		timeout = 0

@@ -126,7 +126,8 @@ func isArchiveRead(operation errorfs.Op) bool {
 }
 
 func (s *testStation) injectDiskFault(operation errorfs.Op) error {
-	for operation.Kind == errorfs.OpFileSyncData && s.isStalled.Load() || isArchiveRead(operation) && s.isReadStalled.Load() {
+	isSync := operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync
+	for isSync && s.isStalled.Load() || isArchiveRead(operation) && s.isReadStalled.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	if operation.Kind == errorfs.OpFileWriteAt && s.isFull.Load() {

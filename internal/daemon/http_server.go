@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,17 +25,16 @@ type httpServer struct {
 	config   *Config
 	guard    *access.Guard
 	listener net.Listener
+
+	tokensMutex sync.Mutex
 	// defaultTokens and namedTokens are the last valid content of api.token_file and api.tokens_file.
 	defaultTokens, namedTokens []access.Token
 }
 
 // listenHTTP fills apiConfig.Guard with the tokens.
 func listenHTTP(config *Config, certificate *apiCertificate, apiConfig api.Config) (_ *httpServer, err error) {
-	if err := createTokenIfAbsent(config.GetTokenFile()); err != nil {
-		return nil, &fieldError{field: "api.token_file", cause: err}
-	}
 	s := &httpServer{config: config, guard: apiConfig.Guard}
-	if err := errors.Join(s.reloadTokens(), certificate.reload()); err != nil {
+	if err := errors.Join(s.reloadDefaultToken(), s.reloadNamedTokens(), certificate.reload()); err != nil {
 		return nil, err
 	}
 	if s.Server, err = api.NewServer(apiConfig); err != nil {
@@ -57,18 +58,36 @@ func (s *httpServer) getLocalAddress() netip.AddrPort {
 	return s.listener.Addr().(*net.TCPAddr).AddrPort()
 }
 
-// reloadTokens applies each of the two files by itself, so that a fault in one delays no revocation in the other.
-func (s *httpServer) reloadTokens() error {
-	secret, defaultErr := loadToken(s.config)
-	if defaultErr == nil {
-		s.defaultTokens = []access.Token{access.NewDefaultToken(secret)}
+// reloadDefaultToken revokes a token whose file is absent, and then generates another, as a start does.
+func (s *httpServer) reloadDefaultToken() error {
+	secret, err := loadToken(s.config)
+	if errors.Is(err, os.ErrNotExist) {
+		s.replaceTokens(&s.defaultTokens, nil)
+		if err := createTokenIfAbsent(s.config.GetTokenFile()); err != nil {
+			return newFieldError("api.token_file", "is absent, so no default token is valid, and cannot be generated: %w", err)
+		}
+		secret, err = loadToken(s.config)
 	}
-	named, namedErr := loadNamedTokens(s.config)
-	if namedErr == nil {
-		s.namedTokens = named
+	if err == nil {
+		s.replaceTokens(&s.defaultTokens, []access.Token{access.NewDefaultToken(secret)})
 	}
+	return err
+}
+
+func (s *httpServer) reloadNamedTokens() error {
+	named, err := loadNamedTokens(s.config)
+	if err == nil {
+		s.replaceTokens(&s.namedTokens, named)
+	}
+	return err
+}
+
+// replaceTokens sets target, which is defaultTokens or namedTokens, and puts both in force.
+func (s *httpServer) replaceTokens(target *[]access.Token, tokens []access.Token) {
+	s.tokensMutex.Lock()
+	defer s.tokensMutex.Unlock()
+	*target = tokens
 	s.guard.SetTokens(slices.Concat(s.namedTokens, s.defaultTokens))
-	return errors.Join(defaultErr, namedErr)
 }
 
 // addPprof serves profiles without a token, which go tool pprof cannot send. Config.validate

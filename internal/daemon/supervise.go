@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"syscall"
 	"time"
 
@@ -16,9 +15,9 @@ const (
 )
 
 // superviseStation handles signals and logs changes of status, until the station must stop.
-func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) error {
+func (d *daemon) superviseStation(ctx context.Context, reloader *reloader, failures <-chan error) error {
 	if d.isReloadDue {
-		d.reloadFiles()
+		reloader.requestReload()
 	}
 	ticker := time.NewTicker(startupPollInterval)
 	defer ticker.Stop()
@@ -36,7 +35,7 @@ func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) er
 		case received := <-d.options.Signals:
 			switch {
 			case received == syscall.SIGHUP:
-				d.reloadFiles()
+				reloader.requestReload()
 			case isSignalled:
 				return ErrInterrupted
 			default:
@@ -63,33 +62,4 @@ func (d *daemon) superviseStation(ctx context.Context, failures <-chan error) er
 			wasReady, isFirstPoll = status.Ready, false
 		}
 	}
-}
-
-// reloadFiles replaces the fleet and key together, and the token and certificate each by itself.
-func (d *daemon) reloadFiles() {
-	err := errors.Join(d.reloadMembership(), d.server.reloadTokens(), d.driver.certificate.reload())
-	d.driver.metrics.isReloadOK.Set(convertBool(err == nil))
-	if err != nil {
-		d.logger.Error("reload refused a file; its previous content stays in use", "error", err)
-	} else {
-		d.logger.Info("reloaded", "stations", len(d.driver.GetFleet().Stations()))
-	}
-}
-
-func (d *daemon) reloadMembership() error {
-	member, err := loadMembership(&d.config)
-	if err != nil {
-		return err
-	}
-	if member.self.ID != d.self {
-		return newFieldError("fleet_file", "the ID of station %s changed from %d to %d", d.config.Station, d.self, member.self.ID)
-	}
-	if member.self.IsCentre != (d.driver.centre != nil) {
-		return newFieldError("fleet_file", "%s would change between station and control centre, which needs a restart", d.config.Station)
-	}
-	if err := d.driver.setMembership(member); err != nil {
-		return err
-	}
-	d.driver.socket.setSourceAddress(member.self.Address.Addr())
-	return d.saveCentreNames()
 }

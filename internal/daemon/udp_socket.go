@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -23,11 +24,17 @@ const (
 	socketBufferBytes = 1 << 20
 )
 
-// udpSocket moves batches of datagrams without allocating.
-type udpSocket struct {
+// udpBinding is the part of a udpSocket that a change of address replaces.
+type udpBinding struct {
 	connection *net.UDPConn
 	raw        syscall.RawConn
 	descriptor int
+}
+
+// udpSocket moves batches of datagrams without allocating.
+type udpSocket struct {
+	bindingMutex sync.Mutex
+	udpBinding
 	// receiveBufferBytes is what the kernel granted, which net.core.rmem_max caps silently.
 	receiveBufferBytes int
 	sendErrors         atomic.Uint64
@@ -43,7 +50,7 @@ func listenUDP(address netip.AddrPort) (*udpSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := &udpSocket{connection: connection, incoming: udpbatch.NewReceiver(receiveSlotBytes)}
+	socket := &udpSocket{udpBinding: udpBinding{connection: connection}, incoming: udpbatch.NewReceiver(receiveSlotBytes)}
 	socket.source.Store(&netip.Addr{})
 	if err := socket.configureOptions(); err != nil {
 		return nil, errors.Join(err, connection.Close())
@@ -66,27 +73,52 @@ func (s *udpSocket) configureOptions() (err error) {
 	return errors.Join(err, domainErr, bufferErr)
 }
 
+func (s *udpSocket) getBinding() udpBinding {
+	s.bindingMutex.Lock()
+	defer s.bindingMutex.Unlock()
+	return s.udpBinding
+}
+
+// swapBinding exchanges the bindings of s and of the unused socket spare. Closing spare then moves
+// receiveBatches to the new one. It must not run during sendDatagrams.
+func (s *udpSocket) swapBinding(spare *udpSocket) {
+	s.bindingMutex.Lock()
+	defer s.bindingMutex.Unlock()
+	s.udpBinding, spare.udpBinding = spare.udpBinding, s.udpBinding
+	s.outgoing.IsIPv6 = spare.outgoing.IsIPv6
+}
+
 func (s *udpSocket) getLocalAddress() netip.AddrPort {
-	return s.connection.LocalAddr().(*net.UDPAddr).AddrPort()
+	return s.getBinding().connection.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
 // setSourceAddress makes a socket that is bound to all interfaces send from address whenever the host
 // has it. The kernel would choose the outgoing interface's first address, which a peer's firewall
 // may not admit. Binding address instead would fail behind NAT and while its interface is down.
 func (s *udpSocket) setSourceAddress(address netip.Addr) {
-	if s.getLocalAddress().Addr().IsUnspecified() {
-		s.source.Store(&address)
+	if !s.getLocalAddress().Addr().IsUnspecified() {
+		address = netip.Addr{}
 	}
+	s.source.Store(&address)
 }
 
 // receiveBatches calls handleBatch for each batch of datagrams, until the socket closes or
 // handleBatch returns false. handleBatch reads them with getDatagram.
 func (s *udpSocket) receiveBatches(handleBatch func(count int) bool) error {
+	for {
+		binding := s.getBinding()
+		if err := s.receiveOnBinding(binding, handleBatch); binding == s.getBinding() {
+			return err
+		}
+	}
+}
+
+func (s *udpSocket) receiveOnBinding(binding udpBinding, handleBatch func(count int) bool) error {
 	var failure error
-	err := s.raw.Read(func(uintptr) (isDone bool) {
+	err := binding.raw.Read(func(uintptr) (isDone bool) {
 		for {
 			var count int
-			switch count, failure = s.incoming.ReceiveBatch(s.descriptor); {
+			switch count, failure = s.incoming.ReceiveBatch(binding.descriptor); {
 			case failure != nil || count > 0 && !handleBatch(count):
 				return true
 			case count < batchDatagrams:
@@ -123,7 +155,7 @@ func (s *udpSocket) sendDatagrams(datagrams []engine.Datagram) {
 func (s *udpSocket) readKernelDrops() (uint32, error) {
 	var values [unix.SK_MEMINFO_VARS]uint32
 	var errno syscall.Errno
-	err := s.raw.Control(func(descriptor uintptr) {
+	err := s.getBinding().raw.Control(func(descriptor uintptr) {
 		length := uint32(unsafe.Sizeof(values))
 		_, _, errno = unix.Syscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO,
 			uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&length)), 0)
@@ -134,4 +166,4 @@ func (s *udpSocket) readKernelDrops() (uint32, error) {
 	return values[unix.SK_MEMINFO_DROPS], err
 }
 
-func (s *udpSocket) close() error { return s.connection.Close() }
+func (s *udpSocket) close() error { return s.getBinding().connection.Close() }

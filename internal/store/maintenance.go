@@ -46,7 +46,7 @@ func (s *Store) runMaintenance(ctx context.Context) {
 		if errors.Is(s.maintainLog(isPruneDue && s.isArchiveWritable()), ErrDirectoryLost) {
 			continue
 		}
-		s.saveNames()
+		s.SaveNames()
 
 		minRecords := archiveBatchRecords
 		if isPruneDue {

@@ -105,15 +105,17 @@ func readNameTable(options *Options) (*nameTable, error) {
 }
 
 // SetFleet records the names in stations, for the decisions that are first written from now on. It
-// syncs a file if a name is new. A failure appears in GetFailure, and is retried.
+// never waits for I/O: SaveNames or the next maintenance saves them.
 func (s *Store) SetFleet(stations *fleet.Fleet) {
-	s.namesMutex.Lock()
-	s.names.Store(s.names.Load().mergeFleet(stations))
-	s.namesMutex.Unlock()
-	s.saveNames()
+	for {
+		if previous := s.names.Load(); s.names.CompareAndSwap(previous, previous.mergeFleet(stations)) {
+			return
+		}
+	}
 }
 
-func (s *Store) saveNames() {
+// SaveNames syncs a file if a name is new. A failure appears in GetFailure, and is retried.
+func (s *Store) SaveNames() {
 	s.namesMutex.Lock()
 	defer s.namesMutex.Unlock()
 	table := s.names.Load()

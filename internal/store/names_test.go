@@ -29,6 +29,7 @@ func setNames(t *testing.T, store *Store, names map[fleet.StationID]string) {
 	declared, err := fleet.New(stations)
 	require.NoError(t, err)
 	store.SetFleet(declared)
+	store.SaveNames()
 }
 
 func writePairRecord(t *testing.T, store *Store, index int) {

@@ -75,7 +75,7 @@ type Store struct {
 	archive                      *archive
 	logErr, archiveErr, namesErr error
 
-	// namesMutex is held while names is replaced or saved.
+	// namesMutex is held while names is saved.
 	namesMutex sync.Mutex
 	names      atomic.Pointer[nameTable]
 	savedNames *nameTable

@@ -1,0 +1,25 @@
+package access
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestUpdateChangesTheTargetOfASymbolicLink(t *testing.T) {
+	target, link := filepath.Join(t.TempDir(), "shared.yaml"), filepath.Join(t.TempDir(), "tokens.yaml")
+	token, _, err := GenerateToken("operator", []Scope{"operate"})
+	addToken := func([]Token) ([]Token, error) { return []Token{token}, nil }
+	require.NoError(t, errors.Join(err, UpdateFile(target, addToken), os.Symlink(target, link)))
+
+	require.NoError(t, UpdateFile(link, func([]Token) ([]Token, error) { return nil, nil }))
+	remaining, err := ReadFile(target)
+	require.NoError(t, err)
+	require.Equal(t, "token count of the target", len(remaining), 0)
+
+	require.NoError(t, os.Remove(target))
+	require.ErrorContains(t, UpdateFile(link, addToken), "symbolic link")
+}
