@@ -42,7 +42,17 @@ func (h *hub) takeValue(now clock.Now, value wire.Value, scope protocol.MemberSe
 	return value.Kind == wire.KindAllGo && h.advancePhase(now, phaseAllGo)
 }
 
-func (h *hub) invite(now clock.Now, e *memberEdge) { h.sendInvitation(now, e, 0) }
+func (h *hub) invite(now clock.Now, e *memberEdge) {
+	h.verifySession(now, e.link)
+	h.sendInvitation(now, e, 0)
+}
+
+// verifySession precedes the first message on l. A guaranteed star or flood has the time for a handshake, but not for a timeout.
+func (h *hub) verifySession(now clock.Now, l *transport.Link) {
+	if !h.pacer.IsLossy && h.pacer.Topology != wire.TopologyWired {
+		l.VerifySession(now.Mono)
+	}
+}
 
 func (h *hub) update(now clock.Now) {
 	h.releaseLevel(now)
@@ -74,6 +84,9 @@ func (h *hub) connect(now clock.Now) {
 	for index := range h.peers {
 		e := &h.peers[index]
 		e.mustOpen = index > h.selfIndex
+		if e.mustOpen {
+			h.verifySession(now, e.link)
+		}
 		if !e.mustOpen && !e.isHeard {
 			// Behind a NAT the other hub's frames arrive only after one has gone out to it.
 			e.link.Probe(now)

@@ -160,8 +160,13 @@ func (e *peerEdge) handleReset(now clock.Now, c *transport.Channel) {
 	if c != e.opened && c != e.accepted || x.isFreed {
 		return
 	}
+	previous := *e
 	*e = x.newPeerEdge(e.index)
-	e.isSilent = true
+	e.isSilent = previous.isHeard || previous.isSilent
+	if !e.isSilent {
+		// The restart may precede the decision, and then only this side's channel is lost.
+		e.mustOpen, e.silentAt = previous.mustOpen, previous.silentAt
+	}
 	x.role.update(now)
 }
 

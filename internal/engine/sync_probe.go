@@ -17,9 +17,12 @@ const (
 type syncProbe struct {
 	delay time.Duration
 	timer clock.Timer
+	// recoveryTimer repeats the write of a disk that was last slow.
+	recoveryTimer clock.Timer
 }
 
 func (e *Engine) startSyncProbe(now clock.Now) {
+	e.syncProbe.recoveryTimer.Fire = e.repeatWrite
 	if !e.self.CanBeMember() {
 		return
 	}
@@ -27,10 +30,27 @@ func (e *Engine) startSyncProbe(now clock.Now) {
 	e.timers.Set(&e.syncProbe.timer, now.Mono)
 }
 
+// recordSync takes in how long a sync took. A station that is refused for its slow disk has nothing else to write,
+// so only a probe shows that the disk has recovered.
+func (e *Engine) recordSync(now clock.Now, elapsed time.Duration) {
+	e.network.RecordSync(elapsed)
+	probeAt := clock.Never
+	if delay, isNeeded := e.network.GetSyncProbeDelay(); isNeeded && e.self.CanBeMember() {
+		probeAt = now.Mono + delay
+	}
+	e.timers.Set(&e.syncProbe.recoveryTimer, probeAt)
+}
+
+func (e *Engine) repeatWrite(clock.Now) {
+	if !e.drain.isActive && !e.writer.isOutstanding {
+		e.writer.drainMark = decision.DrainCleared
+	}
+}
+
 func (e *Engine) probeSync(now clock.Now) {
-	p, w := &e.syncProbe, &e.writer
-	if !e.drain.isActive && !w.isOutstanding && len(e.live) == 0 {
-		w.drainMark = decision.DrainCleared
+	p := &e.syncProbe
+	if len(e.live) == 0 {
+		e.repeatWrite(now)
 	}
 	e.timers.Set(&p.timer, now.Mono+p.delay)
 	p.delay = min(2*p.delay, maxSyncProbeDelay)

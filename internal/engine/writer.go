@@ -94,7 +94,7 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 	}
 	if err == nil {
 		e.reportRecords(now, w.batch.Records)
-		e.network.RecordSync(now.Mono - w.startedAt)
+		e.recordSync(now, now.Mono-w.startedAt)
 	}
 	e.reconciler.CompleteSync(e.correctClock(now), err)
 	for _, write := range w.writing {

@@ -116,6 +116,11 @@ func (n *Network) SetDiskFault(isFaulty bool) { n.survey.SetDiskFault(isFaulty) 
 // RecordSync takes in how long a sync of the station's disk took.
 func (n *Network) RecordSync(elapsed time.Duration) { n.survey.RecordSync(elapsed) }
 
+// GetSyncProbeDelay returns how long after a sync plans need the time of another, if they do.
+func (n *Network) GetSyncProbeDelay() (delay time.Duration, isNeeded bool) {
+	return n.survey.GetSyncProbeDelay()
+}
+
 // Receive takes one datagram. Call Poll until it is empty before the next.
 func (n *Network) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
 	n.now = now

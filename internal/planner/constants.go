@@ -94,6 +94,8 @@ const (
 	offerTimeShare = 0.015
 	// offerStageCount is the number of stations at which an offer waits: the initiator and two relays.
 	offerStageCount = 3
+	// repeatRoundTrips is about the time until a lost invitation is repeated.
+	repeatRoundTrips = 1.5
 	// handshakeTrips is the round trips that a first contact adds.
 	handshakeTrips = 1.5
 

@@ -25,13 +25,16 @@ type group struct {
 	// singleSync bounds one write, whose variation no other round averages out.
 	singleSync       float64
 	isLossMeasurable bool
+	// meanLoss is that of the members' cells. conditions has the highest.
+	meanLoss float64
 }
 
 func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *group {
 	g := &group{
 		planner: p, request: request, conditions: conditions, initiator: p.self.ID, capacityShare: 1, memberIDs: make([]fleet.StationID, len(request.Members)),
 	}
-	g.isLossMeasurable = conditions.Loss >= minCertainLoss || request.Rounds > 0 && request.Deadline > 0
+	g.applyCellLosses(conditions)
+	g.isLossMeasurable = g.meanLoss >= minCertainLoss || request.Rounds > 0 && request.Deadline > 0
 	g.tail = prediction.NewTail(len(request.Members), g.getRounds())
 	singleTail := prediction.NewTail(len(request.Members), 1)
 	for index, member := range request.Members {
@@ -48,6 +51,19 @@ func (p *Planner) newGroup(request Request, conditions *prediction.Conditions) *
 		}
 	}
 	return g
+}
+
+// applyCellLosses plans for the loss of the group's worst cell, since each level waits for it.
+func (g *group) applyCellLosses(pooled *prediction.Conditions) {
+	g.meanLoss = pooled.Loss
+	for _, member := range g.request.Members {
+		anomaly := pooled.GetAnomaly(member.ID)
+		g.meanLoss += max(anomaly.Loss-pooled.Loss, 0) / float64(len(g.request.Members))
+		if anomaly.Loss > g.conditions.Loss {
+			g.conditions = new(*g.conditions)
+			g.conditions.Loss, g.conditions.Fade = anomaly.Loss, max(anomaly.Fade, g.conditions.Fade)
+		}
+	}
 }
 
 // getRounds returns the least number of rounds that the plan can have.

@@ -101,6 +101,11 @@ func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (
 	if conditions.MessageShare > stormMessageShare || conditions.DirectShare > 0 || conditions.Sharing > 0 || len(conditions.Anomalies) > 0 || conditions.Slowdown > 1 {
 		idle := *conditions
 		idle.MessageShare, idle.DirectShare, idle.RelayedShare, idle.PeerCount, idle.Sharing, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 0, 1, nil
+		for _, anomaly := range conditions.Anomalies {
+			if anomaly.Loss > 0 {
+				idle.Anomalies = append(idle.Anomalies, anomaly)
+			}
+		}
 		if p.chooseSchedule(request, &idle).isFeasible {
 			return Plan{}, decision.NewRetryError(decision.CodeBusy, "the area has no capacity for %d rounds in %v now", best.rounds, toDuration(best.deadline))
 		}

@@ -154,7 +154,7 @@ func (s *schedule) meetsTarget() bool {
 		// A shorter deadline would take the margins of the last cutoffs.
 		levelTime, spareTime = s.forecastLevelTime(), spareTime-s.backlogTime
 	}
-	return periodsTime >= float64(s.rounds)*s.period && spareTime >= 0 &&
+	return periodsTime >= float64(s.rounds)*s.period && spareTime >= 0 && s.getVoteBy() >= s.getEarliestVoteBy()+s.boundRepeatTime() &&
 		s.predictGoByDeadline(levelTime) >= min(max(targetGo, s.request.MinGo+1.0/decision.ProbabilitySteps), 1)
 }
 

@@ -61,7 +61,20 @@ func (s *schedule) getStartAt(votedAt, exchangeTime float64) float64 {
 // last controller's vote_time ends. The offers of a surge may delay the levels that follow it.
 func (s *schedule) getVoteBy() float64 {
 	latestStartAt := s.getSettleAt() - s.getPromised().BoundSum(float64(s.rounds)) - s.getFirstLevelExtra() + s.area.lastHop
-	return max(latestStartAt-s.boundAreaExchange()-s.leaseTime, s.getEarliestVoteBy())
+	voteBy := max(latestStartAt-s.boundAreaExchange()-s.leaseTime, s.getEarliestVoteBy())
+	if s.isLossCertain() {
+		return max(voteBy, s.getEarliestVoteBy()+min(s.boundRepeatTime(), s.getMeanSpareTime()))
+	}
+	return voteBy
+}
+
+// boundRepeatTime returns the time for which loss holds up the last invitation with at most fadeMissProbability.
+func (s *schedule) boundRepeatTime() float64 {
+	if s.conditions.Fade > 0 {
+		return s.getFadeWait() + repeatRoundTrips*s.area.roundTrip
+	}
+	repeatCount := math.Log(s.area.edgeCount/2/fadeMissProbability) / -math.Log(min(s.conditions.Loss, 0.9))
+	return math.Floor(repeatCount) * repeatRoundTrips * s.area.roundTrip
 }
 
 // getEarliestVoteBy returns when the last controller's vote_time ends. Only a guarantee allows for a surge of offers
@@ -121,7 +134,7 @@ func (s *schedule) getBoundSpareTime() float64 {
 
 // isLossCertain reports whether the measured loss is all but sure to hit a frame of a decision that runs all its rounds.
 func (c *candidate) isLossCertain() bool {
-	return c.conditions.Loss*c.edgeCount*cmp.Or(float64(c.request.Rounds), c.request.Deadline.Seconds()/(2*c.lossFree.Mean)) > certainLossCount && c.isLossMeasurable
+	return c.meanLoss*c.edgeCount*cmp.Or(float64(c.request.Rounds), c.request.Deadline.Seconds()/(2*c.lossFree.Mean)) > certainLossCount && c.isLossMeasurable
 }
 
 // getPromised returns the level time on which promise 2 rests. If loss is certain, that promise applies only
@@ -135,15 +148,17 @@ func (s *schedule) getPromised() prediction.LevelTime {
 
 // fitsWithoutLoss reports whether the plan keeps promise 2. If loss is certain, the mean loss-free run must fit after vote_by.
 func (s *schedule) fitsWithoutLoss() bool {
-	if s.getBoundSpareTime() >= 0 {
-		return true
-	}
+	return s.getBoundSpareTime() >= 0 || s.isLossCertain() && s.getMeanSpareTime() >= 0
+}
+
+// getMeanSpareTime returns the time that the mean loss-free run leaves over, if the last vote takes all of vote_time.
+func (s *schedule) getMeanSpareTime() float64 {
 	levelTime, hubLevelTime, rounds := s.getPromised(), s.backup.levelTime, float64(s.rounds)
 	levelTime.Mean = min(levelTime.Mean-s.burst, s.getExpected(s.interval).Mean)
 	if star := s.backup.star; star != nil {
 		hubLevelTime = min(hubLevelTime, star.lossFree.Mean)
 	}
-	return s.isLossCertain() && s.predictStartAfter(s.getEarliestVoteBy())+levelTime.Mean*rounds-s.getCatchUpGain(rounds, levelTime, hubLevelTime) <= s.getSettleAt()
+	return s.getSettleAt() - s.predictStartAfter(s.getEarliestVoteBy()) - levelTime.Mean*rounds + s.getCatchUpGain(rounds, levelTime, hubLevelTime)
 }
 
 // predictGoByDeadline returns the probability of GO with levels of levelTime, if only the last cutoff counts.

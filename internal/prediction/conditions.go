@@ -38,8 +38,10 @@ func (c *Conditions) GetCrossing(station *fleet.Station) Crossing {
 // the nominal capacity only, so what that queue costs is left to the predicted probability of GO.
 func (c *Conditions) GetUncongestedCrossing(station *fleet.Station) Crossing {
 	crossing := c.GetCrossing(station)
-	if anomaly := c.GetAnomaly(station.ID); anomaly.LostCapacity > 0 {
-		crossing.Delay -= anomaly.Delay.Seconds()
+	for _, anomaly := range c.Anomalies {
+		if anomaly.LostCapacity > 0 && c.Placement.FindAreaCell(anomaly.Station) == c.Placement.FindAreaCell(station.ID) {
+			crossing.Delay -= min(anomaly.Delay, c.GetAnomaly(station.ID).Delay).Seconds()
+		}
 	}
 	return crossing
 }
@@ -50,11 +52,26 @@ func (c *Conditions) GetAnomaly(station fleet.StationID) (sum wire.Anomaly) {
 		return sum
 	}
 	cell := c.Placement.FindAreaCell(station)
+	var summary wire.Anomaly
+	isListed := false
 	for _, anomaly := range c.Anomalies {
-		if anomaly.Station == station || anomaly.IsCellWide && cell != nil && anomaly.Station == cell.Relay.ID {
+		switch isOfCell := cell != nil && anomaly.Station == cell.Relay.ID; {
+		case anomaly.IsSummary:
+			if isOfCell {
+				summary = anomaly
+			}
+		case anomaly.Station == station || anomaly.IsCellWide && isOfCell:
+			isListed = isListed || !anomaly.IsCellWide && anomaly.Delay+anomaly.Sync > 0
+			sum.Loss, sum.Fade = max(sum.Loss, anomaly.Loss), max(sum.Fade, anomaly.Fade)
 			sum.Delay, sum.Sync, sum.LostCapacity = sum.Delay+anomaly.Delay, sum.Sync+anomaly.Sync, max(sum.LostCapacity, anomaly.LostCapacity)
 			sum.IsReplaced, sum.IsUnreachable = sum.IsReplaced || anomaly.IsReplaced, sum.IsUnreachable || anomaly.IsUnreachable
 		}
+	}
+	if summary.Station == station {
+		summary.Delay = 0 // The delay of a relay's own link is cell-wide.
+	}
+	if !isListed {
+		sum.Delay, sum.Sync = sum.Delay+summary.Delay, sum.Sync+summary.Sync
 	}
 	return sum
 }

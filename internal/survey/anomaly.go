@@ -1,7 +1,6 @@
 package survey
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,16 +17,7 @@ func (s *Survey) isCongested() bool { return s.lostCapacity > loadStep }
 // listOwnAnomalies returns how the relay's cell and its members differ from what is usual.
 func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
 	s.lostCapacity += (1 - s.config.Scheduler.GetCapacityShare() - s.lostCapacity) * capacityGain
-	excesses := make([]float64, 0, len(s.cell.Members))
-	for _, member := range s.cell.Members {
-		if member.ID != s.self.ID {
-			excesses = append(excesses, s.getExcess(member))
-		}
-	}
-	var cellExcess float64
-	if len(excesses) > 0 {
-		cellExcess = findMedian(excesses)
-	}
+	cellExcess := s.getCellExcess()
 	// A round trip has four crossings, two at each end.
 	cell := wire.Anomaly{Station: s.self.ID, IsCellWide: true, Delay: clock.FromSeconds(cellExcess / 4), LostCapacity: s.lostCapacity}
 	if cell.Delay > 0 || s.isCongested() {
@@ -35,8 +25,13 @@ func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
 	}
 	for _, member := range s.cell.Members {
 		anomaly := wire.Anomaly{IsUnreachable: !s.config.Transport.EnsureLink(member.ID).IsReachable() || s.hasDiskFault(member)}
+		// A queue explains a difference between members only if their histories do not show it.
+		history, class := &s.ensurePeer(member.ID).delay.history, s.getClassMoments(member)
+		steadyExcess := max(history.getBaseExcess(class, s.getTolerance(member).Seconds()), history.getJitterExcess(class))
 		if excess := s.getExcess(member); excess > 2*cellExcess && !s.isCongested() {
 			anomaly.Delay = clock.FromSeconds((excess - cellExcess) / 2)
+		} else if steadyExcess > cellExcess+minQueueDelay.Seconds() {
+			anomaly.Delay = clock.FromSeconds((steadyExcess - cellExcess) / 2)
 		}
 		if sync, usual := s.getSync(member), clock.FromSeconds(s.conditions.GetUsualCrossing(member).Sync); sync > usual+minSlowSync {
 			anomaly.Sync = sync - usual
@@ -49,13 +44,36 @@ func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
 	return anomalies
 }
 
+// getCellExcess returns the part of the members' excess that is the tower's or the relay's own. That is their
+// median, unless some link has been as fast as usual since they became slow.
+func (s *Survey) getCellExcess() float64 {
+	excesses := make([]float64, 0, len(s.cell.Members))
+	var slowSince time.Duration
+	for _, member := range s.cell.Members {
+		if member.ID != s.self.ID {
+			excesses, slowSince = append(excesses, s.getExcess(member)), max(slowSince, s.ensurePeer(member.ID).delay.firstOutlierAt)
+		}
+	}
+	if len(excesses) == 0 {
+		return 0
+	}
+	median := findMedian(excesses)
+	if median > minQueueDelay.Seconds() && !s.isCongested() && slices.ContainsFunc(s.config.Transport.ListLinks(), func(l *transport.Link) bool {
+		delay := &s.ensurePeer(l.Peer().ID).delay
+		return delay.outlierCount == 0 && delay.usualAt > slowSince && len(delay.history.samples) > 0 && delay.history.upper-s.getClassMoments(l.Peer()).mean < median/4
+	}) {
+		return 0
+	}
+	return median
+}
+
 // isUsed reports whether the peer of l is a relay that this one's next decisions are likely to pass.
 func (s *Survey) isUsed(now time.Duration, l *transport.Link) bool {
 	return now < s.ensurePeer(l.Peer().ID).usedUntil || slices.Contains(s.measuredPeers, l.Peer())
 }
 
 // appendPeerAnomalies adds those of other cells to the relay's own, as far as an advert has room.
-func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly) []wire.Anomaly {
+func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, pooled *wire.Advert) []wire.Anomaly {
 	// With most of its members lost or slow, the relay cannot tell another's fault from its own.
 	isImpaired := 2*len(anomalies) > len(s.cell.Members) || len(anomalies) > 0 && anomalies[0].IsCellWide && anomalies[0].Delay > 0
 	var unused []wire.Anomaly
@@ -67,6 +85,9 @@ func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly) []
 		var reported []wire.Anomaly
 		if p := s.ensurePeer(l.Peer().ID); now.Mono-p.heardAt < advertLifetime {
 			reported = p.advert.Anomalies
+			if p.loss.reviewLoss(now.Mono, &p.advert, pooled) {
+				reported = append(slices.Clip(reported), wire.Anomaly{Station: cell.Relay.ID, IsCellWide: true, Loss: p.advert.Loss, Fade: p.advert.Fade})
+			}
 		}
 		if role := l.GetRole(); !role.HasAdvert {
 			role.HasAdvert = true // The relay is too far away for a keepalive.
@@ -80,17 +101,8 @@ func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly) []
 		reported, _ = s.reviewRelay(now, cell, reported)
 		anomalies = append(anomalies, reported...)
 	}
-	// The anomaly of a relay concerns the most plans.
-	slices.SortStableFunc(anomalies, func(a, b wire.Anomaly) int { return cmp.Compare(getRank(a), getRank(b)) })
-	anomalies = append(anomalies, unused...)
+	anomalies = append(s.limitAnomalies(anomalies), unused...)
 	return anomalies[:min(len(anomalies), wire.MaxAnomalies)]
-}
-
-func getRank(anomaly wire.Anomaly) int {
-	if anomaly.IsCellWide || anomaly.IsReplaced {
-		return 0
-	}
-	return 1
 }
 
 // reviewRelay adds the state of a cell's relay to reported, which it does not modify. A relay that is lost

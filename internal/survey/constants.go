@@ -65,6 +65,23 @@ const (
 	minSlowTime = time.Second
 	// delayMemory is the number of round trips that a link's statistics cover.
 	delayMemory = 64
+	// A link's history holds historyLength samples, and counts from minHistorySamples on.
+	historyLength, minHistorySamples = 32, 5
+	// Jitter alone puts about a fifth of the samples into the lowest third of their range, so staleSampleCount in a row
+	// mean that the range is outdated.
+	staleSampleCount = 10
+	// The jitter of a usual link is 1.6 standard deviations of its class, and above jitterDeviations it is an anomaly.
+	jitterDeviations = 3
+	// A cell's loss is an anomaly above lossAnomalyRatio times the pooled one plus minLossAnomaly. One short outage
+	// looks like fades, so those must last for minFadeAnomalyTime.
+	lossAnomalyRatio, minLossAnomaly = 1.5, 0.01
+	minFadeAnomalyTime               = 30 * time.Second
+	// After fastSyncCount fast syncs in a row, a slow disk has recovered.
+	fastSyncCount = 4
+	// An idle station whose disk was last slow repeats a write after slowSyncProbeDelay, and after
+	// fastSyncProbeDelay if that write was fast. A disk above maxUsualSync may have been slow since the start.
+	slowSyncProbeDelay, fastSyncProbeDelay = 4 * time.Second, 100 * time.Millisecond
+	maxUsualSync                           = 10 * time.Millisecond
 	// A disk is slow if its syncs take slowSyncRatio times the median of its class, and minSlowSync more.
 	slowSyncRatio = 2
 	minSlowSync   = 5 * time.Millisecond

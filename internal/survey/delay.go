@@ -51,11 +51,31 @@ type linkDelay struct {
 	excess       float64
 	// firstOutlierAt and lastOutlierAt are their times.
 	firstOutlierAt, lastOutlierAt time.Duration
+	// usualAt is the time of the last sample that was no outlier.
+	usualAt time.Duration
+	// ownExcess is the part of the outliers that lasted while another link of the cell had no queue.
+	ownExcess float64
+	history   delayHistory
+	// probeCount is the number of probes that a relay has yet to send while the link is idle.
+	probeCount int
 }
 
 // isSlow reports whether the outliers have outlasted a queue that the schedulers would have drained.
 func (d *linkDelay) isSlow() bool {
 	return d.outlierCount > 0 && d.lastOutlierAt-d.firstOutlierAt >= minSlowTime
+}
+
+// isUnusual reports whether the link may be an anomaly, which only a full history measures well.
+func (d *linkDelay) isUnusual(class moments) bool {
+	return class.weight > 0 && (d.history.getJitterExcess(class) > 0 || d.history.base > class.mean+math.Sqrt(class.variance)+minSlowSync.Seconds())
+}
+
+// updateOwnExcess takes a new sample's excess. A queue at the cell's bottleneck would have delayed every link.
+func (d *linkDelay) updateOwnExcess(excess float64, queueFreeAt time.Duration) {
+	if d.isSlow() && queueFreeAt > max(d.firstOutlierAt, d.lastOutlierAt-minSlowTime) {
+		d.ownExcess = d.excess
+	}
+	d.ownExcess = max(min(d.ownExcess, excess), 0)
 }
 
 // addOutlier follows a fall of the excess at once, since a draining queue is soon gone.
@@ -92,16 +112,26 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 		deviation = max(deviation, sample.Nominal.Seconds()) // A few samples can lie close together by chance.
 	}
 	excess, limit := seconds-class.mean, tolerance.Seconds()+outlierDeviations*deviation
+	baseExcess := delay.history.getBaseExcess(class, tolerance.Seconds())
+	delay.reviewHistory(seconds, tolerance.Seconds(), sample.IsUndisturbed && !s.isCongested())
+	if count := len(delay.history.samples); l.GetRole().IsInCell && (count < minHistorySamples || count < historyLength && delay.isUnusual(class)) {
+		delay.probeCount = max(delay.probeCount, 1)
+	}
 	if !s.conditions.IsMeasured {
-		excess = 0
+		excess, baseExcess = 0, 0
 	} else if l.GetRole().IsInCell {
+		if excess < tolerance.Seconds()/2 {
+			s.queueFreeAt = now.Mono - sample.Elapsed
+		}
+		delay.updateOwnExcess(excess, s.queueFreeAt)
+		baseExcess = max(baseExcess, delay.ownExcess)
 		// Only an area relay has enough samples of one bottleneck to notice its recovery at once. The others follow it.
-		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-deviation/2), tolerance)
+		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-baseExcess-deviation/2), tolerance)
 	}
 	if excess > limit {
 		delay.addOutlier(now.Mono, excess)
 		s.reactToOutlier(now, l, delay.outlierCount)
-		return true
+		return excess-max(baseExcess, delay.history.getJitterExcess(class)) > tolerance.Seconds()+deviation
 	}
 	if s.conditions.IsMeasured && delay.usual.mean > seconds+limit {
 		delay.usual = moments{} // The link was slow before its class was known.
@@ -112,7 +142,7 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 		}
 		delay.usual.addSample(seconds)
 	}
-	delay.outlierCount = 0
+	delay.outlierCount, delay.usualAt = 0, now.Mono
 	return excess > tolerance.Seconds()+deviation
 }
 
@@ -131,9 +161,11 @@ func (s *Survey) reactToOutlier(now clock.Now, l *transport.Link, outlierCount i
 func (s *Survey) getExcess(peer *fleet.Station) float64 {
 	delay, class := &s.ensurePeer(peer.ID).delay, s.getClassMoments(peer)
 	excess := delay.usual.mean - class.mean
-	switch {
+	switch jitterExcess := delay.history.getJitterExcess(class); {
 	case delay.isSlow():
-		return delay.excess
+		return max(delay.excess, jitterExcess)
+	case jitterExcess > 0:
+		return max(excess, jitterExcess)
 	case delay.usual.weight > 1 && excess > outlierDeviations*math.Sqrt(max(class.variance, delay.usual.variance)/delay.usual.weight)+minSlowSync.Seconds():
 		return excess
 	default:

@@ -59,6 +59,9 @@ func (s *Survey) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCoun
 		}
 		pooled.Loss, pooled.Fade = lossSum/float64(len(adverts)), max(pooled.Fade, clock.FromSeconds(weightedFadeSum/max(lossSum, 1e-9)))
 	}
+	if s.ownLoss.reviewLoss(now, own, &pooled) {
+		pooled.Loss, pooled.Fade = own.Loss, max(own.Fade, pooled.Fade)
+	}
 	// In fades all of a relay's frames share the few fades of its own link, so their number says little.
 	if ratio := lossSampleCount / ownLossSamples; own.Fade == 0 {
 		pooled.Loss += (own.Loss - pooled.Loss) * ratio * ratio / (1 + ratio*ratio)

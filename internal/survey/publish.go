@@ -81,7 +81,8 @@ func hasChanged(a, b *wire.Advert) bool {
 			getPrecision := func(class wire.ClassDelay) float64 {
 				return math.Sqrt(float64(min(class.SampleCount, delayMemory)))
 			}
-			return !differs(getPrecision(a), getPrecision(b), 1) && !differs(a.Sync, b.Sync, minSlowSync)
+			return !differs(getPrecision(a), getPrecision(b), 1) && !differs(a.Sync, b.Sync, minSlowSync) &&
+				!differs(a.Mean+a.Deviation, b.Mean+b.Deviation, minQueueDelay/2)
 		}) ||
 		!slices.EqualFunc(a.Anomalies, b.Anomalies, func(a, b wire.Anomaly) bool {
 			return a.Station == b.Station && a.IsReplaced == b.IsReplaced && a.IsUnreachable == b.IsUnreachable &&

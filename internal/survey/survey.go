@@ -44,8 +44,11 @@ type Survey struct {
 	sync                 syncEstimator
 	slowdown             slowdown
 	lostCapacity         float64
+	ownLoss              lossExcess
 
 	startedAt time.Duration
+	// queueFreeAt is when the last round trip to a member that met no queue began.
+	queueFreeAt time.Duration
 	// probeUntil is until when a relay probes its members at its fastest.
 	probeUntil time.Duration
 	timer      clock.Timer
@@ -58,6 +61,7 @@ type peer struct {
 	// usedUntil is until when the peer counts as a relay that this one's decisions pass.
 	usedUntil time.Duration
 	delay     linkDelay
+	loss      lossExcess
 }
 
 // New returns a survey that starts with the first call of SetFleet.
@@ -151,8 +155,10 @@ func (s *Survey) updateRelay(now clock.Now) {
 	pooled := s.poolAdverts(now.Mono, &own, loss.SampleCount)
 	if s.isAreaRelay() && s.conditions.IsMeasured {
 		own.Anomalies = s.listOwnAnomalies()
-		pooled.Anomalies = s.appendPeerAnomalies(now, slices.Clone(own.Anomalies))
+		pooled.Anomalies = s.appendPeerAnomalies(now, slices.Clone(own.Anomalies), &pooled)
+		own.Anomalies = s.limitAnomalies(own.Anomalies)
 		s.updateMemberRoles(now)
+		s.probeIdleLinks(now, loss.MayHaveEnded)
 	}
 	s.setConditions(pooled)
 	s.publish(now, &s.forMembers, &pooled)
@@ -165,6 +171,14 @@ func (s *Survey) updateRelay(now clock.Now) {
 }
 
 func (s *Survey) setConditions(advert wire.Advert) {
+	hasLoss := func(anomaly wire.Anomaly) bool { return anomaly.Loss > 0 }
+	hadLossAnomaly := slices.ContainsFunc(s.conditions.Anomalies, hasLoss)
 	s.conditions.Advert = advert
+	if hadLossAnomaly || slices.ContainsFunc(advert.Anomalies, hasLoss) {
+		s.config.Transport.SetPeerLoss(func(peer fleet.StationID) scheduler.Loss {
+			anomaly := s.conditions.GetAnomaly(peer)
+			return scheduler.Loss{Probability: anomaly.Loss, Fade: anomaly.Fade}
+		})
+	}
 	s.config.Transport.SetLoss(s.conditions.GetLoss())
 }

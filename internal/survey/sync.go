@@ -13,12 +13,25 @@ type syncEstimator struct {
 	mean     time.Duration
 	count    int
 	isFaulty bool
+	// lowestMean is the lowest mean since the first syncs.
+	lowestMean time.Duration
+	// The last fastCount syncs were far below the mean, and took at most fastMax.
+	fastCount int
+	fastMax   time.Duration
 }
 
 // getStallTime returns the time above which a sync counts as a stall, on a disk with the given usual time.
 func getStallTime(usual time.Duration) time.Duration { return 4*usual + time.Millisecond }
 
 func (e *syncEstimator) addSample(elapsed time.Duration) {
+	if isSlowSync(e.mean, elapsed) {
+		e.fastCount, e.fastMax = e.fastCount+1, max(e.fastMax, elapsed)
+	} else {
+		e.fastCount, e.fastMax = 0, 0
+	}
+	if e.fastCount == fastSyncCount {
+		e.mean, e.fastCount, e.fastMax = e.fastMax, 0, 0
+	}
 	// A stall is a fault, and says little about the next sync.
 	if e.count > 0 {
 		elapsed = min(elapsed, getStallTime(e.mean))
@@ -30,6 +43,17 @@ func (e *syncEstimator) addSample(elapsed time.Duration) {
 	// The first write may create files, so the second replaces it.
 	e.count = min(e.count+1, syncMemory)
 	e.mean = max(e.mean+(elapsed-e.mean)/time.Duration(max(e.count-1, 1)), time.Millisecond/2)
+	if e.count <= startupSyncCount || e.mean < e.lowestMean {
+		e.lowestMean = e.mean
+	}
+}
+
+// GetSyncProbeDelay returns how long after a sync the estimate needs another, if it does.
+func (s *Survey) GetSyncProbeDelay() (delay time.Duration, isNeeded bool) {
+	if s.sync.fastCount > 0 {
+		return fastSyncProbeDelay, true
+	}
+	return slowSyncProbeDelay, isSlowSync(s.sync.mean, min(s.sync.lowestMean, maxUsualSync))
 }
 
 // RecordSync takes in how long a sync of the station's disk took.
@@ -38,7 +62,7 @@ func (s *Survey) RecordSync(elapsed time.Duration) {
 	s.sync.addSample(elapsed)
 	if s.cell == nil {
 		s.publishMemberAdvert()
-		if s.sync.mean > 2*previous+time.Millisecond {
+		if s.sync.mean > 2*previous+time.Millisecond || isSlowSync(previous, s.sync.mean) {
 			s.forPeers.version++
 		}
 	}

@@ -84,6 +84,8 @@ const (
 	minLostCount = 0.5
 	// lossEndAssurance is -ln of the probability that loss which goes on is taken to have ended.
 	lossEndAssurance = 12
+	// lossDoubtAssurance is the same for starting to probe for that end. It adds about a fifth to the keepalives of lossy links.
+	lossDoubtAssurance = 1.5
 	// minFadeEvidence is the gain in log-likelihood at which fades are preferred to independent loss.
 	minFadeEvidence = 5
 	// quietUtilization is the utilization below which a round trip is free of the station's own queues.

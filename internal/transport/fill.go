@@ -59,7 +59,7 @@ func (f *filler) recordCopy(it *item) {
 
 // needsCopy is false for an item that the frame already has.
 func (f *filler) needsCopy(it *item) bool {
-	return it.isSendable() && !it.carriers.endsWith(f.counter) && it.needsCopy(&f.transport.redundancy)
+	return it.isSendable() && !it.carriers.endsWith(f.counter) && it.needsCopy(f.getRedundancy())
 }
 
 // takeSpace reports whether the frame has room for an item of at most size bytes, which the caller must then add.
@@ -79,7 +79,7 @@ func (f *filler) addParities() {
 		f.hasFragments = f.hasFragments || it.fragment != nil
 		if it.isPending && it.isFlip() {
 			firstSlot, lastSlot = min(firstSlot, it.channel.out.slot), max(lastSlot, it.channel.out.slot)
-			if it.needsCopy(&f.transport.redundancy) {
+			if it.needsCopy(f.getRedundancy()) {
 				f.recordCopy(it)
 			} else {
 				it.carriers.add(f.counter)

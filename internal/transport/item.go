@@ -53,14 +53,14 @@ func (l *Link) addItem(now time.Duration, it *item) {
 
 // expedite makes the link due for the first copy of a value.
 func (l *Link) expedite(now time.Duration, demand *scheduler.Demand) {
-	spacing := l.transport.redundancy.GetSpacing(demand, 0, l.getIntervalScale(now))
+	spacing := l.getRedundancy().GetSpacing(demand, 0, l.getIntervalScale(now))
 	l.wakeBy(max(now, demand.DueAt, l.getSlot(spacing+demand.Linger)), spacing)
 }
 
 // sweepItems drops the items that are done, and returns when the link must next send for the others
 // and at what spacing.
 func (l *Link) sweepItems(now time.Duration) (dueAt, spacing time.Duration) {
-	redundancy, intervalScale, timeout := &l.transport.redundancy, l.getIntervalScale(now), l.path.getTimeout()
+	redundancy, intervalScale, timeout := l.getRedundancy(), l.getIntervalScale(now), l.path.getTimeout()
 	dueAt, spacing = clock.Never, clock.Never
 	kept := l.items[:0]
 	for _, it := range l.items {

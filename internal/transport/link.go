@@ -41,6 +41,8 @@ type Link struct {
 	flow    scheduler.Flow
 	// isRemoved means that the peer has left the fleet.
 	isRemoved bool
+	// redundancy is nil unless the peer's cell has more loss than the station's other links.
+	redundancy *scheduler.Redundancy
 
 	exchange
 
@@ -101,6 +103,7 @@ func newLink(t *Transport, peer *fleet.Station) *Link {
 	}
 	l.flow.Send = l.transmit
 	l.setPeer(peer)
+	l.updateRedundancy()
 	l.startExchange()
 	return l
 }

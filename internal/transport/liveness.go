@@ -23,6 +23,7 @@ type liveness struct {
 	// unansweredCount frames have asked for an acknowledgement since overdueAt.
 	unansweredCount int
 	isSuspected     bool
+	needsHandshake  bool
 	heardAt         time.Duration
 	returnedAt      time.Duration
 	initiatedAt     time.Duration
@@ -51,6 +52,15 @@ func (l *Link) GetSilence(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - l.heardAt
+}
+
+// GetIdleTime returns the time since the last frame to the peer.
+func (l *Link) GetIdleTime(now time.Duration) time.Duration { return now - l.lastSentAt }
+
+// VerifySession adds a handshake to the next frame, if the peer may have restarted since it was last heard. Without
+// a keepalive, only a timeout would show that it has lost the session.
+func (l *Link) VerifySession(now time.Duration) {
+	l.needsHandshake = l.needsHandshake || l.role.Keepalive == 0 && l.GetSilence(now) > max(initiationInterval, 2*l.path.getTimeout()) && l.overdueAt == clock.Never
 }
 
 // HasAckedSince reports whether the peer has acknowledged a frame that was sent at or after since.
@@ -106,15 +116,15 @@ func (l *Link) getSuspicionAt() time.Duration {
 	if l.overdueAt == clock.Never {
 		return clock.Never
 	}
-	return l.overdueAt + max(minSuspicionTime, l.path.getTimeout()) + 2*l.getProbeSpacing() + clock.Scale(l.transport.redundancy.Fade, suspicionAssurance)
+	return l.overdueAt + max(minSuspicionTime, l.path.getTimeout()) + 2*l.getProbeSpacing() + clock.Scale(l.getRedundancy().Fade, suspicionAssurance)
 }
 
 // getProbeCount returns how many probes in a row loss alone cannot plausibly leave unanswered.
 func (l *Link) getProbeCount() int {
-	loss := min(max(l.transport.redundancy.Probability, coldLoss), 0.5)
+	loss := min(max(l.getRedundancy().Probability, coldLoss), 0.5)
 	// The queue of a relay that was last full drops probes too. Where loss is rare, suspecting it would
 	// let decisions skip its admission and break its guarantees.
-	if l.transport.redundancy.Probability < rareLoss && l.load.IntervalScale >= 1 {
+	if l.getRedundancy().Probability < rareLoss && l.load.IntervalScale >= 1 {
 		loss = 0.5
 	}
 	return int(suspicionAssurance / -math.Log(loss*(2-loss)))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 )
 
@@ -114,14 +115,14 @@ func (e *lossEstimator) estimate() scheduler.Loss {
 	return best
 }
 
-// hasLossEnded reports whether the last estimate cannot explain the frames that have arrived since. Fades come
+// countMissingLosses returns the losses that the last estimate expects among the frames that have arrived since. Fades come
 // in time and not in frames, on each of linkCount links.
-func (e *lossEstimator) hasLossEnded(now time.Duration, linkCount int) bool {
+func (e *lossEstimator) countMissingLosses(now time.Duration, linkCount int) float64 {
 	expectedCount := float64(e.arrivedCount) * e.last.Probability
 	if e.last.Fade > 0 {
 		expectedCount = min(expectedCount, float64(linkCount)*e.last.Probability/2*float64(now-e.lostAt)/float64(e.last.Fade))
 	}
-	return expectedCount > lossEndAssurance
+	return expectedCount
 }
 
 func (t *Transport) countMeasuredLinks() (count int) {
@@ -137,6 +138,8 @@ func (t *Transport) countMeasuredLinks() (count int) {
 type LossReport struct {
 	scheduler.Loss
 	SampleCount float64
+	// MayHaveEnded means that more frames have arrived in a row than is usual at Loss.
+	MayHaveEnded bool
 }
 
 // MeasureLoss fits the frames' fates so far. It takes some microseconds.
@@ -150,17 +153,41 @@ func (t *Transport) MeasureLoss(now time.Duration) LossReport {
 	switch {
 	case e.hasNewLoss:
 		e.last, e.lostAt, e.hasNewLoss = loss, now, false
-	case e.hasLossEnded(now, t.countMeasuredLinks()):
+	case e.countMissingLosses(now, t.countMeasuredLinks()) > lossEndAssurance:
 		*e = lossEstimator{count: float64(e.arrivedCount), decayedAt: now}
 		e.cells[0][0].count, loss = e.count, scheduler.Loss{}
 	}
-	return LossReport{Loss: loss, SampleCount: e.count}
+	return LossReport{Loss: loss, SampleCount: e.count, MayHaveEnded: e.countMissingLosses(now, t.countMeasuredLinks()) > lossDoubtAssurance}
 }
 
 // SetLoss sets the loss for which the links send copies.
 func (t *Transport) SetLoss(loss scheduler.Loss) {
 	t.redundancy = scheduler.NewRedundancy(loss)
 	t.scheduler.SetLoss(loss.Probability)
+}
+
+// SetPeerLoss sets the loss of each link, now and when it is created. A zero Loss stands for that of SetLoss.
+func (t *Transport) SetPeerLoss(getLoss func(peer fleet.StationID) scheduler.Loss) {
+	t.getPeerLoss = getLoss
+	for _, l := range t.links {
+		l.updateRedundancy()
+	}
+}
+
+func (l *Link) updateRedundancy() {
+	l.redundancy = nil
+	if getLoss := l.transport.getPeerLoss; getLoss != nil {
+		if loss := getLoss(l.peer.ID); loss.Probability > 0 {
+			l.redundancy = new(scheduler.NewRedundancy(loss))
+		}
+	}
+}
+
+func (l *Link) getRedundancy() *scheduler.Redundancy {
+	if l.redundancy != nil {
+		return l.redundancy
+	}
+	return &l.transport.redundancy
 }
 
 // recordFates takes the frames of a full acknowledgement whose fate is certain: those sent before

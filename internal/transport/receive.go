@@ -63,7 +63,7 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	case frame.AckNow:
 		l.needsFullAck = true
 		l.scheduleAck(now.Mono)
-	case frame.AckSoon && (hasNews || t.redundancy.Fade > 0 && now.Mono-l.lastSentAt > l.path.roundTrip+l.path.getReorderTime()):
+	case frame.AckSoon && (hasNews || l.getRedundancy().Fade > 0 && now.Mono-l.lastSentAt > l.path.roundTrip+l.path.getReorderTime()):
 		// Repeats that go on for longer than a round trip mean that the acknowledgement was lost.
 		l.scheduleAck(now.Mono + l.path.getAckWait())
 	}

@@ -20,8 +20,8 @@ func (l *Link) transmit(now clock.Now) {
 	sendAt, spacing := l.updateSendAt(now.Mono, isEstablished)
 	if sendAt <= now.Mono+earlySend {
 		// A long silence may mean that the peer restarted and lost the session.
-		isStale := l.isSuspected || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
-		l.minGap = l.getShortestGap()
+		isStale := l.isSuspected || l.needsHandshake || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
+		l.minGap, l.needsHandshake = l.getShortestGap(), false
 		if !isEstablished || isStale && now.Mono-l.initiatedAt > initiationInterval {
 			l.initiatedAt = now.Mono
 			l.sendDatagram(now.Mono, t.sessions.Initiate(now.Mono, l.peer.ID, t.arena))
@@ -53,7 +53,7 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 		sendAt = min(sendAt, l.getSlot(2*l.minGap))
 	}
 	if m := l.outbox.peekMessage(now); m != nil && l.isWindowOpen() {
-		messageSpacing := l.transport.redundancy.GetSpacing(&m.demand, 0, l.getIntervalScale(now))
+		messageSpacing := l.getRedundancy().GetSpacing(&m.demand, 0, l.getIntervalScale(now))
 		slot := l.getSlot(messageSpacing)
 		if l.isLeftOver(m) {
 			// The last frame had no room for the message. Admission has paced it by its DueAt.
@@ -67,7 +67,7 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 	switch probeAt := l.getProbeAt(now); {
 	case !isEstablished && l.overdueAt != clock.Never:
 		// A handshake is a round trip, so it is repeated without waiting for the timeout.
-		if l.unansweredCount == 0 && sendAt != clock.Never && l.transport.redundancy.Probability > 0 {
+		if l.unansweredCount == 0 && sendAt != clock.Never && l.getRedundancy().Probability > 0 {
 			probeAt = min(probeAt, l.getSlot(max(l.getProbeSpacing(), l.path.roundTrip/2)))
 		}
 		return probeAt, spacing
@@ -78,8 +78,8 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 	case now > l.overdueAt:
 		// Repeats back off once the peer has been silent for longer than most fades last. Where loss is
 		// rare the cause is probably a queue, so they back off exponentially.
-		silence := now - l.overdueAt - clock.Scale(l.transport.redundancy.Fade, backoffFades)
-		if l.transport.redundancy.Probability >= rareLoss {
+		silence := now - l.overdueAt - clock.Scale(l.getRedundancy().Fade, backoffFades)
+		if l.getRedundancy().Probability >= rareLoss {
 			silence /= 2 * probeBackoffDivisor
 		}
 		return min(max(sendAt, l.getSlot(silence)), probeAt, l.ackAt), spacing
@@ -120,7 +120,7 @@ func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
 		ackDelay = 0
 	}
 	if ackDelay != clock.Never {
-		frame.AckSoon = ackDelay == 0 || t.redundancy.Fade > 0
+		frame.AckSoon = ackDelay == 0 || l.getRedundancy().Fade > 0
 		if frame.AckSoon {
 			ackDelay = 0
 		}

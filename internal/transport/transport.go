@@ -112,6 +112,7 @@ type Transport struct {
 	loss         lossEstimator
 	hasLongFades bool
 	redundancy   scheduler.Redundancy
+	getPeerLoss  func(peer fleet.StationID) scheduler.Loss
 	probeSpacing time.Duration
 	counters     Counters
 

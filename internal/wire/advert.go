@@ -14,9 +14,9 @@ const (
 	// MaxClasses is the number of link classes that are measured separately.
 	MaxClasses     = 8
 	MaxSampleCount = 255
-	// MaxAnomalies keeps an advert within a quarter of a frame.
+	// MaxAnomalies keeps an advert within a third of a frame.
 	MaxAnomalies   = 12
-	MaxAdvertBytes = 12 + 4*MaxClasses + 8*MaxAnomalies
+	MaxAdvertBytes = 12 + 4*MaxClasses + 9*MaxAnomalies
 )
 
 // ClassDelay is what has been measured of the stations of one link class, outliers excluded.
@@ -35,10 +35,15 @@ type Anomaly struct {
 	// IsCellWide means that Station is a relay, and that the anomaly applies to every station of its cell.
 	// IsReplaced means that it is a relay whose cell works without it, so new routes take the deputy.
 	IsCellWide, IsReplaced, IsUnreachable bool
+	// IsSummary means that Station is a relay, and that Delay and Sync bound those of its members that the advert omits.
+	IsSummary bool
 	// Delay is added to each crossing of the link, and Sync to each sync.
 	Delay, Sync time.Duration
 	// LostCapacity is the share of a cell's nominal capacity that is missing.
 	LostCapacity float64
+	// Loss and Fade, if the anomaly IsCellWide and they are set, replace those of the advert.
+	Loss float64
+	Fade time.Duration
 }
 
 // slowdownSteps is the resolution of Advert.Slowdown. It multiplies the time of all rounds, so a scalar is too coarse.
@@ -93,8 +98,11 @@ func (a *Advert) Append(out []byte) []byte {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
 	}
 	for _, anomaly := range a.Anomalies[:min(len(a.Anomalies), MaxAnomalies)] {
-		out = binary.AppendUvarint(out, uint64(anomaly.Station)<<3|packFlags(anomaly.IsCellWide, anomaly.IsReplaced, anomaly.IsUnreachable))
+		out = binary.AppendUvarint(out, uint64(anomaly.Station)<<4|packFlags(anomaly.IsCellWide, anomaly.IsReplaced, anomaly.IsUnreachable, anomaly.IsSummary))
 		out = append(out, compressDuration(anomaly.Delay), compressDuration(anomaly.Sync), compressShare(anomaly.LostCapacity))
+		if anomaly.IsCellWide {
+			out = append(out, compressScalar(anomaly.Loss), compressDuration(anomaly.Fade))
+		}
 	}
 	return out
 }
@@ -116,11 +124,15 @@ func (a *Advert) Decode(encoded []byte) error {
 		a.Classes[index] = ClassDelay{Mean: readDuration(), Deviation: readDuration(), Sync: readDuration(), SampleCount: int(reader.ReadUint8())}
 	}
 	for reader.Len() > 0 && len(a.Classes) > 0 && len(a.Anomalies) < MaxAnomalies {
-		key := reader.ReadUvarint(uint64(fleet.MaxStationID)<<3 | 7)
-		a.Anomalies = append(a.Anomalies, Anomaly{
-			Station: fleet.StationID(key >> 3), IsCellWide: key&1 != 0, IsReplaced: key&2 != 0, IsUnreachable: key&4 != 0,
+		key := reader.ReadUvarint(uint64(fleet.MaxStationID)<<4 | 15)
+		anomaly := Anomaly{
+			Station: fleet.StationID(key >> 4), IsCellWide: key&1 != 0, IsReplaced: key&2 != 0, IsUnreachable: key&4 != 0, IsSummary: key&8 != 0,
 			Delay: readDuration(), Sync: readDuration(), LostCapacity: min(expandShare(reader.ReadUint8()), 1),
-		})
+		}
+		if anomaly.IsCellWide {
+			anomaly.Loss, anomaly.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()
+		}
+		a.Anomalies = append(a.Anomalies, anomaly)
 	}
 	if reader.Len() > 0 {
 		reader.Fail(codec.ErrOutOfRange)

@@ -77,7 +77,7 @@ const (
 // Size bounds for filling a frame.
 const (
 	// MaxHeaderBytes covers the flags, the acknowledgement, the clock sample and the counts.
-	MaxHeaderBytes = 1 + (binary.MaxVarintLen64 + 4 + 4 + 2) + 4*binary.MaxVarintLen64 + 12
+	MaxHeaderBytes = 1 + (binary.MaxVarintLen64 + 4 + 4 + 2) + 4*binary.MaxVarintLen64 + 13
 	// MaxFragmentOverhead covers a fragment's sequence number, flags and length.
 	MaxFragmentOverhead = binary.MaxVarintLen64 + 2
 	// MaxAckDelay is the largest Ack.Delay.
