@@ -36,7 +36,9 @@ func (s schedule) solveWithBackup() schedule {
 	}
 	c.backup.levelCount = findSmallest(wire.BackupLeadLevels, maxLevelCount, func(levelCount float64) bool {
 		c.backup.levelCount = levelCount
-		return trial.fitsWithoutLoss() && trial.predictGo(trial.getLastCutoff()) >= max(s.request.MinGo, decision.DefaultMinGo)+backupGoMargin
+		// The backup lengthens the offers, which trial does not know.
+		return max(trial.getBoundSpareTime(), trial.getMeanSpareTime()) >= trial.leastOfferTime &&
+			trial.predictGo(trial.getLastCutoff()) >= max(s.request.MinGo, decision.DefaultMinGo)+backupGoMargin
 	})
 	return c.solveSampled()
 }

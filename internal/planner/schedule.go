@@ -154,8 +154,12 @@ func (s *schedule) meetsTarget() bool {
 		// A shorter deadline would take the margins of the last cutoffs.
 		levelTime, spareTime = s.forecastLevelTime(), spareTime-s.backlogTime
 	}
+	lastCutoff := s.getLastCutoff()
+	if !s.request.IsEarliest {
+		lastCutoff.Last -= s.getFadeWait() // A fade may hold up the votes, and only earliest execution has a margin in its cutoffs.
+	}
 	return periodsTime >= float64(s.rounds)*s.period && spareTime >= 0 && s.getVoteBy() >= s.getEarliestVoteBy()+s.boundRepeatTime() &&
-		s.predictGoByDeadline(levelTime) >= min(max(targetGo, s.request.MinGo+1.0/decision.ProbabilitySteps), 1)
+		levelTime.PredictGo(s.rounds, lastCutoff) >= min(max(targetGo, s.request.MinGo+1.0/decision.ProbabilitySteps), 1)
 }
 
 // solveFixed finds the longest interval, and so the lowest cost, that meets both rounds and deadline.
