@@ -75,6 +75,8 @@ const (
 	// tower, and any jitter above maxJitterRatio of a link's delay.
 	startQueueBytes = 1500
 	maxJitterRatio  = 3
+	// The estimate of a slow member's delay varies by up to unannouncedShare of itself before initiators are told.
+	unannouncedShare = 0.13
 	// busyShareCacheTime keeps the loop over the queue off the path of each frame.
 	busyShareCacheTime = 50 * time.Millisecond
 

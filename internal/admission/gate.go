@@ -129,7 +129,8 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 			continue
 		}
 		crossing := g.conditions.GetCrossing(member)
-		if checksMembers && clock.FromSeconds(2*(own.Delay+crossing.Delay)+crossing.Sync) > maxRoundTrip {
+		announcedDelay := crossing.Delay - unannouncedShare*g.conditions.GetAnomaly(member.ID).Delay.Seconds()
+		if checksMembers && clock.FromSeconds(2*(own.Delay+announcedDelay)+crossing.Sync) > maxRoundTrip {
 			return grant // The initiator has yet to hear how slow this member is.
 		}
 		grant.Slacks[index] = clock.FromSeconds(prediction.GetSlack(pace.RoundTrip.Seconds(), tail.BoundRoundTrip(own, crossing), len(spec.Members), g.conditions.Loss))

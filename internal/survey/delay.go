@@ -167,9 +167,9 @@ func (s *Survey) getExcess(peer *fleet.Station) float64 {
 	case jitterExcess > 0:
 		return max(excess, jitterExcess)
 	case delay.usual.weight > 1 && excess > outlierDeviations*math.Sqrt(max(class.variance, delay.usual.variance)/delay.usual.weight)+minSlowSync.Seconds():
-		return excess
+		return max(excess, delay.history.getMedianExcess(class))
 	default:
-		return 0
+		return delay.history.getMedianExcess(class)
 	}
 }
 

@@ -11,7 +11,7 @@ type delayHistory struct {
 	samples []float64
 	// base is the lower quartile, or the lowest of the newest samples if that is higher.
 	// upper is the highest sample but one, once there are enough to leave one out.
-	lowest, base, upper float64
+	lowest, base, median, upper float64
 	// jitter is the upper quartile of the differences between consecutive samples, which a step does not move.
 	jitter float64
 	// The last lowCount samples were far below the earlier ones.
@@ -32,7 +32,7 @@ func (h *delayHistory) updateStatistics() {
 	var buffer [historyLength]float64
 	sorted, count := append(buffer[:0], h.samples...), len(h.samples)
 	slices.Sort(sorted)
-	h.lowest, h.base, h.upper = sorted[0], sorted[count/4], sorted[count-1-min(2*count/historyLength, 1)]
+	h.lowest, h.base, h.median, h.upper = sorted[0], sorted[count/4], sorted[count/2], sorted[count-1-min(2*count/historyLength, 1)]
 	h.base = max(h.base, slices.Min(h.samples[max(count-staleSampleCount, 0):]))
 	differences := append(buffer[:0], 0)
 	for index := range count - 1 {
@@ -58,6 +58,14 @@ func (h *delayHistory) getJitterExcess(class moments) float64 {
 		return 0
 	}
 	return max(h.upper-class.mean-deviation, 0)
+}
+
+// getMedianExcess returns by how much a link exceeds the mean of its class, if most of its samples clearly do.
+func (h *delayHistory) getMedianExcess(class moments) float64 {
+	if len(h.samples) < historyLength/2 || class.weight == 0 || h.base <= class.mean+max(math.Sqrt(class.variance), minSlowSync.Seconds()) {
+		return 0
+	}
+	return max(h.base, h.median) - class.mean
 }
 
 // reviewHistory takes any sample. After staleSampleCount low ones in a row it forgets everything before them.
