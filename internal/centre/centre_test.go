@@ -150,7 +150,7 @@ func TestUncertainGroupIsAnAlarmOnlyOnceItLasts(t *testing.T) {
 	s := startScriptedFleet(t)
 	var record decision.Record
 	for _, age := range []time.Duration{0, time.Minute} {
-		record = decision.Record{Spec: s.newRecord(time.Now().Add(-age)).Spec, Durable: protocol.Durable{Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupUncertain}
+		record = decision.Record{Spec: s.newRecord(time.Now().Add(-age)).Spec, Durable: protocol.Durable{Vote: protocol.VoteYes, Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupUncertain}
 		record.Spec.Deadline = time.Hour // With earliest execution, members close long before it.
 		var reports []centre.ReceivedReport
 		for _, member := range slices.Delete(slices.Clone(record.Spec.Members), 1, 2) {

@@ -23,5 +23,7 @@ func TestRestartWithSlowClockProvesNoRetrySafe(t *testing.T) {
 	f.restartStations(100*time.Millisecond, member)
 	f.advance(30 * time.Second)
 	view := f.getView(member, id)
-	require.Equal(t, "vote, status and group", []any{view.Vote, view.Status, view.Group}, []any{protocol.VoteYes, decision.StatusAbstained, protocol.GroupUncertain})
+	require.Equal(t, "vote, status and group", []any{view.Vote, view.Status, view.Group}, []any{protocol.VoteYes, decision.StatusRecovering, protocol.GroupNone})
+	f.advance(2 * time.Minute)
+	require.Equal(t, "status after the outage", f.getView(member, id).Status, decision.StatusAbstained)
 }

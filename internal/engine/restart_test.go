@@ -78,7 +78,7 @@ func TestRestartWithoutPeersWaitsFullDuration(t *testing.T) {
 	f.advance(time.Minute + restartDeadline - time.Millisecond)
 	require.Equal(t, "status before the full duration", f.getView(restarted, id).Status, decision.StatusPending)
 	f.advance(2 * time.Second)
-	require.Equal(t, "status 2 s after it", f.getView(restarted, id).Status, decision.StatusAbstained)
+	require.Equal(t, "status 2 s after it", f.getView(restarted, id).Status, decision.StatusRecovering)
 }
 
 func TestRestartWithFastClockExecutesOnceLinkReturns(t *testing.T) {

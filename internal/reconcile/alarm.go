@@ -19,6 +19,8 @@ const (
 	alarmFailed
 	alarmMissed
 	alarmSplit
+	// alarmUncertain keeps a group that no answer can settle among the counted ones.
+	alarmUncertain
 	alarmTimeUnverified
 )
 
@@ -32,6 +34,7 @@ func getAlarms(record *decision.Record, self fleet.StationID) alarmSet {
 		encodeFlag(record.Confirmation == decision.ConfirmationFailed, alarmFailed) |
 		encodeFlag(record.GetMissed(self) != 0 || record.WasLate, alarmMissed) |
 		encodeFlag(record.TimeUnverifiedBy != 0, alarmTimeUnverified) |
+		encodeFlag(needsResolution(record, self), alarmUncertain) |
 		encodeFlag(record.Group == protocol.GroupSplit, alarmSplit)
 }
 
@@ -94,7 +97,8 @@ func (r *Reconciler) CountAlarms(now clock.Now) (counts decision.AlarmCounts) {
 		counts.Missed += encodeFlag(open&alarmMissed != 0, 1)
 		counts.TimeUnverified += encodeFlag(open&alarmTimeUnverified != 0, 1)
 		counts.Split += encodeFlag(open&alarmSplit != 0, 1)
-		counts.Uncertain += encodeFlag(e.latest.Group == protocol.GroupUncertain && e.latest.Resolution == nil && !e.latest.Finished && now.Mono >= e.overdueAt+unknownTimeout, 1)
+		isUncertain := e.latest.Group == protocol.GroupUncertain || e.latest.Outcome == protocol.OutcomeNone && !r.predatesLoss(e.getID())
+		counts.Uncertain += encodeFlag(isUncertain && e.latest.Resolution == nil && !e.latest.Finished && now.Mono >= e.overdueAt+unknownTimeout, 1)
 		counts.Unsaved += encodeFlag(r.isUnsaved(now, e), 1)
 	}
 	return counts

@@ -10,7 +10,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/reconcile"
 )
 
@@ -80,7 +79,7 @@ func TestRepeatReplacesAnAttemptThatHasNotStarted(t *testing.T) {
 	}
 }
 
-func TestIsolatedStationOnARolledBackLogIsUncertain(t *testing.T) {
+func TestIsolatedStationOnARolledBackLogWaitsForTheGroup(t *testing.T) {
 	n := startNetwork(t, 4)
 	p, others := n.processes[3], n.processes[:3]
 	id := others[0].openDecision("", n.processes...)
@@ -90,14 +89,16 @@ func TestIsolatedStationOnARolledBackLogIsUncertain(t *testing.T) {
 	p = p.restartOn(image)
 	p.isDark = true
 	n.runFor(settleTime)
-	if view := p.getView(id); view.Status != decision.StatusAbstained || view.Group != protocol.GroupUncertain {
-		t.Errorf("the isolated station has %s and %s, expected abstained and uncertain", view.Status, view.Group)
+	if view := p.getView(id); view.Status != decision.StatusRecovering {
+		t.Errorf("the isolated station has %s, expected recovering", view.Status)
 	}
 	n.assertEventCounts(decision.EventUnconfirmed, 1, others...)
 	p.isDark = false
 	n.runFor(time.Minute)
-	n.assertEventCounts(decision.EventSplit, 1, p, others[0], others[1], others[2])
-	n.assertEventCounts(decision.EventFailed, 1, others...)
+	if view := p.getView(id); view.Status != decision.StatusGo || view.Execution != decision.ExecutionUnknown {
+		t.Errorf("after the outage the station has %s and the execution %q, expected go and unknown", view.Status, view.Execution)
+	}
+	n.assertEventCounts(decision.EventSplit, 0, p, others[0], others[1], others[2])
 }
 
 func TestStalledReadsStopNoDecision(t *testing.T) {

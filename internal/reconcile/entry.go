@@ -20,6 +20,8 @@ type entry struct {
 	shown *decision.Record
 	// isDirty means that latest is in no batch yet; isQueued that the entry is in writeQueue.queued.
 	isDirty, isQueued, isWriting bool
+	// isFetched means that this process got the record from a peer.
+	isFetched bool
 
 	// self is this station, and others every other member.
 	self, others protocol.MemberSet
@@ -235,14 +237,15 @@ func (r *Reconciler) settleOutcome(now clock.Now, e *entry) {
 		case group == protocol.GroupAllNoGo || t.savedNoGo&e.self != 0:
 			record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonRecovered
 		}
-	case e.saved == nil && !r.predatesStart(e.getID()):
-		// The station was running and the proposal never arrived. Saving that rules out a late join.
+	case !r.mayCloseWithoutGo(now, e, group):
+	case e.isFetched && !r.predatesStart(e.getID()):
+		// By the wall clocks, which prove nothing of the group, the station was running and the proposal never arrived.
 		// An open record on disk is from an earlier process, even if a slow clock dates it after the start.
-		record.Outcome, record.Reason, record.Group = protocol.OutcomeNoGo, decision.ReasonNoLocalVote, protocol.GroupAllNoGo
+		record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonNoLocalVote
 	case r.config.Recovered.WasDrained && record.Vote == protocol.VoteNone:
 		// The station did not crash: it had declined to vote.
 		record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonDraining
-	case group == protocol.GroupAllNoGo || e.reported.Covers(e.others) || now.Mono >= e.getAbstainAt():
+	default:
 		record.Outcome, record.Reason = protocol.OutcomeAbstained, decision.ReasonRestarted
 	}
 }
@@ -252,6 +255,10 @@ func (r *Reconciler) settleExecution(now clock.Now, e *entry) {
 	record := &e.latest
 	restoreExecution(record, e.self)
 	record.CountOwnResult(r.config.Self)
+	if record.Switched&record.Failed&e.self != 0 && !record.HasConflictingResult {
+		// The disk lost the first result, so the station accepted another.
+		e.setConflictingResult(now)
+	}
 	r.raiseTimeUnverified(now, e)
 	if record.Execution == decision.ExecutionNone {
 		// Executing needs no write, so an earlier process may have done it without a trace.

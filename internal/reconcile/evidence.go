@@ -113,7 +113,7 @@ func inferGroup(record *decision.Record, self fleet.StationID) protocol.Group {
 		return protocol.GroupSplit
 	case allGo || t.savedGo.Covers(all):
 		return protocol.GroupAllGo
-	case allNoGo || t.savedNoGo.Covers(all):
+	case allNoGo || t.provesAllNoGo(all):
 		return protocol.GroupAllNoGo
 	default:
 		return protocol.GroupUncertain
@@ -124,6 +124,8 @@ func inferGroup(record *decision.Record, self fleet.StationID) protocol.Group {
 func provesDiskBehind(record *decision.Record, self fleet.StationID, state *memberState) bool {
 	own, member := buildOwnReport(record, self), getMember(&record.Spec, self)
 	switch {
+	case state.hasAllVotes && own.Vote == protocol.VoteNone:
+		return true
 	case state.report.Level > 0 && own.Vote != protocol.VoteYes, state.report.Level > own.Level+1:
 		return true
 	case (state.report.Group == protocol.GroupAllGo || state.tally.savedGo&member != 0) && own.Outcome != protocol.OutcomeGo:

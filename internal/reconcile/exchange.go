@@ -35,6 +35,7 @@ func (r *Reconciler) buildStateItem(now clock.Now, e *entry, receiver fleet.Stat
 	state := memberState{
 		report: buildOwnReport(saved, 0), echo: findReport(saved, receiver), tally: buildTally(saved, r.config.Self),
 		isLost: r.predatesLoss(id), hasTimes: request.needsTimes, firstCutoff: saved.FirstCutoff,
+		hasAllVotes: saved.Reason == decision.ReasonBelowThreshold,
 	}
 	hasOutcome := state.report.Outcome != protocol.OutcomeNone
 	isUnknown := !hasOutcome && (saved.Finished || e.dormant != nil)
@@ -164,8 +165,8 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 		record.Threshold, e.isDirty = state.threshold, true
 	}
 	r.learnFirstCutoff(now, e, state.firstCutoff)
-	// A wrong clock can date a lost decision after the start, but its record is then one just fetched.
-	if (r.predatesStart(id) || e.saved == nil) && !r.predatesLoss(id) && provesDiskBehind(record, r.config.Self, state) {
+	// A wrong clock can date a lost decision after the start, but its record is then a fetched one.
+	if (r.predatesStart(id) || record.Outcome == protocol.OutcomeNone) && !r.predatesLoss(id) && provesDiskBehind(record, r.config.Self, state) {
 		r.lostBefore = id.CreatedAt()
 		r.declareDiskLost(now)
 	}

@@ -124,6 +124,14 @@ func checkMember(t *testing.T, result *trueResult, index int, lostOwnDisk, anyLo
 		record.Outcome != protocol.OutcomeNone && (record.Outcome == protocol.OutcomeGo) != (result.levels[index] >= k) {
 		t.Errorf("station %d, levels %v, index %d: outcome = %q", s.id, result.levels, index, record.Outcome)
 	}
+	// An abstention next to a member at K-1 leaves the same disks as a rollback from K.
+	isProven := func(m *testStation) bool {
+		return m.disk.records[id].Outcome == protocol.OutcomeNoGo && m.disk.records[id].Level < k-1
+	}
+	hasAbstained := func(m *testStation) bool { return m.disk.records[id].Outcome == protocol.OutcomeAbstained }
+	if !anyLostDisk && slices.Max(result.levels) == k-1 && slices.ContainsFunc(result.members, hasAbstained) && !slices.ContainsFunc(result.members, isProven) {
+		group = protocol.GroupUncertain
+	}
 	if record.Group != group && (isGroupKnown(record.Group) || !anyLostDisk) {
 		t.Errorf("station %d, levels %v: group = %q, expected %q", s.id, result.levels, record.Group, group)
 	}

@@ -252,7 +252,7 @@ func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, state *
 		// By this station's clock the engine can still join it.
 		return false
 	}
-	e.saved, e.shown, e.isDirty = nil, nil, true
+	e.saved, e.shown, e.isDirty, e.isFetched = nil, nil, true, true
 	r.hasEarlierDisk = r.hasEarlierDisk || r.predatesLoss(id)
 	return r.retainEntry(now, e)
 }

@@ -97,7 +97,7 @@ func TestRolledBackStationClaimsNothingAboutTheGroup(t *testing.T) {
 	s.disk.records[id] = newOpenRecord(s.disk.records[id].Spec, k-2)
 	s.start()
 	c.runFor(time.Minute)
-	s.assertAnswer(id, "abstained/uncertain/")
+	s.assertAnswer(id, "recovering//")
 	s.assertAlarms(decision.AlarmCounts{Uncertain: 1})
 	s.isDark = false
 	c.runFor(time.Hour)

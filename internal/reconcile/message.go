@@ -91,6 +91,8 @@ type memberState struct {
 	report decision.MemberReport
 	// isFinal means that report.Outcome will not change; isLost that the record predates a disk loss.
 	isFinal, isLost bool
+	// hasAllVotes means that the sender knows every member to have had a YES on disk.
+	hasAllVotes bool
 	// hasTimes means that report includes its times.
 	hasTimes bool
 	tally    tally
@@ -128,7 +130,12 @@ const (
 	flagEcho
 	flagSpec
 	flagFirstCutoff
+	flagAllVotes
+	flagRareSets
 )
+
+// The last rareSetCount sets of a tally are usually empty, and are sent only with flagRareSets.
+const rareSetCount = 2
 
 const (
 	idBytes       = len(decision.ID{})
@@ -168,10 +175,16 @@ func appendItem(out []byte, it *item) []byte {
 }
 
 func appendState(out []byte, state *memberState) []byte {
-	out = append(out, encodeFlag(state.isFinal, flagFinal)|encodeFlag(state.isLost, flagLost)|encodeFlag(state.firstCutoff != 0, flagFirstCutoff)|
+	sets := state.tally.listSets()
+	hasRareSets := slices.ContainsFunc(sets[len(sets)-rareSetCount:], func(set *protocol.MemberSet) bool { return *set != 0 })
+	if !hasRareSets {
+		sets = sets[:len(sets)-rareSetCount]
+	}
+	out = append(out, encodeFlag(hasRareSets, flagRareSets)|encodeFlag(state.hasAllVotes, flagAllVotes)|
+		encodeFlag(state.isFinal, flagFinal)|encodeFlag(state.isLost, flagLost)|encodeFlag(state.firstCutoff != 0, flagFirstCutoff)|
 		encodeFlag(state.hasTimes, flagTimes)|encodeFlag(state.echo != nil, flagEcho)|encodeFlag(state.spec != nil, flagSpec))
 	out = appendReport(out, &state.report)
-	for _, set := range state.tally.listSets() {
+	for _, set := range sets {
 		out = binary.AppendUvarint(out, uint64(*set))
 	}
 	if state.hasTimes {
@@ -299,9 +312,13 @@ func readState(reader *codec.Reader, id decision.ID) memberState {
 	flags := reader.ReadUint8()
 	state := memberState{
 		report: readReport(reader), isFinal: flags&flagFinal != 0, isLost: flags&flagLost != 0,
-		hasTimes: flags&flagTimes != 0,
+		hasTimes: flags&flagTimes != 0, hasAllVotes: flags&flagAllVotes != 0,
 	}
-	for _, set := range state.tally.listSets() {
+	sets := state.tally.listSets()
+	if flags&flagRareSets == 0 {
+		sets = sets[:len(sets)-rareSetCount]
+	}
+	for _, set := range sets {
 		*set = protocol.MemberSet(reader.ReadUvarint(math.MaxUint64))
 	}
 	if state.hasTimes {

@@ -65,8 +65,12 @@ func TestUnreachedMemberSavesNoGoBeforeItReports(t *testing.T) {
 	c.stations[0].assertAnswer(id, "no_go/uncertain/")
 	c.stations[1].syncError = nil
 	c.assertIdle()
-	c.stations[0].assertAnswer(id, "no_go/all_no_go/")
-	c.stations[1].assertAnswer(id, "no_go/all_no_go/")
+	// A missing record proves nothing of the group.
+	c.stations[0].assertAnswer(id, "no_go/uncertain/")
+	c.stations[1].assertAnswer(id, "no_go/uncertain/")
+	if saved := c.stations[0].disk.records[id].SavedNoGo; !saved.Has(1) {
+		t.Errorf("SavedNoGo = %b at the initiator, expected it to include the unreached member", saved)
+	}
 }
 
 func TestMissedAlarmReachesEveryMemberAcrossRestarts(t *testing.T) {
@@ -105,8 +109,8 @@ func TestOpenRecordOnCurrentDiskAbstains(t *testing.T) {
 		syncError error
 		expected  string
 	}{
-		"group answers":   {expected: "abstained/all_no_go/"},
-		"group is silent": {isDark: true, expected: "abstained/uncertain/"},
+		"group answers":   {expected: "abstained/uncertain/"},
+		"group is silent": {isDark: true, expected: "recovering//"},
 		"write fails":     {syncError: errDiskFull, expected: "unsaved//"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -129,7 +133,7 @@ func TestOpenRecordOnCurrentDiskAbstains(t *testing.T) {
 			}
 			s.isDark, s.syncError = false, nil
 			c.assertIdle()
-			s.assertAnswer(spec.ID, "abstained/all_no_go/")
+			s.assertAnswer(spec.ID, "abstained/uncertain/")
 			s.assertEventCount(spec.ID, decision.EventDecided, 1)
 			if actual, expected := s.disk.records[spec.ID].WasUnsaved, test.syncError != nil; actual != expected {
 				t.Errorf("WasUnsaved = %t on disk, expected %t", actual, expected)
@@ -257,7 +261,7 @@ func TestPeerExposesUndetectedRollback(t *testing.T) {
 	}
 }
 
-func TestRollbackFoundAfterAbstainingIsASplit(t *testing.T) {
+func TestRollbackDuringAnOutageRecoversGo(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
 	s := c.stations[0]
 	id := c.decide(k+1, k+1, k+1)
@@ -267,9 +271,9 @@ func TestRollbackFoundAfterAbstainingIsASplit(t *testing.T) {
 	c.runFor(5 * time.Second)
 	s.isDark = false
 	c.assertIdle()
-	s.assertAnswer(id, "abstained/split/")
+	s.assertAnswer(id, "go/all_go/unknown")
 	for _, member := range c.stations {
-		member.assertEventCount(id, decision.EventSplit, 1)
+		member.assertEventCount(id, decision.EventSplit, 0)
 	}
 }
 

@@ -35,7 +35,7 @@ func (r *Reconciler) getMissingMembers(now clock.Now, e *entry) (missing protoco
 	isActive := !e.isRetired && now.Mono < e.askUntil
 	t := buildTally(record, r.config.Self)
 	switch {
-	case !isActive:
+	case !isActive && (record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()) || r.isExpired(now, e.getID())):
 	case record.Outcome == protocol.OutcomeNone:
 		// Any member may hold the only proof. One that is itself recovering holds none that the others lack.
 		missing = e.others &^ (e.final | e.lost)

@@ -11,6 +11,7 @@ import (
 type tally struct {
 	// These sets are those of decision.Record.
 	savedGo, savedNoGo, missed, switched, failed, conflicting, timeUnverified protocol.MemberSet
+	abstained, farBelowThreshold                                              protocol.MemberSet
 	progress
 }
 
@@ -30,7 +31,8 @@ func (p *progress) mergeProgress(other progress) {
 
 // listSets returns the sets in the order of the wire format.
 func (t *tally) listSets() []*protocol.MemberSet {
-	return []*protocol.MemberSet{&t.savedGo, &t.savedNoGo, &t.missed, &t.switched, &t.failed, &t.unknown, &t.silent, &t.informed, &t.timeUnverified, &t.conflicting}
+	return []*protocol.MemberSet{&t.savedGo, &t.savedNoGo, &t.missed, &t.switched, &t.failed, &t.unknown, &t.silent, &t.informed, &t.timeUnverified, &t.conflicting,
+		&t.abstained, &t.farBelowThreshold}
 }
 
 func getMember(spec *decision.Spec, station fleet.StationID) protocol.MemberSet {
@@ -53,6 +55,7 @@ func buildTally(record *decision.Record, self fleet.StationID) tally {
 			t.savedNoGo |= getMember(&record.Spec, station)
 		}
 	}
+	t.addAbstentions(record, self)
 	addOutcome(self, getOutcome(record))
 	for i := range record.Reports {
 		addOutcome(record.Reports[i].Station, record.Reports[i].Outcome)
@@ -77,6 +80,8 @@ func mergeTally(record *decision.Record, t *tally) (changed bool) {
 	}
 	if record.Group != protocol.GroupAllNoGo {
 		addMembers(&record.SavedNoGo, t.savedNoGo)
+		addMembers(&record.Abstained, t.abstained)
+		addMembers(&record.FarBelowThreshold, t.farBelowThreshold)
 	}
 	addMembers(&record.Missed, t.missed)
 	addMembers(&record.TimeUnverifiedBy, t.timeUnverified)

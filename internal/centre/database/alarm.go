@@ -82,7 +82,7 @@ func (s *Summary) FindAlarmCauses() (causes [AlarmTypeCount]protocol.MemberSet) 
 	case protocol.GroupSplit:
 		causes[AlarmSplit] = all
 	case protocol.GroupUncertain:
-		causes[AlarmUncertain] = all &^ s.selectMembers(hasSavedOutcome)
+		causes[AlarmUncertain] = all&^s.selectMembers(hasSavedOutcome) | s.selectMembers(hasUnprovenNoGo)
 	}
 	positions := s.findPositions()
 	if view.Confirmation == decision.ConfirmationFailed {

@@ -26,6 +26,9 @@ func (s *Summary) findPositions() decision.Positions {
 	}
 	// s.Failed includes members that missed execution, and those may have reported ResultSwitched since.
 	positions.NotSwitched = (ownFailed | s.Failed | s.Missed | s.selectMembers(hasSavedOutcome)&^s.selectMembers(hasGo)) &^ positions.Switched
+	if s.inferGroup() == protocol.GroupUncertain {
+		positions.NotSwitched &^= s.selectMembers(hasUnprovenNoGo)
+	}
 	if s.Spec.Test || s.inferGroup() == protocol.GroupAllNoGo {
 		positions.Switched, positions.NotSwitched = 0, all
 	}

@@ -220,8 +220,8 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"unsaved with a working disk", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addUnsaved}},
 		{"silence under a disk fault", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addFault(history.FaultDiskStall, second, end)}},
 		{"recovering forever with a current disk", 3, check.RuleLateResult, []step{addAllNoGo, removeOutcome, addKill(second, history.DiskKeep), addResult(40*second, decision.StatusRecovering)}},
-		{"recovering for over the full duration while dark", 3, check.RuleLateResult, []step{
-			addAllNoGo, removeOutcome, addKill(second, history.DiskKeep), addFault(history.FaultStationOutage, 0, end), addResult(40*second, decision.StatusRecovering),
+		{"pending for over the full duration while dark", 3, check.RuleLateResult, []step{
+			addAllNoGo, removeOutcome, addKill(second, history.DiskKeep), addFault(history.FaultStationOutage, 0, end), addResult(40*second, decision.StatusPending),
 		}},
 		{"recovering while only another member is partitioned", 3, check.RuleLateResult, []step{
 			setRelay, addAllNoGo, removeOutcome, addKill(15*second, history.DiskKeep), addLastingPartition(1), addResult(30*second, decision.StatusRecovering),
@@ -295,6 +295,9 @@ func TestLegitimateHistoriesPass(t *testing.T) {
 		"YES after vote_time with no loss": {addAllNoGo, setLossless, refuseYes, moveEntry("vote", 1100*time.Millisecond+1)},
 		"silent controller with no loss":   {addAllNoGo, setLossless, removeEntries("vote", "voted")},
 		"draining member with no loss":     {addAllNoGo, setLossless, removeProposal, addFault(history.FaultDrain, 0, second)},
+		"recovering for over the full duration while dark": {
+			addAllNoGo, removeOutcome, addKill(second, history.DiskKeep), addFault(history.FaultStationOutage, 0, end), addResult(40*second, decision.StatusRecovering),
+		},
 		"recovering while partitioned": {
 			setRelay, addAllNoGo, removeOutcome, addKill(15*second, history.DiskKeep), addLastingPartition(target), addResult(30*second, decision.StatusRecovering),
 		},

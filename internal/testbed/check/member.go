@@ -237,7 +237,7 @@ func (m *memberCheck) checkResultTime() {
 func (m *memberCheck) checkResultAfterRestart(deadline time.Duration) {
 	for _, n := range m.notes {
 		hasRecord := m.acceptedAt != never && !m.hadCondition(diskLost, n.at)
-		isOpen := n.status == decision.StatusPending || n.status == decision.StatusRecovering && hasRecord
+		isOpen := n.status == decision.StatusPending || n.status == decision.StatusRecovering && hasRecord && !m.mayAwaitGroup(deadline, n.at)
 		if n.kind == noteStatus && isOpen && n.at > deadline+recoveryTime && !m.mayAwaitClock(n.at) &&
 			!m.timeline.hasCondition(down|drained|paused|diskFaulty|unrecorded, n.at-recoveryTime, n.at) {
 			m.fail(RuleLateResult, "it restarted, and its status was still %s at %s; the deadline was %s", n.status, formatTime(n.at), formatTime(m.getResultDeadline()))
