@@ -107,20 +107,17 @@ func (m *membership) getOverdueAt() time.Duration {
 	return m.getExecuteNotAfter() + m.engine.settings.ConfirmTimeout
 }
 
-// advanceConfirmation announces what the results prove, for a GO past its deadline. It does not wait
-// for the write: the results are on their members' disks, and a faulty disk must not silence an alarm.
+// advanceConfirmation announces what the results prove, for a GO past its deadline.
 func (m *membership) advanceConfirmation(now clock.Now) {
 	record := &m.record
 	if record.GetUnreported() == 0 {
 		// Only the result of a member with GO is counted.
-		m.resolveGroup(now, protocol.GroupAllGo)
+		m.resolveGroup(protocol.GroupAllGo)
 	}
 	if record.UpdateConfirmation(now.Mono >= m.getOverdueAt()) {
 		m.isRecordDirty = true
-		if record.Confirmation != decision.ConfirmationPending {
-			m.emitEvent(now, decision.EventType(record.Confirmation))
-		}
 	}
+	m.showConfirmation(now)
 }
 
 // isGatheringResults reports whether the route may still complete the confirmation. In every other

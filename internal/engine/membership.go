@@ -54,6 +54,10 @@ type membership struct {
 	hasUnsavedConflict bool
 	deferredYes        *deferredYes
 
+	facts factState
+	// informedOfFinalLevel is the members that have acknowledged the level of a restored member.
+	informedOfFinalLevel protocol.MemberSet
+
 	// askResultsAt is the earliest time of the next direct request for results.
 	askResultsAt time.Duration
 
@@ -89,6 +93,8 @@ func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored
 	if isRestored {
 		m.member = protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 		m.isSpecSaved, m.hasProposed = true, true
+		m.facts.saved, m.facts.shown = getGroupFacts(&record), getGroupFacts(&record)
+		e.scheduleFinalLevels(now.Mono)
 		m.hasDecided = record.Outcome != protocol.OutcomeNone
 	} else {
 		m.member = protocol.NewMember(record.Threshold, record.GetSchedule())
@@ -172,8 +178,9 @@ func (m *membership) advance(now clock.Now) {
 		e.unannounced = append(e.unannounced, m)
 		e.announceWaiting(now)
 	}
-	if outcome, group := m.member.GetResult(); outcome != protocol.OutcomeNone {
-		m.resolveGroup(now, group)
+	if outcome, group := m.getShownResult(now); outcome != protocol.OutcomeNone {
+		m.resolveGroup(group)
+		m.showGroup(now)
 		m.advanceExecution(now, outcome)
 	} else if now.Mono >= m.getUnsavedAt() && m.member.IsClosed() && !m.record.WasUnsaved {
 		m.record.WasUnsaved, m.isRecordDirty = true, true
@@ -186,12 +193,9 @@ func (m *membership) advance(now clock.Now) {
 }
 
 // resolveGroup replaces only uncertainty: a restarted member's record may know more than its level shows.
-func (m *membership) resolveGroup(now clock.Now, group protocol.Group) {
+func (m *membership) resolveGroup(group protocol.Group) {
 	if group != protocol.GroupUncertain && m.record.Group == protocol.GroupUncertain {
 		m.record.Group, m.isRecordDirty = group, true
-		if m.hasDecided {
-			m.emitEvent(now, decision.EventReconciled)
-		}
 	}
 }
 
@@ -309,8 +313,8 @@ func (m *membership) buildRecord() decision.Record {
 
 // buildView shows nothing but the spec and the votes until the outcome may be reported.
 func (m *membership) buildView(now clock.Now) decision.View {
-	if outcome, _ := m.member.GetResult(); outcome != protocol.OutcomeNone {
-		return decision.NewView(&m.record, m.engine.self.ID)
+	if outcome, _ := m.getShownResult(now); outcome != protocol.OutcomeNone {
+		return m.buildShownView()
 	}
 	view := decision.View{Spec: m.record.Spec, Vote: m.member.GetSaved().Vote, OpenedBy: m.record.OpenedBy, Status: decision.StatusUnsaved}
 	if view.Vote != protocol.VoteNone {

@@ -37,6 +37,7 @@ type write struct {
 	membership  *membership
 	state       protocol.Durable
 	isRecord    bool
+	facts       groupFacts
 	result      timedResult
 	cancelledAt time.Time
 	hasConflict bool
@@ -68,7 +69,7 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 		} else {
 			w.batch.Levels = append(w.batch.Levels, decision.LevelUpdate{ID: m.record.Spec.ID, Level: state.Level})
 		}
-		w.writing = append(w.writing, write{membership: m, state: state, isRecord: isRecord, result: m.unsavedResult, cancelledAt: m.record.CancelledAt, hasConflict: m.hasUnsavedConflict})
+		w.writing = append(w.writing, write{membership: m, state: state, isRecord: isRecord, facts: getGroupFacts(&m.record), result: m.unsavedResult, cancelledAt: m.record.CancelledAt, hasConflict: m.hasUnsavedConflict})
 		m.isQueued, m.isRecordDirty, m.isWriting = false, false, true
 	}
 	clear(w.queue)
@@ -114,6 +115,7 @@ func (e *Engine) CompleteSync(now clock.Now, err error) {
 
 func (m *membership) confirmWrite(now clock.Now, write write) {
 	m.member.ConfirmSaved(write.state)
+	m.facts.saved = write.facts
 	m.savedCancelledAt = write.cancelledAt
 	if write.result.result != decision.ResultNone {
 		m.applyResult(&m.record, write.result)

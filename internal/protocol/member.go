@@ -19,6 +19,9 @@ type Member struct {
 	// maxLevel is the highest level that can exist: one above the last that this member has claimed,
 	// or zero before its first claim.
 	maxLevel Level
+	// finalLevel is the lowest level at which a member is known to have restarted, if hasFinalLevel.
+	finalLevel    Level
+	hasFinalLevel bool
 	// certain is GroupAllGo or GroupAllNoGo once the result is proven for the whole group.
 	certain   Group
 	closed    bool
@@ -70,7 +73,7 @@ func (m *Member) Cancel() {
 // CanClaim reports whether the saved level is unclaimed, and now is before its cutoff. The caller reads
 // now after the sync.
 func (m *Member) CanClaim(now time.Duration) bool {
-	return m.maxLevel <= m.saved.Level && m.saved.Vote == VoteYes && m.isActive() && now < m.schedule.GetCutoff(m.saved.Level+1)
+	return m.maxLevel <= m.saved.Level && m.saved.Vote == VoteYes && m.isActive() && m.saved.Level <= m.latest.Level && now < m.schedule.GetCutoff(m.saved.Level+1)
 }
 
 func (m *Member) isActive() bool { return !m.closed && !m.restarted }
@@ -101,7 +104,7 @@ func (m *Member) LearnLevel(now time.Duration, level Level) bool {
 	if level > m.maxLevel || level > 0 && m.isActive() && !m.schedule.isKnown() {
 		return false
 	}
-	if m.isActive() {
+	if m.isActive() && (!m.hasFinalLevel || level <= m.finalLevel || level > m.threshold) {
 		m.latest.Level = max(m.latest.Level, level)
 	}
 	if level > m.threshold {
@@ -109,6 +112,21 @@ func (m *Member) LearnLevel(now time.Duration, level Level) bool {
 		m.close()
 	}
 	return true
+}
+
+// GetFinalLevel returns the level of a restarted, open member with a YES. It will never hold a higher one.
+func (m *Member) GetFinalLevel() (level Level, isFinal bool) {
+	return m.saved.Level, m.restarted && !m.closed && m.saved.Vote == VoteYes
+}
+
+// LearnFinalLevel takes in another member's GetFinalLevel. An open member returns to that level and stays there, so that both
+// have the same outcome. It ignores a level that it has passed by two, which only a disk that lost writes can show.
+// A restarted member never returns, since its earlier process may have reported GO.
+func (m *Member) LearnFinalLevel(now time.Duration, level Level) {
+	if !m.isActive() || now >= m.GetCloseTime() || level+1 < max(m.latest.Level, m.saved.Level) || level+2 < m.maxLevel || m.hasFinalLevel && level >= m.finalLevel {
+		return
+	}
+	m.finalLevel, m.hasFinalLevel, m.latest.Level = level, true, min(m.latest.Level, level)
 }
 
 // LearnVeto takes in that some member has a NO on disk, so level 1 can never exist. It returns false,
@@ -142,7 +160,7 @@ func (m *Member) close() {
 	if m.closed {
 		return
 	}
-	m.closed = true
+	m.closed, m.finalLevel = true, 0
 	switch {
 	case m.latest.Level >= m.threshold:
 		m.latest.Outcome = OutcomeGo
@@ -221,7 +239,7 @@ func (m *Member) inferGroup(state Durable) Group {
 // is OutcomeNone while the member is open, or closed with its outcome not yet on disk.
 func (m *Member) GetResult() (Outcome, Group) {
 	outcome := m.saved.Outcome
-	if m.saved.Level >= m.threshold {
+	if min(m.saved.Level, m.latest.Level) >= m.threshold {
 		outcome = OutcomeGo
 	}
 	if !m.closed || outcome == OutcomeNone {
@@ -234,8 +252,12 @@ func (m *Member) GetResult() (Outcome, Group) {
 // no threshold, so it may be logged.
 func (m *Member) CheckInvariants() error {
 	var violation string
+	var returnedLevels Level
+	if m.hasFinalLevel {
+		returnedLevels = 1
+	}
 	switch latest, saved := &m.latest, &m.saved; {
-	case latest.Level < saved.Level || latest.Level > m.maxLevel || m.maxLevel > saved.Level+1:
+	case latest.Level+returnedLevels < saved.Level || latest.Level > m.maxLevel || m.maxLevel > saved.Level+1+returnedLevels:
 		violation = "the saved, claimed and adopted levels are out of order"
 	case m.maxLevel > 0 && (saved.Vote != VoteYes || latest.Vote != VoteYes):
 		violation = "a level was claimed without a final YES"
