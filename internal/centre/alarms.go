@@ -1,6 +1,7 @@
 package centre
 
 import (
+	"context"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
@@ -28,6 +29,10 @@ func (c *Centre) ListDecisionAlarms(limit int) (alarms []DecisionAlarm, counts [
 			return nil, counts, err
 		}
 		for _, summary := range summaries {
+			if summary.Spec == nil {
+				// Its table is damaged, so only the index entry is known.
+				alarms = append(alarms, DecisionAlarm{Alarm: database.Alarm{Type: alarmType}, View: decision.View{Spec: decision.Spec{ID: summary.ID}, Status: decision.StatusUnknown}})
+			}
 			for index, alarm := range summary.Alarms {
 				if alarm.Type == alarmType && alarm.IsOpen() {
 					described := c.DescribeAlarm(summary, index+1)
@@ -57,8 +62,8 @@ func (c *Centre) ScanAlarmHistory(span database.HistorySpan, visit func(database
 }
 
 // AcknowledgeAlarms is database.Summary.Acknowledge. It has no effect at the other centre or the members.
-func (c *Centre) AcknowledgeAlarms(id decision.ID, numbers []int, caller string) (decision.View, error) {
-	err := c.editSummary(id, func(summary *database.Summary, now time.Time) error { return summary.Acknowledge(now, numbers, caller) })
+func (c *Centre) AcknowledgeAlarms(ctx context.Context, id decision.ID, numbers []int, caller string) (decision.View, error) {
+	err := c.editSummary(ctx, id, func(summary *database.Summary, now time.Time) error { return summary.Acknowledge(now, numbers, caller) })
 	if err != nil {
 		return decision.View{}, err
 	}

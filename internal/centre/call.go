@@ -44,6 +44,9 @@ func (c *Centre) deliverReply(reply receivedReply) {
 func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.Call, peers []fleet.StationID, isFinal func(*decision.Error) bool) (*feed.Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if ctx.Err() != nil {
+		return nil, errNoAnswer // A request that has waited for the disk must not open anything after its timeout.
+	}
 	call.ID, call.IssuedAt = rand.Uint64(), c.config.ReadClock()
 	replies, payload := make(chan receivedReply, maxCallPeers), feed.Encode(&call)
 	c.mutex.Lock()
@@ -81,7 +84,7 @@ func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.
 			case index < 0:
 				continue
 			case reply.Entry != nil:
-				return reply.Reply, c.updateDatabase(func(t *database.Transaction) { t.AddEntry(reply.from, reply.Entry) })
+				return reply.Reply, c.saveReply(ctx, call.Operation, reply)
 			case reply.Plans != nil || reply.IsAvailable:
 				return reply.Reply, nil
 			case reply.Refusal == nil:
@@ -95,6 +98,19 @@ func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.
 		}
 	}
 	return nil, failure
+}
+
+// saveReply stores the entry of reply. A cancellation does not wait for a stalled disk.
+func (c *Centre) saveReply(ctx context.Context, operation feed.Operation, reply receivedReply) error {
+	timeout := writeTimeout
+	if operation == feed.OperationCancel {
+		timeout = preferenceTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	return runUntilCancelled(ctx, func() error {
+		return c.updateDatabase(func(t *database.Transaction) { t.AddEntry(reply.from, reply.Entry) })
+	})
 }
 
 // callStation is sendCall for a call that only station can serve.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -29,7 +30,7 @@ type cancelRound struct {
 	// answers holds, for each member that has been asked, nil if it confirmed, else its last error.
 	answers map[fleet.StationID]error
 	// confirmation is the first reply that confirms the cancellation.
-	confirmation *feed.Reply
+	confirmation *receivedReply
 }
 
 type cancelResult struct {
@@ -62,11 +63,13 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 			return decision.View{}, decision.NewError(code, "", "decision %s is an attempt of the same action, and may switch or have switched equipment: %v", call.Decision, err)
 		}
 	}
-	return c.describeReply(confirmation)
+	// A faulty disk may lack the confirmation, or the whole summary.
+	summary, _ := c.db.FindSummary(id)
+	return cmp.Or(summary, &database.Summary{ID: id}).BuildViewWithEntry(c.config.ReadClock(), confirmation.from, confirmation.Entry), nil
 }
 
 // runCancelRound returns a member's confirmation, and another attempt of the action that may still switch, or zero.
-func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (confirmation *feed.Reply, other decision.ID, err error) {
+func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (confirmation *receivedReply, other decision.ID, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &cancelRound{centre: c, call: call, results: make(chan cancelResult), answers: map[fleet.StationID]error{}}
@@ -97,7 +100,7 @@ func (r *cancelRound) collectAnswers(ctx context.Context) {
 		select {
 		case result := <-r.results:
 			if r.answers[result.member], isWidened = result.err, true; result.err == nil {
-				r.confirmation, r.spec = cmp.Or(r.confirmation, result.reply), cmp.Or(r.spec, result.reply.Entry.Spec)
+				r.confirmation, r.spec = cmp.Or(r.confirmation, &receivedReply{result.member, result.reply}), cmp.Or(r.spec, result.reply.Entry.Spec)
 			}
 		case r.spec = <-specs:
 		case <-widening:

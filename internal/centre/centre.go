@@ -5,7 +5,6 @@ package centre
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +28,8 @@ const (
 	greetingsPerSecond = 500
 	greetingInterval   = 2 * time.Second
 	pruneInterval      = time.Hour
-	// spaceCheckInterval of a storm's reports takes a few megabytes.
-	spaceCheckInterval = time.Second
+	// diskCheckInterval of a storm's reports takes a few megabytes.
+	diskCheckInterval = time.Second
 )
 
 // Node is the daemon around a Centre. Its methods are safe for concurrent use.
@@ -65,6 +64,11 @@ type Centre struct {
 	contacts           contactLog
 	reportCount        atomic.Uint64
 	droppedReportCount atomic.Uint64
+	ownAlarmRaisedAt   atomic.Pointer[time.Time]
+
+	namesMutex sync.Mutex
+	// namedFleet is the last fleet whose names are in the database.
+	namedFleet *fleet.Fleet
 
 	mutex sync.Mutex
 	// replies has a channel for each call in progress.
@@ -109,7 +113,6 @@ func (c *Centre) Receive(received feed.Envelope) {
 // Run stores reports and maintains the database until ctx ends.
 func (c *Centre) Run(ctx context.Context) {
 	var maintenance sync.WaitGroup
-	defer maintenance.Wait()
 	maintenance.Go(func() { c.fetchLackingSpecs(ctx) })
 	maintenance.Go(func() { c.repeatTask(ctx, refreshTimeout, "expire refreshes", c.expireRefreshes) })
 	maintenance.Go(func() { c.repeatTask(ctx, pruneInterval, "delete the history that is past retention", c.pruneHistory) })
@@ -118,9 +121,8 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.answerRetryQueries(ctx) })
 	maintenance.Go(func() { c.deliverResolutions(ctx) })
 	maintenance.Go(func() { c.repeatTask(ctx, stationAlarmInterval, "save the stations' alarms", c.saveStationAlarms) })
-	maintenance.Go(func() {
-		c.repeatTask(ctx, spaceCheckInterval, "read the disk's free space", func(context.Context) error { return c.db.CheckSpace() })
-	})
+	maintenance.Go(func() { c.repeatTask(ctx, diskCheckInterval, "use the disk", c.checkDisk) })
+	maintenance.Go(func() { c.indexMigratedHistory(ctx) })
 	isFailing := false
 	for reports := c.takeReports(ctx); reports != nil; reports = c.takeReports(ctx) {
 		acknowledgements, events, err := SaveReports(c.db, c.config.ReadClock(), reports)
@@ -135,6 +137,8 @@ func (c *Centre) Run(ctx context.Context) {
 		c.SendMessages(acknowledgements)
 		c.PublishEvents(events)
 	}
+	// A deferred call would keep a panic from ending the process.
+	maintenance.Wait()
 }
 
 // greetStations repeats the greeting to each station until it has reported, or counts as silent.
@@ -190,36 +194,17 @@ func (c *Centre) updateDatabase(change func(*database.Transaction)) error {
 	return err
 }
 
-func (c *Centre) editSummary(id decision.ID, edit func(summary *database.Summary, now time.Time) error) error {
-	return c.updateDatabase(func(t *database.Transaction) { t.EditSummary(id, edit) })
-}
-
-// pruneHistory goes by the median station's position, which is never ahead of either clock. So a
-// wrong clock, here or at some stations, erases nothing.
-func (c *Centre) pruneHistory(context.Context) error {
-	stations := c.GetFleet()
-	var positions []time.Time
-	for id, station := range c.db.ListStations() {
-		if stations.FindByID(id) != nil {
-			positions = append(positions, station.ResumeFrom)
-		}
-	}
-	if len(positions) == 0 {
-		return nil
-	}
-	slices.SortFunc(positions, time.Time.Compare)
-	return c.db.DeleteBefore(positions[(len(positions)-1)/2].Add(-c.config.Settings.Retention))
+// editSummary returns when ctx ends, even if the disk is stalled. edit may then still run.
+func (c *Centre) editSummary(ctx context.Context, id decision.ID, edit func(summary *database.Summary, now time.Time) error) error {
+	return runUntilCancelled(ctx, func() error { return c.updateDatabase(func(t *database.Transaction) { t.EditSummary(id, edit) }) })
 }
 
 // GetStatus returns the node's status with the fleet's alarms. A centre needs no peer to be ready.
 func (c *Centre) GetStatus(ctx context.Context) (engine.Status, error) {
 	status, err := c.Node.GetStatus(ctx)
-	switch {
-	case status.Draining:
-	case c.db.IsShortOfSpace():
-		status.Ready, status.NotReadyReason = false, "the disk is nearly full, so stations send only alarms and keep their other records"
-	default:
-		status.Ready, status.NotReadyReason = true, ""
+	if !status.Draining {
+		status.NotReadyReason = c.findNotReadyReason()
+		status.Ready = status.NotReadyReason == ""
 	}
 	counts := c.db.GetAlarmCounts()
 	status.OpenAlarms = decision.AlarmCounts{

@@ -1,6 +1,7 @@
 package centre
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -52,11 +53,22 @@ func advanceStation(station *database.Station, now time.Time, report *feed.Repor
 		health.Version, health.NotReadyReason = station.Health.Version, station.Health.NotReadyReason
 	}
 	station.Health, station.LastContact = health, decision.TruncateTime(now)
-	if report.Receipt == 0 || report.Receipt > station.Receipt {
-		station.Receipt = max(station.Receipt, 1)
+	isComplete := station.Receipt.Covers(report.Receipt) || station.PreviousReceipt.Covers(report.Receipt)
+	if station.LastAcknowledgement.Receipt == 0 {
+		// This is the first report since the database was opened. A station's sequence starts at a random value.
+		series := rand.New(rand.NewPCG(uint64(now.UnixNano()), uint64(report.Sequence))).Uint32()
+		station.Receipt, station.PreviousReceipt = feed.StartReceiptSeries(series), station.Receipt
+	} else {
+		station.Receipt = station.Receipt.GetNext()
+	}
+	if !isComplete {
+		// A position that was stored under a clock that has since been set back would skip the decisions up to it.
+		if station.ResumeFrom.After(now.Add(-feed.ResumeMargin / 2)) {
+			station.ResumeFrom = time.Time{}
+		}
 		return &feed.Acknowledgement{Sequence: report.Sequence, Receipt: station.Receipt, MustResume: true, ResumeFrom: station.ResumeFrom, ReportedAt: station.ReportedAt}
 	}
-	station.Receipt, station.ReportedAt = station.Receipt+1, station.LastContact
+	station.ReportedAt = station.LastContact
 	// A station whose clock is far ahead must not skip the decisions up to that time.
 	if station.ResumeFrom = report.ResumeFrom; station.ResumeFrom.After(now) {
 		station.ResumeFrom = station.LastContact.Add(-feed.ResumeMargin)

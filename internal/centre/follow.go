@@ -1,6 +1,7 @@
 package centre
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -21,12 +22,12 @@ func lacksLevel(state decision.MemberState) bool { return !state.HasLevel || lac
 
 // Get returns a decision. While that is in progress it asks a member first.
 func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error) {
-	if id.CreatedAt().Before(c.db.GetPrunedBefore()) {
-		return decision.View{Spec: decision.Spec{ID: id}, Status: decision.StatusExpired}, nil
-	}
 	summary, err := c.db.FindSummary(id)
 	if err != nil {
 		return decision.View{}, err
+	}
+	if summary == nil && c.db.IsExpired(c.config.ReadClock(), id.CreatedAt()) {
+		return decision.View{Spec: decision.Spec{ID: id}, Status: decision.StatusExpired}, nil
 	}
 	if summary != nil {
 		now := c.config.ReadClock()
@@ -39,6 +40,9 @@ func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error)
 		if view.Status.IsSaved() && !isAwaitingResults {
 			return view, nil
 		}
+	}
+	if fault := c.db.GetFault(); fault != nil {
+		return decision.View{}, decision.NewRetryError(decision.CodeUnavailable, "%v; ask a member or the other centre for the current state of decision %s", fault, id)
 	}
 	c.refreshDecision(ctx, id, summary)
 	summary, err = c.db.FindSummary(id)
@@ -96,12 +100,14 @@ func (c *Centre) describeReply(reply *feed.Reply) (decision.View, error) {
 // Inspect returns what the members have reported, and asks the others to report now.
 func (c *Centre) Inspect(ctx context.Context, id decision.ID) (decision.Inspection, error) {
 	summary, err := c.db.FindSummary(id)
-	if err != nil {
-		return decision.Inspection{}, err
-	} else if summary == nil || summary.Spec == nil {
-		view, err := c.Get(ctx, id)
-		view.Spec, view.Members = decision.Spec{ID: id}, nil
-		return decision.Inspection{View: view}, err
+	if err == nil && (summary == nil || summary.Spec == nil) {
+		if view, err := c.Get(ctx, id); err != nil || view.Spec.Rounds == 0 {
+			return decision.Inspection{View: view}, err
+		}
+		summary, err = c.db.FindSummary(id)
+	}
+	if err != nil || summary == nil {
+		return decision.Inspection{}, cmp.Or(err, newNotFoundError(id))
 	}
 	now := c.config.ReadClock()
 	view := summary.BuildView(now)

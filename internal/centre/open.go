@@ -85,7 +85,20 @@ func (c *Centre) Plan(ctx context.Context, request decision.Request) (decision.P
 }
 
 // Open asks a member to open the decision. That member's controller votes like the others.
-func (c *Centre) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
+// It returns when ctx ends, even if the disk is stalled.
+func (c *Centre) Open(ctx context.Context, request decision.Request) (decision.View, bool, error) {
+	var view decision.View
+	var isRepeat bool
+	if err := runUntilCancelled(ctx, func() (err error) {
+		view, isRepeat, err = c.openDecision(ctx, request)
+		return err
+	}); err != nil {
+		return decision.View{}, false, err
+	}
+	return view, isRepeat, nil
+}
+
+func (c *Centre) openDecision(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
 	if request.Vote != protocol.VoteNone && !request.Test {
 		return view, false, decision.NewError(decision.CodeInvalid, "vote", "a centre has no vote and no note; every member's controller votes")
 	}

@@ -33,7 +33,7 @@ func (c *Centre) Resolve(ctx context.Context, id decision.ID, resolution decisio
 		return view, decision.NewError(decision.CodeInvalid, "note", "it has %d bytes; say in at most %d what was checked or done", len(resolution.Note), decision.MaxNoteBytes)
 	}
 	var resolved *database.Summary
-	err = c.editSummary(id, func(summary *database.Summary, now time.Time) error {
+	err = c.editSummary(ctx, id, func(summary *database.Summary, now time.Time) error {
 		resolved, resolution.At = summary, now
 		return summary.Resolve(resolution, numbers, caller)
 	})
@@ -71,7 +71,7 @@ func (c *Centre) deliverResolution(ctx context.Context, summary *database.Summar
 			if !c.sendResolution(ctx, summary, member) {
 				return nil
 			}
-			return c.editSummary(summary.ID, func(stored *database.Summary, _ time.Time) error {
+			return c.editSummary(ctx, summary.ID, func(stored *database.Summary, _ time.Time) error {
 				stored.States[slices.Index(stored.Stations, member)].HasResolution = true
 				return nil
 			})

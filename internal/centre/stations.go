@@ -101,9 +101,9 @@ func describeCause(alarm client.AlarmType, station *client.StationState) string 
 	}
 }
 
-// ListStationAlarms returns the open alarms of each type, in order of the stations' IDs.
+// ListStationAlarms returns the open alarms of each type: the centre's own, and then in order of the stations' IDs.
 func (c *Centre) ListStationAlarms() map[client.AlarmType][]client.Alarm {
-	byType := map[client.AlarmType][]client.Alarm{}
+	byType := map[client.AlarmType][]client.Alarm{client.AlarmNotReady: c.listOwnAlarms()}
 	for _, alarm := range c.findStationAlarms() {
 		byType[alarm.Type] = append(byType[alarm.Type], alarm)
 	}

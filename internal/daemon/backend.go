@@ -139,6 +139,9 @@ func (d *driver) getDiskFault() error {
 	if failure := d.store.GetFailure(); failure != nil {
 		return describeDiskError(failure)
 	}
+	if d.centre != nil {
+		return d.centre.GetDiskFault()
+	}
 	return nil
 }
 

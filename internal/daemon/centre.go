@@ -33,25 +33,27 @@ func (d *daemon) openCentre(ctx context.Context) (err error) {
 	if d.history, err = d.openHistory(ctx); err != nil {
 		return err
 	}
-	if err := d.saveCentreNames(); err != nil {
-		return err
-	}
 	d.driver.centre = centre.New(centre.Config{
 		Self: d.self, Node: d.driver, Database: d.history, Settings: d.config.getSettings(), ReadClock: d.readWallClock, Logger: d.logger,
 	})
+	if err := d.saveCentreNames(); err != nil {
+		return err
+	}
 	d.driver.hub.SetRingSize(centreRingSize)
 	return d.driver.metrics.registry.Register(d.driver.centre)
 }
 
-// openHistory abandons database.Open if the node is told to stop, since on a full disk that call waits
-// for space and cannot be cancelled. Exiting during it equals a crash, which loses no acknowledged report.
+// openHistory abandons database.Open if the node is told to stop, since a migration or a stalled
+// disk cannot be interrupted. Exiting during it equals a crash, which loses no acknowledged report.
 func (d *daemon) openHistory(ctx context.Context) (*database.Database, error) {
 	var history *database.Database
 	var err error
 	opened := make(chan struct{})
 	go func() {
 		defer close(opened)
-		history, err = database.Open(database.Options{Directory: filepath.Join(d.config.DataDirectory, centreDirectoryName), FS: d.options.FS, Logger: d.logger})
+		history, err = database.Open(database.Options{
+			Directory: filepath.Join(d.config.DataDirectory, centreDirectoryName), Retention: d.config.getSettings().Retention, FS: d.options.FS, Logger: d.logger,
+		})
 	}()
 	switch {
 	case !d.waitUnlessStopped(ctx, opened):
@@ -69,12 +71,14 @@ func (d *daemon) openHistory(ctx context.Context) (*database.Database, error) {
 	return history, nil
 }
 
-// saveCentreNames records the current fleet's names, if the node is a centre.
+// saveCentreNames records the current fleet's names, if the node is a centre. On a faulty disk the centre does so later.
 func (d *daemon) saveCentreNames() error {
-	if d.history == nil {
-		return nil
+	if d.history != nil && d.history.GetFault() == nil {
+		if err := d.driver.centre.SaveNames(); d.history.GetFault() == nil {
+			return err
+		}
 	}
-	return d.history.SaveNames(d.readWallClock(), d.driver.GetFleet())
+	return nil
 }
 
 func (d *daemon) getNameHistory() api.NameHistory {

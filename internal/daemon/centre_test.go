@@ -212,23 +212,23 @@ func TestCentreKeepsTheNamesOfADecisionsTime(t *testing.T) {
 	require.Equal(t, "export for the removed station", centre.exportMembersColumn(t, "s2"), []string{"s0 s1 s2"})
 }
 
-// startCentreOnFullDisk restarts a centre whose history cannot flush its log until isFull is cleared.
-func startCentreOnFullDisk(t *testing.T, config Config, options Options) (isFull *atomic.Bool, exited <-chan error) {
+// startCentreOnStalledDisk restarts a centre whose history cannot flush its log until isStalled is cleared.
+func startCentreOnStalledDisk(t *testing.T, config Config, options Options) (isStalled *atomic.Bool, exited <-chan error) {
 	startStation(t, config).stop(t)
-	isFull, hasFailed, result := new(atomic.Bool), new(atomic.Bool), make(chan error, 1)
-	isFull.Store(true)
+	isStalled, isWaiting, result := new(atomic.Bool), new(atomic.Bool), make(chan error, 1)
+	isStalled.Store(true)
 	options.Logger = slog.New(slog.DiscardHandler)
 	options.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		isTable := filepath.Base(filepath.Dir(operation.Path)) == centreDirectoryName && filepath.Ext(operation.Path) == ".sst"
-		if isTable && operation.Kind == errorfs.OpCreate && isFull.Load() {
-			hasFailed.Store(true)
-			return syscall.ENOSPC
+		for isTable && operation.Kind == errorfs.OpCreate && isStalled.Load() {
+			isWaiting.Store(true)
+			time.Sleep(10 * time.Millisecond)
 		}
 		return nil
 	}))
 	go func() { result <- Run(t.Context(), config, options) }()
-	require.WaitUntil(t, "a flush has failed", hasFailed.Load)
-	return isFull, result
+	require.WaitUntil(t, "a flush has stalled", isWaiting.Load)
+	return isStalled, result
 }
 
 func createCentreFleet(t *testing.T) (Config, []fleet.Station) {
@@ -238,16 +238,16 @@ func createCentreFleet(t *testing.T) (Config, []fleet.Station) {
 	return configs[0], declared
 }
 
-func TestCentreThatWaitsForDiskSpaceStopsOnSIGTERM(t *testing.T) {
+func TestCentreThatWaitsForItsDiskStopsOnSIGTERM(t *testing.T) {
 	t.Parallel()
 	config, _ := createCentreFleet(t)
 	signals := make(chan os.Signal, 1)
-	isFull, exited := startCentreOnFullDisk(t, config, Options{Signals: signals})
+	isStalled, exited := startCentreOnStalledDisk(t, config, Options{Signals: signals})
 	signals <- syscall.SIGTERM
 	require.WaitUntil(t, "the centre has exited", func() bool { return len(exited) > 0 })
 	require.ErrorIs(t, "error", <-exited, errStoppedWhileOpening)
 
-	isFull.Store(false)
+	isStalled.Store(false)
 	require.WaitUntil(t, "the abandoned history is closed and opens again", func() bool {
 		history, err := database.Open(database.Options{Directory: filepath.Join(config.DataDirectory, centreDirectoryName)})
 		return err == nil && history.Close() == nil
@@ -258,11 +258,11 @@ func TestSIGHUPDuringTheStartIsApplied(t *testing.T) {
 	t.Parallel()
 	config, declared := createCentreFleet(t)
 	signals, listening := make(chan os.Signal), make(chan netip.AddrPort, 1)
-	isFull, exited := startCentreOnFullDisk(t, config, Options{Signals: signals, OnListening: func(_, apiAddress netip.AddrPort) { listening <- apiAddress }})
+	isStalled, exited := startCentreOnStalledDisk(t, config, Options{Signals: signals, OnListening: func(_, apiAddress netip.AddrPort) { listening <- apiAddress }})
 	t.Cleanup(func() { require.NoError(t, <-exited) })
 	fleettest.Save(t, config.FleetFile, declared[:3])
 	signals <- syscall.SIGHUP
-	isFull.Store(false)
+	isStalled.Store(false)
 	token, err := loadToken(&config)
 	require.NoError(t, err)
 	centre, err := client.New(client.Config{Address: (<-listening).String(), Token: token})

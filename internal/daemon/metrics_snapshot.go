@@ -71,7 +71,7 @@ func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
 	sendGauge("unreachable_peers", unreachableCount, "Peers that do not answer.")
 	sendGauge("controllers", float64(d.hub.CountListeners(client.RoleController)), "Connected controller event streams, except those that do not answer heartbeats.")
 	sendGauge("api_certificate_expiry_timestamp_seconds", d.certificate.getExpirySeconds(), "Unix time at which the API certificate expires; +Inf without TLS.")
-	sendGauge("disk_faulty", convertBool(d.store.GetFailure() != nil), "1 from a failed disk write until the store works again.")
+	sendGauge("disk_faulty", convertBool(d.getDiskFault() != nil), "1 from a failed disk write until the store works again.")
 	sendGauge("sync_in_progress_seconds", d.metrics.getSyncAge().Seconds(), "Age of the sync in progress.")
 	sendGauge("udp_receive_buffer_bytes", float64(d.socket.receiveBufferBytes), "Receive buffer that the kernel granted.")
 

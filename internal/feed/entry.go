@@ -59,6 +59,8 @@ type Entry struct {
 	Spec *decision.Spec
 	Own  decision.MemberState
 	GroupState
+	// IsReplay means that the entry comes from a scan of the disk, and not from a change.
+	IsReplay bool
 }
 
 // newViewEntry returns the entry of the station self, which reveals no more than view does.

@@ -188,7 +188,7 @@ func (e *entryCoder) codeEntry(c *codec.Coder, entry *Entry) {
 	next := *entry
 	hasSpec, isUsual := next.Spec != nil, next.GroupState == getUsualGroupState(&next.Own, next.Lead)
 	hasLead := next.Lead != 0
-	c.Flags(&hasSpec, &isUsual, &hasLead)
+	c.Flags(&hasSpec, &isUsual, &hasLead, &next.IsReplay)
 
 	elapsed, initiator := next.ID.CreatedAt().UnixMilli()-e.createdAt, next.ID.Initiator()
 	random := [decision.IDRandomBytes]byte(next.ID[len(next.ID)-decision.IDRandomBytes:])

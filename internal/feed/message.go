@@ -113,9 +113,9 @@ func codeUint32(c *codec.Coder, value *uint32) {
 // Report goes from a station to a centre.
 type Report struct {
 	Sequence uint32
-	// Receipt is the highest Acknowledgement.Receipt that the station's process has seen, or zero.
+	// Receipt is the newest Acknowledgement.Receipt that the station's process has seen, or zero.
 	// It shows the centre that the station has restarted, or that the centre has lost reports.
-	Receipt uint64
+	Receipt Receipt
 	// ResumeFrom is the creation time from which the station would have to report its decisions again
 	// if it lost its memory. The centre stores it, so that reporting costs the station no disk write.
 	ResumeFrom time.Time
@@ -150,8 +150,7 @@ type Acknowledgement struct {
 	Sequence uint32
 	// Earlier has bit N set if the report Sequence-1-N is on that disk too.
 	Earlier uint8
-	// Receipt counts the station's reports on the centre's disk, from 1.
-	Receipt uint64
+	Receipt Receipt
 	// MustResume tells the station to report its decisions again, from the creation time ResumeFrom.
 	MustResume bool
 	ResumeFrom time.Time

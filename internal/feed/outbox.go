@@ -26,8 +26,6 @@ type item struct {
 	priority priority
 	// isQueued is false while entry is in an outstanding report.
 	isQueued bool
-	// isScanned means that entry was read from the disk, and may be older than a later read.
-	isScanned bool
 }
 
 // outbox holds what one centre has not acknowledged.
@@ -37,8 +35,7 @@ type outbox struct {
 	queues [priorityCount][]*item
 	// queuedBytes estimates each queue's length in a report.
 	queuedBytes [priorityCount]int
-	// fullScan adds every record that the centre may lack. recentScan runs first, and only changes the order.
-	recentScan, fullScan scan
+	scans       [scanKindCount]scan
 }
 
 // addEntry replaces the decision's previous entry, and keeps that entry's spec, priority and transient alarms.
@@ -102,9 +99,7 @@ func (o *outbox) countQueuedBytes(lowest priority) (byteCount int) {
 func (o *outbox) requeueEntries(entries []*Entry) {
 	for _, entry := range entries {
 		if lost := o.items[entry.ID]; lost != nil && lost.entry == entry {
-			isScanned := lost.isScanned
 			o.addEntry(entry, min(lost.priority, priorityBulk))
-			lost.isScanned = isScanned
 		}
 	}
 }
@@ -136,8 +131,8 @@ func (o *outbox) demoteQueued() {
 
 // findOldest returns the earlier of limit and the creation time of the oldest undelivered decision.
 func (o *outbox) findOldest(limit time.Time) time.Time {
-	if o.fullScan.isActive {
-		limit = getEarlier(limit, o.fullScan.from.CreatedAt())
+	if full := &o.scans[scanFull]; full.isActive {
+		limit = getEarlier(limit, full.from.CreatedAt())
 	}
 	for id := range o.items {
 		limit = getEarlier(limit, id.CreatedAt())

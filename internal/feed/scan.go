@@ -2,43 +2,81 @@ package feed
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
+// scanKind says which stored records a scan sends. The first scan for which the outbox has room runs.
+type scanKind uint8
+
+const (
+	// scanAlarms and scanRecent only change the order of what scanFull sends. scanRecent has the decisions
+	// that ended around the last report or since: the centre has nearly all the others.
+	scanAlarms scanKind = iota
+	scanRecent
+	// scanFull has every decision from the centre's position on.
+	scanFull
+	// The position is a creation time, and an alarm or a resolution can change a record of any age. scanOldUrgent
+	// has the changes that may open or close an alarm at the centre alone. scanOld has all, which may be thousands.
+	scanOldUrgent
+	scanOld
+	scanKindCount
+)
+
 // scan is a pass over the stored records, in order of ID.
 type scan struct {
 	isActive bool
-	from     decision.ID
+	// before, unless zero, is the ID at which it ends.
+	from, before decision.ID
 	// endedAfter leaves out the decisions that were over by then.
 	endedAfter time.Time
 }
 
 func (o *outbox) requestScan(from decision.ID) {
-	if !o.fullScan.isActive || decision.CompareIDs(from, o.fullScan.from) < 0 {
-		o.fullScan = scan{isActive: true, from: from}
+	if full := &o.scans[scanFull]; !full.isActive || decision.CompareIDs(from, full.from) < 0 {
+		*full = scan{isActive: true, from: from}
 	}
 }
 
-// resumeScans first looks for the decisions that ended around the last report or since. The centre
-// has nearly all the others, and sending those again takes minutes.
-func (o *outbox) resumeScans(now clock.Now, acknowledgement *Acknowledgement) {
+// resumeScans sends the station's open alarms at once, and then everything else that the centre may lack.
+func (s *sender) resumeScans(now clock.Now, acknowledgement *Acknowledgement) {
+	for _, id := range slices.SortedFunc(maps.Keys(s.station.unfinished), decision.CompareIDs) {
+		if state := s.station.unfinished[id]; state.hasAlarmed {
+			s.addEntry(state.entry, priorityUrgent)
+		}
+	}
+	position := decision.GetLowestID(acknowledgement.ResumeFrom)
 	endedAfter := getEarlier(now.Wall, cmp.Or(acknowledgement.ReportedAt, now.Wall)).Add(-recentMargin)
-	o.recentScan = scan{isActive: true, from: decision.GetLowestID(endedAfter.Add(-decision.MaxDeadline)), endedAfter: endedAfter}
-	o.requestScan(decision.GetLowestID(acknowledgement.ResumeFrom))
+	s.scans[scanAlarms] = scan{isActive: true, from: position}
+	s.scans[scanRecent] = scan{isActive: true, from: decision.GetLowestID(endedAfter.Add(-decision.MaxDeadline)), endedAfter: endedAfter}
+	s.requestScan(position)
+	s.scans[scanOldUrgent] = scan{isActive: !position.IsZero(), before: position}
+	s.scans[scanOld] = s.scans[scanOldUrgent]
 }
 
-func (s *sender) canScan() bool { return s.fullScan.isActive && len(s.items) < maxQueuedEntries/2 }
+// selectScan returns scanKindCount if no scan can run.
+func (o *outbox) selectScan() scanKind {
+	for kind := range scanKindCount {
+		hasRoom := len(o.items) < maxQueuedEntries/2
+		if kind == scanAlarms || kind == scanOldUrgent {
+			// A new alarm waits behind at most one page of old ones.
+			hasRoom = o.queuedBytes[priorityUrgent] < fullReportBytes && len(o.items) < 2*maxQueuedEntries-scanRecordCount
+		}
+		if o.scans[kind].isActive && hasRoom {
+			return kind
+		}
+	}
+	return scanKindCount
+}
 
 // scanArchive queues the next stored records.
-func (s *sender) scanArchive(now clock.Now) {
+func (s *sender) scanArchive(now clock.Now, kind scanKind) {
 	s.scanAt = now.Mono + scanInterval
-	current := &s.fullScan
-	if s.recentScan.isActive {
-		current = &s.recentScan
-	}
+	current, self := &s.scans[kind], s.station.config.Self
 	records, err := s.station.host.LoadRecords(current.from, scanRecordCount+1)
 	if err != nil {
 		return
@@ -47,19 +85,39 @@ func (s *sender) scanArchive(now clock.Now) {
 		current.from, records = records[scanRecordCount].Spec.ID, records[:scanRecordCount]
 	}
 	for index := range records {
-		entry, requested := s.station.describeStored(&records[index])
-		if entry != nil && records[index].Spec.ExecuteAt().Add(-entry.Lead).After(current.endedAfter) {
-			s.addScanned(entry, requested)
+		entry := NewRecordEntry(&records[index], self)
+		if !current.before.IsZero() && decision.CompareIDs(entry.ID, current.before) >= 0 {
+			current.isActive = false
+			return
 		}
+		if entry.IsReplay = true; entry.Spec.ExecuteAt().Add(-entry.Lead).After(current.endedAfter) {
+			s.offerScanned(kind, entry)
+		}
+	}
+}
+
+// offerScanned queues entry if it belongs to the scan.
+func (s *sender) offerScanned(kind scanKind, entry *Entry) {
+	isIncident := entry.IsAlarm() || entry.Resolution != nil
+	switch {
+	case kind == scanOld && isIncident:
+		s.addScanned(entry, priorityBacklog)
+	case kind == scanOldUrgent && entry.Conflicting == 0 && entry.Resolution == nil:
+	case isIncident:
+		s.addScanned(entry, priorityUrgent)
+	case kind != scanRecent && kind != scanFull:
+	case entry.ID.Initiator() == s.station.config.Self:
+		s.addScanned(entry, priorityBacklog)
+	case entry.Own.Status != decision.StatusPending:
+		s.addScanned(entry.copyWithSpec(nil), priorityBacklog)
 	}
 }
 
 // addScanned keeps an entry that a write has queued, which is at least as new.
 func (o *outbox) addScanned(entry *Entry, requested priority) {
 	switch held := o.items[entry.ID]; {
-	case held == nil || held.isScanned:
+	case held == nil || held.entry.IsReplay:
 		o.addEntry(entry, requested)
-		o.items[entry.ID].isScanned = true
 	case entry.Spec != nil && held.entry.Spec == nil:
 		o.addEntry(held.entry.copyWithSpec(entry.Spec), requested)
 	}

@@ -23,14 +23,14 @@ func TestSecondScanReplacesTheEntryOfTheFirst(t *testing.T) {
 		now, host := clock.Now{Wall: testTime}, &archiveHost{records: []decision.Record{{Spec: testSpec}}}
 		s := newSender(now, &Station{host: host, config: Config{Self: 1, Random: rand.New(rand.NewPCG(1, 1))}}, operatingCentre)
 		s.requestScan(decision.ID{})
-		s.scanArchive(now)
+		s.scanArchive(now, scanFull)
 		if isReportLost {
 			s.sendReport(now)
 			s.requeueEntries(s.sent[0].Entries)
 		}
 		host.records[0].Outcome, host.records[0].Finished = protocol.OutcomeNoGo, true
 		s.requestScan(decision.ID{})
-		s.scanArchive(now)
+		s.scanArchive(now, scanFull)
 		require.Equal(t, "queued status", s.items[testID].entry.Own.Status, decision.StatusNoGo)
 	}
 }

@@ -28,7 +28,7 @@ type sender struct {
 
 	urgentTimeout time.Duration
 	sequence      uint32
-	receipt       uint64
+	receipt       Receipt
 	sent          []sentReport
 	// timeoutCount is the number of timeouts since the last acknowledgement.
 	timeoutCount int
@@ -70,6 +70,10 @@ func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowle
 		return
 	}
 	report := s.sent[index]
+	isNewSeries := acknowledgement.Receipt.getSeries() != s.receipt.getSeries()
+	if isNewSeries && !acknowledgement.MustResume && report.Receipt != s.receipt {
+		return // The centre has checked an outdated receipt.
+	}
 	s.sent = slices.DeleteFunc(s.sent, func(other sentReport) bool {
 		isStored := acknowledgement.covers(other.Sequence)
 		if isStored {
@@ -90,12 +94,14 @@ func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowle
 	if report.HasTexts {
 		s.deliveredHealth = report.Health
 	}
-	if acknowledgement.MustResume {
-		// The other reports carry the receipt that the centre has just rejected.
+	if acknowledgement.MustResume || isNewSeries {
+		// The other reports carry a receipt that the centre has rejected, or may still be acknowledged from its previous disk.
 		for _, other := range s.sent {
 			s.requeueEntries(other.Entries)
 		}
 		s.sent, s.receipt, s.deliveredHealth = nil, acknowledgement.Receipt, Health{}
+	}
+	if acknowledgement.MustResume {
 		s.resumeScans(now, acknowledgement)
 	}
 	s.wake(now)
@@ -103,8 +109,8 @@ func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowle
 
 func (s *sender) advance(now clock.Now) {
 	s.expireReports(now)
-	if s.canScan() && now.Mono >= s.scanAt {
-		s.scanArchive(now)
+	if kind := s.selectScan(); kind != scanKindCount && now.Mono >= s.scanAt {
+		s.scanArchive(now, kind)
 	}
 	if now.Mono >= s.getSendAt(now) {
 		s.sendReport(now)
@@ -113,7 +119,7 @@ func (s *sender) advance(now clock.Now) {
 	for _, report := range s.sent {
 		wakeAt = min(wakeAt, report.timeoutAt)
 	}
-	if s.canScan() {
+	if s.selectScan() != scanKindCount {
 		wakeAt = min(wakeAt, s.scanAt)
 	}
 	s.station.timers.Set(&s.timer, max(wakeAt, now.Mono+time.Millisecond))

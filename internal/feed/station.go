@@ -239,21 +239,6 @@ func (s *Station) offerEntry(now clock.Now, entry *Entry, requested priority) {
 	}
 }
 
-// describeStored returns what to report of a record that was read from the disk, or nil.
-func (s *Station) describeStored(record *decision.Record) (*Entry, priority) {
-	entry := NewRecordEntry(record, s.config.Self)
-	switch {
-	case entry.IsAlarm():
-		return entry, priorityUrgent
-	case entry.ID.Initiator() == s.config.Self:
-		return entry, priorityBacklog
-	case entry.Own.Status == decision.StatusPending:
-		return nil, 0
-	default:
-		return entry.copyWithSpec(nil), priorityBacklog
-	}
-}
-
 // findOldestUnfinished returns the earlier of limit and the creation time of the oldest unfinished decision.
 func (s *Station) findOldestUnfinished(now clock.Now, limit time.Time) time.Time {
 	for id := range s.unfinished {

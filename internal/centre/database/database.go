@@ -4,43 +4,39 @@
 package database
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"math"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/durable"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/store"
 )
 
-const formatVersion = 2
-
 const (
-	// memTableBytes also bounds the log that a start has to replay.
-	memTableBytes = 4 << 20
-	// cacheBytes holds the memtables, and the index blocks of several days.
-	cacheBytes = 128 << 20
-	// bloomBitsPerKey gives 1% false positives.
-	bloomBitsPerKey = 10
-	maxCompactions  = 4
-	// errorLogInterval limits the log while a flush keeps failing.
-	errorLogInterval = 10 * time.Second
+	formatVersion = 3
+	lockName      = "LOCK"
 )
 
 // Options configure Open.
 type Options struct {
 	Directory string
+	// Retention is the least age at which history is deleted. Zero keeps it for ever.
+	Retention time.Duration
 	// FS and Logger default to vfs.Default and no log.
 	FS     vfs.FS
 	Logger *slog.Logger
@@ -49,10 +45,12 @@ type Options struct {
 // Station is what a centre stores about one station.
 type Station struct {
 	// Receipt, ResumeFrom and ReportedAt are those of feed.Acknowledgement.
-	Receipt                uint64
+	Receipt                feed.Receipt
 	ResumeFrom, ReportedAt time.Time
-	LastContact            time.Time
-	Health                 feed.Health
+	// PreviousReceipt is the last one of the series before that of Receipt.
+	PreviousReceipt feed.Receipt
+	LastContact     time.Time
+	Health          feed.Health
 	// LastAcknowledgement is in memory only. Without it a station may repeat a report.
 	LastAcknowledgement feed.Acknowledgement
 }
@@ -65,33 +63,56 @@ func (s *Station) codeFields(c *codec.Coder) {
 	if !c.IsDecoding() || c.HasInput() { // Format 1 ends here.
 		c.Time(&s.ReportedAt)
 	}
+	if !c.IsDecoding() || c.HasInput() { // Format 2 ends here.
+		codec.Unsigned(c, &s.PreviousReceipt, math.MaxUint64)
+	}
 }
 
+// header is part of every write.
 type header struct {
 	version int
-	// prunedBefore is the creation time below which decisions have been deleted.
-	prunedBefore time.Time
+	// prunedBefore is the end of the newest day that has been deleted. format2PrunedBefore is the same
+	// for earlier formats, which went by the clock alone, so it may be in the future.
+	prunedBefore, format2PrunedBefore time.Time
+	// sequence counts the writes.
+	sequence uint64
+	uptime   time.Duration
+	// unindexedBefore is where IndexMigratedSummaries continues, or zero.
+	unindexedBefore decision.ID
 }
 
 func (h *header) codeFields(c *codec.Coder) {
 	codec.Unsigned(c, &h.version, math.MaxInt32)
+	if c.Time(&h.format2PrunedBefore); h.version < 3 {
+		return
+	}
 	c.Time(&h.prunedBefore)
+	codec.Unsigned(c, &h.sequence, math.MaxUint64)
+	codec.Signed(c, &h.uptime)
+	c.Fixed(h.unindexedBefore[:])
 }
 
 // Database is safe for concurrent use.
 type Database struct {
-	db             *pebble.DB
-	options        Options
-	isShortOfSpace atomic.Bool
-	// openMutex is read-locked during each use of db, and stays locked after Close.
-	openMutex sync.RWMutex
-	// writeMutex orders transactions, and is held during a sync.
-	writeMutex sync.Mutex
-	names      atomic.Pointer[nameTable]
+	options       Options
+	directory     *store.GuardedDirectory
+	directoryLock io.Closer
+	// current is nil while the directory cannot be read, and after Close.
+	current atomic.Pointer[instance]
+	// reopenCause is why current is nil or read-only.
+	reopenCause                  atomic.Pointer[error]
+	isShortOfSpace, isIncomplete atomic.Bool
+	names                        atomic.Pointer[nameTable]
 
-	// mutex guards the copies in memory. Changing them needs writeMutex too.
+	// writeLock orders transactions, and is held during a sync. It guards the uptime, and changes of current.
+	writeLock      chan struct{}
+	writeStartedAt atomic.Pointer[time.Time]
+	header         header
+	loadedAt       time.Time
+	uptimeAtLoad   time.Duration
+
+	// mutex guards the copies in memory. Changing them needs writeLock too.
 	mutex       sync.Mutex
-	header      header
 	stations    map[fleet.StationID]Station
 	alarmCounts [AlarmTypeCount]int
 	// timerStarts holds each Summary.GetTimerStart that is set.
@@ -101,7 +122,7 @@ type Database struct {
 }
 
 // Open opens the database, and creates it if it is absent. It reads the stations and the open alarms,
-// whatever the size of the history.
+// whatever the size of the history. On a disk that takes no writes it succeeds with a Database.GetFault.
 func Open(options Options) (*Database, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
@@ -109,51 +130,90 @@ func Open(options Options) (*Database, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	fs, logger := &backoffFS{FS: options.FS}, pebbleLogger{options.Logger, &rate.Sometimes{Interval: errorLogInterval}}
-	settings := &pebble.Options{
-		FS: fs, Logger: logger, MemTableSize: memTableBytes, CacheSize: cacheBytes,
-		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
-			fs.recordFailure()
-			logger.Errorf("%v", err)
-		}},
-		// Pinned, so that a library upgrade cannot change the disk format.
-		FormatMajorVersion:         pebble.FormatTableFormatV6,
-		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactions },
+	d := &Database{options: options, writeLock: make(chan struct{}, 1)}
+	err := d.lockDirectory()
+	if err == nil {
+		err = d.openDirectory()
 	}
-	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-	settings.Levels[len(settings.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
-	db, err := pebble.Open(options.Directory, settings)
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", options.Directory, err)
-	}
-	d := &Database{db: db, options: options, header: header{version: formatVersion}, stations: map[fleet.StationID]Station{}}
-	if err := d.loadState(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", options.Directory, err), db.Close())
+		return nil, errors.Join(fmt.Errorf("open %s: %w", options.Directory, err), d.Close())
 	}
 	return d, nil
 }
 
-func (d *Database) loadState() error {
-	isFound, err := d.readValue([]byte{headerKey}, &d.header)
-	switch {
-	case d.header.version < 1 || d.header.version > formatVersion:
-		err = fmt.Errorf("its format version is %d, expected 1 to %d", d.header.version, formatVersion)
-	case err != nil:
-	case !isFound:
-		err = d.db.Set([]byte{headerKey}, encodeValue(&d.header), pebble.Sync)
-	case d.header.version == 1:
+func (d *Database) lockDirectory() error {
+	fs, path := d.options.FS, d.options.Directory
+	if _, err := fs.Stat(path); err != nil {
+		if err := cmp.Or(fs.MkdirAll(path, 0o755), durable.SyncDirectory(fs.OpenDir, fs.PathDir(path))); err != nil {
+			return err
+		}
+	}
+	lock, err := fs.Lock(fs.PathJoin(path, lockName))
+	if errors.Is(err, syscall.EROFS) {
+		// The lock of the enclosing data directory still keeps a second process out.
+		lock, err = fs.Open(fs.PathJoin(path, lockName))
+	}
+	if err == nil {
+		d.directoryLock = lock
+		d.directory, err = store.GuardDirectory(fs, path, lockName)
+	}
+	return err
+}
+
+// loadState replaces the copies in memory.
+func (d *Database) loadState(isReadOnly bool) error {
+	d.header = header{version: formatVersion}
+	_, err := d.readValue([]byte{headerKey}, &d.header)
+	if d.header.version < 1 || d.header.version > formatVersion {
+		return fmt.Errorf("its format version is %d, expected 1 to %d", d.header.version, formatVersion)
+	}
+	if err == nil {
+		err = d.tolerateDamage(d.verifySequence())
+	}
+	if d.loadedAt, d.uptimeAtLoad = time.Now(), d.header.uptime; err == nil && !isReadOnly {
+		err = d.prepareForWrites()
+	}
+	for _, load := range []func() error{d.loadStations, d.countAlarms, d.loadTimers, d.loadStationAlarms, d.loadNames} {
+		if err == nil {
+			err = d.tolerateDamage(load())
+		}
+	}
+	return err
+}
+
+func (d *Database) prepareForWrites() (err error) {
+	if d.header.version == 1 {
 		err = d.migrateFormat1()
 	}
 	if err != nil {
 		return err
 	}
-	err = d.scanPrefix([]byte{stationPrefix}, func(key, value []byte) error {
+	if d.header.version == 2 {
+		err = d.migrateFormat2()
+	} else {
+		err = d.restoreOperations()
+	}
+	if err == nil {
+		err = d.tolerateDamage(d.backfillTagIndex())
+	}
+	if err != nil {
+		return err
+	}
+	return d.useDisk(d.resetOperationLog)
+}
+
+func (d *Database) loadStations() error {
+	stations := map[fleet.StationID]Station{}
+	err := d.scanPrefix([]byte{stationPrefix}, func(key, value []byte) error {
 		var station Station
 		err := decodeValue(key, value, &station)
-		d.stations[parseStationKey(key)] = station
+		stations[parseStationKey(key)] = station
 		return err
 	})
-	return errors.Join(err, d.backfillTagIndex(), d.countAlarms(), d.loadTimers(), d.loadStationAlarms(), d.loadNames())
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.stations = stations
+	return err
 }
 
 func (d *Database) countAlarms() error {
@@ -168,32 +228,39 @@ func (d *Database) countAlarms() error {
 	return err
 }
 
-var errClosed = errors.New("the centre's database is closed")
-
 // Close waits for the disk operations in progress, and releases the directory. Call it once.
 func (d *Database) Close() error {
-	d.openMutex.Lock()
-	return d.db.Close()
-}
-
-// useDisk runs use unless the database is closed. Calls may nest.
-func (d *Database) useDisk(use func() error) error {
-	if !d.openMutex.TryRLock() {
-		return errClosed
+	d.writeLock <- struct{}{}
+	defer d.unlockWrites()
+	err := d.replaceInstance(nil)
+	if d.reopenCause.Store(nil); d.directoryLock != nil {
+		err = errors.Join(err, d.directoryLock.Close())
 	}
-	defer d.openMutex.RUnlock()
-	return use()
+	return err
 }
 
-// writeBatch saves what fill adds to a batch, with one sync. Set and Delete cannot fail on that batch.
+// writeBatch saves what fill adds to a batch, with one sync. Set and Delete cannot fail on that batch. It requires writeLock.
 func (d *Database) writeBatch(fill func(*pebble.Batch) error) error {
-	return d.useDisk(func() error {
-		batch := d.db.NewBatch()
+	return d.writeBatchWithHeader(new(d.header), fill)
+}
+
+// writeBatchWithHeader is writeBatch that also replaces the header by next.
+func (d *Database) writeBatchWithHeader(next *header, fill func(*pebble.Batch) error) error {
+	return d.useDisk(func(current *instance) error {
+		batch := current.db.NewBatch()
 		defer batch.Close()
-		if err := fill(batch); err != nil || batch.Empty() {
+		if err := fill(batch); err != nil || batch.Empty() && *next == d.header {
 			return err
 		}
-		return batch.Commit(pebble.Sync)
+		next.sequence, next.uptime = next.sequence+1, d.getUptime()
+		_ = batch.Set([]byte{headerKey}, encodeValue(next), nil)
+		_ = batch.Delete(makeSequenceKey(d.header.sequence), nil)
+		_ = batch.Set(makeSequenceKey(next.sequence), nil, nil)
+		err := cmp.Or(batch.Commit(pebble.Sync), current.fence.VerifyUsable())
+		if err == nil {
+			d.header = *next
+		}
+		return err
 	})
 }
 
@@ -211,23 +278,21 @@ func (d *Database) GetAlarmCounts() [AlarmTypeCount]int {
 	return d.alarmCounts
 }
 
-// GetPrunedBefore returns the creation time below which decisions have been deleted.
-func (d *Database) GetPrunedBefore() time.Time {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.header.prunedBefore
-}
-
 // GetDiskBytes returns the size of the files.
 func (d *Database) GetDiskBytes() (byteCount uint64) {
-	_ = d.useDisk(func() error {
-		byteCount = d.db.Metrics().DiskSpaceUsage()
+	_ = d.useDisk(func(current *instance) error {
+		byteCount = current.db.Metrics().DiskSpaceUsage()
 		return nil
 	})
 	return byteCount
 }
 
 type storedValue interface{ codeFields(*codec.Coder) }
+
+// emptyValue is the value of an index entry.
+type emptyValue struct{}
+
+func (emptyValue) codeFields(*codec.Coder) {}
 
 func encodeValue(value storedValue) []byte {
 	const usualBytes = 256
@@ -246,8 +311,8 @@ func decodeValue(key, encoded []byte, value storedValue) error {
 }
 
 func (d *Database) readValue(key []byte, value storedValue) (isFound bool, err error) {
-	err = d.useDisk(func() error {
-		encoded, closer, err := d.db.Get(key)
+	err = d.useDisk(func(current *instance) error {
+		encoded, closer, err := current.db.Get(key)
 		if err != nil {
 			return err
 		}
@@ -257,20 +322,4 @@ func (d *Database) readValue(key []byte, value storedValue) (isFound bool, err e
 		return false, nil
 	}
 	return err == nil, err
-}
-
-type pebbleLogger struct {
-	logger *slog.Logger
-	errors *rate.Sometimes
-}
-
-func (pebbleLogger) Infof(string, ...any) {}
-
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.errors.Do(func() { l.logger.Error("the centre's database failed", "error", fmt.Sprintf(format, args...)) })
-}
-
-// Fatalf ends the process, as after a failed write. Stations keep what it has not acknowledged.
-func (pebbleLogger) Fatalf(format string, args ...any) {
-	panic("the centre's database cannot continue: " + fmt.Sprintf(format, args...))
 }

@@ -123,10 +123,14 @@ func TestAlarmsOpenAndClose(t *testing.T) {
 	report(1, decision.StatusGo, decision.ResultSwitched, unconfirmed)
 	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed, AlarmFailed)
 
-	require.NoError(t, d.DeleteBefore(benchmarkStart.Add(23*time.Hour)))
+	deleteBefore(t, d, benchmarkStart.Add(23*time.Hour))
 	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed, AlarmFailed)
-	require.NoError(t, d.DeleteBefore(benchmarkStart.Add(24*time.Hour)))
-	report(3, decision.StatusGo, decision.ResultFailed, unconfirmed)
+	deleteBefore(t, d, benchmarkStart.Add(24*time.Hour))
+	_, err = d.Update(benchmarkStart.Add(24*time.Hour), func(transaction *Transaction) {
+		transaction.AddEntry(3, &feed.Entry{ID: spec.ID, Spec: spec, Own: decision.MemberState{Status: decision.StatusGo}, GroupState: unconfirmed, IsReplay: true})
+	})
+	require.NoError(t, err)
+	require.Equal(t, "alarm counts after retention", d.GetAlarmCounts(), [AlarmTypeCount]int{})
 	remaining, err := d.ListByMember(3, Span{Limit: 9})
 	require.NoError(t, err)
 	require.Equal(t, "decisions after retention", len(remaining), 0)

@@ -6,8 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// maxMigratedDecisions is about a day's, and takes a few seconds to read. Older summaries get new index
-// entries only if they have an open alarm or no outcome.
+// maxMigratedDecisions is about a day's, and takes a few seconds to read. Older summaries with no open
+// alarm and an outcome are left to IndexMigratedSummaries.
 const maxMigratedDecisions = 1 << 20
 
 // restoreFormat1Alarms fills in the alarms of a summary that was stored without them. ChangedAt stands in for their times.
@@ -32,7 +32,9 @@ func (s *Summary) restoreFormat1Alarms(acknowledged AlarmSet) {
 
 // migrateFormat1 adds the new indexes in one atomic write. Summaries keep their encoding until they change.
 func (d *Database) migrateFormat1() error {
-	return d.writeBatch(func(batch *pebble.Batch) error {
+	next := d.header
+	next.version = 2
+	return d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
 		addIndexes := func(summary *Summary, err error) error {
 			if err == nil && summary != nil {
 				for _, prefix := range listIndexPrefixes(summary) {
@@ -49,10 +51,8 @@ func (d *Database) migrateFormat1() error {
 			}
 			return addIndexes(decodeSummary(key, value))
 		}
-		d.header.version = formatVersion
 		return errors.Join(
 			d.scanPrefix([]byte{alarmPrefix}, visitIndexed), d.scanPrefix([]byte{pendingPrefix}, visitIndexed),
-			d.scanRange([]byte{summaryPrefix}, findUpperBound([]byte{summaryPrefix}), true, visitSummary),
-			batch.Set([]byte{headerKey}, encodeValue(&d.header), nil))
+			d.scanRange([]byte{summaryPrefix}, findUpperBound([]byte{summaryPrefix}), true, visitSummary))
 	})
 }

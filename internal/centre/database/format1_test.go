@@ -1,16 +1,9 @@
 package database
 
 import (
-	"encoding/hex"
-	"errors"
 	"fmt"
-	"os"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/require"
@@ -18,21 +11,9 @@ import (
 
 // testdata/format1.txt holds the keys and values that version 0.2.0 wrote for five decisions and one station.
 func TestFormat1OpensWithItsAlarms(t *testing.T) {
-	dump, err := os.ReadFile("testdata/format1.txt")
-	require.NoError(t, err)
-	options := Options{Directory: "centre", FS: vfs.NewMem()}
-	d, err := Open(options)
-	require.NoError(t, err)
-	for line := range strings.FieldsSeq(string(dump)) {
-		keyText, valueText, _ := strings.Cut(line, "=")
-		key, keyErr := hex.DecodeString(keyText)
-		value, valueErr := hex.DecodeString(valueText)
-		require.NoError(t, errors.Join(keyErr, valueErr, d.db.Set(key, value, pebble.Sync)))
-	}
+	d, fs := openDump(t, "testdata/format1.txt", 0)
 	for range 2 {
-		require.NoError(t, d.Close())
-		d, err = Open(options)
-		require.NoError(t, err)
+		d = reopenDatabase(t, d, fs)
 		summaries, err := d.ListAll(Span{})
 		require.NoError(t, err)
 		require.Equal(t, "decision count", len(summaries), 5)

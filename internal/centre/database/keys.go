@@ -39,6 +39,10 @@ const (
 	stationPrefix = 's'
 	// timerPrefix + ID is the index of the summaries with a timer.
 	timerPrefix = 't'
+	// dayStatePrefix + day maps to a dayState.
+	dayStatePrefix = 'u'
+	// sequencePrefix + header.sequence has no value. Each write deletes that of the write before it.
+	sequencePrefix = 'w'
 	// historyPrefix + Unix milliseconds + number + ID is the index of all alarms about decisions, by onset.
 	// With the number 0, and station + type in place of the ID, it maps to a StationAlarm.
 	historyPrefix = 'y'
@@ -56,6 +60,10 @@ func makeAlarmPrefix(alarm AlarmType) []byte { return []byte{alarmPrefix, byte(a
 
 func makeStationKey(station fleet.StationID) []byte {
 	return binary.BigEndian.AppendUint32([]byte{stationPrefix}, uint32(station))
+}
+
+func makeSequenceKey(sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{sequencePrefix}, sequence)
 }
 
 func makeOpeningKey(key string) []byte { return append([]byte{openingPrefix}, key...) }
@@ -87,6 +95,15 @@ func findUpperBound(prefix []byte) []byte {
 // findFirstID returns the lowest ID created in the given Unix millisecond.
 func findFirstID(millisecond int64) decision.ID {
 	return decision.GetLowestID(time.UnixMilli(millisecond))
+}
+
+// listIDIndexPrefixes returns the indexes whose keys are a fixed prefix and an ID.
+func listIDIndexPrefixes() [][]byte {
+	prefixes := [][]byte{{specLackingPrefix}, {pendingPrefix}, {timerPrefix}, {undeliveredPrefix}}
+	for alarm := range AlarmTypeCount {
+		prefixes = append(prefixes, makeAlarmPrefix(alarm))
+	}
+	return prefixes
 }
 
 // listIndexPrefixes returns the indexes, other than that by member, in which summary belongs.

@@ -27,7 +27,7 @@ func makeNameKey(station fleet.StationID, since time.Time) []byte {
 
 func (d *Database) loadNames() error {
 	names := nameTable{}
-	d.names.Store(&names)
+	defer d.names.Store(&names)
 	return d.scanPrefix([]byte{namePrefix}, func(key, value []byte) error {
 		station := parseStationKey(key)
 		names[station] = append(names[station], pastName{time.UnixMilli(int64(binary.BigEndian.Uint64(key[5:]))), string(value)})
@@ -37,8 +37,10 @@ func (d *Database) loadNames() error {
 
 // SaveNames records the names that are new in stations. Names are never deleted.
 func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
+	if err := d.lockWrites(); err != nil {
+		return err
+	}
+	defer d.unlockWrites()
 	names := maps.Clone(*d.names.Load())
 	err := d.writeBatch(func(batch *pebble.Batch) error {
 		for _, station := range stations.Stations() {

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -51,12 +52,12 @@ func (d *Database) scanRange(lower, upper []byte, isDescending bool, visit func(
 }
 
 func (d *Database) useIterator(use func(*pebble.Iterator) error) error {
-	return d.useDisk(func() error {
-		iterator, err := d.db.NewIter(nil)
+	return d.useDisk(func(current *instance) error {
+		iterator, err := current.db.NewIter(nil)
 		if err != nil {
 			return err
 		}
-		return errors.Join(use(iterator), iterator.Close())
+		return cmp.Or(use(iterator), iterator.Close())
 	})
 }
 
@@ -74,7 +75,7 @@ func visitKeys(iterator *pebble.Iterator, isDescending bool, visit func(key, val
 	if errors.Is(err, errStop) {
 		return nil
 	}
-	return errors.Join(err, iterator.Error())
+	return cmp.Or(err, iterator.Error())
 }
 
 func (d *Database) scanPrefix(prefix []byte, visit func(key, value []byte) error) error {
@@ -113,8 +114,16 @@ func decodeSummary(key, value []byte) (*Summary, error) {
 	return summary, decodeValue(key, value, summary)
 }
 
+// listIndexed gives a damaged summary only its ID, so that it does not hide the others.
 func (d *Database) listIndexed(prefix []byte, span Span) ([]*Summary, error) {
-	return d.listByPrefix(prefix, span, func(key, _ []byte) (*Summary, error) { return d.FindSummary(parseID(key)) })
+	return d.listByPrefix(prefix, span, func(key, _ []byte) (*Summary, error) {
+		summary, err := d.FindSummary(parseID(key))
+		if pebble.IsCorruptionError(err) {
+			d.isIncomplete.CompareAndSwap(false, prefix[0] == timerPrefix)
+			return &Summary{ID: parseID(key)}, nil
+		}
+		return summary, err
+	})
 }
 
 // ListAll returns the decisions in span.

@@ -7,8 +7,7 @@ const (
 	maxReserveShare = 0.05
 )
 
-// CheckSpace updates IsShortOfSpace. A write that finds the disk full ends the process, so the
-// history must stop growing before that.
+// CheckSpace updates IsShortOfSpace. A full disk takes no alarms, so the history must stop growing before that.
 func (d *Database) CheckSpace() error {
 	usage, err := d.options.FS.GetDiskUsage(d.options.Directory)
 	if err != nil {

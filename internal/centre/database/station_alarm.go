@@ -43,13 +43,17 @@ func (a *StationAlarm) codeFields(c *codec.Coder) {
 }
 
 func (d *Database) loadStationAlarms() error {
-	d.stationAlarms = map[StationAlarmKey]StationAlarm{}
-	return d.scanPrefix([]byte{stationAlarmPrefix}, func(key, value []byte) error {
+	open := map[StationAlarmKey]StationAlarm{}
+	err := d.scanPrefix([]byte{stationAlarmPrefix}, func(key, value []byte) error {
 		var alarm StationAlarm
 		err := decodeValue(key, value, &alarm)
-		d.stationAlarms[alarm.StationAlarmKey] = alarm
+		open[alarm.StationAlarmKey] = alarm
 		return err
 	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.stationAlarms = open
+	return err
 }
 
 // GetStationAlarms returns the open ones. The caller must not modify the result.
@@ -61,8 +65,10 @@ func (d *Database) GetStationAlarms() map[StationAlarmKey]StationAlarm {
 
 // SetStationAlarms takes the detail of every alarm whose cause holds. It raises the new ones, and ends all others.
 func (d *Database) SetStationAlarms(now time.Time, details map[StationAlarmKey]string) error {
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
+	if err := d.lockWrites(); err != nil {
+		return err
+	}
+	defer d.unlockWrites()
 	now = decision.TruncateTime(now)
 	open := maps.Clone(d.stationAlarms)
 	for key, detail := range details {
@@ -83,6 +89,7 @@ func (d *Database) SetStationAlarms(now time.Time, details map[StationAlarmKey]s
 				delete(open, key)
 				_ = batch.Delete(key.appendTo([]byte{stationAlarmPrefix}), nil)
 			}
+			d.markDay(batch, alarm.RaisedAt)
 			_ = batch.Set(key.appendTo(makeHistoryPrefix(alarm.RaisedAt, 0)), encodeValue(&alarm), nil)
 		}
 		return nil

@@ -28,11 +28,11 @@ func TestListTaggedSpansDaysBackfillAndRetention(t *testing.T) {
 	}
 	require.Equal(t, "attempts", listIDs(), []decision.ID{first.ID, retry.ID})
 	for _, prefix := range []byte{tagPrefix, tagIndexKey} {
-		require.NoError(t, d.db.DeleteRange([]byte{prefix}, []byte{prefix + 1}, pebble.Sync))
+		require.NoError(t, d.current.Load().db.DeleteRange([]byte{prefix}, []byte{prefix + 1}, pebble.Sync))
 	}
 	require.Equal(t, "attempts without the index", len(listIDs()), 0)
-	require.NoError(t, d.loadState())
+	require.NoError(t, d.loadState(false))
 	require.Equal(t, "attempts after the backfill", listIDs(), []decision.ID{first.ID, retry.ID})
-	require.NoError(t, d.DeleteBefore(benchmarkStart.AddDate(0, 0, 2)))
+	deleteBefore(t, d, benchmarkStart.AddDate(0, 0, 2))
 	require.Equal(t, "attempts after retention", listIDs(), []decision.ID{retry.ID})
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -31,6 +33,12 @@ func inferYesVotes(states []decision.MemberState) []decision.MemberState {
 		states[index].Vote = cmp.Or(states[index].Vote, protocol.VoteYes)
 	}
 	return states
+}
+
+// BuildViewWithEntry merges the entry of station into s, in memory only, and returns BuildView.
+func (s *Summary) BuildViewWithEntry(now time.Time, station fleet.StationID, entry *feed.Entry) decision.View {
+	s.mergeEntry(station, entry)
+	return s.BuildView(now)
 }
 
 // BuildView is BuildGroupView with the members' states.

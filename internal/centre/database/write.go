@@ -1,7 +1,7 @@
 package database
 
 import (
-	"errors"
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -16,7 +16,13 @@ import (
 )
 
 // Change is a summary before and after a transaction. Before has only its ID if the decision is new.
-type Change struct{ Before, After *Summary }
+type Change struct {
+	Before, After *Summary
+	// stalePrefixes has the indexes of a damaged summary, which Before does not show.
+	stalePrefixes []string
+	// isOperation means that no station could repeat the change.
+	isOperation bool
+}
 
 func (c Change) isEmpty() bool {
 	a, b := c.Before, c.After
@@ -36,8 +42,10 @@ type Transaction struct {
 
 // Update runs change, saves its result with one sync, and returns the summaries that differ from before.
 func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, error) {
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
+	if err := d.lockWrites(); err != nil {
+		return nil, err
+	}
+	defer d.unlockWrites()
 	t := &Transaction{database: d, now: decision.TruncateTime(now), indexes: map[decision.ID]int{}, stations: map[fleet.StationID]Station{}}
 	if change(t); t.err != nil {
 		return nil, t.err
@@ -49,13 +57,18 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 			c.After.ChangedAt = t.now
 			c.After.updateAlarms(t.now, c.Before)
 			_ = batch.Set(makeSummaryKey(c.After.ID), encodeValue(c.After), nil)
-			updateIndexes(batch, c, &alarmCounts)
+			d.updateIndexes(batch, c, &alarmCounts)
 		}
 		for id, station := range t.stations {
 			_ = batch.Set(makeStationKey(id), encodeValue(&station), nil)
 		}
 		return nil
 	})
+	for _, c := range changes {
+		if c.isOperation && err == nil {
+			err = d.logOperation(makeSummaryKey(c.After.ID), encodeValue(c.After))
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +82,7 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	return changes, nil
 }
 
-func updateIndexes(batch *pebble.Batch, c Change, alarmCounts *[AlarmTypeCount]int) {
+func (d *Database) updateIndexes(batch *pebble.Batch, c Change, alarmCounts *[AlarmTypeCount]int) {
 	id := c.After.ID
 	createdAt := id.CreatedAt().UnixMilli()
 	for _, station := range c.After.Stations {
@@ -80,7 +93,13 @@ func updateIndexes(batch *pebble.Batch, c Change, alarmCounts *[AlarmTypeCount]i
 	if c.Before.Spec == nil && c.After.Spec != nil {
 		addTagKeys(batch, c.After.Spec)
 	}
-	before, after := listIndexPrefixes(c.Before), listIndexPrefixes(c.After)
+	if len(c.Before.Stations) == 0 {
+		d.markDay(batch, id.CreatedAt())
+	}
+	for _, alarm := range c.After.Alarms[min(len(c.Before.Alarms), len(c.After.Alarms)):] {
+		d.markDay(batch, alarm.RaisedAt)
+	}
+	before, after := append(listIndexPrefixes(c.Before), c.stalePrefixes...), listIndexPrefixes(c.After)
 	for _, prefix := range slices.Concat(before, after) {
 		countChange := 1
 		switch {
@@ -102,20 +121,34 @@ func (t *Transaction) loadSummary(id decision.ID) *Summary {
 	if index, isLoaded := t.indexes[id]; isLoaded {
 		return t.changes[index].After
 	}
-	before := &Summary{ID: id}
-	if _, err := t.database.readValue(makeSummaryKey(id), before); err != nil {
-		t.err, before = errors.Join(t.err, err), &Summary{ID: id}
-	}
-	after := *before
-	after.Stations, after.States, after.Alarms = slices.Clone(before.Stations), slices.Clone(before.States), slices.Clone(before.Alarms)
-	t.indexes[id], t.changes = len(t.changes), append(t.changes, Change{before, &after})
-	return &after
+	change, err := t.database.startChange(id)
+	t.indexes[id], t.changes, t.err = len(t.changes), append(t.changes, change), cmp.Or(t.err, err)
+	return change.After
 }
 
-// AddEntry merges what station reported. It ignores a decision that is past retention.
+// startChange returns the stored summary and a copy of it. A damaged table may hold any ID, so it counts as an absent
+// summary: otherwise no report that shares a transaction with that ID could ever be stored.
+func (d *Database) startChange(id decision.ID) (Change, error) {
+	change := Change{Before: &Summary{ID: id}}
+	_, err := d.readValue(makeSummaryKey(id), change.Before)
+	if err != nil {
+		change.Before = &Summary{ID: id}
+	}
+	if pebble.IsCorruptionError(err) {
+		change.stalePrefixes, err = d.listStaleIndexPrefixes(id), nil
+	}
+	after := *change.Before
+	after.Stations, after.States, after.Alarms = slices.Clone(after.Stations), slices.Clone(after.States), slices.Clone(after.Alarms)
+	change.After = &after
+	return change, err
+}
+
+// AddEntry merges what station reported. It ignores the replay of a decision that retention has deleted.
 func (t *Transaction) AddEntry(station fleet.StationID, entry *feed.Entry) {
-	if !entry.ID.CreatedAt().Before(t.database.header.prunedBefore) {
-		t.loadSummary(entry.ID).mergeEntry(station, entry)
+	d, summary, createdAt := t.database, t.loadSummary(entry.ID), entry.ID.CreatedAt()
+	isPruned := createdAt.Before(selectLatestTime(d.header.prunedBefore, d.header.format2PrunedBefore)) && d.IsExpired(t.now, createdAt)
+	if !entry.IsReplay || !isPruned || len(summary.Stations) > 0 {
+		summary.mergeEntry(station, entry)
 	}
 }
 
@@ -126,7 +159,7 @@ func (t *Transaction) EditSummary(id decision.ID, edit func(summary *Summary, no
 	case len(summary.Stations) == 0:
 		t.err = decision.NewError(decision.CodeNotFound, "id", "no station has reported decision %s", id)
 	default:
-		t.err = edit(summary, t.now)
+		t.err, t.changes[t.indexes[id]].isOperation = edit(summary, t.now), true
 	}
 }
 
@@ -158,8 +191,10 @@ func (o *Opening) codeFields(c *codec.Coder) {
 
 // UpdateOpening replaces the opening of key, which is nil if there is none, by the result of change.
 func (d *Database) UpdateOpening(key string, change func(stored *Opening) *Opening) error {
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
+	if err := d.lockWrites(); err != nil {
+		return err
+	}
+	defer d.unlockWrites()
 	stored := new(Opening)
 	if isFound, err := d.readValue(makeOpeningKey(key), stored); err != nil {
 		return err
@@ -167,60 +202,20 @@ func (d *Database) UpdateOpening(key string, change func(stored *Opening) *Openi
 		stored = nil
 	}
 	next := change(stored)
-	return d.writeBatch(func(batch *pebble.Batch) error {
-		switch next {
-		case stored:
-			return nil
-		case nil:
-			return batch.Delete(makeOpeningKey(key), nil)
-		default:
-			return batch.Set(makeOpeningKey(key), encodeValue(next), nil)
-		}
-	})
-}
-
-// DeleteBefore deletes the decisions that were created, the alarms that were raised and the idempotency keys that were used, on
-// the days (UTC) before that of limit.
-func (d *Database) DeleteBefore(limit time.Time) error {
-	day := limit.UnixMilli() / dayMilliseconds
-	first := findFirstID(day * dayMilliseconds)
-	if day <= 0 || !first.CreatedAt().After(d.GetPrunedBefore()) {
+	if next == stored {
 		return nil
 	}
-	if err := d.writeBatch(func(batch *pebble.Batch) error { return d.deleteOpenings(batch, first.CreatedAt()) }); err != nil {
-		return err
-	}
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
-	next := header{version: formatVersion, prunedBefore: first.CreatedAt()}
+	var value []byte
 	err := d.writeBatch(func(batch *pebble.Batch) error {
-		prefixes := [][]byte{{summaryPrefix}, {specLackingPrefix}, {pendingPrefix}, {timerPrefix}, {undeliveredPrefix}}
-		for alarm := range AlarmTypeCount {
-			prefixes = append(prefixes, makeAlarmPrefix(alarm))
+		if next == nil {
+			return batch.Delete(makeOpeningKey(key), nil)
 		}
-		for _, prefix := range prefixes {
-			_ = batch.DeleteRange(prefix, makeKey(prefix, first), nil)
-		}
-		_ = batch.DeleteRange([]byte{memberPrefix}, makeDayPrefix(day), nil)
-		_ = batch.DeleteRange([]byte{tagPrefix}, makeTagDayPrefix(day), nil)
-		_ = batch.DeleteRange([]byte{historyPrefix}, makeHistoryPrefix(first.CreatedAt(), 0), nil)
-		return batch.Set([]byte{headerKey}, encodeValue(&next), nil)
+		value = encodeValue(next)
+		d.markDay(batch, next.UsedAt)
+		return batch.Set(makeOpeningKey(key), value, nil)
 	})
 	if err != nil {
 		return err
 	}
-	d.mutex.Lock()
-	d.header = next
-	d.mutex.Unlock()
-	return errors.Join(d.countAlarms(), d.loadTimers())
-}
-
-func (d *Database) deleteOpenings(batch *pebble.Batch, before time.Time) error {
-	return d.scanPrefix([]byte{openingPrefix}, func(key, value []byte) error {
-		var opening Opening
-		if err := decodeValue(key, value, &opening); err != nil || !opening.UsedAt.Before(before) {
-			return err
-		}
-		return batch.Delete(key, nil)
-	})
+	return d.logOperation(makeOpeningKey(key), value)
 }

@@ -1,0 +1,170 @@
+package database
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/store"
+)
+
+const (
+	// stallTimeout is the duration of a write from which the disk counts as faulty.
+	stallTimeout = 5 * time.Second
+	// lockTimeout bounds the writes that queue behind a stalled one. It is the API's limit for a request.
+	lockTimeout = 10 * time.Second
+	// minFreeBytes keeps a nearly full disk from being reopened again and again.
+	minFreeBytes = 1 << 20
+)
+
+var (
+	errStalled       = fmt.Errorf("the centre cannot store anything: a write has been stalled for over %v", stallTimeout)
+	errDirectoryLost = fmt.Errorf("the centre cannot store anything: %w; put it back, or restart the centre", store.ErrDirectoryLost)
+)
+
+func describeFault(cause error) error {
+	switch {
+	case cause == nil:
+		return nil
+	case errors.Is(cause, store.ErrDirectoryLost):
+		return errDirectoryLost
+	case errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT):
+		return fmt.Errorf("the centre cannot store anything: the disk is full: %w", cause)
+	default:
+		return fmt.Errorf("the centre cannot store anything: the disk is faulty: %w", cause)
+	}
+}
+
+// GetFault returns why nothing can be stored now, or nil. It does not access the disk.
+func (d *Database) GetFault() error {
+	if startedAt := d.writeStartedAt.Load(); startedAt != nil && time.Since(*startedAt) > stallTimeout {
+		return cmp.Or(d.getFailure(), errStalled)
+	}
+	return d.getFailure()
+}
+
+func (d *Database) getFailure() error {
+	if current := d.current.Load(); current != nil && current.fence.GetFailure() != nil {
+		return describeFault(current.fence.GetFailure())
+	}
+	if cause := d.reopenCause.Load(); cause != nil {
+		return describeFault(*cause)
+	}
+	return nil
+}
+
+// IsIncomplete reports whether a damaged table has cost alarms, timers or names since the start.
+func (d *Database) IsIncomplete() bool { return d.isIncomplete.Load() }
+
+// lockWrites fails if the disk is faulty. Otherwise unlockWrites must follow.
+func (d *Database) lockWrites() error {
+	err := errStalled
+	select {
+	case d.writeLock <- struct{}{}:
+		if err = d.getFailure(); err == nil {
+			d.writeStartedAt.Store(new(time.Now()))
+			return nil
+		}
+		<-d.writeLock
+	case <-time.After(lockTimeout):
+	}
+	return err
+}
+
+func (d *Database) unlockWrites() {
+	d.writeStartedAt.Store(nil)
+	<-d.writeLock
+}
+
+// CheckDisk notices a lost directory, and reopens the database after a fault. It returns the fault that remains.
+func (d *Database) CheckDisk() error {
+	d.writeLock <- struct{}{}
+	defer d.unlockWrites()
+	if current := d.current.Load(); current != nil {
+		if cause := current.fence.VerifyUsable(); cause != nil {
+			if d.reopenCause.Swap(&cause) == nil {
+				d.options.Logger.Error("reopening the centre's database; stations keep what it has not acknowledged", "error", describeFault(cause))
+			}
+			_ = d.replaceInstance(nil) // The failure is the cause of any error here.
+		}
+	}
+	if d.reopenCause.Load() == nil {
+		return nil
+	}
+	if d.openDirectory() == nil && d.reopenCause.Load() == nil {
+		d.options.Logger.Info("the centre's database stores again")
+	}
+	return d.getFailure()
+}
+
+// openDirectory opens the database for writes or, failing that, for reads. It returns an error if neither is possible.
+func (d *Database) openDirectory() error {
+	err := d.directory.VerifyPath()
+	if err == nil {
+		err = d.directory.PrepareWrites(minFreeBytes)
+	}
+	if err == nil {
+		err = d.loadInstance(false)
+	}
+	if err == nil {
+		d.reopenCause.Store(nil)
+		return nil
+	}
+	if d.reopenCause.Store(&err); d.current.Load() != nil || d.directory.VerifyPath() == nil && d.loadInstance(true) == nil {
+		return nil
+	}
+	return err
+}
+
+// loadInstance leaves no current instance if it fails, since the attempt may have deleted that one's files.
+func (d *Database) loadInstance(isReadOnly bool) error {
+	opened, err := d.openInstance(isReadOnly)
+	_ = d.replaceInstance(opened) // The previous one is read-only.
+	if err == nil {
+		err = d.loadState(isReadOnly)
+	}
+	if err != nil && opened != nil {
+		err = cmp.Or(opened.fence.GetFailure(), err)
+		_ = d.replaceInstance(nil) // err is the cause of any error here.
+	}
+	return err
+}
+
+// verifySequence fails if writes are missing before the last one. The stations' positions would then hide the loss.
+func (d *Database) verifySequence() error {
+	return d.scanPrefix([]byte{sequencePrefix}, func(key, _ []byte) error {
+		if !bytes.Equal(key, makeSequenceKey(d.header.sequence)) {
+			return errors.New("some earlier writes are missing, as after a restore into a directory that was not empty")
+		}
+		return nil
+	})
+}
+
+// tolerateDamage returns nil for the error of a damaged table, which must not prevent the start.
+func (d *Database) tolerateDamage(err error) error {
+	if pebble.IsCorruptionError(err) {
+		d.isIncomplete.Store(true)
+		return nil
+	}
+	return err
+}
+
+// listStaleIndexPrefixes returns the indexes that hold id, whose summary is damaged.
+func (d *Database) listStaleIndexPrefixes(id decision.ID) (prefixes []string) {
+	for _, prefix := range listIDIndexPrefixes() {
+		// An index entry that is damaged too has not been counted.
+		if isFound, _ := d.readValue(makeKey(prefix, id), emptyValue{}); isFound {
+			prefixes = append(prefixes, string(prefix))
+			if prefix[0] == alarmPrefix {
+				d.isIncomplete.Store(true)
+			}
+		}
+	}
+	return prefixes
+}

@@ -1,0 +1,224 @@
+package database
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/store"
+)
+
+// injectWriteErrors gives each operation that changes fs the error of inject.
+func injectWriteErrors(fs vfs.FS, inject func() error) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() != errorfs.OpIsWrite || operation.Kind == errorfs.OpLock || operation.Kind == errorfs.OpFileClose {
+			return nil
+		}
+		return inject()
+	}))
+}
+
+func TestEveryConfirmedWriteSurvivesAnErrorAtAnyOperation(t *testing.T) {
+	for failingIndex := range int64(60) {
+		var remainingCount atomic.Int64
+		disk := vfs.NewCrashableMem()
+		d := reopenDatabase(t, nil, injectWriteErrors(disk, func() error {
+			// The second error hits the recovery from the first.
+			if count := remainingCount.Add(-1); count == 1000 || count == 1000-failingIndex {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		remainingCount.Store(1001 + failingIndex%8)
+		var confirmed []string
+		for index := range 40 {
+			if key := fmt.Sprint(index); useKey(d, key, benchmarkStart) == nil {
+				confirmed = append(confirmed, key)
+			} else {
+				require.ErrorIs(t, "fault", d.GetFault(), syscall.EIO)
+				_ = d.CheckDisk() // It may meet the second error.
+			}
+		}
+		if len(confirmed) < 38 || len(confirmed) == 40 {
+			t.Fatalf("operation %d: %d of 40 writes were confirmed, expected 38 or 39", failingIndex, len(confirmed))
+		}
+		d = reopenDatabase(t, d, disk.CrashClone(vfs.CrashCloneCfg{}))
+		require.Equal(t, "lost keys", slices.DeleteFunc(confirmed, func(key string) bool { return hasKey(t, d, key) }), []string{})
+		require.NoError(t, d.Close())
+	}
+}
+
+func TestOpenOnFullDiskServesReadsAndResumes(t *testing.T) {
+	var isFull atomic.Bool
+	var refusalCount atomic.Int64
+	fs := injectWriteErrors(vfs.NewMem(), func() error {
+		if !isFull.Load() {
+			return nil
+		}
+		refusalCount.Add(1)
+		return syscall.ENOSPC
+	})
+	d := reopenDatabase(t, nil, fs)
+	newIncident(t, d, 0).reportRecord(0, setFailed)
+	require.NoError(t, d.Close())
+	isFull.Store(true)
+	d = reopenDatabase(t, nil, fs)
+	for range 20 {
+		require.ErrorContains(t, d.CheckDisk(), "the disk is full")
+	}
+	require.ErrorIs(t, "error of a write", useKey(d, "key", benchmarkStart), syscall.ENOSPC)
+	newIncident(t, d, 0).requireOpenAlarms("failed 001")
+	if count := refusalCount.Load(); count > 3*21 {
+		t.Errorf("21 attempts made %d writes to the full disk", count)
+	}
+	isFull.Store(false)
+	require.NoError(t, d.CheckDisk())
+	newIncident(t, d, 1).reportRecord(0, setFailed)
+	require.Equal(t, "failed alarms", d.GetAlarmCounts()[AlarmFailed], 2)
+	require.NoError(t, d.Close())
+}
+
+func TestLostDirectoryConfirmsNothingUntilItIsBack(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		path := filepath.Join(t.TempDir(), "centre")
+		d, err := Open(Options{Directory: path})
+		require.NoError(t, err)
+		require.NoError(t, os.Rename(path, path+".moved"))
+		if isReplaced {
+			require.NoError(t, os.CopyFS(path, os.DirFS(path+".moved")))
+		}
+		require.ErrorIs(t, "error of a write", useKey(d, "key", benchmarkStart), store.ErrDirectoryLost)
+		require.ErrorIs(t, "fault", d.CheckDisk(), store.ErrDirectoryLost)
+		_, err = d.ListAlarmed(AlarmFailed, Span{})
+		require.ErrorIs(t, "error of a read", err, store.ErrDirectoryLost)
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, os.Rename(path+".moved", path))
+		require.NoError(t, d.CheckDisk())
+		require.NoError(t, useKey(d, "key", benchmarkStart))
+		require.NoError(t, d.Close())
+	}
+}
+
+func TestBackupThatIsMixedWithNewerFilesIsRefused(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	d := reopenDatabase(t, nil, disk)
+	require.NoError(t, useKey(d, "before the backup", benchmarkStart))
+	backup := disk.CrashClone(vfs.CrashCloneCfg{})
+	// These fill the first memtable, so that a second log starts.
+	for index := range 300 {
+		require.NoError(t, useKey(d, fmt.Sprintf("%1000d", index), benchmarkStart))
+	}
+	require.NoError(t, d.Close())
+	names, err := backup.List("centre")
+	require.NoError(t, err)
+	for _, name := range names {
+		require.NoError(t, vfs.CopyAcrossFS(backup, "centre/"+name, disk, "centre/"+name))
+	}
+	_, err = Open(Options{Directory: "centre", FS: disk})
+	require.ErrorContains(t, err, "earlier writes are missing")
+}
+
+func TestStalledWriteIsAFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isStalled atomic.Bool
+		d := reopenDatabase(t, nil, injectWriteErrors(vfs.NewMem(), func() error {
+			if isStalled.Swap(false) {
+				time.Sleep(time.Minute)
+			}
+			return nil
+		}))
+		synctest.Wait()
+		isStalled.Store(true)
+		result := make(chan error)
+		go func() { result <- useKey(d, "first", benchmarkStart) }()
+		synctest.Wait()
+		require.ErrorIs(t, "error of the second write", useKey(d, "second", benchmarkStart), errStalled)
+		require.ErrorIs(t, "fault", d.GetFault(), errStalled)
+		require.NoError(t, <-result)
+		require.NoError(t, d.GetFault())
+		require.NoError(t, d.Close())
+	})
+}
+
+// flipBit damages the largest file with suffix at the given share of its length.
+func flipBit(t *testing.T, fs vfs.FS, suffix string, share float64) {
+	names, err := fs.List("centre")
+	require.NoError(t, err)
+	var path string
+	var content []byte
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) }) {
+		file, err := fs.Open("centre/" + name)
+		require.NoError(t, err)
+		read, err := io.ReadAll(file)
+		require.NoError(t, err)
+		if require.NoError(t, file.Close()); len(read) > len(content) {
+			path, content = "centre/"+name, read
+		}
+	}
+	content[int(share*float64(len(content)))] ^= 4
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(content)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+}
+
+func TestFlippedBitInALogLosesNoOperation(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	d := reopenDatabase(t, nil, disk)
+	acknowledged, resolved := newIncident(t, d, 0), newIncident(t, d, 1)
+	acknowledged.reportRecord(0, setFailed)
+	resolved.reportRecord(0, setFailed)
+	require.NoError(t, useKey(d, "key", benchmarkStart))
+	acknowledged.acknowledgeAlarms()
+	resolved.resolveDecision("a", 0b110, 0)
+	original := disk.CrashClone(vfs.CrashCloneCfg{})
+	for _, suffix := range []string{".log", operationLogName} {
+		for percent := 0; percent < 100; percent += 3 {
+			damaged := original.CrashClone(vfs.CrashCloneCfg{})
+			flipBit(t, damaged, suffix, float64(percent)/100)
+			d = reopenDatabase(t, d, damaged)
+			undelivered, err := d.ListUndelivered(Span{})
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprintf("key, decisions, open alarms and undelivered resolutions after damage at %d%% of %s", percent, suffix),
+				[]any{hasKey(t, d, "key"), countDecisions(t, d), d.GetAlarmCounts(), len(undelivered)}, []any{true, 2, [AlarmTypeCount]int{}, 1})
+		}
+	}
+	require.NoError(t, d.Close())
+}
+
+func TestDamagedTableFailsOnlyTheReadsThatNeedIt(t *testing.T) {
+	const decisionCount = 1000
+	disk := vfs.NewMem()
+	d := reopenDatabase(t, nil, disk)
+	for index := range decisionCount {
+		stored := newIncident(t, d, index)
+		stored.spec.Action = fmt.Sprint(uint64(index)*0x9e3779b97f4a7c15, uint64(index)*0xbf58476d1ce4e5b9)
+		stored.reportRecord(0, setFailed)
+	}
+	require.NoError(t, reopenDatabase(t, d, disk).Close())
+	flipBit(t, disk, ".sst", 0.25)
+	d = reopenDatabase(t, nil, disk)
+	_, err := d.ListAll(Span{})
+	require.ErrorContains(t, err, "checksum mismatch")
+	alarmed, err := d.ListAlarmed(AlarmFailed, Span{})
+	require.NoError(t, err)
+	require.Equal(t, "listed alarms", len(alarmed), decisionCount)
+	for index := range decisionCount + 1 {
+		newIncident(t, d, index).reportRecord(0, setFailed)
+	}
+	require.Equal(t, "failed alarms after the stations have reported again", d.GetAlarmCounts()[AlarmFailed], decisionCount+1)
+	require.NoError(t, d.Close())
+}

@@ -1,0 +1,112 @@
+package database
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+// summariesPerIndexWrite take a few tens of milliseconds, for which other writes wait.
+const summariesPerIndexWrite = 4096
+
+// migrateFormat2 starts the retention period of each stored day. Format 2 has no uptime, so each later day with
+// history counts as one day of it, except for two, which may be partial.
+func (d *Database) migrateFormat2() error {
+	summaryDays, summaryErr := d.listStoredDays(
+		func(day int64) []byte { return makeSummaryKey(findFirstID(day * dayMilliseconds)) },
+		func(key []byte) int64 { return getDay(parseID(key).CreatedAt()) })
+	alarmDays, alarmErr := d.listStoredDays(
+		func(day int64) []byte { return makeHistoryPrefix(getDayStart(day), 0) },
+		func(key []byte) int64 { return int64(binary.BigEndian.Uint64(key[1:])) / dayMilliseconds })
+	if err := errors.Join(d.tolerateDamage(summaryErr), d.tolerateDamage(alarmErr)); err != nil {
+		return err
+	}
+	days, next := slices.Compact(slices.Sorted(slices.Values(append(summaryDays, alarmDays...)))), d.header
+	next.version, next.unindexedBefore = formatVersion, decision.ID(bytes.Repeat([]byte{0xff}, len(decision.ID{})))
+	return d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
+		for index, day := range days {
+			ageDays := max(len(days)-1-index-2, 0)
+			_ = batch.Set(makeDayStateKey(day), encodeValue(&dayState{-time.Duration(ageDays) * 24 * time.Hour}), nil)
+		}
+		return nil
+	})
+}
+
+// listStoredDays seeks once for each day that has keys.
+func (d *Database) listStoredDays(makeFirstKey func(day int64) []byte, parseDay func(key []byte) int64) (days []int64, err error) {
+	err = d.useIterator(func(iterator *pebble.Iterator) error {
+		prefix := makeFirstKey(0)[:1]
+		iterator.SetBounds(prefix, findUpperBound(prefix))
+		for isValid := iterator.First(); isValid; isValid = iterator.SeekGE(makeFirstKey(days[len(days)-1] + 1)) {
+			days = append(days, parseDay(iterator.Key()))
+		}
+		return iterator.Error()
+	})
+	return days, err
+}
+
+// refillErasedHistory has every station send all its decisions again, if format 2 has deleted some that are not expired.
+func (d *Database) refillErasedHistory(now time.Time) error {
+	if err := d.lockWrites(); err != nil {
+		return err
+	}
+	defer d.unlockWrites()
+	next, stations := d.header, maps.Clone(d.stations)
+	if next.format2PrunedBefore.IsZero() || d.IsExpired(now, next.format2PrunedBefore) {
+		return nil
+	}
+	d.options.Logger.Warn("an earlier version has deleted decisions that are within retention_days; stations send them again", "deleted_before", next.format2PrunedBefore)
+	next.format2PrunedBefore = time.Time{}
+	err := d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
+		for id, station := range stations {
+			reset := Station{LastContact: station.LastContact, Health: station.Health}
+			stations[id] = reset
+			_ = batch.Set(makeStationKey(id), encodeValue(&reset), nil)
+		}
+		return nil
+	})
+	if err == nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.stations = stations
+	}
+	return err
+}
+
+// IndexMigratedSummaries adds the next summaries of an earlier format to the alarm history and the index by tag, newest
+// first. The start does that only for the recent ones.
+func (d *Database) IndexMigratedSummaries() (isComplete bool, err error) {
+	if err := d.lockWrites(); err != nil {
+		return false, err
+	}
+	defer d.unlockWrites()
+	next := d.header
+	if next.unindexedBefore.IsZero() {
+		return true, nil
+	}
+	span := Span{From: next.unindexedBefore, IsDescending: true, Limit: summariesPerIndexWrite}
+	summaries, err := d.ListAll(span)
+	if err != nil {
+		return false, err
+	}
+	span.AdvanceCyclically(summaries)
+	next.unindexedBefore = span.From
+	return false, d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
+		for _, summary := range summaries {
+			if summary.Spec != nil {
+				addTagKeys(batch, summary.Spec)
+			}
+			for index, alarm := range summary.Alarms {
+				_ = batch.Set(makeKey(makeHistoryPrefix(alarm.RaisedAt, index+1), summary.ID), nil, nil)
+			}
+		}
+		return nil
+	})
+}

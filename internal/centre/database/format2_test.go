@@ -1,0 +1,87 @@
+package database
+
+import (
+	"encoding/hex"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// openDump opens a database with the keys and values in the file at path, except for the keys that start with omittedPrefix.
+func openDump(t *testing.T, path string, omittedPrefix byte) (*Database, vfs.FS) {
+	dump, err := os.ReadFile(path)
+	require.NoError(t, err)
+	fs := vfs.NewMem()
+	db, err := pebble.Open("centre", &pebble.Options{FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6})
+	require.NoError(t, err)
+	for line := range strings.FieldsSeq(string(dump)) {
+		keyText, valueText, _ := strings.Cut(line, "=")
+		key, keyErr := hex.DecodeString(keyText)
+		value, valueErr := hex.DecodeString(valueText)
+		if require.NoError(t, errors.Join(keyErr, valueErr)); key[0] != omittedPrefix {
+			require.NoError(t, db.Set(key, value, pebble.Sync))
+		}
+	}
+	require.NoError(t, db.Close())
+	return reopenDatabase(t, nil, fs), fs
+}
+
+func countHistory(t *testing.T, d *Database) (count int) {
+	_, err := d.ScanHistory(HistorySpan{}, func(HistoryEntry) bool {
+		count++
+		return true
+	})
+	require.NoError(t, err)
+	return count
+}
+
+// testdata/format2.txt holds what the release with format 2 wrote for an acknowledged, a resolved and an open incident.
+func TestFormat2OpensWhole(t *testing.T) {
+	d, fs := openDump(t, "testdata/format2.txt", 0)
+	for range 2 {
+		require.NoError(t, d.DeleteExpired(t.Context(), benchmarkStart.AddDate(19, 0, 0)))
+		resolved := newIncident(t, d, int(dayMilliseconds))
+		require.Equal(t, "resolution", resolved.getSummary().Resolution, &decision.Resolution{By: "operator@north", At: benchmarkStart, Switched: 0b011, Failed: 0b100, KnownFailed: 0b001})
+		require.Equal(t, "undelivered", resolved.getSummary().ListUndelivered(), resolved.spec.Members[1:])
+		resolved.reportRecord(1, setSwitched)
+		newIncident(t, d, 0).reportRecord(1, setSwitched)
+		require.Equal(t, "decisions, open alarms, past alarms, key and position",
+			[]any{countDecisions(t, d), d.GetAlarmCounts(), countHistory(t, d), hasKey(t, d, "key"), d.ListStations()[1].ResumeFrom},
+			[]any{3, [AlarmTypeCount]int{AlarmFailed: 1}, 5, true, benchmarkStart})
+		d = reopenDatabase(t, d, fs)
+	}
+	deleteBefore(t, d, benchmarkStart.Add(3*oneDay))
+	require.Equal(t, "decisions, past alarms and key after retention", []any{countDecisions(t, d), countHistory(t, d), hasKey(t, d, "key")}, []any{0, 0, false})
+	require.NoError(t, d.Close())
+}
+
+// testdata/format2_erased.txt is the same database after a step of the fleet's clocks by 19 years.
+func TestFormat2ThatWasPrunedIntoTheFutureIsRefilled(t *testing.T) {
+	d, _ := openDump(t, "testdata/format2_erased.txt", 0)
+	require.NoError(t, d.DeleteExpired(t.Context(), benchmarkStart))
+	station := d.ListStations()[1]
+	require.Equal(t, "receipt and position", []any{station.Receipt, station.ResumeFrom}, []any{feed.Receipt(0), time.Time{}})
+	addEntry(t, d, 1, &feed.Entry{ID: newSpec(benchmarkStart, 0, 1, 2).ID, IsReplay: true})
+	require.Equal(t, "decisions", countDecisions(t, d), 1)
+	require.NoError(t, d.Close())
+}
+
+func TestAlarmsThatAnEarlierMigrationLeftOutEnterTheHistory(t *testing.T) {
+	d, _ := openDump(t, "testdata/format2.txt", historyPrefix)
+	for isComplete := false; !isComplete; {
+		var err error
+		isComplete, err = d.IndexMigratedSummaries()
+		require.NoError(t, err)
+	}
+	require.Equal(t, "past alarms about decisions", countHistory(t, d), 4)
+	require.NoError(t, d.Close())
+}

@@ -1,0 +1,143 @@
+package database
+
+import (
+	"errors"
+	"io"
+	"math"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/durable"
+)
+
+const (
+	operationLogName = "OPERATIONS"
+	// maxOperationLogBytes hold about 10,000 operations.
+	maxOperationLogBytes = 1 << 20
+)
+
+// operation is a write that no station can repeat: an acknowledgement, a resolution or the use of a key.
+type operation struct {
+	// sequence is header.sequence of the batch that held it.
+	sequence uint64
+	// key is that of a Summary or an Opening. An empty value deletes it.
+	key, value string
+}
+
+func (o *operation) codeFields(c *codec.Coder) {
+	codec.Unsigned(c, &o.sequence, math.MaxUint64)
+	c.Text(&o.key, math.MaxInt32)
+	c.Text(&o.value, math.MaxInt32)
+}
+
+// operationLog is a second copy of the operations that may be only in pebble's log. Pebble takes damage near the end
+// of that log for an interrupted write, and silently drops the rest. Stations then send their reports again.
+type operationLog struct {
+	file   vfs.File
+	writer *record.Writer
+}
+
+// close accepts nil.
+func (l *operationLog) close() {
+	if l != nil {
+		_ = l.file.Close() // The fence takes the error.
+	}
+}
+
+func (d *Database) getOperationLogPath() string {
+	return d.options.FS.PathJoin(d.options.Directory, operationLogName)
+}
+
+// logOperation follows the writeBatch that set key to value, or deleted it.
+func (d *Database) logOperation(key, value []byte) error {
+	return d.useDisk(func(current *instance) error {
+		log := current.operations
+		size, err := log.writer.WriteRecord(encodeValue(&operation{d.header.sequence, string(key), string(value)}))
+		if err = errors.Join(err, log.writer.Flush(), log.file.SyncData()); err != nil || size < maxOperationLogBytes {
+			return err
+		}
+		return d.resetOperationLog(current)
+	})
+}
+
+// resetOperationLog moves all writes into tables, where damage is never silent, and starts an empty log.
+func (d *Database) resetOperationLog(current *instance) error {
+	if err := current.db.Flush(); err != nil {
+		return err
+	}
+	file, err := current.fence.Create(d.getOperationLogPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	current.operations.close()
+	current.operations = &operationLog{file, record.NewWriter(file)}
+	return durable.SyncDirectory(current.fence.OpenDir, d.options.Directory)
+}
+
+// readLostOperations returns the logged operations that pebble lacks. Damage ends the log, as an interrupted write does.
+func (d *Database) readLostOperations() (lost []operation, err error) {
+	file, err := d.options.FS.Open(d.getOperationLogPath())
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for reader := record.NewReader(file, 0); ; {
+		var encoded []byte
+		next, err := reader.Next()
+		if err == nil {
+			encoded, err = io.ReadAll(next)
+		}
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || record.IsInvalidRecord(err) {
+			return lost, nil
+		}
+		var logged operation
+		if err := errors.Join(err, decodeValue([]byte(operationLogName), encoded, &logged)); err != nil {
+			return nil, err
+		}
+		if logged.sequence > d.header.sequence {
+			lost = append(lost, logged)
+		}
+	}
+}
+
+// restoreOperations writes the lost operations again. Each batch keeps its sequence, so a crash repeats only the rest.
+func (d *Database) restoreOperations() error {
+	lost, err := d.readLostOperations()
+	if len(lost) > 0 {
+		d.options.Logger.Error("the log of the centre's database is damaged; restoring operators' writes, and stations send the rest again", "operation_count", len(lost))
+	}
+	for index := 0; index < len(lost) && err == nil; index++ {
+		next := d.header
+		next.sequence = lost[index].sequence - 1
+		err = d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error { return d.restoreOperation(batch, &lost[index]) })
+	}
+	return err
+}
+
+func (d *Database) restoreOperation(batch *pebble.Batch, lost *operation) error {
+	key, value := []byte(lost.key), []byte(lost.value)
+	if len(value) == 0 {
+		return batch.Delete(key, nil)
+	}
+	_ = batch.Set(key, value, nil)
+	if key[0] == openingPrefix {
+		var opening Opening
+		err := decodeValue(key, value, &opening)
+		d.markDay(batch, opening.UsedAt)
+		return err
+	}
+	summary, err := decodeSummary(key, value)
+	if err != nil {
+		return err
+	}
+	change, err := d.startChange(summary.ID)
+	change.After = summary
+	d.updateIndexes(batch, change, new([AlarmTypeCount]int))
+	return err
+}

@@ -1,0 +1,171 @@
+package database
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pelham-grid/gonogo/internal/codec"
+)
+
+// dayState is stored for each day (UTC) on which a stored decision was created, an alarm was raised or a key was used.
+type dayState struct {
+	// addedAt is the uptime at which the last of those was stored.
+	addedAt time.Duration
+}
+
+func (s *dayState) codeFields(c *codec.Coder) { codec.Signed(c, &s.addedAt) }
+
+func getDay(at time.Time) int64 { return max(at.UnixMilli(), 0) / dayMilliseconds }
+
+func getDayStart(day int64) time.Time { return time.UnixMilli(day * dayMilliseconds).UTC() }
+
+func makeDayStateKey(day int64) []byte {
+	return binary.BigEndian.AppendUint32([]byte{dayStatePrefix}, uint32(day))
+}
+
+// getUptime returns for how long the database has been open, over all starts, on the monotonic clock. A crash can only lower it.
+func (d *Database) getUptime() time.Duration { return d.uptimeAtLoad + time.Since(d.loadedAt) }
+
+// markDay restarts the retention period of the day of at.
+func (d *Database) markDay(batch *pebble.Batch, at time.Time) {
+	_ = batch.Set(makeDayStateKey(getDay(at)), encodeValue(&dayState{d.getUptime()}), nil)
+}
+
+// IsExpired reports whether createdAt is older than the retention period by the clock.
+func (d *Database) IsExpired(now, createdAt time.Time) bool {
+	return d.options.Retention != 0 && createdAt.Before(now.Add(-d.options.Retention))
+}
+
+// DeleteExpired deletes the decisions, alarms and keys of each day that is older than the retention period both by now
+// and by the uptime, so no wrong clock can shorten their life.
+func (d *Database) DeleteExpired(ctx context.Context, now time.Time) error {
+	if err := d.refillErasedHistory(now); err != nil {
+		return err
+	}
+	days, err := d.listExpiredDays(now)
+	if len(days) == 0 || err != nil {
+		return err
+	}
+	if err := d.deleteOpenings(days); err != nil {
+		return err
+	}
+	for _, day := range slices.Sorted(maps.Keys(days)) {
+		if err := d.deleteDay(day, days[day]); err != nil {
+			return err
+		}
+	}
+	// New writes never overlap the deleted ranges, so nothing else would free their space soon.
+	for day := range days {
+		for _, span := range listDayRanges(day) {
+			err = errors.Join(err, d.useDisk(func(current *instance) error { return current.compactRange(ctx, span) }))
+		}
+	}
+	return err
+}
+
+func (d *Database) listExpiredDays(now time.Time) (map[int64]dayState, error) {
+	if err := d.lockWrites(); err != nil {
+		return nil, err
+	}
+	defer d.unlockWrites()
+	days := map[int64]dayState{}
+	return days, d.scanPrefix([]byte{dayStatePrefix}, func(key, value []byte) error {
+		var state dayState
+		day, err := int64(binary.BigEndian.Uint32(key[1:])), decodeValue(key, value, &state)
+		if d.IsExpired(now, getDayStart(day+1)) && d.getUptime()-state.addedAt > d.options.Retention {
+			days[day] = state
+		}
+		return err
+	})
+}
+
+// compactRange ends at a failure of the disk, which the compaction would otherwise outlast.
+func (i *instance) compactRange(ctx context.Context, span pebble.KeyRange) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(i.failed, cancel)()
+	return i.db.Compact(ctx, span.Start, span.End, false)
+}
+
+// listDayRanges returns the summaries of a day, and its entries in the large indexes.
+func listDayRanges(day int64) []pebble.KeyRange {
+	return []pebble.KeyRange{
+		makeIDRange([]byte{summaryPrefix}, day),
+		{Start: makeDayPrefix(day), End: makeDayPrefix(day + 1)},
+		{Start: makeTagDayPrefix(day), End: makeTagDayPrefix(day + 1)},
+		{Start: makeHistoryPrefix(getDayStart(day), 0), End: makeHistoryPrefix(getDayStart(day+1), 0)},
+	}
+}
+
+func makeIDRange(prefix []byte, day int64) pebble.KeyRange {
+	return pebble.KeyRange{Start: makeKey(prefix, findFirstID(day*dayMilliseconds)), End: makeKey(prefix, findFirstID((day+1)*dayMilliseconds))}
+}
+
+// deleteDay leaves a day alone whose state is no longer expected.
+func (d *Database) deleteDay(day int64, expected dayState) error {
+	if err := d.lockWrites(); err != nil {
+		return err
+	}
+	defer d.unlockWrites()
+	var state dayState
+	if _, err := d.readValue(makeDayStateKey(day), &state); err != nil || state != expected {
+		return err
+	}
+	next := d.header
+	next.prunedBefore = selectLatestTime(next.prunedBefore, getDayStart(day+1))
+	err := d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
+		ranges := listDayRanges(day)
+		for _, prefix := range listIDIndexPrefixes() {
+			ranges = append(ranges, makeIDRange(prefix, day))
+		}
+		for _, span := range ranges {
+			_ = batch.DeleteRange(span.Start, span.End, nil)
+		}
+		return batch.Delete(makeDayStateKey(day), nil)
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.countAlarms(), d.loadTimers())
+}
+
+// openingsPerDeletion bounds the time for which retention delays other writes.
+const openingsPerDeletion = 4096
+
+// deleteOpenings scans without the write lock, since that reads every key of the retention period.
+func (d *Database) deleteOpenings(days map[int64]dayState) error {
+	var keys []string
+	err := d.scanPrefix([]byte{openingPrefix}, func(key, value []byte) error {
+		var opening Opening
+		err := decodeValue(key, value, &opening)
+		if _, isExpired := days[getDay(opening.UsedAt)]; isExpired {
+			keys = append(keys, string(key))
+		}
+		return err
+	})
+	for chunk := range slices.Chunk(keys, openingsPerDeletion) {
+		if err == nil {
+			err = d.deleteKeys(chunk)
+		}
+	}
+	return err
+}
+
+func (d *Database) deleteKeys(keys []string) error {
+	if err := d.lockWrites(); err != nil {
+		return err
+	}
+	defer d.unlockWrites()
+	return d.writeBatch(func(batch *pebble.Batch) error {
+		for _, key := range keys {
+			_ = batch.Delete([]byte(key), nil)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,78 @@
+package database
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+const oneDay = 24 * time.Hour
+
+// deleteBefore deletes the days before that of limit, by a retention period of 1 ns.
+func deleteBefore(t *testing.T, d *Database, limit time.Time) {
+	d.options.Retention = time.Nanosecond
+	d.uptimeAtLoad += time.Second
+	require.NoError(t, d.DeleteExpired(t.Context(), limit.Add(2*time.Nanosecond)))
+}
+
+// reopenDatabase closes d unless it is nil.
+func reopenDatabase(t *testing.T, d *Database, fs vfs.FS) *Database {
+	t.Helper()
+	if d != nil {
+		require.NoError(t, d.Close())
+	}
+	d, err := Open(Options{Directory: "centre", FS: fs, Retention: 90 * oneDay})
+	require.NoError(t, err)
+	return d
+}
+
+func useKey(d *Database, key string, usedAt time.Time) error {
+	return d.UpdateOpening(key, func(*Opening) *Opening { return &Opening{Digest: 1, UsedAt: usedAt} })
+}
+
+func hasKey(t *testing.T, d *Database, key string) bool {
+	isFound, err := d.readValue(makeOpeningKey(key), new(Opening))
+	require.NoError(t, err)
+	return isFound
+}
+
+func countDecisions(t *testing.T, d *Database) int {
+	summaries, err := d.ListAll(Span{})
+	require.NoError(t, err)
+	return len(summaries)
+}
+
+func TestRetentionNeedsBothTheClockAndTheUptime(t *testing.T) {
+	for _, test := range []struct {
+		clockAge, uptimePerStart time.Duration
+		expectedCount            int
+	}{{7168 * oneDay, 0, 1}, {7168 * oneDay, 44 * oneDay, 1}, {89 * oneDay, 100 * oneDay, 1}, {92 * oneDay, 46 * oneDay, 0}} {
+		fs := vfs.NewMem()
+		d := reopenDatabase(t, nil, fs)
+		newIncident(t, d, 0).reportRecord(0, setFailed)
+		require.NoError(t, useKey(d, "old", benchmarkStart))
+		for range 2 {
+			d.uptimeAtLoad += test.uptimePerStart
+			require.NoError(t, useKey(d, "new", benchmarkStart.Add(test.clockAge)))
+			d = reopenDatabase(t, d, fs)
+		}
+		require.NoError(t, d.DeleteExpired(t.Context(), benchmarkStart.Add(test.clockAge)))
+		require.Equal(t, "decisions, alarms, old key and new key",
+			[]any{countDecisions(t, d), d.GetAlarmCounts()[AlarmFailed], hasKey(t, d, "old"), hasKey(t, d, "new")},
+			[]any{test.expectedCount, test.expectedCount, test.expectedCount == 1, true})
+		require.NoError(t, d.Close())
+	}
+}
+
+func TestAlarmOfStationsWhoseClocksAreBehindTheRetentionPeriodIsStored(t *testing.T) {
+	d := openInMemory(t)
+	newIncident(t, d, 0).reportRecord(0)
+	deleteBefore(t, d, benchmarkStart.Add(oneDay))
+	spec := newSpec(benchmarkStart.AddDate(-19, 0, 0), 0, 1, 2)
+	addEntry(t, d, 1, &feed.Entry{ID: spec.ID, Spec: spec, GroupState: feed.GroupState{Details: feed.Details{Missed: 1}}})
+	require.Equal(t, "missed alarms", d.GetAlarmCounts()[AlarmMissed], 1)
+}

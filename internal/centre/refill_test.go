@@ -1,0 +1,115 @@
+package centre
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func (d *deliveryTest) copyDisk() *vfs.MemFS { return d.fs.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (d *deliveryTest) restoreCentre(backup *vfs.MemFS) {
+	d.stopCentre()
+	d.fs = backup.CrashClone(vfs.CrashCloneCfg{})
+	d.startCentre()
+}
+
+func TestAnyBackupIsRefilledAfterAnyOther(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			d := newDeliveryTest(t, seed, 0.2)
+			backups := []*vfs.MemFS{vfs.NewCrashableMem()}
+			for range 8 {
+				d.runFor(time.Duration(d.random.IntN(10)) * time.Minute)
+				backups = append(backups, d.copyDisk())
+				d.saveRecord(d.newRecord(stationID, 0))
+				d.runFor(time.Minute)
+				d.now.Wall = d.now.Wall.Add(2 * time.Hour)
+				for _, duration := range []time.Duration{time.Duration(d.random.IntN(60)) * time.Second, 3 * time.Minute} {
+					d.restoreCentre(backups[d.random.IntN(len(backups))])
+					d.runFor(duration)
+				}
+				d.requireAllDelivered()
+			}
+		})
+	}
+}
+
+func TestRestartOfTheCentreRepeatsNoRecord(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0.2)
+	for range 2000 {
+		d.saveRecord(d.newRecord(partnerID, 0))
+	}
+	d.runFor(10 * time.Minute)
+	d.sentBytes = 0
+	for range 10 {
+		d.restoreCentre(d.copyDisk())
+		d.runFor(time.Minute)
+	}
+	if d.sentBytes > 5000 {
+		t.Errorf("the station sent %d bytes, expected only heartbeats", d.sentBytes)
+	}
+}
+
+func TestChangeOfAnOldDecisionArrivesAfterARestartOrARestore(t *testing.T) {
+	for _, isRestore := range []bool{false, true} {
+		d := newDeliveryTest(t, 1, 0.2)
+		conflicting, late := d.newRecord(partnerID, 0), d.newRecord(partnerID, 0)
+		unconfirmed := late
+		unconfirmed.Confirmation, unconfirmed.Switched, unconfirmed.Finished = decision.ConfirmationUnconfirmed, 0b01, false
+		d.saveRecord(conflicting)
+		d.saveRecord(unconfirmed)
+		d.runFor(time.Minute)
+		d.now.Wall = d.now.Wall.AddDate(0, 0, 30)
+		d.runFor(time.Minute)
+		backup := d.copyDisk()
+		if !isRestore {
+			d.stopCentre()
+		}
+		conflicting.HasConflictingResult, late.WasUnconfirmed = true, true
+		d.saveRecord(conflicting)
+		d.saveRecord(late)
+		if d.runFor(time.Minute); !isRestore {
+			d.restartStation()
+		}
+		d.restoreCentre(backup)
+		d.runFor(time.Minute)
+		require.Equal(t, "open alarms", d.db.GetAlarmCounts(), [database.AlarmTypeCount]int{database.AlarmConflictingResult: 1})
+	}
+}
+
+func TestAlarmsOvertakeTheHistoryAfterADiskReplacement(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0.2)
+	for age := 3 * time.Hour; age > 10*time.Minute; age -= time.Second {
+		d.records = append(d.records, d.newRecord(partnerID, age))
+	}
+	failed, conflicting := d.newRecord(partnerID, 5*time.Minute), d.newRecord(partnerID, 5*time.Minute)
+	failed.Confirmation, failed.Switched, failed.Failed, failed.Finished = decision.ConfirmationFailed, 0b01, 0b10, false
+	conflicting.HasConflictingResult = true
+	d.saveRecord(failed)
+	d.saveRecord(conflicting)
+	d.runFor(time.Minute)
+	d.restoreCentre(vfs.NewCrashableMem())
+	d.runFor(20 * time.Second)
+	require.Equal(t, "open alarms", d.db.GetAlarmCounts(), [database.AlarmTypeCount]int{database.AlarmFailed: 1, database.AlarmConflictingResult: 1})
+}
+
+func TestPositionFromAClockThatWasAheadSkipsNothing(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0)
+	d.now.Wall = testStart.AddDate(19, 0, 0)
+	d.runFor(time.Minute)
+	d.stopCentre()
+	d.now.Wall = testStart
+	d.saveRecord(d.newRecord(stationID, 0))
+	d.runFor(5 * time.Minute)
+	d.restartStation()
+	d.startCentre()
+	d.runFor(time.Minute)
+	d.requireAllDelivered()
+}
