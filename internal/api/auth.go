@@ -20,7 +20,7 @@ var publicPaths = map[string]bool{"/healthz": true, "/readyz": true, "/openapi.j
 var scopeByOperation = map[string]access.Scope{
 	"list": access.ScopeObserve, "get": access.ScopeObserve, "action": access.ScopeObserve, "inspect": access.ScopeObserve, "plan": access.ScopeObserve,
 	"export": access.ScopeObserve, "events": access.ScopeObserve, "status": access.ScopeObserve, "token": access.ScopeObserve, "clock": access.ScopeObserve,
-	"stations": access.ScopeObserve, "alarms": access.ScopeObserve, "alarm-history": access.ScopeObserve, "decision-alarms": access.ScopeObserve,
+	"stations": access.ScopeObserve, "alarms": access.ScopeObserve, "alarm-history": access.ScopeObserve, "decision-alarms": access.ScopeObserve, "get-by-key": access.ScopeObserve,
 	"open": access.ScopeOperate, cancelOperation: access.ScopeOperate, "acknowledge": access.ScopeOperate, "resolve": access.ScopeOperate,
 	"vote": access.ScopeControl, "result": access.ScopeControl, "heartbeat": access.ScopeControl,
 	"drain": access.ScopeAdminister,

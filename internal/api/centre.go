@@ -44,6 +44,10 @@ func (s *server) registerCentreOperations(router huma.API) {
 	registerAtCentre(s, router, s.listDecisionAlarms, huma.Operation{
 		OperationID: "decision-alarms", Method: http.MethodGet, Path: "/v1/decisions/{id}/alarms", Summary: "At a centre: list a decision's open and past alarms, newest first",
 	})
+	registerAtCentre(s, router, s.getDecisionByKey, huma.Operation{
+		OperationID: "get-by-key", Method: http.MethodGet, Path: "/v1/decision-by-key", Summary: "At a centre: get the decision of an idempotency key, without opening one",
+		Description: "not_found proves nothing: no station has reported such a decision so far.",
+	})
 	registerAtCentre(s, router, s.acknowledgeAlarms, huma.Operation{
 		OperationID: "acknowledge", Method: http.MethodPost, Path: "/v1/decisions/{id}/acknowledge", Summary: "At a centre: close a decision's alarms there, without telling its members",
 	})
@@ -65,6 +69,14 @@ func registerAtCentre[I, O any](s *server, router huma.API, handler func(context
 
 func (s *server) listStations(context.Context, *struct{}) (*response[client.Fleet], error) {
 	return &response[client.Fleet]{s.findCentre().DescribeFleet()}, nil
+}
+
+type keyInput struct {
+	Key string `query:"idempotency_key" required:"true" minLength:"1" maxLength:"128" doc:"The key of a request to either centre."`
+}
+
+func (s *server) getDecisionByKey(ctx context.Context, input *keyInput) (*response[client.Decision], error) {
+	return s.respondWithView(s.findCentre().GetByKey(ctx, input.Key))
 }
 
 // listViews is Backend.List, with a centre's indexes.
