@@ -27,6 +27,7 @@ type ResolveRequest struct {
 	Note          string         `json:"note" doc:"What was checked or done, which every member sees. At most 120 bytes."`
 	ManualResults []ManualResult `json:"manual_results,omitempty" doc:"Required for each member with no known result, and allowed for the others."`
 	Alarms        []int          `json:"alarms,omitempty" doc:"As for acknowledge. The request is refused if another alarm of the decision is open."`
+	Unreported    []string       `json:"unreported,omitempty" doc:"Members whose result the operator has not seen. The request is refused if one has reported switched."`
 }
 
 // Resolve closes a decision's alarms everywhere, and sends EventResolved to its members. Only a control centre answers it.

@@ -26,38 +26,52 @@ func (s *server) resolveDecision(ctx context.Context, input *resolveInput) (*res
 			return view, err
 		}
 		names := s.getNames(id)
-		resolution, err := names.parseResolution(&view.Spec, &input.Body)
+		resolution, unreported, err := names.parseResolution(&view.Spec, &input.Body)
 		if err != nil {
 			return view, err
 		}
-		resolved, err := s.findCentre().Resolve(ctx, id, resolution, input.Body.Alarms, getCallerName(ctx))
+		resolved, err := s.findCentre().Resolve(ctx, id, resolution, unreported, input.Body.Alarms, getCallerName(ctx))
 		if unknown, isUnknown := errors.AsType[database.UnknownPositionsError](err); isUnknown {
 			err = decision.NewError(decision.CodeConflict, "manual_results",
 				"no result is known for %s; check the equipment there, and enter it as switched or failed", fleet.JoinNames(names.formatStations(unknown), ','))
+		}
+		if switched, isNewer := errors.AsType[database.NewerResultsError](err); isNewer {
+			err = decision.NewError(decision.CodeConflict, "unreported", "the result switched has arrived from %s", fleet.JoinNames(names.formatStations(switched), ','))
 		}
 		return resolved, err
 	})
 }
 
 // parseResolution accepts the name that a member had at the time of the decision, or else has now.
-func (n stationNames) parseResolution(spec *decision.Spec, request *client.ResolveRequest) (decision.Resolution, error) {
-	resolution := decision.Resolution{Note: request.Note}
+func (n stationNames) parseResolution(spec *decision.Spec, request *client.ResolveRequest) (resolution decision.Resolution, unreported protocol.MemberSet, err error) {
+	resolution.Note = request.Note
 	names := slices.Concat(n.formatStations(spec.Members), stationNames{fleet: n.fleet}.formatStations(spec.Members))
-	for _, manual := range request.ManualResults {
-		index := slices.Index(names, norm.NFC.String(manual.Station))
+	findMember := func(field, name string) (protocol.MemberSet, error) {
+		index := slices.Index(names, norm.NFC.String(name))
 		if index < 0 {
-			return resolution, decision.NewError(decision.CodeInvalid, "manual_results", "%.128q is not a member of decision %s", manual.Station, spec.ID)
+			return 0, decision.NewError(decision.CodeInvalid, field, "%.128q is not a member of decision %s", name, spec.ID)
 		}
-		switch member := protocol.OnlyMember(index % len(spec.Members)); {
+		return protocol.OnlyMember(index % len(spec.Members)), nil
+	}
+	for _, name := range request.Unreported {
+		member, err := findMember("unreported", name)
+		if unreported |= member; err != nil {
+			return resolution, 0, err
+		}
+	}
+	for _, manual := range request.ManualResults {
+		switch member, err := findMember("manual_results", manual.Station); {
+		case err != nil:
+			return resolution, 0, err
 		case (resolution.Switched | resolution.Failed).Covers(member):
-			return resolution, decision.NewError(decision.CodeInvalid, "manual_results", "station %q is listed twice", manual.Station)
+			return resolution, 0, decision.NewError(decision.CodeInvalid, "manual_results", "station %q is listed twice", manual.Station)
 		case manual.Result == client.ResultSwitched:
 			resolution.Switched |= member
 		default:
 			resolution.Failed |= member
 		}
 	}
-	return resolution, nil
+	return resolution, unreported, nil
 }
 
 func (n stationNames) convertResolution(view *decision.View) *client.Resolution {

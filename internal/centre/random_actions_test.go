@@ -165,7 +165,7 @@ func (r *actionRun) operateOnShownDecision(hasRetries bool) {
 		r.startProposal(retry)
 	case step == 3:
 		node, resolution := drawItem(r, r.centres...), decision.Resolution{Note: "checked on site", Failed: protocol.AllMembers(len(r.stations))}
-		r.operators.Go(func() { _, _ = node.Resolve(ctx, id, resolution, nil, "operator") }) // Most decisions have no alarm to resolve.
+		r.operators.Go(func() { _, _ = node.Resolve(ctx, id, resolution, 0, nil, "operator") }) // Most decisions have no alarm to resolve.
 	default:
 		node := r.drawNode(r.requests[0].Members)
 		r.operators.Go(func() { r.cancelDecision(ctx, node, id) })

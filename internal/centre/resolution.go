@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 const (
@@ -25,7 +26,8 @@ const (
 
 // Resolve stores an operator's resolution, of which it takes the note and the manual results. It returns
 // once the members that answer have saved it, so that their controllers accept the next action.
-func (c *Centre) Resolve(ctx context.Context, id decision.ID, resolution decision.Resolution, numbers []int, caller string) (view decision.View, err error) {
+// The operator has seen no result of the members in unreported.
+func (c *Centre) Resolve(ctx context.Context, id decision.ID, resolution decision.Resolution, unreported protocol.MemberSet, numbers []int, caller string) (view decision.View, err error) {
 	if resolution.By, err = c.describeOperator(caller); err != nil {
 		return view, err
 	}
@@ -35,6 +37,9 @@ func (c *Centre) Resolve(ctx context.Context, id decision.ID, resolution decisio
 	var resolved *database.Summary
 	err = c.editSummary(ctx, id, func(summary *database.Summary, now time.Time) error {
 		resolved, resolution.At = summary, now
+		if err := summary.CheckNotSwitched(unreported); err != nil {
+			return err
+		}
 		return summary.Resolve(resolution, numbers, caller)
 	})
 	if err != nil {

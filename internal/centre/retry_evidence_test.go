@@ -28,7 +28,7 @@ func TestEvidenceAtTheCentreStopsARetryOfAnyAttempt(t *testing.T) {
 		},
 		"undelivered resolution": func(s *scriptedFleet, first decision.Record) decision.ID {
 			s.setDownStations(first.Spec.Members...)
-			_, err := s.centre.Resolve(s.t.Context(), first.Spec.ID, decision.Resolution{Note: "found closed", Switched: 1}, []int{1}, "operator")
+			_, err := s.centre.Resolve(s.t.Context(), first.Spec.ID, decision.Resolution{Note: "found closed", Switched: 1}, 0, []int{1}, "operator")
 			require.NoError(s.t, err)
 			s.setDownStations()
 			return first.Spec.ID
