@@ -19,7 +19,7 @@ func (s *Summary) inferGroup() protocol.Group {
 		return protocol.GroupSplit
 	case withGo == all:
 		return protocol.GroupAllGo
-	case saved == all:
+	case saved&^s.selectMembers(hasUnprovenNoGo) == all:
 		return protocol.GroupAllNoGo
 	default:
 		return s.Group
