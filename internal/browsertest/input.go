@@ -8,10 +8,13 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-// WaitUntil polls a JavaScript expression until it is truthy.
+// WaitUntil polls a JavaScript expression until it is truthy. An evaluation fails while the page reloads.
 func (p *Page) WaitUntil(expression string) {
 	p.t.Helper()
-	require.WaitUntil(p.t, expression, func() bool { return Evaluate[bool](p, "Boolean("+expression+")") })
+	require.WaitUntil(p.t, expression, func() bool {
+		isMet, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")"))
+		return err == nil && isMet
+	})
 }
 
 // WaitForText waits until the first element that matches a CSS selector contains text.

@@ -22,12 +22,17 @@ const leadByCode = {
   timeout: "No confirmation arrived",
 };
 
+// Any other pair of code and status is from a proxy, which cannot know whether the request took effect.
+const statusByCode = {
+  invalid: 400, unauthorized: 401, forbidden: 403, not_found: 404, conflict: 409, too_late: 409, too_early: 409,
+  infeasible: 422, busy: 429, internal: 500, unavailable: 503, timeout: 504,
+};
+
 // A RequestError has a message for an operator. Unless isRefusal, the request may have taken effect.
 class RequestError extends Error {
-  constructor(code, message) {
+  constructor(code, message, field) {
     super(message);
-    this.code = code;
-    this.isRefusal = !["timeout", "internal", "no_answer"].includes(code);
+    Object.assign(this, { code, field, isRefusal: !["timeout", "internal", "no_answer"].includes(code) });
   }
 }
 
@@ -38,20 +43,24 @@ function describeRefusal({ code, field, message, nearest }) {
   return `${leadByCode[code] ?? "Refused"}: ${field ? `${field.replaceAll("_", " ")}: ` : ""}${message}.${suggestion}`;
 }
 
-// sendRequest sends a GET, or a POST if there is a body, and returns the decoded answer.
-export async function sendRequest(path, body) {
+// sendRequest sends a GET, or a POST if there is a body, and returns the decoded answer, which must have requiredField
+// if that is given. Each object with an id gets requestedAtMs, by this computer's clock: its content is no older.
+export async function sendRequest(path, body, requiredField) {
+  const requestedAtMs = Date.now();
   let response, answer;
   try {
     response = await fetch(path, {
       method: body ? "POST" : "GET",
       headers: { Authorization: `Bearer ${getToken()}`, ...(body && { "Content-Type": "application/json" }) },
       body: body && JSON.stringify(body),
+      cache: "no-store",
       signal: AbortSignal.timeout(requestTimeoutMs),
     });
-    answer = await response.json();
+    answer = JSON.parse(await response.text(), (_, value) => (value?.id ? { ...value, requestedAtMs } : value));
   } catch {
     throw new RequestError("no_answer", "The centre does not answer.");
   }
-  if (!response.ok) throw new RequestError(answer.code, describeRefusal(answer));
-  return answer;
+  if (response.ok && (!requiredField || answer?.[requiredField] !== undefined)) return answer;
+  if (statusByCode[answer?.code] === response.status) throw new RequestError(answer.code, describeRefusal(answer), answer.field);
+  throw new RequestError("no_answer", `The centre does not answer: a proxy returned status ${response.status}.`);
 }

@@ -3,17 +3,22 @@ import { getToken, sendRequest, setToken } from "./api.js";
 import { installLists, refreshLists } from "./decisions.js";
 import { installDetail } from "./detail.js";
 import { installEscapeKey } from "./dialog.js";
-import { getElement, handleSubmit } from "./dom.js";
+import { getElement, handleSubmit, render } from "./dom.js";
 import { installExtension } from "./extension.js";
 import { formatCount, formatTime } from "./format.js";
 import { installHistory, refreshHistory } from "./history.js";
 import { installOpening } from "./open.js";
 import { refreshDecisions } from "./selection.js";
-import { renderers, renderPage, startPolling, state } from "./state.js";
+import { installRequests } from "./send.js";
+import { hasCurrentReport, isStale, renderers, renderPage, startPolling, state } from "./state.js";
 import { installStations } from "./station.js";
 
 const fleetIntervalMs = 1500;
 const decisionIntervalMs = 1000;
+const ageIntervalMs = 500;
+const signInErrorKey = "gonogo-sign-in-error";
+let [fleetRequestedAtMs, connectionError, centreFault] = [Date.now(), "", ""];
+let isReloading = false;
 
 function showSignIn(isShown, errorText = "") {
   getElement("sign-in").hidden = !isShown;
@@ -21,72 +26,120 @@ function showSignIn(isShown, errorText = "") {
   getElement("sign-in-error").textContent = errorText;
 }
 
-function showConnectionError(text, isStale = Boolean(text)) {
-  Object.assign(getElement("connection"), { hidden: !text, textContent: text });
-  document.body.classList.toggle("stale", isStale);
+const isFleetStale = () => Boolean(getToken()) && (Boolean(connectionError) || isStale(fleetRequestedAtMs));
+
+function renderConnection() {
+  const dataTime = state.fleet ? ` What you see is from ${formatTime(state.fleet.time)}.` : "";
+  const text = isFleetStale() ? (connectionError || "The centre does not answer.") + dataTime : centreFault;
+  getElement("connection").hidden = !text;
+  render(getElement("connection"), text);
+  document.body.classList.toggle("stale", isFleetStale());
 }
 
-// fetchCentreFault returns the empty text if the centre is ready.
+// renderAge marks old data without waiting for a request to time out.
+function renderAge() {
+  renderConnection();
+  if (isFleetStale() || isStale(state.selectedDecision?.requestedAtMs)) renderPage();
+}
+
+// fetchCentreFault returns the empty text if the centre is ready, and the last text if it does not say.
 async function fetchCentreFault() {
-  const response = await fetch("readyz", { signal: AbortSignal.timeout(fleetIntervalMs) }).catch(() => null);
-  return response?.status === 503 ? `The centre is ${(await response.json()).message}.` : "";
+  try {
+    const response = await fetch("readyz", { cache: "no-store", signal: AbortSignal.timeout(fleetIntervalMs) });
+    return response.status === 503 ? `The centre is ${(await response.json()).message}.` : "";
+  } catch {
+    return centreFault;
+  }
+}
+
+// fetchFleet takes the centre's time only from a prompt answer, once it has any.
+async function fetchFleet() {
+  const requestedAtMs = Date.now();
+  const fleet = await sendRequest("v1/stations", undefined, "stations");
+  const offsetMs = Date.parse(fleet.time) - Date.now();
+  // A delay only lowers offsetMs.
+  if (!state.fleet || offsetMs > state.clockOffsetMs || Date.now() - requestedAtMs < fleetIntervalMs) state.clockOffsetMs = offsetMs;
+  return fleet;
+}
+
+// changeToken reloads a page that has been in use, so that the next user inherits no group, form or dialog.
+function changeToken(token, errorText = "") {
+  setToken(token);
+  [fleetRequestedAtMs, connectionError] = [Date.now(), ""];
+  if (state.fleet) {
+    sessionStorage.setItem(signInErrorKey, errorText);
+    // The reload waits for the centre, which may not answer.
+    getElement("confirmation").close();
+    isReloading = true;
+    showSignIn(true, errorText);
+    getElement("sign-in").hidden = true;
+    location.reload();
+  } else if (token) {
+    refreshFleet();
+  } else {
+    showSignIn(true, errorText);
+  }
 }
 
 async function refreshFleet() {
-  if (!getToken()) return;
+  const [usedToken, requestedAtMs] = [getToken(), Date.now()];
+  const isObsolete = () => isReloading || usedToken !== getToken();
+  if (!usedToken || isObsolete()) return;
   try {
     const [token, fleet, alarms, fault] = await Promise.all([
-      state.token ?? sendRequest("v1/token"), sendRequest("v1/stations"), fetchAlarms(), fetchCentreFault(), refreshLists(), refreshHistory(),
+      sendRequest("v1/token", undefined, "scopes"), fetchFleet(), fetchAlarms(), fetchCentreFault(), refreshLists(), refreshHistory(),
     ]);
-    Object.assign(state, { token, fleet, alarms, clockOffsetMs: Date.parse(fleet.time) - Date.now() });
+    if (isObsolete()) return;
+    Object.assign(state, { token, fleet, alarms });
     state.stationsByName = new Map(fleet.stations.map((station) => [station.name, station]));
-    showConnectionError(fault, false);
+    [fleetRequestedAtMs, connectionError, centreFault] = [requestedAtMs, "", fault];
     showSignIn(false);
     document.body.classList.remove("empty");
     renderPage();
   } catch (error) {
-    if (error.code !== "unauthorized") {
-      showConnectionError(error.message + (state.fleet ? ` What you see is from ${formatTime(state.fleet.time)}.` : ""));
-      if (!state.fleet) showSignIn(false);
-      return;
-    }
-    setToken(null);
-    state.token = null;
-    showConnectionError("");
-    showSignIn(true, error.message);
+    if (isObsolete()) return;
+    if (error.code === "unauthorized") return changeToken(null, error.message);
+    connectionError = error.message;
+    if (!state.fleet) showSignIn(false);
   }
+  renderConnection();
 }
 
 function renderHeader() {
   const { stations, centre } = state.fleet;
-  const reportingCount = stations.filter((station) => station.last_contact && !station.alarms?.includes("silent")).length;
+  const reportingCount = stations.filter(hasCurrentReport).length;
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
   getElement("centre-name").textContent = `control centre ${centre}`;
-  getElement("summary").textContent = `${formatCount(countAlarms(), "open alarm")} · ${reportingCount.toLocaleString("en")} of ${formatCount(stations.length, "station")} in contact · times in ${zone}`;
+  const counts = `${formatCount(countAlarms(), "open alarm")} · ${reportingCount.toLocaleString("en")} of ${formatCount(stations.length, "station")} in contact`;
+  getElement("summary").textContent = `${isFleetStale() ? "Alarms and stations unknown" : counts} · times in ${zone}`;
   getElement("token-name").textContent = state.token?.name ?? "";
-  document.title = `${countAlarms() ? `(${countAlarms()}) ` : ""}gonogo ${centre}`;
+  document.title = `${isFleetStale() ? "(?) " : countAlarms() ? `(${countAlarms()}) ` : ""}gonogo ${centre}`;
 }
 
 // A token in the fragment, which a browser never sends, signs in. It must not stay in the history.
-const fragmentToken = new URLSearchParams(location.hash.slice(1)).get("token");
-if (fragmentToken) {
-  setToken(fragmentToken);
-  history.replaceState(null, "", location.pathname);
+function takeFragmentToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) history.replaceState(null, "", location.pathname);
+  return token;
 }
-if (!getToken()) showSignIn(true);
+
+setToken(takeFragmentToken() || getToken());
+if (!getToken()) showSignIn(true, sessionStorage.getItem(signInErrorKey) ?? "");
+sessionStorage.removeItem(signInErrorKey);
 handleSubmit("sign-in", () => {
   const token = getElement("token").value.trim();
   getElement("token").value = "";
   // No token has other characters, and a header cannot carry them.
   if (/[^!-~]/.test(token)) return showSignIn(true, "The centre does not know this token.");
-  setToken(token);
-  refreshFleet();
+  changeToken(token);
 });
-getElement("sign-out").onclick = () => {
-  setToken(null);
-  location.reload();
+getElement("sign-out").onclick = () => changeToken(null);
+onhashchange = () => {
+  const token = takeFragmentToken();
+  if (token && token !== getToken()) changeToken(token);
 };
 renderers.push(renderHeader);
-for (const install of [installEscapeKey, installAlarms, installHistory, installStations, installDetail, installOpening, installLists, installExtension]) install();
+for (const install of [installEscapeKey, installAlarms, installHistory, installStations, installDetail, installOpening, installRequests, installLists, installExtension]) install();
 startPolling(fleetIntervalMs, refreshFleet);
+startPolling(ageIntervalMs, renderAge);
 startPolling(decisionIntervalMs, () => state.token && refreshDecisions());

@@ -2,8 +2,9 @@ import { sendRequest } from "./api.js";
 import { describe, describeButton, getElement, handleSubmit, render, revealElement } from "./dom.js";
 import { describeBadges, describePager } from "./elements.js";
 import { formatCause, formatCount, formatTime } from "./format.js";
+import { isInProgress } from "./requests.js";
 import { showDecision } from "./selection.js";
-import { renderers, renderPage, state } from "./state.js";
+import { getDataTime, getNow, isStale, renderers, renderPage, state } from "./state.js";
 
 const pageLength = 15;
 // Each list pages by itself. tokens holds the page tokens that led to the page shown.
@@ -14,15 +15,16 @@ const lists = {
 };
 let filterQuery = "";
 let filterError = "";
+let listedAtMs = 0;
 // generation discards the answers to requests that were made before the last change of filter or page.
 let generation = 0;
 
 export async function refreshLists(isForced) {
   if (getElement("pause").checked && !isForced) return;
-  const requestedGeneration = generation;
+  const [requestedGeneration, requestedAtMs] = [generation, getNow()];
   const resultQuery = getElement("filter-result").value;
   const fetchPage = (list, extraQuery) => sendRequest(`v1/decisions?${[`limit=${pageLength}`, list.query, filterQuery, extraQuery,
-    list.tokens.length && `page_token=${list.tokens.at(-1)}`].filter(Boolean).join("&")}`);
+    list.tokens.length && `page_token=${list.tokens.at(-1)}`].filter(Boolean).join("&")}`, undefined, "decisions");
   let pages = [{ decisions: [] }, { decisions: [] }];
   let errorText = "";
   try {
@@ -31,7 +33,7 @@ export async function refreshLists(isForced) {
     if (error.code !== "invalid") throw error;
     errorText = error.message;
   }
-  if (requestedGeneration === generation) [state.pending, state.history, filterError] = [...pages, errorText];
+  if (requestedGeneration === generation) [state.pending, state.history, filterError, listedAtMs] = [...pages, errorText, requestedAtMs];
 }
 
 function reloadLists() {
@@ -60,16 +62,19 @@ export function filterByStation(name) {
 
 function describeEntry(decision) {
   const size = decision.members && formatCount(decision.members.length, "station");
+  const age = isStale(decision.requestedAtMs) && `as of ${formatTime(getDataTime(decision))}`;
   return describe("li", { key: decision.id, "data-decision": decision.id }, describeButton([
     describeBadges(decision),
     describe("strong", null, decision.action ?? `Opened at ${decision.initiator}`),
-    describe("span", { class: "hint line" }, [formatTime(decision.created_at), size, formatCause(decision)].filter(Boolean).join(" · ")),
+    describe("span", { class: "hint line" }, [formatTime(decision.created_at), size, formatCause(decision), age].filter(Boolean).join(" · ")),
   ], () => showDecision(decision), { class: "entry", "aria-current": String(decision.id === state.selectedDecision?.id) }));
 }
 
+const listFollowed = () => [...state.followed.values()].filter(isInProgress);
+
 function describeList(name) {
   const [list, page] = [lists[name], state[name]];
-  const isListedAbove = ({ id }) => state.followed.has(id) || (name === "history" && state.pending.decisions.some((other) => other.id === id));
+  const isListedAbove = ({ id }) => listFollowed().some((other) => other.id === id) || (name === "history" && state.pending.decisions.some((other) => other.id === id));
   const decisions = page.decisions.filter((decision) => !isListedAbove(decision));
   if (name === "pending" && !decisions.length && !list.tokens.length) return null;
   return describe("div", { key: name, id: `${name}-list` },
@@ -81,13 +86,14 @@ function describeList(name) {
 function renderLists() {
   render(getElement("decisions"),
     filterError && describe("p", { key: "error", class: "error", role: "alert" }, filterError),
-    state.followed.size > 0 && describe("div", { key: "followed", id: "followed-list" },
-      describe("h3", null, "In progress, opened from this page"), describe("ul", { class: "entries" }, [...state.followed.values()].reverse().map(describeEntry))),
+    getElement("pause").checked && describe("p", { key: "paused", id: "paused", class: "error" }, `Paused: these lists are from ${formatTime(listedAtMs)}.`),
+    listFollowed().length > 0 && describe("div", { key: "followed", id: "followed-list" },
+      describe("h3", null, "In progress, opened from this browser"), describe("ul", { class: "entries" }, listFollowed().reverse().map(describeEntry))),
     describeList("pending"), describeList("history"));
 }
 
 export function installLists() {
   renderers.push(renderLists);
-  getElement("filter-form").onchange = ({ target }) => target.id === "pause" || applyFilter();
+  getElement("filter-form").onchange = ({ target }) => (target.id !== "pause" ? applyFilter() : target.checked ? renderLists() : reloadLists());
   handleSubmit("filter-form", applyFilter);
 }

@@ -1,10 +1,11 @@
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
 import { describeAdvice, describeAlarmBadge, describeAlarmTimes, describeBadges, describeFacts } from "./elements.js";
-import { formatCause, formatNames, formatRisk, formatTime, formatTimeWithCountdown, formatWords, getPosition, listBlockers } from "./format.js";
+import { formatCause, formatNames, formatRisk, formatTime, formatTimeWithCountdown, formatWords, getPosition, listBlockers, listEntered, listResolutions } from "./format.js";
+import { needsActionState } from "./requests.js";
 import { describeResolveButton } from "./resolve.js";
-import { changeDecision, showStation } from "./selection.js";
-import { canOperate, getNow, hooks, renderers, renderPage, state } from "./state.js";
+import { changeDecision, fetchDecision, showDecision, showStation } from "./selection.js";
+import { canOperate, getDataTime, getNow, hooks, isStale, renderers, renderPage, state } from "./state.js";
 
 function closeDetail() {
   const entry = document.querySelector(`[data-decision="${state.selectedDecision.id}"] button`);
@@ -17,7 +18,13 @@ function closeDetail() {
 function formatCancelLimit(decision) {
   if (decision.outcome !== "pending") return "";
   if (Date.parse(decision.commit_at) > getNow()) return formatTimeWithCountdown(decision.commit_at);
+  if (isStale(decision.requestedAtMs)) return "";
   return decision.missing_votes || decision.unreachable ? "the last member’s answer" : "";
+}
+
+function describeCancelLimit(decision) {
+  if (decision.group === "all_no_go") return "This attempt has ended. Cancelling still stops its repeats and automatic retries";
+  return formatCancelLimit(decision) || describe("span", { class: "error" }, `The time to cancel ${decision.outcome === "pending" ? "may be" : "is"} over`);
 }
 
 function cancelDecision(decision) {
@@ -27,13 +34,16 @@ function cancelDecision(decision) {
       describeFacts([
         ["Action", decision.action],
         ["Stations", formatNames(decision.members, Infinity)],
-        ["Cancel by", formatCancelLimit(state.selectedDecision) || describe("span", { class: "error" }, "The time to cancel is over")],
+        ["Cancel by", describeCancelLimit(state.selectedDecision)],
       ]),
       describe("label", null, "Reason, which every member sees", describe("input", { id: "note", maxlength: 120, autocomplete: "off" })),
     ],
     confirmLabel: "Cancel the decision",
     async action() {
-      await changeDecision(decision.id, "cancel", { note: getElement("note").value.trim() || undefined });
+      await changeDecision(decision.id, "cancel", { note: getElement("note").value.trim() || undefined }).catch((error) => {
+        error.message += " The action may still switch, or have switched.";
+        throw error;
+      });
       showMessage(`“${decision.action}” will not execute.`);
       return () => getElement("detail").focus();
     },
@@ -46,11 +56,31 @@ function formatVote(decision, member) {
   return member.outcome === "no_go" ? "did not vote" : "not reported";
 }
 
+// isProvenNotSwitched also reads the decision, which is newer than the state of its action.
+const isProvenNotSwitched = (decision) =>
+  state.actionStates.get(decision.id)?.may_switch === false && !decision.conflicting_result_by && !listEntered(decision, "switched").length;
+
+// describeActionState covers all attempts, where a NO-GO covers one.
+function describeActionState(decision) {
+  const actionState = state.actionStates.get(decision.id);
+  if (!actionState) return "Asking whether another attempt may switch…";
+  if (isProvenNotSwitched(decision)) return `Nothing has switched, as of ${formatTime(getDataTime(actionState))}`;
+  if (actionState.may_switch === undefined) return describe("span", { class: "error" }, "No answer: another attempt may switch or have switched");
+  const { attempt = decision.id } = actionState;
+  const showAttempt = () => fetchDecision(attempt).then(showDecision, (error) => showMessage(error.message, true));
+  return describe("span", { class: "error" }, attempt === decision.id ? "This attempt may have switched"
+    : [describeButton("Another attempt", showAttempt, { id: "other-attempt", class: "link" }), " may switch or have switched"]);
+}
+
 function describeMember(decision, member) {
-  const isPastDeadline = Date.parse(decision.execute_at) <= getNow();
+  const isPastDeadline = Date.parse(decision.execute_at) <= getDataTime(decision);
   const isOverdue = decision.unreported?.includes(member.station);
   const position = getPosition(decision, member);
-  const manual = decision.resolution?.manual_results?.find(({ station }) => station === member.station);
+  const isConflicting = decision.conflicting_result_by?.includes(member.station);
+  const entered = ["switched", "failed"].filter((result) => listEntered(decision, result).includes(member.station));
+  const isContradicted = isConflicting || (position && entered.some((result) => (result === "switched") !== (position === "switched")));
+  const lacksProof = position === "not switched" && needsActionState(decision) && !isProvenNotSwitched(decision);
+  const timingText = decision.time_unverified_by?.includes(member.station) ? "time unverified" : position === "switched" && decision.missed_by?.includes(member.station) && "outside the window";
   const vote = formatVote(decision, member);
   const ownOutcome = { go: "GO", no_go: "NO-GO", abstained: "abstained", unsaved: "unsaved", unknown: "unknown" }[member.outcome];
   const outcome = ownOutcome ?? { all_go: "GO", all_no_go: "NO-GO" }[decision.group] ?? (isPastDeadline ? "no report" : "pending");
@@ -60,8 +90,10 @@ function describeMember(decision, member) {
     describe("td", null, describeButton(member.station, () => showStation(member.station), { class: "link" }), isSilent && describe("span", { class: "error line" }, "silent")),
     describe("td", null, hooks.describeMemberActions(decision, member) ?? [vote, member.voted_at && describe("span", { class: "hint line" }, formatTime(member.voted_at))]),
     describeCell(outcome, listBlockers(decision).includes(member.station)),
-    describeCell(position || (isOverdue ? "no report" : "–"), position ? ["failed", "missed"].includes(position) : isOverdue,
-      member.result_at && formatTime(member.result_at), manual && `manual: ${manual.result === "switched" ? "switched" : "not switched"}`));
+    describeCell(isConflicting ? "conflicting" : lacksProof ? "not by this attempt" : position || (isOverdue ? "no report" : "–"),
+      isContradicted || timingText || (position ? ["failed", "missed"].includes(position) : isOverdue),
+      isConflicting && position && `saved: ${position}`, member.result_at && formatTime(member.result_at), timingText,
+      ...entered.map((result) => `manual: ${result === "switched" ? "switched" : "not switched"}`)));
 }
 
 function describeExecutionTime(decision) {
@@ -84,8 +116,10 @@ function renderDetail() {
   const { resolution } = decision;
   render(getElement("detail"), describe("article", { key: decision.id },
     describe("h2", null, describeBadges(decision), decision.action ?? "Decision"),
+    isStale(decision.requestedAtMs) && describe("p", { id: "detail-age", class: "error" }, `Not current: this is from ${formatTime(getDataTime(decision))}.`),
     describe("p", { id: "cause" }, formatCause(decision)),
     describeFacts([
+      ["All attempts", needsActionState(decision) && describeActionState(decision)],
       ["Opened", `${formatTime(decision.created_at)}${decision.opened_by ? ` by ${decision.opened_by}` : ""}, at ${decision.initiator}`],
       ["No contact with", decision.unreachable && describe("span", { class: "error" }, formatNames(decision.unreachable, Infinity))],
       ["Vote by", isOpen && formatTimeWithCountdown(decision.vote_by)],
@@ -95,7 +129,8 @@ function renderDetail() {
       ["Retry of", decision.retry_of && `${decision.retry_of}; all attempts ${formatRisk(decision.total_split_bound)}`],
       ["Group", decision.group && formatWords(decision.group).replace("no go", "NO-GO").replace("go", "GO")],
       ["Acknowledged by", decision.acknowledged_by],
-      ["Resolved", resolution && `${formatTime(resolution.resolved_at)} by ${resolution.resolved_by}: “${resolution.note}”`],
+      ["Resolved", resolution && listResolutions(decision).map(({ resolved_at, resolved_by, note }) =>
+        describe("span", { class: "line" }, `${formatTime(resolved_at)} by ${resolved_by}: “${note}”`))],
       ["Not yet told", resolution?.undelivered && formatNames(resolution.undelivered)],
       ["ID", decision.id],
     ]),

@@ -15,6 +15,7 @@ export function askConfirmation({ title, describeBody, confirmLabel, action }) {
   const ignoreSecondClick = (event) => { if (event.detail > 1) event.preventDefault(); };
   const renderDialog = () => render(dialog, describe("form", { onsubmit: confirm },
     describe("h2", { id: "confirmation-title" }, title),
+    document.body.classList.contains("stale") && describe("p", { class: "banner" }, getElement("connection").textContent),
     describe("div", null, describeBody()),
     describe("p", { class: "error", role: "alert" }, errorText),
     describe("p", { class: "row" },

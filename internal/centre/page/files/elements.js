@@ -7,7 +7,7 @@ export const describeFacts = (facts) => describe("dl", null, facts.map(([name, v
 
 export const describeBadges = (decision) => [
   describe("span", { class: `badge result ${getResult(decision).tone}` }, getResult(decision).label),
-  decision.resolution && describe("span", { class: "badge good" }, "Resolved"),
+  decision.resolution && describe("span", { class: "badge" }, "Resolved"),
   decision.test && describe("span", { class: "badge test" }, "Test"),
 ];
 

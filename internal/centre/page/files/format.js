@@ -1,4 +1,4 @@
-import { getNow } from "./state.js";
+import { getDataTime, getNow } from "./state.js";
 
 const timeFormat = new Intl.DateTimeFormat(undefined, { hour: "2-digit", minute: "2-digit", second: "2-digit", hourCycle: "h23" });
 const dateFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium" });
@@ -31,18 +31,30 @@ export function formatNames(names, limit = 4) {
   return names.slice(0, limit).join(", ") + (names.length > limit ? ` and ${names.length - limit} more` : "");
 }
 
-// getResult returns the overall result of a decision: a label, and a tone for its colour.
+export const listResolutions = ({ resolution }) => (resolution ? [resolution, ...(resolution.others ?? [])] : []);
+
+// listEntered returns the members for which any resolution enters result.
+export const listEntered = (decision, result) => [...new Set(listResolutions(decision).flatMap((resolution) => resolution.manual_results ?? [])
+  .filter((entered) => entered.result === result).map(({ station }) => station))];
+
+// getResult returns the overall result of a decision when it was fetched: a label, and a tone for its colour.
 export function getResult(decision) {
   const createResult = (label, tone) => ({ label, tone });
   if (decision.group === "split") return createResult("Split", "bad");
   if (decision.confirmation === "failed") return createResult("Failed", "bad");
+  if (decision.conflicting_result_by) return createResult("Conflicting result", "bad");
+  if (decision.confirmation === "completed" && listEntered(decision, "failed").length) return createResult("Found not switched", "bad");
+  if (decision.outcome === "no_go" && listEntered(decision, "switched").length) return createResult("NO-GO, found switched", "bad");
+  if (decision.confirmation === "completed" && decision.missed_by) return createResult("Missed its time", "bad");
   if (decision.time_unverified_by) return createResult("Time unverified", "bad");
   if (decision.confirmation === "completed") return createResult("Switched", "good");
   if (decision.confirmation === "unconfirmed") return createResult("Unconfirmed", "bad");
   if (decision.execution === "missed") return createResult("Missed", "bad");
   if (decision.group === "uncertain") return createResult("Uncertain", "warning");
+  if (decision.outcome === "unknown") return createResult("Unknown", "warning");
+  if (decision.reason === "duplicate") return createResult("Duplicate", "warning");
   if (decision.outcome === "no_go") return createResult(decision.reason === "cancelled" ? "Cancelled" : "NO-GO", "neutral");
-  const isPastDeadline = !(Date.parse(decision.execute_at) > getNow());
+  const isPastDeadline = !(Date.parse(decision.execute_at) > getDataTime(decision));
   if (decision.outcome === "go" && decision.confirmation !== "pending") return createResult("GO", "good");
   if (decision.outcome === "go") return createResult(isPastDeadline ? "GO, awaiting results" : "GO, scheduled", "active");
   if (decision.outcome === "expired") return createResult("Expired", "neutral");
@@ -63,14 +75,25 @@ const causeByReason = {
 
 // formatCause says why a decision did not end well, or returns the empty string.
 export function formatCause(decision) {
+  const causes = [
+    ["Did not switch at", decision.failed_by],
+    ["No result from", decision.unreported],
+    ["Conflicting result at", decision.conflicting_result_by],
+    ["No controller took the command in time at", decision.missed_by],
+    ["The time of switching is unverified at", decision.time_unverified_by],
+    ["Found not switched at", listEntered(decision, "failed")],
+    ["Found switched at", listEntered(decision, "switched")],
+  ].map(([text, names]) => names?.length && `${text} ${formatNames(names)}`);
+  const lateCancellation = decision.outcome === "no_go" && decision.reason !== "cancelled" && decision.cancelled_by && `Cancelled by ${decision.cancelled_by}`;
+  return [...causes, formatOutcomeCause(decision), lateCancellation].filter(Boolean).join(" · ");
+}
+
+function formatOutcomeCause(decision) {
   const note = decision.note ? `: “${decision.note}”` : "";
-  if (decision.failed_by) return `Did not switch at ${formatNames(decision.failed_by)}`;
-  if (decision.unreported) return `No result from ${formatNames(decision.unreported)}`;
-  if (decision.missed_by) return `No controller took the command in time at ${formatNames(decision.missed_by)}`;
-  if (decision.time_unverified_by) return `The time of switching is unverified at ${formatNames(decision.time_unverified_by)}`;
   if (decision.missing_votes) return `Waiting for the vote of ${formatNames(decision.missing_votes)}`;
   if (decision.unreachable) return `Waiting for contact with ${formatNames(decision.unreachable)}`;
   if (decision.outcome !== "no_go") return "";
+  if (decision.reason === "duplicate") return `Another attempt of this action may switch or have switched${note}`;
   if (decision.reason === "cancelled") {
     return `Cancelled${decision.held_up_by ? ` at ${formatNames(decision.held_up_by)}` : ""}${decision.cancelled_by ? ` by ${decision.cancelled_by}` : ""}${note}`;
   }
@@ -87,7 +110,7 @@ export function listBlockers(decision) {
 export function getPosition(decision, { station, result, outcome }) {
   if (result) return result;
   if (decision.confirmation === "completed") return "switched";
-  if (decision.missed_by?.includes(station)) return "missed";
+  if (decision.missed_by?.includes(station) && (!decision.confirmation || decision.failed_by?.includes(station))) return "missed";
   if (decision.test || decision.group === "all_no_go" || ["no_go", "abstained"].includes(outcome)) return "not switched";
   if (decision.failed_by?.includes(station)) return "failed";
   return ["failed", "unconfirmed"].includes(decision.confirmation) && !decision.unreported?.includes(station) ? "switched" : "";

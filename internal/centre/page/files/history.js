@@ -2,7 +2,7 @@
 import { sendRequest } from "./api.js";
 import { describe, describeButton, getElement, handleSubmit, render } from "./dom.js";
 import { describeAlarmBadge, describeAlarmTimes, describePager } from "./elements.js";
-import { alarmTexts, formatNames } from "./format.js";
+import { alarmTexts, formatNames, listResolutions } from "./format.js";
 import { showDecision, showStation } from "./selection.js";
 import { findStation, renderers } from "./state.js";
 
@@ -23,7 +23,7 @@ let path = `v1/alarms/history?limit=${pageLength}`;
 
 export async function refreshHistory() {
   const requestedPath = path;
-  const fetched = await sendRequest(path).catch((error) => {
+  const fetched = await sendRequest(path, undefined, "alarms").catch((error) => {
     if (error.code !== "invalid") throw error;
     return { alarms: [], errorText: error.message };
   });
@@ -38,7 +38,7 @@ function reloadHistory() {
 
 function describeEntry(alarm) {
   const { type, stations, decision } = alarm;
-  const resolution = decision?.resolution ? `, resolved by ${decision.resolution.resolved_by}: “${decision.resolution.note}”` : "";
+  const resolution = listResolutions(decision ?? {}).map(({ resolved_by, note }) => `, resolved by ${resolved_by}: “${note}”`).join("");
   return describe("li", { key: `${alarm.raised_at} ${type} ${decision?.id ?? stations[0]} ${alarm.number}`, "data-past-alarm": type }, describeButton([
     describeAlarmBadge(type),
     describe("strong", null, formatNames(stations)),

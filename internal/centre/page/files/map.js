@@ -1,6 +1,6 @@
 import { describe, getElement, render } from "./dom.js";
 import { getAlarmTone, listBlockers } from "./format.js";
-import { hooks, renderers, state } from "./state.js";
+import { hasCurrentReport, hooks, renderers, state } from "./state.js";
 import { describeTowers } from "./towers.js";
 
 // Lengths are in CSS pixels.
@@ -46,7 +46,7 @@ function getTones() {
   const tones = new Map();
   const shown = state.selectedDecision ? [state.selectedDecision] : state.history.decisions;
   for (const name of shown.flatMap(listBlockers)) tones.set(name, "blocker");
-  for (const station of state.fleet.stations) if (!station.last_contact) tones.set(station.name, "unknown");
+  for (const station of state.fleet.stations) if (!hasCurrentReport(station)) tones.set(station.name, "unknown");
   const alarms = [...state.alarms.alarms.filter((alarm) => alarm.decision),
     ...state.fleet.stations.flatMap((station) => (station.alarms ?? []).map((type) => ({ type, stations: [station.name] })))];
   for (const tone of ["warning", "bad"]) {
@@ -116,7 +116,7 @@ function renderMap() {
 
 function renderLegend() {
   const entries = [["good", "Healthy"], ["bad", "Alarm"], ["warning", "Warning"], ["blocker", `Caused ${state.selectedDecision ? "this" : "a listed"} NO-GO`],
-    ["unknown", "No report yet"], ["member", state.selectedDecision ? "Member" : "In the group"], ["tower", "Tower"], ...hooks.legend];
+    ["unknown", "No current report"], ["member", state.selectedDecision ? "Member" : "In the group"], ["tower", "Tower"], ...hooks.legend];
   render(getElement("legend"), entries.map(([className, text]) => describe("li", null, describe("span", { class: `swatch ${className}` }), text)));
 }
 

@@ -1,14 +1,12 @@
-import { sendRequest } from "./api.js";
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, handleSubmit, render, showMessage } from "./dom.js";
-import { describeFacts } from "./elements.js";
-import { formatDuration, formatNames, formatRisk, parseSeconds } from "./format.js";
-import { showDecision } from "./selection.js";
-import { canOperate, findOutage, findStation, renderers, renderPage, state } from "./state.js";
+import { describeBadges, describeFacts } from "./elements.js";
+import { formatDuration, formatNames, formatRisk, formatTime, formatTimeWithCountdown, parseSeconds } from "./format.js";
+import { deleteRequest, hasEnded } from "./requests.js";
+import { askRepetition, createRequest, findUnanswered, listAlreadyOpened, sendOpening } from "./send.js";
+import { canOperate, findOutage, findStation, getNow, renderers, renderPage, state } from "./state.js";
+import { buildBody, formatSeconds, getCancelSeconds, planTerms } from "./terms.js";
 
-// keysByAction holds the idempotency key of each action that may have opened a decision unnoticed. A
-// request with another group or time gets the same key, or the action could switch twice.
-const keysByAction = new Map();
 let isPlanning = false;
 
 // addMembers moves the typed names into the group, and returns whether all of them are known.
@@ -42,34 +40,11 @@ function renderGroup() {
 // readPlanRequest leaves an empty field to the planner.
 function readPlanRequest() {
   const readNumber = (id, convert) => (getElement(id).value ? convert(getElement(id).valueAsNumber) : undefined);
-  const formatSeconds = (seconds) => `${Math.round(seconds * 1000)}ms`;
   return {
     members: [...state.group].sort(), max_risk: readNumber("risk", (percent) => percent / 100),
     deadline: readNumber("deadline", formatSeconds), vote_time: readNumber("vote-time", formatSeconds), cancel_time: readNumber("cancel-time", formatSeconds),
     execution: getElement("execution").value, priority: getElement("priority").value,
   };
-}
-
-async function openDecision(request) {
-  const encoded = JSON.stringify([request.action, request.test]);
-  const isRepetition = keysByAction.has(encoded);
-  if (!isRepetition) keysByAction.set(encoded, crypto.getRandomValues(new Uint32Array(4)).join("-"));
-  let opened;
-  try {
-    opened = await sendRequest("v1/decisions", { ...request, idempotency_key: keysByAction.get(encoded) });
-  } catch (error) {
-    if (!error.isRefusal) error.message += " The decision may be open. Confirming again is safe: it cannot open a second one.";
-    else if (!isRepetition) keysByAction.delete(encoded);
-    else if (error.code === "conflict") error.message = "An earlier request for this action may have opened a decision. Repeat that request unchanged to find out.";
-    throw error;
-  }
-  keysByAction.delete(encoded);
-  state.followed.set(opened.id, opened);
-  state.group.clear();
-  getElement("action").value = "";
-  getElement("priority").value = "normal";
-  showMessage(opened.repeated ? `“${opened.action}” was already open.` : `Opened “${opened.action}”.`);
-  return () => showDecision(opened);
 }
 
 // findObstacle says why a member would hold up the decision as things are now, or returns the empty string.
@@ -83,15 +58,29 @@ function findObstacle(name, request, plan) {
   return station.controller || request.test ? "" : `${name} has no controller`;
 }
 
-function describePlan(request, plan) {
+function describeExecution({ body, plan }) {
+  if (!body.execute_at) return `as soon as possible, at the latest in ${formatDuration(plan.deadline)}`;
+  if (Date.parse(body.execute_at) > getNow()) return `at ${formatTimeWithCountdown(body.execute_at)}`;
+  return describe("span", { class: "error" }, `${formatTime(body.execute_at)} has passed. Go back and review again`);
+}
+
+function describeCancelFact(terms) {
+  const seconds = getCancelSeconds(terms);
+  if (seconds < 1) return ["Cannot be cancelled", "Set a time to cancel if you need one"];
+  const isClockTime = terms.cancelUntilMs && seconds > parseSeconds(terms.body.cancel_time ?? "0s");
+  return isClockTime ? ["Can be cancelled until", formatTimeWithCountdown(new Date(terms.cancelUntilMs).toISOString())] : ["Can be cancelled for", formatDuration(formatSeconds(seconds))];
+}
+
+function describePlan(terms) {
+  const { body: request, plan } = terms;
   const obstacles = request.members.map((name) => findObstacle(name, request, plan)).filter(Boolean);
   const [verb, isEarliest] = [request.test ? "Ends" : "Executes", request.execution === "earliest"];
   return describeFacts([
     ["Action", request.action],
     ["Stations", formatNames(request.members, Infinity)],
-    [verb, `${isEarliest ? "as soon as possible, at the latest " : ""}in ${formatDuration(plan.deadline)}`],
+    [verb, describeExecution(terms)],
     ["Expected wait", isEarliest && formatDuration(plan.expected_wait)],
-    parseSeconds(plan.commit_at) < 1 ? ["Cannot be cancelled", "Set a time to cancel if you need one"] : ["Can be cancelled for", formatDuration(plan.commit_at)],
+    describeCancelFact(terms),
     ["Priority", request.priority === "urgent" && "urgent"],
     ["Split risk", `${formatRisk(plan.split_bound)} (${plan.rounds} rounds)`],
     ["Exposure", !request.test && `about ${formatDuration(plan.expected_exposure)}, in which the others switch even if a station fails`],
@@ -101,25 +90,56 @@ function describePlan(request, plan) {
   ]);
 }
 
+const joinKeys = (requests) => requests.map(({ key }) => key).join();
+
+// describeAlreadyOpened asks for consent again whenever requests changes.
+const describeAlreadyOpened = (requests) => requests.length > 0 && describe("div", { key: joinKeys(requests) },
+  describe("p", { class: "error" }, "An earlier request has already opened this action:"),
+  requests.map(({ key }) => state.followed.get(key)).map((decision) =>
+    describe("p", null, describeBadges(decision), `${formatTime(decision.created_at)} · ${formatNames(decision.members ?? [])}`)),
+  describe("label", { class: "check" }, describe("input", { id: "open-again", type: "checkbox", required: true, value: joinKeys(requests) }), "Open a second decision, which switches it again"));
+
+function askOpening(form, terms) {
+  // unanswered keeps its key for this dialog, even if another tab shows its decision and deletes it.
+  let unanswered, sentKey;
+  async function openDecision() {
+    if (unanswered) return sendOpening(unanswered, true);
+    if (findUnanswered(form)) throw new Error("An earlier request for this action may have opened a decision. Repeat that request unchanged to find out, or dismiss it.");
+    const earlier = listAlreadyOpened(form);
+    if (earlier.length && document.querySelector("#open-again:checked")?.value !== joinKeys(earlier)) throw new Error("Nothing was sent: see the earlier request above.");
+    const request = createRequest(buildBody(terms), form);
+    sentKey = request.key;
+    const ended = earlier.filter(({ key }) => hasEnded(state.followed.get(key)));
+    const afterClose = await sendOpening(request, false).catch((error) => {
+      if (error.isRefusal === false) unanswered = request;
+      throw error;
+    });
+    for (const { key } of ended) deleteRequest(key);
+    return afterClose;
+  }
+  askConfirmation({
+    title: form.test ? "Open this test?" : "Open this switching action?",
+    describeBody: () => [describePlan(terms), !unanswered && describeAlreadyOpened(listAlreadyOpened(form).filter(({ key }) => key !== sentKey))],
+    confirmLabel: form.test ? "Open the test" : "Open the decision",
+    action: openDecision,
+  });
+}
+
 async function reviewRequest() {
   const action = getElement("action").value.trim();
   if (!addMembers()) return;
   if (!action) return showMessage("Enter the action.", true);
   if (state.group.size < 2) return showMessage("Add at least 2 stations to the group.", true);
   if (isPlanning || getElement("confirmation").open) return;
-  const planRequest = readPlanRequest();
-  const request = { ...planRequest, action, test: getElement("test").checked };
+  const form = { ...readPlanRequest(), action, test: getElement("test").checked };
+  const unanswered = findUnanswered(form);
+  if (unanswered && JSON.stringify(unanswered.form) === JSON.stringify(form)) return askRepetition(unanswered);
   isPlanning = true;
   showMessage("Asking the group for its plan…");
   try {
-    const { chosen } = await sendRequest("v1/plan", planRequest);
+    const terms = await planTerms(form);
     showMessage("");
-    askConfirmation({
-      title: request.test ? "Open this test?" : "Open this switching action?",
-      describeBody: () => describePlan(request, chosen),
-      confirmLabel: request.test ? "Open the test" : "Open the decision",
-      action: () => openDecision(request),
-    });
+    askOpening(form, terms);
   } catch (error) {
     showMessage(error.message, true);
   } finally {

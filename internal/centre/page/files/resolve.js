@@ -1,29 +1,47 @@
 // The dialog in which an operator closes a decision's incident.
-import { sendRequest } from "./api.js";
 import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, showMessage } from "./dom.js";
 import { describeAlarmBadge, describeFacts } from "./elements.js";
 import { formatNames, getPosition } from "./format.js";
-import { changeDecision, fetchAlarmsOf, showDecision } from "./selection.js";
+import { changeDecision, fetchAlarmsOf, fetchDecision, showDecision } from "./selection.js";
 import { canOperate } from "./state.js";
 
+// describePositionField has the position in its key, so that a new report clears the operator's choice.
 function describePositionField(decision, member) {
-  const position = getPosition(decision, member);
-  return position !== "switched" && describe("label", { key: member.station }, `Equipment at ${member.station}`,
+  const isConflicting = decision.conflicting_result_by?.includes(member.station);
+  const position = isConflicting ? "" : getPosition(decision, member);
+  return position !== "switched" && describe("label", { key: `${member.station} ${position} ${Boolean(isConflicting)}` }, `Equipment at ${member.station}`,
     describe("select", { "data-position": member.station, required: !position },
-      describe("option", { value: "" }, position ? "Not switched, as reported" : "No report: choose what was found"),
+      describe("option", { value: "" }, position ? "Not switched, as reported" : `${isConflicting ? "Conflicting reports" : "No report"}: choose what was found`),
       describe("option", { value: "switched" }, "Switched"),
       !position && describe("option", { value: "failed" }, "Not switched")));
 }
 
-function askResolution(decision, alarms) {
-  const current = alarms.filter((alarm) => !alarm.ended_at);
+const listWithPosition = (decision, ...positions) => decision.member_states.filter((member) => positions.includes(getPosition(decision, member))).map(({ station }) => station);
+
+async function fetchIncident(id) {
+  // In this order the decision is no older than the alarms that the request will name.
+  const alarms = await fetchAlarmsOf(id);
+  return { alarms, decision: await fetchDecision(id) };
+}
+
+function askResolution({ decision, alarms }) {
+  const listCurrent = () => alarms.filter((alarm) => !alarm.ended_at);
+  // The centre refuses a request that does not know of a newer alarm or result. The dialog then shows them.
+  async function showNewerReports(error) {
+    if (error.code === "conflict" && error.field) {
+      ({ decision, alarms } = await fetchIncident(decision.id));
+      error.message += " The dialog now shows the new reports. Check them, and confirm again.";
+    }
+    throw error;
+  }
   askConfirmation({
     title: "Resolve this incident?",
     describeBody: () => [
       describeFacts([
         ["Action", decision.action],
-        ["Alarms", current.length > 0 && current.map(({ type, stations }) => describe("span", { class: "line" }, describeAlarmBadge(type), formatNames(stations)))],
+        ["Alarms", listCurrent().length > 0 && listCurrent().map(({ type, stations }) => describe("span", { class: "line" }, describeAlarmBadge(type), formatNames(stations)))],
+        ["Reported as switched", formatNames(listWithPosition(decision, "switched").filter((name) => !decision.conflicting_result_by?.includes(name)), Infinity)],
       ]),
       decision.member_states.map((member) => describePositionField(decision, member)),
       describe("label", null, "What was checked or done, which every member sees", describe("input", { id: "note", maxlength: 120, required: true, autocomplete: "off" })),
@@ -35,7 +53,8 @@ function askResolution(decision, alarms) {
       const resolved = await changeDecision(decision.id, "resolve", {
         note: getElement("note").value.trim(), alarms: alarms.map((alarm) => alarm.number),
         manual_results: fields.map((field) => ({ station: field.dataset.position, result: field.value })),
-      });
+        unreported: listWithPosition(decision, "", "missed"),
+      }).catch(showNewerReports);
       const { undelivered } = resolved.resolution;
       showMessage(`Resolved “${decision.action}”.${undelivered ? ` ${formatNames(undelivered)} will be told once there is contact.` : ""}`);
       return () => showDecision(resolved);
@@ -45,9 +64,7 @@ function askResolution(decision, alarms) {
 
 async function resolveDecision(id) {
   try {
-    // In this order the decision is no older than the alarms that the request will name.
-    const alarms = await fetchAlarmsOf(id);
-    askResolution(await sendRequest(`v1/decisions/${id}`), alarms);
+    askResolution(await fetchIncident(id));
   } catch (error) {
     showMessage(error.message, true);
   }

@@ -8,8 +8,11 @@ export const state = {
   alarms: { counts: {}, alarms: [] },
   pending: { decisions: [] },
   history: { decisions: [] },
-  // followed holds the decisions that were opened from this page and are in progress, by ID.
+  // followed holds the known decisions of the saved requests, and shownIds the IDs of those that were selected, by idempotency key.
   followed: new Map(),
+  shownIds: new Map(),
+  // actionStates says, by the ID of a selected or followed NO-GO, whether any attempt of its action may switch.
+  actionStates: new Map(),
   selectedStation: null,
   selectedDecision: null,
   // selectedAlarms holds the open and past alarms of selectedDecision.
@@ -35,6 +38,15 @@ export function renderPage() {
 
 export const getNow = () => Date.now() + state.clockOffsetMs;
 
+// A poll that asks a silent member takes 1.5 s, so current data can be 4 s old.
+const maxDataAgeMs = 5000;
+
+// isStale uses the wall clock, which also advances while this computer sleeps.
+export const isStale = (requestedAtMs) => Math.abs(Date.now() - requestedAtMs) > maxDataAgeMs;
+
+// getDataTime returns the centre's time at which answer was current.
+export const getDataTime = (answer) => answer.requestedAtMs + state.clockOffsetMs;
+
 // findStation accepts another letter case if that is unambiguous.
 export function findStation(text) {
   const name = text.trim().normalize();
@@ -42,12 +54,15 @@ export function findStation(text) {
   return state.stationsByName.get(name) ?? (matches.length === 1 ? matches[0] : undefined);
 }
 
+export const hasCurrentReport = (station) => station.last_contact && !station.stale && !station.alarms?.includes("silent");
+
 // findOutage says why a station's last report no longer holds, or returns the empty string.
 export function findOutage(station) {
   const { down, isolated } = hooks.getMapFaults();
   if (down.has(station.name)) return "killed";
   if (isolated.has(station.name)) return "isolated";
-  return station.last_contact && !station.alarms?.includes("silent") ? "" : "silent";
+  if (station.alarms?.includes("silent")) return "silent";
+  return hasCurrentReport(station) ? "" : "without a current report";
 }
 
 export const hasScope = (scope) => state.token.scopes.includes(scope);

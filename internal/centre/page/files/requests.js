@@ -1,0 +1,41 @@
+// The opening requests whose end the page has not shown yet. All tabs of a browser share them, and they
+// survive a reload, a closed tab and a sign-out, because their decisions do.
+import { state } from "./state.js";
+
+const itemPrefix = "gonogo-request-";
+const maxSavedRequests = 100;
+
+// listSavedRequests returns objects of { key, body, form, sentAt, sentBy }, oldest first.
+export const listSavedRequests = () => Object.entries(localStorage).filter(([name]) => name.startsWith(itemPrefix))
+  .map(([, text]) => JSON.parse(text)).sort((a, b) => a.sentAt - b.sentAt);
+
+export function saveRequest(request) {
+  if (listSavedRequests().filter(({ key }) => key !== request.key).length >= maxSavedRequests) {
+    throw new Error(`Nothing was sent: this browser holds ${maxSavedRequests} earlier requests. Dismiss some, or wait for their decisions to end.`);
+  }
+  localStorage.setItem(itemPrefix + request.key, JSON.stringify(request));
+}
+
+export function deleteRequest(key) {
+  localStorage.removeItem(itemPrefix + key);
+  state.followed.delete(key);
+  state.shownIds.delete(key);
+}
+
+export const isInProgress = (decision) => (decision.confirmation ? decision.confirmation === "pending" : ["pending", "recovering"].includes(decision.outcome));
+
+// hasEnded requires proof for a NO-GO, since another decision with the same key may switch.
+export const hasEnded = (decision) => !isInProgress(decision) && (!needsActionState(decision) || state.actionStates.get(decision.id)?.may_switch === false);
+
+export const needsActionState = (decision) => ["no_go", "unknown"].includes(decision.outcome) && !decision.test;
+
+// isShown reports whether the decision of key has been the selected one since the page was loaded.
+export const isShown = (key) => state.followed.has(key) && state.shownIds.get(key) === state.followed.get(key).id;
+
+// deleteEndedRequests keeps a request until the operator has seen its decision.
+export function deleteEndedRequests() {
+  for (const [key, decision] of state.followed) {
+    if (decision.id === state.selectedDecision?.id && !document.hidden) state.shownIds.set(key, decision.id);
+    if (!localStorage.getItem(itemPrefix + key) || (isShown(key) && hasEnded(decision) && !document.hidden)) deleteRequest(key);
+  }
+}

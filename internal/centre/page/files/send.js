@@ -1,0 +1,114 @@
+// Sends opening requests so that a lost answer cannot make an action switch twice, and lists the earlier ones.
+import { sendRequest } from "./api.js";
+import { askConfirmation } from "./dialog.js";
+import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
+import { describeBadges, describeFacts } from "./elements.js";
+import { formatNames, formatTime, formatTimeWithCountdown } from "./format.js";
+import { deleteRequest, hasEnded, isInProgress, isShown, listSavedRequests, saveRequest } from "./requests.js";
+import { showDecision } from "./selection.js";
+import { canOperate, getNow, renderers, renderPage, state } from "./state.js";
+
+export const createRequest = (body, form) =>
+  ({ key: crypto.getRandomValues(new Uint32Array(4)).join("-"), body, form, sentAt: getNow(), sentBy: state.token.name });
+
+const listSameAction = ({ action, test }) => listSavedRequests().filter(({ body }) => body.action === action && body.test === test);
+
+// findUnanswered ignores the group, which an operator may have changed because the first request seemed to fail.
+export const findUnanswered = (form) => listSameAction(form).find(({ key }) => !state.followed.has(key));
+
+// listAlreadyOpened returns the earlier requests whose decisions have the action of form at some of its members.
+export const listAlreadyOpened = (form) => listSameAction(form)
+  .filter(({ key, body }) => !form.test && state.followed.has(key) && body.members.some((name) => form.members.includes(name)));
+
+// isExpired reports whether the refusal also holds for a delayed copy of the request.
+const isExpired = ({ body }, error) => Boolean(body.execute_at) && (error.code === "infeasible" || (error.code === "invalid" && error.field === "execute_at"));
+
+// sendOpening returns the dialog's afterClose. Its error has isRefusal only if no copy of request can have opened a decision.
+export async function sendOpening(request, isRepetition) {
+  saveRequest(request);
+  let opened;
+  try {
+    opened = await sendRequest("v1/decisions", { ...request.body, idempotency_key: request.key }, "outcome");
+  } catch (error) {
+    if (!error.isRefusal) {
+      error.message += " The decision may be open. Confirming again is safe: it cannot open a second one.";
+    } else if (isRepetition && !isExpired(request, error)) {
+      error.message += " The earlier request may still have opened the decision.";
+      error.isRefusal = false;
+    } else {
+      deleteRequest(request.key);
+      if (isExpired(request, error)) error.message += " Nothing was opened. Go back and review again for a new time.";
+    }
+    renderPage();
+    throw error;
+  }
+  state.followed.set(request.key, opened);
+  if (getElement("action").value.trim() === request.body.action) {
+    state.group.clear();
+    getElement("action").value = "";
+    getElement("priority").value = "normal";
+  }
+  showMessage(opened.repeated ? `Nothing new was opened: “${request.body.action}” was opened at ${formatTime(opened.created_at)}.` : `Opened “${request.body.action}”.`);
+  return () => showDecision(opened);
+}
+
+const listRequestFacts = ({ body, sentAt, sentBy }) => [
+  [body.test ? "Test" : "Action", body.action], ["Stations", formatNames(body.members, Infinity)], ["Sent", `${formatTime(sentAt)} by ${sentBy}`],
+];
+
+export function askRepetition(request) {
+  askConfirmation({
+    title: "Repeat the unanswered request?",
+    describeBody: () => [
+      describeFacts([...listRequestFacts(request), ["Executes", request.body.execute_at ? formatTimeWithCountdown(request.body.execute_at) : "as soon as possible"]]),
+      describe("p", { class: "hint" }, "If it has opened a decision, this shows that one. Otherwise it opens the decision now, as first reviewed."),
+    ],
+    confirmLabel: "Repeat the request",
+    action: () => sendOpening(request, true),
+  });
+}
+
+function dismissRequest({ key }) {
+  deleteRequest(key);
+  renderPage();
+}
+
+function askDismissal(request) {
+  askConfirmation({
+    title: "Dismiss this request?",
+    describeBody: () => [
+      describeFacts(listRequestFacts(request)),
+      describe("p", { class: "error" }, "This cancels nothing. The action may switch or have switched, and a new request would then switch it again."),
+    ],
+    confirmLabel: "Dismiss",
+    action: () => dismissRequest(request),
+  });
+}
+
+function describeRequest(request) {
+  const { key, body, sentAt, sentBy } = request;
+  const decision = state.followed.get(key);
+  const lines = [describe("strong", null, body.action), describe("span", { class: "hint line" }, `Sent ${formatTime(sentAt)} by ${sentBy} · ${formatNames(body.members)}`)];
+  return describe("li", { key, "data-request": decision ? "opened" : "unanswered" },
+    decision
+      ? describeButton([describeBadges(decision), lines, describe("span", { class: "advice line" }, "This request has opened a decision.")], () => showDecision(decision), { class: "entry" })
+      : describe("span", { class: "entry" }, describe("span", { class: "badge warning" }, "No answer"), body.test && describe("span", { class: "badge test" }, "Test"),
+        lines, describe("span", { class: "advice line" }, "It may have opened a decision. Repeating it cannot open a second one.")),
+    canOperate() && describe("span", { class: "buttons" },
+      !decision && describeButton("Repeat…", () => askRepetition(request), { class: "repeat" }),
+      describeButton("Dismiss", () => (decision && hasEnded(decision) ? dismissRequest : askDismissal)(request), { class: "dismiss" })));
+}
+
+// needsAttention leaves out a decision that the operator has seen, unless it has ended and another attempt may switch.
+function needsAttention({ key }) {
+  const decision = state.followed.get(key);
+  return !isShown(key) || (!isInProgress(decision) && state.actionStates.has(decision.id));
+}
+
+function renderRequests() {
+  const requests = listSavedRequests().filter(needsAttention);
+  getElement("request-section").hidden = !requests.length;
+  render(getElement("requests"), requests.map(describeRequest));
+}
+
+export const installRequests = () => renderers.push(renderRequests);

@@ -1,0 +1,145 @@
+package centre_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/browsertest"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestPageKeepsAWaitingRequestAcrossAReload(t *testing.T) {
+	f := startPageFixture(t, browsertest.Phone)
+	f.interceptRequests("POST /v1/decisions", withholdResponse)
+	f.reviewAction()
+	f.page.Click("#confirm")
+	require.WaitUntil(t, "the request has reached a member", func() bool { return f.countOpened() == 1 })
+	f.interceptor.Store(nil)
+	f.reloadPage()
+	f.page.WaitForText("[data-request=opened]", "Pendingclose tie")
+
+	f.completeDecision(f.lastSpec.Load())
+	f.reviewAction()
+	f.page.WaitForText("#confirmation", "An earlier request has already opened this action:Switched")
+	f.page.Click("#confirm")
+	f.page.WaitUntil(`document.activeElement.id === "open-again"`)
+	require.Equal(t, "decisions after a second confirmation", f.countOpened(), 1)
+	f.page.RequireNoOverflow()
+	f.page.SaveScreenshot()
+
+	f.page.Click("#open-again")
+	f.page.Click("#confirm")
+	f.page.WaitForText("#detail", "Pendingclose tie")
+	require.Equal(t, "decisions after a deliberate second use", f.countOpened(), 2)
+	f.page.WaitUntil(`document.getElementById("request-section").hidden`)
+}
+
+func TestPageDeletesARequestOnceItHasShownTheEnd(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	f.interceptRequests("POST /v1/decisions", replaceResponse(http.StatusBadGateway, ""))
+	f.reviewAction()
+	f.page.Click("#confirm")
+	f.page.WaitForText("#confirmation", "The decision may be open")
+	f.page.Click("#back")
+	f.interceptor.Store(nil)
+	f.completeDecision(f.lastSpec.Load())
+	f.page.WaitForText("#history-list", "Switched")
+	f.page.Click("#history-list .entry")
+	f.page.WaitUntil(`localStorage.length === 0`)
+
+	f.reviewAction()
+	f.page.Click("#confirm")
+	f.page.WaitForText("#message", "“close tie”")
+	require.Equal(t, "decisions after a later use of the text", f.countOpened(), 2)
+}
+
+func TestPageRepeatsAnUnansweredRequestAfterAReload(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	f.setField("#execution", "fixed")
+	f.reviewAction()
+	// The lookup by key fails too, so the page cannot learn of the decision.
+	f.interceptRequests("/v1/decision", replaceResponse(http.StatusBadGateway, ""))
+	f.page.Click("#confirm")
+	f.page.WaitForText("#confirmation", "The decision may be open")
+	f.interceptRequests("/v1/decision-by-key", dropRequest)
+	f.reloadPage()
+	f.page.WaitForText("[data-request=unanswered]", "close tie")
+	f.page.SaveScreenshot()
+
+	f.setField("#execution", "earliest")
+	f.reviewAction()
+	f.page.Click("#confirm")
+	f.page.WaitForText("#confirmation", "Repeat that request unchanged")
+	f.page.Click("#back")
+	f.page.Click(".repeat")
+	f.page.Click("#confirm")
+	f.page.WaitForText("#message", "Nothing new was opened")
+	require.Equal(t, "decisions", f.countOpened(), 1)
+}
+
+func TestPageOpensAfterALostRequestIsDismissed(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	f.interceptRequests("POST /v1/decisions", dropRequest)
+	f.reviewAction()
+	f.page.Click("#confirm")
+	f.page.WaitForText("#confirmation", "The decision may be open")
+	f.page.Click("#back")
+	f.interceptor.Store(nil)
+	f.page.Click(".dismiss")
+	f.page.WaitForText("#confirmation", "This cancels nothing")
+	f.page.Click("#confirm")
+	f.setField("#risk", "1")
+	f.reviewAction()
+	f.page.Click("#confirm")
+	f.page.WaitForText("#message", "Opened “close tie”")
+}
+
+func TestPageTakesNoResponseOfAProxyForARefusal(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	f.reviewAction()
+	for _, response := range []struct {
+		status int
+		body   string
+	}{
+		{http.StatusGatewayTimeout, `{"message":"The upstream server is timing out"}`},
+		{http.StatusBadGateway, `{"code":502,"message":"bad gateway"}`},
+		{http.StatusGatewayTimeout, `{"code":"unavailable","message":"no upstream"}`},
+		{http.StatusServiceUnavailable, `null`},
+		{http.StatusOK, `{"decisions":[]}`},
+	} {
+		f.interceptRequests("POST /v1/decisions", replaceResponse(response.status, response.body))
+		f.page.Click("#confirm")
+		f.page.WaitUntil(`document.querySelector("dialog [role=alert]").textContent`)
+		require.Equal(t, "the warning after "+response.body, strings.Contains(f.readText("dialog [role=alert]"), "The decision may be open"), true)
+	}
+	f.interceptor.Store(nil)
+	f.page.Click("#confirm")
+	f.page.WaitForText("#detail", "close tie")
+	require.Equal(t, "decisions", f.countOpened(), 1)
+}
+
+func TestPageOpensWithTheReviewedRiskAndTimes(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	f.setField("#execution", "fixed")
+	f.setField("#deadline", "600")
+	f.setField("#risk", "")
+	f.reviewAction()
+	reviewed := f.readText("#confirmation")
+	f.page.SaveScreenshot()
+	f.page.WaitUntil(`document.getElementById("confirmation").textContent.match(/\(in (\d+) s\)/)[1] < 598`)
+	sentAfter := time.Now()
+	f.page.Click("#confirm")
+	f.page.WaitForText("#message", "Opened")
+
+	request := f.lastRequest.Load()
+	require.Equal(t, "the request has a risk", request.MaxRisk > 0, true)
+	require.Equal(t, "execute_at is in "+reviewed, strings.Contains(reviewed, "Executesat ") && strings.Contains(reviewed, request.ExecuteAt.Local().Format(time.TimeOnly)), true)
+	// The plan's commit_at is 1 minute before its deadline, and the page allows 2 s for the request.
+	cancelUntil := request.ExecuteAt.Add(-62 * time.Second)
+	require.Equal(t, "the time to cancel is in "+reviewed, strings.Contains(reviewed, cancelUntil.Local().Format(time.TimeOnly)), true)
+	commitAt := f.lastSpec.Load().ID.CreatedAt().Add(*request.CancelTime)
+	require.Equal(t, "cancel_time reaches the reviewed time", commitAt.Before(cancelUntil.Add(-2*time.Millisecond)), false)
+	require.Equal(t, "cancel_time leaves time for the levels", sentAfter.Add(*request.CancelTime).Before(request.ExecuteAt.Add(-30*time.Second)), true)
+}

@@ -1,0 +1,114 @@
+package centre_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/access"
+	"github.com/pelham-grid/gonogo/internal/browsertest"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func (f *pageFixture) savePendingDecision() *decision.Spec {
+	record := decision.Record{Spec: decision.Spec{ID: decision.NewID(time.Now(), 1, [6]byte{}), Members: []fleet.StationID{1, 2}, Action: "close tie", Rounds: 50, Deadline: 10 * time.Minute}}
+	f.saveRecord(&record)
+	return &record.Spec
+}
+
+// advanceBrowserClock leaves the timeouts of requests as they are.
+func (f *pageFixture) advanceBrowserClock(offset time.Duration) {
+	browsertest.Evaluate[bool](f.page, fmt.Sprintf(`Boolean(Date.now = () => new Date().getTime() + %d)`, offset.Milliseconds()))
+}
+
+func TestPageMarksItsDataAsOldBeforeARequestTimesOut(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	spec := f.savePendingDecision()
+	f.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply {
+		return &feed.Reply{Progress: feed.Progress{IsLive: true, MissingVotes: []fleet.StationID{2}}, Entry: feed.NewRecordEntry(&decision.Record{Spec: *spec}, 1)}
+	})
+	browsertest.Evaluate[bool](f.page, `Boolean(AbortSignal.timeout = () => undefined)`)
+	f.page.Click("#pending-list .entry")
+	f.page.WaitForText("#detail", "Cancel bythe last member’s answer")
+
+	f.interceptRequests("/v1/", withholdResponse)
+	f.page.WaitForText("#connection", "What you see is from")
+	f.page.WaitForText("#detail-age", "Not current")
+	f.page.WaitForText("#summary", "unknown")
+	require.Equal(t, "an offer to cancel", strings.Contains(f.readText("#detail"), "Cancel"), false)
+	f.page.SaveScreenshot()
+}
+
+func TestPageMarksADecisionThatItCannotRefresh(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	f.savePendingDecision()
+	f.page.Click("#pending-list .entry")
+	f.interceptRequests("/v1/decisions/", dropRequest)
+	f.advanceBrowserClock(time.Minute)
+	f.page.WaitForText("#detail-age", "Not current")
+	f.interceptor.Store(nil)
+	f.page.WaitUntil(`!document.getElementById("detail-age")`)
+}
+
+func TestPageInfersNothingFromAPausedList(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	spec := f.savePendingDecision()
+	f.page.WaitForText("#pending-list .result", "Pending")
+	f.page.Click("#pause")
+	browsertest.Evaluate[bool](f.page, `Boolean(import("./page/state.js").then((module) => { window.stateModule = module; }))`)
+	f.page.WaitUntil("window.stateModule")
+	// The clock advances only within this script, since a poll would correct it.
+	result := browsertest.Evaluate[string](f.page, `(() => {
+		const readClock = Date.now;
+		Date.now = () => readClock() + 3600e3;
+		stateModule.renderPage();
+		Date.now = readClock;
+		return document.querySelector("#pending-list .result").textContent;
+	})()`)
+	require.Equal(t, "result after the deadline", result, "Pending")
+	f.page.WaitForText("#paused", "these lists are from")
+
+	f.completeDecision(spec)
+	f.page.Click("#decisions .entry")
+	f.page.WaitForText("#decisions .result", "Switched")
+	f.page.SaveScreenshot()
+}
+
+func TestPageSaysWhenAnAcknowledgementWasNotRecorded(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	record := f.newIncident(decision.ConfirmationUnconfirmed)
+	f.saveRecord(record, 2, 3)
+	f.page.Click(".acknowledge")
+	f.completeDecision(&record.Spec)
+	f.page.Click("#confirm")
+	f.page.WaitUntil(`document.getElementById("message").textContent`)
+	require.Equal(t, "message", f.readText("#message"), "Nothing was recorded: the alarm had already ended.")
+}
+
+func TestPagePassesNothingToTheNextToken(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	token, secret, err := access.GenerateToken("second", []access.Scope{access.ScopeObserve, access.ScopeOperate})
+	require.NoError(t, err)
+	requireEmptyForm := func(name string) {
+		t.Helper()
+		f.page.WaitForText("#token-name", name)
+		require.Equal(t, "group, action, dialog and fragment", browsertest.Evaluate[string](f.page,
+			`[document.getElementById("group").textContent, document.getElementById("action").value, document.getElementById("confirmation").open, location.hash].join()`), ",,false,")
+	}
+	f.reviewAction()
+	f.guard.SetTokens([]access.Token{token})
+	f.page.WaitUntil(`document.getElementById("token").checkVisibility()`)
+	f.page.WaitForText("#sign-in-error", "does not know this token")
+	f.setField("#token", secret)
+	browsertest.Evaluate[bool](f.page, `!document.getElementById("sign-in").requestSubmit()`)
+	requireEmptyForm("second")
+
+	f.reviewAction()
+	f.guard.SetTokens([]access.Token{token, access.NewDefaultToken(testToken)})
+	browsertest.Evaluate[string](f.page, fmt.Sprintf(`location.hash = "token=%s"`, testToken))
+	requireEmptyForm("default")
+}
