@@ -115,7 +115,7 @@ const (
 // far, or a test decision.
 type Confirmation string
 
-// Confirmation states. Completed and failed are final.
+// Confirmation states. Completed is final. So is failed, unless its members had only missed execute and then report switched.
 const (
 	// ConfirmationPending means that results are missing and not yet overdue.
 	ConfirmationPending Confirmation = "pending"

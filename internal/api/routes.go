@@ -41,6 +41,11 @@ func (s *server) newRouter() http.Handler {
 	router.UseMiddleware(s.requireUnambiguousQuery)
 	s.registerOperations(router)
 	s.registerCentreOperations(router)
+	router.OpenAPI().AddOperation(&huma.Operation{
+		OperationID: "metrics", Method: http.MethodGet, Path: "/metrics", Summary: "Get the node's metrics",
+		Security:  []map[string][]string{{"token": {string(access.ScopeObserve)}}},
+		Responses: map[string]*huma.Response{"200": {Description: "The Prometheus text format.", Content: map[string]*huma.MediaType{"text/plain": {}}}},
+	})
 
 	// huma's own document routes fill their caches without a lock.
 	encodeDocument := sync.OnceValues(router.OpenAPI().MarshalJSON)
@@ -71,7 +76,7 @@ func (s *server) newRouter() http.Handler {
 func (s *server) registerOperations(router huma.API) {
 	register(s, router, s.openDecision, huma.Operation{
 		OperationID: "open", Method: http.MethodPost, Path: "/v1/decisions", DefaultStatus: http.StatusCreated,
-		Summary: "Open a decision", Description: "Answers once the decision is on this station's disk.",
+		Summary: "Open a decision", Description: "Answers once the decision is on this station's disk. The field vote also needs the scope control, except in a test.",
 	})
 	register(s, router, s.listDecisions, huma.Operation{
 		OperationID: "list", Method: http.MethodGet, Path: "/v1/decisions", Summary: "List stored decisions, oldest first",
@@ -85,7 +90,7 @@ func (s *server) registerOperations(router huma.API) {
 	})
 	register(s, router, s.castVote, huma.Operation{
 		OperationID: "vote", Method: http.MethodPost, Path: "/v1/decisions/{id}/vote",
-		Summary: "Cast this station's vote", Description: "Answers once the vote is on disk. The first vote is final.",
+		Summary: "Cast this station's vote", Description: "Answers once the vote is on disk, except that a yes which waits for another attempt's outcome is answered at once, with no vote. The first vote is final.",
 	})
 	register(s, router, s.cancelDecision, huma.Operation{
 		OperationID: cancelOperation, Method: http.MethodPost, Path: "/v1/decisions/{id}/cancel",
@@ -111,7 +116,7 @@ func (s *server) registerOperations(router huma.API) {
 		}}},
 	})
 	register(s, router, s.streamEvents, huma.Operation{
-		OperationID: "events", Method: http.MethodGet, Path: "/v1/events", Summary: "Stream events",
+		OperationID: "events", Method: http.MethodGet, Path: "/v1/events", Summary: "Stream events", Description: "The role controller needs the scope control.",
 		Responses: map[string]*huma.Response{"200": {
 			Description: "Server-Sent Events. A data line holds one Event, and an id line holds the cursor.",
 			Content:     map[string]*huma.MediaType{"text/event-stream": {Schema: schemas.Schema(reflect.TypeFor[client.Event](), true, "")}},
