@@ -18,7 +18,10 @@ func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
 	}
 	if now.Mono >= e.showAlarmAt && record.Outcome != protocol.OutcomeNone && e.alarms&^getAlarms(record, self) != 0 {
 		early, latest := *record, &e.latest
-		early.Group, early.Confirmation, early.SavedNoGo, early.Missed = latest.Group, latest.Confirmation, latest.SavedNoGo, latest.Missed
+		if latest.Group == protocol.GroupSplit {
+			early.Group = latest.Group // A unanimous group is no alarm, and a crash would take it back.
+		}
+		early.Confirmation, early.SavedNoGo, early.Missed = latest.Confirmation, latest.SavedNoGo, latest.Missed
 		early.Switched, early.Failed = early.Switched|latest.Switched&e.others, early.Failed|latest.Failed&e.others
 		early.TimeUnverifiedBy = latest.TimeUnverifiedBy
 		record = &early

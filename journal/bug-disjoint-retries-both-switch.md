@@ -1,0 +1,17 @@
+# Two retries with disjoint groups both switched
+
+**Found by.** An independent model's test of f96d07f.
+
+**Symptom.** It happened in 62 of 209 such pairs under load.
+
+**Cause.** No station held both retries.
+
+**Fix.** A retry claims no level until a quorum of the first attempt holds it, as a vote or in `Record.Retries`. A station lists its attempts only after that write, so of two retries at least one sees the other. The earlier yields. The search follows `retry_of` and every tag across stations, which also links retries of 0.2.0 and reused keys.
+
+**Attempts and alternatives.** Asking without saving fails once the first retry's members go dark. Without a quorum, the two sides of a partition each look dead to the other, and both would run.
+
+A tie goes to the first attempt's initiator, so that a group of two can replace a member that was already dead. The lowest ID as the tie-breaker would refuse half of those retries. The price is one limit: a key that opens a first attempt on each side of an exact half partition has two initiators. Each side sees the same as in a run in which the other is dead.
+
+**Cost.** A retry is refused while most of the first attempt is silent. Each left-out member makes one write.
+
+**Test.** `TestOneOfTwoRetriesWithDisjointGroupsSwitches`, `TestLeftOutMembersRememberARetryAcrossRestarts`, `TestRandomRetriesWithChangedGroupsSwitchAtMostOnce`. The last failed with 27 of 80 seeds before the fix, and with none of 1,500 after it. No test has a link of 0.2.0 that only a left-out member holds.
