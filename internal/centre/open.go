@@ -36,6 +36,7 @@ func buildCall(stations *fleet.Fleet, operation feed.Operation, request decision
 		}
 	}
 	slices.Sort(call.Members)
+	call.MemberNames = feed.DigestNames(stations, call.Members)
 	return call, cmp.Or(checkLength("action", request.Action, decision.MaxActionBytes), checkLength("note", request.Note, decision.MaxNoteBytes),
 		checkLength("idempotency_key", request.IdempotencyKey, decision.MaxIdempotencyKeyBytes))
 }
@@ -197,7 +198,9 @@ func newIndeterminateError(cause string) error {
 // claimKey binds the idempotency key to the request before any member sees it. No member could notice
 // that the key returns with a disjoint group.
 func (c *Centre) claimKey(call *feed.Call) (opening database.Opening, isFirstUse bool, err error) {
-	hash := sha256.Sum256(feed.Encode(call))
+	unnamed := *call
+	unnamed.MemberNames = feed.NamesDigest{} // A rename does not change the request.
+	hash := sha256.Sum256(feed.Encode(&unnamed))
 	digest := binary.BigEndian.Uint64(hash[:])
 	err = c.db.UpdateOpening(call.Request.IdempotencyKey, func(stored *database.Opening) *database.Opening {
 		if isFirstUse = stored == nil; isFirstUse {

@@ -64,6 +64,8 @@ type Request struct {
 	KeyScope       KeyScope
 	// IsLookup asks only for the decision that IdempotencyKey has already opened.
 	IsLookup bool
+	// HasMismatchedNames means that the caller's fleet file gives Members other names, so no decision may be opened.
+	HasMismatchedNames bool
 }
 
 // Plan is one trade-off between deadline and risk.

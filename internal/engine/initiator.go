@@ -28,6 +28,9 @@ type draft struct {
 
 // prepareDraft takes the buildDraftRecord of a request whose key has no decision.
 func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requested decision.Record) (d draft, err error) {
+	if request.HasMismatchedNames && !request.IsLookup {
+		return d, newInvalidError("members", "the caller's fleet file gives these stations other names")
+	}
 	if request.IsLookup {
 		return d, decision.NewError(decision.CodeNotFound, "idempotency_key", "the station knows no decision with this key")
 	}

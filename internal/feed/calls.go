@@ -167,6 +167,11 @@ func (s *Station) resolveRequest(call *Call) (request decision.Request, err erro
 			err = decision.NewError(decision.CodeInvalid, "members", "the member's fleet file (revision %v) has no station with ID %d", s.fleet.GetRevision(), id)
 		}
 	}
+	if err == nil && call.MemberNames != (NamesDigest{}) && call.MemberNames != DigestNames(s.fleet, call.Members) {
+		request.HasMismatchedNames = true
+		err = decision.NewError(decision.CodeInvalid, "members",
+			"the member's fleet file (revision %v) gives these stations other names than the centre's; reload the one that is out of date", s.fleet.GetRevision())
+	}
 	return request, err
 }
 

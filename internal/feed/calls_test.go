@@ -47,7 +47,7 @@ func requireFieldsCarried[T any](t *testing.T, wrap func(T) Message, exemptField
 
 func TestCallsCarryEveryField(t *testing.T) {
 	// resolveRequest sets the exempt fields.
-	requireFieldsCarried(t, func(request decision.Request) Message { return &Call{Operation: OperationOpen, Request: request} }, "Members", "KeyScope")
+	requireFieldsCarried(t, func(request decision.Request) Message { return &Call{Operation: OperationOpen, Request: request} }, "Members", "KeyScope", "HasMismatchedNames")
 	requireFieldsCarried(t, func(plan decision.Plan) Message { return &Reply{Plans: &decision.PlanTable{Chosen: plan}} })
 	requireFieldsCarried(t, func(refusal decision.Error) Message { return &Reply{Refusal: &refusal} })
 	requireFieldsCarried(t, func(progress Progress) Message { return &Reply{Progress: progress} })

@@ -224,6 +224,8 @@ type Call struct {
 	IssuedAt time.Time
 	Members  []fleet.StationID
 	Request  decision.Request
+	// MemberNames is the centre's DigestNames of Members.
+	MemberNames NamesDigest
 	// A ping may ask for Reply.Attempt: with KeyTags for the decision of a key, or with EndedSpec for an
 	// attempt of that decision's action that may switch.
 	KeyTags   []decision.Tag
@@ -235,7 +237,11 @@ func (*Call) getKind() byte { return kindCall }
 func (call *Call) codeFields(c *codec.Coder) {
 	codec.Unsigned(c, &call.ID, math.MaxUint64)
 	codec.Unsigned(c, &call.Operation, uint64(OperationResolve))
-	c.Flags(&call.NeedsProbe)
+	// The digests that a centre stores are of a call without the names.
+	hasNames := call.MemberNames != NamesDigest{}
+	if c.Flags(&call.NeedsProbe, &hasNames); hasNames {
+		c.Fixed(call.MemberNames[:])
+	}
 	if call.Operation == OperationGet || call.Operation == OperationCancel || call.Operation == OperationResolve {
 		c.Fixed(call.Decision[:])
 		c.Text(&call.Note, decision.MaxNoteBytes)
