@@ -192,7 +192,7 @@ func (d *driver) setMembership(next membership) error {
 		return err
 	})
 	if err == nil {
-		d.store.SetFleet(next.fleet) // It may sync, so it runs outside the mutex.
+		d.store.SetFleet(next.fleet)
 	}
 	return err
 }

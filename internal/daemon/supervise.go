@@ -1,10 +1,12 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
@@ -43,6 +45,7 @@ func (d *daemon) superviseStation(ctx context.Context, reloader *reloader, failu
 				_ = d.driver.Drain(ctx) // It fails only after driver.stop.
 			}
 		case <-ticker.C:
+			d.driver.reportHostFault()
 			status, err := d.driver.getNodeStatus(ctx)
 			if isFirstPoll && !status.Ready && time.Now().Before(startupEnd) {
 				continue
@@ -62,4 +65,13 @@ func (d *daemon) superviseStation(ctx context.Context, reloader *reloader, failu
 			wasReady, isFirstPoll = status.Ready, false
 		}
 	}
+}
+
+// reportHostFault passes the faults that getNodeStatus adds to the engine's status on to the centres.
+func (d *driver) reportHostFault() {
+	fault := cmp.Or(d.certificate.getFault(), d.getDiskFault())
+	_ = d.callEngine(func(clock.Now) error { // It fails only after stop.
+		d.engine.SetHostFault(fault)
+		return nil
+	})
 }

@@ -15,15 +15,23 @@ type centreState struct {
 	// station is nil at a centre, and while the fleet has none.
 	station *feed.Station
 	version string
+	// hostFault is the argument of the last SetHostFault.
+	hostFault error
 	// received is the next Output.CentreMessages.
 	received []feed.Envelope
 }
+
+// SetHostFault tells the centres why the station is not ready, for a cause outside the engine. nil ends it.
+func (e *Engine) SetHostFault(fault error) { e.centre.hostFault = fault }
 
 // centreHost is the Engine as feed.Host.
 type centreHost struct{ *Engine }
 
 func (h centreHost) GetHealth(now clock.Now) feed.Health {
 	reason := h.findNotReadyReason(now)
+	if fault := h.centre.hostFault; fault != nil {
+		reason = fault.Error()
+	}
 	return feed.Health{
 		IsReady: reason == "", NotReadyReason: reason, IsDraining: h.drain.isActive, HasController: h.isControllerConnected, Version: h.centre.version,
 	}
