@@ -58,16 +58,16 @@ func TestMemberNamesSurviveFlagsAndDisplay(t *testing.T) {
 func TestFlagsThatWouldBeIgnoredAreRefused(t *testing.T) {
 	station := startScriptedStation(t)
 	for expected, flags := range map[string][]string{
-		"--idempotency-key is empty": {"--idempotency-key", ""},
-		"--retry-of is empty":        {"--retry-of", ""},
-		"--config is empty":          {"--config", ""},
-		"not a list of station":      {"-m", ""},
-		"--vote is given 2 times":    {"--vote", "no", "--vote", "yes"},
-		"--vote-time is 0s":          {"--vote-time", "0"},
-		"--deadline is 0s":           {"--deadline", "0s"},
-		"--min-go is NaN":            {"--min-go", "nan"},
-		"with a zone":                {"--execute-at", "2030-01-02T03:00:00"},
-		"not valid UTF-8":            {"--idempotency-key", "caf\xe9"},
+		"--idempotency-key is empty":                     {"--idempotency-key", ""},
+		"--retry-of is empty":                            {"--retry-of", ""},
+		"--config is empty":                              {"--config", ""},
+		"not a list of station":                          {"-m", ""},
+		"--vote is given 2 times":                        {"--vote", "no", "--vote", "yes"},
+		"--vote-time is 0s":                              {"--vote-time", "0"},
+		"--deadline is 0s":                               {"--deadline", "0s"},
+		`"--min-go" flag: "nan" is not a decimal number`: {"--min-go", "nan"},
+		"with a zone":                                    {"--execute-at", "2030-01-02T03:00:00"},
+		"not valid UTF-8":                                {"--idempotency-key", "caf\xe9"},
 	} {
 		requireCommand(t, exitCodeUsage, expected, append([]string{"propose", "a", "-m", "east"}, flags...)...)
 	}

@@ -39,6 +39,7 @@ at most 1/R for R rounds, whatever the network drops.
 		SilenceErrors: true,
 	}
 	addCommands(root)
+	requireDecimalFlags(root)
 	return root
 }
 

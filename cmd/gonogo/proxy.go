@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/decimal"
 	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
 	"github.com/pelham-grid/gonogo/internal/testbed/live"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
@@ -116,7 +117,7 @@ func newProxyFaultCommand(kind scenario.FaultKind, use, short string, validateAr
 
 func parseLossShare(text string) (float64, error) {
 	number, isPercent := strings.CutSuffix(text, "%")
-	share, err := strconv.ParseFloat(number, 64)
+	share, err := decimal.ParseFloat(number)
 	if isPercent {
 		share /= 100
 	}

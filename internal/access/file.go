@@ -12,6 +12,8 @@ import (
 	"github.com/goccy/go-yaml"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/pelham-grid/gonogo/internal/decimal"
 )
 
 // maxFileBytes allows about 8,000 tokens.
@@ -42,7 +44,7 @@ func ReadFile(path string) ([]Token, error) {
 		return nil, err
 	}
 	var tokens []Token
-	if err := yaml.UnmarshalWithOptions(content, &tokens, yaml.Strict()); err != nil {
+	if err := decimal.UnmarshalYAML(content, &tokens); err != nil {
 		return nil, fmt.Errorf("%s is not a list of tokens with name, scopes and sha256: %s", path, yaml.FormatError(err, false, false))
 	}
 	for index := range tokens {

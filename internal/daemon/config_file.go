@@ -14,11 +14,11 @@ import (
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
-	"github.com/goccy/go-yaml/parser"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/pelham-grid/gonogo/internal/access"
+	"github.com/pelham-grid/gonogo/internal/decimal"
 )
 
 const (
@@ -58,7 +58,7 @@ func parseConfigFile(path string) (*configFile, error) {
 		return nil, err
 	}
 	file := &configFile{path: path, config: DefaultConfig()}
-	syntax, err := parser.ParseBytes(content, 0)
+	syntax, err := decimal.ParseYAML(content)
 	if err != nil {
 		return nil, file.locateErrors(err)
 	}
@@ -107,10 +107,10 @@ func (f *configFile) decodeKeys() error {
 	}
 	var problems []error
 	for _, pair := range mapping.Values {
-		if err := yaml.NodeToValue(pair, &f.config, yaml.Strict()); err != nil {
+		if err := decimal.DecodeYAMLNode(pair, &f.config); err != nil {
 			problems = append(problems, &fieldError{field: pair.Key.String(), cause: err})
-		} else if kind := pair.Value.Type(); pair.Key.String() == "station" && (kind == ast.IntegerType || kind == ast.FloatType || kind == ast.BoolType) {
-			// The library would read the name 007 as 7.
+		} else if pair.Key.String() == "station" && pair.Value.Type() == ast.BoolType {
+			// The library would read the name TRUE as true.
 			f.config.Station = pair.Value.GetToken().Value
 		}
 	}

@@ -67,7 +67,7 @@ func TestConfigErrorsNameLineAndCause(t *testing.T) {
 		minimalConfig + "max_clock_error: 400\n":                 `node.yaml:5: .*max_clock_error.*400`,
 		minimalConfig + "max_clock_error: soon\n":                `node.yaml:5: max_clock_error: .*"soon"`,
 		minimalConfig + "max_clock_error: 2h\n":                  `node.yaml:5: max_clock_error: 2h0m0s is outside 10ms to 1m0s`,
-		minimalConfig + "risk_ceiling: .nan\n":                   `node.yaml:5: risk_ceiling: NaN is outside`,
+		minimalConfig + "risk_ceiling: .nan\n":                   `node.yaml:5: risk_ceiling: ".nan" is not a decimal number`,
 		minimalConfig + "risk_ceiling: 10%\n":                    `node.yaml:5: .*risk_ceiling`,
 		minimalConfig + "default_risk: 0.5\n":                    `node.yaml:5: default_risk: 0.5 .* risk_ceiling \(0.1\)`,
 		minimalConfig + "confirm_timeout: 1h\n":                  `node.yaml:5: confirm_timeout: 1h0m0s is outside 1s to 10m0s`,

@@ -33,6 +33,7 @@ func Build(list io.Reader, previous *Fleet) (f *Fleet, ignoredColumns []string, 
 	if previous == nil {
 		previous = &Fleet{nextID: 1}
 	}
+	checkUsableKeys(stations, &t.problems)
 	nextID := assignIDs(stations, previous)
 	if f, err = assemble(stations, &t.problems); err != nil {
 		return nil, nil, err

@@ -22,7 +22,7 @@ import (
 // expandKeys replaces KEY1 to KEY9 with distinct public keys.
 func expandKeys(list string) string {
 	for digit := byte(1); digit <= 9; digit++ {
-		list = strings.ReplaceAll(list, fmt.Sprint("KEY", digit), PublicKey{digit}.String())
+		list = strings.ReplaceAll(list, fmt.Sprint("KEY", digit), PublicKey{digit, 1}.String())
 	}
 	return list
 }

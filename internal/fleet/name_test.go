@@ -14,7 +14,7 @@ import (
 func formatList(names ...string) string {
 	list := "name,address,public_key\n"
 	for index, name := range names {
-		list += JoinNames([]string{name, fmt.Sprintf("[::1]:%d", index+1), PublicKey{byte(index + 1)}.String()}, ',') + "\n"
+		list += JoinNames([]string{name, fmt.Sprintf("[::1]:%d", index+1), PublicKey{byte(index + 1), 1}.String()}, ',') + "\n"
 	}
 	return list
 }
@@ -38,7 +38,7 @@ func TestNamesThatDifferOnlyInEncodingAreEqual(t *testing.T) {
 	for _, variant := range []string{"Pre\u0301 Nord", "Pr\u00e9\u00a0Nord", " Pr\u00e9  Nord ", "Pr\u00e9\nNord"} {
 		require.Equal(t, "result of FindByName", original.FindByName(variant), &original.Stations()[1])
 		// The key and the address change too, so only the name can preserve the ID.
-		rebuilt := mustBuild(t, strings.Replace(formatList(variant), PublicKey{1}.String(), "KEY9", 1), original).Stations()[0]
+		rebuilt := mustBuild(t, strings.Replace(formatList(variant), PublicKey{1, 1}.String(), "KEY9", 1), original).Stations()[0]
 		if rebuilt.Name != canonical || rebuilt.ID != 2 {
 			t.Errorf("%q became %q with ID %d", variant, rebuilt.Name, rebuilt.ID)
 		}

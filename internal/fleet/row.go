@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decimal"
 )
 
 // Indexes into a row, in the order of the fleet file.
@@ -91,8 +93,8 @@ func (p rowParser) parseStation() Station {
 	parseCell(p, columnAddress, parseAddress, &s.Address)
 	parseCell(p, columnPublicKey, ParsePublicKey, &s.PublicKey)
 	parseCell(p, columnTowerRate, ParseBitRate, &s.Tower.Rate)
-	parseCell(p, columnX, parseCoordinate, &s.Location.X)
-	parseCell(p, columnY, parseCoordinate, &s.Location.Y)
+	parseCell(p, columnX, decimal.ParseFloat, &s.Location.X)
+	parseCell(p, columnY, decimal.ParseFloat, &s.Location.Y)
 	parseCell(p, columnRelayOnly, parseBool, &s.RelayOnly)
 	centre := centreNone
 	parseCell(p, columnCentre, parseCentre, &centre)
@@ -123,14 +125,6 @@ func parseAddress(text string) (netip.AddrPort, error) {
 		return address, fmt.Errorf("%.80q is not an IP address and port, such as 10.0.0.1:7400 or [fd00::1]:7400", text)
 	}
 	return address, nil
-}
-
-func parseCoordinate(text string) (float64, error) {
-	value, err := strconv.ParseFloat(text, 64)
-	if err != nil || !isFinite(value) {
-		return 0, fmt.Errorf("%.80q is not a decimal number", text)
-	}
-	return value, nil
 }
 
 func parseDelay(text string) (time.Duration, error) {

@@ -1,18 +1,16 @@
 package check
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
-	"strconv"
 	"time"
 
-	"github.com/goccy/go-yaml"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/pelham-grid/gonogo/internal/decimal"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 
@@ -57,8 +55,11 @@ func ReadHostFaults(path string) ([]HostFault, error) {
 	}
 	defer file.Close()
 	var faults []HostFault
-	input := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
-	if err := yaml.NewDecoder(input, yaml.Strict()).Decode(&faults); err != nil && !errors.Is(err, io.EOF) {
+	content, err := io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	if err == nil {
+		err = decimal.UnmarshalYAML(content, &faults)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return faults, nil
@@ -98,7 +99,7 @@ func parseTime(text string, start time.Time) (time.Duration, error) {
 	if absolute, err := time.Parse(time.RFC3339, text); err == nil {
 		return absolute.Sub(start), nil
 	}
-	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+	if seconds, err := decimal.ParseFloat(text); err == nil {
 		return time.UnixMilli(int64(seconds * 1000)).Sub(start), nil
 	}
 	return 0, fmt.Errorf("at is %q, expected a duration such as 20s, an RFC 3339 time or Unix seconds", text)

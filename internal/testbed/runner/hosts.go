@@ -18,6 +18,7 @@ import (
 	encoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/pelham-grid/gonogo/internal/decimal"
 	"github.com/pelham-grid/gonogo/internal/testbed/proxy"
 )
 
@@ -103,7 +104,7 @@ func resolveHost(ctx context.Context, name string, port uint16) (netip.AddrPort,
 // ParseStartTime reads an RFC 3339 time or Unix seconds.
 func ParseStartTime(text string, now time.Time) (time.Time, error) {
 	startAt, err := time.Parse(time.RFC3339, text)
-	if seconds, numberErr := strconv.ParseFloat(text, 64); numberErr == nil && math.Abs(seconds) < 1e15 {
+	if seconds, numberErr := decimal.ParseFloat(text); numberErr == nil && math.Abs(seconds) < 1e15 {
 		startAt, err = time.UnixMilli(int64(seconds*1000)), nil
 	}
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/goccy/go-yaml/parser"
 	"github.com/goccy/go-yaml/token"
 
+	"github.com/pelham-grid/gonogo/internal/decimal"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
@@ -226,7 +227,7 @@ func (v value) readUint64(fallback uint64) uint64 {
 
 func (v value) readFloat(fallback, low, high float64) float64 {
 	return readScalar(v, fallback, fmt.Sprintf("a number from %g to %g", low, high), func(text string) (float64, bool) {
-		x, err := strconv.ParseFloat(text, 64)
+		x, err := decimal.ParseFloat(text)
 		return x, err == nil && low <= x && x <= high
 	})
 }
