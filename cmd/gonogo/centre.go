@@ -33,6 +33,14 @@ func newAlarmsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		omittedCount := -len(list.Alarms)
+		for _, count := range list.Counts {
+			omittedCount += count
+		}
+		// The table says so itself.
+		if centre.useJSON && omittedCount > 0 {
+			defer fmt.Fprintf(centre.stderr, "stopped at --limit %d; %d more open alarms exist\n", *limit, omittedCount)
+		}
 		return printRows(centre, list.Alarms, display.FormatAlarmList(list))
 	})
 }

@@ -40,13 +40,17 @@ A second such signal exits at once.`,
 		Long: `Check a station's configuration and the files that it names, changing nothing.
 
 The station's user must be able to read those files and to write to the data directory.
-Run by root, the check switches to the owner of the key file.`,
+Run by root, the check switches to the owner of the key file.
+If the node is running, the check also fails on a change of its name or role, which needs a restart.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := daemon.SwitchToStationUser(configPath); err != nil {
 				return err
 			}
 			summary, err := daemon.CheckConfig(configPath)
+			if err == nil {
+				err = checkReloadable(cmd.Context(), configPath)
+			}
 			if err != nil {
 				return err
 			}

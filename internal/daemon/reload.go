@@ -111,7 +111,7 @@ func (d *daemon) reloadMembership() error {
 		return newFieldError("fleet_file", "the ID of station %s changed from %d to %d", d.config.Station, d.self, member.self.ID)
 	}
 	if member.self.IsCentre != (d.driver.centre != nil) {
-		return newRoleChangeError(d.config.Station)
+		return newFieldError("fleet_file", "%s would change between station and control centre, which needs a restart", d.config.Station)
 	}
 	previous := membership{self: d.driver.GetFleet().FindByID(d.self)}
 	if member.getUDPAddress(&d.config) == previous.getUDPAddress(&d.config) {
@@ -123,10 +123,6 @@ func (d *daemon) reloadMembership() error {
 		d.driver.socket.setSourceAddress(member.self.Address.Addr())
 	}
 	return err
-}
-
-func newRoleChangeError(station string) error {
-	return newFieldError("fleet_file", "%s would change between station and control centre, which needs a restart", station)
 }
 
 // setMembershipAndRebind changes nothing if the new address cannot be bound.
