@@ -14,4 +14,4 @@ A crash at K-1 and a rollback from K to K-1 leave the same disks, so `abstained`
 
 **Cost.** A restarted station has no outcome while it is cut off, in place of 2 s. A crash that leaves the others at K-1 now needs a resolution before a retry. Its frequency is unmeasured.
 
-**Test.** `TestAbstentionOfAMemberThatSwitchedAloneAllowsNoRetry`, `TestRollbackDuringAnOutageRecoversGo`, `TestAbstentionLeavesTheGroupUncertainAndNeedsAManualResult`. Earlier tests, and the checker's rule `late_result`, required the abstention without an answer and the `all_no_go` after it. They now require the new states.
+**Test.** `TestAbstentionOfAMemberThatSwitchedAloneAllowsNoRetry`, `TestRollbackDuringAnOutageRecoversGo`, `TestAbstentionLeavesTheGroupUncertainAndNeedsAManualResult`. Earlier tests, and the checker's rule `late_result`, required the abstention without an answer and the `all_no_go` after it. They now require the new states. The adversary `disk-failure` relied on that abstention to see its victim's outcome, and now reads the disk.

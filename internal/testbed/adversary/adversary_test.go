@@ -76,7 +76,7 @@ func TestAdversariesBreakOtherEngines(t *testing.T) {
 	}{
 		{name: "fixed threshold", adversary: "cut-after-vote", newEngine: newFixedThresholdEngine},
 		{name: "stop at the threshold", adversary: "watch-silence", newEngine: newStoppingEngine},
-		{name: "advertise before the sync", adversary: "disk-failure", newEngine: newEarlySyncEngine, expectedRule: check.RuleOutcomeFlipped},
+		{name: "advertise before the sync", adversary: "disk-failure", newEngine: newEarlySyncEngine, expectedRule: check.RuleOutcomeNotSaved},
 		{name: "show the time of execution at the threshold", adversary: "hold-at-cutoff", newEngine: newEarlyTimeEngine, timing: decision.TimingEarliest},
 		{name: "two-phase commit, cut", adversary: "cut-after-vote", newEngine: twophase.NewEngine},
 		{name: "two-phase commit, traffic", adversary: "watch-sizes", newEngine: twophase.NewEngine},

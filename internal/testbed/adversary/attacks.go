@@ -116,6 +116,8 @@ func failDisk(a *attack) sim.Hooks {
 		} {
 			a.simulation.ApplyFault(scenario.Fault{FaultSpec: spec, Stations: []int{a.victim}})
 		}
+		// The isolated victim stays recovering, so only its disk shows whether it has GO.
+		a.simulation.RecordDisk(killAt+time.Second/2, a.victim)
 	})}
 }
 

@@ -179,6 +179,21 @@ func (st *station) pollReady() {
 
 // replaceDisk records what the current disk holds, since a split counts a lost disk by its contents.
 func (st *station) replaceDisk(replacement *disk) {
+	st.recordDisk()
+	st.disk = replacement
+	st.centre.discardDatabase()
+}
+
+// RecordDisk adds what a station's disk holds at the time at to the history.
+func (s *Simulation) RecordDisk(at time.Duration, station int) {
+	s.Schedule(at, func() {
+		st := s.stations[station]
+		st.now = s.now
+		st.recordDisk()
+	})
+}
+
+func (st *station) recordDisk() {
 	err := st.disk.ScanRecords(decision.ID{}, func(record decision.Record) bool {
 		st.record(history.Entry{Kind: history.KindDisk, Decision: record.Spec.ID, View: history.View{Status: history.GetDiskStatus(&record)}})
 		return true
@@ -187,6 +202,4 @@ func (st *station) replaceDisk(replacement *disk) {
 		st.fail(fmt.Errorf("read the disk: %w", err))
 	}
 	st.record(history.Entry{Kind: history.KindDiskRead})
-	st.disk = replacement
-	st.centre.discardDatabase()
 }
