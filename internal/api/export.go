@@ -99,7 +99,7 @@ func (s *server) writeExport(ctx context.Context, header http.Header, output *bu
 			return cmp.Or(err, block.err)
 		}
 	}
-	return output.Flush()
+	return cmp.Or(output.Flush(), s.checkHistory(&selected))
 }
 
 // exportBlock is the text of consecutive decisions, and the error that follows them.

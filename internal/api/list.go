@@ -100,6 +100,18 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 	return &response[client.Page]{page}, nil
 }
 
+// checkHistory follows a scan, and fails if the station has lost decisions of the filter's time range.
+func (s *server) checkHistory(selected *filter) error {
+	if s.CheckHistory == nil || s.findCentre() != nil {
+		return nil
+	}
+	var before decision.ID
+	if !selected.until.IsZero() {
+		before = findFirstID(selected.until)
+	}
+	return s.CheckHistory(selected.from, before)
+}
+
 // scanPage iterates over the filter's time range in the requested order, from the page token on.
 func (s *server) scanPage(ctx context.Context, selected *filter, input *listInput) (iter.Seq2[*decision.View, error], error) {
 	var token decision.ID

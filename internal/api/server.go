@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/access"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 )
 
@@ -29,8 +30,10 @@ const (
 
 // Config is what a server needs.
 type Config struct {
-	Backend Backend
-	Hub     *Hub
+	// CheckHistory, unless nil, fails if stored decisions with IDs from from to below before may be lost. A zero before is no limit.
+	CheckHistory func(from, before decision.ID) error
+	Backend      Backend
+	Hub          *Hub
 	// Station and Version are reported by the status operation.
 	Station, Version string
 	// Guard holds the tokens. It is required.

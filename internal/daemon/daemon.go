@@ -104,7 +104,8 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	guard := access.NewGuard(d.logger)
 	registerRefusalMetrics(d.driver.metrics.registry, guard)
 	d.server, err = listenHTTP(&d.config, d.driver.certificate, api.Config{
-		Guard: guard, GetStatus: d.driver.getNodeStatus, OnConflictingResult: d.driver.metrics.resultConflicts.Inc,
+		CheckHistory: d.driver.checkHistory,
+		Guard:        guard, GetStatus: d.driver.getNodeStatus, OnConflictingResult: d.driver.metrics.resultConflicts.Inc,
 		Backend: d.driver.getBackend(), Hub: d.driver.hub, Station: member.self.Name, Version: getVersion(),
 		Metrics: d.driver.metrics.newHandler(d.driver, d.self, logs), NameHistory: d.getNameHistory(), GetDiskFault: d.driver.getDiskFault, Logger: d.logger,
 	})

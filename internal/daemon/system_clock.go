@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"math"
 	"sync"
 	"time"
 	"unsafe"
@@ -27,7 +26,7 @@ type oscillatorClock struct {
 }
 
 func newOscillatorClock(readRaw, readBoot, readMonotonic func() time.Duration) *oscillatorClock {
-	return &oscillatorClock{readRaw: readRaw, readBoot: readBoot, readMonotonic: readMonotonic, suspendedTime: math.MinInt64}
+	return &oscillatorClock{readRaw: readRaw, readBoot: readBoot, readMonotonic: readMonotonic}
 }
 
 func (c *oscillatorClock) readTime() time.Duration {

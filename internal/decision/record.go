@@ -177,6 +177,8 @@ type Batch struct {
 	// LostBefore, unless zero, replaces the stored Recovered.LostBefore.
 	LostBefore time.Time
 	DrainMark  DrainMark
+	// CrashFreeSince goes with DrainSet.
+	CrashFreeSince time.Time
 }
 
 // Recovered is what a station finds on its disk at start.
@@ -189,6 +191,10 @@ type Recovered struct {
 	LostBefore time.Time
 	// WasDrained means that the previous process was refusing every new decision when it stopped.
 	WasDrained bool
+	// CrashFreeSince is, if WasDrained, the start since which every process has ended in a drain. Earlier formats leave it zero.
+	CrashFreeSince time.Time
+	// PrunedUntil is the latest creation time of a record that retention has deleted, or zero.
+	PrunedUntil time.Time
 }
 
 // Archive is read access to stored records. A read may return a write whose sync has not completed,

@@ -60,6 +60,9 @@ func (e *Engine) takeBatch(now clock.Now) *decision.Batch {
 		return nil
 	}
 	w.batch = decision.Batch{Records: w.batch.Records[:0], Levels: w.batch.Levels[:0], DrainMark: w.drainMark}
+	if w.drainMark == decision.DrainSet {
+		w.batch.CrashFreeSince = e.reconciler.GetCrashFreeSince()
+	}
 	for _, m := range w.queue {
 		state, saved := m.member.GetLatest(), m.member.GetSaved()
 		// The first cutoff must be on disk with level 1.

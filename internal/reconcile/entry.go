@@ -242,7 +242,7 @@ func (r *Reconciler) settleOutcome(now clock.Now, e *entry) {
 		// By the wall clocks, which prove nothing of the group, the station was running and the proposal never arrived.
 		// An open record on disk is from an earlier process, even if a slow clock dates it after the start.
 		record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonNoLocalVote
-	case r.config.Recovered.WasDrained && record.Vote == protocol.VoteNone:
+	case r.wasDrainedDuring(e.getID()) && record.Vote == protocol.VoteNone:
 		// The station did not crash: it had declined to vote.
 		record.Outcome, record.Reason = protocol.OutcomeNoGo, decision.ReasonDraining
 	default:

@@ -247,7 +247,7 @@ func (r *Reconciler) predatesStart(id decision.ID) bool {
 }
 
 func (r *Reconciler) isExpired(now clock.Now, id decision.ID) bool {
-	return now.Wall.Sub(id.CreatedAt()) > r.config.Retention
+	return now.Wall.Sub(id.CreatedAt()) > r.config.Retention || r.wasPruned(id)
 }
 
 // declareDiskLost distrusts every record from before this start.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,6 +27,8 @@ const (
 	recordPrefix = 'r'
 	// sequenceKey maps to the log sequence number at which records were last archived.
 	sequenceKey = "s"
+	// prunedKey maps to the highest ID that retention has deleted.
+	prunedKey = "p"
 )
 
 func makeRecordKey(id decision.ID) []byte { return append([]byte{recordPrefix}, id[:]...) }
@@ -50,6 +53,11 @@ type archive struct {
 	isReadOnly bool
 	// readers counts the reads in progress.
 	readers sync.WaitGroup
+	// writeMutex keeps writes out of a repair. None starts before repairAt.
+	writeMutex sync.Mutex
+	repairAt   time.Time
+	isDamaged  *atomic.Bool
+	lostSpans  atomic.Pointer[[]Span]
 }
 
 // archiveHooks connect an archive to its store. Only logger is required.
@@ -93,6 +101,7 @@ func openReadOnlyArchive(fs vfs.FS, directory string, hooks archiveHooks) (*arch
 
 func openDatabase(disk vfs.FS, directory string, hooks archiveHooks, mode openMode) (*archive, error) {
 	fs, logger := &fencedFS{FS: disk, archiveHooks: hooks}, hooks.logger
+	isDamaged := &atomic.Bool{}
 	options := &pebble.Options{
 		FS:               fs,
 		ErrorIfNotExists: mode != openCreate,
@@ -110,6 +119,7 @@ func openDatabase(disk vfs.FS, directory string, hooks archiveHooks, mode openMo
 		Logger:              pebbleLogger{logger},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				isDamaged.Store(true)
 				logger.Error("archive table is corrupt", "path", info.Path, "error", info.Details)
 			},
 			BackgroundError: func(err error) {
@@ -123,7 +133,7 @@ func openDatabase(disk vfs.FS, directory string, hooks archiveHooks, mode openMo
 	db, err := pebble.Open(directory, options)
 	switch {
 	case err == nil && fs.getFailure() == nil:
-		return &archive{db: db, fs: fs, isReadOnly: options.ReadOnly}, nil
+		return &archive{db: db, fs: fs, isReadOnly: options.ReadOnly, isDamaged: isDamaged}, nil
 	case err == nil:
 		_ = db.Close() // The failure is the cause of any error here.
 	case fs.getFailure() == nil && (pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist)):
@@ -157,7 +167,7 @@ func (a *archive) getSequence() (uint64, error) {
 func (a *archive) findValue(id decision.ID) (archiveValue, bool, error) {
 	input, err := a.getValue(makeRecordKey(id))
 	if input == nil || err != nil {
-		return archiveValue{}, false, err
+		return archiveValue{}, false, cmp.Or(err, a.checkSpan(Span{From: id, Before: getNextID(id)}))
 	}
 	value, err := parseArchiveValue(id, input)
 	return value, err == nil, err
@@ -262,6 +272,8 @@ func (a *archive) saveEntries(entries []*entry, sequence uint64, uptime time.Dur
 }
 
 func (a *archive) commitBatch(batch *pebble.Batch) error {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
 	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
 		return err
 	}

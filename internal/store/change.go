@@ -55,14 +55,21 @@ var currentPayloads = payloadFormat{readHeader: readCheckpointHeader, readEntry:
 
 // change is the stored form of a decision.Batch. A log frame holds a sequence of changes.
 type change struct {
-	entries    []*entry
-	levels     []decision.LevelUpdate
-	lostBefore time.Time
-	drainMark  decision.DrainMark
+	entries        []*entry
+	levels         []decision.LevelUpdate
+	lostBefore     time.Time
+	drainMark      decision.DrainMark
+	crashFreeSince time.Time
 }
 
+// The first byte of a change has these flags, with its drainMark between them.
+const (
+	flagLostBefore     = 1
+	flagCrashFreeSince = 1 << 3
+)
+
 func newChange(batch *decision.Batch) (change, error) {
-	result := change{levels: batch.Levels, lostBefore: batch.LostBefore, drainMark: batch.DrainMark}
+	result := change{levels: batch.Levels, lostBefore: batch.LostBefore, drainMark: batch.DrainMark, crashFreeSince: batch.CrashFreeSince}
 	for i := range batch.Records {
 		encoded, err := encodeEntry(&batch.Records[i])
 		if err != nil {
@@ -78,10 +85,15 @@ func (c *change) isEmpty() bool {
 }
 
 func (c *change) appendChange(out []byte) []byte {
-	if flags := byte(c.drainMark) << 1; c.lostBefore.IsZero() {
-		out = append(out, flags)
-	} else {
-		out = binary.AppendVarint(append(out, flags|1), c.lostBefore.UnixNano())
+	flagsIndex := len(out)
+	out = append(out, byte(c.drainMark)<<1)
+	if !c.lostBefore.IsZero() {
+		out[flagsIndex] |= flagLostBefore
+		out = binary.AppendVarint(out, c.lostBefore.UnixNano())
+	}
+	if !c.crashFreeSince.IsZero() {
+		out[flagsIndex] |= flagCrashFreeSince
+		out = binary.AppendVarint(out, c.crashFreeSince.UnixNano())
 	}
 	out = binary.AppendUvarint(out, uint64(len(c.entries)))
 	for _, entry := range c.entries {
@@ -97,10 +109,13 @@ func (c *change) appendChange(out []byte) []byte {
 
 // readChange leaves errors in reader.
 func readChange(reader *codec.Reader, format payloadFormat) change {
-	flags := reader.ReadUvarint(uint64(decision.DrainCleared)<<1 | 1)
-	result := change{drainMark: decision.DrainMark(flags >> 1)}
-	if flags&1 != 0 {
+	flags := reader.ReadUvarint(flagCrashFreeSince | uint64(decision.DrainCleared)<<1 | flagLostBefore)
+	result := change{drainMark: decision.DrainMark(flags &^ flagCrashFreeSince >> 1)}
+	if flags&flagLostBefore != 0 {
 		result.lostBefore = time.Unix(0, reader.ReadVarint()).UTC()
+	}
+	if flags&flagCrashFreeSince != 0 {
+		result.crashFreeSince = time.Unix(0, reader.ReadVarint()).UTC()
 	}
 	for range reader.ReadUvarint(uint64(reader.Len())) {
 		entry, err := format.readEntry(reader)

@@ -287,11 +287,20 @@ func TestArchiveDamageIsNeverServed(t *testing.T) {
 			store, _, err := Open(makeOptions(damaged))
 			if err == nil {
 				err = store.ScanRecords(decision.ID{}, func(record decision.Record) bool { served = append(served, record); return true })
+				err = errors.Join(err, store.CheckSpan(Span{}))
+				for _, record := range records {
+					if _, found, findErr := store.FindRecord(record.Spec.ID); !found && findErr == nil {
+						t.Fatalf("record %s is absent with no error after damage %d to %s", record.Spec.ID, step, name)
+					}
+				}
 				_ = store.Close() // The damage may surface here too.
 			}
 			expected := records
 			if err != nil {
-				errorCount, expected = errorCount+1, records[:len(served)]
+				errorCount++
+				expected = slices.DeleteFunc(slices.Clone(records), func(record decision.Record) bool {
+					return !slices.ContainsFunc(served, func(other decision.Record) bool { return other.Spec.ID == record.Spec.ID })
+				})
 			}
 			require.Equal(t, fmt.Sprintf("records after damage %d to %s", step, name), append([]decision.Record{}, served...), expected)
 		}

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -34,6 +36,43 @@ func readFingerprint(options *Options, identityFileName string, segmentFileNames
 		err = errors.Join(err, describeFile(digest, options.FS, options.getPath(logName, name), omitChangeTime))
 	}
 	return fingerprint(digest.Sum(nil)), err
+}
+
+// readContentFingerprint has the identity file's modification time in place of its change time, so chmod and chown leave it alone.
+// isLogUntouched means that the last change of each segment was a write. A copy that preserves times sets them after its writes.
+func readContentFingerprint(options *Options) (result fingerprint, isLogUntouched bool, err error) {
+	files, err := readFingerprint(options, identityName, segmentNames, omitChangeTime)
+	if err != nil {
+		return result, false, err
+	}
+	isLogUntouched = true
+	for _, name := range segmentNames {
+		info, err := options.FS.Stat(options.getPath(logName, name))
+		if err != nil {
+			return result, false, err
+		}
+		status, hasInode := info.Sys().(*syscall.Stat_t)
+		isLogUntouched = isLogUntouched && hasInode && status.Ctim == status.Mtim
+	}
+	info, err := options.FS.Stat(options.getPath(identityName))
+	if err != nil {
+		return result, false, err
+	}
+	digest := sha256.Sum256(fmt.Append(files[:], info.ModTime().UnixNano()))
+	return fingerprint(digest[:]), isLogUntouched, nil
+}
+
+const fingerprintHalfBytes = len(fingerprint{}) / 2
+
+// joinFingerprints returns the one to save. Its first half is that of earlier formats.
+func joinFingerprints(withChangeTime, content fingerprint) fingerprint {
+	copy(withChangeTime[fingerprintHalfBytes:], content[:])
+	return withChangeTime
+}
+
+func (f fingerprint) matchesSaved(saved fingerprint, isLogUntouched bool) bool {
+	return bytes.Equal(f[:fingerprintHalfBytes], saved[:fingerprintHalfBytes]) ||
+		isLogUntouched && bytes.Equal(f[fingerprintHalfBytes:], saved[fingerprintHalfBytes:])
 }
 
 func describeFile(out io.Writer, fs vfs.FS, path string, use changeTimeUse) error {

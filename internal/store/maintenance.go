@@ -1,10 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -98,6 +101,7 @@ func (s *Store) maintainArchive(minRecords int) error {
 		err = s.archive.fs.getFailure()
 	}
 	if err == nil {
+		_ = s.repairArchive(s.archive) // It logs its failure, which need not stop the archiving.
 		err = s.archiveFinished(minRecords)
 	}
 	if err != nil {
@@ -167,16 +171,25 @@ func (s *Store) connectArchive(open archiveOpener) error {
 	if err != nil {
 		return err
 	}
-	// Pebble takes a damaged end of its manifest for a torn write, and opens an older state.
-	sequence, err := opened.getSequence()
-	if expected := s.working.archivedSequence; err == nil && sequence < expected {
-		err = fmt.Errorf("%w: the archive ends at log frame %d, and had reached frame %d", ErrCorrupt, sequence, expected)
+	// A damaged block that cannot be removed yet fails only the reads that reach it.
+	if err = s.runWithRepair(opened, s.verifyArchive); pebble.IsCorruptionError(err) {
+		err = nil
 	}
 	if err != nil {
 		return errors.Join(err, opened.close())
 	}
 	_ = s.replaceArchive(opened) // The previous one is read-only, or its failure is known.
 	return nil
+}
+
+func (s *Store) verifyArchive(opened *archive) error {
+	spansErr := opened.loadLostSpans()
+	// Pebble takes a damaged end of its manifest for a torn write, and opens an older state.
+	sequence, err := opened.getSequence()
+	if expected := s.working.archivedSequence; err == nil && sequence < expected {
+		return fmt.Errorf("%w: the archive ends at log frame %d, and had reached frame %d", ErrCorrupt, sequence, expected)
+	}
+	return cmp.Or(err, spansErr)
 }
 
 // replaceArchive closes the previous archive once its reads have ended. New reads do not wait for that.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/pelham-grid/gonogo/internal/durable"
 )
 
@@ -65,6 +67,9 @@ func recoverFormat1State(options *Options, salt uint32) (*workingSet, error) {
 		return nil, err
 	}
 	archivedSequence, err := opened.getSequence()
+	if pebble.IsCorruptionError(err) {
+		archivedSequence, err = working.archivedSequence, nil
+	}
 	if err = errors.Join(err, opened.close()); err != nil {
 		return nil, err
 	}
@@ -82,7 +87,7 @@ func recoverFormat1State(options *Options, salt uint32) (*workingSet, error) {
 func (s *Store) migrateInPlace() error {
 	options, fs := &s.options, s.options.FS
 	stored, err := readIdentity(fs, options.Directory, options.Station)
-	if err != nil || stored.Format == FormatVersion {
+	if _, isReadOnly := fs.(readOnlyFS); err != nil || stored.Format == FormatVersion || isReadOnly {
 		return err
 	}
 	previousFormat := stored.Format
@@ -90,7 +95,7 @@ func (s *Store) migrateInPlace() error {
 	syncDirectory := func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) }
 	if err := runSteps(
 		func() error { return s.connectArchive(openWritableArchive) },
-		func() error { return s.archive.indexFormat2Tags() },
+		func() error { return s.runWithRepair(s.archive, (*archive).indexFormat2Tags) },
 		s.makeArchiveReadOnly,
 		s.detectDiskLoss,
 		func() error { return writeIdentity(options, migratedIdentityName, stored) },

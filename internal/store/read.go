@@ -48,7 +48,7 @@ func (s *Store) readArchive(read func(*archive) error) error {
 	if err != nil {
 		return err
 	}
-	return read(current)
+	return s.runWithRepair(current, read)
 }
 
 // getDirectoryLoss returns the one failure under which confirmed writes are no longer saved. It requires mutex.
@@ -144,6 +144,12 @@ func (s *Store) ScanSpan(span Span, visit func(decision.Record) bool) error {
 		return a.scanRecords(span, func(archived decision.Record) bool {
 			for isActive && len(recent) > 0 && span.compareOrder(recent[0].Spec.ID, archived.Spec.ID) < 0 {
 				visitRecent()
+			}
+			// A scan that a repair interrupts goes on from here.
+			if span.Descending {
+				span.Before = archived.Spec.ID
+			} else {
+				span.From = getNextID(archived.Spec.ID)
 			}
 			// A newer version in recent is visited in its turn.
 			isSuperseded := len(recent) > 0 && recent[0].Spec.ID == archived.Spec.ID

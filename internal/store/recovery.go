@@ -6,6 +6,9 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/durable"
@@ -17,7 +20,10 @@ func (s *Store) recoverState() (decision.Recovered, error) {
 	}
 	working := s.working
 	unfinished, err := working.decodeEntries(func(e *entry) bool { return !e.isFinished })
-	return decision.Recovered{Unfinished: unfinished, DiskLost: working.isDiskLost, LostBefore: working.lostBefore, WasDrained: working.wasDrained}, err
+	return decision.Recovered{
+		Unfinished: unfinished, DiskLost: working.isDiskLost, LostBefore: working.lostBefore,
+		WasDrained: working.wasDrained, CrashFreeSince: working.crashFreeSince, PrunedUntil: s.archive.getPrunedUntil(),
+	}, err
 }
 
 // claimDirectory locks the directory and returns its identity, whose format is at least 2.
@@ -27,6 +33,11 @@ func (s *Store) claimDirectory() (identity, error) {
 		return identity{}, err
 	}
 	lock, err := fs.Lock(s.options.getPath(lockName))
+	if errors.Is(err, syscall.EROFS) {
+		fs = readOnlyFS{fs}
+		s.options.FS, s.logErr = fs, errReadOnly
+		lock, err = fs.Lock(s.options.getPath(lockName))
+	}
 	if _, isPathError := errors.AsType[*os.PathError](err); isPathError {
 		return identity{}, err
 	} else if err != nil {
@@ -100,7 +111,11 @@ func (s *Store) detectDiskLoss() error {
 	current, currentErr := readFingerprint(&s.options, identityName, segmentNames, includeChangeTime)
 	migrated, migratedErr := readFingerprint(&s.options, identityName, segmentNames, omitChangeTime)
 	archivedSequence, archiveErr := s.archive.getSequence()
-	if err := errors.Join(currentErr, migratedErr, archiveErr); err != nil {
+	if pebble.IsCorruptionError(archiveErr) {
+		archivedSequence, archiveErr = s.working.archivedSequence, nil
+	}
+	unmodified, isLogUntouched, unmodifiedErr := readContentFingerprint(&s.options)
+	if err := errors.Join(unmodifiedErr, currentErr, migratedErr, archiveErr); err != nil {
 		return err
 	}
 	// This file exists only if migrateInPlace was interrupted. After an error the fingerprint matches no other.
@@ -108,7 +123,8 @@ func (s *Store) detectDiskLoss() error {
 	if s.log.isTailDamaged {
 		logDamagedTail(s.options.Logger, s.working.sequence)
 	}
-	isCopy := !slices.Contains([]fingerprint{current, migrated, interrupted}, s.working.fingerprint)
+	current = joinFingerprints(current, unmodified)
+	isCopy := !current.matchesSaved(s.working.fingerprint, isLogUntouched) && !slices.Contains([]fingerprint{migrated, interrupted}, s.working.fingerprint)
 	isRolledBack := archivedSequence > s.working.sequence
 	s.working.fingerprint = current
 	s.working.isDiskLost = s.working.isDiskLost || isCopy || isRolledBack || s.log.isTailDamaged

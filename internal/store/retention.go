@@ -55,9 +55,21 @@ func (a *archive) deleteRecords(ctx context.Context, span Span, archivedBefore t
 	if err != nil || len(deletedKeys) == 0 {
 		return 0, errors.Join(err, batch.Close())
 	}
+	if pruned, err := a.getValue([]byte(prunedKey)); err == nil {
+		_ = batch.Set([]byte(prunedKey), []byte(max(string(pruned), string(deletedKeys[len(deletedKeys)-1][1:]))), nil)
+	}
 	if err := a.commitBatch(batch); err != nil {
 		return 0, err
 	}
 	// New records never overlap the deleted ones, so nothing else would free their space soon.
 	return len(deletedKeys), a.db.Compact(ctx, deletedKeys[0], append(deletedKeys[len(deletedKeys)-1], 0), false)
+}
+
+// getPrunedUntil returns the latest creation time of a deleted record. It is zero if there is none, or if it is unreadable.
+func (a *archive) getPrunedUntil() time.Time {
+	value, _ := a.getValue([]byte(prunedKey))
+	if id, err := decodeID(value); err == nil {
+		return id.CreatedAt()
+	}
+	return time.Time{}
 }

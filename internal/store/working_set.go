@@ -14,11 +14,12 @@ import (
 // that the archive does not hold yet. It overrides the archive.
 type workingSet struct {
 	checkpointHeader
-	lostBefore    time.Time
-	wasDrained    bool
-	entries       map[decision.ID]*entry
-	idsByKey      map[string]decision.ID
-	finishedCount int
+	lostBefore     time.Time
+	wasDrained     bool
+	crashFreeSince time.Time
+	entries        map[decision.ID]*entry
+	idsByKey       map[string]decision.ID
+	finishedCount  int
 	// sequence is that of the last log frame applied.
 	sequence uint64
 }
@@ -84,6 +85,9 @@ func (w *workingSet) applyChange(c *change) {
 		}
 	}
 	w.wasDrained = c.drainMark.Apply(w.wasDrained)
+	if c.drainMark != decision.DrainUnchanged {
+		w.crashFreeSince = c.crashFreeSince
+	}
 	if !c.lostBefore.IsZero() {
 		w.lostBefore, w.isDiskLost = c.lostBefore, false
 	}
@@ -132,7 +136,7 @@ func (w *workingSet) decodeEntries(isSelected func(*entry) bool) ([]decision.Rec
 func (w *workingSet) appendCheckpoint(out []byte) []byte {
 	state := change{entries: slices.Collect(maps.Values(w.entries)), lostBefore: w.lostBefore}
 	if w.wasDrained {
-		state.drainMark = decision.DrainSet
+		state.drainMark, state.crashFreeSince = decision.DrainSet, w.crashFreeSince
 	}
 	return state.appendChange(w.appendHeader(out))
 }

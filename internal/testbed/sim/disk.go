@@ -17,12 +17,13 @@ var errDiskFull = errors.New("no space left on the simulated disk")
 type disk struct {
 	records map[decision.ID]storedRecord
 	// ids is in increasing order.
-	ids        []decision.ID
-	idByKey    map[string]decision.ID
-	tagged     []taggedID
-	isLost     bool
-	lostBefore time.Time
-	wasDrained bool
+	ids            []decision.ID
+	idByKey        map[string]decision.ID
+	tagged         []taggedID
+	isLost         bool
+	lostBefore     time.Time
+	wasDrained     bool
+	crashFreeSince time.Time
 }
 
 type taggedID struct {
@@ -81,6 +82,9 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 		stored.SetLevel(update.Level)
 	}
 	d.wasDrained = batch.DrainMark.Apply(d.wasDrained)
+	if batch.DrainMark != decision.DrainUnchanged {
+		d.crashFreeSince = batch.CrashFreeSince
+	}
 	if !batch.LostBefore.IsZero() {
 		d.isLost, d.lostBefore = false, batch.LostBefore
 	}
@@ -88,7 +92,7 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 }
 
 func (d *disk) recoverState() (decision.Recovered, error) {
-	recovered := decision.Recovered{DiskLost: d.isLost, LostBefore: d.lostBefore, WasDrained: d.wasDrained}
+	recovered := decision.Recovered{DiskLost: d.isLost, LostBefore: d.lostBefore, WasDrained: d.wasDrained, CrashFreeSince: d.crashFreeSince}
 	for _, id := range d.ids {
 		if d.records[id].isFinished {
 			continue

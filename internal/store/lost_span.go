@@ -1,0 +1,96 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+// ErrRecordsLost means that a damaged block of the archive may have held the requested records.
+var ErrRecordsLost = errors.New("a damaged block of the archive was dropped")
+
+// maxCreationLead is how far a decision's creation time can be ahead of the clock of a station that joins it.
+const maxCreationLead = time.Minute
+
+// lostSpanPrefixes + Span.From + Span.Before has no value. The two copies sort to both ends of the archive, so no block holds both
+// unless it holds everything.
+var lostSpanPrefixes = []byte{'d', 'x'}
+
+// findFirstID returns the lowest ID whose record key is at or above key, if there is one.
+func findFirstID(key []byte) (id decision.ID, found bool) {
+	if key[0] != recordPrefix {
+		return id, key[0] < recordPrefix
+	}
+	if copy(id[:], key[1:]); bytes.Compare(makeRecordKey(id), key) < 0 {
+		id = getNextID(id)
+	}
+	return id, true
+}
+
+func getNextID(id decision.ID) decision.ID {
+	for index := len(id) - 1; index >= 0; index-- {
+		if id[index]++; id[index] != 0 {
+			break
+		}
+	}
+	return id
+}
+
+// saveLostSpan notes the record keys from fromKey to before beforeKey, in a table that was written at writtenAt.
+func saveLostSpan(batch *pebble.Batch, fromKey, beforeKey []byte, writtenAt time.Time) {
+	from, hasRecords := findFirstID(fromKey)
+	before, isBounded := findFirstID(beforeKey)
+	if !isBounded {
+		before = decision.GetLowestID(slices.MaxFunc([]time.Time{writtenAt, from.CreatedAt()}, time.Time.Compare).Add(maxCreationLead))
+	}
+	if hasRecords && decision.CompareIDs(from, before) < 0 {
+		for _, prefix := range lostSpanPrefixes {
+			_ = batch.Set(slices.Concat([]byte{prefix}, from[:], before[:]), nil, nil)
+		}
+	}
+}
+
+func (a *archive) loadLostSpans() error {
+	var spans []Span
+	for _, prefix := range lostSpanPrefixes {
+		iterator, err := a.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+		if err != nil {
+			return err
+		}
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			var span Span
+			bounds := iterator.Key()[1:]
+			copy(span.Before[:], bounds[copy(span.From[:], bounds):])
+			spans = append(spans, span)
+		}
+		if err := iterator.Close(); err != nil {
+			return err
+		}
+		a.lostSpans.Store(new(slices.Clone(spans)))
+	}
+	return nil
+}
+
+// checkSpan returns ErrRecordsLost if span overlaps a lost one.
+func (a *archive) checkSpan(span Span) error {
+	if spans := a.lostSpans.Load(); spans != nil {
+		for _, lost := range *spans {
+			if lost.containsID(span.From) || span.containsID(lost.From) {
+				return fmt.Errorf("%w; decisions created from %s to %s may be missing", ErrRecordsLost,
+					lost.From.CreatedAt().UTC().Format(time.RFC3339Nano), lost.Before.CreatedAt().UTC().Format(time.RFC3339Nano))
+			}
+		}
+	}
+	return nil
+}
+
+// CheckSpan returns ErrRecordsLost if a scan of span may have lacked records. Call it after the scan.
+func (s *Store) CheckSpan(span Span) error {
+	return s.readArchive(func(a *archive) error { return a.checkSpan(span) })
+}
