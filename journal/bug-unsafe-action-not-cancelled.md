@@ -8,6 +8,8 @@
 
 **Fix.** Each decision has its own check, which also writes the state file. Times come from the station's clock. A failed write cancels and leaves the process running. A missing file is rebuilt from the station's decisions before the controller connects.
 
-**Cost.** One or two writes of `state.json` a second while a decision is pending or scheduled. A first start waits for the station.
+**Attempts and alternatives.** The first fix ran beside a station of the previous release without ever checking again, since it could not read that station's clock. The controller now exits there.
+
+**Cost.** A station must be upgraded before its controller. One or two writes of `state.json` a second while a decision is pending or scheduled. A first start waits for the station.
 
 **Test.** `TestUnsafeActionIsCancelledWhileAnotherCheckIsBlocked`, `TestUnwritableStateFileCancelsAndRefuses`, `TestLostStateIsRebuiltFromTheStation`, `TestVoteOnHeldEquipment`.

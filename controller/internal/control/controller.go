@@ -3,7 +3,9 @@ package control
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"path/filepath"
@@ -46,6 +48,9 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 		return err
 	}
 	if c.file.isNew {
+		if err := c.waitForStation(ctx); err != nil {
+			return err
+		}
 		if err := c.rebuildState(ctx); err != nil {
 			return err
 		}
@@ -79,7 +84,29 @@ func (c *controller) saveState(ctx context.Context) (isSaved bool) {
 	return err == nil
 }
 
+// waitForStation refuses a station with no /v1/clock, beside which no decision would be checked again.
+func (c *controller) waitForStation(ctx context.Context) error {
+	for {
+		callCtx, cancel := context.WithTimeout(ctx, client.HeartbeatTimeout)
+		_, err := c.station.ReadClock(callCtx)
+		cancel()
+		switch code := client.GetErrorCode(err); {
+		case code == client.CodeNotFound:
+			return fmt.Errorf("the station is older than this controller; upgrade it first: %w", err)
+		case err == nil || code == client.CodeUnauthorized || errors.As(err, new(*tls.CertificateVerificationError)):
+			return err
+		}
+		c.logger.Warn("waiting for the station", "error", err)
+		if err := sleep(ctx, readBackInterval); err != nil {
+			return err
+		}
+	}
+}
+
 func (c *controller) handleEvents(ctx context.Context, saved client.StreamState) error {
+	if err := c.waitForStation(ctx); err != nil {
+		return err
+	}
 	stream := c.station.NewStream(ctx, client.StreamOptions{
 		Role: client.RoleController, State: saved,
 		OnDisconnect: func(err error) { c.logger.Warn("reconnecting", "error", err) },

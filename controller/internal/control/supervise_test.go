@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
@@ -135,6 +138,18 @@ func TestDeviceAddedAfterTheVoteCancels(t *testing.T) {
 	s.switchgear.actions["close 1"].Require["Q2"] = "open"
 	s.startSupervision()
 	s.requireCancellation("close 1", "Q2 was added")
+}
+
+func TestStationWithoutAClockOperationIsRefused(t *testing.T) {
+	api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"code":"not_found"}`, http.StatusNotFound)
+	}))
+	defer api.Close()
+	station, err := client.New(client.Config{Address: api.URL})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.ErrorContains(t, Run(ctx, station, &config.Config{Directory: t.TempDir()}, slog.New(slog.DiscardHandler)), "upgrade it first")
 }
 
 func TestDeletedLockFileAdmitsNoSecondController(t *testing.T) {
