@@ -77,6 +77,11 @@ const (
 	maxJitterRatio  = 3
 	// The estimate of a slow member's delay varies by up to unannouncedShare of itself before initiators are told.
 	unannouncedShare = 0.13
+	// A relay with at least minHeadroomDecisions keeps minHeadroom of each limit for urgent requests, and
+	// urgentHeadroom for urgentLifetime after it has seen one. With fewer decisions that is less than one.
+	minHeadroomDecisions        = 10
+	minHeadroom, urgentHeadroom = 0.02, 0.15
+	urgentLifetime              = time.Minute
 	// busyShareCacheTime keeps the loop over the queue off the path of each frame.
 	busyShareCacheTime = 50 * time.Millisecond
 

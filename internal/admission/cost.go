@@ -49,6 +49,8 @@ type Cost struct {
 	DueAt time.Duration
 	// MayDelayOthers means that the decision fits even if it makes other invitations late.
 	MayDelayOthers bool
+	// Headroom is the share of each limit that the decision must leave for urgent ones.
+	Headroom float64
 	// IsLossy means that the decision is all but sure to lose a frame, so that no guarantee rests on its reservation.
 	IsLossy bool
 }

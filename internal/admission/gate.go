@@ -35,6 +35,8 @@ type Gate struct {
 	// busyShare is valid until busyShareUntil.
 	busyShare      float64
 	busyShareUntil time.Duration
+	// urgentUntil is urgentLifetime after the last urgent offer.
+	urgentUntil time.Duration
 }
 
 // NewGate returns a gate that needs a call of SetFleet. conditions must stay current, and phase is random from 0 to 1.
@@ -53,10 +55,7 @@ func (g *Gate) SetFleet(now time.Duration, self *fleet.Station, f *fleet.Fleet, 
 
 // CheckLoad returns CodeBusy for an overload that the initiator already knows of. busyShare is its relay's.
 func (g *Gate) CheckLoad(now time.Duration, busyShare float64, isUrgent bool) error {
-	if isUrgent {
-		busyShare = 0
-	}
-	if !g.lease.Allow(now, busyShare) {
+	if isUrgent && !g.lease.AllowUrgent(now) || !isUrgent && !g.lease.Allow(now, busyShare) {
 		return decision.NewRetryError(decision.CodeBusy, "the area's relays have no capacity for another decision now")
 	}
 	return nil
@@ -67,7 +66,11 @@ func (g *Gate) Debit(offer *wire.Offer) { g.lease.Debit(offer.GetOfferBytes(len(
 
 // Settle takes in that an offer has been answered, or will not be sent.
 func (g *Gate) Settle(now time.Duration, offer *wire.Offer, isRefused bool) {
-	g.lease.Settle(now, offer.GetOfferBytes(len(offer.Spec.Members)), isRefused)
+	offerBytes := offer.GetOfferBytes(len(offer.Spec.Members))
+	g.lease.Settle(now, offerBytes, isRefused)
+	if isRefused && offer.Pace.IsUrgent {
+		g.lease.RecordUrgentRefusal(now, offerBytes)
+	}
 }
 
 // GetAnswerTimeout returns how long an opening call waits for the route, after syncTime for its own write.
@@ -99,9 +102,9 @@ func (g *Gate) getQuietCrossingTime(station *fleet.Station) time.Duration {
 
 // AllowRoute reports whether the initiator's relay passes an offer on. The initiator has applied this relay's
 // busy share only. Offers that a fuller relay must refuse would still take the capacity that it has promised.
-// Under loss it has promised none, so an urgent request passes.
+// An urgent request passes, since each relay keeps room for it.
 func (g *Gate) AllowRoute(now time.Duration, offer *wire.Offer, relayIndex int, getBusyShare func(time.Duration, fleet.StationID) float64) bool {
-	if offer.Pace.IsUrgent && offer.Pace.IsLossy || offer.FindRelayIndex(offer.Spec.ID.Initiator()) != relayIndex {
+	if offer.Pace.IsUrgent || offer.FindRelayIndex(offer.Spec.ID.Initiator()) != relayIndex {
 		return true
 	}
 	var highest float64
@@ -140,7 +143,7 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 		createdAt = now + repeatRoundTrips*pace.RoundTrip
 	}
 	grant.Reservation = g.ledger.Reserve(now, spec.ID, Cost{
-		DueAt: createdAt + pace.OfferTime, MayDelayOthers: pace.IsUrgent && pace.IsLossy, IsLossy: pace.IsLossy,
+		DueAt: createdAt + pace.OfferTime, MayDelayOthers: pace.IsUrgent && pace.IsLossy, IsLossy: pace.IsLossy, Headroom: g.takeHeadroom(now, pace),
 		Links: ListLinkCosts(offer, relayIndex, Terms{
 			Fleet: g.fleet, Initiator: spec.ID.Initiator(), Loss: g.conditions.GetLoss(),
 			GetSlack: func(member *fleet.Station) float64 {
@@ -156,6 +159,21 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 		g.periods[pace.Period]++
 	}
 	return grant
+}
+
+// takeHeadroom returns the Cost.Headroom of an offer. Under loss an urgent request may delay the others, and needs none.
+func (g *Gate) takeHeadroom(now time.Duration, pace *wire.Pace) float64 {
+	switch {
+	case pace.IsUrgent:
+		g.urgentUntil = now + urgentLifetime
+		return 0
+	case pace.IsLossy:
+		return 0
+	case now < g.urgentUntil:
+		return urgentHeadroom
+	default:
+		return minHeadroom
+	}
 }
 
 // Relax is Ledger.Relax.

@@ -15,8 +15,8 @@ type Lease struct {
 	// limit is in bytes, and refundRate in bytes per second.
 	limit, refundRate float64
 	unconfirmedBytes  float64
-	// refundedAt is when the refused offers stop counting.
-	refundedAt time.Duration
+	// refundedAt is when the refused offers stop counting, and urgentRefundedAt the same for the urgent ones alone.
+	refundedAt, urgentRefundedAt time.Duration
 	shedder
 }
 
@@ -34,10 +34,23 @@ func (c Capacity) GetLeaseTime(memberCount int, offerBytes float64) float64 {
 // Allow reports whether a request may go on to the route, given the busy share that the relay reports.
 // It does not look at the request, so large groups are refused no more often than small ones.
 func (l *Lease) Allow(now time.Duration, busyShare float64) bool {
-	if l.unconfirmedBytes+max(l.refundedAt-now, 0).Seconds()*l.refundRate > l.limit {
-		return false
-	}
-	return l.allowRequest(busyShare)
+	return l.hasRoom(l.refundedAt-now) && l.allowRequest(busyShare)
+}
+
+// AllowUrgent is Allow for an urgent request, against which neither the busy share nor other requests' refusals count.
+func (l *Lease) AllowUrgent(now time.Duration) bool { return l.hasRoom(l.urgentRefundedAt - now) }
+
+func (l *Lease) hasRoom(refundTime time.Duration) bool {
+	return l.unconfirmedBytes+max(refundTime, 0).Seconds()*l.refundRate <= l.limit
+}
+
+func (l *Lease) getRefundTime(offerBytes int) time.Duration {
+	return time.Duration(float64(offerBytes+offerOverheadBytes) / l.refundRate * float64(time.Second))
+}
+
+// RecordUrgentRefusal follows Settle for an urgent offer that was refused.
+func (l *Lease) RecordUrgentRefusal(now time.Duration, offerBytes int) {
+	l.urgentRefundedAt = max(l.urgentRefundedAt, now) + l.getRefundTime(offerBytes)
 }
 
 // Debit counts an offer that is on its way.
@@ -45,10 +58,9 @@ func (l *Lease) Debit(offerBytes int) { l.unconfirmedBytes += float64(offerBytes
 
 // Settle takes in the route's answer to an offer.
 func (l *Lease) Settle(now time.Duration, offerBytes int, isRefused bool) {
-	offerBytes += offerOverheadBytes
-	l.unconfirmedBytes -= float64(offerBytes)
+	l.unconfirmedBytes -= float64(offerBytes + offerOverheadBytes)
 	if isRefused {
-		l.refundedAt = max(l.refundedAt, now) + time.Duration(float64(offerBytes)/l.refundRate*float64(time.Second))
+		l.refundedAt = max(l.refundedAt, now) + l.getRefundTime(offerBytes)
 	}
 }
 

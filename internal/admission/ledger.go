@@ -23,7 +23,8 @@ type Ledger struct {
 	// capacityShare is the part of capacity that the scheduler has found to exist.
 	capacityShare, frameRatio float64
 	// guaranteedCount counts the reservations without Cost.IsLossy.
-	guaranteedCount int
+	guaranteedCount  int
+	reservationCount int
 	// busyUntil is until when a decision that barely fitted, or did not, makes the relay report that it is queueing.
 	busyUntil time.Duration
 	// messages is the admitted work that has left the queue.
@@ -122,6 +123,7 @@ func (l *Ledger) updateShares(a *account) {
 
 // applyFrames debits the frames of r for a sign of 1, and credits them for -1.
 func (l *Ledger) applyFrames(r *Reservation, sign float64) {
+	l.reservationCount += int(sign)
 	if !r.cost.IsLossy {
 		l.guaranteedCount += int(sign)
 	}
@@ -148,6 +150,9 @@ func (l *Ledger) Relax(now time.Duration, r *Reservation, factor float64) {
 // Reserve debits the cost of decision id and returns the reservation, or nil if cost does not fit and
 // isForced is false.
 func (l *Ledger) Reserve(now time.Duration, id decision.ID, cost Cost, isForced bool) *Reservation {
+	if l.reservationCount < minHeadroomDecisions {
+		cost.Headroom = 0
+	}
 	r := l.newReservation(id, cost)
 	waitRatio := l.getWaitRatio(now, r)
 	if waitRatio > queueingWaitRatio {

@@ -13,6 +13,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
 var revisionSeedCount = flag.Uint64("revision-seeds", 12, "random sequences of fleet revisions")
@@ -85,4 +86,27 @@ func TestRelayThatReloadsDuringDecisionReachesAddedStations(t *testing.T) {
 	f.setFleet(f.GetFleet(), relays[0])
 	f.advanceToDeadline(id, decision.ExecuteWindow)
 	f.requireExecuted(id, members...)
+}
+
+// One member's fleet file lacks the station that the other's makes the relay.
+func TestAlarmReachesMemberWithAnotherFleetFile(t *testing.T) {
+	for _, towerCount := range []int{1, 2} {
+		for missedIndex := range 2 {
+			f, cells := startUniformFleet(t, 1, 5*towerCount, towerCount)
+			members := []int{cells[0][3], cells[towerCount-1][4]}
+			f.setFleet(editFleet(t, f.GetFleet(), func(stations []fleet.Station) []fleet.Station {
+				return slices.Delete(stations, cells[0][0], cells[0][0]+1)
+			}), members[0])
+			f.advance(3 * time.Second)
+			request := f.buildShortestRequest(members...)
+			request.RideThrough = time.Second
+			id := f.open(members[0], request)
+			require.NoError(t, f.waitForAnswer(id))
+			f.advanceToDeadline(id, -time.Second)
+			f.setControllerConnected(members[missedIndex], false)
+			f.applyFault(scenario.FaultSpec{Kind: scenario.FaultControllerOutage, For: time.Hour}, members[missedIndex])
+			f.advance(30 * time.Second)
+			require.Equal(t, "missed_by", toIndexes(f.getView(members[1-missedIndex], id).MissedBy), members[missedIndex:missedIndex+1])
+		}
+	}
 }

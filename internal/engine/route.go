@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math/bits"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -16,6 +17,8 @@ type routeState struct {
 	// unsentOffer waits for the initiator's first sync. Members rely on the initiator's disk to know
 	// every decision that exists, and so does its idempotency key.
 	unsentOffer *wire.Offer
+	// slowSyncTime, unless zero, is how long that sync took, which was too long for a prompt answer.
+	slowSyncTime time.Duration
 }
 
 func (m *membership) openRoute(now clock.Now) {
@@ -25,8 +28,18 @@ func (m *membership) openRoute(now clock.Now) {
 func (m *membership) handleSpecSaved(now clock.Now) {
 	if offer := m.route.unsentOffer; offer != nil {
 		m.route.unsentOffer = nil
-		m.engine.network.Originate(now, offer, m.start.AnswerBy)
+		if syncTime := now.Mono - m.createdAt; m.engine.network.Originate(now, offer, m.start, syncTime) {
+			m.route.slowSyncTime = syncTime
+		}
 	}
+}
+
+// newRouteRefusal returns the error of an opening call whose route has not accepted it.
+func (m *membership) newRouteRefusal() *decision.Error {
+	if syncTime := m.route.slowSyncTime; syncTime > 0 {
+		return decision.NewRetryError(decision.CodeUnavailable, "the station's disk took %v to save the decision, and the route did not accept it after that", syncTime.Round(time.Millisecond))
+	}
+	return decision.NewRetryError(decision.CodeBusy, "a relay of the group has no capacity for another decision now")
 }
 
 func (m *membership) closeRoute(now clock.Now) {
@@ -107,7 +120,7 @@ func (e *Engine) handleNotice(now clock.Now, notice *dissemination.Notice) {
 		}
 	case dissemination.NoticeAnswer:
 		if m := e.live[notice.Offer.Spec.ID]; m != nil && (notice.Value.Kind == wire.KindRefused || m.start != nil && !e.network.MeetsMinGo(m.start)) {
-			m.refuseReservation(now, decision.NewRetryError(decision.CodeBusy, "a relay of the group has no capacity for another decision now"))
+			m.refuseReservation(now, m.newRouteRefusal())
 		} else if m != nil {
 			m.unreachable = notice.Value.Failed & m.getMissingVotes()
 			m.confirmReservation(now)

@@ -30,10 +30,15 @@ func (n *Network) CheckLoad(now clock.Now, isUrgent bool) error {
 // Debit counts an offer against the lease, from its opening call until the route's answer.
 func (n *Network) Debit(offer *wire.Offer) { n.gate.Debit(offer) }
 
-// Originate distributes an offer that was passed to Debit. A dissemination.NoticeAnswer follows, at the
-// latest answerBy after its creation.
-func (n *Network) Originate(now clock.Now, offer *wire.Offer, answerBy time.Duration) {
-	n.node.Originate(now, offer, min(n.gate.GetAnswerTimeout(offer, n.survey.GetSyncTime(n.transport.FindLink(n.config.Self.ID))), answerBy))
+// Originate distributes an offer that was passed to Debit, once the initiator has saved it. A dissemination.NoticeAnswer
+// follows. It reports whether that sync was too slow for a prompt answer; the route then still gets all its time.
+func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Start, syncTime time.Duration) (isLate bool) {
+	timeout := max(n.gate.GetAnswerTimeout(offer, n.survey.GetSyncTime(n.transport.FindLink(n.config.Self.ID))), start.RouteTime)
+	if isLate = syncTime > timeout/2; isLate {
+		timeout += syncTime
+	}
+	n.node.Originate(now, offer, min(timeout, start.AnswerBy))
+	return isLate
 }
 
 // Withdraw credits an offer that was passed to Debit and will not be sent.

@@ -24,6 +24,17 @@ const (
 	controlDelay    = 20 * time.Millisecond
 	controlLifetime = 3 * time.Second
 	controlInterval = 100 * time.Millisecond
+	// A control message within maxAnswerDelay of one from its destination is taken for an answer, which gets none.
+	maxAnswerDelay = 100 * time.Millisecond
+	// A peer is tried directly after directAttemptDelay without an answer, which outlasts a restart. If its cell or the
+	// own one seems to be dark, that takes outageAttemptDelay.
+	directAttemptDelay, outageAttemptDelay = 10 * time.Second, time.Minute
+	// directPathLifetime is below the time after which a NAT forgets a path.
+	directPathLifetime = 20 * time.Second
+	// A station tries one silent peer directly in directAttemptInterval, in bursts of up to directAttemptBurst. Most
+	// such peers are down, and the handshakes would fill a dark tower on its return.
+	directAttemptInterval = 2 * time.Second
+	directAttemptBurst    = 4
 	// maxControlBacklog bounds the messages that wait on one link.
 	maxControlBacklog = 16 << 10
 )

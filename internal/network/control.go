@@ -146,7 +146,11 @@ func (n *Network) routeEnvelope(now clock.Now, envelope *wire.Envelope) {
 	if source == nil || destination == nil || destination.ID == n.config.Self.ID {
 		return
 	}
-	n.sendEnvelope(now, envelope, n.listHops(source, destination), source.ID == n.config.Self.ID && (source.IsCentre || destination.IsCentre))
+	hops, isOwn := n.listHops(source, destination), source.ID == n.config.Self.ID
+	n.sendEnvelope(now, envelope, hops, isOwn && (source.IsCentre || destination.IsCentre))
+	if isOwn && hops[0].ID != destination.ID && n.needsDirectCopy(now, destination.ID) {
+		n.sendEnvelope(now, envelope, []*fleet.Station{destination}, false)
+	}
 }
 
 // sendEnvelope uses the first of hops that is reachable, or else the last. With repeatsEndToEnd, the link
@@ -183,6 +187,7 @@ func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []by
 	}
 	switch {
 	case envelope.Destination == n.config.Self.ID:
+		n.recordControlArrival(now, envelope.Source, sender)
 		n.inbox.Controls = append(n.inbox.Controls, Control{Source: envelope.Source, Message: envelope.Body})
 	case n.cell == nil:
 	case n.allowForwarding(now, &envelope, len(message)) || envelope.IsUrgent:

@@ -64,6 +64,9 @@ type Network struct {
 	// dispatchTimer fires when the next decision in the gate's queue may invite its members.
 	dispatchTimer                              clock.Timer
 	ownControl, forwardedControl, spareControl scheduler.ControlBudget
+	controlPaths                               map[fleet.StationID]*controlPath
+	// directAttemptAt is the earliest time at which a silent peer is next tried directly.
+	directAttemptAt time.Duration
 
 	// now is the time of the current call, for the transport's questions.
 	now          clock.Now
@@ -74,6 +77,7 @@ type Network struct {
 // New starts to contact the station's relays.
 func New(now clock.Now, config Config) *Network {
 	n := &Network{config: config, now: now, scheduler: scheduler.New(scheduler.Capacity{Link: config.Self.Link.Rate})}
+	n.controlPaths = map[fleet.StationID]*controlPath{}
 	n.transport = transport.New(transport.Config{
 		Self: config.Self, Fleet: config.Fleet, Sessions: config.Sessions, Scheduler: n.scheduler,
 		Clocks: config.Clocks, Random: config.Random, Host: (*host)(n),

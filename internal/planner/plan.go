@@ -66,6 +66,7 @@ func (s *schedule) buildPlan() Plan {
 	startAt, cutoffs := setTimes(&plan)
 	// The initiator shows its YES only after the answer.
 	plan.Start.AnswerBy = spec.VoteBy
+	plan.Start.RouteTime = toDuration(s.predictRouteTime())
 	plan.Start.GiveUpAt = min(max(spec.VoteBy, spec.CommitAt)+toDuration(giveUpExchanges*max(s.boundAreaExchange(), s.getLevelTime())+s.getStallTime()), spec.SettleAt-time.Millisecond)
 
 	expected := s.getExpected(s.interval)

@@ -102,7 +102,8 @@ func (s *schedule) solveFree() {
 	if s.topology == wire.TopologyStar || s.topology == wire.TopologyFlood {
 		offerCount = max(offerCount, s.countCellMembers()) // The burst that isCheap allows.
 	}
-	s.offerTime = max(offerCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*levelTime), maxOfferTime), levelTime)
+	// A level of the area route is longer than the handshake that the offer may wait for.
+	s.offerTime = max(offerCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*levelTime), maxOfferTime), levelTime, s.area.pathTime)
 	queued := *s
 	s.solveLength()
 	if !s.isFeasible || !s.conditions.IsQueueing {

@@ -8,6 +8,8 @@ import (
 
 // Start tells the initiator how to start the levels. Its times count from the decision's creation.
 type Start struct {
+	// RouteTime is how long an idle route needs for its answer.
+	RouteTime time.Duration
 	// AnswerBy is when the wait for the route's answer ends at the latest.
 	AnswerBy time.Duration
 	// GiveUpAt is when a YES that was given at vote_by would have arrived.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -34,6 +35,15 @@ func (s *schedule) boundAreaExchange() float64 {
 // boundProposalTime bounds the time from the opening call to the last proposed event.
 func (s *schedule) boundProposalTime() float64 {
 	return s.boundAreaExchange() + s.slowestSync + offerStageCount*s.offerSendTime + max(s.offerTime, s.leastOfferTime) + s.leaseTime
+}
+
+// predictRouteTime returns the time in which an idle route answers. The last relay's offer waits behind those of all
+// the others, and perhaps for a handshake. The answer timeout covers a route on which that wait is shorter than an exchange.
+func (s *schedule) predictRouteTime() float64 {
+	if s.offerSendTime < s.area.pathTime {
+		return 0
+	}
+	return s.offerSendTime/admission.GetMessageShare(0) + 2*s.area.pathTime
 }
 
 // getOfferTime returns wire.Pace.OfferTime.

@@ -20,9 +20,10 @@ const (
 	// stops first. It spans enough probes that loss rarely ends a conflict.
 	conflictTimeout = 12 * probeInterval
 	// maxOvertakeTime is how long after its successor's handshake a datagram of an incarnation may still
-	// be in flight. A later one counts as a sign of life, which exposes a holder that can send but has
-	// lost its address to the clone. A longer delay costs a false alarm for conflictTimeout.
+	// be in flight. Later ones count as a sign of life once they span minLateSpan, which exposes a holder that can send
+	// but has lost its address to the clone. Such a holder repeats its frames, while a queue releases its datagrams together.
 	maxOvertakeTime = 2 * time.Second
+	minLateSpan     = 500 * time.Millisecond
 	// maxHolders and maxRetired bound a peer's remembered incarnations and their sessions.
 	maxHolders = 4
 	maxRetired = 4
@@ -47,6 +48,8 @@ type holder struct {
 	isRetired                   bool
 	retiredAt                   time.Duration
 	ownIncarnation, nextCounter uint64
+	// firstLateAt, if it is after retiredAt, is when its first datagram came later than maxOvertakeTime.
+	firstLateAt time.Duration
 }
 
 func (h *holder) overlapsWith(other *holder) bool {
@@ -165,6 +168,12 @@ func (m *Manager) receiveRetired(now time.Duration, from netip.AddrPort, p *peer
 	}
 	h.nextCounter = counter + 1
 	if now < h.retiredAt+maxOvertakeTime {
+		return ErrReplay
+	}
+	if h.firstLateAt <= h.retiredAt {
+		h.firstLateAt = now
+	}
+	if now < h.firstLateAt+minLateSpan && !m.IsCloned(now, p.id) {
 		return ErrReplay
 	}
 	_, err := m.recordHolder(now, p, from, h.incarnation, h.firstSequence, m.takeMoment(now))
