@@ -55,6 +55,23 @@ func TestPageDeletesARequestOnceItHasShownTheEnd(t *testing.T) {
 	require.Equal(t, "decisions after a later use of the text", f.countOpened(), 2)
 }
 
+func TestPageKeepsARequestThatIsAnsweredJustBeforeAReload(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	f.interceptRequests("POST /v1/decisions", replaceResponse(http.StatusBadGateway, ""))
+	f.reviewAction()
+	f.page.Click("#confirm")
+	f.page.WaitForText("#confirmation", "The decision may be open")
+	f.interceptor.Store(nil)
+	f.completeDecision(f.lastSpec.Load())
+	// No time passes between the answer and the reload.
+	browsertest.Evaluate[bool](f.page, `Boolean(performance.now = () => 0)`)
+	f.page.Click("#confirm")
+	f.page.WaitForText("#detail", "Switched")
+	f.reloadPage()
+	require.Equal(t, "saved requests", browsertest.Evaluate[int](f.page, "localStorage.length"), 1)
+	f.page.WaitForText("[data-request=opened]", "Switchedclose tie")
+}
+
 func TestPageRepeatsAnUnansweredRequestAfterAReload(t *testing.T) {
 	f := startPageFixture(t, browsertest.Desktop)
 	f.setField("#execution", "fixed")

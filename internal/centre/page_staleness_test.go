@@ -2,6 +2,9 @@ package centre_test
 
 import (
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -111,4 +114,17 @@ func TestPagePassesNothingToTheNextToken(t *testing.T) {
 	f.guard.SetTokens([]access.Token{token, access.NewDefaultToken(testToken)})
 	browsertest.Evaluate[string](f.page, fmt.Sprintf(`location.hash = "token=%s"`, testToken))
 	requireEmptyForm("default")
+}
+
+func TestPageTakesAStaleReportForNoContact(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	f.interceptRequests("/v1/stations", func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		response := httptest.NewRecorder()
+		next.ServeHTTP(response, request)
+		_, _ = io.WriteString(writer, strings.Replace(response.Body.String(), `"ready":true`, `"ready":false,"stale":true`, 1))
+	})
+	f.page.WaitForText("#summary", "1,999 of 2,000 stations in contact")
+	require.Equal(t, "colour", getDotClass(f.page, 1), "unknown")
+	f.page.TypeText("#find", formatStationName(1)+"\r")
+	f.page.WaitForText("#station", "Statewithout a current report")
 }

@@ -97,7 +97,7 @@ const describeAlreadyOpened = (requests) => requests.length > 0 && describe("div
   describe("p", { class: "error" }, "An earlier request has already opened this action:"),
   requests.map(({ key }) => state.followed.get(key)).map((decision) =>
     describe("p", null, describeBadges(decision), `${formatTime(decision.created_at)} · ${formatNames(decision.members ?? [])}`)),
-  describe("label", { class: "check" }, describe("input", { id: "open-again", type: "checkbox", required: true, value: joinKeys(requests) }), "Open a second decision, which switches it again"));
+  describe("label", { class: "check" }, describe("input", { id: "open-again", type: "checkbox", required: true, value: joinKeys(requests) }), "Open a second decision, which can switch it again"));
 
 function askOpening(form, terms) {
   // unanswered keeps its key for this dialog, even if another tab shows its decision and deletes it.

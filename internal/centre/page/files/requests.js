@@ -4,6 +4,13 @@ import { state } from "./state.js";
 
 const itemPrefix = "gonogo-request-";
 const maxSavedRequests = 100;
+// minDisplayMs covers an answer that arrives just as the operator reloads.
+const minDisplayMs = 2000;
+// selectionsByKey holds { id, selectedAtMs } for each request whose decision has been selected since the page was loaded.
+const selectionsByKey = new Map();
+// A reload waits for the centre, so the old page can still get its answer.
+let isUnloading = false;
+addEventListener("beforeunload", () => { isUnloading = true; });
 
 // listSavedRequests returns objects of { key, body, form, sentAt, sentBy }, oldest first.
 export const listSavedRequests = () => Object.entries(localStorage).filter(([name]) => name.startsWith(itemPrefix))
@@ -19,7 +26,7 @@ export function saveRequest(request) {
 export function deleteRequest(key) {
   localStorage.removeItem(itemPrefix + key);
   state.followed.delete(key);
-  state.shownIds.delete(key);
+  selectionsByKey.delete(key);
 }
 
 export const isInProgress = (decision) => (decision.confirmation ? decision.confirmation === "pending" : ["pending", "recovering"].includes(decision.outcome));
@@ -30,12 +37,14 @@ export const hasEnded = (decision) => !isInProgress(decision) && (!needsActionSt
 export const needsActionState = (decision) => ["no_go", "unknown"].includes(decision.outcome) && !decision.test;
 
 // isShown reports whether the decision of key has been the selected one since the page was loaded.
-export const isShown = (key) => state.followed.has(key) && state.shownIds.get(key) === state.followed.get(key).id;
+export const isShown = (key) => state.followed.has(key) && selectionsByKey.get(key)?.id === state.followed.get(key).id;
 
 // deleteEndedRequests keeps a request until the operator has seen its decision.
 export function deleteEndedRequests() {
+  const isVisible = !document.hidden && !isUnloading;
   for (const [key, decision] of state.followed) {
-    if (decision.id === state.selectedDecision?.id && !document.hidden) state.shownIds.set(key, decision.id);
-    if (!localStorage.getItem(itemPrefix + key) || (isShown(key) && hasEnded(decision) && !document.hidden)) deleteRequest(key);
+    if (isVisible && decision.id === state.selectedDecision?.id && !isShown(key)) selectionsByKey.set(key, { id: decision.id, selectedAtMs: performance.now() });
+    const isSeen = isVisible && isShown(key) && performance.now() - selectionsByKey.get(key).selectedAtMs >= minDisplayMs;
+    if (!localStorage.getItem(itemPrefix + key) || (isSeen && hasEnded(decision))) deleteRequest(key);
   }
 }

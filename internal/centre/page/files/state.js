@@ -8,9 +8,8 @@ export const state = {
   alarms: { counts: {}, alarms: [] },
   pending: { decisions: [] },
   history: { decisions: [] },
-  // followed holds the known decisions of the saved requests, and shownIds the IDs of those that were selected, by idempotency key.
+  // followed holds the known decisions of the saved requests, by idempotency key.
   followed: new Map(),
-  shownIds: new Map(),
   // actionStates says, by the ID of a selected or followed NO-GO, whether any attempt of its action may switch.
   actionStates: new Map(),
   selectedStation: null,
