@@ -10,4 +10,5 @@ the fleet file and `node.yaml`. `systemctl reload`, which relies on the check, t
 **Cost.** Two requests to the local API, for at most 5 s. A node that does not answer to the token now in the file is not compared, so then only its
 log and `last_reload_successful` show the refusal.
 
-**Test.** `TestNodeCheckRefusesWhatTheRunningNodeCannotReload`.
+**Tests.** `TestNodeCheckRefusesWhatTheRunningNodeCannotReload`. `TestKnownIssueNodeCheckPassesAFleetFileThatTheReloadRefuses` shows what remains:
+that case, and a new port that is in use.
