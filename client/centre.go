@@ -116,6 +116,7 @@ type StationState struct {
 	NotReadyReason string    `json:"not_ready_reason,omitempty"`
 	Draining       bool      `json:"draining,omitempty"`
 	Controller     bool      `json:"controller" doc:"Whether a controller is connected."`
+	Stale          bool      `json:"stale,omitempty" doc:"The centre has stored no report since its start or for 30 s, or cannot store any. ready and controller are then unknown, and false."`
 
 	Alarms []AlarmType `json:"alarms,omitempty" enum:"silent,not_ready,no_controller,fleet_mismatch"`
 }

@@ -105,7 +105,9 @@ func classifyDecision(d client.Decision, needsConfirmation bool) (code int, warn
 		return exitCodeNotSwitched, "a member may have switched outside the execution window" + advice
 	case d.Confirmation == client.ConfirmationCompleted:
 		return 0, ""
-	case !d.Outcome.IsSaved():
+	case d.Outcome == client.OutcomeUnknown && len(d.MemberStates) > 0 && d.Confirmation == "" && d.Group == client.GroupUncertain:
+		return exitCodeUncertain, "the centre has no proof that no member has GO; get the decision again before any further step"
+	case !d.Outcome.IsSaved() && d.Confirmation != client.ConfirmationUnconfirmed:
 		return exitCodeNoOutcome, ""
 	case d.Confirmation == client.ConfirmationFailed || len(d.MissedBy) > 0:
 		return exitCodeNotSwitched, "a member did not switch" + advice

@@ -123,6 +123,11 @@ func (c *Centre) Run(ctx context.Context) {
 	maintenance.Go(func() { c.repeatTask(ctx, stationAlarmInterval, "save the stations' alarms", c.saveStationAlarms) })
 	maintenance.Go(func() { c.repeatTask(ctx, diskCheckInterval, "use the disk", c.checkDisk) })
 	maintenance.Go(func() { c.indexMigratedHistory(ctx) })
+	maintenance.Go(func() {
+		for checks := rate.NewLimiter(rate.Every(pauseCheckInterval), 1); checks.Wait(ctx) == nil; {
+			c.contacts.checkForPause()
+		}
+	})
 	isFailing := false
 	for reports := c.takeReports(ctx); reports != nil; reports = c.takeReports(ctx) {
 		acknowledgements, events, err := SaveReports(c.db, c.config.ReadClock(), reports)
@@ -149,7 +154,7 @@ func (c *Centre) greetStations(ctx context.Context) {
 	defer cancel()
 	for rounds.Wait(ctx) == nil {
 		for _, station := range c.GetFleet().Stations() {
-			if !station.IsCentre && !c.contacts.isHeardSinceStart(station.ID) && messages.Wait(ctx) == nil {
+			if !station.IsCentre && !c.contacts.hasRecentContact(station.ID) && messages.Wait(ctx) == nil {
 				c.SendMessages([]feed.Envelope{{Peer: station.ID, Payload: feed.Encode(&feed.Greeting{})}})
 			}
 		}

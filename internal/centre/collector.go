@@ -107,8 +107,13 @@ func listEvents(now time.Time, changes []database.Change) (events []decision.Eve
 		}
 		addEvent(raised&feed.RaisedUnconfirmed != 0 && !change.Before.IsOverdue && after.Confirmation == decision.ConfirmationCompleted, decision.EventUnconfirmed)
 		isSettled := after.Confirmation != decision.ConfirmationNone && after.Confirmation != decision.ConfirmationPending
-		hasFailedAgain := before.Resolution != nil && opened.Has(database.AlarmFailed)
-		addEvent(isSettled && after.Confirmation != before.Confirmation || hasFailedAgain, decision.EventType(after.Confirmation))
+		addEvent(isSettled && after.Confirmation != before.Confirmation, decision.EventType(after.Confirmation))
+		if before.Confirmation == decision.ConfirmationFailed {
+			added := change.After.FindAlarmCauses()[database.AlarmFailed] &^ change.Before.FindAlarmCauses()[database.AlarmFailed]
+			for _, member := range after.Spec.ListMembers(added) {
+				events = append(events, decision.Event{Type: decision.EventFailed, View: after, Member: member})
+			}
+		}
 		addEvent(before.Resolution == nil && after.Resolution != nil, decision.EventResolved)
 	}
 	return events

@@ -6,44 +6,85 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-// contactLog times silence on the monotonic clock, and never counts the centre's own downtime.
+const (
+	pauseCheckInterval = 500 * time.Millisecond
+	// minPause between two readings of the running time means that the process did not run.
+	minPause = 3 * time.Second
+)
+
+// contactLog times silence on the monotonic clock, and never counts the centre's own downtime or pauses.
 type contactLog struct {
-	mutex     sync.Mutex
-	startedAt time.Time
-	// heardAt holds the zero time for a station that was already silent when the centre stopped.
-	heardAt map[fleet.StationID]time.Time
+	mutex sync.Mutex
+	// runningTime is the time from the start until readAt, less the pauses.
+	runningTime time.Duration
+	readAt      time.Time
+	contacts    map[fleet.StationID]contact
+}
+
+type contact struct {
+	// heardAt is zero for a station that was already silent when the centre stopped.
+	heardAt time.Time
+	// silentAt is a running time.
+	silentAt time.Duration
 }
 
 func (l *contactLog) restoreSilence(open map[database.StationAlarmKey]database.StationAlarm) {
-	l.startedAt, l.heardAt = time.Now(), map[fleet.StationID]time.Time{}
+	l.readAt, l.contacts = time.Now(), map[fleet.StationID]contact{}
 	for alarm := range open {
 		if alarm.Type == client.AlarmSilent {
-			l.heardAt[alarm.Station] = time.Time{}
+			l.contacts[alarm.Station] = contact{}
 		}
 	}
+}
+
+// readRunningTime requires mutex.
+func (l *contactLog) readRunningTime() time.Duration {
+	now := time.Now()
+	elapsed := now.Sub(l.readAt)
+	if l.readAt = now; elapsed < minPause {
+		l.runningTime += elapsed
+		return l.runningTime
+	}
+	// A station whose reports have timed out sends the next one only at its heartbeat.
+	for station, last := range l.contacts {
+		if last.silentAt > l.runningTime {
+			last.silentAt = min(last.silentAt+min(elapsed, feed.HeartbeatInterval), l.runningTime+silenceTimeout)
+			l.contacts[station] = last
+		}
+	}
+	return l.runningTime
+}
+
+// checkForPause has to run in each pauseCheckInterval.
+func (l *contactLog) checkForPause() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.readRunningTime()
 }
 
 func (l *contactLog) recordContact(station fleet.StationID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.heardAt[station] = time.Now()
+	l.contacts[station] = contact{silentAt: l.readRunningTime() + silenceTimeout, heardAt: time.Now()}
 }
 
-func (l *contactLog) isHeardSinceStart(station fleet.StationID) bool {
+// hasRecentContact is false from a start until the station's first report, and may be so after a pause.
+func (l *contactLog) hasRecentContact(station fleet.StationID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return !l.heardAt[station].IsZero()
+	return time.Since(l.contacts[station].heardAt) < silenceTimeout
 }
 
 func (l *contactLog) isSilent(station fleet.StationID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	heardAt, isKnown := l.heardAt[station]
-	if !isKnown {
-		heardAt = l.startedAt
+	runningTime := l.readRunningTime()
+	if last, isKnown := l.contacts[station]; isKnown {
+		return runningTime >= last.silentAt
 	}
-	return time.Since(heardAt) > silenceTimeout
+	return runningTime >= silenceTimeout
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/protocol"
@@ -60,7 +61,7 @@ func (c *Centre) Get(ctx context.Context, id decision.ID) (decision.View, error)
 	case last.isUnknown:
 		return decision.View{}, newNotFoundError(id)
 	default:
-		return decision.View{Spec: decision.Spec{ID: id}, Status: decision.StatusRecovering}, nil
+		return decision.View{Spec: decision.Spec{ID: id}, Status: database.InferUnreportedStatus(c.config.ReadClock(), id)}, nil
 	}
 }
 

@@ -60,14 +60,16 @@ func (w *overdueWatcher) checkTimers(ctx context.Context) error {
 	return err
 }
 
-// askMembers stores a member's current state. It repeats while the decision is live at that member,
-// since then the centre's clock is ahead.
+// askMembers stores a member's current state. If execution is still ahead at that member, the centre's clock is
+// ahead. It then repeats until the member has every result or its own alarm, or falls silent.
 func (w *overdueWatcher) askMembers(ctx context.Context, id decision.ID) {
-	for isLive := true; isLive; {
+	for isLive, isClockAhead := true, false; isLive; {
 		summary, _ := w.db.FindSummary(id) // Without it only the initiator is asked.
 		attemptCtx, cancel := context.WithTimeout(ctx, overdueCheckTime)
 		reply, _ := w.sendCall(attemptCtx, overdueCheckTime, feed.Call{Operation: feed.OperationGet, Decision: id}, w.listPeers(id, summary), isNeverFinal)
-		isLive = reply != nil && reply.IsLive && ctx.Err() == nil
+		isAwaitingResults := reply != nil && reply.Entry != nil && reply.Entry.Confirmation == decision.ConfirmationPending
+		isClockAhead = reply != nil && reply.IsLive || isAwaitingResults && (isClockAhead || reply.Entry.Own.Execution == decision.ExecutionNone)
+		isLive = isClockAhead && ctx.Err() == nil
 		if reply == nil || reply.Entry == nil || reply.Entry.Confirmation != decision.ConfirmationCompleted {
 			// The member's own alarm is due now, and names fewer stations.
 			<-attemptCtx.Done()

@@ -24,7 +24,7 @@ const (
 func (c *Centre) DescribeFleet() client.Fleet { return c.describeFleet(c.GetFleet()) }
 
 func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
-	self, stored := c.GetSelf(), c.db.ListStations()
+	self, stored, isFaulty := c.GetSelf(), c.db.ListStations(), c.db.GetFault() != nil
 	result := client.Fleet{
 		Centre: self.Name, CanOperate: self.CanOperate, FleetRevision: stations.GetRevision().String(),
 		Time: decision.TruncateTime(c.config.ReadClock()), Stations: []client.StationState{},
@@ -48,6 +48,9 @@ func (c *Centre) describeFleet(stations *fleet.Fleet) client.Fleet {
 			state.Alarms = []client.AlarmType{client.AlarmSilent}
 		} else if hasReported {
 			state.Alarms = listHealthAlarms(&state, result.FleetRevision)
+		}
+		if state.Stale = isFaulty || !c.contacts.hasRecentContact(station.ID); state.Stale {
+			state.Ready, state.Controller = false, false
 		}
 		result.Stations = append(result.Stations, state)
 	}

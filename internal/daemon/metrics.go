@@ -71,7 +71,8 @@ func newMetrics() *metrics {
 }
 
 func (m *metrics) countEvent(event *decision.Event) {
-	if counter := m.events[event.Type]; counter != nil {
+	isFurtherFailure := event.Type == decision.EventFailed && event.Member != 0
+	if counter := m.events[event.Type]; counter != nil && !isFurtherFailure {
 		counter.Inc()
 	}
 	if event.Type == decision.EventDecided {

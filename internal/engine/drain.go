@@ -11,11 +11,16 @@ import (
 // vetoDeliveryTime is how long a draining station stays up to repeat its NO votes over a lossy link.
 const vetoDeliveryTime = time.Second
 
+// reportDeliveryTimeout is how long an otherwise drained station stays up for the centres' acknowledgements.
+const reportDeliveryTimeout = 3 * time.Second
+
 type drainState struct {
 	isActive bool
 	// isLingering means that the station stays up for its peers, until timer fires.
 	isLingering bool
 	timer       clock.Timer
+	// reportsDueAt is zero until only reports to the centres are left.
+	reportsDueAt time.Duration
 }
 
 // Drain hands relaying over, and votes NO in every decision in which the station has claimed no level.
@@ -26,6 +31,9 @@ func (e *Engine) Drain(now clock.Now) {
 	}
 	e.now, d.isActive, e.writer.drainMark = now, true, decision.DrainSet
 	lingerTime := e.drainNetwork(now)
+	if station := e.centre.station; station != nil {
+		station.Drain(now)
+	}
 	// A YES would commit the station until the deadline, and silence would hold the group up as long.
 	for _, m := range e.listLive() {
 		if m.closeIfDue(now); !m.member.CanCancel() {
@@ -41,8 +49,18 @@ func (e *Engine) Drain(now clock.Now) {
 	}
 }
 
-// IsDrained reports whether the process can exit without affecting any decision.
+// IsDrained reports whether the process can exit without affecting any decision, or a centre's record of it.
 func (e *Engine) IsDrained() bool {
+	if !e.hasEndedDecisions() {
+		return false
+	}
+	if e.drain.reportsDueAt == 0 {
+		e.drain.reportsDueAt = e.now.Mono + reportDeliveryTimeout
+	}
+	return e.centre.station == nil || !e.centre.station.IsDelivering() || e.now.Mono >= e.drain.reportsDueAt
+}
+
+func (e *Engine) hasEndedDecisions() bool {
 	// A faulty disk must not keep an idle station from stopping. Its exit then counts as a crash.
 	isMarkDue := e.writer.drainMark != decision.DrainUnchanged && !e.writer.isFaulty(e.now)
 	if !e.drain.isActive || e.drain.isLingering || isMarkDue || len(e.executed) > 0 || e.isVerifyingExecution() {

@@ -40,7 +40,7 @@ type sender struct {
 	// acknowledged one that had the texts.
 	sentHealth, deliveredHealth Health
 
-	lastSentAt, heartbeatAt, scanAt time.Duration
+	lastSentAt, acknowledgedAt, heartbeatAt, scanAt time.Duration
 	// partialsPaidAt is when the whole burst of partial reports is available again.
 	partialsPaidAt time.Duration
 	arrivalBytes   clock.Rate
@@ -49,7 +49,7 @@ type sender struct {
 func newSender(now clock.Now, station *Station, centre fleet.StationID) *sender {
 	s := &sender{
 		outbox: outbox{items: map[decision.ID]*item{}}, station: station, centre: centre,
-		sequence: station.config.Random.Uint32(), arrivalBytes: clock.Rate{Window: arrivalWindow}, lastSentAt: now.Mono,
+		sequence: station.config.Random.Uint32(), arrivalBytes: clock.Rate{Window: arrivalWindow}, lastSentAt: now.Mono, acknowledgedAt: now.Mono,
 	}
 	s.timer.Fire = s.advance
 	station.timers.Set(&s.timer, now.Mono)
@@ -86,6 +86,7 @@ func (s *sender) receiveAcknowledgement(now clock.Now, acknowledgement *Acknowle
 			other.timeoutAt = other.lostAt
 		}
 	}
+	s.acknowledgedAt = now.Mono
 	s.endOutage()
 	if s.isThrottled {
 		s.demoteQueued()
@@ -150,7 +151,8 @@ func (s *sender) endOutage() {
 func (s *sender) hasUrgentNews() bool {
 	health := s.station.health
 	health.NotReadyReason = s.sentHealth.NotReadyReason
-	return s.queuedBytes[priorityUrgent] > 0 || health != s.sentHealth
+	isFlushing := s.station.isDraining && !s.isThrottled && s.countQueuedBytes(priorityBulk) > 0
+	return s.queuedBytes[priorityUrgent] > 0 || health != s.sentHealth || isFlushing
 }
 
 // getSendAt returns when the next report is due.
@@ -213,7 +215,9 @@ func (s *sender) sendReport(now clock.Now) {
 		s.markDequeued(next)
 		report.Entries = append(report.Entries, next.entry)
 	}
-	station.output = append(station.output, Envelope{Peer: s.centre, Payload: c.Output, IsUrgent: isUrgent, NeedsProbe: report.NeedsProbe})
+	// A link with no spare capacity drops the other reports, and the centre would take the station for silent.
+	isOverdue := now.Mono > s.acknowledgedAt+HeartbeatInterval
+	station.output = append(station.output, Envelope{Peer: s.centre, Payload: c.Output, IsUrgent: isUrgent || isOverdue, NeedsProbe: report.NeedsProbe})
 
 	lostAt := now.Mono + s.urgentTimeout
 	if !isUrgent {

@@ -65,6 +65,7 @@ type Station struct {
 	healthTimer clock.Timer
 	// isHealthStale means that health is from before the current fleet, or has never been read.
 	isHealthStale bool
+	isDraining    bool
 	// held has the calls that wait for a read of the disk.
 	unread, held []Envelope
 	output       []Envelope
@@ -223,7 +224,7 @@ func (s *Station) observeEntry(now clock.Now, entry *Entry, isFinished bool) {
 		s.offerEntry(now, entry, priorityPrompt)
 	case isInitiator && (isFinished || entry.Own.Status != previous.Own.Status), entry.Group == protocol.GroupUncertain, previous.Group == protocol.GroupUncertain:
 		s.offerEntry(now, entry.copyWithSpec(nil), priorityPrompt)
-	case isFinished:
+	case isFinished || s.isDraining && entry.Own.Status != decision.StatusPending:
 		s.offerEntry(now, entry.copyWithSpec(nil), priorityBulk)
 	case entry.Own.Status != decision.StatusPending:
 		holdUntil = now.Mono + min(max(entry.Spec.ExecuteAt().Sub(now.Wall)-entry.Lead, -holdTime), entry.Spec.Deadline) + holdTime

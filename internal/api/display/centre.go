@@ -19,6 +19,9 @@ func FormatStations(stations []client.StationState) string {
 		if !station.LastContact.IsZero() {
 			ready, controller = formatBool(station.Ready), formatBool(station.Controller)
 		}
+		if station.Stale {
+			ready, controller = "unknown", "unknown"
+		}
 		if station.Draining {
 			ready = "draining"
 		}

@@ -209,6 +209,28 @@ func TestCancellationAndVetoOutlastAnotherMembersReason(t *testing.T) {
 	}
 }
 
+func TestOperatorsNoteOutlastsACancellationWithNoCaller(t *testing.T) {
+	i := newIncident(t, openInMemory(t), 0)
+	for index, caller := range []string{"", "operator", ""} {
+		i.reportRecord(index, func(r *decision.Record) {
+			r.Outcome, r.Reason, r.HeldUpBy = protocol.OutcomeNoGo, decision.ReasonCancelled, protocol.OnlyMember(index)
+			r.CancelledBy, r.Note = caller, caller+"~"
+		})
+	}
+	require.Equal(t, "note", i.getSummary().Note, "operator~")
+}
+
+func TestUncertainGroupAlarmsThoughEveryMemberHasAnOutcome(t *testing.T) {
+	i := newIncident(t, openInMemory(t), 0)
+	for index, outcome := range []protocol.Outcome{protocol.OutcomeNoGo, protocol.OutcomeAbstained, protocol.OutcomeNoGo} {
+		i.reportRecord(index, func(r *decision.Record) {
+			r.Vote, r.Outcome, r.Group = protocol.VoteYes, outcome, protocol.GroupUncertain
+		})
+	}
+	i.markOverdue()
+	i.requireOpenAlarms("uncertain 010")
+}
+
 // memberHistory is the successive changes of one member's record.
 type memberHistory struct {
 	changes []func(*decision.Record)

@@ -118,6 +118,11 @@ func (s *Summary) mergeCause(entry *feed.Entry) {
 	case order < 0:
 		s.Reason, s.HeldUpBy, s.Note = entry.Own.Reason, entry.HeldUpBy, entry.Note
 	case order > 0:
+	case s.Reason == decision.ReasonCancelled && (s.CancelledBy == "") != (entry.CancelledBy == ""):
+		// A draining station cancels too, and has no caller.
+		if s.HeldUpBy |= entry.HeldUpBy; entry.CancelledBy != "" {
+			s.Note = entry.Note
+		}
 	case s.Reason != decision.ReasonVotesMissing && s.Reason != decision.ReasonBelowThreshold:
 		s.HeldUpBy, s.Note = s.HeldUpBy|entry.HeldUpBy, max(s.Note, entry.Note)
 	case s.HeldUpBy == 0 || entry.HeldUpBy != 0 && cmp.Or(entry.HeldUpBy.Count()-s.HeldUpBy.Count(), cmp.Compare(entry.HeldUpBy, s.HeldUpBy)) < 0:

@@ -43,7 +43,7 @@ func (s *Summary) selectMembers(matches func(*decision.MemberState) bool) (set p
 // GetStatus returns go if any member has GO, no_go if some member has another saved outcome, and otherwise pending.
 func (s *Summary) GetStatus() decision.Status {
 	switch {
-	case s.Group == protocol.GroupAllGo || s.selectMembers(hasGo) != 0:
+	case s.Group == protocol.GroupAllGo || s.Group == protocol.GroupSplit || s.selectMembers(hasGo) != 0:
 		return decision.StatusGo
 	case s.selectMembers(hasSavedOutcome) != 0:
 		return decision.StatusNoGo

@@ -21,6 +21,8 @@ func (s *Summary) inferGroup() protocol.Group {
 		return protocol.GroupAllGo
 	case saved&^s.selectMembers(hasUnprovenNoGo) == all:
 		return protocol.GroupAllNoGo
+	case saved != 0:
+		return cmp.Or(s.Group, protocol.GroupUncertain)
 	default:
 		return s.Group
 	}
@@ -57,7 +59,7 @@ func (s *Summary) BuildGroupView(now time.Time) decision.View {
 	view := decision.View{Spec: decision.Spec{ID: s.ID}, Status: s.GetStatus()}
 	if s.Spec == nil {
 		// One member's outcome is no statement about a group whose size is unknown.
-		view.Status = decision.StatusRecovering
+		view.Status = InferUnreportedStatus(now, s.ID)
 		return view
 	}
 	positions := s.findPositions()
@@ -72,13 +74,15 @@ func (s *Summary) BuildGroupView(now time.Time) decision.View {
 			// The members may have reached GO after they lost contact.
 			view.Confirmation, view.Unreported = decision.ConfirmationUnconfirmed, s.Spec.Members
 		}
-		if now.After(s.Spec.ExecuteAt()) {
-			view.Status = decision.StatusRecovering
-		}
+		view.Status = s.inferUnprovenStatus(now)
 		return view
 	}
 	reason, heldUpBy := s.explainOutcome()
 	view.Reason, view.Note, view.HeldUpBy = reason, s.Note, s.Spec.ListMembers(heldUpBy)
+	if view.Status == decision.StatusNoGo && view.Group != protocol.GroupAllNoGo {
+		// Another member may have GO, and a saved outcome must never change.
+		view.Status = s.inferUnprovenStatus(now)
+	}
 	if view.Status == decision.StatusGo && !s.Spec.Test {
 		s.describeExecution(now, positions, &view)
 	}
@@ -86,6 +90,30 @@ func (s *Summary) BuildGroupView(now time.Time) decision.View {
 		view.Reason, view.HeldUpBy = decision.ReasonThresholdReached, nil
 	}
 	return view
+}
+
+// reportTimeout after its deadline, a decision that has no timer is no longer in progress.
+const reportTimeout = time.Minute
+
+// InferUnreportedStatus returns the status of a decision whose spec the centre lacks.
+func InferUnreportedStatus(now time.Time, id decision.ID) decision.Status {
+	if now.Sub(id.CreatedAt()) > decision.MaxDeadline+reportTimeout {
+		return decision.StatusUnknown
+	}
+	return decision.StatusRecovering
+}
+
+// inferUnprovenStatus returns the status while no member has reported GO, and some may have it.
+func (s *Summary) inferUnprovenStatus(now time.Time) decision.Status {
+	hasOutcome := s.selectMembers(hasSavedOutcome) != 0
+	switch {
+	case s.IsOverdue || s.Resolution != nil || (s.Spec.Test || hasOutcome) && now.Sub(s.Spec.ExecuteAt()) > reportTimeout:
+		return decision.StatusUnknown
+	case hasOutcome || now.After(s.Spec.ExecuteAt()):
+		return decision.StatusRecovering
+	default:
+		return decision.StatusPending
+	}
 }
 
 // explainOutcome adds what only the members' reports together show: who restarted or was draining,

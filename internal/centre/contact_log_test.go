@@ -1,0 +1,31 @@
+package centre
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestPauseOfTheCentreIsNoSilenceOfAStation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log contactLog
+		log.restoreSilence(nil)
+		requireSilenceAfter := func(duration time.Duration, expected ...bool) {
+			t.Helper()
+			for range duration / time.Second {
+				log.isSilent(stationID)
+				time.Sleep(time.Second)
+			}
+			require.Equal(t, "silence", []bool{log.isSilent(stationID), log.isSilent(partnerID)}, expected)
+		}
+		log.recordContact(partnerID)
+		requireSilenceAfter(20*time.Second, false, false)
+		log.recordContact(stationID)
+		requireSilenceAfter(14*time.Second, false, true)
+		time.Sleep(42 * time.Second)
+		requireSilenceAfter(29*time.Second, false, true)
+		requireSilenceAfter(2*time.Second, true, true)
+	})
+}

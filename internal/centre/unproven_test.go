@@ -1,0 +1,100 @@
+package centre_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func (s *scriptedFleet) getListedOutcome(t *testing.T) client.Outcome {
+	page, err := s.client.List(t.Context(), client.ListRequest{})
+	require.NoError(t, err)
+	return page.Decisions[0].Outcome
+}
+
+func TestWaitForADecisionWithNoReportEndsAtItsAlarm(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	s.setDownStations(1, 2, 3)
+	record := &decision.Record{Spec: s.newIncident("").Spec}
+	s.saveRecord(record, 2, 3)
+	s.waitForAlarms(t, "1 unconfirmed [Station <1> Station <2> Station <3>]")
+	require.Equal(t, "outcome", s.getListedOutcome(t), client.OutcomeUnknown)
+	ended, err := s.client.WaitForConfirmation(t.Context(), record.Spec.ID.String())
+	require.NoError(t, err)
+	require.Equal(t, "confirmation", ended.Confirmation, client.ConfirmationUnconfirmed)
+}
+
+func TestSavedOutcomeAtACentreNeverChanges(t *testing.T) {
+	t.Parallel()
+	for _, outcome := range []protocol.Outcome{protocol.OutcomeGo, protocol.OutcomeNoGo} {
+		s := startScriptedFleet(t)
+		record := &decision.Record{Spec: s.newIncident("").Spec, Durable: protocol.Durable{Vote: protocol.VoteYes, Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupUncertain}
+		s.saveRecord(record, 3)
+		require.Equal(t, "IsSaved while a member may have GO", s.getListedOutcome(t).IsSaved(), false)
+		record.Outcome = outcome
+		s.saveRecord(record, 1, 2)
+		require.Equal(t, "outcome", s.getListedOutcome(t), client.Outcome(outcome))
+	}
+}
+
+func TestInspectionOfAnUnreportedDecisionHasItsSpec(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	record := s.newIncident(decision.ConfirmationCompleted)
+	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return &feed.Reply{Entry: feed.NewRecordEntry(record, 1)} })
+	inspection, err := s.centre.Inspect(t.Context(), record.Spec.ID)
+	require.NoError(t, err)
+	require.Equal(t, "rounds", inspection.View.Spec.Rounds, record.Spec.Rounds)
+}
+
+func TestStoredHealthIsNotShownAsCurrent(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	// This bypasses the running centre, as a report from before its start does.
+	s.saveReports(s.newReport(1))
+	state := s.centre.DescribeFleet().Stations[0]
+	require.Equal(t, "ready and controller", []bool{state.Ready, state.Controller}, []bool{false, false})
+	s.centre.Receive(feed.Envelope{Peer: 1, Payload: feed.Encode(s.newReport(1).Report)})
+	require.Equal(t, "ready after a report", s.centre.DescribeFleet().Stations[0].Ready, true)
+}
+
+func TestCentreWhoseClockIsAheadWaitsForTheMembersResults(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	completed := s.newIncident(decision.ConfirmationCompleted)
+	scheduled := *completed
+	scheduled.Confirmation, scheduled.Execution, scheduled.Result = decision.ConfirmationPending, decision.ExecutionNone, decision.ResultNone
+	var callCount atomic.Int64
+	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply {
+		if callCount.Add(1) == 1 {
+			return &feed.Reply{Entry: feed.NewRecordEntry(&scheduled, 1)}
+		}
+		return &feed.Reply{Entry: feed.NewRecordEntry(completed, 1)}
+	})
+	s.saveRecord(&scheduled, 2, 3)
+	require.WaitUntil(t, "the timer has ended", func() bool { return s.db.ListTimersBefore(time.Now()) == nil })
+	page, err := s.client.ListDecisionAlarms(t.Context(), completed.Spec.ID.String())
+	require.NoError(t, err)
+	require.Equal(t, "alarms", page.Alarms, []client.Alarm{})
+}
+
+func TestFurtherFailureHasItsOwnEvent(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	record := s.newIncident(decision.ConfirmationFailed)
+	record.Failed = 0b010
+	s.saveRecord(record, 2, 3)
+	record.Failed = 0b110
+	_, events, err := centre.SaveReports(s.db, time.Now(), []centre.ReceivedReport{s.newReport(1, feed.NewRecordEntry(record, 1))})
+	require.NoError(t, err)
+	require.Equal(t, "event count", len(events), 1)
+	require.Equal(t, "event ID", events[0].FormatID(), record.Spec.ID.String()+".failed.3")
+}
