@@ -103,6 +103,8 @@ func classifyDecision(d client.Decision, needsConfirmation bool) (code int, warn
 		return exitCodeNotSwitched, "a controller reported a conflicting result" + advice
 	case d.Confirmation == client.ConfirmationCompleted && len(d.MissedBy)+len(d.TimeUnverifiedBy) > 0:
 		return exitCodeNotSwitched, "a member may have switched outside the execution window" + advice
+	case d.Outcome == client.OutcomeGo && len(display.ListManualStations(&d, client.ResultFailed)) > 0 && !d.Test && d.Confirmation != client.ConfirmationUnconfirmed:
+		return exitCodeNotSwitched, "an operator has entered a member as not switched" + advice
 	case d.Confirmation == client.ConfirmationCompleted:
 		return 0, ""
 	case d.Outcome == client.OutcomeUnknown && len(d.MemberStates) > 0 && d.Confirmation == "" && d.Group == client.GroupUncertain:

@@ -61,8 +61,14 @@ func formatAlarmSubject(alarm *client.Alarm) (id, number, detail string) {
 		return "", "", alarm.Detail
 	}
 	detail = formatAction(*d)
+	if alarm.Type != client.AlarmUnconfirmed {
+		detail += formatUnknownPositions(d)
+	}
 	if d.Resolution != nil {
 		detail += fmt.Sprintf("; resolved by %s: %s", d.Resolution.ResolvedBy, d.Resolution.Note)
+		for _, other := range d.Resolution.Others {
+			detail += fmt.Sprintf("; and by %s: %s", other.ResolvedBy, other.Note)
+		}
 	}
 	return d.ID, strconv.Itoa(alarm.Number), detail
 }
@@ -104,11 +110,11 @@ func formatMemberStates(d *client.Decision) string {
 			state.Outcome = client.OutcomeGo
 		}
 		if d.Confirmation == client.ConfirmationCompleted {
-			state.Result = client.ResultSwitched
+			state.Result = cmp.Or(state.Result, client.ResultSwitched)
 		}
 		outcome := cmp.Or(formatOutcome(state.Outcome), "no report yet")
 		rows.addRow(state.Station, formatWithTime(string(state.Vote), state.VotedAt), outcome, string(state.Reason),
-			string(state.Execution), formatWithTime(string(state.Result), state.ResultAt))
+			string(state.Execution), annotatePosition(formatWithTime(string(state.Result), state.ResultAt), d, state.Station))
 	}
 	return "\n" + rows.format()
 }

@@ -32,7 +32,7 @@ func listFields(d client.Decision) table {
 	fields.addField("execution", string(d.Execution))
 	fields.addField("missed by", formatNames(d.MissedBy))
 	fields.addField("time unverified", formatNames(d.TimeUnverifiedBy))
-	fields.addField("confirmation", string(d.Confirmation))
+	fields.addField("confirmation", annotatePosition(string(d.Confirmation), &d, ""))
 	fields.addField("failed at", formatNames(d.FailedBy))
 	fields.addField("no result from", formatNames(d.Unreported))
 	fields.addField("conflicting result", formatNames(d.ConflictingResultBy))
@@ -100,7 +100,7 @@ func FormatList(decisions []client.Decision) string {
 	rows := table{{"ID", "CREATED", "OUTCOME", "REASON", "GROUP", "EXECUTION", "CONFIRMATION", "BOUND", "MEMBERS", "ACTION"}}
 	for _, d := range decisions {
 		rows.addRow(d.ID, formatTime(d.CreatedAt), formatOutcome(d.Outcome), string(d.Reason), string(d.Group),
-			string(d.Execution), string(d.Confirmation), formatBound(d.Rounds), strconv.Itoa(len(d.Members)), formatAction(d))
+			string(d.Execution), annotatePosition(string(d.Confirmation), &d, ""), formatBound(d.Rounds), strconv.Itoa(len(d.Members)), formatAction(d))
 	}
 	return rows.format()
 }
@@ -117,9 +117,9 @@ func FormatEvent(event client.Event, receivedAt time.Time) string {
 	case client.EventMissed, client.EventTimeUnverified:
 		detail = "by " + event.Member
 	case client.EventCompleted:
-		detail = fmt.Sprintf("all %d members switched", len(d.Members))
+		detail = annotatePosition(fmt.Sprintf("all %d members switched", len(d.Members)), &d, "")
 	case client.EventFailed:
-		detail = "at " + formatNames(d.FailedBy)
+		detail = "at " + formatNames(d.FailedBy) + formatUnknownPositions(&d)
 	case client.EventUnconfirmed:
 		detail = "no result from " + formatNames(d.Unreported)
 	case client.EventResolved:
@@ -178,7 +178,7 @@ func FormatInspection(inspection client.Inspection) string {
 	for _, member := range inspection.Members {
 		if member.Answered {
 			rows.addRow(member.Station, formatWithTime(string(member.Vote), member.VotedAt), strconv.Itoa(member.Level), formatOutcome(member.Outcome),
-				string(member.Group), string(member.Execution), formatWithTime(string(member.Result), member.ResultAt))
+				string(member.Group), string(member.Execution), annotatePosition(formatWithTime(string(member.Result), member.ResultAt), &inspection.Decision, member.Station))
 		} else {
 			rows.addRow(member.Station, "", "", "no answer", "", "", "")
 		}
