@@ -6,6 +6,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
 // FindSwitchingAttempt asks the members, because their reports can lag, and then searches those reports.
@@ -22,15 +23,33 @@ func (c *Centre) FindSwitchingAttempt(ctx context.Context, id decision.ID) (deci
 	stations := c.GetFleet()
 	pings := c.startPings(ctx, stations, listFleetMembers(stations, view.Spec.Members), feed.Call{EndedSpec: &view.Spec})
 	pings.collectAnswers(preferenceTimeout, func() bool { return pings.maySwitch })
-	hasAnswer := func() bool { return slices.ContainsFunc(pings.members, pings.isAvailable) }
-	if pings.collectAnswers(pingTimeout, hasAnswer); pings.maySwitch {
+	hasQuorum := func() bool { return hasEnoughAnswers(&view.Spec, pings.members, pings.isAvailable) }
+	if pings.collectAnswers(pingTimeout, hasQuorum); pings.maySwitch {
 		return pings.attempt, nil
 	}
 	reported, err := c.findReportedSwitchingAttempt(&view.Spec)
-	if reported.IsZero() && err == nil && !hasAnswer() && len(pings.members) > 0 {
-		err = decision.NewError(decision.CodeTimeout, "", "no member answered within %v, and a member may hold another attempt of the action", pingTimeout)
+	if !reported.IsZero() || err != nil {
+		return reported, err
 	}
-	return reported, err
+	if !pings.attempt.IsZero() {
+		// A member that this retry leaves out has named it.
+		if summary, err := c.db.FindSummary(pings.attempt); summary == nil || summary.Spec == nil {
+			return pings.attempt, err
+		}
+	}
+	if !hasQuorum() {
+		err = newNoQuorumError(id)
+	}
+	return decision.ID{}, err
+}
+
+// hasEnoughAnswers reports whether a quorum of spec, or each of its members that is still in the fleet, has answered.
+func hasEnoughAnswers(spec *decision.Spec, fleetMembers []fleet.StationID, hasAnswered func(fleet.StationID) bool) bool {
+	return spec.HasQuorum(hasAnswered) || len(slices.DeleteFunc(slices.Clone(fleetMembers), hasAnswered)) == 0
+}
+
+func newNoQuorumError(id decision.ID) error {
+	return decision.NewError(decision.CodeTimeout, "", "decision %s is NO-GO, but too few of its members answer to rule out a retry among the others", id)
 }
 
 func (c *Centre) findReportedSwitchingAttempt(spec *decision.Spec) (decision.ID, error) {

@@ -80,6 +80,9 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (confirmati
 	if r.collectAnswers(ctx); r.confirmation == nil {
 		return nil, other, r.explainFailure()
 	}
+	if !r.coversRetries() {
+		return nil, other, newNoQuorumError(call.Decision)
+	}
 	if refusal := r.findOtherAttemptRefusal(); refusal != nil {
 		return r.confirmation, refusal.Attempt, nil
 	}
@@ -129,7 +132,7 @@ func (r *cancelRound) isSettled(isExpired bool) bool {
 	hasSilentMember := slices.Contains(slices.Collect(maps.Values(r.answers)), errNoAnswer)
 	switch {
 	case r.confirmation != nil:
-		return isExpired || !hasSilentMember
+		return isExpired && r.coversRetries() || !hasSilentMember && (isExpired || r.coversRetries())
 	case r.spec == nil:
 		// The initiator saves a decision before it proposes it. After any other answer, another member may still cancel.
 		err := r.answers[r.call.Decision.Initiator()]
@@ -140,6 +143,14 @@ func (r *cancelRound) isSettled(isExpired bool) bool {
 		// A member that has restarted cannot cancel, but one that the proposal has not reached soon can.
 		return !hasSilentMember && (isExpired || r.countRefusals(decision.CodeNotFound) == 0)
 	}
+}
+
+// coversRetries requires a confirmation. It is false while a decision that had already ended may have a retry among silent members.
+func (r *cancelRound) coversRetries() bool {
+	return r.confirmation.Entry.Own.Reason == decision.ReasonCancelled || r.spec != nil && hasEnoughAnswers(r.spec, slices.Collect(maps.Keys(r.answers)), func(member fleet.StationID) bool {
+		err, isAsked := r.answers[member]
+		return isAsked && (err == nil || decision.GetErrorCode(err) == decision.CodeTooLate || decision.GetErrorCode(err) == decision.CodeNotFound)
+	})
 }
 
 func (r *cancelRound) countRefusals(code decision.ErrorCode) (count int) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
@@ -32,7 +33,12 @@ func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, me
 		return nil, false, err
 	}
 	reportedID, err := c.findReportedKeyOwner(listKeyTags(request, members))
-	id := cmp.Or(reportedID, openedID)
+	id, stations := cmp.Or(reportedID, openedID), c.GetFleet()
+	if err == nil && id.IsZero() {
+		id, err = c.findMatchingKeyOwner(engine.ListKeyTagsOfUnknownGroup(stations, request, c.GetSelf()), func(spec *decision.Spec) bool {
+			return checkSameRequest(stations, spec, request) == nil
+		})
+	}
 	if err != nil || id.IsZero() {
 		return nil, isUnanswered, err
 	}
@@ -51,9 +57,13 @@ func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, me
 	})
 }
 
-// findReportedKeyOwner returns, of the stored decisions with one of tags as an own tag, the first that may have GO,
-// else the first that is no duplicate, else the first, else zero.
 func (c *Centre) findReportedKeyOwner(tags []decision.Tag) (decision.ID, error) {
+	return c.findMatchingKeyOwner(tags, func(*decision.Spec) bool { return true })
+}
+
+// findMatchingKeyOwner returns, of the stored decisions with one of tags as an own tag that isMatch accepts,
+// the first that may have GO, else the first that is no duplicate, else the first, else zero.
+func (c *Centre) findMatchingKeyOwner(tags []decision.Tag, isMatch func(*decision.Spec) bool) (decision.ID, error) {
 	var switching, ended, duplicate decision.ID
 	for _, tag := range tags {
 		summaries, err := c.db.ListTagged(tag)
@@ -62,7 +72,7 @@ func (c *Centre) findReportedKeyOwner(tags []decision.Tag) (decision.ID, error) 
 		}
 		for _, summary := range summaries {
 			switch view := summary.BuildGroupView(c.config.ReadClock()); {
-			case view.Reason == decision.ReasonRefused || !slices.Contains(view.Spec.ListOwnTags(), tag):
+			case view.Reason == decision.ReasonRefused || !slices.Contains(view.Spec.ListOwnTags(), tag) || !isMatch(&view.Spec):
 			case view.Group != protocol.GroupAllNoGo:
 				switching = cmp.Or(switching, summary.ID)
 			case view.Reason != decision.ReasonDuplicate:
@@ -80,5 +90,9 @@ func checkSameRequest(stations *fleet.Fleet, first *decision.Spec, request *deci
 	if first.Rounds == 0 || first.IsOpenedBy(request) && first.MayHaveMembers(stations, request.Members) {
 		return nil
 	}
-	return decision.NewError(decision.CodeConflict, "idempotency_key", "the key has been used for a different request, which opened decision %s", first.ID)
+	return newKeyConflictError(first.ID)
+}
+
+func newKeyConflictError(first decision.ID) error {
+	return decision.NewError(decision.CodeConflict, "idempotency_key", "the key has been used for a different request, which opened decision %s", first)
 }

@@ -135,18 +135,24 @@ func (c *Centre) openDecision(ctx context.Context, request decision.Request) (vi
 	}
 	call.Request.OpenedBy, call.Request.IsLookup = operator, owner != nil
 	reply, err := c.sendOpenCall(ctx, stations, call, isFirstUse)
-	if err != nil && owner != nil && !isKeyConflict(err) {
-		return *owner, true, nil
-	}
-	if code := decision.GetErrorCode(err); code != "" && code != codeTimeout && isFirstUse {
+	// Only the request that opened the decision may bind its key, since another node cannot compare every field.
+	isOpenedElsewhere := isFirstUse && (owner != nil || err == nil && reply.IsRepeat)
+	if code := decision.GetErrorCode(err); isOpenedElsewhere || isFirstUse && code != "" && code != codeTimeout {
 		c.releaseKey(request.IdempotencyKey)
 	}
-	if err != nil {
+	switch {
+	case err == nil:
+	case owner == nil || isKeyConflict(err):
 		return view, false, err
+	case isFirstUse && owner.Spec.Rounds > 0 && !owner.Spec.MeetsTerms(&request):
+		return view, false, newKeyConflictError(owner.Spec.ID)
+	default:
+		return *owner, true, nil
 	}
-	opening.ID = reply.Entry.ID
-	if err := c.db.UpdateOpening(request.IdempotencyKey, func(*database.Opening) *database.Opening { return &opening }); err != nil {
-		return view, false, err
+	if opening.ID = reply.Entry.ID; !isOpenedElsewhere {
+		if err := c.db.UpdateOpening(request.IdempotencyKey, func(*database.Opening) *database.Opening { return &opening }); err != nil {
+			return view, false, err
+		}
 	}
 	view, err = c.describeReply(reply)
 	return view, reply.IsRepeat, err

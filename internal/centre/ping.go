@@ -52,7 +52,11 @@ func (c *Centre) startPingRound(ctx context.Context, stations *fleet.Fleet, call
 	round := c.startPings(ctx, stations, c.rankInitiators(call), ping)
 	if ping.KeyTags != nil {
 		// The preferred member may have been down when the key opened its decision.
-		round.collectAnswers(preferenceTimeout, func() bool { return round.maySwitch && round.holder == round.attempt.Initiator() })
+		round.collectAnswers(preferenceTimeout, func() bool {
+			// If only the other half holds it, their votes end the new decision as a duplicate.
+			isDenied := round.attempt.IsZero() && 2*len(round.answers) >= len(round.members)
+			return isDenied || round.maySwitch && round.holder == round.attempt.Initiator()
+		})
 	}
 	return round
 }

@@ -42,6 +42,7 @@ type actionRun struct {
 	*virtualFleet
 	choices            *rand.Rand
 	opensOnlyAtCentres bool
+	cancelPeriod       int
 	// requests has the first request, and then each explicit retry.
 	requests  []decision.Request
 	operators sync.WaitGroup
@@ -55,12 +56,19 @@ type actionRun struct {
 
 func TestRandomOperatorsAndFaults(t *testing.T) {
 	t.Parallel()
+	t.Run("ordinary", func(t *testing.T) { runActionSeeds(t, 5, 1.0/4) })
+	t.Run("frequent cancellations", func(t *testing.T) { runActionSeeds(t, 3, 1.0/8) })
+}
+
+// runActionSeeds has operators cancel one in cancelPeriod proposals.
+func runActionSeeds(t *testing.T, cancelPeriod int, minSwitchedShare float64) {
+	t.Parallel()
 	var switchedCount, seedCount int
 	assuranceCounts := map[assuranceKind]int{}
 	for seed := *firstActionSeed; seed < *firstActionSeed+*actionSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runVirtualFleet(t, 5, func(f *virtualFleet) {
-				r := &actionRun{virtualFleet: f, choices: rand.New(rand.NewPCG(seed, 26)), opensOnlyAtCentres: seed%2 == 0, diskLostAt: map[operatorAPI]time.Time{}}
+				r := &actionRun{virtualFleet: f, choices: rand.New(rand.NewPCG(seed, 26)), cancelPeriod: cancelPeriod, opensOnlyAtCentres: seed%2 == 0, diskLostAt: map[operatorAPI]time.Time{}}
 				r.runSteps()
 				r.checkExecutions()
 				switchedCount, seedCount = switchedCount+len(r.executed), seedCount+1
@@ -71,8 +79,8 @@ func TestRandomOperatorsAndFaults(t *testing.T) {
 		})
 	}
 	t.Logf("%d of %d actions switched; assurances: %v", switchedCount, seedCount, assuranceCounts)
-	if seedCount >= 100 && (switchedCount < seedCount/8 || len(assuranceCounts) < 4) {
-		t.Error("expected an eighth of the actions to switch, and assurances of all 4 kinds")
+	if seedCount >= 100 && (float64(switchedCount) < minSwitchedShare*float64(seedCount) || len(assuranceCounts) < 4) {
+		t.Errorf("expected a share of %v of the actions to switch, and assurances of all 4 kinds", minSwitchedShare)
 	}
 }
 
@@ -191,7 +199,7 @@ func (r *actionRun) startProposal(request decision.Request) {
 	if r.opensOnlyAtCentres {
 		node = drawItem(r, r.centres...)
 	}
-	canceller := drawItem(r, nil, nil, r.drawNode(request.Members))
+	canceller := drawItem(r, append(make([]operatorAPI, r.cancelPeriod-1), r.drawNode(request.Members))...)
 	r.operators.Go(func() {
 		for range maxAttempts {
 			id, isRetryable := r.runAttempt(r.t.Context(), node, canceller, request)

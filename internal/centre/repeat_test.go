@@ -1,6 +1,7 @@
 package centre_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -150,16 +151,7 @@ func TestRepeatReturnsItsDecisionAfterAMemberHasLeftTheFleet(t *testing.T) {
 		atCentre.IdempotencyKey = "order-8"
 		stationID, centreID := f.openDecision(f.stations[1], atStation), f.openDecision(f.centres[0], atCentre)
 		f.requireExecutionCount(2)
-		reduced, err := fleet.New(slices.Delete(slices.Clone(f.fleet.Stations()), 3, 4))
-		require.NoError(f.t, err)
-		f.mutex.Lock()
-		f.fleet = reduced
-		f.mutex.Unlock()
-		for _, station := range f.stations[:3] {
-			station.startCall(func(now clock.Now) error {
-				return station.engine.SetFleet(now, reduced, makeVirtualKey(station.row.ID))
-			})
-		}
+		f.replaceFleet(slices.Delete(slices.Clone(f.fleet.Stations()), 3, 4), f.stations[:3])
 		repeats := []decision.ID{f.openDecision(f.stations[1], atStation), f.openDecision(f.centres[0], atCentre), f.openDecision(f.centres[1], atCentre)}
 		require.Equal(f.t, "repeats", repeats, []decision.ID{stationID, centreID, centreID})
 	})
@@ -264,4 +256,53 @@ func TestKeysWithEqualIDSuffixesAreNoRepeat(t *testing.T) {
 			f.requireCode(err, decision.CodeConflict)
 		}
 	})
+}
+
+func TestRepeatAtAnotherNodeSurvivesTheRenameOrRemovalOfItsInitiator(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		runVirtualFleet(t, 4, func(f *virtualFleet) {
+			order, rows := buildOrder(f.stations...), slices.Clone(f.fleet.Stations())
+			first := f.openDecision(f.stations[3], order)
+			f.requireExecutionCount(1)
+			if rows[3].Name = "renamed"; isRemoved {
+				rows = slices.Delete(rows, 3, 4)
+			}
+			f.replaceFleet(rows, f.stations[:3])
+			require.Equal(f.t, "repeats", []decision.ID{f.openDecision(f.stations[1], order), f.openDecision(f.centres[0], order)}, []decision.ID{first, first})
+		})
+	}
+}
+
+func TestEveryNodeDistinguishesARepeatFromOtherTerms(t *testing.T) {
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		for index, terms := range []decision.Request{
+			{}, {Rounds: 20}, {MaxRisk: 0.03}, {Deadline: 10*time.Minute + 1}, {Rounds: 10, Deadline: time.Minute}, {MaxRisk: 0.02, Deadline: time.Minute},
+			{ExecuteAt: time.Now().Add(30*time.Minute + 1)}, {CancelTime: new(3*time.Second + 1), RideThrough: time.Second},
+		} {
+			for _, terms.Timing = range []decision.Timing{"", decision.TimingEarliest} {
+				terms.Members, terms.Action, terms.IdempotencyKey = buildOrder(f.stations...).Members, "close tie 14", fmt.Sprint(index, terms.Timing)
+				first, other := f.openDecision(f.stations[0], terms), terms
+				other.Deadline, other.ExecuteAt = 0, time.Now().Add(20*time.Minute)
+				f.runFor(10 * time.Second)
+				for _, node := range []operatorAPI{f.stations[1], f.centres[0]} {
+					_, err := f.tryOpen(node, other)
+					f.requireCode(err, decision.CodeConflict)
+					require.Equal(f.t, "repeat with the key "+terms.IdempotencyKey, f.openDecision(node, terms), first)
+				}
+			}
+		}
+	})
+}
+
+// replaceFleet gives the centres and stations a fleet of rows.
+func (f *virtualFleet) replaceFleet(rows []fleet.Station, stations []*virtualNode) {
+	f.t.Helper()
+	next, err := fleet.New(rows)
+	require.NoError(f.t, err)
+	f.mutex.Lock()
+	f.fleet = next
+	f.mutex.Unlock()
+	for _, station := range stations {
+		station.startCall(func(now clock.Now) error { return station.engine.SetFleet(now, next, makeVirtualKey(station.row.ID)) })
+	}
 }

@@ -26,10 +26,13 @@ func (s *Spec) buildRequestTag(keyTag Tag) Tag {
 
 func (t Tag) hasKey() bool { return t[len(t)-IDRandomBytes]&keyFlag != 0 }
 
+// HasSuffixOf reports whether the two IDs end in the same digest of a key, or the same random bytes.
+func (id ID) HasSuffixOf(other ID) bool { return id.buildTag(0) == other.buildTag(0) }
+
 // SharesKey reports whether s and other were opened with one idempotency key: at one station, at the
 // centres, or at any nodes with the same action text and group.
 func (s *Spec) SharesKey(other *Spec) bool {
-	if s.ID.buildTag(0) != other.ID.buildTag(0) {
+	if !s.ID.HasSuffixOf(other.ID) {
 		return false
 	}
 	otherTags := other.ListOwnTags()
@@ -78,4 +81,22 @@ func (r *Record) MarkCancelled(at time.Time, note, caller string) {
 // IsOpenedBy reports whether s has the fields, other than the members, that request fixes.
 func (s *Spec) IsOpenedBy(request *Request) bool {
 	return s.Action == request.Action && s.Test == request.Test && s.RetryOf == request.RetryOf
+}
+
+// MeetsTerms reports whether s can be the plan for the times and the risk that request gives.
+func (s *Spec) MeetsTerms(request *Request) bool {
+	deadline := request.Deadline.Truncate(time.Millisecond)
+	if !request.ExecuteAt.IsZero() {
+		deadline = TruncateTime(request.ExecuteAt).Sub(s.ID.CreatedAt())
+	}
+	return (deadline == 0 || deadline == s.Deadline) && (s.CutoffSpan == 0 || request.Timing == TimingEarliest) &&
+		(request.Rounds == 0 || request.Rounds == s.Rounds) && (request.MaxRisk == 0 || s.SplitBound() <= request.MaxRisk*(1+1e-9)) &&
+		(request.CancelTime == nil || *request.CancelTime < s.CommitAt+time.Millisecond)
+}
+
+// HasQuorum reports whether isCounted holds for more than half of the members, or for half of them and the initiator.
+// A retry is on the disks of such a quorum of its first attempt before it can switch.
+func (s *Spec) HasQuorum(isCounted func(fleet.StationID) bool) bool {
+	count := len(s.Members) - len(slices.DeleteFunc(slices.Clone(s.Members), isCounted))
+	return 2*count > len(s.Members) || 2*count == len(s.Members) && isCounted(s.ID.Initiator())
 }

@@ -60,7 +60,7 @@ func (e *Engine) cancelAction(now clock.Now, id decision.ID, request cancellatio
 	}
 	e.cancelAttempts(now, e.listLiveAttempts(&view.Spec), request)
 	if !isOnlyAttempt {
-		err = e.completeCancellation(now, &view.Spec, request)
+		err = e.completeCancellation(now, &view, request)
 	}
 	if err == nil {
 		e.awaitSave(id)
@@ -128,15 +128,20 @@ func (e *Engine) cancelAttempts(now clock.Now, attempts []*membership, request c
 	}
 }
 
-// completeCancellation saves the cancellation of spec, which is NO-GO, and tests the other attempts of its action.
-func (e *Engine) completeCancellation(now clock.Now, spec *decision.Spec, request cancellation) error {
+// completeCancellation saves the cancellation of view, which is NO-GO, and tests the other attempts of its action.
+func (e *Engine) completeCancellation(now clock.Now, view *decision.View, request cancellation) error {
+	spec := &view.Spec
 	// The first write stops an automatic retry during the wait. A write at each repetition would discard the awaited read.
 	if err := e.saveCancellation(now, spec, request, false); err != nil {
 		return err
 	}
 	other, err := e.cancelLinkedAttempts(now, spec, request)
-	if other.IsZero() && err == nil && !request.isFromCentre && !e.hasJustCancelled(now, spec.ID) {
-		other, err = e.reconciler.FindRetryWithoutSelf(e.correctClock(now), spec)
+	if other.IsZero() && err == nil {
+		other, err = e.reconciler.FindRetryWithoutSelf(e.correctClock(now), spec, request.isFromCentre || e.hasJustCancelled(now, spec.ID))
+		// The repetition of this member's own cancellation needs no more answers than the first call did.
+		if decision.GetErrorCode(err) == decision.CodeTimeout && view.Reason == decision.ReasonCancelled && view.Vote == protocol.VoteNo {
+			err = nil
+		}
 	}
 	if decision.GetErrorCode(err) != "" {
 		return decision.NewError(decision.CodeTimeout, "", "decision %s is NO-GO, but another attempt of its action may switch: %v", spec.ID, err)

@@ -24,6 +24,8 @@ type draft struct {
 	record decision.Record
 	// cancelled, unless nil, is the attempt whose cancellation covers the draft.
 	cancelled *decision.Record
+	// otherRetry, unless zero, is another retry of the action that leaves this station out.
+	otherRetry decision.ID
 }
 
 // prepareDraft takes the buildDraftRecord of a request whose key has no decision.
@@ -39,13 +41,13 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 		err = validateProposal(request)
 	}
 	if err != nil {
-		return d, e.preferConflict(now, requested.Spec, err)
+		return d, err
 	}
 	if reason := e.findNotReadyReason(now); reason != "" {
 		return d, decision.NewRetryError(decision.CodeUnavailable, "the station is not ready: %s", reason)
 	}
 	if err := d.terms.resolveExecuteAt(now, request.ExecuteAt); err != nil {
-		return d, e.preferConflict(now, requested.Spec, err)
+		return d, err
 	}
 	if err := e.inheritAction(now, &d.record.Spec); err != nil {
 		return d, err
@@ -58,10 +60,18 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 	} else if isCancellation {
 		d.cancelled = blocking
 	}
-	if err := e.checkRetry(now, &d.record.Spec); err != nil {
+	if d.record.Spec.RequestedRetry, err = e.reconciler.FindRequestedRetry(&d.record.Spec); err != nil {
 		return d, err
 	}
 	if d.record.Spec.FollowsRefusal, err = e.reconciler.HasRefusedKey(&d.record.Spec); err != nil {
+		return d, err
+	}
+	if isCheckedRetry(&d.record.Spec) {
+		if d.otherRetry, err = e.reconciler.FindRetryWithoutSelf(e.correctClock(now), &decision.Spec{RetryOf: request.RetryOf, InheritedTag: d.record.Spec.InheritedTag}, true); err != nil {
+			return d, err
+		}
+	}
+	if err := e.checkRetry(now, &d.record.Spec); err != nil {
 		return d, err
 	}
 	if len(e.live) >= maxLiveDecisions/2 {
@@ -70,16 +80,19 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 	return d, nil
 }
 
-// preferConflict returns invalid, which says that nothing has switched, unless spec is the retry of an action that may have.
-func (e *Engine) preferConflict(now clock.Now, spec decision.Spec, invalid error) error {
+// preferConflict returns refusal, which says that nothing has switched, unless spec is the retry of an action that may have.
+func (e *Engine) preferConflict(now clock.Now, spec decision.Spec, refusal error) error {
 	if spec.RetryOf.IsZero() {
-		return invalid
+		return refusal
 	}
-	err := e.inheritAction(now, &spec)
-	if err == nil {
-		err = e.checkOtherAttempts(&spec)
+	if err := e.inheritAction(now, &spec); err != nil {
+		return err
 	}
-	return cmp.Or(err, invalid)
+	other, err := e.FindSwitchingAttempt(now, spec.RetryOf)
+	if err == nil && !other.IsZero() {
+		return decision.NewError(decision.CodeConflict, "retry_of", "decision %s is an attempt of the same action, and may switch or have switched equipment", other)
+	}
+	return cmp.Or(err, refusal)
 }
 
 // buildDraftRecord returns what request fixes. Without a key, the ID still lacks its random bytes.
@@ -105,7 +118,7 @@ func (d *draft) applyPlan(planned decision.Spec) {
 	fixed := &d.record.Spec
 	planned.ID, planned.Action, planned.Test, planned.KeyScope = fixed.ID, fixed.Action, fixed.Test, fixed.KeyScope
 	planned.RetryOf, planned.InheritedTag, planned.PriorBound = fixed.RetryOf, fixed.InheritedTag, fixed.PriorBound
-	planned.FollowsRefusal = fixed.FollowsRefusal
+	planned.FollowsRefusal, planned.RequestedRetry = fixed.FollowsRefusal, fixed.RequestedRetry
 	d.record.Spec = planned
 }
 
@@ -124,15 +137,18 @@ func (e *Engine) findRepeat(now clock.Now, request *decision.Request, requested 
 	return first.Spec.ID, nil
 }
 
+func (e *Engine) mayHaveGroup(spec *decision.Spec, request *decision.Request) bool {
+	return spec.MayHaveMembers(e.fleet, request.Members) || spec.MayHaveMembers(e.fleet, append(slices.Clip(request.Members), e.self.Name))
+}
+
 func (e *Engine) isSameRequest(first *decision.Record, request *decision.Request) bool {
 	spec := &first.Spec
-	hasSameGroup := spec.MayHaveMembers(e.fleet, request.Members) || spec.MayHaveMembers(e.fleet, append(slices.Clip(request.Members), e.self.Name))
-	if !hasSameGroup || !spec.IsOpenedBy(request) {
+	if !e.mayHaveGroup(spec, request) || !spec.IsOpenedBy(request) {
 		return false
 	}
 	// Only the spec remains to compare if another node took the request, or the digest was lost with the disk.
 	if first.RequestDigest == 0 || spec.KeyScope != request.KeyScope && spec.KeyScope != decision.KeyScopeBoth {
-		return true
+		return spec.MeetsTerms(request) && (request.Vote != protocol.VoteNo || first.Group == protocol.GroupAllNoGo)
 	}
 	var members []*fleet.Station
 	for _, id := range spec.Members {
@@ -205,7 +221,7 @@ func (e *Engine) checkOtherAttempts(spec *decision.Spec) error {
 // confirmReservation, refuseReservation, or its end by a NO or a timeout.
 func (e *Engine) startOwnDecision(now clock.Now, d *draft, request *decision.Request) *membership {
 	m := e.addMembership(now, d.record, false)
-	m.isAwaitingReservation = true
+	m.isAwaitingReservation, m.retry.otherRetry = true, d.otherRetry
 	if d.cancelled != nil {
 		m.voteNoAsCancelled(now, d.cancelled)
 		return m
@@ -242,6 +258,10 @@ func (m *membership) refuseReservation(now clock.Now, refusal *decision.Error) {
 	if repeats := m.listLiveRepeats(); len(repeats) > 0 {
 		// A refusal would deny the decision of the key that has arrived since.
 		m.voteNoAsDuplicate(now, repeats[0].record.Spec.ID)
+		return
+	}
+	if other := m.retry.otherRetry; !other.IsZero() {
+		m.voteNoAsDuplicate(now, other)
 		return
 	}
 	e.refusals.addRefusal(now, &m.record.Spec)

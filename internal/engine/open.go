@@ -33,6 +33,11 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	if id, err := e.findRepeat(now, request, &requested, e.reconciler.FindRepeat); !id.IsZero() || err != nil {
 		return id, err
 	}
+	if members == nil {
+		if id, err := e.findRepeat(now, request, &requested, e.buildUnknownGroupSearch(request)); !id.IsZero() || err != nil {
+			return id, err
+		}
+	}
 	id, err := e.openNewDecision(now, request, requested)
 	code := decision.GetErrorCode(err)
 	// Time or a new configuration gives these refusals to a request that was once admitted.
@@ -41,10 +46,18 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 			return id, err
 		}
 	}
-	if code == decision.CodeInvalid || code == decision.CodeInfeasible || code == decision.CodeBusy {
-		e.logRefusal(now, requested.Spec)
+	if isAdmissionRefusal(err) {
+		if err = e.preferConflict(now, requested.Spec, err); isAdmissionRefusal(err) {
+			e.logRefusal(now, requested.Spec)
+		}
 	}
 	return id, err
+}
+
+// isAdmissionRefusal reports whether err tells the caller that the action switches nothing.
+func isAdmissionRefusal(err error) bool {
+	code := decision.GetErrorCode(err)
+	return code == decision.CodeInvalid || code == decision.CodeInfeasible || code == decision.CodeBusy
 }
 
 func (e *Engine) openNewDecision(now clock.Now, request *decision.Request, requested decision.Record) (decision.ID, error) {

@@ -117,10 +117,12 @@ func (h centreHost) FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch
 	return owner.Spec.ID, owner.Group != protocol.GroupAllNoGo, nil
 }
 
-func (h centreHost) FindLocalSwitchingAttempt(spec *decision.Spec) (decision.ID, error) {
+func (h centreHost) FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.ID, isHeld bool, err error) {
 	attempts, err := h.reconciler.ListSwitchingAttempts(spec)
-	if len(attempts) == 0 {
-		return decision.ID{}, err
+	if len(attempts) > 0 {
+		return attempts[0].Spec.ID, true, nil
+	} else if err == nil {
+		id, err = h.reconciler.FindRetryWithoutSelf(h.correctClock(h.now), spec, true)
 	}
-	return attempts[0].Spec.ID, nil
+	return id, false, err
 }

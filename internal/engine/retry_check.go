@@ -22,6 +22,8 @@ type retryState struct {
 	check *retry.Check
 	// stoppedBy, unless zero, is the attempt for which the member claims no further level.
 	stoppedBy decision.ID
+	// otherRetry is that of the draft, at the initiator. It may switch, so the opening call must not end in a refusal.
+	otherRetry decision.ID
 }
 
 func isCheckedRetry(spec *decision.Spec) bool { return !spec.RetryOf.IsZero() && !spec.Test }

@@ -10,6 +10,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/reconcile"
 )
 
 // A route forgets a decision seconds after its NO, and never carries the cancellation of one that has ended. So
@@ -146,6 +147,9 @@ func (e *Engine) answerNotice(now clock.Now, from fleet.StationID, notice vetoNo
 func (e *Engine) applyNotice(now clock.Now, from fleet.StationID, notice *vetoNotice) (isDone bool, err error) {
 	m := e.refreshLive(now, notice.id)
 	if m == nil {
+		if record, _ := e.reconciler.FindRecord(e.correctClock(now), notice.id); record != nil { // AmendNoGo returns the error.
+			e.cancelCoveredAttempts(now, from, &record.Spec, notice)
+		}
 		return e.reconciler.AmendNoGo(e.correctClock(now), from, notice.id, notice.amendRecord)
 	}
 	index, isMember := m.record.Spec.FindMember(from)
@@ -155,6 +159,7 @@ func (e *Engine) applyNotice(now clock.Now, from fleet.StationID, notice *vetoNo
 	if notice.isNo {
 		m.learnVeto(now, index, notice.veto)
 	}
+	e.cancelCoveredAttempts(now, from, &m.record.Spec, notice)
 	if !m.isAllNoGo() || e.live[notice.id] == nil {
 		return false, nil
 	}
@@ -162,6 +167,19 @@ func (e *Engine) applyNotice(now clock.Now, from fleet.StationID, notice *vetoNo
 		m.markRecordDirty()
 	}
 	return !m.isQueued && !m.isWriting, nil
+}
+
+// cancelCoveredAttempts ends the open attempts that a cancellation of spec covers, and that its member from cannot end itself.
+func (e *Engine) cancelCoveredAttempts(now clock.Now, from fleet.StationID, spec *decision.Spec, notice *vetoNotice) {
+	if _, isMember := spec.FindMember(from); !isMember || notice.cancelledAt.IsZero() {
+		return
+	}
+	for _, m := range e.listLiveAttempts(spec) {
+		_, hasCanceller := m.record.Spec.FindMember(from)
+		if !hasCanceller && m.member.CanCancel() && reconcile.CoversAttempt(e.correctClock(now), spec, notice.cancelledAt, &m.record.Spec) {
+			m.voteNoAsCancelled(now, &decision.Record{Spec: *spec, Reason: decision.ReasonCancelled, Note: notice.veto.Note})
+		}
+	}
 }
 
 // amendRecord adds the notice to a record that has closed as NO-GO for the whole group. The reason stays.

@@ -85,8 +85,7 @@ func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 	reply := &Reply{IsAvailable: true}
 	var err error
 	if call.EndedSpec != nil {
-		reply.Attempt, err = s.host.FindLocalSwitchingAttempt(call.EndedSpec)
-		reply.MaySwitch = !reply.Attempt.IsZero()
+		reply.Attempt, reply.MaySwitch, err = s.host.FindLocalSwitchingAttempt(call.EndedSpec)
 	} else if len(call.KeyTags) > 0 {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindKeyOwner(call.KeyTags)
 	}

@@ -25,7 +25,8 @@ type Host interface {
 	// Spec.ListOwnTags, or zero. maySwitch is false if that is NO-GO for the whole group.
 	FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error)
 	// FindLocalSwitchingAttempt returns an attempt of the action of spec, a NO-GO, that has switched or still may, or zero.
-	FindLocalSwitchingAttempt(spec *decision.Spec) (decision.ID, error)
+	// Unless isHeld, that attempt leaves the station out, and its outcome is unknown here.
+	FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.ID, isHeld bool, err error)
 	// LoadRecords returns the first limit stored records with IDs at or above from.
 	LoadRecords(from decision.ID, limit int) ([]decision.Record, error)
 	// GetHealth may leave Revision zero.

@@ -1,7 +1,9 @@
 package reconcile
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -35,25 +37,49 @@ func (r *Reconciler) FindBlockingAttempt(now clock.Now, spec *decision.Spec) (bl
 	return blocking, false, nil
 }
 
-// coversAttempt reports whether the cancellation of cancelled applies to spec. It applies to everything but a
-// retry that a caller has requested afterwards, and the automatic retries that attempts links to such a retry.
-func coversAttempt(now clock.Now, cancelled *decision.Record, spec *decision.Spec, attempts []*decision.Record) bool {
-	requested := spec
+// findRequestedRetry returns spec's own ID if it is a caller's retry, and else its Spec.RequestedRetry as far as spec or attempts shows it.
+func findRequestedRetry(spec *decision.Spec, attempts []*decision.Record) decision.ID {
 	// The bound ends a cycle, which wrong clocks could produce.
 	for range attempts {
-		index := slices.IndexFunc(attempts, func(attempt *decision.Record) bool { return attempt.Spec.ID == requested.RetryOf })
-		if index < 0 || !requested.IsAutomaticRetry() {
+		index := slices.IndexFunc(attempts, func(attempt *decision.Record) bool { return attempt.Spec.ID == spec.RetryOf })
+		if index < 0 || !spec.IsAutomaticRetry() || !spec.RequestedRetry.IsZero() {
 			break
 		}
-		if requested = &attempts[index].Spec; attempts[index] == cancelled {
-			return true
-		}
+		spec = &attempts[index].Spec
 	}
-	if requested.RetryOf.IsZero() || requested.IsAutomaticRetry() || requested.SharesKey(&cancelled.Spec) {
+	if spec.RetryOf.IsZero() || spec.IsAutomaticRetry() {
+		return spec.RequestedRetry
+	}
+	return spec.ID
+}
+
+// FindRequestedRetry returns the Spec.RequestedRetry of a draft.
+func (r *Reconciler) FindRequestedRetry(draft *decision.Spec) (decision.ID, error) {
+	if !draft.IsAutomaticRetry() || draft.Test {
+		return decision.ID{}, nil
+	}
+	attempts, err := r.listLinkedAttempts(draft)
+	return findRequestedRetry(draft, attempts), err
+}
+
+// coversAttempt reports whether the cancellation of cancelled applies to spec. It applies to everything but a
+// retry that a caller has requested afterwards, and the automatic retries of that.
+func coversAttempt(now clock.Now, cancelled *decision.Record, spec *decision.Spec, attempts []*decision.Record) bool {
+	switch requested := findRequestedRetry(spec, attempts); {
+	case requested.IsZero() || cancelled.Spec.SharesKey(spec):
 		return true
+	case requested != spec.ID:
+		return requested.CreatedAt().Before(cancelled.CancelledAt) || requested.HasSuffixOf(cancelled.Spec.ID) ||
+			cancelled.Spec.IsAutomaticRetry() && decision.CompareIDs(requested, cancelled.Spec.ID) < 0 || spec.RetryOf == cancelled.Spec.ID
+	default:
+		// A CancelledAt in the future is from a wrong clock, and must not block a caller's retries until then.
+		return requested.CreatedAt().Before(cancelled.CancelledAt) && !cancelled.CancelledAt.After(now.Wall)
 	}
-	// A CancelledAt in the future is from a wrong clock, and must not block a caller's retries until then.
-	return requested.ID.CreatedAt().Before(cancelled.CancelledAt) && (requested != spec || !cancelled.CancelledAt.After(now.Wall))
+}
+
+// CoversAttempt reports whether a cancellation of the decision cancelled, at the given time, applies to the live attempt spec.
+func CoversAttempt(now clock.Now, cancelled *decision.Spec, at time.Time, spec *decision.Spec) bool {
+	return coversAttempt(now, &decision.Record{Spec: *cancelled, CancelledAt: at}, spec, nil)
 }
 
 // ListSwitchingAttempts returns the attempts of spec's action that have switched or still may, as far as this
@@ -78,34 +104,53 @@ func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (d
 	return answer.id, err
 }
 
-// askForSwitchingAttempt also covers the retries that this station knows only from Record.Retries.
+// askForSwitchingAttempt needs answers from a quorum of the action's first attempt, and from each retry that leaves this station out.
 func (r *Reconciler) askForSwitchingAttempt(now clock.Now, spec *decision.Spec) (keyMessage, error) {
-	records, err := r.ListActionRecords(spec.ListTags(), nil)
+	records, err := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID})
 	if err != nil {
 		return keyMessage{}, err
 	}
-	var retries []decision.Attempt
-	// A retry is opened only with the proof that the previous attempt switched nothing.
-	isSettled := map[decision.ID]bool{}
-	for _, record := range records {
-		isSettled[record.Spec.ID], isSettled[record.Spec.RetryOf], retries = true, true, append(retries, record.Retries...)
+	question := inquiry{kind: inquiryAction, spec: spec, first: spec, attempts: listKnownAttempts(records)}
+	if len(records) > 0 {
+		question.first = &records[0].Spec
 	}
-	return r.askMembers(now, spec, inquiryAction, slices.DeleteFunc(retries, func(retry decision.Attempt) bool {
-		return isSettled[retry.ID] || !slices.ContainsFunc(retry.Members, r.host.HasStation)
-	})...)
+	return r.askMembers(now, question)
 }
 
-// FindRetryWithoutSelf returns an attempt of spec's action that leaves this station out, and that has switched or
-// still may according to a member of spec that answers, or zero.
-func (r *Reconciler) FindRetryWithoutSelf(now clock.Now, spec *decision.Spec) (decision.ID, error) {
+// listKnownAttempts includes the retries that records have only in Record.Retries.
+func listKnownAttempts(records []*decision.Record) (attempts []decision.Attempt) {
+	for _, record := range records {
+		if attempts = append(attempts, record.Retries...); !isRefused(record) && !record.Spec.Test {
+			attempts = append(attempts, decision.NewAttempt(&record.Spec))
+		}
+	}
+	return attempts
+}
+
+// selectLastAttemptsWithout returns those of attempts that leave station out and have no retry in attempts, newest first.
+func selectLastAttemptsWithout(station fleet.StationID, attempts []decision.Attempt) []decision.Attempt {
+	selected := slices.DeleteFunc(slices.Clone(attempts), func(attempt decision.Attempt) bool {
+		return slices.Contains(attempt.Members, station) || slices.ContainsFunc(attempts, func(other decision.Attempt) bool { return other.RetryOf == attempt.ID })
+	})
+	slices.SortFunc(selected, func(a, b decision.Attempt) int { return decision.CompareIDs(b.ID, a.ID) })
+	return selected
+}
+
+// FindRetryWithoutSelf returns an attempt of spec's action that leaves this station out, or zero. That attempt may switch
+// or be retried automatically, which this station's vote cannot prevent. Unless isLocal it also asks the members.
+func (r *Reconciler) FindRetryWithoutSelf(now clock.Now, spec *decision.Spec, isLocal bool) (decision.ID, error) {
 	if spec.Test {
 		return decision.ID{}, nil
 	}
-	answer, err := r.askForSwitchingAttempt(now, spec)
-	if !answer.excludesReceiver {
+	records, err := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID})
+	answer := keyMessage{lastAttempts: selectLastAttemptsWithout(r.config.Self, listKnownAttempts(records))}
+	if err == nil && !isLocal && len(answer.lastAttempts) == 0 {
+		answer, err = r.askForSwitchingAttempt(now, spec)
+	}
+	if len(answer.lastAttempts) == 0 || errors.Is(err, decision.ErrPending) {
 		return decision.ID{}, err
 	}
-	return answer.id, nil
+	return answer.lastAttempts[0].ID, nil
 }
 
 // SaveCancellation applies mark to a decision that has ended and is not live. The caller answers once IsSaved(id).
@@ -132,7 +177,7 @@ func (r *Reconciler) FetchSpec(now clock.Now, id decision.ID) (*decision.Spec, e
 	neighbors := r.getNeighbors()
 	stations := append([]fleet.StationID{id.Initiator()}, neighbors[:min(len(neighbors), targetCount)]...)
 	slices.Sort(stations)
-	answer, err := r.askMembers(now, &decision.Spec{ID: id, Members: slices.Compact(stations)}, inquiryID)
+	answer, err := r.askMembers(now, inquiry{kind: inquiryID, spec: &decision.Spec{ID: id, Members: slices.Compact(stations)}})
 	return answer.spec, err
 }
 
@@ -146,6 +191,15 @@ func (r *Reconciler) AddVetoedRecord(now clock.Now, record decision.Record) erro
 	}
 	r.queueWrite(e)
 	return nil
+}
+
+// FindRecord returns the latest state of a decision that is not live, or nil. Unlike Get it starts no work.
+func (r *Reconciler) FindRecord(now clock.Now, id decision.ID) (*decision.Record, error) {
+	e, err := r.findEntry(now, id)
+	if e == nil {
+		return nil, err
+	}
+	return new(e.latest), nil
 }
 
 // AmendNoGo applies what the member from says of a decision that is not live, once the whole group has NO-GO.

@@ -50,6 +50,12 @@ func (r *Reconciler) FindKeyOwner(tags []decision.Tag) (*decision.Record, error)
 	return selectAttempt(owners), err
 }
 
+// FindMatchingKeyOwner is FindKeyOwner among the decisions that isMatch accepts.
+func (r *Reconciler) FindMatchingKeyOwner(tags []decision.Tag, isMatch func(*decision.Spec) bool) (*decision.Record, error) {
+	owners, err := listKeyOwners(tags, r.listAttempts)
+	return selectAttempt(slices.DeleteFunc(owners, func(owner *decision.Record) bool { return !isMatch(&owner.Spec) })), err
+}
+
 // HasRefusedKey reports whether this station has opened a decision with the key of draft that ended as refused.
 func (r *Reconciler) HasRefusedKey(draft *decision.Spec) (bool, error) {
 	if !draft.ID.HasKey() {
@@ -122,7 +128,7 @@ func (r *Reconciler) askForRepeat(now clock.Now, draft *decision.Spec) (*decisio
 	if !question.IsValid() || len(question.Action) > decision.MaxActionBytes {
 		return nil, nil
 	}
-	answer, err := r.askMembers(now, &question, inquiryKey)
+	answer, err := r.askMembers(now, inquiry{kind: inquiryKey, spec: &question})
 	if answer.spec == nil {
 		return nil, err
 	}

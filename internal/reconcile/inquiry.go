@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -8,6 +9,13 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+)
+
+const (
+	// extraActionTime gives a quorum two more rounds on lossy links.
+	extraActionTime = 2 * minRetryDelay
+	// maxAnswerAttempts keeps an answer within MaxMessageBytes.
+	maxAnswerAttempts = 2
 )
 
 // inquiryKind says which decision an inquiry looks for.
@@ -28,10 +36,13 @@ type inquiry struct {
 	tag  decision.Tag
 	spec *decision.Spec
 	kind inquiryKind
-	// retries holds those of askMembers for which no member has answered.
-	retries []decision.Attempt
+	// For inquiryAction, first is the earliest attempt that this station holds, and attempts has all that it has heard of.
+	first    *decision.Spec
+	attempts []decision.Attempt
 	// unasked is in random order, and asked holds the members that have not answered.
 	unasked, asked []fleet.StationID
+	// isIntact has each station that has answered, with false if it has lost its disk since the decision.
+	isIntact map[fleet.StationID]bool
 	// denialCount counts only the denials with keyMessage.isComplete.
 	denialCount int
 	// found is the first answer that names a decision.
@@ -50,60 +61,83 @@ func (r *Reconciler) isDiskRecent(now clock.Now) bool {
 	return now.Wall.Sub(r.lostBefore) <= r.config.Retention
 }
 
-// askMembers returns the answer that names a decision, or else the zero keyMessage. GO needs every member's
-// YES, so one complete disk, this station's or another's, proves that the group has no other GO. Without
-// that proof the error is decision.CodeTimeout. Each of retries leaves this station out, and needs an answer from its own group.
-func (r *Reconciler) askMembers(now clock.Now, spec *decision.Spec, kind inquiryKind, retries ...decision.Attempt) (keyMessage, error) {
-	digest := sha256.Sum256(spec.AppendBody(slices.Clone(spec.ID[:])))
-	tag := decision.Tag(digest[:])
-	q := r.inquiries[tag]
+// askMembers returns the answer that names a decision, or else one that names none. Silence is no proof: see checkDenial.
+func (r *Reconciler) askMembers(now clock.Now, question inquiry) (keyMessage, error) {
+	digest := sha256.Sum256(question.spec.AppendBody(slices.Clone(question.spec.ID[:])))
+	question.tag, question.spec = decision.Tag(digest[:]), new(*question.spec)
+	q := r.inquiries[question.tag]
 	switch {
 	case q == nil && len(r.inquiries) >= maxInquiries:
 		return keyMessage{}, decision.NewRetryError(decision.CodeUnavailable, "the limit of %d actions being looked up at their members at once is reached", maxInquiries)
 	case q == nil:
-		r.startInquiry(now, &inquiry{tag: tag, spec: new(*spec), kind: kind, retries: retries})
+		r.startInquiry(now, &question)
 		return keyMessage{}, decision.ErrPending
 	case !q.isDone:
 		return keyMessage{}, decision.ErrPending
 	}
-	isUnproven := q.found.id.IsZero() && q.denialCount == 0 && len(q.asked)+len(q.unasked) > 0 && r.mayLackAttempts(now)
-	if kind != inquiryKey || isUnproven {
+	answer, err := q.found, r.checkDenial(now, q)
+	if q.kind != inquiryKey || err != nil {
 		// Only the calls that are waiting now may share a result that the next inquiry can change.
 		r.timers.Expedite(&q.timer, now.Mono+batchingDelay)
 	}
-	if kind == inquiryID && q.found.id.IsZero() && slices.Contains(q.asked, spec.ID.Initiator()) {
-		return keyMessage{}, decision.NewRetryError(decision.CodeUnavailable, "the proposal of decision %s has not arrived, and its initiator did not answer within %v", spec.ID, inquiryTimeout)
+	answer.lastAttempts = selectLastAttemptsWithout(r.config.Self, q.attempts)
+	return answer, err
+}
+
+// checkDenial returns an error if q has found no decision, and a silent station may hold one.
+func (r *Reconciler) checkDenial(now clock.Now, q *inquiry) error {
+	isSilent := func(station fleet.StationID) bool {
+		_, hasAnswered := q.isIntact[station]
+		return !hasAnswered
 	}
-	if isUnproven && kind != inquiryID {
-		return keyMessage{}, decision.NewError(decision.CodeTimeout, "",
-			"the station has lost its disk, and the members that may hold an earlier decision of this action did not answer within %v; that decision may have switched", inquiryTimeout)
+	switch {
+	case !q.found.id.IsZero() || len(q.asked)+len(q.unasked) == 0:
+		return nil
+	case q.kind == inquiryID && slices.Contains(q.asked, q.spec.ID.Initiator()):
+		return decision.NewRetryError(decision.CodeUnavailable, "the proposal of decision %s has not arrived, and its initiator does not answer", q.spec.ID)
+	case q.kind != inquiryID && q.denialCount == 0 && r.mayLackAttempts(now):
+		// GO needs every member's YES, so one complete disk proves that the group has no other GO.
+		return decision.NewError(decision.CodeTimeout, "", "the station has lost its disk, and the members that may hold an earlier decision of this action do not answer")
+	case q.kind == inquiryAction && !q.first.HasQuorum(func(station fleet.StationID) bool { return q.isIntact[station] }):
+		return decision.NewError(decision.CodeTimeout, "", "too few members of decision %s answer to rule out a retry among the others", q.first.ID)
 	}
-	if q.found.id.IsZero() && len(q.retries) > 0 {
-		return keyMessage{}, decision.NewError(decision.CodeTimeout, "", "no member of the retry %s answered within %v; it may have switched", q.retries[0].ID, inquiryTimeout)
+	for _, retry := range selectLastAttemptsWithout(r.config.Self, q.attempts) {
+		if len(slices.DeleteFunc(slices.Clone(retry.Members), isSilent)) == 0 {
+			return decision.NewError(decision.CodeTimeout, "", "no member of the retry %s answers; it may have switched", retry.ID)
+		}
 	}
-	return q.found, nil
+	return nil
 }
 
 func (r *Reconciler) startInquiry(now clock.Now, q *inquiry) {
-	stations := slices.Clone(q.spec.Members)
-	for _, retry := range q.retries {
-		stations = append(stations, retry.Members...)
+	q.isIntact = map[fleet.StationID]bool{r.config.Self: !r.predatesLoss(q.spec.ID)}
+	r.addInquiryTargets(q, q.spec.Members)
+	for _, attempt := range q.attempts {
+		r.addInquiryTargets(q, attempt.Members)
 	}
-	slices.Sort(stations)
-	q.unasked = slices.DeleteFunc(slices.Compact(stations), func(station fleet.StationID) bool {
-		return station == r.config.Self || !r.host.HasStation(station)
-	})
 	r.config.Random.Shuffle(len(q.unasked), func(i, j int) { q.unasked[i], q.unasked[j] = q.unasked[j], q.unasked[i] })
 	q.timer.Fire = func(now clock.Now) { r.advanceInquiry(now, q) }
 	q.doneAt, r.inquiries[q.tag] = now.Mono+inquiryTimeout, q
 	r.timers.Set(&q.timer, now.Mono)
 }
 
+func (r *Reconciler) addInquiryTargets(q *inquiry, stations []fleet.StationID) {
+	for _, station := range stations {
+		if _, hasAnswered := q.isIntact[station]; !hasAnswered && r.host.HasStation(station) && !slices.Contains(q.asked, station) && !slices.Contains(q.unasked, station) {
+			q.unasked = append(q.unasked, station)
+		}
+	}
+}
+
 func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
+	doneAt := q.doneAt
+	if q.kind == inquiryAction && r.checkDenial(now, q) != nil {
+		doneAt += extraActionTime
+	}
 	switch {
 	case q.isDone:
 		delete(r.inquiries, q.tag)
-	case now.Mono >= q.doneAt:
+	case now.Mono >= doneAt:
 		r.finishInquiry(now, q)
 	default:
 		count := min(targetCount, len(q.unasked))
@@ -119,7 +153,7 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 			}
 			r.host.Send(station, encodeKeyMessage(messageKeyRequest, request))
 		}
-		r.timers.Set(&q.timer, min(now.Mono+minRetryDelay, q.doneAt))
+		r.timers.Set(&q.timer, min(now.Mono+minRetryDelay, doneAt))
 	}
 }
 
@@ -138,7 +172,7 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 			spec = &record.Spec
 		}
 	}
-	answer := keyMessage{tag: request.tag}
+	answer := keyMessage{tag: request.tag, isLost: r.predatesLoss(request.id)}
 	if spec != nil && getMember(spec, from) != 0 {
 		answer.isComplete = !r.mayLackAttempts(now)
 		switch {
@@ -158,12 +192,13 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 
 func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec, receiver fleet.StationID) error {
 	attempts, err := r.ListSwitchingAttempts(spec)
-	for _, attempt := range attempts {
-		if !answer.excludesReceiver {
-			answer.id, answer.excludesReceiver = attempt.Spec.ID, getMember(&attempt.Spec, receiver) == 0
-		}
+	if len(attempts) > 0 {
+		answer.id = attempts[0].Spec.ID
 	}
-	return err
+	records, listErr := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID})
+	last := selectLastAttemptsWithout(receiver, listKnownAttempts(records))
+	answer.lastAttempts = last[:min(len(last), maxAnswerAttempts)]
+	return cmp.Or(err, listErr)
 }
 
 // addKeyOwner discloses only a saved spec, and only to one of its members.
@@ -184,7 +219,10 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		return
 	}
 	q.asked = slices.DeleteFunc(q.asked, func(station fleet.StationID) bool { return station == from })
-	q.retries = slices.DeleteFunc(q.retries, func(retry decision.Attempt) bool { return slices.Contains(retry.Members, from) })
+	q.isIntact[from], q.attempts = !answer.isLost, append(q.attempts, answer.lastAttempts...)
+	for _, attempt := range answer.lastAttempts {
+		r.addInquiryTargets(q, attempt.Members)
+	}
 	if !answer.id.IsZero() {
 		q.found = answer
 	} else if answer.isComplete {

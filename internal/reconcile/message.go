@@ -44,8 +44,10 @@ type keyMessage struct {
 	isForAction bool
 	// isComplete, in an answer, means that the member has searched a disk with no known loss.
 	isComplete bool
-	// excludesReceiver, in an answer, means that the receiver is no member of the decision id.
-	excludesReceiver bool
+	// isLost, in an answer, means that the member has lost its disk since the subject was created.
+	isLost bool
+	// lastAttempts, in an answer about an action, is selectLastAttemptsWithout the receiver.
+	lastAttempts []decision.Attempt
 }
 
 // The byte after the tag of a keyMessage holds these flags.
@@ -54,7 +56,7 @@ const (
 	flagKeyComplete
 	flagKeyID
 	flagKeySpec
-	flagKeyExcludesReceiver
+	flagKeyLost
 )
 
 // itemKind says what the sender holds of a decision.
@@ -237,12 +239,17 @@ func encodeListPage(list listing) []byte {
 func encodeKeyMessage(kind messageKind, key keyMessage) []byte {
 	out := append([]byte{byte(kind)}, key.tag[:]...)
 	out = append(out, encodeFlag(key.isForAction, flagKeyForAction)|encodeFlag(key.isComplete, flagKeyComplete)|
-		encodeFlag(!key.id.IsZero(), flagKeyID)|encodeFlag(key.spec != nil, flagKeySpec)|encodeFlag(key.excludesReceiver, flagKeyExcludesReceiver))
+		encodeFlag(!key.id.IsZero(), flagKeyID)|encodeFlag(key.spec != nil, flagKeySpec)|encodeFlag(key.isLost, flagKeyLost))
 	if !key.id.IsZero() {
 		out = append(out, key.id[:]...)
 	}
 	if key.spec != nil {
 		out = key.spec.AppendBody(out)
+	}
+	for _, attempt := range key.lastAttempts {
+		var encoder codec.Coder
+		attempt.Code(&encoder)
+		out = codec.AppendBytes(out, encoder.Output)
 	}
 	return out
 }
@@ -281,12 +288,20 @@ func decodeMessage(encoded []byte) (message, error) {
 func readKeyMessage(reader *codec.Reader) keyMessage {
 	key := keyMessage{tag: decision.Tag(reader.ReadFixed(len(decision.Tag{})))}
 	flags := reader.ReadUint8()
-	key.isForAction, key.isComplete, key.excludesReceiver = flags&flagKeyForAction != 0, flags&flagKeyComplete != 0, flags&flagKeyExcludesReceiver != 0
+	key.isForAction, key.isComplete, key.isLost = flags&flagKeyForAction != 0, flags&flagKeyComplete != 0, flags&flagKeyLost != 0
 	if flags&flagKeyID != 0 {
 		key.id = readID(reader)
 	}
 	if flags&flagKeySpec != 0 {
 		key.spec = new(decision.ReadSpec(reader, key.id))
+	}
+	for reader.Len() > 0 {
+		var attempt decision.Attempt
+		decoder := codec.NewDecoder(reader.ReadBytes(MaxMessageBytes))
+		if attempt.Code(decoder); decoder.Finish() != nil {
+			reader.Fail(codec.ErrOutOfRange)
+		}
+		key.lastAttempts = append(key.lastAttempts, attempt)
 	}
 	return key
 }

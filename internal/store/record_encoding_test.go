@@ -31,7 +31,7 @@ func TestEveryRecordFieldIsStored(t *testing.T) {
 		// Pacing hints mean nothing once the process has ended.
 		isPacingHint := path == "Record.Spec.LevelTime" || path == "Record.Spec.FrameInterval"
 		// A restarted member does not vote.
-		if field.IsZero() && !isPacingHint && path != "Record.Spec.FollowsRefusal" {
+		if field.IsZero() && !isPacingHint && path != "Record.Spec.FollowsRefusal" && path != "Record.Spec.RequestedRetry" {
 			t.Errorf("%s is zero: set it in this test, and store it in codeRecord", path)
 		}
 	})

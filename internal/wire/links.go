@@ -26,6 +26,10 @@ func writeLinks(w *bitWriter, spec *decision.Spec) {
 	}
 	writeID(w, spec.RetryOf, nil)
 	w.writeSized(uint64(math.Round(spec.PriorBound * decision.BoundSteps)))
+	hasRequestedRetry := !spec.RequestedRetry.IsZero()
+	if w.writeBool(hasRequestedRetry); hasRequestedRetry {
+		writeID(w, spec.RequestedRetry, nil)
+	}
 	w.writeBool(hasTag)
 	if hasTag {
 		w.writeBytes(spec.InheritedTag[:])
@@ -45,6 +49,9 @@ func readLinks(r *bitReader, spec *decision.Spec) {
 	}
 	spec.RetryOf, spec.PriorBound = readID(r, nil), float64(r.readSized())/decision.BoundSteps
 	r.require(!spec.RetryOf.IsZero() && spec.PriorBound <= 1)
+	if r.readBool() {
+		spec.RequestedRetry = readID(r, nil)
+	}
 	if r.readBool() {
 		r.readBytes(spec.InheritedTag[:])
 	}
