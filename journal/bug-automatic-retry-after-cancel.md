@@ -8,8 +8,12 @@ Found by an independent model's test of f96d07f. The initiator missed the cancel
 afterwards. It recognizes an automatic retry by the key that the command has always used, so the commands of f96d07f are covered too. A drain
 after a yes had the reason `cancelled`, which would now have ended the action; it is `draining`.
 
-**Cost.** One more field in a record. A station that cancels an ended attempt asks the members for a retry without it, for at most 1 s. A member that
-has cancelled, and lacks a link of a later series of automatic retries, stops that series too.
+**Failed attempts.** An independent model broke the first fix twice. A member that the retries had left out confirmed a cancellation that its vote could not
+enforce; it now asks a quorum, answers `too_late` or `timeout`, and its notice ends the attempts that are open. And a member that had missed a caller's later retry
+stopped the automatic retries of that one; their invitations now name it. `left_out_member_test.go` has these cases.
+
+**Cost.** One more field in a record, and an ID in the invitation of some automatic retries. Cancelling an ended attempt takes up to 2 s at a station, and needs a quorum.
+A cut-off member may still cancel an open attempt alone, so it cannot vouch for a retry that the others run without it.
 
 **Tests.** `TestCancellationThatTheInitiatorMissedStopsAnAutomaticRetry`, `TestCancellationOfAnEndedAttemptStopsOnlyAutomaticRetries`,
 `TestCancellationIsTooLateOnceARetryHasStartedItsLevels`, `TestRandomOperatorsAndFaults`, `TestDrainCancelsAndExitsLongBeforeDeadline`.

@@ -10,7 +10,7 @@ ping to every member, so the caller gets the first decision, or a conflict for a
 **Failed attempt.** The first rule also blocked the repeat of a refused request, at a member that had vetoed before it heard of the refusal. The
 invitation now says that the initiator refused the earlier decision.
 
-**Cost.** A centre waits for every ping, for at most 0.9 s, before it opens. The effect on lossy links is unmeasured.
+**Cost.** A centre waits for half of the pings, for at most 0.9 s, before it opens. Waiting for all delayed each refusal by 0.9 s with one member down. The effect on lossy links is unmeasured.
 
 **Tests.** `TestKeyOfAnEndedOrderOpensNothingAtAMemberThatWasDown`, `TestCentreWithoutReportsFindsTheKeyAtAnyMember`, `TestOtherCentreRefusesAUsedKeyForADisjointGroup`.
 `TestRandomOperatorsAndFaults` runs real engines and two real centres on a virtual clock. On f96d07f, 7 of its 75 seeds that open only at centres fail,

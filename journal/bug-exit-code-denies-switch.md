@@ -11,8 +11,11 @@ Found by an independent model's test of f96d07f.
 | SIGQUIT | Go's runtime exits with 2 | The process ends by SIGABRT | `TestFatalSignalGivesNoExitCode` |
 | The limit of waiting requests | Every `busy` gave 6 | It gives 8 except in `propose` and `plan` | `TestBusyAnswerAboutAnExistingDecisionIsUnavailable` |
 
-**Cost.** Exit codes 3 and 4 take one round trip to the members more, or about 1 s if one is silent.
+**Failed attempt.** The first fix trusted a station's own disk when members were silent. An independent model showed a wrong 3 at a member that a retry had left
+out, and wrong 2 and 7 for a further retry there. Those answers now need a quorum, and an unknown `--retry-of` exits with 9:
+`TestCutOffMemberDeniesNoRetryThatItNeverHeardOf`, `TestRefusedRetryAtALeftOutMemberIsAConflictAfterASwitch`, `TestRetryOfADecisionThatTheStationLacksIsNotFound`.
 
-**Still open.** A station that hears from no member of the attempt that switched trusts its own disk, although a retry may have left it out unnoticed, or
-its disk may have been replaced unnoticed. It cannot tell either from an ordinary NO-GO with dead members, and answering 13 to all of those was rejected.
-`TestKnownIssueIsolatedStationDeniesARetryThatItNeverHeardOf` and `TestKnownIssueUnnoticedDiskLossDeniesASwitchWhileEveryMemberIsSilent` show both.
+**Cost.** Exit codes 3 and 4, and the refusal of a retry, take one round trip to the members more, or about 1 s if one is silent. Without a quorum a NO-GO exits with 13.
+
+**Still open.** A station whose disk was replaced unnoticed can refuse a rerun. It cannot tell that disk from its first, and making every refusal of a new
+station wait for the members, or be indeterminate without them, was rejected. `TestKnownIssueRerunIsRefusedAfterAnUnnoticedDiskLoss` shows it.

@@ -8,6 +8,9 @@ Found by an independent model's test of f96d07f. No fault was needed. A later te
 and the migration indexes it for stored records. The initiator's digest of the request now includes the key, so a colliding key is a conflict.
 On real processes, two switched orders and a cancelled one of f96d07f were returned, and not reopened, at three stations and two centres after the upgrade.
 
+An independent model then showed that another node took a different `execute_at` for a repeat, and missed the decision after a rename. It now compares the
+terms that the spec has, and searches the possible initiators' tags: `TestEveryNodeDistinguishesARepeatFromOtherTerms`, `TestRepeatAtAnotherNodeSurvivesTheRenameOrRemovalOfItsInitiator`.
+
 **Cost.** One more index entry and read for each decision, and a scan of the archive at the upgrade. These are unmeasured.
 
 **Tests.** `TestSameKeyActionAndGroupAreOneActionAtEveryNode`, `TestKeysWithEqualIDSuffixesAreNoRepeat`. Two older tests sent one key, text and group from

@@ -42,6 +42,8 @@ type stationSession struct {
 	useJSON        bool
 	// isAdmissionRequest means that the command opens or plans a decision. For any other, busy says nothing about switching.
 	isAdmissionRequest bool
+	// hasValidRetryOf means that --retry-of has the form of a decision ID.
+	hasValidRetryOf bool
 }
 
 // newClientCommand completes command with the connection flags, --json and the exit codes.

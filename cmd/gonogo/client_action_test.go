@@ -61,3 +61,11 @@ func TestFatalSignalGivesNoExitCode(t *testing.T) {
 		require.ErrorContains(t, process.Wait(), "signal: aborted")
 	}
 }
+
+func TestRetryOfADecisionThatTheStationLacksIsNotFound(t *testing.T) {
+	startScriptedStation(t).Update(func(script *apitest.Script) {
+		script.Err = decision.NewError(decision.CodeInvalid, "retry_of", "this station is not a known member")
+	})
+	requireCommand(t, exitCodeNotFound, "not a known member", "propose", "a", "-m", "east", "--retry-of", decision.ID{1}.String())
+	requireCommand(t, exitCodeUsage, "retry_of", "propose", "a", "-m", "east", "--retry-of", "x")
+}

@@ -152,6 +152,10 @@ func (s *stationSession) describeFailure(ctx context.Context, err error) error {
 		if code, found := exitCodeByErrorCode[refusal.Code]; found {
 			failure.code = code
 		}
+		// A station that does not hold the previous attempt cannot say that nothing has switched.
+		if failure.code == exitCodeUsage && refusal.Field == "retry_of" && s.hasValidRetryOf {
+			failure.code = exitCodeNotFound
+		}
 		if failure.code == exitCodeBusy && !s.isAdmissionRequest {
 			failure.code = exitCodeUnavailable
 		}

@@ -117,7 +117,8 @@ GO comes before the equipment switches. For a step that depends on this one, use
 	command.MarkFlagsMutuallyExclusive("no-wait", "wait-for-confirmation")
 	command.MarkFlagsMutuallyExclusive("no-wait", "attempts")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, args []string) error {
-		station.isAdmissionRequest = true
+		_, retryOfErr := decision.ParseID(request.RetryOf)
+		station.isAdmissionRequest, station.hasValidRetryOf = true, retryOfErr == nil
 		plan, err := readPlanRequest()
 		if err != nil {
 			return err

@@ -21,3 +21,20 @@ func TestKnownIssueRerunIsRefusedAfterAnUnnoticedDiskLoss(t *testing.T) {
 		require.KnownIssue(f.t, violation)
 	})
 }
+
+func TestKnownIssueCutOffMemberCancelsWhileARetryWithoutItSwitches(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		leftOut := f.stations[2]
+		first := f.openDecision(f.stations[1], buildOrder(f.stations...))
+		f.runFor(time.Second)
+		leftOut.cutLink(time.Hour)
+		require.NoError(f.t, f.tryCancel(f.stations[1], first))
+		f.openDecision(f.stations[1], buildExplicitRetry(first, f.stations[0], f.stations[1], f.stations[3]))
+		err := f.tryCancel(leftOut, first)
+		var violation error
+		if f.runFor(orderDuration); err == nil && len(f.executed) > 0 {
+			violation = fmt.Errorf("a retry that was requested before the cancellation of %s has switched", first)
+		}
+		require.KnownIssue(f.t, violation)
+	})
+}

@@ -286,7 +286,7 @@ func (r *actionRun) isRuledOut(executed execution, given assurance) bool {
 		requested := r.findRequestedAttempt(executed.spec)
 		return (requested.RetryOf.IsZero() || requested.ID.CreatedAt().Before(given.at) && hasEveryMember) && !r.mayBeLost(given)
 	default:
-		return executed.at.Before(given.at) && hasEveryMember
+		return executed.at.Before(given.at)
 	}
 }
 
