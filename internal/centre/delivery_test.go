@@ -342,7 +342,8 @@ func TestAlarmOvertakesBacklogThatExceedsTheOutbox(t *testing.T) {
 		d.runFor(5 * time.Second)
 		require.Equal(t, "open alarms", d.db.GetAlarmCounts()[database.AlarmFailed], count)
 	}
-	last, err := d.db.FindSummary(d.records[5999].Spec.ID)
+	// The 1,904 oldest records have left the outbox, and are read from the disk last.
+	last, err := d.db.FindSummary(d.records[1900].Spec.ID)
 	require.NoError(t, err)
 	require.Equal(t, "end of the backlog while the alarms arrived", last, nil)
 	d.runFor(10 * time.Minute)

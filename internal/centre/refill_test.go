@@ -100,6 +100,24 @@ func TestAlarmsOvertakeTheHistoryAfterADiskReplacement(t *testing.T) {
 	require.Equal(t, "open alarms", d.db.GetAlarmCounts(), [database.AlarmTypeCount]int{database.AlarmFailed: 1, database.AlarmConflictingResult: 1})
 }
 
+func TestRecordFromTheEndOfAnOutageOvertakesItsBacklog(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0.2)
+	d.runFor(5 * time.Second)
+	d.stopCentre()
+	for range 6000 {
+		d.saveRecord(d.newRecord(partnerID, 0))
+		d.runFor(step)
+	}
+	d.startCentre()
+	// The station has not yet noticed the centre's return.
+	newest := d.newRecord(partnerID, 0)
+	d.saveRecord(newest)
+	d.runFor(time.Minute)
+	require.Equal(t, "arrival of the new record", d.isStored(&newest), true)
+	d.runFor(20 * time.Minute)
+	d.requireAllDelivered()
+}
+
 func TestPositionFromAClockThatWasAheadSkipsNothing(t *testing.T) {
 	d := newDeliveryTest(t, 1, 0)
 	d.now.Wall = testStart.AddDate(19, 0, 0)

@@ -26,8 +26,8 @@ type Resolution struct {
 	// Switched and Failed are the members whose result the operator entered.
 	Switched, Failed protocol.MemberSet
 	// KnownFailed is the centre's Positions.NotSwitched at that time, and the next fields are its other Positions.
-	KnownFailed                                                       protocol.MemberSet
-	KnownSwitched, KnownReportedFailed, KnownMissed, KnownConflicting protocol.MemberSet
+	KnownFailed                                                                            protocol.MemberSet
+	KnownSwitched, KnownReportedFailed, KnownMissed, KnownConflicting, KnownTimeUnverified protocol.MemberSet
 	// Next was accepted by a centre that did not have this one, or the reverse. See MergeResolutions for the order.
 	Next *Resolution
 }
@@ -51,7 +51,7 @@ func (r *Resolution) Code(c *codec.Coder) {
 func (r *Resolution) codeFields(c *codec.Coder) {
 	c.Text(&r.By, MaxCallerBytes)
 	r.codeCommonFields(c)
-	for _, set := range []*protocol.MemberSet{&r.KnownSwitched, &r.KnownReportedFailed, &r.KnownMissed, &r.KnownConflicting} {
+	for _, set := range []*protocol.MemberSet{&r.KnownSwitched, &r.KnownReportedFailed, &r.KnownMissed, &r.KnownConflicting, &r.KnownTimeUnverified} {
 		codec.Unsigned(c, set, math.MaxUint64)
 	}
 }

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -51,7 +53,7 @@ func (o *outbox) addEntry(entry *Entry, requested priority) {
 			entry.Raised |= ended
 		}
 		requested = min(requested, added.priority)
-	case len(o.items) < maxQueuedEntries || requested == priorityUrgent && len(o.items) < 2*maxQueuedEntries:
+	case len(o.items) < maxQueuedEntries || requested == priorityUrgent && len(o.items) < 2*maxQueuedEntries || o.evictOldest():
 		added = new(item)
 		o.items[entry.ID] = added
 	default:
@@ -66,6 +68,16 @@ func (o *outbox) addEntry(entry *Entry, requested priority) {
 	o.queuedBytes[requested] += entry.estimateBytes()
 }
 
+// evictOldest leaves the oldest entry that a change has queued to a later scan, and reports whether there was one.
+func (o *outbox) evictOldest() bool {
+	oldest := cmp.Or(o.findFirstOf(priorityBulk), o.findFirstOf(priorityPrompt))
+	if oldest != nil {
+		o.requestScan(oldest.entry.ID)
+		o.removeEntries([]*Entry{oldest.entry})
+	}
+	return oldest != nil
+}
+
 func (o *outbox) markDequeued(removed *item) {
 	if removed.isQueued {
 		removed.isQueued = false
@@ -76,12 +88,19 @@ func (o *outbox) markDequeued(removed *item) {
 // findFirst returns the next item to send with a priority up to lowest, or nil.
 func (o *outbox) findFirst(lowest priority) *item {
 	for level := range lowest + 1 {
-		for queue := &o.queues[level]; len(*queue) > 0; *queue = (*queue)[1:] {
-			if first := (*queue)[0]; first.isQueued && first.priority == level {
-				return first
-			}
-			(*queue)[0] = nil
+		if first := o.findFirstOf(level); first != nil {
+			return first
 		}
+	}
+	return nil
+}
+
+func (o *outbox) findFirstOf(level priority) *item {
+	for queue := &o.queues[level]; len(*queue) > 0; *queue = (*queue)[1:] {
+		if first := (*queue)[0]; first.isQueued && first.priority == level {
+			return first
+		}
+		(*queue)[0] = nil
 	}
 	return nil
 }
@@ -114,11 +133,11 @@ func (o *outbox) removeEntries(entries []*Entry) {
 	}
 }
 
-// demoteQueued moves every entry but the alarms to the front of the backlog, so that new entries overtake them.
+// demoteQueued moves every entry but the alarms to the front of the backlog, newest first, so that new entries overtake them.
 func (o *outbox) demoteQueued() {
 	var demoted []*item
 	for _, level := range []priority{priorityPrompt, priorityBulk} {
-		for _, queued := range o.queues[level] {
+		for _, queued := range slices.Backward(o.queues[level]) {
 			if queued.isQueued && queued.priority == level {
 				queued.priority, demoted = priorityBacklog, append(demoted, queued)
 			}

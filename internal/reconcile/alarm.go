@@ -27,7 +27,7 @@ const (
 func getAlarms(record *decision.Record, self fleet.StationID) alarmSet {
 	if record.Resolution != nil {
 		if found := record.Resolution.FindContradictions(record.GetPositions(self)); found.Failed == 0 {
-			return encodeFlag(found.Missed != 0, alarmMissed)
+			return encodeFlag(found.Missed != 0, alarmMissed) | encodeFlag(found.TimeUnverified != 0, alarmTimeUnverified)
 		}
 	}
 	return encodeFlag(record.Confirmation == decision.ConfirmationUnconfirmed, alarmUnconfirmed) |

@@ -14,6 +14,7 @@ func TestAlarmsAfterALateResultOrAResolution(t *testing.T) {
 		expected alarmSet
 	}{
 		"switched after missed":              {decision.Record{Missed: 0b01, Switched: 0b11}, alarmMissed},
+		"unverified time after a resolution": {decision.Record{TimeUnverifiedBy: 0b01, Resolution: &decision.Resolution{Failed: 0b11}}, alarmTimeUnverified},
 		"missed after manual failed":         {decision.Record{Missed: 0b01, Switched: 0b10, Resolution: &decision.Resolution{Failed: 0b01}}, 0},
 		"late switch after manual failed":    {decision.Record{Missed: 0b10, Switched: 0b11, Resolution: &decision.Resolution{Failed: 0b10}}, alarmMissed},
 		"late execution after manual failed": {decision.Record{Missed: 0b01, WasLate: true, Resolution: &decision.Resolution{Failed: 0b11}}, alarmMissed},

@@ -99,7 +99,7 @@ func (s *Summary) FindAlarmCauses() (causes [AlarmTypeCount]protocol.MemberSet) 
 		for alarm := range causes {
 			causes[alarm] &= found.Failed
 		}
-		causes[AlarmMissed], causes[AlarmConflictingResult] = found.Missed, found.Conflicting
+		causes[AlarmMissed], causes[AlarmConflictingResult], causes[AlarmTimeUnverified] = found.Missed, found.Conflicting, found.TimeUnverified
 		// Without GO there is no failed alarm for a member that was entered as switched.
 		causes[AlarmConflictingResolution] = found.Disputed | found.Failed&^causes[AlarmFailed]
 	}

@@ -123,6 +123,7 @@ func TestReportAfterAResolutionAlarmsOnlyIfItContradictsIt(t *testing.T) {
 	}{
 		"late execution after manual failed":   {nil, changes{setLate}, 0, 0b100, []string{"missed 100"}},
 		"switched after manual failed":         {nil, changes{setSwitched}, 0, 0b100, []string{"conflicting_resolution 100"}},
+		"unverified time":                      {nil, changes{func(r *decision.Record) { r.TimeUnverifiedBy = 0b100 }}, 0, 0b100, []string{"time_unverified 100"}},
 		"missed after manual failed":           {nil, changes{setMissed}, 0, 0b100, nil},
 		"switched after missed":                {changes{setMissed}, changes{setMissed, setSwitched}, 0, 0, []string{"conflicting_resolution 100"}},
 		"failed after missed, manual switched": {changes{setMissed}, changes{setMissed, setFailed}, 0b100, 0, []string{"failed 100"}},

@@ -13,7 +13,7 @@ func (s *Summary) findPositions() decision.Positions {
 	ownSwitched := s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultSwitched })
 	ownFailed := s.selectMembers(func(state *decision.MemberState) bool { return state.Result == decision.ResultFailed })
 	positions := decision.Positions{
-		Switched: s.Switched | ownSwitched, Missed: s.Missed,
+		Switched: s.Switched | ownSwitched, Missed: s.Missed, TimeUnverified: s.TimeUnverified,
 		Late: s.selectMembers(func(state *decision.MemberState) bool { return state.WasLate }),
 	}
 	if s.Confirmation == decision.ConfirmationCompleted {

@@ -32,7 +32,7 @@ func (s *Summary) Resolve(resolution decision.Resolution, numbers []int, caller 
 		return err
 	}
 	resolution.KnownSwitched, resolution.KnownFailed, resolution.KnownReportedFailed = known.Switched, known.NotSwitched, known.ReportedFailed
-	resolution.KnownMissed, resolution.KnownConflicting = known.Missed, known.Conflicting
+	resolution.KnownMissed, resolution.KnownConflicting, resolution.KnownTimeUnverified = known.Missed, known.Conflicting, known.TimeUnverified
 	s.Resolution = &resolution
 	return s.checkNoneOpen()
 }
