@@ -22,6 +22,8 @@ type Member struct {
 	// finalLevel is the lowest level at which a member is known to have restarted, if hasFinalLevel.
 	finalLevel    Level
 	hasFinalLevel bool
+	// returnedLevels is 1 after a return to finalLevel, and else 0.
+	returnedLevels Level
 	// certain is GroupAllGo or GroupAllNoGo once the result is proven for the whole group.
 	certain   Group
 	closed    bool
@@ -95,13 +97,13 @@ func (m *Member) LearnFirstCutoff(firstCutoff time.Duration) {
 }
 
 // LearnLevel takes in that level exists. Level K+1 ends the protocol. It refuses, and returns false for,
-// a level that cannot exist without a claim that this member has not made, or whose cutoff is unknown.
+// a level that cannot exist without a claim that this or a restarted member has not made, or whose cutoff is unknown.
 func (m *Member) LearnLevel(now time.Duration, level Level) bool {
 	if m.isActive() {
 		// A paused process may read datagrams before its timers fire.
 		m.CloseIfDue(now)
 	}
-	if level > m.maxLevel || level > 0 && m.isActive() && !m.schedule.isKnown() {
+	if level > m.maxLevel || m.returnedLevels > 0 && level > m.latest.Level+1 || level > 0 && m.isActive() && !m.schedule.isKnown() {
 		return false
 	}
 	if m.isActive() && (!m.hasFinalLevel || level <= m.finalLevel || level > m.threshold) {
@@ -123,10 +125,12 @@ func (m *Member) GetFinalLevel() (level Level, isFinal bool) {
 // have the same outcome. It ignores a level that it has passed by two, which only a disk that lost writes can show.
 // A restarted member never returns, since its earlier process may have reported GO.
 func (m *Member) LearnFinalLevel(now time.Duration, level Level) {
-	if !m.isActive() || now >= m.GetCloseTime() || level+1 < max(m.latest.Level, m.saved.Level) || level+2 < m.maxLevel || m.hasFinalLevel && level >= m.finalLevel {
+	if !m.isActive() || now >= m.GetCloseTime() || level+1 < m.latest.Level+m.returnedLevels || m.hasFinalLevel && level >= m.finalLevel {
 		return
 	}
-	m.finalLevel, m.hasFinalLevel, m.latest.Level = level, true, min(m.latest.Level, level)
+	if m.finalLevel, m.hasFinalLevel = level, true; level < m.latest.Level {
+		m.latest.Level, m.returnedLevels = level, 1
+	}
 }
 
 // LearnVeto takes in that some member has a NO on disk, so level 1 can never exist. It returns false,
@@ -144,8 +148,9 @@ func (m *Member) LearnVeto() bool {
 func (m *Member) GetSchedule() Schedule { return m.schedule }
 
 // GetCloseTime returns T(min(level, K)). An open member holds at most K, so the result does not show K.
+// A return leaves it unchanged, since the disk may still hold the higher level.
 func (m *Member) GetCloseTime() time.Duration {
-	return m.schedule.GetCloseTime(m.latest.Level, m.threshold)
+	return m.schedule.GetCloseTime(m.latest.Level+m.returnedLevels, m.threshold)
 }
 
 // CloseIfDue closes the member from GetCloseTime on.
@@ -252,12 +257,8 @@ func (m *Member) GetResult() (Outcome, Group) {
 // no threshold, so it may be logged.
 func (m *Member) CheckInvariants() error {
 	var violation string
-	var returnedLevels Level
-	if m.hasFinalLevel {
-		returnedLevels = 1
-	}
 	switch latest, saved := &m.latest, &m.saved; {
-	case latest.Level+returnedLevels < saved.Level || latest.Level > m.maxLevel || m.maxLevel > saved.Level+1+returnedLevels:
+	case latest.Level+m.returnedLevels < saved.Level || latest.Level > m.maxLevel || m.maxLevel > saved.Level+1+m.returnedLevels:
 		violation = "the saved, claimed and adopted levels are out of order"
 	case m.maxLevel > 0 && (saved.Vote != VoteYes || latest.Vote != VoteYes):
 		violation = "a level was claimed without a final YES"
