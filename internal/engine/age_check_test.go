@@ -38,6 +38,7 @@ func (f *testFleet) openAcrossTowers(random *rand.Rand, mayIncludeRelay bool) (t
 	request.Deadline, request.RideThrough = 50*time.Second, 35*time.Second
 	trial.executeAt = f.Now() + request.Deadline
 	trial.id = f.open(drawChoice(random, trial.members...), request)
+	trial.executeAt -= f.waitForLead(trial.id)
 	return trial
 }
 

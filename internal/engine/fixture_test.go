@@ -26,6 +26,8 @@ type testFleet struct {
 	world *scenario.World
 	// hooks may be set at any time.
 	hooks sim.Hooks
+	// timing is that of buildRequest.
+	timing decision.Timing
 	// votes is each station's answer to a proposal. The default is YES.
 	votes        map[int]protocol.Vote
 	events       map[int][]decision.Event
@@ -150,6 +152,7 @@ func (f *testFleet) waitUntilReady(stations ...int) {
 func (f *testFleet) advanceToDeadline(id decision.ID, offset time.Duration) {
 	f.t.Helper()
 	record, _ := f.ReadRecord(scenario.ToIndex(id.Initiator()), id)
+	offset -= f.waitForLead(id)
 	f.advance(record.Spec.ExecuteAt().Sub(sim.Epoch) + offset - f.Now())
 }
 
@@ -173,7 +176,7 @@ func (f *testFleet) callEngine(station int, call func(now clock.Now, e *engine.E
 }
 
 func (f *testFleet) buildRequest(members ...int) decision.Request {
-	return decision.Request{Members: f.world.GetStationNames(members), Action: "close Q1", Vote: protocol.VoteYes, Rounds: 10, Deadline: testDeadline}
+	return decision.Request{Members: f.world.GetStationNames(members), Action: "close Q1", Vote: protocol.VoteYes, Rounds: 10, Deadline: testDeadline, Timing: f.timing}
 }
 
 func (f *testFleet) tryOpen(initiator int, request decision.Request) (id decision.ID, err error) {

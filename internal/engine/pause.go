@@ -13,6 +13,8 @@ const (
 	// pauseCheckTime is how long before and after an execution a station that has had no exchange with a peer
 	// for that long starts one. It spans a round trip and a retry on a radio link.
 	pauseCheckTime = time.Second
+	// earlyPauseCheckTime adds an exchange. It leaves time to prove and confirm a pause of 3 s that ends just before the execution.
+	earlyPauseCheckTime = 2*pauseCheckTime + 50*time.Millisecond
 	// maxPauseCheckInterval limits the backoff of the check after an execution while no peer answers.
 	maxPauseCheckInterval = 30 * time.Second
 )
@@ -42,7 +44,16 @@ func (m *membership) mayHaveMoreLag(now clock.Now) bool {
 // schedulePauseCheck asks for clock samples just before the execution. That time depends on the
 // threshold, so the group's GO must be certain.
 func (m *membership) schedulePauseCheck(now clock.Now) {
-	if checkAt := m.getExecuteAt() - pauseCheckTime; m.record.Group == protocol.GroupAllGo && now.Mono < checkAt {
+	checkAt := m.getExecuteAt() - pauseCheckTime
+	switch earlyCheckAt := m.getExecuteAt() - earlyPauseCheckTime; {
+	case m.record.Group != protocol.GroupAllGo:
+	case now.Mono < earlyCheckAt:
+		m.pauseTimer.Fire = func(now clock.Now) {
+			m.engine.network.RefreshClockSamples(now, earlyCheckAt-pauseCheckTime/2)
+			m.schedulePauseCheck(now)
+		}
+		m.engine.timers.Set(&m.pauseTimer, earlyCheckAt)
+	case now.Mono < checkAt:
 		m.pauseTimer.Fire = func(now clock.Now) {
 			m.engine.network.RefreshClockSamples(now, checkAt-pauseCheckTime)
 			// A recent exchange may still precede a pause. A busy link has another one soon, and needs no probe.

@@ -81,6 +81,8 @@ func TestMachineResumedAfterWindowNeverExecutes(t *testing.T) {
 func TestRandomMachinePauseNeverExecutesOutsideWindow(t *testing.T) {
 	// In these seeds, the last samples add less than maxClockError to the proven pause.
 	regressionSeeds := []int{250, 486, 923, 962, 988, 1945, 1992}
+	// In these, a pause of almost 3 s on an idle link ends just before the execution.
+	regressionSeeds = append(regressionSeeds, 2034, 3903)
 	runSeeds(t, []string{"stations: 2, towers: 1", "stations: 8, towers: 1", "stations: 16, towers: 2"}, func(f *testFleet, random *rand.Rand) {
 		f.advance(drawDuration(random, 5*time.Second, 15*time.Second))
 		members := random.Perm(len(f.world.Stations))
@@ -91,6 +93,7 @@ func TestRandomMachinePauseNeverExecutesOutsideWindow(t *testing.T) {
 		request.Deadline = request.RideThrough + 15*time.Second
 		id := f.open(members[0], request)
 		executeAt := f.Now() + request.Deadline
+		executeAt -= f.waitForLead(id)
 		lead, pause := drawDuration(random, 1050*time.Millisecond, 3*time.Second), drawDuration(random, time.Second, 12*time.Second)
 		f.scheduleTraffic(request.Deadline-drawChoice(random, 0, lead, lead+time.Second), drawChoice(random, 0, 700*time.Millisecond, 9*time.Second), members...)
 		f.advanceToDeadline(id, -lead)
