@@ -84,6 +84,9 @@ func newListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if page.Incomplete != "" && request.PageToken == "" {
+				fmt.Fprintln(station.stderr, page.Incomplete)
+			}
 			decisions, request.PageToken = append(decisions, page.Decisions...), page.NextPageToken
 		}
 		if request.PageToken != "" {

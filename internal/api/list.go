@@ -97,6 +97,9 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 			page.Decisions = append(page.Decisions, s.convertView(view))
 		}
 	}
+	if err := s.checkHistory(&selected); err != nil {
+		page.Incomplete = err.Error()
+	}
 	return &response[client.Page]{page}, nil
 }
 

@@ -13,6 +13,9 @@ import (
 // regenerated. Records do not hold the time of an alarm, so all alarms in this span are repeated.
 const alarmLookback = 24 * time.Hour
 
+// maxConfirmTime is the highest confirm_timeout, until which a decision can complete without having been unconfirmed.
+const maxConfirmTime = 10 * time.Minute
+
 // replayRetryInterval applies while the store cannot be read.
 const replayRetryInterval = time.Second
 
@@ -79,6 +82,9 @@ func regenerateEvents(view *decision.View, since time.Time) []decision.Event {
 	if view.Status == decision.StatusUnsaved {
 		events = append(events, decision.Event{Type: decision.EventUnsaved, View: *view})
 	}
+	if view.WasUncertain && (view.Group == protocol.GroupAllGo || view.Group == protocol.GroupAllNoGo) {
+		events = append(events, decision.Event{Type: decision.EventReconciled, View: *view})
+	}
 	if view.Group == protocol.GroupSplit {
 		events = append(events, decision.Event{Type: decision.EventSplit, View: *view})
 	}
@@ -89,7 +95,8 @@ func regenerateEvents(view *decision.View, since time.Time) []decision.Event {
 		events = append(events, decision.Event{Type: decision.EventMissed, View: *view, Member: member})
 	}
 	isAlarm := view.Confirmation == decision.ConfirmationFailed || view.Confirmation == decision.ConfirmationUnconfirmed
-	if isAlarm || wasLive && view.Confirmation == decision.ConfirmationCompleted {
+	wasGathering := wasLive || view.WasUnconfirmed || view.ExecuteNotAfter().Add(maxConfirmTime).After(since)
+	if isAlarm || wasGathering && view.Confirmation == decision.ConfirmationCompleted {
 		events = append(events, decision.Event{Type: decision.EventType(view.Confirmation), View: *view})
 	}
 	if view.Resolution != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/reconcile"
 	"github.com/pelham-grid/gonogo/internal/retry"
 )
 
@@ -90,7 +91,7 @@ func New(config Config) *Centre {
 
 // Receive takes a message from an authenticated peer. It never blocks, and drops a malformed message.
 func (c *Centre) Receive(received feed.Envelope) {
-	if retry.IsMessage(received.Payload) {
+	if retry.IsMessage(received.Payload) || reconcile.IsCentreRequest(received.Payload) {
 		c.queueRetryQuery(received)
 	}
 	switch message, _ := feed.Decode(received.Payload); message := message.(type) {

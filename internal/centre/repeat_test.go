@@ -164,6 +164,9 @@ func TestRepeatAfterADiskLossNeedsTheAnswerOfAMember(t *testing.T) {
 		f.requireExecutionCount(1)
 		f.stations[3].cutLink(20 * time.Second)
 		f.stations[4].cutLink(20 * time.Second)
+		for _, centre := range f.nodes[len(f.stations):] {
+			centre.cutLink(20 * time.Second) // It would restore the decision.
+		}
 		initiator.disk = newVirtualDisk()
 		initiator.startProcess()
 		f.runFor(5 * time.Second)

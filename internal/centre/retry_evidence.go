@@ -66,7 +66,7 @@ func (c *Centre) answerRetryQueries(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case received := <-c.retryQueries:
-			c.SendMessages(c.buildRetryAnswer(received))
+			c.SendMessages(append(c.buildRetryAnswer(received), AnswerRecoveryRequest(c.db, received)...))
 		}
 	}
 }

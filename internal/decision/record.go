@@ -123,6 +123,10 @@ type Record struct {
 	Resolution *Resolution
 	// WasUnsaved and WasUnconfirmed outlast their alarms, which a control centre may not have received yet.
 	WasUnsaved, WasUnconfirmed bool
+	// WasUncertain means that Group has been uncertain, so that a unanimous one had a reconciled event.
+	WasUncertain bool
+	// AlarmedAt is when reconciliation last raised an alarm, in whole milliseconds, or zero.
+	AlarmedAt time.Time
 	// WasLate goes with ExecutionMissed if execute was handed over, and may have been outside the window.
 	WasLate bool
 	// IsTimeUnverified means that execute may have been handed over, and that nothing has ruled out a pause of the machine before it.

@@ -44,6 +44,8 @@ type View struct {
 	Lead time.Duration
 	// MissedBy lists the members that are known to have missed execution.
 	MissedBy []fleet.StationID
+	// WasUncertain and WasUnconfirmed are those of Record. With them, an event may have followed long after the execution.
+	WasUncertain, WasUnconfirmed bool
 	// TimeUnverifiedBy is that of Record.
 	TimeUnverifiedBy []fleet.StationID
 	// MissingVotes lists, while Status is pending, the members whose YES this station has not heard of.
@@ -100,6 +102,7 @@ func NewView(record *Record, self fleet.StationID) View {
 	selfIndex, _ := record.Spec.FindMember(self)
 	view.hasEveryMemberFailed = record.hasEveryMemberFailed(selfIndex)
 	view.MissedBy = record.Spec.ListMembers(record.GetMissed(self))
+	view.WasUncertain, view.WasUnconfirmed = record.WasUncertain, record.WasUnconfirmed
 	view.TimeUnverifiedBy = record.Spec.ListMembers(record.TimeUnverifiedBy)
 	if record.HasConflictingResult {
 		view.ConflictingResultBy = []fleet.StationID{self}

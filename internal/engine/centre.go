@@ -66,6 +66,11 @@ func (e *Engine) startCentreFeed(now clock.Now, config *Config) {
 
 // updateCentres applies a new fleet.
 func (e *Engine) updateCentres(now clock.Now) {
+	var centres []fleet.StationID
+	for _, centre := range e.fleet.ListCentres() {
+		centres = append(centres, centre.ID)
+	}
+	e.reconciler.SetCentres(centres)
 	switch c := &e.centre; {
 	case e.self.IsCentre || len(e.fleet.ListCentres()) == 0:
 		c.station = nil

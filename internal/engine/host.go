@@ -9,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/network"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/reconcile"
 	"github.com/pelham-grid/gonogo/internal/retry"
 	"github.com/pelham-grid/gonogo/internal/transport"
 )
@@ -51,7 +52,7 @@ func (e *Engine) handleControl(now clock.Now, control network.Control) {
 		e.retries.Receive(now, control.Source, control.Message)
 	case control.Message[0] == noticeMessageKind:
 		e.receiveNotice(now, control.Source, control.Message)
-	case feed.IsMessage(control.Message), retry.IsMessage(control.Message):
+	case feed.IsMessage(control.Message), retry.IsMessage(control.Message), e.self.IsCentre && reconcile.IsCentreRequest(control.Message):
 		e.receiveCentreMessage(control.Source, control.Message)
 	default:
 		e.reconciler.Receive(e.correctClock(now), control.Source, control.Message)

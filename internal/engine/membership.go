@@ -195,7 +195,7 @@ func (m *membership) advance(now clock.Now) {
 // resolveGroup replaces only uncertainty: a restarted member's record may know more than its level shows.
 func (m *membership) resolveGroup(group protocol.Group) {
 	if group != protocol.GroupUncertain && m.record.Group == protocol.GroupUncertain {
-		m.record.Group, m.isRecordDirty = group, true
+		m.record.Group, m.record.WasUncertain, m.isRecordDirty = group, true, true
 	}
 }
 

@@ -45,6 +45,9 @@ func (r *Reconciler) raiseAlarms(now clock.Now, e *entry) {
 		if e.saved == nil || getAlarms(e.saved, r.config.Self) == e.alarms {
 			e.showAlarmAt = now.Mono + alarmSyncTimeout
 		}
+		if e.saved == nil || alarms&^getAlarms(e.saved, r.config.Self) != 0 {
+			e.latest.AlarmedAt = decision.TruncateTime(now.Wall)
+		}
 		e.alarmUntil = now.Mono + alarmLifetime
 		e.reopenRecord(now)
 	}
@@ -63,26 +66,23 @@ func (r *Reconciler) getOpenAlarms(now clock.Now, e *entry) (open alarmSet) {
 	if now.Mono < e.alarmUntil {
 		open = e.alarms &^ alarmUnconfirmed
 	}
-	if record := &e.latest; e.alarms&alarmUnconfirmed != 0 && !r.isExpired(now, e.getID()) &&
+	// As in the store, a wrong wall clock alone expires nothing.
+	isExpired := r.isExpired(now, e.getID()) && now.Mono-e.dueAt >= r.config.Retention
+	if record := &e.latest; e.alarms&alarmUnconfirmed != 0 && !isExpired &&
 		slices.ContainsFunc(record.Spec.ListMembers(record.GetUnreported()), r.host.HasStation) {
 		open |= alarmUnconfirmed
 	}
 	return open
 }
 
-// setDormant keeps r.dormant in order of age. Too many dormant entries close the oldest one's alarms.
-func (r *Reconciler) setDormant(now clock.Now, e *entry, isDormant bool) {
+// setDormant keeps r.dormant in order of age.
+func (r *Reconciler) setDormant(e *entry, isDormant bool) {
 	switch {
 	case isDormant == (e.dormant != nil):
 	case !isDormant:
 		r.dormant.Remove(e.dormant)
 		e.dormant = nil
 	default:
-		if r.dormant.Len() == maxDormantEntries {
-			oldest := r.dormant.Remove(r.dormant.Front()).(*entry)
-			oldest.dormant, oldest.isRetired = nil, true
-			r.timers.Set(&oldest.timer, now.Mono)
-		}
 		e.dormant = r.dormant.PushBack(e)
 	}
 }
@@ -90,13 +90,12 @@ func (r *Reconciler) setDormant(now clock.Now, e *entry, isDormant bool) {
 // CountAlarms returns the open alarms of the decisions that are not live. An alarm counts even if
 // the disk cannot save it.
 func (r *Reconciler) CountAlarms(now clock.Now) (counts decision.AlarmCounts) {
+	for _, parked := range r.parked {
+		addAlarmCounts(&counts, parked.open)
+		counts.Uncertain += encodeFlag(parked.open&alarmUncertain != 0, 1)
+	}
 	for _, e := range r.entries {
-		open := r.getOpenAlarms(now, e)
-		counts.Unconfirmed += encodeFlag(open&alarmUnconfirmed != 0, 1)
-		counts.Failed += encodeFlag(open&alarmFailed != 0, 1)
-		counts.Missed += encodeFlag(open&alarmMissed != 0, 1)
-		counts.TimeUnverified += encodeFlag(open&alarmTimeUnverified != 0, 1)
-		counts.Split += encodeFlag(open&alarmSplit != 0, 1)
+		addAlarmCounts(&counts, r.getOpenAlarms(now, e))
 		isUncertain := e.latest.Group == protocol.GroupUncertain || e.latest.Outcome == protocol.OutcomeNone && !r.predatesLoss(e.getID())
 		counts.Uncertain += encodeFlag(isUncertain && e.latest.Resolution == nil && !e.latest.Finished && now.Mono >= e.overdueAt+unknownTimeout, 1)
 		counts.Unsaved += encodeFlag(r.isUnsaved(now, e), 1)

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -298,7 +299,7 @@ func TestUnconfirmedClosesWhenTheMemberLeavesTheFleet(t *testing.T) {
 	}
 }
 
-func TestOldestAlarmGivesWayToANewOne(t *testing.T) {
+func TestAlarmsBeyondTheEntryLimitStayCounted(t *testing.T) {
 	c := newTestCluster(t, 2, 1)
 	s := c.stations[0]
 	for range maxDormantEntries + 10 {
@@ -307,10 +308,20 @@ func TestOldestAlarmGivesWayToANewOne(t *testing.T) {
 	c.runFor(time.Minute)
 	c.executeDecision(switched, failed)
 	c.runFor(time.Minute)
-	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxDormantEntries - 1, Failed: 1})
+	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxDormantEntries + 10, Failed: 1})
 	if count := len(s.reconciler.entries); count != maxDormantEntries || s.reconciler.CountUnresolved() != 0 {
 		t.Errorf("%d entries and %d unresolved, expected %d and 0", count, s.reconciler.CountUnresolved(), maxDormantEntries)
 	}
+	s.start()
+	c.runFor(25 * time.Hour)
+	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxDormantEntries + 10})
+	for _, id := range slices.SortedFunc(maps.Keys(s.reconciler.parked), decision.CompareIDs) {
+		if err := c.stations[1].reportResult(id, switched); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.runFor(time.Minute)
+	s.assertAlarms(decision.AlarmCounts{Unconfirmed: maxDormantEntries})
 }
 
 func TestResultIsRefusedWithoutExecutableGo(t *testing.T) {

@@ -106,7 +106,13 @@ func TestRetryOfADuplicateAfterDiskLossNeverSwitches(t *testing.T) {
 	keyed := decision.Request{IdempotencyKey: "key"}
 	first := initiator.runAttempt(keyed, members...)
 	initiator = initiator.restartOn(reconcile.NewEmptyDisk())
-	n.runFor(4 * time.Second)
+	// The members miss the whole catch-up, which would find the first decision.
+	for _, isDark := range []bool{true, false} {
+		for _, member := range members {
+			member.isDark = isDark
+		}
+		n.runFor(11 * time.Minute)
+	}
 	initiator.isDark = true
 	initiator.schedule(1200*time.Millisecond, func(clock.Now) { initiator.isDark = false })
 	_, err := initiator.tryAttempt(keyed, members...)

@@ -22,6 +22,9 @@ type catchUp struct {
 	// neighborCount neighbors have a cursor.
 	neighborCount int
 	timer         clock.Timer
+	// unswept is the stations that the sweep has yet to ask, or nil before it starts.
+	unswept    []fleet.StationID
+	sweepTimer clock.Timer
 }
 
 // listCursor is the progress at one station.
@@ -44,7 +47,7 @@ func (r *Reconciler) IsCaughtUp() bool {
 
 func (r *Reconciler) startCatchUp(now clock.Now) {
 	c := &r.catchUp
-	c.hasFoundAny, c.startedAt, c.cursors, c.neighborCount = false, now.Mono, nil, 0
+	c.hasFoundAny, c.startedAt, c.cursors, c.neighborCount, c.unswept = false, now.Mono, nil, 0, nil
 	r.addNeighborSources(now, firstListCount)
 	r.timers.Set(&c.timer, now.Mono)
 }
@@ -58,8 +61,14 @@ func (r *Reconciler) addNeighborSources(now clock.Now, count int) {
 }
 
 func (r *Reconciler) addListSource(now clock.Now, station fleet.StationID) {
+	if len(r.catchUp.cursors) < maxListCursors {
+		r.addCursor(now, station)
+	}
+}
+
+func (r *Reconciler) addCursor(now clock.Now, station fleet.StationID) {
 	c := &r.catchUp
-	if r.lostBefore.IsZero() || len(c.cursors) >= maxListCursors || c.findCursor(station) >= 0 {
+	if r.lostBefore.IsZero() || c.findCursor(station) >= 0 {
 		return
 	}
 	from := decision.GetLowestID(r.lostBefore.Add(-catchUpWindow - decision.MaxDeadline))
@@ -93,6 +102,9 @@ func (r *Reconciler) advanceCatchUp(now clock.Now) {
 		wakeAt = min(wakeAt, unblockAt)
 	}
 	r.timers.Set(&c.timer, wakeAt)
+	if r.hasEarlierDisk && c.unswept == nil {
+		r.scheduleSweep(now)
+	}
 }
 
 func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page listing) {

@@ -162,6 +162,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		return
 	}
 	r.settleRecord(now, e)
+	r.askCentres(now, e)
 	r.queueWrite(e)
 	if !e.isDirty && !e.isWriting && e.latest.Finished && now.Mono >= e.inspectUntil {
 		r.removeEntry(now, e)
@@ -192,6 +193,7 @@ func (r *Reconciler) isUnsaved(now clock.Now, e *entry) bool {
 func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
 	record := &e.latest
 	before := *record
+	record.WasUncertain = record.WasUncertain || record.Group == protocol.GroupUncertain
 	if record.Outcome == protocol.OutcomeNone {
 		r.settleOutcome(now, e)
 		if record.Outcome != protocol.OutcomeNone {
@@ -210,7 +212,7 @@ func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
 	isIdle := r.getAwaitedMembers(now, e) == 0 && record.Confirmation != decision.ConfirmationPending && !r.isVerifyingTime(record) &&
 		(record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()))
 	record.Finished = isIdle && r.getOpenAlarms(now, e) == 0
-	r.setDormant(now, e, isIdle && !record.Finished)
+	r.setDormant(e, isIdle && !record.Finished)
 	if record.Finished {
 		record.Timers = decision.SavedTimers{}
 	}

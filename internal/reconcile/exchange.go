@@ -12,7 +12,7 @@ import (
 // buildRequest returns what to ask member about id, or false if nothing is needed from it any more.
 func (r *Reconciler) buildRequest(now clock.Now, member fleet.StationID, id decision.ID) (item, bool) {
 	e := r.entries[id]
-	if e == nil && r.lookups[id] != nil {
+	if e == nil && r.lookups[id] != nil || r.isCentre(member) {
 		return item{id: id, kind: itemForgotten, needsSpec: true}, true
 	}
 	if e == nil {
@@ -48,6 +48,8 @@ func (r *Reconciler) buildStateItem(now clock.Now, e *entry, receiver fleet.Stat
 	})
 	if request.needsSpec {
 		state.spec, state.threshold = &saved.Spec, saved.Threshold
+	} else if isSpecFromCentre(&saved.Spec) {
+		state.firstCutoff = 0
 	}
 	return item{id: id, kind: itemState, state: state}
 }
@@ -123,7 +125,9 @@ func (r *Reconciler) receiveAnswers(now clock.Now, from fleet.StationID, answers
 		if l := r.lookups[answer.id]; l != nil {
 			r.receiveLookupAnswer(now, l, from, answer)
 		}
-		if e := r.entries[answer.id]; e != nil {
+		if r.isCentre(from) {
+			r.receiveCentreAnswer(now, answer)
+		} else if e := r.entries[answer.id]; e != nil {
 			r.receiveEntryAnswer(now, e, from, answer)
 		} else if answer.kind == itemState && r.host.IsLive(answer.id) {
 			if e := r.findLiveEntry(now, answer.id); e != nil && getMember(&e.latest.Spec, from) != 0 {
@@ -164,7 +168,12 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	if record.Threshold == 0 && state.threshold > 0 && int(state.threshold) <= record.Spec.Rounds {
 		record.Threshold, e.isDirty = state.threshold, true
 	}
-	r.learnFirstCutoff(now, e, state.firstCutoff)
+	r.learnFirstCutoff(now, e, state.getFirstCutoff(&record.Spec))
+	if record.Threshold == 0 && record.Spec.CutoffSpan > 0 && record.Outcome == protocol.OutcomeNone && state.spec == nil {
+		// A GO needs the threshold for its time of execution. The answer to this station's own request has it.
+		r.retainEntry(now, e)
+		return
+	}
 	// A wrong clock can date a lost decision after the start, but its record is then a fetched one.
 	if (r.predatesStart(id) || record.Outcome == protocol.OutcomeNone) && !r.predatesLoss(id) && provesDiskBehind(record, r.config.Self, state) {
 		r.lostBefore = id.CreatedAt()
@@ -177,6 +186,7 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	report := state.report
 	report.Station = from
 	e.reported |= member
+	e.lackOutcome &^= encodeFlag((state.tally.savedGo|state.tally.savedNoGo)&e.self != 0 || isGroupKnown(state.report.Group), member)
 	e.warned |= encodeFlag(state.tally.conflicting != 0, member)
 	e.lost |= encodeFlag(state.isLost, member)
 	e.final |= encodeFlag(state.isFinal, member)

@@ -107,6 +107,9 @@ func (r *Reconciler) addLookupSource(now clock.Now, id decision.ID, source fleet
 		r.confirmedLookupCount++
 	}
 	l.expireAt = now.Mono + exchangeTimeout
+	if r.isCentre(source) {
+		source = id.Initiator() // A member has the whole spec. The wider search includes the centres.
+	}
 	// Every member may ask, and a few of them suffice.
 	if r.countResponsiveSources(l) < targetCount {
 		r.addSource(now, l, source)
@@ -184,6 +187,11 @@ func (r *Reconciler) extendSearch(now clock.Now, l *lookup) time.Duration {
 		if l.isConfirmed {
 			r.addSource(now, l, l.id.Initiator())
 		}
+		for _, centre := range r.config.Centres {
+			if r.predatesLoss(l.id) {
+				r.addSource(now, l, centre)
+			}
+		}
 	}
 	order := r.getSearchOrder(l)
 	for l.searchedCount < len(order) && len(l.sources) < maxLookupSources && r.countResponsiveSources(l) < maxNeighbors {
@@ -233,7 +241,7 @@ func (r *Reconciler) receiveLookupAnswer(now clock.Now, l *lookup, from fleet.St
 // threshold is fetched later.
 func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, state *memberState) bool {
 	spec, id := state.spec, state.spec.ID
-	if getMember(spec, r.config.Self) == 0 || getMember(spec, from) == 0 {
+	if getMember(spec, r.config.Self) == 0 || getMember(spec, from) == 0 && !r.isCentre(from) {
 		return false
 	}
 	// The engine may have joined the decision since the lookup started.

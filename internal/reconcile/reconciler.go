@@ -70,6 +70,7 @@ type Config struct {
 	ClockID decision.ClockID
 	// Neighbors lists the stations most likely to share decisions with Self, nearest first.
 	Neighbors []fleet.StationID
+	Centres   []fleet.StationID
 	Random    *rand.Rand
 }
 
@@ -93,6 +94,7 @@ type Reconciler struct {
 	entries map[decision.ID]*entry
 	// dormant holds the entries that only keep an alarm open, oldest first.
 	dormant  list.List
+	parked   map[decision.ID]*parkedAlarm
 	overflow overflowScan
 	recent   recentIndex
 	lookups  map[decision.ID]*lookup
@@ -114,7 +116,7 @@ type Reconciler struct {
 func New(now clock.Now, config Config, host Host) *Reconciler {
 	r := &Reconciler{
 		config: config, host: host, startedAt: now.Mono, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
-		entries: map[decision.ID]*entry{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.Tag]*inquiry{},
+		entries: map[decision.ID]*entry{}, parked: map[decision.ID]*parkedAlarm{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.Tag]*inquiry{},
 		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{},
 	}
 	r.config.Recovered.Unfinished = nil
@@ -136,6 +138,7 @@ func (r *Reconciler) Advance(now clock.Now) {
 	r.refreshRecent(now)
 	r.checkFirstRecord()
 	r.timers.FireDue(now)
+	r.parkDormantEntries(now)
 }
 
 // GetWakeTime returns the monotonic time of the next Advance, or clock.Never.

@@ -20,6 +20,9 @@ type rounds struct {
 	initiatorUntil, askUntil time.Duration
 	// owesResult means that members may have stopped asking for this station's result.
 	owesResult bool
+	// lackOutcome members may have stopped asking for the outcome that a centre has restored.
+	lackOutcome     protocol.MemberSet
+	hasAskedCentres bool
 	// acknowledged members have saved what this station has to announce.
 	acknowledged protocol.MemberSet
 	// warned members have saved that some member has a conflicting result.
@@ -66,11 +69,11 @@ func (e *entry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
 	case record.Group == protocol.GroupSplit && record.Outcome == protocol.OutcomeAbstained, record.Execution == decision.ExecutionMissed,
 		record.TimeUnverifiedBy&e.self != 0:
 		// An informed member may have only this station's result, which shows none of these.
-		return e.others &^ e.acknowledged
+		return e.others&^e.acknowledged | e.lackOutcome
 	case e.owesResult && record.Outcome == protocol.OutcomeGo:
-		return e.others &^ (e.acknowledged | e.progress.informed)
+		return e.others&^(e.acknowledged|e.progress.informed) | e.lackOutcome
 	default:
-		return 0
+		return e.lackOutcome
 	}
 }
 

@@ -1,6 +1,8 @@
 package reconcile
 
 import (
+	"cmp"
+
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
@@ -22,7 +24,7 @@ func (r *Reconciler) Track(now clock.Now, record decision.Record) {
 		e := r.newEntry(now, record)
 		// The alarms that the engine raised stay counted without a gap.
 		r.raiseAlarms(now, e)
-		e.alarmUntil = min(e.alarmUntil, max(now.ToMono(record.ExecuteAt().Add(alarmLifetime)), now.Mono+minAlarmLifetime))
+		e.alarmUntil = min(e.alarmUntil, max(now.ToMono(cmp.Or(record.AlarmedAt, record.ExecuteAt()).Add(alarmLifetime)), now.Mono+minAlarmLifetime))
 		r.addEntry(now, e)
 	case !r.overflow.isPending || decision.CompareIDs(id, r.overflow.from) < 0:
 		r.overflow.isPending, r.overflow.from = true, id
@@ -62,6 +64,10 @@ func (r *Reconciler) addEntry(now clock.Now, e *entry) {
 	if l := r.lookups[e.getID()]; l != nil {
 		r.removeLookup(l)
 	}
+	if parked := r.parked[e.getID()]; parked != nil {
+		e.alarms, e.alarmUntil = parked.alarms, parked.alarmUntil
+		r.removeParkedAlarm(e.getID())
+	}
 	r.entries[e.getID()] = e
 	r.timers.Set(&e.timer, now.Mono)
 }
@@ -94,7 +100,7 @@ func (r *Reconciler) scanOverflow(now clock.Now) {
 	page, err := loadResult(r, query{kind: queryUnfinished, id: o.from}, scan.fetchPage)
 	isComplete := err == nil
 	for _, id := range page.ids {
-		if r.entries[id] != nil || r.host.IsLive(id) {
+		if r.entries[id] != nil || r.parked[id] != nil || r.host.IsLive(id) {
 			continue
 		}
 		record, err := r.loadRecord(id)

@@ -18,7 +18,7 @@ func (r *Reconciler) Get(now clock.Now, id decision.ID) (decision.View, error) {
 		return decision.View{}, err
 	case e == nil:
 		return r.describeMissing(now, id)
-	case !e.latest.Finished && r.entries[id] == nil:
+	case !e.latest.Finished && r.entries[id] == nil && r.parked[id] == nil:
 		r.retainEntry(now, e)
 	}
 	return r.describeEntry(now, e), nil

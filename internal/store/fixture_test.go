@@ -61,6 +61,7 @@ func makeRecords(start, end int, isFinished bool) []decision.Record {
 // makeFullRecord sets every field of the current format.
 func makeFullRecord(index int) decision.Record {
 	record := makeFullFormat3Record(index)
+	record.WasUncertain, record.AlarmedAt = true, testEpoch.Add(time.Hour)
 	record.TimeUnverifiedBy, record.Timers = 0b11, decision.SavedTimers{ClockID: 1<<64 - 1, CreatedAt: -time.Nanosecond, ExecutedAt: 9000 * time.Hour}
 	record.CancelledAt = testEpoch.Add(time.Minute)
 	record.Conflicting, record.Abstained, record.FarBelowThreshold = 0b10, 0b11000, 0b10000

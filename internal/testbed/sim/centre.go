@@ -48,15 +48,22 @@ func (c *centreState) discardDatabase() {
 // saveReports reports whether it has called the engine.
 func (st *station) saveReports(messages []feed.Envelope) bool {
 	var reports []centre.ReceivedReport
+	var answers []feed.Envelope
 	for _, received := range messages {
+		if st.centre.db != nil {
+			answers = append(answers, centre.AnswerRecoveryRequest(st.centre.db, received)...)
+		}
 		if message, _ := feed.Decode(received.Payload); message != nil {
 			if report, isReport := message.(*feed.Report); isReport {
 				reports = append(reports, centre.ReceivedReport{From: received.Peer, Report: report})
 			}
 		}
 	}
+	if len(answers) > 0 {
+		st.engine.(centreEngine).SendCentreMessages(st.readClock(), answers)
+	}
 	if len(reports) == 0 {
-		return false
+		return len(answers) > 0
 	}
 	var err error
 	if st.centre.db == nil {

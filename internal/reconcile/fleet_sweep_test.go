@@ -1,0 +1,25 @@
+package reconcile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestReplacedDiskFindsDecisionWithDistantMemberUnasked(t *testing.T) {
+	c := newTestCluster(t, 100, 1)
+	members := []*testStation{c.stations[99], c.stations[0]}
+	spec := c.newSpec(members...)
+	c.runFor(testDeadline)
+	for _, member := range members {
+		member.release(closeRecord(newOpenRecord(spec, testThreshold+1)))
+	}
+	for _, station := range c.stations[20:40] {
+		station.isDark = true
+	}
+	members[1].startOnLostDisk()
+	c.runFor(time.Minute)
+	require.Equal(t, "outcome on the new disk", members[1].disk.records[spec.ID].Outcome, protocol.OutcomeGo)
+}
