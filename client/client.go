@@ -43,6 +43,8 @@ type Client struct {
 	httpClient *http.Client
 	// hasInterlocks marks the client's streams and votes with interlockHeader.
 	hasInterlocks atomic.Bool
+	// hasRechecks does so with recheckHeader.
+	hasRechecks atomic.Bool
 }
 
 // New validates config. It does not connect.

@@ -23,6 +23,7 @@ const (
 	maxNoteBytes = 120
 
 	interlockHeader = "Gonogo-Interlock"
+	recheckHeader   = "Gonogo-Recheck"
 )
 
 // TruncateNote shortens text to the longest note that a station accepts.
@@ -61,6 +62,10 @@ func (c *Client) NewInterlocks(holders map[string]string, save func(holders map[
 	c.hasInterlocks.Store(true)
 	return &Interlocks{client: c, save: save, holders: maps.Clone(holders), changed: make(chan struct{})}
 }
+
+// DeclareRechecks promises that the program checks each pending holder about once a second, and then calls Client.Vote with
+// YES again or cancels. After an absence of the controller, the station then waits for that. Call it before the stream connects.
+func (l *Interlocks) DeclareRechecks() { l.client.hasRechecks.Store(true) }
 
 // Vote answers a proposal. It reserves equipment, calls check, and votes YES if both succeed. Otherwise it votes NO,
 // or cancels a YES from the opening request or an operator, and returns the note that it gave. Call it for every

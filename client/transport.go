@@ -91,6 +91,9 @@ func (c *Client) send(ctx context.Context, request call) (*http.Response, error)
 	if c.hasInterlocks.Load() {
 		httpRequest.Header.Set(interlockHeader, "true")
 	}
+	if c.hasRechecks.Load() {
+		httpRequest.Header.Set(recheckHeader, "true")
+	}
 	if c.token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.token)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"os"
 	"time"
@@ -39,7 +40,10 @@ func (s *stationSession) waitForOutputReader(ctx context.Context) error {
 		if unreadCount, err := unix.IoctlGetUint32(int(output.Fd()), request); err != nil || unreadCount == 0 {
 			return err
 		}
-		time.Sleep(unreadPollInterval)
+		// With no events requested, poll ends early only once the reader has gone.
+		if count, err := unix.Poll([]unix.PollFd{{Fd: int32(output.Fd())}}, int(unreadPollInterval.Milliseconds())); err == nil && count > 0 {
+			return fmt.Errorf("write standard output: %w", unix.EPIPE)
+		}
 	}
 	return ctx.Err()
 }

@@ -43,3 +43,19 @@ func TestEventsCommandCountsAsControllerOnlyWhileItsOutputIsRead(t *testing.T) {
 		})
 	}
 }
+
+func TestEventsCommandExitsOnceItsReaderHasGone(t *testing.T) {
+	t.Parallel()
+	process := newMainProcess(t, "events", "--controller", "--api", apitest.Start(t).Address)
+	process.Env = append(process.Env, "GONOGO_TOKEN="+apitest.Token)
+	reader, err := process.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, process.Start())
+	_, err = reader.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
+	exits := make(chan error, 1)
+	go func() { exits <- process.Wait() }()
+	require.WaitUntil(t, "the command has exited", func() bool { return len(exits) > 0 })
+	require.ErrorContains(t, <-exits, "exit status")
+}

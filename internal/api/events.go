@@ -40,6 +40,7 @@ type eventsInput struct {
 	InterlockInput
 	Role        client.Role `query:"role" enum:"observer,controller" default:"observer" doc:"Only a controller receives execute. A station lets its group reach GO only while one is connected."`
 	Cursor      string      `query:"cursor" doc:"The last id line received. Without one, the stream starts with the events that need action now."`
+	HasRechecks bool        `header:"Gonogo-Recheck" doc:"With Gonogo-Interlock: the controller repeats its yes after each check. When it connects or answers heartbeats again, the station waits for the next one."`
 	LastEventID string      `header:"Last-Event-ID" doc:"Overrides cursor."`
 	Heartbeat   bool        `header:"Gonogo-Heartbeat" doc:"Required of a controller: the stream has a heartbeat event every second, and counts as connected only while the controller answers them."`
 }
@@ -82,7 +83,7 @@ func (s *server) streamEvents(ctx context.Context, input *eventsInput) (*huma.St
 		defer disconnect()
 		added := &listener{
 			id: rand.Text(), role: input.Role, wake: make(chan struct{}, 1), disconnect: disconnect, startedAt: time.Now(),
-			socket: findRawSocket(ctx),
+			socket: findRawSocket(ctx), hasRechecks: input.HasRechecks && input.Role == client.RoleController,
 		}
 		added.hasInterlock.Store(input.HasInterlock && input.Role == client.RoleController)
 		subscribed, err := s.Hub.subscribe(added, from)

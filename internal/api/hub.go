@@ -31,6 +31,8 @@ type Hub struct {
 	// epoch distinguishes this process's cursors from those of earlier ones. It is never zero.
 	epoch  uint64
 	closed chan struct{}
+	// approvalGeneration counts the times that a controller with rechecks has started to count as connected.
+	approvalGeneration atomic.Uint64
 
 	mutex sync.Mutex
 	// ring holds the entry with sequence s at index (s-1) % ringSize.
@@ -69,6 +71,8 @@ type listener struct {
 	socket syscall.RawConn
 	// hasInterlock means that the controller must approve every YES.
 	hasInterlock atomic.Bool
+	// hasRechecks means that it keeps approving a pending decision while that is safe.
+	hasRechecks bool
 	// lastAnswered is the elapsed time of the newest heartbeat that the controller has answered.
 	lastAnswered atomic.Int64
 }
@@ -184,6 +188,9 @@ func (h *Hub) subscribe(added *listener, from cursor) (subscription, error) {
 		h.listeners = slices.Delete(h.listeners, oldest, oldest+1)
 	}
 	result := subscription{listener: added, position: from}
+	if added.hasRechecks {
+		h.approvalGeneration.Add(1)
+	}
 	h.listeners = append(h.listeners, added)
 	if result.resumed = from.epoch == h.epoch && h.holdsSuccessorsLocked(from.sequence); !result.resumed {
 		result.position = cursor{epoch: h.epoch, sequence: h.lastSequence, time: h.now()}

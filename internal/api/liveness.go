@@ -37,6 +37,9 @@ func (h *Hub) GetControllerState() (isConnected, hasInterlock bool) {
 	return isConnected, hasInterlock
 }
 
+// GetApprovalGeneration returns the argument for Engine.SetApprovalGeneration.
+func (h *Hub) GetApprovalGeneration() uint64 { return h.approvalGeneration.Load() }
+
 // isOpen asks the kernel, because after a pause of this process the engine can run before the
 // goroutine that reads the end of the connection.
 func (l *listener) isOpen() bool { return l.socket == nil || !isClosedByPeer(l.socket) }
@@ -56,6 +59,9 @@ func (h *Hub) recordHeartbeat(heartbeat client.Heartbeat, hasInterlock bool) err
 	l := h.listeners[index]
 	if age := client.Duration(time.Since(l.startedAt)); heartbeat.Elapsed < 0 || heartbeat.Elapsed > age {
 		return decision.NewError(decision.CodeInvalid, "elapsed", "%v is outside the range 0s to the stream's age of %v", heartbeat.Elapsed, age)
+	}
+	if l.hasRechecks && l.isOverdue() {
+		h.approvalGeneration.Add(1)
 	}
 	l.hasInterlock.CompareAndSwap(false, hasInterlock)
 	l.lastAnswered.Store(max(l.lastAnswered.Load(), int64(heartbeat.Elapsed)))

@@ -55,3 +55,29 @@ func TestInterlockCancelsAnOpeningYesAfterCommitAt(t *testing.T) {
 func TestInterlockApprovesAnOpeningYes(t *testing.T) {
 	require.Equal(t, "confirmation", openWithOwnVote(t, func(client.Decision) error { return nil }).Confirmation, client.ConfirmationCompleted)
 }
+
+func TestReturnedControllerMustApproveAgain(t *testing.T) {
+	t.Parallel()
+	for name, expected := range map[string]client.Outcome{"with a new yes": client.OutcomeGo, "without": client.OutcomeNoGo} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stations := startReadyFleet(t, 2)
+			stations[1].runController(t)
+			returning := stations[0]
+			returning.NewInterlocks(nil, nil).DeclareRechecks()
+			opened, err := returning.Open(t.Context(), returning.makeOpenRequest(t, "s1"))
+			require.NoError(t, err)
+			_, err = returning.Vote(t.Context(), opened.ID, client.VoteYes)
+			require.NoError(t, err)
+			returning.runInterlockController(t, func(client.Decision) error {
+				if expected == client.OutcomeNoGo {
+					<-t.Context().Done()
+				}
+				return nil
+			})
+			ended, err := returning.WaitForOutcome(t.Context(), opened.ID)
+			require.NoError(t, err)
+			require.Equal(t, "outcome", ended.Outcome, expected)
+		})
+	}
+}

@@ -61,6 +61,8 @@ func (d *driver) callEngine(input func(now clock.Now) error) error {
 	isControllerConnected, hasInterlock := d.hub.GetControllerState()
 	d.engine.SetControllerConnected(now, isControllerConnected)
 	d.engine.SetApprovalRequired(hasInterlock)
+	// Read after the state, so that a returned controller never counts with its earlier approvals.
+	d.engine.SetApprovalGeneration(d.hub.GetApprovalGeneration())
 	err := input(now)
 
 	output := d.engine.Advance(now)

@@ -12,6 +12,17 @@ import (
 // SetApprovalRequired says whether a controller with an interlock is connected.
 func (e *Engine) SetApprovalRequired(isRequired bool) { e.isApprovalRequired = isRequired }
 
+// SetApprovalGeneration voids all earlier approvals if generation has changed, as when a controller returns.
+func (e *Engine) SetApprovalGeneration(generation uint64) {
+	if generation == e.approvalGeneration {
+		return
+	}
+	e.approvalGeneration = generation
+	for _, m := range e.live {
+		m.isApproved = false
+	}
+}
+
 // ApproveVote records that such a controller holds the equipment for the decision. It casts no vote, and needs no
 // write, because a restarted member claims no level.
 func (e *Engine) ApproveVote(now clock.Now, id decision.ID) {

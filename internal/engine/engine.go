@@ -93,6 +93,7 @@ type Engine struct {
 	// areEarlierDecisionsDated means that the timers of all decisions from before the start are final.
 	areEarlierDecisionsDated bool
 	drain                    drainState
+	approvalGeneration       uint64
 	isApprovalRequired       bool
 	isControllerConnected    bool
 	// awaited lists the decisions that owe a caller an Answer.
