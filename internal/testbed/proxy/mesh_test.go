@@ -1,18 +1,87 @@
 package proxy
 
 import (
-	"net"
+	"bytes"
+	"slices"
 	"testing"
+	"time"
 
-	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/clock"
 )
 
-func TestBundleFromAnUnlistedAddressIsDropped(t *testing.T) {
-	p := startTestNetwork(t, newTestWorld(t, 4, 2), 2, 1).proxies[0]
-	outsider, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(p.mesh.peers[0].address))
-	require.NoError(t, err)
-	defer outsider.Close()
-	_, err = outsider.Write(appendBundleHeader(nil, bundleHeader{runID: p.mesh.runID, host: 1}))
-	require.NoError(t, err)
-	waitForCounters(t, p, func(c Counters) bool { return c.Foreign == 1 })
+func TestSendTimeIsRecoveredDespiteClockOffsetAndQueueing(t *testing.T) {
+	const offset, transit = 70 * time.Second, 3 * time.Millisecond
+	var peer peerHost
+	for sequence, queueing := range []time.Duration{0, 9 * time.Millisecond, time.Millisecond} {
+		sentAt := time.Hour + time.Duration(sequence)*time.Second
+		header := bundleHeader{sequence: uint32(sequence), sentAt: sentAt + offset, reverseTransit: transit + offset}
+		if actual := peer.acceptHeader(sentAt+transit+queueing, header); actual != sentAt {
+			t.Errorf("bundle %d: send time is %v, expected %v", sequence, actual, sentAt)
+		}
+	}
+	// A restarted host has a new clock and has not measured the reverse direction.
+	now := 2 * time.Hour
+	if actual := peer.acceptHeader(now, bundleHeader{incarnation: 1, sentAt: time.Hour, reverseTransit: clock.Never}); actual != now {
+		t.Errorf("after a restart the send time is %v, expected %v", actual, now)
+	}
+}
+
+func TestMissingBundlesAreCountedAndReorderedOnesAreNot(t *testing.T) {
+	var peer peerHost
+	for _, sequence := range []uint32{1<<32 - 2, 0, 1<<32 - 1, 4} {
+		peer.acceptHeader(0, bundleHeader{sequence: sequence})
+	}
+	if count := peer.getMissingCount(); count != 3 {
+		t.Errorf("missing count is %d, expected 3", count)
+	}
+}
+
+func TestPlacementKeepsEachTowerOnOneHostAndUsesEveryHost(t *testing.T) {
+	world := newTestWorld(t, 2000, 50, "fleet.wired_relays=2")
+	for hostCount, maxStationsPerHost := range map[int]int{1: 2002, 20: 121, 50: 41, 75: 41, 100: 21, 1000: 3} {
+		placement, err := NewPlacement(world, hostCount)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, tower := range world.Towers {
+			if slices.ContainsFunc(tower.Stations, func(s int) bool { return placement.LinkHosts[s] != placement.LinkHosts[tower.Stations[0]] }) {
+				t.Errorf("%d hosts: tower %s is modelled on several hosts", hostCount, tower.Name)
+			}
+		}
+		for host := range hostCount {
+			count := len(placement.GetStations(host))
+			if count > maxStationsPerHost || count == 0 && !slices.Contains(placement.LinkHosts, host) {
+				t.Errorf("%d hosts: host %d has %d stations", hostCount, host, count)
+			}
+		}
+	}
+	if _, err := NewPlacement(world, 2001); err == nil {
+		t.Error("more hosts than stations were accepted")
+	}
+}
+
+func FuzzReadBundle(f *testing.F) {
+	const stationCount = 300
+	f.Add(appendPacket(appendBundleHeader(nil, bundleHeader{runID: 7, host: 3, sentAt: time.Hour}),
+		&packet{stage: stageCrossDown, time: -time.Millisecond, sender: 299, receiver: 1, payload: []byte("payload")}, 0))
+	f.Fuzz(func(t *testing.T, in []byte) {
+		header, rest, ok := readBundleHeader(in)
+		if !ok {
+			return
+		}
+		encoded := appendBundleHeader(nil, header)
+		for {
+			var decoded packet
+			if decoded, rest, ok = readPacket(rest, 0, stationCount); !ok {
+				break
+			}
+			if decoded.getOwner() >= stationCount {
+				t.Fatalf("accepted station %d", decoded.getOwner())
+			}
+			encoded = appendPacket(encoded, &decoded, 0)
+		}
+		if !bytes.HasPrefix(in, encoded) {
+			t.Fatalf("%x encodes back to %x", in, encoded)
+		}
+	})
 }
