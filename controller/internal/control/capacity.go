@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -27,7 +29,7 @@ type connectionLoad struct {
 type plannedOperation struct {
 	decisionID                 string
 	earliestStart, latestStart time.Time
-	// loads is by the address of the connection.
+	// loads is by the address of the connection. A shared output counts as a connection of its own.
 	loads map[string]connectionLoad
 }
 
@@ -45,6 +47,10 @@ func (s *switchgear) planOperation(decision client.Decision, action config.Actio
 			load.tailTime = device.WriteTime
 		}
 		planned.loads[device.Address] = load
+		if device.SharedOutput != "" {
+			output := planned.loads[device.SharedOutput]
+			planned.loads[device.SharedOutput] = connectionLoad{busyTime: output.busyTime + device.HoldTime, tailTime: min(cmp.Or(output.tailTime, device.HoldTime), device.HoldTime)}
+		}
 		readTimes[device.Address] += device.ReadTime
 		checkTime = max(checkTime, readTimes[device.Address])
 	}
@@ -90,6 +96,22 @@ func (s *operationSchedule) commitOperation(planned plannedOperation) {
 	s.storeOperation(planned)
 }
 
+// windowClearance covers the longest request before a window, and the window with the ends of its pulses.
+const windowClearance = 2500 * time.Millisecond
+
+// hasWindowNear reports whether a decision other than decisionID is known to use any of addresses within windowClearance of stationTime.
+func (s *operationSchedule) hasWindowNear(stationTime time.Time, decisionID string, addresses []string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, planned := range s.operations {
+		isNear := id != decisionID && planned.latestStart.Sub(stationTime).Abs() < windowClearance
+		if isNear && slices.ContainsFunc(addresses, func(address string) bool { return planned.loads[address].busyTime > 0 }) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *operationSchedule) storeOperation(planned plannedOperation) {
 	if s.operations == nil {
 		s.operations = map[string]plannedOperation{}
@@ -102,7 +124,7 @@ func (s *operationSchedule) storeOperation(planned plannedOperation) {
 func findLongestDelay(operations []plannedOperation, decisionID, address string) (longest time.Duration) {
 	for _, first := range operations {
 		var busyTime, blockingTime time.Duration
-		tailTime, isIncluded := commandBudget, false
+		tailTime, isIncluded := time.Duration(math.MaxInt64), false
 		for _, next := range operations {
 			load, usesConnection := next.loads[address]
 			if !usesConnection || next.latestStart.Before(first.latestStart) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
 )
 
 func TestVoteIsNoOnceTheGatewayHasNoTimeLeftInTheWindow(t *testing.T) {
@@ -46,4 +47,36 @@ func TestScheduleCountsOnlyOperationsThatCanCoincide(t *testing.T) {
 		}
 		require.Len(t, holders, test.expectedCount, name)
 	}
+}
+
+func TestSlowCommandsCountAlthoughReadsAreFast(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
+		if request.isCommand() {
+			time.Sleep(900 * time.Millisecond)
+		}
+		return 0
+	})
+	s.acceptAction("close 3")
+	s.executeAction("close 3", waitTimeout)
+	s.requireResult("close 3", client.ResultSwitched)
+	require.NoError(t, s.interlocks.Release("close 3"))
+	s.acceptAction("close both")
+	require.Contains(t, s.proposeAction("close 3").Note, "can coincide")
+}
+
+func TestSharedOutputDelaysOnlyTheCommandsThatUseIt(t *testing.T) {
+	settings := &config.Config{Equipment: map[string]config.Equipment{}, Actions: map[string]config.Action{}}
+	for index := range 9 {
+		command := &config.Command{Point: config.Point{HoldingRegister: new(config.Number(index / 3)), Value: new(config.Number(index + 1))}, Pulse: time.Second}
+		settings.Equipment[fmt.Sprint(index)] = config.Equipment{Modbus: &config.Modbus{
+			Address: "gateway", Unit: new(config.Number(1)), Positions: map[string]config.Position{"closed": {Command: command}},
+		}}
+	}
+	admitAction := func(first, second, third string) error {
+		planned := newSwitchgear(settings).planOperation(client.Decision{}, config.Action{Set: map[string]string{first: "closed", second: "closed", third: "closed"}})
+		return new(operationSchedule).admitOperation(planned, commandBudget, func() []string { return nil })
+	}
+	require.NoError(t, admitAction("0", "3", "6"))
+	require.ErrorContains(t, admitAction("0", "1", "2"), "holding_register 0")
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -17,6 +18,9 @@ import (
 // urgentPulseEndTime is how long the end of a pulse is tried ahead of other requests, and despite a shutdown.
 const urgentPulseEndTime = 2 * time.Second
 
+// maxCommandDelay is how long a gateway is assumed to hold a command that it has accepted and not answered.
+const maxCommandDelay = 5 * time.Second
+
 // deviceOperation is the progress of one device in one operation.
 type deviceOperation struct {
 	equipment.Device
@@ -27,7 +31,11 @@ type deviceOperation struct {
 	timeoutAt time.Time
 	// isOutputSet means that a command may have been executed, and has not been ended.
 	isOutputSet bool
-	logger      *slog.Logger
+	// mayArriveUntil is set for a command with no response, which the end of its pulse may overtake.
+	mayArriveUntil time.Time
+	// unprovenAfter is then the end of the window, until a reading inside it shows that the device has moved.
+	unprovenAfter time.Time
+	logger        *slog.Logger
 }
 
 // operateEquipment sends the commands if that is still safe, and returns nil if every device then reads back in position.
@@ -72,10 +80,16 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 	defer timeCheck.Wait()
 	pulses.Wait()
 	// The other members have switched against this position, whatever it is later.
-	if _, isViolated := errors.AsType[*positionError](checkErr); isViolated && len(action.Set) == 0 {
+	if _, isViolated := errors.AsType[requirementError](checkErr); isViolated {
 		return checkErr
 	}
-	return c.readBack(ctx, pending.DecisionID, devices)
+	err = c.readBack(ctx, pending.DecisionID, devices)
+	timeCheck.Wait()
+	if err == nil && slices.ContainsFunc(devices, func(d *deviceOperation) bool { return !d.unprovenAfter.IsZero() }) {
+		logger.Error("ALARM", "type", "a command with no response may have been executed after the window")
+		c.file.updateOperation(pending.DecisionID, func(o *operation) { o.IsLate = true })
+	}
+	return err
 }
 
 // checkOperation saves the operation's record, which prevents a second command after a crash, and then reads the equipment.
@@ -92,11 +106,16 @@ func (c *controller) checkOperation(window context.Context, decisionID string, a
 			return nil, err
 		}
 	}
-	for {
+	for violation := error(nil); ; {
 		readyNames, err = c.switchgear.checkAction(window, equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: expiresAt}, action)
-		_, isViolated := errors.AsType[*positionError](err)
-		if err == nil || isViolated && len(action.Set) == 0 || sleep(window, readBackInterval) != nil {
-			return readyNames, err
+		if err == nil {
+			return readyNames, nil
+		}
+		if _, isViolated := errors.AsType[requirementError](err); isViolated {
+			violation = err
+		}
+		if violation != nil && len(action.Set) == 0 || sleep(window, readBackInterval) != nil {
+			return nil, cmp.Or(violation, err)
 		}
 		// The schedule has time for one check of each operation, so a repeat follows the others.
 		expiresAt = expiresAt.Add(commandBudget)
@@ -117,6 +136,10 @@ func (c *controller) sendCommand(window context.Context, device *deviceOperation
 	}
 	if device.isOutputSet = !errors.Is(err, equipment.ErrNotExecuted) && !errors.Is(err, equipment.ErrUnsupported); device.isOutputSet {
 		device.logger.Info("command sent", "error", err)
+		if err != nil {
+			device.mayArriveUntil = time.Now().Add(maxCommandDelay)
+			device.unprovenAfter, _ = window.Deadline()
+		}
 	} else {
 		device.logger.Warn("no command executed", "error", err)
 	}
@@ -145,8 +168,9 @@ func (c *controller) endPulse(ctx context.Context, device *deviceOperation) {
 }
 
 func (c *controller) endCommand(ctx context.Context, device *deviceOperation, urgency equipment.Urgency, position string) error {
+	mayBeOvertaking := device.isPulsing() && time.Now().Before(device.mayArriveUntil)
 	err := device.EndCommand(ctx, equipment.Priority{Urgency: urgency, DueAt: time.Now()}, device.target, position)
-	if err == nil {
+	if err == nil && !mayBeOvertaking {
 		device.isOutputSet = false
 		c.switchgear.pulsingNames.Delete(device.name)
 	}
@@ -155,13 +179,16 @@ func (c *controller) endCommand(ctx context.Context, device *deviceOperation, ur
 
 // checkExecutionTime asks the station, until it answers, whether a pause of this machine has made the operation late.
 func (c *controller) checkExecutionTime(ctx context.Context, execute client.Event, actedAt time.Time, logger *slog.Logger) {
+	// If the process ends before the answer, the doubt stays on disk.
+	c.file.updateOperation(execute.Decision.ID, func(o *operation) { o.IsLate = true })
 	isLate, err := c.station.WasLate(ctx, execute, actedAt)
 	for err != nil && sleep(ctx, retryInterval) == nil {
 		isLate, err = c.station.WasLate(ctx, execute, actedAt)
 	}
 	if isLate {
 		logger.Error("ALARM", "type", "the controller may have switched after the execution window")
-		c.file.updateOperation(execute.Decision.ID, func(o *operation) { o.IsLate = true })
 		c.saveState(ctx)
+	} else if err == nil {
+		c.file.updateOperation(execute.Decision.ID, func(o *operation) { o.IsLate = false })
 	}
 }

@@ -161,3 +161,113 @@ func TestInterruptedOperationKeepsItsTargetsAcrossAnEdit(t *testing.T) {
 	require.Equal(t, client.ResultSwitched, s.getDecision("renamed").Result)
 	s.requireOnePulse(1)
 }
+
+func TestPulseOfADelayedCommandIsEndedAgain(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	// The gateway gives up on the command, and the device executes it after the first end of the pulse.
+	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+		if request.isCommand() {
+			return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+		}
+		if unit := &state.units[1]; unit.writeCount == 1 && unit.commandCount == 0 {
+			unit.commandCount, unit.position, unit.coils[addressClosed] = 1, addressClosed, true
+		}
+		return 0
+	})
+	s.executeAction("close 1", waitTimeout)
+	s.requireResult("close 1", client.ResultSwitched)
+	s.requireOnePulse(1)
+}
+
+func TestStuckDeviceIsResetAfterAnotherDeviceOfItsActionHasMovedAgain(t *testing.T) {
+	s := startSubstation(t, "0s")
+	s.acceptAction("close both")
+	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+		if state.units[2].isStuck = true; request.unit == 2 && state.units[2].commandCount > 0 {
+			return modbus.ExceptionCodeServerDeviceFailure
+		}
+		return 0
+	})
+	s.executeAction("close both", waitTimeout)
+	s.waitUntil("both commands are sent", func() bool { return s.server.getUnit(1).commandCount+s.server.getUnit(2).commandCount == 2 })
+	require.NoError(t, s.interlocks.Release("close both"))
+	s.acceptAction("close 1")
+	s.executeAction("close 1", waitTimeout)
+	s.requireResult("close 1", client.ResultSwitched)
+	time.Sleep(2 * retryInterval)
+	s.server.setInterceptor(nil)
+	s.waitUntil("the first operation has ended", func() bool { return !s.file.hasOperation("close both") })
+	s.requireOnePulse(2)
+	require.Empty(t, s.getDecision("close both").Result)
+}
+
+func TestUnreadableDeviceIsNotPolledNearAnotherWindow(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("only require")
+	s.acceptAction("close 3")
+	s.stationClock.Store(&clockSample{s.getDecision("close 3").ExecuteAt.Add(-windowClearance), time.Now()})
+	windowEnd := time.Now().Add(2*windowClearance - readBackInterval)
+	var requestCount, earlyRequestCount atomic.Int64
+	s.server.setInterceptor(func(*serverState, serverRequest) byte {
+		if time.Now().Before(windowEnd) {
+			earlyRequestCount.Add(1)
+		}
+		requestCount.Add(1)
+		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+	})
+	s.executeAction("only require", 0)
+	s.waitUntil("the device is polled again", func() bool { return requestCount.Load() > 1 })
+	require.LessOrEqual(t, earlyRequestCount.Load(), int64(1))
+}
+
+func TestRequirementThatIsViolatedOnlyDuringTheWindowIsAFailure(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.server.updateState(func(state *serverState) { state.units[1].position = addressClosed })
+	s.acceptAction("close 1")
+	require.NoError(t, os.WriteFile(s.switchgear.lockoutPath, nil, 0o600))
+	const window = 2 * time.Second
+	windowEnd := time.Now().Add(window)
+	s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
+		if state.units[11].position = addressOpen; time.Now().Before(windowEnd) {
+			state.units[11].position = addressClosed
+		}
+		return 0
+	})
+	s.executeAction("close 1", window)
+	s.requireResult("close 1", client.ResultFailed)
+}
+
+func TestUnconfirmedTimeOfACommandIsRecorded(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.isStationDown.Store(true)
+	s.executeAction("close 1", waitTimeout)
+	s.waitUntil("the record has the doubt", func() bool {
+		current, _ := s.file.findOperation("close 1")
+		return current.IsLate
+	})
+	s.isStationDown.Store(false)
+	s.requireResult("close 1", client.ResultSwitched)
+}
+
+func TestUnansweredCommandThatActsAfterTheWindowIsNotReported(t *testing.T) {
+	const window = 3 * time.Second
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	arrivesAt := time.Now().Add(window + retryInterval)
+	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+		if request.isCommand() {
+			return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+		}
+		if time.Now().After(arrivesAt) {
+			state.units[1].position = addressClosed
+		}
+		return 0
+	})
+	s.executeAction("close 1", window)
+	s.waitUntil("switched is withheld", func() bool {
+		current, _ := s.file.findOperation("close 1")
+		return current.Result == client.ResultSwitched && current.IsLate
+	})
+}

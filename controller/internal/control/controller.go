@@ -33,11 +33,12 @@ type controller struct {
 	tasks *errgroup.Group
 	// unansweredCount is the number of proposals that have no vote yet.
 	unansweredCount atomic.Int64
-	// recheckedIDs holds the decisions for which cancelIfUnsafe is running.
+	// recheckedIDs holds the decisions for which castVote or cancelIfUnsafe is running.
 	recheckedIDs sync.Map
 	schedule     operationSchedule
 	// roundTripTimes are those of the station's API.
 	roundTripTimes latency.Window
+	stationClock   atomic.Pointer[clockSample]
 }
 
 // Run controls the equipment until ctx ends or an error makes it unsafe to continue. It requires the DirectoryLock.
@@ -61,6 +62,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 		c.file.update(func(s *state) { s.Interlocks = holders })
 		return nil
 	})
+	c.interlocks.DeclareRechecks()
 	c.tasks, ctx = errgroup.WithContext(ctx)
 	for _, interrupted := range maps.Clone(saved.Operations) {
 		c.tasks.Go(func() error { return c.finishOperation(ctx, interrupted, client.Event{}) })
@@ -149,6 +151,9 @@ func (c *controller) handleEvent(ctx context.Context, event client.Event, stream
 	default:
 		logger.Info(string(event.Type), "outcome", decision.Outcome, "reason", decision.Reason, "note", decision.Note, "group", decision.Group)
 	}
+	if action, err := c.switchgear.findAction(decision.ID, decision.Action); err == nil && decision.Execution == client.ExecutionScheduled {
+		c.schedule.commitOperation(c.switchgear.planOperation(decision, action))
+	}
 	if err := c.interlocks.Update(decision); err != nil {
 		return err
 	}
@@ -160,6 +165,9 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 	if proposal.Vote == client.VoteNo {
 		return
 	}
+	// A recheck must not approve a YES from the opening request that this vote is about to cancel.
+	c.recheckedIDs.Store(proposal.ID, true)
+	defer c.recheckedIDs.Delete(proposal.ID)
 	action, actionErr := c.switchgear.findAction(proposal.ID, proposal.Action)
 	refusal, err := c.interlocks.Vote(ctx, proposal, listEquipment(action), func(ctx context.Context) error {
 		// A test with any other text tests the links alone.

@@ -35,7 +35,7 @@ func (c *controller) startOperation(ctx context.Context, event client.Event, rec
 			return
 		}
 		for id, earlier := range s.Operations {
-			earlier.IsSuperseded = earlier.IsSuperseded || c.switchgear.isCommandedBy(earlier, started)
+			earlier.SupersededNames = c.switchgear.listSupersededNames(earlier, started)
 			s.Operations[id] = earlier
 		}
 		s.Operations[decision.ID] = started

@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
+
+// maxReadBackDeferral keeps a steady stream of decisions from starving a device that has stopped answering.
+const maxReadBackDeferral = 30 * time.Second
 
 // errNoResult means that no reading can show what an operation did.
 var errNoResult = errors.New("the result cannot be determined")
@@ -26,9 +30,9 @@ type deviceReading struct {
 // *positionError for those that are elsewhere after their OperateTimeout. While a device cannot be read, or its command cannot be
 // ended, it keeps trying: the group's unconfirmed alarm is then true, and either result might not be.
 func (c *controller) readBack(ctx context.Context, decisionID string, devices []*deviceOperation) error {
-	isSuperseded := func() bool {
+	isSuperseded := func(device *deviceOperation) bool {
 		current, _ := c.file.findOperation(decisionID)
-		return current.IsSuperseded
+		return slices.Contains(current.SupersededNames, device.name)
 	}
 	for {
 		readings := make([]deviceReading, len(devices))
@@ -38,17 +42,20 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		}
 		reads.Wait()
 		var failure error
-		isFinal, hasPulse, interval := true, false, readBackInterval
+		var unknownAddresses []string
+		isFinal, interval := true, readBackInterval
 		for index, reading := range readings {
 			failure = errors.Join(failure, reading.mismatch)
-			isFinal = isFinal && !reading.isUnknown && (reading.mismatch == nil || reading.isOverdue)
-			hasPulse = hasPulse || devices[index].isPulsing()
+			isFinal = isFinal && !reading.isUnknown && !devices[index].isPulsing() && (reading.mismatch == nil || reading.isOverdue)
 			if reading.isUnknown {
+				unknownAddresses = append(unknownAddresses, devices[index].EstimateLoad("").Address)
+			}
+			if reading.isUnknown || devices[index].isPulsing() {
 				interval = retryInterval
 			}
 		}
 		switch {
-		case !hasPulse && isSuperseded():
+		case isFinal && slices.ContainsFunc(devices, isSuperseded):
 			return fmt.Errorf("%w: a later decision has operated the equipment", errNoResult)
 		case isFinal:
 			return failure
@@ -56,6 +63,16 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		if err := sleep(ctx, interval); err != nil {
 			return err
 		}
+		c.waitForOtherWindows(ctx, decisionID, unknownAddresses)
+	}
+}
+
+// waitForOtherWindows keeps requests that may get no response away from the commands of other decisions. A serial
+// gateway holds its bus until its own timeout, even if the connection is closed.
+func (c *controller) waitForOtherWindows(ctx context.Context, decisionID string, addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, maxReadBackDeferral)
+	defer cancel()
+	for c.schedule.hasWindowNear(c.estimateStationTime(), decisionID, addresses) && sleep(ctx, readBackInterval) == nil {
 	}
 }
 
@@ -63,12 +80,15 @@ func (d *deviceOperation) isPulsing() bool { return d.isOutputSet && d.GetPulse(
 
 // readDevice first ends a pulse that is still in progress. It also ends the command of an overdue device, which would
 // otherwise move whenever it comes free.
-func (c *controller) readDevice(ctx context.Context, device *deviceOperation, isSuperseded func() bool) deviceReading {
+func (c *controller) readDevice(ctx context.Context, device *deviceOperation, isSuperseded func(*deviceOperation) bool) deviceReading {
 	if device.isPulsing() {
 		if err := c.endCommand(ctx, device, equipment.UrgencyBackground, ""); err != nil {
 			device.logger.Warn("cannot end the pulse", "error", err)
 			return deviceReading{isUnknown: true}
 		}
+	}
+	if isSuperseded(device) {
+		return deviceReading{}
 	}
 	now := time.Now()
 	state, err := device.ReadState(ctx, equipment.Priority{DueAt: now}, false)
@@ -76,11 +96,14 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 		device.logger.Warn("cannot read the position", "error", err)
 		return deviceReading{isUnknown: true}
 	}
+	if (state.Position == device.target || state.Position == "") && time.Now().Before(device.unprovenAfter) {
+		device.unprovenAfter = time.Time{}
+	}
 	if state.Position == device.target {
 		return deviceReading{}
 	}
 	reading := deviceReading{mismatch: fmt.Errorf("%s: %w", device.name, &positionError{state.Position, device.target}), isOverdue: !now.Before(device.timeoutAt)}
-	if reading.isOverdue && device.isOutputSet && !isSuperseded() {
+	if reading.isOverdue && device.isOutputSet && !isSuperseded(device) {
 		// The device may have moved meanwhile, so only the next round's reading is final.
 		reading.isOverdue = false
 		if err := c.endCommand(ctx, device, equipment.UrgencyBackground, state.Position); errors.Is(err, equipment.ErrUnsupported) {

@@ -36,8 +36,9 @@ func (c *controller) checkExecutable(ctx context.Context, action config.Action, 
 func (c *controller) checkCapacity(decision client.Decision, action config.Action) error {
 	writeTime, _ := c.file.writeTimes.GetStatistics()
 	roundTripTime, _ := c.roundTripTimes.GetStatistics()
-	// The operation's record may wait for a write in progress. The event and its confirmation cross the API link three times.
-	budget := commandBudget - 2*writeTime - 3*roundTripTime/2
+	// The operation's record may wait for a write in progress. The stream's confirmation of the window takes
+	// one round trip, and ends the window up to another one early.
+	budget := commandBudget - 2*writeTime - 2*roundTripTime
 	if budget < 0 {
 		return fmt.Errorf("the window is too short for state.json at %v a write and the API at %v a request", writeTime.Round(time.Millisecond), roundTripTime.Round(time.Millisecond))
 	}

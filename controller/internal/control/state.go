@@ -35,10 +35,10 @@ type operation struct {
 	Targets config.Action `json:"targets,omitzero"`
 	// IsReadOnly means that the operation had no window, so no command can have been sent.
 	IsReadOnly bool `json:"is_read_only,omitempty"`
-	// IsLate means that this machine was paused, and acted after the window.
+	// IsLate means that this machine acted after the window, or that the station has yet to rule that out.
 	IsLate bool `json:"is_late,omitempty"`
-	// IsSuperseded means that a later decision has commanded its equipment, so no reading shows its result.
-	IsSuperseded bool `json:"is_superseded,omitempty"`
+	// SupersededNames has the devices that a later decision has commanded. With any, no reading shows the result.
+	SupersededNames []string `json:"superseded_names,omitempty"`
 	// Result is empty until the equipment has been read back.
 	Result client.Result `json:"result,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 const (
@@ -19,6 +20,17 @@ const (
 	checkDeferralDivisor = 4
 	maxCheckDeferral     = 10 * time.Second
 )
+
+// clockSample is the station's wall clock at a time of this process.
+type clockSample struct{ stationTime, readAt time.Time }
+
+// estimateStationTime returns zero until the station has answered.
+func (c *controller) estimateStationTime() time.Time {
+	if sample := c.stationClock.Load(); sample != nil {
+		return sample.stationTime.Add(time.Since(sample.readAt))
+	}
+	return time.Time{}
+}
 
 // superviseHolders polls the decisions that hold equipment, for what no event says or a lost one did.
 func (c *controller) superviseHolders(ctx context.Context) error {
@@ -58,6 +70,7 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 		c.logger.Warn("cannot read the station's clock", "error", err)
 		return false
 	}
+	c.stationClock.Store(&clockSample{stationClock.Time, time.Now()})
 	c.roundTripTimes.AddSample(time.Since(requestedAt))
 	var releasedBefore time.Time
 	if !releaseRequestedAt.IsZero() {
@@ -112,8 +125,19 @@ func hasWindowClosed(decision client.Decision, stationTime time.Time) bool {
 		decision.Confirmation != client.ConfirmationPending && stationTime.After(decision.ExecuteNotAfter)
 }
 
+// renewApproval lets the station go on after an absence of this controller.
+func (c *controller) renewApproval(ctx context.Context, decisionID string) {
+	// A later arrival would vouch for an old check.
+	ctx, cancel := context.WithTimeout(ctx, superviseInterval)
+	defer cancel()
+	if _, err := c.station.Vote(ctx, decisionID, client.VoteYes); err != nil {
+		c.logger.Warn("cannot repeat the vote", "decision", decisionID, "error", err)
+	}
+}
+
 // cancelIfUnsafe also keeps the response times and the schedule current for a holder that can no longer be cancelled.
 func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision, timeToCommit time.Duration) {
+	commitAt := time.Now().Add(timeToCommit)
 	action, cause := c.switchgear.findAction(holder.ID, holder.Action)
 	if cause == nil {
 		cause = c.checkInterlock(holder.ID, action)
@@ -125,6 +149,13 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 		c.schedule.commitOperation(c.switchgear.planOperation(holder, action))
 	} else if cause == nil {
 		cause = c.checkCapacity(holder, action)
+	}
+	if cause == nil && holder.Outcome == client.OutcomePending {
+		c.renewApproval(ctx, holder.ID)
+	}
+	// The next regular check would be too late to cancel.
+	for cause == nil && timeToCommit < 2*superviseInterval && time.Now().Before(commitAt) && sleep(ctx, readBackInterval) == nil {
+		_, cause = c.switchgear.checkAction(ctx, equipment.Priority{DueAt: time.Now()}, action)
 	}
 	// The levels may start after commit_at, so only the station knows when it is too late.
 	if cause != nil && ctx.Err() == nil && holder.Outcome == client.OutcomePending && slices.Contains(c.interlocks.ListHolders(), holder.ID) {

@@ -163,3 +163,17 @@ func TestDeletedLockFileAdmitsNoSecondController(t *testing.T) {
 	_, err = LockDirectory(ctx, directory, logger)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
+
+func TestChecksContinueUpToCommitAt(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	readCount := 0
+	s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
+		if readCount++; readCount == 3 {
+			state.units[11].position = addressClosed
+		}
+		return 0
+	})
+	s.cancelIfUnsafe(s.ctx, s.getDecision("close 1"), 2*superviseInterval-1)
+	require.Contains(t, s.getDecision("close 1").Note, "Q11: the position is closed")
+}

@@ -72,12 +72,14 @@ func listEquipment(action config.Action) []string {
 	return slices.Compact(names)
 }
 
-// isCommandedBy reports whether later may move a device of earlier.
-func (s *switchgear) isCommandedBy(earlier, later operation) bool {
+// listSupersededNames returns earlier.SupersededNames, with the devices of earlier that later may move.
+func (s *switchgear) listSupersededNames(earlier, later operation) []string {
 	// An unknown action has no equipment.
 	earlierAction, _ := s.findTargets(earlier)
 	laterAction, _ := s.findTargets(later)
-	return !later.IsReadOnly && slices.ContainsFunc(listEquipment(earlierAction), func(name string) bool { return laterAction.Set[name] != "" })
+	return slices.DeleteFunc(listEquipment(earlierAction), func(name string) bool {
+		return !slices.Contains(earlier.SupersededNames, name) && (later.IsReadOnly || laterAction.Set[name] == "")
+	})
 }
 
 func (s *switchgear) checkLockout() error {
@@ -92,6 +94,11 @@ func (s *switchgear) checkPulsesEnded(action config.Action) error {
 		if _, isPulsing := s.pulsingNames.Load(name); isPulsing {
 			return fmt.Errorf("%s: the pulse of an earlier command has not ended", name)
 		}
+		if target, isSet := action.Set[name]; isSet {
+			if err := s.devices[name].CheckOutput(target); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+		}
 	}
 	return nil
 }
@@ -99,9 +106,6 @@ func (s *switchgear) checkPulsesEnded(action config.Action) error {
 // checkAction returns the devices to command, or why action is unsafe. One that is already in position need not be
 // ready. If it is, it gets the command all the same, which replaces an output that an earlier action has left latched.
 func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priority, action config.Action) (readyNames []string, err error) {
-	if err := s.checkLockout(); err != nil {
-		return nil, err
-	}
 	names := listEquipment(action)
 	states, readErrors := make([]equipment.State, len(names)), make([]error, len(names))
 	var reads sync.WaitGroup
@@ -111,13 +115,22 @@ func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priorit
 		})
 	}
 	reads.Wait()
+	// No other cause may hide this one, which decides the result.
+	for index, name := range names {
+		if required := action.Require[name]; required != "" && readErrors[index] == nil && states[index].Position != required {
+			return nil, requirementError{fmt.Errorf("%s: %w", name, &positionError{states[index].Position, required})}
+		}
+	}
+	if err := s.checkLockout(); err != nil {
+		return nil, err
+	}
 	for index, name := range names {
 		state, err := states[index], readErrors[index]
-		required, target := action.Require[name], action.Set[name]
+		target := action.Set[name]
 		switch {
 		case err != nil:
-		case state.Position == "" || required != "" && state.Position != required:
-			err = &positionError{state.Position, required}
+		case state.Position == "":
+			err = &positionError{}
 		case target != "" && state.NotReady == nil:
 			readyNames = append(readyNames, name)
 		case state.Position != target:
@@ -129,6 +142,9 @@ func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priorit
 	}
 	return readyNames, nil
 }
+
+// requirementError says that a device is not in its required position.
+type requirementError struct{ error }
 
 // positionError says that a device was read, and is not where it should be.
 type positionError struct{ actual, expected string }

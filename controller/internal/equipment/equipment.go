@@ -36,6 +36,9 @@ type Load struct {
 	ResponseTime time.Duration
 	// ReadTime is that of the check, and WriteTime that of the command and the end of its pulse.
 	ReadTime, WriteTime time.Duration
+	// SharedOutput, unless empty, identifies an output that no other device can use for HoldTime.
+	SharedOutput string
+	HoldTime     time.Duration
 }
 
 // Driver operates one device. It is safe for concurrent use.
@@ -44,6 +47,8 @@ type Driver interface {
 	ReadState(ctx context.Context, priority Priority, includesReady bool) (State, error)
 	// HasCommand reports whether position is valid for the methods below.
 	HasCommand(position string) bool
+	// CheckOutput returns why the command for position could not be sent, or nil.
+	CheckOutput(position string) error
 	// SendCommand sends the command for position at most once, right after checkPermitted has returned nil, and not after
 	// the deadline of ctx. After an error other than ErrNotExecuted and ErrUnsupported the device may have executed it.
 	SendCommand(ctx context.Context, position string, checkPermitted func() error) error

@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/grid-x/modbus"
 
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
 // coilOn is how function 5 encodes the value 1.
@@ -26,6 +28,9 @@ type modbusDriver struct {
 	outputs map[string]*modbusOutput
 	// refusesRanges means that the device reads only one point in a request.
 	refusesRanges atomic.Bool
+	// readTimes maps each addressRange to its *latency.Window.
+	readTimes              sync.Map
+	commandTimes, endTimes latency.Window
 }
 
 // modbusOutput is a point that commands write.
@@ -34,6 +39,8 @@ type modbusOutput struct {
 	isShared bool
 	// owner has a command in progress, which another device's command would overwrite.
 	owner atomic.Pointer[modbusDriver]
+	// isEndOverdue means that the last attempt to end the owner's pulse has failed.
+	isEndOverdue atomic.Bool
 }
 
 func (d *modbusDriver) listConditions(includesReady bool) (conditions []config.Condition) {
@@ -69,7 +76,7 @@ func (d *modbusDriver) SendCommand(ctx context.Context, position string, checkPe
 		return fmt.Errorf("%w: another command is in progress at %v", ErrNotExecuted, command.GetLocation())
 	}
 	deadline, _ := ctx.Deadline()
-	request, isSent := d.newWrite(Priority{urgencyCommand, deadline}, command.GetLocation(), *command.Value), false
+	request, isSent := d.newWrite(Priority{urgencyCommand, deadline}, &d.commandTimes, command.GetLocation(), *command.Value), false
 	request.checkPermitted = func() error {
 		err := checkPermitted()
 		isSent = err == nil
@@ -114,11 +121,12 @@ func (d *modbusDriver) EndCommand(ctx context.Context, priority Priority, comman
 	if owner := d.outputs[commanded].owner.Load(); owner != nil && owner != d {
 		return fmt.Errorf("%w: another command is in progress at %v", ErrNotExecuted, location)
 	}
-	_, err := d.connection.sendRepeatable(ctx, d.newWrite(priority, location, value))
+	_, err := d.connection.sendRepeatable(ctx, d.newWrite(priority, &d.endTimes, location, value))
 	// A device that refuses the write may have refused the command too, or have reset it.
 	if values := (readings{}); getExceptionCode(err) != 0 && d.readRange(ctx, priority, addressRange{location, 1}, values) == nil && values[location] == uint16(value) {
 		err = nil
 	}
+	d.outputs[commanded].isEndOverdue.Store(err != nil && command.Pulse > 0)
 	switch {
 	case err == nil:
 		d.outputs[commanded].owner.CompareAndSwap(d, nil)
@@ -146,26 +154,40 @@ func (d *modbusDriver) findIdleValue(location config.Location, actual string) (v
 	return value, found
 }
 
+func (d *modbusDriver) CheckOutput(position string) error {
+	if d.outputs[position].isEndOverdue.Load() {
+		return fmt.Errorf("the pulse of an earlier command at %v has not ended", d.settings.Positions[position].Command.GetLocation())
+	}
+	return nil
+}
+
 func (d *modbusDriver) EstimateLoad(target string) Load {
-	responseTime, _ := d.connection.units[*d.settings.Unit].responseTimes.GetStatistics()
-	load := Load{Address: d.settings.Address, ResponseTime: responseTime}
-	load.ReadTime = responseTime * time.Duration(len(d.listRanges(d.listConditions(target != ""))))
+	load := Load{Address: d.settings.Address}
+	for _, span := range d.listRanges(d.listConditions(target != "")) {
+		readTime, _ := d.getReadTimes(span).GetStatistics()
+		load.ReadTime, load.ResponseTime = load.ReadTime+d.connection.addRepeatTime(readTime), max(load.ResponseTime, readTime)
+	}
 	if target == "" {
 		return load
 	}
-	load.WriteTime = responseTime
-	pulse := d.GetPulse(target)
-	if pulse > 0 {
-		load.WriteTime += responseTime
+	// Only a real command can measure a write.
+	commandTime, _ := d.commandTimes.GetStatistics()
+	otherCommandTime, _ := d.connection.commandTimes.GetStatistics()
+	writeTime, pulse := cmp.Or(commandTime, otherCommandTime), d.GetPulse(target)
+	writeTime = max(writeTime, load.ResponseTime)
+	if endTime, _ := d.endTimes.GetStatistics(); pulse > 0 {
+		writeTime += max(endTime, load.ResponseTime)
 	}
+	load.WriteTime = d.connection.addRepeatTime(writeTime)
 	if d.outputs[target].isShared {
-		load.WriteTime += cmp.Or(pulse, sharedOutputHoldTime) + CommandRepeatInterval + load.ReadTime
+		load.SharedOutput = fmt.Sprintf("%s unit %d %v", d.settings.Address, *d.settings.Unit, d.settings.Positions[target].Command.GetLocation())
+		load.HoldTime = load.WriteTime + cmp.Or(pulse, sharedOutputHoldTime) + CommandRepeatInterval + load.ReadTime
 	}
 	return load
 }
 
-func (d *modbusDriver) newWrite(priority Priority, location config.Location, value config.Number) modbusRequest {
-	return modbusRequest{device: d.settings, priority: priority, send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
+func (d *modbusDriver) newWrite(priority Priority, times *latency.Window, location config.Location, value config.Number) modbusRequest {
+	return modbusRequest{device: d.settings, priority: priority, times: times, send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
 		if location.Table == config.TableCoil {
 			return c.WriteSingleCoil(ctx, location.Address, uint16(value)*coilOn)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"net"
 	"os"
 	"sync/atomic"
@@ -42,7 +43,9 @@ type unitState struct {
 type modbusRequest struct {
 	device   *config.Modbus
 	priority Priority
-	send     func(context.Context, modbus.Client) ([]byte, error)
+	// times collects the response times of this kind of request.
+	times *latency.Window
+	send  func(context.Context, modbus.Client) ([]byte, error)
 	// checkPermitted is set for a command, and is called last before it is written.
 	checkPermitted func() error
 }
@@ -51,6 +54,10 @@ type modbusRequest struct {
 type modbusConnection struct {
 	queue requestQueue
 	units [math.MaxUint8 + 1]unitState
+	// commandTimes stands in for those of a device that has had no command yet.
+	commandTimes latency.Window
+	// busyHistory has a bit for each of the last 32 responses, set if it was a refusal as busy.
+	busyHistory atomic.Uint32
 
 	// The active request of queue owns the remaining fields.
 	handler *modbus.TCPClientHandler
@@ -122,7 +129,7 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	ctx, cancel := context.WithTimeout(ctx, request.device.RequestTimeout)
 	defer cancel()
 	if !isCommand {
-		ctx, cancel = c.allowPreemption(ctx, queued)
+		ctx, cancel = c.allowPreemption(ctx, queued, request.times)
 		defer cancel()
 	}
 	// A command cannot be repeated if it crosses the server's closing of the connection.
@@ -169,17 +176,26 @@ func (c *modbusConnection) exchangeMessages(ctx context.Context, request modbusR
 	}
 	response, err := request.send(ctx, modbus.NewClient(c.handler))
 	if err == nil {
-		unit.responseTimes.AddSample(time.Since(sentAt))
+		responseTime := time.Since(sentAt)
+		unit.responseTimes.AddSample(responseTime)
+		request.times.AddSample(responseTime)
+		if request.checkPermitted != nil {
+			c.commandTimes.AddSample(responseTime)
+		}
 		unit.isSilent.Store(false)
+		c.busyHistory.Store(c.busyHistory.Load() << 1)
+	} else if getExceptionCode(err) == modbus.ExceptionCodeServerDeviceBusy {
+		c.busyHistory.Store(c.busyHistory.Load()<<1 | 1)
 	}
 	return response, err
 }
 
 // allowPreemption returns a context that ends once the request's unit is silent and a more urgent request waits.
-func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedRequest) (context.Context, context.CancelFunc) {
+func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedRequest, times *latency.Window) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	_, longestResponse := request.unit.responseTimes.GetStatistics()
-	timer := time.AfterFunc(2*longestResponse+silenceMargin, func() {
+	_, longestOfKind := times.GetStatistics()
+	timer := time.AfterFunc(2*max(longestResponse, longestOfKind)+silenceMargin, func() {
 		request.unit.isSilent.Store(true)
 		for ctx.Err() == nil && !c.queue.hasMoreUrgentRequest(request) {
 			time.Sleep(preemptionPollInterval)
@@ -190,6 +206,14 @@ func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedR
 		timer.Stop()
 		cancel(nil)
 	}
+}
+
+// addRepeatTime extends the time of requests by that of the repeats which the recent share of busy refusals implies.
+func (c *modbusConnection) addRepeatTime(requestTime time.Duration) time.Duration {
+	const historyLength = 32
+	busyCount := time.Duration(bits.OnesCount32(c.busyHistory.Load()))
+	// A refused command also costs a new check.
+	return requestTime + 2*requestTime*busyCount/max(historyLength-busyCount, 1)
 }
 
 // isSocketOpen asks the kernel whether the server has closed the idle connection.

@@ -10,6 +10,7 @@ import (
 	"github.com/grid-x/modbus"
 
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
 // maxRangeLength is the protocol's limit for one read of registers.
@@ -67,8 +68,13 @@ func (d *modbusDriver) readConditions(ctx context.Context, priority Priority, co
 	return values, nil
 }
 
+func (d *modbusDriver) getReadTimes(span addressRange) *latency.Window {
+	times, _ := d.readTimes.LoadOrStore(span, new(latency.Window))
+	return times.(*latency.Window)
+}
+
 func (d *modbusDriver) readRange(ctx context.Context, priority Priority, span addressRange, values readings) error {
-	data, err := d.connection.sendRepeatable(ctx, modbusRequest{device: d.settings, priority: priority, send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
+	data, err := d.connection.sendRepeatable(ctx, modbusRequest{device: d.settings, priority: priority, times: d.getReadTimes(span), send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
 		return readFunctions[span.Table](c, ctx, span.Address, span.length)
 	}})
 	if err != nil {

@@ -1,6 +1,7 @@
 package equipment
 
 import (
+	"context"
 	"io"
 	"net"
 	"testing"
@@ -30,6 +31,12 @@ func TestCommandDoesNotOverwriteThatOfAnotherDevice(t *testing.T) {
 	devices := NewDevices(&config.Config{Equipment: map[string]config.Equipment{"Q1": describeDevice(1), "Q2": describeDevice(2)}})
 	require.NoError(t, devices["Q1"].SendCommand(t.Context(), "closed", permitCommand))
 	require.ErrorIs(t, devices["Q2"].SendCommand(t.Context(), "closed", permitCommand), ErrNotExecuted)
+	require.NoError(t, devices["Q2"].CheckOutput("closed"))
+	expired, cancel := context.WithDeadline(t.Context(), time.Now())
+	defer cancel()
+	require.Error(t, devices["Q1"].EndCommand(expired, Priority{}, "closed", ""))
+	require.ErrorContains(t, devices["Q2"].CheckOutput("closed"), "has not ended")
 	require.NoError(t, devices["Q1"].EndCommand(t.Context(), Priority{}, "closed", ""))
+	require.NoError(t, devices["Q2"].CheckOutput("closed"))
 	require.NoError(t, devices["Q2"].SendCommand(t.Context(), "closed", permitCommand))
 }

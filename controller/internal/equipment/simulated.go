@@ -46,6 +46,8 @@ func (d simulatedDriver) SendCommand(ctx context.Context, position string, check
 
 func (simulatedDriver) HasCommand(string) bool { return true }
 
+func (simulatedDriver) CheckOutput(string) error { return nil }
+
 func (simulatedDriver) GetPulse(string) time.Duration { return 0 }
 
 func (simulatedDriver) EndCommand(context.Context, Priority, string, string) error { return nil }

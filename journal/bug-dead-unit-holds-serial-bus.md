@@ -1,0 +1,13 @@
+# Polling a dead unit cost another bay its commands
+
+**Found by.** An independent model's test of 6542250.
+
+**Symptom.** Behind a serial gateway, 2 of 8 commands were omitted, in 3 of 8 runs.
+
+**Cause.** Aborting the request closed the connection, but the gateway kept its bus until its own timeout.
+
+**Fix.** An unreadable device is not polled within 2.5 s of another execution on its connection.
+
+**Cost.** Its result can be up to 30 s later.
+
+**Test.** `TestUnreadableDeviceIsNotPolledNearAnotherWindow`.
