@@ -149,7 +149,7 @@ type Decision struct {
 	Resolution   *Resolution  `json:"resolution,omitempty" doc:"Set once an operator has closed the incident at a control centre."`
 
 	TimeUnverifiedBy    []string `json:"time_unverified_by,omitempty" doc:"Members that have executed, and cannot show that they did so inside the window."`
-	ConflictingResultBy []string `json:"conflicting_result_by,omitempty" doc:"The members that refused a result which contradicts their saved result or outcome. A station lists only itself."`
+	ConflictingResultBy []string `json:"conflicting_result_by,omitempty" doc:"The members that refused a result which contradicts their saved result or outcome, or that had GO when they learned that another attempt had switched. A station lists only itself."`
 
 	Vote        Vote      `json:"vote,omitempty" enum:"yes,no" doc:"This station's vote."`
 	VotedAt     time.Time `json:"voted_at,omitzero"`

@@ -10,7 +10,7 @@
 
 **Attempts and alternatives.** Asking without saving fails once the first retry's members go dark. Without a quorum, the two sides of a partition each look dead to the other, and both would run.
 
-A tie goes to the first attempt's initiator, so that a group of two can replace a member that was already dead. The lowest ID as the tie-breaker would refuse half of those retries. The price is one limit: a key that opens a first attempt on each side of an exact half partition has two initiators. Each side sees the same as in a run in which the other is dead.
+A tie first went to the initiator. One key can open a first attempt in each half of a partition, and both halves then retried, so it now goes to the lowest ID (`TestOneHalfOfAPartitionRetriesAKeyThatBothHaveOpened`). A group of two keeps the initiator, or half of its retries without a dead member would be refused. Each of its members then sees the same as in a run in which the other is dead (`TestKnownIssueBothMembersOfAPartitionedPairRetryOneKey`).
 
 **Cost.** A retry is refused while most of the first attempt is silent. Each left-out member makes one write.
 

@@ -262,3 +262,20 @@ func TestUnclearedRetryWithMissingVotesEnds(t *testing.T) {
 	n.runFor(n.deadline)
 	require.Equal(t, "group", members[0].getView(retry).Group, protocol.GroupAllNoGo)
 }
+
+func TestOneHalfOfAPartitionRetriesAKeyThatBothHaveOpened(t *testing.T) {
+	n, members := startMembers(t, 4)
+	goCount := 0
+	// The relay is on the side that runs.
+	for _, side := range [][]*process{members[2:], members[:2]} {
+		for _, p := range members {
+			p.isDark = !slices.Contains(side, p)
+		}
+		n.runFor(time.Minute)
+		first := side[0].runAttempt(decision.Request{IdempotencyKey: "key"}, members...)
+		_, _ = side[0].tryAttempt(decision.Request{RetryOf: first}, side...)
+		n.runFor(decisionDeadline + settleTime)
+		goCount += side[0].countEvents(decision.EventExecute)
+	}
+	require.Equal(t, "retries that executed", goCount, 1)
+}
