@@ -63,10 +63,10 @@ func (f *virtualFleet) switchAndLoseDiskUnnoticed(order decision.Request) {
 	f.t.Helper()
 	f.openDecision(f.stations[2], order)
 	f.requireExecutionCount(1)
-	f.stations[2].disk = newVirtualDisk()
-	// After their restart the neighbors do not know that the initiator has had a disk.
+	// On new disks of their own, the neighbors do not know that the initiator has had one.
 	for index, station := range f.stations {
 		if station.stopProcess(); index <= 2 {
+			station.disk = newVirtualDisk()
 			station.startProcess()
 		}
 	}

@@ -56,7 +56,11 @@ func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encode
 	}
 	m := cmp.Or(e.live[message.id], e.retired[message.id])
 	if message.isAnswer {
-		if m != nil && message.clockTag == uint16(e.clockID) && message.sentAt <= now.Mono {
+		switch {
+		case message.clockTag != uint16(e.clockID) || message.sentAt > now.Mono:
+		case message.id == e.remoteClock.id:
+			e.takeRemoteClock(now, sender, &message)
+		case m != nil:
 			m.takeAge(now, sender, &message)
 		}
 		return

@@ -57,6 +57,7 @@ type Engine struct {
 	quorumTimer     clock.Timer
 	clockID         decision.ClockID
 	wallSteps       wallStepDetector
+	remoteClock     remoteClockCheck
 	finalLevelTimer clock.Timer
 	jitter          *rand.Rand
 	pastCreations   pastCreations
@@ -184,6 +185,7 @@ func (e *Engine) Advance(now clock.Now) Output {
 	e.wallSteps.observeClock(now)
 	e.checkStartTime(now)
 	e.probeClocks(now)
+	e.startRemoteClockCheck(now)
 	e.advanceCentreFeed(now)
 	for e.timers.FireNext(now, now.Mono) {
 	}

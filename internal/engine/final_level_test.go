@@ -18,8 +18,8 @@ func TestRandomRestartWithinRideThroughNeverSplits(t *testing.T) {
 		request := f.buildRequest(members...)
 		request.Deadline, request.RideThrough = 0, 10*time.Second
 		id := f.open(members[0], request)
-		var behind []int
-		for timeoutAt := f.Now() + 30*time.Second; len(behind) == 0 || len(behind) == len(members); f.advance(time.Millisecond) {
+		behind := members
+		for timeoutAt := f.Now() + 30*time.Second; len(behind) == len(members); f.advance(time.Millisecond) {
 			require.Equal(f.t, "the wait for level K has timed out", f.Now() > timeoutAt, false)
 			behind = nil
 			for _, member := range members {
@@ -27,6 +27,9 @@ func TestRandomRestartWithinRideThroughNeverSplits(t *testing.T) {
 					behind = append(behind, member)
 				}
 			}
+		}
+		if behind == nil {
+			behind = members // All have saved it within a millisecond.
 		}
 		crashed := drawChoice(random, behind...)
 		if random.IntN(2) == 0 {

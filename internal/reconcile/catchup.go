@@ -147,8 +147,8 @@ func (r *Reconciler) answerListRequest(from fleet.StationID, request listing) er
 	if !found {
 		firstLoss, r.peerLosses[from] = request.createdUntil, request.createdUntil
 	}
-	// A fleet that was running well before the loss makes a replaced disk likelier than a new station.
-	hasEarlierDisk := len(page.ids) > 0 || !firstLoss.Equal(request.createdUntil) || r.lostBefore.Before(deadlineAfter)
+	// A fleet that was running well before the loss, or has restarted, makes a replaced disk likelier than a new station.
+	hasEarlierDisk := len(page.ids) > 0 || !firstLoss.Equal(request.createdUntil) || r.lostBefore.Before(deadlineAfter) || !r.isLostSinceStart
 	r.host.Send(from, encodeListPage(listing{from: request.from, idPage: page, hasEarlierDisk: hasEarlierDisk}))
 	return nil
 }

@@ -14,6 +14,9 @@ func (r *Reconciler) GetCrashFreeSince() time.Time {
 	return r.config.JoinAfter
 }
 
+// HasReplacedDisk reports whether this process started on a lost disk, and that was probably not the station's first boot.
+func (r *Reconciler) HasReplacedDisk() bool { return r.isLostSinceStart && r.hasEarlierDisk }
+
 // wasDrainedDuring reports whether only a drain, and no crash, can have kept the station out of a decision from before its start.
 func (r *Reconciler) wasDrainedDuring(id decision.ID) bool {
 	return r.config.Recovered.WasDrained && id.CreatedAt().After(r.config.Recovered.CrashFreeSince)

@@ -1,0 +1,40 @@
+package engine_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+// countProposalsAcrossDiskLoss reboots a member's tower with slow clocks, which confirm each other and date the decision after the reboot.
+func (f *testFleet) countProposalsAcrossDiskLoss(random *rand.Rand, losesAllDisks bool) int {
+	f.advance(5 * time.Second)
+	tower, initiator := f.world.Towers[0].Stations, f.world.Towers[1].Stations[0]
+	lost := drawChoice(random, tower...)
+	request := f.buildRequest(initiator, lost)
+	request.Deadline, request.VoteTime = time.Minute, 20*time.Second
+	id := f.open(initiator, request)
+	for timeoutAt := f.Now() + request.VoteTime; f.countEvents(lost, id, decision.EventProposed) == 0; f.advance(5 * time.Millisecond) {
+		require.Equal(f.t, "the wait for the proposal has timed out", f.Now() > timeoutAt, false)
+	}
+	f.advance(drawChoice(random, 20*time.Millisecond, 2*time.Second))
+	f.stepClocks(-10*time.Second, tower...)
+	for _, station := range tower {
+		if station == lost || losesAllDisks {
+			f.Kill(station, time.Second, scenario.DiskEmpty)
+		}
+	}
+	f.rebootMachines(time.Second, tower...)
+	f.advance(70 * time.Second)
+	return f.countEvents(lost, id, decision.EventProposed)
+}
+
+func TestRandomDiskLossInTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
+	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
+		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, false), 1)
+	})
+}
