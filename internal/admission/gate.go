@@ -132,8 +132,11 @@ func (g *Gate) Reserve(now, createdAt time.Duration, offer *wire.Offer, relayInd
 			continue
 		}
 		crossing := g.conditions.GetCrossing(member)
-		announcedDelay := crossing.Delay - unannouncedShare*g.conditions.GetAnomaly(member.ID).Delay.Seconds()
-		if checksMembers && clock.FromSeconds(2*(own.Delay+announcedDelay)+crossing.Sync) > maxRoundTrip {
+		anomaly := g.conditions.GetAnomaly(member.ID)
+		announcedDelay := crossing.Delay - unannouncedShare*anomaly.Delay.Seconds()
+		// A station that serves no cell knows the classes no better than the initiator.
+		hasMeasurement := anomaly.Delay+anomaly.Sync > 0 || g.conditions.Placement.FindServedCell(g.self.ID) != nil
+		if checksMembers && hasMeasurement && clock.FromSeconds(2*(own.Delay+announcedDelay)+crossing.Sync) > maxRoundTrip {
 			return grant // The initiator has yet to hear how slow this member is.
 		}
 		grant.Slacks[index] = clock.FromSeconds(prediction.GetSlack(pace.RoundTrip.Seconds(), tail.BoundRoundTrip(own, crossing), len(spec.Members), g.conditions.Loss))
@@ -184,6 +187,9 @@ func (g *Gate) Relax(now time.Duration, reservation *Reservation, factor float64
 // Release credits the reservation of an offer.
 func (g *Gate) Release(now time.Duration, offer *wire.Offer, reservation *Reservation) {
 	g.ledger.Release(now, reservation)
+	if g.ledger.guaranteedCount == 0 && g.conditions.Placement.FindServedCell(g.self.ID) == nil {
+		g.scheduler.SetFloor(0) // A deputy gets no call of AddLoad.
+	}
 	switch period := offer.Pace.Period; {
 	case offer.Pace.Topology != wire.TopologyArea:
 	case g.periods[period] > 1:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -44,4 +45,15 @@ func TestIdleFleetAdmitsLongRouteOnSlowLinks(t *testing.T) {
 		f.advance(time.Minute)
 		f.requireExecuted(id, members...)
 	}
+}
+
+// The relay's link is slower than the fleet file says, and it takes that for the delay of the whole class.
+func TestFormerRelayAdmitsRequestOfMemberWithPreviousFleetFile(t *testing.T) {
+	f, cells := startUniformFleet(t, 1, 5, 1)
+	added, members := cells[0][0], cells[0][3:]
+	f.setFleet(editFleet(t, f.GetFleet(), func(stations []fleet.Station) []fleet.Station { return slices.Delete(stations, added, added+1) }), members[0])
+	f.setLinkFault(linkFault{delay: 30 * time.Millisecond}, added)
+	f.restartAndWait(added)
+	f.advance(10 * time.Second)
+	require.NoError(t, f.waitForAnswer(f.open(members[0], f.buildShortestRequest(members...))))
 }

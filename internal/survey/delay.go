@@ -191,7 +191,12 @@ func (s *Survey) measureClasses() []wire.ClassDelay {
 	}
 	own, classes := s.getOwnCrossing(roundTrips, nominals[:]), make([]wire.ClassDelay, len(roundTrips))
 	for class, roundTrip := range roundTrips {
-		crossing := moments{roundTrip.mean/2 - own.mean, roundTrip.variance/2 - own.variance, roundTrip.weight}
+		// A few samples can overstate the own variance by enough to hide all of another class's.
+		ownVariance := own.variance
+		if own.weight < delayMemory {
+			ownVariance *= max(1-2*math.Sqrt(2/own.weight), 0)
+		}
+		crossing := moments{roundTrip.mean/2 - own.mean, roundTrip.variance/2 - ownVariance, roundTrip.weight}
 		if class == p.GetClass(s.self) {
 			crossing = own
 		}
