@@ -2,10 +2,10 @@
 
 Found by a model in a sweep of `field`, seeds 30006 and 30015; f96d07f has it too.
 
-**Cause.** A relay behind a NAT answers another only after its own first handshake, which it staggers. The other took it for lost and routed through its deputy, which could not pass the
-members' NATs.
+**Cause.** A relay waited over 9 s for its members to make contact. Behind a NAT it could hear none, so they replaced it by the deputy, which could not pass the other members' NATs.
 
-**Fix.** A relay of another cell that has never had a session does not count as lost until the first measurement times out. If it really is down, decisions of those first seconds fail over;
-that cost is not measured.
+**Fix.** The relay contacts them after 1.5 s and two start windows, within its first measurement. The cost is not measured.
 
-**Test.** `TestRelayIsNotReplacedBeforeItsFirstContactIsDue`.
+**Wrong guess.** That other cells' relays had replaced it. Delaying their verdict changed neither seed, and was reverted.
+
+**Test.** `TestRelayBehindNATContactsItsMembersSoonAfterItsStart`.

@@ -114,9 +114,7 @@ func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wir
 	if index := slices.IndexFunc(reported, isOfCell); index >= 0 {
 		anomaly = reported[index]
 	}
-	// Another cell's relay may be behind a NAT, which it opens only with its own first handshake.
-	mayBeStarting := cell != s.home && !relay.HasSession() && now.Mono-s.startedAt < s.getMeasurementTimeout()
-	anomaly.IsUnreachable = !relay.IsReachable() && !mayBeStarting
+	anomaly.IsUnreachable = !relay.IsReachable()
 	lostCapacity := anomaly.LostCapacity
 	// A relay that doubles the time of a level is worth replacing.
 	isFaulty := anomaly.IsUnreachable || anomaly.Delay.Seconds() > s.conditions.GetUsualCrossing(cell.Relay).Delay+s.getTolerance(cell.Relay).Seconds()

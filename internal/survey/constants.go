@@ -19,6 +19,9 @@ const (
 	// handshake in one direction.
 	startShare     = 0.3
 	handshakeBytes = 250
+	// A relay contacts the members that have not contacted it memberContactDelay after two start windows. Behind a NAT it
+	// hears none before that, and they would replace it.
+	memberContactDelay = 1500 * time.Millisecond
 	// wiredProbeSpacing is for a wired relay or a centre, whose own link says nothing of its peers' towers.
 	wiredProbeSpacing = 200 * time.Millisecond
 	// A relay sends memberProbeCount probes to each member, and peerProbeCount to each of its

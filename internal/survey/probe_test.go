@@ -23,16 +23,3 @@ func TestLossEstimateOfIdleCellEndsWithinSeconds(t *testing.T) {
 	c.advance(detectionTime)
 	require.Equal(t, "the loss after its end", member.conditions.Loss, 0)
 }
-
-// A relay behind a NAT answers only after its own first frame to a peer, which it delays at its start.
-func TestRelayIsNotReplacedBeforeItsFirstContactIsDue(t *testing.T) {
-	c := newCluster(t)
-	relay, observer := c.cells[1][0], c.cells[0][0]
-	relay.isCut = true
-	for c.now.Mono < measurementTimeout {
-		c.advance(surveyPeriod)
-		require.Equal(t, "IsReplaced during the start", observer.conditions.GetAnomaly(relay.self.ID).IsReplaced, false)
-	}
-	c.advance(keepaliveInterval)
-	require.Equal(t, "IsReplaced after the start", observer.conditions.GetAnomaly(relay.self.ID).IsReplaced, true)
-}

@@ -94,7 +94,7 @@ func (s *Survey) openRelayLinks(now clock.Now, role transport.Role) {
 	startWindow, memberRole := getStartWindow(role), s.getMemberRole(now.Mono)
 	for _, member := range s.cell.Members {
 		if member.ID != s.self.ID {
-			s.keepOpen(now, member, memberRole, startWindow+memberRole.Keepalive)
+			s.keepOpen(now, member, memberRole, 2*startWindow+memberContactDelay)
 		}
 	}
 	peerCount := int(keepaliveShare * s.cell.Capacity.GetCellRate() * role.Keepalive.Seconds() / keepaliveBytes * 2)
