@@ -107,17 +107,3 @@ func TestMemberBehindNATSurvivesLossOfItsRelay(t *testing.T) {
 		}
 	}
 }
-
-func TestRelayBehindNATContactsItsMembersSoonAfterItsStart(t *testing.T) {
-	f, cells := startUniformFleet(t, 1, 8, 1)
-	relay, member, isNATOpen := cells[0][0], cells[0][2], false
-	f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
-		isNATOpen = isNATOpen || datagram.From == relay && datagram.To == member
-		return sim.Verdict{Drop: !isNATOpen && datagram.From == member && datagram.To == relay}
-	}
-	for _, station := range cells[0] {
-		f.Kill(station, time.Millisecond, scenario.DiskKeep)
-	}
-	f.advance(3 * time.Second)
-	require.Equal(t, "whether the member can reach its relay", isNATOpen, true)
-}

@@ -7,6 +7,15 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
+// Behind a NAT a relay hears a member only after its own first datagram to it.
+func TestRelayBehindNATContactsItsMembersSoonAfterItsStart(t *testing.T) {
+	c := newCluster(t)
+	relay, member := c.cells[0][0], c.cells[0][2]
+	member.config.Transport.FindLink(relay.self.ID).DelayStart(time.Hour)
+	c.advance(3 * time.Second)
+	require.Equal(t, "HasSession", member.config.Transport.FindLink(relay.self.ID).HasSession(), true)
+}
+
 func TestLossEstimateOfIdleCellEndsWithinSeconds(t *testing.T) {
 	c := newCluster(t)
 	member := c.cells[0][2]
