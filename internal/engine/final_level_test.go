@@ -20,7 +20,9 @@ func TestRandomRestartWithinRideThroughNeverSplits(t *testing.T) {
 		id := f.open(members[0], request)
 		behind := members
 		for timeoutAt := f.Now() + 30*time.Second; len(behind) == len(members); f.advance(time.Millisecond) {
-			require.Equal(f.t, "the wait for level K has timed out", f.Now() > timeoutAt, false)
+			if f.Now() > timeoutAt {
+				f.t.Fatalf("no member saved level K; the initiator's reason is %q", f.getView(members[0], id).Reason)
+			}
 			behind = nil
 			for _, member := range members {
 				if record, found := f.ReadRecord(member, id); !found || record.Level < record.Threshold {

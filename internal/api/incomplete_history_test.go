@@ -1,0 +1,25 @@
+package api_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestListAndExportSayThatDecisionsMayBeLost(t *testing.T) {
+	const message = "a damaged block was dropped"
+	station := apitest.Start(t)
+	station.Stop()
+	station.CheckHistory = func(_, _ decision.ID) error { return decision.NewError(decision.CodeUnavailable, "", message) }
+	station.Serve()
+	page, err := station.Client.List(t.Context(), client.ListRequest{})
+	require.NoError(t, err)
+	require.Equal(t, "Incomplete names the damage", strings.Contains(page.Incomplete, message), true)
+	var exported strings.Builder
+	require.ErrorContains(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &exported), message)
+	require.Equal(t, "the export has what precedes the error", strings.HasPrefix(exported.String(), "id,"), true)
+}

@@ -1,0 +1,17 @@
+# A timely execution became `missed`
+
+**Found by.** An independent model's test of f96d07f.
+
+**Symptom.** A cut and a clean restart raised `missed` for a member that had switched on time. Later testers got the same from slow links, and from a pause 6 s after the execution.
+
+**Cause.** A restart turned every unverified execution into a late one. Answers with a round trip above 1 s never verified one. A pause was applied to executions that had already been verified.
+
+**Fix.** The record holds the monotonic time of the handover, so a process of the same boot resumes the check. A slow answer counts if the largest lag that it allows is
+harmless. A verdict is final after 1 s. What cannot be verified is the new alarm `time_unverified`, which claims no more than that.
+Withholding the result until the time is verified was not built: it would delay every `completed`.
+
+**What remains.** A member executes and is then paused before its next exchange, or is paused and then executes. Its clocks and its messages are the same in both runs, so both raise `missed`.
+
+**Cost.** See [the lost alarm](bug-late-switch-without-alarm.md).
+
+**Tests.** `TestRandomRestartAfterTimelyExecutionRaisesNoTimeAlarm` (41 of 100 seeds failed before), `TestPauseAfterVerifiedExecutionRaisesNoTimeAlarm`.
