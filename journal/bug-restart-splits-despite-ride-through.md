@@ -15,6 +15,10 @@
 1. Restarted members returned too. A member reports GO at level K with no further write, restarts with a slow clock, and returns: its outcome changes.
 2. A return lowered the closing time at once, while the disk still held K. Only 3 members with 3 rounds showed that.
 
+**A bug that the fix caused.** A simulated restore of a copy from before a return turned `no_go` into `go`. Level K on a disk that is known to be old now proves nothing, so the
+group must supply that outcome (`TestRestoredCopyAtThresholdDoesNotTurnNoGoIntoGo`). An unnoticed block-level rollback to that moment still changes it
+(`TestKnownIssueRollbackOfReturnTurnsNoGoIntoGo`). Without returns, that decision would have split anyway.
+
 **What remains.** By the first counterexample, a restarted member at K cannot tell whether it has reported GO. So two members that restart at K-1 and K still split.
 
 **Cost.** One message and one answer for each other member and 24 open decisions, within the budget for control messages. Not measured.
