@@ -11,3 +11,5 @@
 **Cost.** Its result can be up to 30 s later.
 
 **Test.** `TestUnreadableDeviceIsNotPolledNearAnotherWindow`.
+
+**A further test of the fix.** An independent model's test of 1f8f3af showed that one failed request then held a healthy device's pulse end and result for 16 s. Only a device that has not answered for 10 s is deferred now. `TestOneFailedReadIsRepeatedDespiteOtherWindows`.

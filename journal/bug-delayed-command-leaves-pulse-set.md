@@ -11,3 +11,5 @@
 **Cost.** A lost response delays the result by 5 s, and can raise `unconfirmed`. A command that is held for longer is not covered.
 
 **Test.** `TestPulseOfADelayedCommandIsEndedAgain`, `TestUnansweredCommandThatActsAfterTheWindowIsNotReported`.
+
+**A further test of the fix.** An independent model's test of 1f8f3af showed that a standby forgot the unanswered command, and that one with no pulse could arrive after `failed`. The record now holds it, and no failure is final while it may arrive. Every interrupted Modbus operation thus reports 5 s later. `TestNextProcessKnowsOfAnUnansweredCommand`, `TestNoFailureIsReportedWhileACommandMayArrive`.

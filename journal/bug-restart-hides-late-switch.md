@@ -13,3 +13,5 @@
 **Cost.** A restart while the station is unreachable after a timely switch raises `unconfirmed`.
 
 **Test.** `TestUnconfirmedTimeOfACommandIsRecorded`.
+
+**A further test of the fix.** An independent model's test of 1f8f3af got a false `unconfirmed` from SIGTERM inside the window. The first question to the station now outlasts a shutdown. `TestShutdownDoesNotMakeATimelyCommandLate`.

@@ -13,3 +13,5 @@
 **Cost.** One more request a second for each pending decision. A reconnection holds the levels for up to a second and a check.
 
 **Test.** `TestReturnedControllerMustApproveAgain`.
+
+**A further test of the fix.** An independent model's test of 1f8f3af got NO-GO in 7 of 12 decisions from a reconnection 0.7 s before `commit_at`, since the next yes came too late. After a reconnection the controller now checks and approves every 100 ms. `TestReconnectionBeforeCommitAtRenewsTheApproval`.

@@ -13,3 +13,5 @@
 **Cost.** More actions are refused on such equipment.
 
 **Test.** `TestSlowCommandsCountAlthoughReadsAreFast`, `TestKnownIssueFirstCommandsAreSlowerThanPlanned`.
+
+**A further test of the fix.** An independent model's test of 1f8f3af showed that one execution with slow writes refuses a large action until a restart. That stays a known issue: forgetting the time would give a partial switch on equipment that is always slow. The share of busy refusals, which reads do measure, now expires after 5 s. `TestKnownIssueSlowCommandsRefuseAnActionUntilARestart`.

@@ -27,6 +27,8 @@ type deviceOperation struct {
 	name string
 	// target is the position that the action sets or requires.
 	target string
+	// unknownSince is the first of the latest rounds of readBack in which the device did not answer.
+	unknownSince time.Time
 	// timeoutAt is when a position other than target is a failure.
 	timeoutAt time.Time
 	// isOutputSet means that a command may have been executed, and has not been ended.
@@ -61,13 +63,19 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		device := &deviceOperation{Device: c.switchgear.devices[name], name: name, target: target, logger: logger.With("equipment", name, "position", target)}
 		// The previous process may have sent the commands of an operation that a restart has interrupted.
 		device.isOutputSet = isSet && !pending.IsReadOnly && execute.Type != client.EventExecute
+		if device.isOutputSet && device.EstimateLoad("").Address != "" {
+			device.mayArriveUntil = time.Now().Add(maxCommandDelay)
+		}
 		devices = append(devices, device)
 		commands.Add(1)
 		pulses.Go(func() {
 			if slices.Contains(readyNames, name) {
 				c.sendCommand(window, device, action)
 			}
-			device.timeoutAt = time.Now().Add(device.OperateTimeout)
+			if !device.unprovenAfter.IsZero() {
+				c.file.updateOperation(pending.DecisionID, func(o *operation) { o.HasUnansweredCommand = true })
+			}
+			device.timeoutAt = time.Now().Add(max(device.OperateTimeout, time.Until(device.mayArriveUntil)))
 			commands.Done()
 			c.endPulse(ctx, device)
 		})
@@ -85,7 +93,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 	}
 	err = c.readBack(ctx, pending.DecisionID, devices)
 	timeCheck.Wait()
-	if err == nil && slices.ContainsFunc(devices, func(d *deviceOperation) bool { return !d.unprovenAfter.IsZero() }) {
+	if err == nil && (pending.HasUnansweredCommand || slices.ContainsFunc(devices, func(d *deviceOperation) bool { return !d.unprovenAfter.IsZero() })) {
 		logger.Error("ALARM", "type", "a command with no response may have been executed after the window")
 		c.file.updateOperation(pending.DecisionID, func(o *operation) { o.IsLate = true })
 	}
@@ -181,7 +189,10 @@ func (c *controller) endCommand(ctx context.Context, device *deviceOperation, ur
 func (c *controller) checkExecutionTime(ctx context.Context, execute client.Event, actedAt time.Time, logger *slog.Logger) {
 	// If the process ends before the answer, the doubt stays on disk.
 	c.file.updateOperation(execute.Decision.ID, func(o *operation) { o.IsLate = true })
-	isLate, err := c.station.WasLate(ctx, execute, actedAt)
+	// The commands outlast a shutdown, so the first attempt does too.
+	firstCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), urgentPulseEndTime)
+	defer cancel()
+	isLate, err := c.station.WasLate(firstCtx, execute, actedAt)
 	for err != nil && sleep(ctx, retryInterval) == nil {
 		isLate, err = c.station.WasLate(ctx, execute, actedAt)
 	}

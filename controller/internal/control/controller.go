@@ -35,7 +35,9 @@ type controller struct {
 	unansweredCount atomic.Int64
 	// recheckedIDs holds the decisions for which castVote or cancelIfUnsafe is running.
 	recheckedIDs sync.Map
-	schedule     operationSchedule
+	// disconnectedAt is when the event stream last failed.
+	disconnectedAt atomic.Pointer[time.Time]
+	schedule       operationSchedule
 	// roundTripTimes are those of the station's API.
 	roundTripTimes latency.Window
 	stationClock   atomic.Pointer[clockSample]
@@ -111,7 +113,10 @@ func (c *controller) handleEvents(ctx context.Context, saved client.StreamState)
 	}
 	stream := c.station.NewStream(ctx, client.StreamOptions{
 		Role: client.RoleController, State: saved,
-		OnDisconnect: func(err error) { c.logger.Warn("reconnecting", "error", err) },
+		OnDisconnect: func(err error) {
+			c.disconnectedAt.Store(new(time.Now()))
+			c.logger.Warn("reconnecting", "error", err)
+		},
 	})
 	defer stream.Close()
 	for {

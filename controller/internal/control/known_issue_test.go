@@ -5,7 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
 )
+
+const knownIssueGone = "the known issue did not occur: make this a regression test, and remove its line from the known issues of README.md"
 
 // This test is expected to fail: it passes only while the bug exists.
 func TestKnownIssueFirstCommandsAreSlowerThanPlanned(t *testing.T) {
@@ -23,6 +27,22 @@ func TestKnownIssueFirstCommandsAreSlowerThanPlanned(t *testing.T) {
 		current, found := s.file.findOperation("close both")
 		return !found || current.Result != ""
 	})
-	require.Less(t, s.server.getUnit(1).commandCount+s.server.getUnit(2).commandCount, 2,
-		"the known issue did not occur: make this a regression test, and remove its line from the known issues of README.md")
+	require.Less(t, s.server.getUnit(1).commandCount+s.server.getUnit(2).commandCount, 2, knownIssueGone)
+}
+
+// This test is expected to fail likewise.
+func TestKnownIssueSlowCommandsRefuseAnActionUntilARestart(t *testing.T) {
+	s := startSubstation(t, "0s")
+	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+		if request.isCommand() {
+			time.Sleep(900 * time.Millisecond)
+			state.interceptRequest = nil
+		}
+		return 0
+	})
+	s.acceptAction("close 3")
+	s.executeAction("close 3", waitTimeout)
+	s.requireResult("close 3", client.ResultSwitched)
+	s.switchgear.actions["close both"].Set["Q4"] = "closed"
+	require.Contains(t, s.proposeAction("close both").Note, "can coincide", knownIssueGone)
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
+// deadDeviceTime is the default confirm_timeout, so that deferring the reads of a device raises no alarm by itself.
+const deadDeviceTime = 10 * time.Second
+
 // maxReadBackDeferral keeps a steady stream of decisions from starving a device that has stopped answering.
 const maxReadBackDeferral = 30 * time.Second
 
@@ -42,13 +45,18 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		}
 		reads.Wait()
 		var failure error
-		var unknownAddresses []string
+		var deadAddresses []string
 		isFinal, interval := true, readBackInterval
 		for index, reading := range readings {
 			failure = errors.Join(failure, reading.mismatch)
 			isFinal = isFinal && !reading.isUnknown && !devices[index].isPulsing() && (reading.mismatch == nil || reading.isOverdue)
-			if reading.isUnknown {
-				unknownAddresses = append(unknownAddresses, devices[index].EstimateLoad("").Address)
+			switch device := devices[index]; {
+			case !reading.isUnknown:
+				device.unknownSince = time.Time{}
+			case device.unknownSince.IsZero():
+				device.unknownSince = time.Now()
+			case time.Since(device.unknownSince) > deadDeviceTime:
+				deadAddresses = append(deadAddresses, device.EstimateLoad("").Address)
 			}
 			if reading.isUnknown || devices[index].isPulsing() {
 				interval = retryInterval
@@ -63,7 +71,7 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		if err := sleep(ctx, interval); err != nil {
 			return err
 		}
-		c.waitForOtherWindows(ctx, decisionID, unknownAddresses)
+		c.waitForOtherWindows(ctx, decisionID, deadAddresses)
 	}
 }
 

@@ -69,6 +69,9 @@ func (c *controller) adoptDecisions(s *state, decisions []client.Decision) {
 		if decision.Outcome == client.OutcomeGo && decision.Execution != client.ExecutionScheduled && decision.Execution != client.ExecutionDue {
 			// The lost file may have recorded its command, and the station repeats execute inside the window.
 			s.Stream.HandledExecutes[decision.ID+"."+string(client.EventExecute)] = time.Now()
+			if decision.Result == "" && decision.Execution != client.ExecutionMissed && len(action.Set) > 0 {
+				s.Operations[decision.ID] = operation{DecisionID: decision.ID, Action: decision.Action, Targets: action}
+			}
 		}
 	}
 }

@@ -37,6 +37,8 @@ type operation struct {
 	IsReadOnly bool `json:"is_read_only,omitempty"`
 	// IsLate means that this machine acted after the window, or that the station has yet to rule that out.
 	IsLate bool `json:"is_late,omitempty"`
+	// HasUnansweredCommand tells the next process that a command may have been executed late.
+	HasUnansweredCommand bool `json:"has_unanswered_command,omitempty"`
 	// SupersededNames has the devices that a later decision has commanded. With any, no reading shows the result.
 	SupersededNames []string `json:"superseded_names,omitempty"`
 	// Result is empty until the equipment has been read back.

@@ -40,6 +40,7 @@ type substation struct {
 	// uptime is the station's. An execute is sent at zero.
 	uptime        atomic.Int64
 	isStationDown atomic.Bool
+	responseDelay atomic.Int64
 
 	mutex     sync.Mutex
 	decisions map[string]client.Decision
@@ -87,6 +88,7 @@ func startSubstation(t *testing.T, pulse string) *substation {
 }
 
 func (s *substation) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	time.Sleep(time.Duration(s.responseDelay.Load()))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	id, operationName, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/decisions/"), "/")

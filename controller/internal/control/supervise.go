@@ -15,7 +15,9 @@ import (
 const (
 	superviseInterval = time.Second
 	// superviseTimeout keeps one slow answer of the station from holding up the checks of other decisions.
-	superviseTimeout = 2 * time.Second
+	superviseTimeout = client.HeartbeatTimeout
+	// reconnectionInterval replaces superviseInterval after a reconnection, which voids the approvals.
+	reconnectionInterval = 100 * time.Millisecond
 	// On a saturated connection a check yields to others for 1/checkDeferralDivisor of its time to commit_at, up to maxCheckDeferral.
 	checkDeferralDivisor = 4
 	maxCheckDeferral     = 10 * time.Second
@@ -53,10 +55,17 @@ func (c *controller) superviseHolders(ctx context.Context) error {
 		if isComplete && isSaved && !releaseRequestedAt.IsZero() && os.Remove(c.releasePath) == nil {
 			releaseRequestedAt = time.Time{}
 		}
-		if err := sleep(ctx, superviseInterval-time.Since(startedAt)); err != nil {
-			return err
+		for isDue := false; !isDue; isDue = time.Since(startedAt) >= superviseInterval || c.mayHaveReconnected() {
+			if err := sleep(ctx, min(reconnectionInterval, superviseInterval-time.Since(startedAt))); err != nil {
+				return err
+			}
 		}
 	}
+}
+
+func (c *controller) mayHaveReconnected() bool {
+	disconnectedAt := c.disconnectedAt.Load()
+	return disconnectedAt != nil && time.Since(*disconnectedAt) < superviseInterval
 }
 
 // reviewHolders reports whether the station has given the state of every holder.
@@ -78,13 +87,19 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 	}
 	var reviews sync.WaitGroup
 	var hasUnknownHolder atomic.Bool
-	for _, id := range c.interlocks.ListHolders() {
+	for index, id := range c.interlocks.ListHolders() {
 		reviews.Go(func() {
 			wasOperating := c.file.hasOperation(id)
+			callCtx, cancel := context.WithTimeout(ctx, superviseTimeout)
+			defer cancel()
+			calledAt := time.Now()
 			holder, err := c.station.Get(callCtx, id, 0)
+			if index == 0 && err == nil {
+				c.roundTripTimes.AddSample(time.Since(calledAt))
+			}
 			switch {
 			case err == nil && holder.Outcome != client.OutcomeRecovering:
-				c.reviewHolder(ctx, holder, stationClock.Time, wasOperating)
+				c.reviewHolder(ctx, holder, c.estimateStationTime(), wasOperating)
 			case client.GetErrorCode(err) != client.CodeNotFound || releasedBefore.IsZero():
 				c.logger.Warn("cannot read a decision that holds equipment", "decision", id, "outcome", holder.Outcome, "error", err)
 				hasUnknownHolder.Store(true)
@@ -156,6 +171,9 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	// The next regular check would be too late to cancel.
 	for cause == nil && timeToCommit < 2*superviseInterval && time.Now().Before(commitAt) && sleep(ctx, readBackInterval) == nil {
 		_, cause = c.switchgear.checkAction(ctx, equipment.Priority{DueAt: time.Now()}, action)
+		if cause == nil && c.mayHaveReconnected() {
+			c.renewApproval(ctx, holder.ID)
+		}
 	}
 	// The levels may start after commit_at, so only the station knows when it is too late.
 	if cause != nil && ctx.Err() == nil && holder.Outcome == client.OutcomePending && slices.Contains(c.interlocks.ListHolders(), holder.ID) {

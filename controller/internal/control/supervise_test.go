@@ -102,6 +102,7 @@ func TestLostStateIsRebuiltFromTheStation(t *testing.T) {
 	require.Equal(t, map[string]string{"Q3": "close 3", "Q13": "close 3", "Q4": "close 4", "Q14": "close 4", "Q5": "close 5", "Q15": "close 5"}, s.file.state.Interlocks)
 	require.Len(t, s.file.state.Stream.HandledExecutes, 1)
 	require.Contains(t, s.file.state.Stream.HandledExecutes, "close 5.execute")
+	require.Contains(t, s.file.state.Operations, "close 5", "its pulse may be in progress")
 }
 
 func TestReleaseWaitsForTheStation(t *testing.T) {

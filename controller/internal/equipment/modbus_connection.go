@@ -27,6 +27,8 @@ const (
 	preemptionPollInterval = 5 * time.Millisecond
 	// repeatInterval follows a repeatable request that the server has refused as busy.
 	repeatInterval = 20 * time.Millisecond
+	// busyHistoryLifetime is how long after the last refusal as busy the server counts as recovered.
+	busyHistoryLifetime = 5 * time.Second
 	// maxConnectionErrors is how many connections one repeatable request may find closed.
 	maxConnectionErrors = 3
 )
@@ -60,7 +62,8 @@ type modbusConnection struct {
 	busyHistory atomic.Uint32
 
 	// The active request of queue owns the remaining fields.
-	handler *modbus.TCPClientHandler
+	handler    *modbus.TCPClientHandler
+	lastBusyAt time.Time
 	// socket is the handler's connection, or nil.
 	socket *net.TCPConn
 	// isReusable means that the server has lately answered more than one request on a connection.
@@ -183,9 +186,12 @@ func (c *modbusConnection) exchangeMessages(ctx context.Context, request modbusR
 			c.commandTimes.AddSample(responseTime)
 		}
 		unit.isSilent.Store(false)
-		c.busyHistory.Store(c.busyHistory.Load() << 1)
+		if c.busyHistory.Store(c.busyHistory.Load() << 1); time.Since(c.lastBusyAt) > busyHistoryLifetime {
+			c.busyHistory.Store(0)
+		}
 	} else if getExceptionCode(err) == modbus.ExceptionCodeServerDeviceBusy {
 		c.busyHistory.Store(c.busyHistory.Load()<<1 | 1)
+		c.lastBusyAt = time.Now()
 	}
 	return response, err
 }

@@ -1,0 +1,107 @@
+package control
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/grid-x/modbus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+func TestOneFailedReadIsRepeatedDespiteOtherWindows(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+	for second := range 60 {
+		start := scriptedTime.Add(time.Duration(second) * time.Second)
+		s.schedule.commitOperation(plannedOperation{start.String(), start, start, map[string]connectionLoad{s.server.address: {busyTime: time.Millisecond}}})
+	}
+	s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
+		state.interceptRequest = nil
+		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+	})
+	ctx, cancel := context.WithTimeout(s.ctx, maxReadBackDeferral/2)
+	defer cancel()
+	require.NoError(t, s.readBack(ctx, "", []*deviceOperation{{Device: s.switchgear.devices["Q1"], target: "open", logger: s.logger}}))
+}
+
+// delayCommand makes the gateway give up on each command, which unit 1 executes after delay.
+func (s *substation) delayCommand(delay time.Duration) {
+	s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
+		if !request.isCommand() {
+			return 0
+		}
+		time.AfterFunc(delay, func() {
+			s.server.updateState(func(state *serverState) {
+				state.units[1] = serverUnit{position: addressClosed, coils: [2]bool{addressClosed: true}, commandCount: 1}
+			})
+		})
+		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+	})
+}
+
+func TestNoFailureIsReportedWhileACommandMayArrive(t *testing.T) {
+	s := startSubstation(t, "0s")
+	s.acceptAction("close 1")
+	s.delayCommand(2 * time.Second)
+	s.executeAction("close 1", waitTimeout)
+	s.requireResult("close 1", client.ResultSwitched)
+}
+
+// executeDuringShutdown returns the record that the next process finds.
+func (s *substation) executeDuringShutdown(action string) operation {
+	running := s.ctx
+	stopped, cancel := context.WithCancel(running)
+	cancel()
+	s.ctx = stopped
+	s.executeAction(action, waitTimeout)
+	require.ErrorIs(s.t, s.tasks.Wait(), context.Canceled)
+	s.ctx = running
+	interrupted, found := s.file.findOperation(action)
+	require.True(s.t, found)
+	return interrupted
+}
+
+func TestShutdownDoesNotMakeATimelyCommandLate(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	require.False(t, s.executeDuringShutdown("close 1").IsLate)
+	s.requireOnePulse(1)
+}
+
+func TestNextProcessKnowsOfAnUnansweredCommand(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.delayCommand(2 * time.Second)
+	interrupted := s.executeDuringShutdown("close 1")
+	require.NoError(t, s.operateEquipment(s.ctx, interrupted, client.Event{}, s.logger))
+	s.requireOnePulse(1)
+	current, _ := s.file.findOperation("close 1")
+	require.True(t, current.IsLate)
+}
+
+func TestUnsafeActionIsCancelledOverASlowLink(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.responseDelay.Store(int64(client.HeartbeatTimeout/2 + 100*time.Millisecond))
+	s.server.updateState(func(state *serverState) { state.units[11].position = addressClosed })
+	s.startSupervision()
+	s.requireCancellation("close 1", "Q11: the position is closed")
+}
+
+func TestReconnectionBeforeCommitAtRenewsTheApproval(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	holder, readCount := s.getDecision("close 1"), 0
+	s.server.setInterceptor(func(*serverState, serverRequest) byte {
+		if readCount++; readCount == 3 {
+			s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
+			s.disconnectedAt.Store(new(time.Now()))
+		}
+		return 0
+	})
+	s.cancelIfUnsafe(s.ctx, holder, 2*superviseInterval-1)
+	require.Equal(t, client.VoteYes, s.getDecision("close 1").Vote)
+}
