@@ -8,7 +8,7 @@
 
 **Fix.** A decision's first write holds the boot ID and its monotonic creation time, and each proven pause updates it. Neither depends on K. A process of the same
 boot uses those timers. It still asks for the age, since it has lost the samples that would show a pause, but stops waiting 0.5 s before the window ends.
-The simulator's kill is now a restart of the process, as on real processes. The tests that meant a reboot call `RebootMachine`.
+The simulator's kill is now a restart of the process, as on real processes. The tests of wrong clocks run with that and with `RebootMachine`.
 
 **Cost.** About 20 bytes in an unfinished record, and none in a finished one.
 

@@ -37,7 +37,7 @@ type ageCheck struct {
 	isActive   bool
 	startedAt  time.Duration
 	roundCount int
-	// agreed is the members of the own tower that have.
+	// agreed is the members that have.
 	agreed protocol.MemberSet
 	// holdUntil is how long execute waits for the check.
 	holdUntil time.Duration
@@ -49,6 +49,10 @@ type ageCheck struct {
 	checkedAt time.Duration
 	// verifiedAt, unless zero, is when the execution was shown to be inside the window.
 	verifiedAt time.Duration
+	// heard is the members that have agreed since the execution. isReopened means that a pause has shown well after verifiedAt,
+	// while some member was unheard. It may have come before or after the execution.
+	heard      protocol.MemberSet
+	isReopened bool
 	// giveUpAt, unless zero, is when inconclusive answers make the time of the execution unverifiable.
 	giveUpAt time.Duration
 	// hasGivenUp means that this has happened. The check goes on, since a member may still prove the execution late.
@@ -102,6 +106,14 @@ func (m *membership) requestAges(now clock.Now) {
 	elapsed := now.Mono - check.startedAt
 	if !check.isActive || elapsed > maxAgeCheckTime || !m.mayExecuteHere() {
 		check.isActive = false
+		if m.hasHandedOver && m.getUnheardMembers() != 0 && now.Mono-m.executedAt < maxAgeCheckTime {
+			checkAt := now.Mono + maxPauseCheckInterval
+			if e.live[spec.ID] != m && !e.reconciler.IsTracked(spec.ID) {
+				check.heard, checkAt = m.getOtherMembers(), now.Mono+ageCheckLinger // The reconciler has all results.
+			}
+			e.timers.Set(&check.timer, checkAt)
+			return
+		}
 		delete(e.retired, spec.ID)
 		m.rememberCreationTime(now)
 		return
@@ -132,6 +144,9 @@ func (m *membership) requestAges(now clock.Now) {
 // chooseAgePeers returns the stations of one round, the most useful first.
 func (m *membership) chooseAgePeers(elapsed time.Duration) (chosen []fleet.StationID) {
 	check, spec, remote := &m.ageCheck, &m.record.Spec, m.getRemoteMembers()
+	if check.isReopened {
+		remote = cmp.Or(m.getUnheardMembers(), remote)
+	}
 	for _, members := range []protocol.MemberSet{remote, m.getOtherMembers() &^ remote &^ check.agreed} {
 		peers := spec.ListMembers(members)
 		for index := range min(len(peers), agePeerCount) {
@@ -157,7 +172,7 @@ func (m *membership) isAwaitingAge(now clock.Now) bool {
 
 func (m *membership) takeAge(now clock.Now, sender fleet.StationID, answer *ageMessage) {
 	e := m.engine
-	if !m.mayExecuteHere() || m.ageCheck.verifiedAt != 0 && now.Mono >= m.ageCheck.verifiedAt+pauseCheckTime {
+	if !m.mayExecuteHere() || m.isVerificationFinal(now) {
 		return
 	}
 	observed := creationRange{answer.sentAt - answer.age, now.Mono - answer.age}
@@ -186,7 +201,8 @@ func (m *membership) compareTimers(now clock.Now, sender fleet.StationID, answer
 	}
 	switch {
 	case isLate && isMember && (answer.isByTimers || answer.isSteady):
-		m.createdAt, m.pausedTime, m.margin, check.isMoved, check.verifiedAt = observed.latest, e.clocks.GetPausedTime(), 0, true, 0
+		m.createdAt, m.pausedTime, m.margin, check.isMoved = observed.latest, e.clocks.GetPausedTime(), 0, true
+		m.withdrawVerification(now)
 		m.saveMovedTimers(now)
 		m.startAgeCheck(now, 0)
 	case answer.sentAt < check.startedAt || !check.isActive:
@@ -219,10 +235,15 @@ func (m *membership) isRemoteStation(station fleet.StationID) bool {
 
 // recordAgreement ends the check unless sender may have shared a pause.
 func (m *membership) recordAgreement(sender fleet.StationID, sentAt time.Duration) {
-	if check := &m.ageCheck; m.isRemoteStation(sender) {
+	check := &m.ageCheck
+	if index, isMember := m.record.Spec.FindMember(sender); isMember {
+		if check.agreed |= protocol.OnlyMember(index); m.hasHandedOver && sentAt >= m.executedAt {
+			check.heard |= protocol.OnlyMember(index)
+		}
+	}
+	awaitsUnheard := check.isReopened && m.getUnheardMembers() != 0 && sentAt < check.startedAt+ageAnswerTimeout
+	if m.isRemoteStation(sender) && !awaitsUnheard {
 		check.isActive, check.isMoved, check.giveUpAt, check.checkedAt = false, false, 0, max(check.checkedAt, sentAt)
-	} else if index, isMember := m.record.Spec.FindMember(sender); isMember {
-		check.agreed |= protocol.OnlyMember(index)
 	}
 }
 
@@ -259,9 +280,8 @@ func (e *Engine) handlePauses(now clock.Now) {
 		affected = append(affected, e.retired[id])
 	}
 	for _, m := range affected {
-		// A later report is about a pause after the execution.
-		if verifiedAt := m.ageCheck.verifiedAt; verifiedAt == 0 || now.Mono < verifiedAt+pauseCheckTime {
-			m.ageCheck.verifiedAt = 0
+		if !m.isVerificationFinal(now) {
+			m.withdrawVerification(now)
 			m.startAgeCheck(now, decision.ExecuteWindow)
 			m.doubtExecution(now)
 		}

@@ -112,21 +112,23 @@ func TestRandomTowerPauseDuringOutageIsNeverSilent(t *testing.T) {
 }
 
 func TestRandomTowerRestartWithWrongClocksExecutesOnTimeOrNever(t *testing.T) {
-	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
-		trial := f.openAcrossTowers(random, true)
-		f.advanceToDeadline(trial.id, -drawDuration(random, 18*time.Second, 25*time.Second))
-		offset := drawChoice[time.Duration](random, 1, -1) * drawDuration(random, 3*time.Second, 8*time.Second)
-		for _, station := range trial.tower {
-			f.stepClock(station, offset)
-		}
-		f.rebootMachines(time.Second, trial.tower...)
-		f.advanceToDeadline(trial.id, 40*time.Second)
-		f.requireInsideWindow(trial)
-		// A member with samples of both towers may have its clock confirmed only after the window.
-		f.requireExecuted(trial.id, slices.DeleteFunc(trial.members, func(member int) bool {
-			return slices.Contains(trial.local, member) && f.countEvents(member, trial.id, decision.EventExecute) == 0
-		})...)
-	}, 104, 153)
+	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
+		runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
+			trial := f.openAcrossTowers(random, true)
+			f.advanceToDeadline(trial.id, -drawDuration(random, 18*time.Second, 25*time.Second))
+			offset := drawChoice[time.Duration](random, 1, -1) * drawDuration(random, 3*time.Second, 8*time.Second)
+			for _, station := range trial.tower {
+				f.stepClock(station, offset)
+			}
+			kind.restartStations(f, time.Second, trial.tower...)
+			f.advanceToDeadline(trial.id, 40*time.Second)
+			f.requireInsideWindow(trial)
+			// A member with samples of both towers may have its clock confirmed only after the window.
+			f.requireExecuted(trial.id, slices.DeleteFunc(trial.members, func(member int) bool {
+				return slices.Contains(trial.local, member) && f.countEvents(member, trial.id, decision.EventExecute) == 0
+			})...)
+		}, 104, 153)
+	})
 }
 
 func TestMachinePausedWithDeadRelayNeverExecutesLate(t *testing.T) {
@@ -171,56 +173,62 @@ func TestRandomTowerPauseProvenAfterExecutionRaisesAlarm(t *testing.T) {
 
 // Age requests wait at the relay during the outage, so the first answers are too imprecise to show the error.
 func TestRandomTowerRestartDuringOutageNeverExecutesEarly(t *testing.T) {
-	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
-		trial := f.openAcrossTowers(random, true)
-		f.advanceToDeadline(trial.id, -25*time.Second)
-		f.cutTower(trial.tower)
-		offset := []time.Duration{1300 * time.Millisecond, 2 * time.Second}[random.IntN(2)]
-		for _, station := range trial.tower {
-			f.stepClock(station, offset)
-		}
-		f.rebootMachines(time.Second, trial.tower...)
-		f.advance(drawDuration(random, time.Second, 5*time.Second))
-		f.hooks.OnSend = nil
-		f.advanceToDeadline(trial.id, 40*time.Second)
-		f.requireInsideWindow(trial)
+	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
+		runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
+			trial := f.openAcrossTowers(random, true)
+			f.advanceToDeadline(trial.id, -25*time.Second)
+			f.cutTower(trial.tower)
+			offset := []time.Duration{1300 * time.Millisecond, 2 * time.Second}[random.IntN(2)]
+			for _, station := range trial.tower {
+				f.stepClock(station, offset)
+			}
+			kind.restartStations(f, time.Second, trial.tower...)
+			f.advance(drawDuration(random, time.Second, 5*time.Second))
+			f.hooks.OnSend = nil
+			f.advanceToDeadline(trial.id, 40*time.Second)
+			f.requireInsideWindow(trial)
+		})
 	})
 }
 
 // By the tower's clocks the window is half over at the restart, and the other towers answer at once.
 func TestRandomTowerRestartIntoItsApparentWindowNeverExecutesEarly(t *testing.T) {
-	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
-		trial := f.openAcrossTowers(random, true)
-		f.advanceToDeadline(trial.id, -drawDuration(random, 2500*time.Millisecond, 4*time.Second))
-		for _, station := range trial.tower {
-			f.stepClock(station, 3*time.Second)
-		}
-		f.rebootMachines(time.Second, trial.tower...)
-		f.advanceToDeadline(trial.id, 40*time.Second)
-		f.requireInsideWindow(trial)
+	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
+		runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
+			trial := f.openAcrossTowers(random, true)
+			f.advanceToDeadline(trial.id, -drawDuration(random, 2500*time.Millisecond, 4*time.Second))
+			for _, station := range trial.tower {
+				f.stepClock(station, 3*time.Second)
+			}
+			kind.restartStations(f, time.Second, trial.tower...)
+			f.advanceToDeadline(trial.id, 40*time.Second)
+			f.requireInsideWindow(trial)
+		})
 	})
 }
 
 // The second restart discards the age check before any other tower has answered.
 func TestRandomTowerThatRestartsAfterAnUnconfirmedExecutionRaisesAlarm(t *testing.T) {
-	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
-		trial := f.openAcrossTowers(random, true)
-		restartTower := func(offset time.Duration) {
-			for _, station := range trial.tower {
-				f.stepClock(station, offset)
+	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
+		runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
+			trial := f.openAcrossTowers(random, true)
+			restartTower := func(offset time.Duration) {
+				for _, station := range trial.tower {
+					f.stepClock(station, offset)
+				}
+				kind.restartStations(f, time.Second, trial.tower...)
 			}
-			f.rebootMachines(time.Second, trial.tower...)
-		}
-		f.advanceToDeadline(trial.id, -15*time.Second)
-		f.cutTower(trial.tower)
-		offset := drawChoice(random, 5*time.Second, -5*time.Second)
-		restartTower(offset)
-		f.advanceToDeadline(trial.id, 10*time.Second)
-		restartTower(-offset)
-		f.hooks.OnSend = nil
-		f.advance(3 * time.Minute)
-		if slices.ContainsFunc(f.executeTimes[trial.id], func(at time.Duration) bool { return (at - trial.executeAt).Abs() > decision.ExecuteWindow }) {
-			f.requireAlarmAtAllMembers(trial)
-		}
+			f.advanceToDeadline(trial.id, -15*time.Second)
+			f.cutTower(trial.tower)
+			offset := drawChoice(random, 5*time.Second, -5*time.Second)
+			restartTower(offset)
+			f.advanceToDeadline(trial.id, 10*time.Second)
+			restartTower(-offset)
+			f.hooks.OnSend = nil
+			f.advance(3 * time.Minute)
+			if slices.ContainsFunc(f.executeTimes[trial.id], func(at time.Duration) bool { return (at - trial.executeAt).Abs() > decision.ExecuteWindow }) {
+				f.requireAlarmAtAllMembers(trial)
+			}
+		})
 	})
 }

@@ -40,14 +40,14 @@ func (m *membership) startDriftCorrection(now clock.Now) {
 
 func (m *membership) correctDrift(now clock.Now) {
 	isLive := m.engine.live[m.record.Spec.ID] == m
-	if !isLive && !slices.Contains(m.engine.watched, m) {
+	if !isLive && m.engine.retired[m.record.Spec.ID] != m && !slices.Contains(m.engine.watched, m) {
 		return
 	}
 	drift := measureDrift(m.drift.measuredAt, now, claimedDriftDivisor)
 	if m.member.CanCancel() {
 		drift = measureDrift(m.drift.measuredAt, now, maxDriftDivisor)
 	}
-	if m.shiftTimers(drift); m.hasHandedOver {
+	if m.shiftTimers(drift); m.executedAt != 0 {
 		m.executedAt += drift
 	}
 	if m.startDriftCorrection(now); isLive {

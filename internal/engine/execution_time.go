@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ func (m *membership) watchUnrecordedExecution(now clock.Now) {
 	case m.isRebooted:
 		m.record.IsTimeUnverified = true
 	default:
-		m.executedAt, m.hasHandedOver = min(now.Mono, m.getExecuteNotAfter()), true
+		m.executedAt, m.hasHandedOver = cmp.Or(m.executedAt, min(now.Mono, m.getExecuteNotAfter())), true
 		m.setTimeUnverified(now, true)
 		m.armExecutionCheck(now.Mono)
 	}
@@ -61,7 +62,7 @@ func (m *membership) checkExecution(now clock.Now) time.Duration {
 	m.removeLag(now)
 	var isSettled bool
 	switch {
-	case m.executedAt > m.getExecuteNotAfter() && (m.record.Execution != decision.ExecutionUnknown || m.handoverCount > 0):
+	case m.executedAt > m.getExecuteNotAfter() && !check.isReopened && (m.record.Execution != decision.ExecutionUnknown || m.handoverCount > 0):
 		isSettled = m.reportLateExecution(now)
 	case check.hasGivenUp && check.isActive && elapsed <= maxAgeCheckTime:
 		return now.Mono + maxPauseCheckInterval
@@ -104,8 +105,26 @@ func (m *membership) verifyExecutionTime(now clock.Now) bool {
 	return false
 }
 
+// getUnheardMembers returns those that may have kept running while all that verified the execution were paused.
+func (m *membership) getUnheardMembers() protocol.MemberSet {
+	return m.record.GetUnreported() & m.getOtherMembers() &^ m.ageCheck.heard
+}
+
+// isVerificationFinal reports whether a pause that shows from now on is one after the execution.
+func (m *membership) isVerificationFinal(now clock.Now) bool {
+	return m.ageCheck.verifiedAt != 0 && now.Mono >= m.ageCheck.verifiedAt+pauseCheckTime && m.getUnheardMembers() == 0
+}
+
+func (m *membership) withdrawVerification(now clock.Now) {
+	check := &m.ageCheck
+	check.isReopened, check.verifiedAt = check.isReopened || check.verifiedAt != 0 && now.Mono >= check.verifiedAt+pauseCheckTime, 0
+}
+
 // noteResults takes the members whose results have just arrived.
 func (m *membership) noteResults(reported protocol.MemberSet) {
+	if check := &m.ageCheck; check.verifiedAt != 0 && reported&m.getUnheardMembers() != 0 {
+		check.verifiedAt = m.engine.now.Mono + pauseCheckTime
+	}
 	if m.hasHandedOver && m.remoteResultAt < m.executedAt && reported&m.getRemoteMembers() != 0 {
 		m.remoteResultAt = m.engine.now.Mono
 		if slices.Contains(m.engine.watched, m) {

@@ -20,6 +20,18 @@ func (f *testFleet) rebootMachines(downtime time.Duration, stations ...int) {
 	f.advance(downtime + 2*time.Second)
 }
 
+// restartKind is a reboot of the machine, or a restart of the process alone.
+type restartKind struct {
+	restartStation  func(f *testFleet, station int, downtime time.Duration)
+	restartStations func(f *testFleet, downtime time.Duration, stations ...int)
+}
+
+func runEachRestartKind(t *testing.T, run func(*testing.T, restartKind)) {
+	killProcess := func(f *testFleet, station int, downtime time.Duration) { f.Kill(station, downtime, scenario.DiskKeep) }
+	t.Run("reboot", func(t *testing.T) { run(t, restartKind{(*testFleet).RebootMachine, (*testFleet).rebootMachines}) })
+	t.Run("process", func(t *testing.T) { run(t, restartKind{killProcess, (*testFleet).restartStations}) })
+}
+
 func (f *testFleet) stepClocks(offset time.Duration, stations ...int) {
 	for _, station := range stations {
 		f.stepClock(station, offset)
@@ -186,4 +198,44 @@ func TestPauseAfterVerifiedExecutionRaisesNoTimeAlarm(t *testing.T) {
 	f.PauseMachine(members[1], 4*time.Second)
 	f.advance(time.Minute)
 	require.Equal(t, "execution", f.getView(members[1], id).Execution, decision.ExecutionExecuted)
+}
+
+// The new process corrects its timers before it learns of the execution, which ran by the saved ones.
+func TestRandomRestartInsideApparentWindowKeepsAlarm(t *testing.T) {
+	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
+		const pause = 6 * time.Second
+		trial := f.openAcrossTowers(random, false)
+		paused := trial.local[0]
+		f.advanceToDeadline(trial.id, -200*time.Millisecond)
+		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskFull, For: pause + 500*time.Millisecond}, paused)
+		f.cutTower(trial.local[:1])
+		f.pauseMachines(random, pause, paused)
+		f.advance(210 * time.Millisecond)
+		f.Kill(paused, drawDuration(random, 300*time.Millisecond, time.Second), scenario.DiskKeep)
+		f.advance(time.Millisecond)
+		// With a rising delay no later answer moves the timers again.
+		killedAt := f.Now()
+		f.hooks.OnSend = func(now time.Duration, _ sim.Datagram) sim.Verdict {
+			return sim.Verdict{Delay: min((now-killedAt)/20, 100*time.Millisecond)}
+		}
+		f.advance(5 * time.Second)
+		require.NoError(f.t, f.reportResult(paused, trial.id, decision.ResultSwitched))
+		f.advance(2 * time.Minute)
+		f.requireAlarmIfOutsideWindow(trial)
+	})
+}
+
+// One host has both relays and all members but one.
+func TestRandomPauseOfSeveralTowersKeepsAlarm(t *testing.T) {
+	runSeeds(t, multiTowerFleets[:1], func(f *testFleet, random *rand.Rand) {
+		trial := f.openAcrossTowers(random, false)
+		running := trial.local[0]
+		f.advanceToDeadline(trial.id, -2*time.Second)
+		f.cutTower([]int{running})
+		f.pauseMachines(random, 4*time.Second, slices.Delete(listIndexes(len(f.world.Stations)), running, running+1)...)
+		f.advance(drawDuration(random, 5*time.Second, drawChoice(random, 12*time.Second, time.Minute)))
+		f.hooks.OnSend = nil
+		f.advance(2 * time.Minute)
+		f.requireAlarmIfOutsideWindow(trial)
+	})
 }

@@ -41,33 +41,35 @@ func runToRestartLevel(t *testing.T, threshold protocol.Level) (f *testFleet, id
 }
 
 func TestRestartWithFastClockRevealsNothingBeforeCutoff(t *testing.T) {
-	for name, verdict := range map[string]sim.Verdict{"intact": {}, "cut": {Drop: true}, "delayed": {Delay: 2 * time.Second}} {
-		for _, threshold := range []protocol.Level{restartLevel, restartLevel + 1} {
-			for _, offset := range []time.Duration{2 * time.Second, time.Hour} {
-				t.Run(fmt.Sprintf("uplink=%s,threshold=%d,offset=%v", name, threshold, offset), func(t *testing.T) {
-					f, id, members := runToRestartLevel(t, threshold)
-					restarted := members[1]
-					f.RebootMachine(restarted, 100*time.Millisecond)
-					f.stepClock(restarted, offset)
-					f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
-						if datagram.From == restarted {
-							return verdict
+	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
+		for name, verdict := range map[string]sim.Verdict{"intact": {}, "cut": {Drop: true}, "delayed": {Delay: 2 * time.Second}} {
+			for _, threshold := range []protocol.Level{restartLevel, restartLevel + 1} {
+				for _, offset := range []time.Duration{2 * time.Second, time.Hour} {
+					t.Run(fmt.Sprintf("uplink=%s,threshold=%d,offset=%v", name, threshold, offset), func(t *testing.T) {
+						f, id, members := runToRestartLevel(t, threshold)
+						restarted := members[1]
+						kind.restartStation(f, restarted, 100*time.Millisecond)
+						f.stepClock(restarted, offset)
+						f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) sim.Verdict {
+							if datagram.From == restarted {
+								return verdict
+							}
+							return sim.Verdict{}
 						}
-						return sim.Verdict{}
-					}
-					record, _ := f.ReadRecord(members[0], id)
-					cutoff := id.CreatedAt().Sub(sim.Epoch) + record.Spec.SettleAt
-					for f.advance(101 * time.Millisecond); f.Now() < cutoff; f.advance(50 * time.Millisecond) {
-						require.Equal(t, "status", f.getView(restarted, id).Status, decision.StatusPending)
-						f.callEngine(restarted, func(now clock.Now, e *engine.Engine) {
-							_, err := e.Inspect(now, id)
-							requireCode(t, "Inspect", err, decision.CodeTooEarly)
-						})
-					}
-				})
+						record, _ := f.ReadRecord(members[0], id)
+						cutoff := id.CreatedAt().Sub(sim.Epoch) + record.Spec.SettleAt
+						for f.advance(101 * time.Millisecond); f.Now() < cutoff; f.advance(50 * time.Millisecond) {
+							require.Equal(t, "status", f.getView(restarted, id).Status, decision.StatusPending)
+							f.callEngine(restarted, func(now clock.Now, e *engine.Engine) {
+								_, err := e.Inspect(now, id)
+								requireCode(t, "Inspect", err, decision.CodeTooEarly)
+							})
+						}
+					})
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestRestartWithoutPeersWaitsFullDuration(t *testing.T) {
@@ -82,26 +84,30 @@ func TestRestartWithoutPeersWaitsFullDuration(t *testing.T) {
 }
 
 func TestRestartWithFastClockExecutesOnceLinkReturns(t *testing.T) {
-	f, id, members := runToRestartLevel(t, restartLevel-1)
-	f.hooks.OnSend = nil
-	f.RebootMachine(members[1], 100*time.Millisecond)
-	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: 4 * time.Second}, members[1])
-	f.stepClock(members[1], time.Hour)
-	f.advanceToDeadline(id, 5*time.Second)
-	f.requireExecuted(id, members...)
-	f.requireTogetherOrNoGo(id, members...)
+	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
+		f, id, members := runToRestartLevel(t, restartLevel-1)
+		f.hooks.OnSend = nil
+		kind.restartStation(f, members[1], 100*time.Millisecond)
+		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: 4 * time.Second}, members[1])
+		f.stepClock(members[1], time.Hour)
+		f.advanceToDeadline(id, 5*time.Second)
+		f.requireExecuted(id, members...)
+		f.requireTogetherOrNoGo(id, members...)
+	})
 }
 
 func TestRestartWithoutRelayTakesTimeFromNeighbors(t *testing.T) {
-	f := startFleet(t, 8, fixThreshold(1))
-	relays, others := f.splitByRole()
-	members := others[:3]
-	id := f.open(members[0], f.buildRequest(members...))
-	f.advanceToDeadline(id, -time.Second)
-	f.Kill(relays[0], time.Hour, scenario.DiskKeep)
-	f.RebootMachine(members[1], 100*time.Millisecond)
-	f.advanceToDeadline(id, 5*time.Second)
-	f.requireExecuted(id, members...)
+	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
+		f := startFleet(t, 8, fixThreshold(1))
+		relays, others := f.splitByRole()
+		members := others[:3]
+		id := f.open(members[0], f.buildRequest(members...))
+		f.advanceToDeadline(id, -time.Second)
+		f.Kill(relays[0], time.Hour, scenario.DiskKeep)
+		kind.restartStation(f, members[1], 100*time.Millisecond)
+		f.advanceToDeadline(id, 5*time.Second)
+		f.requireExecuted(id, members...)
+	})
 }
 
 func TestRestartDelaysUnconfirmedByAtMostTwoSeconds(t *testing.T) {
@@ -120,16 +126,18 @@ func TestRestartDelaysUnconfirmedByAtMostTwoSeconds(t *testing.T) {
 }
 
 func TestRestartWithSlowClockDoesNotDelayUnconfirmed(t *testing.T) {
-	f := startFleet(t, 8, fixThreshold(1))
-	_, others := f.splitByRole()
-	id := f.open(others[0], f.buildRequest(others[:3]...))
-	f.advanceToCommit(id, 0)
-	f.hangController(others[2])
-	f.advanceToDeadline(id, 7*time.Second)
-	f.RebootMachine(others[1], 100*time.Millisecond)
-	f.stepClock(others[1], -5*time.Second)
-	f.advanceToDeadline(id, overdueTime+maxClockError)
-	require.Equal(t, "unconfirmed events", f.countEvents(others[1], id, decision.EventUnconfirmed), 1)
+	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
+		f := startFleet(t, 8, fixThreshold(1))
+		_, others := f.splitByRole()
+		id := f.open(others[0], f.buildRequest(others[:3]...))
+		f.advanceToCommit(id, 0)
+		f.hangController(others[2])
+		f.advanceToDeadline(id, 7*time.Second)
+		kind.restartStation(f, others[1], 100*time.Millisecond)
+		f.stepClock(others[1], -5*time.Second)
+		f.advanceToDeadline(id, overdueTime+maxClockError)
+		require.Equal(t, "unconfirmed events", f.countEvents(others[1], id, decision.EventUnconfirmed), 1)
+	})
 }
 
 // A repeated key recovers the spec without the threshold, and a member's request then proves GO.

@@ -89,7 +89,10 @@ func (m *membership) startTimers(now clock.Now) {
 		m.startAgeCheck(now, 0)
 		return
 	}
-	m.createdAt = timers.CreatedAt
+	// An earlier process may have executed by these timers, whatever later corrects them.
+	if m.createdAt, m.executedAt = timers.CreatedAt, timers.ExecutedAt; now.Mono >= m.getExecuteAt() {
+		m.executedAt = max(m.executedAt, min(now.Mono, m.getExecuteNotAfter()))
+	}
 	holdTime := decision.ExecuteWindow
 	// A wall clock that is ahead of the timers suggests a pause.
 	if m.createdAt-now.ToMono(spec.ID.CreatedAt()) <= e.settings.MaxClockError {

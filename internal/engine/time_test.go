@@ -159,24 +159,26 @@ func TestTimersSetByWrongClockNeverExecuteApart(t *testing.T) {
 }
 
 func TestOneWrongClockLeavesOthersReady(t *testing.T) {
-	for _, stationCount := range []int{2, 3, 4} {
-		for skewed := range stationCount {
-			f := startFleet(t, stationCount, nil)
-			f.advance(time.Minute)
-			f.stepClock(skewed, time.Hour)
-			f.rebootMachines(time.Second, skewed)
-			correct := (skewed + 1) % stationCount
-			f.open(correct, f.buildRequest(correct, skewed))
-			for range 200 {
-				f.advance(200 * time.Millisecond)
-				for station := range stationCount {
-					if status := f.getStatus(station); station != skewed && !status.Ready {
-						t.Fatalf("station %d of %d has a wrong clock, and station %d is not ready: %s", skewed, stationCount, station, status.NotReadyReason)
+	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
+		for _, stationCount := range []int{2, 3, 4} {
+			for skewed := range stationCount {
+				f := startFleet(t, stationCount, nil)
+				f.advance(time.Minute)
+				f.stepClock(skewed, time.Hour)
+				kind.restartStations(f, time.Second, skewed)
+				correct := (skewed + 1) % stationCount
+				f.open(correct, f.buildRequest(correct, skewed))
+				for range 200 {
+					f.advance(200 * time.Millisecond)
+					for station := range stationCount {
+						if status := f.getStatus(station); station != skewed && !status.Ready {
+							t.Fatalf("station %d of %d has a wrong clock, and station %d is not ready: %s", skewed, stationCount, station, status.NotReadyReason)
+						}
 					}
 				}
 			}
 		}
-	}
+	})
 }
 
 func TestClockThatWasWrongAtStartResumesOnceCorrected(t *testing.T) {
@@ -224,33 +226,37 @@ func TestClockStepAfterGoMovesNoExecution(t *testing.T) {
 }
 
 func TestRestartWithWrongClockExecutesTogether(t *testing.T) {
-	for _, offset := range []time.Duration{time.Second, 3 * time.Second, time.Hour, -3 * time.Second, -time.Hour} {
-		f := startFleet(t, 8, fixThreshold(1))
-		_, others := f.splitByRole()
-		members := others[:3]
-		id := f.open(members[0], f.buildRequest(members...))
-		f.advanceToDeadline(id, -2*time.Second)
-		f.stepClock(members[1], offset)
-		f.RebootMachine(members[1], 100*time.Millisecond)
-		f.advanceToDeadline(id, 5*time.Second)
-		f.requireExecuted(id, members...)
-		f.requireTogetherOrNoGo(id, members...)
-	}
+	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
+		for _, offset := range []time.Duration{time.Second, 3 * time.Second, time.Hour, -3 * time.Second, -time.Hour} {
+			f := startFleet(t, 8, fixThreshold(1))
+			_, others := f.splitByRole()
+			members := others[:3]
+			id := f.open(members[0], f.buildRequest(members...))
+			f.advanceToDeadline(id, -2*time.Second)
+			f.stepClock(members[1], offset)
+			kind.restartStation(f, members[1], 100*time.Millisecond)
+			f.advanceToDeadline(id, 5*time.Second)
+			f.requireExecuted(id, members...)
+			f.requireTogetherOrNoGo(id, members...)
+		}
+	})
 }
 
 // The member's fast clock shows the deadline before its link is back.
 func TestRestartWithUnsampledClockNeverExecutesEarly(t *testing.T) {
-	f := startFleet(t, 8, fixThreshold(1))
-	_, others := f.splitByRole()
-	members := others[:3]
-	id := f.open(members[0], f.buildRequest(members...))
-	f.advanceToDeadline(id, -2500*time.Millisecond)
-	f.stepClock(members[1], 2*time.Second)
-	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: 1200 * time.Millisecond}, members[1])
-	f.RebootMachine(members[1], 100*time.Millisecond)
-	f.advanceToDeadline(id, 5*time.Second)
-	f.requireExecuted(id, members...)
-	f.requireTogetherOrNoGo(id, members...)
+	runEachRestartKind(t, func(t *testing.T, kind restartKind) {
+		f := startFleet(t, 8, fixThreshold(1))
+		_, others := f.splitByRole()
+		members := others[:3]
+		id := f.open(members[0], f.buildRequest(members...))
+		f.advanceToDeadline(id, -2500*time.Millisecond)
+		f.stepClock(members[1], 2*time.Second)
+		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultStationOutage, For: 1200 * time.Millisecond}, members[1])
+		kind.restartStation(f, members[1], 100*time.Millisecond)
+		f.advanceToDeadline(id, 5*time.Second)
+		f.requireExecuted(id, members...)
+		f.requireTogetherOrNoGo(id, members...)
+	})
 }
 
 // Within each tower all clocks agree, so no member's own relay disputes its clock.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/durable"
 )
 
 // A damaged block fails every read that passes its range of keys, also of keys in other tables, and stops compactions.
@@ -24,6 +27,10 @@ const (
 	// repairRetryDelay spaces the attempts on a disk that has no room for a copy of the archive.
 	repairRetryDelay = time.Minute
 	repairBatchBytes = 4 << 20
+	// repairTableBytes limits what later damage to one table's metadata costs.
+	repairTableBytes = 128 << 10
+	// damagedPrefix starts the name under which a damaged table stays in the data directory.
+	damagedPrefix = "DAMAGED-"
 )
 
 // repairArchive does nothing unless a has found damage since its last repair.
@@ -49,7 +56,7 @@ func (s *Store) repairArchive(a *archive) error {
 		},
 		func() error { return rebuilt.copyReadableKeys(a, fs, s.options.getPath(archiveName), sequence) },
 		func() error { return rebuilt.indexRecords() },
-		func() error { return a.replaceContent(rebuilt, fs, fs.PathJoin(directory, "replacement")) },
+		func() error { return a.replaceContent(rebuilt, fs, directory) },
 		a.loadLostSpans,
 	)
 	if rebuilt != nil {
@@ -107,6 +114,7 @@ func (a *archive) copyReadableKeys(damaged *archive, fs vfs.FS, directory string
 		if err != nil {
 			return writer.commitUnlessFailed(err)
 		}
+		var hasGap bool
 		salvage := tableSalvage{
 			visitKey: func(key, value []byte) error {
 				if value == nil {
@@ -117,17 +125,28 @@ func (a *archive) copyReadableKeys(damaged *archive, fs vfs.FS, directory string
 				return writer.commitIfFull()
 			},
 			visitGap: func(from, before []byte) {
+				hasGap = true
 				saveLostSpan(writer.Batch, from, before, info.ModTime())
 				if string(from) <= sequenceKey && sequenceKey < string(before) {
 					_ = writer.Set([]byte(sequenceKey), binary.AppendUvarint(nil, sequence), nil)
 				}
 			},
 		}
-		if err := salvage.readTable(fs, path, &table); err != nil {
+		if err = salvage.readTable(fs, path, &table); err == nil && hasGap {
+			err = keepDamagedTable(fs, path, fs.PathDir(directory))
+		}
+		if err != nil {
 			return writer.commitUnlessFailed(err)
 		}
 	}
 	return writer.commitUnlessFailed(nil)
+}
+
+func keepDamagedTable(fs vfs.FS, path, directory string) error {
+	if err := vfs.LinkOrCopy(fs, path, fs.PathJoin(directory, damagedPrefix+fs.PathBase(path))); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return durable.SyncDirectory(fs.OpenDir, directory)
 }
 
 // indexRecords adds the index entries of every record. Of two records with one idempotency key, the later one gets it.
@@ -146,24 +165,34 @@ func (a *archive) indexRecords() error {
 	}))
 }
 
-// replaceContent atomically replaces every key by those of source, through a table at path.
-func (a *archive) replaceContent(source *archive, fs vfs.FS, path string) error {
+// writeTable writes keys from the iterator's position on, up to about repairTableBytes.
+func (a *archive) writeTable(iterator *pebble.Iterator, fs vfs.FS, path string) error {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: a.db.TableFormat()})
+	for ; iterator.Valid() && err == nil && table.Raw().EstimatedSize() < repairTableBytes; iterator.Next() {
+		err = table.Set(iterator.Key(), iterator.Value())
+	}
+	return errors.Join(err, table.Close())
+}
+
+// replaceContent atomically replaces every key by those of source, through tables in directory.
+func (a *archive) replaceContent(source *archive, fs vfs.FS, directory string) error {
 	iterator, err := source.db.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return errors.Join(err, iterator.Close())
+	var paths []string
+	for iterator.First(); iterator.Valid() && err == nil; {
+		paths = append(paths, fs.PathJoin(directory, fmt.Sprint("replacement-", len(paths))))
+		err = a.writeTable(iterator, fs, paths[len(paths)-1])
 	}
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: a.db.TableFormat()})
-	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		err = table.Set(iterator.Key(), iterator.Value())
-	}
-	if err := errors.Join(err, iterator.Close(), table.Close(), source.fs.getFailure()); err != nil {
+	if err := errors.Join(err, iterator.Close(), source.fs.getFailure()); err != nil {
 		return err
 	}
-	_, err = a.db.IngestAndExcise(context.Background(), []string{path}, nil, nil, pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}})
+	_, err = a.db.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}})
 	return cmp.Or(a.fs.getFailure(), err)
 }
 

@@ -13,6 +13,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
+const (
+	maxBlockRecords = 50
+	// metadataBytes covers the index, the properties and the footer at the end of a small table.
+	metadataBytes = 1500
+)
+
 // findLargestTable returns its path and size.
 func findLargestTable(t *testing.T, options Options) (path string, sizeBytes int) {
 	t.Helper()
@@ -43,7 +49,6 @@ func archiveKeyedRecords(t *testing.T, count int) (*vfs.MemFS, []decision.Record
 // requireLossOfOneBlock returns the number of lost records.
 func requireLossOfOneBlock(t *testing.T, options Options, records []decision.Record, isDescending bool) int {
 	t.Helper()
-	const maxBlockRecords = 50
 	store, recovered := openManualStore(t, options)
 	defer store.Close()
 	require.Equal(t, "DiskLost", recovered.DiskLost, false)
@@ -77,7 +82,7 @@ func requireLossOfOneBlock(t *testing.T, options Options, records []decision.Rec
 
 func TestDamagedBlockCostsOnlyItsRecords(t *testing.T) {
 	t.Parallel()
-	const stepBytes, metadataBytes = 700, 1500
+	const stepBytes = 700
 	disk, records := archiveKeyedRecords(t, 300)
 	path, sizeBytes := findLargestTable(t, makeOptions(disk))
 	var lostCount int
@@ -105,4 +110,21 @@ func TestDamagedBlockDoesNotStopMigration(t *testing.T) {
 			require.NoError(t, errors.Join(store.maintainArchive(1), store.Close()))
 		}
 	}
+}
+
+func TestRepairKeepsDamagedFileAndWritesSmallTables(t *testing.T) {
+	t.Parallel()
+	disk, records := archiveKeyedRecords(t, 6000)
+	options := makeOptions(disk)
+	path, _ := findLargestTable(t, options)
+	var damaged []byte
+	modifyFile(t, disk, path, func(content []byte) []byte { content[len(content)/2] ^= 4; damaged = content; return content })
+	store, _ := openManualStore(t, options)
+	require.Equal(t, "nearly all records are readable", len(listRecords(t, store, Span{}, -1)) > len(records)-50, true)
+	require.NoError(t, store.Close())
+	kept, err := readFile(disk, options.getPath("DAMAGED-"+disk.PathBase(path)))
+	require.NoError(t, err)
+	require.Equal(t, "the damaged file is kept", slices.Equal(kept, damaged), true)
+	_, sizeBytes := findLargestTable(t, options)
+	require.Equal(t, "the tables are smaller than the damaged one", sizeBytes < len(damaged)*3/4, true)
 }

@@ -275,8 +275,10 @@ func TestArchiveDamageIsNeverServed(t *testing.T) {
 		}
 		for step := range 40 {
 			damaged := disk.CrashClone(vfs.CrashCloneCfg{})
+			var isInDataBlock bool
 			modifyFile(t, damaged, testDirectory+"/"+archiveName+"/"+name, func(content []byte) []byte {
 				offset := (len(content) - 1) * (step / 2) / 19
+				isInDataBlock = step%2 == 1 && offset < len(content)-metadataBytes
 				if step%2 == 0 {
 					return bytes.Clone(content[:offset])
 				}
@@ -294,6 +296,13 @@ func TestArchiveDamageIsNeverServed(t *testing.T) {
 					}
 				}
 				_ = store.Close() // The damage may surface here too.
+			}
+			if isInDataBlock && len(served) < len(records)-maxBlockRecords {
+				t.Fatalf("damage %d to one block of %s leaves %d of %d records", step, name, len(served), len(records))
+			}
+			if _, statErr := damaged.Stat(testDirectory + "/" + archiveName + "/" + name); statErr != nil && strings.HasSuffix(name, ".sst") {
+				_, statErr = damaged.Stat(testDirectory + "/" + damagedPrefix + name)
+				require.NoError(t, statErr)
 			}
 			expected := records
 			if err != nil {
