@@ -213,6 +213,7 @@ func TestRandomRestartInsideApparentWindowKeepsAlarm(t *testing.T) {
 		f.advance(210 * time.Millisecond)
 		f.Kill(paused, drawDuration(random, 300*time.Millisecond, time.Second), scenario.DiskKeep)
 		f.advance(time.Millisecond)
+		f.hangController(paused) // Its result comes only after the age.
 		// With a rising delay no later answer moves the timers again.
 		killedAt := f.Now()
 		f.hooks.OnSend = func(now time.Duration, _ sim.Datagram) sim.Verdict {
