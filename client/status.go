@@ -35,6 +35,7 @@ type AlarmCounts struct {
 	Uncertain   int `json:"uncertain" doc:"Groups that have not compared their outcomes long after the deadline."`
 
 	TimeUnverified int `json:"time_unverified"`
+	Conflicting    int `json:"conflicting,omitempty" doc:"At a control centre: its open conflicting_result and conflicting_resolution alarms."`
 }
 
 // Status is a snapshot of a station.

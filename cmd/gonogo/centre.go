@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -151,6 +152,12 @@ func newResolveCommand() *cobra.Command {
 		decision, err := centre.Resolve(ctx, ids[0], request)
 		if err != nil {
 			return err
+		}
+		for _, state := range decision.MemberStates {
+			hasSwitched := state.Result == client.ResultSwitched || decision.Confirmation == client.ConfirmationCompleted
+			if hasSwitched && slices.Contains(request.ManualResults, client.ManualResult{Station: state.Station, Result: client.ResultFailed}) {
+				fmt.Fprintln(centre.stderr, display.Escape(state.Station+" is entered as failed, but has reported switched; check its equipment again"))
+			}
 		}
 		return centre.print(decision, display.FormatDecision(decision))
 	})

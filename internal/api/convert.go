@@ -137,7 +137,7 @@ func convertStatus(stations *fleet.Fleet, status engine.Status) client.Status {
 		FleetRevision: stations.GetRevision().String(), ClonedStations: names.formatStations(status.ClonedStations),
 		OpenAlarms: client.AlarmCounts{
 			Failed: alarms.Failed, Unconfirmed: alarms.Unconfirmed, Missed: alarms.Missed, Split: alarms.Split, Unsaved: alarms.Unsaved, Uncertain: alarms.Uncertain,
-			TimeUnverified: alarms.TimeUnverified,
+			TimeUnverified: alarms.TimeUnverified, Conflicting: alarms.Conflicting,
 		},
 		Counters: client.Counters{
 			Opened: counters.Opened, Busy: counters.Busy, Infeasible: counters.Infeasible,

@@ -216,6 +216,7 @@ func (c *Centre) GetStatus(ctx context.Context) (engine.Status, error) {
 	status.OpenAlarms = decision.AlarmCounts{
 		Split: counts[database.AlarmSplit], Failed: counts[database.AlarmFailed], Missed: counts[database.AlarmMissed], TimeUnverified: counts[database.AlarmTimeUnverified],
 		Unconfirmed: counts[database.AlarmUnconfirmed], Unsaved: counts[database.AlarmUnsaved], Uncertain: counts[database.AlarmUncertain],
+		Conflicting: counts[database.AlarmConflictingResult] + counts[database.AlarmConflictingResolution],
 	}
 	return status, err
 }

@@ -62,8 +62,9 @@ func advanceStation(station *database.Station, now time.Time, report *feed.Repor
 		station.Receipt = station.Receipt.GetNext()
 	}
 	if !isComplete {
-		// A position that was stored under a clock that has since been set back would skip the decisions up to it.
-		if station.ResumeFrom.After(now.Add(-feed.ResumeMargin / 2)) {
+		// A clock that has been set back creates decisions before the position. So neither a disk that has lost
+		// reports, nor a position in the future, may leave any decision out.
+		if report.Receipt != 0 || station.ResumeFrom.After(now.Add(-feed.ResumeMargin/2)) {
 			station.ResumeFrom = time.Time{}
 		}
 		return &feed.Acknowledgement{Sequence: report.Sequence, Receipt: station.Receipt, MustResume: true, ResumeFrom: station.ResumeFrom, ReportedAt: station.ReportedAt}

@@ -51,7 +51,7 @@ func (c *Centre) indexMigratedHistory(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.repeatTask(ctx, indexInterval, "index the history of an earlier version", func(context.Context) error {
-		isComplete, err := c.db.IndexMigratedSummaries()
+		isComplete, err := c.db.IndexMigratedSummaries(c.config.ReadClock())
 		if isComplete {
 			cancel()
 		}

@@ -118,6 +118,26 @@ func TestRecordFromTheEndOfAnOutageOvertakesItsBacklog(t *testing.T) {
 	d.requireAllDelivered()
 }
 
+// saveRecordDuringBackwardStep sets both clocks back by 2 hours for one minute.
+func (d *deliveryTest) saveRecordDuringBackwardStep() *decision.Record {
+	d.now.Wall = d.now.Wall.Add(-2 * time.Hour)
+	record := d.newRecord(stationID, 0)
+	d.saveRecord(record)
+	d.runFor(time.Minute)
+	d.now.Wall = d.now.Wall.Add(2 * time.Hour)
+	return &record
+}
+
+func TestRestoredCentreGetsTheDecisionsOfABackwardTimeStep(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0)
+	d.runFor(time.Minute)
+	backup := d.copyDisk()
+	d.saveRecordDuringBackwardStep()
+	d.restoreCentre(backup)
+	d.runFor(time.Minute)
+	d.requireAllDelivered()
+}
+
 func TestPositionFromAClockThatWasAheadSkipsNothing(t *testing.T) {
 	d := newDeliveryTest(t, 1, 0)
 	d.now.Wall = testStart.AddDate(19, 0, 0)

@@ -86,6 +86,17 @@ func TestCentreWhoseClockIsAheadWaitsForTheMembersResults(t *testing.T) {
 	require.Equal(t, "alarms", page.Alarms, []client.Alarm{})
 }
 
+func TestStatusCountsAConflictingResult(t *testing.T) {
+	t.Parallel()
+	s := startScriptedFleet(t)
+	record := s.newIncident(decision.ConfirmationCompleted)
+	record.HasConflictingResult = true
+	s.saveRecord(record)
+	status, err := s.centre.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "open alarms", status.OpenAlarms, decision.AlarmCounts{Conflicting: 1})
+}
+
 func TestFurtherFailureHasItsOwnEvent(t *testing.T) {
 	t.Parallel()
 	s := startScriptedFleet(t)

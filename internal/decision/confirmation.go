@@ -37,6 +37,8 @@ const (
 // AlarmCounts holds the numbers of decisions whose alarm is open at a station.
 type AlarmCounts struct {
 	Unconfirmed, Failed, Missed, Split, Unsaved, TimeUnverified int
+	// Conflicting counts the alarms about conflicting results and resolutions, at a control centre only.
+	Conflicting int
 	// Uncertain counts the groups that are still uncertain several seconds after their results were due.
 	Uncertain int
 }

@@ -223,8 +223,12 @@ func formatAlarms(alarms client.AlarmCounts) string {
 	if alarms == (client.AlarmCounts{}) {
 		return "none"
 	}
-	return fmt.Sprintf("%d failed, %d unconfirmed, %d missed, %d split, %d unsaved, %d uncertain, %d time unverified",
+	text := fmt.Sprintf("%d failed, %d unconfirmed, %d missed, %d split, %d unsaved, %d uncertain, %d time unverified",
 		alarms.Failed, alarms.Unconfirmed, alarms.Missed, alarms.Split, alarms.Unsaved, alarms.Uncertain, alarms.TimeUnverified)
+	if alarms.Conflicting > 0 {
+		text += fmt.Sprintf(", %d conflicting", alarms.Conflicting)
+	}
+	return text
 }
 
 // FormatError returns err's message, with what the caller can do about a refusal.

@@ -85,6 +85,7 @@ func (d *Database) unlockWrites() {
 // CheckDisk notices a lost directory, and reopens the database after a fault. It returns the fault that remains.
 func (d *Database) CheckDisk() error {
 	d.writeLock <- struct{}{}
+	d.writeStartedAt.Store(new(time.Now()))
 	defer d.unlockWrites()
 	if current := d.current.Load(); current != nil {
 		if cause := current.fence.VerifyUsable(); cause != nil {

@@ -152,6 +152,25 @@ func TestStalledWriteIsAFault(t *testing.T) {
 	})
 }
 
+func TestStalledCheckOfTheDirectoryIsAFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isStalled atomic.Bool
+		d := reopenDatabase(t, nil, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+			if isStalled.Swap(false) {
+				time.Sleep(time.Minute)
+			}
+			return nil
+		})))
+		synctest.Wait()
+		isStalled.Store(true)
+		faults := make(chan error, 1)
+		time.AfterFunc(2*stallTimeout, func() { faults <- d.GetFault() })
+		require.NoError(t, d.CheckDisk())
+		require.NoError(t, d.Close())
+		require.ErrorIs(t, "fault", <-faults, errStalled)
+	})
+}
+
 // flipBit damages the largest file with suffix at the given share of its length.
 func flipBit(t *testing.T, fs vfs.FS, suffix string, share float64) {
 	names, err := fs.List("centre")

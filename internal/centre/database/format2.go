@@ -81,8 +81,8 @@ func (d *Database) refillErasedHistory(now time.Time) error {
 }
 
 // IndexMigratedSummaries adds the next summaries of an earlier format to the alarm history and the index by tag, newest
-// first. The start does that only for the recent ones.
-func (d *Database) IndexMigratedSummaries() (isComplete bool, err error) {
+// first. The start does that only for the recent ones. It also raises the alarms that an earlier version left out.
+func (d *Database) IndexMigratedSummaries(now time.Time) (isComplete bool, err error) {
 	if err := d.lockWrites(); err != nil {
 		return false, err
 	}
@@ -98,15 +98,42 @@ func (d *Database) IndexMigratedSummaries() (isComplete bool, err error) {
 	}
 	span.AdvanceCyclically(summaries)
 	next.unindexedBefore = span.From
-	return false, d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
+	err = d.writeBatchWithHeader(&next, func(batch *pebble.Batch) error {
 		for _, summary := range summaries {
 			if summary.Spec != nil {
 				addTagKeys(batch, summary.Spec)
 			}
-			for index, alarm := range summary.Alarms {
-				_ = batch.Set(makeKey(makeHistoryPrefix(alarm.RaisedAt, index+1), summary.ID), nil, nil)
+			for _, prefix := range listIndexPrefixes(summary) {
+				_ = batch.Set(makeKey([]byte(prefix), summary.ID), nil, nil)
+			}
+			if change := rederiveAlarms(decision.TruncateTime(now), summary); !change.isEmpty() {
+				_ = batch.Set(makeSummaryKey(summary.ID), encodeValue(change.After), nil)
+				d.updateIndexes(batch, change, new([AlarmTypeCount]int))
 			}
 		}
 		return nil
 	})
+	if err != nil {
+		return false, err
+	}
+	return false, errors.Join(d.countAlarms(), d.loadTimers())
+}
+
+// rederiveAlarms applies the current rules to a summary of an earlier format.
+func rederiveAlarms(now time.Time, stored *Summary) Change {
+	after := *stored
+	if len(stored.Alarms) == 0 {
+		return Change{Before: stored, After: &after}
+	}
+	causes := stored.FindAlarmCauses()
+	after.Alarms = slices.Clone(stored.Alarms)
+	for index, alarm := range slices.Backward(after.Alarms) {
+		// An operator has seen this cause, so it continues that alarm and raises no new one.
+		if causes[alarm.Type] != 0 && !alarm.AcknowledgedAt.IsZero() && alarm.Members.Covers(causes[alarm.Type]) {
+			after.Alarms[index].EndedAt = time.Time{}
+		}
+		causes[alarm.Type] = 0
+	}
+	after.updateAlarms(now, stored)
+	return Change{Before: stored, After: &after}
 }

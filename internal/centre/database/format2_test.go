@@ -75,13 +75,34 @@ func TestFormat2ThatWasPrunedIntoTheFutureIsRefilled(t *testing.T) {
 	require.NoError(t, d.Close())
 }
 
-func TestAlarmsThatAnEarlierMigrationLeftOutEnterTheHistory(t *testing.T) {
-	d, _ := openDump(t, "testdata/format2.txt", historyPrefix)
+func completeMigration(t *testing.T, d *Database) {
 	for isComplete := false; !isComplete; {
 		var err error
-		isComplete, err = d.IndexMigratedSummaries()
+		isComplete, err = d.IndexMigratedSummaries(benchmarkStart)
 		require.NoError(t, err)
 	}
+}
+
+func TestMigrationRaisesTheAlarmsThatFormat2LeftOut(t *testing.T) {
+	d, _ := openDump(t, "testdata/format2.txt", 0)
+	acknowledged, resolved := newIncident(t, d, 0), newIncident(t, d, int(dayMilliseconds))
+	// Format 2 stored this report of a member that was entered as failed, and raised no alarm.
+	summary := resolved.getSummary()
+	summary.Switched |= 0b100
+	require.NoError(t, d.writeBatch(func(batch *pebble.Batch) error {
+		return batch.Set(makeSummaryKey(summary.ID), encodeValue(summary), nil)
+	}))
+	completeMigration(t, d)
+	resolved.requireOpenAlarms("conflicting_resolution 100")
+	acknowledged.requireOpenAlarms()
+	require.Equal(t, "open alarms", d.GetAlarmCounts(), [AlarmTypeCount]int{AlarmFailed: 1, AlarmConflictingResolution: 1})
+	require.Equal(t, "timers for unreported members", len(d.ListTimersBefore(benchmarkStart.Add(3*oneDay))), 2)
+	require.NoError(t, d.Close())
+}
+
+func TestAlarmsThatAnEarlierMigrationLeftOutEnterTheHistory(t *testing.T) {
+	d, _ := openDump(t, "testdata/format2.txt", historyPrefix)
+	completeMigration(t, d)
 	require.Equal(t, "past alarms about decisions", countHistory(t, d), 4)
 	require.NoError(t, d.Close())
 }

@@ -232,6 +232,26 @@ func TestUncertainGroupAlarmsThoughEveryMemberHasAnOutcome(t *testing.T) {
 	i.requireOpenAlarms("uncertain 010")
 }
 
+func TestManualFailedOverAReportOfSwitchedAlarmsAtBothCentres(t *testing.T) {
+	first, second := newIncident(t, openInMemory(t), 0), newIncident(t, openInMemory(t), 0)
+	first.reportRecord(0, setSwitched)
+	first.reportRecord(1, setSwitched)
+	first.markOverdue()
+	// The operator has read the alarm before this report.
+	first.reportRecord(2, setSwitched)
+	first.resolveDecision("a", 0, 0b100)
+	second.reportRecord(2, setSwitched, first.copyResolution)
+	first.requireOpenAlarms("conflicting_resolution 100")
+	second.requireOpenAlarms("conflicting_resolution 100")
+}
+
+func TestResolvedDecisionAwaitsNoResult(t *testing.T) {
+	i := newIncident(t, openInMemory(t), 0)
+	i.reportRecord(0, setSwitched, setConflicting)
+	i.resolveDecision("a", 0b111, 0)
+	require.Equal(t, "confirmation", i.getSummary().BuildView(benchmarkStart).Confirmation, decision.ConfirmationUnconfirmed)
+}
+
 // memberHistory is the successive changes of one member's record.
 type memberHistory struct {
 	changes []func(*decision.Record)
@@ -287,7 +307,8 @@ func (r *randomIncident) takeRandomStep(random *rand.Rand) {
 		r.shown, r.informed, r.rechecked[centreIndex] = 0b111, r.informed|r.delivered[centreIndex], 0
 		r.entered[map[bool]decision.Result{true: decision.ResultSwitched, false: decision.ResultFailed}[switched != 0]] = true
 		centre.resolveDecision(fmt.Sprint(centreIndex), switched, 0b111&^switched)
-		centre.requireOpenAlarms()
+		known := summary.findPositions()
+		require.Equal(centre.t, "members named after a resolution", centre.findAlarmedMembers(), known.Switched&^(switched|known.Conflicting))
 	case choice == 3:
 		centre.reportRecord(member, r.centres[1-centreIndex].copyResolution)
 	default:

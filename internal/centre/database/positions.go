@@ -41,9 +41,9 @@ func (s *Summary) findUnreported(positions decision.Positions) protocol.MemberSe
 	return protocol.AllMembers(len(s.States)) &^ (positions.Switched | positions.NotSwitched)
 }
 
-// areResultsOverdue reports whether the centre's timer or a member's has expired.
+// areResultsOverdue reports whether the centre's timer or a member's has expired. A resolution ends the timer.
 func (s *Summary) areResultsOverdue() bool {
-	return s.IsOverdue || s.Confirmation == decision.ConfirmationUnconfirmed || s.Raised&feed.RaisedUnconfirmed != 0
+	return s.IsOverdue || s.Resolution != nil || s.Confirmation == decision.ConfirmationUnconfirmed || s.Raised&feed.RaisedUnconfirmed != 0
 }
 
 // inferConfirmation requires GO, and a decision that is no test.

@@ -119,7 +119,7 @@ func (d *Database) listIndexed(prefix []byte, span Span) ([]*Summary, error) {
 	return d.listByPrefix(prefix, span, func(key, _ []byte) (*Summary, error) {
 		summary, err := d.FindSummary(parseID(key))
 		if pebble.IsCorruptionError(err) {
-			d.isIncomplete.CompareAndSwap(false, prefix[0] == timerPrefix)
+			d.isIncomplete.CompareAndSwap(false, prefix[0] == timerPrefix || prefix[0] == alarmPrefix)
 			return &Summary{ID: parseID(key)}, nil
 		}
 		return summary, err

@@ -33,6 +33,8 @@ func (s *Summary) Resolve(resolution decision.Resolution, numbers []int, caller 
 	}
 	resolution.KnownSwitched, resolution.KnownFailed, resolution.KnownReportedFailed = known.Switched, known.NotSwitched, known.ReportedFailed
 	resolution.KnownMissed, resolution.KnownConflicting, resolution.KnownTimeUnverified = known.Missed, known.Conflicting, known.TimeUnverified
+	// The operator may not have seen a report of switched, which raises no alarm. A manual result against it has to.
+	resolution.KnownSwitched &^= resolution.Failed &^ known.Conflicting
 	s.Resolution = &resolution
 	return s.checkNoneOpen()
 }

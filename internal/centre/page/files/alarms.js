@@ -50,10 +50,13 @@ function acknowledgeAlarm({ type, stations, decision, number }) {
   });
 }
 
+const formatSubject = ({ id, action, execute_at }) =>
+  (execute_at ? `: “${action}”, due at ${formatTime(execute_at)}` : `: decision ${id} cannot be read here. Ask the other centre or a member`);
+
 function describeAlarm(alarm) {
   const { type, stations, decision, station } = alarm;
   const since = type === "silent" ? station.last_contact : alarm.raised_at;
-  const detail = decision ? `: “${decision.action}”, due at ${formatTime(decision.execute_at)}` : `${alarm.detail ? `: ${alarm.detail}` : ""}${since ? `, since ${formatTime(since)}` : ""}`;
+  const detail = decision ? formatSubject(decision) : `${alarm.detail ? `: ${alarm.detail}` : ""}${since ? `, since ${formatTime(since)}` : ""}`;
   const unknownNames = decision && formatNames(listUnknown(type, decision), Infinity);
   return describe("li", { key: `${type} ${decision?.id ?? stations[0]} ${alarm.number}`, "data-alarm": type },
     describeButton([
@@ -63,7 +66,7 @@ function describeAlarm(alarm) {
       unknownNames && describe("span", { class: "advice error line" }, `Position unknown at ${unknownNames}`),
       describeAdvice(type),
     ], () => (decision ? showDecision(decision) : showStation(station.name)), { class: "entry" }),
-    decision && describe("span", { class: "buttons" },
+    decision?.execute_at && describe("span", { class: "buttons" },
       describeResolveButton(decision),
       hasScope("operate") && describeButton("Acknowledge", () => acknowledgeAlarm(alarm), { class: "acknowledge" })));
 }

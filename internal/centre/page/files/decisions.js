@@ -30,7 +30,7 @@ export async function refreshLists(isForced) {
   try {
     pages = await Promise.all([resultQuery ? pages[0] : fetchPage(lists.pending), fetchPage(lists.history, resultQuery)]);
   } catch (error) {
-    if (error.code !== "invalid") throw error;
+    if (!["invalid", "internal"].includes(error.code)) throw error;
     errorText = error.message;
   }
   if (requestedGeneration === generation) [state.pending, state.history, filterError, listedAtMs] = [...pages, errorText, requestedAtMs];

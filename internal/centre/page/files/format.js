@@ -107,10 +107,12 @@ export function listBlockers(decision) {
 }
 
 // getPosition returns what stations have reported of a member's equipment: switched, failed, missed, not switched, or the empty string.
-export function getPosition(decision, { station, result, outcome }) {
+export function getPosition(decision, { station, result, outcome, vote }) {
   if (result) return result;
   if (decision.confirmation === "completed") return "switched";
   if (decision.missed_by?.includes(station) && (!decision.confirmation || decision.failed_by?.includes(station))) return "missed";
+  // A rolled-back disk shows these outcomes too, so they prove no position.
+  if (!decision.test && decision.group === "uncertain" && (outcome === "abstained" || (outcome === "no_go" && !vote))) return "";
   if (decision.test || decision.group === "all_no_go" || ["no_go", "abstained"].includes(outcome)) return "not switched";
   if (decision.failed_by?.includes(station)) return "failed";
   return ["failed", "unconfirmed"].includes(decision.confirmation) && !decision.unreported?.includes(station) ? "switched" : "";

@@ -24,7 +24,7 @@ let path = `v1/alarms/history?limit=${pageLength}`;
 export async function refreshHistory() {
   const requestedPath = path;
   const fetched = await sendRequest(path, undefined, "alarms").catch((error) => {
-    if (error.code !== "invalid") throw error;
+    if (!["invalid", "internal"].includes(error.code)) throw error;
     return { alarms: [], errorText: error.message };
   });
   if (requestedPath === path) page = fetched;

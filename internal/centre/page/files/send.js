@@ -11,7 +11,10 @@ import { canOperate, getNow, renderers, renderPage, state } from "./state.js";
 export const createRequest = (body, form) =>
   ({ key: crypto.getRandomValues(new Uint32Array(4)).join("-"), body, form, sentAt: getNow(), sentBy: state.token.name });
 
-const listSameAction = ({ action, test }) => listSavedRequests().filter(({ body }) => body.action === action && body.test === test);
+// normalizeAction ignores what gonogo-controller ignores: letter case, spacing and the encoding of accents.
+const normalizeAction = (action) => action.trim().replace(/\s+/g, " ").toLowerCase().normalize("NFC");
+
+const listSameAction = ({ action, test }) => listSavedRequests().filter(({ body }) => normalizeAction(body.action) === normalizeAction(action) && body.test === test);
 
 // findUnanswered ignores the group, which an operator may have changed because the first request seemed to fail.
 export const findUnanswered = (form) => listSameAction(form).find(({ key }) => !state.followed.has(key));
