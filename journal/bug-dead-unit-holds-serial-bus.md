@@ -12,4 +12,4 @@
 
 **Test.** `TestUnreadableDeviceIsNotPolledNearAnotherWindow`.
 
-**A further test of the fix.** An independent model's test of 1f8f3af showed that one failed request then held a healthy device's pulse end and result for 16 s. Only a device that has not answered for 10 s is deferred now. `TestOneFailedReadIsRepeatedDespiteOtherWindows`.
+**A further test of the fix.** An independent model's test of 1f8f3af showed that one failed request then held a healthy device's pulse end and result for 16 s. Deferring only after 10 s brought the first symptom back, in 2 of 38 runs. In its first 10 s a read is now deferred by at most 5 s, and the end of a pulse not at all. That end can still cost another bay its command, which is a known issue. `TestOneFailedReadIsRepeatedDespiteOtherWindows`.

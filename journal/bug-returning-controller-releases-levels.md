@@ -15,3 +15,4 @@
 **Test.** `TestReturnedControllerMustApproveAgain`.
 
 **A further test of the fix.** An independent model's test of 1f8f3af got NO-GO in 7 of 12 decisions from a reconnection 0.7 s before `commit_at`, since the next yes came too late. After a reconnection the controller now checks and approves every 100 ms. `TestReconnectionBeforeCommitAtRenewsTheApproval`.
+The same test paused the controller in the middle of a check, which then approved from old reads. A check now approves only if it began at most 2 s earlier by the station's clock, at the cost of one more request. `TestCheckThatSpansAPauseRenewsNoApproval`.

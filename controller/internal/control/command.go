@@ -27,7 +27,7 @@ type deviceOperation struct {
 	name string
 	// target is the position that the action sets or requires.
 	target string
-	// unknownSince is the first of the latest rounds of readBack in which the device did not answer.
+	// unknownSince is the last round of readBack in which the device answered, or the first round.
 	unknownSince time.Time
 	// timeoutAt is when a position other than target is a failure.
 	timeoutAt time.Time

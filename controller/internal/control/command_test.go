@@ -216,8 +216,7 @@ func TestUnreadableDeviceIsNotPolledNearAnotherWindow(t *testing.T) {
 		requestCount.Add(1)
 		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
 	})
-	dead := &deviceOperation{Device: s.switchgear.devices["Q1"], name: "Q1", target: "open", unknownSince: time.Now().Add(-time.Hour), logger: s.logger}
-	s.tasks.Go(func() error { return s.readBack(s.ctx, "only require", []*deviceOperation{dead}) })
+	s.executeAction("only require", 0)
 	s.waitUntil("the device is polled again", func() bool { return requestCount.Load() > 1 })
 	require.LessOrEqual(t, earlyRequestCount.Load(), int64(1))
 }

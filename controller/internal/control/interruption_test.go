@@ -94,6 +94,7 @@ func TestUnsafeActionIsCancelledOverASlowLink(t *testing.T) {
 func TestReconnectionBeforeCommitAtRenewsTheApproval(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("close 1")
+	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
 	holder, readCount := s.getDecision("close 1"), 0
 	s.server.setInterceptor(func(*serverState, serverRequest) byte {
 		if readCount++; readCount == 3 {
@@ -104,4 +105,13 @@ func TestReconnectionBeforeCommitAtRenewsTheApproval(t *testing.T) {
 	})
 	s.cancelIfUnsafe(s.ctx, holder, 2*superviseInterval-1)
 	require.Equal(t, client.VoteYes, s.getDecision("close 1").Vote)
+}
+
+func TestCheckThatSpansAPauseRenewsNoApproval(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	holder := s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
+	s.stationClock.Store(&clockSample{scriptedTime.Add(-time.Minute), time.Now()})
+	s.cancelIfUnsafe(s.ctx, holder, time.Minute)
+	require.Equal(t, holder, s.getDecision("close 1"))
 }

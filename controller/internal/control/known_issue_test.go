@@ -1,9 +1,11 @@
 package control
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/grid-x/modbus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -45,4 +47,28 @@ func TestKnownIssueSlowCommandsRefuseAnActionUntilARestart(t *testing.T) {
 	s.requireResult("close 3", client.ResultSwitched)
 	s.switchgear.actions["close both"].Set["Q4"] = "closed"
 	require.Contains(t, s.proposeAction("close both").Note, "can coincide", knownIssueGone)
+}
+
+// This test is expected to fail likewise.
+func TestKnownIssuePulseEndAtADeadUnitHoldsTheBus(t *testing.T) {
+	const window = time.Second
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.acceptAction("close 3")
+	s.stationClock.Store(&clockSample{s.getDecision("close 3").ExecuteAt, time.Now()})
+	var isBusHeld atomic.Bool
+	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+		if request.isReset() {
+			state.interceptRequest = nil
+			isBusHeld.Store(true)
+			time.Sleep(3 * window)
+			return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+		}
+		return 0
+	})
+	s.executeAction("close 1", waitTimeout)
+	s.waitUntil("the gateway waits for the dead unit", isBusHeld.Load)
+	s.executeAction("close 3", window)
+	s.waitUntil("the result is reported", func() bool { return s.getDecision("close 3").Result != "" })
+	require.Zero(t, s.server.getUnit(3).commandCount, knownIssueGone)
 }

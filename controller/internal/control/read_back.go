@@ -11,7 +11,7 @@ import (
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
-// deadDeviceTime is the default confirm_timeout, so that deferring the reads of a device raises no alarm by itself.
+// deadDeviceTime is the default confirm_timeout, before which a read waits for only one other window.
 const deadDeviceTime = 10 * time.Second
 
 // maxReadBackDeferral keeps a steady stream of decisions from starving a device that has stopped answering.
@@ -45,18 +45,23 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		}
 		reads.Wait()
 		var failure error
-		var deadAddresses []string
-		isFinal, interval := true, readBackInterval
+		var unknownAddresses []string
+		isFinal, interval, maxDeferral := true, readBackInterval, maxReadBackDeferral
 		for index, reading := range readings {
 			failure = errors.Join(failure, reading.mismatch)
 			isFinal = isFinal && !reading.isUnknown && !devices[index].isPulsing() && (reading.mismatch == nil || reading.isOverdue)
-			switch device := devices[index]; {
-			case !reading.isUnknown:
-				device.unknownSince = time.Time{}
-			case device.unknownSince.IsZero():
+			device := devices[index]
+			if !reading.isUnknown || device.unknownSince.IsZero() {
 				device.unknownSince = time.Now()
-			case time.Since(device.unknownSince) > deadDeviceTime:
-				deadAddresses = append(deadAddresses, device.EstimateLoad("").Address)
+			}
+			// The end of a pulse is as urgent as a command, unless the device seems dead.
+			if isDead := time.Since(device.unknownSince) > deadDeviceTime; !isDead && device.isPulsing() {
+				maxDeferral = 0
+			} else if !isDead && reading.isUnknown {
+				maxDeferral = min(maxDeferral, 2*windowClearance)
+			}
+			if reading.isUnknown {
+				unknownAddresses = append(unknownAddresses, device.EstimateLoad("").Address)
 			}
 			if reading.isUnknown || devices[index].isPulsing() {
 				interval = retryInterval
@@ -71,14 +76,14 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		if err := sleep(ctx, interval); err != nil {
 			return err
 		}
-		c.waitForOtherWindows(ctx, decisionID, deadAddresses)
+		c.waitForOtherWindows(ctx, decisionID, unknownAddresses, maxDeferral)
 	}
 }
 
 // waitForOtherWindows keeps requests that may get no response away from the commands of other decisions. A serial
 // gateway holds its bus until its own timeout, even if the connection is closed.
-func (c *controller) waitForOtherWindows(ctx context.Context, decisionID string, addresses []string) {
-	ctx, cancel := context.WithTimeout(ctx, maxReadBackDeferral)
+func (c *controller) waitForOtherWindows(ctx context.Context, decisionID string, addresses []string, maxDeferral time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, maxDeferral)
 	defer cancel()
 	for c.schedule.hasWindowNear(c.estimateStationTime(), decisionID, addresses) && sleep(ctx, readBackInterval) == nil {
 	}

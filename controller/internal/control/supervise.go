@@ -16,6 +16,8 @@ const (
 	superviseInterval = time.Second
 	// superviseTimeout keeps one slow answer of the station from holding up the checks of other decisions.
 	superviseTimeout = client.HeartbeatTimeout
+	// maxApprovedCheckAge is the shortest pause after which the station can have voided the approvals.
+	maxApprovedCheckAge = client.HeartbeatTimeout - client.HeartbeatInterval
 	// reconnectionInterval replaces superviseInterval after a reconnection, which voids the approvals.
 	reconnectionInterval = 100 * time.Millisecond
 	// On a saturated connection a check yields to others for 1/checkDeferralDivisor of its time to commit_at, up to maxCheckDeferral.
@@ -140,11 +142,16 @@ func hasWindowClosed(decision client.Decision, stationTime time.Time) bool {
 		decision.Confirmation != client.ConfirmationPending && stationTime.After(decision.ExecuteNotAfter)
 }
 
-// renewApproval lets the station go on after an absence of this controller.
-func (c *controller) renewApproval(ctx context.Context, decisionID string) {
+// renewApproval lets the station go on after an absence of this controller. checkedAt is the station's time
+// at the start of the check.
+func (c *controller) renewApproval(ctx context.Context, decisionID string, checkedAt time.Time) {
 	// A later arrival would vouch for an old check.
-	ctx, cancel := context.WithTimeout(ctx, superviseInterval)
+	ctx, cancel := context.WithTimeout(ctx, maxApprovedCheckAge)
 	defer cancel()
+	// The absence may have begun during the check, and only the station's clock is sure to show it.
+	if stationClock, err := c.station.ReadClock(ctx); err != nil || stationClock.Time.Sub(checkedAt).Abs() > maxApprovedCheckAge {
+		return
+	}
 	if _, err := c.station.Vote(ctx, decisionID, client.VoteYes); err != nil {
 		c.logger.Warn("cannot repeat the vote", "decision", decisionID, "error", err)
 	}
@@ -152,7 +159,7 @@ func (c *controller) renewApproval(ctx context.Context, decisionID string) {
 
 // cancelIfUnsafe also keeps the response times and the schedule current for a holder that can no longer be cancelled.
 func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision, timeToCommit time.Duration) {
-	commitAt := time.Now().Add(timeToCommit)
+	commitAt, checkedAt := time.Now().Add(timeToCommit), c.estimateStationTime()
 	action, cause := c.switchgear.findAction(holder.ID, holder.Action)
 	if cause == nil {
 		cause = c.checkInterlock(holder.ID, action)
@@ -166,13 +173,14 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 		cause = c.checkCapacity(holder, action)
 	}
 	if cause == nil && holder.Outcome == client.OutcomePending {
-		c.renewApproval(ctx, holder.ID)
+		c.renewApproval(ctx, holder.ID, checkedAt)
 	}
 	// The next regular check would be too late to cancel.
 	for cause == nil && timeToCommit < 2*superviseInterval && time.Now().Before(commitAt) && sleep(ctx, readBackInterval) == nil {
+		checkedAt = c.estimateStationTime()
 		_, cause = c.switchgear.checkAction(ctx, equipment.Priority{DueAt: time.Now()}, action)
 		if cause == nil && c.mayHaveReconnected() {
-			c.renewApproval(ctx, holder.ID)
+			c.renewApproval(ctx, holder.ID, checkedAt)
 		}
 	}
 	// The levels may start after commit_at, so only the station knows when it is too late.
