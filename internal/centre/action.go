@@ -1,12 +1,14 @@
 package centre
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/retry"
 )
 
 // FindSwitchingAttempt asks the members, because their reports can lag, and then searches those reports.
@@ -20,36 +22,68 @@ func (c *Centre) FindSwitchingAttempt(ctx context.Context, id decision.ID) (deci
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stations := c.GetFleet()
-	pings := c.startPings(ctx, stations, listFleetMembers(stations, view.Spec.Members), feed.Call{EndedSpec: &view.Spec})
+	pings := c.startSurvey(ctx, &view.Spec)
 	pings.collectAnswers(preferenceTimeout, func() bool { return pings.maySwitch })
-	hasQuorum := func() bool { return hasEnoughAnswers(&view.Spec, pings.members, pings.isAvailable) }
-	if pings.collectAnswers(pingTimeout, hasQuorum); pings.maySwitch {
+	if pings.collectAnswers(pingTimeout, func() bool { return pings.maySwitch || pings.checkQuorum() == nil }); pings.maySwitch {
 		return pings.attempt, nil
 	}
 	reported, err := c.findReportedSwitchingAttempt(&view.Spec)
 	if !reported.IsZero() || err != nil {
 		return reported, err
 	}
-	if !pings.attempt.IsZero() {
-		// A member that this retry leaves out has named it.
-		if summary, err := c.db.FindSummary(pings.attempt); summary == nil || summary.Spec == nil {
-			return pings.attempt, err
+	// A member that such a retry leaves out has named it.
+	for _, named := range pings.namedAttempts {
+		if summary, err := c.db.FindSummary(named); summary == nil || summary.Spec == nil {
+			return named, err
 		}
 	}
-	if !hasQuorum() {
-		err = newNoQuorumError(id)
+	return decision.ID{}, pings.checkQuorum()
+}
+
+// actionSurvey asks the members of a NO-GO decision, and of its action's first attempt, for the other attempts.
+type actionSurvey struct {
+	*pingRound
+	attempts []decision.Attempt
+}
+
+func (c *Centre) startSurvey(ctx context.Context, spec *decision.Spec) actionSurvey {
+	attempts, members := []decision.Attempt{decision.NewAttempt(spec)}, slices.Clone(spec.Members)
+	states, _ := c.listAttemptStates(retry.Selector{Tags: spec.ListTags(), IDs: []decision.ID{spec.RetryOf}}) // With fewer attempts, more members must answer.
+	for _, state := range states {
+		attempts = append(attempts, state.Attempt)
 	}
-	return decision.ID{}, err
+	for _, earliest := range decision.ListEarliestAttempts(attempts) {
+		members = append(members, earliest.Members...)
+	}
+	slices.Sort(members)
+	stations := c.GetFleet()
+	return actionSurvey{c.startPings(ctx, stations, listFleetMembers(stations, slices.Compact(members)), feed.Call{EndedSpec: spec}), attempts}
 }
 
-// hasEnoughAnswers reports whether a quorum of spec, or each of its members that is still in the fleet, has answered.
-func hasEnoughAnswers(spec *decision.Spec, fleetMembers []fleet.StationID, hasAnswered func(fleet.StationID) bool) bool {
-	return spec.HasQuorum(hasAnswered) || len(slices.DeleteFunc(slices.Clone(fleetMembers), hasAnswered)) == 0
+func (s actionSurvey) checkQuorum() error {
+	isSilent := func(member fleet.StationID) bool { return slices.Contains(s.members, member) && !s.isAvailable(member) }
+	return decision.CheckQuorum(s.attempts, isSilent, s.isAvailable)
 }
 
-func newNoQuorumError(id decision.ID) error {
-	return decision.NewError(decision.CodeTimeout, "", "decision %s is NO-GO, but too few of its members answer to rule out a retry among the others", id)
+// preferConflict returns refusal, which says that nothing has switched, unless request is the retry of an action that may have.
+func (c *Centre) preferConflict(ctx context.Context, request *decision.Request, refusal error) error {
+	if request.RetryOf.IsZero() {
+		return refusal
+	}
+	other, err := c.FindSwitchingAttempt(ctx, request.RetryOf)
+	if err == nil && !other.IsZero() {
+		return decision.NewError(decision.CodeConflict, "retry_of", "decision %s is an attempt of the same action, and may switch or have switched equipment", other)
+	}
+	return cmp.Or(err, refusal)
+}
+
+// findSwitchedAttempt returns an attempt of spec's action that is known to have switched equipment, or zero.
+func (c *Centre) findSwitchedAttempt(spec *decision.Spec) decision.ID {
+	states, _ := c.listAttemptStates(retry.Selector{Tags: spec.ListTags(), IDs: []decision.ID{spec.ID, spec.RetryOf}}) // The station asks again.
+	if index := slices.IndexFunc(states, func(state retry.State) bool { return state.HasSwitched }); index >= 0 {
+		return states[index].ID
+	}
+	return decision.ID{}
 }
 
 func (c *Centre) findReportedSwitchingAttempt(spec *decision.Spec) (decision.ID, error) {

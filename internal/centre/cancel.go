@@ -15,6 +15,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/placement"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // searchedStationsPerSecond covers 2,000 stations within writeTimeout.
@@ -31,6 +32,12 @@ type cancelRound struct {
 	answers map[fleet.StationID]error
 	// confirmation is the first reply that confirms the cancellation.
 	confirmation *receivedReply
+	// namedAttempts has the Error.Attempt of each refusal.
+	namedAttempts []decision.ID
+	// openAfter, unless zero, is the earliest time on a member's clock at which this round can have ended the decision.
+	openAfter time.Time
+	// wasOpen means that it has, which succeeds even if the other members are silent.
+	wasOpen bool
 }
 
 type cancelResult struct {
@@ -48,48 +55,65 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	call := feed.Call{Operation: feed.OperationCancel, Decision: id, Note: note, Caller: operator}
-	confirmation, other, err := c.runCancelRound(ctx, call)
+	round, others, err := c.runCancelRound(ctx, call)
 	if err != nil {
 		return decision.View{}, err
 	}
 	// A retry may have left out the members that confirmed.
-	for isCancelled := map[decision.ID]bool{id: true}; !other.IsZero() && !isCancelled[other]; {
-		call.Decision, isCancelled[other] = other, true
-		if _, other, err = c.runCancelRound(ctx, call); err != nil {
-			code := decision.CodeTimeout
-			if decision.GetErrorCode(err) == decision.CodeTooLate {
-				code = decision.CodeTooLate
-			}
-			return decision.View{}, decision.NewError(code, "", "decision %s is an attempt of the same action, and may switch or have switched equipment: %v", call.Decision, err)
+	for isCancelled := map[decision.ID]bool{id: true, {}: true}; len(others) > 0; others = others[1:] {
+		if isCancelled[others[0]] {
+			continue
 		}
+		call.Decision, isCancelled[others[0]] = others[0], true
+		_, further, err := c.runCancelRound(ctx, call)
+		if err != nil {
+			return decision.View{}, newOtherAttemptError(call.Decision, err)
+		}
+		others = append(others, further...)
 	}
 	// A faulty disk may lack the confirmation, or the whole summary.
 	summary, _ := c.db.FindSummary(id)
-	return cmp.Or(summary, &database.Summary{ID: id}).BuildViewWithEntry(c.config.ReadClock(), confirmation.from, confirmation.Entry), nil
+	return cmp.Or(summary, &database.Summary{ID: id}).BuildViewWithEntry(c.config.ReadClock(), round.confirmation.from, round.confirmation.Entry), nil
 }
 
-// runCancelRound returns a member's confirmation, and another attempt of the action that may still switch, or zero.
-func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (confirmation *receivedReply, other decision.ID, err error) {
+func newOtherAttemptError(other decision.ID, cause error) error {
+	code := decision.CodeTimeout
+	if decision.GetErrorCode(cause) == decision.CodeTooLate {
+		code = decision.CodeTooLate
+	}
+	return decision.NewError(code, "", "decision %s is an attempt of the same action, and may switch or have switched equipment: %v", other, cause)
+}
+
+// runCancelRound returns a round with a confirmation, and the other attempts of the action that may still switch. An element may be zero.
+func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelRound, others []decision.ID, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &cancelRound{centre: c, call: call, results: make(chan cancelResult), answers: map[fleet.StationID]error{}}
+	r = &cancelRound{centre: c, call: call, results: make(chan cancelResult), answers: map[fleet.StationID]error{}}
+	r.openAfter = c.config.ReadClock().Add(-2 * c.config.Settings.MaxClockError)
 	// Without a summary the round searches the fleet, so a faulty disk stops no cancellation.
 	if summary, _ := c.db.FindSummary(call.Decision); summary != nil {
-		r.spec = summary.Spec
+		if r.spec = summary.Spec; summary.BuildGroupView(c.config.ReadClock()).Group == protocol.GroupAllNoGo {
+			r.openAfter = time.Time{}
+		}
 	}
 	if r.collectAnswers(ctx); r.confirmation == nil {
-		return nil, other, r.explainFailure()
+		return nil, nil, r.explainFailure()
 	}
-	if !r.coversRetries() {
-		return nil, other, newNoQuorumError(call.Decision)
+	others = r.namedAttempts
+	if r.spec == nil || r.spec.Test {
+		return r, others, nil
 	}
-	if refusal := r.findOtherAttemptRefusal(); refusal != nil {
-		return r.confirmation, refusal.Attempt, nil
+	survey := c.startSurvey(ctx, r.spec)
+	survey.collectAnswers(preferenceTimeout, func() bool { return r.hasSameResponders(survey.pingRound) })
+	survey.collectAnswers(pingTimeout, func() bool {
+		return r.wasOpen && survey.hasAnswered(r.confirmation.from) || ctx.Err() != nil || survey.checkQuorum() == nil
+	})
+	others = append(others, survey.namedAttempts...)
+	if err := survey.checkQuorum(); err != nil && !r.wasOpen {
+		return nil, nil, decision.NewError(decision.CodeTimeout, "", "decision %s is NO-GO, but another attempt of its action may switch: %v", call.Decision, err)
 	}
-	if r.spec != nil {
-		other, _ = c.findReportedSwitchingAttempt(r.spec) // The members' answers suffice if the disk is faulty.
-	}
-	return r.confirmation, other, nil
+	reported, _ := c.findReportedSwitchingAttempt(r.spec) // The members' answers suffice if the disk is faulty.
+	return r, append(others, reported), nil
 }
 
 // collectAnswers gives the initiator one repeatInterval, so that the cancellation is usually the NO of one member.
@@ -102,9 +126,8 @@ func (r *cancelRound) collectAnswers(ctx context.Context) {
 	for isWidened, isExpired := false, false; ; {
 		select {
 		case result := <-r.results:
-			if r.answers[result.member], isWidened = result.err, true; result.err == nil {
-				r.confirmation, r.spec = cmp.Or(r.confirmation, &receivedReply{result.member, result.reply}), cmp.Or(r.spec, result.reply.Entry.Spec)
-			}
+			r.addResult(result)
+			isWidened = true
 		case r.spec = <-specs:
 		case <-widening:
 			isWidened = true
@@ -127,12 +150,25 @@ func (r *cancelRound) collectAnswers(ctx context.Context) {
 	}
 }
 
+func (r *cancelRound) addResult(result cancelResult) {
+	r.answers[result.member] = result.err
+	if refusal, isRefusal := errors.AsType[*decision.Error](result.err); isRefusal {
+		r.namedAttempts = append(r.namedAttempts, refusal.Attempt)
+	}
+	if result.err != nil {
+		return
+	}
+	entry := result.reply.Entry
+	r.confirmation, r.spec = cmp.Or(r.confirmation, &receivedReply{result.member, result.reply}), cmp.Or(r.spec, entry.Spec)
+	r.wasOpen = r.wasOpen || entry.Own.Reason == decision.ReasonCancelled && entry.Own.Vote == protocol.VoteNo && !r.openAfter.IsZero() && entry.Own.VotedAt.After(r.openAfter)
+}
+
 // isSettled reports whether the round can end. isExpired means that the silent members count as unreachable.
 func (r *cancelRound) isSettled(isExpired bool) bool {
 	hasSilentMember := slices.Contains(slices.Collect(maps.Values(r.answers)), errNoAnswer)
 	switch {
 	case r.confirmation != nil:
-		return isExpired && r.coversRetries() || !hasSilentMember && (isExpired || r.coversRetries())
+		return isExpired || !hasSilentMember
 	case r.spec == nil:
 		// The initiator saves a decision before it proposes it. After any other answer, another member may still cancel.
 		err := r.answers[r.call.Decision.Initiator()]
@@ -145,11 +181,10 @@ func (r *cancelRound) isSettled(isExpired bool) bool {
 	}
 }
 
-// coversRetries requires a confirmation. It is false while a decision that had already ended may have a retry among silent members.
-func (r *cancelRound) coversRetries() bool {
-	return r.confirmation.Entry.Own.Reason == decision.ReasonCancelled || r.spec != nil && hasEnoughAnswers(r.spec, slices.Collect(maps.Keys(r.answers)), func(member fleet.StationID) bool {
-		err, isAsked := r.answers[member]
-		return isAsked && (err == nil || decision.GetErrorCode(err) == decision.CodeTooLate || decision.GetErrorCode(err) == decision.CodeNotFound)
+// hasSameResponders reports whether pings lacks only the answers of members that were silent in the round too.
+func (r *cancelRound) hasSameResponders(pings *pingRound) bool {
+	return !slices.ContainsFunc(pings.members, func(member fleet.StationID) bool {
+		return !errors.Is(r.answers[member], errNoAnswer) && !pings.hasAnswered(member)
 	})
 }
 

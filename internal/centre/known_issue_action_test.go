@@ -2,6 +2,7 @@ package centre_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,8 +13,10 @@ import (
 func TestKnownIssueRerunIsRefusedAfterAnUnnoticedDiskLoss(t *testing.T) {
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		order := buildOrder(f.stations[2:]...)
-		order.Deadline, order.ExecuteAt = 0, time.Now().Add(order.Deadline)
 		f.switchAndLoseDiskUnnoticed(order)
+		rows := slices.Clone(f.fleet.Stations())
+		rows[4].Name = "renamed"
+		f.replaceFleet(rows, f.stations[:3])
 		var violation error
 		if _, err := f.tryOpen(f.stations[2], order); decision.GetErrorCode(err) == decision.CodeInvalid {
 			violation = fmt.Errorf("the rerun of a switched step is refused as if nothing had switched: %w", err)

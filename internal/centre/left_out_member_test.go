@@ -53,7 +53,13 @@ func TestUnnoticedDiskLossDeniesNoSwitchWhileTheOtherMembersAreSilent(t *testing
 		f.switchAndLoseDiskUnnoticed(order)
 		repeat := f.openDecision(initiator, order)
 		f.requireExecutionCount(1)
-		_, err := f.findSwitchingAttempt(initiator, repeat)
+		other, err := f.findSwitchingAttempt(initiator, repeat)
+		require.NoError(f.t, err)
+		_, isExecuted := f.executed[other]
+		require.Equal(f.t, "a centre names the executed attempt", isExecuted, true)
+		initiator.cutLink(time.Hour)
+		f.runFor(time.Second)
+		_, err = f.findSwitchingAttempt(initiator, repeat)
 		f.requireCode(err, decision.CodeTimeout)
 	})
 }

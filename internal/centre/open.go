@@ -123,7 +123,7 @@ func (c *Centre) openDecision(ctx context.Context, request decision.Request) (vi
 	case invalid != nil && isUnanswered:
 		return view, false, newIndeterminateError(fmt.Sprintf("%v; a member may have taken an earlier request with this key", invalid))
 	case invalid != nil:
-		return view, false, invalid
+		return view, false, c.preferConflict(ctx, &request, invalid)
 	}
 	opening, isFirstUse, err := c.claimKey(&call)
 	if err != nil {

@@ -35,6 +35,8 @@ type pingRound struct {
 	attempt   decision.ID
 	holder    fleet.StationID
 	maySwitch bool
+	// namedAttempts has the Reply.Attempt of every member.
+	namedAttempts []decision.ID
 }
 
 type pingResult struct {
@@ -115,6 +117,7 @@ func (r *pingRound) addResult(result pingResult) {
 	if reply == nil || reply.Attempt.IsZero() {
 		return
 	}
+	r.namedAttempts = append(r.namedAttempts, reply.Attempt)
 	// Only the initiator can compare the whole request.
 	isInitiator := reply.Attempt == r.attempt && result.member == r.attempt.Initiator()
 	if r.attempt.IsZero() || reply.MaySwitch && !r.maySwitch || isInitiator {

@@ -222,6 +222,8 @@ func TestRepeatOfADuplicateLeavesTheDiskTrusted(t *testing.T) {
 		initiator, order := f.stations[1], buildOrder(f.stations...)
 		id := f.runVetoedDecision(initiator, order)
 		f.runFor(orderDuration)
+		unrelated := f.openDecision(f.stations[0], decision.Request{Action: "open tie 9", Members: order.Members, Rounds: 10, Deadline: 30 * time.Second, RideThrough: 20 * time.Second})
+		f.runFor(15 * time.Second)
 		// The initiator had one member's NO as a duplicate before another member's veto.
 		record, lostBefore := initiator.disk.records[id], initiator.disk.lostBefore
 		record.Reason = decision.ReasonDuplicate
@@ -231,6 +233,8 @@ func TestRepeatOfADuplicateLeavesTheDiskTrusted(t *testing.T) {
 		require.Equal(f.t, "repeat", f.openDecision(initiator, order), id)
 		f.runFor(time.Second)
 		require.Equal(f.t, "time of the last disk loss", initiator.disk.lostBefore, lostBefore)
+		f.requireExecutionCount(1)
+		require.Equal(f.t, "result of an unrelated decision", f.getView(initiator, unrelated).Result, decision.ResultSwitched)
 	})
 }
 

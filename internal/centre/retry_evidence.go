@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/reconcile"
 	"github.com/pelham-grid/gonogo/internal/retry"
 )
 
@@ -72,6 +73,9 @@ func (c *Centre) answerRetryQueries(ctx context.Context) {
 }
 
 func (c *Centre) buildRetryAnswer(received feed.Envelope) (messages []feed.Envelope) {
+	if answer := reconcile.AnswerActionRequest(received.Peer, received.Payload, c.findSwitchedAttempt); answer != nil {
+		return []feed.Envelope{{Peer: received.Peer, Payload: answer, IsUrgent: true}}
+	}
 	query := retry.DecodeQuery(received.Payload)
 	if query == nil {
 		return nil

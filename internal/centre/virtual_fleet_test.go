@@ -68,6 +68,10 @@ type operatorAPI interface {
 
 // runVirtualFleet calls test once the stations are ready.
 func runVirtualFleet(t *testing.T, stationCount int, test func(f *virtualFleet)) {
+	runVirtualFleetOnLinks(t, stationCount, fleet.Link{Rate: fleet.Mbit, Delay: virtualLinkDelay / 2}, test)
+}
+
+func runVirtualFleetOnLinks(t *testing.T, stationCount int, link fleet.Link, test func(f *virtualFleet)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &virtualFleet{t: t, random: rand.NewChaCha8([32]byte{}), startedAt: time.Now(), executed: map[decision.ID]execution{}, wakeUp: make(chan struct{}, 1)}
 		rows := make([]fleet.Station, stationCount+2)
@@ -75,7 +79,7 @@ func runVirtualFleet(t *testing.T, stationCount int, test func(f *virtualFleet))
 			id := fleet.StationID(index + 1)
 			rows[index] = fleet.Station{
 				ID: id, Name: fmt.Sprint("s", id), PublicKey: makeVirtualKey(id).DerivePublicKey(), Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(id)),
-				Link: fleet.Link{Rate: fleet.Mbit, Delay: virtualLinkDelay / 2}, IsCentre: index >= stationCount, CanOperate: index >= stationCount,
+				Link: link, IsCentre: index >= stationCount, CanOperate: index >= stationCount,
 			}
 		}
 		var err error

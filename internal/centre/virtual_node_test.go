@@ -27,6 +27,8 @@ type virtualNode struct {
 	wakeTimer   clock.Timer
 	// cutUntil is the end of a link outage. One of length cutAfterOpening starts when the station next opens a decision.
 	cutUntil, cutAfterOpening time.Duration
+	// partition is the same at the nodes that can reach each other.
+	partition int
 	// vote is the answer of the controller to each proposal.
 	vote         protocol.Vote
 	pendingCalls []func(clock.Now)
@@ -66,8 +68,8 @@ func (n *virtualNode) scheduleInput(delay time.Duration, input func(clock.Now)) 
 func (n *virtualNode) handleOutput(output engine.Output) {
 	n.fleet.timers.Set(&n.wakeTimer, output.WakeAt)
 	for _, datagram := range output.Datagrams {
-		if receiver, payload := n.fleet.nodes[datagram.Address.Port()-1], slices.Clone(datagram.Payload); !n.isCutOff() && !receiver.isCutOff() {
-			receiver.scheduleInput(virtualLinkDelay, func(now clock.Now) { receiver.engine.Receive(now, n.row.Address, payload) })
+		if receiver, payload := n.fleet.nodes[datagram.Address.Port()-1], slices.Clone(datagram.Payload); !n.isCutOff() && !receiver.isCutOff() && n.partition == receiver.partition {
+			receiver.scheduleInput(n.row.Link.Delay+receiver.row.Link.Delay, func(now clock.Now) { receiver.engine.Receive(now, n.row.Address, payload) })
 		}
 	}
 	for _, message := range output.CentreMessages {

@@ -93,10 +93,3 @@ func (s *Spec) MeetsTerms(request *Request) bool {
 		(request.Rounds == 0 || request.Rounds == s.Rounds) && (request.MaxRisk == 0 || s.SplitBound() <= request.MaxRisk*(1+1e-9)) &&
 		(request.CancelTime == nil || *request.CancelTime < s.CommitAt+time.Millisecond)
 }
-
-// HasQuorum reports whether isCounted holds for more than half of the members, or for half of them and the initiator.
-// A retry is on the disks of such a quorum of its first attempt before it can switch.
-func (s *Spec) HasQuorum(isCounted func(fleet.StationID) bool) bool {
-	count := len(s.Members) - len(slices.DeleteFunc(slices.Clone(s.Members), isCounted))
-	return 2*count > len(s.Members) || 2*count == len(s.Members) && isCounted(s.ID.Initiator())
-}

@@ -2,9 +2,9 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -13,6 +13,7 @@ import (
 
 // GO needs every member's YES and its claim of level 0. So one member alone can make a cancellation hold for
 // the whole action: it ends the attempts that are open, and voteNoIfBlocked ends those that arrive later.
+// That leaves the retries without this member, so every cancellation succeeds only through completeCancellation.
 
 // cancellation is the request of a caller.
 type cancellation struct {
@@ -43,15 +44,15 @@ func (e *Engine) cancelAction(now clock.Now, id decision.ID, request cancellatio
 		return err
 	}
 	view, err := e.Get(now, id)
-	isOnlyAttempt := false
 	switch m := e.live[id]; {
+	case m == nil && e.findEndingCall(now, id) != nil:
+		view.Spec = e.findEndingCall(now, id).spec // Get shows no record before its first sync.
 	case decision.GetErrorCode(err) == decision.CodeNotFound && !request.isFromCentre:
 		return e.cancelUninvited(now, id, request, err)
 	case err != nil:
 		return err
 	case m != nil && m.member.CanCancel():
-		// The YES has proven that no other attempt may switch.
-		isOnlyAttempt = m.member.GetLatest().Vote == protocol.VoteYes
+		e.addEndingCall(now, endingCall{spec: view.Spec, wasOpen: true, hadYes: m.member.GetLatest().Vote == protocol.VoteYes})
 	case view.Group == protocol.GroupAllNoGo || m != nil && m.isAllNoGo():
 	case m == nil || m.isRestored || m.member.IsClosed():
 		return newClosedError("")
@@ -59,13 +60,7 @@ func (e *Engine) cancelAction(now clock.Now, id decision.ID, request cancellatio
 		return decision.NewError(decision.CodeTooLate, "", "commit_at was %s, and the levels have started", formatTime(id.CreatedAt().Add(m.record.Spec.CommitAt)))
 	}
 	e.cancelAttempts(now, e.listLiveAttempts(&view.Spec), request)
-	if !isOnlyAttempt {
-		err = e.completeCancellation(now, &view, request)
-	}
-	if err == nil {
-		e.awaitSave(id)
-	}
-	return err
+	return e.completeCancellation(now, &view.Spec, request)
 }
 
 // cancelUninvited votes NO in a decision whose proposal is still under way. It returns notFound if there is none.
@@ -74,10 +69,6 @@ func (e *Engine) cancelUninvited(now clock.Now, id decision.ID, request cancella
 	if spec == nil || !e.canJoin(now, spec) {
 		return cmp.Or(err, notFound)
 	}
-	other, err := e.cancelLinkedAttempts(now, spec, request)
-	if err != nil {
-		return err
-	}
 	record := decision.Record{Spec: *spec, VotedAt: decision.TruncateTime(now.Wall)}
 	record.MarkCancelled(e.correctClock(now).Wall, request.note, request.caller)
 	record.Reason = decision.ReasonCancelled
@@ -85,17 +76,9 @@ func (e *Engine) cancelUninvited(now clock.Now, id decision.ID, request cancella
 		return err
 	}
 	e.startNotice(now, spec, vetoNotice{isNo: true, veto: record.GetVeto(), cancelledAt: record.CancelledAt})
-	e.awaitSave(id)
-	return checkNoOtherAttempt(other)
-}
-
-// maxReadWait is the usual limit of the time between a Cancel that returned decision.ErrPending and its repetition.
-const maxReadWait = 250 * time.Millisecond
-
-// hasJustCancelled reports whether the present call of Cancel has ended the decision, so that no retry can have followed.
-func (e *Engine) hasJustCancelled(now clock.Now, id decision.ID) bool {
-	m := e.live[id]
-	return m != nil && m.record.Vote == protocol.VoteNo && m.record.Reason == decision.ReasonCancelled && now.Mono-m.closedAt < maxReadWait
+	// The others may have ended the decision long ago, so it does not count as open.
+	e.addEndingCall(now, endingCall{spec: *spec})
+	return e.completeCancellation(now, spec, request)
 }
 
 func (m *membership) isAllNoGo() bool {
@@ -128,35 +111,69 @@ func (e *Engine) cancelAttempts(now clock.Now, attempts []*membership, request c
 	}
 }
 
-// completeCancellation saves the cancellation of view, which is NO-GO, and tests the other attempts of its action.
-func (e *Engine) completeCancellation(now clock.Now, view *decision.View, request cancellation) error {
-	spec := &view.Spec
-	// The first write stops an automatic retry during the wait. A write at each repetition would discard the awaited read.
-	if err := e.saveCancellation(now, spec, request, false); err != nil {
-		return err
-	}
-	other, err := e.cancelLinkedAttempts(now, spec, request)
-	if other.IsZero() && err == nil {
-		other, err = e.reconciler.FindRetryWithoutSelf(e.correctClock(now), spec, request.isFromCentre || e.hasJustCancelled(now, spec.ID))
-		// The repetition of this member's own cancellation needs no more answers than the first call did.
-		if decision.GetErrorCode(err) == decision.CodeTimeout && view.Reason == decision.ReasonCancelled && view.Vote == protocol.VoteNo {
-			err = nil
+// completeCancellation saves the cancellation of spec, which is NO-GO, and tests the other attempts of its action.
+func (e *Engine) completeCancellation(now clock.Now, spec *decision.Spec, request cancellation) error {
+	call := e.findEndingCall(now, spec.ID)
+	if call == nil {
+		// The first write stops an automatic retry during the wait. A write at each repetition would discard the awaited read.
+		if err := e.saveCancellation(now, spec, request, false); err != nil {
+			return err
 		}
 	}
-	if decision.GetErrorCode(err) != "" {
-		return decision.NewError(decision.CodeTimeout, "", "decision %s is NO-GO, but another attempt of its action may switch: %v", spec.ID, err)
-	} else if err == nil {
-		err = e.saveCancellation(now, spec, request, true)
+	other, err := e.findUncancelledAttempt(now, spec, request, cmp.Or(call, &endingCall{}))
+	if errors.Is(err, decision.ErrPending) {
+		return err
 	}
-	return cmp.Or(checkNoOtherAttempt(other), err)
+	if call != nil {
+		call.expiresAt = min(call.expiresAt, now.Mono+sharedAnswerTime)
+	} else if err := e.saveCancellation(now, spec, request, true); err != nil {
+		return err
+	}
+	switch {
+	case !other.IsZero():
+		e.notifyPreviousGroup(now, spec, request)
+		return newOtherAttemptError(spec.ID, other)
+	case err != nil:
+		return decision.NewError(decision.CodeTimeout, "", "decision %s is NO-GO, but another attempt of its action may switch: %v", spec.ID, err)
+	}
+	e.awaitSave(spec.ID)
+	return nil
 }
 
-// checkNoOtherAttempt refuses a cancellation unless other is zero.
-func checkNoOtherAttempt(other decision.ID) error {
-	if other.IsZero() {
-		return nil
+// findUncancelledAttempt returns another attempt of spec's action that this station cannot end, or zero.
+func (e *Engine) findUncancelledAttempt(now clock.Now, spec *decision.Spec, request cancellation, call *endingCall) (other decision.ID, err error) {
+	// A YES has proven that no other attempt with this member may switch.
+	if !call.hadYes {
+		if other, err = e.cancelLinkedAttempts(now, spec, request); !other.IsZero() || err != nil {
+			return other, err
+		}
 	}
-	refusal := decision.NewError(decision.CodeTooLate, "", "decision %s is an attempt of the same action that this station cannot cancel; it may switch or have switched equipment", other)
+	if request.isFromCentre {
+		return other, nil
+	}
+	other, err = e.reconciler.AskForRetryWithoutSelf(e.correctClock(now), spec, call.wasOpen)
+	if call.wasOpen && !errors.Is(err, decision.ErrPending) {
+		return other, nil // A member can always cancel an open decision, even if its archive is unreadable.
+	}
+	return other, err
+}
+
+// notifyPreviousGroup passes the cancellation of a retry on to the members of the attempt before it, who end their other retries.
+func (e *Engine) notifyPreviousGroup(now clock.Now, spec *decision.Spec, request cancellation) {
+	if request.isFromCentre {
+		return
+	}
+	records, _ := e.reconciler.ListActionRecords(spec.ListTags(), []decision.ID{spec.RetryOf}) // The caller gets a refusal in any case.
+	for _, record := range records {
+		if record.Spec.ID != spec.ID && (record.Spec.ID == spec.RetryOf || record.Spec.RetryOf.IsZero()) {
+			e.startNotice(now, &record.Spec, vetoNotice{veto: decision.Veto{Note: request.note}, cancelledAt: decision.TruncateTime(e.correctClock(now).Wall)})
+		}
+	}
+}
+
+func newOtherAttemptError(cancelled, other decision.ID) error {
+	refusal := decision.NewError(decision.CodeTooLate, "",
+		"decision %s is an attempt of the same action that this station cannot cancel; it may switch or have switched equipment, although %s is NO-GO", other, cancelled)
 	refusal.Attempt = other
 	return refusal
 }
@@ -167,8 +184,8 @@ func (e *Engine) saveCancellation(now clock.Now, spec *decision.Spec, request ca
 		if isChanged = isRenewal || record.CancelledAt.IsZero(); isChanged {
 			record.MarkCancelled(e.correctClock(now).Wall, request.note, request.caller)
 		}
-		// The member whose NO gave this reason sends the notice.
-		if isChanged && !request.isFromCentre && record.Reason != decision.ReasonCancelled {
+		// The member whose NO gave this reason has sent the first notice.
+		if isChanged && !request.isFromCentre && (isRenewal || record.Reason != decision.ReasonCancelled) {
 			e.startNotice(now, spec, vetoNotice{veto: decision.Veto{Note: request.note}, cancelledAt: record.CancelledAt})
 		}
 		return isChanged

@@ -70,6 +70,8 @@ type Engine struct {
 	refusals  refusalLog
 	// notices is oldest first.
 	notices []*noticeDelivery
+	// endingCalls is oldest first.
+	endingCalls []*endingCall
 	// executed holds the retired decisions whose execution window is open, for further listeners.
 	executed map[decision.ID]*membership
 	// watched holds the decisions whose time of execution is still being checked.

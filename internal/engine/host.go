@@ -66,6 +66,10 @@ func (h *host) Send(peer fleet.StationID, message []byte) {
 	h.network.SendControl(h.now, peer, message, false)
 }
 
+func (h *host) SendUrgent(peer fleet.StationID, message []byte) {
+	h.network.SendControl(h.now, peer, message, true)
+}
+
 func (h *host) GetRequestDelay() time.Duration { return h.network.GetPacingDelay(h.now) }
 
 func (h *host) SendRequests(peer fleet.StationID, message []byte, answerBytes int) {

@@ -67,7 +67,7 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 		return d, err
 	}
 	if isCheckedRetry(&d.record.Spec) {
-		if d.otherRetry, err = e.reconciler.FindRetryWithoutSelf(e.correctClock(now), &decision.Spec{RetryOf: request.RetryOf, InheritedTag: d.record.Spec.InheritedTag}, true); err != nil {
+		if d.otherRetry, err = e.reconciler.FindRetryWithoutSelf(&decision.Spec{RetryOf: request.RetryOf, InheritedTag: d.record.Spec.InheritedTag}); err != nil {
 			return d, err
 		}
 	}

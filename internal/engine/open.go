@@ -39,10 +39,13 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 		}
 	}
 	id, err := e.openNewDecision(now, request, requested)
-	code := decision.GetErrorCode(err)
 	// Time or a new configuration gives these refusals to a request that was once admitted.
-	if code == decision.CodeInvalid || code == decision.CodeInfeasible && !request.ExecuteAt.IsZero() {
-		if id, err := e.findRepeat(now, request, &requested, e.reconciler.FindLostRepeat); !id.IsZero() || err != nil {
+	if isLate := isLateRequest(request, err); isLate || decision.GetErrorCode(err) == decision.CodeInvalid {
+		search := e.reconciler.FindLostRepeat
+		if isLate {
+			search = e.reconciler.FindMissedRepeat
+		}
+		if id, err := e.findRepeat(now, request, &requested, search); !id.IsZero() || err != nil {
 			return id, err
 		}
 	}
@@ -52,6 +55,12 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 		}
 	}
 	return id, err
+}
+
+// isLateRequest reports whether err may refuse request only because its ExecuteAt is too near or has passed.
+func isLateRequest(request *decision.Request, err error) bool {
+	refusal, isRefusal := errors.AsType[*decision.Error](err)
+	return isRefusal && !request.ExecuteAt.IsZero() && (refusal.Code == decision.CodeInfeasible || refusal.Field == "execute_at" && request.Deadline == 0)
 }
 
 // isAdmissionRefusal reports whether err tells the caller that the action switches nothing.

@@ -122,7 +122,7 @@ func (h centreHost) FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.
 	if len(attempts) > 0 {
 		return attempts[0].Spec.ID, true, nil
 	} else if err == nil {
-		id, err = h.reconciler.FindRetryWithoutSelf(h.correctClock(h.now), spec, true)
+		id, err = h.reconciler.FindRetryWithoutSelf(spec)
 	}
 	return id, false, err
 }

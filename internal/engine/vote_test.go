@@ -53,6 +53,8 @@ func TestCancellationReplacesYesUntilCommit(t *testing.T) {
 	f.advanceToCommit(id, -time.Millisecond)
 	f.answers[1] = nil
 	votedAt := f.getView(1, id).VotedAt
+	// The sync must outlast the answers of the other members.
+	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: 500 * time.Millisecond}, 1)
 	require.NoError(t, f.cancel(1, id, "crew on the line"))
 	if view := f.getView(1, id); view.Vote != protocol.VoteYes || view.Status != decision.StatusPending || len(f.answers[1]) != 0 {
 		t.Errorf("before the sync: vote %q, status %s and %d answers; expected yes, pending and none", view.Vote, view.Status, len(f.answers[1]))

@@ -100,57 +100,75 @@ func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (d
 	if err != nil || spec.Test {
 		return decision.ID{}, err
 	}
-	answer, err := r.askForSwitchingAttempt(now, spec)
+	known, err := r.listKnownAttempts(spec)
+	if err != nil {
+		return decision.ID{}, err
+	}
+	answer, err := r.askMembers(now, inquiry{kind: inquiryAction, spec: spec, attempts: includeAttempt(known, spec)})
 	return answer.id, err
 }
 
-// askForSwitchingAttempt needs answers from a quorum of the action's first attempt, and from each retry that leaves this station out.
-func (r *Reconciler) askForSwitchingAttempt(now clock.Now, spec *decision.Spec) (keyMessage, error) {
-	records, err := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID})
-	if err != nil {
-		return keyMessage{}, err
+// includeAttempt returns attempts, or spec alone if there is none, as when spec was refused.
+func includeAttempt(attempts []decision.Attempt, spec *decision.Spec) []decision.Attempt {
+	if len(attempts) == 0 {
+		return []decision.Attempt{decision.NewAttempt(spec)}
 	}
-	question := inquiry{kind: inquiryAction, spec: spec, first: spec, attempts: listKnownAttempts(records)}
-	if len(records) > 0 {
-		question.first = &records[0].Spec
-	}
-	return r.askMembers(now, question)
+	return attempts
 }
 
-// listKnownAttempts includes the retries that records have only in Record.Retries.
-func listKnownAttempts(records []*decision.Record) (attempts []decision.Attempt) {
+// listKnownAttempts returns the attempts of spec's action, including those that are only in Record.Retries.
+func (r *Reconciler) listKnownAttempts(spec *decision.Spec) (attempts []decision.Attempt, err error) {
+	records, err := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID, spec.RetryOf})
 	for _, record := range records {
 		if attempts = append(attempts, record.Retries...); !isRefused(record) && !record.Spec.Test {
 			attempts = append(attempts, decision.NewAttempt(&record.Spec))
 		}
 	}
-	return attempts
+	return attempts, err
 }
 
 // selectLastAttemptsWithout returns those of attempts that leave station out and have no retry in attempts, newest first.
 func selectLastAttemptsWithout(station fleet.StationID, attempts []decision.Attempt) []decision.Attempt {
 	selected := slices.DeleteFunc(slices.Clone(attempts), func(attempt decision.Attempt) bool {
-		return slices.Contains(attempt.Members, station) || slices.ContainsFunc(attempts, func(other decision.Attempt) bool { return other.RetryOf == attempt.ID })
+		return slices.Contains(attempt.Members, station) || slices.ContainsFunc(attempts, func(other decision.Attempt) bool {
+			// The chain from a retry to the first attempt can have a gap.
+			return other.RetryOf == attempt.ID || attempt.RetryOf.IsZero() && !other.RetryOf.IsZero() && len(attempt.Tags) > 0 && slices.Contains(other.Tags, attempt.Tags[0])
+		})
 	})
 	slices.SortFunc(selected, func(a, b decision.Attempt) int { return decision.CompareIDs(b.ID, a.ID) })
 	return selected
 }
 
-// FindRetryWithoutSelf returns an attempt of spec's action that leaves this station out, or zero. That attempt may switch
-// or be retried automatically, which this station's vote cannot prevent. Unless isLocal it also asks the members.
-func (r *Reconciler) FindRetryWithoutSelf(now clock.Now, spec *decision.Spec, isLocal bool) (decision.ID, error) {
+// FindRetryWithoutSelf returns a known attempt of spec's action that leaves this station out, or zero. That attempt may
+// switch or be retried automatically, which this station's vote cannot prevent.
+func (r *Reconciler) FindRetryWithoutSelf(spec *decision.Spec) (decision.ID, error) {
 	if spec.Test {
 		return decision.ID{}, nil
 	}
-	records, err := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID})
-	answer := keyMessage{lastAttempts: selectLastAttemptsWithout(r.config.Self, listKnownAttempts(records))}
-	if err == nil && !isLocal && len(answer.lastAttempts) == 0 {
-		answer, err = r.askForSwitchingAttempt(now, spec)
+	known, err := r.listKnownAttempts(spec)
+	return selectFirstID(selectLastAttemptsWithout(r.config.Self, known), err)
+}
+
+// AskForRetryWithoutSelf is FindRetryWithoutSelf that also asks the members. Their silence is an error unless wasOpen,
+// which means that the caller's cancellation has ended spec.
+func (r *Reconciler) AskForRetryWithoutSelf(now clock.Now, spec *decision.Spec, wasOpen bool) (decision.ID, error) {
+	if id, err := r.FindRetryWithoutSelf(spec); !id.IsZero() || err != nil || spec.Test {
+		return id, err
 	}
-	if len(answer.lastAttempts) == 0 || errors.Is(err, decision.ErrPending) {
+	known, err := r.listKnownAttempts(spec)
+	if err != nil {
 		return decision.ID{}, err
 	}
-	return answer.lastAttempts[0].ID, nil
+	answer, err := r.askMembers(now, inquiry{kind: inquiryCancellation, spec: spec, attempts: append(known, decision.NewAttempt(spec)), wasOpen: wasOpen})
+	return selectFirstID(answer.lastAttempts, err)
+}
+
+// selectFirstID prefers an element of attempts to any err but decision.ErrPending.
+func selectFirstID(attempts []decision.Attempt, err error) (decision.ID, error) {
+	if len(attempts) == 0 || errors.Is(err, decision.ErrPending) {
+		return decision.ID{}, err
+	}
+	return attempts[0].ID, nil
 }
 
 // SaveCancellation applies mark to a decision that has ended and is not live. The caller answers once IsSaved(id).
@@ -159,7 +177,7 @@ func (r *Reconciler) SaveCancellation(now clock.Now, id decision.ID, mark func(*
 	switch {
 	case err != nil:
 		return err
-	case e == nil || e.saved == nil:
+	case e == nil || e.saved == nil && !e.latest.IsCancelled():
 		return newRecoveringError(id)
 	case !r.retainEntry(now, e):
 		return newBusyError("reconciled or inspected", maxEntries)

@@ -358,6 +358,11 @@ func (s *testStation) SendRequests(peer fleet.StationID, message []byte, answerB
 	s.transmitMessage(peer, message)
 }
 
+func (s *testStation) SendUrgent(peer fleet.StationID, message []byte) {
+	s.budget.Spend(s.cluster.getNow(), len(message))
+	s.transmitMessage(peer, message)
+}
+
 func (s *testStation) transmitMessage(peer fleet.StationID, message []byte) {
 	c := s.cluster
 	if len(message) > MaxMessageBytes {

@@ -102,7 +102,7 @@ func (r *Reconciler) FindRepeat(now clock.Now, draft *decision.Record) (*decisio
 	case known == nil && (!r.hasEarlierDisk || now.Wall.Sub(r.lostBefore) > inquiryPeriod):
 		return nil, nil
 	}
-	first, err := r.askForRepeat(now, &draft.Spec)
+	first, err := r.askForRepeat(now, inquiryKey, &draft.Spec)
 	if first == nil && known != nil && !errors.Is(err, decision.ErrPending) {
 		return known, nil
 	}
@@ -115,10 +115,16 @@ func (r *Reconciler) FindLostRepeat(now clock.Now, draft *decision.Record) (*dec
 	if !r.isDiskRecent(now) {
 		return nil, nil
 	}
-	return r.askForRepeat(now, &draft.Spec)
+	return r.askForRepeat(now, inquiryKey, &draft.Spec)
 }
 
-func (r *Reconciler) askForRepeat(now clock.Now, draft *decision.Spec) (*decision.Record, error) {
+// FindMissedRepeat follows a FindRepeat that found nothing. It asks a quorum, because this station may have missed
+// the decision, whose retry then left it out.
+func (r *Reconciler) FindMissedRepeat(now clock.Now, draft *decision.Record) (*decision.Record, error) {
+	return r.askForRepeat(now, inquiryKeyQuorum, &draft.Spec)
+}
+
+func (r *Reconciler) askForRepeat(now clock.Now, kind inquiryKind, draft *decision.Spec) (*decision.Record, error) {
 	// The question has no creation time, so that the repeated call finds its inquiry.
 	suffix := [decision.IDRandomBytes]byte(draft.ID[idBytes-decision.IDRandomBytes:])
 	question := decision.Spec{
@@ -128,7 +134,7 @@ func (r *Reconciler) askForRepeat(now clock.Now, draft *decision.Spec) (*decisio
 	if !question.IsValid() || len(question.Action) > decision.MaxActionBytes {
 		return nil, nil
 	}
-	answer, err := r.askMembers(now, inquiry{kind: inquiryKey, spec: &question})
+	answer, err := r.askMembers(now, inquiry{kind: kind, spec: &question})
 	if answer.spec == nil {
 		return nil, err
 	}

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// extraActionTime gives a quorum two more rounds on lossy links.
-	extraActionTime = 2 * minRetryDelay
+	// extraQuorumTime follows inquiryTimeout while a needed answer is missing. It allows for slow and lossy links.
+	extraQuorumTime = 7 * minRetryDelay
+	// maxUrgentInquiries at once are exempt from the budget for control messages, which one round in a large group exceeds.
+	maxUrgentInquiries = 8
 	// maxAnswerAttempts keeps an answer within MaxMessageBytes.
 	maxAnswerAttempts = 2
 )
@@ -28,7 +30,15 @@ const (
 	inquiryAction
 	// inquiryID looks for the spec of an ID. The members of the question are only a guess.
 	inquiryID
+	// inquiryCancellation is an inquiryAction that looks only for the attempts that leave this station out.
+	inquiryCancellation
+	// inquiryKeyQuorum is an inquiryKey whose denial needs a quorum, since a retry of the decision may have left this station out.
+	inquiryKeyQuorum
 )
+
+func (k inquiryKind) isForAction() bool { return k == inquiryAction || k == inquiryCancellation }
+
+func (k inquiryKind) isForKey() bool { return k == inquiryKey || k == inquiryKeyQuorum }
 
 // inquiry asks the members of spec about it.
 type inquiry struct {
@@ -36,9 +46,13 @@ type inquiry struct {
 	tag  decision.Tag
 	spec *decision.Spec
 	kind inquiryKind
-	// For inquiryAction, first is the earliest attempt that this station holds, and attempts has all that it has heard of.
-	first    *decision.Spec
+	// attempts has all that this station has heard of the action.
 	attempts []decision.Attempt
+	// wasOpen means that the cancellation has ended spec, which a member can do even while it is cut off.
+	wasOpen bool
+	// lackingSpec holds the members that have no record of spec.
+	lackingSpec []fleet.StationID
+	isUrgent    bool
 	// unasked is in random order, and asked holds the members that have not answered.
 	unasked, asked []fleet.StationID
 	// isIntact has each station that has answered, with false if it has lost its disk since the decision.
@@ -63,10 +77,12 @@ func (r *Reconciler) isDiskRecent(now clock.Now) bool {
 
 // askMembers returns the answer that names a decision, or else one that names none. Silence is no proof: see checkDenial.
 func (r *Reconciler) askMembers(now clock.Now, question inquiry) (keyMessage, error) {
-	digest := sha256.Sum256(question.spec.AppendBody(slices.Clone(question.spec.ID[:])))
+	digest := sha256.Sum256(question.spec.AppendBody(append([]byte{byte(question.kind), encodeFlag(question.wasOpen, byte(1))}, question.spec.ID[:]...)))
 	question.tag, question.spec = decision.Tag(digest[:]), new(*question.spec)
 	q := r.inquiries[question.tag]
 	switch {
+	case q == nil && len(r.inquiries) >= maxInquiries && question.wasOpen:
+		return keyMessage{}, nil
 	case q == nil && len(r.inquiries) >= maxInquiries:
 		return keyMessage{}, decision.NewRetryError(decision.CodeUnavailable, "the limit of %d actions being looked up at their members at once is reached", maxInquiries)
 	case q == nil:
@@ -76,11 +92,13 @@ func (r *Reconciler) askMembers(now clock.Now, question inquiry) (keyMessage, er
 		return keyMessage{}, decision.ErrPending
 	}
 	answer, err := q.found, r.checkDenial(now, q)
-	if q.kind != inquiryKey || err != nil {
+	if !q.kind.isForKey() || err != nil {
 		// Only the calls that are waiting now may share a result that the next inquiry can change.
 		r.timers.Expedite(&q.timer, now.Mono+batchingDelay)
 	}
-	answer.lastAttempts = selectLastAttemptsWithout(r.config.Self, q.attempts)
+	if answer.lastAttempts = selectLastAttemptsWithout(r.config.Self, q.attempts); q.wasOpen {
+		return answer, nil
+	}
 	return answer, err
 }
 
@@ -90,6 +108,7 @@ func (r *Reconciler) checkDenial(now clock.Now, q *inquiry) error {
 		_, hasAnswered := q.isIntact[station]
 		return !hasAnswered
 	}
+	isIntact := func(station fleet.StationID) bool { return q.isIntact[station] }
 	switch {
 	case !q.found.id.IsZero() || len(q.asked)+len(q.unasked) == 0:
 		return nil
@@ -98,8 +117,11 @@ func (r *Reconciler) checkDenial(now clock.Now, q *inquiry) error {
 	case q.kind != inquiryID && q.denialCount == 0 && r.mayLackAttempts(now):
 		// GO needs every member's YES, so one complete disk proves that the group has no other GO.
 		return decision.NewError(decision.CodeTimeout, "", "the station has lost its disk, and the members that may hold an earlier decision of this action do not answer")
-	case q.kind == inquiryAction && !q.first.HasQuorum(func(station fleet.StationID) bool { return q.isIntact[station] }):
-		return decision.NewError(decision.CodeTimeout, "", "too few members of decision %s answer to rule out a retry among the others", q.first.ID)
+	case q.kind == inquiryKeyQuorum && !hasKeyQuorum(q.spec, func(station fleet.StationID) bool { return !isSilent(station) }):
+		return decision.NewError(decision.CodeTimeout, "", "the request cannot be admitted now, and too few members answer to rule out an earlier decision with its key")
+	}
+	if err := decision.CheckQuorum(q.attempts, func(station fleet.StationID) bool { return isSilent(station) && r.host.HasStation(station) }, isIntact); err != nil {
+		return err
 	}
 	for _, retry := range selectLastAttemptsWithout(r.config.Self, q.attempts) {
 		if len(slices.DeleteFunc(slices.Clone(retry.Members), isSilent)) == 0 {
@@ -109,8 +131,27 @@ func (r *Reconciler) checkDenial(now clock.Now, q *inquiry) error {
 	return nil
 }
 
+// hasKeyQuorum tests the quorum of a decision that another member may have opened with the key of draft.
+func hasKeyQuorum(draft *decision.Spec, hasAnswered func(fleet.StationID) bool) bool {
+	return (&decision.Attempt{Members: draft.Members}).HasQuorum(hasAnswered)
+}
+
+func (r *Reconciler) countUrgentInquiries() (count int) {
+	for _, q := range r.inquiries {
+		count += encodeFlag(q.isUrgent && !q.isDone, 1)
+	}
+	return count
+}
+
+// mayHaveLostAttempt reports whether the disk may have lost writes since the creation of id, or of an attempt that attempts names.
+func (r *Reconciler) mayHaveLostAttempt(id decision.ID, attempts []decision.Attempt) bool {
+	return r.predatesLoss(id) || slices.ContainsFunc(attempts, func(attempt decision.Attempt) bool {
+		return r.predatesLoss(attempt.ID) || !attempt.RetryOf.IsZero() && r.predatesLoss(attempt.RetryOf)
+	})
+}
+
 func (r *Reconciler) startInquiry(now clock.Now, q *inquiry) {
-	q.isIntact = map[fleet.StationID]bool{r.config.Self: !r.predatesLoss(q.spec.ID)}
+	q.isIntact = map[fleet.StationID]bool{r.config.Self: !r.mayHaveLostAttempt(q.spec.ID, q.attempts)}
 	r.addInquiryTargets(q, q.spec.Members)
 	for _, attempt := range q.attempts {
 		r.addInquiryTargets(q, attempt.Members)
@@ -131,8 +172,8 @@ func (r *Reconciler) addInquiryTargets(q *inquiry, stations []fleet.StationID) {
 
 func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 	doneAt := q.doneAt
-	if q.kind == inquiryAction && r.checkDenial(now, q) != nil {
-		doneAt += extraActionTime
+	if (q.kind.isForAction() || q.kind == inquiryKeyQuorum) && !q.wasOpen && r.checkDenial(now, q) != nil {
+		doneAt += extraQuorumTime
 	}
 	switch {
 	case q.isDone:
@@ -145,15 +186,33 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 			count = len(q.unasked)
 		}
 		q.asked, q.unasked = append(q.asked, q.unasked[:count]...), q.unasked[count:]
-		for index, station := range q.asked {
-			request := keyMessage{tag: q.tag, isForAction: q.kind == inquiryAction, id: q.spec.ID, spec: q.spec}
-			if q.kind == inquiryID || q.kind == inquiryAction && index >= targetCount && getMember(q.spec, station) != 0 {
-				// A spec for each member of a large group would exceed the budget for control messages.
-				request.spec = nil
-			}
-			r.host.Send(station, encodeKeyMessage(messageKeyRequest, request))
+		if r.sendKeyRequests(q, q.asked); q.kind == inquiryAction {
+			// A centre may hold the only reachable evidence of a switch that a disk has lost unnoticed.
+			r.sendKeyRequests(q, r.config.Centres)
 		}
 		r.timers.Set(&q.timer, min(now.Mono+minRetryDelay, doneAt))
+	}
+}
+
+func (r *Reconciler) sendKeyRequests(q *inquiry, stations []fleet.StationID) {
+	q.isUrgent = q.isUrgent || q.kind != inquiryKey && r.countUrgentInquiries() < maxUrgentInquiries
+	request := keyMessage{tag: q.tag, isForAction: q.kind.isForAction(), id: q.spec.ID, isUrgent: q.isUrgent}
+	request.needsDetails = slices.ContainsFunc(decision.ListEarliestAttempts(q.attempts), func(attempt decision.Attempt) bool { return !attempt.RetryOf.IsZero() })
+	for _, station := range stations {
+		request.spec = q.spec
+		if q.kind == inquiryID || q.kind.isForAction() && getMember(q.spec, station) != 0 && !slices.Contains(q.lackingSpec, station) {
+			// A spec for each member of a large group would fill a slow link.
+			request.spec = nil
+		}
+		r.sendKeyMessage(station, encodeKeyMessage(messageKeyRequest, request), q.isUrgent)
+	}
+}
+
+func (r *Reconciler) sendKeyMessage(station fleet.StationID, message []byte, isUrgent bool) {
+	if isUrgent {
+		r.host.SendUrgent(station, message)
+	} else {
+		r.host.Send(station, message)
 	}
 }
 
@@ -172,12 +231,12 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 			spec = &record.Spec
 		}
 	}
-	answer := keyMessage{tag: request.tag, isLost: r.predatesLoss(request.id)}
+	answer := keyMessage{tag: request.tag, isLost: r.predatesLoss(request.id), needsDetails: spec == nil && request.isForAction}
 	if spec != nil && getMember(spec, from) != 0 {
 		answer.isComplete = !r.mayLackAttempts(now)
 		switch {
 		case request.isForAction:
-			err = r.addSwitchingAttempt(&answer, spec, from)
+			err = r.addSwitchingAttempt(&answer, spec, from, request.needsDetails)
 		case request.spec == nil:
 			answer.id, answer.spec = spec.ID, spec
 		default:
@@ -185,18 +244,22 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 		}
 	}
 	if err == nil {
-		r.host.Send(from, encodeKeyMessage(messageKeyAnswer, answer))
+		r.sendKeyMessage(from, encodeKeyMessage(messageKeyAnswer, answer), request.isUrgent)
 	}
 	return err
 }
 
-func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec, receiver fleet.StationID) error {
+func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec, receiver fleet.StationID, needsFirst bool) error {
 	attempts, err := r.ListSwitchingAttempts(spec)
 	if len(attempts) > 0 {
 		answer.id = attempts[0].Spec.ID
 	}
-	records, listErr := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID})
-	last := selectLastAttemptsWithout(receiver, listKnownAttempts(records))
+	known, listErr := r.listKnownAttempts(spec)
+	answer.isLost = r.mayHaveLostAttempt(spec.ID, known)
+	if earliest := decision.ListEarliestAttempts(known); needsFirst && len(earliest) > 0 {
+		answer.first = &earliest[0]
+	}
+	last := selectLastAttemptsWithout(receiver, known)
 	answer.lastAttempts = last[:min(len(last), maxAnswerAttempts)]
 	return cmp.Or(err, listErr)
 }
@@ -215,8 +278,31 @@ func (r *Reconciler) addKeyOwner(answer *keyMessage, spec *decision.Spec, receiv
 
 func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answer keyMessage) {
 	q := r.inquiries[answer.tag]
-	if q == nil || !q.found.id.IsZero() || !slices.Contains(q.asked, from) {
+	switch {
+	case q == nil || !q.found.id.IsZero():
 		return
+	case q.kind == inquiryAction && r.isCentre(from) && !answer.id.IsZero():
+		q.found = answer
+		r.finishInquiry(now, q)
+		return
+	case !slices.Contains(q.asked, from):
+		return
+	case answer.needsDetails:
+		// The member may hold other attempts, which only the tags of the spec find.
+		if !slices.Contains(q.lackingSpec, from) {
+			q.lackingSpec = append(q.lackingSpec, from)
+			r.sendKeyRequests(q, []fleet.StationID{from})
+		}
+		return
+	case q.kind == inquiryCancellation:
+		// This station's own votes cover an attempt that includes it, whatever the member has heard of them.
+		if !slices.ContainsFunc(answer.lastAttempts, func(attempt decision.Attempt) bool { return attempt.ID == answer.id }) {
+			answer.id = decision.ID{}
+		}
+	}
+	if answer.first != nil {
+		q.attempts = append(q.attempts, *answer.first)
+		r.addInquiryTargets(q, answer.first.Members)
 	}
 	q.asked = slices.DeleteFunc(q.asked, func(station fleet.StationID) bool { return station == from })
 	q.isIntact[from], q.attempts = !answer.isLost, append(q.attempts, answer.lastAttempts...)
@@ -228,10 +314,11 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 	} else if answer.isComplete {
 		q.denialCount++
 	}
-	if answer.spec != nil && q.kind == inquiryKey {
+	if answer.spec != nil && q.kind.isForKey() {
 		r.recoverKeyOwner(now, from, answer.spec)
 	}
-	if !answer.id.IsZero() || q.kind == inquiryKey && q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 {
+	needsOnlyQuorum := q.kind == inquiryKeyQuorum && q.denialCount >= targetCount || q.wasOpen && q.spec.RetryOf.IsZero()
+	if !answer.id.IsZero() || q.kind == inquiryKey && q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 || needsOnlyQuorum && r.checkDenial(now, q) == nil {
 		r.finishInquiry(now, q)
 	}
 }

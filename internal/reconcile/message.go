@@ -48,6 +48,12 @@ type keyMessage struct {
 	isLost bool
 	// lastAttempts, in an answer about an action, is selectLastAttemptsWithout the receiver.
 	lastAttempts []decision.Attempt
+	// needsDetails, in a request, asks for first. In an answer it asks for the request again, with its spec.
+	needsDetails bool
+	// first, unless nil, is the earliest attempt of the action that the member knows of.
+	first *decision.Attempt
+	// isUrgent, in a request, exempts the answer from the budget for control messages.
+	isUrgent bool
 }
 
 // The byte after the tag of a keyMessage holds these flags.
@@ -57,6 +63,9 @@ const (
 	flagKeyID
 	flagKeySpec
 	flagKeyLost
+	flagKeyNeedsDetails
+	flagKeyFirst
+	flagKeyUrgent
 )
 
 // itemKind says what the sender holds of a decision.
@@ -239,14 +248,19 @@ func encodeListPage(list listing) []byte {
 func encodeKeyMessage(kind messageKind, key keyMessage) []byte {
 	out := append([]byte{byte(kind)}, key.tag[:]...)
 	out = append(out, encodeFlag(key.isForAction, flagKeyForAction)|encodeFlag(key.isComplete, flagKeyComplete)|
-		encodeFlag(!key.id.IsZero(), flagKeyID)|encodeFlag(key.spec != nil, flagKeySpec)|encodeFlag(key.isLost, flagKeyLost))
+		encodeFlag(!key.id.IsZero(), flagKeyID)|encodeFlag(key.spec != nil, flagKeySpec)|encodeFlag(key.isLost, flagKeyLost)|
+		encodeFlag(key.needsDetails, flagKeyNeedsDetails)|encodeFlag(key.first != nil, flagKeyFirst)|encodeFlag(key.isUrgent, flagKeyUrgent))
 	if !key.id.IsZero() {
 		out = append(out, key.id[:]...)
 	}
 	if key.spec != nil {
 		out = key.spec.AppendBody(out)
 	}
-	for _, attempt := range key.lastAttempts {
+	attempts := key.lastAttempts
+	if key.first != nil {
+		attempts = append([]decision.Attempt{*key.first}, attempts...)
+	}
+	for _, attempt := range attempts {
 		var encoder codec.Coder
 		attempt.Code(&encoder)
 		out = codec.AppendBytes(out, encoder.Output)
@@ -289,6 +303,7 @@ func readKeyMessage(reader *codec.Reader) keyMessage {
 	key := keyMessage{tag: decision.Tag(reader.ReadFixed(len(decision.Tag{})))}
 	flags := reader.ReadUint8()
 	key.isForAction, key.isComplete, key.isLost = flags&flagKeyForAction != 0, flags&flagKeyComplete != 0, flags&flagKeyLost != 0
+	key.needsDetails, key.isUrgent = flags&flagKeyNeedsDetails != 0, flags&flagKeyUrgent != 0
 	if flags&flagKeyID != 0 {
 		key.id = readID(reader)
 	}
@@ -301,7 +316,11 @@ func readKeyMessage(reader *codec.Reader) keyMessage {
 		if attempt.Code(decoder); decoder.Finish() != nil {
 			reader.Fail(codec.ErrOutOfRange)
 		}
-		key.lastAttempts = append(key.lastAttempts, attempt)
+		if flags&flagKeyFirst != 0 && key.first == nil {
+			key.first = &attempt
+		} else {
+			key.lastAttempts = append(key.lastAttempts, attempt)
+		}
 	}
 	return key
 }

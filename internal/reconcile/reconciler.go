@@ -26,6 +26,8 @@ type Host interface {
 	// Send copies message and sends it authenticated and encrypted. It may be lost, duplicated or reordered.
 	// It is dropped if the station's budget for control messages is used up.
 	Send(peer fleet.StationID, message []byte)
+	// SendUrgent is Send for a message that a caller waits for. It is held to no budget.
+	SendUrgent(peer fleet.StationID, message []byte)
 	// GetRequestDelay returns the time until that budget allows the next SendRequests.
 	GetRequestDelay() time.Duration
 	// SendRequests is Send without the drop. The budget is also charged answerBytes, which paces long answers.

@@ -89,10 +89,10 @@ func (c *Check) hasQuorum(first *State) bool {
 		return !c.isLeftOut(station) || c.hasAnswered(station) && (!c.isOpen || c.peers[station].isRegistered)
 	}
 	if !slices.ContainsFunc(first.Members, func(station fleet.StationID) bool { return c.isLeftOut(station) && isSilent(station) }) {
-		return first.hasQuorum(holdsRetry)
+		return first.HasQuorum(holdsRetry)
 	}
 	// A member that has lost its disk cannot vouch for the silent ones.
-	return first.hasQuorum(func(station fleet.StationID) bool {
+	return first.HasQuorum(func(station fleet.StationID) bool {
 		return holdsRetry(station) && c.hasAnswered(station) && !c.peers[station].isLost
 	})
 }

@@ -48,20 +48,3 @@ func (s *State) mergeState(other *State) {
 	s.HasSwitched, s.IsVoid, s.IsResolved = s.HasSwitched || other.HasSwitched, s.IsVoid || other.IsVoid, s.IsResolved || other.IsResolved
 	s.WithoutGo, s.Rounds = s.WithoutGo|other.WithoutGo, min(s.Rounds, other.Rounds)
 }
-
-// hasQuorum reports whether isCounted holds for more than half of the members, or for half of them with the lowest ID.
-// Any two quorums of one group then share a member, even if one key has opened two first attempts. In a group of two the
-// initiator breaks the tie, so that it can always replace a dead member.
-func (s *State) hasQuorum(isCounted func(fleet.StationID) bool) bool {
-	count := 0
-	for _, member := range s.Members {
-		if isCounted(member) {
-			count++
-		}
-	}
-	tieBreaker := s.ID.Initiator()
-	if len(s.Members) > 2 {
-		tieBreaker = s.Members[0]
-	}
-	return 2*count > len(s.Members) || 2*count == len(s.Members) && isCounted(tieBreaker)
-}
