@@ -46,12 +46,18 @@ type actionSurvey struct {
 	attempts []decision.Attempt
 }
 
-func (c *Centre) startSurvey(ctx context.Context, spec *decision.Spec) actionSurvey {
-	attempts, members := []decision.Attempt{decision.NewAttempt(spec)}, slices.Clone(spec.Members)
+// listAttempts returns spec and the reported attempts of its action.
+func (c *Centre) listAttempts(spec *decision.Spec) []decision.Attempt {
+	attempts := []decision.Attempt{decision.NewAttempt(spec)}
 	states, _ := c.listAttemptStates(retry.Selector{Tags: spec.ListTags(), IDs: []decision.ID{spec.RetryOf}}) // With fewer attempts, more members must answer.
 	for _, state := range states {
 		attempts = append(attempts, state.Attempt)
 	}
+	return attempts
+}
+
+func (c *Centre) startSurvey(ctx context.Context, spec *decision.Spec) actionSurvey {
+	attempts, members := c.listAttempts(spec), slices.Clone(spec.Members)
 	for _, earliest := range decision.ListEarliestAttempts(attempts) {
 		members = append(members, earliest.Members...)
 	}

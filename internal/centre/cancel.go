@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -103,6 +104,7 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelR
 	if r.spec == nil || r.spec.Test {
 		return r, others, nil
 	}
+	r.cancelAtLeftOutMembers(ctx)
 	survey := c.startSurvey(ctx, r.spec)
 	survey.collectAnswers(preferenceTimeout, func() bool { return r.hasSameResponders(survey.pingRound) })
 	survey.collectAnswers(pingTimeout, func() bool {
@@ -114,6 +116,22 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelR
 	}
 	reported, _ := c.findReportedSwitchingAttempt(r.spec) // The members' answers suffice if the disk is faulty.
 	return r, append(others, reported), nil
+}
+
+// cancelAtLeftOutMembers cancels the first attempt at those of its members that the round has not asked. They count in
+// the quorum, so they must stop a retry that reaches them later.
+func (r *cancelRound) cancelAtLeftOutMembers(ctx context.Context) {
+	var calls sync.WaitGroup
+	for _, first := range decision.ListEarliestAttempts(r.centre.listAttempts(r.spec)) {
+		call := r.call
+		call.Decision = first.ID
+		for _, member := range listFleetMembers(r.centre.GetFleet(), first.Members) {
+			if _, isAsked := r.answers[member]; !isAsked {
+				calls.Go(func() { _, _ = r.centre.callStation(ctx, preferenceTimeout, call, member) }) // The survey gets the answer.
+			}
+		}
+	}
+	calls.Wait()
 }
 
 // collectAnswers gives the initiator one repeatInterval, so that the cancellation is usually the NO of one member.

@@ -193,3 +193,41 @@ func TestRolledBackInitiatorOfAPairLearnsOfItsSwitchFromACentre(t *testing.T) {
 		require.Equal(f.t, "attempt that has switched", other, first)
 	})
 }
+
+func TestRetryThatReachesTheQuorumAfterACancellationNeverSwitches(t *testing.T) {
+	for _, isAtCentre := range []bool{true, false} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			initiator := f.stations[2]
+			first := f.runVetoedDecision(initiator, buildOrder(f.stations[2:]...))
+			initiator.cutAfterOpening = 8 * time.Second
+			retry := buildExplicitRetry(first, f.stations[1:3]...)
+			hidden := f.openDecision(initiator, retry)
+			require.NoError(f.t, f.tryCancel(map[bool]operatorAPI{true: f.centres[0], false: f.stations[3]}[isAtCentre], first))
+			f.stations[3].stopProcess() // It has sent no notice yet.
+			f.requireExecutionCount(0)
+			require.Equal(f.t, "reason", f.getView(initiator, hidden).Reason, decision.ReasonCancelled)
+			retry.RetryOf, retry.IdempotencyKey = hidden, decision.FormatAutomaticRetryKey(hidden.String())
+			f.openDecision(initiator, retry)
+			f.requireExecutionCount(0)
+			retry.IdempotencyKey = "order-7-c"
+			f.openDecision(initiator, retry)
+			f.requireExecutionCount(1)
+		})
+	}
+}
+
+func TestCancellationOfARetryReachesTheMembersThatItLeftOut(t *testing.T) {
+	for _, isAtCentre := range []bool{true, false} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			initiator, canceller := f.stations[2], f.stations[4]
+			first := f.runVetoedDecision(initiator, buildOrder(f.stations[2:]...))
+			second := f.runVetoedDecision(initiator, buildExplicitRetry(first, initiator, canceller))
+			hidden := buildExplicitRetry(second, f.stations[1:3]...)
+			hidden.IdempotencyKey, initiator.cutAfterOpening = "order-7-c", 8*time.Second
+			f.openDecision(initiator, hidden)
+			require.NoError(f.t, f.tryCancel(map[bool]operatorAPI{true: f.centres[0], false: canceller}[isAtCentre], second))
+			canceller.stopProcess()
+			f.requireExecutionCount(0)
+		})
+	}
+}

@@ -78,6 +78,14 @@ func (r *Record) MarkCancelled(at time.Time, note, caller string) {
 	r.CancelledAt = TruncateTime(at)
 }
 
+// RaiseCancelledAt takes in another member's cancellation, unless the record has a later one.
+func (r *Record) RaiseCancelledAt(at time.Time) (isChanged bool) {
+	if isChanged = at.After(r.CancelledAt); isChanged {
+		r.CancelledAt = at
+	}
+	return isChanged
+}
+
 // IsOpenedBy reports whether s has the fields, other than the members, that request fixes.
 func (s *Spec) IsOpenedBy(request *Request) bool {
 	return s.Action == request.Action && s.Test == request.Test && s.RetryOf == request.RetryOf

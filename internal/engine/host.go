@@ -101,6 +101,14 @@ func (h *host) LearnLiveResults(id decision.ID, switched, failed protocol.Member
 	(*Engine)(h).deferAdvance(id, func(m *membership) { m.mergeResults(switched, failed) })
 }
 
+func (h *host) LearnLiveCancellation(id decision.ID, at time.Time) {
+	(*Engine)(h).deferAdvance(id, func(m *membership) {
+		if m.isAllNoGo() && m.record.RaiseCancelledAt(at) {
+			m.markRecordDirty()
+		}
+	})
+}
+
 func (h *host) RequestHandOver(id decision.ID) {
 	(*Engine)(h).deferAdvance(id, func(m *membership) { m.isHandOverRequested = true })
 }

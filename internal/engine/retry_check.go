@@ -60,6 +60,8 @@ func (e *Engine) newRetryConflictError(conflict *retry.Conflict) error {
 		detail = "members that may have had GO in it are left out; restore their links or resolve that decision; unreachable: " + fleet.JoinNames(names, ' ')
 	case retry.CauseNoQuorum:
 		detail = "too few of its members answer from an intact disk to rule out another retry; unreachable: " + fleet.JoinNames(names, ' ')
+	case retry.CauseCancelled:
+		detail = "that action was cancelled"
 	case retry.CauseTooManyAttempts:
 		detail = "that action has too many attempts to compare"
 	}
@@ -76,7 +78,11 @@ func (m *membership) advanceRetryCheck(now clock.Now) {
 		if m.isSpecSaved && !m.isAwaitingReservation && !m.member.IsClosed() {
 			check.Start(now, max(m.getVoteBy(), m.getCommitAt()), m.createdAt+spec.Deadline, func() { m.engine.deferAdvance(spec.ID, func(*membership) {}) })
 		}
-		if conflict := check.GetConflict(); conflict != nil && state.stoppedBy.IsZero() {
+		switch conflict := check.GetConflict(); {
+		case conflict == nil || !state.stoppedBy.IsZero():
+		case conflict.Cause == retry.CauseCancelled && m.member.CanCancel():
+			m.voteNo(decision.ReasonCancelled, "an earlier attempt of the same action was cancelled")
+		default:
 			state.stoppedBy = conflict.Attempt
 		}
 	}

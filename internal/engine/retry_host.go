@@ -5,6 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/reconcile"
 	"github.com/pelham-grid/gonogo/internal/retry"
 )
 
@@ -35,6 +36,13 @@ func (h retryHost) ListStates(selector retry.Selector) (states []retry.State, er
 		}
 	}
 	return states, err
+}
+
+func (h retryHost) IsCancelled(selector retry.Selector, spec *decision.Spec) (bool, error) {
+	records, err := h.reconciler.ListActionRecords(selector.Tags, selector.IDs)
+	return slices.ContainsFunc(records, func(record *decision.Record) bool {
+		return record.IsCancelled() && !record.Spec.Test && reconcile.CoversAttempt(h.correctClock(h.now), &record.Spec, record.CancelledAt, spec)
+	}), err
 }
 
 func (h retryHost) SaveRetry(source fleet.StationID, selector retry.Selector, attempt *decision.Attempt) (isSaved bool, err error) {

@@ -159,7 +159,9 @@ func (r *Reconciler) AskForRetryWithoutSelf(now clock.Now, spec *decision.Spec, 
 	if err != nil {
 		return decision.ID{}, err
 	}
-	answer, err := r.askMembers(now, inquiry{kind: inquiryCancellation, spec: spec, attempts: append(known, decision.NewAttempt(spec)), wasOpen: wasOpen})
+	answer, err := r.askMembers(now, inquiry{
+		kind: inquiryCancellation, spec: spec, attempts: append(known, decision.NewAttempt(spec)), wasOpen: wasOpen, cancelledAt: decision.TruncateTime(now.Wall),
+	})
 	return selectFirstID(answer.lastAttempts, err)
 }
 

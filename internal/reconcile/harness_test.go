@@ -358,6 +358,8 @@ func (s *testStation) SendRequests(peer fleet.StationID, message []byte, answerB
 	s.transmitMessage(peer, message)
 }
 
+func (*testStation) LearnLiveCancellation(decision.ID, time.Time) {}
+
 func (s *testStation) SendUrgent(peer fleet.StationID, message []byte) {
 	s.budget.Spend(s.cluster.getNow(), len(message))
 	s.transmitMessage(peer, message)

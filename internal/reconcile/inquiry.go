@@ -50,6 +50,8 @@ type inquiry struct {
 	attempts []decision.Attempt
 	// wasOpen means that the cancellation has ended spec, which a member can do even while it is cut off.
 	wasOpen bool
+	// cancelledAt is set for inquiryCancellation.
+	cancelledAt time.Time
 	// lackingSpec holds the members that have no record of spec.
 	lackingSpec []fleet.StationID
 	isUrgent    bool
@@ -196,7 +198,7 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 
 func (r *Reconciler) sendKeyRequests(q *inquiry, stations []fleet.StationID) {
 	q.isUrgent = q.isUrgent || q.kind != inquiryKey && r.countUrgentInquiries() < maxUrgentInquiries
-	request := keyMessage{tag: q.tag, isForAction: q.kind.isForAction(), id: q.spec.ID, isUrgent: q.isUrgent}
+	request := keyMessage{tag: q.tag, isForAction: q.kind.isForAction(), id: q.spec.ID, isUrgent: q.isUrgent, cancelledAt: q.cancelledAt}
 	request.needsDetails = slices.ContainsFunc(decision.ListEarliestAttempts(q.attempts), func(attempt decision.Attempt) bool { return !attempt.RetryOf.IsZero() })
 	for _, station := range stations {
 		request.spec = q.spec
@@ -236,7 +238,7 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 		answer.isComplete = !r.mayLackAttempts(now)
 		switch {
 		case request.isForAction:
-			err = r.addSwitchingAttempt(&answer, spec, from, request.needsDetails)
+			err = cmp.Or(r.addSwitchingAttempt(&answer, spec, from, request.needsDetails), r.learnCancellation(now, spec, request.cancelledAt))
 		case request.spec == nil:
 			answer.id, answer.spec = spec.ID, spec
 		default:
@@ -246,6 +248,22 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 	if err == nil {
 		r.sendKeyMessage(from, encodeKeyMessage(messageKeyAnswer, answer), request.isUrgent)
 	}
+	return err
+}
+
+// learnCancellation takes in a cancellation of spec, unless at is zero, so that it stops a retry that reaches this member
+// after its answer. A member without a record of spec marks the oldest attempt that it holds.
+func (r *Reconciler) learnCancellation(now clock.Now, spec *decision.Spec, at time.Time) error {
+	records, err := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID, spec.RetryOf})
+	if at.IsZero() || err != nil || len(records) == 0 {
+		return err
+	}
+	id := records[max(slices.IndexFunc(records, func(record *decision.Record) bool { return record.Spec.ID == spec.ID }), 0)].Spec.ID
+	if r.host.IsLive(id) {
+		r.host.LearnLiveCancellation(id, at)
+		return nil
+	}
+	_, err = r.AmendNoGo(now, r.config.Self, id, func(record *decision.Record) bool { return record.RaiseCancelledAt(at) })
 	return err
 }
 

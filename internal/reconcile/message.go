@@ -54,6 +54,8 @@ type keyMessage struct {
 	first *decision.Attempt
 	// isUrgent, in a request, exempts the answer from the budget for control messages.
 	isUrgent bool
+	// cancelledAt, unless zero, is the time of the cancellation for which a request asks.
+	cancelledAt time.Time
 }
 
 // The byte after the tag of a keyMessage holds these flags.
@@ -250,6 +252,9 @@ func encodeKeyMessage(kind messageKind, key keyMessage) []byte {
 	out = append(out, encodeFlag(key.isForAction, flagKeyForAction)|encodeFlag(key.isComplete, flagKeyComplete)|
 		encodeFlag(!key.id.IsZero(), flagKeyID)|encodeFlag(key.spec != nil, flagKeySpec)|encodeFlag(key.isLost, flagKeyLost)|
 		encodeFlag(key.needsDetails, flagKeyNeedsDetails)|encodeFlag(key.first != nil, flagKeyFirst)|encodeFlag(key.isUrgent, flagKeyUrgent))
+	if key.isForAction {
+		out = appendTime(out, key.cancelledAt)
+	}
 	if !key.id.IsZero() {
 		out = append(out, key.id[:]...)
 	}
@@ -304,6 +309,9 @@ func readKeyMessage(reader *codec.Reader) keyMessage {
 	flags := reader.ReadUint8()
 	key.isForAction, key.isComplete, key.isLost = flags&flagKeyForAction != 0, flags&flagKeyComplete != 0, flags&flagKeyLost != 0
 	key.needsDetails, key.isUrgent = flags&flagKeyNeedsDetails != 0, flags&flagKeyUrgent != 0
+	if key.isForAction {
+		key.cancelledAt = readTime(reader)
+	}
 	if flags&flagKeyID != 0 {
 		key.id = readID(reader)
 	}

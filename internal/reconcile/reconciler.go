@@ -46,6 +46,8 @@ type Host interface {
 	LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet)
 	// LearnLiveFirstCutoff passes on the first cutoff of a live decision, from a member that has closed.
 	LearnLiveFirstCutoff(id decision.ID, firstCutoff time.Duration)
+	// LearnLiveCancellation passes on the time at which a member has cancelled a live decision.
+	LearnLiveCancellation(id decision.ID, at time.Time)
 	// RequestHandOver asks for a Track of a live decision as soon as its execution is settled.
 	RequestHandOver(id decision.ID)
 	// HasStation reports whether the fleet includes station.

@@ -16,6 +16,8 @@ type Check struct {
 	action
 	checker *Checker
 	id      uint64
+	// requestedRetry is that of the retry's spec.
+	requestedRetry decision.ID
 	// peers holds the last complete answer of each node, this station included.
 	peers   map[fleet.StationID]answer
 	partial map[fleet.StationID]*partialAnswer
@@ -23,7 +25,7 @@ type Check struct {
 	// isOpen means that the retry is on this station's disk. Until then it is a draft, under draftKey.
 	isOpen   bool
 	draftKey string
-	// isCleared means that only evidence of a switch can still stop the retry. conflict is final once set.
+	// isCleared means that only evidence of a switch or a cancellation can still stop the retry. conflict is final once set.
 	isCleared bool
 	conflict  *Conflict
 	// isLocal means that the check sends no queries.
@@ -92,6 +94,10 @@ func (c *Check) receiveAnswer(now clock.Now, from fleet.StationID, part *answer)
 	// The sender has followed the links of the tags that it adds, so those need no second query to it.
 	isCurrent := part.version == c.getVersion()
 	c.mergeStates(part.states)
+	if part.isCancelled && c.isOpen && c.conflict == nil {
+		c.conflict = &Conflict{Attempt: c.retry.RetryOf, Cause: CauseCancelled}
+		c.onChange()
+	}
 	partial := c.partial[from]
 	if partial == nil || partial.serial != part.serial {
 		partial = &partialAnswer{serial: part.serial, indexes: map[int]bool{}}
@@ -184,7 +190,7 @@ func (c *Check) sendQueries(now clock.Now) {
 		if c.isOpen && c.isLeftOut(target) && !slices.Contains(centres, target) {
 			query.watchTime = min(max(c.deadlineAt-now.Mono, 0), decision.MaxDeadline)
 			if !query.needsEvidenceOnly {
-				query.retry = &c.retry
+				query.retry, query.requestedRetry = &c.retry, c.requestedRetry
 			}
 		}
 		c.checker.host.Send(target, encodeMessage(message{query: &query}), isUrgent)

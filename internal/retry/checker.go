@@ -20,6 +20,9 @@ type Host interface {
 	// SaveRetry adds retry to the record of a selected attempt, and returns decision.ErrPending until that is on disk.
 	// Without such a record it asks source for one. isSaved is false if no record can take the retry.
 	SaveRetry(source fleet.StationID, selector Selector, retry *decision.Attempt) (isSaved bool, err error)
+	// IsCancelled reports whether the cancellation of a selected attempt covers retry, which has only its ID, RetryOf
+	// and RequestedRetry. It may return decision.ErrPending.
+	IsCancelled(selector Selector, retry *decision.Spec) (bool, error)
 	// PredatesLoss reports whether the disk may have lost writes since the creation of id.
 	PredatesLoss(id decision.ID) bool
 	// ListCentres returns the control centres that may operate.
@@ -110,7 +113,7 @@ func (k *Checker) NewCheck(spec *decision.Spec) *Check {
 	if k.cleared = nil; c == nil || spec.ID.Initiator() != k.self {
 		c = k.buildCheck(spec)
 	}
-	c.retry = decision.NewAttempt(spec)
+	c.retry, c.requestedRetry = decision.NewAttempt(spec), spec.RequestedRetry
 	k.checks = append(k.checks, c)
 	return c
 }

@@ -37,6 +37,8 @@ func (h *scriptedHost) Send(peer fleet.StationID, encoded []byte, _ bool) {
 
 func (h *scriptedHost) ListStates(Selector) ([]State, error) { return h.states[selfID], nil }
 
+func (*scriptedHost) IsCancelled(Selector, *decision.Spec) (bool, error) { return false, nil }
+
 func (*scriptedHost) SaveRetry(fleet.StationID, Selector, *decision.Attempt) (bool, error) {
 	return false, nil
 }

@@ -39,6 +39,8 @@ type Query struct {
 	watchTime time.Duration
 	// retry, unless nil, leaves the receiver out, which saves it before it answers.
 	retry *decision.Attempt
+	// requestedRetry is the Spec.RequestedRetry of retry.
+	requestedRetry decision.ID
 }
 
 // answer is one part of the answer to a Query. The parts of one answer share its serial.
@@ -46,6 +48,8 @@ type answer struct {
 	header
 	// isRegistered means that Query.retry is on the sender's disk, and isLost that the disk may have lost attempts.
 	isRegistered, isLost bool
+	// isCancelled means that the sender holds a cancellation that covers Query.retry.
+	isCancelled          bool
 	serial               uint64
 	partIndex, partCount int
 	states               []State
@@ -67,12 +71,15 @@ func (q *Query) codeFields(c *codec.Coder) {
 	codec.Slice(c, &q.Tags, maxSelectorTags, func(tag *decision.Tag) { c.Fixed(tag[:]) })
 	codec.Slice(c, &q.IDs, maxSelectorIDs, func(id *decision.ID) { c.Fixed(id[:]) })
 	c.Milliseconds(&q.watchTime, decision.MaxDeadline)
-	codec.Optional(c, &q.retry, func(retry *decision.Attempt) { retry.Code(c) })
+	codec.Optional(c, &q.retry, func(retry *decision.Attempt) {
+		retry.Code(c)
+		c.Fixed(q.requestedRetry[:])
+	})
 }
 
 func (a *answer) codeFields(c *codec.Coder) {
 	a.header.codeFields(c)
-	c.Flags(&a.isOpen, &a.isRegistered, &a.isLost)
+	c.Flags(&a.isOpen, &a.isRegistered, &a.isLost, &a.isCancelled)
 	codec.Unsigned(c, &a.serial, math.MaxUint64)
 	codec.Unsigned(c, &a.partIndex, maxAttempts)
 	codec.Unsigned(c, &a.partCount, maxAttempts)

@@ -22,6 +22,8 @@ const (
 	CauseNoQuorum
 	// CauseTooManyAttempts means that the action has more attempts than a check compares.
 	CauseTooManyAttempts
+	// CauseCancelled means that a left-out member holds a cancellation that covers the open retry.
+	CauseCancelled
 )
 
 // Conflict is an attempt that stops a retry.

@@ -70,6 +70,11 @@ func (k *Checker) answerQuery(w *watch) error {
 		if reply.isRegistered, err = k.host.SaveRetry(w.from, query.Selector, query.retry); err != nil {
 			return err
 		}
+		// A cancellation that has asked this station before the retry did could not learn of it.
+		retry := decision.Spec{ID: query.retry.ID, RetryOf: query.retry.RetryOf, RequestedRetry: query.requestedRetry}
+		if reply.isCancelled, err = k.host.IsCancelled(query.Selector, &retry); err != nil {
+			return err
+		}
 	}
 	linked := action{tags: slices.Clone(query.Tags)}
 	for index := range states {
