@@ -92,6 +92,9 @@ func (r *Reconciler) FindRepeat(now clock.Now, draft *decision.Record) (*decisio
 	tagged, listErr := r.FindKeyOwner(draft.Spec.ListOwnTags())
 	owner, ownerErr := r.loadKeyOwner(draft.IdempotencyKey)
 	known := cmp.Or(tagged, owner)
+	if owner != nil && known.Reason == decision.ReasonDuplicate && !owner.Spec.ID.HasSuffixOf(draft.Spec.ID) {
+		known = owner // tagged is another node's repeat of this record of disk format 1.
+	}
 	switch err := cmp.Or(listErr, ownerErr); {
 	case known != nil && known.Group != protocol.GroupAllNoGo:
 		return known, nil

@@ -213,7 +213,7 @@ func (q *readQueue) invalidateResults(batch *decision.Batch) {
 	for i := range batch.Records {
 		record := &batch.Records[i]
 		delete(q.jobs, query{kind: queryRecord, id: record.Spec.ID})
-		for _, tag := range record.Spec.ListTags() {
+		for _, tag := range record.ListIndexTags() {
 			delete(q.jobs, query{kind: queryTag, tag: tag})
 		}
 		delete(q.jobs, query{kind: queryKey, text: record.IdempotencyKey})

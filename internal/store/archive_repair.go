@@ -160,7 +160,7 @@ func (a *archive) indexRecords() error {
 				_ = writer.Set(makeIdempotencyKey(record.IdempotencyKey), value.id[:], nil)
 			}
 		}
-		indexTags(writer.Batch, value.id, record.Spec.ListTags())
+		indexTags(writer.Batch, value.id, record.ListIndexTags())
 		return true, errors.Join(err, writer.commitIfFull())
 	}))
 }

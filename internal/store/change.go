@@ -28,7 +28,7 @@ func newEntry(id decision.ID, encoded []byte) (*entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &entry{id: id, encoded: bytes.Clone(encoded), idempotencyKey: record.IdempotencyKey, tags: record.Spec.ListTags(), isFinished: record.Finished}, nil
+	return &entry{id: id, encoded: bytes.Clone(encoded), idempotencyKey: record.IdempotencyKey, tags: record.ListIndexTags(), isFinished: record.Finished}, nil
 }
 
 // encodeEntry refuses a record that could not be read back.

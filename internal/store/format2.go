@@ -23,7 +23,7 @@ func (a *archive) indexFormat2Tags() error {
 	batch := a.db.NewBatch()
 	err := a.scanValues(Span{}, func(value *archiveValue) (bool, error) {
 		record, err := value.decodeRecord()
-		if tags := record.Spec.ListTags(); len(tags) > 1 {
+		if tags := record.ListIndexTags(); len(tags) > 1 {
 			indexTags(batch, value.id, tags)
 		}
 		if err == nil && batch.Count() >= indexBatchKeys {

@@ -44,7 +44,7 @@ func (a *archive) deleteRecords(ctx context.Context, span Span, archivedBefore t
 				_ = batch.Delete(makeIdempotencyKey(record.IdempotencyKey), nil)
 			}
 		}
-		for _, tag := range record.Spec.ListTags() {
+		for _, tag := range record.ListIndexTags() {
 			_ = batch.Delete(makeTagKey(tag, value.id), nil)
 		}
 		key := makeRecordKey(value.id)

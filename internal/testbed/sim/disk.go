@@ -64,7 +64,7 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 		stored, found := d.records[id]
 		if !found {
 			d.ids = slices.Insert(d.ids, d.findIndex(id), id)
-			for _, tag := range record.Spec.ListTags() {
+			for _, tag := range record.ListIndexTags() {
 				d.tagged = append(d.tagged, taggedID{tag, id})
 			}
 		}

@@ -1,0 +1,66 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// startFleetWithFormat1Key returns 3 stations that hold a switched decision as disk format 1 stored it: its ID ends in
+// randomByte and zeros, and only its initiator, station 0, has key.
+func startFleetWithFormat1Key(t *testing.T, key string, randomByte byte) (*testFleet, decision.ID) {
+	stored := map[int][]decision.Record{}
+	f := startFleet(t, 3, func(station int, config *engine.Config) { config.Recovered.Unfinished = stored[station] })
+	members := listIndexes(3)
+	template := f.buildRequest(members...)
+	templateID := f.open(0, template)
+	f.advance(time.Minute)
+	id := decision.NewID(templateID.CreatedAt(), templateID.Initiator(), [decision.IDRandomBytes]byte{randomByte})
+	for _, member := range members {
+		record, _ := f.ReadRecord(member, templateID)
+		record.Spec.ID, record.Finished = id, false
+		stored[member] = []decision.Record{record}
+	}
+	stored[0][0].IdempotencyKey, stored[0][0].RequestDigest = key, engine.DigestFormat1Request(&template, stored[0][0].Spec.Members)
+	f.restartStations(time.Second, members...)
+	f.advance(time.Minute)
+	return f, id
+}
+
+func TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember(t *testing.T) {
+	// The high bit is what ID.HasKey reads.
+	for _, randomByte := range []byte{0x01, 0x81} {
+		t.Run(fmt.Sprintf("randomByte=%#x", randomByte), func(t *testing.T) {
+			f, firstID := startFleetWithFormat1Key(t, "order-7", randomByte)
+			request := f.buildRequest(0, 1, 2)
+			request.IdempotencyKey = "order-7"
+			repeatID := f.open(1, request)
+			f.advance(time.Minute)
+			require.Equal(t, "executions of the repeat", len(f.executeTimes[repeatID]), 0)
+			f.requireNoGo(1, repeatID, decision.ReasonDuplicate, 0)
+
+			var switchingID decision.ID
+			for range 100 {
+				f.callEngine(1, func(now clock.Now, e *engine.Engine) { switchingID, _ = e.FindSwitchingAttempt(now, repeatID) })
+				if f.advance(20 * time.Millisecond); !switchingID.IsZero() {
+					break
+				}
+			}
+			require.Equal(t, "attempt that the caller is told has switched", switchingID, firstID)
+			require.Equal(t, "result of a later repeat at the first initiator", f.open(0, request), firstID)
+
+			otherKey, otherAction := request, request
+			otherKey.IdempotencyKey, otherAction.Action = "order-8", "open Q1"
+			for _, distinct := range []decision.Request{otherKey, otherAction} {
+				id := f.open(2, distinct)
+				f.advance(time.Minute)
+				f.requireExecuted(id, 0, 1, 2)
+			}
+		})
+	}
+}

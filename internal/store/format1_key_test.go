@@ -1,0 +1,34 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestMigrationIndexesKeysOfFormat1ForRepeatsAtOtherStations(t *testing.T) {
+	options := makeOptions(vfs.NewMem())
+	installFormat1(t, &options)
+	store, _ := openManualStore(t, options)
+	defer store.Close()
+	// The second pass finds the log's finished records in the archive.
+	for range 2 {
+		for _, index := range []int{20, 30, 31} {
+			record := makeFormat1Records()[index]
+			repeat := record.Spec
+			repeat.ID = decision.NewID(testEpoch, testStation+1, decision.DeriveIDSuffix(record.IdempotencyKey, [decision.IDRandomBytes]byte{}))
+			var found []decision.ID
+			for _, tag := range repeat.ListTags() {
+				ids, err := store.ListTagged(tag)
+				require.NoError(t, err)
+				found = append(found, ids...)
+			}
+			require.Equal(t, "decisions that share a tag with the repeat of "+record.IdempotencyKey, found, []decision.ID{record.Spec.ID})
+		}
+		require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true)))
+	}
+}

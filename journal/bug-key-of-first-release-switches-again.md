@@ -1,0 +1,19 @@
+# A key from a234a0f switched again at another member
+
+**Found by.** An independent model's test of the upgrade, once.
+
+**Symptom.** An order switched under a234a0f. After the upgrade the same request and key, sent to another member, switched it again: 4 of 4 orders on real processes.
+
+**Cause.** A key's tags come from its digest in the decision's ID. The IDs of disk format 1 are random, and only the initiator stored the key.
+
+**Fix.** The initiator also indexes such a record under the request tag of its stored key (`Record.ListIndexTags`). A repeat has the same group, so it needs that station's YES.
+It ends as `duplicate`, and the search of its action returns the decision that switched.
+
+**Incomplete attempt.** With the index alone, a later repeat at the first initiator returned the duplicate. That station now prefers its own record.
+
+**What remains.** If the initiator has lost its disk, no station has the key. The disks are then those of a run in which the first decision had another key.
+A key whose decision of format 1 was NO-GO everywhere is still free at another node, as it was in that release.
+
+**Cost.** One more digest for each write of a record with a key at its initiator. Not measured.
+
+**Tests.** `TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember`, `TestMigrationIndexesKeysOfFormat1ForRepeatsAtOtherStations`. Both failed before. On real processes 0 of 4 orders switch again.
