@@ -14,6 +14,8 @@ unbroken clock samples and a remote member's result, or a remote station's age. 
 - A process that restarted inside its apparent window bounded the earlier execution by its corrected timers. It now uses the saved ones (`TestRandomRestartInsideApparentWindowKeepsAlarm`).
 - Members of two towers on one paused host verified each other. A verdict is now final only once every member has been heard (`TestRandomPauseOfSeveralTowersKeepsAlarm`).
   That state is in memory only. On disk it would raise an alarm at every reboot while any member is down.
+  So a restart of the paused stations before they hear that member still loses the alarm (`TestKnownIssueRestartForgetsUnheardMembers`). This is open, not impossible: the unheard member has the true time.
+  Asking it again after a restart was not tried. The disk does not say who was heard, so that could raise `time_unverified` for any unconfirmed decision.
 
 **What remains.** Each pair of runs looks the same to every member:
 

@@ -14,4 +14,5 @@ timers follow the wall clock's rate within 500 ppm before a claim, and 100 ppm a
 **Cost.** One more system call for each reading of the clock, and a few more wakeups. Not measured.
 
 **Tests.** `TestOscillatorClockIgnoresSlewAndCountsSuspend`, `TestTimerIsOnTimeWhileKernelClockIsSlewedBack`, `TestFastOscillatorExecutesOnTimeAfterAnHour`.
+The first two fail with their fix removed, but passed with `ReadSystemClock` back on `CLOCK_BOOTTIME`. `TestSystemClockReadsRawKernelClock` fails then.
 No Go test slews a real clock. The original case, on real processes with an emulated slew, passes.

@@ -9,6 +9,9 @@
 | A passing step of 100 days closed `unconfirmed` | Expiry read only the wall clock | It needs the running time too | `TestStepBeyondRetentionLeavesUnconfirmedOpen` |
 | `reconciled` and a late `completed` were not replayed | A view did not show that they had been late | It has `WasUncertain` and `WasUnconfirmed` | `TestReplayHasEventsThatEndAnAlarmLate` |
 
+The tests of the count and the replay fail with their fixes removed. The replay's test sets `WasUncertain` itself, so `TestUncertainGroupResolves` and `TestUncertainResultIsAlwaysFollowedByReconciled`
+check that a station sets it. `TestReplayHasCompletedThatPrecedesConfirmTimeout` covers a late `completed` with no alarm before it.
+
 That `missed` skips a member that knows `failed` was already fixed: `TestMissedReachesMemberThatHasTheFailedResult`.
 
 **Cost.** A larger log while over 1,024 alarms are open. Not measured.

@@ -254,6 +254,7 @@ func TestUncertainResultIsAlwaysFollowedByReconciled(t *testing.T) {
 				if uncertainCount++; f.countEvents(victim, id, decision.EventReconciled) != 1 {
 					t.Errorf("datagrams held until %v before the deadline: an uncertain result had no reconciled event", lead)
 				}
+				require.Equal(t, "WasUncertain, which a replay of reconciled needs", f.getView(victim, id).WasUncertain, true)
 			}
 		}
 	}

@@ -34,6 +34,9 @@ func TestUncertainGroupResolves(t *testing.T) {
 			for i, s := range c.stations {
 				if level := test.levels[i]; level == k || level == k-1 {
 					s.assertEventCount(id, test.event, 1)
+					if !s.disk.records[id].WasUncertain {
+						t.Errorf("station %d has not saved WasUncertain, which a replay of reconciled needs", i)
+					}
 				}
 			}
 		})

@@ -105,6 +105,10 @@ type disturbance struct {
 var disturbances = []disturbance{
 	{"loss only", func(*run, []int, []int) {}},
 	{"restart", restartBesideCutMember(scenario.DiskKeep)},
+	{"reboot", func(r *run, plainMembers, relays []int) {
+		r.EndBoot(r.target.Initiator)
+		restartBesideCutMember(scenario.DiskKeep)(r, plainMembers, relays)
+	}},
 	{"restart with an empty disk", restartBesideCutMember(scenario.DiskEmpty)},
 	{"restart with a stale disk", restartBesideCutMember(scenario.DiskStale)},
 	{"restart with a disk that is several levels old", func(r *run, plainMembers, _ []int) {

@@ -1,0 +1,21 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestReplayHasCompletedThatPrecedesConfirmTimeout(t *testing.T) {
+	createdAt := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	view := decision.NewView(&decision.Record{
+		Spec: decision.Spec{ID: decision.GetLowestID(createdAt)}, Durable: protocol.Durable{Outcome: protocol.OutcomeGo},
+		Group: protocol.GroupAllGo, Confirmation: decision.ConfirmationCompleted,
+	}, 1)
+	events := regenerateEvents(&view, createdAt.Add(9*time.Minute))
+	require.Equal(t, "event count", len(events), 1)
+	require.Equal(t, "event type", events[0].Type, decision.EventCompleted)
+}
