@@ -16,4 +16,4 @@ A key whose decision of format 1 was NO-GO everywhere is still free at another n
 
 **Cost.** One more digest for each write of a record with a key at its initiator. Not measured.
 
-**Tests.** `TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember`, `TestMigrationIndexesKeysOfFormat1ForRepeatsAtOtherStations`. Both failed before. On real processes 0 of 4 orders switch again.
+**Tests.** `TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember`, `TestKeyOfFormat1SwitchesOnceIfItsDecisionIsStillLive`, `TestMigrationIndexesKeysOfFormat1ForRepeatsAtOtherStations`. All failed before. On real processes 0 of 4 orders switch again.

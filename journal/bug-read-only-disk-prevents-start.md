@@ -10,6 +10,7 @@
 The station is not ready, and serves its history. Formats 2 and 3 are read without their migration.
 
 **What remains.** A directory of format 1 must be writable, since its migration rewrites the log before anything is read (`TestKnownIssueReadOnlyFormat1PreventsStart`).
+That start blamed a missing `IDENTITY.migrated`, and now names the read-only file system.
 
 **Cost.** After a remount the station needs a restart, because a shared lock does not exclude a second process. Nothing was measured.
 

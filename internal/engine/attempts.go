@@ -15,17 +15,17 @@ import (
 // proofPollInterval is the time between the checks of a deferred YES.
 const proofPollInterval = 100 * time.Millisecond
 
-// tagIndex holds the live decisions under each of their Spec.ListTags.
+// tagIndex holds the live decisions under each of their Record.ListIndexTags.
 type tagIndex map[decision.Tag][]*membership
 
 func (index tagIndex) addMembership(m *membership) {
-	for _, tag := range m.record.Spec.ListTags() {
+	for _, tag := range m.record.ListIndexTags() {
 		index[tag] = append(index[tag], m)
 	}
 }
 
 func (index tagIndex) removeMembership(m *membership) {
-	for _, tag := range m.record.Spec.ListTags() {
+	for _, tag := range m.record.ListIndexTags() {
 		index[tag] = slices.DeleteFunc(index[tag], func(other *membership) bool { return other == m })
 		if len(index[tag]) == 0 {
 			delete(index, tag)

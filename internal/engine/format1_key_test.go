@@ -11,13 +11,17 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-// startFleetWithFormat1Key returns 3 stations that hold a switched decision as disk format 1 stored it: its ID ends in
-// randomByte and zeros, and only its initiator, station 0, has key.
-func startFleetWithFormat1Key(t *testing.T, key string, randomByte byte) (*testFleet, decision.ID) {
+// startFleetWithFormat1Key returns 3 stations that hold a GO decision as disk format 1 stored it: its ID ends in
+// randomByte and zeros, and only its initiator, station 0, has key. The decision is then about 2 minutes old.
+func startFleetWithFormat1Key(t *testing.T, key string, randomByte byte, deadline, rideThrough time.Duration) (*testFleet, decision.ID) {
 	stored := map[int][]decision.Record{}
-	f := startFleet(t, 3, func(station int, config *engine.Config) { config.Recovered.Unfinished = stored[station] })
+	f := startFleet(t, 3, func(station int, config *engine.Config) {
+		fixThreshold(1)(station, config)
+		config.Recovered.Unfinished = stored[station]
+	})
 	members := listIndexes(3)
 	template := f.buildRequest(members...)
+	template.Deadline, template.RideThrough = deadline, rideThrough
 	templateID := f.open(0, template)
 	f.advance(time.Minute)
 	id := decision.NewID(templateID.CreatedAt(), templateID.Initiator(), [decision.IDRandomBytes]byte{randomByte})
@@ -36,7 +40,7 @@ func TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember(t *testing.T) {
 	// The high bit is what ID.HasKey reads.
 	for _, randomByte := range []byte{0x01, 0x81} {
 		t.Run(fmt.Sprintf("randomByte=%#x", randomByte), func(t *testing.T) {
-			f, firstID := startFleetWithFormat1Key(t, "order-7", randomByte)
+			f, firstID := startFleetWithFormat1Key(t, "order-7", randomByte, testDeadline, 0)
 			request := f.buildRequest(0, 1, 2)
 			request.IdempotencyKey = "order-7"
 			repeatID := f.open(1, request)
@@ -63,4 +67,15 @@ func TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKeyOfFormat1SwitchesOnceIfItsDecisionIsStillLive(t *testing.T) {
+	f, firstID := startFleetWithFormat1Key(t, "order-7", 0x01, 5*time.Minute, 270*time.Second)
+	require.Equal(t, "execution of the first decision", f.getView(0, firstID).Execution, decision.ExecutionScheduled)
+	request := f.buildRequest(0, 1, 2)
+	request.IdempotencyKey = "order-7"
+	repeatID := f.open(1, request)
+	f.advance(6 * time.Minute)
+	f.requireExecuted(firstID, 0, 1, 2)
+	require.Equal(t, "executions of the repeat", len(f.executeTimes[repeatID]), 0)
 }

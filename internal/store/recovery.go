@@ -47,6 +47,8 @@ func (s *Store) claimDirectory() (identity, error) {
 	stored, err := readIdentity(fs, directory, s.options.Station)
 	if errors.Is(err, os.ErrNotExist) {
 		stored, err = initialiseDirectory(&s.options)
+	} else if _, isReadOnly := fs.(readOnlyFS); err == nil && stored.Format == 1 && isReadOnly {
+		err = fmt.Errorf("migrate from disk format 1: %w", errReadOnly)
 	} else if err == nil && stored.Format == 1 {
 		stored, err = migrateFormat1(&s.options, stored)
 	}
