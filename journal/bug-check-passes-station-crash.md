@@ -8,6 +8,8 @@
 
 **Fix.** Version 4 of the history marks a crash, which breaks the rule `station_crashed`. During a run, status 0 is expected only after the scenario's own drain.
 
+**Attempts and alternatives.** The first fix missed an exit while the hosts wait for their start time, which an independent model's test of 1f8f3af showed. That exit is recorded when the history begins (`TestExitBeforeTheLoadFailsTheRunAndItsHistory`).
+
 **Cost.** Earlier histories cannot show a crash.
 
 **Test.** `TestUnrequestedExitFailsTheRunAndItsHistory`, `TestCrashOfAStationIsAViolation`.

@@ -1,9 +1,12 @@
 package runner
 
 import (
+	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/daemon"
@@ -39,6 +42,29 @@ func TestUnrequestedExitFailsTheRunAndItsHistory(t *testing.T) {
 		}
 	})}
 	require.ErrorContains(t, Run(t.Context(), options), "exited unexpectedly")
+	result, err := collector.Check(check.Options{Tolerance: testTolerance})
+	require.NoError(t, err)
+	require.Equal(t, "count of crashes", result.ViolationsByRule[check.RuleStationCrashed], 1)
+}
+
+func TestExitBeforeTheLoadFailsTheRunAndItsHistory(t *testing.T) {
+	t.Parallel()
+	options, collector := newTestOptions(t, roleNode), new(check.Collector)
+	options.Hosts = &Hosts{Addresses: leaseHostAddresses(t)[:1], StartAt: time.Now().Add(2 * hostStartDelay).UTC()}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options.Sink = history.Tee{collector.NewPart("run"), sinkFunc(func(entry *history.Entry) {
+		if entry.Kind == history.KindOpen {
+			cancel()
+		}
+	})}
+	exits := make(chan error, 1)
+	go func() { exits <- Run(ctx, options) }()
+	require.WaitUntil(t, "the stations are ready", func() bool { return strings.Contains(options.Log.(*lockedLog).String(), "all stations are ready") })
+	require.WaitUntil(t, "the station drains", func() bool {
+		return drainStation(t, filepath.Join(options.Directory, stationsName, "s0003", configName)) == nil
+	})
+	require.ErrorIs(t, "Run", <-exits, ErrInterrupted)
 	result, err := collector.Check(check.Options{Tolerance: testTolerance})
 	require.NoError(t, err)
 	require.Equal(t, "count of crashes", result.ViolationsByRule[check.RuleStationCrashed], 1)

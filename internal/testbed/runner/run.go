@@ -84,6 +84,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer testbed.Close()
+	testbed.hasScenario = true
 	runCtx, fail := context.WithCancelCause(ctx)
 	r := &run{
 		Testbed: testbed, world: options.World, entries: make(chan history.Entry, maxQueuedEntries), showsProgress: !options.Quiet, fail: fail,
@@ -200,6 +201,11 @@ func (r *run) start(ctx context.Context, options *Options) error {
 		}})
 	}
 	r.onCrash.Store(&onCrash)
+	for _, station := range r.stations {
+		if station.crashCount.Load() > 0 {
+			r.tasks.Go(func() { onCrash(station, false) }) // It exited before the history began.
+		}
+	}
 	if r.joinedAt > 0 {
 		r.logf("%6.1fs  joining a run that has already started (earlier data kept: %t)", r.joinedAt.Seconds(), r.directory.isReused)
 		for _, station := range r.stations {

@@ -127,7 +127,7 @@ func (s *Station) watchProcess(watched *process) {
 	t := s.testbed
 	<-watched.exited
 	state := watched.command.ProcessState
-	if watched.isExitExpected.Load() || state.Success() && (watched.isDraining.Load() || t.onCrash.Load() == nil) {
+	if watched.isExitExpected.Load() || state.Success() && (watched.isDraining.Load() || !t.hasScenario) {
 		return
 	}
 	// A station may refuse to start on a full disk. A panic has status 2, and is never excused.

@@ -61,9 +61,11 @@ type Testbed struct {
 	// stations holds this host's stations. stationsByIndex is nil at those of other hosts.
 	stations, stationsByIndex []*Station
 	// onCrash, if set, is called after a station has exited by itself, before it is restarted.
-	onCrash    atomic.Pointer[func(station *Station, isExcused bool)]
-	crashCount atomic.Int64
-	cleanups   []func()
+	onCrash atomic.Pointer[func(station *Station, isExcused bool)]
+	// hasScenario means that only the scenario may drain a station.
+	hasScenario bool
+	crashCount  atomic.Int64
+	cleanups    []func()
 }
 
 // Open writes the fleet file, keys and configurations, and starts the proxy. It starts no station.
