@@ -47,6 +47,10 @@ func TestUnrequestedExitFailsTheRunAndItsHistory(t *testing.T) {
 	require.Equal(t, "count of crashes", result.ViolationsByRule[check.RuleStationCrashed], 1)
 }
 
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
 func TestExitBeforeTheLoadFailsTheRunAndItsHistory(t *testing.T) {
 	t.Parallel()
 	options, collector := newTestOptions(t, roleNode), new(check.Collector)
@@ -58,13 +62,17 @@ func TestExitBeforeTheLoadFailsTheRunAndItsHistory(t *testing.T) {
 			cancel()
 		}
 	})}
-	exits := make(chan error, 1)
-	go func() { exits <- Run(ctx, options) }()
-	require.WaitUntil(t, "the stations are ready", func() bool { return strings.Contains(options.Log.(*lockedLog).String(), "all stations are ready") })
-	require.WaitUntil(t, "the station drains", func() bool {
-		return drainStation(t, filepath.Join(options.Directory, stationsName, "s0003", configName)) == nil
+	log := options.Log.(*lockedLog)
+	// The history begins only after this line has been logged.
+	options.Log = writerFunc(func(line []byte) (int, error) {
+		if strings.Contains(string(line), "all stations are ready") {
+			t.Log("drain:", drainStation(t, filepath.Join(options.Directory, stationsName, "s0003", configName)))
+			require.WaitUntil(t, "the exit is logged", func() bool { return strings.Contains(log.String(), "EXITED UNEXPECTEDLY") })
+			time.Sleep(crashRestartDelay / 2)
+		}
+		return log.Write(line)
 	})
-	require.ErrorIs(t, "Run", <-exits, ErrInterrupted)
+	require.ErrorIs(t, "Run", Run(ctx, options), ErrInterrupted)
 	result, err := collector.Check(check.Options{Tolerance: testTolerance})
 	require.NoError(t, err)
 	require.Equal(t, "count of crashes", result.ViolationsByRule[check.RuleStationCrashed], 1)
