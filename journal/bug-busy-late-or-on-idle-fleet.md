@@ -10,6 +10,9 @@ Found by an independent model's test of f96d07f.
 
 **Tests.** `TestSlowSyncAtInitiatorIsNotBusy`, `TestIdleFleetAdmitsLongRouteOnSlowLinks`.
 
+**Open.** A tower that is steadily far slower than the fleet file states gets `busy` from an idle fleet (`TestKnownIssueIdleFleetIsBusyForSlowTower`), as another model found. The wait ignores measured
+delay, so that no fault lengthens a refusal. No fix was tried.
+
 **Not reproduced.** Slow refusals under load with no fault at a member, and the machine-fault run. A centre's call adds its pings and writes to the station's wait.
 
 **Left alone.** 79 simultaneous requests with a free deadline on 2 ms links: 2 are admitted at 1 Mbit/s, as in f96d07f, and all with a deadline of 20 s. The shortest plan has no time to queue.

@@ -25,7 +25,7 @@ func TestGoRateCostAndPredictionStayWithinLimits(t *testing.T) {
 	}{
 		"storm":         {"duration: 8s, load: {rate: 36, rounds: 50, deadline: 16s}", limits{0.99, 0.02, 84_000, 2.8}, 86_000},
 		"free deadline": {"duration: 8s, load: {rate: 12, rounds: 30}", limits{0.985, 0.015, 148_000, 3.4}, 137_000},
-		"fades":         {"duration: 8s, network: {loss: 0.2, burst: 300ms}, load: {rate: 12, rounds: 15}", limits{0.985, 0.015, 66_000, 15}, 78_000},
+		"fades":         {"duration: 8s, network: {loss: 0.2, burst: 300ms}, load: {rate: 12, rounds: 15}", limits{0.985, 0.015, 66_000, 13.5}, 75_000},
 		"calm":          {"duration: 20s, network: {loss: 0.01}, load: {rate: 3, rounds: 50, deadline: 30s}", limits{1, 0.005, 96_000, 5.3}, 84_000},
 		"short fades":   {"duration: 8s, network: {loss: 0.1, burst: 100ms}, load: {rate: 6, rounds: 30, deadline: 20s}", limits{0.985, 0.015, 115_000, 5.8}, 143_000},
 		"overload":      {"duration: 5s, load: {rate: 180, rounds: 15, deadline: 10s}", limits{0.7, 0.01, 17_500, 5.8}, 21_000},
@@ -38,6 +38,9 @@ func TestGoRateCostAndPredictionStayWithinLimits(t *testing.T) {
 				t.Parallel()
 				c := c
 				c.maxBytesPerDecision = maxBytes
+				if name == "fades" && timing == "earliest" {
+					c.maxStretch = 15 // The deadline has the cutoffs' margin, and time for a faded invitation.
+				}
 				wiredRelayCount := 0
 				if name == "wired" {
 					wiredRelayCount = 1
