@@ -1,26 +1,24 @@
-# A short restart split decisions despite `ride_through`
+# A short restart splits decisions despite `ride_through`
 
 **Found by.** An independent model's test of f96d07f.
 
-**Symptom.** A member that was down for 1 s split 1 in R decisions with `ride_through: 10s`.
+**Symptom.** A member that is down for 1 s splits 1 in R decisions with `ride_through: 10s`. The bound holds, and the split raises its alarm.
 
-**Cause.** A restarted member adopts no level, so the others stayed one ahead.
+**Cause.** A restarted member adopts no level, so the others stay one ahead.
 
-**Options.** Letting it adopt that level was not built. A node that crashed before deciding must report `abstained` and never execute.
+**Status.** Open. Letting the member adopt that level was not built: a node that crashed before deciding must report `abstained` and never execute.
 
-**Fix.** It announces its level, and the open members return to it. docs/proof.md has the argument, and the exhaustive search delivers any announcement at any time.
+**The attempt that was undone** (03bb706, e6440ae, 0348c33). The restarted member announced its level, and the open members returned to it.
+In the exhaustive search the bound stayed 1 of R. The search refuted two versions: restarted members that returned too changed their outcome, and a
+return that lowered the closing time let members execute at different times. The third version passed, but a level on disk could now fall:
 
-**What the search refuted.** The bound was 1 of R in each version.
+- A restore of a copy from before a return turned `no_go` into `go`. That was repaired for a noticed restore, and not for a block-level rollback.
+- An independent model's test of 7270fe5 rolled back the announcing member. A member with an intact disk then reported a false `all_no_go`, and another a false `all_go`.
+  On an earlier commit a retry then switched again. f96d07f passes the same test.
+- The same test still split groups with one restart: when the restarted member was one level ahead, and when 40 announcements took too long.
 
-1. Restarted members returned too. A member reports GO at level K with no further write, restarts with a slow clock, and returns: its outcome changes.
-2. A return lowered the closing time at once, while the disk still held K. Only 3 members with 3 rounds showed that.
+So the rule prevented only some of these splits, and gave wrong answers that are worse than they are.
 
-**A bug that the fix caused.** A simulated restore of a copy from before a return turned `no_go` into `go`. Level K on a disk that is known to be old now proves nothing, so the
-group must supply that outcome (`TestRestoredCopyAtThresholdDoesNotTurnNoGoIntoGo`). An unnoticed block-level rollback to that moment still changes it
-(`TestKnownIssueRollbackOfReturnTurnsNoGoIntoGo`). Without returns, that decision would have split anyway.
+**Left to try.** Open members could adopt an announced higher level, which lowers nothing. A return would need group proofs from the highest level that was ever heard of.
 
-**What remains.** By the first counterexample, a restarted member at K cannot tell whether it has reported GO. So two members that restart at K-1 and K still split.
-
-**Cost.** One message and one answer for each other member and 24 open decisions, within the budget for control messages. Not measured.
-
-**Test.** `TestRandomRestartWithinRideThroughNeverSplits` crashes a member at level K-1: 98 of 100 seeds failed before.
+**Test.** `TestKnownIssueRestartWithinRideThroughSplits`.

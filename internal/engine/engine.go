@@ -58,8 +58,6 @@ type Engine struct {
 	clockID         decision.ClockID
 	wallSteps       wallStepDetector
 	remoteClock     remoteClockCheck
-	finalLevelTimer clock.Timer
-	jitter          *rand.Rand
 	pastCreations   pastCreations
 	witnesses       witnessCache
 	// verdictWriteTimeoutAt is how long a drain waits for the write that ends the last check of an execution's time.
@@ -133,7 +131,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
 		clockID:            cmp.Or(config.ClockID, decision.ClockID(binary.LittleEndian.Uint64(seed[:])|1)),
-		wallSteps:          wallStepDetector{steadySince: now.Mono, reference: now}, jitter: jitter,
+		wallSteps:          wallStepDetector{steadySince: now.Mono, reference: now},
 	}
 	e.network = network.New(now, network.Config{
 		Self: self, Fleet: config.Fleet, Sessions: sessions, Clocks: &e.clocks, Random: jitter, MaxClockError: config.MaxClockError, ToMono: e.toMono,

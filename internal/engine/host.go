@@ -44,8 +44,6 @@ func (e *Engine) handleControl(now clock.Now, control network.Control) {
 	switch {
 	case control.Message == nil:
 		e.reconciler.ResetBackoff(now, control.Source)
-	case control.Message[0] == finalLevelMessageKind:
-		e.receiveFinalLevels(now, control.Source, control.Message)
 	case control.Message[0] == ageMessageKind:
 		e.receiveAgeMessage(now, control.Source, control.Message)
 	case retry.IsMessage(control.Message) && !e.self.IsCentre:

@@ -38,11 +38,3 @@ func TestKnownIssueRollbackInsideWindowRepeatsExecute(t *testing.T) {
 	}
 	require.KnownIssue(t, violation)
 }
-
-func TestKnownIssueRollbackOfReturnTurnsNoGoIntoGo(t *testing.T) {
-	var violation error
-	if view := restoreDiskFromBeforeReturn(t, false); view.Status == decision.StatusGo {
-		violation = fmt.Errorf("no_go became %s", view.Status)
-	}
-	require.KnownIssue(t, violation)
-}

@@ -55,8 +55,6 @@ type membership struct {
 	deferredYes        *deferredYes
 
 	facts factState
-	// informedOfFinalLevel is the members that have acknowledged the level of a restored member.
-	informedOfFinalLevel protocol.MemberSet
 
 	// askResultsAt is the earliest time of the next direct request for results.
 	askResultsAt time.Duration
@@ -94,7 +92,6 @@ func (e *Engine) addMembership(now clock.Now, record decision.Record, isRestored
 		m.member = protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable)
 		m.isSpecSaved, m.hasProposed = true, true
 		m.facts.saved, m.facts.shown = getGroupFacts(&record), getGroupFacts(&record)
-		e.scheduleFinalLevels(now.Mono)
 		m.hasDecided = record.Outcome != protocol.OutcomeNone
 	} else {
 		m.member = protocol.NewMember(record.Threshold, record.GetSchedule())

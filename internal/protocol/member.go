@@ -19,11 +19,6 @@ type Member struct {
 	// maxLevel is the highest level that can exist: one above the last that this member has claimed,
 	// or zero before its first claim.
 	maxLevel Level
-	// finalLevel is the lowest level at which a member is known to have restarted, if hasFinalLevel.
-	finalLevel    Level
-	hasFinalLevel bool
-	// returnedLevels is 1 after a return to finalLevel, and else 0.
-	returnedLevels Level
 	// certain is GroupAllGo or GroupAllNoGo once the result is proven for the whole group.
 	certain   Group
 	closed    bool
@@ -75,7 +70,7 @@ func (m *Member) Cancel() {
 // CanClaim reports whether the saved level is unclaimed, and now is before its cutoff. The caller reads
 // now after the sync.
 func (m *Member) CanClaim(now time.Duration) bool {
-	return m.maxLevel <= m.saved.Level && m.saved.Vote == VoteYes && m.isActive() && m.saved.Level <= m.latest.Level && now < m.schedule.GetCutoff(m.saved.Level+1)
+	return m.maxLevel <= m.saved.Level && m.saved.Vote == VoteYes && m.isActive() && now < m.schedule.GetCutoff(m.saved.Level+1)
 }
 
 func (m *Member) isActive() bool { return !m.closed && !m.restarted }
@@ -97,16 +92,16 @@ func (m *Member) LearnFirstCutoff(firstCutoff time.Duration) {
 }
 
 // LearnLevel takes in that level exists. Level K+1 ends the protocol. It refuses, and returns false for,
-// a level that cannot exist without a claim that this or a restarted member has not made, or whose cutoff is unknown.
+// a level that cannot exist without a claim that this member has not made, or whose cutoff is unknown.
 func (m *Member) LearnLevel(now time.Duration, level Level) bool {
 	if m.isActive() {
 		// A paused process may read datagrams before its timers fire.
 		m.CloseIfDue(now)
 	}
-	if level > m.maxLevel || m.returnedLevels > 0 && level > m.latest.Level+1 || level > 0 && m.isActive() && !m.schedule.isKnown() {
+	if level > m.maxLevel || level > 0 && m.isActive() && !m.schedule.isKnown() {
 		return false
 	}
-	if m.isActive() && (!m.hasFinalLevel || level <= m.finalLevel || level > m.threshold) {
+	if m.isActive() {
 		m.latest.Level = max(m.latest.Level, level)
 	}
 	if level > m.threshold {
@@ -114,23 +109,6 @@ func (m *Member) LearnLevel(now time.Duration, level Level) bool {
 		m.close()
 	}
 	return true
-}
-
-// GetFinalLevel returns the level of a restarted, open member with a YES. It will never hold a higher one.
-func (m *Member) GetFinalLevel() (level Level, isFinal bool) {
-	return m.saved.Level, m.restarted && !m.closed && m.saved.Vote == VoteYes
-}
-
-// LearnFinalLevel takes in another member's GetFinalLevel. An open member returns to that level and stays there, so that both
-// have the same outcome. It ignores a level that it has passed by two, which only a disk that lost writes can show.
-// A restarted member never returns, since its earlier process may have reported GO.
-func (m *Member) LearnFinalLevel(now time.Duration, level Level) {
-	if !m.isActive() || now >= m.GetCloseTime() || level+1 < m.latest.Level+m.returnedLevels || m.hasFinalLevel && level >= m.finalLevel {
-		return
-	}
-	if m.finalLevel, m.hasFinalLevel = level, true; level < m.latest.Level {
-		m.latest.Level, m.returnedLevels = level, 1
-	}
 }
 
 // LearnVeto takes in that some member has a NO on disk, so level 1 can never exist. It returns false,
@@ -148,9 +126,8 @@ func (m *Member) LearnVeto() bool {
 func (m *Member) GetSchedule() Schedule { return m.schedule }
 
 // GetCloseTime returns T(min(level, K)). An open member holds at most K, so the result does not show K.
-// A return leaves it unchanged, since the disk may still hold the higher level.
 func (m *Member) GetCloseTime() time.Duration {
-	return m.schedule.GetCloseTime(m.latest.Level+m.returnedLevels, m.threshold)
+	return m.schedule.GetCloseTime(m.latest.Level, m.threshold)
 }
 
 // CloseIfDue closes the member from GetCloseTime on.
@@ -165,7 +142,7 @@ func (m *Member) close() {
 	if m.closed {
 		return
 	}
-	m.closed, m.finalLevel = true, 0
+	m.closed = true
 	switch {
 	case m.latest.Level >= m.threshold:
 		m.latest.Outcome = OutcomeGo
@@ -244,7 +221,7 @@ func (m *Member) inferGroup(state Durable) Group {
 // is OutcomeNone while the member is open, or closed with its outcome not yet on disk.
 func (m *Member) GetResult() (Outcome, Group) {
 	outcome := m.saved.Outcome
-	if min(m.saved.Level, m.latest.Level) >= m.threshold {
+	if m.saved.Level >= m.threshold {
 		outcome = OutcomeGo
 	}
 	if !m.closed || outcome == OutcomeNone {
@@ -258,7 +235,7 @@ func (m *Member) GetResult() (Outcome, Group) {
 func (m *Member) CheckInvariants() error {
 	var violation string
 	switch latest, saved := &m.latest, &m.saved; {
-	case latest.Level+m.returnedLevels < saved.Level || latest.Level > m.maxLevel || m.maxLevel > saved.Level+1+m.returnedLevels:
+	case latest.Level < saved.Level || latest.Level > m.maxLevel || m.maxLevel > saved.Level+1:
 		violation = "the saved, claimed and adopted levels are out of order"
 	case m.maxLevel > 0 && (saved.Vote != VoteYes || latest.Vote != VoteYes):
 		violation = "a level was claimed without a final YES"

@@ -79,9 +79,7 @@ const (
 	opLearnVeto
 	// opLearnFirstCutoff may come at any time, or never.
 	opLearnFirstCutoff
-	// Values from opLearnFinalLevel up deliver a restarted member's level (operation - opLearnFinalLevel).
-	opLearnFinalLevel
-	opAdopt        = opLearnFinalLevel + modelLevelCount
+	opAdopt
 	operationCount = opAdopt + modelLevelCount
 )
 
@@ -122,10 +120,6 @@ func (s station) applyOperation(op operation, now time.Duration, rules *variant)
 	case opLearnFirstCutoff:
 		s.member.LearnFirstCutoff(toDuration(firstCutoffTick))
 	default:
-		if op < opAdopt {
-			s.member.LearnFinalLevel(now, protocol.Level(op-opLearnFinalLevel))
-			break
-		}
 		schedule := s.member.GetSchedule()
 		isComplete := schedule.First != 0 || schedule.Span == 0
 		s.hasRefused = !s.member.LearnLevel(now, protocol.Level(op-opAdopt)) && isComplete || s.hasRefused
@@ -151,14 +145,14 @@ func (s *station) getDiskOutcome() protocol.Outcome {
 // observation is what the adversary sees of a station: every output of Member, in plaintext. That
 // is more than a real network sees. Only the threshold itself is hidden.
 type observation struct {
-	latest, saved, written, disk     protocol.Durable
-	claim                            protocol.Claim
-	claimedLevels, disclosed         protocol.Level
-	schedule                         protocol.Schedule
-	closeTime                        time.Duration
-	closed, canCancel, hasFinalLevel bool
-	outcome                          protocol.Outcome
-	group                            protocol.Group
+	latest, saved, written, disk protocol.Durable
+	claim                        protocol.Claim
+	claimedLevels, disclosed     protocol.Level
+	schedule                     protocol.Schedule
+	closeTime                    time.Duration
+	closed, canCancel            bool
+	outcome                      protocol.Outcome
+	group                        protocol.Group
 }
 
 // internTable assigns consecutive indexes to distinct values.
@@ -199,8 +193,6 @@ type world struct {
 	relayedLevel        uint8
 	allGoSent, vetoSent bool
 	allNoGoReported     bool
-	// finalLevelsSent has a bit for each level that a restarted member has announced.
-	finalLevelsSent uint16
 	// tick is the true time. The adversary adds an error to each single reading of a member's clock.
 	// Relays have no clock: they may create a level at any time.
 	tick uint8
@@ -245,7 +237,6 @@ func (m *model) internStation(s station) uint16 {
 			claim: m.rules.advertise(&s), claimedLevels: s.claimedLevels, closed: s.member.IsClosed(), canCancel: s.member.CanCancel(),
 			schedule: s.member.GetSchedule(), closeTime: s.member.GetCloseTime(), disclosed: s.disclosed,
 		}
-		_, seen.hasFinalLevel = s.member.GetFinalLevel()
 		seen.outcome, seen.group = m.rules.getResult(&s)
 		observationID, _ := m.observations.internValue(seen)
 		m.nodes = append(m.nodes, &stationNode{station: s, observation: seen, observationID: uint16(observationID)})
@@ -281,8 +272,7 @@ func (m *model) listActions(w *world) []action {
 		earliest := int(w.tick)
 		latest := min(earliest+m.rules.getClockError(i), lastTick)
 		for op := range opAdopt + operation(max(w.relayedLevel, m.rules.foreignLevel)) + 1 {
-			if op == opLearnAllGo && !w.allGoSent || op == opLearnVeto && !w.vetoSent ||
-				op >= opLearnFinalLevel && op < opAdopt && w.finalLevelsSent&(1<<(op-opLearnFinalLevel)) == 0 {
+			if op == opLearnAllGo && !w.allGoSent || op == opLearnVeto && !w.vetoSent {
 				continue
 			}
 			for reading := earliest; reading == earliest || reading <= latest && op.readsClock(); reading++ {
@@ -323,9 +313,6 @@ func (m *model) applyAction(w world, a *action) world {
 		seen := &m.nodes[w.stations[a.target]].observation
 		w.allGoSent = w.allGoSent || seen.claim.Kind == protocol.ClaimAllGo
 		w.vetoSent = w.vetoSent || seen.claim.Kind == protocol.ClaimVeto
-		if seen.hasFinalLevel {
-			w.finalLevelsSent |= 1 << seen.saved.Level
-		}
 		w.allNoGoReported = w.allNoGoReported || seen.group == protocol.GroupAllNoGo
 		if m.size.relays == 0 {
 			m.raiseFromClaims(&w)

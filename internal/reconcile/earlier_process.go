@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // GetCrashFreeSince returns the decision.Batch.CrashFreeSince of a drain of this process.
@@ -26,12 +25,4 @@ func (r *Reconciler) wasDrainedDuring(id decision.ID) bool {
 // wasPruned reports whether an earlier process, with a shorter retention, may have deleted the record.
 func (r *Reconciler) wasPruned(id decision.ID) bool {
 	return !id.CreatedAt().After(r.config.Recovered.PrunedUntil) && r.predatesStart(id)
-}
-
-// discountRevocableLevel keeps level K on an old disk from counting as GO: a lost write may have returned to K-1.
-// The records of earlier versions, which never returned, have no timers.
-func (r *Reconciler) discountRevocableLevel(record *decision.Record) {
-	if r.IsSuspect(record) && record.Outcome == protocol.OutcomeNone && record.Level == record.Threshold && record.Timers.ClockID != 0 {
-		record.Level--
-	}
 }

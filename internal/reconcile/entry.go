@@ -53,7 +53,6 @@ type entry struct {
 
 // newEntry wraps record without adding it to r.entries.
 func (r *Reconciler) newEntry(now clock.Now, record decision.Record) *entry {
-	r.discountRevocableLevel(&record)
 	spec := &record.Spec
 	e := &entry{latest: record, saved: &record, shown: &record, self: getMember(spec, r.config.Self), isRetired: record.Finished}
 	e.others = protocol.AllMembers(len(spec.Members)) &^ e.self
