@@ -1,6 +1,6 @@
 # A cancellation released a waiting retry
 
-Found by an independent tester of the first fixes for retries and cancellations, on real processes.
+Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** Of two open retries with disjoint groups, one was cancelled with exit code 0, and the other then switched. No fault was needed.
 - **Cause:** The member took its own yes as proof that no other attempt could switch. That holds only for attempts that include it.

@@ -1,6 +1,6 @@
 # A centre refused the retry of a switched action as invalid
 
-Found by an independent tester of the first fixes for retries and cancellations, on real processes.
+Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** A retry with an unknown member name exited 2.
 - **Cause:** The centre returned its own refusal without looking at the action.

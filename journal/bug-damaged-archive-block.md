@@ -11,7 +11,7 @@
 **Fix.** At the first damage the store copies what each table can still read to a temporary database, rebuilds the indexes, and replaces the whole archive in one ingestion.
 It keeps the range of IDs that the block covered, so that a lost record is an error and never an absent one.
 
-**A bug that the fix caused.** A later tester damaged a table's footer, and the repair deleted that table with its intact blocks. The file is now kept, and a repair writes small tables.
+**A bug that the fix caused.** A later independent model damaged a table's footer, and the repair deleted that table with its intact blocks. The file is now kept, and a repair writes small tables.
 Reading blocks without the table's metadata was not built, so the station still cannot serve them (`TestKnownIssueDamagedFooterCostsWholeTable`).
 
 **Cost.** A repair needs space for two copies of the archive, and holds up archiving and the read that found the damage. Its time was not measured.

@@ -2,7 +2,7 @@
 
 **Found by.** An independent model's test of f96d07f.
 
-**Symptom.** A cut and a clean restart raised `missed` for a member that had switched on time. Later testers got the same from slow links, and from a pause 6 s after the execution.
+**Symptom.** A cut and a clean restart raised `missed` for a member that had switched on time. Later independent model tests got the same from slow links, and from a pause 6 s after the execution.
 
 **Cause.** A restart turned every unverified execution into a late one. Answers with a round trip above 1 s never verified one. A pause was applied to executions that had already been verified.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None. No shipped scenario cancels, and of the families only `execution`, which has no published rate.
 
-**Test.** `TestCancellingCallLeavesTheGoRateWhateverItsAnswer`.
+**Test.** `TestOnlyACancellationThatEndsTheDecisionLeavesTheGoRate`.

@@ -1,6 +1,6 @@
 # A member that had missed a step refused its rerun as invalid
 
-Found by an independent tester of the first fixes for retries and cancellations, on real processes.
+Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** The rerun exited 2 at a cut-off member, after the retry without it had switched.
 - **Cause:** A station with an intact disk took silence for the absence of a decision.

@@ -9,7 +9,7 @@
 **Fix.** Every execution is in doubt until evidence removes it. A GO with no saved execution implies the doubt, so `execute` waits for no write. The evidence is
 unbroken clock samples and a remote member's result, or a remote station's age. A relay also reports a peer's wall clock that gained across that peer's restart. After a reboot the doubt becomes `time_unverified`.
 
-**What a later tester broke.**
+**What a later independent model broke.**
 
 - A process that restarted inside its apparent window bounded the earlier execution by its corrected timers. It now uses the saved ones (`TestRandomRestartInsideApparentWindowKeepsAlarm`).
 - Members of two towers on one paused host verified each other. A verdict is now final only once every member has been heard (`TestRandomPauseOfSeveralTowersKeepsAlarm`).

@@ -1,6 +1,6 @@
 # The rolled-back initiator of a pair denied its own switch
 
-Found by an independent tester of the first fixes for retries and cancellations, on real processes.
+Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** With the other member down, the rerun of a completed step exited 3.
 - **Cause:** That initiator is a quorum alone, and asked no centre.

@@ -1,6 +1,6 @@
 # One half of a group confirmed a cancellation while the other half switched
 
-Found by an independent tester of the first fixes for retries and cancellations, on real processes.
+Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** In a partition, `cancel` exited 0 and `get` 3 on one side, and a retry on the other side switched.
 - **Cause:** Retries broke a tie by the lowest ID, and the other callers by the initiator. Centres and added members also counted the members of the named retry, not of the first attempt.

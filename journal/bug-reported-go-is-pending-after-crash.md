@@ -2,7 +2,7 @@
 
 **Found by.** An independent model's test of f96d07f.
 
-**Symptom.** A reported `go` was `pending` after kill -9. A later tester saw `completed` and `failed` become `unconfirmed`, and `all_go` become `uncertain`.
+**Symptom.** A reported `go` was `pending` after kill -9. A later independent model saw `completed` and `failed` become `unconfirmed`, and `all_go` become `uncertain`.
 
 **Cause.** GO was shown on hearing of level K+1 with only K on disk, which a restarted member must hide. The group and the confirmation were shown before their write too.
 
@@ -17,6 +17,6 @@
 
 **Cost.** `decided` and `completed` come one sync later. Not measured.
 
-**Test.** `TestCrashJustAfterEventKeepsWhatItShowed`: 8 of 18 cases failed before. The later tester's case waits for `completed` and `failed` during a 3 s sync. `completed` now rightly stays `pending`, so its set-up fails.
+**Test.** `TestCrashJustAfterEventKeepsWhatItShowed`: 8 of 18 cases failed before. The later independent model's case waits for `completed` and `failed` during a 3 s sync. `completed` now rightly stays `pending`, so its set-up fails.
 Run apart on real processes, its `completed` half passes and its `failed` half still fails, as above. `TestCrashDuringStalledSyncNeverRevertsCompleted` has that stall, and alone fails if `completed` is shown
 after a timeout. `TestCompletedFollowsStalledSync` and `TestStalledSyncDoesNotSuppressFailed` rule out showing nothing.

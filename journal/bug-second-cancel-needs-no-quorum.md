@@ -1,6 +1,6 @@
 # A second cancellation succeeded while a later retry switched
 
-Found by an independent tester of the first fixes for retries and cancellations, on real processes.
+Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** A cut-off member or a centre confirmed the cancellation of an attempt that had been cancelled, and then retried.
 - **Cause:** The exemption from the quorum followed the stored reason `cancelled`.

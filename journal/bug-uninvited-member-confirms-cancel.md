@@ -1,6 +1,6 @@
 # A member that had missed a decision confirmed its cancellation
 
-Found by an independent tester of the first fixes for retries and cancellations, on real processes.
+Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** `cancel` exited 0 with all links up, and the retry without that member switched.
 - **Cause:** The member took a decision that it had fetched for an open one, and asked for no retries.

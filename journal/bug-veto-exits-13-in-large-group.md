@@ -1,6 +1,6 @@
 # A veto in a large group always exited 13
 
-Found by an independent tester of the first fixes for retries and cancellations, on real processes.
+Found by an independent model's test of the first fixes for retries and cancellations, on real processes.
 
 - **Symptom:** With 40 members or slow links, and no fault, `propose` and `get` exited 13, and `cancel` 8.
 - **Cause:** The budget for control messages dropped the questions beyond its burst, and the wait for a quorum ended after 2 s.
