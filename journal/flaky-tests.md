@@ -39,3 +39,8 @@ A NO-GO or a violation in an admitted run is never repeated.
 
 The curl walk-through failed in 1 of 44 runs: it started its event streams in the background, and one connected after the vote, so it had no
 `proposed`. Delaying that stream by 1.5 s reproduced it. The walk-through now waits until both stations count a controller.
+
+## The curl walk-through on an overloaded machine
+
+`TestCurlWalkThrough` failed once, while a station needed 4 s to start. The opening call got `busy`, and the walk-through did not repeat it as
+every client should. It now passes `--retry`.
