@@ -31,7 +31,7 @@ type PlanRequest struct {
 	Deadline    Duration      `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h. Excludes execute_at."`
 	ExecuteAt   time.Time     `json:"execute_at,omitzero" doc:"Time of execution, at most 1h ahead. Excludes deadline."`
 	VoteTime    Duration      `json:"vote_time,omitempty" format:"duration" doc:"Least time that each controller gets to vote; 1s if absent."`
-	RideThrough Duration      `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
+	RideThrough Duration      `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage of links or relays that must not split the group."`
 	Execution   ExecutionMode `json:"execution,omitempty" enum:"fixed,earliest" doc:"fixed, the default, switches at the returned execute_at; earliest as soon as possible, and at the latest then."`
 	CancelTime  *Duration     `json:"cancel_time,omitempty" format:"duration" doc:"Least time before commit_at. If absent: all but the last minute with execute_at and no risk, else 0s."`
 	Priority    Priority      `json:"priority,omitempty" enum:"normal,urgent" doc:"In overload, urgent requests are refused last and served first."`
@@ -50,7 +50,7 @@ type OpenRequest struct {
 	Deadline       Duration      `json:"deadline,omitempty" format:"duration" doc:"Time from now to execution, such as 20s; at most 1h. Excludes execute_at."`
 	ExecuteAt      time.Time     `json:"execute_at,omitzero" doc:"Time of execution, at most 1h ahead. Excludes deadline."`
 	VoteTime       Duration      `json:"vote_time,omitempty" format:"duration" doc:"Least time that each controller gets to vote; 1s if absent."`
-	RideThrough    Duration      `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage that must not split the group."`
+	RideThrough    Duration      `json:"ride_through,omitempty" format:"duration" doc:"Length of an outage of links or relays that must not split the group."`
 	Execution      ExecutionMode `json:"execution,omitempty" enum:"fixed,earliest" doc:"fixed, the default, switches at the returned execute_at; earliest as soon as possible, and at the latest then."`
 	CancelTime     *Duration     `json:"cancel_time,omitempty" format:"duration" doc:"Least time before commit_at. If absent: all but the last minute with execute_at and no risk, else 0s."`
 	Priority       Priority      `json:"priority,omitempty" enum:"normal,urgent" doc:"In overload, urgent requests are refused last and served first."`

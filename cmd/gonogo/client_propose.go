@@ -26,7 +26,7 @@ func addPlanFlags(command *cobra.Command) func() (client.PlanRequest, error) {
 	flags.DurationVar((*time.Duration)(&request.Deadline), "deadline", 0, "time from now to execution, such as 20s")
 	executeAt := flags.String("execute-at", "", "`time` of execution, such as 2027-01-08T07:00:00Z")
 	flags.DurationVar((*time.Duration)(&request.VoteTime), "vote-time", 0, "least time that each member gets to vote (default 1s)")
-	flags.DurationVar((*time.Duration)(&request.RideThrough), "ride-through", 0, "length of an outage that must not split the group")
+	flags.DurationVar((*time.Duration)(&request.RideThrough), "ride-through", 0, "length of an outage of links or relays that must not split the group")
 	flags.StringVar((*string)(&request.Execution), "execution", "", "`mode`: fixed switches at the deadline, earliest as soon as possible before it (default fixed)")
 	cancelTime := flags.Duration("cancel-time", 0, "least time in which members can cancel (default: all but the last minute with --execute-at and no risk, else 0s)")
 	flags.StringVar((*string)(&request.Priority), "priority", "", "`priority` in overload: normal or urgent (default normal)")
