@@ -13,18 +13,23 @@ unbroken clock samples and a remote member's result, or a remote station's age. 
 
 - A process that restarted inside its apparent window bounded the earlier execution by its corrected timers. It now uses the saved ones (`TestRandomRestartInsideApparentWindowKeepsAlarm`).
 - Members of two towers on one paused host verified each other. A verdict is now final only once every member has been heard (`TestRandomPauseOfSeveralTowersKeepsAlarm`).
-  That state is in memory only. On disk it would raise an alarm at every reboot while any member is down.
-  So a restart of the paused stations before they hear that member still loses the alarm (`TestKnownIssueRestartForgetsUnheardMembers`). This is open, not impossible: the unheard member has the true time.
-  Asking it again after a restart was not tried. The disk does not say who was heard, so that could raise `time_unverified` for any unconfirmed decision.
+- That state was in memory only, and needed a relay's report. A restart of the paused stations, or of their relays, lost the alarm. A result that arrives late, or after such a restart,
+  now puts its member in `Record.UnheardMembers`, in the same write. The record stays unfinished until each has given the decision's age, and an age that puts the execution after the window raises `time_unverified`
+  (`TestRandomRestartAfterPauseOfSeveralTowersKeepsAlarm`, 39 of 140 runs failed before).
+  The first attempt passed those answers to the ordinary check, which turned a pause long after the execution into an alarm (`TestRandomLateResultAfterTimelyExecutionRaisesNoTimeAlarm`, 21 of 140).
+  Asking after every slow result was rejected: slow equipment would then cost messages in the square of the group.
 
 **What remains.** Each pair of runs looks the same to every member:
 
 - A pause before the execution, or none, and then a reboot before any exchange. Both raise `time_unverified`.
 - The same two runs with a lost disk. Neither raises an alarm, since every recovered execution would.
+- The stations that verified an execution shared a pause while one member was cut off, or only that member was cut off. Then they reboot, and their clocks are set. Disks and messages are the same, and
+  neither run raises a time alarm: it would otherwise follow every reboot while any member is down. The same holds if the cut-off member reboots, or never returns. The group is `unconfirmed` until it does.
+- A pause that they shared came before the execution or after it, and a restart and that member's result follow. Both raise `time_unverified`.
 - A member that is paused and then cut off, or only cut off. It executes in both.
 - A fleet that is paused as a whole, or not at all.
 
-**Cost.** One more write for each execution. Simulated, seeds 1 to 3, before and after all the changes to restarts:
+**Cost.** A late result costs each member that has executed one exchange and one write. One more write for each execution. Simulated, seeds 1 to 3, before and after all the changes to restarts:
 
 | Scenario | Syncs a station and second | Bytes per decision | GO rate |
 |---|---|---|---|

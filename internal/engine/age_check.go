@@ -53,6 +53,8 @@ type ageCheck struct {
 	// while some member was unheard. It may have come before or after the execution.
 	heard      protocol.MemberSet
 	isReopened bool
+	// pausedTimeAtExecution is the station's proven paused time at the handover.
+	pausedTimeAtExecution time.Duration
 	// giveUpAt, unless zero, is when inconclusive answers make the time of the execution unverifiable.
 	giveUpAt time.Duration
 	// hasGivenUp means that this has happened. The check goes on, since a member may still prove the execution late.

@@ -16,6 +16,7 @@ import (
 // watchExecution starts the check of a handover of execute.
 func (m *membership) watchExecution(now clock.Now) {
 	m.executedAt, m.hasHandedOver, m.ageCheck.verifiedAt = now.Mono, true, 0
+	m.ageCheck.pausedTimeAtExecution = m.engine.clocks.GetPausedTime()
 	m.setTimeUnverified(now, true)
 	m.armExecutionCheck(now.Mono + pauseCheckTime)
 }
@@ -122,6 +123,10 @@ func (m *membership) withdrawVerification(now clock.Now) {
 
 // noteResults takes the members whose results have just arrived.
 func (m *membership) noteResults(reported protocol.MemberSet) {
+	// After a restart of this station or its relay, no report of a pause would follow them.
+	if reported != 0 && !m.isRebooted && !m.engine.network.CanProvePause(m.getCommitAt(), 0) {
+		m.record.UnheardMembers |= reported
+	}
 	if check := &m.ageCheck; check.verifiedAt != 0 && reported&m.getUnheardMembers() != 0 {
 		check.verifiedAt = m.engine.now.Mono + pauseCheckTime
 	}

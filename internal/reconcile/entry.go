@@ -29,6 +29,7 @@ type entry struct {
 	reported, final, lost protocol.MemberSet
 	progress              progress
 	rounds
+	ageRounds ageRounds
 
 	// alarms are those of latest. They are open until alarmUntil, but for unconfirmed, which has no time limit.
 	alarms     alarmSet
@@ -181,7 +182,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		recheckAt = now.Mono + minAlarmLifetime
 	}
 	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.askUntil, e.inspectUntil,
-		e.getAbstainAt(), e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt))
+		e.getAbstainAt(), e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt, r.askUnheardMembers(now, e)))
 }
 
 // isUnsaved is false after a disk loss, because unsaved would deny an outcome that was once saved.
@@ -208,9 +209,10 @@ func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
 	if record.Outcome == protocol.OutcomeGo && !record.Spec.Test {
 		r.settleExecution(now, e)
 	}
+	r.settleUnheardMembers(now, e)
 	r.raiseAlarms(now, e)
 	isIdle := r.getAwaitedMembers(now, e) == 0 && record.Confirmation != decision.ConfirmationPending && !r.isVerifyingTime(record) &&
-		(record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()))
+		record.UnheardMembers == 0 && (record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()))
 	record.Finished = isIdle && r.getOpenAlarms(now, e) == 0
 	r.setDormant(e, isIdle && !record.Finished)
 	if record.Finished {

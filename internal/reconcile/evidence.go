@@ -16,7 +16,8 @@ import (
 func IsResolved(record *decision.Record) bool {
 	return record.Outcome != protocol.OutcomeNone && isUnanimous(record.Group) && !record.HasConflictingResult &&
 		(record.Confirmation == decision.ConfirmationNone || record.Confirmation == decision.ConfirmationCompleted) &&
-		record.Execution != decision.ExecutionMissed && !record.IsTimeUnverified && !lacksExecution(&record.Spec, record.Outcome, record.Execution)
+		record.Execution != decision.ExecutionMissed && !record.IsTimeUnverified && record.UnheardMembers == 0 &&
+		!lacksExecution(&record.Spec, record.Outcome, record.Execution)
 }
 
 func isUnanimous(group protocol.Group) bool {

@@ -193,6 +193,7 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	e.acknowledged |= encodeFlag(e.isAcknowledgedBy(state), member)
 	e.inspected |= encodeFlag(state.hasTimes && state.isFinal && !lacksExecution(&record.Spec, report.Outcome, report.Execution), member)
 	e.progress.mergeProgress(state.tally.progress)
+	r.addUnheardMembers(e, record.GetUnreported()&(state.tally.switched|state.tally.failed))
 	if mergeTally(record, &state.tally) {
 		// The group is in motion, so the rest may be known by now.
 		e.isDirty = true

@@ -7,7 +7,11 @@ import (
 
 // isVerifyingTime reports whether the engine is still checking the time of the execution. That needs timers of this boot.
 func (r *Reconciler) isVerifyingTime(record *decision.Record) bool {
-	return record.IsTimeUnverified && record.Timers.ClockID != 0 && record.Timers.ClockID == r.config.ClockID
+	return record.IsTimeUnverified && r.hasTimersOfThisBoot(record)
+}
+
+func (r *Reconciler) hasTimersOfThisBoot(record *decision.Record) bool {
+	return record.Timers.ClockID != 0 && record.Timers.ClockID == r.config.ClockID
 }
 
 // raiseTimeUnverified turns a doubt that can no longer be removed into an alarm. Without ResultSwitched the group has another one.

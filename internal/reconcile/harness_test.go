@@ -449,6 +449,8 @@ func (s *testStation) isOnDisk(event *decision.Event) bool {
 
 func (*testStation) ListLiveTagged(decision.Tag) []*decision.Record { return nil }
 
+func (s *testStation) RequestAge(fleet.StationID, decision.ID) {}
+
 func (s *testStation) DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration {
 	return now.ToMono(spec.ID.CreatedAt())
 }

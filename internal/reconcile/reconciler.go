@@ -50,6 +50,8 @@ type Host interface {
 	LearnLiveCancellation(id decision.ID, at time.Time)
 	// RequestHandOver asks for a Track of a live decision as soon as its execution is settled.
 	RequestHandOver(id decision.ID)
+	// RequestAge asks member how old the decision is by its timers. The answer goes to TakeAge.
+	RequestAge(member fleet.StationID, id decision.ID)
 	// HasStation reports whether the fleet includes station.
 	HasStation(station fleet.StationID) bool
 	// ListStations returns the other stations that can be members, nearest first.

@@ -62,7 +62,10 @@ func (c fieldCodec) codeRecord(record *decision.Record) {
 // codeFormat4Fields codes the fields that are zero in a record of an earlier format.
 func (c fieldCodec) codeFormat4Fields(record *decision.Record) {
 	c.codeMemberSet(&record.TimeUnverifiedBy)
-	c.Flags(&record.WasUncertain)
+	hasUnheardMembers := record.UnheardMembers != 0
+	if c.Flags(&record.WasUncertain, &hasUnheardMembers); hasUnheardMembers {
+		c.codeMemberSet(&record.UnheardMembers)
+	}
 	c.codeOptionalTime(&record.AlarmedAt, record.Spec.ID.CreatedAt())
 	if timers := &record.Timers; c.codePresence(*timers != decision.SavedTimers{}) {
 		codec.Unsigned(c.Coder, &timers.ClockID, math.MaxUint64)

@@ -1,0 +1,82 @@
+package reconcile
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// All stations that verified the time of an execution may have shared a pause. A member whose result comes later may have
+// kept running, so the record stays unfinished until that member has given the decision's age.
+
+const (
+	// unheardTargetCount members are asked in a round.
+	unheardTargetCount = 2
+	// unheardTimeout ends the requests after that long without an answer. A member keeps a finished decision's timers no longer.
+	unheardTimeout = time.Hour
+)
+
+// ageRounds is the schedule of one entry's requests to Record.UnheardMembers.
+type ageRounds struct {
+	// silentSince is the first request or the last answer, or zero.
+	askAt, silentSince time.Duration
+}
+
+// settleUnheardMembers drops the members whose answer could change nothing, or cannot come.
+func (r *Reconciler) settleUnheardMembers(now clock.Now, e *entry) {
+	record := &e.latest
+	if record.UnheardMembers == 0 {
+		e.ageRounds = ageRounds{}
+		return
+	}
+	isComparable := r.hasTimersOfThisBoot(record) && record.Timers.ExecutedAt != 0 && record.Execution != decision.ExecutionMissed
+	if silentSince := e.ageRounds.silentSince; !isComparable || silentSince != 0 && now.Mono >= silentSince+unheardTimeout {
+		record.UnheardMembers, e.isDirty = 0, true
+	}
+}
+
+// askUnheardMembers starts a round if one is due, and returns the time of the next. The engine's own check comes first.
+func (r *Reconciler) askUnheardMembers(now clock.Now, e *entry) time.Duration {
+	record, rounds := &e.latest, &e.ageRounds
+	if record.UnheardMembers == 0 || record.IsTimeUnverified {
+		return clock.Never
+	}
+	if now.Mono >= rounds.askAt {
+		for _, station := range record.Spec.ListMembers(r.drawMembers(record.UnheardMembers, unheardTargetCount)) {
+			r.host.RequestAge(station, e.getID())
+		}
+		rounds.silentSince = cmp.Or(rounds.silentSince, now.Mono)
+		rounds.askAt = now.Mono + r.addJitter(min(max(now.Mono-rounds.silentSince, roundDelay), maxProbeDelay))
+	}
+	return rounds.askAt
+}
+
+// TakeAge takes a member's answer to Host.RequestAge. judge gets the record, and returns whether the answer is precise
+// enough to count, and whether it puts the execution after the window.
+func (r *Reconciler) TakeAge(now clock.Now, id decision.ID, sender fleet.StationID, judge func(*decision.Record) (isConclusive, isLate bool)) {
+	e := r.entries[id]
+	if e == nil || e.latest.IsTimeUnverified || e.latest.UnheardMembers&getMember(&e.latest.Spec, sender) == 0 {
+		return
+	}
+	record := &e.latest
+	switch isConclusive, isLate := judge(record); {
+	case isLate:
+		// The pause may also have followed the execution, so the alarm is time_unverified.
+		record.IsTimeUnverified, record.Timers, e.isDirty = true, decision.SavedTimers{}, true
+	case isConclusive:
+		record.UnheardMembers &^= getMember(&record.Spec, sender)
+		e.ageRounds.silentSince, e.isDirty = now.Mono, e.isDirty || record.UnheardMembers == 0
+	}
+	r.retainEntry(now, e)
+}
+
+// addUnheardMembers takes the members whose results the record has just gained.
+func (r *Reconciler) addUnheardMembers(e *entry, reported protocol.MemberSet) {
+	if r.hasTimersOfThisBoot(&e.latest) {
+		e.latest.UnheardMembers |= reported & e.others
+	}
+}
