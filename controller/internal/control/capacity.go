@@ -31,36 +31,50 @@ type plannedOperation struct {
 	earliestStart, latestStart time.Time
 	// loads is by the address of the connection. A shared output counts as a connection of its own.
 	loads map[string]connectionLoad
+	// estimateLoads returns loads by the present response times. It may be nil.
+	estimateLoads func(isWorstCase bool) map[string]connectionLoad
+	// isFinished means that the operation has no command left to send.
+	isFinished bool
 }
 
 func (s *switchgear) planOperation(decision client.Decision, action config.Action) plannedOperation {
-	planned := plannedOperation{decision.ID, decision.ExecuteAt, decision.ExecuteAt, map[string]connectionLoad{}}
+	planned := plannedOperation{decisionID: decision.ID, earliestStart: decision.ExecuteAt, latestStart: decision.ExecuteAt}
 	if decision.ExecutionMode == client.ExecutionEarliest && decision.Outcome != client.OutcomeGo {
 		planned.earliestStart = decision.CommitAt
 	}
-	readTimes, checkTime := map[string]time.Duration{}, time.Duration(0)
+	planned.estimateLoads = func(isWorstCase bool) map[string]connectionLoad { return s.estimateLoads(action, isWorstCase) }
+	planned.loads = planned.estimateLoads(false)
+	return planned
+}
+
+// estimateLoads assumes with isWorstCase that each unmeasured write takes its request_timeout.
+func (s *switchgear) estimateLoads(action config.Action, isWorstCase bool) map[string]connectionLoad {
+	loads, readTimes, checkTime := map[string]connectionLoad{}, map[string]time.Duration{}, time.Duration(0)
 	for _, name := range listEquipment(action) {
 		device := s.devices[name].EstimateLoad(action.Set[name])
-		load := planned.loads[device.Address]
+		if isWorstCase {
+			device.WriteTime, device.HoldTime = device.WriteTime+device.UnmeasuredTime, device.HoldTime+device.UnmeasuredTime
+		}
+		load := loads[device.Address]
 		load.busyTime, load.responseTime = load.busyTime+device.WriteTime, max(load.responseTime, device.ResponseTime)
 		if load.tailTime == 0 || device.WriteTime > 0 && device.WriteTime < load.tailTime {
 			load.tailTime = device.WriteTime
 		}
-		planned.loads[device.Address] = load
+		loads[device.Address] = load
 		if device.SharedOutput != "" {
-			output := planned.loads[device.SharedOutput]
-			planned.loads[device.SharedOutput] = connectionLoad{busyTime: output.busyTime + device.HoldTime, tailTime: min(cmp.Or(output.tailTime, device.HoldTime), device.HoldTime)}
+			output := loads[device.SharedOutput]
+			loads[device.SharedOutput] = connectionLoad{busyTime: output.busyTime + device.HoldTime, tailTime: min(cmp.Or(output.tailTime, device.HoldTime), device.HoldTime)}
 		}
 		readTimes[device.Address] += device.ReadTime
 		checkTime = max(checkTime, readTimes[device.Address])
 	}
-	delete(planned.loads, "") // Simulated devices have no connection.
+	delete(loads, "") // Simulated devices have no connection.
 	// A command waits for the reads on every connection.
-	for address, load := range planned.loads {
+	for address, load := range loads {
 		load.busyTime += checkTime
-		planned.loads[address] = load
+		loads[address] = load
 	}
-	return planned
+	return loads
 }
 
 // operationSchedule holds the operations to which the controller has agreed. It is safe for concurrent use.
@@ -78,8 +92,7 @@ func (s *operationSchedule) admitOperation(planned plannedOperation, budget time
 	maps.DeleteFunc(s.operations, func(id string, _ plannedOperation) bool {
 		return id == planned.decisionID || !slices.Contains(holders, id)
 	})
-	operations := append(slices.Collect(maps.Values(s.operations)), planned)
-	slices.SortFunc(operations, func(a, b plannedOperation) int { return a.earliestStart.Compare(b.earliestStart) })
+	operations := s.listOperations(false, planned)
 	for _, address := range slices.Sorted(maps.Keys(planned.loads)) {
 		if delay := findLongestDelay(operations, planned.decisionID, address); delay > budget {
 			return fmt.Errorf("the requests to %s that can coincide need %v, and the window leaves %v", address, delay.Round(time.Millisecond), budget.Round(time.Millisecond))
@@ -87,6 +100,34 @@ func (s *operationSchedule) admitOperation(planned plannedOperation, budget time
 	}
 	s.storeOperation(planned)
 	return nil
+}
+
+// listOperations returns the stored operations and added, with present loads, in order of earliestStart. It requires the mutex.
+func (s *operationSchedule) listOperations(isWorstCase bool, added ...plannedOperation) []plannedOperation {
+	operations := slices.AppendSeq(added, maps.Values(s.operations))
+	for index, planned := range operations {
+		if planned.estimateLoads != nil {
+			operations[index].loads = planned.estimateLoads(isWorstCase)
+		}
+	}
+	slices.SortFunc(operations, func(a, b plannedOperation) int { return a.earliestStart.Compare(b.earliestStart) })
+	return operations
+}
+
+// listUncertainAddresses returns the connections on which the admitted operation of decisionID exceeds budget in the worst case.
+func (s *operationSchedule) listUncertainAddresses(decisionID string, budget time.Duration) map[string]bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	operations, addresses := s.listOperations(true), map[string]bool{}
+	for address := range s.operations[decisionID].loads {
+		addresses[address] = findLongestDelay(operations, decisionID, address) > budget
+	}
+	return addresses
+}
+
+// markFinished frees the connections of an operation that has no command left to send.
+func (s *operationSchedule) markFinished(decisionID string) {
+	s.commitOperation(plannedOperation{decisionID: decisionID, isFinished: true})
 }
 
 // commitOperation adds or replaces an operation that can no longer be refused.
@@ -99,13 +140,12 @@ func (s *operationSchedule) commitOperation(planned plannedOperation) {
 // windowClearance covers the longest request before a window, and the window with the ends of its pulses.
 const windowClearance = 2500 * time.Millisecond
 
-// hasWindowNear reports whether a decision other than decisionID is known to use any of addresses within windowClearance of stationTime.
-func (s *operationSchedule) hasWindowNear(stationTime time.Time, decisionID string, addresses []string) bool {
+// hasWindowNear reports whether an unfinished operation on address starts within leadTime after stationTime, or has started within windowClearance before it.
+func (s *operationSchedule) hasWindowNear(stationTime time.Time, address string, leadTime time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for id, planned := range s.operations {
-		isNear := id != decisionID && planned.latestStart.Sub(stationTime).Abs() < windowClearance
-		if isNear && slices.ContainsFunc(addresses, func(address string) bool { return planned.loads[address].busyTime > 0 }) {
+	for _, planned := range s.operations {
+		if timeToStart := planned.latestStart.Sub(stationTime); -windowClearance < timeToStart && timeToStart < leadTime && planned.loads[address].busyTime > 0 {
 			return true
 		}
 	}
@@ -116,7 +156,9 @@ func (s *operationSchedule) storeOperation(planned plannedOperation) {
 	if s.operations == nil {
 		s.operations = map[string]plannedOperation{}
 	}
-	s.operations[planned.decisionID] = planned
+	if !s.operations[planned.decisionID].isFinished {
+		s.operations[planned.decisionID] = planned
+	}
 }
 
 // findLongestDelay returns the longest time to a command in any busy period of the connection that includes the operation of

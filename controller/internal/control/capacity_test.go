@@ -40,7 +40,8 @@ func TestScheduleCountsOnlyOperationsThatCanCoincide(t *testing.T) {
 		var holders []string
 		for index := range operationCount {
 			start := scriptedTime.Add(time.Duration(index) * test.spacing)
-			planned := plannedOperation{fmt.Sprint(index), start.Add(-test.uncertainty), start, map[string]connectionLoad{fmt.Sprint(index % test.addressCount): load}}
+			planned := plannedOperation{decisionID: fmt.Sprint(index), earliestStart: start.Add(-test.uncertainty), latestStart: start,
+				loads: map[string]connectionLoad{fmt.Sprint(index % test.addressCount): load}}
 			if schedule.admitOperation(planned, commandBudget, func() []string { return holders }) == nil {
 				holders = append(holders, planned.decisionID)
 			}

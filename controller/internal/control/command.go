@@ -54,7 +54,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		logger.Warn("sending no command", "error", checkErr)
 	}
 	var devices []*deviceOperation
-	var commands, pulses sync.WaitGroup
+	var commands, timelyEnds, pulses sync.WaitGroup
 	for _, name := range listEquipment(action) {
 		target, isSet := action.Set[name]
 		if !isSet {
@@ -68,6 +68,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		}
 		devices = append(devices, device)
 		commands.Add(1)
+		timelyEnds.Add(1)
 		pulses.Go(func() {
 			if slices.Contains(readyNames, name) {
 				c.sendCommand(window, device, action)
@@ -77,7 +78,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 			}
 			device.timeoutAt = time.Now().Add(max(device.OperateTimeout, time.Until(device.mayArriveUntil)))
 			commands.Done()
-			c.endPulse(ctx, device)
+			c.endPulse(ctx, device, sync.OnceFunc(timelyEnds.Done))
 		})
 	}
 	commands.Wait()
@@ -86,6 +87,8 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		timeCheck.Go(func() { c.checkExecutionTime(ctx, execute, actedAt, logger) })
 	}
 	defer timeCheck.Wait()
+	timelyEnds.Wait()
+	c.schedule.markFinished(pending.DecisionID)
 	pulses.Wait()
 	// The other members have switched against this position, whatever it is later.
 	if _, isViolated := errors.AsType[requirementError](checkErr); isViolated {
@@ -154,21 +157,31 @@ func (c *controller) sendCommand(window context.Context, device *deviceOperation
 }
 
 // endPulse leaves isOutputSet if the device does not confirm the end. readBack then goes on trying.
-func (c *controller) endPulse(ctx context.Context, device *deviceOperation) {
+// It calls releaseConnection, at least once, when it no longer needs the connection ahead of silent devices.
+func (c *controller) endPulse(ctx context.Context, device *deviceOperation, releaseConnection func()) {
+	defer releaseConnection()
 	if !device.isPulsing() {
 		return
 	}
 	c.switchgear.pulsingNames.Store(device.name, true)
 	// A shutdown must neither shorten the pulse nor leave the output set.
 	time.Sleep(device.GetPulse(device.target))
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), urgentPulseEndTime)
+	urgentCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), urgentPulseEndTime)
 	defer cancel()
+	deadline, _ := urgentCtx.Deadline()
 	for {
-		err := c.endCommand(ctx, device, equipment.UrgencyPulseEnd, "")
+		if device.EstimateLoad("").IsSilent {
+			releaseConnection()
+			c.waitForOtherWindows(ctx, []string{device.name}, time.Until(deadline))
+		}
+		err := context.DeadlineExceeded
+		if time.Now().Before(deadline) {
+			err = c.endCommand(urgentCtx, device, equipment.UrgencyPulseEnd, "")
+		}
 		if err == nil {
 			return
 		}
-		if sleep(ctx, readBackInterval) != nil {
+		if sleep(urgentCtx, readBackInterval) != nil {
 			device.logger.Error("ALARM", "type", "the command's pulse was not ended", "error", err)
 			return
 		}
@@ -177,7 +190,7 @@ func (c *controller) endPulse(ctx context.Context, device *deviceOperation) {
 
 func (c *controller) endCommand(ctx context.Context, device *deviceOperation, urgency equipment.Urgency, position string) error {
 	mayBeOvertaking := device.isPulsing() && time.Now().Before(device.mayArriveUntil)
-	err := device.EndCommand(ctx, equipment.Priority{Urgency: urgency, DueAt: time.Now()}, device.target, position)
+	err := device.EndCommand(ctx, equipment.Priority{Urgency: urgency, DueAt: time.Now(), FailsIfPreempted: true}, device.target, position)
 	if err == nil && !mayBeOvertaking {
 		device.isOutputSet = false
 		c.switchgear.pulsingNames.Delete(device.name)

@@ -179,10 +179,11 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 		if actionErr != nil && !proposal.Test {
 			return actionErr
 		}
-		if err := c.checkExecutable(ctx, action, time.Now()); err != nil {
+		c.waitForOtherWindows(ctx, listEquipment(action), maxEarlyDeferral)
+		if err := c.checkExecutable(ctx, action, getVotePriority()); err != nil {
 			return err
 		}
-		return c.checkCapacity(proposal, action)
+		return c.checkCapacity(ctx, proposal, action)
 	})
 	if err != nil {
 		logger.Warn("vote failed", "refusal", refusal, "error", err)

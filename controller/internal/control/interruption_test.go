@@ -16,7 +16,8 @@ func TestOneFailedReadIsRepeatedDespiteOtherWindows(t *testing.T) {
 	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
 	for second := range 60 {
 		start := scriptedTime.Add(time.Duration(second) * time.Second)
-		s.schedule.commitOperation(plannedOperation{start.String(), start, start, map[string]connectionLoad{s.server.address: {busyTime: time.Millisecond}}})
+		s.schedule.commitOperation(plannedOperation{decisionID: start.String(), earliestStart: start, latestStart: start,
+			loads: map[string]connectionLoad{s.server.address: {busyTime: time.Millisecond}}})
 	}
 	s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
 		state.interceptRequest = nil
@@ -24,7 +25,7 @@ func TestOneFailedReadIsRepeatedDespiteOtherWindows(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(s.ctx, maxReadBackDeferral/2)
 	defer cancel()
-	require.NoError(t, s.readBack(ctx, "", []*deviceOperation{{Device: s.switchgear.devices["Q1"], target: "open", logger: s.logger}}))
+	require.NoError(t, s.readBack(ctx, "", []*deviceOperation{{Device: s.switchgear.devices["Q1"], name: "Q1", target: "open", logger: s.logger}}))
 }
 
 // delayCommand makes the gateway give up on each command, which unit 1 executes after delay.

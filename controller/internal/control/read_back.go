@@ -11,8 +11,11 @@ import (
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
-// deadDeviceTime is the default confirm_timeout, before which a read waits for only one other window.
+// deadDeviceTime is the default confirm_timeout, before which a request is deferred by at most maxEarlyDeferral.
 const deadDeviceTime = 10 * time.Second
+
+// maxEarlyDeferral covers one other window.
+const maxEarlyDeferral = 2 * windowClearance
 
 // maxReadBackDeferral keeps a steady stream of decisions from starving a device that has stopped answering.
 const maxReadBackDeferral = 30 * time.Second
@@ -37,7 +40,12 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		current, _ := c.file.findOperation(decisionID)
 		return slices.Contains(current.SupersededNames, device.name)
 	}
-	for {
+	var names []string
+	for _, device := range devices {
+		names = append(names, device.name)
+	}
+	for maxDeferral := maxEarlyDeferral; ; {
+		c.waitForOtherWindows(ctx, names, maxDeferral)
 		readings := make([]deviceReading, len(devices))
 		var reads sync.WaitGroup
 		for index, device := range devices {
@@ -45,8 +53,8 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		}
 		reads.Wait()
 		var failure error
-		var unknownAddresses []string
-		isFinal, interval, maxDeferral := true, readBackInterval, maxReadBackDeferral
+		isFinal, interval := true, readBackInterval
+		maxDeferral = maxReadBackDeferral
 		for index, reading := range readings {
 			failure = errors.Join(failure, reading.mismatch)
 			isFinal = isFinal && !reading.isUnknown && !devices[index].isPulsing() && (reading.mismatch == nil || reading.isOverdue)
@@ -54,14 +62,8 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 			if !reading.isUnknown || device.unknownSince.IsZero() {
 				device.unknownSince = time.Now()
 			}
-			// The end of a pulse is as urgent as a command, unless the device seems dead.
-			if isDead := time.Since(device.unknownSince) > deadDeviceTime; !isDead && device.isPulsing() {
-				maxDeferral = 0
-			} else if !isDead && reading.isUnknown {
-				maxDeferral = min(maxDeferral, 2*windowClearance)
-			}
-			if reading.isUnknown {
-				unknownAddresses = append(unknownAddresses, device.EstimateLoad("").Address)
+			if time.Since(device.unknownSince) <= deadDeviceTime && (reading.isUnknown || device.isPulsing()) {
+				maxDeferral = maxEarlyDeferral
 			}
 			if reading.isUnknown || devices[index].isPulsing() {
 				interval = retryInterval
@@ -76,16 +78,24 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		if err := sleep(ctx, interval); err != nil {
 			return err
 		}
-		c.waitForOtherWindows(ctx, decisionID, unknownAddresses, maxDeferral)
 	}
 }
 
-// waitForOtherWindows keeps requests that may get no response away from the commands of other decisions. A serial
+// waitForOtherWindows keeps requests to the silent devices among names away from the commands of any decision. A serial
 // gateway holds its bus until its own timeout, even if the connection is closed.
-func (c *controller) waitForOtherWindows(ctx context.Context, decisionID string, addresses []string, maxDeferral time.Duration) {
+func (c *controller) waitForOtherWindows(ctx context.Context, names []string, maxDeferral time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, maxDeferral)
 	defer cancel()
-	for c.schedule.hasWindowNear(c.estimateStationTime(), decisionID, addresses) && sleep(ctx, readBackInterval) == nil {
+	startedAt := time.Now()
+	mayDelayCommand := func(name string) bool {
+		load, leadTime := c.switchgear.devices[name].EstimateLoad(""), windowClearance
+		// A steady stream of windows leaves only shorter gaps.
+		if time.Since(startedAt) > windowClearance {
+			leadTime = load.RequestTimeout
+		}
+		return load.IsSilent && c.schedule.hasWindowNear(c.estimateStationTime(), load.Address, leadTime)
+	}
+	for slices.ContainsFunc(names, mayDelayCommand) && sleep(ctx, readBackInterval) == nil {
 	}
 }
 
@@ -104,7 +114,7 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 		return deviceReading{}
 	}
 	now := time.Now()
-	state, err := device.ReadState(ctx, equipment.Priority{DueAt: now}, false)
+	state, err := device.ReadState(ctx, equipment.Priority{DueAt: now, FailsIfPreempted: true}, false)
 	if err != nil {
 		device.logger.Warn("cannot read the position", "error", err)
 		return deviceReading{isUnknown: true}

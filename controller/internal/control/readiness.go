@@ -12,9 +12,16 @@ import (
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
+// votePrecedence puts the requests of a vote ahead of a round of other decisions' continuous checks, which can last as long as vote_time.
+const votePrecedence = 2 * time.Second
+
+func getVotePriority() equipment.Priority {
+	return equipment.Priority{DueAt: time.Now().Add(-votePrecedence)}
+}
+
 // checkExecutable rehearses what precedes a command: a write of the state file, and the reads of the equipment.
-// The write also makes the decision's interlock durable. dueAt orders the reads.
-func (c *controller) checkExecutable(ctx context.Context, action config.Action, dueAt time.Time) error {
+// The write also makes the decision's interlock durable. priority orders the reads.
+func (c *controller) checkExecutable(ctx context.Context, action config.Action, priority equipment.Priority) error {
 	var checks errgroup.Group
 	checks.Go(func() error {
 		ctx, cancel := context.WithTimeout(ctx, commandBudget)
@@ -26,14 +33,14 @@ func (c *controller) checkExecutable(ctx context.Context, action config.Action, 
 		if err := c.switchgear.checkPulsesEnded(action); err != nil {
 			return err
 		}
-		_, err := c.switchgear.checkAction(ctx, equipment.Priority{DueAt: dueAt}, action)
+		_, err := c.switchgear.checkAction(ctx, priority, action)
 		return err
 	})
 	return checks.Wait()
 }
 
 // checkCapacity reserves time in the execution window for decision, by the response times that checkExecutable has measured.
-func (c *controller) checkCapacity(decision client.Decision, action config.Action) error {
+func (c *controller) checkCapacity(ctx context.Context, decision client.Decision, action config.Action) error {
 	writeTime, _ := c.file.writeTimes.GetStatistics()
 	roundTripTime, _ := c.roundTripTimes.GetStatistics()
 	// The operation's record may wait for a write in progress. The stream's confirmation of the window takes
@@ -42,7 +49,7 @@ func (c *controller) checkCapacity(decision client.Decision, action config.Actio
 	if budget < 0 {
 		return fmt.Errorf("the window is too short for state.json at %v a write and the API at %v a request", writeTime.Round(time.Millisecond), roundTripTime.Round(time.Millisecond))
 	}
-	return c.schedule.admitOperation(c.switchgear.planOperation(decision, action), budget, c.interlocks.ListHolders)
+	return c.admitWithProbes(ctx, decision, action, budget)
 }
 
 func (c *controller) checkInterlock(decisionID string, action config.Action) error {

@@ -38,6 +38,9 @@ func (c *controller) listUnsettledDecisions(ctx context.Context) (unsettled []cl
 	for err == nil {
 		var page client.Page
 		page, err = c.station.List(ctx, request)
+		if page.Incomplete != "" {
+			c.logger.Error("ALARM", "type", "the interlock of a decision that the station has lost may be missing", "cause", page.Incomplete)
+		}
 		for _, decision := range page.Decisions {
 			action, _ := c.switchgear.findAction(decision.ID, decision.Action) // An unknown action has no equipment.
 			isHeld := decision.Vote == client.VoteYes && !decision.IsSettled()

@@ -164,13 +164,18 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	if cause == nil {
 		cause = c.checkInterlock(holder.ID, action)
 	}
+	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
+		// The check that found a device silent has tried to cancel.
+		c.waitForOtherWindows(ctx, listEquipment(action), maxReadBackDeferral)
+	}
 	if cause == nil {
-		cause = c.checkExecutable(ctx, action, time.Now().Add(min(timeToCommit.Abs()/checkDeferralDivisor, maxCheckDeferral)))
+		dueAt := time.Now().Add(min(timeToCommit.Abs()/checkDeferralDivisor, maxCheckDeferral))
+		cause = c.checkExecutable(ctx, action, equipment.Priority{DueAt: dueAt, FailsIfPreempted: holder.Outcome != client.OutcomePending})
 	}
 	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
 		c.schedule.commitOperation(c.switchgear.planOperation(holder, action))
 	} else if cause == nil {
-		cause = c.checkCapacity(holder, action)
+		cause = c.checkCapacity(ctx, holder, action)
 	}
 	if cause == nil && holder.Outcome == client.OutcomePending {
 		c.renewApproval(ctx, holder.ID, checkedAt)

@@ -3,6 +3,7 @@ package equipment
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -21,6 +22,9 @@ const coilOn = 0xFF00
 // sharedOutputHoldTime lets the equipment's scan see a command with no pulse before another device's overwrites it.
 const sharedOutputHoldTime = 250 * time.Millisecond
 
+// slowWriteMargin is the jitter by which a write may exceed a read.
+const slowWriteMargin = 10 * time.Millisecond
+
 type modbusDriver struct {
 	settings   *config.Modbus
 	connection *modbusConnection
@@ -29,8 +33,9 @@ type modbusDriver struct {
 	// refusesRanges means that the device reads only one point in a request.
 	refusesRanges atomic.Bool
 	// readTimes maps each addressRange to its *latency.Window.
-	readTimes              sync.Map
-	commandTimes, endTimes latency.Window
+	readTimes  sync.Map
+	writeTimes writeTimes
+	probedAt   atomic.Pointer[time.Time]
 }
 
 // modbusOutput is a point that commands write.
@@ -76,7 +81,11 @@ func (d *modbusDriver) SendCommand(ctx context.Context, position string, checkPe
 		return fmt.Errorf("%w: another command is in progress at %v", ErrNotExecuted, command.GetLocation())
 	}
 	deadline, _ := ctx.Deadline()
-	request, isSent := d.newWrite(Priority{urgencyCommand, deadline}, &d.commandTimes, command.GetLocation(), *command.Value), false
+	request, isSent := d.newWrite(Priority{Urgency: urgencyCommand, DueAt: deadline}, &d.writeTimes.commands, command.GetLocation(), *command.Value), false
+	request.recordTime = func(sample time.Duration) {
+		d.writeTimes.addCommand(sample)
+		d.connection.writeTimes.addCommand(sample)
+	}
 	request.checkPermitted = func() error {
 		err := checkPermitted()
 		isSent = err == nil
@@ -118,12 +127,24 @@ func (d *modbusDriver) EndCommand(ctx context.Context, priority Priority, comman
 	if !found {
 		return fmt.Errorf("%w: every value of %v is a command, and the device is in none of their positions", ErrUnsupported, location)
 	}
-	if owner := d.outputs[commanded].owner.Load(); owner != nil && owner != d {
-		return fmt.Errorf("%w: another command is in progress at %v", ErrNotExecuted, location)
+	request := d.newWrite(priority, &d.writeTimes.ends, location, value)
+	request.recordTime = func(sample time.Duration) {
+		d.writeTimes.ends.AddSample(sample)
+		d.connection.writeTimes.ends.AddSample(sample)
 	}
-	_, err := d.connection.sendRepeatable(ctx, d.newWrite(priority, &d.endTimes, location, value))
+	// Another device's command may overtake this request in the queue.
+	request.checkTurn = func() error {
+		if owner := d.outputs[commanded].owner.Load(); owner != nil && owner != d {
+			return fmt.Errorf("%w: another command is in progress at %v", ErrNotExecuted, location)
+		}
+		return nil
+	}
+	_, err := d.connection.sendRepeatable(ctx, request)
+	if errors.Is(err, ErrNotExecuted) {
+		return err
+	}
 	// A device that refuses the write may have refused the command too, or have reset it.
-	if values := (readings{}); getExceptionCode(err) != 0 && d.readRange(ctx, priority, addressRange{location, 1}, values) == nil && values[location] == uint16(value) {
+	if values := (readings{}); err != nil && !isUnanswered(err) && d.readRange(ctx, priority, addressRange{location, 1}, values) == nil && values[location] == uint16(value) {
 		err = nil
 	}
 	d.outputs[commanded].isEndOverdue.Store(err != nil && command.Pulse > 0)
@@ -162,7 +183,7 @@ func (d *modbusDriver) CheckOutput(position string) error {
 }
 
 func (d *modbusDriver) EstimateLoad(target string) Load {
-	load := Load{Address: d.settings.Address}
+	load := Load{Address: d.settings.Address, RequestTimeout: d.settings.RequestTimeout, IsSilent: d.connection.units[*d.settings.Unit].isSilent.Load()}
 	for _, span := range d.listRanges(d.listConditions(target != "")) {
 		readTime, _ := d.getReadTimes(span).GetStatistics()
 		load.ReadTime, load.ResponseTime = load.ReadTime+d.connection.addRepeatTime(readTime), max(load.ResponseTime, readTime)
@@ -170,15 +191,19 @@ func (d *modbusDriver) EstimateLoad(target string) Load {
 	if target == "" {
 		return load
 	}
-	// Only a real command can measure a write.
-	commandTime, _ := d.commandTimes.GetStatistics()
-	otherCommandTime, _ := d.connection.commandTimes.GetStatistics()
-	writeTime, pulse := cmp.Or(commandTime, otherCommandTime), d.GetPulse(target)
-	writeTime = max(writeTime, load.ResponseTime)
-	if endTime, _ := d.endTimes.GetStatistics(); pulse > 0 {
-		writeTime += max(endTime, load.ResponseTime)
+	commandTime, endTime, isMeasured := d.estimateWrites()
+	writeTime, writeCount, pulse := max(commandTime, load.ResponseTime), time.Duration(1), d.GetPulse(target)
+	if pulse > 0 {
+		writeTime, writeCount = writeTime+max(endTime, load.ResponseTime), 2
 	}
 	load.WriteTime = d.connection.addRepeatTime(writeTime)
+	load.IsWriteSlow, load.CanProbe = writeTime > writeCount*(load.ResponseTime+slowWriteMargin), d.hasPulse()
+	if !isMeasured {
+		load.UnmeasuredTime = max(writeCount*d.settings.RequestTimeout-writeTime, 0)
+	}
+	if probedAt := d.probedAt.Load(); probedAt != nil {
+		load.ProbedAt = *probedAt
+	}
 	if d.outputs[target].isShared {
 		load.SharedOutput = fmt.Sprintf("%s unit %d %v", d.settings.Address, *d.settings.Unit, d.settings.Positions[target].Command.GetLocation())
 		load.HoldTime = load.WriteTime + cmp.Or(pulse, sharedOutputHoldTime) + CommandRepeatInterval + load.ReadTime

@@ -45,19 +45,22 @@ type unitState struct {
 type modbusRequest struct {
 	device   *config.Modbus
 	priority Priority
-	// times collects the response times of this kind of request.
-	times *latency.Window
-	send  func(context.Context, modbus.Client) ([]byte, error)
+	// times has the response times of this kind of request, and recordTime takes that of this one.
+	times      *latency.Window
+	recordTime func(time.Duration)
+	send       func(context.Context, modbus.Client) ([]byte, error)
 	// checkPermitted is set for a command, and is called last before it is written.
 	checkPermitted func() error
+	// checkTurn, if set, is called once the request has the connection. Its error must wrap ErrNotExecuted.
+	checkTurn func() error
 }
 
 // modbusConnection sends one request at a time to one server, and connects on demand.
 type modbusConnection struct {
 	queue requestQueue
 	units [math.MaxUint8 + 1]unitState
-	// commandTimes stands in for those of a device that has had no command yet.
-	commandTimes latency.Window
+	// writeTimes stands in for those of a device that has had no command yet.
+	writeTimes writeTimes
 	// busyHistory has a bit for each of the last 32 responses, set if it was a refusal as busy.
 	busyHistory atomic.Uint32
 
@@ -99,15 +102,24 @@ func getExceptionCode(err error) byte {
 	return 0
 }
 
+// isUnanswered reports whether a request has failed with no response from its unit.
+func isUnanswered(err error) bool {
+	code := getExceptionCode(err)
+	return err != nil && (code == 0 || code == modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond)
+}
+
 // sendRepeatable sends a request that may be executed more than once, until the device answers it or it times out.
 func (c *modbusConnection) sendRepeatable(ctx context.Context, request modbusRequest) ([]byte, error) {
 	var busyTime time.Duration
 	for errorCount := 0; ; {
 		response, err := c.sendRequest(ctx, request)
 		switch code := getExceptionCode(err); {
-		case err == nil || ctx.Err() != nil:
+		case err == nil || ctx.Err() != nil || errors.Is(err, ErrNotExecuted):
 			return response, err
 		case errors.Is(err, errPreempted):
+			if request.priority.FailsIfPreempted {
+				return nil, err
+			}
 		case code == modbus.ExceptionCodeServerDeviceBusy && busyTime < request.device.RequestTimeout:
 			busyTime += repeatInterval
 			time.Sleep(repeatInterval)
@@ -129,6 +141,12 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 		return nil, err
 	}
 	defer c.queue.releaseTurn(queued)
+	if request.checkTurn != nil {
+		if err := request.checkTurn(); err != nil {
+			return nil, err
+		}
+	}
+	startedAt := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, request.device.RequestTimeout)
 	defer cancel()
 	if !isCommand {
@@ -145,6 +163,9 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	if isReused && (isAnswered || ctx.Err() == nil) {
 		c.isReusable = isAnswered
 	}
+	if isUnanswered(err) && (isAnswered || time.Since(startedAt) >= request.device.RequestTimeout) {
+		unit.isSilent.Store(true)
+	}
 	if !isAnswered {
 		c.closeSocket()
 		if ctx.Err() != nil {
@@ -155,6 +176,8 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 }
 
 func (c *modbusConnection) exchangeMessages(ctx context.Context, request modbusRequest, unit *unitState) ([]byte, error) {
+	// A server that closes each connection makes connecting a part of every request.
+	startedAt := time.Now()
 	if err := c.handler.Connect(ctx); err != nil {
 		return nil, err
 	}
@@ -172,19 +195,15 @@ func (c *modbusConnection) exchangeMessages(ctx context.Context, request modbusR
 		}
 	}
 	deadline, _ := ctx.Deadline()
-	sentAt := time.Now()
-	c.handler.SlaveID, c.handler.Timeout = byte(*request.device.Unit), deadline.Sub(sentAt)
+	c.handler.SlaveID, c.handler.Timeout = byte(*request.device.Unit), time.Until(deadline)
 	if c.handler.Timeout <= 0 {
 		return nil, context.DeadlineExceeded
 	}
 	response, err := request.send(ctx, modbus.NewClient(c.handler))
 	if err == nil {
-		responseTime := time.Since(sentAt)
+		responseTime := time.Since(startedAt)
 		unit.responseTimes.AddSample(responseTime)
-		request.times.AddSample(responseTime)
-		if request.checkPermitted != nil {
-			c.commandTimes.AddSample(responseTime)
-		}
+		request.recordTime(responseTime)
 		unit.isSilent.Store(false)
 		if c.busyHistory.Store(c.busyHistory.Load() << 1); time.Since(c.lastBusyAt) > busyHistoryLifetime {
 			c.busyHistory.Store(0)

@@ -74,7 +74,8 @@ func (d *modbusDriver) getReadTimes(span addressRange) *latency.Window {
 }
 
 func (d *modbusDriver) readRange(ctx context.Context, priority Priority, span addressRange, values readings) error {
-	data, err := d.connection.sendRepeatable(ctx, modbusRequest{device: d.settings, priority: priority, times: d.getReadTimes(span), send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
+	times := d.getReadTimes(span)
+	data, err := d.connection.sendRepeatable(ctx, modbusRequest{device: d.settings, priority: priority, times: times, recordTime: times.AddSample, send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
 		return readFunctions[span.Table](c, ctx, span.Address, span.length)
 	}})
 	if err != nil {

@@ -51,19 +51,38 @@ func TestNoCommandIsSentAfterItsDeadline(t *testing.T) {
 	require.Error(t, err)
 }
 
+func serveOneReadPerConnection(listener net.Listener) {
+	for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+		request := make([]byte, requestBytes)
+		_, _ = io.ReadFull(connection, request)
+		_, _ = connection.Write(append(request[:4], 0, 4, 3, 1, 1, 1))
+		connection.Close()
+	}
+}
+
 func TestReadSurvivesAClosedConnection(t *testing.T) {
 	driver, listener := startListener(t)
-	go func() {
-		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			request := make([]byte, requestBytes)
-			_, _ = io.ReadFull(connection, request)
-			_, _ = connection.Write(append(request[:4], 0, 4, 3, 1, 1, 1))
-			connection.Close()
-		}
-	}()
+	go serveOneReadPerConnection(listener)
 	for range 3 {
 		state, err := driver.ReadState(t.Context(), Priority{}, false)
 		require.NoError(t, err)
 		require.Equal(t, "closed", state.Position)
 	}
+}
+
+func TestLoadIncludesTheTimeToConnect(t *testing.T) {
+	const connectTime = 100 * time.Millisecond
+	driver, listener := startListener(t)
+	go serveOneReadPerConnection(listener)
+	connection := driver.(Device).Driver.(*modbusDriver).connection
+	connection.handler.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		time.Sleep(connectTime)
+		return connection.dialWithoutLinger(ctx, network, address)
+	}
+	for range 3 {
+		_, err := driver.ReadState(t.Context(), Priority{}, true)
+		require.NoError(t, err)
+	}
+	load := driver.EstimateLoad("closed")
+	require.GreaterOrEqual(t, min(load.ReadTime, load.WriteTime), connectTime)
 }

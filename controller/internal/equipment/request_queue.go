@@ -28,6 +28,8 @@ const (
 type Priority struct {
 	Urgency Urgency
 	DueAt   time.Time
+	// FailsIfPreempted leaves it to the caller when to repeat a request that has yielded to a more urgent one.
+	FailsIfPreempted bool
 }
 
 // backgroundDelay keeps the connection free after an urgent request, for the command that follows a check.
@@ -93,7 +95,7 @@ func (q *requestQueue) updateQueue(edit func()) {
 	next := slices.MinFunc(q.waiting, func(a, b *queuedRequest) int {
 		return cmp.Or(cmp.Compare(b.getUrgency(), a.getUrgency()), a.DueAt.Compare(b.DueAt))
 	})
-	if next.Urgency > UrgencyBackground || !time.Now().Before(q.backgroundAfter) {
+	if next.getUrgency() > urgencySilentUnit || !time.Now().Before(q.backgroundAfter) {
 		q.active, q.waiting = next, slices.DeleteFunc(q.waiting, func(other *queuedRequest) bool { return other == next })
 		close(next.granted)
 	}

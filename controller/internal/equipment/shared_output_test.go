@@ -12,10 +12,11 @@ import (
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 )
 
-func TestCommandDoesNotOverwriteThatOfAnotherDevice(t *testing.T) {
+// startSharedOutput returns Q1 and Q2, whose commands are pulses of one register.
+func startSharedOutput(t *testing.T) map[string]Device {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer listener.Close()
+	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
 			_, _ = io.Copy(connection, connection) // The response to a write is its request.
@@ -28,7 +29,11 @@ func TestCommandDoesNotOverwriteThatOfAnotherDevice(t *testing.T) {
 			Address: listener.Addr().String(), Unit: new(config.Number(1)), RequestTimeout: time.Minute, Positions: map[string]config.Position{"closed": {Command: command}},
 		}}
 	}
-	devices := NewDevices(&config.Config{Equipment: map[string]config.Equipment{"Q1": describeDevice(1), "Q2": describeDevice(2)}})
+	return NewDevices(&config.Config{Equipment: map[string]config.Equipment{"Q1": describeDevice(1), "Q2": describeDevice(2)}})
+}
+
+func TestCommandDoesNotOverwriteThatOfAnotherDevice(t *testing.T) {
+	devices := startSharedOutput(t)
 	require.NoError(t, devices["Q1"].SendCommand(t.Context(), "closed", permitCommand))
 	require.ErrorIs(t, devices["Q2"].SendCommand(t.Context(), "closed", permitCommand), ErrNotExecuted)
 	require.NoError(t, devices["Q2"].CheckOutput("closed"))
@@ -39,4 +44,25 @@ func TestCommandDoesNotOverwriteThatOfAnotherDevice(t *testing.T) {
 	require.NoError(t, devices["Q1"].EndCommand(t.Context(), Priority{}, "closed", ""))
 	require.NoError(t, devices["Q2"].CheckOutput("closed"))
 	require.NoError(t, devices["Q2"].SendCommand(t.Context(), "closed", permitCommand))
+}
+
+func TestQueuedPulseEndDoesNotTruncateTheCommandOfAnotherDevice(t *testing.T) {
+	devices := startSharedOutput(t)
+	queue, blocker := &devices["Q1"].Driver.(*modbusDriver).connection.queue, &queuedRequest{unit: new(unitState)}
+	waitForQueueLength := func(expected int) {
+		require.Eventually(t, func() (isMet bool) {
+			queue.updateQueue(func() { isMet = len(queue.waiting) == expected })
+			return isMet
+		}, time.Minute, time.Millisecond)
+	}
+	require.NoError(t, queue.acquireTurn(t.Context(), blocker))
+	endErrors, commandErrors := make(chan error, 1), make(chan error, 1)
+	go func() { endErrors <- devices["Q1"].EndCommand(t.Context(), Priority{}, "closed", "") }()
+	waitForQueueLength(1)
+	go func() { commandErrors <- devices["Q2"].SendCommand(t.Context(), "closed", permitCommand) }()
+	waitForQueueLength(2)
+	queue.releaseTurn(blocker)
+	require.NoError(t, <-commandErrors)
+	require.ErrorIs(t, <-endErrors, ErrNotExecuted)
+	require.NoError(t, devices["Q2"].CheckOutput("closed"))
 }

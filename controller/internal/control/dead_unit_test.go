@@ -1,0 +1,96 @@
+package control
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/grid-x/modbus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+// openWindow sets the station's clock to the execute_at of action, and returns the end of its clearance.
+func (s *substation) openWindow(action string) time.Time {
+	now := time.Now()
+	s.stationClock.Store(&clockSample{s.getDecision(action).ExecuteAt, now})
+	return now.Add(windowClearance)
+}
+
+// failUnit makes the gateway time out on the requests to unit 1 that isFailing selects. It counts the requests to that unit
+// from its first failure until the command to unit 3, or until clearanceEnd.
+func (s *substation) failUnit(clearanceEnd time.Time, isFailing func(serverRequest) bool) *atomic.Int64 {
+	var requestCount atomic.Int64
+	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+		if request.unit != 1 || requestCount.Load() == 0 && !isFailing(request) {
+			return 0
+		}
+		if requestCount.Load() == 0 || state.units[3].commandCount == 0 && time.Now().Before(clearanceEnd) {
+			requestCount.Add(1)
+		}
+		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+	})
+	return &requestCount
+}
+
+func TestRequestToADeadUnitIsNotRepeatedBeforeTheCommandsOfAnotherAction(t *testing.T) {
+	for name, isFailing := range map[string]func(serverRequest) bool{"dies at the command": serverRequest.isCommand, "dies in the pulse": serverRequest.isReset} {
+		t.Run(name, func(t *testing.T) {
+			s := startSubstation(t, "50ms")
+			s.acceptAction("close 1")
+			s.acceptAction("close 3")
+			requestCount := s.failUnit(s.openWindow("close 3"), isFailing)
+			s.executeAction("close 1", waitTimeout)
+			s.waitUntil("the unit has died", func() bool { return requestCount.Load() > 0 })
+			time.Sleep(retryInterval)
+			s.executeAction("close 3", waitTimeout)
+			s.requireResult("close 3", client.ResultSwitched)
+			require.Equal(t, int64(1), requestCount.Load())
+			s.server.setInterceptor(nil)
+			s.waitUntil("the result is reported", func() bool { return s.getDecision("close 1").Result != "" })
+			require.Equal(t, [2]bool{}, s.server.getUnit(1).coils)
+		})
+	}
+}
+
+func TestDeadUnitIsNotCheckedBeforeTheCommandsOfAnotherAction(t *testing.T) {
+	for name, checkAgain := range map[string]func(*substation){
+		"vote": func(s *substation) { s.proposeAction("close 1") },
+		"recheck after GO": func(s *substation) {
+			s.cancelIfUnsafe(s.ctx, s.updateDecision("close 1", func(d *client.Decision) { d.Outcome = client.OutcomeGo }), -time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSubstation(t, "50ms")
+			s.acceptAction("close 1")
+			s.acceptAction("close 3")
+			requestCount := s.failUnit(s.openWindow("close 3"), func(serverRequest) bool { return true })
+			s.cancelIfUnsafe(s.ctx, s.getDecision("close 1"), time.Minute)
+			s.requireCancellation("close 1", "Q1")
+			s.updateDecision("close 1", func(d *client.Decision) { *d = client.Decision{} })
+			checkAgain(s)
+			require.Equal(t, int64(1), requestCount.Load())
+		})
+	}
+}
+
+func TestPulseEndAfterALongOutageUsesAGapBetweenWindows(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+	for index := range 20 {
+		start := scriptedTime.Add(time.Duration(index) * (2*windowClearance - time.Millisecond))
+		s.schedule.commitOperation(plannedOperation{decisionID: start.String(), earliestStart: start, latestStart: start,
+			loads: map[string]connectionLoad{s.server.address: {busyTime: time.Millisecond}}})
+	}
+	s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
+		state.interceptRequest, state.units[1] = nil, serverUnit{position: addressClosed, coils: [2]bool{addressClosed: true}, commandCount: 1}
+		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+	})
+	ctx, cancel := context.WithTimeout(s.ctx, maxReadBackDeferral-time.Second)
+	defer cancel()
+	device := &deviceOperation{Device: s.switchgear.devices["Q1"], name: "Q1", target: "closed", isOutputSet: true, unknownSince: time.Now().Add(-2 * deadDeviceTime), logger: s.logger}
+	require.NoError(t, s.readBack(ctx, "", []*deviceOperation{device}))
+	s.requireOnePulse(1)
+}
