@@ -13,3 +13,21 @@
 **Test.** `TestUnreadableDeviceIsNotPolledNearAnotherWindow`.
 
 **A further test of the fix.** An independent model's test of 1f8f3af showed that one failed request then held a healthy device's pulse end and result for 16 s. Deferring only after 10 s brought the first symptom back, in 2 of 38 runs. In its first 10 s a read is now deferred by at most 5 s, and the end of a pulse not at all. That end can still cost another bay its command, which is a known issue. `TestOneFailedReadIsRepeatedDespiteOtherWindows`.
+
+## The end of a pulse
+
+**Symptom.** At ea77f21, on real processes behind a 60 ms gateway with a 480 ms timeout: a unit died in its pulse, and five other bays were due 0.75 s or 1 s after it.
+In the first run one of them got no command. In both, one more was `unconfirmed`. After the fix all switched, with the last command at 1.55 s and 1.15 s in place of 1.88 s and 1.77 s.
+
+**Cause.** The end was repeated every 50 ms for 2 s, and again after each preemption. It could also slip between another bay's check and its command. Votes on the dead unit, and its checks after GO, were never deferred.
+
+**Fix.** All of these wait while the unit is silent and a window on its connection is near. A timeout and exception 0B now count as silence, and other failures defer nothing.
+A window ends with its last command and pulse, not after a fixed 2.5 s, which keeps the wait short.
+
+**Cost.** After one lost response near another window, a pulse lasts until that window's commands are sent: up to about 4.5 s more, or 7 s if windows leave no gap. A vote on a silent unit near a window can be late.
+
+**Test.** `TestRequestToADeadUnitIsNotRepeatedBeforeTheCommandsOfAnotherAction`, `TestDeadUnitIsNotCheckedBeforeTheCommandsOfAnotherAction`.
+
+**What no fix can cover.** A unit that has just died looks like a sound one until a request to it is on the bus, and Modbus TCP cannot recall a request. Deferring every first end would lengthen all pulses, and a unit can
+as well die before its check or its command. Reserving one `request_timeout` in every window would cut a 60 ms gateway from six actions to four. `TestKnownIssuePulseEndAtADeadUnitHoldsTheBus` keeps that case.
+A unit that is dead in its own window is still checked again there, whenever no other check or command waits.

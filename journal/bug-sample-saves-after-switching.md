@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Test.** The sample is a fragment, and no test runs it. `TestNoCommandPrecedesItsRecord` covers the same order in `gonogo-controller`.
+**Test.** `TestGoSampleSavesBeforeItSwitches` compiles both Go blocks of the page. It runs the first with an unwritable state, and again across an exit right after the command. It fails with the save removed. `TestNoCommandPrecedesItsRecord` covers the same order in `gonogo-controller`.

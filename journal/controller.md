@@ -75,3 +75,16 @@ abortive close prevents that.
 | Reset a latched command after a failure? | No. If only the status contact is broken, that would switch the breaker back unasked |
 | Report `failed` for a device that cannot be read? | No. A result is final, and `unconfirmed` says what is known |
 | One interlock for the station? | One for each device, or a decision that is scheduled an hour ahead would block every other bay |
+
+## Suspicions about f96d07f
+
+| Suspicion | Outcome |
+|---|---|
+| A late request body drops a result | [Fixed](bug-late-request-body-drops-result.md) |
+| Deleting `controller.lock` gives two controllers | [Fixed](bug-two-active-controllers.md) |
+| Writes of 0 during a lockout | [Fixed](bug-write-during-lockout.md) |
+| Devices overwrite a shared register | [Fixed](bug-shared-register-overwritten.md) |
+| Delay on the API link extends the window | [Fixed](bug-paused-controller-switches-late.md) |
+| `release` suppresses a late read-back | [Fixed](bug-release-without-effect.md) |
+| A controller over TLS | `TestEachHandshakeUsesTheCurrentCAFile` covers its client, and [one bug](bug-votes-fail-after-certificate-renewal.md) was fixed |
+| Interlocks after a split or a resolution | `TestReleaseWaitsForTheStation` and `TestStuckBreakerIsReversedOnceResolved` show no fault |
