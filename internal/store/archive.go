@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -131,6 +132,11 @@ func openDatabase(disk vfs.FS, directory string, hooks archiveHooks, mode openMo
 		},
 	}
 	db, err := pebble.Open(directory, options)
+	if isTableSizeError(err) {
+		options.DisableConsistencyCheck = true
+		isDamaged.Store(true)
+		db, err = pebble.Open(directory, options)
+	}
 	switch {
 	case err == nil && fs.getFailure() == nil:
 		return &archive{db: db, fs: fs, isReadOnly: options.ReadOnly, isDamaged: isDamaged}, nil
@@ -140,6 +146,11 @@ func openDatabase(disk vfs.FS, directory string, hooks archiveHooks, mode openMo
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return nil, fmt.Errorf("open archive: %w", cmp.Or(fs.getFailure(), err))
+}
+
+// isTableSizeError reports whether pebble refuses a database only for truncated tables. It has one line for each table, and no error type.
+func isTableSizeError(err error) bool {
+	return err != nil && strings.Count(err.Error(), "object size mismatch") == strings.Count(err.Error(), "\n")+1
 }
 
 func (a *archive) close() error {

@@ -27,7 +27,7 @@ const (
 	// repairRetryDelay spaces the attempts on a disk that has no room for a copy of the archive.
 	repairRetryDelay = time.Minute
 	repairBatchBytes = 4 << 20
-	// repairTableBytes limits what later damage to one table's metadata costs.
+	// repairTableBytes is the size of the rewritten tables.
 	repairTableBytes = 128 << 10
 	// damagedPrefix starts the name under which a damaged table stays in the data directory.
 	damagedPrefix = "DAMAGED-"
@@ -132,7 +132,7 @@ func (a *archive) copyReadableKeys(damaged *archive, fs vfs.FS, directory string
 				}
 			},
 		}
-		if err = salvage.readTable(fs, path, &table); err == nil && hasGap {
+		if err = salvage.readTable(fs, path, &table); err == nil && (hasGap || !isTableIntact(fs, path)) {
 			err = keepDamagedTable(fs, path, fs.PathDir(directory))
 		}
 		if err != nil {
@@ -140,6 +140,15 @@ func (a *archive) copyReadableKeys(damaged *archive, fs vfs.FS, directory string
 		}
 	}
 	return writer.commitUnlessFailed(nil)
+}
+
+func isTableIntact(fs vfs.FS, path string) bool {
+	content, err := readFile(fs, path)
+	if err != nil {
+		return false
+	}
+	reader, err := sstable.NewMemReader(content, sstable.ReaderOptions{})
+	return err == nil && errors.Join(reader.ValidateBlockChecksums(), reader.Close()) == nil
 }
 
 func keepDamagedTable(fs vfs.FS, path, directory string) error {

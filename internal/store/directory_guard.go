@@ -26,11 +26,11 @@ type directoryGuard struct {
 	expected map[string]fileID
 }
 
-func newDirectoryGuard(options *Options) (directoryGuard, error) {
+func newDirectoryGuard(options *Options, segmentFileNames [2]string) (directoryGuard, error) {
 	guard := directoryGuard{fs: options.FS, expected: map[string]fileID{}}
 	for _, path := range []string{
 		options.getPath(identityName), options.getPath(archiveName),
-		options.getPath(logName, segmentNames[0]), options.getPath(logName, segmentNames[1]),
+		options.getPath(logName, segmentFileNames[0]), options.getPath(logName, segmentFileNames[1]),
 	} {
 		id, err := guard.readFileID(path)
 		if err != nil {

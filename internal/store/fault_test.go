@@ -301,6 +301,9 @@ func TestArchiveDamageIsNeverServed(t *testing.T) {
 				t.Fatalf("damage %d to one block of %s leaves %d of %d records", step, name, len(served), len(records))
 			}
 			if _, statErr := damaged.Stat(testDirectory + "/" + archiveName + "/" + name); statErr != nil && strings.HasSuffix(name, ".sst") {
+				if err == nil {
+					errorCount++ // The damage was found, and cost no record.
+				}
 				_, statErr = damaged.Stat(testDirectory + "/" + damagedPrefix + name)
 				require.NoError(t, statErr)
 			}
@@ -315,6 +318,6 @@ func TestArchiveDamageIsNeverServed(t *testing.T) {
 		}
 	}
 	if errorCount < 60 {
-		t.Fatalf("%d kinds of damage caused an error, expected at least 60", errorCount)
+		t.Fatalf("%d kinds of damage caused an error or a repair, expected at least 60", errorCount)
 	}
 }

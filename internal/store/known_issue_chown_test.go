@@ -2,29 +2,20 @@ package store
 
 import (
 	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"testing"
-	"time"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-func TestKnownIssueRecursiveChownCountsAsRestore(t *testing.T) {
-	options := Options{Directory: t.TempDir(), Station: testStation}
-	store, _ := openManualStore(t, options)
-	require.NoError(t, errors.Join(store.Write(&decision.Batch{LostBefore: testEpoch}), store.Close()))
-	time.Sleep(20 * time.Millisecond) // File times have the resolution of the kernel's tick.
-	require.NoError(t, filepath.WalkDir(options.Directory, func(path string, _ fs.DirEntry, err error) error {
-		return errors.Join(err, os.Chown(path, os.Getuid(), os.Getgid()))
-	}))
-	store, recovered := openManualStore(t, options)
-	require.NoError(t, store.Close())
+func TestKnownIssueRecursiveChownWithARebootCountsAsRestore(t *testing.T) {
+	m := newMarkerTest(t, vfs.Default)
+	m.options.bootID = []byte("next boot")
 	var violation error
-	if recovered.DiskLost {
+	if m.isLostAfterScript(recursiveChown) {
 		violation = errors.New("DiskLost is true although no file's content changed")
 	}
+	require.NoError(t, m.store.Close())
 	require.KnownIssue(t, violation)
 }

@@ -54,9 +54,9 @@ func getSegmentLimit(checkpointBytes int) int {
 }
 
 // openSegments creates the files that are missing.
-func openSegments(fs vfs.FS, directory string, salt uint32) (*writeAheadLog, error) {
+func openSegments(fs vfs.FS, directory string, names [2]string, salt uint32) (*writeAheadLog, error) {
 	log := &writeAheadLog{}
-	for index, name := range segmentNames {
+	for index, name := range names {
 		path := fs.PathJoin(directory, name)
 		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
@@ -80,7 +80,7 @@ func recreateSegments(fs vfs.FS, directory string) error {
 // initialiseLog fills empty or missing segments, with checkpoint as the only frame. Its sequence
 // number is above lastSequence.
 func initialiseLog(fs vfs.FS, directory string, salt uint32, lastSequence uint64, checkpoint []byte) error {
-	log, err := openSegments(fs, directory, salt)
+	log, err := openSegments(fs, directory, segmentNames, salt)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func openLog(fs vfs.FS, directory string, salt uint32) (*writeAheadLog, [][]byte
 		}
 		images[index] = segmentImage{newSectorCodec(salt, index), content}
 	}
-	log, err := openSegments(fs, directory, salt)
+	log, err := openSegments(fs, directory, segmentNames, salt)
 	if err != nil {
 		return nil, nil, err
 	}

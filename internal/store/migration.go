@@ -108,7 +108,7 @@ func (s *Store) migrateInPlace() error {
 		func() error { return fs.Rename(options.getPath(migratedIdentityName), options.getPath(identityName)) },
 		syncDirectory,
 		func() (err error) {
-			s.guard, err = newDirectoryGuard(options)
+			s.guard, err = newDirectoryGuard(options, segmentNames)
 			return err
 		},
 	); err != nil {

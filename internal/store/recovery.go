@@ -15,7 +15,13 @@ import (
 )
 
 func (s *Store) recoverState() (decision.Recovered, error) {
-	if err := runSteps(s.recoverLog, s.migrateInPlace, s.recoverArchive, s.recoverNames, s.detectDiskLoss); err != nil {
+	stored, err := s.claimDirectory()
+	if err == nil && stored.Format == 1 {
+		err = runSteps(func() error { return s.recoverReadOnlyFormat1(stored) }, s.recoverArchive, s.recoverNames)
+	} else if err == nil {
+		err = runSteps(func() error { return s.recoverLog(stored) }, s.migrateInPlace, s.recoverArchive, s.recoverNames, s.detectDiskLoss)
+	}
+	if err != nil {
 		return decision.Recovered{}, err
 	}
 	working := s.working
@@ -26,7 +32,7 @@ func (s *Store) recoverState() (decision.Recovered, error) {
 	}, err
 }
 
-// claimDirectory locks the directory and returns its identity, whose format is at least 2.
+// claimDirectory locks the directory and returns its identity, whose format is at least 2 unless the file system is read-only.
 func (s *Store) claimDirectory() (identity, error) {
 	fs, directory := s.options.FS, s.options.Directory
 	if err := createDirectory(fs, directory); err != nil {
@@ -47,9 +53,7 @@ func (s *Store) claimDirectory() (identity, error) {
 	stored, err := readIdentity(fs, directory, s.options.Station)
 	if errors.Is(err, os.ErrNotExist) {
 		stored, err = initialiseDirectory(&s.options)
-	} else if _, isReadOnly := fs.(readOnlyFS); err == nil && stored.Format == 1 && isReadOnly {
-		err = fmt.Errorf("migrate from disk format 1: %w", errReadOnly)
-	} else if err == nil && stored.Format == 1 {
+	} else if _, isReadOnly := fs.(readOnlyFS); err == nil && stored.Format == 1 && !isReadOnly {
 		stored, err = migrateFormat1(&s.options, stored)
 	}
 	if err != nil {
@@ -59,11 +63,19 @@ func (s *Store) claimDirectory() (identity, error) {
 	return stored, durable.SyncDirectory(fs.OpenDir, directory)
 }
 
-func (s *Store) recoverLog() error {
-	stored, err := s.claimDirectory()
-	if err != nil {
+// recoverReadOnlyFormat1 reads the log without its migration. The segments are open only to refuse each write.
+func (s *Store) recoverReadOnlyFormat1(stored identity) (err error) {
+	if s.working, err = recoverFormat1State(&s.options, stored.LogSalt); err != nil {
 		return err
 	}
+	if s.log, err = openSegments(s.options.FS, s.options.getPath(logName), format1SegmentNames, stored.LogSalt); err != nil {
+		return err
+	}
+	s.guard, err = newDirectoryGuard(&s.options, format1SegmentNames)
+	return err
+}
+
+func (s *Store) recoverLog(stored identity) (err error) {
 	logPath := s.options.getPath(logName)
 	if _, err := s.options.FS.Stat(logPath); errors.Is(err, os.ErrNotExist) {
 		s.options.Logger.Error("the log is missing; decisions that the archive does not hold come from the other members", "path", logPath)
@@ -86,7 +98,7 @@ func (s *Store) recoverLog() error {
 			return err
 		}
 	}
-	s.guard, err = newDirectoryGuard(&s.options)
+	s.guard, err = newDirectoryGuard(&s.options, segmentNames)
 	return err
 }
 
@@ -126,7 +138,7 @@ func (s *Store) detectDiskLoss() error {
 		logDamagedTail(s.options.Logger, s.working.sequence)
 	}
 	current = joinFingerprints(current, unmodified)
-	isCopy := !current.matchesSaved(s.working.fingerprint, isLogUntouched) && !slices.Contains([]fingerprint{migrated, interrupted}, s.working.fingerprint)
+	isCopy := !current.matchesSaved(s.working.fingerprint, isLogUntouched || s.hasCurrentMarker()) && !slices.Contains([]fingerprint{migrated, interrupted}, s.working.fingerprint)
 	isRolledBack := archivedSequence > s.working.sequence
 	s.working.fingerprint = current
 	s.working.isDiskLost = s.working.isDiskLost || isCopy || isRolledBack || s.log.isTailDamaged

@@ -49,6 +49,8 @@ type Options struct {
 	FS     vfs.FS
 	Now    func() time.Time
 	Logger *slog.Logger
+	// bootID defaults to the kernel's.
+	bootID []byte
 }
 
 func (o *Options) getPath(names ...string) string {
@@ -96,6 +98,9 @@ func Open(options Options) (*Store, decision.Recovered, error) {
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.bootID == nil {
+		options.bootID = readBootID()
 	}
 	s := &Store{options: options, openedAt: time.Now(), maintenanceRequests: make(chan struct{}, 1)}
 	recovered, err := s.recoverState()
@@ -181,7 +186,10 @@ func (s *Store) writePayload(isCheckpoint bool) error {
 	}
 	// Only a check after the sync shows that the payload went where the next start will read it.
 	// Maintenance verifies the other paths.
-	return s.guard.verifyPath(s.log.segments[s.log.active].path)
+	if err := s.guard.verifyPath(s.log.segments[s.log.active].path); err != nil {
+		return err
+	}
+	return s.replaceMarker()
 }
 
 // verifyDirectory requires writeMutex.

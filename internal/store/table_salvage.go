@@ -2,16 +2,34 @@ package store
 
 import (
 	"bytes"
-	"context"
+	"encoding/binary"
 	"errors"
-	"math"
+	"hash/crc32"
+	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// A table starts with its data blocks, each followed by a compression type and a checksum. The salvage finds them by
+// their checksums, so it needs neither the table's index nor its footer. openDatabase pins the table format.
+
+const (
+	// maxBlockBytes covers pebble's target size of a block, exceeded by one record.
+	maxBlockBytes = 8<<10 + maxRecordBytes
+	// A data block starts with the length of its longest key, in 4 bytes, and then has a colblk.Header.
+	dataHeaderOffset = 4
+	dataHeaderBytes  = 16
+	dataColumnCount  = 7
+	// checksumDelta is added to the rotated CRC-32C of a block.
+	checksumDelta = 0xa282ead8
+)
+
+var tableKeySchema = colblk.DefaultKeySchema(pebble.DefaultComparer, 16)
 
 // tableSalvage reads one table of the archive past its damaged blocks. Pebble's own iterators end at the first.
 type tableSalvage struct {
@@ -24,81 +42,88 @@ type tableSalvage struct {
 func getNextKey(key []byte) []byte { return append(slices.Clip(key), 0) }
 
 func (s tableSalvage) readTable(fs vfs.FS, path string, info *pebble.SSTableInfo) error {
-	file, err := fs.Open(path)
+	content, err := readFile(fs, path)
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
 	from, end := info.Smallest.UserKey, getNextKey(info.Largest.UserKey)
-	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
-	if err != nil {
-		_ = readable.Close() // The file was only read.
-	} else {
-		from, err = s.readKeys(reader, from, end)
-		_ = reader.Close()
+	for followsGap := false; len(content) > 0 && bytes.Compare(from, end) < 0; {
+		var data []byte
+		var sizeBytes int
+		if !followsGap || mayStartDataBlock(content) {
+			data, sizeBytes = readBlock(content)
+		}
+		if content = content[max(sizeBytes, 1):]; !isDataBlock(data) {
+			followsGap = true
+		} else if from, err = s.readKeys(data, from, followsGap); err != nil {
+			return err
+		} else {
+			followsGap = false
+		}
 	}
-	if pebble.IsCorruptionError(err) {
+	if bytes.Compare(from, end) < 0 {
 		s.visitGap(from, end)
-		return nil
 	}
-	return err
+	return nil
 }
 
-// readKeys returns the key after the last readable one, and the error that hides the rest.
-func (s tableSalvage) readKeys(reader *sstable.Reader, from, end []byte) (unread []byte, err error) {
-	for seekKey := from; bytes.Compare(seekKey, end) < 0; {
-		iterator, openErr := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-		if openErr != nil {
-			return from, openErr
-		}
-		for pair := iterator.SeekGE(seekKey, 0); pair != nil; pair = iterator.Next() {
-			key := pair.K.UserKey
-			if bytes.Compare(key, from) < 0 {
-				continue // This is an older version of the last key.
-			}
-			if err != nil {
-				s.visitGap(from, key)
-			}
-			var value []byte
-			if kind := pair.Kind(); kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete {
-				value, _, openErr = pair.Value(nil)
-				value = append([]byte{}, value...)
-			}
-			if err = errors.Join(openErr, s.visitKey(key, value)); err != nil {
-				return from, errors.Join(err, iterator.Close())
-			}
-			from = getNextKey(key)
-			seekKey = from
-		}
-		if err = iterator.Close(); !pebble.IsCorruptionError(err) {
-			return from, err
-		}
-		if seekKey, openErr = findNextBlock(reader, seekKey); openErr != nil {
-			return from, openErr
-		}
-	}
-	return from, err
+// mayStartDataBlock skips the checksums at most offsets. No key has 256 bytes, so the block's second byte is 0.
+// Snappy puts that byte after a length and a tag.
+func mayStartDataBlock(content []byte) bool {
+	return len(content) > dataHeaderBytes && content[0] != 0 && slices.Contains(content[1:8], 0)
 }
 
-// findNextBlock returns the lowest key that the table's index assigns to a later block than key. It reads no data block.
-func findNextBlock(reader *sstable.Reader, key []byte) (next []byte, err error) {
-	getBlockEnd := func(key []byte) uint64 {
-		offset, indexErr := reader.EstimateDiskUsage([]byte{0}, key, sstable.NoReadEnv)
-		if indexErr != nil {
-			err = indexErr
+// readBlock returns the decompressed block at the start of content and its stored size, or nil and 0.
+func readBlock(content []byte) (data []byte, sizeBytes int) {
+	var checksum uint32
+	var summedBytes int
+	for length := dataHeaderBytes; length <= min(len(content)-block.TrailerLen, maxBlockBytes); length++ {
+		compression := block.CompressionIndicator(content[length])
+		if compression != block.NoCompressionIndicator && compression != block.SnappyCompressionIndicator {
+			continue
 		}
-		return offset
-	}
-	// Each step finds one byte of the block's highest key. No key of the archive starts with the highest byte.
-	for blockEnd := getBlockEnd(key); err == nil && !bytes.Equal(next, []byte{math.MaxUint8}); {
-		count := sort.Search(math.MaxUint8+1, func(value int) bool { return getBlockEnd(append(slices.Clip(next), byte(value))) > blockEnd })
-		if count == 0 {
-			break
+		checksum, summedBytes = crc32.Update(checksum, checksumTable, content[summedBytes:length+1]), length+1
+		if bits.RotateLeft32(checksum, -15)+checksumDelta != binary.LittleEndian.Uint32(content[length+1:]) {
+			continue
 		}
-		next = append(next, byte(count-1))
+		if dataBytes, err := block.DecompressedLen(compression, content[:length]); err == nil && dataBytes <= maxBlockBytes {
+			if data = make([]byte, dataBytes); block.DecompressInto(compression, content[:length], data) == nil {
+				return data, length + block.TrailerLen
+			}
+		}
 	}
-	return getNextKey(next), err
+	return nil, 0
+}
+
+func isDataBlock(data []byte) bool {
+	if len(data) < dataHeaderBytes {
+		return false
+	}
+	header := colblk.DecodeHeader(data[dataHeaderOffset:])
+	return header.Version == colblk.Version1 && header.Columns == dataColumnCount &&
+		colblk.InitDataBlockMetadata(&tableKeySchema, new(block.Metadata), data) == nil
+}
+
+// readKeys visits the newest version of each key of a data block, and returns the key after the last one.
+func (s tableSalvage) readKeys(data, from []byte, followsGap bool) (unread []byte, err error) {
+	var decoder colblk.DataBlockDecoder
+	var iterator colblk.DataBlockIter
+	decoder.Init(&tableKeySchema, data)
+	iterator.InitOnce(&tableKeySchema, pebble.DefaultComparer, nil)
+	// Only an older version, which is obsolete, can have its value in another block.
+	if err := iterator.Init(&decoder, sstable.IterTransforms{HideObsoletePoints: true}); err != nil {
+		return nil, err
+	}
+	for pair := iterator.First(); pair != nil && err == nil; pair = iterator.Next() {
+		key := pair.K.UserKey
+		if followsGap {
+			s.visitGap(from, key)
+		}
+		var value []byte
+		if kind := pair.Kind(); kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete {
+			value = append([]byte{}, pair.InPlaceValue()...)
+		}
+		err, from, followsGap = s.visitKey(key, value), getNextKey(key), false
+	}
+	return from, errors.Join(err, iterator.Close())
 }

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestDamagedTableMetadataCostsNoRecord(t *testing.T) {
+	t.Parallel()
+	// The larger table has an index of two levels.
+	for recordCount, offsets := range map[int][]int{300: {1, 10, 40, 70, 120, 300, 500, 700}, 9000: {40, 2000}} {
+		disk, records := archiveKeyedRecords(t, recordCount)
+		path, sizeBytes := findLargestTable(t, makeOptions(disk))
+		for _, offset := range offsets {
+			damaged := disk.CrashClone(vfs.CrashCloneCfg{})
+			modifyFile(t, damaged, path, func(content []byte) []byte { content[sizeBytes-offset] ^= 4; return content })
+			require.Equal(t, "lost record count", requireLossOfOneBlock(t, makeOptions(damaged), records, false), 0)
+			store, _ := openManualStore(t, makeOptions(damaged))
+			require.NoError(t, store.CheckSpan(Span{}))
+			require.NoError(t, store.Close())
+		}
+	}
+}
+
+func TestDamagedFooterAndDataBlockCostOnlyThatBlock(t *testing.T) {
+	t.Parallel()
+	random := rand.NewChaCha8([32]byte{})
+	disk, records := archiveKeyedRecords(t, 300)
+	path, sizeBytes := findLargestTable(t, makeOptions(disk))
+	var lostCount int
+	for offset := 0; offset < sizeBytes-metadataBytes; offset += 500 {
+		damaged := disk.CrashClone(vfs.CrashCloneCfg{})
+		modifyFile(t, damaged, path, func(content []byte) []byte {
+			content[offset] ^= 4
+			if clear(content[sizeBytes-sectorBytes:]); offset%1000 == 0 {
+				_, _ = random.Read(content[sizeBytes-sectorBytes:])
+			}
+			return content
+		})
+		lostCount += requireLossOfOneBlock(t, makeOptions(damaged), records, false)
+	}
+	require.Equal(t, "every record was in some damaged block", lostCount >= len(records), true)
+}
+
+func TestTruncatedTableKeepsItsIntactBlocks(t *testing.T) {
+	disk, records := archiveKeyedRecords(t, 300)
+	path, sizeBytes := findLargestTable(t, makeOptions(disk))
+	modifyFile(t, disk, path, func(content []byte) []byte { return content[:sizeBytes-sectorBytes] })
+	require.Equal(t, "lost record count", requireLossOfOneBlock(t, makeOptions(disk), records, false), 0)
+}
