@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var configPath string
+	var nodePID int
 	node := &cobra.Command{
 		Use:   "node",
 		Short: "Run a station",
@@ -29,8 +31,14 @@ A second such signal exits at once.`,
 			}
 			daemon.TuneRuntime()
 			cmd.Root().SetErr(daemon.TimeoutWriter{Output: cmd.ErrOrStderr()})
+			reloads, err := daemon.ListenForReloads()
+			if err != nil {
+				fmt.Fprintln(cmd.ErrOrStderr(), `warning: "gonogo node reload" will not get a result:`, err)
+			} else {
+				defer reloads.Close()
+			}
 			// The first signal cancels the command's context, and must only start a drain.
-			return daemon.Run(context.WithoutCancel(cmd.Context()), config, daemon.Options{Signals: signals})
+			return daemon.Run(context.WithoutCancel(cmd.Context()), config, daemon.Options{Signals: signals, ReloadListener: reloads})
 		},
 	}
 	node.PersistentFlags().StringVarP(&configPath, "config", "c", defaultStationConfigFile, "configuration `file`")
@@ -57,6 +65,17 @@ If the node is running, the check also fails on a change of its name or role, wh
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is valid: %s\n", configPath, summary)
 			return err
 		},
+	}, &cobra.Command{
+		Use:   "reload PID",
+		Short: "Reload a running node as SIGHUP does, and fail if it refuses a file",
+		Args: cobra.MatchAll(requireArguments("PID"), func(_ *cobra.Command, args []string) error {
+			pid, err := strconv.ParseInt(args[0], 10, 32)
+			if nodePID = int(pid); err != nil || pid < 1 {
+				return fmt.Errorf("PID is %q, expected a positive whole number", args[0])
+			}
+			return nil
+		}),
+		RunE: func(cmd *cobra.Command, _ []string) error { return daemon.RequestReload(cmd.Context(), nodePID) },
 	}, &cobra.Command{
 		Use:   "wait-for-clock",
 		Short: "Wait until a time daemon has synchronized the clock, or fail 3 minutes after boot",

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"log/slog"
+	"net"
 	"net/netip"
 	"os"
 
@@ -23,6 +24,8 @@ type Options struct {
 	// Signals usually comes from NotifySignals. SIGHUP reloads. Any other signal drains, and a
 	// second one stops at once.
 	Signals <-chan os.Signal
+	// ReloadListener, if set, comes from ListenForReloads, and serves RequestReload.
+	ReloadListener *net.UnixListener
 	// OnListening, if set, is called once both sockets are served.
 	OnListening func(udpAddress, apiAddress netip.AddrPort)
 }

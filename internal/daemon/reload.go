@@ -3,8 +3,9 @@ package daemon
 import (
 	"context"
 	"errors"
-	"slices"
+	"fmt"
 	"sync"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/api"
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -27,9 +28,17 @@ type reloader struct {
 	// firstSteps are the steps that no other step requests.
 	steps, firstSteps []*reloadStep
 
-	// mutex guards pendingCount and each lastErr.
+	// mutex guards pendingCount, completion and each lastErr.
 	mutex        sync.Mutex
 	pendingCount int
+	// completion is nil while no step is pending.
+	completion *reloadCompletion
+}
+
+// reloadCompletion has its err once done is closed.
+type reloadCompletion struct {
+	done chan struct{}
+	err  error
 }
 
 // startReloader starts goroutines in workers, which end with ctx.
@@ -51,15 +60,35 @@ func (d *daemon) startReloader(ctx context.Context, workers *sync.WaitGroup) *re
 		addStep(d.driver.certificate.replaceServed, addStep(saveCertificateCopy, nil)),
 		addStep(d.reloadMembership, addStep(d.saveNames, nil)),
 	}
+	if listener := d.options.ReloadListener; listener != nil {
+		workers.Go(func() { r.serveReloads(ctx, listener, workers) })
+	}
 	return r
 }
 
 // requestReload does not wait for the reload.
-func (r *reloader) requestReload() {
+func (r *reloader) requestReload() *reloadCompletion {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, step := range r.firstSteps {
 		r.requestStep(step)
+	}
+	if r.completion == nil {
+		r.completion = &reloadCompletion{done: make(chan struct{})}
+	}
+	return r.completion
+}
+
+// reloadAndWait returns the errors of all steps.
+func (r *reloader) reloadAndWait(ctx context.Context) error {
+	completion := r.requestReload()
+	select {
+	case <-completion.done:
+		return completion.err
+	case <-time.After(reloadTimeout):
+		return fmt.Errorf("it has not ended after %v, and continues; a disk may be stalled", reloadTimeout)
+	case <-ctx.Done():
+		return api.ErrStopping
 	}
 }
 
@@ -94,11 +123,20 @@ func (r *reloader) completeStep(step *reloadStep, err error) {
 	} else if step.next != nil {
 		r.requestStep(step.next)
 	}
-	isSuccessful := !slices.ContainsFunc(r.steps, func(other *reloadStep) bool { return other.lastErr != nil })
-	d.driver.metrics.isReloadOK.Set(convertBool(isSuccessful))
-	if r.pendingCount--; r.pendingCount == 0 && isSuccessful {
+	var reloadErr error
+	for _, other := range r.steps {
+		reloadErr = errors.Join(reloadErr, other.lastErr)
+	}
+	d.driver.metrics.isReloadOK.Set(convertBool(reloadErr == nil))
+	if r.pendingCount--; r.pendingCount > 0 {
+		return
+	}
+	if reloadErr == nil {
 		d.logger.Info("reloaded", "stations", len(d.driver.GetFleet().Stations()))
 	}
+	r.completion.err = reloadErr
+	close(r.completion.done)
+	r.completion = nil
 }
 
 // reloadMembership replaces the fleet, the key and the UDP address together.
