@@ -30,3 +30,10 @@ func TestEveryCommandGroupRefusesAnUnknownSubcommand(t *testing.T) {
 	requireCommand(t, 0, "Available Commands", "token")
 	requireCommand(t, 0, "bash completion", "completion", "bash")
 }
+
+func TestHelpRefusesAnUnknownTopic(t *testing.T) {
+	requireCommand(t, exitCodeUsage, `unknown command "nosuch"`, "help", "nosuch")
+	requireCommand(t, exitCodeUsage, `unknown command "nosuch"`, "help", "token", "nosuch")
+	requireCommand(t, 0, "Usage:", "help", "token", "revoke")
+	requireCommand(t, 0, "Usage:", "help")
+}

@@ -46,6 +46,7 @@ at most 1/R for R rounds, whatever the network drops.
 // executeRoot runs root, prints its error, if any, on one line, and returns the exit code.
 func executeRoot(ctx context.Context, root *cobra.Command) int {
 	root.InitDefaultCompletionCmd()
+	root.InitDefaultHelpCmd()
 	refuseUnknownSubcommands(root)
 	// Cobra's errors have no type, so a usage error is one that precedes the command's RunE.
 	started := false
@@ -71,7 +72,9 @@ func executeRoot(ctx context.Context, root *cobra.Command) int {
 // refuseUnknownSubcommands completes each command that only groups others. Without a RunE, cobra
 // would ignore its arguments, print its help and exit with 0.
 func refuseUnknownSubcommands(command *cobra.Command) {
-	if !command.Runnable() {
+	if command.Name() == "help" {
+		command.Args = requireHelpTopic
+	} else if !command.Runnable() {
 		// Setting Args instead would turn off the root's suggestions.
 		command.PreRunE = cobra.NoArgs
 		command.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
@@ -79,6 +82,15 @@ func refuseUnknownSubcommands(command *cobra.Command) {
 	for _, child := range command.Commands() {
 		refuseUnknownSubcommands(child)
 	}
+}
+
+// requireHelpTopic refuses args that name no command, for which cobra would exit with 0.
+func requireHelpTopic(help *cobra.Command, args []string) error {
+	topic, rest, err := help.Root().Find(args)
+	if err == nil && topic.HasSubCommands() {
+		err = cobra.NoArgs(topic, rest)
+	}
+	return err
 }
 
 // observeStart makes command and its descendants set *started when their RunE is called.

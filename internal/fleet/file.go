@@ -160,6 +160,9 @@ func writeStations(output io.Writer, f *Fleet) error {
 func Save(path string, f *Fleet) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
+	} else if _, linkErr := os.Readlink(path); linkErr == nil {
+		// The target may be only unmounted, and holds the stations' IDs.
+		return fmt.Errorf("write fleet file %s: it is a symbolic link with no target: %w", path, err)
 	}
 	var content bytes.Buffer
 	err := Write(&content, f)
