@@ -150,6 +150,9 @@ type Record struct {
 	// IdempotencyKey and RequestDigest are set at the initiator only, and the key only for KeyScopeInitiator.
 	IdempotencyKey string
 	RequestDigest  uint64
+	// MaxWallTime is set by Archive.ScanRecords and never stored. It is the latest time that the station had
+	// sampled from its wall clock when it stored this version, or zero.
+	MaxWallTime time.Time
 	// Finished means that the station has no work left on the decision. Unfinished records are
 	// handed to the engine at start.
 	Finished bool

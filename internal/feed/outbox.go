@@ -153,6 +153,10 @@ func (o *outbox) findOldest(limit time.Time) time.Time {
 	if full := &o.scans[scanFull]; full.isActive {
 		limit = getEarlier(limit, full.from.CreatedAt())
 	}
+	// A restart during this scan must repeat it from the same position.
+	if old := &o.scans[scanOld]; old.isActive {
+		limit = getEarlier(limit, old.before.CreatedAt())
+	}
 	for id := range o.items {
 		limit = getEarlier(limit, id.CreatedAt())
 	}

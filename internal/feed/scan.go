@@ -21,7 +21,8 @@ const (
 	// scanFull has every decision from the centre's position on.
 	scanFull
 	// The position is a creation time, and an alarm or a resolution can change a record of any age. scanOldUrgent
-	// has the changes that may open or close an alarm at the centre alone. scanOld has all, which may be thousands.
+	// has the changes that may open or close an alarm at the centre alone. scanOld has all, which may be thousands,
+	// and each record that was stored after the clock had reached the position, as happens when the clock is set back.
 	scanOldUrgent
 	scanOld
 	scanKindCount
@@ -50,6 +51,9 @@ func (s *sender) resumeScans(now clock.Now, acknowledgement *Acknowledgement) {
 		}
 	}
 	position := decision.GetLowestID(acknowledgement.ResumeFrom)
+	if acknowledgement.ResumeFrom.After(now.Wall) {
+		position = decision.ID{} // Record.MaxWallTime leaves out the times that are still far ahead.
+	}
 	endedAfter := getEarlier(now.Wall, cmp.Or(acknowledgement.ReportedAt, now.Wall)).Add(-recentMargin)
 	s.scans[scanAlarms] = scan{isActive: true, from: position}
 	s.scans[scanRecent] = scan{isActive: true, from: decision.GetLowestID(endedAfter.Add(-decision.MaxDeadline)), endedAfter: endedAfter}
@@ -91,13 +95,13 @@ func (s *sender) scanArchive(now clock.Now, kind scanKind) {
 			return
 		}
 		if entry.IsReplay = true; entry.Spec.ExecuteAt().Add(-entry.Lead).After(current.endedAfter) {
-			s.offerScanned(kind, entry)
+			s.offerScanned(kind, entry, !records[index].MaxWallTime.Before(current.before.CreatedAt()))
 		}
 	}
 }
 
-// offerScanned queues entry if it belongs to the scan.
-func (s *sender) offerScanned(kind scanKind, entry *Entry) {
+// offerScanned queues entry if it belongs to the scan. isNewerThanPosition applies to scanOld.
+func (s *sender) offerScanned(kind scanKind, entry *Entry, isNewerThanPosition bool) {
 	isIncident := entry.IsAlarm() || entry.Resolution != nil
 	switch {
 	case kind == scanOld && isIncident:
@@ -105,7 +109,7 @@ func (s *sender) offerScanned(kind scanKind, entry *Entry) {
 	case kind == scanOldUrgent && entry.Conflicting == 0 && entry.Resolution == nil:
 	case isIncident:
 		s.addScanned(entry, priorityUrgent)
-	case kind != scanRecent && kind != scanFull:
+	case kind != scanRecent && kind != scanFull && (kind != scanOld || !isNewerThanPosition):
 	case entry.ID.Initiator() == s.station.config.Self:
 		s.addScanned(entry, priorityBacklog)
 	case entry.Own.Status != decision.StatusPending:

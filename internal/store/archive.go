@@ -224,14 +224,6 @@ func decodeID(encoded []byte) (decision.ID, error) {
 	return decision.ID(encoded), nil
 }
 
-// scanRecords visits the records in span until visit returns false.
-func (a *archive) scanRecords(span Span, visit func(decision.Record) bool) error {
-	return a.scanValues(span, func(value *archiveValue) (bool, error) {
-		record, err := value.decodeRecord()
-		return err == nil && visit(record), err
-	})
-}
-
 // scanValues visits the values in span until visit returns false or an error. A value is valid during its visit.
 func (a *archive) scanValues(span Span, visit func(*archiveValue) (bool, error)) error {
 	bounds := &pebble.IterOptions{LowerBound: makeRecordKey(span.From), UpperBound: []byte{recordPrefix + 1}}

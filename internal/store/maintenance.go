@@ -50,6 +50,7 @@ func (s *Store) runMaintenance(ctx context.Context) {
 			continue
 		}
 		s.SaveNames()
+		s.sampleClock()
 
 		minRecords := archiveBatchRecords
 		if isPruneDue {

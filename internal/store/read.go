@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
@@ -123,12 +124,21 @@ func (s *Store) ListTagged(tag decision.Tag) ([]decision.ID, error) {
 
 // ScanRecords visits records with IDs at or above from, in order, until visit returns false.
 func (s *Store) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
-	return s.ScanSpan(Span{From: from}, visit)
+	findMaxWallTime := s.indexClockSamples()
+	return s.scanVersions(Span{From: from}, func(record decision.Record, archivedAt time.Duration) bool {
+		record.MaxWallTime = findMaxWallTime(archivedAt)
+		return visit(record)
+	})
 }
 
 // ScanSpan visits the records in span until visit returns false. It seeks to the first one, so its
 // cost does not depend on the size of the archive. visit may call the store.
 func (s *Store) ScanSpan(span Span, visit func(decision.Record) bool) error {
+	return s.scanVersions(span, func(record decision.Record, _ time.Duration) bool { return visit(record) })
+}
+
+// scanVersions is ScanSpan with the uptime at which each record was archived, or else the current one.
+func (s *Store) scanVersions(span Span, visit func(record decision.Record, archivedAt time.Duration) bool) error {
 	s.mutex.Lock()
 	recent, err := s.working.decodeEntries(func(e *entry) bool { return span.containsID(e.id) })
 	s.mutex.Unlock()
@@ -139,9 +149,13 @@ func (s *Store) ScanSpan(span Span, visit func(decision.Record) bool) error {
 		slices.Reverse(recent)
 	}
 	isActive := true
-	visitRecent := func() { isActive, recent = visit(recent[0]), recent[1:] }
+	visitRecent := func() { isActive, recent = visit(recent[0], s.getUptime()), recent[1:] }
 	err = s.readArchive(func(a *archive) error {
-		return a.scanRecords(span, func(archived decision.Record) bool {
+		return a.scanValues(span, func(value *archiveValue) (bool, error) {
+			archived, err := value.decodeRecord()
+			if err != nil {
+				return false, err
+			}
 			for isActive && len(recent) > 0 && span.compareOrder(recent[0].Spec.ID, archived.Spec.ID) < 0 {
 				visitRecent()
 			}
@@ -153,8 +167,8 @@ func (s *Store) ScanSpan(span Span, visit func(decision.Record) bool) error {
 			}
 			// A newer version in recent is visited in its turn.
 			isSuperseded := len(recent) > 0 && recent[0].Spec.ID == archived.Spec.ID
-			isActive = isActive && (isSuperseded || visit(archived))
-			return isActive
+			isActive = isActive && (isSuperseded || visit(archived, value.archivedAt))
+			return isActive, nil
 		})
 	})
 	for err == nil && isActive && len(recent) > 0 {

@@ -24,6 +24,7 @@ func (s *Store) recoverState() (decision.Recovered, error) {
 	if err != nil {
 		return decision.Recovered{}, err
 	}
+	s.loadClockSamples()
 	working := s.working
 	unfinished, err := working.decodeEntries(func(e *entry) bool { return !e.isFinished })
 	return decision.Recovered{

@@ -82,6 +82,10 @@ type Store struct {
 	names      atomic.Pointer[nameTable]
 	savedNames *nameTable
 
+	// clockSamples is oldest first. Only the maintenance goroutine replaces it, and uses hasUnsavedClockSample.
+	clockSamples          atomic.Pointer[[]clockSample]
+	hasUnsavedClockSample bool
+
 	maintenanceRequests chan struct{}
 	stopMaintenance     context.CancelFunc
 	maintenance         sync.WaitGroup
