@@ -169,7 +169,7 @@ const (
 type Event struct {
 	Type EventType
 	View View
-	// Member is set for EventMissed and EventTimeUnverified, and at a centre for each EventFailed after the first.
+	// Member is set for EventMissed and EventTimeUnverified, and for each EventFailed after the first.
 	Member fleet.StationID
 }
 

@@ -27,6 +27,8 @@ func getGroupFacts(record *decision.Record) groupFacts {
 // factState has the groupFacts on disk, and those that views and events hold.
 type factState struct {
 	saved, shown groupFacts
+	// announcedFailures is the members that a failed event has named.
+	announcedFailures protocol.MemberSet
 	// showFailedAt, unless zero, is when timer shows an unsaved failed alarm.
 	showFailedAt time.Duration
 	timer        clock.Timer
@@ -58,11 +60,23 @@ func (m *membership) showConfirmation(now clock.Now) {
 		m.engine.timers.Set(&facts.timer, facts.showFailedAt)
 	}
 	needsWrite := latest == decision.ConfirmationCompleted || latest == decision.ConfirmationFailed && now.Mono < facts.showFailedAt
+	if latest == decision.ConfirmationFailed && latest == facts.shown.confirmation {
+		m.announceFurtherFailures(now)
+	}
 	if latest == facts.shown.confirmation || needsWrite && latest != facts.saved.confirmation {
 		return
 	}
 	if facts.shown.confirmation = latest; latest != decision.ConfirmationPending {
+		facts.announcedFailures = m.record.GetNotSwitched()
 		m.emitEvent(now, decision.EventType(latest))
+	}
+}
+
+func (m *membership) announceFurtherFailures(now clock.Now) {
+	added := m.record.GetNotSwitched() &^ m.facts.announcedFailures
+	m.facts.announcedFailures |= added
+	for _, member := range m.record.Spec.ListMembers(added) {
+		m.engine.events = append(m.engine.events, decision.Event{Type: decision.EventFailed, View: m.buildView(now), Member: member})
 	}
 }
 
