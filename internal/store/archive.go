@@ -28,6 +28,8 @@ const (
 	recordPrefix = 'r'
 	// sequenceKey maps to the log sequence number at which records were last archived.
 	sequenceKey = "s"
+	// tagsCompleteKey has no value. It exists once every record's tags are indexed.
+	tagsCompleteKey = "i"
 	// prunedKey maps to the highest ID that retention has deleted.
 	prunedKey = "p"
 )
@@ -271,6 +273,7 @@ func (a *archive) saveEntries(entries []*entry, sequence uint64, uptime time.Dur
 		indexTags(batch, entry.id, entry.tags)
 	}
 	_ = batch.Set([]byte(sequenceKey), binary.AppendUvarint(nil, sequence), nil)
+	_ = batch.Set([]byte(tagsCompleteKey), nil, nil) // connectArchive has indexed the earlier records.
 	return a.commitBatch(batch)
 }
 

@@ -32,3 +32,25 @@ func TestMigrationIndexesKeysOfFormat1ForRepeatsAtOtherStations(t *testing.T) {
 		require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true)))
 	}
 }
+
+func TestArchiveThatAMigrationLeftWithoutTagsIsIndexed(t *testing.T) {
+	options := makeOptions(vfs.NewMem())
+	installFormat1(t, &options)
+	// This is the archive of the fixture, with a log that no longer holds its records.
+	store, _ := openManualStore(t, options)
+	require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true)))
+	batch := store.archive.db.NewBatch()
+	record := makeFormat1Records()[20]
+	for _, tag := range record.ListIndexTags() {
+		require.NoError(t, batch.Delete(makeTagKey(tag, record.Spec.ID), nil))
+	}
+	require.NoError(t, errors.Join(batch.Delete([]byte(tagsCompleteKey), nil), store.archive.commitBatch(batch), store.Close()))
+
+	store, _ = openManualStore(t, options)
+	defer store.Close()
+	for _, tag := range record.ListIndexTags() {
+		ids, err := store.ListTagged(tag)
+		require.NoError(t, err)
+		require.Equal(t, "decisions with the tag", ids, []decision.ID{record.Spec.ID})
+	}
+}

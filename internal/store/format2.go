@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
@@ -17,13 +19,19 @@ func inferFormat2KeyScope(spec *decision.Spec) decision.KeyScope {
 	return decision.KeyScopeInitiator
 }
 
-// indexFormat2Tags adds the tags that earlier formats did not index. Format 2 has only that of the initiator's
-// key, and format 3 lacks the request tags.
+// indexFormat2Tags adds the tags that earlier formats did not index, unless it has done so before. Format 1 has none,
+// format 2 only that of the initiator's key, and format 3 lacks the request tags.
 func (a *archive) indexFormat2Tags() error {
-	batch := a.db.NewBatch()
+	if _, closer, err := a.db.Get([]byte(tagsCompleteKey)); err == nil {
+		return closer.Close()
+	} else if !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	batch, isEmpty := a.db.NewBatch(), true
 	err := a.scanValues(Span{}, func(value *archiveValue) (bool, error) {
+		isEmpty = false
 		record, err := value.decodeRecord()
-		if tags := record.ListIndexTags(); len(tags) > 1 {
+		if tags := record.ListIndexTags(); len(tags) > 1 || value.isFormat1 {
 			indexTags(batch, value.id, tags)
 		}
 		if err == nil && batch.Count() >= indexBatchKeys {
@@ -31,8 +39,9 @@ func (a *archive) indexFormat2Tags() error {
 		}
 		return true, err
 	})
-	if err != nil {
+	if err != nil || isEmpty {
 		return errors.Join(err, batch.Close())
 	}
+	_ = batch.Set([]byte(tagsCompleteKey), nil, nil)
 	return a.commitBatch(batch)
 }

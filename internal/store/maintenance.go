@@ -176,6 +176,9 @@ func (s *Store) connectArchive(open archiveOpener) error {
 	if err = s.runWithRepair(opened, s.verifyArchive); pebble.IsCorruptionError(err) {
 		err = nil
 	}
+	if err == nil && !opened.isReadOnly {
+		err = s.runWithRepair(opened, (*archive).indexFormat2Tags)
+	}
 	if err != nil {
 		return errors.Join(err, opened.close())
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // migrateFormat1 converts the log, and returns the new identity. The archive needs no conversion,
-// because each of its values shows its format.
+// because each of its values shows its format, and connectArchive indexes its tags.
 //
 // Replacing the identity file is the commit point. Until then no file of format 1 is modified, and
 // the next attempt starts again. Open removes the old segments afterwards.
@@ -95,7 +95,6 @@ func (s *Store) migrateInPlace() error {
 	syncDirectory := func() error { return durable.SyncDirectory(fs.OpenDir, options.Directory) }
 	if err := runSteps(
 		func() error { return s.connectArchive(openWritableArchive) },
-		func() error { return s.runWithRepair(s.archive, (*archive).indexFormat2Tags) },
 		s.makeArchiveReadOnly,
 		s.detectDiskLoss,
 		func() error { return writeIdentity(options, migratedIdentityName, stored) },
