@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -68,6 +70,12 @@ func (d *Database) openInstance(isReadOnly bool) (*instance, error) {
 	}
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	settings.Levels[len(settings.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	// Without its marker file pebble would start a new database, and delete the tables and the log.
+	names, err := fence.List(d.options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	settings.ErrorIfNotExists = slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") })
 	db, err := pebble.Open(d.options.Directory, settings)
 	if failure := fence.GetFailure(); failure != nil || err != nil {
 		if err == nil {
