@@ -6,10 +6,21 @@
 
 **Fix.** It also has the modification time. That suffices if the last change of each log segment was a write, which such a copy rules out.
 
-**What remains.** `chown -R` counts as a restore (`TestKnownIssueRecursiveChownCountsAsRestore`). Two runs leave the identity file and the log with the same content, inodes and times.
-In one the station stops, and `chown -R` follows. In the other a backup is taken at that moment, the station goes on to vote, and `cp -p` puts the backup over the same files. Trusting the second would forget a vote.
+**`chown -R`** still counted as a restore: it leaves the same content, inodes and times as `cp -p` of a backup over the same files. The one thing that no copy brings back is an inode.
+So each write of the log now replaces the empty file `LAST_WRITE`, whose modification time holds a digest of its own inode and birth time, the frame's number and the boot ID.
+If that matches, the log has every confirmed frame. `TestRecursiveChownIsNoRestore` and `TestCopyOverTheSameFilesIsARestore` show both sides.
+
+- A new marker at each start misses a backup that was taken while the station ran.
+- A symbolic link as a sentinel misses `rsync --inplace`, and a copy of the log alone.
+- A frame number in a file's name is cheaper, but a copy of a running station would fail on the vanished name.
+
+The marker costs each write a create and a rename: 0.19 ms at the median beside a sync of 1.2 ms, on ext4 with no journal. At a load average of 100, three alternating runs of `BenchmarkWrite/calm` took
+0.77 to 0.83 ms of CPU a write before and 1.1 to 2.0 ms after, and a median of 1.4 to 2.2 ms before and 2.3 to 4.3 ms after.
+
+**What remains.** The marker is not synced, so it proves nothing after a reboot (`TestKnownIssueRecursiveChownWithARebootCountsAsRestore`). In one run the power fails while the station is idle, and `chown -R` follows.
+In the other a backup is taken then, the station votes, the power fails before the marker is on disk, and the backup is copied over the files. A second sync for every write would tell them apart, and was not built.
 
 A block-level rollback inside the window leaves the disk of a crash before the execution, so `execute` is repeated under the same event ID (`TestKnownIssueRollbackInsideWindowRepeatsExecute`).
 Members that already hold the result could stop some of those repeats. That was not built.
 
-**Cost.** None. **Test.** `TestChangedAttributesOfIdentityAreNoRestore`.
+**Test.** `TestChangedAttributesOfIdentityAreNoRestore` covers the rule of the times, and so now runs across a reboot. Its copy restores the current content, which the marker rightly accepts.

@@ -12,7 +12,13 @@
 It keeps the range of IDs that the block covered, so that a lost record is an error and never an absent one.
 
 **A bug that the fix caused.** A later independent model damaged a table's footer, and the repair deleted that table with its intact blocks. The file is now kept, and a repair writes small tables.
-Reading blocks without the table's metadata was not built, so the station still cannot serve them (`TestKnownIssueDamagedFooterCostsWholeTable`).
+
+**Tables without their metadata.** The salvage used the table's index, so damage to the index or the footer still cost the whole table, and a truncated table prevented the start.
+It now finds each data block by its checksum, and reads no metadata. That ties it to pebble's table format, which is pinned. `TestDamagedTableMetadataCostsNoRecord`,
+`TestDamagedFooterAndDataBlockCostOnlyThatBlock` and `TestTruncatedTableKeepsItsIntactBlocks` failed before. `TestArchiveDamageIsNeverServed` now also counts damage that a repair found at no loss.
+
+**A lead, not reproduced.** Damage in the last minute of the archive once kept a station of f96d07f unready. With one bit flipped at each of four offsets of a table of 120 decisions
+of the last minute, a real station was ready within 3.3 s, and completed new decisions as initiator and as member. The first scan of recent IDs now repairs the archive instead of failing.
 
 **Cost.** A repair needs space for two copies of the archive, and holds up archiving and the read that found the damage. Its time was not measured.
 A read error of the device is not treated as damage, since it may pass.

@@ -16,5 +16,4 @@ Found by an independent model's test of those fixes, on real processes; the last
 
 Costs, not measured: a deliberate override of `switched` needs an acknowledgement at each centre, and a restore causes the traffic of a disk replacement.
 
-Still open: a decision with no alarm, made while the clocks are over an hour behind, is missed if the centre is down and the station restarts before its return
-(`TestKnownIssueCentreMissesDecisionOfBackwardTimeStep`). That needs an index by order of change at stations, or a full replay after every restart.
+The decisions of a backward time step that a station had not delivered before its restart have [their own entry](bug-centre-misses-decision-of-time-step.md).

@@ -7,10 +7,7 @@
 **Cause.** The start opened the lock file and the log for writing, and any error was fatal. Only the archive had a read-only mode, for a full disk.
 
 **Fix.** If the lock fails with `EROFS`, the store wraps the file system in `readOnlyFS`. That takes a shared lock, opens the log for reading and refuses every change.
-The station is not ready, and serves its history. Formats 2 and 3 are read without their migration.
-
-**What remains.** A directory of format 1 must be writable, since its migration rewrites the log before anything is read (`TestKnownIssueReadOnlyFormat1PreventsStart`).
-That start blamed a missing `IDENTITY.migrated`, and now names the read-only file system.
+The station is not ready, and serves its history. Formats 1 to 3 are read without their migration. Format 1 came later, and is shown by `TestReadOnlyFormat1KeepsHistoryReadable`.
 
 **Cost.** After a remount the station needs a restart, because a shared lock does not exclude a second process. Nothing was measured.
 

@@ -7,3 +7,5 @@ A lead from an independent model's test, reproduced by the test below. With `tok
 **Fix.** The token commands change the link's target, as `fleet build` does, and refuse a dangling link. They now need write access to the target's directory.
 
 **Test.** `TestUpdateChangesTheTargetOfASymbolicLink`.
+
+`fleet build --out` replaced a dangling link by a new fleet file, whose station IDs started again. It now refuses: `TestSaveRefusesADanglingSymbolicLink`.

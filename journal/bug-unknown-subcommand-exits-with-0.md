@@ -7,3 +7,5 @@ Found by an independent model's test of f96d07f. `gonogo completion WORD`, `gono
 **Fix.** One pass over the command tree makes every such command refuse arguments, with exit code 2. It has no cost.
 
 **Test.** `TestEveryCommandGroupRefusesAnUnknownSubcommand`.
+
+`gonogo help nosuch` still exited with 0, since cobra adds that command itself. It now exits with 2: `TestHelpRefusesAnUnknownTopic`.

@@ -1,0 +1,11 @@
+# A key that the first release had archived switched again at another member
+
+**Found by.** Two independent models' tests of ea77f21, after a direct upgrade from disk format 1.
+
+**Cause.** Only the migration from formats 2 and 3 indexed the archive's tags. The test's records of format 1 were also still in its log.
+
+**Fix.** The archive has a key that says that its tags are complete, and each opening for writes indexes an archive that lacks it. That also repairs a directory that ea77f21 has migrated.
+
+**Cost.** One more scan of the archive at the first start, also for a directory of ea77f21.
+
+**Test.** `TestArchiveThatAMigrationLeftWithoutTagsIsIndexed`.
