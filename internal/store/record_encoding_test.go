@@ -30,8 +30,10 @@ func TestEveryRecordFieldIsStored(t *testing.T) {
 	visitLeafFields(reflect.ValueOf(record), "Record", func(field reflect.Value, path string) {
 		// Pacing hints mean nothing once the process has ended.
 		isPacingHint := path == "Record.Spec.LevelTime" || path == "Record.Spec.FrameInterval"
+		// The store derives this one at each scan.
+		isDerived := path == "Record.MaxWallTime"
 		// A restarted member does not vote.
-		if field.IsZero() && !isPacingHint && path != "Record.Spec.FollowsRefusal" && path != "Record.Spec.RequestedRetry" {
+		if field.IsZero() && !isPacingHint && !isDerived && path != "Record.Spec.FollowsRefusal" && path != "Record.Spec.RequestedRetry" {
 			t.Errorf("%s is zero: set it in this test, and store it in codeRecord", path)
 		}
 	})
