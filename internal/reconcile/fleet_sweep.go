@@ -17,9 +17,9 @@ const (
 	// sweepInterval paces the sweep to 20 stations a second.
 	sweepInterval = 50 * time.Millisecond
 	// A first boot asks the centres, centreSweepInterval apart. Its delay before the stations, and its interval between
-	// them, grow with the number of stations, which keeps the start of a large fleet cheap.
+	// them, grow with the fleet, which keeps the start of a large fleet cheap.
 	centreSweepInterval                               = 5 * time.Second
-	firstBootDelayPerStation, maxFirstBootDelay       = 500 * time.Millisecond, 90 * time.Second
+	firstBootDelayPerPair, maxFirstBootDelay          = 25 * time.Millisecond, 5 * time.Minute
 	firstBootIntervalPerStation, maxFirstBootInterval = 25 * time.Millisecond, 5 * time.Second
 	// sweepConcurrency stations that are not yet silent list at a time.
 	sweepConcurrency = 8
@@ -70,7 +70,7 @@ func (r *Reconciler) scheduleSweep(now clock.Now) {
 		sweepAt = now.Mono + centreSweepInterval
 	default:
 		sweepAt = max(sweepAt, now.Mono+min(stationCount*firstBootIntervalPerStation, maxFirstBootInterval),
-			c.startedAt+min(stationCount*firstBootDelayPerStation, maxFirstBootDelay))
+			c.startedAt+min(stationCount*stationCount*firstBootDelayPerPair, maxFirstBootDelay))
 	}
 	c.sweepTimer.Fire = r.advanceSweep
 	r.timers.Expedite(&c.sweepTimer, sweepAt)
