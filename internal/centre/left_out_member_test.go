@@ -69,7 +69,6 @@ func (f *virtualFleet) switchAndLoseDiskUnnoticed(order decision.Request) {
 	f.t.Helper()
 	f.openDecision(f.stations[2], order)
 	f.requireExecutionCount(1)
-	f.runFor(75 * time.Minute) // A centre would list a more recent decision to the new disk.
 	// On new disks of their own, the neighbors do not know that the initiator has had one.
 	for index, station := range f.stations {
 		if station.stopProcess(); index <= 2 {

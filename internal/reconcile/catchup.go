@@ -24,10 +24,7 @@ type catchUp struct {
 	timer         clock.Timer
 	// unswept is the stations that the sweep has yet to ask, or nil before it starts.
 	unswept    []fleet.StationID
-	sweptCount int
 	sweepTimer clock.Timer
-	// isFleetOlder means that a station of the sweep suspects an earlier disk.
-	isFleetOlder bool
 }
 
 // listCursor is the progress at one station.
@@ -35,7 +32,6 @@ type listCursor struct {
 	station            fleet.StationID
 	from               decision.ID
 	isDone, isReplaced bool
-	isFromSweep        bool
 	askAt, silentSince time.Duration
 }
 
@@ -66,17 +62,17 @@ func (r *Reconciler) addNeighborSources(now clock.Now, count int) {
 
 func (r *Reconciler) addListSource(now clock.Now, station fleet.StationID) {
 	if len(r.catchUp.cursors) < maxListCursors {
-		r.addCursor(now, station, false)
+		r.addCursor(now, station)
 	}
 }
 
-func (r *Reconciler) addCursor(now clock.Now, station fleet.StationID, isFromSweep bool) {
+func (r *Reconciler) addCursor(now clock.Now, station fleet.StationID) {
 	c := &r.catchUp
 	if r.lostBefore.IsZero() || c.findCursor(station) >= 0 {
 		return
 	}
 	from := decision.GetLowestID(r.lostBefore.Add(-catchUpWindow - decision.MaxDeadline))
-	c.cursors = append(c.cursors, listCursor{station: station, from: from, isFromSweep: isFromSweep, askAt: now.Mono, silentSince: now.Mono})
+	c.cursors = append(c.cursors, listCursor{station: station, from: from, askAt: now.Mono, silentSince: now.Mono})
 	r.timers.Set(&c.timer, now.Mono)
 }
 
@@ -106,7 +102,9 @@ func (r *Reconciler) advanceCatchUp(now clock.Now) {
 		wakeAt = min(wakeAt, unblockAt)
 	}
 	r.timers.Set(&c.timer, wakeAt)
-	r.scheduleSweep(now)
+	if r.hasEarlierDisk && c.unswept == nil {
+		r.scheduleSweep(now)
+	}
 }
 
 func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page listing) {
@@ -115,10 +113,7 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 	if index < 0 || c.cursors[index].isDone || c.cursors[index].from != page.from {
 		return
 	}
-	// The sweep reaches a new station while it already votes, so there only a decision of its own counts as an earlier disk.
-	isConclusive := !c.cursors[index].isFromSweep || len(page.ids) > 0 || r.isCentre(from)
-	r.hasEarlierDisk = r.hasEarlierDisk || page.hasEarlierDisk && isConclusive
-	c.isFleetOlder = c.isFleetOlder || page.hasEarlierDisk
+	r.hasEarlierDisk = r.hasEarlierDisk || page.hasEarlierDisk
 	if len(page.ids) > 0 {
 		c.hasFoundAny = true
 		r.addNeighborSources(now, maxNeighbors)
