@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +25,7 @@ const (
 
 	interlockHeader = "Gonogo-Interlock"
 	recheckHeader   = "Gonogo-Recheck"
+	checkedAtHeader = "Gonogo-Checked-At"
 )
 
 // TruncateNote shortens text to the longest note that a station accepts.
@@ -63,9 +65,16 @@ func (c *Client) NewInterlocks(holders map[string]string, save func(holders map[
 	return &Interlocks{client: c, save: save, holders: maps.Clone(holders), changed: make(chan struct{})}
 }
 
-// DeclareRechecks promises that the program checks each pending holder about once a second, and then calls Client.Vote with
-// YES again or cancels. After an absence of the controller, the station then waits for that. Call it before the stream connects.
+// DeclareRechecks promises that the program checks each pending holder about once a second, and then calls Approve
+// or cancels. After an absence of the controller, the station then waits for that. Call it before the stream connects.
 func (l *Interlocks) DeclareRechecks() { l.client.hasRechecks.Store(true) }
+
+// Approve votes YES for a check that began no earlier than checkedAt. If the controller has been absent since then,
+// the station saves the vote and still waits for a later check.
+func (l *Interlocks) Approve(ctx context.Context, id string, checkedAt ClockReading) (Decision, error) {
+	header := http.Header{checkedAtHeader: {fmt.Sprintf("%s %dns", checkedAt.Process, int64(checkedAt.Uptime))}}
+	return fetch[Decision](ctx, l.client, call{method: http.MethodPost, path: formatDecisionPath(id) + "/vote", header: header, body: VoteRequest{Vote: VoteYes}})
+}
 
 // Vote answers a proposal. It reserves equipment, calls check, and votes YES if both succeed. Otherwise it votes NO,
 // or cancels a YES from the opening request or an operator, and returns the note that it gave. Call it for every
@@ -83,6 +92,12 @@ func (l *Interlocks) Vote(ctx context.Context, proposal Decision, equipment []st
 		equipment = nil
 	}
 	cause := l.acquireEquipment(ctx, proposal, equipment, check)
+	var checkedAt ClockReading
+	hasRechecks := l.client.hasRechecks.Load()
+	if cause == nil && hasRechecks {
+		// With no reading, the next recheck approves.
+		checkedAt, _ = l.client.ReadClock(ctx)
+	}
 	if cause == nil {
 		cause = check(ctx)
 	}
@@ -91,6 +106,8 @@ func (l *Interlocks) Vote(ctx context.Context, proposal Decision, equipment []st
 	}
 	var current Decision
 	switch {
+	case cause == nil && hasRechecks:
+		current, err = l.Approve(ctx, proposal.ID, checkedAt)
 	case cause == nil:
 		current, err = l.client.Vote(ctx, proposal.ID, VoteYes)
 	case proposal.Vote == VoteYes:
@@ -112,6 +129,12 @@ func (l *Interlocks) Vote(ctx context.Context, proposal Decision, equipment []st
 // Update takes the decision of each event, and releases its equipment if it IsSettled.
 func (l *Interlocks) Update(decision Decision) error {
 	return l.updateHolder(decision.ID, decision.IsSettled())
+}
+
+// Reserve takes equipment for the decision id with no vote, as for one that a station has recovered after a disk loss.
+// It fails if another decision holds any of it.
+func (l *Interlocks) Reserve(id string, equipment ...string) error {
+	return l.tryAcquire(id, equipment)
 }
 
 // Release frees the equipment of a decision that is not settled. Call it only once a person has checked that equipment.

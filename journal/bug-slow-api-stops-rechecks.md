@@ -11,3 +11,6 @@
 **Cost.** None known.
 
 **Test.** `TestUnsafeActionIsCancelledOverASlowLink`.
+
+**A further test.** An independent model's test of ea77f21 missed a cause 0.8 s before `commit_at` in 4 of 10 trials, at a round trip of 0.5 s. The check waited for the two requests that renew its approval, so the next one was skipped.
+The renewal now runs by itself, and the continuous reads start two round trips earlier. `TestRecheckDoesNotWaitForTheRenewalOfItsApproval`.

@@ -29,6 +29,7 @@ type connectionLoad struct {
 type plannedOperation struct {
 	decisionID                 string
 	earliestStart, latestStart time.Time
+	commitAt                   time.Time
 	// loads is by the address of the connection. A shared output counts as a connection of its own.
 	loads map[string]connectionLoad
 	// estimateLoads returns loads by the present response times. It may be nil.
@@ -38,7 +39,7 @@ type plannedOperation struct {
 }
 
 func (s *switchgear) planOperation(decision client.Decision, action config.Action) plannedOperation {
-	planned := plannedOperation{decisionID: decision.ID, earliestStart: decision.ExecuteAt, latestStart: decision.ExecuteAt}
+	planned := plannedOperation{decisionID: decision.ID, commitAt: decision.CommitAt, earliestStart: decision.ExecuteAt, latestStart: decision.ExecuteAt}
 	if decision.ExecutionMode == client.ExecutionEarliest && decision.Outcome != client.OutcomeGo {
 		planned.earliestStart = decision.CommitAt
 	}
@@ -150,6 +151,40 @@ func (s *operationSchedule) hasWindowNear(stationTime time.Time, address string,
 		}
 	}
 	return false
+}
+
+// hasCommitNear reports whether a decision on address reaches its commit_at within leadTime after stationTime.
+func (s *operationSchedule) hasCommitNear(stationTime time.Time, address string, leadTime time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, planned := range s.operations {
+		if timeToCommit := planned.commitAt.Sub(stationTime); 0 < timeToCommit && timeToCommit < leadTime && planned.loads[address].busyTime > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// canAffordTimeout reports whether every operation on address keeps commandBudget if a request holds it from stationTime for timeout.
+func (s *operationSchedule) canAffordTimeout(stationTime time.Time, address string, timeout time.Duration) bool {
+	if !s.hasWindowNear(stationTime, address, timeout) {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	operations := s.listOperations(false)
+	return !slices.ContainsFunc(operations, func(planned plannedOperation) bool {
+		timeToStart := planned.latestStart.Sub(stationTime)
+		isNear := -windowClearance < timeToStart && timeToStart < timeout && planned.loads[address].busyTime > 0
+		return isNear && findLongestDelay(operations, planned.decisionID, address)+timeout-timeToStart > commandBudget
+	})
+}
+
+// removeOperation forgets a decision that will not execute.
+func (s *operationSchedule) removeOperation(decisionID string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.operations, decisionID)
 }
 
 func (s *operationSchedule) storeOperation(planned plannedOperation) {

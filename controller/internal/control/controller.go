@@ -41,6 +41,8 @@ type controller struct {
 	// roundTripTimes are those of the station's API.
 	roundTripTimes latency.Window
 	stationClock   atomic.Pointer[clockSample]
+	// lastClockReading is the source of stationClock.
+	lastClockReading atomic.Pointer[client.ClockReading]
 }
 
 // Run controls the equipment until ctx ends or an error makes it unsafe to continue. It requires the DirectoryLock.
@@ -159,6 +161,10 @@ func (c *controller) handleEvent(ctx context.Context, event client.Event, stream
 	if action, err := c.switchgear.findAction(decision.ID, decision.Action); err == nil && decision.Execution == client.ExecutionScheduled {
 		c.schedule.commitOperation(c.switchgear.planOperation(decision, action))
 	}
+	if decision.Outcome == client.OutcomeNoGo {
+		c.schedule.removeOperation(decision.ID)
+	}
+	c.adoptRecoveredDecision(event, logger)
 	if err := c.interlocks.Update(decision); err != nil {
 		return err
 	}
@@ -171,8 +177,9 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 		return
 	}
 	// A recheck must not approve a YES from the opening request that this vote is about to cancel.
-	c.recheckedIDs.Store(proposal.ID, true)
-	defer c.recheckedIDs.Delete(proposal.ID)
+	owner := new(int)
+	c.recheckedIDs.Store(proposal.ID, owner)
+	defer c.recheckedIDs.CompareAndDelete(proposal.ID, owner)
 	action, actionErr := c.switchgear.findAction(proposal.ID, proposal.Action)
 	refusal, err := c.interlocks.Vote(ctx, proposal, listEquipment(action), func(ctx context.Context) error {
 		// A test with any other text tests the links alone.
@@ -180,10 +187,15 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 			return actionErr
 		}
 		c.waitForOtherWindows(ctx, listEquipment(action), maxEarlyDeferral)
-		if err := c.checkExecutable(ctx, action, getVotePriority()); err != nil {
+		if err := c.checkExecutable(ctx, action, c.deferUntilSlack(getVotePriority())); err != nil {
 			return err
 		}
-		return c.checkCapacity(ctx, proposal, action)
+		err := c.checkCapacity(ctx, proposal, action)
+		// The response to the YES may be delayed, and the rechecks must not wait for it.
+		if err == nil && c.checkInterlock(proposal.ID, action) == nil {
+			c.recheckedIDs.CompareAndDelete(proposal.ID, owner)
+		}
+		return err
 	})
 	if err != nil {
 		logger.Warn("vote failed", "refusal", refusal, "error", err)

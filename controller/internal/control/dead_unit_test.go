@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 // openWindow sets the station's clock to the execute_at of action, and returns the end of its clearance.
@@ -93,4 +96,105 @@ func TestPulseEndAfterALongOutageUsesAGapBetweenWindows(t *testing.T) {
 	device := &deviceOperation{Device: s.switchgear.devices["Q1"], name: "Q1", target: "closed", isOutputSet: true, unknownSince: time.Now().Add(-2 * deadDeviceTime), logger: s.logger}
 	require.NoError(t, s.readBack(ctx, "", []*deviceOperation{device}))
 	s.requireOnePulse(1)
+}
+
+func TestDeadUnitsArePolledOneAtATimeAndNotBeforeCommitAt(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 3")
+	var requestCount atomic.Int64
+	s.server.setInterceptor(func(*serverState, serverRequest) byte {
+		requestCount.Add(1)
+		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+	})
+	var devices []*deviceOperation
+	for _, name := range []string{"Q4", "Q5", "Q6"} {
+		devices = append(devices, &deviceOperation{Device: s.switchgear.devices[name], name: name, target: "open", logger: s.logger})
+		_, err := s.switchgear.devices[name].ReadState(s.ctx, equipment.Priority{}, false)
+		require.Error(t, err)
+	}
+	countRequests := func(duration time.Duration) int64 {
+		ctx, cancel := context.WithTimeout(s.ctx, duration)
+		defer cancel()
+		requestCount.Store(0)
+		require.Error(t, s.readBack(ctx, "", devices))
+		return requestCount.Load()
+	}
+	s.stationClock.Store(&clockSample{stationTime: s.getDecision("close 3").CommitAt.Add(-2 * time.Second), readAt: time.Now()})
+	require.Zero(t, countRequests(retryInterval))
+	s.stationClock.Store(nil)
+	require.LessOrEqual(t, countRequests(retryInterval/2), int64(1))
+}
+
+func TestVoteEndsAtTheFirstUnitThatDoesNotAnswer(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	var requestCount atomic.Int64
+	s.server.setInterceptor(func(*serverState, serverRequest) byte {
+		requestCount.Add(1)
+		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+	})
+	for unit := 2; unit <= unitCount; unit++ {
+		s.switchgear.actions["only require"].Require[fmt.Sprint("Q", unit)] = "open"
+	}
+	require.Contains(t, s.proposeAction("only require").Note, "exception")
+	require.Less(t, requestCount.Load(), int64(unitCount/2))
+}
+
+func TestVoteWaitsForAWindowThatCannotAffordATimeout(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 3")
+	clearanceEnd := s.openWindow("close 3")
+	var earlyRequestCount atomic.Int64
+	s.server.setInterceptor(func(*serverState, serverRequest) byte {
+		if time.Now().Before(clearanceEnd) {
+			earlyRequestCount.Add(1)
+		}
+		return 0
+	})
+	s.acceptAction("close 1")
+	require.Zero(t, earlyRequestCount.Load())
+}
+
+func TestWindowAffordsATimeoutOnlyWithinItsSlack(t *testing.T) {
+	var schedule operationSchedule
+	schedule.commitOperation(plannedOperation{decisionID: "d", earliestStart: scriptedTime, latestStart: scriptedTime, loads: map[string]connectionLoad{
+		"idle": {busyTime: 100 * time.Millisecond}, "full": {busyTime: commandBudget - 100*time.Millisecond},
+	}})
+	const timeout = 500 * time.Millisecond
+	require.True(t, schedule.canAffordTimeout(scriptedTime, "idle", timeout))
+	require.True(t, schedule.canAffordTimeout(scriptedTime.Add(-400*time.Millisecond), "full", timeout))
+	require.False(t, schedule.canAffordTimeout(scriptedTime.Add(-300*time.Millisecond), "full", timeout))
+	schedule.markFinished("d")
+	require.True(t, schedule.canAffordTimeout(scriptedTime, "full", timeout))
+}
+
+func TestCheckBehindAHeldBusIsNotAbortedAndRepeated(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 3")
+	s.acceptAction("close 4")
+	var isBusHeld atomic.Bool
+	readCounts := map[byte]int{}
+	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+		if request.unit == 1 {
+			isBusHeld.Store(true)
+			time.Sleep(time.Second)
+			return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+		}
+		readCounts[request.unit]++
+		return 0
+	})
+	var reads sync.WaitGroup
+	reads.Go(func() {
+		_, _ = s.switchgear.devices["Q1"].ReadState(s.ctx, equipment.Priority{FailsIfPreempted: true}, false) // It only holds the bus.
+	})
+	s.waitUntil("the gateway waits for the dead unit", isBusHeld.Load)
+	for _, name := range []string{"Q3", "Q4", "Q13", "Q14"} {
+		reads.Go(func() {
+			_, _ = s.switchgear.devices[name].ReadState(s.ctx, equipment.Priority{Urgency: equipment.UrgencyCheck}, false) // The server counts it.
+		})
+	}
+	reads.Wait()
+	time.Sleep(retryInterval)
+	s.server.setInterceptor(nil)
+	// Without the rule the first three are each sent twice. A busy host may preempt one that follows the first response.
+	require.Less(t, readCounts[3]+readCounts[4]+readCounts[13]+readCounts[14], 7)
 }

@@ -2,6 +2,11 @@ package control
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"net/http/httptest"
+	"sync"
 	"testing"
 	"time"
 
@@ -105,6 +110,7 @@ func TestReconnectionBeforeCommitAtRenewsTheApproval(t *testing.T) {
 		return 0
 	})
 	s.cancelIfUnsafe(s.ctx, holder, 2*superviseInterval-1)
+	require.NoError(t, s.tasks.Wait())
 	require.Equal(t, client.VoteYes, s.getDecision("close 1").Vote)
 }
 
@@ -114,5 +120,44 @@ func TestCheckThatSpansAPauseRenewsNoApproval(t *testing.T) {
 	holder := s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
 	s.stationClock.Store(&clockSample{scriptedTime.Add(-time.Minute), time.Now()})
 	s.cancelIfUnsafe(s.ctx, holder, time.Minute)
+	require.NoError(t, s.tasks.Wait())
 	require.Equal(t, holder, s.getDecision("close 1"))
+}
+
+func TestShutdownResetsTheCommandOfAStuckDevice(t *testing.T) {
+	s := startSubstation(t, "0s")
+	s.server.updateState(func(state *serverState) { state.units[1].isStuck = true })
+	s.acceptAction("close both")
+	s.executeDuringShutdown("close both")
+	s.requireOnePulse(1)
+	require.True(t, s.server.getUnit(2).coils[addressClosed], "the output of the device that has moved")
+}
+
+// Three requests of each kind in four fail as with an untrusted certificate, which the client does not repeat.
+func TestUnsafeActionIsCancelledAlthoughMostRequestsFail(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.server.updateState(func(state *serverState) { state.units[11].position = addressClosed })
+	api := httptest.NewServer(s)
+	defer api.Close()
+	transport := &failingTransport{attemptCounts: map[string]int{}}
+	station, err := client.New(client.Config{Address: api.URL, HTTPClient: &http.Client{Transport: transport}})
+	require.NoError(t, err)
+	s.station = station
+	require.True(t, s.reviewHolders(s.ctx, time.Time{}))
+	s.requireCancellation("close 1", "Q11")
+}
+
+type failingTransport struct {
+	mutex         sync.Mutex
+	attemptCounts map[string]int
+}
+
+func (f *failingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.attemptCounts[request.URL.Path]++; f.attemptCounts[request.URL.Path]%4 != 0 {
+		return nil, &tls.CertificateVerificationError{Err: x509.UnknownAuthorityError{}}
+	}
+	return http.DefaultTransport.RoundTrip(request)
 }

@@ -40,16 +40,22 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 		current, _ := c.file.findOperation(decisionID)
 		return slices.Contains(current.SupersededNames, device.name)
 	}
-	var names []string
-	for _, device := range devices {
-		names = append(names, device.name)
-	}
-	for maxDeferral := maxEarlyDeferral; ; {
-		c.waitForOtherWindows(ctx, names, maxDeferral)
+	for round, maxDeferral := 0, maxEarlyDeferral; ; round++ {
+		// A round reads one silent device, so that it holds the connection for at most one timeout.
+		skipped := slices.DeleteFunc(slices.Clone(devices), func(d *deviceOperation) bool { return !d.EstimateLoad("").IsSilent })
+		if len(skipped) > 0 {
+			polledIndex := round % len(skipped)
+			c.waitForOtherWindows(ctx, []string{skipped[polledIndex].name}, maxDeferral)
+			skipped = slices.Delete(skipped, polledIndex, polledIndex+1)
+		}
 		readings := make([]deviceReading, len(devices))
 		var reads sync.WaitGroup
 		for index, device := range devices {
-			reads.Go(func() { readings[index] = c.readDevice(ctx, device, isSuperseded) })
+			if slices.Contains(skipped, device) && device.EstimateLoad("").IsSilent && (device.isPulsing() || !isSuperseded(device)) {
+				readings[index].isUnknown = true
+			} else {
+				reads.Go(func() { readings[index] = c.readDevice(ctx, device, isSuperseded) })
+			}
 		}
 		reads.Wait()
 		var failure error
@@ -65,7 +71,7 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 			if time.Since(device.unknownSince) <= deadDeviceTime && (reading.isUnknown || device.isPulsing()) {
 				maxDeferral = maxEarlyDeferral
 			}
-			if reading.isUnknown || devices[index].isPulsing() {
+			if (reading.isUnknown || device.isPulsing()) && !slices.Contains(skipped, device) {
 				interval = retryInterval
 			}
 		}
@@ -76,13 +82,14 @@ func (c *controller) readBack(ctx context.Context, decisionID string, devices []
 			return failure
 		}
 		if err := sleep(ctx, interval); err != nil {
+			c.endLatchedCommands(ctx, devices, isSuperseded)
 			return err
 		}
 	}
 }
 
-// waitForOtherWindows keeps requests to the silent devices among names away from the commands of any decision. A serial
-// gateway holds its bus until its own timeout, even if the connection is closed.
+// waitForOtherWindows keeps requests to the silent devices among names away from the commands of any decision, and from its
+// last checks before commit_at. A serial gateway holds its bus until its own timeout, even if the connection is closed.
 func (c *controller) waitForOtherWindows(ctx context.Context, names []string, maxDeferral time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, maxDeferral)
 	defer cancel()
@@ -93,10 +100,21 @@ func (c *controller) waitForOtherWindows(ctx context.Context, names []string, ma
 		if time.Since(startedAt) > windowClearance {
 			leadTime = load.RequestTimeout
 		}
-		return load.IsSilent && c.schedule.hasWindowNear(c.estimateStationTime(), load.Address, leadTime)
+		now := c.estimateStationTime()
+		return load.IsSilent && (c.schedule.hasWindowNear(now, load.Address, leadTime) || c.schedule.hasCommitNear(now, load.Address, leadTime+superviseInterval))
 	}
 	for slices.ContainsFunc(names, mayDelayCommand) && sleep(ctx, readBackInterval) == nil {
 	}
+}
+
+// deferUntilSlack is for a check that no cancellation depends on. For up to maxEarlyDeferral, it sends no request that would
+// cost a window a command if the unit has just died.
+func (c *controller) deferUntilSlack(priority equipment.Priority) equipment.Priority {
+	deadline := time.Now().Add(maxEarlyDeferral)
+	priority.ShouldDefer = func(address string, requestTimeout time.Duration) bool {
+		return time.Now().Before(deadline) && !c.schedule.canAffordTimeout(c.estimateStationTime(), address, requestTimeout)
+	}
+	return priority
 }
 
 func (d *deviceOperation) isPulsing() bool { return d.isOutputSet && d.GetPulse(d.target) > 0 }

@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -32,6 +34,7 @@ func (c *controller) rebuildState(ctx context.Context) error {
 // listUnsettledDecisions returns the recent decisions with this station's YES that still need their equipment, newest first.
 func (c *controller) listUnsettledDecisions(ctx context.Context) (unsettled []client.Decision, err error) {
 	stationClock, err := c.station.ReadClock(ctx)
+	var knownIDs []string
 	request := client.ListRequest{Filter: client.Filter{Since: stationClock.Time.Add(-rebuildLookback)}, NewestFirst: true}
 	// A later GO on a device shows that its earlier interlock was released.
 	isReleased := map[string]bool{}
@@ -48,6 +51,9 @@ func (c *controller) listUnsettledDecisions(ctx context.Context) (unsettled []cl
 				isHeld = isHeld && (!isReleased[name] || decision.IsAwaitingConfirmation())
 				isReleased[name] = isReleased[name] || decision.Outcome == client.OutcomeGo && !decision.Test
 			}
+			if !decision.IsSettled() && decision.Vote == client.VoteYes {
+				knownIDs = append(knownIDs, decision.ID)
+			}
 			if isHeld {
 				unsettled = append(unsettled, decision)
 			}
@@ -56,7 +62,33 @@ func (c *controller) listUnsettledDecisions(ctx context.Context) (unsettled []cl
 			break
 		}
 	}
+	c.file.update(func(s *state) { s.RebuiltAt, s.KnownIDs = stationClock.Time, knownIDs })
 	return unsettled, err
+}
+
+// adoptRecoveredDecision takes the interlock of a decision that rebuildState could not list, because the station had lost its disk
+// too and had yet to recover it. It does so once, so that a repeated event does not undo an operator's release.
+func (c *controller) adoptRecoveredDecision(event client.Event, logger *slog.Logger) {
+	decision, isMissed := event.Decision, false
+	// A recovered record may lack this station's vote.
+	mayHaveSwitched := !decision.Outcome.IsInProgress() && (decision.Outcome != client.OutcomeNoGo || decision.Vote == client.VoteYes || decision.Group == client.GroupSplit)
+	if decision.IsSettled() || !mayHaveSwitched && event.Type != client.EventProposed {
+		return
+	}
+	c.file.update(func(s *state) {
+		if isMissed = decision.CreatedAt.Before(s.RebuiltAt) && !slices.Contains(s.KnownIDs, decision.ID); isMissed {
+			s.KnownIDs = append(s.KnownIDs, decision.ID)
+		}
+	})
+	if !isMissed || !mayHaveSwitched {
+		return
+	}
+	action, _ := c.switchgear.findAction(decision.ID, decision.Action) // An unknown action has no equipment.
+	for _, name := range listEquipment(action) {
+		if err := c.interlocks.Reserve(decision.ID, name); err != nil {
+			logger.Error("ALARM", "type", "a recovered decision is unsettled, and its equipment is in use", "error", err)
+		}
+	}
 }
 
 func (c *controller) adoptDecisions(s *state, decisions []client.Decision) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,4 +34,19 @@ func TestRebuildOutlastsAFailingListAndReportsAnIncompleteOne(t *testing.T) {
 	require.NoError(t, s.rebuildState(s.ctx))
 	require.Equal(t, map[string]string{"Q1": "d"}, s.file.state.Interlocks)
 	require.Regexp(t, "ALARM.*a damaged block", log.String())
+}
+
+func TestDecisionThatIsRecoveredAfterTheRebuildGetsItsInterlockOnce(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	require.NoError(t, s.rebuildState(s.ctx))
+	deliverAlarm := func(action string, createdAt time.Time) {
+		decision := client.Decision{ID: action, Action: action, CreatedAt: createdAt, Outcome: client.OutcomeGo, Confirmation: client.ConfirmationFailed}
+		require.NoError(t, s.handleEvent(s.ctx, client.Event{Type: client.EventFailed, Decision: decision}, client.StreamState{}))
+	}
+	deliverAlarm("close 1", scriptedTime.Add(-time.Minute))
+	deliverAlarm("close 3", scriptedTime.Add(time.Minute))
+	require.Equal(t, []string{"close 1"}, s.interlocks.ListHolders())
+	require.NoError(t, s.interlocks.Release("close 1"))
+	deliverAlarm("close 1", scriptedTime.Add(-time.Minute))
+	require.Empty(t, s.interlocks.ListHolders())
 }

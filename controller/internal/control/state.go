@@ -26,6 +26,9 @@ type state struct {
 	Interlocks map[string]string `json:"interlocks,omitempty"`
 	// Operations holds, by decision ID, the executions whose results the station has not saved yet.
 	Operations map[string]operation `json:"operations,omitempty"`
+	// RebuiltAt is the station's time when the file was last missing. KnownIDs has the earlier decisions whose interlocks are accounted for.
+	RebuiltAt time.Time `json:"rebuilt_at,omitzero"`
+	KnownIDs  []string  `json:"known_ids,omitempty"`
 }
 
 type operation struct {

@@ -20,6 +20,8 @@ const (
 	maxApprovedCheckAge = client.HeartbeatTimeout - client.HeartbeatInterval
 	// reconnectionInterval replaces superviseInterval after a reconnection, which voids the approvals.
 	reconnectionInterval = 100 * time.Millisecond
+	// requestRepeatInterval follows a request that has not reached the station.
+	requestRepeatInterval = 20 * time.Millisecond
 	// On a saturated connection a check yields to others for 1/checkDeferralDivisor of its time to commit_at, up to maxCheckDeferral.
 	checkDeferralDivisor = 4
 	maxCheckDeferral     = 10 * time.Second
@@ -65,6 +67,17 @@ func (c *controller) superviseHolders(ctx context.Context) error {
 	}
 }
 
+// repeatRequest repeats send until the station answers or ctx ends. The heartbeats keep the approvals valid as long as any
+// connection works, even if each new one fails, as with an untrusted certificate. So a check must wait for that connection too.
+func repeatRequest[T any](ctx context.Context, send func() (T, error)) (T, error) {
+	for {
+		response, err := send()
+		if err == nil || client.GetErrorCode(err) != "" || sleep(ctx, requestRepeatInterval) != nil {
+			return response, err
+		}
+	}
+}
+
 func (c *controller) mayHaveReconnected() bool {
 	disconnectedAt := c.disconnectedAt.Load()
 	return disconnectedAt != nil && time.Since(*disconnectedAt) < superviseInterval
@@ -75,13 +88,17 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 	callCtx, cancel := context.WithTimeout(ctx, superviseTimeout)
 	defer cancel()
 	// A decision's times are on the station's wall clock, and this machine's may differ.
-	requestedAt := time.Now()
-	stationClock, err := c.station.ReadClock(callCtx)
+	var requestedAt time.Time
+	stationClock, err := repeatRequest(callCtx, func() (client.ClockReading, error) {
+		requestedAt = time.Now()
+		return c.station.ReadClock(callCtx)
+	})
 	if err != nil {
 		c.logger.Warn("cannot read the station's clock", "error", err)
 		return false
 	}
 	c.stationClock.Store(&clockSample{stationClock.Time, time.Now()})
+	c.lastClockReading.Store(&stationClock)
 	c.roundTripTimes.AddSample(time.Since(requestedAt))
 	var releasedBefore time.Time
 	if !releaseRequestedAt.IsZero() {
@@ -94,8 +111,11 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 			wasOperating := c.file.hasOperation(id)
 			callCtx, cancel := context.WithTimeout(ctx, superviseTimeout)
 			defer cancel()
-			calledAt := time.Now()
-			holder, err := c.station.Get(callCtx, id, 0)
+			var calledAt time.Time
+			holder, err := repeatRequest(callCtx, func() (client.Decision, error) {
+				calledAt = time.Now()
+				return c.station.Get(callCtx, id, 0)
+			})
 			if index == 0 && err == nil {
 				c.roundTripTimes.AddSample(time.Since(calledAt))
 			}
@@ -142,24 +162,45 @@ func hasWindowClosed(decision client.Decision, stationTime time.Time) bool {
 		decision.Confirmation != client.ConfirmationPending && stationTime.After(decision.ExecuteNotAfter)
 }
 
-// renewApproval lets the station go on after an absence of this controller. checkedAt is the station's time
+// estimateClockReading errs early. It returns zero until the station has answered.
+func (c *controller) estimateClockReading() (reading client.ClockReading) {
+	// In this order, since reviewHolders stores the sample first.
+	if last := c.lastClockReading.Load(); last != nil {
+		reading = *last
+	}
+	if sample := c.stationClock.Load(); sample != nil {
+		age := time.Since(sample.readAt)
+		reading.Time, reading.Uptime = sample.stationTime.Add(age), reading.Uptime+client.Duration(age)
+	}
+	return reading
+}
+
+// startRenewal does not wait for the station, which would delay the next check.
+func (c *controller) startRenewal(ctx context.Context, decisionID string, checkedAt client.ClockReading) {
+	c.tasks.Go(func() error {
+		c.renewApproval(ctx, decisionID, checkedAt)
+		return nil
+	})
+}
+
+// renewApproval lets the station go on after an absence of this controller. checkedAt is the station's clock
 // at the start of the check.
-func (c *controller) renewApproval(ctx context.Context, decisionID string, checkedAt time.Time) {
+func (c *controller) renewApproval(ctx context.Context, decisionID string, checkedAt client.ClockReading) {
 	// A later arrival would vouch for an old check.
 	ctx, cancel := context.WithTimeout(ctx, maxApprovedCheckAge)
 	defer cancel()
 	// The absence may have begun during the check, and only the station's clock is sure to show it.
-	if stationClock, err := c.station.ReadClock(ctx); err != nil || stationClock.Time.Sub(checkedAt).Abs() > maxApprovedCheckAge {
+	if stationClock, err := c.station.ReadClock(ctx); err != nil || stationClock.Time.Sub(checkedAt.Time).Abs() > maxApprovedCheckAge {
 		return
 	}
-	if _, err := c.station.Vote(ctx, decisionID, client.VoteYes); err != nil {
+	if _, err := c.interlocks.Approve(ctx, decisionID, checkedAt); err != nil {
 		c.logger.Warn("cannot repeat the vote", "decision", decisionID, "error", err)
 	}
 }
 
 // cancelIfUnsafe also keeps the response times and the schedule current for a holder that can no longer be cancelled.
 func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision, timeToCommit time.Duration) {
-	commitAt, checkedAt := time.Now().Add(timeToCommit), c.estimateStationTime()
+	commitAt, checkedAt := time.Now().Add(timeToCommit), c.estimateClockReading()
 	action, cause := c.switchgear.findAction(holder.ID, holder.Action)
 	if cause == nil {
 		cause = c.checkInterlock(holder.ID, action)
@@ -168,9 +209,13 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 		// The check that found a device silent has tried to cancel.
 		c.waitForOtherWindows(ctx, listEquipment(action), maxReadBackDeferral)
 	}
+	priority := equipment.Priority{DueAt: time.Now().Add(min(timeToCommit.Abs()/checkDeferralDivisor, maxCheckDeferral))}
+	if holder.Outcome != client.OutcomePending {
+		priority.FailsIfPreempted = true
+		priority = c.deferUntilSlack(priority)
+	}
 	if cause == nil {
-		dueAt := time.Now().Add(min(timeToCommit.Abs()/checkDeferralDivisor, maxCheckDeferral))
-		cause = c.checkExecutable(ctx, action, equipment.Priority{DueAt: dueAt, FailsIfPreempted: holder.Outcome != client.OutcomePending})
+		cause = c.checkExecutable(ctx, action, priority)
 	}
 	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
 		c.schedule.commitOperation(c.switchgear.planOperation(holder, action))
@@ -178,19 +223,24 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 		cause = c.checkCapacity(ctx, holder, action)
 	}
 	if cause == nil && holder.Outcome == client.OutcomePending {
-		c.renewApproval(ctx, holder.ID, checkedAt)
+		c.startRenewal(ctx, holder.ID, checkedAt)
 	}
-	// The next regular check would be too late to cancel.
-	for cause == nil && timeToCommit < 2*superviseInterval && time.Now().Before(commitAt) && sleep(ctx, readBackInterval) == nil {
-		checkedAt = c.estimateStationTime()
+	// The next regular check, which follows two requests, would be too late to cancel.
+	roundTripTime, _ := c.roundTripTimes.GetStatistics()
+	for cause == nil && timeToCommit < 2*(superviseInterval+roundTripTime) && time.Now().Before(commitAt) && sleep(ctx, readBackInterval) == nil {
+		checkedAt = c.estimateClockReading()
 		_, cause = c.switchgear.checkAction(ctx, equipment.Priority{DueAt: time.Now()}, action)
 		if cause == nil && c.mayHaveReconnected() {
-			c.renewApproval(ctx, holder.ID, checkedAt)
+			c.startRenewal(ctx, holder.ID, checkedAt)
 		}
 	}
 	// The levels may start after commit_at, so only the station knows when it is too late.
 	if cause != nil && ctx.Err() == nil && holder.Outcome == client.OutcomePending && slices.Contains(c.interlocks.ListHolders(), holder.ID) {
-		_, err := c.station.Cancel(ctx, holder.ID, client.TruncateNote(cause.Error()))
+		repeatCtx, cancel := context.WithTimeout(ctx, superviseTimeout)
+		defer cancel()
+		_, err := repeatRequest(repeatCtx, func() (client.Decision, error) {
+			return c.station.Cancel(ctx, holder.ID, client.TruncateNote(cause.Error()))
+		})
 		c.logger.Warn("cancelling", "decision", holder.ID, "cause", cause, "error", err)
 	}
 }

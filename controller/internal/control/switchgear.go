@@ -108,10 +108,16 @@ func (s *switchgear) checkPulsesEnded(action config.Action) error {
 func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priority, action config.Action) (readyNames []string, err error) {
 	names := listEquipment(action)
 	states, readErrors := make([]equipment.State, len(names)), make([]error, len(names))
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	var reads sync.WaitGroup
 	for index, name := range names {
 		reads.Go(func() {
 			states[index], readErrors[index] = s.devices[name].ReadState(ctx, priority, action.Set[name] != "")
+			// One error decides a check before the window, and each further dead device would cost a timeout.
+			if readErrors[index] != nil && priority.Urgency == equipment.UrgencyBackground {
+				cancel(fmt.Errorf("%s: %w", name, readErrors[index]))
+			}
 		})
 	}
 	reads.Wait()
@@ -123,6 +129,9 @@ func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priorit
 	}
 	if err := s.checkLockout(); err != nil {
 		return nil, err
+	}
+	if priority.Urgency == equipment.UrgencyBackground && ctx.Err() != nil && errors.Join(readErrors...) != nil {
+		return nil, context.Cause(ctx)
 	}
 	for index, name := range names {
 		state, err := states[index], readErrors[index]

@@ -33,7 +33,10 @@ const (
 	maxConnectionErrors = 3
 )
 
-var errPreempted = errors.New("a more urgent request needed the connection")
+var (
+	errPreempted = errors.New("a more urgent request needed the connection")
+	errDeferred  = errors.New("the request was deferred")
+)
 
 // unitState is what a connection has observed of one unit.
 type unitState struct {
@@ -67,6 +70,8 @@ type modbusConnection struct {
 	// The active request of queue owns the remaining fields.
 	handler    *modbus.TCPClientHandler
 	lastBusyAt time.Time
+	// busHeldUntil is how long a gateway may still be busy with a request that was preempted. Any response clears it.
+	busHeldUntil time.Time
 	// socket is the handler's connection, or nil.
 	socket *net.TCPConn
 	// isReusable means that the server has lately answered more than one request on a connection.
@@ -116,6 +121,8 @@ func (c *modbusConnection) sendRepeatable(ctx context.Context, request modbusReq
 		switch code := getExceptionCode(err); {
 		case err == nil || ctx.Err() != nil || errors.Is(err, ErrNotExecuted):
 			return response, err
+		case errors.Is(err, errDeferred):
+			time.Sleep(repeatInterval)
 		case errors.Is(err, errPreempted):
 			if request.priority.FailsIfPreempted {
 				return nil, err
@@ -141,6 +148,9 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 		return nil, err
 	}
 	defer c.queue.releaseTurn(queued)
+	if shouldDefer := request.priority.ShouldDefer; shouldDefer != nil && shouldDefer(request.device.Address, request.device.RequestTimeout) {
+		return nil, errDeferred
+	}
 	if request.checkTurn != nil {
 		if err := request.checkTurn(); err != nil {
 			return nil, err
@@ -165,6 +175,13 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	}
 	if isUnanswered(err) && (isAnswered || time.Since(startedAt) >= request.device.RequestTimeout) {
 		unit.isSilent.Store(true)
+		queued.isUnanswered = true
+	}
+	// A check is exempt, or several dead units in one window would each get their whole timeout.
+	if isAnswered {
+		c.busHeldUntil = time.Time{}
+	} else if errors.Is(context.Cause(ctx), errPreempted) && request.priority.Urgency != UrgencyCheck {
+		c.busHeldUntil = startedAt.Add(request.device.RequestTimeout)
 	}
 	if !isAnswered {
 		c.closeSocket()
@@ -220,7 +237,12 @@ func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedR
 	ctx, cancel := context.WithCancelCause(ctx)
 	_, longestResponse := request.unit.responseTimes.GetStatistics()
 	_, longestOfKind := times.GetStatistics()
-	timer := time.AfterFunc(2*max(longestResponse, longestOfKind)+silenceMargin, func() {
+	silenceTime := 2*max(longestResponse, longestOfKind) + silenceMargin
+	// Behind a held bus every unit seems silent, and each preempted request would stay in the gateway's queue.
+	if request.getUrgency() > urgencySilentUnit {
+		silenceTime += max(time.Until(c.busHeldUntil), 0)
+	}
+	timer := time.AfterFunc(silenceTime, func() {
 		request.unit.isSilent.Store(true)
 		for ctx.Err() == nil && !c.queue.hasMoreUrgentRequest(request) {
 			time.Sleep(preemptionPollInterval)

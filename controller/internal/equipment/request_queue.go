@@ -30,9 +30,12 @@ type Priority struct {
 	DueAt   time.Time
 	// FailsIfPreempted leaves it to the caller when to repeat a request that has yielded to a more urgent one.
 	FailsIfPreempted bool
+	// ShouldDefer, if set, is called once a repeatable request has the connection. If it returns true, the request waits and queues again.
+	ShouldDefer func(address string, requestTimeout time.Duration) bool
 }
 
 // backgroundDelay keeps the connection free after an urgent request, for the command that follows a check.
+// After a request with no response, it lets the caller withdraw its other requests.
 const backgroundDelay = 10 * time.Millisecond
 
 // queuedRequest is one request's entry in a requestQueue.
@@ -40,6 +43,8 @@ type queuedRequest struct {
 	Priority
 	unit    *unitState
 	granted chan struct{}
+	// isUnanswered is set by the active request, before it releases its turn.
+	isUnanswered bool
 }
 
 func (r *queuedRequest) getUrgency() Urgency {
@@ -77,7 +82,7 @@ func (q *requestQueue) releaseTurn(request *queuedRequest) {
 			return
 		}
 		q.active = nil
-		if request.Urgency > UrgencyBackground {
+		if request.Urgency > UrgencyBackground || request.isUnanswered {
 			q.backgroundAfter = time.Now().Add(backgroundDelay)
 			time.AfterFunc(backgroundDelay, func() { q.updateQueue(func() {}) })
 		}

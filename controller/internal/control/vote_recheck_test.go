@@ -1,0 +1,48 @@
+package control
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+func TestRechecksStartWhileTheResponseToTheYesIsDelayed(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	var hasVoted atomic.Bool
+	cancelled := make(chan struct{})
+	api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.ServeHTTP(w, r); strings.HasSuffix(r.URL.Path, "/vote") && !hasVoted.Swap(true) {
+			<-cancelled
+		}
+	}))
+	defer api.Close()
+	defer close(cancelled)
+	station, err := client.New(client.Config{Address: api.URL})
+	require.NoError(t, err)
+	s.interlocks = station.NewInterlocks(nil, func(map[string]string) error { return nil })
+	s.tasks.Go(func() error {
+		s.proposeAction("close 1")
+		return nil
+	})
+	s.waitUntil("the station has the yes", hasVoted.Load)
+	s.server.updateState(func(state *serverState) { state.units[11].position = addressClosed })
+	require.True(t, s.reviewHolders(s.ctx, time.Time{}))
+	s.requireCancellation("close 1", "Q11")
+}
+
+func TestRecheckDoesNotWaitForTheRenewalOfItsApproval(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.stationClock.Store(&clockSample{scriptedTime, time.Now()})
+	holder := s.updateDecision("close 1", func(d *client.Decision) { d.Vote = "" })
+	s.responseDelay.Store(int64(maxApprovedCheckAge / 4))
+	s.cancelIfUnsafe(s.ctx, holder, time.Minute)
+	require.Empty(t, s.getDecision("close 1").Vote)
+}
