@@ -58,6 +58,8 @@ type OpenRequest struct {
 	RetryOf        string        `json:"retry_of,omitempty" minLength:"1" doc:"ID of the previous attempt at this action. Refused while any attempt of the action may have switched anything."`
 	Test           bool          `json:"test,omitempty" doc:"Run in full and never execute."`
 	IdempotencyKey string        `json:"idempotency_key,omitempty" minLength:"1" doc:"At most 128 bytes. A repeated request returns the first decision."`
+	// IsNewKey states that no request has had IdempotencyKey yet. A refusal then waits for no other member.
+	IsNewKey bool `json:"-"`
 }
 
 // VoteRequest carries a controller's vote.

@@ -17,5 +17,11 @@ out, and wrong 2 and 7 for a further retry there. Those answers now need a quoru
 
 **Cost.** Exit codes 3 and 4, and the refusal of a retry, take one round trip to the members more, or about 1 s if one is silent. Without a quorum a NO-GO exits with 13.
 
-**Still open.** A station whose disk was replaced unnoticed can refuse a rerun. It cannot tell that disk from its first, and making every refusal of a new
-station wait for the members, or be indeterminate without them, was rejected. `TestKnownIssueRerunIsRefusedAfterAnUnnoticedDiskLoss` shows it.
+**Refusals.** A station that had missed a step, or whose disk was replaced unnoticed, still refused the rerun with 2, 6 or 7. It cannot tell a new disk from its first, so only the members can deny the key.
+A node now asks a quorum before each such refusal. For a group with an unknown name the members search the tags of every likely initiator.
+Asking before every `busy` would slow each earlier client in overload, since all send a key. So the client says in a header whether it generated the key, and without the header only `busy` stays local.
+Counting an unknown name as a silent member would make a misspelt name in a group of two indeterminate for ever. That run equals one in which a station without the record is the only member left under its old name, which stays a limit.
+A caller's key costs a refusal one round trip, 0.5 s with a silent member, and `timeout` after 4.5 s without a quorum.
+Tests: `TestRerunAfterAnUnnoticedDiskLossAndARenameIsNotRefused`, `TestNodeThatMissedASwitchedStepDoesNotRefuseItsRerun`, `TestBusyDeniesAnEarlierDecisionOnlyWithAQuorum`, `TestRefusalOfAnUnusedKeyIsPrompt`.
+
+An independent model's test of ea77f21 got 2 for a rerun after a member had become `relay_only`. The search now treats it like a removed one (`TestRerunIsARepeatAfterAMemberHasBecomeARelay`).

@@ -21,7 +21,7 @@ const minAttemptDelay = time.Second
 // runAttempts opens request and retries it, up to maxAttempts in all. It returns the last attempt.
 func (s *stationSession) runAttempts(ctx context.Context, request client.OpenRequest, maxAttempts int, needsConfirmation bool) (client.Decision, error) {
 	firstKey := cmp.Or(request.IdempotencyKey, cryptorand.Text())
-	request.IdempotencyKey = firstKey
+	request.IdempotencyKey, request.IsNewKey = firstKey, request.IdempotencyKey == ""
 	for attempt := 1; ; attempt++ {
 		decided, err := s.runAttempt(ctx, request, needsConfirmation)
 		if indeterminate, ok := errors.AsType[*client.IndeterminateError](err); ok {
@@ -38,7 +38,7 @@ func (s *stationSession) runAttempts(ctx context.Context, request client.OpenReq
 		}
 		// With this key, a command that is repeated with firstKey follows the same attempts, and a member
 		// that has taken a cancellation meanwhile votes NO.
-		request.RetryOf, request.IdempotencyKey = decided.ID, decision.FormatAutomaticRetryKey(decided.ID)
+		request.RetryOf, request.IdempotencyKey, request.IsNewKey = decided.ID, decision.FormatAutomaticRetryKey(decided.ID), false
 	}
 }
 

@@ -17,7 +17,10 @@ const (
 	inspectionPollInterval = 100 * time.Millisecond
 )
 
-type openInput struct{ Body client.OpenRequest }
+type openInput struct {
+	KeyUse string `header:"Gonogo-Key-Use" enum:"first,repeat" doc:"With first, the idempotency key is new, and every refusal comes at once. With repeat, busy too needs the members' answer that the key has no earlier decision."`
+	Body   client.OpenRequest
+}
 
 type planInput struct{ Body client.PlanRequest }
 
@@ -63,7 +66,7 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 		}
 	}
 	request := ConvertOpenRequest(input.Body)
-	request.OpenedBy = getCallerName(ctx)
+	request.OpenedBy, request.KeyUse = getCallerName(ctx), decision.KeyUse(input.KeyUse)
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
 	view, isRepeat, err := s.Backend.Open(ctx, request)

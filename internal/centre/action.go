@@ -44,6 +44,8 @@ func (c *Centre) FindSwitchingAttempt(ctx context.Context, id decision.ID) (deci
 type actionSurvey struct {
 	*pingRound
 	attempts []decision.Attempt
+	// isCounted is false for a member whose answer must not count in a quorum.
+	isCounted func(fleet.StationID) bool
 }
 
 // listAttempts returns spec and the reported attempts of its action.
@@ -63,12 +65,12 @@ func (c *Centre) startSurvey(ctx context.Context, spec *decision.Spec) actionSur
 	}
 	slices.Sort(members)
 	stations := c.GetFleet()
-	return actionSurvey{c.startPings(ctx, stations, listFleetMembers(stations, slices.Compact(members)), feed.Call{EndedSpec: spec}), attempts}
+	return actionSurvey{c.startPings(ctx, stations, listFleetMembers(stations, slices.Compact(members)), feed.Call{EndedSpec: spec}), attempts, func(fleet.StationID) bool { return true }}
 }
 
 func (s actionSurvey) checkQuorum() error {
 	isSilent := func(member fleet.StationID) bool { return slices.Contains(s.members, member) && !s.isAvailable(member) }
-	return decision.CheckQuorum(s.attempts, isSilent, s.isAvailable)
+	return decision.CheckQuorum(s.attempts, isSilent, func(member fleet.StationID) bool { return s.isIntact(member) && s.isCounted(member) })
 }
 
 // preferConflict returns refusal, which says that nothing has switched, unless request is the retry of an action that may have.

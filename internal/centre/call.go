@@ -1,6 +1,7 @@
 package centre
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -47,7 +48,7 @@ func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.
 	if ctx.Err() != nil {
 		return nil, errNoAnswer // A request that has waited for the disk must not open anything after its timeout.
 	}
-	call.ID, call.IssuedAt = rand.Uint64(), c.config.ReadClock()
+	call.ID, call.IssuedAt = rand.Uint64(), cmp.Or(call.IssuedAt, c.config.ReadClock())
 	replies, payload := make(chan receivedReply, maxCallPeers), feed.Encode(&call)
 	c.mutex.Lock()
 	c.replies[call.ID] = replies

@@ -33,12 +33,14 @@ type cancelRound struct {
 	answers map[fleet.StationID]error
 	// confirmation is the first reply that confirms the cancellation.
 	confirmation *receivedReply
+	// savedBy has the members that have saved the cancellation.
+	savedBy []fleet.StationID
 	// namedAttempts has the Error.Attempt of each refusal.
 	namedAttempts []decision.ID
 	// openAfter, unless zero, is the earliest time on a member's clock at which this round can have ended the decision.
 	openAfter time.Time
-	// wasOpen means that it has, which succeeds even if the other members are silent.
-	wasOpen bool
+	// isLone means that it has, with a lone cancellation, which succeeds even if the other members are silent.
+	isLone bool
 }
 
 type cancelResult struct {
@@ -106,12 +108,14 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelR
 	}
 	r.cancelAtLeftOutMembers(ctx)
 	survey := c.startSurvey(ctx, r.spec)
+	survey.isCounted = r.hasSaved
+	r.isLone = r.isLone && r.spec.IncludesFirstGroups(survey.attempts)
 	survey.collectAnswers(preferenceTimeout, func() bool { return r.hasSameResponders(survey.pingRound) })
 	survey.collectAnswers(pingTimeout, func() bool {
-		return r.wasOpen && survey.hasAnswered(r.confirmation.from) || ctx.Err() != nil || survey.checkQuorum() == nil
+		return r.isLone && survey.hasAnswered(r.confirmation.from) || ctx.Err() != nil || survey.checkQuorum() == nil
 	})
 	others = append(others, survey.namedAttempts...)
-	if err := survey.checkQuorum(); err != nil && !r.wasOpen {
+	if err := survey.checkQuorum(); err != nil && !r.isLone {
 		return nil, nil, decision.NewError(decision.CodeTimeout, "", "decision %s is NO-GO, but another attempt of its action may switch: %v", call.Decision, err)
 	}
 	reported, _ := c.findReportedSwitchingAttempt(r.spec) // The members' answers suffice if the disk is faulty.
@@ -122,16 +126,34 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelR
 // the quorum, so they must stop a retry that reaches them later.
 func (r *cancelRound) cancelAtLeftOutMembers(ctx context.Context) {
 	var calls sync.WaitGroup
+	var mutex sync.Mutex
 	for _, first := range decision.ListEarliestAttempts(r.centre.listAttempts(r.spec)) {
 		call := r.call
 		call.Decision = first.ID
 		for _, member := range listFleetMembers(r.centre.GetFleet(), first.Members) {
 			if _, isAsked := r.answers[member]; !isAsked {
-				calls.Go(func() { _, _ = r.centre.callStation(ctx, preferenceTimeout, call, member) }) // The survey gets the answer.
+				calls.Go(func() {
+					if reply, err := r.centre.callStation(ctx, preferenceTimeout, call, member); reply != nil && reply.Entry != nil || namesAttempt(err) {
+						mutex.Lock()
+						defer mutex.Unlock()
+						r.savedBy = append(r.savedBy, member)
+					}
+				})
 			}
 		}
 	}
 	calls.Wait()
+}
+
+// hasSaved reports whether member stops a retry that reaches it after its answer to the survey.
+func (r *cancelRound) hasSaved(member fleet.StationID) bool {
+	return slices.Contains(r.savedBy, member)
+}
+
+// namesAttempt reports whether err refuses a cancellation only because of another attempt, which the centre then cancels too.
+func namesAttempt(err error) bool {
+	refusal, isRefusal := errors.AsType[*decision.Error](err)
+	return isRefusal && !refusal.Attempt.IsZero()
 }
 
 // collectAnswers gives the initiator one repeatInterval, so that the cancellation is usually the NO of one member.
@@ -173,12 +195,15 @@ func (r *cancelRound) addResult(result cancelResult) {
 	if refusal, isRefusal := errors.AsType[*decision.Error](result.err); isRefusal {
 		r.namedAttempts = append(r.namedAttempts, refusal.Attempt)
 	}
+	if result.err == nil || namesAttempt(result.err) {
+		r.savedBy = append(r.savedBy, result.member)
+	}
 	if result.err != nil {
 		return
 	}
 	entry := result.reply.Entry
 	r.confirmation, r.spec = cmp.Or(r.confirmation, &receivedReply{result.member, result.reply}), cmp.Or(r.spec, entry.Spec)
-	r.wasOpen = r.wasOpen || entry.Own.Reason == decision.ReasonCancelled && entry.Own.Vote == protocol.VoteNo && !r.openAfter.IsZero() && entry.Own.VotedAt.After(r.openAfter)
+	r.isLone = r.isLone || result.reply.IsLoneCancellation && !r.openAfter.IsZero() && entry.Own.VotedAt.After(r.openAfter)
 }
 
 // isSettled reports whether the round can end. isExpired means that the silent members count as unreachable.

@@ -91,7 +91,10 @@ func (c *Centre) Open(ctx context.Context, request decision.Request) (decision.V
 	var view decision.View
 	var isRepeat bool
 	if err := runUntilCancelled(ctx, func() (err error) {
-		view, isRepeat, err = c.openDecision(ctx, request)
+		request.ReceivedAt = c.config.ReadClock()
+		if view, isRepeat, err = c.openDecision(ctx, request); request.NeedsKeyQuorum(err) {
+			err = c.confirmRefusal(ctx, &request, err)
+		}
 		return err
 	}); err != nil {
 		return decision.View{}, false, err
@@ -171,6 +174,9 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 	initiator, err := pings.waitForInitiator()
 	if err == nil {
 		var reply *feed.Reply
+		if !call.Request.RetryOf.IsZero() && !call.Request.IsLookup {
+			call.IssuedAt = call.Request.ReceivedAt // A cancellation during the pings covers the retry.
+		}
 		reply, err = c.callStation(ctx, writeTimeout, call, initiator.ID)
 		switch {
 		case errors.Is(err, errNoAnswer) || err == nil && reply.Entry == nil:

@@ -35,6 +35,8 @@ type pingRound struct {
 	attempt   decision.ID
 	holder    fleet.StationID
 	maySwitch bool
+	// incomplete has the members that have answered with Reply.MayLackAttempts.
+	incomplete []fleet.StationID
 	// namedAttempts has the Reply.Attempt of every member.
 	namedAttempts []decision.ID
 }
@@ -114,6 +116,9 @@ func (r *pingRound) collectAnswers(timeout time.Duration, isEnough func() bool) 
 func (r *pingRound) addResult(result pingResult) {
 	r.answers[result.member] = result.refusal
 	reply := result.reply
+	if reply != nil && reply.MayLackAttempts {
+		r.incomplete = append(r.incomplete, result.member)
+	}
 	if reply == nil || reply.Attempt.IsZero() {
 		return
 	}
@@ -132,6 +137,11 @@ func (r *pingRound) hasAnswered(member fleet.StationID) bool {
 
 func (r *pingRound) isAvailable(member fleet.StationID) bool {
 	return r.hasAnswered(member) && r.answers[member] == nil
+}
+
+// isIntact reports whether the answer of member counts in a quorum.
+func (r *pingRound) isIntact(member fleet.StationID) bool {
+	return r.isAvailable(member) && !slices.Contains(r.incomplete, member)
 }
 
 // waitForInitiator returns the holder of the key's decision, or else the first member that can take the call.

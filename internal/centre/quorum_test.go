@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
@@ -101,12 +102,13 @@ func TestReturningMemberAsksBeforeItConfirmsACancellation(t *testing.T) {
 				if invitationTime == 0 {
 					leftOut.cutLink(time.Hour)
 				}
+				f.stations[1].vote = protocol.VoteNone
 				first := f.openDecision(f.stations[1], order)
 				f.runFor(invitationTime)
 				leftOut.cutLink(time.Hour)
-				require.NoError(f.t, f.tryCancel(f.stations[1], first))
+				f.stations[1].startCall(func(now clock.Now) error { return f.stations[1].engine.CastVote(now, first, protocol.VoteNo, "") })
 				f.runFor(2 * time.Second)
-				f.stations[1].startProcess() // That ends its notices.
+				f.stations[1].startProcess()
 				f.runFor(15 * time.Second)
 				retry := f.openDecision(f.stations[1], buildExplicitRetry(first, f.stations[0], f.stations[1], f.stations[3]))
 				f.runFor(f.getView(f.stations[1], retry).Spec.CommitAt + 100*time.Millisecond)

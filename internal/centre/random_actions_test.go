@@ -1,16 +1,19 @@
 package centre_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -35,6 +38,8 @@ type assurance struct {
 	// at is the start of the call.
 	at  time.Time
 	key string
+	// isUnknownRetry marks the refusal of a retry_of that the station lacks. Its exit code, 9, denies no switch.
+	isUnknownRetry bool
 }
 
 // actionRun is one action, with concurrent operators who repeat, retry, cancel and resolve it at any node.
@@ -47,38 +52,48 @@ type actionRun struct {
 	requests  []decision.Request
 	operators sync.WaitGroup
 	// diskLostAt has the last disk loss of each station. The last station, which is in every group, has none.
-	diskLostAt map[operatorAPI]time.Time
+	diskLostAt         map[operatorAPI]time.Time
+	partialSwitchCount int
 
-	logMutex   sync.Mutex
-	shownIDs   []decision.ID
-	assurances []assurance
+	logMutex sync.Mutex
+	shownIDs []decision.ID
+	// requestedAt has the start of the latest call that can have opened each of shownIDs.
+	requestedAt map[decision.ID]time.Time
+	assurances  []assurance
+	// lateCancellations has the time of each too_late that names no other attempt.
+	lateCancellations map[decision.ID]time.Time
 }
 
 func TestRandomOperatorsAndFaults(t *testing.T) {
 	t.Parallel()
-	t.Run("ordinary", func(t *testing.T) { runActionSeeds(t, 5, 1.0/4) })
-	t.Run("frequent cancellations", func(t *testing.T) { runActionSeeds(t, 3, 1.0/8) })
+	t.Run("ordinary", func(t *testing.T) { runActionSeeds(t, 5, 1.0/4, (*actionRun).runSteps) })
+	t.Run("frequent cancellations", func(t *testing.T) { runActionSeeds(t, 3, 1.0/8, (*actionRun).runSteps) })
+	t.Run("partitions", func(t *testing.T) { runActionSeeds(t, 8, 1.0/8, (*actionRun).runPartitionSteps) })
 }
 
 // runActionSeeds has operators cancel one in cancelPeriod proposals.
-func runActionSeeds(t *testing.T, cancelPeriod int, minSwitchedShare float64) {
+func runActionSeeds(t *testing.T, cancelPeriod int, minSwitchedShare float64, runSteps func(*actionRun)) {
 	t.Parallel()
-	var switchedCount, seedCount int
+	var switchedCount, partialSwitchCount, seedCount int
 	assuranceCounts := map[assuranceKind]int{}
 	for seed := *firstActionSeed; seed < *firstActionSeed+*actionSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runVirtualFleet(t, 5, func(f *virtualFleet) {
 				r := &actionRun{virtualFleet: f, choices: rand.New(rand.NewPCG(seed, 26)), cancelPeriod: cancelPeriod, opensOnlyAtCentres: seed%2 == 0, diskLostAt: map[operatorAPI]time.Time{}}
-				r.runSteps()
+				r.lateCancellations, r.requestedAt = map[decision.ID]time.Time{}, map[decision.ID]time.Time{}
+				runSteps(r)
+				r.checkLateCancellations()
+				r.checkPartialSwitches()
 				r.checkExecutions()
 				switchedCount, seedCount = switchedCount+len(r.executed), seedCount+1
+				partialSwitchCount += r.partialSwitchCount
 				for _, given := range r.assurances {
 					assuranceCounts[given.kind]++
 				}
 			})
 		})
 	}
-	t.Logf("%d of %d actions switched; assurances: %v", switchedCount, seedCount, assuranceCounts)
+	t.Logf("%d of %d actions switched, %d of them in part; assurances: %v", switchedCount, seedCount, partialSwitchCount, assuranceCounts)
 	if seedCount >= 100 && (float64(switchedCount) < minSwitchedShare*float64(seedCount) || len(assuranceCounts) < 4) {
 		t.Errorf("expected a share of %v of the actions to switch, and assurances of all 4 kinds", minSwitchedShare)
 	}
@@ -184,6 +199,37 @@ func (r *actionRun) cancelDecision(ctx context.Context, node operatorAPI, id dec
 	startedAt := time.Now()
 	if _, err := node.Cancel(ctx, id, cancellationNote, "operator"); err == nil {
 		r.addAssurance(assurance{kind: assuredCancellation, node: node, at: startedAt})
+	} else if decision.GetErrorCode(err) == decision.CodeTooLate && !strings.Contains(err.Error(), "attempt of the same action") {
+		r.logMutex.Lock()
+		defer r.logMutex.Unlock()
+		r.lateCancellations[id] = cmp.Or(r.lateCancellations[id], time.Now())
+	}
+}
+
+// checkLateCancellations allows a too_late before commit_at only if a member has restarted since the opening.
+func (r *actionRun) checkLateCancellations() {
+	for id, refusedAt := range r.lateCancellations {
+		hasRestart := slices.ContainsFunc(r.stations, func(station *virtualNode) bool { return station.startedAt.After(id.CreatedAt().Add(-time.Second)) })
+		if record, isStored := r.stations[id.Initiator()-1].disk.records[id]; isStored && !hasRestart && refusedAt.Before(id.CreatedAt().Add(record.Spec.CommitAt)) {
+			r.t.Errorf("the cancellation of %s was too late at %v, before its commit_at", id, refusedAt.Sub(r.startedAt))
+		}
+	}
+}
+
+// checkPartialSwitches requires an alarm at each centre if some members of a decision have executed it, and others have not.
+func (r *actionRun) checkPartialSwitches() {
+	for id, executed := range r.executed {
+		if !slices.ContainsFunc(executed.spec.Members, func(member fleet.StationID) bool { return !slices.Contains(r.stations[member-1].executedIDs, id) }) {
+			continue
+		}
+		r.partialSwitchCount++
+		r.runFor(orderDuration)
+		for _, centre := range r.centres {
+			status, err := centre.GetStatus(r.t.Context())
+			if isResolved := r.getView(centre, id).Resolution != nil; err != nil || status.OpenAlarms == (decision.AlarmCounts{}) && !isResolved {
+				r.t.Errorf("a centre has no alarm for the partial switch of %s; error: %v", id, err)
+			}
+		}
 	}
 }
 
@@ -199,6 +245,10 @@ func (r *actionRun) startProposal(request decision.Request) {
 	if r.opensOnlyAtCentres {
 		node = drawItem(r, r.centres...)
 	}
+	r.startProposalAt(node, request, maxAttempts)
+}
+
+func (r *actionRun) startProposalAt(node operatorAPI, request decision.Request, maxAttempts int) {
 	canceller := drawItem(r, append(make([]operatorAPI, r.cancelPeriod-1), r.drawNode(request.Members))...)
 	r.operators.Go(func() {
 		for range maxAttempts {
@@ -215,19 +265,23 @@ func (r *actionRun) startProposal(request decision.Request) {
 // runAttempt has canceller, unless nil, cancel the decision a second after its opening.
 func (r *actionRun) runAttempt(ctx context.Context, node, canceller operatorAPI, request decision.Request) (id decision.ID, isRetryable bool) {
 	startedAt := time.Now()
+	request.KeyUse = decision.KeyUseRepeat
 	view, _, err := node.Open(ctx, request)
 	if decision.GetErrorCode(err) == "timeout" {
 		startedAt = time.Now()
 		view, _, err = node.Open(ctx, request)
 	}
 	if slices.Contains([]decision.ErrorCode{decision.CodeInvalid, decision.CodeBusy, decision.CodeInfeasible}, decision.GetErrorCode(err)) {
-		r.addAssurance(assurance{assuredRefusal, node, startedAt, request.IdempotencyKey})
+		r.addAssurance(assurance{assuredRefusal, node, startedAt, request.IdempotencyKey, strings.HasPrefix(err.Error(), "retry_of:")})
 	}
 	if id = view.Spec.ID; err != nil {
 		return id, false
 	}
 	r.logMutex.Lock()
 	r.shownIDs = append(r.shownIDs, id)
+	if !startedAt.After(id.CreatedAt()) && startedAt.After(r.requestedAt[id]) {
+		r.requestedAt[id] = startedAt
+	}
 	r.logMutex.Unlock()
 	if canceller != nil {
 		time.Sleep(time.Second)
@@ -244,7 +298,7 @@ func (r *actionRun) runAttempt(ctx context.Context, node, canceller operatorAPI,
 	if other, err := node.FindSwitchingAttempt(ctx, id); err == nil && other.IsZero() {
 		r.addAssurance(assurance{kind: assuredNothingSwitched, node: node, at: startedAt})
 		if view.Reason != decision.ReasonRefused {
-			r.addAssurance(assurance{assuredNoGo, node, startedAt, request.IdempotencyKey})
+			r.addAssurance(assurance{kind: assuredNoGo, node: node, at: startedAt, key: request.IdempotencyKey})
 		}
 	}
 	return id, view.Status == decision.StatusNoGo && view.Reason != decision.ReasonCancelled && view.CancelledBy == ""
@@ -276,15 +330,17 @@ func (r *actionRun) mayBeLost(given assurance) bool {
 }
 
 func (r *actionRun) isRuledOut(executed execution, given assurance) bool {
-	id, hasEveryMember := executed.spec.ID, len(executed.spec.Members) == len(r.stations)
+	id := executed.spec.ID
 	switch given.kind {
 	case assuredNoGo:
 		return hasKey(id, given.key) && !r.mayBeLost(given)
 	case assuredRefusal:
-		return hasKey(id, given.key) && id.CreatedAt().Before(given.at)
+		return hasKey(id, given.key) && id.CreatedAt().Before(given.at) || executed.at.Before(given.at) && len(r.diskLostAt) < 2 && !given.isUnknownRetry
 	case assuredCancellation:
 		requested := r.findRequestedAttempt(executed.spec)
-		return (requested.RetryOf.IsZero() || requested.ID.CreatedAt().Before(given.at) && hasEveryMember) && !r.mayBeLost(given)
+		// An ID has the time at which the opening call stopped waiting.
+		requestedAt := cmp.Or(r.requestedAt[requested.ID], requested.ID.CreatedAt())
+		return (requested.RetryOf.IsZero() || requestedAt.Before(given.at)) && !r.mayBeLost(given)
 	default:
 		return executed.at.Before(given.at)
 	}

@@ -29,6 +29,13 @@ type virtualNode struct {
 	cutUntil, cutAfterOpening time.Duration
 	// partition is the same at the nodes that can reach each other.
 	partition int
+	// startedAt is the start of the process, and executedIDs has each decision for which the station got execute.
+	startedAt   time.Time
+	executedIDs []decision.ID
+	// clockOffset is the error of the wall clock.
+	clockOffset time.Duration
+	// extraSyncTime delays each write, which a stop of the process then loses.
+	extraSyncTime time.Duration
 	// vote is the answer of the controller to each proposal.
 	vote         protocol.Vote
 	pendingCalls []func(clock.Now)
@@ -43,6 +50,7 @@ func (n *virtualNode) startProcess() {
 		Random: f.random, ThresholdRandom: f.random, Recovered: n.disk.recoverState(),
 	})
 	require.NoError(f.t, err)
+	n.startedAt = time.Now()
 	n.vote, n.pendingCalls, n.awaitedSaves = protocol.VoteYes, nil, map[decision.ID][]func(error){}
 	n.wakeTimer.Fire = func(clock.Now) { n.scheduleInput(0, func(clock.Now) {}) }
 	n.scheduleInput(0, func(now clock.Now) { n.engine.SetControllerConnected(now, true) })
@@ -59,6 +67,7 @@ func (n *virtualNode) scheduleInput(delay time.Duration, input func(clock.Now)) 
 	process := n.engine
 	n.fleet.timers.Set(&clock.Timer{Fire: func(now clock.Now) {
 		if process != nil && process == n.engine {
+			now.Wall = now.Wall.Add(n.clockOffset)
 			input(now)
 			n.handleOutput(process.Advance(now))
 		}
@@ -85,7 +94,7 @@ func (n *virtualNode) handleOutput(output engine.Output) {
 		delete(n.awaitedSaves, answer.ID)
 	}
 	if batch := output.Batch; batch != nil {
-		n.scheduleInput(virtualDiskDelay, func(now clock.Now) {
+		n.scheduleInput(virtualDiskDelay+n.extraSyncTime, func(now clock.Now) {
 			n.writeBatch(batch)
 			n.engine.CompleteSync(now, nil)
 		})
@@ -127,7 +136,7 @@ func (n *virtualNode) handleEvent(event *decision.Event) {
 		n.startCall(func(now clock.Now) error { return n.engine.CastVote(now, id, n.vote, "") })
 	}
 	if event.Type == decision.EventExecute {
-		n.fleet.executed[id] = execution{event.View.Spec, time.Now()}
+		n.fleet.executed[id], n.executedIDs = execution{event.View.Spec, time.Now()}, append(n.executedIDs, id)
 		n.startCall(func(now clock.Now) error {
 			n.engine.ConfirmExecute(now, id)
 			return n.engine.ReportResult(now, id, decision.ResultSwitched)
@@ -169,6 +178,7 @@ func (n *virtualNode) callEngine(isWrite bool, call func(clock.Now) (decision.ID
 }
 
 func (n *virtualNode) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
+	request.ReceivedAt = time.Now().Add(n.clockOffset)
 	id, err := n.callEngine(true, func(now clock.Now) (decision.ID, error) { return n.engine.Open(now, request) })
 	if err == nil {
 		view, err = n.Get(ctx, id)

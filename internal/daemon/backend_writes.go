@@ -66,6 +66,7 @@ func (d *driver) waitForAnswer(ctx context.Context, id decision.ID, answer *pend
 func (d *driver) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
 	var answer *pendingAnswer
 	id, err := queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) {
+		request.ReceivedAt = cmp.Or(request.ReceivedAt, now.Wall)
 		id, err := d.engine.Open(now, request)
 		if err == nil {
 			// A new decision is neither on disk nor awaited.
@@ -76,8 +77,21 @@ func (d *driver) Open(ctx context.Context, request decision.Request) (view decis
 	})
 	if err == nil {
 		view, err = d.waitForAnswer(ctx, id, answer)
+		if request.NeedsKeyQuorum(err) {
+			return d.findRefusedRepeat(ctx, &request, err)
+		}
 	}
 	return view, isRepeat, err
+}
+
+// findRefusedRepeat returns the route's refusal, unless the members hold an earlier decision of the request or may do so.
+func (d *driver) findRefusedRepeat(ctx context.Context, request *decision.Request, refusal error) (view decision.View, isRepeat bool, err error) {
+	id, err := queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) { return d.engine.FindRefusedRepeat(now, request, refusal) })
+	if err != nil || id.IsZero() {
+		return view, false, cmp.Or(err, refusal)
+	}
+	view, err = d.waitForAnswer(ctx, id, nil)
+	return view, true, err
 }
 
 // updateDecision runs write, and returns the decision once that is on disk.

@@ -10,15 +10,25 @@ import (
 // retry has therefore asked a quorum of the same attempt. Both sides use this file, so their quorums intersect.
 
 // HasQuorum reports whether isCounted holds for more than half of the members, or for half of them with the lowest ID.
-// Any two quorums of one group then share a member, even if one key has opened two first attempts. In a group of two the
-// initiator breaks the tie, so that it can always replace a dead member.
+// Any two quorums of one group then share a member, even if one key has opened two first attempts. An attempt without
+// a key has no second first attempt, so in a group of two its initiator breaks the tie, and can replace a dead member.
 func (a *Attempt) HasQuorum(isCounted func(fleet.StationID) bool) bool {
 	count := len(a.Members) - len(slices.DeleteFunc(slices.Clone(a.Members), isCounted))
 	tieBreaker := a.ID.Initiator()
-	if len(a.Members) > 2 {
+	if len(a.Members) > 2 || a.ID.HasKey() && len(a.Members) > 0 {
 		tieBreaker = a.Members[0]
 	}
 	return 2*count > len(a.Members) || 2*count == len(a.Members) && isCounted(tieBreaker)
+}
+
+// HasKeyQuorum is HasQuorum for a decision that any member may have opened with a key. Its group has unknownCount members
+// beside the known ones, which are in order of ID.
+func HasKeyQuorum(known []fleet.StationID, unknownCount int, isCounted func(fleet.StationID) bool) bool {
+	if unknownCount == 0 {
+		return (&Attempt{Members: known}).HasQuorum(isCounted)
+	}
+	missingCount := len(slices.DeleteFunc(slices.Clone(known), isCounted))
+	return 2*(len(known)-missingCount) > len(known)+unknownCount
 }
 
 // ListEarliestAttempts returns the first attempts among attempts, or without one those whose previous attempt is missing.
@@ -43,4 +53,16 @@ func CheckQuorum(attempts []Attempt, isSilent, isIntact func(fleet.StationID) bo
 		}
 	}
 	return nil
+}
+
+// One cancellation needs no quorum, so that it succeeds in an outage: the lone cancellation. That is one before commit_at,
+// at a member which knows that all have voted YES, of an attempt for which IncludesFirstGroups holds. In exchange, a retry
+// that is requested while that is possible must be on the disk of each such member.
+
+// IncludesFirstGroups reports whether attempts has the first attempt of the action of spec, and spec has each member of that.
+func (s *Spec) IncludesFirstGroups(attempts []Attempt) bool {
+	isLeftOut := func(station fleet.StationID) bool { return !slices.Contains(s.Members, station) }
+	return s.RetryOf.IsZero() || len(attempts) > 0 && !slices.ContainsFunc(ListEarliestAttempts(attempts), func(earliest Attempt) bool {
+		return !earliest.RetryOf.IsZero() || slices.ContainsFunc(earliest.Members, isLeftOut)
+	})
 }

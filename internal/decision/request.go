@@ -28,6 +28,17 @@ const (
 	PriorityUrgent Priority = "urgent"
 )
 
+// KeyUse is what a caller knows of earlier requests with its idempotency key. The empty value means that it has not said.
+type KeyUse string
+
+// Key uses.
+const (
+	// KeyUseFirst means that the key was generated for this request.
+	KeyUseFirst KeyUse = "first"
+	// KeyUseRepeat means that the key may have been sent before.
+	KeyUseRepeat KeyUse = "repeat"
+)
+
 // DefaultMinGo applies to a request with no MinGo.
 const DefaultMinGo = 0.9
 
@@ -57,15 +68,27 @@ type Request struct {
 	MinGo *float64
 	// RetryOf is the previous attempt at the same action, or zero.
 	RetryOf ID
+	// ReceivedAt is when the node that the caller asked got the request. Zero means now.
+	ReceivedAt time.Time
 	// OpenedBy names the caller's token.
 	OpenedBy       string
 	Test           bool
 	IdempotencyKey string
 	KeyScope       KeyScope
+	// KeyUse does not reach a member through a centre.
+	KeyUse KeyUse
 	// IsLookup asks only for the decision that IdempotencyKey has already opened.
 	IsLookup bool
 	// HasMismatchedNames means that the caller's fleet file gives Members other names, so no decision may be opened.
 	HasMismatchedNames bool
+}
+
+// NeedsKeyQuorum reports whether refusal may be returned only once a quorum of the members has denied an earlier decision
+// of the key. A CodeBusy waits for that only at the caller's request, because it must be prompt.
+func (r *Request) NeedsKeyQuorum(refusal error) bool {
+	code := GetErrorCode(refusal)
+	return r.IdempotencyKey != "" && !r.Test && r.KeyUse != KeyUseFirst &&
+		(code == CodeInvalid || code == CodeInfeasible || code == CodeBusy && r.KeyUse == KeyUseRepeat)
 }
 
 // Plan is one trade-off between deadline and risk.

@@ -55,7 +55,8 @@ type Spec struct {
 	// Only the vote needs it, so it is not stored.
 	FollowsRefusal bool
 	// RequestedRetry is the caller's retry that an automatic retry descends from, or zero if it descends from a first
-	// attempt or its initiator does not know. Like FollowsRefusal, only an invitation carries it.
+	// attempt or its initiator does not know. In a caller's retry only its time counts: the earliest at which the
+	// request can have arrived, by any member's clock. Like FollowsRefusal, only an invitation carries it.
 	RequestedRetry ID
 	// PriorBound is the sum of the split bounds of the previous attempts, rounded up to a multiple of
 	// 1/BoundSteps and at most 1.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -83,11 +84,23 @@ func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 		}
 	}
 	if awaited.IsZero() {
+		m.endUnvotedSmallerRetries(now)
 		m.castVote(now, protocol.VoteYes, "")
 	} else {
 		m.deferYes(now, awaited)
 	}
 	return nil
+}
+
+// endUnvotedSmallerRetries runs before a YES, which may let a member cancel m without a quorum. The check of a retry
+// without that member may have been cleared before m arrived.
+func (m *membership) endUnvotedSmallerRetries(now clock.Now) {
+	for _, other := range m.engine.listLiveAttempts(&m.record.Spec) {
+		isLeftOut := func(station fleet.StationID) bool { return !slices.Contains(other.record.Spec.Members, station) }
+		if other.retry.check != nil && other.member.CanCancel() && other.member.GetLatest().Vote == protocol.VoteNone && slices.ContainsFunc(m.record.Spec.Members, isLeftOut) {
+			other.voteNoAsDuplicate(now, m.record.Spec.ID)
+		}
+	}
 }
 
 func (m *membership) voteNoAsDuplicate(now clock.Now, other decision.ID) {

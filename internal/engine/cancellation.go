@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/reconcile"
 )
 
 // GO needs every member's YES and its claim of level 0. So one member alone can make a cancellation hold for
@@ -17,9 +19,25 @@ import (
 
 // cancellation is the request of a caller.
 type cancellation struct {
+	id           decision.ID
 	note, caller string
 	// isFromCentre means that every member gets the request, so this one neither asks nor tells the others.
 	isFromCentre bool
+	// delayedFrom, unless zero, is the time of a request that has been long under way.
+	delayedFrom time.Time
+}
+
+// markRecord never moves Record.CancelledAt back for a delayed request.
+func (c *cancellation) markRecord(now clock.Now, record *decision.Record) {
+	at := now.Wall
+	if !c.delayedFrom.IsZero() {
+		at = slices.MaxFunc([]time.Time{c.delayedFrom, record.CancelledAt}, time.Time.Compare)
+	}
+	record.MarkCancelled(at, c.note, c.caller)
+}
+
+func (c *cancellation) coversAttempt(now clock.Now, spec *decision.Spec) bool {
+	return c.delayedFrom.IsZero() || spec.ID == c.id || reconcile.CoversAttempt(now, &decision.Spec{}, c.delayedFrom, spec)
 }
 
 // Cancel cancels the action of a decision. It replaces this member's vote by a NO, which is possible until it
@@ -29,14 +47,15 @@ type cancellation struct {
 //
 // Unlike other calls, Cancel votes before it returns decision.ErrPending, because a read must not delay it past commit_at.
 func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string) error {
-	return e.cancelAction(now, id, cancellation{note: note, caller: caller})
+	return e.cancelAction(now, cancellation{id: id, note: note, caller: caller})
 }
 
-func (h centreHost) Cancel(now clock.Now, id decision.ID, note, caller string) error {
-	return h.cancelAction(now, id, cancellation{note: note, caller: caller, isFromCentre: true})
+func (h centreHost) Cancel(now clock.Now, id decision.ID, note, caller string, at time.Time) error {
+	return h.cancelAction(now, cancellation{id: id, note: note, caller: caller, isFromCentre: true, delayedFrom: at})
 }
 
-func (e *Engine) cancelAction(now clock.Now, id decision.ID, request cancellation) error {
+func (e *Engine) cancelAction(now clock.Now, request cancellation) error {
+	id := request.id
 	if err := validateText("note", request.note, decision.MaxNoteBytes); err != nil {
 		return err
 	}
@@ -47,12 +66,12 @@ func (e *Engine) cancelAction(now clock.Now, id decision.ID, request cancellatio
 	switch m := e.live[id]; {
 	case m == nil && e.findEndingCall(now, id) != nil:
 		view.Spec = e.findEndingCall(now, id).spec // Get shows no record before its first sync.
-	case decision.GetErrorCode(err) == decision.CodeNotFound && !request.isFromCentre:
+	case decision.GetErrorCode(err) == decision.CodeNotFound && (!request.isFromCentre || id.Initiator() != e.self.ID):
 		return e.cancelUninvited(now, id, request, err)
 	case err != nil:
 		return err
 	case m != nil && m.member.CanCancel():
-		e.addEndingCall(now, endingCall{spec: view.Spec, wasOpen: true, hadYes: m.member.GetLatest().Vote == protocol.VoteYes})
+		e.addEndingCall(now, endingCall{spec: view.Spec, wasOpen: true, hadYes: m.member.GetLatest().Vote == protocol.VoteYes, isLone: m.canCancelAlone(now)})
 	case view.Group == protocol.GroupAllNoGo || m != nil && m.isAllNoGo():
 	case m == nil || m.isRestored || m.member.IsClosed():
 		return newClosedError("")
@@ -70,15 +89,22 @@ func (e *Engine) cancelUninvited(now clock.Now, id decision.ID, request cancella
 		return cmp.Or(err, notFound)
 	}
 	record := decision.Record{Spec: *spec, VotedAt: decision.TruncateTime(now.Wall)}
-	record.MarkCancelled(e.correctClock(now).Wall, request.note, request.caller)
+	request.markRecord(e.correctClock(now), &record)
 	record.Reason = decision.ReasonCancelled
 	if err := e.reconciler.AddVetoedRecord(e.correctClock(now), record); err != nil {
 		return err
 	}
-	e.startNotice(now, spec, vetoNotice{isNo: true, veto: record.GetVeto(), cancelledAt: record.CancelledAt})
+	if !request.isFromCentre {
+		e.startNotice(now, spec, vetoNotice{isNo: true, veto: record.GetVeto(), cancelledAt: record.CancelledAt})
+	}
 	// The others may have ended the decision long ago, so it does not count as open.
 	e.addEndingCall(now, endingCall{spec: *spec})
 	return e.completeCancellation(now, spec, request)
+}
+
+// canCancelAlone has those conditions of a lone cancellation that only the member can test: see decision.Spec.IncludesFirstGroups.
+func (m *membership) canCancelAlone(now clock.Now) bool {
+	return now.Mono < m.getCommitAt() && m.getMissingVotes() == 0
 }
 
 func (m *membership) isAllNoGo() bool {
@@ -97,8 +123,8 @@ func (e *Engine) listLiveAttempts(spec *decision.Spec) (attempts []*membership) 
 func (e *Engine) cancelAttempts(now clock.Now, attempts []*membership, request cancellation) {
 	var cancelled []*membership
 	for _, m := range attempts {
-		if m != nil && m.member.CanCancel() {
-			m.record.MarkCancelled(e.correctClock(now).Wall, request.note, request.caller)
+		if m != nil && m.member.CanCancel() && request.coversAttempt(e.correctClock(now), &m.record.Spec) {
+			request.markRecord(e.correctClock(now), &m.record)
 			m.record.VotedAt = decision.TruncateTime(now.Wall)
 			m.voteNo(decision.ReasonCancelled, request.note)
 			m.startVetoNotice(now)
@@ -125,7 +151,7 @@ func (e *Engine) completeCancellation(now clock.Now, spec *decision.Spec, reques
 		return err
 	}
 	if call != nil {
-		call.expiresAt = min(call.expiresAt, now.Mono+sharedAnswerTime)
+		call.answeredAt = cmp.Or(call.answeredAt, now.Mono)
 	} else if err := e.saveCancellation(now, spec, request, true); err != nil {
 		return err
 	}
@@ -151,9 +177,9 @@ func (e *Engine) findUncancelledAttempt(now clock.Now, spec *decision.Spec, requ
 	if request.isFromCentre {
 		return other, nil
 	}
-	other, err = e.reconciler.AskForRetryWithoutSelf(e.correctClock(now), spec, call.wasOpen)
-	if call.wasOpen && !errors.Is(err, decision.ErrPending) {
-		return other, nil // A member can always cancel an open decision, even if its archive is unreadable.
+	other, err = e.reconciler.AskForRetryWithoutSelf(e.correctClock(now), spec, call.wasOpen, call.isLone)
+	if call.isLone && spec.RetryOf.IsZero() && !errors.Is(err, decision.ErrPending) {
+		return other, nil // That holds even if the archive is unreadable.
 	}
 	return other, err
 }
@@ -182,7 +208,7 @@ func newOtherAttemptError(cancelled, other decision.ID) error {
 func (e *Engine) saveCancellation(now clock.Now, spec *decision.Spec, request cancellation, isRenewal bool) error {
 	markRecord := func(record *decision.Record) (isChanged bool) {
 		if isChanged = isRenewal || record.CancelledAt.IsZero(); isChanged {
-			record.MarkCancelled(e.correctClock(now).Wall, request.note, request.caller)
+			request.markRecord(e.correctClock(now), record)
 		}
 		// The member whose NO gave this reason has sent the first notice.
 		if isChanged && !request.isFromCentre && (isRenewal || record.Reason != decision.ReasonCancelled) {

@@ -20,7 +20,11 @@ type endingCall struct {
 	spec decision.Spec
 	// wasOpen means that this member had joined the decision, and not closed it.
 	wasOpen, hadYes bool
-	expiresAt       time.Duration
+	// isLone is the result of canCancelAlone.
+	isLone    bool
+	expiresAt time.Duration
+	// answeredAt is zero until the call has its answer.
+	answeredAt time.Duration
 }
 
 // addEndingCall keeps at most maxLiveDecisions calls. One that gives way is then held to the rules of an ended decision.
@@ -33,8 +37,14 @@ func (e *Engine) addEndingCall(now clock.Now, call endingCall) {
 
 // findEndingCall returns the unanswered Cancel that has ended the decision id, or nil.
 func (e *Engine) findEndingCall(now clock.Now, id decision.ID) *endingCall {
-	if index := slices.IndexFunc(e.endingCalls, func(call *endingCall) bool { return call.spec.ID == id && now.Mono < call.expiresAt }); index >= 0 {
+	if index := slices.IndexFunc(e.endingCalls, func(call *endingCall) bool {
+		return call.spec.ID == id && now.Mono < call.expiresAt && (call.answeredAt == 0 || now.Mono < call.answeredAt+sharedAnswerTime)
+	}); index >= 0 {
 		return e.endingCalls[index]
 	}
 	return nil
+}
+
+func (h centreHost) HasCancelledAlone(id decision.ID) bool {
+	return slices.ContainsFunc(h.endingCalls, func(call *endingCall) bool { return call.spec.ID == id && call.isLone })
 }

@@ -87,6 +87,16 @@ func (h *host) IsLive(id decision.ID) bool { return h.live[id] != nil }
 
 func (h *host) HasStation(station fleet.StationID) bool { return h.fleet.FindByID(station) != nil }
 
+func (h *host) BoundRoundTrip(stations []fleet.StationID) (bound time.Duration) {
+	const hopCount = 6 // Each direction passes two relays.
+	for _, id := range stations {
+		if station := h.fleet.FindByID(id); station != nil {
+			bound = max(bound, hopCount*(h.self.Link.Delay+station.Link.Delay))
+		}
+	}
+	return bound
+}
+
 func (h *host) ListStations() []fleet.StationID {
 	return h.network.ListNeighbors(len(h.fleet.Stations()))
 }
@@ -99,13 +109,17 @@ func (h *host) LearnLiveResults(id decision.ID, switched, failed protocol.Member
 	(*Engine)(h).deferAdvance(id, func(m *membership) { m.mergeResults(switched, failed) })
 }
 
-func (h *host) LearnLiveCancellation(id decision.ID, at time.Time) {
+func (h *host) LearnLiveCancellation(id decision.ID, at time.Time) (isSaved bool) {
 	(*Engine)(h).deferAdvance(id, func(m *membership) {
-		if m.isAllNoGo() && m.record.RaiseCancelledAt(at) {
+		if m.record.RaiseCancelledAt(at) {
 			m.markRecordDirty()
 		}
+		isSaved = !m.savedCancelledAt.Before(at)
 	})
+	return isSaved
 }
+
+func (h *host) CanJoin(spec *decision.Spec) bool { return (*Engine)(h).canJoin(h.now, spec) }
 
 func (h *host) RequestHandOver(id decision.ID) {
 	(*Engine)(h).deferAdvance(id, func(m *membership) { m.isHandOverRequested = true })

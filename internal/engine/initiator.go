@@ -55,13 +55,14 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 	if err := e.checkOtherAttempts(&d.record.Spec); err != nil {
 		return d, err
 	}
+	receivedAt := cmp.Or(request.ReceivedAt, now.Wall)
+	if d.record.Spec.RequestedRetry, err = e.reconciler.FindRequestedRetry(&d.record.Spec, receivedAt); err != nil {
+		return d, err
+	}
 	if blocking, isCancellation, err := e.reconciler.FindBlockingAttempt(e.correctClock(now), &d.record.Spec); err != nil {
 		return d, err
 	} else if isCancellation {
 		d.cancelled = blocking
-	}
-	if d.record.Spec.RequestedRetry, err = e.reconciler.FindRequestedRetry(&d.record.Spec); err != nil {
-		return d, err
 	}
 	if d.record.Spec.FollowsRefusal, err = e.reconciler.HasRefusedKey(&d.record.Spec); err != nil {
 		return d, err
@@ -71,7 +72,7 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 			return d, err
 		}
 	}
-	if err := e.checkRetry(now, &d.record.Spec); err != nil {
+	if err := e.checkRetry(now, &d.record.Spec, receivedAt); err != nil {
 		return d, err
 	}
 	if len(e.live) >= maxLiveDecisions/2 {
@@ -193,6 +194,9 @@ func (e *Engine) inheritAction(now clock.Now, spec *decision.Spec) error {
 		return newInvalidError("retry_of", "this station is not a known member of decision %s", spec.RetryOf)
 	case err != nil:
 		return err
+	case view.Spec.Test && !spec.Test:
+		// A test's answers and cancellation say nothing of other attempts.
+		return decision.NewError(decision.CodeConflict, "retry_of", "decision %s is a test, so only a test can retry it", spec.RetryOf)
 	case len(view.ConflictingResultBy) > 0:
 		return decision.NewError(decision.CodeConflict, "retry_of", "decision %s may have switched equipment: a controller reported a conflicting result", spec.RetryOf)
 	case view.MaySwitch():

@@ -39,20 +39,39 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 		}
 	}
 	id, err := e.openNewDecision(now, request, requested)
-	// Time or a new configuration gives these refusals to a request that was once admitted.
-	if isLate := isLateRequest(request, err); isLate || decision.GetErrorCode(err) == decision.CodeInvalid {
-		search := e.reconciler.FindLostRepeat
-		if isLate {
-			search = e.reconciler.FindMissedRepeat
-		}
-		if id, err := e.findRepeat(now, request, &requested, search); !id.IsZero() || err != nil {
-			return id, err
-		}
+	if id, err := e.FindRefusedRepeat(now, request, err); !id.IsZero() || err != nil {
+		return id, err
 	}
 	if isAdmissionRefusal(err) {
 		if err = e.preferConflict(now, requested.Spec, err); isAdmissionRefusal(err) {
 			e.logRefusal(now, requested.Spec)
 		}
+	}
+	return id, err
+}
+
+// FindRefusedRepeat asks the members for an earlier decision of a request that this station refuses, since load, time or a
+// new configuration can refuse what was once admitted. It returns zero and nil if refusal stands. Open has called it for
+// the refusals that it returns, but not for that of an Answer.
+func (e *Engine) FindRefusedRepeat(now clock.Now, request *decision.Request, refusal error) (decision.ID, error) {
+	if !isAdmissionRefusal(refusal) || request.KeyUse == decision.KeyUseFirst {
+		return decision.ID{}, nil
+	}
+	members, unknownCount := e.listKnownMembers(request.Members)
+	requested := e.buildDraftRecord(now, request, members)
+	id, err := e.findRepeat(now, request, &requested, func(now clock.Now, draft *decision.Record) (*decision.Record, error) {
+		switch {
+		// A centre knows the use of its key, and asks the members itself.
+		case isLateRequest(request, refusal) || request.KeyScope != decision.KeyScopeCentres && request.NeedsKeyQuorum(refusal):
+			return e.reconciler.FindMissedRepeat(now, draft, unknownCount)
+		case decision.GetErrorCode(refusal) == decision.CodeInvalid && unknownCount == 0:
+			return e.reconciler.FindLostRepeat(now, draft)
+		default:
+			return nil, nil
+		}
+	})
+	if decision.GetErrorCode(err) == decision.CodeTimeout {
+		err = decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), but %v", refusal, err)
 	}
 	return id, err
 }

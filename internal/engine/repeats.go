@@ -126,3 +126,7 @@ func (h centreHost) FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.
 	}
 	return id, false, err
 }
+
+func (h centreHost) MayLackAttempts(now clock.Now, spec *decision.Spec) bool {
+	return h.reconciler.MayLackAttemptsOf(h.correctClock(now), spec)
+}

@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -30,11 +32,11 @@ func isCheckedRetry(spec *decision.Spec) bool { return !spec.RetryOf.IsZero() &&
 
 // checkRetry refuses a retry that an attempt on another node's disk stops, and adds every attempt to spec.PriorBound.
 // It must be the last step of an opening call that can return decision.ErrPending.
-func (e *Engine) checkRetry(now clock.Now, spec *decision.Spec) error {
+func (e *Engine) checkRetry(now clock.Now, spec *decision.Spec, receivedAt time.Time) error {
 	if !isCheckedRetry(spec) {
 		return nil
 	}
-	priorBound, conflict, err := e.retries.CheckDraft(now, spec)
+	priorBound, conflict, err := e.retries.CheckDraft(now, spec, receivedAt.Add(2*e.settings.MaxClockError))
 	if conflict != nil {
 		return e.newRetryConflictError(conflict)
 	}
@@ -60,6 +62,9 @@ func (e *Engine) newRetryConflictError(conflict *retry.Conflict) error {
 		detail = "members that may have had GO in it are left out; restore their links or resolve that decision; unreachable: " + fleet.JoinNames(names, ' ')
 	case retry.CauseNoQuorum:
 		detail = "too few of its members answer from an intact disk to rule out another retry; unreachable: " + fleet.JoinNames(names, ' ')
+	case retry.CauseLoneCancellers:
+		detail = fmt.Sprintf("members that can confirm its cancellation until %s are left out; restore their links, or request a retry with a new key after that time; unreachable: %s",
+			formatTime(conflict.EndsAt), fleet.JoinNames(names, ' '))
 	case retry.CauseCancelled:
 		detail = "that action was cancelled"
 	case retry.CauseTooManyAttempts:

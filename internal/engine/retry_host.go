@@ -5,6 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/reconcile"
 	"github.com/pelham-grid/gonogo/internal/retry"
 )
@@ -30,12 +31,32 @@ func (h retryHost) ListCentres() (centres []fleet.StationID) {
 func (h retryHost) ListStates(selector retry.Selector) (states []retry.State, err error) {
 	records, err := h.reconciler.ListActionRecords(selector.Tags, selector.IDs)
 	for _, record := range records {
-		states = append(states, retry.NewRecordState(record, h.self.ID))
+		state := retry.NewRecordState(record, h.self.ID)
+		state.LoneCancellers, state.EndedBy = h.getLoneCancellers(record)
+		state.LoneCancellationEnd = record.Spec.ID.CreatedAt().Add(record.Spec.CommitAt + 2*h.settings.MaxClockError)
+		states = append(states, state)
 		for _, attempt := range record.Retries {
 			states = append(states, retry.State{Attempt: attempt})
 		}
 	}
 	return states, err
+}
+
+// getLoneCancellers returns the members for which record does not rule out canCancelAlone, and the one that has withdrawn its YES.
+func (h retryHost) getLoneCancellers(record *decision.Record) (cancellers, endedBy protocol.MemberSet) {
+	all, isClosed := protocol.AllMembers(len(record.Spec.Members)), record.Outcome != protocol.OutcomeNone
+	// A NO from a drain reaches the others as a veto, and can follow a YES.
+	isDrain := record.Reason == decision.ReasonVetoed && record.Note == stationVetoNotes[decision.ReasonDraining]
+	switch {
+	case record.Spec.Test || record.Level > 0 || isClosed && record.Vote == protocol.VoteNone && !h.PredatesLoss(record.Spec.ID):
+		return 0, 0
+	case isDrain, record.Reason == decision.ReasonCancelled:
+		return all, record.HeldUpBy
+	case record.Reason == decision.ReasonVetoed, record.Reason == decision.ReasonRefused, record.Reason == decision.ReasonRiskCeiling:
+		return 0, 0 // One member has never voted YES.
+	default:
+		return all, 0
+	}
 }
 
 func (h retryHost) IsCancelled(selector retry.Selector, spec *decision.Spec) (bool, error) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,15 +15,22 @@ import (
 // ListKeyTagsOfUnknownGroup returns the tags under which another node may have opened request, or nil if stations has all
 // of its members. After a rename or a removal the request tag is unknown, so the result has the own tag of the centres,
 // of the known members, of the stations nearest to those, and of the highest station IDs that have left the fleet.
-func ListKeyTagsOfUnknownGroup(stations *fleet.Fleet, request *decision.Request, self *fleet.Station) (tags []decision.Tag) {
-	initiators, origin := []fleet.StationID{0}, self
+func ListKeyTagsOfUnknownGroup(stations *fleet.Fleet, request *decision.Request, self *fleet.Station) []decision.Tag {
+	var known []fleet.StationID
 	for _, name := range request.Members {
-		if member := stations.FindByName(name); member != nil {
-			initiators, origin = append(initiators, member.ID), member
+		if member := stations.FindByName(name); member != nil && member.CanBeMember() {
+			known = append(known, member.ID)
 		}
 	}
-	if len(initiators) > len(request.Members) || len(request.Members) > protocol.MaxMembers {
+	if len(known) == len(request.Members) || len(request.Members) > protocol.MaxMembers {
 		return nil
+	}
+	return listPossibleOwnTags(stations, decision.DeriveIDSuffix(request.IdempotencyKey, [decision.IDRandomBytes]byte{}), known, self)
+}
+
+func listPossibleOwnTags(stations *fleet.Fleet, suffix [decision.IDRandomBytes]byte, known []fleet.StationID, origin *fleet.Station) (tags []decision.Tag) {
+	if len(known) > 0 {
+		origin = cmp.Or(stations.FindByID(known[len(known)-1]), origin)
 	}
 	var removed []fleet.StationID
 	highest := slices.MaxFunc(stations.Stations(), func(a, b fleet.Station) int { return int(a.ID) - int(b.ID) }).ID
@@ -31,8 +39,7 @@ func ListKeyTagsOfUnknownGroup(stations *fleet.Fleet, request *decision.Request,
 			removed = append(removed, id)
 		}
 	}
-	suffix := decision.DeriveIDSuffix(request.IdempotencyKey, [decision.IDRandomBytes]byte{})
-	for _, initiator := range slices.Concat(initiators, placement.ListNearestMembers(stations, origin, protocol.MaxMembers), removed) {
+	for _, initiator := range slices.Concat([]fleet.StationID{0}, known, placement.ListNearestMembers(stations, origin, protocol.MaxMembers), removed) {
 		tags = append(tags, (&decision.Spec{ID: decision.NewID(time.Time{}, initiator, suffix)}).GetOwnTag())
 	}
 	return tags
@@ -45,4 +52,26 @@ func (e *Engine) buildUnknownGroupSearch(request *decision.Request) func(clock.N
 			return spec.IsOpenedBy(request) && e.mayHaveGroup(spec, request)
 		})
 	}
+}
+
+func (h *host) ListPossibleOwnTags(partial *decision.Spec) []decision.Tag {
+	suffix := [decision.IDRandomBytes]byte(partial.ID[len(partial.ID)-decision.IDRandomBytes:])
+	return listPossibleOwnTags(h.fleet, suffix, partial.Members, h.self)
+}
+
+// listKnownMembers is resolveMembers for a group that may be invalid. unknownCount counts the names that can be no member now.
+func (e *Engine) listKnownMembers(names []string) (members []*fleet.Station, unknownCount int) {
+	if len(names) > protocol.MaxMembers {
+		return nil, 0
+	}
+	members = []*fleet.Station{e.self}
+	for _, name := range names {
+		if station := e.fleet.FindByName(name); station == nil || !station.CanBeMember() {
+			unknownCount++
+		} else if !slices.Contains(members, station) {
+			members = append(members, station)
+		}
+	}
+	slices.SortFunc(members, func(a, b *fleet.Station) int { return cmp.Compare(a.ID, b.ID) })
+	return members, unknownCount
 }

@@ -82,7 +82,7 @@ func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 	if age := now.Wall.Sub(call.IssuedAt); age.Abs() > CallLifetime {
 		return describeError(decision.NewError(decision.CodeUnavailable, "", "the clocks of the station and the centre differ by about %v", age.Abs().Round(time.Second)))
 	}
-	reply := &Reply{IsAvailable: true}
+	reply := &Reply{IsAvailable: true, MayLackAttempts: s.host.MayLackAttempts(now, call.EndedSpec)}
 	var err error
 	if call.EndedSpec != nil {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindLocalSwitchingAttempt(call.EndedSpec)
@@ -136,7 +136,12 @@ func (s *Station) applyWrite(now clock.Now, centre *fleet.Station, call *Call) (
 		return decision.ID{}, decision.NewError(decision.CodeInvalid, "", "the member's fleet file does not permit centre %q to operate", centre.Name)
 	}
 	if call.Operation == OperationCancel {
-		return call.Decision, s.host.Cancel(now, call.Decision, call.Note, call.Caller)
+		// A relay holds a call during an outage. A smaller age may be the error of a clock.
+		var at time.Time
+		if !call.IssuedAt.IsZero() && now.Wall.Sub(call.IssuedAt) > CallLifetime {
+			at = call.IssuedAt.Add(2 * s.config.MaxClockError)
+		}
+		return call.Decision, s.host.Cancel(now, call.Decision, call.Note, call.Caller, at)
 	}
 	if call.Operation == OperationResolve {
 		return call.Decision, s.host.Resolve(now, call.Decision, call.Resolution)
@@ -158,6 +163,7 @@ func (s *Station) applyWrite(now clock.Now, centre *fleet.Station, call *Call) (
 // resolveRequest returns the whole request even with an error. An unknown member has the empty name.
 func (s *Station) resolveRequest(call *Call) (request decision.Request, err error) {
 	request = call.Request
+	request.ReceivedAt = call.IssuedAt
 	request.KeyScope, request.Members = decision.KeyScopeCentres, make([]string, len(call.Members))
 	for index, id := range call.Members {
 		if member := s.fleet.FindByID(id); member != nil {
@@ -192,6 +198,7 @@ func (s *Station) replyToAnswered(now clock.Now) {
 			continue
 		} else {
 			reply.IsRepeat, reply.Refusal = call.isRepeat, nil // The write took effect, even if it cannot be read now.
+			reply.IsLoneCancellation = reply.Entry != nil && reply.Entry.Own.Reason == decision.ReasonCancelled && s.host.HasCancelledAlone(call.decision)
 		}
 		encoded := s.sendReply(call.key, reply)
 		if _, isLogged := s.calls.replies[call.key]; isLogged {

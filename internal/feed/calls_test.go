@@ -46,8 +46,8 @@ func requireFieldsCarried[T any](t *testing.T, wrap func(T) Message, exemptField
 }
 
 func TestCallsCarryEveryField(t *testing.T) {
-	// resolveRequest sets the exempt fields.
-	requireFieldsCarried(t, func(request decision.Request) Message { return &Call{Operation: OperationOpen, Request: request} }, "Members", "KeyScope", "HasMismatchedNames")
+	// resolveRequest sets the exempt fields, apart from KeyUse, which the centre applies itself.
+	requireFieldsCarried(t, func(request decision.Request) Message { return &Call{Operation: OperationOpen, Request: request} }, "Members", "KeyScope", "HasMismatchedNames", "ReceivedAt", "KeyUse")
 	requireFieldsCarried(t, func(plan decision.Plan) Message { return &Reply{Plans: &decision.PlanTable{Chosen: plan}} })
 	requireFieldsCarried(t, func(refusal decision.Error) Message { return &Reply{Refusal: &refusal} })
 	requireFieldsCarried(t, func(progress Progress) Message { return &Reply{Progress: progress} })

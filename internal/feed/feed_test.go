@@ -140,6 +140,8 @@ func (c *callTest) Get(clock.Now, decision.ID) (decision.View, error) {
 
 func (c *callTest) IsSaved(decision.ID) bool { return c.isSaved }
 
+func (c *callTest) MayLackAttempts(clock.Now, *decision.Spec) bool { return false }
+
 func (c *callTest) GetHealth(clock.Now) Health { return Health{} }
 
 // sendOpenCall delivers, at the time arrival, one and the same call. It returns the reply, or nil.

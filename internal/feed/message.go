@@ -220,7 +220,7 @@ type Call struct {
 	Resolution *decision.Resolution
 	// Note and Caller are set for cancel.
 	Note, Caller string
-	// IssuedAt is set for ping, plan and open, and Members and Request for the last two. Members replaces Request.Members.
+	// IssuedAt is set for cancel, ping, plan and open, and Members and Request for the last two. Members replaces Request.Members.
 	IssuedAt time.Time
 	Members  []fleet.StationID
 	Request  decision.Request
@@ -246,7 +246,11 @@ func (call *Call) codeFields(c *codec.Coder) {
 		c.Fixed(call.Decision[:])
 		c.Text(&call.Note, decision.MaxNoteBytes)
 		c.Text(&call.Caller, decision.MaxCallerBytes)
-		codeResolution(c, &call.Resolution)
+		if call.Operation == OperationCancel {
+			call.codeCancellationTime(c)
+		} else {
+			codeResolution(c, &call.Resolution)
+		}
 		return
 	}
 	if c.Time(&call.IssuedAt); call.Operation == OperationPing {
@@ -259,6 +263,17 @@ func (call *Call) codeFields(c *codec.Coder) {
 	}
 	codeStations(c, &call.Members)
 	codeRequest(c, &call.Request)
+}
+
+// codeCancellationTime puts IssuedAt in the position of a resolution, which an earlier version ignores in a cancellation.
+func (call *Call) codeCancellationTime(c *codec.Coder) {
+	var carrier *decision.Resolution
+	if !call.IssuedAt.IsZero() {
+		carrier = &decision.Resolution{At: call.IssuedAt}
+	}
+	if codeResolution(c, &carrier); carrier != nil && c.IsDecoding() {
+		call.IssuedAt = carrier.At
+	}
 }
 
 // codeRequest leaves the ranges to the station, which checks them as it does for its own API. A centre
@@ -306,8 +321,10 @@ type Reply struct {
 	// IsRepeat means that an earlier call with the same idempotency key opened the decision.
 	IsRepeat bool
 	Plans    *decision.PlanTable
-	// IsAvailable answers ping.
-	IsAvailable bool
+	// IsLoneCancellation is the result of Host.HasCancelledAlone.
+	IsLoneCancellation bool
+	// IsAvailable and MayLackAttempts answer ping.
+	IsAvailable, MayLackAttempts bool
 	// Attempt is the decision that a ping asked for, or zero. MaySwitch is false if that is NO-GO for the whole group.
 	Attempt   decision.ID
 	MaySwitch bool
@@ -339,7 +356,12 @@ func (r *Reply) codeFields(c *codec.Coder) {
 	codec.Optional(c, &r.Entry, func(entry *Entry) { new(entryCoder).codeEntry(c, entry) })
 	codeStations(c, &r.MissingVotes)
 	codeStations(c, &r.Unreachable)
-	c.Flags(&r.IsRepeat, &r.IsAvailable, &r.IsLive, &r.MaySwitch)
+	// A centre of an earlier version ignores the first flag without an entry, and the second with one.
+	if r.Entry != nil {
+		c.Flags(&r.IsRepeat, &r.IsLoneCancellation, &r.IsLive, &r.MaySwitch)
+	} else {
+		c.Flags(&r.MayLackAttempts, &r.IsAvailable, &r.IsLive, &r.MaySwitch)
+	}
 	codeOptionalID(c, &r.Attempt)
 	codec.Optional(c, &r.Plans, func(table *decision.PlanTable) {
 		codePlan(&table.Chosen)

@@ -17,7 +17,10 @@ import (
 type Host interface {
 	Open(now clock.Now, request decision.Request) (decision.ID, error)
 	Plan(now clock.Now, request decision.Request) (decision.PlanTable, error)
-	Cancel(now clock.Now, id decision.ID, note, caller string) error
+	// Cancel takes place at the time at, unless that is zero, and leaves the retries that were requested later.
+	Cancel(now clock.Now, id decision.ID, note, caller string, at time.Time) error
+	// HasCancelledAlone reports whether a recent Cancel ended id before its commit_at, and knew of every member's YES.
+	HasCancelledAlone(id decision.ID) bool
 	Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error
 	Get(now clock.Now, id decision.ID) (decision.View, error)
 	IsSaved(id decision.ID) bool
@@ -27,6 +30,8 @@ type Host interface {
 	// FindLocalSwitchingAttempt returns an attempt of the action of spec, a NO-GO, that has switched or still may, or zero.
 	// Unless isHeld, that attempt leaves the station out, and its outcome is unknown here.
 	FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.ID, isHeld bool, err error)
+	// MayLackAttempts reports whether a known disk loss may have erased an attempt of the action of spec, or with nil any record.
+	MayLackAttempts(now clock.Now, spec *decision.Spec) bool
 	// LoadRecords returns the first limit stored records with IDs at or above from.
 	LoadRecords(from decision.ID, limit int) ([]decision.Record, error)
 	// GetHealth may leave Revision zero.

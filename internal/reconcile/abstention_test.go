@@ -84,3 +84,18 @@ func TestSecondResultOnARestoredDiskIsAConflict(t *testing.T) {
 	other.assertMaySwitch(spec.ID, true)
 	require.Equal(t, "HasConflictingResult", s.disk.records[spec.ID].HasConflictingResult, true)
 }
+
+func TestAbstentionBesideGoIsASplit(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	s := c.stations[0]
+	s.isDark = true
+	id := c.decide(k-1, k, k)
+	s.disk.records[id], s.isDark = newOpenRecord(s.disk.records[id].Spec, k-1), false
+	s.start()
+	c.runFor(time.Minute)
+	s.assertAnswer(id, "abstained/split/")
+	for _, member := range c.stations {
+		member.assertEventCount(id, decision.EventSplit, 1)
+		member.assertMaySwitch(id, true)
+	}
+}

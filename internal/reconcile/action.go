@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -53,13 +54,21 @@ func findRequestedRetry(spec *decision.Spec, attempts []*decision.Record) decisi
 	return spec.ID
 }
 
-// FindRequestedRetry returns the Spec.RequestedRetry of a draft.
-func (r *Reconciler) FindRequestedRetry(draft *decision.Spec) (decision.ID, error) {
-	if !draft.IsAutomaticRetry() || draft.Test {
+// FindRequestedRetry returns the Spec.RequestedRetry of a draft whose request arrived at receivedAt.
+func (r *Reconciler) FindRequestedRetry(draft *decision.Spec, receivedAt time.Time) (decision.ID, error) {
+	if draft.RetryOf.IsZero() || draft.Test {
 		return decision.ID{}, nil
 	}
 	attempts, err := r.listLinkedAttempts(draft)
-	return findRequestedRetry(draft, attempts), err
+	if draft.IsAutomaticRetry() {
+		return findRequestedRetry(draft, attempts), err
+	}
+	// Another member's clock can be behind. That must not reverse the order with a cancellation that this station knows to be earlier.
+	earliest := receivedAt.Add(-2 * r.config.MaxClockError)
+	if slices.ContainsFunc(attempts, func(attempt *decision.Record) bool { return attempt.CancelledAt.After(earliest) }) {
+		earliest = receivedAt
+	}
+	return decision.NewID(earliest, r.config.Self, [decision.IDRandomBytes]byte{}), err
 }
 
 // coversAttempt reports whether the cancellation of cancelled applies to spec. It applies to everything but a
@@ -73,7 +82,7 @@ func coversAttempt(now clock.Now, cancelled *decision.Record, spec *decision.Spe
 			cancelled.Spec.IsAutomaticRetry() && decision.CompareIDs(requested, cancelled.Spec.ID) < 0 || spec.RetryOf == cancelled.Spec.ID
 	default:
 		// A CancelledAt in the future is from a wrong clock, and must not block a caller's retries until then.
-		return requested.CreatedAt().Before(cancelled.CancelledAt) && !cancelled.CancelledAt.After(now.Wall)
+		return cmp.Or(spec.RequestedRetry, requested).CreatedAt().Before(cancelled.CancelledAt) && !cancelled.CancelledAt.After(now.Wall)
 	}
 }
 
@@ -149,9 +158,10 @@ func (r *Reconciler) FindRetryWithoutSelf(spec *decision.Spec) (decision.ID, err
 	return selectFirstID(selectLastAttemptsWithout(r.config.Self, known), err)
 }
 
-// AskForRetryWithoutSelf is FindRetryWithoutSelf that also asks the members. Their silence is an error unless wasOpen,
-// which means that the caller's cancellation has ended spec.
-func (r *Reconciler) AskForRetryWithoutSelf(now clock.Now, spec *decision.Spec, wasOpen bool) (decision.ID, error) {
+// AskForRetryWithoutSelf is FindRetryWithoutSelf that also asks the members, and finds an attempt that this station has lost.
+// wasOpen means that the caller's cancellation
+// has ended spec. The silence of a quorum is an error, unless isLone holds and spec includes the first group.
+func (r *Reconciler) AskForRetryWithoutSelf(now clock.Now, spec *decision.Spec, wasOpen, isLone bool) (decision.ID, error) {
 	if id, err := r.FindRetryWithoutSelf(spec); !id.IsZero() || err != nil || spec.Test {
 		return id, err
 	}
@@ -160,8 +170,12 @@ func (r *Reconciler) AskForRetryWithoutSelf(now clock.Now, spec *decision.Spec, 
 		return decision.ID{}, err
 	}
 	answer, err := r.askMembers(now, inquiry{
-		kind: inquiryCancellation, spec: spec, attempts: append(known, decision.NewAttempt(spec)), wasOpen: wasOpen, cancelledAt: decision.TruncateTime(now.Wall),
+		kind: inquiryCancellation, spec: spec, attempts: append(known, decision.NewAttempt(spec)), cancelledAt: decision.TruncateTime(now.Wall),
+		wasOpen: wasOpen, isLone: isLone && spec.IncludesFirstGroups(known),
 	})
+	if len(answer.lastAttempts) == 0 && !answer.id.IsZero() {
+		return answer.id, nil
+	}
 	return selectFirstID(answer.lastAttempts, err)
 }
 
@@ -203,8 +217,13 @@ func (r *Reconciler) FetchSpec(now clock.Now, id decision.ID) (*decision.Spec, e
 
 // AddVetoedRecord saves the NO of a station that has no record of the decision, and will not join it. The caller answers once IsSaved(id).
 func (r *Reconciler) AddVetoedRecord(now clock.Now, record decision.Record) error {
-	record.Durable = protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}
-	record.Group, record.HeldUpBy, record.Finished = protocol.GroupAllNoGo, getMember(&record.Spec, r.config.Self), true
+	record.Vote, record.HeldUpBy = protocol.VoteNo, getMember(&record.Spec, r.config.Self)
+	return r.addEndedRecord(now, record)
+}
+
+// addEndedRecord saves record as NO-GO for the whole group, which it is because this station never votes YES in it.
+func (r *Reconciler) addEndedRecord(now clock.Now, record decision.Record) error {
+	record.Outcome, record.Group, record.Finished = protocol.OutcomeNoGo, protocol.GroupAllNoGo, true
 	e := r.newEntry(now, record)
 	if e.saved, e.shown, e.isDirty = nil, nil, true; !r.retainEntry(now, e) {
 		return newBusyError("reconciled or inspected", maxEntries)

@@ -358,7 +358,13 @@ func (s *testStation) SendRequests(peer fleet.StationID, message []byte, answerB
 	s.transmitMessage(peer, message)
 }
 
-func (*testStation) LearnLiveCancellation(decision.ID, time.Time) {}
+func (*testStation) LearnLiveCancellation(decision.ID, time.Time) bool { return false }
+
+func (*testStation) BoundRoundTrip([]fleet.StationID) time.Duration { return 0 }
+
+func (*testStation) CanJoin(*decision.Spec) bool { return false }
+
+func (*testStation) ListPossibleOwnTags(*decision.Spec) []decision.Tag { return nil }
 
 func (s *testStation) SendUrgent(peer fleet.StationID, message []byte) {
 	s.budget.Spend(s.cluster.getNow(), len(message))

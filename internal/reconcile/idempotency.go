@@ -105,7 +105,7 @@ func (r *Reconciler) FindRepeat(now clock.Now, draft *decision.Record) (*decisio
 	case known == nil && (!r.hasEarlierDisk || now.Wall.Sub(r.lostBefore) > inquiryPeriod):
 		return nil, nil
 	}
-	first, err := r.askForRepeat(now, inquiryKey, &draft.Spec)
+	first, err := r.askForRepeat(now, inquiryKey, &draft.Spec, 0)
 	if first == nil && known != nil && !errors.Is(err, decision.ErrPending) {
 		return known, nil
 	}
@@ -118,21 +118,25 @@ func (r *Reconciler) FindLostRepeat(now clock.Now, draft *decision.Record) (*dec
 	if !r.isDiskRecent(now) {
 		return nil, nil
 	}
-	return r.askForRepeat(now, inquiryKey, &draft.Spec)
+	return r.askForRepeat(now, inquiryKey, &draft.Spec, 0)
 }
 
 // FindMissedRepeat follows a FindRepeat that found nothing. It asks a quorum, because this station may have missed
-// the decision, whose retry then left it out.
-func (r *Reconciler) FindMissedRepeat(now clock.Now, draft *decision.Record) (*decision.Record, error) {
-	return r.askForRepeat(now, inquiryKeyQuorum, &draft.Spec)
+// the decision, whose retry then left it out. The group has unknownCount members beside those of draft.
+func (r *Reconciler) FindMissedRepeat(now clock.Now, draft *decision.Record, unknownCount int) (*decision.Record, error) {
+	return r.askForRepeat(now, inquiryKeyQuorum, &draft.Spec, unknownCount)
 }
 
-func (r *Reconciler) askForRepeat(now clock.Now, kind inquiryKind, draft *decision.Spec) (*decision.Record, error) {
+// countUnknownMembers returns how many members of its group the question about a key does not list. A question has no
+// rounds, so that field holds the count, plus one to be valid.
+func countUnknownMembers(question *decision.Spec) int { return question.Rounds - 1 }
+
+func (r *Reconciler) askForRepeat(now clock.Now, kind inquiryKind, draft *decision.Spec, unknownCount int) (*decision.Record, error) {
 	// The question has no creation time, so that the repeated call finds its inquiry.
 	suffix := [decision.IDRandomBytes]byte(draft.ID[idBytes-decision.IDRandomBytes:])
 	question := decision.Spec{
 		ID:      decision.NewID(time.Time{}, r.config.Self, suffix),
-		Members: draft.Members, Action: draft.Action, Test: draft.Test, KeyScope: draft.KeyScope, Rounds: 1,
+		Members: draft.Members, Action: draft.Action, Test: draft.Test, KeyScope: draft.KeyScope, Rounds: 1 + unknownCount,
 	}
 	if !question.IsValid() || len(question.Action) > decision.MaxActionBytes {
 		return nil, nil

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"crypto/sha256"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,8 +49,8 @@ type inquiry struct {
 	kind inquiryKind
 	// attempts has all that this station has heard of the action.
 	attempts []decision.Attempt
-	// wasOpen means that the cancellation has ended spec, which a member can do even while it is cut off.
-	wasOpen bool
+	// wasOpen means that the cancellation has ended spec, and isLone that it needs no quorum.
+	wasOpen, isLone bool
 	// cancelledAt is set for inquiryCancellation.
 	cancelledAt time.Time
 	// lackingSpec holds the members that have no record of spec.
@@ -73,17 +74,26 @@ func (r *Reconciler) mayLackAttempts(now clock.Now) bool {
 	return r.hasEarlierDisk && r.isDiskRecent(now)
 }
 
+// MayLackAttemptsOf is mayLackAttempts for the action of spec, unless that is nil.
+func (r *Reconciler) MayLackAttemptsOf(now clock.Now, spec *decision.Spec) bool {
+	if spec == nil {
+		return r.mayLackAttempts(now)
+	}
+	known, _ := r.listKnownAttempts(spec) // The search for a switching attempt returns the same error.
+	return r.mayHaveLostAttempt(spec.ID, append(known, decision.NewAttempt(spec)))
+}
+
 func (r *Reconciler) isDiskRecent(now clock.Now) bool {
 	return now.Wall.Sub(r.lostBefore) <= r.config.Retention
 }
 
 // askMembers returns the answer that names a decision, or else one that names none. Silence is no proof: see checkDenial.
 func (r *Reconciler) askMembers(now clock.Now, question inquiry) (keyMessage, error) {
-	digest := sha256.Sum256(question.spec.AppendBody(append([]byte{byte(question.kind), encodeFlag(question.wasOpen, byte(1))}, question.spec.ID[:]...)))
+	digest := sha256.Sum256(question.spec.AppendBody(append([]byte{byte(question.kind), encodeFlag(question.wasOpen, byte(1)), encodeFlag(question.isLone, byte(1))}, question.spec.ID[:]...)))
 	question.tag, question.spec = decision.Tag(digest[:]), new(*question.spec)
 	q := r.inquiries[question.tag]
 	switch {
-	case q == nil && len(r.inquiries) >= maxInquiries && question.wasOpen:
+	case q == nil && len(r.inquiries) >= maxInquiries && question.isLone:
 		return keyMessage{}, nil
 	case q == nil && len(r.inquiries) >= maxInquiries:
 		return keyMessage{}, decision.NewRetryError(decision.CodeUnavailable, "the limit of %d actions being looked up at their members at once is reached", maxInquiries)
@@ -98,7 +108,7 @@ func (r *Reconciler) askMembers(now clock.Now, question inquiry) (keyMessage, er
 		// Only the calls that are waiting now may share a result that the next inquiry can change.
 		r.timers.Expedite(&q.timer, now.Mono+batchingDelay)
 	}
-	if answer.lastAttempts = selectLastAttemptsWithout(r.config.Self, q.attempts); q.wasOpen {
+	if answer.lastAttempts = selectLastAttemptsWithout(r.config.Self, q.attempts); q.isLone {
 		return answer, nil
 	}
 	return answer, err
@@ -119,8 +129,8 @@ func (r *Reconciler) checkDenial(now clock.Now, q *inquiry) error {
 	case q.kind != inquiryID && q.denialCount == 0 && r.mayLackAttempts(now):
 		// GO needs every member's YES, so one complete disk proves that the group has no other GO.
 		return decision.NewError(decision.CodeTimeout, "", "the station has lost its disk, and the members that may hold an earlier decision of this action do not answer")
-	case q.kind == inquiryKeyQuorum && !hasKeyQuorum(q.spec, func(station fleet.StationID) bool { return !isSilent(station) }):
-		return decision.NewError(decision.CodeTimeout, "", "the request cannot be admitted now, and too few members answer to rule out an earlier decision with its key")
+	case q.kind == inquiryKeyQuorum && !decision.HasKeyQuorum(q.spec.Members, countUnknownMembers(q.spec), isIntact):
+		return decision.NewError(decision.CodeTimeout, "", "too few members answer to rule out an earlier decision with its key")
 	}
 	if err := decision.CheckQuorum(q.attempts, func(station fleet.StationID) bool { return isSilent(station) && r.host.HasStation(station) }, isIntact); err != nil {
 		return err
@@ -131,11 +141,6 @@ func (r *Reconciler) checkDenial(now clock.Now, q *inquiry) error {
 		}
 	}
 	return nil
-}
-
-// hasKeyQuorum tests the quorum of a decision that another member may have opened with the key of draft.
-func hasKeyQuorum(draft *decision.Spec, hasAnswered func(fleet.StationID) bool) bool {
-	return (&decision.Attempt{Members: draft.Members}).HasQuorum(hasAnswered)
 }
 
 func (r *Reconciler) countUrgentInquiries() (count int) {
@@ -154,6 +159,9 @@ func (r *Reconciler) mayHaveLostAttempt(id decision.ID, attempts []decision.Atte
 
 func (r *Reconciler) startInquiry(now clock.Now, q *inquiry) {
 	q.isIntact = map[fleet.StationID]bool{r.config.Self: !r.mayHaveLostAttempt(q.spec.ID, q.attempts)}
+	if q.kind.isForKey() {
+		q.isIntact[r.config.Self] = !r.mayLackAttempts(now)
+	}
 	r.addInquiryTargets(q, q.spec.Members)
 	for _, attempt := range q.attempts {
 		r.addInquiryTargets(q, attempt.Members)
@@ -174,13 +182,17 @@ func (r *Reconciler) addInquiryTargets(q *inquiry, stations []fleet.StationID) {
 
 func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 	doneAt := q.doneAt
-	if (q.kind.isForAction() || q.kind == inquiryKeyQuorum) && !q.wasOpen && r.checkDenial(now, q) != nil {
+	if (q.kind.isForAction() || q.kind == inquiryKeyQuorum) && !q.isLone && r.checkDenial(now, q) != nil {
 		doneAt += extraQuorumTime
+	} else if q.kind == inquiryKey && r.checkDenial(now, q) != nil {
+		// An opening call waits only as long as slow links need.
+		doneAt += min(max(r.host.BoundRoundTrip(q.spec.Members)-minRetryDelay, 0), extraQuorumTime)
 	}
 	switch {
 	case q.isDone:
 		delete(r.inquiries, q.tag)
-	case now.Mono >= doneAt:
+	case now.Mono >= doneAt, q.kind == inquiryKeyQuorum && len(q.unasked) == 0 && r.checkDenial(now, q) == nil:
+		// A refusal waits one round for the members beyond a quorum, whose disks may all be new.
 		r.finishInquiry(now, q)
 	default:
 		count := min(targetCount, len(q.unasked))
@@ -188,12 +200,20 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 			count = len(q.unasked)
 		}
 		q.asked, q.unasked = append(q.asked, q.unasked[:count]...), q.unasked[count:]
+		if q.kind == inquiryCancellation {
+			r.sendKeyRequests(q, r.listUncountedMembers(q))
+		}
 		if r.sendKeyRequests(q, q.asked); q.kind == inquiryAction {
 			// A centre may hold the only reachable evidence of a switch that a disk has lost unnoticed.
 			r.sendKeyRequests(q, r.config.Centres)
 		}
 		r.timers.Set(&q.timer, min(now.Mono+minRetryDelay, doneAt))
 	}
+}
+
+// listUncountedMembers returns the members whose answer does not count in a quorum. One that lacked the record may have it by now.
+func (r *Reconciler) listUncountedMembers(q *inquiry) []fleet.StationID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(q.isIntact)), func(station fleet.StationID) bool { return q.isIntact[station] || station == r.config.Self })
 }
 
 func (r *Reconciler) sendKeyRequests(q *inquiry, stations []fleet.StationID) {
@@ -238,7 +258,10 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 		answer.isComplete = !r.mayLackAttempts(now)
 		switch {
 		case request.isForAction:
-			err = cmp.Or(r.addSwitchingAttempt(&answer, spec, from, request.needsDetails), r.learnCancellation(now, spec, request.cancelledAt))
+			// The attempts are listed once the cancellation is on disk, so it meets each retry here in one order or the other.
+			isSaved, saveErr := r.learnCancellation(now, from, spec, request.cancelledAt)
+			err = cmp.Or(saveErr, r.addSwitchingAttempt(&answer, spec, from, request.needsDetails))
+			answer.isLost = answer.isLost || !isSaved
 		case request.spec == nil:
 			answer.id, answer.spec = spec.ID, spec
 		default:
@@ -248,22 +271,6 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 	if err == nil {
 		r.sendKeyMessage(from, encodeKeyMessage(messageKeyAnswer, answer), request.isUrgent)
 	}
-	return err
-}
-
-// learnCancellation takes in a cancellation of spec, unless at is zero, so that it stops a retry that reaches this member
-// after its answer. A member without a record of spec marks the oldest attempt that it holds.
-func (r *Reconciler) learnCancellation(now clock.Now, spec *decision.Spec, at time.Time) error {
-	records, err := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID, spec.RetryOf})
-	if at.IsZero() || err != nil || len(records) == 0 {
-		return err
-	}
-	id := records[max(slices.IndexFunc(records, func(record *decision.Record) bool { return record.Spec.ID == spec.ID }), 0)].Spec.ID
-	if r.host.IsLive(id) {
-		r.host.LearnLiveCancellation(id, at)
-		return nil
-	}
-	_, err = r.AmendNoGo(now, r.config.Self, id, func(record *decision.Record) bool { return record.RaiseCancelledAt(at) })
 	return err
 }
 
@@ -285,6 +292,13 @@ func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec
 // addKeyOwner discloses only a saved spec, and only to one of its members.
 func (r *Reconciler) addKeyOwner(answer *keyMessage, spec *decision.Spec, receiver fleet.StationID) error {
 	owners, err := listKeyOwners(spec.ListOwnTags(), r.listStoredAttempts)
+	if unknownCount := countUnknownMembers(spec); unknownCount > 0 {
+		others, listErr := listKeyOwners(r.host.ListPossibleOwnTags(spec), r.listStoredAttempts)
+		owners, err = append(owners, slices.DeleteFunc(others, func(other *decision.Record) bool {
+			isMissing := func(station fleet.StationID) bool { return getMember(&other.Spec, station) == 0 }
+			return other.Spec.Action != spec.Action || len(other.Spec.Members) != len(spec.Members)+unknownCount || slices.ContainsFunc(spec.Members, isMissing)
+		})...), cmp.Or(err, listErr)
+	}
 	owners = slices.DeleteFunc(owners, func(owner *decision.Record) bool {
 		return owner.Reason == decision.ReasonDuplicate || getMember(&owner.Spec, receiver) == 0
 	})
@@ -303,8 +317,10 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		q.found = answer
 		r.finishInquiry(now, q)
 		return
-	case !slices.Contains(q.asked, from):
+	case !slices.Contains(q.asked, from) && (q.kind != inquiryCancellation || !slices.Contains(r.listUncountedMembers(q), from)):
 		return
+	case q.kind == inquiryKeyQuorum && answer.id.Initiator() == r.config.Self && !r.predatesStart(answer.id):
+		return // This process has opened that decision and refused it, which the member has yet to learn.
 	case answer.needsDetails:
 		// The member may hold other attempts, which only the tags of the spec find.
 		if !slices.Contains(q.lackingSpec, from) {
@@ -313,8 +329,8 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		}
 		return
 	case q.kind == inquiryCancellation:
-		// This station's own votes cover an attempt that includes it, whatever the member has heard of them.
-		if !slices.ContainsFunc(answer.lastAttempts, func(attempt decision.Attempt) bool { return attempt.ID == answer.id }) {
+		// This station's own votes cover an attempt that includes it, whatever the member has heard of them, unless it has lost them.
+		if !r.predatesLoss(answer.id) && !slices.ContainsFunc(answer.lastAttempts, func(attempt decision.Attempt) bool { return attempt.ID == answer.id }) {
 			answer.id = decision.ID{}
 		}
 	}
@@ -324,6 +340,9 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 	}
 	q.asked = slices.DeleteFunc(q.asked, func(station fleet.StationID) bool { return station == from })
 	q.isIntact[from], q.attempts = !answer.isLost, append(q.attempts, answer.lastAttempts...)
+	if q.kind.isForKey() {
+		q.isIntact[from] = answer.isComplete // The question has no time to compare with that of a loss.
+	}
 	for _, attempt := range answer.lastAttempts {
 		r.addInquiryTargets(q, attempt.Members)
 	}
@@ -335,7 +354,7 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 	if answer.spec != nil && q.kind.isForKey() {
 		r.recoverKeyOwner(now, from, answer.spec)
 	}
-	needsOnlyQuorum := q.kind == inquiryKeyQuorum && q.denialCount >= targetCount || q.wasOpen && q.spec.RetryOf.IsZero()
+	needsOnlyQuorum := q.wasOpen && q.spec.RetryOf.IsZero()
 	if !answer.id.IsZero() || q.kind == inquiryKey && q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 || needsOnlyQuorum && r.checkDenial(now, q) == nil {
 		r.finishInquiry(now, q)
 	}

@@ -46,12 +46,18 @@ type Host interface {
 	LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet)
 	// LearnLiveFirstCutoff passes on the first cutoff of a live decision, from a member that has closed.
 	LearnLiveFirstCutoff(id decision.ID, firstCutoff time.Duration)
-	// LearnLiveCancellation passes on the time at which a member has cancelled a live decision.
-	LearnLiveCancellation(id decision.ID, at time.Time)
+	// LearnLiveCancellation passes on the time at which a member has cancelled a live decision, and reports whether that is on disk.
+	LearnLiveCancellation(id decision.ID, at time.Time) (isSaved bool)
+	// CanJoin reports whether spec is current, and the station provably has not voted in it.
+	CanJoin(spec *decision.Spec) bool
+	// ListPossibleOwnTags returns the tags under which a node may have opened the key of partial, which lists only some members.
+	ListPossibleOwnTags(partial *decision.Spec) []decision.Tag
 	// RequestHandOver asks for a Track of a live decision as soon as its execution is settled.
 	RequestHandOver(id decision.ID)
 	// RequestAge asks member how old the decision is by its timers. The answer goes to TakeAge.
 	RequestAge(member fleet.StationID, id decision.ID)
+	// BoundRoundTrip returns the longest round trip through the relays to one of stations, by the fleet file's delays.
+	BoundRoundTrip(stations []fleet.StationID) time.Duration
 	// HasStation reports whether the fleet includes station.
 	HasStation(station fleet.StationID) bool
 	// ListStations returns the other stations that can be members, nearest first.
@@ -143,6 +149,10 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 func (r *Reconciler) Advance(now clock.Now) {
 	r.refreshRecent(now)
 	r.checkFirstRecord()
+	if r.writes.hasCompletedSync {
+		r.writes.hasCompletedSync = false
+		r.resumeCancellations(now)
+	}
 	r.timers.FireDue(now)
 	r.parkDormantEntries(now)
 }

@@ -26,6 +26,8 @@ type writeQueue struct {
 	lostBefore  writeState
 	// batch is the last one passed to AppendWrites.
 	batch *decision.Batch
+	// hasCompletedSync is true from CompleteSync to the next Advance, by when the engine has taken in its own writes.
+	hasCompletedSync bool
 }
 
 func (r *Reconciler) queueWrite(e *entry) {
@@ -76,7 +78,7 @@ func (r *Reconciler) CompleteSync(now clock.Now, err error) {
 		}
 		r.confirmSaved(now, e, write.record)
 	}
-	writes.outstanding = nil
+	writes.outstanding, writes.hasCompletedSync = nil, true
 }
 
 func (r *Reconciler) confirmSaved(now clock.Now, e *entry, record decision.Record) {

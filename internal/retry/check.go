@@ -18,6 +18,10 @@ type Check struct {
 	id      uint64
 	// requestedRetry is that of the retry's spec.
 	requestedRetry decision.ID
+	// requestedAt is the time of the caller's request, or for an automatic retry that of requestedRetry.
+	// In a draft it follows the clock up to requestedBy.
+	requestedAt, requestedBy time.Time
+	isAutomatic              bool
 	// peers holds the last complete answer of each node, this station included.
 	peers   map[fleet.StationID]answer
 	partial map[fleet.StationID]*partialAnswer
@@ -47,6 +51,13 @@ type Check struct {
 type partialAnswer struct {
 	serial  uint64
 	indexes map[int]bool
+}
+
+func (c *Check) setRetry(spec *decision.Spec) {
+	c.retry, c.requestedRetry, c.isAutomatic, c.requestedAt = decision.NewAttempt(spec), spec.RequestedRetry, spec.IsAutomaticRetry(), spec.ID.CreatedAt()
+	if c.isAutomatic {
+		c.requestedAt = spec.RequestedRetry.CreatedAt()
+	}
 }
 
 // IsCleared reports whether the member may claim levels, as long as GetConflict is nil.
@@ -123,6 +134,10 @@ func (c *Check) expedite(now clock.Now) {
 
 // getVerdict returns the conflict, or nil for a retry that may switch, and whether that is final.
 func (c *Check) getVerdict(now clock.Now) (conflict *Conflict, isFinal bool) {
+	if !c.isOpen && !c.isAutomatic {
+		// The retry's ID will have at least this time.
+		c.requestedAt = slices.MinFunc([]time.Time{decision.TruncateTime(now.Wall), c.requestedBy}, time.Time.Compare)
+	}
 	switch conflict = c.findConflict(); {
 	case conflict != nil && (conflict.Cause == CauseSwitched || conflict.Cause == CauseTooManyAttempts):
 		return conflict, true

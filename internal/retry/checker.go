@@ -65,14 +65,16 @@ func (k *Checker) TakeRetrySignal() (isDue bool) {
 func (k *Checker) buildCheck(spec *decision.Spec) *Check {
 	k.lastSerial++
 	c := &Check{checker: k, id: k.lastSerial, peers: map[fleet.StationID]answer{}, partial: map[fleet.StationID]*partialAnswer{}}
-	c.retry, c.timer.Fire = decision.NewAttempt(spec), c.advance
+	c.timer.Fire = c.advance
+	c.setRetry(spec)
 	c.addTags(c.retry.Tags)
 	return c
 }
 
 // CheckDraft checks a retry that this station is about to open, and saves nothing anywhere. It returns a conflict, or the sum
-// of the split bounds of the action's attempts. decision.ErrPending lasts at most requiredAnswerTimeout.
-func (k *Checker) CheckDraft(now clock.Now, spec *decision.Spec) (priorBound float64, conflict *Conflict, err error) {
+// of the split bounds of the action's attempts. decision.ErrPending lasts at most requiredAnswerTimeout. No member's clock
+// was past requestedBy when the request arrived.
+func (k *Checker) CheckDraft(now clock.Now, spec *decision.Spec, requestedBy time.Time) (priorBound float64, conflict *Conflict, err error) {
 	key := fmt.Sprint(spec.RetryOf, spec.ListTags(), spec.Members)
 	c := k.drafts[key]
 	if c == nil {
@@ -80,6 +82,7 @@ func (k *Checker) CheckDraft(now clock.Now, spec *decision.Spec) (priorBound flo
 			return 0, nil, decision.NewRetryError(decision.CodeBusy, "the limit of %d retries being checked at once is reached", maxDrafts)
 		}
 		c = k.buildCheck(spec)
+		c.requestedBy = requestedBy
 		c.draftKey, c.startedAt, c.optionalUntil, c.timeoutAt = key, now.Mono, now.Mono+optionalAnswerTimeout, now.Mono+requiredAnswerTimeout
 		// The ID of a draft names no decision, and may equal that of an earlier repeat.
 		c.retry.ID = decision.NewID(time.Time{}, k.self, [decision.IDRandomBytes]byte{})
@@ -113,7 +116,7 @@ func (k *Checker) NewCheck(spec *decision.Spec) *Check {
 	if k.cleared = nil; c == nil || spec.ID.Initiator() != k.self {
 		c = k.buildCheck(spec)
 	}
-	c.retry, c.requestedRetry = decision.NewAttempt(spec), spec.RequestedRetry
+	c.setRetry(spec)
 	k.checks = append(k.checks, c)
 	return c
 }

@@ -53,7 +53,7 @@ func (h *scriptedHost) checkDraft(t *testing.T, first *decision.Spec, members ..
 	spec.SetRetryOf(first)
 	k := NewChecker(clock.Now{}, selfID, h)
 	for now := (clock.Now{}); now.Mono <= requiredAnswerTimeout; now.Mono += time.Millisecond {
-		if _, conflict, err := k.CheckDraft(now, spec); !errors.Is(err, decision.ErrPending) {
+		if _, conflict, err := k.CheckDraft(now, spec, now.Wall); !errors.Is(err, decision.ErrPending) {
 			require.NoError(t, err)
 			return conflict, now.Mono
 		}

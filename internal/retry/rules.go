@@ -2,6 +2,7 @@ package retry
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
@@ -24,14 +25,18 @@ const (
 	CauseTooManyAttempts
 	// CauseCancelled means that a left-out member holds a cancellation that covers the open retry.
 	CauseCancelled
+	// CauseLoneCancellers means that members which may confirm a cancellation without a quorum are left out, and have not answered.
+	CauseLoneCancellers
 )
 
 // Conflict is an attempt that stops a retry.
 type Conflict struct {
 	Attempt decision.ID
 	Cause   Cause
-	// Silent is set for CauseSilentMembers and CauseNoQuorum.
+	// Silent is set for CauseSilentMembers, CauseNoQuorum and CauseLoneCancellers.
 	Silent []fleet.StationID
+	// EndsAt is set for CauseLoneCancellers. A retry that a caller requests later does not have this conflict.
+	EndsAt time.Time
 }
 
 // findConflict returns what keeps the retry from switching, given the answers so far, or nil. It leaves an attempt whose
@@ -58,6 +63,12 @@ func (c *Check) findConflict() *Conflict {
 			return &Conflict{Attempt: state.ID, Cause: CauseNoQuorum, Silent: slices.DeleteFunc(slices.Clone(state.Members), c.hasAnswered)}
 		}
 	}
+	for index := range c.states {
+		state := &c.states[index]
+		if silent := slices.DeleteFunc(c.listLoneCancellers(state), c.hasSeenRetry); len(silent) > 0 {
+			return &Conflict{Attempt: state.ID, Cause: CauseLoneCancellers, Silent: silent, EndsAt: state.LoneCancellationEnd}
+		}
+	}
 	if !c.hasAnswered(c.checker.self) {
 		return &Conflict{Attempt: c.retry.RetryOf, Cause: CauseUnproven}
 	}
@@ -79,6 +90,26 @@ func (c *Check) listSilentWithGo(state *State) (silent []fleet.StationID) {
 	return silent
 }
 
+// listLoneCancellers returns the left-out members that may confirm, without a quorum, a cancellation of state that covers the retry.
+func (c *Check) listLoneCancellers(state *State) (members []fleet.StationID) {
+	cancellers := state.LoneCancellers
+	if c.isAncestor(state.ID) {
+		cancellers &^= state.EndedBy // That NO precedes the retry.
+	}
+	for index, member := range state.Members {
+		if cancellers.Has(index) && c.isLeftOut(member) && !c.requestedAt.After(state.LoneCancellationEnd) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// hasSeenRetry reports whether station has answered the draft, or after Start the open retry. It has then told of an
+// earlier cancellation, and names the retry in its answer to a later one.
+func (c *Check) hasSeenRetry(station fleet.StationID) bool {
+	return c.hasAnswered(station) && (!c.isOpen || c.peers[station].isOpen)
+}
+
 // hasQuorum reports whether this retry and any other of the action have met at a member of first, its first attempt.
 // Each retry is on the disks of a quorum before it can claim a level: as a vote, or as an entry of
 // decision.Record.Retries. Each such member then reports what else it holds, so the later retry learns of the earlier.
@@ -86,6 +117,10 @@ func (c *Check) hasQuorum(first *State) bool {
 	isSilent := func(station fleet.StationID) bool { return !c.hasAnswered(station) }
 	if !first.RetryOf.IsZero() && slices.ContainsFunc(first.Members, isSilent) {
 		return false // A silent member may hold the attempt before this one.
+	}
+	if !slices.ContainsFunc(first.Members, func(station fleet.StationID) bool { return !c.isLeftOut(station) }) &&
+		slices.ContainsFunc(first.Members, func(station fleet.StationID) bool { return !c.hasSeenRetry(station) }) {
+		return false // No member of the retry need hold an attempt that allows a lone cancellation.
 	}
 	holdsRetry := func(station fleet.StationID) bool {
 		return !c.isLeftOut(station) || c.hasAnswered(station) && (!c.isOpen || c.peers[station].isRegistered)
@@ -120,7 +155,10 @@ func (c *Check) listMembersToAsk() (members []fleet.StationID) {
 func (c *Check) isCoveredByInitiator() bool {
 	self := c.checker.self
 	return c.retry.ID.Initiator() != self && c.hasAnswered(self) && !c.peers[self].isLost &&
-		!slices.ContainsFunc(c.states, func(state State) bool { return c.hasLeftOutMember(state) && !c.isAncestor(state.ID) })
+		!slices.ContainsFunc(c.states, func(state State) bool {
+			return c.hasLeftOutMember(state) && !c.isAncestor(state.ID) ||
+				len(c.listLoneCancellers(&state)) > 0 && !slices.Contains(state.Members, c.retry.ID.Initiator())
+		})
 }
 
 // lacksOptionalAnswer reports whether a silent node could still bring evidence. A centre holds more than the members

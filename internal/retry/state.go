@@ -6,6 +6,8 @@
 package retry
 
 import (
+	"time"
+
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
@@ -21,6 +23,10 @@ type State struct {
 	IsResolved bool
 	// WithoutGo is the members that provably never had GO.
 	WithoutGo protocol.MemberSet
+	// LoneCancellers is the members that may confirm a cancellation without a quorum before LoneCancellationEnd, and EndedBy
+	// the member whose NO has ended the attempt. These come from the station's own record, and no message has them.
+	LoneCancellers, EndedBy protocol.MemberSet
+	LoneCancellationEnd     time.Time
 }
 
 // NewRecordState describes a record of the station self.
@@ -47,4 +53,7 @@ func NewViewState(view *decision.View) State {
 func (s *State) mergeState(other *State) {
 	s.HasSwitched, s.IsVoid, s.IsResolved = s.HasSwitched || other.HasSwitched, s.IsVoid || other.IsVoid, s.IsResolved || other.IsResolved
 	s.WithoutGo, s.Rounds = s.WithoutGo|other.WithoutGo, min(s.Rounds, other.Rounds)
+	if !other.LoneCancellationEnd.IsZero() {
+		s.LoneCancellers, s.EndedBy, s.LoneCancellationEnd = other.LoneCancellers, other.EndedBy, other.LoneCancellationEnd
+	}
 }

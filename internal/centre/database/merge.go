@@ -114,7 +114,15 @@ func compareResults(a, b *decision.MemberState) int {
 }
 
 func (s *Summary) mergeCause(entry *feed.Entry) {
-	switch order := compareReasons(s.Reason, entry.Own.Reason); {
+	// A member that was down after a drain has not voted, so it explains no more than one that restarted.
+	getRankedReason := func(reason decision.Reason, heldUpBy protocol.MemberSet) decision.Reason {
+		if reason == decision.ReasonDraining && heldUpBy == 0 {
+			return decision.ReasonRestarted
+		}
+		return reason
+	}
+	rankedOrder := compareReasons(getRankedReason(s.Reason, s.HeldUpBy), getRankedReason(entry.Own.Reason, entry.HeldUpBy))
+	switch order := cmp.Or(rankedOrder, compareReasons(s.Reason, entry.Own.Reason)); {
 	case order < 0:
 		s.Reason, s.HeldUpBy, s.Note = entry.Own.Reason, entry.HeldUpBy, entry.Note
 	case order > 0:

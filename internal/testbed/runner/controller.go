@@ -83,7 +83,7 @@ func (c *controller) openDecision(ctx context.Context, script *scenario.Decision
 	answer, err := c.Client.Open(ctx, client.OpenRequest{
 		Members: request.Members, Action: request.Action, Vote: client.Vote(request.Vote), Rounds: request.Rounds,
 		MaxRisk: request.MaxRisk, Deadline: client.Duration(request.Deadline), RideThrough: client.Duration(request.RideThrough),
-		VoteTime: client.Duration(request.VoteTime), IdempotencyKey: request.IdempotencyKey,
+		VoteTime: client.Duration(request.VoteTime), IdempotencyKey: request.IdempotencyKey, IsNewKey: true,
 		Execution: client.ExecutionMode(request.Timing), Priority: client.Priority(request.Priority), CancelTime: (*client.Duration)(request.CancelTime), MinGo: request.MinGo,
 	})
 	entry := &history.Entry{Kind: history.KindOpened, Request: script.GetRequestNumber(), Error: toErrorCode(err)}

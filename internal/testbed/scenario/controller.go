@@ -59,7 +59,7 @@ func (w *World) BuildRequest(d *Decision) decision.Request {
 	vote, _ := w.GetVote(d, d.Initiator)
 	action := d.GetAction()
 	return decision.Request{
-		Members: w.GetStationNames(d.Members), Action: action, Vote: vote, IdempotencyKey: action,
+		Members: w.GetStationNames(d.Members), Action: action, Vote: vote, IdempotencyKey: action, KeyUse: decision.KeyUseFirst,
 		Rounds: d.Rounds, MaxRisk: d.MaxRisk, Deadline: d.Deadline, RideThrough: d.RideThrough, VoteTime: d.VoteTime,
 		Timing: d.Timing, Priority: d.Priority, CancelTime: d.CancelTime, MinGo: d.MinGo,
 	}

@@ -1,7 +1,6 @@
 package reconcile_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,20 +8,16 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-func TestKnownIssueBothMembersOfAPartitionedPairRetryOneKey(t *testing.T) {
+func TestOneMemberOfAPartitionedPairRetriesAKeyThatBothHaveOpened(t *testing.T) {
 	n, members := startMembers(t, 4)
-	pair, replacements, executedCount := members[:2], members[2:], 0
+	pair, replacements, executedCounts := members[:2], members[2:], []int(nil)
 	for index, p := range pair {
 		p.isDark, pair[1-index].isDark = false, true
 		n.runFor(time.Minute)
 		first := p.runAttempt(decision.Request{IdempotencyKey: "key"}, pair...)
 		_, _ = p.tryAttempt(decision.Request{RetryOf: first}, replacements[index])
 		n.runFor(decisionDeadline + settleTime)
-		executedCount += p.countEvents(decision.EventExecute)
+		executedCounts = append(executedCounts, p.countEvents(decision.EventExecute))
 	}
-	var violation error
-	if executedCount > 1 {
-		violation = fmt.Errorf("%d retries of one action executed, expected at most 1", executedCount)
-	}
-	require.KnownIssue(t, violation)
+	require.Equal(t, "executions at each member", executedCounts, []int{1, 0})
 }

@@ -1,0 +1,125 @@
+package centre_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// openAndCutOff cuts the third of four stations off once all have voted, and returns the decision and the other stations.
+func (f *virtualFleet) openAndCutOff() (first decision.ID, others []*virtualNode) {
+	f.t.Helper()
+	first = f.openDecision(f.stations[1], buildOrder(f.stations...))
+	f.runFor(time.Second)
+	f.stations[2].cutLink(time.Hour)
+	return first, []*virtualNode{f.stations[0], f.stations[1], f.stations[3]}
+}
+
+func TestRetryWithoutASilentMemberWaitsUntilThatCanNoLongerCancel(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		first, others := f.openAndCutOff()
+		require.NoError(f.t, f.tryCancel(f.stations[1], first))
+		_, err := f.tryOpen(f.stations[1], buildExplicitRetry(first, others...))
+		f.requireCode(err, decision.CodeConflict)
+		require.ErrorContains(f.t, err, "unreachable: s3")
+		require.NoError(f.t, f.tryCancel(f.stations[2], first))
+		f.requireExecutionCount(0)
+		f.openDecision(f.stations[1], buildExplicitRetry(first, others...))
+		f.requireExecutionCount(1)
+	})
+}
+
+func TestAutomaticRetryDoesNotLeaveOutAMemberThatMayHaveCancelled(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		first, others := f.openAndCutOff()
+		require.NoError(f.t, f.tryCancel(f.stations[2], first))
+		f.requireExecutionCount(0)
+		retry := buildExplicitRetry(first, others...)
+		retry.IdempotencyKey = decision.FormatAutomaticRetryKey(first.String())
+		_, err := f.tryOpen(f.stations[1], retry)
+		f.requireCode(err, decision.CodeConflict)
+	})
+}
+
+func TestMemberThatLacksAVoteNeedsAQuorumToCancel(t *testing.T) {
+	for _, isAtCentre := range []bool{true, false} {
+		runVirtualFleet(t, 4, func(f *virtualFleet) {
+			leftOut, slow := f.stations[2], f.stations[3]
+			slow.vote = protocol.VoteNone
+			first := f.openDecision(f.stations[1], buildOrder(f.stations...))
+			f.runFor(time.Second)
+			leftOut.partition, f.nodes[len(f.stations)].partition = 1, 1
+			slow.startCall(func(now clock.Now) error { return slow.engine.CastVote(now, first, protocol.VoteNo, "") })
+			f.runFor(time.Second)
+			slow.vote = protocol.VoteYes
+			f.openDecision(f.stations[1], buildExplicitRetry(first, f.stations[0], f.stations[1], slow))
+			f.requireCode(f.tryCancel(map[bool]operatorAPI{true: f.centres[0], false: leftOut}[isAtCentre], first), decision.CodeTimeout)
+			require.Equal(f.t, "reason", f.getView(leftOut, first).Reason, decision.ReasonCancelled)
+			f.requireExecutionCount(1)
+		})
+	}
+}
+
+func TestRetryWithoutADeadMemberRunsAtOnce(t *testing.T) {
+	for name, endAttempt := range map[string]func(f *virtualFleet, dead *virtualNode) decision.ID{
+		"after its missing vote": func(f *virtualFleet, dead *virtualNode) decision.ID {
+			dead.stopProcess()
+			id := f.openDecision(f.stations[1], buildOrder(f.stations...))
+			for f.getView(f.stations[1], id).Status == decision.StatusPending {
+				f.runFor(virtualLinkDelay)
+			}
+			return id
+		},
+		"after a veto": func(f *virtualFleet, dead *virtualNode) decision.ID {
+			dead.stopProcess()
+			return f.runVetoedDecision(f.stations[1], buildOrder(f.stations...))
+		},
+		"after its own cancellation": func(f *virtualFleet, dead *virtualNode) decision.ID {
+			id := f.openDecision(f.stations[1], buildOrder(f.stations...))
+			f.runFor(time.Second)
+			require.NoError(f.t, f.tryCancel(dead, id))
+			f.runFor(time.Second)
+			dead.stopProcess()
+			return id
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runVirtualFleet(t, 4, func(f *virtualFleet) {
+				f.openDecision(f.stations[1], buildExplicitRetry(endAttempt(f, f.stations[2]), f.stations[0], f.stations[1], f.stations[3]))
+				f.requireExecutionCount(1)
+			})
+		})
+	}
+}
+
+func TestRetryWithoutAReachableMemberRunsRightAfterACancellation(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		first, others := f.openAndCutOff()
+		f.stations[2].cutLink(0)
+		require.NoError(f.t, f.tryCancel(f.stations[1], first))
+		f.openDecision(f.stations[1], buildExplicitRetry(first, others...))
+		f.requireExecutionCount(1)
+	})
+}
+
+func TestMemberCountsForACancellationOnlyOnceItHasSavedIt(t *testing.T) {
+	for _, isAtCentre := range []bool{true, false} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			initiator, canceller, asked := f.stations[2], f.stations[3], f.stations[4]
+			first := f.runVetoedDecision(initiator, buildOrder(f.stations[2:]...))
+			initiator.cutAfterOpening = 12 * time.Second
+			f.openDecision(initiator, buildExplicitRetry(first, f.stations[1:3]...))
+			asked.extraSyncTime = time.Minute
+			err := f.tryCancel(map[bool]operatorAPI{true: f.centres[0], false: canceller}[isAtCentre], first)
+			canceller.stopProcess()
+			asked.extraSyncTime = 0
+			asked.startProcess()
+			f.requireExecutionCount(1)
+			f.requireCode(err, decision.CodeTimeout)
+		})
+	}
+}

@@ -1,0 +1,47 @@
+package centre
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// confirmRefusal returns refusal once a quorum of the members has denied a decision of the key from before the request.
+// The centre may have no report of one, and the member that refused may have missed it.
+func (c *Centre) confirmRefusal(ctx context.Context, request *decision.Request, refusal error) error {
+	if len(request.Members) < protocol.MinMembers || len(request.Members) > protocol.MaxMembers {
+		return refusal
+	}
+	stations, known, unknownCount := c.GetFleet(), []fleet.StationID(nil), 0
+	for _, name := range request.Members {
+		if station := stations.FindByName(name); station == nil || !station.CanBeMember() {
+			unknownCount++
+		} else if !slices.Contains(known, station.ID) {
+			known = append(known, station.ID)
+		}
+	}
+	slices.Sort(known)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pings := c.startPings(ctx, stations, known, feed.Call{KeyTags: listKeyTags(request, known)})
+	// A later decision is the refused one, or one in which the member that refused votes NO.
+	isEarlier := func(id decision.ID) bool {
+		return id.CreatedAt().Before(request.ReceivedAt.Add(-2 * c.config.Settings.MaxClockError))
+	}
+	isDenied := func() bool {
+		return decision.HasKeyQuorum(known, unknownCount, pings.isIntact) || len(pings.answers) == len(known)
+	}
+	pings.collectAnswers(pingTimeout, func() bool { return isDenied() || slices.ContainsFunc(pings.namedAttempts, isEarlier) })
+	switch index := slices.IndexFunc(pings.namedAttempts, isEarlier); {
+	case index >= 0:
+		return decision.NewError(codeTimeout, "", "this request has opened nothing (%v), but a member holds decision %s with this key", refusal, pings.namedAttempts[index])
+	case !isDenied():
+		return decision.NewError(codeTimeout, "", "this request has opened nothing (%v), but too few members answer to rule out an earlier decision with its key", refusal)
+	default:
+		return refusal
+	}
+}

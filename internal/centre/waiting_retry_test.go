@@ -1,0 +1,73 @@
+package centre_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestCancellationCoversARetryWhoseOpeningCallIsWaiting(t *testing.T) {
+	for _, isAtCentre := range []bool{true, false} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
+			opener, retry := operatorAPI(f.stations[4]), buildExplicitRetry(first, f.stations[1], f.stations[2], f.stations[4])
+			if isAtCentre {
+				opener, retry = f.centres[0], buildExplicitRetry(first, f.stations[2:]...)
+				f.nodes[len(f.stations)].cutLink(2 * time.Second)
+			} else {
+				f.stations[4].cutLink(2 * time.Second)
+			}
+			opened := make(chan error, 1)
+			go func() {
+				_, _, err := opener.Open(f.t.Context(), retry)
+				opened <- err
+			}()
+			f.runFor(300 * time.Millisecond)
+			require.NoError(f.t, f.tryCancel(f.stations[2], first))
+			f.requireExecutionCount(0)
+			require.NoError(f.t, <-opened)
+		})
+	}
+}
+
+func TestCancellationCoversAnEarlierRetryFromAClockThatIsAhead(t *testing.T) {
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		initiator := f.stations[2]
+		initiator.clockOffset = 350 * time.Millisecond
+		first := f.runVetoedDecision(f.stations[3], buildOrder(f.stations[2:]...))
+		initiator.cutAfterOpening = 8 * time.Second
+		go func() { _, _, _ = initiator.Open(f.t.Context(), buildExplicitRetry(first, f.stations[1:3]...)) }()
+		f.runFor(200 * time.Millisecond)
+		require.Equal(f.t, "the retry is on its initiator's disk", initiator.isCutOff(), true)
+		require.NoError(f.t, f.tryCancel(f.stations[3], first))
+		f.stations[3].stopProcess() // Its notices would have the time at which the call ended.
+		f.requireExecutionCount(0)
+	})
+}
+
+func TestDelayedCallOfACentreCancelsNoLaterRetry(t *testing.T) {
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		leftOut := f.stations[2]
+		first := f.runVetoedDecision(f.stations[3], buildOrder(f.stations[2:]...))
+		leftOut.cutLink(20 * time.Second)
+		require.NoError(f.t, f.tryCancel(f.centres[0], first))
+		f.runFor(12 * time.Second)
+		f.openDecision(f.stations[3], buildExplicitRetry(first, f.stations[3:]...))
+		f.requireExecutionCount(1)
+		require.Equal(f.t, "the call has arrived", leftOut.disk.records[first].CancelledAt.IsZero(), false)
+	})
+}
+
+func TestOnlyATestRetriesATest(t *testing.T) {
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		order := buildOrder(f.stations...)
+		order.Test = true
+		retry := buildExplicitRetry(f.runVetoedDecision(f.stations[0], order), f.stations...)
+		_, err := f.tryOpen(f.stations[0], retry)
+		f.requireCode(err, decision.CodeConflict)
+		retry.Test = true
+		f.openDecision(f.stations[0], retry)
+	})
+}

@@ -1,0 +1,79 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// learnCancellation saves the cancellation of spec at the member from, unless at is zero, so that it stops a retry that
+// reaches this member after its answer. It returns decision.ErrPending during the write, and false if none is possible
+// now. A member without a record of spec marks the oldest attempt that it holds.
+func (r *Reconciler) learnCancellation(now clock.Now, from fleet.StationID, spec *decision.Spec, at time.Time) (isSaved bool, err error) {
+	if at.IsZero() {
+		return true, nil
+	}
+	records, err := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID, spec.RetryOf})
+	if err != nil {
+		return false, err
+	}
+	if len(records) == 0 {
+		return false, r.addCancelledRecord(now, from, spec, at)
+	}
+	id := records[max(slices.IndexFunc(records, func(record *decision.Record) bool { return record.Spec.ID == spec.ID }), 0)].Spec.ID
+	if r.host.IsLive(id) {
+		if !r.host.LearnLiveCancellation(id, at) {
+			return false, decision.ErrPending
+		}
+		return true, nil
+	}
+	e, err := r.findEntry(now, id)
+	switch {
+	case e == nil:
+		return false, err
+	case e.saved != nil && !e.saved.CancelledAt.Before(at):
+		return true, nil
+	case !r.retainEvidence(now, e):
+		return false, nil
+	case e.latest.RaiseCancelledAt(at):
+		e.isDirty = true
+	}
+	if e.latest.Group != protocol.GroupAllNoGo {
+		return false, nil // The entry's timer chooses the time of the write, which could reveal a threshold.
+	}
+	r.queueWrite(e)
+	return false, decision.ErrPending
+}
+
+// addCancelledRecord closes a decision whose proposal has not arrived, or else fetches the missed attempt.
+func (r *Reconciler) addCancelledRecord(now clock.Now, from fleet.StationID, spec *decision.Spec, at time.Time) error {
+	switch {
+	case r.host.CanJoin(spec):
+		record := decision.Record{Spec: *spec, Reason: decision.ReasonCancelled, HeldUpBy: getMember(spec, from), CancelledAt: at}
+		if r.addEndedRecord(now, record) == nil {
+			return decision.ErrPending
+		}
+	case getMember(spec, r.config.Self) != 0:
+		r.FetchRecord(now, spec.ID, from)
+	case !spec.RetryOf.IsZero():
+		r.FetchRecord(now, spec.RetryOf, from)
+	}
+	return nil
+}
+
+// resumeCancellations repeats the held requests that may have waited for a write.
+func (r *Reconciler) resumeCancellations(now clock.Now) {
+	held := r.heldMessages
+	r.heldMessages = nil
+	for index := range held {
+		if held[index].key.cancelledAt.IsZero() {
+			r.heldMessages = append(r.heldMessages, held[index])
+		} else {
+			r.handleMessage(now, &held[index])
+		}
+	}
+}
