@@ -26,8 +26,9 @@ type planInput struct{ Body client.PlanRequest }
 
 type voteInput struct {
 	InterlockInput
-	ID   string `path:"id"`
-	Body client.VoteRequest
+	CheckedAt string `header:"Gonogo-Checked-At" doc:"With Gonogo-Recheck: process and uptime of /v1/clock before the check, separated by a space. A yes from before the controller's last return is saved, but approves nothing."`
+	ID        string `path:"id"`
+	Body      client.VoteRequest
 }
 
 type cancelInput struct {
@@ -79,7 +80,7 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 
 func (s *server) castVote(ctx context.Context, input *voteInput) (*response[client.Decision], error) {
 	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
-		if executor, isStation := s.Backend.(Executor); isStation && input.HasInterlock && input.Body.Vote == client.VoteYes {
+		if executor, isStation := s.Backend.(Executor); isStation && input.HasInterlock && input.Body.Vote == client.VoteYes && s.Hub.isCheckCurrent(input.CheckedAt) {
 			if err := executor.ApproveVote(ctx, id); err != nil {
 				return decision.View{}, err
 			}

@@ -33,6 +33,8 @@ type Hub struct {
 	closed chan struct{}
 	// approvalGeneration counts the times that a controller with rechecks has started to count as connected.
 	approvalGeneration atomic.Uint64
+	// approvalsVoidedAt is the uptime at its last change.
+	approvalsVoidedAt atomic.Int64
 
 	mutex sync.Mutex
 	// ring holds the entry with sequence s at index (s-1) % ringSize.
@@ -189,7 +191,7 @@ func (h *Hub) subscribe(added *listener, from cursor) (subscription, error) {
 	}
 	result := subscription{listener: added, position: from}
 	if added.hasRechecks {
-		h.approvalGeneration.Add(1)
+		h.voidApprovals()
 	}
 	h.listeners = append(h.listeners, added)
 	if result.resumed = from.epoch == h.epoch && h.holdsSuccessorsLocked(from.sequence); !result.resumed {

@@ -61,7 +61,7 @@ func (h *Hub) recordHeartbeat(heartbeat client.Heartbeat, hasInterlock bool) err
 		return decision.NewError(decision.CodeInvalid, "elapsed", "%v is outside the range 0s to the stream's age of %v", heartbeat.Elapsed, age)
 	}
 	if l.hasRechecks && l.isOverdue() {
-		h.approvalGeneration.Add(1)
+		h.voidApprovals()
 	}
 	l.hasInterlock.CompareAndSwap(false, hasInterlock)
 	l.lastAnswered.Store(max(l.lastAnswered.Load(), int64(heartbeat.Elapsed)))
