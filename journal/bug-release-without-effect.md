@@ -11,3 +11,6 @@
 **Cost.** One more request before each vote.
 
 **Test.** `TestReleaseWaitsForTheStation`, `TestReleaseDoesNotPreventTheReadBack`, `TestRepeatedProposalOfAClosedDecisionReservesNothing`.
+
+**A further case.** An independent model's reading of ea77f21 found that a file that waited for the station also freed a NO-GO that had split after its creation.
+It now frees no decision whose `execute_at` follows the file, since another member may switch then. The split of `TestReleaseWaitsForTheStation` now lies before its file. `TestReleaseDoesNotFreeASplitThatFollowedIt`.

@@ -11,3 +11,6 @@
 **Cost.** None known.
 
 **Test.** `TestRequirementThatIsViolatedOnlyDuringTheWindowIsAFailure`.
+
+**A further case.** An independent model's reading of ea77f21 found that a controller that had missed the window reported `switched` if a violated `require` ended within `operate_timeout`.
+With no check in the window, the first reading of a violation is now final. `TestViolationAfterAMissedWindowIsAFailureAlthoughItEnds`.

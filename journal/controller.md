@@ -88,3 +88,12 @@ abortive close prevents that.
 | `release` suppresses a late read-back | [Fixed](bug-release-without-effect.md) |
 | A controller over TLS | `TestEachHandshakeUsesTheCurrentCAFile` covers its client, and [one bug](bug-votes-fail-after-certificate-renewal.md) was fixed |
 | Interlocks after a split or a resolution | `TestReleaseWaitsForTheStation` and `TestStuckBreakerIsReversedOnceResolved` show no fault |
+
+## Suspicions about ea77f21
+
+| Suspicion | Outcome |
+|---|---|
+| A delayed renewal approves an old check | [Fixed](bug-delayed-yes-approves-old-check.md) together with the first yes |
+| A check of over 2 s renews no approval | True by reading, and kept: it gives NO-GO, only after a reconnection, and an older station relies on that limit |
+| A `require` reading is up to 1.6 s old at the command | True by reading, and kept: it is taken after `execute`, and reads and commands cannot be atomic. The read-back covers the position again |
+| `completed` releases despite another alarm | As documented: every member has then read its positions back |

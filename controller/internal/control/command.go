@@ -37,7 +37,11 @@ type deviceOperation struct {
 	mayArriveUntil time.Time
 	// unprovenAfter is then the end of the window, until a reading inside it shows that the device has moved.
 	unprovenAfter time.Time
-	logger        *slog.Logger
+	// isUncheckedRequirement means that the action only requires target, and that no check in the window has shown it.
+	isUncheckedRequirement bool
+	// violation is then set by the first reading of another position, and is final.
+	violation error
+	logger    *slog.Logger
 }
 
 // operateEquipment sends the commands if that is still safe, and returns nil if every device then reads back in position.
@@ -61,6 +65,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 			target = action.Require[name]
 		}
 		device := &deviceOperation{Device: c.switchgear.devices[name], name: name, target: target, logger: logger.With("equipment", name, "position", target)}
+		device.isUncheckedRequirement = !isSet && checkErr != nil
 		// The previous process may have sent the commands of an operation that a restart has interrupted.
 		device.isOutputSet = isSet && !pending.IsReadOnly && execute.Type != client.EventExecute
 		if device.isOutputSet && device.EstimateLoad("").Address != "" {

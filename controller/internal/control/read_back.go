@@ -131,6 +131,9 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 	if isSuperseded(device) {
 		return deviceReading{}
 	}
+	if device.violation != nil {
+		return deviceReading{mismatch: device.violation, isOverdue: true}
+	}
 	now := time.Now()
 	state, err := device.ReadState(ctx, equipment.Priority{DueAt: now, FailsIfPreempted: true}, false)
 	if err != nil {
@@ -144,6 +147,9 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 		return deviceReading{}
 	}
 	reading := deviceReading{mismatch: fmt.Errorf("%s: %w", device.name, &positionError{state.Position, device.target}), isOverdue: !now.Before(device.timeoutAt)}
+	if device.isUncheckedRequirement {
+		device.violation = reading.mismatch
+	}
 	if reading.isOverdue && device.isOutputSet && !isSuperseded(device) {
 		// The device may have moved meanwhile, so only the next round's reading is final.
 		reading.isOverdue = false

@@ -127,8 +127,8 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 				hasUnknownHolder.Store(true)
 				return
 			}
-			// The operator cannot have checked what executed after the request.
-			if !releasedBefore.IsZero() && !holder.IsAwaitingConfirmation() && (holder.Outcome != client.OutcomeGo || holder.ExecuteAt.Before(releasedBefore)) {
+			// The operator cannot have checked what executes after the request, here or at another member.
+			if !releasedBefore.IsZero() && !holder.IsAwaitingConfirmation() && holder.ExecuteAt.Before(releasedBefore) {
 				c.logger.Info("released by an operator", "decision", id, "error", c.interlocks.Release(id))
 			} else if holder.IsAwaitingConfirmation() && holder.ExecuteNotAfter.Before(releasedBefore) && holder.Outcome != client.OutcomeGo {
 				hasUnknownHolder.Store(true) // A restarted station has yet to close it.

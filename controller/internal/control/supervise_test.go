@@ -108,7 +108,9 @@ func TestLostStateIsRebuiltFromTheStation(t *testing.T) {
 func TestReleaseWaitsForTheStation(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("close 1")
-	s.updateDecision("close 1", func(d *client.Decision) { d.Outcome, d.Group = client.OutcomeNoGo, client.GroupSplit })
+	s.updateDecision("close 1", func(d *client.Decision) {
+		d.Outcome, d.Group, d.ExecuteAt = client.OutcomeNoGo, client.GroupSplit, scriptedTime.Add(-time.Hour)
+	})
 	s.isStationDown.Store(true)
 	require.NoError(t, os.WriteFile(s.releasePath, nil, 0o600))
 	s.startSupervision()
