@@ -45,6 +45,8 @@ type ageCheck struct {
 	isMoved bool
 	// hasAskedDirectly stops further rounds until some peer answers.
 	hasAskedDirectly bool
+	// isResultKnown means that a member holds this one's result, so that execute would be a repeat.
+	isResultKnown bool
 	// checkedAt is the time up to which the timers are known to lack no pause.
 	checkedAt time.Duration
 	// verifiedAt, unless zero, is when the execution was shown to be inside the window.
@@ -177,6 +179,7 @@ func (m *membership) takeAge(now clock.Now, sender fleet.StationID, answer *ageM
 	if !m.mayExecuteHere() || m.isVerificationFinal(now) {
 		return
 	}
+	m.ageCheck.isResultKnown = m.ageCheck.isResultKnown || answer.holdsResult
 	observed := creationRange{answer.sentAt - answer.age, now.Mono - answer.age}
 	if m.isRebooted && !m.hasHandedOver {
 		m.adoptOutsideTime(now, sender, answer, observed)

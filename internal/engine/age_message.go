@@ -21,7 +21,10 @@ type ageMessage struct {
 	// isByTimers means that age is by the timers that a member set at the proposal. Otherwise it is by the sender's wall
 	// clock, and isSteady means that peers confirm that clock, and that it has run without a step since before the decision.
 	isByTimers, isSteady bool
-	id                   decision.ID
+	// holdsResult means that the sender knows a result of the requester, whose window may still be open. It is never
+	// set later, since a version without this flag drops the answer.
+	holdsResult bool
+	id          decision.ID
 	// sentAt is the requester's monotonic time.
 	sentAt, age time.Duration
 	// clockTag is a part of the requester's decision.ClockID. It keeps sentAt of an earlier boot from being read by this one.
@@ -29,7 +32,7 @@ type ageMessage struct {
 }
 
 func (a *ageMessage) code(c *codec.Coder) {
-	c.Flags(&a.isAnswer, &a.isDirect, &a.isUrgent, &a.isByTimers, &a.isSteady)
+	c.Flags(&a.isAnswer, &a.isDirect, &a.isUrgent, &a.isByTimers, &a.isSteady, &a.holdsResult)
 	c.Fixed(a.id[:])
 	codec.Signed(c, &a.sentAt)
 	codec.Unsigned(c, &a.clockTag, math.MaxUint16)
@@ -70,6 +73,8 @@ func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encode
 	createdAt, isByTimers := e.findPastCreationTime(now, message.id)
 	if m != nil {
 		createdAt, isByTimers = m.createdAt, !m.isRebooted
+		index, isMember := m.record.Spec.FindMember(sender)
+		message.holdsResult = isMember && !m.record.GetUnreported().Has(index) && now.Mono <= m.getExecuteAt()+decision.ExecuteWindow+2*e.settings.MaxClockError
 	}
 	if !isByTimers {
 		createdAt = now.ToMono(message.id.CreatedAt())

@@ -110,7 +110,7 @@ func (m *membership) chooseExecution(now clock.Now) decision.Execution {
 	if m.isRebooted {
 		startedAt = e.joinAfterMono // The timers of the earlier boot may have been ahead of these.
 	}
-	isUnsafe := m.isUnconfirmed || m.isRestored && e.reconciler.IsSuspect(&m.record)
+	isUnsafe := m.isUnconfirmed || m.isRestored && (m.ageCheck.isResultKnown || e.reconciler.IsSuspect(&m.record))
 	switch {
 	case now.Mono < m.getExecuteAt() || m.isAwaitingOutsideTime(now) || now.Mono <= m.getExecuteNotAfter() && (m.mayHaveMoreLag(now) || m.isAwaitingAge(now)):
 		return decision.ExecutionScheduled

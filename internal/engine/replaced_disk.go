@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -24,12 +25,12 @@ type remoteClockCheck struct {
 }
 
 func (e *Engine) needsRemoteClock(now clock.Now) bool {
-	return e.reconciler.HasReplacedDisk() && !e.remoteClock.hasAgreed && now.Mono < e.startedAt+decision.MaxDeadline
+	return e.reconciler.MayLackOpenDecisions() && !e.remoteClock.hasAgreed && now.Mono < e.startedAt+decision.MaxDeadline
 }
 
-// mayHaveLostVote reports whether a decision of another tower may be older than the station's clock shows.
-func (e *Engine) mayHaveLostVote(now clock.Now, id decision.ID) bool {
-	return e.needsRemoteClock(now) && e.isInOtherTower(id.Initiator())
+// mayHaveLostVote reports whether a decision that another tower holds may be older than the station's clock shows.
+func (e *Engine) mayHaveLostVote(now clock.Now, spec *decision.Spec) bool {
+	return e.needsRemoteClock(now) && slices.ContainsFunc(spec.Members, e.isInOtherTower)
 }
 
 func (e *Engine) startRemoteClockCheck(now clock.Now) {

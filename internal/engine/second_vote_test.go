@@ -33,6 +33,13 @@ func (f *testFleet) countProposalsAcrossDiskLoss(random *rand.Rand, losesAllDisk
 	return f.countEvents(lost, id, decision.EventProposed)
 }
 
+// Such a tower looks like a new one.
+func TestRandomLossOfAllDisksInTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
+	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
+		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, true), 1)
+	}, 150, 216, 285, 294, 315, 394)
+}
+
 func TestRandomDiskLossInTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
 	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
 		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, false), 1)

@@ -16,7 +16,33 @@ import (
 func (r *Reconciler) mayCloseWithoutGo(now clock.Now, e *entry, group protocol.Group) bool {
 	hasIntactAnswer := e.reported&^e.lost != 0
 	canGetAnswer := slices.ContainsFunc(e.latest.Spec.ListMembers(e.others&^e.reported), r.host.HasStation)
-	return group == protocol.GroupAllNoGo || !canGetAnswer || hasIntactAnswer && now.Mono >= e.getAbstainAt()
+	r.askCentresForLostWrites(now, e)
+	return group == protocol.GroupAllNoGo || (!canGetAnswer || hasIntactAnswer && now.Mono >= e.getAbstainAt()) && !r.isAwaitingCentres(now, e)
+}
+
+// askCentresForLostWrites covers a rollback of all the members that answer.
+func (r *Reconciler) askCentresForLostWrites(now clock.Now, e *entry) {
+	if !e.hasAskedForLostWrites && r.predatesStart(e.getID()) {
+		e.hasAskedForLostWrites = true
+		r.queueCentreRequests(now, e.getID())
+	}
+}
+
+// isAwaitingCentres is first called once the members allow an abstention. A silent centre delays that beyond
+// abstainDelay only if the members were late too, as after an outage.
+func (r *Reconciler) isAwaitingCentres(now clock.Now, e *entry) bool {
+	isUnanswered := slices.ContainsFunc(r.config.Centres, func(centre fleet.StationID) bool {
+		return r.peers[centre] != nil && r.peers[centre].elements[e.getID()] != nil
+	})
+	if isUnanswered && e.centreTimeoutAt == 0 {
+		if e.centreTimeoutAt = e.getAbstainAt(); now.Mono > e.dueAt+reportTimeout {
+			e.centreTimeoutAt = now.Mono + abstainDelay
+			for _, centre := range r.config.Centres {
+				r.ResetBackoff(now, centre)
+			}
+		}
+	}
+	return isUnanswered && now.Mono < e.centreTimeoutAt
 }
 
 // addAbstentions adds the outcomes in record that rest only on what a restart or a search found on a disk.

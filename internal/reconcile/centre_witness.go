@@ -145,15 +145,22 @@ func (r *Reconciler) askCentres(now clock.Now, e *entry) {
 		return
 	}
 	e.hasAskedCentres = true
+	r.queueCentreRequests(now, e.getID())
+}
+
+func (r *Reconciler) queueCentreRequests(now clock.Now, id decision.ID) {
 	for _, centre := range r.config.Centres {
 		if p := r.peers[centre]; p == nil || p.requests.Len() < maxEntries {
-			r.queueRequest(now, centre, e.getID())
+			r.queueRequest(now, centre, id)
 		}
 	}
 }
 
 func (r *Reconciler) receiveCentreAnswer(now clock.Now, answer *item) {
-	if answer.kind != itemState || !r.predatesLoss(answer.id) || r.host.IsLive(answer.id) {
+	if e := r.entries[answer.id]; e != nil && e.centreTimeoutAt != 0 {
+		r.retainEntry(now, e)
+	}
+	if answer.kind != itemState || !r.predatesStart(answer.id) || r.host.IsLive(answer.id) {
 		return
 	}
 	e, _ := r.findEntry(now, answer.id)
@@ -163,6 +170,14 @@ func (r *Reconciler) receiveCentreAnswer(now clock.Now, answer *item) {
 	record, state := &e.latest, &answer.state
 	for _, set := range state.tally.listSets() {
 		*set &= e.others | e.self
+	}
+	if !r.predatesLoss(answer.id) {
+		if !provesDiskBehind(record, r.config.Self, state) {
+			return
+		}
+		r.lostBefore = answer.id.CreatedAt()
+		r.declareDiskLost(now)
+		r.retainEntry(now, e)
 	}
 	if record.Threshold == 0 {
 		record.Threshold = state.threshold

@@ -14,8 +14,10 @@ func (r *Reconciler) GetCrashFreeSince() time.Time {
 	return r.config.JoinAfter
 }
 
-// HasReplacedDisk reports whether this process started on a lost disk, and that was probably not the station's first boot.
-func (r *Reconciler) HasReplacedDisk() bool { return r.isLostSinceStart && r.hasEarlierDisk }
+// MayLackOpenDecisions reports whether a decision that a disk loss erased may still be open. A first boot counts as a loss.
+func (r *Reconciler) MayLackOpenDecisions() bool {
+	return r.config.JoinAfter.Before(r.lostBefore.Add(decision.MaxDeadline))
+}
 
 // wasDrainedDuring reports whether only a drain, and no crash, can have kept the station out of a decision from before its start.
 func (r *Reconciler) wasDrainedDuring(id decision.ID) bool {

@@ -182,7 +182,7 @@ func (r *Reconciler) advanceEntry(now clock.Now, e *entry) {
 		recheckAt = now.Mono + minAlarmLifetime
 	}
 	r.timers.Set(&e.timer, now.FindNextTime(e.askAt, e.askUntil, e.inspectUntil,
-		e.getAbstainAt(), e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt, r.askUnheardMembers(now, e)))
+		e.getAbstainAt(), e.centreTimeoutAt, e.unsavedAt, e.overdueAt, e.showAlarmAt, e.alarmUntil, recheckAt, r.askUnheardMembers(now, e)))
 }
 
 // isUnsaved is false after a disk loss, because unsaved would deny an outcome that was once saved.

@@ -188,7 +188,7 @@ func (r *Reconciler) extendSearch(now clock.Now, l *lookup) time.Duration {
 			r.addSource(now, l, l.id.Initiator())
 		}
 		for _, centre := range r.config.Centres {
-			if r.predatesLoss(l.id) {
+			if r.predatesStart(l.id) { // Every member may have been rolled back.
 				r.addSource(now, l, centre)
 			}
 		}

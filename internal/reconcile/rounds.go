@@ -23,6 +23,9 @@ type rounds struct {
 	// lackOutcome members may have stopped asking for the outcome that a centre has restored.
 	lackOutcome     protocol.MemberSet
 	hasAskedCentres bool
+	// hasAskedForLostWrites is hasAskedCentres for a disk with no known loss. An abstention waits for them until centreTimeoutAt.
+	hasAskedForLostWrites bool
+	centreTimeoutAt       time.Duration
 	// acknowledged members have saved what this station has to announce.
 	acknowledged protocol.MemberSet
 	// warned members have saved that some member has a conflicting result.
@@ -49,6 +52,9 @@ func (r *Reconciler) getMissingMembers(now clock.Now, e *entry) (missing protoco
 	if isActive && record.Outcome == protocol.OutcomeGo && record.Threshold == 0 && record.Spec.CutoffSpan > 0 {
 		// The time of execution depends on the threshold, which a member's request does not carry.
 		missing |= e.others &^ e.lost
+	}
+	if isActive && record.Confirmation != decision.ConfirmationNone && !t.getAccounted().Covers(e.self) && e.reported == 0 && r.predatesStart(e.getID()) {
+		missing |= e.others // They may hold a result of this station that a rollback has removed.
 	}
 	// A member without GO needs the results of a split too, as the proof for a retry.
 	needsResults := record.Confirmation != decision.ConfirmationNone ||
