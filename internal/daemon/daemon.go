@@ -112,9 +112,11 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	if err != nil {
 		return err
 	}
+	d.driver.unsavedAlarms = newUnsavedAlarmFile(&d.config, d.logger)
 	d.driver.engine, err = engine.New(d.options.Clock(), engine.Config{
 		Settings: d.config.getSettings(), Self: d.self, Key: member.key, Fleet: member.fleet,
 		Random: rand.Reader, ThresholdRandom: rand.Reader, Recovered: recovered, ClockID: readClockID(d.logger), Version: getVersion(),
+		UnsavedAlarms: d.driver.unsavedAlarms.loadAlarms(),
 	})
 	if err != nil {
 		return err

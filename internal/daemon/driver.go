@@ -32,6 +32,8 @@ type driver struct {
 	logger      *slog.Logger
 	fleet       atomic.Pointer[fleet.Fleet]
 	scans       *semaphore.Weighted
+
+	unsavedAlarms unsavedAlarmFile
 	// centre is nil at a station.
 	centre *centre.Centre
 	// batches has room for the engine's one outstanding batch.
@@ -68,6 +70,9 @@ func (d *driver) callEngine(input func(now clock.Now) error) error {
 	output := d.engine.Advance(now)
 	d.timer.setExpiry(now.Mono, output.WakeAt)
 	d.socket.sendDatagrams(output.Datagrams)
+	if output.UnsavedAlarms != nil {
+		d.unsavedAlarms.storeAlarms(*output.UnsavedAlarms)
+	}
 	d.PublishEvents(output.Events)
 	for _, message := range output.CentreMessages {
 		d.centre.Receive(message)

@@ -82,6 +82,8 @@ type Engine struct {
 	unannounced []*membership
 	writer      writer
 	syncProbe   syncProbe
+
+	unsavedAlarms unsavedAlarms
 	// The station joins only decisions created after it started, by both of its clocks. It may have
 	// voted in an earlier one and lost the record.
 	joinAfter     time.Time
@@ -145,9 +147,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	if config.Recovered.WasDrained {
 		e.writer.drainMark = decision.DrainCleared
 	}
-	for _, record := range config.Recovered.Unfinished {
-		e.restore(now, record)
-	}
+	e.restoreRecords(&config)
 	e.quorumTimer.Fire = e.retimeDecisions
 	e.timers.Set(&e.quorumTimer, e.joinAfterMono)
 	e.startCentreFeed(now, &config)
@@ -203,6 +203,7 @@ func (e *Engine) Advance(now clock.Now) Output {
 	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.retries.GetWakeTime(), e.timers.GetNext())
 	output.Events, e.events = e.events, e.events[:0]
 	output.Answers, e.answers = e.answers, e.answers[:0]
+	e.updateUnsavedAlarms(&output)
 	e.completeCentreOutput(now, &output)
 	return output
 }

@@ -116,7 +116,7 @@ func (m *membership) chooseExecution(now clock.Now) decision.Execution {
 		return decision.ExecutionScheduled
 	case now.Mono <= m.getExecuteNotAfter() && !m.record.WasUnsaved && !isUnsafe:
 		return decision.ExecutionDue
-	case m.isRestored && (isUnsafe || startedAt > m.getExecuteAt()-m.margin):
+	case m.isRestored && !m.record.WasUnsaved && (isUnsafe || startedAt > m.getExecuteAt()-m.margin):
 		// Executing needs no write, so the previous process may have done it.
 		return decision.ExecutionUnknown
 	case m.handoverCount > 0:

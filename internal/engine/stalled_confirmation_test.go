@@ -48,6 +48,21 @@ func TestCrashDuringStalledSyncNeverRevertsCompleted(t *testing.T) {
 	require.NoError(t, findConfirmationLostInStalledSync(t, decision.ResultSwitched, decision.ConfirmationCompleted))
 }
 
+func TestCrashDuringStalledSyncKeepsFailed(t *testing.T) {
+	require.NoError(t, findConfirmationLostInStalledSync(t, decision.ResultFailed, decision.ConfirmationFailed))
+}
+
+// A reboot leaves no trace of the alarm at the station.
+func TestMemberRestoresFailedAfterRebootDuringStalledSync(t *testing.T) {
+	for seed := 1; seed <= 20; seed++ {
+		f, stalled, id := reportResultDuringStalledSync(t, seed, decision.ResultFailed)
+		f.advance(confirmationStallTime - 200*time.Millisecond)
+		f.rebootMachines(time.Second, stalled)
+		f.advance(3 * time.Second)
+		require.Equal(t, "confirmation", f.getView(stalled, id).Confirmation, decision.ConfirmationFailed)
+	}
+}
+
 func TestCompletedFollowsStalledSync(t *testing.T) {
 	f, stalled, id := reportResultDuringStalledSync(t, 1, decision.ResultSwitched)
 	f.advance(confirmationStallTime + 200*time.Millisecond)

@@ -44,6 +44,8 @@ type Config struct {
 	// Archive, unless nil, is in memory and is read at once. A real disk is read through Output.Read.
 	Archive   decision.Archive
 	Recovered decision.Recovered
+	// UnsavedAlarms is the last Output.UnsavedAlarms of this boot.
+	UnsavedAlarms []UnsavedAlarm
 	// ClockID identifies the monotonic clock. With zero, each start counts as a reboot.
 	ClockID decision.ClockID
 	// Version is reported to control centres.
@@ -65,6 +67,8 @@ type Output struct {
 	Datagrams []Datagram
 	Events    []decision.Event
 	Answers   []Answer
+	// UnsavedAlarms, if not nil, must replace the stored ones before Events or any view reach a client.
+	UnsavedAlarms *[]UnsavedAlarm
 	// CentreMessages holds what stations have sent, if this node is a control centre. The caller may keep them.
 	CentreMessages []feed.Envelope
 	// Batch, if not nil, must be written and synced, and the result passed to CompleteSync. It is

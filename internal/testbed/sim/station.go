@@ -57,6 +57,8 @@ type station struct {
 	now    time.Duration
 	// engine is nil while the station is down.
 	engine Engine
+	// unsavedAlarms outlasts a process, but no boot.
+	unsavedAlarms []engine.UnsavedAlarm
 	// startedAt is the origin of the monotonic clock. The next start moves it unless isBooted.
 	startedAt time.Duration
 	clockID   decision.ClockID
@@ -207,8 +209,9 @@ func (st *station) start() {
 	}
 	if !st.isBooted {
 		st.startedAt, st.clockID, st.isBooted = st.now, st.clockID+1, true
+		st.unsavedAlarms = nil
 	}
-	config.ClockID = st.clockID
+	config.ClockID, config.UnsavedAlarms = st.clockID, st.unsavedAlarms
 	if s.config.NewEngine != nil {
 		config.Archive = st.disk
 		st.engine, err = s.config.NewEngine(st.index, st.readClock(), config)
@@ -266,6 +269,9 @@ func (st *station) advance() {
 		if err := st.applyOutput(&output); err != nil {
 			st.fail(err)
 			return
+		}
+		if output.UnsavedAlarms != nil {
+			st.unsavedAlarms = *output.UnsavedAlarms
 		}
 		if output.Read != nil {
 			st.read = output.Read

@@ -11,9 +11,9 @@ import (
 )
 
 // Whether the interrupted write of level K reaches the disk depends on the seed.
-func TestKnownIssueRestartExecutesAfterUnsaved(t *testing.T) {
-	var violation error
-	for seed := 1; seed <= 40 && violation == nil; seed++ {
+func TestRestartInsideWindowNeverExecutesAfterUnsaved(t *testing.T) {
+	missedCount := 0
+	for seed := 1; seed <= 40; seed++ {
 		f := startScenario(t, fmt.Sprintf("seed: %d\nfleet: {stations: 5, towers: 1}\nnetwork: {loss: 0}", seed), fixThreshold(1))
 		_, members := f.splitByRole()
 		stalled := members[1]
@@ -24,15 +24,16 @@ func TestKnownIssueRestartExecutesAfterUnsaved(t *testing.T) {
 		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: testDeadline}, stalled)
 		f.advanceToDeadline(id, 100*time.Millisecond)
 		require.Equal(t, "unsaved events", f.countEvents(stalled, id, decision.EventUnsaved), 1)
-		require.Equal(t, "execute events before the restart", f.countEvents(stalled, id, decision.EventExecute), 0)
-		f.restartStations(100*time.Millisecond, stalled)
-		if f.countEvents(stalled, id, decision.EventExecute) > 0 {
-			violation = fmt.Errorf("with seed %d, execute followed unsaved", seed)
+		for range 1 + seed%2 {
+			f.Kill(stalled, 100*time.Millisecond, scenario.DiskKeep)
+			f.advance(200 * time.Millisecond)
+		}
+		f.advance(time.Minute)
+		require.Equal(t, fmt.Sprint("execute events with seed ", seed), f.countEvents(stalled, id, decision.EventExecute), 0)
+		if view := f.getView(stalled, id); view.Status == decision.StatusGo {
+			require.Equal(t, "execution", view.Execution, decision.ExecutionMissed)
+			missedCount++
 		}
 	}
-	require.KnownIssue(t, violation)
-}
-
-func TestKnownIssueCrashDuringStalledSyncLosesFailed(t *testing.T) {
-	require.KnownIssue(t, findConfirmationLostInStalledSync(t, decision.ResultFailed, decision.ConfirmationFailed))
+	require.Equal(t, "some write has reached the disk", missedCount > 0, true)
 }
