@@ -20,7 +20,7 @@ const (
 // Confirmation is what a member with GO knows of the group's results.
 type Confirmation string
 
-// Confirmation states. Completed and failed are final.
+// Confirmation states. Completed is final. So is failed, unless its members had only missed execute and then report ResultSwitched.
 const (
 	// ConfirmationNone means no GO, a test decision, or a record of a version without results.
 	ConfirmationNone Confirmation = ""

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -43,5 +44,25 @@ func TestRandomLossOfAllDisksInTowerWithSlowClocksNeverVotesAgain(t *testing.T) 
 func TestRandomDiskLossInTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
 	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
 		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, false), 1)
+	})
+}
+
+// The relay and the initiator keep running, and their clocks step back with the member's.
+func TestRandomDiskLossAfterStepOfAllClocksNeverVotesAgain(t *testing.T) {
+	runSeeds(t, []string{"stations: 6, towers: 1", multiTowerFleets[0]}, func(f *testFleet, random *rand.Rand) {
+		f.advance(5 * time.Second)
+		members := random.Perm(len(f.world.Stations))[:3]
+		lost, request := members[1], f.buildRequest(members...)
+		request.Deadline, request.VoteTime = time.Minute, 20*time.Second
+		f.votes[members[2]] = protocol.VoteNone
+		id := f.open(members[0], request)
+		for timeoutAt := f.Now() + request.VoteTime; f.countEvents(lost, id, decision.EventProposed) == 0; f.advance(5 * time.Millisecond) {
+			require.Equal(f.t, "the wait for the proposal has timed out", f.Now() > timeoutAt, false)
+		}
+		f.advance(drawChoice(random, 5*time.Millisecond, 20*time.Millisecond, 2*time.Second))
+		f.stepClocks(-10*time.Second, listIndexes(len(f.world.Stations))...)
+		f.Kill(lost, time.Second, scenario.DiskEmpty)
+		f.advance(70 * time.Second)
+		require.Equal(f.t, "proposed events", f.countEvents(lost, id, decision.EventProposed), 1)
 	})
 }
