@@ -110,7 +110,8 @@ type Estimator struct {
 	peers       []peerClock
 	sampleCount uint64
 	// expired keeps the samples that have left peers, since a pause during an outage shows only against them.
-	expired map[fleet.StationID]*peerClock
+	expired     map[fleet.StationID]*peerClock
+	maxPeerStep time.Duration
 	// firstEpoch is the origin of Sample.StepMillis.
 	firstEpoch, pausedTime            time.Duration
 	reportedPausedTime, suspectedTime time.Duration
@@ -148,6 +149,7 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 	e.sampleCount++
 	baseline := cmp.Or(last, e.expired[peer])
 	delete(e.expired, peer)
+	e.maxPeerStep = max(e.maxPeerStep, (time.Duration(sample.StepMillis) * time.Millisecond).Abs())
 	e.compareMonotonicClocks(baseline, &next, time.Duration(sample.StepMillis)*time.Millisecond)
 	e.takeReportedPause(baseline, &next, time.Duration(sample.PausedMillis)*time.Millisecond)
 	if last == nil {

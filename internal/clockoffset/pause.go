@@ -51,6 +51,9 @@ func (e *Estimator) takeReportedPause(last, next *peerClock, pausedTime time.Dur
 // GetReportedPausedTime returns the sum of the increases of the peers' GetPossiblePausedTime. The station may have shared those pauses.
 func (e *Estimator) GetReportedPausedTime() time.Duration { return e.reportedPausedTime }
 
+// GetMaxPeerStep returns the largest Sample.StepMillis, in either direction, that any peer has sent.
+func (e *Estimator) GetMaxPeerStep() time.Duration { return e.maxPeerStep }
+
 // ResetPeer says that peer may have restarted, which gives its monotonic clock a new origin.
 func (e *Estimator) ResetPeer(peer fleet.StationID) {
 	if c := cmp.Or(e.findPeer(peer), e.expired[peer]); c != nil {

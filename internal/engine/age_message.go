@@ -63,6 +63,8 @@ func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encode
 		case message.clockTag != uint16(e.clockID) || message.sentAt > now.Mono:
 		case message.id == e.remoteClock.id:
 			e.takeRemoteClock(now, sender, &message)
+		case e.heldInvitations[message.id] != nil:
+			e.takeInitiatorAge(now, sender, &message)
 		case m == nil || m.ageCheck.verifiedAt != 0 && message.sentAt > m.ageCheck.verifiedAt:
 			e.compareUnheardMember(now, sender, &message, m) // Only the reconciler asks after the verification.
 		default:

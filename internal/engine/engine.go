@@ -24,6 +24,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/reconcile"
 	"github.com/pelham-grid/gonogo/internal/retry"
 	"github.com/pelham-grid/gonogo/internal/session"
+	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
 const (
@@ -84,6 +85,8 @@ type Engine struct {
 	syncProbe   syncProbe
 
 	unsavedAlarms unsavedAlarms
+	// heldInvitations wait for the initiator's age of their decisions.
+	heldInvitations map[decision.ID]*wire.Invitation
 	// The station joins only decisions created after it started, by both of its clocks. It may have
 	// voted in an earlier one and lost the record.
 	joinAfter     time.Time
@@ -129,7 +132,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 		settings: config.Settings, self: self, fleet: config.Fleet,
 		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
 		live: make(map[decision.ID]*membership), liveByTag: tagIndex{}, executed: make(map[decision.ID]*membership),
-		retired:   make(map[decision.ID]*membership),
+		retired: make(map[decision.ID]*membership), heldInvitations: make(map[decision.ID]*wire.Invitation),
 		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
 		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
 		clockID:            cmp.Or(config.ClockID, decision.ClockID(binary.LittleEndian.Uint64(seed[:])|1)),

@@ -30,11 +30,18 @@ func (e *Engine) digestSpec(spec *decision.Spec) (digest [sha256.Size]byte, ok b
 
 // join takes part in a decision that a relay offers, if it can. Staying out equals a cut link.
 func (e *Engine) join(now clock.Now, invitation *wire.Invitation) {
-	spec := invitation.Spec
 	e.checkStartTime(now)
-	if !e.canJoin(now, spec) {
-		return
+	switch {
+	case !e.canJoin(now, invitation.Spec):
+	case e.needsInitiatorAge(now, invitation):
+		e.holdInvitation(now, *invitation)
+	default:
+		e.acceptInvitation(now, invitation)
 	}
+}
+
+func (e *Engine) acceptInvitation(now clock.Now, invitation *wire.Invitation) {
+	spec := invitation.Spec
 	digest, isKnown := e.digestSpec(spec)
 	threshold, isAuthentic := e.sessions.UnsealThreshold(spec.ID.Initiator(), digest[:], invitation.Seal)
 	if !isKnown || !isAuthentic || threshold < 1 || int(threshold) > spec.Rounds {

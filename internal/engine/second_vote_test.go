@@ -9,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
 // countProposalsAcrossDiskLoss reboots a member's tower with slow clocks, which confirm each other and date the decision after the reboot.
@@ -44,7 +45,7 @@ func TestRandomLossOfAllDisksInTowerWithSlowClocksNeverVotesAgain(t *testing.T) 
 func TestRandomDiskLossInTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
 	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
 		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, false), 1)
-	})
+	}, 5334, 5630, 5932)
 }
 
 // The relay and the initiator keep running, and their clocks step back with the member's.
@@ -56,13 +57,27 @@ func TestRandomDiskLossAfterStepOfAllClocksNeverVotesAgain(t *testing.T) {
 		request.Deadline, request.VoteTime = time.Minute, 20*time.Second
 		f.votes[members[2]] = protocol.VoteNone
 		id := f.open(members[0], request)
-		for timeoutAt := f.Now() + request.VoteTime; f.countEvents(lost, id, decision.EventProposed) == 0; f.advance(5 * time.Millisecond) {
-			require.Equal(f.t, "the wait for the proposal has timed out", f.Now() > timeoutAt, false)
-		}
-		f.advance(drawChoice(random, 5*time.Millisecond, 20*time.Millisecond, 2*time.Second))
+		// Without its acknowledgement the invitation is repeated.
+		f.dropDatagrams(func(datagram sim.Datagram) bool { return datagram.From == lost })
+		f.advance(time.Second)
+		f.hooks.OnSend = nil
 		f.stepClocks(-10*time.Second, listIndexes(len(f.world.Stations))...)
 		f.Kill(lost, time.Second, scenario.DiskEmpty)
 		f.advance(70 * time.Second)
-		require.Equal(f.t, "proposed events", f.countEvents(lost, id, decision.EventProposed), 1)
-	})
+		require.Equal(f.t, "a second proposed event", f.countEvents(lost, id, decision.EventProposed) > 1, false)
+		next := f.open(members[0], f.buildRequest(members[:2]...))
+		f.advance(5 * time.Second)
+		require.Equal(f.t, "proposed events of the next decision", f.countEvents(lost, next, decision.EventProposed), 1)
+	}, 143, 181)
+}
+
+func TestReplacedDiskJoinsANewDecisionAtOnce(t *testing.T) {
+	f := startFleetFrom(t, multiTowerFleets[0], nil)
+	_, others := f.splitByRole()
+	members := []int{others[0], others[len(others)-1]}
+	f.decide(members...)
+	f.Kill(members[1], time.Second, scenario.DiskEmpty)
+	f.advance(1100 * time.Millisecond)
+	f.waitUntilReady(members...)
+	f.requireExecuted(f.decide(members...), members...)
 }

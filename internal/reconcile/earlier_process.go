@@ -19,6 +19,9 @@ func (r *Reconciler) MayLackOpenDecisions() bool {
 	return r.config.JoinAfter.Before(r.lostBefore.Add(decision.MaxDeadline))
 }
 
+// HasEarlierDisk reports whether something suggests that the loss at this start was not the station's first boot.
+func (r *Reconciler) HasEarlierDisk() bool { return r.hasEarlierDisk }
+
 // wasDrainedDuring reports whether only a drain, and no crash, can have kept the station out of a decision from before its start.
 func (r *Reconciler) wasDrainedDuring(id decision.ID) bool {
 	return r.config.Recovered.WasDrained && id.CreatedAt().After(r.config.Recovered.CrashFreeSince)

@@ -21,7 +21,10 @@ func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
 		if latest.Group == protocol.GroupSplit {
 			early.Group = latest.Group // A unanimous group is no alarm, and a crash would take it back.
 		}
-		early.Confirmation, early.SavedNoGo, early.Missed = latest.Confirmation, latest.SavedNoGo, latest.Missed
+		if latest.Confirmation != decision.ConfirmationCompleted {
+			early.Confirmation = latest.Confirmation // Nor is completed.
+		}
+		early.SavedNoGo, early.Missed = latest.SavedNoGo, latest.Missed
 		early.Switched, early.Failed = early.Switched|latest.Switched&e.others, early.Failed|latest.Failed&e.others
 		early.TimeUnverifiedBy = latest.TimeUnverifiedBy
 		record = &early
