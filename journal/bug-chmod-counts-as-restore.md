@@ -20,7 +20,4 @@ The marker costs each write a create and a rename: 0.19 ms at the median beside 
 **What remains.** The marker is not synced, so it proves nothing after a reboot (`TestKnownIssueRecursiveChownWithARebootCountsAsRestore`). In one run the power fails while the station is idle, and `chown -R` follows.
 In the other a backup is taken then, the station votes, the power fails before the marker is on disk, and the backup is copied over the files. A second sync for every write would tell them apart, and was not built.
 
-A block-level rollback inside the window leaves the disk of a crash before the execution, so `execute` is repeated under the same event ID (`TestKnownIssueRollbackInsideWindowRepeatsExecute`).
-Members that already hold the result could stop some of those repeats. That was not built.
-
 **Test.** `TestChangedAttributesOfIdentityAreNoRestore` covers the rule of the times, and so now runs across a reboot. Its copy restores the current content, which the marker rightly accepts.

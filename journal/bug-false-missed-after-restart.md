@@ -15,3 +15,6 @@ Withholding the result until the time is verified was not built: it would delay 
 **Cost.** See [the lost alarm](bug-late-switch-without-alarm.md).
 
 **Tests.** `TestRandomRestartAfterTimelyExecutionRaisesNoTimeAlarm` (41 of 100 seeds failed before), `TestPauseAfterVerifiedExecutionRaisesNoTimeAlarm`.
+
+**A related lead.** In f96d07f, `missed_by` once named only the members that were on time. That run was not traced. This bug and the lost alarm would together give it.
+`TestRandomRestartAfterPauseOfSeveralTowersKeepsAlarm` checks that the timely member is never named.

@@ -13,3 +13,6 @@
 **Cost.** `reconciled` waits for the disk.
 
 **Test.** `TestAlarmOnAFaultyDiskShowsNoUnsavedUnanimousGroup`, `TestCrashJustAfterEventKeepsWhatItShowed`.
+
+**A random test of the fix.** `TestRandomDiskFaultsAndCrashesChangeNoFinalFact` polls every member across stalls, full disks, outages, crashes and reboots. No unanimous group changed, but `completed` became `pending`.
+The reconciler showed it unsaved, together with a `time_unverified` that had waited 0.5 s for the disk. It now leaves `completed` out of that view.

@@ -1,0 +1,34 @@
+# Faults that a station cannot detect
+
+Each limit in [recovery](../docs/recovery.md#what-cannot-be-detected) and [clocks](../docs/operations.md#clocks) has two runs here. The station has the same disk, clocks and messages in both, so it does the same, and that is wrong in one.
+Four limits had no such pair, and were fixed: [a second vote](bug-second-vote-after-disk-loss.md), [a rollback that a centre can prove](bug-abstention-after-rollback.md), [a repeated `execute` after a known result](bug-execute-repeated-after-rollback.md)
+and [alarms that a restart forgot](bug-execute-after-unsaved.md).
+
+## Disks
+
+| Limit | Run A | Run B | The station, in both |
+|---|---|---|---|
+| Rollback | It crashes at K-1 | It reaches K and reports `go`, no message leaves, and it is rolled back to K-1 | Abstains |
+| Rollback of all members | All lose power at level 0. No centre is in reach | All switch, and are rolled back to level 0. No centre is in reach | Abstains |
+| The first answers | As "Rollback", and a third member is dead | That member has its GO, and is cut off | Abstains. Waiting would never end in A |
+| Repeated `execute` | It crashes just before the execution, and restarts inside the window | It executes, and is rolled back before the member that it asks has its result | Executes |
+| Lost outcome | It closes at K-1, and its disk is lost before any report leaves | The same at K | `unknown` |
+| `unsaved` and a reboot | The sync of K returns, and the machine loses power before it claims K | K reaches the disk, the sync hangs, `unsaved` is shown, and the machine loses power | Executes, if it is back inside the window |
+| `failed` and a reboot | It loses power before another member's `failed` arrives, and is then cut off | It shows that `failed` during a stalled sync, loses power and is cut off | `unconfirmed` |
+| `go` and a reboot | It has K, reboots before the deadline with a fast clock, and is cut off | It has K, shows `go` at the deadline during a stalled sync, reboots with a right clock, and is cut off | `pending`. In A, `go` would reveal K |
+| Clone | It is replaced by a spare | A spare starts, while the original runs behind a cut | Its peers follow the spare |
+
+## Clocks
+
+| Limit | Run A | Run B | The station, in both |
+|---|---|---|---|
+| Reboot with no outside time | Its tower reboots while cut off, with right clocks | The same, 5 s earlier and with clocks 5 s fast | Does not execute |
+| Towers that rebooted in turn | Tower 1 started before the decision, tower 2 after it, and clocks are right | Both started after it, with one slow clock that dates it between them | Executes, in tower 2 |
+| Pause and cut | It is cut off | It is paused with its clocks, and cut off | Executes. Otherwise one cut would split every group |
+| Pause with its relay, or with a dead relay | Other towers answer too late for the window | The same, after a pause | Executes |
+| Pause after the last exchange | No pause | A pause between that exchange and the handover | Executes. A later exchange would shorten that time and delay every execution, but cannot remove it |
+| False `missed` | It is paused, then executes | It executes, and is paused before its next exchange | `missed` |
+| Reboot before the check | It executes on time, and reboots before any exchange | The same after a pause | `time_unverified` |
+| Lost doubt | It executes on time, and loses its disk before any exchange | The same after a pause | No alarm, since every recovered execution would have one |
+| Group paused as a whole | No pause | All members, their relays and all stations that they ask are paused | No alarm |
+| Unheard member | One member is cut off. The others reboot, or it does, and clocks are set | The others and their relays were also paused before they executed | `unconfirmed` until it returns |
