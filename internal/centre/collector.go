@@ -52,6 +52,9 @@ func advanceStation(station *database.Station, now time.Time, report *feed.Repor
 	if !report.HasTexts {
 		health.Version, health.NotReadyReason = station.Health.Version, station.Health.NotReadyReason
 	}
+	if health.Revision != station.Health.Revision {
+		station.RevisionSince = station.LastContact
+	}
 	station.Health, station.LastContact = health, decision.TruncateTime(now)
 	isComplete := station.Receipt.Covers(report.Receipt) || station.PreviousReceipt.Covers(report.Receipt)
 	if station.LastAcknowledgement.Receipt == 0 {

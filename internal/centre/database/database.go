@@ -51,6 +51,8 @@ type Station struct {
 	PreviousReceipt feed.Receipt
 	LastContact     time.Time
 	Health          feed.Health
+	// RevisionSince is the last contact before the first report with Health.Revision, or zero.
+	RevisionSince time.Time
 	// LastAcknowledgement is in memory only. Without it a station may repeat a report.
 	LastAcknowledgement feed.Acknowledgement
 }
@@ -65,6 +67,9 @@ func (s *Station) codeFields(c *codec.Coder) {
 	}
 	if !c.IsDecoding() || c.HasInput() { // Format 2 ends here.
 		codec.Unsigned(c, &s.PreviousReceipt, math.MaxUint64)
+	}
+	if !s.RevisionSince.IsZero() || c.HasInput() {
+		c.Time(&s.RevisionSince)
 	}
 }
 

@@ -41,7 +41,7 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 		return err
 	}
 	defer d.unlockWrites()
-	names := maps.Clone(*d.names.Load())
+	names, reported := maps.Clone(*d.names.Load()), d.ListStations()
 	err := d.writeBatch(func(batch *pebble.Batch) error {
 		for _, station := range stations.Stations() {
 			// The first name also covers the history from before the centre knew the station.
@@ -49,7 +49,8 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 			if last := len(past) - 1; last >= 0 && past[last].name == station.Name {
 				continue
 			} else if last >= 0 {
-				since = selectLatestTime(now.Truncate(time.Millisecond), past[last].since.Add(time.Millisecond))
+				changedAt := slices.MinFunc([]time.Time{now, findChangeTime(reported, station.ID, stations.GetRevision(), now)}, time.Time.Compare)
+				since = selectLatestTime(changedAt.Truncate(time.Millisecond), past[last].since.Add(time.Millisecond))
 			}
 			names[station.ID] = append(slices.Clip(past), pastName{since, station.Name})
 			_ = batch.Set(makeNameKey(station.ID, since), []byte(station.Name), nil)
@@ -60,6 +61,29 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 		d.names.Store(&names)
 	}
 	return err
+}
+
+// findChangeTime returns when renamed may have loaded revision, as far as the reports show. In doubt a decision gets the
+// current names, by which an operator finds the right station.
+func findChangeTime(reported map[fleet.StationID]Station, renamed fleet.StationID, revision fleet.Revision, now time.Time) time.Time {
+	var lastChange, lastContact time.Time
+	var hasReport bool
+	for id, station := range reported {
+		if station.Health.Revision == revision && id == renamed && !station.RevisionSince.IsZero() {
+			return station.RevisionSince
+		} else if station.Health.Revision == revision {
+			lastChange = selectLatestTime(lastChange, station.RevisionSince)
+		}
+		lastContact, hasReport = selectLatestTime(lastContact, station.LastContact), hasReport || station.LastAcknowledgement.Receipt != 0
+	}
+	switch {
+	case !lastChange.IsZero():
+		return lastChange
+	case !hasReport && !lastContact.IsZero():
+		return lastContact // The centre has been down since.
+	default:
+		return now
+	}
 }
 
 // GetStationNames returns the names at the creation of a decision. An unknown station has the empty name.
