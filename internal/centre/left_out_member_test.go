@@ -69,6 +69,7 @@ func (f *virtualFleet) switchAndLoseDiskUnnoticed(order decision.Request) {
 	f.t.Helper()
 	f.openDecision(f.stations[2], order)
 	f.requireExecutionCount(1)
+	f.runFor(75 * time.Minute) // A centre would list a more recent decision to the new disk.
 	// On new disks of their own, the neighbors do not know that the initiator has had one.
 	for index, station := range f.stations {
 		if station.stopProcess(); index <= 2 {
@@ -117,5 +118,22 @@ func TestMemberThatMissedARequestedRetryAllowsItsAutomaticRetries(t *testing.T) 
 		f.runFor(5 * time.Second)
 		f.openDecision(initiator, f.buildAutomaticRetry(requested))
 		f.requireExecutionCount(1)
+	})
+}
+
+func TestTowerWithEmptyDisksGetsItsDecisionFromACentreUnasked(t *testing.T) {
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		id := f.openDecision(f.stations[2], buildOrder(f.stations[2:]...))
+		f.requireExecutionCount(1)
+		for index, station := range f.stations {
+			if station.stopProcess(); index <= 2 {
+				station.disk = newVirtualDisk()
+				station.startProcess()
+			}
+		}
+		f.runFor(30 * time.Second)
+		record, _, err := f.stations[2].disk.FindRecord(id)
+		require.NoError(f.t, err)
+		require.Equal(f.t, "outcome on the new disk", string(record.Outcome), string(decision.StatusGo))
 	})
 }

@@ -24,7 +24,10 @@ type catchUp struct {
 	timer         clock.Timer
 	// unswept is the stations that the sweep has yet to ask, or nil before it starts.
 	unswept    []fleet.StationID
+	sweptCount int
 	sweepTimer clock.Timer
+	// isFleetOlder means that a station of the sweep suspects an earlier disk.
+	isFleetOlder bool
 }
 
 // listCursor is the progress at one station.
@@ -32,6 +35,7 @@ type listCursor struct {
 	station            fleet.StationID
 	from               decision.ID
 	isDone, isReplaced bool
+	isFromSweep        bool
 	askAt, silentSince time.Duration
 }
 
@@ -48,6 +52,7 @@ func (r *Reconciler) IsCaughtUp() bool {
 func (r *Reconciler) startCatchUp(now clock.Now) {
 	c := &r.catchUp
 	c.hasFoundAny, c.startedAt, c.cursors, c.neighborCount, c.unswept = false, now.Mono, nil, 0, nil
+	c.sweptCount = 0
 	r.addNeighborSources(now, firstListCount)
 	r.timers.Set(&c.timer, now.Mono)
 }
@@ -62,17 +67,17 @@ func (r *Reconciler) addNeighborSources(now clock.Now, count int) {
 
 func (r *Reconciler) addListSource(now clock.Now, station fleet.StationID) {
 	if len(r.catchUp.cursors) < maxListCursors {
-		r.addCursor(now, station)
+		r.addCursor(now, station, false)
 	}
 }
 
-func (r *Reconciler) addCursor(now clock.Now, station fleet.StationID) {
+func (r *Reconciler) addCursor(now clock.Now, station fleet.StationID, isFromSweep bool) {
 	c := &r.catchUp
 	if r.lostBefore.IsZero() || c.findCursor(station) >= 0 {
 		return
 	}
 	from := decision.GetLowestID(r.lostBefore.Add(-catchUpWindow - decision.MaxDeadline))
-	c.cursors = append(c.cursors, listCursor{station: station, from: from, askAt: now.Mono, silentSince: now.Mono})
+	c.cursors = append(c.cursors, listCursor{station: station, from: from, isFromSweep: isFromSweep, askAt: now.Mono, silentSince: now.Mono})
 	r.timers.Set(&c.timer, now.Mono)
 }
 
@@ -102,9 +107,7 @@ func (r *Reconciler) advanceCatchUp(now clock.Now) {
 		wakeAt = min(wakeAt, unblockAt)
 	}
 	r.timers.Set(&c.timer, wakeAt)
-	if r.hasEarlierDisk && c.unswept == nil {
-		r.scheduleSweep(now)
-	}
+	r.scheduleSweep(now)
 }
 
 func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page listing) {
@@ -113,7 +116,10 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 	if index < 0 || c.cursors[index].isDone || c.cursors[index].from != page.from {
 		return
 	}
-	r.hasEarlierDisk = r.hasEarlierDisk || page.hasEarlierDisk
+	// The sweep reaches a new station while it already votes, so there only a decision of its own counts as an earlier disk.
+	isConclusive := !c.cursors[index].isFromSweep || len(page.ids) > 0 || r.isCentre(from)
+	r.hasEarlierDisk = r.hasEarlierDisk || page.hasEarlierDisk && isConclusive
+	c.isFleetOlder = c.isFleetOlder || page.hasEarlierDisk
 	if len(page.ids) > 0 {
 		c.hasFoundAny = true
 		r.addNeighborSources(now, maxNeighbors)

@@ -23,3 +23,27 @@ func TestReplacedDiskFindsDecisionWithDistantMemberUnasked(t *testing.T) {
 	c.runFor(time.Minute)
 	require.Equal(t, "outcome on the new disk", members[1].disk.records[spec.ID].Outcome, protocol.OutcomeGo)
 }
+
+func TestTowerWithEmptyDisksFindsDecisionWithDistantMemberUnasked(t *testing.T) {
+	// In a new fleet only the other member can tell the tower from a new one.
+	for _, isFleetNew := range []bool{false, true} {
+		c := newTestCluster(t, 30, 1)
+		if isFleetNew {
+			for _, station := range c.stations {
+				station.startOnLostDisk()
+			}
+			c.runFor(5 * time.Second)
+		}
+		members := []*testStation{c.stations[29], c.stations[0]}
+		spec := c.newSpec(members...)
+		c.runFor(testDeadline)
+		for _, member := range members {
+			member.release(closeRecord(newOpenRecord(spec, testThreshold+1)))
+		}
+		for _, station := range c.stations[:1+maxNeighbors] {
+			station.startOnLostDisk()
+		}
+		c.runFor(time.Hour)
+		require.Equal(t, "outcome on the new disk", members[1].disk.records[spec.ID].Outcome, protocol.OutcomeGo)
+	}
+}
