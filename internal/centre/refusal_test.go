@@ -18,6 +18,7 @@ func TestRerunAfterAnUnnoticedDiskLossAndARenameIsNotRefused(t *testing.T) {
 			order := buildOrder(f.stations[2:]...)
 			first := f.openDecision(f.stations[initiatorIndex], order)
 			f.requireExecutionCount(1)
+			f.runFor(75 * time.Minute) // A centre would list a more recent decision to the new disk.
 			for index, station := range f.stations {
 				if station.stopProcess(); index <= 2 {
 					station.disk = newVirtualDisk()

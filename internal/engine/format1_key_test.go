@@ -9,11 +9,12 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 
 // startFleetWithFormat1Key returns 3 stations that hold a GO decision as disk format 1 stored it: its ID ends in
 // randomByte and zeros, and only its initiator, station 0, has key. The decision is then about 2 minutes old.
-func startFleetWithFormat1Key(t *testing.T, key string, randomByte byte, deadline, rideThrough time.Duration) (*testFleet, decision.ID) {
+func startFleetWithFormat1Key(t *testing.T, key string, randomByte byte, deadline, rideThrough time.Duration, edits ...func(*decision.Record)) (*testFleet, decision.ID) {
 	stored := map[int][]decision.Record{}
 	f := startFleet(t, 3, func(station int, config *engine.Config) {
 		fixThreshold(1)(station, config)
@@ -28,6 +29,9 @@ func startFleetWithFormat1Key(t *testing.T, key string, randomByte byte, deadlin
 	for _, member := range members {
 		record, _ := f.ReadRecord(member, templateID)
 		record.Spec.ID, record.Finished = id, false
+		for _, edit := range edits {
+			edit(&record)
+		}
 		stored[member] = []decision.Record{record}
 	}
 	stored[0][0].IdempotencyKey, stored[0][0].RequestDigest = key, engine.DigestFormat1Request(&template, stored[0][0].Spec.Members)
@@ -78,4 +82,24 @@ func TestKeyOfFormat1SwitchesOnceIfItsDecisionIsStillLive(t *testing.T) {
 	f.advance(6 * time.Minute)
 	f.requireExecuted(firstID, 0, 1, 2)
 	require.Equal(t, "executions of the repeat", len(f.executeTimes[repeatID]), 0)
+}
+
+func TestKeyOfFormat1OpensNothingWhileItsInitiatorIsDown(t *testing.T) {
+	f, _ := startFleetWithFormat1Key(t, "order-7", 0x01, testDeadline, 0, func(record *decision.Record) { record.Spec.CommitAt = 0 })
+	f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultKill, For: time.Minute, Disk: scenario.DiskKeep}, Stations: []int{0}})
+	f.advance(30 * time.Second)
+	request := f.buildRequest(0, 1, 2)
+	request.IdempotencyKey = "order-7"
+	_, err := f.tryOpen(1, request)
+	requireCode(t, "a repeat while the initiator is down", err, decision.CodeTimeout)
+	require.ErrorContains(t, err, "only its initiator has its key")
+
+	f.advance(2 * time.Minute)
+	repeatID := f.open(1, request)
+	f.advance(time.Minute)
+	f.requireNoGo(1, repeatID, decision.ReasonDuplicate, 0)
+	request.IdempotencyKey = "order-8"
+	distinctID := f.open(1, request)
+	f.advance(time.Minute)
+	f.requireExecuted(distinctID, 0, 1, 2)
 }

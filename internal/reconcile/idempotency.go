@@ -91,6 +91,7 @@ func (r *Reconciler) loadKeyOwner(key string) (*decision.Record, error) {
 func (r *Reconciler) FindRepeat(now clock.Now, draft *decision.Record) (*decision.Record, error) {
 	tagged, listErr := r.FindKeyOwner(draft.Spec.ListOwnTags())
 	owner, ownerErr := r.loadKeyOwner(draft.IdempotencyKey)
+	_, _ = r.loadTagged(draft.Spec.GetFormat1Tag()) // This queues the read of checkFormat1Initiators with the others.
 	known := cmp.Or(tagged, owner)
 	if owner != nil && known.Reason == decision.ReasonDuplicate && !owner.Spec.ID.HasSuffixOf(draft.Spec.ID) {
 		known = owner // tagged is another node's repeat of this record of disk format 1.
@@ -102,8 +103,11 @@ func (r *Reconciler) FindRepeat(now clock.Now, draft *decision.Record) (*decisio
 		return nil, err
 	case known != nil && known.Reason != decision.ReasonDuplicate:
 		return known, nil
-	case known == nil && (!r.hasEarlierDisk || now.Wall.Sub(r.lostBefore) > inquiryPeriod):
-		return nil, nil
+	}
+	if known == nil {
+		if err := r.checkFormat1Initiators(now, &draft.Spec); err != nil || !r.hasDroppedRecords(now) && (!r.hasEarlierDisk || now.Wall.Sub(r.lostBefore) > inquiryPeriod) {
+			return nil, err
+		}
 	}
 	first, err := r.askForRepeat(now, inquiryKey, &draft.Spec, 0)
 	if first == nil && known != nil && !errors.Is(err, decision.ErrPending) {

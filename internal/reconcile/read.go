@@ -43,11 +43,12 @@ type query struct {
 type readJob struct {
 	query query
 	fetch func(decision.Archive) (any, error)
-	// value and err belong to Read.Run until isDone.
-	value    any
-	err      error
-	isDone   bool
-	expireAt time.Duration
+	// value, err and droppedUntil belong to Read.Run until isDone.
+	droppedUntil time.Time
+	value        any
+	err          error
+	isDone       bool
+	expireAt     time.Duration
 }
 
 // Read is a batch of reads of the archive.
@@ -57,6 +58,7 @@ type Read struct{ jobs []*readJob }
 func (r *Read) Run(archive decision.Archive) {
 	for _, job := range r.jobs {
 		job.value, job.err = job.fetch(archive)
+		job.droppedUntil = readDroppedUntil(archive)
 	}
 }
 
@@ -69,6 +71,8 @@ type readQueue struct {
 	// isRetryDue means that a call which returned decision.ErrPending may now succeed.
 	isRetryDue              bool
 	stallTimer, expiryTimer clock.Timer
+	// droppedUntil is the latest repairedArchive.GetDroppedUntil of a result that was used.
+	droppedUntil time.Time
 }
 
 // loadResult returns the result of fetch, or decision.ErrPending, or a *decision.Error. fetch must not
@@ -78,8 +82,10 @@ func loadResult[T any](r *Reconciler, q query, fetch func(decision.Archive) (T, 
 	switch job := reads.jobs[q]; {
 	case r.config.Archive != nil:
 		value, err = fetch(r.config.Archive)
+		reads.raiseDroppedUntil(readDroppedUntil(r.config.Archive))
 	case job != nil && job.isDone:
 		value, err = job.value.(T), job.err
+		reads.raiseDroppedUntil(job.droppedUntil)
 	case reads.isStalled:
 		err = errReadStalled
 	case job != nil:

@@ -95,6 +95,8 @@ type Reconciler struct {
 
 	// lostBefore is the creation time up to which this disk may lack writes. Zero means no loss.
 	lostBefore time.Time
+	// format1AnswerExpiry has the time until which an answer counts in checkFormat1Initiators.
+	format1AnswerExpiry map[fleet.StationID]time.Duration
 	// isLostSinceStart means that the disk may lack writes of the previous process.
 	isLostSinceStart bool
 	// hasEarlierDisk means that something suggests that the loss was not just the station's first boot.

@@ -94,3 +94,14 @@ func (a *archive) checkSpan(span Span) error {
 func (s *Store) CheckSpan(span Span) error {
 	return s.readArchive(func(a *archive) error { return a.checkSpan(span) })
 }
+
+// GetDroppedUntil returns the end of the latest span of lost records, or zero.
+func (s *Store) GetDroppedUntil() (until time.Time) {
+	_ = s.readArchive(func(a *archive) error { // The read that this call follows has the same error.
+		if spans := a.lostSpans.Load(); spans != nil && len(*spans) > 0 {
+			until = slices.MaxFunc(*spans, func(a, b Span) int { return decision.CompareIDs(a.Before, b.Before) }).Before.CreatedAt()
+		}
+		return nil
+	})
+	return until
+}
