@@ -19,7 +19,10 @@ Found by an independent model's test of the first fixes for retries and cancella
 A veto proves that no member knows of every yes, and an attempt with a missing vote ends after `commit_at`, so the usual retry without a dead member is as before. A member of the retry holds that attempt and tests this
 from its own record, so no message changed. An automatic retry counts as requested when the caller's last retry was, so a cancellation stops it even after the window.
 
-**Cost.** After a cancellation or a drain, a retry without another, silent member is refused until the attempt's `commit_at`. An automatic retry cannot drop a silent member. Outside the window a cancellation without a quorum
+**Failed attempt.** With only that rule, a centre's `cancel` exited 8 on real processes when half of the group went dark just after the last vote, before the news of it had spread. The centre that opened the attempt is now a witness too.
+A quorum has denied the key at the opening. Inside the window a retry without a silent member needs the centres' answers, which have any stored cancellation, and a centre that a retry has asked needs a quorum.
+
+**Cost.** A retry without a silent member is refused until `commit_at` if a centre opened the attempt and one is silent too. After a cancellation or a drain, a retry without another, silent member is refused until the attempt's `commit_at`. An automatic retry cannot drop a silent member. Outside the window a cancellation without a quorum
 takes effect, and answers `timeout`.
 
 **Tests.** `lone_cancellation_test.go` in `internal/centre`, and the variant `partitions` of `TestRandomOperatorsAndFaults`, which failed with 5 of 150 seeds before the fix.

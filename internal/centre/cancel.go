@@ -109,7 +109,7 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelR
 	r.cancelAtLeftOutMembers(ctx)
 	survey := c.startSurvey(ctx, r.spec)
 	survey.isCounted = r.hasSaved
-	r.isLone = r.isLone && r.spec.IncludesFirstGroups(survey.attempts)
+	r.isLone = r.isLone && r.spec.IncludesFirstGroups(survey.attempts) || !r.openAfter.IsZero() && c.isCancelledAsWitness(r.openAfter, r.spec)
 	survey.collectAnswers(preferenceTimeout, func() bool { return r.hasSameResponders(survey.pingRound) })
 	survey.collectAnswers(pingTimeout, func() bool {
 		return r.isLone && survey.hasAnswered(r.confirmation.from) || ctx.Err() != nil || survey.checkQuorum() == nil

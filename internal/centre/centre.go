@@ -63,6 +63,7 @@ type Centre struct {
 	otherReports       chan ReceivedReport
 	retryQueries       chan feed.Envelope
 	contacts           contactLog
+	witnessed          witnessLog
 	reportCount        atomic.Uint64
 	droppedReportCount atomic.Uint64
 	ownAlarmRaisedAt   atomic.Pointer[time.Time]

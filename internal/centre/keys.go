@@ -36,7 +36,7 @@ func (c *Centre) findKeyOwner(ctx context.Context, request *decision.Request, me
 	id, stations := cmp.Or(reportedID, openedID), c.GetFleet()
 	if err == nil && id.IsZero() {
 		id, err = c.findMatchingKeyOwner(engine.ListKeyTagsOfUnknownGroup(stations, request, c.GetSelf()), func(spec *decision.Spec) bool {
-			return checkSameRequest(stations, spec, request) == nil
+			return checkSameRequest(stations, spec, request) == nil || spec.IsOpenedBy(request) && spec.MayHaveHadNames(stations, request.Members)
 		})
 	}
 	if err != nil || id.IsZero() {

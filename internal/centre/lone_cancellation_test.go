@@ -123,3 +123,48 @@ func TestMemberCountsForACancellationOnlyOnceItHasSavedIt(t *testing.T) {
 		})
 	}
 }
+
+// openAtCentreAndSplit leaves the last of four stations with the first centre before the third has voted.
+func (f *virtualFleet) openAtCentreAndSplit() decision.ID {
+	f.t.Helper()
+	f.stations[2].vote = protocol.VoteNone
+	first := f.openDecision(f.centres[0], buildOrder(f.stations...))
+	f.runFor(time.Second)
+	f.stations[2].vote = protocol.VoteYes
+	f.stations[3].partition, f.nodes[len(f.stations)].partition = 1, 1
+	f.stations[2].startCall(func(now clock.Now) error { return f.stations[2].engine.CastVote(now, first, protocol.VoteNo, "") })
+	f.runFor(time.Second)
+	return first
+}
+
+func TestCentreCancelsItsOwnDecisionBeforeAllHaveVoted(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		first := f.openAtCentreAndSplit()
+		retry := buildExplicitRetry(first, f.stations[:3]...)
+		_, err := f.tryOpen(f.stations[0], retry)
+		f.requireCode(err, decision.CodeConflict)
+		require.NoError(f.t, f.tryCancel(f.centres[0], first))
+		f.stations[3].stopProcess()
+		f.nodes[len(f.stations)].partition = 0
+		f.requireExecutionCount(0)
+		automatic := retry
+		automatic.IdempotencyKey = decision.FormatAutomaticRetryKey(first.String())
+		_, _ = f.tryOpen(f.stations[0], automatic) // It is refused or NO-GO.
+		f.requireExecutionCount(0)
+		f.openDecision(f.stations[0], retry)
+		f.requireExecutionCount(1)
+	})
+}
+
+func TestCentreThatARetryHasAskedNeedsAQuorumToCancel(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		first, centreNode := f.openAtCentreAndSplit(), f.nodes[len(f.stations)]
+		centreNode.partition = 0
+		f.dropReports()
+		f.openDecision(f.stations[0], buildExplicitRetry(first, f.stations[:3]...))
+		f.runFor(time.Second)
+		centreNode.partition = 1
+		f.requireCode(f.tryCancel(f.centres[0], first), decision.CodeTimeout)
+		f.requireExecutionCount(1)
+	})
+}

@@ -122,3 +122,46 @@ func TestRerunIsARepeatAfterAMemberHasBecomeARelay(t *testing.T) {
 		}
 	})
 }
+
+func TestMemberThatLostItsOwnRetryFindsItAtTheReplacement(t *testing.T) {
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		initiator, replacement := f.stations[4], f.stations[1]
+		first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
+		f.runFor(orderDuration)
+		retry := buildExplicitRetry(first, initiator, replacement)
+		retry.VoteTime, retry.CancelTime, retry.RideThrough, retry.Deadline = 0, nil, 20*time.Second, 28*time.Second
+		id := f.openDecision(initiator, retry)
+		f.runFor(8 * time.Second)
+		initiator.replaceDisk()
+		f.runFor(6 * time.Second)
+		other, err := f.findSwitchingAttempt(initiator, first)
+		require.NoError(f.t, err)
+		require.Equal(f.t, "attempt that may switch", other, id)
+		replacement.cutLink(time.Hour)
+		f.runFor(time.Second)
+		_, err = f.findSwitchingAttempt(initiator, first)
+		f.requireCode(err, decision.CodeTimeout)
+		f.requireExecutionCount(1)
+	})
+}
+
+func TestKeyDoesNotSwitchAgainAfterAMemberHasGotANewID(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		order := buildOrder(f.stations[:3]...)
+		f.openDecision(f.stations[0], order)
+		f.requireExecutionCount(1)
+		rows := slices.Clone(f.fleet.Stations())
+		rows[3].Name = rows[2].Name
+		f.stations[2].stopProcess()
+		f.replaceFleet(slices.Delete(rows, 2, 3), f.stations[:2])
+		for _, node := range []operatorAPI{f.stations[1], f.centres[0]} {
+			_, err := f.tryOpen(node, order)
+			f.requireCode(err, decision.CodeConflict)
+		}
+		f.stations[3].startProcess()
+		f.runFor(15 * time.Second)
+		repeat := f.openDecision(f.stations[3], order)
+		f.requireExecutionCount(1)
+		require.Equal(f.t, "reason at the returned station", f.getView(f.stations[3], repeat).Reason, decision.ReasonDuplicate)
+	})
+}

@@ -170,6 +170,7 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	opening := c.witnessed.addOpening(c.config.ReadClock(), listKeyTags(&call.Request, call.Members))
 	pings := c.startPingRound(ctx, stations, &call)
 	initiator, err := pings.waitForInitiator()
 	if err == nil {
@@ -184,6 +185,11 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 		case err == nil:
 			if reply.Entry.Own.Status == decision.StatusPending {
 				reply.Unreachable = pings.addUnreachable(reply.Unreachable)
+				isOther := func(id decision.ID) bool { return id != reply.Entry.ID }
+				isOnly := !slices.ContainsFunc(pings.namedAttempts, isOther) && decision.HasKeyQuorum(call.Members, 0, pings.isIntact)
+				if spec := reply.Entry.Spec; opening != nil && isOnly && !reply.IsRepeat && spec != nil && spec.IsFirstAtCentre() {
+					c.witnessed.completeOpening(opening, spec)
+				}
 			}
 			return reply, nil
 		}

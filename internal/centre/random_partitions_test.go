@@ -21,8 +21,8 @@ func (r *actionRun) runPartitionSteps() {
 		r.splitFleet(group)
 		r.startProposalAt(group[1], first, 1)
 	}
-	r.startProposalAt(group[0], first, drawItem(r, 1, 1, 3))
-	r.runFor(drawItem(r, time.Second, time.Second, time.Second, 22*time.Second)) // The last is after the levels, and before the execution.
+	r.startProposalAt(drawItem[operatorAPI](r, group[0], r.centres[0]), first, drawItem(r, 1, 1, 3))
+	r.runFor(drawItem(r, 9*virtualLinkDelay, time.Second, time.Second, 22*time.Second)) // The last is after the levels, and before the execution.
 	for range drawItem(r, 1, 2, 4) {
 		r.applyPartitionFault(group)
 		for range drawItem(r, 2, 4, 6) {

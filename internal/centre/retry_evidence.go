@@ -80,11 +80,13 @@ func (c *Centre) buildRetryAnswer(received feed.Envelope) (messages []feed.Envel
 	if query == nil {
 		return nil
 	}
+	c.witnessed.addRetry(query.Tags)
 	states, err := c.listAttemptStates(query.Selector)
-	if err != nil {
+	isCancelled, cancellationErr := c.isRetryCancelled(query, states)
+	if err != nil || cancellationErr != nil {
 		return nil
 	}
-	for _, payload := range query.EncodeAnswer(rand.Uint64(), states) {
+	for _, payload := range query.EncodeAnswer(rand.Uint64(), states, isCancelled) {
 		messages = append(messages, feed.Envelope{Peer: received.Peer, Payload: payload, IsUrgent: true})
 	}
 	return messages

@@ -55,6 +55,18 @@ func (s *Spec) MayHaveMembers(stations *fleet.Fleet, names []string) bool {
 	return len(names) == len(s.Members)
 }
 
+// MayHaveHadNames reports whether names can be the group of s, if its members that have left stations have returned with new IDs.
+func (s *Spec) MayHaveHadNames(stations *fleet.Fleet, names []string) bool {
+	return len(names) == len(s.Members) && !slices.ContainsFunc(s.Members, func(id fleet.StationID) bool {
+		return stations.FindByID(id) != nil && !slices.Contains(names, stations.FindByID(id).Name)
+	})
+}
+
+// IsFirstAtCentre reports whether s is a first attempt that a centre has requested, and no test.
+func (s *Spec) IsFirstAtCentre() bool {
+	return s.KeyScope == KeyScopeCentres && s.RetryOf.IsZero() && !s.Test
+}
+
 // FormatAutomaticRetryKey returns the idempotency key that marks a retry of previousID as automatic.
 func FormatAutomaticRetryKey(previousID string) string { return "retry-of-" + previousID }
 

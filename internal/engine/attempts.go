@@ -54,6 +54,12 @@ func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 	if isBlocked, err := m.voteNoIfBlocked(now); isBlocked || err != nil {
 		return err
 	}
+	if former, err := e.findDecisionUnderFormerID(&m.record.Spec); err != nil {
+		return err
+	} else if former != nil {
+		m.voteNoAsDuplicate(now, former.Spec.ID)
+		return nil
+	}
 	conflicts, err := e.reconciler.ListConflicts(&m.record.Spec)
 	if err != nil {
 		return err

@@ -33,10 +33,8 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	if id, err := e.findRepeat(now, request, &requested, e.reconciler.FindRepeat); !id.IsZero() || err != nil {
 		return id, err
 	}
-	if members == nil {
-		if id, err := e.findRepeat(now, request, &requested, e.buildUnknownGroupSearch(request)); !id.IsZero() || err != nil {
-			return id, err
-		}
+	if id, err := e.findRepeat(now, request, &requested, e.buildUnknownGroupSearch(request)); !id.IsZero() || err != nil {
+		return id, err
 	}
 	id, err := e.openNewDecision(now, request, requested)
 	if id, err := e.FindRefusedRepeat(now, request, err); !id.IsZero() || err != nil {

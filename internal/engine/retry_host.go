@@ -33,6 +33,9 @@ func (h retryHost) ListStates(selector retry.Selector) (states []retry.State, er
 	for _, record := range records {
 		state := retry.NewRecordState(record, h.self.ID)
 		state.LoneCancellers, state.EndedBy = h.getLoneCancellers(record)
+		if state.LoneCancellers == 0 && record.Spec.IsFirstAtCentre() && record.Level == 0 && record.Reason != decision.ReasonRefused {
+			state.LoneCancellers, state.NeedsCentre = protocol.AllMembers(len(record.Spec.Members)), true
+		}
 		state.LoneCancellationEnd = record.Spec.ID.CreatedAt().Add(record.Spec.CommitAt + 2*h.settings.MaxClockError)
 		states = append(states, state)
 		for _, attempt := range record.Retries {

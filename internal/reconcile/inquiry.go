@@ -140,7 +140,20 @@ func (r *Reconciler) checkDenial(now clock.Now, q *inquiry) error {
 			return decision.NewError(decision.CodeTimeout, "", "no member of the retry %s answers; it may have switched", retry.ID)
 		}
 	}
+	for _, retry := range selectOwnRetries(r.config.Self, q.spec.ID, q.attempts) {
+		if r.predatesLoss(retry.ID) && !slices.ContainsFunc(retry.Members, isIntact) && slices.ContainsFunc(retry.Members, isSilent) {
+			return decision.NewError(decision.CodeTimeout, "", "the station has lost its record of the retry %s, and no other member of it answers; it may have switched", retry.ID)
+		}
+	}
 	return nil
+}
+
+// selectOwnRetries returns the last retries of attempts, other than ended, that include station.
+func selectOwnRetries(station fleet.StationID, ended decision.ID, attempts []decision.Attempt) []decision.Attempt {
+	// No attempt includes the station ID zero.
+	return slices.DeleteFunc(selectLastAttemptsWithout(0, attempts), func(attempt decision.Attempt) bool {
+		return attempt.ID == ended || attempt.RetryOf.IsZero() || !slices.Contains(attempt.Members, station)
+	})
 }
 
 func (r *Reconciler) countUrgentInquiries() (count int) {
@@ -219,6 +232,7 @@ func (r *Reconciler) listUncountedMembers(q *inquiry) []fleet.StationID {
 func (r *Reconciler) sendKeyRequests(q *inquiry, stations []fleet.StationID) {
 	q.isUrgent = q.isUrgent || q.kind != inquiryKey && r.countUrgentInquiries() < maxUrgentInquiries
 	request := keyMessage{tag: q.tag, isForAction: q.kind.isForAction(), id: q.spec.ID, isUrgent: q.isUrgent, cancelledAt: q.cancelledAt}
+	request.isLost = q.kind.isForAction() && !q.isIntact[r.config.Self]
 	request.needsDetails = slices.ContainsFunc(decision.ListEarliestAttempts(q.attempts), func(attempt decision.Attempt) bool { return !attempt.RetryOf.IsZero() })
 	for _, station := range stations {
 		request.spec = q.spec
@@ -260,7 +274,7 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 		case request.isForAction:
 			// The attempts are listed once the cancellation is on disk, so it meets each retry here in one order or the other.
 			isSaved, saveErr := r.learnCancellation(now, from, spec, request.cancelledAt)
-			err = cmp.Or(saveErr, r.addSwitchingAttempt(&answer, spec, from, request.needsDetails))
+			err = cmp.Or(saveErr, r.addSwitchingAttempt(&answer, spec, from, &request))
 			answer.isLost = answer.isLost || !isSaved
 		case request.spec == nil:
 			answer.id, answer.spec = spec.ID, spec
@@ -274,17 +288,20 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 	return err
 }
 
-func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec, receiver fleet.StationID, needsFirst bool) error {
+func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec, receiver fleet.StationID, request *keyMessage) error {
 	attempts, err := r.ListSwitchingAttempts(spec)
 	if len(attempts) > 0 {
 		answer.id = attempts[0].Spec.ID
 	}
 	known, listErr := r.listKnownAttempts(spec)
 	answer.isLost = r.mayHaveLostAttempt(spec.ID, known)
-	if earliest := decision.ListEarliestAttempts(known); needsFirst && len(earliest) > 0 {
+	if earliest := decision.ListEarliestAttempts(known); request.needsDetails && len(earliest) > 0 {
 		answer.first = &earliest[0]
 	}
 	last := selectLastAttemptsWithout(receiver, known)
+	if request.isLost {
+		last = append(last, selectOwnRetries(receiver, spec.ID, known)...)
+	}
 	answer.lastAttempts = last[:min(len(last), maxAnswerAttempts)]
 	return cmp.Or(err, listErr)
 }
@@ -330,7 +347,9 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		return
 	case q.kind == inquiryCancellation:
 		// This station's own votes cover an attempt that includes it, whatever the member has heard of them, unless it has lost them.
-		if !r.predatesLoss(answer.id) && !slices.ContainsFunc(answer.lastAttempts, func(attempt decision.Attempt) bool { return attempt.ID == answer.id }) {
+		if !r.predatesLoss(answer.id) && !slices.ContainsFunc(answer.lastAttempts, func(attempt decision.Attempt) bool {
+			return attempt.ID == answer.id && !slices.Contains(attempt.Members, r.config.Self)
+		}) {
 			answer.id = decision.ID{}
 		}
 	}

@@ -202,8 +202,10 @@ func (c *Check) sendQueries(now clock.Now) {
 	query := Query{header: header{checkID: c.id, version: c.getVersion(), isOpen: c.isOpen}, Selector: c.buildSelector()}
 	for _, target := range targets {
 		query.needsEvidenceOnly, query.retry, query.watchTime = c.isCleared && c.hasFinalAnswer(target), nil, 0
-		if c.isOpen && c.isLeftOut(target) && !slices.Contains(centres, target) {
-			query.watchTime = min(max(c.deadlineAt-now.Mono, 0), decision.MaxDeadline)
+		if isCentre := slices.Contains(centres, target); c.isOpen && c.isLeftOut(target) {
+			if !isCentre {
+				query.watchTime = min(max(c.deadlineAt-now.Mono, 0), decision.MaxDeadline)
+			}
 			if !query.needsEvidenceOnly {
 				query.retry, query.requestedRetry = &c.retry, c.requestedRetry
 			}

@@ -37,7 +37,7 @@ type Query struct {
 	needsEvidenceOnly bool
 	// watchTime is how long the receiver should send such evidence unasked.
 	watchTime time.Duration
-	// retry, unless nil, leaves the receiver out, which saves it before it answers.
+	// retry, unless nil, leaves the receiver out. A station saves it before it answers.
 	retry *decision.Attempt
 	// requestedRetry is the Spec.RequestedRetry of retry.
 	requestedRetry decision.ID
@@ -121,8 +121,16 @@ func DecodeQuery(encoded []byte) *Query { return decodeMessage(encoded).query }
 
 // EncodeAnswer returns the messages that answer q with states, at a node that saves no retries. serial must differ
 // between the answers to one query.
-func (q *Query) EncodeAnswer(serial uint64, states []State) [][]byte {
-	return q.encodeParts(answer{serial: serial}, states)
+func (q *Query) EncodeAnswer(serial uint64, states []State, isCancelled bool) [][]byte {
+	return q.encodeParts(answer{serial: serial, isCancelled: isCancelled}, states)
+}
+
+// GetRetry returns the ID, RetryOf and RequestedRetry of the open retry that asks, or nil.
+func (q *Query) GetRetry() *decision.Spec {
+	if q.retry == nil {
+		return nil
+	}
+	return &decision.Spec{ID: q.retry.ID, RetryOf: q.retry.RetryOf, RequestedRetry: q.requestedRetry}
 }
 
 // encodeParts sends evidence alone, since it decides the check whatever the other states are.

@@ -66,6 +66,13 @@ func (c *Check) findConflict() *Conflict {
 	for index := range c.states {
 		state := &c.states[index]
 		if silent := slices.DeleteFunc(c.listLoneCancellers(state), c.hasSeenRetry); len(silent) > 0 {
+			if state.NeedsCentre {
+				silentCentres := slices.DeleteFunc(c.checker.host.ListCentres(), c.hasSeenRetry)
+				if len(silentCentres) == 0 {
+					continue
+				}
+				silent = append(silent, silentCentres...)
+			}
 			return &Conflict{Attempt: state.ID, Cause: CauseLoneCancellers, Silent: silent, EndsAt: state.LoneCancellationEnd}
 		}
 	}

@@ -26,7 +26,9 @@ type State struct {
 	// LoneCancellers is the members that may confirm a cancellation without a quorum before LoneCancellationEnd, and EndedBy
 	// the member whose NO has ended the attempt. These come from the station's own record, and no message has them.
 	LoneCancellers, EndedBy protocol.MemberSet
-	LoneCancellationEnd     time.Time
+	// NeedsCentre means that they can do so only through a centre.
+	NeedsCentre         bool
+	LoneCancellationEnd time.Time
 }
 
 // NewRecordState describes a record of the station self.
@@ -55,5 +57,6 @@ func (s *State) mergeState(other *State) {
 	s.WithoutGo, s.Rounds = s.WithoutGo|other.WithoutGo, min(s.Rounds, other.Rounds)
 	if !other.LoneCancellationEnd.IsZero() {
 		s.LoneCancellers, s.EndedBy, s.LoneCancellationEnd = other.LoneCancellers, other.EndedBy, other.LoneCancellationEnd
+		s.NeedsCentre = other.NeedsCentre
 	}
 }

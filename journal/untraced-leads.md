@@ -1,0 +1,16 @@
+# Observations under faults that had no cause yet
+
+An independent model saw these on real processes. The runs were not kept, so each was traced in the code and on the virtual clock. A dismissal names a path that
+gives the same observation; it does not prove that the run took that path.
+
+| Observation | Result |
+|---|---|
+| 201 for a decision that was then `refused` | Dismissed. A member that has refused a later request with the key votes no in the admitted one, so that [its refusal stays true](bug-refused-key-then-switches.md). The decision is NO-GO for all. `TestHiddenDecisionNeverSwitchesAfterItsRepeatWasRefused` |
+| A repeat returned a second decision after a rollback | Reproduced, and safe. A rollback in place leaves no sign, so the initiator opens again. The members vote no, and the action's state names the first. `TestRolledBackInitiatorOfAPairLearnsOfItsSwitchFromACentre` |
+| Cancellations were refused before `commit_at` | Dismissed. A station that has restarted cannot know whether it had claimed a level, and another attempt can be past its own `commit_at`. `TestRandomOperatorsAndFaults` now fails for any other `too_late` before it |
+| Partial switches had no alarm at a centre when the run ended | Not reproduced. The alarm comes `confirm_timeout` after the window, and needs a link to a member. The same test now requires it at both centres once the links are back |
+| Exit 12 for keys on slow links after a disk loss | [A bug](bug-key-times-out-on-slow-links.md) |
+| Exit 13 from a centre that was being refilled | Reproduced, and safe. Members name a retry whose report the centre still lacks, and the answer changes once it has that. `TestCentreDeniesASwitchOnceItHasTheReportOfEachRetry` |
+| The reason `draining` for another member's veto | [A bug](bug-drain-hides-veto-at-centre.md) |
+
+`abstained` with the group `split` has a test again: `TestAbstentionBesideGoIsASplit`.
