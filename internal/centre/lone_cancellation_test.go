@@ -168,3 +168,20 @@ func TestCentreThatARetryHasAskedNeedsAQuorumToCancel(t *testing.T) {
 		f.requireExecutionCount(1)
 	})
 }
+
+func TestCancellationFindsTheRetryOfAnotherFirstAttempt(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		pair, order := f.stations[2:], buildOrder(f.stations[2:]...)
+		pair[1].partition = 1
+		own, other := f.openDecision(pair[1], order), f.openDecision(pair[0], order)
+		f.requireExecutionCount(0)
+		pair[1].partition = 0
+		f.runFor(5 * time.Second)
+		f.openDecision(pair[0], buildExplicitRetry(other, f.stations...))
+		f.requireExecutionCount(1)
+		delete(pair[1].disk.records, other) // It has that record only if it has been asked about it.
+		pair[1].startProcess()
+		f.runFor(5 * time.Second)
+		f.requireCode(f.tryCancel(pair[1], own), decision.CodeTooLate)
+	})
+}

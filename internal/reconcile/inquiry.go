@@ -148,6 +148,10 @@ func (r *Reconciler) checkDenial(now clock.Now, q *inquiry) error {
 	return nil
 }
 
+func sharesTag(attempt *decision.Attempt, spec *decision.Spec) bool {
+	return slices.ContainsFunc(spec.ListTags(), func(tag decision.Tag) bool { return slices.Contains(attempt.Tags, tag) })
+}
+
 // selectOwnRetries returns the last retries of attempts, other than ended, that include station.
 func selectOwnRetries(station fleet.StationID, ended decision.ID, attempts []decision.Attempt) []decision.Attempt {
 	// No attempt includes the station ID zero.
@@ -299,6 +303,12 @@ func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec
 		answer.first = &earliest[0]
 	}
 	last := selectLastAttemptsWithout(receiver, known)
+	if len(attempts) > 0 && !request.cancelledAt.IsZero() {
+		// The receiver may lack the attempt that links the two.
+		if switching := decision.NewAttempt(&attempts[0].Spec); !sharesTag(&switching, spec) {
+			last = append([]decision.Attempt{switching}, last...)
+		}
+	}
 	if request.isLost {
 		last = append(last, selectOwnRetries(receiver, spec.ID, known)...)
 	}
@@ -346,9 +356,11 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		}
 		return
 	case q.kind == inquiryCancellation:
-		// This station's own votes cover an attempt that includes it, whatever the member has heard of them, unless it has lost them.
+		// This station's own votes cover an attempt that includes it, whatever the member has heard of them, unless it has lost them
+		// or cannot tell that the attempt is of this action.
 		if !r.predatesLoss(answer.id) && !slices.ContainsFunc(answer.lastAttempts, func(attempt decision.Attempt) bool {
-			return attempt.ID == answer.id && !slices.Contains(attempt.Members, r.config.Self)
+			isLinked := sharesTag(&attempt, q.spec) || slices.ContainsFunc(q.attempts, func(known decision.Attempt) bool { return known.ID == attempt.ID })
+			return attempt.ID == answer.id && (!isLinked || !slices.Contains(attempt.Members, r.config.Self))
 		}) {
 			answer.id = decision.ID{}
 		}
