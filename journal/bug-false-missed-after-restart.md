@@ -16,5 +16,10 @@ Withholding the result until the time is verified was not built: it would delay 
 
 **Tests.** `TestRandomRestartAfterTimelyExecutionRaisesNoTimeAlarm` (41 of 100 seeds failed before), `TestPauseAfterVerifiedExecutionRaisesNoTimeAlarm`.
 
+**Pauses long after the execution.** An independent model's test of ea77f21, with frequent pauses under load, found a timely member in 1,187 of 3,831 answers with `missed_by`, once 51 s after the execution.
+Any pause before the end of the check counted as one before the execution, and an outage makes that check long. A pause that follows a clock sample from after the execution now gives `time_unverified`
+(`TestRandomPauseLongAfterUnverifiedExecutionIsNotMissed`, 140 of 140 runs failed before). The share of those answers that this removes was not measured.
+If the relay shares the pause, only it knows when that began, and its samples do not say (`TestKnownIssueTowerPauseAfterUnverifiedExecutionIsMissed`). Adding that time to them was not tried.
+
 **A related lead.** In f96d07f, `missed_by` once named only the members that were on time. That run was not traced. This bug and the lost alarm would together give it.
 `TestRandomRestartAfterPauseOfSeveralTowersKeepsAlarm` checks that the timely member is never named.

@@ -27,7 +27,7 @@ and [alarms that a restart forgot](bug-execute-after-unsaved.md).
 | Pause and cut | It is cut off | It is paused with its clocks, and cut off | Executes. Otherwise one cut would split every group |
 | Pause with its relay, or with a dead relay | Other towers answer too late for the window | The same, after a pause | Executes |
 | Pause after the last exchange | No pause | A pause between that exchange and the handover | Executes. A later exchange would shorten that time and delay every execution, but cannot remove it |
-| False `missed` | It is paused, then executes | It executes, and is paused before its next exchange | `missed` |
+| False `missed` | It is paused, then executes | It executes, and is paused before its next clock sample | `missed` |
 | Reboot before the check | It executes on time, and reboots before any exchange | The same after a pause | `time_unverified` |
 | Lost doubt | It executes on time, and loses its disk before any exchange | The same after a pause | No alarm, since every recovered execution would have one |
 | Group paused as a whole | No pause | All members, their relays and all stations that they ask are paused | No alarm |

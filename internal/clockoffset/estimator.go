@@ -112,6 +112,8 @@ type Estimator struct {
 	// expired keeps the samples that have left peers, since a pause during an outage shows only against them.
 	expired     map[fleet.StationID]*peerClock
 	maxPeerStep time.Duration
+	// pauseShownAt is when a sample last raised pausedTime.
+	pauseStart, pauseShownAt time.Duration
 	// firstEpoch is the origin of Sample.StepMillis.
 	firstEpoch, pausedTime            time.Duration
 	reportedPausedTime, suspectedTime time.Duration

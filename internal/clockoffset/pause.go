@@ -12,6 +12,9 @@ import (
 // While a virtual machine is paused, its monotonic clock may stop too. By wall clocks alone that looks
 // like a step of all the peers' clocks, so the monotonic clocks are compared as well.
 
+// maxIncrementGap is the longest time between two samples that count as showing the same pause.
+const maxIncrementGap = 10 * time.Second
+
 // compareMonotonicClocks adds to e.pausedTime what a peer's monotonic clock has provably gained since
 // its last sample, which may be nil.
 func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Duration) {
@@ -25,6 +28,11 @@ func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Dura
 		e.suspectedTime += max(next.own.low-last.own.high-(next.sampledAt-last.sampledAt)/driftDivisor, 0)
 	}
 	if gain := minLead - limit - e.pausedTime; gain > 0 {
+		// Queued samples prove one pause in increments.
+		if e.pauseShownAt == 0 || next.sampledAt > e.pauseShownAt+maxIncrementGap || last.sampledAt < e.pauseStart {
+			e.pauseStart = last.sampledAt
+		}
+		e.pauseShownAt = next.sampledAt
 		e.addPause(gain)
 	}
 	next.maxMonoLead, next.hasMaxMonoLead = min(limit, maxLead-e.pausedTime), true
@@ -64,6 +72,9 @@ func (e *Estimator) ResetPeer(peer fleet.StationID) {
 // GetPausedTime returns the sum of the times that any peer's monotonic clock has gained on the own one.
 // One peer with a fast clock can raise it, so act only on GetLag.
 func (e *Estimator) GetPausedTime() time.Duration { return e.pausedTime }
+
+// GetPauseStart returns the monotonic time of the last sample before the latest proven pause.
+func (e *Estimator) GetPauseStart() time.Duration { return e.pauseStart }
 
 // GetPossiblePausedTime adds to GetPausedTime what peers' wall clocks have gained across their restarts. That is either a
 // pause of this station or a step of theirs.

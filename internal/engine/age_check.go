@@ -52,7 +52,7 @@ type ageCheck struct {
 	// verifiedAt, unless zero, is when the execution was shown to be inside the window.
 	verifiedAt time.Duration
 	// heard is the members that have agreed since the execution. isReopened means that a pause has shown well after verifiedAt,
-	// while some member was unheard. It may have come before or after the execution.
+	// while some member was unheard, or has followed a sample from after the execution. It proves no late execution.
 	heard      protocol.MemberSet
 	isReopened bool
 	// pausedTimeAtExecution is the station's proven paused time at the handover.
@@ -171,7 +171,9 @@ func (m *membership) chooseAgePeers(elapsed time.Duration) (chosen []fleet.Stati
 // isAwaitingAge reports whether execute must wait. Timers that have moved need a confirmation, since the answer may have been delayed.
 func (m *membership) isAwaitingAge(now clock.Now) bool {
 	check := &m.ageCheck
-	return check.isActive && (check.isMoved || now.Mono < min(check.holdUntil, max(m.getExecuteAt(), check.startedAt)+pauseCheckTime))
+	// Only the station's own restart or pause extends the wait. Reports of a relay's pauses could otherwise use up the window.
+	timeoutAt := max(m.getExecuteAt(), m.engine.startedAt, m.lagFoundAt) + pauseCheckTime
+	return check.isActive && (check.isMoved || now.Mono < min(check.holdUntil, timeoutAt))
 }
 
 func (m *membership) takeAge(now clock.Now, sender fleet.StationID, answer *ageMessage) {

@@ -23,6 +23,10 @@ const (
 func (m *membership) removeLag(now clock.Now) {
 	lag := m.engine.clocks.GetLag(m.readTimerClock(now), m.pausedTime)
 	if lag > m.engine.settings.MaxClockError {
+		// A sample that is read just after the execution may have waited in the socket since before a pause.
+		if m.hasHandedOver && !m.hasLag && m.engine.clocks.GetPauseStart() > m.executedAt+pauseCheckTime/2 {
+			m.ageCheck.isReopened = true
+		}
 		m.lagFoundAt, m.hasLag = now.Mono, true
 		m.engine.network.RefreshClockSamples(now, now.Mono)
 	}
