@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
 )
 
 type repairedDisk struct {
@@ -22,6 +23,11 @@ func TestStationThatDroppedABlockAsksTheMembersForAKey(t *testing.T) {
 	s.disk = newTestDisk()
 	s.start()
 	s.reconciler.config.Archive = repairedDisk{s.disk, spec.ExecuteAt()}
+	other.isDark = true
+	_, err := s.findRepeat(testKey, spec.Members)
+	require.Equal(t, "error code while the other member is silent", decision.GetErrorCode(err), decision.CodeTimeout)
+	other.isDark = false
+	c.runFor(time.Minute)
 	s.assertRepeat(testKey, spec.Members, spec.ID)
 	s.assertRepeat("another key", spec.Members, decision.ID{})
 }

@@ -71,7 +71,7 @@ type inquiry struct {
 
 // mayLackAttempts reports whether the station knows of a disk loss that may have erased a record within retention.
 func (r *Reconciler) mayLackAttempts(now clock.Now) bool {
-	return r.hasEarlierDisk && r.isDiskRecent(now)
+	return r.hasEarlierDisk && r.isDiskRecent(now) || r.hasDroppedRecords(now)
 }
 
 // MayLackAttemptsOf is mayLackAttempts for the action of spec, unless that is nil.
@@ -169,8 +169,9 @@ func (r *Reconciler) countUrgentInquiries() (count int) {
 
 // mayHaveLostAttempt reports whether the disk may have lost writes since the creation of id, or of an attempt that attempts names.
 func (r *Reconciler) mayHaveLostAttempt(id decision.ID, attempts []decision.Attempt) bool {
-	return r.predatesLoss(id) || slices.ContainsFunc(attempts, func(attempt decision.Attempt) bool {
-		return r.predatesLoss(attempt.ID) || !attempt.RetryOf.IsZero() && r.predatesLoss(attempt.RetryOf)
+	mayBeLost := func(id decision.ID) bool { return r.predatesLoss(id) || id.CreatedAt().Before(r.reads.droppedUntil) }
+	return mayBeLost(id) || slices.ContainsFunc(attempts, func(attempt decision.Attempt) bool {
+		return mayBeLost(attempt.ID) || !attempt.RetryOf.IsZero() && mayBeLost(attempt.RetryOf)
 	})
 }
 
