@@ -10,3 +10,8 @@
 - **Cost:** None expected; not measured.
 - **Tests:** `TestCentreWhoseClockIsAheadWaitsForTheMembersResults`, `TestOverdueHeartbeatNeedsNoSpareCapacity`,
   `TestRecordFromTheEndOfAnOutageOvertakesItsBacklog`.
+
+The other leads about a centre of f96d07f are settled elsewhere, by tests on the virtual clock: changed outcomes in [bug-saved-outcome-changes-at-centre.md](bug-saved-outcome-changes-at-centre.md),
+`recovering` after the initiator's crash in [bug-centre-stays-recovering.md](bug-centre-stays-recovering.md), an alarm in a backward time step in [bug-time-step-erases-centre.md](bug-time-step-erases-centre.md),
+and unsent results in [bug-drain-drops-reports.md](bug-drain-drops-reports.md). A used key at the other centre is refused (`TestOtherCentreRefusesAUsedKeyForADisjointGroup`), and a
+stored NO-GO is no longer returned without asking a member (`TestKeyOfANoGoIsLookedUpAtAMemberAndOpensNothing`).

@@ -17,3 +17,11 @@ A key whose decision of format 1 was NO-GO everywhere is still free at another n
 **Cost.** One more digest for each write of a record with a key at its initiator. Not measured.
 
 **Tests.** `TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember`, `TestKeyOfFormat1SwitchesOnceIfItsDecisionIsStillLive`, `TestMigrationIndexesKeysOfFormat1ForRepeatsAtOtherStations`. All failed before. On real processes 0 of 4 orders switch again.
+
+## While the initiator is down
+
+An independent model's test of ea77f21 repeated such a key with its initiator down. The repeat was an ordinary NO-GO with exit code 3, and its retry without the initiator switched again.
+
+The other members cannot tell that repeat from a new order with the same text and group. They now index a GO of format 1 by those two, and open a request with a key only once that decision's
+initiator answers. Until then it is `timeout`, with exit code 12. Such a request needs that station's YES in any case, but it no longer gives a NO-GO to retry. It costs one more read for each request with a key.
+An initiator that fails between its answer and its vote still leaves an ordinary NO-GO. `TestKeyOfFormat1OpensNothingWhileItsInitiatorIsDown` shows the fix.
