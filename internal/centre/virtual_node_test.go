@@ -126,7 +126,7 @@ func (n *virtualNode) writeBatch(batch *decision.Batch) {
 		n.disk.records[update.ID] = record
 	}
 	if !batch.LostBefore.IsZero() {
-		n.disk.lostBefore = batch.LostBefore
+		n.disk.lostBefore, n.disk.diskOrigin = batch.LostBefore, batch.DiskOrigin
 	}
 }
 
@@ -212,6 +212,7 @@ func (n *virtualNode) FindSwitchingAttempt(_ context.Context, id decision.ID) (d
 type virtualDisk struct {
 	records    map[decision.ID]decision.Record
 	lostBefore time.Time
+	diskOrigin decision.DiskOrigin
 }
 
 func newVirtualDisk() *virtualDisk { return &virtualDisk{records: map[decision.ID]decision.Record{}} }
@@ -221,7 +222,7 @@ func (d *virtualDisk) selectIDs(isSelected func(decision.Record) bool) []decisio
 }
 
 func (d *virtualDisk) recoverState() decision.Recovered {
-	recovered := decision.Recovered{DiskLost: d.lostBefore.IsZero(), LostBefore: d.lostBefore}
+	recovered := decision.Recovered{DiskLost: d.lostBefore.IsZero(), LostBefore: d.lostBefore, DiskOrigin: d.diskOrigin}
 	for _, id := range d.selectIDs(func(record decision.Record) bool { return !record.Finished }) {
 		recovered.Unfinished = append(recovered.Unfinished, d.records[id])
 	}

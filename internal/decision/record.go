@@ -179,12 +179,24 @@ func (m DrainMark) Apply(wasDrained bool) bool {
 	return m == DrainSet || m == DrainUnchanged && wasDrained
 }
 
+// DiskOrigin says whether the latest loss was only the station's first boot.
+type DiskOrigin uint8
+
+// Disk origins. The values are stored.
+const (
+	DiskOriginUnknown DiskOrigin = iota
+	DiskOriginFirstBoot
+	DiskOriginReplacement
+)
+
 // Batch is one atomic write, followed by one sync. A decision appears at most once in it.
 type Batch struct {
 	Records []Record
 	Levels  []LevelUpdate
 	// LostBefore, unless zero, replaces the stored Recovered.LostBefore.
 	LostBefore time.Time
+	// DiskOrigin goes with LostBefore.
+	DiskOrigin DiskOrigin
 	DrainMark  DrainMark
 	// CrashFreeSince goes with DrainSet.
 	CrashFreeSince time.Time
@@ -198,6 +210,7 @@ type Recovered struct {
 	DiskLost bool
 	// LostBefore is the latest time up to which an earlier start found writes to be lost.
 	LostBefore time.Time
+	DiskOrigin DiskOrigin
 	// WasDrained means that the previous process was refusing every new decision when it stopped.
 	WasDrained bool
 	// CrashFreeSince is, if WasDrained, the start since which every process has ended in a drain. Earlier formats leave it zero.

@@ -17,7 +17,10 @@ import (
 func startFleetWithFormat1Key(t *testing.T, key string, randomByte byte, deadline, rideThrough time.Duration, edits ...func(*decision.Record)) (*testFleet, decision.ID) {
 	stored := map[int][]decision.Record{}
 	f := startFleet(t, 3, func(station int, config *engine.Config) {
-		fixThreshold(1)(station, config)
+		if rideThrough > 0 {
+			// Level K must be saved within the first minute of the long decision.
+			fixThreshold(1)(station, config)
+		}
 		config.Recovered.Unfinished = stored[station]
 	})
 	members := listIndexes(3)

@@ -116,9 +116,7 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 	if index < 0 || c.cursors[index].isDone || c.cursors[index].from != page.from {
 		return
 	}
-	// The sweep reaches a new station while it already votes, so there only a decision of its own counts as an earlier disk.
-	isConclusive := !c.cursors[index].isFromSweep || len(page.ids) > 0 || r.isCentre(from)
-	r.hasEarlierDisk = r.hasEarlierDisk || page.hasEarlierDisk && isConclusive
+	r.noteListPage(from, &page, c.cursors[index].isFromSweep)
 	c.isFleetOlder = c.isFleetOlder || page.hasEarlierDisk
 	if len(page.ids) > 0 {
 		c.hasFoundAny = true

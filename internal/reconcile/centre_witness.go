@@ -66,7 +66,11 @@ func listAtCentre(history CentreHistory, station fleet.StationID, request listin
 	if err != nil {
 		return nil
 	}
-	page := listing{from: request.from}
+	oldest, err := history.ListMemberSpecs(station, decision.ID{}, 1)
+	if err != nil {
+		return nil
+	}
+	page := listing{from: request.from, hasEarlierDisk: len(oldest) > 0 && !oldest[0].ID.CreatedAt().After(request.createdUntil)}
 	for index, spec := range specs {
 		if spec.ID.CreatedAt().After(request.createdUntil) {
 			break

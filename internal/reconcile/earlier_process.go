@@ -19,7 +19,7 @@ func (r *Reconciler) MayLackOpenDecisions() bool {
 	return r.config.JoinAfter.Before(r.lostBefore.Add(decision.MaxDeadline))
 }
 
-// HasEarlierDisk reports whether something suggests that the loss at this start was not the station's first boot.
+// HasEarlierDisk reports whether something suggests that the latest loss was not the station's first boot.
 func (r *Reconciler) HasEarlierDisk() bool { return r.hasEarlierDisk }
 
 // wasDrainedDuring reports whether only a drain, and no crash, can have kept the station out of a decision from before its start.

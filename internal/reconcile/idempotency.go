@@ -159,5 +159,5 @@ func (r *Reconciler) checkFirstRecord() {
 	}
 	page, err := loadResult(r, query{kind: queryFirst}, idScan{maxScanned: 1, maxIDs: 1}.fetchPage)
 	r.isFirstRecordChecked = !errors.Is(err, decision.ErrPending)
-	r.hasEarlierDisk = r.hasEarlierDisk || len(page.ids) > 0 && r.predatesLoss(page.ids[0])
+	r.noteEarlierDisk(len(page.ids) > 0 && r.predatesLoss(page.ids[0]))
 }

@@ -261,6 +261,6 @@ func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, state *
 		return false
 	}
 	e.saved, e.shown, e.isDirty, e.isFetched = nil, nil, true, true
-	r.hasEarlierDisk = r.hasEarlierDisk || r.predatesLoss(id)
+	r.noteEarlierDisk(r.predatesLoss(id))
 	return r.retainEntry(now, e)
 }

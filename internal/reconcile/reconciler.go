@@ -101,6 +101,7 @@ type Reconciler struct {
 	isLostSinceStart bool
 	// hasEarlierDisk means that something suggests that the loss was not just the station's first boot.
 	hasEarlierDisk, isFirstRecordChecked bool
+	earlierDisk                          earlierDiskEvidence
 	catchUp                              catchUp
 	// peerLosses holds the time of the first disk loss that each peer has shown in its catch-up.
 	peerLosses map[fleet.StationID]time.Time
@@ -136,10 +137,13 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 	r.config.Recovered.Unfinished = nil
 	r.catchUp.timer.Fire, r.overflow.timer.Fire = r.advanceCatchUp, r.scanOverflow
 	r.reads.stallTimer.Fire, r.reads.expiryTimer.Fire = r.declareReadStalled, r.expireResults
+	r.earlierDisk.savedOrigin = config.Recovered.DiskOrigin
+	r.noteEarlierDisk(config.Recovered.DiskOrigin == decision.DiskOriginReplacement)
 	switch {
 	case config.Recovered.DiskLost:
 		r.declareDiskLost(now)
 		r.hasEarlierDisk = !config.Recovered.LostBefore.IsZero()
+		r.earlierDisk.isCertain = r.hasEarlierDisk
 	case now.Wall.Before(r.lostBefore.Add(catchUpTimeout)):
 		// The previous process may have stopped in the middle of its catch-up.
 		r.startCatchUp(now)
@@ -276,7 +280,8 @@ func (r *Reconciler) declareDiskLost(now clock.Now) {
 	if r.config.JoinAfter.After(r.lostBefore) {
 		r.lostBefore = r.config.JoinAfter
 	}
-	r.isLostSinceStart, r.hasEarlierDisk = true, true
+	r.isLostSinceStart = true
+	r.noteEarlierDisk(true)
 	r.markDiskLost(now)
 }
 

@@ -45,6 +45,9 @@ func (r *Reconciler) AppendWrites(batch *decision.Batch) {
 	if writes.lostBefore == writeQueued {
 		batch.LostBefore, writes.lostBefore = r.lostBefore, writeOutstanding
 	}
+	if batch.DiskOrigin = r.inferDiskOrigin(); batch.DiskOrigin != r.earlierDisk.savedOrigin {
+		batch.LostBefore = r.lostBefore
+	}
 	count := min(len(writes.queued), maxBatchRecords)
 	for _, e := range writes.queued[:count] {
 		e.isDirty, e.isQueued, e.isWriting = false, false, true
@@ -61,6 +64,9 @@ func (r *Reconciler) CompleteSync(now clock.Now, err error) {
 	r.reads.invalidateResults(writes.batch)
 	for i := range writes.batch.Records {
 		r.recent.addID(now, writes.batch.Records[i].Spec.ID)
+	}
+	if err == nil && !writes.batch.LostBefore.IsZero() {
+		r.earlierDisk.savedOrigin = writes.batch.DiskOrigin
 	}
 	if writes.lostBefore == writeOutstanding {
 		writes.lostBefore = writeNone

@@ -58,18 +58,20 @@ type change struct {
 	entries        []*entry
 	levels         []decision.LevelUpdate
 	lostBefore     time.Time
+	diskOrigin     decision.DiskOrigin
 	drainMark      decision.DrainMark
 	crashFreeSince time.Time
 }
 
-// The first byte of a change has these flags, with its drainMark between them.
+// The first byte of a change has these flags, with its drainMark between them and its diskOrigin above them.
 const (
 	flagLostBefore     = 1
 	flagCrashFreeSince = 1 << 3
+	diskOriginShift    = 4
 )
 
 func newChange(batch *decision.Batch) (change, error) {
-	result := change{levels: batch.Levels, lostBefore: batch.LostBefore, drainMark: batch.DrainMark, crashFreeSince: batch.CrashFreeSince}
+	result := change{levels: batch.Levels, lostBefore: batch.LostBefore, diskOrigin: batch.DiskOrigin, drainMark: batch.DrainMark, crashFreeSince: batch.CrashFreeSince}
 	for i := range batch.Records {
 		encoded, err := encodeEntry(&batch.Records[i])
 		if err != nil {
@@ -86,7 +88,7 @@ func (c *change) isEmpty() bool {
 
 func (c *change) appendChange(out []byte) []byte {
 	flagsIndex := len(out)
-	out = append(out, byte(c.drainMark)<<1)
+	out = append(out, byte(c.drainMark)<<1|byte(c.diskOrigin)<<diskOriginShift)
 	if !c.lostBefore.IsZero() {
 		out[flagsIndex] |= flagLostBefore
 		out = binary.AppendVarint(out, c.lostBefore.UnixNano())
@@ -109,8 +111,8 @@ func (c *change) appendChange(out []byte) []byte {
 
 // readChange leaves errors in reader.
 func readChange(reader *codec.Reader, format payloadFormat) change {
-	flags := reader.ReadUvarint(flagCrashFreeSince | uint64(decision.DrainCleared)<<1 | flagLostBefore)
-	result := change{drainMark: decision.DrainMark(flags &^ flagCrashFreeSince >> 1)}
+	flags := reader.ReadUvarint(uint64(decision.DiskOriginReplacement)<<diskOriginShift | flagCrashFreeSince | uint64(decision.DrainCleared)<<1 | flagLostBefore)
+	result := change{drainMark: decision.DrainMark(flags % flagCrashFreeSince >> 1), diskOrigin: decision.DiskOrigin(flags >> diskOriginShift)}
 	if flags&flagLostBefore != 0 {
 		result.lostBefore = time.Unix(0, reader.ReadVarint()).UTC()
 	}

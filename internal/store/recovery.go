@@ -28,7 +28,7 @@ func (s *Store) recoverState() (decision.Recovered, error) {
 	working := s.working
 	unfinished, err := working.decodeEntries(func(e *entry) bool { return !e.isFinished })
 	return decision.Recovered{
-		Unfinished: unfinished, DiskLost: working.isDiskLost, LostBefore: working.lostBefore,
+		Unfinished: unfinished, DiskLost: working.isDiskLost, LostBefore: working.lostBefore, DiskOrigin: working.diskOrigin,
 		WasDrained: working.wasDrained, CrashFreeSince: working.crashFreeSince, PrunedUntil: s.archive.getPrunedUntil(),
 	}, err
 }

@@ -15,6 +15,7 @@ import (
 type workingSet struct {
 	checkpointHeader
 	lostBefore     time.Time
+	diskOrigin     decision.DiskOrigin
 	wasDrained     bool
 	crashFreeSince time.Time
 	entries        map[decision.ID]*entry
@@ -89,7 +90,7 @@ func (w *workingSet) applyChange(c *change) {
 		w.crashFreeSince = c.crashFreeSince
 	}
 	if !c.lostBefore.IsZero() {
-		w.lostBefore, w.isDiskLost = c.lostBefore, false
+		w.lostBefore, w.diskOrigin, w.isDiskLost = c.lostBefore, c.diskOrigin, false
 	}
 }
 
@@ -134,7 +135,7 @@ func (w *workingSet) decodeEntries(isSelected func(*entry) bool) ([]decision.Rec
 
 // appendCheckpoint appends the whole state, as replayFrames expects it in the first payload.
 func (w *workingSet) appendCheckpoint(out []byte) []byte {
-	state := change{entries: slices.Collect(maps.Values(w.entries)), lostBefore: w.lostBefore}
+	state := change{entries: slices.Collect(maps.Values(w.entries)), lostBefore: w.lostBefore, diskOrigin: w.diskOrigin}
 	if w.wasDrained {
 		state.drainMark, state.crashFreeSince = decision.DrainSet, w.crashFreeSince
 	}

@@ -22,6 +22,7 @@ type disk struct {
 	tagged         []taggedID
 	isLost         bool
 	lostBefore     time.Time
+	diskOrigin     decision.DiskOrigin
 	wasDrained     bool
 	crashFreeSince time.Time
 }
@@ -86,13 +87,13 @@ func (d *disk) applyBatch(batch *decision.Batch) error {
 		d.crashFreeSince = batch.CrashFreeSince
 	}
 	if !batch.LostBefore.IsZero() {
-		d.isLost, d.lostBefore = false, batch.LostBefore
+		d.isLost, d.lostBefore, d.diskOrigin = false, batch.LostBefore, batch.DiskOrigin
 	}
 	return nil
 }
 
 func (d *disk) recoverState() (decision.Recovered, error) {
-	recovered := decision.Recovered{DiskLost: d.isLost, LostBefore: d.lostBefore, WasDrained: d.wasDrained, CrashFreeSince: d.crashFreeSince}
+	recovered := decision.Recovered{DiskLost: d.isLost, LostBefore: d.lostBefore, DiskOrigin: d.diskOrigin, WasDrained: d.wasDrained, CrashFreeSince: d.crashFreeSince}
 	for _, id := range d.ids {
 		if d.records[id].isFinished {
 			continue

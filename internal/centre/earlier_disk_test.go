@@ -1,0 +1,69 @@
+package centre_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// pastCatchUp is longer than a station repeats its catch-up after a restart, and than the age of the decisions that it lists.
+const pastCatchUp = 11 * time.Minute
+
+func TestReplacedDiskIsRememberedAfterARestart(t *testing.T) {
+	for name, test := range map[string]struct {
+		decisionAge    time.Duration
+		areCentresDown bool
+	}{
+		"only the neighbors suspect it":             {decisionAge: time.Second, areCentresDown: true},
+		"the centres hold only an earlier decision": {decisionAge: decision.MaxDeadline + pastCatchUp},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runVirtualFleet(t, 3, func(f *virtualFleet) {
+				replaced, order := f.stations[1], buildOrder(f.stations[1:]...)
+				f.openDecision(replaced, order)
+				f.requireExecutionCount(1)
+				f.runFor(test.decisionAge)
+				f.stations[2].stopProcess()
+				if test.areCentresDown {
+					f.nodes[3].cutLink(time.Hour)
+					f.nodes[4].cutLink(time.Hour)
+				}
+				replaced.disk = newVirtualDisk()
+				replaced.startProcess()
+				f.runFor(pastCatchUp)
+				replaced.startProcess()
+				f.runFor(5 * time.Second)
+				_, err := f.tryOpen(replaced, order)
+				require.Equal(f.t, "error of the rerun", decision.GetErrorCode(err), decision.CodeTimeout)
+			})
+		})
+	}
+}
+
+func TestNewStationInAnOldFleetIsNotRememberedAsReplaced(t *testing.T) {
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		added := f.stations[1]
+		added.stopProcess()
+		f.runFor(pastCatchUp)
+		added.disk = newVirtualDisk()
+		added.startProcess()
+		f.runFor(pastCatchUp)
+		f.stations[2].stopProcess()
+		added.startProcess()
+		f.runFor(5 * time.Second)
+		f.openDecision(added, buildOrder(f.stations[1:]...))
+	})
+}
+
+func TestRestartsOfANewFleetAreNoDiskLoss(t *testing.T) {
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		for _, station := range append(f.stations[:3:3], f.stations...) {
+			station.startProcess()
+			f.runFor(3 * time.Second)
+		}
+		f.stations[2].stopProcess()
+		f.openDecision(f.stations[0], buildOrder(f.stations...))
+	})
+}
