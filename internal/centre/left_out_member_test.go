@@ -69,7 +69,9 @@ func (f *virtualFleet) switchAndLoseDiskUnnoticed(order decision.Request) {
 	f.t.Helper()
 	f.openDecision(f.stations[2], order)
 	f.requireExecutionCount(1)
-	f.runFor(75 * time.Minute) // A centre would list a more recent decision to the new disk.
+	for _, centre := range f.nodes[len(f.stations):] {
+		centre.cutLink(pastCatchUp) // A centre would tell the new disk of the earlier one.
+	}
 	// On new disks of their own, the neighbors do not know that the initiator has had one.
 	for index, station := range f.stations {
 		if station.stopProcess(); index <= 2 {
@@ -77,7 +79,7 @@ func (f *virtualFleet) switchAndLoseDiskUnnoticed(order decision.Request) {
 			station.startProcess()
 		}
 	}
-	f.runFor(10 * time.Second)
+	f.runFor(pastCatchUp + 10*time.Second)
 }
 
 func TestRefusedRetryAtALeftOutMemberIsAConflictAfterASwitch(t *testing.T) {
