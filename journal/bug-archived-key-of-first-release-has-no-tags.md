@@ -6,6 +6,8 @@
 
 **Fix.** The archive has a key that says that its tags are complete, and each opening for writes indexes an archive that lacks it. That also repairs a directory that ea77f21 has migrated.
 
-**Cost.** One more scan of the archive at the first start, also for a directory of ea77f21.
+A later independent model showed that a full disk left the archive read-only, with an incomplete index that still answered. Such an archive now reads every record for a tag.
+
+**Cost.** One more scan of the archive at the first start, also for a directory of ea77f21. Until the index can be written, each lookup of a tag is such a scan.
 
 **Test.** `TestArchiveThatAMigrationLeftWithoutTagsIsIndexed`.

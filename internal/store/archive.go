@@ -205,6 +205,13 @@ func (a *archive) findIdempotencyKey(key string) (decision.ID, bool, error) {
 }
 
 func (a *archive) listTagged(tag decision.Tag) ([]decision.ID, error) {
+	if a.isReadOnly {
+		if isComplete, err := a.hasCompleteTags(); err != nil {
+			return nil, err
+		} else if !isComplete {
+			return a.scanTagged(tag)
+		}
+	}
 	prefix := makeTagPrefix(tag)
 	iterator, err := a.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: []byte{tagPrefix + 1}})
 	if err != nil {

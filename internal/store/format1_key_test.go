@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
@@ -46,11 +48,21 @@ func TestArchiveThatAMigrationLeftWithoutTagsIsIndexed(t *testing.T) {
 	}
 	require.NoError(t, errors.Join(batch.Delete([]byte(tagsCompleteKey), nil), store.archive.commitBatch(batch), store.Close()))
 
-	store, _ = openManualStore(t, options)
-	defer store.Close()
-	for _, tag := range record.ListIndexTags() {
-		ids, err := store.ListTagged(tag)
-		require.NoError(t, err)
-		require.Equal(t, "decisions with the tag", ids, []decision.ID{record.Spec.ID})
+	full := options
+	full.FS = injectFault(options.FS, func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	// The full disk has no room for the index.
+	for _, options := range []Options{full, options} {
+		store, _ = openManualStore(t, options)
+		for _, tag := range record.ListIndexTags() {
+			ids, err := store.ListTagged(tag)
+			require.NoError(t, err)
+			require.Equal(t, "decisions with the tag", ids, []decision.ID{record.Spec.ID})
+		}
+		require.NoError(t, store.Close())
 	}
 }

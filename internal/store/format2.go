@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,9 +23,7 @@ func inferFormat2KeyScope(spec *decision.Spec) decision.KeyScope {
 // indexFormat2Tags adds the tags that earlier formats did not index, unless it has done so before. Format 1 has none,
 // format 2 only that of the initiator's key, and format 3 lacks the request tags.
 func (a *archive) indexFormat2Tags() error {
-	if _, closer, err := a.db.Get([]byte(tagsCompleteKey)); err == nil {
-		return closer.Close()
-	} else if !errors.Is(err, pebble.ErrNotFound) {
+	if isComplete, err := a.hasCompleteTags(); isComplete || err != nil {
 		return err
 	}
 	batch, isEmpty := a.db.NewBatch(), true
@@ -44,4 +43,26 @@ func (a *archive) indexFormat2Tags() error {
 	}
 	_ = batch.Set([]byte(tagsCompleteKey), nil, nil)
 	return a.commitBatch(batch)
+}
+
+func (a *archive) hasCompleteTags() (bool, error) {
+	_, closer, err := a.db.Get([]byte(tagsCompleteKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, closer.Close()
+}
+
+// scanTagged reads every record, in place of an index that cannot be completed now.
+func (a *archive) scanTagged(tag decision.Tag) (ids []decision.ID, err error) {
+	err = a.scanValues(Span{}, func(value *archiveValue) (bool, error) {
+		record, err := value.decodeRecord()
+		if err == nil && slices.Contains(record.ListIndexTags(), tag) {
+			ids = append(ids, value.id)
+		}
+		return true, err
+	})
+	return ids, err
 }
