@@ -16,3 +16,27 @@ Found by an independent model's test of f96d07f.
 
 **Tests.** `TestGuaranteedPlansCoverUnusualMembers`, `TestDirectPlanReachesGoAfterEarlierRestartOfMember`, `TestFewSamplesOfTheOwnClassDoNotHideTheJitterOfAnother`, `TestLossEstimateOfIdleCellEndsWithinSeconds`.
 The costs are not measured alone.
+
+## A jittery tower or relay
+
+Another model saw one such NO-GO. A simulated matrix of 192 fleets with a slow or jittery tower, and later a slow or jittery relay, showed five causes.
+
+| Cause | Fix |
+|---|---|
+| A new link's single fast sample cleared the relay of its cell's delay | That needs five samples |
+| One fast round trip to the deputy made a jittery tower's relay count as replaced, which dropped the cell's anomaly | The deputy's history must show no such jitter |
+| An idle relay took the jitter of its own probes for a queue, and kept no history while congested | An idle station lowers no capacity estimate, and a link's known jitter is no queue |
+| A slow relay's delay was split with its members, so a hop to another tower got half | Round trips to other relays give the relay's own part |
+| A jittery cell raised the pooled class until its links showed no excess | What pooling hides of a cell is its anomaly |
+
+The delay that stands for jitter also grew by half of that jitter, since a flood's single hops vary more than half a round trip does. That was not measured alone.
+
+**Dropped.** Limiting a relay's own weight in its pool: it changed every plan of an ordinary fleet, and only the anomaly needs it.
+
+**Test.** `TestGuaranteedPlansCoverUnusualTowerOrRelay`. Its last case fails only once the other fixes are in.
+
+**Cost.** Plans through a jittery link are about a tenth longer.
+
+**Open.** Jitter of 250 ms for each crossing that starts while a relay carries decisions can still pass for congestion, in one fleet of the matrix
+(`TestKnownIssueJitterThatStartsUnderLoadPassesForCongestion`). Subtracting known jitter does not help, since a busy link has no undisturbed samples.
+Left to try: reordered frames as proof that a delay is no queue.

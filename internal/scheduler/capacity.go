@@ -33,6 +33,8 @@ type capacityEstimator struct {
 	// undoShare is the share before the current queue, or zero without one. response is the state when the queue last changed.
 	undoShare float64
 	response  queueState
+	// isIdle means that the station sends little but probes, so it has no traffic to reduce.
+	isIdle bool
 }
 
 // queueState is what a station observed while it was allowed share of its nominal capacity.
@@ -58,6 +60,11 @@ func (s *Scheduler) RecordFate(sentAt time.Duration, isLost bool) {
 	if !isLost {
 		e.arrivedCount++
 	}
+}
+
+// SetIdle sets whether the station carries no decision. Unless it sends messages, a delay then lowers no estimate.
+func (s *Scheduler) SetIdle(hasNoDecision bool) {
+	s.estimator.isIdle = hasNoDecision && s.messageShare < maxIdleMessageShare*s.estimator.share
 }
 
 // GetCapacityShare returns the share of the nominal capacity that the station takes to exist.
@@ -91,6 +98,8 @@ func (e *capacityEstimator) takeDelay(now, delay, spread time.Duration, usedShar
 	switch {
 	case queue <= e.tolerance/2 || e.share == 1 && queue <= e.tolerance:
 		e.undoShare, e.frameCount, e.arrivedCount = 0, 0, 0
+	case e.isIdle:
+		// Jitter would pass for a queue that responds, and no link's history is kept during congestion.
 	case usedShare > saturatedShare:
 		// The nominal rate explains the queue, so the capacity is not in doubt.
 	case e.share == 1 && previousDelay-e.baseline <= e.tolerance:

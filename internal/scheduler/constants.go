@@ -49,6 +49,10 @@ const (
 	overflowRatio                          = 1.15
 	// A station with fewer than minQueuedFrames in a queue gains nothing by sending less.
 	minQueuedFrames = 8
+	// Below maxLowLoss a run takes barely longer than a loss-free one, so its plan may have no time for a repeat.
+	maxLowLoss = 0.1
+	// A station without decisions is idle while its messages take less than maxIdleMessageShare of its capacity.
+	maxIdleMessageShare = 0.01
 	// From saturatedShare of the nominal capacity on, queues are expected.
 	saturatedShare = 0.9
 	// minRelayedShare of a relay's tower share is its own, whatever bypasses it.

@@ -20,6 +20,7 @@ func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
 	cellExcess := s.getCellExcess()
 	// A round trip has four crossings, two at each end.
 	cell := wire.Anomaly{Station: s.self.ID, IsCellWide: true, Delay: clock.FromSeconds(cellExcess / 4), LostCapacity: s.lostCapacity}
+	cell.Delay = max(cell.Delay, s.poolingError)
 	if cell.Delay > 0 || s.isCongested() {
 		anomalies = append(anomalies, cell)
 	}
@@ -32,6 +33,9 @@ func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
 			anomaly.Delay = clock.FromSeconds((excess - cellExcess) / 2)
 		} else if steadyExcess > cellExcess+minQueueDelay.Seconds() {
 			anomaly.Delay = clock.FromSeconds((steadyExcess - cellExcess) / 2)
+		}
+		if member.ID == s.self.ID {
+			anomaly.Delay = s.getOwnLinkExcess(cell.Delay)
 		}
 		if sync, usual := s.getSync(member), clock.FromSeconds(s.conditions.GetUsualCrossing(member).Sync); sync > usual+minSlowSync {
 			anomaly.Sync = sync - usual
@@ -60,7 +64,8 @@ func (s *Survey) getCellExcess() float64 {
 	median := findMedian(excesses)
 	if median > minQueueDelay.Seconds() && !s.isCongested() && slices.ContainsFunc(s.config.Transport.ListLinks(), func(l *transport.Link) bool {
 		delay := &s.ensurePeer(l.Peer().ID).delay
-		return delay.outlierCount == 0 && delay.usualAt > slowSince && len(delay.history.samples) > 0 && delay.history.upper-s.getClassMoments(l.Peer()).mean < median/4
+		return delay.outlierCount == 0 && delay.usualAt > slowSince && len(delay.history.samples) >= minHistorySamples &&
+			delay.history.upper-s.getClassMoments(l.Peer()).mean < median/4
 	}) {
 		return 0
 	}
@@ -127,7 +132,9 @@ func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wir
 	case witness.HasSession() && witness.GetSilence(now.Mono) < 2*witness.GetRole().Keepalive && !witness.IsMeasuring() && s.ensurePeer(witness.Peer().ID).delay.outlierCount == 0:
 		// After an outage of the tower the relay may only be the next to answer.
 		relay.Probe(now)
-		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || s.ensurePeer(cell.Relay.ID).delay.isSlow()) {
+		// One usual round trip may be chance. A delay of the whole cell would show in the witness's history at least twice.
+		isWitnessFast := s.ensurePeer(witness.Peer().ID).delay.history.getJitterExcess(s.getClassMoments(witness.Peer())) < anomaly.Delay.Seconds()
+		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || isWitnessFast && s.ensurePeer(cell.Relay.ID).delay.isSlow()) {
 			anomaly = wire.Anomaly{Station: cell.Relay.ID, IsReplaced: true, IsUnreachable: anomaly.IsUnreachable, Delay: 2 * anomaly.Delay}
 		}
 	}

@@ -75,6 +75,8 @@ const (
 	staleSampleCount = 10
 	// The jitter of a usual link is 1.6 standard deviations of its class, and above jitterDeviations it is an anomaly.
 	jitterDeviations = 3
+	// A constant delay that stands for jitter covers coveredDeviations standard deviations of a crossing.
+	coveredDeviations = 1.5
 	// A cell's loss is an anomaly above lossAnomalyRatio times the pooled one plus minLossAnomaly. One short outage
 	// looks like fades, so those must last for minFadeAnomalyTime.
 	lossAnomalyRatio, minLossAnomaly = 1.5, 0.01

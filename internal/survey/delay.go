@@ -124,7 +124,7 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 			s.queueFreeAt = now.Mono - sample.Elapsed
 		}
 		delay.updateOwnExcess(excess, s.queueFreeAt)
-		baseExcess = max(baseExcess, delay.ownExcess)
+		baseExcess = max(baseExcess, delay.ownExcess, delay.history.getJitterExcess(class))
 		// Only an area relay has enough samples of one bottleneck to notice its recovery at once. The others follow it.
 		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-baseExcess-deviation/2), tolerance)
 	}

@@ -57,7 +57,8 @@ func (h *delayHistory) getJitterExcess(class moments) float64 {
 	if len(h.samples) < minHistorySamples || class.weight == 0 || h.jitter <= jitterDeviations*deviation+minSlowSync.Seconds() {
 		return 0
 	}
-	return max(h.upper-class.mean-deviation, 0)
+	// A single hop has half the mean of a round trip, but more than half of its deviation.
+	return max(h.upper+h.jitter/2-class.mean-deviation, 0)
 }
 
 // getMedianExcess returns by how much a link exceeds the mean of its class, if most of its samples clearly do.

@@ -2,6 +2,7 @@ package survey
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -38,7 +39,9 @@ func (s *Survey) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCoun
 			pooled.IsQueueing = pooled.IsQueueing || p.advert.IsQueueing && now-p.heardAt < queueingLifetime
 		}
 	}
-	pooled.Classes = poolClasses(adverts)
+	pooled.Classes = poolClasses(adverts, math.MaxInt)
+	// Other relays add this one's anomalies to a pool in which its samples weigh no more than an advert can say.
+	s.poolingError = getPoolingError(own.Classes, poolClasses(adverts, wire.MaxSampleCount))
 	// Before its first measurement a relay's loss is a guess.
 	adverts = slices.DeleteFunc(adverts, func(a *wire.Advert) bool { return a != own && !a.IsMeasured })
 	pooled.Loss = getTrimmedMean(adverts, func(a *wire.Advert) float64 { return a.Loss })
@@ -70,7 +73,7 @@ func (s *Survey) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCoun
 }
 
 // poolClasses takes the relay's own advert first.
-func poolClasses(adverts []*wire.Advert) []wire.ClassDelay {
+func poolClasses(adverts []*wire.Advert, maxWeight int) []wire.ClassDelay {
 	own := adverts[0]
 	classes := make([]wire.ClassDelay, len(own.Classes))
 	for class := range classes {
@@ -79,7 +82,7 @@ func poolClasses(adverts []*wire.Advert) []wire.ClassDelay {
 		for _, advert := range adverts {
 			delay := advert.Classes[class]
 			if deviation := delay.Deviation.Seconds(); delay.SampleCount > 0 {
-				parts = append(parts, moments{delay.Mean.Seconds(), deviation * deviation, float64(delay.SampleCount)})
+				parts = append(parts, moments{delay.Mean.Seconds(), deviation * deviation, float64(min(delay.SampleCount, maxWeight))})
 			}
 			if delay.Sync > 0 {
 				syncs = append(syncs, delay.Sync)

@@ -14,7 +14,7 @@ func TestPooledClassWeighsRelaysByTheirSamplesAndExcludesAnOutlier(t *testing.T)
 	}
 	pooled := poolClasses([]*wire.Advert{
 		makeAdvert(4*time.Millisecond, usualSync, 30), makeAdvert(faultDelay, faultDelay, 200), makeAdvert(8*time.Millisecond, usualSync, 10),
-	})[0]
+	}, wire.MaxSampleCount)[0]
 	require.Near(t, "the mean", pooled.Mean.Seconds(), 0.005, 1e-6)
 	require.Equal(t, "the sample count", pooled.SampleCount, 40)
 	require.Equal(t, "the sync time", pooled.Sync, usualSync)

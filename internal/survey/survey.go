@@ -44,6 +44,7 @@ type Survey struct {
 	sync                 syncEstimator
 	slowdown             slowdown
 	lostCapacity         float64
+	poolingError         time.Duration
 	ownLoss              lossExcess
 
 	startedAt time.Duration
@@ -92,6 +93,16 @@ func (s *Survey) RecordRoute(now time.Duration, route wire.Route) {
 			s.ensurePeer(cell.Relay.ID).usedUntil = now + advertLifetime
 		}
 	}
+}
+
+// HasRelayResigned reports whether the station's relay answers its keepalives without an advert, as it does once
+// its own fleet file names another relay.
+func (s *Survey) HasRelayResigned() bool {
+	if s.home == nil || s.isAreaRelay() {
+		return false
+	}
+	l := s.config.Transport.EnsureLink(s.home.Relay.ID)
+	return l.HasAckedSince(s.ensurePeer(s.home.Relay.ID).heardAt + l.GetRole().Keepalive)
 }
 
 // HandleReachability takes in that the peer of some link has been lost or has returned.
@@ -152,6 +163,7 @@ func (s *Survey) updateRelay(now clock.Now) {
 	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)
 	own.IntervalScale = s.conditions.IntervalScale + capacityGain*(s.config.Scheduler.GetIntervalScale()-s.conditions.IntervalScale)
 	s.config.AddLoad(now.Mono, &own)
+	s.config.Scheduler.SetIdle(own.Sharing == 0 && own.PeerCount == 0)
 	pooled := s.poolAdverts(now.Mono, &own, loss.SampleCount)
 	if s.isAreaRelay() && s.conditions.IsMeasured {
 		own.Anomalies = s.listOwnAnomalies()
