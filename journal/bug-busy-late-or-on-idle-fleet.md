@@ -10,9 +10,24 @@ Found by an independent model's test of f96d07f.
 
 **Tests.** `TestSlowSyncAtInitiatorIsNotBusy`, `TestIdleFleetAdmitsLongRouteOnSlowLinks`.
 
-**Open.** A tower that is steadily far slower than the fleet file states gets `busy` from an idle fleet (`TestKnownIssueIdleFleetIsBusyForSlowTower`), as another model found. The wait ignores measured
-delay, so that no fault lengthens a refusal. No fix was tried.
+## Three more causes
 
-**Not reproduced.** Slow refusals under load with no fault at a member, and the machine-fault run. A centre's call adds its pings and writes to the station's wait.
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A tower that is 150 ms slower than the fleet file states always got `busy` (another model's test) | The wait ignored measured delay | A guaranteed plan also waits for the delay of uncongested links. A refusal in that extra time is `unavailable` and names the cause | `TestIdleFleetAdmitsRequestFromSlowTower` |
+| A burst of 79 free deadlines on 2 ms links admitted 2 to 35. Two tests with real stations got `busy` on an overloaded machine | The shortest plan gave its invitations a few level times. With ten copies of those tests on one core, a relay refused an offer that was 132 ms old, of 75 ms allowed | A free deadline or free rounds allow at least 0.9 s, the call's own wait | `TestIdleFleetAdmitsBurstWithFreeDeadlines`, `TestIdleFleetAdmitsOfferThatStallHasDelayed` |
+| 13 refusals took 1.3 to 1.9 s in each of two machine-fault runs on real processes | See below | The inquiry counts against the wait of a lossy plan. A guaranteed plan keeps its wait, and a late refusal is `unavailable` | `TestInquiryAfterDiskLossShortensWaitOfLossyPlan`, `TestRefusalAfterInquiryIsUnavailable` |
 
-**Left alone.** 79 simultaneous requests with a free deadline on 2 ms links: 2 are admitted at 1 Mbit/s, as in f96d07f, and all with a deadline of 20 s. The shortest plan has no time to queue.
+**The slow refusals.** The guess was that load had inflated the measured jitter, and so the timeout. A trace refuted it: only one timeout of that run exceeded 0.95 s.
+All 13 of the first run came from the host that had started late and the one that had restarted. Their stations had new disks and older neighbours, so each call first
+asked the members for its key, for up to 1 s, and then waited 0.9 s for the route.
+
+**Cost.** On fast links a free deadline is up to 0.9 s longer, and free rounds are fewer; with earliest execution the wait is the same. A refusal from a slow tower
+takes as long as its exchange. After a slow inquiry a lossy plan is more often admitted without the route's answer.
+
+**No fix exists** for a true refusal that needs a long exchange. Take a route on which the last relay's answer needs 2 s, once idle and once with that relay just filled by
+another initiator. For 2 s the initiator receives the same in both runs. An earlier refusal would refuse the idle route always, and an earlier admission would break promise 2 on the full one.
+The same holds for a relay that its host stalls for over 0.9 s: its silence equals that of a full one.
+
+**At a centre,** from reading the code: the call first pings the members, for up to 0.9 s if half of them or the preferred one are silent. Each lost call or reply costs 0.3 s,
+and a refusal two syncs. The pings prevent a second decision for one key, so they stay.

@@ -75,6 +75,8 @@ const (
 	// tower, and any jitter above maxJitterRatio of a link's delay.
 	startQueueBytes = 1500
 	maxJitterRatio  = 3
+	// The delays of a cell with less than minUncongestedShare of its nominal capacity are queues.
+	minUncongestedShare = 0.9
 	// The estimate of a slow member's delay varies by up to unannouncedShare of itself before initiators are told.
 	unannouncedShare = 0.13
 	// A relay with at least minHeadroomDecisions keeps minHeadroom of each limit for urgent requests, and

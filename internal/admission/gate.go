@@ -74,14 +74,31 @@ func (g *Gate) Settle(now time.Duration, offer *wire.Offer, isRefused bool) {
 }
 
 // GetAnswerTimeout returns how long an opening call waits for the route, after syncTime for its own write.
-func (g *Gate) GetAnswerTimeout(offer *wire.Offer, syncTime time.Duration) time.Duration {
+// extraDelay is added to each crossing.
+func (g *Gate) GetAnswerTimeout(offer *wire.Offer, syncTime, extraDelay time.Duration) time.Duration {
 	var crossingTime time.Duration
 	for _, id := range offer.Spec.Members {
 		if member := g.fleet.FindByID(id); member != nil {
 			crossingTime = max(crossingTime, g.getQuietCrossingTime(member))
 		}
 	}
-	return max(minAnswerTime, clock.Scale(crossingTime, 2*answerHopCount)+syncTime)
+	return max(minAnswerTime, clock.Scale(crossingTime+extraDelay, 2*answerHopCount)+syncTime)
+}
+
+// GetExtraDelay returns by how much the slowest link that an offer and its answer cross exceeds its class.
+// It is zero if load may explain that.
+func (g *Gate) GetExtraDelay(offer *wire.Offer) time.Duration {
+	extraDelay := g.conditions.GetAnomaly(g.self.ID).Delay
+	for _, assignment := range offer.Route {
+		if assignment.Members == 0 {
+			continue
+		}
+		if g.conditions.IsQueueing || g.conditions.GetCapacityShare(assignment.Relay) < minUncongestedShare {
+			return 0
+		}
+		extraDelay = max(extraDelay, g.conditions.GetAnomaly(assignment.Relay).Delay)
+	}
+	return extraDelay
 }
 
 // getQuietCrossingTime returns the time for a full datagram to cross a station's link and tower. It

@@ -37,6 +37,14 @@ func (q *Timers) Expedite(timer *Timer, at time.Duration) {
 	}
 }
 
+// GetTime returns when timer fires, or Never.
+func (q *Timers) GetTime(timer *Timer) time.Duration {
+	if timer.position == 0 {
+		return Never
+	}
+	return q.queue.entries[timer.position-1].at
+}
+
 // Len returns the number of running timers.
 func (q *Timers) Len() int { return q.queue.Len() }
 

@@ -37,7 +37,8 @@ func TestCurlWalkThrough(t *testing.T) {
 	t.Logf("%s", output)
 	require.NoError(t, err)
 	expected := regexp.MustCompile(`"predicted_go".*
-\{"vote":"yes",.*
+(curl: .* 429
+)*\{"vote":"yes",.*
 \{"outcome":"go","split_bound":0.1}
 proposed decided execute
 completed

@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/dissemination"
+	"github.com/pelham-grid/gonogo/internal/network"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -17,8 +18,9 @@ type routeState struct {
 	// unsentOffer waits for the initiator's first sync. Members rely on the initiator's disk to know
 	// every decision that exists, and so does its idempotency key.
 	unsentOffer *wire.Offer
-	// slowSyncTime, unless zero, is how long that sync took, which was too long for a prompt answer.
-	slowSyncTime time.Duration
+	// syncTime is how long that sync took.
+	syncTime time.Duration
+	wait     network.RouteWait
 }
 
 func (m *membership) openRoute(now clock.Now) {
@@ -28,16 +30,19 @@ func (m *membership) openRoute(now clock.Now) {
 func (m *membership) handleSpecSaved(now clock.Now) {
 	if offer := m.route.unsentOffer; offer != nil {
 		m.route.unsentOffer = nil
-		if syncTime := now.Mono - m.createdAt; m.engine.network.Originate(now, offer, m.start, syncTime) {
-			m.route.slowSyncTime = syncTime
-		}
+		m.route.syncTime = now.Mono - m.createdAt
+		m.route.wait = m.engine.network.Originate(now, offer, m.start, m.engine.reconciler.GetKeyInquiryTime(offer.Spec.ID, m.createdAt), m.route.syncTime)
 	}
 }
 
 // newRouteRefusal returns the error of an opening call whose route has not accepted it.
-func (m *membership) newRouteRefusal() *decision.Error {
-	if syncTime := m.route.slowSyncTime; syncTime > 0 {
-		return decision.NewRetryError(decision.CodeUnavailable, "the station's disk took %v to save the decision, and the route did not accept it after that", syncTime.Round(time.Millisecond))
+func (m *membership) newRouteRefusal(now clock.Now) *decision.Error {
+	if m.route.wait.IsSyncLate {
+		return decision.NewRetryError(decision.CodeUnavailable, "the station's disk took %v to save the decision, and the route did not accept it after that", m.route.syncTime.Round(time.Millisecond))
+	}
+	if elapsed := now.Mono - m.createdAt; elapsed > m.route.wait.BusyTimeout {
+		return decision.NewRetryError(decision.CodeUnavailable, "the route has not accepted the decision after %v; its links are slower than the fleet file states, "+
+			"or the station first had to ask the members for the key", elapsed.Round(time.Millisecond))
 	}
 	return decision.NewRetryError(decision.CodeBusy, "a relay of the group has no capacity for another decision now")
 }
@@ -120,7 +125,7 @@ func (e *Engine) handleNotice(now clock.Now, notice *dissemination.Notice) {
 		}
 	case dissemination.NoticeAnswer:
 		if m := e.live[notice.Offer.Spec.ID]; m != nil && (notice.Value.Kind == wire.KindRefused || m.start != nil && !e.network.MeetsMinGo(m.start)) {
-			m.refuseReservation(now, m.newRouteRefusal())
+			m.refuseReservation(now, m.newRouteRefusal(now))
 		} else if m != nil {
 			m.unreachable = notice.Value.Failed & m.getMissingVotes()
 			m.confirmReservation(now)

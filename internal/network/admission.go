@@ -30,15 +30,34 @@ func (n *Network) CheckLoad(now clock.Now, isUrgent bool) error {
 // Debit counts an offer against the lease, from its opening call until the route's answer.
 func (n *Network) Debit(offer *wire.Offer) { n.gate.Debit(offer) }
 
+// RouteWait describes an opening call's wait for its route.
+type RouteWait struct {
+	// IsSyncLate means that the initiator's sync was too slow for a prompt answer. The route still gets all its time.
+	IsSyncLate bool
+	// BusyTimeout is the time from the decision's creation after which a refusal is no longer prompt, or clock.Never
+	// if the wait ends by then.
+	BusyTimeout time.Duration
+}
+
 // Originate distributes an offer that was passed to Debit, once the initiator has saved it. A dissemination.NoticeAnswer
-// follows. It reports whether that sync was too slow for a prompt answer; the route then still gets all its time.
-func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Start, syncTime time.Duration) (isLate bool) {
-	timeout := max(n.gate.GetAnswerTimeout(offer, n.survey.GetSyncTime(n.transport.FindLink(n.config.Self.ID))), start.RouteTime)
-	if isLate = syncTime > timeout/2; isLate {
+// follows. The opening call has spent inquiryTime before the decision's creation, and syncTime since.
+func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Start, inquiryTime, syncTime time.Duration) RouteWait {
+	usualSyncTime := n.survey.GetSyncTime(n.transport.FindLink(n.config.Self.ID))
+	timeout := max(n.gate.GetAnswerTimeout(offer, usualSyncTime, 0), start.RouteTime)
+	wait := RouteWait{IsSyncLate: syncTime > timeout/2, BusyTimeout: max(timeout-inquiryTime, 0)}
+	if offer.Pace.IsLossy {
+		timeout = wait.BusyTimeout // Silence admits the decision, so a shorter wait refuses nothing.
+	} else {
+		timeout = max(timeout, n.gate.GetAnswerTimeout(offer, usualSyncTime, n.gate.GetExtraDelay(offer)))
+	}
+	if timeout == wait.BusyTimeout {
+		wait.BusyTimeout = clock.Never
+	}
+	if wait.IsSyncLate {
 		timeout += syncTime
 	}
 	n.node.Originate(now, offer, min(timeout, start.AnswerBy))
-	return isLate
+	return wait
 }
 
 // Withdraw credits an offer that was passed to Debit and will not be sent.

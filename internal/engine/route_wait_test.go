@@ -1,0 +1,109 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+func TestIdleFleetAdmitsRequestFromSlowTower(t *testing.T) {
+	for _, delay := range []time.Duration{150 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
+		for slowIndex := range 2 {
+			f, cells := startUniformFleet(t, 1, 8, 2)
+			f.setLinkFault(linkFault{delay: delay}, cells[slowIndex]...)
+			f.advance(40 * time.Second)
+			members := []int{cells[0][3], cells[1][3]}
+			id := f.open(members[0], f.buildShortestRequest(members...))
+			require.NoError(t, f.waitForAnswer(id))
+			f.advanceToDeadline(id, decision.ExecuteWindow)
+			f.requireExecuted(id, members...)
+		}
+	}
+}
+
+func startFastFleet(t *testing.T, stationCount, towerCount int) *testFleet {
+	t.Helper()
+	f := startFleetFrom(t, fmt.Sprintf("stations: %d, towers: %d, tower_rate: 100Mbit, links: [{class: a, share: 1, delay: 2ms, jitter: 1ms, rate: 1Mbit}]", stationCount, towerCount), nil)
+	f.waitUntilReady(listIndexes(stationCount)...)
+	return f
+}
+
+func TestIdleFleetAdmitsOfferThatStallHasDelayed(t *testing.T) {
+	for _, stall := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond} {
+		f := startFastFleet(t, 4, 1)
+		relays, members := f.splitByRole()
+		f.applyFault(scenario.FaultSpec{Kind: scenario.FaultPause, For: stall}, relays[0])
+		request := f.buildRequest(members...)
+		request.Deadline = 0
+		id := f.open(members[0], request)
+		require.NoError(t, f.waitForAnswer(id))
+		f.advanceToDeadline(id, decision.ExecuteWindow)
+		f.requireExecuted(id, members...)
+	}
+}
+
+func TestIdleFleetAdmitsBurstWithFreeDeadlines(t *testing.T) {
+	const stationCount = 80
+	f := startFastFleet(t, stationCount, 1)
+	var ids []decision.ID
+	for initiator := range stationCount - 1 {
+		request := f.buildRequest(initiator, initiator+1)
+		request.Deadline = 0
+		id, err := f.tryOpen(initiator, request)
+		require.NoError(t, err)
+		ids = append(ids, id)
+	}
+	f.advance(20 * time.Second)
+	goCount := 0
+	for _, id := range ids {
+		if len(f.executeTimes[id]) == 2 {
+			goCount++
+		}
+	}
+	require.Equal(t, "the number of GO decisions", goCount, len(ids))
+}
+
+// openAfterInquiry opens a decision at a station that has lost its disk, and that first waits in vain for a member that is down.
+// It returns the call's error and duration.
+func openAfterInquiry(t *testing.T, loss float64, editRequest func(f *testFleet, initiator int, request *decision.Request)) (time.Duration, error) {
+	t.Helper()
+	f := startScenario(t, fmt.Sprintf("fleet: {stations: 12, towers: 2}\nnetwork: {loss: %g}", loss), nil)
+	relays, members := f.listRelayAndMemberOfEachTower()
+	_, others := f.splitByRole()
+	f.decide(others...)
+	f.Kill(members[0], time.Second, scenario.DiskEmpty)
+	f.advance(30 * time.Second)
+	request := f.buildRequest(members[0], members[1], relays[0], relays[1])
+	request.Rounds, request.Deadline, request.IdempotencyKey = 50, time.Minute, "order-1"
+	editRequest(f, members[0], &request)
+	f.Kill(members[1], time.Hour, scenario.DiskKeep)
+	calledAt := f.Now()
+	id, err := f.tryOpen(members[0], request)
+	require.NoError(t, err)
+	require.Equal(t, "whether the inquiry took a second", f.Now()-calledAt >= time.Second, true)
+	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: 50 * time.Millisecond}, members[0])
+	f.setLinkFault(linkFault{delay: 120 * time.Millisecond}, members[0])
+	err = f.waitForAnswer(id)
+	return f.Now() - calledAt, err
+}
+
+func TestInquiryAfterDiskLossShortensWaitOfLossyPlan(t *testing.T) {
+	elapsed, err := openAfterInquiry(t, 0.2, func(*testFleet, int, *decision.Request) {})
+	require.NoError(t, err)
+	if elapsed > 1100*time.Millisecond {
+		t.Errorf("the call took %v, expected at most 1.1 s", elapsed)
+	}
+}
+
+func TestRefusalAfterInquiryIsUnavailable(t *testing.T) {
+	_, err := openAfterInquiry(t, 0, func(f *testFleet, initiator int, request *decision.Request) {
+		// The shortest feasible deadline leaves a delayed offer no time.
+		request.Deadline = 0
+		request.Deadline = f.plan(initiator, *request).Deadline - 800*time.Millisecond
+	})
+	requireCode(t, "the opening call", err, decision.CodeUnavailable)
+}
