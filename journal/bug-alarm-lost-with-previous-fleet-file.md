@@ -9,7 +9,11 @@ and a flood's plan had no time for a first handshake.
 
 **Dropped.** Going directly after 3 s: a dark tower got 24,475 datagrams, against 16,934.
 
-**Cost.** During the distribution of a fleet file an alarm can be up to 30 s late, or over a minute if a cell seems dark.
+**The alarm was then 11 to 15 s late** in 9 of 24 simulated mixes of two fleet files. Three signs now start the direct copies within 1 s: the destination's relay cannot reach it, the
+own relay has stopped sending adverts, or a station that is no relay here has delivered the peer's message. The slowest mix takes 4.3 s (`TestAlarmIsPromptBetweenFleetFiles`).
+A fourth sign, a message through an unexpected relay, changed nothing and was dropped.
+
+**Cost.** A member that is down gets direct attempts sooner, at the same limited rate.
 
 **Tests.** `TestAlarmReachesMemberWithAnotherFleetFile`, `TestFormerRelayAdmitsRequestOfMemberWithPreviousFleetFile`. `TestDeputyLowersItsIntervalScaleAfterItsLastDecision` covers a related lead:
 only a cell's relay ever lowered its interval floor.

@@ -29,6 +29,8 @@ const (
 	// A peer is tried directly after directAttemptDelay without an answer, which outlasts a restart. If its cell or the
 	// own one seems to be dark, that takes outageAttemptDelay.
 	directAttemptDelay, outageAttemptDelay = 10 * time.Second, time.Minute
+	// It takes mismatchAttemptDelay if the relays work, and something suggests that the two stations do not agree on them.
+	mismatchAttemptDelay = time.Second
 	// directPathLifetime is below the time after which a NAT forgets a path.
 	directPathLifetime = 20 * time.Second
 	// A station tries one silent peer directly in directAttemptInterval, in bursts of up to directAttemptBurst. Most

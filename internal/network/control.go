@@ -181,11 +181,13 @@ func (n *Network) sendEnvelope(now clock.Now, envelope *wire.Envelope, hops []*f
 func (n *Network) receiveEnvelope(now clock.Now, l *transport.Link, message []byte) (isValid bool) {
 	envelope, err := wire.DecodeEnvelope(message)
 	sender := l.Peer().ID
-	// Only a relay may speak for another station.
-	if err != nil || len(envelope.Body) == 0 || envelope.Source != sender && n.placement.FindServedCell(sender) == nil {
-		return false
-	}
 	switch {
+	case err != nil || len(envelope.Body) == 0:
+		return false
+	case envelope.Source != sender && n.placement.FindServedCell(sender) == nil:
+		// Only a relay may speak for another station.
+		n.recordRelayMismatch(now, envelope.Source)
+		return false
 	case envelope.Destination == n.config.Self.ID:
 		n.recordControlArrival(now, envelope.Source, sender)
 		n.inbox.Controls = append(n.inbox.Controls, Control{Source: envelope.Source, Message: envelope.Body})

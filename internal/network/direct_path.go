@@ -19,6 +19,8 @@ type controlPath struct {
 	unansweredSince time.Duration
 	// Messages also go directly until directUntil. attemptAt is the earliest time of the next attempt on a silent direct link.
 	directUntil, attemptAt time.Duration
+	// Until mismatchUntil the peer is known to be alive, and to use a relay that the local fleet file does not name.
+	mismatchUntil time.Duration
 }
 
 // ensureControlPath requires that peer is in the fleet.
@@ -44,14 +46,25 @@ func (n *Network) recordControlArrival(now clock.Now, source, sender fleet.Stati
 	}
 }
 
+// recordRelayMismatch takes in that a station that is no relay here has delivered a message of source.
+func (n *Network) recordRelayMismatch(now clock.Now, source fleet.StationID) {
+	if n.config.Fleet.FindByID(source) != nil {
+		n.ensureControlPath(source).mismatchUntil = now.Mono + directPathLifetime
+	}
+}
+
 func (n *Network) getDirectAttemptDelay(destination fleet.StationID) time.Duration {
+	conditions := n.survey.GetConditions()
 	for _, cell := range [...]*placement.Cell{n.home, n.placement.FindAreaCell(destination)} {
 		if cell == nil {
 			continue
 		}
-		if anomaly := n.survey.GetConditions().GetAnomaly(cell.Relay.ID); anomaly.IsUnreachable && !anomaly.IsReplaced {
+		if anomaly := conditions.GetAnomaly(cell.Relay.ID); anomaly.IsUnreachable && !anomaly.IsReplaced {
 			return outageAttemptDelay
 		}
+	}
+	if conditions.GetAnomaly(destination).IsUnreachable || n.survey.HasRelayResigned() {
+		return mismatchAttemptDelay
 	}
 	return directAttemptDelay
 }
@@ -62,11 +75,14 @@ func (n *Network) needsDirectCopy(now clock.Now, destination fleet.StationID) bo
 	if now.Mono-path.heardAt > maxAnswerDelay {
 		path.unansweredSince = min(path.unansweredSince, now.Mono)
 	}
-	silence := now.Mono - path.unansweredSince
+	silence, attemptDelay := max(now.Mono-path.unansweredSince, 0), n.getDirectAttemptDelay(destination)
+	if now.Mono < path.mismatchUntil {
+		attemptDelay = 0
+	}
 	switch {
 	case now.Mono < path.directUntil && n.transport.EnsureLink(destination).IsReachable():
 		return true
-	case silence < n.getDirectAttemptDelay(destination) || now.Mono < path.attemptAt || now.Mono < n.directAttemptAt || !n.node.AllowAlternatePeer(now):
+	case silence < attemptDelay || now.Mono < path.attemptAt || now.Mono < n.directAttemptAt || !n.node.AllowAlternatePeer(now):
 		return false
 	}
 	path.attemptAt = now.Mono + min(silence/2, directPathLifetime)
