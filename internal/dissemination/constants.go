@@ -33,6 +33,8 @@ const (
 	// urgentMessageAssurance is for the messages of a decision with no time to spare, on top of the
 	// logarithm of their number. Messages are long, so each copy costs more than that of a level.
 	urgentMessageAssurance = -1
+	// At a low loss an invitation gets a second copy unless one gives invitationAssurance more, since its repeat may come out of vote_time.
+	invitationAssurance = 3
 	// relaxedAssurance is for values that no level waits for, and relaxedInterval their least interval.
 	relaxedAssurance = 3
 	relaxedInterval  = 100 * time.Millisecond

@@ -50,6 +50,8 @@ func (x *exchange) sendInvitation(now clock.Now, e *memberEdge, dueAt time.Durat
 	if x.pacer.isLate(now.Mono) {
 		// A failover invites the members of many decisions at once, and copies would only hold up the rest.
 		demand.Assurance = min(demand.Assurance, lateAssurance)
+	} else if opening.Invitation.Spec != nil && !x.pacer.hasSpareTime() {
+		demand.SecondCopyAssurance = demand.Assurance + invitationAssurance
 	}
 	demand.DueAt = dueAt
 	x.published = wire.Value{}

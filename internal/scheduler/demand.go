@@ -20,6 +20,8 @@ type Demand struct {
 	AckDelay time.Duration
 	// Assurance is -ln of the accepted probability that every copy is lost, which costs a timeout.
 	Assurance float32
+	// SecondCopyAssurance takes its place for the second copy below maxLowLoss, if it is higher.
+	SecondCopyAssurance float32
 	// IsReply means that a frame of the peer has caused the value. The peer's interval then limits the first
 	// copies already, so they wait for none of their own.
 	IsReply bool
@@ -68,7 +70,8 @@ func (r *Redundancy) NeedsCopy(demand *Demand, copyCount int, isSmall bool) bool
 	if r.Fade > 0 {
 		return copyCount == 0 || isSmall && demand.Assurance > 0
 	}
-	return copyCount == 0 || copyCount < maxCopyCount && float32(copyCount)*r.copyAssurance < demand.Assurance
+	return copyCount == 0 || copyCount == 1 && r.Probability < maxLowLoss && r.copyAssurance < demand.SecondCopyAssurance ||
+		copyCount < maxCopyCount && float32(copyCount)*r.copyAssurance < demand.Assurance
 }
 
 // GetSpacing returns the time from a link's last frame to the next copy of a value.
