@@ -144,26 +144,41 @@ func (s *udpSocket) getDatagram(index int) (from netip.AddrPort, payload []byte)
 func (s *udpSocket) sendDatagrams(datagrams []engine.Datagram) {
 	source := *s.source.Load()
 	for index, datagram := range datagrams {
-		s.outgoing.AddDatagram(source, datagram.Address, datagram.Payload)
+		if datagram.IsPeerSilent && s.isSendBufferHalfFull() {
+			s.sendErrors.Add(1)
+		} else {
+			s.outgoing.AddDatagram(source, datagram.Address, datagram.Payload)
+		}
 		if s.outgoing.IsFull() || index == len(datagrams)-1 {
 			s.sendErrors.Add(uint64(s.outgoing.SendBatch(s.descriptor)))
 		}
 	}
 }
 
+// isSendBufferHalfFull limits the datagrams for silent peers. Each occupies the buffer until address resolution
+// fails, so they could leave no room for the peers that answer.
+func (s *udpSocket) isSendBufferHalfFull() bool {
+	values, err := s.readMemoryInfo()
+	return err == nil && values[unix.SK_MEMINFO_WMEM_ALLOC] > values[unix.SK_MEMINFO_SNDBUF]/2
+}
+
 // readKernelDrops returns the number of datagrams that the kernel dropped at this socket.
 func (s *udpSocket) readKernelDrops() (uint32, error) {
-	var values [unix.SK_MEMINFO_VARS]uint32
+	values, err := s.readMemoryInfo()
+	return values[unix.SK_MEMINFO_DROPS], err
+}
+
+func (s *udpSocket) readMemoryInfo() (values [unix.SK_MEMINFO_VARS]uint32, err error) {
 	var errno syscall.Errno
-	err := s.getBinding().raw.Control(func(descriptor uintptr) {
+	err = s.getBinding().raw.Control(func(descriptor uintptr) {
 		length := uint32(unsafe.Sizeof(values))
 		_, _, errno = unix.Syscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO,
 			uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&length)), 0)
 	})
 	if errno != 0 {
-		return 0, errno
+		return values, errno
 	}
-	return values[unix.SK_MEMINFO_DROPS], err
+	return values, err
 }
 
 func (s *udpSocket) close() error { return s.getBinding().connection.Close() }

@@ -98,7 +98,8 @@ func (l *Link) chooseAddress() netip.AddrPort {
 
 // sendDatagram sends what has just been appended to the arena.
 func (l *Link) sendDatagram(now time.Duration, arena []byte) (wireBytes int) {
-	wireBytes = l.transport.queueDatagram(now, l.peer.ID, l.chooseAddress(), arena, l.role.IsInCell)
+	datagram := Datagram{Peer: l.peer.ID, Address: l.chooseAddress(), IsPeerSilent: (l.isSuspected || !l.HasSession()) && l.GetSilence(now) > probeLifetime}
+	wireBytes = l.transport.queueDatagram(now, datagram, arena, l.role.IsInCell)
 	l.minGap = max(l.minGap, time.Duration(float64(wireBytes)/l.usableRate*float64(time.Second)))
 	return wireBytes
 }

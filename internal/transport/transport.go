@@ -63,6 +63,8 @@ type Datagram struct {
 	Peer    fleet.StationID
 	Address netip.AddrPort
 	Payload []byte
+	// IsPeerSilent means that Peer is suspected or has not answered yet, so Address may be absent from the network.
+	IsPeerSilent bool
 }
 
 // Counters only increase.
@@ -207,7 +209,7 @@ func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte)
 	case session.KindReply:
 		// Replies skip the schedule, so drop them when a flood of initiations fills the link.
 		if len(received.Reply) > 0 && t.scheduler.GetBacklog(now.Mono) < time.Second {
-			t.queueDatagram(now.Mono, received.Peer, from, append(t.arena, received.Reply...), l.role.IsInCell)
+			t.queueDatagram(now.Mono, Datagram{Peer: received.Peer, Address: from}, append(t.arena, received.Reply...), l.role.IsInCell)
 		}
 	case session.KindResponse:
 		// The peer cannot use the session before it gets a frame.
@@ -225,7 +227,7 @@ func (t *Transport) Transmit(now clock.Now) (datagrams []Datagram, wakeAt time.D
 	wakeAt = t.scheduler.Run(now)
 	probes, probeAt := t.sessions.TakeProbes(now.Mono)
 	for _, probe := range probes {
-		t.queueDatagram(now.Mono, probe.Peer, probe.Address, append(t.arena, probe.Payload...), false)
+		t.queueDatagram(now.Mono, Datagram{Peer: probe.Peer, Address: probe.Address}, append(t.arena, probe.Payload...), false)
 	}
 	datagrams = t.datagrams
 	t.datagrams, t.arena = t.datagrams[:0], t.arena[:0]
@@ -234,14 +236,14 @@ func (t *Transport) Transmit(now clock.Now) (datagrams []Datagram, wakeAt time.D
 
 // queueDatagram takes the datagram that has just been appended to the arena. A nil arena means that
 // the session could not produce one.
-func (t *Transport) queueDatagram(now time.Duration, peer fleet.StationID, address netip.AddrPort, arena []byte, isInCell bool) (wireBytes int) {
+func (t *Transport) queueDatagram(now time.Duration, datagram Datagram, arena []byte, isInCell bool) (wireBytes int) {
 	if arena == nil {
 		return 0
 	}
-	payload := arena[len(t.arena):len(arena):len(arena)]
+	datagram.Payload = arena[len(t.arena):len(arena):len(arena)]
 	t.arena = arena
-	t.datagrams = append(t.datagrams, Datagram{Peer: peer, Address: address, Payload: payload})
-	wireBytes = len(payload) + HeaderBytes
+	t.datagrams = append(t.datagrams, datagram)
+	wireBytes = len(datagram.Payload) + HeaderBytes
 	t.counters.DatagramsSent++
 	t.counters.BytesSent += uint64(wireBytes)
 	t.scheduler.RecordSent(now, wireBytes, isInCell)
