@@ -11,3 +11,6 @@ A relay that started after `vote_by` passed no offer on.
 
 **Tests.** `TestDecisionSurvivesRestartOfAllRelays`, `TestRestartOfAllRelaysWithinRideThroughDoesNotSplit`. The transcripts `settle.txt` and `shared_period.txt` each gained
 one diagnostic value.
+
+**A later report** had 4 of 36 decisions NO-GO after both relays restarted. With 36 overlapping decisions, 120 simulated fleets gave up to 4 such results, all with the reason `refused`: their opening
+calls were still waiting for the route, and failed. No admitted one was NO-GO there, nor of 216 on real processes. Of 1,200 single decisions, 3 with the shortest deadline had no time for the outage. Nothing was changed.

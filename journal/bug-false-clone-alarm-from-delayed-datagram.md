@@ -8,5 +8,7 @@ Admitted in [sessions.md](sessions.md), and listed by an independent model's tes
 
 **Test.** `TestDelayedBurstFromBeforeRestartIsNoConflict`.
 
-**Open.** Datagrams that are delayed separately still raise it (`TestKnownIssueSeparatelyDelayedDatagramsRaiseCloneAlarm`). They carry no time, so they equal those of a live
-holder that cannot receive. A false alarm costs 12 s of a cut link, and a missed clone can vote twice.
+**No fix exists** for datagrams that are delayed separately. In one run a process sends some datagrams and crashes, and the network holds them until after its restart. In the other
+its machine is paused with its clocks, a clone takes its address, and it sends the same datagrams when it resumes. The observer gets the same bytes at the same times, even
+if they carried the sender's time. Waiting for more of them only moves the limit, and leaves a clone undetected for longer.
+A false alarm costs 12 s of a cut link, and a missed clone can vote twice, so the alarm stays (`TestSeparateLateDatagramsAreAConflictThatEnds`).

@@ -24,3 +24,16 @@ func TestDelayedBurstFromBeforeRestartIsNoConflict(t *testing.T) {
 	}
 	n.expectClones(observer)
 }
+
+// The datagrams are the same whether the network has held them, or a holder that has lost its address has
+// resumed from a pause. The second case must be a conflict.
+func TestSeparateLateDatagramsAreAConflictThatEnds(t *testing.T) {
+	n, observer, held := restartWithHeldDatagrams(t)
+	for _, p := range held {
+		n.deliverPacket(p)
+		n.runFor(time.Second)
+	}
+	n.expectClones(observer, 2)
+	n.runFor(conflictTimeout)
+	n.expectClones(observer)
+}
