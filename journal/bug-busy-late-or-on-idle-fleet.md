@@ -15,7 +15,7 @@ Found by an independent model's test of f96d07f.
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A tower that is 150 ms slower than the fleet file states always got `busy` (another model's test) | The wait ignored measured delay | A guaranteed plan also waits for the delay of uncongested links. A refusal in that extra time is `unavailable` and names the cause | `TestIdleFleetAdmitsRequestFromSlowTower` |
-| A burst of 79 free deadlines on 2 ms links admitted 2 to 35. Two tests with real stations got `busy` on an overloaded machine | The shortest plan gave its invitations a few level times. With ten copies of those tests on one core, a relay refused an offer that was 132 ms old, of 75 ms allowed | A free deadline or free rounds allow at least 0.9 s, the call's own wait | `TestIdleFleetAdmitsBurstWithFreeDeadlines`, `TestIdleFleetAdmitsOfferThatStallHasDelayed` |
+| A burst of 79 free deadlines on 2 ms links admitted 2 to 35. Two tests with real stations got `busy` on an overloaded machine | The shortest plan gave its invitations a few level times. With ten copies of those tests on one core, a relay refused an offer that was 132 ms old, of 75 ms allowed | A free deadline or free rounds give the proposal at least 0.9 s, the call's own wait. That much for the queue alone lengthened ordinary plans too | `TestIdleFleetAdmitsBurstWithFreeDeadlines`, `TestIdleFleetAdmitsOfferThatStallHasDelayed` |
 | 13 refusals took 1.3 to 1.9 s in each of two machine-fault runs on real processes | See below | The inquiry counts against the wait of a lossy plan. A guaranteed plan keeps its wait, and a late refusal is `unavailable` | `TestInquiryAfterDiskLossShortensWaitOfLossyPlan`, `TestRefusalAfterInquiryIsUnavailable` |
 
 **The slow refusals.** The guess was that load had inflated the measured jitter, and so the timeout. A trace refuted it: only one timeout of that run exceeded 0.95 s.

@@ -17,7 +17,7 @@ func TestSlowSyncAtInitiatorIsNotBusy(t *testing.T) {
 		f, cells := startUniformFleet(t, 1, 5, 1)
 		members := cells[0][2:]
 		request := f.buildShortestRequest(members...)
-		request.Deadline = f.plan(members[0], request).Deadline - 800*time.Millisecond // A free deadline has time for a late offer.
+		request.Deadline = f.findShortestDeadline(members[0], request)
 		openOnStalledDisk := func() (decision.ID, error) {
 			f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: stall}, members[0])
 			id := f.open(members[0], request)

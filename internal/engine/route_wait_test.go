@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -23,6 +25,20 @@ func TestIdleFleetAdmitsRequestFromSlowTower(t *testing.T) {
 			f.requireExecuted(id, members...)
 		}
 	}
+}
+
+// findShortestDeadline returns the first feasible multiple of 100 ms. A free deadline has time to spare.
+func (f *testFleet) findShortestDeadline(initiator int, request decision.Request) time.Duration {
+	f.t.Helper()
+	for request.Deadline = time.Second; request.Deadline < time.Minute; request.Deadline += 100 * time.Millisecond {
+		var err error
+		f.callEngine(initiator, func(now clock.Now, e *engine.Engine) { _, err = e.Plan(now, request) })
+		if err == nil {
+			return request.Deadline
+		}
+	}
+	f.t.Fatal("no deadline below a minute is feasible")
+	return 0
 }
 
 func startFastFleet(t *testing.T, stationCount, towerCount int) *testFleet {
@@ -102,8 +118,7 @@ func TestInquiryAfterDiskLossShortensWaitOfLossyPlan(t *testing.T) {
 func TestRefusalAfterInquiryIsUnavailable(t *testing.T) {
 	_, err := openAfterInquiry(t, 0, func(f *testFleet, initiator int, request *decision.Request) {
 		// The shortest feasible deadline leaves a delayed offer no time.
-		request.Deadline = 0
-		request.Deadline = f.plan(initiator, *request).Deadline - 800*time.Millisecond
+		request.Deadline = f.findShortestDeadline(initiator, *request)
 	})
 	requireCode(t, "the opening call", err, decision.CodeUnavailable)
 }

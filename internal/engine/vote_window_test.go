@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
@@ -18,13 +16,7 @@ func TestLostInvitationRarelyShortensVoteTime(t *testing.T) {
 	f.advance(40 * time.Second)
 	members := listIndexes(20)
 	request := f.buildRequest(members...)
-	request.Deadline = time.Second
-	for isFeasible := false; !isFeasible; request.Deadline += 100 * time.Millisecond {
-		f.callEngine(0, func(now clock.Now, e *engine.Engine) {
-			_, err := e.Plan(now, request)
-			isFeasible = err == nil
-		})
-	}
+	request.Deadline = f.findShortestDeadline(0, request) + 100*time.Millisecond
 	admittedCount, isShortened := 0, map[decision.ID]bool{}
 	for range requestCount {
 		id, err := f.tryOpen(0, request)

@@ -103,7 +103,8 @@ func (s *schedule) solveFree() {
 		offerCount = max(offerCount, s.countCellMembers()) // The burst that isCheap allows.
 	}
 	// A level of the area route is longer than the handshake that the offer may wait for.
-	s.offerTime = max(offerCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*levelTime), maxOfferTime), levelTime, s.area.pathTime, minFreeOfferTime)
+	s.offerTime = max(offerCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*levelTime), maxOfferTime), levelTime, s.area.pathTime)
+	s.offerTime += max(minFreeProposalTime-s.boundProposalTime(), 0)
 	queued := *s
 	s.solveLength()
 	if !s.isFeasible || !s.conditions.IsQueueing {
