@@ -14,6 +14,10 @@ If that matches, the log has every confirmed frame. `TestRecursiveChownIsNoResto
 - A symbolic link as a sentinel misses `rsync --inplace`, and a copy of the log alone.
 - A frame number in a file's name is cheaper, but a copy of a running station would fail on the vanished name.
 
+At first the marker could only clear a suspicion. An independent model then restored with `rsync -a --inplace`, which leaves `IDENTITY` alone, and got `execute` twice. The first test had hidden that by a `chown -R` after each copy.
+A marker of this boot that is ahead of the log, or is another inode's, now counts as a restore. So does a log segment whose last change was no write, unless the marker is current. A marker that lags shows nothing, since it is not synced.
+A copy of the log alone that does not preserve times, followed by a reboot, still looks like a block-level rollback.
+
 The marker costs each write a create and a rename: 0.19 ms at the median beside a sync of 1.2 ms, on ext4 with no journal. At a load average of 100, three alternating runs of `BenchmarkWrite/calm` took
 0.77 to 0.83 ms of CPU a write before and 1.1 to 2.0 ms after, and a median of 1.4 to 2.2 ms before and 2.3 to 4.3 ms after.
 

@@ -52,7 +52,7 @@ func readContentFingerprint(options *Options) (result fingerprint, isLogUntouche
 			return result, false, err
 		}
 		status, hasInode := info.Sys().(*syscall.Stat_t)
-		isLogUntouched = isLogUntouched && hasInode && status.Ctim == status.Mtim
+		isLogUntouched = isLogUntouched && (!hasInode || status.Ctim == status.Mtim)
 	}
 	info, err := options.FS.Stat(options.getPath(identityName))
 	if err != nil {

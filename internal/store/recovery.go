@@ -139,7 +139,10 @@ func (s *Store) detectDiskLoss() error {
 		logDamagedTail(s.options.Logger, s.working.sequence)
 	}
 	current = joinFingerprints(current, unmodified)
-	isCopy := !current.matchesSaved(s.working.fingerprint, isLogUntouched || s.hasCurrentMarker()) && !slices.Contains([]fingerprint{migrated, interrupted}, s.working.fingerprint)
+	marker := s.readMarker()
+	isCopy := !current.matchesSaved(s.working.fingerprint, isLogUntouched || marker == markerShowsCurrentLog) && !slices.Contains([]fingerprint{migrated, interrupted}, s.working.fingerprint)
+	// A copy may leave the identity file alone, since that never changes.
+	isCopy = isCopy || marker == markerShowsRestore || !isLogUntouched && marker != markerShowsCurrentLog
 	isRolledBack := archivedSequence > s.working.sequence
 	s.working.fingerprint = current
 	s.working.isDiskLost = s.working.isDiskLost || isCopy || isRolledBack || s.log.isTailDamaged

@@ -72,19 +72,43 @@ func TestCopyOverTheSameFilesIsARestore(t *testing.T) {
 		`cp -a "$BACKUP"/. "$DATA"`,
 		`cp -r "$BACKUP"/. "$DATA"`,
 		`cp -a "$BACKUP"/IDENTITY "$BACKUP"/log "$DATA"`,
+		`cp -a "$BACKUP"/log "$BACKUP"/archive "$DATA"`,
+		`cp -r "$BACKUP"/log "$DATA"`,
+		`cp -a "$BACKUP"/log "$BACKUP"/LAST_WRITE "$DATA"`,
 		`rm "$DATA"/LAST_WRITE; cp -a "$BACKUP"/. "$DATA"`,
 	} {
 		// Two writes can return to the backup's inode number.
-		for writeCount := 1; writeCount <= 3; writeCount++ {
+		for writeCount := 1; writeCount <= 4; writeCount++ {
+			suffix := map[bool]string{true: "; " + recursiveChown}[writeCount > 2]
 			m := newMarkerTest(t, vfs.Default)
 			m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
 			for index := range writeCount {
 				writeRecords(t, m.store, makeRecords(index, index+1, false)...)
 			}
-			require.Equal(t, fmt.Sprint("DiskLost after ", writeCount, " writes and ", script), m.isLostAfterScript(script+"; "+recursiveChown), true)
+			require.Equal(t, fmt.Sprint("DiskLost after ", writeCount, " writes and ", script, suffix), m.isLostAfterScript(script+suffix), true)
 			require.NoError(t, m.store.Close())
 		}
 	}
+}
+
+func TestCopyOfTheLogAloneIsARestoreAfterAReboot(t *testing.T) {
+	m := newMarkerTest(t, vfs.Default)
+	m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
+	writeRecords(t, m.store, makeRecords(0, 1, false)...)
+	m.options.bootID = []byte("next boot")
+	require.Equal(t, "DiskLost", m.isLostAfterScript(`cp -a "$BACKUP"/log "$DATA"`), true)
+	require.NoError(t, m.store.Close())
+}
+
+// A file system that is cut off without a reboot can lose the markers, which are not synced.
+func TestEarlierMarkerIsNoRestore(t *testing.T) {
+	m := newMarkerTest(t, vfs.Default)
+	m.runScript(`ln "$DATA"/LAST_WRITE "$DATA"/earlier`)
+	for index := range 5 {
+		writeRecords(t, m.store, makeRecords(index, index+1, false)...)
+	}
+	require.Equal(t, "DiskLost", m.isLostAfterScript(`mv "$DATA"/earlier "$DATA"/LAST_WRITE`), false)
+	require.NoError(t, m.store.Close())
 }
 
 func TestMarkerThatCannotBeReplacedHidesNoRestore(t *testing.T) {
