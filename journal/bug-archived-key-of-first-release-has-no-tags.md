@@ -11,3 +11,5 @@ A later independent model showed that a full disk left the archive read-only, wi
 **Cost.** One more scan of the archive at the first start, also for a directory of ea77f21. Until the index can be written, each lookup of a tag is such a scan.
 
 **Test.** `TestArchiveThatAMigrationLeftWithoutTagsIsIndexed`.
+
+The indexing at first made a damaged block that could not be repaired leave the archive read-only: `TestDamageThatCannotBeRepairedLeavesTheArchiveWritable`.

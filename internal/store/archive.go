@@ -54,6 +54,8 @@ type archive struct {
 	db         *pebble.DB
 	fs         *fencedFS
 	isReadOnly bool
+	// isIndexed means that connectArchive has completed the tags.
+	isIndexed bool
 	// readers counts the reads in progress.
 	readers sync.WaitGroup
 	// writeMutex keeps writes out of a repair. None starts before repairAt.
@@ -205,7 +207,7 @@ func (a *archive) findIdempotencyKey(key string) (decision.ID, bool, error) {
 }
 
 func (a *archive) listTagged(tag decision.Tag) ([]decision.ID, error) {
-	if a.isReadOnly {
+	if !a.isIndexed {
 		if isComplete, err := a.hasCompleteTags(); err != nil {
 			return nil, err
 		} else if !isComplete {
@@ -280,7 +282,9 @@ func (a *archive) saveEntries(entries []*entry, sequence uint64, uptime time.Dur
 		indexTags(batch, entry.id, entry.tags)
 	}
 	_ = batch.Set([]byte(sequenceKey), binary.AppendUvarint(nil, sequence), nil)
-	_ = batch.Set([]byte(tagsCompleteKey), nil, nil) // connectArchive has indexed the earlier records.
+	if a.isIndexed {
+		_ = batch.Set([]byte(tagsCompleteKey), nil, nil)
+	}
 	return a.commitBatch(batch)
 }
 

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
@@ -127,4 +129,22 @@ func TestRepairKeepsDamagedFileAndWritesSmallTables(t *testing.T) {
 	require.Equal(t, "the damaged file is kept", slices.Equal(kept, damaged), true)
 	_, sizeBytes := findLargestTable(t, options)
 	require.Equal(t, "the tables are smaller than the damaged one", sizeBytes < len(damaged)*3/4, true)
+}
+
+func TestDamageThatCannotBeRepairedLeavesTheArchiveWritable(t *testing.T) {
+	disk, _ := archiveKeyedRecords(t, 300)
+	options := makeOptions(disk)
+	path, _ := findLargestTable(t, options)
+	modifyFile(t, disk, path, func(content []byte) []byte { content[100] ^= 4; return content })
+	options.FS = injectFault(disk, func(operation errorfs.Op) error {
+		if strings.Contains(operation.Path, repairName) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	store, _ := openManualStore(t, options)
+	defer store.Close()
+	require.NoError(t, store.GetFailure())
+	writeRecords(t, store, makeRecord(300, true))
+	require.NoError(t, store.maintainArchive(1))
 }

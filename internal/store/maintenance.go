@@ -178,6 +178,9 @@ func (s *Store) connectArchive(open archiveOpener) error {
 	}
 	if err == nil && !opened.isReadOnly {
 		err = s.runWithRepair(opened, (*archive).indexFormat2Tags)
+		if opened.isIndexed = err == nil; pebble.IsCorruptionError(err) {
+			err = nil
+		}
 	}
 	if err != nil {
 		return errors.Join(err, opened.close())
