@@ -41,7 +41,8 @@ func (r *Resolution) FindContradictions(reported Positions) Contradictions {
 		failed := r.Failed | r.KnownFailed&^r.Switched
 		statedFailed, statedSwitched = statedFailed|failed, statedSwitched|^failed
 		known.Switched |= r.KnownSwitched
-		known.NotSwitched |= r.KnownFailed
+		// A station counts every member that has missed execution as not switched, and a centre only those that took no execute.
+		known.NotSwitched |= r.KnownFailed | r.KnownMissed
 		known.ReportedFailed |= r.KnownReportedFailed
 		known.Missed |= r.KnownMissed
 		known.Conflicting |= r.KnownConflicting

@@ -46,6 +46,8 @@ type View struct {
 	MissedBy []fleet.StationID
 	// WasUncertain and WasUnconfirmed are those of Record. With them, an event may have followed long after the execution.
 	WasUncertain, WasUnconfirmed bool
+	// WasLate is that of Record.
+	WasLate bool
 	// TimeUnverifiedBy is that of Record.
 	TimeUnverifiedBy []fleet.StationID
 	// MissingVotes lists, while Status is pending, the members whose YES this station has not heard of.
@@ -102,9 +104,9 @@ func NewView(record *Record, self fleet.StationID) View {
 	selfIndex, _ := record.Spec.FindMember(self)
 	view.hasEveryMemberFailed = record.hasEveryMemberFailed(selfIndex)
 	view.MissedBy = record.Spec.ListMembers(record.GetMissed(self))
-	view.WasUncertain, view.WasUnconfirmed = record.WasUncertain, record.WasUnconfirmed
+	view.WasUncertain, view.WasUnconfirmed, view.WasLate = record.WasUncertain, record.WasUnconfirmed, record.WasLate
 	view.TimeUnverifiedBy = record.Spec.ListMembers(record.TimeUnverifiedBy)
-	if record.HasConflictingResult {
+	if record.HasConflictingResult || record.Conflicting.Has(selfIndex) {
 		view.ConflictingResultBy = []fleet.StationID{self}
 	}
 	return view

@@ -48,8 +48,14 @@ func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.
 			return err
 		}
 	}
-	if h.refreshLive(now, id) != nil {
-		return decision.NewRetryError(decision.CodeUnavailable, "the station is still gathering the results of decision %s", id)
+	if m := h.refreshLive(now, id); m != nil && m.record.Execution == decision.ExecutionExecuted {
+		// Only the reconciler saves a resolution. The handover may wait for an outstanding write, and the centre repeats its call.
+		m.isHandOverRequested = true
+		if m.advance(now); h.live[id] == m {
+			return decision.ErrPending
+		}
+	} else if m != nil {
+		return decision.NewRetryError(decision.CodeUnavailable, "decision %s is still in progress at this station", id)
 	}
 	err := h.reconciler.Resolve(h.correctClock(now), id, resolution)
 	if err == nil {

@@ -92,6 +92,9 @@ func newViewEntry(view *decision.View, self fleet.StationID) *Entry {
 	if view.Confirmation == decision.ConfirmationFailed || view.Confirmation == decision.ConfirmationUnconfirmed {
 		entry.Switched = protocol.AllMembers(len(spec.Members)) &^ toSet(view.Unreported) &^ entry.Failed
 	}
+	if view.WasLate {
+		entry.Own.WasLate, entry.Raised = true, RaisedLate
+	}
 	// The centre derives these transient states from the time.
 	if view.Execution == decision.ExecutionScheduled || view.Execution == decision.ExecutionDue {
 		entry.Own.Execution = decision.ExecutionNone
@@ -114,9 +117,6 @@ func NewRecordEntry(record *decision.Record, self fleet.StationID) *Entry {
 	entry.Own.HasLevel, entry.Own.Level, entry.Threshold = true, record.Level, record.Threshold
 	if record.Threshold != 0 && record.Group != protocol.GroupAllNoGo {
 		entry.Lead = record.GetLead()
-	}
-	if record.WasLate {
-		entry.Own.WasLate, entry.Raised = true, entry.Raised|RaisedLate
 	}
 	if record.WasUnsaved {
 		entry.Raised |= RaisedUnsaved

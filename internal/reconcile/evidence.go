@@ -149,15 +149,21 @@ func restoreFromEcho(record *decision.Record, echo *decision.MemberReport) (chan
 		record.Durable, record.Reason, changed = echo.Durable, decision.ReasonRecovered, true
 	}
 	if getOutcome(record) == protocol.OutcomeGo && !isExecutionKnown(record.Execution) && isExecutionKnown(echo.Execution) {
-		record.Execution, changed = echo.Execution, true
+		setRestoredExecution(record, echo.Execution)
+		changed = true
 	}
 	return changed
+}
+
+// setRestoredExecution takes the group's copy, which does not say whether a missed execution was a late one.
+func setRestoredExecution(record *decision.Record, execution decision.Execution) {
+	record.Execution, record.WasLate = execution, execution == decision.ExecutionMissed
 }
 
 // restoreExecution fills what a disk loss removed from a record with GO, from the sets that include member.
 func restoreExecution(record *decision.Record, member protocol.MemberSet) {
 	if record.Missed&member != 0 && !isExecutionKnown(record.Execution) {
-		record.Execution = decision.ExecutionMissed
+		setRestoredExecution(record, decision.ExecutionMissed)
 	}
 	switch {
 	case record.Result != decision.ResultNone:

@@ -100,6 +100,9 @@ func (r *Reconciler) describeMissing(now clock.Now, id decision.ID) (decision.Vi
 		return view, nil
 	}
 	if !r.predatesStart(id) && !r.isLossTimeProvisional() {
+		if l := r.lookups[id]; l != nil && l.isConfirmed && !l.isForeign && !r.isExhausted(l) {
+			return view, nil // This station has missed the proposal, and is fetching the decision from a member.
+		}
 		return decision.View{}, notFound
 	}
 	l := r.startClientLookup(now, id)

@@ -280,6 +280,8 @@ type randomIncident struct {
 	informed protocol.MemberSet
 	// delivered has the members whose final position a centre may know, and rechecked those that it has acknowledged.
 	delivered, rechecked [2]protocol.MemberSet
+	// reportedSwitched and reportedConflicting have the members that have sent a centre that fact.
+	reportedSwitched, reportedConflicting [2]protocol.MemberSet
 }
 
 func (i *incident) findAlarmedMembers() (named protocol.MemberSet) {
@@ -307,12 +309,25 @@ func (r *randomIncident) takeRandomStep(random *rand.Rand) {
 		r.shown, r.informed, r.rechecked[centreIndex] = 0b111, r.informed|r.delivered[centreIndex], 0
 		r.entered[map[bool]decision.Result{true: decision.ResultSwitched, false: decision.ResultFailed}[switched != 0]] = true
 		centre.resolveDecision(fmt.Sprint(centreIndex), switched, 0b111&^switched)
-		known := summary.findPositions()
-		require.Equal(centre.t, "members named after a resolution", centre.findAlarmedMembers(), known.Switched&^(switched|known.Conflicting))
+		var expected []string
+		if disputed := r.reportedSwitched[centreIndex] &^ (switched | r.reportedConflicting[centreIndex]); disputed != 0 {
+			expected = []string{fmt.Sprintf("conflicting_resolution %03b", disputed)}
+		}
+		centre.requireOpenAlarms(expected...)
 	case choice == 3:
 		centre.reportRecord(member, r.centres[1-centreIndex].copyResolution)
 	default:
 		count := random.IntN(len(changes) + 1)
+		var reported decision.Record
+		for _, change := range changes[:count] {
+			change(&reported)
+		}
+		if reported.Result == decision.ResultSwitched {
+			r.reportedSwitched[centreIndex] |= protocol.OnlyMember(member)
+		}
+		if reported.HasConflictingResult {
+			r.reportedConflicting[centreIndex] |= protocol.OnlyMember(member)
+		}
 		if centre.reportRecord(member, changes[:count]...); count > 0 && centre.getSummary().States[member].Result != decision.ResultNone {
 			r.delivered[centreIndex] |= protocol.OnlyMember(member)
 		}

@@ -17,7 +17,7 @@ var (
 	statusOrder = []decision.Status{
 		"", decision.StatusPending, decision.StatusUnsaved, decision.StatusUnknown, decision.StatusAbstained, decision.StatusNoGo, decision.StatusGo,
 	}
-	executionOrder    = []decision.Execution{decision.ExecutionNone, decision.ExecutionUnknown, decision.ExecutionMissed, decision.ExecutionExecuted}
+	executionOrder    = []decision.Execution{decision.ExecutionNone, decision.ExecutionUnknown, decision.ExecutionExecuted, decision.ExecutionMissed}
 	resultOrder       = []decision.Result{decision.ResultNone, decision.ResultSwitched, decision.ResultFailed}
 	groupOrder        = []protocol.Group{protocol.GroupNone, protocol.GroupUncertain, protocol.GroupAllNoGo, protocol.GroupAllGo, protocol.GroupSplit}
 	confirmationOrder = []decision.Confirmation{
@@ -56,7 +56,7 @@ func selectLatestTime(a, b time.Time) time.Time {
 	return a
 }
 
-// mergeEntry adds what station reported. Except for HasResolution, the result does not depend on the order or the
+// mergeEntry adds what station reported. Except for HasResolution and WasLate, the result does not depend on the order or the
 // repetition of entries, and a station that has lost its disk cannot take back what it reported before.
 func (s *Summary) mergeEntry(station fleet.StationID, entry *feed.Entry) {
 	if s.Spec == nil && entry.Spec != nil {
@@ -85,7 +85,8 @@ func (s *Summary) mergeEntry(station fleet.StationID, entry *feed.Entry) {
 	s.Group = selectLater(groupOrder, s.Group, entry.Group)
 	s.Confirmation = selectLater(confirmationOrder, s.Confirmation, entry.Confirmation)
 	s.Threshold, s.Lead, s.Raised = max(s.Threshold, entry.Threshold), max(s.Lead, entry.Lead), s.Raised|entry.GetTransientAlarms()
-	s.Missed, s.Failed, s.Switched, s.Conflicting = s.Missed|entry.Missed, s.Failed|entry.Failed, s.Switched|entry.Switched, s.Conflicting|entry.Conflicting
+	s.Missed, s.Switched, s.Conflicting = s.Missed|entry.Missed, s.Switched|entry.Switched, s.Conflicting|entry.Conflicting
+	s.Failed |= entry.Failed &^ entry.Missed // A station counts a late member as failed, although it may have switched.
 	s.TimeUnverified |= entry.TimeUnverified
 	s.OpenedBy, s.CancelledBy = max(s.OpenedBy, entry.OpenedBy), max(s.CancelledBy, entry.CancelledBy)
 }
@@ -95,9 +96,10 @@ func mergeMemberState(state, reported *decision.MemberState) {
 		state.Status, state.Reason = reported.Status, reported.Reason
 	}
 	state.Vote = selectLater(voteOrder, state.Vote, reported.Vote)
+	state.WasLate = inferLateExecution(state, reported)
 	state.Execution = selectLater(executionOrder, state.Execution, reported.Execution)
 	state.HasLevel, state.Level = state.HasLevel || reported.HasLevel, max(state.Level, reported.Level)
-	state.VotedAt, state.WasLate = selectLatestTime(state.VotedAt, reported.VotedAt), state.WasLate || reported.WasLate
+	state.VotedAt = selectLatestTime(state.VotedAt, reported.VotedAt)
 	if reported.Result == decision.ResultNone {
 		return
 	}
@@ -105,6 +107,17 @@ func mergeMemberState(state, reported *decision.MemberState) {
 	if state.Result == decision.ResultNone || compareResults(reported, state) < 0 {
 		state.Result, state.ResultAt = reported.Result, reported.ResultAt
 	}
+}
+
+// inferLateExecution returns the merged WasLate. A member that has recovered ExecutionMissed from its group cannot exclude
+// a late execution, but its earlier disk could.
+func inferLateExecution(state, reported *decision.MemberState) bool {
+	if lacksHandover(state) && reported.Reason == decision.ReasonRecovered {
+		return false
+	}
+	executions := []decision.Execution{state.Execution, reported.Execution}
+	return state.WasLate || reported.WasLate ||
+		slices.Contains(executions, decision.ExecutionExecuted) && slices.Contains(executions, decision.ExecutionMissed)
 }
 
 // compareResults orders a member's results by time. One that it has recovered from the group has none, and comes last.

@@ -24,8 +24,10 @@ func (s *Summary) findPositions() decision.Positions {
 	if s.Confirmation != decision.ConfirmationCompleted {
 		positions.Switched &^= ownFailed
 	}
-	// s.Failed includes members that missed execution, and those may have reported ResultSwitched since.
-	positions.NotSwitched = (ownFailed | s.Failed | s.Missed | s.selectMembers(hasSavedOutcome)&^s.selectMembers(hasGo)) &^ positions.Switched
+	// Only a member's own report distinguishes a late execution from none. Earlier versions stored both in s.Failed.
+	positions.NotSwitched = ownFailed | s.Failed&^positions.Late | s.selectMembers(lacksHandover) | s.selectMembers(hasSavedOutcome)&^s.selectMembers(hasGo)
+	// A member that has missed execution may have reported ResultSwitched since.
+	positions.NotSwitched &^= positions.Switched
 	if s.inferGroup() == protocol.GroupUncertain {
 		positions.NotSwitched &^= s.selectMembers(hasUnprovenNoGo)
 	}
@@ -34,6 +36,11 @@ func (s *Summary) findPositions() decision.Positions {
 	}
 	positions.ReportedFailed = positions.NotSwitched & (ownFailed | ^s.Missed)
 	return positions
+}
+
+// lacksHandover reports whether the member has stated that its controller never took execute.
+func lacksHandover(state *decision.MemberState) bool {
+	return state.Execution == decision.ExecutionMissed && !state.WasLate
 }
 
 // findUnreported returns the members whose position is unknown.

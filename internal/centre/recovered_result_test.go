@@ -1,0 +1,28 @@
+package centre_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestCentreRestoresAResultThatOnlyAnotherMemberHasReported(t *testing.T) {
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		initiator, member := f.stations[1], f.stations[2]
+		id := f.openDecision(initiator, buildOrder(initiator, member))
+		for f.getView(initiator, id).Confirmation != decision.ConfirmationCompleted {
+			f.runFor(virtualLinkDelay)
+		}
+		member.stopProcess()
+		f.runFor(20 * time.Second)
+		require.Equal(f.t, "the member's result at the centre", f.getView(f.centres[0], id).Members[1].Result, decision.ResultNone)
+		initiator.stopProcess()
+		member.disk = newVirtualDisk()
+		member.startProcess()
+		f.runFor(time.Minute)
+		view := f.getView(member, id)
+		require.Equal(f.t, "result and confirmation", []any{view.Result, view.Confirmation}, []any{decision.ResultSwitched, decision.ConfirmationCompleted})
+	})
+}

@@ -1,0 +1,24 @@
+package centre_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestRefusedRepeatAtAMemberThatMissedTheProposalReturnsTheFirstDecision(t *testing.T) {
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		leftOut, order := f.stations[2], buildOrder(f.stations...)
+		order.ExecuteAt, order.Deadline = decision.TruncateTime(f.getNow().Wall.Add(order.Deadline)), 0
+		leftOut.partition = 1
+		first := f.openDecision(f.stations[0], order)
+		f.requireExecutionCount(0)
+		leftOut.partition = 0
+		f.runFor(time.Minute)
+		require.Equal(f.t, "decision of the repeat", f.openDecision(leftOut, order), first)
+		f.runFor(5 * time.Second)
+		require.Equal(f.t, "status", f.getView(leftOut, first).Status, decision.StatusNoGo)
+	})
+}
