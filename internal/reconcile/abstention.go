@@ -73,6 +73,30 @@ func (t *tally) provesAllNoGo(all protocol.MemberSet) bool {
 	return t.savedNoGo.Covers(all) && (t.abstained == 0 || t.farBelowThreshold.Covers(all))
 }
 
+// hasStartedBeforeClose reports whether this process started before a member at the threshold closes. No earlier
+// process has then reported GO or executed, whatever a rollback has removed from the disk.
+func (r *Reconciler) hasStartedBeforeClose(now clock.Now, record *decision.Record) bool {
+	spec := &record.Spec
+	if !r.hasTimersOfThisBoot(record) || r.predatesLoss(spec.ID) || record.Threshold == 0 || spec.CutoffSpan > 0 && record.FirstCutoff == 0 {
+		return false
+	}
+	// A pause of the machine can stop either clock, so the earliest date counts.
+	createdAt, closeTime := min(record.Timers.CreatedAt, r.host.DateEarlierDecision(now, spec)), spec.CloseAt-record.GetLead()
+	return r.startedAt+2*r.config.MaxClockError < createdAt+closeTime && r.config.JoinAfter.Before(spec.ID.CreatedAt().Add(closeTime))
+}
+
+// proveOwnAbstention settles a group in which only this station's abstention is in doubt. The others cannot, so it tells them.
+func (r *Reconciler) proveOwnAbstention(now clock.Now, e *entry) {
+	record := &e.latest
+	if record.Outcome != protocol.OutcomeAbstained || record.Group != protocol.GroupUncertain {
+		return
+	}
+	t := buildTally(record, r.config.Self)
+	if t.abstained &^= e.self; t.provesAllNoGo(e.others|e.self) && r.hasStartedBeforeClose(now, record) {
+		record.Group, e.lackGroup = protocol.GroupAllNoGo, e.others
+	}
+}
+
 // needsResolution reports whether every member has saved an outcome without GO, and the group is still uncertain.
 func needsResolution(record *decision.Record, self fleet.StationID) bool {
 	return record.Group == protocol.GroupUncertain && !record.Spec.Test && buildTally(record, self).savedNoGo.Covers(protocol.AllMembers(len(record.Spec.Members)))

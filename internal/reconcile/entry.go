@@ -206,6 +206,7 @@ func (r *Reconciler) settleRecord(now clock.Now, e *entry) {
 	if group := inferGroup(record, r.config.Self); record.Outcome != protocol.OutcomeNone || group == protocol.GroupSplit {
 		record.Group = group
 	}
+	r.proveOwnAbstention(now, e)
 	if record.Outcome == protocol.OutcomeGo && !record.Spec.Test {
 		r.settleExecution(now, e)
 	}

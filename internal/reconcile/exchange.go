@@ -187,6 +187,7 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	report.Station = from
 	e.reported |= member
 	e.lackOutcome &^= encodeFlag((state.tally.savedGo|state.tally.savedNoGo)&e.self != 0 || isGroupKnown(state.report.Group), member)
+	e.lackGroup &^= encodeFlag(isGroupKnown(state.report.Group), member)
 	e.warned |= encodeFlag(state.tally.conflicting != 0, member)
 	e.lost |= encodeFlag(state.isLost, member)
 	e.final |= encodeFlag(state.isFinal, member)

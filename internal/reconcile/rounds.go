@@ -26,6 +26,8 @@ type rounds struct {
 	// hasAskedForLostWrites is hasAskedCentres for a disk with no known loss. An abstention waits for them until centreTimeoutAt.
 	hasAskedForLostWrites bool
 	centreTimeoutAt       time.Duration
+	// lackGroup members have yet to save the result of proveOwnAbstention.
+	lackGroup protocol.MemberSet
 	// acknowledged members have saved what this station has to announce.
 	acknowledged protocol.MemberSet
 	// warned members have saved that some member has a conflicting result.
@@ -79,7 +81,7 @@ func (e *entry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
 	case e.owesResult && record.Outcome == protocol.OutcomeGo:
 		return e.others&^(e.acknowledged|e.progress.informed) | e.lackOutcome
 	default:
-		return e.lackOutcome
+		return e.lackOutcome | e.lackGroup
 	}
 }
 

@@ -1,0 +1,61 @@
+package reconcile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
+
+func TestRestartBeforeTheCloseProvesAnAbstention(t *testing.T) {
+	const bootID = 7
+	for name, test := range map[string]struct {
+		// restartAt is the time since the creation. The decision closes at 9 s.
+		restartAt, wallStep time.Duration
+		clockID             decision.ClockID
+		restartedCount      int
+		cutoffSpan          time.Duration
+		expected            string
+	}{
+		"before the close":                  {5 * time.Second, 0, bootID, 1, 0, "all_no_go"},
+		"within the clock error of it":      {8500 * time.Millisecond, 0, bootID, 1, 0, "uncertain"},
+		"after the execution":               {11 * time.Second, 0, bootID, 1, 0, "uncertain"},
+		"after it, with the clock set back": {11 * time.Second, -6 * time.Second, bootID, 1, 0, "uncertain"},
+		"a reboot":                          {5 * time.Second, 0, bootID + 1, 1, 0, "uncertain"},
+		"beside another abstention":         {5 * time.Second, 0, bootID, 2, 0, "uncertain"},
+		"earliest, with no first cutoff":    {5 * time.Second, 0, bootID, 1, 4 * time.Second, "uncertain"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 3, 1)
+			spec := c.newSpec(c.stations...)
+			spec.CutoffSpan = test.cutoffSpan
+			open := newOpenRecord(spec, k-1)
+			open.Timers = decision.SavedTimers{ClockID: bootID, CreatedAt: c.mono}
+			restarted, survivors := c.stations[:test.restartedCount], c.stations[test.restartedCount:]
+			for _, s := range c.stations {
+				s.isDark = true
+			}
+			c.schedule(testDeadline, func() {
+				for _, s := range survivors {
+					s.release(closeRecord(newOpenRecord(spec, k-1)))
+				}
+			})
+			c.runFor(test.restartAt)
+			c.wallOffset += test.wallStep
+			for _, s := range restarted {
+				s.disk.records[spec.ID] = open
+				s.start()
+				s.reconciler.config.ClockID = test.clockID
+			}
+			for _, s := range c.stations {
+				s.isDark = false
+			}
+			c.runFor(time.Minute)
+			restarted[0].assertAnswer(spec.ID, "abstained/"+test.expected+"/")
+			for _, s := range survivors {
+				s.assertAnswer(spec.ID, "no_go/"+test.expected+"/")
+				s.assertMaySwitch(spec.ID, test.expected != "all_no_go")
+			}
+		})
+	}
+}
