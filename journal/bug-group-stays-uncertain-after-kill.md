@@ -17,7 +17,7 @@ The start must precede the close by twice `max_clock_error`, by the wall clock a
 
 `all_no_go` would let a retry switch twice in B, so both stay `uncertain`. A relay knows what it forwarded, but not what arrived, and a controller that is silent in A can be so in B.
 
-**Not covered.** After a reboot the wall clock alone would be the evidence. Two members that both restarted in time would have to exchange their proofs, for which the messages have no compatible field. With earliest execution the close follows level K too soon for most restarts.
+**Not covered.** After a reboot the wall clock alone would be the evidence. Two members that both restarted in time would have to exchange their proofs, for which the messages have no compatible field (`TestKnownIssueTwoRestartsBeforeTheCloseLeaveTheGroupUncertain`). With earliest execution the close follows level K too soon for most restarts.
 
 **Cost.** One more exchange with each member in such a decision.
 

@@ -8,6 +8,8 @@
 
 **Fix.** While a station fetches a decision that a member has shown to include it, the decision is `recovering`.
 
-**Cost.** Any call for that ID gets `recovering` or `unavailable` in place of `not_found` meanwhile.
+**Attempts.** The first version made a cancellation at such a station `too_late`, which `TestRandomOperatorsAndFaults` found. A cancellation still treats the decision as one whose proposal is under way.
+
+**Cost.** Any other call for that ID gets `recovering` or `unavailable` in place of `not_found` meanwhile.
 
 **Test.** `TestRefusedRepeatAtAMemberThatMissedTheProposalReturnsTheFirstDecision`.

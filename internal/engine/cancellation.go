@@ -63,6 +63,9 @@ func (e *Engine) cancelAction(now clock.Now, request cancellation) error {
 		return err
 	}
 	view, err := e.Get(now, id)
+	if err == nil && view.Spec.Rounds == 0 && e.reconciler.IsFetchingUninvited(id) {
+		err = decision.NewError(decision.CodeNotFound, "id", "the proposal of decision %s has not arrived", id)
+	}
 	switch m := e.live[id]; {
 	case m == nil && e.findEndingCall(now, id) != nil:
 		view.Spec = e.findEndingCall(now, id).spec // Get shows no record before its first sync.

@@ -91,6 +91,12 @@ func (r *Reconciler) describeEntry(now clock.Now, e *entry) decision.View {
 	return view
 }
 
+// IsFetchingUninvited reports whether this process has not got the proposal of id, which a member has shown to include this station.
+func (r *Reconciler) IsFetchingUninvited(id decision.ID) bool {
+	l := r.lookups[id]
+	return l != nil && l.isConfirmed && !l.isForeign && !r.isExhausted(l) && !r.predatesStart(id) && !r.isLossTimeProvisional()
+}
+
 // describeMissing answers for an ID without a record.
 func (r *Reconciler) describeMissing(now clock.Now, id decision.ID) (decision.View, error) {
 	view := decision.View{Spec: decision.Spec{ID: id}, Status: decision.StatusRecovering}
@@ -100,8 +106,8 @@ func (r *Reconciler) describeMissing(now clock.Now, id decision.ID) (decision.Vi
 		return view, nil
 	}
 	if !r.predatesStart(id) && !r.isLossTimeProvisional() {
-		if l := r.lookups[id]; l != nil && l.isConfirmed && !l.isForeign && !r.isExhausted(l) {
-			return view, nil // This station has missed the proposal, and is fetching the decision from a member.
+		if r.IsFetchingUninvited(id) {
+			return view, nil
 		}
 		return decision.View{}, notFound
 	}
