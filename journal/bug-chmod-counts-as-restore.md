@@ -21,9 +21,11 @@ A copy of the log alone that does not preserve times, followed by a reboot, stil
 The marker costs each write a create and a rename: 0.19 ms at the median beside a sync of 1.2 ms, on ext4 with no journal. At a load average of 100, three alternating runs of `BenchmarkWrite/calm` took
 0.77 to 0.83 ms of CPU a write before and 1.1 to 2.0 ms after, and a median of 1.4 to 2.2 ms before and 2.3 to 4.3 ms after.
 
-**Bugs that the marker caused,** found by an independent model and still open. ea77f21 has the same disk format and writes without replacing the marker, so a restore after a return to that build, in the same boot, is
-undetected (`TestKnownIssueRestoreAfterABuildWithoutTheMarkerIsUndetected`). The releases refuse the format. `cp -a` of a busy station exited with 1 in 11 of 500 runs, on the marker's draft name, which a copy does not need
-(`TestKnownIssueEachWriteHasAFileThatVanishesDuringACopy`). No fix of either was tried.
+**Bugs that the marker caused,** found by an independent model. ea77f21 has the same disk format and writes without replacing the marker, so a restore after a return to that build went
+undetected. Every change now has a flag that this build does not know, so it refuses the log (`TestBuildWithoutTheMarkerCannotReadAChange`).
+
+`cp -a` of a busy station exited with 1 in 11 of 500 runs, on the marker's draft name, which a copy does not need (`TestKnownIssueEachWriteHasAFileThatVanishesDuringACopy`). That stays open: a new inode needs
+a temporary name or a moment without the file. The marker is kept, since a skipped GO and a repeated `execute` are worse.
 
 **What remains.** The marker is not synced, so it proves nothing after a reboot (`TestKnownIssueRecursiveChownWithARebootCountsAsRestore`). In one run the power fails while the station is idle, and `chown -R` follows.
 In the other a backup is taken then, the station votes, the power fails before the marker is on disk, and the backup is copied over the files. A second sync for every write would tell them apart, and was not built.

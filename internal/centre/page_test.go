@@ -103,6 +103,7 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 	page.RequireNoOverflow()
 
 	s.setAnswerCall(func(*feed.Call, *feed.Reply) *feed.Reply { return &feed.Reply{} })
+	confirmedAt := time.Now()
 	page.Click("#confirm")
 	page.WaitForText("#confirmation", "Confirming again is safe")
 	s.setAnswerCall(nil)
@@ -123,7 +124,11 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 	require.Equal(t, "group of the next action", browsertest.Evaluate[string](page, `document.getElementById("group").textContent`), "")
 
 	page.Click("#cancel")
-	page.WaitForText("#confirmation", "(in 299")
+	page.WaitForText("#confirmation", "(in ")
+	shownTime := time.Second * time.Duration(browsertest.Evaluate[int](page, `Number(document.getElementById("confirmation").textContent.match(/\(in (\d+) s\)/)[1])`))
+	if elapsed := 50*time.Minute - shownTime; elapsed < 0 || elapsed > time.Since(confirmedAt)+2*time.Second {
+		t.Errorf("the page shows commit_at in %v, expected 50m0s less the %v since the confirmation", shownTime, time.Since(confirmedAt))
+	}
 	page.RunSteps(chromedp.KeyEvent("crew on site\r"))
 	page.WaitForText("#cause", "Cancelled at Station <7> by default@North: “crew on site”")
 	require.Equal(t, "focus", browsertest.Evaluate[string](page, `document.activeElement.id`), "detail")

@@ -68,6 +68,8 @@ const (
 	flagLostBefore     = 1
 	flagCrashFreeSince = 1 << 3
 	diskOriginShift    = 4
+	// flagWriteMarker is always set. A build that would leave the write marker stale does not know it, and refuses the log.
+	flagWriteMarker = 1 << 6
 )
 
 func newChange(batch *decision.Batch) (change, error) {
@@ -88,7 +90,7 @@ func (c *change) isEmpty() bool {
 
 func (c *change) appendChange(out []byte) []byte {
 	flagsIndex := len(out)
-	out = append(out, byte(c.drainMark)<<1|byte(c.diskOrigin)<<diskOriginShift)
+	out = append(out, flagWriteMarker|byte(c.drainMark)<<1|byte(c.diskOrigin)<<diskOriginShift)
 	if !c.lostBefore.IsZero() {
 		out[flagsIndex] |= flagLostBefore
 		out = binary.AppendVarint(out, c.lostBefore.UnixNano())
@@ -111,7 +113,7 @@ func (c *change) appendChange(out []byte) []byte {
 
 // readChange leaves errors in reader.
 func readChange(reader *codec.Reader, format payloadFormat) change {
-	flags := reader.ReadUvarint(uint64(decision.DiskOriginReplacement)<<diskOriginShift | flagCrashFreeSince | uint64(decision.DrainCleared)<<1 | flagLostBefore)
+	flags := reader.ReadUvarint(flagWriteMarker|uint64(decision.DiskOriginReplacement)<<diskOriginShift|flagCrashFreeSince|uint64(decision.DrainCleared)<<1|flagLostBefore) &^ flagWriteMarker
 	result := change{drainMark: decision.DrainMark(flags % flagCrashFreeSince >> 1), diskOrigin: decision.DiskOrigin(flags >> diskOriginShift)}
 	if flags&flagLostBefore != 0 {
 		result.lostBefore = time.Unix(0, reader.ReadVarint()).UTC()

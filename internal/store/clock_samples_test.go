@@ -46,3 +46,14 @@ func TestMaxWallTimeSurvivesAStepBackAndACrash(t *testing.T) {
 	}))
 	require.Equal(t, "hours of MaxWallTime after the start", hourCounts, []int{0, 1, 2, 2, 2, 6, 6})
 }
+
+func TestMaintenanceSamplesTheClock(t *testing.T) {
+	options := makeOptions(vfs.NewMem())
+	store, _ := openStore(t, options)
+	defer store.Close()
+	store.requestMaintenance()
+	require.WaitUntil(t, "the file of clock samples exists", func() bool {
+		_, err := options.FS.Stat(options.getPath(clockSamplesName))
+		return err == nil
+	})
+}

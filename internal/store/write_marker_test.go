@@ -125,3 +125,9 @@ func TestMarkerThatCannotBeReplacedHidesNoRestore(t *testing.T) {
 	require.Equal(t, "DiskLost", m.isLostAfterScript(`cp -a "$BACKUP"/. "$DATA"`), true)
 	require.NoError(t, m.store.Close())
 }
+
+func TestBuildWithoutTheMarkerCannotReadAChange(t *testing.T) {
+	const highestEarlierFlags = flagCrashFreeSince | uint64(decision.DrainCleared)<<1 | flagLostBefore
+	encoded := (&change{}).appendChange(nil)
+	require.Equal(t, "the flags exceed that build's limit", uint64(encoded[0]) > highestEarlierFlags, true)
+}
