@@ -33,7 +33,7 @@ type plannedOperation struct {
 	// loads is by the address of the connection. A shared output counts as a connection of its own.
 	loads map[string]connectionLoad
 	// estimateLoads returns loads by the present response times. It may be nil.
-	estimateLoads func(isWorstCase bool) map[string]connectionLoad
+	estimateLoads func() map[string]connectionLoad
 	// isFinished means that the operation has no command left to send.
 	isFinished bool
 }
@@ -43,19 +43,15 @@ func (s *switchgear) planOperation(decision client.Decision, action config.Actio
 	if decision.ExecutionMode == client.ExecutionEarliest && decision.Outcome != client.OutcomeGo {
 		planned.earliestStart = decision.CommitAt
 	}
-	planned.estimateLoads = func(isWorstCase bool) map[string]connectionLoad { return s.estimateLoads(action, isWorstCase) }
-	planned.loads = planned.estimateLoads(false)
+	planned.estimateLoads = func() map[string]connectionLoad { return s.estimateLoads(action) }
+	planned.loads = planned.estimateLoads()
 	return planned
 }
 
-// estimateLoads assumes with isWorstCase that each unmeasured write takes its request_timeout.
-func (s *switchgear) estimateLoads(action config.Action, isWorstCase bool) map[string]connectionLoad {
+func (s *switchgear) estimateLoads(action config.Action) map[string]connectionLoad {
 	loads, readTimes, checkTime := map[string]connectionLoad{}, map[string]time.Duration{}, time.Duration(0)
 	for _, name := range listEquipment(action) {
 		device := s.devices[name].EstimateLoad(action.Set[name])
-		if isWorstCase {
-			device.WriteTime, device.HoldTime = device.WriteTime+device.UnmeasuredTime, device.HoldTime+device.UnmeasuredTime
-		}
 		load := loads[device.Address]
 		load.busyTime, load.responseTime = load.busyTime+device.WriteTime, max(load.responseTime, device.ResponseTime)
 		if load.tailTime == 0 || device.WriteTime > 0 && device.WriteTime < load.tailTime {
@@ -93,7 +89,7 @@ func (s *operationSchedule) admitOperation(planned plannedOperation, budget time
 	maps.DeleteFunc(s.operations, func(id string, _ plannedOperation) bool {
 		return id == planned.decisionID || !slices.Contains(holders, id)
 	})
-	operations := s.listOperations(false, planned)
+	operations := s.listOperations(planned)
 	for _, address := range slices.Sorted(maps.Keys(planned.loads)) {
 		if delay := findLongestDelay(operations, planned.decisionID, address); delay > budget {
 			return fmt.Errorf("the requests to %s that can coincide need %v, and the window leaves %v", address, delay.Round(time.Millisecond), budget.Round(time.Millisecond))
@@ -104,26 +100,15 @@ func (s *operationSchedule) admitOperation(planned plannedOperation, budget time
 }
 
 // listOperations returns the stored operations and added, with present loads, in order of earliestStart. It requires the mutex.
-func (s *operationSchedule) listOperations(isWorstCase bool, added ...plannedOperation) []plannedOperation {
+func (s *operationSchedule) listOperations(added ...plannedOperation) []plannedOperation {
 	operations := slices.AppendSeq(added, maps.Values(s.operations))
 	for index, planned := range operations {
 		if planned.estimateLoads != nil {
-			operations[index].loads = planned.estimateLoads(isWorstCase)
+			operations[index].loads = planned.estimateLoads()
 		}
 	}
 	slices.SortFunc(operations, func(a, b plannedOperation) int { return a.earliestStart.Compare(b.earliestStart) })
 	return operations
-}
-
-// listUncertainAddresses returns the connections on which the admitted operation of decisionID exceeds budget in the worst case.
-func (s *operationSchedule) listUncertainAddresses(decisionID string, budget time.Duration) map[string]bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	operations, addresses := s.listOperations(true), map[string]bool{}
-	for address := range s.operations[decisionID].loads {
-		addresses[address] = findLongestDelay(operations, decisionID, address) > budget
-	}
-	return addresses
 }
 
 // markFinished frees the connections of an operation that has no command left to send.
@@ -172,7 +157,7 @@ func (s *operationSchedule) canAffordTimeout(stationTime time.Time, address stri
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	operations := s.listOperations(false)
+	operations := s.listOperations()
 	return !slices.ContainsFunc(operations, func(planned plannedOperation) bool {
 		timeToStart := planned.latestStart.Sub(stationTime)
 		isNear := -windowClearance < timeToStart && timeToStart < timeout && planned.loads[address].busyTime > 0

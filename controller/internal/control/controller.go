@@ -190,7 +190,7 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 		if err := c.checkExecutable(ctx, action, c.deferUntilSlack(getVotePriority())); err != nil {
 			return err
 		}
-		err := c.checkCapacity(ctx, proposal, action)
+		err := c.checkCapacity(proposal, action)
 		// The response to the YES may be delayed, and the rechecks must not wait for it.
 		if err == nil && c.checkInterlock(proposal.ID, action) == nil {
 			c.recheckedIDs.CompareAndDelete(proposal.ID, owner)

@@ -40,7 +40,7 @@ func (c *controller) checkExecutable(ctx context.Context, action config.Action, 
 }
 
 // checkCapacity reserves time in the execution window for decision, by the response times that checkExecutable has measured.
-func (c *controller) checkCapacity(ctx context.Context, decision client.Decision, action config.Action) error {
+func (c *controller) checkCapacity(decision client.Decision, action config.Action) error {
 	writeTime, _ := c.file.writeTimes.GetStatistics()
 	roundTripTime, _ := c.roundTripTimes.GetStatistics()
 	// The operation's record may wait for a write in progress. The stream's confirmation of the window takes
@@ -49,7 +49,7 @@ func (c *controller) checkCapacity(ctx context.Context, decision client.Decision
 	if budget < 0 {
 		return fmt.Errorf("the window is too short for state.json at %v a write and the API at %v a request", writeTime.Round(time.Millisecond), roundTripTime.Round(time.Millisecond))
 	}
-	return c.admitWithProbes(ctx, decision, action, budget)
+	return c.schedule.admitOperation(c.switchgear.planOperation(decision, action), budget, c.interlocks.ListHolders)
 }
 
 func (c *controller) checkInterlock(decisionID string, action config.Action) error {

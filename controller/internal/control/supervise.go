@@ -220,7 +220,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
 		c.schedule.commitOperation(c.switchgear.planOperation(holder, action))
 	} else if cause == nil {
-		cause = c.checkCapacity(ctx, holder, action)
+		cause = c.checkCapacity(holder, action)
 	}
 	if cause == nil && holder.Outcome == client.OutcomePending {
 		c.startRenewal(ctx, holder.ID, checkedAt)

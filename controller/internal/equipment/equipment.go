@@ -43,13 +43,6 @@ type Load struct {
 	RequestTimeout time.Duration
 	// IsSilent means that the device has not answered its last request in time, so the next may hold a gateway's bus.
 	IsSilent bool
-	// UnmeasuredTime is by how much WriteTime may be too short, because no write to the device has been measured.
-	UnmeasuredTime time.Duration
-	// IsWriteSlow means that WriteTime is well above that of as many reads.
-	IsWriteSlow bool
-	// CanProbe means that ProbeWrite may have a write to send. ProbedAt is its last attempt, or zero.
-	CanProbe bool
-	ProbedAt time.Time
 }
 
 // Driver operates one device. It is safe for concurrent use.
@@ -68,10 +61,6 @@ type Driver interface {
 	// EndCommand resets the output of the command for the position commanded, without moving the device from the
 	// position actual. A pulse needs no actual. It may be repeated.
 	EndCommand(ctx context.Context, priority Priority, commanded, actual string) error
-	// ProbeWrite measures a write by ending the pulse of the device's present position again, which is the last write of an operation
-	// to that position. It writes nothing if that position has no pulse, the device is not ready, or checkPermitted fails.
-	// It fails only if the device does not answer.
-	ProbeWrite(ctx context.Context, priority Priority, checkPermitted func() error) error
 	// EstimateLoad uses recent response times. target is empty if the device is only checked.
 	EstimateLoad(target string) Load
 }

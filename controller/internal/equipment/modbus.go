@@ -22,9 +22,6 @@ const coilOn = 0xFF00
 // sharedOutputHoldTime lets the equipment's scan see a command with no pulse before another device's overwrites it.
 const sharedOutputHoldTime = 250 * time.Millisecond
 
-// slowWriteMargin is the jitter by which a write may exceed a read.
-const slowWriteMargin = 10 * time.Millisecond
-
 type modbusDriver struct {
 	settings   *config.Modbus
 	connection *modbusConnection
@@ -33,9 +30,10 @@ type modbusDriver struct {
 	// refusesRanges means that the device reads only one point in a request.
 	refusesRanges atomic.Bool
 	// readTimes maps each addressRange to its *latency.Window.
-	readTimes  sync.Map
-	writeTimes writeTimes
-	probedAt   atomic.Pointer[time.Time]
+	readTimes sync.Map
+	// commandTimes and endTimes are whole response times.
+	commandTimes, endTimes latency.Window
+	writeExcess            writeExcess
 }
 
 // modbusOutput is a point that commands write.
@@ -81,11 +79,8 @@ func (d *modbusDriver) SendCommand(ctx context.Context, position string, checkPe
 		return fmt.Errorf("%w: another command is in progress at %v", ErrNotExecuted, command.GetLocation())
 	}
 	deadline, _ := ctx.Deadline()
-	request, isSent := d.newWrite(Priority{Urgency: urgencyCommand, DueAt: deadline}, &d.writeTimes.commands, command.GetLocation(), *command.Value), false
-	request.recordTime = func(sample time.Duration) {
-		d.writeTimes.addCommand(sample)
-		d.connection.writeTimes.addCommand(sample)
-	}
+	request, isSent := d.newWrite(Priority{Urgency: urgencyCommand, DueAt: deadline}, &d.commandTimes, command.GetLocation(), *command.Value), false
+	request.recordTime = d.recordCommandTime
 	request.checkPermitted = func() error {
 		err := checkPermitted()
 		isSent = err == nil
@@ -127,11 +122,8 @@ func (d *modbusDriver) EndCommand(ctx context.Context, priority Priority, comman
 	if !found {
 		return fmt.Errorf("%w: every value of %v is a command, and the device is in none of their positions", ErrUnsupported, location)
 	}
-	request := d.newWrite(priority, &d.writeTimes.ends, location, value)
-	request.recordTime = func(sample time.Duration) {
-		d.writeTimes.ends.AddSample(sample)
-		d.connection.writeTimes.ends.AddSample(sample)
-	}
+	request := d.newWrite(priority, &d.endTimes, location, value)
+	request.recordTime = d.recordEndTime
 	// Another device's command may overtake this request in the queue.
 	request.checkTurn = func() error {
 		if owner := d.outputs[commanded].owner.Load(); owner != nil && owner != d {
@@ -182,6 +174,15 @@ func (d *modbusDriver) CheckOutput(position string) error {
 	return nil
 }
 
+// getResponseTime returns the time of the slowest read that precedes a command.
+func (d *modbusDriver) getResponseTime() (responseTime time.Duration) {
+	for _, span := range d.listRanges(d.listConditions(true)) {
+		readTime, _ := d.getReadTimes(span).GetStatistics()
+		responseTime = max(responseTime, readTime)
+	}
+	return responseTime
+}
+
 func (d *modbusDriver) EstimateLoad(target string) Load {
 	load := Load{Address: d.settings.Address, RequestTimeout: d.settings.RequestTimeout, IsSilent: d.connection.units[*d.settings.Unit].isSilent.Load()}
 	for _, span := range d.listRanges(d.listConditions(target != "")) {
@@ -191,19 +192,12 @@ func (d *modbusDriver) EstimateLoad(target string) Load {
 	if target == "" {
 		return load
 	}
-	commandTime, endTime, isMeasured := d.estimateWrites()
-	writeTime, writeCount, pulse := max(commandTime, load.ResponseTime), time.Duration(1), d.GetPulse(target)
+	commandExcess, endExcess := d.estimateWriteExcess()
+	writeTime, pulse := load.ResponseTime+commandExcess, d.GetPulse(target)
 	if pulse > 0 {
-		writeTime, writeCount = writeTime+max(endTime, load.ResponseTime), 2
+		writeTime += load.ResponseTime + endExcess
 	}
 	load.WriteTime = d.connection.addRepeatTime(writeTime)
-	load.IsWriteSlow, load.CanProbe = writeTime > writeCount*(load.ResponseTime+slowWriteMargin), d.hasPulse()
-	if !isMeasured {
-		load.UnmeasuredTime = max(writeCount*d.settings.RequestTimeout-writeTime, 0)
-	}
-	if probedAt := d.probedAt.Load(); probedAt != nil {
-		load.ProbedAt = *probedAt
-	}
 	if d.outputs[target].isShared {
 		load.SharedOutput = fmt.Sprintf("%s unit %d %v", d.settings.Address, *d.settings.Unit, d.settings.Positions[target].Command.GetLocation())
 		load.HoldTime = load.WriteTime + cmp.Or(pulse, sharedOutputHoldTime) + CommandRepeatInterval + load.ReadTime

@@ -62,8 +62,8 @@ type modbusRequest struct {
 type modbusConnection struct {
 	queue requestQueue
 	units [math.MaxUint8 + 1]unitState
-	// writeTimes stands in for those of a device that has had no command yet.
-	writeTimes writeTimes
+	// writeExcess stands in for that of a device that has had no command yet.
+	writeExcess writeExcess
 	// busyHistory has a bit for each of the last 32 responses, set if it was a refusal as busy.
 	busyHistory atomic.Uint32
 

@@ -1,83 +1,41 @@
 package equipment
 
 import (
-	"context"
-	"fmt"
-	"sync/atomic"
+	"cmp"
 	"time"
 
 	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
-// writeTimes holds the response times of the writes to one device, or to all devices of one connection.
-type writeTimes struct {
-	commands, ends latency.Window
-	// probeTime is the time.Duration of the last ProbeWrite, or zero if a command has been answered since.
-	probeTime atomic.Int64
+// writeExcess holds by how much the writes to one device, or to all devices of one connection, have exceeded the reads of their time.
+// Only a GO permits a write, so this lets reads replace the part of a write's time that was common to all requests.
+type writeExcess struct{ commands, ends latency.Window }
+
+// measureExcess never returns zero, which stands for no sample.
+func (d *modbusDriver) measureExcess(writeTime time.Duration) time.Duration {
+	return max(writeTime-d.getResponseTime(), time.Nanosecond)
 }
 
-func (w *writeTimes) addCommand(sample time.Duration) {
-	w.commands.AddSample(sample)
-	w.probeTime.Store(0)
+func (d *modbusDriver) recordCommandTime(sample time.Duration) {
+	excess := d.measureExcess(sample)
+	d.commandTimes.AddSample(sample)
+	d.writeExcess.commands.AddSample(excess)
+	d.connection.writeExcess.commands.AddSample(excess)
 }
 
-func (w *writeTimes) getSamples() (commandTime, endTime, probeTime time.Duration) {
-	commandTime, _ = w.commands.GetStatistics()
-	endTime, _ = w.ends.GetStatistics()
-	return commandTime, endTime, time.Duration(w.probeTime.Load())
+func (d *modbusDriver) recordEndTime(sample time.Duration) {
+	excess := d.measureExcess(sample)
+	d.endTimes.AddSample(sample)
+	d.writeExcess.ends.AddSample(excess)
+	d.connection.writeExcess.ends.AddSample(excess)
 }
 
-// estimateWrites returns the times of a command and of the end of its pulse. Unless isMeasured, they are those of other devices, or zero.
-func (d *modbusDriver) estimateWrites() (commandTime, endTime time.Duration, isMeasured bool) {
-	commandTime, endTime, probeTime := d.writeTimes.getSamples()
-	isMeasured = commandTime > 0 || probeTime > 0
-	if commandTime == 0 {
-		var otherProbeTime time.Duration
-		if commandTime, endTime, otherProbeTime = d.connection.writeTimes.getSamples(); !isMeasured {
-			return max(commandTime, otherProbeTime), max(endTime, otherProbeTime), false
-		}
+// estimateWriteExcess returns the medians of the device's samples or, where it has none, of its connection's.
+func (d *modbusDriver) estimateWriteExcess() (commandExcess, endExcess time.Duration) {
+	getMedian := func(samples *latency.Window) time.Duration {
+		median, _ := samples.GetStatistics()
+		return median
 	}
-	if probeTime == 0 {
-		return commandTime, endTime, true
-	}
-	// A probe moves nothing, so the time by which commands exceeded the ends of their pulses stays.
-	return probeTime + max(commandTime-endTime, 0), probeTime, true
-}
-
-func (d *modbusDriver) hasPulse() bool {
-	for _, position := range d.settings.Positions {
-		if position.Command != nil && position.Command.Pulse > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-func (d *modbusDriver) ProbeWrite(ctx context.Context, priority Priority, checkPermitted func() error) error {
-	if checkPermitted() != nil {
-		return nil //nolint:nilerr // An omitted probe is no failure.
-	}
-	d.probedAt.Store(new(time.Now()))
-	state, err := d.ReadState(ctx, priority, true)
-	command := d.settings.Positions[state.Position].Command
-	if err != nil || state.NotReady != nil || command == nil || command.Pulse == 0 {
-		return err
-	}
-	request, isSent := d.newWrite(priority, &d.writeTimes.ends, command.GetLocation(), 0), false
-	request.recordTime = func(sample time.Duration) {
-		d.writeTimes.probeTime.Store(int64(sample))
-		d.connection.writeTimes.probeTime.Store(int64(sample))
-	}
-	request.checkTurn = func() error {
-		if isSent = d.outputs[state.Position].owner.Load() == nil && checkPermitted() == nil; !isSent {
-			d.probedAt.Store(nil)
-			return ErrNotExecuted
-		}
-		return nil
-	}
-	// A device may refuse to end a pulse that it has ended itself.
-	if _, err = d.connection.sendRepeatable(ctx, request); isSent && isUnanswered(err) {
-		return fmt.Errorf("write 0 to %v: %w", command.GetLocation(), err)
-	}
-	return nil
+	return cmp.Or(getMedian(&d.writeExcess.commands), getMedian(&d.connection.writeExcess.commands)),
+		cmp.Or(getMedian(&d.writeExcess.ends), getMedian(&d.connection.writeExcess.ends))
 }

@@ -52,6 +52,4 @@ func (simulatedDriver) GetPulse(string) time.Duration { return 0 }
 
 func (simulatedDriver) EndCommand(context.Context, Priority, string, string) error { return nil }
 
-func (simulatedDriver) ProbeWrite(context.Context, Priority, func() error) error { return nil }
-
 func (simulatedDriver) EstimateLoad(string) Load { return Load{} }
