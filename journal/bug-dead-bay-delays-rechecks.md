@@ -13,3 +13,6 @@
 **Test.** `TestDeadUnitsArePolledOneAtATimeAndNotBeforeCommitAt`, `TestVoteEndsAtTheFirstUnitThatDoesNotAnswer`.
 
 **Alternatives.** Letting checks preempt those reads frees no serial bus. The first round after a bay's death, and each first read of a dead device for a vote, still delay the checks by their timeouts.
+
+**What no fix can cover.** A bay that has just died looks like a sound one until a read of it is on the bus, and Modbus TCP cannot recall that read. Withholding the checks of one pending decision
+near another's `commit_at` would miss its own causes. `TestKnownIssueFirstReadOfADeadUnitDelaysOtherChecks` keeps that case.

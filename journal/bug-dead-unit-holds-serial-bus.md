@@ -24,7 +24,7 @@ In the first run one of them got no command. In both, one more was `unconfirmed`
 **Fix.** All of these wait while the unit is silent and a window on its connection is near. A timeout and exception 0B now count as silence, and other failures defer nothing.
 A window ends with its last command and pulse, not after a fixed 2.5 s, which keeps the wait short.
 
-**Cost.** After one lost response near another window, a pulse lasts until that window's commands are sent: up to about 4.5 s more, or 7 s if windows leave no gap. A vote on a silent unit near a window can be late.
+**Cost.** After two lost responses near another window, or [one near a full window](bug-pulse-held-after-lost-response.md), a pulse lasts until that window's commands are sent: up to about 4.5 s more, or 7 s if windows leave no gap. A vote on a silent unit near a window can be late.
 
 **Test.** `TestRequestToADeadUnitIsNotRepeatedBeforeTheCommandsOfAnotherAction`, `TestDeadUnitIsNotCheckedBeforeTheCommandsOfAnotherAction`.
 

@@ -6,9 +6,9 @@
 
 **Cause.** Only pulses were ended despite a shutdown.
 
-**Fix.** The stop waits until each such device is in position or its command has been reset, for at most a minute. Otherwise it logs an `ALARM`.
+**Fix.** The stop waits until each such device is in position or its command has been reset, for at most 80 s. Otherwise it logs an `ALARM`. It [goes on handling events](bug-shutdown-blocks-standby.md) meanwhile.
 
-**Cost.** A stop, and so a standby's takeover, can take up to `operate_timeout` and 2 s more.
+**Cost.** A stop, and so a standby's takeover, can take up to `operate_timeout` and 7 s more.
 
 **Test.** `TestShutdownResetsTheCommandOfAStuckDevice`.
 

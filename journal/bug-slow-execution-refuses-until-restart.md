@@ -6,10 +6,12 @@
 
 **Cause.** Only a command replaced the time of a command, and the refusal prevented it.
 
-**Fix.** Before it refuses, the controller [probes](bug-slow-requests-exceed-window.md#the-first-commands) the slow devices. A command then counts as the probe's time, plus the time by which commands exceeded the ends of their pulses. The six breakers now close.
+**Fix, in part.** A write counts as the present read time plus the time by which writes exceeded the reads of their time. If the whole gateway was slow, fast reads now clear the refusal.
 
-**Cost.** One write of 0 for each refusal while writes stay slow.
+**A failed attempt.** 08fbbed measured the write again with no GO, [which was unsafe](bug-write-without-go.md).
 
-**Test.** `TestActionIsAcceptedOnceWritesAreFastAgain`. `TestSlowCommandsCountAlthoughReadsAreFast` shows that a fast probe does not clear commands that alone are slow.
+**Cost.** Equipment whose reads become faster while its writes do not is planned too fast, until its next commands.
 
-**What no fix can cover.** If only the command was slow, or the output has no pulse, one slow command and always slow commands look the same until the next one. Letting the time expire would give the second kind a partial switch after every pause, so the refusal stays. `TestKnownIssueSlowCommandsRefuseAnActionUntilARestart` keeps that case.
+**Test.** `TestFastReadsReplaceTheWriteTimeOfASlowGateway`, `TestFastCommandReplacesASlowWriteTime`, `TestSlowCommandsCountAlthoughReadsAreFast`.
+
+**What no fix can cover.** If only the writes were slow, as in the symptom, one slow execution and always slow writes look the same until the next one. Letting the time expire would give the second kind a partial switch after every pause, so the refusal stays until a smaller action or a restart. `TestKnownIssueSlowCommandsRefuseAnActionUntilARestart` keeps that case.

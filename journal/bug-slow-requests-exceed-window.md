@@ -20,20 +20,15 @@
 
 **Symptom.** At ea77f21, on real processes, with instant reads and 420 ms writes: one action on six breakers got a yes, and closed three.
 
-**Fix.** A trial write need not operate anything. The end of the pulse of the position that a device is in is the last write of every operation to that position, so the
-configuration already declares it harmless there. The controller sends it if the plan would not fit with `request_timeout` for each unmeasured write. That action now gets a no, and nothing moves.
+**A failed attempt.** 08fbbed measured a write before the vote, by writing 0 to the pulsed output of the device's present position. That action then got a no.
+But the write [could move other equipment with no GO](bug-write-without-go.md), so it was removed. It was also incomplete: it was omitted for a device that was not ready, and near another window, and
+it measured one device of a connection. With 360 ms writes, five breakers then got a yes and three or four commands.
 
-**Attempts and alternatives.**
+**Alternatives.**
 
-- Writing 0 to the target's output was rejected: a device that acts on any write would move with no GO.
-- An output with no pulse has no write that is known to be harmless. On some devices 0 is the opposite command.
+- Assuming `request_timeout` for each unmeasured write refuses three coinciding pulses on any gateway after each start.
 - Commands on parallel connections would wait inside a serial gateway, and switch after the window.
-- The first version queued the probe behind other decisions' checks. On a saturated 60 ms gateway the vote then missed `vote_by` in 2 of 2 runs. It now has the [precedence of a vote](bug-vote-late-behind-continuous-checks.md).
 
-**Cost.** A write of 0 with no GO, once for each device after a start, and only with three or more coinciding pulses at the default timeout. That vote takes one more read and one more write.
-
-**Test.** `TestSlowWritesRefuseTheFirstActionThatWouldLackCommands`, `TestWriteProbeEndsThePulseOfThePresentPosition`, `TestWriteProbeIsOmitted`.
-
-**What no fix can cover.** Take two gateways that answer reads and probes alike, of which one takes 1.8 s for a command. Up to the first command the controller sees the same bytes at the same times,
-so it votes alike. A no refuses the sound gateway for ever, since it never sends the command that would clear it. `TestKnownIssueFirstCommandsAreSlowerThanPlanned` keeps that case.
-A vote probes one device of a connection, so a decision with no later check also misses a device that is slower than its neighbour.
+**What no fix can cover.** Take two gateways that answer reads alike, of which one takes 1.8 s for a command. Up to the first command the controller sees the same bytes at the same times,
+so it votes alike. A no refuses the sound gateway for ever, since it never sends the command that would clear it. The same holds for a device that is slower than its measured neighbour.
+`TestKnownIssueFirstCommandsAreSlowerThanPlanned` keeps these cases.

@@ -6,7 +6,7 @@
 
 **Cause.** Its reads waited for a whole round of the continuous checks.
 
-**Fix.** The requests of a vote go ahead of checks that have waited less than 2 s. The same votes took 0.22, 0.42 and 0.45 s, now with a probe.
+**Fix.** The requests of a vote go ahead of checks that have waited less than 2 s. The same votes took 0.22, 0.42 and 0.45 s, with a trial write that has since been removed.
 
 **Cost.** A round of checks has the votes' requests at its start, not at its end.
 

@@ -26,17 +26,21 @@ type breakerServer struct {
 	modbus.Client
 }
 
-// connectBreakers gives each station a server, and a controller with the shipped configuration.
-func (g group) connectBreakers() (servers []breakerServer) {
-	t := g[0].t
+func startBreakerServer(t *testing.T) (server *process, address string) {
 	if err := exec.Command(pythonPath, "-c", "import pymodbus.server").Run(); err != nil {
 		t.Skip("needs python3-pymodbus and python3-serial-asyncio:", err)
 	}
+	server = startProcess(t, pythonPath, repositoryRoot+"/examples/modbus_breakers.py", "0")
+	server.waitForOutput(t, "\n")
+	return server, strings.TrimSpace(readText(server.logPath))
+}
+
+// connectBreakers gives each station a server, and a controller with the shipped configuration.
+func (g group) connectBreakers() (servers []breakerServer) {
+	t := g[0].t
 	shipped := readText(repositoryRoot + "/deploy/controller.yaml")
 	for _, s := range g {
-		server := startProcess(t, pythonPath, repositoryRoot+"/examples/modbus_breakers.py", "0")
-		server.waitForOutput(t, "\n")
-		address := strings.TrimSpace(readText(server.logPath))
+		server, address := startBreakerServer(t)
 		handler := modbus.NewTCPClientHandler(address)
 		handler.SlaveID, handler.IdleTimeout = 1, 0
 		servers = append(servers, breakerServer{server, modbus.NewClient(handler)})

@@ -86,8 +86,8 @@ func (s *operationSchedule) admitOperation(planned plannedOperation, budget time
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	holders := listHolders()
-	maps.DeleteFunc(s.operations, func(id string, _ plannedOperation) bool {
-		return id == planned.decisionID || !slices.Contains(holders, id)
+	maps.DeleteFunc(s.operations, func(id string, stored plannedOperation) bool {
+		return id == planned.decisionID && !stored.isFinished || !slices.Contains(holders, id)
 	})
 	operations := s.listOperations(planned)
 	for _, address := range slices.Sorted(maps.Keys(planned.loads)) {
@@ -165,11 +165,13 @@ func (s *operationSchedule) canAffordTimeout(stationTime time.Time, address stri
 	})
 }
 
-// removeOperation forgets a decision that will not execute.
-func (s *operationSchedule) removeOperation(decisionID string) {
+// retainHolders forgets the decisions that hold no interlock, and so will not execute: tests, and those that have ended.
+// It must follow each addition, which may have overlapped the release.
+func (s *operationSchedule) retainHolders(listHolders func() []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.operations, decisionID)
+	holders := listHolders()
+	maps.DeleteFunc(s.operations, func(id string, _ plannedOperation) bool { return !slices.Contains(holders, id) })
 }
 
 func (s *operationSchedule) storeOperation(planned plannedOperation) {

@@ -33,6 +33,8 @@ type deviceOperation struct {
 	timeoutAt time.Time
 	// isOutputSet means that a command may have been executed, and has not been ended.
 	isOutputSet bool
+	// isInPosition is the result of the last reading.
+	isInPosition bool
 	// mayArriveUntil is set for a command with no response, which the end of its pulse may overtake.
 	mayArriveUntil time.Time
 	// unprovenAfter is then the end of the window, until a reading inside it shows that the device has moved.
@@ -50,6 +52,8 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 	if err != nil {
 		return errors.Join(errNoResult, err)
 	}
+	releaseShutdown := c.holdShutdown()
+	defer releaseShutdown()
 	// The group is switching, so a shutdown does not hold the commands back.
 	window, cancel := context.WithDeadline(context.WithoutCancel(ctx), execute.ExpiresAt)
 	defer cancel()
@@ -95,6 +99,8 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 	timelyEnds.Wait()
 	c.schedule.markFinished(pending.DecisionID)
 	pulses.Wait()
+	// The reset at a silent device may wait for other windows.
+	defer time.AfterFunc(time.Until(getResetDeadline(devices...).Add(maxEarlyDeferral)), releaseShutdown).Stop()
 	// The other members have switched against this position, whatever it is later.
 	if _, isViolated := errors.AsType[requirementError](checkErr); isViolated {
 		return checkErr
@@ -174,14 +180,20 @@ func (c *controller) endPulse(ctx context.Context, device *deviceOperation, rele
 	urgentCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), urgentPulseEndTime)
 	defer cancel()
 	deadline, _ := urgentCtx.Deadline()
-	for {
+	for hasTriedSilentDevice := false; ; {
+		priority := equipment.Priority{Urgency: equipment.UrgencyPulseEnd}
 		if device.EstimateLoad("").IsSilent {
 			releaseConnection()
-			c.waitForOtherWindows(ctx, []string{device.name}, time.Until(deadline))
+			if hasTriedSilentDevice {
+				c.waitForOtherWindows(ctx, []string{device.name}, time.Until(deadline))
+			} else {
+				// One lost response does not show that the device is dead, so this attempt yields only to commands that it could cost.
+				hasTriedSilentDevice, priority = true, c.deferUntilSlack(priority)
+			}
 		}
 		err := context.DeadlineExceeded
 		if time.Now().Before(deadline) {
-			err = c.endCommand(urgentCtx, device, equipment.UrgencyPulseEnd, "")
+			err = c.endCommand(urgentCtx, device, priority, "")
 		}
 		if err == nil {
 			return
@@ -193,9 +205,10 @@ func (c *controller) endPulse(ctx context.Context, device *deviceOperation, rele
 	}
 }
 
-func (c *controller) endCommand(ctx context.Context, device *deviceOperation, urgency equipment.Urgency, position string) error {
+func (c *controller) endCommand(ctx context.Context, device *deviceOperation, priority equipment.Priority, position string) error {
 	mayBeOvertaking := device.isPulsing() && time.Now().Before(device.mayArriveUntil)
-	err := device.EndCommand(ctx, equipment.Priority{Urgency: urgency, DueAt: time.Now(), FailsIfPreempted: true}, device.target, position)
+	priority.DueAt, priority.FailsIfPreempted = time.Now(), true
+	err := device.EndCommand(ctx, priority, device.target, position)
 	if err == nil && !mayBeOvertaking {
 		device.isOutputSet = false
 		c.switchgear.pulsingNames.Delete(device.name)

@@ -33,6 +33,8 @@ type controller struct {
 	tasks *errgroup.Group
 	// unansweredCount is the number of proposals that have no vote yet.
 	unansweredCount atomic.Int64
+	// shutdownHoldCount is the number of operations for which delayShutdown waits.
+	shutdownHoldCount atomic.Int64
 	// recheckedIDs holds the decisions for which castVote or cancelIfUnsafe is running.
 	recheckedIDs sync.Map
 	// disconnectedAt is when the event stream last failed.
@@ -67,6 +69,8 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 		return nil
 	})
 	c.interlocks.DeclareRechecks()
+	ctx, cancelTasks := c.delayShutdown(ctx)
+	defer cancelTasks()
 	c.tasks, ctx = errgroup.WithContext(ctx)
 	for _, interrupted := range maps.Clone(saved.Operations) {
 		c.tasks.Go(func() error { return c.finishOperation(ctx, interrupted, client.Event{}) })
@@ -162,12 +166,13 @@ func (c *controller) handleEvent(ctx context.Context, event client.Event, stream
 		c.schedule.commitOperation(c.switchgear.planOperation(decision, action))
 	}
 	if decision.Outcome == client.OutcomeNoGo {
-		c.schedule.removeOperation(decision.ID)
+		c.schedule.markFinished(decision.ID)
 	}
 	c.adoptRecoveredDecision(event, logger)
 	if err := c.interlocks.Update(decision); err != nil {
 		return err
 	}
+	c.schedule.retainHolders(c.interlocks.ListHolders)
 	c.file.update(recordEvent)
 	return nil
 }

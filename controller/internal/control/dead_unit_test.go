@@ -198,3 +198,52 @@ func TestCheckBehindAHeldBusIsNotAbortedAndRepeated(t *testing.T) {
 	// Without the rule the first three are each sent twice. A busy host may preempt one that follows the first response.
 	require.Less(t, readCounts[3]+readCounts[4]+readCounts[13]+readCounts[14], 7)
 }
+
+func TestPulseEndsOnTimeAfterOneLostResponse(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.acceptAction("close 3")
+	s.stationClock.Store(&clockSample{s.getDecision("close 3").CommitAt.Add(-3 * time.Second), time.Now()})
+	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+		if !request.isCommand() {
+			return 0
+		}
+		state.units[1] = serverUnit{position: addressClosed, coils: [2]bool{addressClosed: true}, commandCount: 1}
+		return modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond
+	})
+	s.executeAction("close 1", waitTimeout)
+	s.waitUntil("the command has been executed", func() bool { return s.server.getUnit(1).commandCount == 1 })
+	require.Eventually(t, func() bool { return s.server.getUnit(1).coils == [2]bool{} }, urgentPulseEndTime, time.Millisecond)
+	s.requireResult("close 1", client.ResultSwitched)
+}
+
+func TestDecisionThatWillNotExecuteDefersNoRequest(t *testing.T) {
+	endDecision := func(s *substation, group client.Group) client.Decision {
+		s.acceptAction("close 3")
+		pending := s.getDecision("close 3")
+		ended := s.updateDecision("close 3", func(d *client.Decision) { d.Outcome, d.Group = client.OutcomeNoGo, group })
+		require.NoError(s.t, s.handleEvent(s.ctx, client.Event{Decision: ended}, client.StreamState{}))
+		return pending
+	}
+	for name, decide := range map[string]func(*substation){
+		"test decision": func(s *substation) {
+			s.updateDecision("close 3", func(d *client.Decision) { d.Test = true })
+			s.acceptAction("close 3")
+		},
+		"veto during a check": func(s *substation) {
+			require.NoError(s.t, s.checkCapacity(endDecision(s, client.GroupAllNoGo), s.switchgear.actions["close 3"]))
+		},
+		"NO-GO during a check, with the interlock held": func(s *substation) {
+			require.NoError(s.t, s.checkCapacity(endDecision(s, ""), s.switchgear.actions["close 3"]))
+		},
+		"NO-GO during a check after commit_at": func(s *substation) {
+			s.cancelIfUnsafe(s.ctx, endDecision(s, client.GroupAllNoGo), -time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSubstation(t, "50ms")
+			decide(s)
+			require.False(t, s.schedule.hasWindowNear(s.getDecision("close 3").ExecuteAt, s.server.address, time.Second))
+		})
+	}
+}

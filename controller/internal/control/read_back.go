@@ -123,7 +123,7 @@ func (d *deviceOperation) isPulsing() bool { return d.isOutputSet && d.GetPulse(
 // otherwise move whenever it comes free.
 func (c *controller) readDevice(ctx context.Context, device *deviceOperation, isSuperseded func(*deviceOperation) bool) deviceReading {
 	if device.isPulsing() {
-		if err := c.endCommand(ctx, device, equipment.UrgencyBackground, ""); err != nil {
+		if err := c.endCommand(ctx, device, equipment.Priority{}, ""); err != nil {
 			device.logger.Warn("cannot end the pulse", "error", err)
 			return deviceReading{isUnknown: true}
 		}
@@ -143,7 +143,7 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 	if (state.Position == device.target || state.Position == "") && time.Now().Before(device.unprovenAfter) {
 		device.unprovenAfter = time.Time{}
 	}
-	if state.Position == device.target {
+	if device.isInPosition = state.Position == device.target; device.isInPosition {
 		return deviceReading{}
 	}
 	reading := deviceReading{mismatch: fmt.Errorf("%s: %w", device.name, &positionError{state.Position, device.target}), isOverdue: !now.Before(device.timeoutAt)}
@@ -153,7 +153,7 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 	if reading.isOverdue && device.isOutputSet && !isSuperseded(device) {
 		// The device may have moved meanwhile, so only the next round's reading is final.
 		reading.isOverdue = false
-		if err := c.endCommand(ctx, device, equipment.UrgencyBackground, state.Position); errors.Is(err, equipment.ErrUnsupported) {
+		if err := c.endCommand(ctx, device, equipment.Priority{}, state.Position); errors.Is(err, equipment.ErrUnsupported) {
 			device.logger.Error("ALARM", "type", "the command stays set, and the device may still move", "error", err)
 			device.isOutputSet = false
 		} else if err != nil {

@@ -49,6 +49,7 @@ func (c *controller) checkCapacity(decision client.Decision, action config.Actio
 	if budget < 0 {
 		return fmt.Errorf("the window is too short for state.json at %v a write and the API at %v a request", writeTime.Round(time.Millisecond), roundTripTime.Round(time.Millisecond))
 	}
+	defer c.schedule.retainHolders(c.interlocks.ListHolders)
 	return c.schedule.admitOperation(c.switchgear.planOperation(decision, action), budget, c.interlocks.ListHolders)
 }
 

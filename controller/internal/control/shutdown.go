@@ -6,20 +6,51 @@ import (
 	"time"
 )
 
-// maxShutdownDelay is below the 90 s after which systemd kills a service by default.
-const maxShutdownDelay = time.Minute
+// maxShutdownDelay bounds delayShutdown and endLatchedCommands. Twice it is below the 90 s after which systemd kills a service by default.
+const maxShutdownDelay = 40 * time.Second
 
-// endLatchedCommands delays a shutdown until each device with a command that has no pulse is in position, or has had that command
-// reset after its OperateTimeout. No other process may follow, and a stuck device would move whenever it comes free.
+// shutdownPollInterval is how often delayShutdown looks for a moment with no operation.
+const shutdownPollInterval = 10 * time.Millisecond
+
+// delayShutdown returns a context that ends after ctx, once no operation holds the shutdown. A standby cannot take over
+// before the process exits, so until then this one must go on handling events.
+func (c *controller) delayShutdown(ctx context.Context) (context.Context, context.CancelFunc) {
+	delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		defer cancel()
+		for deadline := time.Now().Add(maxShutdownDelay); c.shutdownHoldCount.Load() > 0 && time.Now().Before(deadline) && sleep(delayed, shutdownPollInterval) == nil; {
+		}
+	})
+	return delayed, cancel
+}
+
+// holdShutdown returns a function that ends the hold, and that may be called more than once.
+func (c *controller) holdShutdown() (release func()) {
+	c.shutdownHoldCount.Add(1)
+	return sync.OnceFunc(func() { c.shutdownHoldCount.Add(-1) })
+}
+
+// getResetDeadline returns by when the last output that is still set on a connection should have been reset, or zero if there is none.
+func getResetDeadline(devices ...*deviceOperation) (deadline time.Time) {
+	for _, device := range devices {
+		if resetAt := device.timeoutAt.Add(urgentPulseEndTime); device.isOutputSet && device.EstimateLoad("").Address != "" && resetAt.After(deadline) {
+			deadline = resetAt
+		}
+	}
+	return deadline
+}
+
+// endLatchedCommands covers what delayShutdown has not, as after a fatal error. It waits until each device with a command that has no pulse is in
+// position, or has had that command reset after its OperateTimeout. No other process may follow, and a stuck device would move whenever it comes free.
 func (c *controller) endLatchedCommands(ctx context.Context, devices []*deviceOperation, isSuperseded func(*deviceOperation) bool) {
 	var ends sync.WaitGroup
 	for _, device := range devices {
-		if !device.isOutputSet || device.isPulsing() || device.EstimateLoad("").Address == "" {
+		deadline := getResetDeadline(device)
+		if deadline.IsZero() || device.isPulsing() || device.isInPosition {
 			continue
 		}
 		ends.Go(func() {
-			timeout := min(max(time.Until(device.timeoutAt), 0)+urgentPulseEndTime, maxShutdownDelay)
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), min(time.Until(deadline), maxShutdownDelay))
 			defer cancel()
 			for {
 				if reading := c.readDevice(ctx, device, isSuperseded); !device.isOutputSet || !reading.isUnknown && reading.mismatch == nil {

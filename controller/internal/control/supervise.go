@@ -219,6 +219,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	}
 	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
 		c.schedule.commitOperation(c.switchgear.planOperation(holder, action))
+		c.schedule.retainHolders(c.interlocks.ListHolders)
 	} else if cause == nil {
 		cause = c.checkCapacity(holder, action)
 	}
