@@ -9,10 +9,12 @@ than 10 minutes later it exited with 3, and the retry switched the station again
 
 **Fix.** The log holds a `DiskOrigin` beside the time of the loss: unknown, first boot or replacement. It uses two free bits of a change's flags, so every earlier log reads as unknown.
 
-Neighbours also suspect a station that is merely new in an old fleet. Saving that suspicion would leave a group of such stations unable to deny any action
-with one member down, for the whole retention period. So a suspicion is saved as a first boot once every centre has answered that it holds no earlier decision of the station.
-For that a centre now looks at its whole history, not only the last 70 minutes.
+A centre now looks for an earlier decision of the station in its whole history, not only the last 70 minutes.
 
-**Cost.** One or two more writes after a first boot. In a fleet with no centre, a station that is added later counts as replaced for `retention_days`, also after a restart: a denial then needs one older member, or all members.
+**Failed attempt.** Neighbours also suspect a station that is merely new in an old fleet. So a suspicion was saved as a first boot once every centre had answered that it holds no
+earlier decision of the station. An independent model's test of c5b4405 stopped the centre during the step, or emptied its disk, and the station switched twice. Absence at a centre proves nothing.
 
-**Tests.** `TestReplacedDiskIsRememberedAfterARestart`, `TestNewStationInAnOldFleetIsNotRememberedAsReplaced`, `TestDiskOriginIsKeptUntilTheNextLostBefore`.
+**Cost.** One more write after a first boot. A station that is added to a running fleet counts as replaced for `retention_days`, now also after a restart. In a group of only such stations with one member silent,
+a request with a key gets `timeout` on the first day, and later its NO-GO exits with 13. The retry without that member works.
+
+**Tests.** `TestReplacedDiskIsRememberedAfterARestart`, `TestCentresWithoutTheDecisionDoNotRefuteAReplacedDisk`, `TestStationsThatAreNewInAnOldFleetRetryWithoutADeadMember`, `TestDiskOriginIsKeptUntilTheNextLostBefore`.

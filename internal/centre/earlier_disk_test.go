@@ -42,18 +42,44 @@ func TestReplacedDiskIsRememberedAfterARestart(t *testing.T) {
 	}
 }
 
-func TestNewStationInAnOldFleetIsNotRememberedAsReplaced(t *testing.T) {
+func TestCentresWithoutTheDecisionDoNotRefuteAReplacedDisk(t *testing.T) {
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
-		added := f.stations[1]
-		added.stopProcess()
-		f.runFor(pastCatchUp)
-		added.disk = newVirtualDisk()
-		added.startProcess()
-		f.runFor(pastCatchUp)
+		replaced, order := f.stations[1], buildOrder(f.stations[1:]...)
+		f.nodes[3].cutLink(time.Hour)
+		f.nodes[4].cutLink(time.Hour)
+		f.openDecision(replaced, order)
+		f.requireExecutionCount(1)
 		f.stations[2].stopProcess()
-		added.startProcess()
+		replaced.stopProcess()
+		f.stations[0].startProcess() // The relay holds reports for the centres.
+		f.nodes[3].cutLink(0)
+		f.nodes[4].cutLink(0)
+		f.runFor(time.Minute)
+		replaced.disk = newVirtualDisk()
+		replaced.startProcess()
+		f.runFor(time.Minute)
+		replaced.startProcess()
 		f.runFor(5 * time.Second)
-		f.openDecision(added, buildOrder(f.stations[1:]...))
+		_, err := f.tryOpen(replaced, order)
+		require.Equal(f.t, "error of the rerun", decision.GetErrorCode(err), decision.CodeTimeout)
+	})
+}
+
+func TestStationsThatAreNewInAnOldFleetRetryWithoutADeadMember(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		added := f.stations[1:]
+		f.runFor(pastCatchUp)
+		for _, station := range added {
+			station.disk = newVirtualDisk()
+			station.startProcess()
+		}
+		f.runFor(pastCatchUp)
+		added[0].startProcess()
+		f.runFor(5 * time.Second)
+		first := f.runVetoedDecision(added[0], buildOrder(added...))
+		added[2].stopProcess()
+		f.openDecision(added[0], buildExplicitRetry(first, added[:2]...))
+		f.requireExecutionCount(1)
 	})
 }
 

@@ -1,53 +1,36 @@
 package reconcile
 
 import (
-	"slices"
-
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
 // A station that had an earlier disk cannot deny an action by itself, so that fact must outlast a restart. Its neighbors
-// suspect the same of a station that is new in an old fleet. The centres can tell the two apart.
+// suspect the same of a station that is new in an old fleet. Nothing refutes them, since a centre may lack history too.
 
-// earlierDiskEvidence says what Reconciler.hasEarlierDisk rests on.
+// earlierDiskEvidence holds what is saved of Reconciler.hasEarlierDisk.
 type earlierDiskEvidence struct {
-	// isCertain means that more than a neighbor's suspicion shows the earlier disk.
-	isCertain bool
-	// denyingCentres hold no decision of this station from before the loss.
-	denyingCentres []fleet.StationID
-	hasAnswer      bool
-	savedOrigin    decision.DiskOrigin
+	hasNeighborAnswer bool
+	savedOrigin       decision.DiskOrigin
 }
 
-func (r *Reconciler) noteEarlierDisk(isShown bool) {
-	if isShown {
-		r.hasEarlierDisk, r.earlierDisk.isCertain = true, true
-	}
-}
+func (r *Reconciler) noteEarlierDisk(isShown bool) { r.hasEarlierDisk = r.hasEarlierDisk || isShown }
 
 func (r *Reconciler) noteListPage(from fleet.StationID, page *listing, isFromSweep bool) {
-	evidence := &r.earlierDisk
-	evidence.hasAnswer = true
-	r.noteEarlierDisk(len(page.ids) > 0 || page.hasEarlierDisk && r.isCentre(from))
 	// Suspicion counts only from the first neighbors that are asked. Later any station may have restarted, and the sweep
 	// reaches a new station while it already votes.
 	isFirstInquiry := !isFromSweep && r.config.Recovered.DiskOrigin != decision.DiskOriginFirstBoot
-	r.hasEarlierDisk = r.hasEarlierDisk || page.hasEarlierDisk && isFirstInquiry
-	if r.isCentre(from) && !page.hasEarlierDisk && !slices.Contains(evidence.denyingCentres, from) {
-		evidence.denyingCentres = append(evidence.denyingCentres, from)
-	}
+	r.earlierDisk.hasNeighborAnswer = r.earlierDisk.hasNeighborAnswer || isFirstInquiry
+	r.noteEarlierDisk(len(page.ids) > 0 || page.hasEarlierDisk && (isFirstInquiry || r.isCentre(from)))
 }
 
 func (r *Reconciler) inferDiskOrigin() decision.DiskOrigin {
-	evidence := &r.earlierDisk
-	isRefuted := len(r.config.Centres) > 0 && len(evidence.denyingCentres) >= len(r.config.Centres)
 	switch {
-	case evidence.isCertain || r.hasEarlierDisk && !isRefuted:
+	case r.hasEarlierDisk:
 		return decision.DiskOriginReplacement
-	case evidence.hasAnswer:
+	case r.earlierDisk.hasNeighborAnswer:
 		return decision.DiskOriginFirstBoot
 	default:
-		return evidence.savedOrigin
+		return r.earlierDisk.savedOrigin
 	}
 }

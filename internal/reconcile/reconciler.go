@@ -143,7 +143,6 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 	case config.Recovered.DiskLost:
 		r.declareDiskLost(now)
 		r.hasEarlierDisk = !config.Recovered.LostBefore.IsZero()
-		r.earlierDisk.isCertain = r.hasEarlierDisk
 	case now.Wall.Before(r.lostBefore.Add(catchUpTimeout)):
 		// The previous process may have stopped in the middle of its catch-up.
 		r.startCatchUp(now)
