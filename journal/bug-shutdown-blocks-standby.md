@@ -6,9 +6,9 @@
 
 **Cause.** The stop [waited for the switch](bug-shutdown-leaves-command-set.md) with the lock held, but had closed the event stream.
 
-**Fix.** The signal takes effect only once no operation has a command to send or an output to reset. Until then the controller works as before. An operation holds it for at most 7 s beyond `operate_timeout`, and all together for 40 s.
+**Fix.** The signal takes effect only once no operation has a command to send or an output to reset. Until then the controller executes as before, but [lets no further decision commit](bug-stopping-controller-votes-yes.md). An operation holds it for at most 7 s beyond `operate_timeout`, and all together for 40 s.
 
-**Cost.** A controller that was told to stop can still vote and execute until it exits. After a fatal error, or after those 40 s, the wait for a command with no pulse still runs with no stream.
+**Cost.** A controller that was told to stop can still execute until it exits. After a fatal error, or after those 40 s, the wait for a command with no pulse still runs with no stream.
 
 **Test.** `TestStoppingControllerExecutesOtherDecisionsUntilItExits`.
 

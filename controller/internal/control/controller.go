@@ -2,6 +2,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -35,6 +36,8 @@ type controller struct {
 	unansweredCount atomic.Int64
 	// shutdownHoldCount is the number of operations for which delayShutdown waits.
 	shutdownHoldCount atomic.Int64
+	// isStopping means that delayShutdown is waiting.
+	isStopping atomic.Bool
 	// recheckedIDs holds the decisions for which castVote or cancelIfUnsafe is running.
 	recheckedIDs sync.Map
 	// disconnectedAt is when the event stream last failed.
@@ -195,7 +198,7 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 		if err := c.checkExecutable(ctx, action, c.deferUntilSlack(getVotePriority())); err != nil {
 			return err
 		}
-		err := c.checkCapacity(proposal, action)
+		err := cmp.Or(c.checkNotStopping(), c.checkCapacity(proposal, action))
 		// The response to the YES may be delayed, and the rechecks must not wait for it.
 		if err == nil && c.checkInterlock(proposal.ID, action) == nil {
 			c.recheckedIDs.CompareAndDelete(proposal.ID, owner)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
@@ -19,9 +20,18 @@ func (c *controller) delayShutdown(ctx context.Context) (context.Context, contex
 	context.AfterFunc(ctx, func() {
 		defer cancel()
 		for deadline := time.Now().Add(maxShutdownDelay); c.shutdownHoldCount.Load() > 0 && time.Now().Before(deadline) && sleep(delayed, shutdownPollInterval) == nil; {
+			c.isStopping.Store(true)
 		}
 	})
 	return delayed, cancel
+}
+
+// checkNotStopping keeps a decision from committing on the approval of a process that may exit before its execute_at.
+func (c *controller) checkNotStopping() error {
+	if c.isStopping.Load() {
+		return errors.New("the controller is stopping")
+	}
+	return nil
 }
 
 // holdShutdown returns a function that ends the hold, and that may be called more than once.

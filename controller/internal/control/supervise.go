@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -228,10 +229,14 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	}
 	// The next regular check, which follows two requests, would be too late to cancel.
 	roundTripTime, _ := c.roundTripTimes.GetStatistics()
-	for cause == nil && timeToCommit < 2*(superviseInterval+roundTripTime) && time.Now().Before(commitAt) && sleep(ctx, readBackInterval) == nil {
+	isCommitNear := timeToCommit < 2*(superviseInterval+roundTripTime)
+	if cause == nil && isCommitNear {
+		cause = c.checkNotStopping()
+	}
+	for cause == nil && isCommitNear && time.Now().Before(commitAt) && sleep(ctx, readBackInterval) == nil {
 		checkedAt = c.estimateClockReading()
 		_, cause = c.switchgear.checkAction(ctx, equipment.Priority{DueAt: time.Now()}, action)
-		if cause == nil && c.mayHaveReconnected() {
+		if cause = cmp.Or(cause, c.checkNotStopping()); cause == nil && c.mayHaveReconnected() {
 			c.startRenewal(ctx, holder.ID, checkedAt)
 		}
 	}
