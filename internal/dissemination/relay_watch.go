@@ -18,8 +18,10 @@ type relayWatch struct {
 
 // awaitsRelay reports whether the member needs a relay for the votes or for a level.
 func (m *Member) awaitsRelay(now clock.Now) bool {
-	closeAt := m.pacer.getCutoff(m.claim.Level+1) + m.spec.CloseAt - m.spec.SettleAt
-	return (m.claim.Kind == wire.KindVoted || m.claim.Kind == wire.KindLevel) && now.Mono < closeAt
+	if m.claim.Kind != wire.KindVoted && m.claim.Kind != wire.KindLevel {
+		return false // A placeholder has no claim, and no spec.
+	}
+	return now.Mono < m.pacer.getCutoff(m.claim.Level+1)+m.spec.CloseAt-m.spec.SettleAt
 }
 
 func (m *Member) hasReachableRelay() bool {

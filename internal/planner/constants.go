@@ -83,7 +83,7 @@ const (
 	// spare under loss for up to maxOfferTime.
 	burstOfferCount = 3.0
 	maxOfferTime    = 1.5
-	// With a free deadline or free rounds the proposal gets at least minFreeProposalTime, as long as an opening call waits.
+	// With a free deadline the proposal gets at least minFreeProposalTime, as long as an opening call waits.
 	// On fast links a relay would otherwise refuse an offer that a short burst or stall has held up.
 	minFreeProposalTime = 0.9
 	// A guaranteed plan gives queueSlackShare of its slack to that wait, and the rest to a longer interval.

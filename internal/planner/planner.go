@@ -27,6 +27,8 @@ type Request struct {
 	// MinGo is the predicted GO probability below which the request is refused.
 	MinGo                float64
 	IsEarliest, IsUrgent bool
+	// replacesDeadline means that the caller gave a deadline, and this search is for the nearest one.
+	replacesDeadline bool
 }
 
 // Plan is the planner's answer. Its offer lacks the seals, and the parts of the spec that the request fixes.
@@ -89,7 +91,7 @@ func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (
 	}
 	// Keep the risk, which the equipment sets, and move the deadline.
 	free := request
-	free.Rounds, free.Deadline = best.rounds, 0
+	free.Rounds, free.Deadline, free.replacesDeadline = best.rounds, 0, true
 	shortest := best
 	if request.Deadline > 0 {
 		// The two searches try different intervals, and a deadline that one has named must work.

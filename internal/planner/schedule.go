@@ -104,7 +104,9 @@ func (s *schedule) solveFree() {
 	}
 	// A level of the area route is longer than the handshake that the offer may wait for.
 	s.offerTime = max(offerCount*s.leastOfferTime, min(offerTimeShare*cmp.Or(s.deadline, float64(s.rounds)*levelTime), maxOfferTime), levelTime, s.area.pathTime)
-	s.offerTime += max(minFreeProposalTime-s.boundProposalTime(), 0)
+	if s.request.Deadline == 0 && !s.request.replacesDeadline {
+		s.offerTime += max(minFreeProposalTime-s.boundProposalTime(), 0)
+	}
 	queued := *s
 	s.solveLength()
 	if !s.isFeasible || !s.conditions.IsQueueing {

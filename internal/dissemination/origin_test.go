@@ -1,0 +1,33 @@
+package dissemination
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestOriginOutlivesItsMemberWhenTheDistributorIsLost(t *testing.T) {
+	const distributor, initiator = 1, 2
+	c := startCluster(t, 1)
+	route, members := parseRoute("1:23,4:56")
+	trial := c.open(parameters{initiator: initiator, members: members, route: route, threshold: 5})
+	// The member leaves before the offer is delivered, so its own invitation creates a placeholder with no spec.
+	trial.members[0].handle.Close(c.now)
+	trial.members[0].handle = nil
+	c.advance(500 * time.Millisecond)
+	s := c.stations[initiator]
+	placeholder := s.node.members[trial.offer.Spec.ID]
+	require.Equal(t, "a placeholder exists", placeholder != nil && placeholder.spec == nil, true)
+
+	c.setIsolated(distributor, true)
+	link := s.transport.FindLink(distributor)
+	for link.IsReachable() {
+		require.Equal(t, "the placeholder exists while the distributor counts as reachable", s.node.members[trial.offer.Spec.ID], placeholder)
+		link.Probe(c.now)
+		c.advance(hopTime)
+	}
+	c.setIsolated(distributor, false)
+	c.advance(2 * time.Minute)
+	c.requireEverythingFreed()
+}
