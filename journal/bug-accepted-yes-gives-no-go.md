@@ -31,18 +31,25 @@ Another model reran the old values, except the search range. Those above fail; t
 
 Simulated GO rates with all of this release's fixes, one run each. Scenarios use seed 4101, and families the separate generator's seeds from 910001.
 
-| | f96d07f | After | Likely cause of a loss; not isolated |
+| | f96d07f | After | Why |
 |---|---|---|---|
-| `storm-16s` | 99.9%, wait 10.75 s | 99.6%, 10.96 s | Unused `vote_time` is no longer slack for the cutoffs |
-| `past-fades` | 39.6% | 25.9% | Its deadline is at the limit: 184 infeasible against 146 |
-| `tower-collapse` | 44.6% | 38.4% | Less time for the levels: 774 `busy` against 685 |
-| `triple-storm-50` | 66.8% | 61.5% | The same: 950 against 793 |
-| `surge-loss` | 19.6% | 18.6% | The same |
-| `dark-tower` | 97.4% | 95.7% | Members return after `vote_by` |
+| `storm-16s` | 99.9%, wait 10.75 s | 99.6%, 10.96 s | Not isolated. Unused `vote_time` is no longer slack for the cutoffs |
+| `surge-loss` | 19.6% | 18.6% | Not isolated |
 | `long-fades` | 94.2% | 97.7% | |
 | Five other cliff scenarios | | Within 0.5 points | |
-| `tight`, 32 fleets | 99.2% | 94.7% | Deadlines at the limit |
-| `degraded`, 32 | 60.7% | 59.0% | Less time for the levels |
 | `planned`, 32 | 99.7% | 99.9% | |
 | `lossless`, 48, before the headroom for urgent requests | 89.9% | 89.6% | |
 | `extreme`, 200, the same | 60.6% | 59.9% | |
+
+The losses of more than a point were then traced by running the same seeds at each commit. This fix is de34a1b.
+
+| | f96d07f | Before it | With it | ea77f21 | What changes |
+|---|---|---|---|---|---|
+| `dark-tower` | 97.4% | 97.4% | 95.7% | 95.7% | No refusals. 8 more of 466 admitted decisions are NO-GO, as members that return after the earlier `vote_by` cannot vote |
+| `tight`, 32 fleets | 99.2% | 98.9% | 94.7% | 94.7% | Refusals of deadlines at the limit; 99.0% of the admitted reach GO |
+| `degraded`, 32 fleets | 60.7% | | 59.7% | 59.0% | Mostly refusals; 86.9% to 86.1% of the admitted |
+| `tower-collapse` | 44.6% | 46.5% | 39.5% | 41.6% | `busy` rises from 656 to 747 with this fix |
+| `triple-storm-50` | 66.8% | 67.1% | 61.9% | 67.0% | `busy` rises from 758 to 937, and later fixes undo that. Other commits move it by up to 5 points, so one seed is noisy |
+| `past-fades` | 39.6% | 45.1% | 38.4% | 25.9% | `infeasible` rises from 137 to 152 with this fix, to 162 with the new estimates (ec567c8), and to 184 between e7edbdf and 64cecdc. Every admitted decision reaches GO |
+
+So most of the loss is the time that a plan now keeps for the whole `vote_time` and the exchange of votes, in requests whose deadline had no room for it.

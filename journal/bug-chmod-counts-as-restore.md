@@ -30,4 +30,7 @@ a temporary name or a moment without the file. The marker is kept, since a skipp
 **What remains.** The marker is not synced, so it proves nothing after a reboot (`TestKnownIssueRecursiveChownWithARebootCountsAsRestore`). In one run the power fails while the station is idle, and `chown -R` follows.
 In the other a backup is taken then, the station votes, the power fails before the marker is on disk, and the backup is copied over the files. A second sync for every write would tell them apart, and was not built.
 
+An earlier release leaves no marker, so a `chmod` of its log counts as a restore at the upgrade (`TestKnownIssueChmodBeforeAnUpgradeCountsAsRestore`), as an independent model's test of 620dbf9 showed.
+`rsync --inplace` of a backup leaves the same files and times. The safe reading is kept, and after the documented drain no decision is open.
+
 **Test.** `TestChangedAttributesOfIdentityAreNoRestore` covers the rule of the times, and so now runs across a reboot. Its copy restores the current content, which the marker rightly accepts.
