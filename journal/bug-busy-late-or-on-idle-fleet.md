@@ -22,7 +22,7 @@ Found by an independent model's test of f96d07f.
 All 13 of the first run came from the host that had started late and the one that had restarted. Their stations had new disks and older neighbours, so each call first
 asked the members for its key, for up to 1 s, and then waited 0.9 s for the route.
 
-**Cost.** On fast links a free deadline is up to 0.9 s longer, and free rounds are fewer; with earliest execution the wait is the same. A refusal from a slow tower
+**Cost.** On fast links a free deadline is up to 0.9 s longer, and free rounds are fewer; with earliest execution the wait is the same. [One cost limit](bug-first-start-ignores-other-towers.md) rose by 1.2%. A refusal from a slow tower
 takes as long as its exchange. After a slow inquiry a lossy plan is more often admitted without the route's answer.
 
 **No fix exists** for a true refusal that needs a long exchange. Take a route on which the last relay's answer needs 2 s, once idle and once with that relay just filled by

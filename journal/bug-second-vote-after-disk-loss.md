@@ -6,17 +6,16 @@
 
 **Cause.** Only the wall clock dated the decision against the start, and the tower's clocks confirmed each other.
 
-**Fix.** A station with a replaced disk joins another tower's decision only after a station of another tower has agreed with its clock. A neighbour that has
+**Fix.** A station with a replaced disk asks the initiator for a decision's age, until a station of another tower has agreed with its clock. A neighbour that has
 restarted on its own disk now also shows that the fleet is not new. The tests of an unnoticed disk loss therefore give the neighbours new disks.
 
 **What was left, and its fix.**
 
 - A tower that lost all its disks looked like a first boot, and made no check (8 of 980 simulated runs). Nor did a station that joined before a neighbour's answer showed its earlier disk (3 of 1,400).
-  The check now follows every loss and first boot, also across a restart, and covers every decision with a member in another tower.
+  Such a station now asks if the decision is dated in its future. A check at every first boot [was undone](bug-first-start-ignores-other-towers.md).
 - A random test then stepped all clocks back, and a relay repeated an unacknowledged invitation (5 of 280). No clock can show that, but the initiator's timers can. The station now holds such an invitation
   until the initiator has given its age. Asking in every new fleet would delay its first decisions, so that needs an earlier disk or a peer whose clock has stepped.
 
-**Cost.** One exchange with another tower at a first boot: at 10% loss each of 360 simulated stations had its answer within 2 s. After a disk replacement, one round trip to the initiator before each vote, until the
-station has run for longer than the decision's deadline.
+**Cost.** One exchange with another tower after a disk replacement. One round trip to the initiator before a vote, while the clocks are in doubt and the station has run for less than the decision's deadline.
 
 **Tests.** `TestRandomDiskLossInTowerWithSlowClocksNeverVotesAgain`, `TestRandomLossOfAllDisksInTowerWithSlowClocksNeverVotesAgain`, `TestRandomDiskLossAfterStepOfAllClocksNeverVotesAgain`, `TestReplacedDiskJoinsANewDecisionAtOnce`.

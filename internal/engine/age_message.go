@@ -20,6 +20,7 @@ type ageMessage struct {
 	isAnswer, isDirect, isUrgent bool
 	// isByTimers means that age is by the timers that a member set at the proposal. Otherwise it is by the sender's wall
 	// clock, and isSteady means that peers confirm that clock, and that it has run without a step since before the decision.
+	// For a remoteClockCheck it means only that the clock has had no recent step.
 	isByTimers, isSteady bool
 	// holdsResult means that the sender knows a result of the requester, whose window may still be open. It is never
 	// set later, since a version without this flag drops the answer.
@@ -80,7 +81,7 @@ func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encode
 	}
 	if !isByTimers {
 		createdAt = now.ToMono(message.id.CreatedAt())
-		message.isSteady = m == nil && e.hasKeptTimeSince(now, createdAt, sender)
+		message.isSteady = m == nil && e.hasKeptTimeSince(now, createdAt, sender) || isRemoteClockID(message.id) && !e.hasRecentClockStep(now)
 	}
 	message.isAnswer, message.isByTimers, message.age = true, isByTimers, max(now.Mono-createdAt, 0).Truncate(time.Millisecond)
 	e.sendAgeMessage(now, sender, message)

@@ -8,16 +8,19 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
-// If the wall clocks of all peers step back, they date a decision from before a disk loss after it, and confirm each other.
+// If the wall clocks of a station and its peers are slow, they date a decision from before a disk loss after it, and confirm each other.
 // The initiator's timers still show whether it is newer than this process.
 
 // maxHeldInvitations bounds memory. Staying out of a further decision equals a cut link.
 const maxHeldInvitations = 1024
 
-// needsInitiatorAge reports whether the decision can have been open at the start, and the peers' clocks may hide that.
+// needsInitiatorAge reports whether the decision can have been open at the start, and there is a sign that the clocks hide that.
 func (e *Engine) needsInitiatorAge(now clock.Now, invitation *wire.Invitation) bool {
-	return e.reconciler.MayLackOpenDecisions() && now.Mono < e.joinAfterMono+invitation.Spec.Deadline &&
-		(e.reconciler.HasEarlierDisk() || e.clocks.GetMaxPeerStep() > e.settings.MaxClockError)
+	if !e.reconciler.MayLackOpenDecisions() || now.Mono >= e.joinAfterMono+invitation.Spec.Deadline {
+		return false
+	}
+	isFromFuture := e.toMono(now, invitation.Spec.ID.CreatedAt()) > now.Mono+2*e.settings.MaxClockError
+	return isFromFuture || e.needsRemoteClock(now) || e.clocks.GetMaxPeerStep() > e.settings.MaxClockError
 }
 
 // holdInvitation asks the initiator for the decision's age for as long as a YES could follow.

@@ -65,7 +65,7 @@ func (e *Engine) canJoin(now clock.Now, spec *decision.Spec) bool {
 	switch {
 	case !isMember || len(e.live) >= maxLiveDecisions || createdAt+spec.CloseAt <= now.Mono || createdAt > now.Mono+maxCreationLead:
 		return false
-	case createdAt <= e.joinAfterMono || !spec.ID.CreatedAt().After(e.joinAfter) || e.reconciler.IsTracked(spec.ID) || e.mayHaveLostVote(now, spec):
+	case createdAt <= e.joinAfterMono || !spec.ID.CreatedAt().After(e.joinAfter) || e.reconciler.IsTracked(spec.ID):
 		return false
 	case now.Mono <= e.joinAfterMono || e.isStartProvisional && !e.reconciler.IsCaughtUp():
 		// A slow clock dates an old decision after the start. An offer that arrives this early is old by

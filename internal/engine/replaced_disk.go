@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -9,10 +8,10 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
-// After a disk loss only the wall clock shows that a decision is newer than the start, and so has no lost vote. A slow clock
-// that the whole tower shares would allow a second vote, so another tower must agree with it first.
+// A station that has had an earlier disk holds its invitations, which takes a round trip from each vote. It can stop once
+// another tower, whose clock has not stepped, agrees with its own clock.
 
-// maxRemoteClockInterval limits the backoff, and so the time for which the station stays out of decisions after an outage.
+// maxRemoteClockInterval limits the backoff, and so the time for which the station holds invitations after an outage.
 const maxRemoteClockInterval = 2 * time.Second
 
 // remoteClockCheck asks stations of other towers for the age of an ID that no decision has, which they answer by their wall clocks.
@@ -25,12 +24,16 @@ type remoteClockCheck struct {
 }
 
 func (e *Engine) needsRemoteClock(now clock.Now) bool {
-	return e.reconciler.MayLackOpenDecisions() && !e.remoteClock.hasAgreed && now.Mono < e.startedAt+decision.MaxDeadline
+	return e.reconciler.HasEarlierDisk() && e.reconciler.MayLackOpenDecisions() && !e.remoteClock.hasAgreed && now.Mono < e.startedAt+decision.MaxDeadline
 }
 
-// mayHaveLostVote reports whether a decision that another tower holds may be older than the station's clock shows.
-func (e *Engine) mayHaveLostVote(now clock.Now, spec *decision.Spec) bool {
-	return e.needsRemoteClock(now) && slices.ContainsFunc(spec.Members, e.isInOtherTower)
+// isRemoteClockID reports whether id is that of some station's remoteClockCheck.
+func isRemoteClockID(id decision.ID) bool { return id.CreatedAt().UnixMilli() == 0 }
+
+// hasRecentClockStep reports whether the wall clock has stepped since the creation of a decision that may still be open.
+func (e *Engine) hasRecentClockStep(now clock.Now) bool {
+	e.wallSteps.observeClock(now)
+	return e.wallSteps.steadySince > max(e.startedAt, now.Mono-decision.MaxDeadline)
 }
 
 func (e *Engine) startRemoteClockCheck(now clock.Now) {
@@ -42,9 +45,12 @@ func (e *Engine) startRemoteClockCheck(now clock.Now) {
 }
 
 func (e *Engine) requestRemoteClocks(now clock.Now) {
-	check, remote := &e.remoteClock, e.listWitnesses()[1]
-	if len(remote) == 0 || !e.needsRemoteClock(now) {
+	if !e.needsRemoteClock(now) {
 		return
+	}
+	check, remote := &e.remoteClock, e.listWitnesses()[1]
+	if len(remote) == 0 {
+		remote = e.listWitnesses()[0]
 	}
 	for index := range min(agePeerCount, len(remote)) {
 		e.sendAgeMessage(now, remote[(check.roundCount*agePeerCount+index)%len(remote)], ageMessage{id: check.id, sentAt: now.Mono, clockTag: uint16(e.clockID), isUrgent: true})
@@ -56,7 +62,8 @@ func (e *Engine) requestRemoteClocks(now clock.Now) {
 // takeRemoteClock accepts an answer that is quick, and does not prove the own clock slow.
 func (e *Engine) takeRemoteClock(now clock.Now, sender fleet.StationID, answer *ageMessage) {
 	provenLag := answer.age - e.correctClock(now).Wall.Sub(answer.id.CreatedAt())
-	if e.isInOtherTower(sender) && provenLag <= 2*e.settings.MaxClockError && now.Mono-answer.sentAt <= outsideTimeTimeout {
+	isRemote := e.isInOtherTower(sender) || len(e.listWitnesses()[1]) == 0
+	if isRemote && answer.isSteady && provenLag <= 2*e.settings.MaxClockError && now.Mono-answer.sentAt <= outsideTimeTimeout {
 		e.remoteClock.hasAgreed = true
 	}
 }

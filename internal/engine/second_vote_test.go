@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // countProposalsAcrossDiskLoss reboots a member's tower with slow clocks, which confirm each other and date the decision after the reboot.
-func (f *testFleet) countProposalsAcrossDiskLoss(random *rand.Rand, losesAllDisks bool) int {
+func (f *testFleet) countProposalsAcrossDiskLoss(random *rand.Rand, losesAllDisks bool, outage time.Duration) int {
 	f.advance(5 * time.Second)
 	tower, initiator := f.world.Towers[0].Stations, f.world.Towers[1].Stations[0]
 	lost := drawChoice(random, tower...)
@@ -31,6 +32,11 @@ func (f *testFleet) countProposalsAcrossDiskLoss(random *rand.Rand, losesAllDisk
 		}
 	}
 	f.rebootMachines(time.Second, tower...)
+	if outage > 0 {
+		f.cutTower(tower)
+		f.advance(outage)
+		f.hooks.OnSend = nil
+	}
 	f.advance(70 * time.Second)
 	return f.countEvents(lost, id, decision.EventProposed)
 }
@@ -38,13 +44,13 @@ func (f *testFleet) countProposalsAcrossDiskLoss(random *rand.Rand, losesAllDisk
 // Such a tower looks like a new one.
 func TestRandomLossOfAllDisksInTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
 	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
-		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, true), 1)
+		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, true, 0), 1)
 	}, 150, 216, 285, 294, 315, 394)
 }
 
 func TestRandomDiskLossInTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
 	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
-		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, false), 1)
+		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, false, 0), 1)
 	}, 5334, 5630, 5932)
 }
 
@@ -80,4 +86,46 @@ func TestReplacedDiskJoinsANewDecisionAtOnce(t *testing.T) {
 	f.advance(1100 * time.Millisecond)
 	f.waitUntilReady(members...)
 	f.requireExecuted(f.decide(members...), members...)
+}
+
+// After the outage the slow clocks have reached the decision's creation time, so it looks new.
+func TestRandomLossOfAllDisksInCutTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
+	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
+		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, true, drawDuration(random, 5*time.Second, 12*time.Second)), 1)
+	})
+}
+
+func TestFirstStartDecidesWithTheOnlyOtherRunningTower(t *testing.T) {
+	for other := 1; other < 40; other += 19 {
+		f := startFleetFrom(t, "stations: 80, towers: 40", nil)
+		running := slices.Concat(f.world.Towers[0].Stations, f.world.Towers[other].Stations)
+		for station := range f.world.Stations {
+			downtime := time.Hour
+			if slices.Contains(running, station) {
+				downtime = time.Second
+			}
+			f.Kill(station, downtime, scenario.DiskEmpty)
+		}
+		f.advance(2 * time.Second)
+		members := []int{running[0], f.world.Towers[other].Stations[1]}
+		f.waitUntilReady(members...)
+		f.requireExecuted(f.decide(members...), members...)
+	}
+}
+
+func TestReplacedDiskGetsTheWholeVoteTime(t *testing.T) {
+	f := startFleetFrom(t, multiTowerFleets[0], nil)
+	_, others := f.splitByRole()
+	members := []int{others[0], others[len(others)-1]}
+	f.decide(members...)
+	f.Kill(members[1], time.Second, scenario.DiskEmpty)
+	f.advance(4 * time.Second)
+	f.waitUntilReady(members...)
+	// The proposal must need no message from the member.
+	f.dropDatagrams(func(datagram sim.Datagram) bool { return datagram.From == members[1] })
+	request := f.buildRequest(members...)
+	request.Deadline = time.Minute
+	id := f.open(members[0], request)
+	f.advance(time.Second)
+	require.Equal(t, "proposed events", f.countEvents(members[1], id, decision.EventProposed), 1)
 }

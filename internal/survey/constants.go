@@ -73,8 +73,8 @@ const (
 	// Jitter alone puts about a fifth of the samples into the lowest third of their range, so staleSampleCount in a row
 	// mean that the range is outdated.
 	staleSampleCount = 10
-	// The jitter of a usual link is 1.6 standard deviations of its class, and above jitterDeviations it is an anomaly.
-	jitterDeviations = 3
+	// The jitter of a usual link is usualJitterDeviations standard deviations of its class, and above jitterDeviations it is an anomaly.
+	usualJitterDeviations, jitterDeviations = 1.6, 3
 	// A constant delay that stands for jitter covers coveredDeviations standard deviations of a crossing.
 	coveredDeviations = 1.5
 	// A cell's loss is an anomaly above lossAnomalyRatio times the pooled one plus minLossAnomaly. One short outage

@@ -113,7 +113,7 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 	}
 	excess, limit := seconds-class.mean, tolerance.Seconds()+outlierDeviations*deviation
 	baseExcess := delay.history.getBaseExcess(class, tolerance.Seconds())
-	delay.reviewHistory(seconds, tolerance.Seconds(), sample.IsUndisturbed && !s.isCongested())
+	delay.reviewHistory(seconds, tolerance.Seconds(), math.Sqrt(class.variance), sample.IsUndisturbed && !s.isCongested())
 	if count := len(delay.history.samples); l.GetRole().IsInCell && (count < minHistorySamples || count < historyLength && delay.isUnusual(class)) {
 		delay.probeCount = max(delay.probeCount, 1)
 	}

@@ -71,7 +71,7 @@ func (h *delayHistory) getMedianExcess(class moments) float64 {
 
 // reviewHistory takes any sample. After staleSampleCount low ones in a row it forgets everything before them.
 // It requests probes for as long as more samples could soon change the estimates.
-func (d *linkDelay) reviewHistory(seconds, tolerance float64, isUndisturbed bool) {
+func (d *linkDelay) reviewHistory(seconds, tolerance, classDeviation float64, isUndisturbed bool) {
 	h := &d.history
 	if len(h.samples) >= minHistorySamples && seconds < h.lowest-2*h.jitter-tolerance {
 		*h = delayHistory{samples: h.samples[:0]} // A constant delay has ended.
@@ -82,7 +82,8 @@ func (d *linkDelay) reviewHistory(seconds, tolerance float64, isUndisturbed bool
 	switch {
 	case isLow:
 		d.probeCount = max(d.probeCount, 1)
-	case isUndisturbed && len(h.samples) >= minHistorySamples && seconds > h.base+2*h.jitter+tolerance/3:
+	case isUndisturbed && len(h.samples) >= minHistorySamples && seconds > h.base+2*max(h.jitter, usualJitterDeviations*classDeviation)+tolerance/3:
+		// By chance a history can show less jitter than its class has.
 		h.lowCount, d.probeCount = 0, staleSampleCount
 	default:
 		h.lowCount = 0
