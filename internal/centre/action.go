@@ -44,7 +44,7 @@ func (c *Centre) FindSwitchingAttempt(ctx context.Context, id decision.ID) (deci
 type actionSurvey struct {
 	*pingRound
 	attempts []decision.Attempt
-	// isCounted is false for a member whose answer must not count in a quorum.
+	// isCounted is false for a member that must count as silent.
 	isCounted func(fleet.StationID) bool
 }
 
@@ -69,7 +69,9 @@ func (c *Centre) startSurvey(ctx context.Context, spec *decision.Spec) actionSur
 }
 
 func (s actionSurvey) checkQuorum() error {
-	isSilent := func(member fleet.StationID) bool { return slices.Contains(s.members, member) && !s.isAvailable(member) }
+	isSilent := func(member fleet.StationID) bool {
+		return slices.Contains(s.members, member) && (!s.isAvailable(member) || !s.isCounted(member))
+	}
 	return decision.CheckQuorum(s.attempts, isSilent, func(member fleet.StationID) bool { return s.isIntact(member) && s.isCounted(member) })
 }
 

@@ -109,7 +109,7 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelR
 	r.cancelAtLeftOutMembers(ctx)
 	survey := c.startSurvey(ctx, r.spec)
 	survey.isCounted = r.hasSaved
-	r.isLone = r.isLone && r.spec.IncludesFirstGroups(survey.attempts) || !r.openAfter.IsZero() && c.isCancelledAsWitness(r.openAfter, r.spec)
+	r.isLone = r.isLone && r.spec.KeepsFirstGroup(survey.attempts) || !r.openAfter.IsZero() && c.isCancelledAsWitness(r.openAfter, r.spec)
 	survey.collectAnswers(preferenceTimeout, func() bool { return r.hasSameResponders(survey.pingRound) })
 	survey.collectAnswers(pingTimeout, func() bool {
 		return r.isLone && survey.hasAnswered(r.confirmation.from) || ctx.Err() != nil || survey.checkQuorum() == nil
@@ -211,7 +211,8 @@ func (r *cancelRound) isSettled(isExpired bool) bool {
 	hasSilentMember := slices.Contains(slices.Collect(maps.Values(r.answers)), errNoAnswer)
 	switch {
 	case r.confirmation != nil:
-		return isExpired || !hasSilentMember
+		// A member that is fetching the decision saves the cancellation at a later call.
+		return isExpired || !hasSilentMember && r.countRefusals(decision.CodeUnavailable) == 0
 	case r.spec == nil:
 		// The initiator saves a decision before it proposes it. After any other answer, another member may still cancel.
 		err := r.answers[r.call.Decision.Initiator()]

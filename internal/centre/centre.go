@@ -64,6 +64,7 @@ type Centre struct {
 	retryQueries       chan feed.Envelope
 	contacts           contactLog
 	witnessed          witnessLog
+	startedAt          time.Time
 	reportCount        atomic.Uint64
 	droppedReportCount atomic.Uint64
 	ownAlarmRaisedAt   atomic.Pointer[time.Time]
@@ -81,7 +82,7 @@ type Centre struct {
 // New returns a Centre, which stores no report until Run is called.
 func New(config Config) *Centre {
 	c := &Centre{
-		Node: config.Node, config: config, db: config.Database,
+		Node: config.Node, config: config, db: config.Database, startedAt: config.ReadClock(),
 		alarmReports: make(chan ReceivedReport, maxQueuedReports), otherReports: make(chan ReceivedReport, maxQueuedReports),
 		retryQueries: make(chan feed.Envelope, maxQueuedRetryQueries),
 		replies:      map[uint64]chan receivedReply{}, refreshes: map[decision.ID]*refresh{},

@@ -185,3 +185,109 @@ func TestCancellationFindsTheRetryOfAnotherFirstAttempt(t *testing.T) {
 		f.requireCode(f.tryCancel(pair[1], own), decision.CodeTooLate)
 	})
 }
+
+func TestCancellationIsSavedByMembersThatMissedTheDecision(t *testing.T) {
+	for _, isAtCentre := range []bool{true, false} {
+		for _, syncTime := range []time.Duration{0, time.Minute} {
+			runVirtualFleet(t, 5, func(f *virtualFleet) {
+				holder, absent := f.stations[2], f.stations[3:]
+				absent[0].partition, absent[1].partition = 1, 1
+				first := f.openDecision(holder, buildOrder(f.stations[2:]...))
+				f.runFor(10 * time.Minute)
+				holder.startProcess() // It forgets the members that it has yet to inform.
+				f.runFor(5 * time.Second)
+				for _, member := range absent {
+					member.partition, member.extraSyncTime = 0, syncTime
+				}
+				require.Equal(f.t, "records at the absent members", len(absent[0].disk.records)+len(absent[1].disk.records), 0)
+				err := f.tryCancel(map[bool]operatorAPI{true: f.centres[0], false: holder}[isAtCentre], first)
+				if syncTime > 0 {
+					f.requireCode(err, decision.CodeTimeout)
+					return
+				}
+				require.NoError(f.t, err)
+				isSavedTwice := !absent[0].disk.records[first].CancelledAt.IsZero() || !absent[1].disk.records[first].CancelledAt.IsZero()
+				require.Equal(f.t, "a second member has saved the cancellation", isSavedTwice, true)
+			})
+		}
+	}
+}
+
+func TestCentreThatLostItsCancellationReplacesNoSilentMember(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		first, centreNode := f.openAtCentreAndSplit(), f.nodes[len(f.stations)]
+		require.NoError(f.t, f.tryCancel(f.centres[0], first))
+		f.startCentre(centreNode) // Its database is empty.
+		centreNode.partition = 0
+		f.requireExecutionCount(0)
+		retry := buildExplicitRetry(first, f.stations[:3]...)
+		automatic := retry
+		automatic.IdempotencyKey = decision.FormatAutomaticRetryKey(first.String())
+		_, err := f.tryOpen(f.stations[0], automatic)
+		f.requireCode(err, decision.CodeConflict)
+		f.openDecision(f.stations[0], retry)
+		f.requireExecutionCount(1)
+	})
+}
+
+func TestMemberOutsideTheFirstGroupNeedsAQuorumToCancel(t *testing.T) {
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		added, replacement, initiator := f.stations[0], f.stations[1], f.stations[3]
+		first := f.runVetoedDecision(initiator, buildOrder(f.stations[3:]...))
+		second := f.runVetoedDecision(initiator, buildExplicitRetry(first, f.stations[2:]...))
+		request := buildExplicitRetry(second, added, initiator, f.stations[4])
+		request.IdempotencyKey = "order-7-c"
+		third := f.openDecision(initiator, request)
+		f.runFor(2 * time.Second)
+		added.partition, f.nodes[len(f.stations)].partition = 1, 1
+		require.NoError(f.t, f.tryCancel(initiator, third))
+		f.runFor(2 * time.Second)
+		request = buildExplicitRetry(second, replacement, f.stations[2])
+		request.IdempotencyKey = "order-7-d"
+		f.openDecision(f.stations[2], request)
+		f.requireCode(f.tryCancel(f.centres[0], third), decision.CodeTimeout)
+		f.requireExecutionCount(1)
+	})
+}
+
+func TestRetryWithNoMemberOfTheFirstAttemptNeedsThemAll(t *testing.T) {
+	runVirtualFleet(t, 6, func(f *virtualFleet) {
+		group, outsider := f.stations[3:], f.stations[2]
+		first := f.runVetoedDecision(group[0], buildOrder(group...))
+		second := f.runVetoedDecision(group[0], buildExplicitRetry(first, f.stations[2:]...))
+		request := buildExplicitRetry(second, group...)
+		request.IdempotencyKey = "order-7-c"
+		third := f.openDecision(group[0], request)
+		f.runFor(time.Second)
+		group[2].cutLink(time.Hour)
+		require.NoError(f.t, f.tryCancel(group[0], third))
+		f.runFor(2 * time.Second)
+		request = buildExplicitRetry(second, f.stations[1], outsider)
+		request.IdempotencyKey = "order-7-d"
+		_, err := f.tryOpen(outsider, request)
+		require.NoError(f.t, f.tryCancel(group[2], third))
+		f.requireExecutionCount(0)
+		f.requireCode(err, decision.CodeConflict)
+	})
+}
+
+func TestYesEndsASmallerRetryThatTheMemberHasNotVotedIn(t *testing.T) {
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		slow, leftOut := f.stations[1], f.stations[2]
+		first := f.runVetoedDecision(f.stations[0], buildOrder(f.stations[1], f.stations[0], leftOut, f.stations[3]))
+		for _, station := range f.stations {
+			station.vote = protocol.VoteNone
+		}
+		smaller := f.openDecision(f.stations[0], buildExplicitRetry(first, f.stations[0], slow, f.stations[3]))
+		f.runFor(2 * time.Second)
+		request := buildExplicitRetry(first, f.stations...)
+		request.IdempotencyKey = "order-7-c"
+		whole := f.openDecision(leftOut, request)
+		f.runFor(time.Second)
+		slow.startCall(func(now clock.Now) error { return slow.engine.CastVote(now, whole, protocol.VoteYes, "") })
+		f.runFor(time.Second)
+		view := f.getView(slow, smaller)
+		require.Equal(f.t, "reason", view.Reason, decision.ReasonDuplicate)
+		require.Equal(f.t, "note", view.Note, whole.String())
+	})
+}

@@ -86,7 +86,9 @@ func (c *Centre) buildRetryAnswer(received feed.Envelope) (messages []feed.Envel
 	if err != nil || cancellationErr != nil {
 		return nil
 	}
-	for _, payload := range query.EncodeAnswer(rand.Uint64(), states, isCancelled) {
+	// The database may be empty or restored, so only this process's own cancellations are certain to be in it.
+	completeFrom := c.startedAt.Add(2 * c.config.Settings.MaxClockError)
+	for _, payload := range query.EncodeAnswer(rand.Uint64(), states, isCancelled, completeFrom) {
 		messages = append(messages, feed.Envelope{Peer: received.Peer, Payload: payload, IsUrgent: true})
 	}
 	return messages

@@ -71,3 +71,33 @@ func TestOnlyATestRetriesATest(t *testing.T) {
 		f.openDecision(f.stations[0], retry)
 	})
 }
+
+func TestCancellationCoversTheAutomaticRetryOfAWaitingRetry(t *testing.T) {
+	for _, isRestarted := range []bool{true, false} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			members, canceller := f.stations[2:], f.stations[3]
+			first := f.runVetoedDecision(members[0], buildOrder(members...))
+			f.nodes[len(f.stations)].cutLink(2500 * time.Millisecond)
+			canceller.partition, members[2].partition = 1, 1
+			opened := make(chan decision.ID, 1)
+			go func() {
+				view, _, _ := f.centres[0].Open(f.t.Context(), buildExplicitRetry(first, members...))
+				opened <- view.Spec.ID
+			}()
+			f.runFor(300 * time.Millisecond)
+			require.NoError(f.t, f.tryCancel(canceller, first))
+			f.requireExecutionCount(0)
+			requested := <-opened
+			require.Equal(f.t, "the retry is created after the cancellation", requested.CreatedAt().After(canceller.disk.records[first].CancelledAt), true)
+			if canceller.partition, members[2].partition = 0, 0; isRestarted {
+				members[0].startProcess()
+			}
+			f.runFor(5 * time.Second)
+			automatic := f.buildAutomaticRetry(requested)
+			automatic.Members = buildOrder(members...).Members
+			id := f.openDecision(members[0], automatic)
+			f.requireExecutionCount(0)
+			require.Equal(f.t, "reason", f.getView(members[0], id).Reason, decision.ReasonCancelled)
+		})
+	}
+}

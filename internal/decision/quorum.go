@@ -10,15 +10,18 @@ import (
 // retry has therefore asked a quorum of the same attempt. Both sides use this file, so their quorums intersect.
 
 // HasQuorum reports whether isCounted holds for more than half of the members, or for half of them with the lowest ID.
-// Any two quorums of one group then share a member, even if one key has opened two first attempts. An attempt without
-// a key has no second first attempt, so in a group of two its initiator breaks the tie, and can replace a dead member.
+// Any two quorums of one group then share a member, even if one key has opened two first attempts. In a group of two
+// only the initiator breaks the tie, as in every build of this wire version. It needs the lowest ID only if there is a key.
 func (a *Attempt) HasQuorum(isCounted func(fleet.StationID) bool) bool {
 	count := len(a.Members) - len(slices.DeleteFunc(slices.Clone(a.Members), isCounted))
-	tieBreaker := a.ID.Initiator()
-	if len(a.Members) > 2 || a.ID.HasKey() && len(a.Members) > 0 {
-		tieBreaker = a.Members[0]
+	switch initiator := a.ID.Initiator(); {
+	case count == 0 || 2*count != len(a.Members):
+		return 2*count > len(a.Members)
+	case len(a.Members) > 2:
+		return isCounted(a.Members[0])
+	default:
+		return isCounted(initiator) && (!a.ID.HasKey() || initiator == a.Members[0])
 	}
-	return 2*count > len(a.Members) || 2*count == len(a.Members) && isCounted(tieBreaker)
 }
 
 // HasKeyQuorum is HasQuorum for a decision that any member may have opened with a key. Its group has unknownCount members
@@ -56,13 +59,13 @@ func CheckQuorum(attempts []Attempt, isSilent, isIntact func(fleet.StationID) bo
 }
 
 // One cancellation needs no quorum, so that it succeeds in an outage: the lone cancellation. That is one before commit_at,
-// at a member which knows that all have voted YES, of an attempt for which IncludesFirstGroups holds. In exchange, a retry
+// at a member which knows that all have voted YES, of an attempt for which KeepsFirstGroup holds. In exchange, a retry
 // that is requested while that is possible must be on the disk of each such member.
 
-// IncludesFirstGroups reports whether attempts has the first attempt of the action of spec, and spec has each member of that.
-func (s *Spec) IncludesFirstGroups(attempts []Attempt) bool {
-	isLeftOut := func(station fleet.StationID) bool { return !slices.Contains(s.Members, station) }
+// KeepsFirstGroup reports whether attempts has the first attempt of the action of spec, and spec has exactly the members of that.
+// A retry need not ask any other station.
+func (s *Spec) KeepsFirstGroup(attempts []Attempt) bool {
 	return s.RetryOf.IsZero() || len(attempts) > 0 && !slices.ContainsFunc(ListEarliestAttempts(attempts), func(earliest Attempt) bool {
-		return !earliest.RetryOf.IsZero() || slices.ContainsFunc(earliest.Members, isLeftOut)
+		return !earliest.RetryOf.IsZero() || !slices.Equal(earliest.Members, s.Members)
 	})
 }

@@ -54,9 +54,9 @@ type Spec struct {
 	// FollowsRefusal means that the initiator has refused an earlier decision of the same key, which left the key free.
 	// Only the vote needs it, so it is not stored.
 	FollowsRefusal bool
-	// RequestedRetry is the caller's retry that an automatic retry descends from, or zero if it descends from a first
-	// attempt or its initiator does not know. In a caller's retry only its time counts: the earliest at which the
-	// request can have arrived, by any member's clock. Like FollowsRefusal, only an invitation carries it.
+	// RequestedRetry has the earliest time at which the request for a caller's retry can have arrived, by any member's
+	// clock. An automatic retry has the time and the ID's suffix of the caller's retry that it descends from, or zero if it
+	// descends from a first attempt or its initiator does not know. It is stored, but of all messages only an invitation carries it.
 	RequestedRetry ID
 	// PriorBound is the sum of the split bounds of the previous attempts, rounded up to a multiple of
 	// 1/BoundSteps and at most 1.

@@ -88,8 +88,15 @@ func (e *Engine) cancelAction(now clock.Now, request cancellation) error {
 // cancelUninvited votes NO in a decision whose proposal is still under way. It returns notFound if there is none.
 func (e *Engine) cancelUninvited(now clock.Now, id decision.ID, request cancellation, notFound error) error {
 	spec, err := e.reconciler.FetchSpec(e.correctClock(now), id)
-	if spec == nil || !e.canJoin(now, spec) {
+	if spec == nil {
 		return cmp.Or(err, notFound)
+	}
+	if !e.canJoin(now, spec) {
+		// A centre needs a quorum to save the cancellation, and repeats its call.
+		if request.isFromCentre && e.reconciler.FetchRecord(e.correctClock(now), id, id.Initiator()) {
+			return decision.NewRetryError(decision.CodeUnavailable, "the station has missed decision %s, and is fetching it", id)
+		}
+		return notFound
 	}
 	record := decision.Record{Spec: *spec, VotedAt: decision.TruncateTime(now.Wall)}
 	request.markRecord(e.correctClock(now), &record)
@@ -105,7 +112,7 @@ func (e *Engine) cancelUninvited(now clock.Now, id decision.ID, request cancella
 	return e.completeCancellation(now, spec, request)
 }
 
-// canCancelAlone has those conditions of a lone cancellation that only the member can test: see decision.Spec.IncludesFirstGroups.
+// canCancelAlone has those conditions of a lone cancellation that only the member can test: see decision.Spec.KeepsFirstGroup.
 func (m *membership) canCancelAlone(now clock.Now) bool {
 	return now.Mono < m.getCommitAt() && m.getMissingVotes() == 0
 }

@@ -40,6 +40,7 @@ func (r *Reconciler) FindBlockingAttempt(now clock.Now, spec *decision.Spec) (bl
 
 // findRequestedRetry returns spec's own ID if it is a caller's retry, and else its Spec.RequestedRetry as far as spec or attempts shows it.
 func findRequestedRetry(spec *decision.Spec, attempts []*decision.Record) decision.ID {
+	ownID := spec.ID
 	// The bound ends a cycle, which wrong clocks could produce.
 	for range attempts {
 		index := slices.IndexFunc(attempts, func(attempt *decision.Record) bool { return attempt.Spec.ID == spec.RetryOf })
@@ -48,10 +49,16 @@ func findRequestedRetry(spec *decision.Spec, attempts []*decision.Record) decisi
 		}
 		spec = &attempts[index].Spec
 	}
-	if spec.RetryOf.IsZero() || spec.IsAutomaticRetry() {
+	switch {
+	case spec.RetryOf.IsZero() || spec.IsAutomaticRetry():
 		return spec.RequestedRetry
+	case spec.ID == ownID:
+		return ownID
+	case spec.RequestedRetry.IsZero():
+		return decision.ID{} // A fetched record lacks the time of the request, which can precede that of its ID by any wait.
+	default:
+		return decision.NewID(spec.RequestedRetry.CreatedAt(), spec.ID.Initiator(), [decision.IDRandomBytes]byte(spec.ID[len(spec.ID)-decision.IDRandomBytes:]))
 	}
-	return spec.ID
 }
 
 // FindRequestedRetry returns the Spec.RequestedRetry of a draft whose request arrived at receivedAt.
@@ -171,7 +178,7 @@ func (r *Reconciler) AskForRetryWithoutSelf(now clock.Now, spec *decision.Spec, 
 	}
 	answer, err := r.askMembers(now, inquiry{
 		kind: inquiryCancellation, spec: spec, attempts: append(known, decision.NewAttempt(spec)), cancelledAt: decision.TruncateTime(now.Wall),
-		wasOpen: wasOpen, isLone: isLone && spec.IncludesFirstGroups(known),
+		wasOpen: wasOpen, isLone: isLone && spec.KeepsFirstGroup(known),
 	})
 	if len(answer.lastAttempts) == 0 && !answer.id.IsZero() {
 		return answer.id, nil

@@ -3,7 +3,6 @@ package reconcile
 import (
 	"cmp"
 	"crypto/sha256"
-	"maps"
 	"slices"
 	"time"
 
@@ -218,20 +217,12 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 			count = len(q.unasked)
 		}
 		q.asked, q.unasked = append(q.asked, q.unasked[:count]...), q.unasked[count:]
-		if q.kind == inquiryCancellation {
-			r.sendKeyRequests(q, r.listUncountedMembers(q))
-		}
 		if r.sendKeyRequests(q, q.asked); q.kind == inquiryAction {
 			// A centre may hold the only reachable evidence of a switch that a disk has lost unnoticed.
 			r.sendKeyRequests(q, r.config.Centres)
 		}
 		r.timers.Set(&q.timer, min(now.Mono+minRetryDelay, doneAt))
 	}
-}
-
-// listUncountedMembers returns the members whose answer does not count in a quorum. One that lacked the record may have it by now.
-func (r *Reconciler) listUncountedMembers(q *inquiry) []fleet.StationID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(q.isIntact)), func(station fleet.StationID) bool { return q.isIntact[station] || station == r.config.Self })
 }
 
 func (r *Reconciler) sendKeyRequests(q *inquiry, stations []fleet.StationID) {
@@ -279,8 +270,10 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 		case request.isForAction:
 			// The attempts are listed once the cancellation is on disk, so it meets each retry here in one order or the other.
 			isSaved, saveErr := r.learnCancellation(now, from, spec, request.cancelledAt)
-			err = cmp.Or(saveErr, r.addSwitchingAttempt(&answer, spec, from, &request))
-			answer.isLost = answer.isLost || !isSaved
+			if !isSaved {
+				return saveErr // Every answer counts as a saved copy. The sender repeats its request.
+			}
+			err = r.addSwitchingAttempt(&answer, spec, from, &request)
 		case request.spec == nil:
 			answer.id, answer.spec = spec.ID, spec
 		default:
@@ -345,7 +338,7 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		q.found = answer
 		r.finishInquiry(now, q)
 		return
-	case !slices.Contains(q.asked, from) && (q.kind != inquiryCancellation || !slices.Contains(r.listUncountedMembers(q), from)):
+	case !slices.Contains(q.asked, from):
 		return
 	case q.kind == inquiryKeyQuorum && answer.id.Initiator() == r.config.Self && !r.predatesStart(answer.id):
 		return // This process has opened that decision and refused it, which the member has yet to learn.

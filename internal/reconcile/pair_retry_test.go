@@ -21,3 +21,14 @@ func TestOneMemberOfAPartitionedPairRetriesAKeyThatBothHaveOpened(t *testing.T) 
 	}
 	require.Equal(t, "executions at each member", executedCounts, []int{1, 0})
 }
+
+// The build before this rule lets the initiator of a pair retry alone, so its partner must not.
+func TestPartnerOfAPairDoesNotRetryWithoutTheInitiator(t *testing.T) {
+	n, members := startMembers(t, 3)
+	partner, initiator := members[0], members[1]
+	first := initiator.runVetoedAttempt(decision.Request{IdempotencyKey: "key"}, partner)
+	initiator.isDark = true
+	n.runFor(time.Minute)
+	_, err := partner.tryAttempt(decision.Request{RetryOf: first}, members[2])
+	require.Equal(t, "error code", decision.GetErrorCode(err), decision.CodeConflict)
+}

@@ -27,7 +27,7 @@ type scriptedHost struct {
 
 func (h *scriptedHost) Send(peer fleet.StationID, encoded []byte, _ bool) {
 	if states, isReachable := h.states[peer]; isReachable {
-		for index, part := range DecodeQuery(encoded).EncodeAnswer(1, states, false) {
+		for index, part := range DecodeQuery(encoded).EncodeAnswer(1, states, false, time.Time{}) {
 			if index != 1 || !h.isSecondPartLost {
 				h.answers = append(h.answers, func(k *Checker, now clock.Now) { k.Receive(now, peer, part) })
 			}
@@ -137,7 +137,7 @@ func TestLargestQueryFitsIntoAControlMessage(t *testing.T) {
 func FuzzDecodeMessage(f *testing.F) {
 	query := buildLargestQuery()
 	f.Add(encodeMessage(message{query: query}))
-	f.Add(query.EncodeAnswer(1, []State{{Attempt: *query.retry, IsVoid: true, WithoutGo: 5}}, false)[0])
+	f.Add(query.EncodeAnswer(1, []State{{Attempt: *query.retry, IsVoid: true, WithoutGo: 5}}, false, time.Time{})[0])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded := decodeMessage(encoded)
 		require.Equal(t, "message after a round trip", decodeMessage(encodeMessage(decoded)), decoded)

@@ -2,6 +2,7 @@ package retry
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/codec"
@@ -120,9 +121,10 @@ func decodeMessage(encoded []byte) (m message) {
 func DecodeQuery(encoded []byte) *Query { return decodeMessage(encoded).query }
 
 // EncodeAnswer returns the messages that answer q with states, at a node that saves no retries. serial must differ
-// between the answers to one query.
-func (q *Query) EncodeAnswer(serial uint64, states []State, isCancelled bool) [][]byte {
-	return q.encodeParts(answer{serial: serial, isCancelled: isCancelled}, states)
+// between the answers to one query. The node may have lost what it saved of the attempts created before completeFrom.
+func (q *Query) EncodeAnswer(serial uint64, states []State, isCancelled bool, completeFrom time.Time) [][]byte {
+	isLost := slices.ContainsFunc(q.IDs, func(id decision.ID) bool { return id.CreatedAt().Before(completeFrom) })
+	return q.encodeParts(answer{serial: serial, isCancelled: isCancelled, isLost: isLost}, states)
 }
 
 // GetRetry returns the ID, RetryOf and RequestedRetry of the open retry that asks, or nil.

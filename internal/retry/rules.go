@@ -68,7 +68,8 @@ func (c *Check) findConflict() *Conflict {
 		if silent := slices.DeleteFunc(c.listLoneCancellers(state), c.hasSeenRetry); len(silent) > 0 {
 			if state.NeedsCentre {
 				silentCentres := slices.DeleteFunc(c.checker.host.ListCentres(), c.hasSeenRetry)
-				if len(silentCentres) == 0 {
+				hasLostCentre := slices.ContainsFunc(c.checker.host.ListCentres(), func(centre fleet.StationID) bool { return c.peers[centre].isLost })
+				if len(silentCentres) == 0 && !hasLostCentre {
 					continue
 				}
 				silent = append(silent, silentCentres...)

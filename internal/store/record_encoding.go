@@ -74,6 +74,10 @@ func (c fieldCodec) codeFormat4Fields(record *decision.Record) {
 	}
 	c.codeRetryFields(record)
 	c.codeOptionalTime(&record.CancelledAt, record.Spec.ID.CreatedAt())
+	// A record without this field ends here.
+	if c.IsDecoding() && c.HasInput() || !c.IsDecoding() && !record.Spec.RequestedRetry.IsZero() {
+		c.Fixed(record.Spec.RequestedRetry[:])
+	}
 }
 
 // codeRetryFields takes one byte in the usual record.

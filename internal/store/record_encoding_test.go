@@ -27,13 +27,14 @@ func visitLeafFields(value reflect.Value, path string, visit func(field reflect.
 func TestEveryRecordFieldIsStored(t *testing.T) {
 	record := makeFullRecord(1)
 	record.WasUnsaved, record.WasUnconfirmed, record.WasLate, record.IsTimeUnverified, record.HasConflictingResult = true, true, true, true, true
+	record.Spec.RequestedRetry = makeID(0)
 	visitLeafFields(reflect.ValueOf(record), "Record", func(field reflect.Value, path string) {
 		// Pacing hints mean nothing once the process has ended.
 		isPacingHint := path == "Record.Spec.LevelTime" || path == "Record.Spec.FrameInterval"
 		// The store derives this one at each scan.
 		isDerived := path == "Record.MaxWallTime"
 		// A restarted member does not vote.
-		if field.IsZero() && !isPacingHint && !isDerived && path != "Record.Spec.FollowsRefusal" && path != "Record.Spec.RequestedRetry" {
+		if field.IsZero() && !isPacingHint && !isDerived && path != "Record.Spec.FollowsRefusal" {
 			t.Errorf("%s is zero: set it in this test, and store it in codeRecord", path)
 		}
 	})
