@@ -57,6 +57,7 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
+	defer func() { c.cancellations.addCancellation(c.config.ReadClock(), id) }()
 	call := feed.Call{Operation: feed.OperationCancel, Decision: id, Note: note, Caller: operator}
 	round, others, err := c.runCancelRound(ctx, call)
 	if err != nil {

@@ -64,6 +64,7 @@ type Centre struct {
 	retryQueries       chan feed.Envelope
 	contacts           contactLog
 	witnessed          witnessLog
+	cancellations      cancellationLog
 	startedAt          time.Time
 	reportCount        atomic.Uint64
 	droppedReportCount atomic.Uint64

@@ -92,7 +92,11 @@ func (c *Centre) Open(ctx context.Context, request decision.Request) (decision.V
 	var isRepeat bool
 	if err := runUntilCancelled(ctx, func() (err error) {
 		request.ReceivedAt = c.config.ReadClock()
-		if view, isRepeat, err = c.openDecision(ctx, request); request.NeedsKeyQuorum(err) {
+		issued := request
+		if !request.RetryOf.IsZero() {
+			issued.ReceivedAt = c.dateRetry(request.RetryOf, request.ReceivedAt)
+		}
+		if view, isRepeat, err = c.openDecision(ctx, issued); request.NeedsKeyQuorum(err) {
 			err = c.confirmRefusal(ctx, &request, err)
 		}
 		return err

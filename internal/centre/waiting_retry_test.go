@@ -101,3 +101,49 @@ func TestCancellationCoversTheAutomaticRetryOfAWaitingRetry(t *testing.T) {
 		})
 	}
 }
+
+func TestCancellationFromASlowerClockCoversAWaitingRetry(t *testing.T) {
+	for _, isAtCentre := range []bool{true, false} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
+			opener, retry := operatorAPI(f.stations[2]), buildExplicitRetry(first, f.stations[2:4]...)
+			if isAtCentre {
+				opener, retry = f.centres[0], buildExplicitRetry(first, f.stations[2:]...)
+				f.nodes[len(f.stations)].cutLink(2 * time.Second)
+			} else {
+				f.stations[4].stopProcess() // The opening call waits for it.
+			}
+			f.stations[3].clockOffset = -400 * time.Millisecond
+			opened := make(chan decision.ID, 1)
+			go func() {
+				view, _, _ := opener.Open(f.t.Context(), retry)
+				opened <- view.Spec.ID
+			}()
+			f.runFor(100 * time.Millisecond)
+			cancelled := make(chan error, 1)
+			go func() {
+				_, err := f.stations[3].Cancel(f.t.Context(), first, cancellationNote, "operator")
+				cancelled <- err
+			}()
+			f.runFor(100 * time.Millisecond)
+			if !isAtCentre {
+				f.stations[4].startProcess()
+			}
+			f.requireExecutionCount(0)
+			require.NoError(f.t, <-cancelled)
+			require.Equal(f.t, "reason", f.getView(f.stations[2], <-opened).Reason, decision.ReasonCancelled)
+		})
+	}
+}
+
+func TestRetryRightAfterACancellationAtTheSameNodeSwitches(t *testing.T) {
+	for _, isAtCentre := range []bool{true, false} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			node := map[bool]operatorAPI{true: f.centres[0], false: f.stations[2]}[isAtCentre]
+			first := f.runVetoedDecision(node, buildOrder(f.stations[2:]...))
+			require.NoError(f.t, f.tryCancel(node, first))
+			f.openDecision(node, buildExplicitRetry(first, f.stations[2:]...))
+			f.requireExecutionCount(1)
+		})
+	}
+}

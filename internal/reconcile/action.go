@@ -61,6 +61,15 @@ func findRequestedRetry(spec *decision.Spec, attempts []*decision.Record) decisi
 	}
 }
 
+// maxBackdatedRequests exceeds the number of opening calls of retries that can wait at once.
+const maxBackdatedRequests = 1024
+
+// retryRequest identifies the repetitions of one pending opening call.
+type retryRequest struct {
+	retryOf            decision.ID
+	receivedAtUnixNano int64
+}
+
 // FindRequestedRetry returns the Spec.RequestedRetry of a draft whose request arrived at receivedAt.
 func (r *Reconciler) FindRequestedRetry(draft *decision.Spec, receivedAt time.Time) (decision.ID, error) {
 	if draft.RetryOf.IsZero() || draft.Test {
@@ -70,12 +79,20 @@ func (r *Reconciler) FindRequestedRetry(draft *decision.Spec, receivedAt time.Ti
 	if draft.IsAutomaticRetry() {
 		return findRequestedRetry(draft, attempts), err
 	}
-	// Another member's clock can be behind. That must not reverse the order with a cancellation that this station knows to be earlier.
-	earliest := receivedAt.Add(-2 * r.config.MaxClockError)
-	if slices.ContainsFunc(attempts, func(attempt *decision.Record) bool { return attempt.CancelledAt.After(earliest) }) {
-		earliest = receivedAt
+	if err != nil {
+		return decision.ID{}, err
 	}
-	return decision.NewID(earliest, r.config.Self, [decision.IDRandomBytes]byte{}), err
+	// Another member's clock can be behind. Only a cancellation that the caller's node knew of when the request arrived is
+	// certain to be earlier. A centre makes that test itself.
+	earliest, request := receivedAt.Add(-2*r.config.MaxClockError), retryRequest{draft.RetryOf, receivedAt.UnixNano()}
+	switch {
+	case draft.KeyScope == decision.KeyScopeCentres || slices.Contains(r.backdatedRequests, request):
+	case slices.ContainsFunc(attempts, func(attempt *decision.Record) bool { return attempt.CancelledAt.After(earliest) }):
+		earliest = receivedAt
+	default:
+		r.backdatedRequests = append(r.backdatedRequests[max(len(r.backdatedRequests)+1-maxBackdatedRequests, 0):], request)
+	}
+	return decision.NewID(earliest, r.config.Self, [decision.IDRandomBytes]byte{}), nil
 }
 
 // coversAttempt reports whether the cancellation of cancelled applies to spec. It applies to everything but a

@@ -118,6 +118,8 @@ type Reconciler struct {
 	// stations holds Host.ListStations, from the first search of the fleet.
 	stations  []fleet.StationID
 	inquiries map[decision.Tag]*inquiry
+	// backdatedRequests has the last requests for a retry that arrived when the station knew of no recent cancellation.
+	backdatedRequests []retryRequest
 
 	writes writeQueue
 	reads  readQueue
