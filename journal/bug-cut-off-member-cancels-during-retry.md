@@ -15,7 +15,7 @@ Found by an independent model's test of the first fixes for retries and cancella
 | The initiator grants the right to cancel once it has all votes | A message to each member of nearly every decision |
 | Both sides keep to one window | Chosen |
 
-**Fix.** A cancellation needs no quorum only before `commit_at`, at a member that knows of every yes, in an attempt with the whole first group. A retry that is requested inside that window needs each left-out member to have saved it.
+**Fix.** A cancellation needs no quorum only before `commit_at`, at a member that knows of every yes, in an attempt with exactly the first group. A retry that is requested inside that window needs each left-out member to have saved it.
 A veto proves that no member knows of every yes, and an attempt with a missing vote ends after `commit_at`, so the usual retry without a dead member is as before. A member of the retry holds that attempt and tests this
 from its own record, so no message changed. An automatic retry counts as requested when the caller's last retry was, so a cancellation stops it even after the window.
 
@@ -27,3 +27,7 @@ takes effect, and answers `timeout`.
 
 **Tests.** `lone_cancellation_test.go` in `internal/centre`, and the variant `partitions` of `TestRandomOperatorsAndFaults`, which failed with 5 of 150 seeds before the fix.
 `TestReturningMemberAsksBeforeItConfirmsACancellation` opened its retry inside the window, so its first attempt now ends by a veto.
+`TestYesEndsASmallerRetryThatTheMemberHasNotVotedIn` and `TestRetryWithNoMemberOfTheFirstAttemptNeedsThemAll` cover the retries whose check precedes the attempt, or lacks its record.
+
+**Open.** A scheduled order that is cancelled cannot drop a dead member before its `commit_at` (`TestKnownIssueCancelledOrderCannotDropADeadMemberBeforeCommitAt`).
+To the others, that member looks like one that has heard every yes and lost its uplink, and may confirm a lone cancellation. The grant in the table above would tell them apart; it was not built.

@@ -11,7 +11,7 @@
 **Attempts and alternatives.** Asking without saving fails once the first retry's members go dark. Without a quorum, the two sides of a partition each look dead to the other, and both would run.
 
 A tie first went to the initiator. One key can open a first attempt in each half of a partition, and both halves then retried, so it now goes to the lowest ID (`TestOneHalfOfAPartitionRetriesAKeyThatBothHaveOpened`). A group of two first kept the initiator, and one key that was opened and retried at both of its members switched twice. Each member sees the same as in a run in which the other is dead, so at most one of them may go on alone.
-With a key that is now the lower ID (`TestOneMemberOfAPartitionedPairRetriesAKeyThatBothHaveOpened`). The higher ID can then not replace a dead partner, and its NO-GO exits with 13; the lower ID now can, whoever opened.
+With a key that is now the lower ID (`TestOneMemberOfAPartitionedPairRetriesAKeyThatBothHaveOpened`). The higher ID can then not replace a dead partner, and its NO-GO exits with 13. The lower ID can only as the initiator: see [the mixed pair](bug-mixed-pair-switches-twice.md).
 A centre as a third voter would serve both. It was not built: fleets without a centre need this rule anyway, and each retry, cancellation and denial in a pair would depend on one centre.
 
 **Cost.** A retry is refused while most of the first attempt is silent. Each left-out member makes one write.

@@ -185,6 +185,9 @@ func (d *daemon) serveUntilStopped(ctx context.Context) error {
 	if d.driver.centre != nil {
 		workers.Go(func() { d.driver.centre.Run(centreContext) })
 	}
+	if d.options.onDriverStarted != nil {
+		d.options.onDriverStarted(d.driver)
+	}
 	if d.options.OnListening != nil {
 		d.options.OnListening(d.driver.socket.getLocalAddress(), d.server.getLocalAddress())
 	}

@@ -38,6 +38,7 @@ const testAction = "close breaker 7"
 type testStation struct {
 	*client.Client
 	config                 Config
+	driver                 *driver
 	udpAddress, apiAddress netip.AddrPort
 	token                  string
 	signals                chan os.Signal
@@ -96,6 +97,7 @@ func startStation(t *testing.T, config Config) *testStation {
 				now.Wall = now.Wall.Add(time.Duration(s.wallOffset.Load()))
 				return now
 			},
+			onDriverStarted: func(started *driver) { s.driver = started },
 			OnListening: func(udpAddress, apiAddress netip.AddrPort) {
 				s.udpAddress, s.apiAddress = udpAddress, apiAddress
 				close(listening)

@@ -28,4 +28,6 @@ type Options struct {
 	ReloadListener *net.UnixListener
 	// OnListening, if set, is called once both sockets are served.
 	OnListening func(udpAddress, apiAddress netip.AddrPort)
+	// onDriverStarted, if set, precedes OnListening. It lets a test deliver an answer of the engine.
+	onDriverStarted func(*driver)
 }

@@ -1,0 +1,9 @@
+# A pair with one member on ea77f21 switched twice
+
+Found by an independent model's test of 1041fec, on real processes.
+
+- **Symptom:** In a partition each member of a pair retried one attempt with a replacement, and both retries switched.
+- **Cause:** ea77f21 gives the tie to the initiator, and debb000 gave it to the lower ID, within one wire version.
+- **Fix:** A member goes on alone only if both rules allow it: with a key, it must be the initiator and have the lower ID.
+- **Cost:** If the member with the higher ID has opened the attempt, neither can replace the other (`TestKnownIssueInitiatorWithTheHigherIDCannotReplaceItsDeadPartner`). A centre opens at the lower ID if that answers.
+- **Test:** `TestPartnerOfAPairDoesNotRetryWithoutTheInitiator`, in `internal/reconcile`.
