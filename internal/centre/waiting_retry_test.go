@@ -114,6 +114,7 @@ func TestCancellationFromASlowerClockCoversAWaitingRetry(t *testing.T) {
 				f.stations[4].stopProcess() // The opening call waits for it.
 			}
 			f.stations[3].clockOffset = -400 * time.Millisecond
+			requestedAt := time.Now().Add(f.stations[3].clockOffset)
 			opened := make(chan decision.ID, 1)
 			go func() {
 				view, _, _ := opener.Open(f.t.Context(), retry)
@@ -131,7 +132,9 @@ func TestCancellationFromASlowerClockCoversAWaitingRetry(t *testing.T) {
 			}
 			f.requireExecutionCount(0)
 			require.NoError(f.t, <-cancelled)
-			require.Equal(f.t, "reason", f.getView(f.stations[2], <-opened).Reason, decision.ReasonCancelled)
+			record := f.stations[2].disk.records[<-opened]
+			require.Equal(f.t, "reason", record.Reason, decision.ReasonCancelled)
+			require.Equal(f.t, "the retry is dated before its request by the slower clock", record.Spec.RequestedRetry.CreatedAt().Before(requestedAt), true)
 		})
 	}
 }
