@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -23,8 +24,12 @@ type unsavedAlarmFile struct {
 	logger *slog.Logger
 }
 
+// newUnsavedAlarmFile needs config.DataDirectory to exist.
 func newUnsavedAlarmFile(config *Config, logger *slog.Logger) unsavedAlarmFile {
-	digest := sha256.Sum256(fmt.Appendln(nil, config.Station, config.DataDirectory))
+	// The name must not depend on how the path was spelled. A failure leaves the path that the step before gave.
+	absolute, _ := filepath.Abs(config.DataDirectory)
+	resolved, _ := filepath.EvalSymlinks(absolute)
+	digest := sha256.Sum256(fmt.Appendln(nil, config.Station, cmp.Or(resolved, absolute, config.DataDirectory)))
 	return unsavedAlarmFile{filepath.Join(sharedMemoryDirectory, fmt.Sprintf("gonogo-%d-%x.json", os.Geteuid(), digest[:8])), logger}
 }
 

@@ -40,3 +40,16 @@ func TestFailedAlarmOnAFullDiskOutlastsTheProcess(t *testing.T) {
 		return os.IsNotExist(err)
 	})
 }
+
+func TestUnsavedAlarmFileFollowsTheDirectoryAndNotItsPath(t *testing.T) {
+	findPath := func(workingDirectory, dataDirectory string) string {
+		t.Chdir(workingDirectory)
+		return newUnsavedAlarmFile(&Config{Station: "s1", DataDirectory: dataDirectory}, nil).path
+	}
+	first, second := t.TempDir(), t.TempDir()
+	require.NoError(t, os.Symlink(first, second+"/link"))
+	expected := findPath(second, first)
+	require.Equal(t, "file for a relative path", findPath(first, "."), expected)
+	require.Equal(t, "file for a symbolic link", findPath(second, "link"), expected)
+	require.Equal(t, "another directory shares the file", findPath(second, ".") == expected, false)
+}
