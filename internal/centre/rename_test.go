@@ -35,3 +35,24 @@ func TestCentreThatLoadsARenameLateNamesTheStationAsItsMembersDo(t *testing.T) {
 		require.Equal(t, "name of the silent station", d.db.GetStationNames(later.Spec.ID)(partnerID), "n1")
 	}
 }
+
+func TestUndoneRenameThatAStationMissedKeepsTheNamesOfItsTime(t *testing.T) {
+	d := newDeliveryTest(t, 1, 0)
+	buildFleet := func(firstName string) *fleet.Fleet {
+		rows := slices.Clone(newTestFleet(t).Stations())
+		rows[0].Name = firstName
+		built, err := fleet.New(rows)
+		require.NoError(t, err)
+		return built
+	}
+	require.NoError(t, d.db.SaveNames(d.now.Wall, buildFleet("first")))
+	d.runFor(time.Minute)
+	d.station.SetFleet(d.now, buildFleet("first"))
+	d.runFor(time.Minute)
+	require.NoError(t, d.db.SaveNames(d.now.Wall, buildFleet("second")))
+	d.runFor(time.Minute)
+	id := d.newRecord(stationID, 0).Spec.ID
+	d.runFor(time.Minute)
+	require.NoError(t, d.db.SaveNames(d.now.Wall, buildFleet("first")))
+	require.Equal(t, "name between the renames", d.db.GetStationNames(id)(stationID), "second")
+}

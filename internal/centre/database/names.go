@@ -49,7 +49,7 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 			if last := len(past) - 1; last >= 0 && past[last].name == station.Name {
 				continue
 			} else if last >= 0 {
-				changedAt := slices.MinFunc([]time.Time{now, findChangeTime(reported, station.ID, stations.GetRevision(), now)}, time.Time.Compare)
+				changedAt := slices.MinFunc([]time.Time{now, findChangeTime(reported, station.ID, stations.GetRevision(), past[last].since, now)}, time.Time.Compare)
 				since = selectLatestTime(changedAt.Truncate(time.Millisecond), past[last].since.Add(time.Millisecond))
 			}
 			names[station.ID] = append(slices.Clip(past), pastName{since, station.Name})
@@ -65,13 +65,15 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 
 // findChangeTime returns when renamed may have loaded revision, as far as the reports show. In doubt a decision gets the
 // current names, by which an operator finds the right station.
-func findChangeTime(reported map[fleet.StationID]Station, renamed fleet.StationID, revision fleet.Revision, now time.Time) time.Time {
+func findChangeTime(reported map[fleet.StationID]Station, renamed fleet.StationID, revision fleet.Revision, lastRenamedAt, now time.Time) time.Time {
 	var lastChange, lastContact time.Time
 	var hasReport bool
 	for id, station := range reported {
-		if station.Health.Revision == revision && id == renamed && !station.RevisionSince.IsZero() {
+		// An undone change restores an earlier revision, which a station that missed the change has had all along.
+		hasLoaded := station.Health.Revision == revision && station.RevisionSince.After(lastRenamedAt)
+		if hasLoaded && id == renamed {
 			return station.RevisionSince
-		} else if station.Health.Revision == revision {
+		} else if hasLoaded {
 			lastChange = selectLatestTime(lastChange, station.RevisionSince)
 		}
 		lastContact, hasReport = selectLatestTime(lastContact, station.LastContact), hasReport || station.LastAcknowledgement.Receipt != 0
