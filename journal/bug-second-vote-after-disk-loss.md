@@ -16,6 +16,10 @@ restarted on its own disk now also shows that the fleet is not new. The tests of
 - A random test then stepped all clocks back, and a relay repeated an unacknowledged invitation (5 of 280). No clock can show that, but the initiator's timers can. The station now holds such an invitation
   until the initiator has given its age. Asking in every new fleet would delay its first decisions, so that needs an earlier disk or a peer whose clock has stepped.
 
-**Cost.** One exchange with another tower after a disk replacement. One round trip to the initiator before a vote, while the clocks are in doubt and the station has run for less than the decision's deadline.
+- That question missed a tower that stayed cut off until its slow clocks had passed the decision's creation time. An invitation from the future now leaves a lasting doubt (1 of 2,100 random runs failed without it).
+  If none arrives that early, only the relay can tell, by the clock of the station that brings the offer. Its first frame precedes any sample, so the relay withholds the spec until it has one.
 
-**Tests.** `TestRandomDiskLossInTowerWithSlowClocksNeverVotesAgain`, `TestRandomLossOfAllDisksInTowerWithSlowClocksNeverVotesAgain`, `TestRandomDiskLossAfterStepOfAllClocksNeverVotesAgain`, `TestReplacedDiskJoinsANewDecisionAtOnce`.
+**Cost.** A new relay that takes over a running decision from another tower may invite one round trip later. One exchange with another tower after a disk replacement. One round trip to the initiator before a vote, while the clocks are in doubt and the station has run for less than the decision's deadline.
+
+**Tests.** `TestRandomDiskLossInTowerWithSlowClocksNeverVotesAgain`, `TestRandomLossOfAllDisksInTowerWithSlowClocksNeverVotesAgain`, `TestRandomDiskLossAfterStepOfAllClocksNeverVotesAgain`, `TestReplacedDiskJoinsANewDecisionAtOnce`,
+`TestRandomLossOfAllDisksInCutTowerWithSlowClocksNeverVotesAgain`, `TestTowerThatIsCutUntilItsSlowClocksCatchUpNeverVotesAgain`.

@@ -166,6 +166,9 @@ func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample
 	*last = next
 }
 
+// HasSampleOf reports whether GetPeerOffset has a sample of peer.
+func (e *Estimator) HasSampleOf(peer fleet.StationID) bool { return e.findPeer(peer) != nil }
+
 // CountSamples returns the number of samples taken so far.
 func (e *Estimator) CountSamples() uint64 { return e.sampleCount }
 

@@ -46,8 +46,10 @@ type exchange struct {
 	role role
 	// isDirect is wire.Opening.IsDirect of its channels.
 	isDirect bool
-	phase    phase
-	offer    *wire.Offer
+	// isSpecWithheld keeps out members that may share a slow clock with the relay, and have lost a vote with their disks.
+	isSpecWithheld bool
+	phase          phase
+	offer          *wire.Offer
 	// route is the offer's route and then the initiator as the relay of last resort, or the offer's hubs.
 	route     wire.Route
 	selfIndex int

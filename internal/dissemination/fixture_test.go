@@ -100,7 +100,12 @@ func (*station) ToMono(_ clock.Now, wall time.Time) time.Duration    { return wa
 func (s *station) SharesTime(_ clock.Now, peer fleet.StationID) bool { return peer != s.skewedPeer }
 func (*station) IsClockSkewed(clock.Now, fleet.StationID) bool       { return false }
 func (*station) GetSyncTime(*transport.Link) time.Duration           { return 0 }
-func (s *station) Release(*wire.Offer, *admission.Reservation)       { s.reservationCount-- }
+
+func (*station) CheckCreationTime(clock.Now, fleet.StationID, *decision.Spec) (isMisdated, isKnown bool) {
+	return false, true
+}
+
+func (s *station) Release(*wire.Offer, *admission.Reservation) { s.reservationCount-- }
 
 func (*station) RecordLevelTime(clock.Now, *wire.Offer, time.Duration, time.Duration, bool) {}
 func (*station) Relax(*admission.Reservation, float64)                                      {}

@@ -42,7 +42,7 @@ func (x *exchange) sendInvitation(now clock.Now, e *memberEdge, dueAt time.Durat
 	if x.offer.Pace.HasStar() {
 		opening.Invitation.Hub = x.offer.Hubs[0].Relay
 	}
-	e.isSealed = x.offer.Sealed.Has(e.index)
+	e.isSealed = x.offer.Sealed.Has(e.index) && !x.isSpecWithheld
 	if isKnown := x.voted.Has(e.index) || x.offer.Spec.Members[e.index] == x.id.Initiator(); e.isSealed && !isKnown {
 		opening.Invitation.Spec, opening.Invitation.Seal = &x.offer.Spec, x.offer.Seals[e.index]
 	}

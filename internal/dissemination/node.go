@@ -30,6 +30,9 @@ type Host interface {
 	SharesTime(now clock.Now, peer fleet.StationID) bool
 	// IsClockSkewed reports whether peer's own clock provably differs from this area's time.
 	IsClockSkewed(now clock.Now, peer fleet.StationID) bool
+	// CheckCreationTime reports whether the station may have lost the decision with its disk, and only peer's clock
+	// dates it before that. isKnown is false while that takes a sample of peer's clock.
+	CheckCreationTime(now clock.Now, peer fleet.StationID, spec *decision.Spec) (isMisdated, isKnown bool)
 	// Reserve debits the relay's part of an offer. With isForced it must accept. If the reservation is
 	// waiting, a call of StartInvitations follows.
 	Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) admission.Grant

@@ -18,6 +18,9 @@ import (
 // relays. Each reserves its part and invites its members at once. The distributor collects their
 // answers for the initiator, which claims no level before it has the result.
 
+// clockCheckInterval is how often a relay looks for the clock sample that its invitations wait for.
+const clockCheckInterval = 20 * time.Millisecond
+
 // incoming is a channel that another relay has opened, and what its opening says of that relay.
 type incoming struct {
 	channel  *transport.Channel
@@ -141,6 +144,10 @@ func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Openi
 	for index, slack := range grant.Slacks {
 		r.members[index].slack = slack
 	}
+	if opening.IsConfirmed { // No member has claimed a level before that.
+		r.clockPeer = sender
+		r.checkCreationTime(now)
+	}
 	r.attachEarlyChannels(now)
 	// Of two relays the earlier one opens their channel, unless one of them has brought the offer. A
 	// relay that joins after the opening call may have missed those channels.
@@ -150,6 +157,18 @@ func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Openi
 	}
 	r.serveMembers(now, r.getAssigned())
 	return true
+}
+
+// checkCreationTime sets isSpecWithheld, which also holds while the clock of clockPeer is unknown.
+func (r *relay) checkCreationTime(now clock.Now) {
+	isMisdated, isKnown := r.node.host.CheckCreationTime(now, r.clockPeer, &r.offer.Spec)
+	if !isKnown && r.clockCheckAt == 0 {
+		r.node.transport.EnsureLink(r.clockPeer).Announce(now)
+	}
+	r.isSpecWithheld, r.clockCheckAt = isMisdated || !isKnown, 0
+	if !isKnown && now.Mono < r.pacer.voteBy {
+		r.clockCheckAt = now.Mono + clockCheckInterval
+	}
 }
 
 func (r *relay) invite(now clock.Now, e *memberEdge) {

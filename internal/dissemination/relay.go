@@ -6,6 +6,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/admission"
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/transport"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -24,6 +25,9 @@ type relay struct {
 	hasOfferedToHubs           bool
 	// isResumed is wire.Opening.IsResumed of any of its offers.
 	isResumed bool
+	// clockPeer has brought the offer, and its clock is checked again at clockCheckAt, unless that is zero.
+	clockPeer    fleet.StationID
+	clockCheckAt time.Duration
 	// initiator is the channel that awaits the route's answer, at the distributor.
 	initiator *transport.Channel
 	// isVotingOver means that every YES has had time to arrive.
@@ -122,6 +126,11 @@ func (r *relay) takeValue(now clock.Now, value wire.Value, scope protocol.Member
 }
 
 func (r *relay) update(now clock.Now) {
+	if r.clockCheckAt != 0 {
+		if r.checkCreationTime(now); !r.isSpecWithheld {
+			r.reinviteMembers(now)
+		}
+	}
 	if isFirst := r.releaseLevel(now); isFirst {
 		if factor := r.pacer.relaxInterval(now.Mono, r.released); factor > 1 && r.reservation != nil {
 			r.node.host.Relax(r.reservation, factor)
@@ -144,7 +153,7 @@ func (r *relay) update(now clock.Now) {
 		r.publishedUnreachable = r.unreachable
 	}
 	r.publishToPeers(now)
-	r.finishUpdate(now, r.isComplete(now), r.partialAt, r.renewPartialAt, r.getStallAt(), r.getProbeAt(), r.getCloseAt())
+	r.finishUpdate(now, r.isComplete(now), r.partialAt, r.renewPartialAt, r.getStallAt(), r.getProbeAt(), r.getCloseAt(), r.clockCheckAt)
 }
 
 // mayAwaitInvitations reports whether a queue of invitations explains the missing votes. Reports of them to

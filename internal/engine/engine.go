@@ -140,6 +140,7 @@ func New(now clock.Now, config Config) (*Engine, error) {
 	}
 	e.network = network.New(now, network.Config{
 		Self: self, Fleet: config.Fleet, Sessions: sessions, Clocks: &e.clocks, Random: jitter, MaxClockError: config.MaxClockError, ToMono: e.toMono,
+		MayLackOpenDecisions: func() bool { return e.reconciler.MayLackOpenDecisions() },
 	})
 	e.reconciler = reconcile.New(now, reconcile.Config{
 		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,

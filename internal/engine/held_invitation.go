@@ -19,8 +19,7 @@ func (e *Engine) needsInitiatorAge(now clock.Now, invitation *wire.Invitation) b
 	if !e.reconciler.MayLackOpenDecisions() || now.Mono >= e.joinAfterMono+invitation.Spec.Deadline {
 		return false
 	}
-	isFromFuture := e.toMono(now, invitation.Spec.ID.CreatedAt()) > now.Mono+2*e.settings.MaxClockError
-	return isFromFuture || e.needsRemoteClock(now) || e.clocks.GetMaxPeerStep() > e.settings.MaxClockError
+	return e.remoteClock.isInDoubt || e.needsRemoteClock(now) || e.clocks.GetMaxPeerStep() > e.settings.MaxClockError
 }
 
 // holdInvitation asks the initiator for the decision's age for as long as a YES could follow.

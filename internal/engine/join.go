@@ -31,6 +31,9 @@ func (e *Engine) digestSpec(spec *decision.Spec) (digest [sha256.Size]byte, ok b
 // join takes part in a decision that a relay offers, if it can. Staying out equals a cut link.
 func (e *Engine) join(now clock.Now, invitation *wire.Invitation) {
 	e.checkStartTime(now)
+	if e.toMono(now, invitation.Spec.ID.CreatedAt()) > now.Mono+2*e.settings.MaxClockError {
+		e.remoteClock.isInDoubt = true
+	}
 	switch {
 	case !e.canJoin(now, invitation.Spec):
 	case e.needsInitiatorAge(now, invitation):

@@ -17,8 +17,10 @@ const maxRemoteClockInterval = 2 * time.Second
 // remoteClockCheck asks stations of other towers for the age of an ID that no decision has, which they answer by their wall clocks.
 type remoteClockCheck struct {
 	// id is zero until the check starts.
-	id         decision.ID
-	hasAgreed  bool
+	id        decision.ID
+	hasAgreed bool
+	// isInDoubt means that some invitation was dated in the future. It lasts, since a repeat may come after that date.
+	isInDoubt  bool
 	roundCount int
 	timer      clock.Timer
 }

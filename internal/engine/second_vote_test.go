@@ -67,10 +67,13 @@ func TestRandomDiskLossAfterStepOfAllClocksNeverVotesAgain(t *testing.T) {
 		f.dropDatagrams(func(datagram sim.Datagram) bool { return datagram.From == lost })
 		f.advance(time.Second)
 		f.hooks.OnSend = nil
+		for timeoutAt := f.Now() + request.VoteTime; f.countEvents(lost, id, decision.EventProposed) == 0; f.advance(5 * time.Millisecond) {
+			require.Equal(f.t, "the wait for the proposal has timed out", f.Now() > timeoutAt, false)
+		}
 		f.stepClocks(-10*time.Second, listIndexes(len(f.world.Stations))...)
 		f.Kill(lost, time.Second, scenario.DiskEmpty)
 		f.advance(70 * time.Second)
-		require.Equal(f.t, "a second proposed event", f.countEvents(lost, id, decision.EventProposed) > 1, false)
+		require.Equal(f.t, "proposed events", f.countEvents(lost, id, decision.EventProposed), 1)
 		next := f.open(members[0], f.buildRequest(members[:2]...))
 		f.advance(5 * time.Second)
 		require.Equal(f.t, "proposed events of the next decision", f.countEvents(lost, next, decision.EventProposed), 1)
@@ -92,7 +95,7 @@ func TestReplacedDiskJoinsANewDecisionAtOnce(t *testing.T) {
 func TestRandomLossOfAllDisksInCutTowerWithSlowClocksNeverVotesAgain(t *testing.T) {
 	runSeeds(t, multiTowerFleets, func(f *testFleet, random *rand.Rand) {
 		require.Equal(f.t, "proposed events", f.countProposalsAcrossDiskLoss(random, true, drawDuration(random, 5*time.Second, 12*time.Second)), 1)
-	})
+	}, 714)
 }
 
 func TestFirstStartDecidesWithTheOnlyOtherRunningTower(t *testing.T) {

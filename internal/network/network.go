@@ -33,6 +33,8 @@ type Config struct {
 	MaxClockError time.Duration
 	// ToMono converts a time of a spec to the monotonic clock. It must change nothing.
 	ToMono func(now clock.Now, wall time.Time) time.Duration
+	// MayLackOpenDecisions is that of the reconciler.
+	MayLackOpenDecisions func() bool
 }
 
 // Control is a message for the engine's other roles, or with no Message the news that Source is heard again.
@@ -67,6 +69,7 @@ type Network struct {
 	controlPaths                               map[fleet.StationID]*controlPath
 	// directAttemptAt is the earliest time at which a silent peer is next tried directly.
 	directAttemptAt time.Duration
+	startedAt       time.Duration
 
 	// now is the time of the current call, for the transport's questions.
 	now          clock.Now
@@ -76,7 +79,7 @@ type Network struct {
 
 // New starts to contact the station's relays.
 func New(now clock.Now, config Config) *Network {
-	n := &Network{config: config, now: now, scheduler: scheduler.New(scheduler.Capacity{Link: config.Self.Link.Rate})}
+	n := &Network{config: config, now: now, startedAt: now.Mono, scheduler: scheduler.New(scheduler.Capacity{Link: config.Self.Link.Rate})}
 	n.controlPaths = map[fleet.StationID]*controlPath{}
 	n.transport = transport.New(transport.Config{
 		Self: config.Self, Fleet: config.Fleet, Sessions: config.Sessions, Scheduler: n.scheduler,
@@ -241,6 +244,16 @@ func (h *host) SharesTime(now clock.Now, peer fleet.StationID) bool {
 func (h *host) IsClockSkewed(now clock.Now, peer fleet.StationID) bool {
 	distance, _ := h.config.Clocks.GetDistances(now, peer)
 	return distance > 2*h.config.MaxClockError
+}
+
+func (h *host) CheckCreationTime(now clock.Now, peer fleet.StationID, spec *decision.Spec) (isMisdated, isKnown bool) {
+	station := h.config.Fleet.FindByID(peer)
+	if now.Mono > h.startedAt+spec.Deadline || station == nil || station.Tower == h.config.Self.Tower || !h.config.MayLackOpenDecisions() {
+		return false, true
+	}
+	createdAt := h.ToMono(now, spec.ID.CreatedAt())
+	byPeer := now.ToMono(spec.ID.CreatedAt()) + h.config.Clocks.GetPeerOffset(now, peer)
+	return byPeer < createdAt-2*h.config.MaxClockError && byPeer <= h.startedAt && createdAt > h.startedAt, h.config.Clocks.HasSampleOf(peer)
 }
 
 func (h *host) GetAdvert(l *transport.Link) (advert []byte, version uint32) {
