@@ -85,34 +85,48 @@ func (g *Gate) GetAnswerTimeout(offer *wire.Offer, syncTime, extraDelay time.Dur
 	return max(minAnswerTime, clock.Scale(crossingTime+extraDelay, 2*answerHopCount)+syncTime)
 }
 
-// GetExtraDelay returns by how much the slowest link that an offer and its answer cross exceeds its class.
-// It is zero if load may explain that.
+// GetExtraDelay returns by how much the measured crossing of the slowest link that an offer and its answer cross exceeds
+// what GetAnswerTimeout allows by itself. It is zero if load may explain that.
 func (g *Gate) GetExtraDelay(offer *wire.Offer) time.Duration {
-	extraDelay := g.conditions.GetAnomaly(g.self.ID).Delay
+	extraDelay := g.getExtraCrossingTime(g.self)
 	for _, assignment := range offer.Route {
-		if assignment.Members == 0 {
+		relay := g.fleet.FindByID(assignment.Relay)
+		if assignment.Members == 0 || relay == nil {
 			continue
 		}
-		if g.conditions.IsQueueing || g.conditions.GetCapacityShare(assignment.Relay) < minUncongestedShare {
+		if g.conditions.IsQueueing || g.conditions.GetCapacityShare(relay.ID) < minUncongestedShare {
 			return 0
 		}
-		extraDelay = max(extraDelay, g.conditions.GetAnomaly(assignment.Relay).Delay)
+		extraDelay = max(extraDelay, g.getExtraCrossingTime(relay))
 	}
 	return extraDelay
+}
+
+// getExtraCrossingTime returns a station's anomaly, and the delay of its class that getQuietCrossingTime leaves out.
+// A delay that most towers have had since the first measurement is part of the class.
+func (g *Gate) getExtraCrossingTime(station *fleet.Station) time.Duration {
+	return g.conditions.GetAnomaly(station.ID).Delay + max(g.getClassJitter(station)-maxJitterRatio*station.Link.Delay, 0)
+}
+
+// getClassJitter returns what the class of a station adds to the nominal delay of a crossing, without the queue of the start.
+func (g *Gate) getClassJitter(station *fleet.Station) (jitter time.Duration) {
+	if class := g.conditions.Placement.GetClass(station); class < len(g.conditions.Classes) {
+		jitter = g.conditions.Classes[class].Mean + clock.Scale(g.conditions.Classes[class].Deviation, answerDeviations)
+	}
+	if rate := station.Tower.Rate; rate > 0 {
+		jitter -= fleet.Link{Rate: rate}.GetSendTime(startQueueBytes)
+	}
+	return max(jitter, 0)
 }
 
 // getQuietCrossingTime returns the time for a full datagram to cross a station's link and tower. It
 // ignores faults and queues, so that neither lengthens a refusal.
 func (g *Gate) getQuietCrossingTime(station *fleet.Station) time.Duration {
-	sendTime, jitter := station.Link.GetSendTime(scheduler.MaxPacketBytes), time.Duration(0)
-	if class := g.conditions.Placement.GetClass(station); class < len(g.conditions.Classes) {
-		jitter = g.conditions.Classes[class].Mean + clock.Scale(g.conditions.Classes[class].Deviation, answerDeviations)
-	}
+	sendTime := station.Link.GetSendTime(scheduler.MaxPacketBytes)
 	if rate := station.Tower.Rate; rate > 0 {
-		tower := fleet.Link{Rate: rate}
-		sendTime, jitter = sendTime+tower.GetSendTime(scheduler.MaxPacketBytes), jitter-tower.GetSendTime(startQueueBytes)
+		sendTime += fleet.Link{Rate: rate}.GetSendTime(scheduler.MaxPacketBytes)
 	}
-	jitter = min(max(jitter, 0), maxJitterRatio*station.Link.Delay)
+	jitter := min(g.getClassJitter(station), maxJitterRatio*station.Link.Delay)
 	// Few datagrams of an exchange are full and meet the worst jitter too, so the two do not add up.
 	return station.Link.Delay + clock.FromSeconds(math.Hypot(sendTime.Seconds(), jitter.Seconds()))
 }

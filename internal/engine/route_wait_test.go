@@ -122,3 +122,23 @@ func TestRefusalAfterInquiryIsUnavailable(t *testing.T) {
 	})
 	requireCode(t, "the opening call", err, decision.CodeUnavailable)
 }
+
+// A delay that the first measurement sees at every tower is part of the link class, and no anomaly.
+func TestIdleFleetAdmitsRequestWhenAllLinksAreSlowFromStart(t *testing.T) {
+	for _, fault := range []linkFault{{delay: 110 * time.Millisecond}, {delay: 150 * time.Millisecond}, {delay: 400 * time.Millisecond}, {jitter: 300 * time.Millisecond}} {
+		t.Run(fmt.Sprintf("delay %v, jitter %v", fault.delay, fault.jitter), func(t *testing.T) {
+			t.Parallel()
+			f, cells := startUniformFleet(t, 1, 8, 2)
+			f.setLinkFault(fault, listIndexes(8)...)
+			f.restartAndWait(listIndexes(8)...)
+			f.advance(30 * time.Second)
+			members := []int{cells[0][2], cells[1][2], cells[1][3]}
+			for range 8 {
+				id := f.open(members[0], f.buildShortestRequest(members...))
+				require.NoError(t, f.waitForAnswer(id))
+				f.advanceToDeadline(id, decision.ExecuteWindow)
+				f.requireExecuted(id, members...)
+			}
+		})
+	}
+}
