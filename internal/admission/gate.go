@@ -86,7 +86,7 @@ func (g *Gate) GetAnswerTimeout(offer *wire.Offer, syncTime, extraDelay time.Dur
 }
 
 // GetExtraDelay returns by how much the measured crossing of the slowest link that an offer and its answer cross exceeds
-// what GetAnswerTimeout allows by itself. It is zero if load may explain that.
+// what GetAnswerTimeout allows by itself. It leaves out what load may explain.
 func (g *Gate) GetExtraDelay(offer *wire.Offer) time.Duration {
 	extraDelay := g.getExtraCrossingTime(g.self)
 	for _, assignment := range offer.Route {
@@ -94,29 +94,39 @@ func (g *Gate) GetExtraDelay(offer *wire.Offer) time.Duration {
 		if assignment.Members == 0 || relay == nil {
 			continue
 		}
-		if g.conditions.IsQueueing || g.conditions.GetCapacityShare(relay.ID) < minUncongestedShare {
+		if g.conditions.GetCapacityShare(relay.ID) < minUncongestedShare {
 			return 0
 		}
-		extraDelay = max(extraDelay, g.getExtraCrossingTime(relay))
+		// A hop has two crossings.
+		extraDelay = max(extraDelay, g.getExtraCrossingTime(relay)+g.conditions.GetPathDelay(g.self, g.self, relay)/2)
 	}
 	return extraDelay
 }
 
-// getExtraCrossingTime returns a station's anomaly, and the delay of its class that getQuietCrossingTime leaves out.
-// A delay that most towers have had since the first measurement is part of the class.
+// getExtraCrossingTime returns a station's anomaly unless that may be a queue, and the delay of its class that
+// getQuietCrossingTime leaves out. A delay that most towers have had since the first measurement is part of the class.
 func (g *Gate) getExtraCrossingTime(station *fleet.Station) time.Duration {
-	return g.conditions.GetAnomaly(station.ID).Delay + max(g.getClassJitter(station)-maxJitterRatio*station.Link.Delay, 0)
+	deviationCount := answerDeviations
+	if g.conditions.IsQueueing {
+		deviationCount = -answerDeviations // Only a steady delay is sure to be no queue.
+	}
+	extraTime := max(g.getClassDelay(station, deviationCount)-maxJitterRatio*station.Link.Delay, 0)
+	if !g.conditions.MayBeQueueing(station.ID) {
+		extraTime += g.conditions.GetAnomaly(station.ID).Delay
+	}
+	return extraTime
 }
 
-// getClassJitter returns what the class of a station adds to the nominal delay of a crossing, without the queue of the start.
-func (g *Gate) getClassJitter(station *fleet.Station) (jitter time.Duration) {
+// getClassDelay returns what the class of a station adds to the nominal delay of a crossing, at deviationCount
+// standard deviations above the mean and without the queue of the start.
+func (g *Gate) getClassDelay(station *fleet.Station, deviationCount float64) (delay time.Duration) {
 	if class := g.conditions.Placement.GetClass(station); class < len(g.conditions.Classes) {
-		jitter = g.conditions.Classes[class].Mean + clock.Scale(g.conditions.Classes[class].Deviation, answerDeviations)
+		delay = g.conditions.Classes[class].Mean + clock.Scale(g.conditions.Classes[class].Deviation, deviationCount)
 	}
 	if rate := station.Tower.Rate; rate > 0 {
-		jitter -= fleet.Link{Rate: rate}.GetSendTime(startQueueBytes)
+		delay -= fleet.Link{Rate: rate}.GetSendTime(startQueueBytes)
 	}
-	return max(jitter, 0)
+	return max(delay, 0)
 }
 
 // getQuietCrossingTime returns the time for a full datagram to cross a station's link and tower. It
@@ -126,7 +136,7 @@ func (g *Gate) getQuietCrossingTime(station *fleet.Station) time.Duration {
 	if rate := station.Tower.Rate; rate > 0 {
 		sendTime += fleet.Link{Rate: rate}.GetSendTime(scheduler.MaxPacketBytes)
 	}
-	jitter := min(g.getClassJitter(station), maxJitterRatio*station.Link.Delay)
+	jitter := min(g.getClassDelay(station, answerDeviations), maxJitterRatio*station.Link.Delay)
 	// Few datagrams of an exchange are full and meet the worst jitter too, so the two do not add up.
 	return station.Link.Delay + clock.FromSeconds(math.Hypot(sendTime.Seconds(), jitter.Seconds()))
 }

@@ -40,9 +40,8 @@ func (m *membership) newRouteRefusal(now clock.Now) *decision.Error {
 	if m.route.wait.IsSyncLate {
 		return decision.NewRetryError(decision.CodeUnavailable, "the station's disk took %v to save the decision, and the route did not accept it after that", m.route.syncTime.Round(time.Millisecond))
 	}
-	if elapsed := now.Mono - m.createdAt; elapsed > m.route.wait.BusyTimeout {
-		return decision.NewRetryError(decision.CodeUnavailable, "the route has not accepted the decision after %v; its links are slower than the fleet file states, "+
-			"or the station first had to ask the members for the key", elapsed.Round(time.Millisecond))
+	if now.Mono >= m.route.wait.ExtendedUntil {
+		return decision.NewRetryError(decision.CodeUnavailable, "the route has not answered after %v, and its links are slower than the fleet file states", (now.Mono - m.createdAt).Round(time.Millisecond))
 	}
 	return decision.NewRetryError(decision.CodeBusy, "a relay of the group has no capacity for another decision now")
 }

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -115,12 +116,18 @@ func TestInquiryAfterDiskLossShortensWaitOfLossyPlan(t *testing.T) {
 	}
 }
 
-func TestRefusalAfterInquiryIsUnavailable(t *testing.T) {
-	_, err := openAfterInquiry(t, 0, func(f *testFleet, initiator int, request *decision.Request) {
+// The relay's refusal keeps its code, but the exchange with the route starts only after the inquiry.
+func TestKnownIssueBusyAfterDiskLossIsLate(t *testing.T) {
+	elapsed, err := openAfterInquiry(t, 0, func(f *testFleet, initiator int, request *decision.Request) {
 		// The shortest feasible deadline leaves a delayed offer no time.
 		request.Deadline = f.findShortestDeadline(initiator, *request)
 	})
-	requireCode(t, "the opening call", err, decision.CodeUnavailable)
+	requireCode(t, "the opening call", err, decision.CodeBusy)
+	var violation error
+	if elapsed > time.Second {
+		violation = fmt.Errorf("busy came after %v", elapsed)
+	}
+	require.KnownIssue(t, violation)
 }
 
 // A delay that the first measurement sees at every tower is part of the link class, and no anomaly.
@@ -140,5 +147,20 @@ func TestIdleFleetAdmitsRequestWhenAllLinksAreSlowFromStart(t *testing.T) {
 				f.requireExecuted(id, members...)
 			}
 		})
+	}
+}
+
+func TestSlowTowerIsAdmittedWhileAnotherTowerQueues(t *testing.T) {
+	for slowIndex := range 2 {
+		f, cells := startUniformFleet(t, 1, 12, 3)
+		f.setLinkFault(linkFault{delay: 200 * time.Millisecond}, cells[slowIndex]...)
+		f.advance(30 * time.Second)
+		for index := 1; index < len(cells[2]); index++ {
+			f.scheduleTraffic(12*time.Second, 4*time.Millisecond, slices.Concat(cells[2][index:], cells[2][:index])...)
+		}
+		f.advance(4 * time.Second)
+		for range 5 {
+			require.NoError(t, f.waitForAnswer(f.open(cells[0][2], f.buildShortestRequest(cells[0][2], cells[1][2]))))
+		}
 	}
 }

@@ -34,9 +34,9 @@ func (n *Network) Debit(offer *wire.Offer) { n.gate.Debit(offer) }
 type RouteWait struct {
 	// IsSyncLate means that the initiator's sync was too slow for a prompt answer. The route still gets all its time.
 	IsSyncLate bool
-	// BusyTimeout is the time from the decision's creation after which a refusal is no longer prompt, or clock.Never
-	// if the wait ends by then.
-	BusyTimeout time.Duration
+	// ExtendedUntil is the end of a wait that includes the delay of slow links without a queue, or else clock.Never.
+	// Silence until then is no sign of overload.
+	ExtendedUntil time.Duration
 }
 
 // Originate distributes an offer that was passed to Debit, once the initiator has saved it. A dissemination.NoticeAnswer
@@ -44,14 +44,11 @@ type RouteWait struct {
 func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Start, inquiryTime, syncTime time.Duration) RouteWait {
 	usualSyncTime := n.survey.GetSyncTime(n.transport.FindLink(n.config.Self.ID))
 	timeout := max(n.gate.GetAnswerTimeout(offer, usualSyncTime, 0), start.RouteTime)
-	wait := RouteWait{IsSyncLate: syncTime > timeout/2, BusyTimeout: max(timeout-inquiryTime, 0)}
+	wait := RouteWait{IsSyncLate: syncTime > timeout/2, ExtendedUntil: clock.Never}
 	if offer.Pace.IsLossy {
-		timeout = wait.BusyTimeout // Silence admits the decision, so a shorter wait refuses nothing.
-	} else {
-		timeout = max(timeout, n.gate.GetAnswerTimeout(offer, usualSyncTime, n.gate.GetExtraDelay(offer)))
-	}
-	if timeout == wait.BusyTimeout {
-		wait.BusyTimeout = clock.Never
+		timeout = max(timeout-inquiryTime, 0) // Silence admits the decision, so a shorter wait refuses nothing.
+	} else if extended := n.gate.GetAnswerTimeout(offer, usualSyncTime, n.gate.GetExtraDelay(offer)); extended > timeout {
+		timeout, wait.ExtendedUntil = extended, (*host)(n).ToMono(now, offer.Spec.ID.CreatedAt())+min(extended, start.AnswerBy)
 	}
 	if wait.IsSyncLate {
 		timeout += syncTime

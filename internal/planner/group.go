@@ -118,12 +118,17 @@ func (g *group) boundRoundTrip(hub, member *fleet.Station) float64 {
 	if hub.ID == member.ID {
 		return g.tail.BoundSync(g.conditions.GetCrossing(member))
 	}
-	return g.tail.BoundRoundTrip(g.conditions.GetCrossing(hub), g.conditions.GetCrossing(member))
+	return g.tail.BoundRoundTrip(g.conditions.GetCrossing(hub), g.conditions.GetCrossing(member)) + 2*g.getPathDelay(hub, member)
+}
+
+func (g *group) getPathDelay(a, b *fleet.Station) float64 {
+	return g.conditions.GetPathDelay(g.planner.self, a, b).Seconds()
 }
 
 // boundPaths returns bounds on the slowest member's round trip, and on the slowest hop between relays.
 func (g *group) boundPaths(route wire.Route) (roundTrip, hop float64) {
 	var slowest [2]prediction.Crossing
+	var pathDelay float64
 	relayCount := 0
 	for _, assignment := range route {
 		if assignment.Members == 0 {
@@ -133,7 +138,7 @@ func (g *group) boundPaths(route wire.Route) (roundTrip, hop float64) {
 		for index := range assignment.Members.Indexes() {
 			roundTrip = max(roundTrip, g.boundRoundTrip(relay, g.request.Members[index]))
 		}
-		relayCount++
+		relayCount, pathDelay = relayCount+1, max(pathDelay, g.getPathDelay(g.planner.self, relay))
 		crossing, none := g.conditions.GetCrossing(relay), prediction.Crossing{}
 		for index := range slowest {
 			if g.tail.BoundHop(crossing, none) > g.tail.BoundHop(slowest[index], none) {
@@ -142,7 +147,7 @@ func (g *group) boundPaths(route wire.Route) (roundTrip, hop float64) {
 		}
 	}
 	if relayCount > 1 {
-		hop = prediction.NewTail(relayCount-1, g.getRounds()).BoundHop(slowest[0], slowest[1])
+		hop = prediction.NewTail(relayCount-1, g.getRounds()).BoundHop(slowest[0], slowest[1]) + pathDelay
 	}
 	return roundTrip, hop
 }

@@ -51,10 +51,11 @@ func (c *candidate) buildModel(getCrossing func(*fleet.Station) prediction.Cross
 	}
 	for hubIndex, assignment := range c.hubs {
 		hub, interval := c.planner.fleet.FindByID(assignment.Relay), getInterval(hubIndex)
-		model.Hubs[hubIndex] = prediction.Hub{Crossing: getCrossing(hub), Interval: interval, PeerInterval: interval * c.relayFactor}
+		model.Hubs[hubIndex] = prediction.Hub{Crossing: getCrossing(hub), Interval: interval, PeerInterval: interval * c.relayFactor, PathDelay: c.getPathDelay(c.planner.self, hub)}
 		for index := range assignment.Members.Indexes() {
 			station := c.request.Members[index]
 			model.Members[index] = prediction.Member{Crossing: getCrossing(station), Hub: hubIndex, IsHub: station.ID == hub.ID}
+			model.Members[index].Delay += c.getPathDelay(hub, station)
 			if c.topology == wire.TopologyArea {
 				model.Members[index].Slack = c.getSlack(hub, station)
 			}

@@ -104,7 +104,7 @@ func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (
 		idle := *conditions
 		idle.MessageShare, idle.DirectShare, idle.RelayedShare, idle.PeerCount, idle.Sharing, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 0, 1, nil
 		for _, anomaly := range conditions.Anomalies {
-			if anomaly.Loss > 0 {
+			if anomaly.Loss > 0 || anomaly.IsPath {
 				idle.Anomalies = append(idle.Anomalies, anomaly)
 			}
 		}

@@ -1,6 +1,9 @@
 package prediction
 
 import (
+	"slices"
+	"time"
+
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
@@ -56,6 +59,7 @@ func (c *Conditions) GetAnomaly(station fleet.StationID) (sum wire.Anomaly) {
 	isListed := false
 	for _, anomaly := range c.Anomalies {
 		switch isOfCell := cell != nil && anomaly.Station == cell.Relay.ID; {
+		case anomaly.IsPath, anomaly.IsQuiet:
 		case anomaly.IsSummary:
 			if isOfCell {
 				summary = anomaly
@@ -74,6 +78,40 @@ func (c *Conditions) GetAnomaly(station fleet.StationID) (sum wire.Anomaly) {
 		sum.Delay, sum.Sync = sum.Delay+summary.Delay, sum.Sync+summary.Sync
 	}
 	return sum
+}
+
+// MayBeQueueing reports whether the delay in the anomalies of a station may be a queue of its cell.
+func (c *Conditions) MayBeQueueing(station fleet.StationID) bool {
+	cell := c.Placement.FindAreaCell(station)
+	return c.IsQueueing && (cell == nil || !slices.Contains(c.Anomalies, wire.Anomaly{Station: cell.Relay.ID, IsQuiet: true}))
+}
+
+// HaveSameTower reports whether two stations share a tower or, if the fleet file names none, a cell.
+func (c *Conditions) HaveSameTower(a, b *fleet.Station) bool {
+	return a.Tower.Name == b.Tower.Name && (a.Tower.Name != "" || c.Placement.FindAreaCell(a.ID) == c.Placement.FindAreaCell(b.ID))
+}
+
+// GetPathDelay returns what a hop between two stations takes beyond their crossings, in the conditions of self. Only the
+// paths from its tower are measured, so one between two other towers counts as the slower of theirs.
+func (c *Conditions) GetPathDelay(self, a, b *fleet.Station) time.Duration {
+	if len(c.Anomalies) == 0 || c.HaveSameTower(a, b) {
+		return 0
+	}
+	return max(c.getTowerDelay(self, a), c.getTowerDelay(self, b))
+}
+
+// getTowerDelay returns the delay of the path from the tower of self to that of station. A wired relay's is in its class.
+func (c *Conditions) getTowerDelay(self, station *fleet.Station) (delay time.Duration) {
+	cell := c.Placement.FindAreaCell(station.ID)
+	if cell == nil || c.HaveSameTower(self, station) {
+		return 0
+	}
+	for _, anomaly := range c.Anomalies {
+		if anomaly.IsPath && (anomaly.Station == 0 || anomaly.Station == cell.Relay.ID) {
+			delay = max(delay, anomaly.Delay)
+		}
+	}
+	return delay
 }
 
 // GetCapacityShare returns the share of its nominal capacity that the cell of a station has. It is above zero.

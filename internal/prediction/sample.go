@@ -36,6 +36,8 @@ type Hub struct {
 	Crossing
 	// Interval is the time between its frames to its slowest members, and PeerInterval to other hubs.
 	Interval, PeerInterval float64
+	// PathDelay is added to a hop to another hub, unless the PathDelay of that hub is higher.
+	PathDelay float64
 }
 
 // Member is one member of a Group.
@@ -176,6 +178,7 @@ func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack 
 
 // drawReport returns when a report that is ready at the hub sender reaches the hub receiver.
 func (g *Group) drawReport(s *sampler, links []sampledLink, ready instant, sender, receiver int) instant {
+	ready.at += max(g.Hubs[sender].PathDelay, g.Hubs[receiver].PathDelay)
 	return s.drawHop(ready, &links[sender], &links[receiver], max(g.Hubs[sender].PeerInterval, g.Hubs[receiver].PeerInterval), 0, hopToPeer)
 }
 
@@ -248,7 +251,7 @@ func (g *Group) GetPathTime() float64 {
 		longest = max(longest, path)
 		for index, other := range g.Hubs {
 			if index != member.Hub {
-				longest = max(longest, path+hub+other.Delay)
+				longest = max(longest, path+hub+other.Delay+max(g.Hubs[member.Hub].PathDelay, other.PathDelay))
 			}
 		}
 	}

@@ -106,7 +106,8 @@ func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, po
 		reported, _ = s.reviewRelay(now, cell, reported)
 		anomalies = append(anomalies, reported...)
 	}
-	anomalies = append(s.limitAnomalies(anomalies), unused...)
+	paths := s.listPathAnomalies(now.Mono, slices.Concat(anomalies, unused))
+	anomalies = append(s.limitAnomalies(append(anomalies, paths...)), unused...)
 	return anomalies[:min(len(anomalies), wire.MaxAnomalies)]
 }
 

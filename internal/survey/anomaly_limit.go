@@ -16,7 +16,7 @@ const (
 
 func getRank(anomaly wire.Anomaly) int {
 	switch {
-	case anomaly.IsCellWide || anomaly.IsReplaced || anomaly.IsSummary:
+	case anomaly.IsCellWide || anomaly.IsReplaced || anomaly.IsSummary || anomaly.IsPath:
 		return rankCell
 	case anomaly.Delay+anomaly.Sync > 0:
 		return rankSlowMember

@@ -77,6 +77,8 @@ const (
 	usualJitterDeviations, jitterDeviations = 1.6, 3
 	// A constant delay that stands for jitter covers coveredDeviations standard deviations of a crossing.
 	coveredDeviations = 1.5
+	// An advert lists the paths to maxListedPaths towers, and has one entry for all others.
+	maxListedPaths = 4
 	// A cell's loss is an anomaly above lossAnomalyRatio times the pooled one plus minLossAnomaly. One short outage
 	// looks like fades, so those must last for minFadeAnomalyTime.
 	lossAnomalyRatio, minLossAnomaly = 1.5, 0.01

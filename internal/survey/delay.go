@@ -176,18 +176,23 @@ func (s *Survey) getExcess(peer *fleet.Station) float64 {
 // measureClasses splits the relay's round trips into one crossing of each class of link.
 func (s *Survey) measureClasses() []wire.ClassDelay {
 	p := s.conditions.Placement
-	var links [wire.MaxClasses][]moments
+	var links, remoteLinks [wire.MaxClasses][]moments
 	var nominals [wire.MaxClasses]float64
 	for _, l := range s.config.Transport.ListLinks() {
 		if usual := s.ensurePeer(l.Peer().ID).delay.usual; usual.weight > 1 && !l.Peer().IsCentre {
 			class := p.GetClass(l.Peer())
 			usual.weight--
-			links[class], nominals[class] = append(links[class], usual), l.Peer().Link.Delay.Seconds()
+			nominals[class] = l.Peer().Link.Delay.Seconds()
+			if s.home != nil && p.FindAreaCell(l.Peer().ID) != nil && !s.conditions.HaveSameTower(s.self, l.Peer()) {
+				remoteLinks[class] = append(remoteLinks[class], usual)
+			} else {
+				links[class] = append(links[class], usual)
+			}
 		}
 	}
 	roundTrips := make([]moments, p.CountClasses())
 	for class := range roundTrips {
-		roundTrips[class] = poolMoments(links[class])
+		roundTrips[class] = poolMoments(appendRemoteLinks(links[class], remoteLinks[class]))
 	}
 	own, classes := s.getOwnCrossing(roundTrips, nominals[:]), make([]wire.ClassDelay, len(roundTrips))
 	for class, roundTrip := range roundTrips {

@@ -168,6 +168,7 @@ func (s *Survey) updateRelay(now clock.Now) {
 	if s.isAreaRelay() && s.conditions.IsMeasured {
 		own.Anomalies = s.listOwnAnomalies()
 		pooled.Anomalies = s.appendPeerAnomalies(now, slices.Clone(own.Anomalies), &pooled)
+		s.markQuietCells(now.Mono, &pooled, own.IsQueueing)
 		own.Anomalies = s.limitAnomalies(own.Anomalies)
 		s.updateMemberRoles(now)
 		s.probeIdleLinks(now, loss.MayHaveEnded)

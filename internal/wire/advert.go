@@ -37,6 +37,11 @@ type Anomaly struct {
 	IsCellWide, IsReplaced, IsUnreachable bool
 	// IsSummary means that Station is a relay, and that Delay and Sync bound those of its members that the advert omits.
 	IsSummary bool
+	// IsPath means that Delay is added once to each hop between the sender's tower and that of the relay Station. With
+	// the Station zero it applies to every other tower. No other flag may be set.
+	IsPath bool
+	// IsQuiet means that Station is a relay with no queue, although the advert IsQueueing. No other field may be set.
+	IsQuiet bool
 	// Delay is added to each crossing of the link, and Sync to each sync.
 	Delay, Sync time.Duration
 	// LostCapacity is the share of a cell's nominal capacity that is missing.
@@ -45,6 +50,10 @@ type Anomaly struct {
 	Loss float64
 	Fade time.Duration
 }
+
+// Anomaly.IsPath is encoded as an unreachable summary, and IsQuiet as a replaced one, which have no other meaning.
+// A program that does not know them reads a summary, and at most lengthens its plans for that cell.
+const pathFlags, quietFlags = 4 | 8, 2 | 8
 
 // slowdownSteps is the resolution of Advert.Slowdown. It multiplies the time of all rounds, so a scalar is too coarse.
 const slowdownSteps = 64
@@ -98,7 +107,13 @@ func (a *Advert) Append(out []byte) []byte {
 		out = append(out, compressDuration(class.Mean), compressDuration(class.Deviation), compressDuration(class.Sync), byte(min(class.SampleCount, MaxSampleCount)))
 	}
 	for _, anomaly := range a.Anomalies[:min(len(a.Anomalies), MaxAnomalies)] {
-		out = binary.AppendUvarint(out, uint64(anomaly.Station)<<4|packFlags(anomaly.IsCellWide, anomaly.IsReplaced, anomaly.IsUnreachable, anomaly.IsSummary))
+		flags := packFlags(anomaly.IsCellWide, anomaly.IsReplaced, anomaly.IsUnreachable, anomaly.IsSummary)
+		if anomaly.IsPath {
+			flags = pathFlags
+		} else if anomaly.IsQuiet {
+			flags = quietFlags
+		}
+		out = binary.AppendUvarint(out, uint64(anomaly.Station)<<4|flags)
 		out = append(out, compressDuration(anomaly.Delay), compressDuration(anomaly.Sync), compressShare(anomaly.LostCapacity))
 		if anomaly.IsCellWide {
 			out = append(out, compressScalar(anomaly.Loss), compressDuration(anomaly.Fade))
@@ -128,6 +143,9 @@ func (a *Advert) Decode(encoded []byte) error {
 		anomaly := Anomaly{
 			Station: fleet.StationID(key >> 4), IsCellWide: key&1 != 0, IsReplaced: key&2 != 0, IsUnreachable: key&4 != 0, IsSummary: key&8 != 0,
 			Delay: readDuration(), Sync: readDuration(), LostCapacity: min(expandShare(reader.ReadUint8()), 1),
+		}
+		if flags := key & 15; flags == pathFlags || flags == quietFlags {
+			anomaly = Anomaly{Station: anomaly.Station, IsPath: flags == pathFlags, IsQuiet: flags == quietFlags, Delay: anomaly.Delay}
 		}
 		if anomaly.IsCellWide {
 			anomaly.Loss, anomaly.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()

@@ -1,0 +1,78 @@
+package engine_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+)
+
+// delayBetweenTowers delays each datagram between two cells, if at least one of them is among the first slowCount.
+func (f *testFleet) delayBetweenTowers(delay time.Duration, cells [][]int, slowCount int) {
+	findCell := func(station int) int {
+		return slices.IndexFunc(cells, func(cell []int) bool { return slices.Contains(cell, station) })
+	}
+	f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) (verdict sim.Verdict) {
+		if from, to := findCell(datagram.From), findCell(datagram.To); from != to && min(from, to) < slowCount {
+			verdict.Delay = delay
+		}
+		return verdict
+	}
+}
+
+func TestGuaranteedPlansCoverDelayBetweenTowers(t *testing.T) {
+	for _, test := range []struct {
+		delay                 time.Duration
+		towerCount, slowCount int
+		isFromStart           bool
+	}{
+		{100 * time.Millisecond, 2, 2, true},
+		{100 * time.Millisecond, 2, 2, false},
+		{30 * time.Millisecond, 3, 3, true},
+		{500 * time.Millisecond, 3, 3, true},
+		{100 * time.Millisecond, 6, 1, false},
+		{100 * time.Millisecond, 16, 16, true},
+	} {
+		t.Run(fmt.Sprintf("%v at %d of %d towers, from the start %t", test.delay, test.slowCount, test.towerCount, test.isFromStart), func(t *testing.T) {
+			t.Parallel()
+			stationCount := 4 * test.towerCount
+			f, cells := startUniformFleet(t, 1, stationCount, test.towerCount)
+			f.delayBetweenTowers(test.delay, cells, test.slowCount)
+			if test.isFromStart {
+				f.restartAndWait(listIndexes(stationCount)...)
+			}
+			f.advance(30 * time.Second)
+			first, last := cells[0], cells[len(cells)-1]
+			for _, members := range [][]int{{first[2], last[2], last[3]}, {last[2], first[2]}, slices.Concat(last[1:], first)} {
+				goCount, admittedCount := f.countGo(20, members...)
+				require.Equal(t, "the number of GO decisions", goCount, admittedCount)
+			}
+		})
+	}
+}
+
+func TestDelayBetweenTowersLengthensOnlyPlansThatCrossIt(t *testing.T) {
+	f, cells := startUniformFleet(t, 1, 24, 6)
+	groups := [][]int{cells[1][1:], {cells[1][2], cells[2][2]}, {cells[1][2], cells[0][2]}}
+	findDeadlines := func() (deadlines []float64) {
+		f.advance(30 * time.Second)
+		for _, members := range groups {
+			deadlines = append(deadlines, f.findShortestDeadline(members[0], f.buildShortestRequest(members...)).Seconds())
+		}
+		return deadlines
+	}
+	before := findDeadlines()
+	f.delayBetweenTowers(100*time.Millisecond, cells, 1)
+	during := findDeadlines()
+	f.delayBetweenTowers(0, cells, 0)
+	after := findDeadlines()
+	require.Near(t, "the deadline within a tower", during[0], before[0], 0.2)
+	require.Near(t, "the deadline between two other towers", during[1], before[1], 0.2)
+	require.Near(t, "the deadline after the delay has ended", after[2], before[2], 0.2)
+	if minDeadline := before[2] + 0.1*estimateRounds; during[2] < minDeadline {
+		t.Errorf("the deadline across the slow path is %g s, expected at least %g s", during[2], minDeadline)
+	}
+}
