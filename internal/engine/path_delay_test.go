@@ -76,3 +76,20 @@ func TestDelayBetweenTowersLengthensOnlyPlansThatCrossIt(t *testing.T) {
 		t.Errorf("the deadline across the slow path is %g s, expected at least %g s", during[2], minDeadline)
 	}
 }
+
+// Each relay knows only the paths from its own tower.
+func TestKnownIssueSlowPathBetweenOtherTowersIsNotPlanned(t *testing.T) {
+	f, cells := startUniformFleet(t, 1, 12, 3)
+	f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) (verdict sim.Verdict) {
+		if slices.Contains(cells[1], datagram.From) && slices.Contains(cells[2], datagram.To) || slices.Contains(cells[2], datagram.From) && slices.Contains(cells[1], datagram.To) {
+			verdict.Delay = 100 * time.Millisecond
+		}
+		return verdict
+	}
+	f.advance(30 * time.Second)
+	var violation error
+	if goCount, admittedCount := f.countGo(20, cells[0][2], cells[1][2], cells[2][2]); goCount < admittedCount {
+		violation = fmt.Errorf("%d of %d admitted decisions are GO", goCount, admittedCount)
+	}
+	require.KnownIssue(t, violation)
+}
