@@ -22,3 +22,6 @@ The start must precede the close by twice `max_clock_error`, by the wall clock a
 **Cost.** One more exchange with each member in such a decision.
 
 **Test.** `TestRestartBeforeTheCloseProvesAnAbstention`.
+
+**A bug in the fix.** The duty to announce the proof was in memory only. An independent model's test of 620dbf9 restarted the abstainer again while another member was cut off, and that member stayed `uncertain` with no alarm.
+The record stays unfinished until all have the proof, so a start now announces it again for every such record (`TestProvenAbstentionIsAnnouncedAfterAnotherRestart`).

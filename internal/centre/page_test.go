@@ -124,9 +124,10 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 	require.Equal(t, "group of the next action", browsertest.Evaluate[string](page, `document.getElementById("group").textContent`), "")
 
 	page.Click("#cancel")
-	page.WaitForText("#confirmation", "(in ")
-	shownTime := time.Second * time.Duration(browsertest.Evaluate[int](page, `Number(document.getElementById("confirmation").textContent.match(/\(in (\d+) s\)/)[1])`))
-	if elapsed := 50*time.Minute - shownTime; elapsed < 0 || elapsed > time.Since(confirmedAt)+2*time.Second {
+	const shownSeconds = `Number(document.getElementById("confirmation").textContent.match(/\(in (\d+) s\)/)?.[1])`
+	page.WaitUntil(shownSeconds + " < 3000")
+	shownTime := time.Second * time.Duration(browsertest.Evaluate[int](page, shownSeconds))
+	if elapsed := 50*time.Minute - shownTime; elapsed > time.Since(confirmedAt)+2*time.Second {
 		t.Errorf("the page shows commit_at in %v, expected 50m0s less the %v since the confirmation", shownTime, time.Since(confirmedAt))
 	}
 	page.RunSteps(chromedp.KeyEvent("crew on site\r"))

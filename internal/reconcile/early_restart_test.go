@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 func TestRestartBeforeTheCloseProvesAnAbstention(t *testing.T) {
@@ -58,4 +59,22 @@ func TestRestartBeforeTheCloseProvesAnAbstention(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestProvenAbstentionIsAnnouncedAfterAnotherRestart(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	spec := c.newSpec(c.stations...)
+	abstainer, cutOff := c.stations[0], c.stations[1]
+	c.runFor(testDeadline)
+	// The member that was cut off knows every outcome, so it asks nobody.
+	proven, uninformed := newOpenRecord(spec, k-1), closeRecord(newOpenRecord(spec, k-1))
+	proven.Outcome, proven.Group = protocol.OutcomeAbstained, protocol.GroupAllNoGo
+	uninformed.SavedNoGo, uninformed.Abstained = protocol.AllMembers(3), protocol.OnlyMember(0)
+	abstainer.disk.records[spec.ID], cutOff.disk.records[spec.ID] = proven, uninformed
+	cutOff.start()
+	c.runFor(time.Minute)
+	cutOff.assertAnswer(spec.ID, "no_go/uncertain/")
+	abstainer.start()
+	c.runFor(time.Minute)
+	cutOff.assertAnswer(spec.ID, "no_go/all_no_go/")
 }

@@ -65,6 +65,9 @@ func (r *Reconciler) newEntry(now clock.Now, record decision.Record) *entry {
 	wasInterrupted := record.Confirmation == decision.ConfirmationPending && r.predatesStart(spec.ID)
 	e.owesResult = !record.Finished && record.Result != decision.ResultNone &&
 		(wasInterrupted || !record.ResultAt.Before(record.ExecuteAt().Add(r.getResultTime())))
+	if !record.Finished && record.Outcome == protocol.OutcomeAbstained && record.Group == protocol.GroupAllNoGo && record.InferGroup(record.Threshold) == protocol.GroupUncertain {
+		e.lackGroup = e.others // An earlier process may not have told them all.
+	}
 	e.timer.Fire = func(now clock.Now) { r.advanceEntry(now, e) }
 	return e
 }
