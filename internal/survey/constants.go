@@ -75,6 +75,10 @@ const (
 	staleSampleCount = 10
 	// The jitter of a usual link is usualJitterDeviations standard deviations of its class, and above jitterDeviations it is an anomaly.
 	usualJitterDeviations, jitterDeviations = 1.6, 3
+	// A round trip has two one-way delays, and sparse frames are overtaken by only a part of the range of one. So jitter
+	// explains an excess of up to reorderRatio times that. Plans allow at most peakRatio times the highest excess of the last
+	// recentSampleCount round trips, which a busy link understates since it acknowledges its fastest frames.
+	reorderRatio, peakRatio, recentSampleCount = 5, 1.5, 8
 	// A constant delay that stands for jitter covers coveredDeviations standard deviations of a crossing.
 	coveredDeviations = 1.5
 	// An advert lists the paths to maxListedPaths towers, and has one entry for all others.

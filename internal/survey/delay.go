@@ -56,6 +56,8 @@ type linkDelay struct {
 	// ownExcess is the part of the outliers that lasted while another link of the cell had no queue.
 	ownExcess float64
 	history   delayHistory
+	// recentExcesses holds the excess of the newest round trips, disturbed or not.
+	recentExcesses [recentSampleCount]float64
 	// probeCount is the number of probes that a relay has yet to send while the link is idle.
 	probeCount int
 }
@@ -124,10 +126,12 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 			s.queueFreeAt = now.Mono - sample.Elapsed
 		}
 		delay.updateOwnExcess(excess, s.queueFreeAt)
-		baseExcess = max(baseExcess, delay.ownExcess, delay.history.getJitterExcess(class))
+		baseExcess = max(baseExcess, delay.ownExcess, delay.history.getJitterExcess(class), s.sharedReorderExcess)
 		// Only an area relay has enough samples of one bottleneck to notice its recovery at once. The others follow it.
 		s.config.Scheduler.RecordDelay(sample.Elapsed, clock.FromSeconds(excess-baseExcess-deviation/2), tolerance)
 	}
+	copy(delay.recentExcesses[1:], delay.recentExcesses[:])
+	delay.recentExcesses[0] = excess
 	if excess > limit {
 		delay.addOutlier(now.Mono, excess)
 		s.reactToOutlier(now, l, delay.outlierCount)

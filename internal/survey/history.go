@@ -16,6 +16,8 @@ type delayHistory struct {
 	jitter float64
 	// The last lowCount samples were far below the earlier ones.
 	lowCount int
+	// reorderExcess is the constant delay that covers the jitter that overtaken frames have shown.
+	reorderExcess float64
 }
 
 func (h *delayHistory) addSample(seconds float64) {
@@ -55,10 +57,10 @@ func (h *delayHistory) getBaseExcess(class moments, tolerance float64) float64 {
 func (h *delayHistory) getJitterExcess(class moments) float64 {
 	deviation := math.Sqrt(class.variance)
 	if len(h.samples) < minHistorySamples || class.weight == 0 || h.jitter <= jitterDeviations*deviation+minSlowSync.Seconds() {
-		return 0
+		return h.reorderExcess
 	}
 	// A single hop has half the mean of a round trip, but more than half of its deviation.
-	return max(h.upper+h.jitter/2-class.mean-deviation, 0)
+	return max(h.upper+h.jitter/2-class.mean-deviation, h.reorderExcess)
 }
 
 // getMedianExcess returns by how much a link exceeds the mean of its class, if most of its samples clearly do.

@@ -46,6 +46,8 @@ type Survey struct {
 	lostCapacity         float64
 	poolingError         time.Duration
 	ownLoss              lossExcess
+	// sharedReorderExcess is the excess that reordering explains on two links of the cell, which may be the tower's or the relay's.
+	sharedReorderExcess float64
 
 	startedAt time.Duration
 	// queueFreeAt is when the last round trip to a member that met no queue began.
@@ -166,6 +168,7 @@ func (s *Survey) updateRelay(now clock.Now) {
 	s.config.Scheduler.SetIdle(own.Sharing == 0 && own.PeerCount == 0)
 	pooled := s.poolAdverts(now.Mono, &own, loss.SampleCount)
 	if s.isAreaRelay() && s.conditions.IsMeasured {
+		s.updateReorderExcess(now.Mono)
 		own.Anomalies = s.listOwnAnomalies()
 		pooled.Anomalies = s.appendPeerAnomalies(now, slices.Clone(own.Anomalies), &pooled)
 		s.markQuietCells(now.Mono, &pooled, own.IsQueueing)

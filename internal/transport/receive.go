@@ -18,8 +18,14 @@ func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, 
 	isNewest := isFirst || counter > l.largest
 	l.unackedCount++
 	if isNewest {
+		distance := counter - l.largest
+		if isFirst {
+			distance = reorderFrameCount
+		}
+		l.reorder.recordNewest(now.Mono, counter, distance)
 		l.arrived, l.largest, l.largestAt, l.address = l.arrived<<(counter-l.largest)|1, counter, now.Mono, from
 	} else {
+		l.reorder.recordOvertaken(now.Mono, counter, l.largest-counter)
 		l.arrived |= 1 << (l.largest - counter)
 	}
 	if isFirst || now.Mono-l.heardAt > clockSilence {
