@@ -37,6 +37,26 @@ The delay that stands for jitter also grew by half of that jitter, since a flood
 
 **Cost.** Plans through a jittery link are about a tenth longer.
 
-**Open.** Jitter of 250 ms for each crossing that starts while a relay carries decisions can still pass for congestion, in one fleet of the matrix
-(`TestKnownIssueJitterThatStartsUnderLoadPassesForCongestion`). Subtracting known jitter does not help, since a busy link has no undisturbed samples.
-Left to try: reordered frames as proof that a delay is no queue.
+## Jitter that starts under load
+
+A busy link has no undisturbed samples, so the relay took new jitter for a queue. Its capacity estimate fell to 1 or 2%, and it kept no history.
+A simulated matrix of 360 fleets, with 120 to 400 ms of jitter for each crossing, showed that this was common.
+
+**Fix.** A queue keeps the order of frames, so the time by which a frame is overtaken is jitter. If two links of a cell show it, five times that
+time is no sign of congestion. Plans add as much for such a link, up to 1.5 times the highest excess of its last eight round trips.
+
+| Variant | NO-GO of about 3,600 admitted |
+|---|---|
+| Before | 182 |
+| A bound that includes a congested cell's delay | 168: the lowered rate does the harm |
+| Three times the reorder delay that three half seconds of the last 32 s reached | 43: at a lowered rate few frames are overtaken |
+| Five times what two reached, for the capacity estimate only | 56: busy links still have no history |
+| The same for plans too | 0 |
+| With the limit from the last round trips, on 30 new seeds (chosen) | 0 |
+
+**Cost.** About 1 KB for each link. With two such links a real queue below that size goes unnoticed, for up to 32 s after the jitter has ended.
+
+**Tests.** `TestJitterThatStartsUnderLoadIsNoCongestion`, `TestPlansRecoverAfterJitterUnderLoad`.
+
+**Open.** Jitter that keeps each link's order gives no such proof (`TestKnownIssueJitterThatKeepsOrderPassesForCongestion`). Left to try: the estimator
+counts a random change of the delay as a response to its lower rate, and could compare longer averages.
