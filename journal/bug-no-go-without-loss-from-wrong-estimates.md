@@ -55,6 +55,9 @@ time is no sign of congestion. Plans add as much for such a link, up to 1.5 time
 | With the limit from the last round trips, on 30 new seeds (chosen) | 0 |
 
 **Cost.** About 1 KB for each link. With two such links a real queue below that size goes unnoticed, for up to 32 s after the jitter has ended.
+Simulated together with the fixes for paths between towers and for `busy`, 80 `extreme` fleets went from a mean GO rate of 63.13% to 63.11%. Of 11 `degraded`
+fleets of 60 stations, seven kept their rate and four lost 0.9 to 4 points, with more refusals in the three that were examined. The loss of 4 points comes with this fix
+and one of 1.5 with the others, but not with the path anomalies. The mechanism was not traced.
 
 **Tests.** `TestJitterThatStartsUnderLoadIsNoCongestion`, `TestPlansRecoverAfterJitterUnderLoad`.
 

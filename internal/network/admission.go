@@ -46,7 +46,7 @@ func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Sta
 	timeout := max(n.gate.GetAnswerTimeout(offer, usualSyncTime, 0), start.RouteTime)
 	wait := RouteWait{IsSyncLate: syncTime > timeout/2, ExtendedUntil: clock.Never}
 	if offer.Pace.IsLossy {
-		timeout = max(timeout-inquiryTime, 0) // Silence admits the decision, so a shorter wait refuses nothing.
+		timeout = max(timeout-inquiryTime, 0) // Silence admits it, unless it bypasses the relays after a recent refusal.
 	} else if extended := n.gate.GetAnswerTimeout(offer, usualSyncTime, n.gate.GetExtraDelay(offer)); extended > timeout {
 		timeout, wait.ExtendedUntil = extended, (*host)(n).ToMono(now, offer.Spec.ID.CreatedAt())+min(extended, start.AnswerBy)
 	}
