@@ -39,14 +39,22 @@ func (c *Centre) deliverReply(reply receivedReply) {
 	}
 }
 
-// sendCall repeats call until a peer serves it, and stores the entry of the reply. It turns to the next
-// peer when one is silent, or gives a refusal that is not isFinal. It returns a refusal only if every
-// peer that it has asked has refused.
+// sendCall is exchangeCall, and stores the entry of the reply.
 func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.Call, peers []fleet.StationID, isFinal func(*decision.Error) bool) (*feed.Reply, error) {
+	reply, err := c.exchangeCall(ctx, timeout, call, peers, isFinal)
+	if reply.Reply != nil && reply.Entry != nil {
+		err = c.saveReply(ctx, call.Operation, reply)
+	}
+	return reply.Reply, err
+}
+
+// exchangeCall repeats call until a peer serves it. It turns to the next peer when one is silent, or gives a
+// refusal that is not isFinal. It returns a refusal only if every peer that it has asked has refused.
+func (c *Centre) exchangeCall(ctx context.Context, timeout time.Duration, call feed.Call, peers []fleet.StationID, isFinal func(*decision.Error) bool) (receivedReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if ctx.Err() != nil {
-		return nil, errNoAnswer // A request that has waited for the disk must not open anything after its timeout.
+		return receivedReply{}, errNoAnswer // A request that has waited for the disk must not open anything after its timeout.
 	}
 	call.ID, call.IssuedAt = rand.Uint64(), cmp.Or(call.IssuedAt, c.config.ReadClock())
 	replies, payload := make(chan receivedReply, maxCallPeers), feed.Encode(&call)
@@ -71,7 +79,7 @@ func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.
 		}
 		select {
 		case <-ctx.Done():
-			return nil, errNoAnswer
+			return receivedReply{}, errNoAnswer
 		case <-ticker.C:
 			repeatCount++
 			call.NeedsProbe = true
@@ -84,10 +92,8 @@ func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.
 			switch {
 			case index < 0:
 				continue
-			case reply.Entry != nil:
-				return reply.Reply, c.saveReply(ctx, call.Operation, reply)
-			case reply.Plans != nil || reply.IsAvailable:
-				return reply.Reply, nil
+			case reply.Entry != nil || reply.Plans != nil || reply.IsAvailable:
+				return reply, nil
 			case reply.Refusal == nil:
 				failure = errNoAnswer
 			case failure == nil:
@@ -98,7 +104,7 @@ func (c *Centre) sendCall(ctx context.Context, timeout time.Duration, call feed.
 			}
 		}
 	}
-	return nil, failure
+	return receivedReply{}, failure
 }
 
 // saveReply stores the entry of reply. A cancellation does not wait for a stalled disk.

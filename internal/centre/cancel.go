@@ -35,6 +35,8 @@ type cancelRound struct {
 	confirmation *receivedReply
 	// savedBy has the members that have saved the cancellation.
 	savedBy []fleet.StationID
+	// writes has the cancelResult.stored of each confirmation.
+	writes []chan error
 	// namedAttempts has the Error.Attempt of each refusal.
 	namedAttempts []decision.ID
 	// openAfter, unless zero, is the earliest time on a member's clock at which this round can have ended the decision.
@@ -47,6 +49,8 @@ type cancelResult struct {
 	member fleet.StationID
 	reply  *feed.Reply
 	err    error
+	// stored ends the write of reply, unless err is set.
+	stored chan error
 }
 
 // Cancel cancels the action of a decision at every member that answers.
@@ -102,6 +106,9 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelR
 	}
 	if r.collectAnswers(ctx); r.confirmation == nil {
 		return nil, nil, r.explainFailure()
+	}
+	for _, stored := range r.writes {
+		<-stored // The members' disks hold the cancellation, so it succeeds after an error too.
 	}
 	others = r.namedAttempts
 	if r.spec == nil || r.spec.Test {
@@ -203,6 +210,7 @@ func (r *cancelRound) addResult(result cancelResult) {
 		return
 	}
 	entry := result.reply.Entry
+	r.writes = append(r.writes, result.stored)
 	r.confirmation, r.spec = cmp.Or(r.confirmation, &receivedReply{result.member, result.reply}), cmp.Or(r.spec, entry.Spec)
 	r.isLone = r.isLone || result.reply.IsLoneCancellation && !r.openAfter.IsZero() && entry.Own.VotedAt.After(r.openAfter)
 }
@@ -284,10 +292,14 @@ func (r *cancelRound) askMembers(ctx context.Context, members ...fleet.StationID
 // repeatCall reports each answer of member until one is final. A member repeats its answer to a copy of a call, so each try is a new call.
 func (r *cancelRound) repeatCall(ctx context.Context, member fleet.StationID) {
 	for calls := rate.NewLimiter(rate.Every(repeatInterval), 1); calls.Wait(ctx) == nil; {
-		reply, err := r.centre.callStation(ctx, writeTimeout, r.call, member)
-		result := cancelResult{member: member, reply: reply}
-		if reply == nil || reply.Entry == nil {
+		reply, err := r.centre.exchangeCall(ctx, writeTimeout, r.call, []fleet.StationID{member}, isNeverFinal)
+		result := cancelResult{member: member, reply: reply.Reply}
+		if reply.Reply == nil || reply.Entry == nil {
 			result.err = cmp.Or(err, errNoAnswer)
+		} else {
+			// A stalled disk must not use up the time that the other members have to answer.
+			result.stored = make(chan error, 1)
+			go func() { result.stored <- r.centre.saveReply(ctx, r.call.Operation, reply) }()
 		}
 		select {
 		case r.results <- result:
