@@ -202,6 +202,11 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 		// The response to the YES may be delayed, and the rechecks must not wait for it.
 		if err == nil && c.checkInterlock(proposal.ID, action) == nil {
 			c.recheckedIDs.CompareAndDelete(proposal.ID, owner)
+			// commit_at may precede the next round of superviseHolders.
+			timeToCommit := proposal.CommitAt.Sub(c.estimateStationTime())
+			if !proposal.Test && proposal.Outcome == client.OutcomePending && timeToCommit > 0 && c.isCommitNear(timeToCommit) {
+				c.startRecheck(ctx, proposal, timeToCommit)
+			}
 		}
 		return err
 	})

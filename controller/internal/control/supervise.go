@@ -145,16 +145,27 @@ func (c *controller) reviewHolder(ctx context.Context, holder client.Decision, s
 	case holder.IsSettled():
 		c.tasks.Go(func() error { return c.interlocks.Update(holder) })
 	case holder.Outcome == client.OutcomePending && holder.Vote == client.VoteYes || holder.Execution == client.ExecutionScheduled:
-		if _, isRunning := c.recheckedIDs.LoadOrStore(holder.ID, true); !isRunning {
-			c.tasks.Go(func() error {
-				defer c.recheckedIDs.Delete(holder.ID)
-				c.cancelIfUnsafe(ctx, holder, holder.CommitAt.Sub(stationTime))
-				return nil
-			})
-		}
+		c.startRecheck(ctx, holder, holder.CommitAt.Sub(stationTime))
 	case holder.Outcome == client.OutcomeGo && holder.Result == "" && !wasOperating && hasWindowClosed(holder, stationTime):
 		c.startOperation(ctx, client.Event{Decision: holder}, func(*state) {})
 	}
+}
+
+// startRecheck does nothing while a vote or another recheck of holder is running.
+func (c *controller) startRecheck(ctx context.Context, holder client.Decision, timeToCommit time.Duration) {
+	if _, isRunning := c.recheckedIDs.LoadOrStore(holder.ID, true); !isRunning {
+		c.tasks.Go(func() error {
+			defer c.recheckedIDs.Delete(holder.ID)
+			c.cancelIfUnsafe(ctx, holder, timeToCommit)
+			return nil
+		})
+	}
+}
+
+// isCommitNear reports whether the next regular check, which follows two requests, could be too late to cancel.
+func (c *controller) isCommitNear(timeToCommit time.Duration) bool {
+	roundTripTime, _ := c.roundTripTimes.GetStatistics()
+	return timeToCommit < 2*(superviseInterval+roundTripTime)
 }
 
 // hasWindowClosed does not rely on the wall clock alone, which may have stepped.
@@ -227,9 +238,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	if cause == nil && holder.Outcome == client.OutcomePending {
 		c.startRenewal(ctx, holder.ID, checkedAt)
 	}
-	// The next regular check, which follows two requests, would be too late to cancel.
-	roundTripTime, _ := c.roundTripTimes.GetStatistics()
-	isCommitNear := timeToCommit < 2*(superviseInterval+roundTripTime)
+	isCommitNear := c.isCommitNear(timeToCommit)
 	if cause == nil && isCommitNear {
 		cause = c.checkNotStopping()
 	}

@@ -46,3 +46,26 @@ func TestRecheckDoesNotWaitForTheRenewalOfItsApproval(t *testing.T) {
 	s.cancelIfUnsafe(s.ctx, holder, time.Minute)
 	require.Empty(t, s.getDecision("close 1").Vote)
 }
+
+// No supervision runs, as when commit_at precedes its next round.
+func TestChecksFollowTheYesWhenCommitAtIsNear(t *testing.T) {
+	for expectedNote, addCause := range map[string]func(*substation){
+		"Q11: the position is closed": func(s *substation) {
+			s.server.updateState(func(state *serverState) { state.units[11].position = addressClosed })
+		},
+		"stopping": func(s *substation) { s.isStopping.Store(true) },
+	} {
+		t.Run(expectedNote, func(t *testing.T) {
+			s := startSubstation(t, "50ms")
+			// commit_at is 2 s after the vote's first read.
+			s.server.setInterceptor(func(state *serverState, _ serverRequest) byte {
+				s.stationClock.Store(&clockSample{scriptedTime.Add(time.Minute - 2*superviseInterval), time.Now()})
+				state.interceptRequest = nil
+				return 0
+			})
+			s.acceptAction("close 1")
+			addCause(s)
+			s.requireCancellation("close 1", expectedNote)
+		})
+	}
+}
