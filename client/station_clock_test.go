@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func (s *clockStation) RoundTrip(request *http.Request) (*http.Response, error) 
 			delay = s.getLocalSecond(elapsed)
 		}
 		if elapsed == executeElapsed {
-			text += fmt.Sprintf("data: %s\n", data)
+			text += fmt.Sprintf("id: execute-cursor\ndata: %s\n", data)
 		}
 		parts = append(parts, delayedReader(delay), strings.NewReader(text+"\n"))
 	}
@@ -119,4 +120,27 @@ func TestPauseAfterTheLastCheckIsDetected(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestExecuteStaysUnhandledIfTheContextEndsBeforeItsWindowIsConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		station := &clockStation{}
+		c := &Client{baseURL: "http://127.0.0.1", httpClient: &http.Client{Transport: station}}
+		ctx, cancel := context.WithTimeout(t.Context(), executeElapsed+10*time.Millisecond)
+		defer cancel()
+		stopped := c.NewStream(ctx, StreamOptions{Role: RoleController})
+		defer stopped.Close()
+		if event, err := stopped.Next(); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("Next returned %q, %v; expected the context's error", event.Type, err)
+		}
+		if state := stopped.GetState(); state.Cursor != "" || len(state.HandledExecutes) > 0 {
+			t.Fatalf("the state is %+v, expected it to be empty", state)
+		}
+		station.process = "first"
+		resumed := c.NewStream(t.Context(), StreamOptions{Role: RoleController, State: stopped.GetState()})
+		defer resumed.Close()
+		if event, err := resumed.Next(); event.Type != EventExecute || resumed.GetState().Cursor != "execute-cursor" {
+			t.Errorf("the resumed stream returned %q, %v with cursor %q; expected the execute", event.Type, err, resumed.GetState().Cursor)
+		}
+	})
 }

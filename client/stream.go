@@ -128,10 +128,14 @@ func (s *Stream) Connect() error {
 // controller's heartbeats are answered only while Next reads them.
 func (s *Stream) Next() (Event, error) {
 	for s.ctx.Err() == nil {
+		previousCursor := s.cursor
 		event, err := s.readEvent()
 		if err == nil {
 			if s.acceptEvent(&event) {
 				return event, nil
+			}
+			if s.ctx.Err() != nil {
+				s.cursor = previousCursor // The next stream must get an execute that this one has left.
 			}
 			continue
 		}
@@ -248,6 +252,11 @@ func (s *Stream) acceptEvent(event *Event) bool {
 		}
 	}
 	if time.Now().After(event.ExpiresAt) {
+		// The end of the context may have interrupted confirmWindow, and the window may still be open for another stream.
+		if s.ctx.Err() != nil {
+			delete(s.executes.notAfter, event.ID)
+			return false
+		}
 		event.Type, event.ID = EventExecuteExpired, event.Decision.ID+"."+string(EventExecuteExpired)
 	}
 	return true
