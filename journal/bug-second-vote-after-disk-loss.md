@@ -18,8 +18,12 @@ restarted on its own disk now also shows that the fleet is not new. The tests of
 
 - That question missed a tower that stayed cut off until its slow clocks had passed the decision's creation time. An invitation from the future now leaves a lasting doubt (1 of 2,100 random runs failed without it).
   If none arrives that early, only the relay can tell, by the clock of the station that brings the offer. Its first frame precedes any sample, so the relay withholds the spec until it has one.
+- That check ran only at a relay with a new disk. An independent model's test on real processes left the tower's relay down: a relay of the other tower, with its disk, invited the member,
+  which replaced its confirmed NO by YES. The relay then vetoed for the clock offset, so nothing switched. The member now makes the same check against the relay that invites it, and asks the initiator if it fails.
+  Without a sample of that relay's clock it probes the relay, and asks the initiator after 1 s.
 
-**Cost.** A new relay that takes over a running decision from another tower may invite one round trip later. One exchange with another tower after a disk replacement. One round trip to the initiator before a vote, while the clocks are in doubt and the station has run for less than the decision's deadline.
+**Cost.** A new station that a relay of another tower invites before any clock sample sends one probe, and joins one round trip later. A new relay that takes over a running decision from another tower may invite one round trip later. One exchange with another tower after a disk replacement. One round trip to the initiator before a vote, while the clocks are in doubt and the station has run for less than the decision's deadline.
 
 **Tests.** `TestRandomDiskLossInTowerWithSlowClocksNeverVotesAgain`, `TestRandomLossOfAllDisksInTowerWithSlowClocksNeverVotesAgain`, `TestRandomDiskLossAfterStepOfAllClocksNeverVotesAgain`, `TestReplacedDiskJoinsANewDecisionAtOnce`,
-`TestRandomLossOfAllDisksInCutTowerWithSlowClocksNeverVotesAgain`, `TestTowerThatIsCutUntilItsSlowClocksCatchUpNeverVotesAgain`.
+`TestRandomLossOfAllDisksInCutTowerWithSlowClocksNeverVotesAgain`, `TestTowerThatIsCutUntilItsSlowClocksCatchUpNeverVotesAgain`,
+`TestCutTowerWhoseRelaysStayDownNeverVotesAgain`, `TestNewStationJoinsThroughARelayOfAnotherTower`, `TestInvitationWaitsForASampleOfTheRelaysClock`.

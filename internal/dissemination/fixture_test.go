@@ -92,6 +92,10 @@ type station struct {
 	reservationCount                     int
 	// skewedPeer, unless zero, is known to keep another time.
 	skewedPeer fleet.StationID
+	// clockSampleAt is when CheckCreationTime has a sample of every peer's clock.
+	clockSampleAt time.Duration
+	// mayBeMisdated is that of the last NoticeInvited.
+	mayBeMisdated bool
 }
 
 func (*station) GetAdvert(*transport.Link) ([]byte, uint32)          { return nil, 0 }
@@ -101,8 +105,8 @@ func (s *station) SharesTime(_ clock.Now, peer fleet.StationID) bool { return pe
 func (*station) IsClockSkewed(clock.Now, fleet.StationID) bool       { return false }
 func (*station) GetSyncTime(*transport.Link) time.Duration           { return 0 }
 
-func (*station) CheckCreationTime(clock.Now, fleet.StationID, *decision.Spec) (isMisdated, isKnown bool) {
-	return false, true
+func (s *station) CheckCreationTime(now clock.Now, _ fleet.StationID, _ *decision.Spec) (isMisdated, isKnown bool) {
+	return false, now.Mono >= s.clockSampleAt
 }
 
 func (s *station) Release(*wire.Offer, *admission.Reservation) { s.reservationCount-- }
@@ -245,6 +249,7 @@ func (c *cluster) handleNotice(s *station, notice Notice) {
 	switch notice.Kind {
 	case NoticeInvited:
 		require.Equal(c, "seal", notice.Invitation.Seal, wire.Seal{byte(s.id)})
+		s.mayBeMisdated = notice.MayBeMisdated
 		c.join(s, c.trials[notice.Invitation.Spec.ID])
 	case NoticeAnswer:
 		c.trials[notice.Offer.Spec.ID].answer = notice.Value.Kind

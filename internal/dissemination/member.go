@@ -12,6 +12,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
+// clockCheckTimeout is how long an invitation waits for a sample of its relay's clock.
+const clockCheckTimeout = time.Second
+
 // Member is this station as a member of one decision. It answers every relay that invites it, so it
 // needs to know neither the route nor who has failed.
 type Member struct {
@@ -99,9 +102,28 @@ func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Openi
 	if m.Owner != nil {
 		m.publish(now)
 	} else if invitation.Spec != nil {
-		m.node.notices = append(m.node.notices, Notice{Kind: NoticeInvited, Member: m, Invitation: invitation})
+		a.reportInvitation(now, invitation, now.Mono)
 	}
 	return true
+}
+
+// reportInvitation adds a NoticeInvited once the relay's clock is known, if the host needs that, or after clockCheckTimeout.
+// A relay that has taken the member over can send its first frame before any clock sample.
+func (a *attachment) reportInvitation(now clock.Now, invitation *wire.Invitation, receivedAt time.Duration) {
+	m, link := a.member, a.channel.Link()
+	isMisdated, isKnown := m.node.host.CheckCreationTime(now, link.Peer().ID, invitation.Spec)
+	if isKnown || now.Mono >= receivedAt+clockCheckTimeout {
+		m.node.notices = append(m.node.notices, Notice{Kind: NoticeInvited, Member: m, Invitation: invitation, MayBeMisdated: isMisdated || !isKnown})
+		return
+	}
+	if now.Mono == receivedAt {
+		link.Announce(now)
+	}
+	m.node.timers.Set(&clock.Timer{Fire: func(now clock.Now) {
+		if m.Owner == nil && slices.Contains(m.attachments, a) {
+			a.reportInvitation(now, invitation, receivedAt)
+		}
+	}}, now.Mono+clockCheckInterval)
 }
 
 // startHub makes the station a hub, once it has both joined and learned the topology.

@@ -71,6 +71,8 @@ type Notice struct {
 	// Invitation is set for NoticeInvited, and Offer for NoticeAnswer.
 	Invitation *wire.Invitation
 	Offer      *wire.Offer
+	// MayBeMisdated means that Host.CheckCreationTime did not clear Invitation by its relay's clock.
+	MayBeMisdated bool
 }
 
 // Node is one station's part in all decisions: as a member, a relay, a hub and an initiator.

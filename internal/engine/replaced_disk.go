@@ -19,7 +19,8 @@ type remoteClockCheck struct {
 	// id is zero until the check starts.
 	id        decision.ID
 	hasAgreed bool
-	// isInDoubt means that some invitation was dated in the future. It lasts, since a repeat may come after that date.
+	// isInDoubt means that some invitation was dated in the future, or that its relay's clock did not confirm its date.
+	// It lasts, since a repeat may come after that date, or from another relay.
 	isInDoubt  bool
 	roundCount int
 	timer      clock.Timer
