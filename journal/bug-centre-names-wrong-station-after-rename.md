@@ -10,3 +10,8 @@
 Those are the names that the stations have now. The fleet file's own time was not used, since a copy can be made long before or after a reload.
 
 **Test.** `TestCentreThatLoadsARenameLateNamesTheStationAsItsMembersDo`.
+
+**Still open.** An independent model's test on real processes reloaded a centre only after a swap and a second, unrelated change. The centre keeps only the time of a station's latest change,
+so decisions between the two keep the old names, and a `failed` alarm named the wrong station. It showed `fleet_mismatch` meanwhile. A revision is a hash, and does not say which change was the rename.
+Left to try, for lack of time: date the rename from when the station left the centre's own revision. That would give the new names to decisions between an unrelated change and a later rename.
+`TestKnownIssueCentreThatMissesTwoFleetChangesKeepsAnOldName` shows it.
