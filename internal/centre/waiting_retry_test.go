@@ -150,3 +150,30 @@ func TestRetryRightAfterACancellationAtTheSameNodeSwitches(t *testing.T) {
 		})
 	}
 }
+
+func TestCancellationCoversARetryThatWaitsForTheLookupOfItsKey(t *testing.T) {
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		added, initiator := f.stations[1], f.stations[2]
+		earlier := buildOrder(f.stations[2:]...)
+		earlier.IdempotencyKey = "order-6"
+		f.runVetoedDecision(initiator, earlier)
+		f.runFor(orderDuration)
+		initiator.disk = newVirtualDisk()
+		initiator.startProcess()
+		f.runFor(orderDuration)
+		first := f.runVetoedDecision(initiator, buildOrder(f.stations[2:]...))
+		f.runFor(3 * time.Second)
+		initiator.clockOffset = 400 * time.Millisecond
+		added.cutLink(500 * time.Millisecond)
+		opened := make(chan error, 1)
+		go func() {
+			_, _, err := initiator.Open(f.t.Context(), buildExplicitRetry(first, f.stations[1:]...))
+			opened <- err
+		}()
+		f.runFor(100 * time.Millisecond)
+		require.NoError(f.t, f.tryCancel(f.stations[3], first))
+		require.Equal(f.t, "answers to the opening call", len(opened), 0)
+		f.requireExecutionCount(0)
+		require.NoError(f.t, <-opened)
+	})
+}
