@@ -33,7 +33,7 @@ type answeredCall struct {
 type callLog struct {
 	// replies holds nil while a call waits for its write.
 	replies map[callKey][]byte
-	// order is oldest first.
+	// order is oldest first. A call is not forgotten before an older one.
 	order   []loggedCall
 	waiting map[decision.ID][]callKey
 	// held has the answered calls whose reply waits for a read of the disk.
@@ -120,13 +120,21 @@ func (s *Station) serveWrite(now clock.Now, key callKey, call *Call) (isServed b
 	if errors.Is(err, decision.ErrPending) {
 		return false
 	}
-	log.replies[key], log.order = nil, append(log.order, loggedCall{key, now.Mono + replyRetention})
+	log.replies[key], log.order = nil, append(log.order, loggedCall{key, now.Mono + replyRetention + s.getMaxPostdating(call)})
 	if err != nil || s.host.IsSaved(id) {
 		log.answered = append(log.answered, answeredCall{key, id, err, true})
 	} else {
 		log.waiting[id] = append(log.waiting[id], key)
 	}
 	return true
+}
+
+// getMaxPostdating returns what a centre may have added to call.IssuedAt, so that a retry follows a cancellation by every clock.
+func (s *Station) getMaxPostdating(call *Call) time.Duration {
+	if call.Request.RetryOf.IsZero() {
+		return 0
+	}
+	return 2 * s.config.MaxClockError
 }
 
 var errCallExpired = errors.New("the call is too old, or older than this process")
@@ -148,7 +156,7 @@ func (s *Station) applyWrite(now clock.Now, centre *fleet.Station, call *Call) (
 	}
 	// The log says nothing of a call that it has forgotten, or that the previous process received.
 	age := now.Wall.Sub(call.IssuedAt)
-	if age.Abs() > CallLifetime || age+2*s.config.MaxClockError > now.Mono-s.config.StartedAt {
+	if age > CallLifetime || -age > CallLifetime+s.getMaxPostdating(call) || age+2*s.config.MaxClockError > now.Mono-s.config.StartedAt {
 		return decision.ID{}, errCallExpired
 	}
 	// The host looks the key up, and makes a refusal hold, even if the fleet lacks a member.

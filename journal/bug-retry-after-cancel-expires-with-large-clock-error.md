@@ -1,0 +1,9 @@
+# A retry right after a cancellation timed out with a large clock error
+
+Found by an independent model's test of the fixes for waiting retries, on real processes.
+
+- **Symptom:** With `max_clock_error` above 3 s, a retry at a centre within twice that of a cancellation exited with 12, and opened nothing.
+- **Cause:** The centre adds that margin to the time of its call, and a station dropped every call that was more than 6 s ahead.
+- **Fix:** A station allows the margin in the call of a retry, and remembers its reply for that much longer, so a copy still never runs twice.
+- **Cost:** The log of calls holds its entries for up to twice `max_clock_error` longer.
+- **Test:** `TestRetryThatIsPostdatedByTheClockMarginRunsOnce`, in `internal/feed`.
