@@ -168,6 +168,9 @@ func (e *Engine) completeCancellation(now clock.Now, spec *decision.Spec, reques
 	switch {
 	case !other.IsZero():
 		e.notifyPreviousGroup(now, spec, request)
+		if request.isFromCentre {
+			e.awaitSave(spec.ID) // The reply waits for the sync.
+		}
 		return newOtherAttemptError(spec.ID, other)
 	case err != nil:
 		return decision.NewError(decision.CodeTimeout, "", "decision %s is NO-GO, but another attempt of its action may switch: %v", spec.ID, err)

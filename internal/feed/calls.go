@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -35,13 +36,13 @@ type callLog struct {
 	replies map[callKey][]byte
 	// order is oldest first. A call is not forgotten before an older one.
 	order   []loggedCall
-	waiting map[decision.ID][]callKey
+	waiting map[decision.ID][]answeredCall
 	// held has the answered calls whose reply waits for a read of the disk.
 	answered, held []answeredCall
 }
 
 func newCallLog() callLog {
-	return callLog{replies: map[callKey][]byte{}, waiting: map[decision.ID][]callKey{}}
+	return callLog{replies: map[callKey][]byte{}, waiting: map[decision.ID][]answeredCall{}}
 }
 
 func (l *callLog) forgetExpired(now clock.Now) {
@@ -121,10 +122,13 @@ func (s *Station) serveWrite(now clock.Now, key callKey, call *Call) (isServed b
 		return false
 	}
 	log.replies[key], log.order = nil, append(log.order, loggedCall{key, now.Mono + replyRetention + s.getMaxPostdating(call)})
-	if err != nil || s.host.IsSaved(id) {
+	// A centre counts a refusal that names another attempt as a saved cancellation.
+	refusal, isRefusal := errors.AsType[*decision.Error](err)
+	hasWrite := err == nil || call.Operation == OperationCancel && isRefusal && !refusal.Attempt.IsZero()
+	if !hasWrite || s.host.IsSaved(id) {
 		log.answered = append(log.answered, answeredCall{key, id, err, true})
 	} else {
-		log.waiting[id] = append(log.waiting[id], key)
+		log.waiting[id] = append(log.waiting[id], answeredCall{key: key, err: err})
 	}
 	return true
 }
@@ -190,8 +194,8 @@ func (s *Station) resolveRequest(call *Call) (request decision.Request, err erro
 
 // ObserveAnswer takes each engine.Answer.
 func (s *Station) ObserveAnswer(id decision.ID, err error) {
-	for index, key := range s.calls.waiting[id] {
-		s.calls.answered = append(s.calls.answered, answeredCall{key, id, err, index > 0 || id.Initiator() != s.config.Self})
+	for index, call := range s.calls.waiting[id] {
+		s.calls.answered = append(s.calls.answered, answeredCall{call.key, id, cmp.Or(err, call.err), index > 0 || id.Initiator() != s.config.Self})
 	}
 	delete(s.calls.waiting, id)
 }
