@@ -141,7 +141,7 @@ func (r *cancelRound) cancelAtLeftOutMembers(ctx context.Context) {
 		for _, member := range listFleetMembers(r.centre.GetFleet(), first.Members) {
 			if _, isAsked := r.answers[member]; !isAsked {
 				calls.Go(func() {
-					if reply, err := r.centre.callStation(ctx, preferenceTimeout, call, member); reply != nil && reply.Entry != nil || namesAttempt(err) {
+					if r.cancelAtLeftOutMember(ctx, call, member) {
 						mutex.Lock()
 						defer mutex.Unlock()
 						r.savedBy = append(r.savedBy, member)
@@ -151,6 +151,17 @@ func (r *cancelRound) cancelAtLeftOutMembers(ctx context.Context) {
 		}
 	}
 	calls.Wait()
+}
+
+// cancelAtLeftOutMember reports whether member has saved the cancellation.
+func (r *cancelRound) cancelAtLeftOutMember(ctx context.Context, call feed.Call, member fleet.StationID) (isSaved bool) {
+	reply, err := r.centre.callStation(ctx, preferenceTimeout, call, member)
+	if decision.GetErrorCode(err) != decision.CodeTooLate || namesAttempt(err) {
+		return reply != nil && reply.Entry != nil || namesAttempt(err)
+	}
+	// The first attempt had GO and failed, so only the retry can be cancelled.
+	reply, _ = r.centre.callStation(ctx, unreachableTimeout, feed.Call{Operation: feed.OperationPing, EndedSpec: r.spec, IsCancellation: true}, member)
+	return reply != nil && reply.IsAvailable
 }
 
 // hasSaved reports whether member stops a retry that reaches it after its answer to the survey.

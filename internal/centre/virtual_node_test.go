@@ -36,6 +36,8 @@ type virtualNode struct {
 	clockOffset time.Duration
 	// extraSyncTime delays each write, which a stop of the process then loses.
 	extraSyncTime time.Duration
+	// result is what the controller reports after each execute.
+	result decision.Result
 	// vote is the answer of the controller to each proposal.
 	vote         protocol.Vote
 	pendingCalls []func(clock.Now)
@@ -50,7 +52,7 @@ func (n *virtualNode) startProcess() {
 		Random: f.random, ThresholdRandom: f.random, Recovered: n.disk.recoverState(),
 	})
 	require.NoError(f.t, err)
-	n.startedAt = time.Now()
+	n.startedAt, n.result = time.Now(), decision.ResultSwitched
 	n.vote, n.pendingCalls, n.awaitedSaves = protocol.VoteYes, nil, map[decision.ID][]func(error){}
 	n.wakeTimer.Fire = func(clock.Now) { n.scheduleInput(0, func(clock.Now) {}) }
 	n.scheduleInput(0, func(now clock.Now) { n.engine.SetControllerConnected(now, true) })
@@ -139,7 +141,7 @@ func (n *virtualNode) handleEvent(event *decision.Event) {
 		n.fleet.executed[id], n.executedIDs = execution{event.View.Spec, time.Now()}, append(n.executedIDs, id)
 		n.startCall(func(now clock.Now) error {
 			n.engine.ConfirmExecute(now, id)
-			return n.engine.ReportResult(now, id, decision.ResultSwitched)
+			return n.engine.ReportResult(now, id, n.result)
 		})
 	}
 }

@@ -54,6 +54,10 @@ func (h centreHost) Cancel(now clock.Now, id decision.ID, note, caller string, a
 	return h.cancelAction(now, cancellation{id: id, note: note, caller: caller, isFromCentre: true, delayedFrom: at})
 }
 
+func (h centreHost) LearnCancellation(now clock.Now, spec *decision.Spec, at time.Time) (isSaved bool, err error) {
+	return h.reconciler.LearnCentreCancellation(h.correctClock(now), spec, at)
+}
+
 func (e *Engine) cancelAction(now clock.Now, request cancellation) error {
 	id := request.id
 	if err := validateText("note", request.note, decision.MaxNoteBytes); err != nil {

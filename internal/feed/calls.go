@@ -67,7 +67,9 @@ func (s *Station) serveCall(now clock.Now, from *sender, call *Call) (isServed b
 		if now.Mono-s.config.StartedAt < 4*s.config.MaxClockError {
 			return true
 		}
-		reply = s.answerPing(now, call)
+		if reply = s.answerPing(now, call); call.IsCancellation && reply != nil && reply.IsAvailable {
+			return s.serveCancellationPing(now, key, call, reply)
+		}
 	case OperationPlan:
 		reply = s.planDecision(now, call)
 	default:
@@ -94,6 +96,18 @@ func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 		return describeError(err)
 	}
 	return reply
+}
+
+// serveCancellationPing sends reply once the cancellation is on disk. Until then the centre repeats the call.
+func (s *Station) serveCancellationPing(now clock.Now, key callKey, call *Call, reply *Reply) (isServed bool) {
+	if call.EndedSpec == nil || !s.fleet.FindByID(key.centre).CanOperate {
+		return true
+	}
+	isSaved, err := s.host.LearnCancellation(now, call.EndedSpec, call.IssuedAt)
+	if isSaved {
+		s.sendReply(key, reply)
+	}
+	return !errors.Is(err, decision.ErrPending)
 }
 
 func (s *Station) planDecision(now clock.Now, call *Call) *Reply {

@@ -230,6 +230,9 @@ type Call struct {
 	// attempt of that decision's action that may switch.
 	KeyTags   []decision.Tag
 	EndedSpec *decision.Spec
+	// IsCancellation means that a ping is answered only once the station has saved the cancellation of EndedSpec at IssuedAt.
+	// A build without this flag rejects the message, and so counts as silent.
+	IsCancellation bool
 }
 
 func (*Call) getKind() byte { return kindCall }
@@ -239,7 +242,7 @@ func (call *Call) codeFields(c *codec.Coder) {
 	codec.Unsigned(c, &call.Operation, uint64(OperationResolve))
 	// The digests that a centre stores are of a call without the names.
 	hasNames := call.MemberNames != NamesDigest{}
-	if c.Flags(&call.NeedsProbe, &hasNames); hasNames {
+	if c.Flags(&call.NeedsProbe, &hasNames, &call.IsCancellation); hasNames {
 		c.Fixed(call.MemberNames[:])
 	}
 	if call.Operation == OperationGet || call.Operation == OperationCancel || call.Operation == OperationResolve {

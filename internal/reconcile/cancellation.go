@@ -49,6 +49,11 @@ func (r *Reconciler) learnCancellation(now clock.Now, from fleet.StationID, spec
 	return false, decision.ErrPending
 }
 
+// LearnCentreCancellation saves a centre's cancellation of spec, a retry that leaves this station out. It must be repeated until isSaved.
+func (r *Reconciler) LearnCentreCancellation(now clock.Now, spec *decision.Spec, at time.Time) (isSaved bool, err error) {
+	return r.learnCancellation(now, spec.ID.Initiator(), spec, at)
+}
+
 // addCancelledRecord closes a decision whose proposal has not arrived, or else fetches the missed attempt.
 func (r *Reconciler) addCancelledRecord(now clock.Now, from fleet.StationID, spec *decision.Spec, at time.Time) error {
 	switch {
