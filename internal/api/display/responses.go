@@ -74,8 +74,12 @@ func formatExecuteAt(d client.Decision) string {
 // FormatOpening returns one line about the answer to an opening request.
 func FormatOpening(d client.Decision) string {
 	if d.Repeated {
-		return Escape(fmt.Sprintf("nothing new: this idempotency key belongs to decision %s, created at %s with execution at %s",
-			d.ID, formatTime(d.CreatedAt), formatExecuteAt(d))) + "\n"
+		line := fmt.Sprintf("nothing new: this idempotency key belongs to decision %s, created at %s", d.ID, formatTime(d.CreatedAt))
+		// A member that has missed the proposal knows only the ID at first.
+		if !d.ExecuteAt.IsZero() {
+			line += " with execution at " + formatExecuteAt(d)
+		}
+		return Escape(line) + "\n"
 	}
 	cancelTime := "no time"
 	if commitAt := d.CommitAt.Sub(d.CreatedAt); commitAt > decision.MinCommitAt {

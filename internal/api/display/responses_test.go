@@ -18,3 +18,8 @@ func TestOpeningSaysWhenThereIsNoTimeToCancel(t *testing.T) {
 		require.Equal(t, "line", FormatOpening(opened), "opened x; members have 4s to vote and "+cancelTime+" to cancel, and the deadline is in 9s\n")
 	}
 }
+
+func TestRepeatWithoutAPlanHasNoExecutionTime(t *testing.T) {
+	line := FormatOpening(client.Decision{ID: "a", Repeated: true, CreatedAt: time.Unix(1e9, 0)})
+	require.Equal(t, "line", line, "nothing new: this idempotency key belongs to decision a, created at "+formatTime(time.Unix(1e9, 0))+"\n")
+}
