@@ -108,3 +108,24 @@ func TestKnownIssueRerunIsInvalidIfOnlyARenamedMemberHoldsTheStep(t *testing.T) 
 		require.KnownIssue(f.t, violation)
 	})
 }
+
+func TestKnownIssueSecondCancellationWithinTheClockMarginMissesARetry(t *testing.T) {
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		initiator := f.stations[2]
+		initiator.clockOffset = 400 * time.Millisecond
+		first := f.runVetoedDecision(f.stations[3], buildOrder(f.stations[2:]...))
+		require.NoError(f.t, f.tryCancel(initiator, first))
+		f.runFor(200 * time.Millisecond)
+		initiator.cutAfterOpening = 8 * time.Second
+		go func() { _, _, _ = initiator.Open(f.t.Context(), buildExplicitRetry(first, f.stations[1:3]...)) }()
+		f.runFor(200 * time.Millisecond)
+		require.Equal(f.t, "the retry is on its initiator's disk", initiator.isCutOff(), true)
+		require.NoError(f.t, f.tryCancel(f.stations[3], first))
+		f.stations[3].stopProcess() // Its notices would have the time at which the call ended.
+		var violation error
+		if f.runFor(orderDuration); len(f.executed) > 0 {
+			violation = errors.New("a retry that was requested before the second cancellation has switched")
+		}
+		require.KnownIssue(f.t, violation)
+	})
+}
