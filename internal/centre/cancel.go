@@ -108,7 +108,7 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelR
 		return nil, nil, r.explainFailure()
 	}
 	for _, stored := range r.writes {
-		<-stored // The members' disks hold the cancellation, so it succeeds after an error too.
+		<-stored //nolint:errcheck // The members' disks hold the cancellation, so it succeeds after an error too.
 	}
 	others = r.namedAttempts
 	if r.spec == nil || r.spec.Test {
