@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
@@ -92,4 +93,55 @@ func TestKnownIssueSlowPathBetweenOtherTowersIsNotPlanned(t *testing.T) {
 		violation = fmt.Errorf("%d of %d admitted decisions are GO", goCount, admittedCount)
 	}
 	require.KnownIssue(t, violation)
+}
+
+// countGoWithoutRemoteRelay decides with two members of a tower whose relay is down, and whose path has become slower
+// by delayBefore before that failure, and by delayAfter after it.
+func countGoWithoutRemoteRelay(t *testing.T, delayBefore, delayAfter time.Duration) (goCount, admittedCount int) {
+	t.Helper()
+	f, cells := startUniformFleet(t, 1, 10, 2)
+	f.delayBetweenTowers(delayBefore, cells, 1)
+	f.advance(time.Minute)
+	f.Kill(cells[1][0], time.Hour, scenario.DiskKeep)
+	f.advance(30 * time.Second)
+	f.delayBetweenTowers(delayAfter, cells, 1)
+	f.advance(45 * time.Second)
+	return f.countGo(20, cells[0][4], cells[1][4], cells[1][3])
+}
+
+func TestGuaranteedPlansCoverDelayToTowerWhoseRelayIsDown(t *testing.T) {
+	t.Parallel()
+	goCount, admittedCount := countGoWithoutRemoteRelay(t, 100*time.Millisecond, 100*time.Millisecond)
+	require.Equal(t, "the number of GO decisions", goCount, admittedCount)
+}
+
+// A slow deputy does not replace its relay, so the first decision spends its time on a failover to another tower.
+func TestKnownIssueFirstDecisionFailsIfPathSlowsWhileItsRelayIsDown(t *testing.T) {
+	t.Parallel()
+	goCount, admittedCount := countGoWithoutRemoteRelay(t, 0, 100*time.Millisecond)
+	if goCount < admittedCount-1 {
+		t.Fatalf("%d of %d admitted decisions are GO, expected all but the first", goCount, admittedCount)
+	}
+	var violation error
+	if goCount < admittedCount {
+		violation = fmt.Errorf("%d of %d admitted decisions are GO", goCount, admittedCount)
+	}
+	require.KnownIssue(t, violation)
+}
+
+func TestGuaranteedPlansCoverDelayToDistantTowerAfterRelayRestart(t *testing.T) {
+	for _, wait := range []time.Duration{0, 10 * time.Second} {
+		for _, tower := range []int{1, 4, 7} {
+			t.Run(fmt.Sprintf("tower %d after %v", tower, wait), func(t *testing.T) {
+				t.Parallel()
+				f, cells := startUniformFleet(t, 1, 24, 8)
+				f.delayBetweenTowers(100*time.Millisecond, cells, 1)
+				f.advance(time.Minute)
+				f.restartAndWait(cells[tower][0])
+				f.advance(wait)
+				goCount, admittedCount := f.countGo(10, cells[tower][2], cells[0][2], cells[0][1])
+				require.Equal(t, "the number of GO decisions", goCount, admittedCount)
+			})
+		}
+	}
 }

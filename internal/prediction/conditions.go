@@ -92,9 +92,10 @@ func (c *Conditions) HaveSameTower(a, b *fleet.Station) bool {
 }
 
 // GetPathDelay returns what a hop between two stations takes beyond their crossings, in the conditions of self. Only the
-// paths from its tower are measured, so one between two other towers counts as the slower of theirs.
+// paths from its tower are measured, so one between two other towers counts as the slower of theirs. If the relay a
+// is unreachable, that of another tower serves its member b, so their hop crosses the path too.
 func (c *Conditions) GetPathDelay(self, a, b *fleet.Station) time.Duration {
-	if len(c.Anomalies) == 0 || c.HaveSameTower(a, b) {
+	if len(c.Anomalies) == 0 || c.HaveSameTower(a, b) && !c.GetAnomaly(a.ID).IsUnreachable {
 		return 0
 	}
 	return max(c.getTowerDelay(self, a), c.getTowerDelay(self, b))

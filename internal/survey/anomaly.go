@@ -130,7 +130,8 @@ func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wir
 		return reported, false
 	case !witness.IsReachable():
 		anomaly.IsCellWide = true
-	case witness.HasSession() && witness.GetSilence(now.Mono) < 2*witness.GetRole().Keepalive && !witness.IsMeasuring() && s.ensurePeer(witness.Peer().ID).delay.outlierCount == 0:
+	case witness.HasSession() && witness.GetSilence(now.Mono) < 2*witness.GetRole().Keepalive && !witness.IsMeasuring() &&
+		(s.ensurePeer(witness.Peer().ID).delay.outlierCount == 0 || anomaly.IsUnreachable && s.isExplainedByPath(witness.Peer(), cell.Relay)):
 		// After an outage of the tower the relay may only be the next to answer.
 		relay.Probe(now)
 		// One usual round trip may be chance. A delay of the whole cell would show in the witness's history at least twice.

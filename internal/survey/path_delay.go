@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -18,14 +19,23 @@ func (s *Survey) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly) 
 	ownDelay := known.GetAnomaly(s.self.ID).Delay
 	var delays []time.Duration
 	for _, l := range s.config.Transport.ListLinks() {
-		relay, history := l.Peer(), &s.ensurePeer(l.Peer().ID).delay.history
-		if cell := known.Placement.FindAreaCell(relay.ID); cell == nil || cell.Relay.ID != relay.ID || known.HaveSameTower(s.self, relay) ||
-			len(history.samples) < minHistorySamples || !l.IsReachable() {
+		relay := l.Peer()
+		cell := known.Placement.FindAreaCell(relay.ID)
+		if cell == nil || cell.Relay.ID != relay.ID || known.HaveSameTower(s.self, relay) {
 			continue
 		}
-		// Only the history is free of the two relays' queues.
-		class, endDelay := s.getClassMoments(relay), ownDelay+known.GetAnomaly(relay.ID).Delay
-		excess := max(history.getBaseExcess(class, s.getTolerance(relay).Seconds()), history.getJitterExcess(class), history.getMedianExcess(class))
+		// The history of a lost relay stands for the path until the link to its deputy has one.
+		remote := relay
+		excess, isKnown := s.measurePathExcess(relay)
+		if !l.IsReachable() && cell.Deputy != nil && s.config.Transport.FindLink(cell.Deputy.ID).IsReachable() {
+			if deputyExcess, isDeputyKnown := s.measurePathExcess(cell.Deputy); isDeputyKnown {
+				remote, excess, isKnown = cell.Deputy, deputyExcess, true
+			}
+		}
+		if !isKnown {
+			continue
+		}
+		endDelay := ownDelay + known.GetAnomaly(remote.ID).Delay
 		delay := clock.FromSeconds(excess/2) - endDelay
 		if delay <= minSlowSync+clock.Scale(endDelay, announceRatio-1) {
 			delay = 0
@@ -59,6 +69,28 @@ func (s *Survey) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly) 
 		paths = append(paths, others)
 	}
 	return paths
+}
+
+// measurePathExcess returns the seconds by which round trips to a station of another tower exceed their class. It uses
+// only the history, which is free of both ends' queues, and requests a probe if that is too short and may be slow.
+func (s *Survey) measurePathExcess(remote *fleet.Station) (excess float64, isKnown bool) {
+	delay, class := &s.ensurePeer(remote.ID).delay, s.getClassMoments(remote)
+	history := &delay.history
+	if len(history.samples) < minHistorySamples {
+		if len(history.samples) == 0 || history.upper > class.mean+math.Sqrt(class.variance)+minSlowSync.Seconds() {
+			delay.probeCount = max(delay.probeCount, 1)
+		}
+		// Until then the fastest round trip counts, if it is an outlier.
+		excess = history.lowest - class.mean
+		return excess, len(history.samples) > 0 && excess > s.getTolerance(remote).Seconds()+outlierDeviations*math.Sqrt(class.variance)
+	}
+	return max(history.getBaseExcess(class, s.getTolerance(remote).Seconds()), history.getJitterExcess(class), history.getMedianExcess(class)), true
+}
+
+// isExplainedByPath reports whether the outliers of witness are no longer than the round trips to its relay at another tower were.
+func (s *Survey) isExplainedByPath(witness, relay *fleet.Station) bool {
+	excess, isKnown := s.measurePathExcess(relay)
+	return isKnown && !s.conditions.HaveSameTower(s.self, relay) && s.ensurePeer(witness.ID).delay.excess <= excess+s.getTolerance(witness).Seconds()
 }
 
 // appendRemoteLinks adds the links to other towers to those of the same class at the relay's own. It leaves out
