@@ -33,9 +33,9 @@ type station struct {
 	*Survey
 	timers clock.Timers
 	wakeAt time.Duration
-	// addedDelay applies to each crossing of the station's link.
-	addedDelay time.Duration
-	isCut      bool
+	// addedDelay, and a uniform delay of up to addedJitter, apply to each crossing of the station's link.
+	addedDelay, addedJitter time.Duration
+	isCut                   bool
 }
 
 func (*station) GetBusyShare() float64 { return 0 }
@@ -106,7 +106,7 @@ func startCluster(t testing.TB) *cluster {
 }
 
 func (c *cluster) drawCrossing(s *station) time.Duration {
-	return s.addedDelay + clock.Scale(maxJitter, c.random.Float64())
+	return s.addedDelay + clock.Scale(maxJitter+s.addedJitter, c.random.Float64())
 }
 
 func (c *cluster) step(s *station) {
