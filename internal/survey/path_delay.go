@@ -72,12 +72,12 @@ func (s *Survey) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly) 
 }
 
 // measurePathExcess returns the seconds by which round trips to a station of another tower exceed their class. It uses
-// only the history, which is free of both ends' queues, and requests a probe if that is too short and may be slow.
+// only the history, which is free of both ends' queues, and requests a probe if that is too short and has a slow sample.
 func (s *Survey) measurePathExcess(remote *fleet.Station) (excess float64, isKnown bool) {
 	delay, class := &s.ensurePeer(remote.ID).delay, s.getClassMoments(remote)
 	history := &delay.history
 	if len(history.samples) < minHistorySamples {
-		if len(history.samples) == 0 || history.upper > class.mean+math.Sqrt(class.variance)+minSlowSync.Seconds() {
+		if len(history.samples) > 0 && history.upper > class.mean+outlierDeviations*math.Sqrt(class.variance)+minSlowSync.Seconds() {
 			delay.probeCount = max(delay.probeCount, 1)
 		}
 		// Until then the fastest round trip counts, if it is an outlier.
