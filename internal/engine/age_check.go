@@ -41,6 +41,8 @@ type ageCheck struct {
 	agreed protocol.MemberSet
 	// holdUntil is how long execute waits for the check.
 	holdUntil time.Duration
+	// urgentUntil is how long requests bypass the control budgets after a relay's pause. It depends on no threshold.
+	urgentUntil time.Duration
 	// isMoved means that an answer has replaced createdAt, and that no later one has agreed.
 	isMoved bool
 	// hasAskedDirectly stops further rounds until some peer answers.
@@ -289,6 +291,7 @@ func (e *Engine) handlePauses(now clock.Now) {
 	for _, m := range affected {
 		if !m.isVerificationFinal(now) {
 			m.withdrawVerification(now)
+			m.ageCheck.urgentUntil = now.Mono + decision.ExecuteWindow
 			m.startAgeCheck(now, decision.ExecuteWindow)
 			m.doubtExecution(now)
 		}

@@ -79,6 +79,9 @@ func (m *membership) lacksUsableTime() bool {
 }
 
 func (m *membership) isAgeUrgent(now clock.Now) bool {
+	if !m.hasHandedOver && now.Mono < m.ageCheck.urgentUntil {
+		return true // If the budget dropped these requests, the member would execute late by the length of the pause.
+	}
 	return m.lacksUsableTime() && now.Mono >= m.getExecuteAt()-urgentAgeTime && now.Mono <= m.getExecuteAt()+decision.ExecuteWindow
 }
 
