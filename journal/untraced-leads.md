@@ -14,3 +14,14 @@ gives the same observation; it does not prove that the run took that path.
 | The reason `draining` for another member's veto | [A bug](bug-drain-hides-veto-at-centre.md) |
 
 `abstained` with the group `split` has a test again: `TestAbstentionBesideGoIsASplit`.
+
+## Not yet reproduced or dismissed
+
+- From reading: a cancellation that arrives while a station still reads or fetches a retry's previous attempt counts as known when the retry arrived.
+- From reading: the margin that a centre adds to a retry's call uses up that of the station's check for calls older than its process. A copy of a refused call might open after a restart that is shorter than the clock offset.
+- From reading: a steadily slow station that makes a given deadline too short gives `busy`, not `infeasible`.
+- After a station and its controller both lose their directories, an alarm that `release` had freed takes its interlocks again.
+- Under rollbacks, 4 lost decisions in several thousand were found only on request.
+- After repeated disk losses at both members of a pair, one recovered GO with earliest execution had another `execute_at`.
+- In fleets with differing fleet files, kills and pauses, 55 decisions still had a `recovering` member 15 s after the load.
+- `TestReloadMovesEveryStationToItsNewPort` got `infeasible` once at a load average above 100.
