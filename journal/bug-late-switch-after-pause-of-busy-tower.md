@@ -16,3 +16,6 @@ The requests after an execution share those budgets, which probably delayed `mis
 Left to try, for lack of time: apply the pause that one answer proves to all decisions that were open during it.
 
 **Tests.** `TestPausedTowerWithManyDecisionsDoesNotExecuteLate`, `TestKnownIssuePausedTowerWithHundredsOfDecisionsExecutesLate`.
+
+**Later orders count too.** An independent model's test of 25a93a2 had 200 orders due in 30 minutes and 5 due at once. On real processes all 20 executions at the paused tower came 6.5 s late, and `missed` was raised.
+With 100 later orders none was late. Every open decision's request is urgent, oldest first, so the due ones wait. Ordering them by the public deadline is also left to try (`TestKnownIssuePausedTowerWithManyLaterOrdersExecutesLate`).

@@ -125,6 +125,8 @@ func TestPageOpensOnceAndCancels(t *testing.T) {
 
 	page.Click("#cancel")
 	const shownSeconds = `Number(document.getElementById("confirmation").textContent.match(/\(in (\d+) s\)/)?.[1])`
+	page.WaitUntil(shownSeconds + " > 0")
+	require.Equal(t, "the countdown starts at 3000 s or less", browsertest.Evaluate[int](page, shownSeconds) <= 3000, true)
 	page.WaitUntil(shownSeconds + " < 3000")
 	shownTime := time.Second * time.Duration(browsertest.Evaluate[int](page, shownSeconds))
 	if elapsed := 50*time.Minute - shownTime; elapsed > time.Since(confirmedAt)+2*time.Second {
