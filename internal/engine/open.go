@@ -34,7 +34,11 @@ func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decisio
 	if spec := requested.Spec; !spec.RetryOf.IsZero() && spec.KeyScope != decision.KeyScopeCentres && e.inheritAction(now, &spec) == nil {
 		_, _ = e.reconciler.FindRequestedRetry(&spec, cmp.Or(request.ReceivedAt, now.Wall))
 	}
-	if id, err := e.findRepeat(now, request, &requested, e.reconciler.FindRepeat); !id.IsZero() || err != nil {
+	search := e.reconciler.FindRepeat
+	if request.KeyUse == decision.KeyUseFirst {
+		search = e.reconciler.FindRepeatOfNewKey
+	}
+	if id, err := e.findRepeat(now, request, &requested, search); !id.IsZero() || err != nil {
 		return id, err
 	}
 	if id, err := e.findRepeat(now, request, &requested, e.buildUnknownGroupSearch(request)); !id.IsZero() || err != nil {

@@ -84,9 +84,9 @@ func TestIdleFleetAdmitsBurstWithFreeDeadlines(t *testing.T) {
 	require.Equal(t, "the number of GO decisions", goCount, len(ids))
 }
 
-// openAfterInquiry opens a decision at a station that has lost its disk, and that first waits in vain for a member that is down.
-// It returns the call's error and duration.
-func openAfterInquiry(t *testing.T, loss float64, editRequest func(f *testFleet, initiator int, request *decision.Request)) (time.Duration, error) {
+// openAfterDiskLoss opens a decision with a key at a station that has lost its disk, while a member is down.
+// It returns the call's duration and error.
+func openAfterDiskLoss(t *testing.T, loss float64, editRequest func(f *testFleet, initiator int, request *decision.Request)) (time.Duration, error) {
 	t.Helper()
 	f := startScenario(t, fmt.Sprintf("fleet: {stations: 12, towers: 2}\nnetwork: {loss: %g}", loss), nil)
 	relays, members := f.listRelayAndMemberOfEachTower()
@@ -101,7 +101,9 @@ func openAfterInquiry(t *testing.T, loss float64, editRequest func(f *testFleet,
 	calledAt := f.Now()
 	id, err := f.tryOpen(members[0], request)
 	require.NoError(t, err)
-	require.Equal(t, "whether the inquiry took a second", f.Now()-calledAt >= time.Second, true)
+	if request.KeyUse != decision.KeyUseFirst {
+		require.Equal(t, "whether the inquiry took a second", f.Now()-calledAt >= time.Second, true)
+	}
 	f.applyFault(scenario.FaultSpec{Kind: scenario.FaultDiskStall, For: 50 * time.Millisecond}, members[0])
 	f.setLinkFault(linkFault{delay: 120 * time.Millisecond}, members[0])
 	err = f.waitForAnswer(id)
@@ -109,25 +111,35 @@ func openAfterInquiry(t *testing.T, loss float64, editRequest func(f *testFleet,
 }
 
 func TestInquiryAfterDiskLossShortensWaitOfLossyPlan(t *testing.T) {
-	elapsed, err := openAfterInquiry(t, 0.2, func(*testFleet, int, *decision.Request) {})
+	elapsed, err := openAfterDiskLoss(t, 0.2, func(*testFleet, int, *decision.Request) {})
 	require.NoError(t, err)
 	if elapsed > 1100*time.Millisecond {
 		t.Errorf("the call took %v, expected at most 1.1 s", elapsed)
 	}
 }
 
-// The relay's refusal keeps its code, but the exchange with the route starts only after the inquiry.
-func TestKnownIssueBusyAfterDiskLossIsLate(t *testing.T) {
-	elapsed, err := openAfterInquiry(t, 0, func(f *testFleet, initiator int, request *decision.Request) {
+// measureRefusalAfterDiskLoss returns the duration of an opening call that a relay refuses.
+func measureRefusalAfterDiskLoss(t *testing.T, keyUse decision.KeyUse) time.Duration {
+	t.Helper()
+	elapsed, err := openAfterDiskLoss(t, 0, func(f *testFleet, initiator int, request *decision.Request) {
 		// The shortest feasible deadline leaves a delayed offer no time.
-		request.Deadline = f.findShortestDeadline(initiator, *request)
+		request.Deadline, request.KeyUse = f.findShortestDeadline(initiator, *request), keyUse
 	})
 	requireCode(t, "the opening call", err, decision.CodeBusy)
-	var violation error
-	if elapsed > time.Second {
-		violation = fmt.Errorf("busy came after %v", elapsed)
+	return elapsed
+}
+
+func TestNewKeyIsRefusedPromptlyAfterDiskLoss(t *testing.T) {
+	if elapsed := measureRefusalAfterDiskLoss(t, decision.KeyUseFirst); elapsed > 900*time.Millisecond {
+		t.Errorf("busy came after %v, expected at most 0.9 s", elapsed)
 	}
-	require.KnownIssue(t, violation)
+}
+
+// A key that may have been sent before needs the members' answers first. The relay's refusal keeps its code.
+func TestUsedKeyIsRefusedAfterInquiryAfterDiskLoss(t *testing.T) {
+	if elapsed := measureRefusalAfterDiskLoss(t, ""); elapsed > 1900*time.Millisecond {
+		t.Errorf("busy came after %v, expected at most 1.9 s", elapsed)
+	}
 }
 
 // A delay that the first measurement sees at every tower is part of the link class, and no anomaly.

@@ -89,6 +89,16 @@ func (r *Reconciler) loadKeyOwner(key string) (*decision.Record, error) {
 // FindRepeat returns the decision that the key of draft has opened, or nil. draft needs its members and an
 // ID with the key's digest. A result that came from another member may have only its Spec.
 func (r *Reconciler) FindRepeat(now clock.Now, draft *decision.Record) (*decision.Record, error) {
+	return r.findRepeat(now, draft, false)
+}
+
+// FindRepeatOfNewKey is FindRepeat for a key that was generated for the request. No lost record can have that key, so the
+// members are not asked for one.
+func (r *Reconciler) FindRepeatOfNewKey(now clock.Now, draft *decision.Record) (*decision.Record, error) {
+	return r.findRepeat(now, draft, true)
+}
+
+func (r *Reconciler) findRepeat(now clock.Now, draft *decision.Record, isNewKey bool) (*decision.Record, error) {
 	tagged, listErr := r.FindKeyOwner(draft.Spec.ListOwnTags())
 	owner, ownerErr := r.loadKeyOwner(draft.IdempotencyKey)
 	_, _ = r.loadTagged(draft.Spec.GetFormat1Tag()) // This queues the read of checkFormat1Initiators with the others.
@@ -103,6 +113,8 @@ func (r *Reconciler) FindRepeat(now clock.Now, draft *decision.Record) (*decisio
 		return nil, err
 	case known != nil && known.Reason != decision.ReasonDuplicate:
 		return known, nil
+	case known == nil && isNewKey:
+		return nil, nil
 	}
 	if known == nil {
 		if err := r.checkFormat1Initiators(now, &draft.Spec); err != nil || !r.hasDroppedRecords(now) && (!r.hasEarlierDisk || now.Wall.Sub(r.lostBefore) > inquiryPeriod) {
