@@ -15,6 +15,7 @@ func (d *deliveryTest) saveStampedRecord(maxWallTime time.Time) {
 }
 
 func TestCentreGetsTheDecisionOfABackwardTimeStepAfterARestart(t *testing.T) {
+	t.Parallel()
 	for _, isCorrected := range []bool{true, false} {
 		for _, restartInterval := range []time.Duration{time.Second, 20 * time.Second} {
 			d := newDeliveryTest(t, 1, 0)
@@ -40,6 +41,7 @@ func TestCentreGetsTheDecisionOfABackwardTimeStepAfterARestart(t *testing.T) {
 }
 
 func TestRestartOfAStationRepeatsNoOldRecord(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0)
 	for range 1000 {
 		d.saveStampedRecord(d.now.Wall.Add(time.Hour))

@@ -26,6 +26,7 @@ func buildExplicitRetry(previous decision.ID, members ...*virtualNode) decision.
 }
 
 func TestCancellationThatTheInitiatorMissedStopsAnAutomaticRetry(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		initiator, canceller := f.stations[1], f.stations[2]
 		first := f.openDecision(initiator, buildOrder(f.stations...))
@@ -42,6 +43,7 @@ func TestCancellationThatTheInitiatorMissedStopsAnAutomaticRetry(t *testing.T) {
 }
 
 func TestCancellationOfAnEndedAttemptStopsOnlyAutomaticRetries(t *testing.T) {
+	t.Parallel()
 	for _, restartCount := range []int{0, 2} {
 		runVirtualFleet(t, 4, func(f *virtualFleet) {
 			initiator, canceller := f.stations[1], f.stations[2]
@@ -64,6 +66,7 @@ func TestCancellationOfAnEndedAttemptStopsOnlyAutomaticRetries(t *testing.T) {
 }
 
 func TestCancellationOfAnEarlierAttemptEndsTheOpenRetry(t *testing.T) {
+	t.Parallel()
 	for _, isAtCentre := range []bool{true, false} {
 		runVirtualFleet(t, 4, func(f *virtualFleet) {
 			first := f.runVetoedDecision(f.stations[0], buildOrder(f.stations...))
@@ -75,6 +78,7 @@ func TestCancellationOfAnEarlierAttemptEndsTheOpenRetry(t *testing.T) {
 }
 
 func TestCancellationIsTooLateOnceARetryHasStartedItsLevels(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.stations[0], buildOrder(f.stations...))
 		retry := f.openDecision(f.stations[1], buildExplicitRetry(first, f.stations[1:]...))
@@ -90,6 +94,7 @@ func TestCancellationIsTooLateOnceARetryHasStartedItsLevels(t *testing.T) {
 }
 
 func TestCentreCancelsAtTheOnlyMemberThatAnswers(t *testing.T) {
+	t.Parallel()
 	for _, hasReports := range []bool{true, false} {
 		runVirtualFleet(t, 9, func(f *virtualFleet) {
 			centreNode := f.nodes[len(f.stations)]
@@ -111,11 +116,13 @@ func TestCentreCancelsAtTheOnlyMemberThatAnswers(t *testing.T) {
 }
 
 func TestEveryMemberLearnsOfACancellationAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		cutIndex int
 		outage   time.Duration
 	}{"member": {3, 4 * time.Second}, "member until after the deadline": {3, time.Minute}, "canceller until after the deadline": {2, time.Minute}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runVirtualFleet(t, 4, func(f *virtualFleet) {
 				id := f.openDecision(f.stations[1], buildOrder(f.stations...))
 				f.runFor(time.Second)
@@ -132,6 +139,7 @@ func TestEveryMemberLearnsOfACancellationAfterAnOutage(t *testing.T) {
 }
 
 func TestMemberCancelsBeforeItsProposalArrives(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 9, func(f *virtualFleet) {
 		canceller, ids := f.stations[8], []decision.ID(nil)
 		// The relay queues the invitations of a burst.

@@ -194,8 +194,10 @@ func (d *deliveryTest) requireAllDelivered() {
 }
 
 func TestEveryRecordArrivesDespiteRestartsOutagesAndLostDisks(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			d := newDeliveryTest(t, seed, 0.3)
 			backup := vfs.NewCrashableMem()
 			for range 40 {
@@ -229,6 +231,7 @@ func TestEveryRecordArrivesDespiteRestartsOutagesAndLostDisks(t *testing.T) {
 }
 
 func TestLateResultOfOldDecisionSurvivesRestart(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0)
 	completed := d.newRecord(stationID, 0)
 	unconfirmed := completed
@@ -245,6 +248,7 @@ func TestLateResultOfOldDecisionSurvivesRestart(t *testing.T) {
 }
 
 func TestAlarmThatEndsBeforeItsDeliveryIsStillRaised(t *testing.T) {
+	t.Parallel()
 	for _, alarm := range []decision.EventType{decision.EventUnsaved, decision.EventUnconfirmed} {
 		for _, isCentreDown := range []bool{false, true} {
 			d := newDeliveryTest(t, 1, 0.2)
@@ -276,6 +280,7 @@ func requireEndedAlarmDelivered(t *testing.T, d *deliveryTest, alarm decision.Ev
 }
 
 func TestAlarmThatEndsDuringAnOutageSurvivesTheStationsRestart(t *testing.T) {
+	t.Parallel()
 	for _, alarm := range []decision.EventType{decision.EventUnsaved, decision.EventUnconfirmed} {
 		d := newDeliveryTest(t, 1, 0.2)
 		d.runFor(5 * time.Second)
@@ -293,6 +298,7 @@ func TestAlarmThatEndsDuringAnOutageSurvivesTheStationsRestart(t *testing.T) {
 }
 
 func TestAlarmDoesNotWaitForTheStationsDisk(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.2)
 	record := d.newRecord(stationID, 0)
 	record.Confirmation, record.Switched, record.Finished = decision.ConfirmationPending, 0b01, false
@@ -305,6 +311,7 @@ func TestAlarmDoesNotWaitForTheStationsDisk(t *testing.T) {
 
 // Repeating a report for each lost acknowledgement would cost 1/0.8 times more than for lost reports alone.
 func TestLostAcknowledgementSeldomRepeatsAFullReport(t *testing.T) {
+	t.Parallel()
 	countBytes := func(loss float64) float64 {
 		d := newDeliveryTest(t, 1, loss)
 		for range 6000 {
@@ -321,6 +328,7 @@ func TestLostAcknowledgementSeldomRepeatsAFullReport(t *testing.T) {
 }
 
 func TestAlarmOvertakesBacklogThatExceedsTheOutbox(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.2)
 	d.runFor(5 * time.Second)
 	d.stopCentre()
@@ -351,6 +359,7 @@ func TestAlarmOvertakesBacklogThatExceedsTheOutbox(t *testing.T) {
 }
 
 func TestNearlyFullDiskTakesOnlyAlarmsAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.2)
 	d.freeBytes.Store(1e6)
 	require.NoError(t, d.db.CheckSpace())
@@ -378,6 +387,7 @@ func TestNearlyFullDiskTakesOnlyAlarmsAndLosesNothing(t *testing.T) {
 }
 
 func TestStormEntriesCostUnder25BytesEach(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.1)
 	for range 2000 {
 		d.saveRecord(d.newRecord(partnerID, 0))
@@ -391,6 +401,7 @@ func TestStormEntriesCostUnder25BytesEach(t *testing.T) {
 }
 
 func TestChangeOfHealthArrivesWithin5Seconds(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.2)
 	d.health.Version = "v1"
 	for range 20 {
@@ -403,6 +414,7 @@ func TestChangeOfHealthArrivesWithin5Seconds(t *testing.T) {
 }
 
 func TestFirstReportAfterARestartHasTheRealHealth(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0)
 	d.health.IsReady = true
 	d.saveRecord(decision.Record{Spec: d.newRecord(stationID, 0).Spec})
@@ -413,6 +425,7 @@ func TestFirstReportAfterARestartHasTheRealHealth(t *testing.T) {
 }
 
 func TestSpecIsSentAgainWhenItsDecisionEndsWhileTheCentreIsReplaced(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0)
 	completed := d.newRecord(stationID, 0)
 	d.saveRecord(decision.Record{Spec: completed.Spec})
@@ -433,6 +446,7 @@ func (d *deliveryTest) isStored(record *decision.Record) bool {
 }
 
 func TestUndeliveredRecordsOvertakeTheReplayAfterARestart(t *testing.T) {
+	t.Parallel()
 	for _, downtime := range []time.Duration{0, 3 * time.Hour} {
 		d := newDeliveryTest(t, 1, 0.2)
 		d.runFor(time.Minute)
@@ -451,6 +465,7 @@ func TestUndeliveredRecordsOvertakeTheReplayAfterARestart(t *testing.T) {
 }
 
 func TestNewRecordOvertakesTheBacklogOfAnOutage(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.2)
 	d.runFor(5 * time.Second)
 	d.stopCentre()

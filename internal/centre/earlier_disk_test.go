@@ -12,6 +12,7 @@ import (
 const pastCatchUp = 11 * time.Minute
 
 func TestReplacedDiskIsRememberedAfterARestart(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		decisionAge    time.Duration
 		areCentresDown bool
@@ -20,6 +21,7 @@ func TestReplacedDiskIsRememberedAfterARestart(t *testing.T) {
 		"the centres hold only an earlier decision": {decisionAge: decision.MaxDeadline + pastCatchUp},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runVirtualFleet(t, 3, func(f *virtualFleet) {
 				replaced, order := f.stations[1], buildOrder(f.stations[1:]...)
 				f.openDecision(replaced, order)
@@ -43,6 +45,7 @@ func TestReplacedDiskIsRememberedAfterARestart(t *testing.T) {
 }
 
 func TestCentresWithoutTheDecisionDoNotRefuteAReplacedDisk(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		replaced, order := f.stations[1], buildOrder(f.stations[1:]...)
 		f.nodes[3].cutLink(time.Hour)
@@ -66,6 +69,7 @@ func TestCentresWithoutTheDecisionDoNotRefuteAReplacedDisk(t *testing.T) {
 }
 
 func TestStationsThatAreNewInAnOldFleetRetryWithoutADeadMember(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		added := f.stations[1:]
 		f.runFor(pastCatchUp)
@@ -84,6 +88,7 @@ func TestStationsThatAreNewInAnOldFleetRetryWithoutADeadMember(t *testing.T) {
 }
 
 func TestRestartsOfANewFleetAreNoDiskLoss(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		for _, station := range append(f.stations[:3:3], f.stations...) {
 			station.startProcess()

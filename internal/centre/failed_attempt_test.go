@@ -9,6 +9,7 @@ import (
 )
 
 func TestCentreCancelsTheRetryOfAFailedAttemptOnceALeftOutMemberHasSavedIt(t *testing.T) {
+	t.Parallel()
 	for _, syncTime := range []time.Duration{0, time.Minute} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			leftOut, kept := f.stations[2], f.stations[3]

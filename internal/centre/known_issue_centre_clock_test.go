@@ -10,6 +10,7 @@ import (
 
 // The centre's clock dates the retry, with no margin, and each member's clock dates the cancellation.
 func TestKnownIssueRetryAfterOwnCancellationAtASlowCentreIsCancelled(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		for _, station := range f.stations {
 			station.clockOffset = 300 * time.Millisecond

@@ -11,6 +11,7 @@ import (
 )
 
 func TestKnownIssueCentreThatMissesTwoFleetChangesKeepsAnOldName(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0)
 	require.NoError(t, d.db.SaveNames(d.now.Wall, newTestFleet(t)))
 	d.runFor(time.Minute)

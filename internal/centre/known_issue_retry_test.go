@@ -21,6 +21,7 @@ func (f *virtualFleet) checkRetrySwitches() error {
 }
 
 func TestKnownIssueSlightlyLateCallOfACentreCancelsALaterRetry(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		first, late := f.runVetoedDecision(f.stations[3], buildOrder(f.stations[2:]...)), f.stations[4]
 		heldCall := feed.Encode(&feed.Call{ID: 1, Operation: feed.OperationCancel, Decision: first, Note: cancellationNote, IssuedAt: time.Now()})
@@ -34,6 +35,7 @@ func TestKnownIssueSlightlyLateCallOfACentreCancelsALaterRetry(t *testing.T) {
 }
 
 func TestKnownIssueRetryAtACentreJustAfterAStationsCancellationIsCancelled(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.stations[3], buildOrder(f.stations[2:]...))
 		require.NoError(f.t, f.tryCancel(f.stations[3], first))
@@ -43,6 +45,7 @@ func TestKnownIssueRetryAtACentreJustAfterAStationsCancellationIsCancelled(t *te
 }
 
 func TestKnownIssueCancelledOrderCannotDropADeadMemberBeforeCommitAt(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		f.stations[4].stopProcess()
 		first := f.openDecision(f.stations[2], buildOrder(f.stations[2:]...))
@@ -55,6 +58,7 @@ func TestKnownIssueCancelledOrderCannotDropADeadMemberBeforeCommitAt(t *testing.
 }
 
 func TestKnownIssueInitiatorWithTheHigherIDCannotReplaceItsDeadPartner(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.stations[4], buildOrder(f.stations[3:]...))
 		f.runFor(orderDuration)
@@ -66,6 +70,7 @@ func TestKnownIssueInitiatorWithTheHigherIDCannotReplaceItsDeadPartner(t *testin
 }
 
 func TestKnownIssueRepeatAtAnotherNodeIgnoresOtherOptions(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		order := buildOrder(f.stations...)
 		first := f.runVetoedDecision(f.stations[0], order)
@@ -81,6 +86,7 @@ func TestKnownIssueRepeatAtAnotherNodeIgnoresOtherOptions(t *testing.T) {
 }
 
 func TestKnownIssueRerunIsInvalidIfOnlyARenamedMemberHoldsTheStep(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		order := buildOrder(f.stations[3:]...)
 		f.openDecision(f.stations[3], order)
@@ -110,6 +116,7 @@ func TestKnownIssueRerunIsInvalidIfOnlyARenamedMemberHoldsTheStep(t *testing.T) 
 }
 
 func TestKnownIssueSecondCancellationWithinTheClockMarginMissesARetry(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		initiator := f.stations[2]
 		initiator.clockOffset = 400 * time.Millisecond

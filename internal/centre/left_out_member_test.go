@@ -9,6 +9,7 @@ import (
 )
 
 func TestLeftOutMemberDoesNotConfirmACancellationBetweenAutomaticRetries(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.stations[0], buildOrder(f.stations...))
 		retry := buildExplicitRetry(first, f.stations[1:]...)
@@ -23,6 +24,7 @@ func TestLeftOutMemberDoesNotConfirmACancellationBetweenAutomaticRetries(t *test
 }
 
 func TestCutOffMemberDeniesNoRetryThatItNeverHeardOf(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		leftOut := f.stations[2]
 		first := f.runVetoedDecision(leftOut, buildOrder(f.stations...))
@@ -37,6 +39,7 @@ func TestCutOffMemberDeniesNoRetryThatItNeverHeardOf(t *testing.T) {
 }
 
 func TestCentreNeedsAQuorumToCancelAnEndedAttempt(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.stations[0], buildOrder(f.stations...))
 		f.stations[3].stopProcess()
@@ -48,6 +51,7 @@ func TestCentreNeedsAQuorumToCancelAnEndedAttempt(t *testing.T) {
 }
 
 func TestUnnoticedDiskLossDeniesNoSwitchWhileTheOtherMembersAreSilent(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		initiator, order := f.stations[2], buildOrder(f.stations[2:]...)
 		f.switchAndLoseDiskUnnoticed(order)
@@ -83,6 +87,7 @@ func (f *virtualFleet) switchAndLoseDiskUnnoticed(order decision.Request) {
 }
 
 func TestRefusedRetryAtALeftOutMemberIsAConflictAfterASwitch(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.stations[0], buildOrder(f.stations...))
 		invalid, infeasible := buildExplicitRetry(first, f.stations...), buildExplicitRetry(first, f.stations...)
@@ -97,6 +102,7 @@ func TestRefusedRetryAtALeftOutMemberIsAConflictAfterASwitch(t *testing.T) {
 }
 
 func TestCentreRefusesWithoutWaitingForADeadMember(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		order, startedAt := buildOrder(f.stations...), time.Now()
 		order.Deadline = time.Second
@@ -108,6 +114,7 @@ func TestCentreRefusesWithoutWaitingForADeadMember(t *testing.T) {
 }
 
 func TestMemberThatMissedARequestedRetryAllowsItsAutomaticRetries(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		initiator, canceller := f.stations[0], f.stations[2]
 		first := f.openDecision(initiator, buildOrder(f.stations...))
@@ -124,6 +131,7 @@ func TestMemberThatMissedARequestedRetryAllowsItsAutomaticRetries(t *testing.T) 
 }
 
 func TestTowerWithEmptyDisksGetsItsDecisionFromACentreUnasked(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		id := f.openDecision(f.stations[2], buildOrder(f.stations[2:]...))
 		f.requireExecutionCount(1)

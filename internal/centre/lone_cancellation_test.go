@@ -20,6 +20,7 @@ func (f *virtualFleet) openAndCutOff() (first decision.ID, others []*virtualNode
 }
 
 func TestRetryWithoutASilentMemberWaitsUntilThatCanNoLongerCancel(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		first, others := f.openAndCutOff()
 		require.NoError(f.t, f.tryCancel(f.stations[1], first))
@@ -34,6 +35,7 @@ func TestRetryWithoutASilentMemberWaitsUntilThatCanNoLongerCancel(t *testing.T) 
 }
 
 func TestAutomaticRetryDoesNotLeaveOutAMemberThatMayHaveCancelled(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		first, others := f.openAndCutOff()
 		require.NoError(f.t, f.tryCancel(f.stations[2], first))
@@ -46,6 +48,7 @@ func TestAutomaticRetryDoesNotLeaveOutAMemberThatMayHaveCancelled(t *testing.T) 
 }
 
 func TestMemberThatLacksAVoteNeedsAQuorumToCancel(t *testing.T) {
+	t.Parallel()
 	for _, isAtCentre := range []bool{true, false} {
 		runVirtualFleet(t, 4, func(f *virtualFleet) {
 			leftOut, slow := f.stations[2], f.stations[3]
@@ -65,6 +68,7 @@ func TestMemberThatLacksAVoteNeedsAQuorumToCancel(t *testing.T) {
 }
 
 func TestRetryWithoutADeadMemberRunsAtOnce(t *testing.T) {
+	t.Parallel()
 	for name, endAttempt := range map[string]func(f *virtualFleet, dead *virtualNode) decision.ID{
 		"after its missing vote": func(f *virtualFleet, dead *virtualNode) decision.ID {
 			dead.stopProcess()
@@ -88,6 +92,7 @@ func TestRetryWithoutADeadMemberRunsAtOnce(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runVirtualFleet(t, 4, func(f *virtualFleet) {
 				f.openDecision(f.stations[1], buildExplicitRetry(endAttempt(f, f.stations[2]), f.stations[0], f.stations[1], f.stations[3]))
 				f.requireExecutionCount(1)
@@ -97,6 +102,7 @@ func TestRetryWithoutADeadMemberRunsAtOnce(t *testing.T) {
 }
 
 func TestRetryWithoutAReachableMemberRunsRightAfterACancellation(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		first, others := f.openAndCutOff()
 		f.stations[2].cutLink(0)
@@ -107,6 +113,7 @@ func TestRetryWithoutAReachableMemberRunsRightAfterACancellation(t *testing.T) {
 }
 
 func TestMemberCountsForACancellationOnlyOnceItHasSavedIt(t *testing.T) {
+	t.Parallel()
 	for _, isAtCentre := range []bool{true, false} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			initiator, canceller, asked := f.stations[2], f.stations[3], f.stations[4]
@@ -138,6 +145,7 @@ func (f *virtualFleet) openAtCentreAndSplit() decision.ID {
 }
 
 func TestCentreCancelsItsOwnDecisionBeforeAllHaveVoted(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		first := f.openAtCentreAndSplit()
 		retry := buildExplicitRetry(first, f.stations[:3]...)
@@ -157,6 +165,7 @@ func TestCentreCancelsItsOwnDecisionBeforeAllHaveVoted(t *testing.T) {
 }
 
 func TestCentreThatARetryHasAskedNeedsAQuorumToCancel(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		first, centreNode := f.openAtCentreAndSplit(), f.nodes[len(f.stations)]
 		centreNode.partition = 0
@@ -170,6 +179,7 @@ func TestCentreThatARetryHasAskedNeedsAQuorumToCancel(t *testing.T) {
 }
 
 func TestCancellationFindsTheRetryOfAnotherFirstAttempt(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		pair, order := f.stations[2:], buildOrder(f.stations[2:]...)
 		pair[1].partition = 1
@@ -187,6 +197,7 @@ func TestCancellationFindsTheRetryOfAnotherFirstAttempt(t *testing.T) {
 }
 
 func TestCancellationIsSavedByMembersThatMissedTheDecision(t *testing.T) {
+	t.Parallel()
 	for _, isAtCentre := range []bool{true, false} {
 		for _, syncTime := range []time.Duration{0, time.Minute} {
 			runVirtualFleet(t, 5, func(f *virtualFleet) {
@@ -214,6 +225,7 @@ func TestCancellationIsSavedByMembersThatMissedTheDecision(t *testing.T) {
 }
 
 func TestCentreThatLostItsCancellationReplacesNoSilentMember(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		first, centreNode := f.openAtCentreAndSplit(), f.nodes[len(f.stations)]
 		require.NoError(f.t, f.tryCancel(f.centres[0], first))
@@ -231,6 +243,7 @@ func TestCentreThatLostItsCancellationReplacesNoSilentMember(t *testing.T) {
 }
 
 func TestMemberOutsideTheFirstGroupNeedsAQuorumToCancel(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		added, replacement, initiator := f.stations[0], f.stations[1], f.stations[3]
 		first := f.runVetoedDecision(initiator, buildOrder(f.stations[3:]...))
@@ -251,6 +264,7 @@ func TestMemberOutsideTheFirstGroupNeedsAQuorumToCancel(t *testing.T) {
 }
 
 func TestRetryWithNoMemberOfTheFirstAttemptNeedsThemAll(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 6, func(f *virtualFleet) {
 		group, outsider := f.stations[3:], f.stations[2]
 		first := f.runVetoedDecision(group[0], buildOrder(group...))
@@ -272,6 +286,7 @@ func TestRetryWithNoMemberOfTheFirstAttemptNeedsThemAll(t *testing.T) {
 }
 
 func TestYesEndsASmallerRetryThatTheMemberHasNotVotedIn(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		slow, leftOut := f.stations[1], f.stations[2]
 		first := f.runVetoedDecision(f.stations[0], buildOrder(f.stations[1], f.stations[0], leftOut, f.stations[3]))

@@ -30,6 +30,7 @@ func (f *virtualFleet) dropReports() (restore func()) {
 }
 
 func TestMemberThatLostARetryWithGoConfirmsNoCancellation(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
 		f.runFor(orderDuration)
@@ -46,6 +47,7 @@ func TestMemberThatLostARetryWithGoConfirmsNoCancellation(t *testing.T) {
 }
 
 func TestCentreDoesNotCountAMemberThatLostItsDisk(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.centres[0], buildOrder(f.stations[2:]...))
 		f.runFor(orderDuration)
@@ -66,6 +68,7 @@ func TestCentreDoesNotCountAMemberThatLostItsDisk(t *testing.T) {
 }
 
 func TestNewKeyOpensOnSlowLinksAfterADiskLoss(t *testing.T) {
+	t.Parallel()
 	runVirtualFleetOnLinks(t, 5, fleet.Link{Rate: fleet.Mbit, Delay: 300 * time.Millisecond}, func(f *virtualFleet) {
 		f.runFor(30 * time.Second)
 		request := decision.Request{Action: "close tie 14", Members: buildOrder(f.stations[2:]...).Members, Rounds: 10, IdempotencyKey: "order-7"}
@@ -79,6 +82,7 @@ func TestNewKeyOpensOnSlowLinksAfterADiskLoss(t *testing.T) {
 }
 
 func TestCentreDeniesASwitchOnceItHasTheReportOfEachRetry(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		restoreReports := f.dropReports()
 		first := f.runVetoedDecision(f.stations[1], buildOrder(f.stations...))
@@ -110,6 +114,7 @@ func TestCentreKeepsAVetoBesideAMemberThatWasDrained(t *testing.T) {
 }
 
 func TestRerunIsARepeatAfterAMemberHasBecomeARelay(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		order := buildOrder(f.stations...)
 		first := f.openDecision(f.stations[0], order)
@@ -124,6 +129,7 @@ func TestRerunIsARepeatAfterAMemberHasBecomeARelay(t *testing.T) {
 }
 
 func TestMemberThatLostItsOwnRetryFindsItAtTheReplacement(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		initiator, replacement := f.stations[4], f.stations[1]
 		first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
@@ -146,6 +152,7 @@ func TestMemberThatLostItsOwnRetryFindsItAtTheReplacement(t *testing.T) {
 }
 
 func TestKeyDoesNotSwitchAgainAfterAMemberHasGotANewID(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		order := buildOrder(f.stations[:3]...)
 		f.openDecision(f.stations[0], order)

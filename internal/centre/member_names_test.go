@@ -12,6 +12,7 @@ import (
 )
 
 func TestOrderIsRefusedWhileTheCentreNamesOtherStations(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		buildKeyedOrder := func(key string, members ...*virtualNode) decision.Request {
 			order := buildOrder(members...)

@@ -34,6 +34,7 @@ func (f *virtualFleet) requireNoDenial(id decision.ID, nodes ...operatorAPI) {
 }
 
 func TestOnlyOneHalfOfAGroupIsAQuorum(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations...))
 		f.retryInPartition(first, f.stations[:2]...)
@@ -42,6 +43,7 @@ func TestOnlyOneHalfOfAGroupIsAQuorum(t *testing.T) {
 }
 
 func TestQuorumIsCountedInTheFirstAttempt(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
 		retry := buildExplicitRetry(first, f.stations[:3]...)
@@ -60,6 +62,7 @@ func TestQuorumIsCountedInTheFirstAttempt(t *testing.T) {
 }
 
 func TestSecondCancellationNeedsAQuorum(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		first := f.openDecision(f.stations[2], buildOrder(f.stations...))
 		require.NoError(f.t, f.tryCancel(f.stations[2], first))
@@ -71,8 +74,10 @@ func TestSecondCancellationNeedsAQuorum(t *testing.T) {
 }
 
 func TestCancellationOfAnOpenRetryCoversADisjointOne(t *testing.T) {
+	t.Parallel()
 	for index, name := range []string{"earlier at its member", "later at its member", "earlier at a centre", "later at a centre"} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runVirtualFleet(t, 4, func(f *virtualFleet) {
 				first := f.runVetoedDecision(f.stations[0], buildOrder(f.stations...))
 				var retries []decision.ID
@@ -94,8 +99,10 @@ func TestCancellationOfAnOpenRetryCoversADisjointOne(t *testing.T) {
 }
 
 func TestReturningMemberAsksBeforeItConfirmsACancellation(t *testing.T) {
+	t.Parallel()
 	for name, invitationTime := range map[string]time.Duration{"without the proposal": 0, "with the decision still open": time.Second} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runVirtualFleet(t, 4, func(f *virtualFleet) {
 				leftOut, order := f.stations[2], buildOrder(f.stations...)
 				order.Deadline, order.CancelTime = 2*time.Minute, new(100*time.Second)
@@ -123,6 +130,7 @@ func TestReturningMemberAsksBeforeItConfirmsACancellation(t *testing.T) {
 }
 
 func TestVetoIsConfirmedForLargeGroupsAndSlowLinks(t *testing.T) {
+	t.Parallel()
 	for stationCount, link := range map[int]fleet.Link{40: {Rate: 64 * fleet.Kbit, Delay: 45 * time.Millisecond}, 8: {Rate: fleet.Mbit, Delay: 300 * time.Millisecond}} {
 		runVirtualFleetOnLinks(t, stationCount, link, func(f *virtualFleet) {
 			f.runFor(20 * time.Second)
@@ -138,6 +146,7 @@ func TestVetoIsConfirmedForLargeGroupsAndSlowLinks(t *testing.T) {
 }
 
 func TestMemberThatMissedAStepNeedsAQuorumToRefuseItsLateRerun(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		leftOut, order := f.stations[2], buildOrder(f.stations...)
 		order.Deadline, order.ExecuteAt = 0, time.Now().Add(order.Deadline)
@@ -155,6 +164,7 @@ func TestMemberThatMissedAStepNeedsAQuorumToRefuseItsLateRerun(t *testing.T) {
 }
 
 func TestLateRerunIsNotRefusedAfterAnUnnoticedDiskLoss(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		order := buildOrder(f.stations[2:]...)
 		order.Deadline, order.ExecuteAt = 0, time.Now().Add(order.Deadline)
@@ -165,6 +175,7 @@ func TestLateRerunIsNotRefusedAfterAnUnnoticedDiskLoss(t *testing.T) {
 }
 
 func TestInvalidRetryAtACentreIsAConflictAfterASwitch(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		first := f.runVetoedDecision(f.centres[0], buildOrder(f.stations...))
 		invalid := buildExplicitRetry(first, f.stations...)
@@ -179,6 +190,7 @@ func TestInvalidRetryAtACentreIsAConflictAfterASwitch(t *testing.T) {
 }
 
 func TestRolledBackInitiatorOfAPairLearnsOfItsSwitchFromACentre(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		initiator, order := f.stations[2], buildOrder(f.stations[2:]...)
 		snapshot := maps.Clone(initiator.disk.records)
@@ -197,6 +209,7 @@ func TestRolledBackInitiatorOfAPairLearnsOfItsSwitchFromACentre(t *testing.T) {
 }
 
 func TestRetryThatReachesTheQuorumAfterACancellationNeverSwitches(t *testing.T) {
+	t.Parallel()
 	for _, isAtCentre := range []bool{true, false} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			initiator := f.stations[2]
@@ -219,6 +232,7 @@ func TestRetryThatReachesTheQuorumAfterACancellationNeverSwitches(t *testing.T) 
 }
 
 func TestCancellationOfARetryReachesTheMembersThatItLeftOut(t *testing.T) {
+	t.Parallel()
 	for _, isAtCentre := range []bool{true, false} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			initiator, canceller := f.stations[2], f.stations[4]

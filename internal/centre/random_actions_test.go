@@ -74,10 +74,19 @@ func TestRandomOperatorsAndFaults(t *testing.T) {
 // runActionSeeds has operators cancel one in cancelPeriod proposals.
 func runActionSeeds(t *testing.T, cancelPeriod int, minSwitchedShare float64, runSteps func(*actionRun)) {
 	t.Parallel()
+	var countMutex sync.Mutex
 	var switchedCount, partialSwitchCount, seedCount int
 	assuranceCounts := map[assuranceKind]int{}
+	// A cleanup runs after the parallel subtests.
+	t.Cleanup(func() {
+		t.Logf("%d of %d actions switched, %d of them in part; assurances: %v", switchedCount, seedCount, partialSwitchCount, assuranceCounts)
+		if seedCount >= 100 && (float64(switchedCount) < minSwitchedShare*float64(seedCount) || len(assuranceCounts) < 4) {
+			t.Errorf("expected a share of %v of the actions to switch, and assurances of all 4 kinds", minSwitchedShare)
+		}
+	})
 	for seed := *firstActionSeed; seed < *firstActionSeed+*actionSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			runVirtualFleet(t, 5, func(f *virtualFleet) {
 				r := &actionRun{virtualFleet: f, choices: rand.New(rand.NewPCG(seed, 26)), cancelPeriod: cancelPeriod, opensOnlyAtCentres: seed%2 == 0, diskLostAt: map[operatorAPI]time.Time{}}
 				r.lateCancellations, r.requestedAt = map[decision.ID]time.Time{}, map[decision.ID]time.Time{}
@@ -85,6 +94,8 @@ func runActionSeeds(t *testing.T, cancelPeriod int, minSwitchedShare float64, ru
 				r.checkLateCancellations()
 				r.checkPartialSwitches()
 				r.checkExecutions()
+				countMutex.Lock()
+				defer countMutex.Unlock()
 				switchedCount, seedCount = switchedCount+len(r.executed), seedCount+1
 				partialSwitchCount += r.partialSwitchCount
 				for _, given := range r.assurances {
@@ -92,10 +103,6 @@ func runActionSeeds(t *testing.T, cancelPeriod int, minSwitchedShare float64, ru
 				}
 			})
 		})
-	}
-	t.Logf("%d of %d actions switched, %d of them in part; assurances: %v", switchedCount, seedCount, partialSwitchCount, assuranceCounts)
-	if seedCount >= 100 && (float64(switchedCount) < minSwitchedShare*float64(seedCount) || len(assuranceCounts) < 4) {
-		t.Errorf("expected a share of %v of the actions to switch, and assurances of all 4 kinds", minSwitchedShare)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 )
 
 func TestCentreRestoresAResultThatOnlyAnotherMemberHasReported(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		initiator, member := f.stations[1], f.stations[2]
 		id := f.openDecision(initiator, buildOrder(initiator, member))

@@ -21,8 +21,10 @@ func (d *deliveryTest) restoreCentre(backup *vfs.MemFS) {
 }
 
 func TestAnyBackupIsRefilledAfterAnyOther(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			d := newDeliveryTest(t, seed, 0.2)
 			backups := []*vfs.MemFS{vfs.NewCrashableMem()}
 			for range 8 {
@@ -42,6 +44,7 @@ func TestAnyBackupIsRefilledAfterAnyOther(t *testing.T) {
 }
 
 func TestRestartOfTheCentreRepeatsNoRecord(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.2)
 	for range 2000 {
 		d.saveRecord(d.newRecord(partnerID, 0))
@@ -58,6 +61,7 @@ func TestRestartOfTheCentreRepeatsNoRecord(t *testing.T) {
 }
 
 func TestChangeOfAnOldDecisionArrivesAfterARestartOrARestore(t *testing.T) {
+	t.Parallel()
 	for _, isRestore := range []bool{false, true} {
 		d := newDeliveryTest(t, 1, 0.2)
 		conflicting, late := d.newRecord(partnerID, 0), d.newRecord(partnerID, 0)
@@ -85,6 +89,7 @@ func TestChangeOfAnOldDecisionArrivesAfterARestartOrARestore(t *testing.T) {
 }
 
 func TestAlarmsOvertakeTheHistoryAfterADiskReplacement(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.2)
 	for age := 3 * time.Hour; age > 10*time.Minute; age -= time.Second {
 		d.records = append(d.records, d.newRecord(partnerID, age))
@@ -101,6 +106,7 @@ func TestAlarmsOvertakeTheHistoryAfterADiskReplacement(t *testing.T) {
 }
 
 func TestRecordFromTheEndOfAnOutageOvertakesItsBacklog(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0.2)
 	d.runFor(5 * time.Second)
 	d.stopCentre()
@@ -129,6 +135,7 @@ func (d *deliveryTest) saveRecordDuringBackwardStep() *decision.Record {
 }
 
 func TestRestoredCentreGetsTheDecisionsOfABackwardTimeStep(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0)
 	d.runFor(time.Minute)
 	backup := d.copyDisk()
@@ -139,6 +146,7 @@ func TestRestoredCentreGetsTheDecisionsOfABackwardTimeStep(t *testing.T) {
 }
 
 func TestPositionFromAClockThatWasAheadSkipsNothing(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0)
 	d.now.Wall = testStart.AddDate(19, 0, 0)
 	d.runFor(time.Minute)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestRerunAfterAnUnnoticedDiskLossAndARenameIsNotRefused(t *testing.T) {
+	t.Parallel()
 	for _, initiatorIndex := range []int{2, 3, 4} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			order := buildOrder(f.stations[2:]...)
@@ -40,6 +41,7 @@ func TestRerunAfterAnUnnoticedDiskLossAndARenameIsNotRefused(t *testing.T) {
 }
 
 func TestNodeThatMissedASwitchedStepDoesNotRefuseItsRerun(t *testing.T) {
+	t.Parallel()
 	for _, isAtCentre := range []bool{true, false} {
 		runVirtualFleet(t, 3, func(f *virtualFleet) {
 			leftOut, order := f.stations[2], buildOrder(f.stations...)
@@ -59,6 +61,7 @@ func TestNodeThatMissedASwitchedStepDoesNotRefuseItsRerun(t *testing.T) {
 }
 
 func TestRefusalOfAnUnusedKeyIsPrompt(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		keyUse    decision.KeyUse
 		deadCount int
@@ -69,6 +72,7 @@ func TestRefusalOfAnUnusedKeyIsPrompt(t *testing.T) {
 		"a generated key with no other members": {decision.KeyUseFirst, 4, 50 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runVirtualFleet(t, 5, func(f *virtualFleet) {
 				for _, station := range f.stations[5-test.deadCount:] {
 					station.stopProcess()
@@ -103,6 +107,7 @@ func (f *virtualFleet) tryOpenWhileBusy(station *virtualNode, request decision.R
 }
 
 func TestBusyDeniesAnEarlierDecisionOnlyWithAQuorum(t *testing.T) {
+	t.Parallel()
 	for keyUse, expected := range map[decision.KeyUse]decision.ErrorCode{"": decision.CodeBusy, decision.KeyUseFirst: decision.CodeBusy, decision.KeyUseRepeat: decision.CodeTimeout} {
 		runVirtualFleet(t, 3, func(f *virtualFleet) {
 			order := buildOrder(f.stations...)

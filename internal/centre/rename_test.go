@@ -10,6 +10,7 @@ import (
 )
 
 func TestCentreThatLoadsARenameLateNamesTheStationAsItsMembersDo(t *testing.T) {
+	t.Parallel()
 	for _, isCentreDown := range []bool{false, true} {
 		d := newDeliveryTest(t, 1, 0)
 		require.NoError(t, d.db.SaveNames(d.now.Wall, newTestFleet(t)))
@@ -37,6 +38,7 @@ func TestCentreThatLoadsARenameLateNamesTheStationAsItsMembersDo(t *testing.T) {
 }
 
 func TestUndoneRenameThatAStationMissedKeepsTheNamesOfItsTime(t *testing.T) {
+	t.Parallel()
 	d := newDeliveryTest(t, 1, 0)
 	buildFleet := func(firstName string) *fleet.Fleet {
 		rows := slices.Clone(newTestFleet(t).Stations())

@@ -48,6 +48,7 @@ func (f *virtualFleet) runVetoedDecision(node operatorAPI, request decision.Requ
 }
 
 func TestKeyOfAnEndedOrderOpensNothingAtAMemberThatWasDown(t *testing.T) {
+	t.Parallel()
 	for _, isCancelled := range []bool{true, false} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			order := buildOrder(f.stations...)
@@ -67,6 +68,7 @@ func TestKeyOfAnEndedOrderOpensNothingAtAMemberThatWasDown(t *testing.T) {
 }
 
 func TestCentreWithoutReportsFindsTheKeyAtAnyMember(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		order, otherCentre := buildOrder(f.stations...), f.nodes[len(f.nodes)-1]
 		f.stations[0].stopProcess()
@@ -81,6 +83,7 @@ func TestCentreWithoutReportsFindsTheKeyAtAnyMember(t *testing.T) {
 }
 
 func TestHiddenDecisionNeverSwitchesAfterItsRepeatHasEnded(t *testing.T) {
+	t.Parallel()
 	for _, isCancelled := range []bool{true, false} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			order := buildOrder(f.stations...)
@@ -96,6 +99,7 @@ func TestHiddenDecisionNeverSwitchesAfterItsRepeatHasEnded(t *testing.T) {
 }
 
 func TestHiddenDecisionAndItsRepeatSwitchOnce(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		order := buildOrder(f.stations...)
 		f.openHiddenDecision(order)
@@ -106,6 +110,7 @@ func TestHiddenDecisionAndItsRepeatSwitchOnce(t *testing.T) {
 }
 
 func TestHiddenDecisionNeverSwitchesAfterItsRepeatWasRefused(t *testing.T) {
+	t.Parallel()
 	for _, isAtCentre := range []bool{true, false} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			order, node := buildOrder(f.stations...), map[bool]operatorAPI{true: f.centres[1], false: f.stations[3]}[isAtCentre]
@@ -123,6 +128,7 @@ func TestHiddenDecisionNeverSwitchesAfterItsRepeatWasRefused(t *testing.T) {
 }
 
 func TestSameKeyActionAndGroupAreOneActionAtEveryNode(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		order := buildOrder(f.stations...)
 		first := f.openDecision(f.stations[0], order)
@@ -137,6 +143,7 @@ func TestSameKeyActionAndGroupAreOneActionAtEveryNode(t *testing.T) {
 }
 
 func TestOtherCentreRefusesAUsedKeyForADisjointGroup(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		f.openDecision(f.centres[0], buildOrder(f.stations[:2]...))
 		f.runFor(time.Second)
@@ -146,6 +153,7 @@ func TestOtherCentreRefusesAUsedKeyForADisjointGroup(t *testing.T) {
 }
 
 func TestRepeatReturnsItsDecisionAfterAMemberHasLeftTheFleet(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		atStation, atCentre := buildOrder(f.stations...), buildOrder(f.stations...)
 		atCentre.IdempotencyKey = "order-8"
@@ -158,6 +166,7 @@ func TestRepeatReturnsItsDecisionAfterAMemberHasLeftTheFleet(t *testing.T) {
 }
 
 func TestRepeatAfterADiskLossNeedsTheAnswerOfAMember(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		initiator, order := f.stations[2], buildOrder(f.stations[2:]...)
 		first := f.openDecision(initiator, order)
@@ -178,6 +187,7 @@ func TestRepeatAfterADiskLossNeedsTheAnswerOfAMember(t *testing.T) {
 }
 
 func TestEveryNodeFindsTheRetryThatSwitched(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		retry, nodes := buildOrder(f.stations[1:]...), []operatorAPI{f.stations[0], f.stations[1], f.centres[0]}
 		retry.RetryOf, retry.IdempotencyKey = f.runVetoedDecision(f.stations[0], buildOrder(f.stations...)), "order-7-b"
@@ -196,6 +206,7 @@ func TestEveryNodeFindsTheRetryThatSwitched(t *testing.T) {
 }
 
 func TestLeftOutMemberHasNoProofWhileTheGroupOfTheRetryIsSilent(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 4, func(f *virtualFleet) {
 		leftOut := f.stations[2]
 		first := f.runVetoedDecision(leftOut, buildOrder(f.stations...))
@@ -208,6 +219,7 @@ func TestLeftOutMemberHasNoProofWhileTheGroupOfTheRetryIsSilent(t *testing.T) {
 }
 
 func TestCentreHasNoProofAboutAnActionWhileEveryMemberIsSilent(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		vetoed := f.runVetoedDecision(f.centres[0], buildOrder(f.stations...))
 		f.runFor(orderDuration)
@@ -218,6 +230,7 @@ func TestCentreHasNoProofAboutAnActionWhileEveryMemberIsSilent(t *testing.T) {
 }
 
 func TestRepeatOfADuplicateLeavesTheDiskTrusted(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		initiator, order := f.stations[1], buildOrder(f.stations...)
 		id := f.runVetoedDecision(initiator, order)
@@ -239,6 +252,7 @@ func TestRepeatOfADuplicateLeavesTheDiskTrusted(t *testing.T) {
 }
 
 func TestRefusalFreesItsKeyAtAMemberThatVetoedFirst(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		initiator, order := f.stations[1], buildOrder(f.stations...)
 		id := f.runVetoedDecision(initiator, order)
@@ -252,6 +266,7 @@ func TestRefusalFreesItsKeyAtAMemberThatVetoedFirst(t *testing.T) {
 }
 
 func TestKeysWithEqualIDSuffixesAreNoRepeat(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		for index, node := range []operatorAPI{f.stations[1], f.centres[0]} {
 			order := buildOrder(f.stations[index:]...)
@@ -266,6 +281,7 @@ func TestKeysWithEqualIDSuffixesAreNoRepeat(t *testing.T) {
 }
 
 func TestRepeatAtAnotherNodeSurvivesTheRenameOrRemovalOfItsInitiator(t *testing.T) {
+	t.Parallel()
 	for _, isRemoved := range []bool{false, true} {
 		runVirtualFleet(t, 4, func(f *virtualFleet) {
 			order, rows := buildOrder(f.stations...), slices.Clone(f.fleet.Stations())
@@ -281,6 +297,7 @@ func TestRepeatAtAnotherNodeSurvivesTheRenameOrRemovalOfItsInitiator(t *testing.
 }
 
 func TestEveryNodeDistinguishesARepeatFromOtherTerms(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		for index, terms := range []decision.Request{
 			{}, {Rounds: 20}, {MaxRisk: 0.03}, {Deadline: 10*time.Minute + 1}, {Rounds: 10, Deadline: time.Minute}, {MaxRisk: 0.02, Deadline: time.Minute},

@@ -9,6 +9,7 @@ import (
 )
 
 func TestRefusedRepeatAtAMemberThatMissedTheProposalReturnsTheFirstDecision(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		leftOut, order := f.stations[2], buildOrder(f.stations...)
 		order.ExecuteAt, order.Deadline = decision.TruncateTime(f.getNow().Wall.Add(order.Deadline)), 0

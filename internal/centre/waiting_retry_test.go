@@ -9,6 +9,7 @@ import (
 )
 
 func TestCancellationCoversARetryWhoseOpeningCallIsWaiting(t *testing.T) {
+	t.Parallel()
 	for _, isAtCentre := range []bool{true, false} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
@@ -33,6 +34,7 @@ func TestCancellationCoversARetryWhoseOpeningCallIsWaiting(t *testing.T) {
 }
 
 func TestCancellationCoversAnEarlierRetryFromAClockThatIsAhead(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		initiator := f.stations[2]
 		initiator.clockOffset = 350 * time.Millisecond
@@ -48,6 +50,7 @@ func TestCancellationCoversAnEarlierRetryFromAClockThatIsAhead(t *testing.T) {
 }
 
 func TestDelayedCallOfACentreCancelsNoLaterRetry(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		leftOut := f.stations[2]
 		first := f.runVetoedDecision(f.stations[3], buildOrder(f.stations[2:]...))
@@ -61,6 +64,7 @@ func TestDelayedCallOfACentreCancelsNoLaterRetry(t *testing.T) {
 }
 
 func TestOnlyATestRetriesATest(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 3, func(f *virtualFleet) {
 		order := buildOrder(f.stations...)
 		order.Test = true
@@ -73,6 +77,7 @@ func TestOnlyATestRetriesATest(t *testing.T) {
 }
 
 func TestCancellationCoversTheAutomaticRetryOfAWaitingRetry(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{true, false} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			members, canceller := f.stations[2:], f.stations[3]
@@ -103,6 +108,7 @@ func TestCancellationCoversTheAutomaticRetryOfAWaitingRetry(t *testing.T) {
 }
 
 func TestCancellationFromASlowerClockCoversAWaitingRetry(t *testing.T) {
+	t.Parallel()
 	for _, isAtCentre := range []bool{true, false} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
@@ -140,6 +146,7 @@ func TestCancellationFromASlowerClockCoversAWaitingRetry(t *testing.T) {
 }
 
 func TestRetryRightAfterACancellationAtTheSameNodeSwitches(t *testing.T) {
+	t.Parallel()
 	for _, isAtCentre := range []bool{true, false} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
 			node := map[bool]operatorAPI{true: f.centres[0], false: f.stations[2]}[isAtCentre]
@@ -152,6 +159,7 @@ func TestRetryRightAfterACancellationAtTheSameNodeSwitches(t *testing.T) {
 }
 
 func TestCancellationCoversARetryThatWaitsForTheLookupOfItsKey(t *testing.T) {
+	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		added, initiator := f.stations[1], f.stations[2]
 		earlier := buildOrder(f.stations[2:]...)
