@@ -10,9 +10,12 @@
 
 **Attempts and alternatives.** Watching the unread count alone fails, since an idle stream writes nothing.
 
-**Cost.** Plain HTTP controllers must add heartbeats, and readers of the command get one more line a second. A filter between the command and the switching program still hides a hang.
+**Cost.** Plain HTTP controllers must add heartbeats, and readers of the command get one more line a second.
 
-**What no fix can cover.** Behind a filter that drops the heartbeat lines, a hung program and an idle one read and write nothing, so the command sees the same. Nor can it refuse filters: a switching program whose log goes to a pipe
-looks like one. Only an answer from the program itself would do, which is the API's heartbeat, and requiring one would break every existing reader. `TestKnownIssueFilterAfterEventsCommandHidesAHungConsumer` keeps the case.
+**Behind a filter.** With `--read-answers` the command numbers each heartbeat, and answers it only once that number has come back on standard input. On real processes, behind `grep`, a stopped program
+no longer counted after 3.2 s, and counted again once it ran. `TestFilterCannotHideTheHangOfAProgramThatAnswersHeartbeats`. Following the pipeline through `/proc` was rejected: a working program whose log is not read would count as hung.
+
+**What no fix can cover.** A program that answers nothing. Behind a filter that drops the heartbeat lines, a hung program and an idle one read and write nothing, so the command sees the same. Nor can it refuse filters: a switching program whose log goes to a pipe
+looks like one. Only an answer from the program itself would do, and requiring one would break every existing reader. `TestHungControllerIsUnconfirmedUntilItReports` shows the alarm.
 
 **Test.** `TestControllerWithoutHeartbeatsIsRefused`, `TestEventsCommandCountsAsControllerOnlyWhileItsOutputIsRead`. `TestControllerCountsOnlyWhileItReadsEvents` no longer counts a silent plain controller.

@@ -24,10 +24,13 @@ By default this is an observer: it never receives execute and has no effect on t
 With --controller it does receive execute, and the station lets its groups reach GO. Use that
 only if whatever reads the output switches the equipment and then runs "gonogo result".
 A pipe then also gets a heartbeat line every second, and the station holds its groups back
-while those stay unread. So connect the switching program directly, with no filter between.`,
+while those stay unread. That shows only that the first reader runs. If a filter precedes the
+switching program, add --read-answers: each heartbeat then has a number, and counts only once
+that program has written the number, as a line, to this command's standard input.`,
 		Args: cobra.NoArgs,
 	}
 	isController := command.Flags().Bool("controller", false, "receive execute events, as the station's controller")
+	readsAnswers := command.Flags().Bool("read-answers", false, "with --controller, wait for the number of each heartbeat on standard input")
 	count := command.Flags().Uint("count", 0, "exit after this many events")
 	return newClientCommand(command, func(ctx context.Context, station *stationSession, _ []string) error {
 		var lastMessage string
@@ -39,6 +42,12 @@ while those stay unread. So connect the switching program directly, with no filt
 		}}
 		if *isController {
 			options.Role, options.CheckLiveness = client.RoleController, station.waitForOutputReader
+		}
+		if *readsAnswers {
+			if !*isController {
+				return newClientUsageError("--read-answers requires --controller")
+			}
+			options.CheckLiveness = startHeartbeatAnswers(ctx, station, command.InOrStdin()).waitForAnswer
 		}
 		stream := station.NewStream(ctx, options)
 		defer stream.Close()
