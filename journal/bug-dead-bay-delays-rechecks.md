@@ -14,5 +14,17 @@
 
 **Alternatives.** Letting checks preempt those reads frees no serial bus. The first round after a bay's death, and each first read of a dead device for a vote, still delay the checks by their timeouts.
 
-**What no fix can cover.** A bay that has just died looks like a sound one until a read of it is on the bus, and Modbus TCP cannot recall that read. Withholding the checks of one pending decision
-near another's `commit_at` would miss its own causes. `TestKnownIssueFirstReadOfADeadUnitDelaysOtherChecks` keeps that case.
+## The first reads of a bay that has just died
+
+**Symptom.** At dbb088a, on real processes, three bays with pending decisions died 1.15 s before `commit_at`. The earthing switch of a fourth closed 0.1 s later, and the other member switched alone.
+
+**Cause.** Modbus TCP cannot recall a read, so the cause cannot be read in time. The controller took the missing reading for a good one.
+
+**Fix.** One request and 150 ms before `commit_at`, it cancels if no check that began in the last 0.8 s has passed and a request on the connection has stalled since. The same run now ends in NO-GO.
+A slow check that ends near `commit_at` also goes on to the continuous ones.
+
+**Cost.** A sound bay's decision can be cancelled when others on its gateway die just before its `commit_at`.
+
+**Test.** `TestCheckThatWaitsForADeadUnitCancelsBeforeCommitAt`, `TestSlowRoundOfChecksCancelsNothingWhileEveryDeviceAnswers`.
+
+**Alternatives.** An age limit alone would cancel with no fault: a round of ten decisions on a 60 ms gateway takes 1.2 s.

@@ -12,7 +12,7 @@
 
 **Test.** `TestUnreadableDeviceIsNotPolledNearAnotherWindow`.
 
-**A further test of the fix.** An independent model's test of 1f8f3af showed that one failed request then held a healthy device's pulse end and result for 16 s. Deferring only after 10 s brought the first symptom back, in 2 of 38 runs. In its first 10 s a read is now deferred by at most 5 s, and the end of a pulse not at all. That end can still cost another bay its command, which is a known issue. `TestOneFailedReadIsRepeatedDespiteOtherWindows`.
+**A further test of the fix.** An independent model's test of 1f8f3af showed that one failed request then held a healthy device's pulse end and result for 16 s. Deferring only after 10 s brought the first symptom back, in 2 of 38 runs. In its first 10 s a read is now deferred by at most 5 s, and the end of a pulse not at all. That end can still cost another bay its command: see below. `TestOneFailedReadIsRepeatedDespiteOtherWindows`.
 
 ## The end of a pulse
 
@@ -28,6 +28,9 @@ A window ends with its last command and pulse, not after a fixed 2.5 s, which ke
 
 **Test.** `TestRequestToADeadUnitIsNotRepeatedBeforeTheCommandsOfAnotherAction`, `TestDeadUnitIsNotCheckedBeforeTheCommandsOfAnotherAction`.
 
+**Recovering the time.** After the bus was held, [ends of pulses yield](bug-slow-requests-exceed-window.md#the-first-commands) to commands that they would make late. On real processes, with six actions on a 60 ms gateway and
+a unit that held it for 480 ms at the end of its pulse, the last command arrived at 1.63 to 1.65 s in four runs. Before, it was 1.76 to 1.77 s, of the 1.8 s that the window has.
+
 **What no fix can cover.** A unit that has just died looks like a sound one until a request to it is on the bus, and Modbus TCP cannot recall a request. Deferring every first end would lengthen all pulses, and a unit can
-as well die before its check or its command. Reserving one `request_timeout` in every window would cut a 60 ms gateway from six actions to four. `TestKnownIssuePulseEndAtADeadUnitHoldsTheBus` keeps that case.
+as well die before its check or its command. Reserving one `request_timeout` in every window would cut a 60 ms gateway from six actions to four. `TestWindowThatADeadUnitUsesUpIsReportedAsFailed` keeps that case.
 A unit that is dead in its own window is still checked again there, whenever no other check or command waits.

@@ -13,3 +13,13 @@
 **Test.** `TestDecisionThatIsRecoveredAfterTheRebuildGetsItsInterlockOnce`.
 
 **Alternatives.** Waiting for the station's recovery has no end that the controller can see. Taking the interlock at every alarm would let a repeated event undo `release`.
+
+## An alarm that had been released
+
+**Symptom.** At dbb088a, on real processes: an alarm, `release`, a completed reversal, and the loss of both directories. The alarm took its interlocks again, and the next action was vetoed.
+
+**Cause.** The rebuild takes a later GO on a device as proof of a release, but the station recovers both decisions after the rebuild, in any order.
+
+**Fix.** A proposal that meets such an interlock looks for a GO on one of its devices that was voted on before the loss and executed after it. A release with no later GO has left no trace, so the refusal then stays until the next `release`.
+
+**Test.** `TestRecoveredAlarmIsReleasedOnlyByAGoThatFollowedItBeforeTheLoss`.

@@ -14,4 +14,9 @@
 
 **Test.** `TestFastReadsReplaceTheWriteTimeOfASlowGateway`, `TestFastCommandReplacesASlowWriteTime`, `TestSlowCommandsCountAlthoughReadsAreFast`.
 
-**What no fix can cover.** If only the writes were slow, as in the symptom, one slow execution and always slow writes look the same until the next one. Letting the time expire would give the second kind a partial switch after every pause, so the refusal stays until a smaller action or a restart. `TestKnownIssueSlowCommandsRefuseAnActionUntilARestart` keeps that case.
+**A way back.** Write times now outlast a restart, so that is none. A GO for a smaller action measures again, and moves nothing if it sets the present position. Where no such action exists,
+the operator who has repaired the gateway creates `reset_write_times`. `--check` shows which actions the saved times refuse.
+A write that waited for a bus which a dead unit held was a further source of such times, and is no longer a sample.
+`TestCommandToADeviceInPositionEndsTheRefusal`, `TestOperatorResetsWriteTimesWithoutARestart`, `TestWaitForAHeldBusIsNoWriteTime`.
+
+**What no fix can cover.** If only the writes were slow, as in the symptom, one slow execution and always slow writes look the same until the next one. Letting the time expire would give the second kind a partial switch after every pause, so the refusal stays until one of those two.

@@ -8,7 +8,7 @@
 
 **Fix.** That write is removed. The controller writes only after a GO.
 
-**Cost.** [First commands](bug-slow-requests-exceed-window.md#the-first-commands) that are much slower than reads can again overrun a window, and [slow writes](bug-slow-execution-refuses-until-restart.md) refuse large actions for longer. Both are known issues. The first needs unusual equipment, follows a GO and raises an alarm. The removed write did neither.
+**Cost.** [First commands](bug-slow-requests-exceed-window.md#the-first-commands) that are much slower than reads can again overrun a window, and [slow writes](bug-slow-execution-refuses-until-restart.md) refuse large actions for longer. The first needs unusual equipment, follows a GO and raises an alarm. The removed write did neither.
 
 **Test.** `TestNothingIsWrittenWithoutAGo`.
 

@@ -20,6 +20,7 @@ The window is 1.8 s, since a tenth of the 2 s is kept for a slewed clock. Two bu
 
 In the second order the ninth command arrived at 1.75 s. Only fewer reads after `execute` would fit ten, and each read that is dropped or made earlier is a position that the check no longer covers.
 The seventh bay of the first order arrives at 1.72 to 1.78 s, which leaves no margin, so six are admitted.
+Merging reads gains nothing here: each of the 20 devices is a unit of its own, and is read by one request already. Nor do two actions read the same device, since its interlock excludes that.
 
 **Cost.** Of those ten, six switch and four get a no, measured on real processes. Before, all ten switched at one member only. The other five loads switch in full.
 

@@ -32,3 +32,15 @@ and [alarms that a restart forgot](bug-execute-after-unsaved.md).
 | Lost doubt | It executes on time, and loses its disk before any exchange | The same after a pause | No alarm, since every recovered execution would have one |
 | Group paused as a whole | No pause | All members, their relays and all stations that they ask are paused | No alarm |
 | Unheard member | One member is cut off. The others reboot, or it does, and clocks are set | The others and their relays were also paused before they executed | `unconfirmed` until it returns |
+
+## Controllers
+
+The [controller](../docs/controller.md) may write only after a GO, and cannot recall a request. It has the same bytes at the same times in both runs.
+
+| Limit | Run A | Run B | The controller, in both |
+|---|---|---|---|
+| First commands | A new gateway reads and writes at once | It reads from a cache, and takes 1.8 s to write | Votes yes. In B it reports `failed` |
+| Slow writes | The last writes were slow, and the gateway has recovered | It has not | Refuses a large action until a GO or an operator shows otherwise |
+| A unit that has just died | It answers the next request | That request holds the bus for the rest of another action's window | Sends it. In B it reports `failed` |
+| A lost release | An alarm is open, and `state.json` is lost | An operator had released it, and no GO followed | Holds the interlock |
+| A filter after `gonogo events --controller`, with no `--read-answers` | The program behind it is idle | It hangs | Answers the heartbeats. In B the group raises `unconfirmed` |

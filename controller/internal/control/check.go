@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -30,6 +31,12 @@ func Check(ctx context.Context, station *client.Client, settings *config.Config,
 	}
 	printResult("station "+settings.API, "accepts the token", err)
 	s := newSwitchgear(settings)
+	// The directory does not exist before the first start.
+	if file, err := loadState(settings.Directory, nil); err == nil {
+		s.importWriteTimes(file.state.WriteTimes)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		fmt.Fprintf(output, "measured write times: not included: %v\n", err)
+	}
 	for _, name := range s.listNames() {
 		state, err := s.devices[name].ReadState(ctx, equipment.Priority{}, true)
 		if err == nil && state.Position == "" {

@@ -43,7 +43,9 @@ type deviceOperation struct {
 	isUncheckedRequirement bool
 	// violation is then set by the first reading of another position, and is final.
 	violation error
-	logger    *slog.Logger
+	// backlogEntry is nil if the operation has no window.
+	backlogEntry *backlogEntry
+	logger       *slog.Logger
 }
 
 // operateEquipment sends the commands if that is still safe, and returns nil if every device then reads back in position.
@@ -57,7 +59,21 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 	// The group is switching, so a shutdown does not hold the commands back.
 	window, cancel := context.WithDeadline(context.WithoutCancel(ctx), execute.ExpiresAt)
 	defer cancel()
-	readyNames, checkErr := c.checkOperation(window, pending.DecisionID, action, execute.ExpiresAt)
+	entries := map[string]*backlogEntry{}
+	if window.Err() == nil {
+		for _, name := range listEquipment(action) {
+			entries[name] = c.backlog.addEntry(c.switchgear.devices[name], action.Set[name], execute.ExpiresAt)
+		}
+	}
+	updateBacklog := func(readyNames []string) {
+		for name, entry := range entries {
+			if c.backlog.markChecked(entry); !slices.Contains(readyNames, name) {
+				c.backlog.removeEntry(entry)
+			}
+		}
+	}
+	readyNames, checkErr := c.checkOperation(window, pending.DecisionID, action, execute.ExpiresAt, updateBacklog)
+	updateBacklog(readyNames)
 	if checkErr != nil {
 		logger.Warn("sending no command", "error", checkErr)
 	}
@@ -68,7 +84,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		if !isSet {
 			target = action.Require[name]
 		}
-		device := &deviceOperation{Device: c.switchgear.devices[name], name: name, target: target, logger: logger.With("equipment", name, "position", target)}
+		device := &deviceOperation{Device: c.switchgear.devices[name], name: name, target: target, backlogEntry: entries[name], logger: logger.With("equipment", name, "position", target)}
 		device.isUncheckedRequirement = !isSet && checkErr != nil
 		// The previous process may have sent the commands of an operation that a restart has interrupted.
 		device.isOutputSet = isSet && !pending.IsReadOnly && execute.Type != client.EventExecute
@@ -76,12 +92,14 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 			device.mayArriveUntil = time.Now().Add(maxCommandDelay)
 		}
 		devices = append(devices, device)
+		defer c.switchgear.latchedCommands.Delete(device)
 		commands.Add(1)
 		timelyEnds.Add(1)
 		pulses.Go(func() {
 			if slices.Contains(readyNames, name) {
 				c.sendCommand(window, device, action)
 			}
+			c.switchgear.recordLatchedCommand(device)
 			if !device.unprovenAfter.IsZero() {
 				c.file.updateOperation(pending.DecisionID, func(o *operation) { o.HasUnansweredCommand = true })
 			}
@@ -97,6 +115,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 	}
 	defer timeCheck.Wait()
 	timelyEnds.Wait()
+	c.storeWriteTimes()
 	c.schedule.markFinished(pending.DecisionID)
 	pulses.Wait()
 	// The reset at a silent device may wait for other windows.
@@ -115,7 +134,8 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 }
 
 // checkOperation saves the operation's record, which prevents a second command after a crash, and then reads the equipment.
-func (c *controller) checkOperation(window context.Context, decisionID string, action config.Action, expiresAt time.Time) (readyNames []string, err error) {
+// It passes the result of each reading to recordCheck.
+func (c *controller) checkOperation(window context.Context, decisionID string, action config.Action, expiresAt time.Time, recordCheck func(readyNames []string)) (readyNames []string, err error) {
 	if !time.Now().Before(expiresAt) {
 		return nil, errors.New("the execution window has closed, or a restart interrupted the operation")
 	}
@@ -130,7 +150,7 @@ func (c *controller) checkOperation(window context.Context, decisionID string, a
 	}
 	for violation := error(nil); ; {
 		readyNames, err = c.switchgear.checkAction(window, equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: expiresAt}, action)
-		if err == nil {
+		if recordCheck(readyNames); err == nil {
 			return readyNames, nil
 		}
 		if _, isViolated := errors.AsType[requirementError](err); isViolated {
@@ -150,6 +170,7 @@ func (c *controller) sendCommand(window context.Context, device *deviceOperation
 	ownPart := config.Action{Set: map[string]string{device.name: device.target}, Require: maps.Clone(action.Require)}
 	maps.DeleteFunc(ownPart.Require, func(name, _ string) bool { return name != device.name && action.Set[name] != "" })
 	err := device.SendCommand(window, device.target, c.switchgear.checkLockout)
+	c.backlog.removeEntry(device.backlogEntry)
 	for errors.Is(err, equipment.ErrNotExecuted) && sleep(window, equipment.CommandRepeatInterval) == nil {
 		priority := equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: time.Now().Add(2 * commandBudget)}
 		if readyNames, checkErr := c.switchgear.checkAction(window, priority, ownPart); checkErr == nil && len(readyNames) > 0 {
@@ -177,6 +198,7 @@ func (c *controller) endPulse(ctx context.Context, device *deviceOperation, rele
 	c.switchgear.pulsingNames.Store(device.name, true)
 	// A shutdown must neither shorten the pulse nor leave the output set.
 	time.Sleep(device.GetPulse(device.target))
+	c.yieldToCommands(device)
 	urgentCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), urgentPulseEndTime)
 	defer cancel()
 	deadline, _ := urgentCtx.Deadline()

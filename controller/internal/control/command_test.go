@@ -271,3 +271,27 @@ func TestUnansweredCommandThatActsAfterTheWindowIsNotReported(t *testing.T) {
 		return current.Result == client.ResultSwitched && current.IsLate
 	})
 }
+
+func TestDeviceWithACommandStillSetIsRefusedUntilTheReset(t *testing.T) {
+	s := startSubstation(t, "0s")
+	s.switchgear.actions["open 1"] = config.Action{Set: map[string]string{"Q1": "open"}}
+	s.acceptAction("close 1")
+	var isResetAllowed atomic.Bool
+	s.server.updateState(func(state *serverState) { state.units[1].isStuck = true })
+	s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
+		if request.isReset() && !isResetAllowed.Load() {
+			return modbus.ExceptionCodeServerDeviceFailure
+		}
+		return 0
+	})
+	s.executeAction("close 1", waitTimeout)
+	s.waitUntil("the command is recorded", func() bool { return s.switchgear.checkLatchedCommands("Q1", "open") != nil })
+	require.NoError(t, s.interlocks.Release("close 1"))
+	for _, action := range []string{"only require", "open 1"} {
+		require.Contains(t, s.proposeAction(action).Note, "still set")
+	}
+	isResetAllowed.Store(true)
+	s.requireResult("close 1", client.ResultFailed)
+	require.Equal(t, [2]bool{}, s.server.getUnit(1).coils)
+	s.completeAction("open 1")
+}

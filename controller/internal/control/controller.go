@@ -43,6 +43,7 @@ type controller struct {
 	// disconnectedAt is when the event stream last failed.
 	disconnectedAt atomic.Pointer[time.Time]
 	schedule       operationSchedule
+	backlog        commandBacklog
 	// roundTripTimes are those of the station's API.
 	roundTripTimes latency.Window
 	stationClock   atomic.Pointer[clockSample]
@@ -66,6 +67,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 		}
 	}
 	saved := c.file.state
+	c.switchgear.importWriteTimes(saved.WriteTimes)
 	// Interlocks saves one change at a time. The write is left to checkExecutable, which precedes every YES and shares it.
 	c.interlocks = station.NewInterlocks(saved.Interlocks, func(holders map[string]string) error {
 		c.file.update(func(s *state) { s.Interlocks = holders })
@@ -189,6 +191,7 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 	c.recheckedIDs.Store(proposal.ID, owner)
 	defer c.recheckedIDs.CompareAndDelete(proposal.ID, owner)
 	action, actionErr := c.switchgear.findAction(proposal.ID, proposal.Action)
+	c.releaseSupersededHolders(ctx, action)
 	refusal, err := c.interlocks.Vote(ctx, proposal, listEquipment(action), func(ctx context.Context) error {
 		// A test with any other text tests the links alone.
 		if actionErr != nil && !proposal.Test {

@@ -247,3 +247,35 @@ func TestDecisionThatWillNotExecuteDefersNoRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestUnitThatWaitedForAHeldBusIsCheckedBeforeTheDeadOne(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	for _, action := range []string{"close 1", "close 3", "close 4"} {
+		s.acceptAction(action)
+	}
+	// The first request to Q3 gets no response, as behind a bus that Q1 holds.
+	var units []byte
+	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+		units = append(units, request.unit)
+		state.units[request.unit].isSilent = request.unit == 1 || len(units) <= 2
+		return 0
+	})
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	for index, name := range []string{"Q1", "Q3", "Q4"} {
+		s.tasks.Go(func() error {
+			_, _ = s.switchgear.devices[name].ReadState(ctx, equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: scriptedTime.Add(time.Duration(index))}, false) // The server records it.
+			return nil
+		})
+		s.waitUntil("the request has been sent", func() (isSent bool) {
+			s.server.updateState(func(*serverState) { isSent = len(units) > index })
+			return isSent
+		})
+	}
+	s.waitUntil("a silent unit is checked again", func() (isChecked bool) {
+		s.server.updateState(func(*serverState) { isChecked = len(units) > 3 })
+		return isChecked
+	})
+	s.server.setInterceptor(nil)
+	require.Equal(t, []byte{1, 3, 4, 3}, units[:4])
+}

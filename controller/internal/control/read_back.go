@@ -122,6 +122,11 @@ func (d *deviceOperation) isPulsing() bool { return d.isOutputSet && d.GetPulse(
 // readDevice first ends a pulse that is still in progress. It also ends the command of an overdue device, which would
 // otherwise move whenever it comes free.
 func (c *controller) readDevice(ctx context.Context, device *deviceOperation, isSuperseded func(*deviceOperation) bool) deviceReading {
+	defer func() {
+		if device.isInPosition || !device.isOutputSet || isSuperseded(device) {
+			c.switchgear.latchedCommands.Delete(device)
+		}
+	}()
 	if device.isPulsing() {
 		if err := c.endCommand(ctx, device, equipment.Priority{}, ""); err != nil {
 			device.logger.Warn("cannot end the pulse", "error", err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
 )
 
 // rebuildLookback covers the longest deadline, and the 24 hours for which a station keeps an alarm open.
@@ -37,7 +38,7 @@ func (c *controller) listUnsettledDecisions(ctx context.Context) (unsettled []cl
 	var knownIDs []string
 	request := client.ListRequest{Filter: client.Filter{Since: stationClock.Time.Add(-rebuildLookback)}, NewestFirst: true}
 	// A later GO on a device shows that its earlier interlock was released.
-	isReleased := map[string]bool{}
+	lastGoByName := map[string]client.Decision{}
 	for err == nil {
 		var page client.Page
 		page, err = c.station.List(ctx, request)
@@ -48,8 +49,11 @@ func (c *controller) listUnsettledDecisions(ctx context.Context) (unsettled []cl
 			action, _ := c.switchgear.findAction(decision.ID, decision.Action) // An unknown action has no equipment.
 			isHeld := decision.Vote == client.VoteYes && !decision.IsSettled()
 			for _, name := range listEquipment(action) {
-				isHeld = isHeld && (!isReleased[name] || decision.IsAwaitingConfirmation())
-				isReleased[name] = isReleased[name] || decision.Outcome == client.OutcomeGo && !decision.Test
+				lastGo, found := lastGoByName[name]
+				isHeld = isHeld && (!found || lastGo.ExecuteAt.Before(decision.ExecuteAt) || decision.IsAwaitingConfirmation())
+				if decision.Outcome == client.OutcomeGo && !decision.Test && (!found || decision.ExecuteAt.After(lastGo.ExecuteAt)) {
+					lastGoByName[name] = decision
+				}
 			}
 			if !decision.IsSettled() && decision.Vote == client.VoteYes {
 				knownIDs = append(knownIDs, decision.ID)
@@ -89,6 +93,52 @@ func (c *controller) adoptRecoveredDecision(event client.Event, logger *slog.Log
 			logger.Error("ALARM", "type", "a recovered decision is unsettled, and its equipment is in use", "error", err)
 		}
 	}
+}
+
+// releaseSupersededHolders frees the equipment of action from decisions that were released before state.json was lost.
+// Only a later GO on one of their devices shows that, and the station may have recovered it after them.
+func (c *controller) releaseSupersededHolders(ctx context.Context, action config.Action) {
+	ctx, cancel := context.WithTimeout(ctx, superviseTimeout)
+	defer cancel()
+	rebuiltAt, knownIDs := c.file.getRebuild()
+	var holderIDs []string
+	for _, name := range listEquipment(action) {
+		if id := c.interlocks.GetHolder(name); slices.Contains(knownIDs, id) && !slices.Contains(holderIDs, id) {
+			holderIDs = append(holderIDs, id)
+		}
+	}
+	for _, id := range holderIDs {
+		holder, err := c.station.Get(ctx, id, 0)
+		if err != nil || holder.IsAwaitingConfirmation() {
+			continue
+		}
+		// A vote that followed the loss may have found the equipment free, because holder had yet to be recovered.
+		isProof := func(later client.Decision) bool {
+			return later.VoteBy.Before(rebuiltAt) && c.provesRelease(later, holder)
+		}
+		request := client.ListRequest{Filter: client.Filter{Since: holder.CreatedAt, Until: rebuiltAt, Outcome: client.OutcomeGo}}
+		for {
+			page, err := c.station.List(ctx, request)
+			if index := slices.IndexFunc(page.Decisions, isProof); index >= 0 {
+				c.logger.Info("released, since a later decision had used its equipment", "decision", id, "later", page.Decisions[index].ID, "error", c.interlocks.Release(id))
+				break
+			}
+			if request.PageToken = page.NextPageToken; err != nil || request.PageToken == "" {
+				break
+			}
+		}
+	}
+}
+
+// provesRelease reports whether later has held the interlock of a device of earlier after it. The order of creation does not
+// show that, since a proposal can wait for the interlock.
+func (c *controller) provesRelease(later, earlier client.Decision) bool {
+	// An unknown action has no equipment.
+	laterAction, _ := c.switchgear.findAction(later.ID, later.Action)
+	earlierAction, _ := c.switchgear.findAction(earlier.ID, earlier.Action)
+	earlierNames := listEquipment(earlierAction)
+	return later.Outcome == client.OutcomeGo && !later.Test && later.ExecuteAt.After(earlier.ExecuteAt) &&
+		slices.ContainsFunc(listEquipment(laterAction), func(name string) bool { return slices.Contains(earlierNames, name) })
 }
 
 func (c *controller) adoptDecisions(s *state, decisions []client.Decision) {

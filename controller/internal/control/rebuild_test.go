@@ -50,3 +50,47 @@ func TestDecisionThatIsRecoveredAfterTheRebuildGetsItsInterlockOnce(t *testing.T
 	deliverAlarm("close 1", scriptedTime.Add(-time.Minute))
 	require.Empty(t, s.interlocks.ListHolders())
 }
+
+func TestRecoveredAlarmIsReleasedOnlyByAGoThatFollowedItBeforeTheLoss(t *testing.T) {
+	for name, test := range map[string]struct {
+		action               string
+		createdAt, executeAt time.Duration
+		isTest               bool
+		expectedVote         client.Vote
+	}{
+		"later GO":               {"close both", -time.Minute, -time.Minute, false, client.VoteYes},
+		"other devices":          {"close 3", -time.Minute, -time.Minute, false, client.VoteNo},
+		"test decision":          {"close both", -time.Minute, -time.Minute, true, client.VoteNo},
+		"executed first":         {"close both", -time.Hour, -time.Hour, false, client.VoteNo},
+		"created after the loss": {"close both", time.Second, time.Second, false, client.VoteNo},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSubstation(t, "50ms")
+			require.NoError(t, s.rebuildState(s.ctx))
+			alarm := s.updateDecision("close 1", func(d *client.Decision) {
+				d.CreatedAt, d.ExecuteAt = scriptedTime.Add(-time.Hour-time.Second), scriptedTime.Add(-time.Hour+time.Second)
+				d.Outcome, d.Confirmation = client.OutcomeGo, client.ConfirmationFailed
+			})
+			require.NoError(t, s.handleEvent(s.ctx, client.Event{Type: client.EventFailed, Decision: alarm}, client.StreamState{}))
+			s.updateDecision(test.action, func(d *client.Decision) {
+				d.CreatedAt, d.ExecuteAt, d.Test = scriptedTime.Add(test.createdAt), scriptedTime.Add(test.executeAt), test.isTest
+				d.Outcome, d.Confirmation = client.OutcomeGo, client.ConfirmationCompleted
+			})
+			s.updateDecision("only require", func(d *client.Decision) { d.VoteBy = scriptedTime })
+			require.Equal(t, test.expectedVote, s.proposeAction("only require").Vote)
+		})
+	}
+}
+
+func TestRebuildKeepsTheAlarmOfADecisionThatWaitedForANewerOne(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.updateDecision("close 1", func(d *client.Decision) {
+		d.Vote, d.Outcome, d.Confirmation, d.ExecuteAt = client.VoteYes, client.OutcomeGo, client.ConfirmationFailed, scriptedTime.Add(-time.Minute)
+	})
+	// The list has this one first, as the newer.
+	s.updateDecision("close both", func(d *client.Decision) {
+		d.Vote, d.Outcome, d.Confirmation, d.ExecuteAt = client.VoteYes, client.OutcomeGo, client.ConfirmationCompleted, scriptedTime.Add(-2*time.Minute)
+	})
+	require.NoError(t, s.rebuildState(s.ctx))
+	require.Equal(t, "close 1", s.file.state.Interlocks["Q1"])
+}

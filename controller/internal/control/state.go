@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
@@ -29,6 +31,8 @@ type state struct {
 	// RebuiltAt is the station's time when the file was last missing. KnownIDs has the earlier decisions whose interlocks are accounted for.
 	RebuiltAt time.Time `json:"rebuilt_at,omitzero"`
 	KnownIDs  []string  `json:"known_ids,omitempty"`
+	// WriteTimes outlast a restart, since no write may measure them before the next vote.
+	WriteTimes equipment.WriteTimes `json:"write_times,omitempty"`
 }
 
 type operation struct {
@@ -99,6 +103,12 @@ func (f *stateFile) findOperation(decisionID string) (operation, bool) {
 	defer f.mutex.Unlock()
 	current, found := f.state.Operations[decisionID]
 	return current, found
+}
+
+func (f *stateFile) getRebuild() (rebuiltAt time.Time, knownIDs []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.state.RebuiltAt, slices.Clone(f.state.KnownIDs)
 }
 
 func (f *stateFile) hasOperation(decisionID string) bool {

@@ -100,7 +100,9 @@ func (s *substation) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == "/v1/clock":
 		response = client.ClockReading{Uptime: client.Duration(s.uptime.Load()), Time: scriptedTime}
 	case r.URL.Path == "/v1/decisions":
-		response = client.Page{Decisions: slices.SortedFunc(maps.Values(s.decisions), func(a, b client.Decision) int { return strings.Compare(b.ID, a.ID) })}
+		listed := slices.SortedFunc(maps.Values(s.decisions), func(a, b client.Decision) int { return strings.Compare(b.ID, a.ID) })
+		until, err := time.Parse(time.RFC3339Nano, r.URL.Query().Get("until"))
+		response = client.Page{Decisions: slices.DeleteFunc(listed, func(d client.Decision) bool { return err == nil && !d.CreatedAt.Before(until) })}
 	default:
 		decision := s.decisions[id]
 		_ = json.NewDecoder(r.Body).Decode(&decision) // The fields of a request's body have the names of the decision's.

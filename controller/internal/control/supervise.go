@@ -53,6 +53,7 @@ func (c *controller) superviseHolders(ctx context.Context) error {
 		} else if releaseRequestedAt.IsZero() {
 			releaseRequestedAt = startedAt
 		}
+		c.resetWriteTimesOnRequest()
 		isComplete := c.reviewHolders(ctx, releaseRequestedAt)
 		saveCtx, cancel := context.WithTimeout(ctx, superviseInterval)
 		isSaved := c.saveState(saveCtx)
@@ -226,8 +227,14 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 		priority.FailsIfPreempted = true
 		priority = c.deferUntilSlack(priority)
 	}
+	checkCtx, recordCheck := ctx, func(time.Time) {}
+	if timeToCommit > 0 && holder.Outcome == client.OutcomePending {
+		var stopWatching func()
+		checkCtx, recordCheck, stopWatching = c.watchForStalledCheck(ctx, action, commitAt)
+		defer stopWatching()
+	}
 	if cause == nil {
-		cause = c.checkExecutable(ctx, action, priority)
+		cause = c.checkExecutable(checkCtx, action, priority)
 	}
 	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
 		c.schedule.commitOperation(c.switchgear.planOperation(holder, action))
@@ -238,17 +245,21 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	if cause == nil && holder.Outcome == client.OutcomePending {
 		c.startRenewal(ctx, holder.ID, checkedAt)
 	}
-	isCommitNear := c.isCommitNear(timeToCommit)
+	isCommitNear := c.isCommitNear(time.Until(commitAt))
 	if cause == nil && isCommitNear {
 		cause = c.checkNotStopping()
 	}
-	for cause == nil && isCommitNear && time.Now().Before(commitAt) && sleep(ctx, readBackInterval) == nil {
+	for cause == nil && isCommitNear && time.Now().Before(commitAt) && sleep(checkCtx, readBackInterval) == nil {
+		startedAt := time.Now()
 		checkedAt = c.estimateClockReading()
-		_, cause = c.switchgear.checkAction(ctx, equipment.Priority{DueAt: time.Now()}, action)
+		if _, cause = c.switchgear.checkAction(checkCtx, equipment.Priority{DueAt: startedAt}, action); cause == nil {
+			recordCheck(startedAt)
+		}
 		if cause = cmp.Or(cause, c.checkNotStopping()); cause == nil && c.mayHaveReconnected() {
 			c.startRenewal(ctx, holder.ID, checkedAt)
 		}
 	}
+	cause = cmp.Or(context.Cause(checkCtx), cause)
 	// The levels may start after commit_at, so only the station knows when it is too late.
 	if cause != nil && ctx.Err() == nil && holder.Outcome == client.OutcomePending && slices.Contains(c.interlocks.ListHolders(), holder.ID) {
 		repeatCtx, cancel := context.WithTimeout(ctx, superviseTimeout)

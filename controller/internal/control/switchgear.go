@@ -27,6 +27,8 @@ type switchgear struct {
 	lockoutPath string
 	// pulsingNames holds the devices whose last pulse has not been ended.
 	pulsingNames sync.Map
+	// latchedCommands holds each *deviceOperation whose command has no pulse and may still move the device: it has been neither in position nor reset.
+	latchedCommands sync.Map
 }
 
 func newSwitchgear(c *config.Config) *switchgear {
@@ -103,6 +105,24 @@ func (s *switchgear) checkPulsesEnded(action config.Action) error {
 	return nil
 }
 
+// checkLatchedCommands keeps a later decision from relying on a position of the named device that an earlier command may yet change,
+// and from ending the supervision of that command with none of its own.
+func (s *switchgear) checkLatchedCommands(name, position string) error {
+	for key := range s.latchedCommands.Range {
+		if device := key.(*deviceOperation); device.name == name && device.target != position {
+			return fmt.Errorf("an earlier command to %s is still set, until the device moves or operate_timeout ends", device.target)
+		}
+	}
+	return nil
+}
+
+// recordLatchedCommand must follow each command that may have been executed. Simulated devices have no output.
+func (s *switchgear) recordLatchedCommand(device *deviceOperation) {
+	if device.isOutputSet && !device.isPulsing() && device.EstimateLoad("").Address != "" {
+		s.latchedCommands.Store(device, true)
+	}
+}
+
 // checkAction returns the devices to command, or why action is unsafe. One that is already in position need not be
 // ready. If it is, it gets the command all the same, which replaces an output that an earlier action has left latched.
 func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priority, action config.Action) (readyNames []string, err error) {
@@ -135,6 +155,10 @@ func (s *switchgear) checkAction(ctx context.Context, priority equipment.Priorit
 	}
 	for index, name := range names {
 		state, err := states[index], readErrors[index]
+		// At execute the other members switch whatever this one does.
+		if err == nil && priority.Urgency == equipment.UrgencyBackground {
+			err = s.checkLatchedCommands(name, state.Position)
+		}
 		target := action.Set[name]
 		switch {
 		case err != nil:

@@ -36,6 +36,8 @@ type Load struct {
 	ResponseTime time.Duration
 	// ReadTime is that of the check, and WriteTime that of the command and the end of its pulse.
 	ReadTime, WriteTime time.Duration
+	// CommandTime is the command's part of WriteTime.
+	CommandTime time.Duration
 	// SharedOutput, unless empty, identifies an output that no other device can use for HoldTime.
 	SharedOutput string
 	HoldTime     time.Duration
@@ -43,6 +45,8 @@ type Load struct {
 	RequestTimeout time.Duration
 	// IsSilent means that the device has not answered its last request in time, so the next may hold a gateway's bus.
 	IsSilent bool
+	// StalledUntil is the end of the connection's last request, to any device, whose response was overdue. For one in progress it is the timeout.
+	StalledUntil time.Time
 }
 
 // Driver operates one device. It is safe for concurrent use.
@@ -63,6 +67,10 @@ type Driver interface {
 	EndCommand(ctx context.Context, priority Priority, commanded, actual string) error
 	// EstimateLoad uses recent response times. target is empty if the device is only checked.
 	EstimateLoad(target string) Load
+	// ExportWriteTimes adds the measurements of the device and of its connection to times.
+	ExportWriteTimes(times WriteTimes)
+	// ImportWriteTimes replaces those measurements by the ones in times, which may be nil.
+	ImportWriteTimes(times WriteTimes)
 }
 
 // Device is a driver with its settings.
@@ -82,7 +90,7 @@ func NewDevices(c *config.Config) map[string]Device {
 			if connections[modbus.Address] == nil {
 				connections[modbus.Address] = newModbusConnection(modbus.Address)
 			}
-			drivers[name] = &modbusDriver{settings: modbus, connection: connections[modbus.Address], outputs: map[string]*modbusOutput{}}
+			drivers[name] = &modbusDriver{name: name, settings: modbus, connection: connections[modbus.Address], outputs: map[string]*modbusOutput{}}
 			device.Driver = drivers[name]
 		} else {
 			device.Driver = NewSimulated(c.Directory, name, settings.Simulated.Positions[0])

@@ -23,6 +23,7 @@ const coilOn = 0xFF00
 const sharedOutputHoldTime = 250 * time.Millisecond
 
 type modbusDriver struct {
+	name       string
 	settings   *config.Modbus
 	connection *modbusConnection
 	// outputs has the output of each position with a command.
@@ -185,6 +186,9 @@ func (d *modbusDriver) getResponseTime() (responseTime time.Duration) {
 
 func (d *modbusDriver) EstimateLoad(target string) Load {
 	load := Load{Address: d.settings.Address, RequestTimeout: d.settings.RequestTimeout, IsSilent: d.connection.units[*d.settings.Unit].isSilent.Load()}
+	if stalledUntil := d.connection.stalledUntil.Load(); stalledUntil != nil {
+		load.StalledUntil = *stalledUntil
+	}
 	for _, span := range d.listRanges(d.listConditions(target != "")) {
 		readTime, _ := d.getReadTimes(span).GetStatistics()
 		load.ReadTime, load.ResponseTime = load.ReadTime+d.connection.addRepeatTime(readTime), max(load.ResponseTime, readTime)
@@ -194,6 +198,7 @@ func (d *modbusDriver) EstimateLoad(target string) Load {
 	}
 	commandExcess, endExcess := d.estimateWriteExcess()
 	writeTime, pulse := load.ResponseTime+commandExcess, d.GetPulse(target)
+	load.CommandTime = d.connection.addRepeatTime(writeTime)
 	if pulse > 0 {
 		writeTime += load.ResponseTime + endExcess
 	}

@@ -23,6 +23,8 @@ const (
 	idleTimeout = 5 * time.Second
 	// A unit counts as silent once a response takes twice its longest recent time plus silenceMargin.
 	silenceMargin = 50 * time.Millisecond
+	// stallMargin is the further time after which a request counts as stalled, which jitter should not cause.
+	stallMargin = 200 * time.Millisecond
 	// preemptionPollInterval is how long an urgent request may wait for a request to a silent unit.
 	preemptionPollInterval = 5 * time.Millisecond
 	// repeatInterval follows a repeatable request that the server has refused as busy.
@@ -42,6 +44,8 @@ var (
 type unitState struct {
 	responseTimes latency.Window
 	isSilent      atomic.Bool
+	// wasBehindHeldBus means that its last request may have got no response only because a gateway was busy with an abandoned one.
+	wasBehindHeldBus atomic.Bool
 }
 
 // modbusRequest is one request to one device.
@@ -66,12 +70,18 @@ type modbusConnection struct {
 	writeExcess writeExcess
 	// busyHistory has a bit for each of the last 32 responses, set if it was a refusal as busy.
 	busyHistory atomic.Uint32
+	// stalledUntil is Load.StalledUntil, or nil.
+	stalledUntil atomic.Pointer[time.Time]
 
 	// The active request of queue owns the remaining fields.
 	handler    *modbus.TCPClientHandler
 	lastBusyAt time.Time
 	// busHeldUntil is how long a gateway may still be busy with a request that was preempted. Any response clears it.
 	busHeldUntil time.Time
+	// abandonedUntil is the timeout of the last request that got no response. A gateway may go on serving it, also after a preempted check.
+	abandonedUntil time.Time
+	// startedAt is the start of the active request.
+	startedAt time.Time
 	// socket is the handler's connection, or nil.
 	socket *net.TCPConn
 	// isReusable means that the server has lately answered more than one request on a connection.
@@ -157,6 +167,8 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 		}
 	}
 	startedAt := time.Now()
+	c.startedAt = startedAt
+	defer c.watchForStall(getSilenceTime(unit, request.times)+stallMargin, startedAt.Add(request.device.RequestTimeout))()
 	ctx, cancel := context.WithTimeout(ctx, request.device.RequestTimeout)
 	defer cancel()
 	if !isCommand {
@@ -176,14 +188,17 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	if isUnanswered(err) && (isAnswered || time.Since(startedAt) >= request.device.RequestTimeout) {
 		unit.isSilent.Store(true)
 		queued.isUnanswered = true
+		c.stalledUntil.Store(new(time.Now()))
 	}
+	unit.wasBehindHeldBus.Store(!isAnswered && c.mayHaveWaitedForBus())
 	// A check is exempt, or several dead units in one window would each get their whole timeout.
 	if isAnswered {
-		c.busHeldUntil = time.Time{}
+		c.busHeldUntil, c.abandonedUntil = time.Time{}, time.Time{}
 	} else if errors.Is(context.Cause(ctx), errPreempted) && request.priority.Urgency != UrgencyCheck {
 		c.busHeldUntil = startedAt.Add(request.device.RequestTimeout)
 	}
 	if !isAnswered {
+		c.abandonedUntil = startedAt.Add(request.device.RequestTimeout)
 		c.closeSocket()
 		if ctx.Err() != nil {
 			err = fmt.Errorf("no response: %w", context.Cause(ctx))
@@ -232,12 +247,35 @@ func (c *modbusConnection) exchangeMessages(ctx context.Context, request modbusR
 	return response, err
 }
 
+// getSilenceTime returns after how long a response of unit is overdue. times are those of the kind of request.
+func getSilenceTime(unit *unitState, times *latency.Window) time.Duration {
+	_, longestResponse := unit.responseTimes.GetStatistics()
+	_, longestOfKind := times.GetStatistics()
+	return 2*max(longestResponse, longestOfKind) + silenceMargin
+}
+
+// watchForStall maintains stalledUntil for the active request, which must call the result when it ends.
+func (c *modbusConnection) watchForStall(stallTime time.Duration, timeoutAt time.Time) (stop func()) {
+	stored := make(chan struct{})
+	timer := time.AfterFunc(stallTime, func() {
+		c.stalledUntil.Store(&timeoutAt)
+		close(stored)
+	})
+	return func() {
+		if !timer.Stop() {
+			<-stored
+			c.stalledUntil.Store(new(time.Now()))
+		}
+	}
+}
+
+// mayHaveWaitedForBus reports whether the time of the active request may include the rest of an abandoned one.
+func (c *modbusConnection) mayHaveWaitedForBus() bool { return c.startedAt.Before(c.abandonedUntil) }
+
 // allowPreemption returns a context that ends once the request's unit is silent and a more urgent request waits.
 func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedRequest, times *latency.Window) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	_, longestResponse := request.unit.responseTimes.GetStatistics()
-	_, longestOfKind := times.GetStatistics()
-	silenceTime := 2*max(longestResponse, longestOfKind) + silenceMargin
+	silenceTime := getSilenceTime(request.unit, times)
 	// Behind a held bus every unit seems silent, and each preempted request would stay in the gateway's queue.
 	if request.getUrgency() > urgencySilentUnit {
 		silenceTime += max(time.Until(c.busHeldUntil), 0)

@@ -54,6 +54,14 @@ func (r *queuedRequest) getUrgency() Urgency {
 	return r.Urgency
 }
 
+// getSilenceRank orders the requests to silent units: one that only seemed silent goes before the one that held the bus, and would again.
+func (r *queuedRequest) getSilenceRank() int {
+	if r.getUrgency() == urgencySilentUnit && !r.unit.wasBehindHeldBus.Load() {
+		return 1
+	}
+	return 0
+}
+
 // requestQueue grants a connection to one request at a time. Each goroutine waits with at most one request.
 type requestQueue struct {
 	mutex           sync.Mutex
@@ -98,7 +106,7 @@ func (q *requestQueue) updateQueue(edit func()) {
 		return
 	}
 	next := slices.MinFunc(q.waiting, func(a, b *queuedRequest) int {
-		return cmp.Or(cmp.Compare(b.getUrgency(), a.getUrgency()), a.DueAt.Compare(b.DueAt))
+		return cmp.Or(cmp.Compare(b.getUrgency(), a.getUrgency()), cmp.Compare(a.getSilenceRank(), b.getSilenceRank()), a.DueAt.Compare(b.DueAt))
 	})
 	if next.getUrgency() > urgencySilentUnit || !time.Now().Before(q.backgroundAfter) {
 		q.active, q.waiting = next, slices.DeleteFunc(q.waiting, func(other *queuedRequest) bool { return other == next })

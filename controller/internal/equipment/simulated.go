@@ -53,3 +53,7 @@ func (simulatedDriver) GetPulse(string) time.Duration { return 0 }
 func (simulatedDriver) EndCommand(context.Context, Priority, string, string) error { return nil }
 
 func (simulatedDriver) EstimateLoad(string) Load { return Load{} }
+
+func (simulatedDriver) ExportWriteTimes(WriteTimes) {}
+
+func (simulatedDriver) ImportWriteTimes(WriteTimes) {}

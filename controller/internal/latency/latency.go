@@ -23,6 +23,20 @@ func (w *Window) AddSample(sample time.Duration) {
 	w.samples = append(w.samples[max(len(w.samples)+1-sampleCount, 0):], sample)
 }
 
+// ListSamples returns a copy of the samples, oldest first.
+func (w *Window) ListSamples() []time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Clone(w.samples)
+}
+
+// ReplaceSamples takes a result of ListSamples.
+func (w *Window) ReplaceSamples(samples []time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.samples = slices.Clone(samples[max(len(samples)-sampleCount, 0):])
+}
+
 // GetStatistics returns zeros for an empty window.
 func (w *Window) GetStatistics() (median, maximum time.Duration) {
 	w.mutex.Lock()

@@ -1,0 +1,53 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+func TestSlowFirstCommandsGoBeforeTheEndsOfPulses(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.switchgear.actions["close both"].Set["Q3"] = "closed"
+	s.acceptAction("close both")
+	// The third command leaves after 1.4 s, or after 2.8 s if two pulses end first.
+	s.delayWrites(700 * time.Millisecond)
+	s.executeAction("close both", 2200*time.Millisecond)
+	s.waitUntil("the devices have been read back", func() bool {
+		current, found := s.file.findOperation("close both")
+		return !found || current.Result != ""
+	})
+	for unit := 1; unit <= 3; unit++ {
+		s.requireOnePulse(unit)
+	}
+}
+
+// fixedLoadDriver implements only EstimateLoad.
+type fixedLoadDriver struct {
+	equipment.Driver
+	load equipment.Load
+}
+
+func (d fixedLoadDriver) EstimateLoad(string) equipment.Load { return d.load }
+
+func TestPulseEndYieldsOnlyToCommandsThatItWouldMakeLate(t *testing.T) {
+	var backlog commandBacklog
+	now := time.Now()
+	addEntry := func(address, target string, window time.Duration) *backlogEntry {
+		load := equipment.Load{Address: address, ReadTime: time.Hour, CommandTime: time.Hour}
+		return backlog.addEntry(equipment.Device{Driver: fixedLoadDriver{load: load}}, target, now.Add(window))
+	}
+	// Their commands would leave after 4 h and 2 h.
+	later, earlier := addEntry("gateway", "closed", 330*time.Minute), addEntry("gateway", "closed", 270*time.Minute)
+	requirement := addEntry("gateway", "", 270*time.Minute)
+	addEntry("other gateway", "closed", time.Minute)
+	require.Empty(t, backlog.listEndangeredEntries("gateway", time.Hour))
+	require.Equal(t, []*backlogEntry{later}, backlog.listEndangeredEntries("gateway", 2*time.Hour))
+	require.Equal(t, []*backlogEntry{earlier, later}, backlog.listEndangeredEntries("gateway", 3*time.Hour))
+	backlog.markChecked(earlier)
+	backlog.removeEntry(requirement)
+	require.Empty(t, backlog.listEndangeredEntries("gateway", 3*time.Hour))
+}
