@@ -19,7 +19,7 @@ func (s *Store) recoverState() (decision.Recovered, error) {
 	if err == nil && stored.Format == 1 {
 		err = runSteps(func() error { return s.recoverReadOnlyFormat1(stored) }, s.recoverArchive, s.recoverNames)
 	} else if err == nil {
-		err = runSteps(func() error { return s.recoverLog(stored) }, s.migrateInPlace, s.recoverArchive, s.recoverNames, s.detectDiskLoss)
+		err = runSteps(func() error { return s.recoverLog(stored) }, s.migrateInPlace, s.recoverArchive, s.recoverNames, s.recoverMarker)
 	}
 	if err != nil {
 		return decision.Recovered{}, err
@@ -118,6 +118,16 @@ func (s *Store) recoverArchive() error {
 func (s *Store) recoverNames() (err error) {
 	s.savedNames, err = readNameTable(&s.options)
 	s.names.Store(s.savedNames)
+	return err
+}
+
+// recoverMarker keeps the marker as evidence until the log has saved a loss that it shows.
+func (s *Store) recoverMarker() error {
+	isLossSaved := s.working.isDiskLost
+	err := s.detectDiskLoss()
+	if err == nil && (isLossSaved || !s.working.isDiskLost) {
+		_ = s.replaceMarker() // The first write repeats it.
+	}
 	return err
 }
 

@@ -68,7 +68,9 @@ type Store struct {
 	// writeMutex is held during a sync, so no read takes it.
 	writeMutex sync.Mutex
 	log        *writeAheadLog
-	payload    []byte
+	// marker is nil unless this process has created the one on disk.
+	marker  *writeMarker
+	payload []byte
 
 	// mutex is never held during I/O.
 	mutex   sync.Mutex
@@ -193,7 +195,7 @@ func (s *Store) writePayload(isCheckpoint bool) error {
 	if err := s.guard.verifyPath(s.log.segments[s.log.active].path); err != nil {
 		return err
 	}
-	return s.replaceMarker()
+	return s.updateMarker(isCheckpoint)
 }
 
 // verifyDirectory requires writeMutex.
@@ -242,6 +244,7 @@ func (s *Store) releaseFiles() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.log != nil {
+		s.closeMarker()
 		err = errors.Join(err, s.log.close())
 		s.log = nil
 	}

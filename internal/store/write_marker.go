@@ -1,29 +1,41 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
-	"time"
+	"slices"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/pelham-grid/gonogo/internal/durable"
 )
 
 // chown -R leaves the same times as a copy that is made over the existing files. The write marker tells them apart.
 //
-// It is an empty file that each write of the log replaces by a new inode, before the write is confirmed. The seconds of its
-// modification time are a digest of the boot, and the nanoseconds are a digest of that inode plus the frame's sequence number.
-// A copy cannot bring an earlier inode back, so the marker shows whether a later frame was confirmed. It is never synced,
-// so it proves nothing after a reboot.
+// It is a counter of the log's frames that no copy can set: the assignment of a fixed set of inodes to a fixed set of names.
+// Each write of the log exchanges two of them before it is confirmed. Each start creates new inodes.
+// They are empty directories, because cp fails on a regular file that is exchanged while it copies it.
+//
+// The exchanges are not synced, so after a power loss the counter may lag. It therefore proves that the log is current only if the
+// scope file names this boot, or says that the store was closed at this frame.
 const (
 	markerName      = "LAST_WRITE"
 	draftMarkerName = "LAST_WRITE.draft"
-	markerModulus   = uint64(time.Second)
-	// maxMarkerLag frames can follow the last marker that reached the disk.
+	scopeName       = "SCOPE"
+	markerSlotCount = 12
+	// markerModulus is the factorial of markerSlotCount.
+	markerModulus = 479_001_600
+	// maxMarkerLag frames can follow the last state of the marker that reached the disk.
 	maxMarkerLag = 100_000
+	// maxMarkerSteps bounds the exchanges of one write. Failed writes use up sequence numbers.
+	maxMarkerSteps = 100
 )
 
 // markerEvidence is what the marker shows about the log.
@@ -35,73 +47,169 @@ const (
 	markerShowsRestore
 )
 
+// writeMarker is the state of the marker in the directory path.
+type writeMarker struct {
+	path string
+	// inodeDigest covers the set of inodes, in any assignment. It offsets the counter, so a copy shows an arbitrary value.
+	inodeDigest uint64
+	// ranks has, for each slot, the rank of its inode by number.
+	ranks []int
+}
+
 // readBootID returns nil if it is unreadable.
 func readBootID() []byte {
 	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return bootID
 }
 
-// digestMarker returns the expected and the actual modification time of marker.
-func digestMarker(marker vfs.File, bootID []byte, sequence uint64) (expected, actual time.Time, err error) {
-	var status unix.Statx_t
-	if err := unix.Statx(int(marker.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_MTIME|unix.STATX_BTIME, &status); err != nil {
-		return expected, actual, err
-	} else if status.Mask&unix.STATX_BTIME == 0 || len(bootID) == 0 {
-		return expected, actual, errors.ErrUnsupported // Inode numbers alone are reused at once.
+func (m *writeMarker) getSlotPath(slot int) string { return m.path + "/" + strconv.Itoa(slot) }
+
+func loadMarker(path string) (*writeMarker, error) {
+	marker, inodes := &writeMarker{path: path, ranks: make([]int, markerSlotCount)}, make([]unix.Statx_t, markerSlotCount)
+	slots := make([]int, markerSlotCount)
+	for slot := range slots {
+		if err := unix.Statx(unix.AT_FDCWD, marker.getSlotPath(slot), 0, unix.STATX_INO|unix.STATX_BTIME, &inodes[slot]); err != nil {
+			return nil, err
+		} else if inodes[slot].Mask&unix.STATX_BTIME == 0 {
+			return nil, errors.ErrUnsupported // Inode numbers alone are reused at once.
+		}
+		slots[slot] = slot
 	}
-	bootDigest, inodeDigest := sha256.Sum256(bootID), sha256.Sum256(fmt.Append(nil, status.Ino, status.Btime.Sec, status.Btime.Nsec))
-	// The seconds are a date before 2002.
-	seconds := binary.LittleEndian.Uint64(bootDigest[:]) % markerModulus
-	nanoseconds := (binary.LittleEndian.Uint64(inodeDigest[:])%markerModulus + sequence) % markerModulus
-	return time.Unix(int64(seconds), int64(nanoseconds)), time.Unix(status.Mtime.Sec, int64(status.Mtime.Nsec)), nil
+	slices.SortFunc(slots, func(a, b int) int { return cmp.Compare(inodes[a].Ino, inodes[b].Ino) })
+	digest := sha256.New()
+	for rank, slot := range slots {
+		marker.ranks[slot] = rank
+		fmt.Fprintln(digest, inodes[slot].Ino, inodes[slot].Btime.Sec, inodes[slot].Btime.Nsec)
+	}
+	marker.inodeDigest = binary.LittleEndian.Uint64(digest.Sum(nil))
+	return marker, nil
 }
 
-// replaceMarker fails only if the marker of an earlier frame stays. It requires writeMutex.
-func (s *Store) replaceMarker() error {
-	if s.log.segments[0].file.Fd() == vfs.InvalidFd {
-		return nil // An in-memory file system has no inodes.
-	}
-	fs, draftPath, path := s.options.FS, s.options.getPath(draftMarkerName), s.options.getPath(markerName)
-	if s.createMarker(draftPath) == nil && fs.Rename(draftPath, path) == nil {
-		return nil
-	}
-	_ = fs.Remove(draftPath) // The next write replaces it.
-	return removeIfPresent(fs, path)
+func (m *writeMarker) getIndex(sequence uint64) uint64 {
+	return (m.inodeDigest%markerModulus + sequence) % markerModulus
 }
 
-func (s *Store) createMarker(path string) error {
-	marker, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+// getLag returns by how many frames the counter is behind sequence. It wraps around if the counter is ahead.
+func (m *writeMarker) getLag(sequence uint64) uint64 {
+	return (markerModulus + m.getIndex(sequence) - encodePermutation(m.ranks)) % markerModulus
+}
+
+// setCounter takes one exchange if the counter is at sequence-1. Otherwise it passes through arbitrary values.
+func (m *writeMarker) setCounter(sequence uint64) error {
+	for slot, rank := range decodePermutation(markerSlotCount, m.getIndex(sequence)) {
+		if other := slices.Index(m.ranks, rank); other != slot {
+			if err := unix.Renameat2(unix.AT_FDCWD, m.getSlotPath(slot), unix.AT_FDCWD, m.getSlotPath(other), unix.RENAME_EXCHANGE); err != nil {
+				return err
+			}
+			m.ranks[slot], m.ranks[other] = rank, m.ranks[slot]
+		}
+	}
+	return nil
+}
+
+// advanceCounter reports whether the counter has reached sequence. A crash leaves it at an earlier frame.
+func (m *writeMarker) advanceCounter(sequence uint64) bool {
+	for lag := m.getLag(sequence); lag > 0; lag-- {
+		if lag > maxMarkerSteps || m.setCounter(sequence-lag+1) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *writeMarker) formatBootScope(bootID []byte) []byte {
+	return fmt.Appendf(nil, "marker %016x is in use during boot %s", m.inodeDigest, bootID)
+}
+
+func (m *writeMarker) formatClosedScope(sequence uint64) []byte {
+	return fmt.Appendf(nil, "marker %016x was closed at frame %d\n", m.inodeDigest, sequence)
+}
+
+// writeScope does not sync. Without its content the marker only proves less.
+func writeScope(fs vfs.FS, markerPath string, scope []byte) error {
+	file, err := fs.Create(fs.PathJoin(markerPath, scopeName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	modifiedAt, _, err := digestMarker(marker, s.options.bootID, s.log.last.sequence)
+	_, err = file.Write(scope)
+	return errors.Join(err, file.Close())
+}
+
+// hasInodes is false on an in-memory file system.
+func (s *Store) hasInodes() bool { return s.log.segments[0].file.Fd() != vfs.InvalidFd }
+
+// replaceMarker durably creates a marker at the log's last frame. The log must hold every confirmed write, or say that the disk is lost.
+// After an error the previous marker may stay.
+func (s *Store) replaceMarker() error {
+	if s.marker = nil; !s.hasInodes() {
+		return nil
+	}
+	fs, path := s.options.FS, s.options.getPath(markerName)
+	marker := &writeMarker{path: s.options.getPath(draftMarkerName)}
+	draftPath := marker.path
+	err := fs.RemoveAll(draftPath)
+	for slot := 0; slot < markerSlotCount && err == nil; slot++ {
+		err = fs.MkdirAll(marker.getSlotPath(slot), 0o700)
+	}
 	if err == nil {
-		err = os.Chtimes(path, time.Time{}, modifiedAt)
+		marker, err = loadMarker(draftPath)
 	}
-	// A file system with coarser times would make every marker look like a copy.
-	if _, actual, statErr := digestMarker(marker, s.options.bootID, 0); err == nil && (statErr != nil || !actual.Equal(modifiedAt)) {
-		err = errors.ErrUnsupported
+	if err = runSteps(
+		func() error { return err },
+		func() error { return marker.setCounter(s.log.last.sequence) },
+		func() error { return writeScope(fs, draftPath, marker.formatBootScope(s.options.bootID)) },
+		func() error { return durable.SyncDirectory(fs.OpenDir, draftPath) },
+		func() error { return fs.RemoveAll(path) },
+		func() error { return fs.Rename(draftPath, path) },
+		func() error { return durable.SyncDirectory(fs.OpenDir, s.options.Directory) },
+	); err != nil {
+		_ = fs.RemoveAll(draftPath) // The next attempt removes it too.
+		return err
 	}
-	return errors.Join(err, marker.Close())
+	marker.path, s.marker = path, marker
+	return nil
+}
+
+// updateMarker fails only if the marker of an earlier frame may stay. It requires writeMutex.
+func (s *Store) updateMarker(isCheckpoint bool) error {
+	if s.marker == nil && !isCheckpoint {
+		return nil // An earlier write has removed it: the first one, and each after an error, is a checkpoint.
+	}
+	if s.marker != nil && s.marker.advanceCounter(s.log.last.sequence) || s.replaceMarker() == nil {
+		return nil
+	}
+	if err := s.options.FS.RemoveAll(s.options.getPath(markerName)); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(s.options.FS.OpenDir, s.options.Directory)
+}
+
+// closeMarker makes the marker valid in later boots too. No write may follow. It requires writeMutex.
+func (s *Store) closeMarker() {
+	if s.marker != nil && s.guard.verifyPaths() == nil {
+		_ = writeScope(s.options.FS, s.marker.path, s.marker.formatClosedScope(s.log.last.sequence))
+	}
 }
 
 func (s *Store) readMarker() markerEvidence {
-	marker, err := s.options.FS.Open(s.options.getPath(markerName))
+	if !s.hasInodes() {
+		return markerShowsNothing
+	}
+	marker, err := loadMarker(s.options.getPath(markerName))
 	if err != nil {
 		return markerShowsNothing
 	}
-	defer marker.Close()
 	last := s.log.last
-	expected, actual, err := digestMarker(marker, s.options.bootID, last.sequence)
-	if err != nil || expected.Unix() != actual.Unix() {
-		return markerShowsNothing
-	}
-	switch lag := (markerModulus + uint64(expected.Nanosecond()) - uint64(actual.Nanosecond())) % markerModulus; {
-	case lag == 0, lag == last.sequence-last.confirmedSequence: // A crash can come between a frame's sync and its marker.
-		return markerShowsCurrentLog
-	case lag <= maxMarkerLag:
-		return markerShowsNothing
-	default:
+	scope, _ := readFile(s.options.FS, s.options.getPath(markerName, scopeName))
+	isSameBoot := len(s.options.bootID) > 0 && bytes.Equal(scope, marker.formatBootScope(s.options.bootID))
+	switch lag := marker.getLag(last.sequence); {
+	case lag > maxMarkerLag:
 		return markerShowsRestore
+	case bytes.Equal(scope, marker.formatClosedScope(last.sequence)):
+		return markerShowsCurrentLog
+	case isSameBoot && lag <= last.sequence-last.confirmedSequence: // A crash can come between a frame's sync and its exchange.
+		return markerShowsCurrentLog
+	default:
+		return markerShowsNothing
 	}
 }

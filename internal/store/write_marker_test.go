@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -57,17 +60,37 @@ func (m *markerTest) isLostAfterScript(script string) bool {
 	return recovered.DiskLost
 }
 
+// losePower leaves the marker at sequence and not closed. The next start is in another boot.
+func (m *markerTest) losePower(sequence uint64) {
+	require.NoError(m.t, m.store.marker.setCounter(sequence))
+	m.killProcess()
+	m.rebootMachine()
+}
+
+func (m *markerTest) killProcess() { m.store.marker = nil }
+
+func (m *markerTest) rebootMachine() { m.options.bootID = fmt.Append(m.options.bootID, "next boot") }
+
+// markerShutdowns are the ways to end a process after which the marker has its last state.
+var markerShutdowns = map[string]func(*markerTest){"stop": func(*markerTest) {}, "kill": (*markerTest).killProcess, "stop and reboot": (*markerTest).rebootMachine}
+
 func TestRecursiveChownIsNoRestore(t *testing.T) {
-	m := newMarkerTest(t, vfs.Default)
-	for index, script := range []string{recursiveChown, `chmod -R g+rX "$DATA"`, recursiveChown} {
-		require.Equal(t, "DiskLost after "+script, m.isLostAfterScript(script), false)
-		require.Equal(t, "DiskLost after a start with no write", m.isLostAfterScript(script), false)
-		writeRecords(t, m.store, makeRecords(index, index+1, false)...)
+	t.Parallel()
+	for name, shutDown := range markerShutdowns {
+		m := newMarkerTest(t, vfs.Default)
+		for index, script := range []string{recursiveChown, `chmod -R g+rX "$DATA"`, recursiveChown} {
+			shutDown(m)
+			require.Equal(t, "DiskLost after "+name+" and "+script, m.isLostAfterScript(script), false)
+			shutDown(m)
+			require.Equal(t, "DiskLost after a start with no write and "+name, m.isLostAfterScript(script), false)
+			writeRecords(t, m.store, makeRecords(index, index+1, false)...)
+		}
+		require.NoError(t, m.store.Close())
 	}
-	require.NoError(t, m.store.Close())
 }
 
 func TestCopyOverTheSameFilesIsARestore(t *testing.T) {
+	t.Parallel()
 	for _, script := range []string{
 		`cp -a "$BACKUP"/. "$DATA"`,
 		`cp -r "$BACKUP"/. "$DATA"`,
@@ -75,54 +98,130 @@ func TestCopyOverTheSameFilesIsARestore(t *testing.T) {
 		`cp -a "$BACKUP"/log "$BACKUP"/archive "$DATA"`,
 		`cp -r "$BACKUP"/log "$DATA"`,
 		`cp -a "$BACKUP"/log "$BACKUP"/LAST_WRITE "$DATA"`,
-		`rm "$DATA"/LAST_WRITE; cp -a "$BACKUP"/. "$DATA"`,
+		`cp -r "$BACKUP"/log "$BACKUP"/LAST_WRITE "$DATA"`,
+		`rm -r "$DATA"/LAST_WRITE; cp -a "$BACKUP"/. "$DATA"`,
 	} {
-		// Two writes can return to the backup's inode number.
-		for writeCount := 1; writeCount <= 4; writeCount++ {
-			suffix := map[bool]string{true: "; " + recursiveChown}[writeCount > 2]
-			m := newMarkerTest(t, vfs.Default)
-			m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
-			for index := range writeCount {
-				writeRecords(t, m.store, makeRecords(index, index+1, false)...)
-			}
-			require.Equal(t, fmt.Sprint("DiskLost after ", writeCount, " writes and ", script, suffix), m.isLostAfterScript(script+suffix), true)
-			require.NoError(t, m.store.Close())
+		for name, shutDown := range markerShutdowns {
+			t.Run(name+", "+script, func(t *testing.T) {
+				t.Parallel()
+				for writeCount := 1; writeCount <= 4; writeCount++ {
+					suffix := map[bool]string{true: "; " + recursiveChown}[writeCount > 2]
+					m := newMarkerTest(t, vfs.Default)
+					m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
+					for index := range writeCount {
+						writeRecords(t, m.store, makeRecords(index, index+1, false)...)
+					}
+					shutDown(m)
+					require.Equal(t, fmt.Sprint("DiskLost after ", writeCount, " writes", suffix), m.isLostAfterScript(script+suffix), true)
+					require.Equal(t, "DiskLost after a start with no write", m.isLostAfterScript(""), true)
+					require.NoError(t, m.store.Close())
+				}
+			})
 		}
 	}
 }
 
-func TestCopyOfTheLogAloneIsARestoreAfterAReboot(t *testing.T) {
+func TestMarkerThatAPowerLossSetsBackHidesNoRestore(t *testing.T) {
+	t.Parallel()
+	for _, isStoppedForBackup := range []bool{false, true} {
+		m := newMarkerTest(t, vfs.Default)
+		if isStoppedForBackup {
+			require.Equal(t, "DiskLost after the backup", m.isLostAfterScript(`cp -a "$DATA"/. "$BACKUP"`), false)
+		} else {
+			m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
+		}
+		sequence := m.store.log.last.sequence
+		writeRecords(t, m.store, makeRecords(0, 1, false)...)
+		m.losePower(sequence)
+		require.Equal(t, fmt.Sprint("DiskLost with isStoppedForBackup ", isStoppedForBackup), m.isLostAfterScript(`cp -a "$BACKUP"/. "$DATA"`), true)
+		require.NoError(t, m.store.Close())
+	}
+}
+
+func TestCopyOverARunningStoreIsARestore(t *testing.T) {
+	t.Parallel()
 	m := newMarkerTest(t, vfs.Default)
 	m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
 	writeRecords(t, m.store, makeRecords(0, 1, false)...)
-	m.options.bootID = []byte("next boot")
-	require.Equal(t, "DiskLost", m.isLostAfterScript(`cp -a "$BACKUP"/log "$DATA"`), true)
+	m.runScript(`cp -a "$BACKUP"/. "$DATA"`)
+	m.rebootMachine()
+	require.Equal(t, "DiskLost", m.isLostAfterScript(""), true)
 	require.NoError(t, m.store.Close())
 }
 
-// A file system that is cut off without a reboot can lose the markers, which are not synced.
+// A file system that is cut off without a reboot can lose the exchanges too.
 func TestEarlierMarkerIsNoRestore(t *testing.T) {
+	t.Parallel()
 	m := newMarkerTest(t, vfs.Default)
-	m.runScript(`ln "$DATA"/LAST_WRITE "$DATA"/earlier`)
-	for index := range 5 {
-		writeRecords(t, m.store, makeRecords(index, index+1, false)...)
+	for _, isRebooted := range []bool{false, true} {
+		sequence := m.store.log.last.sequence
+		for index := range 5 {
+			writeRecords(t, m.store, makeRecords(index, index+1, false)...)
+		}
+		bootID := m.options.bootID
+		if m.losePower(sequence); !isRebooted {
+			m.options.bootID = bootID
+		}
+		require.Equal(t, fmt.Sprint("DiskLost with isRebooted ", isRebooted), m.isLostAfterScript(""), false)
 	}
-	require.Equal(t, "DiskLost", m.isLostAfterScript(`mv "$DATA"/earlier "$DATA"/LAST_WRITE`), false)
 	require.NoError(t, m.store.Close())
+}
+
+// Earlier releases have no marker, and earlier builds of this format have a file.
+func TestWithoutAMarkerTheTimesOfTheLogDecide(t *testing.T) {
+	t.Parallel()
+	for script, isLost := range map[string]bool{"": false, `touch "$DATA"/LAST_WRITE`: false, `cp -a "$BACKUP"/log "$DATA"`: true} {
+		m := newMarkerTest(t, vfs.Default)
+		m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
+		writeRecords(t, m.store, makeRecords(0, 1, false)...)
+		require.Equal(t, "DiskLost after "+script, m.isLostAfterScript(`rm -r "$DATA"/LAST_WRITE; `+script), isLost)
+		require.NoError(t, m.store.Write(&decision.Batch{LostBefore: testEpoch}))
+		require.Equal(t, "DiskLost with the new marker", m.isLostAfterScript(recursiveChown), false)
+		require.NoError(t, m.store.Close())
+	}
 }
 
 func TestMarkerThatCannotBeReplacedHidesNoRestore(t *testing.T) {
-	var isFull bool
+	t.Parallel()
+	var isFull atomic.Bool
 	m := newMarkerTest(t, injectFault(vfs.Default, func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpCreate && vfs.Default.PathBase(operation.Path) == draftMarkerName && isFull {
+		if operation.Kind == errorfs.OpMkdirAll && strings.Contains(operation.Path, draftMarkerName) && isFull.Load() {
 			return syscall.ENOSPC
 		}
 		return nil
 	}))
-	m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
-	isFull = true
+	isFull.Store(true)
+	require.Equal(t, "DiskLost on the full disk", m.isLostAfterScript(`cp -a "$DATA"/. "$BACKUP"`), false)
 	writeRecords(t, m.store, makeRecords(0, 1, false)...)
 	require.Equal(t, "DiskLost", m.isLostAfterScript(`cp -a "$BACKUP"/. "$DATA"`), true)
+	require.NoError(t, m.store.Close())
+}
+
+func TestMarkerThatIsDeletedInUseIsReplaced(t *testing.T) {
+	t.Parallel()
+	m := newMarkerTest(t, vfs.Default)
+	m.runScript(`cp -a "$DATA"/. "$BACKUP"; rm -r "$DATA"/LAST_WRITE`)
+	writeRecords(t, m.store, makeRecords(0, 1, false)...)
+	require.Equal(t, "DiskLost", m.isLostAfterScript(`cp -r "$BACKUP"/log "$DATA"`), true)
+	require.NoError(t, m.store.Close())
+}
+
+func TestWritesCreateAndRemoveNoName(t *testing.T) {
+	t.Parallel()
+	var changeCount atomic.Int64
+	m := newMarkerTest(t, injectFault(vfs.Default, func(operation errorfs.Op) error {
+		isChange := slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpMkdirAll, errorfs.OpRename, errorfs.OpRemove, errorfs.OpRemoveAll}, operation.Kind)
+		if isChange && !strings.Contains(operation.Path, "/"+archiveName+"/") {
+			changeCount.Add(1)
+		}
+		return nil
+	}))
+	changeCount.Store(0)
+	for index := range 100 { // This includes a checkpoint.
+		writeRecords(t, m.store, makeRecords(index, index+1, false)...)
+	}
+	require.Equal(t, "count of operations that change names", changeCount.Load(), 0)
+	require.Equal(t, "evidence", m.store.readMarker(), markerShowsCurrentLog)
 	require.NoError(t, m.store.Close())
 }
 

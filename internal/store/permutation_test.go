@@ -1,0 +1,26 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestSuccessivePermutationsDifferByOneSwap(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 1))
+	for count := range uint64(3000) {
+		for _, index := range []uint64{count, markerModulus - 1 - count, random.Uint64N(markerModulus)} {
+			current, next := decodePermutation(markerSlotCount, index), decodePermutation(markerSlotCount, (index+1)%markerModulus)
+			require.Equal(t, "encoded index", encodePermutation(current), index)
+			var differenceCount int
+			for slot := range current {
+				if current[slot] != next[slot] {
+					differenceCount++
+				}
+			}
+			require.Equal(t, "count of slots that differ", differenceCount, 2)
+		}
+	}
+}
