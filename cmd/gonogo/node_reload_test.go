@@ -43,6 +43,19 @@ func runUnitReload(t *testing.T, configPath string, pid int) (output string, err
 	return "", nil
 }
 
+// startNodeProcess returns the process ID once the node has started.
+func startNodeProcess(t *testing.T, path string) int {
+	t.Helper()
+	node := newMainProcess(t, "node", "--config", path)
+	logs, err := node.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, node.Start())
+	t.Cleanup(func() { _ = node.Wait() }) // The test's context has killed it.
+	for lines := bufio.NewScanner(logs); lines.Scan() && !strings.Contains(lines.Text(), "started"); {
+	}
+	return node.Process.Pid
+}
+
 func TestUnitReloadFailsIfTheNodeRefusesAFile(t *testing.T) {
 	for expectedText, change := range map[string]func(*testing.T, daemon.Config, *fleet.Station){
 		"address already in use": func(t *testing.T, _ daemon.Config, station *fleet.Station) {
@@ -60,24 +73,18 @@ func TestUnitReloadFailsIfTheNodeRefusesAFile(t *testing.T) {
 			_, path := writeLoneStation(t, t.TempDir())
 			config, err := daemon.LoadConfig(path)
 			require.NoError(t, err)
-			node := newMainProcess(t, "node", "--config", path)
-			logs, err := node.StderrPipe()
-			require.NoError(t, err)
-			require.NoError(t, node.Start())
-			t.Cleanup(func() { _ = node.Wait() }) // The test's context has killed it.
-			for lines := bufio.NewScanner(logs); lines.Scan() && !strings.Contains(lines.Text(), "started"); {
-			}
+			pid := startNodeProcess(t, path)
 
 			previous, err := fleet.Load(config.FleetFile)
 			require.NoError(t, err)
 			stations := slices.Clone(previous.Stations())
 			change(t, config, &stations[0])
 			fleettest.Save(t, config.FleetFile, stations)
-			if output, err := runUnitReload(t, path, node.Process.Pid); err == nil || !strings.Contains(output, expectedText) {
+			if output, err := runUnitReload(t, path, pid); err == nil || !strings.Contains(output, expectedText) {
 				t.Fatalf("the reload returned %v and %q, expected a failure with %q", err, output, expectedText)
 			}
 			fleettest.Save(t, config.FleetFile, previous.Stations())
-			output, err := runUnitReload(t, path, node.Process.Pid)
+			output, err := runUnitReload(t, path, pid)
 			require.Equal(t, "output and error with the previous fleet file", []any{output, err}, []any{"", nil})
 		})
 	}
@@ -94,4 +101,17 @@ func TestReloadOfAProcessWithNoSocketSignalsItAndFails(t *testing.T) {
 	_ = process.Wait() // A signal has ended it.
 	require.Equal(t, "exit status", process.ProcessState.String(), "signal: "+syscall.SIGHUP.String())
 	requireCommand(t, exitCodeUsage, "expected a positive whole number", "node", "reload", "word")
+}
+
+func TestUnitReloadRevokesATokenDespiteAnotherBadFile(t *testing.T) {
+	_, path := writeLoneStation(t, t.TempDir())
+	config, err := daemon.LoadConfig(path)
+	require.NoError(t, err)
+	pid := startNodeProcess(t, path)
+	require.NoError(t, os.WriteFile(config.GetTokenFile(), []byte(rand.Text()), 0o600))
+	require.NoError(t, os.Truncate(config.FleetFile, 10))
+	if output, err := runUnitReload(t, path, pid); err == nil || !strings.Contains(output, "fleet_file") {
+		t.Fatalf("the reload returned %v and %q, expected a failure that names fleet_file", err, output)
+	}
+	requireCommand(t, 0, "", "list", "--config", path) // This sends the new token.
 }
