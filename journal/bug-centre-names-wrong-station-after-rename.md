@@ -11,7 +11,19 @@ Those are the names that the stations have now. The fleet file's own time was no
 
 **Test.** `TestCentreThatLoadsARenameLateNamesTheStationAsItsMembersDo`.
 
-**Still open.** An independent model's test on real processes reloaded a centre only after a swap and a second, unrelated change. The centre keeps only the time of a station's latest change,
-so decisions between the two keep the old names, and a `failed` alarm named the wrong station. It showed `fleet_mismatch` meanwhile. A revision is a hash, and does not say which change was the rename.
-Left to try, for lack of time: date the rename from when the station left the centre's own revision. That would give the new names to decisions between an unrelated change and a later rename.
-`TestKnownIssueCentreThatMissesTwoFleetChangesKeepsAnOldName` shows it.
+## Two missed changes
+
+**Found by.** An independent model's test on real processes reloaded a centre only after a swap and a second, unrelated change. A `failed` alarm from between the two named the wrong station.
+
+**Cause.** The centre kept only the time of a station's latest change. A revision is a digest, and does not say which change was the rename.
+
+**Fix.** It keeps each station's changes since that station last had the centre's own revision, 16 at most, and takes the earliest that can have been the rename. Two facts rule changes out:
+
+- A station gets a new name only at a start, so a change by a reload was not its rename.
+- The centre computes the revision of the new file with the old names. The rename came after any report of that revision.
+
+The earliest change alone would have given new names to the decisions between an unrelated change and a later rename, which were right before. A digest of the names in each report would be exact, but needs a new wire format.
+
+**Cost.** If the station loaded an unrelated change by a restart, and the rename was not the whole of the last change, the decisions between the two have the current names at the centre.
+
+**Tests.** `TestCentreThatMissesFleetChangesDatesARename`, of whose 17 orders 14 failed before, and `TestNewCentreWithAnOutdatedFleetFileKeepsNoOldName`.

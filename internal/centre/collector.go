@@ -29,6 +29,7 @@ func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport)
 				t.AddEntry(report.From, entry)
 			}
 			station := t.GetStation(report.From)
+			t.ObserveRevision(&station, report.Health.Revision, report.Receipt == 0)
 			acknowledgement := advanceStation(&station, now, report.Report)
 			acknowledgement.IsThrottling = db.IsShortOfSpace()
 			acknowledgement.AddEarlier(&station.LastAcknowledgement)
@@ -51,9 +52,6 @@ func advanceStation(station *database.Station, now time.Time, report *feed.Repor
 	health := report.Health
 	if !report.HasTexts {
 		health.Version, health.NotReadyReason = station.Health.Version, station.Health.NotReadyReason
-	}
-	if health.Revision != station.Health.Revision {
-		station.RevisionSince = station.LastContact
 	}
 	station.Health, station.LastContact = health, decision.TruncateTime(now)
 	isComplete := station.Receipt.Covers(report.Receipt) || station.PreviousReceipt.Covers(report.Receipt)

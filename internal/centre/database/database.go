@@ -51,8 +51,8 @@ type Station struct {
 	PreviousReceipt feed.Receipt
 	LastContact     time.Time
 	Health          feed.Health
-	// RevisionSince is the last contact before the first report with Health.Revision, or zero.
-	RevisionSince time.Time
+	// revisionChanges are those since the station last had the centre's own revision, oldest first. The slice is immutable.
+	revisionChanges []revisionChange
 	// LastAcknowledgement is in memory only. Without it a station may repeat a report.
 	LastAcknowledgement feed.Acknowledgement
 }
@@ -68,8 +68,8 @@ func (s *Station) codeFields(c *codec.Coder) {
 	if !c.IsDecoding() || c.HasInput() { // Format 2 ends here.
 		codec.Unsigned(c, &s.PreviousReceipt, math.MaxUint64)
 	}
-	if !s.RevisionSince.IsZero() || c.HasInput() {
-		c.Time(&s.RevisionSince)
+	if len(s.revisionChanges) > 0 || c.HasInput() {
+		s.codeRevisionChanges(c)
 	}
 }
 
@@ -113,8 +113,10 @@ type Database struct {
 	writeLock      chan struct{}
 	writeStartedAt atomic.Pointer[time.Time]
 	header         header
-	loadedAt       time.Time
-	uptimeAtLoad   time.Duration
+	// namedRevision is that of the fleet whose names were last saved.
+	namedRevision fleet.Revision
+	loadedAt      time.Time
+	uptimeAtLoad  time.Duration
 
 	// mutex guards the copies in memory. Changing them needs writeLock too.
 	mutex       sync.Mutex

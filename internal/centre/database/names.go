@@ -41,7 +41,9 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 		return err
 	}
 	defer d.unlockWrites()
-	names, reported := maps.Clone(*d.names.Load()), d.ListStations()
+	names, reported, revision := maps.Clone(*d.names.Load()), d.ListStations(), stations.GetRevision()
+	evidence := renameEvidence{reported: reported, revision: revision, revisionWithOldNames: names.computeRevision(stations)}
+	updated := map[fleet.StationID]Station{}
 	err := d.writeBatch(func(batch *pebble.Batch) error {
 		for _, station := range stations.Stations() {
 			// The first name also covers the history from before the centre knew the station.
@@ -49,43 +51,45 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 			if last := len(past) - 1; last >= 0 && past[last].name == station.Name {
 				continue
 			} else if last >= 0 {
-				changedAt := slices.MinFunc([]time.Time{now, findChangeTime(reported, station.ID, stations.GetRevision(), past[last].since, now)}, time.Time.Compare)
+				changedAt := slices.MinFunc([]time.Time{now, evidence.findRenameTime(station.ID, past[last].since, now)}, time.Time.Compare)
 				since = selectLatestTime(changedAt.Truncate(time.Millisecond), past[last].since.Add(time.Millisecond))
 			}
 			names[station.ID] = append(slices.Clip(past), pastName{since, station.Name})
 			_ = batch.Set(makeNameKey(station.ID, since), []byte(station.Name), nil)
 		}
+		for id, station := range reported {
+			if later := listChangesAfter(station.revisionChanges, revision); len(later) < len(station.revisionChanges) {
+				station.revisionChanges = later
+				updated[id] = station
+				_ = batch.Set(makeStationKey(id), encodeValue(&station), nil)
+			}
+		}
 		return nil
 	})
-	if err == nil {
-		d.names.Store(&names)
+	if err != nil {
+		return err
 	}
-	return err
+	d.names.Store(&names)
+	d.namedRevision = revision
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	maps.Copy(d.stations, updated)
+	return nil
 }
 
-// findChangeTime returns when renamed may have loaded revision, as far as the reports show. In doubt a decision gets the
-// current names, by which an operator finds the right station.
-func findChangeTime(reported map[fleet.StationID]Station, renamed fleet.StationID, revision fleet.Revision, lastRenamedAt, now time.Time) time.Time {
-	var lastChange, lastContact time.Time
-	var hasReport bool
-	for id, station := range reported {
-		// An undone change restores an earlier revision, which a station that missed the change has had all along.
-		hasLoaded := station.Health.Revision == revision && station.RevisionSince.After(lastRenamedAt)
-		if hasLoaded && id == renamed {
-			return station.RevisionSince
-		} else if hasLoaded {
-			lastChange = selectLatestTime(lastChange, station.RevisionSince)
+// computeRevision returns the revision that stations would have with the latest names of t, or zero if those are not unique.
+func (t nameTable) computeRevision(stations *fleet.Fleet) fleet.Revision {
+	rows := slices.Clone(stations.Stations())
+	for index := range rows {
+		if past := t[rows[index].ID]; len(past) > 0 {
+			rows[index].Name = past[len(past)-1].name
 		}
-		lastContact, hasReport = selectLatestTime(lastContact, station.LastContact), hasReport || station.LastAcknowledgement.Receipt != 0
 	}
-	switch {
-	case !lastChange.IsZero():
-		return lastChange
-	case !hasReport && !lastContact.IsZero():
-		return lastContact // The centre has been down since.
-	default:
-		return now
+	renamed, err := fleet.New(rows)
+	if err != nil {
+		return 0
 	}
+	return renamed.GetRevision()
 }
 
 // GetStationNames returns the names at the creation of a decision. An unknown station has the empty name.
