@@ -16,6 +16,7 @@ and [alarms that a restart forgot](bug-execute-after-unsaved.md).
 | `unsaved` and a reboot | The sync of K returns, and the machine loses power before it claims K | K reaches the disk, the sync hangs, `unsaved` is shown, and the machine loses power | Executes, if it is back inside the window |
 | `failed` and a reboot | It loses power before another member's `failed` arrives, and is then cut off | It shows that `failed` during a stalled sync, loses power and is cut off | `unconfirmed` |
 | `go` and a reboot | It has K, reboots before the deadline with a fast clock, and is cut off | It has K, shows `go` at the deadline during a stalled sync, reboots with a right clock, and is cut off | `pending`. In A, `go` would reveal K |
+| `chmod -R` before an upgrade | The earlier release stops, and the mode of its files is changed | It is copied at that state, runs on and executes, and the copy is put over the same files with `cp -a` | Takes its disk for a restored copy. Both runs leave the same content, inodes and times |
 | Clone | It is replaced by a spare | A spare starts, while the original runs behind a cut | Its peers follow the spare |
 
 ## Clocks
@@ -32,6 +33,12 @@ and [alarms that a restart forgot](bug-execute-after-unsaved.md).
 | Lost doubt | It executes on time, and loses its disk before any exchange | The same after a pause | No alarm, since every recovered execution would have one |
 | Group paused as a whole | No pause | All members, their relays and all stations that they ask are paused | No alarm |
 | Unheard member | One member is cut off. The others reboot, or it does, and clocks are set | The others and their relays were also paused before they executed | `unconfirmed` until it returns |
+
+## Centres
+
+| Limit | Run A | Run B | The centre, in both |
+|---|---|---|---|
+| Upgrade | A decision at a tower of the earlier wire version ends in NO-GO, or completes | One member fails to switch | `unconfirmed`, until that tower is upgraded |
 
 ## Controllers
 
