@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 // commandBudget is the planned time from execute_at to the last command. The stream ends the 2 s window after 1.8 s,
@@ -23,6 +24,13 @@ type connectionLoad struct {
 	busyTime, tailTime time.Duration
 	// responseTime is that of the slowest request.
 	responseTime time.Duration
+	// requestTime is the part of busyTime in which no other operation can use the connection.
+	requestTime time.Duration
+	// outputAddress is set for a shared output, and names its connection. otherWriteTime is what the operation's other commands need of that.
+	outputAddress  string
+	otherWriteTime time.Duration
+	// firstRepeatTimes has, by connection, the check that even the operation's first command repeats if another operation holds the output.
+	firstRepeatTimes map[string]time.Duration
 }
 
 // plannedOperation is an operation that starts between two times of the station's wall clock.
@@ -49,26 +57,51 @@ func (s *switchgear) planOperation(decision client.Decision, action config.Actio
 }
 
 func (s *switchgear) estimateLoads(action config.Action) map[string]connectionLoad {
-	loads, readTimes, checkTime := map[string]connectionLoad{}, map[string]time.Duration{}, time.Duration(0)
-	for _, name := range listEquipment(action) {
+	names := listEquipment(action)
+	devices := make([]equipment.Load, len(names))
+	// requiredTimes are the reads that a command repeats after it has waited for a shared output, besides those of its own device.
+	readTimes, requiredTimes, writeTimes := map[string]time.Duration{}, map[string]time.Duration{}, map[string]time.Duration{}
+	var checkTime, requiredTime time.Duration
+	for index, name := range names {
 		device := s.devices[name].EstimateLoad(action.Set[name])
+		devices[index] = device
+		readTimes[device.Address] += device.ReadTime
+		writeTimes[device.Address] += device.WriteTime
+		if action.Set[name] == "" {
+			requiredTimes[device.Address] += device.ReadTime
+		}
+		checkTime, requiredTime = max(checkTime, readTimes[device.Address]), max(requiredTime, requiredTimes[device.Address])
+	}
+	loads, repeatTimes := map[string]connectionLoad{}, map[string]time.Duration{}
+	for _, device := range devices {
 		load := loads[device.Address]
 		load.busyTime, load.responseTime = load.busyTime+device.WriteTime, max(load.responseTime, device.ResponseTime)
 		if load.tailTime == 0 || device.WriteTime > 0 && device.WriteTime < load.tailTime {
 			load.tailTime = device.WriteTime
 		}
 		loads[device.Address] = load
-		if device.SharedOutput != "" {
-			output := loads[device.SharedOutput]
-			loads[device.SharedOutput] = connectionLoad{busyTime: output.busyTime + device.HoldTime, tailTime: min(cmp.Or(output.tailTime, device.HoldTime), device.HoldTime)}
+		if device.SharedOutput == "" {
+			continue
 		}
-		readTimes[device.Address] += device.ReadTime
-		checkTime = max(checkTime, readTimes[device.Address])
+		checkTimes := maps.Clone(requiredTimes)
+		checkTimes[device.Address] += device.ReadTime
+		output, isFound := loads[device.SharedOutput]
+		holdTime := device.HoldTime + requiredTime
+		loads[device.SharedOutput] = connectionLoad{
+			busyTime: output.busyTime + holdTime, tailTime: min(cmp.Or(output.tailTime, holdTime), holdTime), outputAddress: device.Address,
+			otherWriteTime: cmp.Or(output.otherWriteTime, writeTimes[device.Address]) - device.WriteTime, firstRepeatTimes: checkTimes,
+		}
+		if isFound {
+			for address, readTime := range checkTimes {
+				repeatTimes[address] += readTime
+			}
+		}
 	}
 	delete(loads, "") // Simulated devices have no connection.
 	// A command waits for the reads on every connection.
 	for address, load := range loads {
-		load.busyTime += checkTime
+		load.requestTime = load.busyTime + repeatTimes[address] + readTimes[address]
+		load.busyTime += repeatTimes[address] + checkTime
 		loads[address] = load
 	}
 	return loads
@@ -92,11 +125,18 @@ func (s *operationSchedule) admitOperation(planned plannedOperation, budget time
 	operations := s.listOperations(planned)
 	for _, address := range slices.Sorted(maps.Keys(planned.loads)) {
 		if delay := findLongestDelay(operations, planned.decisionID, address); delay > budget {
-			return fmt.Errorf("the requests to %s that can coincide need %v, and the window leaves %v", address, delay.Round(time.Millisecond), budget.Round(time.Millisecond))
+			return newCapacityError(address, delay, budget)
 		}
+	}
+	if err := checkSeriesDelays(operations, planned, budget); err != nil {
+		return err
 	}
 	s.storeOperation(planned)
 	return nil
+}
+
+func newCapacityError(address string, delay, budget time.Duration) error {
+	return fmt.Errorf("the requests to %s that can coincide need %v, and the window leaves %v", address, delay.Round(time.Millisecond), budget.Round(time.Millisecond))
 }
 
 // listOperations returns the stored operations and added, with present loads, in order of earliestStart. It requires the mutex.
@@ -107,8 +147,32 @@ func (s *operationSchedule) listOperations(added ...plannedOperation) []plannedO
 			operations[index].loads = planned.estimateLoads()
 		}
 	}
+	addContendedChecks(operations)
 	slices.SortFunc(operations, func(a, b plannedOperation) int { return a.earliestStart.Compare(b.earliestStart) })
 	return operations
+}
+
+// addContendedChecks adds the firstRepeatTimes of each shared output that another operation may hold to the loads of the connections.
+func addContendedChecks(operations []plannedOperation) {
+	for index, planned := range operations {
+		for output, load := range planned.loads {
+			isContending := func(other plannedOperation) bool {
+				return other.decisionID != planned.decisionID && other.loads[output].busyTime > 0 &&
+					other.earliestStart.Sub(planned.latestStart) < commandBudget && planned.earliestStart.Sub(other.latestStart) < windowClearance
+			}
+			if load.outputAddress == "" || !slices.ContainsFunc(operations, isContending) {
+				continue
+			}
+			loads := maps.Clone(operations[index].loads)
+			for address, readTime := range load.firstRepeatTimes {
+				if connection, isFound := loads[address]; isFound {
+					connection.busyTime, connection.requestTime = connection.busyTime+readTime, connection.requestTime+readTime
+					loads[address] = connection
+				}
+			}
+			operations[index].loads = loads
+		}
+	}
 }
 
 // markFinished frees the connections of an operation that has no command left to send.

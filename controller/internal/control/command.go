@@ -171,10 +171,22 @@ func (c *controller) sendCommand(window context.Context, device *deviceOperation
 	maps.DeleteFunc(ownPart.Require, func(name, _ string) bool { return name != device.name && action.Set[name] != "" })
 	err := device.SendCommand(window, device.target, c.switchgear.checkLockout)
 	c.backlog.removeEntry(device.backlogEntry)
-	for errors.Is(err, equipment.ErrNotExecuted) && sleep(window, equipment.CommandRepeatInterval) == nil {
-		priority := equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: time.Now().Add(2 * commandBudget)}
-		if readyNames, checkErr := c.switchgear.checkAction(window, priority, ownPart); checkErr == nil && len(readyNames) > 0 {
+	repeatCommand := func(dueAt time.Time) (isChecked bool) {
+		readyNames, checkErr := c.switchgear.checkAction(window, equipment.Priority{Urgency: equipment.UrgencyCheck, DueAt: dueAt}, ownPart)
+		if isChecked = checkErr == nil && len(readyNames) > 0; isChecked {
 			err = device.SendCommand(window, device.target, c.switchgear.checkLockout)
+		}
+		return isChecked
+	}
+	for isChecked := true; errors.Is(err, equipment.ErrNotExecuted) && window.Err() == nil; {
+		// The schedule has time for one check after the wait for a shared output. Any other repeat follows the checks of other operations.
+		if isChecked && errors.Is(err, equipment.ErrOutputInUse) {
+			release := device.WaitForOutput(window, device.target)
+			expiresAt, _ := window.Deadline()
+			isChecked = repeatCommand(expiresAt)
+			release()
+		} else if sleep(window, equipment.CommandRepeatInterval) == nil {
+			isChecked = repeatCommand(time.Now().Add(2 * commandBudget))
 		}
 	}
 	if device.isOutputSet = !errors.Is(err, equipment.ErrNotExecuted) && !errors.Is(err, equipment.ErrUnsupported); device.isOutputSet {

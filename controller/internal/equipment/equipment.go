@@ -16,6 +16,8 @@ const CommandRepeatInterval = 50 * time.Millisecond
 var (
 	// ErrNotExecuted permits a repeat.
 	ErrNotExecuted = errors.New("not executed")
+	// ErrOutputInUse accompanies ErrNotExecuted while another command holds a shared output.
+	ErrOutputInUse = errors.New("another command is in progress")
 	// ErrUnsupported means that a repeat would fail too.
 	ErrUnsupported = errors.New("not supported by the device")
 )
@@ -60,6 +62,8 @@ type Driver interface {
 	// SendCommand sends the command for position at most once, right after checkPermitted has returned nil, and not after
 	// the deadline of ctx. After an error other than ErrNotExecuted and ErrUnsupported the device may have executed it.
 	SendCommand(ctx context.Context, position string, checkPermitted func() error) error
+	// WaitForOutput returns once the output for position is free, or ctx has ended. Other callers wait until release is called.
+	WaitForOutput(ctx context.Context, position string) (release func())
 	// GetPulse returns the time from the command for position until EndCommand is due, or zero if it has no pulse.
 	GetPulse(position string) time.Duration
 	// EndCommand resets the output of the command for the position commanded, without moving the device from the
@@ -98,7 +102,7 @@ func NewDevices(c *config.Config) map[string]Device {
 		devices[name] = device
 	}
 	for _, commands := range c.GroupCommandsByOutput() {
-		output := &modbusOutput{}
+		output := &modbusOutput{turn: make(chan struct{}, 1)}
 		for _, command := range commands {
 			output.isShared = output.isShared || command.Equipment != commands[0].Equipment
 			drivers[command.Equipment].outputs[command.Position] = output

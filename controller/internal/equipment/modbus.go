@@ -22,6 +22,9 @@ const coilOn = 0xFF00
 // sharedOutputHoldTime lets the equipment's scan see a command with no pulse before another device's overwrites it.
 const sharedOutputHoldTime = 250 * time.Millisecond
 
+// outputPollInterval is below backgroundDelay, so no background request precedes the check that follows a wait for an output.
+const outputPollInterval = 2 * time.Millisecond
+
 type modbusDriver struct {
 	name       string
 	settings   *config.Modbus
@@ -45,6 +48,8 @@ type modbusOutput struct {
 	owner atomic.Pointer[modbusDriver]
 	// isEndOverdue means that the last attempt to end the owner's pulse has failed.
 	isEndOverdue atomic.Bool
+	// turn is held by the one waiting command that is next.
+	turn chan struct{}
 }
 
 func (d *modbusDriver) listConditions(includesReady bool) (conditions []config.Condition) {
@@ -77,7 +82,7 @@ func (d *modbusDriver) ReadState(ctx context.Context, priority Priority, include
 func (d *modbusDriver) SendCommand(ctx context.Context, position string, checkPermitted func() error) error {
 	command, output := d.settings.Positions[position].Command, d.outputs[position]
 	if !output.owner.CompareAndSwap(nil, d) {
-		return fmt.Errorf("%w: another command is in progress at %v", ErrNotExecuted, command.GetLocation())
+		return fmt.Errorf("%w: %w at %v", ErrNotExecuted, ErrOutputInUse, command.GetLocation())
 	}
 	deadline, _ := ctx.Deadline()
 	request, isSent := d.newWrite(Priority{Urgency: urgencyCommand, DueAt: deadline}, &d.commandTimes, command.GetLocation(), *command.Value), false
@@ -106,6 +111,19 @@ func (d *modbusDriver) SendCommand(ctx context.Context, position string, checkPe
 		return fmt.Errorf("write %d to %v: %w", *command.Value, command.GetLocation(), err)
 	}
 	return nil
+}
+
+func (d *modbusDriver) WaitForOutput(ctx context.Context, position string) (release func()) {
+	output := d.outputs[position]
+	select {
+	case output.turn <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	for output.owner.Load() != nil && ctx.Err() == nil {
+		time.Sleep(outputPollInterval)
+	}
+	return func() { <-output.turn }
 }
 
 func (d *modbusDriver) HasCommand(position string) bool {
@@ -205,7 +223,8 @@ func (d *modbusDriver) EstimateLoad(target string) Load {
 	load.WriteTime = d.connection.addRepeatTime(writeTime)
 	if d.outputs[target].isShared {
 		load.SharedOutput = fmt.Sprintf("%s unit %d %v", d.settings.Address, *d.settings.Unit, d.settings.Positions[target].Command.GetLocation())
-		load.HoldTime = load.WriteTime + cmp.Or(pulse, sharedOutputHoldTime) + CommandRepeatInterval + load.ReadTime
+		// The end of the hold may find a request in progress, and the next command repeats its check.
+		load.HoldTime = load.WriteTime + cmp.Or(pulse, sharedOutputHoldTime) + backgroundDelay + load.ResponseTime + load.ReadTime
 	}
 	return load
 }

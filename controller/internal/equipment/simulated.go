@@ -48,6 +48,8 @@ func (simulatedDriver) HasCommand(string) bool { return true }
 
 func (simulatedDriver) CheckOutput(string) error { return nil }
 
+func (simulatedDriver) WaitForOutput(context.Context, string) func() { return func() {} }
+
 func (simulatedDriver) GetPulse(string) time.Duration { return 0 }
 
 func (simulatedDriver) EndCommand(context.Context, Priority, string, string) error { return nil }

@@ -1,0 +1,98 @@
+package control
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+// plannedDevice is behind a gateway that takes 60 ms for each request. One that is set has a pulse of 200 ms.
+type plannedDevice struct {
+	address, sharedOutput string
+	isSet                 bool
+}
+
+type plannedAction struct {
+	start   time.Duration
+	devices []plannedDevice
+}
+
+// admitActions returns which of actions the schedule accepts, in order.
+func admitActions(actions ...plannedAction) (verdicts []bool) {
+	const requestTime = 60 * time.Millisecond
+	gear := &switchgear{devices: map[string]equipment.Device{}}
+	var schedule operationSchedule
+	var holders []string
+	for _, planned := range actions {
+		action := config.Action{Set: map[string]string{}, Require: map[string]string{}}
+		for _, device := range planned.devices {
+			name, load := fmt.Sprint(len(gear.devices)), equipment.Load{Address: device.address, ResponseTime: requestTime, ReadTime: requestTime}
+			if device.isSet {
+				action.Set[name], load.WriteTime, load.SharedOutput, load.HoldTime = "closed", 2*requestTime, device.sharedOutput, 4*requestTime+210*time.Millisecond
+			} else {
+				action.Require[name] = "open"
+			}
+			gear.devices[name] = equipment.Device{Driver: fixedLoadDriver{load: load}}
+		}
+		decision := client.Decision{ID: fmt.Sprint(len(verdicts)), ExecuteAt: scriptedTime.Add(planned.start)}
+		err := schedule.admitOperation(gear.planOperation(decision, action), commandBudget, func() []string { return holders })
+		if verdicts = append(verdicts, err == nil); err == nil {
+			holders = append(holders, decision.ID)
+		}
+	}
+	return verdicts
+}
+
+func describeTie(address string, start time.Duration) plannedAction {
+	return plannedAction{start, []plannedDevice{{address: address, isSet: true}, {address: address}}}
+}
+
+func TestWaitForAGatewayAddsToTheWaitForASharedOutput(t *testing.T) {
+	shared := plannedDevice{"gateway", "register", true}
+	bay := plannedAction{devices: []plannedDevice{shared, shared, shared, {address: "gateway"}}}
+	tie := describeTie("gateway", 0)
+	require.Equal(t, []bool{true, true, true, false}, admitActions(tie, tie, tie, bay))
+	require.Equal(t, []bool{true, true, false}, admitActions(bay, tie, tie))
+	require.Equal(t, []bool{true, true, false}, admitActions(bay, describeTie("gateway", 300*time.Millisecond), describeTie("gateway", 600*time.Millisecond)))
+	require.NotContains(t, admitActions(bay, describeTie("gateway", 2*time.Second), describeTie("gateway", -time.Second), describeTie("other", 0), describeTie("other", 0)), false)
+}
+
+func TestWaitForOneGatewayAddsToTheCommandsAtAnother(t *testing.T) {
+	breaker, tie := plannedDevice{address: "second", isSet: true}, describeTie("first", 0)
+	bay := plannedAction{devices: []plannedDevice{breaker, breaker, breaker, breaker, breaker, breaker, {address: "first"}}}
+	require.Equal(t, []bool{true, true, true, true, true, false}, admitActions(tie, tie, tie, tie, tie, bay))
+	require.Equal(t, []bool{true, true, true, false}, admitActions(bay, tie, tie, tie))
+}
+
+func TestOutputThatNoOtherCommandNeedsCostsNoCapacity(t *testing.T) {
+	var actions []plannedAction
+	for index := range 6 {
+		actions = append(actions, plannedAction{devices: []plannedDevice{{"gateway", fmt.Sprint("register ", index), true}, {address: "gateway"}}})
+	}
+	require.NotContains(t, admitActions(actions...), false)
+}
+
+func TestCommandThatWaitsForASharedOutputIsCheckedOnceMore(t *testing.T) {
+	s := startSubstation(t, "300ms")
+	settings := writeSubstationConfig(t, s.directory, s.server.address, "300ms")
+	settings.Equipment["Q2"].Modbus.Unit = settings.Equipment["Q1"].Modbus.Unit
+	s.switchgear = newSwitchgear(settings)
+	require.NoError(t, s.interlocks.Reserve("close both", "Q1", "Q2"))
+	var readCount atomic.Int64
+	s.server.setInterceptor(func(state *serverState, request serverRequest) byte {
+		if state.units[1].commandCount == 1 && !request.isCommand() && !request.isReset() {
+			readCount.Add(1)
+		}
+		return 0
+	})
+	s.executeAction("close both", waitTimeout)
+	s.requireResult("close both", client.ResultSwitched)
+	require.Equal(t, int64(1), readCount.Load())
+}

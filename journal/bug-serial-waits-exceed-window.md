@@ -1,0 +1,15 @@
+# An action that waited in two places got a yes and lacked commands
+
+**Found by.** An independent model's test of dbb088a.
+
+**Symptom.** With no fault, three devices with one command register shared a 60 ms gateway and an `execute_at` with three other actions. One of them got no command, in 6 of 6 runs.
+
+**Cause.** The plan tested each gateway and each shared output alone, although an action waits for them one after another. So does one that reads at one gateway and commands at another.
+A command that waited for the output also repeated its whole check every 50 ms, which the plan omitted.
+
+**Fix.** The plan adds the wait at an action's other connections, and the actions that start meanwhile, for the new action and for each that it delays. A command waits for its output with no request, and is then checked once.
+
+**Cost.** The sum is a bound. On real processes, with 320 random actions that overloaded one to three gateways and shared registers, 239 had GO and 8 lacked a command. Now 191 have GO, none lacks one, and the latest command came at 1.48 s.
+Actions on one gateway with no shared output are planned as before.
+
+**Test.** `TestWaitForAGatewayAddsToTheWaitForASharedOutput`, `TestWaitForOneGatewayAddsToTheCommandsAtAnother`, `TestCommandThatWaitsForASharedOutputIsCheckedOnceMore`, `TestOutputThatNoOtherCommandNeedsCostsNoCapacity`.
