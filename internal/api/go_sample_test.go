@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -55,4 +56,23 @@ func TestGoSampleSavesBeforeItSwitches(t *testing.T) {
 	if first == second || !strings.HasPrefix(first, "command ") || !strings.HasPrefix(second, "command ") {
 		t.Errorf("expected one command for each decision across a crash, got %q and %q", first, second)
 	}
+}
+
+func TestGoSampleCancelsAYesThatItsInterlockRefuses(t *testing.T) {
+	t.Parallel()
+	executablePath, station := buildGoSamples(t), apitest.Start(t)
+	process := exec.CommandContext(t.Context(), executablePath, station.Address, apitest.Token, filepath.Join(t.TempDir(), "state.json"))
+	require.NoError(t, process.Start())
+	t.Cleanup(func() { _ = process.Wait() }) // The end of the test kills it.
+	require.WaitUntil(t, "the sample has connected with an interlock", func() bool {
+		isConnected, hasInterlock := station.Hub.GetControllerState()
+		return isConnected && hasInterlock
+	})
+	view := apitest.NewView(time.Now(), 1, decision.StatusPending)
+	view.Vote = protocol.VoteYes
+	station.Store(view, decision.EventProposed)
+	require.WaitUntil(t, "the decision is cancelled", func() bool {
+		current, err := station.Get(t.Context(), view.Spec.ID)
+		return err == nil && current.Reason == decision.ReasonCancelled
+	})
 }
