@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
@@ -18,4 +19,19 @@ func TestReplayHasCompletedThatPrecedesConfirmTimeout(t *testing.T) {
 	events := regenerateEvents(&view, createdAt.Add(9*time.Minute))
 	require.Equal(t, "event count", len(events), 1)
 	require.Equal(t, "event type", events[0].Type, decision.EventCompleted)
+}
+
+func TestReplayHasTheFailedAlarmOfEachFurtherMember(t *testing.T) {
+	createdAt := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	view := decision.View{Spec: decision.Spec{ID: decision.GetLowestID(createdAt)}, Confirmation: decision.ConfirmationFailed}
+	listMembers := func(failedBy ...fleet.StationID) (members []fleet.StationID) {
+		view.FailedBy = failedBy
+		for _, event := range regenerateEvents(&view, createdAt.Add(time.Hour)) {
+			require.Equal(t, "event type", event.Type, decision.EventFailed)
+			members = append(members, event.Member)
+		}
+		return members
+	}
+	require.Equal(t, "members after one failure", listMembers(2), []fleet.StationID{0})
+	require.Equal(t, "members after two failures", listMembers(2, 3), []fleet.StationID{0, 2, 3})
 }
