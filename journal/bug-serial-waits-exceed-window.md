@@ -13,3 +13,6 @@ A command that waited for the output also repeated its whole check every 50 ms, 
 Actions on one gateway with no shared output are planned as before.
 
 **Test.** `TestWaitForAGatewayAddsToTheWaitForASharedOutput`, `TestWaitForOneGatewayAddsToTheCommandsAtAnother`, `TestCommandThatWaitsForASharedOutputIsCheckedOnceMore`, `TestOutputThatNoOtherCommandNeedsCostsNoCapacity`.
+
+**Long pulses.** The same test showed that the ends of one action's 3 s pulses, which the plan puts right after their commands, cost later actions a command. Those ends now
+[yield](bug-slow-requests-exceed-window.md#the-first-commands): all 27 actions of that run switch, the last at 1.59 s, and those pulses last longer.

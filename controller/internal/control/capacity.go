@@ -128,7 +128,7 @@ func (s *operationSchedule) admitOperation(planned plannedOperation, budget time
 			return newCapacityError(address, delay, budget)
 		}
 	}
-	if err := checkSeriesDelays(operations, planned, budget); err != nil {
+	if err := cmp.Or(checkSeriesDelays(operations, planned, budget), checkBlockedOperations(s.listOperations(), operations, budget)); err != nil {
 		return err
 	}
 	s.storeOperation(planned)
@@ -148,6 +148,7 @@ func (s *operationSchedule) listOperations(added ...plannedOperation) []plannedO
 		}
 	}
 	addContendedChecks(operations)
+	raiseBlockingTimes(operations)
 	slices.SortFunc(operations, func(a, b plannedOperation) int { return a.earliestStart.Compare(b.earliestStart) })
 	return operations
 }

@@ -30,6 +30,8 @@ type controller struct {
 	file        *stateFile
 	releasePath string
 	logger      *slog.Logger
+	// renamedHolderIDs had an interlock, at the start, under a name that the configuration lacks.
+	renamedHolderIDs []string
 	// An error of a task stops the controller.
 	tasks *errgroup.Group
 	// unansweredCount is the number of proposals that have no vote yet.
@@ -68,6 +70,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	}
 	saved := c.file.state
 	c.switchgear.importWriteTimes(saved.WriteTimes)
+	c.renamedHolderIDs = c.switchgear.listHoldersOfUnknownNames(saved.Interlocks)
 	// Interlocks saves one change at a time. The write is left to checkExecutable, which precedes every YES and shares it.
 	c.interlocks = station.NewInterlocks(saved.Interlocks, func(holders map[string]string) error {
 		c.file.update(func(s *state) { s.Interlocks = holders })
@@ -191,6 +194,7 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 	c.recheckedIDs.Store(proposal.ID, owner)
 	defer c.recheckedIDs.CompareAndDelete(proposal.ID, owner)
 	action, actionErr := c.switchgear.findAction(proposal.ID, proposal.Action)
+	c.reserveRenamedDevices(ctx)
 	c.releaseSupersededHolders(ctx, action)
 	refusal, err := c.interlocks.Vote(ctx, proposal, listEquipment(action), func(ctx context.Context) error {
 		// A test with any other text tests the links alone.

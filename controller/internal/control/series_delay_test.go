@@ -17,6 +17,8 @@ import (
 type plannedDevice struct {
 	address, sharedOutput string
 	isSet                 bool
+	// extraReadTime is for a unit that is slower than its gateway.
+	extraReadTime time.Duration
 }
 
 type plannedAction struct {
@@ -33,7 +35,7 @@ func admitActions(actions ...plannedAction) (verdicts []bool) {
 	for _, planned := range actions {
 		action := config.Action{Set: map[string]string{}, Require: map[string]string{}}
 		for _, device := range planned.devices {
-			name, load := fmt.Sprint(len(gear.devices)), equipment.Load{Address: device.address, ResponseTime: requestTime, ReadTime: requestTime}
+			name, load := fmt.Sprint(len(gear.devices)), equipment.Load{Address: device.address, ResponseTime: requestTime + device.extraReadTime, ReadTime: requestTime + device.extraReadTime}
 			if device.isSet {
 				action.Set[name], load.WriteTime, load.SharedOutput, load.HoldTime = "closed", 2*requestTime, device.sharedOutput, 4*requestTime+210*time.Millisecond
 			} else {
@@ -55,7 +57,7 @@ func describeTie(address string, start time.Duration) plannedAction {
 }
 
 func TestWaitForAGatewayAddsToTheWaitForASharedOutput(t *testing.T) {
-	shared := plannedDevice{"gateway", "register", true}
+	shared := plannedDevice{address: "gateway", sharedOutput: "register", isSet: true}
 	bay := plannedAction{devices: []plannedDevice{shared, shared, shared, {address: "gateway"}}}
 	tie := describeTie("gateway", 0)
 	require.Equal(t, []bool{true, true, true, false}, admitActions(tie, tie, tie, bay))
@@ -74,7 +76,7 @@ func TestWaitForOneGatewayAddsToTheCommandsAtAnother(t *testing.T) {
 func TestOutputThatNoOtherCommandNeedsCostsNoCapacity(t *testing.T) {
 	var actions []plannedAction
 	for index := range 6 {
-		actions = append(actions, plannedAction{devices: []plannedDevice{{"gateway", fmt.Sprint("register ", index), true}, {address: "gateway"}}})
+		actions = append(actions, plannedAction{devices: []plannedDevice{{address: "gateway", sharedOutput: fmt.Sprint("register ", index), isSet: true}, {address: "gateway"}}})
 	}
 	require.NotContains(t, admitActions(actions...), false)
 }
@@ -95,4 +97,16 @@ func TestCommandThatWaitsForASharedOutputIsCheckedOnceMore(t *testing.T) {
 	s.executeAction("close both", waitTimeout)
 	s.requireResult("close both", client.ResultSwitched)
 	require.Equal(t, int64(1), readCount.Load())
+}
+
+func TestRecheckOfASlowUnitCountsInEveryEarlierWindow(t *testing.T) {
+	tie := describeTie("gateway", 0)
+	describeSlowOrder := func(start time.Duration) plannedAction {
+		return plannedAction{start, []plannedDevice{{address: "gateway", extraReadTime: 600 * time.Millisecond}}}
+	}
+	later, earlier := describeSlowOrder(10*time.Minute), describeSlowOrder(-time.Minute)
+	require.Equal(t, []bool{true, true, true, true, true, false}, admitActions(later, tie, tie, tie, tie, tie))
+	require.Equal(t, []bool{true, true, true, true, true, false}, admitActions(tie, tie, tie, tie, tie, later))
+	require.NotContains(t, admitActions(tie, tie, tie, tie, later), false)
+	require.NotContains(t, admitActions(tie, tie, tie, earlier, tie, tie, tie), false)
 }
