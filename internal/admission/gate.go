@@ -30,6 +30,8 @@ type Gate struct {
 	ledger       *Ledger
 	lease        Lease
 	routeShedder shedder
+	// peerLeases holds the leases at other relays.
+	peerLeases map[fleet.StationID]*Lease
 	// periods counts the live decisions with each period.
 	periods map[time.Duration]int
 	// busyShare is valid until busyShareUntil.
@@ -41,7 +43,8 @@ type Gate struct {
 
 // NewGate returns a gate that needs a call of SetFleet. conditions must stay current, and phase is random from 0 to 1.
 func NewGate(conditions *prediction.Conditions, s *scheduler.Scheduler, phase float64) *Gate {
-	return &Gate{conditions: conditions, scheduler: s, ledger: NewLedger(Capacity{}), lease: Lease{shedder: shedder{phase}}, routeShedder: shedder{phase}, periods: map[time.Duration]int{}}
+	return &Gate{conditions: conditions, scheduler: s, ledger: NewLedger(Capacity{}), lease: Lease{shedder: shedder{phase}}, routeShedder: shedder{phase}, periods: map[time.Duration]int{},
+		peerLeases: map[fleet.StationID]*Lease{}}
 }
 
 // SetFleet replaces the fleet, and the station's capacity in it. Reservations stay.

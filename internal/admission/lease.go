@@ -53,6 +53,13 @@ func (l *Lease) RecordUrgentRefusal(now time.Duration, offerBytes int) {
 	l.urgentRefundedAt = max(l.urgentRefundedAt, now) + l.getRefundTime(offerBytes)
 }
 
+func (l *Lease) recordRefusal(now time.Duration, offerBytes int, isUrgent bool) {
+	l.refundedAt = max(l.refundedAt, now) + l.getRefundTime(offerBytes)
+	if isUrgent {
+		l.RecordUrgentRefusal(now, offerBytes)
+	}
+}
+
 // Debit counts an offer that is on its way.
 func (l *Lease) Debit(offerBytes int) { l.unconfirmedBytes += float64(offerBytes + offerOverheadBytes) }
 
@@ -60,7 +67,7 @@ func (l *Lease) Debit(offerBytes int) { l.unconfirmedBytes += float64(offerBytes
 func (l *Lease) Settle(now time.Duration, offerBytes int, isRefused bool) {
 	l.unconfirmedBytes -= float64(offerBytes + offerOverheadBytes)
 	if isRefused {
-		l.refundedAt = max(l.refundedAt, now) + l.getRefundTime(offerBytes)
+		l.recordRefusal(now, offerBytes, false)
 	}
 }
 

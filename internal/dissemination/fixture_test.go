@@ -109,6 +109,8 @@ func (s *station) CheckCreationTime(now clock.Now, _ fleet.StationID, _ *decisio
 	return false, now.Mono >= s.clockSampleAt
 }
 
+func (*station) RecordRefusal(clock.Now, *wire.Offer, int) {}
+
 func (s *station) Release(*wire.Offer, *admission.Reservation) { s.reservationCount-- }
 
 func (*station) RecordLevelTime(clock.Now, *wire.Offer, time.Duration, time.Duration, bool) {}

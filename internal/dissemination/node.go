@@ -36,6 +36,8 @@ type Host interface {
 	// Reserve debits the relay's part of an offer. With isForced it must accept. If the reservation is
 	// waiting, a call of StartInvitations follows.
 	Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) admission.Grant
+	// RecordRefusal takes in that the relay with relayIndex in the route has refused an offer of this one.
+	RecordRefusal(now clock.Now, offer *wire.Offer, relayIndex int)
 	// GetSyncTime returns how long the peer of a link, which may be nil, usually needs to save a level.
 	GetSyncTime(l *transport.Link) time.Duration
 	// RecordLevelTime takes the time of a level that waited for no period, and the mean of the last such levels. With

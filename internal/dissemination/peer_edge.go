@@ -138,6 +138,9 @@ func (e *peerEdge) takeValue(now clock.Now, c *transport.Channel) (isNew bool) {
 	case value.Kind == wire.KindNone:
 		return false
 	case value.Kind == wire.KindRefused:
+		if x := e.exchange; !e.isRefused && e.offerState == offerRefusable && e.index < len(x.offer.Route) {
+			x.node.host.RecordRefusal(now, x.offer, e.index)
+		}
 		e.isRefused, e.isHeard = true, false
 		return true
 	case c == e.accepted:

@@ -84,12 +84,24 @@ func (n *Network) getRelayBusyShare(now time.Duration, relay fleet.StationID) fl
 
 func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) admission.Grant {
 	h.survey.RecordRoute(now.Mono, offer.Route)
-	if !isForced && !h.gate.AllowRoute(now.Mono, offer, relayIndex, (*Network)(h).getRelayBusyShare) {
+	if !isForced && (!h.gate.AllowRoute(now.Mono, offer, relayIndex, (*Network)(h).getRelayBusyShare) || !h.gate.AllowPeers(now.Mono, offer, relayIndex, h.getUnackedBytes)) {
 		return admission.Grant{}
 	}
 	grant := h.gate.Reserve(now.Mono, h.ToMono(now, offer.Spec.ID.CreatedAt()), offer, relayIndex, isForced)
 	h.timers.Set(&h.dispatchTimer, h.gate.GetDispatchAt())
 	return grant
+}
+
+// getUnackedBytes is zero for a relay that is unreachable, whose backlog is no sign of overload.
+func (h *host) getUnackedBytes(relay fleet.StationID) int {
+	if l := h.transport.FindLink(relay); l.IsReachable() {
+		return l.GetQueuedBytes()
+	}
+	return 0
+}
+
+func (h *host) RecordRefusal(now clock.Now, offer *wire.Offer, relayIndex int) {
+	h.gate.RecordPeerRefusal(now.Mono, offer, relayIndex)
 }
 
 func (h *host) Relax(reservation *admission.Reservation, factor float64) {
