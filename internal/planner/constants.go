@@ -12,6 +12,9 @@ const (
 	// A lossy plan is predicted again if the slowdown rises by minSlowdownRise during its opening call. A smaller rise may be noise.
 	minSlowdownRise = 1.15
 
+	// The delays of a cell with less than minSteadyCapacityShare of its nominal capacity may be queues.
+	minSteadyCapacityShare = 0.9
+
 	// minCloseMargin is the least time for saving a NO-GO before the deadline.
 	minCloseMargin = 0.1
 	// maxCloseMargin keeps an uncertain result close to the deadline. A longer sync is a stall, which a

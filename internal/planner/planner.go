@@ -106,6 +106,10 @@ func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (
 		for _, anomaly := range conditions.Anomalies {
 			if anomaly.Loss > 0 || anomaly.IsPath {
 				idle.Anomalies = append(idle.Anomalies, anomaly)
+			} else if !conditions.MayBeQueueing(anomaly.Station) && conditions.GetCapacityShare(anomaly.Station) >= minSteadyCapacityShare {
+				// No queue explains it, so an idle fleet would have it too.
+				anomaly.LostCapacity = 0
+				idle.Anomalies = append(idle.Anomalies, anomaly)
 			}
 		}
 		if p.chooseSchedule(request, &idle).isFeasible {

@@ -238,6 +238,28 @@ func TestRefusalIsBusyOnlyIfAnIdleFleetHasAPlan(t *testing.T) {
 	_ = requireRefusal(t, err, decision.CodeInfeasible)
 }
 
+func TestSlowMemberIsBusyOnlyIfAQueueMayExplainIt(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	request := makeRequest(p, 5, 100, 0)
+	request.Deadline = requirePlan(t, p, request, makeConditions(p, 0, 0)).Spec.Deadline
+	member := request.Members[len(request.Members)-1].ID
+	for _, anomaly := range []wire.Anomaly{{Station: member, Delay: time.Second / 2}, {Station: member, Sync: time.Second / 2}} {
+		conditions := makeConditions(p, 0, 0)
+		conditions.Anomalies = []wire.Anomaly{anomaly}
+		_, err := p.Plan(request, conditions)
+		if nearest := requireRefusal(t, err, decision.CodeInfeasible).Nearest; nearest.Deadline <= request.Deadline {
+			t.Errorf("the nearest deadline with %+v is %v, expected more than %v", anomaly, nearest.Deadline, request.Deadline)
+		}
+		conditions.IsQueueing = true
+		_, err = p.Plan(request, conditions)
+		_ = requireRefusal(t, err, decision.CodeBusy)
+		conditions.IsQueueing = false
+		conditions.Anomalies = append(conditions.Anomalies, wire.Anomaly{Station: p.placement.FindAreaCell(member).Relay.ID, IsCellWide: true, LostCapacity: 0.5})
+		_, err = p.Plan(request, conditions)
+		_ = requireRefusal(t, err, decision.CodeBusy)
+	}
+}
+
 func TestMeteredMembersCarryNoLevelsOfOthers(t *testing.T) {
 	for _, isMetered := range []bool{false, true} {
 		p := newTestPlanner(t, 0, func(index int) fleet.Link {
