@@ -11,10 +11,9 @@ relay if that history explains its outliers. If it does not, plans add the path 
 
 **Attempts.** Keeping the measurement alone gave 7 of 20 GO. The members' hops raised that to 19, and the replacement to 20.
 
-**Still open.** If the path slows down only after the relay has failed, nothing explains the deputy's outliers, and the first of 20 decisions
-misses its votes during the failover. Replacing the relay anyway was not tried: if the deputy's own link is the slow one, every level would cross
-it more often than planned. `TestKnownIssueFirstDecisionFailsIfPathSlowsWhileItsRelayIsDown`.
+**A path that slows down after the relay has failed.** Nothing explained the deputy's outliers, so the first of 20 decisions missed its votes during the failover.
+The deputy of another tower now replaces its lost relay in that case too. The slow part may be the path or the deputy's own link, so plans add the delay to both.
 
-**Cost.** While a lost relay is not replaced, plans count the delay to its deputy up to three times in a level, even if only the deputy is slow.
+**Cost.** Plans then count that delay more often than a level crosses it, until the relay returns. If only the deputy is slow, levels pass it where a helper would be faster.
 
-**Test.** `TestGuaranteedPlansCoverDelayToTowerWhoseRelayIsDown`.
+**Tests.** `TestGuaranteedPlansCoverDelayToTowerWhoseRelayIsDown`, `TestGuaranteedPlansCoverPathThatSlowsWhileItsRelayIsDown`, `TestGuaranteedPlansCoverSlowDeputyOfLostRelay`.

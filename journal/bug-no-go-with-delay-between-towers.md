@@ -14,7 +14,7 @@ those towers, and the opening call waits for it. An advert lists four paths, and
 **Found by the new test.** Where half of a relay's links led to other towers, their delay entered the class. The class then jumped, and
 relays refused offers for members that seemed slow. Far slower links to other towers now stay out of a class that the own tower has measured.
 
-**Limit.** A path between two other towers is not measured by the initiator's relay, and counts as the slower of its paths to them.
+A path between two other towers needed [a further fix](bug-no-go-on-slow-path-between-other-towers.md).
 
 **Cost.** Up to 35 bytes of an advert. A member on ea77f21 reads an entry as a summary of that cell or ignores it, which can only lengthen its plans.
 

@@ -11,13 +11,14 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
+func findCell(cells [][]int, station int) int {
+	return slices.IndexFunc(cells, func(cell []int) bool { return slices.Contains(cell, station) })
+}
+
 // delayBetweenTowers delays each datagram between two cells, if at least one of them is among the first slowCount.
 func (f *testFleet) delayBetweenTowers(delay time.Duration, cells [][]int, slowCount int) {
-	findCell := func(station int) int {
-		return slices.IndexFunc(cells, func(cell []int) bool { return slices.Contains(cell, station) })
-	}
 	f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) (verdict sim.Verdict) {
-		if from, to := findCell(datagram.From), findCell(datagram.To); from != to && min(from, to) < slowCount {
+		if from, to := findCell(cells, datagram.From), findCell(cells, datagram.To); from != to && min(from, to) < slowCount {
 			verdict.Delay = delay
 		}
 		return verdict
@@ -78,21 +79,75 @@ func TestDelayBetweenTowersLengthensOnlyPlansThatCrossIt(t *testing.T) {
 	}
 }
 
-// Each relay knows only the paths from its own tower.
-func TestKnownIssueSlowPathBetweenOtherTowersIsNotPlanned(t *testing.T) {
-	f, cells := startUniformFleet(t, 1, 12, 3)
+// delayTowerPairs delays each datagram between the two cells of any pair of cell indexes.
+func (f *testFleet) delayTowerPairs(delay time.Duration, cells [][]int, pairs ...[2]int) {
 	f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) (verdict sim.Verdict) {
-		if slices.Contains(cells[1], datagram.From) && slices.Contains(cells[2], datagram.To) || slices.Contains(cells[2], datagram.From) && slices.Contains(cells[1], datagram.To) {
-			verdict.Delay = 100 * time.Millisecond
+		if from, to := findCell(cells, datagram.From), findCell(cells, datagram.To); slices.Contains(pairs, [2]int{from, to}) || slices.Contains(pairs, [2]int{to, from}) {
+			verdict.Delay = delay
 		}
 		return verdict
 	}
-	f.advance(30 * time.Second)
-	var violation error
-	if goCount, admittedCount := f.countGo(20, cells[0][2], cells[1][2], cells[2][2]); goCount < admittedCount {
-		violation = fmt.Errorf("%d of %d admitted decisions are GO", goCount, admittedCount)
+}
+
+func TestGuaranteedPlansCoverDelayBetweenOtherTowers(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay      time.Duration
+		towerCount int
+		pairs      [][2]int
+	}{
+		"one path":                     {100 * time.Millisecond, 3, [][2]int{{1, 2}}},
+		"a slight delay":               {25 * time.Millisecond, 3, [][2]int{{1, 2}}},
+		"a long delay":                 {500 * time.Millisecond, 8, [][2]int{{1, 2}}},
+		"most paths of one tower":      {100 * time.Millisecond, 5, [][2]int{{1, 2}, {1, 3}, {1, 4}}},
+		"more towers than are listed":  {100 * time.Millisecond, 7, [][2]int{{1, 2}, {3, 4}, {5, 6}}},
+		"all paths between two groups": {100 * time.Millisecond, 7, [][2]int{{1, 2}, {1, 4}, {1, 6}, {3, 2}, {3, 4}, {3, 6}, {5, 2}, {5, 4}, {5, 6}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, cells := startUniformFleet(t, 1, 4*test.towerCount, test.towerCount)
+			f.delayTowerPairs(test.delay, cells, test.pairs...)
+			f.advance(30 * time.Second)
+			for _, pair := range test.pairs[:min(len(test.pairs), 3)] {
+				// A group of relays has no hub, whose star could avoid the path.
+				for _, index := range []int{2, 0} {
+					goCount, admittedCount := f.countGo(20, cells[0][index], cells[pair[0]][index], cells[pair[1]][index])
+					require.Equal(t, fmt.Sprintf("the number of GO decisions across %v", pair), goCount, admittedCount)
+				}
+			}
+		})
 	}
-	require.KnownIssue(t, violation)
+}
+
+func TestGuaranteedPlansCoverMoreSlowPathsThanAnAdvertLists(t *testing.T) {
+	t.Parallel()
+	f, cells := startUniformFleet(t, 1, 45, 15)
+	var pairs [][2]int
+	for tower := 1; tower < len(cells); tower += 2 {
+		pairs = append(pairs, [2]int{0, tower})
+	}
+	f.delayTowerPairs(100*time.Millisecond, cells, pairs...)
+	f.advance(30 * time.Second)
+	for _, pair := range pairs {
+		goCount, admittedCount := f.countGo(20, cells[0][2], cells[pair[1]][2])
+		require.Equal(t, fmt.Sprintf("the number of GO decisions across %v", pair), goCount, admittedCount)
+	}
+}
+
+func TestDelayBetweenOtherTowersLengthensOnlyPlansThatCrossIt(t *testing.T) {
+	t.Parallel()
+	f, cells := startUniformFleet(t, 1, 16, 4)
+	findDeadline := func(a, b int) float64 {
+		f.advance(30 * time.Second)
+		return f.findShortestDeadline(cells[0][0], f.buildShortestRequest(cells[0][0], cells[a][0], cells[b][0])).Seconds()
+	}
+	before := findDeadline(1, 2)
+	f.delayTowerPairs(100*time.Millisecond, cells, [2]int{1, 2})
+	require.Near(t, "the deadline with one end of the path", findDeadline(1, 3), before, 0.2)
+	if during, minDeadline := findDeadline(1, 2), before+0.1*estimateRounds; during < minDeadline {
+		t.Errorf("the deadline across the slow path is %g s, expected at least %g s", during, minDeadline)
+	}
+	f.delayTowerPairs(0, cells)
+	require.Near(t, "the deadline after the delay has ended", findDeadline(1, 2), before, 0.2)
 }
 
 // countGoWithoutRemoteRelay decides with two members of a tower whose relay is down, and whose path has become slower
@@ -115,18 +170,24 @@ func TestGuaranteedPlansCoverDelayToTowerWhoseRelayIsDown(t *testing.T) {
 	require.Equal(t, "the number of GO decisions", goCount, admittedCount)
 }
 
-// A slow deputy does not replace its relay, so the first decision spends its time on a failover to another tower.
-func TestKnownIssueFirstDecisionFailsIfPathSlowsWhileItsRelayIsDown(t *testing.T) {
+func TestGuaranteedPlansCoverPathThatSlowsWhileItsRelayIsDown(t *testing.T) {
 	t.Parallel()
-	goCount, admittedCount := countGoWithoutRemoteRelay(t, 0, 100*time.Millisecond)
-	if goCount < admittedCount-1 {
-		t.Fatalf("%d of %d admitted decisions are GO, expected all but the first", goCount, admittedCount)
+	for _, delay := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond} {
+		goCount, admittedCount := countGoWithoutRemoteRelay(t, 0, delay)
+		require.Equal(t, fmt.Sprintf("the number of GO decisions with %v", delay), goCount, admittedCount)
 	}
-	var violation error
-	if goCount < admittedCount {
-		violation = fmt.Errorf("%d of %d admitted decisions are GO", goCount, admittedCount)
-	}
-	require.KnownIssue(t, violation)
+}
+
+// From another tower this looks like a slow path, but each level crosses the deputy's link three times.
+func TestGuaranteedPlansCoverSlowDeputyOfLostRelay(t *testing.T) {
+	t.Parallel()
+	f, cells := startUniformFleet(t, 1, 10, 2)
+	f.Kill(cells[1][0], time.Hour, scenario.DiskKeep)
+	f.advance(30 * time.Second)
+	f.setLinkFault(linkFault{delay: 100 * time.Millisecond}, cells[1][1])
+	f.advance(45 * time.Second)
+	goCount, admittedCount := f.countGo(20, cells[0][4], cells[1][4], cells[1][3])
+	require.Equal(t, "the number of GO decisions", goCount, admittedCount)
 }
 
 func TestGuaranteedPlansCoverDelayToDistantTowerAfterRelayRestart(t *testing.T) {

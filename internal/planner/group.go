@@ -125,6 +125,20 @@ func (g *group) getPathDelay(a, b *fleet.Station) float64 {
 	return g.conditions.GetPathDelay(g.planner.self, a, b).Seconds()
 }
 
+// getHubPathDelay returns prediction.Hub.PathDelay for a hub of route.
+func (g *group) getHubPathDelay(hub *fleet.Station, route wire.Route) float64 {
+	delay := g.getPathDelay(g.planner.self, hub)
+	if g.conditions.GetRemoteDelay(g.planner.self, hub) == 0 {
+		return delay
+	}
+	for _, assignment := range route {
+		if assignment.Members != 0 && assignment.Relay != hub.ID {
+			delay = max(delay, g.getPathDelay(hub, g.planner.fleet.FindByID(assignment.Relay)))
+		}
+	}
+	return delay
+}
+
 // boundPaths returns bounds on the slowest member's round trip, and on the slowest hop between relays.
 func (g *group) boundPaths(route wire.Route) (roundTrip, hop float64) {
 	var slowest [2]prediction.Crossing
@@ -138,7 +152,7 @@ func (g *group) boundPaths(route wire.Route) (roundTrip, hop float64) {
 		for index := range assignment.Members.Indexes() {
 			roundTrip = max(roundTrip, g.boundRoundTrip(relay, g.request.Members[index]))
 		}
-		relayCount, pathDelay = relayCount+1, max(pathDelay, g.getPathDelay(g.planner.self, relay))
+		relayCount, pathDelay = relayCount+1, max(pathDelay, g.getHubPathDelay(relay, route))
 		crossing, none := g.conditions.GetCrossing(relay), prediction.Crossing{}
 		for index := range slowest {
 			if g.tail.BoundHop(crossing, none) > g.tail.BoundHop(slowest[index], none) {

@@ -51,7 +51,7 @@ func (c *candidate) buildModel(getCrossing func(*fleet.Station) prediction.Cross
 	}
 	for hubIndex, assignment := range c.hubs {
 		hub, interval := c.planner.fleet.FindByID(assignment.Relay), getInterval(hubIndex)
-		model.Hubs[hubIndex] = prediction.Hub{Crossing: getCrossing(hub), Interval: interval, PeerInterval: interval * c.relayFactor, PathDelay: c.getPathDelay(c.planner.self, hub)}
+		model.Hubs[hubIndex] = prediction.Hub{Crossing: getCrossing(hub), Interval: interval, PeerInterval: interval * c.relayFactor, PathDelay: c.getHubPathDelay(hub, c.hubs)}
 		for index := range assignment.Members.Indexes() {
 			station := c.request.Members[index]
 			model.Members[index] = prediction.Member{Crossing: getCrossing(station), Hub: hubIndex, IsHub: station.ID == hub.ID}

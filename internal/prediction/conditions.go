@@ -91,24 +91,42 @@ func (c *Conditions) HaveSameTower(a, b *fleet.Station) bool {
 	return a.Tower.Name == b.Tower.Name && (a.Tower.Name != "" || c.Placement.FindAreaCell(a.ID) == c.Placement.FindAreaCell(b.ID))
 }
 
-// GetPathDelay returns what a hop between two stations takes beyond their crossings, in the conditions of self. Only the
-// paths from its tower are measured, so one between two other towers counts as the slower of theirs. If the relay a
+// GetPathDelay returns what a hop between two stations takes beyond their crossings, in the conditions of self. A path
+// between two other towers counts as at least the slower of those from its tower to them. If the relay a
 // is unreachable, that of another tower serves its member b, so their hop crosses the path too.
 func (c *Conditions) GetPathDelay(self, a, b *fleet.Station) time.Duration {
 	if len(c.Anomalies) == 0 || c.HaveSameTower(a, b) && !c.GetAnomaly(a.ID).IsUnreachable {
 		return 0
 	}
-	return max(c.getTowerDelay(self, a), c.getTowerDelay(self, b))
+	return max(c.getTowerDelay(self, a), c.getTowerDelay(self, b), min(c.GetRemoteDelay(self, a), c.GetRemoteDelay(self, b)))
+}
+
+// GetRemoteDelay returns the delay of the slowest reported path from the tower of station to another than that of self.
+func (c *Conditions) GetRemoteDelay(self, station *fleet.Station) (delay time.Duration) {
+	for _, anomaly := range c.Anomalies {
+		if anomaly.RemoteDelay > delay && c.isPathTo(anomaly, station) && !c.HaveSameTower(self, station) {
+			delay = anomaly.RemoteDelay
+		}
+	}
+	return delay
+}
+
+// isPathTo reports whether anomaly is a path that ends at the tower of station.
+func (c *Conditions) isPathTo(anomaly wire.Anomaly, station *fleet.Station) bool {
+	if !anomaly.IsPath || c.Placement.FindAreaCell(station.ID) == nil {
+		return false
+	}
+	cell := c.Placement.FindAreaCell(anomaly.Station)
+	return anomaly.Station == 0 || cell != nil && c.HaveSameTower(cell.Relay, station)
 }
 
 // getTowerDelay returns the delay of the path from the tower of self to that of station. A wired relay's is in its class.
 func (c *Conditions) getTowerDelay(self, station *fleet.Station) (delay time.Duration) {
-	cell := c.Placement.FindAreaCell(station.ID)
-	if cell == nil || c.HaveSameTower(self, station) {
+	if c.HaveSameTower(self, station) {
 		return 0
 	}
 	for _, anomaly := range c.Anomalies {
-		if anomaly.IsPath && (anomaly.Station == 0 || anomaly.Station == cell.Relay.ID) {
+		if c.isPathTo(anomaly, station) {
 			delay = max(delay, anomaly.Delay)
 		}
 	}

@@ -77,11 +77,12 @@ func (s *Survey) isUsed(now time.Duration, l *transport.Link) bool {
 	return now < s.ensurePeer(l.Peer().ID).usedUntil || slices.Contains(s.measuredPeers, l.Peer())
 }
 
-// appendPeerAnomalies adds those of other cells to the relay's own, as far as an advert has room.
-func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, pooled *wire.Advert) []wire.Anomaly {
+// appendPeerAnomalies adds those of other cells to the relay's own, as far as an advert has room. It also returns
+// the paths that the relay has measured itself.
+func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, pooled *wire.Advert) (all, ownPaths []wire.Anomaly) {
 	// With most of its members lost or slow, the relay cannot tell another's fault from its own.
 	isImpaired := 2*len(anomalies) > len(s.cell.Members) || len(anomalies) > 0 && anomalies[0].IsCellWide && anomalies[0].Delay > 0
-	var unused []wire.Anomaly
+	var unused, deputies []wire.Anomaly
 	for _, l := range s.config.Transport.ListLinks() {
 		cell := s.conditions.Placement.FindAreaCell(l.Peer().ID)
 		if cell == nil || cell.Relay.ID != l.Peer().ID {
@@ -89,7 +90,9 @@ func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, po
 		}
 		var reported []wire.Anomaly
 		if p := s.ensurePeer(l.Peer().ID); now.Mono-p.heardAt < advertLifetime {
-			reported = p.advert.Anomalies
+			if reported = p.advert.Anomalies; slices.ContainsFunc(reported, isPath) {
+				reported = slices.DeleteFunc(slices.Clone(reported), isPath)
+			}
 			if p.loss.reviewLoss(now.Mono, &p.advert, pooled) {
 				reported = append(slices.Clip(reported), wire.Anomaly{Station: cell.Relay.ID, IsCellWide: true, Loss: p.advert.Loss, Fade: p.advert.Fade})
 			}
@@ -104,16 +107,16 @@ func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, po
 			continue
 		}
 		reported, _ = s.reviewRelay(now, cell, reported)
-		anomalies = append(anomalies, reported...)
+		anomalies, deputies = append(anomalies, reported...), s.appendSlowDeputy(deputies, cell, reported)
 	}
-	paths := s.listPathAnomalies(now.Mono, slices.Concat(anomalies, unused))
-	anomalies = append(s.limitAnomalies(append(anomalies, paths...)), unused...)
-	return anomalies[:min(len(anomalies), wire.MaxAnomalies)]
+	ownPaths = s.listPathAnomalies(now.Mono, slices.Concat(anomalies, unused))
+	anomalies = append(s.limitAnomalies(slices.Concat(anomalies, deputies, ownPaths, s.listRemotePaths(now.Mono, ownPaths))), unused...)
+	return anomalies[:min(len(anomalies), wire.MaxAnomalies)], ownPaths
 }
 
 // reviewRelay adds the state of a cell's relay to reported, which it does not modify. A relay that is lost
-// or slow is replaced once this station's path to another station of the cell shows neither fault. While
-// isWatching, the result may change without an event.
+// or slow is replaced once this station's path to another station of the cell shows neither fault. A lost one
+// at another tower is also replaced across a slow path, which a helper would have to cross too. While isWatching, the result may change without an event.
 func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wire.Anomaly) (anomalies []wire.Anomaly, isWatching bool) {
 	isOfCell := func(a wire.Anomaly) bool { return a.IsCellWide && a.Station == cell.Relay.ID }
 	relay, anomaly := s.config.Transport.EnsureLink(cell.Relay.ID), wire.Anomaly{Station: cell.Relay.ID}
@@ -131,7 +134,7 @@ func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wir
 	case !witness.IsReachable():
 		anomaly.IsCellWide = true
 	case witness.HasSession() && witness.GetSilence(now.Mono) < 2*witness.GetRole().Keepalive && !witness.IsMeasuring() &&
-		(s.ensurePeer(witness.Peer().ID).delay.outlierCount == 0 || anomaly.IsUnreachable && s.isExplainedByPath(witness.Peer(), cell.Relay)):
+		(s.ensurePeer(witness.Peer().ID).delay.outlierCount == 0 || anomaly.IsUnreachable && !s.conditions.HaveSameTower(s.self, cell.Relay)):
 		// After an outage of the tower the relay may only be the next to answer.
 		relay.Probe(now)
 		// One usual round trip may be chance. A delay of the whole cell would show in the witness's history at least twice.

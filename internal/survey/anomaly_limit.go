@@ -34,7 +34,7 @@ func (s *Survey) limitAnomalies(anomalies []wire.Anomaly) []wire.Anomaly {
 		return anomalies
 	}
 	slices.SortStableFunc(anomalies, func(a, b wire.Anomaly) int {
-		return cmp.Or(compareRanks(a, b), cmp.Compare(b.Delay+b.Sync, a.Delay+a.Sync))
+		return cmp.Or(compareRanks(a, b), cmp.Compare(b.Delay+b.Sync+b.RemoteDelay, a.Delay+a.Sync+a.RemoteDelay))
 	})
 	for len(anomalies) > wire.MaxAnomalies {
 		last := anomalies[len(anomalies)-1]

@@ -1,13 +1,13 @@
 package survey
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
@@ -53,18 +53,8 @@ func (s *Survey) listPathAnomalies(now time.Duration, anomalies []wire.Anomaly) 
 	paths = slices.DeleteFunc(paths, func(path wire.Anomaly) bool {
 		return !differs(path.Delay, others.Delay, 0) || path.Delay < others.Delay
 	})
-	slices.SortFunc(paths, func(a, b wire.Anomaly) int {
-		return cmp.Or(cmp.Compare(b.Delay, a.Delay), cmp.Compare(a.Station, b.Station))
-	})
-	listedCount := min(len(paths), maxListedPaths)
-	for _, path := range paths[listedCount:] {
-		if s.isUsed(now, s.config.Transport.EnsureLink(path.Station)) {
-			others.Delay = max(others.Delay, path.Delay)
-		}
-	}
-	paths = paths[:listedCount]
-	// An order that followed the delays would be announced as a change after every sample.
-	slices.SortFunc(paths, func(a, b wire.Anomaly) int { return cmp.Compare(a.Station, b.Station) })
+	paths, unlistedDelay := s.limitPaths(now, paths)
+	others.Delay = max(others.Delay, unlistedDelay)
 	if others.Delay > 0 {
 		paths = append(paths, others)
 	}
@@ -87,10 +77,18 @@ func (s *Survey) measurePathExcess(remote *fleet.Station) (excess float64, isKno
 	return max(history.getBaseExcess(class, s.getTolerance(remote).Seconds()), history.getJitterExcess(class), history.getMedianExcess(class)), true
 }
 
-// isExplainedByPath reports whether the outliers of witness are no longer than the round trips to its relay at another tower were.
-func (s *Survey) isExplainedByPath(witness, relay *fleet.Station) bool {
-	excess, isKnown := s.measurePathExcess(relay)
-	return isKnown && !s.conditions.HaveSameTower(s.self, relay) && s.ensurePeer(witness.ID).delay.excess <= excess+s.getTolerance(witness).Seconds()
+// appendSlowDeputy adds an anomaly for the deputy of a lost relay at another tower, if its round trips are longer than those
+// to that relay were. Either the path or the deputy's own link has slowed down, and plans must cover both.
+func (s *Survey) appendSlowDeputy(deputies []wire.Anomaly, cell *placement.Cell, reported []wire.Anomaly) []wire.Anomaly {
+	if cell.Deputy == nil || !slices.ContainsFunc(reported, func(a wire.Anomaly) bool { return a.Station == cell.Relay.ID && a.IsReplaced && a.IsUnreachable }) {
+		return deputies
+	}
+	delay := &s.ensurePeer(cell.Deputy.ID).delay
+	pathExcess, isKnown := s.measurePathExcess(cell.Relay)
+	if delay.outlierCount == 0 || isKnown && delay.excess <= pathExcess+s.getTolerance(cell.Deputy).Seconds() {
+		return deputies
+	}
+	return append(deputies, wire.Anomaly{Station: cell.Deputy.ID, Delay: clock.FromSeconds(max(delay.excess, s.getExcess(cell.Deputy)) / 2)})
 }
 
 // appendRemoteLinks adds the links to other towers to those of the same class at the relay's own. It leaves out

@@ -86,6 +86,7 @@ func hasChanged(a, b *wire.Advert) bool {
 		}) ||
 		!slices.EqualFunc(a.Anomalies, b.Anomalies, func(a, b wire.Anomaly) bool {
 			return a.Station == b.Station && a.IsReplaced == b.IsReplaced && a.IsUnreachable == b.IsUnreachable &&
-				!differs(a.Delay+a.Sync, b.Delay+b.Sync, minQueueDelay/2) && !differs(1-a.LostCapacity, 1-b.LostCapacity, loadStep)
+				!differs(a.Delay+a.Sync, b.Delay+b.Sync, minQueueDelay/2) && !differs(a.RemoteDelay, b.RemoteDelay, minQueueDelay/2) &&
+				!differs(1-a.LostCapacity, 1-b.LostCapacity, loadStep)
 		})
 }

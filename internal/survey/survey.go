@@ -46,6 +46,7 @@ type Survey struct {
 	lostCapacity         float64
 	poolingError         time.Duration
 	ownLoss              lossExcess
+	omittedPaths         []omittedPath
 	// sharedReorderExcess is the excess that reordering explains on two links of the cell, which may be the tower's or the relay's.
 	sharedReorderExcess float64
 
@@ -170,9 +171,10 @@ func (s *Survey) updateRelay(now clock.Now) {
 	if s.isAreaRelay() && s.conditions.IsMeasured {
 		s.updateReorderExcess(now.Mono)
 		own.Anomalies = s.listOwnAnomalies()
-		pooled.Anomalies = s.appendPeerAnomalies(now, slices.Clone(own.Anomalies), &pooled)
+		var ownPaths []wire.Anomaly
+		pooled.Anomalies, ownPaths = s.appendPeerAnomalies(now, slices.Clone(own.Anomalies), &pooled)
 		s.markQuietCells(now.Mono, &pooled, own.IsQueueing)
-		own.Anomalies = s.limitAnomalies(own.Anomalies)
+		own.Anomalies = s.limitAnomalies(append(own.Anomalies, listReportedPaths(ownPaths)...))
 		s.updateMemberRoles(now)
 		s.probeIdleLinks(now, loss.MayHaveEnded)
 	}

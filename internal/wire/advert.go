@@ -44,6 +44,9 @@ type Anomaly struct {
 	IsQuiet bool
 	// Delay is added to each crossing of the link, and Sync to each sync.
 	Delay, Sync time.Duration
+	// RemoteDelay, if the anomaly IsPath, is that of a path that avoids the receiver's tower. In an advert for relays that is the path
+	// from the sender's tower. In one for members it is any path between two towers that both have one, and the lower counts.
+	RemoteDelay time.Duration
 	// LostCapacity is the share of a cell's nominal capacity that is missing.
 	LostCapacity float64
 	// Loss and Fade, if the anomaly IsCellWide and they are set, replace those of the advert.
@@ -53,6 +56,7 @@ type Anomaly struct {
 
 // Anomaly.IsPath is encoded as an unreachable summary, and IsQuiet as a replaced one, which have no other meaning.
 // A program that does not know them reads a summary, and at most lengthens its plans for that cell.
+// A path has its RemoteDelay in the byte of Sync.
 const pathFlags, quietFlags = 4 | 8, 2 | 8
 
 // slowdownSteps is the resolution of Advert.Slowdown. It multiplies the time of all rounds, so a scalar is too coarse.
@@ -109,7 +113,7 @@ func (a *Advert) Append(out []byte) []byte {
 	for _, anomaly := range a.Anomalies[:min(len(a.Anomalies), MaxAnomalies)] {
 		flags := packFlags(anomaly.IsCellWide, anomaly.IsReplaced, anomaly.IsUnreachable, anomaly.IsSummary)
 		if anomaly.IsPath {
-			flags = pathFlags
+			flags, anomaly.Sync = pathFlags, anomaly.RemoteDelay
 		} else if anomaly.IsQuiet {
 			flags = quietFlags
 		}
@@ -144,8 +148,11 @@ func (a *Advert) Decode(encoded []byte) error {
 			Station: fleet.StationID(key >> 4), IsCellWide: key&1 != 0, IsReplaced: key&2 != 0, IsUnreachable: key&4 != 0, IsSummary: key&8 != 0,
 			Delay: readDuration(), Sync: readDuration(), LostCapacity: min(expandShare(reader.ReadUint8()), 1),
 		}
-		if flags := key & 15; flags == pathFlags || flags == quietFlags {
-			anomaly = Anomaly{Station: anomaly.Station, IsPath: flags == pathFlags, IsQuiet: flags == quietFlags, Delay: anomaly.Delay}
+		switch key & 15 {
+		case pathFlags:
+			anomaly = Anomaly{Station: anomaly.Station, IsPath: true, Delay: anomaly.Delay, RemoteDelay: anomaly.Sync}
+		case quietFlags:
+			anomaly = Anomaly{Station: anomaly.Station, IsQuiet: true, Delay: anomaly.Delay}
 		}
 		if anomaly.IsCellWide {
 			anomaly.Loss, anomaly.Fade = min(expandScalar(reader.ReadUint8()), 1), readDuration()

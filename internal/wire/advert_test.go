@@ -15,7 +15,7 @@ func makeLargestAdvert() Advert {
 	anomaly := Anomaly{Station: fleet.MaxStationID, IsCellWide: true, IsUnreachable: true, Delay: time.Second / 2, Sync: time.Second / 4, LostCapacity: 0.5, Loss: 0.25, Fade: time.Second / 8}
 	anomalies := slices.Repeat([]Anomaly{anomaly}, MaxAnomalies)
 	anomalies[0], anomalies[1] = Anomaly{Station: fleet.MaxStationID, IsReplaced: true}, Anomaly{Station: 1, IsSummary: true, Delay: time.Second}
-	anomalies[2], anomalies[3] = Anomaly{Station: 2, IsPath: true, Delay: time.Second}, Anomaly{IsPath: true, Delay: time.Second / 2}
+	anomalies[2], anomalies[3] = Anomaly{Station: 2, IsPath: true, Delay: time.Second, RemoteDelay: time.Second / 4}, Anomaly{IsPath: true, Delay: time.Second / 2}
 	anomalies[4] = Anomaly{Station: 2, IsQuiet: true}
 	return Advert{
 		Sync: time.Second / 64, IsMeasured: true, IsQueueing: true, Loss: 0.25, Fade: time.Second / 2, MessageShare: 0.5, DirectShare: 0.125, RelayedShare: 0.25,
