@@ -1,21 +1,25 @@
 # A busy tower switched late after a pause, with no cut
 
-**Found by.** An independent model's load test on real processes, as a lead. It was then reproduced in the simulator only.
+**Found by.** An independent model's load test on real processes, as a lead, and its test of 25a93a2.
 
-**Symptom.** A tower's machines were paused for 5 s. One member then executed three decisions 5 to 6 s late, up to 7 s after it had resumed, although other towers were in reach.
-No `missed` came for them before it lost its disk 3 to 8 s later. Simulated: no late execution with 10 decisions open, 15 with 30, and 263 with 80.
+**Symptom.** A tower's machines were paused for 5 s, and its members then executed 5 to 6 s late although other towers were in reach. With 200 orders due in 30 minutes and 5 due at once, all 20 executions were late on real processes.
+Simulated on dbb088a: 714 late executions with 400 decisions due. A restart after the pause did the same (16 of 20).
 
-**Cause.** After its relay reports a pause, a member asks for the age of each decision separately. The budgets for control messages dropped most requests, and `execute` waits at most 2 s for an answer.
-The requests after an execution share those budgets, which probably delayed `missed`; that was not traced.
+**Cause.** After its relay reports a pause, a member asks for the age of each decision separately, and `execute` waits at most 2 s for an answer. The budgets for control messages dropped most requests.
 
-**Fix.** For 2 s after such a report, the requests of a decision that has not executed are urgent. That does not depend on the time of execution, which can reveal K.
+**First attempt.** All requests were urgent for 2 s. That held up to about 100 decisions. Beyond that they overflowed the 16 KiB backlog of a link, oldest first.
 
-**Cost.** A burst of up to 4 small requests a decision and round, and their answers, outside the budgets, until one member of another tower agrees. The requests of a decision that is far from its execution count too.
+**Fix.** Three rules, none of which depends on K:
 
-**Still open.** Simulated, with all decisions due within 2.4 s: no late execution with 30, 80 or 200 decisions, 9 with 120, and about 600 with 400. The likely cause is the 16 KiB limit on a link's backlog.
-Left to try, for lack of time: apply the pause that one answer proves to all decisions that were open during it.
+- Only 2 to 12 decisions of a member ask urgently at a time, fewer in a larger tower, and only other towers. They are in turn the one that is due first by its public times, and the newest with a level. The others wait 1 s. A restart uses the same queue.
+- A member's answer also counts for the other waiting decisions of that member, if the own wall clock did not step between them. A lag passes only to older decisions, and an agreement to newer ones and to those that it confirms.
+  The decision that was asked about must have level 1, which shows that the sender's timers have passed a clock check.
+- Any other waiting decision with a member in another tower keeps its timers, and does not execute without its own answer if that lag would put it after its window.
 
-**Tests.** `TestPausedTowerWithManyDecisionsDoesNotExecuteLate`, `TestKnownIssuePausedTowerWithHundredsOfDecisionsExecutesLate`.
+**Rejected.** Moving the timers of every open decision by the proven lag. One that was opened after the pause would close early, which can reveal K. One whose members were all paused would move at only some of them.
 
-**Later orders count too.** An independent model's test of 25a93a2 had 200 orders due in 30 minutes and 5 due at once. On real processes all 20 executions at the paused tower came 6.5 s late, and `missed` was raised.
-With 100 later orders none was late. Every open decision's request is urgent, oldest first, so the due ones wait. Ordering them by the public deadline is also left to try (`TestKnownIssuePausedTowerWithManyLaterOrdersExecutesLate`).
+A fixed 12 decisions for each member was too many for a tower of 30: of 1,160 executions 9 were late, and 839 were missed after a pause that ended in time.
+
+**Cost.** A member with hundreds of decisions due at once, in groups that share no remote member, can get `missed` where a quicker answer would have let it execute on time. Urgent requests also follow a restart of the process.
+
+**Tests.** `TestPausedTowerWithManyDecisionsDoesNotExecuteLate` and `TestTowerWithManyDecisionsThatResumesInTimeExecutesAll` (9 of their 11 cases failed before), `TestRandomSharedAgeMovesNoOtherDecisionOutsideItsWindow`.

@@ -41,8 +41,14 @@ type ageCheck struct {
 	agreed protocol.MemberSet
 	// holdUntil is how long execute waits for the check.
 	holdUntil time.Duration
-	// urgentUntil is how long requests bypass the control budgets after a relay's pause. It depends on no threshold.
+	// urgentUntil is how long requests bypass the control budgets. It depends on no threshold.
 	urgentUntil time.Duration
+	// isQueued means that the decision is in the ageQueue, and needsUrgentRequests that urgentUntil is yet to be set.
+	isQueued, needsUrgentRequests bool
+	// initialEpoch is getTimerEpoch at the start of the timers. It differs between two decisions if the wall clock has stepped in between.
+	initialEpoch time.Duration
+	// suspectedCreatedAt is createdAt without the pause that another decision's answer has proven, or clock.Never.
+	suspectedCreatedAt time.Duration
 	// isMoved means that an answer has replaced createdAt, and that no later one has agreed.
 	isMoved bool
 	// hasAskedDirectly stops further rounds until some peer answers.
@@ -59,6 +65,8 @@ type ageCheck struct {
 	isReopened bool
 	// pausedTimeAtExecution is the station's proven paused time at the handover.
 	pausedTimeAtExecution time.Duration
+	// comparedPausedTime is the station's proven paused time when checkUnexplainedPause last started the check.
+	comparedPausedTime time.Duration
 	// giveUpAt, unless zero, is when inconclusive answers make the time of the execution unverifiable.
 	giveUpAt time.Duration
 	// hasGivenUp means that this has happened. The check goes on, since a member may still prove the execution late.
@@ -100,7 +108,7 @@ func (m *membership) startAgeCheck(now clock.Now, holdTime time.Duration) {
 	if check := &m.ageCheck; m.mayExecuteHere() {
 		check.isActive, check.agreed, check.startedAt, check.holdUntil = true, 0, now.Mono, max(check.holdUntil, now.Mono+holdTime)
 		check.roundCount, check.hasAskedDirectly, check.timer.Fire = 0, false, m.requestAges
-		m.engine.timers.Set(&check.timer, now.Mono)
+		m.engine.timers.Set(&check.timer, now.Mono+m.getFirstRequestDelay())
 		if id := m.record.Spec.ID; m.engine.live[id] != m {
 			m.engine.retired[id] = m
 		}
@@ -136,8 +144,9 @@ func (m *membership) requestAges(now clock.Now) {
 		return
 	}
 	check.hasAskedDirectly = isRelaySilent
-	request := ageMessage{id: spec.ID, sentAt: now.Mono, clockTag: uint16(e.clockID), isDirect: isRelaySilent && !m.hasHandedOver, isUrgent: m.isAgeUrgent(now)}
+	request := ageMessage{id: spec.ID, sentAt: now.Mono, clockTag: uint16(e.clockID), isDirect: isRelaySilent && !m.hasHandedOver}
 	for _, peer := range m.chooseAgePeers(elapsed) {
+		request.isUrgent = m.isAgeUrgent(now) && (m.lacksUsableTime() || m.isRemoteStation(peer))
 		e.sendAgeMessage(now, peer, request)
 		// A direct request may need a handshake, and the station's own link may be the one that is down.
 		if request.isDirect {
@@ -175,7 +184,7 @@ func (m *membership) isAwaitingAge(now clock.Now) bool {
 	check := &m.ageCheck
 	// Only the station's own restart or pause extends the wait. Reports of a relay's pauses could otherwise use up the window.
 	timeoutAt := max(m.getExecuteAt(), m.engine.startedAt, m.lagFoundAt) + pauseCheckTime
-	return check.isActive && (check.isMoved || now.Mono < min(check.holdUntil, timeoutAt))
+	return check.isActive && (check.isMoved || m.isLateByOtherDecision(now) || now.Mono < min(check.holdUntil, timeoutAt))
 }
 
 func (m *membership) takeAge(now clock.Now, sender fleet.StationID, answer *ageMessage) {
@@ -253,6 +262,7 @@ func (m *membership) recordAgreement(sender fleet.StationID, sentAt time.Duratio
 	awaitsUnheard := check.isReopened && m.getUnheardMembers() != 0 && sentAt < check.startedAt+ageAnswerTimeout
 	if m.isRemoteStation(sender) && !awaitsUnheard {
 		check.isActive, check.isMoved, check.giveUpAt, check.checkedAt = false, false, 0, max(check.checkedAt, sentAt)
+		check.suspectedCreatedAt, check.needsUrgentRequests = clock.Never, false
 	}
 }
 
@@ -291,8 +301,7 @@ func (e *Engine) handlePauses(now clock.Now) {
 	for _, m := range affected {
 		if !m.isVerificationFinal(now) {
 			m.withdrawVerification(now)
-			m.ageCheck.urgentUntil = now.Mono + decision.ExecuteWindow
-			m.startAgeCheck(now, decision.ExecuteWindow)
+			m.queueAgeCheck(now, decision.ExecuteWindow)
 			m.doubtExecution(now)
 		}
 	}

@@ -69,6 +69,7 @@ func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encode
 		case m == nil || m.ageCheck.verifiedAt != 0 && message.sentAt > m.ageCheck.verifiedAt:
 			e.compareUnheardMember(now, sender, &message, m) // Only the reconciler asks after the verification.
 		default:
+			m.shareAge(now, sender, &message)
 			m.takeAge(now, sender, &message)
 		}
 		return

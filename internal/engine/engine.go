@@ -60,6 +60,7 @@ type Engine struct {
 	wallSteps       wallStepDetector
 	remoteClock     remoteClockCheck
 	pastCreations   pastCreations
+	ageQueue        ageQueue
 	witnesses       witnessCache
 	// verdictWriteTimeoutAt is how long a drain waits for the write that ends the last check of an execution's time.
 	verdictWriteTimeoutAt time.Duration

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -36,13 +37,33 @@ func (m *membership) removeLag(now clock.Now) {
 		m.shiftTimers(-lag)
 		m.saveMovedTimers(now)
 	}
+	m.checkUnexplainedPause(now)
+}
+
+// checkUnexplainedPause asks for the age if the monotonic and the wall clocks show different pauses, as they do once all wall clocks have stepped.
+func (m *membership) checkUnexplainedPause(now clock.Now) {
+	e, check := m.engine, &m.ageCheck
+	pausedTime := e.clocks.GetPausedTime()
+	isLonger := pausedTime-max(m.pausedTime, check.comparedPausedTime) > e.settings.MaxClockError
+	if m.isRebooted || check.verifiedAt != 0 || !isLonger && (check.isActive || m.hasHandedOver || !m.hasUnexplainedWallLag(now)) {
+		return
+	}
+	if m.hasHandedOver && !m.hasLag && e.clocks.GetPauseStart() > m.executedAt+pauseCheckTime/2 {
+		check.isReopened = true
+	}
+	check.comparedPausedTime = pausedTime
+	m.queueAgeCheck(now, decision.ExecuteWindow)
+}
+
+// hasUnexplainedWallLag reports whether the peers' wall clocks are still ahead after a pause, and no other station has agreed with the timers since.
+func (m *membership) hasUnexplainedWallLag(now clock.Now) bool {
+	return m.hasLag && m.ageCheck.checkedAt < m.lagFoundAt && m.engine.clocks.GetWallLag(m.readTimerClock(now)) > m.engine.settings.MaxClockError
 }
 
 // mayHaveMoreLag is true from a pause until the next round trip: a sample that waited in the socket shows only part of the pause.
 func (m *membership) mayHaveMoreLag(now clock.Now) bool {
-	e := m.engine
 	// A peer that was first sampled after the pause shows the rest of it only by its wall clock.
-	return m.hasLag && (!e.network.RefreshClockSamples(now, m.lagFoundAt) || e.clocks.GetWallLag(m.readTimerClock(now)) > e.settings.MaxClockError)
+	return m.hasLag && (!m.engine.network.RefreshClockSamples(now, m.lagFoundAt) || m.hasUnexplainedWallLag(now))
 }
 
 // schedulePauseCheck asks for clock samples just before the execution. That time depends on the

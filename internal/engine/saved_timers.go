@@ -76,6 +76,8 @@ func (e *Engine) readSavedTimers(now clock.Now, record *decision.Record) (timers
 func (m *membership) startTimers(now clock.Now) {
 	e, spec := m.engine, &m.record.Spec
 	m.startDriftCorrection(now)
+	m.ageCheck.suspectedCreatedAt = clock.Never
+	defer func() { m.ageCheck.initialEpoch = m.getTimerEpoch() }()
 	if !m.isRestored {
 		m.timing = e.dateDecision(now, spec)
 		m.record.Timers, m.ageCheck.checkedAt = m.buildSavedTimers(), m.createdAt
@@ -98,7 +100,7 @@ func (m *membership) startTimers(now clock.Now) {
 	if m.createdAt-now.ToMono(spec.ID.CreatedAt()) <= e.settings.MaxClockError {
 		holdTime = min(holdTime, m.getExecuteNotAfter()-restartWindowReserve-now.Mono)
 	}
-	m.startAgeCheck(now, holdTime)
+	m.queueAgeCheck(now, holdTime)
 }
 
 // restorePastTimers takes the timers of a record that the reconciler restores, and resumes the check of its execution.
