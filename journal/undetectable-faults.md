@@ -29,7 +29,9 @@ and [alarms that a restart forgot](bug-execute-after-unsaved.md).
 | Pause with its relay, or with a dead relay | Other towers answer too late for the window | The same, after a pause | Executes |
 | Pause after the last exchange | No pause | A pause between that exchange and the handover | Executes. A later exchange would shorten that time and delay every execution, but cannot remove it |
 | False `missed` | It is paused, then executes | It executes, and is paused before its next clock sample | `missed` |
+| False `missed` in a tower | Its tower is cut off, paused, and then executes | Its tower is cut off, executes, and is paused before the cut ends. The relay shares the pause, so its samples date nothing | `missed`, which a late switch must get. `time_unverified` in both runs would take that alarm from A |
 | Reboot before the check | It executes on time, and reboots before any exchange | The same after a pause | `time_unverified` |
+| Restored doubt | It is copied just after an execution, verifies that, reboots and is restored from the copy | It executes late, is copied, and loses its disk before any exchange. It reboots and is restored | `time_unverified`. No other node learns of a verification |
 | Lost doubt | It executes on time, and loses its disk before any exchange | The same after a pause | No alarm, since every recovered execution would have one |
 | Group paused as a whole | No pause | All members, their relays and all stations that they ask are paused | No alarm |
 | Unheard member | One member is cut off. The others reboot, or it does, and clocks are set | The others and their relays were also paused before they executed | `unconfirmed` until it returns |

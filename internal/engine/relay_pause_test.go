@@ -49,3 +49,11 @@ func TestRandomPauseLongAfterUnverifiedExecutionIsNotMissed(t *testing.T) {
 		require.Equal(f.t, "missed events", f.pauseDuringLongCheck(random, trial, trial.local[0]), 0)
 	})
 }
+
+// The tower is cut off, so it cannot tell this pause from one before the execution, after which it has switched late.
+func TestTowerPauseAfterUnverifiedExecutionRaisesAlarm(t *testing.T) {
+	f, random := startFleetFrom(t, multiTowerFleets[0], fixThreshold(1)), rand.New(rand.NewPCG(1, 0))
+	trial := f.openAcrossTowers(random, false)
+	f.pauseDuringLongCheck(random, trial, trial.tower...)
+	f.requireAlarmAtAllMembers(trial)
+}
