@@ -1,4 +1,4 @@
-# A ready station with a replaced disk shortens `vote_time` (open)
+# A ready station with a replaced disk shortens `vote_time` (partly open)
 
 **Found by.** An independent model's test on real processes. ea77f21 does not have it.
 
@@ -7,7 +7,12 @@
 **Cause.** Until another tower has agreed with its clock, the station [asks the initiator](bug-second-vote-after-disk-loss.md) before it proposes, and the plan lacks that round trip.
 That lasts for up to an hour if the other towers are out of reach, or run ea77f21, which never reports its clock as steady for this check.
 
-**Not fixed.** The question prevents a second vote, which is worse than a NO-GO. Keeping the station out of decisions until the agreement [was undone](bug-first-start-ignores-other-towers.md).
-Left to try, for lack of time: a short delay of readiness, which would cover only the first round trip, and a plan that includes the round trip, which needs the initiator to know of the doubt.
+**Fix.** The station is not ready until that agreement, for at most 4 s from its start. It joins decisions meanwhile, as before. `TestReplacedDiskGetsTheWholeVoteTimeAsSoonAsItIsReady`.
+
+**Cost.** Readiness comes up to one round trip to another tower later, or 4 s after the start if none answers.
+
+**Still open** if no other tower agrees by then. The question prevents a second vote, which is worse than a NO-GO. Keeping the station out of decisions until the agreement [was undone](bug-first-start-ignores-other-towers.md).
+Proposing to the controller during the question was rejected: if the decision then proves old, the controller holds an interlock for a proposal that gets no outcome.
+Left to try: a plan that includes the round trip, which needs the initiator to know of the doubt.
 
 **Test.** `TestKnownIssueReadyReplacedDiskLosesARoundTripOfVoteTime`.

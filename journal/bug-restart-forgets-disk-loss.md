@@ -18,3 +18,6 @@ earlier decision of the station. An independent model's test of c5b4405 stopped 
 a request with a key gets `timeout` on the first day, and later its NO-GO exits with 13. The retry without that member works.
 
 **Tests.** `TestReplacedDiskIsRememberedAfterARestart`, `TestCentresWithoutTheDecisionDoNotRefuteAReplacedDisk`, `TestStationsThatAreNewInAnOldFleetRetryWithoutADeadMember`, `TestDiskOriginIsKeptUntilTheNextLostBefore`.
+
+**Why a new station stays suspect.** In run A a station is added, and starts on an empty disk. In run B it was added earlier, switched with one partner while the centres were down and its neighbours still had the old fleet file, and then lost its disk.
+With that partner down, every node that answers has the same state in both. Denying the key would switch twice in B, so A gets `timeout` too. A group with one older member that answers is not affected.

@@ -14,6 +14,9 @@ import (
 // maxRemoteClockInterval limits the backoff, and so the time for which the station holds invitations after an outage.
 const maxRemoteClockInterval = 2 * time.Second
 
+// remoteClockTimeout is the time from the start for which the station is not ready without that agreement.
+const remoteClockTimeout = 4 * time.Second
+
 // remoteClockCheck asks stations of other towers for the age of an ID that no decision has, which they answer by their wall clocks.
 type remoteClockCheck struct {
 	// id is zero until the check starts.
@@ -28,6 +31,11 @@ type remoteClockCheck struct {
 
 func (e *Engine) needsRemoteClock(now clock.Now) bool {
 	return e.reconciler.HasEarlierDisk() && e.reconciler.MayLackOpenDecisions() && !e.remoteClock.hasAgreed && now.Mono < e.startedAt+decision.MaxDeadline
+}
+
+// isAwaitingRemoteClock delays readiness for the first answers only, since all other towers may be out of reach.
+func (e *Engine) isAwaitingRemoteClock(now clock.Now) bool {
+	return now.Mono < e.startedAt+remoteClockTimeout && !e.self.IsCentre && e.needsRemoteClock(now)
 }
 
 // isRemoteClockID reports whether id is that of some station's remoteClockCheck.

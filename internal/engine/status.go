@@ -29,6 +29,8 @@ func (e *Engine) findNotReadyReason(now clock.Now) string {
 		return "it is reading its recent decisions from its disk"
 	case !e.network.IsMeasured(now.Mono):
 		return "its links are being measured"
+	case e.isAwaitingRemoteClock(now):
+		return "it is comparing its clock with another tower's"
 	case !now.Wall.After(e.joinAfter.Add(time.Millisecond)):
 		// A decision dated before the start would be taken for one of the previous process.
 		return fmt.Sprintf("its clock has stepped back to before its start at %s, and no peer has confirmed the new time", e.joinAfter.UTC().Format(time.RFC3339))
