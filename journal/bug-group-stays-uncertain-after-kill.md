@@ -17,7 +17,7 @@ The start must precede the close by twice `max_clock_error`, by the wall clock a
 
 `all_no_go` would let a retry switch twice in B, so both stay `uncertain`. A relay knows what it forwarded, but not what arrived, and a controller that is silent in A can be so in B.
 
-**Not covered.** After a reboot the wall clock alone would be the evidence. Two members that both restarted in time would have to exchange their proofs, for which the messages have no compatible field (`TestKnownIssueTwoRestartsBeforeTheCloseLeaveTheGroupUncertain`). With earliest execution the close follows level K too soon for most restarts.
+**Not covered.** After a reboot the wall clock alone would be the evidence. With earliest execution the close follows level K too soon for most restarts.
 
 **Cost.** One more exchange with each member in such a decision.
 
@@ -25,3 +25,6 @@ The start must precede the close by twice `max_clock_error`, by the wall clock a
 
 **A bug in the fix.** The duty to announce the proof was in memory only. An independent model's test of 620dbf9 restarted the abstainer again while another member was cut off, and that member stayed `uncertain` with no alarm.
 The record stays unfinished until all have the proof, so a start now announces it again for every such record (`TestProvenAbstentionIsAnnouncedAfterAnotherRestart`).
+
+**Several restarts.** Two members that both restarted in time stayed `uncertain`, since each had only its own proof. An abstainer now states its proof in a bit of the item's header, which earlier versions ignore, and asks the other abstainers directly.
+That costs one exchange for each pair of them. `TestRestartBeforeTheCloseProvesAnAbstention` has those cases, and `TestProofOfOneAbstentionDoesNotCoverAnother` the opposite.

@@ -11,8 +11,7 @@
 **Attempts.** The first version also discarded another member's report of a `failed` result once `missed` arrived. Under load with disk losses a centre then went from `failed` back to `pending`. It now drops only what one report lists as both.
 Requiring an entry for every missed member would have been simpler, but refuses the usual resolution of a controller that was merely disconnected.
 
-**Still open.** Stations name a late member in `failed_by` until its result arrives. No retry rests on that. They would need a further member set in their messages, whose flag byte is full, and ea77f21 rejects unknown codes and trailing bytes.
-Sending it as `missed` together with `time_unverified` would raise a second alarm at ea77f21, and was not built. `TestKnownIssueStationCountsALateMemberWithoutAResultAsFailed`.
+Stations had [the same mistake](bug-late-member-named-as-failed.md).
 
 **Cost.** A centre shows `missed` without `failed` until the member's own report arrives. A station of ea77f21 keeps its `failed` alarm after a resolution that enters a late member as switched.
 

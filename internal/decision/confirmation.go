@@ -50,8 +50,12 @@ func (r *Record) GetUnreported() protocol.MemberSet {
 
 // GetNotSwitched returns the members that reported ResultFailed, or were provably never told to switch.
 func (r *Record) GetNotSwitched() protocol.MemberSet {
-	return r.Failed | (r.Missed|r.SavedNoGo)&^r.Switched
+	return r.Failed | (r.Missed&^r.FarBelowThreshold|r.SavedNoGo)&^r.Switched
 }
+
+// AddLateMembers records that members, which have ExecutionMissed, were handed execute. They go into FarBelowThreshold, which
+// says nothing else of a member with GO, and which earlier versions save and pass on together with Missed.
+func (r *Record) AddLateMembers(members protocol.MemberSet) { r.FarBelowThreshold |= members }
 
 // InferConfirmation returns the state that the member sets prove, for a record with GO that is no test.
 func (r *Record) InferConfirmation(isOverdue bool) Confirmation {

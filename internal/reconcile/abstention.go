@@ -85,14 +85,28 @@ func (r *Reconciler) hasStartedBeforeClose(now clock.Now, record *decision.Recor
 	return r.startedAt+2*r.config.MaxClockError < createdAt+closeTime && r.config.JoinAfter.Before(spec.ID.CreatedAt().Add(closeTime))
 }
 
-// proveOwnAbstention settles a group in which only this station's abstention is in doubt. The others cannot, so it tells them.
+func (r *Reconciler) hasProvenAbstention(now clock.Now, record *decision.Record) bool {
+	return record.Outcome == protocol.OutcomeAbstained && r.hasStartedBeforeClose(now, record)
+}
+
+// getUnheardAbstainers returns the members whose own proof proveOwnAbstention may need. No other member passes that on.
+func (r *Reconciler) getUnheardAbstainers(now clock.Now, e *entry) protocol.MemberSet {
+	record := &e.latest
+	if record.Group != protocol.GroupUncertain || e.isRetired || now.Mono >= e.askUntil || !r.hasProvenAbstention(now, record) {
+		return 0
+	}
+	return buildTally(record, r.config.Self).abstained & e.others &^ e.final
+}
+
+// proveOwnAbstention settles a group in which this station and every other member that has abstained started before the
+// close. The others cannot, so it tells them.
 func (r *Reconciler) proveOwnAbstention(now clock.Now, e *entry) {
 	record := &e.latest
 	if record.Outcome != protocol.OutcomeAbstained || record.Group != protocol.GroupUncertain {
 		return
 	}
 	t := buildTally(record, r.config.Self)
-	if t.abstained &^= e.self; t.provesAllNoGo(e.others|e.self) && r.hasStartedBeforeClose(now, record) {
+	if t.abstained &^= e.self | e.provenAbstainers; t.provesAllNoGo(e.others|e.self) && r.hasStartedBeforeClose(now, record) {
 		record.Group, e.lackGroup = protocol.GroupAllNoGo, e.others
 	}
 }

@@ -163,6 +163,7 @@ func (r *Reconciler) MarkMissed(now clock.Now, id decision.ID) bool {
 
 func (e *entry) markLate(now clock.Now) {
 	e.latest.Execution, e.latest.WasLate, e.latest.IsTimeUnverified = decision.ExecutionMissed, true, false
+	e.latest.AddLateMembers(e.self)
 	e.isDirty, e.acknowledged = true, 0
 	e.reopenRecord(now)
 }

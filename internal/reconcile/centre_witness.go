@@ -105,7 +105,12 @@ func buildCentreState(view *decision.View, threshold protocol.Level, station fle
 		state.echo = &decision.MemberReport{Durable: protocol.Durable{Vote: member.Vote, Level: member.Level, Outcome: protocol.Outcome(member.Status)}}
 		if member.Status == decision.StatusGo {
 			state.echo.Level, state.echo.Execution = max(member.Level, threshold), member.Execution
+			t.farBelowThreshold |= encodeFlag(member.WasLate, only) // See Record.AddLateMembers.
 		}
+	}
+	if spec.CutoffSpan > 0 && view.Lead == 0 && state.tally.savedGo == 0 && state.echo == nil {
+		// The members that have reported may lack the first cutoff. Without a threshold, station asks a member for both.
+		state.threshold, state.firstCutoff = 0, 0
 	}
 	return state
 }
@@ -126,6 +131,9 @@ func isSpecFromCentre(spec *decision.Spec) bool { return spec.SettleAt == spec.D
 
 // getFirstCutoff returns that of the state in terms of spec. One in terms of a centre's spec is sent only with that spec.
 func (s *memberState) getFirstCutoff(spec *decision.Spec) time.Duration {
+	if s.spec == nil && isSpecFromCentre(spec) {
+		return 0 // The conversion needs the member's spec.
+	}
 	if s.spec == nil || s.firstCutoff == 0 || isSpecFromCentre(s.spec) == isSpecFromCentre(spec) {
 		return s.firstCutoff
 	}

@@ -23,7 +23,8 @@ func TestRestartBeforeTheCloseProvesAnAbstention(t *testing.T) {
 		"after the execution":               {11 * time.Second, 0, bootID, 1, 0, "uncertain"},
 		"after it, with the clock set back": {11 * time.Second, -6 * time.Second, bootID, 1, 0, "uncertain"},
 		"a reboot":                          {5 * time.Second, 0, bootID + 1, 1, 0, "uncertain"},
-		"beside another abstention":         {5 * time.Second, 0, bootID, 2, 0, "uncertain"},
+		"beside another abstention":         {5 * time.Second, 0, bootID, 2, 0, "all_no_go"},
+		"beside two other abstentions":      {5 * time.Second, 0, bootID, 3, 0, "all_no_go"},
 		"earliest, with no first cutoff":    {5 * time.Second, 0, bootID, 1, 4 * time.Second, "uncertain"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,7 +53,9 @@ func TestRestartBeforeTheCloseProvesAnAbstention(t *testing.T) {
 				s.isDark = false
 			}
 			c.runFor(time.Minute)
-			restarted[0].assertAnswer(spec.ID, "abstained/"+test.expected+"/")
+			for _, s := range restarted {
+				s.assertAnswer(spec.ID, "abstained/"+test.expected+"/")
+			}
 			for _, s := range survivors {
 				s.assertAnswer(spec.ID, "no_go/"+test.expected+"/")
 				s.assertMaySwitch(spec.ID, test.expected != "all_no_go")
@@ -77,4 +80,33 @@ func TestProvenAbstentionIsAnnouncedAfterAnotherRestart(t *testing.T) {
 	abstainer.start()
 	c.runFor(time.Minute)
 	cutOff.assertAnswer(spec.ID, "no_go/all_no_go/")
+}
+
+// The second member may have switched, and been rolled back.
+func TestProofOfOneAbstentionDoesNotCoverAnother(t *testing.T) {
+	const bootID = 7
+	for name, second := range map[string]struct {
+		restartAt time.Duration
+		clockID   decision.ClockID
+	}{"after the execution": {11 * time.Second, bootID}, "a reboot": {6 * time.Second, bootID + 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 2, 1)
+			open := newOpenRecord(c.newSpec(c.stations...), k-1)
+			open.Timers = decision.SavedTimers{ClockID: bootID, CreatedAt: c.mono}
+			restart := func(s *testStation, clockID decision.ClockID) {
+				s.disk.records[open.Spec.ID], s.isDark = open, false
+				s.start()
+				s.reconciler.config.ClockID = clockID
+			}
+			c.stations[1].isDark = true
+			c.runFor(5 * time.Second)
+			restart(c.stations[0], bootID)
+			c.runFor(second.restartAt - 5*time.Second)
+			restart(c.stations[1], second.clockID)
+			c.runFor(time.Minute)
+			for _, s := range c.stations {
+				s.assertAnswer(open.Spec.ID, "abstained/uncertain/")
+			}
+		})
+	}
 }

@@ -278,7 +278,7 @@ func (r *Reconciler) settleExecution(now clock.Now, e *entry) {
 	isConfirmable := record.Spec.GathersResults() || record.Confirmation != decision.ConfirmationNone
 	// A member that has missed execute may still report that it has switched.
 	isFinal := record.Confirmation == decision.ConfirmationCompleted ||
-		record.Confirmation == decision.ConfirmationFailed && record.GetMissed(r.config.Self)&record.Switched == 0
+		record.Confirmation == decision.ConfirmationFailed && record.GetMissed(r.config.Self)&(record.Switched|record.FarBelowThreshold) == 0
 	if isConfirmable && !isFinal {
 		record.Missed = record.GetMissed(r.config.Self)
 		record.UpdateConfirmation(now.Mono >= e.overdueAt)

@@ -22,7 +22,8 @@ func (r *Reconciler) buildRequest(now clock.Now, member fleet.StationID, id deci
 		return item{}, false
 	}
 	request := r.buildStateItem(now, e, member, &item{})
-	request.needsSpec, request.needsTimes = e.latest.Threshold == 0, now.Mono < e.inspectUntil
+	lacksFirstCutoff := isSpecFromCentre(&e.latest.Spec) && e.latest.Spec.CutoffSpan > 0 && e.latest.FirstCutoff == 0
+	request.needsSpec, request.needsTimes = e.latest.Threshold == 0 || lacksFirstCutoff, now.Mono < e.inspectUntil
 	return request, true
 }
 
@@ -35,7 +36,8 @@ func (r *Reconciler) buildStateItem(now clock.Now, e *entry, receiver fleet.Stat
 	state := memberState{
 		report: buildOwnReport(saved, 0), echo: findReport(saved, receiver), tally: buildTally(saved, r.config.Self),
 		isLost: r.predatesLoss(id), hasTimes: request.needsTimes, firstCutoff: saved.FirstCutoff,
-		hasAllVotes: saved.Reason == decision.ReasonBelowThreshold,
+		hasAllVotes:           saved.Reason == decision.ReasonBelowThreshold,
+		hasStartedBeforeClose: r.hasProvenAbstention(now, saved),
 	}
 	hasOutcome := state.report.Outcome != protocol.OutcomeNone
 	isUnknown := !hasOutcome && (saved.Finished || e.dormant != nil)
@@ -101,7 +103,7 @@ func (r *Reconciler) answerRequest(now clock.Now, from fleet.StationID, request 
 		answer.kind = itemNotMember
 		return answer
 	}
-	r.learnFirstCutoff(now, e, request.state.firstCutoff)
+	r.learnFirstCutoff(now, e, request.state.getFirstCutoff(spec))
 	// A live decision's GO was on disk before execute was issued, so it can be reported.
 	if isLive && e.latest.Execution != decision.ExecutionExecuted || now.Mono < e.discloseAt {
 		answer.retryAfter = min(max(spec.ExecuteAt().Add(r.config.MaxClockError).Sub(now.Wall), 0), decision.MaxDeadline).Truncate(time.Millisecond)
@@ -188,6 +190,7 @@ func (r *Reconciler) receiveState(now clock.Now, e *entry, from fleet.StationID,
 	e.reported |= member
 	e.lackOutcome &^= encodeFlag((state.tally.savedGo|state.tally.savedNoGo)&e.self != 0 || isGroupKnown(state.report.Group), member)
 	e.lackGroup &^= encodeFlag(isGroupKnown(state.report.Group), member)
+	e.provenAbstainers |= encodeFlag(state.hasStartedBeforeClose, member)
 	e.warned |= encodeFlag(state.tally.conflicting != 0, member)
 	e.lost |= encodeFlag(state.isLost, member)
 	e.final |= encodeFlag(state.isFinal, member)

@@ -106,6 +106,8 @@ type memberState struct {
 	isFinal, isLost bool
 	// hasAllVotes means that the sender knows every member to have had a YES on disk.
 	hasAllVotes bool
+	// hasStartedBeforeClose means that the sender has abstained, and that no earlier process of it can have had GO.
+	hasStartedBeforeClose bool
 	// hasTimes means that report includes its times.
 	hasTimes bool
 	tally    tally
@@ -133,6 +135,8 @@ const (
 	itemKindMask   byte = 1<<3 - 1
 	flagNeedsSpec  byte = 1 << 3
 	flagNeedsTimes byte = 1 << 4
+	// Earlier versions ignore flagStartedBeforeClose.
+	flagStartedBeforeClose byte = 1 << 5
 )
 
 // The first byte of a memberState holds these flags.
@@ -175,7 +179,8 @@ func encodeFlag[T ~uint8 | ~uint64 | ~int](isSet bool, flag T) T {
 }
 
 func appendItem(out []byte, it *item) []byte {
-	out = append(out, byte(it.kind)|encodeFlag(it.needsSpec, flagNeedsSpec)|encodeFlag(it.needsTimes, flagNeedsTimes))
+	out = append(out, byte(it.kind)|encodeFlag(it.needsSpec, flagNeedsSpec)|encodeFlag(it.needsTimes, flagNeedsTimes)|
+		encodeFlag(it.state.hasStartedBeforeClose, flagStartedBeforeClose))
 	out = append(out, it.id[:]...)
 	switch it.kind {
 	case itemLater:
@@ -341,6 +346,7 @@ func readItem(reader *codec.Reader) item {
 	switch it.kind {
 	case itemState:
 		it.state = readState(reader, it.id)
+		it.state.hasStartedBeforeClose = header&flagStartedBeforeClose != 0
 	case itemLater:
 		it.retryAfter = readDuration(reader)
 	case itemNotMember, itemNoRecord, itemForgotten:

@@ -24,7 +24,7 @@ func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
 		if latest.Confirmation != decision.ConfirmationCompleted {
 			early.Confirmation = latest.Confirmation // Nor is completed.
 		}
-		early.SavedNoGo, early.Missed = latest.SavedNoGo, latest.Missed
+		early.SavedNoGo, early.Missed, early.FarBelowThreshold = latest.SavedNoGo, latest.Missed, latest.FarBelowThreshold
 		early.Switched, early.Failed = early.Switched|latest.Switched&e.others, early.Failed|latest.Failed&e.others
 		early.TimeUnverifiedBy = latest.TimeUnverifiedBy
 		record = &early

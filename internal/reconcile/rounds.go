@@ -28,6 +28,8 @@ type rounds struct {
 	centreTimeoutAt       time.Duration
 	// lackGroup members have yet to save the result of proveOwnAbstention.
 	lackGroup protocol.MemberSet
+	// provenAbstainers have sent memberState.hasStartedBeforeClose.
+	provenAbstainers protocol.MemberSet
 	// acknowledged members have saved what this station has to announce.
 	acknowledged protocol.MemberSet
 	// warned members have saved that some member has a conflicting result.
@@ -117,7 +119,7 @@ func (e *entry) getUninspectedMembers(now clock.Now) protocol.MemberSet {
 
 // getAwaitedMembers returns the members that keep the record from being finished.
 func (r *Reconciler) getAwaitedMembers(now clock.Now, e *entry) protocol.MemberSet {
-	return r.getMissingMembers(now, e) | e.getUnnotifiedMembers(now) | e.getUnwarnedMembers(now)
+	return r.getMissingMembers(now, e) | e.getUnnotifiedMembers(now) | e.getUnwarnedMembers(now) | r.getUnheardAbstainers(now, e)
 }
 
 // restartRounds makes the next round due after delay at the latest, and ends the backoff.
@@ -131,6 +133,7 @@ func (e *entry) restartRounds(now clock.Now, delay time.Duration) {
 // advanceRounds cancels the requests that have become needless, and starts a round if one is due.
 func (r *Reconciler) advanceRounds(now clock.Now, e *entry) {
 	missing, direct := r.getMissingMembers(now, e), e.getUnnotifiedMembers(now)|e.getUnwarnedMembers(now)|e.getUninspectedMembers(now)
+	direct |= r.getUnheardAbstainers(now, e)
 	if missing == 0 {
 		e.targets &= direct
 	}
