@@ -13,6 +13,9 @@ gives the same observation; it does not prove that the run took that path.
 | Exit 13 from a centre that was being refilled | Reproduced, and safe. Members name a retry whose report the centre still lacks, and the answer changes once it has that. `TestCentreDeniesASwitchOnceItHasTheReportOfEachRetry` |
 | After the loss of a station's and its controller's directories, a released alarm took its interlocks again | [A bug](bug-recovered-alarm-lacks-interlock.md#an-alarm-that-had-been-released) |
 | `busy` for a deadline that a steadily slow station makes too short | [A bug](bug-slow-station-gives-busy.md) |
+| Another `execute_at` after repeated disk losses in a pair | [A bug](bug-recovered-go-has-latest-time.md) |
+| Members still `recovering` 15 s after a load with differing fleet files | Reproduced, and safe. In 11 of 140 simulated runs, always at a restarted station that other stations' fleet files lacked. They drop its datagrams, and it abstains only once a member has answered |
+| Lost decisions that were found only on request, under rollbacks | Dismissed, from reading. A rollback in place of a whole decision leaves the disk of a station that was never a member, and members that have all results ask nobody. The request searches the fleet, and gets the saved outcome |
 | The reason `draining` for another member's veto | [A bug](bug-drain-hides-veto-at-centre.md) |
 
 `abstained` with the group `split` has a test again: `TestAbstentionBesideGoIsASplit`.
@@ -21,7 +24,4 @@ gives the same observation; it does not prove that the run took that path.
 
 - From reading: a cancellation that arrives while a station still reads or fetches a retry's previous attempt counts as known when the retry arrived.
 - From reading: the margin that a centre adds to a retry's call uses up that of the station's check for calls older than its process. A copy of a refused call might open after a restart that is shorter than the clock offset.
-- Under rollbacks, 4 lost decisions in several thousand were found only on request.
-- After repeated disk losses at both members of a pair, one recovered GO with earliest execution had another `execute_at`.
-- In fleets with differing fleet files, kills and pauses, 55 decisions still had a `recovering` member 15 s after the load.
 - `TestReloadMovesEveryStationToItsNewPort` got `infeasible` once at a load average above 100.
