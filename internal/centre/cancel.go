@@ -43,6 +43,8 @@ type cancelRound struct {
 	openAfter time.Time
 	// isLone means that it has, with a lone cancellation, which succeeds even if the other members are silent.
 	isLone bool
+	// samples has the members' clocks after they have saved the cancellation.
+	samples map[fleet.StationID]clockSample
 }
 
 type cancelResult struct {
@@ -61,11 +63,18 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	defer func() { c.cancellations.addCancellation(c.config.ReadClock(), id) }()
-	call := feed.Call{Operation: feed.OperationCancel, Decision: id, Note: note, Caller: operator}
+	startedAt := time.Now()
+	call := feed.Call{Operation: feed.OperationCancel, Decision: id, Note: note, Caller: operator, IssuedAt: c.cancellations.issueTime(c.config.ReadClock())}
 	round, others, err := c.runCancelRound(ctx, call)
 	if err != nil {
 		return decision.View{}, err
+	}
+	// By a clock that is too far behind, the cancellation would precede a retry that was requested before it.
+	if memberTime := round.getMemberTime(startedAt); memberTime.Sub(call.IssuedAt) > 2*c.config.Settings.MaxClockError {
+		call.IssuedAt = decision.TruncateTime(memberTime.Add(time.Since(startedAt)))
+		if round, others, err = c.runCancelRound(ctx, call); err != nil {
+			return decision.View{}, err
+		}
 	}
 	// A retry may have left out the members that confirmed.
 	for isCancelled := map[decision.ID]bool{id: true, {}: true}; len(others) > 0; others = others[1:] {
@@ -82,6 +91,16 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 	// A faulty disk may lack the confirmation, or the whole summary.
 	summary, _ := c.db.FindSummary(id)
 	return cmp.Or(summary, &database.Summary{ID: id}).BuildViewWithEntry(c.config.ReadClock(), round.confirmation.from, round.confirmation.Entry), nil
+}
+
+// getMemberTime returns a time that some member's clock had reached at the monotonic time at, or zero.
+func (r *cancelRound) getMemberTime(at time.Time) (latest time.Time) {
+	for _, sample := range r.samples {
+		if earliest := sample.getEarliestTime(at); earliest.After(latest) {
+			latest = earliest
+		}
+	}
+	return latest
 }
 
 func newOtherAttemptError(other decision.ID, cause error) error {
@@ -104,6 +123,13 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelR
 			r.openAfter = time.Time{}
 		}
 	}
+	identity, needsWitness := decision.Cancellation{Origin: c.config.Self, At: call.IssuedAt}, false
+	isLogged := c.cancellations.addCancellation(c.config.ReadClock(), call.Decision, identity)
+	defer func() {
+		if !needsWitness {
+			c.cancellations.removeCancellation(call.Decision, identity)
+		}
+	}()
 	if r.collectAnswers(ctx); r.confirmation == nil {
 		return nil, nil, r.explainFailure()
 	}
@@ -117,12 +143,14 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelR
 	r.cancelAtLeftOutMembers(ctx)
 	survey := c.startSurvey(ctx, r.spec)
 	survey.isCounted = r.hasSaved
-	r.isLone = r.isLone && r.spec.KeepsFirstGroup(survey.attempts) || !r.openAfter.IsZero() && c.isCancelledAsWitness(r.openAfter, r.spec)
+	r.isLone = r.isLone && r.spec.KeepsFirstGroup(survey.attempts) || isLogged && !r.openAfter.IsZero() && c.isCancelledAsWitness(r.openAfter, r.spec)
 	survey.collectAnswers(preferenceTimeout, func() bool { return r.hasSameResponders(survey.pingRound) })
 	survey.collectAnswers(pingTimeout, func() bool {
 		return r.isLone && survey.hasAnswered(r.confirmation.from) || ctx.Err() != nil || survey.checkQuorum() == nil
 	})
-	others = append(others, survey.namedAttempts...)
+	others, r.samples = append(others, survey.namedAttempts...), survey.samples
+	c.cancellations.addSamples(r.samples)
+	needsWitness = survey.checkQuorum() != nil
 	if err := survey.checkQuorum(); err != nil && !r.isLone {
 		return nil, nil, decision.NewError(decision.CodeTimeout, "", "decision %s is NO-GO, but another attempt of its action may switch: %v", call.Decision, err)
 	}
@@ -160,7 +188,7 @@ func (r *cancelRound) cancelAtLeftOutMember(ctx context.Context, call feed.Call,
 		return reply != nil && reply.Entry != nil || namesAttempt(err)
 	}
 	// The first attempt had GO and failed, so only the retry can be cancelled.
-	reply, _ = r.centre.callStation(ctx, unreachableTimeout, feed.Call{Operation: feed.OperationPing, EndedSpec: r.spec, IsCancellation: true}, member)
+	reply, _ = r.centre.callStation(ctx, unreachableTimeout, feed.Call{Operation: feed.OperationPing, EndedSpec: r.spec, IsCancellation: true, IssuedAt: call.IssuedAt}, member)
 	return reply != nil && reply.IsAvailable
 }
 

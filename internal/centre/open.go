@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -90,13 +91,10 @@ func (c *Centre) Plan(ctx context.Context, request decision.Request) (decision.P
 func (c *Centre) Open(ctx context.Context, request decision.Request) (decision.View, bool, error) {
 	var view decision.View
 	var isRepeat bool
+	startedAt := time.Now()
 	if err := runUntilCancelled(ctx, func() (err error) {
 		request.ReceivedAt = c.config.ReadClock()
-		issued := request
-		if !request.RetryOf.IsZero() {
-			issued.ReceivedAt = c.dateRetry(request.RetryOf, request.ReceivedAt)
-		}
-		if view, isRepeat, err = c.openDecision(ctx, issued); request.NeedsKeyQuorum(err) {
+		if view, isRepeat, err = c.openDecision(ctx, request, startedAt); request.NeedsKeyQuorum(err) {
 			err = c.confirmRefusal(ctx, &request, err)
 		}
 		return err
@@ -106,7 +104,8 @@ func (c *Centre) Open(ctx context.Context, request decision.Request) (decision.V
 	return view, isRepeat, nil
 }
 
-func (c *Centre) openDecision(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
+// openDecision takes a request that arrived at the monotonic time startedAt.
+func (c *Centre) openDecision(ctx context.Context, request decision.Request, startedAt time.Time) (view decision.View, isRepeat bool, err error) {
 	if request.Vote != protocol.VoteNone && !request.Test {
 		return view, false, decision.NewError(decision.CodeInvalid, "vote", "a centre has no vote and no note; every member's controller votes")
 	}
@@ -141,7 +140,7 @@ func (c *Centre) openDecision(ctx context.Context, request decision.Request) (vi
 		return *owner, true, nil
 	}
 	call.Request.OpenedBy, call.Request.IsLookup = operator, owner != nil
-	reply, err := c.sendOpenCall(ctx, stations, call, isFirstUse)
+	reply, err := c.sendOpenCall(ctx, stations, call, isFirstUse, startedAt)
 	// Only the request that opened the decision may bind its key, since another node cannot compare every field.
 	isOpenedElsewhere := isFirstUse && (owner != nil || err == nil && reply.IsRepeat)
 	if code := decision.GetErrorCode(err); isOpenedElsewhere || isFirstUse && code != "" && code != codeTimeout {
@@ -166,7 +165,7 @@ func (c *Centre) openDecision(ctx context.Context, request decision.Request) (vi
 }
 
 // sendOpenCall returns a refusal only if no call of this centre can have opened the decision.
-func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call feed.Call, isFirstUse bool) (*feed.Reply, error) {
+func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call feed.Call, isFirstUse bool, startedAt time.Time) (*feed.Reply, error) {
 	if !call.Request.IsLookup {
 		if err := c.findSwitchEvidence(call.Request.RetryOf); err != nil {
 			return nil, err
@@ -180,7 +179,8 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 	if err == nil {
 		var reply *feed.Reply
 		if !call.Request.RetryOf.IsZero() && !call.Request.IsLookup {
-			call.IssuedAt = call.Request.ReceivedAt // A cancellation during the pings covers the retry.
+			// A cancellation during the pings covers the retry.
+			call.IssuedAt, call.HasStationTime = c.dateRetry(pings, initiator.ID, call.Request.ReceivedAt, startedAt)
 		}
 		reply, err = c.callStation(ctx, writeTimeout, call, initiator.ID)
 		switch {

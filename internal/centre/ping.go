@@ -39,12 +39,16 @@ type pingRound struct {
 	incomplete []fleet.StationID
 	// namedAttempts has the Reply.Attempt of every member.
 	namedAttempts []decision.ID
+	// samples has each member that has given its time.
+	samples map[fleet.StationID]clockSample
 }
 
 type pingResult struct {
 	member  fleet.StationID
 	reply   *feed.Reply
 	refusal error
+	// receivedAt has the monotonic time.
+	receivedAt time.Time
 }
 
 // startPingRound pings the members of a plan or open call, and asks them for the decision of its key.
@@ -69,14 +73,14 @@ func (c *Centre) startPingRound(ctx context.Context, stations *fleet.Fleet, call
 func (c *Centre) startPings(ctx context.Context, stations *fleet.Fleet, members []fleet.StationID, ping feed.Call) *pingRound {
 	round := &pingRound{
 		stations: stations, startedAt: time.Now(), members: members,
-		results: make(chan pingResult, len(members)), answers: map[fleet.StationID]error{},
+		results: make(chan pingResult, len(members)), answers: map[fleet.StationID]error{}, samples: map[fleet.StationID]clockSample{},
 	}
 	ping.Operation = feed.OperationPing
 	for _, member := range round.members {
 		go func() {
 			reply, err := c.callStation(ctx, pingTimeout, ping, member)
 			if !errors.Is(err, errNoAnswer) {
-				round.results <- pingResult{member, reply, err}
+				round.results <- pingResult{member, reply, err, time.Now()}
 			}
 		}()
 	}
@@ -116,6 +120,9 @@ func (r *pingRound) collectAnswers(timeout time.Duration, isEnough func() bool) 
 func (r *pingRound) addResult(result pingResult) {
 	r.answers[result.member] = result.refusal
 	reply := result.reply
+	if reply != nil && !reply.AnsweredAt.IsZero() {
+		r.samples[result.member] = clockSample{reply.AnsweredAt, result.receivedAt}
+	}
 	if reply != nil && reply.MayLackAttempts {
 		r.incomplete = append(r.incomplete, result.member)
 	}

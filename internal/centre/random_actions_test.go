@@ -69,6 +69,7 @@ func TestRandomOperatorsAndFaults(t *testing.T) {
 	t.Run("ordinary", func(t *testing.T) { runActionSeeds(t, 5, 1.0/4, (*actionRun).runSteps) })
 	t.Run("frequent cancellations", func(t *testing.T) { runActionSeeds(t, 3, 1.0/8, (*actionRun).runSteps) })
 	t.Run("partitions", func(t *testing.T) { runActionSeeds(t, 8, 1.0/8, (*actionRun).runPartitionSteps) })
+	t.Run("clock offsets and delayed calls", runOrderSeeds)
 }
 
 // runActionSeeds has operators cancel one in cancelPeriod proposals.

@@ -42,6 +42,9 @@ type virtualFleet struct {
 	// executed has each decision for which some station got execute.
 	executed map[decision.ID]execution
 
+	// observeCall, unless nil, gets each call that a centre sends.
+	observeCall func(centre *virtualNode, sent feed.Envelope, call *feed.Call)
+
 	mutex  sync.Mutex
 	posted []postedInput
 	wakeUp chan struct{}
@@ -214,6 +217,10 @@ func (centreNode) PublishEvents([]decision.Event) {}
 func (n centreNode) SendMessages(messages []feed.Envelope) {
 	for _, message := range messages {
 		n.fleet.postInput(int(n.row.ID)<<8|int(message.Peer), func() {
+			decoded, _ := feed.Decode(message.Payload)
+			if call, isCall := decoded.(*feed.Call); isCall && n.fleet.observeCall != nil {
+				n.fleet.observeCall(n.virtualNode, message, call)
+			}
 			n.scheduleInput(0, func(now clock.Now) { n.engine.SendCentreMessages(now, []feed.Envelope{message}) })
 		})
 	}

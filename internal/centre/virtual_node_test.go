@@ -1,6 +1,7 @@
 package centre_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -180,7 +181,7 @@ func (n *virtualNode) callEngine(isWrite bool, call func(clock.Now) (decision.ID
 }
 
 func (n *virtualNode) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
-	request.ReceivedAt = time.Now().Add(n.clockOffset)
+	request.ReceivedAt = cmp.Or(request.ReceivedAt, time.Now().Add(n.clockOffset))
 	id, err := n.callEngine(true, func(now clock.Now) (decision.ID, error) { return n.engine.Open(now, request) })
 	if err == nil {
 		view, err = n.Get(ctx, id)
@@ -189,7 +190,8 @@ func (n *virtualNode) Open(ctx context.Context, request decision.Request) (view 
 }
 
 func (n *virtualNode) Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error) {
-	if _, err := n.callEngine(true, func(now clock.Now) (decision.ID, error) { return id, n.engine.Cancel(now, id, note, caller) }); err != nil {
+	var identity decision.Cancellation
+	if _, err := n.callEngine(true, func(now clock.Now) (decision.ID, error) { return id, n.engine.Cancel(now, id, note, caller, &identity) }); err != nil {
 		return decision.View{}, err
 	}
 	return n.Get(ctx, id)

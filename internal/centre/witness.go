@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/reconcile"
@@ -100,6 +99,20 @@ func (c *Centre) isCancelledAsWitness(startedAt time.Time, spec *decision.Spec) 
 	return !at.IsZero() && !at.Before(startedAt) && c.witnessed.isWithoutRetry(at, spec)
 }
 
+// buildCancelledRecord describes the cancellations of spec, in which a member voted NO at votedAt. A retry needs to learn only
+// of the centre's own lone ones. Unless the log may lack that, votedAt is moved before every later request.
+func (c *Centre) buildCancelledRecord(spec *decision.Spec, votedAt time.Time) *decision.Record {
+	margin := 2 * c.config.Settings.MaxClockError
+	if votedAt.After(c.startedAt.Add(margin)) && c.config.ReadClock().Sub(votedAt) < cancellationLifetime {
+		votedAt = votedAt.Add(-2*margin - time.Second)
+	}
+	record := &decision.Record{Spec: *spec, CancelledAt: votedAt}
+	for _, held := range c.cancellations.listCancellations(spec.ID) {
+		record.AddCancellation(held.LearnedAt, held.Cancellation)
+	}
+	return record
+}
+
 // isRetryCancelled reports whether a stored cancellation of one of states covers the retry of query.
 func (c *Centre) isRetryCancelled(query *retry.Query, states []retry.State) (bool, error) {
 	asking := query.GetRetry()
@@ -108,7 +121,7 @@ func (c *Centre) isRetryCancelled(query *retry.Query, states []retry.State) (boo
 			continue
 		}
 		spec, at, err := c.findStoredCancellation(state.ID)
-		if err != nil || !at.IsZero() && reconcile.CoversAttempt(clock.Now{Wall: c.config.ReadClock().Add(2 * c.config.Settings.MaxClockError)}, spec, at, asking) {
+		if err != nil || !at.IsZero() && reconcile.CoversAttempt(c.buildCancelledRecord(spec, at), asking, nil) {
 			return err == nil, err
 		}
 	}

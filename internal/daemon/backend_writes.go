@@ -118,7 +118,8 @@ func (d *driver) Vote(ctx context.Context, id decision.ID, vote protocol.Vote, n
 }
 
 func (d *driver) Cancel(ctx context.Context, id decision.ID, note, caller string) (decision.View, error) {
-	return d.updateDecision(ctx, id, func(now clock.Now) error { return d.engine.Cancel(now, id, note, caller) })
+	var identity decision.Cancellation
+	return d.updateDecision(ctx, id, func(now clock.Now) error { return d.engine.Cancel(now, id, note, caller, &identity) })
 }
 
 // ReportResult waits for the disk before it refuses a conflicting result, because no controller repeats a refused one.

@@ -106,7 +106,9 @@ type Record struct {
 	Note string
 	// OpenedBy is set at the initiator only, and CancelledBy at the member that cancelled. Both are token names.
 	OpenedBy, CancelledBy string
-	// CancelledAt is when this station last took a cancellation of the decision, open or ended, in whole milliseconds, or zero.
+	// Cancellations has the latest cancellations of the decision, open or ended, earliest first.
+	Cancellations []HeldCancellation
+	// CancelledAt is zero without a cancellation. Each new one raises it, at least to its own time.
 	CancelledAt time.Time
 	// VotedAt and ResultAt are when this station's controller voted and reported, in whole milliseconds, or zero.
 	VotedAt, ResultAt time.Time

@@ -1,7 +1,6 @@
 package decision
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -74,28 +73,6 @@ func FormatAutomaticRetryKey(previousID string) string { return "retry-of-" + pr
 func (s *Spec) IsAutomaticRetry() bool {
 	suffix := [IDRandomBytes]byte(s.ID[len(s.ID)-IDRandomBytes:])
 	return !s.RetryOf.IsZero() && suffix == DeriveIDSuffix(FormatAutomaticRetryKey(s.RetryOf.String()), suffix)
-}
-
-// IsCancelled reports whether this station has taken a cancellation of the decision, or has learned of one.
-func (r *Record) IsCancelled() bool { return r.Reason == ReasonCancelled || !r.CancelledAt.IsZero() }
-
-// MarkCancelled records a cancellation by the token caller. CancelledBy names only the first, and the note of a veto stays.
-func (r *Record) MarkCancelled(at time.Time, note, caller string) {
-	if r.Reason != ReasonCancelled {
-		r.CancelledBy = cmp.Or(r.CancelledBy, caller)
-	}
-	if r.Reason != ReasonVetoed {
-		r.Note = cmp.Or(r.Note, note)
-	}
-	r.CancelledAt = TruncateTime(at)
-}
-
-// RaiseCancelledAt takes in another member's cancellation, unless the record has a later one.
-func (r *Record) RaiseCancelledAt(at time.Time) (isChanged bool) {
-	if isChanged = at.After(r.CancelledAt); isChanged {
-		r.CancelledAt = at
-	}
-	return isChanged
 }
 
 // IsOpenedBy reports whether s has the fields, other than the members, that request fixes.

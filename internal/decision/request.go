@@ -70,6 +70,8 @@ type Request struct {
 	RetryOf ID
 	// ReceivedAt is when the node that the caller asked got the request. Zero means now.
 	ReceivedAt time.Time
+	// HasCentreTime means that ReceivedAt is by a centre's clock, so it cannot be compared with the station's own times.
+	HasCentreTime bool
 	// OpenedBy names the caller's token.
 	OpenedBy       string
 	Test           bool

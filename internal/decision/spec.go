@@ -55,7 +55,8 @@ type Spec struct {
 	// Only the vote needs it, so it is not stored.
 	FollowsRefusal bool
 	// RequestedRetry has the earliest time at which the request for a caller's retry can have arrived, by any member's
-	// clock. An automatic retry has the time and the ID's suffix of the caller's retry that it descends from, or zero if it
+	// clock, and in the position of the initiator a digest of the cancellations since then that precede the request.
+	// An automatic retry has both of these and the ID's suffix of the caller's retry that it descends from, or zero if it
 	// descends from a first attempt or its initiator does not know. It is stored, but of all messages only an invitation carries it.
 	RequestedRetry ID
 	// PriorBound is the sum of the split bounds of the previous attempts, rounded up to a multiple of

@@ -23,21 +23,34 @@ type cancellation struct {
 	note, caller string
 	// isFromCentre means that every member gets the request, so this one neither asks nor tells the others.
 	isFromCentre bool
-	// delayedFrom, unless zero, is the time of a request that has been long under way.
-	delayedFrom time.Time
+	identity     decision.Cancellation
 }
 
-// markRecord never moves Record.CancelledAt back for a delayed request.
-func (c *cancellation) markRecord(now clock.Now, record *decision.Record) {
-	at := now.Wall
-	if !c.delayedFrom.IsZero() {
-		at = slices.MaxFunc([]time.Time{c.delayedFrom, record.CancelledAt}, time.Time.Compare)
+func (c *cancellation) markRecord(now clock.Now, record *decision.Record) (isChanged bool) {
+	return record.MarkCancelled(now.Wall, c.identity, c.note, c.caller)
+}
+
+// coversLiveAttempt reports whether a cancellation from another node, which can have been long under way, applies to spec.
+func (e *Engine) coversLiveAttempt(cancelled *decision.Spec, identity decision.Cancellation, spec *decision.Spec) bool {
+	record := &decision.Record{Spec: *cancelled}
+	if record.AddCancellation(identity.At, identity); !reconcile.CoversAttempt(record, spec, nil) {
+		return false
 	}
-	record.MarkCancelled(at, c.note, c.caller)
+	if spec.RequestedRetry.IsZero() {
+		return true
+	}
+	// A read must not delay the NO. With fewer records, more retries are covered.
+	attempts, _ := e.reconciler.ListActionRecords(spec.ListTags(), nil)
+	return reconcile.CoversAttempt(record, spec, attempts)
 }
 
-func (c *cancellation) coversAttempt(now clock.Now, spec *decision.Spec) bool {
-	return c.delayedFrom.IsZero() || spec.ID == c.id || reconcile.CoversAttempt(now, &decision.Spec{}, c.delayedFrom, spec)
+// getNoticeTime returns the time that a notice gives for a cancellation, or zero for none. The receiver takes the sender for
+// the origin, so another node's cancellation gets a time that precedes every later request.
+func (e *Engine) getNoticeTime(identity decision.Cancellation) time.Time {
+	if identity.Origin == e.self.ID || identity.At.IsZero() {
+		return identity.At
+	}
+	return decision.TruncateTime(identity.At.Add(-4*e.settings.MaxClockError - time.Second))
 }
 
 // Cancel cancels the action of a decision. It replaces this member's vote by a NO, which is possible until it
@@ -46,16 +59,20 @@ func (c *cancellation) coversAttempt(now clock.Now, spec *decision.Spec) bool {
 // IsSaved(id), an Answer follows.
 //
 // Unlike other calls, Cancel votes before it returns decision.ErrPending, because a read must not delay it past commit_at.
-func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string) error {
-	return e.cancelAction(now, cancellation{id: id, note: note, caller: caller})
+// It sets identity, which must be zero at first, and the same in each repetition.
+func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string, identity *decision.Cancellation) error {
+	if identity.At.IsZero() {
+		*identity = e.reconciler.IssueCancellation(e.correctClock(now))
+	}
+	return e.cancelAction(now, cancellation{id: id, note: note, caller: caller, identity: *identity})
 }
 
-func (h centreHost) Cancel(now clock.Now, id decision.ID, note, caller string, at time.Time) error {
-	return h.cancelAction(now, cancellation{id: id, note: note, caller: caller, isFromCentre: true, delayedFrom: at})
+func (h centreHost) Cancel(now clock.Now, id decision.ID, note, caller string, identity decision.Cancellation) error {
+	return h.cancelAction(now, cancellation{id: id, note: note, caller: caller, isFromCentre: true, identity: identity})
 }
 
-func (h centreHost) LearnCancellation(now clock.Now, spec *decision.Spec, at time.Time) (isSaved bool, err error) {
-	return h.reconciler.LearnCentreCancellation(h.correctClock(now), spec, at)
+func (h centreHost) LearnCancellation(now clock.Now, spec *decision.Spec, identity decision.Cancellation) (isSaved bool, err error) {
+	return h.reconciler.LearnCentreCancellation(h.correctClock(now), spec, identity)
 }
 
 func (e *Engine) cancelAction(now clock.Now, request cancellation) error {
@@ -78,7 +95,7 @@ func (e *Engine) cancelAction(now clock.Now, request cancellation) error {
 	case err != nil:
 		return err
 	case m != nil && m.member.CanCancel():
-		e.addEndingCall(now, endingCall{spec: view.Spec, wasOpen: true, hadYes: m.member.GetLatest().Vote == protocol.VoteYes, isLone: m.canCancelAlone(now)})
+		e.addEndingCall(now, endingCall{spec: view.Spec, identity: request.identity, wasOpen: true, hadYes: m.member.GetLatest().Vote == protocol.VoteYes, isLone: m.canCancelAlone(now)})
 	case view.Group == protocol.GroupAllNoGo || m != nil && m.isAllNoGo():
 	case m == nil || m.isRestored || m.member.IsClosed():
 		return newClosedError("")
@@ -109,10 +126,10 @@ func (e *Engine) cancelUninvited(now clock.Now, id decision.ID, request cancella
 		return err
 	}
 	if !request.isFromCentre {
-		e.startNotice(now, spec, vetoNotice{isNo: true, veto: record.GetVeto(), cancelledAt: record.CancelledAt})
+		e.startNotice(now, spec, vetoNotice{isNo: true, veto: record.GetVeto(), cancelledAt: request.identity.At})
 	}
 	// The others may have ended the decision long ago, so it does not count as open.
-	e.addEndingCall(now, endingCall{spec: *spec})
+	e.addEndingCall(now, endingCall{spec: *spec, identity: request.identity})
 	return e.completeCancellation(now, spec, request)
 }
 
@@ -137,11 +154,11 @@ func (e *Engine) listLiveAttempts(spec *decision.Spec) (attempts []*membership) 
 func (e *Engine) cancelAttempts(now clock.Now, attempts []*membership, request cancellation) {
 	var cancelled []*membership
 	for _, m := range attempts {
-		if m != nil && m.member.CanCancel() && request.coversAttempt(e.correctClock(now), &m.record.Spec) {
+		if m != nil && m.member.CanCancel() && (!request.isFromCentre || m.record.Spec.ID == request.id || e.coversLiveAttempt(&decision.Spec{}, request.identity, &m.record.Spec)) {
 			request.markRecord(e.correctClock(now), &m.record)
 			m.record.VotedAt = decision.TruncateTime(now.Wall)
 			m.voteNo(decision.ReasonCancelled, request.note)
-			m.startVetoNotice(now)
+			e.startNotice(now, &m.record.Spec, vetoNotice{isNo: true, veto: m.record.GetVeto(), cancelledAt: e.getNoticeTime(request.identity)})
 			cancelled = append(cancelled, m)
 		}
 	}
@@ -154,9 +171,8 @@ func (e *Engine) cancelAttempts(now clock.Now, attempts []*membership, request c
 // completeCancellation saves the cancellation of spec, which is NO-GO, and tests the other attempts of its action.
 func (e *Engine) completeCancellation(now clock.Now, spec *decision.Spec, request cancellation) error {
 	call := e.findEndingCall(now, spec.ID)
-	if call == nil {
-		// The first write stops an automatic retry during the wait. A write at each repetition would discard the awaited read.
-		if err := e.saveCancellation(now, spec, request, false); err != nil {
+	if call == nil || call.identity != request.identity {
+		if err := e.saveCancellation(now, spec, request); err != nil {
 			return err
 		}
 	}
@@ -166,8 +182,6 @@ func (e *Engine) completeCancellation(now clock.Now, spec *decision.Spec, reques
 	}
 	if call != nil {
 		call.answeredAt = cmp.Or(call.answeredAt, now.Mono)
-	} else if err := e.saveCancellation(now, spec, request, true); err != nil {
-		return err
 	}
 	switch {
 	case !other.IsZero():
@@ -194,7 +208,7 @@ func (e *Engine) findUncancelledAttempt(now clock.Now, spec *decision.Spec, requ
 	if request.isFromCentre {
 		return other, nil
 	}
-	other, err = e.reconciler.AskForRetryWithoutSelf(e.correctClock(now), spec, call.wasOpen, call.isLone)
+	other, err = e.reconciler.AskForRetryWithoutSelf(e.correctClock(now), spec, request.identity.At, call.wasOpen, call.isLone)
 	if call.isLone && spec.RetryOf.IsZero() && !errors.Is(err, decision.ErrPending) {
 		return other, nil // That holds even if the archive is unreadable.
 	}
@@ -209,7 +223,7 @@ func (e *Engine) notifyPreviousGroup(now clock.Now, spec *decision.Spec, request
 	records, _ := e.reconciler.ListActionRecords(spec.ListTags(), []decision.ID{spec.RetryOf}) // The caller gets a refusal in any case.
 	for _, record := range records {
 		if record.Spec.ID != spec.ID && (record.Spec.ID == spec.RetryOf || record.Spec.RetryOf.IsZero()) {
-			e.startNotice(now, &record.Spec, vetoNotice{veto: decision.Veto{Note: request.note}, cancelledAt: decision.TruncateTime(e.correctClock(now).Wall)})
+			e.startNotice(now, &record.Spec, vetoNotice{veto: decision.Veto{Note: request.note}, cancelledAt: request.identity.At})
 		}
 	}
 }
@@ -221,15 +235,11 @@ func newOtherAttemptError(cancelled, other decision.ID) error {
 	return refusal
 }
 
-// saveCancellation marks a decision that is NO-GO as cancelled. It replaces an earlier Record.CancelledAt only if isRenewal.
-func (e *Engine) saveCancellation(now clock.Now, spec *decision.Spec, request cancellation, isRenewal bool) error {
+// saveCancellation marks a decision that is NO-GO as cancelled. A repetition writes nothing.
+func (e *Engine) saveCancellation(now clock.Now, spec *decision.Spec, request cancellation) error {
 	markRecord := func(record *decision.Record) (isChanged bool) {
-		if isChanged = isRenewal || record.CancelledAt.IsZero(); isChanged {
-			request.markRecord(e.correctClock(now), record)
-		}
-		// The member whose NO gave this reason has sent the first notice.
-		if isChanged && !request.isFromCentre && (isRenewal || record.Reason != decision.ReasonCancelled) {
-			e.startNotice(now, spec, vetoNotice{veto: decision.Veto{Note: request.note}, cancelledAt: record.CancelledAt})
+		if isChanged = request.markRecord(e.correctClock(now), record); isChanged && !request.isFromCentre {
+			e.startNotice(now, spec, vetoNotice{veto: decision.Veto{Note: request.note}, cancelledAt: request.identity.At})
 		}
 		return isChanged
 	}
@@ -259,7 +269,7 @@ func (e *Engine) cancelLinkedAttempts(now clock.Now, spec *decision.Spec, reques
 
 // voteNoIfBlocked votes NO in place of the controller's YES if the action is cancelled or the key already has a closed decision.
 func (m *membership) voteNoIfBlocked(now clock.Now) (isBlocked bool, err error) {
-	blocking, isCancellation, err := m.engine.reconciler.FindBlockingAttempt(m.engine.correctClock(now), &m.record.Spec)
+	blocking, isCancellation, err := m.engine.reconciler.FindBlockingAttempt(&m.record.Spec)
 	switch {
 	case isCancellation:
 		m.voteNoAsCancelled(now, blocking)

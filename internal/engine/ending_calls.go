@@ -17,7 +17,8 @@ const (
 
 // endingCall is what the repetitions of a pending Cancel must know of the state before its NO.
 type endingCall struct {
-	spec decision.Spec
+	spec     decision.Spec
+	identity decision.Cancellation
 	// wasOpen means that this member had joined the decision, and not closed it.
 	wasOpen, hadYes bool
 	// isLone is the result of canCancelAlone.

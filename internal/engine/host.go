@@ -109,12 +109,12 @@ func (h *host) LearnLiveResults(id decision.ID, switched, failed protocol.Member
 	(*Engine)(h).deferAdvance(id, func(m *membership) { m.mergeResults(switched, failed) })
 }
 
-func (h *host) LearnLiveCancellation(id decision.ID, at time.Time) (isSaved bool) {
+func (h *host) LearnLiveCancellation(id decision.ID, cancellation decision.Cancellation) (isSaved bool) {
 	(*Engine)(h).deferAdvance(id, func(m *membership) {
-		if m.record.RaiseCancelledAt(at) {
+		if m.record.AddCancellation(m.engine.correctClock(h.now).Wall, cancellation) {
 			m.markRecordDirty()
 		}
-		isSaved = !m.savedCancelledAt.Before(at)
+		isSaved = m.savedCancelledAt.Equal(m.record.CancelledAt)
 	})
 	return isSaved
 }

@@ -56,10 +56,10 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 		return d, err
 	}
 	receivedAt := cmp.Or(request.ReceivedAt, now.Wall)
-	if d.record.Spec.RequestedRetry, err = e.reconciler.FindRequestedRetry(&d.record.Spec, receivedAt); err != nil {
+	if d.record.Spec.RequestedRetry, err = e.reconciler.FindRequestedRetry(&d.record.Spec, receivedAt, request.HasCentreTime); err != nil {
 		return d, err
 	}
-	if blocking, isCancellation, err := e.reconciler.FindBlockingAttempt(e.correctClock(now), &d.record.Spec); err != nil {
+	if blocking, isCancellation, err := e.reconciler.FindBlockingAttempt(&d.record.Spec); err != nil {
 		return d, err
 	} else if isCancellation {
 		d.cancelled = blocking

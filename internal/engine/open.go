@@ -30,10 +30,6 @@ func (e *Engine) Open(now clock.Now, request decision.Request) (decision.ID, err
 func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decision.ID, error) {
 	members, _ := e.resolveMembers(request.Members) // prepareDraft returns the error.
 	requested := e.buildDraftRecord(now, request, members)
-	// A cancellation that arrives during the lookup must not count as known at the request's arrival. prepareDraft returns the errors.
-	if spec := requested.Spec; !spec.RetryOf.IsZero() && spec.KeyScope != decision.KeyScopeCentres && e.inheritAction(now, &spec) == nil {
-		_, _ = e.reconciler.FindRequestedRetry(&spec, cmp.Or(request.ReceivedAt, now.Wall))
-	}
 	search := e.reconciler.FindRepeat
 	if request.KeyUse == decision.KeyUseFirst {
 		search = e.reconciler.FindRepeatOfNewKey

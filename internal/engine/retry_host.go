@@ -65,7 +65,7 @@ func (h retryHost) getLoneCancellers(record *decision.Record) (cancellers, ended
 func (h retryHost) IsCancelled(selector retry.Selector, spec *decision.Spec) (bool, error) {
 	records, err := h.reconciler.ListActionRecords(selector.Tags, selector.IDs)
 	return slices.ContainsFunc(records, func(record *decision.Record) bool {
-		return record.IsCancelled() && !record.Spec.Test && reconcile.CoversAttempt(h.correctClock(h.now), &record.Spec, record.CancelledAt, spec)
+		return record.IsCancelled() && !record.Spec.Test && reconcile.CoversAttempt(record, spec, records)
 	}), err
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/reconcile"
 )
 
 // A route forgets a decision seconds after its NO, and never carries the cancellation of one that has ended. So
@@ -36,7 +35,7 @@ type vetoNotice struct {
 	// isNo means that the sender has the NO of veto on disk. Otherwise veto has only the note of a later cancellation.
 	isNo bool
 	veto decision.Veto
-	// cancelledAt is the sender's Record.CancelledAt. An acknowledgement repeats it.
+	// cancelledAt is zero, or the result of getNoticeTime. An acknowledgement repeats it.
 	cancelledAt time.Time
 }
 
@@ -66,7 +65,8 @@ type noticeDelivery struct {
 // startVetoNotice follows the member's NO.
 func (m *membership) startVetoNotice(now clock.Now) {
 	if record := &m.record; record.Note != "" || record.IsCancelled() {
-		m.engine.startNotice(now, &record.Spec, vetoNotice{isNo: true, veto: record.GetVeto(), cancelledAt: record.CancelledAt})
+		cancelledAt := m.engine.getNoticeTime(decision.Cancellation{At: record.CancelledAt})
+		m.engine.startNotice(now, &record.Spec, vetoNotice{isNo: true, veto: record.GetVeto(), cancelledAt: cancelledAt})
 	}
 }
 
@@ -145,12 +145,13 @@ func (e *Engine) answerNotice(now clock.Now, from fleet.StationID, notice vetoNo
 
 // applyNotice reports whether the station needs no further copy of notice.
 func (e *Engine) applyNotice(now clock.Now, from fleet.StationID, notice *vetoNotice) (isDone bool, err error) {
+	amendRecord := func(record *decision.Record) bool { return notice.amendRecord(e.correctClock(now), from, record) }
 	m := e.refreshLive(now, notice.id)
 	if m == nil {
 		if record, _ := e.reconciler.FindRecord(e.correctClock(now), notice.id); record != nil { // AmendNoGo returns the error.
 			e.cancelCoveredAttempts(now, from, &record.Spec, notice)
 		}
-		return e.reconciler.AmendNoGo(e.correctClock(now), from, notice.id, notice.amendRecord)
+		return e.reconciler.AmendNoGo(e.correctClock(now), from, notice.id, amendRecord)
 	}
 	index, isMember := m.record.Spec.FindMember(from)
 	if !isMember {
@@ -163,7 +164,7 @@ func (e *Engine) applyNotice(now clock.Now, from fleet.StationID, notice *vetoNo
 	if !m.isAllNoGo() || e.live[notice.id] == nil {
 		return false, nil
 	}
-	if notice.amendRecord(&m.record) {
+	if amendRecord(&m.record) {
 		m.markRecordDirty()
 	}
 	return !m.isQueued && !m.isWriting, nil
@@ -176,20 +177,21 @@ func (e *Engine) cancelCoveredAttempts(now clock.Now, from fleet.StationID, spec
 	}
 	for _, m := range e.listLiveAttempts(spec) {
 		_, hasCanceller := m.record.Spec.FindMember(from)
-		if !hasCanceller && m.member.CanCancel() && reconcile.CoversAttempt(e.correctClock(now), spec, notice.cancelledAt, &m.record.Spec) {
+		if !hasCanceller && m.member.CanCancel() && e.coversLiveAttempt(spec, decision.Cancellation{Origin: from, At: notice.cancelledAt}, &m.record.Spec) {
 			m.voteNoAsCancelled(now, &decision.Record{Spec: *spec, Reason: decision.ReasonCancelled, Note: notice.veto.Note})
 		}
 	}
 }
 
 // amendRecord adds the notice to a record that has closed as NO-GO for the whole group. The reason stays.
-func (n *vetoNotice) amendRecord(record *decision.Record) (isChanged bool) {
+func (n *vetoNotice) amendRecord(now clock.Now, from fleet.StationID, record *decision.Record) (isChanged bool) {
 	// A veto's empty note stays empty, since another text would seem to be its reason.
 	if record.Note == "" && n.veto.Note != "" && record.Reason != decision.ReasonVetoed {
 		record.Note, isChanged = n.veto.Note, true
 	}
-	if !n.cancelledAt.IsZero() && !record.IsCancelled() {
-		record.CancelledAt, isChanged = n.cancelledAt, true
+	// Every member that a centre has asked sends a notice, with an earlier time than the centre's.
+	if n.cancelledAt.After(record.CancelledAt) && record.AddCancellation(now.Wall, decision.Cancellation{Origin: from, At: n.cancelledAt}) {
+		isChanged = true
 	}
 	return isChanged
 }

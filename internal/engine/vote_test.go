@@ -17,8 +17,9 @@ import (
 
 func (f *testFleet) cancel(station int, id decision.ID, note string) (err error) {
 	f.t.Helper()
+	var identity decision.Cancellation
 	for {
-		f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.Cancel(now, id, note, "dispatcher") })
+		f.callEngine(station, func(now clock.Now, e *engine.Engine) { err = e.Cancel(now, id, note, "dispatcher", &identity) })
 		if !errors.Is(err, decision.ErrPending) {
 			return err
 		}

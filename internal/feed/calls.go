@@ -85,7 +85,7 @@ func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 	if age := now.Wall.Sub(call.IssuedAt); age.Abs() > CallLifetime {
 		return describeError(decision.NewError(decision.CodeUnavailable, "", "the clocks of the station and the centre differ by about %v", age.Abs().Round(time.Second)))
 	}
-	reply := &Reply{IsAvailable: true, MayLackAttempts: s.host.MayLackAttempts(now, call.EndedSpec)}
+	reply := &Reply{IsAvailable: true, AnsweredAt: now.Wall, MayLackAttempts: s.host.MayLackAttempts(now, call.EndedSpec)}
 	var err error
 	if call.EndedSpec != nil {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindLocalSwitchingAttempt(call.EndedSpec)
@@ -103,7 +103,7 @@ func (s *Station) serveCancellationPing(now clock.Now, key callKey, call *Call, 
 	if call.EndedSpec == nil || !s.fleet.FindByID(key.centre).CanOperate {
 		return true
 	}
-	isSaved, err := s.host.LearnCancellation(now, call.EndedSpec, call.IssuedAt)
+	isSaved, err := s.host.LearnCancellation(now, call.EndedSpec, decision.Cancellation{Origin: key.centre, At: call.IssuedAt})
 	if isSaved {
 		s.sendReply(key, reply)
 	}
@@ -147,7 +147,7 @@ func (s *Station) serveWrite(now clock.Now, key callKey, call *Call) (isServed b
 	return true
 }
 
-// getMaxPostdating returns what a centre may have added to call.IssuedAt, so that a retry follows a cancellation by every clock.
+// getMaxPostdating returns what a centre of an earlier version may have added to call.IssuedAt, so that a retry follows a cancellation by every clock.
 func (s *Station) getMaxPostdating(call *Call) time.Duration {
 	if call.Request.RetryOf.IsZero() {
 		return 0
@@ -162,12 +162,10 @@ func (s *Station) applyWrite(now clock.Now, centre *fleet.Station, call *Call) (
 		return decision.ID{}, decision.NewError(decision.CodeInvalid, "", "the member's fleet file does not permit centre %q to operate", centre.Name)
 	}
 	if call.Operation == OperationCancel {
-		// A relay holds a call during an outage. A smaller age may be the error of a clock.
-		var at time.Time
-		if !call.IssuedAt.IsZero() && now.Wall.Sub(call.IssuedAt) > CallLifetime {
-			at = call.IssuedAt.Add(2 * s.config.MaxClockError)
+		if call.IssuedAt.IsZero() {
+			call.IssuedAt = decision.TruncateTime(now.Wall) // An earlier version sends no time.
 		}
-		return call.Decision, s.host.Cancel(now, call.Decision, call.Note, call.Caller, at)
+		return call.Decision, s.host.Cancel(now, call.Decision, call.Note, call.Caller, decision.Cancellation{Origin: centre.ID, At: call.IssuedAt})
 	}
 	if call.Operation == OperationResolve {
 		return call.Decision, s.host.Resolve(now, call.Decision, call.Resolution)
@@ -189,7 +187,7 @@ func (s *Station) applyWrite(now clock.Now, centre *fleet.Station, call *Call) (
 // resolveRequest returns the whole request even with an error. An unknown member has the empty name.
 func (s *Station) resolveRequest(call *Call) (request decision.Request, err error) {
 	request = call.Request
-	request.ReceivedAt = call.IssuedAt
+	request.ReceivedAt, request.HasCentreTime = call.IssuedAt, !call.HasStationTime
 	request.KeyScope, request.Members = decision.KeyScopeCentres, make([]string, len(call.Members))
 	for index, id := range call.Members {
 		if member := s.fleet.FindByID(id); member != nil {

@@ -9,7 +9,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-func (c *callTest) Cancel(clock.Now, decision.ID, string, string, time.Time) error { return c.refusal }
+func (c *callTest) Cancel(clock.Now, decision.ID, string, string, decision.Cancellation) error {
+	return c.refusal
+}
 
 func TestRefusalThatNamesAnAttemptWaitsForTheSyncOfTheCancellation(t *testing.T) {
 	c, call := newCallTest(t), &Call{ID: 9, Operation: OperationCancel, Decision: testID}

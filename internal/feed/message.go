@@ -233,6 +233,8 @@ type Call struct {
 	// IsCancellation means that a ping is answered only once the station has saved the cancellation of EndedSpec at IssuedAt.
 	// A build without this flag rejects the message, and so counts as silent.
 	IsCancellation bool
+	// HasStationTime means that IssuedAt is by the clock of the receiver, which has given its Reply.AnsweredAt.
+	HasStationTime bool
 }
 
 func (*Call) getKind() byte { return kindCall }
@@ -242,7 +244,7 @@ func (call *Call) codeFields(c *codec.Coder) {
 	codec.Unsigned(c, &call.Operation, uint64(OperationResolve))
 	// The digests that a centre stores are of a call without the names.
 	hasNames := call.MemberNames != NamesDigest{}
-	if c.Flags(&call.NeedsProbe, &hasNames, &call.IsCancellation); hasNames {
+	if c.Flags(&call.NeedsProbe, &hasNames, &call.IsCancellation, &call.HasStationTime); hasNames {
 		c.Fixed(call.MemberNames[:])
 	}
 	if call.Operation == OperationGet || call.Operation == OperationCancel || call.Operation == OperationResolve {
@@ -328,6 +330,8 @@ type Reply struct {
 	IsLoneCancellation bool
 	// IsAvailable and MayLackAttempts answer ping.
 	IsAvailable, MayLackAttempts bool
+	// AnsweredAt goes with IsAvailable. It is the time by the station's clock, or zero from an earlier version.
+	AnsweredAt time.Time
 	// Attempt is the decision that a ping asked for, or zero. MaySwitch is false if that is NO-GO for the whole group.
 	Attempt   decision.ID
 	MaySwitch bool
@@ -366,10 +370,20 @@ func (r *Reply) codeFields(c *codec.Coder) {
 		c.Flags(&r.MayLackAttempts, &r.IsAvailable, &r.IsLive, &r.MaySwitch)
 	}
 	codeOptionalID(c, &r.Attempt)
-	codec.Optional(c, &r.Plans, func(table *decision.PlanTable) {
+	// AnsweredAt takes the position of a plan's deadline, which an earlier version ignores in the answer to a ping.
+	plans := r.Plans
+	if r.IsAvailable && r.AnsweredAt.UnixMilli() > 0 {
+		plans = &decision.PlanTable{Chosen: decision.Plan{Deadline: r.AnsweredAt.Sub(time.UnixMilli(0))}}
+	}
+	codec.Optional(c, &plans, func(table *decision.PlanTable) {
 		codePlan(&table.Chosen)
 		codec.Slice(c, &table.Alternatives, maxPlans, codePlan)
 	})
+	if c.IsDecoding() && r.IsAvailable && plans != nil {
+		r.AnsweredAt = time.UnixMilli(plans.Chosen.Deadline.Milliseconds()).UTC()
+	} else if c.IsDecoding() {
+		r.Plans = plans
+	}
 }
 
 func codeOptionalID(c *codec.Coder, id *decision.ID) {

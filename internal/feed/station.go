@@ -17,10 +17,10 @@ import (
 type Host interface {
 	Open(now clock.Now, request decision.Request) (decision.ID, error)
 	Plan(now clock.Now, request decision.Request) (decision.PlanTable, error)
-	// Cancel takes place at the time at, unless that is zero, and leaves the retries that were requested later.
-	Cancel(now clock.Now, id decision.ID, note, caller string, at time.Time) error
-	// LearnCancellation saves that the action of spec, a NO-GO, was cancelled at the time at. It must be repeated until isSaved.
-	LearnCancellation(now clock.Now, spec *decision.Spec, at time.Time) (isSaved bool, err error)
+	// Cancel leaves the retries that were requested after identity.
+	Cancel(now clock.Now, id decision.ID, note, caller string, identity decision.Cancellation) error
+	// LearnCancellation saves that the action of spec, a NO-GO, was cancelled. It must be repeated until isSaved.
+	LearnCancellation(now clock.Now, spec *decision.Spec, identity decision.Cancellation) (isSaved bool, err error)
 	// HasCancelledAlone reports whether a recent Cancel ended id before its commit_at, and knew of every member's YES.
 	HasCancelledAlone(id decision.ID) bool
 	Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error

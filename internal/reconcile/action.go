@@ -16,7 +16,7 @@ import (
 
 // FindBlockingAttempt returns the attempt that rules out a YES in spec although it may have switched nothing, or nil.
 // That is one with a cancellation that covers spec, or else the closed decision of spec's key.
-func (r *Reconciler) FindBlockingAttempt(now clock.Now, spec *decision.Spec) (blocking *decision.Record, isCancellation bool, err error) {
+func (r *Reconciler) FindBlockingAttempt(spec *decision.Spec) (blocking *decision.Record, isCancellation bool, err error) {
 	if spec.Test || spec.RetryOf.IsZero() && !spec.ID.HasKey() {
 		return nil, false, nil
 	}
@@ -27,7 +27,7 @@ func (r *Reconciler) FindBlockingAttempt(now clock.Now, spec *decision.Spec) (bl
 	for _, attempt := range attempts {
 		switch {
 		case attempt.Spec.Test:
-		case attempt.IsCancelled() && coversAttempt(now, attempt, spec, attempts):
+		case attempt.IsCancelled() && CoversAttempt(attempt, spec, attempts):
 			return attempt, true, nil
 		case spec.FollowsRefusal && attempt.Spec.ID.Initiator() == spec.ID.Initiator():
 			// This member closed the decision before it learned of the refusal.
@@ -57,21 +57,12 @@ func findRequestedRetry(spec *decision.Spec, attempts []*decision.Record) decisi
 	case spec.RequestedRetry.IsZero():
 		return decision.ID{} // A fetched record lacks the time of the request, which can precede that of its ID by any wait.
 	default:
-		return decision.NewID(spec.RequestedRetry.CreatedAt(), spec.ID.Initiator(), [decision.IDRandomBytes]byte(spec.ID[len(spec.ID)-decision.IDRandomBytes:]))
+		return decision.NewID(spec.RequestedRetry.CreatedAt(), spec.RequestedRetry.Initiator(), [decision.IDRandomBytes]byte(spec.ID[len(spec.ID)-decision.IDRandomBytes:]))
 	}
 }
 
-// maxBackdatedRequests exceeds the number of opening calls of retries that can wait at once.
-const maxBackdatedRequests = 1024
-
-// retryRequest identifies the repetitions of one pending opening call.
-type retryRequest struct {
-	retryOf            decision.ID
-	receivedAtUnixNano int64
-}
-
-// FindRequestedRetry returns the Spec.RequestedRetry of a draft whose request arrived at receivedAt.
-func (r *Reconciler) FindRequestedRetry(draft *decision.Spec, receivedAt time.Time) (decision.ID, error) {
+// FindRequestedRetry returns the Spec.RequestedRetry of a draft whose request arrived at receivedAt. hasCentreTime is that of the request.
+func (r *Reconciler) FindRequestedRetry(draft *decision.Spec, receivedAt time.Time, hasCentreTime bool) (decision.ID, error) {
 	if draft.RetryOf.IsZero() || draft.Test {
 		return decision.ID{}, nil
 	}
@@ -79,40 +70,29 @@ func (r *Reconciler) FindRequestedRetry(draft *decision.Spec, receivedAt time.Ti
 	if draft.IsAutomaticRetry() {
 		return findRequestedRetry(draft, attempts), err
 	}
-	if err != nil {
-		return decision.ID{}, err
+	if hasCentreTime {
+		attempts = nil
 	}
-	// Another member's clock can be behind. Only a cancellation that the caller's node knew of when the request arrived is
-	// certain to be earlier. A centre makes that test itself.
-	earliest, request := receivedAt.Add(-2*r.config.MaxClockError), retryRequest{draft.RetryOf, receivedAt.UnixNano()}
-	switch {
-	case draft.KeyScope == decision.KeyScopeCentres || slices.Contains(r.backdatedRequests, request):
-	case slices.ContainsFunc(attempts, func(attempt *decision.Record) bool { return attempt.CancelledAt.After(earliest) }):
-		earliest = receivedAt
-	default:
-		r.backdatedRequests = append(r.backdatedRequests[max(len(r.backdatedRequests)+1-maxBackdatedRequests, 0):], request)
-	}
-	return decision.NewID(earliest, r.config.Self, [decision.IDRandomBytes]byte{}), nil
+	return decision.NewRequestedRetry(receivedAt, r.config.MaxClockError, decision.CollectCancellations(attempts)), err
 }
 
-// coversAttempt reports whether the cancellation of cancelled applies to spec. It applies to everything but a
-// retry that a caller has requested afterwards, and the automatic retries of that.
-func coversAttempt(now clock.Now, cancelled *decision.Record, spec *decision.Spec, attempts []*decision.Record) bool {
-	switch requested := findRequestedRetry(spec, attempts); {
+// CoversAttempt reports whether the cancellation of cancelled applies to spec. It applies to everything but a retry that a
+// caller has requested afterwards, and the automatic retries of that. attempts has the known records of the action.
+func CoversAttempt(cancelled *decision.Record, spec *decision.Spec, attempts []*decision.Record) bool {
+	requested := findRequestedRetry(spec, attempts)
+	switch {
 	case requested.IsZero() || cancelled.Spec.SharesKey(spec):
 		return true
-	case requested != spec.ID:
-		return requested.CreatedAt().Before(cancelled.CancelledAt) || requested.HasSuffixOf(cancelled.Spec.ID) ||
-			cancelled.Spec.IsAutomaticRetry() && decision.CompareIDs(requested, cancelled.Spec.ID) < 0 || spec.RetryOf == cancelled.Spec.ID
-	default:
-		// A CancelledAt in the future is from a wrong clock, and must not block a caller's retries until then.
-		return cmp.Or(spec.RequestedRetry, requested).CreatedAt().Before(cancelled.CancelledAt) && !cancelled.CancelledAt.After(now.Wall)
+	case requested == spec.ID:
+		// A retry of an earlier version has only the time of its ID.
+		requested = cmp.Or(spec.RequestedRetry, decision.GetLowestID(requested.CreatedAt()))
+	case requested.HasSuffixOf(cancelled.Spec.ID) || spec.RetryOf == cancelled.Spec.ID,
+		cancelled.Spec.IsAutomaticRetry() && cancelled.CancelledAt.IsZero() && decision.CompareIDs(requested, cancelled.Spec.ID) < 0:
+		return true
 	}
-}
-
-// CoversAttempt reports whether a cancellation of the decision cancelled, at the given time, applies to the live attempt spec.
-func CoversAttempt(now clock.Now, cancelled *decision.Spec, at time.Time, spec *decision.Spec) bool {
-	return coversAttempt(now, &decision.Record{Spec: *cancelled, CancelledAt: at}, spec, nil)
+	own := cancelled.ListCancellations()
+	return !decision.FollowsCancellations(requested, own) &&
+		!decision.FollowsCancellations(requested, slices.Concat(own, decision.CollectCancellations(attempts)))
 }
 
 // ListSwitchingAttempts returns the attempts of spec's action that have switched or still may, as far as this
@@ -183,9 +163,9 @@ func (r *Reconciler) FindRetryWithoutSelf(spec *decision.Spec) (decision.ID, err
 }
 
 // AskForRetryWithoutSelf is FindRetryWithoutSelf that also asks the members, and finds an attempt that this station has lost.
-// wasOpen means that the caller's cancellation
+// They save the caller's cancellation, with the time at. wasOpen means that it
 // has ended spec. The silence of a quorum is an error, unless isLone holds and spec includes the first group.
-func (r *Reconciler) AskForRetryWithoutSelf(now clock.Now, spec *decision.Spec, wasOpen, isLone bool) (decision.ID, error) {
+func (r *Reconciler) AskForRetryWithoutSelf(now clock.Now, spec *decision.Spec, at time.Time, wasOpen, isLone bool) (decision.ID, error) {
 	if id, err := r.FindRetryWithoutSelf(spec); !id.IsZero() || err != nil || spec.Test {
 		return id, err
 	}
@@ -194,7 +174,7 @@ func (r *Reconciler) AskForRetryWithoutSelf(now clock.Now, spec *decision.Spec, 
 		return decision.ID{}, err
 	}
 	answer, err := r.askMembers(now, inquiry{
-		kind: inquiryCancellation, spec: spec, attempts: append(known, decision.NewAttempt(spec)), cancelledAt: decision.TruncateTime(now.Wall),
+		kind: inquiryCancellation, spec: spec, attempts: append(known, decision.NewAttempt(spec)), cancelledAt: at,
 		wasOpen: wasOpen, isLone: isLone && spec.KeepsFirstGroup(known),
 	})
 	if len(answer.lastAttempts) == 0 && !answer.id.IsZero() {

@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"slices"
-	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -10,11 +9,16 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-// learnCancellation saves the cancellation of spec at the member from, unless at is zero, so that it stops a retry that
+// IssueCancellation returns the identity of a cancellation that a caller requests at this station.
+func (r *Reconciler) IssueCancellation(now clock.Now) decision.Cancellation {
+	return decision.Cancellation{Origin: r.config.Self, At: r.cancellationClock.IssueTime(now.Wall)}
+}
+
+// learnCancellation saves a cancellation of spec that the member from reports, unless its time is zero, so that it stops a retry that
 // reaches this member after its answer. It returns decision.ErrPending during the write, and false if none is possible
 // now. A member without a record of spec marks the oldest attempt that it holds.
-func (r *Reconciler) learnCancellation(now clock.Now, from fleet.StationID, spec *decision.Spec, at time.Time) (isSaved bool, err error) {
-	if at.IsZero() {
+func (r *Reconciler) learnCancellation(now clock.Now, from fleet.StationID, spec *decision.Spec, cancellation decision.Cancellation) (isSaved bool, err error) {
+	if cancellation.At.IsZero() {
 		return true, nil
 	}
 	records, err := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID, spec.RetryOf})
@@ -22,11 +26,11 @@ func (r *Reconciler) learnCancellation(now clock.Now, from fleet.StationID, spec
 		return false, err
 	}
 	if len(records) == 0 {
-		return false, r.addCancelledRecord(now, from, spec, at)
+		return false, r.addCancelledRecord(now, from, spec, cancellation)
 	}
 	id := records[max(slices.IndexFunc(records, func(record *decision.Record) bool { return record.Spec.ID == spec.ID }), 0)].Spec.ID
 	if r.host.IsLive(id) {
-		if !r.host.LearnLiveCancellation(id, at) {
+		if !r.host.LearnLiveCancellation(id, cancellation) {
 			return false, decision.ErrPending
 		}
 		return true, nil
@@ -35,11 +39,11 @@ func (r *Reconciler) learnCancellation(now clock.Now, from fleet.StationID, spec
 	switch {
 	case e == nil:
 		return false, err
-	case e.saved != nil && !e.saved.CancelledAt.Before(at):
+	case e.saved != nil && !new(*e.saved).AddCancellation(now.Wall, cancellation):
 		return true, nil
 	case !r.retainEvidence(now, e):
 		return false, nil
-	case e.latest.RaiseCancelledAt(at):
+	case e.latest.AddCancellation(now.Wall, cancellation):
 		e.isDirty = true
 	}
 	if e.latest.Group != protocol.GroupAllNoGo {
@@ -50,15 +54,16 @@ func (r *Reconciler) learnCancellation(now clock.Now, from fleet.StationID, spec
 }
 
 // LearnCentreCancellation saves a centre's cancellation of spec, a retry that leaves this station out. It must be repeated until isSaved.
-func (r *Reconciler) LearnCentreCancellation(now clock.Now, spec *decision.Spec, at time.Time) (isSaved bool, err error) {
-	return r.learnCancellation(now, spec.ID.Initiator(), spec, at)
+func (r *Reconciler) LearnCentreCancellation(now clock.Now, spec *decision.Spec, cancellation decision.Cancellation) (isSaved bool, err error) {
+	return r.learnCancellation(now, spec.ID.Initiator(), spec, cancellation)
 }
 
 // addCancelledRecord closes a decision whose proposal has not arrived, or else fetches the missed attempt.
-func (r *Reconciler) addCancelledRecord(now clock.Now, from fleet.StationID, spec *decision.Spec, at time.Time) error {
+func (r *Reconciler) addCancelledRecord(now clock.Now, from fleet.StationID, spec *decision.Spec, cancellation decision.Cancellation) error {
 	switch {
 	case r.host.CanJoin(spec):
-		record := decision.Record{Spec: *spec, Reason: decision.ReasonCancelled, HeldUpBy: getMember(spec, from), CancelledAt: at}
+		record := decision.Record{Spec: *spec, Reason: decision.ReasonCancelled, HeldUpBy: getMember(spec, from)}
+		record.AddCancellation(now.Wall, cancellation)
 		if r.addEndedRecord(now, record) == nil {
 			return decision.ErrPending
 		}

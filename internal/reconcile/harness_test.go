@@ -358,7 +358,7 @@ func (s *testStation) SendRequests(peer fleet.StationID, message []byte, answerB
 	s.transmitMessage(peer, message)
 }
 
-func (*testStation) LearnLiveCancellation(decision.ID, time.Time) bool { return false }
+func (*testStation) LearnLiveCancellation(decision.ID, decision.Cancellation) bool { return false }
 
 func (*testStation) BoundRoundTrip([]fleet.StationID) time.Duration { return 0 }
 

@@ -88,7 +88,8 @@ func (r *Reconciler) isDiskRecent(now clock.Now) bool {
 
 // askMembers returns the answer that names a decision, or else one that names none. Silence is no proof: see checkDenial.
 func (r *Reconciler) askMembers(now clock.Now, question inquiry) (keyMessage, error) {
-	digest := sha256.Sum256(question.spec.AppendBody(append([]byte{byte(question.kind), encodeFlag(question.wasOpen, byte(1)), encodeFlag(question.isLone, byte(1))}, question.spec.ID[:]...)))
+	encoded := append([]byte{byte(question.kind), encodeFlag(question.wasOpen, byte(1)), encodeFlag(question.isLone, byte(1))}, question.spec.ID[:]...)
+	digest := sha256.Sum256(appendTime(question.spec.AppendBody(encoded), question.cancelledAt))
 	question.tag, question.spec = decision.Tag(digest[:]), new(*question.spec)
 	q := r.inquiries[question.tag]
 	switch {
@@ -269,7 +270,7 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 		switch {
 		case request.isForAction:
 			// The attempts are listed once the cancellation is on disk, so it meets each retry here in one order or the other.
-			isSaved, saveErr := r.learnCancellation(now, from, spec, request.cancelledAt)
+			isSaved, saveErr := r.learnCancellation(now, from, spec, decision.Cancellation{Origin: from, At: request.cancelledAt})
 			if !isSaved {
 				return saveErr // Every answer counts as a saved copy. The sender repeats its request.
 			}

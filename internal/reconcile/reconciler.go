@@ -46,8 +46,8 @@ type Host interface {
 	LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet)
 	// LearnLiveFirstCutoff passes on the first cutoff of a live decision, from a member that has closed.
 	LearnLiveFirstCutoff(id decision.ID, firstCutoff time.Duration)
-	// LearnLiveCancellation passes on the time at which a member has cancelled a live decision, and reports whether that is on disk.
-	LearnLiveCancellation(id decision.ID, at time.Time) (isSaved bool)
+	// LearnLiveCancellation passes on the cancellation of a live decision, and reports whether that is on disk.
+	LearnLiveCancellation(id decision.ID, cancellation decision.Cancellation) (isSaved bool)
 	// CanJoin reports whether spec is current, and the station provably has not voted in it.
 	CanJoin(spec *decision.Spec) bool
 	// ListPossibleOwnTags returns the tags under which a node may have opened the key of partial, which lists only some members.
@@ -94,7 +94,8 @@ type Reconciler struct {
 	startedAt time.Duration
 
 	// lostBefore is the creation time up to which this disk may lack writes. Zero means no loss.
-	lostBefore time.Time
+	lostBefore        time.Time
+	cancellationClock decision.CancellationClock
 	// format1AnswerExpiry has the time until which an answer counts in checkFormat1Initiators.
 	format1AnswerExpiry map[fleet.StationID]time.Duration
 	// isLostSinceStart means that the disk may lack writes of the previous process.
@@ -118,8 +119,6 @@ type Reconciler struct {
 	// stations holds Host.ListStations, from the first search of the fleet.
 	stations  []fleet.StationID
 	inquiries map[decision.Tag]*inquiry
-	// backdatedRequests has the last requests for a retry that arrived when the station knew of no recent cancellation.
-	backdatedRequests []retryRequest
 
 	writes writeQueue
 	reads  readQueue

@@ -75,8 +75,20 @@ func (c fieldCodec) codeFormat4Fields(record *decision.Record) {
 	c.codeRetryFields(record)
 	c.codeOptionalTime(&record.CancelledAt, record.Spec.ID.CreatedAt())
 	// A record without this field ends here.
-	if c.IsDecoding() && c.HasInput() || !c.IsDecoding() && !record.Spec.RequestedRetry.IsZero() {
+	if c.IsDecoding() && c.HasInput() || !c.IsDecoding() && (!record.Spec.RequestedRetry.IsZero() || len(record.Cancellations) > 0) {
 		c.Fixed(record.Spec.RequestedRetry[:])
+	}
+	if c.IsDecoding() && c.HasInput() || !c.IsDecoding() && len(record.Cancellations) > 0 {
+		codec.Slice(c.Coder, &record.Cancellations, decision.MaxCancellations, c.codeCancellation)
+	}
+}
+
+func (c fieldCodec) codeCancellation(held *decision.HeldCancellation) {
+	codec.Unsigned(c.Coder, &held.Origin, uint64(fleet.MaxStationID))
+	c.Time(&held.At)
+	delay := held.LearnedAt.Sub(held.At)
+	if codec.Signed(c.Coder, &delay); c.IsDecoding() {
+		held.LearnedAt = held.At.Add(delay)
 	}
 }
 

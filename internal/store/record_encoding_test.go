@@ -28,6 +28,8 @@ func TestEveryRecordFieldIsStored(t *testing.T) {
 	record := makeFullRecord(1)
 	record.WasUnsaved, record.WasUnconfirmed, record.WasLate, record.IsTimeUnverified, record.HasConflictingResult = true, true, true, true, true
 	record.Spec.RequestedRetry = makeID(0)
+	record.AddCancellation(testEpoch.Add(time.Nanosecond), decision.Cancellation{Origin: 7, At: testEpoch.Add(time.Second)})
+	record.Cancellations = record.Cancellations[:1]
 	visitLeafFields(reflect.ValueOf(record), "Record", func(field reflect.Value, path string) {
 		// Pacing hints mean nothing once the process has ended.
 		isPacingHint := path == "Record.Spec.LevelTime" || path == "Record.Spec.FrameInterval"

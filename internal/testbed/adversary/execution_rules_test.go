@@ -61,7 +61,7 @@ func TestRule9RestartedMemberCannotCancel(t *testing.T) {
 	r.Kill(victim, time.Millisecond, scenario.DiskKeep)
 	r.advanceTo(r.Now() + 2*time.Millisecond)
 	r.callEngine(victim, func(now clock.Now, e sim.Engine) {
-		if refusal, _ := errors.AsType[*decision.Error](e.Cancel(now, r.spec.ID, "", "")); refusal == nil || refusal.Code != decision.CodeTooLate {
+		if refusal, _ := errors.AsType[*decision.Error](e.Cancel(now, r.spec.ID, "", "", new(decision.Cancellation))); refusal == nil || refusal.Code != decision.CodeTooLate {
 			t.Errorf("a cancellation after a restart returned %v, expected too_late", refusal)
 		}
 	})

@@ -273,7 +273,7 @@ func (tr *trace) pollStations(r *run, request decision.Request) {
 				retry := request
 				retry.RetryOf, retry.IdempotencyKey = r.spec.ID, ""
 				_, retryErr := e.Open(now, retry)
-				tr.addLine(r.Now(), "calls at %d: %v, %v, %v", station, retryErr, e.Cancel(now, r.spec.ID, "", ""), e.ReportResult(now, r.spec.ID, decision.ResultSwitched))
+				tr.addLine(r.Now(), "calls at %d: %v, %v, %v", station, retryErr, e.Cancel(now, r.spec.ID, "", "", new(decision.Cancellation)), e.ReportResult(now, r.spec.ID, decision.ResultSwitched))
 			}
 			if station == r.target.Initiator {
 				plans, err := e.(fullEngine).Plan(now, request)

@@ -135,7 +135,7 @@ func (s *Station) Open(now clock.Now, request decision.Request) (decision.ID, er
 }
 
 // Cancel implements sim.Engine. A comparison protocol commits from its start.
-func (s *Station) Cancel(clock.Now, decision.ID, string, string) error {
+func (s *Station) Cancel(clock.Now, decision.ID, string, string, *decision.Cancellation) error {
 	return decision.NewError(decision.CodeTooLate, "", "this protocol has no cancellation")
 }
 

@@ -14,6 +14,7 @@ import (
 
 // call is a controller's request to change something at its station.
 type call struct {
+	cancellation decision.Cancellation
 	// kind is eventSubmit, eventVote, eventCancel or eventReport.
 	kind   eventKind
 	script *scenario.Decision
@@ -89,7 +90,7 @@ func (c *controller) makeCall(pending call) {
 	case eventVote:
 		err = st.engine.CastVote(now, pending.id, pending.vote, "")
 	case eventCancel:
-		err = st.engine.Cancel(now, pending.id, "", "")
+		err = st.engine.Cancel(now, pending.id, "", "", &pending.cancellation)
 	default:
 		err = st.engine.ReportResult(now, pending.id, pending.result)
 	}

@@ -29,7 +29,7 @@ type Engine interface {
 	CompleteRead(now clock.Now)
 	Open(now clock.Now, request decision.Request) (decision.ID, error)
 	CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error
-	Cancel(now clock.Now, id decision.ID, note, caller string) error
+	Cancel(now clock.Now, id decision.ID, note, caller string, identity *decision.Cancellation) error
 	ReportResult(now clock.Now, id decision.ID, result decision.Result) error
 	SetControllerConnected(now clock.Now, isConnected bool)
 	IsSaved(id decision.ID) bool

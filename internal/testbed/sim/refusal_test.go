@@ -32,7 +32,7 @@ func (e *lateRefusingEngine) Open(now clock.Now, request decision.Request) (id d
 func (e *lateRefusingEngine) Advance(now clock.Now) engine.Output {
 	isDue := now.Mono >= e.refuseAt
 	if isDue && e.isHonest {
-		_ = e.Cancel(now, e.opened, "", "") // A failure shows as a violation.
+		_ = e.Cancel(now, e.opened, "", "", new(decision.Cancellation)) // A failure shows as a violation.
 	}
 	output := e.Engine.Advance(now)
 	if isDue {

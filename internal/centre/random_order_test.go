@@ -1,0 +1,94 @@
+package centre_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// runOrderSeeds has cancellations and a retry follow each other within the error of the clocks.
+func runOrderSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := *firstActionSeed; seed < *firstActionSeed+*actionSeedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runVirtualFleet(t, 5, func(f *virtualFleet) {
+				(&actionRun{virtualFleet: f, choices: rand.New(rand.NewPCG(seed, 27))}).runOrderSteps(seed%3 == 0)
+			})
+		})
+	}
+}
+
+// runOrderSteps requires that a retry switches if every cancellation has preceded it, and never if one that follows it succeeds.
+func (r *actionRun) runOrderSteps(isRetryLast bool) {
+	// A station detects a larger difference than this, and then no decision has GO.
+	lowestOffset := drawItem[time.Duration](r, -400, -200, 0)
+	for _, station := range r.stations {
+		station.clockOffset = (lowestOffset + drawItem[time.Duration](r, 0, 0, 150, 400, 400)) * time.Millisecond
+	}
+	r.runFor(2 * time.Second)
+	group := r.stations[2:]
+	drawOperator := func(members ...*virtualNode) operatorAPI {
+		member := drawItem(r, members...)
+		return drawItem[operatorAPI](r, member, member, member, r.centres[0], r.centres[1])
+	}
+	pause := func() { r.runFor(drawItem[time.Duration](r, 1, 1, 30, 200, 400, 900) * time.Millisecond) }
+	order := buildOrder(group...)
+	group[2].vote = drawItem(r, protocol.VoteYes, protocol.VoteNo)
+	first := r.openDecision(drawOperator(group...), order)
+	r.runFor(time.Second)
+	r.endFaults()
+
+	lateCopies := map[*virtualNode][]feed.Envelope{}
+	r.observeCall = func(centre *virtualNode, sent feed.Envelope, call *feed.Call) {
+		if call.Operation == feed.OperationCancel {
+			call.ID++ // A centre's next try is a new call.
+			lateCopies[centre] = append(lateCopies[centre], feed.Envelope{Peer: sent.Peer, Payload: feed.Encode(call), IsUrgent: true})
+		}
+	}
+	for range drawItem(r, 1, 1, 2, 3) {
+		node := drawOperator(group...)
+		if err := r.tryCancel(node, first); err != nil {
+			r.t.Fatalf("a cancellation without a fault has failed: %v", err)
+		}
+		pause()
+	}
+	r.observeCall = nil
+	members := drawItem(r, group, group, group[:2], r.stations[1:3], r.stations[1:])
+	holders := slices.DeleteFunc(slices.Clone(members), func(member *virtualNode) bool { return !slices.Contains(group, member) })
+	opener := drawOperator(holders...)
+	if delayed := drawItem(r, holders...); !isRetryLast {
+		drawItem(r, func() {}, func() { delayed.cutLink(2 * time.Second) }, func() { holders[0].cutAfterOpening = 8 * time.Second },
+			func() { r.nodes[len(r.stations)].cutLink(2 * time.Second) })()
+	}
+	var openErr error
+	r.operators.Go(func() { _, _, openErr = opener.Open(r.t.Context(), buildExplicitRetry(first, members...)) })
+	pause()
+	isCancelled := false
+	if !isRetryLast {
+		node := drawOperator(group...)
+		isCancelled = r.tryCancel(node, first) == nil
+		if canceller, _ := node.(*virtualNode); canceller != nil && r.choices.IntN(2) == 0 && node != opener {
+			canceller.stopProcess()
+		}
+	}
+	r.runFor(drawItem(r, virtualLinkDelay, 2*time.Second))
+	for centre, copies := range lateCopies {
+		centreNode{centre}.SendMessages(copies)
+	}
+	r.runCall(func(context.Context) { r.operators.Wait() })
+	r.runFor(orderDuration)
+	switch {
+	case isCancelled && len(r.executed) > 0:
+		r.t.Errorf("a retry that was requested at a %T before a cancellation has switched", opener)
+	case isRetryLast && len(r.executed) != 1:
+		r.t.Errorf("a retry that was requested at a %T after every cancellation has not switched; error: %v", opener, openErr)
+	}
+	r.checkExecutions()
+}

@@ -1,0 +1,41 @@
+package decision
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestRetryFollowsOnlyTheCancellationsThatItsInitiatorHeld(t *testing.T) {
+	now := time.UnixMilli(1_800_000_000_000).UTC()
+	var initiator Record
+	initiator.AddCancellation(now.Add(-time.Nanosecond), Cancellation{Origin: 1, At: now})
+	requested := NewRequestedRetry(now, time.Second, initiator.Cancellations)
+	for added, expected := range map[Cancellation]bool{
+		{Origin: 1, At: now}: true,
+		{Origin: 2, At: now}: false,
+		{Origin: 2, At: now.Add(-2*time.Second + time.Millisecond)}: false,
+		{Origin: 2, At: now.Add(-2 * time.Second)}:                  true,
+	} {
+		member := initiator
+		member.AddCancellation(now, added)
+		require.Equal(t, "the retry follows "+added.At.String(), FollowsCancellations(requested, member.Cancellations), expected)
+	}
+	waiting := NewRequestedRetry(now.Add(-time.Nanosecond), time.Second, initiator.Cancellations)
+	require.Equal(t, "a retry that was waiting follows it", FollowsCancellations(waiting, initiator.Cancellations), false)
+}
+
+func TestFullRecordCoversARetryThatADroppedCancellationMayCover(t *testing.T) {
+	now := time.UnixMilli(1_800_000_000_000).UTC()
+	var record Record
+	var clock CancellationClock
+	for range MaxCancellations + 1 {
+		require.Equal(t, "a call in the same millisecond is new", record.AddCancellation(now, Cancellation{Origin: 1, At: clock.IssueTime(now)}), true)
+	}
+	require.Equal(t, "cancellations", len(record.Cancellations), MaxCancellations)
+	for delay, expected := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
+		requested := NewRequestedRetry(now.Add(delay), time.Second, record.Cancellations)
+		require.Equal(t, "the retry follows them after "+delay.String(), FollowsCancellations(requested, record.Cancellations), expected)
+	}
+}
