@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/retry"
 )
 
@@ -37,7 +38,31 @@ func (c *Centre) FindSwitchingAttempt(ctx context.Context, id decision.ID) (deci
 			return named, err
 		}
 	}
-	return decision.ID{}, pings.checkQuorum()
+	if err := pings.checkQuorum(); err != nil {
+		return decision.ID{}, err
+	}
+	return c.denyRetries(ctx, &view.Spec, pings.pingRound)
+}
+
+// denyRetries has the members that answered survey vote NO in any retry that a silent one has opened meanwhile. It returns
+// one that has reached them first.
+func (c *Centre) denyRetries(ctx context.Context, spec *decision.Spec, survey *pingRound) (decision.ID, error) {
+	silent := slices.DeleteFunc(slices.Clone(survey.members), survey.isAvailable)
+	if len(silent) == 0 {
+		return decision.ID{}, nil
+	}
+	responders := slices.DeleteFunc(slices.Clone(survey.members), func(member fleet.StationID) bool { return !survey.isAvailable(member) })
+	pings := c.startPings(ctx, survey.stations, responders, feed.Call{EndedSpec: spec, SilentMembers: silent[:min(len(silent), protocol.MaxMembers)]})
+	hasAnswer := func() bool { return slices.ContainsFunc(responders, pings.isAvailable) }
+	pings.collectAnswers(preferenceTimeout, func() bool { return pings.maySwitch })
+	switch pings.collectAnswers(pingTimeout, hasAnswer); {
+	case pings.maySwitch:
+		return pings.attempt, nil
+	case !hasAnswer():
+		return decision.ID{}, decision.NewError(decision.CodeTimeout, "", "no member of decision %s has ruled out a retry that a silent member has opened", spec.ID)
+	default:
+		return decision.ID{}, nil
+	}
 }
 
 // actionSurvey asks the members of a NO-GO decision, and of its action's first attempt, for the other attempts.

@@ -37,6 +37,8 @@ func TestReplacedDiskIsRememberedAfterARestart(t *testing.T) {
 				f.runFor(pastCatchUp)
 				replaced.startProcess()
 				f.runFor(5 * time.Second)
+				f.nodes[3].cutLink(time.Hour) // A centre would answer with the first decision.
+				f.nodes[4].cutLink(time.Hour)
 				_, err := f.tryOpen(replaced, order)
 				require.Equal(f.t, "error of the rerun", decision.GetErrorCode(err), decision.CodeTimeout)
 			})

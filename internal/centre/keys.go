@@ -61,6 +61,22 @@ func (c *Centre) findReportedKeyOwner(tags []decision.Tag) (decision.ID, error) 
 	return c.findMatchingKeyOwner(tags, func(*decision.Spec) bool { return true })
 }
 
+// findKeyOwnerSpec is findReportedKeyOwner for a station that has lost its disk. It returns nil for a duplicate.
+func (c *Centre) findKeyOwnerSpec(tags []decision.Tag) (*decision.Spec, error) {
+	id, err := c.findReportedKeyOwner(tags)
+	if err != nil || id.IsZero() {
+		return nil, err
+	}
+	summary, err := c.db.FindSummary(id)
+	if summary == nil {
+		return nil, err
+	}
+	if view := summary.BuildGroupView(c.config.ReadClock()); view.Group == protocol.GroupAllNoGo && view.Reason == decision.ReasonDuplicate {
+		return nil, nil
+	}
+	return summary.Spec, nil
+}
+
 // findMatchingKeyOwner returns, of the stored decisions with one of tags as an own tag that isMatch accepts,
 // the first that may have GO, else the first that is no duplicate, else the first, else zero.
 func (c *Centre) findMatchingKeyOwner(tags []decision.Tag, isMatch func(*decision.Spec) bool) (decision.ID, error) {

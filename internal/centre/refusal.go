@@ -7,6 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/placement"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -28,6 +29,16 @@ func (c *Centre) confirmRefusal(ctx context.Context, request *decision.Request, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pings := c.startPings(ctx, stations, known, feed.Call{KeyTags: listKeyTags(request, known)})
+	var candidates []*pingRound
+	if unknownCount > 0 && len(known) > 0 {
+		// A member may have been renamed.
+		for _, station := range placement.ListNearestMembers(stations, stations.FindByID(known[0]), protocol.MaxMembers) {
+			if !slices.Contains(known, station) {
+				tags := listKeyTags(request, slices.Sorted(slices.Values(append(slices.Clone(known), station))))
+				candidates = append(candidates, c.startPings(ctx, stations, []fleet.StationID{station}, feed.Call{KeyTags: tags}))
+			}
+		}
+	}
 	// A later decision is the refused one, or one in which the member that refused votes NO.
 	isEarlier := func(id decision.ID) bool {
 		return id.CreatedAt().Before(request.ReceivedAt.Add(-2 * c.config.Settings.MaxClockError))
@@ -36,6 +47,10 @@ func (c *Centre) confirmRefusal(ctx context.Context, request *decision.Request, 
 		return decision.HasKeyQuorum(known, unknownCount, pings.isIntact) || len(pings.answers) == len(known)
 	}
 	pings.collectAnswers(pingTimeout, func() bool { return isDenied() || slices.ContainsFunc(pings.namedAttempts, isEarlier) })
+	for _, candidate := range candidates {
+		candidate.collectAnswers(preferenceTimeout, func() bool { return false })
+		pings.namedAttempts = append(pings.namedAttempts, candidate.namedAttempts...)
+	}
 	switch index := slices.IndexFunc(pings.namedAttempts, isEarlier); {
 	case index >= 0:
 		return decision.NewError(codeTimeout, "", "this request has opened nothing (%v), but a member holds decision %s with this key", refusal, pings.namedAttempts[index])

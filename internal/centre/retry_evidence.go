@@ -76,6 +76,9 @@ func (c *Centre) buildRetryAnswer(received feed.Envelope) (messages []feed.Envel
 	if answer := reconcile.AnswerActionRequest(received.Peer, received.Payload, c.findSwitchedAttempt); answer != nil {
 		return []feed.Envelope{{Peer: received.Peer, Payload: answer, IsUrgent: true}}
 	}
+	if answer := reconcile.AnswerKeyRequest(received.Peer, received.Payload, c.findKeyOwnerSpec); answer != nil {
+		return []feed.Envelope{{Peer: received.Peer, Payload: answer, IsUrgent: true}}
+	}
 	query := retry.DecodeQuery(received.Payload)
 	if query == nil {
 		return nil

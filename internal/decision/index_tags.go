@@ -1,9 +1,22 @@
 package decision
 
-import "github.com/pelham-grid/gonogo/internal/protocol"
+import (
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
 
 // GetFormat1Tag finds the GO decisions of disk format 1 with the action text and group of s, at the members that lack their keys.
 func (s *Spec) GetFormat1Tag() Tag { return s.buildRequestTag(Tag{}) }
+
+// HasKeyOf is Spec.SharesKey, and also holds at the initiator of a decision of disk format 1.
+func (r *Record) HasKeyOf(spec *Spec) bool {
+	if r.Spec.SharesKey(spec) {
+		return true
+	}
+	tags, indexTags := spec.ListOwnTags(), r.ListIndexTags()
+	return r.IdempotencyKey != "" && spec.ID.HasKey() && slices.Contains(indexTags[len(r.Spec.ListTags()):], tags[len(tags)-1])
+}
 
 // ListIndexTags returns the tags under which a station stores the record: Spec.ListTags, and for a decision of disk
 // format 1 the request tag of its key. The ID of that format has no digest of the key, so only the initiator can

@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
@@ -21,7 +22,9 @@ func startFleetWithFormat1Key(t *testing.T, key string, randomByte byte, deadlin
 			// Level K must be saved within the first minute of the long decision.
 			fixThreshold(1)(station, config)
 		}
-		config.Recovered.Unfinished = stored[station]
+		if !config.Recovered.DiskLost {
+			config.Recovered.Unfinished = stored[station]
+		}
 	})
 	members := listIndexes(3)
 	template := f.buildRequest(members...)
@@ -105,4 +108,35 @@ func TestKeyOfFormat1OpensNothingWhileItsInitiatorIsDown(t *testing.T) {
 	distinctID := f.open(1, request)
 	f.advance(time.Minute)
 	f.requireExecuted(distinctID, 0, 1, 2)
+}
+
+func TestKeyOfFormat1OpensNothingAfterItsInitiatorHasLostItsDisk(t *testing.T) {
+	for station := range 2 {
+		f, firstID := startFleetWithFormat1Key(t, "order-7", 0x01, testDeadline, 0, func(record *decision.Record) { record.Spec.CommitAt = 0 })
+		f.advance(20 * time.Minute)
+		f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultKill, For: time.Second, Disk: scenario.DiskEmpty}, Stations: []int{0}})
+		f.advance(30 * time.Second)
+		request := f.buildRequest(0, 1, 2)
+		request.IdempotencyKey = "order-7"
+		_, err := f.tryOpen(station, request)
+		requireCode(t, "a repeat", err, decision.CodeConflict)
+		require.ErrorContains(t, err, firstID.String())
+
+		request.IdempotencyKey, request.KeyUse = "generated", decision.KeyUseFirst
+		distinctID := f.open(station, request)
+		f.advance(time.Minute)
+		f.requireExecuted(distinctID, 0, 1, 2)
+	}
+}
+
+func TestVetoedKeyOfFormat1SwitchesNothingAtAnotherMember(t *testing.T) {
+	f, _ := startFleetWithFormat1Key(t, "order-7", 0x01, testDeadline, 0, func(record *decision.Record) {
+		*record = decision.Record{Spec: record.Spec, Threshold: record.Threshold, Reason: decision.ReasonVetoed, Group: protocol.GroupAllNoGo}
+		record.Vote, record.Outcome = protocol.VoteNo, protocol.OutcomeNoGo
+	})
+	request := f.buildRequest(0, 1, 2)
+	request.IdempotencyKey = "order-7"
+	repeatID := f.open(1, request)
+	f.advance(time.Minute)
+	f.requireNoGo(1, repeatID, decision.ReasonDuplicate, 0)
 }

@@ -63,6 +63,8 @@ func (e *Engine) prepareDraft(now clock.Now, request *decision.Request, requeste
 		return d, err
 	} else if isCancellation {
 		d.cancelled = blocking
+	} else if blocking != nil && blocking.Reason == decision.ReasonRefused {
+		return d, decision.NewError(decision.CodeConflict, "idempotency_key", "the key opened decision %s, whose retry may switch or have switched equipment", blocking.Spec.ID)
 	}
 	if d.record.Spec.FollowsRefusal, err = e.reconciler.HasRefusedKey(&d.record.Spec); err != nil {
 		return d, err
@@ -132,7 +134,9 @@ func (e *Engine) findRepeat(now clock.Now, request *decision.Request, requested 
 	if first == nil {
 		return decision.ID{}, err
 	}
-	if !e.isSameRequest(first, request) {
+	if isSame, err := e.isSameRequest(now, first, request); err != nil {
+		return decision.ID{}, err
+	} else if !isSame {
 		return decision.ID{}, decision.NewError(decision.CodeConflict, "idempotency_key", "the key opened decision %v with a different request", first.Spec.ID)
 	}
 	return first.Spec.ID, nil
@@ -142,22 +146,38 @@ func (e *Engine) mayHaveGroup(spec *decision.Spec, request *decision.Request) bo
 	return spec.MayHaveMembers(e.fleet, request.Members) || spec.MayHaveMembers(e.fleet, append(slices.Clip(request.Members), e.self.Name))
 }
 
-func (e *Engine) isSameRequest(first *decision.Record, request *decision.Request) bool {
-	spec := &first.Spec
+func (e *Engine) isSameRequest(now clock.Now, first *decision.Record, request *decision.Request) (isSame bool, err error) {
+	spec, firstDigest := &first.Spec, first.RequestDigest
 	if !e.mayHaveGroup(spec, request) || !spec.IsOpenedBy(request) {
-		return false
+		return false, nil
 	}
-	// Only the spec remains to compare if another node took the request, or the digest was lost with the disk.
-	if first.RequestDigest == 0 || spec.KeyScope != request.KeyScope && spec.KeyScope != decision.KeyScopeBoth {
-		return spec.MeetsTerms(request) && (request.Vote != protocol.VoteNo || first.Group == protocol.GroupAllNoGo)
+	if firstDigest != 0 && (spec.KeyScope == request.KeyScope || spec.KeyScope == decision.KeyScopeBoth) {
+		return hasRequestDigest(spec, *request, request.Vote, firstDigest), nil
 	}
+	if !spec.MeetsTerms(request) || request.Vote == protocol.VoteNo && first.Group != protocol.GroupAllNoGo {
+		return false, nil
+	}
+	if spec.ID.Initiator() != e.self.ID {
+		if firstDigest, err = e.reconciler.FetchRequestDigest(e.correctClock(now), spec.ID); err != nil {
+			return false, err
+		}
+	}
+	// Another node took the request, and its own vote is no part of this one. The digest can be lost with a disk.
+	return firstDigest == 0 || slices.ContainsFunc([]protocol.Vote{protocol.VoteNone, protocol.VoteYes, protocol.VoteNo}, func(vote protocol.Vote) bool {
+		return hasRequestDigest(spec, *request, vote, firstDigest)
+	}), nil
+}
+
+// hasRequestDigest reports whether request, with vote and the members of spec, has the Record.RequestDigest expected.
+func hasRequestDigest(spec *decision.Spec, request decision.Request, vote protocol.Vote, expected uint64) bool {
 	var members []*fleet.Station
 	for _, id := range spec.Members {
 		members = append(members, &fleet.Station{ID: id})
 	}
+	request.Vote = vote
 	// A record from before disk format 4 has the digest without the key.
-	digest := digestRequest(request, members)
-	return first.RequestDigest == digest || first.RequestDigest == addKeyToDigest(digest, request.IdempotencyKey)
+	digest := digestRequest(&request, members)
+	return expected == digest || expected == addKeyToDigest(digest, request.IdempotencyKey)
 }
 
 // addKeyToDigest distinguishes two keys that give the same ID suffix. The result is stored, so its definition is part of the disk format.

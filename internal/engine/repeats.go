@@ -1,11 +1,14 @@
 package engine
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
@@ -15,6 +18,7 @@ import (
 //   - It reports NO-GO, other than as a duplicate, only if no other decision of the key has its YES. voteNoIfBlocked
 //     withholds that YES from then on.
 //   - After it has refused a request, it votes NO in each attempt of that action that was created earlier.
+//   - After it has denied that an action may switch, it votes NO in each earlier attempt of a member that was silent.
 
 // maxLoggedRefusals bounds the memory of a refusalLog. A request has two entries, and a retry up to four.
 const maxLoggedRefusals = 1 << 15
@@ -40,10 +44,24 @@ func listRefusalTags(spec *decision.Spec) []decision.Tag {
 }
 
 func (l *refusalLog) addRefusal(now clock.Now, spec *decision.Spec) {
+	l.addTags(now, listRefusalTags(spec))
+}
+
+// listInitiatorTags returns the tags of spec in a form that only the attempts of one initiator have.
+func listInitiatorTags(spec *decision.Spec, initiator fleet.StationID) []decision.Tag {
+	tags := spec.ListTags()
+	for index := range tags {
+		digest := sha256.Sum256(binary.AppendUvarint(tags[index][:], uint64(initiator)))
+		tags[index] = decision.Tag(digest[:])
+	}
+	return tags
+}
+
+func (l *refusalLog) addTags(now clock.Now, tags []decision.Tag) {
 	if l.lastRefusalAt == nil {
 		l.lastRefusalAt = map[decision.Tag]time.Duration{}
 	}
-	for _, tag := range listRefusalTags(spec) {
+	for _, tag := range tags {
 		l.lastRefusalAt[tag], l.entries = now.Mono, append(l.entries, loggedRefusal{tag, now.Mono})
 	}
 	for ; len(l.entries) > maxLoggedRefusals; l.entries = l.entries[1:] {
@@ -55,12 +73,18 @@ func (l *refusalLog) addRefusal(now clock.Now, spec *decision.Spec) {
 
 // mayHaveRefused reports whether a request with the key of spec may have been refused after the monotonic time createdAt.
 func (l *refusalLog) mayHaveRefused(spec *decision.Spec, createdAt time.Duration) bool {
-	if len(l.entries) == 0 {
-		return false
-	}
+	return len(l.entries) > 0 && l.mayHaveTag(listRefusalTags(spec), createdAt)
+}
+
+// mayHaveDenied reports whether the station may have denied, after the monotonic time createdAt, that spec's initiator holds an attempt.
+func (l *refusalLog) mayHaveDenied(spec *decision.Spec, createdAt time.Duration) bool {
+	return len(l.entries) > 0 && !spec.RetryOf.IsZero() && !spec.Test && l.mayHaveTag(listInitiatorTags(spec, spec.ID.Initiator()), createdAt)
+}
+
+func (l *refusalLog) mayHaveTag(tags []decision.Tag, createdAt time.Duration) bool {
 	createdAt += time.Millisecond // An ID's time is rounded down.
 	isForgotten := len(l.entries) == maxLoggedRefusals && createdAt <= l.entries[0].at
-	return isForgotten || slices.ContainsFunc(listRefusalTags(spec), func(tag decision.Tag) bool {
+	return isForgotten || slices.ContainsFunc(tags, func(tag decision.Tag) bool {
 		refusedAt, isRefused := l.lastRefusalAt[tag]
 		return isRefused && createdAt <= refusedAt
 	})
@@ -106,7 +130,17 @@ func (e *Engine) FindSwitchingAttempt(now clock.Now, id decision.ID) (decision.I
 	if err != nil || view.MaySwitch() {
 		return id, err
 	}
-	return e.reconciler.FindSwitchingAttempt(e.correctClock(now), &view.Spec)
+	other, silent, err := e.reconciler.FindSwitchingAttempt(e.correctClock(now), &view.Spec)
+	if err == nil && other.IsZero() {
+		centreHost{e}.DenyRetries(now, &view.Spec, silent)
+	}
+	return other, err
+}
+
+func (h centreHost) DenyRetries(now clock.Now, spec *decision.Spec, initiators []fleet.StationID) {
+	for _, initiator := range initiators {
+		h.refusals.addTags(now, listInitiatorTags(spec, initiator))
+	}
 }
 
 func (h centreHost) FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error) {

@@ -65,6 +65,8 @@ func (e *Engine) newRetryConflictError(conflict *retry.Conflict) error {
 	case retry.CauseLoneCancellers:
 		detail = fmt.Sprintf("members that can confirm its cancellation until %s are left out; restore their links, or request a retry with a new key after that time; unreachable: %s",
 			formatTime(conflict.EndsAt), fleet.JoinNames(names, ' '))
+	case retry.CauseUnlinkedMembers:
+		detail = "a retry with another group or action text needs each of its remaining members to hold it; repeat the request once they answer; unreachable: " + fleet.JoinNames(names, ' ')
 	case retry.CauseCancelled:
 		detail = "that action was cancelled"
 	case retry.CauseTooManyAttempts:

@@ -89,6 +89,9 @@ func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 	var err error
 	if call.EndedSpec != nil {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindLocalSwitchingAttempt(call.EndedSpec)
+		if err == nil && !reply.MaySwitch && len(call.SilentMembers) > 0 {
+			s.host.DenyRetries(now, call.EndedSpec, call.SilentMembers)
+		}
 	} else if len(call.KeyTags) > 0 {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindKeyOwner(call.KeyTags)
 	}

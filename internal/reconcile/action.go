@@ -29,9 +29,9 @@ func (r *Reconciler) FindBlockingAttempt(spec *decision.Spec) (blocking *decisio
 		case attempt.Spec.Test:
 		case attempt.IsCancelled() && CoversAttempt(attempt, spec, attempts):
 			return attempt, true, nil
-		case spec.FollowsRefusal && attempt.Spec.ID.Initiator() == spec.ID.Initiator():
+		case spec.FollowsRefusal && !isRefused(attempt) && attempt.Spec.ID.Initiator() == spec.ID.Initiator():
 			// This member closed the decision before it learned of the refusal.
-		case blocking == nil && attempt.Outcome != protocol.OutcomeNone && attempt.Reason != decision.ReasonDuplicate && attempt.Spec.SharesKey(spec):
+		case blocking == nil && attempt.Outcome != protocol.OutcomeNone && attempt.Reason != decision.ReasonDuplicate && attempt.HasKeyOf(spec):
 			blocking = attempt
 		}
 	}
@@ -104,21 +104,21 @@ func (r *Reconciler) ListSwitchingAttempts(spec *decision.Spec) ([]*decision.Rec
 }
 
 // FindSwitchingAttempt returns one of the ListSwitchingAttempts of this station or of another member of spec,
-// or zero. A retry can leave this station out, so its own records are not enough.
-func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (decision.ID, error) {
+// or zero and the members that have not answered. A retry can leave this station out, so its own records are not enough.
+func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (id decision.ID, silent []fleet.StationID, err error) {
 	attempts, err := r.ListSwitchingAttempts(spec)
 	if len(attempts) > 0 {
-		return attempts[0].Spec.ID, nil
+		return attempts[0].Spec.ID, nil, nil
 	}
 	if err != nil || spec.Test {
-		return decision.ID{}, err
+		return id, nil, err
 	}
 	known, err := r.listKnownAttempts(spec)
 	if err != nil {
-		return decision.ID{}, err
+		return id, nil, err
 	}
 	answer, err := r.askMembers(now, inquiry{kind: inquiryAction, spec: spec, attempts: includeAttempt(known, spec)})
-	return answer.id, err
+	return answer.id, answer.silent, err
 }
 
 // includeAttempt returns attempts, or spec alone if there is none, as when spec was refused.

@@ -47,6 +47,30 @@ func (r *Reconciler) listAttempts(tag decision.Tag) ([]*decision.Record, error) 
 	return attempts, err
 }
 
+// listRetriedRefusals returns the refused first attempts with tag that spec or a held attempt retries with another group or
+// action text. Only that record links the key to such a retry, so the key is no longer free.
+func (r *Reconciler) listRetriedRefusals(tag decision.Tag, spec *decision.Spec) (retried []*decision.Record, err error) {
+	stored, err := r.loadTagged(tag)
+	for _, record := range slices.Concat(stored, r.host.ListLiveTagged(tag)) {
+		first := &record.Spec
+		if !isRefused(record) || !first.RetryOf.IsZero() || !first.ID.HasKey() {
+			continue
+		}
+		isChangedRetry := func(retry *decision.Spec) bool {
+			return !retry.RetryOf.IsZero() && retry.GetActionTag() == first.GetOwnTag() && (retry.Action != first.Action || !slices.Equal(retry.Members, first.Members))
+		}
+		attempts, listErr := r.listAttempts(first.GetOwnTag())
+		// A later decision of the key at that initiator has the same tag, and may be another request.
+		isOnlyFirst := !slices.ContainsFunc(attempts, func(other *decision.Record) bool { return other.Spec.RetryOf.IsZero() })
+		if err = cmp.Or(err, listErr); isChangedRetry(spec) && spec.RetryOf == first.ID || slices.ContainsFunc(attempts, func(other *decision.Record) bool {
+			return isChangedRetry(&other.Spec) && (isOnlyFirst || other.Spec.RetryOf == first.ID)
+		}) || len(r.getLatest(record).Retries) > 0 {
+			retried = append(retried, record)
+		}
+	}
+	return retried, err
+}
+
 // listLinkedAttempts returns the attempts that share a tag with spec, directly or through other attempts.
 // An indirect link arises from a chain of retries of disk format 2, or from one key with two values of retry_of.
 func (r *Reconciler) listLinkedAttempts(spec *decision.Spec) (linked []*decision.Record, err error) {
@@ -58,8 +82,9 @@ func (r *Reconciler) listLinkedAttempts(spec *decision.Spec) (linked []*decision
 		isVisited[tags[0]] = true
 		// Continuing after decision.ErrPending puts the other reads into the same batch.
 		attempts, listErr := r.listAttempts(tags[0])
-		err = cmp.Or(err, listErr)
-		for _, attempt := range attempts {
+		retried, retriedErr := r.listRetriedRefusals(tags[0], spec)
+		err = cmp.Or(err, listErr, retriedErr)
+		for _, attempt := range append(attempts, retried...) {
 			if !isListed[attempt.Spec.ID] {
 				isListed[attempt.Spec.ID] = true
 				linked, tags = append(linked, attempt), append(tags, attempt.Spec.ListTags()...)

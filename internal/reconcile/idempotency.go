@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -117,11 +118,14 @@ func (r *Reconciler) findRepeat(now clock.Now, draft *decision.Record, isNewKey 
 		return nil, nil
 	}
 	if known == nil {
-		if err := r.checkFormat1Initiators(now, &draft.Spec); err != nil || !r.hasDroppedRecords(now) && (!r.hasEarlierDisk || now.Wall.Sub(r.lostBefore) > inquiryPeriod) {
+		if err := r.checkFormat1Initiators(now, &draft.Spec); err != nil || !r.mayLackAttempts(now) {
 			return nil, err
 		}
 	}
 	first, err := r.askForRepeat(now, inquiryKey, &draft.Spec, 0)
+	if code := decision.GetErrorCode(err); code != "" && code != decision.CodeConflict && !r.hasDroppedRecords(now) && now.Wall.Sub(r.lostBefore) > inquiryPeriod {
+		err = nil // The votes of the silent members stop a repeat.
+	}
 	if first == nil && known != nil && !errors.Is(err, decision.ErrPending) {
 		return known, nil
 	}
@@ -154,11 +158,15 @@ func (r *Reconciler) askForRepeat(now clock.Now, kind inquiryKind, draft *decisi
 		ID:      decision.NewID(time.Time{}, r.config.Self, suffix),
 		Members: draft.Members, Action: draft.Action, Test: draft.Test, KeyScope: draft.KeyScope, Rounds: 1 + unknownCount,
 	}
-	if !question.IsValid() || len(question.Action) > decision.MaxActionBytes {
+	// The station can be the only known member.
+	if len(question.Members)+unknownCount < protocol.MinMembers || getMember(&question, r.config.Self) == 0 || !utf8.ValidString(question.Action) ||
+		len(question.Members)+unknownCount > protocol.MaxMembers || len(question.Action) > decision.MaxActionBytes {
 		return nil, nil
 	}
 	answer, err := r.askMembers(now, inquiry{kind: kind, spec: &question})
-	if answer.spec == nil {
+	if answer.spec == nil && !answer.id.IsZero() {
+		return nil, checkFormat1Scope(draft, answer.id)
+	} else if answer.spec == nil {
 		return nil, err
 	}
 	return &decision.Record{Spec: *answer.spec}, nil

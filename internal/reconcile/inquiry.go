@@ -9,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 const (
@@ -34,6 +35,8 @@ const (
 	inquiryCancellation
 	// inquiryKeyQuorum is an inquiryKey whose denial needs a quorum, since a retry of the decision may have left this station out.
 	inquiryKeyQuorum
+	// inquiryDigest is an inquiryID at the initiator, for the digest of the request.
+	inquiryDigest
 )
 
 func (k inquiryKind) isForAction() bool { return k == inquiryAction || k == inquiryCancellation }
@@ -57,6 +60,8 @@ type inquiry struct {
 	isUrgent    bool
 	// unasked is in random order, and asked holds the members that have not answered.
 	unasked, asked []fleet.StationID
+	// outsiders has the stations beside the members that may hold the decision of a key, and have not answered. Their denial proves nothing.
+	outsiders []fleet.StationID
 	// isIntact has each station that has answered, with false if it has lost its disk since the decision.
 	isIntact map[fleet.StationID]bool
 	// denialCount counts only the denials with keyMessage.isComplete.
@@ -66,6 +71,12 @@ type inquiry struct {
 	isDone bool
 	doneAt time.Duration
 	timer  clock.Timer
+}
+
+// inquiryResult is the answer that an inquiry has found, and the members that have not answered.
+type inquiryResult struct {
+	keyMessage
+	silent []fleet.StationID
 }
 
 // mayLackAttempts reports whether the station knows of a disk loss that may have erased a record within retention.
@@ -87,26 +98,32 @@ func (r *Reconciler) isDiskRecent(now clock.Now) bool {
 }
 
 // askMembers returns the answer that names a decision, or else one that names none. Silence is no proof: see checkDenial.
-func (r *Reconciler) askMembers(now clock.Now, question inquiry) (keyMessage, error) {
+func (r *Reconciler) askMembers(now clock.Now, question inquiry) (inquiryResult, error) {
 	encoded := append([]byte{byte(question.kind), encodeFlag(question.wasOpen, byte(1)), encodeFlag(question.isLone, byte(1))}, question.spec.ID[:]...)
 	digest := sha256.Sum256(appendTime(question.spec.AppendBody(encoded), question.cancelledAt))
 	question.tag, question.spec = decision.Tag(digest[:]), new(*question.spec)
 	q := r.inquiries[question.tag]
 	switch {
 	case q == nil && len(r.inquiries) >= maxInquiries && question.isLone:
-		return keyMessage{}, nil
+		return inquiryResult{}, nil
 	case q == nil && len(r.inquiries) >= maxInquiries:
-		return keyMessage{}, decision.NewRetryError(decision.CodeUnavailable, "the limit of %d actions being looked up at their members at once is reached", maxInquiries)
+		return inquiryResult{}, decision.NewRetryError(decision.CodeUnavailable, "the limit of %d actions being looked up at their members at once is reached", maxInquiries)
 	case q == nil:
 		r.startInquiry(now, &question)
-		return keyMessage{}, decision.ErrPending
+		return inquiryResult{}, decision.ErrPending
 	case !q.isDone:
-		return keyMessage{}, decision.ErrPending
+		return inquiryResult{}, decision.ErrPending
 	}
-	answer, err := q.found, r.checkDenial(now, q)
+	answer, err := inquiryResult{q.found, slices.Concat(q.asked, q.unasked)}, r.checkDenial(now, q)
 	if !q.kind.isForKey() || err != nil {
 		// Only the calls that are waiting now may share a result that the next inquiry can change.
 		r.timers.Expedite(&q.timer, now.Mono+batchingDelay)
+	}
+	if q.kind == inquiryID {
+		answer.isLost = slices.ContainsFunc(q.spec.Members, func(station fleet.StationID) bool {
+			isIntact, hasAnswered := q.isIntact[station]
+			return hasAnswered && !isIntact
+		})
 	}
 	if answer.lastAttempts = selectLastAttemptsWithout(r.config.Self, q.attempts); q.isLone {
 		return answer, nil
@@ -180,6 +197,11 @@ func (r *Reconciler) startInquiry(now clock.Now, q *inquiry) {
 	if q.kind.isForKey() {
 		q.isIntact[r.config.Self] = !r.mayLackAttempts(now)
 	}
+	if q.kind == inquiryKey {
+		q.outsiders = slices.Clone(r.config.Centres)
+	} else if q.kind == inquiryKeyQuorum && countUnknownMembers(q.spec) > 0 {
+		q.outsiders = r.listRenamingCandidates(q.spec)
+	}
 	r.addInquiryTargets(q, q.spec.Members)
 	for _, attempt := range q.attempts {
 		r.addInquiryTargets(q, attempt.Members)
@@ -188,6 +210,43 @@ func (r *Reconciler) startInquiry(now clock.Now, q *inquiry) {
 	q.timer.Fire = func(now clock.Now) { r.advanceInquiry(now, q) }
 	q.doneAt, r.inquiries[q.tag] = now.Mono+inquiryTimeout, q
 	r.timers.Set(&q.timer, now.Mono)
+}
+
+// listRenamingCandidates returns the nearest stations that may be a member of question under another name.
+func (r *Reconciler) listRenamingCandidates(question *decision.Spec) []fleet.StationID {
+	stations := slices.DeleteFunc(slices.Clone(r.host.ListStations()), func(station fleet.StationID) bool {
+		return getMember(question, station) != 0 || r.isCentre(station)
+	})
+	return stations[:min(len(stations), protocol.MaxMembers)]
+}
+
+// awaitsOutsiders reports whether the answer of an outsider can still change the result of q.
+func (q *inquiry) awaitsOutsiders() bool {
+	return len(q.outsiders) > 0 && (q.kind != inquiryKey || q.denialCount == 0)
+}
+
+// askOutsiders asks a centre about the group as it is, and any other station about the group with itself as an unknown member.
+func (r *Reconciler) askOutsiders(q *inquiry) {
+	for _, station := range q.outsiders {
+		spec := *q.spec
+		if q.kind == inquiryKeyQuorum {
+			spec.Members, spec.Rounds = slices.Sorted(slices.Values(append(slices.Clone(spec.Members), station))), spec.Rounds-1
+		}
+		r.sendKeyMessage(station, encodeKeyMessage(messageKeyRequest, keyMessage{tag: q.tag, id: spec.ID, spec: &spec, isUrgent: q.isUrgent}), q.isUrgent)
+	}
+}
+
+// receiveOutsiderAnswer takes a centre's spec only for the comparison with the request. A read of the decision fetches it.
+func (r *Reconciler) receiveOutsiderAnswer(now clock.Now, from fleet.StationID, q *inquiry, answer keyMessage) {
+	q.outsiders = slices.DeleteFunc(q.outsiders, func(station fleet.StationID) bool { return station == from })
+	if answer.spec != nil && (answer.id.Initiator() != r.config.Self || r.predatesStart(answer.id)) {
+		if q.found = answer; !r.isCentre(from) {
+			r.recoverKeyOwner(now, from, answer.spec)
+		}
+	}
+	if !q.found.id.IsZero() || len(q.asked)+len(q.unasked) == 0 && !q.awaitsOutsiders() {
+		r.finishInquiry(now, q)
+	}
 }
 
 func (r *Reconciler) addInquiryTargets(q *inquiry, stations []fleet.StationID) {
@@ -209,7 +268,7 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 	switch {
 	case q.isDone:
 		delete(r.inquiries, q.tag)
-	case now.Mono >= doneAt, q.kind == inquiryKeyQuorum && len(q.unasked) == 0 && r.checkDenial(now, q) == nil:
+	case now.Mono >= doneAt, q.kind == inquiryKeyQuorum && len(q.unasked) == 0 && !q.awaitsOutsiders() && r.checkDenial(now, q) == nil:
 		// A refusal waits one round for the members beyond a quorum, whose disks may all be new.
 		r.finishInquiry(now, q)
 	default:
@@ -222,6 +281,9 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 			// A centre may hold the only reachable evidence of a switch that a disk has lost unnoticed.
 			r.sendKeyRequests(q, r.config.Centres)
 		}
+		if q.awaitsOutsiders() {
+			r.askOutsiders(q)
+		}
 		r.timers.Set(&q.timer, min(now.Mono+minRetryDelay, doneAt))
 	}
 }
@@ -229,11 +291,11 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 func (r *Reconciler) sendKeyRequests(q *inquiry, stations []fleet.StationID) {
 	q.isUrgent = q.isUrgent || q.kind != inquiryKey && r.countUrgentInquiries() < maxUrgentInquiries
 	request := keyMessage{tag: q.tag, isForAction: q.kind.isForAction(), id: q.spec.ID, isUrgent: q.isUrgent, cancelledAt: q.cancelledAt}
-	request.isLost = q.kind.isForAction() && !q.isIntact[r.config.Self]
-	request.needsDetails = slices.ContainsFunc(decision.ListEarliestAttempts(q.attempts), func(attempt decision.Attempt) bool { return !attempt.RetryOf.IsZero() })
+	request.isLost = (q.kind.isForAction() || q.kind == inquiryKey) && !q.isIntact[r.config.Self]
+	request.needsDetails = q.kind == inquiryDigest || slices.ContainsFunc(decision.ListEarliestAttempts(q.attempts), func(attempt decision.Attempt) bool { return !attempt.RetryOf.IsZero() })
 	for _, station := range stations {
 		request.spec = q.spec
-		if q.kind == inquiryID || q.kind.isForAction() && getMember(q.spec, station) != 0 && !slices.Contains(q.lackingSpec, station) {
+		if q.kind == inquiryID || q.kind == inquiryDigest || q.kind.isForAction() && getMember(q.spec, station) != 0 && !slices.Contains(q.lackingSpec, station) {
 			// A spec for each member of a large group would fill a slow link.
 			request.spec = nil
 		}
@@ -256,9 +318,9 @@ func (r *Reconciler) finishInquiry(now clock.Now, q *inquiry) {
 }
 
 func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, request keyMessage) (err error) {
-	spec := request.spec
+	spec, record := request.spec, (*decision.Record)(nil)
 	if spec == nil {
-		if record, err := r.loadRecord(request.id); err != nil {
+		if record, err = r.loadRecord(request.id); err != nil {
 			return err
 		} else if record != nil {
 			spec = &record.Spec
@@ -275,10 +337,14 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 				return saveErr // Every answer counts as a saved copy. The sender repeats its request.
 			}
 			err = r.addSwitchingAttempt(&answer, spec, from, &request)
+		case request.spec == nil && request.needsDetails:
+			answer.id, answer.first = spec.ID, encodeRequestDigest(record)
 		case request.spec == nil:
 			answer.id, answer.spec = spec.ID, spec
 		default:
-			err = r.addKeyOwner(&answer, spec, from)
+			if err = r.addKeyOwner(&answer, spec, from); err == nil && request.isLost && answer.id.IsZero() {
+				answer.id, err = r.findFormat1Decision(spec, from)
+			}
 		}
 	}
 	if err == nil {
@@ -339,8 +405,13 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		q.found = answer
 		r.finishInquiry(now, q)
 		return
+	case slices.Contains(q.outsiders, from):
+		r.receiveOutsiderAnswer(now, from, q, answer)
+		return
 	case !slices.Contains(q.asked, from):
 		return
+	case q.kind == inquiryKey && answer.spec == nil && !r.mayHaveLostAttempt(answer.id, nil):
+		answer.id = decision.ID{} // This station has kept the key of that decision of disk format 1.
 	case q.kind == inquiryKeyQuorum && answer.id.Initiator() == r.config.Self && !r.predatesStart(answer.id):
 		return // This process has opened that decision and refused it, which the member has yet to learn.
 	case answer.needsDetails:
@@ -381,7 +452,7 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 		r.recoverKeyOwner(now, from, answer.spec)
 	}
 	needsOnlyQuorum := q.wasOpen && q.spec.RetryOf.IsZero()
-	if !answer.id.IsZero() || q.kind == inquiryKey && q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 || needsOnlyQuorum && r.checkDenial(now, q) == nil {
+	if !answer.id.IsZero() || q.kind == inquiryKey && q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 && !q.awaitsOutsiders() || needsOnlyQuorum && r.checkDenial(now, q) == nil {
 		r.finishInquiry(now, q)
 	}
 }

@@ -73,7 +73,7 @@ const (
 	// The listing delays readiness by at most emptyBlockTimeout, or blockTimeout once it has found a decision.
 	emptyBlockTimeout = time.Second
 	blockTimeout      = 3 * time.Second
-	// inquiryPeriod is how long after a disk loss an opening call first asks the members for its key.
+	// inquiryPeriod is how long after a disk loss an opening call needs the answer of a member about its key.
 	// Callers repeat a request within hours. After that, a member's NO stops the repeat.
 	inquiryPeriod = 24 * time.Hour
 	// inquiryTimeout allows one retry. A dark member must not stall the opening call.

@@ -25,6 +25,8 @@ type Check struct {
 	// peers holds the last complete answer of each node, this station included.
 	peers   map[fleet.StationID]answer
 	partial map[fleet.StationID]*partialAnswer
+	// heldAttempts is a set.
+	heldAttempts map[heldAttempt]bool
 
 	// isOpen means that the retry is on this station's disk. Until then it is a draft, under draftKey.
 	isOpen   bool
@@ -105,6 +107,7 @@ func (c *Check) receiveAnswer(now clock.Now, from fleet.StationID, part *answer)
 	// The sender has followed the links of the tags that it adds, so those need no second query to it.
 	isCurrent := part.version == c.getVersion()
 	c.mergeStates(part.states)
+	c.addHeldAttempts(from, part.states)
 	if part.isCancelled && c.isOpen && c.conflict == nil {
 		c.conflict = &Conflict{Attempt: c.retry.RetryOf, Cause: CauseCancelled}
 		c.onChange()
@@ -216,7 +219,7 @@ func (c *Check) sendQueries(now clock.Now) {
 
 // hasFinalAnswer is false while station has not heard of the open retry, or may get the proof of an attempt.
 func (c *Check) hasFinalAnswer(station fleet.StationID) bool {
-	return c.hasAnswered(station) && c.peers[station].isOpen == c.isOpen && (c.isCleared || !slices.ContainsFunc(c.states, func(state State) bool {
+	return c.hasAnswered(station) && !c.isUnlinked(station) && c.peers[station].isOpen == c.isOpen && (c.isCleared || !slices.ContainsFunc(c.states, func(state State) bool {
 		return slices.Contains(state.Members, station) && c.isUnproven(&state)
 	}))
 }

@@ -20,6 +20,8 @@ type Host interface {
 	// SaveRetry adds retry to the record of a selected attempt, and returns decision.ErrPending until that is on disk.
 	// Without such a record it asks source for one. isSaved is false if no record can take the retry.
 	SaveRetry(source fleet.StationID, selector Selector, retry *decision.Attempt) (isSaved bool, err error)
+	// FetchAttempt asks source for a decision that this station has no record of.
+	FetchAttempt(source fleet.StationID, id decision.ID)
 	// IsCancelled reports whether the cancellation of a selected attempt covers retry, which has only its ID, RetryOf
 	// and RequestedRetry. It may return decision.ErrPending.
 	IsCancelled(selector Selector, retry *decision.Spec) (bool, error)
@@ -64,7 +66,7 @@ func (k *Checker) TakeRetrySignal() (isDue bool) {
 
 func (k *Checker) buildCheck(spec *decision.Spec) *Check {
 	k.lastSerial++
-	c := &Check{checker: k, id: k.lastSerial, peers: map[fleet.StationID]answer{}, partial: map[fleet.StationID]*partialAnswer{}}
+	c := &Check{checker: k, id: k.lastSerial, peers: map[fleet.StationID]answer{}, partial: map[fleet.StationID]*partialAnswer{}, heldAttempts: map[heldAttempt]bool{}}
 	c.timer.Fire = c.advance
 	c.setRetry(spec)
 	c.addTags(c.retry.Tags)

@@ -43,6 +43,8 @@ func (*scriptedHost) SaveRetry(fleet.StationID, Selector, *decision.Attempt) (bo
 	return false, nil
 }
 
+func (*scriptedHost) FetchAttempt(fleet.StationID, decision.ID) {}
+
 func (*scriptedHost) PredatesLoss(decision.ID) bool { return false }
 
 func (*scriptedHost) ListCentres() []fleet.StationID { return []fleet.StationID{centreID} }

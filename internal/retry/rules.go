@@ -1,6 +1,7 @@
 package retry
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,13 +28,15 @@ const (
 	CauseCancelled
 	// CauseLoneCancellers means that members which may confirm a cancellation without a quorum are left out, and have not answered.
 	CauseLoneCancellers
+	// CauseUnlinkedMembers means that members of a draft may lack the record of its first attempt.
+	CauseUnlinkedMembers
 )
 
 // Conflict is an attempt that stops a retry.
 type Conflict struct {
 	Attempt decision.ID
 	Cause   Cause
-	// Silent is set for CauseSilentMembers, CauseNoQuorum and CauseLoneCancellers.
+	// Silent is set for CauseSilentMembers, CauseNoQuorum, CauseLoneCancellers and CauseUnlinkedMembers.
 	Silent []fleet.StationID
 	// EndsAt is set for CauseLoneCancellers. A retry that a caller requests later does not have this conflict.
 	EndsAt time.Time
@@ -51,7 +54,7 @@ func (c *Check) findConflict() *Conflict {
 	// The latest comes first, because an open retry yields at once to a later attempt.
 	for _, state := range slices.Backward(c.states) {
 		if c.isUnproven(&state) {
-			return &Conflict{Attempt: state.ID, Cause: CauseUnproven}
+			return cmp.Or(c.findUnlinkedMembers(), &Conflict{Attempt: state.ID, Cause: CauseUnproven})
 		}
 	}
 	for index := range c.states {
@@ -80,7 +83,7 @@ func (c *Check) findConflict() *Conflict {
 	if !c.hasAnswered(c.checker.self) {
 		return &Conflict{Attempt: c.retry.RetryOf, Cause: CauseUnproven}
 	}
-	return nil
+	return c.findUnlinkedMembers()
 }
 
 func (c *Check) isUnproven(state *State) bool { return c.hasLeftOutMember(*state) && !c.isVoid(state) }
@@ -152,7 +155,7 @@ func (c *Check) listMembersToAsk() (members []fleet.StationID) {
 		isCovered = isCovered && !c.hasLeftOutMember(state) && (state.RetryOf.IsZero() || !c.isFirst(&state))
 		members = append(members, state.Members...)
 	}
-	if isCovered {
+	if isCovered && c.findUnlinkedMembers() == nil {
 		return nil
 	}
 	slices.Sort(members)
@@ -178,5 +181,5 @@ func (c *Check) lacksOptionalAnswer() bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(c.listMembersToAsk(), isSilent)
+	return slices.ContainsFunc(c.listMembersToAsk(), isSilent) || c.findUnlinkedMembers() != nil
 }

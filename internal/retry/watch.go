@@ -65,6 +65,7 @@ func (k *Checker) answerQuery(w *watch) error {
 	if err != nil {
 		return err
 	}
+	k.fetchMissingAttempts(w, states)
 	reply := answer{isLost: k.mayHaveLost(query.Selector, states)}
 	if query.retry != nil && findEvidence(states) == nil {
 		if reply.isRegistered, err = k.host.SaveRetry(w.from, query.Selector, query.retry); err != nil {
