@@ -11,8 +11,10 @@ It ends as `duplicate`, and the search of its action returns the decision that s
 
 **Incomplete attempt.** With the index alone, a later repeat at the first initiator returned the duplicate. That station now prefers its own record.
 
-**What remains.** If the initiator has lost its disk, no station has the key. The disks are then those of a run in which the first decision had another key.
-A key whose decision of format 1 was NO-GO everywhere is still free at another node, as it was in that release.
+**After a disk loss.** An independent model's test of dbb088a switched such a key again once its initiator's disk was replaced. No station then has the key, so a repeat equals a new order with that text and group.
+A caller's key for them is now a `conflict` at a station, until retention deletes the decision. A generated key, a retry and a centre's request still open: `TestKeyOfFormat1OpensNothingAfterItsInitiatorHasLostItsDisk`.
+
+**After a NO-GO.** The same test found a vetoed key free at another member. The initiator compared only the IDs' digests, and now also its stored key: `TestVetoedKeyOfFormat1SwitchesNothingAtAnotherMember`.
 
 **Cost.** One more digest for each write of a record with a key at its initiator. Not measured.
 

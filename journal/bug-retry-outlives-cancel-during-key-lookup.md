@@ -4,6 +4,6 @@ Found by an independent model's test of the fixes for waiting retries, on real p
 
 - **Symptom:** At a station with a replaced disk and a clock 0.4 s ahead, a retry waited 0.5 s for the members' answers about its key. A cancellation succeeded during that wait, and the retry switched.
 - **Cause:** The station first dated the request after the lookup. It then took the cancellation for one that it had known of at the arrival, and dropped the clock margin.
-- **Fix:** The station dates the request before the lookup. A cancellation that arrives while it still reads or fetches the previous attempt counts as known.
-- **Cost:** The repeat of a retry also reads the action's attempts.
-- **Test:** `TestCancellationCoversARetryThatWaitsForTheLookupOfItsKey`, in `internal/centre`.
+- **Failed attempt:** Dating the request before the lookup. A cancellation that arrived while the station still read or fetched the previous attempt counted as known, and the retry switched.
+- **Fix:** A record has the time at which its station learned of each cancellation, and only an earlier one than the request counts.
+- **Test:** `TestCancellationCoversARetryThatWaitsForTheLookupOfItsKey` and `TestCancellationCoversARetryWhoseStationIsStillFetchingThePreviousAttempt`, in `internal/centre`.

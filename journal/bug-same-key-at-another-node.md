@@ -11,6 +11,13 @@ On real processes, two switched orders and a cancelled one of f96d07f were retur
 An independent model then showed that another node took a different `execute_at` for a repeat, and missed the decision after a rename. It now compares the
 terms that the spec has, and searches the possible initiators' tags: `TestEveryNodeDistinguishesARepeatFromOtherTerms`, `TestRepeatAtAnotherNodeSurvivesTheRenameOrRemovalOfItsInitiator`.
 
+The spec lacks `vote_time` and other options, so those were still ignored. Another node now asks the initiator for its digest of the request, which costs such a repeat a round trip, or 1 s
+if the initiator is silent: `TestRepeatAtAnotherNodeIsComparedInFull`. The digest in each invitation would need a new wire version.
+
+**Equal digests.** A search of 36 million keys gave a colliding pair. With the same text and group, the second key got the first's GO at another node, although nothing had switched for it. The initiator's digest
+has 64 more bits of the key, so that is now a conflict: `TestKeyWithTheDigestOfAnotherGetsNoOtherDecision`. A collision only adds links between attempts, so by reasoning it can stop a switch but not cause one.
+With the initiator silent the false repeat remains, at about n/2^47 for a request after n with that text and group.
+
 **Cost.** One more index entry and read for each decision, and a scan of the archive at the upgrade. These are unmeasured.
 
 **Tests.** `TestSameKeyActionAndGroupAreOneActionAtEveryNode`, `TestKeysWithEqualIDSuffixesAreNoRepeat`. Two older tests sent one key, text and group from

@@ -38,13 +38,16 @@ func (r *actionRun) runOrderSteps(isRetryLast bool) {
 		member := drawItem(r, members...)
 		return drawItem[operatorAPI](r, member, member, member, r.centres[0], r.centres[1])
 	}
-	pause := func() { r.runFor(drawItem[time.Duration](r, 1, 1, 30, 200, 400, 900) * time.Millisecond) }
+	pause := func() { r.runFor(drawItem[time.Duration](r, 1, 30, 100, 100, 200, 900) * time.Millisecond) }
 	order := buildOrder(group...)
 	group[2].vote = drawItem(r, protocol.VoteYes, protocol.VoteNo)
 	first := r.openDecision(drawOperator(group...), order)
 	r.runFor(time.Second)
 	r.endFaults()
 
+	members := drawItem(r, group, group[:2], r.stations[1:3], r.stations[1:3], r.stations[1:])
+	holders := slices.DeleteFunc(slices.Clone(members), func(member *virtualNode) bool { return !slices.Contains(group, member) })
+	opener := drawOperator(holders...)
 	lateCopies := map[*virtualNode][]feed.Envelope{}
 	r.observeCall = func(centre *virtualNode, sent feed.Envelope, call *feed.Call) {
 		if call.Operation == feed.OperationCancel {
@@ -53,18 +56,16 @@ func (r *actionRun) runOrderSteps(isRetryLast bool) {
 		}
 	}
 	for range drawItem(r, 1, 1, 2, 3) {
-		node := drawOperator(group...)
+		node := drawItem(r, opener, drawOperator(group...))
 		if err := r.tryCancel(node, first); err != nil {
 			r.t.Fatalf("a cancellation without a fault has failed: %v", err)
 		}
 		pause()
 	}
 	r.observeCall = nil
-	members := drawItem(r, group, group, group[:2], r.stations[1:3], r.stations[1:])
-	holders := slices.DeleteFunc(slices.Clone(members), func(member *virtualNode) bool { return !slices.Contains(group, member) })
-	opener := drawOperator(holders...)
 	if delayed := drawItem(r, holders...); !isRetryLast {
-		drawItem(r, func() {}, func() { delayed.cutLink(2 * time.Second) }, func() { holders[0].cutAfterOpening = 8 * time.Second },
+		cutAfterOpening := func() { holders[0].cutAfterOpening = 8 * time.Second }
+		drawItem(r, cutAfterOpening, cutAfterOpening, func() {}, func() { delayed.cutLink(2 * time.Second) },
 			func() { r.nodes[len(r.stations)].cutLink(2 * time.Second) })()
 	}
 	var openErr error
@@ -74,7 +75,7 @@ func (r *actionRun) runOrderSteps(isRetryLast bool) {
 	if !isRetryLast {
 		node := drawOperator(group...)
 		isCancelled = r.tryCancel(node, first) == nil
-		if canceller, _ := node.(*virtualNode); canceller != nil && r.choices.IntN(2) == 0 && node != opener {
+		if canceller, _ := node.(*virtualNode); canceller != nil && r.choices.IntN(4) > 0 && node != opener {
 			canceller.stopProcess()
 		}
 	}

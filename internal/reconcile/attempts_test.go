@@ -117,9 +117,11 @@ func TestRetryOfADuplicateAfterDiskLossNeverSwitches(t *testing.T) {
 	initiator.schedule(1200*time.Millisecond, func(clock.Now) { initiator.isDark = false })
 	_, err := initiator.tryAttempt(keyed, members...)
 	assertCode(t, err, decision.CodeTimeout)
-	// A day after the loss, the initiator opens without asking.
+	// A day after the loss, the initiator opens without an answer.
 	n.wallOffset = 25 * time.Hour
 	n.runFor(time.Minute)
+	initiator.isDark = true
+	initiator.schedule(1200*time.Millisecond, func(clock.Now) { initiator.isDark = false })
 	repeat := initiator.openAttempt(keyed, members...)
 	n.runFor(3 * time.Second)
 	initiator.requireDuplicate(repeat, first)

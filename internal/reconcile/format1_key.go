@@ -16,9 +16,10 @@ import (
 // format1AnswerLifetime outlasts the inquiries at the other initiators.
 const format1AnswerLifetime = 2 * inquiryTimeout
 
-// checkFormat1Scope returns the refusal of a draft that may repeat the decision id, whose key is lost. No centre had that key.
+// checkFormat1Scope returns the refusal of a draft that may repeat the decision id, whose key is lost. That format had neither
+// centres nor retries.
 func checkFormat1Scope(draft *decision.Spec, id decision.ID) error {
-	if draft.KeyScope == decision.KeyScopeCentres {
+	if draft.KeyScope == decision.KeyScopeCentres || !draft.RetryOf.IsZero() {
 		return nil
 	}
 	return decision.NewError(decision.CodeConflict, "idempotency_key",
@@ -45,8 +46,8 @@ func (r *Reconciler) checkFormat1Initiators(now clock.Now, draft *decision.Spec)
 	isAsked := map[fleet.StationID]bool{r.config.Self: true}
 	for _, record := range records {
 		initiator := record.Spec.ID.Initiator()
-		if initiator == r.config.Self && r.predatesLoss(record.Spec.ID) && draft.KeyScope != decision.KeyScopeCentres {
-			return checkFormat1Scope(draft, record.Spec.ID)
+		if initiator == r.config.Self && r.predatesLoss(record.Spec.ID) {
+			err = cmp.Or(checkFormat1Scope(draft, record.Spec.ID), err)
 		}
 		if isAsked[initiator] || now.Mono < r.format1AnswerExpiry[initiator] {
 			continue
@@ -54,8 +55,8 @@ func (r *Reconciler) checkFormat1Initiators(now clock.Now, draft *decision.Spec)
 		isAsked[initiator] = true
 		answer, askErr := r.askMembers(now, inquiry{kind: inquiryID, spec: &decision.Spec{ID: record.Spec.ID, Members: []fleet.StationID{initiator}, Rounds: 1}})
 		switch {
-		case askErr == nil && answer.isLost:
-			err = cmp.Or(checkFormat1Scope(draft, record.Spec.ID), err)
+		case askErr == nil && answer.isLost && checkFormat1Scope(draft, record.Spec.ID) != nil:
+			return checkFormat1Scope(draft, record.Spec.ID)
 		case askErr == nil && r.format1AnswerExpiry == nil:
 			r.format1AnswerExpiry = map[fleet.StationID]time.Duration{initiator: now.Mono + format1AnswerLifetime}
 		case askErr == nil:

@@ -1,0 +1,10 @@
+# A retry with another group or text switched twice, or after a cancellation
+
+Found by an independent model's test of dbb088a, on real processes.
+
+- **Symptom:** One key had a first attempt on each side of a cut. One side switched in a retry, or cancelled. The other side's retry, with an added member or another text, switched after the link returned.
+- **Cause:** The two first attempts share a digest of key, text and group. A changed retry lacks it, so only the record of its own first attempt links it, and the members had missed that.
+- **Fix:** Such a retry opens only once each of its members from the first attempt has shown that record. A member that lacks it fetches it. The votes then see every link.
+- **Other options, by reasoning:** The digest in each invitation needs a new wire version. A tag of the key alone would join equal keys of different stations. A fetch before each yes would delay every ordinary retry.
+- **Cost:** One round trip in the opening call of a larger or reworded retry. Any changed retry with a key is a `conflict` after 3 s if a member that it keeps is silent, where it used to open and wait for that vote.
+- **Tests:** `TestChangedRetryOfAHiddenFirstAttemptSwitchesOnlyIfNoOtherHas`, `TestCancellationCoversAChangedRetryOfAHiddenFirstAttempt`, in `internal/centre`.

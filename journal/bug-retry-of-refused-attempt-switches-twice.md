@@ -1,0 +1,10 @@
+# A key switched again after the retry of its refused attempt
+
+Found by an independent model's test of dbb088a, on real processes, and by its load with a plain `busy`.
+
+- **Symptom:** A first attempt ended as `refused`, its retry without one member switched, and a repeat of the key switched again.
+- **Cause:** A refused record is no attempt, so that its key stays free. It was also the only link from the key to a retry with another group.
+- **Fix:** A refused first attempt counts again once it has such a retry. The repeat is then a `conflict` or a `duplicate`.
+- **Failed attempt:** Refusing that retry. It is the ordinary next step after exit code 3.
+- **Cost:** The key is no longer free after such a retry.
+- **Test:** `TestRerunSwitchesNothingAfterASmallerRetryOfARefusedAttempt`, in `internal/centre`.
