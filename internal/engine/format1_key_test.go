@@ -14,8 +14,8 @@ import (
 )
 
 // startFleetWithFormat1Key returns 3 stations that hold a GO decision as disk format 1 stored it: its ID ends in
-// randomByte and zeros, and only its initiator, station 0, has key. The decision is then about 2 minutes old.
-func startFleetWithFormat1Key(t *testing.T, key string, randomByte byte, deadline, rideThrough time.Duration, edits ...func(*decision.Record)) (*testFleet, decision.ID) {
+// randomByte and zeros, and only its initiator, station 0, has the key "order-7". The decision is then about 2 minutes old.
+func startFleetWithFormat1Key(t *testing.T, randomByte byte, deadline, rideThrough time.Duration, edits ...func(*decision.Record)) (*testFleet, decision.ID) {
 	stored := map[int][]decision.Record{}
 	f := startFleet(t, 3, func(station int, config *engine.Config) {
 		if rideThrough > 0 {
@@ -40,7 +40,7 @@ func startFleetWithFormat1Key(t *testing.T, key string, randomByte byte, deadlin
 		}
 		stored[member] = []decision.Record{record}
 	}
-	stored[0][0].IdempotencyKey, stored[0][0].RequestDigest = key, engine.DigestFormat1Request(&template, stored[0][0].Spec.Members)
+	stored[0][0].IdempotencyKey, stored[0][0].RequestDigest = "order-7", engine.DigestFormat1Request(&template, stored[0][0].Spec.Members)
 	f.restartStations(time.Second, members...)
 	f.advance(time.Minute)
 	return f, id
@@ -50,7 +50,7 @@ func TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember(t *testing.T) {
 	// The high bit is what ID.HasKey reads.
 	for _, randomByte := range []byte{0x01, 0x81} {
 		t.Run(fmt.Sprintf("randomByte=%#x", randomByte), func(t *testing.T) {
-			f, firstID := startFleetWithFormat1Key(t, "order-7", randomByte, testDeadline, 0)
+			f, firstID := startFleetWithFormat1Key(t, randomByte, testDeadline, 0)
 			request := f.buildRequest(0, 1, 2)
 			request.IdempotencyKey = "order-7"
 			repeatID := f.open(1, request)
@@ -80,7 +80,7 @@ func TestKeyOfFormat1SwitchesNothingAgainAtAnotherMember(t *testing.T) {
 }
 
 func TestKeyOfFormat1SwitchesOnceIfItsDecisionIsStillLive(t *testing.T) {
-	f, firstID := startFleetWithFormat1Key(t, "order-7", 0x01, 5*time.Minute, 270*time.Second)
+	f, firstID := startFleetWithFormat1Key(t, 0x01, 5*time.Minute, 270*time.Second)
 	require.Equal(t, "execution of the first decision", f.getView(0, firstID).Execution, decision.ExecutionScheduled)
 	request := f.buildRequest(0, 1, 2)
 	request.IdempotencyKey = "order-7"
@@ -91,7 +91,7 @@ func TestKeyOfFormat1SwitchesOnceIfItsDecisionIsStillLive(t *testing.T) {
 }
 
 func TestKeyOfFormat1OpensNothingWhileItsInitiatorIsDown(t *testing.T) {
-	f, _ := startFleetWithFormat1Key(t, "order-7", 0x01, testDeadline, 0, func(record *decision.Record) { record.Spec.CommitAt = 0 })
+	f, _ := startFleetWithFormat1Key(t, 0x01, testDeadline, 0, func(record *decision.Record) { record.Spec.CommitAt = 0 })
 	f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultKill, For: time.Minute, Disk: scenario.DiskKeep}, Stations: []int{0}})
 	f.advance(30 * time.Second)
 	request := f.buildRequest(0, 1, 2)
@@ -112,7 +112,7 @@ func TestKeyOfFormat1OpensNothingWhileItsInitiatorIsDown(t *testing.T) {
 
 func TestKeyOfFormat1OpensNothingAfterItsInitiatorHasLostItsDisk(t *testing.T) {
 	for station := range 2 {
-		f, firstID := startFleetWithFormat1Key(t, "order-7", 0x01, testDeadline, 0, func(record *decision.Record) { record.Spec.CommitAt = 0 })
+		f, firstID := startFleetWithFormat1Key(t, 0x01, testDeadline, 0, func(record *decision.Record) { record.Spec.CommitAt = 0 })
 		f.advance(20 * time.Minute)
 		f.ApplyFault(scenario.Fault{FaultSpec: scenario.FaultSpec{Kind: scenario.FaultKill, For: time.Second, Disk: scenario.DiskEmpty}, Stations: []int{0}})
 		f.advance(30 * time.Second)
@@ -130,7 +130,7 @@ func TestKeyOfFormat1OpensNothingAfterItsInitiatorHasLostItsDisk(t *testing.T) {
 }
 
 func TestVetoedKeyOfFormat1SwitchesNothingAtAnotherMember(t *testing.T) {
-	f, _ := startFleetWithFormat1Key(t, "order-7", 0x01, testDeadline, 0, func(record *decision.Record) {
+	f, _ := startFleetWithFormat1Key(t, 0x01, testDeadline, 0, func(record *decision.Record) {
 		*record = decision.Record{Spec: record.Spec, Threshold: record.Threshold, Reason: decision.ReasonVetoed, Group: protocol.GroupAllNoGo}
 		record.Vote, record.Outcome = protocol.VoteNo, protocol.OutcomeNoGo
 	})
