@@ -16,12 +16,12 @@ gives the same observation; it does not prove that the run took that path.
 | Another `execute_at` after repeated disk losses in a pair | [A bug](bug-recovered-go-has-latest-time.md) |
 | Members still `recovering` 15 s after a load with differing fleet files | Reproduced, and safe. In 11 of 140 simulated runs, always at a restarted station that other stations' fleet files lacked. They drop its datagrams, and it abstains only once a member has answered |
 | Lost decisions that were found only on request, under rollbacks | Dismissed, from reading. A rollback in place of a whole decision leaves the disk of a station that was never a member, and members that have all results ask nobody. The request searches the fleet, and gets the saved outcome |
+| From reading: a cancellation during the fetch of a retry's previous attempt counts as known | [A bug](bug-retry-outlives-cancel-during-key-lookup.md) |
+| From reading: a centre's margin dates a retry's call after a short restart | [A bug](bug-retry-after-cancel-expires-with-large-clock-error.md). The test shows the date; no copy was run again |
 | The reason `draining` for another member's veto | [A bug](bug-drain-hides-veto-at-centre.md) |
 
 `abstained` with the group `split` has a test again: `TestAbstentionBesideGoIsASplit`.
 
 ## Not yet reproduced or dismissed
 
-- From reading: a cancellation that arrives while a station still reads or fetches a retry's previous attempt counts as known when the retry arrived.
-- From reading: the margin that a centre adds to a retry's call uses up that of the station's check for calls older than its process. A copy of a refused call might open after a restart that is shorter than the clock offset.
 - `TestReloadMovesEveryStationToItsNewPort` got `infeasible` once at a load average above 100.
