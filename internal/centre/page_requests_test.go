@@ -160,3 +160,49 @@ func TestPageOpensWithTheReviewedRiskAndTimes(t *testing.T) {
 	require.Equal(t, "cancel_time reaches the reviewed time", commitAt.Before(cancelUntil.Add(-2*time.Millisecond)), false)
 	require.Equal(t, "cancel_time leaves time for the levels", sentAfter.Add(*request.CancelTime).Before(request.ExecuteAt.Add(-30*time.Second)), true)
 }
+
+const refusalOfSecondCopy = `{"code":"unavailable","message":"no member answers"}`
+
+// The refusal stands for that of a copy that the browser has sent to the other centre.
+func TestPageKeepsTheKeyOfARefusedRequest(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	f.reviewAction()
+	f.interceptRequests("/v1/decision", replaceResponse(http.StatusServiceUnavailable, refusalOfSecondCopy))
+	for range 2 {
+		f.page.Click("#confirm")
+		f.page.WaitForText("#confirmation [role=alert]", "no member answers")
+	}
+	require.Equal(t, "decisions after two confirmations", f.countOpened(), 1)
+	f.interceptRequests("/v1/decision-by-key", dropRequest)
+	f.reloadPage()
+	require.Equal(t, "the list of requests is hidden", browsertest.Evaluate[bool](f.page, `document.getElementById("request-section").hidden`), true)
+	f.reviewAction()
+	f.page.Click("#confirm")
+	f.page.WaitForText("#message", "Nothing new was opened")
+	require.Equal(t, "decisions", f.countOpened(), 1)
+}
+
+func TestPageListsARefusedRequestThatHasOpenedADecision(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	f.reviewAction()
+	f.interceptRequests("POST /v1/decisions", replaceResponse(http.StatusServiceUnavailable, refusalOfSecondCopy))
+	f.page.Click("#confirm")
+	f.page.WaitForText("[data-request=opened]", "close tie")
+}
+
+func TestPageOpensOtherTermsAfterARefusal(t *testing.T) {
+	f := startPageFixture(t, browsertest.Desktop)
+	f.reviewAction()
+	f.interceptRequests("POST /v1/decisions", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		http.Error(writer, refusalOfSecondCopy, http.StatusServiceUnavailable)
+	})
+	f.page.Click("#confirm")
+	f.page.WaitForText("#confirmation [role=alert]", "no member answers")
+	f.page.Click("#back")
+	f.interceptor.Store(nil)
+	f.setField("#risk", "1")
+	f.reviewAction()
+	f.page.Click("#confirm")
+	f.page.WaitForText("#message", "Opened “close tie”")
+	require.Equal(t, "saved requests", browsertest.Evaluate[int](f.page, "localStorage.length"), 1)
+}

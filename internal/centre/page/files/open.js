@@ -105,9 +105,9 @@ function askOpening(form, terms) {
   async function openDecision() {
     if (unanswered) return sendOpening(unanswered, true);
     if (findUnanswered(form)) throw new Error("An earlier request for this action may have opened a decision. Repeat that request unchanged to find out, or dismiss it.");
-    const earlier = listAlreadyOpened(form);
+    const earlier = listAlreadyOpened(form).filter(({ key }) => key !== sentKey);
     if (earlier.length && document.querySelector("#open-again:checked")?.value !== joinKeys(earlier)) throw new Error("Nothing was sent: see the earlier request above.");
-    const request = createRequest(buildBody(terms), form);
+    const request = createRequest(buildBody(terms), form, sentKey);
     sentKey = request.key;
     const ended = earlier.filter(({ key }) => hasEnded(state.followed.get(key)));
     const afterClose = await sendOpening(request, false).catch((error) => {

@@ -1,9 +1,12 @@
 // The opening requests whose end the page has not shown yet. All tabs of a browser share them, and they
 // survive a reload, a closed tab and a sign-out, because their decisions do.
-import { state } from "./state.js";
+import { getNow, state } from "./state.js";
 
 const itemPrefix = "gonogo-request-";
 const maxSavedRequests = 100;
+// Refused requests are not listed, so nobody dismisses them.
+const maxRefusedRequests = 20;
+const refusedLifetimeMs = 24 * 3600 * 1000;
 // minDisplayMs covers an answer that arrives just as the operator reloads.
 const minDisplayMs = 2000;
 // selectionsByKey holds { id, selectedAtMs } for each request whose decision has been selected since the page was loaded.
@@ -12,7 +15,7 @@ const selectionsByKey = new Map();
 let isUnloading = false;
 addEventListener("beforeunload", () => { isUnloading = true; });
 
-// listSavedRequests returns objects of { key, body, form, sentAt, sentBy }, oldest first.
+// listSavedRequests returns objects of { key, body, form, sentAt, sentBy, isRefused }, oldest first.
 export const listSavedRequests = () => Object.entries(localStorage).filter(([name]) => name.startsWith(itemPrefix))
   .map(([, text]) => JSON.parse(text)).sort((a, b) => a.sentAt - b.sentAt);
 
@@ -29,6 +32,9 @@ export function deleteRequest(key) {
   selectionsByKey.delete(key);
 }
 
+// isOnlyRefused reports whether request was refused, and no decision is known to have its key.
+export const isOnlyRefused = ({ key, isRefused }) => Boolean(isRefused) && !state.followed.has(key);
+
 export const isInProgress = (decision) => (decision.confirmation ? decision.confirmation === "pending" : ["pending", "recovering"].includes(decision.outcome));
 
 // hasEnded requires proof for a NO-GO, since another decision with the same key may switch.
@@ -41,6 +47,9 @@ export const isShown = (key) => state.followed.has(key) && selectionsByKey.get(k
 
 // deleteEndedRequests keeps a request until the operator has seen its decision.
 export function deleteEndedRequests() {
+  for (const [index, { key, sentAt }] of listSavedRequests().filter(isOnlyRefused).reverse().entries()) {
+    if (index >= maxRefusedRequests || getNow() - sentAt > refusedLifetimeMs) deleteRequest(key);
+  }
   const isVisible = !document.hidden && !isUnloading;
   for (const [key, decision] of state.followed) {
     if (isVisible && decision.id === state.selectedDecision?.id && !isShown(key)) selectionsByKey.set(key, { id: decision.id, selectedAtMs: performance.now() });

@@ -4,20 +4,23 @@ import { askConfirmation } from "./dialog.js";
 import { describe, describeButton, getElement, render, showMessage } from "./dom.js";
 import { describeBadges, describeFacts } from "./elements.js";
 import { formatNames, formatTime, formatTimeWithCountdown } from "./format.js";
-import { deleteRequest, hasEnded, isInProgress, isShown, listSavedRequests, saveRequest } from "./requests.js";
+import { deleteRequest, hasEnded, isInProgress, isOnlyRefused, isShown, listSavedRequests, saveRequest } from "./requests.js";
 import { showDecision } from "./selection.js";
 import { canOperate, getNow, renderers, renderPage, state } from "./state.js";
-
-export const createRequest = (body, form) =>
-  ({ key: crypto.getRandomValues(new Uint32Array(4)).join("-"), body, form, sentAt: getNow(), sentBy: state.token.name });
 
 // normalizeAction ignores what gonogo-controller ignores: letter case, spacing and the encoding of accents.
 const normalizeAction = (action) => action.trim().replace(/\s+/g, " ").toLowerCase().normalize("NFC");
 
 const listSameAction = ({ action, test }) => listSavedRequests().filter(({ body }) => normalizeAction(body.action) === normalizeAction(action) && body.test === test);
 
+// createRequest takes over the key of a refused request for the same action, unless key is given.
+export const createRequest = (body, form, key) => ({
+  key: key ?? listSameAction(form).findLast(isOnlyRefused)?.key ?? crypto.getRandomValues(new Uint32Array(4)).join("-"),
+  body, form, sentAt: getNow(), sentBy: state.token.name,
+});
+
 // findUnanswered ignores the group, which an operator may have changed because the first request seemed to fail.
-export const findUnanswered = (form) => listSameAction(form).find(({ key }) => !state.followed.has(key));
+export const findUnanswered = (form) => listSameAction(form).find(({ key, isRefused }) => !isRefused && !state.followed.has(key));
 
 // listAlreadyOpened returns the earlier requests whose decisions have the action of form at some of its members.
 export const listAlreadyOpened = (form) => listSameAction(form)
@@ -26,8 +29,9 @@ export const listAlreadyOpened = (form) => listSameAction(form)
 // isExpired reports whether the refusal also holds for a delayed copy of the request.
 const isExpired = ({ body }, error) => Boolean(body.execute_at) && (error.code === "infeasible" || (error.code === "invalid" && error.field === "execute_at"));
 
-// sendOpening returns the dialog's afterClose. Its error has isRefusal only if no copy of request can have opened a decision.
+// sendOpening returns the dialog's afterClose. Its error has isRefusal only if every response was a refusal.
 export async function sendOpening(request, isRepetition) {
+  const isKeyReused = listSavedRequests().some(({ key }) => key === request.key);
   saveRequest(request);
   let opened;
   try {
@@ -35,12 +39,15 @@ export async function sendOpening(request, isRepetition) {
   } catch (error) {
     if (!error.isRefusal) {
       error.message += " The decision may be open. Confirming again is safe: it cannot open a second one.";
-    } else if (isRepetition && !isExpired(request, error)) {
+    } else if (isExpired(request, error)) {
+      deleteRequest(request.key);
+      error.message += " Nothing was opened. Go back and review again for a new time.";
+    } else if (isRepetition || (isKeyReused && error.code === "conflict")) {
       error.message += " The earlier request may still have opened the decision.";
       error.isRefusal = false;
     } else {
-      deleteRequest(request.key);
-      if (isExpired(request, error)) error.message += " Nothing was opened. Go back and review again for a new time.";
+      // A browser resends a request whose connection has closed, so the refusal may be that of a second copy.
+      saveRequest({ ...request, isRefused: true });
     }
     renderPage();
     throw error;
@@ -103,7 +110,9 @@ function describeRequest(request) {
 }
 
 // needsAttention leaves out a decision that the operator has seen, unless it has ended and another attempt may switch.
-function needsAttention({ key }) {
+function needsAttention(request) {
+  if (isOnlyRefused(request)) return false;
+  const { key } = request;
   const decision = state.followed.get(key);
   return !isShown(key) || (!isInProgress(decision) && state.actionStates.has(decision.id));
 }
