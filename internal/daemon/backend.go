@@ -25,10 +25,14 @@ var (
 
 // queryEngine is callEngine for a request, which is dropped if ctx ends while it waits for the mutex
 // or for a read. It repeats query while that returns decision.ErrPending.
-func queryEngine[T any](ctx context.Context, d *driver, query func(now clock.Now) (T, error)) (result T, err error) {
+func queryEngine[T any](ctx context.Context, d *driver, query func(now clock.Now) (T, error)) (T, error) {
+	return repeatQuery(ctx, d, query, d.callEngine)
+}
+
+func repeatQuery[T any](ctx context.Context, d *driver, query func(now clock.Now) (T, error), callEngine func(func(clock.Now) error) error) (result T, err error) {
 	for {
 		var retry <-chan struct{}
-		err = d.callEngine(func(now clock.Now) (err error) {
+		err = callEngine(func(now clock.Now) (err error) {
 			if retry, err = d.retry, ctx.Err(); err == nil {
 				result, err = query(now)
 			}
@@ -84,7 +88,7 @@ func (d *driver) List(ctx context.Context, from decision.ID, limit int, isDescen
 	if err != nil {
 		return nil, &decision.Error{Code: decision.CodeUnavailable, Message: describeDiskError(err).Error(), RetryAfter: time.Second}
 	}
-	return queryEngine(ctx, d, func(now clock.Now) (views []decision.View, err error) {
+	return queryEngineInTurn(ctx, d, &d.listGate, func(now clock.Now) (views []decision.View, err error) {
 		views = make([]decision.View, len(records))
 		for index := range records {
 			if record := &records[index]; record.Finished {
@@ -106,7 +110,7 @@ func (d *driver) Inspect(ctx context.Context, id decision.ID) (decision.Inspecti
 }
 
 func (d *driver) Plan(ctx context.Context, request decision.Request) (decision.PlanTable, error) {
-	return queryEngine(ctx, d, func(now clock.Now) (decision.PlanTable, error) { return d.engine.Plan(now, request) })
+	return d.runPlanQuery(ctx, func(now clock.Now) (decision.PlanTable, error) { return d.engine.Plan(now, request) })
 }
 
 func (d *driver) HandOverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {

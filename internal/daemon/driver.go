@@ -33,6 +33,8 @@ type driver struct {
 	fleet       atomic.Pointer[fleet.Fleet]
 	scans       *semaphore.Weighted
 
+	planGate, listGate requestGate
+
 	unsavedAlarms unsavedAlarmFile
 	// centre is nil at a station.
 	centre *centre.Centre
