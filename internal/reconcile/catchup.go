@@ -36,6 +36,8 @@ type listCursor struct {
 	from               decision.ID
 	isDone, isReplaced bool
 	isFromSweep        bool
+	// isAtAlarms means that the recent decisions are listed, and the older ones with an alarm follow.
+	isAtAlarms         bool
 	askAt, silentSince time.Duration
 }
 
@@ -76,8 +78,7 @@ func (r *Reconciler) addCursor(now clock.Now, station fleet.StationID, isFromSwe
 	if r.lostBefore.IsZero() || c.findCursor(station) >= 0 {
 		return
 	}
-	from := decision.GetLowestID(r.lostBefore.Add(-catchUpWindow - decision.MaxDeadline))
-	c.cursors = append(c.cursors, listCursor{station: station, from: from, isFromSweep: isFromSweep, askAt: now.Mono, silentSince: now.Mono})
+	c.cursors = append(c.cursors, listCursor{station: station, from: getRecentStart(r.lostBefore), isFromSweep: isFromSweep, askAt: now.Mono, silentSince: now.Mono})
 	r.timers.Set(&c.timer, now.Mono)
 }
 
@@ -131,19 +132,38 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 		}
 	}
 	cursor := &c.cursors[index]
-	cursor.isDone = decision.CompareIDs(page.next, page.from) <= 0
+	switch order := decision.CompareIDs(page.next, page.from); {
+	case cursor.isAtAlarms:
+		cursor.isDone = order <= 0 || decision.CompareIDs(page.next, getRecentStart(r.lostBefore)) >= 0
+	case order < 0 && !page.next.IsZero():
+		cursor.isAtAlarms = true
+	default:
+		cursor.isDone = order <= 0
+	}
 	cursor.from, cursor.silentSince, cursor.askAt = page.next, now.Mono, now.Mono+r.drawJitter(batchingDelay)
 	r.timers.Set(&c.timer, now.Mono)
 }
 
-// answerListRequest reads only specs, so the page reveals nothing about a live decision's threshold.
-func (r *Reconciler) answerListRequest(from fleet.StationID, request listing) error {
-	deadlineAfter := request.createdUntil.Add(-catchUpWindow)
+// loadListPage selects only by specs and by alarms of closed decisions, so the page reveals nothing about a live decision's threshold.
+func (r *Reconciler) loadListPage(from fleet.StationID, request listing) (idPage, error) {
+	if request.isForAlarms() {
+		return buildAlarmPage(&request, from, r.listAlarmedSpecs(from, request.from)), nil
+	}
+	deadlineAfter, self := request.createdUntil.Add(-catchUpWindow), r.config.Self
 	scan := idScan{from: request.from, createdUntil: request.createdUntil, maxScanned: maxScannedRecords, maxIDs: maxListedIDs}
 	scan.isSelected = func(record *decision.Record) bool {
-		return getMember(&record.Spec, from) != 0 && record.Spec.ExecuteAt().After(deadlineAfter)
+		return getMember(&record.Spec, from) != 0 && (record.Spec.ExecuteAt().After(deadlineAfter) || !record.Finished && getAlarms(record, self) != 0)
 	}
 	page, err := loadResult(r, query{kind: queryListPage, id: request.from, text: fmt.Sprint(from, request.createdUntil.UnixMilli())}, scan.fetchPage)
+	if err == nil && page.next.IsZero() {
+		page.next = findOlderAlarm(&request, r.listAlarmedSpecs(from, decision.ID{}))
+	}
+	return page, err
+}
+
+func (r *Reconciler) answerListRequest(from fleet.StationID, request listing) error {
+	deadlineAfter := request.createdUntil.Add(-catchUpWindow)
+	page, err := r.loadListPage(from, request)
 	if err != nil {
 		return err
 	}

@@ -16,10 +16,14 @@ import (
 
 // CentreHistory is what a centre knows. Each view has its Members.
 type CentreHistory interface {
-	// FindClosedDecision returns nil unless some member has closed the decision, which discloses its threshold.
+	// FindClosedDecision returns nil unless some member has closed the decision, which discloses its threshold,
+	// or an operator has resolved it. The threshold may then be zero.
 	FindClosedDecision(id decision.ID) (*decision.View, protocol.Level, error)
 	// ListMemberSpecs returns up to limit decisions of member, with IDs at or above from, in order.
 	ListMemberSpecs(member fleet.StationID, from decision.ID, limit int) ([]*decision.Spec, error)
+	// ListAlarmedSpecs does the same for the decisions of the whole fleet that have an open alarm.
+	ListAlarmedSpecs(from decision.ID, limit int) ([]*decision.Spec, error)
+	HasOpenAlarm(id decision.ID) bool
 }
 
 // IsCentreRequest reports whether a centre passes a control message to AnswerAtCentre and AnswerActionRequest.
@@ -62,6 +66,13 @@ func AnswerAtCentre(history CentreHistory, station fleet.StationID, encoded []by
 }
 
 func listAtCentre(history CentreHistory, station fleet.StationID, request listing) [][]byte {
+	if request.isForAlarms() {
+		alarmed, err := history.ListAlarmedSpecs(request.from, maxScannedRecords+1)
+		if err != nil {
+			return nil
+		}
+		return [][]byte{encodeListPage(listing{from: request.from, idPage: buildAlarmPage(&request, station, alarmed)})}
+	}
 	specs, err := history.ListMemberSpecs(station, request.from, maxScannedRecords+1)
 	if err != nil {
 		return nil
@@ -77,10 +88,14 @@ func listAtCentre(history CentreHistory, station fleet.StationID, request listin
 		} else if index == maxScannedRecords || len(page.ids) == maxListedIDs {
 			page.next = spec.ID
 			break
-		} else if spec.ExecuteAt().After(request.createdUntil.Add(-catchUpWindow)) {
+		} else if spec.ExecuteAt().After(request.createdUntil.Add(-catchUpWindow)) || history.HasOpenAlarm(spec.ID) {
 			page.ids = append(page.ids, spec.ID)
 		}
 		page.hasEarlierDisk = true
+	}
+	if page.next.IsZero() && page.hasEarlierDisk {
+		alarmed, _ := history.ListAlarmedSpecs(decision.ID{}, 1) // An error must not hold back the recent decisions.
+		page.next = findOlderAlarm(&request, alarmed)
 	}
 	return [][]byte{encodeListPage(page)}
 }
@@ -117,7 +132,7 @@ func buildCentreState(view *decision.View, threshold protocol.Level, station fle
 
 // findFirstCutoff returns one at which threshold executes lead before the deadline, or zero for a fixed time.
 func findFirstCutoff(spec *decision.Spec, threshold protocol.Level, lead time.Duration) time.Duration {
-	if spec.CutoffSpan == 0 {
+	if spec.CutoffSpan == 0 || threshold == 0 {
 		return 0
 	}
 	record := decision.Record{Spec: *spec, Threshold: threshold}

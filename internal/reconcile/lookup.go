@@ -26,6 +26,8 @@ type lookup struct {
 	isWidened, isFleetWide bool
 	searchedCount          int
 	hasDenial              bool
+	// isForResolution means that it has asked the centres since a resolution arrived.
+	isForResolution bool
 
 	timer clock.Timer
 	// silentSince is the start, or the time from which the last itemLater promised an answer.

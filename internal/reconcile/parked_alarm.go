@@ -5,6 +5,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
 // maxParkedAlarms is over twice a station's decisions in a day at the fleet's mean rate. Their records stay in the log.
@@ -15,6 +16,7 @@ type parkedAlarm struct {
 	open, alarms alarmSet
 	alarmUntil   time.Duration
 	timer        clock.Timer
+	members      []fleet.StationID
 }
 
 // parkDormantEntries frees the oldest dormant entries beyond the limit.
@@ -29,7 +31,7 @@ func (r *Reconciler) parkDormantEntries(now clock.Now) {
 			r.timers.Set(&e.timer, now.Mono)
 			continue
 		}
-		id, parked := e.getID(), &parkedAlarm{open: r.getOpenAlarms(now, e), alarms: e.alarms, alarmUntil: e.alarmUntil}
+		id, parked := e.getID(), &parkedAlarm{open: r.getOpenAlarms(now, e), alarms: e.alarms, alarmUntil: e.alarmUntil, members: e.latest.Spec.Members}
 		// The entry returns when an alarm may have ended. addEntry stops the timer.
 		parked.timer.Fire = func(now clock.Now) {
 			r.timers.Set(&parked.timer, now.Mono+resultLifetime/2)

@@ -9,7 +9,9 @@ import (
 // IsSaved(id). decision.CodeNotFound means that the station has no record to add it to, and will get none.
 func (r *Reconciler) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
 	view, err := r.Get(now, id)
-	if err != nil {
+	if r.restartLookupAtCentres(now, id) {
+		return newRecoveringError(id)
+	} else if err != nil {
 		return err
 	}
 	e, err := r.findEntry(now, id)
@@ -30,4 +32,21 @@ func (r *Reconciler) Resolve(now clock.Now, id decision.ID, resolution *decision
 	}
 	e.latest.Resolution, e.isDirty = merged, true
 	return nil
+}
+
+// restartLookupAtCentres reports whether it did, which it does once for a lookup. A centre supplies a decision that no member
+// has closed only once it is resolved, so an earlier denial no longer holds.
+func (r *Reconciler) restartLookupAtCentres(now clock.Now, id decision.ID) bool {
+	l := r.lookups[id]
+	if l == nil || l.isConfirmed || l.isForResolution || len(r.config.Centres) == 0 {
+		return false
+	}
+	r.removeLookup(l)
+	l = r.newLookup(now, id)
+	l.isForResolution, l.expireAt = true, now.Mono+clientLookupTimeout
+	r.addSource(now, l, id.Initiator())
+	for _, centre := range r.config.Centres {
+		r.addSource(now, l, centre)
+	}
+	return true
 }
