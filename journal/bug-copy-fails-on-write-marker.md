@@ -16,7 +16,11 @@ Unlike a time, the counter survives a restore over the files, so one that is ahe
 | A counter in `/dev/shm` | A container can lose it, and after a change of user it cannot be replaced |
 | A new inode only at each stop | `chown -R` after a crash of the process would count as a restore again |
 
-**Cost.** Twelve directories, and two more syncs at each start. In three alternating runs of `BenchmarkWrite/calm` at a load average of 65, a write took 1.5 to 1.7 ms of CPU before and 1.2 to 1.3 ms after.
+**A bug that the counter caused,** found by an independent model. It first identified the directories by inode number. On overlayfs with layers on two file systems that changes at a remount, so an intact disk counted as a restore.
+They are now identified by birth time alone, and are created a clock tick apart where they would share one (`TestMarkerIsOrderedByDistinctBirthTimes`).
+The same model found that a start on a full disk, which cannot create directories, left no marker for an hour. The first write now takes over the existing ones (`TestMarkerThatCannotBeReplacedHidesNoRestore`).
+
+**Cost.** Twelve directories, and two more syncs and up to 12 ticks at each start. In three alternating runs of `BenchmarkWrite/calm` at a load average of 65, a write took 1.5 to 1.7 ms of CPU before and 1.2 to 1.3 ms after.
 The first start ignores the file of an earlier build, and goes by the times. That build cannot replace the directory, and so confirms no write.
 
 On a busy station 500 runs each of `cp -a`, `cp -r`, `chown -R` and `chmod -R` succeeded. `tar` still reports files that change as it reads them, the log among them, and the archive can delete a table during any copy.

@@ -69,8 +69,9 @@ type Store struct {
 	writeMutex sync.Mutex
 	log        *writeAheadLog
 	// marker is nil unless this process has created the one on disk.
-	marker  *writeMarker
-	payload []byte
+	marker              *writeMarker
+	isMarkerUnsupported bool
+	payload             []byte
 
 	// mutex is never held during I/O.
 	mutex   sync.Mutex

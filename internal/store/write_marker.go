@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -22,6 +23,7 @@ import (
 // It is a counter of the log's frames that no copy can set: the assignment of a fixed set of inodes to a fixed set of names.
 // Each write of the log exchanges two of them before it is confirmed. Each start creates new inodes.
 // They are empty directories, because cp fails on a regular file that is exchanged while it copies it.
+// Their birth times identify them, because overlayfs can give a directory another inode number at any time.
 //
 // The exchanges are not synced, so after a power loss the counter may lag. It therefore proves that the log is current only if the
 // scope file names this boot, or says that the store was closed at this frame.
@@ -36,6 +38,8 @@ const (
 	maxMarkerLag = 100_000
 	// maxMarkerSteps bounds the exchanges of one write. Failed writes use up sequence numbers.
 	maxMarkerSteps = 100
+	// maxSlotAttempts, a millisecond apart, suffice with a tick of 10 ms.
+	maxSlotAttempts = 20 * markerSlotCount
 )
 
 // markerEvidence is what the marker shows about the log.
@@ -52,8 +56,10 @@ type writeMarker struct {
 	path string
 	// inodeDigest covers the set of inodes, in any assignment. It offsets the counter, so a copy shows an arbitrary value.
 	inodeDigest uint64
-	// ranks has, for each slot, the rank of its inode by number.
+	// ranks has, for each slot, the rank of its inode by birth time.
 	ranks []int
+	// hasEqualBirthTimes leaves ranks undefined. Only a copy has that.
+	hasEqualBirthTimes bool
 }
 
 // readBootID returns nil if it is unreadable.
@@ -64,22 +70,58 @@ func readBootID() []byte {
 
 func (m *writeMarker) getSlotPath(slot int) string { return m.path + "/" + strconv.Itoa(slot) }
 
-func loadMarker(path string) (*writeMarker, error) {
-	marker, inodes := &writeMarker{path: path, ranks: make([]int, markerSlotCount)}, make([]unix.Statx_t, markerSlotCount)
-	slots := make([]int, markerSlotCount)
+func readBirthTime(path string) (time.Time, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status); err != nil {
+		return time.Time{}, err
+	} else if status.Mask&unix.STATX_BTIME == 0 {
+		return time.Time{}, errors.ErrUnsupported
+	}
+	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)), nil
+}
+
+// createSlots gives each slot another birth time. That can take one tick of the kernel's clock for each.
+func (m *writeMarker) createSlots(fs vfs.FS) error {
+	var birthTimes []time.Time
+	for attemptCount := 0; len(birthTimes) < markerSlotCount; attemptCount++ {
+		if attemptCount == maxSlotAttempts {
+			return errors.ErrUnsupported
+		}
+		path := m.getSlotPath(len(birthTimes))
+		if err := fs.MkdirAll(path, 0o700); err != nil {
+			return err
+		}
+		birthTime, err := readBirthTime(path)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(birthTimes, birthTime.Equal) {
+			birthTimes = append(birthTimes, birthTime)
+			continue
+		}
+		if err := fs.Remove(path); err != nil {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+func loadMarker(path string) (marker *writeMarker, err error) {
+	marker = &writeMarker{path: path, ranks: make([]int, markerSlotCount)}
+	slots, birthTimes := make([]int, markerSlotCount), make([]time.Time, markerSlotCount)
 	for slot := range slots {
-		if err := unix.Statx(unix.AT_FDCWD, marker.getSlotPath(slot), 0, unix.STATX_INO|unix.STATX_BTIME, &inodes[slot]); err != nil {
+		if birthTimes[slot], err = readBirthTime(marker.getSlotPath(slot)); err != nil {
 			return nil, err
-		} else if inodes[slot].Mask&unix.STATX_BTIME == 0 {
-			return nil, errors.ErrUnsupported // Inode numbers alone are reused at once.
 		}
 		slots[slot] = slot
 	}
-	slices.SortFunc(slots, func(a, b int) int { return cmp.Compare(inodes[a].Ino, inodes[b].Ino) })
+	slices.SortFunc(slots, func(a, b int) int { return birthTimes[a].Compare(birthTimes[b]) })
 	digest := sha256.New()
 	for rank, slot := range slots {
 		marker.ranks[slot] = rank
-		fmt.Fprintln(digest, inodes[slot].Ino, inodes[slot].Btime.Sec, inodes[slot].Btime.Nsec)
+		marker.hasEqualBirthTimes = marker.hasEqualBirthTimes || rank > 0 && birthTimes[slot].Equal(birthTimes[slots[rank-1]])
+		fmt.Fprintln(digest, birthTimes[slot].UnixNano())
 	}
 	marker.inodeDigest = binary.LittleEndian.Uint64(digest.Sum(nil))
 	return marker, nil
@@ -147,15 +189,13 @@ func (s *Store) replaceMarker() error {
 	fs, path := s.options.FS, s.options.getPath(markerName)
 	marker := &writeMarker{path: s.options.getPath(draftMarkerName)}
 	draftPath := marker.path
-	err := fs.RemoveAll(draftPath)
-	for slot := 0; slot < markerSlotCount && err == nil; slot++ {
-		err = fs.MkdirAll(marker.getSlotPath(slot), 0o700)
-	}
-	if err == nil {
-		marker, err = loadMarker(draftPath)
-	}
-	if err = runSteps(
-		func() error { return err },
+	if err := runSteps(
+		func() error { return fs.RemoveAll(draftPath) },
+		func() error { return marker.createSlots(fs) },
+		func() (err error) {
+			marker, err = loadMarker(draftPath)
+			return err
+		},
 		func() error { return marker.setCounter(s.log.last.sequence) },
 		func() error { return writeScope(fs, draftPath, marker.formatBootScope(s.options.bootID)) },
 		func() error { return durable.SyncDirectory(fs.OpenDir, draftPath) },
@@ -170,18 +210,40 @@ func (s *Store) replaceMarker() error {
 	return nil
 }
 
-// updateMarker fails only if the marker of an earlier frame may stay. It requires writeMutex.
-func (s *Store) updateMarker(isCheckpoint bool) error {
-	if s.marker == nil && !isCheckpoint {
-		return nil // An earlier write has removed it: the first one, and each after an error, is a checkpoint.
+// reuseMarker takes over the existing inodes, which needs no free space. It must follow a write: the sync then keeps a
+// copy of the scope of the last stop from matching the counter again.
+func (s *Store) reuseMarker() error {
+	marker, err := loadMarker(s.options.getPath(markerName))
+	if err != nil || marker.hasEqualBirthTimes {
+		return cmp.Or(err, errors.ErrUnsupported)
 	}
-	if s.marker != nil && s.marker.advanceCounter(s.log.last.sequence) || s.replaceMarker() == nil {
-		return nil
-	}
-	if err := s.options.FS.RemoveAll(s.options.getPath(markerName)); err != nil {
+	if err := marker.setCounter(s.log.last.sequence); err != nil {
 		return err
 	}
-	return durable.SyncDirectory(s.options.FS.OpenDir, s.options.Directory)
+	if err := durable.SyncDirectory(s.options.FS.OpenDir, marker.path); err != nil {
+		return err
+	}
+	s.marker = marker
+	_ = writeScope(s.options.FS, marker.path, marker.formatBootScope(s.options.bootID))
+	return nil
+}
+
+// updateMarker fails only if the marker of an earlier frame may stay. It requires writeMutex.
+func (s *Store) updateMarker(isCheckpoint bool) error {
+	// Without a marker, an earlier write has removed it: the first one, and each after an error, is a checkpoint.
+	if s.marker == nil && (!isCheckpoint || s.isMarkerUnsupported) || s.marker != nil && s.marker.advanceCounter(s.log.last.sequence) {
+		return nil
+	}
+	cause := s.replaceMarker()
+	if cause == nil || s.reuseMarker() == nil {
+		return nil
+	}
+	err := s.options.FS.RemoveAll(s.options.getPath(markerName))
+	if err == nil {
+		err = durable.SyncDirectory(s.options.FS.OpenDir, s.options.Directory)
+	}
+	s.isMarkerUnsupported = err == nil && (errors.Is(cause, errors.ErrUnsupported) || errors.Is(cause, unix.EINVAL))
+	return err
 }
 
 // closeMarker makes the marker valid in later boots too. No write may follow. It requires writeMutex.

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"os/exec"
@@ -183,18 +185,22 @@ func TestWithoutAMarkerTheTimesOfTheLogDecide(t *testing.T) {
 
 func TestMarkerThatCannotBeReplacedHidesNoRestore(t *testing.T) {
 	t.Parallel()
-	var isFull atomic.Bool
-	m := newMarkerTest(t, injectFault(vfs.Default, func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpMkdirAll && strings.Contains(operation.Path, draftMarkerName) && isFull.Load() {
-			return syscall.ENOSPC
-		}
-		return nil
-	}))
-	isFull.Store(true)
-	require.Equal(t, "DiskLost on the full disk", m.isLostAfterScript(`cp -a "$DATA"/. "$BACKUP"`), false)
-	writeRecords(t, m.store, makeRecords(0, 1, false)...)
-	require.Equal(t, "DiskLost", m.isLostAfterScript(`cp -a "$BACKUP"/. "$DATA"`), true)
-	require.NoError(t, m.store.Close())
+	for script, isLost := range map[string]bool{`cp -a "$BACKUP"/. "$DATA"`: true, `cp -r "$BACKUP"/log "$DATA"`: true, recursiveChown: false} {
+		var isFull atomic.Bool
+		m := newMarkerTest(t, injectFault(vfs.Default, func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpMkdirAll && strings.Contains(operation.Path, draftMarkerName) && isFull.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		isFull.Store(true)
+		require.Equal(t, "DiskLost on the full disk", m.isLostAfterScript(`cp -a "$DATA"/. "$BACKUP"`), false)
+		writeRecords(t, m.store, makeRecords(0, 1, false)...)
+		writeRecords(t, m.store, makeRecords(1, 2, false)...)
+		m.killProcess()
+		require.Equal(t, "DiskLost after "+script, m.isLostAfterScript(script), isLost)
+		require.NoError(t, m.store.Close())
+	}
 }
 
 func TestMarkerThatIsDeletedInUseIsReplaced(t *testing.T) {
@@ -203,6 +209,25 @@ func TestMarkerThatIsDeletedInUseIsReplaced(t *testing.T) {
 	m.runScript(`cp -a "$DATA"/. "$BACKUP"; rm -r "$DATA"/LAST_WRITE`)
 	writeRecords(t, m.store, makeRecords(0, 1, false)...)
 	require.Equal(t, "DiskLost", m.isLostAfterScript(`cp -r "$BACKUP"/log "$DATA"`), true)
+	require.NoError(t, m.store.Close())
+}
+
+// overlayfs can give a directory another inode number, so the counter must follow from the birth times alone.
+func TestMarkerIsOrderedByDistinctBirthTimes(t *testing.T) {
+	t.Parallel()
+	m := newMarkerTest(t, vfs.Default)
+	birthTimes := make([]time.Time, markerSlotCount)
+	for slot, rank := range m.store.marker.ranks {
+		var err error
+		birthTimes[rank], err = readBirthTime(m.store.marker.getSlotPath(slot))
+		require.NoError(t, err)
+	}
+	digest := sha256.New()
+	for rank, birthTime := range birthTimes {
+		require.Equal(t, fmt.Sprint("rank ", rank, " is born after the previous one"), rank == 0 || birthTime.After(birthTimes[rank-1]), true)
+		fmt.Fprintln(digest, birthTime.UnixNano())
+	}
+	require.Equal(t, "inodeDigest", m.store.marker.inodeDigest, binary.LittleEndian.Uint64(digest.Sum(nil)))
 	require.NoError(t, m.store.Close())
 }
 
