@@ -86,7 +86,11 @@ func newViewEntry(view *decision.View, self fleet.StationID) *Entry {
 		}},
 	}
 	// Every member holds the note. Two copies reach the centre even if one station is lost.
-	if self == spec.ID.Initiator() || entry.HeldUpBy&toSet([]fleet.StationID{self}) != 0 {
+	senders := entry.HeldUpBy | toSet([]fleet.StationID{spec.ID.Initiator()})
+	if senders&(senders-1) == 0 {
+		senders |= (senders + 1) &^ senders // The first other member.
+	}
+	if senders&toSet([]fleet.StationID{self}) != 0 {
 		entry.Note = view.Note
 	}
 	if view.Confirmation == decision.ConfirmationFailed || view.Confirmation == decision.ConfirmationUnconfirmed {
