@@ -117,6 +117,7 @@ func listEvents(now time.Time, changes []database.Change) (events []decision.Eve
 			}
 		}
 		addEvent(before.Resolution == nil && after.Resolution != nil, decision.EventResolved)
+		events = append(events, listCentreEvents(change, &after)...)
 	}
 	return events
 }

@@ -97,6 +97,12 @@ func logEvent(logger *slog.Logger, stations *fleet.Fleet, event *decision.Event)
 		level, message = slog.LevelError, "a member failed to switch"
 	case event.Type == decision.EventUnconfirmed:
 		level, message = slog.LevelError, "a member has not confirmed execution"
+	case event.Type == decision.EventConflictingResult:
+		level, message = slog.LevelError, "a controller has contradicted its result"
+	case event.Type == decision.EventConflictingResolution:
+		level, message = slog.LevelError, "a report or another resolution contradicts the resolution"
+	case event.Type == decision.EventUncertain:
+		level, message = slog.LevelError, "the group's outcome has stayed uncertain"
 	case isUncertainResult(event):
 		level, message = slog.LevelWarn, "the group's outcome is uncertain"
 	case event.Type == decision.EventReconciled:

@@ -165,6 +165,10 @@ const (
 	EventUnconfirmed = EventType(ConfirmationUnconfirmed)
 	// EventResolved says that an operator has closed the incident. See View.Resolution.
 	EventResolved EventType = "resolved"
+	// EventUncertain, EventConflictingResult and EventConflictingResolution announce those alarms of a control centre. A station has none.
+	EventUncertain             EventType = "uncertain"
+	EventConflictingResult     EventType = "conflicting_result"
+	EventConflictingResolution EventType = "conflicting_resolution"
 )
 
 // Event is a notification for the controller.
