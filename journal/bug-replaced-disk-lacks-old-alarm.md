@@ -8,6 +8,7 @@
 
 **Fix.** Members and centres also list the older decisions that have an open alarm. The last page of the recent decisions points back to the oldest of those, so they delay no recent one.
 The format is the same: an earlier build takes such a page for the end, and never sends one.
+A centre at first left out the alarms that an operator had acknowledged, as an independent model showed. An acknowledgement releases no interlock, so it lists those of the last 24 h too.
 
 A longer window was rejected. A day is about 14,000 decisions for each station, and every station of the fleet would scan its own for them.
 

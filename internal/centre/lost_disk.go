@@ -3,6 +3,7 @@ package centre
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -42,23 +43,35 @@ func (h recoveryHistory) ListMemberSpecs(member fleet.StationID, from decision.I
 	return slices.DeleteFunc(specs, func(spec *decision.Spec) bool { return spec == nil }), err
 }
 
-// ListAlarmedSpecs gives a decision whose summary is damaged only its ID.
-func (h recoveryHistory) ListAlarmedSpecs(from decision.ID, limit int) (specs []*decision.Spec, err error) {
+func (h recoveryHistory) ListAlarmedSpecs(raisedAt time.Time, from decision.ID, limit int) (specs []*decision.Spec, err error) {
+	ids, err := h.db.ListAlarmedSince(raisedAt, from, limit)
+	if err != nil {
+		return nil, err
+	}
 	for alarmType := range database.AlarmTypeCount {
 		summaries, err := h.db.ListAlarmed(alarmType, database.Span{From: from, Limit: limit})
 		if err != nil {
 			return nil, err
 		}
 		for _, summary := range summaries {
-			specs = append(specs, cmp.Or(summary.Spec, &decision.Spec{ID: summary.ID}))
+			ids = append(ids, summary.ID)
 		}
 	}
-	slices.SortFunc(specs, func(a, b *decision.Spec) int { return decision.CompareIDs(a.ID, b.ID) })
-	specs = slices.CompactFunc(specs, func(a, b *decision.Spec) bool { return a.ID == b.ID })
-	return specs[:min(len(specs), limit)], nil
+	slices.SortFunc(ids, decision.CompareIDs)
+	ids = slices.Compact(ids)
+	for _, id := range ids[:min(len(ids), limit)] {
+		specs = append(specs, cmp.Or(h.findAlarmedSpec(id), &decision.Spec{ID: id}))
+	}
+	return specs, nil
 }
 
-func (h recoveryHistory) HasOpenAlarm(id decision.ID) bool {
-	summary, _ := h.db.FindSummary(id) // The caller has just read it.
-	return summary != nil && summary.GetOpenAlarms() != 0
+// findAlarmedSpec returns nil unless the cause of one of the decision's alarms still holds, acknowledged or not.
+func (h recoveryHistory) findAlarmedSpec(id decision.ID) *decision.Spec {
+	summary, _ := h.db.FindSummary(id) // A damaged summary must not hold back the others.
+	if summary == nil || !slices.ContainsFunc(summary.Alarms, func(alarm database.Alarm) bool { return alarm.EndedAt.IsZero() }) {
+		return nil
+	}
+	return summary.Spec
 }
+
+func (h recoveryHistory) HasAlarmCause(id decision.ID) bool { return h.findAlarmedSpec(id) != nil }

@@ -1,6 +1,7 @@
 package centre_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,8 +11,11 @@ import (
 
 func TestCentreReturnsAnOldOpenAlarmToAReplacedDisk(t *testing.T) {
 	t.Parallel()
-	for _, age := range []time.Duration{pastCatchUp, decision.MaxDeadline + pastCatchUp} {
-		t.Run(age.String(), func(t *testing.T) {
+	for _, test := range []struct {
+		age            time.Duration
+		isAcknowledged bool
+	}{{pastCatchUp, false}, {pastCatchUp, true}, {decision.MaxDeadline + pastCatchUp, false}, {decision.MaxDeadline + pastCatchUp, true}} {
+		t.Run(fmt.Sprint(test.age, " ", test.isAcknowledged), func(t *testing.T) {
 			t.Parallel()
 			runVirtualFleet(t, 3, func(f *virtualFleet) {
 				replaced, partner := f.stations[1], f.stations[2]
@@ -19,7 +23,13 @@ func TestCentreReturnsAnOldOpenAlarmToAReplacedDisk(t *testing.T) {
 				id := f.openDecision(replaced, buildOrder(replaced, partner))
 				f.runFor(2 * orderDuration)
 				partner.stopProcess()
-				f.runFor(age)
+				for _, centre := range f.centres {
+					if test.isAcknowledged {
+						_, err := centre.AcknowledgeAlarms(t.Context(), id, nil, "operator")
+						require.NoError(t, err)
+					}
+				}
+				f.runFor(test.age)
 				replaced.disk = newVirtualDisk()
 				replaced.startProcess()
 				f.runFor(2 * time.Minute)

@@ -33,7 +33,7 @@ type driver struct {
 	fleet       atomic.Pointer[fleet.Fleet]
 	scans       *semaphore.Weighted
 
-	planGate, listGate requestGate
+	planGate, listGate, openGate requestGate
 
 	unsavedAlarms unsavedAlarmFile
 	// centre is nil at a station.

@@ -35,6 +35,7 @@ func TestExecuteWaitsForOneCostlyRequestAtMost(t *testing.T) {
 	request := decision.Request{Members: []string{"s0", "s1"}, Action: "close tie"}
 	for method, call := range map[string]func(context.Context){
 		"Plan": func(ctx context.Context) { _, _ = d.Plan(ctx, request) },
+		"Open": func(ctx context.Context) { _, _, _ = d.Open(ctx, decision.Request{}) },
 		"List": func(ctx context.Context) { _, _ = d.List(ctx, decision.ID{}, 10, false) },
 	} {
 		var callers sync.WaitGroup

@@ -21,9 +21,11 @@ type CentreHistory interface {
 	FindClosedDecision(id decision.ID) (*decision.View, protocol.Level, error)
 	// ListMemberSpecs returns up to limit decisions of member, with IDs at or above from, in order.
 	ListMemberSpecs(member fleet.StationID, from decision.ID, limit int) ([]*decision.Spec, error)
-	// ListAlarmedSpecs does the same for the decisions of the whole fleet that have an open alarm.
-	ListAlarmedSpecs(from decision.ID, limit int) ([]*decision.Spec, error)
-	HasOpenAlarm(id decision.ID) bool
+	// ListAlarmedSpecs does the same for the decisions of the whole fleet that have an open alarm, or have had any since raisedAt.
+	// One without HasAlarmCause has only its ID.
+	ListAlarmedSpecs(raisedAt time.Time, from decision.ID, limit int) ([]*decision.Spec, error)
+	// HasAlarmCause reports whether the decision has an alarm that is open, or only acknowledged.
+	HasAlarmCause(id decision.ID) bool
 }
 
 // IsCentreRequest reports whether a centre passes a control message to AnswerAtCentre and AnswerActionRequest.
@@ -66,8 +68,9 @@ func AnswerAtCentre(history CentreHistory, station fleet.StationID, encoded []by
 }
 
 func listAtCentre(history CentreHistory, station fleet.StationID, request listing) [][]byte {
+	raisedAt := request.createdUntil.Add(-alarmLifetime) // A member keeps an alarm open for as long.
 	if request.isForAlarms() {
-		alarmed, err := history.ListAlarmedSpecs(request.from, maxScannedRecords+1)
+		alarmed, err := history.ListAlarmedSpecs(raisedAt, request.from, maxScannedRecords+1)
 		if err != nil {
 			return nil
 		}
@@ -88,13 +91,13 @@ func listAtCentre(history CentreHistory, station fleet.StationID, request listin
 		} else if index == maxScannedRecords || len(page.ids) == maxListedIDs {
 			page.next = spec.ID
 			break
-		} else if spec.ExecuteAt().After(request.createdUntil.Add(-catchUpWindow)) || history.HasOpenAlarm(spec.ID) {
+		} else if spec.ExecuteAt().After(request.createdUntil.Add(-catchUpWindow)) || history.HasAlarmCause(spec.ID) {
 			page.ids = append(page.ids, spec.ID)
 		}
 		page.hasEarlierDisk = true
 	}
 	if page.next.IsZero() && page.hasEarlierDisk {
-		alarmed, _ := history.ListAlarmedSpecs(decision.ID{}, 1) // An error must not hold back the recent decisions.
+		alarmed, _ := history.ListAlarmedSpecs(raisedAt, decision.ID{}, 1) // An error must not hold back the recent decisions.
 		page.next = findOlderAlarm(&request, alarmed)
 	}
 	return [][]byte{encodeListPage(page)}

@@ -2,7 +2,10 @@ package database
 
 import (
 	"bytes"
+	"slices"
 	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
 )
 
 // HistoryEntry is the alarm of Summary with the given Number or, if Summary is nil, StationAlarm.
@@ -38,7 +41,8 @@ func (d *Database) ScanHistory(span HistorySpan, visit func(HistoryEntry) bool) 
 		} else {
 			entry.Summary, err = d.FindSummary(parseID(key))
 		}
-		isPruned := entry.Number != 0 && entry.Summary == nil
+		// A summary that was rebuilt after damage can have fewer alarms than the index.
+		isPruned := entry.Number != 0 && (entry.Summary == nil || entry.Number > len(entry.Summary.Alarms))
 		if err != nil || isPruned || visit(entry) {
 			return err
 		}
@@ -46,4 +50,17 @@ func (d *Database) ScanHistory(span HistorySpan, visit func(HistoryEntry) bool) 
 		return errStop
 	})
 	return cursor, err
+}
+
+// ListAlarmedSince returns up to limit IDs at or above from, in order, of the decisions that have had an alarm since raisedAt.
+func (d *Database) ListAlarmedSince(raisedAt time.Time, from decision.ID, limit int) (ids []decision.ID, err error) {
+	err = d.scanRange(makeHistoryPrefix(raisedAt, 0), findUpperBound([]byte{historyPrefix}), false, func(key, _ []byte) error {
+		if parseHistoryNumber(key) != 0 && decision.CompareIDs(parseID(key), from) >= 0 {
+			ids = append(ids, parseID(key))
+		}
+		return nil
+	})
+	slices.SortFunc(ids, decision.CompareIDs)
+	ids = slices.Compact(ids)
+	return ids[:min(len(ids), limit)], err
 }
