@@ -59,7 +59,7 @@ type Event struct {
 	// ID is the same in every delivery of the event, also after a restart of the station.
 	ID       string        `json:"id"`
 	Type     EventType     `json:"type" enum:"proposed,decided,unsaved,execute,missed,time_unverified,split,reconciled,completed,failed,unconfirmed,resolved,uncertain,conflicting_result,conflicting_resolution"`
-	Member   string        `json:"member,omitempty" doc:"For missed and time_unverified: the member that the alarm is about. A node repeats failed for each further member, and names it here."`
+	Member   string        `json:"member,omitempty" doc:"For missed, time_unverified and the conflicts: the member that the alarm is about. A node repeats failed for each further member, and names it here."`
 	ValidFor Duration      `json:"valid_for,omitempty" doc:"For execute: what was left of the execution window when the station sent the event."`
 	SentAt   *ClockReading `json:"sent_at,omitempty" doc:"For execute: the station's clock when it sent the event. Compare it with /v1/clock before switching."`
 	Decision Decision      `json:"decision"`

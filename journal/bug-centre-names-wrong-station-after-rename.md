@@ -24,6 +24,9 @@ Those are the names that the stations have now. The fleet file's own time was no
 
 The earliest change alone would have given new names to the decisions between an unrelated change and a later rename, which were right before. A digest of the names in each report would be exact, but needs a new wire format.
 
-**Cost.** If the station loaded an unrelated change by a restart, and the rename was not the whole of the last change, the decisions between the two have the current names at the centre.
+An independent model showed that this dated a rename back to an unrelated restart, although the centre had since been reloaded with a later file and the old names. Such a reload now makes the earlier restarts count as reloads.
 
-**Tests.** `TestCentreThatMissesFleetChangesDatesARename`, of whose 17 orders 14 failed before, and `TestNewCentreWithAnOutdatedFleetFileKeepsNoOldName`.
+**Tests.** `TestCentreThatMissesFleetChangesDatesARename`, `TestNewCentreWithAnOutdatedFleetFileKeepsNoOldName`.
+
+**Still open.** A centre that misses a rename and its reversal never has the names between them. One that misses an unrelated change by a restart, a rename and a further change takes the first for the rename.
+Those decisions have the stations' current names at the centre (`TestKnownIssueCentreThatMissesFleetChangesShowsCurrentNames`). Left to try: the names in the reports.

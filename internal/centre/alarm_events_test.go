@@ -23,10 +23,11 @@ func TestEveryAlarmOfACentreHasAnEvent(t *testing.T) {
 	require.NoError(t, err)
 	for _, alarmType := range []database.AlarmType{database.AlarmUncertain, database.AlarmConflictingResult, database.AlarmConflictingResolution} {
 		after := *before
-		after.Alarms = append(slices.Clip(before.Alarms), database.Alarm{Type: alarmType})
+		after.Alarms = append(slices.Clip(before.Alarms), database.Alarm{Type: alarmType, Members: 0b10})
 		var eventTypes []string
 		for _, event := range listEvents(d.now.Wall, []database.Change{{Before: before, After: &after}}) {
 			eventTypes = append(eventTypes, string(event.Type))
+			require.Equal(t, "the event names the member", event.Member == partnerID, alarmType != database.AlarmUncertain)
 		}
 		require.Equal(t, "events", eventTypes, []string{alarmType.String()})
 	}

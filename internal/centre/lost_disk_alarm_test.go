@@ -25,7 +25,7 @@ func TestCentreReturnsAnOldOpenAlarmToAReplacedDisk(t *testing.T) {
 				partner.stopProcess()
 				for _, centre := range f.centres {
 					if test.isAcknowledged {
-						_, err := centre.AcknowledgeAlarms(t.Context(), id, nil, "operator")
+						_, err := centre.AcknowledgeAlarms(f.t.Context(), id, nil, "operator")
 						require.NoError(t, err)
 					}
 				}

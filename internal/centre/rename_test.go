@@ -61,66 +61,68 @@ func TestUndoneRenameThatAStationMissedKeepsTheNamesOfItsTime(t *testing.T) {
 	require.Equal(t, "name between the renames", d.db.GetStationNames(id)(stationID), "second")
 }
 
-// Each letter of steps is followed by a decision. The station loads a swap of names by a restart (S) or by a reload (s), or
-// another change by a restart (U) or by a reload (u). The centre loads the station's file (c), or a further change before
-// the station does (f), stops (-) or starts (+). At the end it loads the latest file.
-// expected has the digit of the station's name in each decision.
+// runFleetChanges opens a decision after each letter of steps, and returns the digit of the station's name in each at the centre.
+// The station loads a swap of names by a restart (S) or by a reload (s), or another change by a restart (U) or by a reload (u).
+// The centre loads the station's file (c), or a further change before the station does (f), stops (-) or starts (+).
+// At the end it loads the latest file.
+func runFleetChanges(t *testing.T, steps string) string {
+	d, latest := newDeliveryTest(t, 1, 0), newTestFleet(t)
+	require.NoError(t, d.db.SaveNames(d.now.Wall, latest))
+	d.runFor(time.Minute)
+	earlier, centreFleet := d.newRecord(stationID, 30*time.Second).Spec.ID, latest
+	var ids []decision.ID
+	for _, step := range steps {
+		rows := slices.Clone(latest.Stations())
+		if step == 's' || step == 'S' {
+			rows[0].Name, rows[1].Name = rows[1].Name, rows[0].Name
+		} else if strings.ContainsRune("uUf", step) {
+			rows[0].Link.Rate += 1000
+		}
+		var err error
+		latest, err = fleet.New(rows)
+		require.NoError(t, err)
+		switch step {
+		case 'S', 'U':
+			d.restartStation()
+			fallthrough
+		case 's', 'u':
+			d.station.SetFleet(d.now, latest)
+		case '-':
+			d.stopCentre()
+		case '+':
+			d.startCentre()
+		default:
+			centreFleet = latest
+		}
+		if strings.ContainsRune("cf+", step) {
+			require.NoError(t, d.db.SaveNames(d.now.Wall, centreFleet))
+		}
+		d.runFor(time.Second)
+		ids = append(ids, d.newRecord(stationID, 0).Spec.ID)
+		d.runFor(time.Minute)
+	}
+	if d.db == nil {
+		d.startCentre()
+	}
+	require.NoError(t, d.db.SaveNames(d.now.Wall, latest))
+	var actual string
+	for _, id := range ids {
+		actual += strings.TrimPrefix(d.db.GetStationNames(id)(stationID), "n")
+	}
+	require.Equal(t, "name before the changes", d.db.GetStationNames(earlier)(stationID), "n1")
+	return actual
+}
+
 func TestCentreThatMissesFleetChangesDatesARename(t *testing.T) {
 	t.Parallel()
 	for steps, expected := range map[string]string{
 		"su": "22", "Su": "22", "SU": "22", "uS": "12", "US": "12", "uSu": "122", "uuSUu": "11222", "UcSu": "1122", "Uc-+Su": "111122",
-		"Sf": "22", "uSuf": "1222", "S-u": "222", "S-+u": "2222", "ScuSu": "22211", "SS": "11",
+		"Sf": "22", "uSuf": "1222", "S-u": "222", "S-+u": "2222", "S-+U": "2222", "ScuSu": "22211", "UfS": "112", "UfSu": "1122",
 		"S" + strings.Repeat("u", 20): strings.Repeat("2", 21),
-		// The reports do not show which restart was the rename, so decisions after the first have the current name.
-		"USu": "222",
 	} {
 		t.Run(steps, func(t *testing.T) {
 			t.Parallel()
-			d, latest := newDeliveryTest(t, 1, 0), newTestFleet(t)
-			require.NoError(t, d.db.SaveNames(d.now.Wall, latest))
-			d.runFor(time.Minute)
-			earlier, centreFleet := d.newRecord(stationID, 30*time.Second).Spec.ID, latest
-			var ids []decision.ID
-			for _, step := range steps {
-				rows := slices.Clone(latest.Stations())
-				if step == 's' || step == 'S' {
-					rows[0].Name, rows[1].Name = rows[1].Name, rows[0].Name
-				} else if strings.ContainsRune("uUf", step) {
-					rows[0].Link.Rate += 1000
-				}
-				var err error
-				latest, err = fleet.New(rows)
-				require.NoError(t, err)
-				switch step {
-				case 'S', 'U':
-					d.restartStation()
-					fallthrough
-				case 's', 'u':
-					d.station.SetFleet(d.now, latest)
-				case '-':
-					d.stopCentre()
-				case '+':
-					d.startCentre()
-				default:
-					centreFleet = latest
-				}
-				if strings.ContainsRune("cf+", step) {
-					require.NoError(t, d.db.SaveNames(d.now.Wall, centreFleet))
-				}
-				d.runFor(time.Second)
-				ids = append(ids, d.newRecord(stationID, 0).Spec.ID)
-				d.runFor(time.Minute)
-			}
-			if d.db == nil {
-				d.startCentre()
-			}
-			require.NoError(t, d.db.SaveNames(d.now.Wall, latest))
-			var actual string
-			for _, id := range ids {
-				actual += strings.TrimPrefix(d.db.GetStationNames(id)(stationID), "n")
-			}
-			require.Equal(t, "names", actual, expected)
-			require.Equal(t, "name before the changes", d.db.GetStationNames(earlier)(stationID), "n1")
+			require.Equal(t, "names", runFleetChanges(t, steps), expected)
 		})
 	}
 }

@@ -115,17 +115,17 @@ func (d *driver) Plan(ctx context.Context, request decision.Request) (decision.P
 
 func (d *driver) HandOverExecute(ctx context.Context, id decision.ID, write func(expiresAt time.Time) error) error {
 	var windowEnd time.Duration
-	isOpen, err := queryEngine(ctx, d, func(now clock.Now) (bool, error) {
+	isOpen, err := repeatQuery(ctx, d, func(now clock.Now) (bool, error) {
 		windowEnd = now.Mono + d.engine.BeginHandover(now, id)
 		return windowEnd > now.Mono, nil
-	})
+	}, d.callEngineAheadOfQueue)
 	if !isOpen {
 		return err
 	}
 	// In this order, a pause between the two readings shortens the window.
 	readAt := time.Now()
 	err = write(readAt.Add(windowEnd - d.readClock().Mono))
-	return errors.Join(err, d.callEngine(func(now clock.Now) error {
+	return errors.Join(err, d.callEngineAheadOfQueue(func(now clock.Now) error {
 		d.engine.FinishHandover(now, id, err == nil)
 		return nil
 	}))

@@ -65,7 +65,7 @@ func (d *driver) waitForAnswer(ctx context.Context, id decision.ID, answer *pend
 
 func (d *driver) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
 	var answer *pendingAnswer
-	id, err := queryEngineInTurn(ctx, d, &d.openGate, func(now clock.Now) (decision.ID, error) {
+	id, err := queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) {
 		request.ReceivedAt = cmp.Or(request.ReceivedAt, now.Wall)
 		id, err := d.engine.Open(now, request)
 		if err == nil {

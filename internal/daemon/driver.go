@@ -33,7 +33,9 @@ type driver struct {
 	fleet       atomic.Pointer[fleet.Fleet]
 	scans       *semaphore.Weighted
 
-	planGate, listGate, openGate requestGate
+	planGate, listGate requestGate
+	// queueMutex is where inputs wait for mutex.
+	queueMutex sync.Mutex
 
 	unsavedAlarms unsavedAlarmFile
 	// centre is nil at a station.
@@ -55,6 +57,13 @@ type driver struct {
 
 // callEngine runs input and then advances the engine. It returns api.ErrStopping instead after stop.
 func (d *driver) callEngine(input func(now clock.Now) error) error {
+	d.queueMutex.Lock()
+	defer d.queueMutex.Unlock()
+	return d.callEngineAheadOfQueue(input)
+}
+
+// callEngineAheadOfQueue is callEngine, but waits only for the call in progress. All other inputs keep their order.
+func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 	d.mutex.Lock()
 	defer d.unlockOrCrash()
 	if d.isStopped {

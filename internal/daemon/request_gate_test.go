@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -29,13 +30,12 @@ func countBlockedCalls(method string) (blockedCount, atMutexCount int) {
 }
 
 // It is not parallel, since it counts the goroutines of the process.
-func TestExecuteWaitsForOneCostlyRequestAtMost(t *testing.T) {
+func TestOneCostlyRequestAtATimeWaitsForTheEngine(t *testing.T) {
 	const callerCount = 20
 	d := startReadyFleet(t, 2)[0].driver
 	request := decision.Request{Members: []string{"s0", "s1"}, Action: "close tie"}
 	for method, call := range map[string]func(context.Context){
 		"Plan": func(ctx context.Context) { _, _ = d.Plan(ctx, request) },
-		"Open": func(ctx context.Context) { _, _, _ = d.Open(ctx, decision.Request{}) },
 		"List": func(ctx context.Context) { _, _ = d.List(ctx, decision.ID{}, 10, false) },
 	} {
 		var callers sync.WaitGroup
@@ -53,4 +53,14 @@ func TestExecuteWaitsForOneCostlyRequestAtMost(t *testing.T) {
 		callers.Wait()
 		require.Equal(t, "calls of "+method+" that wait for the engine's mutex", atMutexCount, 1)
 	}
+}
+
+func TestHandoverOfExecuteOvertakesQueuedInputs(t *testing.T) {
+	t.Parallel()
+	d, isDone := startReadyFleet(t, 2)[0].driver, make(chan error, 1)
+	d.queueMutex.Lock() // As a queue that never ends.
+	defer d.queueMutex.Unlock()
+	go func() { isDone <- d.HandOverExecute(t.Context(), decision.ID{1}, func(time.Time) error { return nil }) }()
+	require.WaitUntil(t, "the handover has returned", func() bool { return len(isDone) > 0 })
+	require.NoError(t, <-isDone)
 }

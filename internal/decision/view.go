@@ -175,7 +175,7 @@ const (
 type Event struct {
 	Type EventType
 	View View
-	// Member is set for EventMissed and EventTimeUnverified, and for each EventFailed after the first.
+	// Member is set for EventMissed, EventTimeUnverified and the conflicts, and for each EventFailed after the first.
 	Member fleet.StationID
 }
 

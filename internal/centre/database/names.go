@@ -58,7 +58,11 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 			_ = batch.Set(makeNameKey(station.ID, since), []byte(station.Name), nil)
 		}
 		for id, station := range reported {
-			if later := listChangesAfter(station.revisionChanges, revision); len(later) < len(station.revisionChanges) {
+			later := listChangesAfter(station.revisionChanges, revision)
+			if isReload := d.namedRevision != 0 && d.namedRevision != revision; isReload && len(later) == len(station.revisionChanges) {
+				later = clearRestarts(later)
+			}
+			if !slices.Equal(later, station.revisionChanges) {
 				station.revisionChanges = later
 				updated[id] = station
 				_ = batch.Set(makeStationKey(id), encodeValue(&station), nil)

@@ -57,6 +57,16 @@ func listChangesAfter(changes []revisionChange, revision fleet.Revision) []revis
 	return changes
 }
 
+// clearRestarts is for changes that precede a new file of the centre which the station has not had. That file is probably
+// later, so a name that it lacks came with a later restart, if there is one.
+func clearRestarts(changes []revisionChange) []revisionChange {
+	changes = slices.Clone(changes)
+	for index := range changes {
+		changes[index].isRestart = false
+	}
+	return changes
+}
+
 // renameEvidence is what the stations' reports show about the time of the renames in a fleet file.
 type renameEvidence struct {
 	reported map[fleet.StationID]Station
