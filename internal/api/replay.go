@@ -100,7 +100,7 @@ func regenerateEvents(view *decision.View, since time.Time) []decision.Event {
 		events = append(events, decision.Event{Type: decision.EventType(view.Confirmation), View: *view})
 	}
 	// A record does not say which members the first alarm named, so each may have had one of its own.
-	if view.Confirmation == decision.ConfirmationFailed && len(view.FailedBy) > 1 {
+	if view.Confirmation == decision.ConfirmationFailed && len(view.FailedBy) > 1 || len(view.ListRenewedFailures()) > 0 {
 		for _, member := range view.FailedBy {
 			events = append(events, decision.Event{Type: decision.EventFailed, View: *view, Member: member})
 		}

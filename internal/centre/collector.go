@@ -115,6 +115,10 @@ func listEvents(now time.Time, changes []database.Change) (events []decision.Eve
 			for _, member := range after.Spec.ListMembers(added) {
 				events = append(events, decision.Event{Type: decision.EventFailed, View: after, Member: member})
 			}
+		} else {
+			for _, member := range after.ListRenewedFailures() {
+				events = append(events, decision.Event{Type: decision.EventFailed, View: after, Member: member})
+			}
 		}
 		addEvent(before.Resolution == nil && after.Resolution != nil, decision.EventResolved)
 		events = append(events, listCentreEvents(change, &after)...)

@@ -69,6 +69,12 @@ func (m *membership) showConfirmation(now clock.Now) {
 	if facts.shown.confirmation = latest; latest != decision.ConfirmationPending {
 		facts.announcedFailures = m.record.GetNotSwitched()
 		m.emitEvent(now, decision.EventType(latest))
+		if latest == decision.ConfirmationFailed {
+			view := m.buildView(now)
+			for _, member := range view.ListRenewedFailures() {
+				m.engine.events = append(m.engine.events, decision.Event{Type: decision.EventFailed, View: view, Member: member})
+			}
+		}
 	}
 }
 

@@ -56,6 +56,11 @@ func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
 	}
 	if before.Confirmation != record.Confirmation && record.Confirmation != decision.ConfirmationPending {
 		emitEvent(decision.EventType(record.Confirmation), 0)
+		if record.Confirmation == decision.ConfirmationFailed {
+			for _, member := range new(decision.NewView(record, self)).ListRenewedFailures() {
+				emitEvent(decision.EventFailed, member)
+			}
+		}
 	}
 	if before.Confirmation == decision.ConfirmationFailed && record.Confirmation == decision.ConfirmationFailed {
 		for _, member := range record.Spec.ListMembers(record.GetNotSwitched() &^ before.GetNotSwitched()) {
