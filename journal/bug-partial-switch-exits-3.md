@@ -6,13 +6,14 @@
 
 **Cause.** `failed` from every member, which permits a retry, also served as proof that no equipment had moved.
 
-**Fix.** The action's state also names this attempt, or one that it retries, if a member took `execute` there and no operator has resolved it. Retries are permitted as before.
+**Fix.** The action's state also names any attempt that the node holds, if a member took `execute` there and no operator has resolved it. Retries are permitted as before.
 
 **Cost.** A NO-GO retry of such an attempt exits with 13, also if nothing had moved.
 
-**Test.** `TestAttemptThatFailedEverywhereMayHaveMovedEquipment`.
+**Test.** `TestAttemptThatFailedEverywhereMayHaveMovedEquipment`, `TestEveryAttemptCountsTheOneThatFailedEverywhere`.
 
 **Alternatives.** A controller could withhold `failed` once a device has moved. That would replace a prompt and true alarm by `unconfirmed`, and would not cover other controllers. A third result needs new formats.
+A first version followed `retry_of` backwards, and missed later attempts and those with the same predecessor.
 
-**Still open.** The rule follows `retry_of` backwards through the node's own records. It misses a later attempt, and one that the node does not hold, since members name only the attempts that forbid a retry.
-`TestKnownIssueEarlierNoGoIgnoresARetryThatFailedEverywhere`.
+**Still open.** A station that was no member of that attempt does not hold it, and other members name only the attempts that forbid a retry.
+`TestKnownIssueAddedMemberIgnoresAnAttemptThatFailedEverywhere`.

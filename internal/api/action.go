@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -29,20 +30,18 @@ func (s *server) getActionState(ctx context.Context, input *actionInput) (*respo
 	return &response[client.ActionState]{state}, err
 }
 
-// findFailedAttempt returns id, or an attempt that it retries, if a member may have taken execute there and no operator has checked the equipment.
+// findFailedAttempt returns an attempt of the action of id in which a member may have taken execute, unless an operator has checked the equipment.
 // Its report of failed permits a retry, but some of its devices may have moved, or have arrived after the report.
 func (s *server) findFailedAttempt(ctx context.Context, id decision.ID) (decision.ID, error) {
-	for !id.IsZero() {
-		view, err := s.Backend.Get(ctx, id)
-		if decision.GetErrorCode(err) == decision.CodeNotFound {
-			break
-		} else if err != nil {
-			return decision.ID{}, err
-		}
-		if len(view.FailedBy) > len(view.MissedBy) && view.Resolution == nil && !view.Spec.Test {
-			return id, nil
-		}
-		id = view.Spec.RetryOf
+	attempts, err := s.Backend.ListActionAttempts(ctx, id)
+	// A test shares no equipment with the real attempts of its key.
+	if slices.ContainsFunc(attempts, func(view decision.View) bool { return view.Spec.ID == id && view.Spec.Test }) {
+		return decision.ID{}, nil
 	}
-	return decision.ID{}, nil
+	for _, view := range attempts {
+		if len(view.FailedBy) > len(view.MissedBy) && view.Resolution == nil && !view.Spec.Test {
+			return view.Spec.ID, nil
+		}
+	}
+	return decision.ID{}, err
 }

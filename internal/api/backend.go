@@ -28,6 +28,8 @@ type Backend interface {
 	Get(ctx context.Context, id decision.ID) (decision.View, error)
 	// FindSwitchingAttempt returns an attempt of the decision's action, possibly id itself, that has switched equipment or still may, or zero.
 	FindSwitchingAttempt(ctx context.Context, id decision.ID) (decision.ID, error)
+	// ListActionAttempts returns the attempts of the decision's action that this node holds, id included.
+	ListActionAttempts(ctx context.Context, id decision.ID) ([]decision.View, error)
 	// List returns Engine.Describe of the first limit stored records with IDs at or above from, in
 	// order. If isDescending, it takes the IDs below from, or all if from is zero, highest first. It
 	// returns fewer only at the end of the store. limit is at most 256.

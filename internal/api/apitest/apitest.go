@@ -241,6 +241,16 @@ func (s *Station) FindSwitchingAttempt(_ context.Context, id decision.ID) (decis
 	return decision.ID{}, nil
 }
 
+// ListActionAttempts implements api.Backend. It considers only id, its predecessor and its retries.
+func (s *Station) ListActionAttempts(ctx context.Context, id decision.ID) ([]decision.View, error) {
+	own, _ := s.Get(ctx, id) // An unknown decision has no predecessor.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.views), func(view decision.View) bool {
+		return view.Spec.ID != id && view.Spec.ID != own.Spec.RetryOf && view.Spec.RetryOf != id
+	}), nil
+}
+
 // Inspect implements api.Backend, with a threshold of 7.
 func (s *Station) Inspect(ctx context.Context, id decision.ID) (decision.Inspection, error) {
 	view, err := s.Get(ctx, id)
