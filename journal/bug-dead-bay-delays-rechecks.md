@@ -20,11 +20,12 @@
 
 **Cause.** Modbus TCP cannot recall a read, so the cause cannot be read in time. The controller took the missing reading for a good one.
 
-**Fix.** One request and 150 ms before `commit_at`, it cancels if no check that began in the last 0.8 s has passed and a request on the connection has stalled since. The same run now ends in NO-GO.
+**Fix.** One request and 150 ms before `commit_at`, it cancels if stalled requests have held the connection for 0.7 s since the start of the last check that passed. The same run now ends in NO-GO.
 A slow check that ends near `commit_at` also goes on to the continuous ones.
 
 **Cost.** A sound bay's decision can be cancelled when others on its gateway die just before its `commit_at`.
 
 **Test.** `TestCheckThatWaitsForADeadUnitCancelsBeforeCommitAt`, `TestSlowRoundOfChecksCancelsNothingWhileEveryDeviceAnswers`.
 
-**Alternatives.** An age limit alone would cancel with no fault: a round of ten decisions on a 60 ms gateway takes 1.2 s.
+**Alternatives.** An age limit alone would cancel with no fault: a round of ten decisions on a 60 ms gateway takes 1.2 s. The first version took an age of 0.8 s together with any stall.
+An independent model's test showed that one long-dead device then cancelled a fifth of the decisions on a busy gateway. `TestOneDefaultTimeoutCancelsNothingHoweverOldTheCheck`.

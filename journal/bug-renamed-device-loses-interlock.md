@@ -6,8 +6,8 @@
 
 **Cause.** `state.json` keys interlocks by name.
 
-**Fix.** Before a vote, an alarm that holds an unknown name takes the devices that its action has now.
+**Fix.** Each alarm takes the devices that its action has now, and the first vote after a start waits for that. A first version did so only for a name that had left the configuration, and missed a renumbering.
 
-**Cost.** None known. If the action's text is changed too, nothing links the two.
+**Cost.** The former name stays reserved too. If the action's text is changed too, nothing links the two.
 
 **Test.** `TestAlarmKeepsTheInterlockOfARenamedDevice`.

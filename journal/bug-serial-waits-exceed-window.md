@@ -9,7 +9,8 @@ A command that waited for the output also repeated its whole check every 50 ms, 
 
 **Fix.** The plan adds the wait at an action's other connections, and the actions that start meanwhile, for the new action and for each that it delays. A command waits for its output with no request, and is then checked once.
 
-**Cost.** The sum is a bound. On real processes, with 320 random actions that overloaded one to three gateways and shared registers, 239 had GO and 8 lacked a command. Now 191 have GO, none lacks one, and the latest command came at 1.48 s.
+**Cost.** The sum is a bound. On real processes, with 320 random actions that overloaded one to three gateways and shared registers, 239 had GO and 8 lacked a command. Now 187 have GO, none lacks one, and the latest command came at 1.44 s.
+A first version counted an action on two gateways twice, and admitted four of eight that fit (`TestActionThatUsesTwoGatewaysAtOnceCountsOnce`).
 Actions on one gateway with no shared output are planned as before.
 
 **Test.** `TestWaitForAGatewayAddsToTheWaitForASharedOutput`, `TestWaitForOneGatewayAddsToTheCommandsAtAnother`, `TestCommandThatWaitsForASharedOutputIsCheckedOnceMore`, `TestOutputThatNoOtherCommandNeedsCostsNoCapacity`.

@@ -29,7 +29,7 @@ it measured one device of a connection. With 360 ms writes, five breakers then g
 - Write times are kept in `state.json`. On real processes, with 420 ms writes, one command, a restart and then six breakers closed three. They now get a no.
 - The end of a pulse waits for the commands that it would cost their window, by the times measured so far, the first command's included. With 360 ms writes, five breakers on a new connection now all close, where three did.
   The last response came after the window, so the group was `unconfirmed`.
-- On a connection with no measurement a command counts as 50 ms, so about 30 are admitted. Twenty on a fast server must still switch, which rules out much more.
+- On a connection with no measurement a command counts as 30 ms, so about 50 are admitted. With 50 ms, an action on 34 breakers of a fast server was refused.
 
 **Cost.** In that run pulses of 200 ms lasted up to 2.5 s. Six actions on a 60 ms gateway with no fault keep their pulses of 0.3 s. `state.json` has one more optional key.
 

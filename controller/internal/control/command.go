@@ -33,6 +33,8 @@ type deviceOperation struct {
 	timeoutAt time.Time
 	// isOutputSet means that a command may have been executed, and has not been ended.
 	isOutputSet bool
+	// wasRead means that readBack has sent its first read.
+	wasRead bool
 	// isInPosition is the result of the last reading.
 	isInPosition bool
 	// mayArriveUntil is set for a command with no response, which the end of its pulse may overtake.
@@ -97,6 +99,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 		timelyEnds.Add(1)
 		pulses.Go(func() {
 			if slices.Contains(readyNames, name) {
+				c.switchgear.commandingOperations.Store(name, device)
 				c.sendCommand(window, device, action)
 			}
 			c.switchgear.recordLatchedCommand(device)
@@ -205,11 +208,13 @@ func (c *controller) sendCommand(window context.Context, device *deviceOperation
 func (c *controller) endPulse(ctx context.Context, device *deviceOperation, releaseConnection func()) {
 	defer releaseConnection()
 	if !device.isPulsing() {
+		c.switchgear.commandingOperations.CompareAndDelete(device.name, device)
 		return
 	}
 	c.switchgear.pulsingNames.Store(device.name, true)
 	// A shutdown must neither shorten the pulse nor leave the output set.
 	time.Sleep(device.GetPulse(device.target))
+	c.switchgear.commandingOperations.CompareAndDelete(device.name, device)
 	c.yieldToCommands(device)
 	urgentCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), urgentPulseEndTime)
 	defer cancel()
@@ -242,6 +247,12 @@ func (c *controller) endPulse(ctx context.Context, device *deviceOperation, rele
 func (c *controller) endCommand(ctx context.Context, device *deviceOperation, priority equipment.Priority, position string) error {
 	mayBeOvertaking := device.isPulsing() && time.Now().Before(device.mayArriveUntil)
 	priority.DueAt, priority.FailsIfPreempted = time.Now(), true
+	// An operation that a restart has interrupted repeats this write, and must not shorten the pulse of a later one.
+	shouldDefer := priority.ShouldDefer
+	priority.ShouldDefer = func(address string, requestTimeout time.Duration) bool {
+		_, isCommanding := c.switchgear.commandingOperations.Load(device.name)
+		return isCommanding || shouldDefer != nil && shouldDefer(address, requestTimeout)
+	}
 	err := device.EndCommand(ctx, priority, device.target, position)
 	if err == nil && !mayBeOvertaking {
 		device.isOutputSet = false

@@ -30,8 +30,8 @@ type controller struct {
 	file        *stateFile
 	releasePath string
 	logger      *slog.Logger
-	// renamedHolderIDs had an interlock, at the start, under a name that the configuration lacks.
-	renamedHolderIDs []string
+	// needsFirstReview means that the station has yet to be asked about the interlocks that were saved before the start.
+	needsFirstReview atomic.Bool
 	// An error of a task stops the controller.
 	tasks *errgroup.Group
 	// unansweredCount is the number of proposals that have no vote yet.
@@ -46,6 +46,7 @@ type controller struct {
 	disconnectedAt atomic.Pointer[time.Time]
 	schedule       operationSchedule
 	backlog        commandBacklog
+	checkTimes     checkTimes
 	// roundTripTimes are those of the station's API.
 	roundTripTimes latency.Window
 	stationClock   atomic.Pointer[clockSample]
@@ -70,7 +71,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	}
 	saved := c.file.state
 	c.switchgear.importWriteTimes(saved.WriteTimes)
-	c.renamedHolderIDs = c.switchgear.listHoldersOfUnknownNames(saved.Interlocks)
+	c.needsFirstReview.Store(len(saved.Interlocks) > 0)
 	// Interlocks saves one change at a time. The write is left to checkExecutable, which precedes every YES and shares it.
 	c.interlocks = station.NewInterlocks(saved.Interlocks, func(holders map[string]string) error {
 		c.file.update(func(s *state) { s.Interlocks = holders })
@@ -194,7 +195,7 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 	c.recheckedIDs.Store(proposal.ID, owner)
 	defer c.recheckedIDs.CompareAndDelete(proposal.ID, owner)
 	action, actionErr := c.switchgear.findAction(proposal.ID, proposal.Action)
-	c.reserveRenamedDevices(ctx)
+	c.waitForFirstReview(ctx)
 	c.releaseSupersededHolders(ctx, action)
 	refusal, err := c.interlocks.Vote(ctx, proposal, listEquipment(action), func(ctx context.Context) error {
 		// A test with any other text tests the links alone.
@@ -202,9 +203,11 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 			return actionErr
 		}
 		c.waitForOtherWindows(ctx, listEquipment(action), maxEarlyDeferral)
+		startedAt := time.Now()
 		if err := c.checkExecutable(ctx, action, c.deferUntilSlack(getVotePriority())); err != nil {
 			return err
 		}
+		c.checkTimes.recordCheck(proposal.ID, startedAt)
 		err := cmp.Or(c.checkNotStopping(), c.checkCapacity(proposal, action))
 		// The response to the YES may be delayed, and the rechecks must not wait for it.
 		if err == nil && c.checkInterlock(proposal.ID, action) == nil {

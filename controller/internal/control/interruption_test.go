@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -160,4 +161,29 @@ func (f *failingTransport) RoundTrip(request *http.Request) (*http.Response, err
 		return nil, &tls.CertificateVerificationError{Err: x509.UnknownAuthorityError{}}
 	}
 	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestInterruptedOperationDoesNotShortenALaterPulse(t *testing.T) {
+	const pulse = 1500 * time.Millisecond
+	s := startSubstation(t, "50ms")
+	settings := writeSubstationConfig(t, s.directory, s.server.address, "50ms")
+	settings.Equipment["Q1"].Modbus.Positions["closed"].Command.Pulse = pulse
+	s.switchgear = newSwitchgear(settings)
+	var commandedAt, endedAt atomic.Pointer[time.Time]
+	s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
+		if request.unit == 1 && request.isCommand() {
+			commandedAt.Store(new(time.Now()))
+		} else if request.unit == 1 && request.isReset() && commandedAt.Load() != nil {
+			endedAt.CompareAndSwap(nil, new(time.Now()))
+		}
+		return 0
+	})
+	s.acceptAction("close 1")
+	interrupted := operation{DecisionID: "close both", Action: "close both"}
+	s.file.update(func(saved *state) { saved.Operations[interrupted.DecisionID] = interrupted })
+	s.tasks.Go(func() error { return s.finishOperation(s.ctx, interrupted, client.Event{}) })
+	s.waitUntil("the interrupted operation repeats the end of its pulse", func() bool { return s.server.getUnit(1).writeCount > 0 })
+	s.executeAction("close 1", waitTimeout)
+	s.waitUntil("the later pulse has ended", func() bool { return endedAt.Load() != nil })
+	require.GreaterOrEqual(t, endedAt.Load().Sub(*commandedAt.Load()), pulse)
 }

@@ -140,7 +140,12 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 		return deviceReading{mismatch: device.violation, isOverdue: true}
 	}
 	now := time.Now()
-	state, err := device.ReadState(ctx, equipment.Priority{DueAt: now, FailsIfPreempted: true}, false)
+	priority := equipment.Priority{DueAt: now, FailsIfPreempted: true}
+	// The first reading usually decides the result, which must not wait behind the checks of a busy connection until confirm_timeout.
+	if !device.wasRead {
+		device.wasRead, priority.DueAt = true, now.Add(-maxCheckDeferral)
+	}
+	state, err := device.ReadState(ctx, priority, false)
 	if err != nil {
 		device.logger.Warn("cannot read the position", "error", err)
 		return deviceReading{isUnknown: true}

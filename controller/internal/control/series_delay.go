@@ -32,14 +32,22 @@ func findSeriesDelay(operations []plannedOperation, planned plannedOperation, ad
 	if load.tailTime == 0 {
 		return 0 // It has no command there.
 	}
-	delay := load.responseTime + load.busyTime - load.tailTime + load.otherWriteTime + findQueueTime(operations, planned, address)
+	ownQueueTime := findQueueTime(operations, planned, address)
+	delay := load.responseTime + load.busyTime - load.tailTime + load.otherWriteTime + ownQueueTime
 	// The reads on all connections are concurrent, so only the longest wait counts. A shared output is also behind its own connection.
 	var readWait time.Duration
 	for other, otherLoad := range planned.loads {
 		if other == load.outputAddress {
 			delay += otherLoad.responseTime + findQueueTime(operations, planned, other)
 		} else if other != address && otherLoad.outputAddress == "" {
-			readWait = max(readWait, findQueueTime(operations, planned, other))
+			wait := findQueueTime(operations, planned, other)
+			if load.outputAddress == "" {
+				// Both connections serve the operations in one order, so an operation that uses both at once counts only once.
+				wait = min(wait, findBacklogTime(operations, planned, func(earlier plannedOperation) time.Duration {
+					return max(earlier.loads[address].busyTime, earlier.loads[other].busyTime)
+				})-ownQueueTime)
+			}
+			readWait = max(readWait, wait)
 		}
 	}
 	delay += readWait
@@ -53,14 +61,19 @@ func findSeriesDelay(operations []plannedOperation, planned plannedOperation, ad
 }
 
 // findQueueTime returns the most work of other operations that address can have left when planned starts.
-func findQueueTime(operations []plannedOperation, planned plannedOperation, address string) (queueTime time.Duration) {
+func findQueueTime(operations []plannedOperation, planned plannedOperation, address string) time.Duration {
+	return findBacklogTime(operations, planned, func(other plannedOperation) time.Duration { return other.loads[address].requestTime })
+}
+
+// findBacklogTime is findQueueTime for the work that getWork gives each operation.
+func findBacklogTime(operations []plannedOperation, planned plannedOperation, getWork func(plannedOperation) time.Duration) (queueTime time.Duration) {
 	var lastGap time.Duration
 	for _, other := range operations {
 		if other.decisionID == planned.decisionID || other.earliestStart.After(planned.latestStart) {
 			continue
 		}
 		gap := max(planned.earliestStart.Sub(other.latestStart), 0)
-		queueTime = max(queueTime-max(lastGap-gap, 0), 0) + other.loads[address].requestTime
+		queueTime = max(queueTime-max(lastGap-gap, 0), 0) + getWork(other)
 		lastGap = gap
 	}
 	return max(queueTime-lastGap, 0)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -109,4 +110,9 @@ func TestRecheckOfASlowUnitCountsInEveryEarlierWindow(t *testing.T) {
 	require.Equal(t, []bool{true, true, true, true, true, false}, admitActions(tie, tie, tie, tie, tie, later))
 	require.NotContains(t, admitActions(tie, tie, tie, tie, later), false)
 	require.NotContains(t, admitActions(tie, tie, tie, earlier, tie, tie, tie), false)
+}
+
+func TestActionThatUsesTwoGatewaysAtOnceCountsOnce(t *testing.T) {
+	action := plannedAction{devices: []plannedDevice{{address: "first", isSet: true}, {address: "second", isSet: true}}}
+	require.NotContains(t, admitActions(slices.Repeat([]plannedAction{action}, 8)...), false)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
@@ -40,8 +41,29 @@ func TestCheckThatWaitsForADeadUnitCancelsBeforeCommitAt(t *testing.T) {
 
 func TestSlowRoundOfChecksCancelsNothingWhileEveryDeviceAnswers(t *testing.T) {
 	s := startSubstation(t, "50ms")
-	s.server.updateState(func(state *serverState) { state.responseTime = 450 * time.Millisecond })
+	s.server.updateState(func(state *serverState) { state.responseTime = 380 * time.Millisecond })
 	s.acceptAction("close 3")
 	s.cancelIfUnsafe(s.ctx, s.getDecision("close 3"), 1500*time.Millisecond)
 	require.Equal(t, client.OutcomePending, s.getDecision("close 3").Outcome)
+}
+
+// stalledDriver reports a scripted Load.StallTime, and implements nothing else.
+type stalledDriver struct {
+	equipment.Driver
+	stallTime *atomic.Int64
+}
+
+func (d stalledDriver) EstimateLoad(string) equipment.Load {
+	return equipment.Load{Address: "gateway", StallTime: time.Duration(d.stallTime.Load())}
+}
+
+func TestOneDefaultTimeoutCancelsNothingHoweverOldTheCheck(t *testing.T) {
+	t.Parallel()
+	var stallTime atomic.Int64
+	c := &controller{switchgear: &switchgear{devices: map[string]equipment.Device{"Q1": {Driver: stalledDriver{stallTime: &stallTime}}}}}
+	stallTime.Store(int64(time.Hour))
+	ctx, _, stop := c.watchForStalledCheck(t.Context(), config.Action{Require: map[string]string{"Q1": "open"}}, time.Now().Add(1200*time.Millisecond))
+	defer stop()
+	stallTime.Add(int64(510 * time.Millisecond))
+	require.NoError(t, sleep(ctx, 1300*time.Millisecond))
 }

@@ -43,13 +43,16 @@ func (c *controller) estimateStationTime() time.Time {
 func (c *controller) superviseHolders(ctx context.Context) error {
 	// releaseRequestedAt is zero unless an operator, who has checked the equipment after an alarm, has created the file.
 	var releaseRequestedAt time.Time
-	for {
+	for isFirstRound := true; ; isFirstRound = false {
 		startedAt := time.Now()
 		if err := c.file.checkDirectory(); err != nil {
 			return err
 		}
-		if _, err := os.Lstat(c.releasePath); err != nil {
+		if info, err := os.Lstat(c.releasePath); err != nil {
 			releaseRequestedAt = time.Time{}
+		} else if isFirstRound {
+			// The file may have waited for this process, and does not cover what has executed meanwhile.
+			releaseRequestedAt = startedAt.Add(-max(startedAt.Sub(info.ModTime()), 0))
 		} else if releaseRequestedAt.IsZero() {
 			releaseRequestedAt = startedAt
 		}
@@ -138,10 +141,13 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 		})
 	}
 	reviews.Wait()
+	c.needsFirstReview.Store(false)
+	c.checkTimes.retainHolders(c.interlocks.ListHolders())
 	return !hasUnknownHolder.Load()
 }
 
 func (c *controller) reviewHolder(ctx context.Context, holder client.Decision, stationTime time.Time, wasOperating bool) {
+	c.reserveRenamedDevices(holder)
 	switch {
 	case holder.IsSettled():
 		c.tasks.Go(func() error { return c.interlocks.Update(holder) })
@@ -224,17 +230,22 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	}
 	priority := equipment.Priority{DueAt: time.Now().Add(min(timeToCommit.Abs()/checkDeferralDivisor, maxCheckDeferral))}
 	if holder.Outcome != client.OutcomePending {
-		priority.FailsIfPreempted = true
+		// No cancellation depends on this check, so it yields to those that do and to read-backs.
+		priority.DueAt, priority.FailsIfPreempted = time.Now().Add(maxCheckDeferral), true
 		priority = c.deferUntilSlack(priority)
 	}
-	checkCtx, recordCheck := ctx, func(time.Time) {}
+	checkCtx, recordCheck := ctx, func(stallTimes) {}
 	if timeToCommit > 0 && holder.Outcome == client.OutcomePending {
 		var stopWatching func()
 		checkCtx, recordCheck, stopWatching = c.watchForStalledCheck(ctx, action, commitAt)
 		defer stopWatching()
+		checkCtx, stopWatching = c.watchForOverdueCheck(checkCtx, holder.ID, action, commitAt)
+		defer stopWatching()
 	}
-	if cause == nil {
-		cause = c.checkExecutable(checkCtx, action, priority)
+	if startedAt := time.Now(); cause == nil {
+		if cause = c.checkExecutable(checkCtx, action, priority); cause == nil {
+			c.checkTimes.recordCheck(holder.ID, startedAt)
+		}
 	}
 	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
 		c.schedule.commitOperation(c.switchgear.planOperation(holder, action))
@@ -250,10 +261,11 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 		cause = c.checkNotStopping()
 	}
 	for cause == nil && isCommitNear && time.Now().Before(commitAt) && sleep(checkCtx, readBackInterval) == nil {
-		startedAt := time.Now()
+		startedAt, stallTimes := time.Now(), c.switchgear.readStallTimes(action)
 		checkedAt = c.estimateClockReading()
-		if _, cause = c.switchgear.checkAction(checkCtx, equipment.Priority{DueAt: startedAt}, action); cause == nil {
-			recordCheck(startedAt)
+		if _, cause = c.switchgear.checkAction(checkCtx, equipment.Priority{DueAt: time.Now()}, action); cause == nil {
+			recordCheck(stallTimes)
+			c.checkTimes.recordCheck(holder.ID, startedAt)
 		}
 		if cause = cmp.Or(cause, c.checkNotStopping()); cause == nil && c.mayHaveReconnected() {
 			c.startRenewal(ctx, holder.ID, checkedAt)

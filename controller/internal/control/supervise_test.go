@@ -180,3 +180,21 @@ func TestChecksContinueUpToCommitAt(t *testing.T) {
 	s.cancelIfUnsafe(s.ctx, s.getDecision("close 1"), 2*superviseInterval-1)
 	require.Contains(t, s.getDecision("close 1").Note, "Q11: the position is closed")
 }
+
+func TestReleaseFromBeforeTheStartFreesOnlyEarlierAlarms(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	for action, age := range map[string]time.Duration{"close 1": 2 * time.Hour, "close 3": time.Minute} {
+		s.acceptAction(action)
+		s.updateDecision(action, func(d *client.Decision) {
+			d.Outcome, d.Group, d.ExecuteAt = client.OutcomeNoGo, client.GroupSplit, scriptedTime.Add(-age)
+		})
+	}
+	require.NoError(t, os.WriteFile(s.releasePath, nil, 0o600))
+	require.NoError(t, os.Chtimes(s.releasePath, time.Time{}, time.Now().Add(-time.Hour)))
+	s.startSupervision()
+	s.waitUntil("the file is deleted", func() bool {
+		_, err := os.Stat(s.releasePath)
+		return err != nil
+	})
+	require.Equal(t, []string{"close 3"}, s.interlocks.ListHolders())
+}

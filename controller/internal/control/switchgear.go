@@ -27,6 +27,8 @@ type switchgear struct {
 	lockoutPath string
 	// pulsingNames holds the devices whose last pulse has not been ended.
 	pulsingNames sync.Map
+	// commandingOperations maps a device's name to its *deviceOperation, from just before the command until the end of its pulse is due.
+	commandingOperations sync.Map
 	// latchedCommands holds each *deviceOperation whose command has no pulse and may still move the device: it has been neither in position nor reset.
 	latchedCommands sync.Map
 }

@@ -139,7 +139,7 @@ func TestWriteTimesOutlastARestart(t *testing.T) {
 
 func TestUnmeasuredCommandsCountAsOnASerialLine(t *testing.T) {
 	s := startSubstation(t, "50ms")
-	require.GreaterOrEqual(t, s.switchgear.devices["Q1"].EstimateLoad("closed").CommandTime, 50*time.Millisecond)
+	require.GreaterOrEqual(t, s.switchgear.devices["Q1"].EstimateLoad("closed").CommandTime, 30*time.Millisecond)
 }
 
 func TestWaitForAHeldBusIsNoWriteTime(t *testing.T) {

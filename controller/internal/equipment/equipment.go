@@ -47,8 +47,8 @@ type Load struct {
 	RequestTimeout time.Duration
 	// IsSilent means that the device has not answered its last request in time, so the next may hold a gateway's bus.
 	IsSilent bool
-	// StalledUntil is the end of the connection's last request, to any device, whose response was overdue. For one in progress it is the timeout.
-	StalledUntil time.Time
+	// StallTime is the total time, so far, of the connection's requests to any device whose response was overdue or missing.
+	StallTime time.Duration
 }
 
 // Driver operates one device. It is safe for concurrent use.

@@ -204,9 +204,7 @@ func (d *modbusDriver) getResponseTime() (responseTime time.Duration) {
 
 func (d *modbusDriver) EstimateLoad(target string) Load {
 	load := Load{Address: d.settings.Address, RequestTimeout: d.settings.RequestTimeout, IsSilent: d.connection.units[*d.settings.Unit].isSilent.Load()}
-	if stalledUntil := d.connection.stalledUntil.Load(); stalledUntil != nil {
-		load.StalledUntil = *stalledUntil
-	}
+	load.StallTime = d.connection.stalls.getTotal()
 	for _, span := range d.listRanges(d.listConditions(target != "")) {
 		readTime, _ := d.getReadTimes(span).GetStatistics()
 		load.ReadTime, load.ResponseTime = load.ReadTime+d.connection.addRepeatTime(readTime), max(load.ResponseTime, readTime)

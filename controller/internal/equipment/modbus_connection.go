@@ -70,8 +70,7 @@ type modbusConnection struct {
 	writeExcess writeExcess
 	// busyHistory has a bit for each of the last 32 responses, set if it was a refusal as busy.
 	busyHistory atomic.Uint32
-	// stalledUntil is Load.StalledUntil, or nil.
-	stalledUntil atomic.Pointer[time.Time]
+	stalls      stallCounter
 
 	// The active request of queue owns the remaining fields.
 	handler    *modbus.TCPClientHandler
@@ -168,7 +167,8 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	}
 	startedAt := time.Now()
 	c.startedAt = startedAt
-	defer c.watchForStall(getSilenceTime(unit, request.times)+stallMargin, startedAt.Add(request.device.RequestTimeout))()
+	c.stalls.startRequest(getSilenceTime(unit, request.times) + stallMargin)
+	defer func() { c.stalls.endRequest(queued.isUnanswered) }()
 	ctx, cancel := context.WithTimeout(ctx, request.device.RequestTimeout)
 	defer cancel()
 	if !isCommand {
@@ -188,7 +188,6 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	if isUnanswered(err) && (isAnswered || time.Since(startedAt) >= request.device.RequestTimeout) {
 		unit.isSilent.Store(true)
 		queued.isUnanswered = true
-		c.stalledUntil.Store(new(time.Now()))
 	}
 	unit.wasBehindHeldBus.Store(!isAnswered && c.mayHaveWaitedForBus())
 	// A check is exempt, or several dead units in one window would each get their whole timeout.
@@ -252,21 +251,6 @@ func getSilenceTime(unit *unitState, times *latency.Window) time.Duration {
 	_, longestResponse := unit.responseTimes.GetStatistics()
 	_, longestOfKind := times.GetStatistics()
 	return 2*max(longestResponse, longestOfKind) + silenceMargin
-}
-
-// watchForStall maintains stalledUntil for the active request, which must call the result when it ends.
-func (c *modbusConnection) watchForStall(stallTime time.Duration, timeoutAt time.Time) (stop func()) {
-	stored := make(chan struct{})
-	timer := time.AfterFunc(stallTime, func() {
-		c.stalledUntil.Store(&timeoutAt)
-		close(stored)
-	})
-	return func() {
-		if !timer.Stop() {
-			<-stored
-			c.stalledUntil.Store(new(time.Now()))
-		}
-	}
 }
 
 // mayHaveWaitedForBus reports whether the time of the active request may include the rest of an abandoned one.

@@ -8,9 +8,9 @@ import (
 	"github.com/pelham-grid/gonogo/controller/internal/latency"
 )
 
-// minUnmeasuredCommandTime is a write on a slow serial line. It applies until a connection has had a command, since a gateway
-// may answer reads from a cache. A longer time would refuse twenty coinciding commands on a fast server.
-const minUnmeasuredCommandTime = 50 * time.Millisecond
+// minUnmeasuredCommandTime is a write on a serial line of 9,600 bit/s. It applies until a connection has had a command, since a gateway
+// may answer reads from a cache. A longer time would refuse a few dozen coinciding commands on a fast server.
+const minUnmeasuredCommandTime = 30 * time.Millisecond
 
 // WriteTimes is the stored form of the writeExcess of devices and connections. A key includes the address and the unit,
 // so a device that is moved starts with no measurement.
