@@ -6,7 +6,7 @@
 
 **Cause.** The replay had one `failed`, under the ID of the first, which the listener dropped as a repeat.
 
-**Fix.** With several members in `failed_by`, it also has one for each of them.
+**Fix.** With several members in `failed_by`, it also has one for each of them that no resolution covers.
 
 **Cost.** A record does not say whom the first alarm named, so such a replay repeats that member under a new ID.
 

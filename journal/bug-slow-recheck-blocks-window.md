@@ -10,6 +10,6 @@
 
 **Cost.** Fewer actions coincide while such a decision is open.
 
-**Test.** `TestRecheckOfASlowUnitCountsInEveryEarlierWindow`.
+**Test.** `TestRecheckOfASlowUnitCountsInEveryEarlierWindow`. The first version forgot a unit once its command was sent, and so missed the read-back of a switch that travels for long: `TestReadBackOfASlowUnitCountsInLaterWindows`.
 
 **Alternatives.** Deferring the recheck would leave its own decision unchecked near `commit_at`.

@@ -75,4 +75,10 @@ func TestGoSampleCancelsAYesThatItsInterlockRefuses(t *testing.T) {
 		current, err := station.Get(t.Context(), view.Spec.ID)
 		return err == nil && current.Reason == decision.ReasonCancelled
 	})
+	accepted := apitest.NewView(time.Now(), 2, decision.StatusPending)
+	station.Store(accepted, decision.EventProposed)
+	require.WaitUntil(t, "the next proposal has a yes", func() bool {
+		current, err := station.Get(t.Context(), accepted.Spec.ID)
+		return err == nil && current.Vote == protocol.VoteYes
+	})
 }

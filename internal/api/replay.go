@@ -102,7 +102,10 @@ func regenerateEvents(view *decision.View, since time.Time) []decision.Event {
 	// A record does not say which members the first alarm named, so each may have had one of its own.
 	if view.Confirmation == decision.ConfirmationFailed && len(view.FailedBy) > 1 || len(view.ListRenewedFailures()) > 0 {
 		for _, member := range view.FailedBy {
-			events = append(events, decision.Event{Type: decision.EventFailed, View: *view, Member: member})
+			// A new event ID would raise again what a resolution has closed.
+			if index, _ := view.Spec.FindMember(member); view.Resolution == nil || !(view.Resolution.Failed | view.Resolution.KnownFailed).Has(index) {
+				events = append(events, decision.Event{Type: decision.EventFailed, View: *view, Member: member})
+			}
 		}
 	}
 	if view.Resolution != nil {

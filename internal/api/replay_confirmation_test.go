@@ -27,11 +27,14 @@ func TestReplayHasTheFailedAlarmOfEachFurtherMember(t *testing.T) {
 	listMembers := func(failedBy ...fleet.StationID) (members []fleet.StationID) {
 		view.FailedBy = failedBy
 		for _, event := range regenerateEvents(&view, createdAt.Add(time.Hour)) {
-			require.Equal(t, "event type", event.Type, decision.EventFailed)
-			members = append(members, event.Member)
+			if event.Type == decision.EventFailed {
+				members = append(members, event.Member)
+			}
 		}
 		return members
 	}
 	require.Equal(t, "members after one failure", listMembers(2), []fleet.StationID{0})
 	require.Equal(t, "members after two failures", listMembers(2, 3), []fleet.StationID{0, 2, 3})
+	view.Spec.Members, view.Resolution = []fleet.StationID{1, 2, 3}, &decision.Resolution{KnownFailed: protocol.OnlyMember(1)}
+	require.Equal(t, "members after a resolution that covers the first", listMembers(2, 3), []fleet.StationID{0, 3})
 }

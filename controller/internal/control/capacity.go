@@ -42,6 +42,8 @@ type plannedOperation struct {
 	loads map[string]connectionLoad
 	// estimateLoads returns loads by the present response times. It may be nil.
 	estimateLoads func() map[string]connectionLoad
+	// readBackTime is how long after its start the operation may still poll a device that is travelling.
+	readBackTime time.Duration
 	// isFinished means that the operation has no command left to send.
 	isFinished bool
 }
@@ -50,6 +52,9 @@ func (s *switchgear) planOperation(decision client.Decision, action config.Actio
 	planned := plannedOperation{decisionID: decision.ID, commitAt: decision.CommitAt, earliestStart: decision.ExecuteAt, latestStart: decision.ExecuteAt}
 	if decision.ExecutionMode == client.ExecutionEarliest && decision.Outcome != client.OutcomeGo {
 		planned.earliestStart = decision.CommitAt
+	}
+	for _, name := range listEquipment(action) {
+		planned.readBackTime = max(planned.readBackTime, windowClearance+s.devices[name].OperateTimeout)
 	}
 	planned.estimateLoads = func() map[string]connectionLoad { return s.estimateLoads(action) }
 	planned.loads = planned.estimateLoads()
@@ -111,6 +116,8 @@ func (s *switchgear) estimateLoads(action config.Action) map[string]connectionLo
 type operationSchedule struct {
 	mutex      sync.Mutex
 	operations map[string]plannedOperation
+	// readBacks has, by decision ID, the estimateLoads of each operation that is running, also once it is finished or released.
+	readBacks map[string]func() map[string]connectionLoad
 }
 
 // admitOperation adds or replaces planned, unless it or an operation that can coincide with it would send a command later than
@@ -148,7 +155,11 @@ func (s *operationSchedule) listOperations(added ...plannedOperation) []plannedO
 		}
 	}
 	addContendedChecks(operations)
-	raiseBlockingTimes(operations)
+	var readBacks []map[string]connectionLoad
+	for _, estimateLoads := range s.readBacks {
+		readBacks = append(readBacks, estimateLoads())
+	}
+	raiseBlockingTimes(operations, readBacks)
 	slices.SortFunc(operations, func(a, b plannedOperation) int { return a.earliestStart.Compare(b.earliestStart) })
 	return operations
 }

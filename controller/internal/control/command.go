@@ -56,6 +56,7 @@ func (c *controller) operateEquipment(ctx context.Context, pending operation, ex
 	if err != nil {
 		return errors.Join(errNoResult, err)
 	}
+	defer c.schedule.trackReadBack(pending.DecisionID, func() map[string]connectionLoad { return c.switchgear.estimateLoads(action) })()
 	releaseShutdown := c.holdShutdown()
 	defer releaseShutdown()
 	// The group is switching, so a shutdown does not hold the commands back.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/grid-x/modbus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -115,4 +116,37 @@ func TestRecheckOfASlowUnitCountsInEveryEarlierWindow(t *testing.T) {
 func TestActionThatUsesTwoGatewaysAtOnceCountsOnce(t *testing.T) {
 	action := plannedAction{devices: []plannedDevice{{address: "first", isSet: true}, {address: "second", isSet: true}}}
 	require.NotContains(t, admitActions(slices.Repeat([]plannedAction{action}, 8)...), false)
+}
+
+func TestReadBackOfASlowUnitCountsInLaterWindows(t *testing.T) {
+	const readTime = 400 * time.Millisecond
+	s := startSubstation(t, "50ms")
+	var isReadable atomic.Bool
+	isReadable.Store(true)
+	s.server.setInterceptor(func(_ *serverState, request serverRequest) byte {
+		if request.unit == 1 && !isReadable.Load() {
+			return modbus.ExceptionCodeServerDeviceFailure
+		} else if request.unit == 1 {
+			time.Sleep(readTime)
+		}
+		return 0
+	})
+	s.acceptAction("only require")
+	isReadable.Store(false)
+	s.executeAction("only require", 0)
+	getBlockingTime := func() time.Duration {
+		s.schedule.mutex.Lock()
+		defer s.schedule.mutex.Unlock()
+		for _, planned := range s.schedule.listOperations(s.switchgear.planOperation(client.Decision{ID: "later"}, s.switchgear.actions["close 3"])) {
+			if planned.decisionID == "later" && s.schedule.operations["only require"].isFinished {
+				return planned.loads[s.server.address].responseTime
+			}
+		}
+		return -1
+	}
+	s.waitUntil("the read-back has begun", func() bool { return getBlockingTime() >= 0 })
+	require.GreaterOrEqual(t, getBlockingTime(), readTime)
+	isReadable.Store(true)
+	s.requireResult("only require", client.ResultSwitched)
+	require.Zero(t, getBlockingTime())
 }
