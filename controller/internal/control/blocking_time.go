@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -26,15 +27,24 @@ func (s *operationSchedule) trackReadBack(decisionID string, estimateLoads func(
 
 // raiseBlockingTimes gives each load the responseTime of the slowest unit that may be read when its operation starts.
 // Every holder is checked each second, and read back after its commands, and a unit that answers in its usual time is not preempted.
-func raiseBlockingTimes(operations []plannedOperation, readBacks []map[string]connectionLoad) {
-	original := slices.Clone(operations)
-	for index, planned := range original {
+func raiseBlockingTimes(operations []plannedOperation, holders []*plannedOperation, readBacks []map[string]connectionLoad) {
+	type reader struct {
+		responseTime time.Duration
+		lastReadAt   time.Time
+	}
+	// The readers of each address, slowest first.
+	readers := map[string][]reader{}
+	for index, planned := range operations {
 		loads := maps.Clone(planned.loads)
 		for address, load := range loads {
-			for _, other := range original {
-				if planned.earliestStart.Sub(other.latestStart) < max(deadDeviceTime, other.readBackTime) {
-					load.responseTime = max(load.responseTime, other.loads[address].responseTime)
+			if readers[address] == nil {
+				for _, holder := range holders {
+					readers[address] = append(readers[address], reader{holder.loads[address].responseTime, holder.latestStart.Add(max(deadDeviceTime, holder.readBackTime))})
 				}
+				slices.SortFunc(readers[address], func(a, b reader) int { return cmp.Compare(b.responseTime, a.responseTime) })
+			}
+			if slowest := slices.IndexFunc(readers[address], func(r reader) bool { return planned.earliestStart.Before(r.lastReadAt) }); slowest >= 0 {
+				load.responseTime = max(load.responseTime, readers[address][slowest].responseTime)
 			}
 			for _, other := range readBacks {
 				load.responseTime = max(load.responseTime, other[address].responseTime)
@@ -43,6 +53,29 @@ func raiseBlockingTimes(operations []plannedOperation, readBacks []map[string]co
 		}
 		operations[index].loads = loads
 	}
+}
+
+// checkSlowerReads calls checkBlockedOperations wherever planned, which replaces previous, brings slower reads. It requires the mutex.
+func (s *operationSchedule) checkSlowerReads(previous, planned plannedOperation, budget time.Duration) error {
+	isChecked := map[string]bool{}
+	for address, load := range planned.loads {
+		if load.responseTime < previous.loads[address].responseTime+minBlockingIncrease {
+			continue
+		}
+		for id, affected := range s.operations {
+			if own, usesConnection := affected.loads[address]; !usesConnection || isChecked[id] || load.responseTime < own.responseTime+minBlockingIncrease {
+				continue
+			}
+			after := s.listOperations(affected.earliestStart, affected.latestStart, planned)
+			if err := checkBlockedOperations(s.listOperations(affected.earliestStart, affected.latestStart), after, budget); err != nil {
+				return err
+			}
+			for _, checked := range after {
+				isChecked[checked.decisionID] = true
+			}
+		}
+	}
+	return nil
 }
 
 // checkBlockedOperations refuses an added operation whose slow reads would make another one late, whatever their times.

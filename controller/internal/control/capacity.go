@@ -125,17 +125,18 @@ type operationSchedule struct {
 func (s *operationSchedule) admitOperation(planned plannedOperation, budget time.Duration, listHolders func() []string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	holders := listHolders()
-	maps.DeleteFunc(s.operations, func(id string, stored plannedOperation) bool {
-		return id == planned.decisionID && !stored.isFinished || !slices.Contains(holders, id)
-	})
-	operations := s.listOperations(planned)
+	s.deleteReleased(listHolders())
+	previous := s.operations[planned.decisionID]
+	if !previous.isFinished {
+		delete(s.operations, planned.decisionID)
+	}
+	operations := s.listOperations(planned.earliestStart, planned.latestStart, planned)
 	for _, address := range slices.Sorted(maps.Keys(planned.loads)) {
 		if delay := findLongestDelay(operations, planned.decisionID, address); delay > budget {
 			return newCapacityError(address, delay, budget)
 		}
 	}
-	if err := cmp.Or(checkSeriesDelays(operations, planned, budget), checkBlockedOperations(s.listOperations(), operations, budget)); err != nil {
+	if err := cmp.Or(checkSeriesDelays(operations, planned, budget), s.checkSlowerReads(previous, planned, budget)); err != nil {
 		return err
 	}
 	s.storeOperation(planned)
@@ -146,12 +147,35 @@ func newCapacityError(address string, delay, budget time.Duration) error {
 	return fmt.Errorf("the requests to %s that can coincide need %v, and the window leaves %v", address, delay.Round(time.Millisecond), budget.Round(time.Millisecond))
 }
 
-// listOperations returns the stored operations and added, with present loads, in order of earliestStart. It requires the mutex.
-func (s *operationSchedule) listOperations(added ...plannedOperation) []plannedOperation {
-	operations := slices.AppendSeq(added, maps.Values(s.operations))
-	for index, planned := range operations {
-		if planned.estimateLoads != nil {
-			operations[index].loads = planned.estimateLoads()
+// independentGap is a time between two starts after which the earlier operation cannot delay the later one.
+const independentGap = 2 * windowClearance
+
+// listOperations returns those of the stored operations and added that can share a busy period with a start between from and until,
+// with present loads, in order of earliestStart. Every holder calls it each second, so the others must cost little. It requires the mutex.
+func (s *operationSchedule) listOperations(from, until time.Time, added ...plannedOperation) (operations []plannedOperation) {
+	all := make([]*plannedOperation, 0, len(added)+len(s.operations))
+	for _, planned := range slices.AppendSeq(added, maps.Values(s.operations)) {
+		if !planned.isFinished {
+			all = append(all, &planned)
+		}
+	}
+	slices.SortFunc(all, func(a, b *plannedOperation) int { return a.earliestStart.Compare(b.earliestStart) })
+	for end := 0; end < len(all); {
+		start := end
+		latestStart := all[start].latestStart
+		for end++; end < len(all) && all[end].earliestStart.Sub(latestStart) < independentGap; end++ {
+			if all[end].latestStart.After(latestStart) {
+				latestStart = all[end].latestStart
+			}
+		}
+		if all[start].earliestStart.Sub(until) >= independentGap || from.Sub(latestStart) >= independentGap {
+			continue
+		}
+		for _, planned := range all[start:end] {
+			if planned.estimateLoads != nil {
+				planned.loads = planned.estimateLoads()
+			}
+			operations = append(operations, *planned)
 		}
 	}
 	addContendedChecks(operations)
@@ -159,8 +183,7 @@ func (s *operationSchedule) listOperations(added ...plannedOperation) []plannedO
 	for _, estimateLoads := range s.readBacks {
 		readBacks = append(readBacks, estimateLoads())
 	}
-	raiseBlockingTimes(operations, readBacks)
-	slices.SortFunc(operations, func(a, b plannedOperation) int { return a.earliestStart.Compare(b.earliestStart) })
+	raiseBlockingTimes(operations, all, readBacks)
 	return operations
 }
 
@@ -233,7 +256,7 @@ func (s *operationSchedule) canAffordTimeout(stationTime time.Time, address stri
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	operations := s.listOperations()
+	operations := s.listOperations(stationTime, stationTime.Add(timeout))
 	return !slices.ContainsFunc(operations, func(planned plannedOperation) bool {
 		timeToStart := planned.latestStart.Sub(stationTime)
 		isNear := -windowClearance < timeToStart && timeToStart < timeout && planned.loads[address].busyTime > 0
@@ -246,8 +269,15 @@ func (s *operationSchedule) canAffordTimeout(stationTime time.Time, address stri
 func (s *operationSchedule) retainHolders(listHolders func() []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	holders := listHolders()
-	maps.DeleteFunc(s.operations, func(id string, _ plannedOperation) bool { return !slices.Contains(holders, id) })
+	s.deleteReleased(listHolders())
+}
+
+func (s *operationSchedule) deleteReleased(holders []string) {
+	isHolder := make(map[string]bool, len(holders))
+	for _, id := range holders {
+		isHolder[id] = true
+	}
+	maps.DeleteFunc(s.operations, func(id string, _ plannedOperation) bool { return !isHolder[id] })
 }
 
 func (s *operationSchedule) storeOperation(planned plannedOperation) {

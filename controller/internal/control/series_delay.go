@@ -12,7 +12,7 @@ func checkSeriesDelays(operations []plannedOperation, planned plannedOperation, 
 	operations = slices.SortedStableFunc(slices.Values(operations), func(a, b plannedOperation) int { return a.latestStart.Compare(b.latestStart) })
 	others := slices.DeleteFunc(slices.Clone(operations), func(other plannedOperation) bool { return other.decisionID == planned.decisionID })
 	for _, affected := range operations {
-		if len(affected.loads) < 2 {
+		if len(affected.loads) < 2 || affected.earliestStart.Sub(planned.latestStart) >= independentGap || planned.earliestStart.Sub(affected.latestStart) >= independentGap {
 			continue
 		}
 		for _, address := range slices.Sorted(maps.Keys(affected.loads)) {

@@ -137,7 +137,7 @@ func TestReadBackOfASlowUnitCountsInLaterWindows(t *testing.T) {
 	getBlockingTime := func() time.Duration {
 		s.schedule.mutex.Lock()
 		defer s.schedule.mutex.Unlock()
-		for _, planned := range s.schedule.listOperations(s.switchgear.planOperation(client.Decision{ID: "later"}, s.switchgear.actions["close 3"])) {
+		for _, planned := range s.schedule.listOperations(time.Time{}, time.Time{}, s.switchgear.planOperation(client.Decision{ID: "later"}, s.switchgear.actions["close 3"])) {
 			if planned.decisionID == "later" && s.schedule.operations["only require"].isFinished {
 				return planned.loads[s.server.address].responseTime
 			}
@@ -149,4 +149,22 @@ func TestReadBackOfASlowUnitCountsInLaterWindows(t *testing.T) {
 	isReadable.Store(true)
 	s.requireResult("only require", client.ResultSwitched)
 	require.Zero(t, getBlockingTime())
+}
+
+func TestRecheckEstimatesOnlyTheOperationsNearItsTime(t *testing.T) {
+	var schedule operationSchedule
+	var holders []string
+	estimateCount := 0
+	estimateLoads := func() map[string]connectionLoad {
+		estimateCount++
+		return map[string]connectionLoad{"gateway": {busyTime: time.Millisecond}}
+	}
+	for index := range 200 {
+		start := scriptedTime.Add(time.Duration(index) * 10 * time.Second)
+		holders = append(holders, fmt.Sprint(index))
+		schedule.commitOperation(plannedOperation{decisionID: holders[index], earliestStart: start, latestStart: start, loads: estimateLoads(), estimateLoads: estimateLoads})
+	}
+	estimateCount = 0
+	require.NoError(t, schedule.admitOperation(schedule.operations["100"], commandBudget, func() []string { return holders }))
+	require.Equal(t, 1, estimateCount)
 }
