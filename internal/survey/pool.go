@@ -52,7 +52,7 @@ func (s *Survey) poolAdverts(now time.Duration, own *wire.Advert, lossSampleCoun
 		pooled.Fade = clock.FromSeconds(getTrimmedMean(faded, func(a *wire.Advert) float64 { return a.Fade.Seconds() }))
 	}
 	// Long fades first show in their shorter instances.
-	hasLongFades := pooled.Fade > minLongFade && len(faded) >= longFadeRelayCount
+	hasLongFades := pooled.Fade > minLongFade && (len(faded) >= longFadeRelayCount || s.config.Transport.HasRecurringSilences())
 	s.config.Transport.SetLongFades(hasLongFades)
 	if hasLongFades {
 		// Each relay has seen few of them, so a trimmed mean would exclude most of the loss.

@@ -66,6 +66,9 @@ const (
 	outageTime       = 2500 * time.Millisecond
 	maxFadeTime      = 30 * time.Second
 	longFadeHalfLife = time.Minute
+	// Such silences recur once minRecurringSilences have ended without a restart, counted with recurrenceHalfLife.
+	minRecurringSilences = 2.5
+	recurrenceHalfLife   = 5 * time.Minute
 	// coldLoss is assumed until minLossSamples frames have a known fate. Assuming a bad link costs a
 	// few copies; assuming a good one costs deadlines.
 	coldLoss       = 0.1

@@ -140,6 +140,7 @@ func (l *Link) reset() {
 		}
 	}
 	l.startExchange()
+	l.hasRestarted = true
 }
 
 // Peer returns the station at the other end.

@@ -27,6 +27,8 @@ type liveness struct {
 	heardAt         time.Duration
 	returnedAt      time.Duration
 	initiatedAt     time.Duration
+	// hasRestarted means that the peer has lost its session since measureLongFades last found it answering.
+	hasRestarted bool
 	// The link probes until probeUntil, unless a frame from probeCounter on is acknowledged.
 	// startAt delays its first handshake.
 	probeUntil, startAt time.Duration

@@ -18,10 +18,20 @@ type longFadeEstimator struct {
 	ended       silenceSum
 	linkSeconds float64
 	sampledAt   time.Duration
+	// separateCount is the recent number of silences that began after the previous one had ended, at lastEndAt on
+	// lastLink. One outage of many members counts once, and so do the repeated ones of one member.
+	separateCount float64
+	lastEndAt     time.Duration
+	lastLink      *Link
 }
 
 // SetLongFades sets whether silences above outageTime are known to be recurring fades, which MeasureLoss then includes.
 func (t *Transport) SetLongFades(areRecurring bool) { t.hasLongFades = areRecurring }
+
+// HasRecurringSilences reports whether so many separate silences above outageTime have ended in the cell that they are fades.
+func (t *Transport) HasRecurringSilences() bool {
+	return t.loss.longFades.separateCount >= minRecurringSilences
+}
 
 // measureLongFades samples the silence of each link in the cell, and returns the loss that silences above outageTime add.
 func (t *Transport) measureLongFades(now time.Duration) scheduler.Loss {
@@ -30,6 +40,7 @@ func (t *Transport) measureLongFades(now time.Duration) scheduler.Loss {
 	aging := math.Exp2(-float64(elapsed) / float64(longFadeHalfLife))
 	e.ended = silenceSum{aging * e.ended.count, aging * e.ended.seconds, aging * e.ended.excessSeconds}
 	e.linkSeconds, e.sampledAt = aging*e.linkSeconds, now
+	e.separateCount *= math.Exp2(-float64(elapsed) / float64(recurrenceHalfLife))
 	var ongoing silenceSum
 	for _, l := range t.links {
 		if !l.role.IsInCell {
@@ -40,8 +51,14 @@ func (t *Transport) measureLongFades(now time.Duration) scheduler.Loss {
 		switch silence := now - l.silentSince - l.path.roundTrip; {
 		case l.silentSince == clock.Never || silence <= outageTime:
 			e.ended.add(l.longSilence)
+			if startAt := now - outageTime - clock.FromSeconds(l.longSilence.excessSeconds); l.longSilence.count > 0 && !l.hasRestarted {
+				if startAt > e.lastEndAt && l != e.lastLink {
+					e.separateCount++
+				}
+				e.lastEndAt, e.lastLink = now, l
+			}
 			t.loss.hasNewLoss = t.loss.hasNewLoss || l.longSilence.count > 0
-			l.longSilence = silenceSum{}
+			l.longSilence, l.hasRestarted = silenceSum{}, false
 		case silence > maxFadeTime || l.silentSince < t.outageEndAt || t.silentSince < now-outageTime/2:
 			// The peer is down, or this station has heard nobody.
 			l.longSilence = silenceSum{}

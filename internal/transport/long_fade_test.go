@@ -14,8 +14,13 @@ import (
 const cellLinkCount = 48
 
 // measureCell returns the loss that a relay with busy links reports after duration, if the silences of isSilent are its only loss.
-func measureCell(hasLongFades bool, duration time.Duration, isSilent func(linkIndex int, now time.Duration) bool) (loss scheduler.Loss) {
-	relay := &Transport{silentSince: clock.Never, hasLongFades: hasLongFades}
+func measureCell(hasLongFades bool, duration time.Duration, isSilent func(linkIndex int, now time.Duration) bool) scheduler.Loss {
+	_, loss := runCell(hasLongFades, duration, func(_ *Link, linkIndex int, now time.Duration) bool { return isSilent(linkIndex, now) })
+	return loss
+}
+
+func runCell(hasLongFades bool, duration time.Duration, isSilent func(l *Link, linkIndex int, now time.Duration) bool) (relay *Transport, loss scheduler.Loss) {
+	relay = &Transport{silentSince: clock.Never, hasLongFades: hasLongFades}
 	for range cellLinkCount {
 		relay.links = append(relay.links, &Link{role: Role{IsInCell: true}, liveness: liveness{silentSince: clock.Never}})
 	}
@@ -26,13 +31,13 @@ func measureCell(hasLongFades bool, duration time.Duration, isSilent func(linkIn
 		relay.silentSince = min(relay.silentSince, now)
 		for index, l := range relay.links {
 			l.silentSince = min(l.silentSince, now)
-			if !isSilent(index, now) {
+			if !isSilent(l, index, now) {
 				l.silentSince, relay.silentSince = clock.Never, clock.Never
 			}
 		}
 		loss = relay.MeasureLoss(now).Loss
 	}
-	return loss
+	return relay, loss
 }
 
 func TestRecurringLongFadesAreLoss(t *testing.T) {
@@ -51,4 +56,24 @@ func TestOutagesAreNotLongFades(t *testing.T) {
 		measureCell(true, 20*time.Second, func(_ int, now time.Duration) bool { return now < 10*time.Second }), scheduler.Loss{})
 	require.Equal(t, "the loss while a member has been down for longer than maxFadeTime",
 		measureCell(true, 2*maxFadeTime, func(linkIndex int, _ time.Duration) bool { return linkIndex == 0 }), scheduler.Loss{})
+}
+
+func TestOnlySeparateSilencesOfRunningMembersRecur(t *testing.T) {
+	for name, test := range map[string]struct {
+		getSilentPeriod         func(linkIndex, period int) int
+		isRestart, areRecurring bool
+	}{
+		"one member after another": {getSilentPeriod: func(linkIndex, _ int) int { return linkIndex }, areRecurring: true},
+		"a rolling restart":        {getSilentPeriod: func(linkIndex, _ int) int { return linkIndex }, isRestart: true},
+		"one outage of many":       {getSilentPeriod: func(linkIndex, _ int) int { return -(linkIndex % 2) }},
+		"one flapping member":      {getSilentPeriod: func(linkIndex, period int) int { return period + linkIndex }},
+	} {
+		relay, _ := runCell(false, time.Minute, func(l *Link, linkIndex int, now time.Duration) bool {
+			period := int(now / (10 * time.Second))
+			isSilent := test.getSilentPeriod(linkIndex, period) == period && now%(10*time.Second) < 5*time.Second
+			l.hasRestarted = l.hasRestarted || test.isRestart && isSilent && now%(10*time.Second) > 4*time.Second
+			return isSilent
+		})
+		require.Equal(t, "HasRecurringSilences after "+name, relay.HasRecurringSilences(), test.areRecurring)
+	}
 }

@@ -15,6 +15,8 @@ func TestAdmittedGoRateFloors(t *testing.T) {
 		"loss rises in a surge": {`{duration: 30s, fleet: {stations: 80, towers: 2}, faults: [{kind: loss, at: 14s, for: 20s, loss: 0.6}],
 			load: {rate: [{at: 0s, rate: 12}, {at: 10s, rate: 120}, {at: 22s, rate: 12}], rounds: 50, deadline: 20s}}`, 0.7},
 		"fades of 5 s": {`{duration: 120s, fleet: {stations: 160, towers: 4}, network: {loss: 0.05, burst: 5s}, load: {rate: 3, rounds: 50}}`, 0.87},
+		"fades of 5 s with two relays": {`{duration: 420s, fleet: {stations: 24, towers: 2}, network: {loss: 0.05, burst: 5s},
+			load: {rate: 0.4, rounds: 50, group_size: {min: 2, max: 24}}}`, 0.92},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
