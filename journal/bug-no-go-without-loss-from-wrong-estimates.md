@@ -61,5 +61,25 @@ and one of 1.5 with the others, but not with the path anomalies. The mechanism w
 
 **Tests.** `TestJitterThatStartsUnderLoadIsNoCongestion`, `TestPlansRecoverAfterJitterUnderLoad`.
 
-**Open.** Jitter that keeps each link's order gives no such proof (`TestKnownIssueJitterThatKeepsOrderPassesForCongestion`). Left to try: the estimator
-counts a random change of the delay as a response to its lower rate, and could compare longer averages.
+## Jitter that keeps order
+
+Such jitter gives no overtaken frame. The first decrease starts from the traffic, so the estimate fell to 4% at once, and stayed there: random changes of the delay counted as responses.
+
+**Fix.** While a relay holds a guaranteed decision, its first decrease needs more loss than usual, or a queue of 2 s. A real bottleneck soon shows one of them, and
+until then the promise still holds. If a link's round trips have been outliers for a second and the relay is under half full, plans also take a bound on its last eight.
+
+| Variant, on six simulated combinations of 60 to 400 ms of jitter and load | NO-GO of the admitted |
+|---|---|
+| Before | 112 of 1,792 |
+| The rule for the first decrease | 10 of 1,200 |
+| And such round trips enter the history (dropped) | 0 of 1,200 |
+| And the bound on the last eight (chosen) | 0 of 1,200 |
+
+The history of a busy link kept those samples after a delay fault had ended: 12 `degraded` fleets fell from 97.9% to 88.0% GO after the recovery.
+
+**Dropped on paper.** Frames that overtake those of another link: a relay has about six round trips a second, which rarely overlap. Longer averages of the delay: the decreases
+stop at eight queued frames, before the rate has fallen enough for that test.
+
+**Cost.** With guaranteed decisions a real loss of capacity is noticed at its first overflow, and a queue below 2 s that never overflows only lengthens plans.
+
+**Tests.** `TestJitterThatKeepsOrderIsNoCongestion`, `TestGuaranteeKeepsTheCapacityUntilAQueueOverflowsOrGrows`.

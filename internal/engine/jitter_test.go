@@ -11,7 +11,7 @@ import (
 )
 
 // countGoAfterLoad keeps the relay of cell busy for 30 s, and then opens ten decisions with the shortest deadline.
-func (f *testFleet) countGoAfterLoad(cell []int, loadInterval time.Duration) (goCount, admittedCount int) {
+func (f *testFleet) countGoAfterLoad(cell []int, loadInterval time.Duration) (goCount int) {
 	f.scheduleTraffic(30*time.Second, loadInterval, cell[1:4]...)
 	f.advance(35 * time.Second)
 	request := f.buildShortestRequest(cell[2], cell[3], cell[1])
@@ -28,7 +28,7 @@ func (f *testFleet) countGoAfterLoad(cell []int, loadInterval time.Duration) (go
 			goCount++
 		}
 	}
-	return goCount, len(admitted)
+	return goCount
 }
 
 func TestJitterThatStartsUnderLoadIsNoCongestion(t *testing.T) {
@@ -44,7 +44,7 @@ func TestJitterThatStartsUnderLoadIsNoCongestion(t *testing.T) {
 			for seed := 18; seed < 60; seed++ {
 				f, cells := startUniformFleet(t, seed, test.stationCount, 2)
 				f.setLinkFault(linkFault{jitter: test.jitter}, cells[0]...)
-				goCount, _ := f.countGoAfterLoad(cells[0], test.loadInterval)
+				goCount := f.countGoAfterLoad(cells[0], test.loadInterval)
 				require.Equal(t, fmt.Sprintf("the number of GO decisions of seed %d", seed), goCount, 10)
 			}
 		})
@@ -63,23 +63,31 @@ func TestPlansRecoverAfterJitterUnderLoad(t *testing.T) {
 	require.Near(t, "the shortest deadline", f.findShortestDeadline(cells[0][1], request).Seconds(), before.Seconds(), before.Seconds()/5)
 }
 
-// Without overtaken frames the relay takes the jitter for a queue, and lowers its rate.
-func TestKnownIssueJitterThatKeepsOrderPassesForCongestion(t *testing.T) {
-	t.Parallel()
-	var violation error
-	for seed := 18; seed < 60 && violation == nil; seed++ {
-		f, cells := startUniformFleet(t, seed, 8, 2)
-		f.setLinkFault(linkFault{jitter: 120 * time.Millisecond}, cells[0]...)
-		drawVerdict, lastArrivals := f.hooks.OnSend, map[[2]int]time.Duration{}
-		f.hooks.OnSend = func(now time.Duration, datagram sim.Datagram) sim.Verdict {
-			verdict, path := drawVerdict(now, datagram), [2]int{datagram.From, datagram.To}
-			lastArrivals[path] = max(lastArrivals[path], now+verdict.Delay)
-			verdict.Delay = lastArrivals[path] - now
-			return verdict
-		}
-		if goCount, admittedCount := f.countGoAfterLoad(cells[0], 200*time.Millisecond); goCount < admittedCount {
-			violation = fmt.Errorf("%d of %d admitted decisions of seed %d are GO", goCount, admittedCount, seed)
-		}
+// No overtaken frame shows this jitter, so it looks like a queue.
+func TestJitterThatKeepsOrderIsNoCongestion(t *testing.T) {
+	for _, test := range []struct {
+		jitter, loadInterval time.Duration
+		lastSeed             int
+	}{
+		{120 * time.Millisecond, 200 * time.Millisecond, 59},
+		{250 * time.Millisecond, 200 * time.Millisecond, 23},
+		{60 * time.Millisecond, 100 * time.Millisecond, 26},
+	} {
+		t.Run(test.jitter.String(), func(t *testing.T) {
+			t.Parallel()
+			for seed := 18; seed <= test.lastSeed; seed++ {
+				f, cells := startUniformFleet(t, seed, 8, 2)
+				f.setLinkFault(linkFault{jitter: test.jitter}, cells[0]...)
+				drawVerdict, lastArrivals := f.hooks.OnSend, map[[2]int]time.Duration{}
+				f.hooks.OnSend = func(now time.Duration, datagram sim.Datagram) sim.Verdict {
+					verdict, path := drawVerdict(now, datagram), [2]int{datagram.From, datagram.To}
+					lastArrivals[path] = max(lastArrivals[path], now+verdict.Delay)
+					verdict.Delay = lastArrivals[path] - now
+					return verdict
+				}
+				goCount := f.countGoAfterLoad(cells[0], test.loadInterval)
+				require.Equal(t, fmt.Sprintf("the number of GO decisions of seed %d", seed), goCount, 10)
+			}
+		})
 	}
-	require.KnownIssue(t, violation)
 }

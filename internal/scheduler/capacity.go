@@ -35,6 +35,8 @@ type capacityEstimator struct {
 	response  queueState
 	// isIdle means that the station sends little but probes, so it has no traffic to reduce.
 	isIdle bool
+	// hasGuarantee means that the station holds a guaranteed decision, whose plan relies on the nominal capacity.
+	hasGuarantee bool
 }
 
 // queueState is what a station observed while it was allowed share of its nominal capacity.
@@ -104,12 +106,19 @@ func (e *capacityEstimator) takeDelay(now, delay, spread time.Duration, usedShar
 		// The nominal rate explains the queue, so the capacity is not in doubt.
 	case e.share == 1 && previousDelay-e.baseline <= e.tolerance:
 		// One measurement may be a burst, or a pause of the process.
+	case e.share == 1 && e.hasGuarantee && queue < maxJitterDelay && !e.hasOverflowed():
+		// Jitter that keeps the order of frames looks the same, and a lower rate would break a promise that still holds.
 	case now < e.holdUntil || delay < previousDelay-e.tolerance:
 		e.decreasedShare, e.decreasedAt = e.share, now
 	case queue.Seconds()*bytesPerSecond > minQueuedFrames*FrameBytes:
 		// By Little's law that product is the station's own bytes in the queue.
 		e.reactToQueue(now, queueState{delay, e.arrivedCount / max(e.frameCount, 1), min(e.share, usedShare)}, spread, usedShare)
 	}
+}
+
+// hasOverflowed reports whether more frames were lost since the queue began than the usual loss explains.
+func (e *capacityEstimator) hasOverflowed() bool {
+	return e.frameCount-e.arrivedCount > overflowLossRatio*(1-e.usualArrivalRatio)*e.frameCount+minOverflowCount
 }
 
 func (e *capacityEstimator) reactToQueue(now time.Duration, state queueState, spread time.Duration, usedShare float64) {

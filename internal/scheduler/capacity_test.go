@@ -144,3 +144,23 @@ func TestFixedDelayBecomesTheBaselineUntilItEnds(t *testing.T) {
 	b.run(time.Second)
 	require.Near(t, "the baseline after the delay", b.senders[0].estimator.baseline.Seconds(), 0, delayTolerance.Seconds())
 }
+
+func TestGuaranteeKeepsTheCapacityUntilAQueueOverflowsOrGrows(t *testing.T) {
+	for name, test := range map[string]struct {
+		bottleneck
+		isDecreased bool
+	}{
+		"a delay without loss": {bottleneck{capacityShare: 1, addedDelay: 300 * time.Millisecond}, false},
+		"a short queue":        {bottleneck{capacityShare: 0.1, queueLimit: 100 * time.Millisecond}, true},
+		"an unbounded queue":   {bottleneck{capacityShare: 0.1}, true},
+	} {
+		b, lowestShare := &test.bottleneck, 1.0
+		b.addSender()
+		b.senders[0].SetFloor(MinIntervalScale)
+		for range 300 {
+			b.run(minControlPeriod)
+			lowestShare = min(lowestShare, b.senders[0].GetCapacityShare())
+		}
+		require.Equal(t, "a decrease with "+name, lowestShare < 1, test.isDecreased)
+	}
+}

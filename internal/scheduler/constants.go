@@ -47,6 +47,10 @@ const (
 	// too, so if frames arrive overflowRatio times less often than usual, the rate must fall to overflowTestFactor.
 	responseTestFactor, overflowTestFactor = 0.55, 0.15
 	overflowRatio                          = 1.15
+	// With a guaranteed decision the first decrease needs a queue of maxJitterDelay, or an overflow: minOverflowCount lost
+	// frames beyond overflowLossRatio times the usual ones.
+	maxJitterDelay                      = 2 * time.Second
+	minOverflowCount, overflowLossRatio = 2, 2
 	// A station with fewer than minQueuedFrames in a queue gains nothing by sending less.
 	minQueuedFrames = 8
 	// Below maxLowLoss a run takes barely longer than a loss-free one, so its plan may have no time for a repeat.

@@ -133,8 +133,13 @@ func (s *Scheduler) getTowerShare() float64 {
 func (s *Scheduler) GetIntervalScale() float64 { return max(s.intervalScale, s.floor) }
 
 // SetFloor sets the interval scale at which all reserved links fit their bottleneck even if they send at once.
-// Feedback alone would let a queue overflow first.
-func (s *Scheduler) SetFloor(intervalScale float64) { s.floor = intervalScale }
+// Feedback alone would let a queue overflow first. It is zero without a guaranteed decision.
+func (s *Scheduler) SetFloor(intervalScale float64) {
+	s.floor, s.estimator.hasGuarantee = intervalScale, intervalScale > 0
+}
+
+// HasGuarantee reports whether the station holds a guaranteed decision.
+func (s *Scheduler) HasGuarantee() bool { return s.estimator.hasGuarantee }
 
 // GetUtilization returns the recently used share of the capacity.
 func (s *Scheduler) GetUtilization() float64 { return s.utilization }

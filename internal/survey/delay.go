@@ -58,6 +58,8 @@ type linkDelay struct {
 	history   delayHistory
 	// recentExcesses holds the excess of the newest round trips, disturbed or not.
 	recentExcesses [recentSampleCount]float64
+	// quietSlowCount is the number of further round trips for which recentExcesses holds one of a slow link at a quiet relay.
+	quietSlowCount int
 	// probeCount is the number of probes that a relay has yet to send while the link is idle.
 	probeCount int
 }
@@ -65,6 +67,16 @@ type linkDelay struct {
 // isSlow reports whether the outliers have outlasted a queue that the schedulers would have drained.
 func (d *linkDelay) isSlow() bool {
 	return d.outlierCount > 0 && d.lastOutlierAt-d.firstOutlierAt >= minSlowTime
+}
+
+// getRecentExcess returns the constant delay that covers the newest round trips of a link that was slow among them, or zero.
+// It stands for the history of a busy link, which has no undisturbed samples.
+func (d *linkDelay) getRecentExcess() float64 {
+	if d.quietSlowCount == 0 {
+		return 0
+	}
+	highest := slices.Max(d.recentExcesses[:])
+	return highest + (highest-slices.Min(d.recentExcesses[:]))/2
 }
 
 // isUnusual reports whether the link may be an anomaly, which only a full history measures well.
@@ -132,8 +144,15 @@ func (s *Survey) RecordRoundTrip(now clock.Now, l *transport.Link, sample transp
 	}
 	copy(delay.recentExcesses[1:], delay.recentExcesses[:])
 	delay.recentExcesses[0] = excess
+	if delay.quietSlowCount > 0 {
+		// The probes show when the delay ends.
+		delay.quietSlowCount, delay.probeCount = delay.quietSlowCount-1, max(delay.probeCount, 1)
+	}
 	if excess > limit {
 		delay.addOutlier(now.Mono, excess)
+		if sample.IsQuiet && l.GetRole().IsInCell && delay.isSlow() && s.config.Scheduler.HasGuarantee() && !s.isCongested() {
+			delay.quietSlowCount = recentSampleCount
+		}
 		s.reactToOutlier(now, l, delay.outlierCount)
 		return excess-max(baseExcess, delay.history.getJitterExcess(class)) > tolerance.Seconds()+deviation
 	}
@@ -165,7 +184,7 @@ func (s *Survey) reactToOutlier(now clock.Now, l *transport.Link, outlierCount i
 func (s *Survey) getExcess(peer *fleet.Station) float64 {
 	delay, class := &s.ensurePeer(peer.ID).delay, s.getClassMoments(peer)
 	excess := delay.usual.mean - class.mean
-	switch jitterExcess := delay.history.getJitterExcess(class); {
+	switch jitterExcess := max(delay.history.getJitterExcess(class), delay.getRecentExcess()); {
 	case delay.isSlow():
 		return max(delay.excess, jitterExcess)
 	case jitterExcess > 0:

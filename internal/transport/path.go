@@ -11,6 +11,8 @@ type RoundTrip struct {
 	// IsUndisturbed means that the frame was sent alone, by a station that was far from full. Of frames sent
 	// close together the fastest is acknowledged, which would hide the jitter.
 	IsUndisturbed bool
+	// IsQuiet is the second of those conditions.
+	IsQuiet bool
 }
 
 // sentFrame is what a link remembers of a frame until its fate is known.

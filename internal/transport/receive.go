@@ -190,7 +190,7 @@ func (l *Link) sampleRoundTrip(now clock.Now, frame *wire.Frame, largest, next u
 	gap := l.path.roundTrip / 3
 	isAlone := (largest == 0 || sent.sentAt-l.getSentFrame(largest-1).sentAt >= gap) && (largest == next-1 || l.getSentFrame(largest+1).sentAt-sent.sentAt >= gap)
 	l.path.addSample(roundTrip, nominal)
-	sample := RoundTrip{Elapsed: roundTrip, Nominal: nominal, IsUndisturbed: isAlone && sent.isQuiet && largest >= l.ackedEnd}
+	sample := RoundTrip{Elapsed: roundTrip, Nominal: nominal, IsUndisturbed: isAlone && sent.isQuiet && largest >= l.ackedEnd, IsQuiet: sent.isQuiet}
 	if sample.IsUndisturbed {
 		l.path.undisturbedCount++
 	}
