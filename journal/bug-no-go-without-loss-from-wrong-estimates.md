@@ -77,6 +77,9 @@ until then the promise still holds. If a link's round trips have been outliers f
 
 The history of a busy link kept those samples after a delay fault had ended: 12 `degraded` fleets fell from 97.9% to 88.0% GO after the recovery.
 
+**Found by the existing test.** With seed 46 a member took its jittery relay for replaced, and planned without the cell's delay. The deputy's history had three samples, all
+slow, which is too few for a jitter. Its median must now be fast as well.
+
 **Dropped on paper.** Frames that overtake those of another link: a relay has about six round trips a second, which rarely overlap. Longer averages of the delay: the decreases
 stop at eight queued frames, before the rate has fallen enough for that test.
 

@@ -137,8 +137,10 @@ func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wir
 		(s.ensurePeer(witness.Peer().ID).delay.outlierCount == 0 || anomaly.IsUnreachable && !s.conditions.HaveSameTower(s.self, cell.Relay)):
 		// After an outage of the tower the relay may only be the next to answer.
 		relay.Probe(now)
-		// One usual round trip may be chance. A delay of the whole cell would show in the witness's history at least twice.
-		isWitnessFast := s.ensurePeer(witness.Peer().ID).delay.history.getJitterExcess(s.getClassMoments(witness.Peer())) < anomaly.Delay.Seconds()
+		// One usual round trip may be chance. A delay of the whole cell would show in the witness's history at least twice,
+		// also in one that is too short to give its jitter.
+		history, class := &s.ensurePeer(witness.Peer().ID).delay.history, s.getClassMoments(witness.Peer())
+		isWitnessFast := max(history.getJitterExcess(class), history.median-class.mean) < anomaly.Delay.Seconds()
 		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || isWitnessFast && s.ensurePeer(cell.Relay.ID).delay.isSlow()) {
 			anomaly = wire.Anomaly{Station: cell.Relay.ID, IsReplaced: true, IsUnreachable: anomaly.IsUnreachable, Delay: 2 * anomaly.Delay}
 		}
