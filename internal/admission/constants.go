@@ -93,4 +93,6 @@ const (
 	leaseShare = 0.1
 	// The leases of a cell add up to leaseOverbooking times that, since few stations open in bursts at once.
 	leaseOverbooking = 4
+	// peerQueueTime is the traffic that the link of another relay is assumed to queue.
+	peerQueueTime = 50 * time.Millisecond
 )

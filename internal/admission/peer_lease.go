@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
 )
 
@@ -53,5 +54,10 @@ func (g *Gate) ensurePeerLease(offer *wire.Offer, relay fleet.StationID) *Lease 
 	}
 	capacity, senderCount := NewCapacity(relay, g.conditions.Placement.GetCapacity(peer)), max(g.conditions.PeerCount, len(offer.Route)-1)
 	lease.SetCapacity(capacity, senderCount, capacity.cell)
+	if g.conditions.IsQueueing {
+		// In a surge every sender fills its lease, so together they must fit the path and its queue.
+		roundTrip := 2 * g.self.Link.GetHopTime(peer.Link, scheduler.FrameBytes)
+		lease.limit = min(lease.limit, capacity.cell*(roundTrip+peerQueueTime).Seconds()/float64(senderCount))
+	}
 	return lease
 }
