@@ -21,6 +21,6 @@ a full lease refuses at once.
 
 **A surge on wider links.** `lossless` seed 920106 still had about 183 such decisions. Twelve leases, overbooked like those of a cell, brought 177 kB/s to two relays of 87 kB/s for three seconds.
 While a relay is queueing, the leases now add up to one round trip and 50 ms of the other relay's rate. In the first seconds of a shortened run, a sum of 250 ms still dropped about 320
-datagrams, one of 120 ms about 90, and one of 60 ms too few to show.
+datagrams, one of 120 ms about 90, and one of 60 ms too few to show. The whole run now has no drop and no breach, and admits 2,060 requests where dbb088a admitted 2,059.
 
 **Tests.** `TestBurstOfOffersDoesNotOverflowANarrowRelay`, `TestSurgeOfOffersFitsTheQueueOfASlowerRelay`.

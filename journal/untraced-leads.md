@@ -25,3 +25,5 @@ gives the same observation; it does not prove that the run took that path.
 ## Not yet reproduced or dismissed
 
 - `TestReloadMovesEveryStationToItsNewPort` got `infeasible` once at a load average above 100.
+- With 128 kbit/s links, two centres and bursts of 60, all invitations to one member came up to 3 s late for some seconds, and 4 of 937 decisions ended NO-GO without loss. A link's invitations wait behind its control messages,
+  which live for 3 s. Letting the two alternate left 4% of the decisions with invitations over 1.5 s apart, against 7%, but more were NO-GO, in two runs each on an overloaded host. It was not kept.
