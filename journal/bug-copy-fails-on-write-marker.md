@@ -19,6 +19,8 @@ Unlike a time, the counter survives a restore over the files, so one that is ahe
 **A bug that the counter caused,** found by an independent model. It first identified the directories by inode number. On overlayfs with layers on two file systems that changes at a remount, so an intact disk counted as a restore.
 They are now identified by birth time alone, and are created a clock tick apart where they would share one (`TestMarkerIsOrderedByDistinctBirthTimes`).
 The same model found that a start on a full disk, which cannot create directories, left no marker for an hour. The first write now takes over the existing ones (`TestMarkerThatCannotBeReplacedHidesNoRestore`).
+After one run as root the station's user could not empty the marker, and confirmed no write; it now moves it aside (`TestMarkerOfAnotherUserStopsNoWrite`).
+A restore that dropped empty directories erased the evidence; `SCOPE` without them now shows a restore.
 
 **Cost.** Twelve directories, and two more syncs and up to 12 ticks at each start. In three alternating runs of `BenchmarkWrite/calm` at a load average of 65, a write took 1.5 to 1.7 ms of CPU before and 1.2 to 1.3 ms after.
 The first start ignores the file of an earlier build, and goes by the times. That build cannot replace the directory, and so confirms no write.

@@ -11,4 +11,4 @@ With the first change alone, the member answered from the result of its earlier 
 
 **Cost.** Such a member is in `undelivered` until it has fetched the decision.
 
-**Test.** `TestResolutionReachesMembersThatHaveNoRecord`.
+**Tests.** `TestResolutionReachesMembersThatHaveNoRecord`, and `TestResolutionReachesAReplacedDiskWhileItsPartnerIsDown` for a lookup of the catch-up, which the first fix left out.

@@ -48,3 +48,24 @@ func TestResolutionReachesMembersThatHaveNoRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestResolutionReachesAReplacedDiskWhileItsPartnerIsDown(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 4, func(f *virtualFleet) {
+		partner, initiator := f.stations[2], f.stations[3]
+		partner.stopProcess()
+		id := f.openDecision(initiator, buildOrder(partner, initiator))
+		f.runFor(3 * time.Second)
+		initiator.disk = newVirtualDisk()
+		initiator.startProcess()
+		f.runFor(2 * orderDuration)
+		f.runCall(func(ctx context.Context) {
+			if _, err := f.centres[0].Resolve(ctx, id, decision.Resolution{Note: "both checked", Failed: 0b11}, 0, nil, "operator"); err != nil {
+				t.Error(err)
+			}
+		})
+		f.runFor(time.Minute)
+		require.Equal(t, "the initiator has the resolution", initiator.disk.records[id].Resolution != nil, true)
+		require.Equal(t, "open alarms of the other centre", formatOpenAlarms(t, f.centres[1]), "")
+	})
+}

@@ -38,13 +38,15 @@ func (r *Reconciler) Resolve(now clock.Now, id decision.ID, resolution *decision
 // has closed only once it is resolved, so an earlier denial no longer holds.
 func (r *Reconciler) restartLookupAtCentres(now clock.Now, id decision.ID) bool {
 	l := r.lookups[id]
-	if l == nil || l.isConfirmed || l.isForResolution || len(r.config.Centres) == 0 {
+	if l == nil || l.isForResolution || len(r.config.Centres) == 0 {
 		return false
 	}
-	r.removeLookup(l)
-	l = r.newLookup(now, id)
-	l.isForResolution, l.expireAt = true, now.Mono+clientLookupTimeout
-	r.addSource(now, l, id.Initiator())
+	if !l.isConfirmed { // It may have ended as foreign.
+		r.removeLookup(l)
+		l = r.newLookup(now, id)
+		r.addSource(now, l, id.Initiator())
+	}
+	l.isForResolution, l.expireAt = true, max(l.expireAt, now.Mono+clientLookupTimeout)
 	for _, centre := range r.config.Centres {
 		r.addSource(now, l, centre)
 	}

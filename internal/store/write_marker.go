@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -177,6 +178,16 @@ func writeScope(fs vfs.FS, markerPath string, scope []byte) error {
 	return errors.Join(err, file.Close())
 }
 
+// removeMarker starts with the scope file, since one without slots shows a restore. It moves a marker of another user aside.
+func removeMarker(fs vfs.FS, path string) error {
+	_ = fs.Remove(fs.PathJoin(path, scopeName)) // RemoveAll has the same error.
+	err := fs.RemoveAll(path)
+	if errors.Is(err, os.ErrPermission) {
+		return fs.Rename(path, path+".unused-"+rand.Text())
+	}
+	return err
+}
+
 // hasInodes is false on an in-memory file system.
 func (s *Store) hasInodes() bool { return s.log.segments[0].file.Fd() != vfs.InvalidFd }
 
@@ -190,7 +201,7 @@ func (s *Store) replaceMarker() error {
 	marker := &writeMarker{path: s.options.getPath(draftMarkerName)}
 	draftPath := marker.path
 	if err := runSteps(
-		func() error { return fs.RemoveAll(draftPath) },
+		func() error { return removeMarker(fs, draftPath) },
 		func() error { return marker.createSlots(fs) },
 		func() (err error) {
 			marker, err = loadMarker(draftPath)
@@ -199,7 +210,7 @@ func (s *Store) replaceMarker() error {
 		func() error { return marker.setCounter(s.log.last.sequence) },
 		func() error { return writeScope(fs, draftPath, marker.formatBootScope(s.options.bootID)) },
 		func() error { return durable.SyncDirectory(fs.OpenDir, draftPath) },
-		func() error { return fs.RemoveAll(path) },
+		func() error { return removeMarker(fs, path) },
 		func() error { return fs.Rename(draftPath, path) },
 		func() error { return durable.SyncDirectory(fs.OpenDir, s.options.Directory) },
 	); err != nil {
@@ -238,7 +249,7 @@ func (s *Store) updateMarker(isCheckpoint bool) error {
 	if cause == nil || s.reuseMarker() == nil {
 		return nil
 	}
-	err := s.options.FS.RemoveAll(s.options.getPath(markerName))
+	err := removeMarker(s.options.FS, s.options.getPath(markerName))
 	if err == nil {
 		err = durable.SyncDirectory(s.options.FS.OpenDir, s.options.Directory)
 	}
@@ -258,11 +269,13 @@ func (s *Store) readMarker() markerEvidence {
 		return markerShowsNothing
 	}
 	marker, err := loadMarker(s.options.getPath(markerName))
-	if err != nil {
+	scope, scopeErr := readFile(s.options.FS, s.options.getPath(markerName, scopeName))
+	if errors.Is(err, os.ErrNotExist) && scopeErr == nil {
+		return markerShowsRestore // A copy has dropped the empty directories.
+	} else if err != nil {
 		return markerShowsNothing
 	}
 	last := s.log.last
-	scope, _ := readFile(s.options.FS, s.options.getPath(markerName, scopeName))
 	isSameBoot := len(s.options.bootID) > 0 && bytes.Equal(scope, marker.formatBootScope(s.options.bootID))
 	switch lag := marker.getLag(last.sequence); {
 	case lag > maxMarkerLag:

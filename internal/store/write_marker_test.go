@@ -101,6 +101,7 @@ func TestCopyOverTheSameFilesIsARestore(t *testing.T) {
 		`cp -r "$BACKUP"/log "$DATA"`,
 		`cp -a "$BACKUP"/log "$BACKUP"/LAST_WRITE "$DATA"`,
 		`cp -r "$BACKUP"/log "$BACKUP"/LAST_WRITE "$DATA"`,
+		`cp -r "$BACKUP"/log "$DATA"; rmdir "$DATA"/LAST_WRITE/[0-9]*`,
 		`rm -r "$DATA"/LAST_WRITE; cp -a "$BACKUP"/. "$DATA"`,
 	} {
 		for name, shutDown := range markerShutdowns {
@@ -201,6 +202,24 @@ func TestMarkerThatCannotBeReplacedHidesNoRestore(t *testing.T) {
 		require.Equal(t, "DiskLost after "+script, m.isLostAfterScript(script), isLost)
 		require.NoError(t, m.store.Close())
 	}
+}
+
+func TestMarkerOfAnotherUserStopsNoWrite(t *testing.T) {
+	t.Parallel()
+	var isForeign atomic.Bool
+	m := newMarkerTest(t, injectFault(vfs.Default, func(operation errorfs.Op) error {
+		isRemoval := operation.Kind == errorfs.OpRemove || operation.Kind == errorfs.OpRemoveAll
+		if isRemoval && isForeign.Load() && slices.Contains(strings.Split(operation.Path, "/"), markerName) {
+			return syscall.EACCES
+		}
+		return nil
+	}))
+	isForeign.Store(true)
+	previous := m.store.marker.inodeDigest
+	require.Equal(t, "DiskLost", m.isLostAfterScript(""), false)
+	writeRecords(t, m.store, makeRecords(0, 1, false)...)
+	require.Equal(t, "the marker is new", m.store.marker.inodeDigest != previous, true)
+	require.NoError(t, m.store.Close())
 }
 
 func TestMarkerThatIsDeletedInUseIsReplaced(t *testing.T) {
