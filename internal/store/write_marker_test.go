@@ -173,7 +173,9 @@ func TestEarlierMarkerIsNoRestore(t *testing.T) {
 // Earlier releases have no marker, and earlier builds of this format have a file.
 func TestWithoutAMarkerTheTimesOfTheLogDecide(t *testing.T) {
 	t.Parallel()
-	for script, isLost := range map[string]bool{"": false, `touch "$DATA"/LAST_WRITE`: false, `cp -a "$BACKUP"/log "$DATA"`: true} {
+	for script, isLost := range map[string]bool{"": false, `touch "$DATA"/LAST_WRITE`: false, `cp -a "$BACKUP"/log "$DATA"`: true,
+		`chmod 600 "$DATA"/log/*`: true, // This leaves the same files as a copy of the current log.
+	} {
 		m := newMarkerTest(t, vfs.Default)
 		m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
 		writeRecords(t, m.store, makeRecords(0, 1, false)...)
