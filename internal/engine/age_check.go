@@ -45,6 +45,8 @@ type ageCheck struct {
 	urgentUntil time.Duration
 	// isQueued means that the decision is in the ageQueue, and needsUrgentRequests that urgentUntil is yet to be set.
 	isQueued, needsUrgentRequests bool
+	// hasSharedAgreement means that an answer about another decision has confirmed the moved timers, so that its own can wait.
+	hasSharedAgreement bool
 	// initialEpoch is getTimerEpoch at the start of the timers. It differs between two decisions if the wall clock has stepped in between.
 	initialEpoch time.Duration
 	// suspectedCreatedAt is createdAt without the pause that another decision's answer has proven, or clock.Never.

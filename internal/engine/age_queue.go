@@ -7,6 +7,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	// a link's backlog. A station's part is between minUrgentCheckCount and maxUrgentCheckCount.
 	towerUrgentCheckCount                    = 60
 	minUrgentCheckCount, maxUrgentCheckCount = 2, 12
+	// urgentTurnTime is how long an unanswered decision counts against that limit.
+	urgentTurnTime = 750 * time.Millisecond
 	// ageQueueInterval is the time between two selections.
 	ageQueueInterval = 50 * time.Millisecond
 )
@@ -37,15 +40,16 @@ func (m *membership) queueAgeCheck(now clock.Now, holdTime time.Duration) {
 	if !check.isQueued {
 		queue.members = append(queue.members, m)
 	}
-	check.isQueued, check.needsUrgentRequests, check.urgentUntil = true, true, 0
+	check.isQueued, check.needsUrgentRequests, check.hasSharedAgreement, check.urgentUntil = true, true, false, 0
 	queue.timer.Fire = m.engine.advanceAgeQueue
 	m.engine.timers.Set(&queue.timer, now.Mono)
 	m.startAgeCheck(now, holdTime)
 }
 
-// getFirstRequestDelay keeps the links free for the urgent requests, whose answers may settle this decision too.
+// getFirstRequestDelay keeps the links free for the urgent requests, whose answers may correct this decision too.
+// After a restart, only its own answer can show that it has executed.
 func (m *membership) getFirstRequestDelay() time.Duration {
-	if m.isInAgeQueue() && m.ageCheck.needsUrgentRequests {
+	if !m.isRestored && m.isInAgeQueue() && m.ageCheck.needsUrgentRequests {
 		return pauseCheckTime
 	}
 	return 0
@@ -69,9 +73,33 @@ func (e *Engine) getUrgentCheckLimit() int {
 	return min(max(towerUrgentCheckCount/stationCount, minUrgentCheckCount), maxUrgentCheckCount)
 }
 
-// advanceAgeQueue makes the requests of further decisions urgent.
+// askedPeers holds the remote members, and the towers, of the decisions whose urgent requests have not settled them.
+type askedPeers struct {
+	stations map[fleet.StationID]bool
+	towers   map[fleet.Tower]bool
+}
+
+func (a askedPeers) addDecision(m *membership) {
+	remote := m.record.Spec.ListMembers(m.getRemoteMembers())
+	for _, id := range remote {
+		a.stations[id] = true
+	}
+	for _, tower := range m.engine.listTowers(remote) {
+		a.towers[tower] = true
+	}
+}
+
+func (a askedPeers) lacksStationOf(m *membership) bool {
+	return slices.ContainsFunc(m.record.Spec.ListMembers(m.getRemoteMembers()), func(id fleet.StationID) bool { return !a.stations[id] })
+}
+
+func (a askedPeers) lacksTowerOf(m *membership) bool {
+	return slices.ContainsFunc(m.engine.listTowers(m.record.Spec.ListMembers(m.getRemoteMembers())), func(tower fleet.Tower) bool { return !a.towers[tower] })
+}
+
+// advanceAgeQueue drops the settled decisions, and makes the requests of further ones urgent.
 func (e *Engine) advanceAgeQueue(now clock.Now) {
-	var waiting []*membership
+	var waiting, unanswered []*membership
 	freeCount := e.getUrgentCheckLimit()
 	e.ageQueue.members = slices.DeleteFunc(e.ageQueue.members, func(m *membership) bool {
 		switch check := &m.ageCheck; {
@@ -79,34 +107,56 @@ func (e *Engine) advanceAgeQueue(now clock.Now) {
 			check.isQueued = false
 		case check.needsUrgentRequests:
 			waiting = append(waiting, m)
-		case now.Mono < check.urgentUntil:
-			freeCount--
+		default:
+			if unanswered = append(unanswered, m); now.Mono < check.urgentUntil-decision.ExecuteWindow+urgentTurnTime {
+				freeCount--
+			}
 		}
 		return !m.ageCheck.isQueued
 	})
-	if len(e.ageQueue.members) > 0 {
-		interval := maxPauseCheckInterval
-		if len(waiting) > freeCount {
-			interval = ageQueueInterval
-		}
-		e.timers.Set(&e.ageQueue.timer, now.Mono+interval)
+	if len(waiting) > 0 {
+		e.timers.Set(&e.ageQueue.timer, now.Mono+ageQueueInterval)
+	} else if len(unanswered) > 0 {
+		e.timers.Set(&e.ageQueue.timer, now.Mono+maxPauseCheckInterval)
 	}
-	if freeCount <= 0 {
-		return
+	if freeCount > 0 && len(waiting) > 0 {
+		e.ageQueue.startUrgentChecks(now, waiting, unanswered, freeCount)
 	}
-	withLevel := slices.DeleteFunc(slices.Clone(waiting), func(m *membership) bool { return m.member.GetLatest().Level == 0 })
-	slices.SortFunc(withLevel, func(a, b *membership) int { return decision.CompareIDs(b.record.Spec.ID, a.record.Spec.ID) })
+}
+
+// startUrgentChecks prefers members that have not been asked, so that silent ones cannot take every turn.
+func (q *ageQueue) startUrgentChecks(now clock.Now, waiting, unanswered []*membership, freeCount int) {
+	isConfirmed := func(m *membership) bool { return m.ageCheck.hasSharedAgreement && !m.ageCheck.isMoved }
+	if unconfirmed := slices.DeleteFunc(slices.Clone(waiting), isConfirmed); len(unconfirmed) > 0 {
+		waiting = unconfirmed
+	}
+	asked := askedPeers{map[fleet.StationID]bool{}, map[fleet.Tower]bool{}}
+	for _, m := range unanswered {
+		asked.addDecision(m)
+	}
+	startCheck := func(m *membership) {
+		asked.addDecision(m)
+		m.ageCheck.needsUrgentRequests, m.ageCheck.urgentUntil = false, now.Mono+decision.ExecuteWindow
+		m.startAgeCheck(now, 0)
+	}
+	newest := slices.DeleteFunc(slices.Clone(waiting), func(m *membership) bool { return m.member.GetLatest().Level == 0 })
+	slices.SortFunc(newest, func(a, b *membership) int { return decision.CompareIDs(b.record.Spec.ID, a.record.Spec.ID) })
 	slices.SortStableFunc(waiting, func(a, b *membership) int { return cmp.Compare(a.getPublicDueAt(), b.getPublicDueAt()) })
-	for queue := &e.ageQueue; freeCount > 0 && len(waiting) > 0; {
-		candidates := &waiting
-		if queue.isNewestNext && len(withLevel) > 0 {
-			candidates = &withLevel
+	for _, isPreferred := range []func(*membership) bool{asked.lacksStationOf, func(*membership) bool { return true }} {
+		isEligible := func(m *membership) bool { return m.ageCheck.needsUrgentRequests && isPreferred(m) }
+		for ; freeCount > 0 && slices.ContainsFunc(waiting, isEligible); freeCount-- {
+			candidates := waiting
+			if q.isNewestNext && slices.ContainsFunc(newest, isEligible) {
+				candidates = newest
+			}
+			startCheck(candidates[slices.IndexFunc(candidates, isEligible)])
+			q.isNewestNext = !q.isNewestNext
 		}
-		m := (*candidates)[0]
-		if *candidates = (*candidates)[1:]; m.ageCheck.needsUrgentRequests {
-			freeCount, queue.isNewestNext = freeCount-1, !queue.isNewestNext
-			m.ageCheck.needsUrgentRequests, m.ageCheck.urgentUntil = false, now.Mono+decision.ExecuteWindow
-			m.startAgeCheck(now, 0)
+	}
+	// Each further tower has its own link.
+	for _, m := range waiting {
+		if m.ageCheck.needsUrgentRequests && asked.lacksTowerOf(m) {
+			startCheck(m)
 		}
 	}
 }

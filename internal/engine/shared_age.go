@@ -9,7 +9,7 @@ import (
 )
 
 // A pause delays the timers of all decisions that were open during it, and a link cannot carry a request for each within
-// the execution window. So one member's answer also counts for the other decisions that wait for one.
+// the execution window. So a lag that one member's answer proves also counts for the other decisions that wait for one.
 
 // getTimerEpoch returns the monotonic time of the Unix epoch by the member's timers.
 func (m *membership) getTimerEpoch() time.Duration {
@@ -26,6 +26,8 @@ func (m *membership) shareAge(now clock.Now, sender fleet.StationID, answer *age
 	}
 	lag := m.createdAt - (now.Mono - answer.age)
 	isLate := lag > 2*e.settings.MaxClockError
+	// The sender may have shared the pause, and have corrected only m, by a tower that another decision lacks.
+	towers := e.listTowers(m.record.Spec.Members)
 	for _, other := range e.ageQueue.members {
 		if other == m || other.isRebooted || !other.isInAgeQueue() {
 			continue
@@ -34,16 +36,46 @@ func (m *membership) shareAge(now clock.Now, sender fleet.StationID, answer *age
 		createdBefore := id.CreatedAt().Sub(spec.ID.CreatedAt())
 		implied.id, implied.age, implied.holdsResult = spec.ID, answer.age+createdBefore, false
 		otherLag := other.createdAt - (now.Mono - implied.age)
-		// A pause since the creation of m has also delayed the older decisions. If there was none, the newer ones had none.
-		isImplied := createdBefore >= 0 && (isLate || check.isMoved) || createdBefore <= 0 && !isLate && otherLag <= 2*e.settings.MaxClockError
-		hasSameClock := (check.initialEpoch - m.ageCheck.initialEpoch).Abs() <= minWallStep
-		if _, isOtherMember := spec.FindMember(sender); isOtherMember && isImplied && hasSameClock {
+		_, isOtherMember := spec.FindMember(sender)
+		isComparable := isOtherMember && (check.initialEpoch-m.ageCheck.initialEpoch).Abs() <= minWallStep
+		switch {
+		case !isLate && isComparable && check.isMoved && otherLag <= 2*e.settings.MaxClockError:
+			other.confirmMovedTimers(now, sender, &implied)
+		case isLate && isComparable && createdBefore >= 0 && other.spansTowers(towers):
+			// A pause since the creation of m has also delayed the older decisions.
 			other.takeAge(now, sender, &implied)
-		} else if isLate && slices.ContainsFunc(spec.Members, e.isInOtherTower) {
+		case isLate && slices.ContainsFunc(spec.Members, e.isInOtherTower):
 			// Its own members may have shared the pause, so its timers stay.
 			check.suspectedCreatedAt = min(check.suspectedCreatedAt, other.createdAt-min(lag, otherLag))
 		}
 	}
+}
+
+// confirmMovedTimers lets the decision execute by its moved timers. It ends no check: another member may be further ahead,
+// or hold a result of this one.
+func (m *membership) confirmMovedTimers(now clock.Now, sender fleet.StationID, answer *ageMessage) {
+	check := &m.ageCheck
+	needsUrgentRequests := check.needsUrgentRequests
+	if m.compareTimers(now, sender, answer, creationRange{answer.sentAt - answer.age, now.Mono - answer.age}); !check.isActive {
+		check.isActive, check.needsUrgentRequests, check.hasSharedAgreement = true, needsUrgentRequests, true
+	}
+	m.advance(now)
+}
+
+// listTowers returns the distinct towers of stations.
+func (e *Engine) listTowers(stations []fleet.StationID) (towers []fleet.Tower) {
+	for _, id := range stations {
+		if station := e.fleet.FindByID(id); station != nil && !slices.Contains(towers, station.Tower) {
+			towers = append(towers, station.Tower)
+		}
+	}
+	return towers
+}
+
+// spansTowers reports whether the decision has a member in each of towers.
+func (m *membership) spansTowers(towers []fleet.Tower) bool {
+	own := m.engine.listTowers(m.record.Spec.Members)
+	return !slices.ContainsFunc(towers, func(tower fleet.Tower) bool { return !slices.Contains(own, tower) })
 }
 
 // isLateByOtherDecision reports whether the pause that another decision has proven would put execute after the window.
