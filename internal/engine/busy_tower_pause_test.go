@@ -80,7 +80,7 @@ func (b busyTower) countExecutions(t *testing.T) (outsideWindowCount, absentCoun
 		}))
 	}
 	t.Logf("of %d decisions, %d have executed; %d executions were outside the window, and %d absent", len(trials), executedCount, outsideWindowCount, absentCount)
-	require.Equal(t, "most decisions have executed", executedCount > len(trials)/2, true)
+	require.Equal(t, "all decisions have executed, or a scaled run has had refusals", executedCount == len(trials) || *busyTowerScale > 1 && executedCount > 0, true)
 	return outsideWindowCount, absentCount
 }
 
