@@ -6,8 +6,8 @@
 
 **Cause.** The plan covers only windows. All other reads share the rest of the connection with no limit, and a missing reading passed for a good one.
 
-**Fix.** A check that began in the last 3 s before `commit_at` must have passed. With none at 2 s, the decision gets one ahead of all other background requests, and if that is too late it is cancelled. Checks after GO yield to the others,
-and a device's first read-back goes before them, since ties that had closed also raised `unconfirmed`.
+**Fix.** A check that began in the last 3 s before `commit_at` must have passed. With none at 2 s, the decision's check goes ahead of other background requests, and if that is too late it is cancelled. Checks after GO yield to the others,
+and a waiting read-back goes before them, since ties that had closed also raised `unconfirmed`. The first version [cancelled sound orders](bug-overdue-check-cancels-sound-orders.md).
 
 **Cost.** A decision is cancelled if windows fill its connection for the whole of that time.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The request was dated by when the process first saw the file.
 
-**Fix.** A file that exists at the start is dated by its modification time.
+**Fix.** The file is dated by its modification time, but no earlier than the last round that found none. The first fix did so only at the start, and an independent model's test of 36c9022 showed the same with a paused controller.
 
 **Cost.** An old file that is moved into place while the controller is down must be created again.
 
-**Test.** `TestReleaseFromBeforeTheStartFreesOnlyEarlierAlarms`.
+**Test.** `TestReleaseFromBeforeTheStartFreesOnlyEarlierAlarms`, `TestReleaseFromBetweenRoundsFreesOnlyEarlierAlarms`.

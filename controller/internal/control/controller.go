@@ -203,12 +203,12 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 			return actionErr
 		}
 		c.waitForOtherWindows(ctx, listEquipment(action), maxEarlyDeferral)
-		startedAt := time.Now()
-		if err := c.checkExecutable(ctx, action, c.deferUntilSlack(getVotePriority())); err != nil {
+		readAt, err := c.checkBeforeVote(ctx, action)
+		if err != nil {
 			return err
 		}
-		c.checkTimes.recordCheck(proposal.ID, startedAt)
-		err := cmp.Or(c.checkNotStopping(), c.checkCapacity(proposal, action))
+		c.checkTimes.recordCheck(proposal.ID, readAt)
+		err = cmp.Or(c.checkNotStopping(), c.checkCapacity(proposal, action))
 		// The response to the YES may be delayed, and the rechecks must not wait for it.
 		if err == nil && c.checkInterlock(proposal.ID, action) == nil {
 			c.recheckedIDs.CompareAndDelete(proposal.ID, owner)

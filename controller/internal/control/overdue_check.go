@@ -6,19 +6,18 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/pelham-grid/gonogo/controller/internal/config"
-	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
 const (
-	// maxCheckAge is how long before commit_at the last check that passed may have begun. It covers a regular check and a full window.
+	// maxCheckAge is how long before commit_at the oldest reading of the last check that passed may be. It covers a regular check and a full window.
 	maxCheckAge = 3 * time.Second
-	// overdueCheckLead is the time before commit_at at which a decision with no such check gets one ahead of all other background requests.
+	// overdueCheckLead is the time before commit_at at which the check of a decision with no such check is promoted.
 	overdueCheckLead = 2 * time.Second
+	// stateCheckInterval separates the writes that test the state file before commit_at.
+	stateCheckInterval = 100 * time.Millisecond
 )
 
-// checkTimes holds, by decision ID, the start of the latest check that has passed. It is safe for concurrent use.
+// checkTimes holds, by decision ID, the time of the oldest reading of the latest check that has passed. It is safe for concurrent use.
 type checkTimes struct {
 	mutex  sync.Mutex
 	starts map[string]time.Time
@@ -55,29 +54,40 @@ func (t *checkTimes) retainHolders(holderIDs []string) {
 	}
 }
 
-// watchForOverdueCheck returns a context for the checks of a decision, which may starve on a busy connection. If none that began within
-// maxCheckAge before commitAt has passed, it makes one with precedence. The context ends if that fails, or is too late for a cancellation.
-func (c *controller) watchForOverdueCheck(ctx context.Context, decisionID string, action config.Action, commitAt time.Time) (_ context.Context, stop func()) {
+// isCheckOverdue reports whether no check of the decision counts for commitAt.
+func (c *controller) isCheckOverdue(decisionID string, commitAt, fallback time.Time) bool {
+	return commitAt.Sub(c.checkTimes.getStart(decisionID, fallback)) > maxCheckAge
+}
+
+// getPromotionTime returns the PromoteAt of the decision's next check.
+func (c *controller) getPromotionTime(decisionID string, commitAt time.Time) time.Time {
+	if c.isCheckOverdue(decisionID, commitAt, time.Time{}) {
+		return commitAt.Add(-overdueCheckLead)
+	}
+	return time.Time{}
+}
+
+// watchForOverdueCheck returns a context for the checks of a decision, which may starve on a busy connection. It ends, in time for a
+// cancellation, if none has passed on readings from within maxCheckAge before commitAt. It also ends if the state file cannot be written,
+// which it tests during the last overdueCheckLead whatever the reads do.
+func (c *controller) watchForOverdueCheck(ctx context.Context, decisionID string, commitAt time.Time) (_ context.Context, stop func()) {
 	checkCtx, cancel := context.WithCancelCause(ctx)
 	watchedAt := time.Now()
-	isOverdue := func() bool { return commitAt.Sub(c.checkTimes.getStart(decisionID, watchedAt)) > maxCheckAge }
-	checkTimer := time.AfterFunc(time.Until(commitAt)-overdueCheckLead, func() {
-		if startedAt := time.Now(); isOverdue() {
-			if _, err := c.switchgear.checkAction(checkCtx, equipment.Priority{DueAt: commitAt.Add(-time.Hour)}, action); err != nil {
+	c.tasks.Go(func() error {
+		for delay := max(time.Until(commitAt)-overdueCheckLead, stateCheckInterval); sleep(checkCtx, delay) == nil && time.Now().Before(commitAt); delay = stateCheckInterval {
+			if err := c.checkStateFile(checkCtx); err != nil {
 				cancel(err)
-			} else {
-				c.checkTimes.recordCheck(decisionID, startedAt)
 			}
 		}
+		return nil
 	})
 	roundTripTime, _ := c.roundTripTimes.GetStatistics()
 	cancelTimer := time.AfterFunc(time.Until(commitAt)-cancellationMargin-roundTripTime, func() {
-		if isOverdue() {
+		if c.isCheckOverdue(decisionID, commitAt, watchedAt) {
 			cancel(fmt.Errorf("the equipment's connections were too busy for a check in the %v before commit_at", maxCheckAge))
 		}
 	})
 	return checkCtx, func() {
-		checkTimer.Stop()
 		cancelTimer.Stop()
 		cancel(nil)
 	}

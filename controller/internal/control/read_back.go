@@ -20,6 +20,9 @@ const maxEarlyDeferral = 2 * windowClearance
 // maxReadBackDeferral keeps a steady stream of decisions from starving a device that has stopped answering.
 const maxReadBackDeferral = 30 * time.Second
 
+// readBackPromotionDelay lets most devices finish their travel, so that a busy connection needs only one reading of each.
+const readBackPromotionDelay = 2500 * time.Millisecond
+
 // errNoResult means that no reading can show what an operation did.
 var errNoResult = errors.New("the result cannot be determined")
 
@@ -141,9 +144,9 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 	}
 	now := time.Now()
 	priority := equipment.Priority{DueAt: now, FailsIfPreempted: true}
-	// The first reading usually decides the result, which must not wait behind the checks of a busy connection until confirm_timeout.
-	if !device.wasRead {
-		device.wasRead, priority.DueAt = true, now.Add(-maxCheckDeferral)
+	// Any reading may decide the result, which must not wait behind the checks of a busy connection until confirm_timeout.
+	if !device.wasRead || !device.EstimateLoad("").IsSilent {
+		device.wasRead, priority.PromoteAt = true, now.Add(readBackPromotionDelay)
 	}
 	state, err := device.ReadState(ctx, priority, false)
 	if err != nil {

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,31 +13,64 @@ import (
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
-// votePrecedence puts the requests of a vote ahead of a round of other decisions' continuous checks, which can last as long as vote_time.
-const votePrecedence = 2 * time.Second
+const (
+	// votePrecedence puts the requests of a vote ahead of a round of other decisions' continuous checks, which can last as long as vote_time.
+	votePrecedence = 2 * time.Second
+	// votePromotionDelay is how long those requests wait behind older ones.
+	votePromotionDelay = time.Second
+	// maxWriteAge is the duration of the reads after which a check repeats its write of the state file.
+	maxWriteAge = 500 * time.Millisecond
+)
 
 func getVotePriority() equipment.Priority {
-	return equipment.Priority{DueAt: time.Now().Add(-votePrecedence)}
+	return equipment.Priority{DueAt: time.Now().Add(-votePrecedence), PromoteAt: time.Now().Add(votePromotionDelay)}
 }
 
-// checkExecutable rehearses what precedes a command: a write of the state file, and the reads of the equipment.
-// The write also makes the decision's interlock durable. priority orders the reads.
-func (c *controller) checkExecutable(ctx context.Context, action config.Action, priority equipment.Priority) error {
-	var checks errgroup.Group
-	checks.Go(func() error {
-		ctx, cancel := context.WithTimeout(ctx, commandBudget)
-		defer cancel()
-		c.file.update(func(*state) {})
-		return c.file.save(ctx)
-	})
-	checks.Go(func() error {
-		if err := c.switchgear.checkPulsesEnded(action); err != nil {
-			return err
+// checkStateFile writes the state file, as execute will.
+func (c *controller) checkStateFile(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, commandBudget)
+	defer cancel()
+	c.file.update(func(*state) {})
+	return c.file.save(ctx)
+}
+
+// checkEquipment returns the time of its oldest reading, which may have waited for its connection.
+func (c *controller) checkEquipment(ctx context.Context, action config.Action, priority equipment.Priority) (readAt time.Time, err error) {
+	if err := c.switchgear.checkPulsesEnded(action); err != nil {
+		return readAt, err
+	}
+	readAt = time.Now()
+	priority.OnSend = sync.OnceFunc(func() { readAt = time.Now() })
+	_, err = c.switchgear.checkAction(ctx, priority, action)
+	return readAt, err
+}
+
+// checkExecutable rehearses what precedes a command: a write of the state file, and the reads of the equipment. It returns at the first
+// failure of either. The write also makes the decision's interlock durable. priority orders the reads, and readAt is that of checkEquipment.
+func (c *controller) checkExecutable(ctx context.Context, action config.Action, priority equipment.Priority) (readAt time.Time, err error) {
+	checks, ctx := errgroup.WithContext(ctx)
+	startedAt := time.Now()
+	checks.Go(func() error { return c.checkStateFile(ctx) })
+	checks.Go(func() (err error) {
+		if readAt, err = c.checkEquipment(ctx, action, priority); err == nil && time.Since(startedAt) > maxWriteAge {
+			return c.checkStateFile(ctx)
 		}
-		_, err := c.switchgear.checkAction(ctx, priority, action)
 		return err
 	})
-	return checks.Wait()
+	err = checks.Wait()
+	return readAt, err
+}
+
+// checkBeforeVote passes only on readings that are younger than maxCheckAge, since a YES after commit_at starts the levels with no further check.
+func (c *controller) checkBeforeVote(ctx context.Context, action config.Action) (readAt time.Time, err error) {
+	readAt, err = c.checkExecutable(ctx, action, c.deferUntilSlack(getVotePriority()))
+	if err == nil && time.Since(readAt) > overdueCheckLead {
+		readAt, err = c.checkExecutable(ctx, action, equipment.Priority{PromoteAt: readAt})
+	}
+	if err == nil && time.Since(readAt) > maxCheckAge {
+		err = fmt.Errorf("the equipment's connections were too busy for a check within %v", maxCheckAge)
+	}
+	return readAt, err
 }
 
 // checkCapacity reserves time in the execution window for decision, by the response times that checkExecutable has measured.

@@ -43,18 +43,18 @@ func (c *controller) estimateStationTime() time.Time {
 func (c *controller) superviseHolders(ctx context.Context) error {
 	// releaseRequestedAt is zero unless an operator, who has checked the equipment after an alarm, has created the file.
 	var releaseRequestedAt time.Time
-	for isFirstRound := true; ; isFirstRound = false {
+	// releaseAbsentAt is the start of the last round that found or left no such file.
+	var releaseAbsentAt time.Time
+	for {
 		startedAt := time.Now()
 		if err := c.file.checkDirectory(); err != nil {
 			return err
 		}
 		if info, err := os.Lstat(c.releasePath); err != nil {
-			releaseRequestedAt = time.Time{}
-		} else if isFirstRound {
-			// The file may have waited for this process, and does not cover what has executed meanwhile.
-			releaseRequestedAt = startedAt.Add(-max(startedAt.Sub(info.ModTime()), 0))
+			releaseRequestedAt, releaseAbsentAt = time.Time{}, startedAt
 		} else if releaseRequestedAt.IsZero() {
-			releaseRequestedAt = startedAt
+			// The file may have waited for a stopped or paused process, and does not cover what has executed meanwhile.
+			releaseRequestedAt = startedAt.Add(-min(max(startedAt.Sub(info.ModTime()), 0), startedAt.Sub(releaseAbsentAt)))
 		}
 		c.resetWriteTimesOnRequest()
 		isComplete := c.reviewHolders(ctx, releaseRequestedAt)
@@ -62,7 +62,7 @@ func (c *controller) superviseHolders(ctx context.Context) error {
 		isSaved := c.saveState(saveCtx)
 		cancel()
 		if isComplete && isSaved && !releaseRequestedAt.IsZero() && os.Remove(c.releasePath) == nil {
-			releaseRequestedAt = time.Time{}
+			releaseRequestedAt, releaseAbsentAt = time.Time{}, startedAt
 		}
 		for isDue := false; !isDue; isDue = time.Since(startedAt) >= superviseInterval || c.mayHaveReconnected() {
 			if err := sleep(ctx, min(reconnectionInterval, superviseInterval-time.Since(startedAt))); err != nil {
@@ -219,7 +219,12 @@ func (c *controller) renewApproval(ctx context.Context, decisionID string, check
 
 // cancelIfUnsafe also keeps the response times and the schedule current for a holder that can no longer be cancelled.
 func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision, timeToCommit time.Duration) {
-	commitAt, checkedAt := time.Now().Add(timeToCommit), c.estimateClockReading()
+	commitAt := time.Now().Add(timeToCommit)
+	// A check that starts just too early to count for commitAt could leave no time for one that does.
+	if excess := timeToCommit - maxCheckAge; holder.Outcome == client.OutcomePending && excess > 0 && excess < superviseInterval && sleep(ctx, excess+readBackInterval) != nil {
+		return
+	}
+	checkedAt := c.estimateClockReading()
 	action, cause := c.switchgear.findAction(holder.ID, holder.Action)
 	if cause == nil {
 		cause = c.checkInterlock(holder.ID, action)
@@ -239,12 +244,14 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 		var stopWatching func()
 		checkCtx, recordCheck, stopWatching = c.watchForStalledCheck(ctx, action, commitAt)
 		defer stopWatching()
-		checkCtx, stopWatching = c.watchForOverdueCheck(checkCtx, holder.ID, action, commitAt)
+		checkCtx, stopWatching = c.watchForOverdueCheck(checkCtx, holder.ID, commitAt)
 		defer stopWatching()
+		priority.PromoteAt = c.getPromotionTime(holder.ID, commitAt)
 	}
-	if startedAt := time.Now(); cause == nil {
-		if cause = c.checkExecutable(checkCtx, action, priority); cause == nil {
-			c.checkTimes.recordCheck(holder.ID, startedAt)
+	var readAt time.Time
+	if cause == nil {
+		if readAt, cause = c.checkExecutable(checkCtx, action, priority); cause == nil {
+			c.checkTimes.recordCheck(holder.ID, readAt)
 		}
 	}
 	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
@@ -256,16 +263,19 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	if cause == nil && holder.Outcome == client.OutcomePending {
 		c.startRenewal(ctx, holder.ID, checkedAt)
 	}
-	isCommitNear := c.isCommitNear(time.Until(commitAt))
+	// The next round of superviseHolders could start an overdue check after overdueCheckLead.
+	isCommitNear := c.isCommitNear(time.Until(commitAt)) ||
+		c.isCheckOverdue(holder.ID, commitAt, readAt) && c.isCommitNear(time.Until(commitAt)-superviseInterval)
 	if cause == nil && isCommitNear {
 		cause = c.checkNotStopping()
 	}
 	for cause == nil && isCommitNear && time.Now().Before(commitAt) && sleep(checkCtx, readBackInterval) == nil {
-		startedAt, stallTimes := time.Now(), c.switchgear.readStallTimes(action)
+		stallTimes := c.switchgear.readStallTimes(action)
 		checkedAt = c.estimateClockReading()
-		if _, cause = c.switchgear.checkAction(checkCtx, equipment.Priority{DueAt: time.Now()}, action); cause == nil {
+		priority = equipment.Priority{DueAt: time.Now(), PromoteAt: c.getPromotionTime(holder.ID, commitAt)}
+		if readAt, cause = c.checkEquipment(checkCtx, action, priority); cause == nil {
 			recordCheck(stallTimes)
-			c.checkTimes.recordCheck(holder.ID, startedAt)
+			c.checkTimes.recordCheck(holder.ID, readAt)
 		}
 		if cause = cmp.Or(cause, c.checkNotStopping()); cause == nil && c.mayHaveReconnected() {
 			c.startRenewal(ctx, holder.ID, checkedAt)

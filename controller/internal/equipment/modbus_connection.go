@@ -60,6 +60,8 @@ type modbusRequest struct {
 	checkPermitted func() error
 	// checkTurn, if set, is called once the request has the connection. Its error must wrap ErrNotExecuted.
 	checkTurn func() error
+	// hasLostConnection means that an earlier attempt has found its connection closed.
+	hasLostConnection bool
 }
 
 // modbusConnection sends one request at a time to one server, and connects on demand.
@@ -142,6 +144,7 @@ func (c *modbusConnection) sendRepeatable(ctx context.Context, request modbusReq
 		case code != 0 || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
 			return nil, err
 		default:
+			request.hasLostConnection = true
 			if errorCount++; errorCount == maxConnectionErrors {
 				return nil, err
 			}
@@ -165,6 +168,9 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 			return nil, err
 		}
 	}
+	if request.priority.OnSend != nil {
+		request.priority.OnSend()
+	}
 	startedAt := time.Now()
 	c.startedAt = startedAt
 	c.stalls.startRequest(getSilenceTime(unit, request.times) + stallMargin)
@@ -175,8 +181,10 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 		ctx, cancel = c.allowPreemption(ctx, queued, request.times)
 		defer cancel()
 	}
-	// A command cannot be repeated if it crosses the server's closing of the connection.
-	if c.socket != nil && (!c.isSocketOpen() || isCommand && !c.isReusable) {
+	// A request may cross the server's closing of the connection. A command cannot then be repeated, and an urgent request would lose its
+	// turn. So only the first attempt of a background request tests whether the server keeps connections open.
+	mayTestReuse := !isCommand && !request.hasLostConnection && request.priority.Urgency == UrgencyBackground
+	if c.socket != nil && (!c.isSocketOpen() || !mayTestReuse && !c.isReusable) {
 		c.closeSocket()
 	}
 	isReused := c.socket != nil

@@ -24,10 +24,14 @@ const (
 	UrgencyPulseEnd
 )
 
-// Priority orders the requests on a shared connection: by Urgency, then by DueAt.
+// Priority orders the requests on a shared connection: by Urgency, then by a PromoteAt that has passed, then by DueAt.
 type Priority struct {
 	Urgency Urgency
 	DueAt   time.Time
+	// PromoteAt, unless zero, is when a waiting request goes ahead of the others of its Urgency.
+	PromoteAt time.Time
+	// OnSend, if set, is called just before each request is sent.
+	OnSend func()
 	// FailsIfPreempted leaves it to the caller when to repeat a request that has yielded to a more urgent one.
 	FailsIfPreempted bool
 	// ShouldDefer, if set, is called once a repeatable request has the connection. If it returns true, the request waits and queues again.
@@ -60,6 +64,14 @@ func (r *queuedRequest) getSilenceRank() int {
 		return 1
 	}
 	return 0
+}
+
+// getPromotionTime returns PromoteAt once that has passed, and otherwise now.
+func (r *queuedRequest) getPromotionTime(now time.Time) time.Time {
+	if r.PromoteAt.IsZero() || r.PromoteAt.After(now) {
+		return now
+	}
+	return r.PromoteAt
 }
 
 // requestQueue grants a connection to one request at a time. Each goroutine waits with at most one request.
@@ -105,8 +117,10 @@ func (q *requestQueue) updateQueue(edit func()) {
 	if q.active != nil || len(q.waiting) == 0 {
 		return
 	}
+	now := time.Now()
 	next := slices.MinFunc(q.waiting, func(a, b *queuedRequest) int {
-		return cmp.Or(cmp.Compare(b.getUrgency(), a.getUrgency()), cmp.Compare(a.getSilenceRank(), b.getSilenceRank()), a.DueAt.Compare(b.DueAt))
+		return cmp.Or(cmp.Compare(b.getUrgency(), a.getUrgency()), cmp.Compare(a.getSilenceRank(), b.getSilenceRank()),
+			a.getPromotionTime(now).Compare(b.getPromotionTime(now)), a.DueAt.Compare(b.DueAt))
 	})
 	if next.getUrgency() > urgencySilentUnit || !time.Now().Before(q.backgroundAfter) {
 		q.active, q.waiting = next, slices.DeleteFunc(q.waiting, func(other *queuedRequest) bool { return other == next })

@@ -20,7 +20,10 @@ func NewSimulated(directory, name, initialPosition string) Driver {
 	return simulatedDriver{filepath.Join(directory, name+".log"), filepath.Join(directory, name+".stuck"), initialPosition}
 }
 
-func (d simulatedDriver) ReadState(context.Context, Priority, bool) (State, error) {
+func (d simulatedDriver) ReadState(_ context.Context, priority Priority, _ bool) (State, error) {
+	if priority.OnSend != nil {
+		priority.OnSend()
+	}
 	content, err := os.ReadFile(d.logPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return State{}, err
