@@ -44,3 +44,8 @@ The curl walk-through failed in 1 of 44 runs: it started its event streams in th
 
 `TestCurlWalkThrough` failed once, while a station needed 4 s to start. The opening call got `busy`, and the walk-through did not repeat it as
 every client should. It now passes `--retry`.
+
+## `unsaved` in a test of approvals
+
+`TestReturnedControllerMustApproveAgain` got `unsaved` once on an overloaded machine. A station gives that answer when the sync of its outcome takes longer than planned, which
+any test on a shared disk can meet. The daemon's tests that only need a ready fleet now keep their data in `/dev/shm`, with the same assertions. The failure was not reproduced.

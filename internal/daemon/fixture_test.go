@@ -39,6 +39,20 @@ func createFleet(t *testing.T, stationCount int) ([]Config, []fleet.Station) {
 	return configs, files.Stations
 }
 
+// moveDataToMemory puts the data directories in /dev/shm, if it is writable. On a disk that other tests share, a sync can take longer
+// than planned, and the station then rightly answers unsaved.
+func moveDataToMemory(t *testing.T, configs []Config) {
+	t.Helper()
+	directory, err := os.MkdirTemp("/dev/shm", "gonogo-test-*")
+	if err != nil {
+		return
+	}
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	for index := range configs {
+		configs[index].DataDirectory = filepath.Join(directory, configs[index].Station)
+	}
+}
+
 // writeCertificate gives config a new self-signed certificate, and returns the pool that trusts it.
 func writeCertificate(t *testing.T, config *Config, notAfter time.Time) *x509.CertPool {
 	t.Helper()
