@@ -8,6 +8,8 @@
 
 **Fix.** No request is added: a waiting one is promoted at its `PromoteAt`, which is 2 s before `commit_at` for a missing check, and after 1 s for a vote and 2.5 s for a read-back. A check's age counts from its first request, not from the start of its wait. No check starts in the second before it would count, and a task whose check was too early keeps checking.
 
-**Cost.** On a saturated connection a result can come 2.5 s after the device is in position. A cause that arises 3 to 5 s before `commit_at` can cancel up to 1 s later.
+**Failed attempt.** With promoted requests served in the order of promotion, read-backs delayed the last checks, and 7 of 30 ties 0.5 s apart were cancelled. With 3 s of `PromotionSlack` for read-backs all 30 completed (real processes, one run each).
 
-**Test.** `TestRecheckLeavesNoOverdueCheckToTheNextRound`, `TestLaterReadBackPrecedesWaitingChecks`.
+**Cost.** On a saturated connection a result can come about 2.5 to 5.5 s after the device is in position. A cause that arises 3 to 5 s before `commit_at` can cancel up to 1 s later.
+
+**Test.** `TestRecheckLeavesNoOverdueCheckToTheNextRound`, `TestLaterReadBackPrecedesWaitingChecks`, `TestQueueServesPromotedRequestsByTheirSlack`.

@@ -146,7 +146,8 @@ func (c *controller) readDevice(ctx context.Context, device *deviceOperation, is
 	priority := equipment.Priority{DueAt: now, FailsIfPreempted: true}
 	// Any reading may decide the result, which must not wait behind the checks of a busy connection until confirm_timeout.
 	if !device.wasRead || !device.EstimateLoad("").IsSilent {
-		device.wasRead, priority.PromoteAt = true, now.Add(readBackPromotionDelay)
+		// A check before commit_at has less time left.
+		device.wasRead, priority.PromoteAt, priority.PromotionSlack = true, now.Add(readBackPromotionDelay), maxCheckAge
 	}
 	state, err := device.ReadState(ctx, priority, false)
 	if err != nil {

@@ -3,6 +3,7 @@ package equipment
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ type Priority struct {
 	DueAt   time.Time
 	// PromoteAt, unless zero, is when a waiting request goes ahead of the others of its Urgency.
 	PromoteAt time.Time
+	// PromotionSlack lets requests that are promoted up to that much later go first.
+	PromotionSlack time.Duration
 	// OnSend, if set, is called just before each request is sent.
 	OnSend func()
 	// FailsIfPreempted leaves it to the caller when to repeat a request that has yielded to a more urgent one.
@@ -66,12 +69,12 @@ func (r *queuedRequest) getSilenceRank() int {
 	return 0
 }
 
-// getPromotionTime returns PromoteAt once that has passed, and otherwise now.
-func (r *queuedRequest) getPromotionTime(now time.Time) time.Time {
+// getPromotionRank is lower for a request that goes earlier, and highest for one that is not promoted at now.
+func (r *queuedRequest) getPromotionRank(now time.Time) time.Duration {
 	if r.PromoteAt.IsZero() || r.PromoteAt.After(now) {
-		return now
+		return math.MaxInt64
 	}
-	return r.PromoteAt
+	return r.PromoteAt.Sub(now) + r.PromotionSlack
 }
 
 // requestQueue grants a connection to one request at a time. Each goroutine waits with at most one request.
@@ -120,7 +123,7 @@ func (q *requestQueue) updateQueue(edit func()) {
 	now := time.Now()
 	next := slices.MinFunc(q.waiting, func(a, b *queuedRequest) int {
 		return cmp.Or(cmp.Compare(b.getUrgency(), a.getUrgency()), cmp.Compare(a.getSilenceRank(), b.getSilenceRank()),
-			a.getPromotionTime(now).Compare(b.getPromotionTime(now)), a.DueAt.Compare(b.DueAt))
+			cmp.Compare(a.getPromotionRank(now), b.getPromotionRank(now)), a.DueAt.Compare(b.DueAt))
 	})
 	if next.getUrgency() > urgencySilentUnit || !time.Now().Before(q.backgroundAfter) {
 		q.active, q.waiting = next, slices.DeleteFunc(q.waiting, func(other *queuedRequest) bool { return other == next })
