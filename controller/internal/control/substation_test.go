@@ -83,6 +83,8 @@ func startSubstation(t *testing.T, pulse string) *substation {
 	t.Cleanup(func() {
 		cancel()
 		_ = s.tasks.Wait() // A task may end with the cancellation.
+		// A failed check does not wait for its write, which must end before the directory is removed.
+		<-s.file.writes.DoChan("", func() (any, error) { return nil, nil })
 	})
 	return s
 }
