@@ -23,46 +23,47 @@ func (c *Centre) FindSwitchingAttempt(ctx context.Context, id decision.ID) (deci
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pings := c.startSurvey(ctx, &view.Spec)
-	pings.collectAnswers(preferenceTimeout, func() bool { return pings.maySwitch })
-	if pings.collectAnswers(pingTimeout, func() bool { return pings.maySwitch || pings.checkQuorum() == nil }); pings.maySwitch {
-		return pings.attempt, nil
+	survey := c.startSurvey(ctx, &view.Spec)
+	survey.collectAnswers(preferenceTimeout, func() bool { return survey.maySwitch })
+	if other, err := c.completeSurvey(&view.Spec, survey); !other.IsZero() || err != nil {
+		return other, err
 	}
-	reported, err := c.findReportedSwitchingAttempt(&view.Spec)
+	return c.denyRetries(ctx, &view.Spec, survey)
+}
+
+// completeSurvey waits for a quorum, and returns an attempt that may switch according to its answers or the reports.
+func (c *Centre) completeSurvey(spec *decision.Spec, survey actionSurvey) (decision.ID, error) {
+	if survey.collectAnswers(pingTimeout, func() bool { return survey.maySwitch || survey.checkQuorum() == nil }); survey.maySwitch {
+		return survey.attempt, nil
+	}
+	reported, err := c.findReportedSwitchingAttempt(spec)
 	if !reported.IsZero() || err != nil {
 		return reported, err
 	}
 	// A member that such a retry leaves out has named it.
-	for _, named := range pings.namedAttempts {
+	for _, named := range survey.namedAttempts {
 		if summary, err := c.db.FindSummary(named); summary == nil || summary.Spec == nil {
 			return named, err
 		}
 	}
-	if err := pings.checkQuorum(); err != nil {
-		return decision.ID{}, err
-	}
-	return c.denyRetries(ctx, &view.Spec, pings.pingRound)
+	return decision.ID{}, survey.checkQuorum()
 }
 
-// denyRetries has the members that answered survey vote NO in any retry that a silent one has opened meanwhile. It returns
+// denyRetries withdraws a quorum from any retry that a station without an answer in survey has opened meanwhile. It returns
 // one that has reached them first.
-func (c *Centre) denyRetries(ctx context.Context, spec *decision.Spec, survey *pingRound) (decision.ID, error) {
-	silent := slices.DeleteFunc(slices.Clone(survey.members), survey.isAvailable)
-	if len(silent) == 0 {
+func (c *Centre) denyRetries(ctx context.Context, spec *decision.Spec, survey actionSurvey) (decision.ID, error) {
+	isSilent := func(member fleet.StationID) bool { return !survey.isAvailable(member) }
+	if !slices.ContainsFunc(survey.attempts, func(attempt decision.Attempt) bool {
+		return slices.ContainsFunc(listFleetMembers(survey.stations, attempt.Members), isSilent)
+	}) {
 		return decision.ID{}, nil
 	}
-	responders := slices.DeleteFunc(slices.Clone(survey.members), func(member fleet.StationID) bool { return !survey.isAvailable(member) })
-	pings := c.startPings(ctx, survey.stations, responders, feed.Call{EndedSpec: spec, SilentMembers: silent[:min(len(silent), protocol.MaxMembers)]})
-	hasAnswer := func() bool { return slices.ContainsFunc(responders, pings.isAvailable) }
-	pings.collectAnswers(preferenceTimeout, func() bool { return pings.maySwitch })
-	switch pings.collectAnswers(pingTimeout, hasAnswer); {
-	case pings.maySwitch:
-		return pings.attempt, nil
-	case !hasAnswer():
-		return decision.ID{}, decision.NewError(decision.CodeTimeout, "", "no member of decision %s has ruled out a retry that a silent member has opened", spec.ID)
-	default:
-		return decision.ID{}, nil
+	if !c.GetSelf().CanOperate {
+		return decision.ID{}, decision.NewError(decision.CodeTimeout, "", "a silent member may have opened a retry of decision %s, which a centre that only observes cannot stop; ask a member", spec.ID)
 	}
+	responders := slices.DeleteFunc(slices.Clone(survey.members), isSilent)
+	survey.pingRound = c.startPings(ctx, survey.stations, survey.members, feed.Call{EndedSpec: spec, Responders: responders[:min(len(responders), protocol.MaxMembers)]})
+	return c.completeSurvey(spec, survey)
 }
 
 // actionSurvey asks the members of a NO-GO decision, and of its action's first attempt, for the other attempts.

@@ -55,13 +55,18 @@ func (e *Engine) acceptInvitation(now clock.Now, invitation *wire.Invitation) {
 	if e.refusals.mayHaveRefused(spec, m.createdAt) && m.member.CanCancel() {
 		m.voteNo(decision.ReasonRefused, "the station has refused a later request with this idempotency key")
 		m.advance(now)
-	} else if e.refusals.mayHaveDenied(spec, m.createdAt-2*e.settings.MaxClockError) && m.member.CanCancel() {
+	} else if isCheckedRetry(spec) && e.mayHaveDenied(now, spec.ID, spec.ListTags()) && m.member.CanCancel() {
 		m.voteNo(decision.ReasonRefused, "the station has answered that no attempt may switch while the initiator was unreachable")
 		m.advance(now)
 	} else if reason := e.findVetoReason(now, spec); reason != decision.ReasonNone && m.member.CanCancel() {
 		m.voteNoForStation(reason)
 		m.advance(now)
 	}
+}
+
+// mayPredateStart reports whether an earlier process of this station may have run since the creation of id.
+func (e *Engine) mayPredateStart(now clock.Now, id decision.ID) bool {
+	return e.toMono(now, id.CreatedAt()) <= e.joinAfterMono || !id.CreatedAt().After(e.joinAfter)
 }
 
 // canJoin reports whether spec is current, and this station provably has not voted in it.
@@ -71,7 +76,7 @@ func (e *Engine) canJoin(now clock.Now, spec *decision.Spec) bool {
 	switch {
 	case !isMember || len(e.live) >= maxLiveDecisions || createdAt+spec.CloseAt <= now.Mono || createdAt > now.Mono+maxCreationLead:
 		return false
-	case createdAt <= e.joinAfterMono || !spec.ID.CreatedAt().After(e.joinAfter) || e.reconciler.IsTracked(spec.ID):
+	case e.mayPredateStart(now, spec.ID) || e.reconciler.IsTracked(spec.ID):
 		return false
 	case now.Mono <= e.joinAfterMono || e.isStartProvisional && !e.reconciler.IsCaughtUp():
 		// A slow clock dates an old decision after the start. An offer that arrives this early is old by

@@ -2,7 +2,7 @@ package engine
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +18,8 @@ import (
 //   - It reports NO-GO, other than as a duplicate, only if no other decision of the key has its YES. voteNoIfBlocked
 //     withholds that YES from then on.
 //   - After it has refused a request, it votes NO in each attempt of that action that was created earlier.
-//   - After it has denied that an action may switch, it votes NO in each earlier attempt of a member that was silent.
+//   - After it has denied that an action may switch, or backed that denial, it votes NO in each earlier retry of a station
+//     that has not answered. It does not count in the quorum of such a retry that leaves it out.
 
 // maxLoggedRefusals bounds the memory of a refusalLog. A request has two entries, and a retry up to four.
 const maxLoggedRefusals = 1 << 15
@@ -31,6 +32,9 @@ type loggedRefusal struct {
 // refusalLog holds the keys of refused requests. It needs no disk, because a station joins no decision from before its start.
 type refusalLog struct {
 	lastRefusalAt map[decision.Tag]time.Duration
+	// deniedUntil has, under each of listDenialTags, the exceptions to lastRefusalAt: for each responder of the last
+	// denial, the time of the last one that it did not answer.
+	deniedUntil map[decision.Tag]map[fleet.StationID]time.Duration
 	// entries is oldest first.
 	entries []loggedRefusal
 }
@@ -47,14 +51,38 @@ func (l *refusalLog) addRefusal(now clock.Now, spec *decision.Spec) {
 	l.addTags(now, listRefusalTags(spec))
 }
 
-// listInitiatorTags returns the tags of spec in a form that only the attempts of one initiator have.
-func listInitiatorTags(spec *decision.Spec, initiator fleet.StationID) []decision.Tag {
-	tags := spec.ListTags()
-	for index := range tags {
-		digest := sha256.Sum256(binary.AppendUvarint(tags[index][:], uint64(initiator)))
-		tags[index] = decision.Tag(digest[:])
+// listDenialTags returns tags in a form that no refused request has.
+func listDenialTags(tags []decision.Tag) (denialTags []decision.Tag) {
+	for _, tag := range tags {
+		digest := sha256.Sum256(tag[:])
+		denialTags = append(denialTags, decision.Tag(digest[:]))
 	}
-	return tags
+	return denialTags
+}
+
+func (l *refusalLog) addDenial(now clock.Now, actionTags []decision.Tag, responders []fleet.StationID) {
+	if l.deniedUntil == nil {
+		l.deniedUntil = map[decision.Tag]map[fleet.StationID]time.Duration{}
+	}
+	for _, tag := range listDenialTags(actionTags) {
+		exceptions := map[fleet.StationID]time.Duration{}
+		for _, responder := range responders {
+			exceptions[responder] = l.getRefusalTime(tag, responder)
+		}
+		l.deniedUntil[tag] = exceptions
+		l.addTags(now, []decision.Tag{tag})
+	}
+}
+
+// getRefusalTime returns the monotonic time up to which the attempts of initiator with tag are refused, or math.MinInt64.
+func (l *refusalLog) getRefusalTime(tag decision.Tag, initiator fleet.StationID) time.Duration {
+	if deniedUntil, isResponder := l.deniedUntil[tag][initiator]; isResponder {
+		return deniedUntil
+	}
+	if refusedAt, isRefused := l.lastRefusalAt[tag]; isRefused {
+		return refusedAt
+	}
+	return math.MinInt64
 }
 
 func (l *refusalLog) addTags(now clock.Now, tags []decision.Tag) {
@@ -67,27 +95,25 @@ func (l *refusalLog) addTags(now clock.Now, tags []decision.Tag) {
 	for ; len(l.entries) > maxLoggedRefusals; l.entries = l.entries[1:] {
 		if oldest := l.entries[0]; l.lastRefusalAt[oldest.tag] == oldest.at {
 			delete(l.lastRefusalAt, oldest.tag)
+			delete(l.deniedUntil, oldest.tag)
 		}
 	}
 }
 
 // mayHaveRefused reports whether a request with the key of spec may have been refused after the monotonic time createdAt.
 func (l *refusalLog) mayHaveRefused(spec *decision.Spec, createdAt time.Duration) bool {
-	return len(l.entries) > 0 && l.mayHaveTag(listRefusalTags(spec), createdAt)
+	return len(l.entries) > 0 && l.mayHaveTag(listRefusalTags(spec), spec.ID.Initiator(), createdAt)
 }
 
-// mayHaveDenied reports whether the station may have denied, after the monotonic time createdAt, that spec's initiator holds an attempt.
-func (l *refusalLog) mayHaveDenied(spec *decision.Spec, createdAt time.Duration) bool {
-	return len(l.entries) > 0 && !spec.RetryOf.IsZero() && !spec.Test && l.mayHaveTag(listInitiatorTags(spec, spec.ID.Initiator()), createdAt)
+// mayHaveDenied reports whether this process may have denied the action with tags after the creation of its retry id, without the answer of that initiator.
+func (e *Engine) mayHaveDenied(now clock.Now, id decision.ID, tags []decision.Tag) bool {
+	return len(e.refusals.entries) > 0 && e.refusals.mayHaveTag(listDenialTags(tags), id.Initiator(), e.toMono(now, id.CreatedAt())-2*e.settings.MaxClockError)
 }
 
-func (l *refusalLog) mayHaveTag(tags []decision.Tag, createdAt time.Duration) bool {
+func (l *refusalLog) mayHaveTag(tags []decision.Tag, initiator fleet.StationID, createdAt time.Duration) bool {
 	createdAt += time.Millisecond // An ID's time is rounded down.
 	isForgotten := len(l.entries) == maxLoggedRefusals && createdAt <= l.entries[0].at
-	return isForgotten || slices.ContainsFunc(tags, func(tag decision.Tag) bool {
-		refusedAt, isRefused := l.lastRefusalAt[tag]
-		return isRefused && createdAt <= refusedAt
-	})
+	return isForgotten || slices.ContainsFunc(tags, func(tag decision.Tag) bool { return createdAt <= l.getRefusalTime(tag, initiator) })
 }
 
 // logRefusal takes the spec of buildDraftRecord.
@@ -130,17 +156,15 @@ func (e *Engine) FindSwitchingAttempt(now clock.Now, id decision.ID) (decision.I
 	if err != nil || view.MaySwitch() {
 		return id, err
 	}
-	other, silent, err := e.reconciler.FindSwitchingAttempt(e.correctClock(now), &view.Spec)
-	if err == nil && other.IsZero() {
-		centreHost{e}.DenyRetries(now, &view.Spec, silent)
-	}
-	return other, err
+	return e.reconciler.FindSwitchingAttempt(e.correctClock(now), &view.Spec)
 }
 
-func (h centreHost) DenyRetries(now clock.Now, spec *decision.Spec, initiators []fleet.StationID) {
-	for _, initiator := range initiators {
-		h.refusals.addTags(now, listInitiatorTags(spec, initiator))
-	}
+func (h *host) DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID) {
+	h.refusals.addDenial(now, h.reconciler.ListActionTags(spec), responders)
+}
+
+func (h centreHost) DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID) {
+	h.refusals.addDenial(now, h.reconciler.ListActionTags(spec), responders)
 }
 
 func (h centreHost) FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error) {

@@ -67,6 +67,9 @@ func (s *Station) serveCall(now clock.Now, from *sender, call *Call) (isServed b
 		if now.Mono-s.config.StartedAt < 4*s.config.MaxClockError {
 			return true
 		}
+		if len(call.Responders) > 0 && !s.fleet.FindByID(key.centre).CanOperate {
+			return true
+		}
 		if reply = s.answerPing(now, call); call.IsCancellation && reply != nil && reply.IsAvailable {
 			return s.serveCancellationPing(now, key, call, reply)
 		}
@@ -89,8 +92,8 @@ func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 	var err error
 	if call.EndedSpec != nil {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindLocalSwitchingAttempt(call.EndedSpec)
-		if err == nil && !reply.MaySwitch && len(call.SilentMembers) > 0 {
-			s.host.DenyRetries(now, call.EndedSpec, call.SilentMembers)
+		if err == nil && !reply.MaySwitch && len(call.Responders) > 0 {
+			s.host.DenyRetries(now, call.EndedSpec, call.Responders)
 		}
 	} else if len(call.KeyTags) > 0 {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindKeyOwner(call.KeyTags)

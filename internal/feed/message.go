@@ -233,8 +233,8 @@ type Call struct {
 	// IsCancellation means that a ping is answered only once the station has saved the cancellation of EndedSpec at IssuedAt.
 	// A build without this flag rejects the message, and so counts as silent.
 	IsCancellation bool
-	// SilentMembers, in a ping with EndedSpec, asks for Host.DenyRetries. A build without this field rejects the message.
-	SilentMembers []fleet.StationID
+	// Responders, in a ping with EndedSpec, asks for Host.DenyRetries. A build without this field rejects the message.
+	Responders []fleet.StationID
 	// HasStationTime means that IssuedAt is by the clock of the receiver, which has given its Reply.AnsweredAt.
 	HasStationTime bool
 }
@@ -266,8 +266,8 @@ func (call *Call) codeFields(c *codec.Coder) {
 			c.Fixed(spec.ID[:])
 			CodeSpec(c, spec, spec.ID)
 		})
-		if c.HasInput() || len(call.SilentMembers) > 0 {
-			codeStations(c, &call.SilentMembers)
+		if c.HasInput() || len(call.Responders) > 0 {
+			codeStations(c, &call.Responders)
 		}
 		return
 	}

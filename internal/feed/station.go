@@ -32,8 +32,8 @@ type Host interface {
 	// FindLocalSwitchingAttempt returns an attempt of the action of spec, a NO-GO, that has switched or still may, or zero.
 	// Unless isHeld, that attempt leaves the station out, and its outcome is unknown here.
 	FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.ID, isHeld bool, err error)
-	// DenyRetries makes the station vote NO in each retry of the action of spec that one of initiators has opened, and that has yet to arrive.
-	DenyRetries(now clock.Now, spec *decision.Spec, initiators []fleet.StationID)
+	// DenyRetries withdraws the station from each retry of the action of spec that a station outside responders has opened, and that has yet to arrive.
+	DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID)
 	// MayLackAttempts reports whether a known disk loss may have erased an attempt of the action of spec, or with nil any record.
 	MayLackAttempts(now clock.Now, spec *decision.Spec) bool
 	// LoadRecords returns the first limit stored records with IDs at or above from.

@@ -104,21 +104,25 @@ func (r *Reconciler) ListSwitchingAttempts(spec *decision.Spec) ([]*decision.Rec
 }
 
 // FindSwitchingAttempt returns one of the ListSwitchingAttempts of this station or of another member of spec,
-// or zero and the members that have not answered. A retry can leave this station out, so its own records are not enough.
-func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (id decision.ID, silent []fleet.StationID, err error) {
+// or zero. A retry can leave this station out, so its own records are not enough. If a member is silent, zero holds only
+// after Host.DenyRetries at a quorum.
+func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (id decision.ID, err error) {
 	attempts, err := r.ListSwitchingAttempts(spec)
 	if len(attempts) > 0 {
-		return attempts[0].Spec.ID, nil, nil
+		return attempts[0].Spec.ID, nil
 	}
 	if err != nil || spec.Test {
-		return id, nil, err
+		return id, err
 	}
 	known, err := r.listKnownAttempts(spec)
 	if err != nil {
-		return id, nil, err
+		return id, err
 	}
 	answer, err := r.askMembers(now, inquiry{kind: inquiryAction, spec: spec, attempts: includeAttempt(known, spec)})
-	return answer.id, answer.silent, err
+	if err == nil && answer.id.IsZero() && answer.responders != nil {
+		r.host.DenyRetries(now, spec, answer.responders)
+	}
+	return answer.id, err
 }
 
 // includeAttempt returns attempts, or spec alone if there is none, as when spec was refused.
@@ -138,6 +142,16 @@ func (r *Reconciler) listKnownAttempts(spec *decision.Spec) (attempts []decision
 		}
 	}
 	return attempts, err
+}
+
+// ListActionTags returns the tags of spec and of the known first attempts of its action. Each retry has one of them.
+func (r *Reconciler) ListActionTags(spec *decision.Spec) []decision.Tag {
+	tags := spec.ListTags()
+	known, _ := r.listKnownAttempts(spec) // The search for a switching attempt has returned any error.
+	for _, first := range decision.ListEarliestAttempts(known) {
+		tags = append(tags, first.Tags...)
+	}
+	return tags
 }
 
 // selectLastAttemptsWithout returns those of attempts that leave station out and have no retry in attempts, newest first.

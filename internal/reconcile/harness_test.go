@@ -461,6 +461,8 @@ func (s *testStation) DateEarlierDecision(now clock.Now, spec *decision.Spec) ti
 	return now.ToMono(spec.ID.CreatedAt())
 }
 
+func (*testStation) DenyRetries(clock.Now, *decision.Spec, []fleet.StationID) {}
+
 func (s *testStation) IsLive(id decision.ID) bool { return s.live[id] }
 
 func (s *testStation) GetLiveRecord(id decision.ID) (decision.Record, bool) {

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"crypto/sha256"
+	"maps"
 	"slices"
 	"time"
 
@@ -64,6 +65,8 @@ type inquiry struct {
 	outsiders []fleet.StationID
 	// isIntact has each station that has answered, with false if it has lost its disk since the decision.
 	isIntact map[fleet.StationID]bool
+	// responders, unless nil, has the stations that answered the first round, in order of ID. The second round is then running.
+	responders []fleet.StationID
 	// denialCount counts only the denials with keyMessage.isComplete.
 	denialCount int
 	// found is the first answer that names a decision.
@@ -73,10 +76,10 @@ type inquiry struct {
 	timer  clock.Timer
 }
 
-// inquiryResult is the answer that an inquiry has found, and the members that have not answered.
+// inquiryResult is the answer that an inquiry has found, and inquiry.responders.
 type inquiryResult struct {
 	keyMessage
-	silent []fleet.StationID
+	responders []fleet.StationID
 }
 
 // mayLackAttempts reports whether the station knows of a disk loss that may have erased a record within retention.
@@ -114,7 +117,10 @@ func (r *Reconciler) askMembers(now clock.Now, question inquiry) (inquiryResult,
 	case !q.isDone:
 		return inquiryResult{}, decision.ErrPending
 	}
-	answer, err := inquiryResult{q.found, slices.Concat(q.asked, q.unasked)}, r.checkDenial(now, q)
+	if q.responders != nil {
+		q.attempts = append(q.attempts, question.attempts...) // This station may have saved a retry during the inquiry.
+	}
+	answer, err := inquiryResult{q.found, q.responders}, r.checkDenial(now, q)
 	if !q.kind.isForKey() || err != nil {
 		// Only the calls that are waiting now may share a result that the next inquiry can change.
 		r.timers.Expedite(&q.timer, now.Mono+batchingDelay)
@@ -268,6 +274,8 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 	switch {
 	case q.isDone:
 		delete(r.inquiries, q.tag)
+	case now.Mono >= doneAt && q.kind == inquiryAction && q.responders == nil && len(q.asked) > 0 && r.checkDenial(now, q) == nil:
+		r.startDenialRound(now, q)
 	case now.Mono >= doneAt, q.kind == inquiryKeyQuorum && len(q.unasked) == 0 && !q.awaitsOutsiders() && r.checkDenial(now, q) == nil:
 		// A refusal waits one round for the members beyond a quorum, whose disks may all be new.
 		r.finishInquiry(now, q)
@@ -288,11 +296,23 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 	}
 }
 
+// startDenialRound asks again, for Host.DenyRetries at a quorum. That meets the quorum of any retry that a silent station has opened.
+func (r *Reconciler) startDenialRound(now clock.Now, q *inquiry) {
+	self := r.config.Self
+	q.responders = slices.Sorted(maps.Keys(q.isIntact))
+	q.isIntact, q.doneAt = map[fleet.StationID]bool{self: q.isIntact[self]}, now.Mono
+	r.addInquiryTargets(q, q.responders)
+	r.advanceInquiry(now, q)
+}
+
 func (r *Reconciler) sendKeyRequests(q *inquiry, stations []fleet.StationID) {
 	q.isUrgent = q.isUrgent || q.kind != inquiryKey && r.countUrgentInquiries() < maxUrgentInquiries
 	request := keyMessage{tag: q.tag, isForAction: q.kind.isForAction(), id: q.spec.ID, isUrgent: q.isUrgent, cancelledAt: q.cancelledAt}
 	request.isLost = (q.kind.isForAction() || q.kind == inquiryKey) && !q.isIntact[r.config.Self]
 	request.needsDetails = q.kind == inquiryDigest || slices.ContainsFunc(decision.ListEarliestAttempts(q.attempts), func(attempt decision.Attempt) bool { return !attempt.RetryOf.IsZero() })
+	if q.responders != nil {
+		request.first = &decision.Attempt{Members: q.responders[:min(len(q.responders), protocol.MaxMembers)]}
+	}
 	for _, station := range stations {
 		request.spec = q.spec
 		if q.kind == inquiryID || q.kind == inquiryDigest || q.kind.isForAction() && getMember(q.spec, station) != 0 && !slices.Contains(q.lackingSpec, station) {
@@ -337,6 +357,9 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 				return saveErr // Every answer counts as a saved copy. The sender repeats its request.
 			}
 			err = r.addSwitchingAttempt(&answer, spec, from, &request)
+			if answer.isForAction = request.first != nil; answer.isForAction && err == nil && answer.id.IsZero() {
+				r.host.DenyRetries(now, spec, request.first.Members)
+			}
 		case request.spec == nil && request.needsDetails:
 			answer.id, answer.first = spec.ID, encodeRequestDigest(record)
 		case request.spec == nil:
@@ -421,6 +444,8 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 			r.sendKeyRequests(q, []fleet.StationID{from})
 		}
 		return
+	case q.responders != nil && !answer.isForAction && answer.id.IsZero():
+		return // This is an answer of the first round, or of an earlier version.
 	case q.kind == inquiryCancellation:
 		// This station's own votes cover an attempt that includes it, whatever the member has heard of them, unless it has lost them
 		// or cannot tell that the attempt is of this action.
@@ -451,7 +476,7 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 	if answer.spec != nil && q.kind.isForKey() {
 		r.recoverKeyOwner(now, from, answer.spec)
 	}
-	needsOnlyQuorum := q.wasOpen && q.spec.RetryOf.IsZero()
+	needsOnlyQuorum := q.wasOpen && q.spec.RetryOf.IsZero() || q.responders != nil
 	if !answer.id.IsZero() || q.kind == inquiryKey && q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 && !q.awaitsOutsiders() || needsOnlyQuorum && r.checkDenial(now, q) == nil {
 		r.finishInquiry(now, q)
 	}

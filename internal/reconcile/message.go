@@ -40,7 +40,7 @@ type keyMessage struct {
 	// id is the subject of a request, and in an answer the decision found, or zero. spec is nil or has that ID.
 	id   decision.ID
 	spec *decision.Spec
-	// isForAction is that of the inquiry, in a request.
+	// isForAction is that of the inquiry, in a request. In an answer it confirms Host.DenyRetries.
 	isForAction bool
 	// isComplete, in an answer, means that the member has searched a disk with no known loss.
 	isComplete bool
@@ -50,7 +50,8 @@ type keyMessage struct {
 	lastAttempts []decision.Attempt
 	// needsDetails, in a request, asks for first. In an answer it asks for the request again, with its spec.
 	needsDetails bool
-	// first, unless nil, is the earliest attempt of the action that the member knows of.
+	// first, unless nil, is the earliest attempt of the action that the member knows of. In a request it has only Members,
+	// and asks for Host.DenyRetries with those as the responders. An earlier version ignores that.
 	first *decision.Attempt
 	// isUrgent, in a request, exempts the answer from the budget for control messages.
 	isUrgent bool

@@ -38,6 +38,8 @@ type Host interface {
 	DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration
 	// IsLive reports whether the engine holds the decision in memory.
 	IsLive(id decision.ID) bool
+	// DenyRetries withdraws the station from each retry of the action of spec that a station outside responders has opened, and that has yet to arrive.
+	DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID)
 	// ListLiveTagged returns the latest state of the live decisions that have tag, saved or not.
 	ListLiveTagged(tag decision.Tag) []*decision.Record
 	// GetLiveRecord returns the record of a live decision past its deadline, unless it has an unsaved change.

@@ -18,8 +18,9 @@ type Host interface {
 	// list. It may return decision.ErrPending.
 	ListStates(selector Selector) ([]State, error)
 	// SaveRetry adds retry to the record of a selected attempt, and returns decision.ErrPending until that is on disk.
-	// Without such a record it asks source for one. isSaved is false if no record can take the retry.
-	SaveRetry(source fleet.StationID, selector Selector, retry *decision.Attempt) (isSaved bool, err error)
+	// Without such a record it asks source for one. isRegistered is false if no record can take the retry,
+	// or the station must not count in its quorum.
+	SaveRetry(source fleet.StationID, selector Selector, retry *decision.Attempt) (isRegistered bool, err error)
 	// FetchAttempt asks source for a decision that this station has no record of.
 	FetchAttempt(source fleet.StationID, id decision.ID)
 	// IsCancelled reports whether the cancellation of a selected attempt covers retry, which has only its ID, RetryOf
