@@ -94,13 +94,12 @@ func (c *Client) Open(ctx context.Context, request OpenRequest) (Decision, error
 	if request.IdempotencyKey == "" {
 		request.IdempotencyKey, request.IsNewKey = rand.Text(), true
 	}
-	// An error after a resend is indeterminate in any case.
-	keyUse := "repeat"
+	keyUse := keyUseRepeat
 	if request.IsNewKey {
 		keyUse = "first"
 	}
 	var decision Decision
-	uncertain, err := c.doJSON(ctx, call{method: http.MethodPost, path: "/v1/decisions", header: http.Header{"Gonogo-Key-Use": {keyUse}}, body: request}, &decision)
+	uncertain, err := c.doJSON(ctx, call{method: http.MethodPost, path: "/v1/decisions", header: http.Header{keyUseHeader: {keyUse}}, body: request}, &decision)
 	if uncertain {
 		return Decision{}, &IndeterminateError{IdempotencyKey: request.IdempotencyKey, Err: err}
 	}

@@ -22,6 +22,8 @@ const (
 	firstRetryDelay  = 50 * time.Millisecond
 	maxAttempts      = 4
 	maxRedirects     = 10
+	keyUseHeader     = "Gonogo-Key-Use"
+	keyUseRepeat     = "repeat"
 )
 
 // call is one API request. Every operation is idempotent, so any call can be retried.
@@ -41,7 +43,9 @@ func (c *Client) doJSON(ctx context.Context, request call, response any) (uncert
 		if err = c.attemptJSON(ctx, request, response); err == nil {
 			return false, nil
 		}
-		uncertain = uncertain || mayHaveTakenEffect(err)
+		if uncertain = uncertain || mayHaveTakenEffect(err); uncertain && request.header.Get(keyUseHeader) != "" {
+			request.header.Set(keyUseHeader, keyUseRepeat)
+		}
 		if !isRetryable(err) || attempt == maxAttempts || IsTimeout(err) && time.Since(startedAt) >= responseTimeout || sleep(ctx, delay) != nil {
 			return uncertain, err
 		}

@@ -36,7 +36,7 @@ An independent model's test of the fixes found three.
 | A full relay's refusal was `unavailable` after a disk loss | The elapsed time chose the code, which hid the late refusal from `gonogo check` | A relay's refusal is `busy` at any time. Only silence through a longer wait is `unavailable` | `TestUsedKeyIsRefusedAfterInquiryAfterDiskLoss` |
 
 **A new key.** The inquiry also ran for a key that had just been generated, which no lost record can have, and that `busy` came after 1.4 s. Such a request now asks no member
-(`TestNewKeyIsRefusedPromptlyAfterDiskLoss`). If it is resent across a disk loss, the members' votes end the second decision as `duplicate`.
+(`TestNewKeyIsRefusedPromptlyAfterDiskLoss`). A later test found that its resend across a disk loss ended as `duplicate`, so the Go client marks each resend as a repeat (`TestResendOfAGeneratedKeyIsARepeat`).
 
 A key that may have been sent before keeps the inquiry. Take two runs in which one member is silent for 0.9 s. In the first it is down. In the second its link is slow, and it alone holds the key's
 decision. An earlier `busy` would say in the second run too that the key has no decision.

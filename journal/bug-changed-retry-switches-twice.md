@@ -8,3 +8,6 @@ Found by an independent model's test of dbb088a, on real processes.
 - **Other options, by reasoning:** The digest in each invitation needs a new wire version. A tag of the key alone would join equal keys of different stations. A fetch before each yes would delay every ordinary retry.
 - **Cost:** One round trip in the opening call of a larger or reworded retry. Any changed retry with a key is a `conflict` after 3 s if a member that it keeps is silent, where it used to open and wait for that vote.
 - **Tests:** `TestChangedRetryOfAHiddenFirstAttemptSwitchesOnlyIfNoOtherHas`, `TestCancellationCoversAChangedRetryOfAHiddenFirstAttempt`, in `internal/centre`.
+
+**A member that was down.** An independent model's test of that fix found every changed retry of a vetoed scheduled order refused until its `execute_at`. A lookup gets no spec before the deadline, and a fetched record was not saved before it.
+A member that has restarted now asks for the spec alone and saves it, at a time that follows from the query and not from K (`TestChangedRetryOfAScheduledOrderRunsAtAMemberThatWasDown`). Saving without that question was tried first, and had nothing to save.

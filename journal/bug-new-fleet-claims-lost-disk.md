@@ -14,3 +14,6 @@
 **Cost.** None beyond that write.
 
 **Test.** `TestRestartsOfANewFleetAreNoDiskLoss`.
+
+**After a lookup.** An independent model's test of dbb088a got the same answer from a station that had found a missed decision by its key. It then lists that member's decisions, and took the suspicion of a restarted member for a first answer.
+That now counts only if the decision predates the station's disk. From reading, the neighbour that replaces a silent station of the sweep had the same effect. Test: `TestLookupOfAMissedDecisionAtARestartedMemberIsNoDiskLoss`.

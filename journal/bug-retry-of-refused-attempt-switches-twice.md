@@ -8,3 +8,6 @@ Found by an independent model's test of dbb088a, on real processes, and by its l
 - **Failed attempt:** Refusing that retry. It is the ordinary next step after exit code 3.
 - **Cost:** The key is no longer free after such a retry.
 - **Test:** `TestRerunSwitchesNothingAfterASmallerRetryOfARefusedAttempt`, in `internal/centre`.
+
+**Exit code 2 for the rerun.** A later test found the rerun refused as `invalid` once `execute_at` had passed, since validation precedes that link. Before any refusal, the station and the members that it asks now return a refused first attempt that has a retry.
+A member that holds only the retry does not count in the quorum that denies the key. Tests: `TestRerunIsNotRefusedAfterARetryOfARefusedAttemptHasSwitched`, `TestRerunIsNotRefusedByMembersThatHoldOnlyARetry`.

@@ -65,14 +65,14 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 	defer cancel()
 	startedAt := time.Now()
 	call := feed.Call{Operation: feed.OperationCancel, Decision: id, Note: note, Caller: operator, IssuedAt: c.cancellations.issueTime(c.config.ReadClock())}
-	round, others, err := c.runCancelRound(ctx, call)
+	round, others, err := c.runCancelRound(ctx, call, false)
 	if err != nil {
 		return decision.View{}, err
 	}
-	// By a clock that is too far behind, the cancellation would precede a retry that was requested before it.
-	if memberTime := round.getMemberTime(startedAt); memberTime.Sub(call.IssuedAt) > 2*c.config.Settings.MaxClockError {
-		call.IssuedAt = decision.TruncateTime(memberTime.Add(time.Since(startedAt)))
-		if round, others, err = c.runCancelRound(ctx, call); err != nil {
+	// Nothing checks the centre's clock, and the margin of a retry allows only for a time within the range of the members' clocks.
+	if earliest, latest := round.getMemberTimes(startedAt); earliest.After(call.IssuedAt) || latest.Sub(call.IssuedAt) > 2*c.config.Settings.MaxClockError {
+		call.IssuedAt = decision.TruncateTime(latest.Add(time.Since(startedAt)))
+		if round, others, err = c.runCancelRound(ctx, call, round.isLone); err != nil {
 			return decision.View{}, err
 		}
 	}
@@ -82,7 +82,7 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 			continue
 		}
 		call.Decision, isCancelled[others[0]] = others[0], true
-		_, further, err := c.runCancelRound(ctx, call)
+		_, further, err := c.runCancelRound(ctx, call, false)
 		if err != nil {
 			return decision.View{}, newOtherAttemptError(call.Decision, err)
 		}
@@ -93,14 +93,16 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 	return cmp.Or(summary, &database.Summary{ID: id}).BuildViewWithEntry(c.config.ReadClock(), round.confirmation.from, round.confirmation.Entry), nil
 }
 
-// getMemberTime returns a time that some member's clock had reached at the monotonic time at, or zero.
-func (r *cancelRound) getMemberTime(at time.Time) (latest time.Time) {
+// getMemberTimes returns the range of the times that the members' clocks had reached at the monotonic time at, or zeros.
+func (r *cancelRound) getMemberTimes(at time.Time) (earliest, latest time.Time) {
+	var times []time.Time
 	for _, sample := range r.samples {
-		if earliest := sample.getEarliestTime(at); earliest.After(latest) {
-			latest = earliest
-		}
+		times = append(times, sample.getEarliestTime(at))
 	}
-	return latest
+	if len(times) == 0 {
+		return earliest, latest
+	}
+	return slices.MinFunc(times, time.Time.Compare), slices.MaxFunc(times, time.Time.Compare)
 }
 
 func newOtherAttemptError(other decision.ID, cause error) error {
@@ -112,7 +114,8 @@ func newOtherAttemptError(other decision.ID, cause error) error {
 }
 
 // runCancelRound returns a round with a confirmation, and the other attempts of the action that may still switch. An element may be zero.
-func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelRound, others []decision.ID, err error) {
+// wasLone is the isLone of an earlier round of the same request and decision.
+func (c *Centre) runCancelRound(ctx context.Context, call feed.Call, wasLone bool) (r *cancelRound, others []decision.ID, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r = &cancelRound{centre: c, call: call, results: make(chan cancelResult), answers: map[fleet.StationID]error{}}
@@ -143,7 +146,7 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call) (r *cancelR
 	r.cancelAtLeftOutMembers(ctx)
 	survey := c.startSurvey(ctx, r.spec)
 	survey.isCounted = r.hasSaved
-	r.isLone = r.isLone && r.spec.KeepsFirstGroup(survey.attempts) || isLogged && !r.openAfter.IsZero() && c.isCancelledAsWitness(r.openAfter, r.spec)
+	r.isLone = wasLone || r.isLone && r.spec.KeepsFirstGroup(survey.attempts) || isLogged && !r.openAfter.IsZero() && c.isCancelledAsWitness(r.openAfter, r.spec)
 	survey.collectAnswers(preferenceTimeout, func() bool { return r.hasSameResponders(survey.pingRound) })
 	survey.collectAnswers(pingTimeout, func() bool {
 		return r.isLone && survey.hasAnswered(r.confirmation.from) || ctx.Err() != nil || survey.checkQuorum() == nil

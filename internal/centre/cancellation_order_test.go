@@ -153,3 +153,51 @@ func TestCallOfARetryIsNotDatedAfterAPossibleRestart(t *testing.T) {
 		require.Equal(f.t, "the call is dated in the initiator's past", issuedAt.Before(time.Now().Add(f.stations[0].clockOffset)), true)
 	})
 }
+
+func TestCancellationAtASlightlySlowCentreCoversARetryAtAFastStation(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		for _, node := range f.nodes {
+			node.clockOffset = 750 * time.Millisecond
+		}
+		initiator := f.stations[2]
+		initiator.clockOffset += 350 * time.Millisecond
+		f.runFor(orderDuration)
+		first := f.runVetoedDecision(f.stations[3], buildOrder(f.stations[2:]...))
+		initiator.cutAfterOpening = 12 * time.Second
+		go func() { _, _, _ = initiator.Open(f.t.Context(), buildExplicitRetry(first, f.stations[1:3]...)) }()
+		f.runFor(200 * time.Millisecond)
+		require.Equal(f.t, "the retry is on its initiator's disk", initiator.isCutOff(), true)
+		require.NoError(f.t, f.tryCancel(f.centres[0], first))
+		f.requireExecutionCount(0)
+	})
+}
+
+func TestLoneCancellationSucceedsAtASlowCentre(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		for _, node := range f.nodes {
+			node.clockOffset = 1500 * time.Millisecond
+		}
+		f.runFor(orderDuration)
+		first := f.openDecision(f.stations[2], buildOrder(f.stations[2:]...))
+		f.runFor(3 * time.Second)
+		f.stations[3].partition, f.stations[4].partition = 1, 1
+		require.NoError(f.t, f.tryCancel(f.centres[0], first))
+		f.requireExecutionCount(0)
+	})
+}
+
+func TestCancellationAtAFastCentreCoversNoLaterRetry(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		first := f.openDecision(f.stations[2], buildOrder(f.stations[2:]...))
+		f.runFor(3 * time.Second)
+		f.stations[4].cutLink(7 * time.Second)
+		call := feed.Encode(&feed.Call{ID: 1, Operation: feed.OperationCancel, Decision: first, Note: cancellationNote, IssuedAt: time.Now().Add(time.Hour)})
+		f.centres[0].SendMessages([]feed.Envelope{{Peer: f.stations[2].row.ID, Payload: call, IsUrgent: true}})
+		f.requireExecutionCount(0)
+		f.openDecision(f.stations[2], buildExplicitRetry(first, f.stations[2:]...))
+		f.requireExecutionCount(1)
+	})
+}

@@ -100,3 +100,22 @@ func TestRestartsOfANewFleetAreNoDiskLoss(t *testing.T) {
 		f.openDecision(f.stations[0], buildOrder(f.stations...))
 	})
 }
+
+func TestLookupOfAMissedDecisionAtARestartedMemberIsNoDiskLoss(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 24, func(f *virtualFleet) {
+		intact, others := f.stations[1], f.stations[22:]
+		for _, member := range others {
+			member.startProcess()
+		}
+		f.runFor(5 * time.Second)
+		intact.cutLink(orderDuration)
+		order := buildOrder(intact, others[0], others[1])
+		order.Deadline, order.ExecuteAt = 0, time.Now().Add(25*time.Second)
+		first := f.openDecision(others[0], order)
+		f.runFor(orderDuration)
+		require.Equal(f.t, "repeat", f.openDecision(intact, order), first)
+		f.runFor(5 * time.Second)
+		require.Equal(f.t, "origin of the disk", intact.disk.diskOrigin, decision.DiskOriginFirstBoot)
+	})
+}

@@ -77,7 +77,7 @@ func TestRerunIsNotInvalidIfOnlyARenamedMemberHoldsTheStep(t *testing.T) {
 			station.startProcess()
 		}
 		f.runFor(10 * time.Second)
-		// A holder that is down equals a misspelt name.
+		// The new disks look like a first boot, so a holder that is down equals a misspelt name.
 		_, err = f.tryOpen(f.stations[3], order)
 		f.requireCode(err, decision.CodeInvalid)
 		f.stations[4].startProcess()
@@ -87,6 +87,33 @@ func TestRerunIsNotInvalidIfOnlyARenamedMemberHoldsTheStep(t *testing.T) {
 		_, err = f.tryOpen(f.centres[2], order)
 		require.Equal(f.t, "the centre refuses the rerun as invalid", decision.GetErrorCode(err) == decision.CodeInvalid, false)
 		require.Equal(f.t, "repeat", f.openDecision(f.stations[3], order), first)
+	})
+}
+
+func TestRerunAtAReplacedDiskTimesOutWhileARenamedMemberIsDown(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		order, replaced := buildOrder(f.stations[3:]...), f.stations[3]
+		f.nodes[5].stopProcess()
+		f.nodes[6].stopProcess()
+		f.openDecision(replaced, order)
+		f.requireExecutionCount(1)
+		f.stations[4].stopProcess()
+		rows := slices.Clone(f.fleet.Stations())
+		rows[4].Name = "renamed"
+		renamed, err := fleet.New(rows)
+		require.NoError(f.t, err)
+		f.mutex.Lock()
+		f.fleet = renamed
+		f.mutex.Unlock()
+		for _, station := range f.stations[:3] {
+			station.startProcess()
+		}
+		replaced.disk = newVirtualDisk()
+		replaced.startProcess()
+		f.runFor(10 * time.Second)
+		_, err = f.tryOpen(replaced, order)
+		f.requireCode(err, decision.CodeTimeout)
 	})
 }
 

@@ -125,8 +125,9 @@ func TestMemberCountsForACancellationOnlyOnceItHasSavedIt(t *testing.T) {
 			canceller.stopProcess()
 			asked.extraSyncTime = 0
 			asked.startProcess()
-			f.requireExecutionCount(1)
+			require.Equal(f.t, "the asked member has saved the cancellation", new(asked.disk.records[first]).IsCancelled(), false)
 			f.requireCode(err, decision.CodeTimeout)
+			f.requireExecutionCount(0) // A restarted member does not count in the quorum of an earlier retry.
 		})
 	}
 }

@@ -47,14 +47,16 @@ func (c *Centre) confirmRefusal(ctx context.Context, request *decision.Request, 
 		return decision.HasKeyQuorum(known, unknownCount, pings.isIntact) || len(pings.answers) == len(known)
 	}
 	pings.collectAnswers(pingTimeout, func() bool { return isDenied() || slices.ContainsFunc(pings.namedAttempts, isEarlier) })
+	hasSilentCandidate := false
 	for _, candidate := range candidates {
 		candidate.collectAnswers(preferenceTimeout, func() bool { return false })
 		pings.namedAttempts = append(pings.namedAttempts, candidate.namedAttempts...)
+		hasSilentCandidate = hasSilentCandidate || len(candidate.answers) == 0
 	}
 	switch index := slices.IndexFunc(pings.namedAttempts, isEarlier); {
 	case index >= 0:
 		return decision.NewError(codeTimeout, "", "this request has opened nothing (%v), but a member holds decision %s with this key", refusal, pings.namedAttempts[index])
-	case !isDenied():
+	case !isDenied() || hasSilentCandidate && !slices.ContainsFunc(known, pings.isIntact):
 		return decision.NewError(codeTimeout, "", "this request has opened nothing (%v), but too few members answer to rule out an earlier decision with its key", refusal)
 	default:
 		return refusal

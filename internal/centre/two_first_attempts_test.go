@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -107,4 +108,83 @@ func TestDenialHoldsForARetryThatACutOffMemberHasOpened(t *testing.T) {
 			f.requireExecutionCount(1)
 		})
 	}
+}
+
+func TestChangedRetryOfAScheduledOrderRunsAtAMemberThatWasDown(t *testing.T) {
+	t.Parallel()
+	for _, hasLostDisk := range []bool{true, false} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			initiator, restarted, order := f.stations[2], f.stations[3], buildOrder(f.stations[2:]...)
+			if !hasLostDisk {
+				restarted.stopProcess()
+			}
+			order.Deadline, order.ExecuteAt = 0, time.Now().Add(20*time.Minute)
+			first := f.runVetoedDecision(initiator, order)
+			if f.runFor(orderDuration); hasLostDisk {
+				restarted.disk = newVirtualDisk()
+			}
+			restarted.startProcess()
+			f.runFor(10 * time.Second)
+			f.openDecision(initiator, buildExplicitRetry(first, initiator, restarted))
+			f.requireExecutionCount(1)
+			restarted.startProcess()
+			f.runFor(20 * time.Minute)
+			require.Equal(f.t, "group of the first attempt", f.getView(restarted, first).Group, protocol.GroupAllNoGo)
+			f.requireExecutionCount(1)
+		})
+	}
+}
+
+// requireNoRefusalOfRerun runs order again with an execute_at that has passed.
+func (f *virtualFleet) requireNoRefusalOfRerun(order decision.Request, nodes ...operatorAPI) {
+	f.t.Helper()
+	order.Deadline, order.ExecuteAt, order.KeyUse = 0, time.Now().Add(-time.Second), decision.KeyUseRepeat
+	for index, node := range nodes {
+		_, err := f.tryOpen(node, order)
+		if code := decision.GetErrorCode(err); err != nil && code != decision.CodeConflict && code != decision.CodeTimeout {
+			f.t.Errorf("the rerun at node %d returned %v, expected a repeat, a conflict or a timeout", index, err)
+		}
+	}
+}
+
+func TestRerunIsNotRefusedAfterARetryOfARefusedAttemptHasSwitched(t *testing.T) {
+	t.Parallel()
+	for _, leftOutCount := range []int{0, 1} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			initiator, order := f.stations[4], buildOrder(f.stations[2:]...)
+			initiator.cutLink(8 * time.Second)
+			first := f.openDecision(initiator, order)
+			infeasible := order
+			infeasible.Deadline = time.Second
+			_, err := f.tryOpen(f.stations[2], infeasible)
+			f.requireCode(err, decision.CodeInfeasible)
+			f.requireExecutionCount(0)
+			f.openDecision(initiator, buildExplicitRetry(first, f.stations[2+leftOutCount:]...))
+			f.requireExecutionCount(1)
+			f.requireNoRefusalOfRerun(order, f.stations[2], f.stations[3], initiator, f.centres[0])
+		})
+	}
+}
+
+func TestRerunIsNotRefusedByMembersThatHoldOnlyARetry(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		initiator, order := f.stations[4], buildOrder(f.stations[2:]...)
+		for _, centre := range f.nodes[len(f.stations):] {
+			centre.partition = 2
+		}
+		initiator.partition = 1
+		first := f.openDecision(initiator, order)
+		f.runFor(orderDuration)
+		initiator.partition = 0
+		f.openDecision(initiator, buildExplicitRetry(first, f.stations[2:]...))
+		f.requireExecutionCount(1)
+		initiator.stopProcess()
+		for _, member := range f.stations[2:4] {
+			delete(member.disk.records, first) // This equals a member that has never heard of it.
+			member.startProcess()
+		}
+		f.runFor(5 * time.Second)
+		f.requireNoRefusalOfRerun(order, f.stations[2], f.stations[3])
+	})
 }

@@ -65,13 +65,12 @@ func (d *driver) waitForAnswer(ctx context.Context, id decision.ID, answer *pend
 
 func (d *driver) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
 	var answer *pendingAnswer
+	// The request can wait for the engine, and a cancellation that arrives meanwhile must cover it.
+	request.ReceivedAt = cmp.Or(request.ReceivedAt, d.readClock().Wall)
 	id, err := queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) {
-		request.ReceivedAt = cmp.Or(request.ReceivedAt, now.Wall)
 		id, err := d.engine.Open(now, request)
 		if err == nil {
-			// A new decision is neither on disk nor awaited.
-			isRepeat = d.engine.IsSaved(id) || d.answers[id] != nil
-			answer = d.expectAnswer(id)
+			isRepeat, answer = !d.engine.WasJustOpened(id), d.expectAnswer(id)
 		}
 		return id, err
 	})

@@ -68,6 +68,8 @@ type Engine struct {
 	live      map[decision.ID]*membership
 	liveByTag tagIndex
 	refusals  refusalLog
+	// openedID is the decision that the last Open created, or zero.
+	openedID decision.ID
 	// notices is oldest first.
 	notices []*noticeDelivery
 	// endingCalls is oldest first.

@@ -16,7 +16,7 @@ import (
 // Open validates, plans and admits a decision. Unless IsSaved(id), an Answer follows. A repeated
 // idempotency key returns the first ID.
 func (e *Engine) Open(now clock.Now, request decision.Request) (decision.ID, error) {
-	e.now = now
+	e.now, e.openedID = now, decision.ID{}
 	id, err := e.openDecision(now, &request)
 	if err != nil {
 		e.countRefusal(err)
@@ -25,6 +25,9 @@ func (e *Engine) Open(now clock.Now, request decision.Request) (decision.ID, err
 	e.awaitSave(id)
 	return id, nil
 }
+
+// WasJustOpened reports whether the last call of Open created the decision. If not, that call was a repeat.
+func (e *Engine) WasJustOpened(id decision.ID) bool { return id == e.openedID }
 
 // openDecision looks the key up before it tests the request, which may have become invalid since it opened a decision.
 func (e *Engine) openDecision(now clock.Now, request *decision.Request) (decision.ID, error) {
@@ -62,7 +65,9 @@ func (e *Engine) FindRefusedRepeat(now clock.Now, request *decision.Request, ref
 	members, unknownCount := e.listKnownMembers(request.Members)
 	requested := e.buildDraftRecord(now, request, members)
 	id, err := e.findRepeat(now, request, &requested, func(now clock.Now, draft *decision.Record) (*decision.Record, error) {
-		switch {
+		switch refused, _, err := e.reconciler.FindRetriedKey(draft.Spec.ListOwnTags()); {
+		case refused != nil || errors.Is(err, decision.ErrPending):
+			return refused, err
 		// A centre knows the use of its key, and asks the members itself.
 		case isLateRequest(request, refusal) || request.KeyScope != decision.KeyScopeCentres && request.NeedsKeyQuorum(refusal):
 			return e.reconciler.FindMissedRepeat(now, draft, unknownCount)
@@ -111,6 +116,7 @@ func (e *Engine) openNewDecision(now clock.Now, request *decision.Request, reque
 	e.network.Debit(offer)
 	m := e.startOwnDecision(now, &d, request)
 	m.route.unsentOffer, m.start, m.plannedUnreachable = offer, &plan.Start, plan.Unreachable
+	e.openedID = offer.Spec.ID
 	return offer.Spec.ID, nil
 }
 

@@ -169,8 +169,11 @@ func (h centreHost) DenyRetries(now clock.Now, spec *decision.Spec, responders [
 
 func (h centreHost) FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error) {
 	owner, err := h.reconciler.FindKeyOwner(tags)
-	if owner == nil || err != nil || owner.Reason == decision.ReasonDuplicate {
-		return decision.ID{}, false, err
+	if err == nil && (owner == nil || owner.Reason == decision.ReasonDuplicate) {
+		owner, maySwitch, err = h.reconciler.FindRetriedKey(tags)
+	}
+	if owner == nil || err != nil {
+		return decision.ID{}, maySwitch, err
 	}
 	return owner.Spec.ID, owner.Group != protocol.GroupAllNoGo, nil
 }

@@ -20,7 +20,7 @@ func (h retryHost) Send(peer fleet.StationID, message []byte, isUrgent bool) {
 func (h retryHost) PredatesLoss(id decision.ID) bool { return h.reconciler.PredatesLoss(id) }
 
 func (h retryHost) FetchAttempt(source fleet.StationID, id decision.ID) {
-	h.reconciler.FetchRecord(h.correctClock(h.now), id, source)
+	h.reconciler.FetchAndSaveRecord(h.correctClock(h.now), id, source)
 }
 
 func (h retryHost) ListCentres() (centres []fleet.StationID) {

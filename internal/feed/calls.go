@@ -97,6 +97,9 @@ func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 		}
 	} else if len(call.KeyTags) > 0 {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindKeyOwner(call.KeyTags)
+		if reply.Attempt.IsZero() && reply.MaySwitch {
+			reply.MayLackAttempts, reply.MaySwitch = true, false
+		}
 	}
 	if err != nil {
 		return describeError(err)
@@ -109,11 +112,19 @@ func (s *Station) serveCancellationPing(now clock.Now, key callKey, call *Call, 
 	if call.EndedSpec == nil || !s.fleet.FindByID(key.centre).CanOperate {
 		return true
 	}
-	isSaved, err := s.host.LearnCancellation(now, call.EndedSpec, decision.Cancellation{Origin: key.centre, At: call.IssuedAt})
+	isSaved, err := s.host.LearnCancellation(now, call.EndedSpec, s.identifyCancellation(now, key.centre, call))
 	if isSaved {
 		s.sendReply(key, reply)
 	}
 	return !errors.Is(err, decision.ErrPending)
+}
+
+// identifyCancellation replaces a call.IssuedAt that is missing, as from an earlier version, or would cover the retries of the future.
+func (s *Station) identifyCancellation(now clock.Now, centre fleet.StationID, call *Call) decision.Cancellation {
+	if call.IssuedAt.IsZero() || decision.IsPostdated(call.IssuedAt, now.Wall, s.config.MaxClockError) {
+		call.IssuedAt = decision.TruncateTime(now.Wall)
+	}
+	return decision.Cancellation{Origin: centre, At: call.IssuedAt}
 }
 
 func (s *Station) planDecision(now clock.Now, call *Call) *Reply {
@@ -148,7 +159,7 @@ func (s *Station) serveWrite(now clock.Now, key callKey, call *Call) (isServed b
 	if !hasWrite || s.host.IsSaved(id) {
 		log.answered = append(log.answered, answeredCall{key, id, err, true})
 	} else {
-		log.waiting[id] = append(log.waiting[id], answeredCall{key: key, err: err})
+		log.waiting[id] = append(log.waiting[id], answeredCall{key: key, err: err, isRepeat: call.Operation == OperationOpen && !s.host.WasJustOpened(id)})
 	}
 	return true
 }
@@ -168,10 +179,7 @@ func (s *Station) applyWrite(now clock.Now, centre *fleet.Station, call *Call) (
 		return decision.ID{}, decision.NewError(decision.CodeInvalid, "", "the member's fleet file does not permit centre %q to operate", centre.Name)
 	}
 	if call.Operation == OperationCancel {
-		if call.IssuedAt.IsZero() {
-			call.IssuedAt = decision.TruncateTime(now.Wall) // An earlier version sends no time.
-		}
-		return call.Decision, s.host.Cancel(now, call.Decision, call.Note, call.Caller, decision.Cancellation{Origin: centre.ID, At: call.IssuedAt})
+		return call.Decision, s.host.Cancel(now, call.Decision, call.Note, call.Caller, s.identifyCancellation(now, centre.ID, call))
 	}
 	if call.Operation == OperationResolve {
 		return call.Decision, s.host.Resolve(now, call.Decision, call.Resolution)
@@ -213,7 +221,7 @@ func (s *Station) resolveRequest(call *Call) (request decision.Request, err erro
 // ObserveAnswer takes each engine.Answer.
 func (s *Station) ObserveAnswer(id decision.ID, err error) {
 	for index, call := range s.calls.waiting[id] {
-		s.calls.answered = append(s.calls.answered, answeredCall{call.key, id, cmp.Or(err, call.err), index > 0 || id.Initiator() != s.config.Self})
+		s.calls.answered = append(s.calls.answered, answeredCall{call.key, id, cmp.Or(err, call.err), call.isRepeat || index > 0 || id.Initiator() != s.config.Self})
 	}
 	delete(s.calls.waiting, id)
 }

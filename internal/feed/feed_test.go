@@ -104,11 +104,12 @@ func TestEntryOfOpenMemberRevealsNoLevelOrThreshold(t *testing.T) {
 // callTest is a Host that refuses or opens, and the Station around it.
 type callTest struct {
 	Host
-	now       clock.Now
-	station   *Station
-	refusal   error
-	isSaved   bool
-	openCount int
+	now         clock.Now
+	station     *Station
+	refusal     error
+	isSaved     bool
+	openCount   int
+	denialCount int
 }
 
 const operatingCentre, observingCentre fleet.StationID = 3, 4
@@ -138,9 +139,17 @@ func (c *callTest) Get(clock.Now, decision.ID) (decision.View, error) {
 	return decision.View{Spec: testSpec, Status: decision.StatusPending}, nil
 }
 
+func (*callTest) WasJustOpened(decision.ID) bool { return true }
+
 func (c *callTest) IsSaved(decision.ID) bool { return c.isSaved }
 
 func (c *callTest) MayLackAttempts(clock.Now, *decision.Spec) bool { return false }
+
+func (*callTest) FindLocalSwitchingAttempt(*decision.Spec) (id decision.ID, isHeld bool, err error) {
+	return id, false, nil
+}
+
+func (c *callTest) DenyRetries(clock.Now, *decision.Spec, []fleet.StationID) { c.denialCount++ }
 
 func (c *callTest) GetHealth(clock.Now) Health { return Health{} }
 
@@ -182,6 +191,16 @@ func TestPingSucceedsOnlyWhenAnOpenCallWould(t *testing.T) {
 	require.Equal(t, "availability", c.sendCall(operatingCentre, OperationPing, time.Second, availableAt).IsAvailable, true)
 	require.Equal(t, "ID", c.sendOpenCall(operatingCentre, availableAt-clockDifference, availableAt).Entry.ID, testID)
 	require.ErrorContains(t, c.sendCall(operatingCentre, OperationPing, time.Hour, time.Minute).Refusal, "differ by about 59m0s")
+}
+
+func TestOnlyAnOperatingCentreCanHaveRetriesDenied(t *testing.T) {
+	for centre, expected := range map[fleet.StationID]int{operatingCentre: 1, observingCentre: 0} {
+		c := newCallTest(t)
+		c.now.Mono = time.Minute
+		c.station.Receive(centre, Encode(&Call{Operation: OperationPing, IssuedAt: testTime, EndedSpec: &testSpec, Responders: []fleet.StationID{1}}))
+		c.station.Advance(c.now)
+		require.Equal(t, "calls of DenyRetries", c.denialCount, expected)
+	}
 }
 
 func TestReplyToARepeatedCallAsksForASecondPath(t *testing.T) {

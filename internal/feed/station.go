@@ -26,8 +26,11 @@ type Host interface {
 	Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error
 	Get(now clock.Now, id decision.ID) (decision.View, error)
 	IsSaved(id decision.ID) bool
+	// WasJustOpened reports whether the last call of Open created the decision.
+	WasJustOpened(id decision.ID) bool
 	// FindKeyOwner returns the decision, other than a duplicate, that the station holds for the key with the given
-	// Spec.ListOwnTags, or zero. maySwitch is false if that is NO-GO for the whole group.
+	// Spec.ListOwnTags, or zero. maySwitch is false if that is NO-GO for the whole group. With zero it means that the
+	// station holds a retry of such a decision.
 	FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error)
 	// FindLocalSwitchingAttempt returns an attempt of the action of spec, a NO-GO, that has switched or still may, or zero.
 	// Unless isHeld, that attempt leaves the station out, and its outcome is unknown here.

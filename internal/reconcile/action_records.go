@@ -68,6 +68,21 @@ func (r *Reconciler) FetchRecord(now clock.Now, id decision.ID, source fleet.Sta
 	return !r.isExpired(now, id) && r.addLookupSource(now, id, source)
 }
 
+// FetchAndSaveRecord is FetchRecord that also saves a decision from before the start whose deadline has not passed, so that its
+// tags find it. It must be repeated. The record has only the spec, and the time of its write follows from the caller's query.
+func (r *Reconciler) FetchAndSaveRecord(now clock.Now, id decision.ID, source fleet.StationID) {
+	if r.entries[id] == nil && r.FetchRecord(now, id, source) && r.predatesStart(id) {
+		// A lookup gets no spec before the deadline.
+		answer, _ := r.askMembers(now, inquiry{kind: inquiryID, spec: &decision.Spec{ID: id, Members: []fleet.StationID{source}}})
+		if answer.spec != nil && answer.id == id {
+			r.addFetchedSpec(now, source, &memberState{spec: answer.spec})
+		}
+	}
+	if e := r.entries[id]; e != nil && e.saved == nil && e.isFetched {
+		r.queueWrite(e)
+	}
+}
+
 // MarkRepeatedSwitch raises the alarm of a conflicting result for a decision with GO that is not live, because another
 // attempt of its action has switched too. The caller has just read its record.
 func (r *Reconciler) MarkRepeatedSwitch(now clock.Now, id decision.ID) error {

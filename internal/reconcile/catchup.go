@@ -35,7 +35,8 @@ type listCursor struct {
 	station            fleet.StationID
 	from               decision.ID
 	isDone, isReplaced bool
-	isFromSweep        bool
+	// isLate means that the station may be asked long after the start, with no evidence of a loss.
+	isLate bool
 	// isAtAlarms means that the recent decisions are listed, and the older ones with an alarm follow.
 	isAtAlarms         bool
 	askAt, silentSince time.Duration
@@ -55,30 +56,30 @@ func (r *Reconciler) startCatchUp(now clock.Now) {
 	c := &r.catchUp
 	c.hasFoundAny, c.startedAt, c.cursors, c.neighborCount, c.unswept = false, now.Mono, nil, 0, nil
 	c.sweptCount = 0
-	r.addNeighborSources(now, firstListCount)
+	r.addNeighborSources(now, firstListCount, false)
 	r.timers.Set(&c.timer, now.Mono)
 }
 
-func (r *Reconciler) addNeighborSources(now clock.Now, count int) {
+func (r *Reconciler) addNeighborSources(now clock.Now, count int, isLate bool) {
 	c, neighbors := &r.catchUp, r.getNeighbors()
 	for ; count > 0 && c.neighborCount < len(neighbors); count-- {
-		r.addListSource(now, neighbors[c.neighborCount])
+		r.addListSource(now, neighbors[c.neighborCount], isLate)
 		c.neighborCount++
 	}
 }
 
-func (r *Reconciler) addListSource(now clock.Now, station fleet.StationID) {
+func (r *Reconciler) addListSource(now clock.Now, station fleet.StationID, isLate bool) {
 	if len(r.catchUp.cursors) < maxListCursors {
-		r.addCursor(now, station, false)
+		r.addCursor(now, station, isLate)
 	}
 }
 
-func (r *Reconciler) addCursor(now clock.Now, station fleet.StationID, isFromSweep bool) {
+func (r *Reconciler) addCursor(now clock.Now, station fleet.StationID, isLate bool) {
 	c := &r.catchUp
 	if r.lostBefore.IsZero() || c.findCursor(station) >= 0 {
 		return
 	}
-	c.cursors = append(c.cursors, listCursor{station: station, from: getRecentStart(r.lostBefore), isFromSweep: isFromSweep, askAt: now.Mono, silentSince: now.Mono})
+	c.cursors = append(c.cursors, listCursor{station: station, from: getRecentStart(r.lostBefore), isLate: isLate, askAt: now.Mono, silentSince: now.Mono})
 	r.timers.Set(&c.timer, now.Mono)
 }
 
@@ -88,7 +89,7 @@ func (r *Reconciler) advanceCatchUp(now clock.Now) {
 	for i := 0; i < len(c.cursors); i++ {
 		if cursor := &c.cursors[i]; !cursor.isDone && !cursor.isReplaced && now.Mono >= cursor.silentSince+neighborTimeout {
 			cursor.isReplaced = true
-			r.addNeighborSources(now, 1)
+			r.addNeighborSources(now, 1, cursor.isLate)
 		}
 		cursor := &c.cursors[i]
 		if cursor.isDone = cursor.isDone || now.Mono >= cursor.silentSince+catchUpTimeout; cursor.isDone {
@@ -117,11 +118,11 @@ func (r *Reconciler) receiveListPage(now clock.Now, from fleet.StationID, page l
 	if index < 0 || c.cursors[index].isDone || c.cursors[index].from != page.from {
 		return
 	}
-	r.noteListPage(from, &page, c.cursors[index].isFromSweep)
+	r.noteListPage(from, &page, c.cursors[index].isLate)
 	c.isFleetOlder = c.isFleetOlder || page.hasEarlierDisk
 	if len(page.ids) > 0 {
 		c.hasFoundAny = true
-		r.addNeighborSources(now, maxNeighbors)
+		r.addNeighborSources(now, maxNeighbors, false)
 	}
 	for _, id := range page.ids {
 		if !r.predatesLoss(id) || r.host.IsLive(id) {

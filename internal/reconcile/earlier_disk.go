@@ -16,10 +16,10 @@ type earlierDiskEvidence struct {
 
 func (r *Reconciler) noteEarlierDisk(isShown bool) { r.hasEarlierDisk = r.hasEarlierDisk || isShown }
 
-func (r *Reconciler) noteListPage(from fleet.StationID, page *listing, isFromSweep bool) {
+func (r *Reconciler) noteListPage(from fleet.StationID, page *listing, isLate bool) {
 	// Suspicion counts only from the first neighbors that are asked. Later any station may have restarted, and the sweep
 	// reaches a new station while it already votes.
-	isFirstInquiry := !isFromSweep && r.config.Recovered.DiskOrigin != decision.DiskOriginFirstBoot
+	isFirstInquiry := !isLate && r.config.Recovered.DiskOrigin != decision.DiskOriginFirstBoot
 	r.earlierDisk.hasNeighborAnswer = r.earlierDisk.hasNeighborAnswer || isFirstInquiry
 	r.noteEarlierDisk(len(page.ids) > 0 || page.hasEarlierDisk && (isFirstInquiry || r.isCentre(from)))
 }

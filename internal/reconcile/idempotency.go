@@ -57,6 +57,29 @@ func (r *Reconciler) FindMatchingKeyOwner(tags []decision.Tag, isMatch func(*dec
 	return selectAttempt(slices.DeleteFunc(owners, func(owner *decision.Record) bool { return !isMatch(&owner.Spec) })), err
 }
 
+// FindRetriedKey follows a FindKeyOwner that found nothing. hasRetry means that a decision of the key has a retry all the same,
+// so this station must not deny the key. refused is that decision, unless the station has missed it.
+func (r *Reconciler) FindRetriedKey(tags []decision.Tag) (refused *decision.Record, hasRetry bool, err error) {
+	isRetry := func(attempt *decision.Record) bool { return !attempt.Spec.RetryOf.IsZero() && !attempt.Spec.Test }
+	for _, tag := range tags {
+		stored, loadErr := r.loadTagged(tag)
+		err = cmp.Or(err, loadErr)
+		for _, record := range slices.Concat(stored, r.host.ListLiveTagged(tag)) {
+			if record = r.getLatest(record); !slices.Contains(record.Spec.ListOwnTags(), tag) {
+				hasRetry = hasRetry || isRetry(record) && !isRefused(record)
+			} else if isRefused(record) && record.Spec.RetryOf.IsZero() && !record.Spec.Test {
+				attempts, listErr := r.listAttempts(record.Spec.GetOwnTag())
+				if err = cmp.Or(err, listErr); len(record.Retries) > 0 || slices.ContainsFunc(attempts, func(attempt *decision.Record) bool {
+					return isRetry(attempt) && attempt.Spec.GetActionTag() == record.Spec.GetOwnTag()
+				}) {
+					return record, true, nil
+				}
+			}
+		}
+	}
+	return nil, hasRetry, err
+}
+
 // HasRefusedKey reports whether this station has opened a decision with the key of draft that ended as refused.
 func (r *Reconciler) HasRefusedKey(draft *decision.Spec) (bool, error) {
 	if !draft.ID.HasKey() {
@@ -163,7 +186,8 @@ func (r *Reconciler) askForRepeat(now clock.Now, kind inquiryKind, draft *decisi
 		len(question.Members)+unknownCount > protocol.MaxMembers || len(question.Action) > decision.MaxActionBytes {
 		return nil, nil
 	}
-	answer, err := r.askMembers(now, inquiry{kind: kind, spec: &question})
+	_, hasRetry, _ := r.FindRetriedKey(question.ListOwnTags()) // The caller has made these reads.
+	answer, err := r.askMembers(now, inquiry{kind: kind, spec: &question, hasRetry: hasRetry && kind == inquiryKeyQuorum})
 	if answer.spec == nil && !answer.id.IsZero() {
 		return nil, checkFormat1Scope(draft, answer.id)
 	} else if answer.spec == nil {

@@ -56,6 +56,8 @@ type inquiry struct {
 	wasOpen, isLone bool
 	// cancelledAt is set for inquiryCancellation.
 	cancelledAt time.Time
+	// hasRetry means that this station holds a retry of a decision of the key, so it does not count in a quorum.
+	hasRetry bool
 	// lackingSpec holds the members that have no record of spec.
 	lackingSpec []fleet.StationID
 	isUrgent    bool
@@ -145,6 +147,8 @@ func (r *Reconciler) checkDenial(now clock.Now, q *inquiry) error {
 	}
 	isIntact := func(station fleet.StationID) bool { return q.isIntact[station] }
 	switch {
+	case q.found.id.IsZero() && q.kind == inquiryKeyQuorum && len(q.outsiders) > 0 && !slices.ContainsFunc(q.spec.Members, isIntact):
+		return decision.NewError(decision.CodeTimeout, "", "no known member answers from an intact disk, and a silent station may be a renamed member with an earlier decision of its key")
 	case !q.found.id.IsZero() || len(q.asked)+len(q.unasked) == 0:
 		return nil
 	case q.kind == inquiryID && slices.Contains(q.asked, q.spec.ID.Initiator()):
@@ -201,7 +205,7 @@ func (r *Reconciler) mayHaveLostAttempt(id decision.ID, attempts []decision.Atte
 func (r *Reconciler) startInquiry(now clock.Now, q *inquiry) {
 	q.isIntact = map[fleet.StationID]bool{r.config.Self: !r.mayHaveLostAttempt(q.spec.ID, q.attempts)}
 	if q.kind.isForKey() {
-		q.isIntact[r.config.Self] = !r.mayLackAttempts(now)
+		q.isIntact[r.config.Self] = !r.mayLackAttempts(now) && !q.hasRetry
 	}
 	if q.kind == inquiryKey {
 		q.outsiders = slices.Clone(r.config.Centres)
@@ -413,7 +417,13 @@ func (r *Reconciler) addKeyOwner(answer *keyMessage, spec *decision.Spec, receiv
 	owners = slices.DeleteFunc(owners, func(owner *decision.Record) bool {
 		return owner.Reason == decision.ReasonDuplicate || getMember(&owner.Spec, receiver) == 0
 	})
-	if first := selectAttempt(owners); first != nil {
+	first := selectAttempt(owners)
+	if first == nil && err == nil {
+		var hasRetry bool
+		first, hasRetry, err = r.FindRetriedKey(spec.ListOwnTags())
+		answer.isComplete = answer.isComplete && !hasRetry
+	}
+	if first != nil && getMember(&first.Spec, receiver) != 0 {
 		answer.id, answer.spec = first.Spec.ID, &first.Spec
 	}
 	return err
@@ -498,5 +508,5 @@ func (r *Reconciler) recoverKeyOwner(now clock.Now, from fleet.StationID, spec *
 		// Only the member's state distinguishes a missed proposal from a lost record that a slow clock dates after the start.
 		r.addLookupSource(now, id, from)
 	}
-	r.addListSource(now, from)
+	r.addListSource(now, from, !r.predatesLoss(id))
 }

@@ -218,7 +218,7 @@ func (r *Reconciler) receiveLookupAnswer(now clock.Now, l *lookup, from fleet.St
 	case answer.kind == itemState:
 		if answer.state.spec != nil && r.addFetchedSpec(now, from, &answer.state) && !l.isConfirmed {
 			// The catch-up missed this decision, so its members may hold more that it missed.
-			r.addListSource(now, from)
+			r.addListSource(now, from, !r.predatesLoss(l.id))
 		}
 		return
 	case answer.kind == itemLater:
