@@ -29,6 +29,6 @@ takes effect, and answers `timeout`.
 `TestReturningMemberAsksBeforeItConfirmsACancellation` opened its retry inside the window, so its first attempt now ends by a veto.
 `TestYesEndsASmallerRetryThatTheMemberHasNotVotedIn` and `TestRetryWithNoMemberOfTheFirstAttemptNeedsThemAll` cover the retries whose check precedes the attempt, or lacks its record.
 
-**A limit.** An order that is cancelled cannot drop a dead member before its `commit_at`. `TestCancelledOrderKeepsASilentMemberUntilCommitAt` has two runs that the initiator cannot tell apart.
+**A limit.** An order that is cancelled cannot drop a dead member before its `commit_at`. `TestCancelledOrderKeepsASilentMemberUntilCommitAt` has two runs that the initiator cannot tell apart with today's messages, so it stays open (`TestKnownIssueCancelledOrderCannotDropADeadMemberBeforeCommitAt`).
 In one the member is dead. In the other it has voted and heard of every yes while the rest were cut off, and confirms a lone cancellation after the retry's request. That retry would be a wrong switch.
 The grant in the table above would separate the runs only for a member that died before its vote. Other builds of this wire version cancel alone without a grant, so it also needs a new version.

@@ -22,7 +22,8 @@ A node now asks a quorum before each such refusal. For a group with an unknown n
 Asking before every `busy` would slow each earlier client in overload, since all send a key. So the client says in a header whether it generated the key, and without the header only `busy` stays local.
 Counting an unknown name as a silent member would make a misspelt name in a group of two indeterminate for ever. A node therefore also asks the 64 nearest stations, each as the unknown member, for up to 1 s (`TestRerunIsNotInvalidIfOnlyARenamedMemberHoldsTheStep`).
 A later test got exit code 2 at a station that knew of its lost disk, while the renamed holder was down. With no intact known member, a silent one of those stations now gives `timeout`, also for a misspelt name (`TestRerunAtAReplacedDiskTimesOutWhileARenamedMemberIsDown`).
-If the holders are removed, or the loss looks like a first boot, the run equals one with a misspelt name.
+If the holders are removed, the run equals one with a misspelt name. If the loss looks like a first boot, a silent renamed holder still gives `invalid` (`TestKnownIssueRerunIsInvalidAfterAnUnnoticedDiskLossWhileARenamedMemberIsDown`).
+By reasoning, `timeout` there would also answer every misspelt name in a new fleet that has one station down.
 A caller's key costs a refusal one round trip, 0.5 s with a silent member, and `timeout` after 4.5 s without a quorum.
 In one run of 10 real stations on 256 kbit/s links at 100 requests a second, `busy` took a median of 0.78 s and at most 1.1 s with `repeat` (289 refusals), and under 0.01 s and at most 0.32 s otherwise (744). None became `timeout`.
 Tests: `TestRerunAfterAnUnnoticedDiskLossAndARenameIsNotRefused`, `TestNodeThatMissedASwitchedStepDoesNotRefuseItsRerun`, `TestBusyDeniesAnEarlierDecisionOnlyWithAQuorum`, `TestRefusalOfAnUnusedKeyIsPrompt`.

@@ -71,11 +71,27 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
 	view, isRepeat, err := s.Backend.Open(ctx, request)
-	opened, err := s.respondWithView(view, err)
+	opened, err := s.respondWithView(view, s.preferFailedAttempt(ctx, &request, err))
 	if err == nil {
 		opened.Body.Repeated = isRepeat
 	}
 	return opened, err
+}
+
+// preferFailedAttempt returns err, unless that says that nothing has switched and request retries an action with a findFailedAttempt.
+func (s *server) preferFailedAttempt(ctx context.Context, request *decision.Request, err error) error {
+	code := decision.GetErrorCode(err)
+	if request.RetryOf.IsZero() || request.Test || code != decision.CodeInvalid && code != decision.CodeInfeasible && code != decision.CodeBusy {
+		return err
+	}
+	switch failed, searchErr := s.findFailedAttempt(ctx, request.RetryOf); {
+	case !failed.IsZero():
+		return decision.NewError(decision.CodeConflict, "retry_of", "this request has opened nothing (%v), but decision %s is an attempt of the same action, and may have moved equipment", err, failed)
+	case searchErr != nil && decision.GetErrorCode(searchErr) != decision.CodeNotFound:
+		return decision.NewError(decision.CodeTimeout, "", "this request has opened nothing (%v), but the other attempts of its action cannot be read: %v", err, searchErr)
+	default:
+		return err
+	}
 }
 
 func (s *server) castVote(ctx context.Context, input *voteInput) (*response[client.Decision], error) {

@@ -77,9 +77,6 @@ func TestRerunIsNotInvalidIfOnlyARenamedMemberHoldsTheStep(t *testing.T) {
 			station.startProcess()
 		}
 		f.runFor(10 * time.Second)
-		// The new disks look like a first boot, so a holder that is down equals a misspelt name.
-		_, err = f.tryOpen(f.stations[3], order)
-		f.requireCode(err, decision.CodeInvalid)
 		f.stations[4].startProcess()
 		f.startCentre(f.nodes[len(f.stations)]) // Its database is empty.
 		f.nodes[len(f.stations)].startProcess()

@@ -1,0 +1,20 @@
+package daemon
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestRefusalOfARetryNamesAnAttemptThatFailedEverywhere(t *testing.T) {
+	t.Parallel()
+	f := startFailingFleet(t)
+	failed := f.runAttempt("first", "", 2, true)
+	request := makeCentreRequest(time.Millisecond)
+	request.Members, request.IdempotencyKey, request.RetryOf = []string{"s0", "s1"}, "second", failed
+	for _, node := range []*testStation{f.members[0], f.centres[0]} {
+		_, err := node.Open(t.Context(), request)
+		require.ErrorContains(t, err, "decision "+failed+" is an attempt of the same action, and may have moved equipment")
+	}
+}
