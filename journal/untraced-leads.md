@@ -19,11 +19,16 @@ gives the same observation; it does not prove that the run took that path.
 | From reading: a cancellation during the fetch of a retry's previous attempt counts as known | [A bug](bug-retry-outlives-cancel-during-key-lookup.md) |
 | From reading: a centre's margin dates a retry's call after a short restart | [A bug](bug-retry-after-cancel-expires-with-large-clock-error.md). The test shows the date; no copy was run again |
 | The reason `draining` for another member's veto | [A bug](bug-drain-hides-veto-at-centre.md) |
+| `repeated` was absent after a concurrent request at another node | [A bug](bug-repeat-is-not-marked.md) |
+| `--attempts` exits with 4 at a restarted member, while another node retries | Dismissed. An abstention's reason can hide a cancellation, so the command stops there, as documented. The code 4 has the same proof about the whole action as 3, and a retry that the other command opens later is a stated limit |
+| From reading: a centre finds a key by its 47-bit digest | Dismissed. The initiator then compares 64 more bits, unless it is silent or the centre's fleet file lacks the group. A false repeat also needs the same text and group, so its chance is about n/2^47 after n such requests. It switches nothing. A stated limit, since reports would have to carry the longer digest |
 
 `abstained` with the group `split` has a test again: `TestAbstentionBesideGoIsASplit`.
 
 ## Not yet reproduced or dismissed
 
+- From reading: a member that misses a centre's cancellation learns it with an earlier time, so it may not stop an earlier retry once the other members have lost their disks.
+- One `cancel` in a load of 10,934 decisions was refused with "the proposal has not arrived" without a fault, on an overloaded host.
 - `TestReloadMovesEveryStationToItsNewPort` got `infeasible` once at a load average above 100.
 - With 128 kbit/s links, two centres and bursts of 60, all invitations to one member came up to 3 s late for some seconds, and 4 of 937 decisions ended NO-GO without loss. A link's invitations wait behind its control messages,
   which live for 3 s. Letting the two alternate left 4% of the decisions with invitations over 1.5 s apart, against 7%, but more were NO-GO, in two runs each on an overloaded host. It was not kept.
