@@ -5,13 +5,24 @@
 **Cause.** A plan takes 5 to 30 ms under the engine's mutex, which serves its waiters in order. The handover of `execute` waited behind all of them.
 
 **Fix.** One plan request at a time may wait for the mutex, and the next follows after three times its duration, so plans take a quarter of the engine's time at most. Lists also wait one at a time, with no pause.
-The handover of `execute` goes ahead of every waiting input.
-
-A gate for those was tried and removed: a later cancellation overtook a retry that waited at it, and the retry then switched. An independent model showed that with 900 requests.
+The handover of `execute`, timers, datagrams and the disk's results go ahead of every waiting request.
 
 **Cost.** Concurrent plan requests take four times as long, and get `busy` after 5 s.
 
 **Tests.** `TestOneCostlyRequestAtATimeWaitsForTheEngine`, `TestHandoverOfExecuteOvertakesQueuedInputs`.
 
-**Still open.** With 1,500 concurrent infeasible opening requests on 3 busy cores a member missed `execute` in 4 of 5 runs, and with 900 in none of 3. Timers and datagrams wait behind them (`TestKnownIssueEveryOpeningRequestQueuesAheadOfTimers`).
-Refusing an opening request while 128 wait was tried and not kept: 1 of 4 runs still failed, against 0 of 4 beside it without the limit, so a lack of CPU may be the larger cause. Left to try: plan outside the engine's mutex.
+## Opening requests
+
+With 1,500 concurrent infeasible opening requests a member still missed `execute`, in 2 of 3 runs.
+
+**Cause.** A station has one processor. Go's mutex passes the rest of a time slice to its next holder, so the queue of requests ran without a break, and a goroutine that the network had woken waited about 0.6 s for each turn.
+The event and the client's check of the time need several turns.
+
+**Fix.** A request that has kept the engine for over 0.1 ms yields the processor before the next one starts. `execute` then came 0.02 to 0.03 s after its time in 4 of 4 runs.
+A request is dated when it arrives, not when its turn comes, since a cancellation in a datagram can now overtake it.
+
+**Failed attempts.** A gate for opening requests let a later cancellation overtake a retry, which then switched. Refusing a request while 128 wait changed nothing. Letting timers and datagrams go first, without the yield, failed in 2 of 4 runs.
+
+**Cost.** Each costly request lets every runnable goroutine go first once.
+
+**Tests.** `TestQueueOfCostlyRequestsLetsOtherGoroutinesRun`, `TestDecisionExecutesWhileRequestsQueue`.

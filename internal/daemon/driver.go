@@ -3,9 +3,11 @@ package daemon
 import (
 	"fmt"
 	"log/slog"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -17,6 +19,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/store"
 )
+
+// maxUninterruptedCall is the longest call of the engine that the next queued request follows at once.
+const maxUninterruptedCall = 100 * time.Microsecond
 
 // driver feeds the engine and carries its output out. There is no engine goroutine: whichever
 // goroutine has an input takes the mutex, calls the engine and sends the result, so a datagram
@@ -34,7 +39,7 @@ type driver struct {
 	scans       *semaphore.Weighted
 
 	planGate, listGate requestGate
-	// queueMutex is where inputs wait for mutex.
+	// queueMutex is where requests wait for mutex, in their order. Timers, datagrams and the disk's results do not queue.
 	queueMutex sync.Mutex
 
 	unsavedAlarms unsavedAlarmFile
@@ -59,10 +64,17 @@ type driver struct {
 func (d *driver) callEngine(input func(now clock.Now) error) error {
 	d.queueMutex.Lock()
 	defer d.queueMutex.Unlock()
-	return d.callEngineAheadOfQueue(input)
+	startedAt := time.Now()
+	err := d.callEngineAheadOfQueue(input)
+	if time.Since(startedAt) > maxUninterruptedCall {
+		// A mutex passes the rest of the time slice to its next holder, so on one processor a queue of costly calls
+		// would delay every goroutine that the network wakes by about 0.6 s.
+		runtime.Gosched()
+	}
+	return err
 }
 
-// callEngineAheadOfQueue is callEngine, but waits only for the call in progress. All other inputs keep their order.
+// callEngineAheadOfQueue is callEngine, but waits for no queued request.
 func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
 	d.mutex.Lock()
 	defer d.unlockOrCrash()
@@ -128,7 +140,7 @@ func (d *driver) unlockOrCrash() {
 
 func (d *driver) runReceiver() error {
 	return d.socket.receiveBatches(func(count int) bool {
-		return nil == d.callEngine(func(now clock.Now) error {
+		return nil == d.callEngineAheadOfQueue(func(now clock.Now) error {
 			for index := range count {
 				from, payload := d.socket.getDatagram(index)
 				d.engine.Receive(now, from, payload)
@@ -140,7 +152,7 @@ func (d *driver) runReceiver() error {
 
 func (d *driver) runTimer() error {
 	return d.timer.waitForExpiries(func() {
-		_ = d.callEngine(func(clock.Now) error {
+		_ = d.callEngineAheadOfQueue(func(clock.Now) error {
 			d.timer.markExpired()
 			return nil
 		})
@@ -161,7 +173,7 @@ func (d *driver) runWriter() {
 			d.logger.Info("disk writes succeed again")
 		}
 		isFailing = err != nil
-		_ = d.callEngine(func(now clock.Now) error {
+		_ = d.callEngineAheadOfQueue(func(now clock.Now) error {
 			d.engine.CompleteSync(now, err)
 			return nil
 		})
@@ -172,7 +184,7 @@ func (d *driver) runWriter() {
 func (d *driver) runReader() {
 	for read := range d.reads {
 		read.Run(d.store)
-		_ = d.callEngine(func(now clock.Now) error {
+		_ = d.callEngineAheadOfQueue(func(now clock.Now) error {
 			d.engine.CompleteRead(now)
 			return nil
 		})
