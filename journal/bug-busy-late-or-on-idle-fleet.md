@@ -33,13 +33,16 @@ An independent model's test of the fixes found three.
 |---|---|---|---|
 | Always `busy` if all links had been 150 ms slower since the start | That delay is part of the class, which the wait limited to three nominal delays | A guaranteed plan also waits for the rest of its class | `TestIdleFleetAdmitsRequestWhenAllLinksAreSlowFromStart` |
 | A slow tower got `busy` while a third tower had a queue | One flag stands for the queues of all relays, and it removed the measured delay | The advert marks the slow cells that have no queue | `TestSlowTowerIsAdmittedWhileAnotherTowerQueues` |
-| A full relay's refusal was `unavailable` after a disk loss | The elapsed time chose the code, which hid the late refusal from `gonogo check` | A relay's refusal is `busy` at any time. Only silence through a longer wait is `unavailable` | `TestUsedKeyIsRefusedAfterInquiryAfterDiskLoss` |
+| A full relay's refusal was `unavailable` after a disk loss | The elapsed time chose the code, which hid the late refusal from `gonogo check` | A relay's refusal is `busy` at any time. Only silence through a longer wait is `unavailable` | `TestKnownIssueBusyAfterDiskLossIsLate` |
 
 **A new key.** The inquiry also ran for a key that had just been generated, which no lost record can have, and that `busy` came after 1.4 s. Such a request now asks no member
 (`TestNewKeyIsRefusedPromptlyAfterDiskLoss`). A later test found that its resend across a disk loss ended as `duplicate`, so the Go client marks each resend as a repeat (`TestResendOfAGeneratedKeyIsARepeat`).
 
-A key that may have been sent before keeps the inquiry. Take two runs in which one member is silent for 0.9 s. In the first it is down. In the second its link is slow, and it alone holds the key's
+A key that the caller declares a repeat keeps the inquiry. Take two runs in which one member is silent for 0.9 s. In the first it is down. In the second its link is slow, and it alone holds the key's
 decision. An earlier `busy` would say in the second run too that the key has no decision.
+
+**Open.** With no such declaration `busy` says nothing of the key, and is still late by the inquiry. The offer cannot go first, since the inquiry decides whether a decision may be opened.
+Left to try: a reservation without invitations during the inquiry, which needs a new message.
 
 **No fix exists** for a true refusal that needs a long exchange. Take a route on which the last relay's answer needs 2 s, once idle and once with that relay just filled by
 another initiator. For 2 s the initiator receives the same in both runs. An earlier refusal would refuse the idle route always, and an earlier admission would break promise 2 on the full one.
