@@ -25,4 +25,4 @@ A request is dated when it arrives, not when its turn comes, since a cancellatio
 
 **Cost.** Each costly request lets every runnable goroutine go first once.
 
-**Tests.** `TestQueueOfCostlyRequestsLetsOtherGoroutinesRun`, `TestDecisionExecutesWhileRequestsQueue`.
+**Tests.** `TestQueueOfCostlyRequestsLetsOtherGoroutinesRun`, `TestDecisionExecutesWhileRequestsQueue`, `TestCancellationThatOvertakesAQueuedRetryCoversIt`.

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -22,11 +24,13 @@ func TestDecisionExecutesWhileRequestsQueue(t *testing.T) {
 		shown, err := stations[1].Get(t.Context(), opened.ID, 0)
 		return err == nil && shown.Vote == client.VoteYes
 	})
-	stations[1].driver.queueMutex.Lock() // As a queue that never ends.
-	defer stations[1].driver.queueMutex.Unlock()
-	for _, executed := range executions {
-		requireExecution(t, executed, opened)
-	}
+	func() {
+		stations[1].driver.queueMutex.Lock() // As a queue that outlasts the window.
+		defer stations[1].driver.queueMutex.Unlock()
+		requireExecution(t, executions[0], opened)
+		time.Sleep(time.Until(opened.ExecuteAt.Add(decision.ExecuteWindow)))
+	}()
+	requireExecution(t, executions[1], opened)
 }
 
 // It is not parallel, since it sets the processor count of a station for the whole process.
@@ -65,4 +69,38 @@ func TestQueueOfCostlyRequestsLetsOtherGoroutinesRun(t *testing.T) {
 	if callCount > 5*turnCount {
 		t.Errorf("%d turns of other goroutines took %d calls of 2 ms, expected at most %d", turnCount, callCount, 5*turnCount)
 	}
+}
+
+// It is not parallel, since it counts the goroutines of the process.
+func TestCancellationThatOvertakesAQueuedRetryCoversIt(t *testing.T) {
+	stations := startReadyFleet(t, 2)
+	stations[0].runController(t)
+	stations[1].runController(t)
+	request := stations[0].makeOpenRequest(t, "s1")
+	request.Vote = client.VoteNo
+	vetoed, err := stations[0].Open(t.Context(), request)
+	require.NoError(t, err)
+	require.WaitUntil(t, "the second member knows of the veto", func() bool {
+		shown, err := stations[1].Get(t.Context(), vetoed.ID, 0)
+		return err == nil && shown.Group == client.GroupAllNoGo
+	})
+	request.Vote, request.RetryOf, request.IdempotencyKey = client.VoteYes, vetoed.ID, "order-2"
+	var retry client.Decision
+	var retryErr error
+	var caller sync.WaitGroup
+	func() {
+		stations[0].driver.queueMutex.Lock()
+		defer stations[0].driver.queueMutex.Unlock()
+		caller.Go(func() { retry, retryErr = stations[0].Open(t.Context(), request) })
+		require.WaitUntil(t, "the retry is queued", func() bool {
+			_, queuedCount := countBlockedCalls("Open")
+			return queuedCount == 1
+		})
+		_, err = stations[1].Cancel(t.Context(), vetoed.ID, "crew on the line")
+	}()
+	caller.Wait()
+	require.NoError(t, errors.Join(err, retryErr))
+	retry, err = stations[0].Get(t.Context(), retry.ID, testTimeout)
+	require.NoError(t, err)
+	require.Equal(t, "the retry's reason", retry.Reason, client.ReasonCancelled)
 }
