@@ -29,6 +29,8 @@ type outbox struct {
 	queue                      []message
 	queuedBytes, inFlightBytes int
 	lastSequence               uint64
+	// hasPromoted means that an opening has overtaken the other messages since the last of them left.
+	hasPromoted bool
 }
 
 // SendMessage delivers body, which is retained and never modified, at most once. It gives up if it
@@ -64,8 +66,12 @@ func (l *Link) enqueueMessage(now time.Duration, m message) (ok bool) {
 	return true
 }
 
+func (m *message) isObsolete(now time.Duration) bool {
+	return m.sentBytes == 0 && (m.channel != nil && m.channel.isClosed || m.expiresAt != 0 && m.expiresAt <= now)
+}
+
 func (o *outbox) dropIfObsolete(now time.Duration, m *message) (isDropped bool) {
-	isDropped = m.sentBytes == 0 && (m.channel != nil && m.channel.isClosed || m.expiresAt != 0 && m.expiresAt <= now)
+	isDropped = m.isObsolete(now)
 	if isDropped {
 		o.queuedBytes -= len(m.body)
 	}
@@ -73,6 +79,7 @@ func (o *outbox) dropIfObsolete(now time.Duration, m *message) (isDropped bool) 
 }
 
 func (o *outbox) removeFirst() {
+	o.hasPromoted = o.hasPromoted && o.queue[0].isOpening
 	o.queue[0] = message{}
 	o.queue = o.queue[1:]
 }
@@ -85,7 +92,24 @@ func (o *outbox) peekMessage(now time.Duration) *message {
 	if len(o.queue) == 0 {
 		return nil
 	}
+	o.promoteOpening(now)
 	return &o.queue[0]
+}
+
+// promoteOpening moves the first opening that is due ahead of the other messages. Admission has planned its time, and
+// knows nothing of their backlog. The two kinds then alternate, so that a surge of openings holds up no cancellation either.
+func (o *outbox) promoteOpening(now time.Duration) {
+	if first := &o.queue[0]; first.isOpening || first.sentBytes > 0 || o.hasPromoted {
+		return
+	}
+	for index := 1; index < len(o.queue) && o.queue[index].demand.DueAt <= now; index++ {
+		if opening := o.queue[index]; opening.isOpening && !opening.isObsolete(now) {
+			opening.demand.DueAt = o.queue[0].demand.DueAt
+			copy(o.queue[1:], o.queue[:index])
+			o.queue[0], o.hasPromoted = opening, true
+			return
+		}
+	}
 }
 
 // isLeftOver reports whether m was already due when the last frame was sent.

@@ -252,3 +252,24 @@ func TestLoopbackDeliversWithoutDatagrams(t *testing.T) {
 	p.advance(time.Second)
 	require.Equal(t, "the counters", e.GetCounters(), Counters{})
 }
+
+func TestOpeningsAndOtherMessagesDoNotWaitForEachOthersBacklog(t *testing.T) {
+	const messageCount, messageBytes = 60, 200
+	demand := scheduler.Demand{Interval: 100 * time.Millisecond}
+	p := newPair(t, 1, fleet.Link{Rate: 64_000, Delay: 25 * time.Millisecond}, conditions{})
+	p.openChannels(1)
+	l := p.ends[0].link
+	for range messageCount {
+		l.SendMessage(p.now, make([]byte, messageBytes), demand, 0)
+	}
+	opened := l.Open(p.now, make([]byte, messageBytes), demand)
+	p.advanceUntil("the opening has been sent", 300*time.Millisecond, func() bool { return opened.handle != 0 })
+	for range messageCount {
+		l.Open(p.now, make([]byte, messageBytes), demand)
+	}
+	countMessages := func() int {
+		return len(slices.DeleteFunc(slices.Clone(l.outbox.queue), func(m message) bool { return m.isOpening }))
+	}
+	before := countMessages()
+	p.advanceUntil("three messages have been sent", 600*time.Millisecond, func() bool { return countMessages() <= before-3 })
+}
