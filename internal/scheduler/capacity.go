@@ -37,6 +37,7 @@ type capacityEstimator struct {
 	isIdle bool
 	// hasGuarantee means that the station holds a guaranteed decision, whose plan relies on the nominal capacity.
 	hasGuarantee bool
+	shape        queueShape
 }
 
 // queueState is what a station observed while it was allowed share of its nominal capacity.
@@ -79,6 +80,7 @@ func (e *capacityEstimator) getQueue() time.Duration {
 // update takes in that the station uses usedShare of its nominal capacity, which is bytesPerSecond.
 func (e *capacityEstimator) update(now time.Duration, usedShare, bytesPerSecond float64) {
 	if count := len(e.delays); count >= minDelaySamples {
+		e.shape.addMeasurement(e.delays, e.tolerance)
 		// A queue at the bottleneck delays every link, and a slow peer only its own.
 		slices.Sort(e.delays)
 		e.takeDelay(now, e.delays[count/4], e.delays[count-1-count/4]-e.delays[count/4], usedShare, bytesPerSecond)
@@ -106,14 +108,19 @@ func (e *capacityEstimator) takeDelay(now, delay, spread time.Duration, usedShar
 		// The nominal rate explains the queue, so the capacity is not in doubt.
 	case e.share == 1 && previousDelay-e.baseline <= e.tolerance:
 		// One measurement may be a burst, or a pause of the process.
-	case e.share == 1 && e.hasGuarantee && queue < maxJitterDelay && !e.hasOverflowed():
-		// Jitter that keeps the order of frames looks the same, and a lower rate would break a promise that still holds.
+	case e.share == 1 && e.hasGuarantee && e.mayBeJitter(now, queue):
+		// Jitter that keeps the order of frames is no queue, and a lower rate would break a promise that still holds.
 	case now < e.holdUntil || delay < previousDelay-e.tolerance:
 		e.decreasedShare, e.decreasedAt = e.share, now
 	case queue.Seconds()*bytesPerSecond > minQueuedFrames*FrameBytes:
 		// By Little's law that product is the station's own bytes in the queue.
 		e.reactToQueue(now, queueState{delay, e.arrivedCount / max(e.frameCount, 1), min(e.share, usedShare)}, spread, usedShare)
 	}
+}
+
+// mayBeJitter is false if anything shows that the delay is a queue, or one was found within congestionMemory.
+func (e *capacityEstimator) mayBeJitter(now, queue time.Duration) bool {
+	return queue < maxJitterDelay && !e.hasOverflowed() && !e.shape.isQueue() && (e.decreasedAt == 0 || now-e.decreasedAt > congestionMemory)
 }
 
 // hasOverflowed reports whether more frames were lost since the queue began than the usual loss explains.

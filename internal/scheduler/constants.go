@@ -51,6 +51,11 @@ const (
 	// frames beyond overflowLossRatio times the usual ones.
 	maxJitterDelay                      = 2 * time.Second
 	minOverflowCount, overflowLossRatio = 2, 2
+	// It also follows minSmoothCount measurements whose round trips differ by maxSmoothChange of their excess, minRiseCount
+	// over which that has risen minRiseRatio times, or another decrease within congestionMemory.
+	minSmoothCount, maxSmoothChange = 2, 0.08
+	minRiseCount, minRiseRatio      = 3, 2
+	congestionMemory                = 30 * time.Second
 	// A station with fewer than minQueuedFrames in a queue gains nothing by sending less.
 	minQueuedFrames = 8
 	// Below maxLowLoss a run takes barely longer than a loss-free one, so its plan may have no time for a repeat.

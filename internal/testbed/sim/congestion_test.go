@@ -15,6 +15,8 @@ func TestGoRateOnDegradedLinks(t *testing.T) {
 	}{
 		"past delay": {`{seed: 11001, duration: 300s, fleet: {stations: 120, towers: 3}, network: {loss: 0}, load: {rate: 0.84, rounds: 50, deadline: 20s},
 		  faults: [{kind: delay, at: 60s, for: 15s, count: 1, delay: 500ms}]}`, 0.9},
+		"a queue that does not overflow": {`{duration: 40s, fleet: {stations: 24, towers: 2, tower_rate: 2Mbit, queue: 1500ms}, network: {loss: 0},
+		  load: {rate: 10, group_size: {min: 3, max: 8}, rounds: 50, deadline: 20s}, faults: [{kind: tower_rate, at: 5s, for: 35s, rate: 150kbit}]}`, 0.4},
 		"surge":      {`{duration: 10s, fleet: {stations: 80, towers: 2}, load: {rate: 150, rounds: 20, deadline: 15s}}`, 0.69},
 		"long fades": {`{duration: 100s, fleet: {stations: 120, towers: 4}, network: {loss: 0.05, burst: 5s}, load: {rate: 2, rounds: 20}}`, 0.65},
 	} {

@@ -1,0 +1,34 @@
+package scheduler
+
+import "time"
+
+// queueShape tells a queue that does not overflow from jitter. A shared queue gives consecutive round trips nearly the
+// same delay, and takes a while to build up. Jitter varies from one to the next, and is there at once.
+type queueShape struct {
+	// smoothCount measurements in a row were smooth.
+	smoothCount int
+	// In the last riseCount measurements the delay has risen from startDelay to lastDelay.
+	riseCount             int
+	startDelay, lastDelay time.Duration
+}
+
+// addMeasurement takes the excess of some round trips, in order of arrival.
+func (s *queueShape) addMeasurement(delays []time.Duration, tolerance time.Duration) {
+	var sum, changeSum time.Duration
+	for index, delay := range delays[1:] {
+		sum, changeSum = sum+delay, changeSum+(delay-delays[index]).Abs()
+	}
+	mean := sum / time.Duration(len(delays)-1)
+	s.smoothCount, s.riseCount = s.smoothCount+1, s.riseCount+1
+	if float64(changeSum) > maxSmoothChange*float64(sum) {
+		s.smoothCount = 0
+	}
+	if mean <= s.lastDelay || s.lastDelay <= tolerance {
+		s.riseCount, s.startDelay = 0, mean
+	}
+	s.lastDelay = mean
+}
+
+func (s *queueShape) isQueue() bool {
+	return s.smoothCount >= minSmoothCount || s.riseCount >= minRiseCount && s.lastDelay >= minRiseRatio*s.startDelay
+}
