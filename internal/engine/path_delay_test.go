@@ -118,6 +118,18 @@ func TestGuaranteedPlansCoverDelayBetweenOtherTowers(t *testing.T) {
 	}
 }
 
+func TestGuaranteedPlansKeepThePathBetweenTwoLostRelays(t *testing.T) {
+	t.Parallel()
+	f, cells := startUniformFleet(t, 1, 12, 3)
+	f.delayTowerPairs(100*time.Millisecond, cells, [2]int{1, 2})
+	f.advance(30 * time.Second)
+	f.Kill(cells[1][0], time.Hour, scenario.DiskKeep)
+	f.Kill(cells[2][0], time.Hour, scenario.DiskKeep)
+	f.advance(90 * time.Second)
+	goCount, admittedCount := f.countGo(20, cells[0][2], cells[1][2], cells[2][2])
+	require.Equal(t, "the number of GO decisions", goCount, admittedCount)
+}
+
 func TestGuaranteedPlansCoverMoreSlowPathsThanAnAdvertLists(t *testing.T) {
 	t.Parallel()
 	f, cells := startUniformFleet(t, 1, 45, 15)

@@ -37,7 +37,8 @@ func (s *Survey) listPathEnds(now time.Duration, ownPaths []wire.Anomaly) (ends 
 	}
 	for _, l := range s.config.Transport.ListLinks() {
 		sender, p := l.Peer(), s.ensurePeer(l.Peer().ID)
-		if now-p.heardAt >= advertLifetime || !slices.ContainsFunc(p.advert.Anomalies, isPath) ||
+		// A deputy reports no paths, so the last report of a lost relay stands.
+		if now-p.heardAt >= advertLifetime && l.IsReachable() || !slices.ContainsFunc(p.advert.Anomalies, isPath) ||
 			known.Placement.FindAreaCell(sender.ID) == nil || known.HaveSameTower(s.self, sender) {
 			continue
 		}
