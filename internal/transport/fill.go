@@ -117,7 +117,7 @@ func (f *filler) repeatFragment() bool {
 
 // addFragment adds the next part of a message that is due, and reports whether there was one that fits.
 func (f *filler) addFragment() bool {
-	m := f.outbox.peekMessage(f.now)
+	m := f.chooseMessage(f.now)
 	if m == nil || m.demand.DueAt > f.now+earlySend || f.messageBytes <= 0 {
 		return false
 	}

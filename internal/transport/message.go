@@ -92,8 +92,15 @@ func (o *outbox) peekMessage(now time.Duration) *message {
 	if len(o.queue) == 0 {
 		return nil
 	}
-	o.promoteOpening(now)
 	return &o.queue[0]
+}
+
+// chooseMessage is peekMessage for a sender. Without a guarantee the messages keep their order.
+func (l *Link) chooseMessage(now time.Duration) *message {
+	if l.outbox.peekMessage(now) != nil && l.transport.scheduler.HasGuarantee() {
+		l.outbox.promoteOpening(now)
+	}
+	return l.outbox.peekMessage(now)
 }
 
 // promoteOpening moves the first opening that is due ahead of the other messages. Admission has planned its time, and

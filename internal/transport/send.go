@@ -52,7 +52,7 @@ func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spac
 		// A first copy must go anyway, and a full frame has the least overhead.
 		sendAt = min(sendAt, l.getSlot(2*l.minGap))
 	}
-	if m := l.outbox.peekMessage(now); m != nil && l.isWindowOpen() {
+	if m := l.chooseMessage(now); m != nil && l.isWindowOpen() {
 		messageSpacing := l.getRedundancy().GetSpacing(&m.demand, 0, l.getIntervalScale(now))
 		slot := l.getSlot(messageSpacing)
 		if l.isLeftOver(m) {

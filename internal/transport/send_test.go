@@ -259,6 +259,7 @@ func TestOpeningsAndOtherMessagesDoNotWaitForEachOthersBacklog(t *testing.T) {
 	p := newPair(t, 1, fleet.Link{Rate: 64_000, Delay: 25 * time.Millisecond}, conditions{})
 	p.openChannels(1)
 	l := p.ends[0].link
+	l.transport.scheduler.SetFloor(scheduler.MinIntervalScale)
 	for range messageCount {
 		l.SendMessage(p.now, make([]byte, messageBytes), demand, 0)
 	}
