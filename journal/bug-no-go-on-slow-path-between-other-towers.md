@@ -11,9 +11,11 @@ hop between two listed towers takes the lower of their delays. That needs one en
 **Found by the new test.** An advert has room for four towers of each kind. A further slow path counted only after its first use, so that
 decision failed, also for a path from the initiator's own tower. The relay now refuses a guaranteed offer across such a path, and announces the path.
 
+**Found by an independent model's test.** A report expired a minute after its relay had stopped, and a deputy makes none. It now stands until the relay returns (`TestGuaranteedPlansKeepThePathBetweenTwoLostRelays`).
+
 **Dropped on paper.** Counting the slowest unlisted path for every tower needs no refusal, but a few distant towers would lengthen all plans.
 
 **Cost.** Up to 35 bytes of each advert. With over four slow paths, the first requests across an unused one can get `busy` for about a second. The delay is in a byte
-that dbb088a ignores. ea77f21 reads it as a slow disk, which can only lengthen its plans.
+that dbb088a ignores, and that ea77f21 reads as a slow disk. Such a relay passes the entries on, so with many slow paths they can displace a lost relay from its advert, which cost up to 5 of 24 decisions.
 
 **Tests.** `TestGuaranteedPlansCoverDelayBetweenOtherTowers`, `TestDelayBetweenOtherTowersLengthensOnlyPlansThatCrossIt`, `TestGuaranteedPlansCoverMoreSlowPathsThanAnAdvertLists`.

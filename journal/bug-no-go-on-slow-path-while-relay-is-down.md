@@ -17,3 +17,6 @@ The deputy of another tower now replaces its lost relay in that case too. The sl
 **Cost.** Plans then count that delay more often than a level crosses it, until the relay returns. If only the deputy is slow, levels pass it where a helper would be faster.
 
 **Tests.** `TestGuaranteedPlansCoverDelayToTowerWhoseRelayIsDown`, `TestGuaranteedPlansCoverPathThatSlowsWhileItsRelayIsDown`, `TestGuaranteedPlansCoverSlowDeputyOfLostRelay`.
+
+**Open.** An independent model found the mirror case: while the initiator's own relay is down, its members keep that relay's last advert, and a path that slows down afterwards is in no plan. The deputy would have to take over
+the survey, which has not been tried. `TestKnownIssuePathThatSlowsWhileTheOwnRelayIsDownIsNotPlanned`.

@@ -83,6 +83,9 @@ slow, which is too few for a jitter. Its median must now be fast as well.
 **Dropped on paper.** Frames that overtake those of another link: a relay has about six round trips a second, which rarely overlap. Longer averages of the delay: the decreases
 stop at eight queued frames, before the rate has fallen enough for that test.
 
-**Cost.** With guaranteed decisions a real loss of capacity is noticed at its first overflow, and a queue below 2 s that never overflows only lengthens plans.
+**A regression, found by an independent model's test.** Levels are self-clocked, so at a tower that fell to 120 kbit/s a queue of 0.8 s neither overflowed nor reached 2 s. Of 200 real requests 11 to 84 reached GO, against
+118 before this fix. A delay now also counts as a queue if consecutive round trips agree within 8%, if it doubles over three measurements, or if there was a decrease in the last 30 s. That gives 113, and one NO-GO in the 1,200 above.
 
-**Tests.** `TestJitterThatKeepsOrderIsNoCongestion`, `TestGuaranteeKeepsTheCapacityUntilAQueueOverflowsOrGrows`.
+**Cost.** A real loss of capacity is noticed later. On 18 simulated runs of such a tower the mean GO rate is 55%, against 60% without this fix and 65% at dbb088a. Single runs differ by 20 points either way.
+
+**Tests.** `TestJitterThatKeepsOrderIsNoCongestion`, `TestGuaranteeKeepsTheCapacityUntilAQueueOverflowsOrGrows`, `TestGoRateOnDegradedLinks`.

@@ -33,3 +33,5 @@ A dead member, a rolling restart, one outage of many members and one flapping me
 **Why the start stays open.** Until its first long fade ends, a relay receives the same datagrams as if that member had died and the links were perfect. Groups without the member then reach GO always in one
 run and far less often in the other, so no single prediction is true in both. That takes 10 to 20 s in a large fleet, and a minute or two for the three fades of a small one. Fewer than three would
 shorten it, but would also take ordinary outages for fades.
+
+An independent model's simulation of other small fleets still had more failures over 15 minutes than the prediction allows, in 8 of 9 runs.

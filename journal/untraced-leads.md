@@ -30,5 +30,4 @@ gives the same observation; it does not prove that the run took that path.
 - From reading: a member that misses a centre's cancellation learns it with an earlier time, so it may not stop an earlier retry once the other members have lost their disks.
 - One `cancel` in a load of 10,934 decisions was refused with "the proposal has not arrived" without a fault, on an overloaded host.
 - `TestReloadMovesEveryStationToItsNewPort` got `infeasible` once at a load average above 100.
-- With 128 kbit/s links, two centres and bursts of 60, all invitations to one member came up to 3 s late for some seconds, and 4 of 937 decisions ended NO-GO without loss. A link's invitations wait behind its control messages,
-  which live for 3 s. Letting the two alternate left 4% of the decisions with invitations over 1.5 s apart, against 7%, but more were NO-GO, in two runs each on an overloaded host. It was not kept.
+- With 128 kbit/s links, two centres, bursts of 60 and a flood of alarms, up to a tenth of the admitted decisions ended NO-GO without loss on an overloaded host. Urgent control messages have no budget, and the relays were far over their capacity.
