@@ -28,6 +28,9 @@ type bottleneck struct {
 	// capacityShare of nominalRate exists, and addedDelay does not depend on the load.
 	capacityShare float64
 	addedDelay    time.Duration
+	// jitter is added to every second round trip.
+	jitter     time.Duration
+	isJittered bool
 	// queueLimit is zero for an unbounded queue.
 	queueLimit time.Duration
 
@@ -73,6 +76,9 @@ func (b *bottleneck) run(duration time.Duration) (shares []float64) {
 			_, sample := b.samples.Pop()
 			sample.sender.RecordFate(b.now-usualRoundTrip-sample.excess, sample.isLost)
 			if !sample.isLost {
+				if b.isJittered = !b.isJittered; b.isJittered {
+					sample.excess += b.jitter
+				}
 				sample.sender.RecordDelay(usualRoundTrip+sample.excess, sample.excess, delayTolerance)
 			}
 		}
@@ -150,9 +156,9 @@ func TestGuaranteeKeepsTheCapacityUntilAQueueOverflowsOrGrows(t *testing.T) {
 		bottleneck
 		isDecreased bool
 	}{
-		"a delay without loss": {bottleneck{capacityShare: 1, addedDelay: 300 * time.Millisecond}, false},
-		"a short queue":        {bottleneck{capacityShare: 0.1, queueLimit: 100 * time.Millisecond}, true},
-		"an unbounded queue":   {bottleneck{capacityShare: 0.1}, true},
+		"jitter without loss": {bottleneck{capacityShare: 1, addedDelay: 300 * time.Millisecond, jitter: 100 * time.Millisecond}, false},
+		"a short queue":       {bottleneck{capacityShare: 0.1, queueLimit: 100 * time.Millisecond}, true},
+		"an unbounded queue":  {bottleneck{capacityShare: 0.1}, true},
 	} {
 		b, lowestShare := &test.bottleneck, 1.0
 		b.addSender()
