@@ -133,7 +133,9 @@ func NewRecordEntry(record *decision.Record, self fleet.StationID) *Entry {
 
 // IsAlarm reports whether the entry goes before all others.
 func (e *Entry) IsAlarm() bool {
-	return e.GetTransientAlarms() != 0 || e.Group == protocol.GroupSplit || e.Missed|e.TimeUnverified|e.Conflicting != 0 || e.Confirmation == decision.ConfirmationFailed
+	// At a member with GO, an uncertain group becomes unconfirmed.
+	isUncertain := e.Group == protocol.GroupUncertain && e.Own.Status != decision.StatusGo
+	return isUncertain || e.GetTransientAlarms() != 0 || e.Group == protocol.GroupSplit || e.Missed|e.TimeUnverified|e.Conflicting != 0 || e.Confirmation == decision.ConfirmationFailed
 }
 
 // GetTransientAlarms returns those that the entry shows as open or as past.
