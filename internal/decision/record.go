@@ -181,6 +181,9 @@ func (m DrainMark) Apply(wasDrained bool) bool {
 	return m == DrainSet || m == DrainUnchanged && wasDrained
 }
 
+// CatchUpWindow is how long before a disk loss a settled decision can have its deadline and still be recovered unasked.
+const CatchUpWindow = 10 * time.Minute
+
 // DiskOrigin says whether the latest loss was only the station's first boot.
 type DiskOrigin uint8
 

@@ -1,6 +1,10 @@
 package reconcile
 
-import "time"
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+)
 
 // Times to an answer.
 const (
@@ -63,7 +67,7 @@ const (
 	maxNeighbors = 8
 	// catchUpWindow selects the decisions to recover unasked: those with a deadline at most this long
 	// before the loss. They are the ones that a controller may still wait for.
-	catchUpWindow = 10 * time.Minute
+	catchUpWindow = decision.CatchUpWindow
 	// catchUpTimeout ends the listing from a silent station.
 	catchUpTimeout = 10 * time.Minute
 	// firstListCount neighbors are asked first. Every first boot is a catch-up that finds nothing, so

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -77,22 +76,27 @@ func (a *archive) loadLostSpans() error {
 	return nil
 }
 
+func (s Span) overlapsSpan(other Span) bool {
+	return other.containsID(s.From) || s.containsID(other.From)
+}
+
 // checkSpan returns ErrRecordsLost if span overlaps a lost one.
 func (a *archive) checkSpan(span Span) error {
 	if spans := a.lostSpans.Load(); spans != nil {
 		for _, lost := range *spans {
-			if lost.containsID(span.From) || span.containsID(lost.From) {
-				return fmt.Errorf("%w; decisions created from %s to %s may be missing", ErrRecordsLost,
-					lost.From.CreatedAt().UTC().Format(time.RFC3339Nano), lost.Before.CreatedAt().UTC().Format(time.RFC3339Nano))
+			if span.overlapsSpan(lost) {
+				return describeLoss(ErrRecordsLost, lost.From.CreatedAt(), lost.Before.CreatedAt())
 			}
 		}
 	}
 	return nil
 }
 
-// CheckSpan returns ErrRecordsLost if a scan of span may have lacked records. Call it after the scan.
+// CheckSpan returns ErrRecordsLost or errLogLost if a scan of span may have lacked records. Call it after the scan.
 func (s *Store) CheckSpan(span Span) error {
-	return s.readArchive(func(a *archive) error { return a.checkSpan(span) })
+	return s.readArchive(func(a *archive) error {
+		return errors.Join(a.checkSpan(span), s.checkLostLogs(span, a.getPrunedUntil()))
+	})
 }
 
 // GetDroppedUntil returns the end of the latest span of lost records, or zero.

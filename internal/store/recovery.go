@@ -77,10 +77,11 @@ func (s *Store) recoverReadOnlyFormat1(stored identity) (err error) {
 }
 
 func (s *Store) recoverLog(stored identity) (err error) {
+	s.loadLostLogs()
 	logPath := s.options.getPath(logName)
 	if _, err := s.options.FS.Stat(logPath); errors.Is(err, os.ErrNotExist) {
-		s.options.Logger.Error("the log is missing; decisions that the archive does not hold come from the other members", "path", logPath)
-		if err := createEmptyLog(&s.options, stored.LogSalt); err != nil {
+		s.options.Logger.Error("the log is missing; recent decisions and open alarms come from the other members", "path", logPath)
+		if err := runSteps(s.saveLostLog, func() error { return createEmptyLog(&s.options, stored.LogSalt) }); err != nil {
 			return err
 		}
 	}

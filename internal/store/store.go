@@ -64,6 +64,8 @@ type Store struct {
 	guard         directoryGuard
 	openedAt      time.Time
 	uptimeAtOpen  time.Duration
+	// lostLogs is constant after Open.
+	lostLogs []lostLog
 
 	// writeMutex is held during a sync, so no read takes it.
 	writeMutex sync.Mutex
