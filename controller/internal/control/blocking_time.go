@@ -55,6 +55,23 @@ func raiseBlockingTimes(operations []plannedOperation, holders []*plannedOperati
 	}
 }
 
+// refreshOperation replaces the stored operation by planned with no planning, and reports whether it did. It leaves to admitOperation
+// one that is not stored, or that brings slower reads, which can delay the others whatever its own time.
+func (s *operationSchedule) refreshOperation(planned plannedOperation) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous, isStored := s.operations[planned.decisionID]
+	for address, load := range planned.loads {
+		if load.responseTime >= previous.loads[address].responseTime+minBlockingIncrease {
+			return false
+		}
+	}
+	if isStored {
+		s.storeOperation(planned)
+	}
+	return isStored
+}
+
 // checkSlowerReads calls checkBlockedOperations wherever planned, which replaces previous, brings slower reads. It requires the mutex.
 func (s *operationSchedule) checkSlowerReads(previous, planned plannedOperation, budget time.Duration) error {
 	isChecked := map[string]bool{}

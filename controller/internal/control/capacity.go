@@ -151,7 +151,7 @@ func newCapacityError(address string, delay, budget time.Duration) error {
 const independentGap = 2 * windowClearance
 
 // listOperations returns those of the stored operations and added that can share a busy period with a start between from and until,
-// with present loads, in order of earliestStart. Every holder calls it each second, so the others must cost little. It requires the mutex.
+// with present loads, in order of earliestStart. Each holder near its commit_at calls it each second, so the others must cost little. It requires the mutex.
 func (s *operationSchedule) listOperations(from, until time.Time, added ...plannedOperation) (operations []plannedOperation) {
 	all := make([]*plannedOperation, 0, len(added)+len(s.operations))
 	for _, planned := range slices.AppendSeq(added, maps.Values(s.operations)) {

@@ -151,3 +151,26 @@ func TestConcurrentReadsSurviveAServerThatClosesLate(t *testing.T) {
 	}
 	s.acceptAction("close 1")
 }
+
+func TestOnlyADecisionNearCommitAtIsPlannedAgain(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	s.acceptAction("close 2")
+	var planCount atomic.Int64
+	holder := s.getDecision("close 1")
+	// Each operation has slower reads than any that the test measures, so only the time to commit_at causes a plan.
+	storeOperation := func(decisionID string, busyTime time.Duration) {
+		loads := map[string]connectionLoad{s.server.address: {busyTime: busyTime, responseTime: waitTimeout}}
+		s.schedule.commitOperation(plannedOperation{decisionID: decisionID, earliestStart: holder.ExecuteAt, latestStart: holder.ExecuteAt, loads: loads,
+			estimateLoads: func() map[string]connectionLoad {
+				planCount.Add(1)
+				return loads
+			}})
+	}
+	storeOperation("close 1", 0)
+	storeOperation("close 2", 2*commandBudget)
+	s.cancelIfUnsafe(s.ctx, holder, time.Hour)
+	require.Zero(t, planCount.Load())
+	s.cancelIfUnsafe(s.ctx, holder, 2*maxCheckAge)
+	s.requireCancellation("close 1", "can coincide")
+}

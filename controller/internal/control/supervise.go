@@ -26,6 +26,8 @@ const (
 	// On a saturated connection a check yields to others for 1/checkDeferralDivisor of its time to commit_at, up to maxCheckDeferral.
 	checkDeferralDivisor = 4
 	maxCheckDeferral     = 10 * time.Second
+	// replanLead is the time before commit_at from which each check plans the window again. A plan can take time quadratic in the number of holders.
+	replanLead = 10 * time.Second
 )
 
 // clockSample is the station's wall clock at a time of this process.
@@ -257,7 +259,7 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 	if timeToCommit <= 0 || holder.Outcome != client.OutcomePending {
 		c.schedule.commitOperation(c.switchgear.planOperation(holder, action))
 		c.schedule.retainHolders(c.interlocks.ListHolders)
-	} else if cause == nil {
+	} else if cause == nil && (time.Until(commitAt) < replanLead || !c.schedule.refreshOperation(c.switchgear.planOperation(holder, action))) {
 		cause = c.checkCapacity(holder, action)
 	}
 	if cause == nil && holder.Outcome == client.OutcomePending {
