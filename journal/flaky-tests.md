@@ -49,3 +49,8 @@ every client should. It now passes `--retry`.
 
 `TestReturnedControllerMustApproveAgain` got `unsaved` once on an overloaded machine. A station gives that answer when the sync of its outcome takes longer than planned, which
 any test on a shared disk can meet. The daemon's tests that only need a ready fleet now keep their data in `/dev/shm`, with the same assertions. The failure was not reproduced.
+
+## `infeasible` after a move to new ports
+
+`TestReloadMovesEveryStationToItsNewPort` asked for a plan, and then opened a decision with twice its deadline. The stations were still measuring their new paths, and with 30 copies of the test on one core
+the plan more than doubled between the two calls in 2 of 60 runs. That refusal is right. The test now leaves the deadline to the station, and still requires every member to execute.

@@ -29,5 +29,6 @@ gives the same observation; it does not prove that the run took that path.
 
 - From reading: a member that misses a centre's cancellation learns it with an earlier time, so it may not stop an earlier retry once the other members have lost their disks.
 - One `cancel` in a load of 10,934 decisions was refused with "the proposal has not arrived" without a fault, on an overloaded host.
-- `TestReloadMovesEveryStationToItsNewPort` got `infeasible` once at a load average above 100.
+- `TestDamagedBlockCostsOnlyItsRecords` once listed other records than it could fetch, under the race detector on an overloaded host. Its message was cut before the difference, which it now names.
+  It did not fail again in 24 such runs, 32 plain ones, or 4,000 repairs with the storage library's own random checks.
 - With 128 kbit/s links, two centres, bursts of 60 and a flood of alarms, up to a tenth of the admitted decisions ended NO-GO without loss on an overloaded host. Urgent control messages have no budget, and the relays were far over their capacity.

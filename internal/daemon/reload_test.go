@@ -137,7 +137,10 @@ func TestReloadMovesEveryStationToItsNewPort(t *testing.T) {
 		require.ErrorIs(t, "binding the new port", err, syscall.EADDRINUSE)
 		executions = append(executions, station.runController(t))
 	}
-	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1", "s2"))
+	// The stations still measure their new paths, so the plan for a given deadline can change between two calls.
+	request := stations[0].makeOpenRequest(t, "s1", "s2")
+	request.Deadline = 0
+	opened, err := stations[0].Open(t.Context(), request)
 	require.NoError(t, err)
 	for _, executed := range executions {
 		requireExecution(t, executed, opened)

@@ -76,7 +76,10 @@ func requireLossOfOneBlock(t *testing.T, options Options, records []decision.Rec
 		}
 		readable = append(readable, record)
 	}
-	if require.Equal(t, "listed records", listed, readable); len(records)-len(readable) > maxBlockRecords {
+	for index := range min(len(listed), len(readable)) {
+		require.Equal(t, fmt.Sprintf("listed record %d of %d (%d readable, descending %t)", index, len(listed), len(readable), isDescending), listed[index], readable[index])
+	}
+	if require.Equal(t, "the number of listed records", len(listed), len(readable)); len(records)-len(readable) > maxBlockRecords {
 		t.Fatalf("%d records are lost, expected at most %d", len(records)-len(readable), maxBlockRecords)
 	}
 	return len(records) - len(readable)
