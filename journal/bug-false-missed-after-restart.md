@@ -19,7 +19,7 @@ Withholding the result until the time is verified was not built: it would delay 
 **Pauses long after the execution.** An independent model's test of ea77f21, with frequent pauses under load, found a timely member in 1,187 of 3,831 answers with `missed_by`, once 51 s after the execution.
 Any pause before the end of the check counted as one before the execution, and an outage makes that check long. A pause that follows a clock sample from after the execution now gives `time_unverified`
 (`TestRandomPauseLongAfterUnverifiedExecutionIsNotMissed`, 140 of 140 runs failed before). The share of those answers that this removes was not measured.
-If the relay shares the pause, the alarm is still `missed` (`TestKnownIssueTowerPauseAfterUnverifiedExecutionIsMissed`). The relay cannot date that pause either. Take a tower that is cut off from before
+If the relay shares the pause, the alarm is still `missed` (`TestTowerPauseAfterUnverifiedExecutionRaisesAlarm`). The relay cannot date that pause either. Take a tower that is cut off from before
 the execution until a minute after it. In one run all its machines are paused for 5 s before the execution, and in the other 30 s after it. Its stations read the same clocks and get the same
 messages in both, and the first sample after the outage shows the same 5 s. The same holds for one machine between two samples, so no station can prove that an execution was late.
 Both runs must therefore raise the same alarm. `time_unverified` for both would end `missed` for every late switch, which the release f96d07f promises and its programs listen for. That was not built.
