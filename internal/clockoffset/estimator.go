@@ -75,8 +75,8 @@ type peerClock struct {
 	hasMaxMonoLead bool
 	// comparedSince is the time of the first sample behind maxMonoLead.
 	comparedSince time.Duration
-	// pausedTime is Sample.PausedMillis.
-	pausedTime time.Duration
+	// pausedTime is Sample.PausedMillis, and ownPausedTime is Estimator.pausedTime after the sample.
+	pausedTime, ownPausedTime time.Duration
 }
 
 // holdIfDelayed keeps the intervals of last if c agrees with them and is only less precise. A wide
@@ -114,6 +114,8 @@ type Estimator struct {
 	maxPeerStep time.Duration
 	// pauseShownAt is when a sample last raised pausedTime.
 	pauseStart, pauseShownAt time.Duration
+	// latestPauseStart is the latest sample before that pause of a peer that shows it. pausedTimeBefore is pausedTime without it.
+	latestPauseStart, pausedTimeBefore time.Duration
 	// firstEpoch is the origin of Sample.StepMillis.
 	firstEpoch, pausedTime            time.Duration
 	reportedPausedTime, suspectedTime time.Duration

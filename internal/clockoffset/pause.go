@@ -12,8 +12,12 @@ import (
 // While a virtual machine is paused, its monotonic clock may stop too. By wall clocks alone that looks
 // like a step of all the peers' clocks, so the monotonic clocks are compared as well.
 
-// maxIncrementGap is the longest time between two samples that count as showing the same pause.
-const maxIncrementGap = 10 * time.Second
+const (
+	// maxIncrementGap is the longest time between two samples that count as showing the same pause.
+	maxIncrementGap = 10 * time.Second
+	// minDatingGain is the least gain between two samples of one peer that dates a pause.
+	minDatingGain = 400 * time.Millisecond
+)
 
 // compareMonotonicClocks adds to e.pausedTime what a peer's monotonic clock has provably gained since
 // its last sample, which may be nil.
@@ -29,12 +33,17 @@ func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Dura
 	}
 	if gain := minLead - limit - e.pausedTime; gain > 0 {
 		// Queued samples prove one pause in increments.
-		if e.pauseShownAt == 0 || next.sampledAt > e.pauseShownAt+maxIncrementGap || last.sampledAt < e.pauseStart {
-			e.pauseStart = last.sampledAt
+		if e.pauseShownAt == 0 || next.sampledAt > e.pauseShownAt+maxIncrementGap {
+			e.pauseStart, e.latestPauseStart, e.pausedTimeBefore = last.sampledAt, 0, e.pausedTime
 		}
-		e.pauseShownAt = next.sampledAt
+		e.pauseStart, e.pauseShownAt = min(e.pauseStart, last.sampledAt), next.sampledAt
 		e.addPause(gain)
 	}
+	// This peer has not shared the pause, so it dates it even if another has proven it first.
+	if last != nil && last.hasMaxMonoLead && last.ownPausedTime-e.pausedTimeBefore <= minDatingGain && minLead-limit-last.ownPausedTime > minDatingGain {
+		e.latestPauseStart = max(e.latestPauseStart, last.sampledAt)
+	}
+	next.ownPausedTime = e.pausedTime
 	next.maxMonoLead, next.hasMaxMonoLead = min(limit, maxLead-e.pausedTime), true
 }
 
@@ -74,7 +83,7 @@ func (e *Estimator) ResetPeer(peer fleet.StationID) {
 func (e *Estimator) GetPausedTime() time.Duration { return e.pausedTime }
 
 // GetPauseStart returns the monotonic time of the last sample before the latest proven pause.
-func (e *Estimator) GetPauseStart() time.Duration { return e.pauseStart }
+func (e *Estimator) GetPauseStart() time.Duration { return max(e.pauseStart, e.latestPauseStart) }
 
 // GetPossiblePausedTime adds to GetPausedTime what peers' wall clocks have gained across their restarts. That is either a
 // pause of this station or a step of theirs.

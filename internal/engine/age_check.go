@@ -65,6 +65,10 @@ type ageCheck struct {
 	// while some member was unheard, or has followed a sample from after the execution. It proves no late execution.
 	heard      protocol.MemberSet
 	isReopened bool
+	// hasReportedPause means that a relay has reported a pause, which any member that agrees with the timers may have shared.
+	hasReportedPause bool
+	// datingUntil is how long further peers' samples may show that a proven pause began after the execution.
+	datingUntil time.Duration
 	// pausedTimeAtExecution is the station's proven paused time at the handover.
 	pausedTimeAtExecution time.Duration
 	// comparedPausedTime is the station's proven paused time when checkUnexplainedPause last started the check.
@@ -120,6 +124,9 @@ func (m *membership) startAgeCheck(now clock.Now, holdTime time.Duration) {
 func (m *membership) requestAges(now clock.Now) {
 	e, check, spec := m.engine, &m.ageCheck, &m.record.Spec
 	elapsed := now.Mono - check.startedAt
+	if !check.isActive && m.askRemainingMembers(now) {
+		return
+	}
 	if !check.isActive || elapsed > maxAgeCheckTime || !m.mayExecuteHere() {
 		check.isActive = false
 		if m.hasHandedOver && m.getUnheardMembers() != 0 && now.Mono-m.executedAt < maxAgeCheckTime {
@@ -156,6 +163,26 @@ func (m *membership) requestAges(now clock.Now) {
 		}
 	}
 	check.roundCount++
+}
+
+// askRemainingMembers sends a round to the members that have not agreed since a reported pause, and reports whether there are any.
+// Those that ended the check may have shared the pause. execute does not wait for these answers.
+func (m *membership) askRemainingMembers(now clock.Now) bool {
+	e, check, spec := m.engine, &m.ageCheck, &m.record.Spec
+	peers := spec.ListMembers(m.getOtherMembers() &^ check.agreed)
+	if !check.hasReportedPause || len(peers) == 0 || m.hasHandedOver || m.isRebooted || e.live[spec.ID] != m || !m.mayExecuteHere() {
+		return false
+	}
+	e.timers.Set(&check.timer, now.Mono+min(max((now.Mono-check.startedAt)/4, 2*minAgeRequestInterval), maxPauseCheckInterval))
+	// Decisions with no answer at all need the link first.
+	if !slices.ContainsFunc(e.ageQueue.members, func(other *membership) bool { return other.ageCheck.needsUrgentRequests && other.isInAgeQueue() }) {
+		for index := range min(len(peers), 2*agePeerCount) {
+			peer := peers[(m.selfIndex+check.roundCount*2*agePeerCount+index)%len(peers)]
+			e.sendAgeMessage(now, peer, ageMessage{id: spec.ID, sentAt: now.Mono, clockTag: uint16(e.clockID)})
+		}
+		check.roundCount++
+	}
+	return true
 }
 
 // chooseAgePeers returns the stations of one round, the most useful first.
@@ -225,7 +252,11 @@ func (m *membership) compareTimers(now clock.Now, sender fleet.StationID, answer
 		m.withdrawVerification(now)
 		m.saveMovedTimers(now)
 		m.startAgeCheck(now, 0)
-	case answer.sentAt < check.startedAt || !check.isActive:
+	case answer.sentAt < check.startedAt:
+	case !check.isActive:
+		if index, _ := m.record.Spec.FindMember(sender); isMember && !isLate && now.Mono-answer.sentAt <= pauseCheckTime {
+			check.agreed |= protocol.OnlyMember(index)
+		}
 	case isLate || isSenderLate:
 		m.limitAgeCheck(now, sender, ageAnswerTimeout)
 	case observed.latest-observed.earliest > pauseCheckTime && m.createdAt-observed.earliest > harmlessLag:
@@ -302,6 +333,7 @@ func (e *Engine) handlePauses(now clock.Now) {
 	}
 	for _, m := range affected {
 		if !m.isVerificationFinal(now) {
+			m.ageCheck.hasReportedPause = true
 			m.withdrawVerification(now)
 			m.queueAgeCheck(now, decision.ExecuteWindow)
 			m.doubtExecution(now)

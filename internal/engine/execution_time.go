@@ -63,6 +63,9 @@ func (m *membership) checkExecution(now clock.Now) time.Duration {
 	m.removeLag(now)
 	var isSettled bool
 	switch {
+	case m.executedAt > m.getExecuteNotAfter() && !check.isReopened && now.Mono < check.datingUntil:
+		m.setTimeUnverified(now, true)
+		return check.datingUntil
 	case m.executedAt > m.getExecuteNotAfter() && !check.isReopened && (m.record.Execution != decision.ExecutionUnknown || m.handoverCount > 0):
 		isSettled = m.reportLateExecution(now)
 	case check.hasGivenUp && check.isActive && elapsed <= maxAgeCheckTime:
@@ -72,7 +75,7 @@ func (m *membership) checkExecution(now clock.Now) time.Duration {
 	case m.executedAt > m.getExecuteNotAfter(), elapsed > maxAgeCheckTime, check.giveUpAt != 0 && now.Mono >= check.giveUpAt:
 		check.hasGivenUp = m.saveExecutionTime(now, true, decision.SavedTimers{})
 	case m.verifyExecutionTime(now):
-		isSettled, check.verifiedAt = m.setTimeUnverified(now, false), now.Mono
+		isSettled, check.verifiedAt = m.saveUnheardMembers(now) && m.setTimeUnverified(now, false), now.Mono
 	case m.setTimeUnverified(now, true):
 		return now.FindNextTime(now.Mono+min(max(elapsed, pauseCheckTime), maxPauseCheckInterval),
 			check.giveUpAt, m.remoteResultAt+pauseCheckTime, m.executedAt+routeResultTime, m.getOverdueAt())
@@ -123,8 +126,8 @@ func (m *membership) withdrawVerification(now clock.Now) {
 
 // noteResults takes the members whose results have just arrived.
 func (m *membership) noteResults(reported protocol.MemberSet) {
-	// After a restart of this station or its relay, no report of a pause would follow them.
-	if reported != 0 && !m.isRebooted && !m.engine.network.CanProvePause(m.getCommitAt(), 0) {
+	// No report of a pause would follow them after an earlier one, or after a restart of this station or its relay.
+	if reported != 0 && !m.isRebooted && (m.ageCheck.hasReportedPause || !m.engine.network.CanProvePause(m.getCommitAt(), 0)) {
 		m.record.UnheardMembers |= reported
 	}
 	if check := &m.ageCheck; check.verifiedAt != 0 && reported&m.getUnheardMembers() != 0 {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -23,11 +24,10 @@ const (
 // removeLag moves the member's timers forward by the pauses that peers have proven.
 func (m *membership) removeLag(now clock.Now) {
 	lag := m.engine.clocks.GetLag(m.readTimerClock(now), m.pausedTime)
+	if lag > m.engine.settings.MaxClockError || now.Mono <= m.ageCheck.datingUntil {
+		m.datePause(now)
+	}
 	if lag > m.engine.settings.MaxClockError {
-		// A sample that is read just after the execution may have waited in the socket since before a pause.
-		if m.hasHandedOver && !m.hasLag && m.engine.clocks.GetPauseStart() > m.executedAt+pauseCheckTime/2 {
-			m.ageCheck.isReopened = true
-		}
 		m.lagFoundAt, m.hasLag = now.Mono, true
 		m.engine.network.RefreshClockSamples(now, now.Mono)
 	}
@@ -40,6 +40,18 @@ func (m *membership) removeLag(now clock.Now) {
 	m.checkUnexplainedPause(now)
 }
 
+// datePause sets isReopened if the first proven pause began after the execution. The first peer to show it may have had no
+// sample since before the execution, so the other peers get until datingUntil.
+func (m *membership) datePause(now clock.Now) {
+	// A sample that is read just after the execution may have waited in the socket since before a pause.
+	check, laterSampleAt := &m.ageCheck, m.executedAt+pauseCheckTime/2
+	if !m.hasHandedOver || now.Mono <= laterSampleAt || m.hasLag && now.Mono > check.datingUntil {
+		return
+	}
+	check.datingUntil = cmp.Or(check.datingUntil, now.Mono+pauseCheckTime)
+	check.isReopened = check.isReopened || m.engine.clocks.GetPauseStart() > laterSampleAt
+}
+
 // checkUnexplainedPause asks for the age if the monotonic and the wall clocks show different pauses, as they do once all wall clocks have stepped.
 func (m *membership) checkUnexplainedPause(now clock.Now) {
 	e, check := m.engine, &m.ageCheck
@@ -48,9 +60,7 @@ func (m *membership) checkUnexplainedPause(now clock.Now) {
 	if m.isRebooted || check.verifiedAt != 0 || !isLonger && (check.isActive || m.hasHandedOver || !m.hasUnexplainedWallLag(now)) {
 		return
 	}
-	if m.hasHandedOver && !m.hasLag && e.clocks.GetPauseStart() > m.executedAt+pauseCheckTime/2 {
-		check.isReopened = true
-	}
+	m.datePause(now)
 	check.comparedPausedTime = pausedTime
 	m.queueAgeCheck(now, decision.ExecuteWindow)
 }

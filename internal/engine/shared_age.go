@@ -41,7 +41,7 @@ func (m *membership) shareAge(now clock.Now, sender fleet.StationID, answer *age
 		switch {
 		case !isLate && isComparable && check.isMoved && otherLag <= 2*e.settings.MaxClockError:
 			other.confirmMovedTimers(now, sender, &implied)
-		case isLate && isComparable && createdBefore >= 0 && other.spansTowers(towers):
+		case isLate && isComparable && createdBefore >= 0 && other.spansTowers(towers) && other.hasTimeSourceOf(m):
 			// A pause since the creation of m has also delayed the older decisions.
 			other.takeAge(now, sender, &implied)
 		case isLate && slices.ContainsFunc(spec.Members, e.isInOtherTower):
@@ -76,6 +76,14 @@ func (e *Engine) listTowers(stations []fleet.StationID) (towers []fleet.Tower) {
 func (m *membership) spansTowers(towers []fleet.Tower) bool {
 	own := m.engine.listTowers(m.record.Spec.Members)
 	return !slices.ContainsFunc(towers, func(tower fleet.Tower) bool { return !slices.Contains(own, tower) })
+}
+
+// hasTimeSourceOf reports whether all members can learn the lag that source has shown. Inside one tower it comes from a member
+// of source, such as the relay.
+func (m *membership) hasTimeSourceOf(source *membership) bool {
+	members := m.record.Spec.Members
+	return slices.ContainsFunc(members, m.engine.isInOtherTower) ||
+		!slices.ContainsFunc(source.record.Spec.Members, func(id fleet.StationID) bool { return !slices.Contains(members, id) })
 }
 
 // isLateByOtherDecision reports whether the pause that another decision has proven would put execute after the window.

@@ -10,6 +10,24 @@ func (h *host) RequestAge(member fleet.StationID, id decision.ID) {
 	(*Engine)(h).sendAgeMessage(h.now, member, ageMessage{id: id, sentAt: h.now.Mono, clockTag: uint16(h.clockID)})
 }
 
+// saveUnheardMembers has the reconciler ask every member that has not agreed with the timers since a reported pause,
+// because a single one may have kept running. It returns false if it must be repeated.
+func (m *membership) saveUnheardMembers(now clock.Now) bool {
+	e, record := m.engine, &m.record
+	if !m.ageCheck.hasReportedPause {
+		return true
+	}
+	members := m.getOtherMembers() &^ m.ageCheck.agreed
+	if e.live[record.Spec.ID] != m {
+		return e.reconciler.AddUnheardMembers(e.correctClock(now), record.Spec.ID, members)
+	}
+	if added := members &^ record.GetUnreported() &^ record.UnheardMembers; added != 0 {
+		record.UnheardMembers |= added
+		m.markRecordDirty()
+	}
+	return true
+}
+
 // compareUnheardMember dates a verified execution by the answer of one of Record.UnheardMembers. m may be nil.
 func (e *Engine) compareUnheardMember(now clock.Now, sender fleet.StationID, answer *ageMessage, m *membership) {
 	// Pauses that this process has proven by its clock samples are judged by handlePauses.

@@ -74,6 +74,17 @@ func (r *Reconciler) TakeAge(now clock.Now, id decision.ID, sender fleet.Station
 	r.retainEntry(now, e)
 }
 
+// AddUnheardMembers adds those of members that have a result to Record.UnheardMembers. It returns false if it must be repeated.
+func (r *Reconciler) AddUnheardMembers(now clock.Now, id decision.ID, members protocol.MemberSet) bool {
+	e, err := r.findEntry(now, id)
+	if e == nil {
+		return err == nil
+	}
+	r.addUnheardMembers(e, members&^e.latest.GetUnreported())
+	e.isDirty = true
+	return r.retainEntry(now, e)
+}
+
 // addUnheardMembers takes the members whose results the record has just gained.
 func (r *Reconciler) addUnheardMembers(e *entry, reported protocol.MemberSet) {
 	if r.hasTimersOfThisBoot(&e.latest) {
