@@ -1,0 +1,37 @@
+package engine_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
+)
+
+// The member has two urgent turns, each of two round trips, and no two orders share their other member.
+func TestKnownIssuePausedMemberOfALargeTowerMissesAFewOrders(t *testing.T) {
+	t.Parallel()
+	f := startFleetFrom(t, "stations: 42, towers: 2", fixThreshold(1))
+	f.advance(10 * time.Second)
+	tower := f.world.Towers[0].Stations
+	var trials []towerTrial
+	for index := range 16 {
+		trials = append(trials, f.openOrder(fmt.Sprint("close Q", index), 50*time.Second, tower[2], f.world.Towers[1].Stations[2+index]))
+	}
+	f.advanceToDeadline(trials[0].id, -5500*time.Millisecond)
+	f.hooks.OnSend = func(time.Duration, sim.Datagram) sim.Verdict { return sim.Verdict{Delay: 30 * time.Millisecond} }
+	f.pauseMachines(rand.New(rand.NewPCG(1, 0)), 5*time.Second, tower...)
+	f.advance(20 * time.Second)
+	missedCount := 0
+	for _, trial := range trials {
+		f.requireInsideWindow(trial)
+		missedCount += len(trial.members) - len(f.executeTimes[trial.id])
+	}
+	var violation error
+	if missedCount > 0 {
+		violation = fmt.Errorf("%d of %d orders were missed although the pause ended before their window", missedCount, len(trials))
+	}
+	require.KnownIssue(t, violation)
+}
