@@ -77,3 +77,15 @@ func TestEveryAttemptCountsTheOneThatFailedEverywhere(t *testing.T) {
 		}
 	}
 }
+
+func TestAddedMemberCountsTheAttemptThatFailedEverywhere(t *testing.T) {
+	t.Parallel()
+	f := startFailingFleet(t)
+	failed := f.runAttempt("first", "", 2, true)
+	retry := f.runAttempt("second", failed, 3, false)
+	state, err := f.members[2].GetActionState(t.Context(), retry)
+	require.NoError(t, err)
+	require.Equal(t, "action state", state, client.ActionState{MaySwitch: true, Attempt: failed})
+	// That answer does not prevent GO in a further retry.
+	f.runAttempt("third", retry, 3, true)
+}

@@ -103,9 +103,25 @@ func (r *Reconciler) ListSwitchingAttempts(spec *decision.Spec) ([]*decision.Rec
 	return r.ListConflicts(&retry)
 }
 
-// FindSwitchingAttempt returns one of the ListSwitchingAttempts of this station or of another member of spec,
-// or zero. A retry can leave this station out, so its own records are not enough. If a member is silent, zero holds only
-// after Host.DenyRetries at a quorum.
+// findFailedAttempt returns an unresolved attempt of spec's action in which a member took execute and failed, or zero. It permits
+// a retry, but may have moved devices. An attempt that includes receiver is left to receiver's own record, unless isReceiverLost.
+func (r *Reconciler) findFailedAttempt(spec *decision.Spec, receiver fleet.StationID, isReceiverLost bool) (decision.ID, error) {
+	if spec.Test {
+		return decision.ID{}, nil
+	}
+	records, err := r.ListActionRecords(spec.ListTags(), []decision.ID{spec.ID, spec.RetryOf})
+	for _, record := range records {
+		view, isHeld := decision.NewView(record, r.config.Self), getMember(&record.Spec, receiver) != 0 && !isReceiverLost
+		if !isHeld && len(view.FailedBy) > len(view.MissedBy) && view.Resolution == nil && !view.Spec.Test {
+			return view.Spec.ID, nil
+		}
+	}
+	return decision.ID{}, err
+}
+
+// FindSwitchingAttempt returns one of the ListSwitchingAttempts of this station or of another member of spec, that member's
+// findFailedAttempt, or zero. A retry can leave this station out, so its own records are not enough.
+// If a member is silent, zero holds only after Host.DenyRetries at a quorum.
 func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (id decision.ID, err error) {
 	attempts, err := r.ListSwitchingAttempts(spec)
 	if len(attempts) > 0 {

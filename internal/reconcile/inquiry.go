@@ -384,6 +384,8 @@ func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec
 	attempts, err := r.ListSwitchingAttempts(spec)
 	if len(attempts) > 0 {
 		answer.id = attempts[0].Spec.ID
+	} else if err == nil && request.cancelledAt.IsZero() {
+		answer.id, err = r.findFailedAttempt(spec, receiver, request.isLost)
 	}
 	known, listErr := r.listKnownAttempts(spec)
 	answer.isLost = r.mayHaveLostAttempt(spec.ID, known)
