@@ -201,3 +201,19 @@ func TestCancellationAtAFastCentreCoversNoLaterRetry(t *testing.T) {
 		f.requireExecutionCount(1)
 	})
 }
+
+func TestCancellationKeepsItsTimeAtAMemberWithASlowClock(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		slowMember, initiator := f.stations[3], f.stations[4]
+		first := f.runVetoedDecision(slowMember, buildOrder(slowMember, initiator))
+		slowMember.clockOffset = -4 * time.Second
+		f.runFor(10 * time.Second)
+		initiator.cutAfterOpening = 12 * time.Second
+		f.openDecision(initiator, buildExplicitRetry(first, f.stations[2], initiator))
+		f.runFor(time.Second)
+		slowMember.extraSyncTime = 20 * time.Millisecond // With syncs as fast as reads, a replaced time would advance with each.
+		require.NoError(f.t, f.tryCancel(f.centres[0], first))
+		f.requireExecutionCount(0)
+	})
+}

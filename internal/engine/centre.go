@@ -3,6 +3,7 @@ package engine
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -89,6 +90,11 @@ func (e *Engine) updateCentres(now clock.Now) {
 			Random: rand.New(rand.NewPCG(uint64(e.self.ID), uint64(now.Wall.UnixNano()))),
 		}, centreHost{e}, e.fleet)
 	}
+}
+
+func (h centreHost) GetCorrectedTime(now clock.Now) (corrected time.Time, isConfirmed bool) {
+	state, _ := h.classifyClock(now)
+	return h.correctClock(now).Wall, state == clockConfirmed
 }
 
 // reportRecords takes records that are on disk.

@@ -120,9 +120,11 @@ func (s *Station) serveCancellationPing(now clock.Now, key callKey, call *Call, 
 }
 
 // identifyCancellation replaces a call.IssuedAt that is missing, as from an earlier version, or would cover the retries of the future.
+// Only a confirmed clock proves the latter: the time of a slow one would precede a retry that is already open.
 func (s *Station) identifyCancellation(now clock.Now, centre fleet.StationID, call *Call) decision.Cancellation {
-	if call.IssuedAt.IsZero() || decision.IsPostdated(call.IssuedAt, now.Wall, s.config.MaxClockError) {
-		call.IssuedAt = decision.TruncateTime(now.Wall)
+	corrected, isConfirmed := s.host.GetCorrectedTime(now)
+	if call.IssuedAt.IsZero() || isConfirmed && decision.IsPostdated(call.IssuedAt, corrected, s.config.MaxClockError) {
+		call.IssuedAt = decision.TruncateTime(corrected)
 	}
 	return decision.Cancellation{Origin: centre, At: call.IssuedAt}
 }

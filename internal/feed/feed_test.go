@@ -139,6 +139,8 @@ func (c *callTest) Get(clock.Now, decision.ID) (decision.View, error) {
 	return decision.View{Spec: testSpec, Status: decision.StatusPending}, nil
 }
 
+func (*callTest) GetCorrectedTime(now clock.Now) (time.Time, bool) { return now.Wall, true }
+
 func (*callTest) WasJustOpened(decision.ID) bool { return true }
 
 func (c *callTest) IsSaved(decision.ID) bool { return c.isSaved }

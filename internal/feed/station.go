@@ -21,6 +21,8 @@ type Host interface {
 	Cancel(now clock.Now, id decision.ID, note, caller string, identity decision.Cancellation) error
 	// LearnCancellation saves that the action of spec, a NO-GO, was cancelled. It must be repeated until isSaved.
 	LearnCancellation(now clock.Now, spec *decision.Spec, identity decision.Cancellation) (isSaved bool, err error)
+	// GetCorrectedTime returns now.Wall without the error that the peers prove. isConfirmed means that they agree with now.Wall.
+	GetCorrectedTime(now clock.Now) (corrected time.Time, isConfirmed bool)
 	// HasCancelledAlone reports whether a recent Cancel ended id before its commit_at, and knew of every member's YES.
 	HasCancelledAlone(id decision.ID) bool
 	Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error
