@@ -15,5 +15,6 @@
 **Alternatives.** A controller could withhold `failed` once a device has moved. That would replace a prompt and true alarm by `unconfirmed`, and would not cover other controllers. A third result needs new formats.
 A first version followed `retry_of` backwards, and missed later attempts and those with the same predecessor.
 
-**Still open.** A station that was no member of that attempt does not hold it, and other members name only the attempts that forbid a retry.
-`TestKnownIssueAddedMemberIgnoresAnAttemptThatFailedEverywhere`.
+**A member that a retry added.** It does not hold that attempt, and the other members named only the attempts that forbid a retry, so it still exited with 3.
+A member now names the failed attempt in its answer about the action, if the asking station was no member of it or has lost its disk. The message is unchanged, and neither votes nor cancellations use this answer.
+It takes one upgraded member of that attempt that answers. `TestAddedMemberCountsTheAttemptThatFailedEverywhere` also runs a further retry to GO.
