@@ -6,6 +6,8 @@
 
 **Cause.** A vote is promoted 1 s after its start, and an overdue check 2 s before `commit_at`. Promoted requests go in the order of promotion, so every vote that began over 3 s before `commit_at` precedes the check, however late its own `vote_by` is.
 
-**Fix to try.** Give votes a `PromotionSlack`, as read-backs have. With 3 s the order completed in one trial run, and all 30 votes were yes. A slack that depends on `vote_by` would spare votes with little time left.
+**Fix.** Votes have a `PromotionSlack` of 3 s, as read-backs have one, so an overdue check precedes those that began up to 6 s before `commit_at`.
 
-**Test.** `TestKnownIssueBurstOfVotesCancelsAPendingDecision`, which passes while the bug exists.
+**Cost.** A vote with little time left also yields to such a check.
+
+**Test.** `TestBurstOfVotesYieldsToTheLastCheckOfAPendingDecision`.

@@ -6,6 +6,8 @@
 
 **Cause.** Any closed connection clears `isReusable`. Since the fix for [servers that close late](bug-late-closing-server-stretches-pulses.md) only a background request can set it again, and those wait during a window. The plan has the times of a reused connection.
 
-**Fix to try.** Count the responses on each socket, and clear `isReusable` only if the server has closed one after its first response. In one trial run all six ties then completed on one new connection.
+**Fix.** An urgent read may test the reuse of a connection too, if the server has kept one open and at most one reuse has failed since. A server that closes each connection never earns that.
 
-**Test.** `TestKnownIssueOneLostConnectionMakesEveryUrgentRequestReconnect`, which passes while the bug exists.
+**Cost.** If a server starts to close each connection, one more urgent read loses its turn.
+
+**Test.** `TestUrgentRequestsShareOneConnectionAfterALostOne`.

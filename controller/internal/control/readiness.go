@@ -23,7 +23,7 @@ const (
 )
 
 func getVotePriority() equipment.Priority {
-	return equipment.Priority{DueAt: time.Now().Add(-votePrecedence), PromoteAt: time.Now().Add(votePromotionDelay)}
+	return equipment.Priority{DueAt: time.Now().Add(-votePrecedence), PromoteAt: time.Now().Add(votePromotionDelay), PromotionSlack: maxCheckAge}
 }
 
 // checkStateFile writes the state file, as execute will.

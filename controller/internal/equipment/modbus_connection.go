@@ -87,6 +87,8 @@ type modbusConnection struct {
 	socket *net.TCPConn
 	// isReusable means that the server has lately answered more than one request on a connection.
 	isReusable bool
+	// wasReusable outlasts isReusable by one failed reuse, since a single lost connection does not show a server that closes each one.
+	wasReusable bool
 }
 
 func newModbusConnection(address string) *modbusConnection {
@@ -182,8 +184,8 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 		defer cancel()
 	}
 	// A request may cross the server's closing of the connection. A command cannot then be repeated, and an urgent request would lose its
-	// turn. So only the first attempt of a background request tests whether the server keeps connections open.
-	mayTestReuse := !isCommand && !request.hasLostConnection && request.priority.Urgency == UrgencyBackground
+	// turn. So only the first attempt of a background request tests whether the server keeps connections open, unless it did so until now.
+	mayTestReuse := !isCommand && !request.hasLostConnection && (request.priority.Urgency == UrgencyBackground || c.wasReusable)
 	if c.socket != nil && (!c.isSocketOpen() || !mayTestReuse && !c.isReusable) {
 		c.closeSocket()
 	}
@@ -191,7 +193,7 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	response, err := c.exchangeMessages(ctx, request, unit)
 	isAnswered := err == nil || getExceptionCode(err) != 0
 	if isReused && (isAnswered || ctx.Err() == nil) {
-		c.isReusable = isAnswered
+		c.wasReusable, c.isReusable = isAnswered || c.isReusable, isAnswered
 	}
 	if isUnanswered(err) && (isAnswered || time.Since(startedAt) >= request.device.RequestTimeout) {
 		unit.isSilent.Store(true)

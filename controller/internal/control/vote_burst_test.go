@@ -9,8 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/client"
 )
 
-// This test is expected to fail: it passes only while the bug exists.
-func TestKnownIssueBurstOfVotesCancelsAPendingDecision(t *testing.T) {
+func TestBurstOfVotesYieldsToTheLastCheckOfAPendingDecision(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.acceptAction("close 3")
 	// The reads stand for votes that began together, over maxCheckAge before commit_at. With this many, the queue is never empty on a busy host.
@@ -27,5 +26,5 @@ func TestKnownIssueBurstOfVotesCancelsAPendingDecision(t *testing.T) {
 	ctx, cancel := context.WithTimeout(s.ctx, waitTimeout)
 	defer cancel()
 	s.cancelIfUnsafe(ctx, s.getDecision("close 3"), maxCheckAge)
-	require.Equal(t, client.OutcomeNoGo, s.getDecision("close 3").Outcome, knownIssueGone)
+	require.Equal(t, client.OutcomePending, s.getDecision("close 3").Outcome)
 }

@@ -8,8 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
-// This test is expected to fail: it passes only while the bug exists.
-func TestKnownIssueOneLostConnectionMakesEveryUrgentRequestReconnect(t *testing.T) {
+func TestUrgentRequestsShareOneConnectionAfterALostOne(t *testing.T) {
 	const readCount = 8
 	s := startSubstation(t, "50ms")
 	proxy := s.startConnectionProxy()
@@ -24,5 +23,5 @@ func TestKnownIssueOneLostConnectionMakesEveryUrgentRequestReconnect(t *testing.
 	proxy.closeConnections()
 	proxy.connectionCount.Store(0)
 	repeatRead(equipment.UrgencyCheck)
-	require.GreaterOrEqual(t, proxy.connectionCount.Load(), int64(readCount), knownIssueGone)
+	require.Equal(t, int64(1), proxy.connectionCount.Load())
 }
