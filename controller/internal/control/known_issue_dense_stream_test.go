@@ -1,0 +1,31 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+// This test is expected to fail: it passes only while the bug exists.
+func TestKnownIssueAdmittedStreamLeavesNoTimeForTheLastChecks(t *testing.T) {
+	// Each order needs four requests in its window and two for its last check, which together exceed orderInterval.
+	const requestTime, orderInterval, commitLead = 60 * time.Millisecond, 300 * time.Millisecond, 2800 * time.Millisecond
+	s := startSubstation(t, "50ms")
+	load := equipment.Load{Address: "gateway", ResponseTime: requestTime, ReadTime: requestTime}
+	s.switchgear.devices["Q11"] = equipment.Device{Driver: fixedLoadDriver{load: load}}
+	load.WriteTime = 2 * requestTime
+	s.switchgear.devices["Q1"] = equipment.Device{Driver: fixedLoadDriver{load: load}}
+	var holders []string
+	for index := range 60 {
+		executeAt := scriptedTime.Add(time.Duration(index) * orderInterval)
+		decision := client.Decision{ID: fmt.Sprint(index), CommitAt: executeAt.Add(-commitLead), ExecuteAt: executeAt}
+		planned := s.switchgear.planOperation(decision, s.switchgear.actions["close 1"])
+		require.NoError(t, s.schedule.admitOperation(planned, commandBudget, func() []string { return holders }), knownIssueGone)
+		holders = append(holders, decision.ID)
+	}
+}
