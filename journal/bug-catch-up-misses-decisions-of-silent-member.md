@@ -1,0 +1,12 @@
+# After a lost log, an export silently lacks recent decisions whose other member is down
+
+**Found by.** An independent model's test of ca74da5, on real processes.
+
+**Symptom.** In a fleet without centres, a station started without `log/` while the other member of two recent decisions was down. It became ready, and its export lacked both and exited with 0.
+If that member stays down for over 10 minutes, its return does not bring them back.
+
+**Cause.** The range in `LOST_LOGS` leaves out the last 9 minutes, since the catch-up lists them. Nothing tells the history check that the catch-up is unfinished, or that it has given up on a station after `catchUpTimeout`.
+
+**Fix to try.** Let the range reach to the start, and shorten it only once every station or a centre has answered the listing.
+
+**Test.** `TestKnownIssueCatchUpMissesARecentDecisionWhileItsOtherMemberIsDown` shows the lasting gap. It does not cover the export's exit code.
