@@ -51,9 +51,9 @@ func (s tableSalvage) readTable(fs vfs.FS, path string, info *pebble.SSTableInfo
 		var data []byte
 		var sizeBytes int
 		if !followsGap || mayStartDataBlock(content) {
-			data, sizeBytes = readBlock(content)
+			data, sizeBytes = readDataBlock(content)
 		}
-		if content = content[max(sizeBytes, 1):]; !isDataBlock(data) {
+		if content = content[max(sizeBytes, 1):]; data == nil {
 			followsGap = true
 		} else if from, err = s.readKeys(data, from, followsGap); err != nil {
 			return err
@@ -73,8 +73,9 @@ func mayStartDataBlock(content []byte) bool {
 	return len(content) > dataHeaderBytes && content[0] != 0 && slices.Contains(content[1:8], 0)
 }
 
-// readBlock returns the decompressed block at the start of content and its stored size, or nil and 0.
-func readBlock(content []byte) (data []byte, sizeBytes int) {
+// readDataBlock returns the decompressed data block at the start of content and its stored size, or nil and 0.
+// The search past one damaged block compares millions of checksums, so a match alone does not show a block.
+func readDataBlock(content []byte) (data []byte, sizeBytes int) {
 	var checksum uint32
 	var summedBytes int
 	for length := dataHeaderBytes; length <= min(len(content)-block.TrailerLen, maxBlockBytes); length++ {
@@ -87,7 +88,7 @@ func readBlock(content []byte) (data []byte, sizeBytes int) {
 			continue
 		}
 		if dataBytes, err := block.DecompressedLen(compression, content[:length]); err == nil && dataBytes <= maxBlockBytes {
-			if data = make([]byte, dataBytes); block.DecompressInto(compression, content[:length], data) == nil {
+			if data = make([]byte, dataBytes); block.DecompressInto(compression, content[:length], data) == nil && isDataBlock(data) {
 				return data, length + block.TrailerLen
 			}
 		}

@@ -1,9 +1,14 @@
 package store
 
 import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"math/bits"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pelham-grid/gonogo/internal/require"
@@ -50,5 +55,23 @@ func TestTruncatedTableKeepsItsIntactBlocks(t *testing.T) {
 	disk, records := archiveKeyedRecords(t, 300)
 	path, sizeBytes := findLargestTable(t, makeOptions(disk))
 	modifyFile(t, disk, path, func(content []byte) []byte { return content[:sizeBytes-sectorBytes] })
+	require.Equal(t, "lost record count", requireLossOfOneBlock(t, makeOptions(disk), records, false), 0)
+}
+
+// A damaged region can, by chance, start a range of bytes that ends in its own checksum.
+func TestChanceChecksumMatchSkipsNoIntactBlock(t *testing.T) {
+	t.Parallel()
+	disk, records := archiveKeyedRecords(t, 300)
+	path, sizeBytes := findLargestTable(t, makeOptions(disk))
+	modifyFile(t, disk, path, func(content []byte) []byte {
+		// The range starts in a block of keys, and ends in the table's metadata.
+		start, end := 100, sizeBytes-metadataBytes/3
+		copy(content[start:], append([]byte{1}, bytes.Repeat([]byte{0}, dataHeaderBytes)...))
+		content[end] = byte(block.NoCompressionIndicator)
+		checksum := crc32.Checksum(content[start:end+1], checksumTable)
+		binary.LittleEndian.PutUint32(content[end+1:], bits.RotateLeft32(checksum, -15)+checksumDelta)
+		require.Equal(t, "the range is no longer than a block can be", end-start <= maxBlockBytes, true)
+		return content
+	})
 	require.Equal(t, "lost record count", requireLossOfOneBlock(t, makeOptions(disk), records, false), 0)
 }
