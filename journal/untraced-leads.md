@@ -29,6 +29,8 @@ gives the same observation; it does not prove that the run took that path.
 
 - From reading: a member that misses a centre's cancellation learns it with an earlier time, so it may not stop an earlier retry once the other members have lost their disks.
 - One `cancel` in a load of 10,934 decisions was refused with "the proposal has not arrived" without a fault, on an overloaded host.
-- `TestDamagedBlockCostsOnlyItsRecords` once listed other records than it could fetch, under the race detector on an overloaded host. Its message was cut before the difference, which it now names.
-  It did not fail again in 24 such runs, 32 plain ones, or 4,000 repairs with the storage library's own random checks.
-- With 128 kbit/s links, two centres, bursts of 60 and a flood of alarms, up to a tenth of the admitted decisions ended NO-GO without loss on an overloaded host. Urgent control messages have no budget, and the relays were far over their capacity.
+- A write of the controller's `state.json` that hangs 1.3 s before `commit_at` was missed in one run.
+- From reading: if every member of an attempt that failed everywhere is silent, a quorum of left-out stations may still give exit code 3.
+- From reading: a restart between the report of a pause and the verification of an execution can lose the further requests for its age.
+- From reading: `compareUnheardMember` subtracts all proven pauses of the process once the membership is gone, which might hide a late execution.
+- On ext4 without birth times, 15 of 33 restores went undetected. Earlier builds were not compared.
