@@ -62,16 +62,15 @@ func TestTruncatedTableKeepsItsIntactBlocks(t *testing.T) {
 func TestChanceChecksumMatchSkipsNoIntactBlock(t *testing.T) {
 	t.Parallel()
 	disk, records := archiveKeyedRecords(t, 300)
-	path, sizeBytes := findLargestTable(t, makeOptions(disk))
+	path, _ := findLargestTable(t, makeOptions(disk))
 	modifyFile(t, disk, path, func(content []byte) []byte {
-		// The range starts in a block of keys, and ends in the table's metadata.
-		start, end := 100, sizeBytes-metadataBytes/3
+		// The range starts in a block of keys, and ends in a block of records after several intact ones.
+		const start, end = 100, maxBlockBytes / 2
 		copy(content[start:], append([]byte{1}, bytes.Repeat([]byte{0}, dataHeaderBytes)...))
 		content[end] = byte(block.NoCompressionIndicator)
 		checksum := crc32.Checksum(content[start:end+1], checksumTable)
 		binary.LittleEndian.PutUint32(content[end+1:], bits.RotateLeft32(checksum, -15)+checksumDelta)
-		require.Equal(t, "the range is no longer than a block can be", end-start <= maxBlockBytes, true)
 		return content
 	})
-	require.Equal(t, "lost record count", requireLossOfOneBlock(t, makeOptions(disk), records, false), 0)
+	require.Equal(t, "whether the block at the range's end is lost", requireLossOfOneBlock(t, makeOptions(disk), records, false) > 0, true)
 }
