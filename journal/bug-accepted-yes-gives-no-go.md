@@ -53,3 +53,19 @@ The losses of more than a point were then traced by running the same seeds at ea
 | `past-fades` | 39.6% | 45.1% | 38.4% | 25.9% | `infeasible` rises from 137 to 152 with this fix, to 162 with the new estimates (ec567c8), and to 184 between e7edbdf and 64cecdc. Every admitted decision reaches GO |
 
 So most of the loss is the time that a plan now keeps for the whole `vote_time` and the exchange of votes, in requests whose deadline had no room for it.
+
+The same comparison at 6e2f801, on new seeds: 4201 for scenarios, and families from 940001. No run broke a promise. These losses were not traced again.
+
+| GO rate; of admitted | f96d07f | 6e2f801 | What changes |
+|---|---|---|---|
+| `planned`, 32 fleets | 99.6%; 99.7% | 99.5%; 99.5% | |
+| `lossless`, 32 | 90.8%; 100% | 90.5%; 100% | |
+| `extreme`, 96 | 58.3%; 100% | 57.8%; 100% | |
+| `degraded`, 32 | 63.0%; 87.3% | 60.5%; 86.0% | After the recovery, 99.8% against 98.3% |
+| `bufferbloat` | 84.3%; 96.9% | 83.0%; 97.4% | `busy` rises from 554 to 631 |
+| `past-fades` | 42.0%; 95.5% | 36.5%; 97.9% | `infeasible` rises from 136 to 156 |
+| `surge-loss` | 17.7%; 46.4% | 12.5%; 35.6% | 167 requests are `infeasible`, where none was |
+| `tower-collapse` | 46.3%; 86.6% | 39.1%; 84.5% | `busy` rises from 654 to 756 |
+| `triple-storm-50` | 72.8%; 93.1% | 65.7%; 93.2% | `busy` rises from 625 to 844 |
+| `long-fades` | 89.3% | 91.8% | |
+| Five other cliff scenarios | | Within 1 point | |
