@@ -34,3 +34,5 @@ gives the same observation; it does not prove that the run took that path.
 - From reading: a restart between the report of a pause and the verification of an execution can lose the further requests for its age.
 - From reading: `compareUnheardMember` subtracts all proven pauses of the process once the membership is gone, which might hide a late execution.
 - On ext4 without birth times, 15 of 33 restores went undetected. Earlier builds were not compared.
+- In a load of 5,808 decisions on an overloaded host, 3 members with a lost disk stayed `recovering`, 2 lost decisions were found only on request, and 4 alarms came late. Those that were read followed a stall of the engine.
+  One run had 11 NO-GO in 560 decisions, where 0.7 were predicted.

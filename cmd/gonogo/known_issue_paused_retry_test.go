@@ -1,0 +1,92 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/http/httptrace"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/daemon"
+	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// startStationProcesses returns once each of the stations is ready.
+func startStationProcesses(t *testing.T, names ...string) (processes []*exec.Cmd, stations []*client.Client) {
+	t.Helper()
+	const token = "token-of-the-test-stations"
+	directory := t.TempDir()
+	files, tokenFile := fleettest.Create(t, directory, names...), filepath.Join(directory, "token")
+	require.NoError(t, os.WriteFile(tokenFile, []byte(token), 0o600))
+	for index, name := range names {
+		config, path := daemon.DefaultConfig(), filepath.Join(directory, name+".yaml")
+		config.Station, config.FleetFile, config.KeyFile, config.DataDirectory = name, files.FleetFile, files.KeyFiles[index], name
+		config.API.ListenAddress, config.API.TokenFile = files.Stations[index].Address.String(), tokenFile
+		require.NoError(t, config.WriteFile(path))
+		process := newMainProcess(t, "node", "--config", path)
+		require.NoError(t, process.Start())
+		t.Cleanup(func() { _ = process.Wait() }) // The end of the test kills it.
+		station, err := client.New(client.Config{Address: config.API.ListenAddress, Token: token})
+		require.NoError(t, err)
+		t.Cleanup(station.Close)
+		processes, stations = append(processes, process), append(stations, station)
+	}
+	for _, station := range stations {
+		require.WaitUntil(t, "the station is ready", func() bool { return station.CheckReady(t.Context()) == nil })
+	}
+	return processes, stations
+}
+
+func TestKnownIssueCancellationMissesARetryThatWaitsAtAPausedStation(t *testing.T) {
+	t.Parallel()
+	// clockMargin exceeds twice max_clock_error.
+	const pausedIndex, clockMargin = 2, time.Second
+	names := []string{"a", "b", "c"}
+	processes, stations := startStationProcesses(t, names...)
+	paused := stations[pausedIndex]
+	request := client.OpenRequest{Members: names, Action: "close tie", Rounds: 10, Deadline: client.Duration(time.Minute), Vote: client.VoteNo}
+	vetoed, err := paused.Open(t.Context(), request)
+	require.NoError(t, err)
+	for _, station := range stations {
+		require.WaitUntil(t, "the member knows of the veto", func() bool {
+			shown, err := station.Get(t.Context(), vetoed.ID, 0)
+			return err == nil && shown.Group == client.GroupAllNoGo
+		})
+	}
+
+	require.NoError(t, processes[pausedIndex].Process.Signal(syscall.SIGSTOP))
+	time.Sleep(clockMargin)
+	request.RetryOf, request.Vote = vetoed.ID, ""
+	var retry client.Decision
+	var retryErr error
+	var isSent atomic.Bool
+	var caller sync.WaitGroup
+	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { isSent.Store(true) }}
+	caller.Go(func() { retry, retryErr = paused.Open(httptrace.WithClientTrace(t.Context(), trace), request) })
+	require.WaitUntil(t, "the retry is in the station's socket", isSent.Load)
+	time.Sleep(clockMargin)
+	_, err = stations[0].Cancel(t.Context(), vetoed.ID, "crew on the line")
+	time.Sleep(clockMargin)
+	require.NoError(t, processes[pausedIndex].Process.Signal(syscall.SIGCONT))
+	caller.Wait()
+	require.NoError(t, errors.Join(err, retryErr))
+
+	// With no controller, a retry that the cancellation does not cover ends for its missing votes, or by this no.
+	_, _ = stations[1].Get(t.Context(), retry.ID, 2*clockMargin) // The wait only gives the members time to end it.
+	_, _ = paused.Vote(t.Context(), retry.ID, client.VoteNo)     // It is too late if they have.
+	retry, err = paused.Get(t.Context(), retry.ID, client.MaxWait)
+	require.NoError(t, err)
+	var violation error
+	if retry.Reason != client.ReasonCancelled {
+		violation = fmt.Errorf("the retry that preceded the cancellation has the reason %q", retry.Reason)
+	}
+	require.KnownIssue(t, violation)
+}
