@@ -6,6 +6,12 @@
 
 **Cause.** `allowPreemption` gives a unit twice its longest recent response time plus 50 ms, connecting included, although those times come from a reused connection. The unit then counts as silent and its check is preempted. That closes the socket, so the next unit's check meets the same.
 
-**Fix to try.** Do not preempt the first request on a new connection, unless its unit is already silent. In one trial run, together with the fix for [repeated reconnections](bug-lost-connection-makes-every-request-reconnect.md), all six ties completed. A unit that has just died could then hold a new connection for its whole `request_timeout`, so an allowance of the measured set-up time may be better.
+**Fix.** The first request on a connection gets twice the measured set-up time more: the time by which the last such request exceeded the median of its kind. The set-up may also become slow only after the loss. So if the first unit that seems silent is on a new connection, the next request gets the rest of that one's `request_timeout`, as behind a held bus.
 
-**Test.** `TestKnownIssueSlowConnectionSetupPreemptsTheCheckOfASoundUnit`, which passes while the bug exists.
+**Attempts and alternatives.** Never preempting the first request on a connection also completed the six ties. But every preemption closes the connection, so each further dead unit would have had its whole timeout.
+
+**Result.** On real processes all six ties completed, with one new connection. With set-up times of 40 to 400 ms that began only at the loss, 60 of 60 ties switched, against 42 before.
+
+**Cost.** If the connection is lost and two units die at the same time, the second can hold the connection for one `request_timeout`. With 1 to 5 units dying just before `execute_at`, with and without a lost connection, the same ties switched as before (one run).
+
+**Test.** `TestMeasuredConnectionSetupPreemptsNoCheck`, `TestConnectionSetupThatBecomesSlowPreemptsOnlyOneCheck`.

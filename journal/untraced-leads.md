@@ -18,6 +18,7 @@ gives the same observation; it does not prove that the run took that path.
 | Lost decisions that were found only on request, under rollbacks | Dismissed, from reading. A rollback in place of a whole decision leaves the disk of a station that was never a member, and members that have all results ask nobody. The request searches the fleet, and gets the saved outcome |
 | From reading: a cancellation during the fetch of a retry's previous attempt counts as known | [A bug](bug-retry-outlives-cancel-during-key-lookup.md) |
 | From reading: a centre's margin dates a retry's call after a short restart | [A bug](bug-retry-after-cancel-expires-with-large-clock-error.md). The test shows the date; no copy was run again |
+| A write of the controller's `state.json` that hung 1.3 s before `commit_at` was missed | [A bug](bug-hanging-state-write-is-missed.md) |
 | The reason `draining` for another member's veto | [A bug](bug-drain-hides-veto-at-centre.md) |
 | `repeated` was absent after a concurrent request at another node | [A bug](bug-repeat-is-not-marked.md) |
 | `--attempts` exits with 4 at a restarted member, while another node retries | Dismissed. An abstention's reason can hide a cancellation, so the command stops there, as documented. The code 4 has the same proof about the whole action as 3, and a retry that the other command opens later is a stated limit |
@@ -29,7 +30,6 @@ gives the same observation; it does not prove that the run took that path.
 
 - From reading: a member that misses a centre's cancellation learns it with an earlier time, so it may not stop an earlier retry once the other members have lost their disks.
 - One `cancel` in a load of 10,934 decisions was refused with "the proposal has not arrived" without a fault, on an overloaded host.
-- A write of the controller's `state.json` that hangs 1.3 s before `commit_at` was missed in one run.
 - From reading: if every member of an attempt that failed everywhere is silent, a quorum of left-out stations may still give exit code 3.
 - From reading: a restart between the report of a pause and the verification of an execution can lose the further requests for its age.
 - From reading: `compareUnheardMember` subtracts all proven pauses of the process once the membership is gone, which might hide a late execution.

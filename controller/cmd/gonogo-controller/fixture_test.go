@@ -14,6 +14,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/testdir"
 )
 
 // The tests run real stations behind the testbed's proxy, and each controller as a copy of the test executable.
@@ -136,7 +137,7 @@ func startStation(t *testing.T, configPath string) *station {
 	tokenFile := filepath.Join(filepath.Dir(configPath), node.API["token_file"])
 	api, err := client.New(client.Config{Address: node.API["listen_address"], Token: readText(tokenFile)})
 	require.NoError(t, err)
-	s := &station{Client: api, t: t, name: node.Station, address: node.API["listen_address"], tokenFile: tokenFile, directory: t.TempDir()}
+	s := &station{Client: api, t: t, name: node.Station, address: node.API["listen_address"], tokenFile: tokenFile, directory: testdir.CreateInMemory(t)}
 	s.arguments = []string{"--api", s.address, "--token-file", tokenFile, "--directory", s.directory}
 	return s
 }
@@ -198,11 +199,22 @@ func (g group) propose(action string) client.Decision {
 	return g[0].openDecision(g.buildRequest(action))
 }
 
+// waitForSavedOutcome waits past unsaved, which a station on a busy host rightly answers until its write of the outcome has finished.
+func (s *station) waitForSavedOutcome(decisionID string) client.Decision {
+	s.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(10 * time.Millisecond) {
+		decided, err := s.WaitForOutcome(s.t.Context(), decisionID)
+		require.NoError(s.t, err)
+		if decided.Outcome != client.OutcomeUnsaved || time.Now().After(deadline) {
+			return decided
+		}
+	}
+}
+
 func (g group) requireRefusal(opened client.Decision, expectedNote string) {
 	for _, s := range g {
 		s.t.Helper()
-		actual, err := s.WaitForOutcome(s.t.Context(), opened.ID)
-		require.NoError(s.t, err)
+		actual := s.waitForSavedOutcome(opened.ID)
 		require.Equal(s.t, client.OutcomeNoGo, actual.Outcome)
 		require.Contains(s.t, actual.Note, expectedNote)
 	}
@@ -211,8 +223,7 @@ func (g group) requireRefusal(opened client.Decision, expectedNote string) {
 func (g group) waitForGo(opened client.Decision) {
 	for _, s := range g {
 		s.t.Helper()
-		actual, err := s.WaitForOutcome(s.t.Context(), opened.ID)
-		require.NoError(s.t, err)
+		actual := s.waitForSavedOutcome(opened.ID)
 		require.Equal(s.t, client.OutcomeGo, actual.Outcome, "%+v", actual)
 	}
 }

@@ -42,6 +42,9 @@ type plannedOperation struct {
 	loads map[string]connectionLoad
 	// estimateLoads returns loads by the present response times. It may be nil.
 	estimateLoads func() map[string]connectionLoad
+	// estimateLatestLoads replaces estimateLoads in a plan whose added operation has usesLatestTimes. It may be nil.
+	estimateLatestLoads func() map[string]connectionLoad
+	usesLatestTimes     bool
 	// readBackTime is how long after its start the operation may still poll a device that is travelling.
 	readBackTime time.Duration
 	// isFinished means that the operation has no command left to send.
@@ -57,18 +60,23 @@ func (s *switchgear) planOperation(decision client.Decision, action config.Actio
 		planned.readBackTime = max(planned.readBackTime, windowClearance+s.devices[name].OperateTimeout)
 	}
 	planned.estimateLoads = func() map[string]connectionLoad { return s.estimateLoads(action) }
+	planned.estimateLatestLoads = func() map[string]connectionLoad { return s.estimateLatestLoads(action) }
 	planned.loads = planned.estimateLoads()
 	return planned
 }
 
 func (s *switchgear) estimateLoads(action config.Action) map[string]connectionLoad {
+	return s.sumDeviceLoads(action, equipment.Device.EstimateLoad)
+}
+
+func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equipment.Device, string) equipment.Load) map[string]connectionLoad {
 	names := listEquipment(action)
 	devices := make([]equipment.Load, len(names))
 	// requiredTimes are the reads that a command repeats after it has waited for a shared output, besides those of its own device.
 	readTimes, requiredTimes, writeTimes := map[string]time.Duration{}, map[string]time.Duration{}, map[string]time.Duration{}
 	var checkTime, requiredTime time.Duration
 	for index, name := range names {
-		device := s.devices[name].EstimateLoad(action.Set[name])
+		device := estimateLoad(s.devices[name], action.Set[name])
 		devices[index] = device
 		readTimes[device.Address] += device.ReadTime
 		writeTimes[device.Address] += device.WriteTime
@@ -153,6 +161,7 @@ const independentGap = 2 * windowClearance
 // listOperations returns those of the stored operations and added that can share a busy period with a start between from and until,
 // with present loads, in order of earliestStart. Each holder near its commit_at calls it each second, so the others must cost little. It requires the mutex.
 func (s *operationSchedule) listOperations(from, until time.Time, added ...plannedOperation) (operations []plannedOperation) {
+	usesLatestTimes := slices.ContainsFunc(added, func(planned plannedOperation) bool { return planned.usesLatestTimes })
 	all := make([]*plannedOperation, 0, len(added)+len(s.operations))
 	for _, planned := range slices.AppendSeq(added, maps.Values(s.operations)) {
 		if !planned.isFinished {
@@ -172,7 +181,9 @@ func (s *operationSchedule) listOperations(from, until time.Time, added ...plann
 			continue
 		}
 		for _, planned := range all[start:end] {
-			if planned.estimateLoads != nil {
+			if usesLatestTimes && planned.estimateLatestLoads != nil {
+				planned.loads = planned.estimateLatestLoads()
+			} else if planned.estimateLoads != nil {
 				planned.loads = planned.estimateLoads()
 			}
 			operations = append(operations, *planned)

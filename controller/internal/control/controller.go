@@ -47,6 +47,8 @@ type controller struct {
 	schedule       operationSchedule
 	backlog        commandBacklog
 	checkTimes     checkTimes
+	// lastPlanMutex keeps the plans for one commit_at from queueing ahead of the schedule's other users.
+	lastPlanMutex sync.Mutex
 	// roundTripTimes are those of the station's API.
 	roundTripTimes latency.Window
 	stationClock   atomic.Pointer[clockSample]
@@ -208,7 +210,11 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 			return err
 		}
 		c.checkTimes.recordCheck(proposal.ID, readAt)
-		err = cmp.Or(c.checkNotStopping(), c.checkCapacity(proposal, action))
+		checkCapacity := c.checkCapacity
+		if c.isCommitNear(proposal.CommitAt.Sub(c.estimateStationTime())) {
+			checkCapacity = c.checkLatestCapacity
+		}
+		err = cmp.Or(c.checkNotStopping(), checkCapacity(proposal, action))
 		// The response to the YES may be delayed, and the rechecks must not wait for it.
 		if err == nil && c.checkInterlock(proposal.ID, action) == nil {
 			c.recheckedIDs.CompareAndDelete(proposal.ID, owner)

@@ -75,6 +75,11 @@ func (c *controller) checkBeforeVote(ctx context.Context, action config.Action) 
 
 // checkCapacity reserves time in the execution window for decision, by the response times that checkExecutable has measured.
 func (c *controller) checkCapacity(decision client.Decision, action config.Action) error {
+	return c.admitOperation(c.switchgear.planOperation(decision, action))
+}
+
+// admitOperation offers planned to the schedule, with the part of commandBudget that the state file and the API leave.
+func (c *controller) admitOperation(planned plannedOperation) error {
 	writeTime, _ := c.file.writeTimes.GetStatistics()
 	roundTripTime, _ := c.roundTripTimes.GetStatistics()
 	// The operation's record may wait for a write in progress. The stream's confirmation of the window takes
@@ -84,7 +89,7 @@ func (c *controller) checkCapacity(decision client.Decision, action config.Actio
 		return fmt.Errorf("the window is too short for state.json at %v a write and the API at %v a request", writeTime.Round(time.Millisecond), roundTripTime.Round(time.Millisecond))
 	}
 	defer c.schedule.retainHolders(c.interlocks.ListHolders)
-	return c.schedule.admitOperation(c.switchgear.planOperation(decision, action), budget, c.interlocks.ListHolders)
+	return c.schedule.admitOperation(planned, budget, c.interlocks.ListHolders)
 }
 
 func (c *controller) checkInterlock(decisionID string, action config.Action) error {

@@ -65,6 +65,8 @@ type stateFile struct {
 	version, savedVersion atomic.Uint64
 	writes                singleflight.Group
 	writeTimes            latency.Window
+	// writeStartedAt is nil unless a write is in progress.
+	writeStartedAt atomic.Pointer[time.Time]
 }
 
 // loadState also reads the file of the former example controller, whose one interlock covers all of equipmentNames.
@@ -157,8 +159,18 @@ func (f *stateFile) checkDirectory() error {
 	return checkSameDirectory(filepath.Dir(f.path), f.directory)
 }
 
+// getWriteAge returns for how long the present write has been in progress, or zero.
+func (f *stateFile) getWriteAge() time.Duration {
+	if startedAt := f.writeStartedAt.Load(); startedAt != nil {
+		return time.Since(*startedAt)
+	}
+	return 0
+}
+
 func (f *stateFile) writeSnapshot() error {
 	startedAt := time.Now()
+	f.writeStartedAt.Store(&startedAt)
+	defer f.writeStartedAt.Store(nil)
 	f.mutex.Lock()
 	version := f.version.Load()
 	content, err := json.Marshal(&f.state)

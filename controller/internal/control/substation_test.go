@@ -22,6 +22,7 @@ import (
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/testdir"
 )
 
 // waitTimeout is also the length of a window, so that a busy host fails no test.
@@ -68,7 +69,7 @@ func writeSubstationConfig(t *testing.T, directory, address, pulse string) *conf
 func startSubstation(t *testing.T, pulse string) *substation {
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())
-	s := &substation{t: t, ctx: ctx, server: startModbusServer(t), directory: t.TempDir(), decisions: map[string]client.Decision{}}
+	s := &substation{t: t, ctx: ctx, server: startModbusServer(t), directory: testdir.CreateInMemory(t), decisions: map[string]client.Decision{}}
 	api := httptest.NewServer(s)
 	t.Cleanup(api.Close)
 	station, err := client.New(client.Config{Address: api.URL})

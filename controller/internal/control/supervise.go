@@ -248,6 +248,8 @@ func (c *controller) cancelIfUnsafe(ctx context.Context, holder client.Decision,
 		defer stopWatching()
 		checkCtx, stopWatching = c.watchForOverdueCheck(checkCtx, holder.ID, commitAt)
 		defer stopWatching()
+		checkCtx, stopWatching = c.watchForLateSlowdown(checkCtx, holder, action, commitAt)
+		defer stopWatching()
 		priority.PromoteAt = c.getPromotionTime(holder.ID, commitAt)
 	}
 	var readAt time.Time

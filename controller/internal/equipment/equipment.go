@@ -71,6 +71,8 @@ type Driver interface {
 	EndCommand(ctx context.Context, priority Priority, commanded, actual string) error
 	// EstimateLoad uses recent response times. target is empty if the device is only checked.
 	EstimateLoad(target string) Load
+	// EstimateLatestLoad follows a slowdown sooner than EstimateLoad, and a short burst of slow responses too.
+	EstimateLatestLoad(target string) Load
 	// ExportWriteTimes adds the measurements of the device and of its connection to times.
 	ExportWriteTimes(times WriteTimes)
 	// ImportWriteTimes replaces those measurements by the ones in times, which may be nil.

@@ -203,10 +203,18 @@ func (d *modbusDriver) getResponseTime() (responseTime time.Duration) {
 }
 
 func (d *modbusDriver) EstimateLoad(target string) Load {
+	return d.calculateLoad(target, getMedianTime)
+}
+
+func (d *modbusDriver) EstimateLatestLoad(target string) Load {
+	return d.calculateLoad(target, d.connection.estimateLatestTime)
+}
+
+func (d *modbusDriver) calculateLoad(target string, estimateReadTime func(*latency.Window) time.Duration) Load {
 	load := Load{Address: d.settings.Address, RequestTimeout: d.settings.RequestTimeout, IsSilent: d.connection.units[*d.settings.Unit].isSilent.Load()}
 	load.StallTime = d.connection.stalls.getTotal()
 	for _, span := range d.listRanges(d.listConditions(target != "")) {
-		readTime, _ := d.getReadTimes(span).GetStatistics()
+		readTime := estimateReadTime(d.getReadTimes(span))
 		load.ReadTime, load.ResponseTime = load.ReadTime+d.connection.addRepeatTime(readTime), max(load.ResponseTime, readTime)
 	}
 	if target == "" {

@@ -73,11 +73,13 @@ type modbusConnection struct {
 	// busyHistory has a bit for each of the last 32 responses, set if it was a refusal as busy.
 	busyHistory atomic.Uint32
 	stalls      stallCounter
+	// readExcesses has by how much each of the last reads has exceeded the median of its addressRange.
+	readExcesses latency.Window
 
 	// The active request of queue owns the remaining fields.
 	handler    *modbus.TCPClientHandler
 	lastBusyAt time.Time
-	// busHeldUntil is how long a gateway may still be busy with a request that was preempted. Any response clears it.
+	// busHeldUntil is how long a gateway may still be busy with a request that was preempted, or with the set-up of a connection. Any response clears it.
 	busHeldUntil time.Time
 	// abandonedUntil is the timeout of the last request that got no response. A gateway may go on serving it, also after a preempted check.
 	abandonedUntil time.Time
@@ -89,6 +91,11 @@ type modbusConnection struct {
 	isReusable bool
 	// wasReusable outlasts isReusable by one failed reuse, since a single lost connection does not show a server that closes each one.
 	wasReusable bool
+	// followsSilentUnit means that the unit of the previous request was silent at its end.
+	followsSilentUnit bool
+	// firstResponseTime is that of the latest first request on a connection, and firstResponseTimes has those of its kind of request.
+	firstResponseTime  time.Duration
+	firstResponseTimes *latency.Window
 }
 
 func newModbusConnection(address string) *modbusConnection {
@@ -179,10 +186,6 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	defer func() { c.stalls.endRequest(queued.isUnanswered) }()
 	ctx, cancel := context.WithTimeout(ctx, request.device.RequestTimeout)
 	defer cancel()
-	if !isCommand {
-		ctx, cancel = c.allowPreemption(ctx, queued, request.times)
-		defer cancel()
-	}
 	// A request may cross the server's closing of the connection. A command cannot then be repeated, and an urgent request would lose its
 	// turn. So only the first attempt of a background request tests whether the server keeps connections open, unless it did so until now.
 	mayTestReuse := !isCommand && !request.hasLostConnection && (request.priority.Urgency == UrgencyBackground || c.wasReusable)
@@ -190,7 +193,14 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 		c.closeSocket()
 	}
 	isReused := c.socket != nil
+	if !isCommand {
+		ctx, cancel = c.allowPreemption(ctx, queued, request.times, isReused)
+		defer cancel()
+	}
 	response, err := c.exchangeMessages(ctx, request, unit)
+	if err == nil && !isReused && !c.mayHaveWaitedForBus() {
+		c.firstResponseTime, c.firstResponseTimes = time.Since(startedAt), request.times
+	}
 	isAnswered := err == nil || getExceptionCode(err) != 0
 	if isReused && (isAnswered || ctx.Err() == nil) {
 		c.wasReusable, c.isReusable = isAnswered || c.isReusable, isAnswered
@@ -200,10 +210,13 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 		queued.isUnanswered = true
 	}
 	unit.wasBehindHeldBus.Store(!isAnswered && c.mayHaveWaitedForBus())
-	// A check is exempt, or several dead units in one window would each get their whole timeout.
+	// A check is exempt, or several dead units in one window would each get their whole timeout. But if the first silence is on a new
+	// connection, the set-up may have become slow, and would be so for every unit in turn.
+	mayBeSlowSetup := !isReused && !c.followsSilentUnit
+	c.followsSilentUnit = unit.isSilent.Load()
 	if isAnswered {
 		c.busHeldUntil, c.abandonedUntil = time.Time{}, time.Time{}
-	} else if errors.Is(context.Cause(ctx), errPreempted) && request.priority.Urgency != UrgencyCheck {
+	} else if errors.Is(context.Cause(ctx), errPreempted) && (request.priority.Urgency != UrgencyCheck || mayBeSlowSetup) {
 		c.busHeldUntil = startedAt.Add(request.device.RequestTimeout)
 	}
 	if !isAnswered {
@@ -266,10 +279,21 @@ func getSilenceTime(unit *unitState, times *latency.Window) time.Duration {
 // mayHaveWaitedForBus reports whether the time of the active request may include the rest of an abandoned one.
 func (c *modbusConnection) mayHaveWaitedForBus() bool { return c.startedAt.Before(c.abandonedUntil) }
 
+// estimateSetupTime returns by how much the first response on a connection is later than the others.
+func (c *modbusConnection) estimateSetupTime() time.Duration {
+	if c.firstResponseTimes == nil {
+		return 0
+	}
+	return max(c.firstResponseTime-getMedianTime(c.firstResponseTimes), 0)
+}
+
 // allowPreemption returns a context that ends once the request's unit is silent and a more urgent request waits.
-func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedRequest, times *latency.Window) (context.Context, context.CancelFunc) {
+func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedRequest, times *latency.Window, isReused bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	silenceTime := getSilenceTime(request.unit, times)
+	if !isReused {
+		silenceTime += 2 * c.estimateSetupTime()
+	}
 	// Behind a held bus every unit seems silent, and each preempted request would stay in the gateway's queue.
 	if request.getUrgency() > urgencySilentUnit {
 		silenceTime += max(time.Until(c.busHeldUntil), 0)

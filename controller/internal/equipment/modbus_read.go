@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/grid-x/modbus"
 
@@ -75,7 +76,8 @@ func (d *modbusDriver) getReadTimes(span addressRange) *latency.Window {
 
 func (d *modbusDriver) readRange(ctx context.Context, priority Priority, span addressRange, values readings) error {
 	times := d.getReadTimes(span)
-	data, err := d.connection.sendRepeatable(ctx, modbusRequest{device: d.settings, priority: priority, times: times, recordTime: times.AddSample, send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
+	recordTime := func(sample time.Duration) { d.connection.recordReadTime(times, sample) }
+	data, err := d.connection.sendRepeatable(ctx, modbusRequest{device: d.settings, priority: priority, times: times, recordTime: recordTime, send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
 		return readFunctions[span.Table](c, ctx, span.Address, span.length)
 	}})
 	if err != nil {

@@ -59,6 +59,8 @@ func (simulatedDriver) EndCommand(context.Context, Priority, string, string) err
 
 func (simulatedDriver) EstimateLoad(string) Load { return Load{} }
 
+func (simulatedDriver) EstimateLatestLoad(string) Load { return Load{} }
+
 func (simulatedDriver) ExportWriteTimes(WriteTimes) {}
 
 func (simulatedDriver) ImportWriteTimes(WriteTimes) {}

@@ -1,0 +1,47 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+// watchForLateSlowdown returns a context for the checks of holder. It ends, in time for a cancellation, if checkLatestCapacity fails.
+// It plans once and as late as possible, so a slowdown that has ended by then cancels nothing.
+func (c *controller) watchForLateSlowdown(ctx context.Context, holder client.Decision, action config.Action, commitAt time.Time) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	roundTripTime, _ := c.roundTripTimes.GetStatistics()
+	timer := time.AfterFunc(time.Until(commitAt)-cancellationMargin-roundTripTime, func() {
+		c.lastPlanMutex.Lock()
+		defer c.lastPlanMutex.Unlock()
+		if ctx.Err() != nil {
+			return
+		}
+		if err := c.checkLatestCapacity(holder, action); err != nil {
+			cancel(err)
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// checkLatestCapacity is checkCapacity for a decision whose commit_at leaves no time for the medians to follow a slowdown,
+// or for a write of the state file to time out.
+func (c *controller) checkLatestCapacity(decision client.Decision, action config.Action) error {
+	if writeAge := c.file.getWriteAge(); writeAge > maxCheckStallTime {
+		return fmt.Errorf("a write of state.json has not ended after %v", writeAge.Round(time.Millisecond))
+	}
+	planned := c.switchgear.planOperation(decision, action)
+	planned.usesLatestTimes = true
+	return c.admitOperation(planned)
+}
+
+func (s *switchgear) estimateLatestLoads(action config.Action) map[string]connectionLoad {
+	return s.sumDeviceLoads(action, equipment.Device.EstimateLatestLoad)
+}

@@ -1,0 +1,84 @@
+package control
+
+import (
+	"context"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/equipment"
+)
+
+// slowResponseTime leaves a window time for three requests.
+const slowResponseTime = 450 * time.Millisecond
+
+// repeatReads reads each named device readCount times, in turn.
+func (s *substation) repeatReads(readCount int, names ...string) {
+	for range readCount {
+		for _, name := range names {
+			_, err := s.switchgear.devices[name].ReadState(s.ctx, equipment.Priority{}, true)
+			require.NoError(s.t, err)
+		}
+	}
+}
+
+// blockReads leaves the watchers of cancelIfUnsafe as the only cause of a cancellation.
+func (s *substation) blockReads(names ...string) {
+	for _, name := range names {
+		s.switchgear.devices[name] = equipment.Device{Driver: blockedDriver{s.switchgear.devices[name]}}
+	}
+}
+
+// cancelBlockedDecision runs the last checks of action, of which an earlier one counts for commit_at.
+func (s *substation) cancelBlockedDecision(action string, timeToCommit time.Duration) {
+	s.blockReads(listEquipment(s.switchgear.actions[action])...)
+	s.checkTimes.recordCheck(action, time.Now().Add(time.Hour))
+	ctx, cancel := context.WithTimeout(s.ctx, waitTimeout)
+	defer cancel()
+	s.cancelIfUnsafe(ctx, s.getDecision(action), timeToCommit)
+}
+
+func TestGatewayThatSlowsDuringTheLastChecksCancels(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close both")
+	s.acceptAction("close 3")
+	names := []string{"Q1", "Q2", "Q3", "Q13"}
+	s.repeatReads(5, names...)
+	s.server.updateState(func(state *serverState) { state.responseTime = slowResponseTime })
+	s.repeatReads(1, names...)
+	// One round of reads has not moved the medians.
+	require.NoError(t, s.checkCapacity(s.getDecision("close 3"), s.switchgear.actions["close 3"]))
+	s.cancelBlockedDecision("close 3", superviseInterval)
+	require.Contains(t, s.getDecision("close 3").Note, "can coincide")
+}
+
+func TestVoteAtCommitAtPlansWithItsOwnReads(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.switchgear.actions["close both"].Set["Q3"] = "closed"
+	s.repeatReads(5, "Q1", "Q2", "Q3")
+	s.server.updateState(func(state *serverState) { state.responseTime = slowResponseTime })
+	s.stationClock.Store(&clockSample{scriptedTime.Add(time.Minute), time.Now()})
+	require.Equal(t, client.VoteNo, s.proposeAction("close both").Vote)
+}
+
+func TestWriteThatHangsBeforeCommitAtCancels(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.acceptAction("close 1")
+	// Opening a FIFO blocks until it has a reader.
+	require.NoError(t, syscall.Mkfifo(s.file.path+".tmp", 0o600))
+	defer func() {
+		reader, err := os.OpenFile(s.file.path+".tmp", os.O_RDWR, 0)
+		require.NoError(t, err)
+		defer reader.Close()
+		<-s.file.writes.DoChan("", func() (any, error) { return nil, nil })
+	}()
+	s.tasks.Go(func() error { return s.checkStateFile(s.ctx) }) // It only starts the write.
+	s.waitUntil("the write has stalled", func() bool { return s.file.getWriteAge() > maxCheckStallTime })
+	// commit_at precedes the timeout of any write that the checks start.
+	s.cancelBlockedDecision("close 1", cancellationMargin)
+	require.Contains(t, s.getDecision("close 1").Note, "has not ended")
+}

@@ -1,0 +1,43 @@
+package equipment
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/controller/internal/latency"
+)
+
+// slowdownReadCount is how many consecutive slow reads show that a connection has slowed. Two may be outliers, as in a latency.Window.
+const slowdownReadCount = 3
+
+// recordReadTime adds sample to times, the response times of one addressRange.
+func (c *modbusConnection) recordReadTime(times *latency.Window, sample time.Duration) {
+	if median := getMedianTime(times); median > 0 {
+		c.readExcesses.AddSample(sample - median)
+	}
+	times.AddSample(sample)
+}
+
+// getSlowdown returns by how much each of the last slowdownReadCount reads has exceeded the median of its addressRange.
+func (c *modbusConnection) getSlowdown() time.Duration {
+	excesses := c.readExcesses.ListSamples()
+	if len(excesses) < slowdownReadCount {
+		return 0
+	}
+	return slices.Min(excesses[len(excesses)-slowdownReadCount:])
+}
+
+func getMedianTime(times *latency.Window) time.Duration {
+	median, _ := times.GetStatistics()
+	return median
+}
+
+// estimateLatestTime raises the median of times to the latest sample, as far as the previous sample or the connection's slowdown confirms that.
+func (c *modbusConnection) estimateLatestTime(times *latency.Window) time.Duration {
+	median, samples := getMedianTime(times), times.ListSamples()
+	if len(samples) < 2 {
+		return median
+	}
+	previous, latest := samples[len(samples)-2], samples[len(samples)-1]
+	return max(median, min(latest, max(previous, median+c.getSlowdown())))
+}
