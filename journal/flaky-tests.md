@@ -47,8 +47,12 @@ every client should. It now passes `--retry`.
 
 ## `unsaved` in a test of approvals
 
-`TestReturnedControllerMustApproveAgain` got `unsaved` once on an overloaded machine. A station gives that answer when the sync of its outcome takes longer than planned, which
-any test on a shared disk can meet. The daemon's tests that only need a ready fleet now keep their data in `/dev/shm`, with the same assertions. The failure was not reproduced.
+`TestReturnedControllerMustApproveAgain` got `unsaved` on an overloaded machine. A station gives that answer when the write of its outcome takes longer than planned, and a member
+below its threshold has only 100 ms for it. The first change blamed the shared disk, and moved the data of the daemon's tests to `/dev/shm`. That was not enough: in CI two tests then got `unsaved`
+within 16 ms of each other, at all four of their stations, so the whole test process had stalled.
+
+The answer was right, and the tests were wrong to take it as final. Tests that expect NO-GO at the deadline now wait past `unsaved`, and still require `no_go`.
+`TestNoGoFollowsUnsavedOnceALateSyncEnds` forces that sequence. CI also runs the race tests of real stations before the packages that saturate the machine.
 
 ## `infeasible` after a move to new ports
 

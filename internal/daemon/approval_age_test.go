@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -37,8 +38,7 @@ func TestYesApprovesOnlyIfItsCheckBeganAfterTheControllersReturn(t *testing.T) {
 			refusal, err := interlocks.Vote(t.Context(), opened, []string{"Q1"}, func(context.Context) error { return connect() })
 			require.NoError(t, err)
 			require.Equal(t, "refusal", refusal, "")
-			ended, err := returning.WaitForOutcome(t.Context(), opened.ID)
-			require.NoError(t, err)
+			ended := apitest.WaitForSavedOutcome(t, returning.Client, opened.ID)
 			require.Equal(t, "outcome", ended.Outcome, expected)
 		})
 	}

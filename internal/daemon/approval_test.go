@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -39,6 +40,7 @@ func openWithOwnVote(t *testing.T, check func(client.Decision) error) client.Dec
 	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
 	require.NoError(t, err)
 	require.Equal(t, "vote of the opening request", opened.Vote, client.VoteYes)
+	apitest.WaitForSavedOutcome(t, stations[1].Client, opened.ID)
 	ended, err := stations[1].WaitForConfirmation(t.Context(), opened.ID)
 	require.NoError(t, err)
 	return ended
@@ -75,8 +77,7 @@ func TestReturnedControllerMustApproveAgain(t *testing.T) {
 				}
 				return nil
 			})
-			ended, err := returning.WaitForOutcome(t.Context(), opened.ID)
-			require.NoError(t, err)
+			ended := apitest.WaitForSavedOutcome(t, returning.Client, opened.ID)
 			require.Equal(t, "outcome", ended.Outcome, expected)
 		})
 	}

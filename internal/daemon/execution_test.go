@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/engine"
 	"github.com/pelham-grid/gonogo/internal/require"
@@ -42,8 +43,7 @@ func requireNoGoAfterControllerFault(t *testing.T, injectFault func(*client.Stre
 		return err == nil
 	})
 	for index, station := range stations {
-		decided, err := station.WaitForOutcome(t.Context(), opened.ID)
-		require.NoError(t, err)
+		decided := apitest.WaitForSavedOutcome(t, station.Client, opened.ID)
 		require.Equal(t, "outcome", decided.Outcome, client.OutcomeNoGo)
 		require.Equal(t, "blames its own controller", decided.Reason == client.ReasonNoController, index == 1)
 	}
