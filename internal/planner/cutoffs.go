@@ -85,7 +85,7 @@ func (s *schedule) setFixedTimes(plan *Plan) (startAt float64, cutoffs predictio
 		reserve = 0
 	}
 	s.setReserve(plan, reserve)
-	return max(s.predictStartAt(), plan.Spec.CommitAt.Seconds()+s.getFirstLevelExtra()), prediction.Cutoffs{Slack: math.Inf(1)}
+	return s.predictStartWith(plan.Spec.CommitAt), prediction.Cutoffs{Slack: math.Inf(1)}
 }
 
 // setReserve sets wire.Pace.Reserve. It covers the spread of loss-free levels, and reserve if levels wait for periods.

@@ -57,7 +57,7 @@ func (s *schedule) buildPlan() Plan {
 	plan := Plan{Offer: s.buildOffer()}
 	spec, settleAt, rounds := &plan.Spec, s.getSettleAt(), float64(s.rounds)
 	spec.Deadline, spec.CloseAt, spec.SettleAt = toDuration(s.deadline), toDuration(s.getCloseAt()), toDuration(settleAt)
-	spec.CommitAt = max(toDuration(s.request.CancelTime.Seconds()), decision.MinCommitAt)
+	spec.CommitAt = s.getMinCommitAt()
 	spec.VoteBy = min(toDuration(s.getVoteBy()), spec.SettleAt)
 	setTimes := s.setFixedTimes
 	if s.request.IsEarliest {

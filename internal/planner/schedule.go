@@ -260,5 +260,5 @@ func (s *schedule) getCatchUpGain(threshold float64, levelTime prediction.LevelT
 
 // getLastCutoff returns the cutoffs of a schedule in which only the last one counts.
 func (s *schedule) getLastCutoff() prediction.Cutoffs {
-	return prediction.Cutoffs{Slack: math.Inf(1), Last: s.getSettleAt() - s.predictStartAt()}
+	return prediction.Cutoffs{Slack: math.Inf(1), Last: s.getSettleAt() - s.predictStartWith(s.getMinCommitAt())}
 }

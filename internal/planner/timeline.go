@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/admission"
+	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/prediction"
 	"github.com/pelham-grid/gonogo/internal/scheduler"
 	"github.com/pelham-grid/gonogo/internal/wire"
@@ -102,6 +103,19 @@ func (s *schedule) boundStartAt() float64 {
 func (s *schedule) predictStartAt() float64 {
 	proposalTime := s.area.getExpected(s.getAreaInterval()).Mean + offerStageCount*s.offerSendTime
 	return s.predictStartAfter(proposalTime + max(s.request.VoteTime.Seconds(), s.predictRepeatTime()))
+}
+
+// getMinCommitAt returns the earliest commit_at that the request allows.
+func (s *schedule) getMinCommitAt() time.Duration {
+	return max(toDuration(s.request.CancelTime.Seconds()), decision.MinCommitAt)
+}
+
+// predictStartWith returns the start on which the predicted GO probability of a plan with commitAt rests.
+func (s *schedule) predictStartWith(commitAt time.Duration) float64 {
+	if s.request.IsEarliest {
+		return s.predictStartAt()
+	}
+	return max(s.predictStartAt(), commitAt.Seconds()+s.getFirstLevelExtra())
 }
 
 // predictStartAfter returns when the levels are expected to start if the last vote is cast at votedAt.
