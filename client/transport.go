@@ -24,6 +24,7 @@ const (
 	maxRedirects     = 10
 	keyUseHeader     = "Gonogo-Key-Use"
 	keyUseRepeat     = "repeat"
+	requestAgeHeader = "Gonogo-Request-Age"
 )
 
 // call is one API request. Every operation is idempotent, so any call can be retried.
@@ -49,7 +50,10 @@ func (c *Client) doJSON(ctx context.Context, request call, response any) (uncert
 		if !isRetryable(err) || attempt == maxAttempts || IsTimeout(err) && time.Since(startedAt) >= responseTimeout || sleep(ctx, delay) != nil {
 			return uncertain, err
 		}
-		delay *= 3
+		if delay *= 3; request.header.Get(keyUseHeader) != "" {
+			// A cancellation since the first send must cover a retry.
+			request.header.Set(requestAgeHeader, time.Since(startedAt).Truncate(time.Millisecond).String())
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 	"syscall"
+	"time"
 )
 
 type connectionKey struct{}
@@ -27,6 +28,8 @@ type trackedConnection struct {
 	net.Conn
 	table       *connectionTable
 	idleElement *list.Element
+	// requestArrivalAt is that of the request in progress, or zero without NewArrivalListener.
+	requestArrivalAt time.Time
 }
 
 // addConnection is an http.Server.ConnContext.
@@ -38,13 +41,16 @@ func (t *connectionTable) addConnection(ctx context.Context, connection net.Conn
 	if len(t.byConnection) > t.limit {
 		oldest := t.idle.Front().Value.(*trackedConnection)
 		t.removeLocked(oldest.Conn)
-		oldest.getSocket().Close() // Closing the TLS layer could block on the peer.
+		getSocket(oldest.Conn).Close() // Closing the TLS layer could block on the peer.
 	}
 	return context.WithValue(ctx, connectionKey{}, added)
 }
 
 // handleStateChange is an http.Server.ConnState.
 func (t *connectionTable) handleStateChange(connection net.Conn, state http.ConnState) {
+	if socket, hasArrivals := getSocket(connection).(*arrivalConnection); hasArrivals && state == http.StateIdle {
+		socket.markIdle()
+	}
 	if state == http.StateClosed || state == http.StateHijacked {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -70,11 +76,11 @@ func (c *trackedConnection) setInUse(isInUse bool) {
 }
 
 // getSocket returns the connection below TLS.
-func (c *trackedConnection) getSocket() net.Conn {
-	if secured, ok := c.Conn.(*tls.Conn); ok {
+func getSocket(connection net.Conn) net.Conn {
+	if secured, ok := connection.(*tls.Conn); ok {
 		return secured.NetConn()
 	}
-	return c.Conn
+	return connection
 }
 
 // findConnection returns nil for a request that no http.Server of NewServer accepted.
@@ -86,7 +92,7 @@ func findConnection(ctx context.Context) *trackedConnection {
 // findRawSocket returns the socket of the request's connection, or nil.
 func findRawSocket(ctx context.Context) (raw syscall.RawConn) {
 	if connection := findConnection(ctx); connection != nil {
-		if socket, ok := connection.getSocket().(syscall.Conn); ok {
+		if socket, ok := getSocket(connection.Conn).(syscall.Conn); ok {
 			raw, _ = socket.SyscallConn() // It fails only for a connection without a descriptor.
 		}
 	}
@@ -97,6 +103,9 @@ func findRawSocket(ctx context.Context) (raw syscall.RawConn) {
 func trackConnectionUse(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if connection := findConnection(request.Context()); connection != nil && !publicPaths[request.URL.Path] {
+			if socket, hasArrivals := getSocket(connection.Conn).(*arrivalConnection); hasArrivals {
+				connection.requestArrivalAt = socket.getRequestArrival() // A wait for the body does not move it.
+			}
 			connection.setInUse(true)
 			defer connection.setInUse(false)
 		}

@@ -19,6 +19,7 @@ const (
 
 type openInput struct {
 	KeyUse string `header:"Gonogo-Key-Use" enum:"first,repeat" doc:"With first, the idempotency key is new, and every refusal comes at once. With repeat, busy too needs the members' answer that the key has no earlier decision."`
+	Age    string `header:"Gonogo-Request-Age" doc:"In a resend: the time since the first send, such as 1.5s. A cancellation in that time covers a retry."`
 	Body   client.OpenRequest
 }
 
@@ -68,6 +69,14 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 	}
 	request := ConvertOpenRequest(input.Body)
 	request.OpenedBy, request.KeyUse = getCallerName(ctx), decision.KeyUse(input.KeyUse)
+	arrivedAt, err := dateRequest(ctx, input.Age)
+	if err != nil {
+		return nil, err
+	}
+	// Only the effect of a caller's retry depends on the time of its request.
+	if !request.RetryOf.IsZero() && request.IdempotencyKey != decision.FormatAutomaticRetryKey(request.RetryOf.String()) {
+		request.ArrivedAt = arrivedAt
+	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
 	view, isRepeat, err := s.Backend.Open(ctx, request)

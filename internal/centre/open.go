@@ -18,6 +18,9 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
+// maxRetryAge leaves a call a second until it expires. A refusal, unlike that timeout, does not ask for a repeat, which would have a later time.
+const maxRetryAge = feed.CallLifetime - time.Second
+
 // buildCall checks what the encoding of a call needs, and leaves the rest to the initiator.
 func buildCall(stations *fleet.Fleet, operation feed.Operation, request decision.Request) (feed.Call, error) {
 	call := feed.Call{Operation: operation, Request: request}
@@ -91,7 +94,7 @@ func (c *Centre) Plan(ctx context.Context, request decision.Request) (decision.P
 func (c *Centre) Open(ctx context.Context, request decision.Request) (decision.View, bool, error) {
 	var view decision.View
 	var isRepeat bool
-	startedAt := time.Now()
+	startedAt := cmp.Or(request.ArrivedAt, time.Now())
 	if err := runUntilCancelled(ctx, func() (err error) {
 		request.ReceivedAt = c.config.ReadClock()
 		if view, isRepeat, err = c.openDecision(ctx, request, startedAt); request.NeedsKeyQuorum(err) {
@@ -112,6 +115,10 @@ func (c *Centre) openDecision(ctx context.Context, request decision.Request, sta
 	operator, err := c.describeOperator(request.OpenedBy)
 	if err != nil {
 		return view, false, err
+	}
+	if !request.ArrivedAt.IsZero() {
+		// confirmRefusal needs the later time, at which this process began to serve the request.
+		request.ReceivedAt = c.config.ReadClock().Add(-request.GetAge())
 	}
 	request.OpenedBy, request.IdempotencyKey = "", cmp.Or(request.IdempotencyKey, rand.Text())
 	stations := c.GetFleet()
@@ -176,6 +183,9 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 	opening := c.witnessed.addOpening(c.config.ReadClock(), listKeyTags(&call.Request, call.Members))
 	pings := c.startPingRound(ctx, stations, &call)
 	initiator, err := pings.waitForInitiator()
+	if age := call.Request.GetAge(); err == nil && !call.Request.IsLookup && age > maxRetryAge {
+		err = decision.NewError(decision.CodeUnavailable, "", "this retry has waited for %v, and has opened nothing; check that its action has not been cancelled meanwhile", age.Round(time.Second))
+	}
 	if err == nil {
 		var reply *feed.Reply
 		if !call.Request.RetryOf.IsZero() && !call.Request.IsLookup {

@@ -66,7 +66,7 @@ func (d *driver) waitForAnswer(ctx context.Context, id decision.ID, answer *pend
 func (d *driver) Open(ctx context.Context, request decision.Request) (view decision.View, isRepeat bool, err error) {
 	var answer *pendingAnswer
 	// The request can wait for the engine, and a cancellation that arrives meanwhile must cover it.
-	request.ReceivedAt = cmp.Or(request.ReceivedAt, d.readClock().Wall)
+	request.ReceivedAt = cmp.Or(request.ReceivedAt, d.readClock().Wall.Add(-request.GetAge()))
 	id, err := queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) {
 		id, err := d.engine.Open(now, request)
 		if err == nil {

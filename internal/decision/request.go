@@ -68,6 +68,8 @@ type Request struct {
 	MinGo *float64
 	// RetryOf is the previous attempt at the same action, or zero.
 	RetryOf ID
+	// ArrivedAt, unless zero, is the time.Now at which the request reached this process's socket. The node derives ReceivedAt from it.
+	ArrivedAt time.Time
 	// ReceivedAt is when the node that the caller asked got the request. Zero means now.
 	ReceivedAt time.Time
 	// HasCentreTime means that ReceivedAt is by a centre's clock, so it cannot be compared with the station's own times.
@@ -115,4 +117,12 @@ type Plan struct {
 type PlanTable struct {
 	Chosen       Plan
 	Alternatives []Plan
+}
+
+// GetAge returns the time since ArrivedAt, or zero.
+func (r *Request) GetAge() time.Duration {
+	if r.ArrivedAt.IsZero() {
+		return 0
+	}
+	return time.Since(r.ArrivedAt)
 }

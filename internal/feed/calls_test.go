@@ -47,7 +47,7 @@ func requireFieldsCarried[T any](t *testing.T, wrap func(T) Message, exemptField
 
 func TestCallsCarryEveryField(t *testing.T) {
 	// resolveRequest sets the exempt fields, apart from KeyUse, which the centre applies itself.
-	requireFieldsCarried(t, func(request decision.Request) Message { return &Call{Operation: OperationOpen, Request: request} }, "Members", "KeyScope", "HasMismatchedNames", "ReceivedAt", "HasCentreTime", "KeyUse")
+	requireFieldsCarried(t, func(request decision.Request) Message { return &Call{Operation: OperationOpen, Request: request} }, "Members", "KeyScope", "HasMismatchedNames", "ArrivedAt", "ReceivedAt", "HasCentreTime", "KeyUse")
 	requireFieldsCarried(t, func(plan decision.Plan) Message { return &Reply{Plans: &decision.PlanTable{Chosen: plan}} })
 	requireFieldsCarried(t, func(refusal decision.Error) Message { return &Reply{Refusal: &refusal} })
 	for _, message := range []Message{&Reply{IsAvailable: true, AnsweredAt: testTime}, &Call{Operation: OperationOpen, HasStationTime: true}} {

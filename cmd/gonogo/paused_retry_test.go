@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"net/http/httptrace"
 	"os"
 	"os/exec"
@@ -45,14 +44,15 @@ func startStationProcesses(t *testing.T, names ...string) (processes []*exec.Cmd
 	return processes, stations
 }
 
-func TestKnownIssueCancellationMissesARetryThatWaitsAtAPausedStation(t *testing.T) {
+func TestCancellationCoversARetryThatWaitsAtAPausedStation(t *testing.T) {
 	t.Parallel()
 	// clockMargin exceeds twice max_clock_error.
 	const pausedIndex, clockMargin = 2, time.Second
 	names := []string{"a", "b", "c"}
 	processes, stations := startStationProcesses(t, names...)
 	paused := stations[pausedIndex]
-	request := client.OpenRequest{Members: names, Action: "close tie", Rounds: 10, Deadline: client.Duration(time.Minute), Vote: client.VoteNo}
+	request := client.OpenRequest{Members: names, Action: "close tie", Rounds: 10, Deadline: client.Duration(2 * time.Minute), Vote: client.VoteNo}
+	request.VoteTime = client.Duration(time.Minute)
 	vetoed, err := paused.Open(t.Context(), request)
 	require.NoError(t, err)
 	for _, station := range stations {
@@ -79,14 +79,13 @@ func TestKnownIssueCancellationMissesARetryThatWaitsAtAPausedStation(t *testing.
 	caller.Wait()
 	require.NoError(t, errors.Join(err, retryErr))
 
-	// With no controller, a retry that the cancellation does not cover ends for its missing votes, or by this no.
-	_, _ = stations[1].Get(t.Context(), retry.ID, 2*clockMargin) // The wait only gives the members time to end it.
-	_, _ = paused.Vote(t.Context(), retry.ID, client.VoteNo)     // It is too late if they have.
-	retry, err = paused.Get(t.Context(), retry.ID, client.MaxWait)
+	// A member that holds the cancellation replaces a yes by its no, unless the retry has ended before.
+	require.WaitUntil(t, "the member holds the retry", func() bool {
+		_, err := stations[0].Get(t.Context(), retry.ID, 0)
+		return err == nil
+	})
+	_, _ = stations[0].Vote(t.Context(), retry.ID, client.VoteYes) // The reason shows its effect.
+	retry, err = stations[0].Get(t.Context(), retry.ID, 0)
 	require.NoError(t, err)
-	var violation error
-	if retry.Reason != client.ReasonCancelled {
-		violation = fmt.Errorf("the retry that preceded the cancellation has the reason %q", retry.Reason)
-	}
-	require.KnownIssue(t, violation)
+	require.Equal(t, "reason of the retry", retry.Reason, client.ReasonCancelled)
 }
