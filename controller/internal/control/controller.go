@@ -32,6 +32,8 @@ type controller struct {
 	logger      *slog.Logger
 	// needsFirstReview means that the station has yet to be asked about the interlocks that were saved before the start.
 	needsFirstReview atomic.Bool
+	// unplannedIDs holds the decisions of those interlocks until the station has given their times.
+	unplannedIDs sync.Map
 	// An error of a task stops the controller.
 	tasks *errgroup.Group
 	// unansweredCount is the number of proposals that have no vote yet.
@@ -73,7 +75,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	}
 	saved := c.file.state
 	c.switchgear.importWriteTimes(saved.WriteTimes)
-	c.needsFirstReview.Store(len(saved.Interlocks) > 0)
+	c.loadSavedHolders(saved)
 	// Interlocks saves one change at a time. The write is left to checkExecutable, which precedes every YES and shares it.
 	c.interlocks = station.NewInterlocks(saved.Interlocks, func(holders map[string]string) error {
 		c.file.update(func(s *state) { s.Interlocks = holders })
@@ -92,6 +94,7 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	err = c.tasks.Wait()
 	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), superviseInterval)
 	defer cancel()
+	c.storeReadTimes()
 	c.saveState(saveCtx)
 	return err
 }
@@ -203,6 +206,9 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 		// A test with any other text tests the links alone.
 		if actionErr != nil && !proposal.Test {
 			return actionErr
+		}
+		if c.needsFirstReview.Load() {
+			return errors.New("the controller has just started, and has yet to read the decisions that hold its equipment")
 		}
 		c.waitForOtherWindows(ctx, listEquipment(action), maxEarlyDeferral)
 		readAt, err := c.checkBeforeVote(ctx, action)

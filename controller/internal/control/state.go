@@ -33,6 +33,8 @@ type state struct {
 	KnownIDs  []string  `json:"known_ids,omitempty"`
 	// WriteTimes outlast a restart, since no write may measure them before the next vote.
 	WriteTimes equipment.WriteTimes `json:"write_times,omitempty"`
+	// ReadTimes has Driver.GetReadTime by the name of each reserved device, since a vote after a restart may precede its next read.
+	ReadTimes map[string]time.Duration `json:"read_times_ns,omitempty"`
 }
 
 type operation struct {
@@ -111,6 +113,13 @@ func (f *stateFile) getRebuild() (rebuiltAt time.Time, knownIDs []string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.state.RebuiltAt, slices.Clone(f.state.KnownIDs)
+}
+
+// getReadTimes returns a map that must not be changed.
+func (f *stateFile) getReadTimes() map[string]time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.state.ReadTimes
 }
 
 func (f *stateFile) hasOperation(decisionID string) bool {

@@ -59,6 +59,7 @@ func (c *controller) superviseHolders(ctx context.Context) error {
 			releaseRequestedAt = startedAt.Add(-min(max(startedAt.Sub(info.ModTime()), 0), startedAt.Sub(releaseAbsentAt)))
 		}
 		c.resetWriteTimesOnRequest()
+		c.storeReadTimes()
 		isComplete := c.reviewHolders(ctx, releaseRequestedAt)
 		saveCtx, cancel := context.WithTimeout(ctx, superviseInterval)
 		isSaved := c.saveState(saveCtx)
@@ -125,6 +126,9 @@ func (c *controller) reviewHolders(ctx context.Context, releaseRequestedAt time.
 			})
 			if index == 0 && err == nil {
 				c.roundTripTimes.AddSample(time.Since(calledAt))
+			}
+			if err == nil {
+				c.planSavedHolder(holder)
 			}
 			switch {
 			case err == nil && holder.Outcome != client.OutcomeRecovering:

@@ -73,6 +73,10 @@ type Driver interface {
 	EstimateLoad(target string) Load
 	// EstimateLatestLoad follows a slowdown sooner than EstimateLoad, and a short burst of slow responses too.
 	EstimateLatestLoad(target string) Load
+	// GetReadTime returns the usual time of the device's slowest read, or zero if none is known.
+	GetReadTime() time.Duration
+	// AssumeReadTime sets the time of each read that has yet to be measured. Zero stands for that of the connection's other reads.
+	AssumeReadTime(readTime time.Duration)
 	// ExportWriteTimes adds the measurements of the device and of its connection to times.
 	ExportWriteTimes(times WriteTimes)
 	// ImportWriteTimes replaces those measurements by the ones in times, which may be nil.

@@ -31,10 +31,12 @@ type modbusDriver struct {
 	connection *modbusConnection
 	// outputs has the output of each position with a command.
 	outputs map[string]*modbusOutput
-	// refusesRanges means that the device reads only one point in a request.
-	refusesRanges atomic.Bool
+	// refusedRanges maps each addressRange whose points the device reads only one at a time to its rangeRefusal.
+	refusedRanges sync.Map
 	// readTimes maps each addressRange to its *latency.Window.
 	readTimes sync.Map
+	// assumedReadTime is nil unless AssumeReadTime has been called.
+	assumedReadTime atomic.Pointer[time.Duration]
 	// commandTimes and endTimes are whole response times.
 	commandTimes, endTimes latency.Window
 	writeExcess            writeExcess
@@ -214,7 +216,7 @@ func (d *modbusDriver) calculateLoad(target string, estimateReadTime func(*laten
 	load := Load{Address: d.settings.Address, RequestTimeout: d.settings.RequestTimeout, IsSilent: d.connection.units[*d.settings.Unit].isSilent.Load()}
 	load.StallTime = d.connection.stalls.getTotal()
 	for _, span := range d.listRanges(d.listConditions(target != "")) {
-		readTime := estimateReadTime(d.getReadTimes(span))
+		readTime := cmp.Or(estimateReadTime(d.getReadTimes(span)), d.getAssumedReadTime())
 		load.ReadTime, load.ResponseTime = load.ReadTime+d.connection.addRepeatTime(readTime), max(load.ResponseTime, readTime)
 	}
 	if target == "" {

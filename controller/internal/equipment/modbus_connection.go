@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/bits"
 	"net"
@@ -75,6 +76,8 @@ type modbusConnection struct {
 	stalls      stallCounter
 	// readExcesses has by how much each of the last reads has exceeded the median of its addressRange.
 	readExcesses latency.Window
+	// readTimes has the last reads of all units.
+	readTimes latency.Window
 
 	// The active request of queue owns the remaining fields.
 	handler    *modbus.TCPClientHandler
@@ -91,6 +94,7 @@ type modbusConnection struct {
 	isReusable bool
 	// wasReusable outlasts isReusable by one failed reuse, since a single lost connection does not show a server that closes each one.
 	wasReusable bool
+	closings    closingHistory
 	// followsSilentUnit means that the unit of the previous request was silent at its end.
 	followsSilentUnit bool
 	// firstResponseTime is that of the latest first request on a connection, and firstResponseTimes has those of its kind of request.
@@ -112,7 +116,7 @@ func (c *modbusConnection) dialWithoutLinger(ctx context.Context, network, addre
 	if err != nil {
 		return nil, err
 	}
-	c.socket = connection.(*net.TCPConn)
+	c.socket, c.closings.answerCount = connection.(*net.TCPConn), 0
 	if err := c.socket.SetLinger(0); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
@@ -131,6 +135,10 @@ func getExceptionCode(err error) byte {
 func isUnanswered(err error) bool {
 	code := getExceptionCode(err)
 	return err != nil && (code == 0 || code == modbus.ExceptionCodeGatewayTargetDeviceFailedToRespond)
+}
+
+func isClosedByServer(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 // sendRepeatable sends a request that may be executed more than once, until the device answers it or it times out.
@@ -189,7 +197,7 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	// A request may cross the server's closing of the connection. A command cannot then be repeated, and an urgent request would lose its
 	// turn. So only the first attempt of a background request tests whether the server keeps connections open, unless it did so until now.
 	mayTestReuse := !isCommand && !request.hasLostConnection && (request.priority.Urgency == UrgencyBackground || c.wasReusable)
-	if c.socket != nil && (!c.isSocketOpen() || !mayTestReuse && !c.isReusable) {
+	if c.socket != nil && (!c.isSocketOpen() || !mayTestReuse && !c.isReusable || c.closings.forbidsReuse(request.priority.Urgency, request.hasLostConnection)) {
 		c.closeSocket()
 	}
 	isReused := c.socket != nil
@@ -204,6 +212,11 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	isAnswered := err == nil || getExceptionCode(err) != 0
 	if isReused && (isAnswered || ctx.Err() == nil) {
 		c.wasReusable, c.isReusable = isAnswered || c.isReusable, isAnswered
+	}
+	if isAnswered {
+		c.closings.recordAnswer()
+	} else if isReused && ctx.Err() == nil && isClosedByServer(err) {
+		c.closings.recordCrossing()
 	}
 	if isUnanswered(err) && (isAnswered || time.Since(startedAt) >= request.device.RequestTimeout) {
 		unit.isSilent.Store(true)
@@ -326,6 +339,9 @@ func (c *modbusConnection) isSocketOpen() (isOpen bool) {
 		_, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
 		isOpen = errors.Is(err, syscall.EAGAIN)
 		c.isReusable = c.isReusable && isOpen
+		if !isOpen {
+			c.closings.recordClosing()
+		}
 	}) == nil && isOpen
 }
 

@@ -33,8 +33,39 @@ type addressRange struct {
 	length uint16
 }
 
-// listRanges returns the fewest ranges that cover conditions and no other location.
+// The interval after which a refused range is tried again doubles from minRangeRetryInterval to maxRangeRetryInterval.
+const (
+	minRangeRetryInterval = time.Second
+	maxRangeRetryInterval = time.Minute
+)
+
+// rangeRefusal is the last refusal of a range whose single points the device has answered.
+type rangeRefusal struct {
+	refusedAt     time.Time
+	retryInterval time.Duration
+}
+
+func (r addressRange) listPoints() (points []addressRange) {
+	for offset := range r.length {
+		points = append(points, addressRange{config.Location{Table: r.Table, Address: r.Address + offset}, 1})
+	}
+	return points
+}
+
+// listRanges returns the requests that read conditions in a window.
 func (d *modbusDriver) listRanges(conditions []config.Condition) (ranges []addressRange) {
+	for _, span := range mergeLocations(conditions) {
+		if _, isRefused := d.refusedRanges.Load(span); isRefused {
+			ranges = append(ranges, span.listPoints()...)
+		} else {
+			ranges = append(ranges, span)
+		}
+	}
+	return ranges
+}
+
+// mergeLocations returns the fewest ranges that cover conditions and no other location.
+func mergeLocations(conditions []config.Condition) (ranges []addressRange) {
 	var locations []config.Location
 	for _, condition := range conditions {
 		locations = append(locations, condition.GetLocation())
@@ -43,7 +74,7 @@ func (d *modbusDriver) listRanges(conditions []config.Condition) (ranges []addre
 		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Address, b.Address))
 	})
 	for _, location := range slices.Compact(locations) {
-		if index := len(ranges) - 1; index >= 0 && !d.refusesRanges.Load() {
+		if index := len(ranges) - 1; index >= 0 {
 			if last := &ranges[index]; last.Table == location.Table && last.Address+last.length == location.Address && last.length < maxRangeLength {
 				last.length++
 				continue
@@ -56,17 +87,52 @@ func (d *modbusDriver) listRanges(conditions []config.Condition) (ranges []addre
 
 func (d *modbusDriver) readConditions(ctx context.Context, priority Priority, conditions []config.Condition) (readings, error) {
 	values := readings{}
-	for _, span := range d.listRanges(conditions) {
-		err := d.readRange(ctx, priority, span, values)
-		if span.length > 1 && isIllegalRequest(err) {
-			d.refusesRanges.Store(true)
-			return d.readConditions(ctx, priority, conditions)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read %v: %w", span.Location, err)
+	for _, span := range mergeLocations(conditions) {
+		if err := d.readRangeOrPoints(ctx, priority, span, values); err != nil {
+			return nil, err
 		}
 	}
 	return values, nil
+}
+
+// readRangeOrPoints reads the points of a refused range one at a time. A server in the wrong state refuses with the same codes, and the
+// additional requests could overrun a window that is planned already. So a range counts as refused only if that repeats after its
+// points have been answered, and only until a retry succeeds. A window has no time for either test.
+func (d *modbusDriver) readRangeOrPoints(ctx context.Context, priority Priority, span addressRange, values readings) error {
+	sendRead := func(span addressRange) error {
+		if err := d.readRange(ctx, priority, span, values); err != nil {
+			return fmt.Errorf("read %v: %w", span.Location, err)
+		}
+		return nil
+	}
+	stored, isRefused := d.refusedRanges.Load(span)
+	refusal, _ := stored.(rangeRefusal)
+	isBackground := priority.Urgency == UrgencyBackground
+	triesRange := !isRefused || isBackground && time.Since(refusal.refusedAt) >= refusal.retryInterval
+	if triesRange {
+		err := sendRead(span)
+		if err == nil {
+			d.refusedRanges.Delete(span)
+		}
+		if span.length == 1 || !isIllegalRequest(err) {
+			return err
+		}
+	}
+	for _, point := range span.listPoints() {
+		if err := sendRead(point); err != nil {
+			return err
+		}
+	}
+	if !triesRange || !isBackground {
+		return nil
+	}
+	if !isRefused {
+		if err := sendRead(span); !isIllegalRequest(err) {
+			return err
+		}
+	}
+	d.refusedRanges.Store(span, rangeRefusal{time.Now(), min(max(2*refusal.retryInterval, minRangeRetryInterval), maxRangeRetryInterval)})
+	return nil
 }
 
 func (d *modbusDriver) getReadTimes(span addressRange) *latency.Window {

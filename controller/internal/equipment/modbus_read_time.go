@@ -1,6 +1,7 @@
 package equipment
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ func (c *modbusConnection) recordReadTime(times *latency.Window, sample time.Dur
 		c.readExcesses.AddSample(sample - median)
 	}
 	times.AddSample(sample)
+	c.readTimes.AddSample(sample)
 }
 
 // getSlowdown returns by how much each of the last slowdownReadCount reads has exceeded the median of its addressRange.
@@ -40,4 +42,20 @@ func (c *modbusConnection) estimateLatestTime(times *latency.Window) time.Durati
 	}
 	previous, latest := samples[len(samples)-2], samples[len(samples)-1]
 	return max(median, min(latest, max(previous, median+c.getSlowdown())))
+}
+
+func (d *modbusDriver) GetReadTime() (readTime time.Duration) {
+	for _, times := range d.readTimes.Range {
+		readTime = max(readTime, getMedianTime(times.(*latency.Window)))
+	}
+	return cmp.Or(readTime, d.getAssumedReadTime())
+}
+
+func (d *modbusDriver) AssumeReadTime(readTime time.Duration) { d.assumedReadTime.Store(&readTime) }
+
+func (d *modbusDriver) getAssumedReadTime() time.Duration {
+	if readTime := d.assumedReadTime.Load(); readTime != nil {
+		return cmp.Or(*readTime, getMedianTime(&d.connection.readTimes))
+	}
+	return 0
 }

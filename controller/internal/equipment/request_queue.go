@@ -45,6 +45,10 @@ type Priority struct {
 // After a request with no response, it lets the caller withdraw its other requests.
 const backgroundDelay = 10 * time.Millisecond
 
+// After a check's request, the connection stays free for its next read or its command: a check that is due later waits for
+// 1/successorDelayDivisor of the difference, up to backgroundDelay. So checks that are due together lose no time.
+const successorDelayDivisor = 32
+
 // queuedRequest is one request's entry in a requestQueue.
 type queuedRequest struct {
 	Priority
@@ -83,6 +87,8 @@ type requestQueue struct {
 	active          *queuedRequest
 	waiting         []*queuedRequest
 	backgroundAfter time.Time
+	// checkEndedAt is zero unless the last request had UrgencyCheck. checkDueAt is then its DueAt.
+	checkEndedAt, checkDueAt time.Time
 }
 
 // acquireTurn blocks until request is active. After it succeeds, releaseTurn must follow.
@@ -104,7 +110,10 @@ func (q *requestQueue) releaseTurn(request *queuedRequest) {
 		if q.active != request {
 			return
 		}
-		q.active = nil
+		q.active, q.checkEndedAt = nil, time.Time{}
+		if request.Urgency == UrgencyCheck {
+			q.checkEndedAt, q.checkDueAt = time.Now(), request.DueAt
+		}
 		if request.Urgency > UrgencyBackground || request.isUnanswered {
 			q.backgroundAfter = time.Now().Add(backgroundDelay)
 			time.AfterFunc(backgroundDelay, func() { q.updateQueue(func() {}) })
@@ -125,7 +134,10 @@ func (q *requestQueue) updateQueue(edit func()) {
 		return cmp.Or(cmp.Compare(b.getUrgency(), a.getUrgency()), cmp.Compare(a.getSilenceRank(), b.getSilenceRank()),
 			cmp.Compare(a.getPromotionRank(now), b.getPromotionRank(now)), a.DueAt.Compare(b.DueAt))
 	})
-	if next.getUrgency() > urgencySilentUnit || !time.Now().Before(q.backgroundAfter) {
+	delay := q.checkEndedAt.Add(min(next.DueAt.Sub(q.checkDueAt)/successorDelayDivisor, backgroundDelay)).Sub(now)
+	if next.getUrgency() == UrgencyCheck && delay > 0 {
+		time.AfterFunc(delay, func() { q.updateQueue(func() {}) })
+	} else if next.getUrgency() > urgencySilentUnit || !time.Now().Before(q.backgroundAfter) {
 		q.active, q.waiting = next, slices.DeleteFunc(q.waiting, func(other *queuedRequest) bool { return other == next })
 		close(next.granted)
 	}

@@ -61,6 +61,10 @@ func (simulatedDriver) EstimateLoad(string) Load { return Load{} }
 
 func (simulatedDriver) EstimateLatestLoad(string) Load { return Load{} }
 
+func (simulatedDriver) GetReadTime() time.Duration { return 0 }
+
+func (simulatedDriver) AssumeReadTime(time.Duration) {}
+
 func (simulatedDriver) ExportWriteTimes(WriteTimes) {}
 
 func (simulatedDriver) ImportWriteTimes(WriteTimes) {}

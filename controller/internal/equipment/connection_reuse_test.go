@@ -1,0 +1,73 @@
+package equipment
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/grid-x/modbus"
+	"github.com/stretchr/testify/require"
+)
+
+// serveLimitedConnections answers requestLimit requests on each connection, and closes it as late as possible: under the next one.
+func serveLimitedConnections(listener net.Listener, requestLimit int) {
+	for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+		go func() {
+			defer connection.Close()
+			for index := 0; ; index++ {
+				frame := make([]byte, requestBytes)
+				if _, err := io.ReadFull(connection, frame); err != nil || index == requestLimit {
+					return
+				}
+				if frame[7] == modbus.FuncCodeReadCoils {
+					frame = append(frame[:4], 0, 4, 3, 1, 1, 1)
+				}
+				_, _ = connection.Write(frame)
+			}
+		}()
+	}
+}
+
+func TestCommandAvoidsAConnectionAtTheServersRequestLimit(t *testing.T) {
+	for _, requestLimit := range []int{1, 2, 3, 5} {
+		t.Run(fmt.Sprint(requestLimit), func(t *testing.T) {
+			driver, listener := startListener(t)
+			driver.(Device).Driver.(*modbusDriver).settings.RequestTimeout = time.Minute
+			go serveLimitedConnections(listener, requestLimit)
+			repeatRead := func(readCount int, urgency Urgency) {
+				for range readCount {
+					_, err := driver.ReadState(t.Context(), Priority{Urgency: urgency}, true)
+					require.NoError(t, err)
+				}
+			}
+			repeatRead(requestLimit+1, UrgencyBackground)
+			for readCount := range 2 * requestLimit {
+				repeatRead(readCount, UrgencyCheck)
+				for range requestLimit {
+					require.NoError(t, driver.SendCommand(t.Context(), "closed", permitCommand))
+				}
+			}
+		})
+	}
+}
+
+func TestClosingForbidsReuseOnlyUntilItIsRefuted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		history := closingHistory{answerCount: 2}
+		history.recordCrossing()
+		require.True(t, history.forbidsReuse(urgencyCommand, false))
+		require.False(t, history.forbidsReuse(UrgencyCheck, false))
+		require.True(t, history.forbidsReuse(UrgencyBackground, true))
+		history.recordCrossing()
+		require.True(t, history.forbidsReuse(UrgencyCheck, false))
+		require.False(t, history.forbidsReuse(UrgencyBackground, false))
+		time.Sleep(crossingInterval)
+		require.False(t, history.forbidsReuse(UrgencyCheck, false))
+		history.recordAnswer()
+		history.answerCount = 2
+		require.False(t, history.forbidsReuse(urgencyCommand, false))
+	})
+}
