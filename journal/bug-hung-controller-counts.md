@@ -15,7 +15,9 @@
 **Behind a filter.** With `--read-answers` the command numbers each heartbeat, and answers it only once that number has come back on standard input. On real processes, behind `grep`, a stopped program
 no longer counted after 3.2 s, and counted again once it ran. `TestFilterCannotHideTheHangOfAProgramThatAnswersHeartbeats`. Following the pipeline through `/proc` was rejected: a working program whose log is not read would count as hung.
 
-**What no fix can cover.** A program that answers nothing. Behind a filter that drops the heartbeat lines, a hung program and an idle one read and write nothing, so the command sees the same. Nor can it refuse filters: a switching program whose log goes to a pipe
-looks like one. Only an answer from the program itself would do, and requiring one would break every existing reader. `TestHungControllerIsUnconfirmedUntilItReports` shows the alarm.
+**What no fix can cover.** A program that answers nothing. Take `gonogo events --controller | grep --line-buffered execute | PROGRAM`, which f96d07f supports, in two runs. In the first the program waits for input. In the second
+it is deadlocked, while a thread of it waits in the same read. Until `execute`, `grep` reads every line and writes none, so the command and the kernel see the same in both, and the levels are claimed before that. A default that counts the
+first run counts the second. One that counts neither gives NO-GO to every working reader that does not answer. Nor can the command refuse only filters: a switching program whose log goes to a pipe looks like one.
+So the only safe default is `--read-answers`, which no program for f96d07f satisfies. `TestHungControllerIsUnconfirmedUntilItReports` shows the alarm.
 
 **Test.** `TestControllerWithoutHeartbeatsIsRefused`, `TestEventsCommandCountsAsControllerOnlyWhileItsOutputIsRead`. `TestControllerCountsOnlyWhileItReadsEvents` no longer counts a silent plain controller.

@@ -29,6 +29,8 @@ type connectionLoad struct {
 	// outputAddress is set for a shared output, and names its connection. otherWriteTime is what the operation's other commands need of that.
 	outputAddress  string
 	otherWriteTime time.Duration
+	// heldRequestTime is the part of a shared output's requestTime in which the operation also uses outputAddress.
+	heldRequestTime time.Duration
 	// firstRepeatTimes has, by connection, the check that even the operation's first command repeats if another operation holds the output.
 	firstRepeatTimes map[string]time.Duration
 }
@@ -103,6 +105,7 @@ func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equi
 		loads[device.SharedOutput] = connectionLoad{
 			busyTime: output.busyTime + holdTime, tailTime: min(cmp.Or(output.tailTime, holdTime), holdTime), outputAddress: device.Address,
 			otherWriteTime: cmp.Or(output.otherWriteTime, writeTimes[device.Address]) - device.WriteTime, firstRepeatTimes: checkTimes,
+			heldRequestTime: output.heldRequestTime + device.WriteTime + checkTimes[device.Address],
 		}
 		if isFound {
 			for address, readTime := range checkTimes {

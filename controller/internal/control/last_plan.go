@@ -3,7 +3,10 @@ package control
 import (
 	"context"
 	"fmt"
+	"maps"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
@@ -40,6 +43,27 @@ func (c *controller) checkLatestCapacity(decision client.Decision, action config
 	planned := c.switchgear.planOperation(decision, action)
 	planned.usesLatestTimes = true
 	return c.admitOperation(planned)
+}
+
+// repeatOutliers repeats each read of action, and the write of the state file, whose one slow sample would not count in checkLatestCapacity.
+// The earlier samples may be those of a decision long ago, and no check may follow the vote.
+func (c *controller) repeatOutliers(ctx context.Context, action config.Action) error {
+	repeats, ctx := errgroup.WithContext(ctx)
+	if c.file.writeTimes.EndsWithOutlier(c.file.writeTimes.GetConfirmedLatest(0)) {
+		repeats.Go(func() error { return c.checkStateFile(ctx) })
+	}
+	slowPart := config.Action{Set: maps.Clone(action.Set), Require: maps.Clone(action.Require)}
+	for _, name := range listEquipment(action) {
+		if !c.switchgear.devices[name].EstimateLatestLoad(action.Set[name]).HasOutlier {
+			delete(slowPart.Set, name)
+			delete(slowPart.Require, name)
+		}
+	}
+	repeats.Go(func() error {
+		_, err := c.checkEquipment(ctx, slowPart, c.deferUntilSlack(getVotePriority()))
+		return err
+	})
+	return repeats.Wait()
 }
 
 func (s *switchgear) estimateLatestLoads(action config.Action) map[string]connectionLoad {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
 
@@ -81,4 +82,25 @@ func TestWriteThatHangsBeforeCommitAtCancels(t *testing.T) {
 	// commit_at precedes the timeout of any write that the checks start.
 	s.cancelBlockedDecision("close 1", cancellationMargin)
 	require.Contains(t, s.getDecision("close 1").Note, "has not ended")
+}
+
+func TestVoteAtCommitAtRepeatsALoneSlowRead(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.repeatReads(5, "Q1")
+	// The window needs two such reads: its own, and one in progress.
+	s.server.updateState(func(state *serverState) { state.responseTime = commandBudget/2 + readBackInterval })
+	s.stationClock.Store(&clockSample{scriptedTime.Add(time.Minute), time.Now()})
+	delete(s.switchgear.actions["close 1"].Require, "Q11")
+	require.Equal(t, client.VoteNo, s.proposeAction("close 1").Vote)
+}
+
+func TestVoteAtCommitAtPlansWithItsOwnSlowWrite(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.file.writeTimes.ReplaceSamples([]time.Duration{0, 0, 0, 0, commandBudget})
+	require.NoError(t, s.checkLatestCapacity(client.Decision{}, config.Action{}))
+	require.NoError(t, s.repeatOutliers(s.ctx, config.Action{}))
+	require.FileExists(t, s.file.path)
+
+	s.file.writeTimes.ReplaceSamples([]time.Duration{0, 0, 0, commandBudget, commandBudget})
+	require.ErrorContains(t, s.checkLatestCapacity(client.Decision{}, config.Action{}), "too short for state.json")
 }

@@ -83,3 +83,16 @@ func TestReadTimesOfReservedDevicesAreSaved(t *testing.T) {
 	require.Len(t, readTimes, 1)
 	require.GreaterOrEqual(t, readTimes["Q1"], responseTime)
 }
+
+func TestChecksOfANewProcessAreNotPreemptedAndShareAConnection(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	proxy := s.startConnectionProxy()
+	s.server.updateState(func(state *serverState) { state.responseTime = 200 * time.Millisecond })
+	// The saved times are far above the server's, as a margin for a busy host.
+	s.loadSavedHolders(state{
+		Interlocks: map[string]string{"Q1": "close both", "Q2": "close both"},
+		ReadTimes:  map[string]time.Duration{"Q1": waitTimeout, "Q2": waitTimeout},
+	})
+	require.Zero(t, s.countPreemptedChecks(proxy, "Q1", "Q2"))
+	require.Equal(t, int64(1), proxy.connectionCount.Load())
+}

@@ -38,7 +38,11 @@ func findSeriesDelay(operations []plannedOperation, planned plannedOperation, ad
 	var readWait time.Duration
 	for other, otherLoad := range planned.loads {
 		if other == load.outputAddress {
-			delay += otherLoad.responseTime + findQueueTime(operations, planned, other)
+			// The requests that an operation sends while it holds the output are part of both queues, and count only once.
+			delay += otherLoad.responseTime + min(findQueueTime(operations, planned, other), findBacklogTime(operations, planned, func(earlier plannedOperation) time.Duration {
+				output := earlier.loads[address]
+				return output.requestTime + max(earlier.loads[other].requestTime-output.heldRequestTime, 0)
+			})-ownQueueTime)
 		} else if other != address && otherLoad.outputAddress == "" {
 			wait := findQueueTime(operations, planned, other)
 			if load.outputAddress == "" {

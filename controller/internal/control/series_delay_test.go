@@ -168,3 +168,9 @@ func TestRecheckEstimatesOnlyTheOperationsNearItsTime(t *testing.T) {
 	require.NoError(t, schedule.admitOperation(schedule.operations["100"], commandBudget, func() []string { return holders }))
 	require.Equal(t, 1, estimateCount)
 }
+
+func TestRequestsInsideTheHoldOfASharedOutputCountOnce(t *testing.T) {
+	action := plannedAction{devices: []plannedDevice{{address: "gateway", sharedOutput: "register", isSet: true}, {address: "gateway"}}}
+	require.Equal(t, []bool{true, true, true, false}, admitActions(action, action, action, action))
+	require.Equal(t, []bool{true, true, true, false}, admitActions(describeTie("gateway", 0), action, action, action))
+}

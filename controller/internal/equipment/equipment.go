@@ -47,6 +47,8 @@ type Load struct {
 	RequestTimeout time.Duration
 	// IsSilent means that the device has not answered its last request in time, so the next may hold a gateway's bus.
 	IsSilent bool
+	// HasOutlier means that the latest time of a read is far above its estimate.
+	HasOutlier bool
 	// StallTime is the total time, so far, of the connection's requests to any device whose response was overdue or missing.
 	StallTime time.Duration
 }

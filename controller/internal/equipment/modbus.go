@@ -217,6 +217,7 @@ func (d *modbusDriver) calculateLoad(target string, estimateReadTime func(*laten
 	load.StallTime = d.connection.stalls.getTotal()
 	for _, span := range d.listRanges(d.listConditions(target != "")) {
 		readTime := cmp.Or(estimateReadTime(d.getReadTimes(span)), d.getAssumedReadTime())
+		load.HasOutlier = load.HasOutlier || d.getReadTimes(span).EndsWithOutlier(readTime)
 		load.ReadTime, load.ResponseTime = load.ReadTime+d.connection.addRepeatTime(readTime), max(load.ResponseTime, readTime)
 	}
 	if target == "" {

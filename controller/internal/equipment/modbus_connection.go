@@ -1,6 +1,7 @@
 package equipment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +57,9 @@ type modbusRequest struct {
 	// times has the response times of this kind of request, and recordTime takes that of this one.
 	times      *latency.Window
 	recordTime func(time.Duration)
-	send       func(context.Context, modbus.Client) ([]byte, error)
+	// assumedTime stands in for the response times of a unit that has none.
+	assumedTime time.Duration
+	send        func(context.Context, modbus.Client) ([]byte, error)
 	// checkPermitted is set for a command, and is called last before it is written.
 	checkPermitted func() error
 	// checkTurn, if set, is called once the request has the connection. Its error must wrap ErrNotExecuted.
@@ -93,6 +96,7 @@ type modbusConnection struct {
 	// isReusable means that the server has lately answered more than one request on a connection.
 	isReusable bool
 	// wasReusable outlasts isReusable by one failed reuse, since a single lost connection does not show a server that closes each one.
+	// It is set at first, since a new process may start in a window.
 	wasReusable bool
 	closings    closingHistory
 	// followsSilentUnit means that the unit of the previous request was silent at its end.
@@ -103,7 +107,7 @@ type modbusConnection struct {
 }
 
 func newModbusConnection(address string) *modbusConnection {
-	c := &modbusConnection{}
+	c := &modbusConnection{wasReusable: true}
 	c.handler = modbus.NewTCPClientHandler(address, modbus.WithDialer(c.dialWithoutLinger))
 	c.handler.IdleTimeout = idleTimeout
 	return c
@@ -190,7 +194,7 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	}
 	startedAt := time.Now()
 	c.startedAt = startedAt
-	c.stalls.startRequest(getSilenceTime(unit, request.times) + stallMargin)
+	c.stalls.startRequest(getSilenceTime(unit, request) + stallMargin)
 	defer func() { c.stalls.endRequest(queued.isUnanswered) }()
 	ctx, cancel := context.WithTimeout(ctx, request.device.RequestTimeout)
 	defer cancel()
@@ -202,7 +206,7 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	}
 	isReused := c.socket != nil
 	if !isCommand {
-		ctx, cancel = c.allowPreemption(ctx, queued, request.times, isReused)
+		ctx, cancel = c.allowPreemption(ctx, queued, getSilenceTime(unit, request), isReused)
 		defer cancel()
 	}
 	response, err := c.exchangeMessages(ctx, request, unit)
@@ -282,11 +286,11 @@ func (c *modbusConnection) exchangeMessages(ctx context.Context, request modbusR
 	return response, err
 }
 
-// getSilenceTime returns after how long a response of unit is overdue. times are those of the kind of request.
-func getSilenceTime(unit *unitState, times *latency.Window) time.Duration {
+// getSilenceTime returns after how long a response of unit is overdue.
+func getSilenceTime(unit *unitState, request modbusRequest) time.Duration {
 	_, longestResponse := unit.responseTimes.GetStatistics()
-	_, longestOfKind := times.GetStatistics()
-	return 2*max(longestResponse, longestOfKind) + silenceMargin
+	_, longestOfKind := request.times.GetStatistics()
+	return 2*cmp.Or(max(longestResponse, longestOfKind), request.assumedTime) + silenceMargin
 }
 
 // mayHaveWaitedForBus reports whether the time of the active request may include the rest of an abandoned one.
@@ -301,9 +305,8 @@ func (c *modbusConnection) estimateSetupTime() time.Duration {
 }
 
 // allowPreemption returns a context that ends once the request's unit is silent and a more urgent request waits.
-func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedRequest, times *latency.Window, isReused bool) (context.Context, context.CancelFunc) {
+func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedRequest, silenceTime time.Duration, isReused bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	silenceTime := getSilenceTime(request.unit, times)
 	if !isReused {
 		silenceTime += 2 * c.estimateSetupTime()
 	}

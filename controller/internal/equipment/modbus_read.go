@@ -143,7 +143,7 @@ func (d *modbusDriver) getReadTimes(span addressRange) *latency.Window {
 func (d *modbusDriver) readRange(ctx context.Context, priority Priority, span addressRange, values readings) error {
 	times := d.getReadTimes(span)
 	recordTime := func(sample time.Duration) { d.connection.recordReadTime(times, sample) }
-	data, err := d.connection.sendRepeatable(ctx, modbusRequest{device: d.settings, priority: priority, times: times, recordTime: recordTime, send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
+	data, err := d.connection.sendRepeatable(ctx, modbusRequest{device: d.settings, priority: priority, times: times, recordTime: recordTime, assumedTime: d.getAssumedReadTime(), send: func(ctx context.Context, c modbus.Client) ([]byte, error) {
 		return readFunctions[span.Table](c, ctx, span.Address, span.length)
 	}})
 	if err != nil {

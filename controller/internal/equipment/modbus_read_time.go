@@ -34,14 +34,8 @@ func getMedianTime(times *latency.Window) time.Duration {
 	return median
 }
 
-// estimateLatestTime raises the median of times to the latest sample, as far as the previous sample or the connection's slowdown confirms that.
 func (c *modbusConnection) estimateLatestTime(times *latency.Window) time.Duration {
-	median, samples := getMedianTime(times), times.ListSamples()
-	if len(samples) < 2 {
-		return median
-	}
-	previous, latest := samples[len(samples)-2], samples[len(samples)-1]
-	return max(median, min(latest, max(previous, median+c.getSlowdown())))
+	return times.GetConfirmedLatest(c.getSlowdown())
 }
 
 func (d *modbusDriver) GetReadTime() (readTime time.Duration) {

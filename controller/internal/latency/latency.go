@@ -47,3 +47,21 @@ func (w *Window) GetStatistics() (median, maximum time.Duration) {
 	}
 	return sorted[(len(sorted)-1)/2], sorted[len(sorted)-1]
 }
+
+// GetConfirmedLatest raises the median to the latest sample, as far as the previous sample or the median plus confirmedIncrease supports that.
+func (w *Window) GetConfirmedLatest(confirmedIncrease time.Duration) time.Duration {
+	median, _ := w.GetStatistics()
+	samples := w.ListSamples()
+	if len(samples) < 2 {
+		return median
+	}
+	previous, latest := samples[len(samples)-2], samples[len(samples)-1]
+	return max(median, min(latest, max(previous, median+confirmedIncrease)))
+}
+
+// EndsWithOutlier reports whether the latest sample exceeds estimate by a quarter plus outlierMargin. Only another can show whether that lasts.
+func (w *Window) EndsWithOutlier(estimate time.Duration) bool {
+	const outlierMargin = 20 * time.Millisecond
+	samples := w.ListSamples()
+	return len(samples) > 0 && samples[len(samples)-1] > estimate+estimate/4+outlierMargin
+}
