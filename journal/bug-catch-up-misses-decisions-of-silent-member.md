@@ -7,6 +7,9 @@ If that member stays down for over 10 minutes, its return does not bring them ba
 
 **Cause.** The range in `LOST_LOGS` leaves out the last 9 minutes, since the catch-up lists them. Nothing tells the history check that the catch-up is unfinished, or that it has given up on a station after `catchUpTimeout`.
 
-**Fix to try.** Let the range reach to the start, and shorten it only once every station or a centre has answered the listing.
+**Fix.** The gap of the [history check](bug-export-at-replaced-disk-lacks-decisions.md) reaches to the start, and stays open until every node has answered, also across restarts.
+A node that lists a decision which the station lacks is asked for its recent decisions again, so they return however long it was down.
 
-**Test.** `TestKnownIssueCatchUpMissesARecentDecisionWhileItsOtherMemberIsDown` shows the lasting gap. It does not cover the export's exit code.
+**Cost.** After a lost log, exports over that time fail for as long as any node of the fleet has not answered, even if it held nothing.
+
+**Test.** `TestRecentDecisionOfASilentMemberIsReportedMissingUntilItReturns`.

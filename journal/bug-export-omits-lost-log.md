@@ -15,4 +15,4 @@ The archive's own lost spans were not used. A read of an absent ID fails inside 
 
 **Tests.** `TestLostLogMakesItsTimeRangeIncomplete`, `TestLostLogOfOnlyRecentDecisionsLeavesHistoryComplete`, `TestUnreadableLostLogsFileMakesHistoryIncomplete`.
 
-**Still open.** [A replaced disk or a restored copy](bug-replaced-disk-lacks-old-alarm.md) has no such proof of its own. A new station looks like the first, and a moved directory like the second.
+A replaced disk or a restored copy has no such proof of its own, and [asks the other nodes](bug-export-at-replaced-disk-lacks-decisions.md).

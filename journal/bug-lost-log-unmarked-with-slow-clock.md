@@ -6,6 +6,8 @@
 
 **Cause.** `saveLostLog` ends the range 9 minutes before the wall clock of the start, which no peer has confirmed, and saves nothing if the range is then empty. The new log removes the evidence of the loss.
 
-**Fix to try.** Save the range with no end, and set its end once a peer has confirmed the clock.
+**Fix.** The start also opens the gap of the [history check](bug-export-at-replaced-disk-lacks-decisions.md), before it creates the log. That gap has no end until peers have confirmed the clock, also across a restart.
 
-**Test.** `TestKnownIssueLostLogIsUnmarkedAfterAStartWithASlowClock`.
+**Cost.** Until then, every list and export of that station counts as overlapping the gap.
+
+**Tests.** `TestLostLogIsInTheHistoryGapAfterAStartWithASlowClock`, `TestHistoryCheckDoesNotTrustAnUnconfirmedClock`.

@@ -16,8 +16,4 @@ A longer window was rejected. A day is about 14,000 decisions for each station, 
 
 **Tests.** `TestReplacedDiskGetsEveryOpenAlarmBack`, `TestCentreReturnsAnOldOpenAlarmToAReplacedDisk`.
 
-**Still open.** Older decisions without an alarm return only by `get`, and an export does not say that it lacks them (`TestKnownIssueLostDiskDoesNotListOlderSettledDecisions`). Members and centres keep them.
-An error, as for a dropped block, was rejected: a station that is new in a running fleet looks the same, and its exports would fail for the whole retention period.
-A [lost log](bug-export-omits-lost-log.md) does give that error, since the station has its own proof.
-Left to try: each peer names one older decision of the station, and a station that lacks it saves that its history is incomplete. That needs a further request and a new value in the log.
-Listing that decision in an ordinary page needs neither, but the station would recover it, and could raise an alarm for a settled decision whose other members are down.
+Older decisions without an alarm return only by `get`. [Lists and exports say so](bug-export-at-replaced-disk-lacks-decisions.md).

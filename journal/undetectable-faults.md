@@ -17,6 +17,8 @@ and [alarms that a restart forgot](bug-execute-after-unsaved.md).
 | `failed` and a reboot | It loses power before another member's `failed` arrives, and is then cut off | It shows that `failed` during a stalled sync, loses power and is cut off | `unconfirmed` |
 | `go` and a reboot | It has K, reboots before the deadline with a fast clock, and is cut off | It has K, shows `go` at the deadline during a stalled sync, reboots with a right clock, and is cut off | `pending`. In A, `go` would reveal K |
 | `chmod -R` before an upgrade | The earlier release stops, and the mode of its files is changed | It is copied at that state, runs on and executes, and the copy is put over the same files with `cp -a` | Takes its disk for a restored copy. Both runs leave the same content, inodes and times |
+| Silent holder of the history | It is new, and one station of the fleet file is not installed yet | Its disk is replaced, and the only node that holds its decisions is down | Exports with exit code 0, until that node answers |
+| History that no node holds | It and its partner are moved to new disks | Both make further decisions, which no centre learns of, and are restored from those copies | Exports with exit code 0 |
 | Clone | It is replaced by a spare | A spare starts, while the original runs behind a cut | Its peers follow the spare |
 
 ## Clocks

@@ -74,6 +74,7 @@ func (s *server) writeExport(ctx context.Context, header http.Header, output *bu
 			return err
 		}
 	}
+	gapErr := s.waitForHistoryGap(ctx, &selected)
 	// Formatting takes longer than reading, so blocks are formatted in parallel while the next ones are read.
 	blocks := make(chan chan exportBlock, maxQueuedExportBlocks)
 	ctx, cancel := context.WithCancel(ctx)
@@ -99,7 +100,7 @@ func (s *server) writeExport(ctx context.Context, header http.Header, output *bu
 			return cmp.Or(err, block.err)
 		}
 	}
-	return cmp.Or(output.Flush(), s.checkHistory(&selected))
+	return cmp.Or(output.Flush(), s.checkHistory(&selected, gapErr))
 }
 
 // exportBlock is the text of consecutive decisions, and the error that follows them.

@@ -1,7 +1,9 @@
 package api_test
 
 import (
+	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -22,4 +24,28 @@ func TestListAndExportSayThatDecisionsMayBeLost(t *testing.T) {
 	var exported strings.Builder
 	require.ErrorContains(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &exported), message)
 	require.Equal(t, "the export has what precedes the error", strings.HasPrefix(exported.String(), "id,"), true)
+}
+
+func TestExportWaitsForTheHistoryCheckBeforeItsScan(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		firstErr   error
+		isExported bool
+	}{
+		"a pending check":                         {decision.ErrHistoryCheckPending, true},
+		"a decision that returns during the scan": {errors.New("a decision is missing"), false},
+	} {
+		station := apitest.Start(t)
+		station.Stop()
+		var callCount atomic.Int64
+		station.CheckHistoryGap = func(_, _ decision.ID, _ bool) error {
+			if callCount.Add(1) == 1 {
+				return test.firstErr
+			}
+			return nil
+		}
+		station.Serve()
+		err := station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &strings.Builder{})
+		require.Equal(t, "the success of an export after "+name, err == nil, test.isExported)
+	}
 }

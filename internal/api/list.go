@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	scanBatchSize = 256
 	// maxScannedPerPage bounds the work of a page whose filters match little.
 	maxScannedPerPage = 10_000
+	// historyCheckTimeout covers the time after which the history check counts a node as silent.
+	historyCheckTimeout  = 5 * time.Second
+	historyCheckInterval = 50 * time.Millisecond
 )
 
 // FilterInput is exported because huma ignores the fields of an unexported embedded struct.
@@ -79,6 +83,7 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 	if err != nil {
 		return nil, err
 	}
+	gapErr := s.checkHistoryGap(&selected, false)
 	views, err := s.scanPage(ctx, &selected, input)
 	if err != nil {
 		return nil, err
@@ -97,22 +102,59 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 			page.Decisions = append(page.Decisions, s.convertView(view))
 		}
 	}
-	if err := s.checkHistory(&selected); err != nil {
+	if err := s.checkHistory(&selected, gapErr); err != nil {
 		page.Incomplete = err.Error()
 	}
 	return &response[client.Page]{page}, nil
 }
 
-// checkHistory follows a scan, and fails if the station has lost decisions of the filter's time range.
-func (s *server) checkHistory(selected *filter) error {
-	if s.CheckHistory == nil || s.findCentre() != nil {
+// waitForHistoryGap repeats Config.CheckHistoryGap, for up to historyCheckTimeout, while other nodes are about to answer.
+func (s *server) waitForHistoryGap(ctx context.Context, selected *filter) error {
+	ctx, cancel := context.WithTimeout(ctx, historyCheckTimeout)
+	defer cancel()
+	for {
+		err := s.checkHistoryGap(selected, true)
+		if !errors.Is(err, decision.ErrHistoryCheckPending) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(historyCheckInterval):
+		}
+	}
+}
+
+// checkHistory follows a scan, and fails if the station has lost decisions of the filter's time range. gapErr is the result of
+// Config.CheckHistoryGap from before the scan, since a lost decision can return after the scan has passed it.
+func (s *server) checkHistory(selected *filter, gapErr error) error {
+	var err error
+	if s.CheckHistory != nil && s.findCentre() == nil {
+		err = s.CheckHistory(selected.from, selected.findEndID())
+	}
+	switch {
+	case gapErr == nil:
+		return err
+	case err == nil:
+		return decision.NewError(decision.CodeUnavailable, "", "%v", gapErr)
+	default:
+		return decision.NewError(decision.CodeUnavailable, "", "%v; %v", err, gapErr)
+	}
+}
+
+func (s *server) checkHistoryGap(selected *filter, canWait bool) error {
+	if s.CheckHistoryGap == nil || s.findCentre() != nil {
 		return nil
 	}
-	var before decision.ID
-	if !selected.until.IsZero() {
-		before = findFirstID(selected.until)
+	return s.CheckHistoryGap(selected.from, selected.findEndID(), canWait)
+}
+
+// findEndID returns the lowest ID after the time range, or zero if that has no end.
+func (f *filter) findEndID() (before decision.ID) {
+	if !f.until.IsZero() {
+		before = findFirstID(f.until)
 	}
-	return s.CheckHistory(selected.from, before)
+	return before
 }
 
 // scanPage iterates over the filter's time range in the requested order, from the page token on.

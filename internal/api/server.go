@@ -32,8 +32,11 @@ const (
 type Config struct {
 	// CheckHistory, unless nil, fails if stored decisions with IDs from from to below before may be lost. A zero before is no limit.
 	CheckHistory func(from, before decision.ID) error
-	Backend      Backend
-	Hub          *Hub
+	// CheckHistoryGap is the same for the decisions that were lost with a disk. It reads no disk, and its error may wrap
+	// decision.ErrHistoryCheckPending. canWait means that the caller then repeats the call.
+	CheckHistoryGap func(from, before decision.ID, canWait bool) error
+	Backend         Backend
+	Hub             *Hub
 	// Station and Version are reported by the status operation.
 	Station, Version string
 	// Guard holds the tokens. It is required.

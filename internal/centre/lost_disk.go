@@ -43,6 +43,20 @@ func (h recoveryHistory) ListMemberSpecs(member fleet.StationID, from decision.I
 	return slices.DeleteFunc(specs, func(spec *decision.Spec) bool { return spec == nil }), err
 }
 
+func (h recoveryHistory) ListStoredIDs(member fleet.StationID, from decision.ID, limit int) (ids []decision.ID, next decision.ID, err error) {
+	summaries, err := h.db.ListByMember(member, database.Span{From: from, Limit: limit + 1})
+	if len(summaries) > limit {
+		summaries, next = summaries[:limit], summaries[limit].ID
+	}
+	for _, summary := range summaries {
+		// A GO needs every member's YES on disk.
+		if summary.States[slices.Index(summary.Stations, member)].Status != "" || summary.GetStatus() == decision.StatusGo {
+			ids = append(ids, summary.ID)
+		}
+	}
+	return ids, next, err
+}
+
 func (h recoveryHistory) ListAlarmedSpecs(raisedAt time.Time, from decision.ID, limit int) (specs []*decision.Spec, err error) {
 	ids, err := h.db.ListAlarmedSince(raisedAt, from, limit)
 	if err != nil {

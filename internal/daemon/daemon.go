@@ -87,6 +87,7 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	if err != nil {
 		return err
 	}
+	recovered.HistoryGap = new(d.driver.store.GetRecoveredGap())
 	d.driver.store.SetFleet(member.fleet)
 	d.driver.store.SaveNames()
 	if member.self.IsCentre {
@@ -104,8 +105,8 @@ func (d *daemon) openComponents(ctx context.Context, logs *logQueue) error {
 	guard := access.NewGuard(d.logger)
 	registerRefusalMetrics(d.driver.metrics.registry, guard)
 	d.server, err = listenHTTP(&d.config, d.driver.certificate, api.Config{
-		CheckHistory: d.driver.checkHistory,
-		Guard:        guard, GetStatus: d.driver.getNodeStatus, OnConflictingResult: d.driver.metrics.resultConflicts.Inc,
+		CheckHistory: d.driver.checkHistory, CheckHistoryGap: d.driver.checkHistoryGap,
+		Guard: guard, GetStatus: d.driver.getNodeStatus, OnConflictingResult: d.driver.metrics.resultConflicts.Inc,
 		Backend: d.driver.getBackend(), Hub: d.driver.hub, Station: member.self.Name, Version: getVersion(),
 		Metrics: d.driver.metrics.newHandler(d.driver, d.self, logs), NameHistory: d.getNameHistory(), GetDiskFault: d.driver.getDiskFault, Logger: d.logger,
 	})

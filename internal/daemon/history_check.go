@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/store"
 )
@@ -11,4 +12,9 @@ func (d *driver) checkHistory(from, before decision.ID) error {
 		return decision.NewError(decision.CodeUnavailable, "", "%v", err)
 	}
 	return nil
+}
+
+// checkHistoryGap implements api.Config.CheckHistoryGap.
+func (d *driver) checkHistoryGap(from, before decision.ID, canWait bool) error {
+	return d.callEngine(func(now clock.Now) error { return d.engine.CheckHistory(now, from, before, canWait) })
 }

@@ -164,6 +164,10 @@ func TestStalledArchiveReadStopsOnlyTheRequestsThatNeedIt(t *testing.T) {
 	t.Parallel()
 	configs, _ := createFleet(t, 3)
 	oldIDs := seedArchive(t, configs[0])
+	// The history check of a new disk would make s0 scan its archive, and so load the old blocks into memory.
+	for index, config := range configs[1:] {
+		seedLoss(t, config, fleet.StationID(index+2), decision.HistoryGap{IsClosed: true})
+	}
 	stations := startReadyStations(t, configs)
 	var executions []<-chan string
 	for _, station := range stations {

@@ -202,6 +202,8 @@ type Batch struct {
 	LostBefore time.Time
 	// DiskOrigin goes with LostBefore.
 	DiskOrigin DiskOrigin
+	// HistoryGap, unless nil, goes with LostBefore too. A crash may lose it although the rest of the batch is saved.
+	HistoryGap *HistoryGap
 	DrainMark  DrainMark
 	// CrashFreeSince goes with DrainSet.
 	CrashFreeSince time.Time
@@ -216,6 +218,8 @@ type Recovered struct {
 	// LostBefore is the latest time up to which an earlier start found writes to be lost.
 	LostBefore time.Time
 	DiskOrigin DiskOrigin
+	// HistoryGap is nil if the disk serves no list or export, as in the simulator. The station then checks no history.
+	HistoryGap *HistoryGap
 	// WasDrained means that the previous process was refusing every new decision when it stopped.
 	WasDrained bool
 	// CrashFreeSince is, if WasDrained, the start since which every process has ended in a drain. Earlier formats leave it zero.

@@ -24,13 +24,16 @@ type CentreHistory interface {
 	// ListAlarmedSpecs does the same for the decisions of the whole fleet that have an open alarm, or have had any since raisedAt.
 	// One without HasAlarmCause has only its ID.
 	ListAlarmedSpecs(raisedAt time.Time, from decision.ID, limit int) ([]*decision.Spec, error)
+	// ListStoredIDs scans up to limit decisions of member from the ID from, and returns those that member is known to have stored.
+	// next is where the following scan starts, or zero.
+	ListStoredIDs(member fleet.StationID, from decision.ID, limit int) (ids []decision.ID, next decision.ID, err error)
 	// HasAlarmCause reports whether the decision has an alarm that is open, or only acknowledged.
 	HasAlarmCause(id decision.ID) bool
 }
 
 // IsCentreRequest reports whether a centre passes a control message to AnswerAtCentre and AnswerActionRequest.
 func IsCentreRequest(encoded []byte) bool {
-	return len(encoded) > 0 && slices.Contains([]messageKind{messageRequests, messageListRequest, messageKeyRequest}, messageKind(encoded[0]))
+	return len(encoded) > 0 && slices.Contains([]messageKind{messageRequests, messageListRequest, messageKeyRequest, messageHistoryRequest}, messageKind(encoded[0]))
 }
 
 // AnswerActionRequest returns nil unless station asks about an action of its own, for which findSwitched returns an attempt.
@@ -53,6 +56,9 @@ func AnswerAtCentre(history CentreHistory, station fleet.StationID, encoded []by
 	}
 	if request.kind == messageListRequest {
 		return listAtCentre(history, station, request.list)
+	}
+	if request.kind == messageHistoryRequest {
+		return answerHistoryRequestAtCentre(history, station, request.list)
 	}
 	for _, asked := range request.items {
 		view, threshold, err := history.FindClosedDecision(asked.id)

@@ -29,6 +29,9 @@ func (d *testDisk) WriteBatch(batch *decision.Batch) {
 		record.Level = update.Level
 		d.records[update.ID] = record
 	}
+	if batch.HistoryGap != nil {
+		d.historyGap = batch.HistoryGap
+	}
 	if !batch.LostBefore.IsZero() {
 		d.lostBefore, d.isLost = batch.LostBefore, false
 	}

@@ -39,6 +39,8 @@ type testDisk struct {
 	records    map[decision.ID]decision.Record
 	lostBefore time.Time
 	isLost     bool
+	// historyGap is nil unless the test covers the history check.
+	historyGap *decision.HistoryGap
 }
 
 func newTestDisk() *testDisk { return &testDisk{records: map[decision.ID]decision.Record{}} }
@@ -215,7 +217,7 @@ func (s *testStation) start() {
 	getDistance := func(other *testStation) int { return max(int(other.id)-int(s.id), int(s.id)-int(other.id)) }
 	slices.SortStableFunc(others, func(a, b *testStation) int { return cmp.Compare(getDistance(a), getDistance(b)) })
 	config := Config{
-		Self: s.id, ConfirmTimeout: testConfirmTimeout, Recovered: decision.Recovered{DiskLost: s.disk.isLost, LostBefore: s.disk.lostBefore},
+		Self: s.id, ConfirmTimeout: testConfirmTimeout, Recovered: decision.Recovered{DiskLost: s.disk.isLost, LostBefore: s.disk.lostBefore, HistoryGap: s.disk.historyGap},
 		JoinAfter: c.getNow().Wall.Add(2 * testClockError), MaxClockError: testClockError, Retention: testRetention,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)),
 	}

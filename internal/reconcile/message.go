@@ -23,6 +23,8 @@ const (
 	messageListPage
 	messageKeyRequest
 	messageKeyAnswer
+	messageHistoryRequest
+	messageHistoryPage
 )
 
 type message struct {
@@ -290,10 +292,10 @@ func decodeMessage(encoded []byte) (message, error) {
 		for reader.Len() > 0 {
 			decoded.items = append(decoded.items, readItem(&reader))
 		}
-	case messageListRequest:
+	case messageListRequest, messageHistoryRequest:
 		decoded.list.from = readID(&reader)
 		decoded.list.createdUntil = readTime(&reader)
-	case messageListPage:
+	case messageListPage, messageHistoryPage:
 		decoded.list.hasEarlierDisk = reader.ReadUvarint(1) == 1
 		decoded.list.from, decoded.list.next = readID(&reader), readID(&reader)
 		for reader.Len() > 0 {

@@ -106,6 +106,8 @@ type Reconciler struct {
 	hasEarlierDisk, isFirstRecordChecked bool
 	earlierDisk                          earlierDiskEvidence
 	catchUp                              catchUp
+	// history is nil without Recovered.HistoryGap.
+	history *historyCheck
 	// peerLosses holds the time of the first disk loss that each peer has shown in its catch-up.
 	peerLosses map[fleet.StationID]time.Time
 
@@ -150,6 +152,7 @@ func New(now clock.Now, config Config, host Host) *Reconciler {
 		// The previous process may have stopped in the middle of its catch-up.
 		r.startCatchUp(now)
 	}
+	r.startHistoryCheck(now)
 	return r
 }
 
@@ -161,6 +164,7 @@ func (r *Reconciler) Advance(now clock.Now) {
 		r.writes.hasCompletedSync = false
 		r.resumeCancellations(now)
 	}
+	r.noteHistorySuspicion(now)
 	r.timers.FireDue(now)
 	r.parkDormantEntries(now)
 }
@@ -196,6 +200,10 @@ func (r *Reconciler) handleMessage(now clock.Now, m *message) {
 		err = r.answerKeyRequest(now, m.from, m.key)
 	case m.kind == messageKeyAnswer:
 		r.receiveKeyAnswer(now, m.from, m.key)
+	case m.kind == messageHistoryRequest:
+		err = r.answerHistoryRequest(m.from, m.list)
+	case m.kind == messageHistoryPage:
+		err = r.receiveHistoryPage(now, m.from, m.list)
 	}
 	if errors.Is(err, decision.ErrPending) && len(r.heldMessages) < maxHeldMessages {
 		r.heldMessages = append(r.heldMessages, *m)
@@ -232,6 +240,7 @@ func (r *Reconciler) SetNeighbors(now clock.Now, neighbors []fleet.StationID) {
 	if r.stations != nil {
 		r.stations = r.host.ListStations()
 	}
+	r.changeHistoryFleet(now)
 	if slices.Equal(neighbors, r.config.Neighbors) {
 		return
 	}
@@ -253,6 +262,7 @@ func (r *Reconciler) ConfirmStart(now clock.Now, joinAfter time.Time) {
 		r.lostBefore = r.config.JoinAfter
 		r.markDiskLost(now)
 	}
+	r.confirmHistoryClock(now)
 }
 
 // IsSuspect reports whether record is unfinished and predates a disk loss, so that later writes to it
@@ -284,6 +294,7 @@ func (r *Reconciler) declareDiskLost(now clock.Now) {
 	}
 	r.isLostSinceStart = true
 	r.noteEarlierDisk(true)
+	r.reopenHistoryGap(now)
 	r.markDiskLost(now)
 }
 

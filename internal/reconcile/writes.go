@@ -48,6 +48,7 @@ func (r *Reconciler) AppendWrites(batch *decision.Batch) {
 	if batch.DiskOrigin = r.inferDiskOrigin(); batch.DiskOrigin != r.earlierDisk.savedOrigin {
 		batch.LostBefore = r.lostBefore
 	}
+	r.appendHistoryGap(batch)
 	count := min(len(writes.queued), maxBatchRecords)
 	for _, e := range writes.queued[:count] {
 		e.isDirty, e.isQueued, e.isWriting = false, false, true
@@ -67,6 +68,9 @@ func (r *Reconciler) CompleteSync(now clock.Now, err error) {
 	}
 	if err == nil && !writes.batch.LostBefore.IsZero() {
 		r.earlierDisk.savedOrigin = writes.batch.DiskOrigin
+	}
+	if err == nil && writes.batch.HistoryGap != nil {
+		r.history.savedGap = *writes.batch.HistoryGap
 	}
 	if writes.lostBefore == writeOutstanding {
 		writes.lostBefore = writeNone

@@ -50,6 +50,7 @@ func (s *Store) runMaintenance(ctx context.Context) {
 			continue
 		}
 		s.SaveNames()
+		s.saveHistoryGap()
 		s.sampleClock()
 
 		minRecords := archiveBatchRecords

@@ -25,6 +25,7 @@ func (s *Store) recoverState() (decision.Recovered, error) {
 		return decision.Recovered{}, err
 	}
 	s.loadClockSamples()
+	s.recoverHistoryGap()
 	working := s.working
 	unfinished, err := working.decodeEntries(func(e *entry) bool { return !e.isFinished })
 	return decision.Recovered{
@@ -81,7 +82,7 @@ func (s *Store) recoverLog(stored identity) (err error) {
 	logPath := s.options.getPath(logName)
 	if _, err := s.options.FS.Stat(logPath); errors.Is(err, os.ErrNotExist) {
 		s.options.Logger.Error("the log is missing; recent decisions and open alarms come from the other members", "path", logPath)
-		if err := runSteps(s.saveLostLog, func() error { return createEmptyLog(&s.options, stored.LogSalt) }); err != nil {
+		if err := runSteps(s.saveLostLog, s.saveGapOfLostLog, func() error { return createEmptyLog(&s.options, stored.LogSalt) }); err != nil {
 			return err
 		}
 	}
@@ -154,9 +155,9 @@ func (s *Store) detectDiskLoss() error {
 	isCopy := !current.matchesSaved(s.working.fingerprint, isLogUntouched || marker == markerShowsCurrentLog) && !slices.Contains([]fingerprint{migrated, interrupted}, s.working.fingerprint)
 	// A copy may leave the identity file alone, since that never changes.
 	isCopy = isCopy || marker == markerShowsRestore || !isLogUntouched && marker != markerShowsCurrentLog
-	isRolledBack := archivedSequence > s.working.sequence
+	s.isLogBehindArchive = archivedSequence > s.working.sequence
 	s.working.fingerprint = current
-	s.working.isDiskLost = s.working.isDiskLost || isCopy || isRolledBack || s.log.isTailDamaged
+	s.working.isDiskLost = s.working.isDiskLost || isCopy || s.isLogBehindArchive || s.log.isTailDamaged
 	s.working.sequence, s.log.sequence = max(s.working.sequence, archivedSequence), max(s.log.sequence, archivedSequence)
 	return nil
 }

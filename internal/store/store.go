@@ -64,8 +64,12 @@ type Store struct {
 	guard         directoryGuard
 	openedAt      time.Time
 	uptimeAtOpen  time.Duration
-	// lostLogs is constant after Open.
-	lostLogs []lostLog
+	// lostLogs and recoveredGap are constant after Open.
+	lostLogs     []lostLog
+	recoveredGap decision.HistoryGap
+	// isLogBehindArchive means that Open found an older log than archive.
+	isLogBehindArchive bool
+	unsavedHistoryGap  atomic.Pointer[savedHistoryGap]
 
 	// writeMutex is held during a sync, so no read takes it.
 	writeMutex sync.Mutex
@@ -137,7 +141,11 @@ func (s *Store) Write(batch *decision.Batch) error {
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return s.commitChange(&change)
+	if err = s.commitChange(&change); err == nil && batch.HistoryGap != nil {
+		s.unsavedHistoryGap.Store(&savedHistoryGap{LostBefore: batch.LostBefore, HistoryGap: *batch.HistoryGap})
+		s.requestMaintenance()
+	}
+	return err
 }
 
 // commitChange requires writeMutex.
@@ -239,6 +247,7 @@ func (s *Store) GetFailure() error {
 func (s *Store) Close() error {
 	s.stopMaintenance()
 	s.maintenance.Wait()
+	s.saveHistoryGap()
 	return s.releaseFiles()
 }
 

@@ -50,12 +50,13 @@ type Script struct {
 
 // Station is an api.Backend for the fleet north (1, itself), east (2) and west (3).
 type Station struct {
-	// CheckHistory is that of api.Config, from the next Serve on.
-	CheckHistory func(from, before decision.ID) error
-	Address      string
-	Client       *client.Client
-	Hub          *api.Hub
-	Guard        *access.Guard
+	// CheckHistory and CheckHistoryGap are those of api.Config, from the next Serve on.
+	CheckHistory    func(from, before decision.ID) error
+	CheckHistoryGap func(from, before decision.ID, canWait bool) error
+	Address         string
+	Client          *client.Client
+	Hub             *api.Hub
+	Guard           *access.Guard
 
 	t      testing.TB
 	fleet  *fleet.Fleet
@@ -93,7 +94,7 @@ func (s *Station) Serve() {
 	listener, err := net.Listen("tcp", s.Address)
 	require.NoError(s.t, err)
 	s.Address, s.Hub = listener.Addr().String(), api.NewHub(time.Now)
-	server, err := api.NewServer(api.Config{Backend: s, CheckHistory: s.CheckHistory, Hub: s.Hub, Station: "north", Guard: s.Guard, Logger: slog.New(slog.DiscardHandler)})
+	server, err := api.NewServer(api.Config{Backend: s, CheckHistory: s.CheckHistory, CheckHistoryGap: s.CheckHistoryGap, Hub: s.Hub, Station: "north", Guard: s.Guard, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(s.t, err)
 	s.server = server
 	go func() { _ = server.Serve(listener) }()

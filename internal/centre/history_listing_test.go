@@ -1,0 +1,48 @@
+package centre_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestCentreListsEveryDecisionThatAStationHasStored(t *testing.T) {
+	t.Parallel()
+	const station, historyRequestKind, idBytes = 2, 7, len(decision.ID{})
+	s := startScriptedFleet(t)
+	var expected, listed []decision.ID
+	for index := range 60 {
+		record := s.newRecord(time.Now().Add(time.Duration(index-100) * time.Hour))
+		record.Spec.Members = []fleet.StationID{1, station}
+		record.Spec.ID = decision.NewID(record.Spec.ID.CreatedAt(), 1, [decision.IDRandomBytes]byte{})
+		isGo, isReported := index%2 == 0, index%3 == 0
+		if !isGo {
+			record = decision.Record{Spec: record.Spec, Durable: protocol.Durable{Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo, Finished: true}
+		}
+		if isReported {
+			s.saveRecord(&record)
+		} else {
+			s.saveRecord(&record, station)
+		}
+		if isGo || isReported {
+			expected = append(expected, record.Spec.ID)
+		}
+	}
+	for from, isDone := (decision.ID{}), false; !isDone; isDone = from.IsZero() {
+		// A request is its kind, the cursor and the latest creation time. A page is its kind, a flag, the cursor, the next one and the IDs.
+		answers := centre.AnswerRecoveryRequest(s.db, feed.Envelope{Peer: station, Payload: slices.Concat([]byte{historyRequestKind}, from[:], []byte{0})})
+		require.Equal(t, "answer count", len(answers), 1)
+		from = decision.ID(answers[0].Payload[2+idBytes:])
+		for id := range slices.Chunk(answers[0].Payload[2+2*idBytes:], idBytes) {
+			listed = append(listed, decision.ID(id))
+		}
+	}
+	require.Equal(t, "listed IDs", listed, expected)
+}

@@ -1,0 +1,356 @@
+package reconcile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
+)
+
+// The catch-up fetches only recent decisions and open alarms, and gives up on a silent station. So that no list or export
+// lacks a decision silently, every node also lists the IDs in the station's decision.HistoryGap, which closes once the station
+// has them all. The check fetches no older decision: that could raise an alarm for a settled one whose other members are down.
+
+const (
+	// historyRetryPeriod is how long a page is requested at the rate of a fast sweep.
+	historyRetryPeriod = 30 * time.Second
+	// An export makes even a first boot ask at that rate for historyRefreshPeriod, once in each historyRefreshInterval at most.
+	historyRefreshPeriod   = 4 * time.Second
+	historyRefreshInterval = 10 * time.Second
+)
+
+var errHistoryIncomplete = errors.New("the station has had a disk loss")
+
+type historyCheck struct {
+	gap decision.HistoryGap
+	// savedGap is the last one that a batch has confirmed.
+	savedGap         decision.HistoryGap
+	isClockConfirmed bool
+	// isLossSuspected means that isHistoryLossSuspected has been true.
+	isLossSuspected bool
+	// cursors has the centres, and then the stations, nearest first. It is rebuilt if isFleetCurrent is false.
+	cursors        []*historyCursor
+	isFleetCurrent bool
+	// nextIndex is where the search for a due cursor starts, so that none starves the others.
+	nextIndex int
+	// A request at the rate of a first boot's sweep waits for slowRequestAt, and any other for fastRequestAt.
+	fastRequestAt, slowRequestAt time.Duration
+	// refreshUntil is the end of the last historyRefreshPeriod, or zero.
+	refreshUntil time.Duration
+	timer        clock.Timer
+}
+
+// historyCursor is the progress at one node. It stays at a page for as long as that has an ID which the station lacks.
+type historyCursor struct {
+	station                        fleet.StationID
+	from                           decision.ID
+	isDone, hasAnswered, isLacking bool
+	hasRepeatedCatchUp             bool
+	// isAsked means that the current page has been requested, first at firstAskedAt.
+	isAsked             bool
+	firstAskedAt, askAt time.Duration
+}
+
+func (c *historyCursor) isAskedWithin(now clock.Now, period time.Duration) bool {
+	return !c.isAsked || now.Mono < c.firstAskedAt+period
+}
+
+// startHistoryCheck does nothing without Recovered.HistoryGap.
+func (r *Reconciler) startHistoryCheck(now clock.Now) {
+	recovered := &r.config.Recovered
+	if recovered.HistoryGap == nil {
+		return
+	}
+	r.history = &historyCheck{gap: *recovered.HistoryGap, savedGap: *recovered.HistoryGap, slowRequestAt: now.Mono + firstBootSweepInterval}
+	// In a new fleet, each station then starts at a different node.
+	r.history.nextIndex, r.history.timer.Fire = int(r.config.Self), r.advanceHistoryCheck
+	r.wakeHistoryCheck(now)
+}
+
+func (r *Reconciler) isHistoryCheckOpen() bool {
+	return r.history != nil && !r.history.gap.IsClosed && !r.isCentre(r.config.Self)
+}
+
+func (r *Reconciler) wakeHistoryCheck(now clock.Now) {
+	if r.isHistoryCheckOpen() {
+		r.timers.Expedite(&r.history.timer, now.Mono)
+	}
+}
+
+// reopenHistoryGap follows a peer's proof of a rollback, which may be of any age.
+func (r *Reconciler) reopenHistoryGap(now clock.Now) {
+	if h := r.history; h != nil {
+		h.gap.AddLoss(time.Time{})
+		h.cursors, h.isFleetCurrent = nil, false
+		r.wakeHistoryCheck(now)
+	}
+}
+
+func (r *Reconciler) confirmHistoryClock(now clock.Now) {
+	if r.history != nil {
+		r.history.isClockConfirmed = true
+		r.wakeHistoryCheck(now)
+	}
+}
+
+func (r *Reconciler) changeHistoryFleet(now clock.Now) {
+	if r.history != nil {
+		r.history.isFleetCurrent = false
+		r.wakeHistoryCheck(now)
+	}
+}
+
+func (r *Reconciler) isHistoryLossSuspected() bool {
+	return r.history.gap.IsLossProven || r.isSweepFast()
+}
+
+// noteHistorySuspicion ends the slow pace of a first boot.
+func (r *Reconciler) noteHistorySuspicion(now clock.Now) {
+	if h := r.history; h != nil && !h.isLossSuspected && r.isHistoryLossSuspected() {
+		h.isLossSuspected = true
+		r.wakeHistoryCheck(now)
+	}
+}
+
+func (r *Reconciler) appendHistoryGap(batch *decision.Batch) {
+	if h := r.history; h != nil && (h.gap != h.savedGap || !batch.LostBefore.IsZero()) {
+		batch.LostBefore, batch.HistoryGap = r.lostBefore, new(h.gap)
+	}
+}
+
+func (r *Reconciler) updateHistoryCursors() {
+	h, previous := r.history, map[fleet.StationID]*historyCursor{}
+	for _, cursor := range h.cursors {
+		previous[cursor.station] = cursor
+	}
+	h.cursors, h.isFleetCurrent = nil, true
+	for _, station := range slices.Concat(r.config.Centres, r.host.ListStations()) {
+		cursor := previous[station]
+		if cursor == nil {
+			cursor = &historyCursor{station: station, from: decision.GetLowestID(h.gap.From)}
+		}
+		h.cursors = append(h.cursors, cursor)
+	}
+}
+
+// hasCentreListing reports whether a centre has listed the whole gap, with no decision that the station lacks.
+func (r *Reconciler) hasCentreListing() bool {
+	cursors := r.history.cursors
+	return slices.ContainsFunc(cursors[:min(len(r.config.Centres), len(cursors))], func(cursor *historyCursor) bool { return cursor.isDone })
+}
+
+// lacksRecord returns decision.ErrPending until the record is read. Any other error counts as a lack.
+func (r *Reconciler) lacksRecord(now clock.Now, id decision.ID) (isLacking bool, err error) {
+	if id.IsZero() || r.host.IsLive(id) || r.isExpired(now, id) {
+		return false, nil
+	}
+	record, err := r.loadRecord(id)
+	if errors.Is(err, decision.ErrPending) {
+		return false, err
+	}
+	if record != nil && record.Vote == protocol.VoteYes && r.predatesLoss(id) {
+		r.history.gap.IsLossProven = true
+	}
+	return record == nil, nil
+}
+
+func (r *Reconciler) advanceHistoryCheck(now clock.Now) {
+	if !r.isHistoryCheckOpen() {
+		return
+	}
+	h := r.history
+	if !h.isFleetCurrent {
+		r.updateHistoryCursors()
+	}
+	if h.isClockConfirmed && h.gap.Until.IsZero() {
+		h.gap.Until = slices.MaxFunc([]time.Time{r.lostBefore, r.config.JoinAfter}, time.Time.Compare).Round(0)
+	}
+	if h.isClockConfirmed && now.Wall.Sub(h.gap.Until) > r.config.Retention {
+		r.closeHistoryGap()
+		return
+	}
+	if slices.ContainsFunc(h.cursors, func(cursor *historyCursor) bool { return !cursor.isDone }) {
+		r.timers.Set(&h.timer, r.requestHistoryPage(now))
+		return
+	}
+	// The node that listed MissingID may have lost it since, or have left the fleet.
+	switch isLacking, err := r.lacksRecord(now, h.gap.MissingID); {
+	case err != nil:
+		r.timers.Set(&h.timer, now.Mono+sweepInterval)
+	case isLacking:
+		r.timers.Set(&h.timer, now.Mono+maxRoundDelay)
+	default:
+		r.closeHistoryGap()
+	}
+}
+
+func (r *Reconciler) closeHistoryGap() {
+	r.history.gap, r.history.cursors = decision.HistoryGap{IsClosed: true}, nil
+}
+
+// requestHistoryPage sends at most one request, and returns when to call it again.
+func (r *Reconciler) requestHistoryPage(now clock.Now) (wakeAt time.Duration) {
+	h := r.history
+	if delay := r.host.GetRequestDelay(); delay > 0 {
+		return now.Mono + max(delay, sweepInterval) // Requests for decisions go first.
+	}
+	isUrgent := r.isHistoryLossSuspected() || now.Mono < h.refreshUntil
+	// A station that is new in an old fleet makes the others scan their whole archives. That is not urgent once a centre has answered.
+	isScanUrgent := h.gap.IsLossProven || !r.hasCentreListing()
+	wakeAt = now.Mono + maxRoundDelay
+	for offset := range len(h.cursors) {
+		index := (h.nextIndex + offset) % len(h.cursors)
+		cursor := h.cursors[index]
+		if cursor.isDone {
+			continue
+		}
+		isFast := (isUrgent || index < len(r.config.Centres)) && cursor.isAskedWithin(now, historyRetryPeriod) && (isScanUrgent || !cursor.hasAnswered)
+		askAt := max(cursor.askAt, h.fastRequestAt)
+		if !isFast {
+			askAt = max(askAt, h.slowRequestAt)
+		}
+		if !isUrgent && index >= len(r.config.Centres)+firstListCount {
+			askAt = max(askAt, r.startedAt+firstBootSweepDelay)
+		}
+		if now.Mono < askAt {
+			wakeAt = min(wakeAt, askAt)
+			continue
+		}
+		if oldest := decision.GetLowestID(now.Wall.Add(-r.config.Retention)); !cursor.isAsked && h.isClockConfirmed && decision.CompareIDs(cursor.from, oldest) < 0 {
+			cursor.from = oldest
+		}
+		r.host.SendRequests(cursor.station, encodeHistoryRequest(listing{from: cursor.from, createdUntil: h.gap.Until}), encodeFlag(cursor.hasAnswered, batchBytes))
+		if !cursor.isAsked {
+			cursor.isAsked, cursor.firstAskedAt = true, now.Mono
+		}
+		cursor.askAt = now.Mono + r.drawRetryDelay(now.Mono-cursor.firstAskedAt, maxRoundDelay)
+		if h.nextIndex, h.fastRequestAt = index+1, now.Mono+sweepInterval; !isFast {
+			h.slowRequestAt = now.Mono + firstBootSweepInterval
+		}
+		return h.fastRequestAt
+	}
+	return wakeAt
+}
+
+func (r *Reconciler) receiveHistoryPage(now clock.Now, from fleet.StationID, page listing) error {
+	if !r.isHistoryCheckOpen() {
+		return nil
+	}
+	h := r.history
+	index := slices.IndexFunc(h.cursors, func(cursor *historyCursor) bool {
+		return cursor.station == from && cursor.from == page.from && cursor.isAsked && !cursor.isDone
+	})
+	if index < 0 {
+		return nil
+	}
+	var lackedIDs []decision.ID
+	for _, id := range page.ids {
+		if isLacking, err := r.lacksRecord(now, id); err != nil {
+			return err
+		} else if isLacking && h.gap.ContainsID(id) {
+			lackedIDs = append(lackedIDs, id)
+		}
+	}
+	cursor := h.cursors[index]
+	if cursor.hasAnswered, cursor.isLacking = true, len(lackedIDs) > 0; cursor.isLacking {
+		r.noteLackedID(now, cursor, lackedIDs[0])
+	} else {
+		next, found := h.gap.FindNextID(page.next)
+		cursor.isDone = !found || decision.CompareIDs(page.next, page.from) <= 0
+		cursor.from, cursor.isAsked, cursor.askAt = next, false, now.Mono
+	}
+	r.wakeHistoryCheck(now)
+	return nil
+}
+
+func (r *Reconciler) noteLackedID(now clock.Now, cursor *historyCursor, id decision.ID) {
+	gap := &r.history.gap
+	if !r.predatesLoss(id) {
+		return
+	}
+	if r.lostBefore.Sub(id.CreatedAt()) > catchUpWindow && (gap.MissingID.IsZero() || r.isExpired(now, gap.MissingID)) && !gap.Until.IsZero() {
+		gap.IsLossProven, gap.MissingID = true, id
+	}
+	// The catch-up may have given up on this node, or have ended with an earlier process.
+	if c := &r.catchUp; !cursor.hasRepeatedCatchUp {
+		cursor.hasRepeatedCatchUp = true
+		c.cursors = slices.DeleteFunc(c.cursors, func(listed listCursor) bool {
+			return listed.station == cursor.station && listed.isDone && now.Mono >= listed.silentSince+catchUpTimeout
+		})
+		r.addCursor(now, cursor.station, true)
+	}
+}
+
+// refreshHistoryCheck asks the nodes that have yet to complete their listing again, nearest first.
+func (r *Reconciler) refreshHistoryCheck(now clock.Now) {
+	h := r.history
+	if h.refreshUntil != 0 && now.Mono < h.refreshUntil-historyRefreshPeriod+historyRefreshInterval {
+		return
+	}
+	h.refreshUntil, h.nextIndex = now.Mono+historyRefreshPeriod, 0
+	for _, cursor := range h.cursors {
+		cursor.isAsked, cursor.askAt = false, now.Mono
+	}
+	r.wakeHistoryCheck(now)
+}
+
+// CheckHistory fails if the station may lack a decision of its own that another node holds, with an ID from from to below before.
+// A zero before is no limit. The error wraps decision.ErrHistoryCheckPending while the answers that are due may end it.
+// A caller that repeats the call for historyRefreshPeriod sets canWait.
+func (r *Reconciler) CheckHistory(now clock.Now, from, before decision.ID, canWait bool) error {
+	if !r.isHistoryCheckOpen() {
+		return nil
+	}
+	h := r.history
+	gap := &h.gap
+	if first, found := gap.FindNextID(from); !found || !before.IsZero() && decision.CompareIDs(first, before) >= 0 {
+		return nil
+	}
+	if canWait {
+		r.refreshHistoryCheck(now)
+	}
+	var isLacking, isPending bool
+	var silentCount int
+	for _, cursor := range h.cursors {
+		isLacking = isLacking || cursor.isLacking
+		isPending = isPending || !cursor.isDone && cursor.isAskedWithin(now, neighborTimeout)
+		silentCount += encodeFlag(!cursor.isDone && !cursor.isLacking, 1)
+	}
+	isPending = (isPending || !h.isFleetCurrent) && gap.MissingID.IsZero()
+	// Without proof, a silent node does not count: a new fleet has stations that are not installed yet.
+	isRefreshing := canWait && now.Mono < h.refreshUntil
+	isSuspected := isPending && (r.isLostSinceStart && r.isSweepFast() || isRefreshing)
+	// A centre's listing ends that wait, unless an export can afford to hear the stations too.
+	isSuspected = isSuspected && (!r.hasCentreListing() || isRefreshing && r.isSweepFast())
+	var cause error
+	switch {
+	case !gap.IsLossProven && !isLacking && !isSuspected:
+		return nil
+	case isPending:
+		cause = decision.ErrHistoryCheckPending
+	case isLacking || !gap.MissingID.IsZero():
+		cause = fmt.Errorf("%w, and lacks decisions that another node holds", errHistoryIncomplete)
+	default:
+		cause = fmt.Errorf("%w, and %d of the other nodes have not listed its decisions", errHistoryIncomplete, silentCount)
+	}
+	return fmt.Errorf("%w; decisions created %s may be missing", cause, formatGapRange(gap))
+}
+
+func formatGapRange(gap *decision.HistoryGap) string {
+	from, until := gap.From.UTC().Format(time.RFC3339Nano), gap.Until.UTC().Format(time.RFC3339Nano)
+	switch {
+	case gap.From.IsZero() && gap.Until.IsZero():
+		return "at any time"
+	case gap.From.IsZero():
+		return "up to " + until
+	case gap.Until.IsZero():
+		return "from " + from + " on"
+	default:
+		return "from " + from + " to " + until
+	}
+}
