@@ -77,6 +77,7 @@ func newListCommand() *cobra.Command {
 			return newClientUsageError("--limit %d is outside 1 to %d; use export for more", *limit, maxLimit)
 		}
 		var decisions []client.Decision
+		var warning string
 		request := client.ListRequest{Filter: filter, NewestFirst: *newestFirst}
 		for hasMore := true; hasMore && len(decisions) < *limit; hasMore = request.PageToken != "" {
 			request.Limit = min(pageSize, *limit-len(decisions))
@@ -84,8 +85,9 @@ func newListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if page.Incomplete != "" && request.PageToken == "" {
-				fmt.Fprintln(station.stderr, page.Incomplete)
+			if page.Incomplete != "" && page.Incomplete != warning {
+				warning = page.Incomplete
+				fmt.Fprintln(station.stderr, warning)
 			}
 			decisions, request.PageToken = append(decisions, page.Decisions...), page.NextPageToken
 		}

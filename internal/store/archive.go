@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 	"sync"
@@ -61,8 +62,10 @@ type archive struct {
 	// writeMutex keeps writes out of a repair. None starts before repairAt.
 	writeMutex sync.Mutex
 	repairAt   time.Time
-	isDamaged  *atomic.Bool
-	lostSpans  atomic.Pointer[[]Span]
+	// swapMutex keeps reads from starting while a repair replaces the content, when pebble shows neither the old keys nor the new.
+	swapMutex sync.RWMutex
+	isDamaged *atomic.Bool
+	lostSpans atomic.Pointer[[]Span]
 }
 
 // archiveHooks connect an archive to its store. Only logger is required.
@@ -162,9 +165,22 @@ func (a *archive) close() error {
 	return cmp.Or(a.fs.getFailure(), err)
 }
 
+// lookUpKey and newIterator are pebble's Get and NewIter for a read that may overlap a repair.
+func (a *archive) lookUpKey(key []byte) ([]byte, io.Closer, error) {
+	a.swapMutex.RLock()
+	defer a.swapMutex.RUnlock()
+	return a.db.Get(key)
+}
+
+func (a *archive) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	a.swapMutex.RLock()
+	defer a.swapMutex.RUnlock()
+	return a.db.NewIter(options)
+}
+
 // getValue returns nil if key is absent.
 func (a *archive) getValue(key []byte) ([]byte, error) {
-	value, closer, err := a.db.Get(key)
+	value, closer, err := a.lookUpKey(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
@@ -215,7 +231,7 @@ func (a *archive) listTagged(tag decision.Tag) ([]decision.ID, error) {
 		}
 	}
 	prefix := makeTagPrefix(tag)
-	iterator, err := a.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: []byte{tagPrefix + 1}})
+	iterator, err := a.newIterator(&pebble.IterOptions{LowerBound: prefix, UpperBound: []byte{tagPrefix + 1}})
 	if err != nil {
 		return nil, err
 	}
@@ -244,7 +260,7 @@ func (a *archive) scanValues(span Span, visit func(*archiveValue) (bool, error))
 	if bytes.Compare(bounds.LowerBound, bounds.UpperBound) >= 0 {
 		return nil
 	}
-	iterator, err := a.db.NewIter(bounds)
+	iterator, err := a.newIterator(bounds)
 	if err != nil {
 		return err
 	}

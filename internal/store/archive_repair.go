@@ -56,8 +56,8 @@ func (s *Store) repairArchive(a *archive) error {
 		},
 		func() error { return rebuilt.copyReadableKeys(a, fs, s.options.getPath(archiveName), sequence) },
 		func() error { return rebuilt.indexRecords() },
+		func() error { return rebuilt.loadLostSpans() },
 		func() error { return a.replaceContent(rebuilt, fs, directory) },
-		a.loadLostSpans,
 	)
 	if rebuilt != nil {
 		_ = rebuilt.close() // Its failures have ended a step.
@@ -201,6 +201,10 @@ func (a *archive) replaceContent(source *archive, fs vfs.FS, directory string) e
 	if err := errors.Join(err, iterator.Close(), source.fs.getFailure()); err != nil {
 		return err
 	}
+	a.swapMutex.Lock()
+	defer a.swapMutex.Unlock()
+	// A read that finds a record absent must already find its span.
+	a.lostSpans.Store(source.lostSpans.Load())
 	_, err = a.db.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}})
 	return cmp.Or(a.fs.getFailure(), err)
 }

@@ -46,7 +46,7 @@ func (a *archive) indexFormat2Tags() error {
 }
 
 func (a *archive) hasCompleteTags() (bool, error) {
-	_, closer, err := a.db.Get([]byte(tagsCompleteKey))
+	_, closer, err := a.lookUpKey([]byte(tagsCompleteKey))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
 	} else if err != nil {

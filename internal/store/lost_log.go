@@ -3,7 +3,6 @@ package store
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -85,14 +84,11 @@ func (s *Store) readArchivedTimeRange() (oldest, newest time.Time, err error) {
 
 // checkLostLogs returns errLogLost if span overlaps a lost log whose decisions retention, at prunedUntil, would have kept.
 func (s *Store) checkLostLogs(span Span, prunedUntil time.Time) error {
+	var spans []Span
 	for _, lost := range s.lostLogs {
-		if lost.Before.After(prunedUntil) && span.overlapsSpan(Span{From: decision.GetLowestID(lost.From), Before: decision.GetLowestID(lost.Before)}) {
-			return describeLoss(errLogLost, lost.From, lost.Before)
+		if lost.Before.After(prunedUntil) {
+			spans = append(spans, Span{From: decision.GetLowestID(lost.From), Before: decision.GetLowestID(lost.Before)})
 		}
 	}
-	return nil
-}
-
-func describeLoss(cause error, from, before time.Time) error {
-	return fmt.Errorf("%w; decisions created from %s to %s may be missing", cause, from.UTC().Format(time.RFC3339Nano), before.UTC().Format(time.RFC3339Nano))
+	return describeLoss(errLogLost, span, spans)
 }

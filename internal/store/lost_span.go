@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,6 +18,9 @@ var ErrRecordsLost = errors.New("a damaged block of the archive was dropped")
 
 // maxCreationLead is how far a decision's creation time can be ahead of the clock of a station that joins it.
 const maxCreationLead = time.Minute
+
+// maxNamedRanges keeps an error within the last line of an export. The last range covers any further ones.
+const maxNamedRanges = 4
 
 // lostSpanPrefixes + Span.From + Span.Before has no value. The two copies sort to both ends of the archive, so no block holds both
 // unless it holds everything.
@@ -80,14 +85,32 @@ func (s Span) overlapsSpan(other Span) bool {
 	return other.containsID(s.From) || s.containsID(other.From)
 }
 
+// describeLoss returns nil unless span overlaps one of lost, and otherwise cause with ranges that cover each such one.
+func describeLoss(cause error, span Span, lost []Span) error {
+	lost = slices.DeleteFunc(slices.Clone(lost), func(other Span) bool { return !span.overlapsSpan(other) })
+	slices.SortFunc(lost, func(a, b Span) int { return decision.CompareIDs(a.From, b.From) })
+	var merged []Span
+	for _, next := range lost {
+		if last := len(merged) - 1; last < 0 || len(merged) < maxNamedRanges && !merged[last].containsID(next.From) {
+			merged = append(merged, next)
+		} else if decision.CompareIDs(next.Before, merged[last].Before) > 0 {
+			merged[last].Before = next.Before
+		}
+	}
+	var ranges []string
+	for _, named := range merged {
+		ranges = append(ranges, fmt.Sprintf("from %s to %s", named.From.CreatedAt().UTC().Format(time.RFC3339Nano), named.Before.CreatedAt().UTC().Format(time.RFC3339Nano)))
+	}
+	if ranges == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; decisions created %s may be missing", cause, strings.Join(ranges, " and "))
+}
+
 // checkSpan returns ErrRecordsLost if span overlaps a lost one.
 func (a *archive) checkSpan(span Span) error {
 	if spans := a.lostSpans.Load(); spans != nil {
-		for _, lost := range *spans {
-			if span.overlapsSpan(lost) {
-				return describeLoss(ErrRecordsLost, lost.From.CreatedAt(), lost.Before.CreatedAt())
-			}
-		}
+		return describeLoss(ErrRecordsLost, span, *spans)
 	}
 	return nil
 }
