@@ -105,7 +105,7 @@ type ListRequest struct {
 type Page struct {
 	Decisions     []Decision `json:"decisions"`
 	NextPageToken string     `json:"next_page_token,omitempty" doc:"Absent on the last page. With filters, an earlier page can be short or empty."`
-	Incomplete    string     `json:"incomplete,omitempty" doc:"Why decisions of the requested time may be missing, after damage to the archive or the loss of the log."`
+	Incomplete    string     `json:"incomplete,omitempty" doc:"Why decisions of the requested time may be missing, after damage to the archive or the loss of the log or the disk."`
 }
 
 // ExportFormat is the file format of an export.

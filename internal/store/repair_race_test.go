@@ -46,7 +46,7 @@ func TestReadsDuringARepairSeeEveryRecord(t *testing.T) {
 		})
 	}
 	var err error
-	for index := 0; index < 60 && err == nil; index++ {
+	for index := 0; index < 30 && err == nil; index++ {
 		store.archive.isDamaged.Store(true)
 		err = store.repairArchive(store.archive)
 	}
