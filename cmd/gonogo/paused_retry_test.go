@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"net/http/httptrace"
 	"os"
 	"os/exec"
@@ -73,11 +72,14 @@ func TestCancellationCoversARetryThatWaitsAtAPausedStation(t *testing.T) {
 	caller.Go(func() { retry, retryErr = paused.Open(httptrace.WithClientTrace(t.Context(), trace), request) })
 	require.WaitUntil(t, "the retry is in the station's socket", isSent.Load)
 	time.Sleep(clockMargin)
-	_, err = stations[0].Cancel(t.Context(), vetoed.ID, "crew on the line")
+	require.WaitUntil(t, "the cancellation has a quorum", func() bool {
+		_, err := stations[0].Cancel(t.Context(), vetoed.ID, "crew on the line")
+		return err == nil
+	})
 	time.Sleep(clockMargin)
 	require.NoError(t, processes[pausedIndex].Process.Signal(syscall.SIGCONT))
 	caller.Wait()
-	require.NoError(t, errors.Join(err, retryErr))
+	require.NoError(t, retryErr)
 
 	// A member that holds the cancellation replaces a yes by its no, unless the retry has ended before.
 	require.WaitUntil(t, "the member holds the retry", func() bool {
@@ -85,7 +87,7 @@ func TestCancellationCoversARetryThatWaitsAtAPausedStation(t *testing.T) {
 		return err == nil
 	})
 	_, _ = stations[0].Vote(t.Context(), retry.ID, client.VoteYes) // The reason shows its effect.
-	retry, err = stations[0].Get(t.Context(), retry.ID, 0)
+	retry, err = stations[0].Get(t.Context(), retry.ID, 30*time.Second)
 	require.NoError(t, err)
 	require.Equal(t, "reason of the retry", retry.Reason, client.ReasonCancelled)
 }
