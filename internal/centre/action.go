@@ -23,8 +23,11 @@ func (c *Centre) FindSwitchingAttempt(ctx context.Context, id decision.ID) (deci
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	survey := c.startSurvey(ctx, &view.Spec)
+	// A member of any attempt can open a retry.
+	survey := c.startSurvey(ctx, &view.Spec, slices.Clone)
 	survey.collectAnswers(preferenceTimeout, func() bool { return survey.maySwitch })
+	// A retry that is requested here after this answer is then dated after those of the members.
+	defer c.cancellations.addSamples(survey.samples)
 	if other, err := c.completeSurvey(&view.Spec, survey); !other.IsZero() || err != nil {
 		return other, err
 	}
@@ -84,10 +87,11 @@ func (c *Centre) listAttempts(spec *decision.Spec) []decision.Attempt {
 	return attempts
 }
 
-func (c *Centre) startSurvey(ctx context.Context, spec *decision.Spec) actionSurvey {
+// startSurvey asks the members of spec, and of those reported attempts that selectAttempts returns.
+func (c *Centre) startSurvey(ctx context.Context, spec *decision.Spec, selectAttempts func([]decision.Attempt) []decision.Attempt) actionSurvey {
 	attempts, members := c.listAttempts(spec), slices.Clone(spec.Members)
-	for _, earliest := range decision.ListEarliestAttempts(attempts) {
-		members = append(members, earliest.Members...)
+	for _, attempt := range selectAttempts(attempts) {
+		members = append(members, attempt.Members...)
 	}
 	slices.Sort(members)
 	stations := c.GetFleet()

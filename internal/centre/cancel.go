@@ -144,7 +144,7 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call, wasLone boo
 		return r, others, nil
 	}
 	r.cancelAtLeftOutMembers(ctx)
-	survey := c.startSurvey(ctx, r.spec)
+	survey := c.startSurvey(ctx, r.spec, decision.ListEarliestAttempts)
 	survey.isCounted = r.hasSaved
 	r.isLone = wasLone || r.isLone && r.spec.KeepsFirstGroup(survey.attempts) || isLogged && !r.openAfter.IsZero() && c.isCancelledAsWitness(r.openAfter, r.spec)
 	survey.collectAnswers(preferenceTimeout, func() bool { return r.hasSameResponders(survey.pingRound) })

@@ -29,3 +29,36 @@ func TestCentreCancelsTheRetryOfAFailedAttemptOnceALeftOutMemberHasSavedIt(t *te
 		})
 	}
 }
+
+// With 3 members in the first attempt the asked station has saved the failed retry. With 5 it has missed that, and is told.
+func TestNoDenialWhileEveryMemberOfAnEarlierRetryIsSilent(t *testing.T) {
+	t.Parallel()
+	for _, firstIndex := range []int{4, 2} {
+		runVirtualFleet(t, 7, func(f *virtualFleet) {
+			asked, initiator, group := f.stations[5], f.stations[4], f.stations[firstIndex:]
+			order := buildOrder(group...)
+			order.IdempotencyKey = ""
+			first := f.runVetoedDecision(initiator, order)
+			if firstIndex == 2 {
+				asked.cutLink(time.Hour)
+			}
+			failing := f.stations[3:5]
+			failing[0].result, failing[1].result = decision.ResultFailed, decision.ResultFailed
+			failed := f.openDecision(initiator, buildExplicitRetry(first, failing...))
+			f.requireExecutionCount(1)
+			asked.cutLink(0)
+			f.runFor(5 * time.Second)
+			order.RetryOf = failed
+			third := f.runVetoedDecision(initiator, order)
+			other, err := f.findSwitchingAttempt(asked, third)
+			require.NoError(f.t, err)
+			require.Equal(f.t, "attempt that may have moved equipment", other, failed)
+
+			failing[0].stopProcess()
+			failing[1].stopProcess()
+			f.runFor(5 * time.Second)
+			_, err = f.findSwitchingAttempt(asked, third)
+			f.requireCode(err, decision.CodeTimeout)
+		})
+	}
+}

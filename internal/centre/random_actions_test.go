@@ -350,7 +350,9 @@ func (r *actionRun) isRuledOut(executed execution, given assurance) bool {
 		requestedAt := cmp.Or(r.requestedAt[requested.ID], requested.ID.CreatedAt())
 		return (requested.RetryOf.IsZero() || requestedAt.Before(given.at)) && !r.mayBeLost(given)
 	default:
-		return executed.at.Before(given.at)
+		requestedAt, isRequested := r.requestedAt[id]
+		isEarlierRetry := isRequested && requestedAt.Before(given.at) && !executed.spec.RetryOf.IsZero() && !executed.spec.IsAutomaticRetry()
+		return executed.at.Before(given.at) || isEarlierRetry && len(r.diskLostAt) == 0
 	}
 }
 

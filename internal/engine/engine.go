@@ -68,6 +68,8 @@ type Engine struct {
 	live      map[decision.ID]*membership
 	liveByTag tagIndex
 	refusals  refusalLog
+	// actionAnswers has the last time at which this station has answered, for each action, that it holds no attempt that may switch.
+	actionAnswers refusalLog
 	// openedID is the decision that the last Open created, or zero.
 	openedID decision.ID
 	// notices is oldest first.

@@ -107,6 +107,10 @@ func (e *Engine) openNewDecision(now clock.Now, request *decision.Request, reque
 	if err != nil {
 		return decision.ID{}, err
 	}
+	// This comes last, because the proof for a refusal above is such an answer.
+	if err := e.checkActionAnswers(now, &d, request.ReceivedAt); err != nil {
+		return decision.ID{}, err
+	}
 	d.applyPlan(plan.Spec)
 	offer := &plan.Offer
 	if offer.Seals, err = e.drawSecrets(&d.record); err != nil {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"math"
 	"slices"
@@ -105,11 +106,6 @@ func (l *refusalLog) mayHaveRefused(spec *decision.Spec, createdAt time.Duration
 	return len(l.entries) > 0 && l.mayHaveTag(listRefusalTags(spec), spec.ID.Initiator(), createdAt)
 }
 
-// mayHaveDenied reports whether this process may have denied the action with tags after the creation of its retry id, without the answer of that initiator.
-func (e *Engine) mayHaveDenied(now clock.Now, id decision.ID, tags []decision.Tag) bool {
-	return len(e.refusals.entries) > 0 && e.refusals.mayHaveTag(listDenialTags(tags), id.Initiator(), e.toMono(now, id.CreatedAt())-2*e.settings.MaxClockError)
-}
-
 func (l *refusalLog) mayHaveTag(tags []decision.Tag, initiator fleet.StationID, createdAt time.Duration) bool {
 	createdAt += time.Millisecond // An ID's time is rounded down.
 	isForgotten := len(l.entries) == maxLoggedRefusals && createdAt <= l.entries[0].at
@@ -184,6 +180,9 @@ func (h centreHost) FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.
 		return attempts[0].Spec.ID, true, nil
 	} else if err == nil {
 		id, err = h.reconciler.FindRetryWithoutSelf(spec)
+	}
+	if h.hasRetryDraft(spec) {
+		return cmp.Or(id, spec.ID), true, err
 	}
 	return id, false, err
 }

@@ -73,7 +73,7 @@ func (h retryHost) IsCancelled(selector retry.Selector, spec *decision.Spec) (bo
 	}), err
 }
 
-func (h retryHost) SaveRetry(source fleet.StationID, selector retry.Selector, attempt *decision.Attempt) (isRegistered bool, err error) {
+func (h retryHost) SaveRetry(source fleet.StationID, selector retry.Selector, attempt *decision.Attempt, requested *decision.Spec) (isRegistered bool, err error) {
 	now := h.correctClock(h.now)
 	records, err := h.reconciler.ListActionRecords(selector.Tags, selector.IDs)
 	if err != nil {
@@ -104,5 +104,5 @@ func (h retryHost) SaveRetry(source fleet.StationID, selector retry.Selector, at
 		err = decision.ErrPending
 	}
 	// An earlier process may have denied the action too. The retry is saved all the same, so that a cancellation learns of it.
-	return err == nil && !h.mayPredateStart(h.now, attempt.ID) && !h.mayHaveDenied(h.now, attempt.ID, selector.Tags), err
+	return err == nil && !h.mayPredateStart(h.now, attempt.ID) && !h.mayHaveDenied(h.now, requested, selector.Tags), err
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -39,6 +40,17 @@ type callLog struct {
 	waiting map[decision.ID][]answeredCall
 	// held has the answered calls whose reply waits for a read of the disk.
 	answered, held []answeredCall
+	// actionPings has the IDs of the last pings about an action, oldest first.
+	actionPings []uint64
+}
+
+// addActionPing returns false for a copy of a recent ping. On a slow link, a copy arrives after the centre has its answer.
+func (l *callLog) addActionPing(id uint64) (isNew bool) {
+	const maxActionPings = 64
+	if isNew = !slices.Contains(l.actionPings, id); isNew {
+		l.actionPings = append(l.actionPings[max(len(l.actionPings)+1-maxActionPings, 0):], id)
+	}
+	return isNew
 }
 
 func newCallLog() callLog {
@@ -94,6 +106,8 @@ func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindLocalSwitchingAttempt(call.EndedSpec)
 		if err == nil && !reply.MaySwitch && len(call.Responders) > 0 {
 			s.host.DenyRetries(now, call.EndedSpec, call.Responders)
+		} else if err == nil && !reply.MaySwitch && !call.IsCancellation && s.calls.addActionPing(call.ID) {
+			s.host.LogActionAnswer(now, call.EndedSpec)
 		}
 	} else if len(call.KeyTags) > 0 {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindKeyOwner(call.KeyTags)

@@ -35,10 +35,12 @@ type Host interface {
 	// station holds a retry of such a decision.
 	FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error)
 	// FindLocalSwitchingAttempt returns an attempt of the action of spec, a NO-GO, that has switched or still may, or zero.
-	// Unless isHeld, that attempt leaves the station out, and its outcome is unknown here.
+	// Unless isHeld, that attempt leaves the station out, and its outcome is unknown here. spec itself stands for a retry that is being opened.
 	FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.ID, isHeld bool, err error)
 	// DenyRetries withdraws the station from each retry of the action of spec that a station outside responders has opened, and that has yet to arrive.
 	DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID)
+	// LogActionAnswer makes the station refuse each retry of the action of spec that a caller has requested, and that it has yet to open.
+	LogActionAnswer(now clock.Now, spec *decision.Spec)
 	// MayLackAttempts reports whether a known disk loss may have erased an attempt of the action of spec, or with nil any record.
 	MayLackAttempts(now clock.Now, spec *decision.Spec) bool
 	// LoadRecords returns the first limit stored records with IDs at or above from.

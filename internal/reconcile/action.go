@@ -130,6 +130,9 @@ func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (i
 	if err != nil || spec.Test {
 		return id, err
 	}
+	if r.host.HasRetryDraft(spec) {
+		return spec.ID, nil
+	}
 	known, err := r.listKnownAttempts(spec)
 	if err != nil {
 		return id, err
@@ -180,6 +183,26 @@ func selectLastAttemptsWithout(station fleet.StationID, attempts []decision.Atte
 	})
 	slices.SortFunc(selected, func(a, b decision.Attempt) int { return decision.CompareIDs(b.ID, a.ID) })
 	return selected
+}
+
+// selectRetriesWithout returns the retries of attempts that have none of stations as a member.
+func selectRetriesWithout(attempts []decision.Attempt, stations ...fleet.StationID) []decision.Attempt {
+	return slices.DeleteFunc(slices.Clone(attempts), func(attempt decision.Attempt) bool {
+		return attempt.RetryOf.IsZero() || slices.ContainsFunc(attempt.Members, func(member fleet.StationID) bool { return slices.Contains(stations, member) })
+	})
+}
+
+// appendWiderAttempts appends to named those of known that have a member outside spec and the attempts before them.
+func appendWiderAttempts(named, known []decision.Attempt, spec *decision.Spec) []decision.Attempt {
+	isUnnamed := func(station fleet.StationID) bool {
+		return getMember(spec, station) == 0 && !slices.ContainsFunc(named, func(attempt decision.Attempt) bool { return slices.Contains(attempt.Members, station) })
+	}
+	for _, attempt := range slices.Backward(known) {
+		if slices.ContainsFunc(attempt.Members, isUnnamed) {
+			named = append(named, attempt)
+		}
+	}
+	return named
 }
 
 // FindRetryWithoutSelf returns a known attempt of spec's action that leaves this station out, or zero. That attempt may

@@ -463,6 +463,10 @@ func (s *testStation) DateEarlierDecision(now clock.Now, spec *decision.Spec) ti
 	return now.ToMono(spec.ID.CreatedAt())
 }
 
+func (*testStation) LogActionAnswer(clock.Now, *decision.Spec) {}
+
+func (*testStation) HasRetryDraft(*decision.Spec) bool { return false }
+
 func (*testStation) DenyRetries(clock.Now, *decision.Spec, []fleet.StationID) {}
 
 func (s *testStation) IsLive(id decision.ID) bool { return s.live[id] }

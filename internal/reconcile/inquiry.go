@@ -69,6 +69,8 @@ type inquiry struct {
 	isIntact map[fleet.StationID]bool
 	// responders, unless nil, has the stations that answered the first round, in order of ID. The second round is then running.
 	responders []fleet.StationID
+	// mayLackTargets means that an attempt may have a member which this station cannot ask, or has not been told of.
+	mayLackTargets bool
 	// denialCount counts only the denials with keyMessage.isComplete.
 	denialCount int
 	// found is the first answer that names a decision.
@@ -167,6 +169,12 @@ func (r *Reconciler) checkDenial(now clock.Now, q *inquiry) error {
 			return decision.NewError(decision.CodeTimeout, "", "no member of the retry %s answers; it may have switched", retry.ID)
 		}
 	}
+	for _, retry := range selectRetriesWithout(q.attempts, r.config.Self) {
+		// An attempt that has failed at every member can be retried, and may still have moved devices.
+		if q.kind == inquiryAction && slices.ContainsFunc(retry.Members, r.host.HasStation) && len(slices.DeleteFunc(slices.Clone(retry.Members), isSilent)) == 0 {
+			return decision.NewError(decision.CodeTimeout, "", "no member of the retry %s answers; it may have moved equipment", retry.ID)
+		}
+	}
 	for _, retry := range selectOwnRetries(r.config.Self, q.spec.ID, q.attempts) {
 		if r.predatesLoss(retry.ID) && !slices.ContainsFunc(retry.Members, isIntact) && slices.ContainsFunc(retry.Members, isSilent) {
 			return decision.NewError(decision.CodeTimeout, "", "the station has lost its record of the retry %s, and no other member of it answers; it may have switched", retry.ID)
@@ -217,6 +225,9 @@ func (r *Reconciler) startInquiry(now clock.Now, q *inquiry) {
 		r.addInquiryTargets(q, attempt.Members)
 	}
 	r.config.Random.Shuffle(len(q.unasked), func(i, j int) { q.unasked[i], q.unasked[j] = q.unasked[j], q.unasked[i] })
+	if q.kind == inquiryAction {
+		r.host.LogActionAnswer(now, q.spec)
+	}
 	q.timer.Fire = func(now clock.Now) { r.advanceInquiry(now, q) }
 	q.doneAt, r.inquiries[q.tag] = now.Mono+inquiryTimeout, q
 	r.timers.Set(&q.timer, now.Mono)
@@ -278,7 +289,7 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 	switch {
 	case q.isDone:
 		delete(r.inquiries, q.tag)
-	case now.Mono >= doneAt && q.kind == inquiryAction && q.responders == nil && len(q.asked) > 0 && r.checkDenial(now, q) == nil:
+	case now.Mono >= doneAt && q.kind == inquiryAction && q.responders == nil && len(q.asked)+len(q.unasked) > 0 && r.checkDenial(now, q) == nil:
 		r.startDenialRound(now, q)
 	case now.Mono >= doneAt, q.kind == inquiryKeyQuorum && len(q.unasked) == 0 && !q.awaitsOutsiders() && r.checkDenial(now, q) == nil:
 		// A refusal waits one round for the members beyond a quorum, whose disks may all be new.
@@ -305,6 +316,7 @@ func (r *Reconciler) startDenialRound(now clock.Now, q *inquiry) {
 	self := r.config.Self
 	q.responders = slices.Sorted(maps.Keys(q.isIntact))
 	q.isIntact, q.doneAt = map[fleet.StationID]bool{self: q.isIntact[self]}, now.Mono
+	r.host.LogActionAnswer(now, q.spec) // Later calls share the inquiry.
 	r.addInquiryTargets(q, q.responders)
 	r.advanceInquiry(now, q)
 }
@@ -361,6 +373,9 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 				return saveErr // Every answer counts as a saved copy. The sender repeats its request.
 			}
 			err = r.addSwitchingAttempt(&answer, spec, from, &request)
+			if err == nil && answer.id.IsZero() && request.cancelledAt.IsZero() {
+				r.host.LogActionAnswer(now, spec)
+			}
 			if answer.isForAction = request.first != nil; answer.isForAction && err == nil && answer.id.IsZero() {
 				r.host.DenyRetries(now, spec, request.first.Members)
 			}
@@ -385,7 +400,9 @@ func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec
 	if len(attempts) > 0 {
 		answer.id = attempts[0].Spec.ID
 	} else if err == nil && request.cancelledAt.IsZero() {
-		answer.id, err = r.findFailedAttempt(spec, receiver, request.isLost)
+		if answer.id, err = r.findFailedAttempt(spec, receiver, request.isLost); answer.id.IsZero() && r.host.HasRetryDraft(spec) {
+			answer.id = spec.ID
+		}
 	}
 	known, listErr := r.listKnownAttempts(spec)
 	answer.isLost = r.mayHaveLostAttempt(spec.ID, known)
@@ -401,6 +418,15 @@ func (r *Reconciler) addSwitchingAttempt(answer *keyMessage, spec *decision.Spec
 	}
 	if request.isLost {
 		last = append(last, selectOwnRetries(receiver, spec.ID, known)...)
+	}
+	if request.cancelledAt.IsZero() {
+		for _, retry := range selectRetriesWithout(known, receiver, r.config.Self) {
+			if !slices.ContainsFunc(last, func(named decision.Attempt) bool { return named.ID == retry.ID }) {
+				last = append(last, retry)
+			}
+		}
+		// A member of any attempt can open a retry, so the receiver must ask them all.
+		last = appendWiderAttempts(last, known, spec)
 	}
 	answer.lastAttempts = last[:min(len(last), maxAnswerAttempts)]
 	return cmp.Or(err, listErr)
@@ -479,6 +505,8 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 	}
 	for _, attempt := range answer.lastAttempts {
 		r.addInquiryTargets(q, attempt.Members)
+		q.mayLackTargets = q.mayLackTargets || len(answer.lastAttempts) == maxAnswerAttempts ||
+			slices.ContainsFunc(attempt.Members, func(station fleet.StationID) bool { return !r.host.HasStation(station) })
 	}
 	if !answer.id.IsZero() {
 		q.found = answer
@@ -487,6 +515,10 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 	}
 	if answer.spec != nil && q.kind.isForKey() {
 		r.recoverKeyOwner(now, from, answer.spec)
+	}
+	if q.kind == inquiryAction && q.mayLackTargets && q.responders == nil && !q.isDone && answer.id.IsZero() && len(q.asked)+len(q.unasked) == 0 {
+		r.startDenialRound(now, q)
+		return
 	}
 	needsOnlyQuorum := q.wasOpen && q.spec.RetryOf.IsZero() || q.responders != nil
 	if !answer.id.IsZero() || q.kind == inquiryKey && q.denialCount >= targetCount || len(q.asked)+len(q.unasked) == 0 && !q.awaitsOutsiders() || needsOnlyQuorum && r.checkDenial(now, q) == nil {

@@ -40,6 +40,10 @@ type Host interface {
 	IsLive(id decision.ID) bool
 	// DenyRetries withdraws the station from each retry of the action of spec that a station outside responders has opened, and that has yet to arrive.
 	DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID)
+	// LogActionAnswer makes the station refuse each retry of the action of spec that a caller has requested, and that it has yet to open.
+	LogActionAnswer(now clock.Now, spec *decision.Spec)
+	// HasRetryDraft reports whether the station is waiting for answers to open a retry of the action of spec.
+	HasRetryDraft(spec *decision.Spec) bool
 	// ListLiveTagged returns the latest state of the live decisions that have tag, saved or not.
 	ListLiveTagged(tag decision.Tag) []*decision.Record
 	// GetLiveRecord returns the record of a live decision past its deadline, unless it has an unsaved change.

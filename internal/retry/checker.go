@@ -19,8 +19,8 @@ type Host interface {
 	ListStates(selector Selector) ([]State, error)
 	// SaveRetry adds retry to the record of a selected attempt, and returns decision.ErrPending until that is on disk.
 	// Without such a record it asks source for one. isRegistered is false if no record can take the retry,
-	// or the station must not count in its quorum.
-	SaveRetry(source fleet.StationID, selector Selector, retry *decision.Attempt) (isRegistered bool, err error)
+	// or the station must not count in its quorum. requested is the same retry, as IsCancelled takes it.
+	SaveRetry(source fleet.StationID, selector Selector, retry *decision.Attempt, requested *decision.Spec) (isRegistered bool, err error)
 	// FetchAttempt asks source for a decision that this station has no record of.
 	FetchAttempt(source fleet.StationID, id decision.ID)
 	// IsCancelled reports whether the cancellation of a selected attempt covers retry, which has only its ID, RetryOf
@@ -110,6 +110,16 @@ func (k *Checker) CheckDraft(now clock.Now, spec *decision.Spec, requestedBy tim
 		}
 	}
 	return c.sumBounds(), conflict, nil
+}
+
+// HasDraft reports whether a CheckDraft for the action of attempt is waiting for answers.
+func (k *Checker) HasDraft(attempt *decision.Attempt) bool {
+	for _, c := range k.drafts {
+		if c.finishedAt == 0 && c.isLinked(attempt) {
+			return true
+		}
+	}
+	return false
 }
 
 // NewCheck returns the check of a retry that has become live. At its initiator, that continues the CheckDraft of the

@@ -39,7 +39,7 @@ func (h *scriptedHost) ListStates(Selector) ([]State, error) { return h.states[s
 
 func (*scriptedHost) IsCancelled(Selector, *decision.Spec) (bool, error) { return false, nil }
 
-func (*scriptedHost) SaveRetry(fleet.StationID, Selector, *decision.Attempt) (bool, error) {
+func (*scriptedHost) SaveRetry(fleet.StationID, Selector, *decision.Attempt, *decision.Spec) (bool, error) {
 	return false, nil
 }
 

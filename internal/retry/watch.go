@@ -68,11 +68,11 @@ func (k *Checker) answerQuery(w *watch) error {
 	k.fetchMissingAttempts(w, states)
 	reply := answer{isLost: k.mayHaveLost(query.Selector, states)}
 	if query.retry != nil && findEvidence(states) == nil {
-		if reply.isRegistered, err = k.host.SaveRetry(w.from, query.Selector, query.retry); err != nil {
+		retry := decision.Spec{ID: query.retry.ID, RetryOf: query.retry.RetryOf, RequestedRetry: query.requestedRetry}
+		if reply.isRegistered, err = k.host.SaveRetry(w.from, query.Selector, query.retry, &retry); err != nil {
 			return err
 		}
 		// A cancellation that has asked this station before the retry did could not learn of it.
-		retry := decision.Spec{ID: query.retry.ID, RetryOf: query.retry.RetryOf, RequestedRetry: query.requestedRetry}
 		if reply.isCancelled, err = k.host.IsCancelled(query.Selector, &retry); err != nil {
 			return err
 		}
