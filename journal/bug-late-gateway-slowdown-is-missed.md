@@ -12,7 +12,7 @@ A vote just before `commit_at` had the same fault: its one round of reads did no
 
 **Attempts and alternatives.** Planning after each continuous check with the medians caught only slowdowns from 4 to 5 s before `commit_at`. The duration of the last whole check was rejected, since one outlier counts three times in a plan and would cancel sound orders. So was using the latest times in every plan: a burst of three slow responses at any of ten plans would then cancel.
 
-**Result.** On real processes all 14 actions of the original case were cancelled, with slowdowns 1.2 to 5 s before `commit_at`. With leads from 0.4 to 2.65 s in steps of 0.25 s, on ten gateways, only the one at 0.4 s was missed, both for one large action and for six ties.
+**Result.** On real processes all 14 actions of the original case were cancelled, with slowdowns 1.2 to 5 s before `commit_at`. With leads from 0.4 to 2.65 s in steps of 0.25 s, on ten gateways, only the one at 0.4 s was missed, both for one large action and for six ties. A second run also missed the six ties at 0.65 s, when most of their twelve devices had no new reading.
 
 **What no fix can cover.** A slowdown that has given two slow responses by the last plan looks the same as two outliers, after which every command fits. Cancelling both would cancel orders on every gateway with jitter. One that begins after the last plan has given none.
 

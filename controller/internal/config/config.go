@@ -133,6 +133,9 @@ func parse(content []byte) (*Config, error) {
 	if err := yaml.Unmarshal(content, &document); err != nil {
 		return nil, err
 	}
+	if key := findNullKey(&document); key != nil {
+		return nil, fmt.Errorf("line %d: the key %q is not a name, unless it is quoted", key.Line, key.Value)
+	}
 	tagKeysAsStrings(&document)
 	c = &Config{}
 	if err := document.Decode(c); err != nil {
@@ -150,6 +153,19 @@ func parse(content []byte) (*Config, error) {
 	}
 	c.Actions = actions
 	return c, nil
+}
+
+// findNullKey returns the first key such as ~, which the library skips with its value and does not refuse as unknown, or nil.
+func findNullKey(node *yaml.Node) *yaml.Node {
+	for index, child := range node.Content {
+		if node.Kind == yaml.MappingNode && index%2 == 0 && child.ShortTag() == "!!null" {
+			return child
+		}
+		if key := findNullKey(child); key != nil {
+			return key
+		}
+	}
+	return nil
 }
 
 // tagKeysAsStrings makes a key such as 52 override the same key of a merged mapping. The library compares the

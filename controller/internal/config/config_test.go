@@ -66,6 +66,8 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"unit: 2", "unit:", "equipment.Q8.modbus.unit: line 25 has no value"},
 		{"pulse: 200ms", "pulse: ", "positions.open.command.pulse: line 16 has no value"},
 		{"{coil: 0, value: 1, pulse: 200ms}", "{coil: 1, value: 0}", `writes 0 to coil 1, which is the command for position "open" of Q1`},
+		{"require:", "null:", `line 37: the key "null" is not a name`},
+		{"require:", "~:", `line 37: the key "~" is not a name`},
 		{"require:", "requires:", "field requires not found"},
 		{"  open tie 14:", "  close tie 14:", `"close tie 14" already defined`},
 		{"  open tie 14:", "  Close tie 14:", "only in letter case"},

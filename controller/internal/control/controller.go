@@ -34,6 +34,8 @@ type controller struct {
 	needsFirstReview atomic.Bool
 	// unplannedIDs holds the decisions of those interlocks until the station has given their times.
 	unplannedIDs sync.Map
+	// needsFirstListing means that completeRestoredState has yet to finish its first attempt.
+	needsFirstListing atomic.Bool
 	// An error of a task stops the controller.
 	tasks *errgroup.Group
 	// unansweredCount is the number of proposals that have no vote yet.
@@ -87,6 +89,10 @@ func Run(ctx context.Context, station *client.Client, settings *config.Config, l
 	c.tasks, ctx = errgroup.WithContext(ctx)
 	for _, interrupted := range maps.Clone(saved.Operations) {
 		c.tasks.Go(func() error { return c.finishOperation(ctx, interrupted, client.Event{}) })
+	}
+	if coverageEnd := saved.getCoverageEnd(); !coverageEnd.IsZero() {
+		c.needsFirstListing.Store(true)
+		c.tasks.Go(func() error { return c.completeRestoredState(ctx, coverageEnd) })
 	}
 	c.tasks.Go(func() error { return c.superviseHolders(ctx) })
 	c.tasks.Go(func() error { return c.handleEvents(ctx, saved.Stream) })
@@ -201,6 +207,7 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 	defer c.recheckedIDs.CompareAndDelete(proposal.ID, owner)
 	action, actionErr := c.switchgear.findAction(proposal.ID, proposal.Action)
 	c.waitForFirstReview(ctx)
+	c.recordProposal(proposal.CreatedAt)
 	c.releaseSupersededHolders(ctx, action)
 	refusal, err := c.interlocks.Vote(ctx, proposal, listEquipment(action), func(ctx context.Context) error {
 		// A test with any other text tests the links alone.

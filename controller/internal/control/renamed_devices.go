@@ -27,8 +27,8 @@ func (c *controller) reserveRenamedDevices(holder client.Decision) {
 	}
 }
 
-// waitForFirstReview keeps a vote just after the start from preceding reserveRenamedDevices.
+// waitForFirstReview keeps a vote just after the start from preceding reserveRenamedDevices, planSavedHolder and adoptLaterDecisions.
 func (c *controller) waitForFirstReview(ctx context.Context) {
-	for deadline := time.Now().Add(superviseTimeout); c.needsFirstReview.Load() && time.Now().Before(deadline) && sleep(ctx, requestRepeatInterval) == nil; {
+	for deadline := time.Now().Add(superviseTimeout); (c.needsFirstReview.Load() || c.needsFirstListing.Load()) && time.Now().Before(deadline) && sleep(ctx, requestRepeatInterval) == nil; {
 	}
 }

@@ -31,6 +31,8 @@ type state struct {
 	// RebuiltAt is the station's time when the file was last missing. KnownIDs has the earlier decisions whose interlocks are accounted for.
 	RebuiltAt time.Time `json:"rebuilt_at,omitzero"`
 	KnownIDs  []string  `json:"known_ids,omitempty"`
+	// LastProposalAt is the latest CreatedAt of the proposals so far. A GO that was created later shows that the file is an old copy.
+	LastProposalAt time.Time `json:"last_proposal_at,omitzero"`
 	// WriteTimes outlast a restart, since no write may measure them before the next vote.
 	WriteTimes equipment.WriteTimes `json:"write_times,omitempty"`
 	// ReadTimes has Driver.GetReadTime by the name of each reserved device, since a vote after a restart may precede its next read.

@@ -205,31 +205,35 @@ func (d *modbusDriver) getResponseTime() (responseTime time.Duration) {
 }
 
 func (d *modbusDriver) EstimateLoad(target string) Load {
-	return d.calculateLoad(target, getMedianTime)
+	return d.calculateLoad(target, false)
 }
 
 func (d *modbusDriver) EstimateLatestLoad(target string) Load {
-	return d.calculateLoad(target, d.connection.estimateLatestTime)
+	return d.calculateLoad(target, true)
 }
 
-func (d *modbusDriver) calculateLoad(target string, estimateReadTime func(*latency.Window) time.Duration) Load {
+func (d *modbusDriver) calculateLoad(target string, usesLatest bool) Load {
+	estimateReadTime := getMedianTime
+	if usesLatest {
+		estimateReadTime = d.connection.estimateLatestTime
+	}
 	load := Load{Address: d.settings.Address, RequestTimeout: d.settings.RequestTimeout, IsSilent: d.connection.units[*d.settings.Unit].isSilent.Load()}
 	load.StallTime = d.connection.stalls.getTotal()
 	for _, span := range d.listRanges(d.listConditions(target != "")) {
 		readTime := cmp.Or(estimateReadTime(d.getReadTimes(span)), d.getAssumedReadTime())
 		load.HasOutlier = load.HasOutlier || d.getReadTimes(span).EndsWithOutlier(readTime)
-		load.ReadTime, load.ResponseTime = load.ReadTime+d.connection.addRepeatTime(readTime), max(load.ResponseTime, readTime)
+		load.ReadTime, load.ResponseTime = load.ReadTime+d.connection.addRepeatTime(readTime, usesLatest), max(load.ResponseTime, readTime)
 	}
 	if target == "" {
 		return load
 	}
 	commandExcess, endExcess := d.estimateWriteExcess()
 	writeTime, pulse := load.ResponseTime+commandExcess, d.GetPulse(target)
-	load.CommandTime = d.connection.addRepeatTime(writeTime)
+	load.CommandTime = d.connection.addRepeatTime(writeTime, usesLatest)
 	if pulse > 0 {
 		writeTime += load.ResponseTime + endExcess
 	}
-	load.WriteTime = d.connection.addRepeatTime(writeTime)
+	load.WriteTime = d.connection.addRepeatTime(writeTime, usesLatest)
 	if d.outputs[target].isShared {
 		load.SharedOutput = fmt.Sprintf("%s unit %d %v", d.settings.Address, *d.settings.Unit, d.settings.Positions[target].Command.GetLocation())
 		// The end of the hold may find a request in progress, and the next command repeats its check.

@@ -328,9 +328,14 @@ func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedR
 }
 
 // addRepeatTime extends the time of requests by that of the repeats which the recent share of busy refusals implies.
-func (c *modbusConnection) addRepeatTime(requestTime time.Duration) time.Duration {
-	const historyLength = 32
-	busyCount := time.Duration(bits.OnesCount32(c.busyHistory.Load()))
+// With usesLatest, once slowdownReadCount requests have been refused, the share is that since the oldest of those refusals.
+func (c *modbusConnection) addRepeatTime(requestTime time.Duration, usesLatest bool) time.Duration {
+	history, historyLength := c.busyHistory.Load(), time.Duration(32)
+	busyCount := time.Duration(bits.OnesCount32(history))
+	// Consecutive refusals may be repeats of one request.
+	if usesLatest && bits.OnesCount32(history&^(history>>1)) >= slowdownReadCount {
+		historyLength = time.Duration(bits.Len32(history))
+	}
 	// A refused command also costs a new check.
 	return requestTime + 2*requestTime*busyCount/max(historyLength-busyCount, 1)
 }

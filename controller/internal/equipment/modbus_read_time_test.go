@@ -42,3 +42,20 @@ func TestLatestTimeFollowsASlowdownAndIgnoresOutliers(t *testing.T) {
 		}
 	}
 }
+
+func TestLatestShareOfRefusalsIgnoresTheResponsesBeforeThem(t *testing.T) {
+	const requestTime = 1000
+	for name, test := range map[string]struct {
+		history  uint32
+		expected time.Duration
+	}{
+		"every second request":  {0b1010101010101010, 3000},
+		"two refused requests":  {0b1010, 1133},
+		"one repeated request":  {0b11110, 1285},
+		"refusals have stopped": {0b101010 << 26, 1206},
+	} {
+		var connection modbusConnection
+		connection.busyHistory.Store(test.history)
+		require.Equal(t, test.expected, connection.addRepeatTime(requestTime, true), name)
+	}
+}

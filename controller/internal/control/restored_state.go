@@ -1,0 +1,78 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+// recordProposal must precede the write of the state file that precedes a YES.
+func (c *controller) recordProposal(createdAt time.Time) {
+	c.file.update(func(s *state) {
+		if createdAt.After(s.LastProposalAt) {
+			s.LastProposalAt = createdAt
+		}
+	})
+}
+
+// getCoverageEnd returns the time after which no decision has had a YES from the writer of s, or zero for a file of an earlier version.
+func (s *state) getCoverageEnd() time.Time {
+	if s.LastProposalAt.After(s.RebuiltAt) {
+		return s.LastProposalAt
+	}
+	return s.RebuiltAt
+}
+
+// completeRestoredState repeats adoptLaterDecisions until it succeeds. Only votes wait for it, so a slow list delays no check or command.
+func (c *controller) completeRestoredState(ctx context.Context, coverageEnd time.Time) error {
+	for {
+		if err := c.waitForStation(ctx); err != nil {
+			return err
+		}
+		err := c.adoptLaterDecisions(ctx, coverageEnd)
+		if c.needsFirstListing.Store(false); err == nil {
+			return nil
+		}
+		c.logger.Warn("cannot list the decisions since the last one in state.json", "error", err)
+		if err := sleep(ctx, superviseTimeout); err != nil {
+			return err
+		}
+	}
+}
+
+// adoptLaterDecisions takes the interlocks that a state file lacks because it was restored from a copy: those of the unsettled
+// decisions that were created after coverageEnd, and may have switched. The present file has no such decision.
+func (c *controller) adoptLaterDecisions(ctx context.Context, coverageEnd time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, superviseTimeout)
+	defer cancel()
+	stationClock, err := c.station.ReadClock(ctx)
+	if err != nil {
+		return err
+	}
+	request := client.ListRequest{Filter: client.Filter{Since: coverageEnd}, NewestFirst: true}
+	if earliest := stationClock.Time.Add(-rebuildLookback); earliest.After(coverageEnd) {
+		request.Since = earliest
+	}
+	for {
+		page, err := c.station.List(ctx, request)
+		for _, decision := range page.Decisions {
+			mayHaveSwitched := decision.Outcome == client.OutcomeGo || decision.Group == client.GroupSplit
+			if !decision.CreatedAt.After(coverageEnd) || !mayHaveSwitched || decision.Vote != client.VoteYes || decision.IsSettled() {
+				continue
+			}
+			action, _ := c.switchgear.findAction(decision.ID, decision.Action) // An unknown action has no equipment.
+			for _, name := range listEquipment(action) {
+				if c.interlocks.GetHolder(name) == "" {
+					c.switchgear.devices[name].AssumeReadTime(0)
+					c.unplannedIDs.Store(decision.ID, true)
+					c.logger.Warn("reserving a device for a decision that state.json lacks", "decision", decision.ID, "equipment", name, "error", c.interlocks.Reserve(decision.ID, name))
+				}
+			}
+			c.recordProposal(decision.CreatedAt)
+		}
+		if request.PageToken = page.NextPageToken; err != nil || request.PageToken == "" {
+			return err
+		}
+	}
+}

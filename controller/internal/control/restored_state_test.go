@@ -1,0 +1,35 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pelham-grid/gonogo/client"
+)
+
+func TestRestoredStateFileGetsTheInterlockOfALaterAlarmOnce(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	for action, age := range map[string]time.Duration{"close 1": time.Minute, "close 3": time.Hour} {
+		s.updateDecision(action, func(d *client.Decision) {
+			d.CreatedAt, d.Vote, d.Outcome, d.Confirmation, d.Result = scriptedTime.Add(-age), client.VoteYes, client.OutcomeGo, client.ConfirmationFailed, client.ResultSwitched
+		})
+	}
+	// The file has seen "close 3", so it lacks that interlock because of a release.
+	require.NoError(t, s.completeRestoredState(s.ctx, scriptedTime.Add(-time.Hour)))
+	require.Equal(t, []string{"close 1"}, s.interlocks.ListHolders())
+
+	require.NoError(t, s.interlocks.Release("close 1"))
+	require.NoError(t, s.completeRestoredState(s.ctx, s.file.state.getCoverageEnd()))
+	require.Empty(t, s.interlocks.ListHolders())
+}
+
+func TestYesFollowsTheRecordOfItsProposal(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.updateDecision("close 1", func(d *client.Decision) { d.CreatedAt = scriptedTime })
+	s.acceptAction("close 1")
+	saved, err := loadState(s.directory, nil)
+	require.NoError(t, err)
+	require.Equal(t, scriptedTime, saved.state.getCoverageEnd())
+}
