@@ -5,8 +5,10 @@
 **Symptom.** A path between two other towers was 300 ms slow, and healed as one of their relays died. After 100 s the shortest deadline across it was still 8.3 s in place of 5.5 s, and requests with 7.5 s were `infeasible`.
 On the virtual clock it was still too long after 20 minutes.
 
-**Cause.** `listPathEnds` keeps the last report of an unreachable relay without a time limit, and takes the highest delay that either end has reported.
+**Cause.** `listPathEnds` kept the last report of an unreachable relay without a time limit, and takes the highest delay that either end has reported.
 
-**Fix to try.** Drop a lost relay's entry once the relay at the other end is reachable and has sent a later advert without that path. That relay measures the path on its link to the deputy.
+**Fix.** The [deputy's report](bug-no-go-on-slow-path-while-relay-is-down.md) supersedes that of its lost relay. If the deputy is down too, the last report still stands, since nothing measures that tower.
 
-**Test.** `TestKnownIssueHealedPathOfALostRelayStillLengthensPlans`.
+**Cost.** The relay's idle traffic, at the deputy.
+
+**Test.** `TestHealedPathOfALostRelayLeavesThePlans`.

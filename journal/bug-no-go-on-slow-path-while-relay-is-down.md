@@ -18,5 +18,14 @@ The deputy of another tower now replaces its lost relay in that case too. The sl
 
 **Tests.** `TestGuaranteedPlansCoverDelayToTowerWhoseRelayIsDown`, `TestGuaranteedPlansCoverPathThatSlowsWhileItsRelayIsDown`, `TestGuaranteedPlansCoverSlowDeputyOfLostRelay`.
 
-**Open.** An independent model found the mirror case: while the initiator's own relay is down, its members keep that relay's last advert, and a path that slows down afterwards is in no plan. The deputy would have to take over
-the survey, which has not been tried. `TestKnownIssuePathThatSlowsWhileTheOwnRelayIsDownIsNotPlanned`.
+**The initiator's own relay.** An independent model found the mirror case: members kept their lost relay's last advert, and a path or member that slowed down afterwards was in no plan.
+The deputy now takes over that part of the survey (`survey/deputy.go`). It opens the relay's links, and once it has measured them its adverts supersede the relay's, at its members and at other relays, until the relay's next measured one.
+
+- It starts 4 s after some peer has answered while the relay did not, so the deputies of a dark tower add no handshakes.
+- It uses only the links' histories, and leaves classes, loss and load as they were. Making it a full relay would have put a second capacity estimator on the tower; that was not tried.
+- A deputy that never heard its relay takes the classes of the nearest one. Without that, 0 of 10 decisions across 300 ms were GO.
+- In 150 random sequences of slow paths, lost relays and restarts on 3 to 9 towers, 48 had a loss-free NO-GO before, and 5 with the takeover. Those five routed their first decision through a lost relay
+  beyond the four nearest. None is left now that a deputy's report gets its relay replaced there too.
+
+That costs the relay's idle traffic at the deputy. Delays that start in the 20 to 30 s before its first advert are planned late.
+Tests: `TestGuaranteedPlansCoverDelayThatStartsWhileTheOwnRelayIsDown`, `TestGuaranteedPlansCoverSlowPathOfATowerThatStartsWithoutItsRelay`, `TestReturnedRelayReplacesTheAdvertOfItsDeputy`.

@@ -81,15 +81,19 @@ func (s *Survey) isUsed(now time.Duration, l *transport.Link) bool {
 // the paths that the relay has measured itself.
 func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, pooled *wire.Advert) (all, ownPaths []wire.Anomaly) {
 	// With most of its members lost or slow, the relay cannot tell another's fault from its own.
-	isImpaired := 2*len(anomalies) > len(s.cell.Members) || len(anomalies) > 0 && anomalies[0].IsCellWide && anomalies[0].Delay > 0
+	isImpaired := 2*len(anomalies) > len(s.home.Members) || len(anomalies) > 0 && anomalies[0].IsCellWide && anomalies[0].Delay > 0
 	var unused, deputies []wire.Anomaly
 	for _, l := range s.config.Transport.ListLinks() {
 		cell := s.conditions.Placement.FindAreaCell(l.Peer().ID)
-		if cell == nil || cell.Relay.ID != l.Peer().ID {
+		if cell == nil || cell == s.home || cell.Relay.ID != l.Peer().ID {
 			continue
 		}
-		var reported []wire.Anomaly
-		if p := s.ensurePeer(l.Peer().ID); now.Mono-p.heardAt < advertLifetime {
+		var reported, deputyReported []wire.Anomaly
+		deputy := s.findDeputyReport(cell)
+		hasActingDeputy := deputy != nil && now.Mono-deputy.heardAt < advertLifetime
+		if hasActingDeputy {
+			deputyReported = slices.DeleteFunc(slices.Clone(deputy.advert.Anomalies), isPath)
+		} else if p := s.ensurePeer(l.Peer().ID); now.Mono-p.heardAt < advertLifetime {
 			if reported = p.advert.Anomalies; slices.ContainsFunc(reported, isPath) {
 				reported = slices.DeleteFunc(slices.Clone(reported), isPath)
 			}
@@ -102,12 +106,16 @@ func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, po
 			l.SetRole(now, role)
 		}
 		if isImpaired || !s.isUsed(now.Mono, l) {
-			s.watchWitness(now, cell, false)
-			unused = append(unused, reported...)
+			if hasActingDeputy && !isImpaired {
+				reported, _ = s.reviewRelay(now, cell, nil)
+			} else {
+				s.watchWitness(now, cell, s.needsDeputyLink(now.Mono, cell))
+			}
+			unused = append(append(unused, reported...), deputyReported...)
 			continue
 		}
 		reported, _ = s.reviewRelay(now, cell, reported)
-		anomalies, deputies = append(anomalies, reported...), s.appendSlowDeputy(deputies, cell, reported)
+		anomalies, deputies = append(append(anomalies, reported...), deputyReported...), s.appendSlowDeputy(deputies, cell, reported)
 	}
 	ownPaths = s.listPathAnomalies(now.Mono, slices.Concat(anomalies, unused))
 	anomalies = append(s.limitAnomalies(slices.Concat(anomalies, deputies, ownPaths, s.listRemotePaths(now.Mono, ownPaths))), unused...)
@@ -173,7 +181,7 @@ func (s *Survey) watchWitness(now clock.Now, cell *placement.Cell, isNeeded bool
 	switch isOpen := l.GetRole().Keepalive > 0; {
 	case isNeeded && !isOpen:
 		role := getCellRole(cell)
-		role.HasAdvert = false
+		role.HasAdvert = cell != s.home
 		s.keepOpen(now, witness, role, 0)
 		l.Measure(now, peerProbeCount)
 	case !isNeeded && isOpen:

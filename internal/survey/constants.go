@@ -35,6 +35,8 @@ const (
 	startWindowCount      = 4
 	measurementRoundTrips = 8
 	announceTimeout       = 4 * time.Second
+	// A deputy takes over the survey if its relay is still unreachable takeoverDelay after another peer has answered.
+	takeoverDelay = 4 * time.Second
 	// minFirstSamples round trips end the first measurement on slow links.
 	minFirstSamples = 24
 

@@ -22,7 +22,7 @@ func (s *Survey) MeasureLink(now clock.Now, l *transport.Link) {
 	switch isMeasuredPeer := slices.Contains(s.measuredPeers, l.Peer()); {
 	case l.GetRole().IsInCell:
 		l.Measure(now, max(memberProbeCount, 2*minFirstSamples/max(len(s.cell.Members)-1, 1)))
-	case isMeasuredPeer && s.isCellSmall():
+	case isMeasuredPeer && s.isAreaRelay() && s.isCellSmall():
 		l.Measure(now, max(memberProbeCount, 2*minFirstSamples/(len(s.cell.Members)-1+len(s.measuredPeers))))
 	case isMeasuredPeer || l.Peer().RelayOnly && s.isAreaRelay():
 		l.Measure(now, peerProbeCount)

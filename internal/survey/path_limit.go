@@ -36,7 +36,7 @@ func (s *Survey) limitPaths(now time.Duration, paths []wire.Anomaly) (listed []w
 		}
 		relay := s.conditions.Placement.FindAreaCell(path.Station).Relay
 		s.omittedPaths = slices.DeleteFunc(s.omittedPaths, func(omitted omittedPath) bool { return omitted.expiresAt <= now || omitted.relay.ID == relay.ID })
-		s.omittedPaths = append(s.omittedPaths, omittedPath{relay, now + omittedPathLifetime + 2*getProbeInterval(s.cell)})
+		s.omittedPaths = append(s.omittedPaths, omittedPath{relay, now + omittedPathLifetime + 2*getProbeInterval(s.home)})
 	}
 	// An order that followed the delays would be announced as a change after every sample.
 	slices.SortFunc(listed, func(a, b wire.Anomaly) int { return cmp.Compare(a.Station, b.Station) })

@@ -15,7 +15,7 @@ func (s *Survey) probeIdleLinks(now clock.Now, mayLossHaveEnded bool) {
 			links = append(links, l)
 		}
 	}
-	interval := clock.Scale(getPollTime(s.cell, keepaliveShare), float64(len(links))/float64(len(s.cell.Members)))
+	interval := clock.Scale(getPollTime(s.home, keepaliveShare), float64(len(links))/float64(len(s.home.Members)))
 	for _, l := range links {
 		if l.GetIdleTime(now.Mono) >= max(interval, minProbeInterval/2, l.GetRoundTrip()) {
 			delay := &s.ensurePeer(l.Peer().ID).delay

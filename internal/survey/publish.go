@@ -31,7 +31,7 @@ func (s *Survey) GetAdvert(l *transport.Link) (advert []byte, version uint32) {
 
 func (s *Survey) findPublication(l *transport.Link) *publication {
 	switch role := l.GetRole(); {
-	case role.IsInCell:
+	case role.IsInCell, role.HasAdvert && s.isActingDeputy() && l.Peer().ID != s.home.Relay.ID && s.conditions.Placement.FindAreaCell(l.Peer().ID) == s.home:
 		return &s.forMembers
 	case role.HasAdvert:
 		return &s.forPeers
@@ -41,6 +41,9 @@ func (s *Survey) findPublication(l *transport.Link) *publication {
 }
 
 func (s *Survey) publishMemberAdvert() {
+	if s.deputyReport != nil {
+		return
+	}
 	advert := wire.Advert{Sync: s.sync.mean, HasDiskFault: s.sync.isFaulty}
 	s.forPeers.encoded = advert.Append(s.forPeers.encoded[:0])
 }
@@ -51,7 +54,7 @@ func (s *Survey) publish(now clock.Now, p *publication, advert *wire.Advert) {
 	if hasLoadChanged(advert, &p.versioned) {
 		p.version, p.versioned = p.version+1, *advert
 	}
-	isTooSoon := p.announced.IsMeasured && now.Mono < p.announcedAt+2*getProbeInterval(s.cell)
+	isTooSoon := p.announced.IsMeasured && now.Mono < p.announcedAt+2*getProbeInterval(s.getMeasuredCell())
 	if !advert.IsMeasured || isTooSoon || !hasChanged(advert, &p.announced) {
 		return
 	}

@@ -37,11 +37,16 @@ func (s *Survey) listPathEnds(now time.Duration, ownPaths []wire.Anomaly) (ends 
 	}
 	for _, l := range s.config.Transport.ListLinks() {
 		sender, p := l.Peer(), s.ensurePeer(l.Peer().ID)
-		// A deputy reports no paths, so the last report of a lost relay stands.
+		// The last report of a lost relay stands until its deputy sends one.
 		if now-p.heardAt >= advertLifetime && l.IsReachable() || !slices.ContainsFunc(p.advert.Anomalies, isPath) ||
 			known.Placement.FindAreaCell(sender.ID) == nil || known.HaveSameTower(s.self, sender) {
 			continue
 		}
+		senderCell := known.Placement.FindAreaCell(sender.ID)
+		if deputy := s.findDeputyReport(senderCell); p != deputy && (deputy != nil || s.findDeputyCell(sender.ID) != nil) {
+			continue
+		}
+		sender = senderCell.Relay
 		for _, path := range p.advert.Anomalies {
 			isUnplanned := func(end *fleet.Station) bool {
 				planned := known.GetPathDelay(s.self, sender, end)

@@ -65,6 +65,10 @@ func (s *Survey) keepOpen(now clock.Now, peer *fleet.Station, role transport.Rol
 func (s *Survey) SetFleet(now clock.Now, self *fleet.Station, p *placement.Placement) {
 	t := s.config.Transport
 	s.self, s.conditions.Placement, s.home, s.cell, s.measuredPeers = self, p, p.FindAreaCell(self.ID), p.FindServedCell(self.ID), nil
+	s.takeover = nil
+	if s.findDeputyCell(self.ID) == nil {
+		s.deputyReport = nil
+	}
 	s.config.Timers.Set(&s.timer, now.Mono)
 	for _, l := range t.ListLinks() {
 		l.SetRole(now, transport.Role{})
@@ -97,16 +101,24 @@ func (s *Survey) openRelayLinks(now clock.Now, role transport.Role) {
 			s.keepOpen(now, member, memberRole, 2*startWindow+memberContactDelay)
 		}
 	}
-	peerCount := int(keepaliveShare * s.cell.Capacity.GetCellRate() * role.Keepalive.Seconds() / keepaliveBytes * 2)
-	peers := s.conditions.Placement.ListNearestRelays(s.self, min(max(peerCount, 2*measuredPeerCount), maxWarmPeers))
+	s.openPeerLinks(now, role)
+}
+
+// openPeerLinks opens the links to the nearest relays of other cells, and returns the longest delay of a first handshake.
+func (s *Survey) openPeerLinks(now clock.Now, role transport.Role) (maxDelay time.Duration) {
+	startWindow := getStartWindow(role)
+	peerCount := int(keepaliveShare * s.home.Capacity.GetCellRate() * role.Keepalive.Seconds() / keepaliveBytes * 2)
+	peers := s.conditions.Placement.ListNearestRelays(s.home.Relay, min(max(peerCount, 2*measuredPeerCount), maxWarmPeers))
 	s.measuredPeers = peers[:min(len(peers), measuredPeerCount)]
 	for rank, peer := range peers {
-		delay, peerRole := clock.Scale(startWindow, float64(rank)/float64(len(s.cell.Members))), role
-		peerRole.MeasuresLoss = s.isCellSmall()
+		delay, peerRole := clock.Scale(startWindow, float64(rank)/float64(len(s.home.Members))), role
+		peerRole.MeasuresLoss = s.isAreaRelay() && s.isCellSmall()
 		// Of two relays the one with the lower ID goes first, so that they rarely shake hands twice.
 		if peer.ID < s.self.ID {
 			delay, peerRole.Keepalive = delay+startWindow+2*s.self.Link.GetHopTime(peer.Link, handshakeBytes), getPassiveKeepalive(role)
 		}
 		s.keepOpen(now, peer, peerRole, delay)
+		maxDelay = max(maxDelay, delay+startWindow)
 	}
+	return maxDelay
 }

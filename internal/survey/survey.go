@@ -47,6 +47,9 @@ type Survey struct {
 	poolingError         time.Duration
 	ownLoss              lossExcess
 	omittedPaths         []omittedPath
+	// takeover is nil unless the station is a deputy whose relay is unreachable. deputyReport is its advert for other relays, or nil.
+	takeover     *takeover
+	deputyReport *wire.Advert
 	// sharedReorderExcess is the excess that reordering explains on two links of the cell, which may be the tower's or the relay's.
 	sharedReorderExcess float64
 
@@ -62,6 +65,8 @@ type Survey struct {
 type peer struct {
 	advert  wire.Advert
 	heardAt time.Duration
+	// isSuperseded means that the peer is a relay whose deputy has reported in its place since heardAt.
+	isSuperseded bool
 	// usedUntil is until when the peer counts as a relay that this one's decisions pass.
 	usedUntil time.Duration
 	delay     linkDelay
@@ -123,7 +128,13 @@ func (s *Survey) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte)
 	}
 	// A relay that has restarted knows less than it last said.
 	if p := s.ensurePeer(l.Peer().ID); advert.IsMeasured || !p.advert.IsMeasured || len(advert.Classes) == 0 {
-		p.advert, p.heardAt = advert, now.Mono
+		p.advert, p.heardAt, p.isSuperseded = advert, now.Mono, p.isSuperseded && !advert.IsMeasured
+	}
+	if cell := s.findDeputyCell(l.Peer().ID); cell != nil && cell != s.home && s.home != nil {
+		// The deputy has lost its relay, which an idle link would show late or never.
+		if relay := s.config.Transport.EnsureLink(cell.Relay.ID); relay.IsReachable() {
+			relay.Probe(now)
+		}
 	}
 	if s.cell == nil {
 		s.update(now)
@@ -142,9 +153,16 @@ func (s *Survey) update(now clock.Now) {
 }
 
 func (s *Survey) updateMember(now clock.Now) {
+	if s.findDeputyCell(s.self.ID) != nil {
+		s.updateTakeover(now)
+	}
 	s.publishMemberAdvert()
 	advert := s.ensurePeer(s.home.Relay.ID).advert
-	switch {
+	var deputyAnomalies []wire.Anomaly
+	switch deputy := s.findDeputyReport(s.home); {
+	case deputy != nil:
+		advert = deputy.advert
+		advert.Anomalies, deputyAnomalies = nil, advert.Anomalies
 	case !advert.IsMeasured && s.conditions.IsMeasured:
 		// A new fleet file has changed the relay.
 		advert = s.conditions.Advert
@@ -153,7 +171,7 @@ func (s *Survey) updateMember(now clock.Now) {
 		advert.Loss = s.config.Transport.MeasureLoss(now.Mono).Probability
 	}
 	anomalies, isWatching := s.reviewRelay(now, s.home, advert.Anomalies)
-	advert.Anomalies = anomalies
+	advert.Anomalies = append(slices.Clip(anomalies), deputyAnomalies...)
 	s.setConditions(advert)
 	if isWatching {
 		s.config.Timers.Set(&s.timer, now.Mono+surveyPeriod)
@@ -168,6 +186,10 @@ func (s *Survey) updateRelay(now clock.Now) {
 	s.config.AddLoad(now.Mono, &own)
 	s.config.Scheduler.SetIdle(own.Sharing == 0 && own.PeerCount == 0)
 	pooled := s.poolAdverts(now.Mono, &own, loss.SampleCount)
+	if pooled.IsMeasured && !s.conditions.IsMeasured {
+		// The first measured advert replaces one that may have had anomalies, so it needs its own.
+		s.setConditions(pooled)
+	}
 	if s.isAreaRelay() && s.conditions.IsMeasured {
 		s.updateReorderExcess(now.Mono)
 		own.Anomalies = s.listOwnAnomalies()
