@@ -1,12 +1,17 @@
-# A flood of alarms on narrow links gives NO-GO without loss
+# A flood of alarms on narrow links gave NO-GO without loss
 
 **Found by.** An independent model's test of ca74da5, on real processes. It was [a lead](untraced-leads.md) before.
 
 **Symptom.** 12 stations had 128 kbit/s links and two centres. 300 scheduled orders executed together, and failed at every member. Of the admitted decisions that followed, with the shortest deadline, 14 of 97 in four runs ended NO-GO with no loss;
-when the orders switched, none of 49 did. On the virtual clock 4 to 6 of 38 did, and none without centres or with 100 orders.
+when the orders switched, none of 49 did. On the virtual clock 18 of 189 did in five runs, and 24 of 233 with fast links on towers of 400 kbit/s.
 
-**Cause.** From reading: a report with an alarm is an urgent control message. It has no budget and admission reserves nothing for it, so it takes capacity that guaranteed plans rely on.
+**Cause.** Reports with alarms went every 100 ms to each centre, outside every budget, and faster still while entries kept arriving. That is 60% of a 128 kbit/s link, for which admission reserves nothing.
 
-**Fix to try.** Give urgent reports a budget while the relay has a guaranteed decision, or refuse guaranteed offers while it has a backlog of them. Operators' calls must stay ahead of the reports.
+**Fix.** The feed paces them by their bytes (`Network.GetReportRate`). A station that carries a guaranteed decision gives them 10% of its link and of its part of the tower. Below 5% loss any other station gives them 40% of that part,
+since its neighbours may carry one. The first report is never delayed, and operators' calls are not paced. Both fleets now have no NO-GO, and admit 292 and 298 of 300 requests.
 
-**Test.** `TestKnownIssueAlarmFloodOnNarrowLinksGivesNoGo`.
+**Attempt.** A limit on the link alone left 15 of 204 NO-GO on the narrow towers.
+
+**Cost.** A flood takes longer to reach the centres. At 128 kbit/s, with two centres and actions of 250 bytes, the limit allows under two full reports a second to each in place of ten.
+
+**Test.** `TestAlarmFloodLeavesRoomForGuaranteedDecisions`.

@@ -33,7 +33,9 @@ type Member struct {
 	isStalled bool
 	// hasStartedBackup means that the member has contacted the backup hub, or become it.
 	hasStartedBackup bool
-	timer            clock.Timer
+	// isGuaranteed means that the member counts in Node.guaranteedCount.
+	isGuaranteed bool
+	timer        clock.Timer
 	// origin is set at the initiator.
 	origin *origin
 	watch  relayWatch
@@ -97,6 +99,7 @@ func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Openi
 	c.Owner, m.attachments = a, append(m.attachments, a)
 	if m.pacer.LevelTime == 0 {
 		m.pacer.Pace, m.hub = invitation.Pace, invitation.Hub
+		m.setGuaranteed(!invitation.Pace.IsLossy)
 		m.startHub(now, m.pacer.Pace)
 	}
 	if m.Owner != nil {
@@ -217,11 +220,22 @@ func (m *Member) Close(now clock.Now) {
 		m.origin.close()
 	}
 	m.Owner, m.attachments = nil, nil
+	m.setGuaranteed(false)
 	m.node.timers.Set(&m.watch.timer, clock.Never)
 	m.node.timers.Set(&m.timer, clock.Never)
 	if m.node.members[m.id] == m {
 		delete(m.node.members, m.id)
 	}
+}
+
+func (m *Member) setGuaranteed(isGuaranteed bool) {
+	switch {
+	case isGuaranteed && !m.isGuaranteed:
+		m.node.guaranteedCount++
+	case !isGuaranteed && m.isGuaranteed:
+		m.node.guaranteedCount--
+	}
+	m.isGuaranteed = isGuaranteed
 }
 
 func (a *attachment) detach() {

@@ -93,9 +93,11 @@ type Node struct {
 	// endpoints holds what must react when a link's peer is lost or returns, in order of creation.
 	endpoints   map[*transport.Link][]*transport.Channel
 	activeCount int
-	isDraining  bool
-	isolation   isolation
-	notices     []Notice
+	// guaranteedCount is the number of members whose plan is guaranteed.
+	guaranteedCount int
+	isDraining      bool
+	isolation       isolation
+	notices         []Notice
 }
 
 // endpoint is the owner of a channel.
@@ -205,6 +207,9 @@ func (n *Node) acceptChannel(now clock.Now, c *transport.Channel, opening *wire.
 
 // CountActive returns the number of decisions that the station relays and that have not ended.
 func (n *Node) CountActive() int { return n.activeCount }
+
+// HasGuaranteedMember reports whether the station is a member of a live decision with a guaranteed plan.
+func (n *Node) HasGuaranteedMember() bool { return n.guaranteedCount > 0 }
 
 // Drain tells the other relays to take this one's members over. It goes on serving them until it exits.
 func (n *Node) Drain(now clock.Now) {

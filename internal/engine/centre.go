@@ -131,6 +131,7 @@ func (e *Engine) SendCentreMessages(now clock.Now, messages []feed.Envelope) {
 // advanceCentreFeed runs first in Advance, because a centre's call is an input like a controller's.
 func (e *Engine) advanceCentreFeed(now clock.Now) {
 	if station := e.centre.station; station != nil {
+		station.SetReportRate(now, e.network.GetReportRate())
 		e.SendCentreMessages(now, station.Advance(now))
 	}
 }

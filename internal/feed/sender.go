@@ -44,6 +44,9 @@ type sender struct {
 	// partialsPaidAt is when the whole burst of partial reports is available again.
 	partialsPaidAt time.Duration
 	arrivalBytes   clock.Rate
+	// reportRate is the sender's part of Station.SetReportRate. Its reports with urgent news conform to that from reportsPaidAt on.
+	reportRate    float64
+	reportsPaidAt time.Duration
 }
 
 func newSender(now clock.Now, station *Station, centre fleet.StationID) *sender {
@@ -185,7 +188,7 @@ func (s *sender) getSendAt(now clock.Now) time.Duration {
 	bytesPerSecond := catchUpBytesPerSecond + 2*s.arrivalBytes.Get(now.Mono)
 	sendAt = max(sendAt, s.lastSentAt+clock.Scale(time.Second, targetReportBytes/bytesPerSecond))
 	if s.hasUrgentNews() {
-		sendAt = min(sendAt, s.lastSentAt+urgentInterval)
+		sendAt = max(min(sendAt, s.lastSentAt+urgentInterval), s.getUrgentAllowedAt())
 	}
 	return min(sendAt, s.heartbeatAt)
 }
@@ -220,7 +223,9 @@ func (s *sender) sendReport(now clock.Now) {
 	station.output = append(station.output, Envelope{Peer: s.centre, Payload: c.Output, IsUrgent: isUrgent || isOverdue, NeedsProbe: report.NeedsProbe})
 
 	lostAt := now.Mono + s.urgentTimeout
-	if !isUrgent {
+	if isUrgent {
+		s.chargeReport(now, len(c.Output))
+	} else {
 		lostAt += bulkExtraTimeout
 	}
 	timeoutAt := lostAt

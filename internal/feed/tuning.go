@@ -43,6 +43,9 @@ const (
 	arrivalWindow         = 10 * time.Second
 	// urgentInterval keeps a flood of alarms under 15% of a 256 kbit/s link.
 	urgentInterval = 100 * time.Millisecond
+	// Under Station.SetReportRate, reportBurstTime of the rate may go at once. A datagram adds reportOverheadBytes to a report.
+	reportBurstTime     = time.Second
+	reportOverheadBytes = 64
 	// scanInterval spaces the reads of the disk, also after an error.
 	scanInterval = 100 * time.Millisecond
 	// holdTime after the deadline, an entry is sent although its decision is unfinished.

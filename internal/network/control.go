@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -81,6 +82,22 @@ func (n *Network) allowForwarding(now clock.Now, envelope *wire.Envelope, messag
 func (n *Network) SendControl(now clock.Now, destination fleet.StationID, message []byte, isUrgent bool) {
 	if n.getOwnBudget(now).Spend(now, len(message)) || isUrgent {
 		n.routeEnvelope(now, &wire.Envelope{Source: n.config.Self.ID, Destination: destination, IsUrgent: isUrgent, Body: message})
+	}
+}
+
+// GetReportRate returns the bytes per second that guaranteed decisions leave to urgent reports for the centres, or zero for no limit.
+func (n *Network) GetReportRate() float64 {
+	if n.home == nil {
+		return 0
+	}
+	linkRate, towerRate := scheduler.GetUsableRate(n.config.Self.Link.Rate), n.home.Capacity.TowerShare/float64(len(n.home.Members))
+	switch {
+	case n.node.HasGuaranteedMember() || n.scheduler.HasGuarantee():
+		return reportShare * min(linkRate, cmp.Or(towerRate, linkRate))
+	case n.survey.GetConditions().Loss < maxGuaranteeLoss:
+		return idleReportShare * towerRate
+	default:
+		return 0
 	}
 }
 
