@@ -8,7 +8,20 @@ as did 5 or 6 of the 200 requests of the load. With the shape test and `congesti
 **Cause.** `queueShape` takes two smooth measurements, or three rising ones, for a queue. So the relay lowers its capacity below what its guaranteed plans rely on.
 Later swings count as responses to the lower rate, and each decrease renews `congestionMemory`. A constant delay gets a decrease too: in the simulator a step of 20 ms cost 3 to 10 of about 245 decisions, and 0 or 1 without those two rules.
 
-**Fix to try.** Require that the delay follows the relay's own rate before a second decrease, and undo the first if the delay returns to the baseline while the rate is unchanged.
-Taking the shape test out brings back `infeasible` for a tower whose queue does not overflow.
+**Fix.** The shape counts only once the excess of the round trips has been above 0.45 s for a second, and has varied in that time. Plans allow for a shorter queue as a delay, and a constant delay gets no decrease.
 
-**Test.** `TestKnownIssueSmoothJitterPassesForAQueue`.
+Simulated NO-GO of 40 decisions for each of 25, 50, 100 and 200 ms a crossing, and the mean GO rate on six seeds of a tower that really falls to 120 or 150 kbit/s:
+
+| The shape counts | Swing of 4.2 s | Swing of 1.6 s | Swing of 16 s | GO rate |
+|---|---|---|---|---|
+| Always (before) | 3, 29, 25, 29 | 0, 0, 11, 20 | 22, 17, 8, 22 | 37%, 52% |
+| Never | 0, 4, 0, 0 | 0, 0, 0, 0 | 13, 16, 9, 5 | 31%, 42% |
+| After 4 s of any excess | 0, 4, 0, 0 | 0, 0, 0, 0 | 18, 14, 13, 11 | 33%, 49% |
+| After 2 s above 0.3 s | 0, 4, 0, 0 | 0, 0, 0, 0 | 13, 16, 16, 11 | 40%, 49% |
+| After 1 s above 0.45 s (chosen) | 0, 4, 0, 0 | 0, 0, 0, 0 | 13, 16, 9, 12 | 39%, 56% |
+
+**What remains.** This is a threshold: with self-clocked levels, the onset of a delay and that of a queue give the same round trips. The NO-GO that remain when the shape never counts have [another cause](bug-slow-swing-of-delay-is-not-planned.md).
+
+**Cost.** A real queue that does not overflow is noticed at least a second later, and not at all below 0.45 s.
+
+**Tests.** `TestSmoothJitterIsNoCongestion`, and the two constant delays in `TestGuaranteeKeepsTheCapacityUntilAQueueOverflowsOrGrows`.
