@@ -7,10 +7,10 @@ when the orders switched, none of 49 did. On the virtual clock 18 of 189 did in 
 
 **Cause.** Reports with alarms went every 100 ms to each centre, outside every budget, and faster still while entries kept arriving. That is 60% of a 128 kbit/s link, for which admission reserves nothing.
 
-**Fix.** The feed paces them by their bytes (`Network.GetReportRate`). A station that carries a guaranteed decision gives them 10% of its link and of its part of the tower. Below 5% loss any other station gives them 40% of that part,
-since its neighbours may carry one. The first report is never delayed, and operators' calls are not paced. Both fleets now have no NO-GO, and admit 292 and 298 of 300 requests.
+**Fix.** The feed paces them by their bytes (`Network.GetReportRate`). A station that carries a guaranteed decision gives them 10% of its link and of its part of the tower. Below 5% loss any other station gives them 40%,
+since its neighbours may carry one and an offer may come. The first report is never delayed, and operators' calls are not paced. Both fleets now have no NO-GO.
 
-**Attempt.** A limit on the link alone left 15 of 204 NO-GO on the narrow towers.
+**Attempt.** A limit on the link alone left 15 of 204 NO-GO on the narrow towers. With the 40% on the tower only, one of two real runs on an overloaded machine still had 2 NO-GO and 16 refusals.
 
 **Cost.** A flood takes longer to reach the centres. At 128 kbit/s, with two centres and actions of 250 bytes, the limit allows under two full reports a second to each in place of ten.
 

@@ -17,7 +17,7 @@ const (
 	spareControlBurst     = 250 * time.Millisecond
 	maxSpareIntervalScale = 0.25
 	// With a guaranteed decision, a station's urgent reports get reportShare of its link and of its part of the tower, which the ledger
-	// leaves free. Without one they get idleReportShare of that part, since its neighbours may have one. Those are rare from maxGuaranteeLoss on.
+	// leaves free. Without one they get idleReportShare, since its neighbours may have one and an offer may come. Those are rare from maxGuaranteeLoss on.
 	reportShare, idleReportShare = 0.1, 0.4
 	maxGuaranteeLoss             = 0.05
 	// The members' budgets add up to the relay's for each controlOverbookingRate bytes per second that it

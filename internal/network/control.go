@@ -1,7 +1,6 @@
 package network
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -90,12 +89,15 @@ func (n *Network) GetReportRate() float64 {
 	if n.home == nil {
 		return 0
 	}
-	linkRate, towerRate := scheduler.GetUsableRate(n.config.Self.Link.Rate), n.home.Capacity.TowerShare/float64(len(n.home.Members))
+	rate := scheduler.GetUsableRate(n.config.Self.Link.Rate)
+	if share := n.home.Capacity.TowerShare; share > 0 {
+		rate = min(rate, share/float64(len(n.home.Members)))
+	}
 	switch {
 	case n.node.HasGuaranteedMember() || n.scheduler.HasGuarantee():
-		return reportShare * min(linkRate, cmp.Or(towerRate, linkRate))
+		return reportShare * rate
 	case n.survey.GetConditions().Loss < maxGuaranteeLoss:
-		return idleReportShare * towerRate
+		return idleReportShare * rate
 	default:
 		return 0
 	}
