@@ -16,11 +16,7 @@ until it answers, also across a restart of the process. `execute` waits for none
 
 **Test.** `TestPauseOfAllButOneMemberRaisesAlarm`, the original seed.
 
-**Still open.** If the running member is cut off again just after its result, before its relay has sampled its clock, the report comes when the late members have finished the decision.
-The running member then asks them. Those that have dropped their timers answer by their wall clocks, which a time daemon has corrected, and one such agreement ends its check.
-With the second cut up to 1.5 s after the result, 6 of 140 simulated runs were silent before the fix; after it, 0 of those seeds and 4 of 140 runs with others. `TestKnownIssueSecondCutHidesAPauseOfAllButOneMember` runs trials until one is.
-Left to try: ask every member whose result arrives after the verification, which adds traffic to runs with no pause and covers only two of the three traced runs; or let no wall clock end the check of a member that a
-peer's timers have contradicted.
+A [second cut](bug-second-cut-hides-late-switch.md) of the running member needed a further fix.
 
 ## A false `missed`
 

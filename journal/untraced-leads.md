@@ -19,6 +19,7 @@ gives the same observation; it does not prove that the run took that path.
 | From reading: a cancellation during the fetch of a retry's previous attempt counts as known | [A bug](bug-retry-outlives-cancel-during-key-lookup.md) |
 | From reading: a centre's margin dates a retry's call after a short restart | [A bug](bug-retry-after-cancel-expires-with-large-clock-error.md). The test shows the date; no copy was run again |
 | A write of the controller's `state.json` that hung 1.3 s before `commit_at` was missed | [A bug](bug-hanging-state-write-is-missed.md) |
+| From reading: a restart before the verification loses the further requests for the age, and earlier pauses of the process are subtracted from an answer | [Two bugs](bug-second-cut-hides-late-switch.md) |
 | The reason `draining` for another member's veto | [A bug](bug-drain-hides-veto-at-centre.md) |
 | `repeated` was absent after a concurrent request at another node | [A bug](bug-repeat-is-not-marked.md) |
 | `--attempts` exits with 4 at a restarted member, while another node retries | Dismissed. An abstention's reason can hide a cancellation, so the command stops there, as documented. The code 4 has the same proof about the whole action as 3, and a retry that the other command opens later is a stated limit |
@@ -31,8 +32,6 @@ gives the same observation; it does not prove that the run took that path.
 - From reading: a member that misses a centre's cancellation learns it with an earlier time, so it may not stop an earlier retry once the other members have lost their disks.
 - One `cancel` in a load of 10,934 decisions was refused with "the proposal has not arrived" without a fault, on an overloaded host.
 - From reading: if every member of an attempt that failed everywhere is silent, a quorum of left-out stations may still give exit code 3.
-- From reading: a restart between the report of a pause and the verification of an execution can lose the further requests for its age.
-- From reading: `compareUnheardMember` subtracts all proven pauses of the process once the membership is gone, which might hide a late execution.
 - On ext4 without birth times, 15 of 33 restores went undetected. Earlier builds were not compared.
 - In a load of 5,808 decisions on an overloaded host, 3 members with a lost disk stayed `recovering`, 2 lost decisions were found only on request, and 4 alarms came late. Those that were read followed a stall of the engine.
   One run had 11 NO-GO in 560 decisions, where 0.7 were predicted.

@@ -116,6 +116,8 @@ type Estimator struct {
 	pauseStart, pauseShownAt time.Duration
 	// latestPauseStart is the latest sample before that pause of a peer that shows it. pausedTimeBefore is pausedTime without it.
 	latestPauseStart, pausedTimeBefore time.Duration
+	// earlierPauses are the proven pauses before that one, oldest first.
+	earlierPauses []provenPause
 	// firstEpoch is the origin of Sample.StepMillis.
 	firstEpoch, pausedTime            time.Duration
 	reportedPausedTime, suspectedTime time.Duration

@@ -17,7 +17,12 @@ const (
 	maxIncrementGap = 10 * time.Second
 	// minDatingGain is the least gain between two samples of one peer that dates a pause.
 	minDatingGain = 400 * time.Millisecond
+	// maxEarlierPauseCount bounds Estimator.earlierPauses.
+	maxEarlierPauseCount = 64
 )
+
+// provenPause is a pause that began after the monotonic time start.
+type provenPause struct{ start, duration time.Duration }
 
 // compareMonotonicClocks adds to e.pausedTime what a peer's monotonic clock has provably gained since
 // its last sample, which may be nil.
@@ -34,6 +39,7 @@ func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Dura
 	if gain := minLead - limit - e.pausedTime; gain > 0 {
 		// Queued samples prove one pause in increments.
 		if e.pauseShownAt == 0 || next.sampledAt > e.pauseShownAt+maxIncrementGap {
+			e.earlierPauses = append(e.earlierPauses[max(len(e.earlierPauses)+1-maxEarlierPauseCount, 0):], e.getLatestPause())
 			e.pauseStart, e.latestPauseStart, e.pausedTimeBefore = last.sampledAt, 0, e.pausedTime
 		}
 		e.pauseStart, e.pauseShownAt = min(e.pauseStart, last.sampledAt), next.sampledAt
@@ -84,6 +90,20 @@ func (e *Estimator) GetPausedTime() time.Duration { return e.pausedTime }
 
 // GetPauseStart returns the monotonic time of the last sample before the latest proven pause.
 func (e *Estimator) GetPauseStart() time.Duration { return max(e.pauseStart, e.latestPauseStart) }
+
+func (e *Estimator) getLatestPause() provenPause {
+	return provenPause{e.GetPauseStart(), e.pausedTime - e.pausedTimeBefore}
+}
+
+// SumPausesAfter returns the part of GetPausedTime that provably began after the monotonic time start.
+func (e *Estimator) SumPausesAfter(start time.Duration) (sum time.Duration) {
+	for _, pause := range append(slices.Clone(e.earlierPauses), e.getLatestPause()) {
+		if pause.start > start {
+			sum += pause.duration
+		}
+	}
+	return sum
+}
 
 // GetPossiblePausedTime adds to GetPausedTime what peers' wall clocks have gained across their restarts. That is either a
 // pause of this station or a step of theirs.

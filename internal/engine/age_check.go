@@ -67,10 +67,15 @@ type ageCheck struct {
 	isReopened bool
 	// hasReportedPause means that a relay has reported a pause, which any member that agrees with the timers may have shared.
 	hasReportedPause bool
+	// hasAnswered means that a member has been given the age by these timers since a clock sample last moved them.
+	hasAnswered bool
 	// datingUntil is how long further peers' samples may show that a proven pause began after the execution.
 	datingUntil time.Duration
-	// pausedTimeAtExecution is the station's proven paused time at the handover.
-	pausedTimeAtExecution time.Duration
+	// wasCutOff means that the check of the execution has gone unanswered, or was contradicted. The other members may then
+	// have been paused, and have taken this one's result without a clock sample.
+	wasCutOff bool
+	// timely is the members whose results arrived inside the window, so that they did not execute after it by these timers.
+	timely protocol.MemberSet
 	// comparedPausedTime is the station's proven paused time when checkUnexplainedPause last started the check.
 	comparedPausedTime time.Duration
 	// giveUpAt, unless zero, is when inconclusive answers make the time of the execution unverifiable.
@@ -141,6 +146,7 @@ func (m *membership) requestAges(now clock.Now) {
 		m.rememberCreationTime(now)
 		return
 	}
+	check.wasCutOff = check.wasCutOff || m.hasHandedOver && now.Mono >= max(check.startedAt, m.executedAt)+pauseCheckTime
 	e.timers.Set(&check.timer, min(now.Mono+min(max(elapsed/2, minAgeRequestInterval), maxPauseCheckInterval), m.getNextUrgentRequest(now)))
 	if m.hasHandedOver && !e.hasPeerAnsweredSince(now, m.executedAt) {
 		return // checkExecution probes until the station has a peer again.
@@ -246,6 +252,11 @@ func (m *membership) compareTimers(now clock.Now, sender fleet.StationID, answer
 	if m.hasHandedOver {
 		harmlessLag = m.getExecuteAt() + decision.ExecuteWindow + tolerance - m.executedAt
 	}
+	// The sender may have ended its check on an answer from before these timers moved.
+	isSenderUnaware := isSenderLate && isMember && answer.isByTimers && check.hasReportedPause && !m.isRebooted
+	if isSenderUnaware && !answer.isSteady {
+		e.sendAgeMessage(now, sender, ageMessage{id: answer.id, sentAt: now.Mono, clockTag: uint16(e.clockID), isSteady: true})
+	}
 	switch {
 	case isLate && isMember && (answer.isByTimers || answer.isSteady):
 		m.createdAt, m.pausedTime, m.margin, check.isMoved = observed.latest, e.clocks.GetPausedTime(), 0, true
@@ -254,7 +265,7 @@ func (m *membership) compareTimers(now clock.Now, sender fleet.StationID, answer
 		m.startAgeCheck(now, 0)
 	case answer.sentAt < check.startedAt:
 	case !check.isActive:
-		if index, _ := m.record.Spec.FindMember(sender); isMember && !isLate && now.Mono-answer.sentAt <= pauseCheckTime {
+		if index, _ := m.record.Spec.FindMember(sender); isMember && !isLate && !isSenderUnaware && now.Mono-answer.sentAt <= pauseCheckTime {
 			check.agreed |= protocol.OnlyMember(index)
 		}
 	case isLate || isSenderLate:
@@ -270,12 +281,20 @@ func (m *membership) compareTimers(now clock.Now, sender fleet.StationID, answer
 	}
 }
 
+// correctAnswers compares the moved timers with those of all members, since one that has asked for the age may have shared the pause.
+func (m *membership) correctAnswers(now clock.Now) {
+	if check := &m.ageCheck; check.hasAnswered && !m.hasHandedOver {
+		check.hasAnswered, check.hasReportedPause = false, true
+		m.startAgeCheck(now, 0)
+	}
+}
+
 func (m *membership) limitAgeCheck(now clock.Now, sender fleet.StationID, timeout time.Duration) {
 	if check := &m.ageCheck; m.hasHandedOver && m.isRemoteStation(sender) {
 		if check.giveUpAt == 0 {
 			m.startAgeCheck(now, 0) // This ends the backoff of an outage.
 		}
-		check.giveUpAt = min(cmp.Or(check.giveUpAt, clock.Never), now.Mono+timeout)
+		check.giveUpAt, check.wasCutOff = min(cmp.Or(check.giveUpAt, clock.Never), now.Mono+timeout), true
 	}
 }
 

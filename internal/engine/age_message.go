@@ -21,6 +21,8 @@ type ageMessage struct {
 	// isByTimers means that age is by the timers that a member set at the proposal. Otherwise it is by the sender's wall
 	// clock, and isSteady means that peers confirm that clock, and that it has run without a step since before the decision.
 	// For a remoteClockCheck it means only that the clock has had no recent step.
+	// In a request, isByTimers accepts timers that may lack a pause, and isSteady says that the receiver's timers are behind
+	// the sender's. An answer by timers echoes that isSteady, also from a version that ignores both.
 	isByTimers, isSteady bool
 	// holdsResult means that the sender knows a result of the requester, whose window may still be open. It is never
 	// set later, since a version without this flag drops the answer.
@@ -67,7 +69,7 @@ func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encode
 		case e.heldInvitations[message.id] != nil:
 			e.takeInitiatorAge(now, sender, &message)
 		case m == nil || m.ageCheck.verifiedAt != 0 && message.sentAt > m.ageCheck.verifiedAt:
-			e.compareUnheardMember(now, sender, &message, m) // Only the reconciler asks after the verification.
+			e.compareUnheardMember(now, sender, &message) // Only the reconciler asks after the verification.
 		default:
 			m.shareAge(now, sender, &message)
 			m.takeAge(now, sender, &message)
@@ -75,9 +77,16 @@ func (e *Engine) receiveAgeMessage(now clock.Now, sender fleet.StationID, encode
 		return
 	}
 	createdAt, isByTimers := e.findPastCreationTime(now, message.id)
+	if past, found := e.findPastCreation(now, message.id); found && message.isByTimers {
+		createdAt, isByTimers = past.createdAt, true
+	}
+	if message.isSteady {
+		e.addUnheardMember(now, message.id, sender)
+	}
 	if m != nil {
 		createdAt, isByTimers = m.createdAt, !m.isRebooted
 		index, isMember := m.record.Spec.FindMember(sender)
+		m.ageCheck.hasAnswered = m.ageCheck.hasAnswered || isMember && isByTimers
 		message.holdsResult = isMember && !m.record.GetUnreported().Has(index) && now.Mono <= m.getExecuteAt()+decision.ExecuteWindow+2*e.settings.MaxClockError
 	}
 	if !isByTimers {

@@ -15,6 +15,8 @@ const (
 	// a link's backlog. A station's part is between minUrgentCheckCount and maxUrgentCheckCount.
 	towerUrgentCheckCount                    = 60
 	minUrgentCheckCount, maxUrgentCheckCount = 2, 12
+	// maxRaisedCheckCount replaces maxUrgentCheckCount after a quick answer.
+	maxRaisedCheckCount = 30
 	// urgentTurnTime is how long an unanswered decision counts against that limit.
 	urgentTurnTime = 750 * time.Millisecond
 	// ageQueueInterval is the time between two selections.
@@ -28,6 +30,9 @@ type ageQueue struct {
 	// isNewestNext alternates the selection between the decision that is due first and the newest one with a level, whose
 	// answer shareAge applies to all older ones.
 	isNewestNext bool
+	// raisedLimit decisions may ask urgently until raisedUntil.
+	raisedLimit int
+	raisedUntil time.Duration
 }
 
 func (m *membership) isInAgeQueue() bool {
@@ -73,6 +78,15 @@ func (e *Engine) getUrgentCheckLimit() int {
 	return min(max(towerUrgentCheckCount/stationCount, minUrgentCheckCount), maxUrgentCheckCount)
 }
 
+// raiseUrgentCheckLimit follows an answer that has proven a pause. The station then executes nothing late for lack of an
+// answer, and a quick one shows that the tower's first requests have left room. Only the members of m count as sharing it.
+func (m *membership) raiseUrgentCheckLimit(now clock.Now, roundTrip time.Duration) {
+	if queue := &m.engine.ageQueue; roundTrip <= urgentTurnTime {
+		localCount := len(slices.DeleteFunc(slices.Clone(m.record.Spec.Members), m.engine.isInOtherTower))
+		queue.raisedLimit, queue.raisedUntil = min(towerUrgentCheckCount/localCount, maxRaisedCheckCount), now.Mono+decision.ExecuteWindow
+	}
+}
+
 // askedPeers holds the remote members, and the towers, of the decisions whose urgent requests have not settled them.
 type askedPeers struct {
 	stations map[fleet.StationID]bool
@@ -101,6 +115,9 @@ func (a askedPeers) lacksTowerOf(m *membership) bool {
 func (e *Engine) advanceAgeQueue(now clock.Now) {
 	var waiting, unanswered []*membership
 	freeCount := e.getUrgentCheckLimit()
+	if now.Mono < e.ageQueue.raisedUntil {
+		freeCount = max(freeCount, e.ageQueue.raisedLimit)
+	}
 	e.ageQueue.members = slices.DeleteFunc(e.ageQueue.members, func(m *membership) bool {
 		switch check := &m.ageCheck; {
 		case !m.isInAgeQueue():

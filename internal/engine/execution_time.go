@@ -16,7 +16,6 @@ import (
 // watchExecution starts the check of a handover of execute.
 func (m *membership) watchExecution(now clock.Now) {
 	m.executedAt, m.hasHandedOver, m.ageCheck.verifiedAt = now.Mono, true, 0
-	m.ageCheck.pausedTimeAtExecution = m.engine.clocks.GetPausedTime()
 	m.setTimeUnverified(now, true)
 	m.armExecutionCheck(now.Mono + pauseCheckTime)
 }
@@ -95,6 +94,8 @@ func (m *membership) verifyExecutionTime(now clock.Now) bool {
 	areSamplesFresh := e.network.RefreshClockSamples(now, m.executedAt)
 	wasIsolated := m.isIsolated
 	m.isIsolated = !e.hasPeerAnsweredSince(now, m.executedAt)
+	// The first check has probed an idle link.
+	check.wasCutOff = check.wasCutOff || m.isIsolated && now.Mono >= m.executedAt+2*pauseCheckTime
 	// The relay may have shared a pause. With a remote result it has heard from outside, and needs a moment to report one.
 	hasRemoteResult := m.remoteResultAt >= m.executedAt
 	switch {
@@ -126,6 +127,11 @@ func (m *membership) withdrawVerification(now clock.Now) {
 
 // noteResults takes the members whose results have just arrived.
 func (m *membership) noteResults(reported protocol.MemberSet) {
+	if check := &m.ageCheck; m.engine.now.Mono <= m.getExecuteNotAfter()+2*m.engine.settings.MaxClockError {
+		check.timely |= reported
+	} else if check.wasCutOff {
+		m.record.UnheardMembers |= reported
+	}
 	// No report of a pause would follow them after an earlier one, or after a restart of this station or its relay.
 	if reported != 0 && !m.isRebooted && (m.ageCheck.hasReportedPause || !m.engine.network.CanProvePause(m.getCommitAt(), 0)) {
 		m.record.UnheardMembers |= reported

@@ -30,6 +30,7 @@ func (m *membership) removeLag(now clock.Now) {
 	if lag > m.engine.settings.MaxClockError {
 		m.lagFoundAt, m.hasLag = now.Mono, true
 		m.engine.network.RefreshClockSamples(now, now.Mono)
+		m.correctAnswers(now)
 	}
 	// Queued samples prove a pause in increments, and the last ones can sum to less than MaxClockError.
 	if m.hasLag && lag > 0 {

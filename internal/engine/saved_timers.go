@@ -22,7 +22,11 @@ const (
 )
 
 // pastCreation is the creation time of a decision whose membership is gone, with the time and the paused time at that moment.
-type pastCreation struct{ createdAt, storedAt, pausedTime time.Duration }
+type pastCreation struct {
+	createdAt, storedAt, pausedTime time.Duration
+	// savedTimers is Record.Timers, which a finished record lacks.
+	savedTimers decision.SavedTimers
+}
 
 type pastCreations struct {
 	byID map[decision.ID]pastCreation
@@ -47,7 +51,7 @@ func (p *pastCreations) addCreation(id decision.ID, creation pastCreation) {
 // rememberCreationTime keeps the timers for members that ask for the age, and for the reconciler.
 func (m *membership) rememberCreationTime(now clock.Now) {
 	if e, record := m.engine, &m.record; !m.isRebooted && (record.Outcome == protocol.OutcomeNone || record.Outcome == protocol.OutcomeGo && !record.Spec.Test) {
-		e.pastCreations.addCreation(record.Spec.ID, pastCreation{m.createdAt, now.Mono, e.sumPossiblePauses()})
+		e.pastCreations.addCreation(record.Spec.ID, pastCreation{m.createdAt, now.Mono, e.sumPossiblePauses(), record.Timers})
 	}
 }
 
@@ -55,9 +59,15 @@ func (e *Engine) sumPossiblePauses() time.Duration {
 	return e.clocks.GetPossiblePausedTime() + e.clocks.GetReportedPausedTime()
 }
 
+// findPastCreation returns timers that may lack a later pause.
+func (e *Engine) findPastCreation(now clock.Now, id decision.ID) (past pastCreation, found bool) {
+	past, found = e.pastCreations.byID[id]
+	return past, found && now.Mono-past.storedAt <= pastCreationLifetime
+}
+
 func (e *Engine) findPastCreationTime(now clock.Now, id decision.ID) (createdAt time.Duration, found bool) {
-	past, found := e.pastCreations.byID[id]
-	return past.createdAt, found && now.Mono-past.storedAt <= pastCreationLifetime && e.sumPossiblePauses()-past.pausedTime <= e.settings.MaxClockError
+	past, found := e.findPastCreation(now, id)
+	return past.createdAt, found && e.sumPossiblePauses()-past.pausedTime <= e.settings.MaxClockError
 }
 
 // readSavedTimers returns the timers of a record of this boot, with the drift since then removed.
@@ -109,7 +119,7 @@ func (e *Engine) restorePastTimers(now clock.Now, record *decision.Record) {
 	if !isSameBoot {
 		return
 	}
-	e.pastCreations.addCreation(record.Spec.ID, pastCreation{createdAt: timers.CreatedAt, storedAt: now.Mono})
+	e.pastCreations.addCreation(record.Spec.ID, pastCreation{createdAt: timers.CreatedAt, storedAt: now.Mono, savedTimers: record.Timers})
 	if !record.IsTimeUnverified {
 		return
 	}

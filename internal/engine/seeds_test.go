@@ -22,6 +22,16 @@ var (
 // runSeeds calls run for each seed of the flags and of regressionSeeds, with a fleet whose loss depends on it, a threshold of 1 and a
 // fixed time. Two in five of the flags' seeds run again, and take turns at each threshold of 10 rounds with each kind of execution.
 func runSeeds(t *testing.T, fleetKeys []string, run func(f *testFleet, random *rand.Rand), regressionSeeds ...int) {
+	runSeedRange(t, *clockSeedCount, fleetKeys, run, regressionSeeds)
+}
+
+// runFewSeeds is runSeeds with a tenth of the flags' seeds.
+func runFewSeeds(t *testing.T, fleetKeys []string, run func(f *testFleet, random *rand.Rand), regressionSeeds ...int) {
+	t.Parallel()
+	runSeedRange(t, *clockSeedCount/10, fleetKeys, run, regressionSeeds)
+}
+
+func runSeedRange(t *testing.T, seedCount int, fleetKeys []string, run func(f *testFleet, random *rand.Rand), regressionSeeds []int) {
 	runSeed := func(name string, seed, threshold int, timing decision.Timing) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -33,7 +43,7 @@ func runSeeds(t *testing.T, fleetKeys []string, run func(f *testFleet, random *r
 		})
 	}
 	seeds := slices.Clone(regressionSeeds)
-	for index := range *clockSeedCount {
+	for index := range seedCount {
 		seed := *firstClockSeed + index
 		if seeds = append(seeds, seed); seed%100 < 40 {
 			threshold, timing := 1+seed%10, []decision.Timing{decision.TimingFixed, decision.TimingEarliest}[seed/10%2]

@@ -26,6 +26,9 @@ func (m *membership) shareAge(now clock.Now, sender fleet.StationID, answer *age
 	}
 	lag := m.createdAt - (now.Mono - answer.age)
 	isLate := lag > 2*e.settings.MaxClockError
+	if isLate && e.isInOtherTower(sender) {
+		m.raiseUrgentCheckLimit(now, now.Mono-answer.sentAt)
+	}
 	// The sender may have shared the pause, and have corrected only m, by a tower that another decision lacks.
 	towers := e.listTowers(m.record.Spec.Members)
 	for _, other := range e.ageQueue.members {

@@ -24,6 +24,8 @@ const (
 type ageRounds struct {
 	// silentSince is the first request or the last answer, or zero.
 	askAt, silentSince time.Duration
+	// startedAt is the first request since the engine's own check, or zero. Its requests may have got a wall clock's answer.
+	startedAt time.Duration
 }
 
 // settleUnheardMembers drops the members whose answer could change nothing, or cannot come.
@@ -43,21 +45,22 @@ func (r *Reconciler) settleUnheardMembers(now clock.Now, e *entry) {
 func (r *Reconciler) askUnheardMembers(now clock.Now, e *entry) time.Duration {
 	record, rounds := &e.latest, &e.ageRounds
 	if record.UnheardMembers == 0 || record.IsTimeUnverified {
+		rounds.startedAt = 0
 		return clock.Never
 	}
 	if now.Mono >= rounds.askAt {
 		for _, station := range record.Spec.ListMembers(r.drawMembers(record.UnheardMembers, unheardTargetCount)) {
 			r.host.RequestAge(station, e.getID())
 		}
-		rounds.silentSince = cmp.Or(rounds.silentSince, now.Mono)
+		rounds.silentSince, rounds.startedAt = cmp.Or(rounds.silentSince, now.Mono), cmp.Or(rounds.startedAt, now.Mono)
 		rounds.askAt = now.Mono + r.addJitter(min(max(now.Mono-rounds.silentSince, roundDelay), maxProbeDelay))
 	}
 	return rounds.askAt
 }
 
-// TakeAge takes a member's answer to Host.RequestAge. judge gets the record, and returns whether the answer is precise
+// TakeAge takes a member's answer to a request of sentAt. judge gets the record, and returns whether the answer is precise
 // enough to count, and whether it puts the execution after the window.
-func (r *Reconciler) TakeAge(now clock.Now, id decision.ID, sender fleet.StationID, judge func(*decision.Record) (isConclusive, isLate bool)) {
+func (r *Reconciler) TakeAge(now clock.Now, id decision.ID, sender fleet.StationID, sentAt time.Duration, judge func(*decision.Record) (isConclusive, isLate bool)) {
 	e := r.entries[id]
 	if e == nil || e.latest.IsTimeUnverified || e.latest.UnheardMembers&getMember(&e.latest.Spec, sender) == 0 {
 		return
@@ -67,7 +70,7 @@ func (r *Reconciler) TakeAge(now clock.Now, id decision.ID, sender fleet.Station
 	case isLate:
 		// The pause may also have followed the execution, so the alarm is time_unverified.
 		record.IsTimeUnverified, record.Timers, e.isDirty = true, decision.SavedTimers{}, true
-	case isConclusive:
+	case isConclusive && e.ageRounds.startedAt != 0 && sentAt >= e.ageRounds.startedAt:
 		record.UnheardMembers &^= getMember(&record.Spec, sender)
 		e.ageRounds.silentSince, e.isDirty = now.Mono, e.isDirty || record.UnheardMembers == 0
 	}
@@ -81,6 +84,23 @@ func (r *Reconciler) AddUnheardMembers(now clock.Now, id decision.ID, members pr
 		return err == nil
 	}
 	r.addUnheardMembers(e, members&^e.latest.GetUnreported())
+	e.isDirty = true
+	return r.retainEntry(now, e)
+}
+
+// RestoreUnheardMember adds member to Record.UnheardMembers, also of a finished record, which gets timers back. It returns
+// false if it must be repeated.
+func (r *Reconciler) RestoreUnheardMember(now clock.Now, id decision.ID, member fleet.StationID, timers decision.SavedTimers) bool {
+	e, err := r.findEntry(now, id)
+	if e == nil {
+		return err == nil
+	}
+	record := &e.latest
+	// Without timers, IsTimeUnverified is an alarm.
+	if !r.hasTimersOfThisBoot(record) && !record.IsTimeUnverified && record.TimeUnverifiedBy&e.self == 0 {
+		record.Timers = timers
+	}
+	r.addUnheardMembers(e, getMember(&record.Spec, member))
 	e.isDirty = true
 	return r.retainEntry(now, e)
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
-// The member has two urgent turns, each of two round trips, and no two orders share their other member.
-func TestKnownIssuePausedMemberOfALargeTowerMissesAFewOrders(t *testing.T) {
+// The member starts with two urgent turns, each of two round trips, and no two orders share their other member.
+func TestPausedMemberOfALargeTowerExecutesAllOrders(t *testing.T) {
 	t.Parallel()
 	f := startFleetFrom(t, "stations: 42, towers: 2", fixThreshold(1))
 	f.advance(10 * time.Second)
@@ -29,9 +29,5 @@ func TestKnownIssuePausedMemberOfALargeTowerMissesAFewOrders(t *testing.T) {
 		f.requireInsideWindow(trial)
 		missedCount += len(trial.members) - len(f.executeTimes[trial.id])
 	}
-	var violation error
-	if missedCount > 0 {
-		violation = fmt.Errorf("%d of %d orders were missed although the pause ended before their window", missedCount, len(trials))
-	}
-	require.KnownIssue(t, violation)
+	require.Equal(t, "missed executions", missedCount, 0)
 }
