@@ -141,6 +141,9 @@ func (m *membership) getUnsavedAt() time.Duration {
 
 // closeIfDue runs before any input, because a paused process may read datagrams before its timers fire.
 func (m *membership) closeIfDue(now clock.Now) {
+	if m.hasMissedGiveUp(now) {
+		m.giveUp()
+	}
 	if !m.isAwaitingRecovery() {
 		m.member.CloseIfDue(now.Mono - m.createdAt - m.getCloseDelay())
 	}

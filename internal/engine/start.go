@@ -32,6 +32,11 @@ func (m *membership) getGiveUpAt() time.Duration {
 	return max(m.createdAt+m.start.GiveUpAt, m.getCommitAt())
 }
 
+// hasMissedGiveUp reports whether a paused process is about to close without the NO that would have ended its wait.
+func (m *membership) hasMissedGiveUp(now clock.Now) bool {
+	return m.member.CanCancel() && now.Mono >= max(m.getCloseAt(), m.getGiveUpAt()) && (m.isAwaitingReservation || m.isWaitingToStart())
+}
+
 // giveUp cancels the decision in the name of the members that held it up.
 func (m *membership) giveUp() {
 	reason, heldUpBy := decision.ReasonVotesMissing, m.getMissingVotes()
