@@ -11,4 +11,4 @@ A member that a clock sample corrects after it has given the age does the same w
 
 **Cost.** Two more exchanges with each member that is behind, within the control budgets. A member of an earlier version ignores the notice, as before.
 
-**Test.** `TestRandomMemberThatLearnsOfItsPauseLateCorrectsTheOthers` (218 of 420 runs failed before).
+**Test.** `TestRandomMemberThatLearnsOfItsPauseLateCorrectsTheOthers` (216 of 420 runs failed before).

@@ -22,7 +22,7 @@ The two flags of a request are bits that earlier versions decode and ignore.
   (`TestRandomEarlierPauseHidesNoLateExecution`).
 
 **Failed attempts.** Asking all members after every such cut took 75,733 bytes a decision under fades, against 74,653. Asking only those with a late result takes 74,653.
-A wall clock's answer to an older request could end the new ones, in 7 of 840 runs. Only answers to those requests count now.
+A wall clock's answer to an older request could end the new ones, in 6 of 840 runs. Only answers to those requests count now.
 
 **Rejected.** Asking after every late result: slow equipment would cost messages in the square of the group. An alarm by the running member: it cannot tell a pause after the other's execution.
 
