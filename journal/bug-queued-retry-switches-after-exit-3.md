@@ -14,13 +14,13 @@ The same held for a retry in the socket of a paused station or centre, and for o
 | The retry's initiator | Rule |
 |---|---|
 | Is waiting for the answers to its check of the retry | It answers that the action may switch |
-| Has yet to read the request | It logs the time of its answer, and refuses an earlier request as `unavailable` |
+| Has yet to read the request | It logs the time of its answer, and refuses an earlier request as a `conflict` |
 | Is silent | The members compare their denial with the time of the request, not of the ID. One that has restarted since withdraws too |
 
 **Options, by reasoning.** With the second rule alone, the page's poll every 15 s would refuse about 1 in 15 retries without a dead member. Holding the answer back would make the initiator count as silent, which ends the retry.
 The second rule is tested after admission, because the proof for `busy` or `infeasible` is such an answer itself. A centre repeats a ping before its answer is back on a slow link, so only the first copy is logged.
 
-**Cost.** A read, also at a centre that only observes, can make a retry `unavailable` if it reaches the initiator between the request and its check. For a retry through a centre that is about two round trips, and it
+**Cost.** A read, also at a centre that only observes, can make a retry a `conflict` if it reaches the initiator between the request and its check. For a retry through a centre that is about two round trips, and it
 includes a read at another node that ended less than a link's delay before the request. The caller requests the retry again. An automatic retry still counts from its opening.
 
 **Tests.** `waiting_denial_test.go` in `internal/centre`, and `TestDenialCoversARetryInAnotherMembersQueue`, which holds the queue. `TestRandomOperatorsAndFaults` now fails if a caller's retry from before a denial switches.

@@ -9,6 +9,8 @@
 **Fix.** A member replaces the centre's time only while its peers confirm its clock. A call without a time gets the corrected one.
 The corrected clock alone would not do for the comparison: it removes only the proven part of an error, and none of a disputed one.
 
+A whole slow tower confirms its own clocks, so a member [no longer replaces the time at all](bug-retry-survives-cancel-in-slow-tower.md).
+
 **Cost.** If the centre is far ahead and a member's clock is wrong, disputed or not yet sampled, that member keeps the centre's time, and can end retries as `cancelled` until then.
 
 **Test.** `TestCancellationKeepsItsTimeAtAMemberWithASlowClock` in `internal/centre`. A first version passed without the fix: with syncs as fast as reads, the waiting call gets a new time at each repetition, until it keeps the centre's.

@@ -104,7 +104,10 @@ func startArrivalTest(t *testing.T, hasTLS bool) *arrivalTest {
 }
 
 func (a *arrivalTest) sendRetry() {
-	body := fmt.Sprintf(`{"members": ["east"], "action": "close 7", "retry_of": %q}`, buildRetryRequest().RetryOf)
+	a.sendBody(fmt.Sprintf(`{"members": ["east"], "action": "close 7", "retry_of": %q}`, buildRetryRequest().RetryOf))
+}
+
+func (a *arrivalTest) sendBody(body string) {
 	_, err := fmt.Fprintf(a.connection, "POST /v1/decisions HTTP/1.1\r\nHost: north\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", apitest.Token, len(body), body)
 	if err != nil {
 		a.t.Error(err)
@@ -209,4 +212,41 @@ func TestResentRetryHasTheTimeOfItsFirstSend(t *testing.T) {
 		response := sendRaw(t, station, http.MethodPost, "/v1/decisions", `{"members": ["east"], "action": "close 7"}`, "Gonogo-Request-Age", age)
 		require.Equal(t, "status for the age "+age, response.status, http.StatusBadRequest)
 	}
+}
+
+func TestRepeatOfARetryHasTheTimeOfTheFirstSendUntilThatIsAnswered(t *testing.T) {
+	t.Parallel()
+	for code, keepsTime := range map[decision.ErrorCode]bool{decision.CodeTimeout: true, decision.CodeBusy: true, decision.CodeConflict: false} {
+		station := apitest.Start(t)
+		body := fmt.Sprintf(`{"members": ["east"], "action": "close 7", "idempotency_key": "k", "retry_of": %q}`, buildRetryRequest().RetryOf)
+		station.Update(func(script *apitest.Script) { script.Err = decision.NewError(code, "", "scripted") })
+		sendRaw(t, station, http.MethodPost, "/v1/decisions", body, "Gonogo-Request-Age", "1h")
+		station.Update(func(script *apitest.Script) { script.Err = nil })
+		for _, expected := range []bool{keepsTime, false} {
+			sendRaw(t, station, http.MethodPost, "/v1/decisions", body)
+			require.Equal(t, "a repeat has the first time after "+string(code), time.Since(getLastRequestArrival(station)) > time.Hour, expected)
+		}
+	}
+}
+
+func TestRepeatOfARetryWhoseCallerHasGoneHasTheTimeOfTheFirstSend(t *testing.T) {
+	t.Parallel()
+	a := startArrivalTest(t, false)
+	a.station.Update(func(script *apitest.Script) { script.Err = decision.NewError(decision.CodeConflict, "", "scripted") })
+	body := fmt.Sprintf(`{"members": ["east"], "action": "close 7", "idempotency_key": "k", "retry_of": %q}`, buildRetryRequest().RetryOf)
+	a.sendBody(body)
+	sentAt := time.Now()
+	require.NoError(t, a.connection.Close())
+	time.Sleep(arrivalPause)
+	a.pause.Unlock()
+	require.WaitUntil(t, "the server has read the first send", func() bool { return !getLastRequestArrival(a.station).IsZero() })
+
+	a.station.Update(func(script *apitest.Script) { script.Err = nil })
+	var err error
+	a.connection, err = net.Dial("tcp", a.connection.RemoteAddr().String())
+	require.NoError(t, err)
+	defer a.connection.Close()
+	a.sendBody(body)
+	a.readResponse()
+	requireArrival(t, a.station, time.Time{}, sentAt)
 }

@@ -73,13 +73,14 @@ func (s *server) openDecision(ctx context.Context, input *openInput) (*response[
 	if err != nil {
 		return nil, err
 	}
+	open := s.Backend.Open
 	// Only the effect of a caller's retry depends on the time of its request.
 	if !request.RetryOf.IsZero() && request.IdempotencyKey != decision.FormatAutomaticRetryKey(request.RetryOf.String()) {
-		request.ArrivedAt = arrivedAt
+		request.ArrivedAt, open = arrivedAt, s.openRetry
 	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	view, isRepeat, err := s.Backend.Open(ctx, request)
+	view, isRepeat, err := open(ctx, request)
 	opened, err := s.respondWithView(view, s.preferFailedAttempt(ctx, &request, err))
 	if err == nil {
 		opened.Body.Repeated = isRepeat

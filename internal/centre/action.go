@@ -56,17 +56,25 @@ func (c *Centre) completeSurvey(spec *decision.Spec, survey actionSurvey) (decis
 // one that has reached them first.
 func (c *Centre) denyRetries(ctx context.Context, spec *decision.Spec, survey actionSurvey) (decision.ID, error) {
 	isSilent := func(member fleet.StationID) bool { return !survey.isAvailable(member) }
-	if !slices.ContainsFunc(survey.attempts, func(attempt decision.Attempt) bool {
+	hasSilentMember := slices.ContainsFunc(survey.attempts, func(attempt decision.Attempt) bool {
 		return slices.ContainsFunc(listFleetMembers(survey.stations, attempt.Members), isSilent)
-	}) {
-		return decision.ID{}, nil
-	}
-	if !c.GetSelf().CanOperate {
+	})
+	switch canOperate := c.GetSelf().CanOperate; {
+	case !canOperate && hasSilentMember:
 		return decision.ID{}, decision.NewError(decision.CodeTimeout, "", "a silent member may have opened a retry of decision %s, which a centre that only observes cannot stop; ask a member", spec.ID)
+	case !canOperate:
+		return decision.ID{}, nil
 	}
 	responders := slices.DeleteFunc(slices.Clone(survey.members), isSilent)
 	survey.pingRound = c.startPings(ctx, survey.stations, survey.members, feed.Call{EndedSpec: spec, Responders: responders[:min(len(responders), protocol.MaxMembers)]})
-	return c.completeSurvey(spec, survey)
+	if hasSilentMember {
+		return c.completeSurvey(spec, survey)
+	}
+	// This round is only for an initiator that no report names, and an earlier version does not answer it.
+	if survey.collectAnswers(preferenceTimeout, func() bool { return survey.maySwitch || survey.checkQuorum() == nil }); survey.maySwitch {
+		return survey.attempt, nil
+	}
+	return decision.ID{}, nil
 }
 
 // actionSurvey asks the members of a NO-GO decision, and of its action's first attempt, for the other attempts.

@@ -26,6 +26,8 @@ const searchedStationsPerSecond = 400
 type cancelRound struct {
 	centre *Centre
 	call   feed.Call
+	// earlier is the round that this one repeats with another time, or nil.
+	earlier *cancelRound
 	// spec is nil until the centre knows it.
 	spec    *decision.Spec
 	results chan cancelResult
@@ -65,14 +67,14 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 	defer cancel()
 	startedAt := time.Now()
 	call := feed.Call{Operation: feed.OperationCancel, Decision: id, Note: note, Caller: operator, IssuedAt: c.cancellations.issueTime(c.config.ReadClock())}
-	round, others, err := c.runCancelRound(ctx, call, false)
+	round, others, err := c.runCancelRound(ctx, call, nil)
 	if err != nil {
 		return decision.View{}, err
 	}
 	// Nothing checks the centre's clock, and the margin of a retry allows only for a time within the range of the members' clocks.
 	if earliest, latest := round.getMemberTimes(startedAt); earliest.After(call.IssuedAt) || latest.Sub(call.IssuedAt) > 2*c.config.Settings.MaxClockError {
 		call.IssuedAt = decision.TruncateTime(latest.Add(time.Since(startedAt)))
-		if round, others, err = c.runCancelRound(ctx, call, round.isLone); err != nil {
+		if round, others, err = c.runCancelRound(ctx, call, round); err != nil {
 			return decision.View{}, err
 		}
 	}
@@ -82,7 +84,7 @@ func (c *Centre) Cancel(ctx context.Context, id decision.ID, note, caller string
 			continue
 		}
 		call.Decision, isCancelled[others[0]] = others[0], true
-		_, further, err := c.runCancelRound(ctx, call, false)
+		_, further, err := c.runCancelRound(ctx, call, nil)
 		if err != nil {
 			return decision.View{}, newOtherAttemptError(call.Decision, err)
 		}
@@ -114,11 +116,11 @@ func newOtherAttemptError(other decision.ID, cause error) error {
 }
 
 // runCancelRound returns a round with a confirmation, and the other attempts of the action that may still switch. An element may be zero.
-// wasLone is the isLone of an earlier round of the same request and decision.
-func (c *Centre) runCancelRound(ctx context.Context, call feed.Call, wasLone bool) (r *cancelRound, others []decision.ID, err error) {
+// earlier, unless nil, is a successful round of the same request and decision.
+func (c *Centre) runCancelRound(ctx context.Context, call feed.Call, earlier *cancelRound) (r *cancelRound, others []decision.ID, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r = &cancelRound{centre: c, call: call, results: make(chan cancelResult), answers: map[fleet.StationID]error{}}
+	r = &cancelRound{centre: c, call: call, earlier: earlier, results: make(chan cancelResult), answers: map[fleet.StationID]error{}}
 	r.openAfter = c.config.ReadClock().Add(-2 * c.config.Settings.MaxClockError)
 	// Without a summary the round searches the fleet, so a faulty disk stops no cancellation.
 	if summary, _ := c.db.FindSummary(call.Decision); summary != nil {
@@ -146,7 +148,7 @@ func (c *Centre) runCancelRound(ctx context.Context, call feed.Call, wasLone boo
 	r.cancelAtLeftOutMembers(ctx)
 	survey := c.startSurvey(ctx, r.spec, decision.ListEarliestAttempts)
 	survey.isCounted = r.hasSaved
-	r.isLone = wasLone || r.isLone && r.spec.KeepsFirstGroup(survey.attempts) || isLogged && !r.openAfter.IsZero() && c.isCancelledAsWitness(r.openAfter, r.spec)
+	r.isLone = earlier != nil && earlier.isLone || r.isLone && r.spec.KeepsFirstGroup(survey.attempts) || isLogged && !r.openAfter.IsZero() && c.isCancelledAsWitness(r.openAfter, r.spec)
 	survey.collectAnswers(preferenceTimeout, func() bool { return r.hasSameResponders(survey.pingRound) })
 	survey.collectAnswers(pingTimeout, func() bool {
 		return r.isLone && survey.hasAnswered(r.confirmation.from) || ctx.Err() != nil || survey.checkQuorum() == nil
@@ -261,6 +263,11 @@ func (r *cancelRound) addResult(result cancelResult) {
 func (r *cancelRound) isSettled(isExpired bool) bool {
 	hasSilentMember := slices.Contains(slices.Collect(maps.Values(r.answers)), errNoAnswer)
 	switch {
+	case r.confirmation != nil && r.earlier != nil && !slices.ContainsFunc(r.earlier.savedBy, func(member fleet.StationID) bool {
+		_, isAsked := r.answers[member]
+		return isAsked && !r.hasSaved(member)
+	}):
+		return true // The earlier round has waited for the other members, and succeeded without them.
 	case r.confirmation != nil:
 		// A member that is fetching the decision saves the cancellation at a later call.
 		return isExpired || !hasSilentMember && r.countRefusals(decision.CodeUnavailable) == 0

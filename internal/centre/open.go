@@ -18,7 +18,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
-// maxRetryAge leaves a call a second until it expires. A refusal, unlike that timeout, does not ask for a repeat, which would have a later time.
+// maxRetryAge leaves a call a second until it expires. No program repeats a conflict by itself, unlike that timeout.
 const maxRetryAge = feed.CallLifetime - time.Second
 
 // buildCall checks what the encoding of a call needs, and leaves the rest to the initiator.
@@ -184,7 +184,11 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 	pings := c.startPingRound(ctx, stations, &call)
 	initiator, err := pings.waitForInitiator()
 	if age := call.Request.GetAge(); err == nil && !call.Request.IsLookup && age > maxRetryAge {
-		err = decision.NewError(decision.CodeUnavailable, "", "this retry has waited for %v, and has opened nothing; check that its action has not been cancelled meanwhile", age.Round(time.Second))
+		// The call would expire, so it can only return the decision of an earlier send.
+		if call.Request.IsLookup = !pings.attempt.IsZero(); !call.Request.IsLookup {
+			err = decision.NewError(decision.CodeConflict, "retry_of",
+				"this retry was first sent %v ago, and its action may have been cancelled since; check that, and request it again", age.Round(time.Second))
+		}
 	}
 	if err == nil {
 		var reply *feed.Reply

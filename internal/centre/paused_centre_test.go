@@ -10,7 +10,7 @@ import (
 
 func TestCancellationCoversARetryThatWaitsAtAPausedCentre(t *testing.T) {
 	t.Parallel()
-	for pause, expected := range map[time.Duration]decision.ErrorCode{2 * time.Second: "", 8 * time.Second: decision.CodeUnavailable} {
+	for pause, expected := range map[time.Duration]decision.ErrorCode{2 * time.Second: "", 8 * time.Second: decision.CodeConflict} {
 		runVirtualFleet(t, 3, func(f *virtualFleet) {
 			first := f.runVetoedDecision(f.stations[0], buildOrder(f.stations...))
 			retry := buildExplicitRetry(first, f.stations...)
@@ -26,4 +26,16 @@ func TestCancellationCoversARetryThatWaitsAtAPausedCentre(t *testing.T) {
 			f.requireExecutionCount(1)
 		})
 	}
+}
+
+func TestLateRepeatOfARetryAtACentreGetsItsDecision(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 3, func(f *virtualFleet) {
+		retry := buildExplicitRetry(f.runVetoedDecision(f.stations[0], buildOrder(f.stations...)), f.stations...)
+		f.dropReports()
+		retry.ArrivedAt = time.Now()
+		opened := f.openDecision(f.centres[1], retry)
+		f.runFor(8 * time.Second)
+		require.Equal(f.t, "decision of the repeat", f.openDecision(f.centres[0], retry), opened)
+	})
 }

@@ -209,7 +209,8 @@ func (n *virtualNode) Get(_ context.Context, id decision.ID) (decision.View, err
 }
 
 func (n *virtualNode) FindSwitchingAttempt(_ context.Context, id decision.ID) (decision.ID, error) {
-	return n.callEngine(false, func(now clock.Now) (decision.ID, error) { return n.engine.FindSwitchingAttempt(now, id) })
+	since := n.fleet.getNow().Mono
+	return n.callEngine(false, func(now clock.Now) (decision.ID, error) { return n.engine.FindSwitchingAttemptSince(now, id, since) })
 }
 
 // virtualDisk is a decision.Archive of synced writes.

@@ -31,7 +31,7 @@ func TestDenialCoversARetryThatHasYetToBeRead(t *testing.T) {
 					f.runFor(virtualLinkDelay)
 					f.requireDenial(asked, first)
 					_, err := f.tryOpen(opener, retry)
-					f.requireCode(err, decision.CodeUnavailable)
+					f.requireCode(err, decision.CodeConflict)
 					f.requireExecutionCount(0)
 
 					f.requireDenial(asked, first)
@@ -67,7 +67,7 @@ func TestDenialCoversARetryThatWaitsAtAPausedStation(t *testing.T) {
 						f.runFor(20 * time.Second)
 						// A station's question still arrives after the cut.
 						if _, err := f.tryOpen(paused, retry); err != nil {
-							f.requireCode(err, decision.CodeUnavailable)
+							f.requireCode(err, decision.CodeConflict)
 						}
 						f.requireExecutionCount(0)
 
@@ -172,5 +172,23 @@ func TestObservingCentreDeniesASwitchAfterARetryHasAddedAMember(t *testing.T) {
 		f.stations[1].stopProcess()
 		_, err := f.findSwitchingAttempt(f.centres[0], first)
 		f.requireCode(err, decision.CodeTimeout)
+	})
+}
+
+// The opener has answered the first read when the retry reaches it, and reads the retry only after the second.
+func TestDenialThatOverlapsAnEarlierOneCoversARetryBetweenThem(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		opener, asked := f.stations[2], f.stations[3]
+		first := f.runVetoedDecision(opener, buildOrder(f.stations[2:]...))
+		f.stations[4].cutLink(400 * time.Millisecond)
+		go func() { _, _ = asked.FindSwitchingAttempt(f.t.Context(), first) }() // Only its inquiry matters.
+		f.runFor(200 * time.Millisecond)
+		retry := buildExplicitRetry(first, f.stations[2:]...)
+		retry.ReceivedAt = time.Now()
+		f.runFor(100 * time.Millisecond)
+		f.requireDenial(asked, first)
+		_, err := f.tryOpen(opener, retry)
+		f.requireCode(err, decision.CodeConflict)
 	})
 }

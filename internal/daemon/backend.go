@@ -53,7 +53,8 @@ func (d *driver) Get(ctx context.Context, id decision.ID) (decision.View, error)
 }
 
 func (d *driver) FindSwitchingAttempt(ctx context.Context, id decision.ID) (decision.ID, error) {
-	return queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) { return d.engine.FindSwitchingAttempt(now, id) })
+	since := d.readClock().Mono
+	return queryEngine(ctx, d, func(now clock.Now) (decision.ID, error) { return d.engine.FindSwitchingAttemptSince(now, id, since) })
 }
 
 // scanRecords returns when ctx ends, even if the disk does not. maxScans bounds the reads left behind.

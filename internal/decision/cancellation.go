@@ -48,11 +48,6 @@ func (c *CancellationClock) IssueTime(now time.Time) time.Time {
 	return c.last
 }
 
-// IsPostdated reports whether no CancellationClock within maxClockError can have issued at by the time now.
-func IsPostdated(at, now time.Time, maxClockError time.Duration) bool {
-	return at.Sub(now) > 2*maxClockError+time.Second
-}
-
 // IsCancelled reports whether this station has taken a cancellation of the decision, or has learned of one.
 func (r *Record) IsCancelled() bool { return r.Reason == ReasonCancelled || !r.CancelledAt.IsZero() }
 

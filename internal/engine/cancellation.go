@@ -46,11 +46,13 @@ func (e *Engine) coversLiveAttempt(cancelled *decision.Spec, identity decision.C
 
 // getNoticeTime returns the time that a notice gives for a cancellation, or zero for none. The receiver takes the sender for
 // the origin, so another node's cancellation gets a time that precedes every later request.
-func (e *Engine) getNoticeTime(identity decision.Cancellation) time.Time {
+func (e *Engine) getNoticeTime(now clock.Now, identity decision.Cancellation) time.Time {
 	if identity.Origin == e.self.ID || identity.At.IsZero() {
 		return identity.At
 	}
-	return decision.TruncateTime(identity.At.Add(-4*e.settings.MaxClockError - time.Second))
+	// A centre's clock can be ahead by any time.
+	at := slices.MinFunc([]time.Time{identity.At, e.correctClock(now).Wall}, time.Time.Compare)
+	return decision.TruncateTime(at.Add(-4*e.settings.MaxClockError - time.Second))
 }
 
 // Cancel cancels the action of a decision. It replaces this member's vote by a NO, which is possible until it
@@ -158,7 +160,7 @@ func (e *Engine) cancelAttempts(now clock.Now, attempts []*membership, request c
 			request.markRecord(e.correctClock(now), &m.record)
 			m.record.VotedAt = decision.TruncateTime(now.Wall)
 			m.voteNo(decision.ReasonCancelled, request.note)
-			e.startNotice(now, &m.record.Spec, vetoNotice{isNo: true, veto: m.record.GetVeto(), cancelledAt: e.getNoticeTime(request.identity)})
+			e.startNotice(now, &m.record.Spec, vetoNotice{isNo: true, veto: m.record.GetVeto(), cancelledAt: e.getNoticeTime(now, request.identity)})
 			cancelled = append(cancelled, m)
 		}
 	}
@@ -269,7 +271,15 @@ func (e *Engine) cancelLinkedAttempts(now clock.Now, spec *decision.Spec, reques
 
 // voteNoIfBlocked votes NO in place of the controller's YES if the action is cancelled or the key already has a closed decision.
 func (m *membership) voteNoIfBlocked(now clock.Now) (isBlocked bool, err error) {
-	blocking, isCancellation, err := m.engine.reconciler.FindBlockingAttempt(&m.record.Spec)
+	e, spec := m.engine, &m.record.Spec
+	blocking, isCancellation, err := e.reconciler.FindBlockingAttempt(spec)
+	if blocking == nil && err == nil && isCheckedRetry(spec) && len(e.cancellationOrigins.keys) > 0 {
+		var attempts []*decision.Record
+		attempts, err = e.reconciler.ListActionRecords(spec.ListTags(), nil)
+		if blocking = e.findRedatedCancellation(now, spec, attempts); blocking != nil {
+			isCancellation, err = true, nil
+		}
+	}
 	switch {
 	case isCancellation:
 		m.voteNoAsCancelled(now, blocking)

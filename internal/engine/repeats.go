@@ -148,11 +148,16 @@ func (m *membership) settleRepeats(now clock.Now) {
 // FindSwitchingAttempt returns an attempt of the decision's action, possibly id itself, that has switched equipment
 // or still may, or zero. It also asks the other members.
 func (e *Engine) FindSwitchingAttempt(now clock.Now, id decision.ID) (decision.ID, error) {
+	return e.FindSwitchingAttemptSince(now, id, 0)
+}
+
+// FindSwitchingAttemptSince is FindSwitchingAttempt for a call that began at the monotonic time since. Zero then covers each retry that was requested before.
+func (e *Engine) FindSwitchingAttemptSince(now clock.Now, id decision.ID, since time.Duration) (decision.ID, error) {
 	view, err := e.Get(now, id)
 	if err != nil || view.MaySwitch() {
 		return id, err
 	}
-	return e.reconciler.FindSwitchingAttempt(e.correctClock(now), &view.Spec)
+	return e.reconciler.FindSwitchingAttempt(e.correctClock(now), &view.Spec, since)
 }
 
 func (h *host) DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID) {

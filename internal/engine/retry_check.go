@@ -145,8 +145,12 @@ func (e *Engine) observeEvidence(now clock.Now, batch *decision.Batch) {
 		return
 	}
 	for index := range batch.Records {
-		if record := &batch.Records[index]; record.VoidsRetries() {
+		record := &batch.Records[index]
+		if record.VoidsRetries() {
 			e.stopOtherAttempts(now, &record.Spec)
+		}
+		if len(record.Cancellations) > 0 {
+			e.cancellationOrigins.addRecord(e.correctClock(now), record)
 		}
 	}
 }

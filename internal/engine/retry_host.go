@@ -70,7 +70,7 @@ func (h retryHost) IsCancelled(selector retry.Selector, spec *decision.Spec) (bo
 	records, err := h.reconciler.ListActionRecords(selector.Tags, selector.IDs)
 	return slices.ContainsFunc(records, func(record *decision.Record) bool {
 		return record.IsCancelled() && !record.Spec.Test && reconcile.CoversAttempt(record, spec, records)
-	}), err
+	}) || h.findRedatedCancellation(h.now, spec, records) != nil, err
 }
 
 func (h retryHost) SaveRetry(source fleet.StationID, selector retry.Selector, attempt *decision.Attempt, requested *decision.Spec) (isRegistered bool, err error) {

@@ -39,17 +39,20 @@ func (e *Engine) checkActionAnswers(now clock.Now, d *draft, receivedAt time.Tim
 	if requestedAt >= e.startedAt && !e.actionAnswers.mayHaveTag(spec.ListTags(), 0, requestedAt) {
 		return nil
 	}
-	return decision.NewRetryError(decision.CodeUnavailable,
-		"while this retry waited, the station may have answered that no attempt of its action can switch; it has opened nothing, so request it again")
+	// A program may repeat a request by itself after any error with a retry time.
+	return decision.NewError(decision.CodeConflict, "retry_of",
+		"since this retry was first sent, the station may have answered that no attempt of its action can switch; it has opened nothing, so request it again")
 }
 
-// mayHaveDenied reports whether this station may have denied the action with tags after the request for its retry, without the answer of that initiator.
-// retry needs only its ID, RetryOf and RequestedRetry.
+// mayHaveDenied reports whether this station may have denied the action with tags after the request for its retry, without the answer of that initiator,
+// or may have lost its cancellation. retry needs only its ID, RetryOf and RequestedRetry.
 func (e *Engine) mayHaveDenied(now clock.Now, retry *decision.Spec, tags []decision.Tag) bool {
 	margin := 2 * e.settings.MaxClockError
 	earliest := e.toMono(now, retry.ID.CreatedAt()) - margin
 	if !retry.IsAutomaticRetry() && !retry.RequestedRetry.IsZero() {
 		earliest = min(earliest, e.toMono(now, retry.RequestedRetry.CreatedAt()))
+	} else if !retry.RequestedRetry.IsZero() && e.reconciler.PredatesLoss(decision.GetLowestID(retry.RequestedRetry.CreatedAt().Add(margin))) {
+		return true // The disk may have lost a cancellation, which the other members' notices date before the caller's retry.
 	}
 	// The log of an earlier process is lost.
 	return earliest+margin <= e.joinAfterMono || e.refusals.mayHaveTag(listDenialTags(tags), retry.ID.Initiator(), earliest)

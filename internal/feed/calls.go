@@ -133,11 +133,11 @@ func (s *Station) serveCancellationPing(now clock.Now, key callKey, call *Call, 
 	return !errors.Is(err, decision.ErrPending)
 }
 
-// identifyCancellation replaces a call.IssuedAt that is missing, as from an earlier version, or would cover the retries of the future.
-// Only a confirmed clock proves the latter: the time of a slow one would precede a retry that is already open.
+// identifyCancellation replaces a call.IssuedAt that is missing, as from an earlier version. One that seems to be ahead stays,
+// since the station's whole tower may be behind, and an earlier time would precede a retry that is already open.
 func (s *Station) identifyCancellation(now clock.Now, centre fleet.StationID, call *Call) decision.Cancellation {
-	corrected, isConfirmed := s.host.GetCorrectedTime(now)
-	if call.IssuedAt.IsZero() || isConfirmed && decision.IsPostdated(call.IssuedAt, corrected, s.config.MaxClockError) {
+	if call.IssuedAt.IsZero() {
+		corrected, _ := s.host.GetCorrectedTime(now)
 		call.IssuedAt = decision.TruncateTime(corrected)
 	}
 	return decision.Cancellation{Origin: centre, At: call.IssuedAt}

@@ -121,8 +121,8 @@ func (r *Reconciler) findFailedAttempt(spec *decision.Spec, receiver fleet.Stati
 
 // FindSwitchingAttempt returns one of the ListSwitchingAttempts of this station or of another member of spec, that member's
 // findFailedAttempt, or zero. A retry can leave this station out, so its own records are not enough.
-// If a member is silent, zero holds only after Host.DenyRetries at a quorum.
-func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (id decision.ID, err error) {
+// If a member is silent, zero holds only after Host.DenyRetries at a quorum. It rests on no answer from before the monotonic time since.
+func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec, since time.Duration) (id decision.ID, err error) {
 	attempts, err := r.ListSwitchingAttempts(spec)
 	if len(attempts) > 0 {
 		return attempts[0].Spec.ID, nil
@@ -137,7 +137,7 @@ func (r *Reconciler) FindSwitchingAttempt(now clock.Now, spec *decision.Spec) (i
 	if err != nil {
 		return id, err
 	}
-	answer, err := r.askMembers(now, inquiry{kind: inquiryAction, spec: spec, attempts: includeAttempt(known, spec)})
+	answer, err := r.askMembers(now, inquiry{kind: inquiryAction, spec: spec, attempts: includeAttempt(known, spec), startedAt: since})
 	if err == nil && answer.id.IsZero() && answer.responders != nil {
 		r.host.DenyRetries(now, spec, answer.responders)
 	}

@@ -69,6 +69,9 @@ type inquiry struct {
 	isIntact map[fleet.StationID]bool
 	// responders, unless nil, has the stations that answered the first round, in order of ID. The second round is then running.
 	responders []fleet.StationID
+	// firstRound, unless nil, is the isIntact of a first round that every target has answered. The second round is then
+	// only for an initiator that nobody has named, and its silence, as that of an earlier version, is no error.
+	firstRound map[fleet.StationID]bool
 	// mayLackTargets means that an attempt may have a member which this station cannot ask, or has not been told of.
 	mayLackTargets bool
 	// denialCount counts only the denials with keyMessage.isComplete.
@@ -76,8 +79,12 @@ type inquiry struct {
 	// found is the first answer that names a decision.
 	found  keyMessage
 	isDone bool
-	doneAt time.Duration
-	timer  clock.Timer
+	// hasLaterCall means that a call waits for the end of the result's lifetime.
+	hasLaterCall bool
+	// startedAt is in a question the earliest start of an inquiry whose denial the caller accepts.
+	startedAt time.Duration
+	doneAt    time.Duration
+	timer     clock.Timer
 }
 
 // inquiryResult is the answer that an inquiry has found, and inquiry.responders.
@@ -119,6 +126,11 @@ func (r *Reconciler) askMembers(now clock.Now, question inquiry) (inquiryResult,
 		r.startInquiry(now, &question)
 		return inquiryResult{}, decision.ErrPending
 	case !q.isDone:
+		return inquiryResult{}, decision.ErrPending
+	case q.startedAt < question.startedAt && q.found.id.IsZero():
+		// The members may have answered before the call began, so it waits for the next inquiry.
+		q.hasLaterCall = true
+		r.timers.Expedite(&q.timer, now.Mono+batchingDelay)
 		return inquiryResult{}, decision.ErrPending
 	}
 	if q.responders != nil {
@@ -229,7 +241,7 @@ func (r *Reconciler) startInquiry(now clock.Now, q *inquiry) {
 		r.host.LogActionAnswer(now, q.spec)
 	}
 	q.timer.Fire = func(now clock.Now) { r.advanceInquiry(now, q) }
-	q.doneAt, r.inquiries[q.tag] = now.Mono+inquiryTimeout, q
+	q.startedAt, q.doneAt, r.inquiries[q.tag] = now.Mono, now.Mono+inquiryTimeout, q
 	r.timers.Set(&q.timer, now.Mono)
 }
 
@@ -279,8 +291,11 @@ func (r *Reconciler) addInquiryTargets(q *inquiry, stations []fleet.StationID) {
 }
 
 func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
+	if q.firstRound != nil && now.Mono >= q.doneAt {
+		q.isIntact, q.asked, q.unasked = q.firstRound, nil, nil
+	}
 	doneAt := q.doneAt
-	if (q.kind.isForAction() || q.kind == inquiryKeyQuorum) && !q.isLone && r.checkDenial(now, q) != nil {
+	if (q.kind.isForAction() || q.kind == inquiryKeyQuorum) && !q.isLone && q.firstRound == nil && r.checkDenial(now, q) != nil {
 		doneAt += extraQuorumTime
 	} else if q.kind == inquiryKey && r.checkDenial(now, q) != nil {
 		// An opening call waits only as long as slow links need.
@@ -289,6 +304,7 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 	switch {
 	case q.isDone:
 		delete(r.inquiries, q.tag)
+		r.reads.isRetryDue = r.reads.isRetryDue || q.hasLaterCall
 	case now.Mono >= doneAt && q.kind == inquiryAction && q.responders == nil && len(q.asked)+len(q.unasked) > 0 && r.checkDenial(now, q) == nil:
 		r.startDenialRound(now, q)
 	case now.Mono >= doneAt, q.kind == inquiryKeyQuorum && len(q.unasked) == 0 && !q.awaitsOutsiders() && r.checkDenial(now, q) == nil:
@@ -315,8 +331,10 @@ func (r *Reconciler) advanceInquiry(now clock.Now, q *inquiry) {
 func (r *Reconciler) startDenialRound(now clock.Now, q *inquiry) {
 	self := r.config.Self
 	q.responders = slices.Sorted(maps.Keys(q.isIntact))
-	q.isIntact, q.doneAt = map[fleet.StationID]bool{self: q.isIntact[self]}, now.Mono
-	r.host.LogActionAnswer(now, q.spec) // Later calls share the inquiry.
+	if q.doneAt = now.Mono; len(q.asked)+len(q.unasked) == 0 && !q.mayLackTargets {
+		q.firstRound, q.doneAt = q.isIntact, now.Mono+inquiryTimeout
+	}
+	q.isIntact = map[fleet.StationID]bool{self: q.isIntact[self]}
 	r.addInquiryTargets(q, q.responders)
 	r.advanceInquiry(now, q)
 }
@@ -373,7 +391,7 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 				return saveErr // Every answer counts as a saved copy. The sender repeats its request.
 			}
 			err = r.addSwitchingAttempt(&answer, spec, from, &request)
-			if err == nil && answer.id.IsZero() && request.cancelledAt.IsZero() {
+			if err == nil && answer.id.IsZero() && request.cancelledAt.IsZero() && request.first == nil {
 				r.host.LogActionAnswer(now, spec)
 			}
 			if answer.isForAction = request.first != nil; answer.isForAction && err == nil && answer.id.IsZero() {
@@ -516,7 +534,7 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 	if answer.spec != nil && q.kind.isForKey() {
 		r.recoverKeyOwner(now, from, answer.spec)
 	}
-	if q.kind == inquiryAction && q.mayLackTargets && q.responders == nil && !q.isDone && answer.id.IsZero() && len(q.asked)+len(q.unasked) == 0 {
+	if q.kind == inquiryAction && q.responders == nil && !q.isDone && answer.id.IsZero() && len(q.asked)+len(q.unasked) == 0 {
 		r.startDenialRound(now, q)
 		return
 	}

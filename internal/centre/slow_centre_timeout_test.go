@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-// The repetition with the members' time waits for the dead members again, within the same writeTimeout.
-func TestKnownIssueCancellationAtASlightlySlowCentreTimesOutWithTwoDeadMembers(t *testing.T) {
+// The repetition with the members' time must not wait for the dead members again, within the same writeTimeout.
+func TestCancellationAtASlightlySlowCentreSucceedsWithTwoDeadMembers(t *testing.T) {
 	t.Parallel()
 	for _, centreLag := range []time.Duration{0, 100 * time.Millisecond} {
 		runVirtualFleet(t, 7, func(f *virtualFleet) {
@@ -27,12 +26,7 @@ func TestKnownIssueCancellationAtASlightlySlowCentreTimesOutWithTwoDeadMembers(t
 			third.IdempotencyKey = "order-7-c"
 			f.openDecision(initiator, third)
 			f.runFor(2 * time.Second)
-			if err := f.tryCancel(f.centres[0], second); centreLag == 0 {
-				require.NoError(f.t, err)
-			} else {
-				require.KnownIssue(f.t, err)
-				f.requireCode(err, decision.CodeTimeout)
-			}
+			require.NoError(f.t, f.tryCancel(f.centres[0], second))
 			f.requireExecutionCount(0)
 		})
 	}

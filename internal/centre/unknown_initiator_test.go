@@ -1,0 +1,46 @@
+package centre_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestDenialCoversTheRetryOfAnAddedMemberThatTheCentreHasNoReportOf(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		added, group := f.stations[1], f.stations[1:]
+		first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
+		f.runFor(orderDuration)
+		f.dropReports()
+		third := buildExplicitRetry(f.runVetoedDecision(f.stations[2], buildExplicitRetry(first, group...)), group...)
+		third.IdempotencyKey, added.cutAfterOpening = "order-7-c", 8*time.Second
+		f.openDecision(added, third)
+		f.requireDenial(f.centres[0], first)
+		f.requireExecutionCount(0)
+	})
+}
+
+// No tag finds a refused attempt, so no answer names its members.
+func TestDenialCoversTheRetryOfAMemberThatARefusedRetryHasAdded(t *testing.T) {
+	t.Parallel()
+	for _, isAtCentre := range []bool{true, false} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			added, group := f.stations[1], f.stations[1:]
+			first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
+			f.stations[2].cutAfterOpening = 8 * time.Second
+			refused := f.openDecision(f.stations[2], buildExplicitRetry(first, group...))
+			f.requireDenial(f.stations[3], first)
+			f.runFor(orderDuration)
+			require.Equal(f.t, "reason", f.getView(added, refused).Reason, decision.ReasonRefused)
+
+			third := buildExplicitRetry(refused, group...)
+			third.IdempotencyKey, added.cutAfterOpening = "order-7-c", 8*time.Second
+			f.openDecision(added, third)
+			f.requireDenial(map[bool]operatorAPI{true: f.centres[0], false: f.stations[3]}[isAtCentre], first)
+			f.requireExecutionCount(0)
+		})
+	}
+}
