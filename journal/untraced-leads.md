@@ -24,14 +24,14 @@ gives the same observation; it does not prove that the run took that path.
 | `repeated` was absent after a concurrent request at another node | [A bug](bug-repeat-is-not-marked.md) |
 | `--attempts` exits with 4 at a restarted member, while another node retries | Dismissed. An abstention's reason can hide a cancellation, so the command stops there, as documented. The code 4 has the same proof about the whole action as 3, and a retry that the other command opens later is a stated limit |
 | From reading: a centre finds a key by its 47-bit digest | Dismissed. The initiator then compares 64 more bits, unless it is silent or the centre's fleet file lacks the group. A false repeat also needs the same text and group, so its chance is about n/2^47 after n such requests. It switches nothing. A stated limit, since reports would have to carry the longer digest |
+| From reading: a member that misses a centre's cancellation learns it with an earlier time | [A bug](bug-notice-alone-misses-automatic-retry.md) |
+| From reading: exit code 3 while every member of an attempt that failed everywhere is silent | [A bug](bug-denial-misses-silent-failed-retry.md) |
 
 `abstained` with the group `split` has a test again: `TestAbstentionBesideGoIsASplit`.
 
 ## Not yet reproduced or dismissed
 
-- From reading: a member that misses a centre's cancellation learns it with an earlier time, so it may not stop an earlier retry once the other members have lost their disks.
 - One `cancel` in a load of 10,934 decisions was refused with "the proposal has not arrived" without a fault, on an overloaded host.
-- From reading: if every member of an attempt that failed everywhere is silent, a quorum of left-out stations may still give exit code 3.
 - On ext4 without birth times, 15 of 33 restores went undetected. Earlier builds were not compared.
 - In a load of 5,808 decisions on an overloaded host, 3 members with a lost disk stayed `recovering`, 2 lost decisions were found only on request, and 4 alarms came late. Those that were read followed a stall of the engine.
   One run had 11 NO-GO in 560 decisions, where 0.7 were predicted.
