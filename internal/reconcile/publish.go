@@ -54,7 +54,9 @@ func (r *Reconciler) publishRecord(now clock.Now, e *entry) {
 	for _, member := range record.Spec.ListMembers(record.TimeUnverifiedBy &^ before.TimeUnverifiedBy) {
 		emitEvent(decision.EventTimeUnverified, member)
 	}
-	if before.Confirmation != record.Confirmation && record.Confirmation != decision.ConfirmationPending {
+	// After the event of a resolution, nothing would close this one.
+	isResolvedAlready := before.Resolution != nil && record.Confirmation == decision.ConfirmationUnconfirmed && getAlarms(record, self)&alarmUnconfirmed == 0
+	if before.Confirmation != record.Confirmation && record.Confirmation != decision.ConfirmationPending && !isResolvedAlready {
 		emitEvent(decision.EventType(record.Confirmation), 0)
 		if record.Confirmation == decision.ConfirmationFailed {
 			for _, member := range new(decision.NewView(record, self)).ListRenewedFailures() {
