@@ -107,12 +107,14 @@ func describeLoss(cause error, span Span, lost []Span) error {
 	return fmt.Errorf("%w; decisions created %s may be missing", cause, strings.Join(ranges, " and "))
 }
 
-// checkSpan returns ErrRecordsLost if span overlaps a lost one.
+// checkSpan returns ErrRecordsLost if span overlaps a lost one that retention has not passed.
 func (a *archive) checkSpan(span Span) error {
-	if spans := a.lostSpans.Load(); spans != nil {
-		return describeLoss(ErrRecordsLost, span, *spans)
+	spans := a.lostSpans.Load()
+	if spans == nil || !slices.ContainsFunc(*spans, span.overlapsSpan) {
+		return nil
 	}
-	return nil
+	prunedUntil := a.getPrunedUntil()
+	return describeLoss(ErrRecordsLost, span, slices.DeleteFunc(slices.Clone(*spans), func(lost Span) bool { return lost.Before.CreatedAt().Before(prunedUntil) }))
 }
 
 // CheckSpan returns ErrRecordsLost or errLogLost if a scan of span may have lacked records. Call it after the scan.

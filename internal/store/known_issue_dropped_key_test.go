@@ -1,0 +1,26 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// The lookup of a key reads the record that the index names, and so fails instead of asking the members.
+func TestKnownIssueKeyOfADroppedRecordIsUnavailable(t *testing.T) {
+	t.Parallel()
+	disk, records := archiveKeyedRecords(t, 300)
+	path, sizeBytes := findLargestTable(t, makeOptions(disk))
+	modifyFile(t, disk, path, func(content []byte) []byte { content[sizeBytes/2] ^= 4; return content })
+	store, _ := openManualStore(t, makeOptions(disk))
+	defer store.Close()
+	require.Equal(t, "some record is dropped", len(listRecords(t, store, Span{}, -1)) < len(records), true)
+	var violation error
+	for _, record := range records {
+		id, found, err := store.FindIdempotencyKey(record.IdempotencyKey)
+		if require.NoError(t, err); found && violation == nil {
+			_, _, violation = store.FindRecord(id)
+		}
+	}
+	require.KnownIssue(t, violation)
+}

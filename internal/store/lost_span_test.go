@@ -1,0 +1,25 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestLostSpanEndsOnceRetentionHasPassedIt(t *testing.T) {
+	t.Parallel()
+	now := testEpoch.Add(testRetention + 40*time.Second)
+	store, _ := openManualStore(t, makeRetentionOptions(vfs.NewMem(), &now))
+	defer store.Close()
+	writeRecords(t, store, makeRecords(0, 100, true)...)
+	require.NoError(t, store.maintainArchive(1))
+	store.archive.lostSpans.Store(&[]Span{{From: makeID(10), Before: makeID(20)}, {From: makeID(30), Before: makeID(50)}})
+	require.ErrorIs(t, "CheckSpan before pruning", store.CheckSpan(Span{Before: makeID(25)}), ErrRecordsLost)
+	store.uptimeAtOpen += testRetention + time.Hour
+	require.Equal(t, "pruned count", pruneRecords(t, store), 40)
+	require.NoError(t, store.CheckSpan(Span{Before: makeID(25)}))
+	require.ErrorIs(t, "CheckSpan of a span that retention has only reached", store.CheckSpan(Span{}), ErrRecordsLost)
+}
