@@ -32,7 +32,7 @@ type Backend interface {
 	ListActionAttempts(ctx context.Context, id decision.ID) ([]decision.View, error)
 	// List returns Engine.Describe of the first limit stored records with IDs at or above from, in
 	// order. If isDescending, it takes the IDs below from, or all if from is zero, highest first. It
-	// returns fewer only at the end of the store. limit is at most 256.
+	// returns fewer only at the end of the store. limit is at most 256. With an error it may return the views that precede it.
 	List(ctx context.Context, from decision.ID, limit int, isDescending bool) ([]decision.View, error)
 	// Inspect calls Engine.Inspect once; the API polls.
 	Inspect(ctx context.Context, id decision.ID) (decision.Inspection, error)

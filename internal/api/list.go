@@ -195,14 +195,14 @@ func (s *server) scanBackend(ctx context.Context, hint centre.Hint, from decisio
 	return func(yield func(*decision.View, error) bool) {
 		for next := from; ; {
 			views, err := s.listBatch(ctx, hint, next, isDescending)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
 			for i := range views {
 				if isPastEnd(views[i].Spec.ID) || !yield(&views[i], nil) {
 					return
 				}
+			}
+			if err != nil {
+				yield(nil, err)
+				return
 			}
 			if len(views) < scanBatchSize {
 				return

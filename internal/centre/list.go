@@ -25,14 +25,11 @@ func (c *Centre) List(_ context.Context, from decision.ID, limit int, isDescendi
 // ListWithHint is List, except that it may skip the decisions that do not match hint.
 func (c *Centre) ListWithHint(hint Hint, from decision.ID, limit int, isDescending bool) ([]decision.View, error) {
 	summaries, err := c.listSummaries(hint, database.Span{From: from, IsDescending: isDescending, Limit: limit})
-	if err != nil {
-		return nil, err
-	}
 	views, now := make([]decision.View, len(summaries)), c.config.ReadClock()
 	for index, summary := range summaries {
 		views[index] = summary.BuildView(now)
 	}
-	return views, nil
+	return views, err
 }
 
 func (c *Centre) listSummaries(hint Hint, span database.Span) (summaries []*database.Summary, err error) {

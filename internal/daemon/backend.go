@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,11 +86,14 @@ func (d *driver) List(ctx context.Context, from decision.ID, limit int, isDescen
 	if isDescending {
 		span = store.Span{Before: from, Descending: true}
 	}
-	records, err := d.scanRecords(ctx, span, limit)
-	if err != nil {
-		return nil, &decision.Error{Code: decision.CodeUnavailable, Message: describeDiskError(err).Error(), RetryAfter: time.Second}
+	records, scanErr := d.scanRecords(ctx, span, limit)
+	if scanErr != nil {
+		scanErr = &decision.Error{Code: decision.CodeUnavailable, Message: describeDiskError(scanErr).Error(), RetryAfter: time.Second}
+		if len(records) == 0 {
+			return nil, scanErr
+		}
 	}
-	return queryEngineInTurn(ctx, d, &d.listGate, func(now clock.Now) (views []decision.View, err error) {
+	views, err := queryEngineInTurn(ctx, d, &d.listGate, func(now clock.Now) (views []decision.View, err error) {
 		views = make([]decision.View, len(records))
 		for index := range records {
 			if record := &records[index]; record.Finished {
@@ -104,6 +108,7 @@ func (d *driver) List(ctx context.Context, from decision.ID, limit int, isDescen
 		}
 		return views, nil
 	})
+	return views, cmp.Or(scanErr, err)
 }
 
 func (d *driver) Inspect(ctx context.Context, id decision.ID) (decision.Inspection, error) {

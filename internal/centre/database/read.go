@@ -98,7 +98,7 @@ func (d *Database) listByPrefix(prefix []byte, span Span, load func(key, value [
 	lower, upper := span.getBounds(prefix)
 	err = d.scanRange(lower, upper, span.IsDescending, func(key, value []byte) error {
 		summary, err := load(key, value)
-		if summary != nil {
+		if summary != nil && err == nil {
 			summaries = append(summaries, summary)
 		}
 		if err == nil && len(summaries) == span.Limit {
@@ -126,7 +126,7 @@ func (d *Database) listIndexed(prefix []byte, span Span) ([]*Summary, error) {
 	})
 }
 
-// ListAll returns the decisions in span.
+// ListAll returns the decisions in span, or with an error those that precede it.
 func (d *Database) ListAll(span Span) ([]*Summary, error) {
 	return d.listByPrefix([]byte{summaryPrefix}, span, decodeSummary)
 }

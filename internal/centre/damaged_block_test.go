@@ -1,0 +1,75 @@
+package centre_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/api"
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestExportHasEveryDecisionBeforeADamagedBlock(t *testing.T) {
+	t.Parallel()
+	const decisionCount, damagedIndex = 240, 120
+	s, options := startScriptedFleet(t), database.Options{Directory: t.TempDir()}
+	openDatabase := func() *database.Database {
+		db, err := database.Open(options)
+		require.NoError(t, err)
+		return db
+	}
+	var specs []decision.Spec
+	var reports []centre.ReceivedReport
+	for index := range decisionCount {
+		record := s.newRecord(time.Now().Add(time.Duration(index-decisionCount) * time.Minute))
+		record.Spec.Action = rand.Text() + rand.Text() + rand.Text() // Compression keeps most of a random text.
+		specs, reports = append(specs, record.Spec), append(reports, s.newReport(record.Spec.Members[0], feed.NewRecordEntry(&record, record.Spec.Members[0])))
+	}
+	db := openDatabase()
+	_, _, err := centre.SaveReports(db, time.Now(), reports)
+	require.NoError(t, err)
+	require.NoError(t, db.Close())
+	require.NoError(t, openDatabase().Close()) // A start moves the log into a table.
+	tables, err := filepath.Glob(filepath.Join(options.Directory, "*.sst"))
+	require.NoError(t, err)
+	for _, path := range tables {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for part := range slices.Chunk([]byte(specs[damagedIndex].Action[:72]), 12) {
+			content = bytes.Replace(content, part, bytes.ToLower(part), 1)
+		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+
+	db = openDatabase()
+	defer db.Close()
+	intactCount := slices.IndexFunc(specs, func(spec decision.Spec) bool { _, err := db.FindSummary(spec.ID); return err != nil })
+	require.Equal(t, "intact decisions precede the damage", intactCount > 1, true)
+	logger := slog.New(slog.DiscardHandler)
+	backend := centre.New(centre.Config{Self: stationCount + 1, Node: s, Database: db, Settings: engine.DefaultSettings(), ReadClock: time.Now, Logger: logger})
+	handler, err := api.NewServer(api.Config{Backend: backend, Hub: s.hub, Guard: s.guard, Logger: logger})
+	require.NoError(t, err)
+	server := httptest.NewServer(handler.Handler)
+	defer server.Close()
+	operator, err := client.New(client.Config{Address: server.URL, Token: testToken})
+	require.NoError(t, err)
+	defer operator.Close()
+
+	var exported strings.Builder
+	require.ErrorContains(t, operator.Export(t.Context(), client.Filter{}, client.FormatJSONLines, &exported), "checksum")
+	require.Equal(t, "the export has the last intact decision", strings.Contains(exported.String(), specs[intactCount-1].ID.String()), true)
+	require.NoError(t, operator.Export(t.Context(), client.Filter{Until: specs[intactCount-1].ID.CreatedAt()}, client.FormatJSONLines, &exported))
+}
