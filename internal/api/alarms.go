@@ -36,7 +36,7 @@ type acknowledgeInput struct {
 }
 
 func (s *server) convertDecisionAlarm(alarm centre.DecisionAlarm) client.Alarm {
-	names := s.getNames(alarm.View.Spec.ID)
+	names := s.getGroupNames(&alarm.View.Spec)
 	return client.Alarm{
 		Type: client.AlarmType(alarm.Type.String()), Number: alarm.Number, Decision: new(names.convertView(&alarm.View)),
 		Stations: append([]string{}, names.formatStations(alarm.View.Spec.ListMembers(alarm.Members))...),

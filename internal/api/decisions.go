@@ -182,7 +182,7 @@ func (s *server) inspectDecision(ctx context.Context, input *WaitInput) (*respon
 		if err != nil {
 			return true, err
 		}
-		result = s.getNames(id).convertInspection(&inspection)
+		result = s.getGroupNames(&inspection.View.Spec).convertInspection(&inspection)
 		return result.Complete || inspection.View.Status == decision.StatusExpired, nil
 	})
 	return &response[client.Inspection]{result}, err

@@ -36,8 +36,27 @@ func (s *server) getNames(id decision.ID) stationNames {
 	return names
 }
 
+// getGroupNames is getNames, unless that gives two members one name, as when a centre knows only one side of a swap.
+// The members that are still in the fleet then have their current names, so that an operator can name each.
+func (s *server) getGroupNames(spec *decision.Spec) stationNames {
+	names, current := s.getNames(spec.ID), s.getCurrentNames()
+	if !slices.ContainsFunc(spec.Members, func(id fleet.StationID) bool { return names.formatStation(id) != current.formatStation(id) }) {
+		return names
+	}
+	if formatted := slices.Sorted(slices.Values(names.formatStations(spec.Members))); len(slices.Compact(formatted)) == len(spec.Members) {
+		return names
+	}
+	current.findPastName = func(id fleet.StationID) string {
+		if current.fleet.FindByID(id) != nil {
+			return ""
+		}
+		return names.formatStation(id)
+	}
+	return current
+}
+
 func (s *server) convertView(view *decision.View) client.Decision {
-	return s.getNames(view.Spec.ID).convertView(view)
+	return s.getGroupNames(&view.Spec).convertView(view)
 }
 
 // formatStation returns "#ID" for a station that no fleet file has named.
@@ -80,7 +99,7 @@ func (s *server) newMemberFilter(name string) (func(*decision.Spec) bool, []flee
 	}
 	return func(spec *decision.Spec) bool {
 		return slices.ContainsFunc(spec.Members, func(id fleet.StationID) bool {
-			return current != nil && id == current.ID || slices.Contains(holders, id) && s.getNames(spec.ID).formatStation(id) == name
+			return current != nil && id == current.ID || slices.Contains(holders, id) && s.getGroupNames(spec).formatStation(id) == name
 		})
 	}, holders, nil
 }

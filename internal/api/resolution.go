@@ -25,7 +25,7 @@ func (s *server) resolveDecision(ctx context.Context, input *resolveInput) (*res
 		if err != nil {
 			return view, err
 		}
-		names := s.getNames(id)
+		names := s.getGroupNames(&view.Spec)
 		resolution, unreported, err := names.parseResolution(&view.Spec, &input.Body)
 		if err != nil {
 			return view, err

@@ -20,7 +20,7 @@ type ReceivedReport struct {
 
 func (r ReceivedReport) hasAlarm() bool { return slices.ContainsFunc(r.Entries, (*feed.Entry).IsAlarm) }
 
-// SaveReports stores reports with one sync, and returns their acknowledgements and the events that
+// SaveReports stores reports with one sync, and returns their acknowledgements, each with any feed.NameRequest after it, and the events that
 // they cause. It is a function of its arguments, so the simulator uses it too.
 func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport) (acknowledgements []feed.Envelope, events []decision.Event, err error) {
 	changes, err := db.Update(now, func(t *database.Transaction) {
@@ -29,7 +29,8 @@ func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport)
 				t.AddEntry(report.From, entry)
 			}
 			station := t.GetStation(report.From)
-			t.ObserveRevision(&station, report.Health.Revision, report.Receipt == 0)
+			t.ObserveRevision(report.From, &station, report.Health.Revision, report.Receipt == 0)
+			station.ObserveName(report.Health.Revision, report.Name)
 			acknowledgement := advanceStation(&station, now, report.Report)
 			acknowledgement.IsThrottling = db.IsShortOfSpace()
 			acknowledgement.AddEarlier(&station.LastAcknowledgement)
@@ -38,6 +39,9 @@ func SaveReports(db *database.Database, now time.Time, reports []ReceivedReport)
 			acknowledgements = append(acknowledgements, feed.Envelope{
 				Peer: report.From, Payload: feed.Encode(acknowledgement), IsUrgent: report.hasAlarm() || report.NeedsProbe, NeedsProbe: report.NeedsProbe,
 			})
+			if db.HasNames() && station.NeedsName() {
+				acknowledgements = append(acknowledgements, feed.Envelope{Peer: report.From, Payload: feed.Encode(&feed.NameRequest{})})
+			}
 		}
 	})
 	if err != nil {

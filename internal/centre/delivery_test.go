@@ -60,6 +60,8 @@ type deliveryTest struct {
 	// toCentre and toStation are in flight. Each step delivers some, in any order.
 	toCentre, toStation [][]byte
 	sentBytes           int
+	// dropsNameRequests imitates a station of an earlier build.
+	dropsNameRequests bool
 	// eventCounts counts the centre's events.
 	eventCounts map[decision.EventType]int
 }
@@ -168,7 +170,12 @@ func (d *deliveryTest) runFor(duration time.Duration) {
 			if require.NoError(d.t, err); d.db != nil {
 				acknowledgements, events, err := SaveReports(d.db, d.now.Wall, []ReceivedReport{{stationID, message.(*feed.Report)}})
 				require.NoError(d.t, err)
-				d.toStation = append(d.toStation, acknowledgements[0].Payload)
+				for _, sent := range acknowledgements {
+					if d.dropsNameRequests && sent.Payload[0] == feed.Encode(&feed.NameRequest{})[0] {
+						continue
+					}
+					d.toStation = append(d.toStation, sent.Payload)
+				}
 				for _, event := range events {
 					d.eventCounts[event.Type]++
 				}

@@ -65,8 +65,9 @@ func TestUndoneRenameThatAStationMissedKeepsTheNamesOfItsTime(t *testing.T) {
 // The station loads a swap of names by a restart (S) or by a reload (s), or another change by a restart (U) or by a reload (u).
 // The centre loads the station's file (c), or a further change before the station does (f), stops (-) or starts (+).
 // At the end it loads the latest file.
-func runFleetChanges(t *testing.T, steps string) string {
-	d, latest := newDeliveryTest(t, 1, 0), newTestFleet(t)
+func runFleetChanges(d *deliveryTest, steps string) string {
+	t := d.t
+	latest := newTestFleet(t)
 	require.NoError(t, d.db.SaveNames(d.now.Wall, latest))
 	d.runFor(time.Minute)
 	earlier, centreFleet := d.newRecord(stationID, 30*time.Second).Spec.ID, latest
@@ -122,7 +123,23 @@ func TestCentreThatMissesFleetChangesDatesARename(t *testing.T) {
 	} {
 		t.Run(steps, func(t *testing.T) {
 			t.Parallel()
-			require.Equal(t, "names", runFleetChanges(t, steps), expected)
+			for _, dropsNameRequests := range []bool{false, true} {
+				d := newDeliveryTest(t, 1, 0)
+				d.dropsNameRequests = dropsNameRequests
+				require.Equal(t, "names", runFleetChanges(d, steps), expected)
+			}
+		})
+	}
+}
+
+func TestCentreLearnsTheNamesOfFleetFilesThatItNeverHad(t *testing.T) {
+	t.Parallel()
+	for steps, expected := range map[string]string{
+		"SS": "21", "USu": "122", "SuS": "221", "SSS": "212", "USSU": "1211", "S-+S": "2221", "SS-+": "2111", "UUSUc-+": "1122222", "ScSS": "2212",
+	} {
+		t.Run(steps, func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, "names", runFleetChanges(newDeliveryTest(t, 1, 0), steps), expected)
 		})
 	}
 }

@@ -19,6 +19,7 @@ const (
 	kindCall
 	kindReply
 	kindGreeting
+	kindNameRequest
 )
 
 // Limits of the texts and lists that the decision package does not limit.
@@ -45,7 +46,7 @@ type Envelope struct {
 	NeedsProbe bool
 }
 
-// Message is a *Report, *Acknowledgement, *Call, *Reply or *Greeting.
+// Message is a *Report, *Acknowledgement, *Call, *Reply, *Greeting or *NameRequest.
 type Message interface {
 	getKind() byte
 	codeFields(c *codec.Coder)
@@ -74,6 +75,8 @@ func Decode(encoded []byte) (message Message, err error) {
 		message = new(Reply)
 	case kindGreeting:
 		message = new(Greeting)
+	case kindNameRequest:
+		message = new(NameRequest)
 	default:
 		return nil, fmt.Errorf("message kind %#x is unknown", encoded[0])
 	}
@@ -124,7 +127,9 @@ type Report struct {
 	HasTexts bool
 	// NeedsProbe asks the centre to test the path of its acknowledgements.
 	NeedsProbe bool
-	Entries    []*Entry
+	// Name is the station's in the fleet file of Health.Revision. An earlier build rejects it, so only the report after a NameRequest has it.
+	Name    string
+	Entries []*Entry
 }
 
 func (*Report) getKind() byte { return kindReport }
@@ -133,7 +138,10 @@ func (r *Report) codeFields(c *codec.Coder) {
 	codeUint32(c, &r.Sequence)
 	codec.Unsigned(c, &r.Receipt, math.MaxUint64)
 	c.Time(&r.ResumeFrom)
-	c.Flags(&r.NeedsProbe)
+	hasName := r.Name != ""
+	if c.Flags(&r.NeedsProbe, &hasName); hasName {
+		c.Text(&r.Name, fleet.MaxNameBytes)
+	}
 	r.HasTexts = CodeHealth(c, &r.Health, r.HasTexts)
 	var entries entryCoder
 	for _, entry := range r.Entries {

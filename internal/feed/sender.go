@@ -34,6 +34,8 @@ type sender struct {
 	timeoutCount int
 	// isRetryDue means that a report has timed out since the last one was sent.
 	isRetryDue bool
+	// isNameRequested means that a NameRequest has arrived since the last report.
+	isNameRequested bool
 	// isThrottled is the last Acknowledgement.IsThrottling.
 	isThrottled bool
 	// sentHealth is in the newest report that has not timed out, and deliveredHealth in the last
@@ -207,11 +209,14 @@ func (s *sender) sendReport(now clock.Now) {
 		// A heartbeat repeats the texts, which repairs the effect of reordered reports.
 		HasTexts: station.health != s.deliveredHealth || s.findFirst(lowest) == nil,
 	}
+	if s.isNameRequested {
+		report.Name, s.isNameRequested = station.fleet.FindByID(station.config.Self).Name, false
+	}
 	c := codec.Coder{Output: Encode(report)}
 	var entries entryCoder
 	for next := s.findFirst(lowest); next != nil; next = s.findFirst(lowest) {
 		length := len(c.Output)
-		if entries.codeEntry(&c, next.entry); len(c.Output) > targetReportBytes && len(report.Entries) > 0 {
+		if entries.codeEntry(&c, next.entry); len(c.Output) > targetReportBytes && (len(report.Entries) > 0 || report.Name != "") {
 			c.Output = c.Output[:length]
 			break
 		}

@@ -167,6 +167,9 @@ func (s *Station) Advance(now clock.Now) []Envelope {
 			sender.endOutage()
 			sender.isRetryDue = true
 			sender.wake(now)
+		case *NameRequest:
+			sender.isNameRequested, sender.isRetryDue = true, true
+			sender.wake(now)
 		case *Call:
 			firstReply := len(s.output)
 			if !s.serveCall(now, sender, message) && len(s.held) < maxUnreadMessages {

@@ -41,8 +41,9 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 		return err
 	}
 	defer d.unlockWrites()
-	names, reported, revision := maps.Clone(*d.names.Load()), d.ListStations(), stations.GetRevision()
-	evidence := renameEvidence{reported: reported, revision: revision, revisionWithOldNames: names.computeRevision(stations)}
+	stored := *d.names.Load()
+	names, reported, revision := maps.Clone(stored), d.ListStations(), stations.GetRevision()
+	evidence := renameEvidence{reported: reported, file: stations, revision: revision, revisionWithOldNames: names.computeRevision(stations)}
 	updated := map[fleet.StationID]Station{}
 	err := d.writeBatch(func(batch *pebble.Batch) error {
 		for _, station := range stations.Stations() {
@@ -55,10 +56,12 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 				since = selectLatestTime(changedAt.Truncate(time.Millisecond), past[last].since.Add(time.Millisecond))
 			}
 			names[station.ID] = append(slices.Clip(past), pastName{since, station.Name})
-			_ = batch.Set(makeNameKey(station.ID, since), []byte(station.Name), nil)
 		}
 		for id, station := range reported {
 			later := listChangesAfter(station.revisionChanges, revision)
+			if last := len(station.revisionChanges) - len(later) - 1; last > 0 && len(names[id]) > 0 {
+				names[id] = applyReportedNames(names[id], station.revisionChanges[:last], station.revisionChanges[last].since)
+			}
 			if isReload := d.namedRevision != 0 && d.namedRevision != revision; isReload && len(later) == len(station.revisionChanges) {
 				later = clearRestarts(later)
 			}
@@ -67,6 +70,9 @@ func (d *Database) SaveNames(now time.Time, stations *fleet.Fleet) error {
 				updated[id] = station
 				_ = batch.Set(makeStationKey(id), encodeValue(&station), nil)
 			}
+		}
+		for id, past := range names {
+			saveNameRows(batch, id, stored[id], past)
 		}
 		return nil
 	})
@@ -99,15 +105,11 @@ func (t nameTable) computeRevision(stations *fleet.Fleet) fleet.Revision {
 // GetStationNames returns the names at the creation of a decision. An unknown station has the empty name.
 func (d *Database) GetStationNames(id decision.ID) func(fleet.StationID) string {
 	names, createdAt := *d.names.Load(), id.CreatedAt()
-	return func(station fleet.StationID) string {
-		for _, past := range slices.Backward(names[station]) {
-			if !past.since.After(createdAt) {
-				return past.name
-			}
-		}
-		return ""
-	}
+	return func(station fleet.StationID) string { return findNameAt(names[station], createdAt) }
 }
+
+// HasNames reports whether SaveNames has ever been called. The simulator does not call it.
+func (d *Database) HasNames() bool { return len(*d.names.Load()) > 0 }
 
 // FindStationIDs returns every station that has or had name.
 func (d *Database) FindStationIDs(name string) (stations []fleet.StationID) {

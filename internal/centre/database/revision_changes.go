@@ -18,6 +18,8 @@ type revisionChange struct {
 	since time.Time
 	// isRestart means that a new process reported it. A station gets a new name only at a start.
 	isRestart bool
+	// name is the station's own in that revision, or empty while it is unknown.
+	name string
 }
 
 func (s *Station) codeRevisionChanges(c *codec.Coder) {
@@ -30,21 +32,25 @@ func (s *Station) codeRevisionChanges(c *codec.Coder) {
 	codec.Slice(c, &s.revisionChanges, maxRevisionChanges, func(change *revisionChange) {
 		codec.Unsigned(c, &change.revision, uint64(^fleet.Revision(0)))
 		c.Time(&change.since)
-		c.Flags(&change.isRestart)
+		hasName := change.name != ""
+		if c.Flags(&change.isRestart, &hasName); hasName {
+			c.Text(&change.name, fleet.MaxNameBytes)
+		}
 	})
 }
 
 // ObserveRevision notes the revision of a report, before station takes over its health and time.
-func (t *Transaction) ObserveRevision(station *Station, revision fleet.Revision, isRestart bool) {
+func (t *Transaction) ObserveRevision(id fleet.StationID, station *Station, revision fleet.Revision, isRestart bool) {
 	changes := station.revisionChanges
 	switch last := len(changes) - 1; {
 	case revision == t.database.namedRevision:
+		t.keepReportedNames(id, station)
 		station.revisionChanges = nil
 	case revision == station.Health.Revision:
 	case len(changes) < maxRevisionChanges:
-		station.revisionChanges = append(slices.Clip(changes), revisionChange{revision, station.LastContact, isRestart})
+		station.revisionChanges = append(slices.Clip(changes), revisionChange{revision: revision, since: station.LastContact, isRestart: isRestart})
 	default:
-		station.revisionChanges = append(changes[:last:last], revisionChange{revision, changes[last].since, changes[last].isRestart || isRestart})
+		station.revisionChanges = append(changes[:last:last], revisionChange{revision: revision, since: changes[last].since, isRestart: changes[last].isRestart || isRestart})
 	}
 }
 
@@ -70,14 +76,18 @@ func clearRestarts(changes []revisionChange) []revisionChange {
 // renameEvidence is what the stations' reports show about the time of the renames in a fleet file.
 type renameEvidence struct {
 	reported map[fleet.StationID]Station
-	// revision is that of the file, and revisionWithOldNames what it would be without the renames.
+	file     *fleet.Fleet
+	// revision is that of file, and revisionWithOldNames what it would be without the renames.
 	revision, revisionWithOldNames fleet.Revision
 }
 
 // listCandidates returns the changes of station that may have been the rename, and whether it has had the file itself.
 func (e renameEvidence) listCandidates(station fleet.StationID, lastRenamedAt time.Time) (changes []revisionChange, hasLoaded bool) {
+	row := e.file.FindByID(station)
 	for _, change := range listChangesAfter(e.reported[station].revisionChanges, e.revisionWithOldNames) {
-		if change.since.IsZero() || change.since.After(lastRenamedAt) {
+		if row != nil && change.name != "" && change.name != row.Name {
+			changes = nil // The station got its name of the file later.
+		} else if change.since.IsZero() || change.since.After(lastRenamedAt) {
 			if changes = append(changes, change); change.revision == e.revision {
 				return changes, true
 			}

@@ -37,7 +37,9 @@ type Transaction struct {
 	changes  []Change
 	indexes  map[decision.ID]int
 	stations map[fleet.StationID]Station
-	err      error
+	// names is nil unless the transaction changes them.
+	names nameTable
+	err   error
 }
 
 // Update runs change, saves its result with one sync, and returns the summaries that differ from before.
@@ -61,6 +63,9 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 		}
 		for id, station := range t.stations {
 			_ = batch.Set(makeStationKey(id), encodeValue(&station), nil)
+			if t.names != nil {
+				saveNameRows(batch, id, (*d.names.Load())[id], t.names[id])
+			}
 		}
 		return nil
 	})
@@ -71,6 +76,9 @@ func (d *Database) Update(now time.Time, change func(*Transaction)) ([]Change, e
 	}
 	if err != nil {
 		return nil, err
+	}
+	if t.names != nil {
+		d.names.Store(new(t.names))
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
