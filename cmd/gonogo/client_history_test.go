@@ -17,15 +17,14 @@ func TestListWarnsOnceOfALossThatALaterPageFinds(t *testing.T) {
 	for index := range 2001 {
 		station.Store(apitest.NewView(time.Now().Add(-time.Duration(index)*time.Second), 1, decision.StatusNoGo))
 	}
-	station.Stop()
 	var pageCount atomic.Int64
-	station.CheckHistory = func(_, _ decision.ID) error {
+	check := func() error {
 		if pageCount.Add(1) == 1 {
 			return nil
 		}
 		return decision.NewError(decision.CodeUnavailable, "", message)
 	}
-	station.Serve()
+	station.Update(func(script *apitest.Script) { script.CheckHistory = check })
 	output := requireCommand(t, 0, "", "list", "--limit", "5000")
 	require.Equal(t, "warning count", strings.Count(output, message), 1)
 }

@@ -15,9 +15,9 @@ import (
 func TestListAndExportSayThatDecisionsMayBeLost(t *testing.T) {
 	const message = "a damaged block was dropped"
 	station := apitest.Start(t)
-	station.Stop()
-	station.CheckHistory = func(_, _ decision.ID) error { return decision.NewError(decision.CodeUnavailable, "", message) }
-	station.Serve()
+	station.Update(func(script *apitest.Script) {
+		script.CheckHistory = func() error { return decision.NewError(decision.CodeUnavailable, "", message) }
+	})
 	page, err := station.Client.List(t.Context(), client.ListRequest{})
 	require.NoError(t, err)
 	require.Equal(t, "Incomplete names the damage", strings.Contains(page.Incomplete, message), true)
@@ -27,7 +27,6 @@ func TestListAndExportSayThatDecisionsMayBeLost(t *testing.T) {
 }
 
 func TestExportWaitsForTheHistoryCheckBeforeItsScan(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		firstErr   error
 		isExported bool
@@ -36,15 +35,14 @@ func TestExportWaitsForTheHistoryCheckBeforeItsScan(t *testing.T) {
 		"a decision that returns during the scan": {errors.New("a decision is missing"), false},
 	} {
 		station := apitest.Start(t)
-		station.Stop()
 		var callCount atomic.Int64
-		station.CheckHistoryGap = func(_, _ decision.ID, _ bool) error {
+		check := func() error {
 			if callCount.Add(1) == 1 {
 				return test.firstErr
 			}
 			return nil
 		}
-		station.Serve()
+		station.Update(func(script *apitest.Script) { script.CheckHistoryGap = check })
 		err := station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &strings.Builder{})
 		require.Equal(t, "the success of an export after "+name, err == nil, test.isExported)
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
@@ -57,9 +59,10 @@ func TestReadsDuringARepairSeeEveryRecord(t *testing.T) {
 
 func TestErrorNamesEveryLostSpan(t *testing.T) {
 	t.Parallel()
-	var damaged archive
-	damaged.lostSpans.Store(&[]Span{{From: makeID(0), Before: makeID(10)}, {From: makeID(20), Before: makeID(30)}, {From: makeID(0), Before: makeID(10)}})
-	err := damaged.checkSpan(Span{})
+	store, _ := openManualStore(t, makeOptions(vfs.NewMem()))
+	defer store.Close()
+	store.archive.lostSpans.Store(&[]Span{{From: makeID(0), Before: makeID(10)}, {From: makeID(20), Before: makeID(30)}, {From: makeID(0), Before: makeID(10)}})
+	err := store.CheckSpan(Span{})
 	require.ErrorIs(t, "checkSpan", err, ErrRecordsLost)
 	require.Equal(t, "ranges in the error", strings.Count(fmt.Sprint(err), " to "), 2)
 	var spans []Span

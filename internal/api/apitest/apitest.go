@@ -46,17 +46,16 @@ type Script struct {
 	// Requests and Confirmed record the calls of Open and Plan, and the successful ones of HandOverExecute.
 	Requests  []decision.Request
 	Confirmed []decision.ID
+	// CheckHistory and CheckHistoryGap, unless nil, give the results of those of api.Config.
+	CheckHistory, CheckHistoryGap func() error
 }
 
 // Station is an api.Backend for the fleet north (1, itself), east (2) and west (3).
 type Station struct {
-	// CheckHistory and CheckHistoryGap are those of api.Config, from the next Serve on.
-	CheckHistory    func(from, before decision.ID) error
-	CheckHistoryGap func(from, before decision.ID, canWait bool) error
-	Address         string
-	Client          *client.Client
-	Hub             *api.Hub
-	Guard           *access.Guard
+	Address string
+	Client  *client.Client
+	Hub     *api.Hub
+	Guard   *access.Guard
 
 	t      testing.TB
 	fleet  *fleet.Fleet
@@ -94,11 +93,25 @@ func (s *Station) Serve() {
 	listener, err := net.Listen("tcp", s.Address)
 	require.NoError(s.t, err)
 	s.Address, s.Hub = listener.Addr().String(), api.NewHub(time.Now)
-	server, err := api.NewServer(api.Config{Backend: s, CheckHistory: s.CheckHistory, CheckHistoryGap: s.CheckHistoryGap, Hub: s.Hub, Station: "north", Guard: s.Guard, Logger: slog.New(slog.DiscardHandler)})
+	server, err := api.NewServer(api.Config{
+		Backend: s, Hub: s.Hub, Station: "north", Guard: s.Guard, Logger: slog.New(slog.DiscardHandler),
+		CheckHistory:    func(_, _ decision.ID) error { return s.runCheck(&s.script.CheckHistory) },
+		CheckHistoryGap: func(_, _ decision.ID, _ bool) error { return s.runCheck(&s.script.CheckHistoryGap) },
+	})
 	require.NoError(s.t, err)
 	s.server = server
 	go func() { _ = server.Serve(listener) }()
 	require.NoError(s.t, s.awaitServing())
+}
+
+// runCheck calls a function of the script, unless that is nil.
+func (s *Station) runCheck(check *func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if *check == nil {
+		return nil
+	}
+	return (*check)()
 }
 
 // awaitServing makes sure that the server owns its listener, so that Stop frees the address.
