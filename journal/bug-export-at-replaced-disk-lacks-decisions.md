@@ -20,6 +20,13 @@ A file that is absent or has another time reopens the gap, so it can be written 
 **Failed attempts.** The first version asked nobody for 5 s if the neighbors were as new as the station, and an export on real processes exited with 0 in that time. It now asks the centres at once, and an export asks the nearest nodes and waits.
 It also ran the archive's own check before the scan, where a stalled disk held a list with no timeout.
 
+**Bugs of the first fix,** which an independent model found on real processes:
+
+- A new station claimed a disk loss if an order had named it before its installation. A member that does not know whose votes were missing now leaves the listing to the initiator. A lacking ID no longer proves a loss, and the error names it (`TestOrderFromBeforeTheFirstBootProvesNoLoss`).
+- A new station among 100 silent ones failed every export, and its controller logged an alarm from a list of its first seconds. Without proof, an export now waits 4 s at most and then succeeds, and a list is complete unless a decision has been found (`TestNewStationAmongManySilentOnesListsAndExports`).
+- A recovered NO-GO that the station had opened itself did not count as proof (`TestOwnRecoveredDecisionProvesTheLoss`).
+- With no quorum for the clock, a restart forgot a lacking ID, and exports of later times failed too (`TestLackOutlastsARestartWhileNoPeerConfirmsTheClock`).
+
 **Cost.**
 
 - After a restore or a move, an export over the gap fails until every node has answered once, and so while one is down or runs an earlier build.
@@ -31,4 +38,4 @@ It also ran the archive's own check before the scan, where a stalled disk held a
 **What remains.** [No station can notice](undetectable-faults.md#disks) a decision that no node holds any more, or whose holders are silent while nothing proves an earlier disk.
 
 **Tests.** `TestReplacedDiskSaysThatItLacksOlderSettledDecisions`, `TestExportAtAReplacedDiskFailsAndAtANewStationSucceeds`, `TestNewStationsHaveACompleteHistory`, `TestClosedHistoryGapReopensAfterEachKindOfLoss`.
-`TestHistoryCheckPassesOnlyAWholeHistory` has 60 seeds of loss, outages and restarts, and also passed with 3,000.
+`TestHistoryCheckPassesOnlyAWholeHistory` has 60 seeds of loss, outages and restarts, and also passed with 2,000.

@@ -8,6 +8,6 @@
 
 **Fix.** The start also opens the gap of the [history check](bug-export-at-replaced-disk-lacks-decisions.md), before it creates the log. That gap has no end until peers have confirmed the clock, also across a restart.
 
-**Cost.** Until then, every list and export of that station counts as overlapping the gap.
+**Cost.** Until then the other nodes list later decisions too, and lists and exports date the start by the present clock.
 
 **Tests.** `TestLostLogIsInTheHistoryGapAfterAStartWithASlowClock`, `TestHistoryCheckDoesNotTrustAnUnconfirmedClock`.

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,7 +25,7 @@ const (
 	historyRefreshInterval = 10 * time.Second
 )
 
-var errHistoryIncomplete = errors.New("the station has had a disk loss")
+var errHistoryIncomplete = errors.New("the history of the station is incomplete")
 
 type historyCheck struct {
 	gap decision.HistoryGap
@@ -47,10 +48,12 @@ type historyCheck struct {
 
 // historyCursor is the progress at one node. It stays at a page for as long as that has an ID which the station lacks.
 type historyCursor struct {
-	station                        fleet.StationID
-	from                           decision.ID
-	isDone, hasAnswered, isLacking bool
-	hasRepeatedCatchUp             bool
+	station             fleet.StationID
+	from                decision.ID
+	isDone, hasAnswered bool
+	// lackedID is the first ID of the current page that the station lacks, or zero.
+	lackedID           decision.ID
+	hasRepeatedCatchUp bool
 	// isAsked means that the current page has been requested, first at firstAskedAt.
 	isAsked             bool
 	firstAskedAt, askAt time.Duration
@@ -146,17 +149,22 @@ func (r *Reconciler) hasCentreListing() bool {
 
 // lacksRecord returns decision.ErrPending until the record is read. Any other error counts as a lack.
 func (r *Reconciler) lacksRecord(now clock.Now, id decision.ID) (isLacking bool, err error) {
-	if id.IsZero() || r.host.IsLive(id) || r.isExpired(now, id) {
-		return false, nil
+	gap := &r.history.gap
+	if !id.IsZero() && !r.host.IsLive(id) && !r.isExpired(now, id) {
+		record, err := r.loadRecord(id)
+		if errors.Is(err, decision.ErrPending) {
+			return false, err
+		}
+		// A decision can name a station before its first boot, but not have its vote or come from it.
+		if (id.Initiator() == r.config.Self || record != nil && record.Vote == protocol.VoteYes) && r.predatesLoss(id) {
+			gap.IsLossProven = true
+		}
+		isLacking = record == nil
 	}
-	record, err := r.loadRecord(id)
-	if errors.Is(err, decision.ErrPending) {
-		return false, err
+	if !isLacking && id == gap.MissingID {
+		gap.MissingID = decision.ID{}
 	}
-	if record != nil && record.Vote == protocol.VoteYes && r.predatesLoss(id) {
-		r.history.gap.IsLossProven = true
-	}
-	return record == nil, nil
+	return isLacking, nil
 }
 
 func (r *Reconciler) advanceHistoryCheck(now clock.Now) {
@@ -257,8 +265,8 @@ func (r *Reconciler) receiveHistoryPage(now clock.Now, from fleet.StationID, pag
 		}
 	}
 	cursor := h.cursors[index]
-	if cursor.hasAnswered, cursor.isLacking = true, len(lackedIDs) > 0; cursor.isLacking {
-		r.noteLackedID(now, cursor, lackedIDs[0])
+	if cursor.hasAnswered, cursor.lackedID = true, cmp.Or(lackedIDs...); len(lackedIDs) > 0 {
+		r.noteLackedID(now, cursor, cursor.lackedID)
 	} else {
 		next, found := h.gap.FindNextID(page.next)
 		cursor.isDone = !found || decision.CompareIDs(page.next, page.from) <= 0
@@ -273,8 +281,8 @@ func (r *Reconciler) noteLackedID(now clock.Now, cursor *historyCursor, id decis
 	if !r.predatesLoss(id) {
 		return
 	}
-	if r.lostBefore.Sub(id.CreatedAt()) > catchUpWindow && (gap.MissingID.IsZero() || r.isExpired(now, gap.MissingID)) && !gap.Until.IsZero() {
-		gap.IsLossProven, gap.MissingID = true, id
+	if r.lostBefore.Sub(id.CreatedAt()) > catchUpWindow && (gap.MissingID.IsZero() || r.isExpired(now, gap.MissingID)) {
+		gap.MissingID = id
 	}
 	// The catch-up may have given up on this node, or have ended with an earlier process.
 	if c := &r.catchUp; !cursor.hasRepeatedCatchUp {
@@ -307,50 +315,57 @@ func (r *Reconciler) CheckHistory(now clock.Now, from, before decision.ID, canWa
 		return nil
 	}
 	h := r.history
-	gap := &h.gap
+	gap := r.getReportedGap(now)
 	if first, found := gap.FindNextID(from); !found || !before.IsZero() && decision.CompareIDs(first, before) >= 0 {
 		return nil
 	}
 	if canWait {
 		r.refreshHistoryCheck(now)
 	}
-	var isLacking, isPending bool
-	var silentCount int
+	lackedID, isPending, silentCount := gap.MissingID, !h.isFleetCurrent, 0
 	for _, cursor := range h.cursors {
-		isLacking = isLacking || cursor.isLacking
+		lackedID = cmp.Or(lackedID, cursor.lackedID)
 		isPending = isPending || !cursor.isDone && cursor.isAskedWithin(now, neighborTimeout)
-		silentCount += encodeFlag(!cursor.isDone && !cursor.isLacking, 1)
+		silentCount += encodeFlag(!cursor.isDone, 1)
 	}
-	isPending = (isPending || !h.isFleetCurrent) && gap.MissingID.IsZero()
-	// Without proof, a silent node does not count: a new fleet has stations that are not installed yet.
-	isRefreshing := canWait && now.Mono < h.refreshUntil
-	isSuspected := isPending && (r.isLostSinceStart && r.isSweepFast() || isRefreshing)
-	// A centre's listing ends that wait, unless an export can afford to hear the stations too.
-	isSuspected = isSuspected && (!r.hasCentreListing() || isRefreshing && r.isSweepFast())
+	// Without proof, a silent node does not count: a new fleet has stations that are not installed yet. So an export waits
+	// only for historyRefreshPeriod, and a list is incomplete meanwhile only if the catch-up has found a decision.
+	isAwaited := r.isLostSinceStart && r.catchUp.hasFoundAny && !r.hasCentreListing()
+	if canWait {
+		isAwaited = now.Mono < h.refreshUntil && (r.isSweepFast() || !r.hasCentreListing())
+	}
 	var cause error
 	switch {
-	case !gap.IsLossProven && !isLacking && !isSuspected:
+	case !gap.IsLossProven && lackedID.IsZero() && (!isPending || !isAwaited):
 		return nil
-	case isPending:
+	case isPending && gap.MissingID.IsZero():
 		cause = decision.ErrHistoryCheckPending
-	case isLacking || !gap.MissingID.IsZero():
-		cause = fmt.Errorf("%w, and lacks decisions that another node holds", errHistoryIncomplete)
+	case !lackedID.IsZero():
+		cause = fmt.Errorf("%w: it lacks decisions that another node holds, such as %s, which get fetches", errHistoryIncomplete, lackedID)
 	default:
-		cause = fmt.Errorf("%w, and %d of the other nodes have not listed its decisions", errHistoryIncomplete, silentCount)
+		cause = fmt.Errorf("%w: it has had a disk loss, and %d of the other nodes have not listed its decisions", errHistoryIncomplete, silentCount)
 	}
-	return fmt.Errorf("%w; decisions created %s may be missing", cause, formatGapRange(gap))
+	return fmt.Errorf("%w; decisions created %s may be missing", cause, formatGapRange(&gap))
+}
+
+// getReportedGap gives a gap with no end the latest time that the start may have had, by the present clock and the listed IDs.
+// A small fleet with a dead station never confirms a clock.
+func (r *Reconciler) getReportedGap(now clock.Now) decision.HistoryGap {
+	gap := r.history.gap
+	if gap.Until.IsZero() {
+		times := []time.Time{r.lostBefore, r.config.JoinAfter, now.Wall.Add(r.startedAt - now.Mono + 2*r.config.MaxClockError)}
+		for _, cursor := range r.history.cursors {
+			times = append(times, cursor.lackedID.CreatedAt())
+		}
+		gap.Until = slices.MaxFunc(times, time.Time.Compare)
+	}
+	return gap
 }
 
 func formatGapRange(gap *decision.HistoryGap) string {
-	from, until := gap.From.UTC().Format(time.RFC3339Nano), gap.Until.UTC().Format(time.RFC3339Nano)
-	switch {
-	case gap.From.IsZero() && gap.Until.IsZero():
-		return "at any time"
-	case gap.From.IsZero():
+	until := gap.Until.UTC().Format(time.RFC3339Nano)
+	if gap.From.IsZero() {
 		return "up to " + until
-	case gap.Until.IsZero():
-		return "from " + from + " on"
-	default:
-		return "from " + from + " to " + until
 	}
+	return "from " + gap.From.UTC().Format(time.RFC3339Nano) + " to " + until
 }

@@ -206,6 +206,70 @@ func TestExportOfALargeNewFleetSucceeds(t *testing.T) {
 	}
 }
 
+func TestNewStationAmongManySilentOnesListsAndExports(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 150, 1)
+	for _, other := range c.stations[3:] {
+		other.isDark = true
+	}
+	c.stations[0].startWithHistoryGap(decision.HistoryGap{})
+	for range 4 {
+		c.runFor(time.Second / 2)
+		require.NoError(t, c.stations[0].checkWholeHistory())
+		require.NoError(t, c.stations[0].checkExport())
+		c.runFor(historyRefreshInterval)
+	}
+}
+
+func TestOrderFromBeforeTheFirstBootProvesNoLoss(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4, 1)
+	station, initiator, late := c.stations[0], c.stations[1], c.stations[2]
+	timedOut := decision.Record{Spec: c.newSpec(initiator, station, late), Reason: decision.ReasonVotesMissing, HeldUpBy: 0b101, Finished: true}
+	initiator.applyEngineWrite(timedOut)
+	timedOut.Reason, timedOut.HeldUpBy = decision.ReasonNoLocalVote, 0b100
+	late.applyEngineWrite(timedOut)
+	c.runFor(time.Second)
+	vetoedID := c.storeVetoes(1, initiator, station)[0].Spec.ID
+	c.runFor(2 * catchUpWindow)
+	c.stations[3].isDark = true
+	station.startWithHistoryGap(decision.HistoryGap{})
+	c.runFor(time.Minute)
+	require.ErrorContains(t, station.checkExport(), vetoedID.String())
+	_, _ = station.getView(vetoedID)
+	c.runFor(2 * maxRoundDelay)
+	require.NoError(t, station.checkExport())
+}
+
+func TestOwnRecoveredDecisionProvesTheLoss(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, 1)
+	station := c.stations[0]
+	c.storeVetoes(1, station, c.stations[1])
+	c.runFor(time.Minute)
+	c.stations[2].isDark = true
+	station.startWithHistoryGap(decision.HistoryGap{})
+	c.runFor(time.Minute)
+	require.ErrorContains(t, station.checkExport(), "1 of the other nodes")
+}
+
+func TestLackOutlastsARestartWhileNoPeerConfirmsTheClock(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2, 1)
+	station := c.stations[0]
+	c.storeVetoes(1, c.stations[1], station)
+	c.runFor(2 * catchUpWindow)
+	station.disk = newTestDisk()
+	station.disk.isLost, station.disk.historyGap = true, &decision.HistoryGap{}
+	for range 2 {
+		station.start()
+		c.runFor(time.Minute)
+		require.ErrorIs(t, "the check", station.checkWholeHistory(), errHistoryIncomplete)
+		require.NoError(t, station.reconciler.CheckHistory(c.getNow(), decision.GetLowestID(c.getNow().Wall), decision.ID{}, false))
+		c.stations[1].isDark = true
+	}
+}
+
 func TestRollbackThatAPeerProvesReopensTheHistoryGap(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2, 1)

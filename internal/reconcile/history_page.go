@@ -21,16 +21,19 @@ func encodeHistoryPage(page listing) []byte {
 }
 
 // mayHaveBeenStoredBy is false of a decision that ended for want of the vote of station, which was usually down or not yet
-// installed. Such a decision has no level, so the result reveals no threshold.
-func mayHaveBeenStoredBy(record *decision.Record, station fleet.StationID) bool {
-	member := getMember(&record.Spec, station)
+// installed. Such a decision has no level, so the result reveals no threshold. self holds record.
+func mayHaveBeenStoredBy(record *decision.Record, station, self fleet.StationID) bool {
+	member, initiator := getMember(&record.Spec, station), record.Spec.ID.Initiator()
 	wasVoteMissing := record.Reason == decision.ReasonVotesMissing && record.HeldUpBy&member != 0
-	return member != 0 && (!wasVoteMissing || record.Spec.ID.Initiator() == station)
+	// Such a member does not know whose votes were missing, and leaves the listing to the initiator.
+	isUninformed := self != initiator && (record.Reason == decision.ReasonNoLocalVote || record.Reason == decision.ReasonVotesMissing && record.HeldUpBy == 0)
+	return member != 0 && (!wasVoteMissing && !isUninformed || initiator == station)
 }
 
 func (r *Reconciler) answerHistoryRequest(from fleet.StationID, request listing) error {
 	scan := idScan{from: request.from, createdUntil: request.createdUntil, maxScanned: maxHistoryScanRecords, maxIDs: maxListedIDs}
-	scan.isSelected = func(record *decision.Record) bool { return mayHaveBeenStoredBy(record, from) }
+	self := r.config.Self
+	scan.isSelected = func(record *decision.Record) bool { return mayHaveBeenStoredBy(record, from, self) }
 	page, err := loadResult(r, query{kind: queryListPage, id: request.from, text: fmt.Sprint("history ", from, request.createdUntil.UnixMilli())}, scan.fetchPage)
 	if err == nil {
 		r.host.Send(from, encodeHistoryPage(listing{from: request.from, idPage: page}))
