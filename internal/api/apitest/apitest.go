@@ -4,6 +4,7 @@ package apitest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -90,7 +92,13 @@ func Start(t testing.TB) *Station {
 
 // Serve starts a new process's API on the same address, with the stored decisions and no events.
 func (s *Station) Serve() {
-	listener, err := net.Listen("tcp", s.Address)
+	var listener net.Listener
+	var err error
+	// A child process of a parallel test may hold the previous listener between its fork and its exec.
+	require.WaitUntil(s.t, s.Address+" is free", func() bool {
+		listener, err = net.Listen("tcp", s.Address)
+		return !errors.Is(err, syscall.EADDRINUSE)
+	})
 	require.NoError(s.t, err)
 	s.Address, s.Hub = listener.Addr().String(), api.NewHub(time.Now)
 	server, err := api.NewServer(api.Config{
