@@ -10,6 +10,6 @@
 
 **Attempts and alternatives.** Listing inside the first review also passed, but a list that hangs would then delay every round of checks. It has its own task, for which only votes wait.
 
-**Cost.** One optional key, and one list at each start. A copy from before this key existed is not recognised, unless it has `rebuilt_at`. Nor is a decision that was created before the copy's last proposal, and voted on after the copy was made.
+**Cost.** One optional key, and one list at each start. A copy from before this key existed is not recognised. Nor is a decision that was created before the copy's last proposal, and voted on after the copy was made.
 
 **Test.** `TestRestoredStateFileGetsTheInterlockOfALaterAlarmOnce`, `TestYesFollowsTheRecordOfItsProposal`.

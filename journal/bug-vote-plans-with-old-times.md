@@ -6,7 +6,7 @@
 
 **Cause.** A plan used the median of five samples of any age, and a vote adds only one. Such a request has its `commit_at` at once, so no later plan followed.
 
-**Fix.** A vote near or after `commit_at` plans [with the latest times](bug-late-gateway-slowdown-is-missed.md). Those need two slow samples, or three slow reads on the connection. So the vote first repeats each read, and the write of `state.json`, that alone was slow. Both cases now get a no on real processes.
+**Fix.** A vote near or after `commit_at` plans [with the latest times](bug-late-gateway-slowdown-is-missed.md). Those need two slow samples, or three slow reads on the connection. So the vote first repeats each read that alone was slow, and such a write of `state.json` if the plan fails with it. Both cases now get a no on real processes.
 
 **Attempts and alternatives.** Discarding old samples was rejected: the first read after an idle time includes the set-up of a connection, and would count three times in the plan.
 

@@ -218,7 +218,7 @@ func (c *controller) castVote(ctx context.Context, proposal client.Decision, log
 			return errors.New("the controller has just started, and has yet to read the decisions that hold its equipment")
 		}
 		c.waitForOtherWindows(ctx, listEquipment(action), maxEarlyDeferral)
-		readAt, err := c.checkBeforeVote(ctx, action, proposal.CommitAt)
+		readAt, err := c.checkBeforeVote(ctx, proposal, action)
 		if err != nil {
 			return err
 		}

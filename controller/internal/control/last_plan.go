@@ -6,8 +6,6 @@ import (
 	"maps"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
@@ -40,18 +38,19 @@ func (c *controller) checkLatestCapacity(decision client.Decision, action config
 	if writeAge := c.file.getWriteAge(); writeAge > maxCheckStallTime {
 		return fmt.Errorf("a write of state.json has not ended after %v", writeAge.Round(time.Millisecond))
 	}
+	return c.admitWithLatestLoads(decision, action, c.file.writeTimes.GetConfirmedLatest(0))
+}
+
+func (c *controller) admitWithLatestLoads(decision client.Decision, action config.Action, writeTime time.Duration) error {
 	planned := c.switchgear.planOperation(decision, action)
 	planned.usesLatestTimes = true
-	return c.admitOperation(planned)
+	return c.admitOperation(planned, writeTime)
 }
 
 // repeatOutliers repeats each read of action, and the write of the state file, whose one slow sample would not count in checkLatestCapacity.
-// The earlier samples may be those of a decision long ago, and no check may follow the vote.
-func (c *controller) repeatOutliers(ctx context.Context, action config.Action) error {
-	repeats, ctx := errgroup.WithContext(ctx)
-	if c.file.writeTimes.EndsWithOutlier(c.file.writeTimes.GetConfirmedLatest(0)) {
-		repeats.Go(func() error { return c.checkStateFile(ctx) })
-	}
+// The earlier samples may be those of a decision long ago, and no check may follow the vote. Two slow writes can exceed
+// vote_time, so the write is repeated only if the plan fails with its slow sample.
+func (c *controller) repeatOutliers(ctx context.Context, decision client.Decision, action config.Action) error {
 	slowPart := config.Action{Set: maps.Clone(action.Set), Require: maps.Clone(action.Require)}
 	for _, name := range listEquipment(action) {
 		if !c.switchgear.devices[name].EstimateLatestLoad(action.Set[name]).HasOutlier {
@@ -59,11 +58,17 @@ func (c *controller) repeatOutliers(ctx context.Context, action config.Action) e
 			delete(slowPart.Require, name)
 		}
 	}
-	repeats.Go(func() error {
-		_, err := c.checkEquipment(ctx, slowPart, c.deferUntilSlack(getVotePriority()))
+	if _, err := c.checkEquipment(ctx, slowPart, c.deferUntilSlack(getVotePriority())); err != nil {
 		return err
-	})
-	return repeats.Wait()
+	}
+	writeTimes := &c.file.writeTimes
+	if !writeTimes.EndsWithOutlier(writeTimes.GetConfirmedLatest(0)) {
+		return nil
+	}
+	if samples := writeTimes.ListSamples(); c.admitWithLatestLoads(decision, action, samples[len(samples)-1]) == nil {
+		return nil
+	}
+	return c.checkStateFile(ctx)
 }
 
 func (s *switchgear) estimateLatestLoads(action config.Action) map[string]connectionLoad {

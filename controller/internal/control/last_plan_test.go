@@ -98,9 +98,17 @@ func TestVoteAtCommitAtPlansWithItsOwnSlowWrite(t *testing.T) {
 	s := startSubstation(t, "50ms")
 	s.file.writeTimes.ReplaceSamples([]time.Duration{0, 0, 0, 0, commandBudget})
 	require.NoError(t, s.checkLatestCapacity(client.Decision{}, config.Action{}))
-	require.NoError(t, s.repeatOutliers(s.ctx, config.Action{}))
+	require.NoError(t, s.repeatOutliers(s.ctx, client.Decision{}, config.Action{}))
 	require.FileExists(t, s.file.path)
 
 	s.file.writeTimes.ReplaceSamples([]time.Duration{0, 0, 0, commandBudget, commandBudget})
 	require.ErrorContains(t, s.checkLatestCapacity(client.Decision{}, config.Action{}), "too short for state.json")
+}
+
+func TestVoteDoesNotRepeatASlowWriteThatFitsTheWindow(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	samples := []time.Duration{0, 0, 0, 0, commandBudget / 8}
+	s.file.writeTimes.ReplaceSamples(samples)
+	require.NoError(t, s.repeatOutliers(s.ctx, client.Decision{}, config.Action{}))
+	require.Equal(t, samples, s.file.writeTimes.ListSamples())
 }

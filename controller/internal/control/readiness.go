@@ -62,10 +62,10 @@ func (c *controller) checkExecutable(ctx context.Context, action config.Action, 
 }
 
 // checkBeforeVote passes only on readings that are younger than maxCheckAge, since a YES after commit_at starts the levels with no further check.
-func (c *controller) checkBeforeVote(ctx context.Context, action config.Action, commitAt time.Time) (readAt time.Time, err error) {
+func (c *controller) checkBeforeVote(ctx context.Context, proposal client.Decision, action config.Action) (readAt time.Time, err error) {
 	readAt, err = c.checkExecutable(ctx, action, c.deferUntilSlack(getVotePriority()))
-	if err == nil && c.isCommitNear(commitAt.Sub(c.estimateStationTime())) {
-		err = c.repeatOutliers(ctx, action)
+	if err == nil && c.isCommitNear(proposal.CommitAt.Sub(c.estimateStationTime())) {
+		err = c.repeatOutliers(ctx, proposal, action)
 	}
 	if err == nil && time.Since(readAt) > overdueCheckLead {
 		readAt, err = c.checkExecutable(ctx, action, equipment.Priority{PromoteAt: readAt})
@@ -78,15 +78,12 @@ func (c *controller) checkBeforeVote(ctx context.Context, action config.Action, 
 
 // checkCapacity reserves time in the execution window for decision, by the response times that checkExecutable has measured.
 func (c *controller) checkCapacity(decision client.Decision, action config.Action) error {
-	return c.admitOperation(c.switchgear.planOperation(decision, action))
+	writeTime, _ := c.file.writeTimes.GetStatistics()
+	return c.admitOperation(c.switchgear.planOperation(decision, action), writeTime)
 }
 
 // admitOperation offers planned to the schedule, with the part of commandBudget that the state file and the API leave.
-func (c *controller) admitOperation(planned plannedOperation) error {
-	writeTime, _ := c.file.writeTimes.GetStatistics()
-	if planned.usesLatestTimes {
-		writeTime = c.file.writeTimes.GetConfirmedLatest(0)
-	}
+func (c *controller) admitOperation(planned plannedOperation, writeTime time.Duration) error {
 	roundTripTime, _ := c.roundTripTimes.GetStatistics()
 	// The operation's record may wait for a write in progress. The stream's confirmation of the window takes
 	// one round trip, and ends the window up to another one early.

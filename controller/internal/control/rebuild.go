@@ -66,7 +66,9 @@ func (c *controller) listUnsettledDecisions(ctx context.Context) (unsettled []cl
 			break
 		}
 	}
-	c.file.update(func(s *state) { s.RebuiltAt, s.KnownIDs = stationClock.Time, knownIDs })
+	c.file.update(func(s *state) {
+		s.RebuiltAt, s.LastProposalAt, s.KnownIDs = stationClock.Time, stationClock.Time, knownIDs
+	})
 	return unsettled, err
 }
 

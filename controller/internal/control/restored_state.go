@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
@@ -18,7 +19,7 @@ func (c *controller) recordProposal(createdAt time.Time) {
 
 // getCoverageEnd returns the time after which no decision has had a YES from the writer of s, or zero for a file of an earlier version.
 func (s *state) getCoverageEnd() time.Time {
-	if s.LastProposalAt.After(s.RebuiltAt) {
+	if s.LastProposalAt.IsZero() || s.LastProposalAt.After(s.RebuiltAt) {
 		return s.LastProposalAt
 	}
 	return s.RebuiltAt
@@ -42,7 +43,7 @@ func (c *controller) completeRestoredState(ctx context.Context, coverageEnd time
 }
 
 // adoptLaterDecisions takes the interlocks that a state file lacks because it was restored from a copy: those of the unsettled
-// decisions that were created after coverageEnd, and may have switched. The present file has no such decision.
+// decisions that were created after coverageEnd, may have switched, and precede no GO on their devices. The present file has no such decision.
 func (c *controller) adoptLaterDecisions(ctx context.Context, coverageEnd time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, superviseTimeout)
 	defer cancel()
@@ -54,11 +55,17 @@ func (c *controller) adoptLaterDecisions(ctx context.Context, coverageEnd time.T
 	if earliest := stationClock.Time.Add(-rebuildLookback); earliest.After(coverageEnd) {
 		request.Since = earliest
 	}
+	var laterDecisions []client.Decision
 	for {
 		page, err := c.station.List(ctx, request)
 		for _, decision := range page.Decisions {
+			laterDecisions = append(laterDecisions, decision)
 			mayHaveSwitched := decision.Outcome == client.OutcomeGo || decision.Group == client.GroupSplit
 			if !decision.CreatedAt.After(coverageEnd) || !mayHaveSwitched || decision.Vote != client.VoteYes || decision.IsSettled() {
+				continue
+			}
+			isReleaseProof := func(later client.Decision) bool { return c.provesRelease(later, decision) }
+			if !decision.IsAwaitingConfirmation() && slices.ContainsFunc(laterDecisions, isReleaseProof) {
 				continue
 			}
 			action, _ := c.switchgear.findAction(decision.ID, decision.Action) // An unknown action has no equipment.

@@ -33,3 +33,28 @@ func TestYesFollowsTheRecordOfItsProposal(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, scriptedTime, saved.state.getCoverageEnd())
 }
+
+func TestStateFileOfAnEarlierVersionIsNotTakenForAnOldCopy(t *testing.T) {
+	earlier := state{RebuiltAt: scriptedTime}
+	require.Zero(t, earlier.getCoverageEnd())
+}
+
+func TestRebuiltStateFileCoversTheTimeOfItsRebuild(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	require.NoError(t, s.rebuildState(s.ctx))
+	require.NotZero(t, s.file.state.getCoverageEnd())
+}
+
+func TestRestoredStateFileTakesNoInterlockThatALaterGoHasUsed(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	s.switchgear.actions["close 3"] = s.switchgear.actions["close 1"]
+	for action, age := range map[string]time.Duration{"close 1": time.Hour, "close 3": time.Minute} {
+		s.updateDecision(action, func(d *client.Decision) {
+			d.CreatedAt, d.ExecuteAt = scriptedTime.Add(-age), scriptedTime.Add(-age)
+			d.Vote, d.Outcome, d.Confirmation, d.Result = client.VoteYes, client.OutcomeGo, client.ConfirmationCompleted, client.ResultSwitched
+		})
+	}
+	s.updateDecision("close 1", func(d *client.Decision) { d.Confirmation = client.ConfirmationFailed })
+	require.NoError(t, s.completeRestoredState(s.ctx, scriptedTime.Add(-2*time.Hour)))
+	require.Empty(t, s.interlocks.ListHolders())
+}

@@ -2,7 +2,7 @@ package equipment
 
 import "time"
 
-// crossingInterval is an execution window. Two requests that cross a closing within it show a server that keeps closing.
+// crossingInterval is an execution window. Two requests that cross a closing within it, the second at a known count, show a server that keeps closing.
 const crossingInterval = 2 * time.Second
 
 // closingHistory records when a server has closed its connections, since some limit the requests on each. The zero value is empty.
@@ -12,7 +12,7 @@ type closingHistory struct {
 	// closingCounts has each answerCount at which the server has closed a connection, and has not answered one more request since.
 	closingCounts map[int]bool
 	lastCrossedAt time.Time
-	// keepsClosingUntil is crossingInterval after the second of two crossings.
+	// keepsClosingUntil is crossingInterval after a crossing that followed another, at an answerCount in closingCounts.
 	keepsClosingUntil time.Time
 }
 
@@ -30,10 +30,10 @@ func (h *closingHistory) recordClosing() {
 
 // recordCrossing is recordClosing for a connection on which a request had been written.
 func (h *closingHistory) recordCrossing() {
-	h.recordClosing()
-	if time.Since(h.lastCrossedAt) < crossingInterval {
+	if h.closingCounts[h.answerCount] && time.Since(h.lastCrossedAt) < crossingInterval {
 		h.keepsClosingUntil = time.Now().Add(crossingInterval)
 	}
+	h.recordClosing()
 	h.lastCrossedAt = time.Now()
 }
 

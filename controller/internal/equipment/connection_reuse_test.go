@@ -71,3 +71,12 @@ func TestClosingForbidsReuseOnlyUntilItIsRefuted(t *testing.T) {
 		require.False(t, history.forbidsReuse(urgencyCommand, false))
 	})
 }
+
+func TestTwoResetsAtDifferentCountsDoNotForbidReuse(t *testing.T) {
+	history := closingHistory{answerCount: 40}
+	history.recordCrossing()
+	history.answerCount = 7
+	history.recordCrossing()
+	history.answerCount = 1
+	require.False(t, history.forbidsReuse(UrgencyCheck, false))
+}
