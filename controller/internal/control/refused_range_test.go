@@ -3,6 +3,7 @@ package control
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/grid-x/modbus"
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,21 @@ func TestReadsAreSplitOnlyWhileTheirRangeIsRefused(t *testing.T) {
 		s.repeatReads(1, "Q1")
 		return s.countCheckRequests(func(serverRequest) bool { return false }) == 1
 	})
+}
+
+func TestVoteDoesNotRetryARefusedRange(t *testing.T) {
+	s := startSubstation(t, "50ms")
+	var rangeCount atomic.Int64
+	s.countCheckRequests(func(request serverRequest) bool {
+		if request.value > 1 {
+			rangeCount.Add(1)
+		}
+		return request.value > 1
+	})
+	s.repeatReads(1, "Q1")
+	rangeCount.Store(0)
+	time.Sleep(1100 * time.Millisecond) // The first retry is due after 1 s.
+	_, err := s.switchgear.devices["Q1"].ReadState(s.ctx, getVotePriority(), true)
+	require.NoError(t, err)
+	require.Zero(t, rangeCount.Load())
 }

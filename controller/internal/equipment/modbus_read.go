@@ -97,7 +97,8 @@ func (d *modbusDriver) readConditions(ctx context.Context, priority Priority, co
 
 // readRangeOrPoints reads the points of a refused range one at a time. A server in the wrong state refuses with the same codes, and the
 // additional requests could overrun a window that is planned already. So a range counts as refused only if that repeats after its
-// points have been answered, and only until a retry succeeds. A window has no time for either test.
+// points have been answered, and only until a retry succeeds. A window has no time for either test, and a read with a PromoteAt,
+// such as a vote's, has none for the retry.
 func (d *modbusDriver) readRangeOrPoints(ctx context.Context, priority Priority, span addressRange, values readings) error {
 	sendRead := func(span addressRange) error {
 		if err := d.readRange(ctx, priority, span, values); err != nil {
@@ -108,7 +109,7 @@ func (d *modbusDriver) readRangeOrPoints(ctx context.Context, priority Priority,
 	stored, isRefused := d.refusedRanges.Load(span)
 	refusal, _ := stored.(rangeRefusal)
 	isBackground := priority.Urgency == UrgencyBackground
-	triesRange := !isRefused || isBackground && time.Since(refusal.refusedAt) >= refusal.retryInterval
+	triesRange := !isRefused || isBackground && priority.PromoteAt.IsZero() && time.Since(refusal.refusedAt) >= refusal.retryInterval
 	if triesRange {
 		err := sendRead(span)
 		if err == nil {
