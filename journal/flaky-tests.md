@@ -52,7 +52,7 @@ below its threshold has only 100 ms for it. The first change blamed the shared d
 within 16 ms of each other, at all four of their stations, so the whole test process had stalled.
 
 The answer was right, and the tests were wrong to take it as final. Tests that expect NO-GO at the deadline now wait past `unsaved`, and still require `no_go`.
-`TestNoGoFollowsUnsavedOnceALateSyncEnds` forces that sequence. CI also runs the race tests of real stations before the packages that saturate the machine.
+`TestNoGoFollowsUnsavedOnceALateSyncEnds` forces that sequence. These tests no longer show that NO-GO is saved by the deadline; the simulator's runs check that on the virtual clock. CI also runs the race tests of real stations before the packages that saturate the machine.
 
 ## `infeasible` after a move to new ports
 

@@ -7,7 +7,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-// WaitForSavedOutcome is WaitForOutcome, but waits past unsaved. A member below its threshold has 100 ms to save NO-GO
+// WaitForSavedOutcome is WaitForOutcome, but waits past an unsaved NO-GO. A member below its threshold has 100 ms to save NO-GO
 // before the deadline, so on a busy host a real station rightly answers unsaved until that write has finished.
 func WaitForSavedOutcome(t testing.TB, station *client.Client, id string) client.Decision {
 	t.Helper()
@@ -17,6 +17,7 @@ func WaitForSavedOutcome(t testing.TB, station *client.Client, id string) client
 		if decided.Outcome == client.OutcomeUnsaved {
 			decided, err = station.WaitForOutcome(t.Context(), id)
 			require.NoError(t, err)
+			require.Equal(t, "GO after unsaved", decided.Outcome == client.OutcomeGo, false)
 		}
 		return decided.Outcome != client.OutcomeUnsaved
 	})
