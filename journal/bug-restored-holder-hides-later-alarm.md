@@ -1,0 +1,11 @@
+# A holder in a restored state file can hide a later alarm
+
+**Found by.** An independent model's test of 6799bc9.
+
+**Symptom.** `state.json` was copied while an order held a breaker, and restored after a later order on it had raised `failed`. In 2 of 22 starts the controller then had no interlock. The other member vetoed in both.
+
+**Cause.** The [list of later decisions](bug-restored-state-file-lacks-interlock.md) is read once, and skips a device that has a holder. The copy's settled holder may be released only after that.
+
+**Fix to try.** Release the settled holders of the copy before reading the list. There was no time for an attempt.
+
+**Test.** `TestKnownIssueHolderInARestoredStateFileHidesALaterAlarm`.
