@@ -13,7 +13,7 @@ None of these rules lets a retry pass that a member's own record stopped before.
 
 **Other options, by reasoning.** A wider margin covers only errors below it, and ends more retries that are in order. A left-out member could note that a retry's draft asked it before the cancellation, but a retry with the whole group asks nobody.
 
-**Cost.** After `cancel` at a centre that is far ahead, a station that missed the call cannot retry until the centre's time; the others can.
+**Cost.** After `cancel` at a centre that is far ahead, a station that missed the call cannot retry until the centre's time; the others can (`TestKnownIssueStationThatMissedAFastCentresCancellationCannotRetry`).
 
 **Open.** A restart loses the correction, so an automatic retry of that earlier retry can still switch (`TestKnownIssueCancellationInASlowTowerMissesAnAutomaticRetryAfterARestart`).
 An attempt had a restarted member that holds a cancellation end every such automatic retry. That also ended the ordinary ones, with right clocks, which `TestAutomaticRetryInheritsTheCancellationsThatItsCallerFollowed` requires.

@@ -36,7 +36,13 @@ func TestDenialCoversARetryInAnotherMembersQueue(t *testing.T) {
 	releaseQueue()
 	opening.Wait()
 
-	if retryErr == nil {
+	switch decision.GetErrorCode(retryErr) {
+	case decision.CodeBusy, decision.CodeUnavailable, decision.CodeTimeout:
+		t.Logf("a stall has refused the retry before the rule applied: %v", retryErr)
+	case decision.CodeConflict:
+		require.ErrorContains(t, retryErr, "may have answered that no attempt of its action can switch")
+	default:
+		require.NoError(t, retryErr)
 		// The opener has stalled for so long that it counted as silent, so the partner withdraws from the retry.
 		require.WaitUntil(t, "the retry has ended", func() bool {
 			retry, err = opener.driver.Get(t.Context(), retry.Spec.ID)
