@@ -141,7 +141,7 @@ func (c *Client) updateDecision(ctx context.Context, id, operationPath string, b
 // Get returns a decision. A positive wait, at most MaxWait, delays the answer while the outcome is in
 // progress or the proposal has not arrived.
 func (c *Client) Get(ctx context.Context, id string, wait time.Duration) (Decision, error) {
-	return fetch[Decision](ctx, c, newWaitingCall(formatDecisionPath(id), wait))
+	return fetchUntilDone(ctx, c, formatDecisionPath(id), "", wait, func(d Decision) bool { return !d.Outcome.IsInProgress() })
 }
 
 // WaitForOutcome returns the decision once its outcome is no longer in progress.
@@ -157,11 +157,10 @@ func (c *Client) WaitForOutcome(ctx context.Context, id string) (Decision, error
 // WaitForConfirmation returns the decision once IsAwaitingConfirmation is false. The whole group has
 // switched only if its Confirmation is then ConfirmationCompleted.
 func (c *Client) WaitForConfirmation(ctx context.Context, id string) (Decision, error) {
-	request := newWaitingCall(formatDecisionPath(id), MaxWait)
-	request.query.Set("wait_for", "confirmation")
+	isDone := func(d Decision) bool { return !d.IsAwaitingConfirmation() }
 	for {
-		decision, err := fetch[Decision](ctx, c, request)
-		if err != nil || !decision.IsAwaitingConfirmation() {
+		decision, err := fetchUntilDone(ctx, c, formatDecisionPath(id), "confirmation", MaxWait, isDone)
+		if err != nil || isDone(decision) {
 			return decision, err
 		}
 	}
@@ -213,7 +212,7 @@ func (c *Client) Plan(ctx context.Context, request PlanRequest) (PlanTable, erro
 // Inspect returns the threshold and the members' reports of a decision whose deadline has passed. It
 // waits up to wait, at most MaxWait, for every member to answer.
 func (c *Client) Inspect(ctx context.Context, id string, wait time.Duration) (Inspection, error) {
-	return fetch[Inspection](ctx, c, newWaitingCall(formatDecisionPath(id)+"/inspection", wait))
+	return fetchUntilDone(ctx, c, formatDecisionPath(id)+"/inspection", "", wait, func(i Inspection) bool { return i.Complete || i.Decision.Outcome == OutcomeExpired })
 }
 
 // GetStatus returns a snapshot of the station.

@@ -56,12 +56,12 @@ func requireCallsTimeOut(t *testing.T, dial func(context.Context, string, string
 	}
 }
 
-// waitingTransport answers a health check at once, and any other request after MaxWait.
+// waitingTransport answers a health check at once, and any other request after its wait.
 type waitingTransport struct{}
 
 func (waitingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.Path != "/healthz" {
-		if err := sleep(request.Context(), MaxWait); err != nil {
+		if err := sleep(request.Context(), maxWaitPerRequest); err != nil {
 			return nil, err
 		}
 	}
