@@ -12,6 +12,6 @@
 
 **What no fix can cover.** The first closing at a new count. Until it comes, the server looks like one that keeps connections open.
 
-**Cost.** One more connection in a window, if a command falls on the count of an earlier closing. After two such crossings, each urgent request pays the set-up time for 2 s, which the plan lacks.
+**Cost.** One more connection in a window, if a command falls on the count of an earlier closing. After two such crossings, each urgent request pays the set-up time for 2 s, which the plan lacks. That [now takes crossings at different counts](bug-request-limit-with-slow-setup-costs-commands.md).
 
 **Test.** `TestCommandAvoidsAConnectionAtTheServersRequestLimit`, `TestClosingForbidsReuseOnlyUntilItIsRefuted`.

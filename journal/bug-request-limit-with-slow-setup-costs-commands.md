@@ -6,6 +6,10 @@
 
 **Cause.** After two requests have crossed a closing within 2 s, each urgent request gets a new connection. The plan has the median time of a read, which is that of a reused connection.
 
-**Fix to try.** Add the set-up time to each planned request while the server keeps closing, or reconnect only at the known count. There was no time for an attempt.
+**Fix.** If both crossings had the same count, an urgent request reconnects only at a count at which the server has closed. Two closings at one count are a request limit, until a request is answered there. The plan then adds the median set-up time once to each window, and that time divided by the limit to each request. On real processes every GO completed in three runs of 18 ties.
 
-**Test.** `TestKnownIssuePlanOmitsTheSetupTimeOfAServerWithARequestLimit`.
+**Alternative.** Planning a set-up for every request would triple the load of this server, and veto about half of the ties that fit.
+
+**Cost.** A server with a request limit carries fewer actions in a window, by the time of its set-ups. The plan knows the limit only after two closings.
+
+**Test.** `TestRequestLimitForbidsReuseOnlyAtItsCount`, `TestPlanIncludesTheSetupTimeOfAServerWithARequestLimit`, `TestAnswerRefutesARequestLimit`.

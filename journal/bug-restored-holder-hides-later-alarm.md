@@ -6,6 +6,8 @@
 
 **Cause.** The [list of later decisions](bug-restored-state-file-lacks-interlock.md) is read once, and skips a device that has a holder. The copy's settled holder may be released only after that.
 
-**Fix to try.** Release the settled holders of the copy before reading the list. There was no time for an attempt.
+**Fix.** Before it skips a device, the controller asks the station for the holder. It releases one that is settled, or that awaits no confirmation and precedes the later GO on that device, and then takes the interlock for the later decision. If the station does not answer, it reads the list again.
 
-**Test.** `TestKnownIssueHolderInARestoredStateFileHidesALaterAlarm`.
+**Cost.** One request for each such device, only at a start with an old copy.
+
+**Test.** `TestObsoleteHolderInARestoredStateFileYieldsToALaterAlarm`.

@@ -22,7 +22,7 @@ const commandBudget = 1600 * time.Millisecond
 type connectionLoad struct {
 	// busyTime is that of all its requests. At least tailTime of it follows the sending of its last command.
 	busyTime, tailTime time.Duration
-	// responseTime is that of the slowest request.
+	// responseTime is that of the slowest request, with the set-up of a connection if the server has a request limit.
 	responseTime time.Duration
 	// requestTime is the part of busyTime in which no other operation can use the connection.
 	requestTime time.Duration
@@ -90,7 +90,7 @@ func (s *switchgear) sumDeviceLoads(action config.Action, estimateLoad func(equi
 	loads, repeatTimes := map[string]connectionLoad{}, map[string]time.Duration{}
 	for _, device := range devices {
 		load := loads[device.Address]
-		load.busyTime, load.responseTime = load.busyTime+device.WriteTime, max(load.responseTime, device.ResponseTime)
+		load.busyTime, load.responseTime = load.busyTime+device.WriteTime, max(load.responseTime, device.ResponseTime+device.SetupTime)
 		if load.tailTime == 0 || device.WriteTime > 0 && device.WriteTime < load.tailTime {
 			load.tailTime = device.WriteTime
 		}

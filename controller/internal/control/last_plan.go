@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
 	"github.com/pelham-grid/gonogo/controller/internal/config"
 	"github.com/pelham-grid/gonogo/controller/internal/equipment"
 )
+
+// maxSamplingTime limits the additional reads of sampleRefusals.
+const maxSamplingTime = time.Second
 
 // watchForLateSlowdown returns a context for the checks of holder. It ends, in time for a cancellation, if checkLatestCapacity fails.
 // It plans once and as late as possible, so a slowdown that has ended by then cancels nothing.
@@ -69,6 +73,29 @@ func (c *controller) repeatOutliers(ctx context.Context, decision client.Decisio
 		return nil
 	}
 	return c.checkStateFile(ctx)
+}
+
+// sampleRefusals repeats the reads of action while checkLatestCapacity fails on a connection with busy refusals, since a few responses
+// give a high bound of their share. It plans to use at most half of the time until vote_by.
+func (c *controller) sampleRefusals(ctx context.Context, decision client.Decision, action config.Action) error {
+	hasRefusals := func(name string) bool { return c.switchgear.devices[name].EstimateLatestLoad("").HasRefusals }
+	deadline := time.Now().Add(min(decision.VoteBy.Sub(c.estimateStationTime())/2, maxSamplingTime))
+	for slices.ContainsFunc(listEquipment(action), hasRefusals) {
+		readTimes := map[string]time.Duration{}
+		for _, name := range listEquipment(action) {
+			load := c.switchgear.devices[name].EstimateLoad(action.Set[name])
+			if readTimes[load.Address] += load.ReadTime; readTimes[load.Address] > time.Until(deadline) {
+				return nil
+			}
+		}
+		if c.checkLatestCapacity(decision, action) == nil {
+			return nil
+		}
+		if _, err := c.checkEquipment(ctx, action, c.deferUntilSlack(getVotePriority())); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *switchgear) estimateLatestLoads(action config.Action) map[string]connectionLoad {

@@ -65,7 +65,9 @@ func (c *controller) checkExecutable(ctx context.Context, action config.Action, 
 func (c *controller) checkBeforeVote(ctx context.Context, proposal client.Decision, action config.Action) (readAt time.Time, err error) {
 	readAt, err = c.checkExecutable(ctx, action, c.deferUntilSlack(getVotePriority()))
 	if err == nil && c.isCommitNear(proposal.CommitAt.Sub(c.estimateStationTime())) {
-		err = c.repeatOutliers(ctx, proposal, action)
+		if err = c.repeatOutliers(ctx, proposal, action); err == nil {
+			err = c.sampleRefusals(ctx, proposal, action)
+		}
 	}
 	if err == nil && time.Since(readAt) > overdueCheckLead {
 		readAt, err = c.checkExecutable(ctx, action, equipment.Priority{PromoteAt: readAt})

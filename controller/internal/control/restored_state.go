@@ -70,6 +70,9 @@ func (c *controller) adoptLaterDecisions(ctx context.Context, coverageEnd time.T
 			}
 			action, _ := c.switchgear.findAction(decision.ID, decision.Action) // An unknown action has no equipment.
 			for _, name := range listEquipment(action) {
+				if err := c.releaseObsoleteHolder(ctx, name, decision); err != nil {
+					return err
+				}
 				if c.interlocks.GetHolder(name) == "" {
 					c.switchgear.devices[name].AssumeReadTime(0)
 					c.unplannedIDs.Store(decision.ID, true)
@@ -82,4 +85,20 @@ func (c *controller) adoptLaterDecisions(ctx context.Context, coverageEnd time.T
 			return err
 		}
 	}
+}
+
+// releaseObsoleteHolder frees the named device from a holder in a restored state file that is settled, or that later proves to have been released.
+func (c *controller) releaseObsoleteHolder(ctx context.Context, name string, later client.Decision) error {
+	holderID := c.interlocks.GetHolder(name)
+	if holderID == "" || holderID == later.ID {
+		return nil
+	}
+	holder, err := c.station.Get(ctx, holderID, 0)
+	if client.GetErrorCode(err) == client.CodeNotFound {
+		return nil
+	}
+	if err == nil && (holder.IsSettled() || !holder.IsAwaitingConfirmation() && c.provesRelease(later, holder)) {
+		return c.interlocks.Release(holderID)
+	}
+	return err
 }

@@ -58,3 +58,26 @@ func TestRestoredStateFileTakesNoInterlockThatALaterGoHasUsed(t *testing.T) {
 	require.NoError(t, s.completeRestoredState(s.ctx, scriptedTime.Add(-2*time.Hour)))
 	require.Empty(t, s.interlocks.ListHolders())
 }
+
+func TestObsoleteHolderInARestoredStateFileYieldsToALaterAlarm(t *testing.T) {
+	for confirmation, expectedHolder := range map[client.Confirmation]string{
+		client.ConfirmationCompleted: "close 1", client.ConfirmationFailed: "close 1", client.ConfirmationPending: "only require",
+	} {
+		t.Run(string(confirmation), func(t *testing.T) {
+			s := startSubstation(t, "50ms")
+			holder := s.updateDecision("only require", func(d *client.Decision) {
+				d.CreatedAt, d.ExecuteAt = scriptedTime.Add(-time.Hour), scriptedTime.Add(-time.Hour)
+				d.Vote, d.Outcome, d.Confirmation = client.VoteYes, client.OutcomeGo, confirmation
+			})
+			s.updateDecision("close 1", func(d *client.Decision) {
+				d.CreatedAt, d.ExecuteAt = scriptedTime.Add(-time.Minute), scriptedTime.Add(-time.Minute)
+				d.Vote, d.Outcome, d.Confirmation, d.Result = client.VoteYes, client.OutcomeGo, client.ConfirmationFailed, client.ResultSwitched
+			})
+			require.NoError(t, s.interlocks.Reserve(holder.ID, "Q1"))
+			require.NoError(t, s.completeRestoredState(s.ctx, holder.CreatedAt))
+			require.NoError(t, s.interlocks.Update(holder))
+			require.Equal(t, "close 1", s.interlocks.GetHolder("Q11"))
+			require.Equal(t, expectedHolder, s.interlocks.GetHolder("Q1"))
+		})
+	}
+}

@@ -11,19 +11,31 @@ type closingHistory struct {
 	answerCount int
 	// closingCounts has each answerCount at which the server has closed a connection, and has not answered one more request since.
 	closingCounts map[int]bool
+	// requestLimit, unless zero, is the last of closingCounts at which the server has closed a second connection.
+	requestLimit  int
 	lastCrossedAt time.Time
+	// lastCrossedCount is the answerCount at lastCrossedAt.
+	lastCrossedCount int
+	// crossesAtOneCount means that the last two crossings had the same answerCount, so that reuse is safe at the others.
+	crossesAtOneCount bool
 	// keepsClosingUntil is crossingInterval after a crossing that followed another, at an answerCount in closingCounts.
 	keepsClosingUntil time.Time
 }
 
 func (h *closingHistory) recordAnswer() {
 	delete(h.closingCounts, h.answerCount)
+	if h.answerCount == h.requestLimit {
+		h.requestLimit = 0
+	}
 	h.answerCount++
 }
 
 func (h *closingHistory) recordClosing() {
 	if h.closingCounts == nil {
 		h.closingCounts = map[int]bool{}
+	}
+	if h.closingCounts[h.answerCount] {
+		h.requestLimit = h.answerCount
 	}
 	h.closingCounts[h.answerCount] = true
 }
@@ -34,11 +46,27 @@ func (h *closingHistory) recordCrossing() {
 		h.keepsClosingUntil = time.Now().Add(crossingInterval)
 	}
 	h.recordClosing()
-	h.lastCrossedAt = time.Now()
+	h.crossesAtOneCount = h.answerCount == h.lastCrossedCount
+	h.lastCrossedAt, h.lastCrossedCount = time.Now(), h.answerCount
 }
 
 // forbidsReuse reports whether a request needs a new connection. A command cannot be repeated, any other request only
 // maxConnectionErrors times, and an urgent one would lose its turn.
 func (h *closingHistory) forbidsReuse(urgency Urgency, hasLostConnection bool) bool {
-	return (urgency == urgencyCommand || hasLostConnection) && h.closingCounts[h.answerCount] || urgency > UrgencyBackground && time.Now().Before(h.keepsClosingUntil)
+	avoidsCrossing := urgency > UrgencyBackground && time.Now().Before(h.keepsClosingUntil)
+	if h.closingCounts[h.answerCount] {
+		return urgency == urgencyCommand || hasLostConnection || avoidsCrossing
+	}
+	return avoidsCrossing && !h.crossesAtOneCount
+}
+
+// estimateReconnectionTimes returns the set-up time of a server with a request limit, and each request's share of it.
+// With a limit of one, every response time includes the set-up already.
+func (c *modbusConnection) estimateReconnectionTimes() (setupTime, timePerRequest time.Duration) {
+	requestLimit := c.requestLimit.Load()
+	if requestLimit < 2 {
+		return 0, 0
+	}
+	setupTime = getMedianTime(&c.setupTimes)
+	return setupTime, setupTime / time.Duration(requestLimit)
 }

@@ -80,3 +80,55 @@ func TestTwoResetsAtDifferentCountsDoNotForbidReuse(t *testing.T) {
 	history.answerCount = 1
 	require.False(t, history.forbidsReuse(UrgencyCheck, false))
 }
+
+func TestRequestLimitForbidsReuseOnlyAtItsCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		history := closingHistory{answerCount: 8}
+		history.recordCrossing()
+		history.recordCrossing()
+		require.True(t, history.forbidsReuse(UrgencyCheck, false))
+		history.answerCount = 1
+		require.False(t, history.forbidsReuse(UrgencyCheck, false))
+
+		// Crossings at different counts show no limit.
+		history.recordCrossing()
+		history.answerCount = 8
+		history.recordCrossing()
+		history.answerCount = 2
+		require.True(t, history.forbidsReuse(UrgencyCheck, false))
+	})
+}
+
+func TestPlanIncludesTheSetupTimeOfAServerWithARequestLimit(t *testing.T) {
+	const responseTime, setupTime, requestLimit = 40 * time.Millisecond, 80 * time.Millisecond, 4
+	device, listener := startListener(t)
+	driver := device.(Device).Driver.(*modbusDriver)
+	driver.settings.RequestTimeout = time.Minute
+	go serveLimitedConnections(listener, requestLimit)
+	estimateAfterReads := func(readCount int) Load {
+		for range readCount {
+			_, err := driver.ReadState(t.Context(), Priority{}, true)
+			require.NoError(t, err)
+		}
+		// Fixed samples replace the measured ones, which depend on the host.
+		require.NotEmpty(t, driver.connection.setupTimes.ListSamples())
+		driver.connection.setupTimes.ReplaceSamples([]time.Duration{setupTime})
+		driver.getReadTimes(driver.listRanges(driver.listConditions(true))[0]).ReplaceSamples([]time.Duration{responseTime})
+		return driver.EstimateLoad("closed")
+	}
+	afterOneClosing := estimateAfterReads(requestLimit + 1)
+	require.Equal(t, responseTime, afterOneClosing.ResponseTime)
+	require.Zero(t, afterOneClosing.SetupTime)
+	afterTwoClosings := estimateAfterReads(requestLimit)
+	require.Equal(t, responseTime+setupTime/requestLimit, afterTwoClosings.ResponseTime)
+	require.Equal(t, setupTime, afterTwoClosings.SetupTime)
+}
+
+func TestAnswerRefutesARequestLimit(t *testing.T) {
+	history := closingHistory{answerCount: 8}
+	history.recordClosing()
+	history.recordClosing()
+	require.Equal(t, 8, history.requestLimit)
+	history.recordAnswer()
+	require.Zero(t, history.requestLimit)
+}

@@ -36,6 +36,8 @@ type Load struct {
 	Address string
 	// ResponseTime is that of one request.
 	ResponseTime time.Duration
+	// SetupTime is that of a new connection to a server with a request limit. The other times include their share of it.
+	SetupTime time.Duration
 	// ReadTime is that of the check, and WriteTime that of the command and the end of its pulse.
 	ReadTime, WriteTime time.Duration
 	// CommandTime is the command's part of WriteTime.
@@ -49,6 +51,8 @@ type Load struct {
 	IsSilent bool
 	// HasOutlier means that the latest time of a read is far above its estimate.
 	HasOutlier bool
+	// HasRefusals means that the times include an upper bound of the share of busy refusals, which more reads may lower.
+	HasRefusals bool
 	// StallTime is the total time, so far, of the connection's requests to any device whose response was overdue or missing.
 	StallTime time.Duration
 }

@@ -219,9 +219,13 @@ func (d *modbusDriver) calculateLoad(target string, usesLatest bool) Load {
 	}
 	load := Load{Address: d.settings.Address, RequestTimeout: d.settings.RequestTimeout, IsSilent: d.connection.units[*d.settings.Unit].isSilent.Load()}
 	load.StallTime = d.connection.stalls.getTotal()
+	load.HasRefusals = usesLatest && d.connection.refusals.estimateShareBound() > 0
+	var setupTimePerRequest time.Duration
+	load.SetupTime, setupTimePerRequest = d.connection.estimateReconnectionTimes()
 	for _, span := range d.listRanges(d.listConditions(target != "")) {
 		readTime := cmp.Or(estimateReadTime(d.getReadTimes(span)), d.getAssumedReadTime())
 		load.HasOutlier = load.HasOutlier || d.getReadTimes(span).EndsWithOutlier(readTime)
+		readTime += setupTimePerRequest
 		load.ReadTime, load.ResponseTime = load.ReadTime+d.connection.addRepeatTime(readTime, usesLatest), max(load.ResponseTime, readTime)
 	}
 	if target == "" {

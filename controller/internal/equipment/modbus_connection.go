@@ -81,6 +81,11 @@ type modbusConnection struct {
 	readExcesses latency.Window
 	// readTimes has the last reads of all units.
 	readTimes latency.Window
+	// setupTimes has the estimateSetupTime of the last connections.
+	setupTimes latency.Window
+	// requestLimit is that of closings, for readers that do not hold the queue.
+	requestLimit atomic.Int64
+	refusals     refusalHistory
 
 	// The active request of queue owns the remaining fields.
 	handler    *modbus.TCPClientHandler
@@ -212,6 +217,7 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	response, err := c.exchangeMessages(ctx, request, unit)
 	if err == nil && !isReused && !c.mayHaveWaitedForBus() {
 		c.firstResponseTime, c.firstResponseTimes = time.Since(startedAt), request.times
+		c.setupTimes.AddSample(c.estimateSetupTime())
 	}
 	isAnswered := err == nil || getExceptionCode(err) != 0
 	if isReused && (isAnswered || ctx.Err() == nil) {
@@ -222,6 +228,7 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	} else if isReused && ctx.Err() == nil && isClosedByServer(err) {
 		c.closings.recordCrossing()
 	}
+	c.requestLimit.Store(int64(c.closings.requestLimit))
 	if isUnanswered(err) && (isAnswered || time.Since(startedAt) >= request.device.RequestTimeout) {
 		unit.isSilent.Store(true)
 		queued.isUnanswered = true
@@ -276,12 +283,14 @@ func (c *modbusConnection) exchangeMessages(ctx context.Context, request modbusR
 		unit.responseTimes.AddSample(responseTime)
 		request.recordTime(responseTime)
 		unit.isSilent.Store(false)
+		c.refusals.recordResponse(false)
 		if c.busyHistory.Store(c.busyHistory.Load() << 1); time.Since(c.lastBusyAt) > busyHistoryLifetime {
 			c.busyHistory.Store(0)
 		}
 	} else if getExceptionCode(err) == modbus.ExceptionCodeServerDeviceBusy {
 		c.busyHistory.Store(c.busyHistory.Load()<<1 | 1)
 		c.lastBusyAt = time.Now()
+		c.refusals.recordResponse(true)
 	}
 	return response, err
 }
@@ -328,7 +337,8 @@ func (c *modbusConnection) allowPreemption(ctx context.Context, request *queuedR
 }
 
 // addRepeatTime extends the time of requests by that of the repeats which the recent share of busy refusals implies.
-// With usesLatest, once slowdownReadCount requests have been refused, the share is that since the oldest of those refusals.
+// With usesLatest, once slowdownReadCount requests have been refused, the share is that since the oldest of those refusals,
+// and it is at least the upper bound of refusalHistory.
 func (c *modbusConnection) addRepeatTime(requestTime time.Duration, usesLatest bool) time.Duration {
 	history, historyLength := c.busyHistory.Load(), time.Duration(32)
 	busyCount := time.Duration(bits.OnesCount32(history))
@@ -337,7 +347,12 @@ func (c *modbusConnection) addRepeatTime(requestTime time.Duration, usesLatest b
 		historyLength = time.Duration(bits.Len32(history))
 	}
 	// A refused command also costs a new check.
-	return requestTime + 2*requestTime*busyCount/max(historyLength-busyCount, 1)
+	repeatTime := 2 * requestTime * busyCount / max(historyLength-busyCount, 1)
+	if usesLatest {
+		share := c.refusals.estimateShareBound()
+		repeatTime = max(repeatTime, time.Duration(2*float64(requestTime)*share/(1-share)))
+	}
+	return requestTime + repeatTime
 }
 
 // isSocketOpen asks the kernel whether the server has closed the idle connection.
