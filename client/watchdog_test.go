@@ -56,12 +56,12 @@ func requireCallsTimeOut(t *testing.T, dial func(context.Context, string, string
 	}
 }
 
-// waitingTransport answers a health check at once, and any other request after its wait.
+// waitingTransport answers a health check at once, and any other request after its wait and after the first timeout of watchStation.
 type waitingTransport struct{}
 
 func (waitingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.Path != "/healthz" {
-		if err := sleep(request.Context(), maxWaitPerRequest); err != nil {
+		if err := sleep(request.Context(), maxWaitPerRequest+healthCheckInterval); err != nil {
 			return nil, err
 		}
 	}
