@@ -2,11 +2,13 @@ package engine_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
 func (f *testFleet) requireAllGo(members ...int) {
@@ -111,5 +113,53 @@ func TestFirstAdvertOfARestartedRelayHasItsAnomalies(t *testing.T) {
 		if deadline := f.plan(cells[0][2], request).Deadline; deadline < expected-expected/10 {
 			t.Fatalf("the shortest deadline at step %d is %v, and was %v before the restart", step, deadline, expected)
 		}
+	}
+}
+
+// The deputy's busy link has too few undisturbed samples to show the jitter.
+func TestDeputyKeepsAJitteryPathUntilItHasMeasuredIt(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 3; seed++ {
+		f, cells := startUniformFleet(t, seed, 12, 3)
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		f.hooks.OnSend = func(_ time.Duration, datagram sim.Datagram) (verdict sim.Verdict) {
+			if findCell(cells, datagram.From)+findCell(cells, datagram.To) == 1 {
+				verdict.Delay = time.Duration(random.Int64N(int64(500 * time.Millisecond)))
+			}
+			return verdict
+		}
+		f.advance(time.Minute)
+		members := []int{cells[0][3], cells[1][3], cells[2][3]}
+		request := f.buildShortestRequest(members...)
+		expected := f.plan(members[0], request).Deadline
+		f.Kill(cells[0][0], time.Hour, scenario.DiskKeep)
+		f.scheduleTraffic(time.Minute, 300*time.Millisecond, members...)
+		for step := range 12 {
+			f.advance(5 * time.Second)
+			if deadline := f.plan(members[0], request).Deadline; deadline < expected-expected/5 {
+				t.Fatalf("seed %d: the shortest deadline at step %d is %v, and was %v with the relay", seed, step, deadline, expected)
+			}
+		}
+	}
+}
+
+// A relay of an earlier version sends a deputy no advert, and neither does one that is cut off from it.
+func TestDeputyKeepsTheSlowMembersOfACellThatItDoesNotHear(t *testing.T) {
+	t.Parallel()
+	f, cells := startUniformFleet(t, 1, 8, 2)
+	f.setLinkFault(linkFault{delay: 100 * time.Millisecond}, cells[1][3])
+	drawVerdict := f.hooks.OnSend
+	f.hooks.OnSend = func(now time.Duration, datagram sim.Datagram) sim.Verdict {
+		verdict := drawVerdict(now, datagram)
+		verdict.Drop = datagram.From == cells[1][0] && datagram.To == cells[0][1]
+		return verdict
+	}
+	f.advance(30 * time.Second)
+	request := f.buildShortestRequest(cells[0][3], cells[1][3], cells[1][2])
+	expected := f.plan(cells[0][3], request).Deadline
+	f.Kill(cells[0][0], time.Hour, scenario.DiskKeep)
+	f.advance(time.Minute)
+	if deadline := f.plan(cells[0][3], request).Deadline; deadline < expected-expected/10 {
+		t.Errorf("the shortest deadline is %v, and was %v with the relay", deadline, expected)
 	}
 }

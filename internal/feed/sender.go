@@ -46,9 +46,7 @@ type sender struct {
 	// partialsPaidAt is when the whole burst of partial reports is available again.
 	partialsPaidAt time.Duration
 	arrivalBytes   clock.Rate
-	// reportRate is the sender's part of Station.SetReportRate. Its reports with urgent news conform to that from reportsPaidAt on.
-	reportRate    float64
-	reportsPaidAt time.Duration
+	limit          reportLimit
 }
 
 func newSender(now clock.Now, station *Station, centre fleet.StationID) *sender {
@@ -148,6 +146,7 @@ func (s *sender) isUnreachable() bool { return s.timeoutCount >= maxTimeoutCount
 func (s *sender) endOutage() {
 	if s.isUnreachable() {
 		s.demoteQueued()
+		s.limit.debtBytes = 0
 	}
 	s.timeoutCount = 0
 }
@@ -190,7 +189,7 @@ func (s *sender) getSendAt(now clock.Now) time.Duration {
 	bytesPerSecond := catchUpBytesPerSecond + 2*s.arrivalBytes.Get(now.Mono)
 	sendAt = max(sendAt, s.lastSentAt+clock.Scale(time.Second, targetReportBytes/bytesPerSecond))
 	if s.hasUrgentNews() {
-		sendAt = max(min(sendAt, s.lastSentAt+urgentInterval), s.getUrgentAllowedAt())
+		sendAt = max(min(sendAt, s.lastSentAt+urgentInterval), s.limit.getAllowedAt())
 	}
 	return min(sendAt, s.heartbeatAt)
 }
@@ -227,10 +226,11 @@ func (s *sender) sendReport(now clock.Now) {
 	isOverdue := now.Mono > s.acknowledgedAt+HeartbeatInterval
 	station.output = append(station.output, Envelope{Peer: s.centre, Payload: c.Output, IsUrgent: isUrgent || isOverdue, NeedsProbe: report.NeedsProbe})
 
+	if isUrgent && !s.isUnreachable() {
+		s.limit.chargeReport(now.Mono, len(c.Output))
+	}
 	lostAt := now.Mono + s.urgentTimeout
-	if isUrgent {
-		s.chargeReport(now, len(c.Output))
-	} else {
+	if !isUrgent {
 		lostAt += bulkExtraTimeout
 	}
 	timeoutAt := lostAt

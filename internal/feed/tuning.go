@@ -43,8 +43,8 @@ const (
 	arrivalWindow         = 10 * time.Second
 	// urgentInterval keeps a flood of alarms under 15% of a 256 kbit/s link.
 	urgentInterval = 100 * time.Millisecond
-	// Under Station.SetReportRate, reportBurstTime of the rate may go at once. A datagram adds reportOverheadBytes to a report.
-	reportBurstTime     = time.Second
+	// Under Station.SetReportRate, reportBurstBytes go to each centre at once, so that a few alarms never wait. A datagram adds reportOverheadBytes to a report.
+	reportBurstBytes    = 8 * (targetReportBytes + reportOverheadBytes)
 	reportOverheadBytes = 64
 	// scanInterval spaces the reads of the disk, also after an error.
 	scanInterval = 100 * time.Millisecond

@@ -23,8 +23,8 @@ type takeover struct {
 	// isStarted means that the links are open, and measuredAt is when their first measurement ends.
 	isStarted  bool
 	measuredAt time.Duration
-	// inheritedPaths are those that the deputy knew at lostAt.
-	inheritedPaths []wire.Anomaly
+	// inherited holds the anomalies that the deputy knew at lostAt, and has yet to replace.
+	inherited []wire.Anomaly
 }
 
 func (s *Survey) isActingDeputy() bool { return s.takeover != nil && s.takeover.isStarted }
@@ -77,7 +77,7 @@ func (s *Survey) updateTakeover(now clock.Now) {
 		return
 	}
 	if s.takeover == nil {
-		s.takeover = &takeover{lostAt: now.Mono, startAt: clock.Never, inheritedPaths: slices.DeleteFunc(slices.Clone(s.conditions.Anomalies), func(a wire.Anomaly) bool { return !a.IsPath })}
+		s.takeover = &takeover{lostAt: now.Mono, startAt: clock.Never, inherited: s.listInheritedAnomalies()}
 	}
 	t := s.takeover
 	if t.startAt == clock.Never && slices.ContainsFunc(s.config.Transport.ListLinks(), func(l *transport.Link) bool { return l.HasAckedSince(t.lostAt) }) {
@@ -117,11 +117,13 @@ func (s *Survey) updateActingDeputy(now clock.Now) {
 	}
 	own := s.listSlowMembers()
 	all, ownPaths := s.appendPeerAnomalies(now, slices.Clone(own), &advert)
+	s.reviewInherited()
 	s.probeIdleLinks(now, false)
 	if now.Mono < s.takeover.measuredAt || !advert.IsMeasured {
 		return
 	}
-	advert.Anomalies = s.limitAnomalies(append(all, s.listUnreportedPaths()...))
+	advert.Anomalies = s.limitAnomalies(mergeAnomalies(all, s.takeover.inherited))
+	ownPaths = mergeAnomalies(ownPaths, slices.DeleteFunc(slices.Clone(s.takeover.inherited), func(a wire.Anomaly) bool { return !a.IsPath || a.Delay == 0 }))
 	self := s.ensurePeer(s.self.ID)
 	self.advert, self.heardAt = advert, now.Mono
 	s.publish(now, &s.forMembers, &advert)
@@ -155,12 +157,4 @@ func (s *Survey) listSlowMembers() (anomalies []wire.Anomaly) {
 		}
 	}
 	return anomalies
-}
-
-// listUnreportedPaths returns the inherited paths to cells whose relay is lost too, and whose deputy has sent no report.
-func (s *Survey) listUnreportedPaths() []wire.Anomaly {
-	return slices.DeleteFunc(slices.Clone(s.takeover.inheritedPaths), func(path wire.Anomaly) bool {
-		cell := s.conditions.Placement.FindAreaCell(path.Station)
-		return cell == nil || s.config.Transport.FindLink(cell.Relay.ID).IsReachable() || s.findDeputyReport(cell) != nil
-	})
 }
