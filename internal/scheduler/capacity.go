@@ -38,7 +38,6 @@ type capacityEstimator struct {
 	// hasGuarantee means that the station holds a guaranteed decision, whose plan relies on the nominal capacity.
 	hasGuarantee bool
 	shape        queueShape
-	standing     standingDelay
 }
 
 // queueState is what a station observed while it was allowed share of its nominal capacity.
@@ -100,7 +99,6 @@ func (e *capacityEstimator) takeDelay(now, delay, spread time.Duration, usedShar
 	previousDelay := e.previousDelay
 	e.previousDelay, e.baseline = delay, min(e.baseline, max(delay+spread+e.tolerance/4, 0))
 	queue := delay - e.baseline
-	e.standing.addMeasurement(now, queue, e.tolerance)
 	switch {
 	case queue <= e.tolerance/2 || e.share == 1 && queue <= e.tolerance:
 		e.undoShare, e.frameCount, e.arrivedCount = 0, 0, 0
@@ -122,8 +120,7 @@ func (e *capacityEstimator) takeDelay(now, delay, spread time.Duration, usedShar
 
 // mayBeJitter is false if anything shows that the delay is a queue, or one was found within congestionMemory.
 func (e *capacityEstimator) mayBeJitter(now, queue time.Duration) bool {
-	isStandingQueue := e.shape.isQueue() && e.standing.isQueue(now, e.tolerance)
-	return queue < maxJitterDelay && !e.hasOverflowed() && !isStandingQueue && (e.decreasedAt == 0 || now-e.decreasedAt > congestionMemory)
+	return queue < maxJitterDelay && !e.hasOverflowed() && !e.shape.isQueue() && (e.decreasedAt == 0 || now-e.decreasedAt > congestionMemory)
 }
 
 // hasOverflowed reports whether more frames were lost since the queue began than the usual loss explains.

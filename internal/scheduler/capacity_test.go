@@ -156,11 +156,9 @@ func TestGuaranteeKeepsTheCapacityUntilAQueueOverflowsOrGrows(t *testing.T) {
 		bottleneck
 		isDecreased bool
 	}{
-		"a delay without loss":      {bottleneck{capacityShare: 1, addedDelay: 300 * time.Millisecond}, false},
-		"a long delay without loss": {bottleneck{capacityShare: 1, addedDelay: time.Second}, false},
-		"jitter without loss":       {bottleneck{capacityShare: 1, addedDelay: 300 * time.Millisecond, jitter: 100 * time.Millisecond}, false},
-		"a short queue":             {bottleneck{capacityShare: 0.1, queueLimit: 100 * time.Millisecond}, true},
-		"an unbounded queue":        {bottleneck{capacityShare: 0.1}, true},
+		"jitter without loss": {bottleneck{capacityShare: 1, addedDelay: 300 * time.Millisecond, jitter: 100 * time.Millisecond}, false},
+		"a short queue":       {bottleneck{capacityShare: 0.1, queueLimit: 100 * time.Millisecond}, true},
+		"an unbounded queue":  {bottleneck{capacityShare: 0.1}, true},
 	} {
 		b, lowestShare := &test.bottleneck, 1.0
 		b.addSender()

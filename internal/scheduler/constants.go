@@ -56,8 +56,8 @@ const (
 	minSmoothCount, maxSmoothChange = 2, 0.08
 	minRiseCount, minRiseRatio      = 3, 2
 	congestionMemory                = 30 * time.Second
-	// Those measurements count only once the excess has been above minStandingDelay for minStandingTime. Plans allow for a shorter queue as a delay.
-	minStandingDelay, minStandingTime = 450 * time.Millisecond, time.Second
+	// A rise starts with a measurement whose round trips differ by at most maxRiseStartChange of their excess.
+	maxRiseStartChange = 0.5
 	// A station with fewer than minQueuedFrames in a queue gains nothing by sending less.
 	minQueuedFrames = 8
 	// Below maxLowLoss a run takes barely longer than a loss-free one, so its plan may have no time for a repeat.

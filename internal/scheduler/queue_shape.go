@@ -27,31 +27,11 @@ func (s *queueShape) addMeasurement(delays []time.Duration, tolerance time.Durat
 		s.riseCount, s.startDelay = 0, mean
 	}
 	s.lastDelay = mean
+	if s.riseCount == 0 && float64(changeSum) > maxRiseStartChange*float64(sum) {
+		s.lastDelay = 0 // It may span the onset of jitter, whose full delay would then pass for a rise.
+	}
 }
 
 func (s *queueShape) isQueue() bool {
 	return s.smoothCount >= minSmoothCount || s.riseCount >= minRiseCount && s.lastDelay >= minRiseRatio*s.startDelay
-}
-
-// standingDelay tells a queue from a delay that has its shape and does not depend on the load. A queue that needs a
-// lower rate is long, lasts, and varies with the number of decisions.
-type standingDelay struct {
-	// If isLong, the excess has been between lowest and highest, above minStandingDelay, since startedAt.
-	isLong                     bool
-	startedAt, lowest, highest time.Duration
-}
-
-func (d *standingDelay) addMeasurement(now, excess, tolerance time.Duration) {
-	switch {
-	case excess <= max(minStandingDelay, tolerance):
-		d.isLong = false
-	case d.isLong:
-		d.lowest, d.highest = min(d.lowest, excess), max(d.highest, excess)
-	default:
-		*d = standingDelay{isLong: true, startedAt: now, lowest: excess, highest: excess}
-	}
-}
-
-func (d *standingDelay) isQueue(now, tolerance time.Duration) bool {
-	return d.isLong && now-d.startedAt >= minStandingTime && d.highest-d.lowest > tolerance
 }

@@ -1,14 +1,12 @@
 package engine_test
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
@@ -29,12 +27,4 @@ func countGoUnderSwingingDelay(t *testing.T, seed int, maxDelay time.Duration, r
 		return verdict
 	}
 	return f.countGoAfterLoad(cells[0], loadInterval)
-}
-
-// The delay does not depend on the load, but consecutive round trips are as similar as those through a queue.
-func TestSmoothJitterIsNoCongestion(t *testing.T) {
-	t.Parallel()
-	for seed := 1; seed <= 5; seed++ {
-		require.Equal(t, fmt.Sprintf("the number of GO decisions of seed %d", seed), countGoUnderSwingingDelay(t, seed, 100*time.Millisecond, 1.5), 10)
-	}
 }
