@@ -12,7 +12,7 @@ import (
 )
 
 // failOrdersTogether opens orderCount orders with one execution time, at which every member reports a failure.
-func (f *testFleet) failOrdersTogether(orderCount int, drawMembers func(count int) []int) {
+func (f *testFleet) failOrdersTogether(orderCount int, drawMembers func(count int) []int) []decision.ID {
 	const interval = 200 * time.Millisecond
 	executeAt := f.Now() + time.Duration(orderCount)*interval + 30*time.Second
 	ids, groups := make([]decision.ID, orderCount), make([][]int, orderCount)
@@ -29,10 +29,12 @@ func (f *testFleet) failOrdersTogether(orderCount int, drawMembers func(count in
 			require.NoError(f.t, f.reportResult(member, id, decision.ResultFailed))
 		}
 	}
+	return ids
 }
 
 // countNoGoAfterAlarmFlood opens decisions with the shortest deadline while the stations report hundreds of failed orders.
-func countNoGoAfterAlarmFlood(t *testing.T, seed uint64, linkRate, towerRate string) (noGoCount, admittedCount int) {
+// addLoad, unless nil, runs after the failures.
+func countNoGoAfterAlarmFlood(t *testing.T, seed uint64, linkRate, towerRate string, addLoad func(f *testFleet, orders []decision.ID)) (noGoCount, admittedCount int) {
 	t.Helper()
 	const stationCount, orderCount = 12, 300
 	f := startScenario(t, fmt.Sprintf("seed: %d\nnetwork: {loss: 0}\nfleet: {stations: %d, towers: 3, centres: 2, %s"+
@@ -40,7 +42,9 @@ func countNoGoAfterAlarmFlood(t *testing.T, seed uint64, linkRate, towerRate str
 	f.waitUntilReady(listIndexes(stationCount)...)
 	random := rand.New(rand.NewPCG(seed, 0))
 	drawMembers := func(count int) []int { return random.Perm(stationCount)[:count] }
-	f.failOrdersTogether(orderCount, drawMembers)
+	if orders := f.failOrdersTogether(orderCount, drawMembers); addLoad != nil {
+		addLoad(f, orders)
+	}
 	var admitted []decision.ID
 	for range 60 {
 		members := drawMembers(4)
@@ -66,7 +70,7 @@ func TestAlarmFloodLeavesRoomForGuaranteedDecisions(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := uint64(1); seed <= 5; seed++ {
-				if noGoCount, admittedCount := countNoGoAfterAlarmFlood(t, seed, test.linkRate, test.towerRate); noGoCount > 0 || admittedCount < 50 {
+				if noGoCount, admittedCount := countNoGoAfterAlarmFlood(t, seed, test.linkRate, test.towerRate, nil); noGoCount > 0 || admittedCount < 50 {
 					t.Errorf("%d of %d admitted decisions of seed %d are NO-GO, expected 0 of at least 50", noGoCount, admittedCount, seed)
 				}
 			}
