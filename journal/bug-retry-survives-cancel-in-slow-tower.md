@@ -15,8 +15,12 @@ None of these rules lets a retry pass that a member's own record stopped before.
 
 **Cost.** After `cancel` at a centre that is far ahead, a station that missed the call cannot retry until the centre's time; the others can (`TestKnownIssueStationThatMissedAFastCentresCancellationCannotRetry`).
 
-**Open.** A restart loses the correction, so an automatic retry of that earlier retry can still switch (`TestKnownIssueCancellationInASlowTowerMissesAnAutomaticRetryAfterARestart`).
-An attempt had a restarted member that holds a cancellation end every such automatic retry. That also ended the ordinary ones, with right clocks, which `TestAutomaticRetryInheritsTheCancellationsThatItsCallerFollowed` requires.
-Left to try: save the corrected time, which covers a restart after the correction.
+**After a restart.** The relation of the two clocks was at first only in memory, so an automatic retry of that earlier retry still switched after the members had restarted.
+A failed attempt had a restarted member that holds a cancellation end every such automatic retry. That also ended the ordinary ones, with right clocks, which `TestAutomaticRetryInheritsTheCancellationsThatItsCallerFollowed` requires.
+Now each cancellation is saved with the boot's clock ID and the monotonic time, at the end of the record, so a restarted process has the exact correction.
+After a reboot no such relation exists, and the member's own clocks look the same whether they were slow before it or not. It then bounds the cancellation by its own start: it votes no in
+an automatic retry of a caller's retry from before that start, and does not count in its quorum if it is left out. A cancellation that is dated after the request is exempt, because the retry's digest decides on it.
+
+**Cost of that.** About 17 bytes for each saved cancellation, and an earlier build cannot read such a record. If a member reboots, or is upgraded, between a caller's retry of a cancelled action and its automatic retry, the latter ends as `cancelled`.
 
 **Tests.** `slow_tower_test.go` in `internal/centre`.

@@ -57,7 +57,7 @@ func (l *cancellationLog) addCancellation(now time.Time, id decision.ID, cancell
 	if now.Sub(l.prunedAt).Abs() > time.Minute {
 		l.prunedAt = now
 		maps.DeleteFunc(l.byDecision, func(_ decision.ID, held []decision.HeldCancellation) bool {
-			isExpired := now.Sub(held[len(held)-1].LearnedAt) > 2*cancellationLifetime
+			isExpired := now.Sub(held[len(held)-1].LearnedAt.Wall) > 2*cancellationLifetime
 			if isExpired {
 				l.count -= len(held)
 			}
@@ -67,7 +67,7 @@ func (l *cancellationLog) addCancellation(now time.Time, id decision.ID, cancell
 	if l.count == maxLoggedCancellations {
 		return false
 	}
-	l.byDecision[id] = append(l.byDecision[id], decision.HeldCancellation{Cancellation: cancellation, LearnedAt: now})
+	l.byDecision[id] = append(l.byDecision[id], decision.HeldCancellation{Cancellation: cancellation, LearnedAt: decision.ClockReading{Wall: now}})
 	l.count++
 	return true
 }

@@ -26,6 +26,10 @@ func runSlowTowerTest(t *testing.T, test func(s *slowTowerTest)) {
 			rows[index].Tower = fleet.Tower{Name: fmt.Sprint("tower ", index/4)}
 		}
 		f.replaceFleet(rows, f.nodes)
+		for _, station := range f.stations {
+			station.clockID = 1
+			station.startProcess()
+		}
 		f.runFor(orderDuration)
 		s := &slowTowerTest{virtualFleet: f, slowTower: f.stations[:4], slowMembers: f.stations[2:4:4], initiator: f.stations[7], added: f.stations[6]}
 		s.first = f.runVetoedDecision(s.initiator, buildOrder(append(s.slowMembers, s.initiator)...))
@@ -78,4 +82,77 @@ func TestCancellationInASlowTowerCoversAnEarlierRetry(t *testing.T) {
 			})
 		}
 	}
+}
+
+// restartSlowMembers makes the members' monotonic clock a new one if isReboot.
+func (s *slowTowerTest) restartSlowMembers(isReboot bool) {
+	for _, member := range s.slowMembers {
+		if isReboot {
+			member.clockID++
+		}
+		member.startProcess()
+	}
+}
+
+func buildAutomaticRetryOf(id decision.ID, members ...*virtualNode) decision.Request {
+	request := buildOrder(members...)
+	request.RetryOf, request.IdempotencyKey = id, decision.FormatAutomaticRetryKey(id.String())
+	return request
+}
+
+func TestCancellationInASlowTowerCoversAnAutomaticRetryAfterARestart(t *testing.T) {
+	t.Parallel()
+	for variant := range 8 {
+		isReboot, isCorrectedFirst, leavesTowerOut := variant&1 != 0, variant&2 != 0, variant&4 != 0
+		t.Run(fmt.Sprint(isReboot, isCorrectedFirst, leavesTowerOut), func(t *testing.T) {
+			t.Parallel()
+			runSlowTowerTest(t, func(s *slowTowerTest) {
+				others := map[bool][]*virtualNode{true: {s.added}, false: s.slowMembers}[leavesTowerOut]
+				retry := s.cancelHiddenRetry(s.slowMembers[0], others...)
+				if isCorrectedFirst {
+					s.setClockOffset(0)
+				}
+				s.restartSlowMembers(isReboot)
+				s.runFor(time.Second)
+				s.setClockOffset(0)
+				s.requireExecutionCount(0)
+				_, _, _ = s.initiator.Open(s.t.Context(), buildAutomaticRetryOf(retry, append(others, s.initiator)...)) // It can be refused.
+				s.requireExecutionCount(0)
+
+				group := append(s.slowMembers, s.initiator)
+				later := buildExplicitRetry(s.first, group...)
+				later.IdempotencyKey = "order-7-c"
+				s.openDecision(s.initiator, buildAutomaticRetryOf(s.runVetoedDecision(s.initiator, later), group...))
+				s.requireExecutionCount(1)
+			})
+		})
+	}
+}
+
+func TestAutomaticRetryOfARequestAfterACorrectedCancellationRunsAfterAProcessRestart(t *testing.T) {
+	t.Parallel()
+	runSlowTowerTest(t, func(s *slowTowerTest) {
+		require.NoError(s.t, s.tryCancel(s.slowMembers[0], s.first))
+		s.setClockOffset(0)
+		s.runFor(orderDuration)
+		group := append(s.slowMembers, s.initiator)
+		retry := s.runVetoedDecision(s.initiator, buildExplicitRetry(s.first, group...))
+		s.restartSlowMembers(false)
+		s.runFor(orderDuration)
+		s.openDecision(s.initiator, buildAutomaticRetryOf(retry, group...))
+		s.requireExecutionCount(1)
+	})
+}
+
+func TestCorrectionOfASlowTowerDoesNotMoveACancellationFromARightClock(t *testing.T) {
+	t.Parallel()
+	runSlowTowerTest(t, func(s *slowTowerTest) {
+		s.setClockOffset(-time.Hour)
+		s.runFor(orderDuration)
+		require.NoError(s.t, s.tryCancel(s.initiator, s.first))
+		s.setClockOffset(0)
+		s.runFor(orderDuration)
+		s.openDecision(s.initiator, buildExplicitRetry(s.first, append(s.slowMembers, s.initiator)...))
+		s.requireExecutionCount(1)
+	})
 }

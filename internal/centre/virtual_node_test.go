@@ -33,6 +33,8 @@ type virtualNode struct {
 	// startedAt is the start of the process, and executedIDs has each decision for which the station got execute.
 	startedAt   time.Time
 	executedIDs []decision.ID
+	// clockID is zero if each start of the process counts as a reboot.
+	clockID decision.ClockID
 	// clockOffset is the error of the wall clock.
 	clockOffset time.Duration
 	// extraSyncTime delays each write, which a stop of the process then loses.
@@ -50,7 +52,7 @@ func (n *virtualNode) startProcess() {
 	var err error
 	n.engine, err = engine.New(f.getNow(), engine.Config{
 		Settings: engine.DefaultSettings(), Self: n.row.ID, Key: makeVirtualKey(n.row.ID), Fleet: f.fleet,
-		Random: f.random, ThresholdRandom: f.random, Recovered: n.disk.recoverState(),
+		Random: f.random, ThresholdRandom: f.random, Recovered: n.disk.recoverState(), ClockID: n.clockID,
 	})
 	require.NoError(f.t, err)
 	n.startedAt, n.result = time.Now(), decision.ResultSwitched

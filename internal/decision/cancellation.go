@@ -28,8 +28,16 @@ type Cancellation struct {
 // HeldCancellation is a Cancellation in a record.
 type HeldCancellation struct {
 	Cancellation
-	// LearnedAt is by the clock of the record's station.
-	LearnedAt time.Time
+	// LearnedAt is by the clocks of the record's station.
+	LearnedAt ClockReading
+}
+
+// ClockReading is one instant by both clocks of a station.
+type ClockReading struct {
+	Wall time.Time
+	// Mono is by the clock ClockID. Both are zero in a record of an earlier version, and at a centre.
+	Mono    time.Duration
+	ClockID ClockID
 }
 
 func compareCancellations(a, b Cancellation) int {
@@ -54,19 +62,20 @@ func (r *Record) IsCancelled() bool { return r.Reason == ReasonCancelled || !r.C
 // ListCancellations returns Cancellations, or the one that an earlier version has stored.
 func (r *Record) ListCancellations() []HeldCancellation {
 	if len(r.Cancellations) == 0 && !r.CancelledAt.IsZero() {
-		return []HeldCancellation{{Cancellation{At: r.CancelledAt}, r.CancelledAt}}
+		return []HeldCancellation{{Cancellation{At: r.CancelledAt}, ClockReading{Wall: r.CancelledAt}}}
 	}
 	return r.Cancellations
 }
 
 // AddCancellation takes in a cancellation at the time now. It copies Cancellations, which saved records and outstanding batches share.
-func (r *Record) AddCancellation(now time.Time, added Cancellation) (isChanged bool) {
+func (r *Record) AddCancellation(now ClockReading, added Cancellation) (isChanged bool) {
 	held := r.ListCancellations()
 	index, isHeld := slices.BinarySearchFunc(held, added, func(a HeldCancellation, b Cancellation) int { return compareCancellations(a.Cancellation, b) })
 	if isHeld || index == 0 && len(held) == MaxCancellations {
 		return false
 	}
-	held = slices.Insert(slices.Clone(held), index, HeldCancellation{added, now.UTC()})
+	now.Wall = now.Wall.UTC()
+	held = slices.Insert(slices.Clone(held), index, HeldCancellation{added, now})
 	r.Cancellations = held[max(len(held)-MaxCancellations, 0):]
 	if r.CancelledAt = r.CancelledAt.Add(time.Millisecond); added.At.After(r.CancelledAt) {
 		r.CancelledAt = added.At
@@ -75,7 +84,7 @@ func (r *Record) AddCancellation(now time.Time, added Cancellation) (isChanged b
 }
 
 // MarkCancelled is AddCancellation for a call by the token caller. CancelledBy names only the first, and the note of a veto stays.
-func (r *Record) MarkCancelled(now time.Time, added Cancellation, note, caller string) (isChanged bool) {
+func (r *Record) MarkCancelled(now ClockReading, added Cancellation, note, caller string) (isChanged bool) {
 	previousCaller, previousNote := r.CancelledBy, r.Note
 	if r.Reason != ReasonCancelled {
 		r.CancelledBy = cmp.Or(r.CancelledBy, caller)
@@ -121,7 +130,7 @@ func digestCancellations(held []HeldCancellation, after time.Time) (digest fleet
 // clock of the station that has held.
 func NewRequestedRetry(receivedAt time.Time, maxClockError time.Duration, held []HeldCancellation) ID {
 	earliest := TruncateTime(receivedAt.Add(-2 * maxClockError))
-	known := slices.DeleteFunc(slices.Clone(held), func(cancellation HeldCancellation) bool { return !cancellation.LearnedAt.Before(receivedAt) })
+	known := slices.DeleteFunc(slices.Clone(held), func(cancellation HeldCancellation) bool { return !cancellation.LearnedAt.Wall.Before(receivedAt) })
 	digest, _ := digestCancellations(known, earliest)
 	return NewID(earliest, digest, [IDRandomBytes]byte{})
 }

@@ -10,7 +10,7 @@ import (
 func TestRetryFollowsOnlyTheCancellationsThatItsInitiatorHeld(t *testing.T) {
 	now := time.UnixMilli(1_800_000_000_000).UTC()
 	var initiator Record
-	initiator.AddCancellation(now.Add(-time.Nanosecond), Cancellation{Origin: 1, At: now})
+	initiator.AddCancellation(ClockReading{Wall: now.Add(-time.Nanosecond)}, Cancellation{Origin: 1, At: now})
 	requested := NewRequestedRetry(now, time.Second, initiator.Cancellations)
 	for added, expected := range map[Cancellation]bool{
 		{Origin: 1, At: now}: true,
@@ -19,7 +19,7 @@ func TestRetryFollowsOnlyTheCancellationsThatItsInitiatorHeld(t *testing.T) {
 		{Origin: 2, At: now.Add(-2 * time.Second)}:                  true,
 	} {
 		member := initiator
-		member.AddCancellation(now, added)
+		member.AddCancellation(ClockReading{Wall: now}, added)
 		require.Equal(t, "the retry follows "+added.At.String(), FollowsCancellations(requested, member.Cancellations), expected)
 	}
 	waiting := NewRequestedRetry(now.Add(-time.Nanosecond), time.Second, initiator.Cancellations)
@@ -31,7 +31,7 @@ func TestFullRecordCoversARetryThatADroppedCancellationMayCover(t *testing.T) {
 	var record Record
 	var clock CancellationClock
 	for range MaxCancellations + 1 {
-		require.Equal(t, "a call in the same millisecond is new", record.AddCancellation(now, Cancellation{Origin: 1, At: clock.IssueTime(now)}), true)
+		require.Equal(t, "a call in the same millisecond is new", record.AddCancellation(ClockReading{Wall: now}, Cancellation{Origin: 1, At: clock.IssueTime(now)}), true)
 	}
 	require.Equal(t, "cancellations", len(record.Cancellations), MaxCancellations)
 	for delay, expected := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {

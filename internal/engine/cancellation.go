@@ -26,14 +26,14 @@ type cancellation struct {
 	identity     decision.Cancellation
 }
 
-func (c *cancellation) markRecord(now clock.Now, record *decision.Record) (isChanged bool) {
-	return record.MarkCancelled(now.Wall, c.identity, c.note, c.caller)
+func (c *cancellation) markRecord(now decision.ClockReading, record *decision.Record) (isChanged bool) {
+	return record.MarkCancelled(now, c.identity, c.note, c.caller)
 }
 
 // coversLiveAttempt reports whether a cancellation from another node, which can have been long under way, applies to spec.
 func (e *Engine) coversLiveAttempt(cancelled *decision.Spec, identity decision.Cancellation, spec *decision.Spec) bool {
 	record := &decision.Record{Spec: *cancelled}
-	if record.AddCancellation(identity.At, identity); !reconcile.CoversAttempt(record, spec, nil) {
+	if record.AddCancellation(decision.ClockReading{Wall: identity.At}, identity); !reconcile.CoversAttempt(record, spec, nil) {
 		return false
 	}
 	if spec.RequestedRetry.IsZero() {
@@ -122,7 +122,7 @@ func (e *Engine) cancelUninvited(now clock.Now, id decision.ID, request cancella
 		return notFound
 	}
 	record := decision.Record{Spec: *spec, VotedAt: decision.TruncateTime(now.Wall)}
-	request.markRecord(e.correctClock(now), &record)
+	request.markRecord(e.getClockReading(now), &record)
 	record.Reason = decision.ReasonCancelled
 	if err := e.reconciler.AddVetoedRecord(e.correctClock(now), record); err != nil {
 		return err
@@ -157,7 +157,7 @@ func (e *Engine) cancelAttempts(now clock.Now, attempts []*membership, request c
 	var cancelled []*membership
 	for _, m := range attempts {
 		if m != nil && m.member.CanCancel() && (!request.isFromCentre || m.record.Spec.ID == request.id || e.coversLiveAttempt(&decision.Spec{}, request.identity, &m.record.Spec)) {
-			request.markRecord(e.correctClock(now), &m.record)
+			request.markRecord(e.getClockReading(now), &m.record)
 			m.record.VotedAt = decision.TruncateTime(now.Wall)
 			m.voteNo(decision.ReasonCancelled, request.note)
 			e.startNotice(now, &m.record.Spec, vetoNotice{isNo: true, veto: m.record.GetVeto(), cancelledAt: e.getNoticeTime(now, request.identity)})
@@ -240,7 +240,7 @@ func newOtherAttemptError(cancelled, other decision.ID) error {
 // saveCancellation marks a decision that is NO-GO as cancelled. A repetition writes nothing.
 func (e *Engine) saveCancellation(now clock.Now, spec *decision.Spec, request cancellation) error {
 	markRecord := func(record *decision.Record) (isChanged bool) {
-		if isChanged = request.markRecord(e.correctClock(now), record); isChanged && !request.isFromCentre {
+		if isChanged = request.markRecord(e.getClockReading(now), record); isChanged && !request.isFromCentre {
 			e.startNotice(now, spec, vetoNotice{veto: decision.Veto{Note: request.note}, cancelledAt: request.identity.At})
 		}
 		return isChanged
@@ -273,10 +273,10 @@ func (e *Engine) cancelLinkedAttempts(now clock.Now, spec *decision.Spec, reques
 func (m *membership) voteNoIfBlocked(now clock.Now) (isBlocked bool, err error) {
 	e, spec := m.engine, &m.record.Spec
 	blocking, isCancellation, err := e.reconciler.FindBlockingAttempt(spec)
-	if blocking == nil && err == nil && isCheckedRetry(spec) && len(e.cancellationOrigins.keys) > 0 {
+	if blocking == nil && err == nil && isCheckedRetry(spec) {
 		var attempts []*decision.Record
 		attempts, err = e.reconciler.ListActionRecords(spec.ListTags(), nil)
-		if blocking = e.findRedatedCancellation(now, spec, attempts); blocking != nil {
+		if blocking = cmp.Or(e.findRedatedCancellation(now, spec, attempts), e.findUndatedCancellation(now, spec, attempts)); blocking != nil {
 			isCancellation, err = true, nil
 		}
 	}

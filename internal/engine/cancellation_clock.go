@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
@@ -10,50 +11,40 @@ import (
 // A tower whose clocks are all behind confirms them itself, and dates a cancellation too early. A decision with another tower
 // has no GO until they are corrected, so a member moves the cancellations that it holds forward by that correction.
 
-const (
-	// maxDatedCancellations bounds the memory of cancellationOrigins.
-	maxDatedCancellations = 1 << 14
-	// minClockCorrection exceeds the drift of a disciplined clock while a retry is under way.
-	minClockCorrection = 100 * time.Millisecond
-)
+// minClockCorrection exceeds the drift of a disciplined clock while a retry is under way.
+const minClockCorrection = 100 * time.Millisecond
 
-// cancellationOrigins has the wall time of the monotonic clock's zero when this process first saved each cancellation.
-type cancellationOrigins struct {
-	byKey map[cancellationKey]time.Time
-	// keys is oldest first.
-	keys []cancellationKey
-}
-
-type cancellationKey struct {
-	decision  decision.ID
-	unixMilli int64
-}
-
-func (o *cancellationOrigins) addRecord(now clock.Now, record *decision.Record) {
-	for _, held := range record.Cancellations {
-		key := cancellationKey{record.Spec.ID, held.At.UnixMilli()}
-		if _, isDated := o.byKey[key]; isDated {
-			continue
-		}
-		if o.byKey == nil {
-			o.byKey = map[cancellationKey]time.Time{}
-		}
-		if o.byKey[key], o.keys = now.Wall.Add(-now.Mono), append(o.keys, key); len(o.keys) > maxDatedCancellations {
-			delete(o.byKey, o.keys[0])
-			o.keys = o.keys[1:]
-		}
-	}
+func (e *Engine) getClockReading(now clock.Now) decision.ClockReading {
+	return e.reconciler.GetClockReading(e.correctClock(now))
 }
 
 // findRedatedCancellation returns the one of attempts with a cancellation that precedes the request for retry only by the clock from before a correction, or nil.
 func (e *Engine) findRedatedCancellation(now clock.Now, retry *decision.Spec, attempts []*decision.Record) *decision.Record {
-	requestedAt, origin := retry.RequestedRetry.CreatedAt(), e.correctClock(now).Wall.Add(-now.Mono)
+	requestedAt, corrected := retry.RequestedRetry.CreatedAt(), e.correctClock(now)
+	return findEarlierCancellation(requestedAt, attempts, func(held decision.HeldCancellation) bool {
+		correction := held.LearnedAt.Mono - corrected.ToMono(held.LearnedAt.Wall)
+		// A time that is ahead of LearnedAt is from a clock that did not have the whole error.
+		at := slices.MinFunc([]time.Time{held.At, held.LearnedAt.Wall}, time.Time.Compare)
+		return held.LearnedAt.ClockID == e.clockID && correction >= minClockCorrection && at.Add(correction).After(requestedAt)
+	})
+}
+
+// findUndatedCancellation returns the one of attempts with a cancellation from an earlier boot that may be later than the caller's
+// request behind the automatic retry, or nil. The correction since then is unknown, so only the start of this process bounds
+// its time. The station withdraws from a caller's own retry from before that start in any case.
+func (e *Engine) findUndatedCancellation(now clock.Now, retry *decision.Spec, attempts []*decision.Record) *decision.Record {
+	requestedAt := retry.RequestedRetry.CreatedAt()
+	if !retry.IsAutomaticRetry() || e.toMono(now, requestedAt) >= e.startedAt {
+		return nil
+	}
+	return findEarlierCancellation(requestedAt, attempts, func(held decision.HeldCancellation) bool { return held.LearnedAt.ClockID != e.clockID })
+}
+
+// findEarlierCancellation returns the one of attempts with a cancellation that is not dated after requestedAt and isSelected, or nil.
+func findEarlierCancellation(requestedAt time.Time, attempts []*decision.Record, isSelected func(decision.HeldCancellation) bool) *decision.Record {
 	for _, attempt := range attempts {
-		for _, held := range attempt.Cancellations {
-			earlierOrigin, isDated := e.cancellationOrigins.byKey[cancellationKey{attempt.Spec.ID, held.At.UnixMilli()}]
-			correction := origin.Sub(earlierOrigin)
-			isRedated := isDated && correction >= minClockCorrection && !held.At.After(requestedAt) && held.At.Add(correction).After(requestedAt)
-			if isRedated && !attempt.Spec.Test {
+		for _, held := range attempt.ListCancellations() {
+			if !attempt.Spec.Test && !held.At.After(requestedAt) && isSelected(held) {
 				return attempt
 			}
 		}

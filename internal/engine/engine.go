@@ -70,8 +70,6 @@ type Engine struct {
 	refusals  refusalLog
 	// actionAnswers has the last time at which this station has answered, for each action, that it holds no attempt that may switch.
 	actionAnswers refusalLog
-	// cancellationOrigins is lost at a restart, after which the station withdraws from each caller's retry from before it.
-	cancellationOrigins cancellationOrigins
 	// openedID is the decision that the last Open created, or zero.
 	openedID decision.ID
 	// notices is oldest first.

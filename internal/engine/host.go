@@ -111,7 +111,7 @@ func (h *host) LearnLiveResults(id decision.ID, switched, failed protocol.Member
 
 func (h *host) LearnLiveCancellation(id decision.ID, cancellation decision.Cancellation) (isSaved bool) {
 	(*Engine)(h).deferAdvance(id, func(m *membership) {
-		if m.record.AddCancellation(m.engine.correctClock(h.now).Wall, cancellation) {
+		if m.record.AddCancellation(m.engine.getClockReading(h.now), cancellation) {
 			m.markRecordDirty()
 		}
 		isSaved = m.savedCancelledAt.Equal(m.record.CancelledAt)

@@ -149,9 +149,6 @@ func (e *Engine) observeEvidence(now clock.Now, batch *decision.Batch) {
 		if record.VoidsRetries() {
 			e.stopOtherAttempts(now, &record.Spec)
 		}
-		if len(record.Cancellations) > 0 {
-			e.cancellationOrigins.addRecord(e.correctClock(now), record)
-		}
 	}
 }
 

@@ -104,5 +104,6 @@ func (h retryHost) SaveRetry(source fleet.StationID, selector retry.Selector, at
 		err = decision.ErrPending
 	}
 	// An earlier process may have denied the action too. The retry is saved all the same, so that a cancellation learns of it.
-	return err == nil && !h.mayPredateStart(h.now, attempt.ID) && !h.mayHaveDenied(h.now, requested, selector.Tags), err
+	return err == nil && !h.mayPredateStart(h.now, attempt.ID) && !h.mayHaveDenied(h.now, requested, selector.Tags) &&
+		h.findUndatedCancellation(h.now, requested, records) == nil, err
 }

@@ -145,7 +145,7 @@ func (e *Engine) answerNotice(now clock.Now, from fleet.StationID, notice vetoNo
 
 // applyNotice reports whether the station needs no further copy of notice.
 func (e *Engine) applyNotice(now clock.Now, from fleet.StationID, notice *vetoNotice) (isDone bool, err error) {
-	amendRecord := func(record *decision.Record) bool { return notice.amendRecord(e.correctClock(now), from, record) }
+	amendRecord := func(record *decision.Record) bool { return notice.amendRecord(e.getClockReading(now), from, record) }
 	m := e.refreshLive(now, notice.id)
 	if m == nil {
 		if record, _ := e.reconciler.FindRecord(e.correctClock(now), notice.id); record != nil { // AmendNoGo returns the error.
@@ -184,13 +184,13 @@ func (e *Engine) cancelCoveredAttempts(now clock.Now, from fleet.StationID, spec
 }
 
 // amendRecord adds the notice to a record that has closed as NO-GO for the whole group. The reason stays.
-func (n *vetoNotice) amendRecord(now clock.Now, from fleet.StationID, record *decision.Record) (isChanged bool) {
+func (n *vetoNotice) amendRecord(now decision.ClockReading, from fleet.StationID, record *decision.Record) (isChanged bool) {
 	// A veto's empty note stays empty, since another text would seem to be its reason.
 	if record.Note == "" && n.veto.Note != "" && record.Reason != decision.ReasonVetoed {
 		record.Note, isChanged = n.veto.Note, true
 	}
 	// Every member that a centre has asked sends a notice, with an earlier time than the centre's.
-	if n.cancelledAt.After(record.CancelledAt) && record.AddCancellation(now.Wall, decision.Cancellation{Origin: from, At: n.cancelledAt}) {
+	if n.cancelledAt.After(record.CancelledAt) && record.AddCancellation(now, decision.Cancellation{Origin: from, At: n.cancelledAt}) {
 		isChanged = true
 	}
 	return isChanged

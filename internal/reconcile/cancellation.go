@@ -14,6 +14,11 @@ func (r *Reconciler) IssueCancellation(now clock.Now) decision.Cancellation {
 	return decision.Cancellation{Origin: r.config.Self, At: r.cancellationClock.IssueTime(now.Wall)}
 }
 
+// GetClockReading returns now as a record holds it.
+func (r *Reconciler) GetClockReading(now clock.Now) decision.ClockReading {
+	return decision.ClockReading{Wall: now.Wall, Mono: now.Mono, ClockID: r.config.ClockID}
+}
+
 // learnCancellation saves a cancellation of spec that the member from reports, unless its time is zero, so that it stops a retry that
 // reaches this member after its answer. It returns decision.ErrPending during the write, and false if none is possible
 // now. A member without a record of spec marks the oldest attempt that it holds.
@@ -39,11 +44,11 @@ func (r *Reconciler) learnCancellation(now clock.Now, from fleet.StationID, spec
 	switch {
 	case e == nil:
 		return false, err
-	case e.saved != nil && !new(*e.saved).AddCancellation(now.Wall, cancellation):
+	case e.saved != nil && !new(*e.saved).AddCancellation(r.GetClockReading(now), cancellation):
 		return true, nil
 	case !r.retainEvidence(now, e):
 		return false, nil
-	case e.latest.AddCancellation(now.Wall, cancellation):
+	case e.latest.AddCancellation(r.GetClockReading(now), cancellation):
 		e.isDirty = true
 	}
 	if e.latest.Group != protocol.GroupAllNoGo {
@@ -63,7 +68,7 @@ func (r *Reconciler) addCancelledRecord(now clock.Now, from fleet.StationID, spe
 	switch {
 	case r.host.CanJoin(spec):
 		record := decision.Record{Spec: *spec, Reason: decision.ReasonCancelled, HeldUpBy: getMember(spec, from)}
-		record.AddCancellation(now.Wall, cancellation)
+		record.AddCancellation(r.GetClockReading(now), cancellation)
 		if r.addEndedRecord(now, record) == nil {
 			return decision.ErrPending
 		}

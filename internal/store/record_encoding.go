@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/codec"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -81,14 +82,24 @@ func (c fieldCodec) codeFormat4Fields(record *decision.Record) {
 	if c.IsDecoding() && c.HasInput() || !c.IsDecoding() && len(record.Cancellations) > 0 {
 		codec.Slice(c.Coder, &record.Cancellations, decision.MaxCancellations, c.codeCancellation)
 	}
+	hasMonotonicTime := func(held decision.HeldCancellation) bool {
+		return held.LearnedAt.ClockID != 0 || held.LearnedAt.Mono != 0
+	}
+	if c.IsDecoding() && c.HasInput() || !c.IsDecoding() && slices.ContainsFunc(record.Cancellations, hasMonotonicTime) {
+		for index := range record.Cancellations {
+			learnedAt := &record.Cancellations[index].LearnedAt
+			codec.Unsigned(c.Coder, &learnedAt.ClockID, math.MaxUint64)
+			codec.Signed(c.Coder, &learnedAt.Mono)
+		}
+	}
 }
 
 func (c fieldCodec) codeCancellation(held *decision.HeldCancellation) {
 	codec.Unsigned(c.Coder, &held.Origin, uint64(fleet.MaxStationID))
 	c.Time(&held.At)
-	delay := held.LearnedAt.Sub(held.At)
+	delay := held.LearnedAt.Wall.Sub(held.At)
 	if codec.Signed(c.Coder, &delay); c.IsDecoding() {
-		held.LearnedAt = held.At.Add(delay)
+		held.LearnedAt.Wall = held.At.Add(delay)
 	}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ func TestEveryRecordFieldIsStored(t *testing.T) {
 	record := makeFullRecord(1)
 	record.WasUnsaved, record.WasUnconfirmed, record.WasLate, record.IsTimeUnverified, record.HasConflictingResult = true, true, true, true, true
 	record.Spec.RequestedRetry = makeID(0)
-	record.AddCancellation(testEpoch.Add(time.Nanosecond), decision.Cancellation{Origin: 7, At: testEpoch.Add(time.Second)})
+	record.AddCancellation(decision.ClockReading{Wall: testEpoch.Add(time.Nanosecond), Mono: time.Hour, ClockID: 5}, decision.Cancellation{Origin: 7, At: testEpoch.Add(time.Second)})
 	record.Cancellations = record.Cancellations[:1]
 	visitLeafFields(reflect.ValueOf(record), "Record", func(field reflect.Value, path string) {
 		// Pacing hints mean nothing once the process has ended.
@@ -45,6 +46,19 @@ func TestEveryRecordFieldIsStored(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "record after a round trip", decoded, expected)
 	}
+}
+
+func TestCancellationWithoutAMonotonicTimeIsDecoded(t *testing.T) {
+	expected := makeRecord(2, false)
+	expected.AddCancellation(decision.ClockReading{Wall: testEpoch}, decision.Cancellation{Origin: 7, At: testEpoch.Add(time.Second)})
+	current := expected
+	current.Cancellations = slices.Clone(expected.Cancellations)
+	current.Cancellations[0].LearnedAt.ClockID, current.Cancellations[0].LearnedAt.Mono = 5, 1
+	// Each of the two fields takes one byte, and the earlier layout ends before them.
+	encoded := appendRecord(nil, &current)
+	decoded, err := decodeRecord(expected.Spec.ID, encoded[:len(encoded)-2])
+	require.NoError(t, err)
+	require.Equal(t, "record in the earlier layout", decoded, expected)
 }
 
 func FuzzDecodeRecord(f *testing.F) {
