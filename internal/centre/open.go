@@ -185,10 +185,8 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 	initiator, err := pings.waitForInitiator()
 	if age := call.Request.GetAge(); err == nil && !call.Request.IsLookup && age > maxRetryAge {
 		// The call would expire, so it can only return the decision of an earlier send.
-		if call.Request.IsLookup = !pings.attempt.IsZero(); !call.Request.IsLookup {
-			err = decision.NewError(decision.CodeConflict, "retry_of",
-				"this retry was first sent %v ago, and its action may have been cancelled since; check that, and request it again", age.Round(time.Second))
-		}
+		initiator, err = waitForEarlierSend(pings, age, isFirstUse && call.Request.KeyUse == decision.KeyUseFirst)
+		call.Request.IsLookup = true
 	}
 	if err == nil {
 		var reply *feed.Reply
@@ -216,10 +214,24 @@ func (c *Centre) sendOpenCall(ctx context.Context, stations *fleet.Fleet, call f
 	if code := decision.GetErrorCode(err); code != decision.CodeConflict && !pings.attempt.IsZero() {
 		return nil, newIndeterminateError(fmt.Sprintf("%v; that member holds decision %s with this key", err, pings.attempt))
 	}
-	if code := decision.GetErrorCode(err); code != "" && code != decision.CodeConflict && !isFirstUse && len(pings.addUnreachable(nil)) > 0 {
+	if code := decision.GetErrorCode(err); code != "" && code != decision.CodeConflict && code != codeTimeout && !isFirstUse && len(pings.addUnreachable(nil)) > 0 {
 		return nil, newIndeterminateError(fmt.Sprintf("%v; a silent member may have taken an earlier request with this key", err))
 	}
 	return nil, err
+}
+
+// waitForEarlierSend returns the member that holds the decision of a retry that is too old to open. It refuses the retry
+// only if no member can hold one. isNewKey rules out an earlier send.
+func waitForEarlierSend(pings *pingRound, age time.Duration, isNewKey bool) (*fleet.Station, error) {
+	pings.collectAnswers(unreachableTimeout, func() bool { return isNewKey || !pings.attempt.IsZero() })
+	cause := fmt.Sprintf("this retry was first sent %v ago, and its action may have been cancelled since", age.Round(time.Second))
+	switch isSilent := func(member fleet.StationID) bool { return !pings.isAvailable(member) }; {
+	case !pings.attempt.IsZero():
+		return pings.waitForInitiator()
+	case !isNewKey && slices.ContainsFunc(pings.members, isSilent):
+		return nil, newIndeterminateError(cause + "; a silent member may have taken an earlier request with this key")
+	}
+	return nil, decision.NewError(decision.CodeConflict, "retry_of", "%s; check that, and request it again", cause)
 }
 
 func isKeyConflict(err error) bool {

@@ -39,3 +39,23 @@ func TestLateRepeatOfARetryAtACentreGetsItsDecision(t *testing.T) {
 		require.Equal(f.t, "decision of the repeat", f.openDecision(f.centres[0], retry), opened)
 	})
 }
+
+func TestLateRepeatOfARetryAtACentreIsIndeterminateWhileItsInitiatorIsSilent(t *testing.T) {
+	t.Parallel()
+	for centreIndex := range 2 {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			initiator, group := f.stations[2], f.stations[2:]
+			retry := buildExplicitRetry(f.runVetoedDecision(initiator, buildOrder(group...)), group...)
+			retry.ArrivedAt, initiator.cutAfterOpening = time.Now(), 14*time.Second
+			_, err := f.tryOpen(f.centres[0], retry)
+			f.requireCode(err, decision.CodeTimeout)
+			_, err = f.tryOpen(f.centres[centreIndex], retry)
+			f.requireCode(err, decision.CodeTimeout)
+
+			f.runFor(orderDuration)
+			repeated := f.openDecision(f.centres[centreIndex], retry)
+			require.Equal(f.t, "initiator of the repeat's decision", repeated.Initiator(), initiator.row.ID)
+			require.Equal(f.t, "the first send has opened it", repeated.CreatedAt().Sub(retry.ArrivedAt) < time.Second, true)
+		})
+	}
+}
