@@ -6,5 +6,8 @@ Found by a model's search for twins of [the unknown added member](bug-denial-mis
 - **Cause:** The denial round ran only if a known member was silent. No tag finds a refused attempt, and a member's answer to a centre names no added member.
 - **Fix:** The round also runs when every known member has answered. It is then bounded by 1 s and cannot fail, because earlier versions do not answer it.
 - **Cost:** One more round trip before each exit code 3 and each refusal of a retry, or 1 s with a member of an earlier version.
-- **Open:** A centre that only observes cannot run that round (`TestKnownIssueObservingCentreMissesTheRetryOfAnUnnamedInitiator`). Left to try: members name such attempts to it, in a field that earlier centres ignore. The same holds if the round's messages are lost for its whole second.
+- **A centre that only observes** cannot run that round, and still denied the action. Members now name to it the stations that any attempt has added, a refused one too, in a field that earlier centres ignore.
+  It asks those until no further one is named, and answers `timeout` if one is silent. That costs a round trip if it knew of none of them. A member of an earlier version names nobody.
+  Letting it run the round would be shorter, but would give its key the power to end retries.
+- **Open:** At the other nodes the round has no effect if its messages are lost for its whole second.
 - **Tests:** `unknown_initiator_test.go` in `internal/centre`.

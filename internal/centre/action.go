@@ -31,7 +31,28 @@ func (c *Centre) FindSwitchingAttempt(ctx context.Context, id decision.ID) (deci
 	if other, err := c.completeSurvey(&view.Spec, survey); !other.IsZero() || err != nil {
 		return other, err
 	}
+	if !c.GetSelf().CanOperate {
+		return c.askAddedMembers(ctx, &view.Spec, survey)
+	}
 	return c.denyRetries(ctx, &view.Spec, survey)
+}
+
+// askAddedMembers repeats survey with the members that its answers name, until they name no further one. A centre that
+// only observes cannot stop a retry, so it needs the answer of every station that can have opened one.
+func (c *Centre) askAddedMembers(ctx context.Context, spec *decision.Spec, survey actionSurvey) (decision.ID, error) {
+	isSilent := func(member fleet.StationID) bool { return !survey.isAvailable(member) }
+	for !survey.mayLackMembers && !slices.ContainsFunc(survey.members, isSilent) {
+		members := slices.Compact(slices.Sorted(slices.Values(slices.Concat(survey.members, listFleetMembers(survey.stations, survey.addedMembers)))))
+		if len(members) == len(survey.members) {
+			return decision.ID{}, nil
+		}
+		survey.pingRound = c.startPings(ctx, survey.stations, members, feed.Call{EndedSpec: spec})
+		survey.collectAnswers(preferenceTimeout, func() bool { return survey.maySwitch })
+		if other, err := c.completeSurvey(spec, survey); !other.IsZero() || err != nil {
+			return other, err
+		}
+	}
+	return decision.ID{}, decision.NewError(decision.CodeTimeout, "", "a silent member may have opened a retry of decision %s, which a centre that only observes cannot stop; ask a member", spec.ID)
 }
 
 // completeSurvey waits for a quorum, and returns an attempt that may switch according to its answers or the reports.
@@ -59,12 +80,6 @@ func (c *Centre) denyRetries(ctx context.Context, spec *decision.Spec, survey ac
 	hasSilentMember := slices.ContainsFunc(survey.attempts, func(attempt decision.Attempt) bool {
 		return slices.ContainsFunc(listFleetMembers(survey.stations, attempt.Members), isSilent)
 	})
-	switch canOperate := c.GetSelf().CanOperate; {
-	case !canOperate && hasSilentMember:
-		return decision.ID{}, decision.NewError(decision.CodeTimeout, "", "a silent member may have opened a retry of decision %s, which a centre that only observes cannot stop; ask a member", spec.ID)
-	case !canOperate:
-		return decision.ID{}, nil
-	}
 	responders := slices.DeleteFunc(slices.Clone(survey.members), isSilent)
 	survey.pingRound = c.startPings(ctx, survey.stations, survey.members, feed.Call{EndedSpec: spec, Responders: responders[:min(len(responders), protocol.MaxMembers)]})
 	if hasSilentMember {

@@ -9,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 // Times from the start of a pingRound.
@@ -39,6 +40,9 @@ type pingRound struct {
 	incomplete []fleet.StationID
 	// namedAttempts has the Reply.Attempt of every member.
 	namedAttempts []decision.ID
+	// addedMembers has the Reply.AddedMembers of every member. mayLackMembers means that one of those lists was full.
+	addedMembers   []fleet.StationID
+	mayLackMembers bool
 	// samples has each member that has given its time.
 	samples map[fleet.StationID]clockSample
 }
@@ -125,6 +129,10 @@ func (r *pingRound) addResult(result pingResult) {
 	}
 	if reply != nil && reply.MayLackAttempts {
 		r.incomplete = append(r.incomplete, result.member)
+	}
+	if reply != nil {
+		r.addedMembers = append(r.addedMembers, reply.AddedMembers...)
+		r.mayLackMembers = r.mayLackMembers || len(reply.AddedMembers) == protocol.MaxMembers
 	}
 	if reply == nil || reply.Attempt.IsZero() {
 		return

@@ -1,6 +1,7 @@
 package centre_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,6 +42,40 @@ func TestDenialCoversTheRetryOfAMemberThatARefusedRetryHasAdded(t *testing.T) {
 			f.openDecision(added, third)
 			f.requireDenial(map[bool]operatorAPI{true: f.centres[0], false: f.stations[3]}[isAtCentre], first)
 			f.requireExecutionCount(0)
+		})
+	}
+}
+
+func TestObservingCentreAsksAnAddedMemberThatItHasNoReportOf(t *testing.T) {
+	t.Parallel()
+	for _, isRefused := range []bool{false, true} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			rows := slices.Clone(f.fleet.Stations())
+			rows[len(f.stations)].CanOperate = false
+			f.replaceFleet(rows, f.nodes)
+			added, group := f.stations[1], f.stations[1:]
+			first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
+			f.runFor(orderDuration)
+			var second decision.ID
+			if isRefused {
+				f.stations[2].cutAfterOpening = 8 * time.Second
+				second = f.openDecision(f.stations[2], buildExplicitRetry(first, group...))
+				f.requireDenial(f.stations[3], first)
+				f.runFor(orderDuration)
+				require.Equal(f.t, "reason", f.getView(added, second).Reason, decision.ReasonRefused)
+			} else {
+				f.dropReports()
+				second = f.runVetoedDecision(f.stations[2], buildExplicitRetry(first, group...))
+			}
+			f.requireDenial(f.centres[0], first)
+
+			third := buildExplicitRetry(second, group...)
+			third.IdempotencyKey, added.cutAfterOpening = "order-7-c", 8*time.Second
+			f.runFor(time.Second)
+			f.openDecision(added, third)
+			_, err := f.findSwitchingAttempt(f.centres[0], first)
+			f.requireCode(err, decision.CodeTimeout)
+			f.requireExecutionCount(1)
 		})
 	}
 }

@@ -192,6 +192,10 @@ func (h centreHost) FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.
 	return id, false, err
 }
 
+func (h centreHost) ListAddedMembers(spec *decision.Spec) ([]fleet.StationID, error) {
+	return h.reconciler.ListAddedMembers(spec)
+}
+
 func (h centreHost) MayLackAttempts(now clock.Now, spec *decision.Spec) bool {
 	return h.reconciler.MayLackAttemptsOf(h.correctClock(now), spec)
 }

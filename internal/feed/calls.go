@@ -9,6 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/protocol"
 )
 
 type callKey struct {
@@ -82,7 +83,7 @@ func (s *Station) serveCall(now clock.Now, from *sender, call *Call) (isServed b
 		if len(call.Responders) > 0 && !s.fleet.FindByID(key.centre).CanOperate {
 			return true
 		}
-		if reply = s.answerPing(now, call); call.IsCancellation && reply != nil && reply.IsAvailable {
+		if reply = s.answerPing(now, key.centre, call); call.IsCancellation && reply != nil && reply.IsAvailable {
 			return s.serveCancellationPing(now, key, call, reply)
 		}
 	case OperationPlan:
@@ -96,7 +97,7 @@ func (s *Station) serveCall(now clock.Now, from *sender, call *Call) (isServed b
 	return reply != nil
 }
 
-func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
+func (s *Station) answerPing(now clock.Now, centre fleet.StationID, call *Call) *Reply {
 	if age := now.Wall.Sub(call.IssuedAt); age.Abs() > CallLifetime {
 		return describeError(decision.NewError(decision.CodeUnavailable, "", "the clocks of the station and the centre differ by about %v", age.Abs().Round(time.Second)))
 	}
@@ -104,6 +105,10 @@ func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 	var err error
 	if call.EndedSpec != nil {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindLocalSwitchingAttempt(call.EndedSpec)
+		if err == nil && !reply.MaySwitch && !s.fleet.FindByID(centre).CanOperate {
+			reply.AddedMembers, err = s.host.ListAddedMembers(call.EndedSpec)
+			reply.AddedMembers = reply.AddedMembers[:min(len(reply.AddedMembers), protocol.MaxMembers)]
+		}
 		if err == nil && !reply.MaySwitch && len(call.Responders) > 0 {
 			s.host.DenyRetries(now, call.EndedSpec, call.Responders)
 		} else if err == nil && !reply.MaySwitch && !call.IsCancellation && s.calls.addActionPing(call.ID) {

@@ -345,6 +345,8 @@ type Reply struct {
 	IsAvailable, MayLackAttempts bool
 	// AnsweredAt goes with IsAvailable. It is the time by the station's clock, or zero from an earlier version.
 	AnsweredAt time.Time
+	// AddedMembers goes with IsAvailable, to a centre that only observes. It has the first protocol.MaxMembers of Host.ListAddedMembers.
+	AddedMembers []fleet.StationID
 	// Attempt is the decision that a ping asked for, or zero. MaySwitch is false if that is NO-GO for the whole group.
 	Attempt   decision.ID
 	MaySwitch bool
@@ -374,13 +376,21 @@ func (r *Reply) codeFields(c *codec.Coder) {
 		codeOptionalID(c, &refusal.Attempt)
 	})
 	codec.Optional(c, &r.Entry, func(entry *Entry) { new(entryCoder).codeEntry(c, entry) })
-	codeStations(c, &r.MissingVotes)
+	// AddedMembers takes the position of MissingVotes, which an earlier version ignores in the answer to a ping.
+	if r.IsAvailable {
+		codeStations(c, &r.AddedMembers)
+	} else {
+		codeStations(c, &r.MissingVotes)
+	}
 	codeStations(c, &r.Unreachable)
 	// A centre of an earlier version ignores the first flag without an entry, and the second with one.
 	if r.Entry != nil {
 		c.Flags(&r.IsRepeat, &r.IsLoneCancellation, &r.IsLive, &r.MaySwitch)
 	} else {
 		c.Flags(&r.MayLackAttempts, &r.IsAvailable, &r.IsLive, &r.MaySwitch)
+	}
+	if c.IsDecoding() && r.IsAvailable {
+		r.AddedMembers, r.MissingVotes = r.MissingVotes, nil
 	}
 	codeOptionalID(c, &r.Attempt)
 	// AnsweredAt takes the position of a plan's deadline, which an earlier version ignores in the answer to a ping.

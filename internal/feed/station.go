@@ -37,6 +37,8 @@ type Host interface {
 	// FindLocalSwitchingAttempt returns an attempt of the action of spec, a NO-GO, that has switched or still may, or zero.
 	// Unless isHeld, that attempt leaves the station out, and its outcome is unknown here. spec itself stands for a retry that is being opened.
 	FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.ID, isHeld bool, err error)
+	// ListAddedMembers returns the stations outside spec that a known attempt of its action includes, in order of ID.
+	ListAddedMembers(spec *decision.Spec) ([]fleet.StationID, error)
 	// DenyRetries withdraws the station from each retry of the action of spec that a station outside responders has opened, and that has yet to arrive.
 	DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID)
 	// LogActionAnswer makes the station refuse each retry of the action of spec that a caller has requested, and that it has yet to open.

@@ -163,6 +163,30 @@ func (r *Reconciler) listKnownAttempts(spec *decision.Spec) (attempts []decision
 	return attempts, err
 }
 
+// ListAddedMembers returns the stations outside spec that a known attempt of its action includes, in order of ID. Each can open
+// a retry, even of an attempt that was refused.
+func (r *Reconciler) ListAddedMembers(spec *decision.Spec) ([]fleet.StationID, error) {
+	known, err := r.listKnownAttempts(spec)
+	var members []fleet.StationID
+	for _, attempt := range known {
+		members = append(members, attempt.Members...)
+	}
+	for _, tag := range r.ListActionTags(spec) {
+		stored, loadErr := r.loadTagged(tag)
+		err = cmp.Or(err, loadErr)
+		for _, record := range slices.Concat(stored, r.host.ListLiveTagged(tag)) {
+			if isRefused(record) {
+				members = append(members, record.Spec.Members...)
+				for _, retry := range r.getLatest(record).Retries {
+					members = append(members, retry.Members...)
+				}
+			}
+		}
+	}
+	slices.Sort(members)
+	return slices.DeleteFunc(slices.Compact(members), func(member fleet.StationID) bool { return getMember(spec, member) != 0 }), err
+}
+
 // ListActionTags returns the tags of spec and of the known first attempts of its action. Each retry has one of them.
 func (r *Reconciler) ListActionTags(spec *decision.Spec) []decision.Tag {
 	tags := spec.ListTags()
