@@ -20,7 +20,8 @@ A failed attempt had a restarted member that holds a cancellation end every such
 Now each cancellation is saved with the boot's clock ID and the monotonic time, at the end of the record, so a restarted process has the exact correction.
 After a reboot no such relation exists, and the member's own clocks look the same whether they were slow before it or not. It then bounds the cancellation by its own start: it votes no in
 an automatic retry of a caller's retry from before that start, and does not count in its quorum if it is left out. A cancellation that is dated after the request is exempt, because the retry's digest decides on it.
+So is an action within one tower, whose request and cancellation share the error. Without that exemption `TestMemberThatMissedARequestedRetryAllowsItsAutomaticRetries` failed.
 
-**Cost of that.** About 17 bytes for each saved cancellation, and an earlier build cannot read such a record. If a member reboots, or is upgraded, between a caller's retry of a cancelled action and its automatic retry, the latter ends as `cancelled`.
+**Cost of that.** About 17 bytes for each saved cancellation, and an earlier build cannot read such a record. If a member reboots, or is upgraded, between a caller's retry of a cancelled action that spans towers and its automatic retry, the latter ends as `cancelled`.
 
 **Tests.** `slow_tower_test.go` in `internal/centre`.

@@ -34,10 +34,22 @@ func (e *Engine) findRedatedCancellation(now clock.Now, retry *decision.Spec, at
 // its time. The station withdraws from a caller's own retry from before that start in any case.
 func (e *Engine) findUndatedCancellation(now clock.Now, retry *decision.Spec, attempts []*decision.Record) *decision.Record {
 	requestedAt := retry.RequestedRetry.CreatedAt()
-	if !retry.IsAutomaticRetry() || e.toMono(now, requestedAt) >= e.startedAt {
+	if !retry.IsAutomaticRetry() || e.toMono(now, requestedAt) >= e.startedAt || !e.hasMemberInOtherTower(retry, attempts) {
 		return nil
 	}
 	return findEarlierCancellation(requestedAt, attempts, func(held decision.HeldCancellation) bool { return held.LearnedAt.ClockID != e.clockID })
+}
+
+// hasMemberInOtherTower is false if the request and the cancellations of an action have the error of this station's clock alike.
+func (e *Engine) hasMemberInOtherTower(retry *decision.Spec, attempts []*decision.Record) bool {
+	members := append(slices.Clone(retry.Members), retry.ID.Initiator())
+	for _, attempt := range attempts {
+		members = append(members, attempt.Spec.Members...)
+		for _, registered := range attempt.Retries {
+			members = append(members, registered.Members...)
+		}
+	}
+	return slices.ContainsFunc(members, e.isInOtherTower)
 }
 
 // findEarlierCancellation returns the one of attempts with a cancellation that is not dated after requestedAt and isSelected, or nil.
