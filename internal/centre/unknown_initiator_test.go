@@ -59,7 +59,7 @@ func TestObservingCentreAsksAnAddedMemberThatItHasNoReportOf(t *testing.T) {
 			var second decision.ID
 			if isRefused {
 				f.stations[2].cutAfterOpening = 8 * time.Second
-				second = f.openDecision(f.stations[2], buildExplicitRetry(first, group...))
+				second = f.openDecision(f.stations[2], buildAutomaticRetryOf(first, group...))
 				f.requireDenial(f.stations[3], first)
 				f.runFor(orderDuration)
 				require.Equal(f.t, "reason", f.getView(added, second).Reason, decision.ReasonRefused)

@@ -11,7 +11,14 @@ import (
 
 // isRefused is true for a decision that is no attempt: its opening call failed, which left its key free. A cancellation takes the key.
 func isRefused(record *decision.Record) bool {
-	return record.Reason == decision.ReasonRefused && !record.IsCancelled()
+	return record.Reason == decision.ReasonRefused && !record.IsCancelled() && !isWithdrawnRetry(record)
+}
+
+// isWithdrawnRetry is true for a caller's retry that was ended by another member than its initiator, so its opening call can have
+// succeeded. It keeps its key: a repeat would have a new request time, and so pass the denial or cancellation that this one preceded.
+func isWithdrawnRetry(record *decision.Record) bool {
+	spec := &record.Spec
+	return !spec.RetryOf.IsZero() && !spec.IsAutomaticRetry() && record.HeldUpBy != 0 && record.HeldUpBy&getMember(spec, spec.ID.Initiator()) == 0
 }
 
 // listStoredAttempts returns the attempts with tag that are on disk, oldest first. It includes expired ones,
