@@ -12,6 +12,6 @@ A request that has waited 0.2 s waits as long again, so that an earlier send in 
 **Cost.** After a `timeout`, the repeat of a retry is a `conflict` at a centre if it comes 5 s after the first send and no member holds its decision, and at a station if a read has been answered in between. The next request runs.
 The API keeps 4,096 such keys, in memory.
 
-**Limit.** If the paused process is killed, or the repeat goes to another node, no running process has seen the first send. The repeat then equals a first request, unless it carries `Gonogo-Request-Age`.
+**Limit.** If the paused process is killed, or the repeat goes to another node while it is still paused, no running process has seen the first send. The repeat then equals a first request, unless it carries `Gonogo-Request-Age`.
 
 **Tests.** `TestRepeatOfARetryHasTheTimeOfTheFirstSendUntilThatIsAnswered` and `TestRepeatOfARetryWhoseCallerHasGoneHasTheTimeOfTheFirstSend` in `internal/api`, and `paused_centre_test.go` in `internal/centre`.

@@ -15,7 +15,7 @@ import (
 // This file applies a NO-GO or a cancellation of one decision to its whole action.
 
 // FindBlockingAttempt returns the attempt that rules out a YES in spec although it may have switched nothing, or nil.
-// That is one with a cancellation that covers spec, or else the closed decision of spec's key.
+// That is one with a cancellation that covers spec, or else the closed decision of spec's key, or its earlier send.
 func (r *Reconciler) FindBlockingAttempt(spec *decision.Spec) (blocking *decision.Record, isCancellation bool, err error) {
 	if spec.Test || spec.RetryOf.IsZero() && !spec.ID.HasKey() {
 		return nil, false, nil
@@ -33,9 +33,21 @@ func (r *Reconciler) FindBlockingAttempt(spec *decision.Spec) (blocking *decisio
 			// This member closed the decision before it learned of the refusal.
 		case blocking == nil && attempt.Outcome != protocol.OutcomeNone && attempt.Reason != decision.ReasonDuplicate && attempt.HasKeyOf(spec):
 			blocking = attempt
+		case blocking == nil && isEarlierSend(attempt, spec):
+			blocking = attempt
 		}
 	}
 	return blocking, false, nil
+}
+
+// isEarlierSend reports whether attempt is an earlier decision of the key of spec, a caller's retry. Only the earliest has the time of
+// the first send, so a later one could pass a cancellation or denial that this station has not heard of.
+func isEarlierSend(attempt *decision.Record, spec *decision.Spec) bool {
+	return isRequestedRetry(spec) && isRequestedRetry(&attempt.Spec) && attempt.HasKeyOf(spec) && decision.CompareIDs(attempt.Spec.ID, spec.ID) < 0
+}
+
+func isRequestedRetry(spec *decision.Spec) bool {
+	return !spec.RetryOf.IsZero() && !spec.IsAutomaticRetry()
 }
 
 // findRequestedRetry returns spec's own ID if it is a caller's retry, and else its Spec.RequestedRetry as far as spec or attempts shows it.

@@ -18,7 +18,7 @@ func isRefused(record *decision.Record) bool {
 // succeeded. It keeps its key: a repeat would have a new request time, and so pass the denial or cancellation that this one preceded.
 func isWithdrawnRetry(record *decision.Record) bool {
 	spec := &record.Spec
-	return !spec.RetryOf.IsZero() && !spec.IsAutomaticRetry() && record.HeldUpBy != 0 && record.HeldUpBy&getMember(spec, spec.ID.Initiator()) == 0
+	return isRequestedRetry(spec) && record.HeldUpBy != 0 && record.HeldUpBy&getMember(spec, spec.ID.Initiator()) == 0
 }
 
 // listStoredAttempts returns the attempts with tag that are on disk, oldest first. It includes expired ones,

@@ -1,0 +1,10 @@
+# The repeat of an open retry at another node switched after a cancellation
+
+Found by an independent model's test, on real processes, in 3 of 10 actions. 74edac2 has it too.
+
+- **Symptom:** A retry with a key was open at a cut-off station. `cancel` exited with 0 at another member, and the request was repeated at another node before the link returned. The repeat switched. On the virtual clock it did so after exit code 3 too.
+- **Cause:** The repeat opened a second decision, with a request time after the cancellation. The returning station ended its own, earlier decision as `duplicate`, and voted yes in the later one.
+- **Fix:** A member that holds an earlier decision of the key of a caller's retry votes no in a later one. The first initiator is a member of both, so only the decision with the time of the first send can get every yes.
+- **Other option, by reasoning:** That member could test the later decision against the earlier one's request time. But it may not have heard of the cancellation yet, and never hears of a denial.
+- **Cost:** If one retry is opened at two stations that have not heard of each other, both decisions can end as `duplicate`, with no cancellation. A retry with a new key then runs.
+- **Test:** `TestCancellationCoversTheRepeatOfAnOpenRetryAtAnotherNode` in `internal/centre`.
