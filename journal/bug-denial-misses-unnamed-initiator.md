@@ -9,5 +9,6 @@ Found by a model's search for twins of [the unknown added member](bug-denial-mis
 - **A centre that only observes** cannot run that round, and still denied the action. Members now name to it the stations that any attempt has added, a refused one too, in a field that earlier centres ignore.
   It asks those until no further one is named, and answers `timeout` if one is silent. That costs a round trip if it knew of none of them. A member of an earlier version names nobody.
   Letting it run the round would be shorter, but would give its key the power to end retries.
-- **Open:** At the other nodes the round has no effect if its messages are lost for its whole second.
+- **A lost round** had no effect at an operating centre, which denied the action all the same. That centre now gets the names too, and needs a quorum for the round if a named station has not answered.
+  By reading, a station has the same gap for an attempt that only a refusal has ended. It did not show on the virtual clock: with the reading station cut off at about 25 times in the first 0.2 s of the read, the answer was `timeout` or the retry ended.
 - **Tests:** `unknown_initiator_test.go` in `internal/centre`.

@@ -77,7 +77,8 @@ func (c *Centre) completeSurvey(spec *decision.Spec, survey actionSurvey) (decis
 // one that has reached them first.
 func (c *Centre) denyRetries(ctx context.Context, spec *decision.Spec, survey actionSurvey) (decision.ID, error) {
 	isSilent := func(member fleet.StationID) bool { return !survey.isAvailable(member) }
-	hasSilentMember := slices.ContainsFunc(survey.attempts, func(attempt decision.Attempt) bool {
+	hasUnaskedMember := survey.mayLackMembers || slices.ContainsFunc(listFleetMembers(survey.stations, survey.addedMembers), isSilent)
+	hasSilentMember := hasUnaskedMember || slices.ContainsFunc(survey.attempts, func(attempt decision.Attempt) bool {
 		return slices.ContainsFunc(listFleetMembers(survey.stations, attempt.Members), isSilent)
 	})
 	responders := slices.DeleteFunc(slices.Clone(survey.members), isSilent)
@@ -85,7 +86,7 @@ func (c *Centre) denyRetries(ctx context.Context, spec *decision.Spec, survey ac
 	if hasSilentMember {
 		return c.completeSurvey(spec, survey)
 	}
-	// This round is only for an initiator that no report names, and an earlier version does not answer it.
+	// This round is only for an initiator that no report or answer names, and an earlier version does not answer it.
 	if survey.collectAnswers(preferenceTimeout, func() bool { return survey.maySwitch || survey.checkQuorum() == nil }); survey.maySwitch {
 		return survey.attempt, nil
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
@@ -78,4 +79,25 @@ func TestObservingCentreAsksAnAddedMemberThatItHasNoReportOf(t *testing.T) {
 			f.requireExecutionCount(1)
 		})
 	}
+}
+
+func TestCentreNeedsItsDenialRoundForAnAddedMemberThatItHasNoReportOf(t *testing.T) {
+	t.Parallel()
+	runVirtualFleet(t, 5, func(f *virtualFleet) {
+		added, group := f.stations[1], f.stations[1:]
+		first := f.runVetoedDecision(f.stations[2], buildOrder(f.stations[2:]...))
+		f.runFor(orderDuration)
+		f.dropReports()
+		third := buildExplicitRetry(f.runVetoedDecision(f.stations[2], buildExplicitRetry(first, group...)), group...)
+		third.IdempotencyKey, added.cutAfterOpening = "order-7-c", 8*time.Second
+		f.openDecision(added, third)
+		f.observeCall = func(centre *virtualNode, _ feed.Envelope, call *feed.Call) {
+			if len(call.Responders) > 0 {
+				centre.cutLink(orderDuration)
+			}
+		}
+		_, err := f.findSwitchingAttempt(f.centres[0], first)
+		f.requireCode(err, decision.CodeTimeout)
+		f.requireExecutionCount(1)
+	})
 }

@@ -83,7 +83,7 @@ func (s *Station) serveCall(now clock.Now, from *sender, call *Call) (isServed b
 		if len(call.Responders) > 0 && !s.fleet.FindByID(key.centre).CanOperate {
 			return true
 		}
-		if reply = s.answerPing(now, key.centre, call); call.IsCancellation && reply != nil && reply.IsAvailable {
+		if reply = s.answerPing(now, call); call.IsCancellation && reply != nil && reply.IsAvailable {
 			return s.serveCancellationPing(now, key, call, reply)
 		}
 	case OperationPlan:
@@ -97,7 +97,7 @@ func (s *Station) serveCall(now clock.Now, from *sender, call *Call) (isServed b
 	return reply != nil
 }
 
-func (s *Station) answerPing(now clock.Now, centre fleet.StationID, call *Call) *Reply {
+func (s *Station) answerPing(now clock.Now, call *Call) *Reply {
 	if age := now.Wall.Sub(call.IssuedAt); age.Abs() > CallLifetime {
 		return describeError(decision.NewError(decision.CodeUnavailable, "", "the clocks of the station and the centre differ by about %v", age.Abs().Round(time.Second)))
 	}
@@ -105,7 +105,7 @@ func (s *Station) answerPing(now clock.Now, centre fleet.StationID, call *Call) 
 	var err error
 	if call.EndedSpec != nil {
 		reply.Attempt, reply.MaySwitch, err = s.host.FindLocalSwitchingAttempt(call.EndedSpec)
-		if err == nil && !reply.MaySwitch && !s.fleet.FindByID(centre).CanOperate {
+		if err == nil && !reply.MaySwitch && !call.IsCancellation && len(call.Responders) == 0 {
 			reply.AddedMembers, err = s.host.ListAddedMembers(call.EndedSpec)
 			reply.AddedMembers = reply.AddedMembers[:min(len(reply.AddedMembers), protocol.MaxMembers)]
 		}

@@ -151,6 +151,8 @@ func (*callTest) FindLocalSwitchingAttempt(*decision.Spec) (id decision.ID, isHe
 	return id, false, nil
 }
 
+func (*callTest) ListAddedMembers(*decision.Spec) ([]fleet.StationID, error) { return nil, nil }
+
 func (*callTest) LogActionAnswer(clock.Now, *decision.Spec) {}
 
 func (c *callTest) DenyRetries(clock.Now, *decision.Spec, []fleet.StationID) { c.denialCount++ }

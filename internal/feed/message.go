@@ -345,7 +345,7 @@ type Reply struct {
 	IsAvailable, MayLackAttempts bool
 	// AnsweredAt goes with IsAvailable. It is the time by the station's clock, or zero from an earlier version.
 	AnsweredAt time.Time
-	// AddedMembers goes with IsAvailable, to a centre that only observes. It has the first protocol.MaxMembers of Host.ListAddedMembers.
+	// AddedMembers goes with IsAvailable, before a denial. It has the first protocol.MaxMembers of Host.ListAddedMembers.
 	AddedMembers []fleet.StationID
 	// Attempt is the decision that a ping asked for, or zero. MaySwitch is false if that is NO-GO for the whole group.
 	Attempt   decision.ID
