@@ -3,6 +3,7 @@ package centre_test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"net/http/httptest"
 	"os"
@@ -22,8 +23,8 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-func TestExportHasEveryDecisionBeforeADamagedBlock(t *testing.T) {
-	t.Parallel()
+// serveDamagedDatabase returns a client of a centre with one damaged block, and the last decision before that block.
+func serveDamagedDatabase(t *testing.T) (operator *client.Client, lastIntactID decision.ID) {
 	const decisionCount, damagedIndex = 240, 120
 	s, options := startScriptedFleet(t), database.Options{Directory: t.TempDir()}
 	openDatabase := func() *database.Database {
@@ -55,7 +56,7 @@ func TestExportHasEveryDecisionBeforeADamagedBlock(t *testing.T) {
 	}
 
 	db = openDatabase()
-	defer db.Close()
+	t.Cleanup(func() { _ = db.Close() })
 	intactCount := slices.IndexFunc(specs, func(spec decision.Spec) bool { _, err := db.FindSummary(spec.ID); return err != nil })
 	require.Equal(t, "intact decisions precede the damage", intactCount > 1, true)
 	logger := slog.New(slog.DiscardHandler)
@@ -63,13 +64,33 @@ func TestExportHasEveryDecisionBeforeADamagedBlock(t *testing.T) {
 	handler, err := api.NewServer(api.Config{Backend: backend, Hub: s.hub, Guard: s.guard, Logger: logger})
 	require.NoError(t, err)
 	server := httptest.NewServer(handler.Handler)
-	defer server.Close()
-	operator, err := client.New(client.Config{Address: server.URL, Token: testToken})
+	t.Cleanup(server.Close)
+	operator, err = client.New(client.Config{Address: server.URL, Token: testToken})
 	require.NoError(t, err)
-	defer operator.Close()
+	t.Cleanup(func() { operator.Close() })
+	return operator, specs[intactCount-1].ID
+}
 
+func TestExportHasEveryDecisionBeforeADamagedBlock(t *testing.T) {
+	t.Parallel()
+	operator, lastIntactID := serveDamagedDatabase(t)
 	var exported strings.Builder
 	require.ErrorContains(t, operator.Export(t.Context(), client.Filter{}, client.FormatJSONLines, &exported), "checksum")
-	require.Equal(t, "the export has the last intact decision", strings.Contains(exported.String(), specs[intactCount-1].ID.String()), true)
-	require.NoError(t, operator.Export(t.Context(), client.Filter{Until: specs[intactCount-1].ID.CreatedAt()}, client.FormatJSONLines, &exported))
+	require.Equal(t, "the export has the last intact decision", strings.Contains(exported.String(), lastIntactID.String()), true)
+	require.NoError(t, operator.Export(t.Context(), client.Filter{Until: lastIntactID.CreatedAt()}, client.FormatJSONLines, &exported))
+}
+
+// ListByMember returns no summary with an error, and reads a whole batch whatever Filter.Until is.
+func TestKnownIssueExportByMemberLosesItsBatchAtADamagedBlock(t *testing.T) {
+	t.Parallel()
+	operator, lastIntactID := serveDamagedDatabase(t)
+	intact, err := operator.Get(t.Context(), lastIntactID.String(), 0)
+	require.NoError(t, err)
+	var exported strings.Builder
+	require.ErrorContains(t, operator.Export(t.Context(), client.Filter{Member: intact.Members[0]}, client.FormatJSONLines, &exported), "checksum")
+	var violation error
+	if !strings.Contains(exported.String(), intact.ID) {
+		violation = errors.New("the export by member lacks an intact decision that precedes the damaged block")
+	}
+	require.KnownIssue(t, violation)
 }
