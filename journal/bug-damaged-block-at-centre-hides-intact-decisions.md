@@ -8,6 +8,6 @@
 
 **Fix.** A batch returns the decisions that precede its error. The export writes them, and fails only if its range reaches the damage. It costs nothing.
 
-An export with `--member` reads through an index, and [still fails for the whole batch](bug-export-by-member-loses-batch-at-damaged-block.md) that reaches the block.
+An export with `--member` reads through an index, and needed [its own fix](bug-export-by-member-loses-batch-at-damaged-block.md).
 
 **Test.** `TestExportHasEveryDecisionBeforeADamagedBlock`.

@@ -6,8 +6,10 @@
 
 **Cause.** `ListByMember` and `listSummaries` return no summary with an error.
 
-**Not fixed.** The export does fail, so nothing is lost silently.
+**Fix.** Both return the summaries that precede the error. With several holders of the name, the batch ends at the last summary of a listing that has failed.
 
-**Fix to try.** Return the summaries that precede the error. With several holders of the name, cut the batch at the earliest error.
+**Failed attempt.** With that alone the export still had no row. Any export whose rows fitted the 32 kB buffer answered a read error with an error status, which discarded them. It now sends them first.
 
-**Test.** `TestKnownIssueExportByMemberLosesItsBatchAtADamagedBlock`.
+**Cost.** None.
+
+**Test.** `TestExportByMemberHasEveryDecisionBeforeADamagedBlock`.

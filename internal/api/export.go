@@ -94,9 +94,15 @@ func (s *server) writeExport(ctx context.Context, header http.Header, output *bu
 		for range blocks {
 		}
 	}()
+	hasRows := false
 	for pending := range blocks {
 		block := <-pending
-		if _, err := output.Write(block.text); err != nil || block.err != nil {
+		hasRows = hasRows || len(block.text) > 0
+		_, err := output.Write(block.text)
+		if err == nil && block.err != nil && hasRows {
+			err = output.Flush() // An error status would discard the buffered rows.
+		}
+		if err != nil || block.err != nil {
 			return cmp.Or(err, block.err)
 		}
 	}

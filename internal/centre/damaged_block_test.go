@@ -3,7 +3,6 @@ package centre_test
 import (
 	"bytes"
 	"crypto/rand"
-	"errors"
 	"log/slog"
 	"net/http/httptest"
 	"os"
@@ -80,17 +79,21 @@ func TestExportHasEveryDecisionBeforeADamagedBlock(t *testing.T) {
 	require.NoError(t, operator.Export(t.Context(), client.Filter{Until: lastIntactID.CreatedAt()}, client.FormatJSONLines, &exported))
 }
 
-// ListByMember returns no summary with an error, and reads a whole batch whatever Filter.Until is.
-func TestKnownIssueExportByMemberLosesItsBatchAtADamagedBlock(t *testing.T) {
+func TestExportByMemberHasEveryDecisionBeforeADamagedBlock(t *testing.T) {
 	t.Parallel()
 	operator, lastIntactID := serveDamagedDatabase(t)
 	intact, err := operator.Get(t.Context(), lastIntactID.String(), 0)
 	require.NoError(t, err)
-	var exported strings.Builder
-	require.ErrorContains(t, operator.Export(t.Context(), client.Filter{Member: intact.Members[0]}, client.FormatJSONLines, &exported), "checksum")
-	var violation error
-	if !strings.Contains(exported.String(), intact.ID) {
-		violation = errors.New("the export by member lacks an intact decision that precedes the damaged block")
+	failureCount := 0
+	for _, member := range intact.Members {
+		var exported strings.Builder
+		// The export of a member with no decision in the damaged block succeeds.
+		if err := operator.Export(t.Context(), client.Filter{Member: member}, client.FormatJSONLines, &exported); err != nil {
+			require.ErrorContains(t, err, "checksum")
+			failureCount++
+		}
+		require.Equal(t, "the export has the last intact decision", strings.Contains(exported.String(), intact.ID), true)
+		require.NoError(t, operator.Export(t.Context(), client.Filter{Member: member, Until: lastIntactID.CreatedAt()}, client.FormatJSONLines, &exported))
 	}
-	require.KnownIssue(t, violation)
+	require.Equal(t, "an export reaches the damaged block", failureCount > 0, true)
 }

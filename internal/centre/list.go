@@ -38,16 +38,32 @@ func (c *Centre) listSummaries(hint Hint, span database.Span) (summaries []*data
 	} else if len(hint.Members) == 0 {
 		return c.db.ListAll(span)
 	}
+	compare := func(a, b *database.Summary) int {
+		if span.IsDescending {
+			a, b = b, a
+		}
+		return decision.CompareIDs(a.ID, b.ID)
+	}
+	// After an error, the merged list is complete only up to the last summary that each failed listing has returned.
+	var lastSummaries []*database.Summary
 	for _, member := range hint.Members {
-		found, err := c.db.ListByMember(member, span)
-		if err != nil {
-			return nil, err
+		found, memberErr := c.db.ListByMember(member, span)
+		if memberErr != nil {
+			if len(found) == 0 {
+				return nil, memberErr
+			}
+			lastSummaries, err = append(lastSummaries, found[len(found)-1]), memberErr
 		}
 		summaries = append(summaries, found...)
 	}
-	slices.SortFunc(summaries, func(a, b *database.Summary) int { return decision.CompareIDs(a.ID, b.ID) })
-	if summaries = slices.CompactFunc(summaries, func(a, b *database.Summary) bool { return a.ID == b.ID }); span.IsDescending {
-		slices.Reverse(summaries)
+	slices.SortFunc(summaries, compare)
+	summaries = slices.CompactFunc(summaries, func(a, b *database.Summary) bool { return a.ID == b.ID })
+	if err != nil {
+		last := slices.MinFunc(lastSummaries, compare)
+		summaries = slices.DeleteFunc(summaries, func(summary *database.Summary) bool { return compare(summary, last) > 0 })
 	}
-	return summaries[:min(len(summaries), span.Limit)], nil
+	if len(summaries) >= span.Limit {
+		return summaries[:span.Limit], nil
+	}
+	return summaries, err
 }

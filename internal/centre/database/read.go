@@ -146,7 +146,7 @@ func (d *Database) ListAlarmed(alarm AlarmType, span Span) ([]*Summary, error) {
 	return d.listIndexed(makeAlarmPrefix(alarm), span)
 }
 
-// ListByMember returns the decisions in span of which station is a member.
+// ListByMember returns the decisions in span of which station is a member, or with an error those that precede it.
 func (d *Database) ListByMember(station fleet.StationID, span Span) (summaries []*Summary, err error) {
 	start, step := span.From.CreatedAt().UnixMilli(), int64(1)
 	if span.IsDescending {
@@ -155,23 +155,20 @@ func (d *Database) ListByMember(station fleet.StationID, span Span) (summaries [
 		}
 	}
 	for len(summaries) < span.Limit && start >= 0 {
-		times, err := d.listMemberTimes(station, start, span.IsDescending, span.Limit-len(summaries))
-		if len(times) == 0 || err != nil {
-			return summaries, err
+		times, indexErr := d.listMemberTimes(station, start, span.IsDescending, span.Limit-len(summaries))
+		if len(times) == 0 {
+			return summaries, indexErr
 		}
-		found, err := d.listCreatedAt(times)
-		if err != nil {
-			return nil, err
-		}
+		found, err := d.listCreatedAt(times, span.IsDescending)
 		for _, simultaneous := range found {
-			if span.IsDescending {
-				slices.Reverse(simultaneous)
-			}
 			for _, summary := range simultaneous {
 				if span.containsID(summary.ID) && slices.Contains(summary.Stations, station) {
 					summaries = append(summaries, summary)
 				}
 			}
+		}
+		if err = cmp.Or(err, indexErr); err != nil && len(summaries) < span.Limit {
+			return summaries, err
 		}
 		start = times[len(times)-1] + step
 	}
@@ -211,24 +208,31 @@ func (d *Database) listMemberTimes(station fleet.StationID, start int64, isDesce
 // station's decisions is in another block.
 const lookupsPerWorker = 8
 
-// listCreatedAt returns the summaries created in each of the given Unix milliseconds.
-func (d *Database) listCreatedAt(times []int64) ([][]*Summary, error) {
-	found := make([][]*Summary, len(times))
+// listCreatedAt returns the summaries created in each of the given Unix milliseconds, or with an error those that precede it.
+func (d *Database) listCreatedAt(times []int64, isDescending bool) ([][]*Summary, error) {
+	found, isRead := make([][]*Summary, len(times)), make([]bool, len(times))
 	var workers errgroup.Group
 	for first := 0; first < len(times); first += lookupsPerWorker {
 		workers.Go(func() error {
 			return d.useIterator(func(iterator *pebble.Iterator) (err error) {
 				for index := first; index < min(first+lookupsPerWorker, len(times)) && err == nil; index++ {
 					iterator.SetBounds(makeSummaryKey(findFirstID(times[index])), makeSummaryKey(findFirstID(times[index]+1)))
-					err = visitKeys(iterator, false, func(key, value []byte) error {
+					err = visitKeys(iterator, isDescending, func(key, value []byte) error {
 						summary, err := decodeSummary(key, value)
-						found[index] = append(found[index], summary)
+						if err == nil {
+							found[index] = append(found[index], summary)
+						}
 						return err
 					})
+					isRead[index] = err == nil
 				}
 				return err
 			})
 		})
 	}
-	return found, workers.Wait()
+	err := workers.Wait()
+	if index := slices.Index(isRead, false); index >= 0 {
+		found = found[:index+1]
+	}
+	return found, err
 }
