@@ -6,8 +6,10 @@
 
 **Cause.** Only the holder's next page clears `HistoryGap.MissingID`, and those pages are up to 7.5 minutes apart. An export requests one, but does not wait for it while that ID is set.
 
-**Not fixed.** It was found at the end of the last session.
+**Fix.** An export waits for the pages that it has requested also while `MissingID` is set, and requests those of the holders first. A `get` of that ID lets the next export ask again at once, not after 10 s.
 
-**Fix to try.** Let an export wait for the pages that it has requested, also while `MissingID` is set.
+**Rejected.** Clearing `MissingID` at the `get`. Only the holder's page shows whether further decisions are lacking.
 
-**Test.** `TestKnownIssueFirstExportAfterGetNamesTheFetchedDecision`.
+**Cost.** An export that fails for a lacking decision takes up to 4 s longer.
+
+**Test.** `TestFirstExportAfterGetSucceeds`.

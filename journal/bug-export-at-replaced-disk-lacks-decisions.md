@@ -23,7 +23,7 @@ It also ran the archive's own check before the scan, where a stalled disk held a
 **Bugs of the first fix,** which an independent model found on real processes:
 
 - A new station claimed a disk loss if an order had named it before its installation. A member that does not know whose votes were missing now leaves the listing to the initiator. A lacking ID no longer proves a loss, and the error names it (`TestOrderFromBeforeTheFirstBootProvesNoLoss`).
-- A new station among 100 silent ones failed every export, and its controller logged an alarm from a list of its first seconds. Without proof, an export now waits 4 s at most and then succeeds, and a list is complete unless a decision has been found (`TestNewStationAmongManySilentOnesListsAndExports`).
+- A new station among 100 silent ones failed every export, and its controller logged an alarm from a list of its first seconds. Without proof, an export now waits 4 s [after each node has been asked](bug-export-succeeds-before-holder-is-asked.md) and then succeeds, and a list is complete unless a decision has been found (`TestNewStationAmongManySilentOnesListsAndExports`).
 - A recovered NO-GO that the station had opened itself did not count as proof (`TestOwnRecoveredDecisionProvesTheLoss`).
 - With no quorum for the clock, a restart forgot a lacking ID, and exports of later times failed too (`TestLackOutlastsARestartWhileNoPeerConfirmsTheClock`).
 

@@ -7,8 +7,15 @@
 **Cause.** Without proof of a loss, an export waits 4 s, in which at most 80 nodes are asked. A node that has yet to be asked counts as silent.
 The first version failed such an export, and also [every export of a new station](bug-export-at-replaced-disk-lacks-decisions.md) among many silent ones.
 
-**Not fixed.** It was found at the end of the last session.
+**Fix.** The export waits until each node has been asked once since the start, at 40 a second, and then up to 4 s for the answers. It stops at the first lacking decision.
 
-**Fix to try.** Fail the export until each node has been asked once since the start. A new station's exports would fail for that time too, which is at least 100 s in a fleet of 2,000 with no centre.
+**Rejected.** Failing the export until then. A new station's exports would fail for at least 100 s in a fleet of 2,000 with no centre.
 
-**Test.** `TestKnownIssueExportSucceedsBeforeTheHolderIsAsked`.
+**Cost.** While the gap is open, the first export after a start can wait 25 ms for each node. Clients allow 60 s, so on a link that paces the requests it can fail once with "still comparing", and the next export continues.
+
+**Not fixed.** Without proof of a loss, the export does not wait for a node's later pages, each of which covers 1,024 records. Nor does it wait for the stations once a centre has listed no lacking decision and the neighbors are as new as the disk.
+Waiting would hold the first export of every new station until the whole fleet had scanned its archives. The check goes on, and later exports fail.
+
+**Fix to try.** An index by member in the archive, so that the first page has the oldest shared decisions.
+
+**Tests.** `TestExportWaitsUntilEachNodeIsAsked`, `TestExportWaitsForASweepBeyondTheCheckTimeout`, `TestNewStationAmongManySilentOnesListsAndExports`, and for the rest `TestKnownIssueExportSucceedsBeforeTheHolderHasListedItsArchive`.

@@ -6,8 +6,8 @@
 
 **Cause.** The check asks the centres and `ListStations`, which has only the stations that can be members now. The gap then closes for good.
 
-**Not fixed.** It was found at the end of the last session. The relay still exports those decisions.
+**Fix.** The check asks the `relay_only` stations too, last. The search of `get` omits them as well, so it now adds those that have listed a lacking ID.
 
-**Fix to try.** Ask the `relay_only` stations too.
+**Cost.** After a proven loss, a `relay_only` station that is down fails exports over the gap, as any other node does.
 
-**Test.** `TestKnownIssueHistoryCheckSkipsARelayOnlyHolder`.
+**Test.** `TestDecisionOfARelayOnlyHolderIsReportedAndFetched`.

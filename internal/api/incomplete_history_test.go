@@ -47,3 +47,17 @@ func TestExportWaitsForTheHistoryCheckBeforeItsScan(t *testing.T) {
 		require.Equal(t, "the success of an export after "+name, err == nil, test.isExported)
 	}
 }
+
+func TestExportWaitsForASweepBeyondTheCheckTimeout(t *testing.T) {
+	t.Parallel()
+	station := apitest.Start(t)
+	var callCount atomic.Int64
+	check := func() error {
+		if callCount.Add(1) <= 110 { // The calls are 50 ms apart, and historyCheckTimeout is 5 s.
+			return decision.ErrHistorySweepPending
+		}
+		return nil
+	}
+	station.Update(func(script *apitest.Script) { script.CheckHistoryGap = check })
+	require.NoError(t, station.Client.Export(t.Context(), client.Filter{}, client.FormatCSV, &strings.Builder{}))
+}

@@ -109,12 +109,19 @@ func (s *server) listDecisions(ctx context.Context, input *listInput) (*response
 }
 
 // waitForHistoryGap repeats Config.CheckHistoryGap, for up to historyCheckTimeout, while other nodes are about to answer.
+// That timeout starts once each node has been asked. The total is at most client.MaxWait, which every client allows for.
 func (s *server) waitForHistoryGap(ctx context.Context, selected *filter) error {
-	ctx, cancel := context.WithTimeout(ctx, historyCheckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, client.MaxWait)
 	defer cancel()
+	deadline := time.Now().Add(historyCheckTimeout)
 	for {
 		err := s.checkHistoryGap(selected, true)
 		if !errors.Is(err, decision.ErrHistoryCheckPending) {
+			return err
+		}
+		if errors.Is(err, decision.ErrHistorySweepPending) {
+			deadline = time.Now().Add(historyCheckTimeout)
+		} else if time.Now().After(deadline) {
 			return err
 		}
 		select {

@@ -2,11 +2,15 @@ package decision
 
 import (
 	"errors"
+	"fmt"
 	"time"
 )
 
 // ErrHistoryCheckPending means that other nodes are about to answer whether the station lacks decisions.
 var ErrHistoryCheckPending = errors.New("the station is still comparing its history with the other nodes")
+
+// ErrHistorySweepPending is an ErrHistoryCheckPending that lasts until each node has been asked once.
+var ErrHistorySweepPending = fmt.Errorf("%w, and has yet to ask some of them", ErrHistoryCheckPending)
 
 // HistoryGap is the range of creation times in which a disk loss may have cost decisions that other nodes hold.
 // The zero value is that of an empty directory.

@@ -492,6 +492,8 @@ func (s *testStation) HasStation(station fleet.StationID) bool {
 
 func (s *testStation) ListStations() []fleet.StationID { return s.reconciler.config.Neighbors }
 
+func (s *testStation) ListRelayOnlyStations() []fleet.StationID { return nil }
+
 func (s *testStation) countEvents(id decision.ID, eventType decision.EventType) (count int) {
 	for _, event := range s.events {
 		if event.Type == eventType && event.View.Spec.ID == id {

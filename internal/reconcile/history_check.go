@@ -23,6 +23,8 @@ const (
 	// An export makes even a first boot ask at that rate for historyRefreshPeriod, once in each historyRefreshInterval at most.
 	historyRefreshPeriod   = 4 * time.Second
 	historyRefreshInterval = 10 * time.Second
+	// exportSweepInterval lets an export ask 2,000 nodes for the first time before the timeout of its client.
+	exportSweepInterval = sweepInterval / 2
 )
 
 var errHistoryIncomplete = errors.New("the history of the station is incomplete")
@@ -34,7 +36,7 @@ type historyCheck struct {
 	isClockConfirmed bool
 	// isLossSuspected means that isHistoryLossSuspected has been true.
 	isLossSuspected bool
-	// cursors has the centres, and then the stations, nearest first. It is rebuilt if isFleetCurrent is false.
+	// cursors has the centres, the stations, nearest first, and then the relay_only ones. It is rebuilt if isFleetCurrent is false.
 	cursors        []*historyCursor
 	isFleetCurrent bool
 	// nextIndex is where the search for a due cursor starts, so that none starves the others.
@@ -43,7 +45,9 @@ type historyCheck struct {
 	fastRequestAt, slowRequestAt time.Duration
 	// refreshUntil is the end of the last historyRefreshPeriod, or zero.
 	refreshUntil time.Duration
-	timer        clock.Timer
+	// Requests are exportSweepInterval apart before exportSweepUntil.
+	exportSweepUntil time.Duration
+	timer            clock.Timer
 }
 
 // historyCursor is the progress at one node. It stays at a page for as long as that has an ID which the station lacks.
@@ -51,6 +55,8 @@ type historyCursor struct {
 	station             fleet.StationID
 	from                decision.ID
 	isDone, hasAnswered bool
+	// wasEverAsked means that this process has sent the node a request.
+	wasEverAsked bool
 	// lackedID is the first ID of the current page that the station lacks, or zero.
 	lackedID           decision.ID
 	hasRepeatedCatchUp bool
@@ -62,6 +68,9 @@ type historyCursor struct {
 func (c *historyCursor) isAskedWithin(now clock.Now, period time.Duration) bool {
 	return !c.isAsked || now.Mono < c.firstAskedAt+period
 }
+
+// isRecheckDue reports whether a refresh has yet to request the page with lackedID again.
+func (c *historyCursor) isRecheckDue() bool { return !c.isAsked && !c.lackedID.IsZero() }
 
 // startHistoryCheck does nothing without Recovered.HistoryGap.
 func (r *Reconciler) startHistoryCheck(now clock.Now) {
@@ -132,7 +141,7 @@ func (r *Reconciler) updateHistoryCursors() {
 		previous[cursor.station] = cursor
 	}
 	h.cursors, h.isFleetCurrent = nil, true
-	for _, station := range slices.Concat(r.config.Centres, r.host.ListStations()) {
+	for _, station := range slices.Concat(r.config.Centres, r.host.ListStations(), r.host.ListRelayOnlyStations()) {
 		cursor := previous[station]
 		if cursor == nil {
 			cursor = &historyCursor{station: station, from: decision.GetLowestID(h.gap.From)}
@@ -217,7 +226,7 @@ func (r *Reconciler) requestHistoryPage(now clock.Now) (wakeAt time.Duration) {
 		if cursor.isDone {
 			continue
 		}
-		isFast := (isUrgent || index < len(r.config.Centres)) && cursor.isAskedWithin(now, historyRetryPeriod) && (isScanUrgent || !cursor.hasAnswered)
+		isFast := (isUrgent || index < len(r.config.Centres)) && cursor.isAskedWithin(now, historyRetryPeriod) && (isScanUrgent || !cursor.hasAnswered || cursor.isRecheckDue())
 		askAt := max(cursor.askAt, h.fastRequestAt)
 		if !isFast {
 			askAt = max(askAt, h.slowRequestAt)
@@ -234,11 +243,14 @@ func (r *Reconciler) requestHistoryPage(now clock.Now) (wakeAt time.Duration) {
 		}
 		r.host.SendRequests(cursor.station, encodeHistoryRequest(listing{from: cursor.from, createdUntil: h.gap.Until}), encodeFlag(cursor.hasAnswered, batchBytes))
 		if !cursor.isAsked {
-			cursor.isAsked, cursor.firstAskedAt = true, now.Mono
+			cursor.isAsked, cursor.wasEverAsked, cursor.firstAskedAt = true, true, now.Mono
 		}
 		cursor.askAt = now.Mono + r.drawRetryDelay(now.Mono-cursor.firstAskedAt, maxRoundDelay)
 		if h.nextIndex, h.fastRequestAt = index+1, now.Mono+sweepInterval; !isFast {
 			h.slowRequestAt = now.Mono + firstBootSweepInterval
+		}
+		if now.Mono < h.exportSweepUntil {
+			h.fastRequestAt = now.Mono + exportSweepInterval
 		}
 		return h.fastRequestAt
 	}
@@ -294,6 +306,44 @@ func (r *Reconciler) noteLackedID(now clock.Now, cursor *historyCursor, id decis
 	}
 }
 
+// addRelayOnlySources adds the relay_only stations that have listed a lacked ID, since the search of the fleet omits them.
+func (r *Reconciler) addRelayOnlySources(now clock.Now, l *lookup) {
+	if !r.isHistoryCheckOpen() || !r.predatesLoss(l.id) {
+		return
+	}
+	relays := r.host.ListRelayOnlyStations()
+	for _, cursor := range r.history.cursors {
+		if !cursor.lackedID.IsZero() && slices.Contains(relays, cursor.station) {
+			r.addSource(now, l, cursor.station)
+		}
+	}
+}
+
+// noteFetchedID exempts the export that follows a get of MissingID from historyRefreshInterval.
+func (r *Reconciler) noteFetchedID(id decision.ID) {
+	if r.history != nil && id == r.history.gap.MissingID {
+		r.history.refreshUntil = 0
+	}
+}
+
+// extendExportSweep reports whether a node has yet to be asked. If so, the refresh lasts for another historyRefreshPeriod,
+// and continues with that node or with a centre that is due.
+func (r *Reconciler) extendExportSweep(now clock.Now) bool {
+	h := r.history
+	index := slices.IndexFunc(h.cursors, func(cursor *historyCursor) bool { return !cursor.wasEverAsked })
+	if index < 0 {
+		return false
+	}
+	if centreIndex := slices.IndexFunc(h.cursors[:min(index, len(r.config.Centres))], func(cursor *historyCursor) bool {
+		return !cursor.isDone && now.Mono >= cursor.askAt && cursor.isAskedWithin(now, historyRetryPeriod)
+	}); centreIndex >= 0 {
+		index = centreIndex
+	}
+	h.refreshUntil, h.exportSweepUntil, h.nextIndex = now.Mono+historyRefreshPeriod, now.Mono+time.Second, index
+	r.wakeHistoryCheck(now)
+	return true
+}
+
 // refreshHistoryCheck asks the nodes that have yet to complete their listing again, nearest first.
 func (r *Reconciler) refreshHistoryCheck(now clock.Now) {
 	h := r.history
@@ -309,7 +359,7 @@ func (r *Reconciler) refreshHistoryCheck(now clock.Now) {
 
 // CheckHistory fails if the station may lack a decision of its own that another node holds, with an ID from from to below before.
 // A zero before is no limit. The error wraps decision.ErrHistoryCheckPending while the answers that are due may end it.
-// A caller that repeats the call for historyRefreshPeriod sets canWait.
+// A caller that repeats the call for historyRefreshPeriod after the last decision.ErrHistorySweepPending sets canWait.
 func (r *Reconciler) CheckHistory(now clock.Now, from, before decision.ID, canWait bool) error {
 	if !r.isHistoryCheckOpen() {
 		return nil
@@ -321,6 +371,9 @@ func (r *Reconciler) CheckHistory(now clock.Now, from, before decision.ID, canWa
 	}
 	if canWait {
 		r.refreshHistoryCheck(now)
+		if index := slices.IndexFunc(h.cursors, (*historyCursor).isRecheckDue); index >= 0 {
+			h.nextIndex = index
+		}
 	}
 	lackedID, isPending, silentCount := gap.MissingID, !h.isFleetCurrent, 0
 	for _, cursor := range h.cursors {
@@ -329,16 +382,19 @@ func (r *Reconciler) CheckHistory(now clock.Now, from, before decision.ID, canWa
 		silentCount += encodeFlag(!cursor.isDone, 1)
 	}
 	// Without proof, a silent node does not count: a new fleet has stations that are not installed yet. So an export waits
-	// only for historyRefreshPeriod, and a list is incomplete meanwhile only if the catch-up has found a decision.
+	// only until each has been asked and for historyRefreshPeriod, and a list is incomplete meanwhile only if the catch-up has found a decision.
 	isAwaited := r.isLostSinceStart && r.catchUp.hasFoundAny && !r.hasCentreListing()
+	isRefreshing, needsEveryNode := canWait && now.Mono < h.refreshUntil, r.isSweepFast() || !r.hasCentreListing()
 	if canWait {
-		isAwaited = now.Mono < h.refreshUntil && (r.isSweepFast() || !r.hasCentreListing())
+		isAwaited = isRefreshing && needsEveryNode
 	}
 	var cause error
 	switch {
+	case canWait && needsEveryNode && !gap.IsLossProven && lackedID.IsZero() && r.extendExportSweep(now):
+		cause = decision.ErrHistorySweepPending
 	case !gap.IsLossProven && lackedID.IsZero() && (!isPending || !isAwaited):
 		return nil
-	case isPending && gap.MissingID.IsZero():
+	case isPending && (gap.MissingID.IsZero() || isRefreshing): // A get may have fetched MissingID since its last page.
 		cause = decision.ErrHistoryCheckPending
 	case !lackedID.IsZero():
 		cause = fmt.Errorf("%w: it lacks decisions that another node holds, such as %s, which get fetches", errHistoryIncomplete, lackedID)

@@ -34,8 +34,10 @@ func (s *testStation) checkWholeHistory() error {
 
 // checkExport repeats the check of the whole history as an export does.
 func (s *testStation) checkExport() (err error) {
-	for range 100 {
-		err = s.reconciler.CheckHistory(s.cluster.getNow(), decision.ID{}, decision.ID{}, true)
+	for index, endIndex := 0, 100; index < min(endIndex, 1200); index++ {
+		if err = s.reconciler.CheckHistory(s.cluster.getNow(), decision.ID{}, decision.ID{}, true); errors.Is(err, decision.ErrHistorySweepPending) {
+			endIndex = index + 100
+		}
 		if s.advance(); !errors.Is(err, decision.ErrHistoryCheckPending) {
 			break
 		}
@@ -218,6 +220,42 @@ func TestNewStationAmongManySilentOnesListsAndExports(t *testing.T) {
 		require.NoError(t, c.stations[0].checkWholeHistory())
 		require.NoError(t, c.stations[0].checkExport())
 		c.runFor(historyRefreshInterval)
+	}
+}
+
+func TestFirstExportAfterGetSucceeds(t *testing.T) {
+	t.Parallel()
+	for _, stationCount := range []int{2, 120} {
+		for _, delay := range []time.Duration{time.Second / 2, time.Minute} {
+			c := newTestCluster(t, stationCount, 1)
+			station, holder := c.stations[0], c.stations[stationCount-1]
+			records := c.storeVetoes(2, holder, station)
+			c.runFor(2 * catchUpWindow)
+			for _, other := range c.stations[1 : stationCount-1] {
+				other.isDark = true
+			}
+			station.startWithHistoryGap(decision.HistoryGap{})
+			c.runFor(2 * time.Hour)
+			for _, record := range records {
+				require.ErrorContains(t, station.checkExport(), record.Spec.ID.String())
+				_, _ = station.getView(record.Spec.ID)
+				c.runFor(delay)
+			}
+			require.NoError(t, station.checkExport())
+		}
+	}
+}
+
+func TestExportWaitsUntilEachNodeIsAsked(t *testing.T) {
+	t.Parallel()
+	for _, stationCount := range []int{120, 400} {
+		c := newTestCluster(t, stationCount, 1)
+		station, holder := c.stations[0], c.stations[stationCount-1]
+		id := c.storeVetoes(1, holder, station)[0].Spec.ID
+		c.runFor(2 * catchUpWindow)
+		station.startWithHistoryGap(decision.HistoryGap{})
+		c.runFor(time.Second / 2)
+		require.ErrorContains(t, station.checkExport(), id.String())
 	}
 }
 

@@ -77,6 +77,7 @@ func (r *Reconciler) startClientLookup(now clock.Now, id decision.ID) *lookup {
 		}
 		l = r.newLookup(now, id)
 		r.addSource(now, l, id.Initiator())
+		r.addRelayOnlySources(now, l)
 	}
 	if !l.isFleetWide && (id.Initiator() == r.config.Self || r.predatesLoss(id)) {
 		r.searchFleet(now, l)
@@ -264,5 +265,6 @@ func (r *Reconciler) addFetchedSpec(now clock.Now, from fleet.StationID, state *
 	}
 	e.saved, e.shown, e.isDirty, e.isFetched = nil, nil, true, true
 	r.noteEarlierDisk(r.predatesLoss(id))
+	r.noteFetchedID(id)
 	return r.retainEntry(now, e)
 }

@@ -68,6 +68,8 @@ type Host interface {
 	HasStation(station fleet.StationID) bool
 	// ListStations returns the other stations that can be members, nearest first.
 	ListStations() []fleet.StationID
+	// ListRelayOnlyStations returns the other stations that cannot be members now. They keep the decisions from when they could.
+	ListRelayOnlyStations() []fleet.StationID
 }
 
 // Config is everything that a Reconciler starts from.

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -14,27 +13,30 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-// The history check asks only the centres and the stations that can be members now.
-func TestKnownIssueHistoryCheckSkipsARelayOnlyHolder(t *testing.T) {
+func TestDecisionOfARelayOnlyHolderIsReportedAndFetched(t *testing.T) {
 	t.Parallel()
 	configs, rows := createFleet(t, 3)
 	rows[0].RelayOnly = true
 	fleettest.Save(t, configs[0].FleetFile, rows)
 	moveDataToMemory(t, configs)
+	id := decision.NewID(time.Now().Add(-48*time.Hour), 2, [decision.IDRandomBytes]byte{})
 	seedLoss(t, configs[0], 1, decision.HistoryGap{IsClosed: true}, decision.Record{
 		Spec: decision.Spec{
-			ID: decision.NewID(time.Now().Add(-48*time.Hour), 1, [decision.IDRandomBytes]byte{}), Members: []fleet.StationID{1, 2}, Action: testAction, Rounds: 10,
+			ID: id, Members: []fleet.StationID{1, 2}, Action: testAction, Rounds: 10,
 		},
 		Durable: protocol.Durable{Vote: protocol.VoteNo, Outcome: protocol.OutcomeNoGo}, Group: protocol.GroupAllNoGo, Finished: true,
 	})
 	stations := startReadyStations(t, configs)
-	var violation error
-	require.WaitUntil(t, "the export of s1 succeeds or names its lack", func() bool {
+	require.WaitUntil(t, "the export of s1 names the decision", func() bool {
 		err := stations[1].Export(t.Context(), client.Filter{}, client.FormatCSV, &strings.Builder{})
-		if err == nil {
-			violation = errors.New("the export of s1 lacks a decision that s0 holds, and succeeds")
-		}
-		return err == nil || strings.Contains(err.Error(), "lacks decisions that another node holds")
+		return err != nil && strings.Contains(err.Error(), id.String())
 	})
-	require.KnownIssue(t, violation)
+	require.WaitUntil(t, "s1 fetches the decision", func() bool {
+		_, err := stations[1].Get(t.Context(), id.String(), 0)
+		return err == nil
+	})
+	require.WaitUntil(t, "the export of s1 succeeds with the decision", func() bool {
+		var exported strings.Builder
+		return stations[1].Export(t.Context(), client.Filter{}, client.FormatCSV, &exported) == nil && strings.Contains(exported.String(), id.String())
+	})
 }
