@@ -25,6 +25,8 @@ const (
 	historyRefreshInterval = 10 * time.Second
 	// exportSweepInterval lets an export ask 2,000 nodes for the first time before the timeout of its client.
 	exportSweepInterval = sweepInterval / 2
+	// maxExportSweep plus historyRefreshPeriod is below that timeout, so a slow link does not fail a new station's export.
+	maxExportSweep = 52 * time.Second
 )
 
 var errHistoryIncomplete = errors.New("the history of the station is incomplete")
@@ -45,9 +47,9 @@ type historyCheck struct {
 	fastRequestAt, slowRequestAt time.Duration
 	// refreshUntil is the end of the last historyRefreshPeriod, or zero.
 	refreshUntil time.Duration
-	// Requests are exportSweepInterval apart before exportSweepUntil.
-	exportSweepUntil time.Duration
-	timer            clock.Timer
+	// Requests are exportSweepInterval apart before exportSweepUntil, which is not extended after exportSweepDeadline.
+	exportSweepUntil, exportSweepDeadline time.Duration
+	timer                                 clock.Timer
 }
 
 // historyCursor is the progress at one node. It stays at a page for as long as that has an ID which the station lacks.
@@ -326,12 +328,12 @@ func (r *Reconciler) noteFetchedID(id decision.ID) {
 	}
 }
 
-// extendExportSweep reports whether a node has yet to be asked. If so, the refresh lasts for another historyRefreshPeriod,
+// extendExportSweep reports whether a node has yet to be asked, within maxExportSweep. If so, the refresh lasts for another historyRefreshPeriod,
 // and continues with that node or with a centre that is due.
 func (r *Reconciler) extendExportSweep(now clock.Now) bool {
 	h := r.history
 	index := slices.IndexFunc(h.cursors, func(cursor *historyCursor) bool { return !cursor.wasEverAsked })
-	if index < 0 {
+	if index < 0 || now.Mono >= h.exportSweepDeadline {
 		return false
 	}
 	if centreIndex := slices.IndexFunc(h.cursors[:min(index, len(r.config.Centres))], func(cursor *historyCursor) bool {
@@ -350,7 +352,7 @@ func (r *Reconciler) refreshHistoryCheck(now clock.Now) {
 	if h.refreshUntil != 0 && now.Mono < h.refreshUntil-historyRefreshPeriod+historyRefreshInterval {
 		return
 	}
-	h.refreshUntil, h.nextIndex = now.Mono+historyRefreshPeriod, 0
+	h.refreshUntil, h.exportSweepDeadline, h.nextIndex = now.Mono+historyRefreshPeriod, now.Mono+maxExportSweep, 0
 	for _, cursor := range h.cursors {
 		cursor.isAsked, cursor.askAt = false, now.Mono
 	}

@@ -259,6 +259,18 @@ func TestExportWaitsUntilEachNodeIsAsked(t *testing.T) {
 	}
 }
 
+func TestExportOfANewStationSucceedsIfPacingStallsTheSweep(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6, 1)
+	station := c.stations[0]
+	station.startWithHistoryGap(decision.HistoryGap{})
+	station.reconciler.history.fastRequestAt = c.getNow().Mono + time.Hour
+	for range 2 {
+		require.NoError(t, station.checkExport())
+		c.runFor(historyRefreshInterval)
+	}
+}
+
 func TestOrderFromBeforeTheFirstBootProvesNoLoss(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 4, 1)
