@@ -35,3 +35,9 @@ gives the same observation; it does not prove that the run took that path.
 - On ext4 without birth times, 15 of 33 restores went undetected. Earlier builds were not compared.
 - In a load of 5,808 decisions on an overloaded host, 3 members with a lost disk stayed `recovering`, 2 lost decisions were found only on request, and 4 alarms came late. Those that were read followed a stall of the engine.
   One run had 11 NO-GO in 560 decisions, where 0.7 were predicted.
+- In loads of 12,440 decisions on 74edac2, a stale clock sample of another tower gave `clock_offset` for about 20 s; three attempts did not reproduce it. In a burst on 64 kbit/s links, one `busy` took 3.3 s.
+- After a station's restore, one vote read `yes` where it had been `no`, with the same outcome.
+- A centre with one unreadable sector stayed ready while it logged that it could not store reports. The next alarm still arrived.
+- In a fleet mixed with 74edac2, 2 of 313 actions switched after exit code 3. All members of both retries ran that older build.
+- On a host with a load near 110, some orders 0.45 s or less apart had GO and did not complete.
+- Simulated: a delay stays in the plans after it has ended, if both the relay and the deputy of its tower are dead.
