@@ -31,3 +31,6 @@ Passing a lag to orders that lack its sender: their other members could not lear
 **Cost.** More urgent requests for 2 s after a proven pause.
 
 **Test.** `TestPausedMemberOfALargeTowerExecutesAllOrders`.
+
+**Still open.** The rows above that miss orders are a limit of the queue, and no proof excludes a better one. With 140 ms more on each hop, 15 of that test's 16 orders are missed at the paused member
+(`TestKnownIssuePausedLargeTowerMissesOrdersOnASlowPath`). Both attempts at more turns made executions late, which is worse than an alarm without a switch.

@@ -26,7 +26,10 @@ A wall clock's answer to an older request could end the new ones, in 6 of 840 ru
 
 **Rejected.** Asking after every late result: slow equipment would cost messages in the square of the group. An alarm by the running member: it cannot tell a pause after the other's execution.
 
-**Cost.** One exchange between a member that was cut off and each member with a late result, and one with every member after a restart. A pause together with the relay after a timely execution can raise `time_unverified`
+**Several running members.** Two that were cut off from their relays verified each other directly, so neither counted as cut off, and 1 of 280 runs was silent. A direct answer from 1 s before the execution on
+now counts too (`TestRandomSecondCutOfSeveralRunningMembersKeepsAlarm`, seed 185). Counting every silent relay added requests under fades, and the GO rate of one `TestAdmittedGoRateFloors` case fell to 0.89, below its 0.92.
+
+**Cost.** Exchanges on both sides of a cut, [since reduced](bug-later-pause-raises-false-time-unverified.md), and one with every member after a restart. A pause together with the relay after a timely execution can raise `time_unverified`
 while a cut-off member has yet to ask. If all late members restart before that, [nothing dates the pause](undetectable-faults.md#clocks).
 
 **Tests.** `TestRandomSecondCutAfterPauseOfAllButOneMemberKeepsAlarm` (48 of 840 runs failed before, and none of 2,800 after), `TestRandomPauseOfAllButAMemberWithADeadRelayKeepsAlarm`,

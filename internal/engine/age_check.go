@@ -73,7 +73,12 @@ type ageCheck struct {
 	datingUntil time.Duration
 	// wasCutOff means that the check of the execution has gone unanswered, or was contradicted. The other members may then
 	// have been paused, and have taken this one's result without a clock sample.
-	wasCutOff bool
+	// wasIsolated means that the relay did not answer either.
+	wasCutOff, wasIsolated bool
+	// current is the members whose timers, since the execution, were provably at most pauseCheckTime behind these.
+	current protocol.MemberSet
+	// provisional is the part of Record.UnheardMembers that a restart needs, and that the verification may drop.
+	provisional protocol.MemberSet
 	// timely is the members whose results arrived inside the window, so that they did not execute after it by these timers.
 	timely protocol.MemberSet
 	// comparedPausedTime is the station's proven paused time when checkUnexplainedPause last started the check.
@@ -244,13 +249,20 @@ func (m *membership) takeAge(now clock.Now, sender fleet.StationID, answer *ageM
 // can only agree with the timers, which a pause of this machine would not let it do.
 func (m *membership) compareTimers(now clock.Now, sender fleet.StationID, answer *ageMessage, observed creationRange) {
 	e, check := m.engine, &m.ageCheck
-	_, isMember := m.record.Spec.FindMember(sender)
+	index, isMember := m.record.Spec.FindMember(sender)
 	tolerance := 2 * e.settings.MaxClockError
 	isLate, isSenderLate := m.createdAt-m.margin > observed.latest+tolerance, observed.earliest > m.createdAt+tolerance
 	// A slow round trip still suffices if the largest lag that it allows does no harm.
 	harmlessLag := pauseCheckTime
 	if m.hasHandedOver {
 		harmlessLag = m.getExecuteAt() + decision.ExecuteWindow + tolerance - m.executedAt
+	}
+	if isMember && answer.isByTimers && m.hasHandedOver && answer.sentAt >= m.executedAt && !isLate && observed.latest <= m.createdAt+pauseCheckTime {
+		check.current |= protocol.OnlyMember(index)
+	}
+	// A direct session can verify the execution without any contact with the own tower.
+	if answer.isDirect && now.Mono >= m.getExecuteAt()-pauseCheckTime {
+		check.wasCutOff, check.wasIsolated = true, true
 	}
 	// The sender may have ended its check on an answer from before these timers moved.
 	isSenderUnaware := isSenderLate && isMember && answer.isByTimers && check.hasReportedPause && !m.isRebooted
@@ -260,12 +272,13 @@ func (m *membership) compareTimers(now clock.Now, sender fleet.StationID, answer
 	switch {
 	case isLate && isMember && (answer.isByTimers || answer.isSteady):
 		m.createdAt, m.pausedTime, m.margin, check.isMoved = observed.latest, e.clocks.GetPausedTime(), 0, true
+		check.current = 0
 		m.withdrawVerification(now)
 		m.saveMovedTimers(now)
 		m.startAgeCheck(now, 0)
 	case answer.sentAt < check.startedAt:
 	case !check.isActive:
-		if index, _ := m.record.Spec.FindMember(sender); isMember && !isLate && !isSenderUnaware && now.Mono-answer.sentAt <= pauseCheckTime {
+		if isMember && !isLate && !isSenderUnaware && now.Mono-answer.sentAt <= pauseCheckTime {
 			check.agreed |= protocol.OnlyMember(index)
 		}
 	case isLate || isSenderLate:

@@ -75,6 +75,9 @@ func (m *membership) checkExecution(now clock.Now) time.Duration {
 		check.hasGivenUp = m.saveExecutionTime(now, true, decision.SavedTimers{})
 	case m.verifyExecutionTime(now):
 		isSettled, check.verifiedAt = m.saveUnheardMembers(now) && m.setTimeUnverified(now, false), now.Mono
+		if isSettled {
+			check.provisional = 0
+		}
 	case m.setTimeUnverified(now, true):
 		return now.FindNextTime(now.Mono+min(max(elapsed, pauseCheckTime), maxPauseCheckInterval),
 			check.giveUpAt, m.remoteResultAt+pauseCheckTime, m.executedAt+routeResultTime, m.getOverdueAt())
@@ -95,7 +98,9 @@ func (m *membership) verifyExecutionTime(now clock.Now) bool {
 	wasIsolated := m.isIsolated
 	m.isIsolated = !e.hasPeerAnsweredSince(now, m.executedAt)
 	// The first check has probed an idle link.
-	check.wasCutOff = check.wasCutOff || m.isIsolated && now.Mono >= m.executedAt+2*pauseCheckTime
+	if m.isIsolated && now.Mono >= m.executedAt+2*pauseCheckTime {
+		check.wasCutOff, check.wasIsolated = true, true
+	}
 	// The relay may have shared a pause. With a remote result it has heard from outside, and needs a moment to report one.
 	hasRemoteResult := m.remoteResultAt >= m.executedAt
 	switch {
@@ -127,14 +132,21 @@ func (m *membership) withdrawVerification(now clock.Now) {
 
 // noteResults takes the members whose results have just arrived.
 func (m *membership) noteResults(reported protocol.MemberSet) {
-	if check := &m.ageCheck; m.engine.now.Mono <= m.getExecuteNotAfter()+2*m.engine.settings.MaxClockError {
+	switch check := &m.ageCheck; {
+	case m.engine.now.Mono <= m.getExecuteNotAfter()+2*m.engine.settings.MaxClockError:
 		check.timely |= reported
-	} else if check.wasCutOff {
+	case !check.wasCutOff || reported == 0:
+	case check.verifiedAt != 0:
+		required, optional := m.selectLateMembers()
+		m.record.UnheardMembers |= reported & (required | optional)
+	default:
+		check.provisional |= reported &^ m.record.UnheardMembers
 		m.record.UnheardMembers |= reported
 	}
 	// No report of a pause would follow them after an earlier one, or after a restart of this station or its relay.
 	if reported != 0 && !m.isRebooted && (m.ageCheck.hasReportedPause || !m.engine.network.CanProvePause(m.getCommitAt(), 0)) {
 		m.record.UnheardMembers |= reported
+		m.ageCheck.provisional &^= reported
 	}
 	if check := &m.ageCheck; check.verifiedAt != 0 && reported&m.getUnheardMembers() != 0 {
 		check.verifiedAt = m.engine.now.Mono + pauseCheckTime
@@ -160,9 +172,10 @@ func (e *Engine) expediteExecutionChecks(now clock.Now) {
 	}
 }
 
-// isVerifyingExecution reports whether a drain should wait, because a reboot would now raise an alarm.
+// isVerifyingExecution reports whether a drain should wait, because a reboot or a pause would now raise an alarm.
 func (e *Engine) isVerifyingExecution() bool {
 	return slices.ContainsFunc(e.watched, func(m *membership) bool { return e.now.Mono < m.getOverdueAt() }) ||
+		e.reconciler.IsAwaitingAge(e.now) ||
 		e.writer.isOutstanding && !e.writer.isFaulty(e.now) && e.now.Mono < e.verdictWriteTimeoutAt
 }
 

@@ -13,6 +13,11 @@ import (
 // The member starts with two urgent turns, each of two round trips, and no two orders share their other member.
 func TestPausedMemberOfALargeTowerExecutesAllOrders(t *testing.T) {
 	t.Parallel()
+	require.Equal(t, "missed executions", countMissedAfterLargeTowerPause(t, 30*time.Millisecond), 0)
+}
+
+// countMissedAfterLargeTowerPause resumes a tower 0.5 s before 16 orders of one station. Each hop then takes hopDelay more.
+func countMissedAfterLargeTowerPause(t *testing.T, hopDelay time.Duration) (missedCount int) {
 	f := startFleetFrom(t, "stations: 42, towers: 2", fixThreshold(1))
 	f.advance(10 * time.Second)
 	tower := f.world.Towers[0].Stations
@@ -21,13 +26,12 @@ func TestPausedMemberOfALargeTowerExecutesAllOrders(t *testing.T) {
 		trials = append(trials, f.openOrder(fmt.Sprint("close Q", index), 50*time.Second, tower[2], f.world.Towers[1].Stations[2+index]))
 	}
 	f.advanceToDeadline(trials[0].id, -5500*time.Millisecond)
-	f.hooks.OnSend = func(time.Duration, sim.Datagram) sim.Verdict { return sim.Verdict{Delay: 30 * time.Millisecond} }
+	f.hooks.OnSend = func(time.Duration, sim.Datagram) sim.Verdict { return sim.Verdict{Delay: hopDelay} }
 	f.pauseMachines(rand.New(rand.NewPCG(1, 0)), 5*time.Second, tower...)
 	f.advance(20 * time.Second)
-	missedCount := 0
 	for _, trial := range trials {
 		f.requireInsideWindow(trial)
 		missedCount += len(trial.members) - len(f.executeTimes[trial.id])
 	}
-	require.Equal(t, "missed executions", missedCount, 0)
+	return missedCount
 }

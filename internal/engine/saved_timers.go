@@ -26,6 +26,8 @@ type pastCreation struct {
 	createdAt, storedAt, pausedTime time.Duration
 	// savedTimers is Record.Timers, which a finished record lacks.
 	savedTimers decision.SavedTimers
+	// timely is ageCheck.timely.
+	timely protocol.MemberSet
 }
 
 type pastCreations struct {
@@ -51,7 +53,7 @@ func (p *pastCreations) addCreation(id decision.ID, creation pastCreation) {
 // rememberCreationTime keeps the timers for members that ask for the age, and for the reconciler.
 func (m *membership) rememberCreationTime(now clock.Now) {
 	if e, record := m.engine, &m.record; !m.isRebooted && (record.Outcome == protocol.OutcomeNone || record.Outcome == protocol.OutcomeGo && !record.Spec.Test) {
-		e.pastCreations.addCreation(record.Spec.ID, pastCreation{m.createdAt, now.Mono, e.sumPossiblePauses(), record.Timers})
+		e.pastCreations.addCreation(record.Spec.ID, pastCreation{m.createdAt, now.Mono, e.sumPossiblePauses(), record.Timers, m.ageCheck.timely})
 	}
 }
 
@@ -101,6 +103,7 @@ func (m *membership) startTimers(now clock.Now) {
 		m.startAgeCheck(now, 0)
 		return
 	}
+	m.ageCheck.timely = getSavedTimelyMembers(&m.record)
 	// An earlier process may have executed by these timers, whatever later corrects them.
 	if m.createdAt, m.executedAt = timers.CreatedAt, timers.ExecutedAt; now.Mono >= m.getExecuteAt() {
 		m.executedAt = max(m.executedAt, min(now.Mono, m.getExecuteNotAfter()))
@@ -119,12 +122,13 @@ func (e *Engine) restorePastTimers(now clock.Now, record *decision.Record) {
 	if !isSameBoot {
 		return
 	}
-	e.pastCreations.addCreation(record.Spec.ID, pastCreation{createdAt: timers.CreatedAt, storedAt: now.Mono, savedTimers: record.Timers})
+	timely := getSavedTimelyMembers(record)
+	e.pastCreations.addCreation(record.Spec.ID, pastCreation{createdAt: timers.CreatedAt, storedAt: now.Mono, savedTimers: record.Timers, timely: timely})
 	if !record.IsTimeUnverified {
 		return
 	}
 	m := &membership{
-		engine: e, record: *record, isRestored: true, timing: timing{createdAt: timers.CreatedAt}, ageCheck: ageCheck{checkedAt: math.MinInt64},
+		engine: e, record: *record, isRestored: true, timing: timing{createdAt: timers.CreatedAt}, ageCheck: ageCheck{checkedAt: math.MinInt64, timely: timely},
 		member: protocol.RestoreMember(record.Threshold, record.GetSchedule(), record.Durable), hasHandedOver: true,
 	}
 	m.selfIndex, _ = record.Spec.FindMember(e.self.ID)

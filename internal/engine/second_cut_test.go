@@ -154,3 +154,32 @@ func TestRandomPauseOfAllButAMemberWithADeadRelayKeepsAlarm(t *testing.T) {
 		f.requireAlarmIfOutsideWindow(trial)
 	})
 }
+
+// Several members keep running, so each can take another's answer for its whole tower.
+func TestRandomSecondCutOfSeveralRunningMembersKeepsAlarm(t *testing.T) {
+	runFewSeeds(t, []string{"stations: 12, towers: 3", "stations: 16, towers: 4"}, func(f *testFleet, random *rand.Rand) {
+		f.advance(drawDuration(random, 5*time.Second, 15*time.Second))
+		relays, members := f.splitByRole()
+		running := slices.Concat(drawChoice(random, nil, f.world.Towers[0].Stations), drawChoice(random, nil, nil, f.world.Towers[1].Stations))
+		for range 1 + random.IntN(3) {
+			running = append(running, drawChoice(random, members...))
+		}
+		trial := f.openOrder("close Q1", 50*time.Second, members...)
+		trial.executeAt -= f.waitForLead(trial.id)
+		f.advanceToDeadline(trial.id, -drawDuration(random, 100*time.Millisecond, 4*time.Second))
+		f.cutTower(running)
+		f.pauseMachines(random, 4*time.Second, slices.DeleteFunc(listIndexes(len(f.world.Stations)), func(station int) bool { return slices.Contains(running, station) })...)
+		f.advance(drawDuration(random, 0, 8*time.Second))
+		isRelayExcluded := random.IntN(2) == 0
+		f.dropDatagrams(func(datagram sim.Datagram) bool {
+			return isRelayExcluded && slices.Contains(running, datagram.From) != slices.Contains(running, datagram.To) &&
+				(slices.Contains(relays, datagram.From) || slices.Contains(relays, datagram.To))
+		})
+		f.advance(drawDuration(random, 0, drawChoice(random, 500*time.Millisecond, 3*time.Second)))
+		f.cutTower(running)
+		f.advance(drawDuration(random, time.Second, 40*time.Second))
+		f.hooks.OnSend = nil
+		f.advance(2 * time.Minute)
+		f.requireAlarmIfOutsideWindow(trial)
+	}, 185)
+}

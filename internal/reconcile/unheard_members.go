@@ -26,6 +26,8 @@ type ageRounds struct {
 	askAt, silentSince time.Duration
 	// startedAt is the first request since the engine's own check, or zero. Its requests may have got a wall clock's answer.
 	startedAt time.Duration
+	// optional is the members that need not answer once another has covered them.
+	optional protocol.MemberSet
 }
 
 // settleUnheardMembers drops the members whose answer could change nothing, or cannot come.
@@ -58,32 +60,46 @@ func (r *Reconciler) askUnheardMembers(now clock.Now, e *entry) time.Duration {
 	return rounds.askAt
 }
 
+// IsAwaitingAge reports whether a record waits for Record.UnheardMembers, on disk too, before its confirmation timeout.
+func (r *Reconciler) IsAwaitingAge(now clock.Now) bool {
+	for _, e := range r.entries {
+		if now.Mono < e.overdueAt && (e.latest.UnheardMembers != 0 && !e.latest.IsTimeUnverified || e.saved != nil && e.saved.UnheardMembers != 0 && e.latest.UnheardMembers == 0) {
+			return true
+		}
+	}
+	return false
+}
+
 // TakeAge takes a member's answer to a request of sentAt. judge gets the record, and returns whether the answer is precise
-// enough to count, and whether it puts the execution after the window.
-func (r *Reconciler) TakeAge(now clock.Now, id decision.ID, sender fleet.StationID, sentAt time.Duration, judge func(*decision.Record) (isConclusive, isLate bool)) {
+// enough to count, whether it puts the execution after the window, and which members it covers.
+func (r *Reconciler) TakeAge(now clock.Now, id decision.ID, sender fleet.StationID, sentAt time.Duration, judge func(*decision.Record) (isConclusive, isLate bool, covered protocol.MemberSet)) {
 	e := r.entries[id]
 	if e == nil || e.latest.IsTimeUnverified || e.latest.UnheardMembers&getMember(&e.latest.Spec, sender) == 0 {
 		return
 	}
 	record := &e.latest
-	switch isConclusive, isLate := judge(record); {
+	switch isConclusive, isLate, covered := judge(record); {
 	case isLate:
 		// The pause may also have followed the execution, so the alarm is time_unverified.
 		record.IsTimeUnverified, record.Timers, e.isDirty = true, decision.SavedTimers{}, true
 	case isConclusive && e.ageRounds.startedAt != 0 && sentAt >= e.ageRounds.startedAt:
-		record.UnheardMembers &^= getMember(&record.Spec, sender)
+		record.UnheardMembers &^= getMember(&record.Spec, sender) | covered&e.ageRounds.optional
 		e.ageRounds.silentSince, e.isDirty = now.Mono, e.isDirty || record.UnheardMembers == 0
 	}
 	r.retainEntry(now, e)
 }
 
-// AddUnheardMembers adds those of members that have a result to Record.UnheardMembers. It returns false if it must be repeated.
-func (r *Reconciler) AddUnheardMembers(now clock.Now, id decision.ID, members protocol.MemberSet) bool {
+// UpdateUnheardMembers drops removed from Record.UnheardMembers, and adds those of required and optional that have a result.
+// Another member's answer can cover the latter. It returns false if it must be repeated.
+func (r *Reconciler) UpdateUnheardMembers(now clock.Now, id decision.ID, required, optional, removed protocol.MemberSet) bool {
 	e, err := r.findEntry(now, id)
 	if e == nil {
 		return err == nil
 	}
-	r.addUnheardMembers(e, members&^e.latest.GetUnreported())
+	e.latest.UnheardMembers &^= removed
+	onlyOptional := optional &^ required &^ e.latest.UnheardMembers
+	r.addUnheardMembers(e, (required|optional)&^e.latest.GetUnreported())
+	e.ageRounds.optional |= onlyOptional & e.latest.UnheardMembers
 	e.isDirty = true
 	return r.retainEntry(now, e)
 }
@@ -109,5 +125,6 @@ func (r *Reconciler) RestoreUnheardMember(now clock.Now, id decision.ID, member 
 func (r *Reconciler) addUnheardMembers(e *entry, reported protocol.MemberSet) {
 	if r.hasTimersOfThisBoot(&e.latest) {
 		e.latest.UnheardMembers |= reported & e.others
+		e.ageRounds.optional &^= reported
 	}
 }
