@@ -8,7 +8,7 @@
 
 **Fix, in part.** Once a connection has had a refusal, a plan by the latest times uses the Wilson upper bound of the share, at one standard deviation, over the responses since the last idle period of 5 s, up to 32. Older ones count too if they have three separate refusals. One long busy period counts as one refusal. The bound of a few responses is high, so a vote whose plan fails repeats its reads, for up to 1 s and half of its remaining time.
 
-On real processes, with default proposals 6 s apart, each run ending at its first alarm:
+On real processes, with proposals 6 s apart and a `vote_time` of 2 s, each run ending at its first alarm:
 
 | Gateway and action | Before: completed, vetoed, partial | After |
 |---|---|---|
