@@ -132,3 +132,20 @@ func TestAnswerRefutesARequestLimit(t *testing.T) {
 	history.recordAnswer()
 	require.Zero(t, history.requestLimit)
 }
+
+func TestCommandsShareTheConnectionThatFollowsAClosing(t *testing.T) {
+	const requestLimit, commandCount = 7, 3
+	device, listener := startListener(t)
+	driver := device.(Device).Driver.(*modbusDriver)
+	driver.settings.RequestTimeout = time.Minute
+	go serveLimitedConnections(listener, requestLimit)
+	// The last read crosses the closing, and is repeated on a connection that could also carry every command.
+	for range requestLimit + 1 {
+		_, err := driver.ReadState(t.Context(), Priority{Urgency: UrgencyCheck}, true)
+		require.NoError(t, err)
+	}
+	for index := range commandCount {
+		require.NoError(t, driver.SendCommand(t.Context(), "closed", permitCommand))
+		require.Equal(t, index+2, driver.connection.closings.answerCount)
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const knownIssueGone = "the known issue did not occur: make this a regression test, and remove its line from the known issues of README.md"
+
 // This test is expected to fail: it passes only while the bug exists.
 func TestKnownIssueOneBusyRefusalInAVoteDoublesThePlan(t *testing.T) {
 	// Six breakers are planned as 17 requests.

@@ -221,7 +221,8 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	}
 	isAnswered := err == nil || getExceptionCode(err) != 0
 	if isReused && (isAnswered || ctx.Err() == nil) {
-		c.wasReusable, c.isReusable = isAnswered || c.isReusable, isAnswered
+		// A closing after several answers does not refute reuse: closings avoids that count.
+		c.wasReusable, c.isReusable = isAnswered || c.isReusable, isAnswered || c.isReusable && c.closings.answerCount > 1
 	}
 	if isAnswered {
 		c.closings.recordAnswer()
@@ -361,7 +362,7 @@ func (c *modbusConnection) isSocketOpen() (isOpen bool) {
 	return err == nil && raw.Control(func(descriptor uintptr) {
 		_, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
 		isOpen = errors.Is(err, syscall.EAGAIN)
-		c.isReusable = c.isReusable && isOpen
+		c.isReusable = c.isReusable && (isOpen || c.closings.answerCount > 1)
 		if !isOpen {
 			c.closings.recordClosing()
 		}
