@@ -6,5 +6,5 @@ Found by an independent model's test, on real processes, in 3 of 10 actions. 74e
 - **Cause:** The repeat opened a second decision, with a request time after the cancellation. The returning station ended its own, earlier decision as `duplicate`, and voted yes in the later one.
 - **Fix:** A member that holds an earlier decision of the key of a caller's retry votes no in a later one. The first initiator is a member of both, so only the decision with the time of the first send can get every yes.
 - **Other option, by reasoning:** That member could test the later decision against the earlier one's request time. But it may not have heard of the cancellation yet, and never hears of a denial.
-- **Cost:** If one retry is opened at two stations that have not heard of each other, both decisions can end as `duplicate`, with no cancellation. A retry with a new key then runs.
+- **Cost:** If the earlier decision ends as NO-GO, as when its initiator's outage outlasts its vote time, the later one ends as `duplicate`, with no cancellation. A retry with a new key then runs.
 - **Test:** `TestCancellationCoversTheRepeatOfAnOpenRetryAtAnotherNode` in `internal/centre`.

@@ -9,7 +9,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-func TestKnownIssueRetryAtTwoStationsAtOnceNeverRuns(t *testing.T) {
+func TestRetryAtTwoStationsAtOnceSwitchesOnce(t *testing.T) {
 	t.Parallel()
 	runVirtualFleet(t, 5, func(f *virtualFleet) {
 		group := f.stations[2:]
@@ -23,10 +23,6 @@ func TestKnownIssueRetryAtTwoStationsAtOnceNeverRuns(t *testing.T) {
 			calls.Wait()
 		})
 		require.NoError(f.t, errors.Join(openErrors[:]...))
-		var violation error
-		if f.runFor(orderDuration); len(f.executed) == 0 {
-			violation = errors.New("both decisions of the key have ended as NO-GO without a fault")
-		}
-		require.KnownIssue(f.t, violation)
+		f.requireExecutionCount(1)
 	})
 }

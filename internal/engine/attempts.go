@@ -8,6 +8,7 @@ import (
 	"github.com/pelham-grid/gonogo/internal/decision"
 	"github.com/pelham-grid/gonogo/internal/fleet"
 	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/reconcile"
 )
 
 // An action switches at most once, because GO needs every member's YES, and a member never has a YES in
@@ -69,8 +70,9 @@ func (m *membership) voteYesUnlessDuplicate(now clock.Now) error {
 		return e.live[other.Spec.ID] != nil && other.Vote != protocol.VoteYes
 	})
 	for _, other := range conflicts {
-		// Of two open attempts every member prefers the later, so that they do not wait for each other.
-		isPreferred := other.Outcome == protocol.OutcomeNone && decision.CompareIDs(other.Spec.ID, id) > 0
+		// Of two open attempts every member prefers the later, so that they do not wait for each other. A later send of a retry is the
+		// exception, since the initiator of the earlier one votes NO in it.
+		isPreferred := other.Outcome == protocol.OutcomeNone && decision.CompareIDs(other.Spec.ID, id) > 0 && !reconcile.IsEarlierSend(&m.record.Spec, &other.Spec)
 		if isPreferred || other.Outcome == protocol.OutcomeGo || other.Group == protocol.GroupSplit || other.VoidsRetries() {
 			m.voteNoAsDuplicate(now, other.Spec.ID)
 			return nil

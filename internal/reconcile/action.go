@@ -33,17 +33,20 @@ func (r *Reconciler) FindBlockingAttempt(spec *decision.Spec) (blocking *decisio
 			// This member closed the decision before it learned of the refusal.
 		case blocking == nil && attempt.Outcome != protocol.OutcomeNone && attempt.Reason != decision.ReasonDuplicate && attempt.HasKeyOf(spec):
 			blocking = attempt
-		case blocking == nil && isEarlierSend(attempt, spec):
+		case blocking == nil && IsEarlierSend(&attempt.Spec, spec):
 			blocking = attempt
 		}
 	}
 	return blocking, false, nil
 }
 
-// isEarlierSend reports whether attempt is an earlier decision of the key of spec, a caller's retry. Only the earliest has the time of
+// IsEarlierSend reports whether attempt is an earlier decision of the key of spec, a caller's retry. Only the earliest has the time of
 // the first send, so a later one could pass a cancellation or denial that this station has not heard of.
-func isEarlierSend(attempt *decision.Record, spec *decision.Spec) bool {
-	return isRequestedRetry(spec) && isRequestedRetry(&attempt.Spec) && attempt.HasKeyOf(spec) && decision.CompareIDs(attempt.Spec.ID, spec.ID) < 0
+func IsEarlierSend(attempt, spec *decision.Spec) bool {
+	if spec.FollowsRefusal && attempt.ID.Initiator() == spec.ID.Initiator() {
+		return false
+	}
+	return isRequestedRetry(spec) && isRequestedRetry(attempt) && attempt.SharesKey(spec) && decision.CompareIDs(attempt.ID, spec.ID) < 0
 }
 
 func isRequestedRetry(spec *decision.Spec) bool {
