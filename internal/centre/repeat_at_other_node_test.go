@@ -40,3 +40,32 @@ func TestCancellationCoversTheRepeatOfAnOpenRetryAtAnotherNode(t *testing.T) {
 		})
 	}
 }
+
+func TestCancellationCoversTheAutomaticRetryOfARepeatAtAnotherNode(t *testing.T) {
+	t.Parallel()
+	for _, isCancelled := range []bool{true, false} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			initiator, member, group := f.stations[4], f.stations[2], f.stations[2:]
+			first := f.runVetoedDecision(member, buildOrder(group...))
+			retry := buildExplicitRetry(first, group...)
+			initiator.cutAfterOpening = 2 * orderDuration
+			f.openDecision(initiator, retry)
+			if isCancelled {
+				require.NoError(f.t, f.tryCancel(member, first))
+			} else {
+				f.requireDenial(member, first)
+			}
+			f.runFor(6 * time.Second)
+			repeated := f.openDecision(member, retry)
+			f.runFor(orderDuration)
+			initiator.cutLink(0)
+			automatic := f.openDecision(member, buildAutomaticRetryOf(repeated, group...))
+			f.requireExecutionCount(0)
+
+			later := buildExplicitRetry(automatic, group...)
+			later.IdempotencyKey = "order-7-c"
+			f.openDecision(member, buildAutomaticRetryOf(f.runVetoedDecision(initiator, later), group...))
+			f.requireExecutionCount(1)
+		})
+	}
+}

@@ -33,7 +33,8 @@ func (r *Reconciler) FindBlockingAttempt(spec *decision.Spec) (blocking *decisio
 			// This member closed the decision before it learned of the refusal.
 		case blocking == nil && attempt.Outcome != protocol.OutcomeNone && attempt.Reason != decision.ReasonDuplicate && attempt.HasKeyOf(spec):
 			blocking = attempt
-		case blocking == nil && IsEarlierSend(&attempt.Spec, spec):
+		case blocking == nil && IsEarlierSend(&attempt.Spec, spec),
+			blocking == nil && attempt.Spec.ID.Initiator() == r.config.Self && retriesLaterSend(spec, &attempt.Spec, attempts):
 			blocking = attempt
 		}
 	}
@@ -47,6 +48,20 @@ func IsEarlierSend(attempt, spec *decision.Spec) bool {
 		return false
 	}
 	return isRequestedRetry(spec) && isRequestedRetry(attempt) && attempt.SharesKey(spec) && decision.CompareIDs(attempt.ID, spec.ID) < 0
+}
+
+// retriesLaterSend reports whether spec is an automatic retry that has inherited the request time of a later decision of the key
+// of attempt, a caller's retry. attempts has the known records of the action.
+func retriesLaterSend(spec, attempt *decision.Spec, attempts []*decision.Record) bool {
+	requested := spec.RequestedRetry
+	if !spec.IsAutomaticRetry() || !isRequestedRetry(attempt) || attempt.RequestedRetry.IsZero() || !requested.HasSuffixOf(attempt.ID) ||
+		spec.Action != attempt.Action || !slices.Equal(spec.Members, attempt.Members) || !attempt.RequestedRetry.CreatedAt().Before(requested.CreatedAt()) {
+		return false
+	}
+	// The decision with the lowest ID counts as the first send, even if its request time is the later one.
+	return !slices.ContainsFunc(attempts, func(other *decision.Record) bool {
+		return IsEarlierSend(&other.Spec, attempt) && other.Spec.RequestedRetry.CreatedAt().Equal(requested.CreatedAt())
+	})
 }
 
 func isRequestedRetry(spec *decision.Spec) bool {
