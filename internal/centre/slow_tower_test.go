@@ -156,3 +156,51 @@ func TestCorrectionOfASlowTowerDoesNotMoveACancellationFromARightClock(t *testin
 		s.requireExecutionCount(1)
 	})
 }
+
+func TestCancellationOfAStoppedMemberInASlowTowerCoversAnEarlierRetry(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-1500 * time.Millisecond, -4 * time.Second, -20 * time.Second} {
+		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
+			runSlowTowerTest(t, func(s *slowTowerTest) {
+				s.setClockOffset(0)
+				s.runFor(orderDuration)
+				canceller, kept := s.slowMembers[1], s.stations[5:8:8]
+				order := buildOrder(append(kept, canceller)...)
+				order.IdempotencyKey = "order-8"
+				first := s.runVetoedDecision(s.initiator, order)
+				s.setClockOffset(offset)
+				s.runFor(orderDuration)
+
+				s.initiator.cutAfterOpening = 12 * time.Second
+				s.openDecision(s.initiator, buildExplicitRetry(first, kept...))
+				s.runFor(200 * time.Millisecond)
+				require.NoError(s.t, s.tryCancel(canceller, first))
+				canceller.stopProcess()
+				s.setClockOffset(0)
+				s.requireExecutionCount(0)
+			})
+		})
+	}
+}
+
+func TestRetryAfterACancellationWithAWrongClockSwitches(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-4 * time.Second, 4 * time.Second, time.Hour} {
+		for _, isAtCentre := range []bool{true, false} {
+			t.Run(fmt.Sprint(offset, isAtCentre), func(t *testing.T) {
+				t.Parallel()
+				runSlowTowerTest(t, func(s *slowTowerTest) {
+					s.setClockOffset(offset)
+					s.runFor(orderDuration)
+					require.NoError(s.t, s.tryCancel(map[bool]*virtualNode{true: s.slowMembers[0], false: s.initiator}[offset < 0], s.first))
+					s.setClockOffset(0)
+					s.runFor(orderDuration) // The members measure the corrected clocks.
+					node := map[bool]operatorAPI{true: s.centres[0], false: s.initiator}[isAtCentre]
+					s.openDecision(node, buildExplicitRetry(s.first, append(s.slowMembers, s.initiator)...))
+					s.requireExecutionCount(1)
+				})
+			})
+		}
+	}
+}

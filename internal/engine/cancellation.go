@@ -61,12 +61,17 @@ func (e *Engine) getNoticeTime(now clock.Now, identity decision.Cancellation) ti
 // IsSaved(id), an Answer follows.
 //
 // Unlike other calls, Cancel votes before it returns decision.ErrPending, because a read must not delay it past commit_at.
-// It sets identity, which must be zero at first, and the same in each repetition.
+// It sets identity, which must be zero at first, and must be passed to each repetition. It replaces an identity that is too early by a member's clock.
 func (e *Engine) Cancel(now clock.Now, id decision.ID, note, caller string, identity *decision.Cancellation) error {
 	if identity.At.IsZero() {
 		*identity = e.reconciler.IssueCancellation(e.correctClock(now))
 	}
-	return e.cancelAction(now, cancellation{id: id, note: note, caller: caller, identity: *identity})
+	err := e.cancelAction(now, cancellation{id: id, note: note, caller: caller, identity: *identity})
+	if early, isEarly := errors.AsType[*reconcile.EarlyCancellationError](err); isEarly {
+		*identity = early.Replacement
+		return e.Cancel(now, id, note, caller, identity)
+	}
+	return err
 }
 
 func (h centreHost) Cancel(now clock.Now, id decision.ID, note, caller string, identity decision.Cancellation) error {

@@ -272,6 +272,7 @@ func (r *Reconciler) FindRetryWithoutSelf(spec *decision.Spec) (decision.ID, err
 // AskForRetryWithoutSelf is FindRetryWithoutSelf that also asks the members, and finds an attempt that this station has lost.
 // They save the caller's cancellation, with the time at. wasOpen means that it
 // has ended spec. The silence of a quorum is an error, unless isLone holds and spec includes the first group.
+// An EarlyCancellationError replaces a success if at is too early by a member's clock.
 func (r *Reconciler) AskForRetryWithoutSelf(now clock.Now, spec *decision.Spec, at time.Time, wasOpen, isLone bool) (decision.ID, error) {
 	if id, err := r.FindRetryWithoutSelf(spec); !id.IsZero() || err != nil || spec.Test {
 		return id, err
@@ -286,6 +287,9 @@ func (r *Reconciler) AskForRetryWithoutSelf(now clock.Now, spec *decision.Spec, 
 	})
 	if len(answer.lastAttempts) == 0 && !answer.id.IsZero() {
 		return answer.id, nil
+	}
+	if len(answer.lastAttempts) == 0 && err == nil && !answer.memberTime.IsZero() {
+		return decision.ID{}, &EarlyCancellationError{Replacement: r.IssueCancellation(clock.Now{Wall: answer.memberTime})}
 	}
 	return selectFirstID(answer.lastAttempts, err)
 }

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pelham-grid/gonogo/internal/clock"
 	"github.com/pelham-grid/gonogo/internal/decision"
@@ -12,6 +13,21 @@ import (
 // IssueCancellation returns the identity of a cancellation that a caller requests at this station.
 func (r *Reconciler) IssueCancellation(now clock.Now) decision.Cancellation {
 	return decision.Cancellation{Origin: r.config.Self, At: r.cancellationClock.IssueTime(now.Wall)}
+}
+
+// EarlyCancellationError is a decision.ErrPending that asks for the cancellation again, as Replacement. A member moves a
+// cancellation only by a correction of its own clock, so with the first time it could pass a retry from before the call.
+type EarlyCancellationError struct{ Replacement decision.Cancellation }
+
+func (e *EarlyCancellationError) Error() string {
+	return "the time of the cancellation is over max_clock_error behind a member's clock"
+}
+
+func (e *EarlyCancellationError) Unwrap() error { return decision.ErrPending }
+
+// isCancellationEarly reports whether cancelledAt is set, and over MaxClockError before memberTime.
+func (r *Reconciler) isCancellationEarly(cancelledAt, memberTime time.Time) bool {
+	return !cancelledAt.IsZero() && memberTime.Sub(cancelledAt) > r.config.MaxClockError
 }
 
 // GetClockReading returns now as a record holds it.

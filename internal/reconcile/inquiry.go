@@ -56,6 +56,8 @@ type inquiry struct {
 	wasOpen, isLone bool
 	// cancelledAt is set for inquiryCancellation.
 	cancelledAt time.Time
+	// memberStartTime, unless zero, is the latest time that the answers prove a member's clock to have reached at startedAt.
+	memberStartTime time.Time
 	// hasRetry means that this station holds a retry of a decision of the key, so it does not count in a quorum.
 	hasRetry bool
 	// lackingSpec holds the members that have no record of spec.
@@ -91,6 +93,8 @@ type inquiry struct {
 type inquiryResult struct {
 	keyMessage
 	responders []fleet.StationID
+	// memberTime, unless zero, is the present time by a member's clock that was over MaxClockError ahead of inquiry.cancelledAt.
+	memberTime time.Time
 }
 
 // mayLackAttempts reports whether the station knows of a disk loss that may have erased a record within retention.
@@ -136,7 +140,10 @@ func (r *Reconciler) askMembers(now clock.Now, question inquiry) (inquiryResult,
 	if q.responders != nil {
 		q.attempts = append(q.attempts, question.attempts...) // This station may have saved a retry during the inquiry.
 	}
-	answer, err := inquiryResult{q.found, q.responders}, r.checkDenial(now, q)
+	answer, err := inquiryResult{keyMessage: q.found, responders: q.responders}, r.checkDenial(now, q)
+	if r.isCancellationEarly(q.cancelledAt, q.memberStartTime) {
+		answer.memberTime = q.memberStartTime.Add(now.Mono - q.startedAt)
+	}
 	if !q.kind.isForKey() || err != nil {
 		// Only the calls that are waiting now may share a result that the next inquiry can change.
 		r.timers.Expedite(&q.timer, now.Mono+batchingDelay)
@@ -397,6 +404,9 @@ func (r *Reconciler) answerKeyRequest(now clock.Now, from fleet.StationID, reque
 			if answer.isForAction = request.first != nil; answer.isForAction && err == nil && answer.id.IsZero() {
 				r.host.DenyRetries(now, spec, request.first.Members)
 			}
+			if r.isCancellationEarly(request.cancelledAt, now.Wall) {
+				answer.isForAction, answer.cancelledAt = true, decision.TruncateTime(now.Wall)
+			}
 		case request.spec == nil && request.needsDetails:
 			answer.id, answer.first = spec.ID, encodeRequestDigest(record)
 		case request.spec == nil:
@@ -503,6 +513,9 @@ func (r *Reconciler) receiveKeyAnswer(now clock.Now, from fleet.StationID, answe
 	case q.responders != nil && !answer.isForAction && answer.id.IsZero():
 		return // This is an answer of the first round, or of an earlier version.
 	case q.kind == inquiryCancellation:
+		if startTime := answer.cancelledAt.Add(q.startedAt - now.Mono); startTime.After(q.memberStartTime) {
+			q.memberStartTime = startTime
+		}
 		// This station's own votes cover an attempt that includes it, whatever the member has heard of them, unless it has lost them
 		// or cannot tell that the attempt is of this action.
 		if !r.predatesLoss(answer.id) && !slices.ContainsFunc(answer.lastAttempts, func(attempt decision.Attempt) bool {

@@ -42,7 +42,7 @@ type keyMessage struct {
 	// id is the subject of a request, and in an answer the decision found, or zero. spec is nil or has that ID.
 	id   decision.ID
 	spec *decision.Spec
-	// isForAction is that of the inquiry, in a request. In an answer it confirms Host.DenyRetries.
+	// isForAction is that of the inquiry, in a request. In an answer it confirms Host.DenyRetries, or for a cancellation carries cancelledAt.
 	isForAction bool
 	// isComplete, in an answer, means that the member has searched a disk with no known loss.
 	isComplete bool
@@ -57,7 +57,8 @@ type keyMessage struct {
 	first *decision.Attempt
 	// isUrgent, in a request, exempts the answer from the budget for control messages.
 	isUrgent bool
-	// cancelledAt, unless zero, is the time of the cancellation for which a request asks.
+	// cancelledAt, unless zero, is the time of the cancellation for which a request asks. In an answer it is the member's own time,
+	// if isCancellationEarly holds for that. An earlier version ignores it there.
 	cancelledAt time.Time
 }
 
