@@ -1,0 +1,48 @@
+package engine_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// runPauseOfTwoCutOffMembers makes two of the four members of one tower execute 4 s late. The cut between the pairs ends cutEnd after execute_at.
+func runPauseOfTwoCutOffMembers(t *testing.T, cutEnd time.Duration) (*testFleet, towerTrial) {
+	const pause = 4 * time.Second
+	f := startFleetFrom(t, "stations: 8, towers: 2", fixThreshold(1))
+	f.advance(10 * time.Second)
+	relays, _ := f.splitByRole()
+	tower := f.world.Towers[0].Stations
+	relay := tower[slices.IndexFunc(tower, func(station int) bool { return slices.Contains(relays, station) })]
+	others := slices.DeleteFunc(slices.Clone(tower), func(station int) bool { return station == relay })
+	running, paused := []int{relay, others[1]}, []int{others[0], others[2]}
+	members := slices.Concat(running, paused)
+	trial := f.openOrder("close Q1", 50*time.Second, members...)
+	f.advanceToDeadline(trial.id, -1200*time.Millisecond)
+	f.cutTower(running)
+	for _, station := range paused {
+		f.PauseMachine(station, pause)
+	}
+	f.advance(pause)
+	f.stepClocks(pause, paused...)
+	f.advanceToDeadline(trial.id, cutEnd)
+	f.hooks.OnSend = nil
+	f.advance(2 * time.Minute)
+	require.Equal(t, "the number of executions", len(f.executeTimes[trial.id]), len(members))
+	return f, trial
+}
+
+// The two verify each other during the cut. A clock sample can correct their timers before they are compared with the others'.
+func TestKnownIssueLateMembersThatVerifiedEachOtherRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for cutEnd := 6 * time.Second; cutEnd < 12*time.Second && violation == nil; cutEnd += 500 * time.Millisecond {
+		if f, trial := runPauseOfTwoCutOffMembers(t, cutEnd); f.countTimeAlarms(trial.members[0], trial.id) == 0 {
+			violation = fmt.Errorf("two executions were 4 s late, and a cut until %v after execute_at left no alarm", cutEnd)
+		}
+	}
+	require.KnownIssue(t, violation)
+}
