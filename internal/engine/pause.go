@@ -31,6 +31,11 @@ func (m *membership) removeLag(now clock.Now) {
 		m.lagFoundAt, m.hasLag = now.Mono, true
 		m.engine.network.RefreshClockSamples(now, now.Mono)
 		m.correctAnswers(now)
+		// The members that verified the execution may have shared this pause, and corrected timers would agree with an unheard member's.
+		if m.ageCheck.verifiedAt != 0 && !m.isVerificationFinal(now) && m.engine.clocks.GetPauseStart() <= m.executedAt+pauseCheckTime/2 {
+			m.withdrawVerification(now)
+			m.doubtExecution(now)
+		}
 	}
 	// Queued samples prove a pause in increments, and the last ones can sum to less than MaxClockError.
 	if m.hasLag && lag > 0 {

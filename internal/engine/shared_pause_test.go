@@ -36,13 +36,12 @@ func runPauseOfTwoCutOffMembers(t *testing.T, cutEnd time.Duration) (*testFleet,
 }
 
 // The two verify each other during the cut. A clock sample can correct their timers before they are compared with the others'.
-func TestKnownIssueLateMembersThatVerifiedEachOtherRaiseNoAlarm(t *testing.T) {
+func TestLateMembersThatVerifiedEachOtherRaiseAnAlarm(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for cutEnd := 6 * time.Second; cutEnd < 12*time.Second && violation == nil; cutEnd += 500 * time.Millisecond {
-		if f, trial := runPauseOfTwoCutOffMembers(t, cutEnd); f.countTimeAlarms(trial.members[0], trial.id) == 0 {
-			violation = fmt.Errorf("two executions were 4 s late, and a cut until %v after execute_at left no alarm", cutEnd)
-		}
+	for cutEnd := 6 * time.Second; cutEnd < 12*time.Second; cutEnd += 500 * time.Millisecond {
+		t.Run(fmt.Sprint("cutEnd=", cutEnd), func(t *testing.T) {
+			f, trial := runPauseOfTwoCutOffMembers(t, cutEnd)
+			f.requireAlarmIfOutsideWindow(trial)
+		})
 	}
-	require.KnownIssue(t, violation)
 }
