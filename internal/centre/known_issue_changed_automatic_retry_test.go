@@ -1,0 +1,39 @@
+package centre_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestKnownIssueChangedAutomaticRetryOfARepeatOutlivesACancellation(t *testing.T) {
+	t.Parallel()
+	for _, addsMember := range []bool{true, false} {
+		runVirtualFleet(t, 5, func(f *virtualFleet) {
+			initiator, member, group := f.stations[4], f.stations[2], f.stations[2:]
+			first := f.runVetoedDecision(member, buildOrder(group...))
+			retry := buildExplicitRetry(first, group...)
+			initiator.cutAfterOpening = 2 * orderDuration
+			f.openDecision(initiator, retry)
+			require.NoError(f.t, f.tryCancel(member, first))
+			f.runFor(6 * time.Second)
+			repeated := f.openDecision(member, retry)
+			f.runFor(orderDuration)
+			initiator.cutLink(0)
+			automatic := buildAutomaticRetryOf(repeated, group...)
+			if addsMember {
+				automatic = buildAutomaticRetryOf(repeated, f.stations[1:]...)
+			} else {
+				automatic.Action += " (attempt 2)"
+			}
+			f.openDecision(member, automatic)
+			var violation error
+			if f.runFor(orderDuration); len(f.executed) > 0 {
+				violation = errors.New("the changed automatic retry of a repeat of a cancelled retry has switched")
+			}
+			require.KnownIssue(f.t, violation)
+		})
+	}
+}
