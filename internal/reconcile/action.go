@@ -51,11 +51,11 @@ func IsEarlierSend(attempt, spec *decision.Spec) bool {
 }
 
 // retriesLaterSend reports whether spec is an automatic retry that has inherited the request time of a later decision of the key
-// of attempt, a caller's retry. attempts has the known records of the action.
+// of attempt, a caller's retry, whatever its own action text and group. attempts has the known records of the action.
 func retriesLaterSend(spec, attempt *decision.Spec, attempts []*decision.Record) bool {
 	requested := spec.RequestedRetry
 	if !spec.IsAutomaticRetry() || !isRequestedRetry(attempt) || attempt.RequestedRetry.IsZero() || !requested.HasSuffixOf(attempt.ID) ||
-		spec.Action != attempt.Action || !slices.Equal(spec.Members, attempt.Members) || !attempt.RequestedRetry.CreatedAt().Before(requested.CreatedAt()) {
+		!attempt.RequestedRetry.CreatedAt().Before(requested.CreatedAt()) {
 		return false
 	}
 	// The decision with the lowest ID counts as the first send, even if its request time is the later one.

@@ -1,14 +1,13 @@
 package centre_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/require"
 )
 
-func TestKnownIssueChangedAutomaticRetryOfARepeatOutlivesACancellation(t *testing.T) {
+func TestCancellationCoversAChangedAutomaticRetryOfARepeat(t *testing.T) {
 	t.Parallel()
 	for _, addsMember := range []bool{true, false} {
 		runVirtualFleet(t, 5, func(f *virtualFleet) {
@@ -29,11 +28,8 @@ func TestKnownIssueChangedAutomaticRetryOfARepeatOutlivesACancellation(t *testin
 				automatic.Action += " (attempt 2)"
 			}
 			f.openDecision(member, automatic)
-			var violation error
-			if f.runFor(orderDuration); len(f.executed) > 0 {
-				violation = errors.New("the changed automatic retry of a repeat of a cancelled retry has switched")
-			}
-			require.KnownIssue(f.t, violation)
+			f.runFor(orderDuration)
+			require.Equal(f.t, "execution count", len(f.executed), 0)
 		})
 	}
 }
