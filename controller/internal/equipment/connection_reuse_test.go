@@ -133,19 +133,36 @@ func TestAnswerRefutesARequestLimit(t *testing.T) {
 	require.Zero(t, history.requestLimit)
 }
 
-func TestCommandsShareTheConnectionThatFollowsAClosing(t *testing.T) {
-	const requestLimit, commandCount = 7, 3
+// startDriverAfterClosing returns a driver whose last read has crossed the first closing, and was repeated on a connection
+// that could also carry six commands.
+func startDriverAfterClosing(t *testing.T, setupTime time.Duration) *modbusDriver {
+	const requestLimit = 7
 	device, listener := startListener(t)
 	driver := device.(Device).Driver.(*modbusDriver)
 	driver.settings.RequestTimeout = time.Minute
 	go serveLimitedConnections(listener, requestLimit)
-	// The last read crosses the closing, and is repeated on a connection that could also carry every command.
 	for range requestLimit + 1 {
+		// A fixed sample replaces the measured ones, which depend on the host.
+		driver.connection.firstResponseTimes = nil
+		driver.connection.setupTimes.ReplaceSamples([]time.Duration{setupTime})
 		_, err := driver.ReadState(t.Context(), Priority{Urgency: UrgencyCheck}, true)
 		require.NoError(t, err)
 	}
-	for index := range commandCount {
+	return driver
+}
+
+func TestCommandsShareTheConnectionThatFollowsAClosing(t *testing.T) {
+	driver := startDriverAfterClosing(t, 300*time.Millisecond)
+	for index := range 3 {
 		require.NoError(t, driver.SendCommand(t.Context(), "closed", permitCommand))
 		require.Equal(t, index+2, driver.connection.closings.answerCount)
+	}
+}
+
+func TestCommandsReconnectAfterAClosingIfTheSetupIsFast(t *testing.T) {
+	driver := startDriverAfterClosing(t, time.Millisecond)
+	for range 3 {
+		require.NoError(t, driver.SendCommand(t.Context(), "closed", permitCommand))
+		require.Equal(t, 1, driver.connection.closings.answerCount)
 	}
 }

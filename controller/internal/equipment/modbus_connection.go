@@ -33,6 +33,8 @@ const (
 	repeatInterval = 20 * time.Millisecond
 	// busyHistoryLifetime is how long after the last refusal as busy the server counts as recovered.
 	busyHistoryLifetime = 5 * time.Second
+	// slowSetupTime is the set-up time above which a new connection for each command may exceed the plan.
+	slowSetupTime = 20 * time.Millisecond
 	// maxConnectionErrors is how many connections one repeatable request may find closed.
 	maxConnectionErrors = 3
 )
@@ -221,8 +223,7 @@ func (c *modbusConnection) sendRequest(ctx context.Context, request modbusReques
 	}
 	isAnswered := err == nil || getExceptionCode(err) != 0
 	if isReused && (isAnswered || ctx.Err() == nil) {
-		// A closing after several answers does not refute reuse: closings avoids that count.
-		c.wasReusable, c.isReusable = isAnswered || c.isReusable, isAnswered || c.isReusable && c.closings.answerCount > 1
+		c.wasReusable, c.isReusable = isAnswered || c.isReusable, isAnswered || c.isReusable && c.keepsReuseAfterClosing()
 	}
 	if isAnswered {
 		c.closings.recordAnswer()
@@ -356,13 +357,19 @@ func (c *modbusConnection) addRepeatTime(requestTime time.Duration, usesLatest b
 	return requestTime + repeatTime
 }
 
+// keepsReuseAfterClosing reports whether isReusable outlasts the closing of the present connection. The server may close every
+// connection from now on, so commands take that risk only if it has answered several requests and a new connection is slow.
+func (c *modbusConnection) keepsReuseAfterClosing() bool {
+	return c.closings.answerCount > 1 && max(c.estimateSetupTime(), getMedianTime(&c.setupTimes)) > slowSetupTime
+}
+
 // isSocketOpen asks the kernel whether the server has closed the idle connection.
 func (c *modbusConnection) isSocketOpen() (isOpen bool) {
 	raw, err := c.socket.SyscallConn()
 	return err == nil && raw.Control(func(descriptor uintptr) {
 		_, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
 		isOpen = errors.Is(err, syscall.EAGAIN)
-		c.isReusable = c.isReusable && (isOpen || c.closings.answerCount > 1)
+		c.isReusable = c.isReusable && (isOpen || c.keepsReuseAfterClosing())
 		if !isOpen {
 			c.closings.recordClosing()
 		}
