@@ -41,3 +41,6 @@ gives the same observation; it does not prove that the run took that path.
 - In a fleet mixed with 74edac2, 2 of 313 actions switched after exit code 3. All members of both retries ran that older build.
 - On a host with a load near 110, some orders 0.45 s or less apart had GO and did not complete.
 - Simulated: a delay stays in the plans after it has ended, if both the relay and the deputy of its tower are dead.
+- Simulated: one execution that was 3.0 s late, against a tolerance of 2.8 s, had no alarm. With 134 towers and the own relay dead, the shortest deadline stayed doubled after another tower's outage.
+- Draining a whole fleet during a cut raised `unconfirmed` in 3 of 7 runs, and in 1 of 7 at 74edac2.
+- From reading: a station whose round of denial is lost for its whole second might deny a retry of an added member. About 25 times of the cut did not show it on the virtual clock.
