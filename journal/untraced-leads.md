@@ -44,3 +44,4 @@ gives the same observation; it does not prove that the run took that path.
 - Simulated: one execution that was 3.0 s late, against a tolerance of 2.8 s, had no alarm. With 134 towers and the own relay dead, the shortest deadline stayed doubled after another tower's outage.
 - Draining a whole fleet during a cut raised `unconfirmed` in 3 of 7 runs, and in 1 of 7 at 74edac2.
 - From reading: a station whose round of denial is lost for its whole second might deny a retry of an added member. About 25 times of the cut did not show it on the virtual clock.
+- In a load of 3,768 decisions on ace56dd, two `busy` answers were late and two cancellations failed, those in an overload on 64 kbit/s links. In another, a data directory reappeared while the load had moved it away.
