@@ -52,7 +52,7 @@ func (o Outcome) IsSaved() bool { return o == OutcomeGo || o == OutcomeNoGo || o
 // IsInProgress reports whether the station is still deciding or recovering. A wait ends when it is false.
 func (o Outcome) IsInProgress() bool { return o == OutcomePending || o == OutcomeRecovering }
 
-// Reason says why a station has its outcome. docs/api.md lists the values; more may be added.
+// Reason says why a station has its outcome. docs/reference/api.md lists the values; more may be added.
 type Reason string
 
 // Reasons.

@@ -1,4 +1,4 @@
-# Prometheus alert rules; docs/alarms.md says what to do for each. The scrape job must be named "gonogo".
+# Prometheus alert rules; docs/operating/alarms.md says what to do for each. The scrape job must be named "gonogo".
 # Test them with: promtool test rules alerts_test.yaml
 groups:
   - name: gonogo

@@ -6,4 +6,4 @@ Found by an independent model's reading of the code, and shown by the test below
 - **Cause:** Only a successful call waited for its sync.
 - **Fix:** That refusal waits too.
 - **Cost:** One sync before the reply. A member with a stalled disk counts as silent.
-- **Test:** `TestRefusalThatNamesAnAttemptWaitsForTheSyncOfTheCancellation`, in `internal/feed`.
+- **Test:** `TestRefusalThatNamesAnAttemptWaitsForTheSyncOfTheCancellation`, in `internal/station/feed`.

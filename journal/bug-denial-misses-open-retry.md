@@ -9,5 +9,5 @@ Found by an independent model's test of dbb088a, on real processes. Another foun
 - **First fix:** Only the asked station voted no, and only for the silent members that it had asked. A smaller retry could leave it out, and a centre does not ask a member that a retry has added. A centre that only observes could end a retry that way; it now answers `timeout`.
 - **Other options, by reasoning:** Waiting for every member would turn each NO-GO with a dead member into exit code 13. Withdrawing in the first round, from every initiator, would end the ordinary retry right after exit code 3.
 - **Cost:** A read can end such a retry. With a silent member the answer takes one more round trip, and needs a quorum of this build. A smaller retry ends as NO-GO if a left-out member that it needs restarts before it has answered.
-- **Tests:** `denial_test.go` and `TestDenialHoldsForARetryThatACutOffMemberHasOpened`, in `internal/centre`, and `TestOnlyAnOperatingCentreCanHaveRetriesDenied` in `internal/feed`. `TestMemberCountsForACancellationOnlyOnceItHasSavedIt` showed the missing copy by a switch, which the restart now prevents, so it reads the disk.
+- **Tests:** `denial_test.go` and `TestDenialHoldsForARetryThatACutOffMemberHasOpened`, in `internal/centre`, and `TestOnlyAnOperatingCentreCanHaveRetriesDenied` in `internal/station/feed`. `TestMemberCountsForACancellationOnlyOnceItHasSavedIt` showed the missing copy by a switch, which the restart now prevents, so it reads the disk.
 - **Open:** Only the clocks order the answer and a silent station's retry, so one that is opened up to twice `max_clock_error` later ends too (`TestKnownIssueRetryWithinTheClockMarginOfAMissedDenialIsRefused`). Nothing switches. Left to try: a member asks the initiator for the retry's age before it votes no.

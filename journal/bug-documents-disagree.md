@@ -11,4 +11,4 @@ on cancelling after `commit_at`. OpenAPI omitted `/metrics`, and the scope `cont
 
 **Cost.** None.
 
-**Test.** The API's tests compare docs/openapi.json with the served document. No test covers the prose.
+**Test.** The API's tests compare docs/reference/openapi.json with the served document. No test covers the prose.

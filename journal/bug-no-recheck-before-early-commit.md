@@ -10,7 +10,7 @@ often cancelled nothing, and only the other member switched.
 **Fix.** A vote whose check succeeds starts the recheck itself if `commit_at` is near. It is the same recheck that a round at that moment would start, and it does not wait for the response to the yes.
 On real processes all ten causes, 0.35 to 0.37 s before `commit_at`, then cancelled.
 
-**Limit.** A cause that arises during the last check cannot be told from one after `commit_at`. [The manual](../docs/controller.md#the-last-check) gives the lead that is needed.
+**Limit.** A cause that arises during the last check cannot be told from one after `commit_at`. [The manual](../docs/integrating/controller.md#the-last-check) gives the lead that is needed.
 
 **Cost.** Each decision with a `commit_at` within about 2 s of the vote now always has one more write of `state.json`, two more API requests, and reads until `commit_at`. Before, that depended on the phase of the rounds.
 

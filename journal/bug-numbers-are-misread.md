@@ -4,7 +4,7 @@ Found by an independent model's test of f96d07f. A token or a path named `0123`,
 
 **Cause.** The YAML and flag libraries take the base from a prefix, and the former truncates a fraction to an integer.
 
-**Fix.** `internal/decimal` keeps each YAML number as its text, and parses it in base 10 where a number is expected. One pass over the command tree does
+**Fix.** `internal/base/decimal` keeps each YAML number as its text, and parses it in base 10 where a number is expected. One pass over the command tree does
 the same for every numeric flag. Scenarios and coordinates no longer take hexadecimal fractions. The controller's file already read leading zeros
 as decimal, and keeps its explicit `0x` and `0b`, which Modbus masks need.
 

@@ -6,4 +6,4 @@ Found by an independent model's test of 7882541, on real processes.
 - **Cause:** Only the action's state counted [such an attempt](bug-partial-switch-exits-3.md), and no command asks for that after a refusal.
 - **Fix:** The API makes the same search before it refuses a retry as `invalid`, `infeasible` or `busy`. It answers `conflict`, with the attempt and the cause of the refusal.
 - **Cost:** Such a `busy` has no `retry_after`. The request can be sent again all the same.
-- **Test:** `TestRefusalOfARetryNamesAnAttemptThatFailedEverywhere`, in `internal/daemon`.
+- **Test:** `TestRefusalOfARetryNamesAnAttemptThatFailedEverywhere`, in `internal/server/daemon`.

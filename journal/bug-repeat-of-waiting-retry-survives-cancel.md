@@ -14,4 +14,4 @@ The API keeps 4,096 such keys, in memory.
 
 **Limit.** If the paused process is killed, or the repeat goes to another node while it is still paused, no running process has seen the first send. The repeat then equals a first request, unless it carries `Gonogo-Request-Age`.
 
-**Tests.** `TestRepeatOfARetryHasTheTimeOfTheFirstSendUntilThatIsAnswered` and `TestRepeatOfARetryWhoseCallerHasGoneHasTheTimeOfTheFirstSend` in `internal/api`, and `paused_centre_test.go` in `internal/centre`.
+**Tests.** `TestRepeatOfARetryHasTheTimeOfTheFirstSendUntilThatIsAnswered` and `TestRepeatOfARetryWhoseCallerHasGoneHasTheTimeOfTheFirstSend` in `internal/server/api`, and `paused_centre_test.go` in `internal/centre`.

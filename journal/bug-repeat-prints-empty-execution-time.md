@@ -6,4 +6,4 @@ Found by an independent model's test, on real processes.
 - **Cause:** That member answers with the ID while it still fetches the decision.
 - **Fix:** The line leaves out a time that the answer lacks.
 - **Cost:** None.
-- **Test:** `TestRepeatWithoutAPlanHasNoExecutionTime`, in `internal/api/display`.
+- **Test:** `TestRepeatWithoutAPlanHasNoExecutionTime`, in `internal/server/api/display`.

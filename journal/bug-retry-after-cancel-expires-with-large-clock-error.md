@@ -7,4 +7,4 @@ Found by an independent model's test of the fixes for waiting retries, on real p
 - **Fix:** A station allows the margin in the call of a retry, and remembers its reply for that much longer, so a copy still never runs twice.
 - **Cost:** The log of calls holds its entries for up to twice `max_clock_error` longer.
 - **Later:** That margin could also date a call after a short restart of its station, so a copy of a refused call would have run again. Only earlier builds still add it: a centre now dates the call by the station's own clock (`TestCallOfARetryIsNotDatedAfterAPossibleRestart`).
-- **Test:** `TestRetryThatIsPostdatedByTheClockMarginRunsOnce`, in `internal/feed`.
+- **Test:** `TestRetryThatIsPostdatedByTheClockMarginRunsOnce`, in `internal/station/feed`.

@@ -19,4 +19,4 @@ The kernel keeps only the time of a socket's last data, so the earlier of two pi
 **Cost.** One more system call for each read of the API. The kernel's ticks are coarse, so the time can be up to 50 ms late. A retry that has waited 5 s at a centre must be requested again.
 
 **Tests.** `TestCancellationCoversARetryThatWaitsAtAPausedStation` stops a real process. It now casts a yes, since a member applies a cancellation at its vote; as a known issue it cast none, and could not have passed.
-`TestCancellationCoversARetryThatWaitsAtAPausedCentre`, and `arrival_test.go` in `internal/api` for TLS, idle connections and resends.
+`TestCancellationCoversARetryThatWaitsAtAPausedCentre`, and `arrival_test.go` in `internal/server/api` for TLS, idle connections and resends.

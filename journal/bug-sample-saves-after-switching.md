@@ -2,7 +2,7 @@
 
 **Found by.** An independent model's reading of f96d07f.
 
-**Symptom.** The sample in docs/integration.md saved the stream's state after operating the breaker.
+**Symptom.** The sample in docs/integrating/integration.md saved the stream's state after operating the breaker.
 
 **Cause.** One comment covered all event types.
 

@@ -16,4 +16,4 @@ Found by an independent model's reading of the code, and shown on the virtual cl
 | A centre keeps all its cancellations for its answers to retries | Tried. Its set then differed from the members', and 8 or more of 600 random runs cancelled a later retry. It now forgets one that a quorum has saved |
 
 - **Cost:** About 30 bytes in a cancelled record, which earlier builds cannot read, and 17 in the answer to a ping. A retry that is requested while `cancel` is still running can switch; a station's renewal had covered some of those. Within the margin of two cancellations, a member that has missed one ends the retry as `cancelled`.
-- **Tests:** `cancellation_order_test.go` and the variant `clock offsets and delayed calls` of `TestRandomOperatorsAndFaults` in `internal/centre`, and `cancellation_test.go` in `internal/decision`.
+- **Tests:** `cancellation_order_test.go` and the variant `clock offsets and delayed calls` of `TestRandomOperatorsAndFaults` in `internal/centre`, and `cancellation_test.go` in `internal/domain/decision`.

@@ -124,7 +124,7 @@ That took late executions from 3 to 0 of 2,000, and needless misses from 1 to 8.
 
 ## The remainder of a pause
 
-`go test ./internal/engine -run 'TestRandom(Machine|Area)' -clock-seeds 2000` later gave 6 needless misses and 1 execution that was 2.49 s late.
+`go test ./internal/station/engine -run 'TestRandom(Machine|Area)' -clock-seeds 2000` later gave 6 needless misses and 1 execution that was 2.49 s late.
 Traces showed one cause. Queued samples prove a pause in increments, and the timers moved only when the increments summed to more than
 `max_clock_error`, so up to 400 ms stayed in them. In seed 1945, 382 ms stayed. Wall clocks showed 461 ms, which withheld `execute` until the window ended.
 

@@ -30,7 +30,7 @@ no drop and 0.6 ms of mean lateness, in the worst of three runs:
 ## The API
 
 Measured in one process on one core of a shared 32-core Xeon, over a scripted engine, with
-`go test ./internal/api -run '^$' -bench . -benchmem -cpu 1 -count 3`. Each figure is the worst of three runs.
+`go test ./internal/server/api -run '^$' -bench . -benchmem -cpu 1 -count 3`. Each figure is the worst of three runs.
 
 | Work | Time | Allocated |
 |---|---|---|
@@ -42,7 +42,7 @@ Measured in one process on one core of a shared 32-core Xeon, over a scripted en
 ## Reconciliation
 
 Bytes sent per member, headers included, and the time until all members know the group's outcome. Simulated at 20% loss
-on direct paths, as the mean of 10 seeds (`go test ./internal/reconcile -run TestTrafficIsLinear -v`):
+on direct paths, as the mean of 10 seeds (`go test ./internal/station/recovery -run TestTrafficIsLinear -v`):
 
 | Case | 10 members | 40 members |
 |---|---|---|
@@ -55,7 +55,7 @@ on direct paths, as the mean of 10 seeds (`go test ./internal/reconcile -run Tes
 ## The fleet file
 
 Parsing takes about 5 ms and allocates 1.5 MB for 2,000 stations, and 39 ms and 13 MB for 20,000
-(`go test -bench Parse -benchmem -cpu 1 ./internal/fleet`, one AMD EPYC core).
+(`go test -bench Parse -benchmem -cpu 1 ./internal/domain/fleet`, one AMD EPYC core).
 
 ## The store
 
@@ -72,6 +72,6 @@ With 1.2 million synthetic decisions of 5 to 40 members, the archive takes 52 by
 From a warm page cache, opening it takes 30 ms, a lookup under 30 µs, and a list of 100 decisions from any time 0.3 to 2 ms.
 
 ```sh
-GOMAXPROCS=1 go test ./internal/store -run '^$' -bench 'Write$' -benchtime 1000x
-go test ./internal/store -run '^$' -bench LargeHistory -benchtime 200x
+GOMAXPROCS=1 go test ./internal/storage/store -run '^$' -bench 'Write$' -benchtime 1000x
+go test ./internal/storage/store -run '^$' -bench LargeHistory -benchtime 200x
 ```

@@ -30,7 +30,7 @@ frame, and entries went before messages. Relays that lacked an offer were then t
 | Fix the scope in the channel's opening, and open another channel to change it | Chosen. A level stays one bit, and a value cannot be read with another scope |
 
 With a scope per channel, forwarding is just a larger scope, so one code path serves a healthy relay, a helper and a forwarder.
-The rules are at the top of `internal/dissemination/failover.go`.
+The rules are at the top of `internal/overlay/dissemination/failover.go`.
 
 ## Steps
 

@@ -1,6 +1,6 @@
 # Measurements of 0.1.0
 
-These are the published figures of commit a234a0f, kept for comparison. [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+These are the published figures of commit a234a0f, kept for comparison. [docs/internals/benchmarks.md](../docs/internals/benchmarks.md) has the current ones.
 
 The GO rate is the share of all-YES decisions in which every member decided GO and was told to execute on time.
 Refusals count against it. Unless a row says otherwise, a scenario has 2,000 stations, 300 decisions a second,
@@ -11,7 +11,7 @@ Refusals count against it. Unless a row says otherwise, a scenario has 2,000 sta
 25 virtual machines, each with 8 AMD EPYC cores, ext4 and an MTU of 1,500, and 80 stations on each. Traffic between
 them crosses user-space tunnels, and processor speed varies between machines. One run of each, on commit a029465 for the table
 and fd169df for the two runs below it. The command is in
-[testbed.md](../docs/testbed.md#run-on-many-hosts).
+[testbed.md](../docs/reference/testbed.md#run-on-many-hosts).
 
 | Scenario | GO rate | Simulated | Splits | kB per decision | Notes |
 |---|---|---|---|---|---|
@@ -115,7 +115,7 @@ infeasible for nearly all groups. `crashes --seeds 1-200` breaks no promise: 1,7
 | Simulator memory for each station | 458 kB | 459 kB |
 | Simulated time until all are ready | 1.1 s | 1.1 s |
 
-What does grow is the fleet file, which every real station reads and holds: see [fleet.md](../docs/fleet.md).
+What does grow is the fleet file, which every real station reads and holds: see [fleet.md](../docs/operating/fleet.md).
 
 ## Distance to the limits
 
@@ -138,4 +138,4 @@ Flooding reaches one delay per level but needs more capacity than a storm has, s
 | gonogo | 99.94% | 0 | 66 | At most 2% split |
 | Textbook level protocol (`--protocol textbook`, 160 stations at the same density) | 2.1% | 1.0% | 2,083 | At most 2% split |
 
-[proof.md](../docs/proof.md#two-phase-commit) has two-phase commit, which does better under random loss and always splits under a timed cut.
+[proof.md](../docs/internals/proof.md#two-phase-commit) has two-phase commit, which does better under random loss and always splits under a timed cut.

@@ -13,7 +13,7 @@ acceptable only if it cannot be misread: a wrong level breaks the split bound, a
 | Absolute levels, a234a0f | About a byte for each copy of a value |
 | A snapshot frame with every unacknowledged value | Rejected on paper. Entries would repeat 3 to 10 times a round trip, and need a window |
 | Levels modulo 4, indexed by handle | Rejected on paper. It costs 2 bits for every handle in range, dead ones included |
-| One parity bit in a reusable slot, with absolute entries for everything else | Chosen. [docs/wire.md](../docs/wire.md) has its rules |
+| One parity bit in a reusable slot, with absolute entries for everything else | Chosen. [docs/reference/wire.md](../docs/reference/wire.md) has its rules |
 
 To measure the parity bits alone, bb9b44e was built with `needsSlot` always false in `transport/table.go`, so that every level is an
 entry. That entry is longer than a234a0f's, so this overstates the gain over that release. Simulated: the storm with 400 stations, 10

@@ -69,4 +69,4 @@ but a result that peers hold and the own disk lacks is how a rollback is detecte
 
 ## What is not claimed
 
-A bound on execution splits needs levels that are paced, and members that never claim again after a pause. We do neither, so docs/proof.md states none.
+A bound on execution splits needs levels that are paced, and members that never claim again after a pause. We do neither, so docs/internals/proof.md states none.

@@ -1,6 +1,6 @@
 # Runs on many machines
 
-Measured on real processes. docs/benchmarks.md has the results.
+Measured on real processes. docs/internals/benchmarks.md has the results.
 
 - **Two executes came 8 ms early**, of 1.1 million, in a first overload run at 83% CPU. The daemon read the
   monotonic clock and then the wall clock, and a preemption between the two moved a deadline. It now reads

@@ -2,7 +2,7 @@
 
 Problem: after the deadline, members must compare outcomes, restore lost ones and deliver alarms, over the
 same links as live decisions and often just after an outage. All figures are simulated, from the harness in
-`internal/reconcile` (one-way delay 40 to 130 ms, no handshakes, no link rate limits).
+`internal/station/recovery` (one-way delay 40 to 130 ms, no handshakes, no link rate limits).
 
 ## One symmetric exchange
 

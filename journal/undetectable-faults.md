@@ -1,6 +1,6 @@
 # Faults that a station cannot detect
 
-Each limit in [recovery](../docs/recovery.md#what-cannot-be-detected) and [clocks](../docs/operations.md#clocks) has two runs here. The station has the same disk, clocks and messages in both, so it does the same, and that is wrong in one.
+Each limit in [recovery](../docs/operating/recovery.md#what-cannot-be-detected) and [clocks](../docs/operating/operations.md#clocks) has two runs here. The station has the same disk, clocks and messages in both, so it does the same, and that is wrong in one.
 Four limits had no such pair, and were fixed: [a second vote](bug-second-vote-after-disk-loss.md), [a rollback that a centre can prove](bug-abstention-after-rollback.md), [a repeated `execute` after a known result](bug-execute-repeated-after-rollback.md)
 and [alarms that a restart forgot](bug-execute-after-unsaved.md).
 
@@ -47,7 +47,7 @@ and [alarms that a restart forgot](bug-execute-after-unsaved.md).
 
 ## Controllers
 
-The [controller](../docs/controller.md) may write only after a GO, and cannot recall a request. It has the same bytes at the same times in both runs.
+The [controller](../docs/integrating/controller.md) may write only after a GO, and cannot recall a request. It has the same bytes at the same times in both runs.
 
 | Limit | Run A | Run B | The controller, in both |
 |---|---|---|---|

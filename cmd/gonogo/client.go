@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/api/display"
-	"github.com/pelham-grid/gonogo/internal/daemon"
+	"github.com/pelham-grid/gonogo/internal/server/api/display"
+	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
 const defaultStationConfigFile = "/etc/gonogo/node.yaml"

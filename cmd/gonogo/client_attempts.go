@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/api/display"
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/server/api/display"
 )
 
 // minAttemptDelay, and a random time of up to as much again, separates two attempts. Two conflicting

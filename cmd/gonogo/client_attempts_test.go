@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/api/apitest"
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
 func TestEachAttemptNamesThePreviousOne(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/api/display"
+	"github.com/pelham-grid/gonogo/internal/server/api/display"
 )
 
 // Exit codes of the client commands, beside exitCodeFailure and exitCodeUsage.

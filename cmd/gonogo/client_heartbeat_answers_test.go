@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
 func TestFilterCannotHideTheHangOfAProgramThatAnswersHeartbeats(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/api/apitest"
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
 func TestListWarnsOnceOfALossThatALaterPageFinds(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/api/display"
+	"github.com/pelham-grid/gonogo/internal/server/api/display"
 )
 
 func newEventsCommand() *cobra.Command {

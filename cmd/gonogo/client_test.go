@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/api/apitest"
-	"github.com/pelham-grid/gonogo/internal/daemon"
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/engine"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/server/daemon"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
 )
 
 // startScriptedStation names the station in the environment.

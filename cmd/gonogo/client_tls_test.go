@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/api/apitest"
-	"github.com/pelham-grid/gonogo/internal/daemon"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
 // createExpiredCertificate returns a certificate with only a DNS name, and its PEM form.

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/pelham-grid/gonogo/internal/decimal"
+	"github.com/pelham-grid/gonogo/internal/base/decimal"
 )
 
 // requireDecimalFlags makes the numeric flags of command and its descendants read base 10 only.

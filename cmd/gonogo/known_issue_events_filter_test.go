@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/api/apitest"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
 )
 
 func TestKnownIssueFilterAfterEventsCommandHidesAHungConsumer(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pelham-grid/gonogo/internal/daemon"
+	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
 func newNodeCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/daemon"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
 const runningNodeTimeout = 5 * time.Second

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/daemon"
-	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
 func TestNodeCheckRefusesWhatTheRunningNodeCannotReload(t *testing.T) {

@@ -14,10 +14,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/daemon"
-	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
 // runUnitReload runs the ExecReload lines of the systemd unit up to the first failure, whose output it returns.

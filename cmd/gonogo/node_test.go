@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/daemon"
-	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
 // runMainVariable makes the test executable act as gonogo.

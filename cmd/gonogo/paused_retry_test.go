@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/daemon"
-	"github.com/pelham-grid/gonogo/internal/fleet/fleettest"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet/fleettest"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
 // startStationProcesses returns once each of the stations is ready.

@@ -18,7 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/decimal"
+	"github.com/pelham-grid/gonogo/internal/base/decimal"
 	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
 	"github.com/pelham-grid/gonogo/internal/testbed/live"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"

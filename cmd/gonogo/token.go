@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pelham-grid/gonogo/internal/access"
-	"github.com/pelham-grid/gonogo/internal/daemon"
+	"github.com/pelham-grid/gonogo/internal/server/access"
+	"github.com/pelham-grid/gonogo/internal/server/daemon"
 )
 
 func newTokenCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/access"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/access"
 )
 
 func TestTokenCommandsChangeTheStationThatTheEnvironmentNames(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/session"
-	"github.com/pelham-grid/gonogo/internal/store"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/session"
+	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -3,8 +3,8 @@ package centre
 import (
 	"context"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/retry"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/retry"
 )
 
 // ListActionAttempts is api.Backend.ListActionAttempts.

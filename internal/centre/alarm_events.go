@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
 // centreEventByAlarm has the alarms for which a member emits no event.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
 // DecisionAlarm is an alarm about a decision. View has no Members.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 func TestSecondCancellationWithinTheClockMarginCoversARetry(t *testing.T) {

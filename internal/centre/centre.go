@@ -12,12 +12,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/engine"
-	"github.com/pelham-grid/gonogo/internal/feed"
-	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/reconcile"
-	"github.com/pelham-grid/gonogo/internal/retry"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/station/recovery"
+	"github.com/pelham-grid/gonogo/internal/station/retry"
 )
 
 const (
@@ -94,7 +94,7 @@ func New(config Config) *Centre {
 
 // Receive takes a message from an authenticated peer. It never blocks, and drops a malformed message.
 func (c *Centre) Receive(received feed.Envelope) {
-	if retry.IsMessage(received.Payload) || reconcile.IsCentreRequest(received.Payload) {
+	if retry.IsMessage(received.Payload) || recovery.IsCentreRequest(received.Payload) {
 		c.queueRetryQuery(received)
 	}
 	switch message, _ := feed.Decode(received.Payload); message := message.(type) {

@@ -3,7 +3,7 @@ package centre
 import (
 	"context"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
 // GetByKey returns the reported decision of an idempotency key of the centres. Unlike a repeat, it never opens one.

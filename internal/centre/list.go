@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // Hint lets a listing use an index. The listing may also hold decisions that do not match it.

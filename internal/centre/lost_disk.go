@@ -6,17 +6,17 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/feed"
-	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/protocol"
-	"github.com/pelham-grid/gonogo/internal/reconcile"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/station/recovery"
 )
 
 // AnswerRecoveryRequest serves a station that has lost its disk. It returns nothing for any other message.
 func AnswerRecoveryRequest(db *database.Database, received feed.Envelope) (messages []feed.Envelope) {
-	if reconcile.IsCentreRequest(received.Payload) {
-		for _, payload := range reconcile.AnswerAtCentre(recoveryHistory{db}, received.Peer, received.Payload) {
+	if recovery.IsCentreRequest(received.Payload) {
+		for _, payload := range recovery.AnswerAtCentre(recoveryHistory{db}, received.Peer, received.Payload) {
 			// The station's budget has paced the request.
 			messages = append(messages, feed.Envelope{Peer: received.Peer, Payload: payload, IsUrgent: true})
 		}
@@ -24,7 +24,7 @@ func AnswerRecoveryRequest(db *database.Database, received feed.Envelope) (messa
 	return messages
 }
 
-// recoveryHistory implements reconcile.CentreHistory.
+// recoveryHistory implements recovery.CentreHistory.
 type recoveryHistory struct{ db *database.Database }
 
 func (h recoveryHistory) FindClosedDecision(id decision.ID) (*decision.View, protocol.Level, error) {

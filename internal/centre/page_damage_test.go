@@ -4,10 +4,10 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/pelham-grid/gonogo/internal/browsertest"
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
 )
 
 func TestPageShowsAlarmsWhileADamagedTableFailsItsLists(t *testing.T) {

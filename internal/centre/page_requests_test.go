@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/browsertest"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
 )
 
 func TestPageKeepsAWaitingRequestAcrossAReload(t *testing.T) {

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/access"
-	"github.com/pelham-grid/gonogo/internal/browsertest"
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/feed"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/access"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
 )
 
 func (f *pageFixture) savePendingDecision() *decision.Spec {

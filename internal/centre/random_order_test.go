@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/feed"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 // runOrderSeeds has cancellations and a retry follow each other within the error of the clocks.

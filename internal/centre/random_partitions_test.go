@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 // runPartitionSteps is runSteps for a first group of any size, in a fleet whose two sides each go on with the stations that they reach.

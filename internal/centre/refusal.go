@@ -4,11 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/feed"
-	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/placement"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 // confirmRefusal returns refusal once a quorum of the members has denied a decision of the key from before the request.

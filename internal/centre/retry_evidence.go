@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 
 	"github.com/pelham-grid/gonogo/internal/centre/database"
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/feed"
-	"github.com/pelham-grid/gonogo/internal/reconcile"
-	"github.com/pelham-grid/gonogo/internal/retry"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/station/recovery"
+	"github.com/pelham-grid/gonogo/internal/station/retry"
 )
 
 // maxQueuedRetryQueries take well under a second to answer. Stations repeat the ones dropped.
@@ -73,10 +73,10 @@ func (c *Centre) answerRetryQueries(ctx context.Context) {
 }
 
 func (c *Centre) buildRetryAnswer(received feed.Envelope) (messages []feed.Envelope) {
-	if answer := reconcile.AnswerActionRequest(received.Peer, received.Payload, c.findSwitchedAttempt); answer != nil {
+	if answer := recovery.AnswerActionRequest(received.Peer, received.Payload, c.findSwitchedAttempt); answer != nil {
 		return []feed.Envelope{{Peer: received.Peer, Payload: answer, IsUrgent: true}}
 	}
-	if answer := reconcile.AnswerKeyRequest(received.Peer, received.Payload, c.findKeyOwnerSpec); answer != nil {
+	if answer := recovery.AnswerKeyRequest(received.Peer, received.Payload, c.findKeyOwnerSpec); answer != nil {
 		return []feed.Envelope{{Peer: received.Peer, Payload: answer, IsUrgent: true}}
 	}
 	query := retry.DecodeQuery(received.Payload)

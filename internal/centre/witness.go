@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/protocol"
-	"github.com/pelham-grid/gonogo/internal/reconcile"
-	"github.com/pelham-grid/gonogo/internal/retry"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/recovery"
+	"github.com/pelham-grid/gonogo/internal/station/retry"
 )
 
 // A centre can make a lone cancellation of a first attempt that it has opened, even if no member knows of every vote. A
@@ -121,7 +121,7 @@ func (c *Centre) isRetryCancelled(query *retry.Query, states []retry.State) (boo
 			continue
 		}
 		spec, at, err := c.findStoredCancellation(state.ID)
-		if err != nil || !at.IsZero() && reconcile.CoversAttempt(c.buildCancelledRecord(spec, at), asking, nil) {
+		if err != nil || !at.IsZero() && recovery.CoversAttempt(c.buildCancelledRecord(spec, at), asking, nil) {
 			return err == nil, err
 		}
 	}

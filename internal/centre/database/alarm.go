@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/codec"
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/feed"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 // AlarmType is a kind of alarm about a decision, most severe first. The values are part of the disk format.

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pelham-grid/gonogo/internal/require"
-	"github.com/pelham-grid/gonogo/internal/store"
+	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
 // injectWriteErrors gives each operation that changes fs the error of inject.

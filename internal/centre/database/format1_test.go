@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/feed"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 // testdata/format1.txt holds the keys and values that version 0.2.0 wrote for five decisions and one station.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
 // HistoryEntry is the alarm of Summary with the given Number or, if Summary is nil, StationAlarm.

@@ -1,8 +1,8 @@
 package database
 
 import (
-	"github.com/pelham-grid/gonogo/internal/fleet"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 // NewerResultsError lists the members that have reported switched since an operator read the decision.

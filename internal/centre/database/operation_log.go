@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pelham-grid/gonogo/internal/codec"
-	"github.com/pelham-grid/gonogo/internal/durable"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/base/durable"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/feed"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 // comparisonTime is the further time that an uncertain group gets. Most soon turn out unanimous.

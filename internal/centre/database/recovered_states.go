@@ -3,8 +3,8 @@ package database
 import (
 	"slices"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 // InferStates returns States with the results of ResultSwitched that only other members have reported. A member

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // A revision does not show the names in a fleet file that the centre has not had, so the centre asks each station for its own.

@@ -1,8 +1,8 @@
 package database
 
 import (
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // UnknownPositionsError lists the members for which a resolution needs a manual result.

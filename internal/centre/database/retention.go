@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/pelham-grid/gonogo/internal/codec"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 )
 
 // dayState is stored for each day (UTC) on which a stored decision was created, an alarm was raised or a key was used.

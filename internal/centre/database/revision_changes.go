@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/codec"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // maxRevisionChanges bounds Station.revisionChanges. Further changes are merged into the last.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/codec"
-	"github.com/pelham-grid/gonogo/internal/feed"
+	"github.com/pelham-grid/gonogo/internal/base/codec"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
 )
 
 func TestStationWithOnlyTheTimeOfItsLastRevisionChangeIsRead(t *testing.T) {

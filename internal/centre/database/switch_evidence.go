@@ -1,8 +1,8 @@
 package database
 
 import (
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 // hasUnprovenNoGo reports whether the outcome rests on an open or a missing record, which a rolled-back disk also shows.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 )
 
 // maxBackfilledDecisions is about a day's, and takes a few seconds to read. Older summaries from before the tag

@@ -5,15 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
-// The tests in this file are named after rules 9 to 11 of docs/proof.md.
+// The tests in this file are named after rules 9 to 11 of docs/internals/proof.md.
 
 // lateTerms leave most of the deadline before commit_at.
 var lateTerms = scenario.Terms{Rounds: ruleRounds, Deadline: 2 * time.Minute}

@@ -5,15 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 	"github.com/pelham-grid/gonogo/internal/require"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 	"github.com/pelham-grid/gonogo/internal/testbed/sim"
 )
 
-// The tests in this file are named after rules 12 to 15 of docs/proof.md. Rule 14 is in noninterference_test.go.
+// The tests in this file are named after rules 12 to 15 of docs/internals/proof.md. Rule 14 is in noninterference_test.go.
 
 // earliestTerms leave most of the deadline after the last level, so whatever waits for the deadline is far too late.
 var earliestTerms = scenario.Terms{Rounds: ruleRounds, Deadline: 5 * time.Minute, Timing: decision.TimingEarliest}

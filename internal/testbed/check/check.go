@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/pelham-grid/gonogo/internal/decimal"
+	"github.com/pelham-grid/gonogo/internal/base/decimal"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 // groupCheck applies the rules that concern one decision's whole group.

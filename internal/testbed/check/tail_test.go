@@ -5,7 +5,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	_ "github.com/pelham-grid/gonogo/internal/require/fixedseed"
+	_ "github.com/pelham-grid/gonogo/internal/testbed/fixedseed"
 )
 
 func TestTailBoundsTheExactDistribution(t *testing.T) {

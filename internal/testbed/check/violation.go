@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// Rule names one test of a history. docs/reports.md lists them.
+// Rule names one test of a history. docs/reference/reports.md lists them.
 type Rule string
 
 // Rules.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 

@@ -1,5 +1,5 @@
 // Package history is the record of a test run: what each controller sent and got back, the faults
-// applied, and the state of the network and the test machine. docs/reports.md describes the format.
+// applied, and the state of the network and the test machine. docs/reference/reports.md describes the format.
 //
 // Each host writes one part: a KindHeader entry, any other entries, and a KindEnd entry. The
 // entries of one station are in order of time; no other order is required.
@@ -8,8 +8,8 @@ package history
 import (
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/protocol"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
 )
 
 // Kind is the type of an Entry.

@@ -3,7 +3,7 @@ package history
 import (
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // FaultKind is a fault's kind, as scenario files spell it.

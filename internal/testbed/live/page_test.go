@@ -8,8 +8,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/pelham-grid/gonogo/internal/browsertest"
 	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/browsertest"
 	"github.com/pelham-grid/gonogo/internal/testbed/runner"
 )
 

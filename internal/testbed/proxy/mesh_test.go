@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 )
 
 func TestSendTimeIsRecoveredDespiteClockOffsetAndQueueing(t *testing.T) {

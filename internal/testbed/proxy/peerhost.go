@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 )
 
 // transitWindow is how long a sample stays in a transitFilter: between one and two windows.

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/base/udpbatch"
 	"github.com/pelham-grid/gonogo/internal/testbed/linkmodel"
-	"github.com/pelham-grid/gonogo/internal/udpbatch"
 )
 
 const (

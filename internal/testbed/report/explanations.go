@@ -3,7 +3,7 @@ package report
 import (
 	"html/template"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 )
 

@@ -6,7 +6,7 @@ import (
 	"html/template"
 	"strings"
 
-	"github.com/pelham-grid/gonogo/internal/api/display"
+	"github.com/pelham-grid/gonogo/internal/server/api/display"
 )
 
 // figures is the JSON report, decoded. The page takes its numbers from here by key, so that it

@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"io"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/audit"
 	"github.com/pelham-grid/gonogo/internal/testbed/check"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
@@ -18,7 +18,7 @@ const Version = 1
 // LargeGroupSize is the smallest group that counts in GoRateLargeGroups.
 const LargeGroupSize = 30
 
-// Report is the JSON report. docs/reports.md and the HTML report define its keys. A GO rate of no decision is nil, and any
+// Report is the JSON report. docs/reference/reports.md and the HTML report define its keys. A GO rate of no decision is nil, and any
 // other rate or percentile of nothing is 0.
 type Report struct {
 	Version  int              `json:"version"`

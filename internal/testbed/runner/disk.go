@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/store"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/storage/store"
 )
 
 // takeSnapshot copies the data directory to name, as a crash at this moment would leave it.

@@ -18,7 +18,7 @@ import (
 	encoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/pelham-grid/gonogo/internal/decimal"
+	"github.com/pelham-grid/gonogo/internal/base/decimal"
 	"github.com/pelham-grid/gonogo/internal/testbed/proxy"
 )
 

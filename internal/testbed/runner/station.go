@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/pelham-grid/gonogo/client"
-	"github.com/pelham-grid/gonogo/internal/daemon"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/server/daemon"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )
 

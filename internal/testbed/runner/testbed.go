@@ -1,5 +1,5 @@
 // Package runner runs a scenario on real processes: one daemon for each station, behind the proxy,
-// driven by controllers that use only the public client. docs/testbed.md describes it.
+// driven by controllers that use only the public client. docs/reference/testbed.md describes it.
 package runner
 
 import (
@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/proxy"
 	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
 )

@@ -15,8 +15,8 @@ import (
 	"github.com/goccy/go-yaml/parser"
 	"github.com/goccy/go-yaml/token"
 
-	"github.com/pelham-grid/gonogo/internal/decimal"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/base/decimal"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // decoder walks the YAML tree and keeps the first error. It works on the tree, not on tagged

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // Fault is one occurrence of a FaultSpec, with its targets resolved. At is this occurrence's start.

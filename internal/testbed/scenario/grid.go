@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // grid is a spatial index of points in the unit square.

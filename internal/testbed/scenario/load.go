@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // maxCachedNeighbors bounds the memory of the per-station cache of nearest stations.

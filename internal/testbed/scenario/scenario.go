@@ -1,12 +1,12 @@
 // Package scenario parses scenario files and expands them, deterministically, into a World: a fleet,
-// a list of decisions and a fault schedule. docs/scenarios.md describes the format.
+// a list of decisions and a fault schedule. docs/reference/scenarios.md describes the format.
 package scenario
 
 import (
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/decision"
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 	"github.com/pelham-grid/gonogo/internal/testbed/history"
 )
 

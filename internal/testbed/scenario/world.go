@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
 )
 
 // NoTower is the Station.Tower of a wired relay or a control centre.

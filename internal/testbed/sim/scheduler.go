@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pelham-grid/gonogo/internal/clock"
+	"github.com/pelham-grid/gonogo/internal/base/clock"
 )
 
 // stepsPerWorker is the work in one window that pays for waking one more goroutine.

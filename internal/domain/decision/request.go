@@ -1,0 +1,128 @@
+package decision
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// Timing says when a group with GO switches. The API calls it execution.
+type Timing string
+
+// Timings. The empty value means TimingFixed.
+const (
+	// TimingFixed switches at the deadline.
+	TimingFixed Timing = "fixed"
+	// TimingEarliest switches as soon as possible, and at the latest at the deadline.
+	TimingEarliest Timing = "earliest"
+)
+
+// Priority orders requests in overload.
+type Priority string
+
+// Priorities. The empty value means PriorityNormal.
+const (
+	PriorityNormal Priority = "normal"
+	// PriorityUrgent is refused last and served first.
+	PriorityUrgent Priority = "urgent"
+)
+
+// KeyUse is what a caller knows of earlier requests with its idempotency key. The empty value means that it has not said.
+type KeyUse string
+
+// Key uses.
+const (
+	// KeyUseFirst means that the key was generated for this request.
+	KeyUseFirst KeyUse = "first"
+	// KeyUseRepeat means that the key may have been sent before.
+	KeyUseRepeat KeyUse = "repeat"
+)
+
+// DefaultMinGo applies to a request with no MinGo.
+const DefaultMinGo = 0.9
+
+// Request asks for a decision. The planner chooses whatever is zero of Rounds (or MaxRisk) and Deadline.
+type Request struct {
+	// Members holds station names. The initiator is added if it is absent.
+	Members []string
+	Action  string
+	// Vote is the initiator's own vote; with VoteNone it votes later, like any member.
+	Vote protocol.Vote
+	// Note is the reason for an own NO.
+	Note    string
+	Rounds  int
+	MaxRisk float64
+	// Deadline is the time from now to execution.
+	Deadline time.Duration
+	// ExecuteAt is the deadline as a wall-clock time. It excludes Deadline.
+	ExecuteAt time.Time
+	// VoteTime is the least time from a controller's proposed event to vote_by. Zero means DefaultVoteTime.
+	VoteTime    time.Duration
+	RideThrough time.Duration
+	Timing      Timing
+	Priority    Priority
+	// CancelTime, unless nil, is the least time before commit_at.
+	CancelTime *time.Duration
+	// MinGo is the predicted GO probability below which the request is refused. Nil means DefaultMinGo.
+	MinGo *float64
+	// RetryOf is the previous attempt at the same action, or zero.
+	RetryOf ID
+	// ArrivedAt, unless zero, is the time.Now at which the request reached this process's socket. The node derives ReceivedAt from it.
+	ArrivedAt time.Time
+	// ReceivedAt is when the node that the caller asked got the request. Zero means now.
+	ReceivedAt time.Time
+	// HasCentreTime means that ReceivedAt is by a centre's clock, so it cannot be compared with the station's own times.
+	HasCentreTime bool
+	// OpenedBy names the caller's token.
+	OpenedBy       string
+	Test           bool
+	IdempotencyKey string
+	KeyScope       KeyScope
+	// KeyUse does not reach a member through a centre.
+	KeyUse KeyUse
+	// IsLookup asks only for the decision that IdempotencyKey has already opened.
+	IsLookup bool
+	// HasMismatchedNames means that the caller's fleet file gives Members other names, so no decision may be opened.
+	HasMismatchedNames bool
+}
+
+// NeedsKeyQuorum reports whether refusal may be returned only once a quorum of the members has denied an earlier decision
+// of the key. A CodeBusy waits for that only at the caller's request, because it must be prompt.
+func (r *Request) NeedsKeyQuorum(refusal error) bool {
+	code := GetErrorCode(refusal)
+	return r.IdempotencyKey != "" && !r.Test && r.KeyUse != KeyUseFirst &&
+		(code == CodeInvalid || code == CodeInfeasible || code == CodeBusy && r.KeyUse == KeyUseRepeat)
+}
+
+// Plan is one trade-off between deadline and risk.
+type Plan struct {
+	Rounds   int
+	Deadline time.Duration
+	VoteBy   time.Duration
+	// CommitAt is the time from now to the start of the levels.
+	CommitAt    time.Duration
+	PredictedGo float64
+	// ExpectedWait is the mean time from now to execution, and ExpectedExposure that from the threshold level to execution.
+	ExpectedWait, ExpectedExposure time.Duration
+	// Unreachable lists the members that are known to be unreachable. PredictedGo assumes that they return in time.
+	Unreachable []fleet.StationID
+	// ExpectedBytes is the predicted traffic of all stations, headers included.
+	ExpectedBytes int
+	// Topology names how levels travel.
+	Topology string
+}
+
+// PlanTable is the plan that a request would get, and alternatives in order of deadline.
+type PlanTable struct {
+	Chosen       Plan
+	Alternatives []Plan
+}
+
+// GetAge returns the time since ArrivedAt, or zero.
+func (r *Request) GetAge() time.Duration {
+	if r.ArrivedAt.IsZero() {
+		return 0
+	}
+	return time.Since(r.ArrivedAt)
+}

@@ -1,0 +1,39 @@
+package decision
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestMergeKeepsEveryResolutionInAnyOrder(t *testing.T) {
+	at := time.UnixMilli(1e12).UTC()
+	expected := []Resolution{{By: "c", At: at.Add(time.Second), Switched: 2}, {By: "a", At: at}, {By: "a", At: at, Failed: 1}, {By: "b", At: at}}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 100 {
+		var merged *Resolution
+		for _, index := range append(random.Perm(len(expected)), random.IntN(len(expected))) {
+			merged = MergeResolutions(merged, &expected[index])
+		}
+		require.Equal(t, "resolutions", merged.ListAll(), expected)
+		require.Equal(t, "identity after a repetition", MergeResolutions(merged, merged.Next) == merged, true)
+	}
+}
+
+func TestResolutionAsSwitchedSurvivesTheLimitAndTheEncoding(t *testing.T) {
+	var merged *Resolution
+	for index := range int64(maxResolutions) {
+		merged = MergeResolutions(merged, &Resolution{At: time.UnixMilli(index).UTC(), KnownFailed: 1, KnownSwitched: 2, KnownReportedFailed: 3, KnownMissed: 4, KnownConflicting: 5})
+	}
+	merged = MergeResolutions(merged, &Resolution{At: time.UnixMilli(1e12).UTC(), Switched: 1})
+	var encoder codec.Coder
+	merged.Code(&encoder)
+	decoder, decoded := codec.NewDecoder(encoder.Output), new(Resolution)
+	decoded.Code(decoder)
+	require.NoError(t, decoder.Finish())
+	require.Equal(t, "decoded list", decoded, merged)
+	require.Equal(t, "HasSwitched", decoded.HasSwitched(), true)
+}

@@ -1,0 +1,24 @@
+package decision
+
+import "github.com/pelham-grid/gonogo/internal/domain/protocol"
+
+// GetProvenNoGo returns the members that are known to have closed without GO. An abstention is no such proof.
+func (r *Record) GetProvenNoGo() protocol.MemberSet {
+	// Level K+1 proves that every member had GO, so any other outcome comes from a disk that was rolled back.
+	if r.Level > r.Threshold {
+		return 0
+	}
+	return r.SavedNoGo &^ (r.Abstained | r.Switched | r.SavedGo)
+}
+
+// hasEveryMemberFailed reports whether every member has reported ResultFailed, has no GO, or was found unswitched by an operator.
+func (r *Record) hasEveryMemberFailed(selfIndex int) bool {
+	failed := r.Failed | r.GetProvenNoGo()
+	if r.Outcome == protocol.OutcomeNoGo && !r.Abstained.Has(selfIndex) {
+		failed |= protocol.OnlyMember(selfIndex)
+	}
+	if r.Resolution != nil {
+		failed |= r.Resolution.Failed | r.Resolution.KnownFailed
+	}
+	return r.Switched == 0 && failed.Covers(protocol.AllMembers(len(r.Spec.Members)))
+}

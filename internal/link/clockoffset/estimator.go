@@ -1,0 +1,315 @@
+// Package clockoffset compares a station's wall clock with its peers' clocks: samples and round
+// trips go in, offsets come out. It has no timer and sends nothing.
+//
+// The network chooses how a round trip divides into its two directions, so a sample proves only
+// that a peer's clock lies in an interval as wide as the round trip. Delay can widen that interval,
+// and can never move it off the true value. Every offset here is a distance to such an interval.
+package clockoffset
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+const (
+	// sampleLifetime is how long a peer's past error lingers, if there is a quorum without it.
+	sampleLifetime = 30 * time.Second
+	// roundingSlack covers the rounding of a sample and of its round trip to milliseconds.
+	roundingSlack = 3 * time.Millisecond
+	// driftDivisor allows two oscillators to drift apart by 100 ppm.
+	driftDivisor = 10_000
+	// cacheTime keeps sorting off the path of each level.
+	cacheTime = 200 * time.Millisecond
+	// A sample counts as delayed if its interval is over delayedWidthRatio times as wide as the last one.
+	// That one stays in use for maxHoldTime, which covers a pause or a queue, and lets a slower path take over.
+	delayedWidthRatio = 2
+	maxHoldTime       = sampleLifetime / 2
+	// minChange is the least movement of the own clock or reference that makes earlier samples obsolete.
+	minChange = 50 * time.Millisecond
+	// quorumSize peers outvote a station's own clock.
+	quorumSize = 2
+)
+
+// Sample is what a station tells a peer about its clock.
+type Sample struct {
+	UnixMillis int64
+	// MinOffsetMillis and MaxOffsetMillis enclose the sender's clock minus its reference, the median
+	// of the clocks that it knows. Both are zero if it has too few peers.
+	MinOffsetMillis, MaxOffsetMillis int64
+	// StepMillis is the sum of the steps of the sender's wall clock since its first sample, so that
+	// UnixMillis-StepMillis follows its monotonic clock.
+	StepMillis int64
+	// PausedMillis is the sender's GetPossiblePausedTime.
+	PausedMillis int64
+}
+
+// Offset is the result of comparing a clock with the peers' clocks.
+type Offset struct {
+	// Proven is the least amount by which the clock is ahead, negative if it is behind.
+	Proven time.Duration
+	// MaxLead is the most by which the clock can be ahead. A delayed sample raises it.
+	MaxLead time.Duration
+	// HasSample means that some peer's clock is known, and IsFresh that one was sampled recently.
+	HasSample, IsFresh bool
+	// HasQuorum means that the samples stand for at least two clocks. Without it, it is one clock
+	// against another, and either may be the wrong one.
+	HasQuorum bool
+}
+
+// peerClock is the last sample of one peer.
+type peerClock struct {
+	peer      fleet.StationID
+	sampledAt time.Duration
+	// own is the peer's clock. reference is the median that it reported if hasQuorum, else own.
+	own, reference epochRange
+	hasQuorum      bool
+	// holdUntil is nonzero if own and reference are from before a delayed sample.
+	holdUntil time.Duration
+	// maxMonoLead bounds the peer's monotonic clock minus the own one and Estimator.pausedTime.
+	maxMonoLead    time.Duration
+	hasMaxMonoLead bool
+	// comparedSince is the time of the first sample behind maxMonoLead.
+	comparedSince time.Duration
+	// pausedTime is Sample.PausedMillis, and ownPausedTime is Estimator.pausedTime after the sample.
+	pausedTime, ownPausedTime time.Duration
+}
+
+// holdIfDelayed keeps the intervals of last if c agrees with them and is only less precise. A wide
+// interval would hide an error of the station's own clock.
+func (c *peerClock) holdIfDelayed(last *peerClock) {
+	drift := (c.sampledAt - last.sampledAt) / driftDivisor
+	own, reference := last.own.widen(drift), last.reference.widen(drift)
+	holdUntil := cmp.Or(last.holdUntil, c.sampledAt+maxHoldTime)
+	if c.hasQuorum == last.hasQuorum && c.own.getDistance(own) == 0 && c.reference.getDistance(reference) == 0 &&
+		c.reference.getWidth() > delayedWidthRatio*reference.getWidth() && c.sampledAt < holdUntil {
+		c.own, c.reference, c.holdUntil = own, reference, holdUntil
+	}
+}
+
+// vote is a peer's reference as it is in use.
+type vote struct {
+	reference epochRange
+	hasQuorum bool
+}
+
+// getWeight returns the least number of clocks that the vote stands for.
+func (v vote) getWeight() int {
+	if v.hasQuorum {
+		return quorumSize
+	}
+	return 1
+}
+
+// Estimator holds the newest sample of each peer. The zero value is ready for use.
+type Estimator struct {
+	peers       []peerClock
+	sampleCount uint64
+	// expired keeps the samples that have left peers, since a pause during an outage shows only against them.
+	expired     map[fleet.StationID]*peerClock
+	maxPeerStep time.Duration
+	// pauseShownAt is when a sample last raised pausedTime.
+	pauseStart, pauseShownAt time.Duration
+	// latestPauseStart is the latest sample before that pause of a peer that shows it. pausedTimeBefore is pausedTime without it.
+	latestPauseStart, pausedTimeBefore time.Duration
+	// earlierPauses are the proven pauses before that one, oldest first.
+	earlierPauses []provenPause
+	// firstEpoch is the origin of Sample.StepMillis.
+	firstEpoch, pausedTime            time.Duration
+	reportedPausedTime, suspectedTime time.Duration
+	// changedEpoch, changedPausedTime and changedReference are the own clock, paused time and reference as of changedAt.
+	changedAt, changedEpoch, changedPausedTime time.Duration
+	changedReference                           epochRange
+
+	// The fields below cache the samples in use, until validUntil.
+	validUntil       time.Duration
+	owns, references rangeSet
+	votes            []vote
+	isFresh          bool
+	hasQuorum        bool
+}
+
+func (e *Estimator) findPeer(peer fleet.StationID) *peerClock {
+	if index := slices.IndexFunc(e.peers, func(c peerClock) bool { return c.peer == peer }); index >= 0 {
+		return &e.peers[index]
+	}
+	return nil
+}
+
+// AddSample takes a sample that peer made no earlier than roundTrip before now.
+func (e *Estimator) AddSample(now clock.Now, peer fleet.StationID, sample Sample, roundTrip time.Duration) {
+	epoch := time.Duration(sample.UnixMillis)*time.Millisecond - now.Mono
+	own := epochRange{epoch, epoch + roundTrip}.widen(roundingSlack)
+	next := peerClock{
+		peer: peer, sampledAt: now.Mono, own: own, hasQuorum: sample.MinOffsetMillis < sample.MaxOffsetMillis,
+		reference: epochRange{
+			own.low - time.Duration(sample.MaxOffsetMillis)*time.Millisecond,
+			own.high - time.Duration(sample.MinOffsetMillis)*time.Millisecond,
+		},
+	}
+	last := e.findPeer(peer)
+	e.sampleCount++
+	baseline := cmp.Or(last, e.expired[peer])
+	delete(e.expired, peer)
+	e.maxPeerStep = max(e.maxPeerStep, (time.Duration(sample.StepMillis) * time.Millisecond).Abs())
+	e.compareMonotonicClocks(baseline, &next, time.Duration(sample.StepMillis)*time.Millisecond)
+	e.takeReportedPause(baseline, &next, time.Duration(sample.PausedMillis)*time.Millisecond)
+	if last == nil {
+		e.peers, e.validUntil = append(e.peers, next), 0
+		return
+	}
+	next.holdIfDelayed(last)
+	if last.hasQuorum != next.hasQuorum || last.own.getDistance(next.own) != 0 || last.reference.getDistance(next.reference) != 0 ||
+		now.Mono-last.sampledAt > sampleLifetime/2 {
+		e.validUntil = 0
+	}
+	*last = next
+}
+
+// HasSampleOf reports whether GetPeerOffset has a sample of peer.
+func (e *Estimator) HasSampleOf(peer fleet.StationID) bool { return e.findPeer(peer) != nil }
+
+// CountSamples returns the number of samples taken so far.
+func (e *Estimator) CountSamples() uint64 { return e.sampleCount }
+
+func (e *Estimator) sortNewestFirst() {
+	slices.SortStableFunc(e.peers, func(a, b peerClock) int { return cmp.Compare(b.sampledAt, a.sampledAt) })
+}
+
+// refreshCache uses every fresh sample, and as many old ones as a quorum needs. The monotonic clock
+// carries an old sample forward, so a step of the wall clock shows at once, even on an idle station.
+func (e *Estimator) refreshCache(now time.Duration) {
+	if now < e.validUntil {
+		return
+	}
+	e.validUntil, e.isFresh, e.hasQuorum = now+cacheTime, false, false
+	e.owns.reset()
+	e.references.reset()
+	e.votes = e.votes[:0]
+	e.sortNewestFirst()
+	for index := range e.peers {
+		c := &e.peers[index]
+		age := now - c.sampledAt
+		if age >= sampleLifetime && index >= quorumSize {
+			e.expirePeers(index)
+			break
+		}
+		drift := (age + cacheTime) / driftDivisor
+		e.owns.add(c.own.widen(drift))
+		if age < sampleLifetime || !e.hasQuorum {
+			e.references.add(c.reference.widen(drift))
+			e.votes = append(e.votes, vote{c.reference.widen(drift), c.hasQuorum})
+		}
+		e.isFresh = e.isFresh || age < sampleLifetime
+		e.hasQuorum = e.hasQuorum || c.hasQuorum || index+1 >= quorumSize
+	}
+	e.owns.sort()
+	e.references.sort()
+}
+
+func (e *Estimator) expirePeers(firstIndex int) {
+	if e.expired == nil {
+		e.expired = map[fleet.StationID]*peerClock{}
+	}
+	for _, c := range e.peers[firstIndex:] {
+		e.expired[c.peer] = &c
+	}
+	e.peers = e.peers[:firstIndex]
+}
+
+// GetOffset compares now.Wall with the peers' clocks. Each peer stands for the reference that it
+// reports: a station whose only peer is a relay with a wrong clock must not doubt its own.
+func (e *Estimator) GetOffset(now clock.Now) Offset {
+	e.refreshCache(now.Mono)
+	if e.references.count() == 0 {
+		return Offset{}
+	}
+	majority, epoch := e.references.getMajority(), getEpoch(now)
+	return Offset{Proven: majority.getProvenOffset(epoch), MaxLead: epoch - majority.low, HasSample: true, IsFresh: e.isFresh, HasQuorum: e.hasQuorum}
+}
+
+// IsDisputed reports whether some peers prove now.Wall wrong by more than limit, and are not outvoted.
+// Offset.Proven needs a majority against the clock, and the lack of one does not show that the clock is right.
+func (e *Estimator) IsDisputed(now clock.Now, limit time.Duration) bool {
+	e.refreshCache(now.Mono)
+	if e.references.count() == 0 {
+		return false
+	}
+	allowed := epochRange{getEpoch(now), getEpoch(now)}.widen(limit)
+	return e.references.lows[e.references.count()-1] > allowed.high && e.isDisputedBy(func(r epochRange) bool { return r.low > allowed.high }) ||
+		e.references.highs[0] < allowed.low && e.isDisputedBy(func(r epochRange) bool { return r.high < allowed.low })
+}
+
+// isDisputedBy weighs the votes that isAgainst selects, of which there is at least one, against those
+// that exclude their time. An interval that is wide enough for both times counts for neither.
+func (e *Estimator) isDisputedBy(isAgainst func(epochRange) bool) bool {
+	opposed, margin, hasQuorum := epochRange{math.MaxInt64, math.MinInt64}, 0, false
+	for _, v := range e.votes {
+		if isAgainst(v.reference) {
+			opposed = epochRange{min(opposed.low, v.reference.low), max(opposed.high, v.reference.high)}
+			margin, hasQuorum = margin-v.getWeight(), hasQuorum || v.hasQuorum
+		}
+	}
+	for _, v := range e.votes {
+		if v.reference.getDistance(opposed) > 0 {
+			margin += v.getWeight()
+		}
+	}
+	// The station's own clock breaks a tie with single clocks. A quorum has already counted it.
+	return margin < 0 || margin == 0 && hasQuorum
+}
+
+// GetPeerOffset returns the proven part of now.Wall minus peer's clock, or zero with no sample.
+func (e *Estimator) GetPeerOffset(now clock.Now, peer fleet.StationID) time.Duration {
+	if c := e.findPeer(peer); c != nil {
+		return c.own.widen((now.Mono - c.sampledAt) / driftDivisor).getProvenOffset(getEpoch(now))
+	}
+	return 0
+}
+
+// GetDistances returns how far peer's clock and peer's reference provably are from this station's reference,
+// or zeros without a quorum and a fresh sample. They show two areas that each agree on a different time.
+func (e *Estimator) GetDistances(now clock.Now, peer fleet.StationID) (toClock, toReference time.Duration) {
+	reference, hasQuorum := e.getReference(now)
+	if c := e.findPeer(peer); hasQuorum && c != nil && now.Mono-c.sampledAt < sampleLifetime {
+		return reference.getDistance(c.own), reference.getDistance(c.reference)
+	}
+	return 0, 0
+}
+
+// GetChangeTime returns when the own clock or reference was last seen to move. Samples made before it are obsolete.
+func (e *Estimator) GetChangeTime(now clock.Now) time.Duration {
+	epoch := getEpoch(now)
+	reference, _ := e.getReference(now)
+	if (epoch-e.changedEpoch).Abs() > minChange || reference.getDistance(e.changedReference) > minChange || e.pausedTime-e.changedPausedTime > minChange {
+		e.changedAt, e.changedEpoch, e.changedPausedTime, e.changedReference = now.Mono, epoch, e.pausedTime, reference
+	} else if reference.getWidth() < e.changedReference.getWidth() {
+		// A wide interval would hide the next movement.
+		e.changedReference = reference
+	}
+	return e.changedAt
+}
+
+// getReference uses the peers' own clocks only, so that no estimate feeds back into itself.
+func (e *Estimator) getReference(now clock.Now) (reference epochRange, hasQuorum bool) {
+	e.refreshCache(now.Mono)
+	if e.owns.count() < quorumSize {
+		return epochRange{}, false
+	}
+	return e.owns.getMedian(getEpoch(now)), true
+}
+
+// MakeSample returns the sample to send at now.
+func (e *Estimator) MakeSample(now clock.Now) Sample {
+	epoch := getEpoch(now)
+	e.firstEpoch = cmp.Or(e.firstEpoch, epoch)
+	sample := Sample{UnixMillis: now.Wall.UnixMilli(), StepMillis: (epoch - e.firstEpoch).Milliseconds(), PausedMillis: e.GetPossiblePausedTime().Milliseconds()}
+	if reference, hasQuorum := e.getReference(now); hasQuorum {
+		sample.MinOffsetMillis, sample.MaxOffsetMillis = (epoch-reference.high).Milliseconds()-1, (epoch-reference.low).Milliseconds()+1
+	}
+	return sample
+}

@@ -1,0 +1,157 @@
+package clockoffset
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+// While a virtual machine is paused, its monotonic clock may stop too. By wall clocks alone that looks
+// like a step of all the peers' clocks, so the monotonic clocks are compared as well.
+
+const (
+	// maxIncrementGap is the longest time between two samples that count as showing the same pause.
+	maxIncrementGap = 10 * time.Second
+	// minDatingGain is the least gain between two samples of one peer that dates a pause.
+	minDatingGain = 400 * time.Millisecond
+	// maxEarlierPauseCount bounds Estimator.earlierPauses.
+	maxEarlierPauseCount = 64
+)
+
+// provenPause is a pause that began after the monotonic time start.
+type provenPause struct{ start, duration time.Duration }
+
+// compareMonotonicClocks adds to e.pausedTime what a peer's monotonic clock has provably gained since
+// its last sample, which may be nil.
+func (e *Estimator) compareMonotonicClocks(last, next *peerClock, step time.Duration) {
+	minLead, maxLead := next.own.low-step, next.own.high-step
+	limit := maxLead - e.pausedTime
+	next.comparedSince = next.sampledAt
+	if last != nil && last.hasMaxMonoLead {
+		next.comparedSince = last.comparedSince
+		limit = last.maxMonoLead + (next.sampledAt-last.sampledAt)/driftDivisor
+	} else if last != nil {
+		e.suspectedTime += max(next.own.low-last.own.high-(next.sampledAt-last.sampledAt)/driftDivisor, 0)
+	}
+	if gain := minLead - limit - e.pausedTime; gain > 0 {
+		// Queued samples prove one pause in increments.
+		if e.pauseShownAt == 0 || next.sampledAt > e.pauseShownAt+maxIncrementGap {
+			e.earlierPauses = append(e.earlierPauses[max(len(e.earlierPauses)+1-maxEarlierPauseCount, 0):], e.getLatestPause())
+			e.pauseStart, e.latestPauseStart, e.pausedTimeBefore = last.sampledAt, 0, e.pausedTime
+		}
+		e.pauseStart, e.pauseShownAt = min(e.pauseStart, last.sampledAt), next.sampledAt
+		e.addPause(gain)
+	}
+	// This peer has not shared the pause, so it dates it even if another has proven it first.
+	if last != nil && last.hasMaxMonoLead && last.ownPausedTime-e.pausedTimeBefore <= minDatingGain && minLead-limit-last.ownPausedTime > minDatingGain {
+		e.latestPauseStart = max(e.latestPauseStart, last.sampledAt)
+	}
+	next.ownPausedTime = e.pausedTime
+	next.maxMonoLead, next.hasMaxMonoLead = min(limit, maxLead-e.pausedTime), true
+}
+
+// addPause widens the earlier samples, which would otherwise confirm a clock that the pause has left behind. It does
+// not shift them, because the peer that shows the pause may have a fast clock.
+func (e *Estimator) addPause(duration time.Duration) {
+	e.pausedTime, e.validUntil = e.pausedTime+duration, 0
+	for index := range e.peers {
+		e.peers[index].own.high += duration
+		e.peers[index].reference.high += duration
+	}
+}
+
+// takeReportedPause keeps a peer's report apart from e.pausedTime, which would otherwise feed back into itself. last may be nil.
+func (e *Estimator) takeReportedPause(last, next *peerClock, pausedTime time.Duration) {
+	next.pausedTime = pausedTime
+	if last != nil && last.hasMaxMonoLead {
+		e.reportedPausedTime += max(pausedTime-last.pausedTime, 0)
+	}
+}
+
+// GetReportedPausedTime returns the sum of the increases of the peers' GetPossiblePausedTime. The station may have shared those pauses.
+func (e *Estimator) GetReportedPausedTime() time.Duration { return e.reportedPausedTime }
+
+// GetMaxPeerStep returns the largest Sample.StepMillis, in either direction, that any peer has sent.
+func (e *Estimator) GetMaxPeerStep() time.Duration { return e.maxPeerStep }
+
+// ResetPeer says that peer may have restarted, which gives its monotonic clock a new origin.
+func (e *Estimator) ResetPeer(peer fleet.StationID) {
+	if c := cmp.Or(e.findPeer(peer), e.expired[peer]); c != nil {
+		c.hasMaxMonoLead = false
+	}
+}
+
+// GetPausedTime returns the sum of the times that any peer's monotonic clock has gained on the own one.
+// One peer with a fast clock can raise it, so act only on GetLag.
+func (e *Estimator) GetPausedTime() time.Duration { return e.pausedTime }
+
+// GetPauseStart returns the monotonic time of the last sample before the latest proven pause.
+func (e *Estimator) GetPauseStart() time.Duration { return max(e.pauseStart, e.latestPauseStart) }
+
+func (e *Estimator) getLatestPause() provenPause {
+	return provenPause{e.GetPauseStart(), e.pausedTime - e.pausedTimeBefore}
+}
+
+// SumPausesAfter returns the part of GetPausedTime that provably began after the monotonic time start.
+func (e *Estimator) SumPausesAfter(start time.Duration) (sum time.Duration) {
+	for _, pause := range append(slices.Clone(e.earlierPauses), e.getLatestPause()) {
+		if pause.start > start {
+			sum += pause.duration
+		}
+	}
+	return sum
+}
+
+// GetPossiblePausedTime adds to GetPausedTime what peers' wall clocks have gained across their restarts. That is either a
+// pause of this station or a step of theirs.
+func (e *Estimator) GetPossiblePausedTime() time.Duration { return e.pausedTime + e.suspectedTime }
+
+// GetLag returns how far now.Wall has provably fallen behind through pauses since GetPausedTime returned
+// pausedBefore. A step of any wall clock does not raise it.
+func (e *Estimator) GetLag(now clock.Now, pausedBefore time.Duration) time.Duration {
+	return max(min(e.pausedTime-pausedBefore, e.GetWallLag(now)), 0)
+}
+
+// GetWallLag returns how far the newest samples prove now.Wall to be behind, whether by a pause or a step.
+func (e *Estimator) GetWallLag(now clock.Now) time.Duration {
+	quorum := e.getNewestQuorum()
+	if len(quorum) == 0 {
+		return 0
+	}
+	return max(min(quorum[0].reference.low, quorum[len(quorum)-1].reference.low)-getEpoch(now), 0)
+}
+
+// CanProvePauseSince reports whether the monotonic clock of a peer that isFresh has been compared since start.
+// GetLag misses a pause if every peer has restarted, or was first sampled, after it began.
+func (e *Estimator) CanProvePauseSince(start time.Duration, isFresh func(fleet.StationID) bool) bool {
+	return slices.ContainsFunc(e.peers, func(c peerClock) bool { return c.hasMaxMonoLead && c.comparedSince <= start && isFresh(c.peer) })
+}
+
+// ListStalePeers returns the peers that GetLag needs a new sample from: none if a quorum of peers isFresh.
+func (e *Estimator) ListStalePeers(isFresh func(fleet.StationID) bool) (stale []fleet.StationID) {
+	newestCount, freshWeight := len(e.getNewestQuorum()), 0
+	for index := range e.peers {
+		if c := &e.peers[index]; isFresh(c.peer) {
+			freshWeight += vote{hasQuorum: c.hasQuorum}.getWeight()
+		} else if index < newestCount {
+			stale = append(stale, c.peer)
+		}
+		if freshWeight >= quorumSize {
+			return nil
+		}
+	}
+	return stale
+}
+
+// getNewestQuorum returns the fewest of the newest samples that are a quorum, or else the only current one. A
+// pause does not age the samples from before it, so they would outvote the first ones after it.
+func (e *Estimator) getNewestQuorum() []peerClock {
+	e.sortNewestFirst()
+	if len(e.peers) < quorumSize || e.peers[0].hasQuorum || e.peers[0].sampledAt-e.peers[quorumSize-1].sampledAt > sampleLifetime {
+		return e.peers[:min(len(e.peers), 1)]
+	}
+	return e.peers[:quorumSize]
+}

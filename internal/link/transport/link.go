@@ -1,0 +1,225 @@
+package transport
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+// distantPast is before every monotonic time, by a margin that sums cannot overflow.
+const distantPast = -24 * time.Hour
+
+// Role is what the layer above knows of a link.
+type Role struct {
+	// IsInCell means that the peer is one of this relay's own members.
+	IsInCell bool
+	// HasAdvert means that the two ends exchange adverts.
+	HasAdvert bool
+	// MeasuresLoss means that the link's frames count in the station's estimate of loss.
+	MeasuresLoss bool
+	// Keepalive, unless zero, is the longest time for which the link stays idle.
+	Keepalive time.Duration
+	// ProbeSpacing is the least time between the frames of probes and handshakes.
+	ProbeSpacing time.Duration
+}
+
+// Link is the path to one peer.
+type Link struct {
+	transport *Transport
+	peer      *fleet.Station
+	// usableRate is the bytes per second that the peer's link can take.
+	usableRate float64
+	role       Role
+	// address follows the peer's newest authenticated datagram, for peers behind NAT.
+	address netip.AddrPort
+	flow    scheduler.Flow
+	// isRemoved means that the peer has left the fleet.
+	isRemoved bool
+	// redundancy is nil unless the peer's cell has more loss than the station's other links.
+	redundancy *scheduler.Redundancy
+
+	exchange
+
+	path path
+	// lastSentAt is when the last frame was sent, and minGap the time that the slower end needs for it.
+	lastSentAt, minGap time.Duration
+	// spacing is the time between frames that the link's values last asked for.
+	spacing time.Duration
+	sent    *[sentFrameCount]sentFrame
+	fates   fateCell
+	load    wire.Load
+	loadAt  time.Duration
+
+	liveness
+}
+
+// exchange is the part of a link that belongs to one process of the peer.
+type exchange struct {
+	channels  map[channelKey]*Channel
+	openCount int
+	items     []*item
+	// hasLeftOverItem means that the last frame had no room for the first copy of an item.
+	hasLeftOverItem bool
+	writer          parityWriter
+	reader          parityReader
+	outbox          outbox
+	inbox           inbox
+
+	// Bit i of arrived is set if the peer's frame largest-i arrived; zero means that none has.
+	largest, arrived uint64
+	largestAt        time.Duration
+	reorder          reorderMeter
+	// ackAt is when an acknowledgement is due even with nothing else to send.
+	ackAt time.Duration
+	// These count the frames received since the last acknowledgement, and sent since the last full one.
+	unackedCount, shortAckCount int
+	needsFullAck                bool
+	// ackedEnd is one above the highest counter that the peer has acknowledged.
+	ackedEnd uint64
+	// fateCounter is the first frame whose fate is not counted. If hasFate, wasLost is that of the one before.
+	fateCounter       uint64
+	hasFate, wasLost  bool
+	advertAt, clockAt time.Duration
+	// clockNeededSince is when the peer was first heard, or heard again after clockSilence.
+	clockNeededSince time.Duration
+	// These are the send times of the newest acknowledged frame, and of the newest one with a clock sample.
+	ackedSentAt, ackedClockSentAt time.Duration
+	// A new version of the advert is repeated after each timeout and in each probe, until it is acknowledged.
+	advertVersion   uint32
+	advertCarriers  carrierSet
+	isAdvertPending bool
+}
+
+func newLink(t *Transport, peer *fleet.Station) *Link {
+	l := &Link{
+		transport: t, address: peer.Address, lastSentAt: distantPast, loadAt: distantPast, spacing: minSpacing,
+		path:     newPath(2 * t.self.Link.GetHopTime(peer.Link, scheduler.FrameBytes)),
+		liveness: liveness{silentSince: clock.Never, overdueAt: clock.Never, initiatedAt: distantPast, heardAt: distantPast, returnedAt: distantPast},
+	}
+	l.flow.Send = l.transmit
+	l.setPeer(peer)
+	l.updateRedundancy()
+	l.startExchange()
+	return l
+}
+
+func (l *Link) setPeer(peer *fleet.Station) {
+	l.peer, l.usableRate = peer, scheduler.GetPacedRate(peer.Link.Rate)
+}
+
+func (l *Link) startExchange() {
+	next := l.transport.sessions.GetNextCounter(l.peer.ID)
+	l.exchange = exchange{channels: map[channelKey]*Channel{}, ackAt: clock.Never, ackedEnd: next, fateCounter: next}
+	l.transport.clocks.ResetPeer(l.peer.ID)
+}
+
+// reset closes every channel, because the peer has lost its side of them.
+func (l *Link) reset() {
+	// Sorting keeps the order of events deterministic.
+	var channels []*Channel
+	for _, key := range slices.Sorted(maps.Keys(l.channels)) {
+		channels = append(channels, l.channels[key])
+	}
+	for _, m := range l.outbox.queue {
+		if m.channel != nil && m.channel.handle == 0 {
+			channels = append(channels, m.channel)
+		}
+	}
+	for _, c := range channels {
+		owner := c.Owner
+		c.Close()
+		c.Owner = owner
+		if owner != nil {
+			l.transport.emit(Event{Kind: EventReset, Link: l, Channel: c})
+		}
+	}
+	l.startExchange()
+	l.hasRestarted = true
+}
+
+// Peer returns the station at the other end.
+func (l *Link) Peer() *fleet.Station { return l.peer }
+
+func (l *Link) isLoopback() bool { return l == l.transport.loopback }
+
+// GetRole returns the link's role.
+func (l *Link) GetRole() Role { return l.role }
+
+// SetRole replaces the link's role.
+func (l *Link) SetRole(now clock.Now, role Role) {
+	l.role = role
+	if role.Keepalive > 0 && !l.isLoopback() {
+		l.wakeBy(now.Mono, role.Keepalive)
+	}
+}
+
+// GetLoad returns the peer's last load, and its age.
+func (l *Link) GetLoad(now time.Duration) (load wire.Load, age time.Duration) {
+	return l.load, now - l.loadAt
+}
+
+// GetTimeout returns the time from a frame to its acknowledgement, if that is not held back.
+func (l *Link) GetTimeout() time.Duration { return l.path.getTimeout() }
+
+// GetRoundTrip returns the mean round trip, or zero for a nil link or that to the station itself.
+func (l *Link) GetRoundTrip() time.Duration {
+	if l == nil || l.isLoopback() {
+		return 0
+	}
+	return l.path.roundTrip
+}
+
+// getIntervalScale follows the fuller of the link's two ends.
+func (l *Link) getIntervalScale(now time.Duration) float64 {
+	return max(l.getOwnIntervalScale(now), l.getPeerIntervalScale(now))
+}
+
+// getOwnIntervalScale is that of this end. A link that bypasses the station's relay still crosses its tower,
+// which only the relay measures.
+func (l *Link) getOwnIntervalScale(now time.Duration) float64 {
+	intervalScale := l.transport.scheduler.GetIntervalScale()
+	if relay := l.transport.homeRelay; relay != nil && relay != l {
+		return max(intervalScale, relay.getPeerIntervalScale(now))
+	}
+	return intervalScale
+}
+
+// getPeerIntervalScale returns zero if the peer's last report is outdated.
+func (l *Link) getPeerIntervalScale(now time.Duration) float64 {
+	if now-l.loadAt >= advertPeriod+2*l.path.roundTrip+fullAckPeriod*min(l.spacing, maxProbeInterval) {
+		return 0
+	}
+	return l.load.IntervalScale
+}
+
+// SetHomeRelay names the link to the relay of the station's own cell, or nil.
+func (t *Transport) SetHomeRelay(l *Link) { t.homeRelay = l }
+
+func (l *Link) getSlowerRate() fleet.BitRate {
+	return min(l.peer.Link.Rate, l.transport.self.Link.Rate)
+}
+
+// getSlot returns the earliest time of the next frame at the given spacing.
+func (l *Link) getSlot(spacing time.Duration) time.Duration {
+	return l.lastSentAt + max(spacing, l.minGap)
+}
+
+// wakeBy moves the link's transmit opportunity earlier. An early one is harmless: transmit recomputes the time.
+func (l *Link) wakeBy(at, spacing time.Duration) {
+	if !l.isRemoved {
+		l.transport.scheduler.Expedite(&l.flow, at, spacing)
+	}
+}
+
+func (l *Link) getSentFrame(counter uint64) *sentFrame {
+	if l.sent == nil {
+		l.sent = new([sentFrameCount]sentFrame)
+	}
+	return &l.sent[counter%sentFrameCount]
+}

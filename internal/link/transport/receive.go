@@ -1,0 +1,198 @@
+package transport
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+func (l *Link) receiveFrame(now clock.Now, from netip.AddrPort, counter uint64, frame *wire.Frame, wireBytes int) {
+	t := l.transport
+	if now.Mono-t.silentSince > outageTime+l.path.roundTrip {
+		t.outageEndAt = now.Mono
+	}
+	t.silentSince = clock.Never
+	isFirst := l.arrived == 0
+	isNewest := isFirst || counter > l.largest
+	l.unackedCount++
+	if isNewest {
+		distance := counter - l.largest
+		if isFirst {
+			distance = reorderFrameCount
+		}
+		l.reorder.recordNewest(now.Mono, counter, distance)
+		l.arrived, l.largest, l.largestAt, l.address = l.arrived<<(counter-l.largest)|1, counter, now.Mono, from
+	} else {
+		l.reorder.recordOvertaken(now.Mono, counter, l.largest-counter)
+		l.arrived |= 1 << (l.largest - counter)
+	}
+	if isFirst || now.Mono-l.heardAt > clockSilence {
+		l.clockNeededSince = now.Mono
+	}
+	l.heardAt = now.Mono
+	if isFirst {
+		// The handshake has shown that the peer is alive.
+		l.startAt = 0
+		l.confirmAlive(now.Mono, l.lastNeedsAck)
+		l.wakeBy(now.Mono, l.spacing)
+		t.emit(Event{Kind: EventConnected, Link: l})
+	}
+	// Acknowledgements must be read in order, since a short one is relative to the last.
+	if isNewest && frame.HasAck {
+		l.receiveAck(now, frame, wireBytes)
+	}
+	if isNewest && len(frame.Advert) > 0 {
+		t.emit(Event{Kind: EventAdvert, Link: l, Message: frame.Advert})
+	}
+	hasNews := l.receiveFragments(frame.Fragments)
+	for index := range frame.Entries {
+		entry := &frame.Entries[index]
+		c := l.getOrCreateChannel(entry)
+		if c == nil {
+			l.reader.applyEntry(nil, entry, counter)
+			hasNews = true
+		} else if l.reader.applyEntry(&c.in, entry, counter) {
+			hasNews = true
+			l.announceValue(c)
+		}
+	}
+	if isNewest && frame.Parities.Count > 0 {
+		t.changed = l.reader.applyParities(&frame.Parities, t.changed[:0])
+		for _, in := range t.changed {
+			l.announceValue(in.channel)
+		}
+		hasNews = hasNews || len(t.changed) > 0
+	}
+	switch {
+	case frame.AckNow:
+		l.needsFullAck = true
+		l.scheduleAck(now.Mono)
+	case frame.AckSoon && (hasNews || l.getRedundancy().Fade > 0 && now.Mono-l.lastSentAt > l.path.roundTrip+l.path.getReorderTime()):
+		// Repeats that go on for longer than a round trip mean that the acknowledgement was lost.
+		l.scheduleAck(now.Mono + l.path.getAckWait())
+	}
+}
+
+func (l *Link) scheduleAck(at time.Duration) {
+	spacing := min(l.spacing, l.path.getAckWait())
+	l.ackAt = min(l.ackAt, max(at, l.getSlot(spacing)))
+	l.wakeBy(l.ackAt, spacing)
+}
+
+func (l *Link) announceValue(c *Channel) {
+	if c.isOpen && !c.isFinal {
+		l.transport.emit(Event{Kind: EventValue, Link: l, Channel: c})
+	}
+}
+
+// getOrCreateChannel returns the channel of an entry, or nil if it is closed. A value that overtakes its
+// opening message waits in a channel that is not yet open.
+func (l *Link) getOrCreateChannel(entry *wire.Entry) *Channel {
+	key := newChannelKey(entry.Handle, !entry.IsReply)
+	c, sequence := l.channels[key], uint64(entry.Handle)
+	if c == nil && !entry.IsReply && !l.inbox.isDelivered(sequence) && l.inbox.isInWindow(sequence) {
+		c = newChannel(l, entry.Handle, true)
+		l.channels[key] = c
+	}
+	return c
+}
+
+func (l *Link) receiveFragments(fragments []wire.Fragment) (hasNews bool) {
+	for index := range fragments {
+		fragment := &fragments[index]
+		if fragment.Sequence == 0 {
+			l.transport.emit(Event{Kind: EventMessage, Link: l, Message: fragment.Body})
+			continue
+		}
+		// A repeat means that the peer has missed the acknowledgement.
+		hasNews = true
+		body, first, isComplete := l.inbox.addFragment(fragment)
+		switch {
+		case !isComplete:
+		case fragment.IsOpening:
+			l.acceptChannel(wire.Handle(first), body)
+		default:
+			l.transport.emit(Event{Kind: EventMessage, Link: l, Message: body})
+		}
+	}
+	return hasNews
+}
+
+func (l *Link) acceptChannel(handle wire.Handle, opening []byte) {
+	key := newChannelKey(handle, true)
+	c := l.channels[key]
+	if c == nil {
+		c = newChannel(l, handle, true)
+		l.channels[key] = c
+	}
+	if len(l.channels) > maxInboundChannels {
+		c.Close()
+		return
+	}
+	c.isOpen = true
+	l.openCount++
+	l.transport.emit(Event{Kind: EventOpened, Link: l, Channel: c, Message: opening})
+	if c.in.value.Kind != wire.KindNone {
+		l.announceValue(c)
+	}
+}
+
+func (l *Link) receiveAck(now clock.Now, frame *wire.Frame, wireBytes int) {
+	next := l.transport.sessions.GetNextCounter(l.peer.ID)
+	largest, ok := expandAck(frame.Ack.Largest, frame.IsFullAck, l.ackedEnd, next)
+	if !ok {
+		return
+	}
+	arrived, ackWidth := uint64(frame.Ack.Earlier)<<1|1, wire.ShortAckWidth
+	isRemembered, isNew := next-largest < sentFrameCount, largest >= l.ackedEnd
+	lostBefore := distantPast
+	if isRemembered {
+		sent := l.getSentFrame(largest)
+		lostBefore, l.ackedSentAt = sent.sentAt-l.path.getReorderTime(), sent.sentAt
+		if sent.hasClock {
+			l.ackedClockSentAt = sent.sentAt
+		}
+	}
+	if isNew && now.Mono-l.silentSince > outageTime+l.path.roundTrip {
+		// The frames of an outage have no fate, whichever acknowledgement is the first to arrive.
+		l.fateCounter, l.hasFate = largest, false
+	}
+	if frame.IsFullAck {
+		ackWidth, l.load, l.loadAt = wire.FullAckWidth, frame.Ack.Load, now.Mono
+		if isRemembered && frame.Ack.Delay < wire.MaxAckDelay {
+			hasQueued := l.sampleRoundTrip(now, frame, largest, next, wireBytes)
+			// A needless repeat costs one frame, but a false loss would mislead every plan.
+			l.recordFates(largest, arrived, next, lostBefore-l.path.getReorderTime(), hasQueued)
+		}
+	}
+	l.isAdvertPending = l.isAdvertPending && !l.advertCarriers.hasArrived(largest, arrived)
+	wasWindowOpen := len(l.outbox.queue) == 0 || l.isWindowOpen()
+	l.ackItems(now.Mono, largest, arrived, ackWidth, lostBefore)
+	if !wasWindowOpen {
+		l.expedite(now.Mono, &l.outbox.queue[0].demand)
+	}
+	l.ackedEnd = largest + 1
+	if isNew {
+		l.confirmAlive(now.Mono, largest)
+	}
+}
+
+func (l *Link) sampleRoundTrip(now clock.Now, frame *wire.Frame, largest, next uint64, ackBytes int) (hasQueued bool) {
+	t, sent := l.transport, l.getSentFrame(largest)
+	roundTrip := max(now.Mono-sent.sentAt-frame.Ack.Delay, 0)
+	// No decision may depend on a centre, so its clock has no vote.
+	if frame.HasClock && !l.peer.IsCentre {
+		t.clocks.AddSample(now, l.peer.ID, frame.Clock, roundTrip)
+	}
+	nominal := t.self.Link.GetHopTime(l.peer.Link, int(sent.wireBytes)) + t.self.Link.GetHopTime(l.peer.Link, ackBytes)
+	gap := l.path.roundTrip / 3
+	isAlone := (largest == 0 || sent.sentAt-l.getSentFrame(largest-1).sentAt >= gap) && (largest == next-1 || l.getSentFrame(largest+1).sentAt-sent.sentAt >= gap)
+	l.path.addSample(roundTrip, nominal)
+	sample := RoundTrip{Elapsed: roundTrip, Nominal: nominal, IsUndisturbed: isAlone && sent.isQuiet && largest >= l.ackedEnd, IsQuiet: sent.isQuiet}
+	if sample.IsUndisturbed {
+		l.path.undisturbedCount++
+	}
+	return t.host.RecordRoundTrip(now, l, sample)
+}

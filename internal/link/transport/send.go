@@ -1,0 +1,167 @@
+package transport
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+// transmit uses the link's transmit opportunity: it sends what is due and sets the next time.
+func (l *Link) transmit(now clock.Now) {
+	if l.isRemoved {
+		return
+	}
+	t := l.transport
+	l.checkSuspicion(now.Mono)
+	isEstablished := t.sessions.IsEstablished(l.peer.ID)
+	sendAt, spacing := l.updateSendAt(now.Mono, isEstablished)
+	if sendAt <= now.Mono+earlySend {
+		// A long silence may mean that the peer restarted and lost the session.
+		isStale := l.isSuspected || l.needsHandshake || t.sessions.NeedsRekey(now.Mono, l.peer.ID)
+		l.minGap, l.needsHandshake = l.getShortestGap(), false
+		if !isEstablished || isStale && now.Mono-l.initiatedAt > initiationInterval {
+			l.initiatedAt = now.Mono
+			l.sendDatagram(now.Mono, t.sessions.Initiate(now.Mono, l.peer.ID, t.arena))
+		}
+		if isEstablished {
+			l.sendFrame(now, spacing)
+		} else {
+			l.expectAck(now.Mono, 0, 2*l.minGap)
+		}
+		l.lastSentAt = now.Mono
+		sendAt, spacing = l.updateSendAt(now.Mono, isEstablished)
+	}
+	if suspicionAt := l.getSuspicionAt(); !l.isSuspected && suspicionAt > now.Mono {
+		sendAt = min(sendAt, suspicionAt)
+	}
+	t.scheduler.Schedule(&l.flow, max(sendAt, now.Mono+earlySend+1), min(spacing, maxProbeInterval))
+}
+
+// getShortestGap returns the least time between two frames, however short they are.
+func (l *Link) getShortestGap() time.Duration {
+	return max(minSpacing, l.path.roundTrip/maxFramesPerRoundTrip)
+}
+
+// updateSendAt returns when the link next has a reason to send, and the spacing that its values ask for.
+func (l *Link) updateSendAt(now time.Duration, isEstablished bool) (sendAt, spacing time.Duration) {
+	sendAt, spacing = l.sweepItems(now)
+	if l.hasLeftOverItem && spacing != clock.Never && l.getIntervalScale(now) < scheduler.CongestedIntervalScale {
+		// A first copy must go anyway, and a full frame has the least overhead.
+		sendAt = min(sendAt, l.getSlot(2*l.minGap))
+	}
+	if m := l.chooseMessage(now); m != nil && l.isWindowOpen() {
+		messageSpacing := l.getRedundancy().GetSpacing(&m.demand, 0, l.getIntervalScale(now))
+		slot := l.getSlot(messageSpacing)
+		if l.isLeftOver(m) {
+			// The last frame had no room for the message. Admission has paced it by its DueAt.
+			slot = l.getSlot(min(messageSpacing, 2*l.getShortestGap()))
+		}
+		sendAt, spacing = min(sendAt, max(m.demand.DueAt, slot)), min(spacing, messageSpacing)
+	}
+	if spacing != clock.Never {
+		l.spacing = spacing
+	}
+	switch probeAt := l.getProbeAt(now); {
+	case !isEstablished && l.overdueAt != clock.Never:
+		// A handshake is a round trip, so it is repeated without waiting for the timeout.
+		if l.unansweredCount == 0 && sendAt != clock.Never && l.getRedundancy().Probability > 0 {
+			probeAt = min(probeAt, l.getSlot(max(l.getProbeSpacing(), l.path.roundTrip/2)))
+		}
+		return probeAt, spacing
+	case !isEstablished:
+		return min(sendAt, max(probeAt, l.startAt)), spacing
+	case l.isSuspected:
+		return min(probeAt, l.ackAt), spacing
+	case now > l.overdueAt:
+		// Repeats back off once the peer has been silent for longer than most fades last. Where loss is
+		// rare the cause is probably a queue, so they back off exponentially.
+		silence := now - l.overdueAt - clock.Scale(l.getRedundancy().Fade, backoffFades)
+		if l.getRedundancy().Probability >= rareLoss {
+			silence /= 2 * probeBackoffDivisor
+		}
+		return min(max(sendAt, l.getSlot(silence)), probeAt, l.ackAt), spacing
+	default:
+		return min(sendAt, probeAt, l.ackAt), spacing
+	}
+}
+
+// chooseAddress also tries the fleet's address of a silent peer, since a learned NAT mapping expires.
+func (l *Link) chooseAddress() netip.AddrPort {
+	if l.address != l.peer.Address && l.isSuspected && l.transport.random.IntN(2) == 0 {
+		return l.peer.Address
+	}
+	return l.address
+}
+
+// sendDatagram sends what has just been appended to the arena.
+func (l *Link) sendDatagram(now time.Duration, arena []byte) (wireBytes int) {
+	datagram := Datagram{Peer: l.peer.ID, Address: l.chooseAddress(), IsPeerSilent: (l.isSuspected || !l.HasSession()) && l.GetSilence(now) > probeLifetime}
+	wireBytes = l.transport.queueDatagram(now, datagram, arena, l.role.IsInCell)
+	l.minGap = max(l.minGap, time.Duration(float64(wireBytes)/l.usableRate*float64(time.Second)))
+	return wireBytes
+}
+
+func (l *Link) sendFrame(now clock.Now, spacing time.Duration) {
+	t := l.transport
+	counter := t.sessions.GetNextCounter(l.peer.ID)
+	frame := &t.sending
+	frame.Reset()
+	isProbe := l.getProbeAt(now.Mono) <= now.Mono+earlySend
+	// A short acknowledgement is ambiguous after 256 frames, so a full one is requested well before.
+	frame.AckNow = isProbe || l.isAckOverdue || now.Mono >= l.overdueAt || counter-l.ackedEnd >= 128
+	if isProbe && l.measurementCount > 0 {
+		l.measurementCount--
+	}
+	l.fillHeader(now, frame, counter)
+	ackDelay := l.fillItems(now.Mono, frame, counter, spacing)
+	if frame.AckNow {
+		ackDelay = 0
+	}
+	if ackDelay != clock.Never {
+		frame.AckSoon = ackDelay == 0 || l.getRedundancy().Fade > 0
+		if frame.AckSoon {
+			ackDelay = 0
+		}
+		l.expectAck(now.Mono, counter, ackDelay)
+	}
+	l.isAckOverdue = false
+	t.plaintext = frame.Append(t.plaintext[:0])
+	wireBytes := l.sendDatagram(now.Mono, t.sessions.Encrypt(l.peer.ID, t.arena, t.plaintext))
+	*l.getSentFrame(counter) = sentFrame{sentAt: now.Mono, wireBytes: uint16(wireBytes), hasClock: frame.HasClock, isQuiet: t.scheduler.GetUtilization() < quietUtilization}
+}
+
+func (l *Link) fillHeader(now clock.Now, frame *wire.Frame, counter uint64) {
+	t := l.transport
+	if l.role.HasAdvert {
+		advert, version := t.host.GetAdvert(l)
+		if version != l.advertVersion {
+			l.advertVersion, l.advertCarriers, l.isAdvertPending, l.advertAt = version, carrierSet{}, true, 0
+		}
+		if l.isAdvertPending && (frame.AckNow || now.Mono >= l.advertAt-advertPeriod+l.path.getTimeout()) || now.Mono >= l.advertAt {
+			frame.Advert, l.advertAt = advert, now.Mono+advertPeriod
+			l.advertCarriers.add(counter)
+		}
+	}
+	frame.HasAck = l.arrived != 0
+	if !frame.HasAck {
+		l.ackAt = clock.Never
+		return
+	}
+	delay := min(now.Mono-l.largestAt, wire.MaxAckDelay)
+	frame.Ack = wire.Ack{Largest: l.largest, Earlier: uint32(l.arrived >> 1), Delay: delay}
+	// Claims and executions depend on a current sample, so one is repeated until it is acknowledged.
+	isClockObsolete := l.ackedClockSentAt < max(l.clockNeededSince, t.clocks.GetChangeTime(now))
+	frame.HasClock = (isClockObsolete || now.Mono >= l.clockAt) && delay < wire.MaxAckDelay
+	frame.IsFullAck = l.needsFullAck || frame.HasClock || l.unackedCount > wire.ShortAckWidth || l.shortAckCount >= fullAckPeriod-1
+	l.shortAckCount++
+	if frame.IsFullAck {
+		l.shortAckCount, frame.Ack.Load = 0, wire.Load{IntervalScale: l.getOwnIntervalScale(now.Mono), BusyShare: t.host.GetBusyShare()}
+	}
+	if frame.HasClock {
+		frame.Clock, l.clockAt = t.clocks.MakeSample(now), now.Mono+clockPeriod
+	}
+	l.ackAt, l.unackedCount, l.needsFullAck = clock.Never, 0, false
+}

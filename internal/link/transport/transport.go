@@ -1,0 +1,301 @@
+// Package transport carries the newest state of many decisions between two stations: sessions,
+// acknowledgements, path estimates and liveness.
+//
+// A Link has a Channel for each decision, which holds one value in each direction, and a queue of
+// reliable messages. One frame carries all of them. The package knows nothing of decisions, and
+// package scheduler decides when it sends. It is deterministic and not safe for concurrent use.
+package transport
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/session"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+// Host supplies what a frame tells the peer about this station.
+type Host interface {
+	// GetAdvert returns an encoded wire.Advert. A new version is sent in the link's next frame.
+	GetAdvert(l *Link) (advert []byte, version uint32)
+	GetBusyShare() float64
+	// RecordRoundTrip takes a sample of l, and reports whether it met a queue.
+	RecordRoundTrip(now clock.Now, l *Link, sample RoundTrip) (hasQueued bool)
+}
+
+// EventKind is the type of an Event.
+type EventKind uint8
+
+// Event kinds.
+const (
+	// EventOpened is a channel that the peer has opened with Message. It stays open until it is closed.
+	EventOpened EventKind = iota
+	// EventValue says that Channel has a new value.
+	EventValue
+	// EventReset says that Channel is closed, because the peer restarted or left the fleet.
+	EventReset
+	// EventMessage and EventAdvert carry a Message.
+	EventMessage
+	EventAdvert
+	// EventConnected is the first frame from a process of the peer.
+	EventConnected
+	// EventReachability says that Link.IsReachable has changed.
+	EventReachability
+)
+
+// Event is something that happened on a link. Message is valid until the next call of Receive.
+type Event struct {
+	Kind    EventKind
+	Link    *Link
+	Channel *Channel
+	Message []byte
+}
+
+// Datagram is one UDP payload to send.
+type Datagram struct {
+	Peer    fleet.StationID
+	Address netip.AddrPort
+	Payload []byte
+	// IsPeerSilent means that Peer is suspected or has not answered yet, so Address may be absent from the network.
+	IsPeerSilent bool
+}
+
+// Counters only increase.
+type Counters struct {
+	DatagramsSent, BytesSent            uint64
+	DatagramsReceived, DatagramsInvalid uint64
+	// DatagramsUnknownVersion is the part of DatagramsInvalid with an unknown wire version.
+	DatagramsUnknownVersion uint64
+}
+
+// Config is everything that a Transport starts from. Self must be in Fleet.
+type Config struct {
+	Self      *fleet.Station
+	Fleet     *fleet.Fleet
+	Sessions  *session.Manager
+	Scheduler *scheduler.Scheduler
+	// Clocks makes and receives the clock samples.
+	Clocks *clockoffset.Estimator
+	Random *rand.Rand
+	Host   Host
+}
+
+// Transport is all the links of one station.
+type Transport struct {
+	self      *fleet.Station
+	fleet     *fleet.Fleet
+	sessions  *session.Manager
+	scheduler *scheduler.Scheduler
+	clocks    *clockoffset.Estimator
+	random    *rand.Rand
+	host      Host
+
+	// links is in order of creation, which keeps iteration deterministic. It has at most one link
+	// for each station of the fleet.
+	links    []*Link
+	byPeer   map[fleet.StationID]*Link
+	loopback *Link
+	// absent stands for the link to every station that is not in the fleet.
+	absent *Link
+	// homeRelay is the link to the relay of the station's cell, or nil.
+	homeRelay *Link
+
+	// silentSince is since when the station has waited for an acknowledgement and received nothing on any
+	// link. outageEndAt is when such a silence of more than outageTime last ended.
+	silentSince, outageEndAt time.Duration
+
+	loss         lossEstimator
+	hasLongFades bool
+	redundancy   scheduler.Redundancy
+	getPeerLoss  func(peer fleet.StationID) scheduler.Loss
+	probeSpacing time.Duration
+	counters     Counters
+
+	// events holds those from index nextEvent on.
+	events    []Event
+	nextEvent int
+
+	received, sending wire.Frame
+	changed           []*inbound
+	plaintext, arena  []byte
+	datagrams         []Datagram
+}
+
+// New returns a transport with no links.
+func New(config Config) *Transport {
+	t := &Transport{
+		self: config.Self, fleet: config.Fleet, sessions: config.Sessions, scheduler: config.Scheduler, clocks: config.Clocks,
+		random: config.Random, host: config.Host, byPeer: map[fleet.StationID]*Link{}, silentSince: clock.Never,
+	}
+	t.loopback = newLink(t, t.self)
+	t.absent = newLink(t, &fleet.Station{Link: t.self.Link})
+	t.absent.isRemoved, t.absent.isSuspected = true, true
+	t.SetLoss(t.loss.estimate())
+	return t
+}
+
+// EnsureLink returns the link to peer, which it creates if necessary. The link to the station itself delivers
+// channels in memory. That to a station that is not in the fleet sends nothing and is never reachable, also
+// after SetFleet has added the station.
+func (t *Transport) EnsureLink(peer fleet.StationID) *Link {
+	if l := t.FindLink(peer); l != nil {
+		return l
+	}
+	station := t.fleet.FindByID(peer)
+	if station == nil {
+		return t.absent
+	}
+	l := newLink(t, station)
+	t.byPeer[peer], t.links = l, append(t.links, l)
+	return l
+}
+
+// FindLink returns the link to peer, or nil if there is none yet.
+func (t *Transport) FindLink(peer fleet.StationID) *Link {
+	if peer == t.self.ID {
+		return t.loopback
+	}
+	return t.byPeer[peer]
+}
+
+// ListLinks returns the links to other stations. The caller must not modify the result.
+func (t *Transport) ListLinks() []*Link { return t.links }
+
+func (t *Transport) emit(event Event) { t.events = append(t.events, event) }
+
+// HasEvent reports whether TakeEvent would return an event.
+func (t *Transport) HasEvent() bool { return t.nextEvent < len(t.events) }
+
+// TakeEvent removes the oldest event.
+func (t *Transport) TakeEvent() (event Event, found bool) {
+	if !t.HasEvent() {
+		t.events, t.nextEvent = t.events[:0], 0
+		return Event{}, false
+	}
+	event, t.events[t.nextEvent] = t.events[t.nextEvent], Event{}
+	t.nextEvent++
+	return event, true
+}
+
+// Receive takes one datagram. The caller must take the resulting events before the next call.
+func (t *Transport) Receive(now clock.Now, from netip.AddrPort, datagram []byte) {
+	t.counters.DatagramsReceived++
+	received, err := t.sessions.Decrypt(now.Mono, from, datagram)
+	if err == nil && received.Kind == session.KindTransport {
+		err = t.received.Decode(received.Payload)
+	}
+	if err != nil && !errors.Is(err, session.ErrReplay) && !errors.Is(err, session.ErrCloned) {
+		t.counters.DatagramsInvalid++
+	}
+	if errors.Is(err, session.ErrUnknownVersion) {
+		t.counters.DatagramsUnknownVersion++
+	}
+	if received.PeerRestarted {
+		t.EnsureLink(received.Peer).reset()
+	}
+	if err != nil {
+		return
+	}
+	l, wireBytes := t.EnsureLink(received.Peer), len(datagram)+HeaderBytes
+	t.scheduler.RecordReceived(wireBytes, l.role.IsInCell)
+	switch received.Kind {
+	case session.KindReply:
+		// Replies skip the schedule, so drop them when a flood of initiations fills the link.
+		if len(received.Reply) > 0 && t.scheduler.GetBacklog(now.Mono) < time.Second {
+			t.queueDatagram(now.Mono, Datagram{Peer: received.Peer, Address: from}, append(t.arena, received.Reply...), l.role.IsInCell)
+		}
+	case session.KindResponse:
+		// The peer cannot use the session before it gets a frame.
+		l.confirmAlive(now.Mono, l.lastNeedsAck)
+		l.lastSentAt = distantPast
+		l.Announce(now)
+	default:
+		l.receiveFrame(now, from, received.Counter, &t.received, wireBytes)
+	}
+}
+
+// Transmit returns the datagrams that are due, valid until the next call of Receive or Transmit, and
+// the time at which to call it again.
+func (t *Transport) Transmit(now clock.Now) (datagrams []Datagram, wakeAt time.Duration) {
+	wakeAt = t.scheduler.Run(now)
+	probes, probeAt := t.sessions.TakeProbes(now.Mono)
+	for _, probe := range probes {
+		t.queueDatagram(now.Mono, Datagram{Peer: probe.Peer, Address: probe.Address}, append(t.arena, probe.Payload...), false)
+	}
+	datagrams = t.datagrams
+	t.datagrams, t.arena = t.datagrams[:0], t.arena[:0]
+	return datagrams, min(wakeAt, probeAt)
+}
+
+// queueDatagram takes the datagram that has just been appended to the arena. A nil arena means that
+// the session could not produce one.
+func (t *Transport) queueDatagram(now time.Duration, datagram Datagram, arena []byte, isInCell bool) (wireBytes int) {
+	if arena == nil {
+		return 0
+	}
+	datagram.Payload = arena[len(t.arena):len(arena):len(arena)]
+	t.arena = arena
+	t.datagrams = append(t.datagrams, datagram)
+	wireBytes = len(datagram.Payload) + HeaderBytes
+	t.counters.DatagramsSent++
+	t.counters.BytesSent += uint64(wireBytes)
+	t.scheduler.RecordSent(now, wireBytes, isInCell)
+	return wireBytes
+}
+
+// SetFleet replaces the fleet. rekeyed lists the peers whose sessions were dropped.
+func (t *Transport) SetFleet(self *fleet.Station, f *fleet.Fleet, rekeyed []fleet.StationID) {
+	t.self, t.fleet, t.loopback.peer = self, f, self
+	t.links = slices.DeleteFunc(t.links, func(l *Link) bool {
+		station := f.FindByID(l.peer.ID)
+		if station == nil || slices.Contains(rekeyed, l.peer.ID) {
+			l.reset()
+		}
+		if station == nil {
+			l.isRemoved, l.isSuspected = true, true
+			delete(t.byPeer, l.peer.ID)
+			return true
+		}
+		if station.Address != l.peer.Address {
+			l.address = station.Address
+		}
+		l.setPeer(station)
+		return false
+	})
+}
+
+// GetCounters returns the traffic totals.
+func (t *Transport) GetCounters() Counters { return t.counters }
+
+// PeerStatus is the measured state of the path to one peer. A value is zero until it is measured.
+type PeerStatus struct {
+	Station   fleet.StationID
+	Reachable bool
+	RoundTrip time.Duration
+	Loss      float64
+	// ClockOffset is the proven part of this station's clock minus the peer's.
+	ClockOffset time.Duration
+}
+
+// ListPeers describes every peer that the station has tried to reach.
+func (t *Transport) ListPeers(now clock.Now) []PeerStatus {
+	peers := make([]PeerStatus, 0, len(t.links))
+	for _, l := range t.links {
+		status := PeerStatus{
+			Station: l.peer.ID, Reachable: l.HasSession() && !l.isSuspected, Loss: l.fates.lostCount / max(l.fates.count, 1),
+			ClockOffset: t.clocks.GetPeerOffset(now, l.peer.ID),
+		}
+		if l.path.sampleCount > 0 {
+			status.RoundTrip = l.path.roundTrip
+		}
+		peers = append(peers, status)
+	}
+	return peers
+}

@@ -1,0 +1,72 @@
+package wire
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func makeLargestAdvert() Advert {
+	class := ClassDelay{Mean: time.Second / 8, Deviation: time.Second / 16, Sync: time.Second / 32, SampleCount: 255}
+	anomaly := Anomaly{Station: fleet.MaxStationID, IsCellWide: true, IsUnreachable: true, Delay: time.Second / 2, Sync: time.Second / 4, LostCapacity: 0.5, Loss: 0.25, Fade: time.Second / 8}
+	anomalies := slices.Repeat([]Anomaly{anomaly}, MaxAnomalies)
+	anomalies[0], anomalies[1] = Anomaly{Station: fleet.MaxStationID, IsReplaced: true}, Anomaly{Station: 1, IsSummary: true, Delay: time.Second}
+	anomalies[2], anomalies[3] = Anomaly{Station: 2, IsPath: true, Delay: time.Second, RemoteDelay: time.Second / 4}, Anomaly{IsPath: true, Delay: time.Second / 2}
+	anomalies[4] = Anomaly{Station: 2, IsQuiet: true}
+	return Advert{
+		Sync: time.Second / 64, IsMeasured: true, IsQueueing: true, Loss: 0.25, Fade: time.Second / 2, MessageShare: 0.5, DirectShare: 0.125, RelayedShare: 0.25,
+		PeerCount: 30, Sharing: 64, Period: time.Second / 4, IntervalScale: 0.25, Slowdown: 2, Classes: slices.Repeat([]ClassDelay{class}, MaxClasses), Anomalies: anomalies,
+	}
+}
+
+func requireAdvertRoundTrip(t *testing.T, advert Advert) {
+	t.Helper()
+	var decoded Advert
+	encoded := advert.Append(nil)
+	require.NoError(t, decoded.Decode(encoded))
+	require.Equal(t, "the decoded advert", decoded, advert)
+	if len(encoded) > MaxAdvertBytes {
+		t.Fatalf("the advert has %d bytes, expected at most %d", len(encoded), MaxAdvertBytes)
+	}
+}
+
+func TestAdvertRoundTripsAndRejectsAPartialOrExtraEntry(t *testing.T) {
+	advert := makeLargestAdvert()
+	requireAdvertRoundTrip(t, advert)
+	requireAdvertRoundTrip(t, Advert{Sync: time.Second / 64})
+	encoded := advert.Append(nil)
+	for _, invalid := range [][]byte{nil, encoded[:5], encoded[:20], encoded[:len(encoded)-1], append(encoded, 0, 0, 0, 0)} {
+		if advert.Decode(invalid) == nil {
+			t.Errorf("%x was accepted", invalid)
+		}
+	}
+}
+
+func FuzzAdvertDecode(f *testing.F) {
+	advert := makeLargestAdvert()
+	f.Add(advert.Append(nil))
+	advert.Classes, advert.Anomalies = advert.Classes[:1], []Anomaly{{Station: 3, IsReplaced: true}}
+	f.Add(advert.Append(nil))
+	f.Add([]byte{1})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var advert Advert
+		if advert.Decode(encoded) == nil {
+			requireAdvertRoundTrip(t, advert)
+		}
+	})
+}
+
+func TestScalarIsAccurateInItsRangeAndSaturatesOutside(t *testing.T) {
+	for value := 0.0006; value < 30; value *= 1.003 {
+		require.Near(t, "the scalar", expandScalar(compressScalar(value)), value, 0.022*value)
+	}
+	for code := range 256 {
+		require.Equal(t, "the code of an expanded duration", compressDuration(expandDuration(byte(code))), byte(code))
+	}
+	codes := []byte{compressScalar(math.NaN()), compressScalar(-1), compressScalar(1e-9), compressScalar(math.Inf(1)), compressShare(-1), compressShare(9)}
+	require.Equal(t, "the codes of values out of range", codes, []byte{0, 0, 0, 255, 0, 255})
+}

@@ -1,0 +1,221 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// Seal is the threshold, encrypted by the initiator for one member.
+type Seal = [6]byte
+
+// Offer is a decision as a relay needs it.
+type Offer struct {
+	Spec  decision.Spec
+	Pace  Pace
+	Route Route
+	// Hubs is the route of the levels. With TopologyArea it is nil, or the star of the backup hub.
+	Hubs Route
+	// Seals is indexed like the members, and is valid for those in Sealed.
+	Seals  []Seal
+	Sealed protocol.MemberSet
+}
+
+// FindRelayIndex returns the index in Route of the relay to which member is assigned.
+func (o *Offer) FindRelayIndex(member fleet.StationID) int {
+	index, _ := o.Spec.FindMember(member)
+	return o.Route.FindAssignment(index)
+}
+
+// Invitation is a decision as a member needs it.
+type Invitation struct {
+	Pace Pace
+	// Slack is added to the member's frame interval, since it is faster than the slowest member.
+	Slack time.Duration
+	// Hub is the hub of a star, or the backup hub.
+	Hub fleet.StationID
+	// Spec is nil, and Seal unset, if the member is expected to know the decision.
+	Spec *decision.Spec
+	Seal Seal
+}
+
+// Role says what the opener of a channel is to its receiver.
+type Role uint8
+
+// Roles.
+const (
+	// RoleRelay is a relay of the receiving member.
+	RoleRelay Role = iota
+	// RolePeer is another relay of the route.
+	RolePeer
+	// RoleInitiator hands its offer to the relay that distributes it.
+	RoleInitiator
+)
+
+// Coverage is what a relay declares to another when it opens their channel.
+type Coverage struct {
+	// The opener's values speak for Served, which it reaches itself, and Forwarded, which it hears of
+	// from third relays. It asks the receiver for news of Requested.
+	Served, Forwarded, Requested protocol.MemberSet
+}
+
+// Opening is the message that ties a channel to one decision.
+type Opening struct {
+	Role Role
+	// IsDirect means that the channel belongs to Offer.Hubs and not to Offer.Route.
+	IsDirect bool
+	// IsConfirmed means that the opening call has succeeded, so the receiver must not refuse the offer.
+	IsConfirmed bool
+	// IsResumed means that the route has had the offer before, so the members may hold levels that no relay knows of.
+	IsResumed bool
+	ID        decision.ID
+	// Invitation is set for RoleRelay.
+	Invitation Invitation
+	// Offer is nil if the receiving relay is expected to know the decision. Only the seals in its
+	// Sealed set are sent.
+	Offer *Offer
+	// Coverage is nil if the sending relay serves exactly its assigned members.
+	Coverage *Coverage
+}
+
+var errInvalidOpening = errors.New("opening has an invalid length, or a field that is out of range")
+
+// Encode returns the message. A spec must have the opening's ID.
+func (o *Opening) Encode() []byte {
+	spec := o.Invitation.Spec
+	if o.Offer != nil {
+		spec = &o.Offer.Spec
+	}
+	w := bitWriter{out: make([]byte, 0, 128)}
+	w.writeBits(uint64(o.Role), 2)
+	w.writeBits(packFlags(o.IsDirect, o.IsConfirmed, spec != nil, o.Coverage != nil), 4)
+	if o.Role != RoleRelay {
+		w.writeBool(o.IsResumed)
+	}
+	if spec != nil {
+		writeSpec(&w, spec)
+	} else {
+		writeID(&w, o.ID, nil)
+	}
+	if c := o.Coverage; c != nil {
+		for _, set := range [...]protocol.MemberSet{c.Served, c.Forwarded, c.Requested} {
+			w.writeSized(uint64(set))
+		}
+	}
+	if o.Role == RoleRelay {
+		o.Invitation.write(&w)
+	} else if o.Offer != nil {
+		o.Offer.write(&w)
+	}
+	return w.finish()
+}
+
+// DecodeOpening reads and validates a message. The result does not alias it.
+func DecodeOpening(message []byte) (Opening, error) {
+	r := bitReader{rest: message}
+	o := Opening{Role: Role(r.readBits(2)), IsDirect: r.readBool(), IsConfirmed: r.readBool()}
+	hasSpec, hasCoverage := r.readBool(), r.readBool()
+	o.IsResumed = o.Role != RoleRelay && r.readBool()
+	var spec *decision.Spec
+	if hasSpec {
+		spec = readSpec(&r)
+		o.ID = spec.ID
+	} else {
+		o.ID = readID(&r, nil)
+	}
+	if hasCoverage {
+		readSet := func() protocol.MemberSet { return protocol.MemberSet(r.readSized()) }
+		o.Coverage = &Coverage{Served: readSet(), Forwarded: readSet(), Requested: readSet()}
+	}
+	if o.Role == RoleRelay {
+		o.Invitation = readInvitation(&r, spec)
+	} else if hasSpec {
+		o.Offer = readOffer(&r, spec)
+	}
+	if r.hasFailed || !r.isExhausted() || o.Role > RoleInitiator || o.Role == RoleInitiator && (!hasSpec || o.IsDirect) ||
+		o.IsDirect && o.Offer != nil && o.Offer.Hubs == nil {
+		return o, errInvalidOpening
+	}
+	return o, nil
+}
+
+func (i *Invitation) write(w *bitWriter) {
+	i.Pace.write(w, false)
+	w.writeBytes([]byte{compressDuration(i.Slack)})
+	if i.Pace.HasStar() {
+		writeStation(w, i.Hub)
+	}
+	if i.Spec != nil {
+		w.alignToByte()
+		w.writeBytes(i.Seal[:])
+	}
+}
+
+func readInvitation(r *bitReader, spec *decision.Spec) Invitation {
+	i := Invitation{Pace: readPace(r, false), Slack: expandDuration(r.readByte()), Spec: spec}
+	if i.Pace.HasStar() {
+		i.Hub = readStation(r)
+	}
+	if spec != nil {
+		r.alignToByte()
+		r.readBytes(i.Seal[:])
+	}
+	return i
+}
+
+func (o *Offer) write(w *bitWriter) {
+	memberCount := len(o.Spec.Members)
+	o.Pace.write(w, true)
+	o.Route.write(w, memberCount)
+	if o.Hubs != nil && o.Pace.Topology != TopologyFlood {
+		o.Hubs.write(w, memberCount)
+	}
+	o.Route.writeSubset(w, o.Sealed, memberCount)
+	w.alignToByte()
+	for index := range o.Sealed.Indexes() {
+		w.writeBytes(o.Seals[index][:])
+	}
+}
+
+func readOffer(r *bitReader, spec *decision.Spec) *Offer {
+	memberCount := len(spec.Members)
+	o := &Offer{Spec: *spec, Pace: readPace(r, true), Route: readRoute(r, memberCount), Seals: make([]Seal, memberCount)}
+	if o.Pace.Topology == TopologyFlood {
+		o.Hubs = NewFloodRoute(spec.Members)
+	} else if o.Pace.Topology != TopologyArea || o.Pace.HasBackup() {
+		o.Hubs = readRoute(r, memberCount)
+	}
+	o.Sealed = o.Route.readSubset(r, memberCount)
+	r.alignToByte()
+	for index := range o.Sealed.Indexes() {
+		r.readBytes(o.Seals[index][:])
+	}
+	return o
+}
+
+// Envelope is a control message on its way through relays.
+type Envelope struct {
+	Source, Destination fleet.StationID
+	IsUrgent            bool
+	Body                []byte
+}
+
+// Encode returns the message.
+func (e *Envelope) Encode() []byte {
+	out := binary.AppendUvarint(make([]byte, 0, 8+len(e.Body)), uint64(e.Source)<<1|packFlags(e.IsUrgent))
+	return append(binary.AppendUvarint(out, uint64(e.Destination)), e.Body...)
+}
+
+// DecodeEnvelope reads a message. The result's Body aliases it.
+func DecodeEnvelope(message []byte) (Envelope, error) {
+	reader := codec.NewReader(message)
+	source := reader.ReadUvarint(uint64(fleet.MaxStationID)<<1 | 1)
+	e := Envelope{Source: fleet.StationID(source >> 1), IsUrgent: source&1 != 0, Destination: fleet.StationID(reader.ReadUvarint(uint64(fleet.MaxStationID)))}
+	e.Body = reader.ReadFixed(reader.Len())
+	return e, reader.Err()
+}

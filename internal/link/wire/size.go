@@ -1,0 +1,68 @@
+package wire
+
+import (
+	"math/bits"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+)
+
+// These sizes are computed from the members, action and route alone, so they are the same before and
+// after a plan has its times. They exceed the encoding by a few bytes, unless its times are unusually long.
+
+const (
+	// NameBytes is the size of an opening that only names its decision.
+	NameBytes = 15
+	// fixedInvitationBytes is the header, the ID, the rounds, the times and a member's part of the pace.
+	fixedInvitationBytes = 30
+	// relayPaceBytes is the rest of the pace, Opening.IsResumed, the length of the route and the set of seals.
+	relayPaceBytes = 10
+	// hubBytes is Invitation.Hub, and backupBytes is Pace.Backup.
+	hubBytes, backupBytes = 2, 4
+	// retryBytes is Spec.RetryOf and Spec.PriorBound.
+	retryBytes = 17
+	sealBytes  = len(Seal{})
+)
+
+// GetInvitationBytes returns about how long the invitation to one member of the offer is.
+func (o *Offer) GetInvitationBytes() int {
+	if o.Pace.HasStar() {
+		return o.getCommonBytes() + hubBytes
+	}
+	return o.getCommonBytes()
+}
+
+// getCommonBytes returns the part that an invitation and an offer have in common, with one seal.
+func (o *Offer) getCommonBytes() int {
+	var buffer [128]byte
+	w := bitWriter{out: buffer[:0]}
+	writeMembers(&w, o.Spec.Members)
+	writeText(&w, o.Spec.Action)
+	size := fixedInvitationBytes + len(w.finish()) + sealBytes
+	if o.Pace.HasBackup() {
+		size += backupBytes
+	}
+	if !o.Spec.RetryOf.IsZero() {
+		size += retryBytes
+	}
+	if o.Spec.InheritedTag != (decision.Tag{}) {
+		size += len(o.Spec.InheritedTag)
+	}
+	return size
+}
+
+// GetOfferBytes returns about how long the offer to a relay is, with sealCount seals.
+func (o *Offer) GetOfferBytes(sealCount int) int {
+	size := o.getCommonBytes() + relayPaceBytes + o.Route.getBytes(len(o.Spec.Members)) + (sealCount-1)*sealBytes
+	if o.Hubs != nil && o.Pace.Topology != TopologyFlood {
+		size += o.Hubs.getBytes(len(o.Spec.Members))
+	}
+	return size
+}
+
+func (r Route) getBytes(memberCount int) int {
+	bitCount := memberCount * bits.Len(uint(len(r)-1))
+	for _, assignment := range r {
+		bitCount += 2*bits.Len(uint(assignment.Relay)+1<<stationOrder) - 1 - stationOrder
+	}
+	return (bitCount + 7) / 8
+}

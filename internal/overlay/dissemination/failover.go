@@ -1,0 +1,280 @@
+package dissemination
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+)
+
+// A member is missing at a relay if neither that relay nor one that it can hear serves it. These rules
+// cover a dead relay, a cut between two relays and a cut between a member and its relay, and need no
+// agreement on who takes over:
+//
+//   - A relay requests its missing members from a helper, and from one more after each attempt timeout.
+//   - A helper that hears the relay of a requested member forwards that relay's reports.
+//   - A missing member that nobody forwards is an orphan. The helpers invite it, one in each attempt.
+//   - A helper releases a member once its own relay, or an earlier helper, serves it.
+
+// failover is the part of a relay that says whom it takes over.
+type failover struct {
+	// missing is as of the last reviewCoverage, and unreachable is the part of it that no relay forwards.
+	missing, unreachable protocol.MemberSet
+	// root is nil unless the route has one; see root.go.
+	root *peerEdge
+	// probedAt is when the relay last probed the stations that a level was waiting for.
+	probedAt time.Duration
+}
+
+// getCover returns the members that the other relays may rely on this one for.
+func (r *relay) getCover() protocol.MemberSet {
+	if r.node.isDraining {
+		return 0
+	}
+	return r.reachable
+}
+
+// getSelfMember returns the set of this station as a member, which may be empty.
+func (r *relay) getSelfMember() protocol.MemberSet {
+	if index, isMember := r.offer.Spec.FindMember(r.node.self); isMember {
+		return protocol.OnlyMember(index)
+	}
+	return 0
+}
+
+// getAwaited returns the members that the decision still needs a path to.
+func (r *relay) getAwaited() protocol.MemberSet {
+	switch {
+	case r.phase == phaseResults:
+		return r.all &^ r.switched &^ r.failed
+	case r.phase == phaseVotes && r.isResumed && (r.isSettling || r.isVotingOver):
+		return r.all &^ r.state.Seen
+	case r.areLevelsDirect() || r.state.Level == 0 && r.isVotingOver && r.voted != r.all:
+		return 0
+	}
+	return r.getLevelAwaited()
+}
+
+// reviewCoverage applies the failover rules. publishToPeers then sends the resulting requests.
+func (r *relay) reviewCoverage(now clock.Now) {
+	r.missing = 0
+	if r.getAwaited() == 0 || r.isRefusing() {
+		return
+	}
+	if r.node.isolation.isRecovering(now) {
+		r.restartAttempts(now)
+		return
+	}
+	r.checkSilence(now)
+	r.releaseDuplicates(now)
+	var covered, forwarded protocol.MemberSet
+	hasLostPeer := false
+	for index := range r.peers {
+		if e := &r.peers[index]; e.isBehindRoot {
+			covered |= e.getAssigned()
+		} else if e.isUsable() {
+			covered, forwarded = covered|e.received.Served, forwarded|e.received.Forwarded
+		} else if !e.isSelf() && e.isServing() {
+			hasLostPeer, r.needsReview = true, true
+			// Without a channel nothing else would notice its return.
+			e.link.Probe(now)
+		}
+	}
+	r.missing = r.getAwaited() &^ covered &^ r.getCover()
+	for index := range r.peers {
+		owner := &r.peers[index]
+		if orphans := r.missing & owner.getAssigned() &^ forwarded; orphans != 0 {
+			r.handleOrphans(now, owner, orphans, hasLostPeer)
+		} else {
+			owner.orphanedAt = clock.Never
+		}
+	}
+	r.missing &^= r.getCover()
+	r.unreachable = r.missing &^ forwarded
+}
+
+// handleOrphans requests and takes over orphans, which are assigned to owner, as the attempts time out.
+func (r *relay) handleOrphans(now clock.Now, owner *peerEdge, orphans protocol.MemberSet, hasLostPeer bool) {
+	r.needsReview = true
+	if owner.orphanedAt == clock.Never {
+		owner.orphanedAt, owner.areaHeardAt = now.Mono, clock.Never
+	}
+	attempt := int((now.Mono - owner.orphanedAt) / r.pacer.getAttemptTimeout())
+	// If no member of a lost relay answers anyone, its area is dark, and further helpers would not help.
+	isAreaAlive := owner.isSelf() || owner.isUsable() || r.getAwaited()&owner.getAssigned() != orphans
+	helpers := r.listHelpers(owner, isAreaAlive || r.getAssigned() == 0)
+	switch {
+	case r.isRoot() && owner.isUsable():
+		requestMembers(helpers, attempt, orphans)
+	case !owner.isSelf() && !hasLostPeer:
+		// With every relay in reach, the helpers see for themselves whom the owner has given up.
+	case isAreaAlive:
+		requestMembers(helpers, attempt+1, orphans)
+	default:
+		requestMembers(helpers, 1, orphans)
+	}
+	switch {
+	case !isOwnAttemptDue(helpers, owner, orphans, attempt):
+	case owner.isUsable() || r.confirmArea(now, owner):
+		r.takeOver(now, orphans)
+	default:
+		r.takeOver(now, orphans&r.getSelfMember())
+	}
+}
+
+// restartAttempts forgets how long the relay has waited for others, since it could not have heard them.
+func (r *relay) restartAttempts(now clock.Now) {
+	r.needsReview = true
+	for index := range r.peers {
+		e := &r.peers[index]
+		e.orphanedAt, e.requested, e.silentAt = clock.Never, 0, max(e.silentAt, now.Mono+silenceAttempts*r.pacer.getAttemptTimeout())
+	}
+}
+
+// checkSilence stops relying on the relays that have not shown that they have the offer.
+func (r *relay) checkSilence(now clock.Now) {
+	for index := range r.peers {
+		switch e := &r.peers[index]; {
+		case e.isHeard || e.isSelf() || e.isBehindRoot || e.getAssigned() == 0:
+			e.silentAt = clock.Never
+		case !e.link.IsReachable() || r.node.IsCongested(now, e.link):
+			// The offer is waiting behind others, and a takeover would only add to them.
+			e.silentAt = max(e.silentAt, now.Mono+recoveryTime+silenceAttempts*r.pacer.getAttemptTimeout())
+		case now.Mono >= e.silentAt:
+			e.isSilent = true
+		}
+	}
+}
+
+// compareHelpers orders the helpers for the members of owner: the root, relays by their IDs, starting
+// after owner's, and then the standbys. Most decisions thus choose the same one, and share its links.
+func (r *relay) compareHelpers(owner, a, b *peerEdge) int {
+	getPosition := func(e *peerEdge) uint64 {
+		switch {
+		case e.getAssigned() == 0:
+			return 1<<33 + uint64(e.index)
+		case e == r.root && e != owner:
+			return 1
+		default:
+			return 2 * uint64(uint32(e.getRelay())-uint32(owner.getRelay()))
+		}
+	}
+	return cmp.Compare(getPosition(a), getPosition(b))
+}
+
+// listHelpers returns the first relays, this one included, that could serve or forward the members of owner.
+func (r *relay) listHelpers(owner *peerEdge, includesStandbys bool) (helpers []*peerEdge) {
+	for index := range r.peers {
+		switch e := &r.peers[index]; {
+		case e == owner:
+		case e.isSelf() && !r.node.isDraining,
+			e.isUsable() && e.received.Served != 0,
+			e.isUsable() && e.getAssigned() == 0 && includesStandbys:
+			helpers = append(helpers, e)
+		}
+	}
+	slices.SortFunc(helpers, func(a, b *peerEdge) int { return r.compareHelpers(owner, a, b) })
+	return helpers[:min(len(helpers), maxHelperCount)]
+}
+
+// requestMembers asks the first helperCount other helpers for members.
+func requestMembers(helpers []*peerEdge, helperCount int, members protocol.MemberSet) {
+	for _, e := range helpers {
+		if helperCount > 0 && !e.isSelf() {
+			e.requested |= members
+			helperCount--
+		}
+	}
+}
+
+// isOwnAttemptDue reports whether this relay invites the orphans now. Forwarding needs no new links, so a
+// relay that has lost their owner first lets another helper answer, unless that one has lost it too.
+func isOwnAttemptDue(helpers []*peerEdge, owner *peerEdge, orphans protocol.MemberSet, attempt int) bool {
+	rank := slices.IndexFunc(helpers, (*peerEdge).isSelf)
+	if rank == 0 && !owner.isUsable() && len(helpers) > 1 && helpers[1].getAssigned() != 0 && helpers[1].received.Requested&orphans == 0 {
+		return attempt > 0
+	}
+	return rank >= 0 && attempt >= rank
+}
+
+// takeOver invites the orphans that are not known to be out of reach.
+func (r *relay) takeOver(now clock.Now, orphans protocol.MemberSet) {
+	for index := range orphans.Indexes() {
+		if l := r.ensureMemberLink(index); !l.IsSteady(now.Mono) {
+			orphans &^= protocol.OnlyMember(index)
+			l.Probe(now)
+		}
+	}
+	r.serveMembers(now, orphans)
+}
+
+// confirmArea reports whether the members of a lost relay answer without it. In a dark tower,
+// invitations would cost a handshake with each member, and all arrive at once on its return.
+func (r *relay) confirmArea(now clock.Now, owner *peerEdge) bool {
+	if r.reachable&owner.getAssigned()&^r.getSelfMember() != 0 || owner.isSilent && owner.link.IsReachable() {
+		return true
+	}
+	if owner.areaHeardAt == clock.Never {
+		if !r.node.probeAny(now, r.offer.Spec.ListMembers(owner.getAssigned()&^r.getSelfMember()), owner.link) {
+			return false
+		}
+		owner.areaHeardAt = now.Mono
+	}
+	return hasWaitedForReturn(now, owner.orphanedAt, owner.areaHeardAt, r.pacer.getAttemptTimeout())
+}
+
+// hasWaitedForReturn reports whether a relay that was lost at lostAt is given up, now that stations around it
+// have answered at heardAt. If they were slow to, an outage may be ending, and it gets as long again to return.
+func hasWaitedForReturn(now clock.Now, lostAt, heardAt, attemptTimeout time.Duration) bool {
+	return now.Mono-heardAt >= min(heardAt-lostAt-attemptTimeout, recoveryTime)
+}
+
+// probeAny reports whether any of stations answers, and otherwise probes the first few but lost.
+func (n *Node) probeAny(now clock.Now, stations []fleet.StationID, lost *transport.Link) (isAlive bool) {
+	probeCount := 0
+	for _, station := range stations {
+		l := n.transport.EnsureLink(station)
+		if l.IsSteady(now.Mono) && isResponsive(now, l) {
+			return true
+		}
+		if l != lost && probeCount < areaProbeCount {
+			probeCount++
+			if n.AllowAlternatePeer(now) {
+				l.Probe(now)
+			}
+		}
+	}
+	return false
+}
+
+// IsCongested reports whether the peer of l has recently said that it is short of capacity, or an outage
+// of this station has just ended, so that it cannot have said so yet.
+func (n *Node) IsCongested(now clock.Now, l *transport.Link) bool {
+	load, age := l.GetLoad(now.Mono)
+	return load.IntervalScale > 1 && age < recoveryTime || n.isolation.isRecovering(now)
+}
+
+// isResponsive reports whether the peer of l has been heard so recently that the path works now.
+func isResponsive(now clock.Now, l *transport.Link) bool {
+	return l.IsReachable() && l.GetSilence(now.Mono) <= l.GetTimeout()+reviewInterval
+}
+
+// releaseDuplicates stops serving the members taken over that this relay waits for in vain, or that their
+// own relay or an earlier helper serves.
+func (r *relay) releaseDuplicates(now clock.Now) {
+	takenOver := r.served &^ r.getAssigned()
+	released := takenOver &^ r.reachable & r.getAwaited()
+	for index := range takenOver.Indexes() {
+		owner := &r.peers[r.route.FindAssignment(index)]
+		for peerIndex := range r.peers {
+			if e := &r.peers[peerIndex]; e.isHeard && e.isUsable() && e.received.Served.Has(index) && r.compareHelpers(owner, e, &r.peers[r.selfIndex]) < 0 {
+				released |= protocol.OnlyMember(index)
+			}
+		}
+	}
+	r.releaseMembers(now, released)
+}

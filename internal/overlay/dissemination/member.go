@@ -1,0 +1,259 @@
+package dissemination
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+// clockCheckTimeout is how long an invitation waits for a sample of its relay's clock.
+const clockCheckTimeout = time.Second
+
+// Member is this station as a member of one decision. It answers every relay that invites it, so it
+// needs to know neither the route nor who has failed.
+type Member struct {
+	// Owner is for the engine. It is nil while channels wait for the station to join.
+	Owner any
+
+	node *Node
+	id   decision.ID
+	spec *decision.Spec
+	// pacer has no Pace until a relay's invitation.
+	pacer       pacer
+	hub         fleet.StationID
+	attachments []*attachment
+	claim       wire.Value
+	// isStalled means that the hub has been too slow once, so levels go to the area relays too.
+	isStalled bool
+	// hasStartedBackup means that the member has contacted the backup hub, or become it.
+	hasStartedBackup bool
+	// isGuaranteed means that the member counts in Node.guaranteedCount.
+	isGuaranteed bool
+	timer        clock.Timer
+	// origin is set at the initiator.
+	origin *origin
+	watch  relayWatch
+}
+
+// attachment is a member's channel with one relay or hub.
+type attachment struct {
+	member   *Member
+	channel  *transport.Channel
+	isDirect bool
+	slack    time.Duration
+}
+
+func (n *Node) ensureMember(now clock.Now, id decision.ID) *Member {
+	m := n.members[id]
+	if m == nil && len(n.members) < maxMembers {
+		m = &Member{node: n, id: id}
+		m.timer.Fire = m.runTimer
+		n.timers.Set(&m.timer, now.Mono+placeholderLifetime)
+		n.members[id] = m
+	}
+	return m
+}
+
+// AddMember takes part in a decision until Close. spec must not change.
+func (n *Node) AddMember(now clock.Now, spec *decision.Spec, createdAt time.Duration, owner any) *Member {
+	m := n.members[spec.ID]
+	if m == nil {
+		m = &Member{node: n, id: spec.ID}
+		m.timer.Fire, n.members[spec.ID] = m.runTimer, m
+	}
+	m.Owner, m.spec = owner, spec
+	m.pacer.setSpec(spec, createdAt)
+	n.timers.Set(&m.timer, clock.Never)
+	// A release changes the list.
+	for _, a := range slices.Clone(m.attachments) {
+		if a.channel.GetReceived().Kind != wire.KindNone {
+			a.receiveValue(now, a.channel)
+		}
+	}
+	m.startHub(now, m.pacer.Pace)
+	return m
+}
+
+func (m *Member) attach(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
+	// A relay has one channel to a member, so a new one replaces the last.
+	for _, a := range m.attachments {
+		if a.channel.Link() == c.Link() && a.isDirect == opening.IsDirect {
+			if a.channel.IsNewerThan(c) {
+				return false
+			}
+			a.detach()
+			break
+		}
+	}
+	if len(m.attachments) > wire.MaxRelays {
+		return false
+	}
+	invitation := &opening.Invitation
+	a := &attachment{member: m, channel: c, isDirect: opening.IsDirect, slack: invitation.Slack}
+	c.Owner, m.attachments = a, append(m.attachments, a)
+	if m.pacer.LevelTime == 0 {
+		m.pacer.Pace, m.hub = invitation.Pace, invitation.Hub
+		m.setGuaranteed(!invitation.Pace.IsLossy)
+		m.startHub(now, m.pacer.Pace)
+	}
+	if m.Owner != nil {
+		m.publish(now)
+	} else if invitation.Spec != nil {
+		a.reportInvitation(now, invitation, now.Mono)
+	}
+	return true
+}
+
+// reportInvitation adds a NoticeInvited once the relay's clock is known, if the host needs that, or after clockCheckTimeout.
+// A relay that has taken the member over can send its first frame before any clock sample.
+func (a *attachment) reportInvitation(now clock.Now, invitation *wire.Invitation, receivedAt time.Duration) {
+	m, link := a.member, a.channel.Link()
+	isMisdated, isKnown := m.node.host.CheckCreationTime(now, link.Peer().ID, invitation.Spec)
+	if isKnown || now.Mono >= receivedAt+clockCheckTimeout {
+		m.node.notices = append(m.node.notices, Notice{Kind: NoticeInvited, Member: m, Invitation: invitation, MayBeMisdated: isMisdated || !isKnown})
+		return
+	}
+	if now.Mono == receivedAt {
+		link.Announce(now)
+	}
+	m.node.timers.Set(&clock.Timer{Fire: func(now clock.Now) {
+		if m.Owner == nil && slices.Contains(m.attachments, a) {
+			a.reportInvitation(now, invitation, receivedAt)
+		}
+	}}, now.Mono+clockCheckInterval)
+}
+
+// startHub makes the station a hub, once it has both joined and learned the topology.
+func (m *Member) startHub(now clock.Now, pace wire.Pace) {
+	if m.Owner == nil || pace.LevelTime == 0 {
+		return
+	}
+	offer := &wire.Offer{Spec: *m.spec, Pace: pace}
+	switch {
+	case offer.Pace.Topology == wire.TopologyFlood:
+		offer.Hubs = wire.NewFloodRoute(m.spec.Members)
+	case offer.Pace.Topology == wire.TopologyStar && m.hub == m.node.self:
+		offer.Hubs = wire.Route{{Relay: m.hub, Members: protocol.AllMembers(len(m.spec.Members))}}
+	default:
+		return
+	}
+	if h := m.node.ensureHub(now, m.id); h != nil {
+		h.takeOffer(now, m.node.self, &wire.Opening{Offer: offer}, nil)
+		h.pacer.learnFirstCutoff(m.pacer.schedule.First)
+	}
+}
+
+// SetClaim tells every relay what the member has saved.
+func (m *Member) SetClaim(now clock.Now, claim wire.Value) {
+	if claim != m.claim {
+		m.claim = claim
+		m.pacer.learnFirstCutoff(claim.FirstCutoff)
+		m.publish(now)
+		m.restartWatch(now)
+	}
+}
+
+// GetClaim returns the last claim.
+func (m *Member) GetClaim() wire.Value { return m.claim }
+
+func (m *Member) publish(now clock.Now) {
+	claim, p := m.claim, &m.pacer
+	if claim.Kind == wire.KindNone || len(m.attachments) == 0 {
+		return
+	}
+	// Level 1 always comes from the area relays, which check the clocks and the reservation.
+	isHubLevel := claim.Kind == wire.KindLevel && claim.Level > 0
+	isDirectLevel := p.Topology != wire.TopologyArea && isHubLevel
+	if claim.Kind == wire.KindLevel || p.assurance == 0 {
+		p.setLevel(now.Mono, claim.Level)
+	}
+	for _, a := range m.attachments {
+		demand := p.getRelaxedDemand(now.Mono)
+		switch {
+		case a.isDirect && !isHubLevel && claim.Kind != wire.KindAllGo, !a.isDirect && isDirectLevel && !m.isStalled:
+			continue
+		case claim.Kind == wire.KindLevel:
+			demand = p.getLevelDemand(1, a.slack, a.isDirect)
+			demand.IsReply = claim.Level > 0
+		case claim.Kind == wire.KindVoted:
+			demand = p.getVoteDemand(now.Mono, 1, a.slack)
+		case claim.Kind == wire.KindVeto:
+			demand = p.getStartDemand(1, a.slack)
+		}
+		a.channel.Set(now, claim, demand)
+	}
+	if isHubLevel && p.HasBackup() {
+		m.reviewBackup(now)
+	}
+	stallAt := clock.Never
+	if isDirectLevel && !m.isStalled {
+		stallAt = now.Mono + clock.Scale(p.LevelTime, stallLevels)
+	}
+	m.node.timers.Set(&m.timer, stallAt)
+}
+
+func (m *Member) runTimer(now clock.Now) {
+	if m.Owner == nil {
+		m.Close(now)
+		return
+	}
+	m.isStalled = true
+	// Behind a NAT the hub's frames arrive only after one has gone out to it.
+	if m.hub != 0 && !slices.ContainsFunc(m.attachments, func(a *attachment) bool { return a.isDirect }) {
+		m.node.transport.EnsureLink(m.hub).Probe(now)
+	}
+	m.publish(now)
+}
+
+// Close leaves the decision. A claim that is on its way is still delivered.
+func (m *Member) Close(now clock.Now) {
+	for _, a := range m.attachments {
+		finishChannel(a.channel, now.Mono+finishTimeout)
+	}
+	if m.origin != nil && m.origin.isDelivered {
+		m.origin.close()
+	}
+	m.Owner, m.attachments = nil, nil
+	m.setGuaranteed(false)
+	m.node.timers.Set(&m.watch.timer, clock.Never)
+	m.node.timers.Set(&m.timer, clock.Never)
+	if m.node.members[m.id] == m {
+		delete(m.node.members, m.id)
+	}
+}
+
+func (m *Member) setGuaranteed(isGuaranteed bool) {
+	switch {
+	case isGuaranteed && !m.isGuaranteed:
+		m.node.guaranteedCount++
+	case !isGuaranteed && m.isGuaranteed:
+		m.node.guaranteedCount--
+	}
+	m.isGuaranteed = isGuaranteed
+}
+
+func (a *attachment) detach() {
+	a.channel.Close()
+	a.member.attachments = slices.DeleteFunc(a.member.attachments, func(other *attachment) bool { return other == a })
+}
+
+func (a *attachment) receiveValue(_ clock.Now, c *transport.Channel) {
+	m, value := a.member, c.GetReceived()
+	switch {
+	case m.Owner == nil:
+	case value.Kind == wire.KindReleased:
+		a.detach()
+	default:
+		m.node.notices = append(m.node.notices, Notice{Kind: NoticeValue, Member: m, Value: value})
+	}
+}
+
+func (a *attachment) handleReset(clock.Now, *transport.Channel) { a.detach() }
+
+func (a *attachment) handleReachability(clock.Now) {}

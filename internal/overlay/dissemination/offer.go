@@ -1,0 +1,264 @@
+package dissemination
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/planning/admission"
+)
+
+// The offer travels from the initiator to its relay, the distributor, and from there to the other
+// relays. Each reserves its part and invites its members at once. The distributor collects their
+// answers for the initiator, which claims no level before it has the result.
+
+// clockCheckInterval is how often a relay looks for the clock sample that its invitations wait for.
+const clockCheckInterval = 20 * time.Millisecond
+
+// incoming is a channel that another relay has opened, and what its opening says of that relay.
+type incoming struct {
+	channel  *transport.Channel
+	coverage *wire.Coverage
+	offer    *wire.Offer
+}
+
+// acceptPeer takes a channel from a peer.
+func (x *exchange) acceptPeer(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
+	sender, in := c.Link().Peer().ID, incoming{c, opening.Coverage, opening.Offer}
+	switch {
+	case x.phase != phaseUnknown:
+		if !x.attachPeer(now, in) {
+			// An opening that was overtaken may still hold seals that are needed.
+			c.Close()
+		}
+	case len(x.early) < maxEarlyChannels:
+		x.early = append(x.early, in)
+	default:
+		return false
+	}
+	if opening.Offer != nil {
+		x.role.takeOffer(now, sender, opening, c)
+	} else if x.phase != phaseUnknown {
+		x.role.update(now)
+	}
+	return true
+}
+
+// setOffer reports whether the offer is current and names this station in route. Results may come until resultTime after the deadline.
+func (x *exchange) setOffer(now clock.Now, offer *wire.Offer, route wire.Route, resultTime time.Duration) bool {
+	spec, createdAt := &offer.Spec, x.node.host.ToMono(now, x.id.CreatedAt())
+	selfIndex, endAt := route.FindRelay(x.node.self), createdAt+spec.Deadline
+	if !spec.Test {
+		endAt += resultTime
+	}
+	if selfIndex < 0 || endAt <= now.Mono || createdAt > now.Mono+maxCreationLead {
+		return false
+	}
+	x.offer, x.route, x.selfIndex, x.all, x.endAt = offer, route, selfIndex, protocol.AllMembers(len(spec.Members)), endAt
+	x.pacer = pacer{Pace: offer.Pace}
+	x.pacer.setSpec(spec, createdAt)
+	x.pacer.setLevel(now.Mono, 0)
+	x.isSettling = now.Mono >= x.pacer.settleAt
+	x.members, x.peers = make([]memberEdge, len(spec.Members)), make([]peerEdge, len(route))
+	for index := range x.peers {
+		x.peers[index] = x.newPeerEdge(index)
+	}
+	return true
+}
+
+func (x *exchange) attachEarlyChannels(now clock.Now) {
+	for _, in := range x.early {
+		if !in.channel.IsOpen() || !x.attachPeer(now, in) {
+			in.channel.Close()
+		}
+	}
+	x.early = nil
+}
+
+// acceptInitiator takes the channel on which the initiator sends its offer.
+func (r *relay) acceptInitiator(now clock.Now, c *transport.Channel, opening *wire.Opening) (isAccepted bool) {
+	if c.Link().Peer().ID != r.id.Initiator() || r.initiator.IsNewerThan(c) {
+		return false
+	}
+	r.initiator.Close()
+	r.initiator = c
+	r.takeOffer(now, r.id.Initiator(), opening, c)
+	return true
+}
+
+// takeOffer starts the relay, or adds seals to it.
+func (r *relay) takeOffer(now clock.Now, sender fleet.StationID, opening *wire.Opening, c *transport.Channel) {
+	offer := opening.Offer
+	switch {
+	case r.phase == phaseUnknown:
+		if !r.start(now, sender, opening) {
+			r.refuse(now, c)
+			return
+		}
+	case len(offer.Seals) == len(r.offer.Seals):
+		for index := range (offer.Sealed &^ r.offer.Sealed).Indexes() {
+			r.offer.Seals[index] = offer.Seals[index]
+		}
+		r.offer.Sealed |= offer.Sealed
+		r.reinviteMembers(now)
+	}
+	r.isResumed = r.isResumed || opening.IsResumed
+	if opening.Role == wire.RoleInitiator {
+		r.isDistributor, r.isConfirmed = true, r.isConfirmed || opening.IsConfirmed
+	}
+	r.update(now)
+}
+
+func (r *relay) start(now clock.Now, sender fleet.StationID, opening *wire.Opening) (isStarted bool) {
+	offer, route := opening.Offer, opening.Offer.Route
+	if initiator := r.id.Initiator(); route.FindRelay(initiator) < 0 {
+		route = append(slices.Clip(route), wire.Assignment{Relay: initiator})
+	}
+	if route.FindRelay(sender) < 0 || !r.setOffer(now, offer, route, firstResultTime) {
+		return false
+	}
+	r.root = r.findRoot()
+	var grant admission.Grant
+	// An offer that a fault has held up runs on spare capacity, so that it causes no refusal of a new one.
+	isLate := opening.IsConfirmed && r.pacer.isLate(now.Mono)
+	if r.getAssigned() != 0 && !r.isSettling && !isLate {
+		grant = r.node.host.Reserve(now, offer, r.selfIndex, opening.IsConfirmed)
+		if grant.Reservation == nil {
+			return false
+		}
+	}
+	r.reservation, r.isConfirmed = grant.Reservation, opening.IsConfirmed
+	r.isQueued = r.reservation.IsWaiting()
+	r.setPhase(now, phaseVotes)
+	reportDueAt := r.partialAt
+	if !offer.Pace.IsLossy {
+		// A failover forces the offer on a relay, which must not happen while that may still refuse it.
+		reportDueAt = max(reportDueAt, r.pacer.commitAt)
+	}
+	for index, slack := range grant.Slacks {
+		r.members[index].slack = slack
+	}
+	if opening.IsConfirmed { // No member has claimed a level before that.
+		r.clockPeer = sender
+		r.checkCreationTime(now)
+	}
+	r.attachEarlyChannels(now)
+	// Of two relays the earlier one opens their channel, unless one of them has brought the offer. A
+	// relay that joins after the opening call may have missed those channels.
+	for index := range r.offer.Route {
+		r.peers[index].silentAt = reportDueAt + silenceAttempts*r.pacer.getAttemptTimeout()
+		r.peers[index].mustOpen = route[index].Members != 0 && (index > r.selfIndex || opening.IsConfirmed || r.getAssigned() == 0)
+	}
+	r.serveMembers(now, r.getAssigned())
+	return true
+}
+
+// checkCreationTime sets isSpecWithheld, which also holds while the clock of clockPeer is unknown.
+func (r *relay) checkCreationTime(now clock.Now) {
+	isMisdated, isKnown := r.node.host.CheckCreationTime(now, r.clockPeer, &r.offer.Spec)
+	if !isKnown && r.clockCheckAt == 0 {
+		r.node.transport.EnsureLink(r.clockPeer).Announce(now)
+	}
+	r.isSpecWithheld, r.clockCheckAt = isMisdated || !isKnown, 0
+	if !isKnown && now.Mono < r.pacer.voteBy {
+		r.clockCheckAt = now.Mono + clockCheckInterval
+	}
+}
+
+func (r *relay) invite(now clock.Now, e *memberEdge) {
+	switch member := r.offer.Spec.Members[e.index]; {
+	case member == r.id.Initiator():
+		// The initiator's channel carries its NO after a refusal, which saves the other invitations.
+		r.sendInvitation(now, e, 0)
+	case !r.isQueued:
+		r.sendInvitation(now, e, r.reservation.GetInvitationAt(member))
+	}
+}
+
+// reinviteMembers follows the arrival of further seals.
+func (r *relay) reinviteMembers(now clock.Now) {
+	for index := range (r.served & r.offer.Sealed &^ r.voted).Indexes() {
+		if e := &r.members[index]; !e.isSealed {
+			r.invite(now, e)
+		}
+	}
+}
+
+// StartInvitations takes in that a decision's reservation has been dispatched.
+func (n *Node) StartInvitations(now clock.Now, id decision.ID) {
+	r := n.relays[id]
+	r.isQueued, r.partialAt = false, max(r.partialAt, now.Mono+r.pacer.LevelTime)
+	for index := range r.served.Indexes() {
+		if e := &r.members[index]; e.channel == nil {
+			r.invite(now, e)
+		}
+	}
+	if r.phase == phaseVetoed {
+		r.releaseReservation()
+	}
+	r.update(now)
+}
+
+// refuse answers on the channel of the offer, and forgets the decision.
+func (r *relay) refuse(now clock.Now, c *transport.Channel) {
+	r.early = slices.DeleteFunc(r.early, func(in incoming) bool { return in.channel == c })
+	c.Set(now, wire.Value{Kind: wire.KindRefused}, r.getAnswerDemand())
+	c.Finish(now.Mono + placeholderLifetime)
+	// The other relays' channels wait on, since the offer may come again, confirmed.
+	r.awaitOffer(now)
+}
+
+// offerToWiredHubs waits for the invitations' dispatch, since the hubs at once contact every member. A relay
+// whose only member is the initiator may see all votes before that, and the levels then need the hubs.
+func (r *relay) offerToWiredHubs(now clock.Now) {
+	if r.offer.Pace.Topology != wire.TopologyWired || !r.isDistributor || r.hasOfferedToHubs || r.isQueued && r.voted != r.all || r.phase == phaseVetoed {
+		return
+	}
+	r.hasOfferedToHubs = true
+	direct := *r.offer
+	direct.Sealed = 0
+	opening := (&wire.Opening{Role: wire.RolePeer, IsDirect: true, ID: r.id, Offer: &direct}).Encode()
+	for _, assignment := range r.offer.Hubs {
+		r.node.transport.EnsureLink(assignment.Relay).Send(now, opening, r.pacer.getStartDemand(1, 0), r.pacer.settleAt)
+	}
+}
+
+// isRefusing reports whether a refusal is on its way to the initiator. The relay that refused has not failed.
+func (r *relay) isRefusing() bool {
+	return !r.isConfirmed && slices.ContainsFunc(r.peers, func(e peerEdge) bool { return e.isRefused })
+}
+
+// answerInitiator reports a refusal at once, and acceptance when every relay has answered or failed.
+func (r *relay) answerInitiator(now clock.Now) {
+	if !r.initiator.IsOpen() || r.initiator.GetSent().Kind != wire.KindNone {
+		return
+	}
+	answer := wire.Value{Kind: wire.KindAccepted, Failed: r.unreachable}
+	for index := range r.peers {
+		switch e := &r.peers[index]; {
+		case index == r.selfIndex || r.route[index].Members == 0 || r.phase == phaseVetoed:
+		case e.isRefused && !r.isConfirmed:
+			r.initiator.Set(now, wire.Value{Kind: wire.KindRefused}, r.getAnswerDemand())
+			return
+		case !e.isHeard && (e.isUsable() || !r.pacer.IsLossy && !r.isConfirmed && e.link.IsReachable()):
+			answer = wire.Value{}
+		}
+	}
+	if answer.Kind != wire.KindNone {
+		r.isConfirmed = true
+		r.initiator.Set(now, answer, r.getAnswerDemand())
+	}
+}
+
+func (r *relay) getAnswerDemand() scheduler.Demand {
+	if r.pacer.LevelTime == 0 {
+		return scheduler.Demand{Interval: relaxedInterval, Assurance: relaxedAssurance}
+	}
+	return r.pacer.limitForCaller(r.pacer.getLevelDemand(1, 0, false))
+}

@@ -1,0 +1,200 @@
+package dissemination
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+// origin is the initiator of one decision. It hands the offer to its own relay, the distributor, and
+// waits for the route's answer. Relays keep nothing on disk, so it keeps the offer for as long as it is a member,
+// and repeats it after each restart of the distributor. It becomes a relay itself only if no other replaces a lost one.
+type origin struct {
+	node    *Node
+	offer   *wire.Offer
+	pacer   pacer
+	link    *transport.Link
+	channel *transport.Channel
+	// isAnswered means that the engine has its answer, and isDelivered that the distributor has accepted.
+	isAnswered, isDelivered bool
+	// isForced means that the offer on channel was marked as confirmed.
+	isForced bool
+	// lostAt is when the distributor was found to be unreachable or the helpers' attempts end, and routeHeardAt
+	// when another station first answered after that. Both are clock.Never until then.
+	lostAt, routeHeardAt time.Duration
+	timer                clock.Timer
+}
+
+// Originate distributes a decision that this station has opened and saved. A NoticeAnswer follows
+// within answerTime of its creation.
+func (n *Node) Originate(now clock.Now, offer *wire.Offer, answerTime time.Duration) {
+	o := &origin{node: n, offer: offer, pacer: pacer{Pace: offer.Pace}, lostAt: clock.Never}
+	o.pacer.setSpec(&offer.Spec, n.host.ToMono(now, offer.Spec.ID.CreatedAt()))
+	o.pacer.setLevel(now.Mono, 0)
+	o.timer.Fire = o.runTimer
+	n.timers.Set(&o.timer, o.pacer.createdAt+answerTime)
+	n.members[offer.Spec.ID].origin = o
+	o.sendOffer(now)
+}
+
+func (o *origin) refreshLink() {
+	o.link = o.node.transport.EnsureLink(o.offer.Route[o.offer.FindRelayIndex(o.node.self)].Relay)
+}
+
+// hasOtherRelays reports whether other relays have had the offer, and so watch the distributor.
+func (o *origin) hasOtherRelays() bool {
+	return o.isDelivered && len(o.offer.Route) > 1 && o.offer.Route[len(o.offer.Route)-1].Members != 0
+}
+
+func (o *origin) sendOffer(now clock.Now) {
+	o.channel.Close()
+	o.refreshLink()
+	if !o.link.IsReachable() {
+		o.handleReachability(now)
+		return
+	}
+	o.isForced = o.isAnswered
+	opening := wire.Opening{Role: wire.RoleInitiator, IsConfirmed: o.isForced, IsResumed: o.isDelivered, ID: o.offer.Spec.ID, Offer: o.offer}
+	demand := o.pacer.limitForCaller(o.pacer.getStartDemand(1, 0))
+	// The caller waits for this message, whatever the deadline.
+	demand.Assurance = max(demand.Assurance, relaxedAssurance)
+	if o.isForced && o.pacer.isLate(now.Mono) {
+		demand.Assurance = lateAssurance
+	}
+	o.channel = o.node.watchChannel(o.link.Open(now, opening.Encode(), demand), o)
+}
+
+func (o *origin) answer(value wire.Value) {
+	if !o.isAnswered {
+		o.isAnswered = true
+		o.node.notices = append(o.node.notices, Notice{Kind: NoticeAnswer, Value: value, Offer: o.offer})
+	}
+}
+
+// runTimer ends the wait for an answer. Under loss silence is no sign of overload, so the decision
+// goes ahead; a guarantee needs every relay's word. So do levels that bypass the relays, after a recent refusal.
+func (o *origin) runTimer(now clock.Now) {
+	switch {
+	case o.lostAt != clock.Never:
+		o.reviewLoss(now)
+	case o.isAnswered:
+		o.close()
+	case !o.offer.Pace.IsLossy, o.offer.Pace.Topology != wire.TopologyArea && now.Mono < o.node.expectsRefusalUntil:
+		o.answer(wire.Value{Kind: wire.KindRefused})
+		o.close()
+	default:
+		o.answer(wire.Value{Kind: wire.KindAccepted})
+		o.node.timers.Set(&o.timer, o.getEndAt())
+	}
+}
+
+func (o *origin) getEndAt() time.Duration { return o.pacer.executeAt + confirmationTime }
+
+func (o *origin) close() {
+	o.channel.Close()
+	o.node.timers.Set(&o.timer, clock.Never)
+}
+
+func (o *origin) receiveValue(now clock.Now, c *transport.Channel) {
+	value := c.GetReceived()
+	if value.Kind == wire.KindRefused {
+		o.node.expectsRefusalUntil = now.Mono + refusalLifetime
+	}
+	switch {
+	case value.Kind == wire.KindRefused && o.isForced:
+		o.takeOver(now)
+	case value.Kind == wire.KindRefused && o.isAnswered:
+		o.sendOffer(now)
+	case value.Kind == wire.KindRefused:
+		o.answer(value)
+		o.close()
+	default:
+		o.answer(value)
+		o.isDelivered = true
+		if o.lostAt == clock.Never {
+			o.node.timers.Set(&o.timer, o.getEndAt())
+		}
+	}
+}
+
+func (o *origin) handleReset(now clock.Now, _ *transport.Channel) { o.sendOffer(now) }
+
+func (o *origin) handleReachability(now clock.Now) {
+	if o.link.IsReachable() || o.lostAt != clock.Never {
+		return
+	}
+	// Something has failed, so nothing is guaranteed.
+	o.answer(wire.Value{Kind: wire.KindAccepted})
+	o.lostAt, o.routeHeardAt = now.Mono, clock.Never
+	if !o.isDelivered {
+		o.channel.Close()
+	} else if o.hasOtherRelays() {
+		o.deferTakeover(now)
+	}
+	o.reviewLoss(now)
+}
+
+// reviewLoss waits for the distributor's return, or for proof that this station is not the one cut off.
+// Otherwise each initiator of a dark tower would become a relay, and all would flood it on its return.
+func (o *origin) reviewLoss(now clock.Now) {
+	// The other relays go first. A takeover by every initiator of a cell would multiply the cost of a failover.
+	if m := o.node.members[o.offer.Spec.ID]; o.hasOtherRelays() && (m == nil || !m.awaitsRelay(now) || m.hasReachableRelay()) {
+		o.deferTakeover(now)
+	}
+	if o.routeHeardAt == clock.Never && now.Mono >= o.lostAt && o.probeRoute(now) {
+		o.routeHeardAt = now.Mono
+	}
+	switch {
+	case now.Mono >= o.getEndAt() || !o.isDelivered && now.Mono > o.pacer.voteBy:
+		o.close()
+	case o.link.IsReachable():
+		o.lostAt = clock.Never
+		o.node.timers.Set(&o.timer, o.getEndAt())
+		if !o.channel.IsOpen() {
+			o.sendOffer(now)
+		}
+	case o.routeHeardAt != clock.Never && hasWaitedForReturn(now, o.lostAt, o.routeHeardAt, o.pacer.getAttemptTimeout()):
+		o.takeOver(now)
+	default:
+		o.link.Probe(now)
+		o.node.timers.Set(&o.timer, now.Mono+reviewInterval)
+	}
+}
+
+// deferTakeover leaves each helper its attempt.
+func (o *origin) deferTakeover(now clock.Now) {
+	o.lostAt, o.routeHeardAt = now.Mono+(maxHelperCount+1)*o.pacer.getAttemptTimeout(), clock.Never
+}
+
+// probeRoute reports whether another relay or member answers.
+func (o *origin) probeRoute(now clock.Now) (isAlive bool) {
+	var stations []fleet.StationID
+	for _, assignment := range o.offer.Route {
+		stations = append(stations, assignment.Relay)
+	}
+	stations = slices.DeleteFunc(append(stations, o.offer.Spec.Members...), func(id fleet.StationID) bool {
+		return id == o.node.self || o.node.transport.FindLink(id) == o.link
+	})
+	if len(stations) > areaProbeCount {
+		// The last is a member, which answers even if every relay is down.
+		stations = slices.Delete(stations, areaProbeCount-1, len(stations)-1)
+	}
+	return len(stations) == 0 || o.node.probeAny(now, stations, nil)
+}
+
+// takeOver distributes the offer from this station.
+func (o *origin) takeOver(now clock.Now) {
+	o.close()
+	if r := o.node.ensureRelay(now, o.offer.Spec.ID); r != nil {
+		r.takeOffer(now, o.node.self, &wire.Opening{Role: wire.RoleInitiator, IsConfirmed: true, IsResumed: o.isDelivered, Offer: o.offer}, nil)
+		if r.phase == phaseVotes && now.Mono > o.pacer.voteBy {
+			// Only this station's own claim can show that the decision got past the votes.
+			r.serveMembers(now, r.getSelfMember()&^r.served)
+			r.update(now)
+		}
+	}
+}

@@ -1,0 +1,325 @@
+package dissemination
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+// A relay's report speaks for a scope, which is fixed for the life of a channel: for the opener, the
+// members that its opening serves or forwards, and for the other side its assigned members. A relay
+// changes its scope by opening another channel. So a level costs one bit under any failover, and no
+// loss or reordering can attach it to the wrong members.
+
+// peerEdge is a relay's side of its exchange with another relay of the route.
+type peerEdge struct {
+	exchange *exchange
+	index    int
+	link     *transport.Link
+	// opened and accepted are the newest channels that each side has opened. Either may be nil.
+	opened, accepted *transport.Channel
+	// sent is the coverage of opened and received that of accepted. Without a channel it is the assigned members.
+	sent, received wire.Coverage
+	// reopenAt is the earliest time at which opened is replaced.
+	reopenAt time.Duration
+
+	// isHeard means that the peer has shown that it has the offer, and isSilent that it failed to in time or restarted.
+	isHeard, isSilent bool
+	silentAt          time.Duration
+	// mustOpen means that the peer will not open a channel by itself.
+	mustOpen bool
+	// isBehindRoot means that this relay relies on the root for the peer's members.
+	isBehindRoot bool
+	// awaitsAnswer means that the peer has brought an offer.
+	awaitsAnswer bool
+	isRefused    bool
+	// offerState is about this relay's offer to the peer.
+	offerState offerState
+	// heldSeals are those that the peer is taken to have from others, and sentSeals those in opened.
+	heldSeals, sentSeals protocol.MemberSet
+
+	// requested is every member that this relay has asked the peer for.
+	requested protocol.MemberSet
+	// orphanedAt is since when some of the peer's assigned members are orphans, or clock.Never.
+	// areaHeardAt is when any of its members first answered this relay after that.
+	orphanedAt, areaHeardAt time.Duration
+}
+
+type offerState uint8
+
+const (
+	offerUnsent offerState = iota
+	offerRefusable
+	offerConfirmed
+)
+
+func (e *peerEdge) isSelf() bool                    { return e.index == e.exchange.selfIndex }
+func (e *peerEdge) getRelay() fleet.StationID       { return e.exchange.route[e.index].Relay }
+func (e *peerEdge) getAssigned() protocol.MemberSet { return e.exchange.route[e.index].Members }
+
+// isServing is false for a standby that has no members.
+func (e *peerEdge) isServing() bool { return e.getAssigned()|e.received.Served != 0 }
+
+// isUsable reports whether the peer is another relay whose coverage can be relied on.
+func (e *peerEdge) isUsable() bool {
+	return !e.isSelf() && !e.isSilent && !e.isRefused && e.link.IsReachable()
+}
+
+// getChannel returns the channel that carries this relay's reports, or nil.
+func (e *peerEdge) getChannel() *transport.Channel {
+	if e.opened != nil {
+		return e.opened
+	}
+	return e.accepted
+}
+
+func getScope(coverage wire.Coverage) protocol.MemberSet { return coverage.Served | coverage.Forwarded }
+
+// open replaces the channel that this side has opened. It completes opening.
+func (e *peerEdge) open(now clock.Now, opening wire.Opening, coverage wire.Coverage, demand scheduler.Demand) {
+	x := e.exchange
+	opening.Role, opening.IsDirect, opening.ID = wire.RolePeer, x.isDirect, x.id
+	if coverage != (wire.Coverage{Served: x.getAssigned()}) {
+		opening.Coverage = &coverage
+	}
+	e.opened.Close()
+	e.opened = x.node.watchChannel(e.link.Open(now, opening.Encode(), demand), e)
+	e.sent, e.reopenAt = coverage, now.Mono+reviewInterval
+	if e.opened == nil {
+		e.sent, e.isSilent = wire.Coverage{Served: x.getAssigned()}, true
+	}
+}
+
+// attachPeer takes a channel that another relay has opened.
+func (x *exchange) attachPeer(now clock.Now, in incoming) (isAccepted bool) {
+	c := in.channel
+	index := x.route.FindRelay(c.Link().Peer().ID)
+	if index < 0 || index == x.selfIndex || x.peers[index].accepted.IsNewerThan(c) {
+		return false
+	}
+	e := &x.peers[index]
+	if !e.isUsable() && !e.isHeard {
+		// The peer has got the offer late, and may have dropped the channel that waited for it.
+		e.opened.Close()
+		e.opened, e.sent, e.sentSeals = nil, wire.Coverage{Served: x.getAssigned()}, 0
+	}
+	e.accepted.Close()
+	e.accepted, e.received, e.awaitsAnswer = x.node.watchChannel(c, e), wire.Coverage{Served: e.getAssigned()}, e.awaitsAnswer || in.offer != nil
+	if in.offer != nil {
+		// The peer could not deliver these seals itself, and their relay may have got the offer without them.
+		for index := range x.peers {
+			x.peers[index].heldSeals &^= in.offer.Sealed & x.peers[index].getAssigned()
+		}
+		e.heldSeals |= in.offer.Sealed
+	}
+	if coverage := in.coverage; coverage != nil {
+		e.received = wire.Coverage{Served: coverage.Served & x.all, Forwarded: coverage.Forwarded & x.all, Requested: coverage.Requested & x.all}
+	}
+	e.markHeard()
+	e.takeValue(now, c)
+	return true
+}
+
+func (e *peerEdge) markHeard() {
+	if !e.isHeard {
+		e.heldSeals |= e.sentSeals & e.getAssigned()
+	}
+	e.isHeard, e.isSilent, e.isRefused = true, false, false
+}
+
+func (e *peerEdge) takeValue(now clock.Now, c *transport.Channel) (isNew bool) {
+	value, scope, wasUsable := c.GetReceived(), e.getAssigned(), e.isHeard && e.isUsable()
+	switch {
+	case value.Kind == wire.KindNone:
+		return false
+	case value.Kind == wire.KindRefused:
+		if x := e.exchange; !e.isRefused && e.offerState == offerRefusable && e.index < len(x.offer.Route) {
+			x.node.host.RecordRefusal(now, x.offer, e.index)
+		}
+		e.isRefused, e.isHeard = true, false
+		return true
+	case c == e.accepted:
+		scope = getScope(e.received)
+	}
+	e.markHeard()
+	return e.exchange.role.takeValue(now, value, scope) || !wasUsable
+}
+
+func (e *peerEdge) receiveValue(now clock.Now, c *transport.Channel) {
+	if e.takeValue(now, c) {
+		e.exchange.role.update(now)
+	}
+}
+
+// handleReset forgets a relay that restarted. Its members are then missing, so a helper offers it the
+// decision again.
+func (e *peerEdge) handleReset(now clock.Now, c *transport.Channel) {
+	x := e.exchange
+	if c != e.opened && c != e.accepted || x.isFreed {
+		return
+	}
+	previous := *e
+	*e = x.newPeerEdge(e.index)
+	e.isSilent = previous.isHeard || previous.isSilent
+	if !e.isSilent {
+		// The restart may precede the decision, and then only this side's channel is lost.
+		e.mustOpen, e.silentAt = previous.mustOpen, previous.silentAt
+	}
+	x.role.update(now)
+}
+
+func (e *peerEdge) handleReachability(now clock.Now) {
+	x := e.exchange
+	// Those that lost the peer together with this relay will have it back too, and need no forwarding.
+	for index := 0; e.link.IsReachable() && e.orphanedAt != clock.Never && index < len(x.peers); index++ {
+		x.peers[index].received.Requested &^= e.getAssigned()
+	}
+	x.role.update(now)
+}
+
+func (x *exchange) newPeerEdge(index int) peerEdge {
+	assignment := x.route[index]
+	return peerEdge{
+		exchange: x, index: index, link: x.node.transport.EnsureLink(assignment.Relay), heldSeals: assignment.Members, orphanedAt: clock.Never,
+		sent: wire.Coverage{Served: x.getAssigned()}, received: wire.Coverage{Served: assignment.Members},
+	}
+}
+
+// getCoverage returns what this relay should now declare to the peer.
+func (r *relay) getCoverage(now clock.Now, e *peerEdge) wire.Coverage {
+	if r.getAwaited() == 0 || r.node.isolation.isRecovering(now) {
+		return e.sent
+	}
+	if r.isRoot() && e.getAssigned() != 0 {
+		return r.getRootCoverage(e)
+	}
+	coverage := wire.Coverage{Served: r.getCover(), Requested: e.requested & r.missing}
+	requested := e.received.Requested &^ e.received.Served &^ coverage.Served
+	for index := 0; requested != 0 && index < len(r.peers); index++ {
+		// Passing on what is itself forwarded would let two relays each rely on the other.
+		source := &r.peers[index]
+		switch members := requested & source.received.Served; {
+		case members == 0 || !source.isUsable():
+		case e.sent.Forwarded&members != 0 || isResponsive(now, source.link):
+			coverage.Forwarded |= members
+		default:
+			// The peer may only be the first to notice that source is dead.
+			source.link.Probe(now)
+			r.needsReview = true
+		}
+	}
+	return coverage
+}
+
+// needsOffer reports whether it falls to this relay to pass the offer to the peer.
+func (r *relay) needsOffer(now clock.Now, e *peerEdge) bool {
+	switch {
+	case r.getAwaited() == 0:
+		return false
+	case e.isRefused:
+		return r.isConfirmed && e.offerState == offerRefusable
+	case e.isHeard || e.offerState != offerUnsent:
+		return false
+	case now.Mono > r.pacer.voteBy && e.getAssigned()&^r.voted != 0 && !r.isResumed:
+		return false // A member that it invited now could no longer vote YES.
+	case e.getAssigned() == 0:
+		return e.requested&r.missing != 0
+	case e.isSilent && r.served&e.getAssigned() != 0:
+		return true // It has restarted since the takeover, and nobody else would watch this relay.
+	}
+	for index := range r.peers {
+		if other := &r.peers[index]; other.isUsable() && other.received.Requested&e.getAssigned() != 0 {
+			return true
+		}
+	}
+	return r.isDistributor
+}
+
+// getDueSeals returns the seals that the peer needs from this relay: those of the members that it serves
+// or is asked for, until they have voted. A relay normally holds its own members' seals alone.
+func (r *relay) getDueSeals(e *peerEdge) protocol.MemberSet {
+	return (e.received.Served | e.requested&r.missing) & r.offer.Sealed & r.getAwaited() &^ r.voted &^ e.heldSeals
+}
+
+// maintainChannel opens a channel if the peer lacks the offer, a seal or this relay's coverage.
+func (r *relay) maintainChannel(now clock.Now, e *peerEdge) {
+	needsOffer, hasChannel := r.needsOffer(now, e), e.getChannel() != nil
+	if !needsOffer && !hasChannel && (e.getAssigned() == 0 && !e.mustOpen || r.getAwaited() == 0 || e.isBehindRoot) {
+		return
+	}
+	coverage := r.getCoverage(now, e)
+	isCoverageNew := coverage.Served != e.sent.Served || coverage.Forwarded != e.sent.Forwarded || !e.sent.Requested.Covers(coverage.Requested)
+	// Forwarding adds a hop to every level, so a request for it is withdrawn once the members are no longer missing.
+	isCoverageNew = isCoverageNew || e != r.root && e.received.Forwarded&e.sent.Requested&^coverage.Requested != 0
+	switch {
+	case !needsOffer && !isCoverageNew && (hasChannel || !e.mustOpen) && e.sentSeals.Covers(r.getDueSeals(e)):
+	case !needsOffer && !e.isUsable(), !e.link.IsReachable():
+		// A message that waited for a lost relay would be obsolete on its return.
+		r.needsReview = true
+		e.link.Probe(now)
+	case needsOffer && r.mayOffer(now, e), !needsOffer && e.mayDeclare(now):
+		r.sendCoverage(now, e, coverage, needsOffer)
+	default:
+		r.needsReview = true
+	}
+}
+
+// mayOffer reports whether an offer goes out now.
+func (r *relay) mayOffer(now clock.Now, e *peerEdge) bool {
+	if e.getAssigned() == 0 {
+		// A relay that is losing its own link must not engage standbys.
+		e.link.Probe(now)
+		return isResponsive(now, e.link)
+	}
+	if !r.pacer.isLate(now.Mono) || !r.pacer.IsLossy && !r.isConfirmed {
+		return true
+	}
+	// The offers that an outage has held up leave room on the link for new ones.
+	return e.link.GetQueuedBytes() < lateOfferBacklog
+}
+
+// mayDeclare reports whether a new coverage goes out now. A relay whose own link fails or returns sees
+// its members do so one by one, which must not make the others take them over.
+func (e *peerEdge) mayDeclare(now clock.Now) bool {
+	switch {
+	case e.getChannel() == nil:
+		return true
+	case e.offerState != offerUnsent && !e.isHeard:
+		return false // Its answer comes on the channel of the offer.
+	case now.Mono < e.reopenAt || !e.link.IsSteady(now.Mono):
+		return false
+	}
+	e.link.Probe(now)
+	return isResponsive(now, e.link)
+}
+
+// sendCoverage replaces the channel that this relay has opened.
+func (r *relay) sendCoverage(now clock.Now, e *peerEdge, coverage wire.Coverage, isOffer bool) {
+	// Only the distributor can pass a refusal on.
+	opening := wire.Opening{IsConfirmed: r.isConfirmed || !r.isDistributor, IsResumed: r.isResumed}
+	demand := r.pacer.getStartDemand(r.pacer.RelayFactor, 0)
+	if isOffer {
+		e.heldSeals, e.isRefused, e.offerState = 0, false, offerRefusable
+		if opening.IsConfirmed {
+			e.offerState = offerConfirmed
+		} else {
+			demand = r.pacer.limitForCaller(demand)
+			demand.Assurance = max(demand.Assurance, relaxedAssurance) // The caller waits for the answer.
+		}
+		if opening.IsConfirmed && r.pacer.isLate(now.Mono) {
+			demand.Assurance = min(demand.Assurance, lateAssurance)
+		}
+	}
+	// The previous opening may never arrive, so its seals are sent again.
+	e.sentSeals = r.getDueSeals(e)
+	if isOffer || e.sentSeals != 0 {
+		offer := *r.offer
+		offer.Sealed, opening.Offer = e.sentSeals, &offer
+	}
+	e.open(now, opening, coverage, demand)
+}

@@ -1,0 +1,127 @@
+package dissemination
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+var seedCount = flag.Uint64("seeds", 12, "seeds of each random test")
+
+// runSeeds calls run with a lossy cluster that reorders datagrams, and then checks for leaks. The
+// cluster itself checks each level that a member learns.
+func runSeeds(t *testing.T, run func(c *cluster)) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, seed)
+			c.loss, c.jitter = 0.15, 2*hopTime
+			for _, s := range c.stations[1:] {
+				s.transport.SetLoss(scheduler.Loss{Probability: c.loss})
+			}
+			run(c)
+			c.requireEverythingFreed()
+		})
+	}
+}
+
+// openRandom opens a decision of stations 4 to 9, whose relays are 1 to 3.
+func (c *cluster) openRandom() *trial {
+	routes := []string{"1:45,2:67,3:89", "3:4,1:5678,2:9", "2:456,3:789,1:", "1:456789,2:"}
+	p := parameters{threshold: 1 + protocol.Level(c.random.IntN(10)), commitAt: time.Duration(c.random.IntN(3)) * time.Second}
+	p.route, p.members = parseRoute(routes[c.random.IntN(len(routes))])
+	p.initiator = p.members[c.random.IntN(len(p.members))]
+	switch c.random.IntN(6) {
+	case 0:
+		p.topology = wire.TopologyFlood
+	case 1:
+		p.topology, p.hubs = wire.TopologyStar, wire.Route{{Relay: 5, Members: protocol.AllMembers(len(p.members))}}
+	case 2:
+		p.period = 200 * time.Millisecond
+	case 3, 4:
+		p.hasRoot = len(p.route) > 2 && p.route[2].Members != 0
+	}
+	return c.open(p)
+}
+
+func (c *cluster) drawStation(count int) fleet.StationID {
+	return fleet.StationID(1 + c.random.IntN(count))
+}
+
+func TestOneFaultAtAnyTimeCostsNoDecision(t *testing.T) {
+	runSeeds(t, func(c *cluster) {
+		// One decision starts each second, so the fault finds one in every phase.
+		var trials []*trial
+		for second := range 26 {
+			trials = append(trials, c.openRandom())
+			c.advance(time.Second)
+			if second != 19 {
+				continue
+			}
+			switch relay := c.drawStation(3); c.random.IntN(4) {
+			case 0:
+				c.stations[relay] = nil
+			case 1:
+				c.start(relay)
+			case 2:
+				c.isCut[path{relay, c.drawStation(stationCount)}] = true
+			default:
+				c.isCut[path{c.drawStation(stationCount), relay}] = true
+			}
+		}
+		c.advance(testDeadline + 10*time.Second)
+		for number, trial := range trials {
+			for _, m := range trial.members {
+				// A member whose result is delivered, and that cannot hear its relay, asks the others itself.
+				relay := trial.offer.Route[trial.offer.Route.FindAssignment(m.index)].Relay
+				if c.isCut[path{relay, trial.offer.Spec.Members[m.index]}] && m.level >= trial.threshold {
+					continue
+				}
+				name := fmt.Sprintf("results known to member %d of decision %d with route %v, at level %d of %d", m.index, number, trial.offer.Route, m.level, trial.threshold)
+				require.Equal(c, name, m.switched, protocol.AllMembers(len(trial.members)))
+			}
+		}
+	})
+}
+
+func TestChangingFaultsNeverCreateAnUnclaimedLevel(t *testing.T) {
+	runSeeds(t, func(c *cluster) {
+		var trials []*trial
+		for range 40 {
+			switch c.random.IntN(8) {
+			case 0:
+				c.start(c.drawStation(3))
+			case 1:
+				c.stations[c.drawStation(3)].node.Drain(c.now)
+			case 2:
+				c.stations[c.drawStation(3)].isFull = true
+			case 3:
+				c.setIsolated(c.drawStation(stationCount), true)
+			case 4, 5:
+				clear(c.isCut)
+			default:
+				for range 8 {
+					c.isCut[path{c.drawStation(3), c.drawStation(stationCount)}] = true
+				}
+			}
+			trials = append(trials, c.openRandom())
+			c.advance(time.Duration(c.random.Int64N(int64(time.Second))))
+		}
+		clear(c.isCut)
+		c.advance(testDeadline)
+		var highest protocol.Level
+		for _, trial := range trials {
+			highest = max(highest, trial.members[0].level)
+		}
+		if highest < 2 {
+			c.Fatalf("the highest level is %d, so the run has checked too little", highest)
+		}
+	})
+}

@@ -1,0 +1,70 @@
+package dissemination
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+// relayWatch is a member's check of its area relays while its claim gets no reply. A member whose claim has been
+// acknowledged sends nothing. It would not notice that all relays have restarted, and no helper could pass its NAT.
+type relayWatch struct {
+	timer clock.Timer
+	// orphanedAt is since when the member has had no reachable area relay, or clock.Never.
+	orphanedAt time.Duration
+}
+
+// awaitsRelay reports whether the member needs a relay for the votes or for a level.
+func (m *Member) awaitsRelay(now clock.Now) bool {
+	if m.claim.Kind != wire.KindVoted && m.claim.Kind != wire.KindLevel {
+		return false // A placeholder has no claim, and no spec.
+	}
+	return now.Mono < m.pacer.getCutoff(m.claim.Level+1)+m.spec.CloseAt-m.spec.SettleAt
+}
+
+func (m *Member) hasReachableRelay() bool {
+	return slices.ContainsFunc(m.attachments, func(a *attachment) bool { return !a.isDirect && a.channel.Link().IsReachable() })
+}
+
+func (m *Member) getWatchInterval() time.Duration {
+	return max(clock.Scale(m.pacer.LevelTime, stallLevels), minWatchInterval)
+}
+
+// restartWatch follows a new claim.
+func (m *Member) restartWatch(now clock.Now) {
+	w := &m.watch
+	if w.timer.Fire == nil {
+		w.timer.Fire = m.probeRelays
+	}
+	w.orphanedAt = clock.Never
+	m.node.timers.Set(&w.timer, max(now.Mono+m.getWatchInterval(), m.pacer.commitAt-watchLead))
+}
+
+// probeRelays tests the links to the member's area relays. While none is reachable, it contacts one more helper
+// after each attempt timeout.
+func (m *Member) probeRelays(now clock.Now) {
+	if !m.awaitsRelay(now) {
+		return
+	}
+	n, w := m.node, &m.watch
+	for _, a := range m.attachments {
+		if !a.isDirect {
+			a.channel.Link().Probe(now)
+		}
+	}
+	if m.hasReachableRelay() {
+		w.orphanedAt = clock.Never
+		n.timers.Set(&w.timer, now.Mono+m.getWatchInterval())
+		return
+	}
+	w.orphanedAt = min(w.orphanedAt, now.Mono)
+	helpers, attempt := n.host.ListHelpers(m.spec), int((now.Mono-w.orphanedAt)/m.pacer.getAttemptTimeout())
+	for _, helper := range helpers[:min(attempt+1, len(helpers))] {
+		if n.AllowAlternatePeer(now) {
+			n.transport.EnsureLink(helper).Probe(now)
+		}
+	}
+	n.timers.Set(&w.timer, now.Mono+m.pacer.getAttemptTimeout())
+}

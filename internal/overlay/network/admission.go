@@ -1,0 +1,141 @@
+package network
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/planning/admission"
+	"github.com/pelham-grid/gonogo/internal/planning/planner"
+	"github.com/pelham-grid/gonogo/internal/planning/prediction"
+)
+
+// Plan returns the best plan for request, without reserving anything.
+func (n *Network) Plan(request planner.Request) (planner.Plan, error) {
+	return n.planner.Plan(request, n.survey.GetConditions())
+}
+
+// MeetsMinGo reports whether the plan of start still reaches its min_go under the current conditions.
+func (n *Network) MeetsMinGo(start *planner.Start) bool {
+	return start.MeetsMinGo(n.survey.GetConditions())
+}
+
+// CheckLoad returns CodeBusy for an overload that the station already knows of.
+func (n *Network) CheckLoad(now clock.Now, isUrgent bool) error {
+	return n.gate.CheckLoad(now.Mono, n.getBusyShare(now.Mono), isUrgent)
+}
+
+// Debit counts an offer against the lease, from its opening call until the route's answer.
+func (n *Network) Debit(offer *wire.Offer) { n.gate.Debit(offer) }
+
+// RouteWait describes an opening call's wait for its route.
+type RouteWait struct {
+	// IsSyncLate means that the initiator's sync was too slow for a prompt answer. The route still gets all its time.
+	IsSyncLate bool
+	// ExtendedUntil is the end of a wait that includes the delay of slow links without a queue, or else clock.Never.
+	// Silence until then is no sign of overload.
+	ExtendedUntil time.Duration
+}
+
+// Originate distributes an offer that was passed to Debit, once the initiator has saved it. A dissemination.NoticeAnswer
+// follows. The opening call has spent inquiryTime before the decision's creation, and syncTime since.
+func (n *Network) Originate(now clock.Now, offer *wire.Offer, start *planner.Start, inquiryTime, syncTime time.Duration) RouteWait {
+	usualSyncTime := n.survey.GetSyncTime(n.transport.FindLink(n.config.Self.ID))
+	timeout := max(n.gate.GetAnswerTimeout(offer, usualSyncTime, 0), start.RouteTime)
+	wait := RouteWait{IsSyncLate: syncTime > timeout/2, ExtendedUntil: clock.Never}
+	if offer.Pace.IsLossy {
+		timeout = max(timeout-inquiryTime, 0) // Silence admits it, unless it bypasses the relays after a recent refusal.
+	} else if extended := n.gate.GetAnswerTimeout(offer, usualSyncTime, n.gate.GetExtraDelay(offer)); extended > timeout {
+		timeout, wait.ExtendedUntil = extended, (*host)(n).ToMono(now, offer.Spec.ID.CreatedAt())+min(extended, start.AnswerBy)
+	}
+	if wait.IsSyncLate {
+		timeout += syncTime
+	}
+	n.node.Originate(now, offer, min(timeout, start.AnswerBy))
+	return wait
+}
+
+// Withdraw credits an offer that was passed to Debit and will not be sent.
+func (n *Network) Withdraw(now clock.Now, offer *wire.Offer) { n.gate.Settle(now.Mono, offer, false) }
+
+func (n *Network) getBusyShare(now time.Duration) float64 {
+	if n.home == nil {
+		return 0
+	}
+	return n.getRelayBusyShare(now, n.survey.GetConditions().ChooseRelay(n.config.Self).ID)
+}
+
+func (n *Network) getRelayBusyShare(now time.Duration, relay fleet.StationID) float64 {
+	if relay == n.config.Self.ID {
+		return n.gate.GetBusyShare(now)
+	}
+	// A relay repeats its load on every link that carries a decision, as often as its interval scale allows. An
+	// older one means an idle link, which a refusal keeps idle, so it is requested again.
+	l := n.transport.EnsureLink(relay)
+	load, age := l.GetLoad(now)
+	if load.BusyShare > 0 && age > loadLifetime/4 && l.IsReachable() {
+		l.Announce(n.now)
+	}
+	lifetime := float64(loadLifetime) * max(load.IntervalScale/2, 1)
+	return load.BusyShare * min(max(2-2*float64(age)/lifetime, 0), 1)
+}
+
+func (h *host) Reserve(now clock.Now, offer *wire.Offer, relayIndex int, isForced bool) admission.Grant {
+	h.survey.RecordRoute(now.Mono, offer.Route)
+	if !isForced && !offer.Pace.IsLossy && offer.FindRelayIndex(offer.Spec.ID.Initiator()) == relayIndex && h.survey.RequestOmittedPaths(now.Mono, offer.Route) {
+		return admission.Grant{} // The initiator has yet to hear how slow a path of the route is.
+	}
+	if !isForced && (!h.gate.AllowRoute(now.Mono, offer, relayIndex, (*Network)(h).getRelayBusyShare) || !h.gate.AllowPeers(now.Mono, offer, relayIndex, h.getUnackedBytes)) {
+		return admission.Grant{}
+	}
+	grant := h.gate.Reserve(now.Mono, h.ToMono(now, offer.Spec.ID.CreatedAt()), offer, relayIndex, isForced)
+	h.timers.Set(&h.dispatchTimer, h.gate.GetDispatchAt())
+	return grant
+}
+
+// getUnackedBytes is zero for a relay that is unreachable, whose backlog is no sign of overload.
+func (h *host) getUnackedBytes(relay fleet.StationID) int {
+	if l := h.transport.FindLink(relay); l.IsReachable() {
+		return l.GetQueuedBytes()
+	}
+	return 0
+}
+
+func (h *host) RecordRefusal(now clock.Now, offer *wire.Offer, relayIndex int) {
+	h.gate.RecordPeerRefusal(now.Mono, offer, relayIndex)
+}
+
+func (h *host) Relax(reservation *admission.Reservation, factor float64) {
+	h.gate.Relax(h.now.Mono, reservation, factor)
+	h.timers.Set(&h.dispatchTimer, h.gate.GetDispatchAt())
+}
+
+func (h *host) Release(offer *wire.Offer, reservation *admission.Reservation) {
+	h.gate.Release(h.now.Mono, offer, reservation)
+	h.timers.Set(&h.dispatchTimer, h.gate.GetDispatchAt())
+}
+
+// dispatchInvitations starts the invitations of each decision whose dispatch is due.
+func (n *Network) dispatchInvitations(now clock.Now) {
+	for id, found := n.gate.DispatchNext(now.Mono); found; id, found = n.gate.DispatchNext(now.Mono) {
+		n.node.StartInvitations(now, id)
+	}
+	n.timers.Set(&n.dispatchTimer, n.gate.GetDispatchAt())
+}
+
+func (h *host) IsQueueing() bool { return h.survey.GetConditions().IsQueueing }
+
+func (h *host) GetSyncTime(l *transport.Link) time.Duration { return h.survey.GetSyncTime(l) }
+
+func (h *host) RecordLevelTime(now clock.Now, offer *wire.Offer, last, mean time.Duration, isCatchingUp bool) {
+	h.survey.RecordLevelTime(now.Mono, last, mean, func() prediction.LevelTime {
+		levelTime := h.planner.PredictLevelTime(offer, h.survey.GetConditions())
+		// Plans count on the gain from shorter intervals, which a relay with many late decisions cannot give.
+		if isCatchingUp && levelTime.Mean > 0 {
+			return levelTime.ScaleIntervals(wire.CatchUpIntervalRatio)
+		}
+		return levelTime
+	})
+}

@@ -1,0 +1,91 @@
+package network
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+)
+
+// A relay may acknowledge a control message and still be unable to deliver it: while a new fleet file is being
+// distributed, the destination may not know the relay, or the relay either end. So a station whose messages go unanswered
+// also sends them directly, and its peer answers on the path that a message came by.
+
+// controlPath is what a station knows of its control messages to one peer.
+type controlPath struct {
+	heardAt time.Duration
+	// unansweredSince is when the first message since heardAt was sent that was no answer itself, or clock.Never.
+	unansweredSince time.Duration
+	// Messages also go directly until directUntil. attemptAt is the earliest time of the next attempt on a silent direct link.
+	directUntil, attemptAt time.Duration
+	// Until mismatchUntil the peer is known to be alive, and to use a relay that the local fleet file does not name.
+	mismatchUntil time.Duration
+}
+
+// ensureControlPath requires that peer is in the fleet.
+func (n *Network) ensureControlPath(peer fleet.StationID) *controlPath {
+	path := n.controlPaths[peer]
+	if path == nil {
+		path = &controlPath{heardAt: -controlLifetime, unansweredSince: clock.Never}
+		n.controlPaths[peer] = path
+	}
+	return path
+}
+
+// recordControlArrival takes in that sender has delivered a message of source to this station.
+func (n *Network) recordControlArrival(now clock.Now, source, sender fleet.StationID) {
+	if n.config.Fleet.FindByID(source) == nil {
+		return
+	}
+	path := n.ensureControlPath(source)
+	path.heardAt, path.unansweredSince = now.Mono, clock.Never
+	// A copy through the relays follows the direct one if they work, which ends the copies.
+	if path.directUntil = 0; source == sender {
+		path.directUntil = now.Mono + directPathLifetime
+	}
+}
+
+// recordRelayMismatch takes in that a station that is no relay here has delivered a message of source.
+func (n *Network) recordRelayMismatch(now clock.Now, source fleet.StationID) {
+	if n.config.Fleet.FindByID(source) != nil {
+		n.ensureControlPath(source).mismatchUntil = now.Mono + directPathLifetime
+	}
+}
+
+func (n *Network) getDirectAttemptDelay(destination fleet.StationID) time.Duration {
+	conditions := n.survey.GetConditions()
+	for _, cell := range [...]*placement.Cell{n.home, n.placement.FindAreaCell(destination)} {
+		if cell == nil {
+			continue
+		}
+		if anomaly := conditions.GetAnomaly(cell.Relay.ID); anomaly.IsUnreachable && !anomaly.IsReplaced {
+			return outageAttemptDelay
+		}
+	}
+	if conditions.GetAnomaly(destination).IsUnreachable || n.survey.HasRelayResigned() {
+		return mismatchAttemptDelay
+	}
+	return directAttemptDelay
+}
+
+// needsDirectCopy takes in that a message to destination goes through a relay, and reports whether it also goes directly.
+func (n *Network) needsDirectCopy(now clock.Now, destination fleet.StationID) bool {
+	path := n.ensureControlPath(destination)
+	if now.Mono-path.heardAt > maxAnswerDelay {
+		path.unansweredSince = min(path.unansweredSince, now.Mono)
+	}
+	silence, attemptDelay := max(now.Mono-path.unansweredSince, 0), n.getDirectAttemptDelay(destination)
+	if now.Mono < path.mismatchUntil {
+		attemptDelay = 0
+	}
+	switch {
+	case now.Mono < path.directUntil && n.transport.EnsureLink(destination).IsReachable():
+		return true
+	case silence < attemptDelay || now.Mono < path.attemptAt || now.Mono < n.directAttemptAt || !n.node.AllowAlternatePeer(now):
+		return false
+	}
+	path.attemptAt = now.Mono + min(silence/2, directPathLifetime)
+	n.directAttemptAt = max(n.directAttemptAt, now.Mono-directAttemptBurst*directAttemptInterval) + directAttemptInterval
+	return true
+}

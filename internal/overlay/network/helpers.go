@@ -1,0 +1,35 @@
+package network
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+// ListHelpers derives the route from the fleet file, since an invitation does not carry it. It returns the two relays
+// whose IDs follow that of the station's own, or else the standby, and then the initiator's relay and the initiator.
+func (h *host) ListHelpers(spec *decision.Spec) (helpers []fleet.StationID) {
+	if h.home == nil {
+		return nil
+	}
+	own, lastResorts := h.home.Relay, []fleet.StationID{spec.ID.Initiator()}
+	for _, member := range spec.Members {
+		if cell := h.placement.FindAreaCell(member); cell != nil && cell != h.home {
+			relay := h.survey.GetConditions().ChooseRelay(cell.Relay).ID
+			helpers = append(helpers, relay)
+			if member == spec.ID.Initiator() {
+				lastResorts = []fleet.StationID{relay, member}
+			}
+		}
+	}
+	if len(helpers) == 0 {
+		for _, standby := range h.placement.ListNearestRelays(own, 1) {
+			helpers = append(helpers, standby.ID)
+		}
+	}
+	slices.SortFunc(helpers, func(a, b fleet.StationID) int { return cmp.Compare(uint32(a-own.ID), uint32(b-own.ID)) })
+	helpers = slices.Compact(helpers)
+	return append(helpers[:min(len(helpers), 2)], lastResorts...)
+}

@@ -1,0 +1,269 @@
+// Package network is one station's layers below the protocol, wired together: transport, scheduler,
+// dissemination, admission and planning. Datagrams, claims and time go in; datagrams and notices come
+// out. It never calls back into the engine.
+package network
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/session"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/overlay/dissemination"
+	"github.com/pelham-grid/gonogo/internal/planning/admission"
+	"github.com/pelham-grid/gonogo/internal/planning/linkstate"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+	"github.com/pelham-grid/gonogo/internal/planning/planner"
+)
+
+// Config is everything that a Network starts from. Self must be in Fleet.
+type Config struct {
+	Self          *fleet.Station
+	Fleet         *fleet.Fleet
+	Sessions      *session.Manager
+	Clocks        *clockoffset.Estimator
+	Random        *rand.Rand
+	MaxClockError time.Duration
+	// ToMono converts a time of a spec to the monotonic clock. It must change nothing.
+	ToMono func(now clock.Now, wall time.Time) time.Duration
+	// MayLackOpenDecisions is that of the reconciler.
+	MayLackOpenDecisions func() bool
+}
+
+// Control is a message for the engine's other roles, or with no Message the news that Source is heard again.
+type Control struct {
+	Source  fleet.StationID
+	Message []byte
+}
+
+// Inbox is what has arrived for the engine.
+type Inbox struct {
+	Notices  []dissemination.Notice
+	Controls []Control
+}
+
+// Network is the lower layers of one station. It is not safe for concurrent use.
+type Network struct {
+	config    Config
+	placement *placement.Placement
+	// home is the station's area cell, and cell the one that it serves. Either may be nil.
+	home, cell *placement.Cell
+	timers     clock.Timers
+
+	scheduler *scheduler.Scheduler
+	transport *transport.Transport
+	node      *dissemination.Node
+	planner   *planner.Planner
+	gate      *admission.Gate
+	survey    *linkstate.Survey
+	// dispatchTimer fires when the next decision in the gate's queue may invite its members.
+	dispatchTimer                              clock.Timer
+	ownControl, forwardedControl, spareControl scheduler.ControlBudget
+	controlPaths                               map[fleet.StationID]*controlPath
+	// directAttemptAt is the earliest time at which a silent peer is next tried directly.
+	directAttemptAt time.Duration
+	startedAt       time.Duration
+
+	// now is the time of the current call, for the transport's questions.
+	now          clock.Now
+	inbox        Inbox
+	invalidCount uint64
+}
+
+// New starts to contact the station's relays.
+func New(now clock.Now, config Config) *Network {
+	n := &Network{config: config, now: now, startedAt: now.Mono, scheduler: scheduler.New(scheduler.Capacity{Link: config.Self.Link.Rate})}
+	n.controlPaths = map[fleet.StationID]*controlPath{}
+	n.transport = transport.New(transport.Config{
+		Self: config.Self, Fleet: config.Fleet, Sessions: config.Sessions, Scheduler: n.scheduler,
+		Clocks: config.Clocks, Random: config.Random, Host: (*host)(n),
+	})
+	n.node = dissemination.NewNode(config.Self.ID, n.transport, &n.timers, (*host)(n))
+	n.planner = planner.New(config.Self, config.Fleet, config.MaxClockError)
+	n.survey = linkstate.New(now, linkstate.Config{
+		Transport: n.transport, Scheduler: n.scheduler, Timers: &n.timers, Random: config.Random,
+		AddLoad: func(now time.Duration, advert *wire.Advert) { n.gate.AddLoad(now, advert) },
+	})
+	n.gate, n.dispatchTimer.Fire = admission.NewGate(n.survey.GetConditions(), n.scheduler, config.Random.Float64()), n.dispatchInvitations
+	n.applyPlacement(now)
+	return n
+}
+
+// SetFleet replaces the fleet. Measurements and reservations stay. rekeyed lists the peers whose
+// sessions were dropped.
+func (n *Network) SetFleet(now clock.Now, self *fleet.Station, f *fleet.Fleet, rekeyed []fleet.StationID) {
+	n.now, n.config.Self, n.config.Fleet = now, self, f
+	n.transport.SetFleet(self, f, rekeyed)
+	n.planner.SetFleet(self, f)
+	n.applyPlacement(now)
+	n.node.RefreshLinks(now)
+}
+
+func (n *Network) applyPlacement(now clock.Now) {
+	self, p := n.config.Self, placement.Get(n.config.Fleet)
+	n.placement, n.home, n.cell = p, p.FindAreaCell(self.ID), p.FindServedCell(self.ID)
+	n.scheduler.SetCapacity(p.GetCapacity(self))
+	n.gate.SetFleet(now.Mono, self, n.config.Fleet, p.GetCapacity(self))
+	n.survey.SetFleet(now, self, p)
+}
+
+// IsMeasured reports whether plans can rest on measurements, or waiting for them has timed out.
+func (n *Network) IsMeasured(now time.Duration) bool { return n.survey.IsMeasured(now) }
+
+// SetDiskFault takes in whether the station's disk is stalled or failing.
+func (n *Network) SetDiskFault(isFaulty bool) { n.survey.SetDiskFault(isFaulty) }
+
+// RecordSync takes in how long a sync of the station's disk took.
+func (n *Network) RecordSync(elapsed time.Duration) { n.survey.RecordSync(elapsed) }
+
+// GetSyncProbeDelay returns how long after a sync plans need the time of another, if they do.
+func (n *Network) GetSyncProbeDelay() (delay time.Duration, isNeeded bool) {
+	return n.survey.GetSyncProbeDelay()
+}
+
+// Receive takes one datagram. Call Poll until it is empty before the next.
+func (n *Network) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
+	n.now = now
+	n.transport.Receive(now, from, payload)
+}
+
+// RunTimers fires the timers that are due.
+func (n *Network) RunTimers(now clock.Now) {
+	n.now = now
+	n.timers.FireDue(now)
+}
+
+// Poll returns what has arrived, which is valid until the next call, or nil.
+func (n *Network) Poll(now clock.Now) *Inbox {
+	if !n.transport.HasEvent() && !n.node.HasNotice() {
+		return nil
+	}
+	n.now, n.inbox.Controls = now, n.inbox.Controls[:0]
+	for event, found := n.transport.TakeEvent(); found; event, found = n.transport.TakeEvent() {
+		isValid := true
+		switch event.Kind {
+		case transport.EventMessage:
+			isValid = n.receiveEnvelope(now, event.Link, event.Message)
+		case transport.EventAdvert:
+			isValid = n.survey.ReceiveAdvert(now, event.Link, event.Message)
+		case transport.EventConnected:
+			n.survey.MeasureLink(now, event.Link)
+		case transport.EventReachability:
+			n.survey.HandleReachability(now)
+			isValid = n.node.HandleEvent(now, event)
+		default:
+			isValid = n.node.HandleEvent(now, event)
+		}
+		if !isValid {
+			n.invalidCount++
+		}
+		if event.Kind == transport.EventConnected || event.Kind == transport.EventReachability && event.Link.IsReachable() {
+			n.inbox.Controls = append(n.inbox.Controls, Control{Source: event.Link.Peer().ID})
+		}
+	}
+	n.inbox.Notices = n.node.TakeNotices(n.inbox.Notices[:0])
+	for index := range n.inbox.Notices {
+		if notice := &n.inbox.Notices[index]; notice.Kind == dissemination.NoticeAnswer {
+			n.gate.Settle(now.Mono, notice.Offer, notice.Value.Kind == wire.KindRefused)
+		}
+	}
+	return &n.inbox
+}
+
+// Transmit returns the datagrams that are due, valid until the next call of Receive or Transmit, and
+// the time at which to run the timers and call it again.
+func (n *Network) Transmit(now clock.Now) (datagrams []transport.Datagram, wakeAt time.Duration) {
+	n.now = now
+	datagrams, wakeAt = n.transport.Transmit(now)
+	if n.transport.HasEvent() {
+		return datagrams, now.Mono
+	}
+	return datagrams, min(wakeAt, n.timers.GetNext())
+}
+
+// AddMember takes part in a decision; see dissemination.Node.AddMember.
+func (n *Network) AddMember(now clock.Now, spec *decision.Spec, createdAt time.Duration, owner any) *dissemination.Member {
+	return n.node.AddMember(now, spec, createdAt, owner)
+}
+
+// Drain hands relaying over, and reports whether any decision depends on this station as a relay.
+func (n *Network) Drain(now clock.Now) (isRelaying bool) {
+	n.node.Drain(now)
+	return n.node.CountActive() > 0
+}
+
+// ListNeighbors returns up to count other members that are likely to share decisions with this station.
+func (n *Network) ListNeighbors(count int) []fleet.StationID {
+	return n.placement.ListNeighbors(n.config.Self, count)
+}
+
+// ProbeNeighbors asks count neighbours for their clocks.
+func (n *Network) ProbeNeighbors(now clock.Now, count int) {
+	for _, neighbor := range n.ListNeighbors(count) {
+		n.transport.EnsureLink(neighbor).Measure(now, clockProbeCount)
+	}
+}
+
+// Status is a snapshot for operators.
+type Status struct {
+	IsRelay bool
+	// BusyShare is the share of new decisions that the station refuses as busy.
+	BusyShare        float64
+	RelayedDecisions int
+	Counters         transport.Counters
+	Peers            []transport.PeerStatus
+}
+
+// GetStatus returns a snapshot.
+func (n *Network) GetStatus(now clock.Now) Status {
+	status := Status{
+		IsRelay: n.cell != nil, BusyShare: n.getBusyShare(now.Mono), RelayedDecisions: n.node.CountActive(),
+		Counters: n.transport.GetCounters(), Peers: n.transport.ListPeers(now),
+	}
+	status.Counters.DatagramsInvalid += n.invalidCount
+	return status
+}
+
+// host is the Network as transport.Host and dissemination.Host, which keeps their methods out of its API.
+type host Network
+
+func (h *host) ToMono(now clock.Now, wall time.Time) time.Duration { return h.config.ToMono(now, wall) }
+
+func (h *host) SharesTime(now clock.Now, peer fleet.StationID) bool {
+	_, distance := h.config.Clocks.GetDistances(now, peer)
+	return distance <= 2*h.config.MaxClockError
+}
+
+func (h *host) IsClockSkewed(now clock.Now, peer fleet.StationID) bool {
+	distance, _ := h.config.Clocks.GetDistances(now, peer)
+	return distance > 2*h.config.MaxClockError
+}
+
+func (h *host) CheckCreationTime(now clock.Now, peer fleet.StationID, spec *decision.Spec) (isMisdated, isKnown bool) {
+	station := h.config.Fleet.FindByID(peer)
+	if now.Mono > h.startedAt+spec.Deadline || station == nil || station.Tower == h.config.Self.Tower || !h.config.MayLackOpenDecisions() {
+		return false, true
+	}
+	createdAt := h.ToMono(now, spec.ID.CreatedAt())
+	byPeer := now.ToMono(spec.ID.CreatedAt()) + h.config.Clocks.GetPeerOffset(now, peer)
+	return byPeer < createdAt-2*h.config.MaxClockError && byPeer <= h.startedAt && createdAt > h.startedAt, h.config.Clocks.HasSampleOf(peer)
+}
+
+func (h *host) GetAdvert(l *transport.Link) (advert []byte, version uint32) {
+	return h.survey.GetAdvert(l)
+}
+
+func (h *host) RecordRoundTrip(now clock.Now, l *transport.Link, sample transport.RoundTrip) (hasQueued bool) {
+	return h.survey.RecordRoundTrip(now, l, sample)
+}
+
+func (h *host) GetBusyShare() float64 { return h.gate.GetBusyShare(h.now.Mono) }
+
+func (n *Network) isAreaRelay() bool { return n.cell != nil && n.cell == n.home }

@@ -1,0 +1,191 @@
+package linkstate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+)
+
+// isCongested reports whether the relay's cell lacks capacity. Its delays are then queues, and say nothing of any link.
+func (s *Survey) isCongested() bool { return s.lostCapacity > loadStep }
+
+// listOwnAnomalies returns how the relay's cell and its members differ from what is usual.
+func (s *Survey) listOwnAnomalies() (anomalies []wire.Anomaly) {
+	s.lostCapacity += (1 - s.config.Scheduler.GetCapacityShare() - s.lostCapacity) * capacityGain
+	cellExcess := s.getCellExcess()
+	// A round trip has four crossings, two at each end.
+	cell := wire.Anomaly{Station: s.self.ID, IsCellWide: true, Delay: clock.FromSeconds(cellExcess / 4), LostCapacity: s.lostCapacity}
+	cell.Delay = max(cell.Delay, s.poolingError)
+	if cell.Delay > 0 || s.isCongested() {
+		anomalies = append(anomalies, cell)
+	}
+	for _, member := range s.cell.Members {
+		anomaly := wire.Anomaly{IsUnreachable: !s.config.Transport.EnsureLink(member.ID).IsReachable() || s.hasDiskFault(member)}
+		// A queue explains a difference between members only if their histories do not show it.
+		history, class := &s.ensurePeer(member.ID).delay.history, s.getClassMoments(member)
+		steadyExcess := max(history.getBaseExcess(class, s.getTolerance(member).Seconds()), history.getJitterExcess(class))
+		if excess := s.getExcess(member); excess > 2*cellExcess && !s.isCongested() {
+			anomaly.Delay = clock.FromSeconds((excess - cellExcess) / 2)
+		} else if steadyExcess > cellExcess+minQueueDelay.Seconds() {
+			anomaly.Delay = clock.FromSeconds((steadyExcess - cellExcess) / 2)
+		}
+		if member.ID == s.self.ID {
+			anomaly.Delay = s.getOwnLinkExcess(cell.Delay)
+		}
+		if sync, usual := s.getSync(member), clock.FromSeconds(s.conditions.GetUsualCrossing(member).Sync); sync > usual+minSlowSync {
+			anomaly.Sync = sync - usual
+		}
+		if anomaly != (wire.Anomaly{}) {
+			anomaly.Station = member.ID
+			anomalies = append(anomalies, anomaly)
+		}
+	}
+	return anomalies
+}
+
+// getCellExcess returns the part of the members' excess that is the tower's or the relay's own. That is their
+// median, unless some link has been as fast as usual since they became slow.
+func (s *Survey) getCellExcess() float64 {
+	excesses := make([]float64, 0, len(s.cell.Members))
+	var slowSince time.Duration
+	for _, member := range s.cell.Members {
+		if member.ID != s.self.ID {
+			excesses, slowSince = append(excesses, s.getExcess(member)), max(slowSince, s.ensurePeer(member.ID).delay.firstOutlierAt)
+		}
+	}
+	if len(excesses) == 0 {
+		return 0
+	}
+	median := findMedian(excesses)
+	if median > minQueueDelay.Seconds() && !s.isCongested() && slices.ContainsFunc(s.config.Transport.ListLinks(), func(l *transport.Link) bool {
+		delay := &s.ensurePeer(l.Peer().ID).delay
+		return delay.outlierCount == 0 && delay.usualAt > slowSince && len(delay.history.samples) >= minHistorySamples &&
+			delay.history.upper-s.getClassMoments(l.Peer()).mean < median/4
+	}) {
+		return 0
+	}
+	return median
+}
+
+// isUsed reports whether the peer of l is a relay that this one's next decisions are likely to pass.
+func (s *Survey) isUsed(now time.Duration, l *transport.Link) bool {
+	return now < s.ensurePeer(l.Peer().ID).usedUntil || slices.Contains(s.measuredPeers, l.Peer())
+}
+
+// appendPeerAnomalies adds those of other cells to the relay's own, as far as an advert has room. It also returns
+// the paths that the relay has measured itself.
+func (s *Survey) appendPeerAnomalies(now clock.Now, anomalies []wire.Anomaly, pooled *wire.Advert) (all, ownPaths []wire.Anomaly) {
+	// With most of its members lost or slow, the relay cannot tell another's fault from its own.
+	isImpaired := 2*len(anomalies) > len(s.home.Members) || len(anomalies) > 0 && anomalies[0].IsCellWide && anomalies[0].Delay > 0
+	var unused, deputies []wire.Anomaly
+	for _, l := range s.config.Transport.ListLinks() {
+		cell := s.conditions.Placement.FindAreaCell(l.Peer().ID)
+		if cell == nil || cell == s.home || cell.Relay.ID != l.Peer().ID {
+			continue
+		}
+		var reported, deputyReported []wire.Anomaly
+		deputy := s.findDeputyReport(cell)
+		hasActingDeputy := deputy != nil && now.Mono-deputy.heardAt < advertLifetime
+		if hasActingDeputy {
+			deputyReported = slices.DeleteFunc(slices.Clone(deputy.advert.Anomalies), isPath)
+		} else if p := s.ensurePeer(l.Peer().ID); now.Mono-p.heardAt < advertLifetime {
+			if reported = p.advert.Anomalies; slices.ContainsFunc(reported, isPath) {
+				reported = slices.DeleteFunc(slices.Clone(reported), isPath)
+			}
+			if p.loss.reviewLoss(now.Mono, &p.advert, pooled) {
+				reported = append(slices.Clip(reported), wire.Anomaly{Station: cell.Relay.ID, IsCellWide: true, Loss: p.advert.Loss, Fade: p.advert.Fade})
+			}
+		}
+		if role := l.GetRole(); !role.HasAdvert {
+			role.HasAdvert = true // The relay is too far away for a keepalive.
+			l.SetRole(now, role)
+		}
+		if isImpaired || !s.isUsed(now.Mono, l) {
+			if hasActingDeputy && !isImpaired {
+				reported, _ = s.reviewRelay(now, cell, nil)
+			} else {
+				s.watchWitness(now, cell, s.needsDeputyLink(now.Mono, cell))
+			}
+			unused = append(append(unused, reported...), deputyReported...)
+			continue
+		}
+		reported, _ = s.reviewRelay(now, cell, reported)
+		anomalies, deputies = append(append(anomalies, reported...), deputyReported...), s.appendSlowDeputy(deputies, cell, reported)
+	}
+	ownPaths = s.listPathAnomalies(now.Mono, slices.Concat(anomalies, unused))
+	anomalies = append(s.limitAnomalies(slices.Concat(anomalies, deputies, ownPaths, s.listRemotePaths(now.Mono, ownPaths))), unused...)
+	return anomalies[:min(len(anomalies), wire.MaxAnomalies)], ownPaths
+}
+
+// reviewRelay adds the state of a cell's relay to reported, which it does not modify. A relay that is lost
+// or slow is replaced once this station's path to another station of the cell shows neither fault. A lost one
+// at another tower is also replaced across a slow path, which a helper would have to cross too. While isWatching, the result may change without an event.
+func (s *Survey) reviewRelay(now clock.Now, cell *placement.Cell, reported []wire.Anomaly) (anomalies []wire.Anomaly, isWatching bool) {
+	isOfCell := func(a wire.Anomaly) bool { return a.IsCellWide && a.Station == cell.Relay.ID }
+	relay, anomaly := s.config.Transport.EnsureLink(cell.Relay.ID), wire.Anomaly{Station: cell.Relay.ID}
+	if index := slices.IndexFunc(reported, isOfCell); index >= 0 {
+		anomaly = reported[index]
+	}
+	anomaly.IsUnreachable = !relay.IsReachable()
+	lostCapacity := anomaly.LostCapacity
+	// A relay that doubles the time of a level is worth replacing.
+	isFaulty := anomaly.IsUnreachable || anomaly.Delay.Seconds() > s.conditions.GetUsualCrossing(cell.Relay).Delay+s.getTolerance(cell.Relay).Seconds()
+	witness := s.watchWitness(now, cell, isFaulty)
+	switch {
+	case !isFaulty:
+		return reported, false
+	case !witness.IsReachable():
+		anomaly.IsCellWide = true
+	case witness.HasSession() && witness.GetSilence(now.Mono) < 2*witness.GetRole().Keepalive && !witness.IsMeasuring() &&
+		(s.ensurePeer(witness.Peer().ID).delay.outlierCount == 0 || anomaly.IsUnreachable && !s.conditions.HaveSameTower(s.self, cell.Relay)):
+		// After an outage of the tower the relay may only be the next to answer.
+		relay.Probe(now)
+		// One usual round trip may be chance. A delay of the whole cell would show in the witness's history at least twice,
+		// also in one that is too short to give its jitter.
+		history, class := &s.ensurePeer(witness.Peer().ID).delay.history, s.getClassMoments(witness.Peer())
+		isWitnessFast := max(history.getJitterExcess(class), history.median-class.mean) < anomaly.Delay.Seconds()
+		if witness.IsSteady(now.Mono) && (anomaly.IsUnreachable || isWitnessFast && s.ensurePeer(cell.Relay.ID).delay.isSlow()) {
+			anomaly = wire.Anomaly{Station: cell.Relay.ID, IsReplaced: true, IsUnreachable: anomaly.IsUnreachable, Delay: 2 * anomaly.Delay}
+		}
+	}
+	// What a faulty relay has measured of its members is its own fault.
+	others := slices.DeleteFunc(slices.Clone(reported), func(a wire.Anomaly) bool {
+		return isOfCell(a) || (anomaly.IsReplaced || anomaly.IsUnreachable) && s.conditions.Placement.FindAreaCell(a.Station) == cell
+	})
+	if anomaly.IsReplaced && !anomaly.IsUnreachable && lostCapacity > loadStep {
+		// The stations of the cell follow the interval scale of their relay for as long as they hear it, also toward the deputy.
+		others = append(others, wire.Anomaly{Station: cell.Relay.ID, IsCellWide: true, LostCapacity: lostCapacity})
+	}
+	return append(others, anomaly), true
+}
+
+// watchWitness keeps a link open, if isNeeded, to the station that shows whether a cell works without its
+// relay. That is the deputy, which can then reach this station behind a NAT. It returns the link, or nil.
+func (s *Survey) watchWitness(now clock.Now, cell *placement.Cell, isNeeded bool) *transport.Link {
+	witness := cell.Deputy
+	if witness != nil && witness.ID == s.self.ID {
+		witness = nil
+		if index := slices.IndexFunc(cell.Members, func(m *fleet.Station) bool { return m != cell.Relay && m != cell.Deputy }); index >= 0 {
+			witness = cell.Members[index]
+		}
+	}
+	if witness == nil || !isNeeded && s.config.Transport.FindLink(witness.ID) == nil {
+		return nil
+	}
+	l := s.config.Transport.EnsureLink(witness.ID)
+	switch isOpen := l.GetRole().Keepalive > 0; {
+	case isNeeded && !isOpen:
+		role := getCellRole(cell)
+		role.HasAdvert = cell != s.home
+		s.keepOpen(now, witness, role, 0)
+		l.Measure(now, peerProbeCount)
+	case !isNeeded && isOpen:
+		l.SetRole(now, transport.Role{})
+	}
+	return l
+}

@@ -1,0 +1,116 @@
+package linkstate
+
+import "time"
+
+const (
+	// keepaliveInterval is well below the 30 s after which common NATs and firewalls forget a path.
+	// Where keepalives would take more than keepaliveShare of a relay, it grows up to maxKeepaliveInterval.
+	keepaliveInterval    = 8 * time.Second
+	maxKeepaliveInterval = 25 * time.Second
+	keepaliveShare       = 0.03
+	keepaliveBytes       = 100
+	// For probingTime after a new slow link, a relay uses all of keepaliveShare, with at least
+	// minProbeInterval between two probes of a link.
+	probingTime      = 30 * time.Second
+	minProbeInterval = 250 * time.Millisecond
+	// maxWarmPeers other relays keep a session with a relay while it is idle.
+	maxWarmPeers = 128
+	// startShare of a relay carries the first handshakes and measurements, and handshakeBytes is one
+	// handshake in one direction.
+	startShare     = 0.3
+	handshakeBytes = 250
+	// A relay contacts the members that have not contacted it memberContactDelay after two start windows. Behind a NAT it
+	// hears none before that, and they would replace it.
+	memberContactDelay = 1500 * time.Millisecond
+	// wiredProbeSpacing is for a wired relay or a centre, whose own link says nothing of its peers' towers.
+	wiredProbeSpacing = 200 * time.Millisecond
+	// A relay sends memberProbeCount probes to each member, and peerProbeCount to each of its
+	// measuredPeerCount nearest relays.
+	memberProbeCount  = 20
+	peerProbeCount    = 6
+	measuredPeerCount = 4
+	// The first measurement ends after measurementTimeout, startWindowCount start windows and
+	// measurementRoundTrips round trips, on slow or failed links. A member waits announceTimeout longer for its result.
+	measurementTimeout    = 8 * time.Second
+	startWindowCount      = 4
+	measurementRoundTrips = 8
+	announceTimeout       = 4 * time.Second
+	// A deputy takes over the survey if its relay is still unreachable takeoverDelay after another peer has answered.
+	takeoverDelay = 4 * time.Second
+	// minFirstSamples round trips end the first measurement on slow links.
+	minFirstSamples = 24
+
+	// surveyPeriod is the time between a relay's summaries, and firstSurveyPeriod before it has measured.
+	surveyPeriod      = 250 * time.Millisecond
+	firstSurveyPeriod = 100 * time.Millisecond
+	// advertLifetime is how long another relay's measurements count, and queueingLifetime its queue.
+	advertLifetime   = time.Minute
+	queueingLifetime = 4 * time.Second
+	// An estimate is announced once it has changed by announceRatio, and by more than its step.
+	announceRatio = 1.15
+	lossStep      = 0.02
+	loadStep      = 0.06
+	// Busy links carry a new slowdown once it has changed by slowdownStep of itself.
+	slowdownStep = 0.08
+	// capacityGain is the weight of the newest capacity estimate, whose sawtooth a plan should not follow.
+	capacityGain = 0.25
+	// Fades above minLongFade look like outages. They count as recurring if longFadeRelayCount relays see them, which is
+	// more than share the outage of one tower.
+	minLongFade        = 600 * time.Millisecond
+	longFadeRelayCount = 4
+	// ownLossSamples frames make a relay's own estimate of loss better than its neighbours'.
+	ownLossSamples = 1000
+
+	// A round trip has met a queue if it exceeds the usual one by minQueueDelay and the time of queueFrameCount frames.
+	minQueueDelay   = 25 * time.Millisecond
+	queueFrameCount = 4
+	// It is an outlier outlierDeviations standard deviations further on, which normal jitter reaches once in 30,000 times.
+	outlierDeviations = 4
+	// A link is slow once its round trips have been outliers for minSlowTime.
+	minSlowTime = time.Second
+	// delayMemory is the number of round trips that a link's statistics cover.
+	delayMemory = 64
+	// A link's history holds historyLength samples, and counts from minHistorySamples on.
+	historyLength, minHistorySamples = 32, 5
+	// Jitter alone puts about a fifth of the samples into the lowest third of their range, so staleSampleCount in a row
+	// mean that the range is outdated.
+	staleSampleCount = 10
+	// The jitter of a usual link is usualJitterDeviations standard deviations of its class, and above jitterDeviations it is an anomaly.
+	usualJitterDeviations, jitterDeviations = 1.6, 3
+	// A round trip has two one-way delays, and sparse frames are overtaken by only a part of the range of one. So jitter
+	// explains an excess of up to reorderRatio times that. Plans allow at most peakRatio times the highest excess of the last
+	// recentSampleCount round trips, which a busy link understates since it acknowledges its fastest frames.
+	reorderRatio, peakRatio, recentSampleCount = 5, 1.5, 8
+	// A constant delay that stands for jitter covers coveredDeviations standard deviations of a crossing.
+	coveredDeviations = 1.5
+	// An advert lists the paths to maxListedPaths towers, and has one entry for all others.
+	maxListedPaths = 4
+	// A further path reaches the members within omittedPathLifetime and two probe intervals of its first use.
+	omittedPathLifetime = 500 * time.Millisecond
+	// A cell's loss is an anomaly above lossAnomalyRatio times the pooled one plus minLossAnomaly. One short outage
+	// looks like fades, so those must last for minFadeAnomalyTime.
+	lossAnomalyRatio, minLossAnomaly = 1.5, 0.01
+	minFadeAnomalyTime               = 30 * time.Second
+	// After fastSyncCount fast syncs in a row, a slow disk has recovered.
+	fastSyncCount = 4
+	// An idle station whose disk was last slow repeats a write after slowSyncProbeDelay, and after
+	// fastSyncProbeDelay if that write was fast. A disk above maxUsualSync may have been slow since the start.
+	slowSyncProbeDelay, fastSyncProbeDelay = 4 * time.Second, 100 * time.Millisecond
+	maxUsualSync                           = 10 * time.Millisecond
+	// A disk is slow if its syncs take slowSyncRatio times the median of its class, and minSlowSync more.
+	slowSyncRatio = 2
+	minSlowSync   = 5 * time.Millisecond
+	// syncMemory is the number of syncs that their mean covers.
+	syncMemory = 16
+	// startupSyncCount syncs come before a station is ready, while its host is busy with the start.
+	startupSyncCount = 5
+
+	// A relay's slowdown covers slowdownWindow. It is drawn toward 1 as if slowdownPrior samples a second
+	// agreed with the model, so that one decision's bad luck changes little.
+	slowdownWindow = 5 * time.Second
+	slowdownPrior  = 1
+	// A change that exceeds the variation of single levels shows within recentSlowdownWindow.
+	recentSlowdownWindow = 500 * time.Millisecond
+	// slowdownInterval is the time between two samples, each of which runs the model.
+	slowdownInterval = 100 * time.Millisecond
+)

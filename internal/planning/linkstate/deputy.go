@@ -1,0 +1,160 @@
+package linkstate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+)
+
+// While a cell's relay is unreachable, its deputy measures the delays to the members and to other towers, and
+// publishes their anomalies in the relay's place. Classes, loss and load stay those of the relay's last advert.
+
+// takeover is the state of a deputy whose relay is unreachable.
+type takeover struct {
+	lostAt time.Duration
+	// startAt is when the deputy opens its links. It is clock.Never until a peer has answered since lostAt, which rules out a dark tower.
+	startAt time.Duration
+	// isStarted means that the links are open, and measuredAt is when their first measurement ends.
+	isStarted  bool
+	measuredAt time.Duration
+	// inherited holds the anomalies that the deputy knew at lostAt, and has yet to replace.
+	inherited []wire.Anomaly
+}
+
+func (s *Survey) isActingDeputy() bool { return s.takeover != nil && s.takeover.isStarted }
+
+// getMeasuredCell returns the cell of a relay or of an acting deputy.
+func (s *Survey) getMeasuredCell() *placement.Cell { return cmp.Or(s.cell, s.home) }
+
+// findDeputyCell returns the cell whose deputy is station, or nil.
+func (s *Survey) findDeputyCell(station fleet.StationID) *placement.Cell {
+	if cell := s.conditions.Placement.FindAreaCell(station); cell != nil && cell.Deputy != nil && cell.Deputy.ID == station {
+		return cell
+	}
+	return nil
+}
+
+// findDeputyReport returns the deputy of cell if its advert supersedes that of the relay, or nil. That lasts until the
+// relay's next measured advert.
+func (s *Survey) findDeputyReport(cell *placement.Cell) *peer {
+	if cell.Deputy == nil {
+		return nil
+	}
+	relay, deputy := s.ensurePeer(cell.Relay.ID), s.peers[cell.Deputy.ID]
+	if deputy == nil || len(deputy.advert.Classes) == 0 {
+		return nil
+	}
+	relay.isSuperseded = relay.isSuperseded || deputy.heardAt > relay.heardAt && !s.config.Transport.FindLink(cell.Relay.ID).IsReachable()
+	if !relay.isSuperseded {
+		return nil
+	}
+	return deputy
+}
+
+// needsDeputyLink reports whether the link to the deputy of another cell must be open even if no decision uses that cell.
+func (s *Survey) needsDeputyLink(now time.Duration, cell *placement.Cell) bool {
+	if cell.Deputy == nil || s.config.Transport.FindLink(cell.Relay.ID).IsReachable() {
+		return false
+	}
+	// Two acting deputies first contact each other's relay, so neither hears the other.
+	deputy := s.peers[cell.Deputy.ID]
+	return s.isActingDeputy() || deputy != nil && deputy.heardAt > 0 && now-deputy.heardAt < advertLifetime
+}
+
+// updateTakeover starts, continues and ends the survey of a deputy.
+func (s *Survey) updateTakeover(now clock.Now) {
+	if s.config.Transport.EnsureLink(s.home.Relay.ID).IsReachable() {
+		if s.isActingDeputy() {
+			s.SetFleet(now, s.self, s.conditions.Placement) // This closes the links of the takeover.
+		}
+		s.takeover, s.deputyReport, s.forMembers.encoded = nil, nil, nil
+		return
+	}
+	if s.takeover == nil {
+		s.takeover = &takeover{lostAt: now.Mono, startAt: clock.Never, inherited: s.listInheritedAnomalies()}
+	}
+	t := s.takeover
+	if t.startAt == clock.Never && slices.ContainsFunc(s.config.Transport.ListLinks(), func(l *transport.Link) bool { return l.HasAckedSince(t.lostAt) }) {
+		t.startAt = now.Mono + takeoverDelay
+	}
+	if now.Mono < t.startAt {
+		return
+	}
+	if !t.isStarted {
+		t.isStarted, t.measuredAt = true, now.Mono+s.openDeputyLinks(now)+s.getMeasurementTimeout()
+	}
+	s.updateActingDeputy(now)
+}
+
+// openDeputyLinks returns the longest delay of a first handshake.
+func (s *Survey) openDeputyLinks(now clock.Now) (maxDelay time.Duration) {
+	role := getCellRole(s.home)
+	memberRole := role
+	memberRole.Keepalive = getPassiveKeepalive(role)
+	for _, member := range s.home.Members {
+		if member.ID != s.self.ID && member.ID != s.home.Relay.ID {
+			s.keepOpen(now, member, memberRole, 0)
+			s.config.Transport.EnsureLink(member.ID).Measure(now, peerProbeCount)
+		}
+	}
+	maxDelay = s.openPeerLinks(now, role)
+	for _, relay := range s.measuredPeers {
+		s.config.Transport.EnsureLink(relay.ID).Measure(now, peerProbeCount)
+	}
+	return maxDelay
+}
+
+func (s *Survey) updateActingDeputy(now clock.Now) {
+	advert := s.conditions.Advert
+	if !advert.IsMeasured {
+		advert = s.borrowAdvert()
+	}
+	own := s.listSlowMembers()
+	all, ownPaths := s.appendPeerAnomalies(now, slices.Clone(own), &advert)
+	s.reviewInherited()
+	s.probeIdleLinks(now, false)
+	if now.Mono < s.takeover.measuredAt || !advert.IsMeasured {
+		return
+	}
+	advert.Anomalies = s.limitAnomalies(mergeAnomalies(all, s.takeover.inherited))
+	ownPaths = mergeAnomalies(ownPaths, slices.DeleteFunc(slices.Clone(s.takeover.inherited), func(a wire.Anomaly) bool { return !a.IsPath || a.Delay == 0 }))
+	self := s.ensurePeer(s.self.ID)
+	self.advert, self.heardAt = advert, now.Mono
+	s.publish(now, &s.forMembers, &advert)
+	// Classes without samples take no part in the receivers' pools.
+	s.deputyReport = &wire.Advert{
+		IsMeasured: true, Sync: s.sync.mean, HasDiskFault: s.sync.isFaulty, Loss: advert.Loss, Fade: advert.Fade, Classes: make([]wire.ClassDelay, len(advert.Classes)),
+		Anomalies: s.limitAnomalies(append(own, listReportedPaths(ownPaths)...)),
+	}
+	s.publish(now, &s.forPeers, s.deputyReport)
+}
+
+// borrowAdvert returns the classes and loss of the nearest relay that has measured them, for a deputy that has never heard
+// its own. Without one the result is not IsMeasured.
+func (s *Survey) borrowAdvert() wire.Advert {
+	for _, relay := range s.measuredPeers {
+		if advert := &s.ensurePeer(relay.ID).advert; advert.IsMeasured {
+			return wire.Advert{IsMeasured: true, Loss: advert.Loss, Fade: advert.Fade, Classes: advert.Classes, Slowdown: 1}
+		}
+	}
+	return wire.Advert{}
+}
+
+// listSlowMembers uses only the links' histories, since a deputy does not estimate its cell's queue.
+func (s *Survey) listSlowMembers() (anomalies []wire.Anomaly) {
+	for _, member := range s.home.Members {
+		if member.ID == s.self.ID || member.ID == s.home.Relay.ID {
+			continue
+		}
+		if excess, isKnown := s.measurePathExcess(member); isKnown && clock.FromSeconds(excess/2) > minSlowSync {
+			anomalies = append(anomalies, wire.Anomaly{Station: member.ID, Delay: clock.FromSeconds(excess / 2)})
+		}
+	}
+	return anomalies
+}

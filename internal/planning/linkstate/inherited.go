@@ -1,0 +1,64 @@
+package linkstate
+
+import (
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+)
+
+// An acting deputy keeps each anomaly of its relay's last advert until it has evidence as good as the relay had. A busy
+// link gives few undisturbed samples, and relays of earlier versions send a deputy no advert.
+
+// listInheritedAnomalies returns the current anomalies, without what the relay has measured of its own cell.
+func (s *Survey) listInheritedAnomalies() []wire.Anomaly {
+	return slices.DeleteFunc(slices.Clone(s.conditions.Anomalies), func(anomaly wire.Anomaly) bool {
+		return !anomaly.IsPath && s.conditions.Placement.FindAreaCell(anomaly.Station) == s.home
+	})
+}
+
+// reviewInherited removes the inherited anomalies that the deputy has measured or heard anew.
+func (s *Survey) reviewInherited() {
+	s.takeover.inherited = slices.DeleteFunc(s.takeover.inherited, func(anomaly wire.Anomaly) bool {
+		if anomaly.Station != 0 {
+			cell := s.conditions.Placement.FindAreaCell(anomaly.Station)
+			return cell == nil || s.checkEvidence(cell, anomaly)
+		}
+		// The entry stands for all towers, of which the nearest reachable ones are a sample.
+		isReplaced := true
+		for _, relay := range s.measuredPeers {
+			if cell := s.conditions.Placement.FindAreaCell(relay.ID); s.config.Transport.FindLink(relay.ID).IsReachable() || s.findDeputyReport(cell) != nil {
+				isReplaced = s.checkEvidence(cell, anomaly) && isReplaced
+			}
+		}
+		return isReplaced
+	})
+}
+
+// checkEvidence reports whether the deputy's own knowledge of cell replaces anomaly. It requests the probes that a path still needs.
+func (s *Survey) checkEvidence(cell *placement.Cell, anomaly wire.Anomaly) (isSufficient bool) {
+	reporter := s.findDeputyReport(cell)
+	if reporter == nil {
+		reporter = s.ensurePeer(cell.Relay.ID)
+	}
+	if anomaly.IsPath && anomaly.Delay > 0 && len(reporter.delay.history.samples) < historyLength {
+		reporter.delay.probeCount = max(reporter.delay.probeCount, 1)
+		return false
+	}
+	return reporter.heardAt > s.takeover.lostAt && reporter.advert.IsMeasured
+}
+
+// mergeAnomalies adds inherited to anomalies, which it modifies. Where both have an entry, the longer delays count.
+func mergeAnomalies(anomalies, inherited []wire.Anomaly) []wire.Anomaly {
+	for _, old := range inherited {
+		index := slices.IndexFunc(anomalies, func(a wire.Anomaly) bool {
+			return a.Station == old.Station && a.IsPath == old.IsPath && a.IsSummary == old.IsSummary && a.IsQuiet == old.IsQuiet
+		})
+		if index < 0 {
+			anomalies = append(anomalies, old)
+		} else if current := &anomalies[index]; old.IsPath {
+			current.Delay, current.RemoteDelay = max(current.Delay, old.Delay), max(current.RemoteDelay, old.RemoteDelay)
+		}
+	}
+	return anomalies
+}

@@ -1,0 +1,95 @@
+package linkstate
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+)
+
+// publication is the advert for one kind of peer. Busy links repeat it every few seconds, and idle ones
+// with each keepalive.
+type publication struct {
+	encoded []byte
+	// version changes when the next frame of each link must carry the advert, and versioned is the advert at that time. announced is the advert
+	// for which idle links last sent a frame, at announcedAt.
+	version              uint32
+	versioned, announced wire.Advert
+	announcedAt          time.Duration
+}
+
+// GetAdvert implements transport.Host.
+func (s *Survey) GetAdvert(l *transport.Link) (advert []byte, version uint32) {
+	if p := s.findPublication(l); p != nil {
+		return p.encoded, p.version
+	}
+	return nil, 0
+}
+
+func (s *Survey) findPublication(l *transport.Link) *publication {
+	switch role := l.GetRole(); {
+	case role.IsInCell, role.HasAdvert && s.isActingDeputy() && l.Peer().ID != s.home.Relay.ID && s.conditions.Placement.FindAreaCell(l.Peer().ID) == s.home:
+		return &s.forMembers
+	case role.HasAdvert:
+		return &s.forPeers
+	default:
+		return nil
+	}
+}
+
+func (s *Survey) publishMemberAdvert() {
+	if s.deputyReport != nil {
+		return
+	}
+	advert := wire.Advert{Sync: s.sync.mean, HasDiskFault: s.sync.isFaulty}
+	s.forPeers.encoded = advert.Append(s.forPeers.encoded[:0])
+}
+
+// publish replaces a relay's advert, and tells the idle peers that would otherwise plan with a wrong one.
+func (s *Survey) publish(now clock.Now, p *publication, advert *wire.Advert) {
+	p.encoded = advert.Append(p.encoded[:0])
+	if hasLoadChanged(advert, &p.versioned) {
+		p.version, p.versioned = p.version+1, *advert
+	}
+	isTooSoon := p.announced.IsMeasured && now.Mono < p.announcedAt+2*getProbeInterval(s.getMeasuredCell())
+	if !advert.IsMeasured || isTooSoon || !hasChanged(advert, &p.announced) {
+		return
+	}
+	p.version, p.announced, p.announcedAt = p.version+1, *advert, now.Mono
+	for _, l := range s.config.Transport.ListLinks() {
+		if s.findPublication(l) == p && l.HasSession() && l.IsReachable() && (p == &s.forMembers || s.isUsed(now.Mono, l)) {
+			l.Announce(now)
+		}
+	}
+}
+
+// differs reports whether two estimates are further apart than announceRatio and step allow.
+func differs[T float64 | time.Duration](a, b, step T) bool {
+	return float64(max(a, b)) > announceRatio*float64(min(a, b))+float64(step)
+}
+
+// hasLoadChanged reports whether two adverts differ in an estimate that a surge changes within a second.
+func hasLoadChanged(a, b *wire.Advert) bool {
+	return differs(a.MessageShare+a.DirectShare, b.MessageShare+b.DirectShare, loadStep) || a.IsQueueing != b.IsQueueing ||
+		differs(a.Loss, b.Loss, lossStep) || math.Abs(a.Slowdown-b.Slowdown) > slowdownStep*b.Slowdown
+}
+
+func hasChanged(a, b *wire.Advert) bool {
+	return a.IsMeasured != b.IsMeasured || differs(a.Loss, b.Loss, lossStep) || differs(a.Fade, b.Fade, minQueueDelay) ||
+		!slices.EqualFunc(a.Classes, b.Classes, func(a, b wire.ClassDelay) bool {
+			// A plan's margin falls with the root of the number of samples.
+			getPrecision := func(class wire.ClassDelay) float64 {
+				return math.Sqrt(float64(min(class.SampleCount, delayMemory)))
+			}
+			return !differs(getPrecision(a), getPrecision(b), 1) && !differs(a.Sync, b.Sync, minSlowSync) &&
+				!differs(a.Mean+a.Deviation, b.Mean+b.Deviation, minQueueDelay/2)
+		}) ||
+		!slices.EqualFunc(a.Anomalies, b.Anomalies, func(a, b wire.Anomaly) bool {
+			return a.Station == b.Station && a.IsReplaced == b.IsReplaced && a.IsUnreachable == b.IsUnreachable &&
+				!differs(a.Delay+a.Sync, b.Delay+b.Sync, minQueueDelay/2) && !differs(a.RemoteDelay, b.RemoteDelay, minQueueDelay/2) &&
+				!differs(1-a.LostCapacity, 1-b.LostCapacity, loadStep)
+		})
+}

@@ -1,0 +1,124 @@
+package linkstate
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+)
+
+// getPollTime returns the time for a keepalive on each link of cell, at share of its relay.
+func getPollTime(cell *placement.Cell, share float64) time.Duration {
+	return clock.FromSeconds(keepaliveBytes * float64(len(cell.Members)) / (share * cell.Capacity.GetCellRate()))
+}
+
+func getProbeInterval(cell *placement.Cell) time.Duration {
+	return min(max(getPollTime(cell, keepaliveShare), minProbeInterval), maxKeepaliveInterval)
+}
+
+// getCellRole returns the role of a link of cell, such that its idle traffic fits the cell's relay.
+func getCellRole(cell *placement.Cell) transport.Role {
+	return transport.Role{HasAdvert: true, Keepalive: max(getProbeInterval(cell), keepaliveInterval), ProbeSpacing: getPollTime(cell, startShare)}
+}
+
+// getStartWindow returns the time over which the stations of a cell, which may all start together,
+// spread their first contacts with their relay.
+func getStartWindow(role transport.Role) time.Duration {
+	return clock.Scale(role.ProbeSpacing, float64(handshakeBytes)/keepaliveBytes)
+}
+
+// getPassiveKeepalive returns the keepalive of the end of a link that sends one only if the other has not.
+func getPassiveKeepalive(role transport.Role) time.Duration { return role.Keepalive + role.Keepalive/8 }
+
+// getMemberRole returns the role of a relay's links to its members.
+func (s *Survey) getMemberRole(now time.Duration) transport.Role {
+	role := getCellRole(s.cell)
+	role.IsInCell, role.MeasuresLoss, role.Keepalive = true, true, getPassiveKeepalive(role)
+	if now < s.probeUntil {
+		role.Keepalive = min(role.Keepalive, getProbeInterval(s.cell)+getProbeInterval(s.cell)/8)
+	}
+	return role
+}
+
+// updateMemberRoles starts and ends a relay's probing.
+func (s *Survey) updateMemberRoles(now clock.Now) {
+	role := s.getMemberRole(now.Mono)
+	for _, l := range s.config.Transport.ListLinks() {
+		if l.GetRole().IsInCell && l.GetRole() != role {
+			l.SetRole(now, role)
+		}
+	}
+}
+
+// keepOpen gives the link to peer a role with a keepalive. Its first handshake waits for at least delay.
+func (s *Survey) keepOpen(now clock.Now, peer *fleet.Station, role transport.Role, delay time.Duration) {
+	l := s.config.Transport.EnsureLink(peer.ID)
+	if !l.HasSession() {
+		l.DelayStart(now.Mono + delay + clock.Scale(getStartWindow(role), s.config.Random.Float64()))
+	}
+	l.SetRole(now, role)
+}
+
+// SetFleet gives each link that every decision may need its role, which keeps it open. Measurements stay.
+func (s *Survey) SetFleet(now clock.Now, self *fleet.Station, p *placement.Placement) {
+	t := s.config.Transport
+	s.self, s.conditions.Placement, s.home, s.cell, s.measuredPeers = self, p, p.FindAreaCell(self.ID), p.FindServedCell(self.ID), nil
+	s.takeover = nil
+	if s.findDeputyCell(self.ID) == nil {
+		s.deputyReport = nil
+	}
+	s.config.Timers.Set(&s.timer, now.Mono)
+	for _, l := range t.ListLinks() {
+		l.SetRole(now, transport.Role{})
+	}
+	t.SetHomeRelay(nil)
+	if s.home == nil {
+		t.SetProbeSpacing(wiredProbeSpacing)
+		for index := 0; s.cell != nil && index < len(s.cell.Members); index++ {
+			t.EnsureLink(s.cell.Members[index].ID).SetRole(now, transport.Role{MeasuresLoss: true})
+		}
+		return
+	}
+	role := getCellRole(s.home)
+	t.SetProbeSpacing(role.ProbeSpacing)
+	if wired := p.FindWiredCell(self.ID); wired != nil {
+		s.keepOpen(now, wired.Relay, transport.Role{Keepalive: role.Keepalive, ProbeSpacing: role.ProbeSpacing}, getStartWindow(role))
+	}
+	if s.isAreaRelay() {
+		s.openRelayLinks(now, role)
+	} else {
+		s.keepOpen(now, s.home.Relay, role, 0)
+		t.SetHomeRelay(t.FindLink(s.home.Relay.ID))
+	}
+}
+
+func (s *Survey) openRelayLinks(now clock.Now, role transport.Role) {
+	startWindow, memberRole := getStartWindow(role), s.getMemberRole(now.Mono)
+	for _, member := range s.cell.Members {
+		if member.ID != s.self.ID {
+			s.keepOpen(now, member, memberRole, 2*startWindow+memberContactDelay)
+		}
+	}
+	s.openPeerLinks(now, role)
+}
+
+// openPeerLinks opens the links to the nearest relays of other cells, and returns the longest delay of a first handshake.
+func (s *Survey) openPeerLinks(now clock.Now, role transport.Role) (maxDelay time.Duration) {
+	startWindow := getStartWindow(role)
+	peerCount := int(keepaliveShare * s.home.Capacity.GetCellRate() * role.Keepalive.Seconds() / keepaliveBytes * 2)
+	peers := s.conditions.Placement.ListNearestRelays(s.home.Relay, min(max(peerCount, 2*measuredPeerCount), maxWarmPeers))
+	s.measuredPeers = peers[:min(len(peers), measuredPeerCount)]
+	for rank, peer := range peers {
+		delay, peerRole := clock.Scale(startWindow, float64(rank)/float64(len(s.home.Members))), role
+		peerRole.MeasuresLoss = s.isAreaRelay() && s.isCellSmall()
+		// Of two relays the one with the lower ID goes first, so that they rarely shake hands twice.
+		if peer.ID < s.self.ID {
+			delay, peerRole.Keepalive = delay+startWindow+2*s.self.Link.GetHopTime(peer.Link, handshakeBytes), getPassiveKeepalive(role)
+		}
+		s.keepOpen(now, peer, peerRole, delay)
+		maxDelay = max(maxDelay, delay+startWindow)
+	}
+	return maxDelay
+}

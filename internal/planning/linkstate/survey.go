@@ -1,0 +1,224 @@
+// Package linkstate measures the links, and tells the stations that plan with them.
+//
+// A relay measures its own cell. What is usual for a class of link is pooled with other relays, without
+// outliers. Whatever differs from that is an anomaly of one station or cell, which affects only the plans
+// that use it, and ends with the first sample that does not show it.
+package linkstate
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+	"github.com/pelham-grid/gonogo/internal/planning/prediction"
+)
+
+// Config is everything that a Survey starts from.
+type Config struct {
+	Transport *transport.Transport
+	Scheduler *scheduler.Scheduler
+	Timers    *clock.Timers
+	Random    *rand.Rand
+	// AddLoad fills in the load of a relay's advert.
+	AddLoad func(now time.Duration, advert *wire.Advert)
+}
+
+// Survey is what one station knows of its links' and its neighbours' conditions.
+type Survey struct {
+	config Config
+	self   *fleet.Station
+	// home is the station's area cell, and cell the one that it serves. Either may be nil.
+	home, cell *placement.Cell
+	conditions prediction.Conditions
+	peers      map[fleet.StationID]*peer
+	// measuredPeers are the relays that the first measurement includes.
+	measuredPeers []*fleet.Station
+
+	forMembers, forPeers publication
+	sync                 syncEstimator
+	slowdown             slowdown
+	lostCapacity         float64
+	poolingError         time.Duration
+	ownLoss              lossExcess
+	omittedPaths         []omittedPath
+	// takeover is nil unless the station is a deputy whose relay is unreachable. deputyReport is its advert for other relays, or nil.
+	takeover     *takeover
+	deputyReport *wire.Advert
+	// sharedReorderExcess is the excess that reordering explains on two links of the cell, which may be the tower's or the relay's.
+	sharedReorderExcess float64
+
+	startedAt time.Duration
+	// queueFreeAt is when the last round trip to a member that met no queue began.
+	queueFreeAt time.Duration
+	// probeUntil is until when a relay probes its members at its fastest.
+	probeUntil time.Duration
+	timer      clock.Timer
+}
+
+// peer is what the station knows of another.
+type peer struct {
+	advert  wire.Advert
+	heardAt time.Duration
+	// isSuperseded means that the peer is a relay whose deputy has reported in its place since heardAt.
+	isSuperseded bool
+	// usedUntil is until when the peer counts as a relay that this one's decisions pass.
+	usedUntil time.Duration
+	delay     linkDelay
+	loss      lossExcess
+}
+
+// New returns a survey that starts with the first call of SetFleet.
+func New(now clock.Now, config Config) *Survey {
+	s := &Survey{config: config, peers: map[fleet.StationID]*peer{}, startedAt: now.Mono}
+	s.timer.Fire = s.update
+	return s
+}
+
+// GetConditions returns what plans rest on. The result stays current, and must not be modified.
+func (s *Survey) GetConditions() *prediction.Conditions { return &s.conditions }
+
+func (s *Survey) isAreaRelay() bool { return s.cell != nil && s.cell == s.home }
+
+func (s *Survey) ensurePeer(id fleet.StationID) *peer {
+	p := s.peers[id]
+	if p == nil {
+		p = &peer{}
+		s.peers[id] = p
+	}
+	return p
+}
+
+// RecordRoute takes in that the station relays a decision with route.
+func (s *Survey) RecordRoute(now time.Duration, route wire.Route) {
+	for _, assignment := range route {
+		if cell := s.conditions.Placement.FindAreaCell(assignment.Relay); cell != nil {
+			s.ensurePeer(cell.Relay.ID).usedUntil = now + advertLifetime
+		}
+	}
+}
+
+// HasRelayResigned reports whether the station's relay answers its keepalives without an advert, as it does once
+// its own fleet file names another relay.
+func (s *Survey) HasRelayResigned() bool {
+	if s.home == nil || s.isAreaRelay() {
+		return false
+	}
+	l := s.config.Transport.EnsureLink(s.home.Relay.ID)
+	return l.HasAckedSince(s.ensurePeer(s.home.Relay.ID).heardAt + l.GetRole().Keepalive)
+}
+
+// HandleReachability takes in that the peer of some link has been lost or has returned.
+func (s *Survey) HandleReachability(now clock.Now) {
+	if s.cell == nil {
+		s.config.Timers.Set(&s.timer, now.Mono)
+	}
+}
+
+// ReceiveAdvert reports whether the advert was valid.
+func (s *Survey) ReceiveAdvert(now clock.Now, l *transport.Link, encoded []byte) (isValid bool) {
+	var advert wire.Advert
+	if advert.Decode(encoded) != nil {
+		return false
+	}
+	// A relay that has restarted knows less than it last said.
+	if p := s.ensurePeer(l.Peer().ID); advert.IsMeasured || !p.advert.IsMeasured || len(advert.Classes) == 0 {
+		p.advert, p.heardAt, p.isSuperseded = advert, now.Mono, p.isSuperseded && !advert.IsMeasured
+	}
+	if cell := s.findDeputyCell(l.Peer().ID); cell != nil && cell != s.home && s.home != nil {
+		// The deputy has lost its relay, which an idle link would show late or never.
+		if relay := s.config.Transport.EnsureLink(cell.Relay.ID); relay.IsReachable() {
+			relay.Probe(now)
+		}
+	}
+	if s.cell == nil {
+		s.update(now)
+	}
+	return true
+}
+
+// update renews the conditions: a relay's at regular intervals, and a member's on news of its relay.
+func (s *Survey) update(now clock.Now) {
+	switch {
+	case s.cell != nil:
+		s.updateRelay(now)
+	case s.home != nil:
+		s.updateMember(now)
+	}
+}
+
+func (s *Survey) updateMember(now clock.Now) {
+	if s.findDeputyCell(s.self.ID) != nil {
+		s.updateTakeover(now)
+	}
+	s.publishMemberAdvert()
+	advert := s.ensurePeer(s.home.Relay.ID).advert
+	var deputyAnomalies []wire.Anomaly
+	switch deputy := s.findDeputyReport(s.home); {
+	case deputy != nil:
+		advert = deputy.advert
+		advert.Anomalies, deputyAnomalies = nil, advert.Anomalies
+	case !advert.IsMeasured && s.conditions.IsMeasured:
+		// A new fleet file has changed the relay.
+		advert = s.conditions.Advert
+		advert.Anomalies = nil
+	case len(advert.Classes) == 0:
+		advert.Loss = s.config.Transport.MeasureLoss(now.Mono).Probability
+	}
+	anomalies, isWatching := s.reviewRelay(now, s.home, advert.Anomalies)
+	advert.Anomalies = append(slices.Clip(anomalies), deputyAnomalies...)
+	s.setConditions(advert)
+	if isWatching {
+		s.config.Timers.Set(&s.timer, now.Mono+surveyPeriod)
+	}
+}
+
+func (s *Survey) updateRelay(now clock.Now) {
+	loss := s.config.Transport.MeasureLoss(now.Mono)
+	own := wire.Advert{Sync: s.sync.mean, Loss: loss.Probability, Fade: loss.Fade, Classes: s.measureClasses(), Slowdown: s.slowdown.getRatio(now.Mono)}
+	own.IsMeasured = s.conditions.IsMeasured || s.hasMeasured(now.Mono, own.Classes)
+	own.IntervalScale = s.conditions.IntervalScale + capacityGain*(s.config.Scheduler.GetIntervalScale()-s.conditions.IntervalScale)
+	s.config.AddLoad(now.Mono, &own)
+	s.config.Scheduler.SetIdle(own.Sharing == 0 && own.PeerCount == 0)
+	pooled := s.poolAdverts(now.Mono, &own, loss.SampleCount)
+	if pooled.IsMeasured && !s.conditions.IsMeasured {
+		// The first measured advert replaces one that may have had anomalies, so it needs its own.
+		s.setConditions(pooled)
+	}
+	if s.isAreaRelay() && s.conditions.IsMeasured {
+		s.updateReorderExcess(now.Mono)
+		own.Anomalies = s.listOwnAnomalies()
+		var ownPaths []wire.Anomaly
+		pooled.Anomalies, ownPaths = s.appendPeerAnomalies(now, slices.Clone(own.Anomalies), &pooled)
+		s.markQuietCells(now.Mono, &pooled, own.IsQueueing)
+		own.Anomalies = s.limitAnomalies(append(own.Anomalies, listReportedPaths(ownPaths)...))
+		s.updateMemberRoles(now)
+		s.probeIdleLinks(now, loss.MayHaveEnded)
+	}
+	s.setConditions(pooled)
+	s.publish(now, &s.forMembers, &pooled)
+	s.publish(now, &s.forPeers, &own)
+	if pooled.IsMeasured {
+		s.config.Timers.Set(&s.timer, now.Mono+surveyPeriod)
+	} else {
+		s.config.Timers.Set(&s.timer, now.Mono+firstSurveyPeriod)
+	}
+}
+
+func (s *Survey) setConditions(advert wire.Advert) {
+	hasLoss := func(anomaly wire.Anomaly) bool { return anomaly.Loss > 0 }
+	hadLossAnomaly := slices.ContainsFunc(s.conditions.Anomalies, hasLoss)
+	s.conditions.Advert = advert
+	if hadLossAnomaly || slices.ContainsFunc(advert.Anomalies, hasLoss) {
+		s.config.Transport.SetPeerLoss(func(peer fleet.StationID) scheduler.Loss {
+			anomaly := s.conditions.GetAnomaly(peer)
+			return scheduler.Loss{Probability: anomaly.Loss, Fade: anomaly.Fade}
+		})
+	}
+	s.config.Transport.SetLoss(s.conditions.GetLoss())
+}

@@ -1,0 +1,134 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+var (
+	slowLink = fleet.Link{Rate: 256_000, Delay: 60 * time.Millisecond}
+	fastLink = fleet.Link{Rate: 2_000_000, Delay: 20 * time.Millisecond}
+)
+
+// makeFleet puts count stations with slow links on a line and on one tower, and lets edit change each.
+func makeFleet(t *testing.T, count int, edit func(index int, station *fleet.Station)) *fleet.Fleet {
+	stations := make([]fleet.Station, count)
+	for index := range stations {
+		stations[index] = fleet.Station{
+			ID: fleet.StationID(index + 1), Name: fmt.Sprint("s", index), Link: slowLink, Tower: fleet.Tower{Name: "t", Rate: 100_000_000},
+			PublicKey: fleet.PrivateKey{1: byte(index), 2: byte(index >> 8)}.DerivePublicKey(),
+			Address:   netip.AddrPortFrom(netip.IPv6Loopback(), uint16(index+1)),
+			Location:  fleet.Location{X: float64(index)}, HasLocation: true,
+		}
+		edit(index, &stations[index])
+	}
+	f, err := fleet.New(stations)
+	require.NoError(t, err)
+	return f
+}
+
+func TestEveryMemberHasOneCellOnItsOwnTower(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		towerCount, meteredShare := 1+random.IntN(6), random.Float64()
+		f := makeFleet(t, 2+random.IntN(300), func(index int, s *fleet.Station) {
+			s.Location, s.Tower = fleet.Location{X: random.Float64(), Y: random.Float64()}, fleet.Tower{}
+			s.Link.Class, s.Link.Metered = fmt.Sprint("class", index%20), random.Float64() < meteredShare
+			switch tower := random.IntN(towerCount); {
+			case index%50 == 10:
+				s.IsCentre, s.Link = true, fastLink
+			case index%50 == 20:
+				s.RelayOnly, s.Link = true, fastLink
+			case tower > 0:
+				s.Tower = fleet.Tower{Name: fmt.Sprint("t", tower), Rate: fleet.BitRate(tower) * 1_000_000}
+			}
+		})
+		p, towerShares, relayCount := Get(f), map[fleet.Tower]float64{}, 0
+		for index := range f.Stations() {
+			s := &f.Stations()[index]
+			cell, wiredCell, served := p.FindAreaCell(s.ID), p.FindWiredCell(s.ID), p.FindServedCell(s.ID)
+			switch {
+			case p.GetClass(s) >= p.CountClasses() || p.CountClasses() > wire.MaxClasses:
+				t.Fatalf("seed %d: class %d of %d", seed, p.GetClass(s), p.CountClasses())
+			case !s.CanBeMember():
+				if cell != nil || wiredCell != nil || (served != nil) != s.RelayOnly {
+					t.Fatalf("seed %d: %+v has the cells %v, %v and %v", seed, s, cell, wiredCell, served)
+				}
+			case !slices.Contains(cell.Members, s) || cell.Relay.Tower != s.Tower || p.FindAreaCell(cell.Relay.ID) != cell || len(cell.Members) > 3*maxCellSize/2:
+				t.Fatalf("seed %d: %+v has the area cell %+v", seed, s, cell)
+			case (wiredCell != nil) != (len(f.Stations()) > 20) || wiredCell != nil && (!wiredCell.Relay.RelayOnly || !slices.Contains(wiredCell.Members, s)):
+				t.Fatalf("seed %d: %+v has the wired cell %+v", seed, s, wiredCell)
+			case served != nil:
+				towerShares[s.Tower] += served.Capacity.TowerShare
+				relayCount++
+			}
+		}
+		require.Equal(t, "the number of area relays", p.CountAreaRelays(), relayCount)
+		delete(towerShares, fleet.Tower{})
+		for tower, share := range towerShares {
+			require.Near(t, "the sum of a tower's shares", share, scheduler.GetUsableRate(tower.Rate), 1e-3)
+		}
+	}
+}
+
+func TestCellsAreCompactAndTheBestLinkRelays(t *testing.T) {
+	p := Get(makeFleet(t, 4*minCellSize, func(index int, s *fleet.Station) {
+		// The order of IDs is unrelated to the locations.
+		s.Location = fleet.Location{Y: float64(index%4*1000 + index)}
+		if index/4 == 5 {
+			s.Link = fastLink
+		}
+	}))
+	require.Equal(t, "the number of area relays", p.CountAreaRelays(), 4)
+	for _, relay := range p.relays {
+		require.Equal(t, "a relay's link rate", relay.Link.Rate, fastLink.Rate)
+		for _, member := range p.FindServedCell(relay.ID).Members {
+			require.Near(t, "a member's location", member.Location.Y, relay.Location.Y, 100)
+		}
+	}
+}
+
+func TestMeteredStationRelaysOnlyIfNoOtherWillDo(t *testing.T) {
+	const stationCount = 3 * maxCellSize
+	// The unmetered stations are the slower ones, and are all at one end of the line.
+	for _, unmeteredCount := range []int{0, 1, 3, 4, 20} {
+		p := Get(makeFleet(t, stationCount, func(index int, s *fleet.Station) {
+			if index >= unmeteredCount {
+				s.Link = fastLink
+				s.Link.Metered = true
+			}
+		}))
+		expected := max(stationCount/maxCellSize-unmeteredCount, 0)
+		if unmeteredCount == 0 {
+			expected = p.CountAreaRelays()
+		}
+		require.Equal(t, fmt.Sprintf("the number of metered relays beside %d unmetered stations", unmeteredCount), len(p.relays)-countUnmetered(p.relays), expected)
+	}
+}
+
+func TestNearestListsSkipTheStationItselfAndCentres(t *testing.T) {
+	f := makeFleet(t, 3*minCellSize+2, func(index int, s *fleet.Station) {
+		if s.IsCentre, s.RelayOnly = index == 1, index == 2; !s.CanBeMember() {
+			s.Tower = fleet.Tower{}
+		}
+	})
+	p, first := Get(f), f.FindByID(1)
+	require.Equal(t, "the neighbours", p.ListNeighbors(first, 3), []fleet.StationID{4, 5, 6})
+	require.Equal(t, "the number of no neighbours", len(p.ListNeighbors(first, 0)), 0)
+	require.Equal(t, "the nearest relays", p.ListNearestRelays(first, 5), p.relays[1:])
+	require.Equal(t, "the nearest relay", p.ListNearestRelays(f.FindByID(3*minCellSize), 1), p.relays[2:])
+}
+
+func TestFleetOfOnlyACentreHasNoCells(t *testing.T) {
+	p := Get(makeFleet(t, 1, func(_ int, s *fleet.Station) { s.IsCentre, s.Tower = true, fleet.Tower{} }))
+	require.Equal(t, "the numbers of relays and classes", []int{p.CountAreaRelays(), p.CountClasses()}, []int{0, 1})
+}

@@ -1,0 +1,100 @@
+package planner
+
+import (
+	"math"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/planning/prediction"
+)
+
+// solveCutoffs returns the level schedule of earliest execution, from the start of the levels. It is the one
+// with the shortest mean wait that the levels keep to with a probability of cutoffTargetGo, plus slack for a
+// stall. Without loss they need only lossFreeSlack.
+func (s *schedule) solveCutoffs() (cutoffs prediction.Cutoffs, lossFreeSlack float64) {
+	const maxDeviations = 10
+	future, promised, rounds := s.forecastLevelTime(), s.getPromised(), float64(s.rounds)
+	if !s.isLossCertain() {
+		// On a busy link levels can lock to the frames, and then wait a whole interval. Here that costs no refusal.
+		promised = promised.ScaleIntervals(1 / prediction.MeanBoundWait)
+	}
+	cutoffs = future.GetTangent(s.rounds, findSmallest(1, maxDeviations, func(deviationCount float64) bool {
+		return future.PredictGo(s.rounds, future.GetTangent(s.rounds, deviationCount)) >= max(cutoffTargetGo, s.request.MinGo)
+	}))
+	stallTime := s.getStallTime()
+	cutoffs.Slack = max(cutoffs.Slack, stallTime+min(max(s.getBoundSpareTime()-2*stallTime, 0), spareSlack))
+	// A loss-free run has no stall, so its bound may use up half of the slack.
+	cutoffs.Step = max(cutoffs.Step, s.period, min((promised.BoundSum(rounds)-cutoffs.Slack/2)/rounds, promised.BoundMean()))
+	lossFreeSlack = promised.GetBoundSlack(s.rounds, cutoffs.Step) + s.leaseTime
+	cutoffs.Slack = max(cutoffs.Slack, lossFreeSlack+s.backlogTime)
+	// A plan that barely reaches min_go by its deadline can afford no earlier cutoff.
+	cutoffs.Last = s.getSettleAt() - s.predictStartAt()
+	for cutoffs.Slack < cutoffs.Last && decision.RoundProbability(s.predictGo(cutoffs)) < s.request.MinGo {
+		cutoffs.Slack *= 2
+	}
+	return cutoffs, lossFreeSlack
+}
+
+// forecastLevelTime returns the expected level time, with the uncertainty of conditions that change while the decision runs.
+func (s *schedule) forecastLevelTime() prediction.LevelTime {
+	future := s.getExpected(s.interval)
+	if s.request.IsUrgent {
+		future = s.getReserved(s.interval) // A later surge must not end it.
+	}
+	var anomalyDelay time.Duration
+	for _, member := range s.memberIDs {
+		anomalyDelay = max(anomalyDelay, s.conditions.GetAnomaly(member).Delay)
+	}
+	// A member's round trip has four crossings.
+	steadyTime := max(future.Mean-future.Waiting-4*anomalyDelay.Seconds(), 0) / max(s.conditions.Slowdown, 1)
+	// What fades add to a loss-free level changes too.
+	volatileShare := 1 - min(steadyTime, s.lossFree.Mean)/future.Mean
+	volatileTime := volatileShare * volatileShare * future.Mean
+	future.Error, future.Deviation = math.Hypot(future.Error, volatileError*volatileTime), math.Hypot(future.Deviation, volatileDeviation*volatileTime)
+	return future
+}
+
+// setEarliestTimes completes a plan with earliest execution. It returns when the levels are expected to
+// start, and their cutoffs from then.
+func (s *schedule) setEarliestTimes(plan *Plan) (startAt float64, cutoffs prediction.Cutoffs) {
+	spec, start := &plan.Spec, &plan.Start
+	cutoffs, lossFreeSlack := s.solveCutoffs()
+	spec.CutoffSpan = min(toDuration(float64(s.rounds)*cutoffs.Step), decision.MaxDeadline)
+	start.Slack = toDuration(s.getFirstLevelExtra() + cutoffs.Slack + cutoffs.Step)
+	reserve := periodReserveShare * cutoffs.Slack
+	if !s.isLossCertain() {
+		reserve = max(reserve, lossFreeSlack+s.backlogTime) // Periods must not use up what the guarantee needs in a surge.
+	}
+	s.setReserve(plan, reserve)
+	return s.predictStartAt(), cutoffs
+}
+
+// setFixedTimes is setEarliestTimes for a fixed execution time. The levels start as late as a stall and the
+// spread of their total time allow, which shortens the exposure.
+func (s *schedule) setFixedTimes(plan *Plan) (startAt float64, cutoffs prediction.Cutoffs) {
+	neededTime := s.getLevelsTime() + s.getStallTime() + s.leaseTime
+	// The late start must not take the prediction below min_go.
+	for neededTime < s.getSettleAt() && decision.RoundProbability(s.predictGo(prediction.Cutoffs{Slack: math.Inf(1), Last: neededTime - time.Millisecond.Seconds()})) < s.request.MinGo {
+		neededTime *= earlierStartRatio
+	}
+	if commitAt := s.getSettleAt() - neededTime - s.getFirstLevelExtra(); commitAt > s.boundAreaExchange() {
+		plan.Spec.CommitAt = max(plan.Spec.CommitAt, toDuration(commitAt))
+	}
+	reserve := neededTime - float64(s.rounds+1)*max(s.getLevelTime(), s.period)
+	if s.request.Rounds == 0 || s.request.Deadline == 0 {
+		reserve = 0
+	}
+	s.setReserve(plan, reserve)
+	return s.predictStartWith(plan.Spec.CommitAt), prediction.Cutoffs{Slack: math.Inf(1)}
+}
+
+// setReserve sets wire.Pace.Reserve. It covers the spread of loss-free levels, and reserve if levels wait for periods.
+func (s *schedule) setReserve(plan *Plan, reserve float64) {
+	if s.period == 0 {
+		reserve = 0
+	}
+	if !s.isLossCertain() {
+		reserve = max(reserve, s.getPromised().GetBoundSlack(s.rounds, s.getLevelTime()))
+	}
+	plan.Pace.Reserve = toDuration(reserve)
+}

@@ -1,0 +1,121 @@
+package planner
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func makeEarliestRequest(p *Planner, size, rounds int, deadline time.Duration) Request {
+	request := makeRequest(p, size, rounds, deadline)
+	request.IsEarliest = true
+	return request
+}
+
+// getCutoffs returns the earliest cutoffs that the initiator can choose for levels that start at startAt.
+func getCutoffs(s *schedule, plan *Plan, startAt float64) protocol.Schedule {
+	claimedAt := clock.FromSeconds(startAt - s.getFirstLevelExtra())
+	return plan.Spec.GetSchedule(plan.Start.GetFirstCutoff(claimedAt))
+}
+
+func TestCutoffsIncreaseAndCoverTheLossFreeBoundOfEveryLevel(t *testing.T) {
+	const rounding = 0.002
+	for seed := range *seedCount {
+		random := rand.New(rand.NewPCG(seed, 1))
+		p, _ := drawPlanner(t, random)
+		for range 5 {
+			request, conditions := drawCase(random, p)
+			request.IsEarliest = true
+			s := p.chooseSchedule(request, conditions)
+			if !s.isFeasible || s.isLossCertain() {
+				continue
+			}
+			plan := s.buildPlan()
+			startAt, promised := s.boundStartAt(), s.getPromised()
+			cutoffs, previous := getCutoffs(&s, &plan, startAt), time.Duration(0)
+			for level := 1; level <= s.rounds; level++ {
+				cutoff, bound := cutoffs.GetCutoff(protocol.Level(level)), startAt+promised.BoundSum(float64(level))
+				if cutoff.Seconds() < bound-rounding || cutoff <= previous && cutoff != plan.Spec.SettleAt {
+					t.Fatalf("seed %d: cutoff %d is %v, after %v, for a bound of %g s: %+v", seed, level, cutoff, previous, bound, plan.Summarize())
+				}
+				previous = cutoff
+			}
+		}
+	}
+}
+
+func TestExpectedWaitAndExposureAreMeansOverTheThresholds(t *testing.T) {
+	const rounds = 50
+	p := newTestPlanner(t, 0, getRadioLink)
+	for _, isEarliest := range []bool{false, true} {
+		request := makeRequest(p, 30, rounds, time.Minute)
+		request.IsEarliest = isEarliest
+		s := p.chooseSchedule(request, makeConditions(p, 0.2, 0))
+		plan := s.buildPlan()
+		startAt := max(s.predictStartAt(), plan.Spec.CommitAt.Seconds())
+		cutoffs, levelTime := getCutoffs(&s, &plan, startAt), max(s.getExpected(s.interval).Mean, s.period)
+		var wait, exposure float64
+		for threshold := protocol.Level(1); threshold <= rounds; threshold++ {
+			executeAt := (cutoffs.GetCloseTime(threshold, threshold) + plan.Spec.Deadline - plan.Spec.CloseAt).Seconds()
+			wait += executeAt / rounds
+			exposure += (executeAt - startAt - float64(threshold)*levelTime) / rounds
+		}
+		require.Near(t, "ExpectedWait", plan.ExpectedWait.Seconds(), wait, 0.01)
+		require.Near(t, "ExpectedExposure", plan.ExpectedExposure.Seconds(), exposure, 0.01)
+		require.Equal(t, fmt.Sprintf("whether a wait of %v is below half of the deadline", plan.ExpectedWait), plan.ExpectedWait < request.Deadline/2, isEarliest)
+	}
+}
+
+func TestRequestIsRefusedExactlyBelowMinGo(t *testing.T) {
+	// A metered link is no hub, so min_go changes nothing else in the plan.
+	p := newTestPlanner(t, 0, func(int) fleet.Link { return fleet.Link{Rate: radioLink.Rate, Delay: radioLink.Delay, Metered: true} })
+	conditions := makeConditions(p, 0.4, 0)
+	for _, isEarliest := range []bool{false, true} {
+		request := makeRequest(p, 60, 100, 0)
+		// The deadline for a fixed time has no margin for cutoffs.
+		request.Deadline = (requirePlan(t, p, request, conditions).Spec.Deadline * 3 / 4).Truncate(time.Second)
+		request.IsEarliest, request.MinGo = isEarliest, 0.25
+		predictedGo := requirePlan(t, p, request, conditions).Spec.PredictedGo
+		require.Near(t, "the predicted GO in three quarters of the time", predictedGo, 0.77, 0.1)
+		request.MinGo = predictedGo
+		requirePlan(t, p, request, conditions)
+		request.MinGo = decision.DefaultMinGo
+		_, err := p.Plan(request, conditions)
+		require.ErrorContains(t, err, "below min_go")
+		if nearest := requireRefusal(t, err, decision.CodeInfeasible).Nearest; nearest.PredictedGo < request.MinGo {
+			t.Errorf("the nearest plan has a predicted GO of %g", nearest.PredictedGo)
+		}
+	}
+}
+
+func TestCancelTimeDelaysTheLevelsOrIsNamedInTheRefusal(t *testing.T) {
+	const cancelTime = 20 * time.Second
+	p := newTestPlanner(t, 0, getRadioLink)
+	request, conditions := makeEarliestRequest(p, 60, 50, 0), makeConditions(p, 0, 0)
+	usual := requirePlan(t, p, request, conditions)
+	request.CancelTime = cancelTime
+	delayed := requirePlan(t, p, request, conditions)
+	require.Equal(t, "CommitAt", delayed.Spec.CommitAt, cancelTime)
+	// The proposal and the votes overlap with cancel_time.
+	const maxOverlap = 4.0
+	require.Near(t, "the added deadline", (delayed.Spec.Deadline - usual.Spec.Deadline).Seconds(), cancelTime.Seconds()-maxOverlap/2, maxOverlap/2)
+	require.Near(t, "the added wait", (delayed.ExpectedWait - usual.ExpectedWait).Seconds(), cancelTime.Seconds()-maxOverlap/2, maxOverlap/2)
+	request.Deadline = cancelTime
+	_, err := p.Plan(request, conditions)
+	require.Equal(t, "the refused field", requireRefusal(t, err, decision.CodeInfeasible).Field, "cancel_time")
+}
+
+func TestPlanNamesTheUnreachableMembers(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	conditions := makeConditions(p, 0, 0)
+	conditions.Anomalies = []wire.Anomaly{{Station: p.self.ID + 2, IsUnreachable: true}, {Station: p.self.ID + 20, IsUnreachable: true}}
+	require.Equal(t, "Unreachable", new(requirePlan(t, p, makeEarliestRequest(p, 5, 20, 0), conditions)).Summarize().Unreachable, []fleet.StationID{p.self.ID + 2})
+}

@@ -1,0 +1,115 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/planning/admission"
+)
+
+// buildOffer returns the offer without its times.
+func (s *schedule) buildOffer() wire.Offer {
+	expected := s.getExpected(s.interval)
+	offer := wire.Offer{
+		Spec: decision.Spec{Members: s.memberIDs, Rounds: s.rounds, Action: s.request.Action}, Route: s.route,
+		Pace: wire.Pace{
+			Topology: s.topology, HasRoot: s.hasRoot, IsUrgent: s.request.IsUrgent, IsLossy: s.isLossCertain(),
+			LevelTime: clock.FromSeconds(s.getLevelTime()), FixedTime: clock.FromSeconds(expected.Mean - expected.Waiting),
+			Interval: clock.FromSeconds(s.interval), AreaInterval: clock.FromSeconds(s.getAreaInterval()), RelayFactor: s.area.relayFactor,
+			RoundTrip: clock.FromSeconds(s.area.roundTrip), OfferTime: min(toDuration(s.getOfferTime()), wire.MaxOfferTime), Period: clock.FromSeconds(s.period),
+		},
+	}
+	if s.topology != wire.TopologyArea {
+		offer.Hubs = s.hubs
+	} else {
+		offer.Pace.Interval = clock.FromSeconds(max(s.interval, min(s.getFastInterval(), maxRelaxation*s.interval)))
+		offer.Pace.WaitTime = clock.FromSeconds(waitConvexity * s.getPromised().Waiting)
+	}
+	if star := s.backup.star; star != nil {
+		offer.Hubs = star.hubs
+		offer.Pace.Backup = wire.Backup{
+			FirstLevel: protocol.Level(s.rounds - int(s.backup.levelCount)), LevelTime: clock.FromSeconds(s.backup.levelTime), Interval: clock.FromSeconds(star.minInterval),
+		}
+	}
+	if s.topology == wire.TopologyStar || s.topology == wire.TopologyFlood {
+		offer.Pace.Period = clock.FromSeconds(max(s.minLevelTime, directPeriodRatio*expected.Mean))
+	}
+	return offer
+}
+
+// visitCosts calls visit with the cost of offer at each relay of the area route.
+func (s *schedule) visitCosts(offer *wire.Offer, visit func(capacity scheduler.Capacity, relay *fleet.Station, links []admission.LinkCost)) {
+	p := s.planner
+	for index, assignment := range s.area.hubs {
+		relay := p.fleet.FindByID(assignment.Relay)
+		visit(p.placement.GetCapacity(relay), relay, admission.ListLinkCosts(offer, index, admission.Terms{
+			Fleet: p.fleet, Initiator: p.self.ID, Loss: s.conditions.GetLoss(), GetSlack: func(member *fleet.Station) float64 { return s.area.getSlack(relay, member) },
+		}))
+	}
+}
+
+func (s *schedule) buildPlan() Plan {
+	plan := Plan{Offer: s.buildOffer()}
+	spec, settleAt, rounds := &plan.Spec, s.getSettleAt(), float64(s.rounds)
+	spec.Deadline, spec.CloseAt, spec.SettleAt = toDuration(s.deadline), toDuration(s.getCloseAt()), toDuration(settleAt)
+	spec.CommitAt = s.getMinCommitAt()
+	spec.VoteBy = min(toDuration(s.getVoteBy()), spec.SettleAt)
+	setTimes := s.setFixedTimes
+	if s.request.IsEarliest {
+		setTimes = s.setEarliestTimes
+	}
+	startAt, cutoffs := setTimes(&plan)
+	// The initiator shows its YES only after the answer.
+	plan.Start.AnswerBy = spec.VoteBy
+	plan.Start.RouteTime = toDuration(s.predictRouteTime())
+	plan.Start.GiveUpAt = min(max(spec.VoteBy, spec.CommitAt)+toDuration(giveUpExchanges*max(s.boundAreaExchange(), s.getLevelTime())+s.getStallTime()), spec.SettleAt-time.Millisecond)
+
+	expected := s.getExpected(s.interval)
+	cutoffs.Last = settleAt - startAt
+	spec.PredictedGo = decision.RoundProbability(s.predictGo(cutoffs))
+	// One fade of a relay stalls all its levels, so the slowdown then rises without a change of the conditions.
+	if plan.Pace.IsLossy && s.topology == wire.TopologyArea && s.conditions.Fade == 0 {
+		plan.Start.forecast = forecast{expected, cutoffs, s.rounds, s.conditions.Slowdown, s.request.MinGo}
+	}
+	var meanCutoff float64
+	for threshold := 1.0; threshold <= rounds; threshold++ {
+		meanCutoff += min(cutoffs.Slack+(threshold+1)*cutoffs.Step, cutoffs.Last) / rounds
+	}
+	wait := startAt + meanCutoff + s.deadline - settleAt
+	plan.ExpectedWait = toDuration(wait)
+	plan.ExpectedExposure = toDuration(max(wait-startAt-(rounds+1)/2*max(expected.Mean, s.period), s.deadline-settleAt))
+	for index, member := range s.memberIDs {
+		if member != s.planner.self.ID && s.conditions.GetAnomaly(member).IsUnreachable {
+			plan.Unreachable |= protocol.OnlyMember(index)
+		}
+	}
+	plan.Pace.Quantize()
+	plan.ExpectedBytes = s.estimateBytes(&plan.Offer)
+	return plan
+}
+
+// estimateBytes returns the decision's offers, and its share of the frames of half its rounds.
+func (s *schedule) estimateBytes(offer *wire.Offer) int {
+	var bytes float64
+	s.visitCosts(offer, func(_ scheduler.Capacity, _ *fleet.Station, links []admission.LinkCost) {
+		for _, link := range links {
+			bytes += link.GetTotal().Sent
+		}
+	})
+	frameCount := admission.GetDirectCopies(s.conditions.GetLoss())
+	if s.topology == wire.TopologyArea || s.topology == wire.TopologyWired {
+		// Decisions on one link share frames: all of them in a period, and otherwise once the link is busy.
+		sharers := 1 + s.conditions.Sharing
+		if s.period == 0 {
+			frameCount = min(frameCount*sharers, s.getLevelTime()/s.expectedInterval)
+		}
+		frameCount /= sharers
+	}
+	const extraExchanges = 3 // The votes, the group's result and the confirmation.
+	return int(bytes + (float64(s.rounds+1)/2+extraExchanges)*s.edgeCount*frameCount*scheduler.FrameBytes)
+}

@@ -1,0 +1,214 @@
+// Package planner chooses a decision's rounds, deadline, route and pace.
+// Nothing here affects the split bound: a bad plan can only lower the chance of GO.
+package planner
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/planning/placement"
+	"github.com/pelham-grid/gonogo/internal/planning/prediction"
+)
+
+// Request is a validated request. At least one of Rounds and Deadline is set.
+type Request struct {
+	// Members is in order of ID.
+	Members []*fleet.Station
+	// MinRounds follows from the station's risk ceiling.
+	Rounds, MinRounds               int
+	Deadline, RideThrough, VoteTime time.Duration
+	Action                          string
+	// CancelTime is the least time before the levels start.
+	CancelTime time.Duration
+	// MinGo is the predicted GO probability below which the request is refused.
+	MinGo                float64
+	IsEarliest, IsUrgent bool
+	// replacesDeadline means that the caller gave a deadline, and this search is for the nearest one.
+	replacesDeadline bool
+}
+
+// Plan is the planner's answer. Its offer lacks the seals, and the parts of the spec that the request fixes.
+type Plan struct {
+	wire.Offer
+	Start Start
+	// The next fields are those of decision.Plan.
+	ExpectedBytes                  int
+	ExpectedWait, ExpectedExposure time.Duration
+	Unreachable                    protocol.MemberSet
+}
+
+// Summarize returns what a caller sees of the plan.
+func (p *Plan) Summarize() decision.Plan {
+	spec := &p.Spec
+	return decision.Plan{
+		Rounds: spec.Rounds, Deadline: spec.Deadline, VoteBy: spec.VoteBy, CommitAt: spec.CommitAt,
+		PredictedGo: spec.PredictedGo, ExpectedBytes: p.ExpectedBytes, Topology: p.Pace.Topology.String(),
+		ExpectedWait: p.ExpectedWait, ExpectedExposure: p.ExpectedExposure, Unreachable: spec.ListMembers(p.Unreachable),
+	}
+}
+
+// Planner plans the decisions that one station opens.
+type Planner struct {
+	self          *fleet.Station
+	fleet         *fleet.Fleet
+	placement     *placement.Placement
+	maxClockError time.Duration
+	planCount     int
+}
+
+// New returns the planner of self.
+func New(self *fleet.Station, f *fleet.Fleet, maxClockError time.Duration) *Planner {
+	p := &Planner{maxClockError: maxClockError}
+	p.SetFleet(self, f)
+	return p
+}
+
+// SetFleet replaces the fleet.
+func (p *Planner) SetFleet(self *fleet.Station, f *fleet.Fleet) {
+	p.self, p.fleet, p.placement = self, f, placement.Get(f)
+}
+
+// Plan returns the best plan for request under conditions.
+// If there is none it returns CodeBusy where an idle fleet would have one, and else
+// CodeInfeasible with the nearest possible plan.
+func (p *Planner) Plan(request Request, conditions *prediction.Conditions) (Plan, error) {
+	plan, err := p.findPlan(request, conditions)
+	// A refusal does not rotate the hubs, so that its nearest plan holds for the next request.
+	if err == nil {
+		p.planCount++
+	}
+	return plan, err
+}
+
+func (p *Planner) findPlan(request Request, conditions *prediction.Conditions) (Plan, error) {
+	best := p.chooseSchedule(request, conditions)
+	if best.isFeasible {
+		return best.buildPlan(), nil
+	}
+	// Keep the risk, which the equipment sets, and move the deadline.
+	free := request
+	free.Rounds, free.Deadline, free.replacesDeadline = best.rounds, 0, true
+	shortest := best
+	if request.Deadline > 0 {
+		// The two searches try different intervals, and a deadline that one has named must work.
+		if shortest = p.chooseSchedule(free, conditions); shortest.isFeasible && toDuration(shortest.deadline) <= request.Deadline {
+			shortest.deadline = request.Deadline.Seconds()
+			return shortest.buildPlan(), nil
+		}
+	}
+	if conditions.MessageShare > stormMessageShare || conditions.DirectShare > 0 || conditions.Sharing > 0 || len(conditions.Anomalies) > 0 || conditions.Slowdown > 1 {
+		idle := *conditions
+		idle.MessageShare, idle.DirectShare, idle.RelayedShare, idle.PeerCount, idle.Sharing, idle.Slowdown, idle.Anomalies = 0, 0, 0, 0, 0, 1, nil
+		for _, anomaly := range conditions.Anomalies {
+			if anomaly.Loss > 0 || anomaly.IsPath {
+				idle.Anomalies = append(idle.Anomalies, anomaly)
+			} else if !conditions.MayBeQueueing(anomaly.Station) && conditions.GetCapacityShare(anomaly.Station) >= minSteadyCapacityShare {
+				// No queue explains it, so an idle fleet would have it too.
+				anomaly.LostCapacity = 0
+				idle.Anomalies = append(idle.Anomalies, anomaly)
+			}
+		}
+		if p.chooseSchedule(request, &idle).isFeasible {
+			return Plan{}, decision.NewRetryError(decision.CodeBusy, "the area has no capacity for %d rounds in %v now", best.rounds, toDuration(best.deadline))
+		}
+	}
+	err := decision.NewError(decision.CodeInfeasible, "deadline", "%d rounds cannot finish in %v for this group", best.rounds, toDuration(best.deadline))
+	switch {
+	case request.VoteTime.Seconds() >= best.deadline:
+		err = decision.NewError(decision.CodeInfeasible, "vote_time", "%v does not fit in a deadline of %v", request.VoteTime, toDuration(best.deadline))
+	case request.CancelTime.Seconds() >= best.deadline:
+		err = decision.NewError(decision.CodeInfeasible, "cancel_time", "%v does not fit in a deadline of %v", request.CancelTime, toDuration(best.deadline))
+	case best.fitsWithoutLoss():
+		err.Message = fmt.Sprintf("%d rounds in %v have a predicted GO probability of %.3f for this group, below min_go of %g", best.rounds, toDuration(best.deadline), best.predictedGo, request.MinGo)
+	}
+	best = shortest
+	if !best.isFeasible {
+		best = p.chooseLongestSchedule(request, conditions)
+	}
+	if best.isFeasible {
+		nearest := best.buildPlan()
+		err.Nearest = new(nearest.Summarize())
+	}
+	return Plan{}, err
+}
+
+// chooseLongestSchedule returns the schedule with the most rounds that a request for decision.MaxDeadline may name.
+func (p *Planner) chooseLongestSchedule(request Request, conditions *prediction.Conditions) schedule {
+	request.Rounds, request.Deadline = 0, decision.MaxDeadline
+	longest := p.chooseSchedule(request, conditions)
+	if !longest.isFeasible {
+		return longest
+	}
+	// The model depends on Request.Rounds, so the same rounds may not fit once a request names them.
+	request.Rounds = int(findLargest(float64(request.MinRounds), float64(longest.rounds), func(rounds float64) bool {
+		request.Rounds = int(rounds)
+		return p.chooseSchedule(request, conditions).isFeasible
+	}))
+	return p.chooseSchedule(request, conditions)
+}
+
+// chooseSchedule prefers the area route, whose frames all decisions share, unless another is worth
+// its own links.
+func (p *Planner) chooseSchedule(request Request, conditions *prediction.Conditions) schedule {
+	g := p.newGroup(request, conditions)
+	areaCandidate, isFree := g.newAreaCandidate(), request.Rounds == 0 || request.Deadline == 0
+	if !isFree {
+		if rooted, isBetter := areaCandidate.solveWithRoot(); isBetter {
+			return rooted
+		}
+	}
+	area := areaCandidate.solve()
+	best := area
+	// A hub's short levels cross the link of any member that is an area relay, and wait there behind a surge
+	// of offers. A guarantee does not take that risk for a gain in time alone.
+	isSatisfied := func() bool {
+		return best.isFeasible && (isFree && conditions.IsQueueing || !isFree && best.predictedGo >= targetGo)
+	}
+	if !isSatisfied() {
+		if c := g.newDirectCandidate(wire.TopologyWired, area.candidate); c != nil {
+			best = c.solve().chooseOver(best)
+		}
+	}
+	// Under loss the relays' shared frames take all that a surge leaves, so links of its own would slow every other decision.
+	if g.capacityShare < 1 || conditions.IsQueueing && area.isLossCertain() {
+		return best
+	}
+	if !isFree && (!best.isFeasible || best.predictedGo < decision.DefaultMinGo) {
+		best = area.solveWithBackup().chooseOver(best)
+	}
+	for _, topology := range [...]wire.Topology{wire.TopologyStar, wire.TopologyFlood} {
+		if isSatisfied() {
+			break
+		}
+		// In place of a refusal, it is enough that the relays' ledgers have room for this one decision.
+		if c := g.newDirectCandidate(topology, area.candidate); c != nil && (!best.isFeasible || c.fitsTowerAtCurrentLoad() && (!isFree || c.isCheap())) {
+			best = c.solve().chooseOver(best)
+		}
+	}
+	return best
+}
+
+// chooseOver returns s if it is feasible and gains enough over other, and else other.
+func (s schedule) chooseOver(other schedule) schedule {
+	if s.isFeasible && s.isBetterThan(&other) {
+		return s
+	}
+	return other
+}
+
+func (s *schedule) isBetterThan(other *schedule) bool {
+	switch {
+	case !other.isFeasible:
+		return true
+	case s.request.Deadline == 0:
+		return s.deadline*directGain < other.deadline
+	case s.request.Rounds == 0:
+		return float64(s.rounds) > directGain*float64(other.rounds)
+	default:
+		return s.predictedGo > other.predictedGo+directGoGain
+	}
+}

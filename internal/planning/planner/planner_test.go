@@ -1,0 +1,362 @@
+package planner
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/planning/admission"
+	"github.com/pelham-grid/gonogo/internal/planning/prediction"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+var seedCount = flag.Uint64("seeds", 60, "random fleets to plan for")
+
+const (
+	testClockError = 250 * time.Millisecond
+	memberCount    = 90
+)
+
+var radioLink = fleet.Link{Rate: 256_000, Delay: 40 * time.Millisecond}
+
+// newTestPlanner puts memberCount stations on three towers, and plans for the second of them.
+func newTestPlanner(t *testing.T, wiredCount int, getLink func(index int) fleet.Link) *Planner {
+	stations := make([]fleet.Station, memberCount+wiredCount)
+	for index := range stations {
+		s := &stations[index]
+		*s = fleet.Station{
+			ID: fleet.StationID(index + 1), Name: fmt.Sprint("s", index), PublicKey: fleet.PublicKey{9, byte(index)},
+			Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(index+1)), Link: fleet.Link{Rate: 100_000_000, Delay: time.Millisecond},
+		}
+		if s.RelayOnly = index >= memberCount; !s.RelayOnly {
+			s.Link, s.Tower = getLink(index), fleet.Tower{Name: fmt.Sprint("t", index%3), Rate: 4_000_000}
+		}
+	}
+	f, err := fleet.New(stations)
+	require.NoError(t, err)
+	return New(f.FindByID(4), f, testClockError)
+}
+
+func getRadioLink(int) fleet.Link { return radioLink }
+
+// makeRequest names size stations with consecutive IDs, from the planner's own on.
+func makeRequest(p *Planner, size, rounds int, deadline time.Duration) Request {
+	request := Request{Rounds: rounds, MinRounds: 1, MinGo: decision.DefaultMinGo, Deadline: deadline, VoteTime: decision.DefaultVoteTime, Action: "close 52-1"}
+	for index := range fleet.StationID(size) {
+		request.Members = append(request.Members, p.fleet.FindByID(p.self.ID+index))
+	}
+	return request
+}
+
+func makeConditions(p *Planner, loss float64, fade time.Duration) *prediction.Conditions {
+	class := wire.ClassDelay{Mean: 5 * time.Millisecond, Deviation: 3 * time.Millisecond, Sync: 4 * time.Millisecond, SampleCount: 100}
+	return &prediction.Conditions{Placement: p.placement, Advert: wire.Advert{IsMeasured: true, Loss: loss, Fade: fade, Classes: []wire.ClassDelay{class, class, class}}}
+}
+
+func requirePlan(t *testing.T, p *Planner, request Request, conditions *prediction.Conditions) Plan {
+	t.Helper()
+	plan, err := p.Plan(request, conditions)
+	require.NoError(t, err)
+	return plan
+}
+
+func requireRefusal(t *testing.T, err error, code decision.ErrorCode) *decision.Error {
+	t.Helper()
+	refusal, ok := errors.AsType[*decision.Error](err)
+	if !ok || refusal.Code != code {
+		t.Fatalf("the error is %v, expected the code %s", err, code)
+	}
+	return refusal
+}
+
+func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+// drawPlanner returns the planner of a random fleet, and its two kinds of link.
+func drawPlanner(t *testing.T, random *rand.Rand) (*Planner, []fleet.Link) {
+	drawLink := func() fleet.Link {
+		return fleet.Link{Rate: choose[fleet.BitRate](random, 9600, 64_000, 256_000, 2_000_000), Delay: choose[time.Duration](random, 2, 40, 300) * time.Millisecond}
+	}
+	links := []fleet.Link{drawLink(), drawLink()}
+	return newTestPlanner(t, choose(random, 0, 0, 2), func(int) fleet.Link { return choose(random, links...) }), links
+}
+
+func drawCase(random *rand.Rand, p *Planner) (Request, *prediction.Conditions) {
+	request := makeRequest(p, choose(random, 2, 3, 8, 20, protocol.MaxMembers), choose(random, 2, 20, 200, protocol.MaxRounds),
+		choose(random, time.Second, 5*time.Second, 30*time.Second, 5*time.Minute, decision.MaxDeadline))
+	switch request.MinRounds = 2; random.IntN(3) {
+	case 0:
+		request.Rounds = 0
+	case 1:
+		request.Deadline = 0
+	}
+	request.RideThrough, request.VoteTime = choose(random, 0, 0, 10*time.Second), choose(random, 100*time.Millisecond, time.Second, 20*time.Second)
+	conditions := makeConditions(p, choose(random, 0, 0, 0.01, 0.3), 0)
+	if conditions.Loss > 0 {
+		conditions.Fade = choose(random, 0, 300*time.Millisecond)
+	}
+	if random.IntN(4) == 0 {
+		conditions.MessageShare, conditions.Sharing, conditions.PeerCount = random.Float64(), 100*random.Float64(), 10
+	}
+	request.IsEarliest, request.IsUrgent, request.MinGo = choose(random, false, true), choose(random, false, false, true), choose(random, 0.25, decision.DefaultMinGo, 0.999)
+	return request, conditions
+}
+
+// checkPlan returns the first property that plan lacks.
+func checkPlan(p *Planner, request Request, conditions *prediction.Conditions, plan Plan) error {
+	spec := &plan.Spec
+	spec.ID, plan.Seals = decision.NewID(time.UnixMilli(1), p.self.ID, [decision.IDRandomBytes]byte{}), make([]wire.Seal, len(spec.Members))
+	decoded, err := wire.DecodeOpening((&wire.Opening{Role: wire.RoleInitiator, ID: spec.ID, Offer: &plan.Offer}).Encode())
+	switch {
+	case err != nil:
+		return err
+	case decoded.Offer.Pace != plan.Pace || decoded.Offer.Spec.Deadline != spec.Deadline || decoded.Offer.Spec.CommitAt != spec.CommitAt:
+		return errors.New("the offer changes on the wire")
+	case !spec.GathersResults():
+		return errors.New("the spec would be taken for one of disk format 1")
+	case request.Rounds != 0 && spec.Rounds != request.Rounds || spec.Rounds < request.MinRounds || request.Deadline != 0 && spec.Deadline != request.Deadline:
+		return errors.New("the rounds or the deadline differ from the request")
+	case spec.CloseAt-spec.SettleAt < 2*testClockError+request.RideThrough || spec.CloseAt >= spec.Deadline:
+		return errors.New("the settle period or the time for saving is too short")
+	case conditions.Loss == 0 && (plan.Pace.IsLossy || spec.PredictedGo != 1):
+		return errors.New("the plan assumes loss on links that lose nothing")
+	case spec.PredictedGo < request.MinGo || plan.ExpectedBytes <= 0:
+		return errors.New("a prediction is out of range")
+	case !plan.Pace.IsLossy && spec.VoteBy < request.VoteTime:
+		return errors.New("vote_by precedes the end of vote_time")
+	case !plan.Pace.IsLossy && spec.SettleAt-max(request.VoteTime, spec.CommitAt) < time.Duration(spec.Rounds)*request.Members[0].Link.Delay:
+		return errors.New("the levels have less time than their delays")
+	}
+	return nil
+}
+
+// checkIdleLedgers returns an error if an idle relay would refuse the plan.
+func checkIdleLedgers(p *Planner, request Request, conditions *prediction.Conditions, plan Plan) (err error) {
+	s := p.chooseSchedule(request, conditions)
+	s.visitCosts(&plan.Offer, func(capacity scheduler.Capacity, relay *fleet.Station, links []admission.LinkCost) {
+		cost := admission.Cost{Links: links, DueAt: plan.Pace.OfferTime}
+		if admission.NewLedger(admission.NewCapacity(relay.ID, capacity)).Reserve(0, plan.Spec.ID, cost, false) == nil {
+			err = fmt.Errorf("the idle relay %d refuses it", relay.ID)
+		}
+	})
+	return err
+}
+
+func TestRandomRequestsGetValidPlansOrANearestOneThatWorks(t *testing.T) {
+	topologies, nearestCount := map[wire.Topology]bool{}, 0
+	// With these seeds the nearest plan has decision.MaxDeadline, or depends on the choice of a hub.
+	seeds := []uint64{172, 414, 417, 487, 521}
+	for seed := range *seedCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		random := rand.New(rand.NewPCG(seed, 0))
+		p, links := drawPlanner(t, random)
+		for range 10 {
+			request, conditions := drawCase(random, p)
+			plan, err := p.Plan(request, conditions)
+			if refusal, ok := errors.AsType[*decision.Error](err); ok && refusal.Nearest == nil {
+				continue
+			} else if ok {
+				request.Rounds, request.Deadline = refusal.Nearest.Rounds, refusal.Nearest.Deadline
+				plan, err = p.Plan(request, conditions)
+				nearestCount++
+			}
+			if err == nil {
+				err = checkPlan(p, request, conditions, plan)
+			}
+			if err == nil && !plan.Pace.IsLossy {
+				err = checkIdleLedgers(p, request, conditions, plan)
+			}
+			if size := len(request.Members); err != nil {
+				request.Members = nil
+				t.Errorf("seed %d: %v, for %d members on %v, %+v, loss %g: %+v", seed, err, size, links, request, conditions.Loss, plan.Summarize())
+			}
+			topologies[plan.Pace.Topology] = true
+		}
+	}
+	if len(topologies) < 4 || nearestCount == 0 {
+		t.Errorf("the cases covered the topologies %v and %d nearest plans", topologies, nearestCount)
+	}
+}
+
+func TestFreeDeadlineMeetsTheTargetAndGrowsWithTheDemands(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	var previous time.Duration
+	for _, c := range []struct {
+		rounds            int
+		loss              float64
+		fade, rideThrough time.Duration
+	}{{10, 0.1, 0, 0}, {50, 0.1, 0, 0}, {50, 0.4, 0, 0}, {50, 0.4, time.Second, 0}, {50, 0.4, time.Second, time.Minute}} {
+		request := makeRequest(p, 30, c.rounds, 0)
+		request.RideThrough = c.rideThrough
+		spec := requirePlan(t, p, request, makeConditions(p, c.loss, c.fade)).Spec
+		if spec.Deadline <= previous || spec.PredictedGo < targetGo-1e-4 {
+			t.Fatalf("%+v: the deadline is %v after %v, with a predicted GO of %g", c, spec.Deadline, previous, spec.PredictedGo)
+		}
+		previous = spec.Deadline
+	}
+}
+
+func TestFreeRoundsAndFreeDeadlineAgree(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	for _, loss := range []float64{0, 0.2} {
+		deadline := requirePlan(t, p, makeRequest(p, 30, 100, 0), makeConditions(p, loss, 0)).Spec.Deadline
+		require.Near(t, "the rounds for that deadline", float64(requirePlan(t, p, makeRequest(p, 30, 0, deadline), makeConditions(p, loss, 0)).Spec.Rounds), 100, 25)
+	}
+}
+
+func TestSpareTimeDelaysTheLevels(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	if spec := requirePlan(t, p, makeRequest(p, 10, 20, 10*time.Minute), makeConditions(p, 0.1, 0)).Spec; spec.CommitAt < 9*time.Minute {
+		t.Errorf("20 rounds in 10 minutes start at %v", spec.CommitAt)
+	}
+}
+
+func TestRefusalIsBusyOnlyIfAnIdleFleetHasAPlan(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	idle := makeConditions(p, 0, 0)
+	_, err := p.Plan(makeRequest(p, 5, 100, 2*time.Second), idle)
+	nearest := requireRefusal(t, err, decision.CodeInfeasible).Nearest
+	require.Equal(t, "the rounds of the nearest plan", nearest.Rounds, 100)
+	loaded := makeConditions(p, 0, 0)
+	loaded.MessageShare, loaded.DirectShare, loaded.Sharing = 0.7, 1, 50
+	_, err = p.Plan(makeRequest(p, 5, 100, nearest.Deadline), loaded)
+	if requireRefusal(t, err, decision.CodeBusy).RetryAfter <= 0 {
+		t.Error("the busy refusal has no RetryAfter")
+	}
+	_, err = p.Plan(makeRequest(p, 5, 100, 2*time.Second), loaded)
+	_ = requireRefusal(t, err, decision.CodeInfeasible)
+}
+
+func TestSlowMemberIsBusyOnlyIfAQueueMayExplainIt(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	request := makeRequest(p, 5, 100, 0)
+	request.Deadline = requirePlan(t, p, request, makeConditions(p, 0, 0)).Spec.Deadline
+	member := request.Members[len(request.Members)-1].ID
+	for _, anomaly := range []wire.Anomaly{{Station: member, Delay: time.Second / 2}, {Station: member, Sync: time.Second / 2}} {
+		conditions := makeConditions(p, 0, 0)
+		conditions.Anomalies = []wire.Anomaly{anomaly}
+		_, err := p.Plan(request, conditions)
+		if nearest := requireRefusal(t, err, decision.CodeInfeasible).Nearest; nearest.Deadline <= request.Deadline {
+			t.Errorf("the nearest deadline with %+v is %v, expected more than %v", anomaly, nearest.Deadline, request.Deadline)
+		}
+		conditions.IsQueueing = true
+		_, err = p.Plan(request, conditions)
+		_ = requireRefusal(t, err, decision.CodeBusy)
+		conditions.IsQueueing = false
+		conditions.Anomalies = append(conditions.Anomalies, wire.Anomaly{Station: p.placement.FindAreaCell(member).Relay.ID, IsCellWide: true, LostCapacity: 0.5})
+		_, err = p.Plan(request, conditions)
+		_ = requireRefusal(t, err, decision.CodeBusy)
+	}
+}
+
+func TestMeteredMembersCarryNoLevelsOfOthers(t *testing.T) {
+	for _, isMetered := range []bool{false, true} {
+		p := newTestPlanner(t, 0, func(index int) fleet.Link {
+			return fleet.Link{Rate: radioLink.Rate, Delay: radioLink.Delay, Metered: isMetered && index >= 3}
+		})
+		topology := requirePlan(t, p, makeRequest(p, 5, 100, 0), makeConditions(p, 0, 0)).Pace.Topology
+		require.Equal(t, fmt.Sprint("whether the route is the area's, if isMetered is ", isMetered), topology == wire.TopologyArea, isMetered)
+	}
+}
+
+func TestRouteWithOneRelayNamesAStandby(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	request := makeRequest(p, 1, 20, 0)
+	request.Members = append(request.Members, p.fleet.FindByID(p.self.ID+3))
+	route := requirePlan(t, p, request, makeConditions(p, 0, 0)).Route
+	if len(route) != 2 || route[0].Members != protocol.AllMembers(2) || route[1].Members != 0 || route[0].Relay == route[1].Relay {
+		t.Errorf("the route is %+v", route)
+	}
+}
+
+func TestSlowStationLengthensOnlyThePlansOfItsGroups(t *testing.T) {
+	const size, rounds, extra = 30, 50, 200 * time.Millisecond
+	p := newTestPlanner(t, 0, getRadioLink)
+	getDeadline := func(anomalies ...wire.Anomaly) time.Duration {
+		conditions := makeConditions(p, 0, 0)
+		conditions.Anomalies, p.planCount = anomalies, 0 // The choice of a hub rotates with planCount.
+		return requirePlan(t, p, makeRequest(p, size, rounds, 0), conditions).Spec.Deadline
+	}
+	usual := getDeadline()
+	if slow := getDeadline(wire.Anomaly{Station: p.self.ID + 1, Delay: extra}); slow < usual+rounds*extra {
+		t.Errorf("the deadline is %v with a slow member, and %v without", slow, usual)
+	}
+	require.Equal(t, "the deadline with a slow non-member", getDeadline(wire.Anomaly{Station: p.self.ID + size, Delay: extra}), usual)
+}
+
+func TestStalledSyncDoesNotCloseDecisionsEarly(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	conditions := makeConditions(p, 0, 0)
+	conditions.Classes[0].Sync = 6 * time.Second
+	spec := requirePlan(t, p, makeRequest(p, 5, 5, 5*time.Minute), conditions).Spec
+	require.Equal(t, "close margin", spec.Deadline-spec.CloseAt, 3*time.Second)
+}
+
+func TestCloseMarginDoesNotShrinkWithTheRounds(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	conditions := makeConditions(p, 0, 0)
+	conditions.Anomalies = []wire.Anomaly{{Station: p.self.ID, Sync: 50 * time.Millisecond}}
+	getMargin := func(rounds int) time.Duration {
+		spec := requirePlan(t, p, makeRequest(p, 10, rounds, 5*time.Minute), conditions).Spec
+		return spec.Deadline - spec.CloseAt
+	}
+	require.Equal(t, "close margin with 200 rounds", getMargin(200), getMargin(2))
+}
+
+func TestObservedSlowdownLengthensAFreeDeadlineAndStartsTheLevelsEarlier(t *testing.T) {
+	p := newTestPlanner(t, 0, getRadioLink)
+	conditions := makeConditions(p, 0.2, 0)
+	conditions.Sharing = 10 // A busy area uses the area route.
+	usual := requirePlan(t, p, makeRequest(p, 20, 50, 0), conditions).Spec
+	conditions.Slowdown = 1.5
+	slow := requirePlan(t, p, makeRequest(p, 20, 50, 0), conditions).Spec
+	if ratio := float64(slow.SettleAt-max(slow.CommitAt, decision.DefaultVoteTime)) / float64(usual.SettleAt-max(usual.CommitAt, decision.DefaultVoteTime)); ratio < 1.5 || ratio > 2 {
+		t.Errorf("the levels get %g times as long, expected 1.5 to 2", ratio)
+	}
+}
+
+func TestRefusalDoesNotChangeTheNextPlan(t *testing.T) {
+	p := newTestPlanner(t, 0, getCellularLink)
+	request, conditions := makeRequest(p, 30, 100, 22*time.Second), makeConditions(p, 0, 0)
+	expected := requirePlan(t, p, request, conditions).Hubs
+	require.Equal(t, "whether the next plan has the same hubs", slices.Equal(requirePlan(t, p, request, conditions).Hubs, expected), false)
+	p = newTestPlanner(t, 0, getCellularLink)
+	_, err := p.Plan(makeRequest(p, 30, 100, time.Second), conditions)
+	_ = requireRefusal(t, err, decision.CodeInfeasible)
+	require.Equal(t, "the hubs after a refusal", requirePlan(t, p, request, conditions).Hubs, expected)
+}
+
+func TestLessLossNeverTurnsAStormPlanIntoARefusal(t *testing.T) {
+	p := newTestPlanner(t, 0, func(index int) fleet.Link {
+		if index%10 < 7 {
+			return fleet.Link{Rate: 1_000_000, Delay: 20 * time.Millisecond}
+		}
+		return fleet.Link{Rate: 256_000, Delay: 45 * time.Millisecond}
+	})
+	for _, size := range []int{5, 20, 40} {
+		for _, deadline := range []time.Duration{15 * time.Second, 16 * time.Second, 30 * time.Second} {
+			for _, isEarliest := range []bool{false, true} {
+				for _, loss := range []float64{0.2, 0.1, 0.05, 0.02, 0.005, 0.001, 0} {
+					request, conditions := makeRequest(p, size, 50, deadline), makeConditions(p, loss, 0)
+					request.IsEarliest = isEarliest
+					conditions.Classes[1].Mean, conditions.Classes[1].Deviation = 10*time.Millisecond, 6*time.Millisecond
+					conditions.MessageShare, conditions.Sharing, conditions.IntervalScale = 0.25, 30, 1
+					if _, err := p.Plan(request, conditions); err != nil {
+						t.Errorf("%d members at a loss of %g, with IsEarliest %t: %v", size, loss, isEarliest, err)
+					}
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/planning/prediction"
+)
+
+// Start tells the initiator how to start the levels. Its times count from the decision's creation.
+type Start struct {
+	// RouteTime is how long an idle route needs for its answer.
+	RouteTime time.Duration
+	// AnswerBy is when the wait for the route's answer ends at the latest.
+	AnswerBy time.Duration
+	// GiveUpAt is when a YES that was given at vote_by would have arrived.
+	GiveUpAt time.Duration
+	// The first cutoff is Slack after the initiator's claim.
+	Slack    time.Duration
+	forecast forecast
+}
+
+// forecast holds the inputs of a plan's predicted GO probability. It is zero for a plan that is not predicted again.
+type forecast struct {
+	levelTime       prediction.LevelTime
+	cutoffs         prediction.Cutoffs
+	rounds          int
+	slowdown, minGo float64
+}
+
+// MeetsMinGo reports whether the plan still reaches its request's MinGo under conditions.
+func (s *Start) MeetsMinGo(conditions *prediction.Conditions) bool {
+	f := &s.forecast
+	return f.slowdown == 0 || conditions.Slowdown < minSlowdownRise*f.slowdown || f.levelTime.Scale(conditions.Slowdown/f.slowdown).PredictGo(f.rounds, f.cutoffs) >= f.minGo
+}
+
+// GetFirstCutoff returns the first cutoff of a schedule whose initiator claims level 0 at claimedAt.
+func (s *Start) GetFirstCutoff(claimedAt time.Duration) time.Duration {
+	return toDuration((claimedAt + s.Slack).Seconds())
+}

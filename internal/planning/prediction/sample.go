@@ -1,0 +1,346 @@
+package prediction
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+)
+
+const (
+	// A sample runs as many levels as hopBudget allows, within these limits. Levels vary far more in
+	// fades, so the budget is then fadeBudgetFactor times as large.
+	hopBudget                        = 3000
+	fadeBudgetFactor                 = 6
+	minSampleLevels, maxSampleLevels = 12, 300
+	// A sampled fade lasts at most maxSampledFadeLevels levels on average.
+	maxSampledFadeLevels = 4
+	// A bound adds the sample's error to every level, so it gets boundBudgetFactor times the budget.
+	boundBudgetFactor = 4
+	// timeoutHops is about the transport's timeout, in hops of the link.
+	timeoutHops = 3
+	// minBoundWait is the least part of an interval that a bound allows for a wait for a frame. It covers the
+	// frames of other links that go first, and the bytes that other decisions add.
+	minBoundWait = 0.3
+	// MeanBoundWait is the mean of that wait.
+	MeanBoundWait = (minBoundWait + 1) / 2
+	// measurementErrorGain is the error of a level time over that of the mean of one crossing.
+	measurementErrorGain = 3
+	// maxSampleCopies ends a hop under total loss.
+	maxSampleCopies = 32
+)
+
+// Hub is a station that merges levels.
+type Hub struct {
+	Crossing
+	// Interval is the time between its frames to its slowest members, and PeerInterval to other hubs.
+	Interval, PeerInterval float64
+	// PathDelay is added to a hop to another hub, unless the PathDelay of that hub is higher.
+	PathDelay float64
+}
+
+// Member is one member of a Group.
+type Member struct {
+	Crossing
+	// Hub is an index into Group.Hubs. IsHub means that the member is that station itself.
+	Hub   int
+	IsHub bool
+	Slack float64
+}
+
+// Group is the stations that one decision's levels pass.
+type Group struct {
+	Hubs    []Hub
+	Members []Member
+	// Sharing is the number of other decisions on a link.
+	Sharing float64
+	// With HasRoot the hubs exchange their reports through the one with the index Root.
+	HasRoot bool
+	Root    int
+}
+
+// instant is a time, and how much of the chain of events that led to it was waiting for frames.
+type instant struct{ at, waiting float64 }
+
+func getLater(a, b instant) instant {
+	if b.at > a.at {
+		return b
+	}
+	return a
+}
+
+type hopKind uint8
+
+const (
+	hopToMember hopKind = iota
+	// hopToHub is a reply, which waits for no interval of its own.
+	hopToHub
+	hopToPeer
+)
+
+type span struct{ start, end float64 }
+
+// sampledLink is one station's link, with the fades that have been drawn so far.
+type sampledLink struct {
+	Crossing
+	fades []span
+	// drawnUntil is the end of the last fade.
+	drawnUntil float64
+	// nextLevelAt is the earliest time at which a member's hub may send it another level.
+	nextLevelAt float64
+}
+
+type sampler struct {
+	random     rand.PCG
+	redundancy scheduler.Redundancy
+	// fade is the mean length of a fade, and gap of the time between two.
+	fade, gap float64
+	// A value causes ownCopyCount frames, and so does each of sharing other decisions in a round trip.
+	ownCopyCount int
+	sharing      float64
+	// minWait is the least part of an interval that a value waits for its first frame.
+	minWait float64
+}
+
+func (s *sampler) drawUniform() float64 { return float64(s.random.Uint64()>>11) / (1 << 53) }
+
+func (s *sampler) drawExponential(mean float64) float64 { return -mean * math.Log(1-s.drawUniform()) }
+
+// drawDelay draws a uniform delay with the link's mean and deviation.
+func (s *sampler) drawDelay(link *sampledLink) float64 {
+	return link.Delay + link.Deviation*2*math.Sqrt(3)*(s.drawUniform()-0.5)
+}
+
+// getFadeLeft returns how long the link stays faded after the given time.
+func (s *sampler) getFadeLeft(link *sampledLink, at float64) float64 {
+	for link.drawnUntil <= at {
+		start := link.drawnUntil + s.drawExponential(s.gap)
+		link.drawnUntil = start + s.drawExponential(s.fade)
+		link.fades = append(link.fades, span{start, link.drawnUntil})
+	}
+	for _, fade := range link.fades {
+		if at < fade.end {
+			if at >= fade.start {
+				return fade.end - at
+			}
+			break
+		}
+	}
+	return 0
+}
+
+// drawHop returns when a value that is ready at from reaches to. It follows the scheduler's rules.
+func (s *sampler) drawHop(ready instant, from, to *sampledLink, interval, slack float64, kind hopKind) instant {
+	demand := scheduler.Demand{Interval: clock.FromSeconds(interval + slack)}
+	sent, share := ready, interval/(interval+slack)
+	wait := func(seconds float64) { sent.at, sent.waiting = sent.at+seconds, sent.waiting+share*seconds }
+	if kind != hopToHub {
+		wait(s.minWait*interval + s.drawUniform()*((1-s.minWait)*interval+slack))
+	}
+	if kind == hopToMember {
+		// However fast the member answers, each level needs a frame of its own.
+		wait(max(to.nextLevelAt-sent.at, 0))
+		to.nextLevelAt = sent.at + interval + slack
+	}
+	if s.fade > 0 {
+		overdueAt := sent.at + timeoutHops*(from.Delay+to.Delay)
+		for range maxSampleCopies {
+			fadeLeft := max(s.getFadeLeft(from, sent.at), s.getFadeLeft(to, sent.at+from.Delay))
+			if fadeLeft == 0 {
+				break
+			}
+			sent.at += fadeLeft
+			spacing := min(s.redundancy.GetSpacing(&demand, 1, 1).Seconds(), max(overdueAt-sent.at, s.redundancy.GetOverdueSpacing(&demand, 1, 1).Seconds()))
+			wait(s.drawUniform() * spacing)
+		}
+		return instant{sent.at + s.drawDelay(from) + s.drawDelay(to), sent.waiting}
+	}
+	// With jitter a later copy may arrive first.
+	first, leastDelay := instant{at: math.Inf(1)}, from.Delay+to.Delay-from.Deviation-to.Deviation
+	for copyCount := 1; sent.at+leastDelay < first.at; copyCount++ {
+		if s.drawUniform() >= s.redundancy.Probability || copyCount == maxSampleCopies {
+			if at := sent.at + s.drawDelay(from) + s.drawDelay(to); at < first.at {
+				first = instant{at, sent.waiting}
+			}
+		}
+		if s.minWait > 0 {
+			break // A bound counts on no second copy.
+		}
+		wait(interval + slack)
+		if copyCount >= s.ownCopyCount && !math.IsInf(first.at, 1) {
+			// From here on only the frames of other decisions could overtake the copy that is on its way.
+			sent.at += max(2*(from.Delay+to.Delay)/(1+s.sharing*float64(s.ownCopyCount))-interval-slack, 0)
+		}
+	}
+	return first
+}
+
+// drawReport returns when a report that is ready at the hub sender reaches the hub receiver.
+func (g *Group) drawReport(s *sampler, links []sampledLink, ready instant, sender, receiver int) instant {
+	ready.at += max(g.Hubs[sender].PathDelay, g.Hubs[receiver].PathDelay)
+	return s.drawHop(ready, &links[sender], &links[receiver], max(g.Hubs[sender].PeerInterval, g.Hubs[receiver].PeerInterval), 0, hopToPeer)
+}
+
+// exchangeDirectly sets when each hub creates the next level, from when each has collected the last.
+func (g *Group) exchangeDirectly(s *sampler, links []sampledLink, collected, created []instant) {
+	for receiver := range g.Hubs {
+		created[receiver] = collected[receiver]
+		for sender := range g.Hubs {
+			if sender != receiver {
+				created[receiver] = getLater(created[receiver], g.drawReport(s, links, collected[sender], sender, receiver))
+			}
+		}
+	}
+}
+
+// exchangeThroughRoot is exchangeDirectly for a group with a root, which tells each hub when all others have reported.
+func (g *Group) exchangeThroughRoot(s *sampler, links []sampledLink, collected, created []instant) {
+	last, secondLast, lastSender := collected[g.Root], collected[g.Root], g.Root
+	for sender := range g.Hubs {
+		if sender == g.Root {
+			continue
+		}
+		if at := g.drawReport(s, links, collected[sender], sender, g.Root); at.at > last.at {
+			last, secondLast, lastSender = at, last, sender
+		} else {
+			secondLast = getLater(secondLast, at)
+		}
+	}
+	for receiver := range g.Hubs {
+		switch receiver {
+		case g.Root:
+			created[receiver] = last
+		case lastSender:
+			created[receiver] = getLater(collected[receiver], g.drawReport(s, links, secondLast, g.Root, receiver))
+		default:
+			created[receiver] = g.drawReport(s, links, last, g.Root, receiver)
+		}
+	}
+}
+
+// Sample runs the group's levels with random delays and losses. The same input gives the same result.
+func (g *Group) Sample(loss scheduler.Loss) LevelTime {
+	// Long fades are too rare for a sample. Shorter ones at the same loss give the same mean, and a variance in proportion.
+	sampled := loss
+	sampled.Fade = min(loss.Fade, clock.FromSeconds(maxSampledFadeLevels*g.GetPathTime()))
+	levelTime := g.sample(sampled, 0)
+	if sampled.Fade < loss.Fade {
+		levelTime.Deviation *= math.Sqrt(float64(loss.Fade) / float64(sampled.Fade))
+	}
+	// A run meets so many fades of the sampled length that their sum is normal.
+	levelTime.Stall = (loss.Fade - sampled.Fade).Seconds()
+	relativeError := math.Hypot(modelError, fadeModelError*math.Sqrt(loss.Fade.Seconds())*min(levelTime.Deviation/levelTime.Mean*4, 1))
+	levelTime.Error = math.Hypot(levelTime.Error, relativeError*levelTime.Mean)
+	return levelTime
+}
+
+// SampleLossFree is Sample for a bound: nothing is lost, and the relays are as full as they may be.
+func (g *Group) SampleLossFree() LevelTime {
+	return g.sample(scheduler.Loss{}, minBoundWait)
+}
+
+// GetPathTime returns the mean delays and sync on the longest path of one level, without waits for frames.
+func (g *Group) GetPathTime() float64 {
+	var longest float64
+	for _, member := range g.Members {
+		path, hub := member.Sync, g.Hubs[member.Hub].Delay
+		if !member.IsHub {
+			path += 2 * (hub + member.Delay)
+		}
+		longest = max(longest, path)
+		for index, other := range g.Hubs {
+			if index != member.Hub {
+				longest = max(longest, path+hub+other.Delay+max(g.Hubs[member.Hub].PathDelay, other.PathDelay))
+			}
+		}
+	}
+	return longest
+}
+
+// getMeasurementError returns the standard error that the measurements of the links leave in a level's time.
+func (g *Group) getMeasurementError() float64 {
+	var hubError, memberError float64
+	for _, hub := range g.Hubs {
+		hubError = max(hubError, hub.Deviation*hub.Error)
+	}
+	for _, member := range g.Members {
+		memberError = max(memberError, member.Deviation*member.Error)
+	}
+	// A level has up to a round trip and a half, whose mean and whose deviation are both uncertain.
+	return measurementErrorGain * math.Hypot(hubError, memberError)
+}
+
+func (g *Group) sample(loss scheduler.Loss, minWait float64) LevelTime {
+	s := sampler{random: *rand.NewPCG(1, uint64(len(g.Members))), redundancy: scheduler.NewRedundancy(loss), minWait: minWait}
+	for s.sharing = g.Sharing; s.redundancy.NeedsCopy(&scheduler.Demand{Assurance: scheduler.TypicalAssurance}, s.ownCopyCount, false); {
+		s.ownCopyCount++
+	}
+	budget := hopBudget
+	if minWait > 0 {
+		budget *= boundBudgetFactor
+	}
+	if linkLoss := 1 - math.Sqrt(1-min(loss.Probability, 0.9)); loss.Fade > 0 && linkLoss > 0 {
+		s.fade, budget = loss.Fade.Seconds(), budget*fadeBudgetFactor
+		s.gap = s.fade * (1 - linkLoss) / linkLoss
+	}
+	hubCount := len(g.Hubs)
+	links := make([]sampledLink, hubCount+len(g.Members))
+	for index, hub := range g.Hubs {
+		links[index].Crossing = hub.Crossing
+	}
+	for index, member := range g.Members {
+		links[hubCount+index].Crossing = member.Crossing
+	}
+	reportCount := hubCount * (hubCount - 1)
+	if g.HasRoot {
+		reportCount = 2 * (hubCount - 1)
+	}
+	levelCount := min(max(budget/(2*len(g.Members)+reportCount), minSampleLevels), maxSampleLevels)
+	created, collected := make([]instant, hubCount), make([]instant, hubCount)
+	var previous, start instant
+	var sumOfSquares float64
+	// The first level is left out: all hubs start it at once, which later levels do not.
+	for level := -1; level < levelCount; level++ {
+		copy(collected, created)
+		for index := range g.Members {
+			member := &g.Members[index]
+			hub, at := &links[member.Hub], created[member.Hub]
+			interval, link := g.Hubs[member.Hub].Interval, &links[hubCount+index]
+			if !member.IsHub {
+				at = s.drawHop(at, hub, link, interval, member.Slack, hopToMember)
+			}
+			at.at += member.Sync * (1 + 2*s.drawUniform()*syncVariation)
+			if !member.IsHub {
+				at = s.drawHop(at, link, hub, interval, member.Slack, hopToHub)
+			}
+			collected[member.Hub] = getLater(collected[member.Hub], at)
+		}
+		if g.HasRoot {
+			g.exchangeThroughRoot(&s, links, collected, created)
+		} else {
+			g.exchangeDirectly(&s, links, collected, created)
+		}
+		var mean instant
+		earliest := math.Inf(1)
+		for _, at := range created {
+			earliest = min(earliest, at.at)
+			mean.at, mean.waiting = mean.at+at.at/float64(hubCount), mean.waiting+at.waiting/float64(hubCount)
+		}
+		for index := range links {
+			for link := &links[index]; len(link.fades) > 0 && link.fades[0].end < earliest; {
+				link.fades = link.fades[:copy(link.fades, link.fades[1:])]
+			}
+		}
+		if level < 0 {
+			start = mean
+		} else {
+			sumOfSquares += (mean.at - previous.at) * (mean.at - previous.at)
+		}
+		previous = mean
+	}
+	count := float64(levelCount)
+	mean := (previous.at - start.at) / count
+	deviation := math.Sqrt(max(sumOfSquares/count-mean*mean, 0))
+	return LevelTime{Mean: mean, Deviation: deviation, Waiting: min(max((previous.waiting-start.waiting)/count, 0), mean), Error: math.Hypot(deviation/math.Sqrt(count), g.getMeasurementError())}
+}

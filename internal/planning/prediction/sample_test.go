@@ -1,0 +1,145 @@
+package prediction
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+const testDelay = 0.03
+
+// makeGroup spreads memberCount like members over hubCount hubs.
+func makeGroup(hubCount, memberCount int, crossing Crossing, interval float64) *Group {
+	g := &Group{}
+	for range hubCount {
+		g.Hubs = append(g.Hubs, Hub{Crossing: crossing, Interval: interval, PeerInterval: interval})
+	}
+	for index := range memberCount {
+		g.Members = append(g.Members, Member{Crossing: crossing, Hub: index % hubCount})
+	}
+	return g
+}
+
+func TestLevelTakesTwoHopsThroughOneHubAndThreeThroughSeveral(t *testing.T) {
+	for hubCount, hopCount := range map[int]float64{1: 2, 2: 3, 5: 3} {
+		sample := makeGroup(hubCount, 10, Crossing{Delay: testDelay}, 1e-9).Sample(scheduler.Loss{})
+		require.Near(t, "the mean", sample.Mean, hopCount*2*testDelay, 1e-6)
+		require.Near(t, "the deviation and the waiting", sample.Deviation+sample.Waiting, 0, 1e-6)
+	}
+}
+
+func TestOneMemberWaitsHalfAnIntervalAndOneMoreForEachLostFrame(t *testing.T) {
+	const interval = 0.05
+	for _, loss := range []float64{0, 0.2, 0.5} {
+		sample := makeGroup(1, 1, Crossing{Delay: testDelay}, interval).Sample(scheduler.Loss{Probability: loss})
+		// Each of two hops has a geometric number of lost frames. Only the hub's has a uniform wait too, since the other is a reply.
+		waiting, deviation := interval*(0.5+2*loss/(1-loss)), interval*math.Sqrt(1.0/12+2*loss/(1-loss)/(1-loss))
+		require.Near(t, "the mean", sample.Mean, 4*testDelay+waiting, 4*sample.Error)
+		require.Near(t, "the waiting", sample.Waiting, waiting, 4*sample.Error)
+		require.Near(t, "the deviation", sample.Deviation, deviation, 0.25*deviation)
+	}
+}
+
+func TestLossFreeLevelTakesAtLeastTheLongestFrameSpacing(t *testing.T) {
+	const interval, slack = 0.08, 0.11
+	g := makeGroup(1, 2, Crossing{Delay: 0.001}, interval)
+	g.Members[0].Slack = slack
+	require.Near(t, "the mean", g.SampleLossFree().Mean, interval+slack+0.0005, 0.0005)
+}
+
+func TestLevelWaitsForTheSlowestMember(t *testing.T) {
+	const interval, memberCount = 0.05, 20
+	// The maximum of n uniform waits has a mean of n/(n+1).
+	const expected = interval * memberCount / (memberCount + 1)
+	sample := makeGroup(1, memberCount, Crossing{Delay: testDelay}, interval).Sample(scheduler.Loss{})
+	require.Near(t, "the mean", sample.Mean, 4*testDelay+expected, 4*sample.Error)
+}
+
+func TestLossAndFadesOnlySlowLevels(t *testing.T) {
+	g, previous := makeGroup(3, 20, Crossing{Delay: testDelay, Deviation: 0.005, Sync: 0.005}, 0.02), 0.0
+	for _, loss := range []scheduler.Loss{{}, {Probability: 0.1}, {Probability: 0.3}, {Probability: 0.3, Fade: 200 * time.Millisecond}, {Probability: 0.3, Fade: time.Second}} {
+		sample := g.Sample(loss)
+		require.Equal(t, "a second sample", g.Sample(loss), sample)
+		if !(sample.Mean > previous) {
+			t.Fatalf("%+v: the mean is %g, after %g", loss, sample.Mean, previous)
+		}
+		previous = sample.Mean
+	}
+	for _, loss := range []scheduler.Loss{{Probability: 1}, {Probability: 1, Fade: time.Second}} {
+		if mean := g.Sample(loss).Mean; !(mean > 1) || math.IsInf(mean, 0) {
+			t.Errorf("%+v: the mean is %g", loss, mean)
+		}
+	}
+}
+
+func TestScaleIntervalsAgreesWithASampleAtTheScaledInterval(t *testing.T) {
+	crossing, loss := Crossing{Delay: testDelay, Deviation: 0.005}, scheduler.Loss{Probability: 0.2}
+	for _, factor := range []float64{0.5, 2} {
+		expected := makeGroup(2, 10, crossing, 0.04*factor).Sample(loss).Mean
+		require.Near(t, "the scaled mean", makeGroup(2, 10, crossing, 0.04).Sample(loss).ScaleIntervals(factor).Mean, expected, 0.1*expected)
+	}
+}
+
+func TestBoundIsAboveTheSampleWithoutLoss(t *testing.T) {
+	link := fleet.Link{Rate: 256_000, Delay: 30 * time.Millisecond}
+	for _, class := range []wire.ClassDelay{{}, {SampleCount: 255, Sync: time.Millisecond}, {SampleCount: 5, Mean: 20 * time.Millisecond, Deviation: 12 * time.Millisecond, Sync: 80 * time.Millisecond}} {
+		for _, size := range [][2]int{{1, 2}, {1, 64}, {4, 8}, {16, 64}} {
+			t.Run(fmt.Sprint(class, size), func(t *testing.T) {
+				c, hubCount := NewCrossing(link, class), size[0]
+				tail := NewTail(size[1], 10_000)
+				bound := tail.BoundRoundTrip(c, c)
+				if hubCount > 1 {
+					bound += tail.BoundHop(c, c)
+				}
+				if mean := makeGroup(hubCount, size[1], c, 1e-9).Sample(scheduler.Loss{}).Mean; mean > bound || bound > 3*mean {
+					t.Errorf("the bound is %g for a sample of %g", bound, mean)
+				}
+				if NewTail(size[1], 10).BoundRoundTrip(c, c) <= tail.BoundRoundTrip(c, c) {
+					t.Error("the bound for few rounds is not above that for many")
+				}
+			})
+		}
+	}
+}
+
+func TestPredictedGoIsTheShareOfThresholdsThatIsReached(t *testing.T) {
+	predictGo := func(level LevelTime, seconds float64) float64 {
+		return level.PredictGo(100, Cutoffs{Slack: math.Inf(1), Last: seconds})
+	}
+	level := LevelTime{Mean: 0.2, Deviation: 0.05}
+	for seconds, expected := range map[float64]float64{-1: 0, 0: 0, 5: 0.25, 10: 0.5, 40: 1} {
+		require.Near(t, "the GO probability", predictGo(level, seconds), expected, 0.01)
+	}
+	for seconds := 1.0; seconds < 40; seconds++ {
+		if earlier, later := predictGo(level, seconds), predictGo(level, seconds+1); later < earlier-1e-9 {
+			t.Fatalf("the GO probability falls from %g to %g after %g s", earlier, later, seconds)
+		}
+	}
+	if predictGo(LevelTime{Mean: 0.2, Deviation: 0.2, Error: 0.02}, 21) >= predictGo(level, 21) {
+		t.Error("more variation did not lower the GO probability")
+	}
+}
+
+func TestSlackKeepsAFastMemberWithinTheSlowestRoundTrip(t *testing.T) {
+	require.Equal(t, "the slack of a slower member", GetSlack(0.1, 0.2, 10, 0), 0)
+	lossFree, lossy := GetSlack(0.3, 0.1, 10, 0), GetSlack(0.3, 0.1, 10, 0.2)
+	if 0.1+2*lossFree > 0.3+1e-9 || lossy <= 0 || lossy >= lossFree {
+		t.Errorf("the slack is %g without loss and %g with it", lossFree, lossy)
+	}
+}
+
+func TestFewSamplesThatAgreeDoNotShortenTheBound(t *testing.T) {
+	link, tail := fleet.Link{Delay: 300 * time.Millisecond, Rate: 1_000_000}, NewTail(20, 20)
+	getBound := func(sampleCount int) float64 {
+		crossing := NewCrossing(link, wire.ClassDelay{Mean: 200 * time.Millisecond, Deviation: 20 * time.Millisecond, SampleCount: sampleCount})
+		return tail.BoundHop(crossing, crossing)
+	}
+	require.Near(t, "the bound after 2 samples", getBound(2), getBound(0), 1e-9)
+	require.Near(t, "the bound after 200 samples", getBound(200), 1.1, 0.05)
+}

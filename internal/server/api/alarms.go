@@ -1,0 +1,133 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/database"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+type alarmsInput struct {
+	Limit int `query:"limit" default:"100" minimum:"1" maximum:"2000" doc:"The most alarms of each type."`
+}
+
+type alarmHistoryInput struct {
+	Since     string              `query:"since" doc:"Earliest onset, inclusive (RFC 3339)."`
+	Until     string              `query:"until" doc:"Latest onset, exclusive (RFC 3339)."`
+	About     client.AlarmSubject `query:"about" enum:"decision,station"`
+	Type      client.AlarmType    `query:"type" enum:"split,failed,missed,unconfirmed,unsaved,uncertain,conflicting_result,conflicting_resolution,time_unverified,silent,not_ready,no_controller,fleet_mismatch"`
+	Member    string              `query:"member" doc:"A station's name. Selects its own alarms, and those of its decisions."`
+	Limit     int                 `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+	PageToken string              `query:"page_token" doc:"next_page_token of the previous page."`
+}
+
+type decisionAlarmsInput struct {
+	ID string `path:"id"`
+}
+
+type acknowledgeInput struct {
+	ID   string `path:"id"`
+	Body *client.AcknowledgeRequest
+}
+
+func (s *server) convertDecisionAlarm(alarm centre.DecisionAlarm) client.Alarm {
+	names := s.getGroupNames(&alarm.View.Spec)
+	return client.Alarm{
+		Type: client.AlarmType(alarm.Type.String()), Number: alarm.Number, Decision: new(names.convertView(&alarm.View)),
+		Stations: append([]string{}, names.formatStations(alarm.View.Spec.ListMembers(alarm.Members))...),
+		RaisedAt: alarm.RaisedAt, EndedAt: alarm.EndedAt, AcknowledgedAt: alarm.AcknowledgedAt, AcknowledgedBy: alarm.AcknowledgedBy,
+	}
+}
+
+func (s *server) convertHistoryEntry(entry database.HistoryEntry) client.Alarm {
+	if entry.Summary != nil {
+		return s.convertDecisionAlarm(s.findCentre().DescribeAlarm(entry.Summary, entry.Number))
+	}
+	alarm := &entry.StationAlarm
+	name := s.getNames(decision.GetLowestID(alarm.RaisedAt)).formatStation(alarm.Station)
+	return client.Alarm{Type: alarm.Type, Stations: []string{name}, RaisedAt: alarm.RaisedAt, EndedAt: alarm.EndedAt, Detail: alarm.Detail}
+}
+
+func (s *server) listAlarms(_ context.Context, input *alarmsInput) (*response[client.AlarmList], error) {
+	alarms, counts, err := s.findCentre().ListDecisionAlarms(input.Limit)
+	if err != nil {
+		return nil, err
+	}
+	list := client.AlarmList{Counts: map[client.AlarmType]int{}, Alarms: []client.Alarm{}}
+	for alarm := range database.AlarmTypeCount {
+		list.Counts[client.AlarmType(alarm.String())] = counts[alarm]
+	}
+	for _, alarm := range alarms {
+		list.Alarms = append(list.Alarms, s.convertDecisionAlarm(alarm))
+	}
+	byType := s.findCentre().ListStationAlarms()
+	for _, alarmType := range client.StationAlarmTypes {
+		open := byType[alarmType]
+		list.Counts[alarmType], list.Alarms = len(open), append(list.Alarms, open[:min(len(open), input.Limit)]...)
+	}
+	return &response[client.AlarmList]{list}, nil
+}
+
+func (s *server) listDecisionAlarms(_ context.Context, input *decisionAlarmsInput) (*response[client.AlarmPage], error) {
+	id, err := parseID("id", input.ID)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := s.findCentre().ListDecisionAlarmHistory(id)
+	page := client.AlarmPage{Alarms: []client.Alarm{}}
+	for _, entry := range entries {
+		page.Alarms = append(page.Alarms, s.convertHistoryEntry(entry))
+	}
+	return &response[client.AlarmPage]{page}, err
+}
+
+func (input *alarmHistoryInput) parseSpan() (span database.HistorySpan, err error) {
+	if span.Cursor, err = hex.DecodeString(input.PageToken); err != nil {
+		return span, decision.NewError(decision.CodeInvalid, "page_token", "%.64q is not a next_page_token of the alarm history", input.PageToken)
+	}
+	span.Since, span.Until, err = parseTimeRange(input.Since, input.Until)
+	return span, err
+}
+
+func (s *server) listAlarmHistory(_ context.Context, input *alarmHistoryInput) (*response[client.AlarmPage], error) {
+	span, err := input.parseSpan()
+	hasMember := func(*decision.Spec) bool { return true }
+	if err == nil && input.Member != "" {
+		hasMember, _, err = s.newMemberFilter(input.Member)
+	}
+	if err != nil {
+		return nil, err
+	}
+	isSelected := func(entry *database.HistoryEntry) bool {
+		alarm := &entry.StationAlarm
+		about, alarmType, spec := client.AboutStation, alarm.Type, &decision.Spec{ID: decision.GetLowestID(alarm.RaisedAt), Members: []fleet.StationID{alarm.Station}}
+		if entry.Summary != nil {
+			about, alarmType, spec = client.AboutDecision, client.AlarmType(entry.Summary.Alarms[entry.Number-1].Type.String()), entry.Summary.Spec
+		}
+		return cmp.Or(input.About, about) == about && cmp.Or(input.Type, alarmType) == alarmType && hasMember(spec)
+	}
+	page, scannedCount := client.AlarmPage{Alarms: []client.Alarm{}}, 0
+	cursor, err := s.findCentre().ScanAlarmHistory(span, func(entry database.HistoryEntry) bool {
+		if scannedCount++; len(page.Alarms) == input.Limit || scannedCount > maxScannedPerPage {
+			return false
+		}
+		if isSelected(&entry) {
+			page.Alarms = append(page.Alarms, s.convertHistoryEntry(entry))
+		}
+		return true
+	})
+	page.NextPageToken = hex.EncodeToString(cursor)
+	return &response[client.AlarmPage]{page}, err
+}
+
+func (s *server) acknowledgeAlarms(ctx context.Context, input *acknowledgeInput) (*response[client.Decision], error) {
+	body := cmp.Or(input.Body, &client.AcknowledgeRequest{})
+	return s.updateDecision(ctx, input.ID, func(ctx context.Context, id decision.ID) (decision.View, error) {
+		return s.findCentre().AcknowledgeAlarms(ctx, id, body.Alarms, getCallerName(ctx))
+	})
+}

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/centre/page"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+)
+
+var errNotCentre = decision.NewError(decision.CodeNotFound, "", "this node is a station, and only a control centre has this operation")
+
+// findCentre returns nil at a station.
+func (s *server) findCentre() *centre.Centre {
+	found, _ := s.Backend.(*centre.Centre)
+	return found
+}
+
+// addPage serves a centre's page, whose files need no token, and everything else with next.
+func (s *server) addPage(next http.Handler) http.Handler {
+	if s.findCentre() == nil {
+		return next
+	}
+	routes := http.NewServeMux()
+	page.AddRoutes(routes)
+	routes.Handle("/", next)
+	return routes
+}
+
+func (s *server) registerCentreOperations(router huma.API) {
+	registerAtCentre(s, router, s.listStations, huma.Operation{
+		OperationID: "stations", Method: http.MethodGet, Path: "/v1/stations", Summary: "At a centre: get the state of every station",
+	})
+	registerAtCentre(s, router, s.listAlarms, huma.Operation{
+		OperationID: "alarms", Method: http.MethodGet, Path: "/v1/alarms", Summary: "At a centre: list the fleet's open alarms",
+	})
+	registerAtCentre(s, router, s.listAlarmHistory, huma.Operation{
+		OperationID: "alarm-history", Method: http.MethodGet, Path: "/v1/alarms/history", Summary: "At a centre: list open and past alarms, newest first",
+	})
+	registerAtCentre(s, router, s.listDecisionAlarms, huma.Operation{
+		OperationID: "decision-alarms", Method: http.MethodGet, Path: "/v1/decisions/{id}/alarms", Summary: "At a centre: list a decision's open and past alarms, newest first",
+	})
+	registerAtCentre(s, router, s.getDecisionByKey, huma.Operation{
+		OperationID: "get-by-key", Method: http.MethodGet, Path: "/v1/decision-by-key", Summary: "At a centre: get the decision of an idempotency key, without opening one",
+		Description: "not_found proves nothing: no station has reported such a decision so far.",
+	})
+	registerAtCentre(s, router, s.acknowledgeAlarms, huma.Operation{
+		OperationID: "acknowledge", Method: http.MethodPost, Path: "/v1/decisions/{id}/acknowledge", Summary: "At a centre: close a decision's alarms there, without telling its members",
+	})
+	registerAtCentre(s, router, s.resolveDecision, huma.Operation{
+		OperationID: "resolve", Method: http.MethodPost, Path: "/v1/decisions/{id}/resolve", Summary: "At a centre: close a decision's incident, and tell its members",
+		Description: "Answers once the resolution is on the centre's disk, and on those of the members that answer. The others get it later. It is final.",
+	})
+}
+
+// registerAtCentre is register for a handler that may rely on findCentre.
+func registerAtCentre[I, O any](s *server, router huma.API, handler func(context.Context, *I) (*O, error), operation huma.Operation) {
+	register(s, router, func(ctx context.Context, input *I) (*O, error) {
+		if s.findCentre() == nil {
+			return nil, errNotCentre
+		}
+		return handler(ctx, input)
+	}, operation)
+}
+
+func (s *server) listStations(context.Context, *struct{}) (*response[client.Fleet], error) {
+	return &response[client.Fleet]{s.findCentre().DescribeFleet()}, nil
+}
+
+type keyInput struct {
+	Key string `query:"idempotency_key" required:"true" minLength:"1" maxLength:"128" doc:"The key of a request to either centre."`
+}
+
+func (s *server) getDecisionByKey(ctx context.Context, input *keyInput) (*response[client.Decision], error) {
+	return s.respondWithView(s.findCentre().GetByKey(ctx, input.Key))
+}
+
+// listViews is Backend.List, with a centre's indexes.
+func (s *server) listViews(ctx context.Context, hint centre.Hint, from decision.ID, isDescending bool) ([]decision.View, error) {
+	if found := s.findCentre(); found != nil && ctx.Err() == nil {
+		return found.ListWithHint(hint, from, scanBatchSize, isDescending)
+	} else if found != nil {
+		return nil, ctx.Err()
+	}
+	return s.Backend.List(ctx, from, scanBatchSize, isDescending)
+}
+
+func (n stationNames) convertMemberStates(view *decision.View) (states []client.MemberState) {
+	for index, state := range view.Members {
+		states = append(states, client.MemberState{
+			Station: n.formatStation(view.Spec.Members[index]), Vote: client.Vote(state.Vote), VotedAt: state.VotedAt,
+			Outcome: client.Outcome(state.Status), Reason: client.Reason(state.Reason),
+			Execution: client.Execution(state.Execution), Result: client.Result(state.Result), ResultAt: state.ResultAt,
+		})
+	}
+	return states
+}

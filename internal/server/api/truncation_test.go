@@ -1,0 +1,22 @@
+package api_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
+)
+
+func TestWholeExportEndsWithTheRequestedLine(t *testing.T) {
+	response := sendRaw(t, apitest.Start(t), http.MethodGet, "/v1/export", "", client.ExportEndHeader, "whole")
+	require.Equal(t, "header and body", []string{response.header.Get(client.ExportEndHeader), string(response.body)}, []string{"whole", "whole\n"})
+}
+
+func TestLateRequestBodyInvitesARepeat(t *testing.T) {
+	apitest.Start(t)
+	require.Equal(t, "status", huma.NewError(http.StatusRequestTimeout, "request body read timeout").GetStatus(), http.StatusServiceUnavailable)
+}

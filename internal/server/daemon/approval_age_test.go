@@ -1,0 +1,45 @@
+package daemon
+
+import (
+	"context"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
+)
+
+func TestYesApprovesOnlyIfItsCheckBeganAfterTheControllersReturn(t *testing.T) {
+	t.Parallel()
+	for name, expected := range map[string]client.Outcome{"return before the check": client.OutcomeGo, "return during the check": client.OutcomeNoGo} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stations := startReadyFleet(t, 2)
+			stations[1].runController(t)
+			returning := stations[0]
+			interlocks := returning.NewInterlocks(nil, func(map[string]string) error { return nil })
+			interlocks.DeclareRechecks()
+			stream := returning.NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
+			connect := func() error {
+				err := stream.Connect()
+				go func() {
+					defer stream.Close()
+					for _, err := stream.Next(); err == nil; _, err = stream.Next() {
+					}
+				}()
+				return err
+			}
+			opened, err := returning.Open(t.Context(), returning.makeOpenRequest(t, "s1"))
+			require.NoError(t, err)
+			if expected == client.OutcomeGo {
+				require.NoError(t, connect())
+				connect = func() error { return nil }
+			}
+			refusal, err := interlocks.Vote(t.Context(), opened, []string{"Q1"}, func(context.Context) error { return connect() })
+			require.NoError(t, err)
+			require.Equal(t, "refusal", refusal, "")
+			ended := apitest.WaitForSavedOutcome(t, returning.Client, opened.ID)
+			require.Equal(t, "outcome", ended.Outcome, expected)
+		})
+	}
+}

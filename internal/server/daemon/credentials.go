@@ -1,0 +1,110 @@
+package daemon
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/pelham-grid/gonogo/internal/base/durable"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/server/access"
+)
+
+const (
+	minTokenBytes = 16
+	maxTokenBytes = 1024
+)
+
+// membership is a fleet file and a key that agree with each other.
+type membership struct {
+	fleet *fleet.Fleet
+	self  *fleet.Station
+	key   fleet.PrivateKey
+}
+
+func loadMembership(config *Config) (membership, error) {
+	stations, err := fleet.Load(config.FleetFile)
+	if err != nil {
+		return membership{}, &fieldError{field: "fleet_file", cause: err}
+	}
+	key, err := fleet.LoadPrivateKey(config.KeyFile)
+	self := stations.FindByName(config.Station)
+	if self == nil {
+		var hint string
+		public := key.DerivePublicKey()
+		if index := slices.IndexFunc(stations.Stations(), func(s fleet.Station) bool { return s.PublicKey == public }); err == nil && index >= 0 {
+			hint = fmt.Sprintf("; key_file belongs to another name, so write station: %q", stations.Stations()[index].Name)
+		}
+		return membership{}, newFieldError("station", "%q is not in the fleet file %s%s", config.Station, config.FleetFile, hint)
+	}
+	if err != nil {
+		return membership{}, &fieldError{field: "key_file", cause: err}
+	}
+	if public := key.DerivePublicKey(); public != self.PublicKey {
+		return membership{}, newFieldError("key_file", "%s has the public key %s, but the fleet file lists %s for station %s",
+			config.KeyFile, public, self.PublicKey, self.Name)
+	}
+	return membership{fleet: stations, self: self, key: key}, nil
+}
+
+// getUDPAddress returns the address to bind. The fleet file's address may be that of a NAT router.
+func (m membership) getUDPAddress(config *Config) netip.AddrPort {
+	switch {
+	case config.ListenAddress != "":
+		return netip.MustParseAddrPort(config.ListenAddress) // Config.validate has parsed it.
+	case m.self.Address.Addr().IsLoopback():
+		return m.self.Address
+	default:
+		// Go binds this wildcard for IPv6 too, where the host has it.
+		return netip.AddrPortFrom(netip.IPv4Unspecified(), m.self.Address.Port())
+	}
+}
+
+func loadToken(config *Config) (string, error) {
+	const field = "api.token_file"
+	path := config.GetTokenFile()
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return "", &fieldError{field: field, cause: err}
+	case info.Mode().Perm()&0o007 != 0:
+		return "", newFieldError(field, "%s has mode %04o, which admits every user; use 0600 or 0640", path, info.Mode().Perm())
+	case info.Size() > maxTokenBytes:
+		return "", newFieldError(field, "%s has %d bytes, above the limit of %d", path, info.Size(), maxTokenBytes)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return "", &fieldError{field: field, cause: err}
+	}
+	token := strings.TrimSpace(string(content))
+	if len(token) < minTokenBytes || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return "", newFieldError(field, "%s must hold one word of at least %d printable ASCII characters", path, minTokenBytes)
+	}
+	return token, nil
+}
+
+func loadNamedTokens(config *Config) ([]access.Token, error) {
+	if config.API.TokensFile == "" {
+		return nil, nil
+	}
+	tokens, err := access.ReadFile(config.API.TokensFile)
+	if err != nil {
+		return nil, &fieldError{field: "api.tokens_file", cause: err}
+	}
+	return tokens, nil
+}
+
+// createTokenIfAbsent needs no write access to the directory if the file exists.
+func createTokenIfAbsent(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := durable.CreateFile(path, []byte(rand.Text()+"\n"), 0o600); !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,205 @@
+package daemon
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/centre"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/server/api"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
+	"github.com/pelham-grid/gonogo/internal/storage/store"
+)
+
+// maxUninterruptedCall is the longest call of the engine that the next queued request follows at once.
+const maxUninterruptedCall = 100 * time.Microsecond
+
+// driver feeds the engine and carries its output out. There is no engine goroutine: whichever
+// goroutine has an input takes the mutex, calls the engine and sends the result, so a datagram
+// causes no hand-off. Only syncs and reads run outside the mutex.
+type driver struct {
+	readClock   func() clock.Now
+	store       *store.Store
+	socket      *udpSocket
+	timer       *wakeTimer
+	hub         *api.Hub
+	certificate *apiCertificate
+	metrics     *metrics
+	logger      *slog.Logger
+	fleet       atomic.Pointer[fleet.Fleet]
+	scans       *semaphore.Weighted
+
+	planGate, listGate requestGate
+	// queueMutex is where requests wait for mutex, in their order. Timers, datagrams and the disk's results do not queue.
+	queueMutex sync.Mutex
+
+	unsavedAlarms unsavedAlarmFile
+	// centre is nil at a station.
+	centre *centre.Centre
+	// batches has room for the engine's one outstanding batch.
+	batches chan *decision.Batch
+	// reads has room for its one outstanding read.
+	reads chan *engine.Read
+	// drained closes once the process may exit.
+	drained chan struct{}
+
+	mutex                            sync.Mutex
+	engine                           *engine.Engine
+	answers                          map[decision.ID]*pendingAnswer
+	isDraining, isDrained, isStopped bool
+	// retry closes, and is replaced, when the calls that returned decision.ErrPending should be repeated.
+	retry chan struct{}
+}
+
+// callEngine runs input and then advances the engine. It returns api.ErrStopping instead after stop.
+func (d *driver) callEngine(input func(now clock.Now) error) error {
+	d.queueMutex.Lock()
+	defer d.queueMutex.Unlock()
+	startedAt := time.Now()
+	err := d.callEngineAheadOfQueue(input)
+	if time.Since(startedAt) > maxUninterruptedCall {
+		// A mutex passes the rest of the time slice to its next holder, so on one processor a queue of costly calls
+		// would delay every goroutine that the network wakes by about 0.6 s.
+		runtime.Gosched()
+	}
+	return err
+}
+
+// callEngineAheadOfQueue is callEngine, but waits for no queued request.
+func (d *driver) callEngineAheadOfQueue(input func(now clock.Now) error) error {
+	d.mutex.Lock()
+	defer d.unlockOrCrash()
+	if d.isStopped {
+		return api.ErrStopping
+	}
+	now := d.readClock()
+	// Counting after the clock is read means that a controller that left before now never counts.
+	isControllerConnected, hasInterlock := d.hub.GetControllerState()
+	d.engine.SetControllerConnected(now, isControllerConnected)
+	d.engine.SetApprovalRequired(hasInterlock)
+	// Read after the state, so that a returned controller never counts with its earlier approvals.
+	d.engine.SetApprovalGeneration(d.hub.GetApprovalGeneration())
+	err := input(now)
+
+	output := d.engine.Advance(now)
+	d.timer.setExpiry(now.Mono, output.WakeAt)
+	d.socket.sendDatagrams(output.Datagrams)
+	if output.UnsavedAlarms != nil {
+		d.unsavedAlarms.storeAlarms(*output.UnsavedAlarms)
+	}
+	d.PublishEvents(output.Events)
+	for _, message := range output.CentreMessages {
+		d.centre.Receive(message)
+	}
+	d.deliverAnswers(output.Answers)
+	if output.Batch != nil {
+		d.batches <- output.Batch
+	}
+	if output.Read != nil {
+		d.reads <- output.Read
+	}
+	if output.RetryCalls {
+		close(d.retry)
+		d.retry = make(chan struct{})
+	}
+	if d.isDraining && !d.isDrained && d.engine.IsDrained() {
+		d.isDrained = true
+		close(d.drained)
+	}
+	return err
+}
+
+// PublishEvents streams, counts and logs events. It does not block.
+func (d *driver) PublishEvents(events []decision.Event) {
+	d.hub.Publish(events)
+	for index := range events {
+		d.metrics.countEvent(&events[index])
+		logEvent(d.logger, d.fleet.Load(), &events[index])
+	}
+}
+
+// unlockOrCrash ends the process after a panic in the engine. net/http would recover it and leave
+// the engine running on broken state, whereas a crash is inside the split bound.
+func (d *driver) unlockOrCrash() {
+	if cause := recover(); cause != nil {
+		message := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+		go func() { panic(message) }()
+		select {}
+	}
+	d.mutex.Unlock()
+}
+
+func (d *driver) runReceiver() error {
+	return d.socket.receiveBatches(func(count int) bool {
+		return nil == d.callEngineAheadOfQueue(func(now clock.Now) error {
+			for index := range count {
+				from, payload := d.socket.getDatagram(index)
+				d.engine.Receive(now, from, payload)
+			}
+			return nil
+		})
+	})
+}
+
+func (d *driver) runTimer() error {
+	return d.timer.waitForExpiries(func() {
+		_ = d.callEngineAheadOfQueue(func(clock.Now) error {
+			d.timer.markExpired()
+			return nil
+		})
+	})
+}
+
+// runWriter saves batches until stop.
+func (d *driver) runWriter() {
+	isFailing := false
+	for batch := range d.batches {
+		d.metrics.startSync()
+		err := d.store.Write(batch)
+		d.metrics.finishSync(err)
+		switch {
+		case err != nil && !isFailing:
+			d.logger.Error("disk write failed; nothing is advertised or reported until it succeeds", "error", err)
+		case err == nil && isFailing:
+			d.logger.Info("disk writes succeed again")
+		}
+		isFailing = err != nil
+		_ = d.callEngineAheadOfQueue(func(now clock.Now) error {
+			d.engine.CompleteSync(now, err)
+			return nil
+		})
+	}
+}
+
+// runReader reads the archive for the engine until stop.
+func (d *driver) runReader() {
+	for read := range d.reads {
+		read.Run(d.store)
+		_ = d.callEngineAheadOfQueue(func(now clock.Now) error {
+			d.engine.CompleteRead(now)
+			return nil
+		})
+	}
+}
+
+// stop ends all use of the engine, the socket and the timer.
+func (d *driver) stop() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isStopped = true
+	close(d.batches)
+	close(d.reads)
+	close(d.retry)
+	for _, pending := range d.answers {
+		close(pending.done)
+	}
+}

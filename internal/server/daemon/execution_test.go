@@ -1,0 +1,66 @@
+package daemon
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
+	"github.com/pelham-grid/gonogo/internal/station/engine"
+)
+
+func TestLateRefusalReachesTheOpeningCall(t *testing.T) {
+	id, refusal := decision.ID{1}, decision.NewError(decision.CodeBusy, "", "a relay has no capacity")
+	pending := &pendingAnswer{done: make(chan struct{})}
+	d := &driver{answers: map[decision.ID]*pendingAnswer{id: pending}}
+	d.deliverAnswers([]engine.Answer{{ID: decision.ID{2}}, {ID: id, Err: refusal}})
+	_, err := d.waitForAnswer(t.Context(), id, pending)
+	require.Equal(t, "error and waiter count", []any{err, len(d.answers)}, []any{refusal, 0})
+}
+
+func TestMemberWhoseControllerLeftHoldsTheGroupBack(t *testing.T) {
+	requireNoGoAfterControllerFault(t, (*client.Stream).Close)
+}
+
+func TestMemberWhoseControllerStoppedReadingHoldsTheGroupBack(t *testing.T) {
+	requireNoGoAfterControllerFault(t, func(stream *client.Stream) { t.Cleanup(stream.Close) })
+}
+
+func requireNoGoAfterControllerFault(t *testing.T, injectFault func(*client.Stream)) {
+	t.Parallel()
+	stations := startReadyFleet(t, 2)
+	stations[0].runController(t)
+	stream := stations[1].NewStream(t.Context(), client.StreamOptions{Role: client.RoleController})
+	require.NoError(t, stream.Connect())
+	injectFault(stream)
+	stations[1].waitForMetric(t, "gonogo_controllers 0")
+	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
+	require.NoError(t, err)
+	require.WaitUntil(t, "s1 has voted", func() bool {
+		_, err := stations[1].Vote(t.Context(), opened.ID, client.VoteYes)
+		return err == nil
+	})
+	for index, station := range stations {
+		decided := apitest.WaitForSavedOutcome(t, station.Client, opened.ID)
+		require.Equal(t, "outcome", decided.Outcome, client.OutcomeNoGo)
+		require.Equal(t, "blames its own controller", decided.Reason == client.ReasonNoController, index == 1)
+	}
+}
+
+func TestClockStepAfterGoDoesNotDropExecute(t *testing.T) {
+	t.Parallel()
+	stations := startReadyFleet(t, 2)
+	executed := stations[0].runController(t)
+	stations[1].runController(t)
+	opened, err := stations[0].Open(t.Context(), stations[0].makeOpenRequest(t, "s1"))
+	require.NoError(t, err)
+	_, err = stations[0].WaitForOutcome(t.Context(), opened.ID)
+	require.NoError(t, err)
+	stations[0].wallOffset.Store(int64(time.Hour))
+	requireExecution(t, executed, opened)
+	confirmed, err := stations[1].WaitForConfirmation(t.Context(), opened.ID)
+	require.NoError(t, err)
+	require.Equal(t, "confirmation", confirmed.Confirmation, client.ConfirmationCompleted)
+}

@@ -1,0 +1,26 @@
+package daemon
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/server/api/apitest"
+)
+
+func TestNoGoFollowsUnsavedOnceALateSyncEnds(t *testing.T) {
+	t.Parallel()
+	stations := startReadyFleet(t, 2)
+	stations[1].runController(t)
+	initiator := stations[0]
+	// Without a controller the initiator claims no level, so it saves NO-GO only when it closes.
+	opened, err := initiator.Open(t.Context(), initiator.makeOpenRequest(t, "s1"))
+	require.NoError(t, err)
+	initiator.isStalled.Store(true)
+	atDeadline, err := initiator.WaitForOutcome(t.Context(), opened.ID)
+	require.NoError(t, err)
+	require.Equal(t, "outcome during the stall", atDeadline.Outcome, client.OutcomeUnsaved)
+	time.AfterFunc(200*time.Millisecond, func() { initiator.isStalled.Store(false) })
+	require.Equal(t, "outcome", apitest.WaitForSavedOutcome(t, initiator.Client, opened.ID).Outcome, client.OutcomeNoGo)
+}

@@ -1,0 +1,101 @@
+package daemon
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/pelham-grid/gonogo/client"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+var openAlarmsDescription = prometheus.NewDesc(metricPrefix+"open_alarms", "Decisions with an open alarm.", []string{"alarm"}, nil)
+
+// newHandler adds the values that are read at each scrape.
+func (m *metrics) newHandler(d *driver, self fleet.StationID, logs *logQueue) http.Handler {
+	m.registry.MustRegister(snapshotCollector{driver: d, self: self, logs: logs})
+	// A gzip writer would cost a megabyte, for a page of a few kilobytes.
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4})
+}
+
+type snapshotCollector struct {
+	driver *driver
+	self   fleet.StationID
+	logs   *logQueue
+}
+
+// Describe sends nothing, which makes this an unchecked collector.
+func (snapshotCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c snapshotCollector) Collect(out chan<- prometheus.Metric) {
+	d := c.driver
+	status, err := d.getNodeStatus(context.Background())
+	if err != nil {
+		return // The station is stopping.
+	}
+	sendGauge := func(name string, value float64, help string) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, value)
+	}
+	sendCounter := func(name string, value uint64, help string) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.CounterValue, float64(value))
+	}
+	var unreachableCount float64
+	for _, peer := range status.Peers {
+		unreachableCount += convertBool(!peer.Reachable)
+	}
+	stations := d.GetFleet()
+	self := stations.FindByID(c.self)
+	info := prometheus.Labels{"name": self.Name, "version": getVersion(), "fleet_revision": stations.GetRevision().String()}
+	out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+"station_info", "1, with the station's identity as labels.", nil, info), prometheus.GaugeValue, 1)
+	alarms := status.OpenAlarms
+	for alarm, count := range map[string]int{
+		"failed": alarms.Failed, "unconfirmed": alarms.Unconfirmed, "missed": alarms.Missed, "time_unverified": alarms.TimeUnverified,
+		"split": alarms.Split, "unsaved": alarms.Unsaved, "uncertain": alarms.Uncertain,
+	} {
+		out <- prometheus.MustNewConstMetric(openAlarmsDescription, prometheus.GaugeValue, float64(count), alarm)
+	}
+	sendGauge("member", convertBool(self.CanBeMember()), "1 if the station can be a member, and so needs a controller.")
+	sendGauge("cloned_stations", float64(len(status.ClonedStations)), "Stations whose key two running processes hold.")
+	sendGauge("ready", convertBool(status.Ready), "1 if the station accepts decisions.")
+	sendGauge("draining", convertBool(status.Draining), "1 during a drain.")
+	sendGauge("relay", convertBool(status.IsRelay), "1 if the station is a relay.")
+	sendGauge("clock_offset_seconds", status.ClockOffset.Seconds(), "This station's clock minus its peers' clocks.")
+	sendGauge("busy_ratio", status.BusyShare, "Share of requests that the station refuses at once because its area is overloaded.")
+	sendGauge("utilization_ratio", status.BusyShare, "Another name for gonogo_busy_ratio.")
+	sendGauge("live_decisions", float64(status.LiveDecisions), "Decisions in progress as a member.")
+	sendGauge("relayed_decisions", float64(status.RelayedDecisions), "Decisions in progress as a relay.")
+	sendGauge("unresolved_decisions", float64(status.UnresolvedDecisions), "Decisions being reconciled or recovered.")
+	sendGauge("peers", float64(len(status.Peers)), "Peers with a measured path.")
+	sendGauge("unreachable_peers", unreachableCount, "Peers that do not answer.")
+	sendGauge("controllers", float64(d.hub.CountListeners(client.RoleController)), "Connected controller event streams, except those that do not answer heartbeats.")
+	sendGauge("api_certificate_expiry_timestamp_seconds", d.certificate.getExpirySeconds(), "Unix time at which the API certificate expires; +Inf without TLS.")
+	sendGauge("disk_faulty", convertBool(d.getDiskFault() != nil), "1 from a failed disk write until the store works again.")
+	sendGauge("sync_in_progress_seconds", d.metrics.getSyncAge().Seconds(), "Age of the sync in progress.")
+	sendGauge("udp_receive_buffer_bytes", float64(d.socket.receiveBufferBytes), "Receive buffer that the kernel granted.")
+
+	counters := status.Counters
+	sendCounter("opened_total", counters.Opened, "Decisions opened here.")
+	sendCounter("busy_total", counters.Busy, "Requests refused as busy.")
+	sendCounter("infeasible_total", counters.Infeasible, "Requests refused as infeasible.")
+	sendCounter("datagrams_sent_total", counters.DatagramsSent, "Datagrams sent.")
+	sendCounter("sent_bytes_total", counters.BytesSent, "Bytes sent to peers.")
+	sendCounter("datagrams_received_total", counters.DatagramsReceived, "Datagrams received.")
+	sendCounter("datagrams_invalid_total", counters.DatagramsInvalid, "Datagrams refused as malformed, unauthenticated or replayed.")
+	sendCounter("datagrams_unknown_version_total", counters.DatagramsUnknownVersion, "Datagrams with an unknown wire version.")
+	sendCounter("specs_rejected_total", counters.SpecsRejected, "Proposals that did not unseal, as when fleet files differ.")
+	sendCounter("levels_refused_total", counters.LevelsRefused, "Received levels that the saved level proves false.")
+	sendCounter("udp_send_errors_total", d.socket.sendErrors.Load(), "Datagrams that the kernel refused to send.")
+	sendCounter("log_lines_dropped_total", c.logs.droppedLines.Load(), "Log lines dropped because standard error was blocked.")
+	if drops, err := d.socket.readKernelDrops(); err == nil {
+		sendCounter("udp_kernel_drops_total", uint64(drops), "Datagrams that the kernel dropped at the socket.")
+	}
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

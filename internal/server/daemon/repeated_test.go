@@ -1,0 +1,37 @@
+package daemon
+
+import (
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestRepeatIsMarkedWhileItsDecisionIsBeingWritten(t *testing.T) {
+	t.Parallel()
+	stations := startReadyFleet(t, 2)
+	request := decision.Request{Members: []string{"s0", "s1"}, Action: testAction, Rounds: 10, Deadline: testTimeout, IdempotencyKey: "order-1"}
+	member := stations[0]
+	first, isRepeat, err := member.driver.Open(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, "the first request is a repeat", isRepeat, false)
+	member.armedFault.Store(&member.isStalled)
+	require.NoError(t, member.driver.callEngine(func(now clock.Now) error {
+		_ = member.driver.engine.Cancel(now, first.Spec.ID, "", "", &decision.Cancellation{}) // It votes NO, and waits for the other member.
+		return nil
+	}))
+	require.WaitUntil(t, "the station writes its vote", member.isStalled.Load)
+	result := make(chan bool, 1)
+	go func() {
+		_, isRepeat, err := member.driver.Open(t.Context(), request)
+		result <- isRepeat && err == nil
+	}()
+	require.WaitUntil(t, "the second request waits for that write", func() bool {
+		member.driver.mutex.Lock()
+		defer member.driver.mutex.Unlock()
+		return member.driver.answers[first.Spec.ID] != nil
+	})
+	member.isStalled.Store(false)
+	require.Equal(t, "the second request is a repeat", <-result, true)
+}

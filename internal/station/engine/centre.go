@@ -1,0 +1,156 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
+)
+
+// centreState connects the engine to the feed. A node that is itself a centre only passes messages on.
+type centreState struct {
+	// station is nil at a centre, and while the fleet has none.
+	station *feed.Station
+	version string
+	// hostFault is the argument of the last SetHostFault.
+	hostFault error
+	// received is the next Output.CentreMessages.
+	received []feed.Envelope
+}
+
+// SetHostFault tells the centres why the station is not ready, for a cause outside the engine. nil ends it.
+func (e *Engine) SetHostFault(fault error) { e.centre.hostFault = fault }
+
+// centreHost is the Engine as feed.Host.
+type centreHost struct{ *Engine }
+
+func (h centreHost) GetHealth(now clock.Now) feed.Health {
+	reason := h.findNotReadyReason(now)
+	if fault := h.centre.hostFault; fault != nil {
+		reason = fault.Error()
+	}
+	return feed.Health{
+		IsReady: reason == "", NotReadyReason: reason, IsDraining: h.drain.isActive, HasController: h.isControllerConnected, Version: h.centre.version,
+	}
+}
+
+func (h centreHost) LoadRecords(from decision.ID, limit int) ([]decision.Record, error) {
+	return h.reconciler.LoadRecords(from, limit)
+}
+
+// Resolve leaves a live decision alone, which it stays only until its results are due.
+func (h centreHost) Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
+	if resolution.HasSwitched() {
+		if err := h.applySwitchedResolution(now, id); err != nil {
+			return err
+		}
+	}
+	if m := h.refreshLive(now, id); m != nil && m.record.Execution == decision.ExecutionExecuted {
+		// Only the reconciler saves a resolution. The handover may wait for an outstanding write, and the centre repeats its call.
+		m.isHandOverRequested = true
+		if m.advance(now); h.live[id] == m {
+			return decision.ErrPending
+		}
+	} else if m != nil {
+		return decision.NewRetryError(decision.CodeUnavailable, "decision %s is still in progress at this station", id)
+	}
+	err := h.reconciler.Resolve(h.correctClock(now), id, resolution)
+	if err == nil {
+		h.awaitSave(id)
+	}
+	return err
+}
+
+func (e *Engine) startCentreFeed(now clock.Now, config *Config) {
+	e.centre.version = config.Version
+	e.updateCentres(now)
+	e.reportRecords(now, config.Recovered.Unfinished)
+}
+
+// updateCentres applies a new fleet.
+func (e *Engine) updateCentres(now clock.Now) {
+	var centres []fleet.StationID
+	for _, centre := range e.fleet.ListCentres() {
+		centres = append(centres, centre.ID)
+	}
+	e.reconciler.SetCentres(centres)
+	switch c := &e.centre; {
+	case e.self.IsCentre || len(e.fleet.ListCentres()) == 0:
+		c.station = nil
+	case c.station != nil:
+		c.station.SetFleet(now, e.fleet)
+	default:
+		c.station = feed.NewStation(now, feed.Config{
+			Self: e.self.ID, MaxClockError: e.settings.MaxClockError, StartedAt: e.startedAt,
+			// A source of its own keeps the feed from changing any other random draw.
+			Random: rand.New(rand.NewPCG(uint64(e.self.ID), uint64(now.Wall.UnixNano()))),
+		}, centreHost{e}, e.fleet)
+	}
+}
+
+func (h centreHost) GetCorrectedTime(now clock.Now) (corrected time.Time, isConfirmed bool) {
+	state, _ := h.classifyClock(now)
+	return h.correctClock(now).Wall, state == clockConfirmed
+}
+
+// reportRecords takes records that are on disk.
+func (e *Engine) reportRecords(now clock.Now, records []decision.Record) {
+	if station := e.centre.station; station != nil {
+		for index := range records {
+			station.ObserveRecord(now, &records[index])
+		}
+	}
+}
+
+func (e *Engine) receiveCentreMessage(peer fleet.StationID, message []byte) {
+	if c := &e.centre; c.station != nil {
+		c.station.Receive(peer, message)
+	} else if e.self.IsCentre {
+		c.received = append(c.received, feed.Envelope{Peer: peer, Payload: slices.Clone(message)})
+	}
+}
+
+// SendCentreMessages sends messages of the feed, once each and unreliably.
+func (e *Engine) SendCentreMessages(now clock.Now, messages []feed.Envelope) {
+	e.now = now
+	for _, message := range messages {
+		if message.NeedsProbe {
+			e.network.ProbePeer(now, message.Peer)
+		}
+		e.network.SendControl(now, message.Peer, message.Payload, message.IsUrgent)
+		if message.NeedsProbe && message.IsUrgent {
+			e.network.SendControlThroughRelay(now, message.Peer, message.Payload)
+		}
+	}
+}
+
+// advanceCentreFeed runs first in Advance, because a centre's call is an input like a controller's.
+func (e *Engine) advanceCentreFeed(now clock.Now) {
+	if station := e.centre.station; station != nil {
+		station.SetReportRate(now, e.network.GetReportRate())
+		e.SendCentreMessages(now, station.Advance(now))
+	}
+}
+
+// completeCentreOutput runs last in Advance.
+func (e *Engine) completeCentreOutput(now clock.Now, output *Output) {
+	c := &e.centre
+	output.CentreMessages, c.received = c.received, nil
+	if c.station == nil {
+		return
+	}
+	for index := range output.Events {
+		c.station.ObserveEvent(now, &output.Events[index])
+	}
+	for _, answer := range output.Answers {
+		c.station.ObserveAnswer(answer.ID, answer.Err)
+	}
+	if output.RetryCalls {
+		c.station.RetryCalls()
+	}
+	output.WakeAt = min(output.WakeAt, c.station.GetWakeAt(now))
+}

@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"strings"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// This file is a membership's interface to the network. The route reads getClaim, and calls the
+// learn methods with what is true of the group, in any order and any number of times. The membership
+// calls four methods of the route: openRoute, handleSpecSaved, publishClaim and closeRoute.
+
+// claimRetryInterval is the longest that the group waits after a controller or a clock has recovered.
+const claimRetryInterval = 50 * time.Millisecond
+
+// claim is everything that a member tells the network. It derives from saved state alone.
+type claim struct {
+	protocol.Claim
+	// Veto is set for protocol.ClaimVeto.
+	Veto decision.Veto
+	// Result is set once the controller's report is on disk, whatever the kind.
+	Result decision.Result
+}
+
+func (m *membership) getClaim() claim {
+	current := claim{Claim: m.member.GetClaim(), Result: m.record.Result}
+	switch {
+	case m.isAwaitingReservation:
+		return claim{}
+	case current.Kind == protocol.ClaimVeto:
+		current.Veto = m.record.GetVeto()
+	}
+	return current
+}
+
+func (m *membership) getCommitAt() time.Duration { return m.createdAt + m.record.Spec.CommitAt }
+
+func (m *membership) canClaim(now clock.Now) bool {
+	return !m.isAwaitingReservation && m.member.CanClaim(now.Mono-m.createdAt)
+}
+
+// claimIfAllowed claims the saved level from commit_at on, while the member could execute together
+// with its group. No condition depends on the threshold.
+func (m *membership) claimIfAllowed(now clock.Now) {
+	if m.isWaitingToStart() {
+		if now.Mono >= m.getGiveUpAt() {
+			m.giveUp()
+		}
+		return
+	}
+	if !m.canClaim(now) || now.Mono < m.getCommitAt() {
+		return
+	}
+	var isLasting bool
+	switch m.withholdReason, isLasting = m.findWithholdReason(now); {
+	case m.withholdReason == decision.ReasonNone:
+		m.member.ClaimSavedLevel(now.Mono - m.createdAt)
+		m.startSchedule(now)
+	case isLasting && m.member.CanCancel():
+		m.voteNoForStation(m.withholdReason)
+	}
+}
+
+// findWithholdReason returns why the member could not execute together with its group, if it could
+// not. isLasting means that the group should not wait for that to change.
+func (m *membership) findWithholdReason(now clock.Now) (reason decision.Reason, isLasting bool) {
+	switch state := m.checkClock(now); {
+	case m.engine.isCloned(now):
+		return decision.ReasonCloned, true
+	case state != clockConfirmed:
+		return decision.ReasonClockOffset, state == clockWrong
+	case !m.hasController() && !m.record.Spec.Test:
+		return decision.ReasonNoController, false
+	default:
+		return decision.ReasonNone, false
+	}
+}
+
+// getNextClaimAttempt returns when claimIfAllowed may next succeed without another input.
+func (m *membership) getNextClaimAttempt(now clock.Now) time.Duration {
+	switch {
+	case m.isWaitingToStart():
+		return m.getGiveUpAt()
+	case !m.canClaim(now):
+		return clock.Never
+	case now.Mono < m.getCommitAt():
+		return m.getCommitAt()
+	default:
+		return now.Mono + claimRetryInterval
+	}
+}
+
+// learnVotes takes in members that have, or had, a YES on disk, and those that the route cannot reach now.
+func (m *membership) learnVotes(now clock.Now, voted, unreachable protocol.MemberSet) {
+	m.voted, m.unreachable = m.voted|voted, unreachable&^protocol.OnlyMember(m.selfIndex)
+	if m.member.CanCancel() {
+		m.advance(now)
+	}
+}
+
+// learnFirstCutoff takes in the start of the schedule, or zero. It needs an advance after it.
+func (m *membership) learnFirstCutoff(firstCutoff time.Duration) {
+	m.member.LearnFirstCutoff(firstCutoff)
+	m.record.FirstCutoff = m.member.GetSchedule().First
+}
+
+// learnState takes in that state.Level exists, with the first cutoff if the sender gave it. state.Seen may
+// be empty; it only names the members that hold the group up.
+func (m *membership) learnState(now clock.Now, state protocol.State, firstCutoff time.Duration) {
+	m.closeIfDue(now)
+	before := m.member
+	m.learnFirstCutoff(firstCutoff)
+	if m.member.LearnLevel(now.Mono-m.createdAt, state.Level) {
+		m.progress, m.voted = m.progress.Merge(state), m.voted|state.Seen
+	} else {
+		m.engine.counters.LevelsRefused++
+	}
+	if m.member != before {
+		m.advance(now)
+	}
+}
+
+// learnAllGo takes in that level K+1 exists.
+func (m *membership) learnAllGo(now clock.Now) {
+	m.learnState(now, protocol.State{Level: m.record.Threshold + 1}, 0)
+}
+
+// learnVeto takes in that the member with the given index has a NO on disk.
+func (m *membership) learnVeto(now clock.Now, memberIndex int, veto decision.Veto) {
+	m.closeIfDue(now)
+	before := m.member
+	if !m.member.LearnVeto() {
+		m.engine.counters.LevelsRefused++
+	}
+	if m.member == before {
+		return
+	}
+	if !before.IsClosed() {
+		record := &m.record
+		record.Reason, record.HeldUpBy, record.Note = veto.GetReason(), protocol.OnlyMember(memberIndex), strings.ToValidUTF8(veto.Note, "")
+		switch {
+		case m.isRestored:
+			record.Reason = decision.ReasonRestarted
+		case veto.IsTimeout() && before.GetLatest().Vote == protocol.VoteNone:
+			record.Reason, record.HeldUpBy = decision.ReasonNoLocalVote, protocol.OnlyMember(m.selfIndex)
+		case veto.IsTimeout():
+			record.HeldUpBy = veto.HeldUpBy & protocol.AllMembers(len(record.Spec.Members))
+		}
+	}
+	m.advance(now)
+}
+
+// learnResults takes in members that have those results on disk. The member stays live until the
+// sets include itself, because the route would otherwise lose its claim.
+func (m *membership) learnResults(now clock.Now, switched, failed protocol.MemberSet) {
+	m.isResultDelivered = m.isResultDelivered || (switched | failed).Has(m.selfIndex)
+	m.mergeResults(switched, failed)
+	if now.Mono >= m.getExecuteAt() {
+		m.advance(now)
+	}
+}

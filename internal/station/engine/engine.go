@@ -1,0 +1,234 @@
+// Package engine is one station as a deterministic state machine: time, randomness, datagrams, API
+// calls and sync results go in; datagrams, events and batches to save come out. The daemon and the
+// simulator run the same Engine.
+//
+// An Engine is not safe for concurrent use. After one or more input calls, and at Output.WakeAt,
+// call Advance once. Refusals are *decision.Error. A call that returns decision.ErrPending has changed
+// nothing, and must be repeated after the next Output.RetryCalls.
+package engine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/link/clockoffset"
+	"github.com/pelham-grid/gonogo/internal/link/session"
+	"github.com/pelham-grid/gonogo/internal/link/wire"
+	"github.com/pelham-grid/gonogo/internal/overlay/network"
+	"github.com/pelham-grid/gonogo/internal/station/recovery"
+	"github.com/pelham-grid/gonogo/internal/station/retry"
+)
+
+const (
+	// maxLiveDecisions bounds memory. Admission refuses far below it.
+	maxLiveDecisions = 1 << 14
+	// clockProbeInterval is the time between requests for neighbours' clocks.
+	clockProbeInterval = 30 * time.Second
+	neighborCount      = 8
+	// minQuorumFleetSize is the smallest fleet in which peers can outvote a station's clock.
+	minQuorumFleetSize = 3
+)
+
+// Engine is one station.
+type Engine struct {
+	settings        Settings
+	self            *fleet.Station
+	fleet           *fleet.Fleet
+	random          io.Reader
+	thresholdRandom io.Reader
+
+	sessions   *session.Manager
+	network    *network.Network
+	reconciler *recovery.Reconciler
+	retries    *retry.Checker
+	timers     clock.Timers
+	clocks     clockoffset.Estimator
+	// clockProbeAt is the earliest time of the next request for clock samples.
+	clockProbeAt time.Duration
+	// usedSampleCount clock samples have been applied to the timers.
+	usedSampleCount uint64
+	quorumTimer     clock.Timer
+	clockID         decision.ClockID
+	wallSteps       wallStepDetector
+	remoteClock     remoteClockCheck
+	pastCreations   pastCreations
+	ageQueue        ageQueue
+	witnesses       witnessCache
+	// verdictWriteTimeoutAt is how long a drain waits for the write that ends the last check of an execution's time.
+	verdictWriteTimeoutAt time.Duration
+
+	live      map[decision.ID]*membership
+	liveByTag tagIndex
+	refusals  refusalLog
+	// actionAnswers has the last time at which this station has answered, for each action, that it holds no attempt that may switch.
+	actionAnswers refusalLog
+	// openedID is the decision that the last Open created, or zero.
+	openedID decision.ID
+	// notices is oldest first.
+	notices []*noticeDelivery
+	// endingCalls is oldest first.
+	endingCalls []*endingCall
+	// executed holds the retired decisions whose execution window is open, for further listeners.
+	executed map[decision.ID]*membership
+	// watched holds the decisions whose time of execution is still being checked.
+	watched []*membership
+	// retired holds the executed decisions whose ageCheck runs, or may still start.
+	retired map[decision.ID]*membership
+	// handledPauses is the own and the peers' paused time when handlePauses last acted on each.
+	handledPauses struct{ own, reported time.Duration }
+	// unannounced waits for the station to catch up before its controller is asked to vote.
+	unannounced []*membership
+	writer      writer
+	syncProbe   syncProbe
+
+	unsavedAlarms unsavedAlarms
+	// heldInvitations wait for the initiator's age of their decisions.
+	heldInvitations map[decision.ID]*wire.Invitation
+	// The station joins only decisions created after it started, by both of its clocks. It may have
+	// voted in an earlier one and lost the record.
+	joinAfter     time.Time
+	joinAfterMono time.Duration
+	startedAt     time.Duration
+	// isStartProvisional means that no quorum of peers has checked the clock since the start.
+	isStartProvisional bool
+	// isStartDated is the opposite, except that in a fleet too small for a quorum one peer must agree.
+	isStartDated bool
+	// areEarlierDecisionsDated means that the timers of all decisions from before the start are final.
+	areEarlierDecisionsDated bool
+	drain                    drainState
+	approvalGeneration       uint64
+	isApprovalRequired       bool
+	isControllerConnected    bool
+	// awaited lists the decisions that owe a caller an Answer.
+	awaited []decision.ID
+	centre  centreState
+
+	// now is the time of the current call, for callbacks that have none.
+	now      clock.Now
+	events   []decision.Event
+	answers  []Answer
+	counters Counters
+}
+
+// New starts a station from what its disk holds.
+func New(now clock.Now, config Config) (*Engine, error) {
+	self := config.Fleet.FindByID(config.Self)
+	if self == nil {
+		return nil, fmt.Errorf("station ID %d is not in the fleet", config.Self)
+	}
+	sessions, err := session.New(config.Self, config.Key, config.Fleet, config.Random)
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	if _, err := io.ReadFull(config.Random, seed[:]); err != nil {
+		return nil, fmt.Errorf("read random seed: %w", err)
+	}
+	jitter := rand.New(rand.NewChaCha8(seed))
+	e := &Engine{
+		settings: config.Settings, self: self, fleet: config.Fleet,
+		random: config.Random, thresholdRandom: config.ThresholdRandom, sessions: sessions, now: now,
+		live: make(map[decision.ID]*membership), liveByTag: tagIndex{}, executed: make(map[decision.ID]*membership),
+		retired: make(map[decision.ID]*membership), heldInvitations: make(map[decision.ID]*wire.Invitation),
+		startedAt: now.Mono, joinAfter: now.Wall.Add(2 * config.MaxClockError), joinAfterMono: now.Mono + 2*config.MaxClockError,
+		isStartProvisional: len(config.Fleet.Stations()) >= minQuorumFleetSize,
+		clockID:            cmp.Or(config.ClockID, decision.ClockID(binary.LittleEndian.Uint64(seed[:])|1)),
+		wallSteps:          wallStepDetector{steadySince: now.Mono, reference: now},
+	}
+	e.network = network.New(now, network.Config{
+		Self: self, Fleet: config.Fleet, Sessions: sessions, Clocks: &e.clocks, Random: jitter, MaxClockError: config.MaxClockError, ToMono: e.toMono,
+		MayLackOpenDecisions: func() bool { return e.reconciler.MayLackOpenDecisions() },
+	})
+	e.reconciler = recovery.New(now, recovery.Config{
+		Self: self.ID, Archive: config.Archive, Recovered: config.Recovered, JoinAfter: e.joinAfter,
+		MaxClockError: config.MaxClockError, Retention: config.Retention, ConfirmTimeout: config.ConfirmTimeout, Random: jitter,
+		Neighbors: e.network.ListNeighbors(neighborCount), IsStartProvisional: e.isStartProvisional, ClockID: e.clockID,
+	}, (*host)(e))
+	e.retries = retry.NewChecker(now, self.ID, retryHost{e})
+	if config.Recovered.WasDrained {
+		e.writer.drainMark = decision.DrainCleared
+	}
+	e.restoreRecords(&config)
+	e.quorumTimer.Fire = e.retimeDecisions
+	e.timers.Set(&e.quorumTimer, e.joinAfterMono)
+	e.startCentreFeed(now, &config)
+	e.startSyncProbe(now)
+	return e, nil
+}
+
+// probeClocks asks for new samples when only old ones speak against the clock.
+func (e *Engine) probeClocks(now clock.Now) {
+	offset := e.clocks.GetOffset(now)
+	isDoubtful := offset.Proven.Abs() > e.settings.MaxClockError || now.Mono > e.joinAfterMono && now.Wall.Before(e.joinAfter)
+	// The relay may be down, and decisions from before the start wait for a sample.
+	isDoubtful = isDoubtful || !offset.HasSample && now.Mono >= e.joinAfterMono && len(e.live) > 0
+	if isDoubtful && !offset.IsFresh && now.Mono >= e.clockProbeAt {
+		e.clockProbeAt = now.Mono + clockProbeInterval
+		e.network.ProbeNeighbors(now, minQuorumFleetSize)
+	}
+}
+
+// Receive takes one datagram. It does not retain payload.
+func (e *Engine) Receive(now clock.Now, from netip.AddrPort, payload []byte) {
+	e.now = now
+	e.network.Receive(now, from, payload)
+	if e.clocks.CountSamples() != e.usedSampleCount {
+		e.handlePauses(now)
+		e.retimeDecisions(now)
+		e.expediteExecutionChecks(now)
+	}
+	e.pollNetwork(now)
+}
+
+// Advance runs timers and returns the pending work.
+func (e *Engine) Advance(now clock.Now) Output {
+	e.now = now
+	e.wallSteps.observeClock(now)
+	e.checkStartTime(now)
+	e.probeClocks(now)
+	e.startRemoteClockCheck(now)
+	e.advanceCentreFeed(now)
+	for e.timers.FireNext(now, now.Mono) {
+	}
+	e.network.SetDiskFault(e.writer.isFaulty(now))
+	e.network.RunTimers(now)
+	e.reconciler.Advance(e.correctClock(now))
+	e.announceWaiting(now)
+	e.pollNetwork(now)
+	e.retries.Advance(now)
+	output := Output{Batch: e.takeBatch(now)}
+	e.observeEvidence(now, output.Batch)
+	output.Datagrams, output.WakeAt = e.network.Transmit(now)
+	output.Read, output.RetryCalls = e.reconciler.TakeRead(now), e.reconciler.TakeRetrySignal()
+	output.RetryCalls = e.retries.TakeRetrySignal() || output.RetryCalls
+	output.WakeAt = min(output.WakeAt, e.reconciler.GetWakeTime(), e.retries.GetWakeTime(), e.timers.GetNext())
+	output.Events, e.events = e.events, e.events[:0]
+	output.Answers, e.answers = e.answers, e.answers[:0]
+	e.updateUnsavedAlarms(&output)
+	e.completeCentreOutput(now, &output)
+	return output
+}
+
+// SetFleet replaces the fleet and this station's key. On an error nothing changes.
+func (e *Engine) SetFleet(now clock.Now, f *fleet.Fleet, key fleet.PrivateKey) error {
+	self := f.FindByID(e.self.ID)
+	switch {
+	case self == nil || self.Name != e.self.Name:
+		return fmt.Errorf("the fleet has no station %q with ID %d", e.self.Name, e.self.ID)
+	case self.PublicKey != key.DerivePublicKey():
+		return fmt.Errorf("the private key does not match the fleet's public key of station %q", self.Name)
+	}
+	e.now, e.self, e.fleet = now, self, f
+	e.network.SetFleet(now, self, f, e.sessions.SetFleet(f, key))
+	e.reconciler.SetNeighbors(e.correctClock(now), e.network.ListNeighbors(neighborCount))
+	e.updateCentres(now)
+	return nil
+}

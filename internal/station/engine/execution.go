@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// SetControllerConnected says whether at least one controller is listening for execute. A new Engine has none.
+func (e *Engine) SetControllerConnected(now clock.Now, isConnected bool) {
+	e.now, e.isControllerConnected = now, isConnected
+}
+
+// refreshExecuting is refreshLive that also returns a retired decision whose execution window is open.
+func (e *Engine) refreshExecuting(now clock.Now, id decision.ID) *membership {
+	if m := e.refreshLive(now, id); m != nil {
+		return m
+	}
+	return e.executed[id]
+}
+
+// ConfirmExecute records that a controller is being handed the execute event, and reports whether
+// the execution window is still open by the monotonic clock. Hand the event over only on true. It may
+// be called once for each listener. With no call inside the window, the execution is missed.
+func (e *Engine) ConfirmExecute(now clock.Now, id decision.ID) bool {
+	m := e.refreshExecuting(now, id)
+	if m == nil {
+		return false
+	}
+	m.markExecuted()
+	if m.record.Execution != decision.ExecutionExecuted || now.Mono > m.getExecuteNotAfter() {
+		return false
+	}
+	m.watchExecution(now)
+	return true
+}
+
+// BeginHandover and FinishHandover replace ConfirmExecute where writing the event can fail. BeginHandover
+// returns the monotonic time until the window closes. Unless that is zero, FinishHandover must follow the write.
+func (e *Engine) BeginHandover(now clock.Now, id decision.ID) time.Duration {
+	m := e.refreshExecuting(now, id)
+	if m == nil || now.Mono >= m.getExecuteNotAfter() || m.record.Execution != decision.ExecutionDue && m.record.Execution != decision.ExecutionExecuted {
+		return 0
+	}
+	m.handoverCount++
+	m.watchExecution(now)
+	return m.getExecuteNotAfter() - now.Mono
+}
+
+// FinishHandover takes the result of the write. If the window closes before it, the execution is unknown.
+func (e *Engine) FinishHandover(now clock.Now, id decision.ID, isWritten bool) {
+	if isWritten {
+		e.ConfirmExecute(now, id)
+	} else if m := e.live[id]; m != nil {
+		m.handoverCount--
+	}
+}
+
+func (m *membership) getExecuteNotAfter() time.Duration {
+	return m.getExecuteAt() + decision.ExecuteWindow - m.margin
+}
+
+func (m *membership) markExecuted() {
+	if m.record.Execution == decision.ExecutionDue {
+		m.record.Execution = decision.ExecutionExecuted
+		m.markRecordDirty()
+	}
+}
+
+// advanceExecution announces a saved outcome, and issues execute inside its window only.
+func (m *membership) advanceExecution(now clock.Now, outcome protocol.Outcome) {
+	record := &m.record
+	previous := record.Execution
+	isExecutable := outcome == protocol.OutcomeGo && !record.Spec.Test
+	if isExecutable && (previous == decision.ExecutionNone || previous == decision.ExecutionScheduled || previous == decision.ExecutionDue) {
+		record.Execution = m.chooseExecution(now)
+	}
+	if !m.hasDecided {
+		m.hasDecided = true
+		m.emitEvent(now, decision.EventDecided)
+	}
+	switch record.Execution {
+	case decision.ExecutionScheduled:
+		m.schedulePauseCheck(now)
+	case previous:
+	case decision.ExecutionDue:
+		if saved := m.member.GetSaved(); saved.Vote != protocol.VoteYes || saved.Level < record.Threshold {
+			panic(fmt.Sprintf("decision %s: execute without a YES and the threshold on disk", record.Spec.ID))
+		}
+		m.emitEvent(now, decision.EventExecute)
+	case decision.ExecutionMissed:
+		m.isRecordDirty = true
+		m.emitEvent(now, decision.EventMissed)
+	case decision.ExecutionUnknown:
+		m.isRecordDirty = true
+		m.watchUnrecordedExecution(now)
+	}
+	if record.Confirmation != decision.ConfirmationNone && now.Mono >= m.getExecuteAt() {
+		m.advanceConfirmation(now)
+	}
+}
+
+// chooseExecution returns the state of a GO that no controller has been handed by this process.
+func (m *membership) chooseExecution(now clock.Now) decision.Execution {
+	e := m.engine
+	startedAt := e.startedAt
+	if m.isRebooted {
+		startedAt = e.joinAfterMono // The timers of the earlier boot may have been ahead of these.
+	}
+	isUnsafe := m.isUnconfirmed || m.isRestored && (m.ageCheck.isResultKnown || e.reconciler.IsSuspect(&m.record))
+	switch {
+	case now.Mono < m.getExecuteAt() || m.isAwaitingOutsideTime(now) || now.Mono <= m.getExecuteNotAfter() && (m.mayHaveMoreLag(now) || m.isAwaitingAge(now)):
+		return decision.ExecutionScheduled
+	case now.Mono <= m.getExecuteNotAfter() && !m.record.WasUnsaved && !isUnsafe:
+		return decision.ExecutionDue
+	case m.isRestored && !m.record.WasUnsaved && (isUnsafe || startedAt > m.getExecuteAt()-m.margin):
+		// Executing needs no write, so the previous process may have done it.
+		return decision.ExecutionUnknown
+	case m.handoverCount > 0:
+		return decision.ExecutionUnknown
+	default:
+		return decision.ExecutionMissed
+	}
+}

@@ -1,0 +1,39 @@
+package engine
+
+import (
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// These methods let a test stand in for the route of a live decision.
+
+func (e *Engine) LearnLevel(now clock.Now, id decision.ID, level protocol.Level) {
+	e.live[id].learnState(now, protocol.State{Level: level}, 0)
+}
+
+func (e *Engine) LearnAllVotes(now clock.Now, id decision.ID) {
+	e.live[id].learnVotes(now, protocol.AllMembers(len(e.live[id].record.Spec.Members)), 0)
+}
+
+func (e *Engine) LearnAllGo(now clock.Now, id decision.ID) { e.live[id].learnAllGo(now) }
+
+func (e *Engine) LearnVeto(now clock.Now, id decision.ID) {
+	e.live[id].learnVeto(now, 0, decision.Veto{})
+}
+
+func (e *Engine) RefuseReservation(now clock.Now, id decision.ID, refusal *decision.Error) {
+	e.live[id].refuseReservation(now, refusal)
+}
+
+// SyncBatch confirms the next batch without writing it.
+func (e *Engine) SyncBatch(now clock.Now) {
+	if e.takeBatch(now) != nil {
+		e.CompleteSync(now, nil)
+	}
+}
+
+// ResolveAsCentre applies a resolution as if a control centre had sent it.
+func (e *Engine) ResolveAsCentre(now clock.Now, id decision.ID, resolution *decision.Resolution) error {
+	return centreHost{e}.Resolve(now, id, resolution)
+}

@@ -1,0 +1,130 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/transport"
+	"github.com/pelham-grid/gonogo/internal/overlay/network"
+	"github.com/pelham-grid/gonogo/internal/station/feed"
+	"github.com/pelham-grid/gonogo/internal/station/recovery"
+	"github.com/pelham-grid/gonogo/internal/station/retry"
+)
+
+// Datagram is one UDP payload to send.
+type Datagram = transport.Datagram
+
+// PeerStatus is the measured state of the path to one peer.
+type PeerStatus = transport.PeerStatus
+
+// TrafficCounters is the transport's part of Counters.
+type TrafficCounters = transport.Counters
+
+// handoverTime is how long a draining relay announces its exit, so that other relays take its members over.
+const handoverTime = 3 * time.Second
+
+// drainNetwork starts to hand relaying over, and returns how long that needs.
+func (e *Engine) drainNetwork(now clock.Now) time.Duration {
+	if e.network.Drain(now) {
+		return handoverTime
+	}
+	return 0
+}
+
+func (e *Engine) addNetworkStatus(now clock.Now, status *Status) {
+	lower := e.network.GetStatus(now)
+	status.IsRelay, status.BusyShare, status.RelayedDecisions = lower.IsRelay, lower.BusyShare, lower.RelayedDecisions
+	status.Peers, status.Counters.TrafficCounters = lower.Peers, lower.Counters
+}
+
+func (e *Engine) handleControl(now clock.Now, control network.Control) {
+	switch {
+	case control.Message == nil:
+		e.reconciler.ResetBackoff(now, control.Source)
+	case control.Message[0] == ageMessageKind:
+		e.receiveAgeMessage(now, control.Source, control.Message)
+	case retry.IsMessage(control.Message) && !e.self.IsCentre:
+		e.retries.Receive(now, control.Source, control.Message)
+	case control.Message[0] == noticeMessageKind:
+		e.receiveNotice(now, control.Source, control.Message)
+	case feed.IsMessage(control.Message), retry.IsMessage(control.Message), e.self.IsCentre && recovery.IsCentreRequest(control.Message):
+		e.receiveCentreMessage(control.Source, control.Message)
+	default:
+		e.reconciler.Receive(e.correctClock(now), control.Source, control.Message)
+	}
+}
+
+// host is the Engine as recovery.Host, which keeps its methods out of the API.
+type host Engine
+
+func (h *host) Send(peer fleet.StationID, message []byte) {
+	h.network.SendControl(h.now, peer, message, false)
+}
+
+func (h *host) SendUrgent(peer fleet.StationID, message []byte) {
+	h.network.SendControl(h.now, peer, message, true)
+}
+
+func (h *host) GetRequestDelay() time.Duration { return h.network.GetPacingDelay(h.now) }
+
+func (h *host) SendRequests(peer fleet.StationID, message []byte, answerBytes int) {
+	h.network.SendPacedControl(h.now, peer, message, answerBytes)
+}
+
+func (h *host) Emit(event decision.Event) { h.events = append(h.events, event) }
+
+func (h *host) DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration {
+	if createdAt, found := (*Engine)(h).findPastCreationTime(now, spec.ID); found {
+		return createdAt
+	}
+	return (*Engine)(h).dateEarlierDecision(now, spec).createdAt
+}
+
+func (h *host) IsLive(id decision.ID) bool { return h.live[id] != nil }
+
+func (h *host) HasStation(station fleet.StationID) bool { return h.fleet.FindByID(station) != nil }
+
+func (h *host) BoundRoundTrip(stations []fleet.StationID) (bound time.Duration) {
+	const hopCount = 6 // Each direction passes two relays.
+	for _, id := range stations {
+		if station := h.fleet.FindByID(id); station != nil {
+			bound = max(bound, hopCount*(h.self.Link.Delay+station.Link.Delay))
+		}
+	}
+	return bound
+}
+
+func (h *host) ListStations() []fleet.StationID {
+	return h.network.ListNeighbors(len(h.fleet.Stations()))
+}
+
+func (h *host) GetLiveRecord(id decision.ID) (decision.Record, bool) {
+	return (*Engine)(h).getLiveRecord(id)
+}
+
+func (h *host) LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet) {
+	(*Engine)(h).deferAdvance(id, func(m *membership) { m.mergeResults(switched, failed) })
+}
+
+func (h *host) LearnLiveCancellation(id decision.ID, cancellation decision.Cancellation) (isSaved bool) {
+	(*Engine)(h).deferAdvance(id, func(m *membership) {
+		if m.record.AddCancellation(m.engine.getClockReading(h.now), cancellation) {
+			m.markRecordDirty()
+		}
+		isSaved = m.savedCancelledAt.Equal(m.record.CancelledAt)
+	})
+	return isSaved
+}
+
+func (h *host) CanJoin(spec *decision.Spec) bool { return (*Engine)(h).canJoin(h.now, spec) }
+
+func (h *host) RequestHandOver(id decision.ID) {
+	(*Engine)(h).deferAdvance(id, func(m *membership) { m.isHandOverRequested = true })
+}
+
+func (h *host) LearnLiveFirstCutoff(id decision.ID, firstCutoff time.Duration) {
+	(*Engine)(h).deferAdvance(id, func(m *membership) { m.learnFirstCutoff(firstCutoff) })
+}

@@ -1,0 +1,36 @@
+package engine_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/require"
+	"github.com/pelham-grid/gonogo/internal/testbed/scenario"
+)
+
+func TestKnownIssueRestartWithinRideThroughSplits(t *testing.T) {
+	f, members := startFleet(t, 4, fixThreshold(5)), []int{0, 1, 2}
+	request := f.buildRequest(members...)
+	request.Deadline, request.RideThrough = 0, 10*time.Second
+	id := f.open(0, request)
+	var behind []int
+	for timeoutAt := f.Now() + decision.MaxDeadline; len(behind)%len(members) == 0; {
+		require.Equal(t, "timeout before a member is alone at level K", f.Now() > timeoutAt, false)
+		f.advance(time.Millisecond)
+		behind = slices.DeleteFunc(slices.Clone(members), func(member int) bool {
+			record, found := f.ReadRecord(member, id)
+			return found && record.Level >= record.Threshold
+		})
+	}
+	f.Kill(behind[0], time.Second, scenario.DiskKeep)
+	f.advance(2 * time.Minute)
+	var violation error
+	if f.getView(0, id).Group == protocol.GroupSplit {
+		violation = errors.New("a restart of 1s split the group despite a ride_through of 10s")
+	}
+	require.KnownIssue(t, violation)
+}

@@ -1,0 +1,71 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+)
+
+func (e *Engine) isCloned(now clock.Now) bool { return e.sessions.IsCloned(now.Mono, e.self.ID) }
+
+// findNotReadyReason returns why the station opens no decision, or the empty string.
+func (e *Engine) findNotReadyReason(now clock.Now) string {
+	switch clockError := e.getClockError(now); {
+	case clockError != 0:
+		return fmt.Sprintf("its clock is %v from its peers' clocks, beyond max_clock_error of %v", clockError.Round(time.Millisecond), e.settings.MaxClockError)
+	case e.isCloned(now):
+		return "another live process holds its key; stop one of the two"
+	case e.writer.isFaulty(now):
+		return "its disk is stalled or failing"
+	case !e.reconciler.IsCaughtUp():
+		return "it is catching up with its neighbours"
+	case e.drain.isActive:
+		return "it is draining"
+	case now.Mono <= e.joinAfterMono+time.Millisecond:
+		return "it has just started"
+	case !e.reconciler.HasRecentIDs():
+		return "it is reading its recent decisions from its disk"
+	case !e.network.IsMeasured(now.Mono):
+		return "its links are being measured"
+	case e.isAwaitingRemoteClock(now):
+		return "it is comparing its clock with another tower's"
+	case !now.Wall.After(e.joinAfter.Add(time.Millisecond)):
+		// A decision dated before the start would be taken for one of the previous process.
+		return fmt.Sprintf("its clock has stepped back to before its start at %s, and no peer has confirmed the new time", e.joinAfter.UTC().Format(time.RFC3339))
+	default:
+		return ""
+	}
+}
+
+// GetStatus returns a snapshot.
+func (e *Engine) GetStatus(now clock.Now) Status {
+	status := Status{
+		NotReadyReason: e.findNotReadyReason(now), Draining: e.drain.isActive, ControllerConnected: e.isControllerConnected,
+		ClockOffset: e.clocks.GetOffset(now).Proven, ClonedStations: e.sessions.ListClones(now.Mono),
+		LiveDecisions: len(e.live), UnresolvedDecisions: e.reconciler.CountUnresolved(), Counters: e.counters,
+		OpenAlarms: e.reconciler.CountAlarms(e.correctClock(now)),
+	}
+	status.Ready = status.NotReadyReason == ""
+	for _, m := range e.live {
+		m.countAlarms(&status.OpenAlarms)
+	}
+	e.addNetworkStatus(now, &status)
+	return status
+}
+
+func (m *membership) countAlarms(counts *decision.AlarmCounts) {
+	switch m.record.Confirmation {
+	case decision.ConfirmationUnconfirmed:
+		counts.Unconfirmed++
+	case decision.ConfirmationFailed:
+		counts.Failed++
+	}
+	if m.record.Execution == decision.ExecutionMissed {
+		counts.Missed++
+	}
+	if m.record.WasUnsaved && !m.hasDecided {
+		counts.Unsaved++
+	}
+}

@@ -1,0 +1,123 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// stationVetoNotes has each reason for which a station votes NO without its controller, with the note
+// that tells the other members.
+var stationVetoNotes = map[decision.Reason]string{
+	decision.ReasonRiskCeiling: "the split bound is above the station's risk ceiling",
+	decision.ReasonClockOffset: "the station's clock is out of step",
+	decision.ReasonCloned:      "two live processes hold the station's key",
+	decision.ReasonDraining:    "the station is draining",
+}
+
+func formatTime(at time.Time) string { return at.UTC().Format(time.RFC3339Nano) }
+
+// CastVote records the controller's vote, and for a NO its reason. Unless IsSaved(id), an Answer
+// follows. Repeating a vote is harmless. A YES that waits for another attempt's outcome is not recorded yet.
+func (e *Engine) CastVote(now clock.Now, id decision.ID, vote protocol.Vote, note string) error {
+	if vote == protocol.VoteNone {
+		return newInvalidError("vote", "expected %q or %q", protocol.VoteYes, protocol.VoteNo)
+	}
+	if err := validateVote(vote, note); err != nil {
+		return err
+	}
+	m, current, err := e.loadVote(now, id)
+	switch {
+	case err != nil:
+		return err
+	case current == vote:
+	case current == protocol.VoteNo && m != nil && m.record.Reason != decision.ReasonVetoed:
+		return decision.NewError(decision.CodeConflict, "vote", "the station has voted %q itself, for the reason %q", current, m.record.Reason)
+	case current == protocol.VoteYes && m != nil && m.member.CanCancel():
+		return decision.NewError(decision.CodeConflict, "vote", "the station has already voted %q; cancel the decision instead", current)
+	case current != protocol.VoteNone:
+		return decision.NewError(decision.CodeConflict, "vote", "the station has already voted %q, and a vote is final", current)
+	case m == nil || m.isRestored || m.member.IsClosed():
+		return newClosedError("vote")
+	case vote == protocol.VoteYes && now.Mono > m.getVoteBy():
+		return decision.NewError(decision.CodeTooLate, "vote", "vote_by was %s", formatTime(id.CreatedAt().Add(m.record.Spec.VoteBy)))
+	case vote == protocol.VoteYes && !e.canVoteYes(now):
+		return decision.NewRetryError(decision.CodeUnavailable, "the station cannot vote YES: %s", e.findNotReadyReason(now))
+	case vote == protocol.VoteYes:
+		if err := m.voteYesUnlessDuplicate(now); err != nil {
+			return err
+		}
+		if m.record.Reason == decision.ReasonDuplicate {
+			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: decision %s is an attempt of the same action, and may switch or have switched", protocol.VoteNo, m.record.Note)
+		}
+		if m.record.Reason == decision.ReasonCancelled {
+			return decision.NewError(decision.CodeConflict, "vote", "the station votes %q: the action has been cancelled", protocol.VoteNo)
+		}
+	default:
+		m.castVote(now, vote, note)
+	}
+	e.awaitSave(id)
+	return nil
+}
+
+func (m *membership) getVoteBy() time.Duration { return m.createdAt + m.record.Spec.VoteBy }
+
+func (e *Engine) canVoteYes(now clock.Now) bool {
+	return e.reconciler.IsCaughtUp() && e.getClockError(now) == 0
+}
+
+func newClosedError(field string) error {
+	return decision.NewError(decision.CodeTooLate, field, "the decision has closed, or the station has restarted since its proposal")
+}
+
+// loadVote returns the station's latest vote, saved or not, and the decision if it is live.
+func (e *Engine) loadVote(now clock.Now, id decision.ID) (*membership, protocol.Vote, error) {
+	if m := e.refreshLive(now, id); m != nil {
+		latest := m.buildRecord()
+		return m, latest.GetShownVote(), nil
+	}
+	view, err := e.Get(now, id)
+	return nil, view.Vote, err
+}
+
+// castVote takes the first vote of an open member's controller.
+func (m *membership) castVote(now clock.Now, vote protocol.Vote, note string) {
+	m.record.VotedAt = now.Wall.Truncate(time.Millisecond).UTC()
+	if vote == protocol.VoteNo {
+		m.voteNo(decision.ReasonVetoed, note)
+		m.startVetoNotice(now)
+	} else {
+		m.member.CastVote(vote)
+	}
+	m.advance(now)
+}
+
+// voteNo votes NO, in place of a YES if there is one. It requires CanCancel, and an advance after it.
+func (m *membership) voteNo(reason decision.Reason, note string) {
+	m.record.Reason, m.record.Note, m.record.HeldUpBy = reason, note, protocol.OnlyMember(m.selfIndex)
+	m.member.Cancel()
+}
+
+// voteNoForStation is voteNo for one of stationVetoNotes.
+func (m *membership) voteNoForStation(reason decision.Reason) {
+	m.voteNo(reason, stationVetoNotes[reason])
+}
+
+// findVetoReason returns why the station votes NO in a new decision without asking its controller, if
+// it does. A saved NO, unlike silence, releases the other members at once.
+func (e *Engine) findVetoReason(now clock.Now, spec *decision.Spec) decision.Reason {
+	switch {
+	case spec.Rounds < toRounds(e.settings.RiskCeiling):
+		return decision.ReasonRiskCeiling
+	case e.getClockError(now) != 0 || spec.CloseAt-spec.SettleAt < 2*e.settings.MaxClockError:
+		return decision.ReasonClockOffset
+	case e.isCloned(now):
+		return decision.ReasonCloned
+	case e.drain.isActive:
+		return decision.ReasonDraining
+	default:
+		return decision.ReasonNone
+	}
+}

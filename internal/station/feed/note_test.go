@@ -1,0 +1,31 @@
+package feed
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestTwoMembersReportANote(t *testing.T) {
+	t.Parallel()
+	members := []fleet.StationID{3, 5, 8, 9}
+	for _, initiator := range members {
+		for _, refuser := range members {
+			view := decision.View{
+				Spec:   decision.Spec{ID: decision.NewID(time.Unix(1e9, 0), initiator, [decision.IDRandomBytes]byte{}), Members: members},
+				Status: decision.StatusNoGo, Note: "crew on the line", HeldUpBy: []fleet.StationID{refuser},
+			}
+			var copyCount int
+			for _, member := range members {
+				if newViewEntry(&view, member).Note == view.Note {
+					copyCount++
+				}
+			}
+			require.Equal(t, fmt.Sprint("copies with initiator ", initiator, " and a NO of ", refuser), copyCount, 2)
+		}
+	}
+}

@@ -1,0 +1,273 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// Host is the engine, as a Station sees it. Only Station.Advance calls it. After
+// decision.ErrPending, Station.RetryCalls must follow.
+type Host interface {
+	Open(now clock.Now, request decision.Request) (decision.ID, error)
+	Plan(now clock.Now, request decision.Request) (decision.PlanTable, error)
+	// Cancel leaves the retries that were requested after identity.
+	Cancel(now clock.Now, id decision.ID, note, caller string, identity decision.Cancellation) error
+	// LearnCancellation saves that the action of spec, a NO-GO, was cancelled. It must be repeated until isSaved.
+	LearnCancellation(now clock.Now, spec *decision.Spec, identity decision.Cancellation) (isSaved bool, err error)
+	// GetCorrectedTime returns now.Wall without the error that the peers prove. isConfirmed means that they agree with now.Wall.
+	GetCorrectedTime(now clock.Now) (corrected time.Time, isConfirmed bool)
+	// HasCancelledAlone reports whether a recent Cancel ended id before its commit_at, and knew of every member's YES.
+	HasCancelledAlone(id decision.ID) bool
+	Resolve(now clock.Now, id decision.ID, resolution *decision.Resolution) error
+	Get(now clock.Now, id decision.ID) (decision.View, error)
+	IsSaved(id decision.ID) bool
+	// WasJustOpened reports whether the last call of Open created the decision.
+	WasJustOpened(id decision.ID) bool
+	// FindKeyOwner returns the decision, other than a duplicate, that the station holds for the key with the given
+	// Spec.ListOwnTags, or zero. maySwitch is false if that is NO-GO for the whole group. With zero it means that the
+	// station holds a retry of such a decision.
+	FindKeyOwner(tags []decision.Tag) (id decision.ID, maySwitch bool, err error)
+	// FindLocalSwitchingAttempt returns an attempt of the action of spec, a NO-GO, that has switched or still may, or zero.
+	// Unless isHeld, that attempt leaves the station out, and its outcome is unknown here. spec itself stands for a retry that is being opened.
+	FindLocalSwitchingAttempt(spec *decision.Spec) (id decision.ID, isHeld bool, err error)
+	// ListAddedMembers returns the stations outside spec that a known attempt of its action includes, in order of ID.
+	ListAddedMembers(spec *decision.Spec) ([]fleet.StationID, error)
+	// DenyRetries withdraws the station from each retry of the action of spec that a station outside responders has opened, and that has yet to arrive.
+	DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID)
+	// LogActionAnswer makes the station refuse each retry of the action of spec that a caller has requested, and that it has yet to open.
+	LogActionAnswer(now clock.Now, spec *decision.Spec)
+	// MayLackAttempts reports whether a known disk loss may have erased an attempt of the action of spec, or with nil any record.
+	MayLackAttempts(now clock.Now, spec *decision.Spec) bool
+	// LoadRecords returns the first limit stored records with IDs at or above from.
+	LoadRecords(from decision.ID, limit int) ([]decision.Record, error)
+	// GetHealth may leave Revision zero.
+	GetHealth(now clock.Now) Health
+}
+
+// Config is what a Station starts from.
+type Config struct {
+	Self          fleet.StationID
+	MaxClockError time.Duration
+	// StartedAt is the start of the process, on the monotonic clock.
+	StartedAt time.Duration
+	Random    *rand.Rand
+}
+
+// unfinished is a decision whose record will change again.
+type unfinished struct {
+	entry *Entry
+	// hasAlarmed means that an alarm was sent, so that its end is urgent too.
+	hasAlarmed bool
+	// holdTimer runs while entry is withheld in the expectation of a final one.
+	holdTimer clock.Timer
+}
+
+// Station is a station's side of the protocol. It is a deterministic state machine, and is not safe
+// for concurrent use. Call Advance after any other method, and at the time that it returns.
+type Station struct {
+	config  Config
+	host    Host
+	fleet   *fleet.Fleet
+	timers  clock.Timers
+	senders []*sender
+	calls   callLog
+
+	unfinished  map[decision.ID]*unfinished
+	health      Health
+	healthTimer clock.Timer
+	// isHealthStale means that health is from before the current fleet, or has never been read.
+	isHealthStale bool
+	isDraining    bool
+	// held has the calls that wait for a read of the disk.
+	unread, held []Envelope
+	output       []Envelope
+}
+
+// NewStation returns a Station that reports to the centres of stations.
+func NewStation(now clock.Now, config Config, host Host, stations *fleet.Fleet) *Station {
+	s := &Station{config: config, host: host, unfinished: map[decision.ID]*unfinished{}, calls: newCallLog()}
+	s.healthTimer.Fire = s.pollHealth
+	s.SetFleet(now, stations)
+	return s
+}
+
+// SetFleet starts and stops the reports to the centres that were added and removed.
+func (s *Station) SetFleet(now clock.Now, stations *fleet.Fleet) {
+	previous := s.senders
+	s.fleet, s.senders = stations, nil
+	for _, removed := range previous {
+		s.timers.Set(&removed.timer, clock.Never)
+	}
+	for _, centre := range stations.ListCentres() {
+		var added *sender
+		if index := slices.IndexFunc(previous, func(other *sender) bool { return other.centre == centre.ID }); index >= 0 {
+			added = previous[index]
+		} else {
+			added = newSender(now, s, centre.ID)
+		}
+		added.urgentTimeout = minUrgentTimeout + 4*(stations.FindByID(s.config.Self).Link.Delay+centre.Link.Delay)
+		s.senders = append(s.senders, added)
+	}
+	// The poll wakes the senders.
+	s.timers.Set(&s.healthTimer, now.Mono)
+	s.isHealthStale = true
+}
+
+func (s *Station) pollHealth(now clock.Now) {
+	s.health, s.isHealthStale = s.host.GetHealth(now), false
+	s.health.Revision = s.fleet.GetRevision()
+	s.health.Version = TruncateText(s.health.Version, maxVersionBytes)
+	s.health.NotReadyReason = TruncateText(s.health.NotReadyReason, maxReasonBytes)
+	for _, sender := range s.senders {
+		sender.wake(now)
+	}
+	s.timers.Set(&s.healthTimer, now.Mono+healthPollInterval)
+}
+
+// TruncateText returns the whole characters in the first limit bytes of text.
+func TruncateText(text string, limit int) string {
+	return strings.ToValidUTF8(text[:min(len(text), limit)], "")
+}
+
+// Receive takes a message from an authenticated peer. It does not retain payload.
+func (s *Station) Receive(from fleet.StationID, payload []byte) {
+	if s.findSender(from) != nil && len(s.unread) < maxUnreadMessages {
+		s.unread = append(s.unread, Envelope{Peer: from, Payload: slices.Clone(payload)})
+	}
+}
+
+func (s *Station) findSender(centre fleet.StationID) *sender {
+	if index := slices.IndexFunc(s.senders, func(other *sender) bool { return other.centre == centre }); index >= 0 {
+		return s.senders[index]
+	}
+	return nil
+}
+
+// Advance does the pending work, and returns the messages to send, which are valid until its next call.
+func (s *Station) Advance(now clock.Now) []Envelope {
+	s.output = s.output[:0]
+	if s.isHealthStale {
+		s.pollHealth(now)
+	}
+	for _, received := range s.unread {
+		sender := s.findSender(received.Peer)
+		if sender == nil {
+			continue
+		}
+		// A malformed message decodes to nil.
+		switch message, _ := Decode(received.Payload); message := message.(type) {
+		case *Acknowledgement:
+			sender.receiveAcknowledgement(now, message)
+		case *Greeting:
+			sender.endOutage()
+			sender.isRetryDue = true
+			sender.wake(now)
+		case *NameRequest:
+			sender.isNameRequested, sender.isRetryDue = true, true
+			sender.wake(now)
+		case *Call:
+			firstReply := len(s.output)
+			if !s.serveCall(now, sender, message) && len(s.held) < maxUnreadMessages {
+				s.held = append(s.held, received)
+			}
+			for index := firstReply; index < len(s.output); index++ {
+				s.output[index].NeedsProbe = message.NeedsProbe
+			}
+		}
+	}
+	s.unread = nil
+	s.replyToAnswered(now)
+	s.timers.FireDue(now)
+	return s.output
+}
+
+// RetryCalls repeats, in the next Advance, the calls of Host that returned decision.ErrPending.
+func (s *Station) RetryCalls() {
+	s.unread, s.held = append(s.unread, s.held...), nil
+	s.calls.answered, s.calls.held = append(s.calls.answered, s.calls.held...), nil
+}
+
+// GetWakeAt returns when Advance has to be called next.
+func (s *Station) GetWakeAt(now clock.Now) time.Duration {
+	if len(s.unread)+len(s.calls.answered) > 0 {
+		return now.Mono
+	}
+	return s.timers.GetNext()
+}
+
+// ObserveRecord takes a record that is on disk: each one of a saved batch, and each unfinished one at start.
+func (s *Station) ObserveRecord(now clock.Now, record *decision.Record) {
+	s.observeEntry(now, NewRecordEntry(record, s.config.Self), record.Finished)
+}
+
+// ObserveEvent takes each event of the engine.
+func (s *Station) ObserveEvent(now clock.Now, event *decision.Event) {
+	// A faulty disk withholds the record of an alarm, and the next saved one may be from after its end.
+	state, isUnfinished := s.unfinished[event.View.Spec.ID]
+	switch event.Type {
+	case decision.EventUnsaved:
+		s.observeEntry(now, newViewEntry(&event.View, s.config.Self), false)
+	case decision.EventUnconfirmed, decision.EventFailed, decision.EventMissed, decision.EventTimeUnverified, decision.EventSplit:
+		if isUnfinished {
+			entry, saved := newViewEntry(&event.View, s.config.Self), state.entry
+			entry.Own.HasLevel, entry.Own.Level, entry.Threshold = saved.Own.HasLevel, saved.Own.Level, saved.Threshold
+			entry.Lead = max(entry.Lead, saved.Lead)
+			s.observeEntry(now, entry, false)
+		}
+	}
+}
+
+// observeEntry sends most members' entries only once, when they are final. The initiator also
+// reports the opening and the outcome.
+func (s *Station) observeEntry(now clock.Now, entry *Entry, isFinished bool) {
+	state, isKnown := s.unfinished[entry.ID]
+	if !isKnown {
+		state = &unfinished{entry: &Entry{}}
+		state.holdTimer.Fire = func(now clock.Now) { s.offerEntry(now, state.entry.copyWithSpec(nil), priorityBulk) }
+		s.unfinished[entry.ID] = state
+	}
+	previous := state.entry
+	state.entry, state.hasAlarmed = entry, state.hasAlarmed || entry.IsAlarm() || entry.Resolution != nil
+	isInitiator := entry.ID.Initiator() == s.config.Self
+	holdUntil := clock.Never
+	switch {
+	case state.hasAlarmed:
+		if entry.Own != previous.Own || entry.GroupState != previous.GroupState {
+			s.offerEntry(now, entry, priorityUrgent)
+		}
+	case isInitiator && !isKnown:
+		s.offerEntry(now, entry, priorityPrompt)
+	case isInitiator && (isFinished || entry.Own.Status != previous.Own.Status), entry.Group == protocol.GroupUncertain, previous.Group == protocol.GroupUncertain:
+		s.offerEntry(now, entry.copyWithSpec(nil), priorityPrompt)
+	case isFinished || s.isDraining && entry.Own.Status != decision.StatusPending:
+		s.offerEntry(now, entry.copyWithSpec(nil), priorityBulk)
+	case entry.Own.Status != decision.StatusPending:
+		holdUntil = now.Mono + min(max(entry.Spec.ExecuteAt().Sub(now.Wall)-entry.Lead, -holdTime), entry.Spec.Deadline) + holdTime
+	}
+	if s.timers.Set(&state.holdTimer, holdUntil); isFinished {
+		delete(s.unfinished, entry.ID)
+	}
+}
+
+func (s *Station) offerEntry(now clock.Now, entry *Entry, requested priority) {
+	for _, sender := range s.senders {
+		sender.offerEntry(now, entry, requested)
+	}
+}
+
+// findOldestUnfinished returns the earlier of limit and the creation time of the oldest unfinished decision.
+func (s *Station) findOldestUnfinished(now clock.Now, limit time.Time) time.Time {
+	for id := range s.unfinished {
+		if now.Wall.Sub(id.CreatedAt()) < maxUnfinishedAge {
+			limit = getEarlier(limit, id.CreatedAt())
+		}
+	}
+	return limit
+}

@@ -1,0 +1,82 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+)
+
+// Sizes.
+const (
+	// targetReportBytes fits a report into one datagram on every path.
+	targetReportBytes = 400
+	// fullReportBytes of queued entries fill a report, so that waiting longer would save nothing.
+	fullReportBytes = 360
+	// maxQueuedEntries bounds an outbox at about 1 MB, which is 20 minutes of a storm. Further
+	// entries are read from the disk later. Alarms may take as much again.
+	maxQueuedEntries = 4096
+	// maxOutstandingReports lets the busiest station report 300 decisions a second.
+	maxOutstandingReports = 32
+	// scanRecordCount bounds one read of the disk, and lets a scan pass an hour of a storm in 5 s.
+	scanRecordCount = 512
+	// maxRememberedCalls covers 300 calls a second for replyRetention.
+	maxRememberedCalls = 1 << 14
+	// maxUnreadMessages bounds the messages between two calls of Advance.
+	maxUnreadMessages = 1024
+)
+
+// The pace of reports.
+const (
+	// HeartbeatInterval is the longest time between reports. It is half the shortest NAT timeout.
+	HeartbeatInterval = 15 * time.Second
+	// healthPollInterval is the time that a change of health may take to be noticed.
+	healthPollInterval = time.Second
+	// A report that is not full costs more in headers than in entries. One is allowed in each
+	// partialInterval, after a burst of partialBurst. Full reports count too, so a storm has none.
+	partialInterval = 10 * time.Second
+	partialBurst    = 8
+	// promptReserve of that burst is kept for the initiator's entries.
+	promptReserve = 5
+	// catchUpBytesPerSecond is 1.3% of a 256 kbit/s link, and 7 times a station's entries in a storm.
+	// Twice the rate of new entries is added to it.
+	catchUpBytesPerSecond = 400
+	arrivalWindow         = 10 * time.Second
+	// urgentInterval keeps a flood of alarms under 15% of a 256 kbit/s link.
+	urgentInterval = 100 * time.Millisecond
+	// Under Station.SetReportRate, reportBurstBytes go to each centre at once, so that a few alarms never wait. A datagram adds reportOverheadBytes to a report.
+	reportBurstBytes    = 8 * (targetReportBytes + reportOverheadBytes)
+	reportOverheadBytes = 64
+	// scanInterval spaces the reads of the disk, also after an error.
+	scanInterval = 100 * time.Millisecond
+	// holdTime after the deadline, an entry is sent although its decision is unfinished.
+	holdTime = 30 * time.Second
+)
+
+// Retries.
+const (
+	// minUrgentTimeout covers queues and the centre's sync, and gives an alarm 6 attempts within 5 s.
+	// Twice the nominal round trip is added to it.
+	minUrgentTimeout = 500 * time.Millisecond
+	// bulkExtraTimeout allows for the wait for spare capacity.
+	bulkExtraTimeout = 1500 * time.Millisecond
+	// probeTimeoutCount timeouts in a row follow 4% of the reports at 20% loss.
+	probeTimeoutCount = 2
+	// After maxTimeoutCount timeouts in a row the centre counts as unreachable. It then gets only
+	// heartbeats, or alarms at unreachableAlarmInterval.
+	maxTimeoutCount          = 6
+	unreachableAlarmInterval = 3 * time.Second
+)
+
+// Lifetimes.
+const (
+	// ResumeMargin covers the decisions that exist and have not reached the station yet.
+	ResumeMargin = decision.MaxDeadline + time.Minute
+	// recentMargin exceeds the time from a decision's end to the delivery of its entry.
+	recentMargin = time.Minute
+	// maxUnfinishedAge is twice the time for which members keep asking each other.
+	maxUnfinishedAge = 48 * time.Hour
+	// CallLifetime is the age at which a call no longer opens a decision.
+	CallLifetime = 6 * time.Second
+	// replyRetention exceeds CallLifetime by more than any clock error with which a station opens decisions.
+	replyRetention = CallLifetime + 30*time.Second
+)

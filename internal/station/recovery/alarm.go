@@ -1,0 +1,195 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// A record with an open alarm stays unfinished, so that the alarm survives a restart.
+
+type alarmSet uint8
+
+const (
+	alarmUnconfirmed alarmSet = 1 << iota
+	alarmFailed
+	alarmMissed
+	alarmSplit
+	// alarmUncertain keeps a group that no answer can settle among the counted ones.
+	alarmUncertain
+	alarmTimeUnverified
+)
+
+func getAlarms(record *decision.Record, self fleet.StationID) alarmSet {
+	if record.Resolution != nil {
+		if found := record.Resolution.FindContradictions(record.GetPositions(self)); found.Failed == 0 {
+			return encodeFlag(found.Missed != 0, alarmMissed) | encodeFlag(found.TimeUnverified != 0, alarmTimeUnverified)
+		}
+	}
+	return encodeFlag(record.Confirmation == decision.ConfirmationUnconfirmed, alarmUnconfirmed) |
+		encodeFlag(record.Confirmation == decision.ConfirmationFailed, alarmFailed) |
+		encodeFlag(record.GetMissed(self) != 0 || record.WasLate, alarmMissed) |
+		encodeFlag(record.TimeUnverifiedBy != 0, alarmTimeUnverified) |
+		encodeFlag(needsResolution(record, self), alarmUncertain) |
+		encodeFlag(record.Group == protocol.GroupSplit, alarmSplit)
+}
+
+// raiseAlarms brings e.alarms up to date with e.latest.
+func (r *Reconciler) raiseAlarms(now clock.Now, e *entry) {
+	alarms := getAlarms(&e.latest, r.config.Self)
+	if alarms&^e.alarms != 0 {
+		if e.saved == nil || getAlarms(e.saved, r.config.Self) == e.alarms {
+			e.showAlarmAt = now.Mono + alarmSyncTimeout
+		}
+		if e.saved == nil || alarms&^getAlarms(e.saved, r.config.Self) != 0 {
+			e.latest.AlarmedAt = decision.TruncateTime(now.Wall)
+		}
+		e.alarmUntil = now.Mono + alarmLifetime
+		e.reopenRecord(now)
+	}
+	e.alarms = alarms
+}
+
+func (e *entry) reopenRecord(now clock.Now) {
+	e.isRetired, e.askUntil = false, now.Mono+exchangeTimeout
+}
+
+// getOpenAlarms keeps unconfirmed open for as long as a missing result can still arrive.
+func (r *Reconciler) getOpenAlarms(now clock.Now, e *entry) (open alarmSet) {
+	if e.isRetired {
+		return 0
+	}
+	if now.Mono < e.alarmUntil {
+		open = e.alarms &^ alarmUnconfirmed
+	}
+	// As in the store, a wrong wall clock alone expires nothing.
+	isExpired := r.isExpired(now, e.getID()) && now.Mono-e.dueAt >= r.config.Retention
+	if record := &e.latest; e.alarms&alarmUnconfirmed != 0 && !isExpired &&
+		slices.ContainsFunc(record.Spec.ListMembers(record.GetUnreported()), r.host.HasStation) {
+		open |= alarmUnconfirmed
+	}
+	return open
+}
+
+// setDormant keeps r.dormant in order of age.
+func (r *Reconciler) setDormant(e *entry, isDormant bool) {
+	switch {
+	case isDormant == (e.dormant != nil):
+	case !isDormant:
+		r.dormant.Remove(e.dormant)
+		e.dormant = nil
+	default:
+		e.dormant = r.dormant.PushBack(e)
+	}
+}
+
+// CountAlarms returns the open alarms of the decisions that are not live. An alarm counts even if
+// the disk cannot save it.
+func (r *Reconciler) CountAlarms(now clock.Now) (counts decision.AlarmCounts) {
+	for _, parked := range r.parked {
+		addAlarmCounts(&counts, parked.open)
+		counts.Uncertain += encodeFlag(parked.open&alarmUncertain != 0, 1)
+	}
+	for _, e := range r.entries {
+		addAlarmCounts(&counts, r.getOpenAlarms(now, e))
+		isUncertain := e.latest.Group == protocol.GroupUncertain || e.latest.Outcome == protocol.OutcomeNone && !r.predatesLoss(e.getID())
+		counts.Uncertain += encodeFlag(isUncertain && e.latest.Resolution == nil && !e.latest.Finished && now.Mono >= e.overdueAt+unknownTimeout, 1)
+		counts.Unsaved += encodeFlag(r.isUnsaved(now, e), 1)
+	}
+	return counts
+}
+
+// ReportResult records the controller's result for a decision that is not live, and announces it to
+// the members. The caller answers its client once IsSaved(id). An unknown outcome may still turn out
+// GO, so its result is saved too, and announced only then.
+func (r *Reconciler) ReportResult(now clock.Now, id decision.ID, result decision.Result) error {
+	view, err := r.Get(now, id)
+	if err != nil {
+		return err
+	}
+	e, err := r.findEntry(now, id)
+	switch {
+	case err != nil:
+		return err
+	case e != nil && now.Mono < e.dueAt:
+		return decision.NewError(decision.CodeTooEarly, "result", "decision %s has not reached execute_at", id)
+	case view.Status == decision.StatusRecovering, view.Status == decision.StatusUnknown && r.isAwaitingRecord(id, e):
+		return newRecoveringError(id)
+	case view.Status != decision.StatusGo && (view.Status != decision.StatusUnknown || e == nil):
+		return cmp.Or[error](r.markConflictingResult(now, e, result),
+			decision.NewError(decision.CodeConflict, "result", "decision %s is %q at this station, and only %q has a result", id, view.Status, decision.StatusGo))
+	}
+	changed, err := e.latest.SetResult(r.config.Self, result, now.Wall)
+	if !changed {
+		return cmp.Or(r.markConflictingResult(now, e, result), err)
+	}
+	if !r.retainEntry(now, e) {
+		return newBusyError("reconciled or inspected", maxEntries)
+	}
+	e.isDirty, e.owesResult, e.acknowledged = true, true, 0
+	e.reopenRecord(now)
+	return nil
+}
+
+// markConflictingResult saves that refused contradicts the record, if it does. e may be nil.
+func (r *Reconciler) markConflictingResult(now clock.Now, e *entry, refused decision.Result) error {
+	switch {
+	case e == nil || !e.latest.MarkConflictingResult(refused):
+	case !r.retainEvidence(now, e):
+		return newBusyError("reconciled or inspected", maxEvidenceEntries)
+	default:
+		e.setConflictingResult(now)
+	}
+	return nil
+}
+
+func newRecoveringError(id decision.ID) error {
+	return decision.NewRetryError(decision.CodeUnavailable, "the station is recovering decision %s", id)
+}
+
+// MarkMissed records that an execution has turned out to be outside its window. It returns false if it must be repeated.
+func (r *Reconciler) MarkMissed(now clock.Now, id decision.ID) bool {
+	e, err := r.findEntry(now, id)
+	if e == nil {
+		return err == nil
+	}
+	e.markLate(now)
+	return r.retainEntry(now, e)
+}
+
+func (e *entry) markLate(now clock.Now) {
+	e.latest.Execution, e.latest.WasLate, e.latest.IsTimeUnverified = decision.ExecutionMissed, true, false
+	e.latest.AddLateMembers(e.self)
+	e.isDirty, e.acknowledged = true, 0
+	e.reopenRecord(now)
+}
+
+// SetTimeUnverified sets Record.IsTimeUnverified, and the timers with which to verify it, if any. It returns false if it must be repeated.
+func (r *Reconciler) SetTimeUnverified(now clock.Now, id decision.ID, isUnverified bool, timers decision.SavedTimers) bool {
+	e, err := r.findEntry(now, id)
+	if e == nil {
+		return err == nil
+	}
+	e.latest.IsTimeUnverified, e.latest.Timers, e.isDirty = isUnverified, timers, true
+	return r.retainEntry(now, e)
+}
+
+// isAwaitingRecord reports whether the disk has no record of id, and may still get one. e may be nil.
+func (r *Reconciler) isAwaitingRecord(id decision.ID, e *entry) bool {
+	if e != nil {
+		return e.saved == nil
+	}
+	l := r.lookups[id]
+	return l != nil && !r.isExhausted(l)
+}
+
+// IsSaved reports whether the result, the conflicting result and the resolution, if there are any, are on disk.
+func (r *Reconciler) IsSaved(id decision.ID) bool {
+	e := r.entries[id]
+	return e == nil || e.saved == nil || e.saved.Result == e.latest.Result && e.saved.Resolution == e.latest.Resolution &&
+		e.saved.HasConflictingResult == e.latest.HasConflictingResult
+}

@@ -1,0 +1,229 @@
+package recovery
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// A centre may hold the only copy of what a station has lost with its disk. It answers that station's requests as a member
+// would, with the states that the members have reported from their own disks.
+
+// CentreHistory is what a centre knows. Each view has its Members.
+type CentreHistory interface {
+	// FindClosedDecision returns nil unless some member has closed the decision, which discloses its threshold,
+	// or an operator has resolved it. The threshold may then be zero.
+	FindClosedDecision(id decision.ID) (*decision.View, protocol.Level, error)
+	// ListMemberSpecs returns up to limit decisions of member, with IDs at or above from, in order.
+	ListMemberSpecs(member fleet.StationID, from decision.ID, limit int) ([]*decision.Spec, error)
+	// ListAlarmedSpecs does the same for the decisions of the whole fleet that have an open alarm, or have had any since raisedAt.
+	// One without HasAlarmCause has only its ID.
+	ListAlarmedSpecs(raisedAt time.Time, from decision.ID, limit int) ([]*decision.Spec, error)
+	// ListStoredIDs scans up to limit decisions of member from the ID from, and returns those that member is known to have stored.
+	// next is where the following scan starts, or zero.
+	ListStoredIDs(member fleet.StationID, from decision.ID, limit int) (ids []decision.ID, next decision.ID, err error)
+	// HasAlarmCause reports whether the decision has an alarm that is open, or only acknowledged.
+	HasAlarmCause(id decision.ID) bool
+}
+
+// IsCentreRequest reports whether a centre passes a control message to AnswerAtCentre and AnswerActionRequest.
+func IsCentreRequest(encoded []byte) bool {
+	return len(encoded) > 0 && slices.Contains([]messageKind{messageRequests, messageListRequest, messageKeyRequest, messageHistoryRequest}, messageKind(encoded[0]))
+}
+
+// AnswerActionRequest returns nil unless station asks about an action of its own, for which findSwitched returns an attempt.
+func AnswerActionRequest(station fleet.StationID, encoded []byte, findSwitched func(*decision.Spec) decision.ID) []byte {
+	request, err := decodeMessage(encoded)
+	if err != nil || request.kind != messageKeyRequest || !request.key.isForAction || request.key.spec == nil || getMember(request.key.spec, station) == 0 {
+		return nil
+	}
+	if id := findSwitched(request.key.spec); !id.IsZero() {
+		return encodeKeyMessage(messageKeyAnswer, keyMessage{tag: request.key.tag, id: id})
+	}
+	return nil
+}
+
+// AnswerAtCentre returns the answers to a message of station. The station repeats what gets none.
+func AnswerAtCentre(history CentreHistory, station fleet.StationID, encoded []byte) (answers [][]byte) {
+	request, err := decodeMessage(encoded)
+	if err != nil {
+		return nil
+	}
+	if request.kind == messageListRequest {
+		return listAtCentre(history, station, request.list)
+	}
+	if request.kind == messageHistoryRequest {
+		return answerHistoryRequestAtCentre(history, station, request.list)
+	}
+	for _, asked := range request.items {
+		view, threshold, err := history.FindClosedDecision(asked.id)
+		answer := item{id: asked.id, kind: itemForgotten}
+		if err != nil {
+			continue
+		} else if view != nil && getMember(&view.Spec, station) != 0 {
+			answer.kind, answer.state = itemState, buildCentreState(view, threshold, station)
+		}
+		answers = append(answers, appendItem([]byte{byte(messageAnswers)}, &answer))
+	}
+	return answers
+}
+
+func listAtCentre(history CentreHistory, station fleet.StationID, request listing) [][]byte {
+	raisedAt := request.createdUntil.Add(-alarmLifetime) // A member keeps an alarm open for as long.
+	if request.isForAlarms() {
+		alarmed, err := history.ListAlarmedSpecs(raisedAt, request.from, maxScannedRecords+1)
+		if err != nil {
+			return nil
+		}
+		return [][]byte{encodeListPage(listing{from: request.from, idPage: buildAlarmPage(&request, station, alarmed)})}
+	}
+	specs, err := history.ListMemberSpecs(station, request.from, maxScannedRecords+1)
+	if err != nil {
+		return nil
+	}
+	oldest, err := history.ListMemberSpecs(station, decision.ID{}, 1)
+	if err != nil {
+		return nil
+	}
+	page := listing{from: request.from, hasEarlierDisk: len(oldest) > 0 && !oldest[0].ID.CreatedAt().After(request.createdUntil)}
+	for index, spec := range specs {
+		if spec.ID.CreatedAt().After(request.createdUntil) {
+			break
+		} else if index == maxScannedRecords || len(page.ids) == maxListedIDs {
+			page.next = spec.ID
+			break
+		} else if spec.ExecuteAt().After(request.createdUntil.Add(-catchUpWindow)) || history.HasAlarmCause(spec.ID) {
+			page.ids = append(page.ids, spec.ID)
+		}
+		page.hasEarlierDisk = true
+	}
+	if page.next.IsZero() && page.hasEarlierDisk {
+		alarmed, _ := history.ListAlarmedSpecs(raisedAt, decision.ID{}, 1) // An error must not hold back the recent decisions.
+		page.next = findOlderAlarm(&request, alarmed)
+	}
+	return [][]byte{encodeListPage(page)}
+}
+
+func buildCentreState(view *decision.View, threshold protocol.Level, station fleet.StationID) memberState {
+	// A centre has neither the settle period nor the first cutoff. Its substitutes give the same time of execution.
+	spec := view.Spec
+	spec.SettleAt, spec.CloseAt = spec.Deadline, spec.Deadline
+	state := memberState{spec: &spec, threshold: threshold, firstCutoff: findFirstCutoff(&spec, threshold, view.Lead)}
+	for index, member := range view.Members {
+		only, t := protocol.OnlyMember(index), &state.tally
+		if member.Status == decision.StatusGo {
+			t.savedGo |= only
+			t.switched |= encodeFlag(member.Result == decision.ResultSwitched, only)
+			t.failed |= encodeFlag(member.Result == decision.ResultFailed, only)
+		}
+		// Any other outcome without GO may rest on a disk that lost writes, which only its member can qualify.
+		t.savedNoGo |= encodeFlag(member.Status == decision.StatusNoGo && member.Vote != protocol.VoteNone, only)
+		if view.Spec.Members[index] != station || !member.Status.IsSaved() {
+			continue
+		}
+		state.echo = &decision.MemberReport{Durable: protocol.Durable{Vote: member.Vote, Level: member.Level, Outcome: protocol.Outcome(member.Status)}}
+		if member.Status == decision.StatusGo {
+			state.echo.Level, state.echo.Execution = max(member.Level, threshold), member.Execution
+			t.farBelowThreshold |= encodeFlag(member.WasLate, only) // See Record.AddLateMembers.
+		}
+	}
+	if spec.CutoffSpan > 0 && view.Lead == 0 && state.tally.savedGo == 0 && state.echo == nil {
+		// The members that have reported may lack the first cutoff. Without a threshold, station asks a member for both.
+		state.threshold, state.firstCutoff = 0, 0
+	}
+	return state
+}
+
+// findFirstCutoff returns one at which threshold executes lead before the deadline, or zero for a fixed time.
+func findFirstCutoff(spec *decision.Spec, threshold protocol.Level, lead time.Duration) time.Duration {
+	if spec.CutoffSpan == 0 || threshold == 0 {
+		return 0
+	}
+	record := decision.Record{Spec: *spec, Threshold: threshold}
+	return time.Millisecond * time.Duration(1+sort.Search(int(spec.SettleAt.Milliseconds())-1, func(index int) bool {
+		record.FirstCutoff = time.Duration(index+1) * time.Millisecond
+		return record.GetLead() <= lead
+	}))
+}
+
+func isSpecFromCentre(spec *decision.Spec) bool { return spec.SettleAt == spec.Deadline }
+
+// getFirstCutoff returns that of the state in terms of spec. One in terms of a centre's spec is sent only with that spec.
+func (s *memberState) getFirstCutoff(spec *decision.Spec) time.Duration {
+	if s.spec == nil && isSpecFromCentre(spec) {
+		return 0 // The conversion needs the member's spec.
+	}
+	if s.spec == nil || s.firstCutoff == 0 || isSpecFromCentre(s.spec) == isSpecFromCentre(spec) {
+		return s.firstCutoff
+	}
+	sent := decision.Record{Spec: *s.spec, Threshold: s.threshold, FirstCutoff: s.firstCutoff}
+	return findFirstCutoff(spec, s.threshold, sent.GetLead())
+}
+
+// SetCentres replaces Config.Centres.
+func (r *Reconciler) SetCentres(centres []fleet.StationID) { r.config.Centres = centres }
+
+func (r *Reconciler) isCentre(station fleet.StationID) bool {
+	return slices.Contains(r.config.Centres, station)
+}
+
+// askCentres requests a lost outcome or result that the members have not supplied. The request outlasts the entry.
+func (r *Reconciler) askCentres(now clock.Now, e *entry) {
+	record := &e.latest
+	isLacking := record.Outcome == protocol.OutcomeNone && (record.Finished || now.Mono >= e.dueAt+abstainDelay) ||
+		record.Result == decision.ResultNone && record.Confirmation != decision.ConfirmationNone && now.Mono >= e.overdueAt
+	if !isLacking || e.hasAskedCentres || !r.predatesLoss(e.getID()) {
+		return
+	}
+	e.hasAskedCentres = true
+	r.queueCentreRequests(now, e.getID())
+}
+
+func (r *Reconciler) queueCentreRequests(now clock.Now, id decision.ID) {
+	for _, centre := range r.config.Centres {
+		if p := r.peers[centre]; p == nil || p.requests.Len() < maxEntries {
+			r.queueRequest(now, centre, id)
+		}
+	}
+}
+
+func (r *Reconciler) receiveCentreAnswer(now clock.Now, answer *item) {
+	if e := r.entries[answer.id]; e != nil && e.centreTimeoutAt != 0 {
+		r.retainEntry(now, e)
+	}
+	if answer.kind != itemState || !r.predatesStart(answer.id) || r.host.IsLive(answer.id) {
+		return
+	}
+	e, _ := r.findEntry(now, answer.id)
+	if e == nil || int(answer.state.threshold) > e.latest.Spec.Rounds {
+		return
+	}
+	record, state := &e.latest, &answer.state
+	for _, set := range state.tally.listSets() {
+		*set &= e.others | e.self
+	}
+	if !r.predatesLoss(answer.id) {
+		if !provesDiskBehind(record, r.config.Self, state) {
+			return
+		}
+		r.lostBefore = answer.id.CreatedAt()
+		r.declareDiskLost(now)
+		r.retainEntry(now, e)
+	}
+	if record.Threshold == 0 {
+		record.Threshold = state.threshold
+	}
+	r.learnFirstCutoff(now, e, state.getFirstCutoff(&record.Spec))
+	isRestored := state.echo != nil && restoreFromEcho(record, state.echo)
+	if mergeTally(record, &state.tally) || isRestored {
+		e.isDirty = true
+		e.reopenRecord(now)
+		e.lackOutcome |= encodeFlag(isRestored, e.others)
+		r.retainEntry(now, e)
+	}
+}

@@ -1,0 +1,49 @@
+package recovery
+
+import (
+	"maps"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+)
+
+// MemoryDisk lends testDisk to the tests that run whole engines.
+type MemoryDisk = testDisk
+
+func NewEmptyDisk() *MemoryDisk {
+	disk := newTestDisk()
+	disk.isLost = true
+	return disk
+}
+
+// CopyImage returns a block-level copy, which a station cannot tell from its own disk.
+func (d *testDisk) CopyImage() *MemoryDisk {
+	return &testDisk{records: maps.Clone(d.records), lostBefore: d.lostBefore, isLost: d.isLost}
+}
+
+func (d *testDisk) WriteBatch(batch *decision.Batch) {
+	for _, record := range batch.Records {
+		d.records[record.Spec.ID] = record
+	}
+	for _, update := range batch.Levels {
+		record := d.records[update.ID]
+		record.Level = update.Level
+		d.records[update.ID] = record
+	}
+	if batch.HistoryGap != nil {
+		d.historyGap = batch.HistoryGap
+	}
+	if !batch.LostBefore.IsZero() {
+		d.lostBefore, d.isLost = batch.LostBefore, false
+	}
+}
+
+func (d *testDisk) RecoverState() decision.Recovered {
+	recovered := decision.Recovered{DiskLost: d.isLost, LostBefore: d.lostBefore}
+	_ = d.ScanRecords(decision.ID{}, func(record decision.Record) bool {
+		if !record.Finished {
+			recovered.Unfinished = append(recovered.Unfinished, record)
+		}
+		return true
+	})
+	return recovered
+}

@@ -1,0 +1,567 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+	"github.com/pelham-grid/gonogo/internal/link/scheduler"
+)
+
+const (
+	testClockError     = 400 * time.Millisecond
+	testRetention      = 90 * 24 * time.Hour
+	testDeadline       = 10 * time.Second
+	testThreshold      = 5
+	testSyncDelay      = 5 * time.Millisecond
+	testReadDelay      = 3 * time.Millisecond
+	testConfirmTimeout = 10 * time.Second
+	// This is the budget of a station with a 256 kbit/s link and an idle relay.
+	testControlRate, testControlBurstBytes = 7100, 3600
+)
+
+var (
+	testEpoch   = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	errDiskFull = errors.New("disk is full")
+)
+
+// testDisk is a decision.Archive that holds synced writes only.
+type testDisk struct {
+	records    map[decision.ID]decision.Record
+	lostBefore time.Time
+	isLost     bool
+	// historyGap is nil unless the test covers the history check.
+	historyGap *decision.HistoryGap
+}
+
+func newTestDisk() *testDisk { return &testDisk{records: map[decision.ID]decision.Record{}} }
+
+func (d *testDisk) FindRecord(id decision.ID) (decision.Record, bool, error) {
+	record, found := d.records[id]
+	return record, found, nil
+}
+
+func (d *testDisk) FindIdempotencyKey(key string) (decision.ID, bool, error) {
+	for id, record := range d.records {
+		if record.IdempotencyKey == key {
+			return id, true, nil
+		}
+	}
+	return decision.ID{}, false, nil
+}
+
+func (d *testDisk) ListTagged(tag decision.Tag) ([]decision.ID, error) {
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(d.records), decision.CompareIDs), func(id decision.ID) bool {
+		return !slices.Contains(new(d.records[id].Spec).ListTags(), tag)
+	}), nil
+}
+
+func (d *testDisk) ScanRecords(from decision.ID, visit func(decision.Record) bool) error {
+	for _, id := range slices.SortedFunc(maps.Keys(d.records), decision.CompareIDs) {
+		if decision.CompareIDs(id, from) >= 0 && !visit(d.records[id]) {
+			break
+		}
+	}
+	return nil
+}
+
+type sentMessage struct {
+	at       time.Duration
+	from, to fleet.StationID
+	payload  string
+}
+
+// testStation is a Host with a disk. Its reconciler is nil while it is down.
+type testStation struct {
+	cluster       *testCluster
+	id            fleet.StationID
+	disk          *testDisk
+	reconciler    *Reconciler
+	budget        scheduler.ControlBudget
+	live          map[decision.ID]bool
+	events        []decision.Event
+	writeCount    int
+	isDark        bool
+	syncError     error
+	isSyncing     bool
+	hasFailedSync bool
+	wakeTimer     clock.Timer
+	// read is outstanding. It does not complete while isReadStalled.
+	read          *Read
+	isReadStalled bool
+	// retryCount counts the signals to repeat a call.
+	retryCount    int
+	isRemoved     bool
+	handOverCount int
+}
+
+// testCluster runs reconcilers on a virtual clock and a lossy, reordering network.
+type testCluster struct {
+	t          *testing.T
+	random     *rand.Rand
+	mono       time.Duration
+	wallOffset time.Duration
+	loss       float64
+	timers     clock.Timers
+	stations   []*testStation
+	sent       []sentMessage
+}
+
+func newTestCluster(t *testing.T, stationCount int, seed uint64) *testCluster {
+	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1))}
+	for i := range stationCount {
+		s := &testStation{cluster: c, id: fleet.StationID(i + 1), disk: newTestDisk(), live: map[decision.ID]bool{}}
+		s.budget.SetRate(c.getNow(), testControlRate, testControlBurstBytes)
+		s.wakeTimer.Fire = func(clock.Now) { s.advance() }
+		c.stations = append(c.stations, s)
+	}
+	for _, s := range c.stations {
+		s.start()
+	}
+	c.runFor(time.Second)
+	return c
+}
+
+func (c *testCluster) getNow() clock.Now {
+	return clock.Now{Mono: c.mono, Wall: testEpoch.Add(c.mono + c.wallOffset)}
+}
+
+func (c *testCluster) schedule(delay time.Duration, action func()) {
+	c.timers.Set(&clock.Timer{Fire: func(clock.Now) { action() }}, c.mono+delay)
+}
+
+func (c *testCluster) runFor(duration time.Duration) {
+	end := c.mono + duration
+	for next := c.timers.FireDue(c.getNow()); next <= end; next = c.timers.FireDue(c.getNow()) {
+		c.mono = next
+	}
+	c.mono = end
+}
+
+// newSpec returns a decision created now, with the first member as its initiator.
+func (c *testCluster) newSpec(members ...*testStation) decision.Spec {
+	spec := decision.Spec{Rounds: 10, VoteBy: time.Second, SettleAt: 8 * time.Second, CloseAt: 9 * time.Second, Deadline: testDeadline, Action: "open breaker"}
+	var random [decision.IDRandomBytes]byte
+	for i := range random {
+		random[i] = byte(c.random.Uint32())
+	}
+	spec.ID = decision.NewID(c.getNow().Wall, members[0].id, random)
+	for _, member := range members {
+		spec.Members = append(spec.Members, member.id)
+	}
+	slices.Sort(spec.Members)
+	return spec
+}
+
+func newOpenRecord(spec decision.Spec, level protocol.Level) decision.Record {
+	return decision.Record{Spec: spec, Threshold: testThreshold, Durable: protocol.Durable{Vote: protocol.VoteYes, Level: level}}
+}
+
+// closeRecord does what the engine does to an open record by the end of its execution window.
+func closeRecord(record decision.Record) decision.Record {
+	record.Outcome, record.Group = protocol.OutcomeNoGo, record.InferGroup(record.Threshold)
+	if record.Level >= record.Threshold {
+		record.Outcome, record.Execution = protocol.OutcomeGo, decision.ExecutionExecuted
+	}
+	return record
+}
+
+// closeWithResult is closeRecord in a group that gathers results. The controller has reported result, which may be none.
+func (s *testStation) closeWithResult(record decision.Record, result decision.Result) decision.Record {
+	if record = closeRecord(record); record.Outcome == protocol.OutcomeGo {
+		record.Confirmation = decision.ConfirmationPending
+		_, _ = record.SetResult(s.id, result, record.Spec.ExecuteAt())
+	}
+	return record
+}
+
+func (s *testStation) reportResult(id decision.ID, result decision.Result) error {
+	_, err := repeatCall(s, func(now clock.Now) (any, error) { return nil, s.reconciler.ReportResult(now, id, result) })
+	return err
+}
+
+// decide closes a new decision of the first len(levels) stations at those levels, at its deadline.
+func (c *testCluster) decide(levels ...protocol.Level) decision.ID {
+	spec := c.newSpec(c.stations[:len(levels)]...)
+	c.runFor(testDeadline)
+	for i, level := range levels {
+		c.stations[i].release(closeRecord(newOpenRecord(spec, level)))
+	}
+	return spec.ID
+}
+
+// release saves record and hands it over, as the engine does when a decision stops being live.
+func (s *testStation) release(record decision.Record) {
+	record.Finished = IsResolved(&record)
+	s.applyEngineWrite(record)
+	delete(s.live, record.Spec.ID)
+	if s.reconciler != nil && !record.Finished {
+		s.reconciler.Track(s.cluster.getNow(), record)
+		s.advance()
+	}
+}
+
+// start starts or restarts the station on its disk.
+func (s *testStation) start() {
+	c := s.cluster
+	others := slices.DeleteFunc(slices.Clone(c.stations), func(other *testStation) bool { return other == s })
+	getDistance := func(other *testStation) int { return max(int(other.id)-int(s.id), int(s.id)-int(other.id)) }
+	slices.SortStableFunc(others, func(a, b *testStation) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+	config := Config{
+		Self: s.id, ConfirmTimeout: testConfirmTimeout, Recovered: decision.Recovered{DiskLost: s.disk.isLost, LostBefore: s.disk.lostBefore, HistoryGap: s.disk.historyGap},
+		JoinAfter: c.getNow().Wall.Add(2 * testClockError), MaxClockError: testClockError, Retention: testRetention,
+		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)),
+	}
+	for _, other := range others {
+		config.Neighbors = append(config.Neighbors, other.id)
+	}
+	clear(s.live)
+	// An alarm that a faulty disk kept from being saved is raised again.
+	s.events = slices.DeleteFunc(s.events, func(event decision.Event) bool { return !s.isOnDisk(&event) })
+	s.reconciler, s.isSyncing, s.read = New(c.getNow(), config, s), false, nil
+	for _, record := range s.disk.RecoverState().Unfinished {
+		s.reconciler.Track(c.getNow(), record)
+	}
+	s.advance()
+}
+
+// startOnLostDisk restarts the station with a disk that is known to be old and holds only records.
+func (s *testStation) startOnLostDisk(records ...decision.Record) {
+	s.disk = newTestDisk()
+	s.disk.isLost = true
+	for _, record := range records {
+		s.disk.records[record.Spec.ID] = record
+	}
+	s.start()
+}
+
+func (s *testStation) advance() {
+	c, reconciler := s.cluster, s.reconciler
+	if reconciler == nil {
+		return
+	}
+	reconciler.Advance(c.getNow())
+	if read := reconciler.TakeRead(c.getNow()); read != nil {
+		// The result is fixed first, so that later writes can make it stale.
+		read.Run(s.disk)
+		s.read = read
+		s.scheduleReadCompletion(read)
+	}
+	if reconciler.TakeRetrySignal() {
+		s.retryCount++
+	}
+	wakeAt := reconciler.GetWakeTime()
+	if wakeAt <= c.mono {
+		c.t.Fatalf("station %d: Advance at %v returned wakeAt %v", s.id, c.mono, wakeAt)
+	}
+	c.timers.Set(&s.wakeTimer, wakeAt)
+	if s.isSyncing {
+		return
+	}
+	var batch decision.Batch
+	if reconciler.AppendWrites(&batch); len(batch.Records) == 0 && batch.LostBefore.IsZero() {
+		return
+	}
+	s.isSyncing = true
+	c.schedule(testSyncDelay, func() {
+		if s.reconciler != reconciler {
+			return
+		}
+		if s.syncError == nil {
+			s.applyBatch(&batch)
+		}
+		s.isSyncing, s.hasFailedSync = false, s.syncError != nil
+		reconciler.CompleteSync(c.getNow(), s.syncError)
+		s.advance()
+	})
+}
+
+func (s *testStation) scheduleReadCompletion(read *Read) {
+	s.cluster.schedule(testReadDelay, func() {
+		switch {
+		case s.read != read || s.reconciler == nil:
+		case s.isReadStalled:
+			s.scheduleReadCompletion(read)
+		default:
+			s.reconciler.CompleteRead(s.cluster.getNow())
+			s.advance()
+		}
+	})
+}
+
+// repeatCall runs call as a driver does: again after each signal, while it returns decision.ErrPending.
+func repeatCall[T any](s *testStation, call func(now clock.Now) (T, error)) (T, error) {
+	c := s.cluster
+	for timeoutAt := c.mono + time.Minute; ; {
+		retryCount := s.retryCount
+		result, err := call(c.getNow())
+		if s.advance(); !errors.Is(err, decision.ErrPending) {
+			return result, err
+		}
+		for s.retryCount == retryCount {
+			if c.runFor(time.Millisecond); c.mono > timeoutAt {
+				c.t.Fatalf("station %d: no signal to repeat a pending call", s.id)
+			}
+		}
+	}
+}
+
+func (s *testStation) getView(id decision.ID) (decision.View, error) {
+	return repeatCall(s, func(now clock.Now) (decision.View, error) { return s.reconciler.Get(now, id) })
+}
+
+func (s *testStation) inspectDecision(id decision.ID) (decision.Inspection, error) {
+	return repeatCall(s, func(now clock.Now) (decision.Inspection, error) { return s.reconciler.Inspect(now, id) })
+}
+
+// applyEngineWrite saves record in a batch of the engine's, which the Reconciler sees.
+func (s *testStation) applyEngineWrite(record decision.Record) {
+	s.disk.records[record.Spec.ID] = record
+	if s.reconciler != nil {
+		s.reconciler.reads.invalidateResults(&decision.Batch{Records: []decision.Record{record}})
+	}
+}
+
+func (s *testStation) applyBatch(batch *decision.Batch) {
+	for _, record := range batch.Records {
+		id := record.Spec.ID
+		if before := s.disk.records[id]; getOutcome(&before) != protocol.OutcomeNone && getOutcome(&before) != record.Outcome {
+			s.cluster.t.Errorf("station %d: outcome of %s changed from %q to %q", s.id, id, getOutcome(&before), record.Outcome)
+		}
+		if s.live[id] {
+			s.cluster.t.Errorf("station %d: wrote live decision %s", s.id, id)
+		}
+		s.writeCount++
+	}
+	s.disk.WriteBatch(batch)
+}
+
+func (s *testStation) Send(peer fleet.StationID, message []byte) {
+	if s.budget.Spend(s.cluster.getNow(), len(message)) {
+		s.transmitMessage(peer, message)
+	}
+}
+
+func (s *testStation) GetRequestDelay() time.Duration {
+	return s.budget.GetPacingDelay(s.cluster.getNow())
+}
+
+func (s *testStation) SendRequests(peer fleet.StationID, message []byte, answerBytes int) {
+	s.budget.SpendPaced(s.cluster.getNow(), len(message)+answerBytes)
+	s.transmitMessage(peer, message)
+}
+
+func (*testStation) LearnLiveCancellation(decision.ID, decision.Cancellation) bool { return false }
+
+func (*testStation) BoundRoundTrip([]fleet.StationID) time.Duration { return 0 }
+
+func (*testStation) CanJoin(*decision.Spec) bool { return false }
+
+func (*testStation) ListPossibleOwnTags(*decision.Spec) []decision.Tag { return nil }
+
+func (s *testStation) SendUrgent(peer fleet.StationID, message []byte) {
+	s.budget.Spend(s.cluster.getNow(), len(message))
+	s.transmitMessage(peer, message)
+}
+
+func (s *testStation) transmitMessage(peer fleet.StationID, message []byte) {
+	c := s.cluster
+	if len(message) > MaxMessageBytes {
+		c.t.Fatalf("station %d sent %d bytes, limit %d", s.id, len(message), MaxMessageBytes)
+	}
+	s.checkStateIsSaved(peer, message)
+	payload := string(message)
+	c.sent = append(c.sent, sentMessage{c.mono, s.id, peer, payload})
+	if int(peer) > len(c.stations) {
+		return
+	}
+	receiver := c.stations[peer-1]
+	for isFirstCopy := true; isFirstCopy || c.random.Float64() < c.loss/4; isFirstCopy = false {
+		if s.isDark || c.random.Float64() < c.loss {
+			continue
+		}
+		c.schedule(40*time.Millisecond+time.Duration(c.random.Int64N(int64(90*time.Millisecond))), func() {
+			if receiver.reconciler != nil && !receiver.isDark {
+				receiver.reconciler.Receive(c.getNow(), s.id, []byte(payload))
+				receiver.advance()
+			}
+		})
+	}
+}
+
+// checkStateIsSaved compares each report and echo in message with the disk.
+func (s *testStation) checkStateIsSaved(peer fleet.StationID, message []byte) {
+	decoded, err := decodeMessage(message)
+	if err != nil {
+		s.cluster.t.Fatalf("station %d sent a malformed message: %v", s.id, err)
+	}
+	for _, it := range decoded.items {
+		record := s.disk.records[it.id]
+		if it.kind != itemState {
+			continue
+		}
+		saved := buildOwnReport(&record, 0)
+		if !it.state.hasTimes {
+			saved.VotedAt, saved.ResultAt = time.Time{}, time.Time{}
+		}
+		savedTally := buildTally(&record, s.id)
+		if s.live[it.id] {
+			// The request that this answers may have added results.
+			savedTally.savedGo, savedTally.switched = savedTally.savedGo&it.state.tally.savedGo, savedTally.switched&it.state.tally.switched
+		}
+		if savedTally.progress = it.state.tally.progress; it.state.report != saved || it.state.tally != savedTally {
+			s.cluster.t.Errorf("station %d sent %+v, but the disk has %+v", s.id, it.state.report, record)
+		}
+		if echo := it.state.echo; echo != nil {
+			if stored := findReport(&record, peer); stored == nil || stored.Durable != echo.Durable || stored.Execution != echo.Execution {
+				s.cluster.t.Errorf("station %d echoed %+v, but the disk has %+v", s.id, *echo, record.Reports)
+			}
+		}
+	}
+}
+
+// Emit checks that the event's content is on disk. Only a faulty disk excuses an alarm from that.
+func (s *testStation) Emit(event decision.Event) {
+	s.events = append(s.events, event)
+	isAlarm := slices.Contains([]decision.EventType{decision.EventSplit, decision.EventMissed, decision.EventFailed, decision.EventUnconfirmed}, event.Type)
+	record := s.disk.records[event.View.Spec.ID]
+	if event.View.Status.IsSaved() && getOutcome(&record) != protocol.Outcome(event.View.Status) || !s.isOnDisk(&event) && (!isAlarm || !s.hasFailedSync) {
+		s.cluster.t.Errorf("station %d: event %+v precedes its write; the disk has %+v", s.id, event, record)
+	}
+}
+
+func (s *testStation) isOnDisk(event *decision.Event) bool {
+	record := s.disk.records[event.View.Spec.ID]
+	switch event.Type {
+	case decision.EventSplit:
+		return record.Group == protocol.GroupSplit
+	case decision.EventMissed:
+		return slices.Contains(decision.NewView(&record, s.id).MissedBy, event.Member)
+	case decision.EventUnconfirmed:
+		return record.Confirmation != decision.ConfirmationPending
+	case decision.EventCompleted, decision.EventFailed:
+		return record.Confirmation == decision.Confirmation(event.Type)
+	default:
+		return true
+	}
+}
+
+func (*testStation) ListLiveTagged(decision.Tag) []*decision.Record { return nil }
+
+func (s *testStation) RequestAge(fleet.StationID, decision.ID) {}
+
+func (s *testStation) DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration {
+	return now.ToMono(spec.ID.CreatedAt())
+}
+
+func (*testStation) LogActionAnswer(clock.Now, *decision.Spec) {}
+
+func (*testStation) HasRetryDraft(*decision.Spec) bool { return false }
+
+func (*testStation) DenyRetries(clock.Now, *decision.Spec, []fleet.StationID) {}
+
+func (s *testStation) IsLive(id decision.ID) bool { return s.live[id] }
+
+func (s *testStation) GetLiveRecord(id decision.ID) (decision.Record, bool) {
+	record := s.disk.records[id]
+	return record, s.live[id] && record.Outcome != protocol.OutcomeNone
+}
+
+func (s *testStation) LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet) {
+	record := s.disk.records[id]
+	record.Switched, record.Failed = record.Switched|switched, record.Failed|failed
+	s.disk.records[id] = record
+}
+
+func (s *testStation) RequestHandOver(decision.ID) { s.handOverCount++ }
+
+func (s *testStation) LearnLiveFirstCutoff(decision.ID, time.Duration) {}
+
+func (s *testStation) HasStation(station fleet.StationID) bool {
+	return station >= 1 && int(station) <= len(s.cluster.stations) && !s.cluster.stations[station-1].isRemoved
+}
+
+func (s *testStation) ListStations() []fleet.StationID { return s.reconciler.config.Neighbors }
+
+func (s *testStation) ListRelayOnlyStations() []fleet.StationID { return nil }
+
+func (s *testStation) countEvents(id decision.ID, eventType decision.EventType) (count int) {
+	for _, event := range s.events {
+		if event.Type == eventType && event.View.Spec.ID == id {
+			count++
+		}
+	}
+	return count
+}
+
+func getErrorCode(err error) decision.ErrorCode {
+	if refusal, ok := errors.AsType[*decision.Error](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+// formatAnswer calls Get and returns "status/group/execution", or the error code.
+func (s *testStation) formatAnswer(id decision.ID) string {
+	view, err := s.getView(id)
+	if err != nil {
+		return string(getErrorCode(err))
+	}
+	return fmt.Sprintf("%s/%s/%s", view.Status, view.Group, view.Execution)
+}
+
+func (s *testStation) assertAnswer(id decision.ID, expected string) {
+	s.cluster.t.Helper()
+	if actual := s.formatAnswer(id); actual != expected {
+		s.cluster.t.Errorf("station %d at %v: Get = %q, expected %q", s.id, s.cluster.mono, actual, expected)
+	}
+}
+
+func (s *testStation) assertEventCount(id decision.ID, eventType decision.EventType, expected int) {
+	s.cluster.t.Helper()
+	if actual := s.countEvents(id, eventType); actual != expected {
+		s.cluster.t.Errorf("station %d: %d %s events, expected %d", s.id, actual, eventType, expected)
+	}
+}
+
+// assertIdle checks that no station holds state or has a timer once client lookups have expired.
+// Until then only open alarms may remain, and those cause no traffic.
+func (c *testCluster) assertIdle() {
+	c.t.Helper()
+	c.runFor(2 * clientLookupTimeout)
+	sentCount := len(c.sent)
+	if c.runFor(alarmLifetime); len(c.sent) != sentCount {
+		c.t.Errorf("%d messages after the work had ended", len(c.sent)-sentCount)
+	}
+	for _, s := range c.stations {
+		r := s.reconciler
+		if len(r.entries)+len(r.lookups)+len(r.peers)+r.timers.Len() != 0 || r.CountUnresolved() != 0 || r.confirmedLookupCount != 0 {
+			c.t.Errorf("station %d is not idle: %d entries (%d unresolved), %d lookups, %d peers, %d timers",
+				s.id, len(r.entries), r.CountUnresolved(), len(r.lookups), len(r.peers), r.timers.Len())
+		}
+		for id, record := range s.disk.records {
+			if !record.Finished {
+				c.t.Errorf("station %d: record %s is unfinished: %+v", s.id, id, record)
+			}
+		}
+	}
+}
+
+// countBytesSent returns the bytes, with headers, that station sent in the interval [from, until).
+func (c *testCluster) countBytesSent(station fleet.StationID, from, until time.Duration) (total int) {
+	for _, sent := range c.sent {
+		if sent.from == station && sent.at >= from && sent.at < until {
+			total += len(sent.payload) + scheduler.FrameBytes
+		}
+	}
+	return total
+}

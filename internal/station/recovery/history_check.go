@@ -1,0 +1,429 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// The catch-up fetches only recent decisions and open alarms, and gives up on a silent station. So that no list or export
+// lacks a decision silently, every node also lists the IDs in the station's decision.HistoryGap, which closes once the station
+// has them all. The check fetches no older decision: that could raise an alarm for a settled one whose other members are down.
+
+const (
+	// historyRetryPeriod is how long a page is requested at the rate of a fast sweep.
+	historyRetryPeriod = 30 * time.Second
+	// An export makes even a first boot ask at that rate for historyRefreshPeriod, once in each historyRefreshInterval at most.
+	historyRefreshPeriod   = 4 * time.Second
+	historyRefreshInterval = 10 * time.Second
+	// exportSweepInterval lets an export ask 2,000 nodes for the first time before the timeout of its client.
+	exportSweepInterval = sweepInterval / 2
+	// maxExportSweep plus historyRefreshPeriod is below that timeout, so a slow link does not fail a new station's export.
+	maxExportSweep = 52 * time.Second
+)
+
+var errHistoryIncomplete = errors.New("the history of the station is incomplete")
+
+type historyCheck struct {
+	gap decision.HistoryGap
+	// savedGap is the last one that a batch has confirmed.
+	savedGap         decision.HistoryGap
+	isClockConfirmed bool
+	// isLossSuspected means that isHistoryLossSuspected has been true.
+	isLossSuspected bool
+	// cursors has the centres, the stations, nearest first, and then the relay_only ones. It is rebuilt if isFleetCurrent is false.
+	cursors        []*historyCursor
+	isFleetCurrent bool
+	// nextIndex is where the search for a due cursor starts, so that none starves the others.
+	nextIndex int
+	// A request at the rate of a first boot's sweep waits for slowRequestAt, and any other for fastRequestAt.
+	fastRequestAt, slowRequestAt time.Duration
+	// refreshUntil is the end of the last historyRefreshPeriod, or zero.
+	refreshUntil time.Duration
+	// Requests are exportSweepInterval apart before exportSweepUntil, which is not extended after exportSweepDeadline.
+	exportSweepUntil, exportSweepDeadline time.Duration
+	timer                                 clock.Timer
+}
+
+// historyCursor is the progress at one node. It stays at a page for as long as that has an ID which the station lacks.
+type historyCursor struct {
+	station             fleet.StationID
+	from                decision.ID
+	isDone, hasAnswered bool
+	// wasEverAsked means that this process has sent the node a request.
+	wasEverAsked bool
+	// lackedID is the first ID of the current page that the station lacks, or zero.
+	lackedID           decision.ID
+	hasRepeatedCatchUp bool
+	// isAsked means that the current page has been requested, first at firstAskedAt.
+	isAsked             bool
+	firstAskedAt, askAt time.Duration
+}
+
+func (c *historyCursor) isAskedWithin(now clock.Now, period time.Duration) bool {
+	return !c.isAsked || now.Mono < c.firstAskedAt+period
+}
+
+// isRecheckDue reports whether a refresh has yet to request the page with lackedID again.
+func (c *historyCursor) isRecheckDue() bool { return !c.isAsked && !c.lackedID.IsZero() }
+
+// startHistoryCheck does nothing without Recovered.HistoryGap.
+func (r *Reconciler) startHistoryCheck(now clock.Now) {
+	recovered := &r.config.Recovered
+	if recovered.HistoryGap == nil {
+		return
+	}
+	r.history = &historyCheck{gap: *recovered.HistoryGap, savedGap: *recovered.HistoryGap, slowRequestAt: now.Mono + firstBootSweepInterval}
+	// In a new fleet, each station then starts at a different node.
+	r.history.nextIndex, r.history.timer.Fire = int(r.config.Self), r.advanceHistoryCheck
+	r.wakeHistoryCheck(now)
+}
+
+func (r *Reconciler) isHistoryCheckOpen() bool {
+	return r.history != nil && !r.history.gap.IsClosed && !r.isCentre(r.config.Self)
+}
+
+func (r *Reconciler) wakeHistoryCheck(now clock.Now) {
+	if r.isHistoryCheckOpen() {
+		r.timers.Expedite(&r.history.timer, now.Mono)
+	}
+}
+
+// reopenHistoryGap follows a peer's proof of a rollback, which may be of any age.
+func (r *Reconciler) reopenHistoryGap(now clock.Now) {
+	if h := r.history; h != nil {
+		h.gap.AddLoss(time.Time{})
+		h.cursors, h.isFleetCurrent = nil, false
+		r.wakeHistoryCheck(now)
+	}
+}
+
+func (r *Reconciler) confirmHistoryClock(now clock.Now) {
+	if r.history != nil {
+		r.history.isClockConfirmed = true
+		r.wakeHistoryCheck(now)
+	}
+}
+
+func (r *Reconciler) changeHistoryFleet(now clock.Now) {
+	if r.history != nil {
+		r.history.isFleetCurrent = false
+		r.wakeHistoryCheck(now)
+	}
+}
+
+func (r *Reconciler) isHistoryLossSuspected() bool {
+	return r.history.gap.IsLossProven || r.isSweepFast()
+}
+
+// noteHistorySuspicion ends the slow pace of a first boot.
+func (r *Reconciler) noteHistorySuspicion(now clock.Now) {
+	if h := r.history; h != nil && !h.isLossSuspected && r.isHistoryLossSuspected() {
+		h.isLossSuspected = true
+		r.wakeHistoryCheck(now)
+	}
+}
+
+func (r *Reconciler) appendHistoryGap(batch *decision.Batch) {
+	if h := r.history; h != nil && (h.gap != h.savedGap || !batch.LostBefore.IsZero()) {
+		batch.LostBefore, batch.HistoryGap = r.lostBefore, new(h.gap)
+	}
+}
+
+func (r *Reconciler) updateHistoryCursors() {
+	h, previous := r.history, map[fleet.StationID]*historyCursor{}
+	for _, cursor := range h.cursors {
+		previous[cursor.station] = cursor
+	}
+	h.cursors, h.isFleetCurrent = nil, true
+	for _, station := range slices.Concat(r.config.Centres, r.host.ListStations(), r.host.ListRelayOnlyStations()) {
+		cursor := previous[station]
+		if cursor == nil {
+			cursor = &historyCursor{station: station, from: decision.GetLowestID(h.gap.From)}
+		}
+		h.cursors = append(h.cursors, cursor)
+	}
+}
+
+// hasCentreListing reports whether a centre has listed the whole gap, with no decision that the station lacks.
+func (r *Reconciler) hasCentreListing() bool {
+	cursors := r.history.cursors
+	return slices.ContainsFunc(cursors[:min(len(r.config.Centres), len(cursors))], func(cursor *historyCursor) bool { return cursor.isDone })
+}
+
+// lacksRecord returns decision.ErrPending until the record is read. Any other error counts as a lack.
+func (r *Reconciler) lacksRecord(now clock.Now, id decision.ID) (isLacking bool, err error) {
+	gap := &r.history.gap
+	if !id.IsZero() && !r.host.IsLive(id) && !r.isExpired(now, id) {
+		record, err := r.loadRecord(id)
+		if errors.Is(err, decision.ErrPending) {
+			return false, err
+		}
+		// A decision can name a station before its first boot, but not have its vote or come from it.
+		if (id.Initiator() == r.config.Self || record != nil && record.Vote == protocol.VoteYes) && r.predatesLoss(id) {
+			gap.IsLossProven = true
+		}
+		isLacking = record == nil
+	}
+	if !isLacking && id == gap.MissingID {
+		gap.MissingID = decision.ID{}
+	}
+	return isLacking, nil
+}
+
+func (r *Reconciler) advanceHistoryCheck(now clock.Now) {
+	if !r.isHistoryCheckOpen() {
+		return
+	}
+	h := r.history
+	if !h.isFleetCurrent {
+		r.updateHistoryCursors()
+	}
+	if h.isClockConfirmed && h.gap.Until.IsZero() {
+		h.gap.Until = slices.MaxFunc([]time.Time{r.lostBefore, r.config.JoinAfter}, time.Time.Compare).Round(0)
+	}
+	if h.isClockConfirmed && now.Wall.Sub(h.gap.Until) > r.config.Retention {
+		r.closeHistoryGap()
+		return
+	}
+	if slices.ContainsFunc(h.cursors, func(cursor *historyCursor) bool { return !cursor.isDone }) {
+		r.timers.Set(&h.timer, r.requestHistoryPage(now))
+		return
+	}
+	// The node that listed MissingID may have lost it since, or have left the fleet.
+	switch isLacking, err := r.lacksRecord(now, h.gap.MissingID); {
+	case err != nil:
+		r.timers.Set(&h.timer, now.Mono+sweepInterval)
+	case isLacking:
+		r.timers.Set(&h.timer, now.Mono+maxRoundDelay)
+	default:
+		r.closeHistoryGap()
+	}
+}
+
+func (r *Reconciler) closeHistoryGap() {
+	r.history.gap, r.history.cursors = decision.HistoryGap{IsClosed: true}, nil
+}
+
+// requestHistoryPage sends at most one request, and returns when to call it again.
+func (r *Reconciler) requestHistoryPage(now clock.Now) (wakeAt time.Duration) {
+	h := r.history
+	if delay := r.host.GetRequestDelay(); delay > 0 {
+		return now.Mono + max(delay, sweepInterval) // Requests for decisions go first.
+	}
+	isUrgent := r.isHistoryLossSuspected() || now.Mono < h.refreshUntil
+	// A station that is new in an old fleet makes the others scan their whole archives. That is not urgent once a centre has answered.
+	isScanUrgent := h.gap.IsLossProven || !r.hasCentreListing()
+	wakeAt = now.Mono + maxRoundDelay
+	for offset := range len(h.cursors) {
+		index := (h.nextIndex + offset) % len(h.cursors)
+		cursor := h.cursors[index]
+		if cursor.isDone {
+			continue
+		}
+		isFast := (isUrgent || index < len(r.config.Centres)) && cursor.isAskedWithin(now, historyRetryPeriod) && (isScanUrgent || !cursor.hasAnswered || cursor.isRecheckDue())
+		askAt := max(cursor.askAt, h.fastRequestAt)
+		if !isFast {
+			askAt = max(askAt, h.slowRequestAt)
+		}
+		if !isUrgent && index >= len(r.config.Centres)+firstListCount {
+			askAt = max(askAt, r.startedAt+firstBootSweepDelay)
+		}
+		if now.Mono < askAt {
+			wakeAt = min(wakeAt, askAt)
+			continue
+		}
+		if oldest := decision.GetLowestID(now.Wall.Add(-r.config.Retention)); !cursor.isAsked && h.isClockConfirmed && decision.CompareIDs(cursor.from, oldest) < 0 {
+			cursor.from = oldest
+		}
+		r.host.SendRequests(cursor.station, encodeHistoryRequest(listing{from: cursor.from, createdUntil: h.gap.Until}), encodeFlag(cursor.hasAnswered, batchBytes))
+		if !cursor.isAsked {
+			cursor.isAsked, cursor.wasEverAsked, cursor.firstAskedAt = true, true, now.Mono
+		}
+		cursor.askAt = now.Mono + r.drawRetryDelay(now.Mono-cursor.firstAskedAt, maxRoundDelay)
+		if h.nextIndex, h.fastRequestAt = index+1, now.Mono+sweepInterval; !isFast {
+			h.slowRequestAt = now.Mono + firstBootSweepInterval
+		}
+		if now.Mono < h.exportSweepUntil {
+			h.fastRequestAt = now.Mono + exportSweepInterval
+		}
+		return h.fastRequestAt
+	}
+	return wakeAt
+}
+
+func (r *Reconciler) receiveHistoryPage(now clock.Now, from fleet.StationID, page listing) error {
+	if !r.isHistoryCheckOpen() {
+		return nil
+	}
+	h := r.history
+	index := slices.IndexFunc(h.cursors, func(cursor *historyCursor) bool {
+		return cursor.station == from && cursor.from == page.from && cursor.isAsked && !cursor.isDone
+	})
+	if index < 0 {
+		return nil
+	}
+	var lackedIDs []decision.ID
+	for _, id := range page.ids {
+		if isLacking, err := r.lacksRecord(now, id); err != nil {
+			return err
+		} else if isLacking && h.gap.ContainsID(id) {
+			lackedIDs = append(lackedIDs, id)
+		}
+	}
+	cursor := h.cursors[index]
+	if cursor.hasAnswered, cursor.lackedID = true, cmp.Or(lackedIDs...); len(lackedIDs) > 0 {
+		r.noteLackedID(now, cursor, cursor.lackedID)
+	} else {
+		next, found := h.gap.FindNextID(page.next)
+		cursor.isDone = !found || decision.CompareIDs(page.next, page.from) <= 0
+		cursor.from, cursor.isAsked, cursor.askAt = next, false, now.Mono
+	}
+	r.wakeHistoryCheck(now)
+	return nil
+}
+
+func (r *Reconciler) noteLackedID(now clock.Now, cursor *historyCursor, id decision.ID) {
+	gap := &r.history.gap
+	if !r.predatesLoss(id) {
+		return
+	}
+	if r.lostBefore.Sub(id.CreatedAt()) > catchUpWindow && (gap.MissingID.IsZero() || r.isExpired(now, gap.MissingID)) {
+		gap.MissingID = id
+	}
+	// The catch-up may have given up on this node, or have ended with an earlier process.
+	if c := &r.catchUp; !cursor.hasRepeatedCatchUp {
+		cursor.hasRepeatedCatchUp = true
+		c.cursors = slices.DeleteFunc(c.cursors, func(listed listCursor) bool {
+			return listed.station == cursor.station && listed.isDone && now.Mono >= listed.silentSince+catchUpTimeout
+		})
+		r.addCursor(now, cursor.station, true)
+	}
+}
+
+// addRelayOnlySources adds the relay_only stations that have listed a lacked ID, since the search of the fleet omits them.
+func (r *Reconciler) addRelayOnlySources(now clock.Now, l *lookup) {
+	if !r.isHistoryCheckOpen() || !r.predatesLoss(l.id) {
+		return
+	}
+	relays := r.host.ListRelayOnlyStations()
+	for _, cursor := range r.history.cursors {
+		if !cursor.lackedID.IsZero() && slices.Contains(relays, cursor.station) {
+			r.addSource(now, l, cursor.station)
+		}
+	}
+}
+
+// noteFetchedID exempts the export that follows a get of MissingID from historyRefreshInterval.
+func (r *Reconciler) noteFetchedID(id decision.ID) {
+	if r.history != nil && id == r.history.gap.MissingID {
+		r.history.refreshUntil = 0
+	}
+}
+
+// extendExportSweep reports whether a node has yet to be asked, within maxExportSweep. If so, the refresh lasts for another historyRefreshPeriod,
+// and continues with that node or with a centre that is due.
+func (r *Reconciler) extendExportSweep(now clock.Now) bool {
+	h := r.history
+	index := slices.IndexFunc(h.cursors, func(cursor *historyCursor) bool { return !cursor.wasEverAsked })
+	if index < 0 || now.Mono >= h.exportSweepDeadline {
+		return false
+	}
+	if centreIndex := slices.IndexFunc(h.cursors[:min(index, len(r.config.Centres))], func(cursor *historyCursor) bool {
+		return !cursor.isDone && now.Mono >= cursor.askAt && cursor.isAskedWithin(now, historyRetryPeriod)
+	}); centreIndex >= 0 {
+		index = centreIndex
+	}
+	h.refreshUntil, h.exportSweepUntil, h.nextIndex = now.Mono+historyRefreshPeriod, now.Mono+time.Second, index
+	r.wakeHistoryCheck(now)
+	return true
+}
+
+// refreshHistoryCheck asks the nodes that have yet to complete their listing again, nearest first.
+func (r *Reconciler) refreshHistoryCheck(now clock.Now) {
+	h := r.history
+	if h.refreshUntil != 0 && now.Mono < h.refreshUntil-historyRefreshPeriod+historyRefreshInterval {
+		return
+	}
+	h.refreshUntil, h.exportSweepDeadline, h.nextIndex = now.Mono+historyRefreshPeriod, now.Mono+maxExportSweep, 0
+	for _, cursor := range h.cursors {
+		cursor.isAsked, cursor.askAt = false, now.Mono
+	}
+	r.wakeHistoryCheck(now)
+}
+
+// CheckHistory fails if the station may lack a decision of its own that another node holds, with an ID from from to below before.
+// A zero before is no limit. The error wraps decision.ErrHistoryCheckPending while the answers that are due may end it.
+// A caller that repeats the call for historyRefreshPeriod after the last decision.ErrHistorySweepPending sets canWait.
+func (r *Reconciler) CheckHistory(now clock.Now, from, before decision.ID, canWait bool) error {
+	if !r.isHistoryCheckOpen() {
+		return nil
+	}
+	h := r.history
+	gap := r.getReportedGap(now)
+	if first, found := gap.FindNextID(from); !found || !before.IsZero() && decision.CompareIDs(first, before) >= 0 {
+		return nil
+	}
+	if canWait {
+		r.refreshHistoryCheck(now)
+		if index := slices.IndexFunc(h.cursors, (*historyCursor).isRecheckDue); index >= 0 {
+			h.nextIndex = index
+		}
+	}
+	lackedID, isPending, silentCount := gap.MissingID, !h.isFleetCurrent, 0
+	for _, cursor := range h.cursors {
+		lackedID = cmp.Or(lackedID, cursor.lackedID)
+		isPending = isPending || !cursor.isDone && cursor.isAskedWithin(now, neighborTimeout)
+		silentCount += encodeFlag(!cursor.isDone, 1)
+	}
+	// Without proof, a silent node does not count: a new fleet has stations that are not installed yet. So an export waits
+	// only until each has been asked and for historyRefreshPeriod, and a list is incomplete meanwhile only if the catch-up has found a decision.
+	isAwaited := r.isLostSinceStart && r.catchUp.hasFoundAny && !r.hasCentreListing()
+	isRefreshing, needsEveryNode := canWait && now.Mono < h.refreshUntil, r.isSweepFast() || !r.hasCentreListing()
+	if canWait {
+		isAwaited = isRefreshing && needsEveryNode
+	}
+	var cause error
+	switch {
+	case canWait && needsEveryNode && !gap.IsLossProven && lackedID.IsZero() && r.extendExportSweep(now):
+		cause = decision.ErrHistorySweepPending
+	case !gap.IsLossProven && lackedID.IsZero() && (!isPending || !isAwaited):
+		return nil
+	case isPending && (gap.MissingID.IsZero() || isRefreshing): // A get may have fetched MissingID since its last page.
+		cause = decision.ErrHistoryCheckPending
+	case !lackedID.IsZero():
+		cause = fmt.Errorf("%w: it lacks decisions that another node holds, such as %s, which get fetches", errHistoryIncomplete, lackedID)
+	default:
+		cause = fmt.Errorf("%w: it has had a disk loss, and %d of the other nodes have not listed its decisions", errHistoryIncomplete, silentCount)
+	}
+	return fmt.Errorf("%w; decisions created %s may be missing", cause, formatGapRange(&gap))
+}
+
+// getReportedGap gives a gap with no end the latest time that the start may have had, by the present clock and the listed IDs.
+// A small fleet with a dead station never confirms a clock.
+func (r *Reconciler) getReportedGap(now clock.Now) decision.HistoryGap {
+	gap := r.history.gap
+	if gap.Until.IsZero() {
+		times := []time.Time{r.lostBefore, r.config.JoinAfter, now.Wall.Add(r.startedAt - now.Mono + 2*r.config.MaxClockError)}
+		for _, cursor := range r.history.cursors {
+			times = append(times, cursor.lackedID.CreatedAt())
+		}
+		gap.Until = slices.MaxFunc(times, time.Time.Compare)
+	}
+	return gap
+}
+
+func formatGapRange(gap *decision.HistoryGap) string {
+	until := gap.Until.UTC().Format(time.RFC3339Nano)
+	if gap.From.IsZero() {
+		return "up to " + until
+	}
+	return "from " + gap.From.UTC().Format(time.RFC3339Nano) + " to " + until
+}

@@ -1,0 +1,59 @@
+package recovery
+
+import (
+	"fmt"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+)
+
+// maxHistoryScanRecords is above maxScannedRecords, since a station with no shared decision scans its whole archive.
+const maxHistoryScanRecords = 4 * maxScannedRecords
+
+// A history message has the layout of a listing. An earlier build drops it.
+
+func encodeHistoryRequest(request listing) []byte {
+	return append([]byte{byte(messageHistoryRequest)}, encodeListRequest(request)[1:]...)
+}
+
+func encodeHistoryPage(page listing) []byte {
+	return append([]byte{byte(messageHistoryPage)}, encodeListPage(page)[1:]...)
+}
+
+// mayHaveBeenStoredBy is false of a decision that ended for want of the vote of station, which was usually down or not yet
+// installed. Such a decision has no level, so the result reveals no threshold. self holds record.
+func mayHaveBeenStoredBy(record *decision.Record, station, self fleet.StationID) bool {
+	member, initiator := getMember(&record.Spec, station), record.Spec.ID.Initiator()
+	wasVoteMissing := record.Reason == decision.ReasonVotesMissing && record.HeldUpBy&member != 0
+	// Such a member does not know whose votes were missing, and leaves the listing to the initiator.
+	isUninformed := self != initiator && (record.Reason == decision.ReasonNoLocalVote || record.Reason == decision.ReasonVotesMissing && record.HeldUpBy == 0)
+	return member != 0 && (!wasVoteMissing && !isUninformed || initiator == station)
+}
+
+func (r *Reconciler) answerHistoryRequest(from fleet.StationID, request listing) error {
+	scan := idScan{from: request.from, createdUntil: request.createdUntil, maxScanned: maxHistoryScanRecords, maxIDs: maxListedIDs}
+	self := r.config.Self
+	scan.isSelected = func(record *decision.Record) bool { return mayHaveBeenStoredBy(record, from, self) }
+	page, err := loadResult(r, query{kind: queryListPage, id: request.from, text: fmt.Sprint("history ", from, request.createdUntil.UnixMilli())}, scan.fetchPage)
+	if err == nil {
+		r.host.Send(from, encodeHistoryPage(listing{from: request.from, idPage: page}))
+	}
+	return err
+}
+
+func answerHistoryRequestAtCentre(history CentreHistory, station fleet.StationID, request listing) [][]byte {
+	ids, next, err := history.ListStoredIDs(station, request.from, maxListedIDs)
+	if err != nil {
+		return nil
+	}
+	page, requested := listing{from: request.from}, decision.HistoryGap{Until: request.createdUntil}
+	for _, id := range ids {
+		if requested.ContainsID(id) {
+			page.ids = append(page.ids, id)
+		}
+	}
+	if requested.ContainsID(next) {
+		page.next = next
+	}
+	return [][]byte{encodeHistoryPage(page)}
+}

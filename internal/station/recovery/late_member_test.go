@@ -1,0 +1,46 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestLateMemberIsUnreportedUntilItsResultArrives(t *testing.T) {
+	for result, expected := range map[decision.Result]decision.Confirmation{
+		decision.ResultSwitched: decision.ConfirmationCompleted, decision.ResultFailed: decision.ConfirmationFailed,
+	} {
+		c := newTestCluster(t, 3, 1)
+		late, spec := c.stations[0], c.newSpec(c.stations...)
+		spec.CommitAt = time.Second
+		c.runFor(testDeadline)
+		late.release(late.closeWithResult(newOpenRecord(spec, k+1), decision.ResultNone))
+		for _, s := range c.stations[1:] {
+			s.release(s.closeWithResult(newOpenRecord(spec, k+1), decision.ResultSwitched))
+		}
+		c.runFor(time.Second)
+		require.Equal(t, "MarkMissed", late.reconciler.MarkMissed(c.getNow(), spec.ID), true)
+		late.advance()
+		c.runFor(time.Minute)
+		c.stations[1].start()
+		c.runFor(time.Minute)
+		for _, s := range c.stations {
+			view, err := s.getView(spec.ID)
+			require.NoError(t, err)
+			require.Equal(t, "MissedBy", view.MissedBy, spec.Members[:1])
+			require.Equal(t, "length of FailedBy", len(view.FailedBy), 0)
+			require.Equal(t, "Unreported", view.Unreported, spec.Members[:1])
+			s.assertEventCount(spec.ID, decision.EventFailed, 0)
+		}
+		require.NoError(t, late.reconciler.ReportResult(c.getNow(), spec.ID, result))
+		late.advance()
+		c.runFor(time.Minute)
+		for _, s := range c.stations {
+			view, err := s.getView(spec.ID)
+			require.NoError(t, err)
+			require.Equal(t, "Confirmation", view.Confirmation, expected)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package recovery
+
+import (
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// A member with GO keeps a decision live while its route gathers the results. The Reconciler writes
+// nothing of such a decision, but exchanges its results with members that the route does not serve.
+
+// findLiveEntry wraps the saved state of a live decision that has executed, or returns nil.
+func (r *Reconciler) findLiveEntry(now clock.Now, id decision.ID) *entry {
+	if record, isSaved := r.host.GetLiveRecord(id); isSaved && record.Execution == decision.ExecutionExecuted {
+		return r.newEntry(now, record)
+	}
+	return nil
+}
+
+// AskLiveResults starts one round of requests for the results that a live decision lacks. The
+// initiator sums them, as it does for an uncertain group.
+func (r *Reconciler) AskLiveResults(now clock.Now, id decision.ID) {
+	e := r.findLiveEntry(now, id)
+	if e == nil || now.Mono < e.discloseAt {
+		return
+	}
+	spec, missing := &e.latest.Spec, e.latest.GetUnreported()&e.others
+	targets := r.drawMembers(missing, targetCount)
+	if initiator := getMember(spec, id.Initiator()); initiator != e.self && missing != 0 {
+		targets = initiator | r.drawMembers(missing, 1)
+	}
+	for _, station := range spec.ListMembers(targets) {
+		r.queueRequest(now, station, id)
+	}
+}
+
+func (r *Reconciler) buildLiveRequest(now clock.Now, member fleet.StationID, id decision.ID) (item, bool) {
+	e := r.findLiveEntry(now, id)
+	if e == nil || e.latest.GetUnreported()&e.others == 0 {
+		return item{}, false
+	}
+	return r.buildStateItem(now, e, member, &item{}), true
+}
+
+// passToEngine gives a live decision the results in a member's state. Other alarms are for the
+// Reconciler to raise, so it asks for the decision, and then hears of them again.
+func (r *Reconciler) passToEngine(id decision.ID, state *memberState) {
+	t := &state.tally
+	r.host.LearnLiveResults(id, t.switched, t.failed)
+	if t.missed|t.timeUnverified|t.savedNoGo|t.conflicting != 0 || state.report.Group == protocol.GroupSplit {
+		r.host.RequestHandOver(id)
+	}
+}

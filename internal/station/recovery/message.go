@@ -1,0 +1,413 @@
+package recovery
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/codec"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// A message is a messageKind byte, then items, one listing or one keyMessage, up to its end.
+type messageKind uint8
+
+const (
+	messageRequests messageKind = iota + 1
+	messageAnswers
+	messageListRequest
+	messageListPage
+	messageKeyRequest
+	messageKeyAnswer
+	messageHistoryRequest
+	messageHistoryPage
+)
+
+type message struct {
+	kind  messageKind
+	items []item
+	list  listing
+	key   keyMessage
+	// from is implied by the session.
+	from fleet.StationID
+}
+
+// keyMessage is the request or the answer of an inquiry.
+type keyMessage struct {
+	tag decision.Tag
+	// id is the subject of a request, and in an answer the decision found, or zero. spec is nil or has that ID.
+	id   decision.ID
+	spec *decision.Spec
+	// isForAction is that of the inquiry, in a request. In an answer it confirms Host.DenyRetries, or for a cancellation carries cancelledAt.
+	isForAction bool
+	// isComplete, in an answer, means that the member has searched a disk with no known loss.
+	isComplete bool
+	// isLost, in an answer, means that the member has lost its disk since the subject was created.
+	isLost bool
+	// lastAttempts, in an answer about an action, is selectLastAttemptsWithout the receiver.
+	lastAttempts []decision.Attempt
+	// needsDetails, in a request, asks for first. In an answer it asks for the request again, with its spec.
+	needsDetails bool
+	// first, unless nil, is the earliest attempt of the action that the member knows of. In a request it has only Members,
+	// and asks for Host.DenyRetries with those as the responders. An earlier version ignores that.
+	first *decision.Attempt
+	// isUrgent, in a request, exempts the answer from the budget for control messages.
+	isUrgent bool
+	// cancelledAt, unless zero, is the time of the cancellation for which a request asks. In an answer it is the member's own time,
+	// if isCancellationEarly holds for that. An earlier version ignores it there.
+	cancelledAt time.Time
+}
+
+// The byte after the tag of a keyMessage holds these flags.
+const (
+	flagKeyForAction byte = 1 << iota
+	flagKeyComplete
+	flagKeyID
+	flagKeySpec
+	flagKeyLost
+	flagKeyNeedsDetails
+	flagKeyFirst
+	flagKeyUrgent
+)
+
+// itemKind says what the sender holds of a decision.
+type itemKind uint8
+
+const (
+	// itemState carries the sender's saved state.
+	itemState itemKind = iota
+	// itemLater means that the sender has nothing to disclose yet.
+	itemLater
+	// itemNotMember means that the receiver is not in the decision's group.
+	itemNotMember
+	// itemNoRecord means that the sender never saved the decision.
+	itemNoRecord
+	// itemForgotten means that the sender has no record, but may have lost or pruned one.
+	itemForgotten
+)
+
+// item is a request or an answer about one decision. Both directions carry the sender's state, so
+// one round trip informs both members.
+type item struct {
+	id   decision.ID
+	kind itemKind
+	// needsSpec asks for the spec and the threshold, and needsTimes for the times in the report.
+	needsSpec, needsTimes bool
+	// retryAfter is set for itemLater.
+	retryAfter time.Duration
+	// state is set for itemState.
+	state memberState
+}
+
+// memberState is one member's saved state. The reports' Station is implied by the session.
+type memberState struct {
+	report decision.MemberReport
+	// isFinal means that report.Outcome will not change; isLost that the record predates a disk loss.
+	isFinal, isLost bool
+	// hasAllVotes means that the sender knows every member to have had a YES on disk.
+	hasAllVotes bool
+	// hasStartedBeforeClose means that the sender has abstained, and that no earlier process of it can have had GO.
+	hasStartedBeforeClose bool
+	// hasTimes means that report includes its times.
+	hasTimes bool
+	tally    tally
+	// echo is the sender's saved copy of the receiver's report. It restores that report after a disk loss.
+	echo      *decision.MemberReport
+	spec      *decision.Spec
+	threshold protocol.Level
+	// firstCutoff tells a member that never heard of level 1 when the decision ended.
+	firstCutoff time.Duration
+}
+
+// listing is a request for, or a page of, the IDs of recent decisions that include the requester.
+type listing struct {
+	// from is the cursor. A page repeats that of its request.
+	from decision.ID
+	// createdUntil is set in a request.
+	createdUntil time.Time
+	idPage
+	// hasEarlierDisk, in a page, means that the requester has probably had a disk before.
+	hasEarlierDisk bool
+}
+
+// The first byte of an item holds its itemKind and these flags.
+const (
+	itemKindMask   byte = 1<<3 - 1
+	flagNeedsSpec  byte = 1 << 3
+	flagNeedsTimes byte = 1 << 4
+	// Earlier versions ignore flagStartedBeforeClose.
+	flagStartedBeforeClose byte = 1 << 5
+)
+
+// The first byte of a memberState holds these flags.
+const (
+	flagFinal byte = 1 << iota
+	flagLost
+	flagTimes
+	flagEcho
+	flagSpec
+	flagFirstCutoff
+	flagAllVotes
+	flagRareSets
+)
+
+// The last rareSetCount sets of a tally are usually empty, and are sent only with flagRareSets.
+const rareSetCount = 2
+
+const (
+	idBytes       = len(decision.ID{})
+	maxListedIDs  = (batchBytes-2)/idBytes - 2
+	maxUnixMillis = 1<<48 - 1
+)
+
+// The wire code of a value is its index.
+var (
+	voteCodes      = []protocol.Vote{protocol.VoteNone, protocol.VoteYes, protocol.VoteNo}
+	outcomeCodes   = []protocol.Outcome{protocol.OutcomeNone, protocol.OutcomeGo, protocol.OutcomeNoGo, protocol.OutcomeAbstained}
+	groupCodes     = []protocol.Group{protocol.GroupNone, protocol.GroupAllGo, protocol.GroupAllNoGo, protocol.GroupUncertain, protocol.GroupSplit}
+	resultCodes    = []decision.Result{decision.ResultNone, decision.ResultSwitched, decision.ResultFailed}
+	executionCodes = []decision.Execution{decision.ExecutionNone, decision.ExecutionExecuted, decision.ExecutionMissed, decision.ExecutionUnknown}
+)
+
+var errMessageTooLong = errors.New("message exceeds MaxMessageBytes")
+
+func encodeFlag[T ~uint8 | ~uint64 | ~int](isSet bool, flag T) T {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+func appendItem(out []byte, it *item) []byte {
+	out = append(out, byte(it.kind)|encodeFlag(it.needsSpec, flagNeedsSpec)|encodeFlag(it.needsTimes, flagNeedsTimes)|
+		encodeFlag(it.state.hasStartedBeforeClose, flagStartedBeforeClose))
+	out = append(out, it.id[:]...)
+	switch it.kind {
+	case itemLater:
+		return appendDuration(out, it.retryAfter)
+	case itemState:
+		return appendState(out, &it.state)
+	default:
+		return out
+	}
+}
+
+func appendState(out []byte, state *memberState) []byte {
+	sets := state.tally.listSets()
+	hasRareSets := slices.ContainsFunc(sets[len(sets)-rareSetCount:], func(set *protocol.MemberSet) bool { return *set != 0 })
+	if !hasRareSets {
+		sets = sets[:len(sets)-rareSetCount]
+	}
+	out = append(out, encodeFlag(hasRareSets, flagRareSets)|encodeFlag(state.hasAllVotes, flagAllVotes)|
+		encodeFlag(state.isFinal, flagFinal)|encodeFlag(state.isLost, flagLost)|encodeFlag(state.firstCutoff != 0, flagFirstCutoff)|
+		encodeFlag(state.hasTimes, flagTimes)|encodeFlag(state.echo != nil, flagEcho)|encodeFlag(state.spec != nil, flagSpec))
+	out = appendReport(out, &state.report)
+	for _, set := range sets {
+		out = binary.AppendUvarint(out, uint64(*set))
+	}
+	if state.hasTimes {
+		out = appendTime(appendTime(out, state.report.VotedAt), state.report.ResultAt)
+	}
+	if state.echo != nil {
+		out = appendReport(out, state.echo)
+	}
+	if state.spec != nil {
+		out = binary.AppendUvarint(state.spec.AppendBody(out), uint64(state.threshold))
+	}
+	if state.firstCutoff != 0 {
+		out = appendDuration(out, state.firstCutoff)
+	}
+	return out
+}
+
+func appendDuration(out []byte, duration time.Duration) []byte {
+	return binary.AppendUvarint(out, uint64(duration.Milliseconds()))
+}
+
+func appendTime(out []byte, at time.Time) []byte {
+	return binary.AppendUvarint(out, uint64(min(max(at.UnixMilli(), 0), maxUnixMillis)))
+}
+
+func appendReport(out []byte, report *decision.MemberReport) []byte {
+	out = append(out, encodeValue(voteCodes, report.Vote), encodeValue(outcomeCodes, report.Outcome),
+		encodeValue(groupCodes, report.Group), encodeValue(executionCodes, report.Execution), encodeValue(resultCodes, report.Result))
+	return binary.AppendUvarint(out, uint64(report.Level))
+}
+
+// encodeValue encodes a value that is never stored, such as ExecutionDue, as the empty value.
+func encodeValue[T comparable](codes []T, value T) byte {
+	return byte(max(slices.Index(codes, value), 0))
+}
+
+func encodeListRequest(list listing) []byte {
+	out := append([]byte{byte(messageListRequest)}, list.from[:]...)
+	return appendTime(out, list.createdUntil)
+}
+
+func encodeListPage(list listing) []byte {
+	out := slices.Concat([]byte{byte(messageListPage), encodeFlag(list.hasEarlierDisk, byte(1))}, list.from[:], list.next[:])
+	for _, id := range list.ids {
+		out = append(out, id[:]...)
+	}
+	return out
+}
+
+func encodeKeyMessage(kind messageKind, key keyMessage) []byte {
+	out := append([]byte{byte(kind)}, key.tag[:]...)
+	out = append(out, encodeFlag(key.isForAction, flagKeyForAction)|encodeFlag(key.isComplete, flagKeyComplete)|
+		encodeFlag(!key.id.IsZero(), flagKeyID)|encodeFlag(key.spec != nil, flagKeySpec)|encodeFlag(key.isLost, flagKeyLost)|
+		encodeFlag(key.needsDetails, flagKeyNeedsDetails)|encodeFlag(key.first != nil, flagKeyFirst)|encodeFlag(key.isUrgent, flagKeyUrgent))
+	if key.isForAction {
+		out = appendTime(out, key.cancelledAt)
+	}
+	if !key.id.IsZero() {
+		out = append(out, key.id[:]...)
+	}
+	if key.spec != nil {
+		out = key.spec.AppendBody(out)
+	}
+	attempts := key.lastAttempts
+	if key.first != nil {
+		attempts = append([]decision.Attempt{*key.first}, attempts...)
+	}
+	for _, attempt := range attempts {
+		var encoder codec.Coder
+		attempt.Code(&encoder)
+		out = codec.AppendBytes(out, encoder.Output)
+	}
+	return out
+}
+
+func decodeMessage(encoded []byte) (message, error) {
+	if len(encoded) > MaxMessageBytes {
+		return message{}, errMessageTooLong
+	}
+	reader := codec.NewReader(encoded)
+	decoded := message{kind: messageKind(reader.ReadUint8())}
+	switch decoded.kind {
+	case messageRequests, messageAnswers:
+		for reader.Len() > 0 {
+			decoded.items = append(decoded.items, readItem(&reader))
+		}
+	case messageListRequest, messageHistoryRequest:
+		decoded.list.from = readID(&reader)
+		decoded.list.createdUntil = readTime(&reader)
+	case messageListPage, messageHistoryPage:
+		decoded.list.hasEarlierDisk = reader.ReadUvarint(1) == 1
+		decoded.list.from, decoded.list.next = readID(&reader), readID(&reader)
+		for reader.Len() > 0 {
+			decoded.list.ids = append(decoded.list.ids, readID(&reader))
+		}
+	case messageKeyRequest, messageKeyAnswer:
+		decoded.key = readKeyMessage(&reader)
+	default:
+		reader.Fail(codec.ErrOutOfRange)
+	}
+	if reader.Len() > 0 {
+		reader.Fail(codec.ErrOutOfRange)
+	}
+	return decoded, reader.Err()
+}
+
+func readKeyMessage(reader *codec.Reader) keyMessage {
+	key := keyMessage{tag: decision.Tag(reader.ReadFixed(len(decision.Tag{})))}
+	flags := reader.ReadUint8()
+	key.isForAction, key.isComplete, key.isLost = flags&flagKeyForAction != 0, flags&flagKeyComplete != 0, flags&flagKeyLost != 0
+	key.needsDetails, key.isUrgent = flags&flagKeyNeedsDetails != 0, flags&flagKeyUrgent != 0
+	if key.isForAction {
+		key.cancelledAt = readTime(reader)
+	}
+	if flags&flagKeyID != 0 {
+		key.id = readID(reader)
+	}
+	if flags&flagKeySpec != 0 {
+		key.spec = new(decision.ReadSpec(reader, key.id))
+	}
+	for reader.Len() > 0 {
+		var attempt decision.Attempt
+		decoder := codec.NewDecoder(reader.ReadBytes(MaxMessageBytes))
+		if attempt.Code(decoder); decoder.Finish() != nil {
+			reader.Fail(codec.ErrOutOfRange)
+		}
+		if flags&flagKeyFirst != 0 && key.first == nil {
+			key.first = &attempt
+		} else {
+			key.lastAttempts = append(key.lastAttempts, attempt)
+		}
+	}
+	return key
+}
+
+func readID(reader *codec.Reader) decision.ID { return decision.ID(reader.ReadFixed(idBytes)) }
+
+func readItem(reader *codec.Reader) item {
+	header := reader.ReadUint8()
+	it := item{id: readID(reader), kind: itemKind(header & itemKindMask), needsSpec: header&flagNeedsSpec != 0, needsTimes: header&flagNeedsTimes != 0}
+	switch it.kind {
+	case itemState:
+		it.state = readState(reader, it.id)
+		it.state.hasStartedBeforeClose = header&flagStartedBeforeClose != 0
+	case itemLater:
+		it.retryAfter = readDuration(reader)
+	case itemNotMember, itemNoRecord, itemForgotten:
+	default:
+		reader.Fail(codec.ErrOutOfRange)
+	}
+	return it
+}
+
+func readState(reader *codec.Reader, id decision.ID) memberState {
+	flags := reader.ReadUint8()
+	state := memberState{
+		report: readReport(reader), isFinal: flags&flagFinal != 0, isLost: flags&flagLost != 0,
+		hasTimes: flags&flagTimes != 0, hasAllVotes: flags&flagAllVotes != 0,
+	}
+	sets := state.tally.listSets()
+	if flags&flagRareSets == 0 {
+		sets = sets[:len(sets)-rareSetCount]
+	}
+	for _, set := range sets {
+		*set = protocol.MemberSet(reader.ReadUvarint(math.MaxUint64))
+	}
+	if state.hasTimes {
+		state.report.VotedAt, state.report.ResultAt = readTime(reader), readTime(reader)
+	}
+	if flags&flagEcho != 0 {
+		state.echo = new(readReport(reader))
+	}
+	if flags&flagSpec != 0 {
+		state.spec = new(decision.ReadSpec(reader, id))
+		state.threshold = protocol.Level(reader.ReadUvarint(uint64(state.spec.Rounds)))
+	}
+	if flags&flagFirstCutoff != 0 {
+		state.firstCutoff = readDuration(reader)
+	}
+	return state
+}
+
+func readDuration(reader *codec.Reader) time.Duration {
+	return time.Duration(reader.ReadUvarint(uint64(decision.MaxDeadline.Milliseconds()))) * time.Millisecond
+}
+
+func readTime(reader *codec.Reader) time.Time {
+	if millis := reader.ReadUvarint(maxUnixMillis); millis != 0 {
+		return time.UnixMilli(int64(millis)).UTC()
+	}
+	return time.Time{}
+}
+
+func readReport(reader *codec.Reader) (report decision.MemberReport) {
+	report.Vote, report.Outcome = readValue(reader, voteCodes), readValue(reader, outcomeCodes)
+	report.Group, report.Execution = readValue(reader, groupCodes), readValue(reader, executionCodes)
+	report.Result = readValue(reader, resultCodes)
+	report.Level = protocol.Level(reader.ReadUvarint(protocol.MaxRounds + 1))
+	return report
+}
+
+func readValue[T any](reader *codec.Reader, codes []T) T {
+	return codes[reader.ReadUvarint(uint64(len(codes)-1))]
+}

@@ -1,0 +1,25 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestAlarmOnAFaultyDiskShowsNoUnsavedUnanimousGroup(t *testing.T) {
+	c := newTestCluster(t, 2, 1)
+	s, other, spec := c.stations[0], c.stations[1], c.newSpec(c.stations...)
+	spec.CommitAt = time.Second
+	c.runFor(testDeadline)
+	s.syncError = errDiskFull
+	s.release(s.closeWithResult(newOpenRecord(spec, k), decision.ResultSwitched))
+	other.release(other.closeWithResult(newOpenRecord(spec, k+1), decision.ResultFailed))
+	c.runFor(10 * time.Second)
+	s.assertEventCount(spec.ID, decision.EventFailed, 1)
+	shown := s.formatAnswer(spec.ID)
+	s.isDark = true
+	s.start()
+	require.Equal(t, "answer after a restart", s.formatAnswer(spec.ID), shown)
+}

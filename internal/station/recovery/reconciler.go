@@ -1,0 +1,312 @@
+// Package recovery owns the decisions that are not live in the engine: it recovers outcomes after a
+// restart or a disk loss, compares outcomes in uncertain groups, gathers late results and keeps
+// alarms open. docs/operating/recovery.md states the rules.
+//
+// A Reconciler is a deterministic state machine and is not safe for concurrent use.
+package recovery
+
+import (
+	"container/list"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/fleet"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// MaxMessageBytes is the length of the largest message passed to Host.Send.
+const MaxMessageBytes = 900
+
+// Host is the engine, as the Reconciler sees it. Its methods must not call the Reconciler.
+type Host interface {
+	// Send copies message and sends it authenticated and encrypted. It may be lost, duplicated or reordered.
+	// It is dropped if the station's budget for control messages is used up.
+	Send(peer fleet.StationID, message []byte)
+	// SendUrgent is Send for a message that a caller waits for. It is held to no budget.
+	SendUrgent(peer fleet.StationID, message []byte)
+	// GetRequestDelay returns the time until that budget allows the next SendRequests.
+	GetRequestDelay() time.Duration
+	// SendRequests is Send without the drop. The budget is also charged answerBytes, which paces long answers.
+	SendRequests(peer fleet.StationID, message []byte, answerBytes int)
+	Emit(event decision.Event)
+	// DateEarlierDecision returns the monotonic creation time of a decision from before the start. Until peers
+	// have confirmed the clock, that is the latest possible one.
+	DateEarlierDecision(now clock.Now, spec *decision.Spec) time.Duration
+	// IsLive reports whether the engine holds the decision in memory.
+	IsLive(id decision.ID) bool
+	// DenyRetries withdraws the station from each retry of the action of spec that a station outside responders has opened, and that has yet to arrive.
+	DenyRetries(now clock.Now, spec *decision.Spec, responders []fleet.StationID)
+	// LogActionAnswer makes the station refuse each retry of the action of spec that a caller has requested, and that it has yet to open.
+	LogActionAnswer(now clock.Now, spec *decision.Spec)
+	// HasRetryDraft reports whether the station is waiting for answers to open a retry of the action of spec.
+	HasRetryDraft(spec *decision.Spec) bool
+	// ListLiveTagged returns the latest state of the live decisions that have tag, saved or not.
+	ListLiveTagged(tag decision.Tag) []*decision.Record
+	// GetLiveRecord returns the record of a live decision past its deadline, unless it has an unsaved change.
+	GetLiveRecord(id decision.ID) (record decision.Record, isSaved bool)
+	// LearnLiveResults passes on the saved results that a member knows of a live decision.
+	LearnLiveResults(id decision.ID, switched, failed protocol.MemberSet)
+	// LearnLiveFirstCutoff passes on the first cutoff of a live decision, from a member that has closed.
+	LearnLiveFirstCutoff(id decision.ID, firstCutoff time.Duration)
+	// LearnLiveCancellation passes on the cancellation of a live decision, and reports whether that is on disk.
+	LearnLiveCancellation(id decision.ID, cancellation decision.Cancellation) (isSaved bool)
+	// CanJoin reports whether spec is current, and the station provably has not voted in it.
+	CanJoin(spec *decision.Spec) bool
+	// ListPossibleOwnTags returns the tags under which a node may have opened the key of partial, which lists only some members.
+	ListPossibleOwnTags(partial *decision.Spec) []decision.Tag
+	// RequestHandOver asks for a Track of a live decision as soon as its execution is settled.
+	RequestHandOver(id decision.ID)
+	// RequestAge asks member how old the decision is by its timers. The answer goes to TakeAge.
+	RequestAge(member fleet.StationID, id decision.ID)
+	// BoundRoundTrip returns the longest round trip through the relays to one of stations, by the fleet file's delays.
+	BoundRoundTrip(stations []fleet.StationID) time.Duration
+	// HasStation reports whether the fleet includes station.
+	HasStation(station fleet.StationID) bool
+	// ListStations returns the other stations that can be members, nearest first.
+	ListStations() []fleet.StationID
+	// ListRelayOnlyStations returns the other stations that cannot be members now. They keep the decisions from when they could.
+	ListRelayOnlyStations() []fleet.StationID
+}
+
+// Config is everything that a Reconciler starts from.
+type Config struct {
+	Self fleet.StationID
+	// Archive, unless nil, is in memory and is read at once. Otherwise reads go through TakeRead.
+	Archive decision.Archive
+	// Recovered is the state of the disk. Its unfinished records must also be passed to Track.
+	Recovered decision.Recovered
+	// JoinAfter is the start time plus 2*MaxClockError. The engine joins only decisions created later.
+	JoinAfter                time.Time
+	MaxClockError, Retention time.Duration
+	// ConfirmTimeout is the time from the end of the execution window to the unconfirmed alarm.
+	ConfirmTimeout time.Duration
+	// IsStartProvisional means that JoinAfter comes from an unchecked clock, and ConfirmStart will follow.
+	IsStartProvisional bool
+	// ClockID is that of the timers with which the engine can verify the time of an execution.
+	ClockID decision.ClockID
+	// Neighbors lists the stations most likely to share decisions with Self, nearest first.
+	Neighbors []fleet.StationID
+	Centres   []fleet.StationID
+	Random    *rand.Rand
+}
+
+// Reconciler is the recovery and reconciliation state of one station.
+type Reconciler struct {
+	config    Config
+	host      Host
+	timers    clock.Timers
+	startedAt time.Duration
+
+	// lostBefore is the creation time up to which this disk may lack writes. Zero means no loss.
+	lostBefore        time.Time
+	cancellationClock decision.CancellationClock
+	// format1AnswerExpiry has the time until which an answer counts in checkFormat1Initiators.
+	format1AnswerExpiry map[fleet.StationID]time.Duration
+	// isLostSinceStart means that the disk may lack writes of the previous process.
+	isLostSinceStart bool
+	// hasEarlierDisk means that something suggests that the loss was not just the station's first boot.
+	hasEarlierDisk, isFirstRecordChecked bool
+	earlierDisk                          earlierDiskEvidence
+	catchUp                              catchUp
+	// history is nil without Recovered.HistoryGap.
+	history *historyCheck
+	// peerLosses holds the time of the first disk loss that each peer has shown in its catch-up.
+	peerLosses map[fleet.StationID]time.Time
+
+	entries map[decision.ID]*entry
+	// dormant holds the entries that only keep an alarm open, oldest first.
+	dormant  list.List
+	parked   map[decision.ID]*parkedAlarm
+	overflow overflowScan
+	recent   recentIndex
+	lookups  map[decision.ID]*lookup
+	// confirmedLookupCount is the number of lookups that a peer started.
+	confirmedLookupCount int
+	// stations holds Host.ListStations, from the first search of the fleet.
+	stations  []fleet.StationID
+	inquiries map[decision.Tag]*inquiry
+
+	writes writeQueue
+	reads  readQueue
+	// heldMessages wait for a read.
+	heldMessages []message
+
+	peers map[fleet.StationID]*peer
+}
+
+// New starts a Reconciler. It does not call host.
+func New(now clock.Now, config Config, host Host) *Reconciler {
+	r := &Reconciler{
+		config: config, host: host, startedAt: now.Mono, lostBefore: config.Recovered.LostBefore, peerLosses: map[fleet.StationID]time.Time{},
+		entries: map[decision.ID]*entry{}, parked: map[decision.ID]*parkedAlarm{}, lookups: map[decision.ID]*lookup{}, inquiries: map[decision.Tag]*inquiry{},
+		reads: readQueue{jobs: map[query]*readJob{}}, peers: map[fleet.StationID]*peer{},
+	}
+	r.config.Recovered.Unfinished = nil
+	r.catchUp.timer.Fire, r.overflow.timer.Fire = r.advanceCatchUp, r.scanOverflow
+	r.reads.stallTimer.Fire, r.reads.expiryTimer.Fire = r.declareReadStalled, r.expireResults
+	r.earlierDisk.savedOrigin = config.Recovered.DiskOrigin
+	r.noteEarlierDisk(config.Recovered.DiskOrigin == decision.DiskOriginReplacement)
+	switch {
+	case config.Recovered.DiskLost:
+		r.declareDiskLost(now)
+		r.hasEarlierDisk = !config.Recovered.LostBefore.IsZero()
+	case now.Wall.Before(r.lostBefore.Add(catchUpTimeout)):
+		// The previous process may have stopped in the middle of its catch-up.
+		r.startCatchUp(now)
+	}
+	r.startHistoryCheck(now)
+	return r
+}
+
+// Advance runs the timers that are due.
+func (r *Reconciler) Advance(now clock.Now) {
+	r.refreshRecent(now)
+	r.checkFirstRecord()
+	if r.writes.hasCompletedSync {
+		r.writes.hasCompletedSync = false
+		r.resumeCancellations(now)
+	}
+	r.noteHistorySuspicion(now)
+	r.timers.FireDue(now)
+	r.parkDormantEntries(now)
+}
+
+// GetWakeTime returns the monotonic time of the next Advance, or clock.Never.
+func (r *Reconciler) GetWakeTime() time.Duration { return r.timers.GetNext() }
+
+// Receive takes one message from an authenticated peer. A malformed message changes nothing.
+func (r *Reconciler) Receive(now clock.Now, from fleet.StationID, encoded []byte) {
+	received, err := decodeMessage(encoded)
+	if err != nil || from == r.config.Self {
+		return
+	}
+	received.from = from
+	r.ResetBackoff(now, from)
+	r.handleMessage(now, &received)
+}
+
+// handleMessage holds m back, with no effect so far, if it needs a read.
+func (r *Reconciler) handleMessage(now clock.Now, m *message) {
+	err := r.prefetchRecords(m)
+	switch {
+	case err != nil:
+	case m.kind == messageRequests:
+		r.answerRequests(now, m.from, m.items)
+	case m.kind == messageAnswers:
+		r.receiveAnswers(now, m.from, m.items)
+	case m.kind == messageListRequest:
+		err = r.answerListRequest(m.from, m.list)
+	case m.kind == messageListPage:
+		r.receiveListPage(now, m.from, m.list)
+	case m.kind == messageKeyRequest:
+		err = r.answerKeyRequest(now, m.from, m.key)
+	case m.kind == messageKeyAnswer:
+		r.receiveKeyAnswer(now, m.from, m.key)
+	case m.kind == messageHistoryRequest:
+		err = r.answerHistoryRequest(m.from, m.list)
+	case m.kind == messageHistoryPage:
+		err = r.receiveHistoryPage(now, m.from, m.list)
+	}
+	if errors.Is(err, decision.ErrPending) && len(r.heldMessages) < maxHeldMessages {
+		r.heldMessages = append(r.heldMessages, *m)
+	}
+}
+
+// prefetchRecords starts all the reads of records that m needs, and returns decision.ErrPending until they are done.
+func (r *Reconciler) prefetchRecords(m *message) (pending error) {
+	prefetchRecord := func(id decision.ID) {
+		if r.entries[id] != nil || r.config.Archive != nil {
+			return
+		}
+		if _, err := r.loadRecord(id); errors.Is(err, decision.ErrPending) {
+			pending = err
+		}
+	}
+	for i := range m.items {
+		if m.kind == messageRequests || m.items[i].state.spec != nil {
+			prefetchRecord(m.items[i].id)
+		}
+	}
+	for _, id := range m.list.ids {
+		prefetchRecord(id)
+	}
+	if m.key.spec != nil {
+		prefetchRecord(m.key.spec.ID)
+	}
+	return pending
+}
+
+// SetNeighbors replaces Config.Neighbors after any change of the fleet. A catch-up that is still
+// listing starts over with them.
+func (r *Reconciler) SetNeighbors(now clock.Now, neighbors []fleet.StationID) {
+	if r.stations != nil {
+		r.stations = r.host.ListStations()
+	}
+	r.changeHistoryFleet(now)
+	if slices.Equal(neighbors, r.config.Neighbors) {
+		return
+	}
+	r.config.Neighbors = neighbors
+	if slices.ContainsFunc(r.catchUp.cursors, func(cursor listCursor) bool { return !cursor.isDone }) {
+		r.startCatchUp(now)
+	}
+}
+
+// ConfirmStart takes Config.JoinAfter as a corrected clock dates it. If the clock was wrong at the start
+// by more than MaxClockError, JoinAfter and the time of a disk loss move to joinAfter.
+func (r *Reconciler) ConfirmStart(now clock.Now, joinAfter time.Time) {
+	r.config.IsStartProvisional = false
+	if joinAfter.Sub(r.config.JoinAfter).Abs() > r.config.MaxClockError {
+		r.config.JoinAfter = joinAfter
+	}
+	// No loss can follow the start, so a later one was dated by the fast clock of an earlier process.
+	if lead := r.lostBefore.Sub(r.config.JoinAfter); lead > r.config.MaxClockError || r.isLostSinceStart && lead < 0 {
+		r.lostBefore = r.config.JoinAfter
+		r.markDiskLost(now)
+	}
+	r.confirmHistoryClock(now)
+}
+
+// IsSuspect reports whether record is unfinished and predates a disk loss, so that later writes to it
+// may be missing. Such a decision must never execute. The result can change to true while the
+// station runs, when a peer shows the disk to be behind.
+func (r *Reconciler) IsSuspect(record *decision.Record) bool {
+	return !record.Finished && r.predatesLoss(record.Spec.ID)
+}
+
+func (r *Reconciler) predatesLoss(id decision.ID) bool { return !id.CreatedAt().After(r.lostBefore) }
+
+// isLossTimeProvisional reports whether any decision may predate the loss, whatever its creation time.
+func (r *Reconciler) isLossTimeProvisional() bool {
+	return r.config.IsStartProvisional && r.isLostSinceStart
+}
+
+func (r *Reconciler) predatesStart(id decision.ID) bool {
+	return !id.CreatedAt().After(r.config.JoinAfter) || r.predatesLoss(id)
+}
+
+func (r *Reconciler) isExpired(now clock.Now, id decision.ID) bool {
+	return now.Wall.Sub(id.CreatedAt()) > r.config.Retention || r.wasPruned(id)
+}
+
+// declareDiskLost distrusts every record from before this start.
+func (r *Reconciler) declareDiskLost(now clock.Now) {
+	if r.config.JoinAfter.After(r.lostBefore) {
+		r.lostBefore = r.config.JoinAfter
+	}
+	r.isLostSinceStart = true
+	r.noteEarlierDisk(true)
+	r.reopenHistoryGap(now)
+	r.markDiskLost(now)
+}
+
+// markDiskLost saves lostBefore and starts the catch-up.
+func (r *Reconciler) markDiskLost(now clock.Now) {
+	r.writes.lostBefore = writeQueued
+	r.startCatchUp(now)
+	r.catchUp.isBlocking = true
+}

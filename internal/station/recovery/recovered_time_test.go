@@ -1,0 +1,38 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// A repeated key brings the spec alone, and a member's request then proves GO before any answer has the threshold.
+func TestRecoveredGoAlwaysShowsItsTimeOfExecution(t *testing.T) {
+	c := newTestCluster(t, 2, 1)
+	s, member := c.stations[0], c.stations[1]
+	spec := c.newSpec(s, member)
+	spec.CutoffSpan = 5 * time.Second
+	record := newOpenRecord(spec, testThreshold+1)
+	record.FirstCutoff = time.Second
+	c.runFor(2 * testDeadline)
+	member.release(closeRecord(record))
+	member.isDark = true
+	s.startOnLostDisk()
+	for s.reconciler.entries[spec.ID] == nil {
+		s.reconciler.recoverKeyOwner(c.getNow(), member.id, &spec)
+		s.advance()
+		c.runFor(100 * time.Millisecond)
+	}
+	request := member.reconciler.buildStateItem(c.getNow(), member.reconciler.newEntry(c.getNow(), closeRecord(record)), s.id, &item{})
+	s.reconciler.Receive(c.getNow(), member.id, appendItem([]byte{byte(messageRequests)}, &request))
+	s.advance()
+	c.runFor(time.Second)
+	member.isDark = false
+	c.runFor(time.Minute)
+	s.assertEventCount(spec.ID, decision.EventDecided, 1)
+	for _, event := range s.events {
+		require.Equal(t, "Lead of the event "+string(event.Type), event.View.Lead, record.GetLead())
+	}
+}

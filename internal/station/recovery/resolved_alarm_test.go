@@ -1,0 +1,30 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestRestartedMemberRaisesNoUnconfirmedAfterTheResolution(t *testing.T) {
+	t.Parallel()
+	for _, isResolved := range []bool{false, true} {
+		c := newTestCluster(t, 2, 1)
+		station := c.stations[0]
+		station.reconciler = nil
+		id := c.executeDecision(decision.ResultNone, switched)
+		c.runFor(time.Minute)
+		if station.start(); isResolved {
+			_, err := repeatCall(station, func(now clock.Now) (any, error) {
+				return nil, station.reconciler.Resolve(now, id, &decision.Resolution{By: "operator", Switched: 0b01})
+			})
+			require.NoError(t, err)
+		}
+		c.runFor(time.Minute)
+		station.assertEventCount(id, decision.EventResolved, encodeFlag(isResolved, 1))
+		station.assertEventCount(id, decision.EventUnconfirmed, encodeFlag(!isResolved, 1))
+	}
+}

@@ -1,0 +1,197 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/base/clock"
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/domain/protocol"
+)
+
+// rounds is the schedule of one entry's requests. Every exchange carries both members' tallies, so a
+// round asks a fixed number of members, and the traffic of a decision is linear in its group.
+type rounds struct {
+	// targets are the members with an unanswered request. answered members have replied to any request.
+	targets, answered protocol.MemberSet
+	// askAt is the time of the next round, or clock.Never while nothing is needed. askedSince is the
+	// origin of its backoff.
+	askAt, askedSince time.Duration
+	// Until initiatorUntil only the initiator is asked. askUntil ends all requests but those for an unconfirmed result.
+	initiatorUntil, askUntil time.Duration
+	// owesResult means that members may have stopped asking for this station's result.
+	owesResult bool
+	// lackOutcome members may have stopped asking for the outcome that a centre has restored.
+	lackOutcome     protocol.MemberSet
+	hasAskedCentres bool
+	// hasAskedForLostWrites is hasAskedCentres for a disk with no known loss. An abstention waits for them until centreTimeoutAt.
+	hasAskedForLostWrites bool
+	centreTimeoutAt       time.Duration
+	// lackGroup members have yet to save the result of proveOwnAbstention.
+	lackGroup protocol.MemberSet
+	// provenAbstainers have sent memberState.hasStartedBeforeClose.
+	provenAbstainers protocol.MemberSet
+	// acknowledged members have saved what this station has to announce.
+	acknowledged protocol.MemberSet
+	// warned members have saved that some member has a conflicting result.
+	warned protocol.MemberSet
+	// inspected members have answered the inspection that lasts until inspectUntil.
+	inspected    protocol.MemberSet
+	inspectUntil time.Duration
+}
+
+// getMissingMembers returns the members of which this station needs to know more. Any member can supply that.
+func (r *Reconciler) getMissingMembers(now clock.Now, e *entry) (missing protocol.MemberSet) {
+	record := &e.latest
+	isActive := !e.isRetired && now.Mono < e.askUntil
+	t := buildTally(record, r.config.Self)
+	switch {
+	case !isActive && (record.Outcome != protocol.OutcomeNone || r.predatesLoss(e.getID()) || r.isExpired(now, e.getID())):
+	case record.Outcome == protocol.OutcomeNone:
+		// Any member may hold the only proof. One that is itself recovering holds none that the others lack.
+		missing = e.others &^ (e.final | e.lost)
+	case !isUnanimous(record.Group):
+		// In a split this reaches the members that have no record of the decision.
+		missing = e.others &^ (t.savedGo | t.savedNoGo | e.progress.unknown)
+	}
+	if isActive && record.Outcome == protocol.OutcomeGo && record.Threshold == 0 && record.Spec.CutoffSpan > 0 {
+		// The time of execution depends on the threshold, which a member's request does not carry.
+		missing |= e.others &^ e.lost
+	}
+	if isActive && record.Confirmation != decision.ConfirmationNone && !t.getAccounted().Covers(e.self) && e.reported == 0 && r.predatesStart(e.getID()) {
+		missing |= e.others // They may hold a result of this station that a rollback has removed.
+	}
+	// A member without GO needs the results of a split too, as the proof for a retry.
+	needsResults := record.Confirmation != decision.ConfirmationNone ||
+		record.Group == protocol.GroupSplit && record.Outcome != protocol.OutcomeNone && !record.Spec.Test && record.Spec.GathersResults()
+	if isActive && needsResults || r.getOpenAlarms(now, e)&alarmUnconfirmed != 0 {
+		missing |= e.others &^ (t.getAccounted() | e.progress.silent | e.progress.unknown)
+	}
+	return missing
+}
+
+// getUnnotifiedMembers returns the members that lack news of this station and may not ask for it: a late
+// result, a missed execution, or an abstention that contradicts a group that they take for unanimous.
+func (e *entry) getUnnotifiedMembers(now clock.Now) protocol.MemberSet {
+	record := &e.latest
+	switch {
+	case e.isRetired || now.Mono >= e.askUntil:
+		return 0
+	case record.Group == protocol.GroupSplit && record.Outcome == protocol.OutcomeAbstained, record.Execution == decision.ExecutionMissed,
+		record.TimeUnverifiedBy&e.self != 0:
+		// An informed member may have only this station's result, which shows none of these.
+		return e.others&^e.acknowledged | e.lackOutcome
+	case e.owesResult && record.Outcome == protocol.OutcomeGo:
+		return e.others&^(e.acknowledged|e.progress.informed) | e.lackOutcome
+	default:
+		return e.lackOutcome | e.lackGroup
+	}
+}
+
+// getUnwarnedMembers returns the members that could vote in a retry without knowing of this station's conflicting result.
+func (e *entry) getUnwarnedMembers(now clock.Now) protocol.MemberSet {
+	return encodeFlag(e.latest.HasConflictingResult && !e.isRetired && now.Mono < e.askUntil, e.others&^e.warned)
+}
+
+// isAcknowledgedBy reports whether state shows the news of getUnnotifiedMembers.
+func (e *entry) isAcknowledgedBy(state *memberState) bool {
+	t := &state.tally
+	hasResult := (t.switched|t.failed)&e.self != 0
+	switch {
+	case e.latest.Outcome == protocol.OutcomeAbstained:
+		return state.report.Group == protocol.GroupSplit
+	case e.latest.TimeUnverifiedBy&^t.timeUnverified&e.self != 0:
+		return false
+	case e.latest.Execution == decision.ExecutionMissed:
+		return t.missed&e.self != 0 && (hasResult || e.latest.Result == decision.ResultNone)
+	case e.latest.Result == decision.ResultNone:
+		return t.timeUnverified&e.self != 0
+	default:
+		return hasResult
+	}
+}
+
+func (e *entry) getUninspectedMembers(now clock.Now) protocol.MemberSet {
+	if now.Mono >= e.inspectUntil {
+		return 0
+	}
+	return e.others &^ e.inspected
+}
+
+// getAwaitedMembers returns the members that keep the record from being finished.
+func (r *Reconciler) getAwaitedMembers(now clock.Now, e *entry) protocol.MemberSet {
+	return r.getMissingMembers(now, e) | e.getUnnotifiedMembers(now) | e.getUnwarnedMembers(now) | r.getUnheardAbstainers(now, e)
+}
+
+// restartRounds makes the next round due after delay at the latest, and ends the backoff.
+func (e *entry) restartRounds(now clock.Now, delay time.Duration) {
+	e.askedSince = max(now.Mono, e.discloseAt)
+	if e.askAt != clock.Never {
+		e.askAt = min(e.askAt, e.askedSince+delay)
+	}
+}
+
+// advanceRounds cancels the requests that have become needless, and starts a round if one is due.
+func (r *Reconciler) advanceRounds(now clock.Now, e *entry) {
+	missing, direct := r.getMissingMembers(now, e), e.getUnnotifiedMembers(now)|e.getUnwarnedMembers(now)|e.getUninspectedMembers(now)
+	direct |= r.getUnheardAbstainers(now, e)
+	if missing == 0 {
+		e.targets &= direct
+	}
+	if missing|direct == 0 {
+		e.askAt = clock.Never
+		return
+	}
+	if e.askAt == clock.Never {
+		e.askedSince = max(now.Mono, e.discloseAt)
+		e.askAt, e.initiatorUntil = e.askedSince, e.askedSince+initiatorTime
+		if e.getID().Initiator() == r.config.Self && direct == 0 && !r.predatesStart(e.getID()) {
+			// The members that need the initiator report first, and the rest then hold the proof.
+			e.askAt += minRetryDelay
+		}
+	}
+	if now.Mono < e.askAt {
+		return
+	}
+	e.targets = direct | r.chooseTargets(now, e, missing)
+	for _, station := range e.latest.Spec.ListMembers(e.targets) {
+		r.queueRequest(now, station, e.getID())
+	}
+	e.askAt = now.Mono + r.addJitter(min(max(now.Mono-e.askedSince, e.getRoundDelay()), maxRoundDelay))
+}
+
+// getRoundDelay is shorter while a controller waits for the outcome.
+func (e *entry) getRoundDelay() time.Duration {
+	if e.latest.Outcome == protocol.OutcomeNone {
+		return minRetryDelay
+	}
+	return roundDelay
+}
+
+func (r *Reconciler) chooseTargets(now clock.Now, e *entry, missing protocol.MemberSet) protocol.MemberSet {
+	initiator := getMember(&e.latest.Spec, e.getID().Initiator())
+	switch {
+	case missing == 0:
+		return 0
+	case e.latest.Outcome == protocol.OutcomeNone || initiator == e.self && now.Mono < e.initiatorUntil:
+		return r.drawMembers(missing, targetCount)
+	case now.Mono < e.initiatorUntil:
+		return initiator
+	}
+	// A silent member stays a target, since its probes serve all decisions. The last target is any
+	// member, which may reach one that this station cannot.
+	targets := r.drawMembers(e.targets&missing, 1)
+	targets |= r.drawMembers(missing&^targets, targetCount-1-targets.Count())
+	return targets | r.drawMembers(e.others&^targets, 1)
+}
+
+// drawMembers returns a uniformly random subset of up to count members.
+func (r *Reconciler) drawMembers(members protocol.MemberSet, count int) (drawn protocol.MemberSet) {
+	remaining := members.Count()
+	for index := range members.Indexes() {
+		if r.config.Random.IntN(remaining) < count-drawn.Count() {
+			drawn |= protocol.OnlyMember(index)
+		}
+		remaining--
+	}
+	return drawn
+}

@@ -1,0 +1,119 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+)
+
+// Times to an answer.
+const (
+	// abstainDelay is how long a restarted station asks before it abstains, or reports overdue results as
+	// unconfirmed. It leaves 500 ms of reportTimeout for the sync.
+	abstainDelay = 1500 * time.Millisecond
+	// reportTimeout is the time by which an open record on a current disk is ABSTAINED or unsaved.
+	reportTimeout = 2 * time.Second
+	// unknownTimeout is how long a restarted station asks before it reports a lost outcome as unknown.
+	unknownTimeout = 5 * time.Second
+	// alarmSyncTimeout is how long an alarm waits for its write, far above a healthy sync.
+	alarmSyncTimeout = 500 * time.Millisecond
+	// alarmLifetime is how long a split, missed or failed alarm stays open. No later message can end
+	// its cause, and a day spans every shift of the operators.
+	alarmLifetime = 24 * time.Hour
+	// minAlarmLifetime applies after a restart, since the record does not say when the alarm was raised.
+	minAlarmLifetime = time.Hour
+	// inspectTimeout is the time after the last Inspect for which missing reports are requested.
+	inspectTimeout = 30 * time.Second
+)
+
+// Rounds of requests for one decision.
+const (
+	// roundDelay is the shortest time between rounds: one exchange and one retry.
+	roundDelay = 1500 * time.Millisecond
+	// maxRoundDelay limits the backoff while the members that answer lack what is needed.
+	maxRoundDelay = 5 * time.Minute
+	// initiatorTime is how long members ask only the initiator, which sums their reports. It spans
+	// three rounds: one to report, one to fetch the sum, and one for loss.
+	initiatorTime = 6 * time.Second
+	// targetCount members are asked in a round, whatever the size of the group.
+	targetCount = 3
+	// exchangeTimeout ends the requests for a decision that is not unconfirmed.
+	exchangeTimeout = 24 * time.Hour
+)
+
+// Messages to one peer, and to all together.
+const (
+	// batchBytes keeps a message in one small datagram. Only a single item can exceed it.
+	batchBytes = 400
+	// batchingDelay is the upper limit of the random delay that gathers requests into one message.
+	batchingDelay = 60 * time.Millisecond
+	// minRetryDelay exceeds the round trip between two radio links through their relays.
+	minRetryDelay = 500 * time.Millisecond
+	// A peer that leaves probeAfterCount messages in a row unanswered gets one request at a time, up
+	// to maxProbeDelay apart.
+	probeAfterCount = 2
+	maxProbeDelay   = 30 * time.Second
+	// specAnswerBytes is charged for a request that will be answered with a spec, which paces those answers.
+	specAnswerBytes = 100
+)
+
+// Searches for decisions that the disk lacks.
+const (
+	// clientLookupTimeout is the lifetime of a lookup, and of its result, after the last Get.
+	clientLookupTimeout = time.Minute
+	// widenDelay is the time that a source has to answer before further stations are asked.
+	widenDelay = 2 * time.Second
+	// maxNeighbors stations usually include a member. A search of the fleet asks as many at once.
+	maxNeighbors = 8
+	// catchUpWindow selects the decisions to recover unasked: those with a deadline at most this long
+	// before the loss. They are the ones that a controller may still wait for.
+	catchUpWindow = decision.CatchUpWindow
+	// catchUpTimeout ends the listing from a silent station.
+	catchUpTimeout = 10 * time.Minute
+	// firstListCount neighbors are asked first. Every first boot is a catch-up that finds nothing, so
+	// more are asked only if one lists a decision or stays silent for neighborTimeout.
+	firstListCount  = 2
+	neighborTimeout = 3 * time.Second
+	// The listing delays readiness by at most emptyBlockTimeout, or blockTimeout once it has found a decision.
+	emptyBlockTimeout = time.Second
+	blockTimeout      = 3 * time.Second
+	// inquiryPeriod is how long after a disk loss an opening call needs the answer of a member about its key.
+	// Callers repeat a request within hours. After that, a member's NO stops the repeat.
+	inquiryPeriod = 24 * time.Hour
+	// inquiryTimeout allows one retry. A dark member must not stall the opening call.
+	inquiryTimeout = 2 * minRetryDelay
+)
+
+// Reads of the archive.
+const (
+	// readTimeout is the age of an outstanding read at which the disk counts as stalled.
+	readTimeout = 2 * time.Second
+	// resultLifetime is how long the result of a read or an inquiry waits for the repeated call.
+	resultLifetime = time.Second
+	// maxScannedRecords keeps one scan from delaying the reads behind it.
+	maxScannedRecords    = 256
+	overflowScanInterval = 100 * time.Millisecond
+)
+
+// Limits of memory.
+const (
+	// maxTrackedEntries limits the entries that Track and the overflow scan add.
+	maxTrackedEntries = 2048
+	// maxEntries leaves room for the records that a client or a peer needs now, or that may soon raise an alarm.
+	maxEntries = maxTrackedEntries + 256
+	// maxDormantEntries leaves half of the table to the decisions that have work to do.
+	maxDormantEntries = maxTrackedEntries / 2
+	// Clients and peers have separate limits, so that neither can exclude the other.
+	maxClientLookups = 256
+	maxPeerLookups   = 1024
+	// maxLookupSources lets a search pass two dark towers, and ends it if this station is the dark one.
+	maxLookupSources = 128
+	maxListCursors   = 4 * maxNeighbors
+	maxInquiries     = 256
+	maxReadJobs      = 4096
+	maxHeldMessages  = 256
+	// maxRecentIDs covers MaxDeadline at 18 decisions a second, five times a storm's mean for one station.
+	maxRecentIDs = 1 << 16
+	// maxBatchRecords keeps a backlog from delaying the levels that share its sync.
+	maxBatchRecords = 128
+)

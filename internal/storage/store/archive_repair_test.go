@@ -1,0 +1,153 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+const (
+	maxBlockRecords = 50
+	// metadataBytes covers the index, the properties and the footer at the end of a small table.
+	metadataBytes = 1500
+)
+
+// findLargestTable returns its path and size.
+func findLargestTable(t *testing.T, options Options) (path string, sizeBytes int) {
+	t.Helper()
+	names, err := options.FS.List(options.getPath(archiveName))
+	require.NoError(t, err)
+	for _, name := range names {
+		info, err := options.FS.Stat(options.getPath(archiveName, name))
+		if require.NoError(t, err); strings.HasSuffix(name, ".sst") && int(info.Size()) > sizeBytes {
+			path, sizeBytes = options.getPath(archiveName, name), int(info.Size())
+		}
+	}
+	return path, sizeBytes
+}
+
+// archiveKeyedRecords returns a disk whose records are in the archive alone.
+func archiveKeyedRecords(t *testing.T, count int) (*vfs.MemFS, []decision.Record) {
+	t.Helper()
+	disk, records := vfs.NewCrashableMem(), makeRecords(0, count, true)
+	for index := range records {
+		records[index].IdempotencyKey = fmt.Sprint("order-", index)
+	}
+	store, _ := openManualStore(t, makeOptions(disk))
+	require.NoError(t, store.Write(&decision.Batch{Records: records, LostBefore: testEpoch}))
+	require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true), store.Close()))
+	return disk, records
+}
+
+// requireLossOfOneBlock returns the number of lost records.
+func requireLossOfOneBlock(t *testing.T, options Options, records []decision.Record, isDescending bool) int {
+	t.Helper()
+	store, recovered := openManualStore(t, options)
+	defer store.Close()
+	require.Equal(t, "DiskLost", recovered.DiskLost, false)
+	listed := listRecords(t, store, Span{Descending: isDescending}, -1)
+	if isDescending {
+		slices.Reverse(listed)
+	}
+	var readable []decision.Record
+	for _, record := range records {
+		id := record.Spec.ID
+		if _, found, err := store.FindRecord(id); !found {
+			require.ErrorIs(t, "FindRecord of a lost record", err, ErrRecordsLost)
+			require.ErrorIs(t, "CheckSpan", store.CheckSpan(Span{}), ErrRecordsLost)
+			continue
+		}
+		owner, _, keyErr := store.FindIdempotencyKey(record.IdempotencyKey)
+		require.NoError(t, keyErr)
+		require.Equal(t, "owner of the key", owner, id)
+		for _, tag := range record.Spec.ListTags() {
+			tagged, err := store.ListTagged(tag)
+			require.NoError(t, err)
+			require.Equal(t, "the tag lists the record", slices.Contains(tagged, id), true)
+		}
+		readable = append(readable, record)
+	}
+	for index := range min(len(listed), len(readable)) {
+		require.Equal(t, fmt.Sprintf("listed record %d of %d (%d readable, descending %t)", index, len(listed), len(readable), isDescending), listed[index], readable[index])
+	}
+	if require.Equal(t, "the number of listed records", len(listed), len(readable)); len(records)-len(readable) > maxBlockRecords {
+		t.Fatalf("%d records are lost, expected at most %d", len(records)-len(readable), maxBlockRecords)
+	}
+	return len(records) - len(readable)
+}
+
+func TestDamagedBlockCostsOnlyItsRecords(t *testing.T) {
+	t.Parallel()
+	const stepBytes = 700
+	disk, records := archiveKeyedRecords(t, 300)
+	path, sizeBytes := findLargestTable(t, makeOptions(disk))
+	var lostCount int
+	for offset := 100; offset < sizeBytes-metadataBytes; offset += stepBytes {
+		damaged := disk.CrashClone(vfs.CrashCloneCfg{})
+		modifyFile(t, damaged, path, func(content []byte) []byte { content[offset] ^= 4; return content })
+		lostCount += requireLossOfOneBlock(t, makeOptions(damaged), records, offset/stepBytes%2 == 0)
+		requireLossOfOneBlock(t, makeOptions(damaged.CrashClone(vfs.CrashCloneCfg{})), records, false)
+	}
+	require.Equal(t, "every record was in some damaged block", lostCount >= len(records), true)
+}
+
+func TestDamagedBlockDoesNotStopMigration(t *testing.T) {
+	for _, fixtureName := range []string{"format2.zip", "format3.zip"} {
+		for failAt, isComplete := int64(0), false; !isComplete; failAt += 3 {
+			disk := vfs.NewCrashableMem()
+			options := makeOptions(disk)
+			installFixture(t, &options, fixtureName)
+			path, _ := findLargestTable(t, options)
+			modifyFile(t, disk, path, func(content []byte) []byte { content[100] ^= 4; return content })
+			isComplete = openUntilFault(options, failAt)
+			store, recovered := openManualStore(t, makeOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
+			require.Equal(t, "unfinished record count", len(recovered.Unfinished), 1)
+			require.ErrorIs(t, "CheckSpan", store.CheckSpan(Span{}), ErrRecordsLost)
+			require.NoError(t, errors.Join(store.maintainArchive(1), store.Close()))
+		}
+	}
+}
+
+func TestRepairKeepsDamagedFileAndWritesSmallTables(t *testing.T) {
+	t.Parallel()
+	disk, records := archiveKeyedRecords(t, 6000)
+	options := makeOptions(disk)
+	path, _ := findLargestTable(t, options)
+	var damaged []byte
+	modifyFile(t, disk, path, func(content []byte) []byte { content[len(content)/2] ^= 4; damaged = content; return content })
+	store, _ := openManualStore(t, options)
+	require.Equal(t, "nearly all records are readable", len(listRecords(t, store, Span{}, -1)) > len(records)-50, true)
+	require.NoError(t, store.Close())
+	kept, err := readFile(disk, options.getPath("DAMAGED-"+disk.PathBase(path)))
+	require.NoError(t, err)
+	require.Equal(t, "the damaged file is kept", slices.Equal(kept, damaged), true)
+	_, sizeBytes := findLargestTable(t, options)
+	require.Equal(t, "the tables are smaller than the damaged one", sizeBytes < len(damaged)*3/4, true)
+}
+
+func TestDamageThatCannotBeRepairedLeavesTheArchiveWritable(t *testing.T) {
+	disk, _ := archiveKeyedRecords(t, 300)
+	options := makeOptions(disk)
+	path, _ := findLargestTable(t, options)
+	modifyFile(t, disk, path, func(content []byte) []byte { content[100] ^= 4; return content })
+	options.FS = injectFault(disk, func(operation errorfs.Op) error {
+		if strings.Contains(operation.Path, repairName) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	store, _ := openManualStore(t, options)
+	defer store.Close()
+	require.NoError(t, store.GetFailure())
+	writeRecords(t, store, makeRecord(300, true))
+	require.NoError(t, store.maintainArchive(1))
+}

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func overwriteFile(source, target string) error {
+	content, err := os.ReadFile(source)
+	return errors.Join(err, os.WriteFile(target, content, 0o600))
+}
+
+func TestLostDirectoryStopsWritesAndReads(t *testing.T) {
+	removeFile := func(name string) func(string, string) error {
+		return func(directory, _ string) error { return os.RemoveAll(filepath.Join(directory, name)) }
+	}
+	for name, loseDirectory := range map[string]func(directory, backup string) error{
+		"deleted":          removeFile(""),
+		"identity deleted": removeFile(identityName),
+		"log deleted":      removeFile(logName),
+		"archive deleted":  removeFile(archiveName),
+		"replaced by a copy": func(directory, backup string) error {
+			return errors.Join(os.Rename(directory, directory+".old"), os.Rename(backup, directory))
+		},
+		"log overwritten in place": func(directory, backup string) (err error) {
+			for _, name := range segmentNames {
+				err = errors.Join(err, overwriteFile(filepath.Join(backup, logName, name), filepath.Join(directory, logName, name)))
+			}
+			return err
+		},
+	} {
+		for detector, detectLoss := range map[string]func(*Store) error{
+			"write":       func(s *Store) error { return s.Write(&decision.Batch{Records: makeRecords(2, 3, true)}) },
+			"maintenance": func(s *Store) error { return s.maintainLog(false) },
+		} {
+			if detector == "write" && (name == "identity deleted" || name == "archive deleted") {
+				continue // The write itself is still in the log.
+			}
+			t.Run(name+"/"+detector, func(t *testing.T) {
+				options, backup := Options{Directory: filepath.Join(t.TempDir(), "data"), Station: testStation}, t.TempDir()+"/backup"
+				store, _ := openManualStore(t, options)
+				defer store.Close()
+				writeRecords(t, store, makeRecord(0, true))
+				// The archive deletes obsolete files in the background, possibly during a copy.
+				err := os.CopyFS(backup, os.DirFS(options.Directory))
+				for attempt := 0; errors.Is(err, os.ErrNotExist) && attempt < 10; attempt++ {
+					require.NoError(t, os.RemoveAll(backup))
+					err = os.CopyFS(backup, os.DirFS(options.Directory))
+				}
+				require.NoError(t, err)
+				writeRecords(t, store, makeRecord(1, true))
+				require.NoError(t, loseDirectory(options.Directory, backup))
+
+				require.ErrorIs(t, detector, detectLoss(store), ErrDirectoryLost)
+				require.ErrorIs(t, "a later Write", store.Write(&decision.Batch{}), ErrDirectoryLost)
+				require.ErrorIs(t, "GetFailure", store.GetFailure(), ErrDirectoryLost)
+				_, _, err = store.FindRecord(makeID(1))
+				require.ErrorIs(t, "FindRecord", err, ErrDirectoryLost)
+				require.ErrorIs(t, "ScanRecords", store.ScanRecords(decision.ID{}, func(decision.Record) bool { return false }), ErrDirectoryLost)
+			})
+		}
+	}
+}
+
+func TestIdleStoreNoticesLostDirectoryAndResumesWhenItReturns(t *testing.T) {
+	t.Parallel()
+	options, records := Options{Directory: filepath.Join(t.TempDir(), "data"), Station: testStation}, makeRecords(0, 2, true)
+	store, _ := openStore(t, options)
+	require.NoError(t, store.Write(&decision.Batch{Records: records[:1], LostBefore: testEpoch}))
+	require.NoError(t, os.Rename(options.Directory, options.Directory+".moved"))
+	require.WaitUntil(t, "the loss is reported", func() bool { return errors.Is(store.GetFailure(), ErrDirectoryLost) })
+	require.NoError(t, os.Rename(options.Directory+".moved", options.Directory))
+	require.WaitUntil(t, "the failure clears", func() bool { return store.GetFailure() == nil })
+	writeRecords(t, store, records[1])
+	require.NoError(t, store.Close())
+
+	store, recovered := openStore(t, options)
+	defer store.Close()
+	require.Equal(t, "DiskLost", recovered.DiskLost, false)
+	require.Equal(t, "records", listRecords(t, store, Span{}, -1), records)
+}
+
+func TestArchiveNeverWritesIntoReplacementDirectory(t *testing.T) {
+	options := Options{Directory: filepath.Join(t.TempDir(), "data"), Station: testStation}
+	store, _ := openManualStore(t, options)
+	defer store.Close()
+	writeRecords(t, store, makeRecord(0, true))
+	archivePath := filepath.Join(options.Directory, archiveName)
+	require.NoError(t, errors.Join(os.Rename(options.Directory, options.Directory+".old"), os.MkdirAll(archivePath, 0o700)))
+	require.ErrorIs(t, "maintainArchive", store.maintainArchive(1), ErrDirectoryLost)
+	files, err := os.ReadDir(archivePath)
+	require.NoError(t, err)
+	require.Equal(t, "file count in the replacement", len(files), 0)
+}

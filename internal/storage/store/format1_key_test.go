@@ -1,0 +1,68 @@
+package store
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestMigrationIndexesKeysOfFormat1ForRepeatsAtOtherStations(t *testing.T) {
+	options := makeOptions(vfs.NewMem())
+	installFormat1(t, &options)
+	store, _ := openManualStore(t, options)
+	defer store.Close()
+	// The second pass finds the log's finished records in the archive.
+	for range 2 {
+		for _, index := range []int{20, 30, 31} {
+			record := makeFormat1Records()[index]
+			repeat := record.Spec
+			repeat.ID = decision.NewID(testEpoch, testStation+1, decision.DeriveIDSuffix(record.IdempotencyKey, [decision.IDRandomBytes]byte{}))
+			var found []decision.ID
+			for _, tag := range repeat.ListTags() {
+				ids, err := store.ListTagged(tag)
+				require.NoError(t, err)
+				found = append(found, ids...)
+			}
+			require.Equal(t, "decisions that share a tag with the repeat of "+record.IdempotencyKey, found, []decision.ID{record.Spec.ID})
+		}
+		require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true)))
+	}
+}
+
+func TestArchiveThatAMigrationLeftWithoutTagsIsIndexed(t *testing.T) {
+	options := makeOptions(vfs.NewMem())
+	installFormat1(t, &options)
+	// This is the archive of the fixture, with a log that no longer holds its records.
+	store, _ := openManualStore(t, options)
+	require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true)))
+	batch := store.archive.db.NewBatch()
+	record := makeFormat1Records()[20]
+	for _, tag := range record.ListIndexTags() {
+		require.NoError(t, batch.Delete(makeTagKey(tag, record.Spec.ID), nil))
+	}
+	require.NoError(t, errors.Join(batch.Delete([]byte(tagsCompleteKey), nil), store.archive.commitBatch(batch), store.Close()))
+
+	full := options
+	full.FS = injectFault(options.FS, func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	// The full disk has no room for the index.
+	for _, options := range []Options{full, options} {
+		store, _ = openManualStore(t, options)
+		for _, tag := range record.ListIndexTags() {
+			ids, err := store.ListTagged(tag)
+			require.NoError(t, err)
+			require.Equal(t, "decisions with the tag", ids, []decision.ID{record.Spec.ID})
+		}
+		require.NoError(t, store.Close())
+	}
+}

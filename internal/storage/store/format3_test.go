@@ -1,0 +1,63 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+// requireFormat3Content opens a directory that came from format3.zip. The first 31 records are in its archive.
+func requireFormat3Content(t *testing.T, options Options, isLost bool) {
+	t.Helper()
+	recent := makeFullFormat3Record(31)
+	recent.IdempotencyKey = "recent"
+	recent.WasUnsaved, recent.WasUnconfirmed, recent.WasLate, recent.IsTimeUnverified, recent.HasConflictingResult = true, true, true, true, true
+	expected := append(makeRecords(0, 30, true), makeFullFormat3Record(30), recent, makeRecord(32, false))
+	expected[32].Level = 300
+	store, recovered := openManualStore(t, options)
+	defer store.Close()
+	require.Equal(t, "Recovered", recovered, decision.Recovered{Unfinished: expected[32:], DiskLost: isLost, LostBefore: testEpoch, WasDrained: true})
+	require.Equal(t, "records", listRecords(t, store, Span{}, -1), expected)
+	for _, record := range expected {
+		for _, tag := range record.Spec.ListTags() {
+			ids, err := store.ListTagged(tag)
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprintf("presence of %s under the tag %s", record.Spec.ID, tag), slices.Contains(ids, record.Spec.ID), true)
+		}
+	}
+	for key, index := range map[string]int{"key-20": 20, "full": 30, "recent": 31} {
+		id, _, err := store.FindIdempotencyKey(key)
+		require.NoError(t, err)
+		require.Equal(t, "ID of the key "+key, id, makeID(index))
+	}
+	requireNames(t, store, map[int]string{30: "quartz basalt", 31: "gneiss basalt"})
+	stored, err := readIdentity(options.FS, options.Directory, testStation)
+	require.NoError(t, errors.Join(err, store.maintainArchive(1), store.maintainLog(true)))
+	require.Equal(t, "format", stored.Format, FormatVersion)
+}
+
+func TestFormat3OpensWhole(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		t.Run(fmt.Sprint("isCopy=", isCopy), func(t *testing.T) {
+			options := Options{Directory: t.TempDir(), Station: testStation, FS: vfs.Default}
+			if isCopy {
+				extractFixture(t, &options, "format3.zip")
+			} else {
+				installFixture(t, &options, "format3.zip")
+			}
+			requireFormat3Content(t, options, isCopy)
+			requireFormat3Content(t, options, isCopy)
+		})
+	}
+}
+
+func TestFormat3MigrationSurvivesCrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
+	crashMigrationAtEveryOperation(t, "format3.zip", requireFormat3Content)
+}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+func TestChangedAttributesOfIdentityAreNoRestore(t *testing.T) {
+	files := []string{identityName, "log/0.wal", "log/1.wal"}
+	for name, test := range map[string]struct {
+		files      []string
+		changeFile func(path string) error
+		isLost     bool
+	}{
+		"chmod":     {files[:1], func(path string) error { return os.Chmod(path, 0o400) }, false},
+		"chown":     {files[:1], func(path string) error { return os.Chown(path, os.Getuid(), os.Getgid()) }, false},
+		"hard link": {files[:1], func(path string) error { return os.Link(path, path+".link") }, false},
+		"copy in place with preserved times": {files, func(path string) error {
+			info, statErr := os.Stat(path)
+			content, readErr := os.ReadFile(path)
+			return errors.Join(statErr, readErr, os.WriteFile(path, content, 0), os.Chtimes(path, info.ModTime(), info.ModTime()))
+		}, true},
+	} {
+		options := Options{Directory: t.TempDir(), Station: testStation}
+		store, _ := openManualStore(t, options)
+		require.NoError(t, store.Write(&decision.Batch{LostBefore: testEpoch}))
+		store.marker, options.bootID = nil, []byte("next boot") // After a power loss the write marker proves nothing, so the files' times decide.
+		require.NoError(t, store.Close())
+		time.Sleep(20 * time.Millisecond) // File times have the resolution of the kernel's tick.
+		for _, file := range test.files {
+			require.NoError(t, test.changeFile(filepath.Join(options.Directory, file)))
+		}
+		store, recovered := openManualStore(t, options)
+		require.NoError(t, store.Close())
+		require.Equal(t, "DiskLost after "+name, recovered.DiskLost, test.isLost)
+	}
+}
+
+func TestReadOnlyFileSystemKeepsHistoryReadable(t *testing.T) {
+	for _, isMigrated := range []bool{false, true} {
+		options := Options{Directory: t.TempDir(), Station: testStation, FS: vfs.Default}
+		if installFixture(t, &options, "format3.zip"); isMigrated {
+			requireFormat3Content(t, options, false)
+		}
+		readOnly := options
+		readOnly.FS = injectFault(vfs.Default, func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose {
+				return &os.PathError{Op: "write", Path: operation.Path, Err: syscall.EROFS}
+			}
+			return nil
+		})
+		store, recovered := openManualStore(t, readOnly)
+		require.Equal(t, "DiskLost", recovered.DiskLost, false)
+		require.ErrorIs(t, "GetFailure", store.GetFailure(), syscall.EROFS)
+		require.ErrorIs(t, "Write", store.Write(&decision.Batch{Records: makeRecords(40, 41, false)}), syscall.EROFS)
+		require.ErrorIs(t, "maintainArchive", store.maintainArchive(1), syscall.EROFS)
+		require.Equal(t, "record count", len(listRecords(t, store, Span{}, -1)), 33)
+		_, _, err := Open(options)
+		require.ErrorIs(t, "Open for writing", err, ErrLocked)
+		require.NoError(t, store.Close())
+		requireFormat3Content(t, options, false)
+	}
+}
+
+func TestRestartKnowsWhatRetentionDeletedAndWhenTheLastCrashEnded(t *testing.T) {
+	options := makeOptions(vfs.NewMem())
+	options.Retention, options.Now = time.Hour, func() time.Time { return testEpoch.Add(time.Hour + 5*time.Second) }
+	store, _ := openManualStore(t, options)
+	require.NoError(t, store.Write(&decision.Batch{Records: makeRecords(0, 10, true), DrainMark: decision.DrainSet, CrashFreeSince: testEpoch}))
+	require.NoError(t, errors.Join(store.maintainArchive(1), store.maintainLog(true)))
+	store.uptimeAtOpen += 2 * time.Hour
+	_, err := store.pruneExpired(context.Background())
+	require.NoError(t, errors.Join(err, store.Close()))
+	store, recovered := openManualStore(t, options)
+	defer store.Close()
+	require.Equal(t, "PrunedUntil", recovered.PrunedUntil, makeID(4).CreatedAt())
+	require.Equal(t, "CrashFreeSince", recovered.CrashFreeSince, testEpoch)
+}

@@ -1,0 +1,290 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/pelham-grid/gonogo/internal/base/durable"
+)
+
+// chown -R leaves the same times as a copy that is made over the existing files. The write marker tells them apart.
+//
+// It is a counter of the log's frames that no copy can set: the assignment of a fixed set of inodes to a fixed set of names.
+// Each write of the log exchanges two of them before it is confirmed. Each start creates new inodes.
+// They are empty directories, because cp fails on a regular file that is exchanged while it copies it.
+// Their birth times identify them, because overlayfs can give a directory another inode number at any time.
+//
+// The exchanges are not synced, so after a power loss the counter may lag. It therefore proves that the log is current only if the
+// scope file names this boot, or says that the store was closed at this frame.
+const (
+	markerName      = "LAST_WRITE"
+	draftMarkerName = "LAST_WRITE.draft"
+	scopeName       = "SCOPE"
+	markerSlotCount = 12
+	// markerModulus is the factorial of markerSlotCount.
+	markerModulus = 479_001_600
+	// maxMarkerLag frames can follow the last state of the marker that reached the disk.
+	maxMarkerLag = 100_000
+	// maxMarkerSteps bounds the exchanges of one write. Failed writes use up sequence numbers.
+	maxMarkerSteps = 100
+	// maxSlotAttempts, a millisecond apart, suffice with a tick of 10 ms.
+	maxSlotAttempts = 20 * markerSlotCount
+)
+
+// markerEvidence is what the marker shows about the log.
+type markerEvidence uint8
+
+const (
+	markerShowsNothing markerEvidence = iota
+	markerShowsCurrentLog
+	markerShowsRestore
+)
+
+// writeMarker is the state of the marker in the directory path.
+type writeMarker struct {
+	path string
+	// inodeDigest covers the set of inodes, in any assignment. It offsets the counter, so a copy shows an arbitrary value.
+	inodeDigest uint64
+	// ranks has, for each slot, the rank of its inode by birth time.
+	ranks []int
+	// hasEqualBirthTimes leaves ranks undefined. Only a copy has that.
+	hasEqualBirthTimes bool
+}
+
+// readBootID returns nil if it is unreadable.
+func readBootID() []byte {
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return bootID
+}
+
+func (m *writeMarker) getSlotPath(slot int) string { return m.path + "/" + strconv.Itoa(slot) }
+
+func readBirthTime(path string) (time.Time, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status); err != nil {
+		return time.Time{}, err
+	} else if status.Mask&unix.STATX_BTIME == 0 {
+		return time.Time{}, errors.ErrUnsupported
+	}
+	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)), nil
+}
+
+// createSlots gives each slot another birth time. That can take one tick of the kernel's clock for each.
+func (m *writeMarker) createSlots(fs vfs.FS) error {
+	var birthTimes []time.Time
+	for attemptCount := 0; len(birthTimes) < markerSlotCount; attemptCount++ {
+		if attemptCount == maxSlotAttempts {
+			return errors.ErrUnsupported
+		}
+		path := m.getSlotPath(len(birthTimes))
+		if err := fs.MkdirAll(path, 0o700); err != nil {
+			return err
+		}
+		birthTime, err := readBirthTime(path)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(birthTimes, birthTime.Equal) {
+			birthTimes = append(birthTimes, birthTime)
+			continue
+		}
+		if err := fs.Remove(path); err != nil {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+func loadMarker(path string) (marker *writeMarker, err error) {
+	marker = &writeMarker{path: path, ranks: make([]int, markerSlotCount)}
+	slots, birthTimes := make([]int, markerSlotCount), make([]time.Time, markerSlotCount)
+	for slot := range slots {
+		if birthTimes[slot], err = readBirthTime(marker.getSlotPath(slot)); err != nil {
+			return nil, err
+		}
+		slots[slot] = slot
+	}
+	slices.SortFunc(slots, func(a, b int) int { return birthTimes[a].Compare(birthTimes[b]) })
+	digest := sha256.New()
+	for rank, slot := range slots {
+		marker.ranks[slot] = rank
+		marker.hasEqualBirthTimes = marker.hasEqualBirthTimes || rank > 0 && birthTimes[slot].Equal(birthTimes[slots[rank-1]])
+		fmt.Fprintln(digest, birthTimes[slot].UnixNano())
+	}
+	marker.inodeDigest = binary.LittleEndian.Uint64(digest.Sum(nil))
+	return marker, nil
+}
+
+func (m *writeMarker) getIndex(sequence uint64) uint64 {
+	return (m.inodeDigest%markerModulus + sequence) % markerModulus
+}
+
+// getLag returns by how many frames the counter is behind sequence. It wraps around if the counter is ahead.
+func (m *writeMarker) getLag(sequence uint64) uint64 {
+	return (markerModulus + m.getIndex(sequence) - encodePermutation(m.ranks)) % markerModulus
+}
+
+// setCounter takes one exchange if the counter is at sequence-1. Otherwise it passes through arbitrary values.
+func (m *writeMarker) setCounter(sequence uint64) error {
+	for slot, rank := range decodePermutation(markerSlotCount, m.getIndex(sequence)) {
+		if other := slices.Index(m.ranks, rank); other != slot {
+			if err := unix.Renameat2(unix.AT_FDCWD, m.getSlotPath(slot), unix.AT_FDCWD, m.getSlotPath(other), unix.RENAME_EXCHANGE); err != nil {
+				return err
+			}
+			m.ranks[slot], m.ranks[other] = rank, m.ranks[slot]
+		}
+	}
+	return nil
+}
+
+// advanceCounter reports whether the counter has reached sequence. A crash leaves it at an earlier frame.
+func (m *writeMarker) advanceCounter(sequence uint64) bool {
+	for lag := m.getLag(sequence); lag > 0; lag-- {
+		if lag > maxMarkerSteps || m.setCounter(sequence-lag+1) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *writeMarker) formatBootScope(bootID []byte) []byte {
+	return fmt.Appendf(nil, "marker %016x is in use during boot %s", m.inodeDigest, bootID)
+}
+
+func (m *writeMarker) formatClosedScope(sequence uint64) []byte {
+	return fmt.Appendf(nil, "marker %016x was closed at frame %d\n", m.inodeDigest, sequence)
+}
+
+// writeScope does not sync. Without its content the marker only proves less.
+func writeScope(fs vfs.FS, markerPath string, scope []byte) error {
+	file, err := fs.Create(fs.PathJoin(markerPath, scopeName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(scope)
+	return errors.Join(err, file.Close())
+}
+
+// removeMarker starts with the scope file, since one without slots shows a restore. It moves a marker of another user aside.
+func removeMarker(fs vfs.FS, path string) error {
+	_ = fs.Remove(fs.PathJoin(path, scopeName)) // RemoveAll has the same error.
+	err := fs.RemoveAll(path)
+	if errors.Is(err, os.ErrPermission) {
+		return fs.Rename(path, path+".unused-"+rand.Text())
+	}
+	return err
+}
+
+// hasInodes is false on an in-memory file system.
+func (s *Store) hasInodes() bool { return s.log.segments[0].file.Fd() != vfs.InvalidFd }
+
+// replaceMarker durably creates a marker at the log's last frame. The log must hold every confirmed write, or say that the disk is lost.
+// After an error the previous marker may stay.
+func (s *Store) replaceMarker() error {
+	if s.marker = nil; !s.hasInodes() {
+		return nil
+	}
+	fs, path := s.options.FS, s.options.getPath(markerName)
+	marker := &writeMarker{path: s.options.getPath(draftMarkerName)}
+	draftPath := marker.path
+	if err := runSteps(
+		func() error { return removeMarker(fs, draftPath) },
+		func() error { return marker.createSlots(fs) },
+		func() (err error) {
+			marker, err = loadMarker(draftPath)
+			return err
+		},
+		func() error { return marker.setCounter(s.log.last.sequence) },
+		func() error { return writeScope(fs, draftPath, marker.formatBootScope(s.options.bootID)) },
+		func() error { return durable.SyncDirectory(fs.OpenDir, draftPath) },
+		func() error { return removeMarker(fs, path) },
+		func() error { return fs.Rename(draftPath, path) },
+		func() error { return durable.SyncDirectory(fs.OpenDir, s.options.Directory) },
+	); err != nil {
+		_ = fs.RemoveAll(draftPath) // The next attempt removes it too.
+		return err
+	}
+	marker.path, s.marker = path, marker
+	return nil
+}
+
+// reuseMarker takes over the existing inodes, which needs no free space. It must follow a write: the sync then keeps a
+// copy of the scope of the last stop from matching the counter again.
+func (s *Store) reuseMarker() error {
+	marker, err := loadMarker(s.options.getPath(markerName))
+	if err != nil || marker.hasEqualBirthTimes {
+		return cmp.Or(err, errors.ErrUnsupported)
+	}
+	if err := marker.setCounter(s.log.last.sequence); err != nil {
+		return err
+	}
+	if err := durable.SyncDirectory(s.options.FS.OpenDir, marker.path); err != nil {
+		return err
+	}
+	s.marker = marker
+	_ = writeScope(s.options.FS, marker.path, marker.formatBootScope(s.options.bootID))
+	return nil
+}
+
+// updateMarker fails only if the marker of an earlier frame may stay. It requires writeMutex.
+func (s *Store) updateMarker(isCheckpoint bool) error {
+	// Without a marker, an earlier write has removed it: the first one, and each after an error, is a checkpoint.
+	if s.marker == nil && (!isCheckpoint || s.isMarkerUnsupported) || s.marker != nil && s.marker.advanceCounter(s.log.last.sequence) {
+		return nil
+	}
+	cause := s.replaceMarker()
+	if cause == nil || s.reuseMarker() == nil {
+		return nil
+	}
+	err := removeMarker(s.options.FS, s.options.getPath(markerName))
+	if err == nil {
+		err = durable.SyncDirectory(s.options.FS.OpenDir, s.options.Directory)
+	}
+	s.isMarkerUnsupported = err == nil && (errors.Is(cause, errors.ErrUnsupported) || errors.Is(cause, unix.EINVAL))
+	return err
+}
+
+// closeMarker makes the marker valid in later boots too. No write may follow. It requires writeMutex.
+func (s *Store) closeMarker() {
+	if s.marker != nil && s.guard.verifyPaths() == nil {
+		_ = writeScope(s.options.FS, s.marker.path, s.marker.formatClosedScope(s.log.last.sequence))
+	}
+}
+
+func (s *Store) readMarker() markerEvidence {
+	if !s.hasInodes() {
+		return markerShowsNothing
+	}
+	marker, err := loadMarker(s.options.getPath(markerName))
+	scope, scopeErr := readFile(s.options.FS, s.options.getPath(markerName, scopeName))
+	if errors.Is(err, os.ErrNotExist) && scopeErr == nil {
+		return markerShowsRestore // A copy has dropped the empty directories.
+	} else if err != nil {
+		return markerShowsNothing
+	}
+	last := s.log.last
+	isSameBoot := len(s.options.bootID) > 0 && bytes.Equal(scope, marker.formatBootScope(s.options.bootID))
+	switch lag := marker.getLag(last.sequence); {
+	case lag > maxMarkerLag:
+		return markerShowsRestore
+	case bytes.Equal(scope, marker.formatClosedScope(last.sequence)):
+		return markerShowsCurrentLog
+	case isSameBoot && lag <= last.sequence-last.confirmedSequence: // A crash can come between a frame's sync and its exchange.
+		return markerShowsCurrentLog
+	default:
+		return markerShowsNothing
+	}
+}

@@ -1,0 +1,278 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/pelham-grid/gonogo/internal/domain/decision"
+	"github.com/pelham-grid/gonogo/internal/require"
+)
+
+const recursiveChown = `chown -R "$(id -u):$(id -g)" "$DATA"`
+
+// markerTest is a store on a real file system, after its first write.
+type markerTest struct {
+	t       *testing.T
+	options Options
+	store   *Store
+	backup  string
+}
+
+func newMarkerTest(t *testing.T, fs vfs.FS) *markerTest {
+	m := &markerTest{t: t, options: Options{Directory: t.TempDir(), Station: testStation, FS: fs}, backup: t.TempDir()}
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, m.backup, 0, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME == 0 {
+		t.Skip("the temporary directory's file system has no birth times")
+	}
+	m.store, _ = openManualStore(t, m.options)
+	require.NoError(t, m.store.Write(&decision.Batch{LostBefore: testEpoch}))
+	return m
+}
+
+func (m *markerTest) runScript(script string) {
+	m.t.Helper()
+	time.Sleep(20 * time.Millisecond) // File times have the resolution of the kernel's tick.
+	command := exec.CommandContext(m.t.Context(), "sh", "-ec", script)
+	command.Env = append(os.Environ(), "DATA="+m.options.Directory, "BACKUP="+m.backup)
+	if output, err := command.CombinedOutput(); err != nil {
+		m.t.Fatalf("%s: %v: %s", script, err, output)
+	}
+}
+
+// isLostAfterScript closes the store, runs script and opens the store again.
+func (m *markerTest) isLostAfterScript(script string) bool {
+	m.t.Helper()
+	require.NoError(m.t, m.store.Close())
+	m.runScript(script)
+	store, recovered := openManualStore(m.t, m.options)
+	m.store = store
+	return recovered.DiskLost
+}
+
+// losePower leaves the marker at sequence and not closed. The next start is in another boot.
+func (m *markerTest) losePower(sequence uint64) {
+	require.NoError(m.t, m.store.marker.setCounter(sequence))
+	m.killProcess()
+	m.rebootMachine()
+}
+
+func (m *markerTest) killProcess() { m.store.marker = nil }
+
+func (m *markerTest) rebootMachine() { m.options.bootID = fmt.Append(m.options.bootID, "next boot") }
+
+// markerShutdowns are the ways to end a process after which the marker has its last state.
+var markerShutdowns = map[string]func(*markerTest){"stop": func(*markerTest) {}, "kill": (*markerTest).killProcess, "stop and reboot": (*markerTest).rebootMachine}
+
+func TestRecursiveChownIsNoRestore(t *testing.T) {
+	t.Parallel()
+	for name, shutDown := range markerShutdowns {
+		m := newMarkerTest(t, vfs.Default)
+		for index, script := range []string{recursiveChown, `chmod -R g+rX "$DATA"`, recursiveChown} {
+			shutDown(m)
+			require.Equal(t, "DiskLost after "+name+" and "+script, m.isLostAfterScript(script), false)
+			shutDown(m)
+			require.Equal(t, "DiskLost after a start with no write and "+name, m.isLostAfterScript(script), false)
+			writeRecords(t, m.store, makeRecords(index, index+1, false)...)
+		}
+		require.NoError(t, m.store.Close())
+	}
+}
+
+func TestCopyOverTheSameFilesIsARestore(t *testing.T) {
+	t.Parallel()
+	for _, script := range []string{
+		`cp -a "$BACKUP"/. "$DATA"`,
+		`cp -r "$BACKUP"/. "$DATA"`,
+		`cp -a "$BACKUP"/IDENTITY "$BACKUP"/log "$DATA"`,
+		`cp -a "$BACKUP"/log "$BACKUP"/archive "$DATA"`,
+		`cp -r "$BACKUP"/log "$DATA"`,
+		`cp -a "$BACKUP"/log "$BACKUP"/LAST_WRITE "$DATA"`,
+		`cp -r "$BACKUP"/log "$BACKUP"/LAST_WRITE "$DATA"`,
+		`cp -r "$BACKUP"/log "$DATA"; rmdir "$DATA"/LAST_WRITE/[0-9]*`,
+		`rm -r "$DATA"/LAST_WRITE; cp -a "$BACKUP"/. "$DATA"`,
+	} {
+		for name, shutDown := range markerShutdowns {
+			t.Run(name+", "+script, func(t *testing.T) {
+				t.Parallel()
+				for writeCount := 1; writeCount <= 4; writeCount++ {
+					suffix := map[bool]string{true: "; " + recursiveChown}[writeCount > 2]
+					m := newMarkerTest(t, vfs.Default)
+					m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
+					for index := range writeCount {
+						writeRecords(t, m.store, makeRecords(index, index+1, false)...)
+					}
+					shutDown(m)
+					require.Equal(t, fmt.Sprint("DiskLost after ", writeCount, " writes", suffix), m.isLostAfterScript(script+suffix), true)
+					require.Equal(t, "DiskLost after a start with no write", m.isLostAfterScript(""), true)
+					require.NoError(t, m.store.Close())
+				}
+			})
+		}
+	}
+}
+
+func TestMarkerThatAPowerLossSetsBackHidesNoRestore(t *testing.T) {
+	t.Parallel()
+	for _, isStoppedForBackup := range []bool{false, true} {
+		m := newMarkerTest(t, vfs.Default)
+		if isStoppedForBackup {
+			require.Equal(t, "DiskLost after the backup", m.isLostAfterScript(`cp -a "$DATA"/. "$BACKUP"`), false)
+		} else {
+			m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
+		}
+		sequence := m.store.log.last.sequence
+		writeRecords(t, m.store, makeRecords(0, 1, false)...)
+		m.losePower(sequence)
+		require.Equal(t, fmt.Sprint("DiskLost with isStoppedForBackup ", isStoppedForBackup), m.isLostAfterScript(`cp -a "$BACKUP"/. "$DATA"`), true)
+		require.NoError(t, m.store.Close())
+	}
+}
+
+func TestCopyOverARunningStoreIsARestore(t *testing.T) {
+	t.Parallel()
+	m := newMarkerTest(t, vfs.Default)
+	m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
+	writeRecords(t, m.store, makeRecords(0, 1, false)...)
+	m.runScript(`cp -a "$BACKUP"/. "$DATA"`)
+	m.rebootMachine()
+	require.Equal(t, "DiskLost", m.isLostAfterScript(""), true)
+	require.NoError(t, m.store.Close())
+}
+
+// A file system that is cut off without a reboot can lose the exchanges too.
+func TestEarlierMarkerIsNoRestore(t *testing.T) {
+	t.Parallel()
+	m := newMarkerTest(t, vfs.Default)
+	for _, isRebooted := range []bool{false, true} {
+		sequence := m.store.log.last.sequence
+		for index := range 5 {
+			writeRecords(t, m.store, makeRecords(index, index+1, false)...)
+		}
+		bootID := m.options.bootID
+		if m.losePower(sequence); !isRebooted {
+			m.options.bootID = bootID
+		}
+		require.Equal(t, fmt.Sprint("DiskLost with isRebooted ", isRebooted), m.isLostAfterScript(""), false)
+	}
+	require.NoError(t, m.store.Close())
+}
+
+// Earlier releases have no marker, and earlier builds of this format have a file.
+func TestWithoutAMarkerTheTimesOfTheLogDecide(t *testing.T) {
+	t.Parallel()
+	for script, isLost := range map[string]bool{"": false, `touch "$DATA"/LAST_WRITE`: false, `cp -a "$BACKUP"/log "$DATA"`: true,
+		`chmod 600 "$DATA"/log/*`: true, // This leaves the same files as a copy of the current log.
+	} {
+		m := newMarkerTest(t, vfs.Default)
+		m.runScript(`cp -a "$DATA"/. "$BACKUP"`)
+		writeRecords(t, m.store, makeRecords(0, 1, false)...)
+		require.Equal(t, "DiskLost after "+script, m.isLostAfterScript(`rm -r "$DATA"/LAST_WRITE; `+script), isLost)
+		require.NoError(t, m.store.Write(&decision.Batch{LostBefore: testEpoch}))
+		require.Equal(t, "DiskLost with the new marker", m.isLostAfterScript(recursiveChown), false)
+		require.NoError(t, m.store.Close())
+	}
+}
+
+func TestMarkerThatCannotBeReplacedHidesNoRestore(t *testing.T) {
+	t.Parallel()
+	for script, isLost := range map[string]bool{`cp -a "$BACKUP"/. "$DATA"`: true, `cp -r "$BACKUP"/log "$DATA"`: true, recursiveChown: false} {
+		var isFull atomic.Bool
+		m := newMarkerTest(t, injectFault(vfs.Default, func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpMkdirAll && strings.Contains(operation.Path, draftMarkerName) && isFull.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		isFull.Store(true)
+		require.Equal(t, "DiskLost on the full disk", m.isLostAfterScript(`cp -a "$DATA"/. "$BACKUP"`), false)
+		writeRecords(t, m.store, makeRecords(0, 1, false)...)
+		writeRecords(t, m.store, makeRecords(1, 2, false)...)
+		m.killProcess()
+		require.Equal(t, "DiskLost after "+script, m.isLostAfterScript(script), isLost)
+		require.NoError(t, m.store.Close())
+	}
+}
+
+func TestMarkerOfAnotherUserStopsNoWrite(t *testing.T) {
+	t.Parallel()
+	var isForeign atomic.Bool
+	m := newMarkerTest(t, injectFault(vfs.Default, func(operation errorfs.Op) error {
+		isRemoval := operation.Kind == errorfs.OpRemove || operation.Kind == errorfs.OpRemoveAll
+		if isRemoval && isForeign.Load() && slices.Contains(strings.Split(operation.Path, "/"), markerName) {
+			return syscall.EACCES
+		}
+		return nil
+	}))
+	isForeign.Store(true)
+	previous := m.store.marker.inodeDigest
+	require.Equal(t, "DiskLost", m.isLostAfterScript(""), false)
+	writeRecords(t, m.store, makeRecords(0, 1, false)...)
+	require.Equal(t, "the marker is new", m.store.marker.inodeDigest != previous, true)
+	require.NoError(t, m.store.Close())
+}
+
+func TestMarkerThatIsDeletedInUseIsReplaced(t *testing.T) {
+	t.Parallel()
+	m := newMarkerTest(t, vfs.Default)
+	m.runScript(`cp -a "$DATA"/. "$BACKUP"; rm -r "$DATA"/LAST_WRITE`)
+	writeRecords(t, m.store, makeRecords(0, 1, false)...)
+	require.Equal(t, "DiskLost", m.isLostAfterScript(`cp -r "$BACKUP"/log "$DATA"`), true)
+	require.NoError(t, m.store.Close())
+}
+
+// overlayfs can give a directory another inode number, so the counter must follow from the birth times alone.
+func TestMarkerIsOrderedByDistinctBirthTimes(t *testing.T) {
+	t.Parallel()
+	m := newMarkerTest(t, vfs.Default)
+	birthTimes := make([]time.Time, markerSlotCount)
+	for slot, rank := range m.store.marker.ranks {
+		var err error
+		birthTimes[rank], err = readBirthTime(m.store.marker.getSlotPath(slot))
+		require.NoError(t, err)
+	}
+	digest := sha256.New()
+	for rank, birthTime := range birthTimes {
+		require.Equal(t, fmt.Sprint("rank ", rank, " is born after the previous one"), rank == 0 || birthTime.After(birthTimes[rank-1]), true)
+		fmt.Fprintln(digest, birthTime.UnixNano())
+	}
+	require.Equal(t, "inodeDigest", m.store.marker.inodeDigest, binary.LittleEndian.Uint64(digest.Sum(nil)))
+	require.NoError(t, m.store.Close())
+}
+
+func TestWritesCreateAndRemoveNoName(t *testing.T) {
+	t.Parallel()
+	var changeCount atomic.Int64
+	m := newMarkerTest(t, injectFault(vfs.Default, func(operation errorfs.Op) error {
+		isChange := slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpMkdirAll, errorfs.OpRename, errorfs.OpRemove, errorfs.OpRemoveAll}, operation.Kind)
+		if isChange && !strings.Contains(operation.Path, "/"+archiveName+"/") {
+			changeCount.Add(1)
+		}
+		return nil
+	}))
+	changeCount.Store(0)
+	for index := range 100 { // This includes a checkpoint.
+		writeRecords(t, m.store, makeRecords(index, index+1, false)...)
+	}
+	require.Equal(t, "count of operations that change names", changeCount.Load(), 0)
+	require.Equal(t, "evidence", m.store.readMarker(), markerShowsCurrentLog)
+	require.NoError(t, m.store.Close())
+}
+
+func TestBuildWithoutTheMarkerCannotReadAChange(t *testing.T) {
+	const highestEarlierFlags = flagCrashFreeSince | uint64(decision.DrainCleared)<<1 | flagLostBefore
+	encoded := (&change{}).appendChange(nil)
+	require.Equal(t, "the flags exceed that build's limit", uint64(encoded[0]) > highestEarlierFlags, true)
+}
